@@ -30,6 +30,7 @@ const (
 var (
 	errAdmissionTimeout = fmt.Errorf("%w for %v", bucket.ErrQueued, admissionTimeout)
 	errStalled          = errors.New("the bucket does not respond")
+	errNoResponse       = errors.New("no response")
 )
 
 // call is one S3 request, which is safe to send more than once and concurrently.
@@ -103,17 +104,17 @@ type outcome[Result any] struct {
 func runHedged[Result any](ctx context.Context, s *Store, c call[Result], needed demand) (Result, error) {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 
 	outcomes := make(chan outcome[Result])
 	pendingCount := 0
 	hedger := hedger{lane: c.lane, needed: needed}
 	startAttempt := func() {
-		observed := hedger.addAttempt()
+		attemptContext, observed := hedger.addAttempt(ctx)
 		pendingCount++
 		attempts.Go(func() {
-			result, err := sendAttempt(ctx, s, c, needed, observed)
+			result, err := sendAttempt(attemptContext, s, c, needed, observed)
 			select {
 			case outcomes <- outcome[Result]{result, err}:
 			case <-ctx.Done():
@@ -144,6 +145,7 @@ func runHedged[Result any](ctx context.Context, s *Store, c call[Result], needed
 			}
 			if err != nil {
 				s.counters.failed.Add(1)
+				cancel(err)
 				return last.result, err
 			}
 			if isAdmitted {
@@ -178,30 +180,60 @@ func awaitOwnWrite[Result any](
 type hedger struct {
 	lane     *lane
 	needed   demand
-	attempts []*progress
+	attempts []attempt
 }
 
-func (h *hedger) addAttempt() *progress {
-	h.attempts = append(h.attempts, &progress{lastTime: time.Now()})
-	return h.attempts[len(h.attempts)-1]
+// attempt is one that is pending or has failed.
+type attempt struct {
+	*progress
+	cancel context.CancelFunc
+}
+
+func (h *hedger) addAttempt(ctx context.Context) (context.Context, *progress) {
+	observed := newProgress()
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, progressKey{}, observed))
+	h.attempts = append(h.attempts, attempt{observed, cancel})
+	return ctx, observed
+}
+
+// cancelDuplicates ends each attempt that is behind an earlier one which has resumed, because the two would
+// share the link. It returns the state of the others.
+func (h *hedger) cancelDuplicates(maxStall time.Duration) (states []transferState) {
+	h.attempts = slices.DeleteFunc(h.attempts, func(later attempt) bool {
+		state := later.pollState()
+		isDuplicate := slices.ContainsFunc(states, func(earlier transferState) bool {
+			return earlier.stall < maxStall && earlier.transferredBytes > state.transferredBytes
+		})
+		if isDuplicate {
+			later.cancel()
+		} else {
+			states = append(states, state)
+		}
+		return isDuplicate
+	})
+	return states
 }
 
 // decide reports whether it has acquired the lane for another attempt, and when to call it again.
 func (h *hedger) decide() (isAdmitted bool, wait time.Duration, err error) {
 	limits := getThresholds(h.lane.latency.getTail(), h.needed.priority)
-	stalls := make([]time.Duration, len(h.attempts))
-	for index, attempt := range h.attempts {
-		stalls[index], _ = attempt.getStalls()
+	states := h.cancelDuplicates(limits.hedge)
+	shortest, longest, isTransferring := states[0].stall, states[0].stall, false
+	for _, state := range states {
+		shortest, longest = min(shortest, state.stall), max(longest, state.stall)
+		// To begin such an attempt again would cost more than its stall has.
+		isTransferring = isTransferring || state.stall < min(state.activeDuration, limits.timeout)
 	}
-	shortest, longest := slices.Min(stalls), slices.Max(stalls)
 	if shortest >= limits.forcedHedge {
 		h.lane.breaker.recordFailure(h.needed.priority, errStalled)
 	}
 	switch {
 	case shortest < limits.hedge: // One attempt is new, or is transferring data.
 		return false, limits.hedge - shortest, nil
+	case longest >= limits.timeout && isTransferring:
+		return false, minHedgeDelay, nil
 	case longest >= limits.timeout:
-		return false, 0, fmt.Errorf("no response for %v", longest.Round(time.Millisecond))
+		return false, 0, fmt.Errorf("%w for %v", errNoResponse, longest.Round(time.Millisecond))
 	case shortest >= limits.forcedHedge || len(h.attempts) == 1 && h.lane.latency.spendHedge():
 		return h.lane.breaker.allow(h.needed.priority) && h.lane.tryAcquire(h.needed), limits.hedge, nil
 	}
@@ -212,25 +244,25 @@ func (h *hedger) decide() (isAdmitted bool, wait time.Duration, err error) {
 func sendAttempt[Result any](
 	ctx context.Context, s *Store, c call[Result], held demand, observed *progress,
 ) (Result, error) {
-	sendTime := time.Now()
+	sendTime, client := time.Now(), s.sdk.Load()
 	c.attemptCount.Add(1)
 	result, err := c.send(ctx, observed)
+	latency := observed.finish()
 	throttledCount := 0
 	if throttled, ok := errors.AsType[*throttledError](err); ok {
 		throttledCount = throttled.requestCount
 		s.counters.throttled.Add(1)
 		c.lane.breaker.recordFailure(held.priority, err)
 	} else if isDefinite(err) {
-		_, latency := observed.getStalls()
 		c.lane.latency.record(latency)
 		c.lane.breaker.recordSuccess()
 	} else if ctx.Err() == nil {
 		s.counters.failed.Add(1)
 		s.logger.Warn("bucket request failed", "error", err)
 		c.lane.breaker.recordFailure(held.priority, err)
-		if isCredentialFailure(err) {
-			s.reloadCredentials(ctx)
-		}
+	}
+	if ctx.Err() == nil || errors.Is(context.Cause(ctx), errNoResponse) {
+		s.updateCredentials(ctx, client, err)
 	}
 	c.lane.release(held, sendTime, throttledCount)
 	return result, err

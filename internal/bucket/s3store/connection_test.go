@@ -58,15 +58,7 @@ func TestRejectedCredentialsAreReloadedFromTheirFile(t *testing.T) {
 		"key in the environment": {"first", "next", "InvalidAccessKeyId", http.StatusForbidden},
 	} {
 		t.Run(name, func(t *testing.T) {
-			path := filepath.Join(t.TempDir(), "credentials")
-			for name, value := range map[string]string{
-				"AWS_SHARED_CREDENTIALS_FILE": path, "AWS_CONFIG_FILE": os.DevNull,
-				"AWS_EC2_METADATA_DISABLED": "true", "AWS_REGION": "us-east-1",
-				"AWS_ACCESS_KEY_ID": test.environmentKey, "AWS_SECRET_ACCESS_KEY": test.environmentKey,
-				"AWS_PROFILE": "", "AWS_WEB_IDENTITY_TOKEN_FILE": "",
-			} {
-				t.Setenv(name, value)
-			}
+			path := isolateCredentials(t, test.environmentKey)
 			var accepted atomic.Pointer[aws.Credentials]
 			rotateKey := func(keyID, secret string) {
 				accepted.Store(&aws.Credentials{AccessKeyID: keyID, SecretAccessKey: secret})

@@ -3,18 +3,19 @@ package s3store
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	credentialsFileVariable = "AWS_SHARED_CREDENTIALS_FILE"
 
 	minReloadInterval = time.Second
+	// refreshTimeout ends a request for a role's credentials, which the SDK detaches from its caller's context.
+	refreshTimeout = 30 * time.Second
 )
 
 var errNoCredentials = errors.New("no credentials for the bucket were found")
@@ -32,29 +35,84 @@ var errNoCredentials = errors.New("no credentials for the bucket were found")
 type sdkClient struct {
 	atomic.Pointer[s3.Client]
 	config Config
-	// reloads also guards ignoresEnvironment.
-	reloads            rate.Sometimes
-	ignoresEnvironment bool
+	// accepted is the last client that has had an answer, or else the first one.
+	accepted atomic.Pointer[s3.Client]
+	// filePath is that of the credentials file, or empty for static credentials.
+	filePath string
+
+	mutex sync.Mutex
+	// fileDigest is that of the file before the last load.
+	fileDigest                [sha256.Size]byte
+	reloadTime, fileCheckTime time.Time
+	ignoresEnvironment        bool
 }
 
-// reloadCredentials reads the SDK's standard sources again, at most once a second. Without it,
-// only a restart could replace a rejected key, and that would lose the unflushed writes.
-func (s *Store) reloadCredentials(ctx context.Context) {
-	s.sdk.reloads.Do(func() {
-		// Keys in the environment hide the file and can never change, so the two take turns.
-		s.sdk.ignoresEnvironment = !s.sdk.ignoresEnvironment &&
-			os.Getenv(accessKeyVariable) != "" && os.Getenv(credentialsFileVariable) != ""
-		config := s.sdk.config
-		if s.sdk.ignoresEnvironment {
-			config.Profile = cmp.Or(config.Profile, os.Getenv(profileVariable), awsconfig.DefaultSharedConfigProfile)
-		}
-		sdkConfig, err := loadSDKConfig(ctx, config)
-		if err != nil {
-			s.logger.Warn("reloading the bucket's credentials failed", "error", err)
-			return
-		}
-		s.sdk.Store(s.newSDKClient(sdkConfig))
-	})
+// findCredentialsFile precedes the first load, so that it misses no change.
+func (c *sdkClient) findCredentialsFile() {
+	if c.config.AccessKeyID == "" {
+		c.filePath = cmp.Or(os.Getenv(credentialsFileVariable), awsconfig.DefaultSharedCredentialsFilename())
+	}
+	c.fileDigest = c.readFileDigest()
+}
+
+// readFileDigest returns zeros for a file that cannot be read.
+func (c *sdkClient) readFileDigest() (digest [sha256.Size]byte) {
+	if content, err := os.ReadFile(c.filePath); err == nil {
+		digest = sha256.Sum256(content)
+	}
+	return digest
+}
+
+// needsReload reports whether other credentials may end the failure err. Malformed ones fail in arbitrary ways.
+// But a reload also discards a role's cached credentials, so an outage alone causes none.
+func (c *sdkClient) needsReload(err error) bool {
+	switch {
+	case time.Since(c.reloadTime) < minReloadInterval:
+		return false
+	case getCode(err) == "RequestTimeTooSkewed": // The client has just learned the offset of its clock.
+		return false
+	case isCredentialFailure(err) || c.accepted.Load() != c.Load():
+		return true
+	case time.Since(c.fileCheckTime) < minReloadInterval:
+		return false
+	}
+	c.fileCheckTime = time.Now()
+	return c.readFileDigest() != c.fileDigest
+}
+
+// updateCredentials takes the outcome of an attempt of client, and may read the SDK's standard sources again.
+// Without it, only a restart could replace a rejected key, and that would lose the unflushed writes.
+func (s *Store) updateCredentials(ctx context.Context, client *s3.Client, outcome error) {
+	c := &s.sdk
+	if client != c.Load() {
+		return
+	}
+	if isDefinite(outcome) {
+		c.accepted.Store(client)
+		return
+	}
+	// A file system that hangs then blocks only one attempt.
+	if !c.mutex.TryLock() {
+		return
+	}
+	defer c.mutex.Unlock()
+	if !c.needsReload(outcome) {
+		return
+	}
+	c.reloadTime, c.fileDigest = time.Now(), c.readFileDigest()
+	// Keys in the environment hide the file and can never change, so the two take turns.
+	c.ignoresEnvironment = !c.ignoresEnvironment &&
+		os.Getenv(accessKeyVariable) != "" && os.Getenv(credentialsFileVariable) != ""
+	config := c.config
+	if c.ignoresEnvironment {
+		config.Profile = cmp.Or(config.Profile, os.Getenv(profileVariable), awsconfig.DefaultSharedConfigProfile)
+	}
+	sdkConfig, err := loadSDKConfig(context.WithoutCancel(ctx), config)
+	if err != nil {
+		s.logger.Warn("reloading the bucket's credentials failed", "error", err)
+		return
+	}
+	c.Store(s.newSDKClient(sdkConfig))
 }
 
 // hasCredentialsFileProfile reports whether AWS_SHARED_CREDENTIALS_FILE names a file with a default
@@ -72,11 +130,10 @@ func hasCredentialsFileProfile(ctx context.Context) bool {
 	return !isAbsent
 }
 
-// isCredentialFailure reports whether other credentials may make a failed request succeed.
+// isCredentialFailure reports whether err says that the credentials are missing or rejected.
 func isCredentialFailure(err error) bool {
 	status := getStatus(err)
-	return status == http.StatusUnauthorized ||
-		status == http.StatusForbidden && getCode(err) != "RequestTimeTooSkewed" ||
+	return status == http.StatusUnauthorized || status == http.StatusForbidden ||
 		slices.Contains([]string{"ExpiredToken", "InvalidToken", "TokenRefreshRequired"}, getCode(err)) ||
 		errors.Is(err, errNoCredentials)
 }

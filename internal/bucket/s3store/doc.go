@@ -21,7 +21,9 @@
 //     first three also get one every 2 s, or 1.25 times the tail.
 //
 // Attempts above the measured tail are limited to 3% of requests. A call fails as transient after 10 s
-// of queueing and throttling, or after 8 s (or three times the tail) in which no data moved.
+// of queueing and throttling, or after 8 s (or three times the tail) in which no data moved. Data moves
+// with each byte that is received, or that the peer's TCP acknowledges. An attempt that moves data is neither
+// duplicated nor cancelled, unless an earlier attempt is ahead of it and also moves data.
 //
 // Requests use HTTP/1.1, so each attempt has a connection of its own. A timeout, or a second attempt
 // of a map, flush or recovery request, first closes the idle connections, which may be dead too.

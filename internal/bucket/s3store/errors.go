@@ -1,6 +1,7 @@
 package s3store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -27,6 +28,12 @@ func (*throttledError) Error() string { return "the bucket is throttling request
 func isDefinite(err error) bool {
 	return err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrPreconditionFailed) ||
 		errors.Is(err, bucket.ErrArchived)
+}
+
+// isRetriable reports whether a call has failed with a transient error other than a timeout.
+func isRetriable(ctx context.Context, err error) bool {
+	_, isFromSDK := errors.AsType[*smithy.OperationError](err)
+	return isFromSDK && ctx.Err() == nil && !errors.Is(err, errMisconfigured)
 }
 
 // getStatus returns the HTTP status of an SDK error, or 0.

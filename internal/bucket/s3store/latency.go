@@ -69,28 +69,3 @@ func (t *latencyTracker) spendHedge() bool {
 	t.usedHedgeBudget++
 	return true
 }
-
-// progress observes an attempt. Latencies, hedge delays and timeouts all refer to a stall, which is
-// a period without progress, so they hold for every size of object and every speed of link.
-type progress struct {
-	mutex        sync.Mutex
-	lastTime     time.Time
-	longestStall time.Duration
-}
-
-// advance notes that a part of the request was sent or a part of the response was received.
-func (p *progress) advance() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	now := time.Now()
-	p.longestStall = max(p.longestStall, now.Sub(p.lastTime))
-	p.lastTime = now
-}
-
-// getStalls returns the duration of the current stall, and of the longest including that one.
-func (p *progress) getStalls() (current, longest time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	current = time.Since(p.lastTime)
-	return current, max(current, p.longestStall)
-}

@@ -17,6 +17,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/logging"
@@ -64,20 +65,21 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	sdkConfig, err := loadSDKConfig(ctx, config)
-	if err != nil {
-		return nil, err
-	}
 	inFlightLimit := min(cmp.Or(config.MaxInFlightCount, maxDeferrableInFlight), maxDeferrableInFlight)
 	s := &Store{
-		httpClient: newHTTPClient(sdkConfig.HTTPClient.(*awshttp.BuildableClient).GetTransport(), inFlightLimit),
-		url:        config.URL, bucketName: bucketName, prefix: prefix,
+		sdk: sdkClient{config: config}, url: config.URL, bucketName: bucketName, prefix: prefix,
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		readLane: newLane(readFairnessGain, inFlightLimit), writeLane: newWriteLane(inFlightLimit),
 	}
 	s.readLane.latency.minTail, s.writeLane.latency.minTail = config.MinTailLatency, config.MinTailLatency
-	s.sdk.config, s.sdk.reloads.Interval = config, minReloadInterval
+	s.sdk.findCredentialsFile()
+	sdkConfig, err := loadSDKConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	s.httpClient = newHTTPClient(sdkConfig.HTTPClient.(*awshttp.BuildableClient).GetTransport(), inFlightLimit)
 	s.sdk.Store(s.newSDKClient(sdkConfig))
+	s.sdk.accepted.Store(s.sdk.Load())
 	return s, nil
 }
 
@@ -131,8 +133,11 @@ func parseBucketURL(text string) (bucketName, prefix string, err error) {
 }
 
 func loadSDKConfig(ctx context.Context, config Config) (aws.Config, error) {
+	refreshClient := awshttp.NewBuildableClient().WithTimeout(refreshTimeout)
 	options := []func(*awsconfig.LoadOptions) error{
-		awsconfig.WithHTTPClient(awshttp.NewBuildableClient()), awsconfig.WithSharedConfigProfile(config.Profile),
+		awsconfig.WithHTTPClient(refreshClient), awsconfig.WithSharedConfigProfile(config.Profile),
+		// The provider of a container's credentials ignores WithHTTPClient.
+		awsconfig.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = refreshClient }),
 	}
 	if config.Endpoint != "" {
 		endpoint, err := url.Parse(config.Endpoint)

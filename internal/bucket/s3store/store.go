@@ -14,22 +14,24 @@ import (
 	"runtime"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/task"
 )
 
 const (
 	// maxGetBytes bounds the memory that one response can demand.
 	maxGetBytes = 2 << 30
-	// transferBytes is the most that one read requests, and so the unit of a GET's progress.
-	transferBytes = 256 << 10
 	// maxDeleteBatchKeys is below S3's 1,000, because every key counts toward the request rate.
 	maxDeleteBatchKeys = 250
+	pageRetryDelay     = 100 * time.Millisecond
 )
 
 // Store is the bucket.Store of a node. It is safe for concurrent use, and makes no request of its
@@ -83,7 +85,7 @@ func (s *Store) Get(ctx context.Context, key string, byteRange bucket.Range) (bu
 		lastOffset := byteRange.Offset + min(max(byteRange.Length, 1), maxGetBytes+1) - 1
 		input.Range = new(fmt.Sprintf("bytes=%d-%d", byteRange.Offset, lastOffset))
 	}
-	send := func(ctx context.Context, progress *progress) (bucket.Object, error) {
+	send := func(ctx context.Context, _ *progress) (bucket.Object, error) {
 		growStack()
 		output, err := s.sdk.Load().GetObject(ctx, new(input))
 		switch {
@@ -95,7 +97,7 @@ func (s *Store) Get(ctx context.Context, key string, byteRange bucket.Range) (bu
 			return bucket.Object{}, s.classifyError(err, 1)
 		}
 		defer output.Body.Close()
-		data, err := readBody(ctx, output, byteRange, progress)
+		data, err := readBody(ctx, output, byteRange)
 		s.counters.bytesIn.Add(uint64(len(data)))
 		return bucket.Object{Data: data, ETag: quoteETag(output.ETag)}, err
 	}
@@ -120,9 +122,7 @@ func growStack() {
 }
 
 // readBody returns all of byteRange or an error, never a part.
-func readBody(
-	ctx context.Context, output *s3.GetObjectOutput, byteRange bucket.Range, progress *progress,
-) ([]byte, error) {
+func readBody(ctx context.Context, output *s3.GetObjectOutput, byteRange bucket.Range) ([]byte, error) {
 	if output.ContentLength == nil || *output.ContentLength < 0 || *output.ContentLength > maxGetBytes {
 		return nil, fmt.Errorf("the response has no Content-Length from 0 to %d", int64(maxGetBytes))
 	}
@@ -136,11 +136,8 @@ func readBody(
 		sizeBytes = min(sizeBytes, max(byteRange.Length, 0))
 	}
 	data := bucket.Allocate(ctx, int(sizeBytes))
-	for offset := 0; offset < len(data); offset += transferBytes {
-		progress.advance()
-		if _, err := io.ReadFull(output.Body, data[offset:min(offset+transferBytes, len(data))]); err != nil {
-			return nil, fmt.Errorf("read a body of %d bytes: %w", len(data), err)
-		}
+	if _, err := io.ReadFull(output.Body, data); err != nil {
+		return nil, fmt.Errorf("read a body of %d bytes: %w", len(data), err)
 	}
 	return data, nil
 }
@@ -190,8 +187,14 @@ func (s *Store) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, e
 		})
 		return page, s.classifyError(err, 1)
 	}
+	pageCall := call[*s3.ListObjectsV2Output]{s.writeLane, 1, &s.counters.list, send}
 	for {
-		page, err := run(ctx, s, call[*s3.ListObjectsV2Output]{s.writeLane, 1, &s.counters.list, send})
+		page, err := run(ctx, s, pageCall)
+		// The caller's retry would begin at the first page, so a long listing might never end.
+		for count := 1; token != nil && isRetriable(ctx, err) && count < bucket.JobAttemptCount; count++ {
+			_ = task.Goroutines{}.Sleep(ctx, task.Goroutines{}.Jitter(pageRetryDelay))
+			page, err = run(ctx, s, pageCall)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -249,10 +252,13 @@ func (s *Store) Delete(ctx context.Context, keys []string) error {
 func (s *Store) deleteBatch(ctx context.Context, batch []types.ObjectIdentifier) ([]types.Error, error) {
 	send := func(ctx context.Context, _ *progress) ([]types.Error, error) {
 		output, err := s.sdk.Load().DeleteObjects(ctx, &s3.DeleteObjectsInput{
-			Bucket: &s.bucketName, Delete: &types.Delete{Objects: batch, Quiet: new(true)},
-		})
+			Bucket: &s.bucketName, Delete: &types.Delete{Objects: batch},
+		}, s3.WithAPIOptions(smithyhttp.AddContentChecksumMiddleware)) // Some stores accept only Content-MD5.
 		if err != nil {
 			return nil, s.classifyError(err, len(batch))
+		}
+		if err := checkDeleteResults(batch, output); err != nil {
+			return nil, err
 		}
 		var failures []types.Error
 		throttledCount := 0
@@ -271,4 +277,22 @@ func (s *Store) deleteBatch(ctx context.Context, batch []types.ObjectIdentifier)
 		return failures, nil
 	}
 	return run(ctx, s, call[[]types.Error]{s.writeLane, len(batch), &s.counters.delete, send})
+}
+
+// checkDeleteResults requires a result for each key, which S3 also gives for an absent one. S3 begins its 200
+// response before it deletes anything, and the SDK accepts a response that ends there.
+func checkDeleteResults(batch []types.ObjectIdentifier, output *s3.DeleteObjectsOutput) error {
+	hasResult := make(map[string]bool, len(batch))
+	for _, deleted := range output.Deleted {
+		hasResult[aws.ToString(deleted.Key)] = true
+	}
+	for _, failure := range output.Errors {
+		hasResult[aws.ToString(failure.Key)] = true
+	}
+	for _, object := range batch {
+		if key := aws.ToString(object.Key); !hasResult[key] {
+			return fmt.Errorf("the response to a batch delete has no result for %s", key)
+		}
+	}
+	return nil
 }

@@ -90,6 +90,9 @@ func TestWritesCarryLengthAndChecksum(t *testing.T) {
 				r.Method, r.ContentLength, r.Header)
 		}
 		w.Header().Set("ETag", `"etag"`)
+		if r.Method == http.MethodPost {
+			fmt.Fprint(w, "<DeleteResult><Deleted><Key>key</Key></Deleted></DeleteResult>")
+		}
 	})
 	_, err := store.Put(t.Context(), "key", []byte("data"), "")
 	if err := errors.Join(err, store.Delete(t.Context(), []string{"key"})); err != nil {

@@ -2,9 +2,11 @@ package s3store
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 )
 
 // httpClient sends the SDK's requests.
@@ -27,7 +29,7 @@ func newHTTPClient(transport *http.Transport, inFlightLimit int) *httpClient {
 	return &httpClient{http.Client{Transport: transport, CheckRedirect: checkRedirect}}
 }
 
-// Do sets two fields that the SDK leaves empty, and removes its wrappers from a payload.
+// Do sets two fields that the SDK leaves empty, removes its wrappers from a payload, and reports progress.
 func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
 	// Without a version, net/http sends the body without waiting for "100 Continue". An early 503 or
 	// 307 then reaches the caller as a connection reset.
@@ -37,7 +39,38 @@ func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
 		request.Body = body.newReader()
 		request.GetBody = func() (io.ReadCloser, error) { return body.newReader(), nil }
 	}
-	return c.Client.Do(request)
+	observed, isObserved := request.Context().Value(progressKey{}).(*progress)
+	if !isObserved {
+		return c.Client.Do(request)
+	}
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if secure, isSecure := info.Conn.(*tls.Conn); isSecure {
+			info.Conn = secure.NetConn()
+		}
+		if connection, isDirect := info.Conn.(directConnection); isDirect {
+			observed.attachSocket(connection.readSocketState)
+		}
+	}}
+	response, err := c.Client.Do(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	if err == nil {
+		observed.advance()
+		response.Body = observedBody{response.Body, observed}
+	}
+	return response, err
+}
+
+// observedBody reports each part of a response as progress.
+type observedBody struct {
+	io.ReadCloser
+	progress *progress
+}
+
+func (b observedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if count > 0 {
+		b.progress.advance()
+	}
+	return count, err
 }
 
 // checkRedirect follows one 307 from a plaintext endpoint, which is how the stand-in spreads its
@@ -62,4 +95,12 @@ func (c directConnection) ReadFrom(body io.Reader) (int64, error) {
 		}
 	}
 	return c.TCPConn.ReadFrom(body)
+}
+
+// Close discards the rest of a cancelled request, which the kernel would otherwise go on sending.
+func (c directConnection) Close() error {
+	if c.readSocketState().hasPendingBytes {
+		_ = c.SetLinger(0) // It fails only on a closed connection.
+	}
+	return c.TCPConn.Close()
 }

@@ -1,0 +1,92 @@
+package s3store_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/s3store"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
+)
+
+// A body of partCount parts takes 10 s, which exceeds the timeout for a stall.
+const partCount, partBytes, partInterval = 100, 2 << 10, 100 * time.Millisecond
+
+// openSlowMock has a small receive buffer, so that a body waits in the sender's socket as on a slow link.
+func openSlowMock(t *testing.T, handler http.HandlerFunc) *s3store.Store {
+	server := httptest.NewUnstartedServer(handler)
+	socket, err := server.Listener.(*net.TCPListener).SyscallConn()
+	if err == nil {
+		_ = socket.Control(func(fd uintptr) {
+			err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4*partBytes)
+		})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	server.Start()
+	t.Cleanup(server.Close)
+	return servertest.OpenStore(t,
+		s3store.Config{URL: "s3://qshard", Endpoint: server.URL, MinTailLatency: time.Millisecond})
+}
+
+func TestGetOutlastsTheTimeoutWhileItReceivesData(t *testing.T) {
+	t.Parallel()
+	store := openSlowMock(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", fmt.Sprint(partCount*partBytes))
+		for range partCount {
+			_, _ = w.Write(make([]byte, partBytes))
+			w.(http.Flusher).Flush()
+			time.Sleep(partInterval)
+		}
+	})
+	ctx := bucket.WithPriority(t.Context(), bucket.PriorityCheckpoint)
+	if _, err := store.Get(ctx, "key", bucket.Range{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestPutOutlastsTheTimeoutWhileItsSocketDrains(t *testing.T) {
+	t.Parallel()
+	store := openSlowMock(t, func(w http.ResponseWriter, r *http.Request) {
+		for range partCount {
+			_, _ = io.CopyN(io.Discard, r.Body, partBytes)
+			time.Sleep(partInterval)
+		}
+		w.Header().Set("ETag", `"etag"`)
+	})
+	ctx := bucket.WithPriority(t.Context(), bucket.PriorityCheckpoint)
+	if _, err := store.Put(ctx, "key", make([]byte, partCount*partBytes), ""); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCancelledPutStopsSending(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	socketErrors := make(chan error, 1)
+	store := openSlowMock(t, func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.CopyN(io.Discard, r.Body, 1)
+		connection, _, _ := w.(http.Hijacker).Hijack()
+		defer connection.Close()
+		cancel()
+		// An empty write sends nothing, but reports a reset.
+		err := connection.SetWriteDeadline(time.Now().Add(20 * time.Second))
+		for ; err == nil; time.Sleep(time.Millisecond) {
+			_, err = connection.Write(nil)
+		}
+		socketErrors <- err
+	})
+	_, _ = store.Put(bucket.WithPriority(ctx, bucket.PriorityCheckpoint), "key", make([]byte, partCount*partBytes), "")
+	if err := <-socketErrors; !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the server's connection ended with %v, expected a reset", err)
+	}
+}

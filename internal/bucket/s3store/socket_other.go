@@ -1,0 +1,5 @@
+//go:build !linux
+
+package s3store
+
+func (directConnection) readSocketState() socketState { return socketState{} }
