@@ -94,6 +94,7 @@ type Core struct {
 	warming    warming
 	reporter   reporter
 	monitor    monitor
+	stalls     stallDetector
 	shutdown   shutdown
 
 	// leaseStart is nil until the first read of the map. See checkLease.
@@ -294,13 +295,8 @@ func (c *Core) tick() {
 	// Ticks fall on multiples of the interval, so that longer intervals built on them do not drift.
 	c.nextTickAt = c.config.Executor.Now().Truncate(tickInterval) + tickInterval
 	c.tickGuard()
-	isStalled := c.stream.GetPendingAge() > controller.StallTimeout ||
-		c.controller.IsStalled() || c.guard.GetMapFault() != nil
-	if isStalled != c.peers.IsBucketStalled {
-		c.peers.IsBucketStalled, c.reporter.needsReport = isStalled, true
-		c.chooseTarget()
-	}
 	c.tickMonitor()
+	c.tickStallDetector()
 	c.peers.Tick()
 	clusterTimeMs := c.peers.GetClusterTimeMs()
 	c.host.Tick(clusterTimeMs)

@@ -114,7 +114,7 @@ func (c *Core) findLiveMember(watch watchFunc) (found clustermap.Incarnation) {
 		isEligible := member.Incarnation == c.self
 		if !isEligible && !c.isPredecessor(member) {
 			link := watch(member.Incarnation, member.Address)
-			isEligible = !link.IsSuspected() && (!link.IsBucketStalled() || c.peers.IsBucketStalled)
+			isEligible = !link.IsSuspected() && (!link.IsBucketStalled() || !c.stalls.mayReplaceStalled)
 		}
 		switch {
 		case found != 0:
@@ -192,7 +192,6 @@ func (c *Core) maybePollMap() {
 				c.config.Logger.Warn("reading the cluster map failed", "error", err)
 				return
 			}
-			c.controller.RecordBucketAccess()
 			c.adoptMap(stored)
 			s.mapReadAt = readStart.monotonic
 			c.maybeRenewLease(readStart)

@@ -22,7 +22,7 @@ import (
 const (
 	// planInterval batches the updates that can wait, because every node adopts every version.
 	planInterval = 250 * time.Millisecond
-	// StallTimeout is how long a node's writes to the bucket may fail before it says so.
+	// StallTimeout is how long a node's requests to the bucket may fail before it says so.
 	StallTimeout = 6 * time.Second
 )
 
@@ -80,9 +80,11 @@ type Controller struct {
 	pending *update
 	// failedVersion is that of the last swap that failed. It may still be applied, with nobody
 	// hearing of it, until another swap takes that version.
-	failedVersion                        uint64
-	swapError                            error
-	failingSwaps                         membership.Timer
+	failedVersion uint64
+	swapError     error
+	// unstoredSwaps runs from the first swap of the current map, until this process has long stopped trying.
+	unstoredSwaps                        membership.Timer
+	mayEvictStalled                      bool
 	lastPlanAt, lastStoreAt, lastDecayAt time.Duration
 }
 
@@ -114,6 +116,7 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	c.target.recordDepartures(now, current.Map)
 	previous := c.current.Map
 	c.current, c.isDue, c.batch = current, true, batch{}
+	c.unstoredSwaps.Update(now, false)
 	c.forgetStreams()
 	c.updateRegistrations(previous)
 	c.endPending()
@@ -122,13 +125,13 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 // IsActing reports whether the map names this process as the controller.
 func (c *Controller) IsActing() bool { return c.current.Controller == c.config.Self }
 
-// IsStalled reports whether map updates have been failing for long.
+// IsStalled reports whether this process has long been trying in vain to replace the current map.
 func (c *Controller) IsStalled() bool {
-	return c.failingSwaps.HasLasted(c.executor.Now(), StallTimeout)
+	return c.unstoredSwaps.HasLasted(c.executor.Now(), StallTimeout)
 }
 
-// RecordBucketAccess notes that a request for the map has succeeded.
-func (c *Controller) RecordBucketAccess() { c.failingSwaps.Update(c.executor.Now(), false) }
+// SetStallEviction says whether the bucket is known to work here, so that stalled members may be evicted.
+func (c *Controller) SetStallEviction(mayEvictStalled bool) { c.mayEvictStalled = mayEvictStalled }
 
 // ListFailures returns the map update and the checks of log streams whose last attempt failed.
 func (c *Controller) ListFailures() (failures []status.Failure) {
@@ -145,6 +148,9 @@ func (c *Controller) ListFailures() (failures []status.Failure) {
 func (c *Controller) Tick() {
 	c.expireReports()
 	c.decayLoads()
+	if now := c.executor.Now(); c.pending == nil && now-c.lastPlanAt > StallTimeout {
+		c.unstoredSwaps.Update(now, false)
+	}
 	c.maybeRenewRegistration()
 	c.isDue = true
 }
@@ -159,6 +165,7 @@ func (c *Controller) Advance(isCandidate bool) {
 	view := membership.View{
 		Now: c.executor.Now(), Map: c.current.Map, Supporters: c.ListReports(), IsHeard: c.config.Peers.IsRecentlyHeard,
 		GetStream: c.getStreamState, GetBucketSilence: c.getBucketSilence, LateTimeout: c.getLateTimeout(),
+		IsBucketUnconfirmed: !c.mayEvictStalled,
 	}
 	if !isCandidate && (c.IsActing() || !view.HasMajority()) {
 		c.members.ResetTimers()

@@ -74,6 +74,7 @@ func (c *Controller) startSwaps(u *update) {
 	if u.isUrgent {
 		runningCount = urgentSwapCount
 	}
+	c.unstoredSwaps.Update(c.executor.Now(), true)
 	for range runningCount {
 		c.executor.Spawn(func(ctx context.Context) func() {
 			stored, err := clustermap.Swap(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), u.next, expectedETag)
@@ -90,7 +91,6 @@ func (c *Controller) startSwaps(u *update) {
 }
 
 func (c *Controller) completeUpdate(u *update, stored clustermap.Stored) {
-	c.RecordBucketAccess()
 	if c.pending == u {
 		c.endPending()
 	}
@@ -128,7 +128,6 @@ func (c *Controller) failUpdate(u *update, err error) {
 	}
 	if u.next.Version > c.current.Version {
 		c.failedVersion, c.swapError = u.next.Version, err
-		c.failingSwaps.Update(c.executor.Now(), true)
 		c.config.Logger.Warn("updating the cluster map failed", "version", u.next.Version, "error", err)
 	}
 }

@@ -64,8 +64,9 @@ type BucketMonitor struct {
 	// now is the time of the last Tick, since tasks have no clock.
 	now     time.Duration
 	failing [methodCount][bucket.PriorityCount]*failingRequest
-	// gauges has that of PUT and that of GET.
-	gauges [methodGet + 1]latencyGauge
+	// These have that of PUT and that of GET.
+	gauges  [methodGet + 1]latencyGauge
+	outages [methodGet + 1]outageGauge
 	// observedUntil is observationPeriod after the last RenewConfirmation.
 	observedUntil time.Duration
 }
@@ -126,6 +127,9 @@ func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key s
 	if isMeasured(method, priority) && (isAnswered || ctx.Err() == nil) {
 		m.gauges[method].record(sentAt, m.now, isAnswered)
 	}
+	if method <= methodGet && (isAnswered || ctx.Err() == nil && !bucket.IsQueueTimeout(err)) {
+		m.recordOutcome(method, priority, sentAt, isAnswered)
+	}
 	switch failing := m.failing[method][priority]; {
 	case isAnswered:
 		if failing != nil && failing.key == key {
@@ -169,6 +173,7 @@ func (m *BucketMonitor) Tick() {
 	defer m.mutex.Unlock()
 	m.now = m.executor.Now()
 	m.probeSlowMethods()
+	m.probeFailingMethods()
 	for method := range methodCount {
 		for priority, failing := range m.failing[method] {
 			if failing != nil && !failing.isRetrying && m.now-failing.lastFailedAt >= retryDelay {

@@ -85,8 +85,9 @@ func (g linkGraph) removeMember(member clustermap.Incarnation) {
 func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 	broken, slow, stalled := d.buildLinkGraphs()
 	faulty := d.coverLinks(broken, 1)
-	// If half of the members cannot write to the bucket, the fault is at its end.
-	if 2*len(stalled) >= len(d.Supporters) {
+	brokenCover := slices.Clone(faulty)
+	// If most members cannot use the bucket, the fault is at its end. One member could not replace the others.
+	if workingCount := d.Supporters.CountMembers(d.Map) - len(stalled); workingCount < max(len(stalled), 2) {
 		d.stallsIgnoredUntil = d.Now + stallEvictionDelay
 	}
 	if d.Now < d.stallsIgnoredUntil {
@@ -112,8 +113,9 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 		}
 		h.faulty.Update(d.Now, d.isUp(member))
 		h.lastFaultyAt = d.Now
-		if h.faulty.HasLasted(d.Now, evictionDelay) ||
-			slices.Contains(stalled, member) && h.faulty.HasLasted(d.Now, stallEvictionDelay) {
+		isStalled := slices.Contains(stalled, member)
+		if h.faulty.HasLasted(d.Now, evictionDelay) && (!isStalled || slices.Contains(brokenCover, member)) ||
+			h.faulty.HasLasted(d.Now, stallEvictionDelay) && isStalled && !d.IsBucketUnconfirmed {
 			h.wasEvicted, d.next.FindMember(member).IsQuarantined = true, true
 			d.setState(member, clustermap.Down, "its links to peers or to the bucket are broken or slow")
 		}
@@ -168,7 +170,7 @@ func (d *decider) buildLinkGraphs() (broken, slow linkGraph, stalled []clusterma
 			add(slow, hasRoles, report.Sender, receiver)
 		}
 		d.getHistory(report.Sender).links.sampleWriteRate(report)
-		if report.IsBucketStalled {
+		if report.IsBucketStalled && d.Map.FindMember(report.Sender) != nil {
 			stalled = append(stalled, report.Sender)
 		}
 	}

@@ -56,6 +56,8 @@ type View struct {
 	// GetBucketSilence returns for how long a member that is down has not renewed its registration,
 	// while this process could renew its own.
 	GetBucketSilence func(clustermap.Incarnation) time.Duration
+	// IsBucketUnconfirmed says that the members' stalls may be the bucket's fault.
+	IsBucketUnconfirmed bool
 }
 
 // StreamState says whether a log stream ends in a seal, and whether its segments are deleted.

@@ -83,6 +83,16 @@ func (s Set) Find(sender clustermap.Incarnation) *Received {
 	return nil
 }
 
+// CountMembers counts the senders that are in m.
+func (s Set) CountMembers(m *clustermap.Map) (count int) {
+	for _, report := range s {
+		if m.FindMember(report.Sender) != nil {
+			count++
+		}
+	}
+	return count
+}
+
 // IndexShards returns, for each shard of m, its current owner's report about its current epoch, or nil.
 func (s Set) IndexShards(m *clustermap.Map) []*Shard {
 	indexed := make([]*Shard, len(m.Shards))

@@ -127,6 +127,11 @@ func (t *Table) ListLate() (late []clustermap.Incarnation) {
 	return late
 }
 
+// HasStalledPeer reports whether a connected peer says that it cannot use the bucket.
+func (t *Table) HasStalledPeer() bool {
+	return slices.ContainsFunc(t.links, func(link *Link) bool { return link.IsConnected() && link.IsBucketStalled() })
+}
+
 // TakeChange reports whether any peer's reachability has changed since the last call.
 func (t *Table) TakeChange() bool {
 	hasChanged := t.hasChanged

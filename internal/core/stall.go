@@ -1,0 +1,34 @@
+package core
+
+import (
+	"github.com/wuhollow/qshard/internal/control/controller"
+	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+)
+
+// stallDetector judges this node's link to the bucket. A stalled node loses its roles only to one that has
+// seen the bucket work, since an idle node does not notice an outage.
+type stallDetector struct {
+	// slowFlushes must last for a second slow flush, because any short outage causes one.
+	slowFlushes membership.Timer
+	// mayReplaceStalled says that a peer is stalled while the bucket works for this node.
+	mayReplaceStalled bool
+}
+
+func (c *Core) tickStallDetector() {
+	s, now := &c.stalls, c.config.Executor.Now()
+	s.slowFlushes.Update(now, c.stream.IsTooSlow())
+	isStalled := max(c.stream.GetPendingAge(), c.monitor.bucket.GetOutageDuration()) > controller.StallTimeout ||
+		s.slowFlushes.HasLasted(now, logstream.PlannedDeadline) ||
+		c.controller.IsStalled() || c.guard.GetMapFault() != nil
+	hasStalledPeer := c.peers.HasStalledPeer()
+	if hasStalledPeer && !isStalled {
+		c.monitor.bucket.RenewConfirmation(nil)
+	}
+	mayReplaceStalled := hasStalledPeer && !isStalled && c.monitor.bucket.IsWorking()
+	if isStalled != c.peers.IsBucketStalled || mayReplaceStalled != s.mayReplaceStalled {
+		c.peers.IsBucketStalled, s.mayReplaceStalled, c.reporter.needsReport = isStalled, mayReplaceStalled, true
+		c.controller.SetStallEviction(mayReplaceStalled)
+		c.chooseTarget()
+	}
+}

@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+// bucketFault is a lasting fault of the requests with method, or of all.
+type bucketFault struct {
+	method   Method
+	action   Action
+	holdTime time.Duration
+}
+
+var bucketFaults = map[string]bucketFault{
+	"PUTs fail":         {MethodPut, Drop, 0},
+	"GETs fail":         {MethodGet, Drop, 0},
+	"requests hang":     {"", Hang, 8 * time.Second},
+	"requests are slow": {"", HoldReply, 5 * time.Second},
+}
+
+func (s *scenario) injectBucketFault(fault bucketFault, processes ...*Process) *interception {
+	rule := s.matchRequests(fault.action, func(request *BucketRequest) bool {
+		return slices.Contains(processes, request.Process) && (fault.method == "" || request.Method == fault.method)
+	})
+	rule.drawHoldTime = func() time.Duration { return fault.holdTime }
+	return rule
+}
+
+func runWithEachBucketFault(t *testing.T, script func(*scenario, bucketFault)) {
+	t.Parallel()
+	for name, fault := range bucketFaults {
+		t.Run(name, func(t *testing.T) { runScenario(t, NewSettings(6), func(s *scenario) { script(s, fault) }) })
+	}
+}
+
+// writeUntil reports whether condition holds within timeout, while a client keeps writing.
+func (s *scenario) writeUntil(timeout time.Duration, condition func() bool) bool {
+	return s.pollUntil(timeout, func() bool {
+		s.client.Start(s.newProbe(0), time.Second)
+		return condition()
+	})
+}
+
+func TestScenarioIdleControllerWithBucketFaultDelaysNoFailover(t *testing.T) {
+	runWithEachBucketFault(t, func(s *scenario, fault bucketFault) {
+		if s.GetController() == s.owner {
+			s.owner.Node.Restart()
+			s.RunFor(stepTimeout)
+		}
+		s.injectBucketFault(fault, s.GetController())
+		s.RunFor(10 * time.Second)
+		s.GetOwner(0).Crash()
+		s.RequireWritable()
+	})
+}
+
+func TestScenarioOwnerWithBucketFaultIsEvicted(t *testing.T) {
+	runWithEachBucketFault(t, func(s *scenario, fault bucketFault) {
+		s.injectBucketFault(fault, s.owner)
+		isUp := func() bool { return s.GetMap().GetState(s.owner.Incarnation) == clustermap.Up }
+		// Without reads, the owner's first GET is its next check of the map.
+		s.require(s.writeUntil(20*time.Second, func() bool { return !isUp() }), "the owner's eviction")
+		s.require(!s.writeUntil(2*FailoverDeadline, isUp), "the owner to stay down")
+		s.put("key", "value")
+	})
+}
+
+func TestScenarioHalfOfNodesWithoutBucketAreEvicted(t *testing.T) {
+	runScenario(t, NewSettings(6), func(s *scenario) {
+		replicas := []*Process{s.owner, s.first, s.second}
+		s.injectBucketFault(bucketFaults["PUTs fail"], replicas...)
+		// All three are stalled before the first can be evicted.
+		outage := s.injectBucketFault(bucketFaults["PUTs fail"], s.processes...)
+		s.put("key", "value")
+		s.RunFor(FailoverDeadline)
+		outage.Remove()
+		s.RequireWritable()
+	})
+}
+
+func TestScenarioFaultOfWholeBucketEvictsNobody(t *testing.T) {
+	runWithEachBucketFault(t, func(s *scenario, fault bucketFault) {
+		outage, controller := s.injectBucketFault(fault, s.processes...), s.GetController()
+		s.After(2*FailoverDeadline, outage.Remove)
+		s.require(!s.writeUntil(stepTimeout, func() bool {
+			return countDownMembers(s.Cluster) > 0 || s.GetController() != controller
+		}), "no eviction and no new controller")
+	})
+}
