@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/bucketguard"
 	"github.com/wuhollow/qshard/internal/core/peer"
 )
 
@@ -31,11 +32,25 @@ type guardedNetwork struct {
 func (n guardedNetwork) Dial(to clustermap.Incarnation, address string) {
 	n.core.VerifyPeer(to, func(err error) {
 		if err != nil {
-			n.core.HandleDialResult(to, errors.Is(err, clustermap.ErrUnregistered), 0)
+			isUnregistered := errors.Is(err, clustermap.ErrUnregistered)
+			n.core.HandleDialResult(to, isUnregistered, 0)
+			if isUnregistered {
+				n.core.handleUnregisteredSuccessor(address)
+			}
 			return
 		}
 		n.Network.Dial(to, address)
 	})
+}
+
+// handleUnregisteredSuccessor follows the discovery that a process of this cluster, but of another bucket, runs at
+// a member's address. Only a process that reaches no member looks there, so its bucket is an earlier copy.
+func (c *Core) handleUnregisteredSuccessor(address string) {
+	for index := range c.current.Members {
+		if member := &c.current.Members[index]; member.Address == address && !c.isAdmitted {
+			c.HandleIncompatiblePeer(member.Incarnation, bucketguard.ErrOtherBucket)
+		}
+	}
 }
 
 // tickGuard lets idle nodes learn of a map fault from the controller, which reads the map even when idle.

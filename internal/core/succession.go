@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/controller"
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -19,8 +20,7 @@ const (
 	standbyCount  = 2
 	standbyGrowth = 4
 
-	pollInterval           = time.Second
-	controllerPollInterval = 4 * time.Second
+	pollInterval = time.Second
 )
 
 // succession decides whom this node watches, and to whom it reports.
@@ -176,7 +176,7 @@ func (c *Core) maybePollMap() {
 			s.nextPollAt = now + c.config.Executor.Jitter(pollInterval)
 			return
 		}
-		interval = controllerPollInterval
+		interval = controller.PollInterval
 	}
 	s.isPolling = true
 	readStart := c.readClocks()

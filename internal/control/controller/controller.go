@@ -118,7 +118,12 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	c.current, c.isDue, c.batch = current, true, batch{}
 	c.unstoredSwaps.Update(now, false)
 	c.forgetStreams()
-	c.updateRegistrations(previous)
+	// Silence counts toward a declaration only if no map since its start can have renewed the member's lease.
+	if c.IsActing() && current.Version > previous.Version+1 || current.Controller != previous.Controller {
+		clear(c.liveness.registrations)
+	}
+	c.updateRegistrations()
+	c.observeChallenge(previous)
 	c.endPending()
 }
 
@@ -151,6 +156,7 @@ func (c *Controller) Tick() {
 	if now := c.executor.Now(); c.pending == nil && now-c.lastPlanAt > StallTimeout {
 		c.unstoredSwaps.Update(now, false)
 	}
+	c.updateRegistrations()
 	c.maybeRenewRegistration()
 	c.isDue = true
 }
@@ -165,7 +171,7 @@ func (c *Controller) Advance(isCandidate bool) {
 	view := membership.View{
 		Now: c.executor.Now(), Map: c.current.Map, Supporters: c.ListReports(), IsHeard: c.config.Peers.IsRecentlyHeard,
 		GetStream: c.getStreamState, GetBucketSilence: c.getBucketSilence, LateTimeout: c.getLateTimeout(),
-		IsBucketUnconfirmed: !c.mayEvictStalled,
+		IsBucketUnconfirmed: !c.mayEvictStalled, IsChallengeUnanswered: c.isChallengeUnanswered(),
 	}
 	if !isCandidate && (c.IsActing() || !view.HasMajority()) {
 		c.members.ResetTimers()
@@ -173,6 +179,7 @@ func (c *Controller) Advance(isCandidate bool) {
 		return
 	}
 	if !c.members.MayAct(view) {
+		c.maybeChallenge()
 		return
 	}
 	decision := c.members.Decide(view)

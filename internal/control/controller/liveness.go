@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/placement"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
@@ -15,6 +16,8 @@ import (
 // delays a declaration as much as it delays the proof. See journal/automatic-declaration.md.
 const (
 	renewalInterval = time.Second
+	// A member counts as running until it has missed renewals for maxRenewalGap.
+	maxRenewalGap = 3 * renewalInterval
 	// A process that has not joined after joinerRenewalDelay renews too, so that no sweep deletes its registration.
 	joinerRenewalDelay = logstream.SweepInterval / 2
 	// MinDeclareDeadAfter covers a process's next poll of the map and its first renewal.
@@ -23,9 +26,11 @@ const (
 
 // liveness has this process's renewals, and what it has read of those of the members that are down.
 type liveness struct {
-	etag          string
-	renewalCount  uint64
-	isRenewing    bool
+	etag         string
+	renewalCount uint64
+	isRenewing   bool
+	// answersUntil ends the renewals that answer a challenge.
+	answersUntil  time.Duration
 	nextRenewalAt time.Duration
 	registrations map[clustermap.Incarnation]*registration
 	// unused is the result of the last sweep, which ended at sweptAt.
@@ -38,10 +43,15 @@ type liveness struct {
 type registration struct {
 	clustermap.Registration
 	isReading bool
+	// wasActive says that the process showed a sign of life when this silence began, and isChallenged that
+	// a challenge preceded it.
+	wasActive, isChallenged bool
 	// readCount reads have found this version. The first ended at firstReadAt, and the last began at lastReadAt.
 	readCount               int
 	firstReadAt, lastReadAt time.Duration
 }
+
+func (r *registration) restartSilence(now time.Duration) { r.readCount, r.firstReadAt = 1, now }
 
 // getSilence returns for how long r, which may be nil, has not been renewed.
 func (r *registration) getSilence() time.Duration {
@@ -66,25 +76,39 @@ func (c *Controller) getBucketSilence(member clustermap.Incarnation) time.Durati
 	return silence
 }
 
-// isWatchingRegistration reports whether this process may come to declare member dead.
-func (c *Controller) isWatchingRegistration(member clustermap.Incarnation) bool {
-	return c.config.DeclareDeadAfter > 0 && c.IsActing() && c.current.GetState(member) == clustermap.Down
+// listRenewing returns placement.Input.Renewing.
+func (c *Controller) listRenewing() (members []clustermap.Incarnation) {
+	for member, known := range c.liveness.registrations {
+		if known.wasActive && known.getSilence() < maxRenewalGap && c.current.GetState(member) == clustermap.Down {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
-// updateRegistrations follows the map after previous.
-func (c *Controller) updateRegistrations(previous *clustermap.Map) {
+// updateRegistrations chooses those to read: of the members that this process may come to declare dead, or may
+// need answers from without having a majority, or of the controller that it challenges.
+func (c *Controller) updateRegistrations() {
 	registrations := c.liveness.registrations
-	if c.current.Version > previous.Version+1 {
-		clear(registrations) // A member may have been up, and renewed its lease, in a map between.
+	watchesDown := c.IsActing() &&
+		(c.config.DeclareDeadAfter > 0 || !placement.HasMajority(c.current.Map, c.ListReports()))
+	isWatched := func(member clustermap.Incarnation) bool {
+		return watchesDown && c.current.GetState(member) == clustermap.Down ||
+			c.members.NeedsChallenge() && member == c.current.Controller
 	}
 	maps.DeleteFunc(registrations, func(member clustermap.Incarnation, _ *registration) bool {
-		return !c.isWatchingRegistration(member)
+		return !isWatched(member)
 	})
+	if !watchesDown && !c.members.NeedsChallenge() {
+		return
+	}
 	for index := range c.current.Members {
-		member := c.current.Members[index].Incarnation
-		if c.isWatchingRegistration(member) && registrations[member] == nil {
+		if member := c.current.Members[index].Incarnation; isWatched(member) && registrations[member] == nil {
 			registrations[member] = &registration{}
 		}
+	}
+	if c.members.NeedsChallenge() && registrations[c.current.Controller] == nil {
+		registrations[c.current.Controller] = &registration{} // It need not be a member.
 	}
 }
 
@@ -93,7 +117,7 @@ func (c *Controller) updateRegistrations(previous *clustermap.Map) {
 func (c *Controller) maybeRenewRegistration() {
 	l, now := &c.liveness, c.executor.Now()
 	isNeeded := len(l.registrations) > 0 || c.current.GetState(c.config.Self) == clustermap.Down ||
-		c.GetLeaseDuration() > 0 && l.etag == "" ||
+		c.GetLeaseDuration() > 0 && l.etag == "" || now < l.answersUntil ||
 		c.current.FindMember(c.config.Self) == nil && now-c.startedAt >= joinerRenewalDelay
 	if l.isRenewing || now < l.nextRenewalAt || !isNeeded {
 		return
@@ -132,7 +156,8 @@ func (c *Controller) maybeReadRegistration(member clustermap.Incarnation) {
 			case err != nil:
 				c.config.Logger.Warn("reading a registration failed", "incarnation", member, "error", err)
 			case known.readCount == 0 || found != known.Registration:
-				*known = registration{Registration: found, readCount: 1, firstReadAt: c.executor.Now()}
+				*known = registration{Registration: found, wasActive: known.readCount > 0}
+				known.restartSilence(c.executor.Now())
 			default:
 				known.readCount, known.lastReadAt = known.readCount+1, startedAt
 			}

@@ -24,7 +24,7 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 	base := c.current
 	u := &update{
 		next: base.Clone(), reports: view.Supporters, recentReports: slices.Clone(c.reports),
-		reasons: decision.Reasons, loads: slices.Clone(c.loads),
+		reasons: decision.Reasons, loads: slices.Clone(c.loads), renewing: c.listRenewing(),
 		timeMs: c.config.GetWallTimeMs(), clusterTimeMs: c.config.Peers.GetClusterTimeMs(),
 		isUrgent: isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
 	}

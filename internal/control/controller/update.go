@@ -29,6 +29,7 @@ type update struct {
 	startedAt             time.Duration
 	// See placement.Input.
 	reports, recentReports        nodereport.Set
+	renewing                      []clustermap.Incarnation
 	loads                         []float64
 	isAwaitingNodes, hasNewTarget bool
 	// targetNodes are the nodes that the target must have. shouldPropose asks for a target for the present loads.
@@ -69,7 +70,7 @@ func (u *update) plan() {
 	}
 	u.hasChanges = u.hasChanges || u.hasNewTarget
 	input := placement.Input{
-		Map: u.next, Reports: u.reports, RecentReports: u.recentReports, Loads: u.loads,
+		Map: u.next, Reports: u.reports, RecentReports: u.recentReports, Loads: u.loads, Renewing: u.renewing,
 		IsAwaitingNodes: u.isAwaitingNodes, HasNewInput: u.isUrgent || u.hasNewTarget,
 	}
 	for index := range u.next.Shards {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 )
 
 const (
@@ -59,19 +60,44 @@ func interleaveDomains(members []*clustermap.Member, getDomain func(*clustermap.
 // more supporters than there are other live members acts at once. Any other leaves the map to a
 // controller that has marked it down, and first waits if a larger side can exist. Between equal
 // sides, the compare-and-swap decides.
+//
+// No controller can mark down a process that it has never heard. Without a majority, such a process must
+// therefore find out that no controller runs. See NeedsChallenge.
 func (t *Tracker) MayAct(view View) bool {
-	lead := len(view.Supporters) - view.countNonSupporters()
+	otherCount := view.countNonSupporters()
+	lead := len(view.listVoters()) - otherCount
 	t.updateSilences(view)
 	t.inMinority.Update(view.Now, lead <= 0)
 	isExcluded := view.Map.GetState(t.self) == clustermap.Down && !view.hasEnded(view.Map.Controller, view.listEnded())
 	isElected := lead > 0 || !isExcluded && (lead == 0 || t.inMinority.HasLasted(view.Now, minorityDelay))
+	reliesOnJoiners := view.Map.FindMember(t.self) == nil || isExcluded && len(view.Supporters) > otherCount
+	t.needsChallenge = lead <= 0 && otherCount > 0 && reliesOnJoiners && view.Map.Controller != t.self
+	if t.needsChallenge {
+		isElected = view.IsChallengeUnanswered
+	}
 	return isElected && !t.isOutageGrowing(view)
+}
+
+// NeedsChallenge reports whether the last result of MayAct depended on View.IsChallengeUnanswered.
+func (t *Tracker) NeedsChallenge() bool { return t.needsChallenge }
+
+// listVoters returns the supporters that stand for a node of the map: its members, and the new processes
+// of nodes whose last one has ended or is down.
+func (v View) listVoters() nodereport.Set {
+	ended := v.listEnded()
+	return slices.DeleteFunc(slices.Clone(v.Supporters), func(report nodereport.Received) bool {
+		if isMember := v.Map.FindMember(report.Sender) != nil; isMember || report.Join == nil {
+			return !isMember
+		}
+		previous := v.Map.FindNode(report.Join.ID)
+		return previous == nil || previous.State == clustermap.Up && !v.hasEnded(previous.Incarnation, ended)
+	})
 }
 
 // HasMajority lets a process succeed a controller that it still hears, but most members do not. A
 // slow link can deliver the frames of a failed controller for as long as they were queued.
 func (v View) HasMajority() bool {
-	return len(v.Supporters) > 0 && len(v.Supporters) > v.countNonSupporters()
+	return len(v.Supporters) > 0 && len(v.listVoters()) > v.countNonSupporters()
 }
 
 // countNonSupporters counts the members that are up, and that neither support this process nor have ended.

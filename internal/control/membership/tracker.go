@@ -58,6 +58,8 @@ type View struct {
 	GetBucketSilence func(clustermap.Incarnation) time.Duration
 	// IsBucketUnconfirmed says that the members' stalls may be the bucket's fault.
 	IsBucketUnconfirmed bool
+	// IsChallengeUnanswered says that the map's controller has not responded through the bucket, and has no successor.
+	IsChallengeUnanswered bool
 }
 
 // StreamState says whether a log stream ends in a seal, and whether its segments are deleted.
@@ -81,6 +83,7 @@ type Tracker struct {
 	inMinority, growingOutage Timer
 	silences                  silences
 	stallsIgnoredUntil        time.Duration
+	needsChallenge            bool
 }
 
 // history is what a Tracker remembers of a member beyond the map.
@@ -101,7 +104,7 @@ func NewTracker(self clustermap.Incarnation, declareDeadAfter time.Duration) *Tr
 
 // ResetTimers is for a process that is no longer a candidate, and so stops observing.
 func (t *Tracker) ResetTimers() {
-	t.inMinority, t.growingOutage = Timer{}, Timer{}
+	t.inMinority, t.growingOutage, t.needsChallenge = Timer{}, Timer{}, false
 	clear(t.histories)
 	clear(t.silences.startTimes)
 }
@@ -178,7 +181,7 @@ func (d *decider) setState(incarnation clustermap.Incarnation, state clustermap.
 func (t *Tracker) countSuspicions(view View) map[clustermap.Incarnation]int {
 	votes := map[clustermap.Incarnation]int{}
 	canVote := func(report nodereport.Received) bool {
-		return report.Sender == t.self || view.Map.GetState(report.Sender) != clustermap.Down
+		return report.Sender == t.self || view.Map.GetState(report.Sender) == clustermap.Up
 	}
 	for _, report := range view.Supporters {
 		for _, member := range report.Suspected {
@@ -292,7 +295,7 @@ func (d *decider) hasHalfOfNodes() bool {
 			otherCount++
 		}
 	}
-	return len(d.Supporters) >= max(otherCount, 2)
+	return len(d.listVoters()) >= max(otherCount, 2)
 }
 
 // isFlapping reports whether a node that returns now must be quarantined. At most a third of the

@@ -22,6 +22,8 @@ type Input struct {
 	Map *clustermap.Map
 	// Reports is from the nodes that the controller hears. RecentReports also has those that have just failed.
 	Reports, RecentReports nodereport.Set
+	// Renewing lists members that are down, but are known to run and to reach the bucket.
+	Renewing []clustermap.Incarnation
 	// Loads has each shard's requests a second.
 	Loads []float64
 	// IsAwaitingNodes says that absent nodes are expected at any moment, as in a cold start.
@@ -80,7 +82,7 @@ type configPlanner struct {
 	// blockedCount counts the moves that wait only for room on their next owner, unless isExchanging admits them.
 	// inactiveCount counts the shards that get their goal after a recovery.
 	blockedCount, inactiveCount int
-	isExchanging                bool
+	isExchanging, hasMajority   bool
 }
 
 // PlanConfigs returns the next step of each shard toward the target, in shard order. A repair
@@ -104,7 +106,7 @@ func PlanConfigs(input Input) Plan {
 func newConfigPlanner(input Input) *configPlanner {
 	m := input.Map
 	p := &configPlanner{
-		Input: input, selector: newSelector(m, input.Loads),
+		Input: input, selector: newSelector(m, input.Loads), hasMajority: HasMajority(m, input.Reports),
 		handoffCounts: make([]int, len(m.Members)), actingCounts: make([]int, len(m.Members)),
 	}
 	p.memberLoads = newMemberLoads(input.Loads, len(m.Members), p.stableCount)
@@ -334,8 +336,9 @@ func (p *configPlanner) replaceOverloadedOwner(s *shardState, replicas nodeSet) 
 
 // mayStartEpoch keeps a controller on the small side of a partition from disturbing the shards that
 // it could not recover. On the large side, the new epoch makes cut-off replicas answer through the bucket.
+// So it does if they have seen this controller's map and left it in place, which a larger side would not.
 func (p *configPlanner) mayStartEpoch(s *shardState) bool {
-	return p.hasMajority() || p.Reports.CanRecover(p.Map, s.LastActive())
+	return p.hasMajority || p.Reports.CanRecover(p.Map, s.LastActive(), p.Renewing...)
 }
 
 // isPromotion implements Change.IsPromotion. A controller without a majority may be the one that is cut off.
@@ -343,10 +346,13 @@ func (p *configPlanner) isPromotion(s *shardState, owner int) bool {
 	if p.isServing(s.current.replicas[0]) || !s.Current().IsActive || !p.holdsLog(s, owner) {
 		return false
 	}
-	return p.hasMajority() && p.rankDistance(s, owner) == 0 && p.Reports.CanRecover(p.Map, s.Current())
+	return p.hasMajority && p.rankDistance(s, owner) == 0 && p.Reports.CanRecover(p.Map, s.Current())
 }
 
-func (p *configPlanner) hasMajority() bool { return 2*len(p.Reports) > len(p.Map.Target.Nodes) }
+// HasMajority reports whether the members in reports outnumber half of the target's nodes.
+func HasMajority(m *clustermap.Map, reports nodereport.Set) bool {
+	return 2*reports.CountMembers(m) > len(m.Target.Nodes)
+}
 
 // chooseSuccessor returns the owner if it has survived, and otherwise the follower that can serve
 // soonest. Among those with the whole log, that is the target's successor, whose cache is warm.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -188,6 +189,13 @@ func TestControllerNoticesTakeoverByIsolatedProcess(t *testing.T) {
 	c.DeclareDead(previous, time.Minute)
 	c.RunFor(10 * time.Second)
 	c.Isolate(isolated)
+	// The process takes the map only if its challenge gets no answer.
+	c.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Process.Node != isolated && strings.HasPrefix(request.Key, clustermap.RegistrationKeyPrefix) {
+			return Drop
+		}
+		return Pass
+	})
 	joiner := isolated.Restart()
 	if !c.RunUntil(FailoverDeadline, func() bool { return c.GetMap().Controller == joiner.Incarnation }) {
 		t.Fatal("the isolated process did not take the map")

@@ -1,0 +1,69 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+// A new process that reaches no member cannot tell a cold start from its own isolation. It asks through the
+// bucket: it stores a challenge, which is a new version of the map without any change. A running controller
+// reads that, and answers by renewing its registration. Running members would replace one that cannot.
+// See journal/unreachable-new-nodes-evict-cluster.md.
+const (
+	// PollInterval is the most time between two reads of the map by the controller.
+	PollInterval = 4 * time.Second
+	// challengeTimeout covers the controller's next read of the map and its first renewal.
+	challengeTimeout = PollInterval + 3*time.Second
+	// challengeInterval separates a sign of life from the next challenge.
+	challengeInterval = 3 * time.Second
+)
+
+// isChallenge also matches the rare updates that change no role, which cost a few needless renewals.
+func isChallenge(previous, next *clustermap.Map) bool {
+	return previous.Version != next.Version && previous.Controller == next.Controller &&
+		slices.Equal(previous.Members, next.Members) &&
+		slices.EqualFunc(previous.Shards, next.Shards, func(a, b clustermap.Shard) bool {
+			return a.DurableEpoch == b.DurableEpoch && slices.Equal(a.Configs, b.Configs)
+		})
+}
+
+// observeChallenge follows the map after previous. Any process's challenge serves all that wait for an answer.
+func (c *Controller) observeChallenge(previous *clustermap.Map) {
+	switch known := c.liveness.registrations[c.current.Controller]; {
+	case c.IsActing():
+		// One renewal could precede the first read by a process that adopts the challenge late.
+		if isChallenge(previous, c.current.Map) {
+			c.liveness.answersUntil = c.executor.Now() + challengeTimeout
+		}
+	case known == nil || known.readCount == 0:
+	case !isChallenge(previous, c.current.Map):
+		known.isChallenged, known.wasActive = false, true
+		known.restartSilence(c.executor.Now())
+	case !known.isChallenged:
+		known.isChallenged = true
+		known.restartSilence(c.executor.Now())
+	}
+}
+
+// maybeChallenge first waits for a read of the controller's registration, with which to compare later ones.
+func (c *Controller) maybeChallenge() {
+	known, now := c.liveness.registrations[c.current.Controller], c.executor.Now()
+	if !c.members.NeedsChallenge() || known == nil || known.readCount == 0 || known.isChallenged ||
+		known.wasActive && known.getSilence() < challengeInterval || c.pending != nil || now-c.lastPlanAt < planInterval {
+		return
+	}
+	if known.wasActive {
+		c.config.Logger.Warn("the cluster is running, but this node reaches none of its members; " +
+			"check the network, --credentials-dir and --id")
+	}
+	c.pending = &update{next: c.current.Clone(), startedAt: now}
+	c.pending.next.Version++
+	c.startSwaps(c.pending)
+}
+
+func (c *Controller) isChallengeUnanswered() bool {
+	known := c.liveness.registrations[c.current.Controller]
+	return known.getSilence() >= challengeTimeout && known.isChallenged
+}

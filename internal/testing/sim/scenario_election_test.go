@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/bucketguard"
+	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
+)
+
+// startExtraNode starts a node at a new address. It is on the same side of every partition as neighbor.
+func (s *scenario) startExtraNode(id string, neighbor *Node, store *objectStore) *Process {
+	n := *neighbor
+	n.ID, n.address = id, fmt.Sprint("extra:", len(s.byIncarnation))
+	n.bucket, n.Disk = store, new(cachetest.FileSystem)
+	return n.startProcess()
+}
+
+func TestScenarioUnreachableJoinersMarkNoMemberDown(t *testing.T) {
+	t.Parallel()
+	for name, ids := range map[string][]string{
+		"one new node": {"x"}, "three new nodes": {"x", "y", "z"}, "duplicate ID": {"n1"}, "restarted node": {"n3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, NewSettings(4), func(s *scenario) {
+				members, isolated := s.Nodes[:3], s.Nodes[3]
+				isolated.Process.Stop()
+				s.waitUntil("the stop", isolated.Process.IsEnded)
+				s.isolate(isolated.Process)
+				for _, id := range ids {
+					defer s.startExtraNode(id, isolated, &s.bucket).Crash()
+				}
+				s.require(!s.RunUntil(stepTimeout, func() bool {
+					return slices.ContainsFunc(members, func(n *Node) bool {
+						return s.GetMap().GetState(n.Process.Incarnation) != clustermap.Up
+					})
+				}), "every member to stay up")
+			})
+		})
+	}
+}
+
+func TestScenarioPartitionWithoutMajorityLeavesNoShardWaiting(t *testing.T) {
+	t.Parallel()
+	for _, groupSize := range []int{2, 3} {
+		t.Run(fmt.Sprint("groups of ", groupSize), func(t *testing.T) {
+			settings := NewSettings(6)
+			settings.ShardCount, settings.InSyncRatio = 12, 0
+			runScenario(t, settings, func(s *scenario) {
+				s.RequireWritable()
+				for group := range slices.Chunk(s.processes, groupSize) {
+					s.isolate(group...)
+				}
+				s.waitUntil("a member down", func() bool { return countDownMembers(s.Cluster) > 0 })
+				s.RunFor(FailoverDeadline / 3)
+				s.requireWritable(s.listShards(), FailoverDeadline/3)
+			})
+		})
+	}
+}
+
+func TestScenarioNodeOnCopyFromBeforeRestartExits(t *testing.T) {
+	runScenario(t, NewSettings(4), func(s *scenario) {
+		copied := newObjectStore()
+		copied.objects, copied.keys = maps.Clone(s.bucket.objects), s.ListKeys("")
+		s.restartFromBucket()
+		s.RequireReady()
+		p := s.startExtraNode("n0", s.Nodes[0], &copied)
+		s.waitUntil("the exit", p.IsEnded)
+		s.require(errors.Is(p.ExitErr, bucketguard.ErrOtherBucket), "ErrOtherBucket, but got %v", p.ExitErr)
+	})
+}
