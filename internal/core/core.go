@@ -199,6 +199,11 @@ func (c *Core) HandleDialResult(to clustermap.Incarnation, isRefused bool, succe
 	c.peers.HandleDialResult(to, isRefused, successor)
 }
 
+// HandleProbeResult ends a peer.Network.Probe.
+func (c *Core) HandleProbeResult(to clustermap.Incarnation, isReached bool) {
+	c.peers.HandleProbeResult(to, isReached)
+}
+
 // HandlePeerFrame processes a frame from a peer. After an error the driver closes the connection.
 // payload is valid only during the call.
 func (c *Core) HandlePeerFrame(from clustermap.Incarnation, frameType wire.FrameType, payload []byte) error {
@@ -298,6 +303,7 @@ func (c *Core) tick() {
 	c.tickMonitor()
 	c.tickStallDetector()
 	c.peers.Tick()
+	c.peers.ProbeAddresses(c.isProbed)
 	clusterTimeMs := c.peers.GetClusterTimeMs()
 	c.host.Tick(clusterTimeMs)
 	c.tickWarming()

@@ -43,8 +43,9 @@ type fixture struct {
 	exitErrs []error
 }
 
-func (*fixture) Dial(clustermap.Incarnation, string) {}
-func (*fixture) Disconnect(clustermap.Incarnation)   {}
+func (*fixture) Dial(clustermap.Incarnation, string)  {}
+func (*fixture) Probe(clustermap.Incarnation, string) {}
+func (*fixture) Disconnect(clustermap.Incarnation)    {}
 
 func newMap() *clustermap.Map {
 	newShard := func(replicas, witnesses processes) clustermap.Shard {

@@ -61,7 +61,7 @@ func (c *Core) buildReport() *nodereport.Report {
 	}
 	c.addHealth(report)
 	report.Reachable, report.Suspected = c.peers.ListWatched()
-	report.Late = c.peers.ListLate()
+	report.Late, report.Undialable = c.peers.ListLate(), c.peers.ListUndialable()
 	report.SlowFrom, report.SlowTo = c.peers.ListSlow(c.controller.GetReportInterval())
 	report.Redirected = c.controller.ListRedirected()
 	report.Drain, report.DeclareDead = c.listOperatorRequests()

@@ -152,6 +152,15 @@ func (c *Core) findRestartedMember(watch watchFunc) clustermap.Incarnation {
 	return c.self
 }
 
+// isProbed has the controller probe the address of every member, and its standbys that of the controller.
+func (c *Core) isProbed(process clustermap.Incarnation) bool {
+	s := &c.succession
+	return s.target == c.self || process == s.target &&
+		slices.ContainsFunc(s.order[:min(len(s.order), 1+standbyCount)], func(member *clustermap.Member) bool {
+			return member.Incarnation == c.self
+		})
+}
+
 // isPredecessor reports whether member had this process's node ID and endpoint, and so has ended.
 func (c *Core) isPredecessor(member *clustermap.Member) bool {
 	identity := &c.config.Identity

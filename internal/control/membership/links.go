@@ -84,7 +84,8 @@ func (g linkGraph) removeMember(member clustermap.Incarnation) {
 // It returns the members with a broken link to the bucket or to a member that is up. See journal/slow-links.md.
 func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 	broken, slow, stalled := d.buildLinkGraphs()
-	faulty := d.coverLinks(broken, 1)
+	undialable := d.listUndialable()
+	faulty := append(d.coverLinks(broken, 1), undialable...)
 	brokenCover := slices.Clone(faulty)
 	// If most members cannot use the bucket, the fault is at its end. One member could not replace the others.
 	if workingCount := d.Supporters.CountMembers(d.Map) - len(stalled); workingCount < max(len(stalled), 2) {
@@ -121,6 +122,9 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 		}
 	}
 	cutOff = map[clustermap.Incarnation]bool{}
+	for _, member := range undialable {
+		cutOff[member] = true
+	}
 	for _, report := range d.Supporters {
 		for _, suspect := range report.Suspected {
 			cutOff[suspect] = cutOff[suspect] || d.isUp(report.Sender)
@@ -130,6 +134,27 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 		}
 	}
 	return cutOff
+}
+
+// listUndialable returns the members that clients cannot reach, by the probes of this process or of two others.
+// If those are half of the members, the fault is the prober's or the name service's.
+func (d *decider) listUndialable() (undialable []clustermap.Incarnation) {
+	var reported []clustermap.Incarnation
+	for _, report := range d.Supporters {
+		for _, member := range report.Undialable {
+			if (report.Sender == d.self || slices.Contains(reported, member)) && !slices.Contains(undialable, member) {
+				undialable = append(undialable, member)
+			}
+			reported = append(reported, member)
+		}
+	}
+	if 2*len(undialable) >= d.Supporters.CountMembers(d.Map) {
+		return nil
+	}
+	// Clients do reach a saturated member, which may be slow to accept a connection.
+	return slices.DeleteFunc(undialable, func(member clustermap.Incarnation) bool {
+		return d.getHistory(member).links.isSaturated
+	})
 }
 
 // buildLinkGraphs includes the broken links of members that are down but run. Otherwise the healthy

@@ -28,6 +28,8 @@ type Report struct {
 	Late []clustermap.Incarnation `json:",omitzero"`
 	// SlowFrom and SlowTo name the peers from and to which frames take a second or more.
 	SlowFrom, SlowTo []clustermap.Incarnation `json:",omitzero"`
+	// Undialable names the peers that run, but do not answer at their addresses.
+	Undialable []clustermap.Incarnation `json:",omitzero"`
 	// Redirected names the processes that report to the sender because they cannot reach the controller.
 	Redirected      []clustermap.Incarnation `json:",omitzero"`
 	IsBucketStalled bool                     `json:",omitzero"`

@@ -28,6 +28,7 @@ type Link struct {
 	lastWatchedAt time.Duration
 	nextDialAt    time.Duration
 	dialDelay     time.Duration
+	probe         addressProbe
 	linkDelay
 
 	// remote is the peer's last heartbeat.

@@ -32,6 +32,9 @@ type Network interface {
 	// Dial leads, within a bounded time, to exactly one HandleDialResult, which a
 	// HandleConnected precedes if the dial succeeded.
 	Dial(peer clustermap.Incarnation, address string)
+	// Probe tests whether peer answers a new connection to address, and closes that. It leads, within a
+	// bounded time, to exactly one HandleProbeResult.
+	Probe(peer clustermap.Incarnation, address string)
 	// Disconnect closes the connections to peer, without a HandleDisconnected.
 	Disconnect(peer clustermap.Incarnation)
 }

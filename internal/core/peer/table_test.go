@@ -32,6 +32,8 @@ func (f *fixture) Dial(clustermap.Incarnation, string) {
 	f.dialTimes = append(f.dialTimes, f.executor.Time)
 }
 
+func (*fixture) Probe(clustermap.Incarnation, string) {}
+
 func (f *fixture) Disconnect(clustermap.Incarnation) { f.disconnectCount++ }
 
 func newMap(version uint64) clustermap.Stored {

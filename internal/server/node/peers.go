@@ -55,11 +55,28 @@ func (n *node) Dial(peer clustermap.Incarnation, address string) {
 	n.loop.Post(func() { n.startDial(peer, address) })
 }
 
-func (n *node) startDial(peer clustermap.Incarnation, address string) {
-	hello := wire.Hello{
-		ClusterID: n.clusterID, Incarnation: uint64(n.identity.Incarnation), Target: uint64(peer),
+// Probe implements peer.Network. A listener that is not the hello's target names itself and then closes the
+// connection, without waiting for its event loop.
+func (n *node) Probe(peer clustermap.Incarnation, address string) {
+	hello := n.newHello(n.identity.Incarnation)
+	n.loop.Spawn(func(ctx context.Context) func() {
+		socket, welcome, _ := n.dialPeer(ctx, hello, address)
+		if socket != nil {
+			socket.Close()
+		}
+		return func() { n.core.HandleProbeResult(peer, welcome.Incarnation == uint64(peer)) }
+	})
+}
+
+func (n *node) newHello(target clustermap.Incarnation) wire.Hello {
+	return wire.Hello{
+		ClusterID: n.clusterID, Incarnation: uint64(n.identity.Incarnation), Target: uint64(target),
 		PeerProtocolVersion: wire.GetPeerProtocolVersion(n.core.GetClusterVersion()),
 	}
+}
+
+func (n *node) startDial(peer clustermap.Incarnation, address string) {
+	hello := n.newHello(peer)
 	n.loop.Spawn(func(ctx context.Context) func() {
 		socket, welcome, err := n.dialPeer(ctx, hello, address)
 		found, incompatibility := clustermap.Incarnation(welcome.Incarnation), n.findIncompatibility(&welcome)

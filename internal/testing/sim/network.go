@@ -25,6 +25,8 @@ type network struct {
 	freeChunks [][]byte
 	// bytesPerSecond has the links that are throttled.
 	bytesPerSecond map[[2]*Node]int
+	// undialable, unless nil, is behind a firewall that passes only the connections which it dials.
+	undialable *Node
 }
 
 // socketPair holds the connections to one peer and selects among them, as a real node does.
@@ -175,7 +177,7 @@ func (d dialer) Dial(peer clustermap.Incarnation, address string) {
 	var attempt func()
 	attempt = func() {
 		target := c.network.listeners[address]
-		isReachable := d.Node.canReach(target.Node) && target.Node.canReach(d.Node)
+		isReachable := d.Node.canDial(target.Node)
 		switch {
 		case d.isEnded:
 		case isReachable && target.isEnded && !target.isSilent:
