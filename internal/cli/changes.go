@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/format/jsonl"
 )
 
 // ChangesCommand prints the change stream as JSON Lines.
@@ -24,7 +23,7 @@ type ChangesCommand struct {
 // Run implements the command.
 func (c *ChangesCommand) Run(ctx context.Context, streams *Streams) error {
 	if c.CursorFile.path == "" {
-		return c.printPages(ctx, streams, "", func(string) error { return nil })
+		return c.printPages(ctx, &changeWriter{output: streams.Output}, "", func(string) error { return nil })
 	}
 	file, err := openCursorFile(c.CursorFile.path)
 	if err != nil {
@@ -39,7 +38,11 @@ func (c *ChangesCommand) Run(ctx context.Context, streams *Streams) error {
 		return fmt.Errorf("--cursor-file %s is empty or a dangling link, and starting from now could skip changes; "+
 			"give --since, or remove it to start from now", c.CursorFile.path)
 	}
-	return c.printPages(ctx, streams, cursor, func(cursor string) error {
+	output := &changeWriter{output: streams.Output, lock: file.lock}
+	if err := output.endPartialLine(); err != nil {
+		return err
+	}
+	return c.printPages(ctx, output, cursor, func(cursor string) error {
 		if err := syncOutput(streams.Output); err != nil {
 			return err
 		}
@@ -50,13 +53,13 @@ func (c *ChangesCommand) Run(ctx context.Context, streams *Streams) error {
 // printPages calls saveCursor after each page is printed, so a signal repeats nothing, and a kill
 // repeats at most one page.
 func (c *ChangesCommand) printPages(
-	ctx context.Context, streams *Streams, cursor string, saveCursor func(string) error,
+	ctx context.Context, output *changeWriter, cursor string, saveCursor func(string) error,
 ) error {
 	options := client.ChangeOptions{
 		Cursor: cursor, Since: c.Since.time, Limit: client.MaxChangeLimit,
 		Partition: c.Partition, PartitionCount: c.PartitionCount,
 	}
-	return c.printWithClient(streams.Output, func(cluster *client.Client, output *bufio.Writer) error {
+	return c.printWithClient(output.output, func(cluster *client.Client, _ *bufio.Writer) error {
 		for page, err := range c.readPages(ctx, cluster, options) {
 			if c.Follow && ctx.Err() != nil {
 				return nil
@@ -64,7 +67,7 @@ func (c *ChangesCommand) printPages(
 			if err != nil {
 				return err
 			}
-			if err := printChanges(output, page.Changes); err != nil {
+			if err := output.writeChanges(page.Changes); err != nil {
 				return err
 			}
 			if err := saveCursor(page.Cursor); err != nil {
@@ -94,12 +97,4 @@ func (c *ChangesCommand) readPages(
 			cluster.FollowChanges(ctx, options)(yield)
 		}
 	}
-}
-
-func printChanges(output *bufio.Writer, changes []client.Change) error {
-	for index := range changes {
-		// Flush returns the error of a failed Write.
-		_, _ = output.Write(append(jsonl.AppendChange(output.AvailableBuffer(), &changes[index]), '\n'))
-	}
-	return output.Flush()
 }

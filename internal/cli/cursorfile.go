@@ -96,7 +96,10 @@ func isLinked(file *os.File) bool {
 }
 
 func (f *cursorFile) close() {
-	_ = os.Remove(f.lock.Name())
+	// The next run needs the content of the lock; see changeWriter.
+	if info, err := f.lock.Stat(); err == nil && info.Size() == 0 {
+		_ = os.Remove(f.lock.Name())
+	}
 	_ = f.lock.Close()
 }
 
