@@ -56,8 +56,8 @@ type RollbackOptions struct {
 	At time.Time
 	// DryRun writes nothing.
 	DryRun bool
-	// StepTimeout bounds the start, each write with the read that precedes it, and the wait for stalled
-	// shards. Zero is DefaultRollbackStepTimeout.
+	// StepTimeout bounds the start, each read and write, the retries of a write that others precede, and the
+	// wait for stalled shards. Zero is DefaultRollbackStepTimeout.
 	StepTimeout time.Duration
 }
 
@@ -120,8 +120,7 @@ func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, e
 	none := RecordNames{Names: []RecordName{}}
 	result := RollbackResult{Account: account, Restored: none, Deleted: none, Conflicts: none}
 	query := record.Query{
-		Kind: record.QueryDifference, Account: []byte(account), Limit: record.MaxOperationCount,
-		AtUs: convertTime(r.options.At),
+		Kind: record.QueryDifference, Account: []byte(account), KeysOnly: true, AtUs: convertTime(r.options.At),
 	}
 	start := r.start.FindPosition(r.client.routes.Load().selectShard(record.HashAccount(query.Account)))
 	if start.NextIndex == 0 {
@@ -137,7 +136,6 @@ func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, e
 		if !step.hasMore {
 			return result, nil
 		}
-		query.Collection, query.Key, query.CursorRevision = step.last.Collection, step.last.Key, step.last.Revision
 	}
 }
 
@@ -160,105 +158,6 @@ func (r *Rollback) explainFailure(ctx context.Context, query *record.Query, resu
 		return attachCause(partial, interrupted.cause)
 	}
 	return partial
-}
-
-// applyStep reads the page again whenever another write has come between the read and its own write.
-func (r *Rollback) applyStep(ctx context.Context, query *record.Query, start record.Position) (rollbackStep, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.options.StepTimeout)
-	defer cancel()
-	for beforeRead := start; ; {
-		var step rollbackStep
-		page, err := r.client.query(ctx, query)
-		if err == nil {
-			step, err = planRollbackStep(string(query.Account), &page, start)
-		}
-		if err == nil && len(step.write.Operations) > 0 && !r.options.DryRun {
-			// A large rollback fills its account's share of the buffer by itself, so it does not fail fast.
-			step.write.isStep = true
-			err = r.writeStep(ctx, &step, beforeRead, page.Revision)
-		}
-		if !errors.Is(err, ErrConditionFailed) {
-			return step, err
-		}
-		present, err := r.client.readPresent(ctx, query.Account)
-		if err != nil {
-			return rollbackStep{}, err
-		}
-		beforeRead = getCommitPoint(present)
-	}
-}
-
-// writeStep fails if a key of step was written after its page was read. A record's revision shows that, but an
-// absent key has none. Until its upgrade is finalized, a cluster can protect one only with the revision of
-// the whole account.
-func (r *Rollback) writeStep(ctx context.Context, step *rollbackStep, beforeRead, account record.Position) error {
-	write := step.write
-	if step.hasAbsentKey && r.isBeforeUpgrade.Load() {
-		write.IfAccountRevision = Revision(account.String())
-	} else if step.hasAbsentKey {
-		write.ifUnchangedAfter = beforeRead
-	}
-	_, err := r.client.Write(ctx, write)
-	if errors.Is(err, ErrInvalidArgument) && !write.ifUnchangedAfter.IsZero() {
-		r.isBeforeUpgrade.Store(true)
-		return r.writeStep(ctx, step, beforeRead, account)
-	}
-	return err
-}
-
-// rollbackStep undoes a page of differences, through the row last.
-type rollbackStep struct {
-	write     Write
-	conflicts []RecordName
-	last      record.Row
-	hasMore   bool
-	// hasAbsentKey says that write restores a record that does not exist now.
-	hasAbsentKey bool
-}
-
-// planRollbackStep leaves out the keys that were written after start.
-func planRollbackStep(account string, page *record.Page, start record.Position) (rollbackStep, error) {
-	step, valueBytes := rollbackStep{write: Write{Account: account}, hasMore: page.HasMore}, 0
-	for _, row := range page.Rows {
-		difference, err := record.ParseDifference(row.Value)
-		if err != nil {
-			return step, newMalformedReplyError(err)
-		}
-		valueBytes += len(difference.PastValue)
-		if valueBytes > record.MaxWriteValueBytes {
-			step.hasMore = true
-			break
-		}
-		name := RecordName{string(row.Collection), string(row.Key)}
-		step.last = row
-		if row.Revision.IsAfter(start) {
-			step.conflicts = append(step.conflicts, name)
-			continue
-		}
-		operation := Operation{
-			Collection: name.Collection, Key: name.Key, Value: difference.PastValue, Delete: !difference.ExistedThen,
-		}
-		if difference.ExistsNow {
-			operation.IfRevision = Revision(row.Revision.String())
-		} else {
-			step.hasAbsentKey = true
-		}
-		step.write.Operations = append(step.write.Operations, operation)
-	}
-	return step, nil
-}
-
-func (s *rollbackStep) addTo(result *RollbackResult) {
-	for _, operation := range s.write.Operations {
-		if name := (RecordName{operation.Collection, operation.Key}); operation.Delete {
-			result.Deleted.add(name)
-		} else {
-			result.Restored.add(name)
-		}
-	}
-	for _, name := range s.conflicts {
-		result.Conflicts.add(name)
-	}
 }
 
 // ChangedAccounts iterates once over each account that was written between the time and the start of the

@@ -14,8 +14,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
 
-// rollBackWithFullBuffer rolls back two pages of one record. After the first write, the owner refuses writes
-// for fullDuration.
+// rollBackWithFullBuffer rolls back a full page and one of one record. After the first write, the owner
+// refuses writes for fullDuration.
 func rollBackWithFullBuffer(
 	ctx context.Context, cluster *wiretest.Cluster, c *client.Client, fullDuration time.Duration,
 ) (result client.RollbackResult, appliedCount int32, err error) {
@@ -26,10 +26,7 @@ func rollBackWithFullBuffer(
 		switch {
 		case request.Type == wire.FrameQuery:
 			query, _ := record.ParseQuery(request.Body)
-			request.ReplyWithPage(record.Page{HasMore: len(query.Key) == 0, Rows: []record.Row{{
-				Collection: []byte("posts"), Key: []byte(string(query.Key) + "k"), Revision: scriptedRevision,
-				Value: record.AppendDifference(nil, record.Difference{ExistsNow: true}),
-			}}})
+			request.ReplyWithPage(newDifferencePage(&query, record.MaxOperationCount+1, query.Limit))
 		case request.Type != wire.FrameWrite:
 			replyWithSection(request, change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 2}})
 		case applied.Load() > 0 && time.Now().Before(fullUntil):
@@ -48,8 +45,8 @@ func TestRollbackOfFailFastClientWaitsForFullBuffer(t *testing.T) {
 	runScripted(t, options, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 		result, appliedCount, err := rollBackWithFullBuffer(t.Context(), cluster, c, 3*time.Second)
 		expectError(t, err)
-		if result.Deleted.Count != 2 || appliedCount != 2 {
-			t.Errorf("%d writes applied, and the result is %+v; expected 2 deletions", appliedCount, result)
+		if result.Deleted.Count != record.MaxOperationCount+1 || appliedCount != 2 {
+			t.Errorf("%d writes made %d deletions; expected 2 and 1001", appliedCount, result.Deleted.Count)
 		}
 	})
 }
@@ -59,9 +56,10 @@ func TestRollbackReportsAppliedPartIfBufferStaysFull(t *testing.T) {
 	runScripted(t, options, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 		result, appliedCount, err := rollBackWithFullBuffer(t.Context(), cluster, c, time.Hour)
 		expectError(t, err, client.ErrOutcomeUnknown)
-		if result.Deleted.Count != 1 || appliedCount != 1 || !strings.Contains(err.Error(), "buffer_full") {
-			t.Errorf("%d writes applied, and the result is %+v with %v; expected 1 and the cause",
-				appliedCount, result, err)
+		if result.Deleted.Count != record.MaxOperationCount || appliedCount != 1 ||
+			!strings.Contains(err.Error(), "buffer_full") {
+			t.Errorf("%d writes made %d deletions before %v; expected 1, 1000 and the cause",
+				appliedCount, result.Deleted.Count, err)
 		}
 	})
 }

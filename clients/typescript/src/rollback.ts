@@ -3,7 +3,7 @@ import { readPresent } from "./changes.js";
 import { Decoder, formatRevision } from "./codec.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { describeError, hasCode, QshardError } from "./errors.js";
-import { convertTime, MAX_PAGE_LIMIT, type Query, QueryKind, type RowPage } from "./query.js";
+import { convertTime, MAX_PAGE_LIMIT, type Query, QueryKind } from "./query.js";
 import { readPage, sendWrite } from "./requests.js";
 import type {
   Operation,
@@ -15,7 +15,19 @@ import type {
   StoredRecord,
 } from "./types.js";
 
-/** Returns one account to its state at a past time, with one write for each page of the difference. */
+const MAX_WRITE_VALUE_BYTES = 4 << 20;
+
+/** As much of a difference as one write can undo. */
+interface Step {
+  operations: Operation[];
+  conflicts: RecordName[];
+  /** The account's revision at each page. */
+  revisions: Revision[];
+  /** Undefined after the last page. */
+  next: Query | undefined;
+}
+
+/** Returns one account to its state at a past time, with as few writes as the difference allows. */
 export class Rollback {
   readonly #dispatcher: Dispatcher;
   readonly #account: string;
@@ -50,11 +62,10 @@ export class Rollback {
 
   async #undoPages(): Promise<void> {
     const atUs = convertTime("at", this.#options.at);
-    const query: Query = { kind: QueryKind.difference, account: this.#account, limit: MAX_PAGE_LIMIT, atUs };
+    const query: Query = { kind: QueryKind.difference, account: this.#account, keysOnly: true, atUs };
     const start = await this.#readCommitPoint(this.#dispatcher.createLimits(this.#options));
-    for (let last = await this.#undoPage(query, start); last;) {
-      const { collection, key, revision } = last;
-      last = await this.#undoPage({ ...query, collection, key, cursorRevision: revision }, start);
+    for (let next: Query | undefined = query; next;) {
+      next = await this.#undoStep(next, start);
     }
   }
 
@@ -63,55 +74,79 @@ export class Rollback {
     return formatRevision(openingEpoch, nextIndex - 1);
   }
 
-  /** Reads the page again whenever another write has come between the read and its own write. */
-  async #undoPage(query: Query, start: Revision): Promise<RowPage["continuation"]> {
-    const limits = this.#dispatcher.createLimits(this.#options);
-    for (let beforeRead = start; ; beforeRead = await this.#readCommitPoint(limits)) {
-      const page = await readPage(this.#dispatcher, query, limits);
-      const operations = page.rows.filter((row) => row.revision <= start).map(planOperation);
+  /** Reads the step again whenever another write has come between the read and its own write. */
+  async #undoStep(query: Query, start: Revision): Promise<Query | undefined> {
+    let retryLimits: Limits | undefined;
+    for (let beforeRead = start; ; beforeRead = await this.#readCommitPoint(retryLimits)) {
+      const step = await this.#readStep(query, start);
       try {
-        await this.#writeOperations(operations, beforeRead, page.revision, limits);
+        await this.#writeStep(step, beforeRead);
       } catch (error) {
-        if (hasCode(error, "condition_failed")) {
-          continue;
+        if (!hasCode(error, "condition_failed")) {
+          throw error;
         }
-        throw error;
+        retryLimits ??= this.#dispatcher.createLimits(this.#options);
+        continue;
       }
       addNames(
         this.#result.restored,
-        operations.filter((operation) => !operation.delete),
+        step.operations.filter((operation) => !operation.delete),
       );
       addNames(
         this.#result.deleted,
-        operations.filter((operation) => operation.delete),
+        step.operations.filter((operation) => operation.delete),
       );
-      addNames(
-        this.#result.conflicts,
-        page.rows.filter((row) => row.revision > start),
-      );
-      return page.continuation;
+      addNames(this.#result.conflicts, step.conflicts);
+      return step.next;
     }
   }
 
-  /** An absent key has no revision. Until its upgrade is finalized, a cluster protects one only by the account's. */
-  async #writeOperations(
-    operations: Operation[],
-    beforeRead: Revision,
-    ifAccountRevision: Revision,
-    limits: Limits,
-  ): Promise<void> {
+  /** Joins pages, since an owner ends them early when it needs the bucket. A row without a value is only a cursor. */
+  async #readStep(first: Query, start: Revision): Promise<Step> {
+    const next = { ...first, limit: MAX_PAGE_LIMIT };
+    const step: Step = { operations: [], conflicts: [], revisions: [], next };
+    let valueBytes = 0;
+    do {
+      const page = await readPage(this.#dispatcher, next, this.#dispatcher.createLimits(this.#options));
+      step.revisions.push(page.revision);
+      for (const row of page.rows) {
+        if (row.value.length > 0 && row.revision > start) {
+          step.conflicts.push(row);
+        } else if (row.value.length > 0) {
+          const operation = planOperation(row);
+          valueBytes += operation.value?.length ?? 0;
+          if (valueBytes > MAX_WRITE_VALUE_BYTES) {
+            return step;
+          }
+          step.operations.push(operation);
+        }
+        Object.assign(next, { collection: row.collection, key: row.key, cursorRevision: row.revision });
+      }
+      next.limit = MAX_PAGE_LIMIT - step.operations.length - step.conflicts.length;
+      step.next = page.continuation && next;
+    } while (step.next && step.operations.length > 0 && next.limit > 0);
+    return step;
+  }
+
+  /**
+   * An absent key has no revision. That of the account protects one where `beforeRead` cannot: until an upgrade is
+   * finalized, and if a checkpoint has passed it during a long read.
+   */
+  async #writeStep({ operations, revisions }: Step, beforeRead: Revision): Promise<void> {
     if (operations.length === 0 || this.#options.dryRun) {
       return;
     }
+    const limits = this.#dispatcher.createLimits(this.#options);
     const write = { account: this.#account, operations };
     const hasAbsentKey = operations.some((operation) => operation.ifRevision === undefined);
     try {
       await sendWrite(this.#dispatcher, write, limits, hasAbsentKey ? beforeRead : undefined);
     } catch (error) {
-      if (!hasAbsentKey || !hasCode(error, "invalid_argument")) {
+      const mayBeSpurious = revisions.length > 1 && hasCode(error, "condition_failed");
+      if (!hasAbsentKey || !(mayBeSpurious || hasCode(error, "invalid_argument"))) {
         throw error;
       }
-      await sendWrite(this.#dispatcher, { ...write, ifAccountRevision }, limits);
+      await sendWrite(this.#dispatcher, { ...write, ifAccountRevision: revisions[0] }, limits);
     }
   }
 }

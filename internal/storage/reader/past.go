@@ -13,6 +13,8 @@ const (
 	// A difference looks up the past values of differenceBatchCount keys together, in lookupParallelism tasks.
 	differenceBatchCount = 128
 	lookupParallelism    = 32
+	// maxCachedBatchCount batches that need no GET take far less than the timeout of a page.
+	maxCachedBatchCount = 64
 )
 
 var errDeletedSince = record.Errorf(record.CodeNotFound, "the account was deleted after that time")
@@ -282,7 +284,7 @@ func (w *pastWriter) writeDifferences(layers []layer) error {
 		olderRuns = w.listRunsAfter(layers[count-1])
 	}
 	err = w.openScanAfterCursor(layers[:count])
-	for isAtEnd := false; err == nil && !isAtEnd && !w.hasMore; {
+	for isAtEnd, batchCount := false, 1; err == nil && !isAtEnd && !w.hasMore; batchCount++ {
 		var batch []*keyHistory
 		batch, isAtEnd, err = w.readChangedKeys()
 		if err == nil && len(olderRuns) > 0 {
@@ -291,10 +293,34 @@ func (w *pastWriter) writeDifferences(layers []layer) error {
 		for index := 0; index < len(batch) && err == nil && !w.hasMore; index++ {
 			err = w.addDifference(batch[index])
 		}
-		// Each further batch could take several rounds of GETs.
-		w.hasMore = w.hasMore || !isAtEnd && w.rowCount > 0 && len(olderRuns) > 0 && w.source.HasUsedBucket()
+		// Each further batch could take several rounds of GETs. A client without KeysOnly makes a write of each
+		// page, so only a full page keeps its rollback atomic.
+		isSlow := len(olderRuns) > 0 && w.source.HasUsedBucket() || batchCount >= maxCachedBatchCount
+		if isSlow && w.Query.KeysOnly && err == nil && !isAtEnd && !w.hasMore {
+			err = w.endPageAfter(batch)
+		}
 	}
 	return err
+}
+
+// endPageAfter adds a row without a value, so that the next page does not compare the same keys again.
+func (w *pastWriter) endPageAfter(batch []*keyHistory) (err error) {
+	for _, h := range slices.Backward(batch) {
+		if h.hasDifference() {
+			break
+		}
+		// skipCursor must find the key again, and a merge may drop a tombstone that has replaced nothing.
+		if h.current.exists || h.first != h.last {
+			err = w.add(&record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last})
+			break
+		}
+	}
+	w.hasMore = w.rowCount > 0
+	return err
+}
+
+func (h *keyHistory) hasDifference() bool {
+	return h.past.exists != h.current.exists || h.past.exists && !bytes.Equal(h.past.value, h.current.value)
 }
 
 func (w *pastWriter) readChangedKeys() (batch []*keyHistory, isAtEnd bool, err error) {
@@ -328,7 +354,7 @@ func (w *pastWriter) findPastRecords(batch []*keyHistory, runs []manifest.Run) e
 }
 
 func (w *pastWriter) addDifference(h *keyHistory) error {
-	if h.past.exists == h.current.exists && (!h.past.exists || bytes.Equal(h.past.value, h.current.value)) {
+	if !h.hasDifference() {
 		return nil
 	}
 	difference := record.Difference{ExistedThen: h.past.exists, ExistsNow: h.current.exists}
