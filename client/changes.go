@@ -108,6 +108,9 @@ func (c *Client) resolveCursor(ctx context.Context, options *ChangeOptions) (*ch
 			options.Partition, partitionCount, convertTime(options.Since))
 	}
 	cursor, err := change.ParseCursor(options.Cursor, clusterID, len(table.owners))
+	if err == nil {
+		partitionCount = cmp.Or(options.PartitionCount, cursor.PartitionCount)
+	}
 	isPartitionGiven := options.Partition != 0 || options.PartitionCount != 0
 	if err == nil && isPartitionGiven &&
 		(cursor.Partition != options.Partition || cursor.PartitionCount != partitionCount) {
@@ -132,15 +135,21 @@ func (c *Client) openPresent(ctx context.Context, partition, known *change.Curso
 // FollowChanges iterates over pages until ctx ends, an error occurs or the caller stops. It reads one
 // page ahead. An idle stream gives an empty page after each options.Wait, which is 1 s for zero.
 func (c *Client) FollowChanges(ctx context.Context, options ChangeOptions) iter.Seq2[ChangePage, error] {
+	return followPages(ctx, options, c.ReadChanges)
+}
+
+func followPages(
+	ctx context.Context, options ChangeOptions, readPage func(context.Context, ChangeOptions) (ChangePage, error),
+) iter.Seq2[ChangePage, error] {
 	return func(yield func(ChangePage, error) bool) {
 		options, wait := options, cmp.Or(options.Wait, time.Second)
 		// The first page comes at once, so that a new consumer can store its starting point.
 		options.Wait = 0
-		page, err := c.ReadChanges(ctx, options)
+		page, err := readPage(ctx, options)
 		for err == nil {
 			options.Cursor, options.Wait = page.Cursor, wait
 			next := startPrefetch(ctx, func(ctx context.Context) (ChangePage, error) {
-				return c.ReadChanges(ctx, options)
+				return readPage(ctx, options)
 			})
 			if !yield(page, nil) {
 				next.abandon()
@@ -149,49 +158,5 @@ func (c *Client) FollowChanges(ctx context.Context, options ChangeOptions) iter.
 			page, err = next.wait()
 		}
 		yield(ChangePage{}, err)
-	}
-}
-
-// CatchUpChanges is FollowChanges that ends once it has passed every write that was acknowledged before
-// it began. It waits for those that are not durable yet, and for stalled shards, but ends with
-// ErrUnavailable if it has had nothing else to do for stallTimeout.
-func (c *Client) CatchUpChanges(
-	ctx context.Context, options ChangeOptions, stallTimeout time.Duration,
-) iter.Seq2[ChangePage, error] {
-	return c.readChangesUntil(ctx, options, nil, stallTimeout)
-}
-
-// readChangesUntil ends at end or, for the shards that it lacks, at their position when they first answer.
-func (c *Client) readChangesUntil(
-	ctx context.Context, options ChangeOptions, end *change.Cursor, stallTimeout time.Duration,
-) iter.Seq2[ChangePage, error] {
-	options.Wait = cmp.Or(options.Wait, loadWait)
-	return func(yield func(ChangePage, error) bool) {
-		end, progressTime, lastDistance := end, time.Now(), uint64(0)
-		for page, err := range c.FollowChanges(ctx, options) {
-			if !yield(page, err) || err != nil {
-				return
-			}
-			cursor, err := c.resolveCursor(ctx, &ChangeOptions{Cursor: page.Cursor})
-			if err == nil {
-				end, err = c.openPresent(ctx, cursor, end)
-			}
-			if err == nil {
-				distance := cursor.MeasureDistance(end)
-				if distance == 0 {
-					return
-				} else if distance != lastDistance || page.HasMore && len(page.Changes) == 0 {
-					progressTime, lastDistance = time.Now(), distance
-				} else if time.Since(progressTime) > stallTimeout {
-					err = record.Errorf(record.CodeUnavailable, "the remaining changes have not arrived in %v: "+
-						"%d shards are stalled, or their writes are not flushed",
-						stallTimeout, page.StalledShardCount)
-				}
-			}
-			if err != nil {
-				yield(ChangePage{}, err)
-				return
-			}
-		}
 	}
 }

@@ -14,8 +14,8 @@ import (
 const (
 	// firstWriteConcurrency is low because a shard loads its oldest interval of history for the answer.
 	firstWriteConcurrency = 32
-	// firstWriteStallTimeout outlasts a flush, before which a write is not in the change stream.
-	firstWriteStallTimeout = 6 * time.Second
+	// firstWriteStallTimeout outlasts a flush, and the wait for the loads of the other shards.
+	firstWriteStallTimeout = DefaultRollbackStepTimeout
 )
 
 // checkFirstWrite stands in for the creation time of an upgraded or restored cluster, whose map has none.

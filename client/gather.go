@@ -20,7 +20,12 @@ const (
 	fetchRetryDelay = 50 * time.Millisecond
 	// loadWait is the long poll for progress that may bring no item, which a node does not report early.
 	loadWait = 100 * time.Millisecond
+	// maxLoadDelay bounds how long a page with changes waits for the bucket. A node may drop what it has loaded
+	// before a consumer's next page, which would then get only recent writes again.
+	maxLoadDelay = 2 * time.Second
 )
+
+var errSilentOwner = errors.New("the node has not answered a request for changes")
 
 // gathering collects one page of changes from the owners of a cursor's shards.
 //
@@ -35,8 +40,8 @@ type gathering struct {
 	origin change.Origin
 	// replacement is the Client's at the start.
 	replacement *Error
-	// waitEnd is when an empty page is due.
-	waitEnd time.Time
+	// waitEnd is when an empty page is due. firstChangeTime is zero while it is empty.
+	waitEnd, firstChangeTime time.Time
 
 	changes              []Change
 	roomCount, roomBytes int
@@ -147,14 +152,15 @@ func groupByOwner(cursor *change.Cursor, table *routeTable) (sources []*changeSo
 	return sources
 }
 
-// isPageDue lets a page with changes wait for no node that is silent, and for no bucket read. An empty
-// page waits for both, so that it means that the consumer has caught up.
+// isPageDue lets a page with changes wait for no node that is silent, and only briefly for the bucket. An
+// empty page waits for both, so that it means that the consumer has caught up.
 func (g *gathering) isPageDue() bool {
 	now := time.Now()
 	if len(g.changes) > 0 {
 		return g.roomCount <= 0 || g.roomBytes <= 0 ||
 			!slices.ContainsFunc(g.sources, func(s *changeSource) bool {
-				return s.state == change.HasMore && !s.node.isSilent()
+				isAwaited := s.state == change.Loading && now.Sub(g.firstChangeTime) < maxLoadDelay
+				return (s.state == change.HasMore || isAwaited) && !s.node.isSilent()
 			})
 	}
 	return g.hasReply && !now.Before(g.waitEnd) &&
@@ -166,12 +172,11 @@ func (g *gathering) isPageDue() bool {
 func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult) {
 	readyCount := 0
 	for _, source := range g.sources {
-		if source.state != change.HasMore {
-			continue
+		if source.state == change.HasMore || source.state == change.Loading {
+			readyCount++
 		}
 		// A round ends before the next begins, so that a fast node cannot take the share of a slow one.
-		readyCount++
-		if len(g.changes) > 0 && source.isFetching && !source.node.isSilent() {
+		if source.state == change.HasMore && len(g.changes) > 0 && source.isFetching && !source.node.isSilent() {
 			return
 		}
 	}
@@ -179,11 +184,11 @@ func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult
 	for _, source := range g.sources {
 		var wait time.Duration
 		switch {
-		case source.isFetching || source.node == nil || source.state != change.HasMore && len(g.changes) > 0:
+		case source.isFetching || source.node == nil:
 			continue
 		case source.state == change.Loading:
 			wait = loadWait
-		case source.state != change.HasMore && remainingWait <= 0 && g.hasReply:
+		case source.state != change.HasMore && (len(g.changes) > 0 || remainingWait <= 0 && g.hasReply):
 			continue
 		case source.state == change.CaughtUp:
 			wait = min(remainingWait, change.MaxWait)
@@ -205,11 +210,21 @@ func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult
 }
 
 func (c *Client) fetchChanges(ctx context.Context, node *link, request *change.Request) (*change.Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, request.Wait+dispatch.SilenceTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// The dispatcher does not watch a long poll. A reply may take any time for as long as bytes arrive.
+	defer time.AfterFunc(request.Wait+dispatch.SilenceTimeout, func() {
+		for ctx.Err() == nil && node.isReceiving() {
+			sleep(ctx, loadWait)
+		}
+		cancel(errSilentOwner)
+	}).Stop()
 	k := newPinnedCall(wire.FrameChanges, change.AppendRequest(nil, request), false)
 	k.IsCancelable, k.IsLongPoll = true, request.Wait > 0
 	body, err := c.execute(ctx, k, node)
+	if err != nil && errors.Is(context.Cause(ctx), errSilentOwner) {
+		err = record.Errorf(record.CodeUnavailable, "%s: %v", node.Endpoint, errSilentOwner)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -218,6 +233,12 @@ func (c *Client) fetchChanges(ctx context.Context, node *link, request *change.R
 		return nil, newMalformedReplyError(err)
 	}
 	return reply, nil
+}
+
+func (l *link) isReceiving() bool {
+	l.client.lock()
+	defer l.client.unlock()
+	return l.IsReceiving()
 }
 
 // applyResult returns the errors that no retry can overcome.
@@ -276,6 +297,9 @@ func (g *gathering) consumeSection(section *change.Section) (isComplete bool, _ 
 		item := &section.Items[itemCount]
 		g.changes = append(g.changes, decodeChange(section.End.Shard, item))
 		g.roomCount, g.roomBytes = g.roomCount-1, g.roomBytes-len(item.Write)
+	}
+	if itemCount > 0 && g.firstChangeTime.IsZero() {
+		g.firstChangeTime = time.Now()
 	}
 	g.cursor.Consume(section, itemCount)
 	return itemCount == len(section.Items), nil

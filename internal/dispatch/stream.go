@@ -20,6 +20,8 @@ const (
 type stream struct {
 	// isLegacy marks minor version 0, which has no credits, subscriptions or pings.
 	isLegacy bool
+	// receivingUntil is SilenceTimeout after the last input.
+	receivingUntil time.Duration
 	// isOlderThanRoutes marks a connection that was open when the current routes were adopted.
 	isOlderThanRoutes bool
 	// creditLimit is the total cost up to which routed calls may be sent.
@@ -114,10 +116,13 @@ func (l *Link) sendControlFrame(frameType wire.FrameType, callID uint64) {
 	}
 }
 
+// IsReceiving reports whether the connection has had input within SilenceTimeout.
+func (l *Link) IsReceiving() bool { return l.dispatcher.now < l.receivingUntil }
+
 // HandleInput consumes the complete frames at the start of input, and returns the rest. It must be called
 // after each read, also of a part of a frame. After an error the driver closes the connection.
 func (l *Link) HandleInput(input []byte) (rest []byte, err error) {
-	l.silentSince, l.isPinged = Never, false
+	l.silentSince, l.isPinged, l.receivingUntil = Never, false, l.dispatcher.now+SilenceTimeout
 	for len(input) >= wire.HeaderBytes && l.phase == connected {
 		frameType, payloadBytes, err := wire.ParseHeader(input, wire.MaxPayloadBytes)
 		if err != nil {

@@ -34,11 +34,13 @@ export async function readChanges(dispatcher: Dispatcher, options: ChangeOptions
 }
 
 function resolveCursor(options: ChangeOptions, clusterId: string, shardCount: number): Cursor {
-  const { partition = 0, partitionCount = 1, since } = options;
+  const { partition = 0, since } = options;
   if (options.cursor === undefined) {
-    return createCursor(shardCount, partition, partitionCount, since === undefined ? 0 : convertTime("since", since));
+    const sinceUs = since === undefined ? 0 : convertTime("since", since);
+    return createCursor(shardCount, partition, options.partitionCount ?? 1, sinceUs);
   }
   const cursor = parseCursor(options.cursor, clusterId, shardCount);
+  const { partitionCount = cursor.partitionCount } = options;
   const isPartitionGiven = options.partition !== undefined || options.partitionCount !== undefined;
   if (isPartitionGiven && (cursor.partition !== partition || cursor.partitionCount !== partitionCount)) {
     const message = `the cursor belongs to partition ${cursor.partition} of ${cursor.partitionCount}`;

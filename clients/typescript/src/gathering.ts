@@ -1,4 +1,4 @@
-import { Call, type Limits } from "./call.js";
+import { Call, type Limits, TIMEOUT } from "./call.js";
 import {
   type ChangeReply,
   decodeChangeReply,
@@ -18,6 +18,8 @@ import type { Change, ChangePage } from "./types.js";
 
 /** The long poll for progress that may bring no change, which a node does not report early. */
 const LOAD_WAIT_MS = 100;
+/** A page with changes waits this long for the bucket, since a node may drop what it has loaded before the next. */
+const MAX_LOAD_DELAY_MS = 2000;
 const MAX_WAIT_MS = 2000;
 /** How far before the present a shard starts if it could not tell its position when the cursor was opened. */
 const CLOCK_MARGIN_US = 2_000_000;
@@ -51,6 +53,7 @@ export class Gathering {
   #roomBytes = MAX_PAGE_BYTES;
   #sources: Source[] = [];
   #hasReply = false;
+  #firstChangeAt = 0;
   /** The last failure of any source, except that damaged data is never replaced. */
   #failure: Failure = { code: "unavailable", message: "no change has arrived" };
 
@@ -144,16 +147,19 @@ export class Gathering {
   }
 
   #hasMore(): boolean {
-    return this.#sources.some(({ state }) => state === ShardState.hasMore || state === ShardState.loading);
+    return this.#sources.some(isBehind);
   }
 
-  /** A page with changes waits for no silent node and no bucket read. An empty one does, and so means caught up. */
+  /** Only an empty page waits for a silent node or a slow bucket, and so it means caught up. */
   #isOver(): boolean {
     if (findInterruption(this.#dispatcher, this.#limits)) {
       return true;
     }
     if (this.#changes.length > 0) {
-      return !this.#hasRoom() || !this.#sources.some(isReady);
+      const awaitsLoads = performance.now() - this.#firstChangeAt < MAX_LOAD_DELAY_MS;
+      const isAwaited = (source: Source): boolean =>
+        isReady(source) || (awaitsLoads && source.state === ShardState.loading && !isSilent(source));
+      return !this.#hasRoom() || !this.#sources.some(isAwaited);
     }
     return this.#hasReply && performance.now() >= this.#waitEnd && !this.#hasMore();
   }
@@ -168,15 +174,15 @@ export class Gathering {
     if (this.#changes.length > 0) {
       // A round ends before the next begins, so that a fast node cannot take the share of a slow one.
       const isInRound = this.#sources.some((source) => source.isFetching && isReady(source));
-      return isInRound ? [] : idle.filter(({ state }) => state === ShardState.hasMore);
+      return isInRound ? [] : idle.filter(isBehind);
     }
     const isWaiting = now < this.#waitEnd || !this.#hasReply;
-    return idle.filter(({ state }) => isWaiting || state === ShardState.hasMore || state === ShardState.loading);
+    return idle.filter((source) => isWaiting || isBehind(source));
   }
 
   #fetchChanges(source: Source, signal: AbortSignal): Promise<ChangeReply | QshardError> {
     const now = performance.now();
-    const readyCount = this.#sources.filter(({ state }) => state === ShardState.hasMore).length || 1;
+    const readyCount = this.#sources.filter(isBehind).length || 1;
     const idleWaitMs = source.state === ShardState.caughtUp ? Math.min(this.#waitEnd - now, MAX_WAIT_MS) : 0;
     const waitMs = source.state === ShardState.loading ? LOAD_WAIT_MS : Math.max(idleWaitMs, 0);
     // A node serves the shards in order, so the first one varies.
@@ -189,14 +195,27 @@ export class Gathering {
       waitMs,
       positions: [...source.positions.slice(first), ...source.positions.slice(0, first)],
     });
-    const limits = { deadline: now + waitMs + SILENCE_TIMEOUT_MS, signal };
-    const call = new Call({ type: FrameType.changes, body }, source.link as Link, limits);
+    // The link does not watch a long poll. A reply may take any time for as long as bytes arrive.
+    const link = source.link as Link;
+    const silence = new AbortController();
+    const checkSilence = (): void => {
+      const remainingMs = link.receivedAt + SILENCE_TIMEOUT_MS - performance.now();
+      if (remainingMs > 0) {
+        timer = setTimeout(checkSilence, remainingMs);
+      } else {
+        silence.abort(TIMEOUT);
+      }
+    };
+    let timer = setTimeout(checkSilence, waitMs + SILENCE_TIMEOUT_MS);
+    const limits = { deadline: this.#limits.deadline, signal: AbortSignal.any([signal, silence.signal]) };
+    const call = new Call({ type: FrameType.changes, body }, link, limits);
     call.isLongPoll = waitMs > 0;
     source.isFetching = true;
     return this.#dispatcher
       .submit(call)
       .then(decodeChangeReply)
-      .catch((error: QshardError) => error);
+      .catch((error: QshardError) => error)
+      .finally(() => clearTimeout(timer));
   }
 
   #applyResult(source: Source, result: ChangeReply | QshardError): void {
@@ -246,6 +265,7 @@ export class Gathering {
       if (!this.#hasRoom()) {
         return ShardState.hasMore;
       }
+      this.#firstChangeAt ||= performance.now();
       this.#changes.push(change);
       this.#roomCount--;
       this.#roomBytes -= sizeBytes;
@@ -258,6 +278,14 @@ export class Gathering {
   }
 }
 
-function isReady({ state, link }: Source): boolean {
-  return state === ShardState.hasMore && !link?.isSuspect(performance.now(), PING_DELAY_MS);
+function isBehind({ state }: Source): boolean {
+  return state === ShardState.hasMore || state === ShardState.loading;
+}
+
+function isSilent({ link }: Source): boolean {
+  return link?.isSuspect(performance.now(), PING_DELAY_MS) ?? false;
+}
+
+function isReady(source: Source): boolean {
+  return source.state === ShardState.hasMore && !isSilent(source);
 }

@@ -42,6 +42,8 @@ export interface LinkOwner {
 export class Link implements ConnectionListener {
   readonly endpoint: string;
   connection: Connection | undefined;
+  /** When the node last sent a byte. */
+  receivedAt = 0;
   /** Why the link is not connected. */
   failure: Failure | undefined;
 
@@ -150,6 +152,7 @@ export class Link implements ConnectionListener {
   }
 
   handleProgress(): void {
+    this.receivedAt = performance.now();
     const { connection } = this;
     while (connection && !this.#pinnedQueue.isEmpty) {
       this.#transmit(connection, this.#pinnedQueue.takeTurn());

@@ -1,0 +1,158 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+)
+
+// catchUp fails the test if CatchUpChanges far outlasts its stallTimeout.
+func (c *consumer) catchUp() (lastErr error) {
+	const stallTimeout = 5 * time.Second
+	ctx, cancel := context.WithTimeout(c.t.Context(), 5*stallTimeout)
+	defer cancel()
+	for _, err := range c.client.CatchUpChanges(ctx, client.ChangeOptions{Since: time.Unix(1, 0)}, stallTimeout) {
+		lastErr = err
+	}
+	if ctx.Err() != nil {
+		c.t.Errorf("CatchUpChanges has ignored its stallTimeout of %v", stallTimeout)
+	}
+	return lastErr
+}
+
+// serveLogAfterLoad is serveLog for a shard that waits for the bucket.
+func serveLogAfterLoad(loadDuration time.Duration) func(*wiretest.Request) {
+	loadedAt := time.Now().Add(loadDuration)
+	return func(request *wiretest.Request) {
+		parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
+		if parsed.IsOpening() || time.Now().After(loadedAt) {
+			serveLog(request)
+			return
+		}
+		time.Sleep(parsed.Wait)
+		replyWithSection(request, change.Section{End: parsed.Positions[0], State: change.Loading})
+	}
+}
+
+func TestCatchUpEndsIfLoadMakesNoProgress(t *testing.T) {
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		cluster.Nodes[0].SetHandler(serveLog)
+		cluster.Nodes[1].SetHandler(serveLogAfterLoad(time.Hour))
+		expectError(t, c.catchUp(), client.ErrUnavailable)
+	})
+}
+
+func TestCatchUpEndsOnIdleShardThatLostItsLastWrites(t *testing.T) {
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		var isLost atomic.Bool
+		cluster.Nodes[0].SetHandler(serveLog)
+		cluster.Nodes[1].SetHandler(func(request *wiretest.Request) {
+			parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
+			section := change.Section{End: change.Position{Shard: 1, NextIndex: 3, LossEpoch: 2}}
+			switch {
+			case parsed.IsOpening() && !isLost.Swap(true):
+				section.End = change.Position{Shard: 1, NextIndex: 10}
+			case !isLost.Load():
+				section.End = change.Position{Shard: 1, NextIndex: 2}
+			case !parsed.IsOpening() && parsed.Positions[0].LossEpoch == 0:
+				section.Items = []change.Item{{Revision: record.Position{Epoch: 1, Index: 1}, LossEpoch: 2}}
+			}
+			time.Sleep(parsed.Wait)
+			replyWithSection(request, section)
+		})
+		expectError(t, c.catchUp())
+	})
+}
+
+func TestPageWithChangesWaitsBrieflyForLoad(t *testing.T) {
+	for loadDuration, expectedCount := range map[time.Duration]uint64{time.Second: scriptedLogLength, time.Hour: 0} {
+		runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+			cluster.Nodes[1].SetHandler(serveLogAfterLoad(loadDuration))
+			startTime := time.Now()
+			_, err := c.readPage(client.MaxChangeLimit, 0)
+			expectError(t, err)
+			if c.counts[1] != expectedCount || time.Since(startTime) > 3*time.Second {
+				t.Errorf("with a load of %v, the page took %v for %d of its changes, expected %d",
+					loadDuration, time.Since(startTime), c.counts[1], expectedCount)
+			}
+		})
+	}
+}
+
+// throttledListener gives a node connections that send 100 KiB a second.
+type throttledListener struct{ net.Listener }
+
+func (l throttledListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	lifetime, cancel := context.WithCancel(context.Background())
+	throttled := throttledConnection{connection, make(chan []byte, 1<<16), cancel}
+	go func() {
+		for lifetime.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+			if len(throttled.parts) > 0 {
+				_, _ = connection.Write(<-throttled.parts)
+			}
+		}
+	}()
+	return throttled, nil
+}
+
+type throttledConnection struct {
+	net.Conn
+	parts  chan []byte
+	cancel context.CancelFunc
+}
+
+func (c throttledConnection) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(slices.Clone(data), 1<<10) {
+		c.parts <- part
+	}
+	return len(data), nil
+}
+
+func (c throttledConnection) Close() error {
+	c.cancel()
+	return c.Conn.Close()
+}
+
+func TestLargeChangeArrivesOverSlowLink(t *testing.T) {
+	runOnFakeTime(t, func(t *testing.T, network *fakeNetwork) {
+		node := wiretest.StartOn(t, 1, 1, func() net.Listener { return throttledListener{network.listen()} }).Nodes[0]
+		write := record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte("alice"), OperationCount: 1})
+		write = record.AppendOperation(write, &record.Operation{Value: make([]byte, 1<<20)})
+		node.SetHandler(func(request *wiretest.Request) {
+			replyWithSection(request, change.Section{
+				End:   change.Position{NextIndex: 2},
+				Items: []change.Item{{Revision: record.Position{Epoch: 1, Index: 1}, Write: write}},
+			})
+		})
+		c := consumer{t: t, client: network.newClient(t, client.Options{Endpoints: []string{node.Address}})}
+		if page, err := c.readPage(1, 0); len(page.Changes) != 1 {
+			t.Errorf("the page has %d changes and the error %v, expected 1 change", len(page.Changes), err)
+		}
+	})
+}
+
+func TestPartitionCountDefaultsToThatOfCursor(t *testing.T) {
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		cluster.Nodes[1].SetHandler(serveLog)
+		page, err := c.client.ReadChanges(t.Context(), client.ChangeOptions{Partition: 1, PartitionCount: 2})
+		expectError(t, err)
+		_, err = c.client.ReadChanges(t.Context(), client.ChangeOptions{Cursor: page.Cursor, Partition: 1})
+		expectError(t, err)
+		_, err = c.client.ReadChanges(t.Context(),
+			client.ChangeOptions{Cursor: page.Cursor, Partition: 1, PartitionCount: 1})
+		expectError(t, err, client.ErrInvalidArgument)
+	})
+}

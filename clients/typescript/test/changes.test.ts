@@ -1,0 +1,99 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { ShardState } from "../src/change-messages.js";
+import { Decoder, EMPTY, Encoder } from "../src/codec.js";
+import { createCursor, formatCursor } from "../src/cursor.js";
+import { FrameType } from "../src/frames.js";
+import { loadHasher } from "../src/hash.js";
+import { SILENCE_TIMEOUT_MS } from "../src/link.js";
+import { decodeWrite, encodeWrite } from "../src/write.js";
+import { REVISION, SUCCESS, startFixture } from "./fixture.js";
+import { SHARD_COUNT } from "./scripted-node.js";
+import { freezeClock } from "./support.js";
+
+await loadHasher();
+
+const WRITE = encodeWrite({ account: "alice", operations: [{ collection: "c", key: "k", value: "v" }] });
+
+function createCursorText(partition = 0, partitionCount = 1): string {
+  return formatCursor({ ...createCursor(SHARD_COUNT, partition, partitionCount, 1), issuedUs: 1 }, "scripted");
+}
+
+function encodeReply(...sections: { shard: number; state: number; hasItem?: boolean }[]): Buffer {
+  const output = new Encoder().addUint64(1n).addVarint(sections.length);
+  for (const { shard, state, hasItem } of sections) {
+    output.addVarint(shard).addVarint(100).addVarint(0).addVarint(1);
+    output.addUint8(state).addVarint(hasItem ? 1 : 0);
+    if (hasItem) {
+      output.addRevision(REVISION).addUint64(1n).addVarint(0).addBytes(WRITE);
+    }
+  }
+  return output.getBytes();
+}
+
+test("partitionCount defaults to that of the cursor", async (context) => {
+  const { client, owner } = await startFixture(context);
+  owner.onRequest = (request) => request.reply(encodeReply());
+  const cursor = createCursorText(1, 2);
+  await client.readChanges({ cursor, partition: 1 });
+  await assert.rejects(client.readChanges({ cursor, partition: 0 }), { code: "invalid_argument" });
+});
+
+test("a page with changes waits for a shard that is loading", async (context) => {
+  const { client, owner } = await startFixture(context);
+  const page = client.readChanges({ cursor: createCursorText() });
+  const first = await owner.receiveRequest();
+  freezeClock(context);
+  owner.onRequest = (request) => request.reply(encodeReply({ shard: 1, state: ShardState.caughtUp, hasItem: true }));
+  first.reply(
+    encodeReply({ shard: 0, state: ShardState.caughtUp, hasItem: true }, { shard: 1, state: ShardState.loading }),
+  );
+  assert.equal((await page).changes.length, 2);
+});
+
+test("a reply with changes may arrive for longer than the silence timeout", async (context) => {
+  const { client, owner } = await startFixture(context);
+  const page = client.readChanges({ cursor: createCursorText() });
+  const { callId, socket } = await owner.receiveRequest();
+  owner.onRequest = (request) => sent.then(() => request.reply(encodeReply()));
+  const reply = encodeReply({ shard: 0, state: ShardState.caughtUp, hasItem: true });
+  const payload = Buffer.concat([callId, Buffer.of(0), reply]);
+  const frame = new Encoder().addUint32(payload.length).addUint8(FrameType.reply).addFixed(payload).getBytes();
+  // The client's clock follows the bytes, so a stall of this process is no silence.
+  const clock = freezeClock(context);
+  const delayMs = (1.5 * SILENCE_TIMEOUT_MS) / frame.length;
+  const sent = (async () => {
+    for (const byte of frame) {
+      socket.write(Buffer.of(byte));
+      await sleep(delayMs);
+      clock.now += delayMs;
+    }
+    context.mock.restoreAll();
+  })();
+  assert.equal((await page).changes.length, 1);
+  await sent;
+});
+
+test("a rollback joins short pages in one write, and skips rows that are only a cursor", async (context) => {
+  const { client, owner } = await startFixture(context);
+  const created = Buffer.of(0, 1);
+  const differences = [EMPTY, created, EMPTY, created];
+  const operationCounts: number[] = [];
+  owner.onRequest = (request) => {
+    if (request.type === FrameType.write) {
+      operationCounts.push(decodeWrite(request.body).operations.length);
+      request.reply(SUCCESS);
+    } else if (request.type === FrameType.query) {
+      const page = new Encoder().addBytes("c").addBytes(`${9 - differences.length}`);
+      page.addRevision(REVISION).addBytes(differences.shift() ?? EMPTY);
+      page.addRevision(REVISION).addUint64(0n);
+      request.reply(page.addBoolean(differences.length > 0).getBytes());
+    } else {
+      const shard = new Decoder(request.body.subarray(-4)).readVarint();
+      request.reply(encodeReply({ shard, state: ShardState.caughtUp }));
+    }
+  };
+  await client.rollBackAccount("alice", { at: new Date() });
+  assert.deepEqual(operationCounts, [2]);
+});
