@@ -75,17 +75,22 @@ func TestAuditAcceptsALossOnlyWithItsFault(t *testing.T) {
 	result, err := testcluster.Run(t.Context(), &options, setup, func(c *testcluster.Cluster) error {
 		files := []string{filepath.Join(c.Directory, "part-0"), filepath.Join(c.Directory, "part-1")}
 		recordingContext, stopRecording := context.WithCancel(c.Context)
-		var recorders sync.WaitGroup
+		var recorders, probes sync.WaitGroup
 		for part, file := range files {
+			probes.Add(1)
+			load.Sequential.OnProbesDone = sync.OnceFunc(probes.Done)
 			recorder := RecordOptions{
 				Connection: c.Connection, Load: load, Part: dataset.Part{Part: part, PartCount: len(files)},
 				Shape: data.GetShape(options.NodeCount, options.ShardCount), Duration: time.Hour, File: file,
 			}
 			recorders.Go(func() {
+				defer recorder.Load.Sequential.OnProbesDone()
 				result, err := recorder.Record(recordingContext, t.Output())
 				requirePass(t, result, err)
 			})
 		}
+		// A probe compares at once, and so cannot know of a permitted loss. Its writes are flushed before the cut.
+		probes.Wait()
 		c.Sleep(8 * time.Second)
 		powerCut := cutPower(c)
 		stopRecording()

@@ -27,6 +27,8 @@ type Options struct {
 	ProbeCount    int           `name:"probes" default:"${probes=0}" help:"Accounts to delete, and to roll back."`
 	DeleteAfter   time.Duration `default:"10s" help:"Time from writing those accounts until their deletion."`
 	RollBackAfter time.Duration `default:"20s" help:"Time from writing the others until their rollback."`
+	// OnProbesDone, unless nil, is called once the probes have made their last write and comparison.
+	OnProbesDone func() `kong:"-"`
 }
 
 // session adds what a cluster answers to a Recording.
@@ -49,16 +51,25 @@ func Start(
 	}
 	s.Start = time.Now()
 	loadContext, stopLoad := context.WithCancel(ctx)
-	var tasks sync.WaitGroup
+	var tasks, probes sync.WaitGroup
 	for index, account := range s.Accounts {
 		tasks.Go(func() {
 			(&accountClient{Account: account, routes: routes}).runSteps(loadContext, options.StepInterval)
 		})
 		if index < options.ProbeCount {
-			tasks.Go(func() { s.awaitErasure(loadContext, s.deleteProbe(ctx, account.Shard, options.DeleteAfter)) })
-			tasks.Go(func() { s.probeRollback(ctx, account.Shard, options.RollBackAfter) })
+			probes.Go(func() {
+				erasure := s.deleteProbe(ctx, account.Shard, options.DeleteAfter)
+				tasks.Go(func() { s.awaitErasure(loadContext, erasure) })
+			})
+			probes.Go(func() { s.probeRollback(ctx, account.Shard, options.RollBackAfter) })
 		}
 	}
+	tasks.Go(func() {
+		probes.Wait()
+		if options.OnProbesDone != nil {
+			options.OnProbesDone()
+		}
+	})
 	return func() *Recording {
 		s.End = time.Now()
 		stopLoad()
