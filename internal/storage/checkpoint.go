@@ -68,8 +68,13 @@ func (s *Shard) selectCheckpointAge() time.Duration {
 // limitCheckpointAge counts the age of an inherited write from its commit time, if it has one. A shard
 // that keeps moving would otherwise keep old segments, and the deleted accounts in them, without a bound.
 // An overdue checkpoint waits as long as the first merge, so that it does not compete with recoveries.
+//
+// A process audits only its own stream, so nothing would notice the loss of an inherited write's segment while
+// the replicas still hold the write. InheritedLogDelay bounds that time, as bucket.AuditInterval does for others.
 func (s *Shard) limitCheckpointAge(commitTimeUs int64) {
-	if e, state := s.engine, &s.checkpoints; commitTimeUs != 0 {
+	e, state := s.engine, &s.checkpoints
+	state.dueAt = min(state.dueAt, e.executor.Now()+e.config.InheritedLogDelay)
+	if commitTimeUs != 0 {
 		age := time.Duration(e.getTimeUs()-commitTimeUs) * time.Microsecond
 		state.dueAt = min(state.dueAt, max(e.executor.Now()+e.config.CheckpointAge-age, s.compactions.mergeAt))
 	}

@@ -41,6 +41,9 @@ type Config struct {
 	// IdleDelay is the time without a write after which the node finishes all background work, and
 	// then makes no request. The default is 30 seconds.
 	IdleDelay time.Duration
+	// InheritedLogDelay is how long after a takeover the inherited entries are checkpointed. The default is
+	// 15 seconds, by when the other shards of a failover serve.
+	InheritedLogDelay time.Duration
 	// CollectionDelay is how long replaced tables wait for a shared DELETE. The default is 30 seconds.
 	CollectionDelay time.Duration
 	// SnapshotTimeout is the longest pause between two pages of an export. The default is 1 minute.
@@ -69,6 +72,7 @@ func (c Config) withDefaults() Config {
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, c.MemtableLimitBytes)
 	c.ErasureDelay = cmp.Or(c.ErasureDelay, DefaultErasureDelay)
 	c.IdleDelay = cmp.Or(c.IdleDelay, 30*time.Second)
+	c.InheritedLogDelay = cmp.Or(c.InheritedLogDelay, 15*time.Second)
 	c.CollectionDelay = min(cmp.Or(c.CollectionDelay, 30*time.Second), erasure.GetPhase(c.ErasureDelay)/2)
 	c.SnapshotTimeout = cmp.Or(c.SnapshotTimeout, time.Minute)
 	c.BlockBytes = cmp.Or(c.BlockBytes, 32<<10)

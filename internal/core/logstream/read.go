@@ -53,6 +53,8 @@ type Contents struct {
 	IsSealed, IsClean bool
 	// Sealed is nil unless IsSealed.
 	Sealed *SealedLayout
+	// EndKey names the slot after the last segment.
+	EndKey string
 	// Logs has an element for each requested shard that the stream holds.
 	Logs   map[record.ShardID]*ShardLog
 	floors Floors
@@ -72,7 +74,10 @@ func (s Stream) Read(ctx context.Context, request *Request) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	contents := Contents{IsSealed: found.isSealed, IsClean: found.isClean, Logs: logs, floors: found.bound.floors}
+	contents := Contents{
+		IsSealed: found.isSealed, IsClean: found.isClean, EndKey: getSlotKey(s.ID, found.end), Logs: logs,
+		floors: found.bound.floors,
+	}
 	if found.isSealed {
 		contents.Sealed = &SealedLayout{found}
 	}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -112,9 +113,21 @@ func (r *Recovery) handleMissingEntry() {
 		r.restart()
 		return
 	}
-	absence := record.Errorf(record.CodeUnavailable,
-		"log entry %v of shard %d is in no reachable replica and no stream", a.chain.Missing(), r.header.Shard)
-	r.fail(cmp.Or(a.damage, absence))
+	r.fail(cmp.Or(a.damage, r.describeAbsence(a.chain.Missing())))
+}
+
+// describeAbsence returns the error for an entry that intact streams lack. If the entry is durable, the owner
+// of its epoch has flushed it, so the bucket has lost the end of that owner's stream.
+func (r *Recovery) describeAbsence(missing record.Position) *record.Error {
+	for _, config := range r.getShard().Configs {
+		key, isRead := r.endKeys[config.Owner()]
+		if isRead && config.Epoch == missing.Epoch && missing.Index <= r.durable.Index {
+			return record.NewCorruptionError(key, fmt.Errorf("the stream ends here without the flushed entry %v "+
+				"of shard %d; restore the segments from this key on, in place of any seal", missing, r.header.Shard))
+		}
+	}
+	return record.Errorf(record.CodeUnavailable,
+		"log entry %v of shard %d is in no reachable replica and no stream", missing, r.header.Shard)
 }
 
 // mayHold reports whether source may be able to supply the entry that the chain lacks.

@@ -76,6 +76,7 @@ func (r *Recovery) getShard() *clustermap.Shard { return &r.manager.current.Shar
 
 func (r *Recovery) beginAttempt() {
 	r.attempt = &attempt{queriedAt: r.getNow(), timerAt: r.getNow() + protocol.ResendInterval}
+	r.endKeys = map[clustermap.Incarnation]string{}
 	r.addAnswer(answer{LogAnswer: r.local.DescribeLog(), process: r.manager.config.Self})
 	r.sendQueries(nil)
 }

@@ -40,6 +40,8 @@ type responses struct {
 	checkpoint  record.Checkpoint
 	// floor is what the streams have dropped, and so what the manifest must cover.
 	floor record.Floor
+	// endKeys has Contents.EndKey of each stream that was read.
+	endKeys map[clustermap.Incarnation]string
 
 	// waitingFor names the processes that are down and without which the responses cannot suffice.
 	// awaitedAnswers names those that are up and should answer soon.

@@ -150,6 +150,7 @@ func (m *Manager) completeStreamRead(read *streamRead, contents logstream.Conten
 			r.fail(err)
 		default:
 			r.needsManifest, r.floor = true, r.floor.Merge(contents.GetFloor(r.header.Shard))
+			r.endKeys[read.stream] = contents.EndKey
 			reader.onRead(contents)
 			r.Advance()
 		}

@@ -50,6 +50,7 @@ type scenario struct {
 func newInSyncScenarioSettings() Settings {
 	settings := NewSettings(9)
 	settings.Storage.CheckpointAge, settings.Storage.IdleDelay = time.Hour, time.Hour
+	settings.Storage.InheritedLogDelay = time.Hour
 	return settings
 }
 
