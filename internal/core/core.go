@@ -130,7 +130,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	config.Storage.ClusterID = initial.ClusterID
 	c.engine = storage.NewEngine(config.Storage, executor, c.bucket)
 	c.host = replica.NewHost(replica.Config{
-		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket,
+		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket, OnMap: c.adoptMap,
 		Peers: c.peers, Stream: c.stream, Engine: c.engine, IsSaturated: config.IsSaturated, Logger: logger,
 		CheckPastTime: config.CheckPastTime,
 	}, shardCount)

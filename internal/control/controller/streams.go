@@ -63,12 +63,21 @@ func (c *Controller) forgetStreams() {
 	})
 }
 
+// getSweepInterval is at most the checkpoint age, and so within the erasure delay, while an absent member
+// may have PUTs in flight and may never trim them.
+func (c *Controller) getSweepInterval() time.Duration {
+	if len(c.streams) == 0 {
+		return logstream.SweepInterval
+	}
+	return min(logstream.SweepInterval, cmp.Or(c.config.GetExpiry().CheckpointAge, logstream.SweepInterval))
+}
+
 // checkStreams seals and trims the streams of absent members, and sweeps all streams and registrations.
 func (c *Controller) checkStreams() {
 	c.maybeSweepRegistrations()
 	now, current := c.executor.Now(), c.current.Map
 	isRetryDue := c.sweep.err != nil && c.sweep.isDue(now, min(c.config.TrimInterval, streamCheckInterval))
-	if isRetryDue || now-c.startedAt >= logstream.SweepInterval && c.sweep.isDue(now, logstream.SweepInterval) {
+	if interval := c.getSweepInterval(); isRetryDue || now-c.startedAt >= interval && c.sweep.isDue(now, interval) {
 		c.startStreamJob(&c.sweep, func(ctx context.Context, client bucket.Client) (bool, error) {
 			return false, logstream.Sweep(bucket.WithPriority(ctx, bucket.PriorityBackground), client, current)
 		}, func(bool) {})

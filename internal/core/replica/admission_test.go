@@ -259,7 +259,7 @@ func TestInheritedLogLeavesWritesTheirMemoryUntilItsCheckpoint(t *testing.T) {
 
 func TestQueuedRecoveryGetsMemoryBeforeNewWrites(t *testing.T) {
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	f.host.memory.enforceLimit(0, f.host.Limits.FollowerLogBytes+f.host.Engine.FreeBytes())
+	f.host.memory.enforceLimit(0, f.host.Limits.FollowerLogBytes+f.host.Engine.FreeBytes(), 0)
 	f.host.HandleRequest(Call{Client: &f.client, IsWrite: true}, f.encodeWrite("a", 1))
 	f.expectReplies(record.CodeBufferFull)
 	f.advance(0)

@@ -128,6 +128,9 @@ func TestLearnerFlushesOnlyEntriesOfEarlierEpochs(t *testing.T) {
 		t.Helper()
 		f.advance(f.host.Stream.GetFollowerDelay())
 		f.executor.RunTasks()
+		// Entries beyond the flush deadline are submitted after a read of the map.
+		f.advance(0)
+		f.executor.RunTasks()
 		if !f.host.IsFlushed() || f.host.shards[0].submittedIndex != expected {
 			t.Fatalf("flushed through index %d, expected %d", f.host.shards[0].submittedIndex, expected)
 		}

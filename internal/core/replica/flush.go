@@ -34,12 +34,15 @@ type flusher struct {
 	unflushedAge   time.Duration
 	// unsubmittedBytes counts what owners have appended since the last segment.
 	unsubmittedBytes int64
+	// flushingFollowedBytes counts the entries of other owners' shards in the segments in flight.
+	flushingFollowedBytes int64
 	// promptFlushAt, unless 0, is when the next segment is due whatever its entries' age.
 	promptFlushAt   time.Duration
 	lastSubmittedAt time.Duration
 	// lookahead is followerLookahead while a follower's flush is due, and otherwise 0.
 	lookahead time.Duration
 	ages      flushAges
+	mapCheck  mapCheck
 	// flushed lists the owners whose durable point a segment may have moved.
 	flushed limiter.FIFO[*owner]
 }
@@ -165,7 +168,11 @@ func (f *flusher) isFlushed() bool {
 // log order, so a start entry is never flushed before what it inherits. With onFlushed it writes a
 // segment even if that is empty.
 func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSubmitted bool) {
-	if !f.Stream.CanSubmit() {
+	shards := f.owned
+	if lookahead > 0 {
+		shards = f.held
+	}
+	if !f.Stream.CanSubmit() || f.awaitsMapCheck(shards) {
 		return false
 	}
 	var batch logstream.Batch
@@ -174,10 +181,7 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 		index uint64
 	}
 	var owners []flushedOwner
-	shards := f.owned
-	if lookahead > 0 {
-		shards = f.held
-	}
+	var followedBytes int64
 	for _, s := range shards {
 		if !f.hasUnsubmitted(s) || s.owner == nil && !f.mustFlushAsFollower(s, lookahead) {
 			continue
@@ -188,12 +192,15 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 			Shard: s.id, Fragment: s.log.GetFragment(s.submittedIndex, endIndex),
 		})
 		batch.DurablePoints = append(batch.DurablePoints, s.durable)
-		batch.SizeBytes += s.log.CountBytes(s.submittedIndex, endIndex)
-		s.submittedIndex = endIndex
+		sizeBytes := s.log.CountBytes(s.submittedIndex, endIndex)
+		batch.SizeBytes, s.submittedIndex = batch.SizeBytes+sizeBytes, endIndex
 		if s.owner != nil {
 			owners = append(owners, flushedOwner{s.owner, s.submittedIndex})
+		} else {
+			followedBytes += sizeBytes
 		}
 	}
+	f.flushingFollowedBytes += followedBytes
 	f.unsubmittedBytes, f.ages.unsubmitted, f.promptFlushAt = 0, 0, 0
 	if len(batch.Fragments) == 0 && onFlushed == nil {
 		return false
@@ -203,6 +210,7 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 	}
 	f.lastSubmittedAt = f.Executor.Now()
 	batch.OnFlushed = func() {
+		f.flushingFollowedBytes -= followedBytes
 		for _, flushed := range owners {
 			flushed.flushedIndex = flushed.index
 			f.flushed.Push(flushed.owner)

@@ -19,7 +19,7 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *protocol.Append)
 	fragment := message.Fragment
 	switch {
 	// A full buffer refuses the entries that lead to the durable point, so only a skip can free it.
-	case fragment.Previous == message.Durable || h.memory.isFollowerBufferFull:
+	case fragment.Previous == message.Durable || h.memory.isBufferFull(s):
 		s.maybeSkipTo(message.Durable)
 	case fragment.Previous == message.Checkpoint.Position:
 		s.maybeSkipTo(fragment.Previous)
@@ -27,7 +27,7 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *protocol.Append)
 	h.learnProgress(s, message)
 	// The buffer drains only as durable points move, and none can before its epoch's start commits.
 	hasStart := s.log.End().Epoch == s.config.Epoch
-	if h.memory.isFollowerBufferFull && hasStart && fragment.End().Index > s.log.End().Index {
+	if h.memory.isBufferFull(s) && hasStart && fragment.End().Index > s.log.End().Index {
 		// Silence makes the owner treat this follower as late, and probe it again.
 		return
 	}

@@ -54,6 +54,8 @@ type Config struct {
 	Stream *logstream.Writer
 	Engine *storage.Engine
 	Logger *slog.Logger
+	// OnMap gets a map that was read from the bucket, which need not be newer than the adopted one.
+	OnMap func(clustermap.Stored)
 	// IsSaturated, unless nil, reports whether the event loop has almost no idle time.
 	IsSaturated func() bool
 	// CheckPastTime, unless nil, asks all shards whether the cluster's history includes a time. It may block.

@@ -35,13 +35,16 @@ type logMemory struct {
 	// Recoveries hold or await recoveryBytes. freeBytes is what all leave.
 	pinnedBytes, recoveryBytes, freeBytes int64
 	// hasRoomToOwn says that the memtables could also take the shards that are moving here.
-	hasRoomToOwn         bool
-	isFollowerBufferFull bool
+	hasRoomToOwn bool
+	// See isBufferFull.
+	isFollowerBufferFull, isLearnerBufferFull bool
 }
 
 // logSizes sums the shards that a sweep has visited.
 type logSizes struct {
 	witnessBytes, pinnedBytes, unflushedBytes, cachedBytes, incomingBytes, inheritedBytes int64
+	// unsubmittedBytes is the part of unflushedBytes that this process will flush unless the owner does.
+	unsubmittedBytes int64
 	// arrivedBytes is the part of unmeasuredBytes that preceded the sweep.
 	arrivedBytes int64
 }
@@ -79,6 +82,13 @@ func (m *logMemory) getRecoveryLimit() (limitBytes int64, willRise bool) {
 	freeBytes := m.getFreeMemtableBytes()
 	willRise = freeBytes < 0 && (m.unindexedBytes > 0 || m.Engine.CanCheckpointsFreeMemory())
 	return m.Limits.FollowerLogBytes - m.getDownloadBytes() - m.pinnedBytes + freeBytes, willRise
+}
+
+// isBufferFull reports whether s must refuse new entries. A follower does not count those that it has flushed
+// itself. They may be uncommitted because another follower is full, which may in turn wait for this one. Their
+// owners count them until they are durable, and take no write for their shards, which bounds them.
+func (m *logMemory) isBufferFull(s *shard) bool {
+	return m.isFollowerBufferFull || m.isLearnerBufferFull && !s.isReplica
 }
 
 func (m *logMemory) canBackfill(s *shard) bool {
@@ -121,6 +131,7 @@ func (m *logMemory) visitShards(shards []*shard) {
 		cachedBytes := s.countCachedBytes()
 		sizes.pinnedBytes += s.log.SizeBytes() - cachedBytes
 		sizes.unflushedBytes += s.log.CountBytesAfter(s.durable.Index)
+		sizes.unsubmittedBytes += s.log.CountBytes(s.submittedIndex, s.getFlushEndIndex())
 		if s.transfer != nil {
 			cachedBytes += s.transfer.sizeBytes
 		}
@@ -132,14 +143,16 @@ func (m *logMemory) visitShards(shards []*shard) {
 }
 
 // enforceLimit adopts the sizes of all held shards, and drops durable entries until they fit beside recoveringBytes.
-func (m *logMemory) enforceLimit(recoveringBytes, awaitedBytes int64) {
+// flushingBytes of followed shards are in this process's PUTs.
+func (m *logMemory) enforceLimit(recoveringBytes, awaitedBytes, flushingBytes int64) {
 	cachedBytes, incomingBytes := m.sizes.cachedBytes, m.sizes.incomingBytes
 	m.witnessBytes, m.inheritedBytes = m.sizes.witnessBytes, m.sizes.inheritedBytes
 	m.pinnedBytes = m.sizes.pinnedBytes + m.sizes.witnessBytes + m.Engine.CountExcessBufferBytes()
 	m.recoveryBytes = recoveringBytes + awaitedBytes
 	m.unmeasuredBytes -= m.sizes.arrivedBytes
 	limitBytes, spareBytes := m.Limits.FollowerLogBytes, m.getFreeMemtableBytes()-recoveringBytes
-	m.isFollowerBufferFull, m.hasRoomToOwn = m.sizes.unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
+	m.isLearnerBufferFull, m.hasRoomToOwn = m.sizes.unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
+	m.isFollowerBufferFull = m.isLearnerBufferFull && m.sizes.unsubmittedBytes+flushingBytes > 2*m.Limits.BufferBytes
 	// The logs of the shards that are moving here count against the memtables' limit, as far as they fit.
 	m.freeBytes = limitBytes - m.pinnedBytes - cachedBytes + min(spareBytes, incomingBytes)
 	m.retained.enforceLimit(m.Executor.Now(), m.freeBytes)

@@ -29,7 +29,8 @@ func (h *Host) advanceSweep(maxCount int) (isRunning bool) {
 	h.sweep.isRunning = h.sweep.nextIndex < len(h.held)
 	h.memory.visitShards(batch)
 	if !h.sweep.isRunning {
-		h.memory.enforceLimit(h.recoveries.CountLoadedBytes(), h.recoveries.CountAwaitedBytes())
+		h.memory.enforceLimit(h.recoveries.CountLoadedBytes(), h.recoveries.CountAwaitedBytes(),
+			h.flusher.flushingFollowedBytes)
 	}
 	for _, s := range batch {
 		if s.owner != nil {

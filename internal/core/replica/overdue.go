@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+)
+
+// mapCheck is the read of the map that precedes the flush of overdue entries. A process that was paused may
+// hold entries which the cluster has since checkpointed and erased. Its old map would have it store them again,
+// and the current one has it drop them. See journal/erased-bytes-return.md.
+type mapCheck struct {
+	isRunning bool
+	endedAt   time.Duration
+}
+
+// awaitsMapCheck reports whether a flush of shards must wait for that read, and starts it. One attempt
+// suffices, whatever its result, because the last holder of a write must flush it even if the map is lost.
+func (f *flusher) awaitsMapCheck(shards []*shard) bool {
+	check := &f.mapCheck
+	isOverdue := func(s *shard) bool { return f.getUnsubmittedAge(s) > logstream.FlushDeadline }
+	if f.Executor.Now()-check.endedAt <= logstream.FlushDeadline || !slices.ContainsFunc(shards, isOverdue) {
+		return false
+	}
+	if !check.isRunning {
+		check.isRunning = true
+		f.Executor.Spawn(func(ctx context.Context) func() {
+			stored, err := clustermap.Load(ctx, f.Bucket.WithMaxAttempts(1))
+			return func() {
+				*check = mapCheck{endedAt: f.Executor.Now()}
+				if err == nil {
+					f.OnMap(stored)
+				}
+			}
+		})
+	}
+	return true
+}

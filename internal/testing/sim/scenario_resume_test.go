@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
+)
+
+func TestScenarioResumedReplicaStoresNoErasedValue(t *testing.T) {
+	for _, role := range []string{"owner", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			runScenario(t, newErasureSettings(), func(s *scenario) {
+				paused := map[string]*Process{"owner": s.owner, "follower": s.first}[role]
+				s.put("key", erasedValue)
+				s.RunFor(10 * time.Millisecond)
+				maps := s.matchFramesTo(Drop, wire.FrameMap, paused)
+				paused.Pause()
+				s.isolate(paused)
+				s.RunFor(FailoverDeadline)
+				s.waitUntilErased(s.deleteAccount())
+				stores := s.matchRequests(Pass, func(request *BucketRequest) bool {
+					return hasErasedValue(request.Data)
+				})
+				paused.Resume()
+				s.RunFor(FailoverDeadline)
+				s.require(!stores.hasMatched(), "no PUT with the erased value")
+				maps.Remove()
+			})
+		})
+	}
+}
+
+// A PUT that has left its sender cannot be recalled, so the value returns until the next sweep.
+func TestScenarioLateSegmentOfSilentProcessIsSweptWithinCheckpointAge(t *testing.T) {
+	settings := newErasureSettings()
+	settings.Storage.CheckpointAge = 10 * time.Second
+	runScenario(t, settings, func(s *scenario) {
+		late := s.matchFlushes(ApplyLate, s.owner)
+		s.put("key", erasedValue)
+		s.waitUntil("the owner's PUT", late.hasMatched)
+		s.owner.CrashSilently()
+		s.RunFor(FailoverDeadline)
+		s.waitUntilErased(s.deleteAccount())
+		s.RunFor(stepTimeout)
+		late.removeAndRelease()
+		var err error
+		if s.RunUntil(time.Second, s.isValueStored) {
+			err = errors.New("the bucket holds the erased value")
+		}
+		knownbug.ExpectFailure(s.t, "erased-bytes-return", "holds the erased value", err)
+		s.RunFor(settings.Storage.CheckpointAge + time.Second)
+		s.require(!s.isValueStored(), "a sweep to delete the late segment")
+	})
+}
