@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/changefeed"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -237,6 +238,10 @@ func (c *Core) checkAbsentStreams(query erasureQuery, done func(isErased bool)) 
 	}
 	check := func(ctx context.Context, index int) error {
 		mayHold, err := uncollected[index].MayHoldEntries(ctx, query.shard, query.deletion)
+		if !mayHold && err == nil {
+			mayHold, err = recovery.MayAnswersHoldEntries(ctx, client, uncollected[index].ID,
+				query.shard, query.deletion)
+		}
 		if mayHold {
 			return errErasurePending
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
@@ -152,8 +153,9 @@ func (c *Controller) maybeTrimStream(member *clustermap.Member, check *streamChe
 	}
 	c.streamTrimCount++
 	c.startStreamJob(&check.trimming, func(ctx context.Context, client bucket.Client) (bool, error) {
-		return logstream.Stream{Client: client, ID: member.Incarnation}.Collect(
-			bucket.WithPriority(ctx, bucket.PriorityBackground), current, expiry)
+		ctx = bucket.WithPriority(ctx, bucket.PriorityBackground)
+		isCollected, err := logstream.Stream{Client: client, ID: member.Incarnation}.Collect(ctx, current, expiry)
+		return isCollected, cmp.Or(err, recovery.PruneAnswers(ctx, client, member.Incarnation, current))
 	}, func(isCollected bool) {
 		c.streamTrimCount--
 		if isCollected && !isReferenced {

@@ -18,9 +18,9 @@
 //     still reports its end. A full witness refuses.
 //  4. A process that has adopted a later epoch stores and confirms nothing for an earlier one.
 //  5. A new owner needs the answers in docs/architecture.md.
-//  6. One follower's answer and the sealed streams of a dead pair suffice only once every witness has
-//     answered or is dead, or if one of the pair stopped cleanly. Three dead replicas need no witness.
-//  7. A witness's fragment counts as a log end only with the answer of a follower of its configuration.
+//  6. One follower's answer or clean seal, and the sealed streams of a dead pair, suffice only once every witness
+//     has answered or is dead, or if one of the pair stopped cleanly. Three crashed replicas need no witness.
+//  7. A witness's fragment counts as a log end only with the answer or clean seal of a follower of its configuration.
 //  8. If the entries up to the highest end cannot be fetched, the recovery discards all answers and
 //     starts again. It never takes a lower end.
 //  9. An owner goes on serving into the next epoch if no other epoch was active in between. It forgets
@@ -30,6 +30,7 @@
 //  11. It counts only for the epochs below the one that its writer had adopted.
 //  12. A witness never flushes a fragment. Its entries enter a stream only through the log of a new owner
 //     that has chosen its end, and holds all entries from a durable point to that end.
-//  13. The answer stays until the epochs that it covers are superseded, or its writer is dead and its
-//     stream is collected.
+//  13. The answer stays until the epochs that it covers are superseded, or its writer is up again.
+//  14. A process that stops with entries in a witness fragment stores its answers before its seal, also for the
+//     current epochs. A recovery reads those of dead witnesses before it accepts a loss.
 package quorum

@@ -68,10 +68,9 @@ const (
 
 // Assess returns how well the answers cover the entries that config committed.
 func Assess(config *clustermap.Config, getStatus StatusFunc) Coverage {
-	coverage, hasFollower := Complete, false
+	coverage, hasFollower := Complete, HasFollowerLog(config, getStatus)
 	for _, follower := range config.Followers() {
 		coverage = min(coverage, AssessPair(config, follower, getStatus))
-		hasFollower = hasFollower || follower != 0 && getStatus(follower, config.Epoch) == Answered
 	}
 	commitCount := CountCommitWitnesses(config)
 	if coverage == Complete || !hasFollower || commitCount == 0 {
@@ -91,6 +90,17 @@ func Assess(config *clustermap.Config, getStatus StatusFunc) Coverage {
 		return Insufficient
 	}
 	return coverage
+}
+
+// HasFollowerLog reports whether the whole log of a follower of config is known, which leads to the base of
+// every witness fragment.
+func HasFollowerLog(config *clustermap.Config, getStatus StatusFunc) bool {
+	for _, follower := range config.Followers() {
+		if follower != 0 && getStatus(follower, config.Epoch) >= SealedCleanly {
+			return true
+		}
+	}
+	return false
 }
 
 // AssessPair returns how well the answers cover the entries that config's owner and follower both held.

@@ -40,6 +40,8 @@ type responses struct {
 	checkpoint  record.Checkpoint
 	// floor is what the streams have dropped, and so what the manifest must cover.
 	floor record.Floor
+	// finalAnswers names the processes whose stored answers, if any, were read after their death.
+	finalAnswers []clustermap.Incarnation
 	// endKeys has Contents.EndKey of each stream that was read.
 	endKeys map[clustermap.Incarnation]string
 
@@ -82,9 +84,9 @@ func (r *responses) hasAnswered(process clustermap.Incarnation, epoch record.Epo
 	return found != nil && found.Epoch > epoch
 }
 
-// findHighest returns the highest log end. A witness's fragment counts only with the answer of a follower
+// findHighest returns the highest log end. A witness's fragment counts only with the log of a follower
 // of its configuration, which holds the entries up to the fragment's base.
-func (r *responses) findHighest(earlier []clustermap.Config) (highest record.Position) {
+func (r *Recovery) findHighest(earlier []clustermap.Config) (highest record.Position) {
 	for _, stream := range r.deadStreams {
 		highest = record.MaxPosition(highest, stream.end)
 	}
@@ -92,8 +94,7 @@ func (r *responses) findHighest(earlier []clustermap.Config) (highest record.Pos
 		highest = record.MaxPosition(highest, source.End)
 		for _, fragment := range source.WitnessFragments {
 			hasFollower := slices.ContainsFunc(earlier, func(config clustermap.Config) bool {
-				return config.Epoch == fragment.Epoch && (r.hasAnswered(config.Replicas[1], fragment.Epoch) ||
-					r.hasAnswered(config.Replicas[2], fragment.Epoch))
+				return config.Epoch == fragment.Epoch && quorum.HasFollowerLog(&config, r.getStatus)
 			})
 			if hasFollower {
 				highest = record.MaxPosition(highest, fragment.End)
@@ -163,8 +164,12 @@ func (r *Recovery) chooseEnd() bool {
 	highest := r.findHighest(earlier)
 	r.waitingFor, r.awaitedAnswers = nil, nil
 	coverage, blocking := quorum.AssessEarlier(earlier, highest.Epoch, r.getStatus)
+	awaitsWitness := coverage != quorum.Complete && r.awaitsFinalAnswers(earlier)
 	if blocking != nil {
 		r.fallBackToStreams(blocking)
+		return false
+	}
+	if awaitsWitness {
 		return false
 	}
 	if !r.isManifestCurrent() {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/core/quorum"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -72,7 +74,11 @@ func readAnswers(ctx context.Context, client bucket.Client, process clustermap.I
 	if err != nil {
 		return nil, err
 	}
-	return DecodeAnswers(process, object.Data)
+	answers, err := DecodeAnswers(process, object.Data)
+	if err != nil {
+		return nil, record.NewCorruptionError(logstream.GetAnswersKey(process), err)
+	}
+	return answers, nil
 }
 
 // answerRead is the last read of a process's stored answers.
@@ -88,6 +94,7 @@ func (m *Manager) maybeReadAnswers(process clustermap.Incarnation, age time.Dura
 		return
 	}
 	m.answerReads[process] = answerRead{isRunning: true}
+	isDead := m.current.GetState(process) == clustermap.Dead
 	executor.Spawn(func(ctx context.Context) func() {
 		answers, err := readAnswers(bucket.WithPriority(ctx, bucket.PriorityRecovery),
 			m.config.Bucket.WithMaxAttempts(1), process)
@@ -101,13 +108,35 @@ func (m *Manager) maybeReadAnswers(process clustermap.Incarnation, age time.Dura
 			for _, stored := range answers {
 				byShard[stored.Shard] = stored
 			}
+			isFinal := isDead && (err == nil || errors.Is(err, bucket.ErrNotFound) || record.IsCorruption(err))
 			for _, r := range m.recoveries {
 				if stored, exists := byShard[r.header.Shard]; exists {
 					r.handleStoredAnswer(process, stored)
 				}
+				if isFinal && r.phase == phaseQuerying && !slices.Contains(r.finalAnswers, process) {
+					r.finalAnswers = append(r.finalAnswers, process)
+					r.Advance()
+				}
 			}
 		}
 	})
+}
+
+// awaitsFinalAnswers reports whether a dead witness may have stored a fragment that counts, and reads its answers.
+func (r *Recovery) awaitsFinalAnswers(earlier []clustermap.Config) (isAwaited bool) {
+	for _, config := range earlier {
+		if !quorum.HasFollowerLog(&config, r.getStatus) {
+			continue
+		}
+		for _, witness := range config.Witnesses[:config.CountWitnesses()] {
+			if r.manager.current.GetState(witness) == clustermap.Dead && !r.hasAnswered(witness, config.Epoch) &&
+				!slices.Contains(r.finalAnswers, witness) {
+				isAwaited = true
+				r.manager.maybeReadAnswers(witness, r.getNow()-r.StartedAt)
+			}
+		}
+	}
+	return isAwaited
 }
 
 func (r *Recovery) handleStoredAnswer(process clustermap.Incarnation, stored StoredAnswer) {

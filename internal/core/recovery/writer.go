@@ -23,6 +23,8 @@ type AnswerWriter struct {
 	isBusy         bool
 	// mayExist is false before the first PUT, and from a deletion until retryAt.
 	mayExist bool
+	// hasFinalAnswers says that StoreFinalAnswers has succeeded.
+	hasFinalAnswers bool
 	// retryAt, unless 0, is when to repeat a deletion: it has failed, or a late PUT may have undone it.
 	retryAt time.Duration
 }
@@ -58,18 +60,45 @@ func (w *AnswerWriter) Tick() {
 	}
 	switch {
 	case isDown && isOutdated:
-		w.isBusy = w.flush(slices.Compact(shards), w.store)
+		w.isBusy = w.flush(slices.Compact(shards), func(answers []StoredAnswer) { w.store(answers, false) })
 		if !w.isBusy {
 			return
 		}
-	case !isNeeded && w.mayExist:
+	// The answers for one shard that waits must not keep the values of the others.
+	case (!isNeeded || !isDown) && w.mayExist:
 		w.deleteAnswers()
 	}
 	w.checkedMap = current
 }
 
+// StoreFinalAnswers replaces Tick on a process that takes no more part in any epoch, and whose witness
+// fragments may be the only copy of a write. The caller repeats it until HasFinalAnswers.
+func (w *AnswerWriter) StoreFinalAnswers() {
+	if w.isBusy || w.hasFinalAnswers {
+		return
+	}
+	var shards []record.ShardID
+	isParticipant := func(config clustermap.Config) bool { return config.HasParticipant(w.manager.config.Self) }
+	for id, shard := range w.manager.current.Shards {
+		if slices.ContainsFunc(shard.Unsuperseded(), isParticipant) {
+			shards = append(shards, record.ShardID(id))
+		}
+	}
+	w.isBusy = w.flush(shards, func(answers []StoredAnswer) {
+		for _, stored := range answers {
+			for _, fragment := range stored.WitnessFragments {
+				stored.Epoch = max(stored.Epoch, fragment.Epoch+1)
+			}
+		}
+		w.store(answers, true)
+	})
+}
+
+// HasFinalAnswers reports whether StoreFinalAnswers has succeeded.
+func (w *AnswerWriter) HasFinalAnswers() bool { return w.hasFinalAnswers }
+
 // store replaces the object with answers.
-func (w *AnswerWriter) store(answers []StoredAnswer) {
+func (w *AnswerWriter) store(answers []StoredAnswer, areFinal bool) {
 	config, etag := &w.manager.config, w.etag
 	config.Executor.Spawn(func(ctx context.Context) func() {
 		etag, err := replaceAnswers(bucket.WithPriority(ctx, bucket.PriorityRecovery), config, answers, etag)
@@ -80,7 +109,7 @@ func (w *AnswerWriter) store(answers []StoredAnswer) {
 				w.checkedMap = nil
 				return
 			}
-			w.etag = etag
+			w.etag, w.hasFinalAnswers = etag, areFinal
 			clear(w.answeredEpochs)
 			for _, stored := range answers {
 				w.answeredEpochs[stored.Shard] = stored.Epoch

@@ -242,6 +242,8 @@ func (h *Host) Tick(clusterTimeMs int64) {
 	h.advanceSweep(sweepBatchCount)
 	if !h.isStopped {
 		h.answerWriter.Tick()
+	} else if h.hasUnstoredWitnessEntries() {
+		h.answerWriter.StoreFinalAnswers()
 	}
 }
 
@@ -288,5 +290,11 @@ func (h *Host) Stop() {
 // SetWriteRefusal makes the process refuse every new write with failure, until it is called with nil.
 func (h *Host) SetWriteRefusal(failure *record.Error) { h.writeRefusal = failure }
 
-// IsFlushed reports whether the logs of this process are in the bucket.
-func (h *Host) IsFlushed() bool { return h.flusher.isFlushed() }
+// IsFlushed reports whether the logs and witness fragments of this process are in the bucket.
+func (h *Host) IsFlushed() bool { return h.flusher.isFlushed() && !h.hasUnstoredWitnessEntries() }
+
+func (h *Host) hasUnstoredWitnessEntries() bool {
+	return !h.answerWriter.HasFinalAnswers() && slices.ContainsFunc(h.held, func(s *shard) bool {
+		return slices.ContainsFunc(s.witnessFragments, func(f *witnessFragment) bool { return f.End() != f.Base() })
+	})
+}

@@ -1,0 +1,59 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// PruneAnswers drops the stored answers of an absent process that m supersedes, with the values in them. The
+// process may be storing newer ones, so the object is replaced conditionally and not deleted. It is task code.
+func PruneAnswers(ctx context.Context, client bucket.Client, process clustermap.Incarnation, m *clustermap.Map) error {
+	key := logstream.GetAnswersKey(process)
+	object, err := client.Get(ctx, key, bucket.Range{})
+	for err == nil {
+		// A damaged object is no answer, but may still hold values.
+		answers, decodeErr := DecodeAnswers(process, object.Data)
+		storedCount := len(answers)
+		answers = slices.DeleteFunc(answers, func(stored StoredAnswer) bool {
+			return int(stored.Shard) >= len(m.Shards) || stored.Epoch <= m.Shards[stored.Shard].DurableEpoch
+		})
+		if decodeErr == nil && len(answers) == storedCount {
+			return nil
+		}
+		_, err = client.Swap(ctx, key, EncodeAnswers(process, answers), object.ETag)
+		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
+		if !isConflict {
+			break
+		}
+		if object, err = conflict.Current, nil; object.ETag == "" {
+			return nil
+		}
+	}
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// MayAnswersHoldEntries reports whether the stored answers of process may have an entry of shard that is not
+// after limit. It is task code.
+func MayAnswersHoldEntries(
+	ctx context.Context, client bucket.Client, process clustermap.Incarnation, shard record.ShardID,
+	limit record.Position,
+) (bool, error) {
+	answers, err := readAnswers(ctx, client, process)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return false, nil
+	}
+	return err != nil || slices.ContainsFunc(answers, func(stored StoredAnswer) bool {
+		return stored.Shard == shard && slices.ContainsFunc(stored.Fragments, func(fragment record.Fragment) bool {
+			return len(fragment.Entries) > 0 && !fragment.First().IsAfter(limit)
+		})
+	}), err
+}
