@@ -93,10 +93,11 @@ func Assess(config *clustermap.Config, getStatus StatusFunc) Coverage {
 }
 
 // HasFollowerLog reports whether the whole log of a follower of config is known, which leads to the base of
-// every witness fragment.
+// every witness fragment. One that has stopped cleanly leaves its durable entries to the owner's stream.
 func HasFollowerLog(config *clustermap.Config, getStatus StatusFunc) bool {
 	for _, follower := range config.Followers() {
-		if follower != 0 && getStatus(follower, config.Epoch) >= SealedCleanly {
+		if follower != 0 && getStatus(follower, config.Epoch) >= SealedCleanly &&
+			AssessPair(config, follower, getStatus) == Complete {
 			return true
 		}
 	}
