@@ -166,6 +166,7 @@ func TestUnreadBodiesAreRefused(t *testing.T) {
 	e.send(http.MethodDelete, recordPath, `{"if_revision":"`+scriptedRevision.String()+`"}`).expectInvalid("no body")
 	e.send(http.MethodDelete, "/v1/accounts/alice", `{"collection":"drafts"}`).expectInvalid("no body")
 	e.send(http.MethodPost, "/v1/nodes/n0/declare-dead", "dry_run=true").expectInvalid("no body")
+	e.send(http.MethodPost, "/v1/loss-reports/acknowledge?timeout=1s", `{"through":"now"}`).expectInvalid("no body")
 	e.send(http.MethodPost, "/v1/nodes/n0/drain", `{"dry_run":true}`).expectInvalid("no body")
 	expectNoWrite(t, writes)
 	e.send(http.MethodDelete, recordPath, "{}\n").expectOK()

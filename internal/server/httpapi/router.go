@@ -67,7 +67,8 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodPost, "/v1/nodes/{node}/drain", admin, withoutIdempotencyKey(s.withoutBody(s.drainNode)))
 	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin,
 		withoutIdempotencyKey(s.withoutBody(s.declareNodeDead)), "dry_run")
-	add(http.MethodPost, "/v1/loss-reports/acknowledge", admin, withoutIdempotencyKey(s.acknowledgeLosses), "through")
+	add(http.MethodPost, "/v1/loss-reports/acknowledge", admin,
+		withoutIdempotencyKey(s.withoutBody(s.acknowledgeLosses)), "through")
 	add(http.MethodGet, "/debug/pprof/{profile}", admin, getProfile)
 	add(http.MethodPost, "/v1/upgrade/finalize", admin, s.withoutBody(s.finalizeUpgrade))
 	add(http.MethodGet, "/healthz", public, s.checkHealth)
