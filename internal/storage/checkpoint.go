@@ -151,7 +151,7 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	if isPaced || waitsForMerge {
 		return
 	}
-	count, end, hasWrites := 0, s.manifest.Checkpoint, false
+	count, end, lastWriteIndex := 0, s.manifest.Checkpoint, uint64(0)
 	for ; count < len(s.frozen) && !s.frozen[count].GetCheckpoint().Position.IsAfter(s.durable); count++ {
 		last := s.frozen[count].GetCheckpoint()
 		end = record.Checkpoint{
@@ -159,18 +159,19 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 			TimeUs: end.TimeUs,
 		}
 		if write := changelog.FindLastWrite(s.frozen[count].Entries()); write != nil {
-			hasWrites, end.TimeUs = true, max(end.TimeUs, write.TimeUs())
+			lastWriteIndex, end.TimeUs = write.Position().Index, max(end.TimeUs, write.TimeUs())
 		}
 	}
 	state.target, state.isScheduled, state.isRunning = end.Position, false, true
 	s.noteCheckpointed()
 	e.checkpointCount++
-	s.newCheckpointJob(count, end, hasWrites && e.config.HistoryRetention > 0).Start()
+	s.newCheckpointJob(count, end, lastWriteIndex).Start()
 }
 
 // newCheckpointJob returns the job that writes the first count frozen memtables, which reach end.
-func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, isRetained bool) *job {
+func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, lastWriteIndex uint64) *job {
 	e, state, memtables := s.engine, &s.checkpoints, slices.Clone(s.frozen[:count])
+	isRetained := lastWriteIndex > s.getCoveredIndex() && e.config.HistoryRetention > 0
 	rules := compaction.Rules{
 		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0 &&
 			!isRetained, KeepsVersions: isRetained,
@@ -196,7 +197,7 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, isRetained bo
 		runs := j.GetOutput().ListRuns()
 		next.ReplaceRuns(0, 0, runs)
 		if isRetained {
-			next.History.Append(manifest.Interval{EndIndex: end.Position.Index, EndTimeUs: end.TimeUs, Runs: runs})
+			next.History.Append(manifest.Interval{EndIndex: lastWriteIndex, EndTimeUs: end.TimeUs, Runs: runs})
 		}
 		return true
 	}

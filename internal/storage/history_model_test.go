@@ -43,13 +43,9 @@ func (f *fixture) getEngineTimeUs() int64 {
 	return f.getWallTimeMs()*1000 + (record.RequestIDLifetime - f.requestLifetime).Microseconds()
 }
 
-// mayHaveExpired reports whether a write after the log index is older than the retention. A checkpoint
-// that ends with other entries expires with its last write.
+// mayHaveExpired reports whether a write after the log index is older than the retention.
 func (r *modelRun) mayHaveExpired(index uint64) bool {
 	limitUs := r.getEngineTimeUs() + time.Millisecond.Microseconds() - r.config.HistoryRetention.Microseconds()
-	for index > 0 && (index == uint64(len(r.log)) || r.log[index].Kind() != record.EntryWrite) {
-		index--
-	}
 	return r.config.HistoryRetention == 0 || slices.ContainsFunc(r.log[index:], func(entry record.Entry) bool {
 		return entry.Kind() == record.EntryWrite && entry.TimeUs() <= limitUs
 	})

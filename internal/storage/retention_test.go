@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
 )
 
 func TestLongestRetentionRewritesNoManifest(t *testing.T) {
@@ -43,4 +44,22 @@ func TestTakeoverKeepsHistoryAfterUntimedWrites(t *testing.T) {
 				isCheckpointed, len(rows), failure)
 		}
 	}
+}
+
+func TestCursorAfterLastWriteOutlivesItsInterval(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Minute})
+	written := f.write("alice", newPut("1", nil))
+	f.appendEntry(record.EntryRejection, record.EncodeRejection(f.newWrite("alice", newPut("1", nil)), 0))
+	f.checkpoint()
+	f.advance(2 * time.Minute)
+	_, failure := f.shard.ReadChanges(changelog.Query{MaxCount: 1})
+	expectCode(t, failure, record.CodeCursorExpired)
+	expected := f.write("alice", newPut("2", nil))
+	f.checkpoint()
+	f.advance(20 * time.Second)
+	f.waitUntil("the next write arrives", func() bool {
+		page, failure := f.shard.ReadChanges(changelog.Query{AfterIndex: written.Index, MaxCount: 1})
+		expectCode(t, failure, record.CodeOK)
+		return len(page.Entries) == 1 && page.Entries[0].Position() == expected
+	})
 }

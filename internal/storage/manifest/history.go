@@ -20,6 +20,8 @@ type History struct {
 
 // Interval is the log entries of one checkpoint.
 type Interval struct {
+	// EndIndex is that of the last write, so that no cursor after it expires with the interval. Older releases
+	// store that of the checkpoint.
 	EndIndex uint64
 	// EndTimeUs is the commit time of the last write.
 	EndTimeUs int64
