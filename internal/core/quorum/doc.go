@@ -33,4 +33,6 @@
 //  13. The answer stays until the epochs that it covers are superseded, or its writer is up again.
 //  14. A process that stops with entries in a witness fragment stores its answers before its seal, also for the
 //     current epochs. A recovery reads those of dead witnesses before it accepts a loss.
+//  15. A replica that stopped cleanly stands for its pair, even if the other is silent. A follower's clean seal
+//     counts, here and in rules 6 and 7, only with the owner's stream, sealed or read after that seal.
 package quorum

@@ -42,6 +42,9 @@ const (
 	Sealed
 	// SealedCleanly processes also flushed their whole log before they ended.
 	SealedCleanly
+	// Stopped processes sealed cleanly, and a log end is known that covers all they held in the epoch. That
+	// takes the owner's stream too, since a follower flushes nothing that is durable.
+	Stopped
 	// Answered processes have adopted a later epoch and described what they hold.
 	Answered
 )
@@ -111,7 +114,7 @@ func AssessPair(config *clustermap.Config, follower clustermap.Incarnation, getS
 	}
 	first, second := getStatus(config.Owner(), config.Epoch), getStatus(follower, config.Epoch)
 	switch low, high := min(first, second), max(first, second); {
-	case high == Answered, low >= Sealed && high == SealedCleanly:
+	case high >= Stopped, low >= Sealed && high == SealedCleanly:
 		return Complete
 	case low >= Sealed:
 		return Lossy

@@ -68,9 +68,9 @@ func checkIntersection(t *testing.T, config *clustermap.Config) {
 		}
 		coverage, answered := Assess(config, s.getStatus), s.selectProcesses(Answered, Answered)
 		for _, holders := range commitSets {
-			sealed := holders & replicas & s.selectProcesses(Sealed, SealedCleanly)
+			sealed := holders & replicas & s.selectProcesses(Sealed, Stopped)
 			isRead := sealed&1 == 1 && bits.OnesCount(sealed) >= 2
-			isFlushed := sealed&s.selectProcesses(SealedCleanly, SealedCleanly) != 0
+			isFlushed := sealed&s.selectProcesses(SealedCleanly, Stopped) != 0
 			// A witness's fragment is usable only with a follower's answer.
 			mayBeFound := answered&replicas != 0 && holders&s.selectProcesses(Silent, Silent) != 0
 			if holders&answered == 0 &&
@@ -146,7 +146,12 @@ func TestAssess(t *testing.T) {
 		"dead pair and dead witnesses": {inSyncConfig, statuses{Sealed, Answered, Sealed, Answered, Dead, Dead}, Lossy},
 		"clean pair, silent witnesses": {inSyncConfig, statuses{Sealed, Answered, SealedCleanly}, Complete},
 		"all replicas dead":            {inSyncConfig, statuses{Sealed, Sealed, Sealed}, Lossy},
-		"clean stop":                   {inSyncConfig, statuses{SealedCleanly, Sealed, Sealed}, Complete},
+		"clean follower, owner's stream unread": {
+			inSyncConfig, statuses{Dead, SealedCleanly, Dead, Answered, Answered, Answered}, Insufficient,
+		},
+		"clean stop, silent owner": {quorumConfig, statuses{Silent, SealedCleanly, Answered}, Insufficient},
+		"stop, silent owner":       {quorumConfig, statuses{Silent, Stopped, Answered}, Complete},
+		"clean stop":               {inSyncConfig, statuses{SealedCleanly, Sealed, Sealed}, Complete},
 	} {
 		if actual := Assess(&test.config, test.statuses.getStatus); actual != test.expected {
 			t.Errorf("%s: Assess = %d, expected %d", name, actual, test.expected)

@@ -42,6 +42,7 @@ type responses struct {
 	floor record.Floor
 	// finalAnswers names the processes whose stored answers, if any, were read after their death.
 	finalAnswers []clustermap.Incarnation
+	cleanStops   cleanStops
 	// endKeys has Contents.EndKey of each stream that was read.
 	endKeys map[clustermap.Incarnation]string
 
@@ -87,6 +88,7 @@ func (r *responses) hasAnswered(process clustermap.Incarnation, epoch record.Epo
 // findHighest returns the highest log end. A witness's fragment counts only with the log of a follower
 // of its configuration, which holds the entries up to the fragment's base.
 func (r *Recovery) findHighest(earlier []clustermap.Config) (highest record.Position) {
+	highest = r.cleanStops.ownerEnd
 	for _, stream := range r.deadStreams {
 		highest = record.MaxPosition(highest, stream.end)
 	}
@@ -109,6 +111,8 @@ func (r *Recovery) getStatus(process clustermap.Incarnation, epoch record.Epoch)
 	switch stream := r.findDeadStream(process); {
 	case r.hasAnswered(process, epoch):
 		return quorum.Answered
+	case slices.Contains(r.cleanStops.read, stoppedReplica{process, epoch}):
+		return quorum.Stopped
 	case stream != nil:
 		return stream.status
 	case r.manager.current.GetState(process) == clustermap.Dead:
@@ -201,7 +205,7 @@ func (r *Recovery) fallBackToStreams(config *clustermap.Config) {
 			r.manager.maybeReadAnswers(process, age)
 		}
 	}
-	if quorum.Assess(config, r.getExpectedStatus) == quorum.Insufficient {
+	if quorum.Assess(config, r.getExpectedStatus) == quorum.Insufficient && !r.fallBackToCleanStops(config) {
 		// Witnesses alone can block only a recovery whose missing replicas are dead.
 		r.waitingFor = silent
 		if slices.ContainsFunc(silent, config.HasReplica) {

@@ -24,8 +24,8 @@ const (
 // streamReader is one recovery's part in a streamRead.
 type streamReader struct {
 	recovery *Recovery
-	// memory takes the entries after heldIndex. If it is nil, the stream's process must be dead: the
-	// stream is sealed, and only its end is read.
+	// memory takes the entries after heldIndex. If it is nil, only the stream's end is read, and the
+	// stream is sealed if its process is dead.
 	memory    *claim
 	heldIndex uint64
 	isCurrent func() bool
@@ -34,18 +34,18 @@ type streamReader struct {
 
 // streamRead is one pass over a stream, for all recoveries that asked for it in time.
 type streamRead struct {
-	stream     clustermap.Incarnation
-	shouldSeal bool
-	readers    []streamReader
+	stream    clustermap.Incarnation
+	isEndOnly bool
+	readers   []streamReader
 	// requestedAt is the time of the first request.
 	requestedAt, startAt time.Duration
 	// request is nil until the read starts.
 	request *logstream.Request
 }
 
-func (m *Manager) findPendingRead(stream clustermap.Incarnation, shouldSeal bool) *streamRead {
+func (m *Manager) findPendingRead(stream clustermap.Incarnation, isEndOnly bool) *streamRead {
 	for _, read := range m.streamReads {
-		if read.stream == stream && read.shouldSeal == shouldSeal && read.request == nil {
+		if read.stream == stream && read.isEndOnly == isEndOnly && read.request == nil {
 			return read
 		}
 	}
@@ -55,11 +55,11 @@ func (m *Manager) findPendingRead(stream clustermap.Incarnation, shouldSeal bool
 func (m *Manager) requestStream(stream clustermap.Incarnation, reader streamReader) {
 	read := m.findPendingRead(stream, reader.memory == nil)
 	if read == nil {
-		read = &streamRead{stream: stream, shouldSeal: reader.memory == nil, requestedAt: m.config.Executor.Now()}
+		read = &streamRead{stream: stream, isEndOnly: reader.memory == nil, requestedAt: m.config.Executor.Now()}
 		m.streamReads = append(m.streamReads, read)
 	}
 	read.readers = append(read.readers, reader)
-	if read.shouldSeal {
+	if read.isEndOnly {
 		return
 	}
 	delay := batchDelay
@@ -71,7 +71,7 @@ func (m *Manager) requestStream(stream clustermap.Incarnation, reader streamRead
 
 func (m *Manager) countRunningPasses(read *streamRead) (count int) {
 	for _, other := range m.streamReads {
-		if other.stream == read.stream && other.shouldSeal == read.shouldSeal && other.request != nil {
+		if other.stream == read.stream && other.isEndOnly == read.isEndOnly && other.request != nil {
 			count++
 		}
 	}
@@ -80,7 +80,7 @@ func (m *Manager) countRunningPasses(read *streamRead) (count int) {
 
 // getMaxPassCount lets the recoveries that just missed a pass run a second one, unless memory is short.
 func (m *Manager) getMaxPassCount(read *streamRead) int {
-	if read.shouldSeal || m.hasQueuedRecovery() {
+	if read.isEndOnly || m.hasQueuedRecovery() {
 		return 1
 	}
 	return 2
@@ -119,9 +119,10 @@ func (m *Manager) startStreamReads() {
 func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 	claims := map[record.ShardID]*claim{}
 	request := &logstream.Request{
-		HeldIndexes: map[record.ShardID]uint64{}, ShouldSeal: read.shouldSeal, Window: &m.streamWindow,
-		Admit:  func(shard record.ShardID, sizeBytes int64) bool { return claims[shard].take(sizeBytes) },
-		OnDrop: func(shard record.ShardID, sizeBytes int64) { claims[shard].shrink(sizeBytes) },
+		HeldIndexes: map[record.ShardID]uint64{}, Window: &m.streamWindow,
+		ShouldSeal: read.isEndOnly && m.current.GetState(read.stream) == clustermap.Dead,
+		Admit:      func(shard record.ShardID, sizeBytes int64) bool { return claims[shard].take(sizeBytes) },
+		OnDrop:     func(shard record.ShardID, sizeBytes int64) { claims[shard].shrink(sizeBytes) },
 	}
 	for _, reader := range read.readers {
 		if !reader.isCurrent() {
@@ -132,7 +133,7 @@ func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 		if dead := reader.recovery.findDeadStream(read.stream); dead != nil && dead.layout != nil {
 			request.Sealed = dead.layout
 		}
-		if read.shouldSeal {
+		if read.isEndOnly {
 			request.HeldIndexes[shard] = math.MaxUint64
 		} else if reader.heldIndex > 0 {
 			request.HeldIndexes[shard] = reader.heldIndex
