@@ -19,9 +19,9 @@ import (
 	"github.com/wuhollow/qshard/internal/server/statuspage"
 )
 
-// httpShutdownTimeout is how long requests in flight may take once the node has stopped. Other
-// nodes serve them.
-const httpShutdownTimeout = 5 * time.Second
+// Requests in flight may go on until httpStopTimeout after a clean stop has begun, which leaves it within 30 s, and at
+// least for httpShutdownTimeout after the node has stopped. Other nodes serve them.
+const httpStopTimeout, httpShutdownTimeout = 25 * time.Second, 5 * time.Second
 
 // Scrapes are seconds apart, so on an idle cluster each waits for a probe of the bucket.
 const scrapeConfirmationTimeout, snapshotTimeout = 2500 * time.Millisecond, 4 * time.Second
@@ -29,8 +29,8 @@ const scrapeConfirmationTimeout, snapshotTimeout = 2500 * time.Millisecond, 4 * 
 var errStopped = errors.New("this node has stopped")
 
 // listenHTTP serves the HTTP API, through a client of the cluster. Only /healthz succeeds until open
-// is called, which requires n.loop and n.core. stop waits for requests in flight.
-func (n *node) listenHTTP(listener net.Listener) (open, stop func(), err error) {
+// is called, which requires n.loop and n.core. stop waits for requests in flight. A clean stop begins when ctx ends.
+func (n *node) listenHTTP(ctx context.Context, listener net.Listener) (open, stop func(), err error) {
 	gateway, err := client.New(client.Options{
 		Endpoints: []string{n.identity.Address}, TLS: n.guard.PeerTLS(), FailFastWhenFull: true,
 		// A complete reply enters a budget of the HTTP API at once, or is garbage.
@@ -56,9 +56,15 @@ func (n *node) listenHTTP(listener net.Listener) (open, stop func(), err error) 
 			n.config.Logger.Error("the HTTP server failed", "error", err)
 		}
 	})
+	stopDeadlines := make(chan time.Time, 1)
+	stopWatching := context.AfterFunc(ctx, func() { stopDeadlines <- time.Now().Add(httpStopTimeout) })
 	return open, func() {
 		defer serving.Wait()
-		ctx, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
+		timeout := httpShutdownTimeout
+		if !stopWatching() {
+			timeout = max(timeout, time.Until(<-stopDeadlines))
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 		defer cancel()
 		if err := errors.Join(server.Shutdown(ctx), server.Close(), gateway.Close()); err != nil {
 			n.config.Logger.Warn("stopping the HTTP server failed", "error", err)

@@ -109,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.httpURL = httpapi.FormatPublicURL(n.identity.Address,
 		listener.Addr(), httpListener.Addr(), n.guard.ServerTLS() != nil)
-	openHTTP, stopHTTP, err := n.listenHTTP(httpListener)
+	openHTTP, stopHTTP, err := n.listenHTTP(ctx, httpListener)
 	if err != nil {
 		return err
 	}
