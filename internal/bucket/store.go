@@ -114,6 +114,26 @@ func GetRequester(ctx context.Context) *Requester {
 	return requester
 }
 
+// UploadMonitor tells the caller of a PUT early that the link is too slow for its body.
+type UploadMonitor struct {
+	MaxDuration time.Duration
+	// IsLate is set by a Store that is still sending the first half of the body after half of MaxDuration.
+	IsLate atomic.Bool
+}
+
+type uploadMonitorKey struct{}
+
+// WithUploadMonitor returns a context whose PUTs report to monitor.
+func WithUploadMonitor(ctx context.Context, monitor *UploadMonitor) context.Context {
+	return context.WithValue(ctx, uploadMonitorKey{}, monitor)
+}
+
+// GetUploadMonitor returns the UploadMonitor of ctx, or nil.
+func GetUploadMonitor(ctx context.Context) *UploadMonitor {
+	monitor, _ := ctx.Value(uploadMonitorKey{}).(*UploadMonitor)
+	return monitor
+}
+
 type allocatorKey struct{}
 
 // WithAllocator returns a context whose GETs may read into the buffers that allocate returns.

@@ -9,6 +9,9 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
 )
 
 type payloadKey struct{}
@@ -18,6 +21,8 @@ type payloadKey struct{}
 type payload struct {
 	progress *progress
 	upload   upload
+	// monitor is nil if there is none, or once its check is scheduled.
+	monitor *bucket.UploadMonitor
 
 	mutex     sync.Mutex
 	data      []byte
@@ -29,6 +34,22 @@ func (p *payload) revoke() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isRevoked = true
+}
+
+// scheduleMonitorCheck follows the first bytes. A stalled attempt says nothing about the link, and is hedged.
+func (p *payload) scheduleMonitorCheck() {
+	monitor, observed, halfBytes := p.monitor, p.progress, uint64(len(p.data)/2)
+	if monitor == nil {
+		return
+	}
+	p.monitor = nil
+	delay := monitor.MaxDuration / 2
+	time.AfterFunc(delay, func() {
+		state := observed.pollState()
+		if state.transferredBytes > 0 && state.transferredBytes < halfBytes && state.stall < delay/2 {
+			monitor.IsLate.Store(true)
+		}
+	})
 }
 
 func (p *payload) newReader() *payloadReader { return &payloadReader{payload: p} }
@@ -54,6 +75,7 @@ func (r *payloadReader) consumeUnread(consume func(unread []byte) (int, error)) 
 		r.offset += count
 		r.progress.advance()
 		r.upload.recordProgress()
+		r.scheduleMonitorCheck()
 	}
 	return count, err
 }

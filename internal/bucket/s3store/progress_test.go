@@ -57,7 +57,8 @@ func TestUploadThatProgressesIsNeitherDuplicatedNorCancelled(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			if sentBytes, err := runUploads(t, test.scripts...); err != nil || sentBytes > test.maxBytes {
-				t.Errorf("%s: sent %d bytes with the error %v, expected at most %d", name, sentBytes, err, test.maxBytes)
+				t.Errorf("%s: sent %d bytes with the error %v, expected at most %d",
+					name, sentBytes, err, test.maxBytes)
 			}
 		})
 	}
@@ -69,4 +70,22 @@ func TestSlowUploadsWithoutResponseTimeOut(t *testing.T) {
 			t.Errorf("the call returned %v, expected errNoResponse", err)
 		}
 	})
+}
+
+func TestOnlyASlowUploadThatProgressesIsReportedAsLate(t *testing.T) {
+	for socket, expected := range map[socketState]bool{
+		{transferredBytes: 400}: true, {transferredBytes: 600}: false,
+		{transferredBytes: 400, idleDuration: time.Second}: false, {}: false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			monitor := &bucket.UploadMonitor{MaxDuration: 3 * time.Second}
+			body := &payload{data: make([]byte, 1000), progress: newProgress(), monitor: monitor}
+			body.progress.readSocket = func() socketState { return socket }
+			_, _ = body.newReader().Read(make([]byte, 1000))
+			time.Sleep(monitor.MaxDuration)
+			if monitor.IsLate.Load() != expected {
+				t.Errorf("with %+v, IsLate is %v", socket, !expected)
+			}
+		})
+	}
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
 )
 
-// A body of partCount parts takes 10 s, which exceeds the timeout for a stall.
-const partCount, partBytes, partInterval = 100, 2 << 10, 100 * time.Millisecond
+// A body of partCount parts takes 14 s, which exceeds the timeout for a stall.
+const partCount, partBytes, partInterval = 140, 2 << 10, 100 * time.Millisecond
 
 // openSlowMock has a small receive buffer, so that a body waits in the sender's socket as on a slow link.
 func openSlowMock(t *testing.T, handler http.HandlerFunc) *s3store.Store {
@@ -63,9 +63,10 @@ func TestPutOutlastsTheTimeoutWhileItsSocketDrains(t *testing.T) {
 		}
 		w.Header().Set("ETag", `"etag"`)
 	})
-	ctx := bucket.WithPriority(t.Context(), bucket.PriorityCheckpoint)
-	if _, err := store.Put(ctx, "key", make([]byte, partCount*partBytes), ""); err != nil {
-		t.Error(err)
+	monitor := &bucket.UploadMonitor{MaxDuration: 6 * time.Second}
+	ctx := bucket.WithUploadMonitor(bucket.WithPriority(t.Context(), bucket.PriorityCheckpoint), monitor)
+	if _, err := store.Put(ctx, "key", make([]byte, partCount*partBytes), ""); err != nil || !monitor.IsLate.Load() {
+		t.Errorf("Put returned %v with IsLate %v, expected a late success", err, monitor.IsLate.Load())
 	}
 }
 

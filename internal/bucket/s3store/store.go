@@ -150,6 +150,7 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 		growStack()
 		body := &payload{
 			data: data, progress: progress, upload: upload{uplink: &s.uplink, priority: bucket.GetPriority(ctx)},
+			monitor: bucket.GetUploadMonitor(ctx),
 		}
 		defer body.revoke()
 		input := &s3.PutObjectInput{

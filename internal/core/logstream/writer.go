@@ -57,6 +57,7 @@ type pendingSegment struct {
 	onFlushed   func()
 	isStored    bool
 	object      bucket.ObjectInfo
+	upload      bucket.UploadMonitor
 }
 
 type writtenFragment struct {
@@ -132,6 +133,13 @@ func (w *Writer) GetPendingAge() time.Duration {
 	return w.executor.Now() - w.pending[0].submittedAt
 }
 
+// IsTooSlow reports whether a new write would miss the deadline, judging by the last PUT and by those in flight.
+// Each write that a full link accepts before MaxUnflushedAge is reached must cross it up to three times.
+func (w *Writer) IsTooSlow() bool {
+	return w.Policy.IsTooSlow() || slices.ContainsFunc(w.pending,
+		func(segment *pendingSegment) bool { return !segment.isStored && segment.upload.IsLate.Load() })
+}
+
 // Submit starts the PUT of the next segment. It never gives up on it, because a gap would hide
 // every later segment.
 func (w *Writer) Submit(batch Batch) {
@@ -168,6 +176,7 @@ func (w *Writer) Submit(batch Batch) {
 		}
 	}
 	pending := &pendingSegment{submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed}
+	pending.upload.MaxDuration = MaxUnflushedAge - maxOwnerDelay
 	w.pending, w.maintenance.bytesSinceTrim = append(w.pending, pending), w.maintenance.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		// The size of a batch counts more for each entry than its encoding takes.
@@ -178,7 +187,7 @@ func (w *Writer) Submit(batch Batch) {
 		}
 		buffer := bufferpool.Get(int(batch.SizeBytes) + elementCount*extentBytes)
 		buffer = AppendSegment(buffer[:0], segment)
-		object, err := w.createSlot(ctx, segment.Sequence, buffer)
+		object, err := w.createSlot(bucket.WithUploadMonitor(ctx, &pending.upload), segment.Sequence, buffer)
 		bufferpool.Put(buffer)
 		return func() { w.completePut(pending, object, err) }
 	})
