@@ -80,6 +80,7 @@ func TestOnlyASlowUploadThatProgressesIsReportedAsLate(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			monitor := &bucket.UploadMonitor{MaxDuration: 3 * time.Second}
 			body := &payload{data: make([]byte, 1000), progress: newProgress(), monitor: monitor}
+			body.upload.uplink = new(uplink)
 			body.progress.readSocket = func() socketState { return socket }
 			_, _ = body.newReader().Read(make([]byte, 1000))
 			time.Sleep(monitor.MaxDuration)
