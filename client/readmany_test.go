@@ -55,7 +55,8 @@ func TestUnansweredReadsFailNoOtherRead(t *testing.T) {
 }
 
 func TestReadManyRepeatsRefusalsOnlyOfAccountsThatAreServed(t *testing.T) {
-	runScripted(t, client.Options{FailFastWhenFull: true}, func(t *testing.T, nodes *wiretest.Cluster, c *client.Client) {
+	options := client.Options{FailFastWhenFull: true}
+	runScripted(t, options, func(t *testing.T, nodes *wiretest.Cluster, c *client.Client) {
 		var otherCount, firstCount atomic.Int64
 		nodes.Nodes[0].SetHandler(func(request *wiretest.Request) {
 			if string(request.Query().Account) == "first" {

@@ -6,7 +6,8 @@ Case `commands-ignore-signals`, found by an independent model tester who worked 
 
 **Cause.** The signals only cancel a context, which `open`, `read` and `write` do not watch.
 
-**Fix.** An input that is no regular file is opened and read on another goroutine, like standard input. After a signal, a write to a pipe or
+**Fix.** An input that is no regular file is opened and read on another goroutine, like standard input, and so are the
+credentials. After a signal, a write to a pipe or
 socket fails once it has stalled for 1 s. `changes --cursor-file` waits for `--timeout` instead, because the next run repeats a page that was
 printed in part. A node's logs are left as they were. Letting a second signal kill the process was not chosen: a supervisor may send only
 one, and an import would lose its resume line.

@@ -97,6 +97,9 @@ func Run(ctx context.Context, arguments []string, streams *Streams) int {
 	target := command.Selected().Target.Addr().Interface()
 	streams = limitOutputStalls(ctx, streams, target)
 	command.Bind(streams)
+	if flags, ok := target.(interface{ setInterruption(<-chan struct{}) }); ok {
+		flags.setInterruption(ctx.Done())
+	}
 	if flags, ok := target.(interface{ isTimed() bool }); ok && flags.isTimed() {
 		var recorder client.TimingRecorder
 		command.BindTo(client.WithTimingRecorder(ctx, &recorder), (*context.Context)(nil))

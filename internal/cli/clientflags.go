@@ -27,12 +27,29 @@ type ClientFlags struct {
 	Timeout   time.Duration `group:"Connection" default:"20s" help:"How long each request is retried. The default outlasts a failover."`
 	Timing    bool          `group:"Connection" help:"Print the longest time that a request was queued, replicating and waiting for the bucket, on standard error."`
 	JSON      bool          `name:"json" help:"Print JSON."`
+
+	// interrupted ends the wait for TokenFile and CAFile, which may be pipes.
+	interrupted <-chan struct{}
 }
+
+func (f *ClientFlags) setInterruption(interrupted <-chan struct{}) { f.interrupted = interrupted }
 
 func (f *ClientFlags) isTimed() bool { return f.Timing }
 
 // Options returns the client's options.
 func (f *ClientFlags) Options() (client.Options, error) {
+	var options client.Options
+	err := runUnlessStalled(f.interrupted, defaultStallTimeout, func() (err error) {
+		options, err = f.loadOptions()
+		return err
+	})
+	if err != nil {
+		return client.Options{}, err
+	}
+	return options, nil
+}
+
+func (f *ClientFlags) loadOptions() (client.Options, error) {
 	options := client.Options{Endpoints: f.Endpoint, Token: strings.TrimSpace(os.Getenv(tokenVariable))}
 	if f.Timeout <= 0 {
 		return options, fmt.Errorf("--timeout is %v, but must be positive", f.Timeout)

@@ -26,9 +26,8 @@ func expectInterruption(t *testing.T, output io.Writer, waitUntilBlocked func(),
 	ctx, cancel := context.WithCancel(t.Context())
 	var errorOutput strings.Builder
 	exitCodes := make(chan int, 1)
-	go func() {
-		exitCodes <- Run(ctx, append(arguments, "--endpoint", node.Address), &Streams{Output: output, Error: &errorOutput})
-	}()
+	arguments = append(arguments, "--endpoint", node.Address)
+	go func() { exitCodes <- Run(ctx, arguments, &Streams{Output: output, Error: &errorOutput}) }()
 	waitUntilBlocked()
 	cancel()
 	select {
@@ -71,6 +70,7 @@ func TestInterruptionEndsWaitForInputFromPipe(t *testing.T) {
 	t.Parallel()
 	path := createNamedPipe(t)
 	expectInterruption(t, io.Discard, func() { openNamedPipe(t, path, os.O_WRONLY) }, "read", path)
+	expectInterruption(t, io.Discard, func() {}, "accounts", "--token-file", path)
 }
 
 func TestInterruptionEndsWaitForReaderOfPipe(t *testing.T) {

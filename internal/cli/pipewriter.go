@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -11,8 +12,10 @@ import (
 	"time"
 )
 
-// defaultStallTimeout is how long an interrupted command waits for a reader that takes none of its output.
+// defaultStallTimeout is how long an interrupted command waits for a pipe that makes no progress.
 const defaultStallTimeout = time.Second
+
+var errStalled = errors.New("interrupted, and a pipe has stalled")
 
 // pipeWriter is a pipe or socket whose Write fails if it stalls after the command was interrupted. Output that its
 // reader still takes, such as the line from which to resume, is written as usual.
@@ -70,21 +73,29 @@ func (w *pipeWriter) writePart(part []byte) error {
 	if w.stallErr != nil {
 		return w.stallErr
 	}
-	result := make(chan error, 1)
-	go func() {
+	err := runUnlessStalled(w.interrupted, w.stallTimeout, func() error {
 		_, err := w.File.Write(part)
-		result <- err
-	}()
+		return err
+	})
+	if errors.Is(err, errStalled) {
+		w.stallErr = err
+	}
+	return err
+}
+
+// runUnlessStalled leaves transfer running, and returns errStalled, if it lasts stallTimeout after an interruption.
+func runUnlessStalled(interrupted <-chan struct{}, stallTimeout time.Duration, transfer func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- transfer() }()
 	select {
 	case err := <-result:
 		return err
-	case <-w.interrupted:
+	case <-interrupted:
 	}
 	select {
 	case err := <-result:
 		return err
-	case <-time.After(w.stallTimeout):
-		w.stallErr = fmt.Errorf("interrupted, and the reader of %s has stalled for %v", w.Name(), w.stallTimeout)
-		return w.stallErr
+	case <-time.After(stallTimeout):
+		return fmt.Errorf("%w for %v", errStalled, stallTimeout)
 	}
 }
