@@ -2,6 +2,8 @@ package storage_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -9,38 +11,81 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
-const damagedKeyCount = 900
-
-func (f *fixture) putFirstKeys(keyCount int, value string) {
-	var operations []record.Operation
+func (f *fixture) putFirstKeys(keyCount int, value []byte) {
 	for index := range keyCount {
-		operations = append(operations, newPut(fmt.Sprintf("%04d", index), []byte(value)))
+		f.write("alice", newPut(fmt.Sprintf("%05d", index), value))
 	}
-	f.write("alice", operations...)
 }
 
-// newDifferenceFixture returns a difference of damagedKeyCount keys, whose past values are only in the bucket.
-func newDifferenceFixture(t *testing.T) (*fixture, record.Query) {
+// newDifferenceFixture returns a difference of keyCount keys, whose past values are only in the bucket.
+func newDifferenceFixture(t *testing.T, keyCount int, pastValue []byte) (*fixture, record.Query) {
 	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
-	f.putFirstKeys(damagedKeyCount, "good")
+	f.putFirstKeys(keyCount, pastValue)
 	f.checkpoint()
-	f.putFirstKeys(damagedKeyCount, "bad")
+	f.putFirstKeys(keyCount, []byte("bad"))
 	return f, record.Query{
 		Kind: record.QueryDifference, Account: []byte("alice"), Limit: record.MaxPageLimit, AtUs: f.log[0].TimeUs(),
 	}
 }
 
+func generateValue(sizeBytes int) []byte {
+	return generateBytes(rand.New(rand.NewPCG(1, 1)), sizeBytes)
+}
+
+// measureAllocation returns the bytes that run allocates, which include all that it downloads or copies.
+func measureAllocation(run func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestDifferenceReadsOnlyTheValuesOfItsPage(t *testing.T) {
+	f, query := newDifferenceFixture(t, 64, generateValue(1_000_000))
+	f.advance(time.Minute)
+	allocatedBytes := measureAllocation(func() {
+		if page, failure := f.readPastPage(&query); len(page.Rows) != 4 {
+			t.Errorf("the page has %d rows and the failure %v, expected 4", len(page.Rows), failure)
+		}
+	})
+	if allocatedBytes > 16*record.MaxPageBytes {
+		t.Errorf("a page of 4 MB has allocated %d bytes", allocatedBytes)
+	}
+}
+
+func TestPastReadSkipsLaterValues(t *testing.T) {
+	f, query := newDifferenceFixture(t, 1, []byte("good"))
+	for range 4 {
+		f.putFirstKeys(50, generateValue(100_000))
+	}
+	f.checkpoint()
+	f.advance(10 * time.Minute)
+	for kind, expectedCount := range map[record.QueryKind]int{record.QueryExport: 1, record.QueryDifference: 50} {
+		query.Kind = kind
+		allocatedBytes := measureAllocation(func() {
+			if rows, failure := f.readPast(query); len(rows) != expectedCount {
+				t.Errorf("query kind %d gave %d rows and %v, expected %d", kind, len(rows), failure, expectedCount)
+			}
+		})
+		if allocatedBytes > record.MaxPageBytes {
+			t.Errorf("query kind %d has allocated %d bytes for a past value of 4", kind, allocatedBytes)
+		}
+	}
+}
+
 func TestDifferenceFromBucketIsOnePageForOlderClient(t *testing.T) {
-	f, query := newDifferenceFixture(t)
+	const damagedKeyCount = 900
+	f, query := newDifferenceFixture(t, damagedKeyCount, []byte("good"))
 	if page, failure := f.readPastPage(&query); len(page.Rows) != damagedKeyCount {
 		t.Errorf("the page has %d rows and the failure %v, expected %d", len(page.Rows), failure, damagedKeyCount)
 	}
 }
 
 func TestDifferenceReportsProgressThroughRestoredKeys(t *testing.T) {
-	const restoredCount = 800
-	f, query := newDifferenceFixture(t)
-	f.putFirstKeys(restoredCount, "good")
+	const damagedKeyCount, restoredCount = 20_000, 18_000
+	f, query := newDifferenceFixture(t, damagedKeyCount, []byte("good"))
+	f.putFirstKeys(restoredCount, []byte("good"))
 	query.KeysOnly = true
 	page, failure := f.readPastPage(&query)
 	if !page.HasMore || len(page.Rows) != 1 || len(page.Rows[0].Value) > 0 {
@@ -54,8 +99,8 @@ func TestDifferenceReportsProgressThroughRestoredKeys(t *testing.T) {
 		if len(row.Value) == 0 {
 			continue
 		}
-		if string(row.Key) != fmt.Sprintf("%04d", nextIndex) {
-			t.Fatalf("the next difference is at key %s, expected %04d", row.Key, nextIndex)
+		if string(row.Key) != fmt.Sprintf("%05d", nextIndex) {
+			t.Fatalf("the next difference is at key %s, expected %05d", row.Key, nextIndex)
 		}
 		nextIndex++
 	}

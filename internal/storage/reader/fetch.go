@@ -74,6 +74,7 @@ func (s *Source) waitForBucket(block func() error) error {
 		return errColdLimit
 	}
 	s.hasUsedBucket = true
+	s.roundCount++
 	return s.wait(block)
 }
 
@@ -101,9 +102,7 @@ func (s *Source) fetchExtents(extents []extent, store func(context.Context, fetc
 // fetchToDisk retains extents, and keeps them in the disk cache. It reserves their memory first, so
 // that no GET is wasted on a round that cannot finish.
 func (s *Source) fetchToDisk(extents ...extent) error {
-	if s.fetchedBytes > maxRetainedBytes {
-		s.dropFetched()
-	}
+	s.limitFetched()
 	var sizeBytes int64
 	for index, e := range extents {
 		extents[index].Location = s.cache.AlignFetch(e.info, e.Location)
@@ -118,6 +117,12 @@ func (s *Source) fetchToDisk(extents ...extent) error {
 			s.cache.WriteDisk(e.info, e.Location, e.stored)
 		}
 	})
+}
+
+func (s *Source) limitFetched() {
+	if s.fetchedBytes > maxRetainedBytes {
+		s.dropFetched()
+	}
 }
 
 // findFetched returns the bytes of part if this read has fetched them.

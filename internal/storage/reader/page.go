@@ -75,7 +75,7 @@ func (w *pageWriter) add(next *record.Row) error {
 }
 
 func (w *pageWriter) getValueFilter() valueFilter {
-	return valueFilter{w.Query.KeysOnly, w.Query.IfNotRevision}
+	return valueFilter{isKeysOnly: w.Query.KeysOnly, knownRevision: w.Query.IfNotRevision}
 }
 
 func (w *pageWriter) addRecord(next *row.Row) error {

@@ -9,14 +9,6 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-const (
-	// A difference looks up the past values of differenceBatchCount keys together, in lookupParallelism tasks.
-	differenceBatchCount = 128
-	lookupParallelism    = 32
-	// maxCachedBatchCount batches that need no GET take far less than the timeout of a page.
-	maxCachedBatchCount = 64
-)
-
 var errDeletedSince = record.Errorf(record.CodeNotFound, "the account was deleted after that time")
 
 // keyHistory is what the rows and versions of one key say about a past log index.
@@ -26,15 +18,17 @@ type keyHistory struct {
 	first, last record.Position
 	// The revision of past is zero if no row is that old.
 	past, current recordState
+	// isLookedUp says that past reflects the runs that the scan leaves out. hasRow says that the page has the key.
+	isLookedUp, hasRow bool
 }
 
 type recordState struct {
 	revision record.Position
 	exists   bool
-	value    []byte
+	value    lazyValue
 }
 
-// pastScan joins an account's rows with its version rows.
+// pastScan joins an account's rows with its version rows. It reads no value.
 type pastScan struct {
 	index, deletionIndex uint64
 	rows                 *row.FullMerger
@@ -62,6 +56,7 @@ func (p *pastScan) advanceVersions() error {
 		}
 		if !next.Revision.IsZero() {
 			original, replacement := next.GetOriginal()
+			original.Loader = next.Loader
 			p.nextVersion, p.versionReplacement = &original, replacement
 			return nil
 		}
@@ -80,9 +75,9 @@ func (p *pastScan) addRow(h *keyHistory, next *row.Row, replacement record.Posit
 	if next.Revision.Index <= p.index && next.Revision.IsAfter(h.past.revision) {
 		// A merge may have dropped the tombstone that replaced the row.
 		isDeleted := next.IsTombstone || !replacement.IsZero() && replacement.Index <= p.index
-		h.past = recordState{next.Revision, !isDeleted, bytes.Clone(next.Value)}
+		h.past = recordState{next.Revision, !isDeleted, locateValue(next)}
 	} else if replacement.IsZero() {
-		h.current = recordState{next.Revision, !next.IsTombstone, bytes.Clone(next.Value)}
+		h.current = recordState{next.Revision, !next.IsTombstone, locateValue(next)}
 	}
 }
 
@@ -185,6 +180,7 @@ func (w *pastWriter) openScan(layers []layer, replaced []row.Row) error {
 	newScan := func(bounds row.Range) *scan {
 		return &scan{
 			source: w.source, layers: layers, bounds: bounds, expectedRowCount: w.limit + 1, pageRowCount: w.limit,
+			isKeysOnly: true,
 		}
 	}
 	rows := newScan(getAccountRange(query.Account, query.Collection, query.Key))
@@ -248,16 +244,11 @@ func (w *pastWriter) readNextKey() (*keyHistory, error) {
 func (w *pastWriter) writePastRecords(layers []layer) error {
 	hasExisted := false
 	err := w.openScanAfterCursor(layers)
-	for err == nil && !w.hasMore {
-		var h *keyHistory
-		h, err = w.readNextKey()
-		if h == nil {
-			break
-		}
-		hasExisted = hasExisted || !h.past.revision.IsZero()
-		if h.past.exists {
-			err = w.addRecord(&row.Row{Key: h.key, Value: h.past.value, Revision: h.past.revision})
-		}
+	if err == nil {
+		err = w.writeKeys(nil, func(h *keyHistory) bool {
+			hasExisted = hasExisted || !h.past.revision.IsZero()
+			return h.past.exists
+		})
 	}
 	switch isWhole := !w.hasMore && len(w.Query.Collection) == 0; {
 	case err != nil || w.revision.Index <= w.scan.index:
@@ -283,86 +274,8 @@ func (w *pastWriter) writeDifferences(layers []layer) error {
 	} else if count > 0 {
 		olderRuns = w.listRunsAfter(layers[count-1])
 	}
-	err = w.openScanAfterCursor(layers[:count])
-	for isAtEnd, batchCount := false, 1; err == nil && !isAtEnd && !w.hasMore; batchCount++ {
-		var batch []*keyHistory
-		batch, isAtEnd, err = w.readChangedKeys()
-		if err == nil && len(olderRuns) > 0 {
-			err = w.findPastRecords(batch, olderRuns)
-		}
-		for index := 0; index < len(batch) && err == nil && !w.hasMore; index++ {
-			err = w.addDifference(batch[index])
-		}
-		// Each further batch could take several rounds of GETs. A client without KeysOnly makes a write of each
-		// page, so only a full page keeps its rollback atomic.
-		isSlow := len(olderRuns) > 0 && w.source.HasUsedBucket() || batchCount >= maxCachedBatchCount
-		if isSlow && w.Query.KeysOnly && err == nil && !isAtEnd && !w.hasMore {
-			err = w.endPageAfter(batch)
-		}
+	if err := w.openScanAfterCursor(layers[:count]); err != nil {
+		return err
 	}
-	return err
-}
-
-// endPageAfter adds a row without a value, so that the next page does not compare the same keys again.
-func (w *pastWriter) endPageAfter(batch []*keyHistory) (err error) {
-	for _, h := range slices.Backward(batch) {
-		if h.hasDifference() {
-			break
-		}
-		// skipCursor must find the key again, and a merge may drop a tombstone that has replaced nothing.
-		if h.current.exists || h.first != h.last {
-			err = w.add(&record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last})
-			break
-		}
-	}
-	w.hasMore = w.rowCount > 0
-	return err
-}
-
-func (h *keyHistory) hasDifference() bool {
-	return h.past.exists != h.current.exists || h.past.exists && !bytes.Equal(h.past.value, h.current.value)
-}
-
-func (w *pastWriter) readChangedKeys() (batch []*keyHistory, isAtEnd bool, err error) {
-	for sizeBytes := 0; len(batch) < differenceBatchCount && sizeBytes < record.MaxPageBytes; {
-		h, err := w.readNextKey()
-		if h == nil {
-			return batch, true, err
-		}
-		if h.last.Index > w.scan.index {
-			batch, sizeBytes = append(batch, h), sizeBytes+len(h.past.value)+len(h.current.value)
-		}
-	}
-	return batch, false, nil
-}
-
-func (w *pastWriter) findPastRecords(batch []*keyHistory, runs []manifest.Run) error {
-	unknown := slices.DeleteFunc(slices.Clone(batch), func(h *keyHistory) bool { return !h.past.revision.IsZero() })
-	// Adjacent keys go to one task, since they tend to share blocks.
-	groups := slices.Collect(slices.Chunk(unknown, differenceBatchCount/lookupParallelism))
-	view := View{Manifest: &manifest.Manifest{Runs: runs}}
-	return w.source.RunParallel(len(groups), func(source *Source, index int) error {
-		for _, h := range groups[index] {
-			found, err := view.FindRecord(source, &h.key)
-			if err != nil {
-				return err
-			}
-			h.past = recordState{found.Revision, found.Revision.Index > w.scan.deletionIndex, bytes.Clone(found.Value)}
-		}
-		return nil
-	})
-}
-
-func (w *pastWriter) addDifference(h *keyHistory) error {
-	if !h.hasDifference() {
-		return nil
-	}
-	difference := record.Difference{ExistedThen: h.past.exists, ExistsNow: h.current.exists}
-	if h.past.exists {
-		difference.PastValue = h.past.value
-	}
-	return w.add(&record.Row{
-		Collection: h.key.Collection, Key: h.key.Name, Revision: h.last,
-		Value: record.AppendDifference(nil, difference),
-	})
+	return w.writeKeys(olderRuns, func(h *keyHistory) bool { return h.last.Index > w.scan.index })
 }

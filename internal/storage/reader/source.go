@@ -48,6 +48,8 @@ type Source struct {
 	// hasSiblings marks the Sources of RunParallel.
 	hasSiblings                bool
 	hasUsedDisk, hasUsedBucket bool
+	// roundCount is the number of successive waits for the bucket.
+	roundCount int
 }
 
 // NewCachedSource returns a Source for the event loop. It may serve any number of reads; see Begin.
@@ -84,7 +86,9 @@ func (s *Source) RunParallel(count int, read func(source *Source, index int) err
 			return sources[index].Run(func(source *Source) error { return read(source, index) })
 		})
 	})
+	startCount := s.roundCount
 	for index := range sources {
+		s.roundCount = max(s.roundCount, startCount+sources[index].roundCount)
 		s.hasUsedDisk = s.hasUsedDisk || sources[index].hasUsedDisk
 		s.hasUsedBucket = s.hasUsedBucket || sources[index].hasUsedBucket
 	}

@@ -163,6 +163,8 @@ func (v *View) FindRecordRevision(s *Source, key *row.Key) (record.Position, err
 type valueFilter struct {
 	isKeysOnly    bool
 	knownRevision record.Position
+	// skipped, unless nil, receives the location of a value that is left in its table.
+	skipped *lazyValue
 }
 
 func (f valueFilter) selects(next *row.Row) bool {
@@ -228,6 +230,9 @@ func (s *Source) findRow(
 	block.ReadRow(index, dst)
 	pointer := block.LocateValue(index)
 	if pointer.IsZero() || !values.selects(dst) {
+		if values.skipped != nil {
+			values.skipped.info, values.skipped.pointer = info, pointer
+		}
 		return true, nil
 	}
 	valuePart := part{extent: extent{info, pointer.Block}}

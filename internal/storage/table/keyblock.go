@@ -146,6 +146,9 @@ type ValuePointer struct {
 // IsZero reports whether p locates no value.
 func (p *ValuePointer) IsZero() bool { return p.end == 0 }
 
+// GetSize returns the length of the value.
+func (p *ValuePointer) GetSize() int { return p.end - p.start }
+
 // LocateValue returns the zero ValuePointer if the row at index has its value already, as any empty one does.
 func (b *Block) LocateValue(index int) ValuePointer {
 	keys := b.keys

@@ -1,0 +1,193 @@
+package reader
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// A page about the past takes its keys in batches, each of bounded memory and a few rounds of GETs.
+const (
+	maxBatchKeyCount = 1024
+	// After maxSerialRoundCount rounds, a batch ends with lookupParallelism tasks of lookupGroupKeyCount lookups.
+	maxSerialRoundCount = 2
+	lookupParallelism   = 32
+	lookupGroupKeyCount = 4
+	// A page that may end early does so at either limit, long before its timeout.
+	maxPageRoundCount = 8
+	maxPageBatchCount = 16
+)
+
+// writeKeys writes the rest of the scan. It finds the past of a key in olderRuns if the scan has not.
+func (w *pastWriter) writeKeys(olderRuns []manifest.Run, isSelected func(*keyHistory) bool) error {
+	// A client without KeysOnly makes a write of each page of a difference, which is atomic only if that is full.
+	canEndEarly := w.Query.Kind != record.QueryDifference || w.Query.KeysOnly
+	var pending []*keyHistory
+	for batchCount := 1; !w.hasMore; batchCount++ {
+		keys, isAtEnd, err := w.appendKeys(pending, isSelected)
+		if err != nil {
+			return err
+		}
+		batch, err := w.writeBatch(keys, olderRuns)
+		pending = keys[len(batch):]
+		if err != nil || isAtEnd && len(pending) == 0 {
+			return err
+		}
+		if canEndEarly && !w.hasMore && (w.source.roundCount >= maxPageRoundCount || batchCount >= maxPageBatchCount) {
+			if err := w.endPageAfter(batch); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *pastWriter) appendKeys(
+	keys []*keyHistory, isSelected func(*keyHistory) bool,
+) (_ []*keyHistory, isAtEnd bool, _ error) {
+	sizeBytes := 0
+	for _, h := range keys {
+		sizeBytes += h.getMemoryBytes()
+	}
+	for len(keys) < maxBatchKeyCount && sizeBytes < record.MaxPageBytes {
+		h, err := w.readNextKey()
+		if h == nil {
+			return keys, true, err
+		}
+		if isSelected(h) {
+			keys, sizeBytes = append(keys, h), sizeBytes+h.getMemoryBytes()
+		}
+	}
+	return keys, false, nil
+}
+
+func (h *keyHistory) getMemoryBytes() int {
+	return len(h.key.Account) + len(h.key.Collection) + len(h.key.Name) +
+		len(h.past.value.data) + len(h.current.value.data)
+}
+
+// writeBatch returns the prefix of keys that it has taken.
+func (w *pastWriter) writeBatch(keys []*keyHistory, olderRuns []manifest.Run) (batch []*keyHistory, err error) {
+	batch, err = w.findPastRecords(keys, olderRuns)
+	if err == nil {
+		batch, err = w.fetchValues(batch)
+	}
+	for index := 0; index < len(batch) && err == nil && !w.hasMore; index++ {
+		err = w.addKey(batch[index])
+	}
+	return batch, err
+}
+
+// findPastRecords returns the prefix of keys whose past is then known. One GET brings thousands of adjacent keys,
+// so it looks them up in parallel only once they have proved to be far apart.
+func (w *pastWriter) findPastRecords(keys []*keyHistory, runs []manifest.Run) ([]*keyHistory, error) {
+	view, endRound := &View{Manifest: &manifest.Manifest{Runs: runs}}, w.source.roundCount+maxSerialRoundCount
+	var scattered []*keyHistory
+	count := 0
+	for sizeBytes := 0; count < len(keys) && sizeBytes < record.MaxPageBytes &&
+		len(scattered) < lookupParallelism*lookupGroupKeyCount; count++ {
+		switch h := keys[count]; {
+		case h.isLookedUp || !h.past.revision.IsZero() || len(runs) == 0:
+		case w.source.roundCount >= endRound:
+			scattered = append(scattered, h)
+		default:
+			if err := w.findPastRecord(view, w.source, h); err != nil {
+				return nil, err
+			}
+		}
+		// Tables before format version 3 have their values among the keys.
+		sizeBytes += len(keys[count].past.value.data)
+	}
+	if len(scattered) == 0 {
+		return keys[:count], nil
+	}
+	groups := slices.Collect(slices.Chunk(scattered, lookupGroupKeyCount))
+	return keys[:count], w.source.RunParallel(len(groups), func(source *Source, index int) error {
+		for _, h := range groups[index] {
+			if err := w.findPastRecord(view, source, h); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (w *pastWriter) findPastRecord(view *View, source *Source, h *keyHistory) error {
+	var value lazyValue
+	found, err := view.findRecord(source, &h.key, valueFilter{isKeysOnly: true, skipped: &value})
+	value.data = bytes.Clone(found.Value)
+	h.past, h.isLookedUp = recordState{found.Revision, found.Revision.Index > w.scan.deletionIndex, value}, true
+	return err
+}
+
+// needsComparison reports whether only the values can tell if the key belongs in the page.
+func (w *pastWriter) needsComparison(h *keyHistory) bool {
+	return w.Query.Kind == record.QueryDifference && h.past.exists && h.current.exists &&
+		h.past.value.getSize() == h.current.value.getSize()
+}
+
+// fetchValues makes one round of GETs, and returns the prefix of keys that it covers.
+func (w *pastWriter) fetchValues(keys []*keyHistory) ([]*keyHistory, error) {
+	// Otherwise the round would drop values that it has found to be local.
+	w.source.limitFetched()
+	r, count := valueRound{source: w.source}, 0
+	for valueBytes := 0; count < len(keys) && max(valueBytes, r.sizeBytes) < record.MaxPageBytes &&
+		len(r.extents) < maxParallelGetCount; count++ {
+		h := keys[count]
+		if h.past.exists {
+			r.addValue(&h.past.value)
+			valueBytes += h.past.value.getSize()
+		}
+		if w.needsComparison(h) {
+			r.addValue(&h.current.value)
+		}
+	}
+	if len(r.extents) == 0 {
+		return keys[:count], nil
+	}
+	return keys[:count], w.source.fetchToDisk(r.extents...)
+}
+
+// addKey adds a record of an export, or a key of a difference unless its state is the same as in the past.
+func (w *pastWriter) addKey(h *keyHistory) (err error) {
+	var past []byte
+	if h.past.exists {
+		past, err = h.past.value.loadData(w.source)
+	}
+	if err != nil || !h.past.exists && !h.current.exists {
+		return err
+	}
+	if w.needsComparison(h) {
+		if current, err := h.current.value.loadData(w.source); err != nil || bytes.Equal(current, past) {
+			return err
+		}
+	}
+	h.hasRow = true
+	if w.Query.Kind != record.QueryDifference {
+		return w.addRecord(&row.Row{Key: h.key, Value: past, Revision: h.past.revision})
+	}
+	difference := record.Difference{ExistedThen: h.past.exists, ExistsNow: h.current.exists, PastValue: past}
+	return w.add(&record.Row{
+		Collection: h.key.Collection, Key: h.key.Name, Revision: h.last,
+		Value: record.AppendDifference(nil, difference),
+	})
+}
+
+// endPageAfter adds a row without a value, so that the next page does not compare the same keys again.
+func (w *pastWriter) endPageAfter(batch []*keyHistory) (err error) {
+	for _, h := range slices.Backward(batch) {
+		if h.hasRow {
+			break
+		}
+		// skipCursor must find the key again, and a merge may drop a tombstone that has replaced nothing.
+		if h.current.exists || h.first != h.last {
+			err = w.add(&record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last})
+			break
+		}
+	}
+	w.hasMore = w.rowCount > 0
+	return err
+}
