@@ -27,21 +27,29 @@ const (
 // without which a stale node could overwrite newer data. It takes three round trips, the last of
 // which deletes its objects.
 func (s *Store) CheckConditions(ctx context.Context) error {
+	return s.CheckConditionsWithCleanup(ctx, func(cleanUp func()) { cleanUp() })
+}
+
+// CheckConditionsWithCleanup leaves the last round trip of a successful check to runCleanup, which need not wait.
+func (s *Store) CheckConditionsWithCleanup(ctx context.Context, runCleanup func(func())) error {
 	ctx = bucket.WithPriority(ctx, bucket.PriorityMap)
 	prefix := probePrefix + rand.Text()
 	keys := probeKeys{refusing: prefix + "-refusing", accepting: prefix + "-accepting", absent: prefix + "-absent"}
 	err := s.probeConditions(ctx, keys)
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-	defer cancel()
 	deleteKeys := func() error { return s.Delete(ctx, []string{keys.refusing, keys.accepting, keys.absent}) }
 	if err != nil {
+		defer cancel()
 		_ = deleteKeys() // The cause of err probably fails this too.
 		return err
 	}
-	if err := retryTransient(ctx, deleteKeys); err != nil {
-		s.logger.Warn("could not delete the objects of the bucket probe", "prefix", prefix, "error", err)
-	}
+	runCleanup(func() {
+		defer cancel()
+		if err := retryTransient(ctx, deleteKeys); err != nil {
+			s.logger.Warn("could not delete the objects of the bucket probe", "prefix", prefix, "error", err)
+		}
+	})
 	return nil
 }
 

@@ -195,7 +195,7 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if hasMap {
-		group.Go(func() error { return n.store.CheckConditions(ctx) })
+		group.Go(func() error { return n.store.CheckConditionsWithCleanup(ctx, n.goroutines.Go) })
 		// Two cold starts from one copy of the bucket differ only in their time, counted in this interval.
 		group.Go(func() error { return client.Runtime.Sleep(ctx, clustermap.EpochInterval) })
 	} else if err := n.store.CheckConditions(ctx); err != nil {
