@@ -116,6 +116,11 @@ func (c *bucketCheck) buildReport(ctx context.Context) (*verifyReport, error) {
 	}
 	problems := slices.Concat(c.streams.Problems, tables.Problems)
 	switch {
+	case mapErr == nil && len(problems) == 0:
+		// Any damaged object would be reported again, for each shard that needs it.
+		if problems, err = c.backup.VerifyLogs(ctx, stored.Map, c.Shard); err != nil {
+			return nil, err
+		}
 	case mapErr == nil:
 	case !errors.Is(mapErr, bucket.ErrNotFound):
 		problems = append(problems, mapErr)

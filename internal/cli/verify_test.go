@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/cli/backup"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/task"
 )
@@ -23,5 +24,27 @@ func TestVerifyNamesAMapThatIsOlderThanItsCopy(t *testing.T) {
 	report, err := check.buildReport(t.Context())
 	if err != nil || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], clustermap.GetCopyKey(m)) {
 		t.Errorf("the report is %+v, %v; expected one problem that names %s", report, err, clustermap.GetCopyKey(m))
+	}
+}
+
+func TestVerifyNamesAShardWhoseFlushedLogIsMissing(t *testing.T) {
+	store := memstore.New()
+	check := bucketCheck{backup: backup.NewTransfer(store, nil)}
+	check.Client = bucket.Client{Store: store, Runtime: task.Goroutines{}}
+	replicas := [3]clustermap.Incarnation{1}
+	m := &clustermap.Map{
+		ClusterID: "a", Version: 1, Members: []clustermap.Member{{Identity: clustermap.Identity{Incarnation: 1}}},
+		Shards: []clustermap.Shard{{}, {
+			DurableEpoch: 2,
+			Configs:      []clustermap.Config{{Epoch: 1, Replicas: replicas, IsActive: true}, {Epoch: 2, Replicas: replicas}},
+		}},
+	}
+	m.IndexMembers()
+	if _, err := clustermap.Swap(t.Context(), check.Client, m, ""); err != nil {
+		t.Fatal(err)
+	}
+	report, err := check.buildReport(t.Context())
+	if err != nil || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], "epoch 2 was flushed") {
+		t.Errorf("the report is %+v, %v; expected one problem about epoch 2", report, err)
 	}
 }

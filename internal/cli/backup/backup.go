@@ -47,6 +47,8 @@ type backupRun struct {
 	kept      []generation
 	next      generation
 	keepCount int
+	// visitShard is copyShard, except in VerifyLogs.
+	visitShard func(context.Context, *flushedLog) (garbage []string, err error)
 
 	mutex sync.Mutex
 	// garbage has the destination's objects that no generation needs once next is in the catalog.
@@ -77,6 +79,7 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	if current.Map, err = r.reloadMap(ctx, current.Map); err != nil {
 		return Result{}, err
 	}
+	r.visitShard = r.copyShard
 	r.kept = r.catalog.generations[max(len(r.catalog.generations)+1-keepCount, 0):]
 	r.next = generation{
 		runNumber: r.catalog.runCount, startTimeMs: startTime.UnixMilli(),
@@ -131,6 +134,11 @@ func (c *catalog) describeGeneration(g *generation) Result {
 	result := Result{ClusterID: c.clusterID, StartTime: g.getStartTime()}
 	if c.damage != nil {
 		result.Warnings = append(result.Warnings, "in the backup, "+record.ConvertError(c.damage).Message)
+	}
+	if c.unlistedRun > 0 {
+		result.Warnings = append(result.Warnings, fmt.Sprintf(
+			"the generations that only the catalog listed, up to run %d, are lost, because their release wrote no copy",
+			c.unlistedRun))
 	}
 	for _, other := range c.generations {
 		result.GenerationTimes = append(result.GenerationTimes, other.getStartTime())
@@ -261,7 +269,7 @@ func (r *backupRun) copyGroup(ctx context.Context, current *clustermap.Map, shar
 		return fmt.Errorf("read the source's log streams: %w", err)
 	}
 	return r.runtime.RunParallel(ctx, len(shards), parallelShardCount, func(ctx context.Context, index int) error {
-		garbage, err := r.copyShard(ctx, &logs[index])
+		garbage, err := r.visitShard(ctx, &logs[index])
 		logs[index].fragments = nil
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

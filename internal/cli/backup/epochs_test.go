@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 const day = 24 * time.Hour
@@ -70,4 +72,19 @@ func TestRestoreExceedsAColdStartOfItsRestoredSource(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestoreExceedsTheDescendantsOfAnEarlierRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original, _ := newMovedCluster(t, 0)
+		copied := addGeneration(t, original, memstore.New())
+		moved, _ := restoreCluster(t, copied)
+		_, descendant := restoreCluster(t, addGeneration(t, moved, memstore.New()))
+		time.Sleep(day)
+		var err error
+		if _, later := restoreCluster(t, copied); later.GetMaxEpoch() <= descendant.GetMaxEpoch() {
+			err = fmt.Errorf("epoch %d is not above epoch %d", later.GetMaxEpoch(), descendant.GetMaxEpoch())
+		}
+		knownbug.ExpectFailure(t, "restores-reuse-revisions", "is not above", err)
+	})
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,9 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestEarlierBackupYieldsToOneThatHasFinishedMeanwhile(t *testing.T) {
@@ -88,4 +92,38 @@ func TestDirectoryMarkersLeaveADestinationEmpty(t *testing.T) {
 		copied := addGeneration(t, newStoppedCluster(t, shardContent{}), newStore(t, key, nil))
 		requireSuccess(t, restoreNewest(t.Context(), copied, newStore(t, key, nil)))
 	}
+}
+
+func TestShardWhoseLogEndsEarlierKeepsItsLastCopy(t *testing.T) {
+	shards := []shardContent{{1, "table", "first"}, {1, "table", "last"}}
+	cluster, restored := newStoppedCluster(t, shards...), memstore.New()
+	copied := addGeneration(t, cluster, memstore.New())
+	stream, err := NewTransfer(nil, cluster).listDestination(t.Context(), "streams/")
+	requireSuccess(t, errors.Join(err, cluster.Delete(t.Context(), stream.listKeys()[1:])))
+	// The stream now ends cleanly after the segment of shard 0.
+	shortened := logstream.Plan{ID: 3}
+	shortened.AddFragment(0, record.Position{Epoch: 1, Index: 3})
+	requireSuccess(t, shortened.Finish(t.Context(), newClient(cluster)))
+
+	_, err = NewTransfer(cluster, copied).Backup(t.Context(), 1)
+	expectErrorText(t, err, "the source has lost objects")
+	transfer := NewTransfer(copied, restored)
+	transfer.AllowsSkippedShards = true
+	_, err = transfer.Restore(t.Context(), time.Time{})
+	requireSuccess(t, err)
+	expectRestored(t, newStoppedCluster(t, shards...), restored)
+}
+
+func TestGenerationsOfAnEarlierReleaseSurviveTheLossOfTheCatalog(t *testing.T) {
+	cluster := newStoppedCluster(t, shardContent{2, "new", "new"})
+	copied := addGeneration(t, newStoppedCluster(t, shardContent{1, "old", "old"}), memstore.New())
+	staleCopy := getObject(t, copied, catalogCopyKey)
+	replaceObject(t, addGeneration(t, cluster, copied), catalogCopyKey, staleCopy)
+	replaceObject(t, copied, catalogKey, []byte("damaged"))
+	result, err := NewTransfer(cluster, copied).Backup(t.Context(), 9)
+	requireSuccess(t, err)
+	if len(result.GenerationTimes) != 3 {
+		err = errors.New(strings.Join(result.Warnings, "; "))
+	}
+	knownbug.ExpectFailure(t, "old-backup-stale-catalog-copy", "up to run 2, are lost", err)
 }

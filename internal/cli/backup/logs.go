@@ -30,7 +30,9 @@ var errLogsTooLarge = errors.New("the logs of the group of shards exceed the mem
 // flushedLog is what the source's streams hold of one shard.
 type flushedLog struct {
 	integrity.Constraint
-	fragments []record.Fragment
+	// durableEpoch is that of a map from before the streams were read.
+	durableEpoch record.Epoch
+	fragments    []record.Fragment
 	// hiddenEnd names an object whose loss hides where the log ends, and damage any other segment that is lost.
 	hiddenEnd error
 	damage    *record.Error
@@ -51,6 +53,7 @@ func readLogs(
 		logs[index].Constraint = integrity.Constraint{
 			Shard: id, Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()},
 		}
+		logs[index].durableEpoch = shard.DurableEpoch
 		for _, config := range shard.Configs {
 			for _, replica := range config.Replicas {
 				streamShards[replica] = append(streamShards[replica], id)
@@ -99,6 +102,12 @@ func (l *flushedLog) assembleTail(checkpoint record.Position) (record.Fragment, 
 	if !isLinked {
 		return tail, cmp.Or(l.damage, record.Errorf(record.CodeDataCorrupt,
 			"no log stream links revision %v to the checkpoint at revision %v", chain.Missing(), checkpoint))
+	}
+	// The first epoch is durable without an entry.
+	if l.hiddenEnd == nil && max(tail.End().Epoch, 1) < l.durableEpoch {
+		return tail, record.Errorf(record.CodeDataCorrupt,
+			"the log ends at revision %v, but epoch %d was flushed, so objects under %s are missing",
+			tail.End(), l.durableEpoch, logstream.KeyPrefix)
 	}
 	return tail, l.hiddenEnd
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -15,6 +14,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 var errUnfinished = errors.New("the backup is unfinished; run 'qshard backup' again")
@@ -242,8 +242,10 @@ func (r *restoreRun) restoreTables(ctx context.Context, m *manifest.Manifest) er
 	if !isStored {
 		_, err = r.storeObject(ctx, key, m.Encode(), listed[key].ETag)
 	}
-	r.shards[m.Shard].garbage = slices.DeleteFunc(listed.listKeys(),
-		func(listedKey string) bool { return listedKey == key || intact.has(listedKey) })
+	r.shards[m.Shard].garbage = slices.DeleteFunc(listed.listKeys(), func(listedKey string) bool {
+		_, isTable := table.ParseObjectKey(listedKey)
+		return !isTable || intact.has(listedKey)
+	})
 	return err
 }
 
@@ -279,8 +281,11 @@ func (r *restoreRun) restoreLogs(ctx context.Context) error {
 		return err
 	}
 	// The founders of the other streams are fenced, and no later restore has their IDs.
-	isOwn := func(key string) bool { return strings.HasPrefix(key, r.getStreamPrefix()) }
-	if err := r.destination.Delete(ctx, slices.DeleteFunc(present.listKeys(), isOwn)); err != nil {
+	garbage := slices.DeleteFunc(present.listKeys(), func(key string) bool {
+		founder, _, isSlot := logstream.ParseSlotKey(key)
+		return !isSlot || founder == r.founder
+	})
+	if err := r.destination.Delete(ctx, garbage); err != nil {
 		return err
 	}
 	stream := logstream.Plan{ID: r.founder}

@@ -176,6 +176,12 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 		if err != nil {
 			return nil, err
 		}
+		// A failover can discard flushed entries, but only for those of a higher epoch.
+		if c.previous != nil && c.previous.getEnd().IsAfter(tail.End()) {
+			return nil, record.Errorf(record.CodeDataCorrupt,
+				"the log ends at revision %v, but the backup has revision %v, so the source has lost objects",
+				tail.End(), c.previous.getEnd())
+		}
 		hasSameHistory, err := c.compareHistory(ctx, m, tail)
 		if err != nil {
 			return nil, err

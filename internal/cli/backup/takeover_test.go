@@ -171,3 +171,19 @@ func TestSupersededRestoreLeavesTheDestinationToTheLaterOne(t *testing.T) {
 	requireSuccess(t, restoreNewest(t.Context(), pair.backups[0], destination))
 	expectRestored(t, pair.clusters[0], destination)
 }
+
+func TestTakeoverDeletesOnlyWhatARestoreWrites(t *testing.T) {
+	pair, destination := newBackupPair(t), memstore.New()
+	interruptRestore(t, pair.backups[0], destination, clustermap.Key)
+	if description := DescribePrefix(t.Context(), destination); description != "an unfinished restore" {
+		t.Errorf("the destination is described as %q", description)
+	}
+	keys := []string{"nested/map", "nested/shards/0/tables/1-9", "shards/0/notes", "streams/notes"}
+	for _, key := range keys {
+		replaceObject(t, destination, key, []byte("foreign"))
+	}
+	requireSuccess(t, restoreNewest(t.Context(), pair.backups[1], destination))
+	for _, key := range keys {
+		getObject(t, destination, key)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
 )
@@ -87,6 +88,32 @@ func (t *Transfer) Verify(ctx context.Context, onlyShard *record.ShardID) (*Repo
 	}
 	r.addProblems(later.generations, onlyShard)
 	return &r.Report, nil
+}
+
+// VerifyLogs returns the damage of each shard of a cluster, or of onlyShard, whose flushed log does not lead
+// from its checkpoint to its durable epoch. That is all that shows the loss of a whole stream.
+func (t *Transfer) VerifyLogs(ctx context.Context, m *clustermap.Map, onlyShard *record.ShardID) ([]error, error) {
+	r := &backupRun{Transfer: t, next: generation{snapshotRuns: make([]uint64, len(m.Shards))}}
+	if onlyShard != nil {
+		r.next.snapshotRuns = slices.Repeat([]uint64{1}, len(m.Shards))
+		r.next.snapshotRuns[*onlyShard] = 0
+	}
+	r.visitShard = func(ctx context.Context, log *flushedLog) ([]string, error) {
+		stored, err := integrity.ReadManifest(ctx, t.source, m.ClusterID, log.Constraint)
+		if err == nil {
+			_, err = log.assembleTail(stored.Checkpoint.Position)
+		}
+		if err == nil {
+			r.next.snapshotRuns[log.Shard] = 1
+		}
+		return nil, err
+	}
+	err := r.copyShards(ctx, m)
+	var problems []error
+	for _, shard := range slices.Sorted(maps.Keys(r.damage)) {
+		problems = append(problems, fmt.Errorf("shard %d: %w", shard, r.damage[shard]))
+	}
+	return problems, err
 }
 
 func (r *verifyRun) addProblems(generations []generation, onlyShard *record.ShardID) {
