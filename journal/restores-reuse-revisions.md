@@ -1,0 +1,18 @@
+# A later restore reused the revisions of an earlier one
+
+An independent model tester of the backup tools found `restores-reuse-revisions`. A cluster that had been moved to another bucket was restored twice, and the
+second restore gave lower revisions. From reading, the cold start of a twice-restored cluster could also pass the epochs of its own restore, which a unit test confirmed.
+
+**Cause.** The epoch was the higher of the clock's and of the generation's plus 2^20 plus its age. Once the second won, the result depended on the
+generation's age, and no longer on the time. The generation also omitted the epochs that its source would skip at a cold start.
+
+**Fix.** A cluster's epochs stay below the clock's plus a constant lead. A generation records the epoch that a cold start would take, in the existing field. A restore derives the lead from that,
+rounds it to a multiple of 2^21, and adds 2^21. Without the rounding, the failovers between two generations would reorder their restores. Adding the step only where it is needed
+would make the epoch fall once a source is six days old.
+
+**Cost.** A chain of restores of restores ends after about 2,000 links instead of 4,000. Generations of earlier releases lack the bound, so they can underestimate a restored source's lead.
+
+**Still open.** Restore A as B, and B as C. A later restore of A's backup is above B, but stays 2^21 below C's lead, so for 12 days below epochs that C has used. Each restore must exceed its source by a margin, to be
+safe from a wrong clock, and A's backup cannot know how long the chain has become: a restore writes nothing to its source.
+
+**Tests.** `TestLaterRestoreOfAnyGenerationHasAHigherEpoch`, `TestRestoreExceedsAColdStartOfItsRestoredSource`. `TestRestoreExceedsTheDescendantsOfAnEarlierRestore` is expected to fail.
