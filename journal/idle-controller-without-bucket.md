@@ -13,4 +13,4 @@ and started only once an update had used up its attempts.
 
 **Cost.** None. An idle controller sends no PUT, so it learns of the fault only with the failover, which then takes 6 s longer.
 
-**Test.** `TestScenarioIdleControllerWithBucketFaultDelaysNoFailover` in `internal/testing/sim`.
+**Tests.** `TestScenarioIdleControllerWithBucketFaultDelaysNoFailover` and `TestScenarioControllerThatCannotStoreMapIsReplaced` in `internal/testing/sim`.

@@ -180,6 +180,7 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 	c.sessions.SetRoutes(buildRoutes(next.Map), previous == nil || haveRoutesChanged(previous, next.Map))
 	c.controller.SetMap(next)
 	c.updateSuccession()
+	c.updateOperatorRequests() // The controller replies first, since only its impact rests on all reports.
 	c.updateWarming()
 	c.host.AdoptMap(next.Map)
 }

@@ -51,7 +51,8 @@ func (c *Controller) observeChallenge(previous *clustermap.Map) {
 func (c *Controller) maybeChallenge() {
 	known, now := c.liveness.registrations[c.current.Controller], c.executor.Now()
 	if !c.members.NeedsChallenge() || known == nil || known.readCount == 0 || known.isChallenged ||
-		known.wasActive && known.getSilence() < challengeInterval || c.pending != nil || now-c.lastPlanAt < planInterval {
+		known.wasActive && known.getSilence() < challengeInterval ||
+		c.pending != nil || now-c.lastPlanAt < planInterval {
 		return
 	}
 	if known.wasActive {

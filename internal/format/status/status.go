@@ -19,7 +19,8 @@ const (
 	// an Impact once the map has the drain. Any node accepts it. It is complete when the node's state is NodeDrained.
 	ActionDrain Action = "drain"
 	// ActionDeclareDead declares that the process of Request.Node has ended, and returns a Declaration
-	// once the map shows the outcome. Any node accepts it. A node that is visibly alive is refused with invalid_argument.
+	// once the map shows the outcome. Any node accepts it. A node that is visibly alive is refused
+	// with invalid_argument.
 	ActionDeclareDead Action = "declare-dead"
 	// ActionAcknowledgeLosses acknowledges the loss reports up to Request.Through, and returns an
 	// Acknowledgement. Any node accepts it. It is complete when status shows them as acknowledged.

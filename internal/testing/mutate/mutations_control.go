@@ -9,6 +9,19 @@ var controllerMutations = []mutation{
 		"control/membership/tracker.go", " && d.GetBucketSilence(id) >= d.declareDeadAfter", ""),
 	replace("minority_declares_dead", "control/membership/tracker.go", " && d.hasHalfOfNodes()", ""),
 	replace("declaration_without_map_poll", "core/succession.go", " && c.config.DeclareDeadAfter == 0", ""),
+	replace("lease_never_expires", "core/lease.go", "return errLeaseExpired", "return nil").
+		withTest("testing/sim", "TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult"),
+	replace("operator_request_never_expires", "core/operator.go", "c.config.Executor.Now() > r.expiresAt", "false").
+		withTest("testing/sim", "TestScenarioExpiredRequestsAreNeitherConfirmedNorApplied"),
+	replace("declaration_survives_return", "core/operator.go", "return hasReturned", "return false").
+		withTest("testing/sim", "TestScenarioReplyToDeclarationIsFinal"),
+	replace("controller_never_stalls", "control/controller/controller.go",
+		"c.unstoredSwaps.HasLasted(c.executor.Now(), StallTimeout)", "false").
+		withTest("testing/sim", "TestScenarioControllerThatCannotStoreMapIsReplaced"),
+	replace("addresses_never_probed", "core/core.go", "c.peers.ProbeAddresses(c.isProbed)", "").
+		withTest("testing/sim", "TestScenarioUndialableNodeIsDownUntilItCanBeDialed"),
+	replace("clean_stop_without_owner_stream", "core/recovery/stopped.go", "(config.Owner(),", "(process,").
+		withTest("testing/sim", "TestScenarioCleanStopsAnswerForSilentReplica"),
 	replace("standby_keeps_replaced_entries",
 		"core/replica/standby.go", "!b.log.Contains(end)", "end.Index > b.log.End().Index"),
 	replace("node_id_proves_death", "core/succession.go", " && member.Endpoint == identity.Endpoint", ""),

@@ -58,6 +58,24 @@ func TestScenarioIdleControllerWithBucketFaultDelaysNoFailover(t *testing.T) {
 	})
 }
 
+func TestScenarioControllerThatCannotStoreMapIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, action := range []Action{Drop, Hang} {
+		t.Run(action.String(), func(t *testing.T) {
+			runScenario(t, NewSettings(6), func(s *scenario) {
+				controller, failed := s.GetController(), s.listNonControllers()[0].Process
+				s.matchRequests(action, func(request *BucketRequest) bool {
+					return request.Process == controller && isMapPut(request)
+				})
+				failed.Crash()
+				s.require(s.RunUntil(FailoverDeadline*2/3, func() bool {
+					return s.GetMap().GetState(failed.Incarnation) == clustermap.Down
+				}), "a failover")
+			})
+		})
+	}
+}
+
 func TestScenarioOwnerWithBucketFaultIsEvicted(t *testing.T) {
 	runWithEachBucketFault(t, func(s *scenario, fault bucketFault) {
 		s.injectBucketFault(fault, s.owner)
