@@ -47,11 +47,11 @@ func (s *scenario) holdStreamRecovery(action Action, method Method, keyPrefix st
 		return isOnStream && request.Process != s.owner &&
 			(request.Process != s.GetOwner(0) || request.Priority != bucket.PriorityRecovery)
 	})
-	s.declarePairFalsely()
 	held := s.matchRequests(action, func(request *BucketRequest) bool {
 		return request.Process != s.owner && request.Method == method &&
 			strings.HasPrefix(request.Key, getStreamPrefix(s.owner)+keyPrefix)
 	})
+	s.declarePairFalsely()
 	s.waitUntil("a recovery's "+string(method), func() bool { return held.CountHeld() > 0 })
 	return held
 }
