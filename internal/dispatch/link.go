@@ -109,8 +109,10 @@ func (l *Link) setState(call *Call, state callState) {
 		l.outstandingCount--
 	}
 	l.costs[call.state] -= call.cost
+	l.addRefusedCost(call, -call.cost)
 	call.state = state
 	l.costs[state] += call.cost
+	l.addRefusedCost(call, call.cost)
 	if call.isOutstanding() {
 		l.outstandingCount++
 		l.expectReply()

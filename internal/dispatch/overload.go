@@ -17,6 +17,9 @@ const (
 	maxBacklogAge = 2 * time.Second
 	// Calls that the bucket has no room for wait for seconds, and each may hold an HTTP connection.
 	maxBucketBacklogCost = 32 << 10
+	// maxLightAccountCost is about four calls. That many of an account are retried during the flood of others,
+	// unless maxRetryingAccountCount accounts wait.
+	maxLightAccountCost, maxRetryingAccountCount = 4 << 10, 32
 )
 
 var (
@@ -37,6 +40,8 @@ type overload struct {
 	// pauses repeats the node's refusals of accounts that exceed their share, so that they cost it nothing.
 	// A collision only makes the node refuse a call itself.
 	pauses *[64]pause
+	// refusedCosts divides getRefusedCost by lane key.
+	refusedCosts map[uint64]int64
 }
 
 type pause struct {
@@ -229,6 +234,26 @@ func (l *Link) getWaitingCost() int64 { return l.costs[queued] + l.getRefusedCos
 
 func (l *Link) getRefusedCost() int64 { return l.costs[backingOff] + l.costs[due] }
 
+// addRefusedCost keeps refusedCosts, if call waits for a retry.
+func (l *Link) addRefusedCost(call *Call, cost int64) {
+	if call.state != backingOff && call.state != due {
+		return
+	}
+	if l.refusedCosts == nil {
+		l.refusedCosts = map[uint64]int64{}
+	}
+	key := call.getLaneKey()
+	l.refusedCosts[key] += cost
+	if l.refusedCosts[key] == 0 {
+		delete(l.refusedCosts, key)
+	}
+}
+
+// hasLightAccount reports whether the call's account has only a few retries waiting, and few other accounts have any.
+func (l *Link) hasLightAccount(call *Call) bool {
+	return l.refusedCosts[call.getLaneKey()] <= maxLightAccountCost && len(l.refusedCosts) < maxRetryingAccountCount
+}
+
 // shouldFailFast reports whether a call that refusal has answered is not to be retried.
 func (l *Link) shouldFailFast(call *Call, refusal *record.Error, budget *retryBudget) bool {
 	switch {
@@ -239,6 +264,8 @@ func (l *Link) shouldFailFast(call *Call, refusal *record.Error, budget *retryBu
 		return true
 	case refusal.Cause == record.CauseNone || refusal.Cause == record.CauseShard ||
 		call.isBacklog || call.budget != nil:
+		return false
+	case refusal.Cause == record.CauseBucket && l.hasLightAccount(call):
 		return false
 	}
 	// A stall of the network or of a follower also gets calls refused, for a moment.
