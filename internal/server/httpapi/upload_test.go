@@ -103,7 +103,7 @@ func TestUnreadBodyIsNeverParsedAsRequest(t *testing.T) {
 		expectedStatus int
 	}{
 		"stall":            {echoHead + length + "a", transferTimeout + time.Second, 503},
-		"stallAfterReply":  {"PUT /absent HTTP/1.1\r\nHost: localhost\r\n" + length, transferTimeout + time.Second, 404},
+		"stallAfterReply":  {"PUT /x HTTP/1.1\r\nHost: localhost\r\n" + length, transferTimeout + time.Second, 404},
 		"malformedChunk":   {chunkedHead + "1\r\na\r\nxyz\r\n", 0, 400},
 		"malformedTrailer": {chunkedHead + "1\r\na\r\n0\r\nxyz\r\n\r\n", 0, 400},
 		"chunksInHTTP10": {
@@ -160,7 +160,8 @@ func TestWaitForBodyBudgetDoesNotCountAsUploadTime(t *testing.T) {
 		bodies := s.server.bodyBudget
 		bodies.TryAcquire(bodies.size)
 		time.AfterFunc(transferTimeout+time.Second, func() { bodies.Release(bodies.size) })
-		s.sendParts(0, fmt.Sprintf("%sContent-Length: %d\r\n\r\n", echoHead, chunkBytes), strings.Repeat("a", chunkBytes))
+		s.sendParts(0, fmt.Sprintf("%sContent-Length: %d\r\n\r\n", echoHead, chunkBytes),
+			strings.Repeat("a", chunkBytes))
 		s.expectReply(http.StatusOK, false)
 	})
 }

@@ -22,7 +22,9 @@ func (f *fixture) sendPart(s *session, data []byte) {
 	var expectedBytes int
 	f.loop.Call(func() { expectedBytes = len(s.connection.partial) + len(data) })
 	f.writeAsync(s, data)
-	f.waitUntil("the part is read", func() bool { return len(s.connection.partial) == expectedBytes || len(s.closed) > 0 })
+	f.waitUntil("the part is read", func() bool {
+		return len(s.connection.partial) == expectedBytes || len(s.closed) > 0
+	})
 	if len(s.closed) > 0 {
 		f.Fatal("the connection was closed:", <-s.closed)
 	}
