@@ -36,7 +36,9 @@ func TestVerifyNamesAShardWhoseFlushedLogIsMissing(t *testing.T) {
 		ClusterID: "a", Version: 1, Members: []clustermap.Member{{Identity: clustermap.Identity{Incarnation: 1}}},
 		Shards: []clustermap.Shard{{}, {
 			DurableEpoch: 2,
-			Configs:      []clustermap.Config{{Epoch: 1, Replicas: replicas, IsActive: true}, {Epoch: 2, Replicas: replicas}},
+			Configs: []clustermap.Config{
+				{Epoch: 1, Replicas: replicas, IsActive: true}, {Epoch: 2, Replicas: replicas},
+			},
 		}},
 	}
 	m.IndexMembers()

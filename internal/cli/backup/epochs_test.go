@@ -3,7 +3,6 @@ package backup
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -35,7 +34,7 @@ func newMovedCluster(t *testing.T, moveCount int) (cluster bucket.Store, m *clus
 
 func TestLaterRestoreOfAnyGenerationHasAHigherEpoch(t *testing.T) {
 	for moveCount := 1; moveCount <= 3; moveCount++ {
-		synctest.Test(t, func(t *testing.T) {
+		runWithFakeClock(t, func(t *testing.T) {
 			cluster, source := newMovedCluster(t, moveCount)
 			var backups []bucket.Store
 			lastEpoch := source.GetMaxEpoch()
@@ -60,7 +59,7 @@ func TestLaterRestoreOfAnyGenerationHasAHigherEpoch(t *testing.T) {
 
 func TestRestoreExceedsAColdStartOfItsRestoredSource(t *testing.T) {
 	for moveCount := 1; moveCount <= 3; moveCount++ {
-		synctest.Test(t, func(t *testing.T) {
+		runWithFakeClock(t, func(t *testing.T) {
 			cluster, source := newMovedCluster(t, moveCount)
 			time.Sleep(30 * day)
 			_, restored := restoreCluster(t, addGeneration(t, cluster, memstore.New()))
@@ -75,7 +74,7 @@ func TestRestoreExceedsAColdStartOfItsRestoredSource(t *testing.T) {
 }
 
 func TestRestoreExceedsTheDescendantsOfAnEarlierRestore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		original, _ := newMovedCluster(t, 0)
 		copied := addGeneration(t, original, memstore.New())
 		moved, _ := restoreCluster(t, copied)

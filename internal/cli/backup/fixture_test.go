@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -128,6 +129,12 @@ func describeContent(t *testing.T, cluster bucket.Store) (description string) {
 		}
 	}
 	return description
+}
+
+// runWithFakeClock first uses the shared compressors, whose channels must not be created in a bubble.
+func runWithFakeClock(t *testing.T, run func(*testing.T)) {
+	describeContent(t, newStoppedCluster(t, shardContent{1, "table", "log"}))
+	synctest.Test(t, run)
 }
 
 // hookedStore calls beforeRequest for each request, and fails it if its context has then ended.

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
@@ -16,7 +15,7 @@ import (
 )
 
 func TestEarlierBackupYieldsToOneThatHasFinishedMeanwhile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		cluster, copied := newStoppedCluster(t, shardContent{}), memstore.New()
 		runLater := sync.OnceFunc(func() {
 			time.Sleep(time.Minute)
@@ -42,7 +41,7 @@ func TestGenerationFromTheFutureBlocksNoBackup(t *testing.T) {
 	cluster := newStoppedCluster(t, shardContent{})
 	copied := addGeneration(t, cluster, memstore.New())
 	// The clock of synctest begins in the year 2000.
-	synctest.Test(t, func(t *testing.T) { addGeneration(t, cluster, copied) })
+	runWithFakeClock(t, func(t *testing.T) { addGeneration(t, cluster, copied) })
 }
 
 func TestBackupRefusesAMapThatIsOlderThanItsCopy(t *testing.T) {

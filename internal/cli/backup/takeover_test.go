@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -54,7 +53,7 @@ func interruptRestore(t *testing.T, source, destination bucket.Store, key string
 type backupPair struct{ clusters, backups [2]bucket.Store }
 
 func newBackupPair(t *testing.T) (pair backupPair) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
 		// The shards have a shared table, different tables, and only one manifest.
 		for index, shards := range [][]shardContent{
 			{{1, "same", "old"}, {1, "old", "old"}, {0, "", "old"}},
@@ -116,7 +115,7 @@ func TestPausedRestoreCannotDamageALaterOne(t *testing.T) {
 		for pauseIndex, hasPaused := 0, true; hasPaused && !t.Failed(); pauseIndex++ {
 			hasPaused = false
 			t.Run(fmt.Sprint(order, pauseIndex), func(t *testing.T) {
-				destination, laterErr, pausedErr := memstore.New(), errors.New("it has not run"), error(nil)
+				destination, laterErr := memstore.New(), errors.New("it has not run")
 				if unfinished >= 0 {
 					interruptRestore(t, pair.backups[unfinished], destination, clustermap.Key)
 				}
@@ -128,6 +127,7 @@ func TestPausedRestoreCannotDamageALaterOne(t *testing.T) {
 						_, laterErr = destination.Put(t.Context(), nodeKey, nil, "")
 					}
 				}
+				var pausedErr error
 				hasPaused, pausedErr = restoreWithPause(t.Context(),
 					pair.backups[paused], destination, pauseIndex, runLater)
 				if pausedErr != nil && laterErr != nil {
