@@ -6,8 +6,7 @@ Case `blank-account-name-skipped`, found by an independent model tester of the c
 
 **Cause.** The reader of the file dropped every line of only white space.
 
-**Fix.** It drops such a line only if it is no valid name. The same round trip removed U+FEFF from the start of the first name, which gave
-another account. `qshard accounts` now puts a byte order mark before such a name.
+**Fix.** It drops such a line only if it is no valid name. The same round trip [lost a leading U+FEFF](account-list-drops-bom.md).
 
 **Cost.** A stray line of spaces is reported as an absent account.
 
