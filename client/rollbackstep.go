@@ -49,7 +49,7 @@ func (r *Rollback) readStep(ctx context.Context, query *record.Query, start reco
 	// A large rollback fills its account's share of the buffer by itself, so it does not fail fast.
 	step := rollbackStep{write: Write{Account: string(query.Account), isStep: true}}
 	for {
-		query.Limit = record.MaxOperationCount - step.countRecords()
+		query.Limit = step.estimateRoomCount()
 		pageContext, cancel := context.WithTimeout(ctx, r.options.StepTimeout)
 		page, err := r.client.query(pageContext, query)
 		cancel()
@@ -72,6 +72,12 @@ func (r *Rollback) readStep(ctx context.Context, query *record.Query, start reco
 }
 
 func (s *rollbackStep) countRecords() int { return len(s.write.Operations) + len(s.conflicts) }
+
+// estimateRoomCount keeps a write that is nearly full of large values from reading a whole page in vain.
+func (s *rollbackStep) estimateRoomCount() int {
+	meanBytes := s.valueBytes/max(len(s.write.Operations), 1) + 1
+	return min(record.MaxOperationCount-s.countRecords(), (record.MaxWriteValueBytes-s.valueBytes)/meanBytes+1)
+}
 
 // addRow takes a key that was written after start for a conflict. It returns false if the write is full.
 func (s *rollbackStep) addRow(row *record.Row, start record.Position) (isAdded bool, _ error) {

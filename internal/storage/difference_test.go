@@ -49,7 +49,7 @@ func TestDifferenceReadsOnlyTheValuesOfItsPage(t *testing.T) {
 			t.Errorf("the page has %d rows and the failure %v, expected 4", len(page.Rows), failure)
 		}
 	})
-	if allocatedBytes > 16*record.MaxPageBytes {
+	if allocatedBytes > 8*record.MaxPageBytes {
 		t.Errorf("a page of 4 MB has allocated %d bytes", allocatedBytes)
 	}
 }

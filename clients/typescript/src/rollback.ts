@@ -122,7 +122,9 @@ export class Rollback {
         }
         Object.assign(next, { collection: row.collection, key: row.key, cursorRevision: row.revision });
       }
-      next.limit = MAX_PAGE_LIMIT - step.operations.length - step.conflicts.length;
+      // A write that is nearly full of large values would otherwise read a whole page in vain.
+      const roomCount = Math.floor(((MAX_WRITE_VALUE_BYTES - valueBytes) * step.operations.length) / (valueBytes + 1));
+      next.limit = Math.min(MAX_PAGE_LIMIT - step.operations.length - step.conflicts.length, roomCount + 1);
       step.next = page.continuation && next;
     } while (step.next && step.operations.length > 0 && next.limit > 0);
     return step;

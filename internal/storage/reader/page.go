@@ -33,10 +33,11 @@ type pageWriter struct {
 	source *Source
 	view   *View
 
-	data                       []byte
-	limit, rowCount, sizeBytes int
-	hasMore                    bool
-	revision                   record.Position
+	data                     []byte
+	limit, rowCount          int
+	sizeBytes, reservedBytes int
+	hasMore                  bool
+	revision                 record.Position
 	// workRowCount counts since the read last yielded, and tombstoneCount since its last record.
 	workRowCount, tombstoneCount int
 }
@@ -65,13 +66,22 @@ func (w *pageWriter) add(next *record.Row) error {
 	if err := w.countWork(rowBytes / bytesPerRow); err != nil {
 		return err
 	}
-	// A growing page has spare capacity, and is briefly held twice.
-	if err := w.source.reservePage(2 * int64(rowBytes)); err != nil {
+	if err := w.reserveSize(w.sizeBytes); err != nil {
 		return err
 	}
 	w.data = record.AppendRow(w.data, next)
 	w.rowCount++
 	return nil
+}
+
+// reserveSize reserves the memory of a page of sizeBytes, which has spare capacity and is briefly held twice.
+func (w *pageWriter) reserveSize(sizeBytes int) error {
+	addedBytes := max(sizeBytes-w.reservedBytes, 0)
+	if addedBytes == 0 {
+		return nil
+	}
+	w.reservedBytes = sizeBytes
+	return w.source.reservePage(2 * int64(addedBytes))
 }
 
 func (w *pageWriter) getValueFilter() valueFilter {

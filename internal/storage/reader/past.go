@@ -105,7 +105,8 @@ func (p *pastScan) readNextKey() (h *keyHistory, err error) {
 // pastWriter writes a page about the past of one account.
 type pastWriter struct {
 	pageWriter
-	scan pastScan
+	scan              pastScan
+	encodedDifference []byte
 }
 
 // AppendPastPage appends the result of a query about the past as of the log index, which
@@ -115,10 +116,10 @@ func (v *View) AppendPastPage(
 	dst []byte, s *Source, query *record.Query, index uint64, logEnd record.Position,
 ) ([]byte, error) {
 	w := pastWriter{
-		pageWriter{
+		pageWriter: pageWriter{
 			Request: Request{Query: query, Snapshot: index + 1}, source: s, view: v, data: dst, limit: query.Limit,
 		},
-		pastScan{index: index},
+		scan: pastScan{index: index},
 	}
 	layers, err := w.listLayers()
 	switch {

@@ -19,6 +19,8 @@ const (
 	// A page that may end early does so at either limit, long before its timeout.
 	maxPageRoundCount = 8
 	maxPageBatchCount = 16
+	// maxRowOverheadBytes is what the encoding adds to the names and value of a row, or to a page.
+	maxRowOverheadBytes = 24
 )
 
 // writeKeys writes the rest of the scan. It finds the past of a key in olderRuns if the scan has not.
@@ -133,9 +135,10 @@ func (w *pastWriter) needsComparison(h *keyHistory) bool {
 func (w *pastWriter) fetchValues(keys []*keyHistory) ([]*keyHistory, error) {
 	// Otherwise the round would drop values that it has found to be local.
 	w.source.limitFetched()
-	r, count := valueRound{source: w.source}, 0
+	// The certain keys belong in the page whatever their values are.
+	r, count, certainCount, certainBytes := valueRound{source: w.source}, 0, 0, 0
 	for valueBytes := 0; count < len(keys) && max(valueBytes, r.sizeBytes) < record.MaxPageBytes &&
-		len(r.extents) < maxParallelGetCount; count++ {
+		len(r.extents) < maxParallelGetCount && w.rowCount+certainCount <= w.limit; count++ {
 		h := keys[count]
 		if h.past.exists {
 			r.addValue(&h.past.value)
@@ -143,8 +146,17 @@ func (w *pastWriter) fetchValues(keys []*keyHistory) ([]*keyHistory, error) {
 		}
 		if w.needsComparison(h) {
 			r.addValue(&h.current.value)
+		} else if h.past.exists {
+			certainBytes += len(h.key.Collection) + len(h.key.Name) + h.past.value.getSize()
+			certainCount++
 		}
 	}
+	// Concurrent reads would otherwise refuse each other after most of their work.
+	pageBytes := min(w.sizeBytes+certainBytes, record.MaxPageBytes)
+	if err := w.reserveSize(pageBytes); err != nil {
+		return nil, err
+	}
+	w.data = slices.Grow(w.data, pageBytes-w.sizeBytes+(certainCount+1)*maxRowOverheadBytes)
 	if len(r.extents) == 0 {
 		return keys[:count], nil
 	}
@@ -170,10 +182,9 @@ func (w *pastWriter) addKey(h *keyHistory) (err error) {
 		return w.addRecord(&row.Row{Key: h.key, Value: past, Revision: h.past.revision})
 	}
 	difference := record.Difference{ExistedThen: h.past.exists, ExistsNow: h.current.exists, PastValue: past}
-	return w.add(&record.Row{
-		Collection: h.key.Collection, Key: h.key.Name, Revision: h.last,
-		Value: record.AppendDifference(nil, difference),
-	})
+	w.encodedDifference = record.AppendDifference(w.encodedDifference[:0], difference)
+	return w.add(
+		&record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last, Value: w.encodedDifference})
 }
 
 // endPageAfter adds a row without a value, so that the next page does not compare the same keys again.
