@@ -37,6 +37,8 @@ type owner struct {
 	appliedIndex uint64
 	// inheritedIndex is the end of the log at the takeover.
 	inheritedIndex uint64
+	// isTakeover is false for the shard's first owner.
+	isTakeover bool
 	// flushedIndex is the last index that is durable or in this process's gap-free stream prefix.
 	flushedIndex uint64
 	// awaitedRound is the last confirmation round that a reply waits for.
@@ -73,7 +75,7 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 
 	o := &owner{shard: s, host: h, commitIndex: s.durable.Index, flushedIndex: s.durable.Index}
 	if s.config.Epoch > 1 {
-		o.recoveryStartedAt = s.recovery.StartedAt
+		o.recoveryStartedAt, o.isTakeover = s.recovery.StartedAt, true
 	}
 	s.owner, s.recovery = o, nil
 	h.indexer.standbys.openStore(o)
@@ -213,13 +215,19 @@ func (o *owner) popWaiter() {
 // releaseWaiters sends the replies that are committed and confirmed.
 func (o *owner) releaseWaiters() {
 	for w := o.waiters.Peek(); w != nil && w.index <= o.commitIndex &&
-		w.round <= o.confirmedRound; w = o.waiters.Peek() {
+		w.round <= o.confirmedRound && !o.awaitsDurableStart(w); w = o.waiters.Peek() {
 		o.host.responder.complete(w)
 		o.popWaiter()
 	}
 	if o.commitIndex < o.log.End().Index || o.confirmedRound < o.awaitedRound {
 		o.host.transmitter.watch(o)
 	}
+}
+
+// awaitsDurableStart reports whether w rejects a write before the takeover is in the bucket. An earlier owner may
+// have flushed an uncommitted attempt of that write. If this ownership were lost, the next would continue that log.
+func (o *owner) awaitsDurableStart(w *waiter) bool {
+	return w.IsWrite && w.failure != nil && o.isTakeover && o.durable.Index <= o.inheritedIndex
 }
 
 // advanceDurable moves the durable point to the last entry of this epoch that is both committed
@@ -235,6 +243,7 @@ func (o *owner) advanceDurable() {
 		o.store.SetDurable(o.durable)
 	}
 	o.announceProgress()
+	o.releaseWaiters()
 }
 
 func (o *owner) raiseDurable(durable record.Position) {
