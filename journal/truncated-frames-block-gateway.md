@@ -27,6 +27,7 @@ No small request fails in the case, nor if each connection sends 990 KB.
 | Before | 253, 260, 256 | 0 | 228, 229, 228 |
 | Now | 249, 251, 245 | 0 | 226, 225, 224 |
 
-A refused frame is uploaded in vain, and again when it is retried.
+A refused frame is uploaded in vain, and again when it is retried. While two slow uploads of 4 MB held the memory of a 512 MiB node, a gateway's PUTs of 1 MiB got 429,
+and a small read behind each waited 1.3 s.
 
 **Tests.** `TestTruncatedFramesReserveOnlyWhatTheyHaveSent`, `TestSlowFrameKeepsItsTurnAndBlocksNoSmallRequest` and `TestSlowFrameGetsNoticesAndNoTimeout`.

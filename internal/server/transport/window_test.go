@@ -11,7 +11,9 @@ import (
 func TestPeersGetLargerReceiveBufferThanClients(t *testing.T) {
 	f := newFixture(t, noLimitBytes)
 	getOption := func(s *session, option int) int {
-		value, err := unix.GetsockoptInt(s.connection.socket.fd, unix.SOL_SOCKET, option)
+		var fd int
+		f.loop.Call(func() { fd = s.connection.socket.fd })
+		value, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, option)
 		f.check(err)
 		return value
 	}
