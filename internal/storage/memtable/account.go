@@ -80,8 +80,10 @@ type Account struct {
 	Name          []byte
 	Revision      record.Position
 	DeletionIndex uint64
-	// PinnedBytes is the memory that stays reachable through this value.
+	// PinnedBytes is the memory that stays reachable through this value. All parts of the memtable that begins at
+	// FirstIndex share it.
 	PinnedBytes int64
+	FirstIndex  uint64
 	rows        sortedRows
 }
 

@@ -141,7 +141,8 @@ func (m *Memtable) FindAccount(key *AccountKey) (Account, bool) {
 
 func (m *Memtable) getAccount(name []byte, state *accountState) Account {
 	account := Account{
-		Name: name, Revision: m.getPosition(state.lastEntry), PinnedBytes: m.SizeBytes(), rows: m.getRows(state),
+		Name: name, Revision: m.getPosition(state.lastEntry), rows: m.getRows(state),
+		PinnedBytes: m.SizeBytes(), FirstIndex: m.first.Index,
 	}
 	if state.deletionEntryPlusOne > 0 {
 		account.DeletionIndex = m.getPosition(state.deletionEntryPlusOne - 1).Index

@@ -32,8 +32,7 @@ type snapshot struct {
 	index   uint64
 	view    reader.View
 
-	isDetached  bool
-	pinnedBytes int64
+	isDetached bool
 	// expiresAt moves with each page, but never beyond deadline.
 	expiresAt, deadline time.Duration
 }
@@ -43,6 +42,29 @@ type snapshotSet struct {
 	all          []*snapshot
 	createdCount uint32
 	pinnedBytes  int64
+}
+
+func (s *snapshot) pinsMemtables() bool { return s.isDetached && len(s.view.Memtables) > 0 }
+
+// updatePinnedBytes counts each memtable once, at the largest size that a snapshot has seen.
+func (s *snapshotSet) updatePinnedBytes() {
+	type memtableID struct {
+		shard      *Shard
+		firstIndex uint64
+	}
+	countedBytes := map[memtableID]int64{}
+	s.pinnedBytes = 0
+	for _, held := range s.all {
+		if !held.isDetached {
+			continue
+		}
+		for _, part := range held.view.Memtables {
+			if id := (memtableID{held.shard, part.FirstIndex}); part.PinnedBytes > countedBytes[id] {
+				s.pinnedBytes += part.PinnedBytes - countedBytes[id]
+				countedBytes[id] = part.PinnedBytes
+			}
+		}
+	}
 }
 
 // evictSnapshot releases one of the snapshots for which isCandidate is true: of the account that has
@@ -95,8 +117,10 @@ func (n *Node) releaseSnapshots(isReleased func(*snapshot) bool) {
 		released = append(released, held)
 		return true
 	})
+	if slices.ContainsFunc(released, (*snapshot).pinsMemtables) {
+		n.snapshots.updatePinnedBytes()
+	}
 	for _, held := range released {
-		n.snapshots.pinnedBytes -= held.pinnedBytes
 		held.shard.store.DeleteUnpinnedTables()
 	}
 }
@@ -105,7 +129,7 @@ func (n *Node) expireSnapshots(now time.Duration) {
 	n.releaseSnapshots(func(held *snapshot) bool { return now >= min(held.expiresAt, held.deadline) })
 	// An export must not take the memory that writes need, so it fails instead.
 	for n.snapshots.pinnedBytes > n.config.MaxPinnedBytes {
-		n.evictSnapshot(func(held *snapshot) bool { return held.pinnedBytes > 0 })
+		n.evictSnapshot((*snapshot).pinsMemtables)
 	}
 }
 
@@ -149,11 +173,8 @@ func (s *Shard) RebaseSnapshots(next *manifest.Manifest) {
 			continue
 		}
 		held.isDetached = true
-		for _, part := range held.view.Memtables {
-			held.pinnedBytes += part.PinnedBytes
-		}
-		n.snapshots.pinnedBytes += held.pinnedBytes
 	}
+	n.snapshots.updatePinnedBytes()
 }
 
 // hasWriteBetween reports whether account may have a write after firstIndex and through lastIndex.
