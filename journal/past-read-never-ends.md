@@ -1,6 +1,6 @@
 # A small past state could not be read after many later writes
 
-Case `past-read-never-ends`, found by an independent model tester of the core.
+Case `past-read-never-ends`, found by an independent model tester of the clients.
 
 **Symptom.** An account of two records then got 600 MB of new records, or of versions of one. `export --at` and `rollback` failed with
 `unavailable` at any timeout.

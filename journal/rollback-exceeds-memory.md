@@ -1,6 +1,6 @@
 # A rollback of deleted large records exceeded the memory limit
 
-Case `rollback-exceeds-memory`, found by an independent model tester of the core.
+Case `rollback-exceeds-memory`, found by an independent model tester of the clients.
 
 **Symptom.** A dry run over six accounts, each with 128 deleted records of 1 MB, took a 256 MiB node to 471 MiB.
 
