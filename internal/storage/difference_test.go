@@ -108,3 +108,23 @@ func TestDifferenceReportsProgressThroughRestoredKeys(t *testing.T) {
 		t.Errorf("the differences end before key %d, expected %d", nextIndex, damagedKeyCount)
 	}
 }
+
+func TestPastReadCopiesNoReplacedRows(t *testing.T) {
+	f, query := newDifferenceFixture(t, 1, nil)
+	var operations []record.Operation
+	for index := range record.MaxOperationCount {
+		operations = append(operations, newPut(fmt.Sprintf("%05d", index), []byte("bad")))
+	}
+	for range 100 {
+		f.write("alice", operations...)
+	}
+	f.read(newGet("alice", "00000")) // The first read indexes the memtable.
+	allocatedBytes := measureAllocation(func() {
+		if page, failure := f.readPastPage(&query); len(page.Rows) != len(operations) {
+			t.Errorf("the page has %d rows and the failure %v, expected %d", len(page.Rows), failure, len(operations))
+		}
+	})
+	if allocatedBytes > record.MaxPageBytes {
+		t.Errorf("a page of %d keys has allocated %d bytes", len(operations), allocatedBytes)
+	}
+}

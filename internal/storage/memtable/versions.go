@@ -2,6 +2,7 @@ package memtable
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -14,33 +15,56 @@ func (m *Memtable) Entries() []record.Entry { return slices.Clip(m.entries) }
 // ListReplacedRows returns the rows that Iterate leaves out, by key and then the newest first. Those
 // before a deletion of their account are among them.
 func (s *Sorted) ListReplacedRows() []row.Row {
-	rows := s.rows.appendReplacedRows(nil, nil)
-	row.SortVersions(rows)
-	return rows
-}
-
-// AppendReplacedRows appends, in log order, the account's rows that IterateRows leaves out. It passes
-// over all rows of the memtable, so it belongs in a task.
-func (a *Account) AppendReplacedRows(dst []row.Row) []row.Row {
-	return a.rows.appendReplacedRows(dst, a.Name)
-}
-
-// appendReplacedRows appends the rows of account, or of all accounts for nil, that are not in r.order.
-func (r *sortedRows) appendReplacedRows(dst []row.Row, account []byte) []row.Row {
+	r := &s.rows
 	isCurrent := make([]bool, len(r.locations))
 	for _, number := range r.order {
 		isCurrent[number] = true
 	}
+	var rows []row.Row
 	single := Account{rows: sortedRows{r.entries, r.locations, make([]uint32, 1)}}
 	for number := range r.locations {
-		if isCurrent[number] {
-			continue
-		}
-		single.Name, single.rows.order[0] = r.entries[r.locations[number].entry].Write().Account, uint32(number)
-		if account == nil || bytes.Equal(account, single.Name) {
-			dst = append(dst, row.Row{})
-			single.readRow(0, &dst[len(dst)-1])
+		if !isCurrent[number] {
+			single.Name, single.rows.order[0] = r.entries[r.locations[number].entry].Write().Account, uint32(number)
+			rows = append(rows, row.Row{})
+			single.readRow(0, &rows[len(rows)-1])
 		}
 	}
-	return dst
+	row.SortVersions(rows)
+	return rows
+}
+
+// SelectReplacedRows returns the account with up to two of the rows that IterateRows leaves out of each key: the
+// last through logIndex, and then the first. It passes over all rows of the memtable, so it belongs in a task.
+func (a *Account) SelectReplacedRows(logIndex uint64) *Account {
+	r, selected := &a.rows, *a
+	// These are row numbers plus 1, by the index of their key in r.order.
+	numbers := make([]struct{ past, first uint32 }, len(r.order))
+	isVisible := false
+	for number := range uint32(len(r.locations)) {
+		location := &r.locations[number]
+		entry := r.entries[location.entry]
+		if number == 0 || location.entry != r.locations[number-1].entry {
+			isVisible = entry.Position().Index > a.DeletionIndex && bytes.Equal(entry.Write().Account, a.Name)
+		}
+		if !isVisible {
+			continue
+		}
+		key := location.getKey(r.entries)
+		if index := r.search(&key); index < len(r.order) && r.order[index] != number {
+			numbers[index].first = cmp.Or(numbers[index].first, number+1)
+			if entry.Position().Index <= logIndex {
+				numbers[index].past = number + 1
+			}
+		}
+	}
+	selected.rows.order = nil
+	for _, found := range numbers {
+		if found.past > found.first {
+			selected.rows.order = append(selected.rows.order, found.past-1)
+		}
+		if found.first != 0 {
+			selected.rows.order = append(selected.rows.order, found.first-1)
+		}
+	}
+	return &selected
 }

@@ -51,7 +51,7 @@ func (w *pastWriter) writeChangedKeys(layers []layer) (err error) {
 	if len(w.Query.End) > 0 {
 		last.Collection, last.Name, _ = bytes.Cut(w.Query.End, []byte{0})
 	}
-	err = w.openScan(layers[:w.countChangedLayers(layers)], nil)
+	err = w.openScan(layers[:w.countChangedLayers(layers)])
 	for err == nil && !w.hasMore {
 		var h *keyHistory
 		h, err = w.readNextKey()

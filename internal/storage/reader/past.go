@@ -163,9 +163,8 @@ func (w *pastWriter) listRunsAfter(l layer) []manifest.Run {
 	return runs[slices.IndexFunc(runs, l.run.Equal)+1:]
 }
 
-// openScanAfterCursor includes the rows that were replaced within the memtables.
 func (w *pastWriter) openScanAfterCursor(layers []layer) error {
-	err := w.openScan(layers, w.view.listReplacedRows())
+	err := w.openScan(layers)
 	if err != nil || len(w.Query.Collection) == 0 {
 		return err
 	}
@@ -173,7 +172,7 @@ func (w *pastWriter) openScanAfterCursor(layers []layer) error {
 }
 
 // openScan starts at the query's cursor.
-func (w *pastWriter) openScan(layers []layer, replaced []row.Row) error {
+func (w *pastWriter) openScan(layers []layer) error {
 	query := w.Query
 	firstVersion := (&row.Key{
 		Account: query.Account, Collection: query.Collection, Name: query.Key,
@@ -187,9 +186,12 @@ func (w *pastWriter) openScan(layers []layer, replaced []row.Row) error {
 	rows := newScan(getAccountRange(query.Account, query.Collection, query.Key))
 	inputs := []row.Iterator{}
 	for index := range w.view.Memtables {
-		inputs = append(inputs, w.view.Memtables[index].IterateRows(&rows.bounds, false, 0))
+		part := &w.view.Memtables[index]
+		inputs = append(inputs, part.IterateRows(&rows.bounds, false, 0))
+		if query.Kind != record.QueryChangedKeys {
+			inputs = append(inputs, part.SelectReplacedRows(w.scan.index).IterateRows(&rows.bounds, false, 0))
+		}
 	}
-	inputs = append(inputs, row.IterateSlice(replaced, &rows.bounds))
 	for index := range layers {
 		inputs = append(inputs, &layerIterator{
 			scan: rows, cursor: newBlockCursor(rows, &layers[index], &rows.bounds),
@@ -219,14 +221,6 @@ func (w *pastWriter) skipCursor() error {
 	default:
 		return errAccountNotFound
 	}
-}
-
-func (v *View) listReplacedRows() (rows []row.Row) {
-	for index := range v.Memtables {
-		rows = v.Memtables[index].AppendReplacedRows(rows)
-	}
-	row.SortVersions(rows)
-	return rows
 }
 
 func (w *pastWriter) readNextKey() (*keyHistory, error) {
