@@ -79,6 +79,9 @@ type Client struct {
 	failures    failureCounter
 	// writtenByUs is the last time that checkFirstWrite has accepted, or 0.
 	writtenByUs atomic.Int64
+	// See readCommonRange.
+	rangeQuerySlots *semaphore.Weighted
+	lastRange       atomic.Pointer[commonRange]
 
 	// receiveBudget has Options.MaxReceiveBytes.
 	receiveBudget *semaphore.Weighted
@@ -125,6 +128,7 @@ func New(options Options) (*Client, error) {
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
 	c := &Client{options: options, origin: time.Now(), timer: time.NewTimer(dispatch.Never)}
 	c.dialContext, c.dispatcher, c.failures.changed = new(net.Dialer).DialContext, c.newDispatcher(), newSignal()
+	c.rangeQuerySlots = semaphore.NewWeighted(maxRangeQueryCount)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.receiveBudget = semaphore.NewWeighted(int64(options.MaxReceiveBytes))
 	c.routes.Store(&routeTable{replaced: make(chan struct{})})

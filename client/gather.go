@@ -23,6 +23,8 @@ const (
 	// maxLoadDelay bounds how long a page with changes waits for the bucket. A node may drop what it has loaded
 	// before a consumer's next page, which would then get only recent writes again.
 	maxLoadDelay = 2 * time.Second
+	// operationBytes is the memory of an Operation, whose encoding can take as few as 5 bytes.
+	operationBytes = 96
 )
 
 var errSilentOwner = errors.New("the node has not answered a request for changes")
@@ -295,8 +297,9 @@ func (g *gathering) consumeSection(section *change.Section) (isComplete bool, _ 
 	itemCount := 0
 	for ; itemCount < len(section.Items) && g.roomCount > 0 && g.roomBytes > 0; itemCount++ {
 		item := &section.Items[itemCount]
-		g.changes = append(g.changes, decodeChange(section.End.Shard, item))
-		g.roomCount, g.roomBytes = g.roomCount-1, g.roomBytes-len(item.Write)
+		decoded := decodeChange(section.End.Shard, item)
+		g.changes, g.roomCount = append(g.changes, decoded), g.roomCount-1
+		g.roomBytes -= max(len(item.Write), len(decoded.Operations)*operationBytes)
 	}
 	if itemCount > 0 && g.firstChangeTime.IsZero() {
 		g.firstChangeTime = time.Now()

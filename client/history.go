@@ -2,15 +2,11 @@ package client
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
-
-// rangeStragglerTimeout after the last reply, a check of a time goes on without the shards that have not answered.
-const rangeStragglerTimeout = time.Second
 
 // CheckPastTime tells whether all shards have a state as of a time. It returns ErrCursorExpired for one that
 // precedes the retained history or the cluster's creation, and ErrInvalidArgument for one over 2 s in the future.
@@ -53,16 +49,7 @@ func (c *Client) checkSince(ctx context.Context, cursor *change.Cursor) error {
 func (c *Client) checkTime(
 	ctx context.Context, shards *change.Cursor, timeUs int64, check func(record.HistoryRange, int64) *Error,
 ) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ranges := make(chan record.HistoryRange, len(shards.Positions))
-	var readers sync.WaitGroup
-	for _, position := range shards.Positions {
-		readers.Go(func() { ranges <- c.readHistoryRange(ctx, position.Shard) })
-	}
-	common := mergeRanges(ranges, len(shards.Positions))
-	cancel()
-	readers.Wait()
+	common := c.readCommonRange(ctx, shards.Positions)
 	if common.NowUs == 0 {
 		return nil
 	}
@@ -70,33 +57,6 @@ func (c *Client) checkTime(
 		return failure
 	}
 	return nil
-}
-
-func mergeRanges(ranges <-chan record.HistoryRange, count int) (common record.HistoryRange) {
-	var timeout <-chan time.Time
-	for range count {
-		select {
-		case next := <-ranges:
-			common, timeout = common.Merge(next), time.After(rangeStragglerTimeout)
-		case <-timeout:
-			return common
-		}
-	}
-	return common
-}
-
-// readHistoryRange returns the zero range if the shard fails, or its owner is too old to know the query.
-func (c *Client) readHistoryRange(ctx context.Context, shard record.ShardID) record.HistoryRange {
-	k, err := newQueryCall(&record.Query{Kind: record.QueryHistoryRange, Shard: shard}, getDeadline(ctx))
-	if err != nil {
-		return record.HistoryRange{}
-	}
-	body, err := c.execute(ctx, k, nil)
-	retained, parseErr := record.ParseHistoryRange(body)
-	if err != nil || parseErr != nil {
-		return record.HistoryRange{}
-	}
-	return retained
 }
 
 // selectPartition returns the options for the stream of an account's shard alone.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -67,8 +68,12 @@ type RollbackOptions struct {
 type Rollback struct {
 	client  *Client
 	options RollbackOptions
-	// start has each shard's position when the rollback began.
-	start *change.Cursor
+	// start has each shard's position when it first answered, which was long after startTime if isStartLate.
+	start       *change.Cursor
+	startTime   time.Time
+	isStartLate bool
+	// startIndexes has the results of readStartIndex by shard.
+	startIndexes sync.Map
 	// isBeforeUpgrade is set once the cluster has refused Write.ifUnchangedAfter.
 	isBeforeUpgrade atomic.Bool
 }
@@ -76,10 +81,12 @@ type Rollback struct {
 // BeginRollback fixes the moment after which other writes count as conflicts. A time outside the history
 // gives the errors of CheckPastTime.
 func (c *Client) BeginRollback(ctx context.Context, options RollbackOptions) (*Rollback, error) {
-	return c.beginRollback(ctx, options, ChangeOptions{})
+	return c.beginRollback(ctx, options, ChangeOptions{}, time.Now())
 }
 
-func (c *Client) beginRollback(ctx context.Context, options RollbackOptions, shards ChangeOptions) (*Rollback, error) {
+func (c *Client) beginRollback(
+	ctx context.Context, options RollbackOptions, shards ChangeOptions, startTime time.Time,
+) (*Rollback, error) {
 	if options.At.IsZero() {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the time of a rollback must be given")
 	}
@@ -91,19 +98,21 @@ func (c *Client) beginRollback(ctx context.Context, options RollbackOptions, sha
 	if err != nil {
 		return nil, err
 	}
+	isStartLate := time.Since(startTime) > maxStartDelay
 	if err := c.checkState(ctx, start, options.At); err != nil {
 		return nil, err
 	}
-	return &Rollback{client: c, options: options, start: start}, nil
+	return &Rollback{client: c, options: options, start: start, startTime: startTime, isStartLate: isStartLate}, nil
 }
 
 // RollBackAccount is BeginRollback and Rollback.Apply for one account.
 func (c *Client) RollBackAccount(ctx context.Context, account string, options RollbackOptions) (RollbackResult, error) {
+	startTime := time.Now()
 	partition, err := c.selectPartition(ctx, []byte(account))
 	if err != nil {
 		return RollbackResult{}, err
 	}
-	rollback, err := c.beginRollback(ctx, options, partition)
+	rollback, err := c.beginRollback(ctx, options, partition, startTime)
 	if err != nil {
 		return RollbackResult{}, err
 	}
@@ -122,13 +131,12 @@ func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, e
 	query := record.Query{
 		Kind: record.QueryDifference, Account: []byte(account), KeysOnly: true, AtUs: convertTime(r.options.At),
 	}
-	start := r.start.FindPosition(r.client.routes.Load().selectShard(record.HashAccount(query.Account)))
-	if start.NextIndex == 0 {
-		return result, record.Errorf(record.CodeUnavailable, "shard %d was not serving when the rollback began",
-			start.Shard)
+	start, err := r.findStart(ctx, query.Account)
+	if err != nil {
+		return result, r.explainFailure(ctx, &query, &result, err)
 	}
 	for {
-		step, err := r.applyStep(ctx, &query, getCommitPoint(*start))
+		step, err := r.applyStep(ctx, &query, start)
 		if err != nil {
 			return result, r.explainFailure(ctx, &query, &result, err)
 		}

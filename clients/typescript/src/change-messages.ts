@@ -1,7 +1,7 @@
 import { Decoder, Encoder } from "./codec.js";
 import type { Origin, ShardPosition } from "./cursor.js";
 import { decodeCode, type Failure } from "./errors.js";
-import type { Change, RecordName } from "./types.js";
+import type { Change, RecordName, Revision } from "./types.js";
 import { decodeWrite } from "./write.js";
 
 /** What a further request would find in a shard. */
@@ -84,4 +84,8 @@ function readItem(input: Decoder, shard: number): Item {
 
 function encodeSortKey({ collection, key }: RecordName): Buffer {
   return Buffer.from(`${collection}\0${key}`);
+}
+
+export function getLogIndex(revision: Revision): number {
+  return Number.parseInt(revision.slice(8), 16);
 }

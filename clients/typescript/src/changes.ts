@@ -69,11 +69,15 @@ async function checkSince(dispatcher: Dispatcher, cursor: Cursor, { deadline, si
   }
 }
 
-function checkHistoryRange(range: Buffer, sinceUs: number): void {
+export function decodeHistoryRange(range: Buffer): { completeAfterUs: number; nowUs: number } {
   const input = new Decoder(range);
   const completeAfterUs = Number(input.readUint64());
   input.skip(16); // The retention and the cluster's creation bound only past states.
-  const nowUs = Number(input.readUint64());
+  return { completeAfterUs, nowUs: Number(input.readUint64()) };
+}
+
+function checkHistoryRange(range: Buffer, sinceUs: number): void {
+  const { completeAfterUs, nowUs } = decodeHistoryRange(range);
   const formatTime = (timeUs: number): string => new Date(timeUs / 1000).toISOString();
   if (sinceUs > nowUs + MAX_TIME_LEAD_US) {
     throw new QshardError("invalid_argument", `since is in the future: the cluster's time is ${formatTime(nowUs)}`);

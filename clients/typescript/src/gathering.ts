@@ -3,6 +3,7 @@ import {
   type ChangeReply,
   decodeChangeReply,
   encodeChangeRequest,
+  getLogIndex,
   type Section,
   ShardState,
 } from "./change-messages.js";
@@ -269,7 +270,7 @@ export class Gathering {
       this.#changes.push(change);
       this.#roomCount--;
       this.#roomBytes -= sizeBytes;
-      position.nextIndex = Number.parseInt(change.revision.slice(8), 16) + 1;
+      position.nextIndex = getLogIndex(change.revision) + 1;
       // The loss reports that precede the origin were skipped, and must stay so.
       position.lossEpoch = end.lossEpoch - (items.at(-1)?.change.kind === "loss" ? 1 : 0);
     }

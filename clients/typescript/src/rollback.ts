@@ -1,10 +1,12 @@
 import type { Limits } from "./call.js";
-import { readPresent } from "./changes.js";
+import { getLogIndex } from "./change-messages.js";
+import { decodeHistoryRange, readPresent } from "./changes.js";
 import { Decoder, formatRevision } from "./codec.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { describeError, hasCode, QshardError } from "./errors.js";
+import { selectShard } from "./hash.js";
 import { convertTime, MAX_PAGE_LIMIT, type Query, QueryKind } from "./query.js";
-import { readPage, sendWrite } from "./requests.js";
+import { readPage, sendQuery, sendWrite } from "./requests.js";
 import type {
   Operation,
   RecordName,
@@ -16,6 +18,9 @@ import type {
 } from "./types.js";
 
 const MAX_WRITE_VALUE_BYTES = 4 << 20;
+/** A commit point that arrives later, as after a failover, can include writes that were sent well after the start. */
+const MAX_START_DELAY_MS = 100;
+const MAX_CLOCK_READ_COUNT = 3;
 
 /** As much of a difference as one write can undo. */
 interface Step {
@@ -32,6 +37,8 @@ export class Rollback {
   readonly #dispatcher: Dispatcher;
   readonly #account: string;
   readonly #options: RollbackOptions;
+  /** The last log index before the start, if the first commit point was too late to tell it. */
+  #startIndex = Number.POSITIVE_INFINITY;
   readonly #result: RollbackResult = {
     restored: { count: 0, records: [] },
     deleted: { count: 0, records: [] },
@@ -63,7 +70,11 @@ export class Rollback {
   async #undoPages(): Promise<void> {
     const atUs = convertTime("at", this.#options.at);
     const query: Query = { kind: QueryKind.difference, account: this.#account, keysOnly: true, atUs };
+    const startedAt = performance.now();
     const start = await this.#readCommitPoint(this.#dispatcher.createLimits(this.#options));
+    if (performance.now() - startedAt > MAX_START_DELAY_MS) {
+      this.#startIndex = await this.#readStartIndex(query, startedAt);
+    }
     for (let next: Query | undefined = query; next;) {
       next = await this.#undoStep(next, start);
     }
@@ -72,6 +83,28 @@ export class Rollback {
   async #readCommitPoint(limits: Limits): Promise<Revision> {
     const { openingEpoch, nextIndex } = await readPresent(this.#dispatcher, this.#account, limits);
     return formatRevision(openingEpoch, nextIndex - 1);
+  }
+
+  /** Each estimate of the start is late by at most its round trip, so no earlier write becomes a conflict. */
+  async #readStartIndex(query: Query, startedAt: number): Promise<number> {
+    const limits = this.#dispatcher.createLimits(this.#options);
+    const shard = selectShard(this.#account, this.#dispatcher.routes.owners.length);
+    let startUs = Number.POSITIVE_INFINITY;
+    for (let count = 0, isLate = true; isLate && count < MAX_CLOCK_READ_COUNT; count++) {
+      const sentAt = performance.now();
+      try {
+        const range = await sendQuery(this.#dispatcher, { kind: QueryKind.historyRange, shard }, limits);
+        startUs = Math.min(startUs, decodeHistoryRange(range).nowUs - Math.floor((sentAt - startedAt) * 1000));
+      } catch (error) {
+        if (hasCode(error, "invalid_argument")) {
+          return Number.POSITIVE_INFINITY; // An owner of cluster version 2 does not tell its time.
+        }
+        throw error;
+      }
+      isLate = performance.now() - sentAt > MAX_START_DELAY_MS;
+    }
+    const atUs = Math.max(startUs, query.atUs ?? 0);
+    return Number((await readPage(this.#dispatcher, { ...query, limit: 1, atUs }, limits)).snapshot) - 1;
   }
 
   /** Reads the step again whenever another write has come between the read and its own write. */
@@ -110,7 +143,7 @@ export class Rollback {
       const page = await readPage(this.#dispatcher, next, this.#dispatcher.createLimits(this.#options));
       step.revisions.push(page.revision);
       for (const row of page.rows) {
-        if (row.value.length > 0 && row.revision > start) {
+        if (row.value.length > 0 && (row.revision > start || getLogIndex(row.revision) > this.#startIndex)) {
           step.conflicts.push(row);
         } else if (row.value.length > 0) {
           const operation = planOperation(row);

@@ -7,6 +7,7 @@ import { createCursor, formatCursor } from "../src/cursor.js";
 import { FrameType } from "../src/frames.js";
 import { loadHasher } from "../src/hash.js";
 import { SILENCE_TIMEOUT_MS } from "../src/link.js";
+import { QueryKind } from "../src/query.js";
 import { decodeWrite, encodeWrite } from "../src/write.js";
 import { REVISION, SUCCESS, startFixture } from "./fixture.js";
 import { SHARD_COUNT } from "./scripted-node.js";
@@ -94,6 +95,27 @@ test("a rollback joins short pages in one write, and skips rows that are only a 
       request.reply(encodeReply({ shard, state: ShardState.caughtUp }));
     }
   };
+  freezeClock(context);
   await client.rollBackAccount("alice", { at: new Date() });
   assert.deepEqual(operationCounts, [2]);
+});
+
+test("a rollback keeps a write that precedes the late first answer of its shard", async (context) => {
+  const { client, owner } = await startFixture(context);
+  const clock = freezeClock(context);
+  owner.onRequest = (request) => {
+    if (request.type === FrameType.changes) {
+      clock.now += 500;
+      const shard = new Decoder(request.body.subarray(-4)).readVarint();
+      request.reply(encodeReply({ shard, state: ShardState.caughtUp }));
+    } else if (request.body[0] === QueryKind.historyRange) {
+      request.reply(new Encoder().addFixed(Buffer.alloc(24)).addUint64(9_000_000n).getBytes());
+    } else {
+      // The snapshot says that the log ended just before REVISION.
+      const page = new Encoder().addBytes("c").addBytes("k").addRevision(REVISION).addBytes(Buffer.of(0, 1));
+      request.reply(page.addRevision(REVISION).addUint64(7n).addBoolean(false).getBytes());
+    }
+  };
+  const { deleted, conflicts } = await client.rollBackAccount("alice", { at: 1n, dryRun: true });
+  assert.deepEqual([deleted.count, conflicts.count], [0, 1]);
 });

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -16,6 +17,10 @@ const (
 	maxChangesBodyBytes = 1 << 20
 	// changeOverheadBytes is about what a change has in JSON besides its names and values.
 	changeOverheadBytes = 160
+	// operationOverheadBytes is about the memory of a client.Operation.
+	operationOverheadBytes = 96
+	// changeSlotTimeout bounds how long a poll that has a change waits to get a full page.
+	changeSlotTimeout = time.Second
 )
 
 // changesBody is the body of POST /v1/changes. A null member counts as absent.
@@ -123,14 +128,44 @@ func (s *server) pollRepeatably(ctx context.Context, options *client.ChangeOptio
 		}
 		options.Cursor = page.Cursor
 	}
-	return s.Client.ReadChanges(ctx, *options)
+	return s.pollWithSlot(ctx, *options)
+}
+
+// pollWithSlot waits for a first change without a slot, so that idle polls hold none, and then reads the whole page.
+func (s *server) pollWithSlot(ctx context.Context, options client.ChangeOptions) (client.ChangePage, error) {
+	probe := options
+	if options.Limit >= 0 && options.Limit <= client.MaxChangeLimit {
+		probe.Limit = 1
+	}
+	first, err := s.Client.ReadChanges(ctx, probe)
+	if err != nil || len(first.Changes) == 0 || !first.HasMore || options.Limit == 1 {
+		return first, err
+	}
+	slotContext, cancel := context.WithTimeout(ctx, changeSlotTimeout)
+	defer cancel()
+	if measureChanges(first.Changes) > chunkBytes {
+		// No budget counts it during the wait.
+		first, slotContext = client.ChangePage{}, ctx
+	}
+	var page client.ChangePage
+	err = record.Errorf(record.CodeUnavailable, "this node is reading its limit of %d pages of changes",
+		s.changeSlots.size)
+	if s.changeSlots.Acquire(slotContext, 1) == nil {
+		defer s.changeSlots.Release(1)
+		options.Wait = 0
+		page, err = s.Client.ReadChanges(ctx, options)
+	}
+	if len(page.Changes) == 0 && len(first.Changes) > 0 && !errors.Is(err, client.ErrCursorExpired) {
+		return first, nil
+	}
+	return page, err
 }
 
 func measureChanges(changes []client.Change) (sizeBytes int) {
 	for index := range changes {
 		sizeBytes += changeOverheadBytes + len(changes[index].Account)
 		for _, operation := range changes[index].Operations {
-			sizeBytes += len(operation.Collection) + len(operation.Key) + len(operation.Value)
+			sizeBytes += operationOverheadBytes + len(operation.Collection) + len(operation.Key) + len(operation.Value)
 		}
 	}
 	return sizeBytes

@@ -53,9 +53,9 @@ type limits struct {
 	resultBudget                budget
 	// readAheadBudget counts results that wait for their turn in a reply. Nothing waits for it.
 	readAheadBudget budget
-	// exportSlots is a budget in pages. The other slots bound the lists being built, whose replies then
+	// exportSlots is a budget in pages. The other slots bound the lists and pages being built, whose replies then
 	// count as results.
-	exportSlots, accountListSlots, shardListSlots budget
+	exportSlots, accountListSlots, shardListSlots, changeSlots budget
 }
 
 // newLimits gives all budgets the same size, but each at least its largest item. A body as long as the
@@ -71,6 +71,7 @@ func newLimits(memoryBytes int64) limits {
 		readAheadBudget:  newBudget(budgetBytes),
 		exportSlots:      newBudget(pageCount),
 		accountListSlots: newBudget(pageCount), shardListSlots: newBudget(pageCount),
+		changeSlots: newBudget(pageCount),
 	}
 }
 

@@ -1,0 +1,37 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+)
+
+func TestPollCollectsFullPageOnlyWithSlot(t *testing.T) {
+	const changeCount = 10
+	e, node, s := startScripted(t)
+	section := change.Section{End: change.Position{NextIndex: changeCount + 1}}
+	for index := range uint64(changeCount) {
+		section.Items = append(section.Items, change.Item{
+			Revision: record.Position{Epoch: 1, Index: index + 1},
+			Write:    record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte("alice"), DeleteAccount: true}),
+		})
+	}
+	node.SetHandler(func(request *wiretest.Request) {
+		request.Reply(change.AppendReply(nil,
+			&change.Reply{NowUs: time.Now().UnixMicro(), Sections: []change.Section{section}}))
+	})
+	poll := fmt.Sprintf(`{"since":%q}`, time.Now().Format(time.RFC3339))
+	for _, expected := range []int{changeCount, 1} {
+		body := e.send(http.MethodPost, "/v1/changes", poll).expectOK()
+		if count := strings.Count(body, `"alice"`); count != expected {
+			t.Errorf("the poll gave %d changes, expected %d", count, expected)
+		}
+		s.changeSlots.TryAcquire(s.changeSlots.size)
+	}
+}
