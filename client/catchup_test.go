@@ -156,3 +156,14 @@ func TestPartitionCountDefaultsToThatOfCursor(t *testing.T) {
 		expectError(t, err, client.ErrInvalidArgument)
 	})
 }
+
+func TestFutureSinceIsRefusedWithoutHistoryRange(t *testing.T) {
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		for _, node := range cluster.Nodes {
+			node.LacksHistoryRange.Store(true)
+			node.SetHandler(serveChanges)
+		}
+		_, err := c.client.ReadChanges(t.Context(), client.ChangeOptions{Since: time.Now().Add(time.Hour)})
+		expectError(t, err, client.ErrInvalidArgument)
+	})
+}

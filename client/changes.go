@@ -86,7 +86,8 @@ func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (Change
 	if err != nil {
 		return ChangePage{}, err
 	}
-	if err := c.checkSince(ctx, cursor); err != nil {
+	isCheckDeferred, err := c.checkSince(ctx, cursor)
+	if err != nil {
 		return ChangePage{}, err
 	}
 	if cursor.IsOpening() {
@@ -94,7 +95,14 @@ func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (Change
 			return page, err
 		}
 	}
-	return c.gatherChanges(ctx, cursor, cmp.Or(options.Limit, DefaultChangeLimit), time.Until(waitEnd))
+	page, err := c.gatherChanges(ctx, cursor, cmp.Or(options.Limit, DefaultChangeLimit), time.Until(waitEnd))
+	if err == nil && isCheckDeferred {
+		// Owners refuse an expired time themselves, but would skip the writes until a future one.
+		if failure := (record.HistoryRange{NowUs: cursor.IssuedUs}).CheckChanges(cursor.SinceUs); failure != nil {
+			return ChangePage{}, failure
+		}
+	}
+	return page, err
 }
 
 func (c *Client) resolveCursor(ctx context.Context, options *ChangeOptions) (*change.Cursor, error) {

@@ -187,17 +187,10 @@ func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (record.Pa
 
 // checkLossEpoch fails if a loss may have changed the past between two pages.
 func (s *Snapshot) checkLossEpoch(ctx context.Context, account []byte) error {
-	present, err := s.client.readPresent(ctx, account)
-	if err != nil || present.LossEpoch == s.start.LossEpoch {
-		return err
-	}
-	// A clean cold start raises the loss epoch too. Only the stream tells it from a loss or an earlier bucket copy.
-	start := s.start
-	start.NextIndex = max(start.NextIndex, present.NextIndex)
-	found, err := s.client.findChange(ctx, account, start, func(c Change) bool { return c.Kind == ChangeLoss })
-	if found.Kind == ChangeLoss || errors.Is(err, ErrCursorExpired) || present.LossEpoch < start.LossEpoch {
+	hasLoss, err := s.client.hasLossSince(ctx, account, s.start)
+	if hasLoss {
 		return record.Errorf(record.CodeUnavailable,
-			"the account's shard has reported a loss in epoch %d, so the export must start again", present.LossEpoch)
+			"the account's shard has reported a loss, so the export must start again")
 	}
 	return err
 }

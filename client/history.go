@@ -36,12 +36,18 @@ func (c *Client) checkState(ctx context.Context, shards *change.Cursor, at time.
 	return c.checkFirstWrite(ctx, at)
 }
 
-// checkSince checks the starting time of a cursor that no node has answered yet.
-func (c *Client) checkSince(ctx context.Context, cursor *change.Cursor) error {
+// checkSince checks the starting time of a cursor that no node has answered yet. isDeferred says that no shard
+// could tell.
+func (c *Client) checkSince(ctx context.Context, cursor *change.Cursor) (isDeferred bool, err error) {
 	if cursor.IsPresent || cursor.IssuedUs != 0 {
-		return nil
+		return false, nil
 	}
-	return c.checkTime(ctx, cursor, cursor.SinceUs, record.HistoryRange.CheckChanges)
+	isDeferred = true
+	err = c.checkTime(ctx, cursor, cursor.SinceUs, func(common record.HistoryRange, sinceUs int64) *Error {
+		isDeferred = false
+		return common.CheckChanges(sinceUs)
+	})
+	return isDeferred, err
 }
 
 // checkTime applies check to the history that the shards of a cursor have in common. It leaves out those that

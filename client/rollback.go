@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -20,6 +22,7 @@ const (
 	MaxRollbackNameCount = 1000
 	// rollbackPartitionCount divides the set of names that Rollback.ChangedAccounts must remember.
 	rollbackPartitionCount = 4
+	lossCheckConcurrency   = 64
 )
 
 // RecordName identifies a record within its account.
@@ -74,6 +77,8 @@ type Rollback struct {
 	isStartLate bool
 	// startIndexes has the results of readStartIndex by shard.
 	startIndexes sync.Map
+	// writtenAccounts has one account of each shard that the rollback has written to.
+	writtenAccounts sync.Map
 	// isBeforeUpgrade is set once the cluster has refused Write.ifUnchangedAfter.
 	isBeforeUpgrade atomic.Bool
 }
@@ -123,8 +128,8 @@ func (c *Client) RollBackAccount(ctx context.Context, account string, options Ro
 // or was deleted after the time, gives ErrNotFound and is left as it is; see ErrAccountRecreated.
 //
 // With an error, the result has what was written before it. A deletion of the account, or a loss of the last
-// record read, between two of the writes gives ErrConditionFailed. Any other failure after the first write
-// gives ErrOutcomeUnknown, since the other codes say that nothing was applied.
+// record read, between two of the writes gives ErrConditionFailed. Any other failure or loss after the first
+// write gives ErrOutcomeUnknown, since the other codes say that nothing was applied.
 func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, error) {
 	none := RecordNames{Names: []RecordName{}}
 	result := RollbackResult{Account: account, Restored: none, Deleted: none, Conflicts: none}
@@ -136,15 +141,51 @@ func (r *Rollback) Apply(ctx context.Context, account string) (RollbackResult, e
 		return result, r.explainFailure(ctx, &query, &result, err)
 	}
 	for {
+		hadWritten := r.hasWritten(&result)
 		step, err := r.applyStep(ctx, &query, start)
+		if err == nil {
+			step.addTo(&result)
+		}
+		if r.hasWritten(&result) {
+			r.writtenAccounts.Store(r.getStartPosition(query.Account).Shard, query.Account)
+		}
+		if err == nil && !step.hasMore && hadWritten {
+			err = r.checkLoss(ctx, query.Account)
+		}
 		if err != nil {
 			return result, r.explainFailure(ctx, &query, &result, err)
 		}
-		step.addTo(&result)
 		if !step.hasMore {
 			return result, nil
 		}
 	}
+}
+
+func (r *Rollback) hasWritten(result *RollbackResult) bool {
+	return !r.options.DryRun && result.Restored.Count+result.Deleted.Count > 0
+}
+
+// CheckLosses returns ErrOutcomeUnknown if a shard that the rollback has written to has reported a loss since its
+// start. An earlier result of Apply may then no longer hold, so a rollback of many accounts should end with it.
+func (r *Rollback) CheckLosses(ctx context.Context) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(lossCheckConcurrency)
+	for _, account := range r.writtenAccounts.Range {
+		checks.Go(func() error { return r.checkLoss(ctx, account.([]byte)) })
+	}
+	return checks.Wait()
+}
+
+func (r *Rollback) checkLoss(ctx context.Context, account []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, r.options.StepTimeout)
+	defer cancel()
+	start := r.getStartPosition(account)
+	hasLoss, err := r.client.hasLossSince(ctx, account, *start)
+	if hasLoss {
+		return record.Errorf(record.CodeOutcomeUnknown,
+			"shard %d has reported a loss, which may include writes of the rollback", start.Shard)
+	}
+	return err
 }
 
 // explainFailure turns the error of the step at query into that of the whole account.
@@ -156,7 +197,7 @@ func (r *Rollback) explainFailure(ctx context.Context, query *record.Query, resu
 	case errors.Is(err, ErrNotFound):
 		_, lookupErr := r.client.GetAccountRevision(ctx, result.Account)
 		return cmp.Or(lookupErr, attachCause(record.ConvertError(err), ErrAccountRecreated))
-	case r.options.DryRun || result.Restored.Count+result.Deleted.Count == 0:
+	case !r.hasWritten(result):
 		return err
 	}
 	partial := record.Errorf(record.CodeOutcomeUnknown,

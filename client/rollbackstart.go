@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -28,8 +29,12 @@ func (s rollbackStart) precedes(revision record.Position) bool {
 	return revision.IsAfter(s.commitPoint) || revision.Index > s.index
 }
 
+func (r *Rollback) getStartPosition(account []byte) *change.Position {
+	return r.start.FindPosition(r.client.routes.Load().selectShard(record.HashAccount(account)))
+}
+
 func (r *Rollback) findStart(ctx context.Context, account []byte) (rollbackStart, error) {
-	position := r.start.FindPosition(r.client.routes.Load().selectShard(record.HashAccount(account)))
+	position := r.getStartPosition(account)
 	if position.NextIndex == 0 {
 		return rollbackStart{}, record.Errorf(record.CodeUnavailable,
 			"shard %d was not serving when the rollback began", position.Shard)

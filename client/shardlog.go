@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,4 +33,19 @@ func (c *Client) findChange(
 		}
 	}
 	return Change{}, nil
+}
+
+// hasLossSince reports whether an account's shard may have lost writes since readPresent returned start.
+func (c *Client) hasLossSince(ctx context.Context, account []byte, start change.Position) (bool, error) {
+	present, err := c.readPresent(ctx, account)
+	if err != nil || present.LossEpoch == start.LossEpoch {
+		return false, err
+	}
+	// A clean cold start raises the loss epoch too. Only the stream tells it from a loss or an earlier bucket copy.
+	start.NextIndex = max(start.NextIndex, present.NextIndex)
+	found, err := c.findChange(ctx, account, start, func(c Change) bool { return c.Kind == ChangeLoss })
+	if found.Kind == ChangeLoss || errors.Is(err, ErrCursorExpired) || present.LossEpoch < start.LossEpoch {
+		return true, nil
+	}
+	return false, err
 }

@@ -52,6 +52,9 @@ func (c *RollbackCommand) Run(ctx context.Context, streams *Streams) error {
 		}
 		stopProgress := report.progress.start(report.summarize)
 		err = c.applyAll(ctx, rollback, names, report)
+		if err == nil {
+			err = rollback.CheckLosses(ctx)
+		}
 		stopProgress()
 		err = errors.Join(err, output.Flush())
 		report.progress.printAbove(report.summarize())

@@ -2,11 +2,13 @@ import type { Limits } from "./call.js";
 import { getLogIndex } from "./change-messages.js";
 import { decodeHistoryRange, readPresent } from "./changes.js";
 import { Decoder, formatRevision } from "./codec.js";
+import type { ShardPosition } from "./cursor.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { describeError, hasCode, QshardError } from "./errors.js";
 import { selectShard } from "./hash.js";
 import { convertTime, MAX_PAGE_LIMIT, type Query, QueryKind } from "./query.js";
 import { readPage, sendQuery, sendWrite } from "./requests.js";
+import { hasLossSince } from "./snapshot.js";
 import type {
   Operation,
   RecordName,
@@ -57,7 +59,7 @@ export class Rollback {
       return this.#result;
     } catch (cause) {
       const { restored, deleted } = this.#result;
-      if (this.#options.dryRun || restored.count + deleted.count === 0) {
+      if (!this.#hasWritten()) {
         throw cause;
       }
       const applied = `${restored.count} records were restored and ${deleted.count} deleted`;
@@ -71,23 +73,35 @@ export class Rollback {
     const atUs = convertTime("at", this.#options.at);
     const query: Query = { kind: QueryKind.difference, account: this.#account, keysOnly: true, atUs };
     const startedAt = performance.now();
-    const start = await this.#readCommitPoint(this.#dispatcher.createLimits(this.#options));
+    const position = await readPresent(this.#dispatcher, this.#account, this.#createLimits());
     if (performance.now() - startedAt > MAX_START_DELAY_MS) {
       this.#startIndex = await this.#readStartIndex(query, startedAt);
     }
+    let hadWritten = false;
     for (let next: Query | undefined = query; next;) {
-      next = await this.#undoStep(next, start);
+      hadWritten = this.#hasWritten();
+      next = await this.#undoStep(next, getCommitPoint(position));
+    }
+    if (hadWritten && (await hasLossSince(this.#dispatcher, this.#account, position, this.#createLimits()))) {
+      throw new QshardError("outcome_unknown", `shard ${position.shard} has reported a loss, which may include them`);
     }
   }
 
+  #hasWritten(): boolean {
+    return !this.#options.dryRun && this.#result.restored.count + this.#result.deleted.count > 0;
+  }
+
+  #createLimits(): Limits {
+    return this.#dispatcher.createLimits(this.#options);
+  }
+
   async #readCommitPoint(limits: Limits): Promise<Revision> {
-    const { openingEpoch, nextIndex } = await readPresent(this.#dispatcher, this.#account, limits);
-    return formatRevision(openingEpoch, nextIndex - 1);
+    return getCommitPoint(await readPresent(this.#dispatcher, this.#account, limits));
   }
 
   /** Each estimate of the start is late by at most its round trip, so no earlier write becomes a conflict. */
   async #readStartIndex(query: Query, startedAt: number): Promise<number> {
-    const limits = this.#dispatcher.createLimits(this.#options);
+    const limits = this.#createLimits();
     const shard = selectShard(this.#account, this.#dispatcher.routes.owners.length);
     let startUs = Number.POSITIVE_INFINITY;
     for (let count = 0, isLate = true; isLate && count < MAX_CLOCK_READ_COUNT; count++) {
@@ -118,7 +132,7 @@ export class Rollback {
         if (!hasCode(error, "condition_failed")) {
           throw error;
         }
-        retryLimits ??= this.#dispatcher.createLimits(this.#options);
+        retryLimits ??= this.#createLimits();
         continue;
       }
       addNames(
@@ -140,7 +154,7 @@ export class Rollback {
     const step: Step = { operations: [], conflicts: [], revisions: [], next };
     let valueBytes = 0;
     do {
-      const page = await readPage(this.#dispatcher, next, this.#dispatcher.createLimits(this.#options));
+      const page = await readPage(this.#dispatcher, next, this.#createLimits());
       step.revisions.push(page.revision);
       for (const row of page.rows) {
         if (row.value.length > 0 && (row.revision > start || getLogIndex(row.revision) > this.#startIndex)) {
@@ -171,7 +185,7 @@ export class Rollback {
     if (operations.length === 0 || this.#options.dryRun) {
       return;
     }
-    const limits = this.#dispatcher.createLimits(this.#options);
+    const limits = this.#createLimits();
     const write = { account: this.#account, operations };
     const hasAbsentKey = operations.some((operation) => operation.ifRevision === undefined);
     try {
@@ -184,6 +198,10 @@ export class Rollback {
       await sendWrite(this.#dispatcher, { ...write, ifAccountRevision: revisions[0] }, limits);
     }
   }
+}
+
+function getCommitPoint({ openingEpoch, nextIndex }: ShardPosition): Revision {
+  return formatRevision(openingEpoch, nextIndex - 1);
 }
 
 function planOperation({ collection, key, revision, value }: StoredRecord): Operation {

@@ -59,7 +59,7 @@ async function readLaterPage(dispatcher: Dispatcher, query: Query, limits: Limit
 }
 
 /** A clean cold start raises the loss epoch too. Only the stream tells it from a loss or an earlier bucket copy. */
-async function hasLossSince(
+export async function hasLossSince(
   dispatcher: Dispatcher,
   account: string,
   start: ShardPosition,

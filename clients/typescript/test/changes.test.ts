@@ -11,7 +11,7 @@ import { QueryKind } from "../src/query.js";
 import { decodeWrite, encodeWrite } from "../src/write.js";
 import { REVISION, SUCCESS, startFixture } from "./fixture.js";
 import { SHARD_COUNT } from "./scripted-node.js";
-import { freezeClock } from "./support.js";
+import { freezeClock, listIndexes } from "./support.js";
 
 await loadHasher();
 
@@ -21,13 +21,13 @@ function createCursorText(partition = 0, partitionCount = 1): string {
   return formatCursor({ ...createCursor(SHARD_COUNT, partition, partitionCount, 1), issuedUs: 1 }, "scripted");
 }
 
-function encodeReply(...sections: { shard: number; state: number; hasItem?: boolean }[]): Buffer {
+function encodeReply(...sections: { shard: number; state: number; hasItem?: boolean; lossEpoch?: number }[]): Buffer {
   const output = new Encoder().addUint64(1n).addVarint(sections.length);
-  for (const { shard, state, hasItem } of sections) {
-    output.addVarint(shard).addVarint(100).addVarint(0).addVarint(1);
+  for (const { shard, state, hasItem, lossEpoch = 0 } of sections) {
+    output.addVarint(shard).addVarint(100).addVarint(lossEpoch).addVarint(1);
     output.addUint8(state).addVarint(hasItem ? 1 : 0);
     if (hasItem) {
-      output.addRevision(REVISION).addUint64(1n).addVarint(0).addBytes(WRITE);
+      output.addRevision(REVISION).addUint64(1n).addVarint(lossEpoch).addBytes(WRITE);
     }
   }
   return output.getBytes();
@@ -118,4 +118,29 @@ test("a rollback keeps a write that precedes the late first answer of its shard"
   };
   const { deleted, conflicts } = await client.rollBackAccount("alice", { at: 1n, dryRun: true });
   assert.deepEqual([deleted.count, conflicts.count], [0, 1]);
+});
+
+test("a rollback fails after a loss between its writes", async (context) => {
+  const { client, owner } = await startFixture(context);
+  freezeClock(context);
+  let writeCount = 0;
+  owner.onRequest = (request) => {
+    if (request.type === FrameType.write) {
+      writeCount++;
+      request.reply(SUCCESS);
+    } else if (request.type === FrameType.query) {
+      const page = new Encoder();
+      for (const index of listIndexes(1000)) {
+        page.addBytes("c").addBytes(`${writeCount}/${index}`).addRevision(REVISION).addBytes(Buffer.of(0, 1));
+      }
+      page.addRevision(REVISION).addUint64(0n);
+      request.reply(page.addBoolean(writeCount === 0).getBytes());
+    } else {
+      const shard = new Decoder(request.body.subarray(-4)).readVarint();
+      const lossEpoch = writeCount > 0 ? 2 : 0;
+      const isOpening = request.body[0] === 1;
+      request.reply(encodeReply({ shard, state: ShardState.caughtUp, hasItem: !isOpening, lossEpoch }));
+    }
+  };
+  await assert.rejects(client.rollBackAccount("alice", { at: 1n }), { code: "outcome_unknown" });
 });

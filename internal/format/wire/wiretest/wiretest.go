@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +33,9 @@ type Cluster struct {
 
 // Node is one scripted node.
 type Node struct {
+	// LacksHistoryRange makes the node refuse a QueryHistoryRange, like one of cluster version 2.
+	LacksHistoryRange atomic.Bool
+
 	Address string
 
 	t        testing.TB
@@ -270,6 +274,10 @@ func (n *Node) serve(s *session) {
 		case request.Type == wire.FrameAdmin && bytes.Contains(request.Body, []byte(status.ActionCountFailures)):
 			request.Reply([]byte("{}"))
 		case request.Type == wire.FrameQuery && record.QueryKind(request.Body[0]) == record.QueryHistoryRange:
+			if n.LacksHistoryRange.Load() {
+				request.Refuse(record.CodeInvalidArgument)
+				break
+			}
 			retained := record.HistoryRange{CreationUs: 1, NowUs: time.Now().UnixMicro()}
 			request.Reply(record.AppendHistoryRange(nil, retained))
 		case request.Type == wire.FrameCancel:
