@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"errors"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -29,9 +30,11 @@ func (d *diskCache) locatePart(info *table.Info, part table.Location, addsHeat b
 	return storedPart{t.fileName, part.Offset, d.listOverflowChunks(t, chunks)}, true
 }
 
+func (c *Cache) isDiskUsable() bool { return c.HasDisk() && !c.disk.timedFiles.isStalled() }
+
 // HasOnDisk reports, without I/O, whether the disk should hold part.
 func (c *Cache) HasOnDisk(info *table.Info, part table.Location) bool {
-	if !c.HasDisk() {
+	if !c.isDiskUsable() {
 		return false
 	}
 	c.disk.mutex.Lock()
@@ -64,7 +67,7 @@ func (c *Cache) ScanDisk(ctx context.Context, info *table.Info, part table.Locat
 }
 
 func (c *Cache) readDisk(ctx context.Context, info *table.Info, part table.Location, addsHeat bool) []byte {
-	if !c.HasDisk() {
+	if !c.isDiskUsable() {
 		return nil
 	}
 	c.disk.mutex.Lock()
@@ -73,11 +76,15 @@ func (c *Cache) readDisk(ctx context.Context, info *table.Info, part table.Locat
 		return nil
 	}
 	data := bucket.Allocate(ctx, part.StoredBytes)
+	var err error
 	readFile := func(name string, dst []byte, offset int64) bool {
-		return c.disk.files.ReadAt(name, dst, offset) == nil
+		err = c.disk.files.ReadAt(name, dst, offset)
+		return err == nil
 	}
 	if !stored.copyTo(data, readFile) {
-		c.Reject(info, part)
+		if !errors.Is(err, errStalled) {
+			c.Reject(info, part)
+		}
 		return nil
 	}
 	return data
@@ -97,7 +104,7 @@ func (c *Cache) Reject(info *table.Info, part table.Location) {
 
 // CanStoreMetadata reports whether WriteDisk would keep all metadata of a table.
 func (c *Cache) CanStoreMetadata(info *table.Info) bool {
-	if !c.HasDisk() {
+	if !c.isDiskUsable() {
 		return false
 	}
 	c.disk.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,6 +22,8 @@ type Config struct {
 	// Directory holds the disk cache, unless FileSystem does. With neither, there is none.
 	Directory  string
 	FileSystem FileSystem
+	// CallTimeout, unless 0, bounds each call of FileSystem in real time. A Directory always has a timeout.
+	CallTimeout time.Duration
 	// ClusterID is part of the files' names. Those of another cluster are removed.
 	ClusterID string
 	Logger    *slog.Logger
@@ -56,7 +59,11 @@ func New(config Config) (*Cache, error) {
 	}}
 	c.memory.setLimit(config.MemoryLimitBytes)
 	if config.FileSystem == nil && config.Directory != "" {
-		config.FileSystem = newDirectory(config.Directory)
+		config.FileSystem, config.CallTimeout = newDirectory(config.Directory), directoryCallTimeout
+	}
+	if config.FileSystem != nil && config.CallTimeout > 0 {
+		c.disk.timedFiles = &timedFileSystem{files: config.FileSystem, timeout: config.CallTimeout}
+		config.FileSystem = c.disk.timedFiles
 	}
 	if config.FileSystem != nil {
 		if err := c.disk.open(&config); err != nil {
@@ -70,11 +77,14 @@ func New(config Config) (*Cache, error) {
 // HasDisk reports whether there is a disk tier. The event loop may call it.
 func (c *Cache) HasDisk() bool { return c != nil && c.disk.files != nil }
 
-// GetDiskError returns why the directory could not be opened or its last write has failed, or nil.
+// GetDiskError returns why the directory could not be opened, is stalled, or its last write has failed, or nil.
 // The event loop may call it.
 func (c *Cache) GetDiskError() error {
 	if c == nil {
 		return nil
+	}
+	if c.disk.timedFiles.isStalled() {
+		return errStalled
 	}
 	return *cmp.Or(c.disk.lastErr.Load(), new(error))
 }

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path"
@@ -25,7 +26,9 @@ const (
 
 // diskCache is the catalog of tables and their files. No file is accessed under its mutex.
 type diskCache struct {
-	files       FileSystem
+	files FileSystem
+	// timedFiles is files, or nil if its calls have no timeout.
+	timedFiles  *timedFileSystem
 	clusterHash uint64
 	chunkBytes  int64
 	logger      *slog.Logger
@@ -154,6 +157,9 @@ func (d *diskCache) changeFile(t *cachedTable, change func() error) error {
 
 func (d *diskCache) removeFile(t *cachedTable) {
 	err := d.changeFile(t, func() error { return d.files.Remove(t.fileName) })
+	if errors.Is(err, errStalled) {
+		return
+	}
 	if err != nil {
 		d.lastErr.Store(&err)
 		t.removalRetryAt = d.now + growthDelay
@@ -216,6 +222,9 @@ func (d *diskCache) write(r reservation, part table.Location, data []byte) {
 		}
 		return d.files.WriteAt(r.table.fileName, rest, chunks.End()-int64(len(rest)))
 	})
+	if errors.Is(err, errStalled) {
+		return
+	}
 	d.lastErr.Store(&err)
 	if err != nil {
 		d.stopGrowth(err)

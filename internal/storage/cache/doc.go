@@ -9,8 +9,8 @@
 // A chunk's priority follows from its table's role and age, its reads (heat.go), and its rows' ranks (layout.go).
 // A disk that is too small for the owned tables continues in memory (overflow.go).
 //
-// The package has no goroutine, clock or randomness, so the simulator runs it unchanged. The event
-// loop may call only the methods that say so, which never wait. A nil *Cache stores nothing.
+// Only the timeout of a hung disk (stall.go) has goroutines or a clock, so the simulator runs the rest unchanged.
+// The event loop may call only the methods that say so, which never wait. A nil *Cache stores nothing.
 //
 // # Cache files
 //

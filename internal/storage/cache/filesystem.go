@@ -19,7 +19,7 @@ type FileSystem interface {
 	List() ([]FileInfo, error)
 	// GetFreeBytes returns the space that the cache may still take. It is negative if the cache must shrink.
 	GetFreeBytes() (int64, error)
-	// ReadAt fills data, or returns an error.
+	// ReadAt fills data, or returns an error. After an error it may still write to data, which must not be reused.
 	ReadAt(name string, data []byte, offset int64) error
 	// TryReadAt is ReadAt if that need not wait.
 	TryReadAt(name string, data []byte, offset int64) bool

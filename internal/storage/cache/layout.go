@@ -71,6 +71,9 @@ func (d *diskCache) needsLayout(t *cachedTable) bool {
 
 // InspectLayouts ranks the chunks of tables with about maxBytes of keys. It reports whether any table needed that.
 func (c *Cache) InspectLayouts(ctx context.Context, maxBytes int64) (hasInspected bool) {
+	if !c.isDiskUsable() {
+		return false
+	}
 	d := c.disk
 	var tables []*table.Info
 	d.mutex.Lock()

@@ -1,6 +1,9 @@
 package cache
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 const (
 	// growthDelay is how long the cache does not grow after a failed write.
@@ -53,6 +56,9 @@ func (d *diskCache) updateLimit() {
 	freeBytes, err := d.files.GetFreeBytes()
 	d.mutex.Lock()
 	defer d.unlock()
+	if errors.Is(err, errStalled) {
+		return
+	}
 	if err != nil {
 		d.lastErr.Store(&err)
 		return
@@ -98,6 +104,9 @@ func (d *diskCache) getReplacementRoom(needed priority) int64 {
 // reserve takes the absent chunks of candidates for which getRoom has space, and evicts others for them.
 func (d *diskCache) reserve(t *cachedTable, candidates chunkRange, getRoom func(priority) int64) reservation {
 	r := reservation{table: t, generation: t.generation}
+	if d.timedFiles.isStalled() {
+		return r
+	}
 	for index := candidates.start; index < candidates.end && !t.needsRemoval; index++ {
 		needed, sizeBytes := t.getPriority(t.getClass(index)), d.getAllocatedBytes(t, index)
 		if t.chunks[index].getState() != chunkAbsent || sizeBytes > getRoom(needed) {
