@@ -10,12 +10,8 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
-const (
-	// readFailureLifetime is how long a failed read is reported if no other uses the bucket.
-	readFailureLifetime = 15 * time.Second
-	// maxRestartCount bounds how often a read starts again because its tables were replaced.
-	maxRestartCount = 4
-)
+// readFailureLifetime is how long a failed read is reported if no other uses the bucket.
+const readFailureLifetime = 15 * time.Second
 
 var errReadEnded = record.Errorf(record.CodeUnavailable, "the read was cancelled or has passed its timeout")
 
@@ -76,7 +72,6 @@ type Task struct {
 	ctx                  context.Context // The loop cancels it, and the task's context exists only in the task.
 	cancel               context.CancelFunc
 	deadline, bucketWait time.Duration
-	restartCount         int
 	isCallerGone         bool
 	hasUsedDisk          bool
 }
@@ -178,8 +173,8 @@ func (t *Task) endAttempt(err error) {
 	switch {
 	case t.Observe != nil && t.Observe(err):
 		t.Attempt(nil)
-	case isMissing && s.store.GetState().Failure == nil && t.restartCount < maxRestartCount:
-		t.restartCount++
+	case isMissing && s.store.GetState().Failure == nil:
+		// Each restart follows a new manifest, and the deadline bounds their number.
 		s.store.ResolveMissingTable(missing.ID, t.Attempt)
 	case err != nil && t.ctx.Err() != nil && !record.IsCorruption(err):
 		t.finish(errReadEnded)
