@@ -20,7 +20,7 @@ func ListAccounts(
 	bounds := &row.Range{Start: row.Key{Account: row.GetSuccessor(query.Account)}, End: row.Everything.End}
 	var inputs []row.Iterator
 	for _, source := range memtables {
-		inputs = append(inputs, source.Sort().Iterate(bounds, false))
+		inputs = append(inputs, source.IterateAccounts(bounds.Start.Account))
 		if err := s.yield(); err != nil {
 			return nil, err
 		}

@@ -25,6 +25,11 @@ func (p *Pool) getColdLimit() int64 { return p.limits.MemoryBytes / 4 * 3 }
 // beginColdRead charges a read for its first round of GETs. It returns zero if the account already holds
 // as much as is free. requester may be nil.
 func (p *Pool) beginColdRead(requester *bucket.Requester, fetchedBytes int64) coldCharge {
+	return p.addColdCharge(requester, fetchedBytes, false)
+}
+
+// addColdCharge is beginColdRead, but never refuses a further Source of a read that isAdmitted.
+func (p *Pool) addColdCharge(requester *bucket.Requester, fetchedBytes int64, isAdmitted bool) coldCharge {
 	limitBytes, c := p.getColdLimit(), &p.cold
 	// The least charge enforces Limits.ColdCount.
 	charge := coldCharge{sizeBytes: max(fetchedBytes, limitBytes/p.limits.ColdCount+1)}
@@ -34,7 +39,7 @@ func (p *Pool) beginColdRead(requester *bucket.Requester, fetchedBytes int64) co
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	heldBytes, freeBytes := c.bytesByAccount[charge.accountHash], limitBytes-max(c.totalBytes, p.usedBytes.Load())
-	if c.totalBytes >= limitBytes || heldBytes > max(freeBytes, 0) {
+	if !isAdmitted && (c.totalBytes >= limitBytes || heldBytes > max(freeBytes, 0)) {
 		return coldCharge{}
 	}
 	if c.bytesByAccount == nil {

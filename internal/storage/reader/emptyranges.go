@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
@@ -21,6 +22,17 @@ var ErrUnknownEmptyRange = errors.New("the read must record the tombstones that 
 // EmptyRanges are disjoint, ascending ranges of one account that hold no record, and once held many
 // tombstones. A scan skips them, so only the first list after a mass deletion pays for it.
 type EmptyRanges []row.Range
+
+// CountBytes estimates the memory of g.
+func (g EmptyRanges) CountBytes() int64 {
+	sizeBytes := cap(g) * int(unsafe.Sizeof(row.Range{}))
+	for index := range g {
+		for _, key := range [...]*row.Key{&g[index].Start, &g[index].End} {
+			sizeBytes += cap(key.Account) + cap(key.Collection) + cap(key.Name)
+		}
+	}
+	return int64(sizeBytes)
+}
 
 // findOverlapping returns the empty ranges that overlap bounds.
 func (g EmptyRanges) findOverlapping(bounds *row.Range) row.Interval {

@@ -67,11 +67,8 @@ func (s *Source) getSharedExtent(ctx context.Context, e extent) ([]byte, error) 
 
 // waitForBucket is wait for a read that makes GETs, and so counts as cold.
 func (s *Source) waitForBucket(block func() error) error {
-	if s.cold.sizeBytes == 0 {
-		s.cold = s.pool.beginColdRead(bucket.GetRequester(s.ctx), s.fetchedBytes)
-	}
-	if s.cold.sizeBytes == 0 {
-		return errColdLimit
+	if err := s.chargeColdRead(); err != nil {
+		return err
 	}
 	s.hasUsedBucket = true
 	s.roundCount++
@@ -108,7 +105,7 @@ func (s *Source) fetchToDisk(extents ...extent) error {
 		extents[index].Location = s.cache.AlignFetch(e.info, e.Location)
 		sizeBytes += int64(extents[index].StoredBytes)
 	}
-	if err := s.reserve(&s.fetchedBytes, sizeBytes, s.pool.getColdLimit()); err != nil {
+	if err := s.reserveFetched(sizeBytes); err != nil {
 		return err
 	}
 	return s.fetchExtents(extents, func(ctx context.Context, e fetchedExtent) {

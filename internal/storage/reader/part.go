@@ -107,7 +107,7 @@ func (t *partType[T]) find(s *Source, p *part) (*T, error) {
 		s.dropDecoded()
 	}
 	s.decoded[key] = value
-	return value, s.reserve(&s.decodedBytes, p.getMemoryBytes(), s.pool.limits.MemoryBytes)
+	return value, s.reserve(&s.decodedBytes, p.getMemoryBytes())
 }
 
 func (t *partType[T]) readLocal(s *Source, p *part) (*T, error) {
@@ -120,11 +120,10 @@ func (t *partType[T]) readLocal(s *Source, p *part) (*T, error) {
 	if stored := s.findChunked(p.extent); stored != nil && t.parse(*p, stored, value) == nil {
 		return value, nil
 	}
-	if p.StoredBytes > maxLoopBytes && !s.hasSiblings && s.cache.HasOnDisk(p.info, p.Location) {
-		// Any number of reads could otherwise hold such a part while they wait for a processor. Siblings would
-		// refuse each other in every attempt.
+	if p.StoredBytes > maxLoopBytes && s.cache.HasOnDisk(p.info, p.Location) {
+		// Any number of reads could otherwise hold such a part while they wait for a processor.
 		var loadingBytes int64
-		if err := s.reserve(&loadingBytes, int64(p.StoredBytes), s.pool.limits.MemoryBytes); err != nil {
+		if err := s.reserve(&loadingBytes, int64(p.StoredBytes)); err != nil {
 			return nil, err
 		}
 		defer s.release(&loadingBytes)

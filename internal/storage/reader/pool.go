@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -43,6 +44,10 @@ type Pool struct {
 	processors, diskAccesses  gate
 	// gets merges equal GETs. It is nil if no read may wait for another.
 	gets *singleflight.Group
+
+	// mutex guards each readUsage, and the two parts of usedBytes.
+	mutex                 sync.Mutex
+	localClass, coldClass readClass
 }
 
 // NewPool returns a Pool that no read uses yet.

@@ -44,9 +44,10 @@ type Source struct {
 	decodedBytes, fetchedBytes, pageBytes, readAheadBytes int64
 	isClientRead, hasProcessor                            bool
 	cold                                                  coldCharge
+	usage                                                 *readUsage
 
-	// hasSiblings marks the Sources of RunParallel.
-	hasSiblings                bool
+	// parallelCount is the count of the RunParallel that made the Source, or 0.
+	parallelCount              int64
 	hasUsedDisk, hasUsedBucket bool
 	// roundCount is the number of successive waits for the bucket.
 	roundCount int
@@ -63,7 +64,7 @@ func NewSource(ctx context.Context, client bucket.Client, c *cache.Cache, pool *
 	if pool == nil {
 		pool = NewPool(Limits{MemoryBytes: math.MaxInt64, ColdCount: math.MaxInt64})
 	}
-	return &Source{cache: c, ctx: ctx, client: client, pool: pool}
+	return &Source{cache: c, ctx: ctx, client: client, pool: pool, usage: new(readUsage)}
 }
 
 // Run calls read with one of the pool's processors, which it gives up whenever it waits.
@@ -81,7 +82,9 @@ func (s *Source) RunParallel(count int, read func(source *Source, index int) err
 	sources := make([]Source, count)
 	err := s.wait(func() error {
 		return s.client.Runtime.RunParallel(s.ctx, count, count, func(ctx context.Context, index int) error {
-			sources[index] = Source{cache: s.cache, ctx: ctx, client: s.client, pool: s.pool, hasSiblings: true}
+			sources[index] = Source{
+				cache: s.cache, ctx: ctx, client: s.client, pool: s.pool, usage: s.usage, parallelCount: int64(count),
+			}
 			defer sources[index].Close()
 			return sources[index].Run(func(source *Source) error { return read(source, index) })
 		})
@@ -136,31 +139,21 @@ func (s *Source) wait(block func() error) error {
 // yield lets the reads that wait for a processor go first.
 func (s *Source) yield() error { return s.wait(func() error { return nil }) }
 
-// reserve adds sizeBytes to one of the read's counters, unless the pool would exceed limitBytes. A
-// read that is alone always proceeds, so that none is too large to run.
-func (s *Source) reserve(counter *int64, sizeBytes, limitBytes int64) error {
-	ownBytes := s.decodedBytes + s.fetchedBytes + s.pageBytes + sizeBytes
-	if s.pool.usedBytes.Add(sizeBytes) > max(ownBytes, limitBytes) {
-		s.pool.usedBytes.Add(-sizeBytes)
-		if limitBytes < s.pool.limits.MemoryBytes {
-			return errColdLimit
-		}
-		return errMemoryLimit
-	}
-	*counter += sizeBytes
-	return nil
-}
-
-func (s *Source) release(counter *int64) {
-	s.pool.usedBytes.Add(-*counter)
-	*counter = 0
-}
-
 func (s *Source) reservePage(sizeBytes int64) error {
 	if !s.canBlock() {
 		return nil
 	}
-	return s.reserve(&s.pageBytes, sizeBytes, s.pool.limits.MemoryBytes)
+	return s.reserve(&s.pageBytes, sizeBytes)
+}
+
+// limitParallelBytes lets the Sources of a RunParallel retain as much together as one may, if the pool is full.
+// It belongs between two lookups, because one lookup needs all of its parts at once.
+func (s *Source) limitParallelBytes() {
+	if (s.decodedBytes+s.fetchedBytes)*s.parallelCount > 2*maxRetainedBytes &&
+		s.pool.GetUsedBytes() > s.pool.getColdLimit() {
+		s.dropDecoded()
+		s.dropFetched()
+	}
 }
 
 func (s *Source) dropDecoded() {

@@ -172,6 +172,7 @@ func (f valueFilter) selects(next *row.Row) bool {
 }
 
 func (v *View) findRecord(s *Source, key *row.Key, values valueFilter) (found row.Row, err error) {
+	s.limitParallelBytes()
 	isFound := false
 	for index := 0; index < len(v.Memtables) && !isFound; index++ {
 		isFound = v.Memtables[index].FindRow(key, &found)

@@ -8,7 +8,8 @@
 // Tombstones stay in the tables until a merge reaches the oldest run. A list that meets 128 in a row
 // records their range as an empty range, and later lists skip it in either direction. One list of an account
 // records at a time, while the others wait for its result; if it times out, the next resumes where it
-// ended. A put splits an empty range. A shard remembers 128 empty ranges for each of 64 accounts, until it moves.
+// ended. A put splits an empty range. An account has at most 128, and the node keeps those of the most
+// recently read accounts, in an eighth of the reads' memory limit.
 //
 // # Bounds of a read
 //

@@ -2,6 +2,7 @@ package reads
 
 import (
 	"bytes"
+	"container/list"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -10,8 +11,10 @@ import (
 )
 
 const (
-	// maxEmptyRangeAccountCount bounds the accounts whose empty ranges a shard remembers.
-	maxEmptyRangeAccountCount = 64
+	// emptyRangeDivisor of the reads' memory limit bounds the empty ranges of a node.
+	emptyRangeDivisor = 8
+	// emptyRangeOverheadBytes covers an accountEmptyRanges, and its entries in the map and the list.
+	emptyRangeOverheadBytes = 256
 	// maxEmptyRangeWaiterCount bounds the reads that wait for another of their account to record empty ranges.
 	maxEmptyRangeWaiterCount = 64
 )
@@ -22,13 +25,34 @@ const (
 // at a time, and the others wait for its result, so any number of lists cost one pass over the
 // tombstones. Only a put can end an empty range, whatever checkpoints and merges do.
 type accountEmptyRanges struct {
-	known    reader.EmptyRanges
-	useCount uint64
+	shard   *Shard
+	account string
+	known   reader.EmptyRanges
+	// element and sizeBytes are the account's part of emptyRangeSet.
+	element   *list.Element
+	sizeBytes int64
 
 	isRecording bool
 	// unwritten excludes the keys that were put since the recording read took its view.
 	unwritten reader.EmptyRanges
 	waiters   []*Task
+}
+
+// emptyRangeSet holds the empty ranges of all shards.
+type emptyRangeSet struct {
+	// accounts has each *accountEmptyRanges, the least recently read first.
+	accounts  list.List
+	sizeBytes int64
+}
+
+func (s *emptyRangeSet) removeAccount(state *accountEmptyRanges) {
+	s.accounts.Remove(state.element)
+	s.sizeBytes -= state.sizeBytes
+	delete(state.shard.emptyRanges, state.account)
+	if len(state.shard.emptyRanges) == 0 {
+		// A map never shrinks.
+		state.shard.emptyRanges = nil
+	}
 }
 
 // getEmptyRanges returns the empty ranges of account, which are valid until the next write.
@@ -37,13 +61,8 @@ func (s *Shard) getEmptyRanges(account []byte) reader.EmptyRanges {
 	if state == nil {
 		return nil
 	}
-	s.noteEmptyRangesUsed(state)
+	s.node.emptyRanges.accounts.MoveToBack(state.element)
 	return state.known
-}
-
-func (s *Shard) noteEmptyRangesUsed(state *accountEmptyRanges) {
-	s.emptyRangeUseCount++
-	state.useCount = s.emptyRangeUseCount
 }
 
 // NoteWrite removes the keys that write puts from its account's empty ranges.
@@ -55,9 +74,6 @@ func (s *Shard) NoteWrite(write *record.Write) {
 	if write.DeleteAccount {
 		// The empty ranges are still empty, but their bounds are keys that erasure must remove.
 		state.known, state.unwritten = nil, nil
-		if !state.isRecording {
-			delete(s.emptyRanges, string(write.Account))
-		}
 	}
 	for _, operation := range write.Operations() {
 		key := (&row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key})
@@ -66,6 +82,7 @@ func (s *Shard) NoteWrite(write *record.Write) {
 			state.unwritten.Exclude(key)
 		}
 	}
+	s.updateEmptyRanges(state)
 }
 
 // beginRecording lets t record the empty ranges of account, and call endRecording. Otherwise it refuses t, or
@@ -73,11 +90,12 @@ func (s *Shard) NoteWrite(write *record.Write) {
 func (s *Shard) beginRecording(account []byte, t *Task) (mayRecord bool, failure *record.Error) {
 	state := s.emptyRanges[string(account)]
 	if state == nil {
-		state = new(accountEmptyRanges)
-		s.evictEmptyRanges()
-		s.emptyRanges[string(account)] = state
+		if s.emptyRanges == nil {
+			s.emptyRanges = map[string]*accountEmptyRanges{}
+		}
+		state = &accountEmptyRanges{shard: s, account: string(account)}
+		s.emptyRanges[state.account], state.element = state, s.node.emptyRanges.accounts.PushBack(state)
 	}
-	s.noteEmptyRangesUsed(state)
 	if !state.isRecording {
 		name := bytes.Clone(account)
 		state.isRecording = true
@@ -98,26 +116,32 @@ func (s *Shard) beginRecording(account []byte, t *Task) (mayRecord bool, failure
 	return false, failure
 }
 
-// evictEmptyRanges makes room for another account.
-func (s *Shard) evictEmptyRanges() {
-	if s.emptyRanges == nil {
-		s.emptyRanges = map[string]*accountEmptyRanges{}
+// updateEmptyRanges follows each change of state. It evicts other accounts if the node's ranges exceed their limit.
+func (s *Shard) updateEmptyRanges(state *accountEmptyRanges) {
+	set := &s.node.emptyRanges
+	if !state.isRecording && (len(state.known) == 0 || s.store.GetState().Failure != nil) {
+		set.removeAccount(state)
+		return
 	}
-	victim := ""
-	for account, state := range s.emptyRanges {
-		if !state.isRecording && (victim == "" || state.useCount < s.emptyRanges[victim].useCount) {
-			victim = account
+	sizeBytes := emptyRangeOverheadBytes + int64(len(state.account)) +
+		state.known.CountBytes() + state.unwritten.CountBytes()
+	set.sizeBytes, state.sizeBytes = set.sizeBytes+sizeBytes-state.sizeBytes, sizeBytes
+	limitBytes := s.node.config.Limits.MemoryBytes / emptyRangeDivisor
+	for next := set.accounts.Front(); next != nil && set.sizeBytes > limitBytes; {
+		victim := next.Value.(*accountEmptyRanges)
+		next = next.Next()
+		if victim != state && !victim.isRecording {
+			set.removeAccount(victim)
 		}
-	}
-	if len(s.emptyRanges) >= maxEmptyRangeAccountCount {
-		delete(s.emptyRanges, victim)
 	}
 }
 
 func (s *Shard) endRecording(account []byte, recorded reader.EmptyRanges) {
 	state := s.emptyRanges[string(account)]
 	waiters := state.waiters
-	*state = accountEmptyRanges{known: state.known.Join(recorded.Intersect(state.unwritten)), useCount: state.useCount}
+	state.known = state.known.Join(recorded.Intersect(state.unwritten))
+	state.isRecording, state.unwritten, state.waiters = false, nil, nil
+	s.updateEmptyRanges(state)
 	// The last has the most time left, should it have to continue the recording.
 	for _, t := range slices.Backward(waiters) {
 		t.Attempt(nil)

@@ -1,9 +1,11 @@
 package reads
 
 import (
+	"math"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/limiter"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -38,6 +40,8 @@ type Node struct {
 	callers       map[Caller]*Task
 	coldReadCount int64
 	snapshots     snapshotSet
+	accountLists  limiter.Queue
+	emptyRanges   emptyRangeSet
 }
 
 // NewNode returns a Node without shards.
@@ -45,6 +49,7 @@ func NewNode(config Config) *Node {
 	return &Node{
 		config: config, cachedSource: reader.NewCachedSource(config.Cache), pool: reader.NewPool(config.Limits),
 		pending: map[*Task]struct{}{}, callers: map[Caller]*Task{},
+		accountLists: limiter.Queue{MaxCount: math.MaxInt, MaxBytes: config.Limits.MemoryBytes / accountListDivisor},
 	}
 }
 
@@ -66,8 +71,10 @@ func (n *Node) GetStats() Stats {
 	return Stats{int64(len(n.pending)), int64(len(n.snapshots.all)), n.coldReadCount}
 }
 
-// GetBufferBytes returns the memory of the running tasks.
-func (n *Node) GetBufferBytes() int64 { return n.pool.GetUsedBytes() }
+// GetBufferBytes returns the memory of the running tasks and of the empty ranges.
+func (n *Node) GetBufferBytes() int64 {
+	return n.pool.GetUsedBytes() + n.accountLists.GetUsedBytes() + n.emptyRanges.sizeBytes
+}
 
 // GetPinnedBytes returns the size of the retired memtables that snapshots keep.
 func (n *Node) GetPinnedBytes() int64 { return n.snapshots.pinnedBytes }

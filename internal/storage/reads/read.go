@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -52,6 +51,8 @@ type PendingRead struct {
 	// hasMetEmptyRange is true if the last attempt needed a recorder.
 	hasMetEmptyRange bool
 	recorder         *reader.EmptyRangeRecorder
+	// accountListBytes is what the read has requested of Node.accountLists.
+	accountListBytes int64
 
 	page    []byte
 	hasMore bool
@@ -66,6 +67,7 @@ func (r *PendingRead) Start(done func(page []byte, failure *record.Error)) {
 		NeedsOwnManifest: r.query.Kind == record.QueryExport,
 		Done: func(failure *record.Error) {
 			r.updateSnapshot(failure)
+			r.releaseAccountList()
 			if failure != nil {
 				r.page = nil
 			}
@@ -85,16 +87,7 @@ func (r *PendingRead) HasUsedDisk() bool { return r.task.hasUsedDisk }
 func (r *PendingRead) prepare() (TableRead, *record.Error) {
 	s, query := r.shard, &r.query
 	if query.Kind == record.QueryAccounts {
-		s.store.IndexMemtables()
-		state := s.store.GetState()
-		memtables, m := slices.Clone(state.Frozen), state.Manifest
-		if state.Active != nil {
-			memtables = append(memtables, state.Active.Snapshot())
-		}
-		return func(source *reader.Source) (err error) {
-			r.page, err = reader.ListAccounts(source, memtables, m, query)
-			return err
-		}, nil
+		return r.prepareAccountList(), nil
 	}
 	if r.hasMetEmptyRange {
 		if mayRecord, failure := s.beginRecording(query.Account, &r.task); !mayRecord {

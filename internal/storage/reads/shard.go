@@ -56,8 +56,7 @@ func (s *State) GetLogEnd() record.Position {
 // Shard serves the reads of one Store.
 type Shard struct {
 	// emptyRanges is first, because each write uses it.
-	emptyRanges        map[string]*accountEmptyRanges
-	emptyRangeUseCount uint64
+	emptyRanges map[string]*accountEmptyRanges
 
 	node  *Node
 	id    record.ShardID
@@ -82,6 +81,9 @@ func (s *Shard) Tick(now time.Duration) {
 func (s *Shard) Close() {
 	s.node.releaseSnapshots(func(held *snapshot) bool { return held.shard == s })
 	s.node.cancelPending(func(t *Task) bool { return t.shard == s })
+	for _, state := range s.emptyRanges {
+		s.updateEmptyRanges(state)
+	}
 }
 
 // BeginSource returns the source of a read on the loop, which never blocks. It is valid until the next call.
