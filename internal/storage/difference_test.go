@@ -118,7 +118,9 @@ func TestPastReadCopiesNoReplacedRows(t *testing.T) {
 	for range 100 {
 		f.write("alice", operations...)
 	}
-	f.read(newGet("alice", "00000")) // The first read indexes the memtable.
+	// The first read indexes the memtable.
+	_, failure := f.read(newGet("alice", "00000"))
+	expectCode(t, failure, record.CodeOK)
 	allocatedBytes := measureAllocation(func() {
 		if page, failure := f.readPastPage(&query); len(page.Rows) != len(operations) {
 			t.Errorf("the page has %d rows and the failure %v, expected %d", len(page.Rows), failure, len(operations))
