@@ -9,6 +9,8 @@ import { renderAccounts, renderHealth, renderStatus } from "./view.js";
 const POLL_INTERVAL_MS = 1000;
 // The node itself waits up to 5 s for a controller, and its error is more precise than a timeout.
 const REQUEST_TIMEOUT_MS = 8000;
+// A healthy cluster answers within a second. After this, the last status is no basis for stopping a node.
+const STALE_TIMEOUT_MS = 2000;
 // sessionStorage survives a reload, but is private to this tab and is never sent anywhere.
 const TOKEN_KEY = "qshard-token";
 
@@ -18,6 +20,14 @@ const history = new History();
 function showError(message) {
   getElement("error").hidden = message === "";
   getElement("error").textContent = message;
+}
+
+/** @param {string} reason Why there is no current status. */
+function showStale(reason) {
+  renderHealth("bad", "No status");
+  showError(`${location.host} returned no status (${reason}). ` +
+    "Retrying; anything below is out of date. Every other node serves this page too.");
+  getElement("dashboard").classList.add("stale");
 }
 
 // Without a token, the next request for the status asks for one. A reload also ends the requests that have the old one.
@@ -56,11 +66,16 @@ function fetchWithToken(path) {
 /** @returns {Promise<import("./model.js").ClusterStatus>} */
 async function fetchStatus() {
   for (;;) {
-    const response = await fetchWithToken("/v1/status");
-    if (response.status !== 401) {
-      const body = await response.json();
-      if (!response.ok) throw new Error(body.message);
-      return body;
+    const staleTimer = setTimeout(() => showStale(`no reply in ${STALE_TIMEOUT_MS / 1000} s`), STALE_TIMEOUT_MS);
+    try {
+      const response = await fetchWithToken("/v1/status");
+      if (response.status !== 401) {
+        const body = await response.json();
+        if (!response.ok) throw new Error(body.message);
+        return body;
+      }
+    } finally {
+      clearTimeout(staleTimer);
     }
     await requestToken();
   }
@@ -77,10 +92,7 @@ async function refreshPage() {
     dashboard.hidden = false;
     dashboard.classList.remove("stale");
   } catch (error) {
-    renderHealth("bad", "No status");
-    showError(`${location.host} returned no status (${error instanceof Error ? error.message : error}). ` +
-      "Retrying; anything below is out of date. Every other node serves this page too.");
-    dashboard.classList.add("stale");
+    showStale(error instanceof Error ? error.message : String(error));
   }
   renderPlots(history.samples, performance.now());
 }

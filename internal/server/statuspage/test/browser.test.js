@@ -48,6 +48,16 @@ test("a cluster without credentials", async (t) => {
   const { nodes, bucket } = await startCluster(t, { hasCredentials: false });
   const origin = nodes[0].http_url;
 
+  await t.test("withdraws its advice while a request for the status is unanswered", async (t) => {
+    const { page } = await openPage(t);
+    let requestCount = 0;
+    await page.route("**/v1/status", (route) => ++requestCount === 1 && route.fulfill({ json: createStatus({}) }));
+    await page.goto(origin);
+    await page.locator("#error", { hasText: "no reply in 2 s" }).waitFor();
+    await page.locator("main.stale").waitFor();
+    assert.equal(await page.getByText("safe to stop").count(), 0);
+  });
+
   await t.test("shows names as text", async (t) => {
     const { page, errors } = await openPage(t);
     const name = '<b id="injected">name</b>';
