@@ -13,8 +13,23 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
+// requireNoneMisplaced ignores a rack or a feed that all nodes share, since no placement avoids it.
 func (c *cluster) requireNoneMisplaced() {
-	requireAtMost(c, "misplaced shards", CountMisplaced(c.Map), 0)
+	racks, feeds := map[string]bool{}, map[string]bool{}
+	for member := range c.Map.NewestMembers() {
+		racks[member.Rack], feeds[member.Feed] = true, true
+	}
+	m := c.Map.Clone()
+	for index := range m.Members {
+		member := &m.Members[index]
+		if len(racks) == 1 {
+			member.Rack = member.ID
+		}
+		if len(feeds) == 1 {
+			member.Feed = member.ID
+		}
+	}
+	requireAtMost(c, "misplaced shards", CountMisplaced(m), 0)
 }
 
 func TestNewClusterStartsAtItsTarget(t *testing.T) {

@@ -6,20 +6,14 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
 
-// CountMisplaced counts the shards with two replicas in one rack although the cluster has several
-// racks, or whose owner shares a feed with a follower although it has several feeds. Nodes count in
-// every state, so an outage is reported.
+// CountMisplaced counts the shards with two replicas in one rack, or whose owner shares a feed with a follower.
 func CountMisplaced(m *clustermap.Map) (count int) {
-	racks, feeds := map[string]bool{}, map[string]bool{}
-	for member := range m.NewestMembers() {
-		racks[member.Rack], feeds[member.Feed] = true, true
-	}
 	for index := range m.Shards {
 		replicas := m.Shards[index].Current().Replicas
 		if slices.ContainsFunc([][2]int{{0, 1}, {0, 2}, {1, 2}}, func(slots [2]int) bool {
 			first, second := m.FindMember(replicas[slots[0]]), m.FindMember(replicas[slots[1]])
-			return first != nil && second != nil && (len(racks) > 1 && first.Rack == second.Rack ||
-				len(feeds) > 1 && slots[0] == 0 && first.Feed == second.Feed)
+			return first != nil && second != nil && (first.Rack == second.Rack ||
+				slots[0] == 0 && first.Feed == second.Feed)
 		}) {
 			count++
 		}

@@ -237,8 +237,8 @@ func TestCountMisplaced(t *testing.T) {
 		"followers share a feed": {6, 2, [3]clustermap.Incarnation{1, 4, 5}, 0},
 		"owner shares a feed":    {6, 2, [3]clustermap.Incarnation{4, 1, 5}, 1},
 		"followers share a rack": {6, 3, [3]clustermap.Incarnation{1, 3, 9}, 1},
-		"one feed":               {6, 1, [3]clustermap.Incarnation{1, 2, 3}, 0},
-		"one rack":               {1, 1, [3]clustermap.Incarnation{1, 2, 3}, 0},
+		"one feed":               {6, 1, [3]clustermap.Incarnation{1, 2, 3}, 1},
+		"one rack":               {1, 1, [3]clustermap.Incarnation{1, 2, 3}, 1},
 		"two replicas":           {6, 3, [3]clustermap.Incarnation{1, 3}, 0},
 		"unplaced":               {6, 3, [3]clustermap.Incarnation{}, 0},
 	} {
