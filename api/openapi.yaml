@@ -849,6 +849,10 @@ components:
           type: array
           items: {type: string}
         cause: {type: string, description: What a recovering shard is doing.}
+        loss_reports:
+          description: The shard's loss reports, in an account's placement only.
+          type: array
+          items: {$ref: "#/components/schemas/LossReport"}
         error: {type: string}
     Load:
       type: object
@@ -934,18 +938,21 @@ components:
               method: {type: string, description: That of a failing bucket request.}
               message: {type: string}
               refuses_writes: {type: boolean}
+        loss_report_count: {type: integer}
         loss_reports:
+          description: Up to 16,384 reports, with the unacknowledged and the newest preferred.
           type: array
-          items:
-            type: object
-            description: Writes after last_revision and before epoch may be missing.
-            required: [shard, epoch, last_revision, time]
-            properties:
-              shard: {type: integer}
-              epoch: {type: integer, format: int64}
-              last_revision: {$ref: "#/components/schemas/Revision"}
-              time: {type: string, format: date-time}
-              acknowledged: {type: boolean}
+          items: {$ref: "#/components/schemas/LossReport"}
+    LossReport:
+      type: object
+      description: Writes after last_revision and before epoch may be missing.
+      required: [shard, epoch, last_revision, time]
+      properties:
+        shard: {type: integer}
+        epoch: {type: integer, format: int64}
+        last_revision: {$ref: "#/components/schemas/Revision"}
+        time: {type: string, format: date-time}
+        acknowledged: {type: boolean}
     Node:
       type: object
       description: Counts are cumulative since the node started.

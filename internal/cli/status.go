@@ -60,6 +60,10 @@ func formatStatus(report *status.Cluster) string {
 	}
 	text.WriteString("\n")
 	printLossReports(&text, report.LossReports)
+	if omittedCount := report.LossReportCount - len(report.LossReports); omittedCount > 0 {
+		fmt.Fprintf(&text, "\nThe status omits %d older or acknowledged loss reports. "+
+			"An account's placement lists all of its shard.\n", omittedCount)
+	}
 	printFailures(&text, report)
 	for _, problem := range report.Problems {
 		fmt.Fprintf(&text, "\nProblem: %s\n Action: %s\n", escapeText(problem.Summary), escapeText(problem.Action))

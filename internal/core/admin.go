@@ -20,6 +20,8 @@ const (
 	// operatorRequestLifetime keeps a declaration that could not be applied from surprising anyone later.
 	operatorRequestLifetime = 30 * time.Second
 	maxPendingAdminCount    = 256
+	// maxRelayedLossCount keeps a report within one frame. Later reports carry the rest.
+	maxRelayedLossCount = 1 << 16
 )
 
 // lossAcknowledgement travels to the controller in this node's reports until the map shows its effect.
@@ -176,7 +178,7 @@ func (c *Core) listAcknowledgedLosses() []nodereport.LossID {
 		loss := c.current.FindLossReport(id.Shard, id.Epoch)
 		return loss == nil || loss.IsAcknowledged || c.config.Executor.Now() > pending.expiresAt
 	})
-	return pending.losses
+	return pending.losses[:min(len(pending.losses), maxRelayedLossCount)]
 }
 
 // CheckReady returns an error unless this process is a working member of the cluster.

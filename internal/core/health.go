@@ -26,6 +26,8 @@ type monitor struct {
 	// observers wait for the bucket's confirmation.
 	observers         []observer
 	needsConfirmation bool
+	// wasConfirmed says that at the last tick the collector requested a confirmation, and this node had one.
+	wasConfirmed bool
 	// Status has been polled since pollingSince, and counts as polled until pollingUntil.
 	pollingSince, pollingUntil time.Duration
 
@@ -57,6 +59,7 @@ func (c *Core) addHealth(report *nodereport.Report) {
 	figures := c.getFigures()
 	report.Figures = figures
 	report.PutLatency, report.GetLatency = c.monitor.bucket.GetLatencies()
+	report.IsBucketUnconfirmed = !c.monitor.bucket.IsConfirmed()
 	report.IsFlushOverdue, report.IsFlushTooSlow =
 		figures.UnflushedAgeMs > logstream.MaxUnflushedAge.Milliseconds(), c.stream.IsTooSlow()
 	attemptCount, coldCount := c.countReads()
@@ -102,16 +105,22 @@ func (c *Core) CountFailedCalls(counts status.FailedCalls) { c.monitor.failedCal
 // isCollector reports whether the other nodes should be sending their reports to this one.
 func (c *Core) isCollector() bool { return c.succession.target == c.self }
 
-// AwaitConfirmation calls observe once a view would know whether the bucket answers, or after
+// AwaitConfirmation calls observe once a view would know whether the bucket answers each node, or after
 // timeout. The bucket is probed only while someone asks, so an unobserved idle cluster costs no PUT.
 func (c *Core) AwaitConfirmation(timeout time.Duration, observe func()) {
 	if !c.isCollector() {
 		observe()
 		return
 	}
-	c.monitor.bucket.RenewConfirmation(c.releaseObservers)
+	c.renewConfirmations()
 	c.monitor.observers = append(c.monitor.observers, observer{observe, c.config.Executor.Now() + timeout})
 	c.releaseObservers()
+}
+
+// renewConfirmations involves every node, because any of them may have to take over shards.
+func (c *Core) renewConfirmations() {
+	c.peers.RequestBucketProbes(maxPollInterval)
+	c.monitor.bucket.RenewConfirmation(c.releaseObservers)
 }
 
 // recordStatusRequest returns how long the request may wait for a confirmation.
@@ -127,7 +136,14 @@ func (c *Core) tickMonitor() {
 	c.monitor.bucket.Tick()
 	if c.monitor.needsConfirmation {
 		c.monitor.needsConfirmation = false
-		c.monitor.bucket.RenewConfirmation(c.releaseObservers)
+		c.renewConfirmations()
+	}
+	isRequested := !c.isCollector() && c.peers.Get(c.succession.target).RequestsBucketProbes()
+	if isRequested {
+		c.monitor.bucket.RenewConfirmation(nil)
+	}
+	if isConfirmed := isRequested && c.monitor.bucket.IsConfirmed(); isConfirmed != c.monitor.wasConfirmed {
+		c.monitor.wasConfirmed, c.reporter.needsReport = isConfirmed, true
 	}
 	c.releaseObservers()
 }
@@ -135,8 +151,9 @@ func (c *Core) tickMonitor() {
 func (c *Core) releaseObservers() {
 	waiting := c.monitor.observers
 	c.monitor.observers = nil
+	isConfirmed := len(waiting) > 0 && len(c.getView().ListUnconfirmedNodes()) == 0
 	for _, o := range waiting {
-		if c.monitor.bucket.IsConfirmed() || c.config.Executor.Now() >= o.deadline {
+		if isConfirmed || c.config.Executor.Now() >= o.deadline {
 			o.observe()
 		} else {
 			c.monitor.observers = append(c.monitor.observers, o)

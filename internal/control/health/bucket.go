@@ -65,8 +65,9 @@ type BucketMonitor struct {
 	now     time.Duration
 	failing [methodCount][bucket.PriorityCount]*failingRequest
 	// These have that of PUT and that of GET.
-	gauges  [methodGet + 1]latencyGauge
-	outages [methodGet + 1]outageGauge
+	gauges      [methodGet + 1]latencyGauge
+	outages     [methodGet + 1]outageGauge
+	errorGauges [methodGet + 1]errorGauge
 	// observedUntil is observationPeriod after the last RenewConfirmation.
 	observedUntil time.Duration
 }
@@ -126,6 +127,11 @@ func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key s
 	isAnswered := err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrPreconditionFailed)
 	if isMeasured(method, priority) && (isAnswered || ctx.Err() == nil) {
 		m.gauges[method].record(sentAt, m.now, isAnswered)
+		if isAnswered {
+			m.errorGauges[method].recordAnswer(m.now)
+		} else {
+			m.errorGauges[method].recordFailure(m.now, key, err)
+		}
 	}
 	if method <= methodGet && (isAnswered || ctx.Err() == nil && !bucket.IsQueueTimeout(err)) {
 		m.recordOutcome(method, priority, sentAt, isAnswered)
@@ -174,6 +180,7 @@ func (m *BucketMonitor) Tick() {
 	m.now = m.executor.Now()
 	m.probeSlowMethods()
 	m.probeFailingMethods()
+	m.probeIntermittentMethods()
 	for method := range methodCount {
 		for priority, failing := range m.failing[method] {
 			if failing != nil && !failing.isRetrying && m.now-failing.lastFailedAt >= retryDelay {
@@ -189,13 +196,20 @@ func (m *BucketMonitor) ListFailures() (failures []status.Failure) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for method, name := range methodNames {
+		addFailure := func(job status.Job, key string, err error) {
+			failures = append(failures, status.Failure{
+				Job: job, Shard: status.NoShard, Method: name, Message: fmt.Sprintf("%s %s: %v", name, key, err),
+			})
+		}
+		isExplained := false
 		for priority, failing := range m.failing[method] {
 			if failing != nil && failing.lastFailedAt-failing.firstSentAt >= minFailureDuration {
-				failures = append(failures, status.Failure{
-					Job: jobs[priority], Shard: status.NoShard, Method: name,
-					Message: fmt.Sprintf("%s %s: %v", name, failing.key, failing.err),
-				})
+				addFailure(jobs[priority], failing.key, failing.err)
+				isExplained = isExplained || bucket.Priority(priority) <= bucket.PriorityFlush
 			}
+		}
+		if method < len(m.errorGauges) && m.errorGauges[method].isIntermittent && !isExplained {
+			addFailure(status.JobMap, m.errorGauges[method].key, m.errorGauges[method].err)
 		}
 	}
 	return failures

@@ -34,6 +34,19 @@ type latencyGauge struct {
 	// isWaiting says that none has ended since a probe was sent at waitingSince.
 	isWaiting    bool
 	waitingSince time.Duration
+	// The last slow answer counts until slowUntil. peak is the highest recent one, and came at peakAt.
+	slowUntil, peak, peakAt time.Duration
+	// Each of these says that the last request does not represent the bucket: it failed, or slow answers have
+	// returned after a fast one.
+	hasFailed, isVarying bool
+}
+
+func (g *latencyGauge) recordSlowAnswer(latency, now time.Duration) {
+	g.isVarying = now < g.slowUntil && (g.isVarying || g.latency <= slowLatency)
+	if latency >= g.peak || now-g.peakAt >= latencyLifetime {
+		g.peak, g.peakAt = latency, now
+	}
+	g.slowUntil = now + latencyLifetime
 }
 
 // record ignores a request that a later one has overtaken, since it shows a state that has ended.
@@ -41,7 +54,10 @@ func (g *latencyGauge) record(sentAt, now time.Duration, isAnswered bool) {
 	if sentAt < g.endedAt-g.latency {
 		return
 	}
-	g.latency, g.endedAt, g.isWaiting = now-sentAt, now, false
+	if isAnswered && now-sentAt > slowLatency {
+		g.recordSlowAnswer(now-sentAt, now)
+	}
+	g.latency, g.endedAt, g.isWaiting, g.hasFailed = now-sentAt, now, false, !isAnswered
 	if isAnswered {
 		g.confirmedUntil = now + confirmationLifetime + g.latency
 		g.nextProbeAt = max(g.nextProbeAt, sentAt+confirmationInterval)
@@ -52,6 +68,9 @@ func (g *latencyGauge) record(sentAt, now time.Duration, isAnswered bool) {
 func (g *latencyGauge) getLatency(now time.Duration) (latency time.Duration) {
 	if now-g.endedAt <= latencyLifetime {
 		latency = g.latency
+	}
+	if now < g.slowUntil && (g.hasFailed || g.isVarying) {
+		latency = max(latency, g.peak)
 	}
 	if g.isWaiting {
 		latency = max(latency, now-g.waitingSince)

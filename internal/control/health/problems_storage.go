@@ -129,10 +129,10 @@ func (d *diagnosis) checkBucketLatency() {
 	d.checkLatency(methodPut, func(report *nodereport.Report) time.Duration { return report.PutLatency })
 	d.checkLatency(methodGet, func(report *nodereport.Report) time.Duration { return report.GetLatency })
 	isExplained := slices.ContainsFunc(d.problems, func(problem status.Problem) bool { return problem.BlocksStop })
-	if d.Collector == d.Self.Incarnation && !d.IsBucketConfirmed && !isExplained {
+	if nodes := d.ListUnconfirmedNodes(); d.Collector == d.Self.Incarnation && len(nodes) > 0 && !isExplained {
 		d.addProblem(status.KindBucketSlow, blockingUnknown,
 			fmt.Sprintf("The bucket has yet to answer a probe by %s, so it is unknown whether shards can fail over.",
-				d.Self.ID), slowBucketAction)
+				formatNames(nodes)), slowBucketAction)
 	}
 }
 
@@ -213,18 +213,18 @@ func (d *diagnosis) checkCalls() {
 
 func (d *diagnosis) checkLosses() {
 	count, newest := 0, time.Time{}
-	for _, loss := range d.cluster.LossReports {
+	for _, loss := range d.Map.LossReports {
 		if !loss.IsAcknowledged {
 			count++
-			if loss.Time.After(newest) {
-				newest = loss.Time
+			if lossTime := time.UnixMilli(loss.TimeMs).UTC(); lossTime.After(newest) {
+				newest = lossTime
 			}
 		}
 	}
 	if count > 0 {
 		d.addProblem(status.KindLossReported, warning,
 			fmt.Sprintf("%s may have lost unflushed writes, because all their holders had died. The last was at %s.",
-				english.Plural(count, "past recovery", "past recoveries"), newest.Format(time.RFC3339)),
+				english.Plural(count, "past recovery", "past recoveries"), newest.Format(time.RFC3339Nano)),
 			"Replay the application's writes after each report's last revision, "+
 				"if it has them. Then run `qshard acknowledge-losses`.")
 	}

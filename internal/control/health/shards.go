@@ -184,7 +184,9 @@ func (v View) ListShards() status.Shards {
 
 // GetShard describes one shard.
 func (v View) GetShard(id record.ShardID) status.Shard {
-	return v.describeShard(id, v.Reports.IndexShards(v.Map)[id])
+	shard := v.describeShard(id, v.Reports.IndexShards(v.Map)[id])
+	shard.LossReports = describeLosses(selectLosses(v.listShardLosses(id)))
+	return shard
 }
 
 func (v View) describeShard(id record.ShardID, report *nodereport.Shard) status.Shard {

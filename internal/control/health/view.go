@@ -6,7 +6,6 @@ package health
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
@@ -30,6 +29,19 @@ func (v View) IsReporting(process clustermap.Incarnation) bool { return v.Report
 
 func (v View) isHealthy(process clustermap.Incarnation) bool {
 	return v.Map.GetState(process) == clustermap.Up && v.IsReporting(process)
+}
+
+// ListUnconfirmedNodes returns the nodes that could be given shards, but are not known to reach the bucket.
+func (v View) ListUnconfirmedNodes() (ids []string) {
+	if !v.IsBucketConfirmed {
+		ids = append(ids, v.Self.ID)
+	}
+	for _, report := range v.Reports {
+		if report.IsBucketUnconfirmed && report.Sender != v.Self.Incarnation && v.isHealthy(report.Sender) {
+			ids = append(ids, v.getNodeID(report.Sender))
+		}
+	}
+	return sortUnique(ids)
 }
 
 // getNodeID also knows the processes that are still asking to join.
@@ -57,7 +69,8 @@ func (v View) GetCluster() status.Cluster {
 	cluster := status.Cluster{
 		ClusterID: m.ClusterID, Controller: v.getNodeID(m.Controller),
 		MapVersion: m.Version, CommitPolicy: "quorum", Origin: v.getOrigin(),
-		Health: status.SeverityOK, Shards: shards.ShardCounts, Nodes: v.listNodes(), LossReports: v.listLossReports(),
+		Health: status.SeverityOK, Shards: shards.ShardCounts, Nodes: v.listNodes(),
+		LossReports: describeLosses(selectLosses(m.LossReports)), LossReportCount: len(m.LossReports),
 		Awaited: v.listAwaited(shards.awaitingCounts),
 	}
 	if m.IsInSync {
@@ -118,17 +131,6 @@ func (v View) getNodeState(member *clustermap.Member) string {
 		return status.NodeDraining
 	}
 	return status.NodeUp
-}
-
-func (v View) listLossReports() []status.LossReport {
-	reports := make([]status.LossReport, len(v.Map.LossReports))
-	for index, loss := range v.Map.LossReports {
-		reports[index] = status.LossReport{
-			Shard: int(loss.Shard), Epoch: uint32(loss.Epoch), LastRevision: loss.LastPosition.String(),
-			Time: time.UnixMilli(loss.TimeMs).UTC(), IsAcknowledged: loss.IsAcknowledged,
-		}
-	}
-	return reports
 }
 
 func (v View) listFailures() (failures []status.NodeFailure, failureCount int) {

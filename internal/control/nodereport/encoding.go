@@ -1,19 +1,59 @@
 package nodereport
 
 import (
+	"fmt"
+
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // jsonOptions accepts invalid UTF-8, because the text of a failure can quote arbitrary bytes.
 var jsonOptions = json.JoinOptions(jsonv1.FormatDurationAsNano(true),
 	jsonv1.OmitEmptyWithLegacySemantics(true), jsontext.AllowInvalidUTF8(true), json.Deterministic(true))
 
-// Encode returns the payload of a report frame, without the fields that version lacks.
+// Encode returns the payload of a report frame, without the fields that version lacks. It shortens a report
+// that exceeds a frame, on which the receiver would close the connection.
 func Encode(report *Report, version clusterversion.Version) ([]byte, error) {
+	encoded, err := encodeWhole(report, version)
+	shortened := *report
+	for maxCount := len(report.Shards); err == nil && len(encoded) > wire.MaxPayloadBytes; maxCount /= 2 {
+		if maxCount == 0 {
+			return nil, fmt.Errorf("the report has %d bytes, the limit is %d", len(encoded), wire.MaxPayloadBytes)
+		}
+		shortened.Shards = shortenRecoveries(report.Shards, maxCount)
+		encoded, err = encodeWhole(&shortened, version)
+	}
+	return encoded, err
+}
+
+// shortenRecoveries keeps the texts of only the first recoveries, and at most maxCount each of those that can
+// start and those that cannot. The map shows an omitted shard as recovering, and a later report has room for it.
+func shortenRecoveries(shards []Shard, maxCount int) (kept []Shard) {
+	const maxDescribedCount = 64
+	counts := map[bool]int{}
+	for _, shard := range shards {
+		if shard.IsRecovering {
+			counts[shard.CanStart]++
+			if counts[shard.CanStart] > maxCount {
+				continue
+			}
+			if counts[shard.CanStart] > maxDescribedCount {
+				shard.Cause = ""
+				if shard.Failure != "" {
+					shard.Failure = "recovery fails"
+				}
+			}
+		}
+		kept = append(kept, shard)
+	}
+	return kept
+}
+
+func encodeWhole(report *Report, version clusterversion.Version) ([]byte, error) {
 	encoded, err := json.Marshal(report, jsonOptions)
 	if err != nil || version >= clusterversion.Newest {
 		return encoded, err

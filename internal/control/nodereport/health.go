@@ -17,6 +17,8 @@ type Health struct {
 	// IsFlushOverdue and IsFlushTooSlow each make the node refuse all writes: the first for the age of
 	// an unflushed one, and the second for the latency of the last flush.
 	IsFlushOverdue, IsFlushTooSlow bool `json:",omitzero"`
+	// IsBucketUnconfirmed says that the bucket has not just answered both a PUT and a GET of the node.
+	IsBucketUnconfirmed bool `json:",omitzero"`
 	// PutLatency and GetLatency are those of the node's last urgent requests, if they were recent.
 	PutLatency, GetLatency time.Duration `json:",omitzero"`
 	Recent                 Calls         `json:",omitzero"`

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -18,12 +19,35 @@ type heartbeat struct {
 	// isSilent says that the sender does not hear the receiver, which exposes a one-way partition.
 	isSilent        bool
 	isBucketStalled bool
+	// requestsProbes is encoded only if set, which needs clusterversion.V4.
+	requestsProbes bool
 }
+
+const minHeartbeatBytes = 4*8 + 3
 
 func (h *heartbeat) appendTo(dst []byte) []byte {
 	dst = codec.AppendUint64(codec.AppendUint64(dst, h.mapVersion), uint64(h.clockMs))
 	dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(h.sentAt)), uint64(h.echo))
-	return codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, h.isWatching), h.isSilent), h.isBucketStalled)
+	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, h.isWatching), h.isSilent), h.isBucketStalled)
+	if h.requestsProbes {
+		dst = codec.AppendBool(dst, true)
+	}
+	return dst
+}
+
+// RequestBucketProbes asks the peers to confirm their access to the bucket, at once and for duration.
+func (t *Table) RequestBucketProbes(duration time.Duration) {
+	if t.current.ClusterVersion < clusterversion.V4 {
+		return
+	}
+	now := t.executor.Now()
+	isNew := now >= t.requestsProbesUntil
+	t.requestsProbesUntil = now + duration
+	if isNew {
+		for _, link := range t.links {
+			t.sendHeartbeat(link)
+		}
+	}
 }
 
 func (t *Table) sendHeartbeat(link *Link) {
@@ -31,6 +55,7 @@ func (t *Table) sendHeartbeat(link *Link) {
 		mapVersion: t.current.Version, clockMs: t.config.GetWallTimeMs(), isWatching: link.isWatched,
 		sentAt: t.executor.Now(), echo: link.remote.sentAt,
 		isSilent: t.isSilent(link), isBucketStalled: t.IsBucketStalled,
+		requestsProbes: t.executor.Now() < t.requestsProbesUntil,
 	}
 	link.Send(wire.FrameHeartbeat, message.appendTo)
 }
@@ -41,6 +66,7 @@ func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
 	message := heartbeat{
 		d.ReadUint64(), int64(d.ReadUint64()), time.Duration(d.ReadUint64()),
 		time.Duration(d.ReadUint64()), d.ReadBool(), d.ReadBool(), d.ReadBool(),
+		len(payload) > minHeartbeatBytes && d.ReadBool(),
 	}
 	if err := d.Finish(); err != nil {
 		return err

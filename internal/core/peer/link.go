@@ -48,6 +48,11 @@ func (l *Link) IsSuspected() bool { return l.isSuspected }
 // IsBucketStalled reports whether the peer says that it cannot write to the bucket.
 func (l *Link) IsBucketStalled() bool { return l.remote.isBucketStalled }
 
+// RequestsBucketProbes reports whether the peer's Table.RequestBucketProbes is in effect.
+func (l *Link) RequestsBucketProbes() bool {
+	return l.remote.requestsProbes && l.IsConnected() && !l.isSuspected
+}
+
 // Backlog returns the bytes queued on a connected link.
 func (l *Link) Backlog() int { return l.sender.Backlog() }
 

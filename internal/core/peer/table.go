@@ -63,6 +63,8 @@ type Table struct {
 	lastTickAt      time.Duration
 	nextHeartbeatAt time.Duration
 	offsetScratch   []int64
+
+	requestsProbesUntil time.Duration
 }
 
 // NewTable returns a Table without links.

@@ -135,6 +135,8 @@ type Cluster struct {
 	// Failures has the first of each node's failures. FailureCount counts all.
 	Failures     []NodeFailure `json:"failures"`
 	FailureCount int           `json:"failure_count"`
+	// LossReportCount also counts the reports for which LossReports has no room. See Shard.LossReports.
+	LossReportCount int `json:"loss_report_count"`
 }
 
 // ShardCounts classifies the shards. Serving, Recovering and Waiting add up to Total.
@@ -217,6 +219,8 @@ type Shard struct {
 	// Cause says what a recovering shard is doing.
 	Cause string `json:"cause,omitempty"`
 	Error string `json:"error,omitempty"`
+	// LossReports is set only by ActionPlacement.
+	LossReports []LossReport `json:"loss_reports,omitempty"`
 }
 
 // Shards lists every shard.

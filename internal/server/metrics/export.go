@@ -167,7 +167,7 @@ func (e exporter) exportReads(s *Snapshot) {
 func (e exporter) exportCluster(c *status.Cluster) {
 	e.sendGauge("cluster_ready", "1 if it is safe to stop one node.", convertBool(c.Ready))
 	e.sendGauge("cluster_loss_reports",
-		"Recoveries that may have lost acknowledged writes.", float64(len(c.LossReports)))
+		"Recoveries that may have lost acknowledged writes.", float64(c.LossReportCount))
 	var newestLoss int64
 	for _, report := range c.LossReports {
 		newestLoss = max(newestLoss, report.Time.Unix())
