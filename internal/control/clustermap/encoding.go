@@ -177,7 +177,8 @@ func decodeBody(d *decoder) (*Map, error) {
 		return nil, fmt.Errorf("%w: shard count %d", codec.ErrMalformed, shardCount)
 	}
 	m.Shards = make([]Shard, shardCount)
-	configs := make([]Config, 0, shardCount)
+	const maxSharedConfigCount = 256
+	configs := make([]Config, 0, min(shardCount, maxSharedConfigCount))
 	for index := range m.Shards {
 		m.Shards[index] = m.readShard(d, &configs)
 	}
@@ -190,8 +191,13 @@ func decodeBody(d *decoder) (*Map, error) {
 
 // readShard appends the shard's configurations to configs, so that shards share allocations.
 func (m *Map) readShard(d *decoder, configs *[]Config) Shard {
-	durableEpoch, start := record.Epoch(d.ReadUvarint()), len(*configs)
-	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+	durableEpoch, count := record.Epoch(d.ReadUvarint()), d.ReadCount()
+	if count > cap(*configs)-len(*configs) {
+		// append would copy the earlier shards' configurations, and those shards would keep the old array.
+		*configs = make([]Config, 0, cap(*configs))
+	}
+	start := len(*configs)
+	for remaining := count; remaining > 0 && !d.Failed(); remaining-- {
 		*configs = append(*configs, m.readConfig(d))
 	}
 	return Shard{Configs: slices.Clip((*configs)[start:]), DurableEpoch: durableEpoch}
