@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -36,7 +37,7 @@ type FollowedShard struct {
 // followedShard tracks the manifest of a FollowedShard. While the shard is open, it does nothing.
 type followedShard struct {
 	FollowedShard
-	// manifest is nil until one that is usable is loaded.
+	// manifest is nil until one that is usable is loaded. It may lack its history, so it must never be stored.
 	manifest *manifest.Manifest
 	// loaded is what was known of the shard when the last finished load began, and hinted is the newest sequence
 	// that an owner has announced.
@@ -182,6 +183,9 @@ func (e *Engine) loadFollowedManifest(f *followedShard) {
 	e.executor.Spawn(func(ctx context.Context) func() {
 		m, err := manifest.Load(ctx, e.client.WithMaxAttempts(maxAttemptCount), id)
 		awaitsChange := err != nil || m.ComputeTotals().HasUnerasedDeletion
+		if !awaitsChange {
+			m, err = dropHistory(m)
+		}
 		return func() {
 			e.warming.loadCount--
 			f.isLoading, f.hasLoaded, f.loaded, f.pollAt = false, true, known, never
@@ -193,6 +197,18 @@ func (e *Engine) loadFollowedManifest(f *followedShard) {
 			}
 		}
 	})
+}
+
+// dropHistory returns what current reads and the cache need of m. The history grows with each retained checkpoint,
+// and they use it only to see an unerased deletion.
+func dropHistory(m *manifest.Manifest) (*manifest.Manifest, error) {
+	if len(m.History.Intervals) == 0 {
+		return m, nil
+	}
+	current := *m
+	current.History.Expire(math.MaxInt64)
+	// The keys of m alias the whole stored object.
+	return manifest.Decode(m.Shard, bucket.Object{Data: current.Encode(), ETag: m.ETag})
 }
 
 func (e *Engine) adoptFollowedManifest(f *followedShard, m *manifest.Manifest) {
