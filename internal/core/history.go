@@ -150,26 +150,29 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 	case store.GetErasedIndex() < deletion.Index || c.history.erasureCheckCount == maxErasureCheckCount:
 		pending.reply(false)
 	default:
-		c.checkBucket(store, pending)
+		c.checkBucket(store, slices.Clone(query.Account), pending)
 	}
 }
 
 // checkBucket is the owner's check of the objects that no other process answers for.
-func (c *Core) checkBucket(store *storage.Shard, query erasureQuery) {
+func (c *Core) checkBucket(store *storage.Shard, account []byte, query erasureQuery) {
 	c.history.erasureCheckCount++
-	finish := func(isErased bool) {
+	finish := func(isErased bool, failure *record.Error) {
 		c.history.erasureCheckCount--
-		if isErased {
+		switch {
+		case failure != nil:
+			query.call.Client.Commit(wire.AppendErrorReply(query.call.Client.Buffer(), query.call.ID, failure))
+		case isErased:
 			c.purgeShard(query)
-		} else {
+		default:
 			query.reply(false)
 		}
 	}
 	c.checkAbsentStreams(query, func(isErased bool) {
 		if isErased {
-			store.CheckStoredTables(finish)
+			store.CheckStoredTables(account, query.deletion, finish)
 		} else {
-			finish(false)
+			finish(false, nil)
 		}
 	})
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -27,12 +29,30 @@ func (s *Shard) advanceErasedIndex() {
 	s.erasures.progress.Advance(s.manifest, s.totals, s.garbage.Counts)
 }
 
-// CheckStoredTables lists the shard's tables, and tells done whether this owner knows all of them. Any
-// other is from a late PUT, may hold an erased account, and is collected.
-func (s *Shard) CheckStoredTables(done func(areAllKnown bool)) {
-	e, known := s.engine, map[table.ID]bool{}
+// CheckStoredTables tells done whether the stored tables are free of what account had before deletion, whose
+// index GetErasedIndex must have reached. That index alone proves nothing: if the deletion was lost, or the cluster
+// restored from an earlier backup, another entry has it. And a table that this owner does not know is from a late
+// PUT, may hold the account, and is collected.
+func (s *Shard) CheckStoredTables(
+	account []byte, deletion record.Position, done func(isErased bool, failure *record.Error),
+) {
+	e, m, known := s.engine, s.manifest, map[table.ID]bool{}
+	if m == nil {
+		done(false, nil)
+		return
+	}
+	search := compaction.RowSearch{Account: account, Deletion: deletion, ErasedIndex: s.GetErasedIndex()}
 	s.addKnownTables(known)
 	e.executor.Spawn(func(ctx context.Context) func() {
+		switch isFound, err := search.FindRow(e.newBackgroundSource(ctx, bucket.PriorityRead), m); {
+		case err != nil:
+			return func() { s.explainFailure(err, func(error) { done(false, nil) }) }
+		case isFound:
+			return func() {
+				done(false, record.Errorf(record.CodeNotFound, "the account has no deletion at revision %s, and "+
+					"still has earlier data; if a loss or a restore has undone the deletion, repeat it", deletion))
+			}
+		}
 		objects, err := e.client.WithMaxAttempts(1).List(ctx, table.GetKeyPrefix(s.id))
 		return func() {
 			s.addKnownTables(known)
@@ -43,7 +63,7 @@ func (s *Shard) CheckStoredTables(done func(areAllKnown bool)) {
 					areAllKnown, s.collection.isNeeded, s.collection.dueAt = false, true, 0
 				}
 			}
-			done(areAllKnown)
+			done(areAllKnown, nil)
 		}
 	})
 }

@@ -11,13 +11,17 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// FindDeletions returns the log index of each account's last deletion in the tables of m, if it is not erased yet.
-func FindDeletions(source *reader.Source, m *manifest.Manifest) (map[string]uint64, error) {
-	tables := slices.DeleteFunc(slices.Collect(m.AllTables()), func(info *table.Info) bool {
+// listUnerasedTables returns the tables of m that have a deletion which is not erased yet.
+func listUnerasedTables(m *manifest.Manifest) []*table.Info {
+	return slices.DeleteFunc(slices.Collect(m.AllTables()), func(info *table.Info) bool {
 		return info.MaxDeletionIndex <= m.ErasedIndex
 	})
+}
+
+// FindDeletions returns the log index of each account's last deletion in the tables of m, if it is not erased yet.
+func FindDeletions(source *reader.Source, m *manifest.Manifest) (map[string]uint64, error) {
 	deletions := map[string]uint64{}
-	err := visitMetadata(source, tables, func(metadata *table.Metadata) {
+	err := visitMetadata(source, listUnerasedTables(m), func(metadata *table.Metadata) {
 		accounts := metadata.IterateAccounts(&row.Everything)
 		for next, _ := accounts.Next(); next != nil; next, _ = accounts.Next() {
 			if next.DeletionIndex > max(m.ErasedIndex, deletions[string(next.Account)]) {

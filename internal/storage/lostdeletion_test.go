@@ -1,0 +1,51 @@
+package storage_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+)
+
+func (f *fixture) checkErasure(account string, deletion record.Position) (isErased bool, failure *record.Error) {
+	f.tb.Helper()
+	f.waitUntil("the index is erased", func() bool { return f.shard.GetErasedIndex() >= deletion.Index })
+	isDone := false
+	f.shard.CheckStoredTables([]byte(account), deletion, func(result bool, err *record.Error) {
+		isErased, failure, isDone = result, err, true
+	})
+	f.waitUntil("the check ends", func() bool { return isDone })
+	return isErased, failure
+}
+
+func TestOnlyDeletionInLogIsReportedErased(t *testing.T) {
+	for variant := range 8 {
+		isLost, isWrittenAgain, retention := variant&1 > 0, variant&2 > 0, time.Duration(variant/4)*testRetention
+		name := fmt.Sprintf("lost=%t,writtenAgain=%t,retention=%v", isLost, isWrittenAgain, retention)
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay, HistoryRetention: retention})
+			f.fill("alice", 0, 3)
+			f.checkpoint()
+			deletion, expected := f.write("alice"), record.CodeOK
+			if isLost {
+				f.log, expected = f.log[:deletion.Index-1], record.CodeNotFound
+			}
+			f.takeOver()
+			for range 8 {
+				f.fill("bob", 0, 3)
+				if isWrittenAgain {
+					f.fill("alice", 0, 2)
+				}
+				f.checkpoint()
+			}
+			f.advance(testErasureDelay)
+			isErased, failure := f.checkErasure("alice", deletion)
+			if isErased == isLost {
+				t.Errorf("isErased is %t, expected %t", isErased, !isLost)
+			}
+			expectCode(t, failure, expected)
+		})
+	}
+}
