@@ -208,7 +208,9 @@ func BenchmarkRewrite(b *testing.B) {
 		client := bucket.Client{Store: objects, Runtime: task.Goroutines{}}
 		runStep := func(step *compaction.Step, number int) (*table.Builder, *table.Info, []byte) {
 			builder := table.NewBuilder(table.ID{Number: uint64(number)}, 32<<10, step.InputBytes)
-			err := errors.Join(step.Fetch(reader.NewSource(b.Context(), client, nil, nil)), step.Merge(builder))
+			fetchErr := step.Fetch(reader.NewSource(b.Context(), client, nil, nil))
+			_, mergeErr := step.Merge(builder)
+			err := errors.Join(fetchErr, mergeErr)
 			if err != nil {
 				b.Fatal(err)
 			}

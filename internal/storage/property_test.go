@@ -403,7 +403,7 @@ func readStoredRecords(f *fixture) (record.Page, error) {
 	for index := 0; index < len(steps) && err == nil; index++ {
 		err = steps[index].Fetch(source)
 		if err == nil {
-			err = steps[index].Merge(&output)
+			_, err = steps[index].Merge(&output)
 		}
 	}
 	return output.Page, err

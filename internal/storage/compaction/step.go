@@ -83,6 +83,8 @@ type Step struct {
 	// Overflow gets the replaced versions that do not fit in the output; see accountWriter. The caller must
 	// set it if the rules keep versions.
 	Overflow Output
+	// IsOutputFull, unless nil, makes Merge stop before the next key.
+	IsOutputFull func() bool
 
 	input  *input
 	bounds row.Range
@@ -158,8 +160,13 @@ func (s *Step) releaseSpans() {
 	s.spans = nil
 }
 
-// Merge writes the rows that the rules keep, and frees the fetched input. It does not block.
-func (s *Step) Merge(output Output) error {
+func (s *Step) shouldStopBefore(next *row.Row) bool {
+	return s.IsOutputFull != nil && s.IsOutputFull() && next.Compare(&s.bounds.Start) > 0 && !mayBeCutoff(&next.Key)
+}
+
+// Merge writes the rows that the rules keep, and frees the fetched input. It does not block. If it stops
+// early, it reduces the step to the remaining keys, which need another Fetch and new outputs.
+func (s *Step) Merge(output Output) (hasMore bool, err error) {
 	rules, rows := &s.input.rules, s.mergeInputs()
 	defer s.releaseSpans()
 	writer := accountWriter{main: accountOutput{Output: output}, overflow: accountOutput{Output: s.Overflow}}
@@ -168,9 +175,13 @@ func (s *Step) Merge(output Output) error {
 	for {
 		next, replacement, err := rows.Next()
 		if next == nil {
-			writer.flushVersions(&s.bounds.End)
-			writer.spillVersions()
-			return err
+			writer.finish(&s.bounds.End)
+			return false, err
+		}
+		if replacement.IsZero() && s.shouldStopBefore(next) {
+			writer.finish(&next.Key)
+			s.bounds.Start = next.Clone()
+			return true, nil
 		}
 		if next.IsAccount() && replacement.IsZero() {
 			minIndex = rules.getMinIndex(next)

@@ -68,6 +68,12 @@ func (w *accountWriter) addReplacedRow(next *row.Row, replacement record.Positio
 	}
 }
 
+// finish writes all buffered rows. end is the exclusive end of the main table's key range.
+func (w *accountWriter) finish(end *row.Key) {
+	w.flushVersions(end)
+	w.spillVersions()
+}
+
 // flushVersions writes the buffered rows before end to the main table.
 func (w *accountWriter) flushVersions(end *row.Key) {
 	for len(w.versions) > 0 && w.versions[0].Compare(end) < 0 {

@@ -94,8 +94,8 @@ func (m *Manifest) ReplaceRuns(start, end int, runs []Run) {
 	m.Merges = slices.DeleteFunc(m.Merges, func(merge Merge) bool { return merge.Start == merge.End })
 }
 
-// Replacements maps a table to the one that takes its place, or to nil for none.
-type Replacements map[table.ID]*table.Info
+// Replacements maps a table to those that take its place, which may be none.
+type Replacements map[table.ID]Run
 
 // ReplaceTables applies replacements to everything but the history.
 func (m *Manifest) ReplaceTables(replacements Replacements) {
@@ -142,10 +142,10 @@ func replaceTables(runs []Run, replacements Replacements) (result []Run) {
 
 func (r Run) replaceTables(replacements Replacements) (result Run) {
 	for _, info := range r {
-		if replacement, isReplaced := replacements[info.ID]; !isReplaced {
+		if replacement, isReplaced := replacements[info.ID]; isReplaced {
+			result = append(result, replacement...)
+		} else {
 			result = append(result, info)
-		} else if replacement != nil {
-			result = append(result, replacement)
 		}
 	}
 	return result

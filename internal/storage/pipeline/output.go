@@ -7,6 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -48,6 +49,21 @@ func (o *tableOutput) Add(next *row.Row) { o.getBuilder().Add(next) }
 // AddContinuedAccount implements compaction.Output.
 func (o *tableOutput) AddContinuedAccount(account *row.Row) {
 	o.getBuilder().AddContinuedAccount(account)
+}
+
+func (o *tableOutput) getSizeBytes() int64 {
+	if o.builder == nil {
+		return 0
+	}
+	return o.builder.GetDataBytes()
+}
+
+// appendTo adds the finished table to run, unless it has no rows.
+func (o *tableOutput) appendTo(run manifest.Run) manifest.Run {
+	if o.info == nil {
+		return run
+	}
+	return append(run, o.info)
 }
 
 func (o *tableOutput) finish() {

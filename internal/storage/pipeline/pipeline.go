@@ -22,8 +22,13 @@ import (
 	"github.com/wuhollow/qshard/internal/task"
 )
 
-// maxStepCount bounds the steps in flight of one Pipeline.
-const maxStepCount = 8
+const (
+	// maxStepCount bounds the steps in flight of one Pipeline.
+	maxStepCount = 8
+	// A step begins new tables once its output exceeds its input by half and by outputSlackBytes. Rows can
+	// compress far worse beside their new neighbors, and only the input's size is reserved.
+	outputSlackBytes = 256 << 10
+)
 
 // Resources are shared by the pipelines of a node.
 type Resources struct {
@@ -67,25 +72,18 @@ type Pipeline struct {
 
 	Steps []*compaction.Step
 	// Outputs has the tables of each of Steps.
-	Outputs []StepTables
+	Outputs []manifest.Output
 	// Err is the first failure.
 	Err error
 
 	startedCount, runningCount int
 }
 
-// StepTables is the result of a step. A table that got no row is nil.
-type StepTables struct{ Main, Overflow *table.Info }
-
 // GetOutput returns the runs that the pipeline has written.
 func (p *Pipeline) GetOutput() (output manifest.Output) {
 	for _, written := range p.Outputs {
-		if written.Main != nil {
-			output.Main = append(output.Main, written.Main)
-		}
-		if written.Overflow != nil {
-			output.Overflow = append(output.Overflow, written.Overflow)
-		}
+		output.Main = append(output.Main, written.Main...)
+		output.Overflow = append(output.Overflow, written.Overflow...)
 	}
 	return output
 }
@@ -122,7 +120,7 @@ func (p *Pipeline) Start() {
 		return err
 	}
 	startSteps := func() {
-		p.Outputs = make([]StepTables, len(p.Steps))
+		p.Outputs = make([]manifest.Output, len(p.Steps))
 		p.advance()
 	}
 	if p.IsCheckpoint {
@@ -194,38 +192,62 @@ func (p *Pipeline) runStep(index int) {
 	if p.IsUrgent {
 		acquire = memory.AcquireUrgently
 	}
-	var main, overflow tableOutput
 	finishStep := func() {
-		p.Outputs[index] = StepTables{main.info, overflow.info}
 		memory.Release(step.InputBytes)
 		p.runningCount--
 		p.advance()
-	}
-	merge := func() {
-		main, overflow = p.newTableOutput(step.InputBytes), p.newTableOutput(0)
-		p.runOnProcessor(func(context.Context) error { return p.buildTables(step, &main, &overflow) }, func() {
-			p.storeTable(&main, func() { p.storeTable(&overflow, finishStep) })
-		})
 	}
 	acquire(step.InputBytes, func() {
 		// Steps get their memory in order, so those that are left out are the last.
 		if index > 0 && p.ShouldCommit != nil && p.ShouldCommit() {
 			p.Steps = p.Steps[:min(index, len(p.Steps))]
 		}
-		switch {
-		case index >= len(p.Steps):
+		if index >= len(p.Steps) {
 			finishStep()
-		case p.IsCheckpoint:
-			merge()
-		default:
-			p.run(func(ctx context.Context) error { return step.Fetch(p.newSource(ctx)) }, merge)
+		} else {
+			p.writeTables(step, &p.Outputs[index], finishStep)
 		}
 	})
 }
 
-func (p *Pipeline) buildTables(step *compaction.Step, main, overflow *tableOutput) error {
+// writeTables stores the remaining rows of step, adds their tables to written, and then calls next.
+func (p *Pipeline) writeTables(step *compaction.Step, written *manifest.Output, next func()) {
+	var main, overflow tableOutput
+	hasMore := false
+	finish := func() {
+		*written = manifest.Output{Main: main.appendTo(written.Main), Overflow: overflow.appendTo(written.Overflow)}
+		if hasMore {
+			p.writeTables(step, written, next)
+		} else {
+			next()
+		}
+	}
+	merge := func() {
+		main, overflow = p.newTableOutput(step.InputBytes), p.newTableOutput(0)
+		p.runOnProcessor(func(context.Context) (err error) {
+			hasMore, err = p.buildTables(step, &main, &overflow)
+			return err
+		}, func() {
+			p.storeTable(&main, func() { p.storeTable(&overflow, finish) })
+		})
+	}
+	if p.IsCheckpoint {
+		merge()
+	} else {
+		p.run(func(ctx context.Context) error { return step.Fetch(p.newSource(ctx)) }, merge)
+	}
+}
+
+func (p *Pipeline) buildTables(step *compaction.Step, main, overflow *tableOutput) (hasMore bool, err error) {
 	defer main.finish()
 	defer overflow.finish()
+	// A checkpoint is planned by its size before compression.
+	if !p.IsCheckpoint {
+		limitBytes := step.InputBytes + step.InputBytes/2 + outputSlackBytes
+		step.IsOutputFull = func() bool { return main.getSizeBytes()+overflow.getSizeBytes() >= limitBytes }
+	}
+	// The step outlives its tables, and must not keep their objects in memory.
+	defer func() { step.IsOutputFull, step.Overflow = nil, nil }()
 	if p.IsHeads {
 		writer := heads.NewWriter(main.getBuilder())
 		writer.Refills = p.Refills

@@ -77,6 +77,9 @@ func (b *Builder) UseHeadLayout() {
 	b.blockBytes, b.metadata.isMinimal, b.separatesKeys = b.blockBytes/headBlockDivisor, true, false
 }
 
+// GetDataBytes returns the size of the blocks so far.
+func (b *Builder) GetDataBytes() int64 { return int64(len(b.blocks.data) + len(b.keyData)) }
+
 // Release recycles the builder and the object that Finish returned.
 func (b *Builder) Release() {
 	bufferpool.Put(b.blocks.data)

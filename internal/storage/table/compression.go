@@ -30,6 +30,8 @@ const (
 	minSavingDivisor = 8
 	// maxSkippedBlockCount bounds the random-looking blocks between two attempts to compress.
 	maxSkippedBlockCount = 64
+	// maxSkippedBlockBytes excludes large values, which can compress a thousandfold and are cheap to examine.
+	maxSkippedBlockBytes = 64 << 10
 	encoderWindowBytes   = 128 << 10
 )
 
@@ -66,7 +68,7 @@ func (c *compressor) compress(block []byte) []byte {
 		return nil
 	}
 	looksRandom := isRandom(block)
-	if c.skipCount > 0 && looksRandom {
+	if c.skipCount > 0 && looksRandom && len(block) <= maxSkippedBlockBytes {
 		c.skipCount--
 		return nil
 	}

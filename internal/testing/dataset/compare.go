@@ -108,7 +108,7 @@ func visitRecords(ctx context.Context, client bucket.Client, shard record.ShardI
 	for index := 0; index < len(steps) && err == nil; index++ {
 		err = steps[index].Fetch(source)
 		if err == nil {
-			err = steps[index].Merge(&recordVisitor{visit: visit})
+			_, err = steps[index].Merge(&recordVisitor{visit: visit})
 		}
 	}
 	return err
