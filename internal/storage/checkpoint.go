@@ -201,9 +201,11 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, lastWriteInde
 		}
 		return true
 	}
-	j.finish = func(err error) {
+	j.release = func() {
 		e.checkpointCount--
 		e.pacedCheckpointBytes -= pacedBytes
+	}
+	j.finish = func(err error) {
 		state.isRunning, state.retryAt = false, s.noteJobResult(status.JobCheckpoint, err)
 		if err != nil {
 			state.isScheduled = state.scheduledBytes > 0

@@ -66,6 +66,10 @@ func (s *Shard) enqueueEmptyCommit(done func()) {
 func (s *Shard) maybeCommit() {
 	e, state := s.engine, &s.commits
 	mustWait := e.executor.Now() < state.retryAt || s.collection.needsAudit || s.getCorruption() != nil
+	// The first audit after a takeover is brief, and its jobs remain paced.
+	if mustWait && (!s.collection.needsAudit || s.getCorruption() != nil || len(s.failures.jobErrors) > 0) {
+		releaseLimits(state.queue...)
+	}
 	if state.isRunning || len(state.queue) == 0 || s.failure == nil && mustWait {
 		return
 	}
@@ -125,6 +129,7 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 				s.resolveConflict(jobs, previous, current, err)
 			case err != nil:
 				s.noteJobResult(status.JobCheckpoint, err)
+				releaseLimits(slices.Concat(jobs, s.commits.queue)...)
 				s.startSwap(jobs, previous, next)
 				return
 			default:
@@ -176,6 +181,7 @@ func (s *Shard) finishCommit(jobs []*job, next *manifest.Manifest, replaced []ta
 		s.installManifest(next)
 	}
 	s.deleteTables(replaced)
+	releaseLimits(jobs...)
 	for _, j := range jobs {
 		s.releaseTables(j)
 		j.finish(nil)
@@ -220,6 +226,7 @@ func (s *Shard) abandonJob(j *job) {
 	if !j.HasFailed() {
 		j.Err = errSuperseded
 	}
+	releaseLimits(j)
 	ids := s.releaseTables(j)
 	if !j.mayBeCommitted {
 		s.deleteTables(ids)

@@ -216,8 +216,8 @@ func (s *Shard) startCompaction(j *job, finish func(error)) {
 	// An earlier owner's late commit can hold tables that the plan has not seen.
 	adoptedCount := s.commits.adoptedCount
 	j.isSuperseded = func() bool { return s.commits.adoptedCount != adoptedCount }
+	j.release = func() { e.compactionCount-- }
 	j.finish = func(err error) {
-		e.compactionCount--
 		state.runningCount--
 		state.needsReview = true
 		if err == nil {

@@ -64,8 +64,11 @@ func (s *Shard) setCorruption(reason **record.Error, damage *record.Error) {
 	case damage != nil && !wasCorrupt:
 		s.engine.config.Logger.Error("a shard refuses writes until its manifest is restored",
 			"shard", s.id, "error", damage)
+		releaseLimits(s.commits.queue...)
 	case wasCorrupt && s.getCorruption() == nil:
 		s.engine.config.Logger.Info("a shard's manifest was restored", "shard", s.id)
+		// The repair may have moved the copy.
+		s.failures.copyKey = ""
 		// The garbage that came due meanwhile was kept.
 		s.requireCollection(s.engine.executor.Now())
 		s.resumeJobs()

@@ -23,6 +23,8 @@ type job struct {
 	edit func(next *manifest.Manifest) bool
 	// finish runs once, after a successful commit or with the error.
 	finish func(err error)
+	// release, unless nil, returns the job's share of the node's limits on running jobs. See releaseLimits.
+	release func()
 
 	// mayBeCommitted is true if the job was in a swap that is not known to have failed.
 	mayBeCommitted bool
@@ -32,6 +34,16 @@ func (s *Shard) newJob(options pipeline.Pipeline) *job {
 	j := &job{Pipeline: options, shard: s}
 	j.Resources, j.Destination = &s.engine.pipelines, j
 	return j
+}
+
+// releaseLimits lets other shards start jobs in the place of these, which have ended or cannot commit for now.
+func releaseLimits(jobs ...*job) {
+	for _, j := range jobs {
+		if j.release != nil {
+			j.release()
+			j.release = nil
+		}
+	}
 }
 
 func (j *job) CheckCancelled() error {
