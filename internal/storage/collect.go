@@ -29,8 +29,15 @@ func listReplacedTables(jobs []*job, previous, next *manifest.Manifest) (ids []t
 	return ids
 }
 
-// deleteTables queues garbage, or holds it while an export reads it.
-func (s *Shard) deleteTables(ids []table.ID) {
+// pinnedTable is garbage that an export still reads.
+type pinnedTable struct {
+	id table.ID
+	// rewrittenIndex is a log index through which the table has no bytes of a deleted account. It is 0 for an orphan.
+	rewrittenIndex uint64
+}
+
+// deleteTables queues garbage, or holds it as a pinnedTable while an export reads it.
+func (s *Shard) deleteTables(ids []table.ID, rewrittenIndex uint64) {
 	if len(ids) == 0 {
 		return
 	}
@@ -38,28 +45,42 @@ func (s *Shard) deleteTables(ids []table.ID) {
 	for _, id := range ids {
 		if !pinned[id] {
 			e.garbage.AddTable(&s.garbage, id)
-		} else if !slices.Contains(s.collection.pinned, id) {
-			s.collection.pinned = append(s.collection.pinned, id)
+		} else if !slices.ContainsFunc(s.collection.pinned, func(held pinnedTable) bool { return held.id == id }) {
+			s.collection.pinned = append(s.collection.pinned, pinnedTable{id, rewrittenIndex})
 		}
 	}
 }
 
 // deleteUnpinnedTables reconsiders the held garbage after an export has ended or moved on.
 func (s *Shard) deleteUnpinnedTables() {
-	if ids := s.collection.pinned; len(ids) > 0 {
-		s.collection.pinned = nil
-		s.deleteTables(ids)
-		s.erasures.progress.AwaitGarbage(s.garbage.Counts)
+	if len(s.collection.pinned) == 0 {
+		return
 	}
+	pinned := s.reads.CollectPinnedTables()
+	s.collection.pinned = slices.DeleteFunc(s.collection.pinned, func(held pinnedTable) bool {
+		if pinned[held.id] {
+			return false
+		}
+		s.engine.garbage.AddTable(&s.garbage, held.id)
+		if held.rewrittenIndex == 0 {
+			s.erasures.progress.AwaitGarbage(s.garbage.Counts)
+		}
+		return true
+	})
 }
 
-// maxListingInterval bounds the life of a table that the bucket has stored long after its sender gave up. No event
-// follows such a PUT, and the table may hold an erased account.
-const maxListingInterval = 6 * time.Hour
+// The bucket can store a table long after its sender gave up. No event follows such a PUT, and the table may hold an
+// erased account. So a node that is not idle lists the tables twice in each ErasureDelay until latePutWindow after
+// an erasure or a takeover, and otherwise every maxListingInterval. S3 refuses a request that arrives 15 minutes
+// after it was signed.
+const (
+	latePutWindow      = 20 * time.Minute
+	maxListingInterval = 6 * time.Hour
+)
 
 // collectionState tracks the search for orphans: tables that a crashed or stale owner wrote but
 // never committed, or replaced but never deleted. It costs a LIST, so within maxListingInterval it
-// follows only an event that can leave one: a takeover, a failed job, or an erasure on a shard that was taken over.
+// follows only an event that can leave one: a takeover, a failed job, or an erasure.
 type collectionState struct {
 	hasPredecessor      bool
 	isNeeded, isRunning bool
@@ -69,17 +90,18 @@ type collectionState struct {
 	// dueAt applies to a busy shard, and retryAt to any.
 	dueAt, retryAt time.Duration
 	listedAt       time.Duration
-	// pinned is the garbage that exports still read.
-	pinned []table.ID
+	// watchUntil is the end of the last latePutWindow.
+	watchUntil time.Duration
+	pinned     []pinnedTable
 	// fenceCount counts the commits after which the listing is repeated.
 	fenceCount int
 	// orphanEndCount is garbage.Counts.Queued after the last orphan.
 	orphanEndCount uint64
 }
 
-// isUnfinished reports whether the shard may have garbage that is not queued for deletion.
+// isUnfinished reports whether the shard may have garbage that is neither pinned nor queued for deletion.
 func (c *collectionState) isUnfinished() bool {
-	return c.isNeeded || c.isRunning || c.fenceCount > 0 || len(c.pinned) > 0
+	return c.isNeeded || c.isRunning || c.fenceCount > 0
 }
 
 func (s *Shard) requireCollection(now time.Duration) {
@@ -88,9 +110,16 @@ func (s *Shard) requireCollection(now time.Duration) {
 	}
 }
 
+func (s *Shard) getListingInterval(now time.Duration) time.Duration {
+	if s.collection.listedAt < s.collection.watchUntil && !s.engine.isIdle(now) {
+		return min(s.engine.config.ErasureDelay/2, maxListingInterval)
+	}
+	return maxListingInterval
+}
+
 func (s *Shard) maybeCollectOrphans(now time.Duration) {
 	e, state := s.engine, &s.collection
-	if now-state.listedAt >= maxListingInterval && s.manifest.Sequence > 0 {
+	if now-state.listedAt >= s.getListingInterval(now) && s.manifest.Sequence > 0 {
 		s.requireCollection(now)
 	}
 	if !state.isNeeded || state.isRunning || s.loads.isNeeded ||
@@ -161,7 +190,7 @@ func (s *Shard) finishAudit(audit *integrity.TableAudit, isConclusive bool) {
 
 func (s *Shard) deleteOrphans(ids []table.ID) {
 	if len(ids) > 0 {
-		s.deleteTables(ids)
+		s.deleteTables(ids, 0)
 		s.erasures.progress.AwaitGarbage(s.garbage.Counts)
 		s.collection.orphanEndCount = s.garbage.Queued
 	}

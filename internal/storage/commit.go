@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
+	"github.com/wuhollow/qshard/internal/storage/erasure"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
@@ -134,7 +135,7 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 				return
 			default:
 				next.ETag = etag
-				s.finishCommit(jobs, next, replaced)
+				s.finishCommit(jobs, previous, next, replaced)
 			}
 			s.commits.isRunning = false
 			s.maybeCommit()
@@ -173,14 +174,14 @@ func (s *Shard) rejectCommit(jobs []*job, err error) {
 	s.maybeCommit()
 }
 
-func (s *Shard) finishCommit(jobs []*job, next *manifest.Manifest, replaced []table.ID) {
+func (s *Shard) finishCommit(jobs []*job, previous, next *manifest.Manifest, replaced []table.ID) {
 	s.commits.hasClaimed, s.collection.needsAudit = true, false
 	s.noteManifestResult(nil)
 	s.noteJobResult(status.JobCheckpoint, nil)
 	if s.failure == nil && next.Sequence > s.manifest.Sequence {
 		s.installManifest(next)
 	}
-	s.deleteTables(replaced)
+	s.deleteTables(replaced, erasure.GetRewrittenIndex(previous, previous.ComputeTotals()))
 	releaseLimits(jobs...)
 	for _, j := range jobs {
 		s.releaseTables(j)
@@ -229,7 +230,7 @@ func (s *Shard) abandonJob(j *job) {
 	releaseLimits(j)
 	ids := s.releaseTables(j)
 	if !j.mayBeCommitted {
-		s.deleteTables(ids)
+		s.deleteTables(ids, 0)
 	}
 	if len(ids) > 0 {
 		// A PUT that failed may still be applied after the DELETE.

@@ -58,6 +58,7 @@ type estimateInput struct {
 
 func (s *Shard) noteTablesChanged() {
 	state := &s.compactions
+	s.observeRewrittenIndex()
 	state.needsReview, state.maxRequestTimeMs = true, 0
 	state.refresh.estimatedBytes = heads.EstimateBytes(s.manifest)
 	state.refresh.urgency = heads.GetUrgency(s.manifest, int64(s.engine.config.TableBytes))

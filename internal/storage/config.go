@@ -122,6 +122,8 @@ const (
 	mergeCommitInterval = 30 * time.Second
 	// maxStepCount bounds the steps in flight of each kind.
 	maxStepCount = 256
+	// maxErasureStepCount of those may belong to one erasure, which has a step for each retained checkpoint.
+	maxErasureStepCount = maxStepCount / 2
 	// maxInspectionCount bounds the tasks that warm metadata, estimate garbage or list orphans.
 	maxInspectionCount = 16
 	// stallRunCount is the number of runs at which a shard's checkpoints wait for its compactions.

@@ -26,7 +26,11 @@ func (s *Shard) advanceErasedIndex() {
 	if s.loads.isNeeded || s.getCorruption() != nil || s.collection.isUnfinished() || s.hasUnfinishedCommit() {
 		return
 	}
-	s.erasures.progress.Advance(s.manifest, s.totals, s.garbage.Counts)
+	index := s.erasures.rewrittenIndex
+	for _, pinned := range s.collection.pinned {
+		index = min(index, pinned.rewrittenIndex)
+	}
+	s.erasures.progress.Advance(index, s.garbage.Counts)
 }
 
 // CheckStoredTables tells done whether the stored tables are free of what account had before deletion, whose
@@ -75,8 +79,11 @@ func (s *Shard) addKnownTables(known map[table.ID]bool) {
 			known[info.ID] = true
 		}
 	}
-	for _, id := range slices.Concat(s.listUncommittedTables(), s.collection.pinned) {
+	for _, id := range s.listUncommittedTables() {
 		known[id] = true
+	}
+	for _, pinned := range s.collection.pinned {
+		known[pinned.id] = true
 	}
 	if s.garbage.Deleted >= s.collection.orphanEndCount {
 		for _, id := range s.engine.garbage.ListTables(&s.garbage) {

@@ -15,8 +15,11 @@ type erasureState struct {
 	schedule  erasure.Schedule
 	progress  erasure.Progress
 	isRunning bool
-	// retryAt follows a failure on a damaged table. Merges run until then.
-	retryAt time.Duration
+	// rewrittenIndex and hasUnerasedDeletion are those of the last manifest that observeRewrittenIndex saw.
+	rewrittenIndex      uint64
+	hasUnerasedDeletion bool
+	// Merges have precedence until deferredUntil. retryAt follows a failure that may be brief.
+	deferredUntil, retryAt time.Duration
 }
 
 // requireErasure records the deletion that was just applied, whose ID has the timestamp requestTimeMs. It waits for
@@ -49,7 +52,7 @@ func (s *Shard) maybeErase(now time.Duration) bool {
 		return s.erasures.isRunning
 	}
 	// Erasures have a higher limit, so that long merges of other shards do not delay them.
-	if s.compactions.runningCount == 0 && now >= s.compactions.retryAt && e.compactionCount < 2*maxCompactionCount {
+	if s.compactions.runningCount == 0 && now >= s.erasures.retryAt && e.compactionCount < 2*maxCompactionCount {
 		s.startErasure()
 	}
 	return true
@@ -59,7 +62,7 @@ func (s *Shard) maybeErase(now time.Duration) bool {
 func (s *Shard) isErasureDue() bool {
 	readyIndex := max(s.erasures.schedule.GetReadyIndex(), s.base.Position.Index)
 	return s.totals.HasUnerasedDeletion && s.manifest.ErasedIndex < readyIndex &&
-		s.engine.executor.Now() >= s.erasures.retryAt
+		s.engine.executor.Now() >= s.erasures.deferredUntil
 }
 
 // checkErasureDeadline returns an error if the manifest still has an account that was deleted over ErasureDelay ago.
@@ -77,8 +80,18 @@ func (s *Shard) checkErasureDeadline() error {
 		s.id, age.Round(time.Second), e.config.ErasureDelay)
 }
 
-// noteErased ends what else keeps replaced tables in the bucket: exports, and orphans of earlier owners.
+// observeRewrittenIndex calls noteErased if the new manifest has erased a deletion, by whichever job.
+func (s *Shard) observeRewrittenIndex() {
+	state, index := &s.erasures, erasure.GetRewrittenIndex(s.manifest, s.totals)
+	if state.hasUnerasedDeletion && index > state.rewrittenIndex {
+		s.noteErased(s.engine.executor.Now())
+	}
+	state.rewrittenIndex, state.hasUnerasedDeletion = index, s.totals.HasUnerasedDeletion
+}
+
+// noteErased ends what else keeps replaced tables in the bucket: exports, orphans of earlier owners, and late PUTs.
 func (s *Shard) noteErased(now time.Duration) {
+	s.collection.watchUntil = now + latePutWindow
 	s.reads.LimitSnapshots(now + erasure.GetPhase(s.engine.config.ErasureDelay)/2)
 	if s.collection.hasPredecessor {
 		s.requireCollection(now)
@@ -88,18 +101,25 @@ func (s *Shard) noteErased(now time.Duration) {
 func (s *Shard) startErasure() {
 	e, state, rewrite := s.engine, &s.erasures, &erasure.Rewrite{Input: s.manifest}
 	state.isRunning = true
-	j := s.newJob(pipeline.Pipeline{IsUrgent: true, Plan: rewrite.Plan})
+	startedAt := e.executor.Now()
+	j := s.newJob(pipeline.Pipeline{IsUrgent: true, MaxStepCount: maxErasureStepCount, Plan: rewrite.Plan})
 	j.edit = func(next *manifest.Manifest) bool {
 		rewrite.EditManifest(next, &j.Pipeline)
 		return true
 	}
 	s.startCompaction(j, func(err error) {
 		state.isRunning = false
-		if err == nil {
+		switch now := e.executor.Now(); {
+		case err == nil:
 			e.stats.ErasureCount++
-			s.noteErased(e.executor.Now())
-		} else if isCorruption(err) {
-			state.retryAt, s.compactions.retryAt = s.compactions.retryAt, 0
+			// The next erasure may be due already, and a series of them would exclude merges for ever.
+			if len(s.manifest.Runs) > e.config.CompactionPolicy.MaxRunCount {
+				state.deferredUntil = now + min(now-startedAt, erasure.GetPhase(e.config.ErasureDelay)/2)
+			}
+		case isCorruption(err):
+			state.deferredUntil, s.compactions.retryAt = s.compactions.retryAt, 0
+		default:
+			state.retryAt = s.compactions.retryAt
 		}
 	})
 }

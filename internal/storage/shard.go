@@ -107,6 +107,8 @@ func (s *Shard) open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) {
 	}
 	if epoch > 1 || !base.Position.IsZero() {
 		s.collection.hasPredecessor, s.loads.isNeeded = true, true
+		// The predecessor may just have erased an account.
+		s.collection.watchUntil = e.executor.Now() + latePutWindow
 		s.delayMerges()
 		s.requireCollection(e.executor.Now())
 		s.maybeLoadManifest()

@@ -21,8 +21,9 @@ const (
 	samplesPerTable = 8
 	// rowOverheadBytes estimates the encoding of a row besides its names and value.
 	rowOverheadBytes = 16
-	// metadataBatchCount bounds the tables whose metadata a plan holds at once.
-	metadataBatchCount = 16
+	// A plan holds the metadata of minBatchCount tables at once, or of up to maxBatchCount within maxBatchBytes.
+	minBatchCount, maxBatchCount = 16, 128
+	maxBatchBytes                = 2 << 20
 )
 
 // partitioner divides the key space into ranges with about tableBytes of input each.
@@ -190,8 +191,9 @@ func PlanMerge(source *reader.Source, runs []manifest.Run, rules Rules, tableByt
 
 // visitMetadata calls visit for each table in order, with few tables in memory at a time.
 func visitMetadata(source *reader.Source, tables []*table.Info, visit func(*table.Metadata)) error {
-	for batch := range slices.Chunk(tables, metadataBatchCount) {
-		loaded, err := source.LoadMetadata(batch...)
+	for len(tables) > 0 {
+		count := countBatchTables(tables)
+		loaded, err := source.LoadMetadata(tables[:count]...)
 		if err != nil {
 			return err
 		}
@@ -199,6 +201,17 @@ func visitMetadata(source *reader.Source, tables []*table.Info, visit func(*tabl
 			visit(metadata)
 		}
 		source.Close()
+		tables = tables[count:]
 	}
 	return nil
+}
+
+func countBatchTables(tables []*table.Info) (count int) {
+	for sizeBytes := int64(0); count < min(len(tables), maxBatchCount); count++ {
+		sizeBytes += tables[count].MetadataBytes
+		if count >= minBatchCount && sizeBytes > maxBatchBytes {
+			break
+		}
+	}
+	return count
 }

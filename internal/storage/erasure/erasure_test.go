@@ -33,8 +33,8 @@ func TestProgressAwaitsOnlyEarlierGarbage(t *testing.T) {
 	var progress erasure.Progress
 	m := &manifest.Manifest{Checkpoint: record.Checkpoint{Position: record.Position{Index: 9}}, ErasedIndex: 5}
 	totals := manifest.Totals{HasUnerasedDeletion: true}
-	progress.Advance(m, totals, garbage.Counts{Queued: 2, Deleted: 1})
+	progress.Advance(erasure.GetRewrittenIndex(m, totals), garbage.Counts{Queued: 2, Deleted: 1})
 	requireIndex(t, "the erasure before the DELETE", progress.GetErasedIndex(), 0)
-	progress.Advance(m, totals, garbage.Counts{Queued: 7, Deleted: 2})
+	progress.Advance(erasure.GetRewrittenIndex(m, totals), garbage.Counts{Queued: 7, Deleted: 2})
 	requireIndex(t, "the erasure after the DELETE", progress.GetErasedIndex(), 5)
 }

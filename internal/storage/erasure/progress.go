@@ -31,9 +31,9 @@ func (p *Progress) IsAwaitingGarbage(counts garbage.Counts) bool {
 	return counts.Deleted < p.awaitedCount
 }
 
-// Advance moves the erased index towards that of m. counts must include every table that m has replaced.
-func (p *Progress) Advance(m *manifest.Manifest, totals manifest.Totals, counts garbage.Counts) {
-	rewrittenIndex := GetRewrittenIndex(m, totals)
+// Advance moves the erased index towards rewrittenIndex. counts must include every replaced table that may have
+// an account which was deleted through that index.
+func (p *Progress) Advance(rewrittenIndex uint64, counts garbage.Counts) {
 	for p.erasedIndex < rewrittenIndex && !p.IsAwaitingGarbage(counts) {
 		p.erasedIndex, p.rewrittenIndex = p.rewrittenIndex, max(p.rewrittenIndex, rewrittenIndex)
 		p.AwaitGarbage(counts)

@@ -7,6 +7,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -23,8 +24,7 @@ import (
 )
 
 const (
-	// maxStepCount bounds the steps in flight of one Pipeline.
-	maxStepCount = 8
+	defaultMaxStepCount = 8
 	// A step begins new tables once its output exceeds its input by half and by outputSlackBytes. Rows can
 	// compress far worse beside their new neighbors, and only the input's size is reserved.
 	outputSlackBytes = 256 << 10
@@ -65,6 +65,8 @@ type Pipeline struct {
 	Refills heads.Refills
 	// IsUrgent lets the steps pass those of other pipelines.
 	IsUrgent bool
+	// MaxStepCount, unless 0, replaces the default limit of the steps in flight.
+	MaxStepCount int
 	// Plan is task code.
 	Plan func(*reader.Source) ([]*compaction.Step, error)
 	// ShouldCommit, unless nil, ends the pipeline early: Steps is cut to those that have started, at least one.
@@ -169,7 +171,7 @@ func (p *Pipeline) runOnProcessor(work func(context.Context) error, next func())
 func (p *Pipeline) advance() {
 	// A step that ends within runStep calls advance again, so this call holds a count of its own.
 	p.runningCount++
-	for !p.HasFailed() && p.startedCount < len(p.Steps) && p.runningCount <= maxStepCount {
+	for !p.HasFailed() && p.startedCount < len(p.Steps) && p.runningCount <= cmp.Or(p.MaxStepCount, defaultMaxStepCount) {
 		p.startedCount++
 		p.runningCount++
 		p.runStep(p.startedCount - 1)
