@@ -66,7 +66,9 @@ type Engine struct {
 	memtableBytes int64
 	// corruptBytes of memtableBytes do not count against the limit. See getUsedBytes.
 	corruptBytes int64
-	pressure     pressure
+	// deletionBytes is the memory of the unerased account deletions. It falls only in Tick.
+	deletionBytes int64
+	pressure      pressure
 
 	reads       *reads.Node
 	changelog   *changelog.Node
@@ -141,6 +143,7 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.changelog.Tick(now)
 	e.updateHeadsPolicy(now)
 	e.corruptBytes = min(e.countCorruptBytes(), e.config.MemtableLimitBytes/4)
+	e.deletionBytes = e.countDeletionBytes()
 	e.reclaimMemory(now)
 	// A shard's onCheckpoint may open or close shards.
 	for count := min(len(e.shards), sweepShardCount); count > 0 && len(e.shards) > 0; count-- {
@@ -156,7 +159,8 @@ func (e *Engine) Tick(horizonMs int64) {
 // getUsedBytes leaves out up to a quarter of the limit for corrupt shards, so that the others
 // have room even if one of them had filled the memory.
 func (e *Engine) getUsedBytes() int64 {
-	return e.memtableBytes - min(e.corruptBytes, e.memtableBytes) + e.requests.SizeBytes() + e.reads.GetPinnedBytes()
+	return e.memtableBytes - min(e.corruptBytes, e.memtableBytes) + e.requests.SizeBytes() +
+		e.reads.GetPinnedBytes() + min(e.deletionBytes, e.getDeletionBudget())
 }
 
 // FreeBytes returns the unused part of MemtableLimitBytes. The caller must refuse writes as it

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/erasure"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
@@ -22,14 +23,17 @@ type erasureState struct {
 	deferredUntil, retryAt time.Duration
 }
 
-// requireErasure records the deletion that was just applied, whose ID has the timestamp requestTimeMs. It waits for
-// one phase, which counts from its commit time so that a takeover does not restart it.
-func (s *Shard) requireErasure(requestTimeMs int64) {
+// requireErasure records the deletion that was just applied. It waits for one phase, which counts from its
+// commit time so that a takeover does not restart it.
+func (s *Shard) requireErasure(deletion *record.Write) {
 	e, schedule := s.engine, &s.erasures.schedule
 	age := max(time.Duration(e.getTimeUs()-s.timeUs)*time.Microsecond, 0)
 	dueAt := e.executor.Now() + erasure.GetPhase(e.config.ErasureDelay) - age
 	schedule.AddDeletion(s.applied.Index, s.timeUs, dueAt)
-	if requestTimeMs < e.requests.HorizonMs() {
+	sizeBytes := estimateDeletionBytes(deletion.Account)
+	schedule.Charge(sizeBytes)
+	e.deletionBytes += sizeBytes
+	if deletion.ID.TimeMs() < e.requests.HorizonMs() {
 		// The entry is replayed after a takeover, and may have no commit time.
 		schedule.EndWait()
 	}
@@ -39,7 +43,7 @@ func (s *Shard) requireErasure(requestTimeMs int64) {
 func (s *Shard) maybeErase(now time.Duration) bool {
 	e, schedule := s.engine, &s.erasures.schedule
 	schedule.ObserveManifest(s.manifest, s.totals)
-	if s.isQuiet(now) {
+	if s.isQuiet(now) || s.shouldEraseEarly() {
 		schedule.EndWait()
 	}
 	s.RequestCheckpoint(schedule.Advance(now))

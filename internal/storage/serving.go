@@ -18,7 +18,11 @@ func (s *Shard) Evaluate(write *record.Write, lookup *evaluation.Lookup) evaluat
 	if s.active != nil {
 		s.active.Prefetch()
 	}
-	return s.evaluator.Evaluate(write, lookup)
+	verdict := s.evaluator.Evaluate(write, lookup)
+	if write.DeleteAccount && verdict.Kind == evaluation.VerdictAccept && s.mustRefuseDeletions() {
+		return evaluation.Verdict{Kind: evaluation.VerdictRefused, Failure: errTooManyDeletions}
+	}
+	return verdict
 }
 
 // Prefetch reads what Evaluate needs for write. See evaluation.Evaluator.

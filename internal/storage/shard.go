@@ -190,7 +190,7 @@ func (s *Shard) addWrite(entry record.Entry, position record.Position, request *
 	s.addEntry(entry, position, request, write.OperationCount)
 	if write.DeleteAccount && s.failure == nil {
 		s.changelog.AddDeletion(string(write.Account), position.Index)
-		s.requireErasure(write.ID.TimeMs())
+		s.requireErasure(write)
 	}
 }
 

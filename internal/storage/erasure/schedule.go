@@ -31,6 +31,7 @@ type Schedule struct {
 type batch struct {
 	lastIndex uint64
 	timeUs    int64
+	sizeBytes int64
 }
 
 // AddDeletion adds the deletion at a log index. It waits until dueAt, or joins those that wait already.
@@ -42,6 +43,17 @@ func (s *Schedule) AddDeletion(index uint64, commitTimeUs int64, dueAt time.Dura
 		s.unerased = append(s.unerased, batch{timeUs: commitTimeUs})
 	}
 	s.unerased[len(s.unerased)-1].lastIndex, s.waitingIndex = index, index
+}
+
+// Charge adds sizeBytes to the memory of the last deletion.
+func (s *Schedule) Charge(sizeBytes int64) { s.unerased[len(s.unerased)-1].sizeBytes += sizeBytes }
+
+// SizeBytes returns the memory that was charged for the unerased deletions.
+func (s *Schedule) SizeBytes() (sizeBytes int64) {
+	for _, b := range s.unerased {
+		sizeBytes += b.sizeBytes
+	}
+	return sizeBytes
 }
 
 // EndWait makes the waiting deletions due.
@@ -83,7 +95,7 @@ func (s *Schedule) ObserveManifest(m *manifest.Manifest, totals manifest.Totals)
 
 // findOldestUnerased dates the oldest deletions in the tables of m by the end of their checkpoint.
 func findOldestUnerased(m *manifest.Manifest) batch {
-	oldest := batch{m.Checkpoint.Position.Index, m.Checkpoint.TimeUs}
+	oldest := batch{lastIndex: m.Checkpoint.Position.Index, timeUs: m.Checkpoint.TimeUs}
 	for info := range m.AllTables() {
 		if info.MaxDeletionIndex > m.ErasedIndex {
 			oldest.lastIndex = min(oldest.lastIndex, info.MaxDeletionIndex)
