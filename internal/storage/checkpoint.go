@@ -139,6 +139,11 @@ func (s *Shard) scheduleUrgentCheckpoint(now time.Duration) {
 	s.maybeStartCheckpoint(now)
 }
 
+// IsWaitingForMerge reports whether no checkpoint will free the shard's memory until a merge has ended.
+func (s *Shard) IsWaitingForMerge() bool {
+	return s.compactions.runningCount > 0 && len(s.manifest.Runs) >= stallRunCount
+}
+
 func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	e, state := s.engine, &s.checkpoints
 	if !state.isScheduled || state.isRunning || s.manifest == nil ||
@@ -147,8 +152,7 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	}
 	isPaced := !state.isUrgent &&
 		(e.checkpointCount >= maxPacedCheckpointCount || e.pacedCheckpointBytes >= maxPacedCheckpointBytes)
-	waitsForMerge := len(s.manifest.Runs) >= stallRunCount && s.compactions.runningCount > 0
-	if isPaced || waitsForMerge {
+	if isPaced || s.IsWaitingForMerge() {
 		return
 	}
 	count, end, lastWriteIndex := 0, s.manifest.Checkpoint, uint64(0)

@@ -74,10 +74,15 @@ type Load struct {
 	IsBucketSlow      bool
 	// CommitDelay is the age of the shard's oldest uncommitted entry.
 	CommitDelay time.Duration
+	// IsStalled says that the shard's checkpoints wait, so that its writes stay in memory after their usage decays.
+	IsStalled bool
 }
 
 // AdmitWrite charges the account for a write, or returns why it is refused.
 func (r Request) AdmitWrite(sizeBytes int, load *Load) *record.Error {
+	if !load.IsStalled {
+		r.shard.stalledBytesByAccount = nil
+	}
 	switch {
 	case load.CommitDelay > MaxDelay:
 		return r.Refuse(ErrFollowersLate)
@@ -89,6 +94,8 @@ func (r Request) AdmitWrite(sizeBytes int, load *Load) *record.Error {
 		return r.Refuse(errMemoryFull)
 	case int64(r.account.writtenBytes) > min(load.Buffer.getShareBytes(), load.Memtables.getShareBytes()):
 		return r.Refuse(errOverShare)
+	case load.IsStalled && !r.shard.chargeStalledWrite(r.account.hash, int64(sizeBytes), load.Memtables.FreeBytes):
+		return r.Refuse(errOverStalledShare)
 	}
 	r.charge(usage{writeCount: 1, writtenBytes: float32(sizeBytes)})
 	return nil

@@ -21,6 +21,8 @@ var (
 	errMemoryFull = newMemoryRefusal(record.CauseNode, "the node's memory is full until checkpoints catch up")
 	errOverShare  = newMemoryRefusal(record.CauseAccount,
 		"the account has used its share of the node's unflushed buffer or memory")
+	errOverStalledShare = newMemoryRefusal(record.CauseAccount,
+		"the write exceeds the account's share of the node's memory until the shard's merges catch up")
 	errBufferOld = newMemoryRefusal(record.CauseNode,
 		fmt.Sprintf("the bucket is too slow to flush a write within %v", logstream.FlushDeadline))
 )

@@ -30,6 +30,8 @@ type Shard struct {
 	nextDrainAt time.Duration
 	// wasIdle says that such a request has started since the last drain was due.
 	isDraining, wasIdle bool
+	// stalledBytesByAccount sums the writes since Load.IsStalled turned true.
+	stalledBytesByAccount map[uint64]int64
 }
 
 // Grant is the cost of a request that waits for followers.
@@ -62,6 +64,19 @@ func (s *Shard) GetRates(now time.Duration) status.Rates { return s.usage.getRat
 func (s *Shard) HasRoom(accountHash uint64) bool {
 	heldCost := s.pendingByAccount[accountHash]
 	return heldCost < s.getLimit()-s.pendingCost && (!s.isDraining || heldCost < idleCost/2)
+}
+
+// chargeStalledWrite counts a write, unless that would exceed the account's share of freeBytes.
+func (s *Shard) chargeStalledWrite(accountHash uint64, sizeBytes, freeBytes int64) (isAdmitted bool) {
+	heldBytes := s.stalledBytesByAccount[accountHash] + sizeBytes
+	if heldBytes > freeBytes/reserveShareDivisor {
+		return false
+	}
+	if s.stalledBytesByAccount == nil {
+		s.stalledBytesByAccount = map[uint64]int64{}
+	}
+	s.stalledBytesByAccount[accountHash] = heldBytes
+	return true
 }
 
 func (s *Shard) start(accountHash uint64, cost int) Grant {

@@ -137,6 +137,7 @@ func (h *Host) admitWrite(o *owner, write *record.Write, request admission.Reque
 		Memtables:    h.memory.getWriteMemory(),
 		IsBucketSlow: h.flusher.isBucketSlow(),
 		CommitDelay:  o.getDelayAfter(o.commitIndex),
+		IsStalled:    o.store.IsWaitingForMerge(),
 	})
 }
 
