@@ -40,7 +40,10 @@ func (c *DeleteAccountCommand) Run(ctx context.Context, streams *Streams) error 
 		defer newProgressLine(streams.Error).start(func() string {
 			return fmt.Sprintf("waiting for erasure: %.0fs", time.Since(startTime).Seconds())
 		})()
-		if err := c.waitUntilErased(ctx, cluster, revision); err != nil {
+		switch err := c.waitUntilErased(ctx, cluster, revision); {
+		case errors.Is(err, client.ErrNotFound):
+			return fmt.Errorf("the deletion was lost: %w", err)
+		case err != nil:
 			return fmt.Errorf("the account is deleted, but not yet known to be erased: %w", err)
 		}
 		return nil

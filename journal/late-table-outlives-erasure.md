@@ -1,0 +1,20 @@
+# A late table outlives an erasure
+
+Case `late-table-outlives-erasure`, reproduced by an independent model tester from a fault that this journal had recorded.
+
+**Symptom.** A crashed owner's table PUT arrived after `--wait-erased`. The table kept the value for over three erasure delays, while status was ok.
+
+**Cause.** No event follows such a PUT, and tables were otherwise listed every 6 hours.
+
+**Fix.** Until 20 minutes after an erasure or a takeover, the owner lists the shard's tables twice in each erasure delay. AWS refuses a request that arrives over 15
+minutes after it was signed.
+
+**Cost.** By calculation, two or three LISTs for each erasure or takeover of a shard at the default delay, and at most four an hour.
+
+**Failed attempt.** The first version also listed on idle nodes. The model test and the simulator rejected it, since an idle cluster must stop using the bucket. An idle
+node now makes up for the listing at its next write.
+
+**Open.** As for [segments](erased-bytes-return.md), nothing can recall a PUT, so it can arrive after the confirmation. On a node without any writes, or after those 20
+minutes, the bound is still 6 hours.
+
+**Tests.** `TestLateTableIsCollectedWithinErasureDelay`. `TestIdleNodeCollectsLateTableWithinErasureDelay` is the expected failure.
