@@ -20,7 +20,8 @@ const (
 	standbyCount  = 2
 	standbyGrowth = 4
 
-	pollInterval = time.Second
+	pollInterval      = time.Second
+	leasePollInterval = 4 * time.Second
 )
 
 // succession decides whom this node watches, and to whom it reports.
@@ -185,7 +186,10 @@ func (c *Core) maybePollMap() {
 			s.nextPollAt = now + c.config.Executor.Jitter(pollInterval)
 			return
 		}
-		interval = controller.PollInterval
+		interval = leasePollInterval
+		if s.target == c.self {
+			interval = controller.PollInterval
+		}
 	}
 	s.isPolling = true
 	readStart := c.readClocks()

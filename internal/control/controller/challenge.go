@@ -13,7 +13,7 @@ import (
 // See journal/unreachable-new-nodes-evict-cluster.md.
 const (
 	// PollInterval is the most time between two reads of the map by the controller.
-	PollInterval = 4 * time.Second
+	PollInterval = 2 * time.Second
 	// challengeTimeout covers the controller's next read of the map and its first renewal.
 	challengeTimeout = PollInterval + 3*time.Second
 	// challengeInterval separates a sign of life from the next challenge.
@@ -47,12 +47,17 @@ func (c *Controller) observeChallenge(previous *clustermap.Map) {
 	}
 }
 
-// maybeChallenge first waits for a read of the controller's registration, with which to compare later ones.
+// maybeChallenge first reads the controller's registration, with which to compare later reads.
 func (c *Controller) maybeChallenge() {
 	known, now := c.liveness.registrations[c.current.Controller], c.executor.Now()
-	if !c.members.NeedsChallenge() || known == nil || known.readCount == 0 || known.isChallenged ||
+	if !c.members.NeedsChallenge() || known == nil || known.isChallenged ||
 		known.wasActive && known.getSilence() < challengeInterval ||
 		c.pending != nil || now-c.lastPlanAt < planInterval {
+		return
+	}
+	if known.readCount == 0 {
+		c.lastPlanAt = now
+		c.maybeReadRegistration(c.current.Controller)
 		return
 	}
 	if known.wasActive {

@@ -107,9 +107,6 @@ func (c *Controller) updateRegistrations() {
 			registrations[member] = &registration{}
 		}
 	}
-	if c.members.NeedsChallenge() && registrations[c.current.Controller] == nil {
-		registrations[c.current.Controller] = &registration{} // It need not be a member.
-	}
 }
 
 // maybeRenewRegistration also runs without Config.DeclareDeadAfter, which may differ on the controller.

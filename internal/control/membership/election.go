@@ -68,11 +68,15 @@ func (t *Tracker) MayAct(view View) bool {
 	lead := len(view.listVoters()) - otherCount
 	t.updateSilences(view)
 	t.inMinority.Update(view.Now, lead <= 0)
-	isExcluded := view.Map.GetState(t.self) == clustermap.Down && !view.hasEnded(view.Map.Controller, view.listEnded())
+	hasControllerEnded := view.hasEnded(view.Map.Controller, view.listEnded())
+	isExcluded := view.Map.GetState(t.self) == clustermap.Down && !hasControllerEnded
 	isElected := lead > 0 || !isExcluded && (lead == 0 || t.inMinority.HasLasted(view.Now, minorityDelay))
 	reliesOnJoiners := view.Map.FindMember(t.self) == nil || isExcluded && len(view.Supporters) > otherCount
 	t.needsChallenge = lead <= 0 && otherCount > 0 && reliesOnJoiners && view.Map.Controller != t.self
-	if t.needsChallenge {
+	if t.needsChallenge && hasControllerEnded {
+		// Nobody would answer. A larger side names a new controller within minorityDelay.
+		t.needsChallenge, isElected = false, t.inMinority.HasLasted(view.Now, minorityDelay)
+	} else if t.needsChallenge {
 		isElected = view.IsChallengeUnanswered
 	}
 	return isElected && !t.isOutageGrowing(view)

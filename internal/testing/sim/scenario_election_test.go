@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/bucketguard"
@@ -39,6 +40,30 @@ func TestScenarioUnreachableJoinersMarkNoMemberDown(t *testing.T) {
 						return s.GetMap().GetState(n.Process.Incarnation) != clustermap.Up
 					})
 				}), "every member to stay up")
+			})
+		})
+	}
+}
+
+// The rest of FailoverDeadline is needed for the declarations and the recoveries.
+func TestScenarioColdStartWithoutMajorityTakesMapInTime(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		restart func(*Node) *Process
+		timeout time.Duration
+	}{
+		"at the controller's address": {(*Node).Restart, 4 * time.Second},
+		"at a new address":            {(*Node).RestartElsewhere, 7 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, NewSettings(4), func(s *scenario) {
+				controller := s.GetController()
+				for _, p := range s.processes {
+					p.Crash()
+				}
+				p := test.restart(controller.Node)
+				s.require(s.RunUntil(test.timeout, func() bool { return s.GetController() == p }), "a takeover")
+				s.DeclareDead(controller, FailoverDeadline)
 			})
 		})
 	}
