@@ -7,12 +7,14 @@ import (
 )
 
 // An account deletion takes memory until it is erased: in the changelog, which hides the account's writes, and in
-// the erasure's plan. A shard's deletions may hold only as much of the node's budget for them as is still free.
+// the erasure's plan. The shards of a node share a budget for that.
 const (
 	// deletionOverheadBytes covers the entries of those maps, besides two copies of the account's name.
-	deletionOverheadBytes = 256
+	deletionOverheadBytes = 176
 	// deletionBudgetDivisor of MemtableLimitBytes is that budget.
-	deletionBudgetDivisor = 3
+	deletionBudgetDivisor = 2
+	// A shard may hold deletionShareFactor times as much of it as is still free.
+	deletionShareFactor = 3
 )
 
 var errTooManyDeletions = record.NewRefusal(record.CodeBufferFull, record.CauseAccount, 100*time.Millisecond,
@@ -36,7 +38,7 @@ func (e *Engine) getDeletionBudget() int64 {
 func (e *Engine) getFreeDeletionBytes() int64 { return max(e.getDeletionBudget()-e.deletionBytes, 0) }
 
 func (s *Shard) mustRefuseDeletions() bool {
-	return s.erasures.schedule.SizeBytes() > s.engine.getFreeDeletionBytes()
+	return s.erasures.schedule.SizeBytes() > deletionShareFactor*s.engine.getFreeDeletionBytes()
 }
 
 // shouldEraseEarly turns true well before mustRefuseDeletions.

@@ -36,7 +36,7 @@ func FindDeletions(source *reader.Source, m *manifest.Manifest) (map[string]uint
 // account's name too, since its deletion has nothing to hide once they are applied. Only the history
 // keeps the deletion, so a table that it shares with a run can have two steps.
 func PlanErasure(source *reader.Source, m *manifest.Manifest, deletions map[string]uint64) ([]*Step, error) {
-	steps, err := planTableErasures(source, m.ListCurrentTables(), deletions)
+	steps, err := planTableErasures(source, m.ListCurrentTables(), Rules{deletions: deletions, KeepsVersions: true})
 	if err != nil {
 		return nil, err
 	}
@@ -46,22 +46,17 @@ func PlanErasure(source *reader.Source, m *manifest.Manifest, deletions map[stri
 			return info.ID == step.Replaces
 		})
 	}
-	beforeDeletions := map[string]uint64{}
-	for name, index := range deletions {
-		beforeDeletions[name] = index - 1
-	}
-	historySteps, err := planTableErasures(source, m.History.ListTables(), beforeDeletions)
+	historySteps, err := planTableErasures(source, m.History.ListTables(),
+		Rules{deletions: deletions, KeepsVersions: true, keepsDeletions: true})
 	for _, step := range historySteps {
 		step.IsInHistory = true
 	}
 	return append(steps, historySteps...), err
 }
 
-// planTableErasures drops each account in erasedIndexes through its log index.
-func planTableErasures(
-	source *reader.Source, tables []*table.Info, erasedIndexes map[string]uint64,
-) (steps []*Step, err error) {
-	names := slices.Sorted(maps.Keys(erasedIndexes))
+// planTableErasures returns a step for each of tables that has an account which rules drop.
+func planTableErasures(source *reader.Source, tables []*table.Info, rules Rules) (steps []*Step, err error) {
+	names := slices.Sorted(maps.Keys(rules.deletions))
 	selectCovered := func(info *table.Info) []string {
 		start, _ := slices.BinarySearch(names, string(info.First.Account))
 		end, _ := slices.BinarySearch(names, string(row.GetSuccessor(info.Last.Account)))
@@ -72,12 +67,13 @@ func planTableErasures(
 		info := metadata.Info
 		if !slices.ContainsFunc(selectCovered(info), func(name string) bool {
 			var account row.Row
-			return metadata.FindAccount([]byte(name), &account) && account.Revision.Index <= erasedIndexes[name]
+			return metadata.FindAccount([]byte(name), &account) &&
+				account.Revision.Index <= rules.getErasedIndex([]byte(name))
 		}) {
 			return
 		}
 		step := &Step{
-			Replaces: info.ID, input: &input{rules: Rules{deletions: erasedIndexes, KeepsVersions: true}},
+			Replaces: info.ID, input: &input{rules: rules},
 			bounds: info.GetRange(), erased: info,
 		}
 		// A table with no other account is dropped unread.

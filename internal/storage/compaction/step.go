@@ -30,8 +30,19 @@ type Rules struct {
 	HistoryStartIndex uint64
 	// Range limits a merge. The zero value has all keys.
 	Range MergeRange
-	// deletions maps an account to the log index through which all of it is dropped.
-	deletions map[string]uint64
+	// deletions maps an account to the log index through which all of it is dropped. keepsDeletions exempts
+	// the deletion itself.
+	deletions      map[string]uint64
+	keepsDeletions bool
+}
+
+// getErasedIndex returns the log index through which account is dropped, or 0.
+func (r *Rules) getErasedIndex(account []byte) uint64 {
+	index := r.deletions[string(account)]
+	if index > 0 && r.keepsDeletions {
+		return index - 1
+	}
+	return index
 }
 
 // getFirstKey returns the first key of a merge, which drops the timelines and the requests before HorizonMs.
@@ -55,7 +66,7 @@ func (r *Rules) keepsRow(next *row.Row, replacement record.Position) bool {
 
 // getMinIndex returns the lowest log index that is kept of an account.
 func (r *Rules) getMinIndex(account *row.Row) uint64 {
-	if erasedIndex := r.deletions[string(account.Account)]; account.Revision.Index <= erasedIndex {
+	if erasedIndex := r.getErasedIndex(account.Account); account.Revision.Index <= erasedIndex {
 		return erasedIndex + 1
 	}
 	return max(r.CoveredIndex+1, account.DeletionIndex)
