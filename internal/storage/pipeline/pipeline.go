@@ -171,7 +171,8 @@ func (p *Pipeline) runOnProcessor(work func(context.Context) error, next func())
 func (p *Pipeline) advance() {
 	// A step that ends within runStep calls advance again, so this call holds a count of its own.
 	p.runningCount++
-	for !p.HasFailed() && p.startedCount < len(p.Steps) && p.runningCount <= cmp.Or(p.MaxStepCount, defaultMaxStepCount) {
+	maxStepCount := cmp.Or(p.MaxStepCount, defaultMaxStepCount)
+	for !p.HasFailed() && p.startedCount < len(p.Steps) && p.runningCount <= maxStepCount {
 		p.startedCount++
 		p.runningCount++
 		p.runStep(p.startedCount - 1)
