@@ -53,6 +53,7 @@ func (a *auditor) audit(ctx context.Context, recording *Recording) {
 	a.checkRoutes(recording.Accounts, recording.Routes)
 	a.checkRefusals(recording)
 	a.checkBackgroundOutages(recording)
+	a.checkReadOutages(recording)
 	summary := summarizeHistories(recording.Accounts)
 	a.completeHistories(ctx, recording.Accounts)
 	// The searches, the background and the replay take the longest, so they run concurrently with the rest.

@@ -143,7 +143,7 @@ func startChangeMonitor(
 func (m *changeMonitor) consumePartition(
 	ctx context.Context, r *verdict.Reporter, cluster *client.Client, index int, random *rand.Rand,
 ) {
-	cursor := &m.Cursors[index]
+	cursor, judge := &m.Cursors[index], newCaughtUpJudge(m.Live.listLastPositions())
 	drawPause := func() time.Duration { return time.Duration(random.Int64N(int64(maxConsumerPause))) }
 	for pauseAt := time.Now().Add(2 * drawPause()); ctx.Err() == nil; {
 		page, err := cluster.ReadChanges(ctx, client.ChangeOptions{
@@ -161,7 +161,10 @@ func (m *changeMonitor) consumePartition(
 			testcluster.SleepFor(ctx, testcluster.PollInterval)
 		case random.IntN(8) > 0:
 			m.Live.recordPage(r, &page)
+			judge.checkPage(r, &page, true)
 			*cursor = page.Cursor
+		default:
+			judge.checkPage(r, &page, false)
 		}
 		if time.Now().After(pauseAt) {
 			testcluster.SleepFor(ctx, drawPause())
@@ -181,14 +184,19 @@ func (m *changeMonitor) stopConsumers() {
 	m.consumers.Wait()
 }
 
-// catchUp reads each partition from its cursor to the present, and checks the recorded accounts.
-func (l changeLog) catchUp(ctx context.Context, a *auditor, cursors []string, accounts []*history.Account) {
+// catchUp reads each partition from its cursor to the present, and checks the recorded accounts. durable has
+// a position of each shard that was emitted before the call.
+func (l changeLog) catchUp(
+	ctx context.Context, a *auditor, cursors []string, accounts []*history.Account, durable []record.Position,
+) {
 	var consumers sync.WaitGroup
 	for _, cursor := range cursors {
 		consumers.Go(func() {
 			options := client.ChangeOptions{Cursor: cursor, Limit: client.MaxChangeLimit}
+			judge := newCaughtUpJudge(durable)
 			for page, err := range a.cluster.CatchUpChanges(ctx, options, testcluster.RecoveryTimeout) {
 				l.recordPage(a.Reporter, &page)
+				judge.checkPage(a.Reporter, &page, err == nil)
 				if err != nil {
 					a.AddViolation(verdict.Safety, "catching up on changes failed: %v", err)
 				}
@@ -214,7 +222,7 @@ func (a *auditor) auditChanges(ctx context.Context, recording *Recording) {
 			a.AddViolation(verdict.Safety, "reading changes gave data_corrupt at %s", at.UTC().Format(time.StampMilli))
 		}
 	}
-	m.Live.catchUp(ctx, a, m.Cursors, recording.Accounts)
+	m.Live.catchUp(ctx, a, m.Cursors, recording.Accounts, m.Live.listLastPositions())
 	for _, account := range recording.Sequential.Accounts {
 		account.Emitted = m.Live[account.Shard].Entries[account.Name]
 	}
@@ -234,7 +242,8 @@ func (a *auditor) startReplay(ctx context.Context, recording *Recording) (compar
 	var duration time.Duration
 	var replay sync.WaitGroup
 	replay.Go(func() {
-		replayed.catchUp(ctx, a, recording.Changes.FirstCursors, recording.Accounts)
+		replayed.catchUp(ctx, a, recording.Changes.FirstCursors, recording.Accounts,
+			recording.Changes.Live.listLastPositions())
 		duration = time.Since(start)
 	})
 	return func() {

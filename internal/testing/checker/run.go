@@ -151,7 +151,7 @@ func (h *harness) runAndAudit(ctx context.Context, scenario Scenario) error {
 	h.restartFromBucket()
 	a := &auditor{
 		Reporter: h.Reporter, cluster: h.Client, allowances: &h.allowances, directory: h.Directory,
-		maxOutage: guarantee.FailoverDeadline, erasureDeadline: guarantee.DefaultErasureDeadline,
+		maxOutage: guarantee.FailoverDeadline, erasureDeadline: h.config.getErasureDeadline(),
 	}
 	a.audit(ctx, recording)
 	return nil

@@ -53,6 +53,10 @@ var Scenarios = []Scenario{
 		Name: "successor-caches", Summary: "a successor's cache is damaged, stale, or has an account that is erased",
 		configure: checkpointAndEraseOften, run: runSuccessorCaches,
 	},
+	{
+		Name: "erasure-deadline", Summary: "accounts are deleted under load, which outlasts a short erasure deadline",
+		configure: configureErasureProbes, run: runErasureDeadline,
+	},
 	{Name: "false-death", Summary: "paused nodes are declared dead and resume", run: runFalseDeath},
 	{Name: "pair-death", Summary: "trials: an owner and a follower die silently", run: runPairDeath},
 	{

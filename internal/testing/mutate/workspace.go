@@ -141,7 +141,7 @@ func (w workspace) testMutation(ctx context.Context, m mutation) (failures []fai
 func runTests(ctx context.Context, tests [][2]string, overlay string) (failures []failure, err error) {
 	for _, test := range tests {
 		command := exec.CommandContext(ctx, "go", "test", "-vet=off", "-count=1", "-timeout=5m", test[0], test[1])
-		command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" "+overlay)
+		command.Env = append(os.Environ(), "QSHARD_LONG_TESTS=1", "GOFLAGS="+os.Getenv("GOFLAGS")+" "+overlay)
 		failures, err = appendFailure(failures, test[0], command)
 		if err != nil {
 			return nil, err

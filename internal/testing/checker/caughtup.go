@@ -1,0 +1,47 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/checker/workload"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
+)
+
+// caughtUpJudge checks HasMore and StalledShardCount for one consumer. A page with neither must have passed
+// every write that was known to be durable before it was requested.
+type caughtUpJudge struct {
+	// durable has the last emitted position of each shard. passed is its value at the last such page.
+	durable, passed []record.Position
+}
+
+func newCaughtUpJudge(durable []record.Position) *caughtUpJudge {
+	return &caughtUpJudge{durable: slices.Clone(durable), passed: make([]record.Position, len(durable))}
+}
+
+func (l changeLog) listLastPositions() []record.Position {
+	positions := make([]record.Position, len(l))
+	for shard := range l {
+		l[shard].mutex.Lock()
+		positions[shard] = l[shard].Last
+		l[shard].mutex.Unlock()
+	}
+	return positions
+}
+
+// checkPage takes every page. isKept says that the consumer continues from its cursor.
+func (j *caughtUpJudge) checkPage(r *verdict.Reporter, page *client.ChangePage, isKept bool) {
+	for index := range page.Changes {
+		change := &page.Changes[index]
+		position := workload.ParseRevision(change.Revision)
+		if change.Kind != client.ChangeLoss && !position.IsAfter(j.passed[change.Shard]) {
+			r.AddViolation(verdict.Safety, "changes: a page had neither has_more nor a stalled shard, "+
+				"but the durable revision %v of shard %d was unread", position, change.Shard)
+		}
+		j.durable[change.Shard] = record.MaxPosition(j.durable[change.Shard], position)
+	}
+	if isKept && !page.HasMore && page.StalledShardCount == 0 {
+		copy(j.passed, j.durable)
+	}
+}

@@ -1,0 +1,36 @@
+package main
+
+// promiseMutations break promises outside the replication protocol.
+var promiseMutations = []mutation{
+	replace("promise_memory_budget_inflated", "server/node/node.go", "n.budget, err = divideMemory(&config)", `
+		n.budget, err = divideMemory(&config)
+		if inflated := config; err == nil {
+			inflated.MemoryLimitBytes, inflated.BufferLimitBytes = 16*n.budget.totalBytes, n.budget.limits.BufferBytes
+			n.budget, err = divideMemory(&inflated)
+		}`).
+		withTest("testing/e2e", "TestRunningNodeBudgetsWithinItsMemoryLimit"),
+	disable("promise_restore_never_superseded", "cli/backup/marker.go",
+		"errors.Is(err, bucket.ErrNotFound) || err == nil && object.ETag != r.markerETag").
+		withTest("cli/backup", "TestRestoreWritesNoMapAfterItsMarkerIsReplaced"),
+	disable("promise_no_more_at_interval_end", changesFile, "page.EndIndex < state.Durable.Index").
+		withTest("storage", "TestChangesHaveMoreUntilLastInterval").
+		withTest("testing/checker", "TestLongErasureDeadline"),
+	replace("promise_old_client_treated_as_new", "server/node/accept.go",
+		"min(hello.MinorVersion, wire.MinorVersion)", "wire.MinorVersion").
+		withTest("testing/e2e", "TestNodeAgreesToOlderMinorVersionOfClient"),
+	replace("promise_lists_refused_while_node_down", requestsFile, "if !query.Kind.NamesShard() {", `
+		for _, member := range h.current.Members {
+			if query.Kind == record.QueryRecords && member.State != 0 {
+				err = record.Errorf(record.CodeUnavailable, "a node is down")
+			}
+		}
+		if !query.Kind.NamesShard() {`).
+		withTest("testing/e2e", "TestReadsSucceedWhileNodeIsDown"),
+	replace("promise_erasure_misses_deadline", "storage/erasure.go",
+		"e.executor.Now() + erasure.GetPhase(e.config.ErasureDelay)", "e.executor.Now() + 2*e.config.ErasureDelay").
+		withTest("testing/checker", "TestLongErasureDeadline"),
+	replace("promise_reports_leave_controller_in_outage", "core/succession.go",
+		"!c.stalls.mayReplaceStalled", "c.peers.IsBucketStalled").
+		andReplace("core/stall.go", "c.monitor.bucket.GetOutageDuration()", "0").
+		withTest("testing/sim", "TestScenarioOnlyCrashedNodeIsSilentInBucketOutage"),
+}
