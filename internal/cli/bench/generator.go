@@ -162,11 +162,8 @@ func (g *generator) completeWrite(q *request, revision client.Revision, err erro
 	}
 	scheduled := g.start.Add(q.offset)
 	outcome := WriteOutcome{
-		Scheduled: scheduled, Completed: scheduled.Add(latency),
+		Shard: SelectShard(q.account, g.shardCount), Scheduled: scheduled, Completed: scheduled.Add(latency),
 		Position: q.Position, Err: err, IsHot: q.kind == kindHotWrite,
-	}
-	if err != nil || g.config.OnWrite != nil || g.shardGroups != nil {
-		outcome.Shard = SelectShard(q.account, g.shardCount)
 	}
 	if g.config.OnWrite != nil {
 		g.config.OnWrite(outcome)

@@ -23,21 +23,27 @@ const (
 
 // outageTracker measures outages that contain a failed write. Most accounts are written too rarely
 // for the load itself to show when they recover, so the tracker writes to the failed account until
-// a write is acknowledged. It probes one account of each shard at a time.
+// the shard acknowledges a write that began after the failure. It probes one account of each shard at a time.
 type outageTracker struct {
-	ctx       context.Context
-	cancel    context.CancelFunc
-	config    *Config
-	target    target
-	isProbing []atomic.Bool
-	probes    sync.WaitGroup
-	ticks     <-chan time.Time
-	credits   chan struct{}
+	ctx     context.Context
+	cancel  context.CancelFunc
+	config  *Config
+	target  target
+	outages []atomic.Pointer[openOutage]
+	probes  sync.WaitGroup
+	ticks   <-chan time.Time
+	credits chan struct{}
 	// acknowledged has a token for each shard that has accepted a write while its probe waited.
 	acknowledged []chan struct{}
 
 	mutex     sync.Mutex
 	maxOutage time.Duration
+}
+
+// openOutage began with failure, and has a running probe.
+type openOutage struct {
+	failure     WriteOutcome
+	cancelProbe context.CancelFunc
 }
 
 func newOutageTracker(ctx context.Context, config *Config, target target, shardCount int) *outageTracker {
@@ -47,15 +53,20 @@ func newOutageTracker(ctx context.Context, config *Config, target target, shardC
 		acknowledged[shard] = make(chan struct{}, 1)
 	}
 	return &outageTracker{
-		ctx: ctx, cancel: cancel, config: config, target: target, isProbing: make([]atomic.Bool, shardCount),
-		ticks: time.Tick(probeTickInterval), credits: make(chan struct{}, shardCount), acknowledged: acknowledged,
+		ctx: ctx, cancel: cancel, config: config, target: target,
+		outages: make([]atomic.Pointer[openOutage], shardCount),
+		ticks:   time.Tick(probeTickInterval), credits: make(chan struct{}, shardCount), acknowledged: acknowledged,
 	}
 }
 
-// recordSuccess lets the shard's probe skip the queue. An overload fails writes of thousands of shards and most
-// of their probes, and the wait for a turn would otherwise count as an outage.
+// recordSuccess ends the shard's outage, or lets its probe skip the queue if success may precede the failure. An
+// overload fails writes of thousands of shards and most of their probes, although the shards accept other writes.
 func (t *outageTracker) recordSuccess(success *WriteOutcome) {
-	if t.isProbing[success.Shard].Load() {
+	switch outage := t.outages[success.Shard].Load(); {
+	case outage == nil:
+	case success.Scheduled.After(outage.failure.Completed):
+		t.endOutage(outage, success.Position, nil)
+	default:
 		offerToken(t.acknowledged[success.Shard])
 	}
 }
@@ -69,36 +80,52 @@ func offerToken(tokens chan<- struct{}) {
 
 // recordFailure starts a probe unless the shard has one.
 func (t *outageTracker) recordFailure(account string, failure WriteOutcome) {
-	if !t.isProbing[failure.Shard].CompareAndSwap(false, true) {
+	if t.outages[failure.Shard].Load() != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	outage := &openOutage{failure: failure, cancelProbe: cancel}
+	if !t.outages[failure.Shard].CompareAndSwap(nil, outage) {
+		cancel()
 		return
 	}
 	t.probes.Go(func() {
-		outage := failure
-		outage.IsProbe = true
-		outage.Position, outage.Err = t.probeAccount(account, &failure)
-		outage.Completed = time.Now()
-		t.isProbing[failure.Shard].Store(false)
-		if t.config.OnWrite != nil {
-			t.config.OnWrite(outage)
-		}
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.maxOutage = max(t.maxOutage, outage.Completed.Sub(outage.Scheduled))
+		position, err := t.probeAccount(ctx, account, &outage.failure)
+		t.endOutage(outage, position, err)
 	})
 }
 
-// probeAccount returns an error only if the run ends first.
-func (t *outageTracker) probeAccount(account string, failure *WriteOutcome) (record.Position, error) {
+// endOutage reports outage, unless it has ended already.
+func (t *outageTracker) endOutage(outage *openOutage, position record.Position, err error) {
+	outcome := outage.failure
+	if !t.outages[outcome.Shard].CompareAndSwap(outage, nil) {
+		return
+	}
+	outage.cancelProbe()
+	outcome.IsProbe, outcome.Position, outcome.Err, outcome.Completed = true, position, err, time.Now()
+	if t.config.OnWrite != nil {
+		t.config.OnWrite(outcome)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.maxOutage = max(t.maxOutage, outcome.Completed.Sub(outcome.Scheduled))
+}
+
+// probeAccount returns an error only if ctx ends first.
+func (t *outageTracker) probeAccount(
+	ctx context.Context, account string, failure *WriteOutcome,
+) (record.Position, error) {
 	operations := []client.Operation{{Collection: probeCollection, Key: "probe", Value: []byte("probe")}}
 	for {
 		select {
 		case <-t.ticks:
 		case <-t.credits:
 		case <-t.acknowledged[failure.Shard]:
-		case <-t.ctx.Done():
+		case <-ctx.Done():
+			return record.Position{}, failure.Err
 		}
-		ctx, cancel := context.WithTimeout(t.ctx, t.config.Timeout)
-		revision, err := t.target.Write(ctx, client.Write{Account: account, Operations: operations})
+		writeCtx, cancel := context.WithTimeout(ctx, t.config.Timeout)
+		revision, err := t.target.Write(writeCtx, client.Write{Account: account, Operations: operations})
 		cancel()
 		if err == nil {
 			for range probesPerSuccess {
@@ -107,7 +134,7 @@ func (t *outageTracker) probeAccount(account string, failure *WriteOutcome) (rec
 			return record.ParseRevision(string(revision))
 		}
 		select {
-		case <-t.ctx.Done():
+		case <-ctx.Done():
 			return record.Position{}, err
 		case <-time.After(max(minProbeInterval, time.Since(failure.Scheduled)/probeIntervalDivisor)):
 		}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -25,4 +26,26 @@ func TestProbeSkipsQueueOnceItsShardAcceptsWrites(t *testing.T) {
 	case <-time.After(config.Timeout):
 		t.Error("the probe still waits for its turn")
 	}
+}
+
+func TestOnlyLaterWriteOfSameShardEndsOutage(t *testing.T) {
+	config := Config{Timeout: time.Minute}
+	tracker := newOutageTracker(t.Context(), &config, refusingTarget{}, 2)
+	failedAt := time.Now().Add(-time.Second)
+	tracker.recordFailure("account", WriteOutcome{Shard: 1, Scheduled: failedAt, Completed: failedAt})
+	tracker.recordSuccess(&WriteOutcome{Shard: 0, Scheduled: time.Now()})
+	tracker.recordSuccess(&WriteOutcome{Shard: 1, Scheduled: failedAt})
+	minOutage := time.Since(failedAt)
+	tracker.recordSuccess(&WriteOutcome{Shard: 1, Scheduled: time.Now()})
+	maxOutage := time.Since(failedAt)
+	if outage := tracker.finish(); outage < minOutage || outage > maxOutage {
+		t.Errorf("the outage is %v, expected %v to %v", outage, minOutage, maxOutage)
+	}
+}
+
+// refusingTarget is a client that sheds every probe.
+type refusingTarget struct{ target }
+
+func (refusingTarget) Write(context.Context, client.Write) (client.Revision, error) {
+	return "", errInFlightLimit
 }
