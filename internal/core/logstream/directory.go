@@ -51,12 +51,17 @@ func (d *directory) countBytes() (sizeBytes int64) {
 func appendDirectories(dst []byte, directories []directory) []byte {
 	dst = codec.AppendUvarint(dst, uint64(len(directories)))
 	for _, listed := range directories {
-		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(listed.timeMs)), uint64(len(listed.fragments)))
-		for _, info := range listed.fragments {
-			dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(info.shard)), uint64(info.first.Epoch))
-			dst = codec.AppendUvarint(dst, info.first.Index)
-			dst = codec.AppendUvarint(codec.AppendUvarint(dst, info.entryCount), uint64(info.sizeBytes))
-		}
+		dst = listed.appendRows(codec.AppendUvarint(dst, uint64(listed.timeMs)))
+	}
+	return dst
+}
+
+func (d *directory) appendRows(dst []byte) []byte {
+	dst = codec.AppendUvarint(dst, uint64(len(d.fragments)))
+	for _, info := range d.fragments {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(info.shard)), uint64(info.first.Epoch))
+		dst = codec.AppendUvarint(dst, info.first.Index)
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, info.entryCount), uint64(info.sizeBytes))
 	}
 	return dst
 }
@@ -93,6 +98,13 @@ func (x directoryIndex) addHeader(last Sequence, directories []directory) {
 	for index := range directories {
 		x[last-Sequence(len(directories)-1-index)] = &directories[index]
 	}
+}
+
+// mayList is false if the directory of a segment shows that it has no fragment of shard.
+func (x directoryIndex) mayList(sequence Sequence, shard record.ShardID) bool {
+	listed := x[sequence]
+	return listed == nil || listed.isCollected ||
+		slices.ContainsFunc(listed.fragments, func(info fragmentInfo) bool { return info.shard == shard })
 }
 
 // indexDirectories returns those of the last header, or nil if the stream has none.

@@ -47,9 +47,10 @@
 // it. A clean seal says that the process flushed all that it held. The bound only rises, and is stored
 // before any deletion. A seal below the bound is void.
 //
-// A free slot at or above the bound is a lost object, and gives data_corrupt, if a seal follows it or
-// the flushed_count of the last stored segment covers it. Any other loss at the end of a stream looks
-// like the end of the stream.
+// A free slot at or above the bound is a lost object if a seal follows it or the flushed_count of the
+// last stored segment covers it. Any other loss at the end of a stream looks like the end of the stream.
+// A lost or damaged segment gives data_corrupt to the shards with entries in it. It does so to all shards
+// only if it hides which those are: see newLayout and rebuildLastHeader.
 //
 // A silent process may leave a free slot before a stored segment, and only death permits a seal. Once
 // checkpoints cover the extents that span the gap, a trim stores a filler there: a segment without fragments.

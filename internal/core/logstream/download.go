@@ -264,7 +264,7 @@ func (d *download) handleResult(p *part, err error) error {
 		return err
 	}
 	for _, selected := range d.selections {
-		if p.isWholeSegment() && selected.contains(p.sequence) ||
+		if p.isWholeSegment() && selected.contains(p.sequence) && d.directories.mayList(p.sequence, selected.Shard) ||
 			p.relocatedLog != nil && p.relocatedLog.shard == selected.Shard ||
 			slices.ContainsFunc(p.ranged,
 				func(located locatedFragment) bool { return located.shard == selected.Shard }) {

@@ -32,7 +32,7 @@ func (s Stream) getHeaderReadBytes() int64 {
 // in a relocated log or a checkpoint, which is why a recovery reads the manifest after the streams.
 var errCollected = errors.New("object is below the stream's lower bound")
 
-// layout is the gap-free prefix of a stream: segments in [bound.sequence, end).
+// layout is the prefix of a stream that was written without a gap: segments in [bound.sequence, end).
 type layout struct {
 	bound lowerBound
 	end   Sequence
@@ -40,7 +40,7 @@ type layout struct {
 	afterGap Sequence
 	// isSealed says that slot end holds a seal.
 	isSealed, isClean bool
-	// segmentBytes has the size of each segment.
+	// segmentBytes has the size of each segment, or 0 for one that was written but is not listed.
 	segmentBytes []int64
 	// extents and directories are those of the last segment.
 	extents     []Extent
@@ -125,32 +125,49 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 	}
 	// The listed relocated logs count too, so that the loss of the bound cannot hide them.
 	bound.merge(lowerBound{relocatedLogs: listRelocatedLogs(objects)})
-	found := layout{bound: bound, end: bound.sequence}
-	var lastListed, lastSeal Sequence
-	for _, object := range objects {
-		_, sequence, ok := ParseSlotKey(object.Key)
-		switch {
-		case !ok || sequence < bound.sequence:
-		case IsSeal(int(object.SizeBytes)):
-			found.isSealed, lastSeal = found.isSealed || sequence == found.end, sequence
-		case sequence == found.end:
-			found.addSegment(object.SizeBytes)
-		default:
-			found.afterGap, lastListed = cmp.Or(found.afterGap, sequence), sequence
+	found := newLayout(objects, bound, 0)
+	if !found.isSealed {
+		writtenCount, err := s.countProvenSlots(ctx, objects, found.end)
+		if err != nil {
+			return layout{}, err
+		}
+		found = newLayout(objects, bound, writtenCount)
+		if !found.isSealed && found.end < writtenCount {
+			// Sealing a lost slot would silently discard flushed entries.
+			_, err := s.readSlot(ctx, found.end, bucket.Range{Length: headerReadBytes})
+			return found, err
 		}
 	}
 	if found.isSealed {
 		return found, s.checkLastSeal(objects, found.end)
 	}
-	if lastSeal > found.end {
-		// A seal takes the first free slot, so the gap before it was written and must still exist.
-		_, err := s.readSlot(ctx, found.end, bucket.Range{Length: headerReadBytes})
-		return found, err
-	}
-	if lastListed > found.end {
-		return found, s.checkGap(ctx, found.end, lastListed)
-	}
 	return found, nil
+}
+
+// newLayout passes the absent slots below writtenCount, so that only the shards with entries there are damaged.
+// It never passes the first slot, whose absence may mean that the bound is lost, with the floors of any shard.
+func newLayout(objects []bucket.ObjectInfo, bound lowerBound, writtenCount Sequence) layout {
+	found := layout{bound: bound, end: bound.sequence}
+	for _, object := range objects {
+		_, sequence, isSlot := ParseSlotKey(object.Key)
+		if !isSlot || sequence < bound.sequence {
+			continue
+		}
+		if !found.isSealed && found.end > bound.sequence && sequence <= min(writtenCount, found.end+maxNamedGapCount) {
+			for found.end < sequence {
+				found.addSegment(0)
+			}
+		}
+		switch {
+		case IsSeal(int(object.SizeBytes)):
+			found.isSealed = found.isSealed || sequence == found.end
+		case sequence == found.end:
+			found.addSegment(object.SizeBytes)
+		default:
+			found.afterGap = cmp.Or(found.afterGap, sequence)
+		}
+	}
+	return found
 }
 
 // readSeal confirms that the seal at found.end is not void, and reads whether it is clean.
@@ -167,17 +184,31 @@ func (s Stream) readSeal(ctx context.Context, found *layout) error {
 	return nil
 }
 
-// checkGap fails if a later segment proves that the slot gap was written and is now lost.
-// Sealing there would silently discard flushed entries.
-func (s Stream) checkGap(ctx context.Context, gap, later Sequence) error {
-	segment, err := s.readHeader(ctx, later)
-	if record.IsCorruption(err) {
-		return nil
+// countProvenSlots returns the length of the prefix that the objects after the slot gap prove to have been written.
+func (s Stream) countProvenSlots(ctx context.Context, objects []bucket.ObjectInfo, gap Sequence) (Sequence, error) {
+	var lastSegment, lastSeal Sequence
+	for _, object := range objects {
+		if _, sequence, isSlot := ParseSlotKey(object.Key); isSlot && IsSeal(int(object.SizeBytes)) {
+			lastSeal = sequence
+		} else if isSlot {
+			lastSegment = sequence
+		}
 	}
-	if err == nil && segment.FlushedCount > gap {
-		_, err = s.readSlot(ctx, gap, bucket.Range{Length: headerReadBytes})
+	// A seal takes the first free slot.
+	if lastSeal > gap {
+		return lastSeal, nil
 	}
-	return err
+	if lastSegment <= gap {
+		return 0, nil
+	}
+	segment, err := s.readHeader(ctx, lastSegment)
+	switch {
+	case record.IsCorruption(err):
+		return 0, nil
+	case err != nil:
+		return 0, err
+	}
+	return segment.FlushedCount, nil
 }
 
 // seal ends the stream at its first free slot. A writer that is still alive fails its PUT there,
@@ -255,6 +286,9 @@ func (s Stream) readEnd(ctx context.Context, found *layout, shouldSeal bool) err
 	})
 	if sealErr == nil && found.end > listedEnd {
 		last, headerErr = s.readHeader(ctx, found.end-1)
+	}
+	if cmp.Or(err, sealErr) == nil && record.IsCorruption(headerErr) {
+		last, headerErr = s.rebuildLastHeader(ctx, found, headerErr)
 	}
 	if err := cmp.Or(err, sealErr, headerErr); err != nil {
 		return err

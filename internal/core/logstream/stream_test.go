@@ -173,9 +173,10 @@ func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 				}
 				f.damage(key, change)
 				contents, err := f.read(true)
-				// A segment that is missing, of a seal's size, or last and without its header hides the
-				// stream's end and fails the read.
-				if name == "flipped bit" || name == "truncated" || name == "other slot's segment" && sequence < 2 {
+				// A segment that is first and missing, of a seal's size, or last and without its content hides
+				// the stream's start or end, and fails the read.
+				if name == "flipped bit" || name == "truncated" || name == "other slot's segment" && sequence < 2 ||
+					name == "lost" && sequence == 1 {
 					if err != nil || contents.Logs[0].End != newPosition(3) || contents.Logs[0].Damage == nil {
 						t.Fatalf("Read = %+v, %v; expected a damaged log that ends at index 3", contents.Logs[0], err)
 					}
@@ -194,10 +195,10 @@ func TestDamageIsReportedAndNeverSealedOver(t *testing.T) {
 	}
 }
 
-func TestFlippedBitInLastHeaderFailsRead(t *testing.T) {
+func TestFlippedBitInLastDirectoryFailsRead(t *testing.T) {
 	f, key := newFixture(t), getSlotKey(testStreamID, 2)
 	f.flush(0, 0, 0)
-	f.damage(key, func(data []byte) []byte { data[getHeaderBytes(data)/2] ^= 1; return data })
+	f.damage(key, func(data []byte) []byte { data[getHeaderBytes(data)-5] ^= 1; return data })
 	_, err := f.read(true)
 	f.expectCorruption(err, key)
 	report, err := Verify(t.Context(), f.reader.Client, nil)
