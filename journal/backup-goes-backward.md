@@ -8,7 +8,7 @@ passed. The next backup exited with 0, and with `--keep 1` deleted the only copy
 **Fix.** A shard counts as damaged, and so keeps its last copy, if its log ends before either. Positions are compared by epoch first, because a failover may discard flushed entries
 that were never acknowledged. If all objects are intact, `verify` assembles each shard's log as a backup does, which also finds a lost stream in its middle.
 
-Once the source has recovered without the lost entries, its log continues in a higher epoch, and backups follow it. The earlier generations have those entries for `--keep` runs.
+Once the source has recovered without the lost entries, its log continues in a higher epoch, which [this check missed](backup-forgets-after-loss-report.md).
 
 **Cost.** `verify` downloads the logs a second time, with the memory of a backup.
 

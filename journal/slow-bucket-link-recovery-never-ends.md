@@ -10,6 +10,6 @@ attempt is transferring, and a second attempt is cancelled if the first resumes 
 
 All 256 shards then served after 35 s, with 172 MB downloaded from a bucket of 168 MB (one run).
 
-**Cost.** A connection that trickles is not replaced by a faster one. Each request makes one more system call.
+**Cost.** A connection that trickled was [no longer replaced](slow-connection-never-hedged.md). Each request makes one more system call.
 
 **Tests.** `TestGetOutlastsTheTimeoutWhileItReceivesData`, `TestUploadThatProgressesIsNeitherDuplicatedNorCancelled`.

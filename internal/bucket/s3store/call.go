@@ -109,7 +109,7 @@ func runHedged[Result any](ctx context.Context, s *Store, c call[Result], needed
 
 	outcomes := make(chan outcome[Result])
 	pendingCount := 0
-	hedger := hedger{lane: c.lane, needed: needed}
+	hedger := hedger{lane: c.lane, needed: needed, isRead: c.lane.breaker == nil}
 	startAttempt := func() {
 		attemptContext, observed := hedger.addAttempt(ctx)
 		pendingCount++
@@ -180,7 +180,11 @@ func awaitOwnWrite[Result any](
 type hedger struct {
 	lane     *lane
 	needed   demand
+	isRead   bool
 	attempts []attempt
+	// probeEnd is when the last attempt of maybeProbe has had its time, and probeAge the call's age at its start.
+	probeEnd time.Time
+	probeAge time.Duration
 }
 
 // attempt is one that is pending or has failed.
@@ -204,7 +208,7 @@ func (h *hedger) cancelDuplicates(maxStall time.Duration) (states []transferStat
 		isDuplicate := slices.ContainsFunc(states, func(earlier transferState) bool {
 			return earlier.stall < maxStall && earlier.transferredBytes > state.transferredBytes
 		})
-		if isDuplicate {
+		if isDuplicate && time.Now().After(h.probeEnd) {
 			later.cancel()
 		} else {
 			states = append(states, state)
@@ -229,7 +233,7 @@ func (h *hedger) decide() (isAdmitted bool, wait time.Duration, err error) {
 	}
 	switch {
 	case shortest < limits.hedge: // One attempt is new, or is transferring data.
-		return false, limits.hedge - shortest, nil
+		return h.maybeProbe(states, limits), limits.hedge - shortest, nil
 	case longest >= limits.timeout && isTransferring:
 		return false, minHedgeDelay, nil
 	case longest >= limits.timeout:
@@ -238,6 +242,24 @@ func (h *hedger) decide() (isAdmitted bool, wait time.Duration, err error) {
 		return h.lane.breaker.allow(h.needed.priority) && h.lane.tryAcquire(h.needed), limits.hedge, nil
 	}
 	return false, min(limits.forcedHedge-shortest, limits.timeout-longest), nil
+}
+
+// maybeProbe reports whether it has acquired the lane for a second attempt of a GET that has a deadline to meet,
+// and progresses slowly. Only that tells a slow connection from a full link: it stays if it overtakes the first in
+// time. A lane has one probe at a time, and a call's probes follow at doubling ages, so a full link loses little.
+// A slow flush needs none, because followers flush its entries and take over its shards.
+func (h *hedger) maybeProbe(states []transferState, limits thresholds) bool {
+	age, laneEnd := states[0].activeDuration, h.lane.probeEnd.Load()
+	if !h.isRead || h.needed.priority > bucket.PriorityRecovery || len(states) > 1 ||
+		age < 2*h.probeAge+limits.forcedHedge || laneEnd != nil && time.Now().Before(*laneEnd) {
+		return false
+	}
+	end := time.Now().Add(2 * limits.hedge)
+	if !h.lane.probeEnd.CompareAndSwap(laneEnd, &end) || !h.lane.tryAcquire(h.needed) {
+		return false
+	}
+	h.probeEnd, h.probeAge = end, age
+	return true
 }
 
 // sendAttempt sends an admitted attempt and accounts for its outcome.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -72,6 +73,8 @@ type lane struct {
 	breaker *breaker
 	// ownRequester stands for the node's own work, which is never refused.
 	ownRequester bucket.Requester
+	// probeEnd is nil, or when the last attempt of hedger.maybeProbe has had its time.
+	probeEnd atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// queues are keyed by account, and count time from createdAt. Each waiter has a size of 1.

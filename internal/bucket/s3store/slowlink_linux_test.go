@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -89,5 +91,25 @@ func TestCancelledPutStopsSending(t *testing.T) {
 	_, _ = store.Put(bucket.WithPriority(ctx, bucket.PriorityCheckpoint), "key", make([]byte, partCount*partBytes), "")
 	if err := <-socketErrors; !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the server's connection ended with %v, expected a reset", err)
+	}
+}
+
+func TestTricklingGetOfRecoveryIsOvertaken(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	store := openSlowMock(t, func(w http.ResponseWriter, r *http.Request) {
+		isSlow := requestCount.Add(1) == 1
+		w.Header().Set("Content-Length", fmt.Sprint(partCount*partBytes))
+		w.Header().Set("ETag", fmt.Sprintf(`"%v"`, isSlow))
+		for index := 0; index < partCount && r.Context().Err() == nil; index++ {
+			_, _ = w.Write(make([]byte, partBytes))
+			if w.(http.Flusher).Flush(); isSlow {
+				time.Sleep(partInterval)
+			}
+		}
+	})
+	object, err := store.Get(bucket.WithPriority(t.Context(), bucket.PriorityRecovery), "key", bucket.Range{})
+	if err != nil || !strings.Contains(object.ETag, "false") {
+		t.Errorf("Get returned the ETag %s and %v, expected the reply on the fast connection", object.ETag, err)
 	}
 }

@@ -126,3 +126,25 @@ func TestGenerationsOfAnEarlierReleaseSurviveTheLossOfTheCatalog(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "old-backup-stale-catalog-copy", "up to run 2, are lost", err)
 }
+
+func TestShardThatRecoveredWithoutCopiedWritesKeepsItsLastCopy(t *testing.T) {
+	cluster := newStoppedCluster(t, shardContent{1, "table", "log"})
+	copied := addGeneration(t, cluster, memstore.New())
+	for _, test := range []struct {
+		lastIndex                 uint64
+		isAcknowledged, isSkipped bool
+	}{{2, false, true}, {2, true, false}, {3, false, false}} {
+		m, err := clustermap.Decode(getObject(t, cluster, clustermap.Key))
+		requireSuccess(t, err)
+		m.LossReports = []clustermap.LossReport{{
+			Epoch: 2, LastPosition: record.Position{Epoch: 1, Index: test.lastIndex},
+			IsAcknowledged: test.isAcknowledged,
+		}}
+		replaceObject(t, cluster, clustermap.Key, clustermap.Encode(m))
+		if _, err = NewTransfer(cluster, copied).Backup(t.Context(), 1); test.isSkipped {
+			expectErrorText(t, err, "acknowledge-losses")
+		} else {
+			requireSuccess(t, err)
+		}
+	}
+}

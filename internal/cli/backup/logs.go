@@ -32,7 +32,9 @@ type flushedLog struct {
 	integrity.Constraint
 	// durableEpoch is that of a map from before the streams were read.
 	durableEpoch record.Epoch
-	fragments    []record.Fragment
+	// losses has the shard's loss reports that are not acknowledged.
+	losses    []clustermap.LossReport
+	fragments []record.Fragment
 	// hiddenEnd names an object whose loss hides where the log ends, and damage any other segment that is lost.
 	hiddenEnd error
 	damage    *record.Error
@@ -48,12 +50,18 @@ func readLogs(
 		return heldBytes.Add(sizeBytes) <= maxGroupLogBytes || len(shards) == 1
 	}
 	logs, streamShards := make([]flushedLog, len(shards)), map[clustermap.Incarnation][]record.ShardID{}
+	losses := map[record.ShardID][]clustermap.LossReport{}
+	for _, report := range current.LossReports {
+		if !report.IsAcknowledged {
+			losses[report.Shard] = append(losses[report.Shard], report)
+		}
+	}
 	for index, id := range shards {
 		shard := &current.Shards[id]
 		logs[index].Constraint = integrity.Constraint{
 			Shard: id, Epoch: shard.LastActive().Epoch, Floor: record.Floor{Position: shard.CheckpointedThrough()},
 		}
-		logs[index].durableEpoch = shard.DurableEpoch
+		logs[index].durableEpoch, logs[index].losses = shard.DurableEpoch, losses[id]
 		for _, config := range shard.Configs {
 			for _, replica := range config.Replicas {
 				streamShards[replica] = append(streamShards[replica], id)

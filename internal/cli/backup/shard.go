@@ -176,11 +176,8 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 		if err != nil {
 			return nil, err
 		}
-		// A failover can discard flushed entries, but only for those of a higher epoch.
-		if c.previous != nil && c.previous.getEnd().IsAfter(tail.End()) {
-			return nil, record.Errorf(record.CodeDataCorrupt,
-				"the log ends at revision %v, but the backup has revision %v, so the source has lost objects",
-				tail.End(), c.previous.getEnd())
+		if err := c.checkSourceEnd(tail.End()); err != nil {
+			return nil, err
 		}
 		hasSameHistory, err := c.compareHistory(ctx, m, tail)
 		if err != nil {
@@ -200,6 +197,27 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 			return next, c.copyTail(ctx, next, tail)
 		}
 	}
+}
+
+// checkSourceEnd fails if the source, whose log ends at end, has lost entries of the previous snapshot.
+func (c *shardCopy) checkSourceEnd(end record.Position) error {
+	if c.previous == nil {
+		return nil
+	}
+	// A failover can discard flushed entries, but only for those of a higher epoch.
+	copied := c.previous.getEnd()
+	if copied.IsAfter(end) {
+		return record.Errorf(record.CodeDataCorrupt,
+			"the log ends at revision %v, but the backup has revision %v, so the source has lost objects", end, copied)
+	}
+	for _, report := range c.log.losses {
+		if report.Epoch > copied.Epoch && copied.IsAfter(report.LastPosition) {
+			return record.Errorf(record.CodeDataCorrupt, "the source recovered only revision %v, but the backup has "+
+				"revision %v; restore what you need of it, then run `qshard acknowledge-losses`",
+				report.LastPosition, copied)
+		}
+	}
+	return nil
 }
 
 // copyTail adds tail to next. It reuses the previous snapshot's log as far as tail has the same entries.
