@@ -11,7 +11,7 @@ one such probe at a time, and a call repeats it at doubling ages.
 
 **Cost.** On a full link, at most one further connection.
 
-**Failed attempt.** Probing PUTs too broke `TestUploadThatProgressesIsNeitherDuplicatedNorCancelled`, so a flush is not probed. The tester saw one slow flush stop writes for 6.8 s, against 0.1 s
+**Failed attempt.** Probing PUTs too broke `TestUploadThatProgressesIsNeitherDuplicatedNorCancelled`, and `write-burst-stops-flushes` in its one run. Without it that case passed three times. So a flush is not probed. The tester saw one slow flush stop writes for 6.8 s, against 0.1 s
 in `bfcf4f5`. That cost of the fix for full links remains.
 
 **Test.** `TestTricklingGetOfRecoveryIsOvertaken`.
