@@ -102,7 +102,7 @@ func TestRelocatedLogTakesMemoryOfCollectedFragments(t *testing.T) {
 			requestedBytes += sizeBytes
 			return true
 		}}
-	request.Sealed = f.mustDownload(request).Sealed
+	request.Layout = f.mustDownload(request).Layout
 	expectedBytes := requestedBytes
 	f.trimAsController(time.Hour)
 	requestedBytes = 0

@@ -193,10 +193,10 @@ func TestExpiryWithoutManifestKeepsFragmentsAfterFloor(t *testing.T) {
 func TestReadSkipsGroupsThatExpireMeanwhile(t *testing.T) {
 	f := newExpiringFixture(t)
 	f.flushAllShards(3*groupSegmentCount - 1)
-	sealed := f.mustRead(true).Sealed
+	sealed := f.mustRead(true).Layout
 	f.trimAsController(time.Hour)
 	f.readerStore.getCount.Store(0)
-	log := f.mustDownload(&Request{Shards: []record.ShardID{0}, Sealed: sealed, Window: &Window{}}).Logs[0]
+	log := f.mustDownload(&Request{Shards: []record.ShardID{0}, Layout: sealed, Window: &Window{}}).Logs[0]
 	if getCount := f.readerStore.getCount.Load(); uint64(len(log.Fragments)) != f.flushed[0] ||
 		getCount >= groupSegmentCount {
 		t.Errorf("got %d fragments in %d GETs, expected %d in fewer than %d",

@@ -20,8 +20,9 @@ type Request struct {
 	OnDrop func(shard record.ShardID, sizeBytes int64)
 	// ShouldSeal seals the stream first. It is only for the stream of a dead process.
 	ShouldSeal bool
-	// Sealed, unless nil, is that of an earlier read of the stream. It saves the requests that open it.
-	Sealed *SealedLayout
+	// Layout, unless nil, is that of an earlier read of the stream. It saves the requests that open it, and the read
+	// then ignores ShouldSeal and any later segment.
+	Layout *Layout
 	// Window is required unless Shards is empty.
 	Window *Window
 	// IsCancelled ends the read with context.Canceled once it is set. It does not interrupt sealing.
@@ -38,12 +39,15 @@ type ShardLog struct {
 	Damage *record.Error
 }
 
-// SealedLayout is where a sealed stream holds which shards. Only collection changes that.
-type SealedLayout struct{ found layout }
+// Layout is where a stream held which shards. Once the stream is sealed, only collection changes that.
+type Layout struct{ found layout }
+
+// IsLongerThan reports whether l has a segment beyond those of other.
+func (l *Layout) IsLongerThan(other *Layout) bool { return l.found.end > other.found.end }
 
 func (s Stream) openForRequest(ctx context.Context, request *Request) (layout, error) {
-	if request.Sealed != nil {
-		return request.Sealed.found, nil
+	if request.Layout != nil {
+		return request.Layout.found, nil
 	}
 	return s.open(ctx, request.ShouldSeal)
 }
@@ -51,8 +55,7 @@ func (s Stream) openForRequest(ctx context.Context, request *Request) (layout, e
 // Contents is the result of reading a stream.
 type Contents struct {
 	IsSealed, IsClean bool
-	// Sealed is nil unless IsSealed.
-	Sealed *SealedLayout
+	Layout *Layout
 	// EndKey names the slot after the last segment.
 	EndKey string
 	// Logs has an element for each requested shard that the stream holds.
@@ -74,12 +77,8 @@ func (s Stream) Read(ctx context.Context, request *Request) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	contents := Contents{
+	return Contents{
 		IsSealed: found.isSealed, IsClean: found.isClean, EndKey: getSlotKey(s.ID, found.end), Logs: logs,
-		floors: found.bound.floors,
-	}
-	if found.isSealed {
-		contents.Sealed = &SealedLayout{found}
-	}
-	return contents, nil
+		Layout: &Layout{found}, floors: found.bound.floors,
+	}, nil
 }

@@ -334,13 +334,13 @@ func TestSealInSlotOfLostSegmentCausesNoDeletion(t *testing.T) {
 func TestVoidSealInPlaceOfCollectedSegmentIsNoDamage(t *testing.T) {
 	f := newFixture(t)
 	f.flush(0, 0)
-	sealed := f.mustRead(true).Sealed
+	sealed := f.mustRead(true).Layout
 	f.release(0, 1)
 	f.executor.RunTasks()
 	if err := f.reader.Client.Create(t.Context(), getSlotKey(testStreamID, 0), f.reader.encodeSeal(false)); err != nil {
 		t.Fatal(err)
 	}
-	contents := f.mustDownload(&Request{Shards: []record.ShardID{0}, Sealed: sealed, Window: &Window{}})
+	contents := f.mustDownload(&Request{Shards: []record.ShardID{0}, Layout: sealed, Window: &Window{}})
 	f.expectIndexes(contents, 0, 2)
 	if contents.Logs[0].Damage != nil {
 		t.Errorf("got the damage %v, expected none", contents.Logs[0].Damage)

@@ -30,6 +30,8 @@ type assembly struct {
 	memory *claim
 	// isInherited says that the assembly began in an earlier epoch, so its streams may have grown since.
 	isInherited bool
+	// hasEarlierLayout says the same of a stream that was listed before the recovery waited for memory.
+	hasEarlierLayout bool
 
 	// source is the peer that was last asked, at fetchedAt for requestedCount entries, or nil once it has replied.
 	source         *peer.Link
@@ -109,7 +111,7 @@ func (r *Recovery) extendChain() bool {
 // handleMissingEntry starts again if the streams may have grown since they were read, and otherwise fails.
 func (r *Recovery) handleMissingEntry() {
 	a := r.assembly
-	if a.isInherited {
+	if a.isInherited || a.hasEarlierLayout {
 		r.restart()
 		return
 	}

@@ -23,6 +23,9 @@
 // that a new owner has inherited even beyond its own buffer, because nothing can drain before the new
 // epoch commits.
 //
+// While a stream read measures a log, new writes already leave room for one of the mean size. The pass that
+// follows the wait reuses the listing of the first.
+//
 // # Answers through the bucket
 //
 // A process that is cut off from its peers still reads the map. Once that shows it as down and gives

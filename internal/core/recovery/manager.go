@@ -138,11 +138,15 @@ func (m *Manager) CountLoadedBytes() int64 {
 	return m.memory.reservedBytes
 }
 
-// CountAwaitedBytes returns the memory for which recoveries are queued.
-func (m *Manager) CountAwaitedBytes() (sizeBytes int64) {
+// CountAwaitedBytes returns the memory for which recoveries are queued, and typicalLogBytes for each log that a
+// stream read has yet to measure. Both measuring and freeing memory take seconds on a slow bucket, so they must overlap.
+func (m *Manager) CountAwaitedBytes(typicalLogBytes int64) (sizeBytes int64) {
 	for _, r := range m.recoveries {
-		if r.phase == phaseQueued {
+		switch {
+		case r.phase == phaseQueued:
 			sizeBytes += r.neededBytes
+		case r.phase == phaseAssembling && r.neededBytes == 0 && r.assembly.pendingStreamCount > 0:
+			sizeBytes += max(typicalLogBytes-r.assembly.memory.getReservedBytes(), 0)
 		}
 	}
 	return sizeBytes

@@ -76,6 +76,12 @@ func (c *claim) shrink(sizeBytes int64) {
 	c.pool.reservedBytes, c.reservedBytes = c.pool.reservedBytes-sizeBytes, c.reservedBytes-sizeBytes
 }
 
+func (c *claim) getReservedBytes() int64 {
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	return c.reservedBytes
+}
+
 func (c *claim) isExceeded() bool { return !c.take(0) }
 
 // release frees the claim, and returns the sum of its requests.

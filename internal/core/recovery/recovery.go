@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
@@ -76,7 +77,7 @@ func (r *Recovery) getShard() *clustermap.Shard { return &r.manager.current.Shar
 
 func (r *Recovery) beginAttempt() {
 	r.attempt = &attempt{queriedAt: r.getNow(), timerAt: r.getNow() + protocol.ResendInterval}
-	r.endKeys = map[clustermap.Incarnation]string{}
+	r.endKeys, r.layouts = map[clustermap.Incarnation]string{}, map[clustermap.Incarnation]*logstream.Layout{}
 	r.addAnswer(answer{LogAnswer: r.local.DescribeLog(), process: r.manager.config.Self})
 	r.sendQueries(nil)
 }

@@ -29,7 +29,7 @@ type deadStream struct {
 	// status is Dead until the stream has been sealed and end has been read.
 	status quorum.Status
 	end    record.Position
-	layout *logstream.SealedLayout
+	layout *logstream.Layout
 }
 
 // responses are what the participants of earlier epochs, and the streams of the dead ones, have shown.
@@ -45,6 +45,8 @@ type responses struct {
 	cleanStops   cleanStops
 	// endKeys has Contents.EndKey of each stream that was read.
 	endKeys map[clustermap.Incarnation]string
+	// layouts has Contents.Layout of each stream whose entries were requested.
+	layouts map[clustermap.Incarnation]*logstream.Layout
 
 	// waitingFor names the processes that are down and without which the responses cannot suffice.
 	// awaitedAnswers names those that are up and should answer soon.
@@ -238,7 +240,9 @@ func (r *Recovery) sealDeadStreams() {
 
 func (r *Recovery) addDeadStream(process clustermap.Incarnation, contents logstream.Contents) {
 	stream := r.findDeadStream(process)
-	stream.layout = contents.Sealed
+	if contents.IsSealed {
+		stream.layout = contents.Layout
+	}
 	switch {
 	case contents.IsClean:
 		stream.status = quorum.SealedCleanly

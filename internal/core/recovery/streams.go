@@ -131,7 +131,7 @@ func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 		shard := reader.recovery.header.Shard
 		request.Shards, claims[shard] = append(request.Shards, shard), reader.memory
 		if dead := reader.recovery.findDeadStream(read.stream); dead != nil && dead.layout != nil {
-			request.Sealed = dead.layout
+			request.Layout = dead.layout
 		}
 		if read.isEndOnly {
 			request.HeldIndexes[shard] = math.MaxUint64
@@ -139,7 +139,29 @@ func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 			request.HeldIndexes[shard] = reader.heldIndex
 		}
 	}
+	if request.Layout == nil && !read.isEndOnly {
+		request.Layout = read.maybeReuseLayout()
+	}
 	return request
+}
+
+// maybeReuseLayout spares a pass the LIST, which is as slow as a PUT, if all its recoveries have measured their logs in
+// an earlier one. Their ends are fixed, so a segment that the layout lacks can only leave an entry missing.
+func (read *streamRead) maybeReuseLayout() (longest *logstream.Layout) {
+	readers := slices.DeleteFunc(slices.Clone(read.readers), func(other streamReader) bool { return !other.isCurrent() })
+	for _, reader := range readers {
+		layout := reader.recovery.layouts[read.stream]
+		if layout == nil {
+			return nil
+		}
+		if longest == nil || layout.IsLongerThan(longest) {
+			longest = layout
+		}
+	}
+	for _, reader := range readers {
+		reader.recovery.assembly.hasEarlierLayout = true
+	}
+	return longest
 }
 
 func (m *Manager) completeStreamRead(read *streamRead, contents logstream.Contents, err error) {
@@ -152,6 +174,9 @@ func (m *Manager) completeStreamRead(read *streamRead, contents logstream.Conten
 		default:
 			r.needsManifest, r.floor = true, r.floor.Merge(contents.GetFloor(r.header.Shard))
 			r.endKeys[read.stream] = contents.EndKey
+			if !read.isEndOnly {
+				r.layouts[read.stream] = contents.Layout
+			}
 			reader.onRead(contents)
 			r.Advance()
 		}

@@ -42,7 +42,7 @@ type logMemory struct {
 
 // logSizes sums the shards that a sweep has visited.
 type logSizes struct {
-	witnessBytes, pinnedBytes, unflushedBytes, cachedBytes, incomingBytes, inheritedBytes int64
+	witnessBytes, pinnedBytes, unflushedBytes, cachedBytes, incomingBytes, inheritedBytes, ownedBytes int64
 	// unsubmittedBytes is the part of unflushedBytes that this process will flush unless the owner does.
 	unsubmittedBytes int64
 	// arrivedBytes is the part of unmeasuredBytes that preceded the sweep.
@@ -123,6 +123,7 @@ func (m *logMemory) visitShards(shards []*shard) {
 			sizes.witnessBytes += fragment.SizeBytes()
 		}
 		if s.owner != nil {
+			sizes.ownedBytes += s.log.SizeBytes()
 			sizes.inheritedBytes += s.log.CountBytes(0, s.owner.inheritedIndex)
 			// The segments in flight are a second copy.
 			sizes.pinnedBytes += s.log.CountBytes(s.owner.flushedIndex, s.submittedIndex)

@@ -29,7 +29,8 @@ func (h *Host) advanceSweep(maxCount int) (isRunning bool) {
 	h.sweep.isRunning = h.sweep.nextIndex < len(h.held)
 	h.memory.visitShards(batch)
 	if !h.sweep.isRunning {
-		h.memory.enforceLimit(h.recoveries.CountLoadedBytes(), h.recoveries.CountAwaitedBytes(),
+		meanLogBytes := h.memory.sizes.ownedBytes / int64(max(len(h.owned), 1))
+		h.memory.enforceLimit(h.recoveries.CountLoadedBytes(), h.recoveries.CountAwaitedBytes(meanLogBytes),
 			h.flusher.flushingFollowedBytes)
 	}
 	for _, s := range batch {
