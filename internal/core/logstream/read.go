@@ -55,7 +55,7 @@ func (s Stream) openForRequest(ctx context.Context, request *Request) (layout, e
 // Contents is the result of reading a stream.
 type Contents struct {
 	IsSealed, IsClean bool
-	Layout *Layout
+	Layout            *Layout
 	// EndKey names the slot after the last segment.
 	EndKey string
 	// Logs has an element for each requested shard that the stream holds.

@@ -139,7 +139,7 @@ func (m *Manager) CountLoadedBytes() int64 {
 }
 
 // CountAwaitedBytes returns the memory for which recoveries are queued, and typicalLogBytes for each log that a
-// stream read has yet to measure. Both measuring and freeing memory take seconds on a slow bucket, so they must overlap.
+// stream read has yet to measure. Measuring and freeing memory take seconds on a slow bucket, so they must overlap.
 func (m *Manager) CountAwaitedBytes(typicalLogBytes int64) (sizeBytes int64) {
 	for _, r := range m.recoveries {
 		switch {

@@ -148,7 +148,8 @@ func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 // maybeReuseLayout spares a pass the LIST, which is as slow as a PUT, if all its recoveries have measured their logs in
 // an earlier one. Their ends are fixed, so a segment that the layout lacks can only leave an entry missing.
 func (read *streamRead) maybeReuseLayout() (longest *logstream.Layout) {
-	readers := slices.DeleteFunc(slices.Clone(read.readers), func(other streamReader) bool { return !other.isCurrent() })
+	readers := slices.DeleteFunc(slices.Clone(read.readers),
+		func(other streamReader) bool { return !other.isCurrent() })
 	for _, reader := range readers {
 		layout := reader.recovery.layouts[read.stream]
 		if layout == nil {
