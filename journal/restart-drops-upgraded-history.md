@@ -12,4 +12,4 @@ nodes.
 
 **Cost.** One PUT of a manifest for each upgraded shard. If the owner dies before that PUT, the history starts at the next takeover.
 
-**Tests.** `TestTakeoverKeepsHistoryAfterUntimedWrites`.
+**Tests.** `TestTakeoverKeepsHistoryAfterUntimedWrites`. `TestUpgradedHistoryOutlivesOwnerWithoutManifest` shows the death before that PUT, and is expected to fail.

@@ -1,0 +1,57 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
+)
+
+// damagedStore inverts one bit of the object damagedKey until it is written again. Its size and ETag stay.
+type damagedStore struct {
+	bucket.Store
+	damagedKey string
+	isRepaired atomic.Bool
+}
+
+func (s *damagedStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	object, err := s.Store.Get(ctx, key, byteRange)
+	if err == nil && key == s.damagedKey && byteRange.Offset == 0 && !s.isRepaired.Load() {
+		object.Data = bytes.Clone(object.Data)
+		object.Data[0] ^= 1
+	}
+	return object, err
+}
+
+func (s *damagedStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+	etag, err := s.Store.Put(ctx, key, data, expectedETag)
+	if err == nil && key == s.damagedKey {
+		s.isRepaired.Store(true)
+	}
+	return etag, err
+}
+
+func TestBackupRepairsDamageThatKeepsSizeAndETag(t *testing.T) {
+	cluster := newStoppedCluster(t, shardContent{1, "table", "log"})
+	copied := &damagedStore{Store: addGeneration(t, cluster, memstore.New())}
+	objects, err := copied.List(t.Context(), getShardPrefix(0))
+	requireSuccess(t, err)
+	for _, object := range objects {
+		if strings.Contains(object.Key, "/tables/") {
+			copied.damagedKey = object.Key
+		}
+	}
+	err = restoreNewest(t.Context(), addGeneration(t, cluster, copied), memstore.New())
+	knownbug.ExpectFailure(t, "backup-reuses-damaged-object", copied.damagedKey, err)
+
+	// addGeneration keeps 9 generations, so the ninth run has read every object.
+	for range 7 {
+		addGeneration(t, cluster, copied)
+	}
+	requireSuccess(t, restoreNewest(t.Context(), copied, memstore.New()))
+}

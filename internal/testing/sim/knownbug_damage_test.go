@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
+)
+
+// startScenario returns a ready cluster with one write. Unlike runScenario, it ends with no audit.
+func startScenario(t *testing.T, settings Settings) *scenario {
+	t.Helper()
+	s := &scenario{Cluster: startCluster(t, settings), t: t, acknowledged: map[string]string{}}
+	s.owner, s.first, s.second = s.GetOwner(0), s.GetFollowers(0)[0], s.GetFollowers(0)[1]
+	s.put("initial", "flushed")
+	return s
+}
+
+// takeViolation returns the checkers' violation, if any, and clears it.
+func (s *scenario) takeViolation() error {
+	err := s.Err()
+	s.violation = nil
+	return err
+}
+
+func (s *scenario) crashAllNodes() {
+	for _, n := range s.Nodes {
+		n.Process.Crash()
+	}
+	s.RunFor(settleTime)
+}
+
+func (s *scenario) putAndWaitForTrim(key, value string) {
+	s.t.Helper()
+	revision := s.put(key, value)
+	s.waitUntil("a checkpoint and an empty stream", func() bool {
+		return !revision.IsAfter(s.GetCheckpoint(0)) && s.countSegments(s.owner) == 0
+	})
+}
+
+func TestRolledBackManifestIsNoticedWithoutBound(t *testing.T) {
+	t.Parallel()
+	for _, isBoundLost := range []bool{false, true} {
+		s := startScenario(t, newDamageSettings())
+		s.putAndWaitForTrim("key", "old")
+		olderManifest := s.GetObject(manifest.GetObjectKey(0))
+		s.putAndWaitForTrim("key", "new")
+		s.crashAllNodes()
+		s.SetObject(manifest.GetObjectKey(0), olderManifest)
+		if isBoundLost {
+			s.RemoveObject(getStreamPrefix(s.owner) + "bound")
+		}
+		s.restartFromBucket()
+		read := s.Execute(s.newGet("key"))
+		if isBoundLost {
+			knownbug.ExpectFailure(t, "lost-bound-hides-old-manifest", "without the committed entry", s.takeViolation())
+		} else {
+			s.requireCode(read, record.CodeDataCorrupt)
+		}
+	}
+}
+
+func TestMapRolledBackToNewestCopyIsNoticed(t *testing.T) {
+	t.Parallel()
+	settings := NewSettings(3)
+	settings.ClusterVersion = clusterversion.V3
+	s := startScenario(t, settings)
+	s.RunFor(FailoverDeadline)
+	copied := s.GetMap()
+	copies := s.matchRequests(Drop, func(request *BucketRequest) bool {
+		return request.Method == MethodPut && strings.HasPrefix(request.Key, clustermap.CopyKeyPrefix)
+	})
+	s.FinalizeUpgrade()
+	s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion == clusterversion.Newest })
+	s.crashAllNodes()
+	copies.Remove()
+
+	s.SetObject(clustermap.Key, s.GetObject(clustermap.GetCopyKey(copied)))
+	s.checker.current = copied
+	s.restartFromBucket()
+	var err error
+	write := s.Execute(s.newPut("key", "value"))
+	s.RunFor(damageReportDeadline)
+	if version := s.GetMap().ClusterVersion; write.IsOK() && version != clusterversion.Newest &&
+		!s.isReported(clustermap.Key) {
+		err = fmt.Errorf("the finalized cluster serves with the earlier version %d, and reports no damage", version)
+	}
+	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "serves with the earlier version", err)
+}
+
+func TestLostTableBesideOrphanStopsNoWrite(t *testing.T) {
+	runScenario(t, newDamageSettings(), func(s *scenario) {
+		s.putAndWaitForTrim("first", "stored")
+		lostKey := s.ListKeys(table.GetKeyPrefix(0))[0]
+		swaps := s.matchRequests(Drop, isManifestPut)
+		s.put("second", "stored")
+		s.waitUntil("a table without its manifest", swaps.hasMatched)
+		s.crashAllNodes()
+		swaps.Remove()
+		s.RemoveObject(lostKey)
+		s.restartFromBucket()
+		s.RunFor(time.Minute)
+		var err error
+		if write := s.Execute(s.NewPut("another account", "key", "value")); !write.IsOK() {
+			err = write.Failure
+		}
+		knownbug.ExpectFailure(s.t, "lost-table-beside-orphan", "it may be an old version", err)
+		s.RestoreObjects()
+		s.RunFor(bucket.RepairCheckInterval)
+	})
+}

@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
+)
+
+// createStoppedCopies returns two cleanly stopped clusters with equal buckets, by running one seed twice.
+func createStoppedCopies(t *testing.T, version clusterversion.Version) (original, copied *scenario) {
+	t.Helper()
+	settings := NewSettings(3)
+	settings.ClusterVersion, settings.Storage.HistoryRetention = version, 24*time.Hour
+	original, copied = startScenario(t, settings), startScenario(t, settings)
+	for _, s := range []*scenario{original, copied} {
+		for _, p := range s.processes {
+			p.Stop()
+		}
+		for _, p := range s.processes {
+			s.waitUntil("a clean stop", p.IsEnded)
+		}
+	}
+	copied.require(maps.EqualFunc(original.SnapshotBucket(), copied.SnapshotBucket(), bytes.Equal), "equal buckets")
+	return original, copied
+}
+
+func (s *scenario) offsetClocks(offset time.Duration) {
+	for _, n := range s.Nodes {
+		n.ClockOffset = offset
+	}
+}
+
+// putWithNodeClock takes the request ID from the nodes' clock, and not from the right one.
+func (s *scenario) putWithNodeClock(key, value string) record.Position {
+	s.t.Helper()
+	header := record.WriteHeader{ID: s.newRequestID(-s.Nodes[0].ClockOffset), Account: []byte(scenarioAccount)}
+	put := record.Operation{Collection: []byte(defaultCollection), Key: []byte(key), Value: []byte(value)}
+	return s.requireAcknowledged(s.Execute(s.NewWrite(header, put)), key, value)
+}
+
+func TestStartOnEarlierCopyWithSlowClocksRaisesRevisions(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{0, -time.Hour} {
+		original, copied := createStoppedCopies(t, clusterversion.Newest)
+		original.restartFromBucket()
+		discarded := original.put("key", "discarded")
+
+		copied.RunFor(time.Minute)
+		copied.offsetClocks(offset)
+		copied.restartFromBucket()
+		var err error
+		if revision := copied.putWithNodeClock("key", "new"); !revision.IsAfter(discarded) {
+			err = fmt.Errorf("revision %v is not above %v", revision, discarded)
+		}
+		if offset < 0 {
+			knownbug.ExpectFailure(t, "bucket-copy-with-wrong-clocks", "is not above", err)
+		} else if err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// consumeChanges waits for a flush, and moves cursor past the changes that it returns.
+func (s *scenario) consumeChanges(cursor *change.Cursor) (section change.Section) {
+	s.t.Helper()
+	s.RunFor(logstream.FlushDeadline)
+	request, call := cursor.NewRequest(s.listShards()), newCall(wire.FrameChanges)
+	request.Wait = time.Second
+	call.payload = change.AppendRequest(call.payload, request)
+	call = s.Wait(s.Send(s.GetOwner(0), call))
+	reply, err := change.ParseReply(call.Body)
+	s.require(call.IsOK() && err == nil, "changes, but got the failure %v and the error %v", call.Failure, err)
+	cursor.RecordTime(reply.NowUs)
+	for _, section = range reply.Sections {
+		cursor.Consume(&section, len(section.Items))
+	}
+	return section
+}
+
+func TestCursorBeyondUnfinalizedCopyExpires(t *testing.T) {
+	t.Parallel()
+	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.V3} {
+		original, copied := createStoppedCopies(t, version)
+		original.restartFromBucket()
+		original.put("key", "discarded")
+		cursor, err := change.NewCursor(original.GetMap().ClusterID, 1, 0, 1, 0)
+		original.require(err == nil && original.consumeChanges(cursor).Failure == nil, "a cursor for the present")
+
+		copied.RunFor(time.Minute)
+		copied.restartFromBucket()
+		copied.put("key", "at a reused index")
+		copied.put("key", "beyond the cursor")
+		section := copied.consumeChanges(cursor)
+		if version > clusterversion.V2 {
+			copied.require(section.Failure != nil && section.Failure.Code == record.CodeCursorExpired,
+				"cursor_expired, but got %+v", section)
+			continue
+		}
+		if section.Failure == nil && len(section.Items) == 1 && section.Items[0].LossEpoch == 0 {
+			err = fmt.Errorf("the cursor silently skips the write before %v", section.Items[0].Revision)
+		}
+		knownbug.ExpectFailure(t, "unfinalized-copy-skips-changes", "silently skips", err)
+	}
+}
+
+func TestPastStateOutlastsFailoverWithClocksSetBack(t *testing.T) {
+	t.Parallel()
+	settings := NewSettings(3)
+	settings.Storage.HistoryRetention = 24 * time.Hour
+	s := startScenario(t, settings)
+	s.RunFor(30 * time.Second)
+	query := record.Query{
+		Kind: record.QueryExport, Account: []byte(scenarioAccount), Limit: 10,
+		AtUs: originMs*1000 + s.Now().Microseconds(),
+	}
+	s.requireValue(s.Execute(s.NewQuery(query)), "flushed")
+
+	s.offsetClocks(-20 * time.Second)
+	s.owner.Crash()
+	s.RunFor(5 * time.Second)
+	s.putWithNodeClock("initial", "later")
+	s.offsetClocks(0)
+	s.RunFor(5 * time.Second)
+	export := s.Execute(s.NewQuery(query))
+	s.require(len(export.GetRows()) == 1, "one row, but got the failure %v", export.Failure)
+	var err error
+	if value := export.GetRows()[0].Value; string(value) != "flushed" {
+		err = fmt.Errorf("the second export of one time has the value %q", value)
+	}
+	knownbug.ExpectFailure(t, "clocks-set-back-change-past", `has the value "later"`, err)
+}
