@@ -9,7 +9,7 @@ before that owner's first flush. After the restart the record had the rejected v
 
 **Fix.** A new owner holds `condition_failed` until its start entry is durable. From then on every recovery supersedes the abandoned entries.
 
-**Cost.** After a takeover, a failed condition and the shard's replies behind it wait for one flush: 0.1 s and a PUT.
+**Cost.** After a takeover, a failed condition waits for one flush: 0.1 s and a PUT.
 
 **Not a bug.** The tester also saw a request ID return one revision before the loss and another after it. That acknowledgement was lost, as P1 permits and the loss report says. The earlier attempt, whose
 outcome was unknown, survived, so the write still applies once.

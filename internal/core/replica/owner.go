@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -44,6 +45,8 @@ type owner struct {
 	// awaitedRound is the last confirmation round that a reply waits for.
 	awaitedRound, confirmedRound uint64
 	waiters                      limiter.FIFO[waiter]
+	// heldRejections are committed, and have left waiters so that they delay no other reply. See awaitsDurableStart.
+	heldRejections limiter.FIFO[waiter]
 
 	// isDirty and isWatched say that the transmitter lists this owner.
 	isDirty, isWatched bool
@@ -134,18 +137,22 @@ func (o *owner) end() {
 	h.flusher.unflushedBytes -= o.log.CountBytesAfter(o.durable.Index)
 	h.memory.unindexedBytes -= o.log.CountBytesAfter(o.appliedIndex)
 	h.memory.trimLog(o.shard, o.checkpoint.Position.Index)
-	for ; o.waiters.Peek() != nil; o.popWaiter() {
-		h.responder.abandon(o, o.waiters.Peek())
+	o.abandonWaiters(math.MaxInt64)
+}
+
+// abandonWaiters answers the requests that began to wait before limit.
+func (o *owner) abandonWaiters(limit time.Duration) {
+	for _, queue := range [...]*limiter.FIFO[waiter]{&o.heldRejections, &o.waiters} {
+		for ; queue.Peek() != nil && queue.Peek().createdAt < limit; o.popWaiter(queue) {
+			o.host.responder.abandon(o, queue.Peek())
+		}
 	}
 }
 
 func (o *owner) tick() {
 	o.load.Tick(o.getNow())
 	o.probeRecipients()
-	for w := o.waiters.Peek(); w != nil && o.getNow()-w.createdAt > waiterTimeout; w = o.waiters.Peek() {
-		o.host.responder.abandon(o, w)
-		o.popWaiter()
-	}
+	o.abandonWaiters(o.getNow() - waiterTimeout)
 	if len(o.host.current.Shards[o.id].Configs) > maxKeptConfigCount {
 		o.store.RequestCheckpoint(o.startIndex)
 	}
@@ -206,18 +213,23 @@ func (o *owner) advanceCommit() {
 	o.releaseWaiters()
 }
 
-func (o *owner) popWaiter() {
-	w := o.waiters.Peek()
+func (o *owner) popWaiter(queue *limiter.FIFO[waiter]) {
+	w := queue.Peek()
 	o.load.Release(w.grant, o.getNow()-w.createdAt)
-	o.waiters.Pop()
+	queue.Pop()
 }
 
 // releaseWaiters sends the replies that are committed and confirmed.
 func (o *owner) releaseWaiters() {
 	for w := o.waiters.Peek(); w != nil && w.index <= o.commitIndex &&
-		w.round <= o.confirmedRound && !o.awaitsDurableStart(w); w = o.waiters.Peek() {
+		w.round <= o.confirmedRound; w = o.waiters.Peek() {
+		if o.awaitsDurableStart(w) {
+			o.heldRejections.Push(*w)
+			o.waiters.Pop()
+			continue
+		}
 		o.host.responder.complete(w)
-		o.popWaiter()
+		o.popWaiter(&o.waiters)
 	}
 	if o.commitIndex < o.log.End().Index || o.confirmedRound < o.awaitedRound {
 		o.host.transmitter.watch(o)
@@ -243,7 +255,9 @@ func (o *owner) advanceDurable() {
 		o.store.SetDurable(o.durable)
 	}
 	o.announceProgress()
-	o.releaseWaiters()
+	for ; o.heldRejections.Peek() != nil; o.popWaiter(&o.heldRejections) {
+		o.host.responder.complete(o.heldRejections.Peek())
+	}
 }
 
 func (o *owner) raiseDurable(durable record.Position) {

@@ -22,7 +22,11 @@ func TestScenarioRejectedWriteDoesNotReturnAfterLoss(t *testing.T) {
 		s.waitForFlush(s.owner)
 		s.waitForEpochStart(2)
 		s.require(s.Wait(s.Send(s.GetOwner(0), s.newPut("key", "second"))).IsOK(), "the second write to succeed")
-		retry := s.Wait(s.Send(s.GetOwner(0), new(*create)))
+		retry := s.Send(s.GetOwner(0), new(*create))
+		s.RunFor(settleTime)
+		s.requireValue(s.Wait(s.Send(s.GetOwner(0), s.newGet("key"))), "second")
+		s.require(!retry.IsDone, "the read to pass the held rejection")
+		s.Wait(retry)
 		for _, n := range s.Nodes {
 			n.Restart()
 		}
