@@ -165,7 +165,10 @@ func (l *Link) handleFrame(frameType wire.FrameType, payload []byte) (err error)
 		number, err = wire.ParseNumberFrame(payload)
 		l.dispatcher.handleAnnouncement(l, number)
 	case wire.FrameRouteUpdate:
-		return l.dispatcher.handleRouteUpdate(l, payload)
+		// Without routes, it follows a subscription whose reply came too late, and the search goes on.
+		if l.dispatcher.hasRoutes() {
+			return l.dispatcher.handleRouteUpdate(l, payload)
+		}
 	default:
 		return fmt.Errorf("frame type %d is unexpected", frameType)
 	}
