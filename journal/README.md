@@ -1,6 +1,6 @@
 # Journal
 
-One file for each key decision: the problem, the options tried with their numbers, and the wrong guesses. Today's behaviour and
+One file for each key decision or bug: the problem, the options tried with their numbers, and the wrong guesses. Today's behaviour and
 figures are in [docs/](../docs).
 
 | Area | Entries |
@@ -13,3 +13,173 @@ figures are in [docs/](../docs).
 | Storage | [memtable](memtable.md), [table format](table-format.md), [compaction](compaction-policy.md), [heads](heads.md), [keys apart from values](keys-and-values.md), [the disk cache](disk-cache.md), [small disks](small-disks.md), [read latency](read-latency.md), [manifest validation](manifest-validation.md), [verify](verify.md), [bounded reads](bounded-reads.md), [history](history.md), [absent objects](absent-objects.md), [erasure](erasure-invariants.md) and [its confirmation](erasure-confirmation.md), [its deadline](erasure-deadline.md), [the packages of storage](storage-packages.md), [storage targets](storage-targets.md), [the CPU of storage](storage-cpu.md), [bucket requests](bucket-scheduler.md), [the S3 stand-in](bucket-server.md) |
 | Interfaces | [client retries](client-retries.md), [the TypeScript client](typescript-client.md), [the change stream](change-stream.md), [gaps in a consumer](stream-gaps.md), [rollback and backfill](repair-tools.md), [HTTP](http-api.md), [the speed of each interface](interfaces.md), [import](import.md), [the dev cluster](dev-cluster.md), [credentials](credentials.md), [metrics and logs](visibility.md), [health](health.md), [steady status and the proxy](steady-status.md), [backup](backup.md) |
 | Verification | [simulation](simulation.md), [mutation testing](mutation-testing.md), [the black-box checker](black-box-checker.md), [one harness](one-harness.md), [strict checks](strict-checks.md), the [first](review.md), [second](second-review.md) and [third](third-review.md) design review, [the promise check](promise-check.md) and [its tools](promise-check-tools.md), [the tests of each promise](promise-tests.md), [tests under stalls](tests-under-stalls.md) |
+
+## Bugs
+
+Each says who found the bug, how it showed, its cause, the fix with its cost, and the test. The README lists the [open ones](../README.md#known-issues).
+
+- [account-deletions-exceed-memory](account-deletions-exceed-memory.md)
+- [account-list-drops-bom](account-list-drops-bom.md)
+- [account-lists-exceed-memory](account-lists-exceed-memory.md)
+- [acknowledge-through](acknowledge-through.md)
+- [audit-test-cuts-power-early](audit-test-cuts-power-early.md)
+- [backup-forgets-after-loss-report](backup-forgets-after-loss-report.md)
+- [backup-goes-backward](backup-goes-backward.md)
+- [backup-reused-keys](backup-reused-keys.md)
+- [backup-reuses-damaged-object](backup-reuses-damaged-object.md)
+- [backup-trusts-old-map](backup-trusts-old-map.md)
+- [bad-segment-keeps-later-ones](bad-segment-keeps-later-ones.md)
+- [blank-account-name-skipped](blank-account-name-skipped.md)
+- [blocked-inbound-port](blocked-inbound-port.md)
+- [bucket-copy-epochs-go-back](bucket-copy-epochs-go-back.md)
+- [bucket-copy-with-wrong-clocks](bucket-copy-with-wrong-clocks.md)
+- [bucket-fault-without-eviction](bucket-fault-without-eviction.md)
+- [busy-slow-owner-stays](busy-slow-owner-stays.md)
+- [catch-up-after-loss](catch-up-after-loss.md)
+- [change-consumer-slow-link](change-consumer-slow-link.md)
+- [change-polls-exceed-memory](change-polls-exceed-memory.md)
+- [clean-stop-cuts-requests](clean-stop-cuts-requests.md)
+- [client-keeps-old-routes](client-keeps-old-routes.md)
+- [clocks-set-back-change-past](clocks-set-back-change-past.md)
+- [cold-reads-block-warm-read](cold-reads-block-warm-read.md)
+- [cold-reads-starve-local-page](cold-reads-starve-local-page.md)
+- [cold-start-refuses-reads](cold-start-refuses-reads.md)
+- [commands-ignore-signals](commands-ignore-signals.md)
+- [commit-time-before-request](commit-time-before-request.md)
+- [conditional-batch-refused-forever](conditional-batch-refused-forever.md)
+- [continual-erasures-starve-merges](continual-erasures-starve-merges.md)
+- [copy-nodes-keep-running](copy-nodes-keep-running.md)
+- [corrupt-shard-stops-other-checkpoints](corrupt-shard-stops-other-checkpoints.md)
+- [credentials-file-never-reread](credentials-file-never-reread.md)
+- [cursor-partition-count](cursor-partition-count.md)
+- [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
+- [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
+- [drain-silently-dropped](drain-silently-dropped.md)
+- [drained-node-returns-to-status](drained-node-returns-to-status.md)
+- [drains-leave-two-replicas](drains-leave-two-replicas.md)
+- [dropped-declaration-ends-node](dropped-declaration-ends-node.md)
+- [duplicate-id-ends-running-node](duplicate-id-ends-running-node.md)
+- [earlier-backup-wins](earlier-backup-wins.md)
+- [empty-delete-reply-counts-as-erased](empty-delete-reply-counts-as-erased.md)
+- [empty-ranges-exceed-memory](empty-ranges-exceed-memory.md)
+- [erased-bytes-return](erased-bytes-return.md)
+- [erasure-overdue-with-long-history](erasure-overdue-with-long-history.md)
+- [export-all-stops-at-corrupt-shard](export-all-stops-at-corrupt-shard.md)
+- [export-false-loss](export-false-loss.md)
+- [export-keeps-erased-tables](export-keeps-erased-tables.md)
+- [exports-evicted-by-double-count](exports-evicted-by-double-count.md)
+- [exports-postpone-is-erased](exports-postpone-is-erased.md)
+- [first-poll-skips-writes](first-poll-skips-writes.md)
+- [folder-marker](folder-marker.md)
+- [follow-hangs-after-restart](follow-hangs-after-restart.md)
+- [full-buffers-deadlock](full-buffers-deadlock.md)
+- [future-time-omits-writes](future-time-omits-writes.md)
+- [half-without-bucket-not-evicted](half-without-bucket-not-evicted.md)
+- [has-more-false-before-deletion](has-more-false-before-deletion.md)
+- [heads-rewrite-invalid-manifest](heads-rewrite-invalid-manifest.md)
+- [history-manifests-exceed-memory](history-manifests-exceed-memory.md)
+- [history-read-refuses-all-writes](history-read-refuses-all-writes.md)
+- [hot-shard-merges-stop-writes](hot-shard-merges-stop-writes.md)
+- [idle-controller-without-bucket](idle-controller-without-bucket.md)
+- [idle-tls-clients-exceed-memory](idle-tls-clients-exceed-memory.md)
+- [import-interrupt-late-write](import-interrupt-late-write.md)
+- [import-rate](import-rate.md)
+- [import-revives-deleted-account](import-revives-deleted-account.md)
+- [is-erased-never-ends](is-erased-never-ends.md)
+- [keep-going-long-line](keep-going-long-line.md)
+- [killed-consumer-torn-line](killed-consumer-torn-line.md)
+- [large-reply-starves](large-reply-starves.md)
+- [late-table-outlives-erasure](late-table-outlives-erasure.md)
+- [light-account-not-retried](light-account-not-retried.md)
+- [list-restarts](list-restarts.md)
+- [longest-reads](longest-reads.md)
+- [longest-retention-rewrites-manifests](longest-retention-rewrites-manifests.md)
+- [loss-reports-break-status](loss-reports-break-status.md)
+- [lost-bound-hides-old-manifest](lost-bound-hides-old-manifest.md)
+- [lost-deletion-reported-erased](lost-deletion-reported-erased.md)
+- [lost-last-segment](lost-last-segment.md)
+- [lost-table-beside-orphan](lost-table-beside-orphan.md)
+- [manifest-copy-not-stored-again](manifest-copy-not-stored-again.md)
+- [many-reads-exceed-timeout](many-reads-exceed-timeout.md)
+- [many-reads-fail-together](many-reads-fail-together.md)
+- [many-shards-restart-exceeds-memory](many-shards-restart-exceeds-memory.md)
+- [map-rolled-back-to-copy](map-rolled-back-to-copy.md)
+- [merge-output-explodes](merge-output-explodes.md)
+- [merge-over-table-limit](merge-over-table-limit.md)
+- [migration-rollout-loses-edits](migration-rollout-loses-edits.md)
+- [old-backup-stale-catalog-copy](old-backup-stale-catalog-copy.md)
+- [old-client-empty-changes](old-client-empty-changes.md)
+- [overloaded-small-nodes-refuse-all](overloaded-small-nodes-refuse-all.md)
+- [partition-without-majority](partition-without-majority.md)
+- [past-read-copies-memtable](past-read-copies-memtable.md)
+- [past-read-never-ends](past-read-never-ends.md)
+- [paused-page-says-safe](paused-page-says-safe.md)
+- [paused-replicas-declared-dead](paused-replicas-declared-dead.md)
+- [peer-buffers-not-reserved](peer-buffers-not-reserved.md)
+- [periodic-consumer-starves](periodic-consumer-starves.md)
+- [ping-restarts-reply-timer](ping-restarts-reply-timer.md)
+- [planted-faults](planted-faults.md)
+- [proxy-drops-misspelt-condition](proxy-drops-misspelt-condition.md)
+- [proxy-refused-write-applies-later](proxy-refused-write-applies-later.md)
+- [proxy-refuses-applied-write](proxy-refuses-applied-write.md)
+- [proxy-rejects-dotted-name](proxy-rejects-dotted-name.md)
+- [read-fails-after-merges](read-fails-after-merges.md)
+- [read-token-reports-failures](read-token-reports-failures.md)
+- [read-waits-behind-equal-reads](read-waits-behind-equal-reads.md)
+- [reads-after-refusal](reads-after-refusal.md)
+- [ready-while-node-lacks-bucket](ready-while-node-lacks-bucket.md)
+- [rejected-write-returns-after-loss](rejected-write-returns-after-loss.md)
+- [rejection-blocks-shard](rejection-blocks-shard.md)
+- [reload-accepts-damaged-ca](reload-accepts-damaged-ca.md)
+- [repeated-poll-blocks-others](repeated-poll-blocks-others.md)
+- [restart-drops-upgraded-history](restart-drops-upgraded-history.md)
+- [restore-deletes-nested-cluster](restore-deletes-nested-cluster.md)
+- [restore-exceeds-small-nodes](restore-exceeds-small-nodes.md)
+- [restore-resumes-other-backup](restore-resumes-other-backup.md)
+- [restores-reuse-revisions](restores-reuse-revisions.md)
+- [resumed-node-rejects-new-id](resumed-node-rejects-new-id.md)
+- [revoked-token-open-http-requests](revoked-token-open-http-requests.md)
+- [rollback-all-ignores-timeout](rollback-all-ignores-timeout.md)
+- [rollback-cannot-resume](rollback-cannot-resume.md)
+- [rollback-exceeds-memory](rollback-exceeds-memory.md)
+- [rollback-not-atomic](rollback-not-atomic.md)
+- [rollback-succeeds-after-loss](rollback-succeeds-after-loss.md)
+- [rollback-undoes-later-write](rollback-undoes-later-write.md)
+- [route-update-before-routes](route-update-before-routes.md)
+- [running-nodes-shown-silent](running-nodes-shown-silent.md)
+- [saturated-rolling-kills](saturated-rolling-kills.md)
+- [silent-replicas-block-shard](silent-replicas-block-shard.md)
+- [single-rack](single-rack.md)
+- [slow-bucket-link-recovery-never-ends](slow-bucket-link-recovery-never-ends.md)
+- [slow-connection-never-hedged](slow-connection-never-hedged.md)
+- [slow-consumer-blocks-others](slow-consumer-blocks-others.md)
+- [slow-link-backup-copies-nothing](slow-link-backup-copies-nothing.md)
+- [slow-link-write-never-ends](slow-link-write-never-ends.md)
+- [slow-puts-three-restarts](slow-puts-three-restarts.md)
+- [small-node-failover-in-flood](small-node-failover-in-flood.md)
+- [snapshot-resume-fails](snapshot-resume-fails.md)
+- [social-long-follower](social-long-follower.md)
+- [stale-owner-says-caught-up](stale-owner-says-caught-up.md)
+- [stalled-cache-disk-blocks-exit](stalled-cache-disk-blocks-exit.md)
+- [stalled-cache-disk-blocks-reads](stalled-cache-disk-blocks-reads.md)
+- [stalled-consumer-repeats-page](stalled-consumer-repeats-page.md)
+- [stalled-upload-runs-body](stalled-upload-runs-body.md)
+- [status-flaps-with-bucket](status-flaps-with-bucket.md)
+- [stored-answers-outlive-erasure](stored-answers-outlive-erasure.md)
+- [superseded-restore-deletes](superseded-restore-deletes.md)
+- [truncated-frames-block-gateway](truncated-frames-block-gateway.md)
+- [ts-export-aliased-cursor](ts-export-aliased-cursor.md)
+- [ts-false-cursor-expired](ts-false-cursor-expired.md)
+- [ts-follow-outage](ts-follow-outage.md)
+- [ts-rollback-before-history](ts-rollback-before-history.md)
+- [ts-tls-node-name](ts-tls-node-name.md)
+- [ts-write-ignores-options](ts-write-ignores-options.md)
+- [two-stalled-frames-block-gateway](two-stalled-frames-block-gateway.md)
+- [unfinalized-copy-skips-changes](unfinalized-copy-skips-changes.md)
+- [unreachable-new-nodes-evict-cluster](unreachable-new-nodes-evict-cluster.md)
+- [verify-misses-objects](verify-misses-objects.md)
+- [waiting-body-gets-400](waiting-body-gets-400.md)
+- [witness-clean-stop-drops-write](witness-clean-stop-drops-write.md)
+- [write-burst-stops-flushes](write-burst-stops-flushes.md)
+- [wrong-advertise](wrong-advertise.md)
+- [young-cursor-expires](young-cursor-expires.md)
