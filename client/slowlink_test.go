@@ -15,6 +15,14 @@ import (
 // dialSlowLink connects through a proxy that forwards 20 KiB of requests a second. Its socket buffers the rest, so the
 // client cannot see the progress.
 func dialSlowLink(_ context.Context, network, address string) (net.Conn, error) {
+	return dialProxy(network, address, func(target io.Writer, data []byte) {
+		_, _ = target.Write(data)
+		time.Sleep(50 * time.Millisecond)
+	})
+}
+
+// dialProxy connects through a proxy that passes the client's bytes to forward, up to 1 KiB at a time.
+func dialProxy(network, address string, forward func(target io.Writer, data []byte)) (net.Conn, error) {
 	listener, err := net.Listen(network, "127.0.0.1:0")
 	if err != nil {
 		return nil, err
@@ -32,12 +40,12 @@ func dialSlowLink(_ context.Context, network, address string) (net.Conn, error) 
 		}
 		defer target.Close()
 		go func() { _, _ = io.Copy(source, target) }()
-		for buffer := make([]byte, 1<<10); ; time.Sleep(50 * time.Millisecond) {
+		for buffer := make([]byte, 1<<10); ; {
 			sizeBytes, err := source.Read(buffer)
 			if err != nil {
 				return
 			}
-			_, _ = target.Write(buffer[:sizeBytes])
+			forward(target, buffer[:sizeBytes])
 		}
 	}()
 	return net.Dial(network, listener.Addr().String())

@@ -21,3 +21,4 @@ probes succeed, and not within 9 s of an outage of its own. With 4 s, a node who
 
 **Tests.** `TestScenarioOwnerWithBucketFaultIsEvicted`, `TestScenarioHalfOfNodesWithoutBucketAreEvicted` and
 `TestScenarioFaultOfWholeBucketEvictsNobody` in `internal/testing/sim`.
+`TestShardLeavesMajorityWithoutBucket` shows what remains, and is expected to fail.

@@ -26,3 +26,5 @@ them could save those, which is the default. A process that was started without 
 
 **Tests.** `TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult` and `TestScenarioProcessWithoutLeaseIsNotDeclaredDead` in
 `internal/testing/sim`. The simulator's check of P2 now exempts only an operator's declarations.
+`TestWriteOfPausedReplicasOutlivesTheirDeclaration` shows the remaining loss, and `TestFalselyDeclaredOwnerServesNoStaleRead` the stale read
+after an operator's false declaration. Both are expected to fail.

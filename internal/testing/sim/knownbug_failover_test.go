@@ -55,7 +55,7 @@ func TestBusyOwnerWithSlowLinksIsReplaced(t *testing.T) {
 		startBusyShard(c, slowShard)
 		var err error
 		if !c.RunUntil(FailoverDeadline, func() bool { return c.GetOwner(slowShard) != owner }) {
-			err = fmt.Errorf("%v is still the owner after %v, and a write gives %v",
+			err = fmt.Errorf("%v is still the owner after %v, and a write gives %w",
 				owner, FailoverDeadline, c.Wait(c.Send(owner, c.newProbe(slowShard))).Failure)
 		}
 		if writesPerSecond > 1000 {
@@ -79,4 +79,49 @@ func findShardsWithOnlyOwnerInCommon(t *testing.T, c *Cluster) (_, _ record.Shar
 	}
 	t.Fatal("no two shards of one owner have disjoint followers")
 	return 0, 0
+}
+
+func TestShardLeavesMajorityWithoutBucket(t *testing.T) {
+	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+		s.injectBucketFault(bucketFaults["PUTs fail"], s.owner, s.first, s.second, s.spares[0], s.spares[1])
+		// All five are stalled before the first can be evicted.
+		s.After(FailoverDeadline, s.injectBucketFault(bucketFaults["PUTs fail"], s.processes...).Remove)
+		s.put("key", "value")
+		s.RunFor(stepTimeout)
+		var err error
+		if write := s.Execute(s.newPut("later", "value")); !write.IsOK() && s.GetOwner(0) == s.owner {
+			err = fmt.Errorf("the owner stays, and replies %w", write.Failure)
+		}
+		knownbug.ExpectFailure(s.t, "bucket-fault-without-eviction", "the owner stays", err)
+	})
+}
+
+func TestWriteOfPausedReplicasOutlivesTheirDeclaration(t *testing.T) {
+	runScenario(t, newDeclarationSettings(), func(s *scenario) {
+		s.matchFlushes(Drop, s.owner, s.first, s.second)
+		s.require(s.Execute(s.newPut("key", "unflushed")).IsOK(), "an acknowledgement")
+		for _, p := range []*Process{s.owner, s.first, s.second} {
+			p.Pause()
+		}
+		s.waitUntil("a loss report", func() bool { return len(s.GetMap().LossReports) > 0 })
+		var err error
+		if read := s.Execute(s.newGet("key")); !read.IsOK() {
+			err = read.Failure
+		}
+		knownbug.ExpectFailure(s.t, "paused-replicas-declared-dead", "not_found", err)
+	})
+}
+
+func TestFalselyDeclaredOwnerServesNoStaleRead(t *testing.T) {
+	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+		s.declarePairFalsely()
+		s.waitForEpochStart(2)
+		s.putAt(s.GetOwner(0), "key", "new")
+		var err error
+		read := s.Wait(s.Send(s.owner, s.newGet("key")))
+		if read.Failure != nil && read.Failure.Code == record.CodeNotFound {
+			err = read.Failure
+		}
+		knownbug.ExpectFailure(s.t, "paused-replicas-declared-dead", "not_found", err)
+	})
 }
