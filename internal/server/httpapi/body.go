@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -57,6 +58,7 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	if err := share.acquire(x, reservedBytes, head); err != nil {
 		return err
 	}
+	x.upload.heldBudget, x.upload.shareDeadline = share.source, time.Now().Add(x.upload.timeout)
 	body := bytes.NewBuffer(append(make([]byte, 0, max(declaredBytes, 0)+bytes.MinRead), head...))
 	if _, err := body.ReadFrom(io.LimitReader(&x.upload, maxBytes+1-int64(len(head)))); err != nil {
 		return newBodyError(err)

@@ -44,6 +44,9 @@ type bodyBudget struct {
 
 func newBodyBudget(size int64) bodyBudget { return bodyBudget{newBudget(size), newBudget(size / 2)} }
 
+// hasWaiters relies on the semaphore, which refuses even a size of 0 while its queue is not empty.
+func (b *bodyBudget) hasWaiters() bool { return !b.TryAcquire(0) || !b.lookupBudget.TryAcquire(0) }
+
 // limits bound the memory of requests. Each kind has its own budget, so that slow clients of one
 // kind leave the others working.
 type limits struct {

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -28,6 +29,10 @@ type upload struct {
 	// waits between two reads therefore do not count.
 	timeout, blockedTime time.Duration
 	readBytes            int
+	// heldBudget, unless nil, is the budget of which the body has a share. After shareDeadline, the upload fails
+	// if another request waits for that budget.
+	heldBudget    *bodyBudget
+	shareDeadline time.Time
 	// err ends all reading. It is io.EOF after a complete body.
 	err error
 }
@@ -52,6 +57,12 @@ func (u *upload) Read(buffer []byte) (count int, _ error) {
 		return 0, u.err
 	}
 	startTime := time.Now()
+	if u.heldBudget != nil && startTime.After(u.shareDeadline) && u.heldBudget.hasWaiters() {
+		// u.err stays nil, so that discardRest can read the rest, which needs no share.
+		u.heldBudget = nil
+		return 0, fmt.Errorf("incomplete after %v, and other requests wait for its memory: %w",
+			u.timeout, os.ErrDeadlineExceeded)
+	}
 	// This fails only on a connection that is lost already. net/http clears the deadline at the body's end.
 	_ = http.NewResponseController(u.writer).SetReadDeadline(startTime.Add(u.timeout - u.blockedTime))
 	count, u.err = u.body.Read(buffer)
