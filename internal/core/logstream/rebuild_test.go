@@ -94,3 +94,17 @@ func TestRebuiltHeaderOmitsNoFragment(t *testing.T) {
 		})
 	}
 }
+
+func TestDamagedLastHeaderHidesNoLostSegment(t *testing.T) {
+	f, key := newFixture(t), getSlotKey(testStreamID, 1)
+	f.flush(0, 1, 2, 2, 0)
+	f.damage(key, func([]byte) []byte { return nil })
+	f.damage(getSlotKey(testStreamID, 4), func(data []byte) []byte {
+		data[getHeaderBytes(data)-1] ^= 1
+		return data
+	})
+	contents := f.mustRead(true)
+	f.expectSlots(0, 2, 3, 4, 5)
+	f.expectIndexes(contents, 2, 1, 2)
+	f.expectCorruption(contents.Logs[1].Damage, key)
+}

@@ -186,29 +186,28 @@ func (s Stream) readSeal(ctx context.Context, found *layout) error {
 
 // countProvenSlots returns the length of the prefix that the objects after the slot gap prove to have been written.
 func (s Stream) countProvenSlots(ctx context.Context, objects []bucket.ObjectInfo, gap Sequence) (Sequence, error) {
-	var lastSegment, lastSeal Sequence
-	for _, object := range objects {
-		if _, sequence, isSlot := ParseSlotKey(object.Key); isSlot && IsSeal(int(object.SizeBytes)) {
-			lastSeal = sequence
-		} else if isSlot {
-			lastSegment = sequence
+	var segments []Sequence
+	for _, object := range slices.Backward(objects) {
+		switch _, sequence, isSlot := ParseSlotKey(object.Key); {
+		case !isSlot || sequence <= gap:
+		case IsSeal(int(object.SizeBytes)):
+			// A seal takes the first free slot.
+			return sequence, nil
+		default:
+			segments = append(segments, sequence)
 		}
 	}
-	// A seal takes the first free slot.
-	if lastSeal > gap {
-		return lastSeal, nil
+	// The last intact header proves the most.
+	for _, sequence := range segments {
+		segment, err := s.readHeader(ctx, sequence)
+		if err == nil {
+			return segment.FlushedCount, nil
+		}
+		if !record.IsCorruption(err) {
+			return 0, err
+		}
 	}
-	if lastSegment <= gap {
-		return 0, nil
-	}
-	segment, err := s.readHeader(ctx, lastSegment)
-	switch {
-	case record.IsCorruption(err):
-		return 0, nil
-	case err != nil:
-		return 0, err
-	}
-	return segment.FlushedCount, nil
+	return 0, nil
 }
 
 // seal ends the stream at its first free slot. A writer that is still alive fails its PUT there,
