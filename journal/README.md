@@ -39,6 +39,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [change-consumer-slow-link](change-consumer-slow-link.md)
 - [change-polls-exceed-memory](change-polls-exceed-memory.md)
 - [clean-stop-cuts-requests](clean-stop-cuts-requests.md)
+- [client-frames-lack-checksum](client-frames-lack-checksum.md)
 - [client-keeps-old-routes](client-keeps-old-routes.md)
 - [clocks-set-back-change-past](clocks-set-back-change-past.md)
 - [cold-reads-block-warm-read](cold-reads-block-warm-read.md)
@@ -52,6 +53,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [corrupt-shard-stops-other-checkpoints](corrupt-shard-stops-other-checkpoints.md)
 - [credentials-file-never-reread](credentials-file-never-reread.md)
 - [cursor-partition-count](cursor-partition-count.md)
+- [damaged-header-hides-lost-segment](damaged-header-hides-lost-segment.md)
 - [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
 - [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
 - [drain-silently-dropped](drain-silently-dropped.md)
@@ -63,6 +65,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [empty-delete-reply-counts-as-erased](empty-delete-reply-counts-as-erased.md)
 - [empty-ranges-exceed-memory](empty-ranges-exceed-memory.md)
 - [erased-bytes-return](erased-bytes-return.md)
+- [erasure-check-scans-new-data](erasure-check-scans-new-data.md)
 - [erasure-overdue-with-long-history](erasure-overdue-with-long-history.md)
 - [export-all-stops-at-corrupt-shard](export-all-stops-at-corrupt-shard.md)
 - [export-false-loss](export-false-loss.md)
@@ -88,6 +91,8 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [is-erased-never-ends](is-erased-never-ends.md)
 - [keep-going-long-line](keep-going-long-line.md)
 - [killed-consumer-torn-line](killed-consumer-torn-line.md)
+- [lagging-consumers-delay-live-consumer](lagging-consumers-delay-live-consumer.md)
+- [large-batch-blocks-conditions](large-batch-blocks-conditions.md)
 - [large-reply-starves](large-reply-starves.md)
 - [late-table-outlives-erasure](late-table-outlives-erasure.md)
 - [light-account-not-retried](light-account-not-retried.md)
@@ -102,6 +107,8 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [manifest-copy-not-stored-again](manifest-copy-not-stored-again.md)
 - [many-reads-exceed-timeout](many-reads-exceed-timeout.md)
 - [many-reads-fail-together](many-reads-fail-together.md)
+- [many-reads-fail-when-healthy](many-reads-fail-when-healthy.md)
+- [many-reads-halve-timeout](many-reads-halve-timeout.md)
 - [many-shards-restart-exceeds-memory](many-shards-restart-exceeds-memory.md)
 - [map-rolled-back-to-copy](map-rolled-back-to-copy.md)
 - [merge-output-explodes](merge-output-explodes.md)
@@ -109,6 +116,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [migration-rollout-loses-edits](migration-rollout-loses-edits.md)
 - [old-backup-stale-catalog-copy](old-backup-stale-catalog-copy.md)
 - [old-client-empty-changes](old-client-empty-changes.md)
+- [old-restore-repeat-fails](old-restore-repeat-fails.md)
 - [overloaded-small-nodes-refuse-all](overloaded-small-nodes-refuse-all.md)
 - [partition-without-majority](partition-without-majority.md)
 - [past-read-copies-memtable](past-read-copies-memtable.md)
@@ -156,13 +164,17 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [slow-link-backup-copies-nothing](slow-link-backup-copies-nothing.md)
 - [slow-link-write-never-ends](slow-link-write-never-ends.md)
 - [slow-puts-three-restarts](slow-puts-three-restarts.md)
+- [slow-upload-blocks-writes](slow-upload-blocks-writes.md)
 - [small-node-failover-in-flood](small-node-failover-in-flood.md)
 - [snapshot-resume-fails](snapshot-resume-fails.md)
 - [social-long-follower](social-long-follower.md)
+- [sparse-readyz-false-503](sparse-readyz-false-503.md)
 - [stale-owner-says-caught-up](stale-owner-says-caught-up.md)
 - [stalled-cache-disk-blocks-exit](stalled-cache-disk-blocks-exit.md)
 - [stalled-cache-disk-blocks-reads](stalled-cache-disk-blocks-reads.md)
 - [stalled-consumer-repeats-page](stalled-consumer-repeats-page.md)
+- [stalled-export-loses-snapshot](stalled-export-loses-snapshot.md)
+- [stalled-partition-blocks-time-checks](stalled-partition-blocks-time-checks.md)
 - [stalled-upload-runs-body](stalled-upload-runs-body.md)
 - [status-flaps-with-bucket](status-flaps-with-bucket.md)
 - [stored-answers-outlive-erasure](stored-answers-outlive-erasure.md)
