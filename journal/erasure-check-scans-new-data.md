@@ -7,3 +7,5 @@ Case `erasure-check-scans-new-data`, found by an independent model tester of the
 **Cause, from reading.** Since the [check for lost deletions](lost-deletion-reported-erased.md), `RowSearch.FindRow` reads all of the account's rows with their values, and outlives its caller.
 
 **Open.** The fix that caused it stays, because its bug was worse.
+
+**Test.** `TestErasureCheckDoesNotReadLaterValues` is expected to fail.

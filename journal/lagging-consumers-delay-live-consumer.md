@@ -7,3 +7,5 @@ Case `lagging-consumers-delay-live-consumer`, found by an independent model test
 **Cause, from reading.** Since the [bound on polls' memory](change-polls-exceed-memory.md), `pollWithSlot` holds one of few slots while `isPageDue` waits for the bucket.
 
 **Open.** The fix that caused it stays, because its bug was worse.
+
+**Test.** `TestSmallLivePageNeedsNoSlot` is expected to fail.

@@ -7,3 +7,5 @@ Case `large-batch-blocks-conditions`, found by an independent model tester of th
 **Cause, from reading.** `Host.prefetch` has one limit for all accounts. Such a batch is [no longer refused](conditional-batch-refused-forever.md), and holds it for seconds.
 
 **Open.** The fix that caused it stays, because its bug was worse.
+
+**Test.** `TestLargeConditionalWriteLeavesRoomForOtherAccounts` is expected to fail.

@@ -7,3 +7,5 @@ Case `old-restore-repeat-fails`, found by an independent model tester of the fix
 **Cause, from reading.** In `claimDestination` a marker without a digest always causes a takeover, whose founder differs from the map's.
 
 **Open.** The fix that caused it stays, because its bug was worse.
+
+**Test.** `TestRestoreCompletesOneOfAnEarlierReleaseThatWroteItsMap` is expected to fail.

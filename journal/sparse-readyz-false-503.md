@@ -7,3 +7,5 @@ Case `sparse-readyz-false-503`, found by an independent model tester of the fixe
 **Cause, from reading.** Readiness now [awaits the probes of all nodes](ready-while-node-lacks-bucket.md), but `ConfirmationTimeout` is still 650 ms.
 
 **Open.** The fix that caused it stays, because its bug was worse.
+
+**Test.** `TestSparselyPolledClusterIsReady` is expected to fail.

@@ -7,3 +7,5 @@ Case `stalled-partition-blocks-time-checks`, found by an independent model teste
 **Cause, from reading.** Since the [bound on polls' memory](change-polls-exceed-memory.md), `readCommonRange` holds its slots until its deadline, and a check of all shards needs all slots of a FIFO semaphore.
 
 **Open.** The fix that caused it stays, because its bug was worse.
+
+**Test.** `TestStalledPartitionDelaysNoOtherCheckOfTime` is expected to fail.

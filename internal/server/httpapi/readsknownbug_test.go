@@ -12,15 +12,16 @@ import (
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
-// sendBatchedReads needs 20 batches: 0.9 s for the first, and 2.5 s in all. The account "silent" gets no reply.
+// sendBatchedReads needs 20 batches, whose replies take 100 ms. A read of the account "silent" gets none.
 func sendBatchedReads(t *testing.T, firstAccount string, timeout time.Duration) (body string, elapsed time.Duration) {
 	const valueBytes = 1000
 	e, node, s := startScripted(t)
 	s.readAheadBudget.TryAcquire(s.readAheadBudget.size - 6*valueBytes)
 	node.SetHandler(func(request *wiretest.Request) {
 		if string(request.Query().Account) != "silent" {
-			time.Sleep(9 * time.Millisecond)
-			request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: make([]byte, valueBytes)}}})
+			time.AfterFunc(100*time.Millisecond, func() {
+				request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: make([]byte, valueBytes)}}})
+			})
 		}
 	})
 	const readFormat = `{"account":%q,"collection":"c","key":"k"}`
@@ -31,7 +32,7 @@ func sendBatchedReads(t *testing.T, firstAccount string, timeout time.Duration) 
 }
 
 func TestReadsThatProgressDoNotTimeOut(t *testing.T) {
-	body, _ := sendBatchedReads(t, "healthy", 2*time.Second)
+	body, _ := sendBatchedReads(t, "healthy", time.Second)
 	var err error
 	if failureCount := strings.Count(body, `"unavailable"`); failureCount > 0 {
 		err = fmt.Errorf("%d reads of a healthy shard are unavailable", failureCount)

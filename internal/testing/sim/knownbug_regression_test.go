@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
+)
+
+func isGetOfTable(request *BucketRequest) bool {
+	return request.Method == MethodGet && strings.Contains(request.Key, "/tables/")
+}
+
+func TestLargeConditionalWriteLeavesRoomForOtherAccounts(t *testing.T) {
+	settings := newCheckpointSettings()
+	settings.Limits.RequestBytes = 20_000
+	runScenario(t, settings, func(s *scenario) {
+		s.require(s.Execute(s.NewPut("light", "initial", "value")).IsOK(), "the write to succeed")
+		s.RunFor(stepTimeout)
+		held := s.matchRequests(Hold, isGetOfTable)
+		create := func(account string, valueBytes int) *Call {
+			defer s.RunFor(10 * time.Millisecond)
+			return s.Send(s.owner, s.NewWrite(record.WriteHeader{Account: []byte(account)}, record.Operation{
+				Collection: []byte("c0"), Key: []byte("initial"), Value: make([]byte, valueBytes), IfAbsent: true,
+			}))
+		}
+		create(scenarioAccount, 15_000)
+		var err error
+		if failure := create("light", 1).Failure; failure != nil {
+			err = failure
+		}
+		knownbug.ExpectFailure(s.t, "large-batch-blocks-conditions", "too many writes wait", err)
+		held.removeAndRelease()
+	})
+}
+
+func TestErasureCheckDoesNotReadLaterValues(t *testing.T) {
+	runScenario(t, newCheckpointSettings(), func(s *scenario) {
+		isErased := s.deleteAccount()
+		s.waitUntilErased(isErased)
+		value, random := make([]byte, 1<<19), rand.NewChaCha8([32]byte{})
+		countGets := func(recordCount int) int {
+			for index := range recordCount {
+				_, _ = random.Read(value)
+				s.put(fmt.Sprint("key", index), string(value))
+			}
+			s.RunFor(stepTimeout)
+			gets := s.matchRequests(Pass, isGetOfTable)
+			isErased()
+			return gets.matchCount
+		}
+		s.RunFor(stepTimeout)
+		var err error
+		if small, large := countGets(1), countGets(24); large > 2*small {
+			err = fmt.Errorf("the check grew from %d to %d GETs", small, large)
+		}
+		knownbug.ExpectFailure(s.t, "erasure-check-scans-new-data", "the check grew", err)
+	})
+}
+
+func TestSparselyPolledClusterIsReady(t *testing.T) {
+	settings := NewSettings(24)
+	// The delay of tasks stands for busy processors.
+	settings.BucketLatency, settings.TaskDelay = 500*time.Millisecond, 50*time.Millisecond
+	c := startCluster(t, settings)
+	c.RunFor(stepTimeout)
+	var err error
+	for range 20 {
+		c.RunFor(6500 * time.Millisecond)
+		if cluster := c.GetStatus(); !cluster.Ready {
+			err = fmt.Errorf("not ready: %+v", cluster.Problems)
+		}
+	}
+	knownbug.ExpectFailure(t, "sparse-readyz-false-503", "bucket_slow", err)
+}
