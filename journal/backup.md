@@ -62,7 +62,7 @@ One changed byte in a backed-up table passed eight more backups, and failed the 
 | Reread all that a run reuses | Not by default: the second backup above would take the 60 s of `verify`, not 11 s. It is what `--keep 1` does |
 | Record ETags in the snapshots | Not built: the previous release could not restore them, and an unchanged shard has no new snapshot in which to note a check |
 | Reread the keys whose hash matches the run number | Not built alone: unfinished runs use up numbers, so some objects would miss their turn |
-| An inventory for each shard, with sizes, ETags and the run of its last full check | Chosen. It costs one GET for each shard, and a PUT if it changed. Losing it only costs reads |
+| An inventory for each shard, with sizes, ETags and the run of its last full check | Chosen, and [later removed](backup-reuses-damaged-object.md). It costs one GET for each shard, and a PUT if it changed. Losing it only costs reads |
 
 A damaged source shard carries its last snapshot into each new generation. Leaving it out would have expired the only good copy after `--keep` runs. The catalog names
 such shards in a trailer that the previous release refuses, so that it can't restore an old shard as if it were current.

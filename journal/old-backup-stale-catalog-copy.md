@@ -4,9 +4,12 @@ One independent model tester suspected `old-backup-stale-catalog-copy` from read
 a later release, and the catalog is then damaged, `restore` silently took an old generation for the newest. Two backups failed on used run numbers, and the third dropped the newer generations.
 
 **Fix.** `verify` reports a stale copy while the catalog is intact, and one run of this release repairs it. With a damaged catalog, the snapshots' keys show the runs that the copy lacks.
-`restore` then needs `--at`, and `backup` skips their numbers and warns.
+Their generations are rebuilt: a run used each shard's newest snapshot up to its number, and has expired if one is missing.
 
-**Still open.** The generations that only the damaged catalog listed are lost. Nothing else has their start times, or says which runs had ended. Keeping the earlier release away with a
-new format would also have kept it from restoring, which a downgrade needs.
+A first fix only warned that they were lost, since nothing else has their start times or says which runs had ended. Neither is needed to keep the data. A rebuilt generation gets the time of its
+last write, so `--at` never gives a later state than was asked for. It marks all shards as skipped, which no run does, so it needs no new format, and every release restores it only with `--allow-skipped-shards`.
 
-**Tests.** `TestStaleCatalogCopyIsNotTakenForCurrent`. `TestGenerationsOfAnEarlierReleaseSurviveTheLossOfTheCatalog` is expected to fail.
+**Limits.** The original start times are gone. An interrupted run may be rebuilt too, and counts towards `--keep`. If no run that wrote the copy has ever ended, the copy has no generation and so no shard count.
+Guessing it would misplace every account, so `backup` then still only warns.
+
+**Tests.** `TestStaleCatalogCopyIsNotTakenForCurrent`, `TestGenerationsOfAnEarlierReleaseSurviveTheLossOfTheCatalog`, `TestRebuildOmitsExpiredGenerationsAndKeepsSharedSnapshots`.

@@ -15,4 +15,8 @@ would make the epoch fall once a source is six days old.
 **Still open.** Restore A as B, and B as C. A later restore of A's backup is above B, but stays 2^21 below C's lead, so for 12 days below epochs that C has used. Each restore must exceed its source by a margin, to be
 safe from a wrong clock, and A's backup cannot know how long the chain has become: a restore writes nothing to its source.
 
+No choice of epochs closes this. Let e(t) be the epoch of a restore of A's backup at time t. A restore and a backup of a small cluster take seconds, so C can exist a minute later, with at least e(t) + 2^20.
+The later restore has the same inputs whether or not C exists. So e would have to grow by 2^20 a minute, which exhausts 32 bits in three days. A smaller margin only trades this case for a commoner one: a source that
+goes on after its backup, restored on a machine with a slow clock. An operator avoids it by restoring a backup of the chain's last cluster.
+
 **Tests.** `TestLaterRestoreOfAnyGenerationHasAHigherEpoch`, `TestRestoreExceedsAColdStartOfItsRestoredSource`. `TestRestoreExceedsTheDescendantsOfAnEarlierRestore` is expected to fail.

@@ -135,13 +135,19 @@ func (c *catalog) describeGeneration(g *generation) Result {
 	if c.damage != nil {
 		result.Warnings = append(result.Warnings, "in the backup, "+record.ConvertError(c.damage).Message)
 	}
-	if c.unlistedRun > 0 {
+	if c.hasLostRuns {
 		result.Warnings = append(result.Warnings, fmt.Sprintf(
 			"the generations that only the catalog listed, up to run %d, are lost, because their release wrote no copy",
 			c.unlistedRun))
 	}
 	for _, other := range c.generations {
 		result.GenerationTimes = append(result.GenerationTimes, other.getStartTime())
+		if other.isRebuilt() && (c.unlistedRun > 0 || other.runNumber == g.runNumber) {
+			result.Warnings = append(result.Warnings, other.describeRebuild())
+		}
+	}
+	if g.isRebuilt() {
+		return result
 	}
 	for _, skipped := range g.skipped {
 		result.SkippedShards = append(result.SkippedShards, skipped.shard)

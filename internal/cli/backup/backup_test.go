@@ -147,7 +147,6 @@ func FuzzDecoders(f *testing.F) {
 		(&snapshot{
 			manifest: &manifest.Manifest{ClusterID: "a"}, log: []logRange{describeFragment(newFragment(0, 0, 1, 2))},
 		}).encode(),
-		(&inventory{1, listing{"key": {Key: "key", SizeBytes: 1, ETag: "a"}}}).encode(),
 	} {
 		f.Add(encoded[5 : len(encoded)-4])
 	}
@@ -157,13 +156,6 @@ func FuzzDecoders(f *testing.F) {
 			again, err := decodeObject("", c.encode(), catalogFormat, decodeCatalog)
 			if err != nil || string(again.encode()) != string(c.encode()) {
 				t.Errorf("the catalog %+v became %+v, %v", c, again, err)
-			}
-		}
-		d = codec.NewDecoder(payload)
-		if i := decodeInventory(&d); d.Finish() == nil {
-			again, err := decodeObject("", i.encode(), inventoryFormat, decodeInventory)
-			if err != nil || string(again.encode()) != string(i.encode()) {
-				t.Errorf("the inventory %+v became %+v, %v", i, again, err)
 			}
 		}
 		d = codec.NewDecoder(payload)

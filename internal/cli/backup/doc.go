@@ -17,8 +17,7 @@
 //     position, deletes an account bool> of the log after its checkpoint.
 //   - shards/SHARD/log/PREVIOUS-END: QBLG. Payload: cluster ID bytes, shard u32, fragment.
 //   - shards/SHARD/tables/EPOCH-NUMBER: the cluster's table, under the same key.
-//   - shards/SHARD/inventory/RUN: QBIN. Payload: the run of the last full check varint, list<key bytes,
-//     size varint, ETag bytes> of the tables and log objects that are known to be intact.
+//   - shards/SHARD/inventory/RUN: only earlier releases write and read it. A run deletes it.
 //
 // A generation is its run's number varint, its start in Unix milliseconds i64, a bound on the epochs u32,
 // and a list<varint> with the run of each shard's snapshot. A run swaps the catalog when it begins and

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -37,6 +35,8 @@ type catalog struct {
 	damage error
 	// unlistedRun, unless 0, is a run that the copy does not know, because its release wrote no copy.
 	unlistedRun uint64
+	// hasLostRuns says that the generations of such runs could not be rebuilt.
+	hasLostRuns bool
 }
 
 // generation is the result of one run of Backup.
@@ -47,7 +47,7 @@ type generation struct {
 	maxEpoch record.Epoch
 	// snapshotRuns has, for each shard, the number of the run that wrote its snapshot, or 0 if it has none.
 	snapshotRuns []uint64
-	// skipped has the shards that were damaged in the source, in ascending order.
+	// skipped has the shards that were damaged in the source, in ascending order. See also isRebuilt.
 	skipped []skippedShard
 }
 
@@ -135,7 +135,7 @@ func loadCatalog(ctx context.Context, client bucket.Client) (*catalog, error) {
 		if copyErr == nil {
 			copied.damage = record.NewCorruptionError(catalogKey,
 				errors.New("it is missing or damaged, but has a copy"))
-			c, err = copied, copied.findUnlistedRun(ctx, client)
+			c, err = copied, copied.rebuildGenerations(ctx, client)
 		} else if !errors.Is(copyErr, bucket.ErrNotFound) {
 			err = copyErr
 		}
@@ -145,18 +145,6 @@ func loadCatalog(ctx context.Context, client bucket.Client) (*catalog, error) {
 	}
 	c.etag = etag
 	return c, nil
-}
-
-// findUnlistedRun sets c.unlistedRun from the keys of the snapshots.
-func (c *catalog) findUnlistedRun(ctx context.Context, client bucket.Client) error {
-	objects, err := client.List(ctx, "shards/")
-	for _, object := range objects {
-		_, suffix, _ := strings.Cut(object.Key, "/snapshots/")
-		if runNumber, err := strconv.ParseUint(suffix, 10, 64); err == nil && runNumber > c.runCount {
-			c.unlistedRun = max(c.unlistedRun, runNumber)
-		}
-	}
-	return err
 }
 
 // loadCatalogObject also returns the ETag of a damaged object.

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"errors"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestEarlierBackupYieldsToOneThatHasFinishedMeanwhile(t *testing.T) {
@@ -119,12 +117,20 @@ func TestGenerationsOfAnEarlierReleaseSurviveTheLossOfTheCatalog(t *testing.T) {
 	staleCopy := getObject(t, copied, catalogCopyKey)
 	replaceObject(t, addGeneration(t, cluster, copied), catalogCopyKey, staleCopy)
 	replaceObject(t, copied, catalogKey, []byte("damaged"))
+	time.Sleep(2 * time.Millisecond) // Start times have a resolution of 1 ms.
 	result, err := NewTransfer(cluster, copied).Backup(t.Context(), 9)
 	requireSuccess(t, err)
 	if len(result.GenerationTimes) != 3 {
-		err = errors.New(strings.Join(result.Warnings, "; "))
+		t.Fatalf("got %+v, expected 3 generations", result)
 	}
-	knownbug.ExpectFailure(t, "old-backup-stale-catalog-copy", "up to run 2, are lost", err)
+	restored := memstore.New()
+	transfer := NewTransfer(copied, restored)
+	_, err = transfer.Restore(t.Context(), result.GenerationTimes[1])
+	expectErrorText(t, err, "--allow-skipped-shards")
+	transfer.AllowsSkippedShards = true
+	_, err = transfer.Restore(t.Context(), result.GenerationTimes[1])
+	requireSuccess(t, err)
+	expectRestored(t, cluster, restored)
 }
 
 func TestShardThatRecoveredWithoutCopiedWritesKeepsItsLastCopy(t *testing.T) {

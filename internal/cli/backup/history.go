@@ -25,14 +25,8 @@ func (c *shardCopy) compareHistory(
 	if c.previous == nil {
 		return false, nil
 	}
-	checksums := map[table.ID]uint32{}
-	for info := range c.previous.manifest.AllTables() {
-		checksums[info.ID] = info.MetadataChecksum
-	}
-	for info := range m.AllTables() {
-		if checksum, isShared := checksums[info.ID]; isShared && checksum != info.MetadataChecksum {
-			return false, newHistoryError(info.ID.ObjectKey())
-		}
+	if err := compareTables(c.previous.manifest, m); err != nil {
+		return false, err
 	}
 	// Histories never join again, so the last log object that can be reused stands for all before it.
 	var last logRange
@@ -51,6 +45,37 @@ func (c *shardCopy) compareHistory(
 	}
 	// Of the entries in a checkpoint, only the last commit time can be compared.
 	return len(tail.Entries) > 0 || timeUs == m.Checkpoint.TimeUs, nil
+}
+
+// compareTables fails if the manifests name different tables by one key.
+func compareTables(copied, current *manifest.Manifest) error {
+	checksums := map[table.ID]uint32{}
+	for info := range copied.AllTables() {
+		checksums[info.ID] = info.MetadataChecksum
+	}
+	for info := range current.AllTables() {
+		if checksum, isShared := checksums[info.ID]; isShared && checksum != info.MetadataChecksum {
+			return newHistoryError(info.ID.ObjectKey())
+		}
+	}
+	return nil
+}
+
+// compareKeptTables precedes a repair: what looks like a damaged table of m may be an intact one of a kept generation.
+func (c *shardCopy) compareKeptTables(ctx context.Context, m *manifest.Manifest) error {
+	if len(c.damage) == 0 {
+		return nil
+	}
+	for _, kept := range c.kept {
+		older, err := loadSnapshot(ctx, c.destination, c.catalog.clusterID, m.Shard, kept.snapshotRuns[m.Shard])
+		if err == nil {
+			err = compareTables(older.manifest, m)
+		}
+		if err != nil && !record.IsCorruption(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // compareLog compares the entries of stored with those of tail, and returns their last commit time.

@@ -6,11 +6,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
 // markerKey exists while a restore is unfinished. No node founds a cluster over an object under "shards/".
@@ -75,13 +78,17 @@ func (r *restoreRun) claimDestination(ctx context.Context) (err error) {
 	} else if errors.Is(err, bucket.ErrNotFound) {
 		err = r.checkEmptyDestination(ctx)
 	}
+	isResumed := found.digest == r.digest
+	if err == nil && hasMarker && found.digest == "" && found.runNumber == r.runNumber {
+		isResumed, err = r.isRestoredBy(ctx, found.founder)
+	}
 	switch {
 	case err != nil:
 		return err
 	case hasMarker && found.sourceClusterID != r.sourceClusterID:
 		return errors.New(
 			"the destination holds an unfinished restore of another cluster; empty it, or use another prefix")
-	case found.digest == r.digest:
+	case isResumed:
 		r.marker, r.markerETag = found, object.ETag
 		return nil
 	}
@@ -91,6 +98,36 @@ func (r *restoreRun) claimDestination(ctx context.Context) (err error) {
 		return errRestoreSuperseded
 	}
 	return err
+}
+
+// isRestoredBy reports whether founder has written a map, and each of its shards ends where that of r.generation
+// does. That identifies the generation for the markers of earlier releases, which have no digest.
+func (r *restoreRun) isRestoredBy(ctx context.Context, founder clustermap.Incarnation) (bool, error) {
+	state, err := r.loadMapState(ctx)
+	if err != nil || !state.isMap || state.clusterID != founder.String() {
+		return false, err
+	}
+	report, err := logstream.Verify(ctx, r.destination, nil)
+	if err != nil || len(report.Problems) > 0 {
+		return false, err
+	}
+	logEnds := map[record.ShardID]record.Position{}
+	for _, stream := range report.Streams {
+		for _, extent := range stream.Extents {
+			if stream.ID == founder {
+				logEnds[extent.Shard] = extent.End
+			}
+		}
+	}
+	var isDifferent atomic.Bool
+	err = r.visitSnapshots(ctx, func(ctx context.Context, shard record.ShardID, s *snapshot) error {
+		m, err := manifest.Load(ctx, r.destination, shard)
+		if err == nil && record.MaxPosition(m.Checkpoint.Position, logEnds[shard]) != s.getEnd() {
+			isDifferent.Store(true)
+		}
+		return err
+	})
+	return !isDifferent.Load(), err
 }
 
 // checkMarker fails if another restore has replaced or deleted the marker. Otherwise, nothing that was

@@ -66,15 +66,13 @@ func (t *Transfer) chooseGeneration(c *catalog, latestTime time.Time) (*generati
 	if len(c.generations) == 0 {
 		return nil, errUnfinished
 	}
-	last := &c.generations[len(c.generations)-1]
-	if c.unlistedRun > 0 && (latestTime.IsZero() || latestTime.After(last.getStartTime())) {
-		return nil, fmt.Errorf("the object %q is missing or damaged, and %q lacks run %d, which an earlier release "+
-			"made; its last generation can be restored with --at %s",
-			catalogKey, catalogCopyKey, c.unlistedRun, formatTime(last.startTimeMs))
-	}
 	for _, g := range slices.Backward(c.generations) {
 		if !latestTime.IsZero() && g.getStartTime().After(latestTime) {
 			continue
+		}
+		if g.isRebuilt() && !t.AllowsSkippedShards {
+			return nil, fmt.Errorf("%s; restore it with --allow-skipped-shards, or an earlier one with --at",
+				g.describeRebuild())
 		}
 		if len(g.skipped) > 0 && !t.AllowsSkippedShards {
 			return nil, fmt.Errorf(

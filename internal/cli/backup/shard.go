@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -17,8 +16,8 @@ import (
 type shardCopy struct {
 	*backupRun
 	log *flushedLog
-	// listed has the destination's objects at the start. intact has those that this run has read or written,
-	// or that are listed as the inventory has them. damage has the listed ones that failed their check.
+	// listed has the destination's objects at the start. intact has those that this run has read or written:
+	// a listing proves nothing, because damage can keep the size and ETag. damage has those that failed their check.
 	listed, intact listing
 	damage         map[string]error
 	// previous is the shard's snapshot in the last generation, from the run previousRun, or nil.
@@ -34,36 +33,19 @@ func (r *backupRun) copyShard(ctx context.Context, log *flushedLog) (garbage []s
 	if err != nil {
 		return nil, err
 	}
-	known, inventoryKey, err := c.loadInventory(ctx)
-	if err != nil {
-		return nil, err
-	}
-	current := inventory{r.next.runNumber, listing{}}
-	if !r.isFullCheckDue(log.Shard, known.fullCheckRun) {
-		current.fullCheckRun, c.intact = known.fullCheckRun, maps.Clone(known.objects)
-		maps.DeleteFunc(c.intact, func(key string, object bucket.ObjectInfo) bool { return c.listed[key] != object })
-	}
 	next, runNumber, err := c.storeSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, key := range next.listKeys() {
-		current.objects[key] = c.intact[key]
 		if c.listed.has(key) && c.damage[key] == nil {
 			r.countReused(c.listed[key].SizeBytes)
-		}
-	}
-	isChanged := current.fullCheckRun != known.fullCheckRun || !maps.Equal(current.objects, known.objects)
-	if isChanged && len(current.objects) > 0 {
-		inventoryKey = getInventoryPrefix(log.Shard) + strconv.FormatUint(r.next.runNumber, 10)
-		if err := r.destination.Create(ctx, inventoryKey, current.encode()); err != nil {
-			return nil, err
 		}
 	}
 	r.next.snapshotRuns[log.Shard] = runNumber
 	unused := maps.Clone(c.listed)
 	maps.Copy(unused, c.intact)
-	for _, key := range append(next.listKeys(), getSnapshotKey(log.Shard, runNumber), inventoryKey) {
+	for _, key := range append(next.listKeys(), getSnapshotKey(log.Shard, runNumber)) {
 		delete(unused, key)
 	}
 	return c.listGarbage(ctx, unused, runNumber)
@@ -189,6 +171,9 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 		if err := c.checkReused(ctx, next); err != nil {
 			return nil, err
 		}
+		if err := c.compareKeptTables(ctx, m); err != nil {
+			return nil, err
+		}
 		missingKey, err = c.copyTables(ctx, m, c.listed, c.intact)
 		if err != nil {
 			return nil, err
@@ -254,6 +239,11 @@ func (c *shardCopy) copyTail(ctx context.Context, next *snapshot, tail record.Fr
 		// An interrupted run may have stored the object.
 		if err := c.checkReused(ctx, next); err != nil {
 			return err
+		}
+		if c.intact.has(stored.getKey(c.log.Shard)) {
+			if _, err := c.compareLog(ctx, stored, part); err != nil {
+				return err
+			}
 		}
 		if err := c.storeLog(ctx, part); err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // damagedStore inverts one bit of the object damagedKey until it is written again. Its size and ETag stay.
@@ -46,12 +45,5 @@ func TestBackupRepairsDamageThatKeepsSizeAndETag(t *testing.T) {
 			copied.damagedKey = object.Key
 		}
 	}
-	err = restoreNewest(t.Context(), addGeneration(t, cluster, copied), memstore.New())
-	knownbug.ExpectFailure(t, "backup-reuses-damaged-object", copied.damagedKey, err)
-
-	// addGeneration keeps 9 generations, so the ninth run has read every object.
-	for range 7 {
-		addGeneration(t, cluster, copied)
-	}
-	requireSuccess(t, restoreNewest(t.Context(), copied, memstore.New()))
+	requireSuccess(t, restoreNewest(t.Context(), addGeneration(t, cluster, copied), memstore.New()))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -83,6 +84,13 @@ func (t *Transfer) checkEmptyDestination(ctx context.Context) error {
 	}
 	return err
 }
+
+// listing indexes objects by key.
+type listing map[string]bucket.ObjectInfo
+
+func (l listing) has(key string) bool { return l[key].Key != "" }
+
+func (l listing) listKeys() []string { return slices.Sorted(maps.Keys(l)) }
 
 func (t *Transfer) listDestination(ctx context.Context, prefix string) (listing, error) {
 	objects, err := t.destination.List(ctx, prefix)

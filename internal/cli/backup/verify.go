@@ -132,7 +132,7 @@ func (r *verifyRun) addProblems(generations []generation, onlyShard *record.Shar
 	}
 	for _, g := range generations {
 		for _, skipped := range g.skipped {
-			if onlyShard == nil || *onlyShard == skipped.shard {
+			if !g.isRebuilt() && (onlyShard == nil || *onlyShard == skipped.shard) {
 				r.Problems = append(r.Problems,
 					fmt.Errorf("in the generation of %s, %v", formatTime(g.startTimeMs), skipped))
 			}
