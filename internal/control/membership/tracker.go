@@ -216,9 +216,11 @@ func (d *decider) evictSuspected() {
 	}
 }
 
-// CheckDrain refuses a drain of member that would leave m too few nodes.
+// CheckDrain refuses a drain of member that would leave m too few nodes. A member that is down counts too,
+// because it stays drained when it returns.
 func CheckDrain(m *clustermap.Map, member *clustermap.Member) *record.Error {
-	if count := m.CountOtherAvailable(member.Incarnation); member.IsAvailable() && count < minRemainingNodeCount {
+	canServe := member.State != clustermap.Dead && !member.IsDraining
+	if count := m.CountOtherAvailable(member.Incarnation); canServe && count < minRemainingNodeCount {
 		return record.Errorf(record.CodeInvalidArgument, "draining %s would leave %d nodes, and three replicas need %d",
 			member.ID, count, minRemainingNodeCount)
 	}
