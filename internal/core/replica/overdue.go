@@ -9,11 +9,15 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
+// mapCheckTimeout bounds the wait for a mapCheck, since PUTs can succeed while GETs hang.
+const mapCheckTimeout = logstream.FlushDeadline / 2
+
 // mapCheck is the read of the map that precedes the flush of overdue entries. A process that was paused may
 // hold entries which the cluster has since checkpointed and erased. Its old map would have it store them again,
 // and the current one has it drop them. See journal/erased-bytes-return.md.
 type mapCheck struct {
 	isRunning bool
+	startedAt time.Duration
 	endedAt   time.Duration
 }
 
@@ -26,7 +30,7 @@ func (f *flusher) awaitsMapCheck(shards []*shard) bool {
 		return false
 	}
 	if !check.isRunning {
-		check.isRunning = true
+		check.isRunning, check.startedAt = true, f.Executor.Now()
 		f.Executor.Spawn(func(ctx context.Context) func() {
 			stored, err := clustermap.Load(ctx, f.Bucket.WithMaxAttempts(1))
 			return func() {
@@ -37,5 +41,5 @@ func (f *flusher) awaitsMapCheck(shards []*shard) bool {
 			}
 		})
 	}
-	return true
+	return f.Executor.Now()-check.startedAt < mapCheckTimeout
 }
