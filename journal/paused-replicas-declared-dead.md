@@ -24,6 +24,14 @@ show the process as dead misses a declaration that is in flight during the read.
 **What remains.** The flag still gives up the writes that were unflushed when the replicas fell silent, with a loss report. Only waiting for
 them could save those, which is the default. A process that was started without the flag, and runs on beside its replacement, is not fenced.
 
+**Why the loss has no fix.** Compare a run in which the three holders of an unflushed write are paused with one in which they are destroyed. The other
+nodes and the bucket see the same in both. The flag requires the shard to serve again in the second, so it does in the first, without the write.
+Only a flush before each acknowledgement would avoid that.
+
+**Why the stale read is open.** An owner and a follower that reach neither the bucket nor other nodes cannot learn of a declaration, so only a lease can fence them.
+Every process would need one, and an operator's declaration would have to wait for it. An outage of the bucket would then stop all reads, unless peers could
+renew the lease too. That is possible, but has not been built or tried.
+
 **Tests.** `TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult` and `TestScenarioProcessWithoutLeaseIsNotDeclaredDead` in
 `internal/testing/sim`. The simulator's check of P2 now exempts only an operator's declarations.
 `TestWriteOfPausedReplicasOutlivesTheirDeclaration` shows the remaining loss, and `TestFalselyDeclaredOwnerServesNoStaleRead` the stale read
