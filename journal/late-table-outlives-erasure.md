@@ -12,9 +12,9 @@ minutes after it was signed.
 **Cost.** By calculation, two or three LISTs for each erasure or takeover of a shard at the default delay, and at most four an hour.
 
 **Failed attempt.** The first version also listed on idle nodes. The model test and the simulator rejected it, since an idle cluster must stop using the bucket. An idle
-node now makes up for the listing at its next write.
+node lists once, when the 20 minutes end, which is within the default delay.
 
-**Open.** As for [segments](erased-bytes-return.md), nothing can recall a PUT, so it can arrive after the confirmation. On a node without any writes, or after those 20
-minutes, the bound is still 6 hours.
+**Open.** As for [segments](erased-bytes-return.md), nothing can recall a PUT, so it can arrive after the confirmation. On an idle node it stays until those 20 minutes end, even with a shorter delay.
+With a store that applies a PUT later than that, the bound is still 6 hours.
 
-**Tests.** `TestLateTableIsCollectedWithinErasureDelay`. `TestIdleNodeCollectsLateTableWithinErasureDelay` is the expected failure.
+**Tests.** `TestLateTableIsCollectedWithinErasureDelay`, `TestIdleNodeCollectsLateTableWithinErasureDelay`.

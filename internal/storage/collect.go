@@ -71,8 +71,8 @@ func (s *Shard) deleteUnpinnedTables() {
 
 // The bucket can store a table long after its sender gave up. No event follows such a PUT, and the table may hold an
 // erased account. So a node that is not idle lists the tables twice in each ErasureDelay until latePutWindow after
-// an erasure or a takeover, and otherwise every maxListingInterval. S3 refuses a request that arrives 15 minutes
-// after it was signed.
+// an erasure or a takeover, and an idle one once at the end of that window. Otherwise they are listed every
+// maxListingInterval. S3 refuses a request that arrives 15 minutes after it was signed.
 const (
 	latePutWindow      = 20 * time.Minute
 	maxListingInterval = 6 * time.Hour
@@ -111,10 +111,13 @@ func (s *Shard) requireCollection(now time.Duration) {
 }
 
 func (s *Shard) getListingInterval(now time.Duration) time.Duration {
-	if s.collection.listedAt < s.collection.watchUntil && !s.engine.isIdle(now) {
-		return min(s.engine.config.ErasureDelay/2, maxListingInterval)
+	switch state := &s.collection; {
+	case state.listedAt >= state.watchUntil:
+		return maxListingInterval
+	case s.engine.isIdle(now):
+		return state.watchUntil - state.listedAt
 	}
-	return maxListingInterval
+	return min(s.engine.config.ErasureDelay/2, maxListingInterval)
 }
 
 func (s *Shard) maybeCollectOrphans(now time.Duration) {

@@ -10,7 +10,6 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/erasure"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // mergeAllPolicy merges all runs after each checkpoint.
@@ -103,8 +102,9 @@ func TestLateTableIsCollectedWithinErasureDelay(t *testing.T) {
 }
 
 func TestIdleNodeCollectsLateTableWithinErasureDelay(t *testing.T) {
-	knownbug.ExpectFailure(t, "late-table-outlives-erasure", "the late table outlives",
-		checkLateTable(t, time.Minute, false))
+	if err := checkLateTable(t, time.Minute, false); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestErasureOfLongHistoryKeepsItsDelay(t *testing.T) {
