@@ -38,7 +38,7 @@ func (b *lowerBound) listGarbage(objects []bucket.ObjectInfo, isUnused func(key 
 			continue
 		}
 		kept, isRelocatedLog := parseRelocatedLogKey(object.Key)
-		if isRelocatedLog && b.covers(kept) || isSlot && sequence < b.sequence ||
+		if isRelocatedLog && b.covers(kept) || isSlot && sequence < b.sequence && !b.retainsSegment(sequence) ||
 			isUnused != nil && isUnused(object.Key) {
 			keys = append(keys, object.Key)
 		}

@@ -64,4 +64,7 @@
 // then are copied to a relocated log, before the bound rises and names it. So a shard that waits or is
 // marked corrupt keeps no other shard's deleted account in the bucket. A relocated log is deleted once the
 // bound's floor covers its end.
+//
+// From cluster version 4, a reference with first_index 0 stands for a fragment that could not be read. It has the
+// segment's sequence in place of the hash, and keeps that segment, although it is below the bound.
 package logstream

@@ -222,8 +222,7 @@ func (d *download) maybeKeepFragment(p *part, fragment ShardFragment, err error)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if err != nil {
-		log := d.byShard[fragment.Shard].log
-		log.Damage = cmp.Or(log.Damage, record.ConvertError(err))
+		d.byShard[fragment.Shard].log.addDamage(p, record.ConvertError(err))
 		return
 	}
 	selected := d.findSelection(fragment.Shard, fragment.End().Index)
@@ -232,12 +231,19 @@ func (d *download) maybeKeepFragment(p *part, fragment ShardFragment, err error)
 	}
 	// A planned fragment needs no more memory, but its admission may have been withdrawn since.
 	var extraBytes int64
-	if p.isWholeSegment() {
+	if p.isWholeSegment() || p.relocatedLog != nil && p.relocatedLog.isRetainedSegment() {
 		extraBytes = shardlog.CountEntryBytes(fragment.Entries)
 	}
 	if d.admitBytes(selected, extraBytes) {
 		shardlog.DetachEntries(fragment.Entries)
 		p.fragments = append(p.fragments, fragment)
+	}
+}
+
+func (l *ShardLog) addDamage(p *part, damage *record.Error) {
+	l.Damage = cmp.Or(l.Damage, damage)
+	if p.relocatedLog == nil {
+		l.damagedSequences = append(l.damagedSequences, p.sequence)
 	}
 }
 
@@ -268,7 +274,7 @@ func (d *download) handleResult(p *part, err error) error {
 			p.relocatedLog != nil && p.relocatedLog.shard == selected.Shard ||
 			slices.ContainsFunc(p.ranged,
 				func(located locatedFragment) bool { return located.shard == selected.Shard }) {
-			selected.log.Damage = cmp.Or(selected.log.Damage, damage)
+			selected.log.addDamage(p, damage)
 		}
 	}
 	return nil

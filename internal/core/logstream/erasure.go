@@ -36,9 +36,16 @@ func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, limit 
 	if len(sequences) == 0 {
 		return false, nil
 	}
-	// A late PUT can create a segment again that the writer has deleted and no longer counts.
-	if bound, _, err := s.readBound(ctx); err != nil || sequences[0] < bound.sequence {
+	bound, _, err := s.readBound(ctx)
+	// Each shard with a fragment in a retained segment has a floor or a reference.
+	if err != nil || slices.ContainsFunc(sequences, bound.retainsSegment) &&
+		(!bound.floors.Positions[shard].IsZero() || holdsRelocatedLog(bound.relocatedLogs, shard, limit)) {
 		return true, err
+	}
+	// A late PUT can create a segment again that the writer has deleted and no longer counts.
+	sequences = slices.DeleteFunc(sequences, bound.retainsSegment)
+	if len(sequences) == 0 || sequences[0] < bound.sequence {
+		return len(sequences) > 0, nil
 	}
 	last, err := s.readHeader(ctx, sequences[len(sequences)-1])
 	if err != nil || len(last.LowestPositions) == 0 {

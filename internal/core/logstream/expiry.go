@@ -29,6 +29,8 @@ type Expiry struct {
 	CheckpointAge time.Duration
 	// ReadCheckpoint returns the checkpoint in a shard's manifest. It is task code.
 	ReadCheckpoint func(context.Context, record.ShardID) (record.Position, error)
+	// CanRetainSegments lets the bound pass a damaged segment. Releases before clusterversion.V4 would delete that.
+	CanRetainSegments bool
 }
 
 // GetMargin returns how long a checkpoint that is due may take. It exceeds a new owner's delay, so
@@ -88,13 +90,16 @@ func (s Stream) openAndExpire(ctx context.Context, bound *lowerBound, unexpired 
 	return s.expireSegments(ctx, &found, found.indexDirectories(), bound, min(unexpired, found.end), expiry)
 }
 
-// expireSegments raises bound to unexpired, or to the first segment with a damaged fragment that no checkpoint
-// covers, and then returns that damage. Such a segment stays, so that putting it back repairs its shard.
+// expireSegments raises bound to unexpired, and returns the damage of any fragment that no checkpoint covers. Its
+// segment stays, so that putting it back repairs its shard. Without CanRetainSegments, bound stops there.
 func (s Stream) expireSegments(
 	ctx context.Context, found *layout, directories directoryIndex, bound *lowerBound, unexpired Sequence,
 	expiry Expiry,
 ) error {
 	err := s.replaceSegments(ctx, found, directories, bound, unexpired, expiry)
+	if err == nil {
+		return s.checkRetainedSegments(ctx, bound)
+	}
 	if damage, isDamaged := errors.AsType[*record.Error](err); isDamaged {
 		if _, sequence, isSlot := ParseSlotKey(damage.ObjectKey); isSlot && sequence < unexpired {
 			return cmp.Or(s.expireSegments(ctx, found, directories, bound, sequence, expiry), err)
@@ -142,7 +147,7 @@ func (s Stream) replaceSegments(
 			results[index].relocatedLogs, err = s.copyFragments(ctx, &expired, maps.Clone(directories), floor, &Request{
 				Shards:      []record.ShardID{shard},
 				HeldIndexes: map[record.ShardID]uint64{shard: checkpoint.Index}, Window: request.Window,
-			})
+			}, expiry)
 			return err
 		})
 	if err != nil {
@@ -171,21 +176,25 @@ func (s Stream) readCheckpoints(ctx context.Context, extents []Extent, expiry Ex
 // copyFragments stores the fragments of the one shard of request that end after floor, if there are any.
 func (s Stream) copyFragments(
 	ctx context.Context, expired *layout, directories directoryIndex, floor record.Position, request *Request,
-) ([]relocatedLog, error) {
+	expiry Expiry,
+) (references []relocatedLog, _ error) {
 	logs, err := s.downloadLogs(ctx, expired, directories, request)
 	if err != nil {
 		return nil, err
 	}
 	log := logs[request.Shards[0]]
-	if log.Damage != nil {
+	if log.Damage != nil && (!expiry.CanRetainSegments || len(log.damagedSequences) == 0) {
 		return nil, log.Damage
+	}
+	for _, sequence := range log.damagedSequences {
+		references = append(references, newRetainedSegment(request.Shards[0], log.End, sequence))
 	}
 	fragments := slices.DeleteFunc(log.Fragments, func(fragment record.Fragment) bool {
 		return !fragment.End().IsAfter(floor)
 	})
 	if len(fragments) == 0 {
-		return nil, nil
+		return references, nil
 	}
 	kept, err := s.writeRelocatedLog(ctx, request.Shards[0], fragments)
-	return []relocatedLog{kept}, err
+	return append(references, kept), err
 }

@@ -1,35 +1,91 @@
 package logstream
 
 import (
-	"fmt"
+	"bytes"
+	"errors"
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
 
+func (f *fixture) getRetainingExpiry() Expiry {
+	expiry := f.getExpiry()
+	expiry.CanRetainSegments = true
+	return expiry
+}
+
 func TestBadSegmentKeepsNoLaterOneOfCheckpointedShard(t *testing.T) {
-	for name, change := range map[string]func([]byte) []byte{
-		"intact":  func(data []byte) []byte { return data },
-		"damaged": func(data []byte) []byte { data[len(data)-1] ^= 1; return data },
-		"missing": func([]byte) []byte { return nil },
+	for name, test := range map[string]struct {
+		change        func([]byte) []byte
+		expectedSlots []Sequence
+	}{
+		"damaged": {func(data []byte) []byte { data[len(data)-1] ^= 1; return data }, []Sequence{1, 2}},
+		"missing": {func([]byte) []byte { return nil }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, laterKey := newExpiringFixture(t), getSlotKey(testStreamID, 2)
+			f, originals := newExpiringFixture(t), map[string][]byte{}
+			f.flushAllShards(2)
 			f.flush(1)
 			f.released[1] = f.flushed[1]
-			f.damage(getSlotKey(testStreamID, 1), change)
+			keys := []string{getSlotKey(testStreamID, 1), getSlotKey(testStreamID, 2)}
+			for _, key := range keys {
+				f.damage(key, func(data []byte) []byte { originals[key] = bytes.Clone(data); return test.change(data) })
+			}
 			f.executor.Time += 24 * time.Hour
-			_, err := f.collect(f.getExpiry())
-			if _, getErr := f.store.Get(f.Context(), laterKey, bucket.Range{}); getErr == nil {
-				err = fmt.Errorf("%s outlives its checkpoint by a day; Collect gave %w", laterKey, err)
+			_, err := f.collect(f.getRetainingExpiry())
+			f.expectCorruption(err, keys[0])
+			mayHold, err := f.reader.MayHoldEntries(t.Context(), 1, newPosition(f.flushed[1]))
+			err = errors.Join(err, f.reader.Sweep(t.Context(), &clustermap.Map{}))
+			if err != nil || mayHold != (test.expectedSlots != nil) {
+				t.Errorf("MayHoldEntries = %t, %v with the slots %v", mayHold, err, test.expectedSlots)
 			}
-			if name != "intact" {
-				knownbug.ExpectFailure(t, "bad-segment-keeps-later-ones", "outlives its checkpoint", err)
-			} else if err != nil {
-				t.Error(err)
+			f.expectSlots(test.expectedSlots...)
+			for _, key := range keys {
+				_, err = f.collect(f.getRetainingExpiry())
+				f.expectCorruption(err, key)
+				if log := f.mustRead(false).Logs[2]; log.Damage == nil || log.End != newPosition(4) {
+					t.Fatalf("shard 2 has %+v, expected a damaged log that ends at index 4", log)
+				}
+				if err := errors.Join(f.store.Delete(t.Context(), []string{key}),
+					f.reader.Client.Create(t.Context(), key, originals[key])); err != nil {
+					t.Fatal(err)
+				}
 			}
+			if log := f.mustRead(false).Logs[2]; log.Damage != nil || len(log.Fragments) != 4 {
+				t.Errorf("after the repair, shard 2 has %+v, expected 4 fragments", log)
+			}
+			f.released = f.flushed
+			f.trimAsController(time.Second)
+			f.expectSlots()
 		})
 	}
+}
+
+func TestWriterConfirmsNoErasureWhileItRetainsASegment(t *testing.T) {
+	f, key := newExpiringFixture(t), getSlotKey(testStreamID, 0)
+	f.writer.config.GetExpiry = f.getRetainingExpiry
+	f.damage(key, func(data []byte) []byte { data[len(data)-1] ^= 1; return data })
+	for range 3 {
+		f.trimAsWriter(time.Hour)
+	}
+	f.expectSlots(0)
+	f.expectOnlyProblem(key)
+	if !f.writer.HoldsEntries(1, newPosition(2)) || len(f.writer.ListFailures()) == 0 {
+		t.Errorf("the writer ignores %s; its failures are %v", key, f.writer.ListFailures())
+	}
+	f.released = f.flushed
+	f.trimAsWriter(time.Hour)
+	f.expectSlots()
+	if f.writer.HoldsEntries(1, newPosition(2)) {
+		t.Error("the writer holds entries of an empty stream")
+	}
+}
+
+func TestSegmentWithRebuiltHeaderExpires(t *testing.T) {
+	f := newExpiringFixture(t)
+	f.damage(getSlotKey(testStreamID, 1), func(data []byte) []byte { data[0] ^= 1; return data })
+	f.trimAsController(time.Hour)
+	f.expectSlots()
+	f.expectIndexes(f.mustRead(false), 0, 1, 2)
 }

@@ -154,7 +154,7 @@ func (s Stream) audit(
 	}
 	for _, kept := range relocatedLogs {
 		err := checkListed(objects, bucket.ObjectInfo{Key: kept.getKey(s.ID), SizeBytes: kept.sizeBytes})
-		if err != nil && !stored.covers(kept) {
+		if err != nil && !stored.covers(kept) && !kept.isRetainedSegment() {
 			return objects, record.NewCorruptionError(kept.getKey(s.ID), err)
 		}
 	}

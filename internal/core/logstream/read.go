@@ -37,6 +37,8 @@ type ShardLog struct {
 	// Damage, unless nil, names a missing or damaged object that may have held fragments of the shard.
 	// End is exact even then, so a reader can tell whether it lacks an entry.
 	Damage *record.Error
+	// damagedSequences has all such segments from the bound on.
+	damagedSequences []Sequence
 }
 
 // Layout is where a stream held which shards. Once the stream is sealed, only collection changes that.

@@ -34,7 +34,8 @@ func (s Stream) rebuildLastHeader(ctx context.Context, found *layout, damage err
 			return nil, damage
 		}
 	}
-	header.directories = append(header.directories, newDirectory(fragments, 0))
+	// The flush time is lost, and an early expiry is safe, so the segment expires with those before it.
+	header.directories = append(header.directories, newDirectory(fragments, 1))
 	for _, fragment := range fragments {
 		index := slices.IndexFunc(header.Extents, func(extent Extent) bool { return extent.Shard == fragment.Shard })
 		if index < 0 {

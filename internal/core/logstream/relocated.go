@@ -26,7 +26,7 @@ var relocatedLogFormat = codec.Format{Magic: "QRMN", Version: 2}
 
 // relocatedLog describes an object with the fragments of one shard whose segments expired before its checkpoint.
 // Its key has every field but sizeBytes, so a listing tells when it can be deleted, and two trims
-// that choose the same key store the same bytes.
+// that choose the same key store the same bytes. See also newRetainedSegment.
 type relocatedLog struct {
 	shard record.ShardID
 	// firstEpoch and firstIndex are the lowest of its entries, and end is their highest position.
@@ -38,6 +38,9 @@ type relocatedLog struct {
 }
 
 func (r relocatedLog) getKey(stream clustermap.Incarnation) string {
+	if r.isRetainedSegment() {
+		return getSlotKey(stream, r.getRetainedSequence())
+	}
 	return getStreamPrefix(stream) + fmt.Sprintf(relocatedLogNameFormat,
 		r.shard, r.firstEpoch, r.firstIndex, r.end.Epoch, r.end.Index, r.digest)
 }
@@ -148,6 +151,9 @@ func (s Stream) readRelocatedLog(ctx context.Context, kept relocatedLog, visit f
 		return err
 	}
 	defer bufferpool.Put(object.Data)
+	if kept.isRetainedSegment() {
+		return s.visitRetainedSegment(kept, object.Data, visit)
+	}
 	fragments, err := DecodeRelocatedLog(object.Data)
 	if digest := xxhash.Sum64(object.Data); err != nil || digest != kept.digest {
 		return record.NewCorruptionError(key, cmp.Or(err, fmt.Errorf("its digest is %016x", digest)))

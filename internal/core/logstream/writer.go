@@ -250,6 +250,10 @@ func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
 // HoldsEntries reports whether an object that is not deleted yet has an entry of shard that is not after limit.
 // An index would not do as limit: an abandoned entry of an earlier epoch can have a higher one.
 func (w *Writer) HoldsEntries(shard record.ShardID, limit record.Position) bool {
+	if !w.histories[shard].storedFloor.IsZero() &&
+		slices.ContainsFunc(w.maintenance.relocatedLogs, relocatedLog.isRetainedSegment) {
+		return true
+	}
 	lowest := w.histories[shard].lowest
 	return !lowest.IsZero() && !lowest.IsAfter(limit) || holdsRelocatedLog(w.maintenance.relocatedLogs, shard, limit)
 }
