@@ -212,7 +212,11 @@ func (c *Core) HandlePeerFrame(from clustermap.Incarnation, frameType wire.Frame
 	c.peers.RecordFrame(link)
 	switch frameType {
 	case wire.FrameHeartbeat:
-		return c.peers.HandleHeartbeat(link, payload)
+		err := c.peers.HandleHeartbeat(link, payload)
+		if link.RequestsBucketProbes() {
+			c.confirmForCollector()
+		}
+		return err
 	case wire.FrameMap:
 		newer, err := c.peers.HandleMap(link, payload)
 		if newer.Map != nil {

@@ -138,14 +138,20 @@ func (c *Core) tickMonitor() {
 		c.monitor.needsConfirmation = false
 		c.renewConfirmations()
 	}
+	c.confirmForCollector()
+	c.releaseObservers()
+}
+
+// confirmForCollector runs as soon as a request or a probe's answer arrives, because a status request waits for the
+// slowest node, and health.ConfirmationTimeout leaves no time for ticks.
+func (c *Core) confirmForCollector() {
 	isRequested := !c.isCollector() && c.peers.Get(c.succession.target).RequestsBucketProbes()
 	if isRequested {
-		c.monitor.bucket.RenewConfirmation(nil)
+		c.monitor.bucket.RenewConfirmation(c.confirmForCollector)
 	}
 	if isConfirmed := isRequested && c.monitor.bucket.IsConfirmed(); isConfirmed != c.monitor.wasConfirmed {
 		c.monitor.wasConfirmed, c.reporter.needsReport = isConfirmed, true
 	}
-	c.releaseObservers()
 }
 
 func (c *Core) releaseObservers() {

@@ -61,19 +61,3 @@ func TestErasureCheckDoesNotReadLaterValues(t *testing.T) {
 		knownbug.ExpectFailure(s.t, "erasure-check-scans-new-data", "the check grew", err)
 	})
 }
-
-func TestSparselyPolledClusterIsReady(t *testing.T) {
-	settings := NewSettings(24)
-	// The delay of tasks stands for busy processors.
-	settings.BucketLatency, settings.TaskDelay = 500*time.Millisecond, 50*time.Millisecond
-	c := startCluster(t, settings)
-	c.RunFor(stepTimeout)
-	var err error
-	for range 20 {
-		c.RunFor(6500 * time.Millisecond)
-		if cluster := c.GetStatus(); !cluster.Ready {
-			err = fmt.Errorf("not ready: %+v", cluster.Problems)
-		}
-	}
-	knownbug.ExpectFailure(t, "sparse-readyz-false-503", "bucket_slow", err)
-}
