@@ -216,7 +216,7 @@ paths:
             If the export fails midway, the last line is an Error and the connection is aborted.
           headers:
             ETag:
-              description: The account's revision, in double quotes. A long export of a past time may lack it.
+              description: The account's revision, in double quotes. An export of a past time may lack it if the account has changed since.
               schema: {type: string}
           content:
             application/x-ndjson:
@@ -291,7 +291,7 @@ paths:
     get:
       operationId: getErasure
       tags: [data]
-      summary: Check whether a deleted account's bytes have left the bucket
+      summary: Check whether a deleted account's bytes have left the bucket and the running nodes' caches
       parameters:
         - $ref: "#/components/parameters/Account"
         - {name: revision, in: query, required: true, description: The revision that the deletion returned., schema: {type: string}}

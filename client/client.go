@@ -2,7 +2,7 @@
 //
 // A Client sends each call straight to the owner of the account's shard, over one multiplexed
 // connection for each node. It follows changes of the cluster map, and retries a call until it has
-// a result or its context ends. All attempts of a write carry one request ID, so it applies once.
+// a result or its context ends. All attempts that may apply a write carry one request ID, so it applies once.
 //
 // A failed write was not applied, unless its error matches ErrOutcomeUnknown. To resolve an unknown
 // outcome, set Write.ID and repeat the same write within 60 seconds.
