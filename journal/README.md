@@ -28,6 +28,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [backup-reused-keys](backup-reused-keys.md)
 - [backup-reuses-damaged-object](backup-reuses-damaged-object.md)
 - [backup-trusts-old-map](backup-trusts-old-map.md)
+- [backup-trusts-reused-key](backup-trusts-reused-key.md)
 - [bad-segment-keeps-later-ones](bad-segment-keeps-later-ones.md)
 - [blank-account-name-skipped](blank-account-name-skipped.md)
 - [blocked-inbound-port](blocked-inbound-port.md)
@@ -56,6 +57,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [damaged-header-hides-lost-segment](damaged-header-hides-lost-segment.md)
 - [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
 - [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
+- [drain-of-down-node-skips-minimum](drain-of-down-node-skips-minimum.md)
 - [drain-silently-dropped](drain-silently-dropped.md)
 - [drained-node-returns-to-status](drained-node-returns-to-status.md)
 - [drains-leave-two-replicas](drains-leave-two-replicas.md)
@@ -83,6 +85,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [history-manifests-exceed-memory](history-manifests-exceed-memory.md)
 - [history-read-refuses-all-writes](history-read-refuses-all-writes.md)
 - [hot-shard-merges-stop-writes](hot-shard-merges-stop-writes.md)
+- [hung-gets-delay-overdue-flush](hung-gets-delay-overdue-flush.md)
 - [idle-controller-without-bucket](idle-controller-without-bucket.md)
 - [idle-tls-clients-exceed-memory](idle-tls-clients-exceed-memory.md)
 - [import-interrupt-late-write](import-interrupt-late-write.md)
