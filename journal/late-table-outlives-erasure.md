@@ -17,4 +17,4 @@ node lists once, when the 20 minutes end, which is within the default delay.
 **Open.** As for [segments](erased-bytes-return.md), nothing can recall a PUT, so it can arrive after the confirmation. On an idle node it stays until those 20 minutes end, even with a shorter delay.
 With a store that applies a PUT later than that, the bound is still 6 hours.
 
-**Tests.** `TestLateTableIsCollectedWithinErasureDelay`, `TestIdleNodeCollectsLateTableWithinErasureDelay`.
+**Tests.** `TestLateTableIsCollectedWithinErasureDelay`, `TestIdleNodeCollectsLateTableWithinErasureDelay`. `TestTableAfterLatePutWindowIsCollectedWithinErasureDelay` is expected to fail.

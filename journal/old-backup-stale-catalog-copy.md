@@ -13,3 +13,4 @@ last write, so `--at` never gives a later state than was asked for. It marks all
 Guessing it would misplace every account, so `backup` then still only warns.
 
 **Tests.** `TestStaleCatalogCopyIsNotTakenForCurrent`, `TestGenerationsOfAnEarlierReleaseSurviveTheLossOfTheCatalog`, `TestRebuildOmitsExpiredGenerationsAndKeepsSharedSnapshots`.
+`TestGenerationsAreRebuiltFromACopyWithoutAny` is expected to fail.

@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/erasure"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // mergeAllPolicy merges all runs after each checkpoint.
@@ -71,8 +72,8 @@ func TestLaterExportsDoNotPostponeConfirmationOfErasure(t *testing.T) {
 	}
 }
 
-// checkLateTable stores an erased table again after 15 minutes, and returns an error if it outlives ErasureDelay.
-func checkLateTable(t *testing.T, idleDelay time.Duration, hasTakeover bool) error {
+// checkLateTable stores an erased table again after putDelay, and returns an error if it outlives ErasureDelay.
+func checkLateTable(t *testing.T, idleDelay, putDelay time.Duration, hasTakeover bool) error {
 	f := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay, IdleDelay: idleDelay})
 	marker := generateBytes(f.random, 100)
 	f.write("alice", newPut("1", marker))
@@ -84,7 +85,7 @@ func checkLateTable(t *testing.T, idleDelay time.Duration, hasTakeover bool) err
 	if hasTakeover {
 		f.takeOver()
 	}
-	f.advance(15 * time.Minute)
+	f.advance(putDelay)
 	f.replaceObject(key, data)
 	f.advance(testErasureDelay)
 	if f.hasStoredBytes(marker) {
@@ -95,16 +96,21 @@ func checkLateTable(t *testing.T, idleDelay time.Duration, hasTakeover bool) err
 
 func TestLateTableIsCollectedWithinErasureDelay(t *testing.T) {
 	for _, hasTakeover := range []bool{false, true} {
-		if err := checkLateTable(t, time.Hour, hasTakeover); err != nil {
+		if err := checkLateTable(t, time.Hour, 15*time.Minute, hasTakeover); err != nil {
 			t.Errorf("with hasTakeover %t: %v", hasTakeover, err)
 		}
 	}
 }
 
 func TestIdleNodeCollectsLateTableWithinErasureDelay(t *testing.T) {
-	if err := checkLateTable(t, time.Minute, false); err != nil {
+	if err := checkLateTable(t, time.Minute, 15*time.Minute, false); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestTableAfterLatePutWindowIsCollectedWithinErasureDelay(t *testing.T) {
+	knownbug.ExpectFailure(t, "late-table-outlives-erasure", "the late table outlives",
+		checkLateTable(t, time.Hour, 40*time.Minute, false))
 }
 
 func TestErasureOfLongHistoryKeepsItsDelay(t *testing.T) {

@@ -2,11 +2,13 @@ package backup
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // Shard 0 changes only in run 2, so that snapshot outlives its generation.
@@ -42,4 +44,17 @@ func TestRebuildOmitsExpiredGenerationsAndKeepsSharedSnapshots(t *testing.T) {
 		requireSuccess(t, err)
 		requireSuccess(t, errors.Join(report.Problems...))
 	})
+}
+
+func TestGenerationsAreRebuiltFromACopyWithoutAny(t *testing.T) {
+	cluster := newStoppedCluster(t, shardContent{1, "table", "log"})
+	copied := addGeneration(t, cluster, memstore.New())
+	replaceObject(t, copied, catalogCopyKey, (&catalog{clusterID: "a"}).encode())
+	replaceObject(t, copied, catalogKey, []byte("damaged"))
+	result, err := NewTransfer(cluster, copied).Backup(t.Context(), 9)
+	requireSuccess(t, err)
+	if len(result.GenerationTimes) != 2 {
+		err = errors.New(strings.Join(result.Warnings, "; "))
+	}
+	knownbug.ExpectFailure(t, "old-backup-stale-catalog-copy", "up to run 1, are lost", err)
 }
