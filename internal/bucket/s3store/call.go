@@ -210,10 +210,10 @@ func (h *hedger) cancelDuplicates(maxStall time.Duration) (states []transferStat
 		})
 		if isDuplicate && time.Now().After(h.probeEnd) {
 			later.cancel()
-		} else {
-			states = append(states, state)
+			return true
 		}
-		return isDuplicate
+		states = append(states, state)
+		return false
 	})
 	return states
 }

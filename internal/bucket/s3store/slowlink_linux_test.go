@@ -113,3 +113,39 @@ func TestTricklingGetOfRecoveryIsOvertaken(t *testing.T) {
 		t.Errorf("Get returned the ETag %s and %v, expected the reply on the fast connection", object.ETag, err)
 	}
 }
+
+func TestProbeThatStaysBehindIsCancelled(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int32
+	probeErrors := make(chan error, 1)
+	firstEnded := make(chan struct{})
+	store := openSlowMock(t, func(w http.ResponseWriter, r *http.Request) {
+		number := requestCount.Add(1)
+		w.Header().Set("Content-Length", fmt.Sprint(partCount*partBytes))
+		// The first probe starts at 2 s and has 0.4 s. The first attempt ends after 6 s.
+		for index := 0; index < 60 && r.Context().Err() == nil; index++ {
+			_, _ = w.Write(make([]byte, partBytes))
+			w.(http.Flusher).Flush()
+			time.Sleep(partInterval)
+		}
+		switch number {
+		case 1:
+			close(firstEnded)
+			_, _ = w.Write(make([]byte, (partCount-60)*partBytes))
+		case 2:
+			select {
+			case <-firstEnded:
+				probeErrors <- errors.New("the probe shared the link until the first attempt had ended")
+			default:
+				probeErrors <- nil
+			}
+		}
+	})
+	_, err := store.Get(bucket.WithPriority(t.Context(), bucket.PriorityRecovery), "key", bucket.Range{})
+	if err != nil || requestCount.Load() < 2 {
+		t.Fatalf("Get returned %v after %d requests, expected a success and a probe", err, requestCount.Load())
+	}
+	if err := <-probeErrors; err != nil {
+		t.Error(err)
+	}
+}
