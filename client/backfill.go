@@ -27,7 +27,8 @@ type BackfillOptions struct {
 	// Since is the time after which other writers' changes are kept. It must stay within the history's retention.
 	Since time.Time
 	// State, unless nil, lets a later Backfill continue this one. It is read to its end, and then gets 16 bytes
-	// for each write. Without it, the later one takes this one's writes for changes that it must keep.
+	// for each write, and 32 more for an account deletion.
+	// Without it, the later one takes this one's writes for changes that it must keep.
 	State io.ReadWriter
 }
 
@@ -37,6 +38,9 @@ type BackfillResult struct {
 	KeptIndexes []int
 	// IsAccountKept says that an account deletion removed at most the records that have not changed.
 	IsAccountKept bool
+	// IsDeleterUnknown says that the operations were left out for a deletion of the account that may be this
+	// backfill's own, whose reply was lost. Nothing in the cluster tells it from a user's.
+	IsDeleterUnknown bool
 }
 
 // Backfill writes old data beside live traffic, as if it had been written before all changes since a time. It
@@ -47,6 +51,7 @@ type Backfill struct {
 	sinceUs    int64
 	shardCount int
 	own        *ownWrites
+	writer     *LossTracker
 }
 
 // BeginBackfill returns ErrCursorExpired for a time before the retention, and ErrInvalidArgument for one in the future.
@@ -66,8 +71,13 @@ func (c *Client) BeginBackfill(ctx context.Context, options BackfillOptions) (*B
 	if err != nil {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the state of the backfill: %v", err)
 	}
-	return &Backfill{client: c, sinceUs: sinceUs, shardCount: len(shards.Positions), own: own}, nil
+	return &Backfill{
+		client: c, sinceUs: sinceUs, shardCount: len(shards.Positions), own: own, writer: c.NewLossTracker(),
+	}, nil
 }
+
+// CheckLosses is LossTracker.CheckLosses for the writes of the backfill, which should end with it.
+func (b *Backfill) CheckLosses(ctx context.Context) error { return b.writer.CheckLosses(ctx) }
 
 // Write applies the operations whose record no one else has put or deleted since the time, unless someone else
 // has deleted the account since. The write must have no ID and no condition. Once the time has left the
@@ -85,13 +95,12 @@ func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResul
 	}
 	if write.DeleteAccount {
 		result.IsAccountKept, err = b.deleteAccount(ctx, write.Account)
-	} else {
-		result.KeptIndexes, err = b.writeUnchanged(ctx, write.Account, write.Operations)
+		return result, err
 	}
-	return result, err
+	return b.writeUnchanged(ctx, write.Account, write.Operations)
 }
 
-func (b *Backfill) writeUnchanged(ctx context.Context, account string, operations []Operation) ([]int, error) {
+func (b *Backfill) writeUnchanged(ctx context.Context, account string, operations []Operation) (BackfillResult, error) {
 	names := make([]RecordName, len(operations))
 	for index, operation := range operations {
 		names[index] = RecordName{operation.Collection, operation.Key}
@@ -99,13 +108,13 @@ func (b *Backfill) writeUnchanged(ctx context.Context, account string, operation
 	for {
 		changes, err := b.readChangesOf(ctx, account, slices.SortedFunc(slices.Values(names), compareNames))
 		if err != nil {
-			return nil, err
+			return BackfillResult{}, err
 		}
-		var keptIndexes []int
+		result := BackfillResult{IsDeleterUnknown: changes.isAccountDeleted && b.own.hasOpenDeletion(account)}
 		write := Write{Account: account, ifUnchangedAfter: changes.logEnd}
 		for index, name := range names {
 			if changes.isAccountDeleted || changes.names[name] {
-				keptIndexes = append(keptIndexes, index)
+				result.KeptIndexes = append(result.KeptIndexes, index)
 			} else {
 				write.Operations = append(write.Operations, operations[index])
 			}
@@ -114,7 +123,7 @@ func (b *Backfill) writeUnchanged(ctx context.Context, account string, operation
 			err = b.apply(ctx, write)
 		}
 		if !errors.Is(err, ErrConditionFailed) {
-			return keptIndexes, err
+			return result, err
 		}
 	}
 }
@@ -132,11 +141,22 @@ func (b *Backfill) deleteAccount(ctx context.Context, account string) (isKept bo
 		case len(changes.names) > 0:
 			return true, b.deleteUnchangedRecords(ctx, account)
 		}
-		err = b.apply(ctx, Write{Account: account, DeleteAccount: true, ifUnchangedAfter: changes.logEnd})
-		if !errors.Is(err, ErrConditionFailed) {
+		if err = b.applyDeletion(ctx, account, changes.logEnd); !errors.Is(err, ErrConditionFailed) {
 			return false, err
 		}
 	}
+}
+
+// applyDeletion leaves the deletion open in the state until its outcome is there too.
+func (b *Backfill) applyDeletion(ctx context.Context, account string, logEnd record.Position) error {
+	if err := b.own.addDeletionMark(account, deletionOpened); err != nil {
+		return record.Errorf(record.CodeUnavailable, "write the state of the backfill: %v", err)
+	}
+	err := b.apply(ctx, Write{Account: account, DeleteAccount: true, ifUnchangedAfter: logEnd})
+	if !errors.Is(err, ErrOutcomeUnknown) {
+		_ = b.own.addDeletionMark(account, deletionClosed) // One that stays open can only cause IsDeleterUnknown.
+	}
+	return err
 }
 
 func (b *Backfill) deleteUnchangedRecords(ctx context.Context, account string) error {
@@ -175,7 +195,7 @@ func (b *Backfill) selectShard(account string) record.ShardID {
 
 // apply sends a write, and remembers it as the backfill's own.
 func (b *Backfill) apply(ctx context.Context, write Write) error {
-	revision, err := b.client.Write(ctx, write)
+	revision, err := b.writer.Write(ctx, write)
 	if err != nil {
 		return err
 	}

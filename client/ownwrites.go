@@ -14,8 +14,11 @@ import (
 
 const (
 	// A backfill's state has entries of stateEntryBytes. The first is the cluster's hash and the backfill's
-	// time, and each other is the shard and the position of a write.
+	// time, and each other is the shard and the position of a write, or a deletion mark.
 	stateEntryBytes = 16
+	// A deletion mark has one of these in place of the shard, and the account's hash as the log index.
+	deletionOpened = 0x7f7f7f01
+	deletionClosed = 0x7f7f7f02
 	// blockIndexCount consecutive log indexes share a bitmap.
 	blockIndexCount = 512
 )
@@ -27,7 +30,9 @@ type ownWrites struct {
 	bitmaps map[logBlock]*[blockIndexCount / 8]byte
 	// epochs has those of each shard's bitmaps.
 	epochs map[record.ShardID][]record.Epoch
-	state  io.Writer
+	// openDeletionCounts has, by account hash, the deletions that may have applied but are not in bitmaps.
+	openDeletionCounts map[uint64]int
+	state              io.Writer
 }
 
 type logBlock struct {
@@ -45,7 +50,7 @@ func findBit(shard record.ShardID, position record.Position) (block logBlock, of
 func loadOwnWrites(state io.ReadWriter, clusterHash uint64, sinceUs int64) (*ownWrites, error) {
 	own := &ownWrites{
 		bitmaps: map[logBlock]*[blockIndexCount / 8]byte{}, epochs: map[record.ShardID][]record.Epoch{},
-		state: io.Discard,
+		openDeletionCounts: map[uint64]int{}, state: io.Discard,
 	}
 	if state == nil {
 		return own, nil
@@ -80,7 +85,20 @@ func (o *ownWrites) loadEntries(input io.Reader) error {
 			return err
 		}
 		d := codec.NewDecoder(entry)
-		o.setBit(record.ShardID(d.ReadUint32()), record.ReadPosition(&d))
+		o.applyEntry(d.ReadUint32(), record.ReadPosition(&d))
+	}
+}
+
+func (o *ownWrites) applyEntry(shardOrMark uint32, position record.Position) {
+	switch accountHash := position.Index; {
+	case shardOrMark == deletionOpened:
+		o.openDeletionCounts[accountHash]++
+	case shardOrMark != deletionClosed:
+		o.setBit(record.ShardID(shardOrMark), position)
+	case o.openDeletionCounts[accountHash] > 1:
+		o.openDeletionCounts[accountHash]--
+	default:
+		delete(o.openDeletionCounts, accountHash)
 	}
 }
 
@@ -96,11 +114,25 @@ func (o *ownWrites) setBit(shard record.ShardID, position record.Position) {
 }
 
 func (o *ownWrites) add(shard record.ShardID, position record.Position) error {
+	return o.appendEntry(uint32(shard), position)
+}
+
+func (o *ownWrites) addDeletionMark(account string, mark uint32) error {
+	return o.appendEntry(mark, record.Position{Index: record.HashAccount([]byte(account))})
+}
+
+func (o *ownWrites) appendEntry(shardOrMark uint32, position record.Position) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.setBit(shard, position)
-	_, err := o.state.Write(record.AppendPosition(codec.AppendUint32(nil, uint32(shard)), position))
+	o.applyEntry(shardOrMark, position)
+	_, err := o.state.Write(record.AppendPosition(codec.AppendUint32(nil, shardOrMark), position))
 	return err
+}
+
+func (o *ownWrites) hasOpenDeletion(account string) bool {
+	o.mutex.RLock()
+	defer o.mutex.RUnlock()
+	return o.openDeletionCounts[record.HashAccount([]byte(account))] > 0
 }
 
 func (o *ownWrites) contains(shard record.ShardID, position record.Position) bool {

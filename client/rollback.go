@@ -22,7 +22,6 @@ const (
 	MaxRollbackNameCount = 1000
 	// rollbackPartitionCount divides the set of names that Rollback.ChangedAccounts must remember.
 	rollbackPartitionCount = 4
-	lossCheckConcurrency   = 64
 )
 
 // RecordName identifies a record within its account.
@@ -179,13 +178,7 @@ func (r *Rollback) CheckLosses(ctx context.Context) error {
 func (r *Rollback) checkLoss(ctx context.Context, account []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, r.options.StepTimeout)
 	defer cancel()
-	start := r.getStartPosition(account)
-	hasLoss, err := r.client.hasLossSince(ctx, account, *start)
-	if hasLoss {
-		return record.Errorf(record.CodeOutcomeUnknown,
-			"shard %d has reported a loss, which may include writes of the rollback", start.Shard)
-	}
-	return err
+	return r.client.checkLossSince(ctx, account, *r.getStartPosition(account))
 }
 
 // explainFailure turns the error of the step at query into that of the whole account.

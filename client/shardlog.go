@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // findChange returns the first change of an account's shard that matches, from start up to the present, or else
@@ -48,4 +49,14 @@ func (c *Client) hasLossSince(ctx context.Context, account []byte, start change.
 		return true, nil
 	}
 	return false, err
+}
+
+// checkLossSince is hasLossSince with ErrOutcomeUnknown for a loss.
+func (c *Client) checkLossSince(ctx context.Context, account []byte, start change.Position) error {
+	hasLoss, err := c.hasLossSince(ctx, account, start)
+	if hasLoss {
+		return record.Errorf(record.CodeOutcomeUnknown,
+			"shard %d has reported a loss, which may include writes of this run", start.Shard)
+	}
+	return err
 }

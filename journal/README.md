@@ -91,6 +91,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [import-interrupt-late-write](import-interrupt-late-write.md)
 - [import-rate](import-rate.md)
 - [import-revives-deleted-account](import-revives-deleted-account.md)
+- [import-succeeds-after-loss](import-succeeds-after-loss.md)
 - [is-erased-never-ends](is-erased-never-ends.md)
 - [keep-going-long-line](keep-going-long-line.md)
 - [killed-consumer-torn-line](killed-consumer-torn-line.md)
@@ -148,6 +149,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [restore-exceeds-small-nodes](restore-exceeds-small-nodes.md)
 - [restore-resumes-other-backup](restore-resumes-other-backup.md)
 - [restores-reuse-revisions](restores-reuse-revisions.md)
+- [resumed-import-skips-account](resumed-import-skips-account.md)
 - [resumed-node-rejects-new-id](resumed-node-rejects-new-id.md)
 - [revoked-token-open-http-requests](revoked-token-open-http-requests.md)
 - [rollback-all-ignores-timeout](rollback-all-ignores-timeout.md)
@@ -164,6 +166,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [slow-bucket-link-recovery-never-ends](slow-bucket-link-recovery-never-ends.md)
 - [slow-connection-never-hedged](slow-connection-never-hedged.md)
 - [slow-consumer-blocks-others](slow-consumer-blocks-others.md)
+- [slow-get-probes-never-cancelled](slow-get-probes-never-cancelled.md)
 - [slow-link-backup-copies-nothing](slow-link-backup-copies-nothing.md)
 - [slow-link-write-never-ends](slow-link-write-never-ends.md)
 - [slow-puts-three-restarts](slow-puts-three-restarts.md)

@@ -5,6 +5,15 @@ Case `resumed-import-skips-account`, found by an independent model tester of the
 **Symptom.** `import --keep-changes-since --state-file` got SIGKILL while it deleted accounts that later lines write again. The
 second run skipped all of those lines, 2,700 of 300,000, and exited with 0. With SIGINT none was missing.
 
-**Cause.** A backfill records a write only after its reply. `hasForeignDeletion` then takes the unrecorded deletion for a user's, which covers every line of the account.
+**Cause.** A backfill recorded a write only after its reply. `hasForeignDeletion` then took the unrecorded deletion for a user's, which covers every line of the account.
 
-**Open.** No fix has been tried.
+**Fix.** The state gets a mark before each account deletion, and another once its outcome is there. Lines that are skipped for a deletion
+of an account with an open mark fail the import at its end, which names the account. A later line that deletes the account makes them irrelevant.
+
+**Why the lines are not written.** The open deletion cannot be told from a user's. The history keeps neither its request ID nor its
+condition, and a repeat with the same ID is answered for only 60 s. To take the first deletion after the mark for the backfill's own would
+nearly always be right, but would otherwise refill an account that its user has deleted.
+
+**Cost.** 32 more bytes of state for each account deletion.
+
+**Test.** `TestResumedImportReportsLinesBehindItsUnansweredAccountDeletion`. It replaces an expected failure that demanded the lines, which no safe fix can write.

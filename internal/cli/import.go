@@ -52,7 +52,7 @@ func (c *ImportCommand) Run(ctx context.Context, streams *Streams) error {
 	}
 	defer cluster.Close()
 	config := importer.Config{
-		Writer: cluster, Concurrency: c.Concurrency, Rate: c.Rate, Timeout: c.Timeout,
+		Writer: cluster.NewLossTracker(), Concurrency: c.Concurrency, Rate: c.Rate, Timeout: c.Timeout,
 		KeepDeletedAccounts: c.KeepDeletedAccounts,
 	}
 	if c.KeepChangesSince.time.IsZero() {

@@ -32,10 +32,11 @@ const (
 	maxWriteDelay = record.RequestIDLifetime + record.MaxRequestIDLead
 )
 
-// Writer is the part of client.Client that an import uses. It should have FailFastWhenFull, so that
+// Writer is a client.LossTracker. Its client should have FailFastWhenFull, so that
 // the import backs off for longer than the applications with which it shares the cluster.
 type Writer interface {
 	Write(ctx context.Context, write client.Write) (client.Revision, error)
+	CheckLosses(ctx context.Context) error
 }
 
 // Config configures an import. Zero values select the defaults.
@@ -84,14 +85,20 @@ type IncompleteError struct {
 	ResumeLine int64
 	// Cause matches client.ErrOutcomeUnknown if any write may still apply, and so overwrite those of the next run.
 	Cause error
+	// AreLossesUnknown says that a shard has not told whether it has lost lines before ResumeLine.
+	AreLossesUnknown bool
 }
 
 func (e *IncompleteError) Error() string {
-	wait := ""
+	wait, alternative := "", ""
+	if e.AreLossesUnknown && e.ResumeLine > 1 {
+		alternative = ", or from the start if `qshard status` shows a loss once all shards serve"
+	}
 	if errors.Is(e.Cause, client.ErrOutcomeUnknown) {
 		wait = fmt.Sprintf("wait %.0f s, until no unanswered write can apply, and then ", maxWriteDelay.Seconds())
 	}
-	return fmt.Sprintf("%v (the import is incomplete; %sresume from line %d)", e.Cause, wait, e.ResumeLine)
+	return fmt.Sprintf("%v (the import is incomplete; %sresume from line %d%s)",
+		e.Cause, wait, e.ResumeLine, alternative)
 }
 func (e *IncompleteError) Unwrap() error { return e.Cause }
 
@@ -104,6 +111,8 @@ type Importer struct {
 	lineNumber int64
 	// unknownOutcome is the error of a write that may still apply, or nil.
 	unknownOutcome atomic.Pointer[error]
+	// doubtfulAccounts has those whose last lines were skipped with BackfillResult.IsDeleterUnknown.
+	doubtfulAccounts sync.Map
 
 	putCount, deleteCount, accountDeletionCount, skipCount, keptCount, badCount atomic.Int64
 }
@@ -125,10 +134,55 @@ func (i *Importer) GetCounts() Counts {
 	}
 }
 
-// Run imports input and closes it. Closing must interrupt a blocked Read. Any error is an
+// Run imports input and closes it. Closing must interrupt a blocked Read. An early end gives an
 // *IncompleteError. If its cause is a bad line, exactly the lines before it are imported. Whatever
-// stops the import, Run waits for the writes in flight, for up to Config.Timeout.
+// stops the import, Run waits for the writes in flight and then for loss reports, each for up to Config.Timeout.
 func (i *Importer) Run(ctx context.Context, input io.ReadCloser) error {
+	err := i.writeLines(ctx, input)
+	incomplete := &IncompleteError{ResumeLine: i.queue.findFirstPendingLine(i.lineNumber), Cause: err}
+	switch lossErr := i.checkLosses(ctx); {
+	case errors.Is(lossErr, client.ErrOutcomeUnknown):
+		incomplete.ResumeLine, incomplete.Cause = 1, joinInLine(err, lossErr)
+	case lossErr != nil:
+		incomplete.AreLossesUnknown = true
+		incomplete.Cause = cmp.Or(err, fmt.Errorf("check for losses: %w", lossErr))
+	case err == nil:
+		return i.checkDoubtfulAccounts()
+	}
+	return joinInLine(i.checkDoubtfulAccounts(), incomplete)
+}
+
+// joinInLine is errors.Join without the line break. Only first may be nil.
+func joinInLine(first, second error) error {
+	if first == nil {
+		return second
+	}
+	return fmt.Errorf("%w; %w", first, second)
+}
+
+func (i *Importer) checkLosses(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), i.config.Timeout)
+	defer cancel()
+	if i.config.Backfill != nil {
+		return i.config.Backfill.CheckLosses(ctx)
+	}
+	return i.config.Writer.CheckLosses(ctx)
+}
+
+func (i *Importer) checkDoubtfulAccounts() error {
+	var accounts []string
+	for account := range i.doubtfulAccounts.Range {
+		accounts = append(accounts, account.(string))
+	}
+	if len(accounts) == 0 {
+		return nil
+	}
+	slices.Sort(accounts)
+	return fmt.Errorf("lines of the accounts %q were skipped for a deletion that is either a user's or an unanswered "+
+		"one of an earlier run: dump and import these accounts again, with a new time and state file", accounts)
+}
+
+func (i *Importer) writeLines(ctx context.Context, input io.ReadCloser) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var workers sync.WaitGroup
 	workers.Go(func() {
@@ -147,12 +201,9 @@ func (i *Importer) Run(ctx context.Context, input io.ReadCloser) error {
 	cancel(nil)
 	workers.Wait()
 	if unknown := i.unknownOutcome.Load(); unknown != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
-		err = fmt.Errorf("%w; %w", err, *unknown)
+		err = joinInLine(err, *unknown)
 	}
-	if err != nil {
-		return &IncompleteError{ResumeLine: i.queue.findFirstPendingLine(i.lineNumber), Cause: err}
-	}
-	return nil
+	return err
 }
 
 // queueLines handles the lines of blocks in order, until the last or an error.
@@ -247,6 +298,11 @@ func (i *Importer) attemptWrite(ctx context.Context, b *batch) (client.BackfillR
 }
 
 func (i *Importer) countBatch(b *batch, result client.BackfillResult) {
+	if result.IsDeleterUnknown {
+		i.doubtfulAccounts.Store(b.account, nil)
+	} else if b.isAccountDeletion {
+		i.doubtfulAccounts.Delete(b.account)
+	}
 	var applied Counts
 	if b.isAccountDeletion && !result.IsAccountKept {
 		applied.AccountsDeleted = 1

@@ -40,6 +40,8 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 	}
 }
 
+func (*fakeCluster) CheckLosses(context.Context) error { return nil }
+
 func (f *fakeCluster) Write(_ context.Context, write client.Write) (client.Revision, error) {
 	f.mutex.Lock()
 	if f.inFlight[write.Account] {

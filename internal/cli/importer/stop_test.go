@@ -15,6 +15,8 @@ import (
 // delayedCluster answers a write after delay. It refuses one of the account "refused" after a second.
 type delayedCluster struct{ delay time.Duration }
 
+func (delayedCluster) CheckLosses(context.Context) error { return nil }
+
 func (c delayedCluster) Write(ctx context.Context, write client.Write) (client.Revision, error) {
 	if write.Account == "refused" {
 		time.Sleep(time.Second)

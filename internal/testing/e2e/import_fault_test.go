@@ -2,36 +2,38 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
-func TestResumedImportWritesAfterItsUnrecordedAccountDeletion(t *testing.T) {
+func TestResumedImportReportsLinesBehindItsUnansweredAccountDeletion(t *testing.T) {
+	const stateEntryBytes = 16
 	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
 	stateFile := filepath.Join(t.TempDir(), "state")
 	arguments := []string{"import", "--keep-changes-since", formatTime(time.Now()), "--state-file", stateFile, "-"}
-	f.runCommand(formatImportLine("alice", "old", "1"), arguments...).expectSuccess()
-	state, err := os.ReadFile(stateFile)
-	requireSuccess(t, err)
-	deletion := formatAccountDeletionLine("alice")
-	f.runCommand(deletion, arguments...).expectSuccess()
-	// A kill before the deletion's reply leaves this state.
-	requireSuccess(t, os.Truncate(stateFile, int64(len(state))))
-
-	f.runCommand(deletion+formatImportLine("alice", "new", "2"), arguments...).expectSuccess()
-	if _, err = f.client.Get(clustertest.NewContext(t), "alice", "c", "new"); errors.Is(err, client.ErrNotFound) {
-		err = fmt.Errorf("the line after the deletion was skipped: %w", err)
+	formatDeletion := func(account string) string {
+		return formatImportLine(account, "old", "1") + formatAccountDeletionLine(account)
 	}
-	knownbug.ExpectFailure(t, "resumed-import-skips-account", "was skipped", err)
+	f.runCommand(formatDeletion("bob"), arguments...).expectSuccess()
+	_, err := f.client.DeleteAccount(clustertest.NewContext(t), "bob")
+	requireSuccess(t, err)
+	f.runCommand(formatDeletion("alice"), arguments...).expectSuccess()
+	// A kill before the deletion's reply leaves out its position and its closing mark.
+	state, err := os.Stat(stateFile)
+	requireSuccess(t, err)
+	requireSuccess(t, os.Truncate(stateFile, state.Size()-2*stateEntryBytes))
+
+	// The later deletion of bob is certainly a user's, and lines before a deletion do not matter.
+	input := formatDeletion("bob") + formatImportLine("bob", "new", "2") + formatDeletion("alice")
+	f.runCommand(input, arguments...).expectSuccess()
+	input += formatImportLine("alice", "new", "2")
+	f.runCommand(input, arguments...).expectFailure(`accounts ["alice"] were skipped`)
 }
 
 func TestImportFailsAfterALossReport(t *testing.T) {
@@ -71,10 +73,6 @@ func TestImportFailsAfterALossReport(t *testing.T) {
 
 	requireSuccess(t, input.Close())
 	result := <-results
-	if result.exitCode == 0 {
-		err = errors.New("the import succeeded after a loss report")
-	} else {
-		result.expectFailure("outcome_unknown")
-	}
-	knownbug.ExpectFailure(t, "import-succeeds-after-loss", "succeeded after a loss", err)
+	result.expectFailure("has reported a loss")
+	result.expectFailure("resume from line 1)")
 }

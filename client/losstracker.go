@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const lossCheckConcurrency = 64
+
+// LossTracker sends the writes of a long job, and can tell afterwards whether a shard may have lost any of them.
+// It is safe for concurrent use.
+type LossTracker struct {
+	client *Client
+	mutex  sync.Mutex
+	// firstWrites has each shard's acknowledged write of the lowest epoch.
+	firstWrites map[record.ShardID]trackedWrite
+}
+
+type trackedWrite struct {
+	account string
+	epoch   record.Epoch
+}
+
+// NewLossTracker returns a LossTracker without writes.
+func (c *Client) NewLossTracker() *LossTracker {
+	return &LossTracker{client: c, firstWrites: map[record.ShardID]trackedWrite{}}
+}
+
+// Write is Client.Write.
+func (t *LossTracker) Write(ctx context.Context, write Write) (Revision, error) {
+	revision, err := t.client.Write(ctx, write)
+	if err != nil {
+		return "", err
+	}
+	position, err := record.ParseRevision(string(revision))
+	shard := t.client.routes.Load().selectShard(record.HashAccount([]byte(write.Account)))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if first, exists := t.firstWrites[shard]; !exists || position.Epoch < first.epoch {
+		t.firstWrites[shard] = trackedWrite{write.Account, position.Epoch}
+	}
+	return revision, err
+}
+
+// CheckLosses returns ErrOutcomeUnknown if a shard has reported a loss since it acknowledged one of the writes.
+func (t *LossTracker) CheckLosses(ctx context.Context) error {
+	t.mutex.Lock()
+	firstWrites := maps.Clone(t.firstWrites)
+	t.mutex.Unlock()
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(lossCheckConcurrency)
+	for shard, first := range firstWrites {
+		checks.Go(func() error {
+			// A report that concerns the write has a later epoch.
+			present, err := t.client.readPresent(ctx, []byte(first.account))
+			if err != nil || present.LossEpoch <= first.epoch {
+				return err
+			}
+			start := change.Position{Shard: shard, LossEpoch: first.epoch}
+			return t.client.checkLossSince(ctx, []byte(first.account), start)
+		})
+	}
+	return checks.Wait()
+}
