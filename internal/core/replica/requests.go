@@ -144,16 +144,14 @@ func (h *Host) admitWrite(o *owner, write *record.Write, request admission.Reque
 // prefetch loads what the write's conditions need and then handles the write again. Other writes
 // go on meanwhile.
 func (h *Host) prefetch(o *owner, call Call, write *record.Write) {
-	// Like a flow of the queue, these writes hold only as much as is free.
-	freeBytes := h.Limits.RequestBytes - h.queue.waiting.GetSize() - h.responder.lookupBytes
-	if h.responder.lookupBytes > max(freeBytes, 0) {
+	charge, isAdmitted := h.chargeLookup(record.HashAccount(write.Account), countHeldBytes(write.Encoded))
+	if !isAdmitted {
 		h.responder.fail(call, errLookupsFull)
 		return
 	}
-	h.responder.lookupBytes += countHeldBytes(write.Encoded)
 	retained, startedAt := record.ViewWrite(bytes.Clone(write.Encoded)), h.Executor.Now()
 	o.store.Prefetch(&retained, func(lookup *evaluation.Lookup, failure *record.Error) {
-		h.responder.lookupBytes -= countHeldBytes(retained.Encoded)
+		h.releaseLookup(charge)
 		switch elapsed := h.Executor.Now() - startedAt; {
 		case o.isEnded:
 			h.handleWrite(call.addWait(elapsed, 0), &retained, nil)

@@ -68,6 +68,9 @@ type responder struct {
 	*environment
 	// resultBytes of reads wait for followers, and lookupBytes of writes for tables.
 	resultBytes, lookupBytes int64
+	// These are parts of lookupBytes; see chargeLookup.
+	lookupBytesByAccount   map[uint64]int64
+	usedLookupReserveBytes int64
 	// freePages have a capacity of freePageBytes in all. Without them, pages would be most of a node's garbage.
 	freePages     [][]byte
 	freePageBytes int

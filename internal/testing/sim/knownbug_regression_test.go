@@ -29,11 +29,10 @@ func TestLargeConditionalWriteLeavesRoomForOtherAccounts(t *testing.T) {
 			}))
 		}
 		create(scenarioAccount, 15_000)
-		var err error
 		if failure := create("light", 1).Failure; failure != nil {
-			err = failure
+			s.t.Errorf("the light account's write failed: %v", failure)
 		}
-		knownbug.ExpectFailure(s.t, "large-batch-blocks-conditions", "too many writes wait", err)
+		s.require(create(scenarioAccount, 1).Failure != nil, "a refusal of the heavy account")
 		held.removeAndRelease()
 	})
 }
