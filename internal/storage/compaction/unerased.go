@@ -10,7 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// searchStepBytes is about the most input that a RowSearch holds at once.
+// searchStepBytes is about the most that a RowSearch holds of blocks at once.
 const searchStepBytes = 2 << 20
 
 // RowSearch looks for rows of Account that a deletion at the position Deletion would have removed.
@@ -24,19 +24,26 @@ type RowSearch struct {
 // FindRow reports whether a table of m has such a row, which proves that the log has no such deletion.
 func (r RowSearch) FindRow(source *reader.Source, m *manifest.Manifest) (isFound bool, err error) {
 	// An account leaves the current tables only by a deletion, so these spare most searches the history.
-	steps, err := r.planSteps(source, append(m.ListCurrentTables(), listUnerasedTables(m)...))
-	if err == nil && len(steps) > 0 {
-		steps, err = r.planSteps(source, slices.Collect(m.AllTables()))
+	tables, isFound, err := r.searchMetadata(source, append(m.ListCurrentTables(), listUnerasedTables(m)...))
+	if err == nil && len(tables) > 0 {
+		tables, isFound, err = r.searchMetadata(source, slices.Collect(m.AllTables()))
 	}
-	for ; err == nil && !isFound && len(steps) > 0; steps = steps[1:] {
-		isFound, err = r.searchStep(source, steps[0])
+	for err == nil && !isFound && len(tables) > 0 {
+		results := make([]bool, countBatchTables(tables))
+		err = source.RunParallel(len(results), func(source *reader.Source, index int) (err error) {
+			results[index], err = r.searchKeys(source, tables[index], searchStepBytes/len(results))
+			return err
+		})
+		tables, isFound = tables[len(results):], slices.Contains(results, true)
 	}
 	return isFound, err
 }
 
-// planSteps returns steps that cover the account's rows in tables, or none if one of these records the deletion.
-func (r RowSearch) planSteps(source *reader.Source, tables []*table.Info) (steps []*Step, err error) {
-	bounds := row.Range{Start: row.Key{Account: r.Account}, End: row.Key{Account: row.GetSuccessor(r.Account)}}
+// searchMetadata returns those of tables that have the account, and whether one of its account rows is a match.
+// It returns neither if one of tables records the deletion.
+func (r RowSearch) searchMetadata(
+	source *reader.Source, tables []*table.Info,
+) (selected []*table.Info, isFound bool, err error) {
 	tables = slices.DeleteFunc(tables, func(info *table.Info) bool { return !info.CoversAccount(r.Account) })
 	isErased := false
 	err = visitMetadata(source, tables, func(metadata *table.Metadata) {
@@ -45,24 +52,22 @@ func (r RowSearch) planSteps(source *reader.Source, tables []*table.Info) (steps
 			return
 		}
 		isErased = isErased || r.Deletion.Index <= account.DeletionIndex && account.DeletionIndex <= r.ErasedIndex
-		p := newPartitioner(searchStepBytes, 1)
-		p.addTable(metadata, &bounds)
-		steps = append(steps, p.createSteps(&input{runs: []manifest.Run{{metadata.Info}}}, bounds)...)
+		selected, isFound = append(selected, metadata.Info), isFound || !account.Revision.IsAfter(r.Deletion)
 	})
 	if isErased {
-		return nil, nil
+		return nil, false, nil
 	}
-	return steps, err
+	return selected, isFound, err
 }
 
-func (r RowSearch) searchStep(source *reader.Source, step *Step) (isFound bool, err error) {
-	defer source.Close()
-	if err := step.Fetch(source); err != nil {
+func (r RowSearch) searchKeys(source *reader.Source, info *table.Info, chunkBytes int) (isFound bool, err error) {
+	loaded, err := source.LoadMetadata(info)
+	if err != nil {
 		return false, err
 	}
-	defer step.releaseSpans()
-	for rows := step.mergeInputs(); ; {
-		if next, _, err := rows.Next(); next == nil || !next.Revision.IsAfter(r.Deletion) {
+	bounds := row.Range{Start: row.Key{Account: r.Account}, End: row.Key{Account: row.GetSuccessor(r.Account)}}
+	for rows := source.StreamKeys(loaded[0], &bounds, chunkBytes); ; {
+		if next, err := rows.Next(); next == nil || !next.Revision.IsAfter(r.Deletion) {
 			return next != nil, err
 		}
 	}

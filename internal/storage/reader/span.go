@@ -82,12 +82,14 @@ func (s *Source) loadMetadata(tables []*table.Info, maxDataBytes int64) ([]*tabl
 type Span struct {
 	Metadata   *table.Metadata
 	Start, End int
+	// isKeysOnly leaves out the values that are stored apart.
+	isKeysOnly bool
 }
 
 // NewSpan returns the blocks that may hold keys within bounds.
 func NewSpan(metadata *table.Metadata, bounds *row.Range) Span {
 	start, end := metadata.FindBlocks(bounds)
-	return Span{metadata, start, end}
+	return Span{Metadata: metadata, Start: start, End: end}
 }
 
 // getLocations returns where the blocks and their values are stored. The values come first, if there are any.
@@ -96,7 +98,10 @@ func (s Span) getLocations() (blocks, values table.Location) {
 		return blocks, values
 	}
 	first, last := s.Metadata.GetEntry(s.Start), s.Metadata.GetEntry(s.End-1)
-	return first.Cover(last.Location), first.Values.Cover(last.Values)
+	if !s.isKeysOnly {
+		values = first.Values.Cover(last.Values)
+	}
+	return first.Cover(last.Location), values
 }
 
 // listLocations returns the range of each GET.
@@ -211,7 +216,7 @@ func (i *spanIterator) Next() (*row.Row, error) {
 	index := i.rows.TakeNext(false)
 	i.block.ReadRow(index, &i.current)
 	pointer := i.block.LocateValue(index)
-	if pointer.IsZero() {
+	if pointer.IsZero() || i.span.isKeysOnly {
 		return &i.current, nil
 	}
 	if fetched := i.span.fetched[0]; pointer.Block.End() != i.valueEnd {
@@ -233,10 +238,21 @@ func prefetchPart(fetched *fetchedExtent, location table.Location) []byte {
 
 // StreamRows returns all rows of a table but its account rows, reading about chunkBytes at a time.
 func (s *Source) StreamRows(metadata *table.Metadata, chunkBytes int) row.Iterator {
+	return s.streamSpan(Span{Metadata: metadata, End: metadata.BlockCount()}, &row.Everything, chunkBytes)
+}
+
+// StreamKeys is StreamRows within bounds. It reads no value block, so a row may lack its value.
+func (s *Source) StreamKeys(metadata *table.Metadata, bounds *row.Range, chunkBytes int) row.Iterator {
+	whole := NewSpan(metadata, bounds)
+	whole.isKeysOnly = true
+	return s.streamSpan(whole, bounds, chunkBytes)
+}
+
+func (s *Source) streamSpan(whole Span, bounds *row.Range, chunkBytes int) row.Iterator {
 	var spans []Span
-	for index := range metadata.BlockCount() {
-		if index == 0 || spans[len(spans)-1].StoredBytes() >= int64(chunkBytes) {
-			spans = append(spans, Span{metadata, index, index})
+	for index := whole.Start; index < whole.End; index++ {
+		if len(spans) == 0 || spans[len(spans)-1].StoredBytes() >= int64(chunkBytes) {
+			spans = append(spans, Span{whole.Metadata, index, index, whole.isKeysOnly})
 		}
 		spans[len(spans)-1].End++
 	}
@@ -252,6 +268,6 @@ func (s *Source) StreamRows(metadata *table.Metadata, chunkBytes int) row.Iterat
 			return nil, err
 		}
 		chunk = &fetched[0]
-		return chunk.IterateRows(&row.Everything), nil
+		return chunk.IterateRows(bounds), nil
 	})
 }
