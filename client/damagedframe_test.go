@@ -3,7 +3,6 @@ package client_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -12,30 +11,52 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // These differ by a swap of two 16-bit words, which keeps TCP's checksum.
 const intactValue, damagedValue = "balance 1290", "balance 9012"
 
-func TestWriteThatIsDamagedInTransitIsNotStored(t *testing.T) {
+// damageOnce replaces the first intactValue that passes it.
+type damageOnce struct{ hasDamaged atomic.Bool }
+
+func (d *damageOnce) apply(data []byte) {
+	if index := bytes.Index(data, []byte(intactValue)); index >= 0 && !d.hasDamaged.Swap(true) {
+		copy(data[index:], damagedValue)
+	}
+}
+
+// damagingConnection damages only what it receives.
+type damagingConnection struct {
+	*net.TCPConn
+	damage *damageOnce
+}
+
+func (c damagingConnection) Read(buffer []byte) (int, error) {
+	sizeBytes, err := c.TCPConn.Read(buffer)
+	c.damage.apply(buffer[:sizeBytes])
+	return sizeBytes, err
+}
+
+func TestFramesThatAreDamagedInTransitAreSentAgain(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
 	c := newClient(t, client.Options{Endpoints: cluster.GetEndpoints()})
-	var hasDamaged atomic.Bool
+	var request, reply damageOnce
 	c.SetDialer(func(_ context.Context, network, address string) (net.Conn, error) {
-		return dialProxy(network, address, func(target io.Writer, data []byte) {
-			if bytes.Contains(data, []byte(intactValue)) && !hasDamaged.Swap(true) {
-				data = bytes.Replace(data, []byte(intactValue), []byte(damagedValue), 1)
-			}
+		connection, err := dialProxy(network, address, func(target io.Writer, data []byte) {
+			request.apply(data)
 			_, _ = target.Write(data)
 		})
+		if err != nil {
+			return nil, err
+		}
+		return damagingConnection{connection.(*net.TCPConn), &reply}, nil
 	})
 	_, err := c.Put(clustertest.NewContext(t), "alice", "posts", "1", []byte(intactValue))
 	expectError(t, err)
 	stored, err := c.Get(clustertest.NewContext(t), "alice", "posts", "1")
 	expectError(t, err)
-	if string(stored.Value) != intactValue {
-		err = fmt.Errorf("the stored value is %q, expected %q", stored.Value, intactValue)
+	if string(stored.Value) != intactValue || !request.hasDamaged.Load() || !reply.hasDamaged.Load() {
+		t.Errorf("the value is %q, expected %q after damage to a request (%t) and a reply (%t)",
+			stored.Value, intactValue, request.hasDamaged.Load(), reply.hasDamaged.Load())
 	}
-	knownbug.ExpectFailure(t, "client-frames-lack-checksum", damagedValue, err)
 }

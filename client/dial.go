@@ -84,7 +84,9 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 		return nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	welcome, err := wire.Greet(connection, wire.Hello{Token: c.options.Token, MinorVersion: wire.MinorVersion})
+	welcome, err := wire.Greet(connection, wire.Hello{
+		Token: c.options.Token, MinorVersion: wire.MinorVersion, HasChecksums: c.options.TLS == nil,
+	})
 	if !stopClosing() {
 		return nil, fmt.Errorf("handshake: %w", ctx.Err())
 	}

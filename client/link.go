@@ -45,6 +45,7 @@ func (l *link) runConnection(ctx context.Context, cancel context.CancelCauseFunc
 		l.httpURL.Store(&connection.welcome.HTTPURL)
 		l.client.lock()
 		l.connection.Store(connection)
+		l.HasChecksums = connection.welcome.HasChecksums
 		l.HandleConnected(connection.welcome.MinorVersion)
 		l.client.unlock()
 		if l.client.options.ManualPolling {

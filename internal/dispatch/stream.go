@@ -20,6 +20,8 @@ const (
 type stream struct {
 	// isLegacy marks minor version 0, which has no credits, subscriptions or pings.
 	isLegacy bool
+	// HasChecksums is that of the welcome. The driver sets it before HandleConnected.
+	HasChecksums bool
 	// receivingUntil is SilenceTimeout after the last input.
 	receivingUntil time.Duration
 	// isOlderThanRoutes marks a connection that was open when the current routes were adopted.
@@ -98,7 +100,14 @@ func (l *Link) transmit(call *Call) {
 	start := len(l.output)
 	l.output = append(l.output, call.Frame...)
 	binary.LittleEndian.PutUint64(l.output[start+wire.HeaderBytes:], l.last.callID)
+	l.maybeAddChecksum(start)
 	l.holdOutput(1)
+}
+
+func (l *Link) maybeAddChecksum(frameStart int) {
+	if l.HasChecksums {
+		l.output = wire.AddChecksums(l.output, frameStart)
+	}
 }
 
 // abandonAttempt gives up the reply to a sent call.
@@ -111,7 +120,9 @@ func (l *Link) abandonAttempt(call *Call) {
 
 func (l *Link) sendControlFrame(frameType wire.FrameType, callID uint64) {
 	if l.phase == connected {
+		start := len(l.output)
 		l.output = wire.AppendNumberFrame(l.output, frameType, callID)
+		l.maybeAddChecksum(start)
 		l.holdOutput(0)
 	}
 }
@@ -148,6 +159,11 @@ func (l *Link) HandleInput(input []byte) (rest []byte, err error) {
 }
 
 func (l *Link) handleFrame(frameType wire.FrameType, payload []byte) (err error) {
+	if l.HasChecksums {
+		if payload, err = wire.VerifyChecksum(frameType, payload); err != nil {
+			return err
+		}
+	}
 	var number uint64
 	switch frameType {
 	case wire.FrameReply:

@@ -1,7 +1,7 @@
 import { Encoder } from "./codec.js";
 import type { Session } from "./dial.js";
 import { describeError } from "./errors.js";
-import { addRequest, type Frame, getCreditCost, type Message } from "./frames.js";
+import { addRequest, type Frame, getCreditCost, type Message, verifyChecksum } from "./frames.js";
 
 /** How far a client runs ahead of the replies of a node that grants no credit. */
 const FIXED_WINDOW_BYTES = 1 << 20;
@@ -83,7 +83,8 @@ export class Connection {
   }
 
   send(message: Message, callId: number): Attempt {
-    this.#output = addRequest(this.#output ?? new Encoder(INITIAL_OUTPUT_BYTES), message, callId);
+    this.#output ??= new Encoder(INITIAL_OUTPUT_BYTES);
+    addRequest(this.#output, message, callId, this.#session.hasChecksums);
     this.#last = {
       totalCount: this.#last.totalCount + 1,
       totalCost: this.#last.totalCost + getCreditCost(message),
@@ -116,10 +117,10 @@ export class Connection {
   }
 
   #deliverFrames(): void {
-    const { frames } = this.#session;
+    const { frames, hasChecksums } = this.#session;
     try {
       for (let frame = frames.readFrame(); frame && !this.#isClosed; frame = frames.readFrame()) {
-        this.#listener.handleFrame(frame);
+        this.#listener.handleFrame(hasChecksums ? verifyChecksum(frame) : frame);
       }
     } catch (error) {
       this.close(describeError(error));

@@ -25,6 +25,7 @@ export interface Session {
   clusterId: string;
   /** Marks minor version 0, which has no credits, subscriptions or pings. */
   isLegacy: boolean;
+  hasChecksums: boolean;
 }
 
 interface Welcome {
@@ -32,6 +33,7 @@ interface Welcome {
   message?: string;
   cluster_id?: string;
   minor_version?: number;
+  checksums?: boolean;
 }
 
 export function validateEndpoints({ endpoints, token, tls }: ClientOptions): void {
@@ -70,9 +72,10 @@ export async function dial(endpoint: string, options: ClientOptions, signal: Abo
 
 async function greet(socket: net.Socket, token: string | undefined, signal: AbortSignal): Promise<Session> {
   // The token is written only once the certificate is verified.
-  await once(socket, socket instanceof tls.TLSSocket ? "secureConnect" : "connect", { signal });
+  const hasTls = socket instanceof tls.TLSSocket;
+  await once(socket, hasTls ? "secureConnect" : "connect", { signal });
   const hello = Buffer.from(
-    JSON.stringify({ protocol_version: PROTOCOL_VERSION, minor_version: MINOR_VERSION, token }),
+    JSON.stringify({ protocol_version: PROTOCOL_VERSION, minor_version: MINOR_VERSION, checksums: !hasTls, token }),
   );
   socket.write(new Encoder().addUint32(hello.length).addUint8(FrameType.hello).addFixed(hello).getBytes());
   const frames = new FrameReader();
@@ -98,7 +101,7 @@ async function greet(socket: net.Socket, token: string | undefined, signal: Abor
   return { socket, frames, ...parseWelcome(welcome) };
 }
 
-function parseWelcome({ type, payload }: Frame): Pick<Session, "clusterId" | "isLegacy"> {
+function parseWelcome({ type, payload }: Frame): Omit<Session, "socket" | "frames"> {
   if (type !== FrameType.welcome) {
     throw new Error(WRONG_PROTOCOL);
   }
@@ -106,7 +109,7 @@ function parseWelcome({ type, payload }: Frame): Pick<Session, "clusterId" | "is
   if (welcome.code) {
     throw convertToError({ code: decodeCode(welcome.code), message: welcome.message ?? "" });
   }
-  return { clusterId: welcome.cluster_id ?? "", isLegacy: !welcome.minor_version };
+  return { clusterId: welcome.cluster_id ?? "", isLegacy: !welcome.minor_version, hasChecksums: !!welcome.checksums };
 }
 
 async function discoverAddress(baseUrl: string, options: ClientOptions, signal: AbortSignal): Promise<string> {

@@ -1,5 +1,6 @@
 import { createMalformedError, Decoder, type Encoder } from "./codec.js";
 import { decodeCode, type Failure } from "./errors.js";
+import { computeChecksum } from "./hash.js";
 
 export const FrameType = {
   hello: 1,
@@ -24,6 +25,7 @@ export const MAX_PAYLOAD_BYTES = 8 << 20;
 /** In the upper half of a call ID, this asks for the cause of a refusal. */
 const CAUSE_CALL_FLAG = 1 << 30;
 const CAUSE_CODE_FLAG = 0x80;
+const CHECKSUM_BYTES = 4;
 const CALL_COST_BYTES = 1024;
 const NO_OPERATION = 0xffff_ffff;
 
@@ -44,9 +46,24 @@ export interface Reply {
   failure: Failure | undefined;
 }
 
-export function addRequest(output: Encoder, { type, body }: Message, callId: number): Encoder {
-  output.addUint32(CALL_ID_BYTES + body.length).addUint8(type);
-  return output.addUint32(callId).addUint32(CAUSE_CALL_FLAG).addFixed(body);
+export function addRequest(output: Encoder, { type, body }: Message, callId: number, hasChecksum = false): Encoder {
+  const payloadBytes = CALL_ID_BYTES + body.length;
+  output.addUint32(payloadBytes + (hasChecksum ? CHECKSUM_BYTES : 0)).addUint8(type);
+  output.addUint32(callId).addUint32(CAUSE_CALL_FLAG).addFixed(body);
+  return hasChecksum ? output.addUint32(computeFrameChecksum(type, output.getBytes().subarray(-payloadBytes))) : output;
+}
+
+export function computeFrameChecksum(type: number, payload: Buffer): number {
+  return (computeChecksum(payload) ^ type) >>> 0;
+}
+
+/** Returns the frame without its checksum. */
+export function verifyChecksum({ type, payload }: Frame): Frame {
+  const content = payload.subarray(0, -CHECKSUM_BYTES);
+  if (payload.length < CHECKSUM_BYTES || payload.readUInt32LE(content.length) !== computeFrameChecksum(type, content)) {
+    throw new Error("the frame's checksum does not match its type and payload");
+  }
+  return { type, payload: content };
 }
 
 export function getCreditCost({ type, body }: Message): number {

@@ -56,17 +56,16 @@ test("a page with changes waits for a shard that is loading", async (context) =>
 test("a reply with changes may arrive for longer than the silence timeout", async (context) => {
   const { client, owner } = await startFixture(context);
   const page = client.readChanges({ cursor: createCursorText() });
-  const { callId, socket } = await owner.receiveRequest();
+  const first = await owner.receiveRequest();
   owner.onRequest = (request) => sent.then(() => request.reply(encodeReply()));
   const reply = encodeReply({ shard: 0, state: ShardState.caughtUp, hasItem: true });
-  const payload = Buffer.concat([callId, Buffer.of(0), reply]);
-  const frame = new Encoder().addUint32(payload.length).addUint8(FrameType.reply).addFixed(payload).getBytes();
+  const frame = first.encodeReplyFrame(reply);
   // The client's clock follows the bytes, so a stall of this process is no silence.
   const clock = freezeClock(context);
   const delayMs = (1.5 * SILENCE_TIMEOUT_MS) / frame.length;
   const sent = (async () => {
     for (const byte of frame) {
-      socket.write(Buffer.of(byte));
+      first.socket.write(Buffer.of(byte));
       await sleep(delayMs);
       clock.now += delayMs;
     }

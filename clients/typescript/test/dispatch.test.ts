@@ -8,12 +8,19 @@ import { REVISION, SUCCESS, startFixture } from "./fixture.js";
 import { Code, type Request } from "./scripted-node.js";
 import { listIndexes, waitUntil } from "./support.js";
 
+function replyWithDamage(request: Request): void {
+  const frame = request.encodeReplyFrame(SUCCESS);
+  const revisionOffset = frame.indexOf(SUCCESS);
+  request.socket.write(frame.fill(0xff, revisionOffset, revisionOffset + 1));
+}
+
 const endings: [string, (request: Request) => void, string][] = [
   ["not_owner", (request) => request.refuse(Code.notOwner), "invalid_argument"],
   ["buffer_full", (request) => request.refuse(Code.bufferFull), "invalid_argument"],
   ["outcome_unknown", (request) => request.refuse(Code.outcomeUnknown), "outcome_unknown"],
   ["a lost connection", (request) => request.socket.destroy(), "outcome_unknown"],
   ["a malformed frame", (request) => request.socket.write(Buffer.alloc(5, 0xff)), "outcome_unknown"],
+  ["a damaged reply", replyWithDamage, "outcome_unknown"],
 ];
 for (const [name, endAttempt, code] of endings) {
   test(`after ${name}, a write is repeated as it was, and a refusal gives ${code}`, async (context) => {

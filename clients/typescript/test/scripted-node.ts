@@ -2,7 +2,15 @@ import { once } from "node:events";
 import net from "node:net";
 import type { TestContext } from "node:test";
 import { EMPTY, Encoder } from "../src/codec.js";
-import { CALL_ID_BYTES, type Frame, FrameReader, FrameType, getCreditCost } from "../src/frames.js";
+import {
+  CALL_ID_BYTES,
+  computeFrameChecksum,
+  type Frame,
+  FrameReader,
+  FrameType,
+  getCreditCost,
+  verifyChecksum,
+} from "../src/frames.js";
 import { waitUntil } from "./support.js";
 
 export const Code = {
@@ -19,8 +27,16 @@ export const Code = {
 
 export const SHARD_COUNT = 4;
 
+const socketsWithChecksums = new WeakSet<net.Socket>();
+
+function encodeFrame(socket: net.Socket, type: number, content: Buffer): Buffer {
+  const checksum = socketsWithChecksums.has(socket) && new Encoder().addUint32(computeFrameChecksum(type, content));
+  const payload = checksum ? Buffer.concat([content, checksum.getBytes()]) : content;
+  return new Encoder().addUint32(payload.length).addUint8(type).addFixed(payload).getBytes();
+}
+
 function sendFrame(socket: net.Socket, type: number, payload: Buffer): void {
-  socket.write(new Encoder().addUint32(payload.length).addUint8(type).addFixed(payload).getBytes());
+  socket.write(encodeFrame(socket, type, payload));
 }
 
 function encodeNumber(value: number): Buffer {
@@ -44,8 +60,12 @@ export class Request {
     return getCreditCost(this);
   }
 
+  encodeReplyFrame(body: Buffer, code = 0): Buffer {
+    return encodeFrame(this.socket, FrameType.reply, Buffer.concat([this.callId, Buffer.of(code), body]));
+  }
+
   reply(body: Buffer, code = 0): void {
-    sendFrame(this.socket, FrameType.reply, Buffer.concat([this.callId, Buffer.of(code), body]));
+    this.socket.write(this.encodeReplyFrame(body, code));
   }
 
   refuse(code: number): void {
@@ -131,15 +151,19 @@ export class ScriptedNode {
     socket.on("data", (chunk: Buffer) => {
       frames.addChunk(chunk);
       for (let frame = frames.readFrame(); frame && !this.isPaused; frame = frames.readFrame()) {
-        this.#handleRequest(new Request(frame, socket));
+        this.#handleRequest(new Request(socketsWithChecksums.has(socket) ? verifyChecksum(frame) : frame, socket));
       }
     });
   }
 
   #handleRequest(request: Request): void {
     if (request.type === FrameType.hello) {
-      const welcome = { cluster_id: this.clusterId, minor_version: this.minorVersion };
+      const checksums = this.minorVersion > 0 && request.body.includes('"checksums":true');
+      const welcome = { cluster_id: this.clusterId, minor_version: this.minorVersion, checksums };
       sendFrame(request.socket, FrameType.welcome, Buffer.from(JSON.stringify(welcome)));
+      if (checksums) {
+        socketsWithChecksums.add(request.socket);
+      }
       this.#sockets.add(request.socket);
       if (this.minorVersion > 0) {
         this.grantCredit(this.#creditLimit);

@@ -308,7 +308,8 @@ func TestCancellationInterruptsBlockedInput(t *testing.T) {
 
 func TestReadErrorIsReported(t *testing.T) {
 	failure := errors.New("disk failure")
-	if err := New(Config{}).Run(t.Context(), io.NopCloser(iotest.ErrReader(failure))); !errors.Is(err, failure) {
+	job := New(Config{Writer: newFakeCluster(t)})
+	if err := job.Run(t.Context(), io.NopCloser(iotest.ErrReader(failure))); !errors.Is(err, failure) {
 		t.Errorf("Run returned %v, expected %v", err, failure)
 	}
 }

@@ -23,8 +23,8 @@ const (
 	HeaderBytes = 5
 	// MaxPayloadBytes fits the largest write or page, with all its names.
 	MaxPayloadBytes = 8 << 20
-	// MaxReplyBodyBytes leaves room for a reply's call ID and code.
-	MaxReplyBodyBytes = MaxPayloadBytes - 8 - 1
+	// MaxReplyBodyBytes leaves room for a reply's call ID, code and checksum.
+	MaxReplyBodyBytes = MaxPayloadBytes - 8 - 1 - ChecksumBytes
 	// MaxHandshakeBytes bounds what an unauthenticated connection can make a node buffer.
 	MaxHandshakeBytes = 8 << 10
 )
@@ -157,6 +157,8 @@ type Hello struct {
 	Token           string `json:"token,omitempty"`
 	// MinorVersion is sent by a client.
 	MinorVersion int `json:"minor_version,omitempty"`
+	// HasChecksums is sent by a client without TLS. See Welcome.
+	HasChecksums bool `json:"checksums,omitempty"`
 	// ClusterID is required from a peer. A node refuses a client that sends another one than its own.
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Incarnation is nonzero exactly when the dialer is a peer.
@@ -179,6 +181,8 @@ type Welcome struct {
 	Incarnation uint64      `json:"incarnation,omitempty"`
 	// MinorVersion is that of a client's connection.
 	MinorVersion int `json:"minor_version,omitempty"`
+	// HasChecksums accepts that of a Hello: all later frames, in both directions, end with a checksum.
+	HasChecksums bool `json:"checksums,omitempty"`
 	// PeerProtocolVersion is sent to a peer of the same cluster, also with a refusal.
 	PeerProtocolVersion int `json:"peer_protocol_version,omitempty"`
 	// IsUnregistered marks the refusal of a peer whose registration is not in the node's bucket.

@@ -75,6 +75,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 			HTTPURL: n.getPublicURL(),
 		}
 		welcome.MinorVersion = min(hello.MinorVersion, wire.MinorVersion)
+		welcome.HasChecksums = hello.HasChecksums
 		if hello.Incarnation != 0 {
 			failure = n.checkPeer(&hello, &welcome)
 		}
@@ -97,7 +98,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 		if peer := clustermap.Incarnation(hello.Incarnation); peer != 0 {
 			n.attachPeer(socket, peer, inbound)
 		} else {
-			n.attachClient(socket, hello.Token, welcome.MinorVersion)
+			n.attachClient(socket, hello.Token, &welcome)
 		}
 	})
 	if !isAttached {

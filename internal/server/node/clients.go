@@ -30,13 +30,14 @@ type clientHandler struct {
 	authorize func() security.Permission
 }
 
-func (n *node) attachClient(socket *transport.Socket, token string, minorVersion int) {
+func (n *node) attachClient(socket *transport.Socket, token string, welcome *wire.Welcome) {
 	tlsState := socket.GetTLSState()
 	connection, err := n.loop.Attach(socket, true)
 	if err != nil {
 		n.config.Logger.Warn("attaching a connection failed", "error", err)
 		return
 	}
+	connection.HasChecksums = welcome.HasChecksums
 	handler := &clientHandler{node: n, connection: connection,
 		sender: connection, authorize: func() security.Permission {
 			permission, _ := n.guard.AuthorizeConnection(tlsState, token)
@@ -48,12 +49,18 @@ func (n *node) attachClient(socket *transport.Socket, token string, minorVersion
 	}
 	n.clients[handler] = struct{}{}
 	n.admissionCount.Add(1)
-	handler.session = n.core.HandleClientOpen(handler.sender, minorVersion)
+	handler.session = n.core.HandleClientOpen(handler.sender, welcome.MinorVersion)
 	connection.Start(handler)
 }
 
 // HandleFrame implements transport.Handler.
-func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) error {
+func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) (err error) {
+	if h.connection.HasChecksums {
+		if payload, err = wire.VerifyChecksum(frameType, payload); err != nil {
+			h.node.config.Logger.Warn("a client's frame was damaged in transit", "error", err)
+			return err
+		}
+	}
 	if len(payload) < callIDBytes || frameType >= wire.FramePeerBase {
 		return fmt.Errorf("frame type %d with %d bytes is not a request", frameType, len(payload))
 	}
@@ -70,6 +77,9 @@ func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) er
 
 // RefuseFrame implements transport.FrameRefuser.
 func (h *clientHandler) RefuseFrame(frameType wire.FrameType, head []byte, payloadBytes int) {
+	if h.connection.HasChecksums {
+		payloadBytes -= wire.ChecksumBytes
+	}
 	h.session.RecordFrame(frameType, payloadBytes)
 	h.connection.Commit(wire.AppendErrorReply(h.connection.Buffer(), binary.LittleEndian.Uint64(head), errNoTurn))
 }

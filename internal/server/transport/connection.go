@@ -28,6 +28,9 @@ type Handler interface {
 
 // Connection is a socket on a Loop. It implements wire.Sender.
 type Connection struct {
+	// HasChecksums, if set before Start, adds one to each frame that is sent. The Handler verifies the others.
+	HasChecksums bool
+
 	loop    *Loop
 	socket  *Socket
 	handler Handler
@@ -110,6 +113,9 @@ func (l *Loop) recycleBuffer(buffer []byte) {
 func (c *Connection) Commit(buffer []byte) {
 	if c.isClosed {
 		return
+	}
+	if c.HasChecksums {
+		buffer = wire.AddChecksums(buffer, len(c.output))
 	}
 	c.output = c.maybePostpone(buffer)
 	if !c.isCongested {
