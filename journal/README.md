@@ -121,6 +121,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [old-backup-stale-catalog-copy](old-backup-stale-catalog-copy.md)
 - [old-client-empty-changes](old-client-empty-changes.md)
 - [old-restore-repeat-fails](old-restore-repeat-fails.md)
+- [one-fast-clock-drops-history](one-fast-clock-drops-history.md)
 - [overloaded-small-nodes-refuse-all](overloaded-small-nodes-refuse-all.md)
 - [partition-without-majority](partition-without-majority.md)
 - [past-read-copies-memtable](past-read-copies-memtable.md)

@@ -260,7 +260,7 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 			c.host.HandleRequest(call, body)
 		}
 	case wire.FrameChanges:
-		c.history.HandleRequest(client, call.ID, body)
+		c.handleChangesRequest(call, body)
 	case wire.FrameCancel:
 		c.sessions.HandleCancel(client, call.ID)
 		c.history.Cancel(client, call.ID)
@@ -312,6 +312,7 @@ func (c *Core) tick() {
 	clusterTimeMs := c.peers.GetClusterTimeMs()
 	c.host.Tick(clusterTimeMs)
 	c.tickWarming()
+	c.engine.IsTimeUnconfirmed = !c.peers.HasConfirmedTime()
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
 	c.stream.Tick()
 	c.history.Tick()

@@ -30,7 +30,10 @@ const (
 	maxRelocatedLogQueryCount = 4096
 )
 
-var errErasurePending = errors.New("a stream may hold entries of the deleted account")
+var (
+	errErasurePending  = errors.New("a stream may hold entries of the deleted account")
+	errTimeUnconfirmed = record.Errorf(record.CodeUnavailable, "this node has not yet compared its clock with a peer's")
+)
 
 // history serves the requests about the past that are not for one shard's owner alone.
 type history struct {
@@ -102,6 +105,15 @@ func (c *Core) newHistory() history {
 		GetNow: c.config.Executor.Now, GetClusterTimeMs: c.peers.GetClusterTimeMs,
 		Retention: c.engine.GetHistoryRetention(),
 	})}
+}
+
+// handleChangesRequest needs a confirmed time, because the reply's time sets the start and the age of a cursor.
+func (c *Core) handleChangesRequest(call replica.Call, body []byte) {
+	if !c.peers.HasConfirmedTime() {
+		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, errTimeUnconfirmed))
+		return
+	}
+	c.history.HandleRequest(call.Client, call.ID, body)
 }
 
 // getExpiry serves the trims of this process's stream and, as the controller, those of absent members.

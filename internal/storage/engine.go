@@ -46,6 +46,9 @@ type Stats struct {
 
 // Engine is the storage of one node.
 type Engine struct {
+	// IsTimeUnconfirmed says that the time of Tick rests on one clock. No history expires by such a time.
+	IsTimeUnconfirmed bool
+
 	config   Config
 	executor task.Executor
 	client   bucket.Client

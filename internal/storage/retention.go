@@ -72,7 +72,9 @@ func (s *Shard) expireHistory(next *manifest.Manifest) {
 			StartIndex: next.Checkpoint.Position.Index, StartTimeUs: max(history.StartTimeUs, next.Checkpoint.TimeUs),
 		}
 	}
-	history.Expire(e.getTimeUs() - e.config.HistoryRetention.Microseconds())
+	if !e.IsTimeUnconfirmed {
+		history.Expire(e.getTimeUs() - e.config.HistoryRetention.Microseconds())
+	}
 }
 
 func (s *Shard) maybeExpireHistory() {
@@ -82,7 +84,7 @@ func (s *Shard) maybeExpireHistory() {
 	}
 	// The next owner would choose a later start after untimed writes.
 	hasUnstoredStart := history.StartTimeUs != s.changelog.GetStartTimeUs(s.manifest)
-	if hasUnstoredStart || len(history.Intervals) > 0 &&
+	if hasUnstoredStart || len(history.Intervals) > 0 && !s.engine.IsTimeUnconfirmed &&
 		history.Intervals[0].EndTimeUs < s.engine.getTimeUs()-retentionUs-retentionUs/expiryDelayDivisor {
 		s.enqueueEmptyCommit(func() {})
 	}

@@ -22,6 +22,23 @@ func TestLongestRetentionRewritesNoManifest(t *testing.T) {
 	}
 }
 
+func TestUnconfirmedTimeExpiresNoHistory(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Minute})
+	f.owner.engine.IsTimeUnconfirmed = true
+	for range 2 {
+		f.write("alice", newPut("1", nil))
+		f.checkpoint()
+		f.advance(2 * time.Minute)
+	}
+	putCount := f.bucket.putCount
+	f.advance(10 * time.Second)
+	if f.bucket.putCount != putCount {
+		t.Errorf("the idle shard made %d PUTs in 10 s", f.bucket.putCount-putCount)
+	}
+	_, failure := f.shard.ReadChanges(changelog.Query{MaxCount: 1})
+	expectCode(t, failure, record.CodeOK)
+}
+
 func TestTakeoverKeepsHistoryAfterUntimedWrites(t *testing.T) {
 	for _, isCheckpointed := range []bool{false, true} {
 		f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})

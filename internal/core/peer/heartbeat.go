@@ -86,8 +86,9 @@ func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
 	return nil
 }
 
-// GetClusterTimeMs returns the median of the wall clocks of this node and its peers, or the slower
-// of two, so that one clock's jump neither expires nor admits request IDs.
+// GetClusterTimeMs returns the median of the wall clocks of this node and its peers, so that one wrong clock
+// decides nothing. The previous result, advanced by the monotonic clock, breaks a tie and stands while no peer
+// is heard. Without one, the slower of two clocks wins. See also HasConfirmedTime.
 func (t *Table) GetClusterTimeMs() int64 {
 	// Offsets refer to the monotonic clock, so a jump of this node's wall clock moves only its own.
 	nowMs := t.executor.Now().Milliseconds()
@@ -99,5 +100,15 @@ func (t *Table) GetClusterTimeMs() int64 {
 	}
 	slices.Sort(offsets)
 	t.offsetScratch = offsets
-	return nowMs + offsets[(len(offsets)-1)/2]
+	lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
+	switch {
+	case !t.hasConfirmedTime:
+		t.clusterOffsetMs, t.hasConfirmedTime = lower, len(offsets) > 1
+	case len(offsets) > 1:
+		t.clusterOffsetMs = min(max(t.clusterOffsetMs, lower), upper)
+	}
+	return nowMs + t.clusterOffsetMs
 }
+
+// HasConfirmedTime is false until GetClusterTimeMs has had a second clock.
+func (t *Table) HasConfirmedTime() bool { return t.hasConfirmedTime }

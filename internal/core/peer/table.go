@@ -62,7 +62,11 @@ type Table struct {
 	hasChanged      bool
 	lastTickAt      time.Duration
 	nextHeartbeatAt time.Duration
-	offsetScratch   []int64
+
+	// clusterOffsetMs is the cluster's time minus this node's monotonic clock.
+	clusterOffsetMs  int64
+	hasConfirmedTime bool
+	offsetScratch    []int64
 
 	requestsProbesUntil time.Duration
 }

@@ -199,6 +199,25 @@ func TestClusterTimeIgnoresOwnClockJumpBeforeNextHeartbeat(t *testing.T) {
 	}
 }
 
+func TestClusterTimeSurvivesLossOfPeers(t *testing.T) {
+	const errorMs = 1e9
+	for _, test := range []struct{ ownOffsetMs, lastPeerOffsetMs int64 }{{errorMs, 0}, {-errorMs, 0}, {0, -errorMs}} {
+		f := newFixture(t)
+		f.table.config.GetWallTimeMs = func() int64 { return f.executor.Time.Milliseconds() + test.ownOffsetMs }
+		for index, offsetMs := range []int64{0, test.lastPeerOffsetMs} {
+			f.receive(f.table.HandleConnected(clustermap.Incarnation(10+index), &f.sender),
+				heartbeat{mapVersion: 1, clockMs: offsetMs})
+		}
+		for lostCount := range 3 {
+			if actual, expected := f.table.GetClusterTimeMs(), f.executor.Time.Milliseconds(); actual != expected {
+				t.Errorf("%+v: without %d peers the cluster time is %d, expected %d", test, lostCount, actual, expected)
+			}
+			f.table.HandleDisconnected(clustermap.Incarnation(10 + lostCount))
+			f.advance(heartbeatInterval)
+		}
+	}
+}
+
 func TestLateEchoesMakeLinkSlowAndLeaveClockAlone(t *testing.T) {
 	f := newFixture(t)
 	receiveDelayed := func(delay time.Duration) {
