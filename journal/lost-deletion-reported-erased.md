@@ -12,7 +12,7 @@ readable. A cluster restored from a backup older than the deletion gave the same
 would not do: they are trimmed, and a restore makes none.
 
 **Cost.** The last poll reads the metadata of the tables that cover the account. If the account was written again and no table records its deletion any more, it reads the
-account's rows.
+account's keys, [once](erasure-check-scans-new-data.md).
 
 **Limit.** If a lost deletion is repeated, ask with the new revision. By reading, the old one is confirmed once the manifest is free of the account, which can precede the
 DELETE of the replaced tables.

@@ -4,9 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -40,23 +38,27 @@ func (s *Shard) advanceErasedIndex() {
 func (s *Shard) CheckStoredTables(
 	account []byte, deletion record.Position, done func(isErased bool, failure *record.Error),
 ) {
-	e, m, known := s.engine, s.manifest, map[table.ID]bool{}
-	if m == nil {
+	if s.manifest == nil {
 		done(false, nil)
 		return
 	}
-	search := compaction.RowSearch{Account: account, Deletion: deletion, ErasedIndex: s.GetErasedIndex()}
+	s.findUnerasedRow(account, deletion, func(isFound bool, err error) {
+		switch {
+		case err != nil:
+			done(false, nil)
+		case isFound:
+			done(false, record.Errorf(record.CodeNotFound, "the account has no deletion at revision %s, and "+
+				"still has earlier data; if a loss or a restore has undone the deletion, repeat it", deletion))
+		default:
+			s.checkUnknownTables(done)
+		}
+	})
+}
+
+func (s *Shard) checkUnknownTables(done func(areAllKnown bool, failure *record.Error)) {
+	e, known := s.engine, map[table.ID]bool{}
 	s.addKnownTables(known)
 	e.executor.Spawn(func(ctx context.Context) func() {
-		switch isFound, err := search.FindRow(e.newBackgroundSource(ctx, bucket.PriorityRead), m); {
-		case err != nil:
-			return func() { s.explainFailure(err, func(error) { done(false, nil) }) }
-		case isFound:
-			return func() {
-				done(false, record.Errorf(record.CodeNotFound, "the account has no deletion at revision %s, and "+
-					"still has earlier data; if a loss or a restore has undone the deletion, repeat it", deletion))
-			}
-		}
 		objects, err := e.client.WithMaxAttempts(1).List(ctx, table.GetKeyPrefix(s.id))
 		return func() {
 			s.addKnownTables(known)

@@ -15,6 +15,7 @@ import (
 type erasureState struct {
 	schedule  erasure.Schedule
 	progress  erasure.Progress
+	searches  rowSearches
 	isRunning bool
 	// rewrittenIndex and hasUnerasedDeletion are those of the last manifest that observeRewrittenIndex saw.
 	rewrittenIndex      uint64

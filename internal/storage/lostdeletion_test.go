@@ -49,3 +49,30 @@ func TestOnlyDeletionInLogIsReportedErased(t *testing.T) {
 		})
 	}
 }
+
+func TestErasureChecksShareOneSearch(t *testing.T) {
+	countGets := func(checkCount int) int {
+		f := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay})
+		deletion := f.write("alice")
+		f.checkpoint()
+		f.advance(testErasureDelay)
+		// The account's keys begin after the table's first block.
+		f.fill("aaron", 0, 2000)
+		f.fill("alice", 0, 2000)
+		f.checkpoint()
+		f.advance(testErasureDelay)
+		startCount, erasedCount := f.bucket.getCount, 0
+		for range checkCount {
+			f.shard.CheckStoredTables([]byte("alice"), deletion, func(isErased bool, _ *record.Error) {
+				if isErased {
+					erasedCount++
+				}
+			})
+		}
+		f.waitUntil("all checks confirm the erasure", func() bool { return erasedCount == checkCount })
+		return f.bucket.getCount - startCount
+	}
+	if count, expected := countGets(4), countGets(1); count != expected || expected == 0 {
+		t.Errorf("four checks made %d GETs, expected the %d of one", count, expected)
+	}
+}

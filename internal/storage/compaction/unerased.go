@@ -26,7 +26,7 @@ func (r RowSearch) FindRow(source *reader.Source, m *manifest.Manifest) (isFound
 	// An account leaves the current tables only by a deletion, so these spare most searches the history.
 	tables, isFound, err := r.searchMetadata(source, append(m.ListCurrentTables(), listUnerasedTables(m)...))
 	if err == nil && len(tables) > 0 {
-		tables, isFound, err = r.searchMetadata(source, slices.Collect(m.AllTables()))
+		tables, isFound, err = r.searchMetadata(source, r.listCandidateTables(m))
 	}
 	for err == nil && !isFound && len(tables) > 0 {
 		results := make([]bool, countBatchTables(tables))
@@ -37,6 +37,20 @@ func (r RowSearch) FindRow(source *reader.Source, m *manifest.Manifest) (isFound
 		tables, isFound = tables[len(results):], slices.Contains(results, true)
 	}
 	return isFound, err
+}
+
+// listCandidateTables leaves out the tables of the checkpoints that begin after the deletion. The newest runs come
+// first, because a merge may replace them during a long search.
+func (r RowSearch) listCandidateTables(m *manifest.Manifest) []*table.Info {
+	later := m.History
+	if later.StartIndex < r.Deletion.Index {
+		later.Intervals = later.Intervals[min(later.FindIndex(r.Deletion.Index-1)+1, len(later.Intervals)):]
+	}
+	isLater := map[table.ID]bool{}
+	for _, info := range later.ListTables() {
+		isLater[info.ID] = true
+	}
+	return slices.DeleteFunc(slices.Collect(m.AllTables()), func(info *table.Info) bool { return isLater[info.ID] })
 }
 
 // searchMetadata returns those of tables that have the account, and whether one of its account rows is a match.

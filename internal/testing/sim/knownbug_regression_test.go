@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func isGetOfTable(request *BucketRequest) bool {
@@ -49,14 +48,12 @@ func TestErasureCheckDoesNotReadLaterValues(t *testing.T) {
 			}
 			s.RunFor(stepTimeout)
 			gets := s.matchRequests(Pass, isGetOfTable)
-			isErased()
+			s.require(isErased(), "the erasure to stay confirmed")
 			return gets.matchCount
 		}
 		s.RunFor(stepTimeout)
-		var err error
 		if small, large := countGets(1), countGets(24); large > 2*small {
-			err = fmt.Errorf("the check grew from %d to %d GETs", small, large)
+			s.t.Errorf("the check grew from %d to %d GETs", small, large)
 		}
-		knownbug.ExpectFailure(s.t, "erasure-check-scans-new-data", "the check grew", err)
 	})
 }
