@@ -107,6 +107,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [lost-bound-hides-old-manifest](lost-bound-hides-old-manifest.md)
 - [lost-deletion-reported-erased](lost-deletion-reported-erased.md)
 - [lost-last-segment](lost-last-segment.md)
+- [lost-map-blocks-witness-stop](lost-map-blocks-witness-stop.md)
 - [lost-table-beside-orphan](lost-table-beside-orphan.md)
 - [manifest-copy-not-stored-again](manifest-copy-not-stored-again.md)
 - [many-reads-exceed-timeout](many-reads-exceed-timeout.md)
@@ -186,6 +187,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [status-flaps-with-bucket](status-flaps-with-bucket.md)
 - [stored-answers-outlive-erasure](stored-answers-outlive-erasure.md)
 - [superseded-restore-deletes](superseded-restore-deletes.md)
+- [trim-stops-at-lost-segment](trim-stops-at-lost-segment.md)
 - [truncated-frames-block-gateway](truncated-frames-block-gateway.md)
 - [ts-export-aliased-cursor](ts-export-aliased-cursor.md)
 - [ts-false-cursor-expired](ts-false-cursor-expired.md)

@@ -33,7 +33,7 @@ stream, because a checkpoint and a trim do that anyway.
 
 ## What still leaves no evidence
 
-The aim was two cases: the end of a dead process's stream, and a whole bucket that is emptied or rolled back while the cluster is stopped. Two more remain.
+The aim was two cases: the end of a dead process's stream, and a whole bucket that is emptied or rolled back while the cluster is stopped. Two more remained, and the [first](lost-bound-hides-old-manifest.md) was fixed later.
 
 | Case | What it can cost | Why it stays |
 |---|---|---|

@@ -86,7 +86,12 @@ func readLogs(
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, shard := range request.Shards {
-				logs[slices.Index(shards, shard)].addStream(&contents, err)
+				log := &logs[slices.Index(shards, shard)]
+				log.addStream(&contents, err)
+				if contents.AbsentBoundKey != "" {
+					// If the stream's first flush follows this read, the next pass finds it.
+					log.AbsentBounds.AddStream(&current.Shards[shard], streams[index], contents.AbsentBoundKey)
+				}
 			}
 			return nil
 		})

@@ -12,6 +12,16 @@ func (m *Map) IsReferenced(member Incarnation) bool {
 	return slices.ContainsFunc(m.Shards, func(shard Shard) bool { return hasParticipant(shard.Configs, member) })
 }
 
+// HasFlushed reports whether m proves that member has stored a segment: only the owner's own stream makes an epoch
+// durable. The first epoch proves nothing, because it is durable without an entry.
+func (m *Map) HasFlushed(member Incarnation) bool {
+	return slices.ContainsFunc(m.Shards, func(shard Shard) bool {
+		return shard.DurableEpoch > 1 && slices.ContainsFunc(shard.Configs, func(config Config) bool {
+			return config.Epoch == shard.DurableEpoch && config.Owner() == member
+		})
+	})
+}
+
 func hasParticipant(configs []Config, member Incarnation) bool {
 	for index := range configs {
 		if configs[index].HasParticipant(member) {

@@ -121,8 +121,9 @@ func (c *Controller) maybeCheckSeal(member *clustermap.Member, check *streamChec
 		check.sealing = streamJob{endedAt: now}
 		return
 	}
+	hasFlushed := c.current.HasFlushed(member.Incarnation)
 	c.startStreamJob(&check.sealing, func(ctx context.Context, client bucket.Client) (bool, error) {
-		stream := logstream.Stream{Client: client, ID: member.Incarnation}
+		stream := logstream.Stream{Client: client, ID: member.Incarnation, HasFlushed: hasFlushed}
 		if member.State != clustermap.Dead {
 			return stream.HasSeal(bucket.WithPriority(ctx, bucket.PriorityRecovery))
 		}

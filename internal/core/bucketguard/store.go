@@ -36,7 +36,8 @@ func (s guardedStore) Get(ctx context.Context, key string, byteRange bucket.Rang
 	return object, err
 }
 
-// Put lets flushes pass: their writes are acknowledged, and no other process uses their keys.
+// Put lets flushes and this process's answers pass: they hold acknowledged writes, a clean stop waits for them, and
+// no other cluster uses their keys.
 func (s guardedStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
 	s.guard.RequestCheck()
 	priority := bucket.GetPriority(ctx)
@@ -49,7 +50,7 @@ func (s guardedStore) Put(ctx context.Context, key string, data []byte, expected
 	}
 	_, _, isSlot := logstream.ParseSlotKey(key)
 	switch fault := s.guard.GetMapFault(); {
-	case bucket.GetPriority(ctx) == bucket.PriorityFlush:
+	case priority == bucket.PriorityFlush, key == logstream.GetAnswersKey(s.guard.config.Self):
 	case fault != nil:
 		return "", newTransientError(fault)
 	case isSlot && logstream.IsSeal(len(data)), logstream.IsBoundKey(key) && expectedETag == "":

@@ -30,6 +30,18 @@ func (s Stream) trim(
 	return stored, s.Client.Delete(ctx, stored.listGarbage(objects, isUnused))
 }
 
+// avoidLostSlot lowers b to the last segment before it if objects lack its own slot, which is below the stream's end.
+// An absent first slot would look like a lost bound, and so damage all shards. b stays at or above storedSequence.
+func (b *lowerBound) avoidLostSlot(objects []bucket.ObjectInfo, storedSequence, end Sequence) {
+	for _, object := range slices.Backward(objects) {
+		_, sequence, isSlot := ParseSlotKey(object.Key)
+		if isSlot && storedSequence <= sequence && sequence <= b.sequence && b.sequence < end {
+			b.sequence = sequence
+			return
+		}
+	}
+}
+
 // listGarbage returns the keys of the objects that trim deletes. Seals stay.
 func (b *lowerBound) listGarbage(objects []bucket.ObjectInfo, isUnused func(key string) bool) (keys []string) {
 	for _, object := range objects {
@@ -51,6 +63,7 @@ func (b *lowerBound) listGarbage(objects []bucket.ObjectInfo, isUnused func(key 
 // that the process is dead. Any version of the map is safe here, because what a version proves stays true.
 func (s Stream) Collect(ctx context.Context, m *clustermap.Map, expiry Expiry) (isCollected bool, err error) {
 	isDead := m.GetState(s.ID) == clustermap.Dead
+	s.HasFlushed = m.HasFlushed(s.ID)
 	found, err := s.open(ctx, isDead)
 	if err != nil {
 		return false, err
@@ -64,6 +77,7 @@ func (s Stream) Collect(ctx context.Context, m *clustermap.Map, expiry Expiry) (
 	if err != nil {
 		return false, err
 	}
+	bound.avoidLostSlot(objects, found.bound.sequence, found.end)
 	bound, err = s.trim(ctx, objects, bound, func(key string) bool {
 		return found.isBeyondSeal(key) || key == GetAnswersKey(s.ID) && isDead && !m.IsNeeded(s.ID)
 	})

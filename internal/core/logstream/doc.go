@@ -48,7 +48,8 @@
 // before any deletion. A seal below the bound is void.
 //
 // A free slot at or above the bound is a lost object if a seal follows it or the flushed_count of the
-// last stored segment covers it. Any other loss at the end of a stream looks like the end of the stream.
+// last stored segment covers it. So is slot 0 if the map or a manifest shows that the writer has flushed. Any other
+// loss at the end of a stream looks like the end of the stream.
 // A lost or damaged segment gives data_corrupt to the shards with entries in it. It does so to all shards
 // only if it hides which those are: see newLayout and rebuildLastHeader.
 //

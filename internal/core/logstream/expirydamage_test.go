@@ -89,3 +89,31 @@ func TestSegmentWithRebuiltHeaderExpires(t *testing.T) {
 	f.expectSlots()
 	f.expectIndexes(f.mustRead(false), 0, 1, 2)
 }
+
+func TestTrimKeepsLostSegmentFromDamagingOtherShards(t *testing.T) {
+	for name, trim := range map[string]func(*fixture){
+		"writer": func(f *fixture) {
+			// The first audit that finds the damage postpones the trim.
+			f.writer.Release(0, newPosition(2))
+			f.trimAsWriter(time.Minute)
+			f.trimAsWriter(time.Minute)
+		},
+		"controller": func(f *fixture) {
+			m := &clustermap.Map{Shards: []clustermap.Shard{{Configs: []clustermap.Config{{Epoch: 2}}}}}
+			if _, err := f.reader.Collect(f.Context(), m, Expiry{}); err != nil {
+				f.Fatal(err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, key := newFixture(t), getSlotKey(testStreamID, 2)
+			f.flush(0, 0, 1, 2, 2)
+			f.damage(key, func([]byte) []byte { return nil })
+			trim(f)
+			contents := f.mustRead(true)
+			f.expectSlots(1, 3, 4, 5)
+			f.expectIndexes(contents, 2, 1, 2)
+			f.expectCorruption(contents.Logs[1].Damage, key)
+		})
+	}
+}

@@ -106,6 +106,7 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 			if unexpired > bound.sequence || len(relocatedLogs) > 0 {
 				expiryErr = stream.openAndExpire(ctx, bound, unexpired, expiry)
 			}
+			bound.avoidLostSlot(objects, knownBound, knownBound+Sequence(len(segments)))
 			*bound, err = stream.trim(ctx, objects, *bound, nil)
 		}
 		return func() {

@@ -60,6 +60,8 @@ type Contents struct {
 	Layout            *Layout
 	// EndKey names the slot after the last segment.
 	EndKey string
+	// AbsentBoundKey names the bound if no object shows whether the stream ever had a segment, and is otherwise empty.
+	AbsentBoundKey string
 	// Logs has an element for each requested shard that the stream holds.
 	Logs   map[record.ShardID]*ShardLog
 	floors Floors
@@ -79,8 +81,12 @@ func (s Stream) Read(ctx context.Context, request *Request) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	return Contents{
+	contents := Contents{
 		IsSealed: found.isSealed, IsClean: found.isClean, EndKey: getSlotKey(s.ID, found.end), Logs: logs,
 		Layout: &Layout{found}, floors: found.bound.floors,
-	}, nil
+	}
+	if found.end == 0 && !found.isClean {
+		contents.AbsentBoundKey = getBoundKey(s.ID)
+	}
+	return contents, nil
 }

@@ -19,6 +19,8 @@ type Stream struct {
 	ID     clustermap.Incarnation
 	// OwnedShardCount, unless 0, is an upper estimate for the writer. It spares a large header a second GET.
 	OwnedShardCount int
+	// HasFlushed is the result of clustermap.Map.HasFlushed. A stream without segments and bound is then lost.
+	HasFlushed bool
 }
 
 // headerReadBytes holds the header of a node that writes to headerShardCount shards in every segment.
@@ -137,6 +139,10 @@ func (s Stream) findLayout(ctx context.Context) (layout, error) {
 			_, err := s.readSlot(ctx, found.end, bucket.Range{Length: headerReadBytes})
 			return found, err
 		}
+	}
+	if found.end == 0 && s.HasFlushed {
+		return found, record.NewCorruptionError(getBoundKey(s.ID), fmt.Errorf(
+			"either it or all segments of its stream are missing, because the %s shows a flush there", clustermap.Key))
 	}
 	if found.isSealed {
 		return found, s.checkLastSeal(objects, found.end)

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 
@@ -193,7 +194,7 @@ func (r *Recovery) isManifestCurrent() bool {
 	r.needsManifest, r.isReadingManifest = false, true
 	config, current := &r.manager.config, r.attempt
 	known := integrity.Constraint{
-		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
+		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch, AbsentBounds: maps.Clone(r.absentBounds),
 		LogEnd: record.MaxPosition(r.findHighest(listEarlierConfigs(r.getShard())), r.durable),
 		Floor: r.floor.Merge(record.Floor{
 			Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough()),

@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/quorum"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 )
 
 type answer struct {
@@ -40,6 +41,8 @@ type responses struct {
 	checkpoint  record.Checkpoint
 	// floor is what the streams have dropped, and so what the manifest must cover.
 	floor record.Floor
+	// absentBounds has only sealed streams, since any other can be written before the manifest is read.
+	absentBounds integrity.AbsentBounds
 	// finalAnswers names the processes whose stored answers, if any, were read after their death.
 	finalAnswers []clustermap.Incarnation
 	cleanStops   cleanStops
@@ -242,6 +245,9 @@ func (r *Recovery) addDeadStream(process clustermap.Incarnation, contents logstr
 	stream := r.findDeadStream(process)
 	if contents.IsSealed {
 		stream.layout = contents.Layout
+	}
+	if contents.IsSealed && contents.AbsentBoundKey != "" {
+		r.absentBounds.AddStream(r.getShard(), process, contents.AbsentBoundKey)
 	}
 	switch {
 	case contents.IsClean:

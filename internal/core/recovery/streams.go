@@ -108,7 +108,10 @@ func (m *Manager) startStreamReads() {
 		read.request = m.newStreamRequest(read)
 		// A node owns at most about twice its share.
 		ownedShardCount := 2 * len(m.current.Shards) / max(len(m.current.Target.Nodes), 2)
-		stream := logstream.Stream{Client: m.config.Bucket, ID: read.stream, OwnedShardCount: ownedShardCount}
+		stream := logstream.Stream{
+			Client: m.config.Bucket, ID: read.stream, OwnedShardCount: ownedShardCount,
+			HasFlushed: m.current.HasFlushed(read.stream),
+		}
 		m.config.Executor.Spawn(func(ctx context.Context) func() {
 			contents, err := stream.Read(bucket.WithPriority(ctx, bucket.PriorityRecovery), read.request)
 			return func() { m.completeStreamRead(read, contents, err) }

@@ -4,7 +4,7 @@
 //
 //  1. it belongs to this cluster;
 //  2. its epoch is one that the map has activated, and so none that a cold start has skipped;
-//  3. its checkpoint reaches the shard's floor, so the log continues where it ends;
+//  3. its checkpoint reaches the shard's floor, so the log continues where it ends, and that floor is not lost;
 //  4. no later version has replaced its tables.
 //
 // Such a manifest loses nothing, even if it is not the newest. Recoveries, owners, backups and
@@ -34,7 +34,33 @@ type Constraint struct {
 	Epoch record.Epoch
 	Floor record.Floor
 	// LogEnd is the highest position among the answers and streams.
-	LogEnd record.Position
+	LogEnd       record.Position
+	AbsentBounds AbsentBounds
+}
+
+// AbsentBounds has, for each epoch whose owner's stream shows no flush, the key of that stream's bound.
+type AbsentBounds map[record.Epoch]string
+
+// AddStream notes that the stream of process has neither a segment nor the bound boundKey.
+func (a *AbsentBounds) AddStream(shard *clustermap.Shard, process clustermap.Incarnation, boundKey string) {
+	if *a == nil {
+		*a = AbsentBounds{}
+	}
+	for _, config := range shard.Configs {
+		if config.Owner() == process {
+			(*a)[config.Epoch] = boundKey
+		}
+	}
+}
+
+// checkManifest fails if m shows that such a stream is lost: an owner checkpoints its entries only after their flush.
+func (a *AbsentBounds) checkManifest(m *manifest.Manifest) error {
+	if key, isAbsent := (*a)[m.Epoch]; isAbsent && m.Checkpoint.Position.Epoch == m.Epoch {
+		return record.NewCorruptionError(key, fmt.Errorf(
+			"either it or all segments of its stream are missing, because %s shows a flush there",
+			manifest.GetObjectKey(m.Shard)))
+	}
+	return nil
 }
 
 // ReadManifest reads a shard's manifest and checks it against constraint.
@@ -67,7 +93,8 @@ func checkConstraint(
 	ctx context.Context, client bucket.Client, m *manifest.Manifest, clusterID string, constraint Constraint,
 	listTables func() ([]bucket.ObjectInfo, error),
 ) error {
-	err := cmp.Or(CheckOrigin(ctx, client, m, clusterID, constraint.Epoch), CheckFloor(m, constraint.Floor.Position))
+	err := cmp.Or(CheckOrigin(ctx, client, m, clusterID, constraint.Epoch), CheckFloor(m, constraint.Floor.Position),
+		constraint.AbsentBounds.checkManifest(m))
 	if err != nil || !constraint.Floor.IsPartial && m.ClusterID != "" {
 		return err
 	}

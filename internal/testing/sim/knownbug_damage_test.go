@@ -9,8 +9,6 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
-	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
@@ -22,50 +20,6 @@ func startScenario(t *testing.T, settings Settings) *scenario {
 	s.owner, s.first, s.second = s.GetOwner(0), s.GetFollowers(0)[0], s.GetFollowers(0)[1]
 	s.put("initial", "flushed")
 	return s
-}
-
-// takeViolation returns the checkers' violation, if any, and clears it.
-func (s *scenario) takeViolation() error {
-	err := s.Err()
-	s.violation = nil
-	return err
-}
-
-func (s *scenario) crashAllNodes() {
-	for _, n := range s.Nodes {
-		n.Process.Crash()
-	}
-	s.RunFor(settleTime)
-}
-
-func (s *scenario) putAndWaitForTrim(key, value string) {
-	s.t.Helper()
-	revision := s.put(key, value)
-	s.waitUntil("a checkpoint and an empty stream", func() bool {
-		return !revision.IsAfter(s.GetCheckpoint(0)) && s.countSegments(s.owner) == 0
-	})
-}
-
-func TestRolledBackManifestIsNoticedWithoutBound(t *testing.T) {
-	t.Parallel()
-	for _, isBoundLost := range []bool{false, true} {
-		s := startScenario(t, newDamageSettings())
-		s.putAndWaitForTrim("key", "old")
-		olderManifest := s.GetObject(manifest.GetObjectKey(0))
-		s.putAndWaitForTrim("key", "new")
-		s.crashAllNodes()
-		s.SetObject(manifest.GetObjectKey(0), olderManifest)
-		if isBoundLost {
-			s.RemoveObject(getStreamPrefix(s.owner) + "bound")
-		}
-		s.restartFromBucket()
-		read := s.Execute(s.newGet("key"))
-		if isBoundLost {
-			knownbug.ExpectFailure(t, "lost-bound-hides-old-manifest", "without the committed entry", s.takeViolation())
-		} else {
-			s.requireCode(read, record.CodeDataCorrupt)
-		}
-	}
 }
 
 func TestMapRolledBackToNewestCopyIsNoticed(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -193,5 +194,62 @@ func TestScenarioMissingSealIsWrittenAgain(t *testing.T) {
 		s.requireAcknowledgedValues()
 		s.require(s.GetObject(key) != nil && len(s.GetMap().LossReports) == 1,
 			"a new seal, and a loss report since nothing shows a clean stop")
+	})
+}
+
+func (s *scenario) crashAllNodes() {
+	for _, n := range s.Nodes {
+		n.Process.Crash()
+	}
+	s.RunFor(settleTime)
+}
+
+func (s *scenario) putAndWaitForTrim(key, value string) {
+	s.t.Helper()
+	revision := s.put(key, value)
+	s.waitUntil("a checkpoint and an empty stream", func() bool {
+		return !revision.IsAfter(s.GetCheckpoint(0)) && s.countSegments(s.owner) == 0
+	})
+}
+
+// requireLostStreamIsNamed starts the crashed nodes, and then restores the bucket.
+func (s *scenario) requireLostStreamIsNamed() {
+	s.t.Helper()
+	s.restartFromBucket()
+	s.requireCode(s.Execute(s.newGet("key")), record.CodeDataCorrupt)
+	boundKey := getStreamPrefix(s.owner) + "bound"
+	s.waitUntil("status to name "+boundKey, func() bool { return s.isReported(boundKey) })
+	s.RestoreObjects()
+	s.RunFor(bucket.RepairCheckInterval)
+}
+
+// In the first epoch, only the manifest shows that the owner has flushed.
+func TestRolledBackManifestIsNoticedWithoutBound(t *testing.T) {
+	runScenario(t, newDamageSettings(), func(s *scenario) {
+		s.putAndWaitForTrim("key", "old")
+		olderManifest := s.GetObject(manifest.GetObjectKey(0))
+		s.putAndWaitForTrim("key", "new")
+		s.crashAllNodes()
+		s.SetObject(manifest.GetObjectKey(0), olderManifest)
+		s.RemoveObject(getStreamPrefix(s.owner) + "bound")
+		s.requireLostStreamIsNamed()
+	})
+}
+
+// Before an epoch's first checkpoint, only the map shows that its owner has flushed.
+func TestLostStreamOfDurableEpochIsNoticed(t *testing.T) {
+	runScenario(t, newDamageSettings(), func(s *scenario) {
+		s.putAndWaitForTrim("key", "old")
+		s.restartFromBucket()
+		s.put("key", "new")
+		s.waitUntil("a durable epoch", func() bool { return s.GetMap().Shards[0].DurableEpoch == s.GetConfig(0).Epoch })
+		s.owner = s.GetOwner(0)
+		s.RunFor(logstream.FlushDeadline / 2)
+		s.crashAllNodes()
+		s.require(s.GetCheckpoint(0).Epoch == 1, "no checkpoint in the second epoch")
+		for _, key := range s.ListKeys(getStreamPrefix(s.owner)) {
+			s.RemoveObject(key)
+		}
+		s.requireLostStreamIsNamed()
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
@@ -31,6 +32,24 @@ func TestScenarioStoppedWitnessesKeepHedgedWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestScenarioWitnessesStopCleanlyWithoutMap(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		s.putHedged()
+		s.RemoveObject(clustermap.Key)
+		s.crashPair()
+		s.RunFor(FailoverDeadline)
+		for _, p := range s.witnesses {
+			p.Stop()
+		}
+		s.waitUntil("the exits", func() bool {
+			return !slices.ContainsFunc(s.witnesses, func(p *Process) bool { return !p.IsEnded() })
+		})
+		s.RestoreObjects()
+		s.restartAndAwaitDeath(append(slices.Clone(s.witnesses), s.owner, s.first)...)
+		s.requireNoLoss()
+	})
 }
 
 func TestScenarioAnswersOfSilentWitnessAreErased(t *testing.T) {
