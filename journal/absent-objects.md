@@ -19,7 +19,7 @@ entries up to a minute before any trim.
 A floor cannot catch the manifest from just before a merge, whose checkpoint is the same. Its tables can: some are missing, and the
 merge's output is unreferenced. A takeover already cost one LIST for orphans, so that LIST now precedes the first commit. Otherwise the owner
 would build on the old version, and putting the newest back would no longer repair the shard. A lost table beside real orphans looks the same,
-and stops the shard's writes needlessly; we accept that.
+and stops the shard's writes needlessly; that was [narrowed later](lost-table-beside-orphan.md).
 
 ## Running nodes
 

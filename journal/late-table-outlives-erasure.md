@@ -15,6 +15,7 @@ minutes after it was signed.
 node lists once, when the 20 minutes end, which is within the default delay.
 
 **Open.** As for [segments](erased-bytes-return.md), nothing can recall a PUT, so it can arrive after the confirmation. On an idle node it stays until those 20 minutes end, even with a shorter delay.
-With a store that applies a PUT later than that, the bound is still 6 hours.
+With a store that applies a PUT later than that, the bound is still 6 hours. A PUT without a deadline can be found within the erasure delay only by listing for ever: by calculation
+4.6 LISTs a second for 4,096 shards, also on an idle cluster, which is what the failed attempt did.
 
 **Tests.** `TestLateTableIsCollectedWithinErasureDelay`, `TestIdleNodeCollectsLateTableWithinErasureDelay`. `TestTableAfterLatePutWindowIsCollectedWithinErasureDelay` is expected to fail.

@@ -1,14 +1,22 @@
 # A lost table beside an orphan stops a shard's writes
 
-**Open.** Recorded by the project when it designed the [checks of a manifest](absent-objects.md).
+Recorded by the project when it designed the [checks of a manifest](absent-objects.md). **Fixed, except for the outputs of merges.**
 
-**Symptom.** An owner dies between a checkpoint's table and its manifest, and the bucket loses an older table. The next owner refuses writes to all
-accounts of the shard with `data_corrupt`, until the table is restored. A lost table alone fails only the reads that need it.
+**Symptom.** An owner dies between a checkpoint's table and its manifest, and the bucket loses an older table. The next owner refused writes to all
+accounts of the shard with `data_corrupt`, until the table was restored. A lost table alone fails only the reads that need it.
 
-**Cause.** A manifest from before a merge gives the same listing: one of its tables is missing, and another is unreferenced.
-`TableAudit.CheckManifest` takes both for that.
+**Cause.** A manifest from before a merge gives a similar listing: one of its tables is missing, and another is unreferenced.
+`TableAudit.CheckManifest` took every unreferenced table for that merge's output.
 
-**Why it stays.** The refusal loses nothing, whereas an owner that builds on an old manifest would delete the merge's output. Telling them apart needs
-evidence of what each unreferenced table replaced. That was not attempted.
+**Fix.** A checkpoint replaces no table, and its tables now say so in their names: their numbers begin at 10^12. Tables of an epoch before the manifest's
+cannot come from a later version either. Neither kind counts as evidence any more.
 
-**Test.** `TestLostTableBesideOrphanStopsNoWrite` in the simulator, expected to fail. It also checks that no write is missing after the repair.
+**Cost.** Up to five more bytes for such a table in a manifest. Every release reads these numbers.
+
+**Open.** An unreferenced output of a merge still stops the writes, as does an earlier release's checkpoint. The refusal loses nothing, whereas an owner that builds on an old
+manifest would delete the merge's output. If that merge rewrote only the lost table, both cases have the same objects, so no reader can tell them apart.
+It would take a record of each manifest's sequence before each deletion, which is a further PUT for each merge.
+
+**Rejected.** Comparing the orphan's revisions with those of the lost table would accept an old manifest whenever later writes had replaced all rows of that table.
+
+**Tests.** `TestLostTableBesideOrphanStopsNoWrite` in the simulator. `TestLostTableBesideOrphanOfMergeStopsNoWrite` is expected to fail. Both check that no write is missing after the repair.

@@ -63,6 +63,9 @@ func (j *job) AllocateTable() pipeline.TableOptions {
 	s, e := j.shard, j.shard.engine
 	e.tableCount++
 	id := table.ID{Shard: s.id, Epoch: s.epoch, Number: e.tableCount}
+	if j.IsCheckpoint {
+		id.Number += table.FirstCheckpointNumber
+	}
 	return pipeline.TableOptions{ID: id, BlockBytes: e.config.BlockBytes, SeparatesKeys: e.separatesKeys()}
 }
 

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -176,15 +177,21 @@ func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch rec
 // CheckManifest applies rule 4. A manifest of format version 1 names no cluster, so a table of
 // another size may mean that the manifest is the foreign object.
 func (a *TableAudit) CheckManifest() *record.Error {
-	switch {
-	case len(a.Damage) > 0 && len(a.Unreferenced) > 0:
+	switch index := slices.IndexFunc(a.Unreferenced, a.mayReplaceTables); {
+	case len(a.Damage) > 0 && index >= 0:
 		return NewManifestError(a.manifest,
 			"it may be an old version: it needs %s, which is missing or damaged, and does not name %s",
-			a.Damage[0].ObjectKey, a.Unreferenced[0].ObjectKey())
+			a.Damage[0].ObjectKey, a.Unreferenced[index].ObjectKey())
 	case a.hasWrongSize && a.manifest.ClusterID == "":
 		return NewManifestError(a.manifest, "it does not match %s", a.Damage[0].Message)
 	}
 	return nil
+}
+
+// mayReplaceTables reports whether a later version can have put id in the place of the manifest's tables. Such a
+// version adds no table of an earlier epoch, and a checkpoint replaces none.
+func (a *TableAudit) mayReplaceTables(id table.ID) bool {
+	return a.manifest.ClusterID == "" || id.Epoch >= a.manifest.Epoch && id.Number < table.FirstCheckpointNumber
 }
 
 // checkLogEnd stands in for a floor. A table holds only durable entries, so the manifest or the log

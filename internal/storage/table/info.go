@@ -16,6 +16,10 @@ type ID struct {
 	Number uint64
 }
 
+// FirstCheckpointNumber is added to the Number of a checkpoint's tables, so that a listing shows that they replace
+// no other. Earlier releases do not add it, and no process writes that many tables.
+const FirstCheckpointNumber = 1_000_000_000_000
+
 // GetKeyPrefix returns the prefix of the object keys of a shard's tables.
 func GetKeyPrefix(shard record.ShardID) string { return fmt.Sprintf("shards/%d/tables/", shard) }
 

@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -50,24 +48,9 @@ func TestMapRolledBackToNewestCopyIsNoticed(t *testing.T) {
 	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "serves with the earlier version", err)
 }
 
-func TestLostTableBesideOrphanStopsNoWrite(t *testing.T) {
+func TestLostTableBesideOrphanOfMergeStopsNoWrite(t *testing.T) {
 	runScenario(t, newDamageSettings(), func(s *scenario) {
-		s.putAndWaitForTrim("first", "stored")
-		lostKey := s.ListKeys(table.GetKeyPrefix(0))[0]
-		swaps := s.matchRequests(Drop, isManifestPut)
-		s.put("second", "stored")
-		s.waitUntil("a table without its manifest", swaps.hasMatched)
-		s.crashAllNodes()
-		swaps.Remove()
-		s.RemoveObject(lostKey)
-		s.restartFromBucket()
-		s.RunFor(time.Minute)
-		var err error
-		if write := s.Execute(s.NewPut("another account", "key", "value")); !write.IsOK() {
-			err = write.Failure
-		}
+		err := s.loseTableBesideOrphan(func(id table.ID) bool { return id.Number < table.FirstCheckpointNumber })
 		knownbug.ExpectFailure(s.t, "lost-table-beside-orphan", "it may be an old version", err)
-		s.RestoreObjects()
-		s.RunFor(bucket.RepairCheckInterval)
 	})
 }

@@ -253,3 +253,39 @@ func TestLostStreamOfDurableEpochIsNoticed(t *testing.T) {
 		s.requireLostStreamIsNamed()
 	})
 }
+
+// loseTableBesideOrphan kills all nodes before the swap of the manifest that isOrphan selects, removes the
+// oldest table, and returns the failure of a later write.
+func (s *scenario) loseTableBesideOrphan(isOrphan func(table.ID) bool) (err error) {
+	s.putAndWaitForTrim("first", "stored")
+	lostKey := s.ListKeys(table.GetKeyPrefix(0))[0]
+	swaps := s.matchRequests(Drop, func(request *BucketRequest) bool {
+		return isManifestPut(request) && slices.ContainsFunc(s.ListKeys(table.GetKeyPrefix(0)), func(key string) bool {
+			id, _ := table.ParseObjectKey(key)
+			return isOrphan(id)
+		})
+	})
+	for index := 0; !swaps.hasMatched(); index++ {
+		s.require(index < 20, "a table without its manifest after %d checkpoints", index)
+		s.put(fmt.Sprint("later", index), "stored")
+		s.pollUntil(2*s.Settings.Storage.IdleDelay, swaps.hasMatched)
+	}
+	s.crashAllNodes()
+	swaps.Remove()
+	s.RemoveObject(lostKey)
+	s.restartFromBucket()
+	s.RunFor(time.Minute)
+	if write := s.Execute(s.NewPut("another account", "key", "value")); !write.IsOK() {
+		err = write.Failure
+	}
+	s.RestoreObjects()
+	s.RunFor(bucket.RepairCheckInterval)
+	return err
+}
+
+func TestLostTableBesideOrphanStopsNoWrite(t *testing.T) {
+	runScenario(t, newDamageSettings(), func(s *scenario) {
+		err := s.loseTableBesideOrphan(func(table.ID) bool { return true })
+		s.require(err == nil, "a write, but got %v", err)
+	})
+}
