@@ -10,7 +10,10 @@ A first fix only warned that they were lost, since nothing else has their start 
 last write, so `--at` never gives a later state than was asked for. It marks all shards as skipped, which no run does, so it needs no new format, and every release restores it only with `--allow-skipped-shards`.
 
 **Limits.** The original start times are gone. An interrupted run may be rebuilt too, and counts towards `--keep`. If no run that wrote the copy has ever ended, the copy has no generation and so no shard count.
-Guessing it would misplace every account, so `backup` then still only warns.
+`backup` first warned, and then deleted those generations. It now takes the count from the cluster's map, and rebuilds each run that has a snapshot of every shard.
+
+**Open.** `restore` has no cluster to ask, and fails until such a `backup`. The snapshots of an interrupted run can look like a whole smaller cluster, and a wrong count would misplace every account.
+The catalog's format has no room for the count that earlier releases would accept.
 
 **Tests.** `TestStaleCatalogCopyIsNotTakenForCurrent`, `TestGenerationsOfAnEarlierReleaseSurviveTheLossOfTheCatalog`, `TestRebuildOmitsExpiredGenerationsAndKeepsSharedSnapshots`.
-`TestGenerationsAreRebuiltFromACopyWithoutAny` is expected to fail.
+`TestGenerationsAreRebuiltFromACopyWithoutAny` checks the rebuild by `backup`, and expects the earlier `restore` to fail.

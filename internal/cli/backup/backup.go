@@ -71,7 +71,7 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 		return Result{}, err
 	}
 	r := &backupRun{Transfer: t, invocationTime: invocationTime, keepCount: keepCount, warnings: map[string]string{}}
-	if err := r.claimCatalog(ctx, current.ClusterID); err != nil {
+	if err := r.claimCatalog(ctx, current.ClusterID, len(current.Shards)); err != nil {
 		return Result{}, err
 	}
 	// The generation begins after the claim, so it has every write of those before it in the catalog.
@@ -135,11 +135,6 @@ func (c *catalog) describeGeneration(g *generation) Result {
 	if c.damage != nil {
 		result.Warnings = append(result.Warnings, "in the backup, "+record.ConvertError(c.damage).Message)
 	}
-	if c.hasLostRuns {
-		result.Warnings = append(result.Warnings, fmt.Sprintf(
-			"the generations that only the catalog listed, up to run %d, are lost, because their release wrote no copy",
-			c.unlistedRun))
-	}
 	for _, other := range c.generations {
 		result.GenerationTimes = append(result.GenerationTimes, other.getStartTime())
 		if other.isRebuilt() && (c.unlistedRun > 0 || other.runNumber == g.runNumber) {
@@ -157,7 +152,7 @@ func (c *catalog) describeGeneration(g *generation) Result {
 }
 
 // claimCatalog fences any earlier run, which could otherwise delete objects that this one reuses.
-func (r *backupRun) claimCatalog(ctx context.Context, clusterID string) (err error) {
+func (r *backupRun) claimCatalog(ctx context.Context, clusterID string, shardCount int) (err error) {
 	r.catalog, err = loadCatalog(ctx, r.destination.WithMaxAttempts(firstAttemptCount))
 	if errors.Is(err, bucket.ErrNotFound) {
 		r.catalog, err = &catalog{clusterID: clusterID}, r.checkEmptyDestination(ctx)
@@ -168,6 +163,11 @@ func (r *backupRun) claimCatalog(ctx context.Context, clusterID string) (err err
 	if r.catalog.clusterID != clusterID {
 		return fmt.Errorf("the destination holds a backup of cluster %s, but the source is cluster %s",
 			r.catalog.clusterID, clusterID)
+	}
+	if r.catalog.hasUnknownShardCount {
+		if err := r.catalog.rebuildGenerations(ctx, r.destination, shardCount); err != nil {
+			return err
+		}
 	}
 	if count := len(r.catalog.generations); count > 0 {
 		// A start time in the future comes from a wrong clock, and must not block backups until then.

@@ -35,8 +35,8 @@ type catalog struct {
 	damage error
 	// unlistedRun, unless 0, is a run that the copy does not know, because its release wrote no copy.
 	unlistedRun uint64
-	// hasLostRuns says that the generations of such runs could not be rebuilt.
-	hasLostRuns bool
+	// hasUnknownShardCount says that the generations of such runs are not rebuilt yet.
+	hasUnknownShardCount bool
 }
 
 // generation is the result of one run of Backup.
@@ -135,7 +135,7 @@ func loadCatalog(ctx context.Context, client bucket.Client) (*catalog, error) {
 		if copyErr == nil {
 			copied.damage = record.NewCorruptionError(catalogKey,
 				errors.New("it is missing or damaged, but has a copy"))
-			c, err = copied, copied.rebuildGenerations(ctx, client)
+			c, err = copied, copied.rebuildGenerations(ctx, client, 0)
 		} else if !errors.Is(copyErr, bucket.ErrNotFound) {
 			err = copyErr
 		}

@@ -64,7 +64,7 @@ func (t *Transfer) Restore(ctx context.Context, latestTime time.Time) (Result, e
 
 func (t *Transfer) chooseGeneration(c *catalog, latestTime time.Time) (*generation, error) {
 	if len(c.generations) == 0 {
-		return nil, errUnfinished
+		return nil, c.explainNoGeneration()
 	}
 	for _, g := range slices.Backward(c.generations) {
 		if !latestTime.IsZero() && g.getStartTime().After(latestTime) {

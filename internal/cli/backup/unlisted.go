@@ -21,18 +21,23 @@ func (g *generation) describeRebuild() string {
 
 // rebuildGenerations adds to c, which is the catalog's copy, the later runs of releases that write no copy. A snapshot
 // is stored after its objects, so each is whole. Nothing proves that a run has ended, so all shards count as skipped.
-func (c *catalog) rebuildGenerations(ctx context.Context, client bucket.Client) error {
+// shardCount is that of the cluster, or 0 if it is unknown.
+func (c *catalog) rebuildGenerations(ctx context.Context, client bucket.Client, shardCount int) error {
 	shardsByRun, err := listSnapshots(ctx, client)
 	runNumbers := slices.Sorted(maps.Keys(shardsByRun))
 	if err != nil || len(runNumbers) == 0 || slices.Max(runNumbers) <= c.runCount {
 		return err
 	}
 	c.unlistedRun = slices.Max(runNumbers)
-	// Only a generation tells the shard count, and with a wrong one a restore would misplace every account.
-	if c.hasLostRuns = len(c.generations) == 0; c.hasLostRuns {
+	// Without an earlier generation, a run needs a snapshot of every shard.
+	listed := generation{snapshotRuns: slices.Repeat([]uint64{1}, shardCount)}
+	if len(c.generations) > 0 {
+		listed = c.generations[len(c.generations)-1]
+	}
+	// The snapshots do not tell the shard count, and with a wrong one a restore would misplace every account.
+	if c.hasUnknownShardCount = len(listed.snapshotRuns) == 0; c.hasUnknownShardCount {
 		return nil
 	}
-	listed := c.generations[len(c.generations)-1]
 	newestRuns, timeMs := map[record.ShardID]uint64{}, listed.startTimeMs
 	for _, runNumber := range runNumbers {
 		for _, shard := range shardsByRun[runNumber] {
@@ -58,6 +63,14 @@ func (c *catalog) rebuildGenerations(ctx context.Context, client bucket.Client) 
 		c.generations, timeMs, listed.maxEpoch = append(c.generations, g), g.startTimeMs, g.maxEpoch
 	}
 	return nil
+}
+
+func (c *catalog) explainNoGeneration() error {
+	if c.hasUnknownShardCount {
+		return fmt.Errorf("%q is damaged and %q lists no generation, so the shard count is unknown; "+
+			"one 'qshard backup' of the cluster rebuilds the generations", catalogKey, catalogCopyKey)
+	}
+	return errUnfinished
 }
 
 // listSnapshots returns the shards of which each run has a snapshot.

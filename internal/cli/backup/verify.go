@@ -50,7 +50,7 @@ func (t *Transfer) Verify(ctx context.Context, onlyShard *record.ShardID) (*Repo
 	case err != nil:
 		return nil, err
 	case len(c.generations) == 0:
-		return &Report{Problems: []error{errUnfinished}}, nil
+		return &Report{Problems: []error{c.explainNoGeneration()}}, nil
 	}
 	firstShard, shardCount := record.ShardID(0), len(c.generations[0].snapshotRuns)
 	if onlyShard != nil {
