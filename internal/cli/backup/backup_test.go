@@ -61,7 +61,8 @@ func TestWrongLocationsAreRefused(t *testing.T) {
 func TestLaterRunFencesAnEarlierOne(t *testing.T) {
 	transfer := NewTransfer(nil, memstore.New())
 	earlier, later := &backupRun{Transfer: transfer}, &backupRun{Transfer: transfer}
-	if err := errors.Join(earlier.claimCatalog(t.Context(), "a", 1), later.claimCatalog(t.Context(), "a", 1)); err != nil {
+	if err := errors.Join(earlier.claimCatalog(t.Context(), "a", 1),
+		later.claimCatalog(t.Context(), "a", 1)); err != nil {
 		t.Fatal(err)
 	}
 	if err := earlier.storeCatalog(t.Context()); !errors.Is(err, errSuperseded) {
