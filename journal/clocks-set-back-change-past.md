@@ -1,12 +1,19 @@
-# The state at a time changes if clocks are set back and the owner fails
+# The state at a time changed if clocks were set back and the owner failed
 
-**Open.** Left by the fix of [future-time-omits-writes](future-time-omits-writes.md), whose author noted it.
+**Found by** the author of the fix of [future-time-omits-writes](future-time-omits-writes.md).
 
-**Symptom.** An account is exported at a time. All clocks are then set back by 20 s, the owner dies, and the account is written.
-A second export at the same time has that write.
+**Symptom.** An account was exported at a time. All clocks were then set back by 20 s, the owner died, and the account was written.
+A second export at the same time had that write.
 
-**Cause.** The first owner raised its next commit time above the exported one, but only in its memory. Its successor knows just the last write's.
+**Cause.** The first owner raised its next commit time above the exported one, but only in its memory. Its successor knew just the last write's.
 
-**Why it stays.** The owner would have to commit an entry before it answers such a read. That was not attempted. Commit times still never fall within a shard.
+**Fix.** Unless the log already has a later time, the owner appends an entry that holds only the present time. The reply waits for its commit, as every
+read waits for the log's end. Checkpoints carry that time, so it also survives a cold start. The history's own times remain those of writes:
+otherwise, without a retention, the entry's checkpoint would expire the time that was just read.
 
-**Test.** `TestPastStateOutlastsFailoverWithClocksSetBack` in the simulator, expected to fail.
+Rejected by reasoning: a time in the followers' confirmations is lost in a cold start, and a new owner accepts writes before it has read its manifest.
+
+**Cost.** A read of a time after the shard's last write adds an entry of 21 bytes, with its flush and checkpoint. So `export --all --at` on an
+idle cluster writes each shard's manifest once. The entry needs cluster version 4; until `finalize-upgrade`, only the owner's memory has the time.
+
+**Tests.** `TestPastStateOutlastsFailoverWithClocksSetBack` and `TestPastReadsOfIdleShardAddOneEntry` in the simulator.

@@ -155,27 +155,39 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	if isPaced || s.IsWaitingForMerge() {
 		return
 	}
-	count, end, lastWriteIndex := 0, s.manifest.Checkpoint, uint64(0)
+	count, end, interval := 0, s.manifest.Checkpoint, manifest.Interval{}
 	for ; count < len(s.frozen) && !s.frozen[count].GetCheckpoint().Position.IsAfter(s.durable); count++ {
-		last := s.frozen[count].GetCheckpoint()
+		last, entries := s.frozen[count].GetCheckpoint(), s.frozen[count].Entries()
 		end = record.Checkpoint{
 			Position: last.Position, MaxRequestTimeMs: max(end.MaxRequestTimeMs, last.MaxRequestTimeMs),
-			TimeUs: end.TimeUs,
+			TimeUs: max(end.TimeUs, findLastTimeUs(entries)),
 		}
-		if write := changelog.FindLastWrite(s.frozen[count].Entries()); write != nil {
-			lastWriteIndex, end.TimeUs = write.Position().Index, max(end.TimeUs, write.TimeUs())
+		if write := changelog.FindLastWrite(entries); write != nil {
+			interval = manifest.Interval{EndIndex: write.Position().Index, EndTimeUs: write.TimeUs()}
 		}
 	}
 	state.target, state.isScheduled, state.isRunning = end.Position, false, true
 	s.noteCheckpointed()
 	e.checkpointCount++
-	s.newCheckpointJob(count, end, lastWriteIndex).Start()
+	s.newCheckpointJob(count, end, interval).Start()
 }
 
-// newCheckpointJob returns the job that writes the first count frozen memtables, which reach end.
-func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, lastWriteIndex uint64) *job {
+// findLastTimeUs returns the last commit time among entries, or 0.
+func findLastTimeUs(entries []record.Entry) int64 {
+	for _, entry := range slices.Backward(entries) {
+		if entry.TimeUs() != 0 {
+			return entry.TimeUs()
+		}
+	}
+	return 0
+}
+
+// newCheckpointJob returns the job that writes the first count frozen memtables, which reach end. interval
+// describes their last write, and has no runs yet.
+func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, interval manifest.Interval) *job {
 	e, state, memtables := s.engine, &s.checkpoints, slices.Clone(s.frozen[:count])
-	isRetained := lastWriteIndex > s.getCoveredIndex() && e.config.HistoryRetention > 0
+	hasWrite := interval.EndIndex > s.getCoveredIndex()
+	isRetained := hasWrite && e.config.HistoryRetention > 0
 	rules := compaction.Rules{
 		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0 &&
 			!isRetained, KeepsVersions: isRetained,
@@ -198,10 +210,11 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, lastWriteInde
 			return false
 		}
 		next.Checkpoint, next.HorizonMs = end, max(next.HorizonMs, rules.HorizonMs)
-		runs := j.GetOutput().ListRuns()
-		next.ReplaceRuns(0, 0, runs)
-		if isRetained {
-			next.History.Append(manifest.Interval{EndIndex: lastWriteIndex, EndTimeUs: end.TimeUs, Runs: runs})
+		interval.Runs = j.GetOutput().ListRuns()
+		next.ReplaceRuns(0, 0, interval.Runs)
+		if hasWrite {
+			// Without a retention it expires in the same commit, which moves the history's start.
+			next.History.Append(interval)
 		}
 		return true
 	}

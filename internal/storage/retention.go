@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -40,8 +41,16 @@ func (s *Shard) GetDelayUntilPast(timeUs int64) time.Duration {
 	return max(time.Duration(leadUs)*time.Microsecond+maxClockError, 0)
 }
 
-// AdvanceCommitTime gives all further writes of this owner a commit time after timeUs.
-func (s *Shard) AdvanceCommitTime(timeUs int64) { s.timeUs = max(s.timeUs, timeUs+1) }
+// AdvanceCommitTime gives all further writes of this owner a commit time after timeUs. It returns the time
+// that an EntryMinTime needs to bind successors too, or 0 if the shard had passed timeUs already.
+func (s *Shard) AdvanceCommitTime(timeUs int64) (minTimeUs int64) {
+	if timeUs < s.timeUs {
+		return 0
+	}
+	// With the present time, one entry serves all reads of earlier times.
+	s.timeUs = max(timeUs+1, s.engine.getTimeUs())
+	return s.timeUs
+}
 
 // noteUntimedWrites starts the retained history after writes of format version 1, which have no commit time.
 func (s *Shard) noteUntimedWrites() { s.changelog.SetMinStartTime(s.openTimeUs) }
@@ -68,11 +77,9 @@ func (s *Shard) expireHistory(next *manifest.Manifest) {
 	e, history := s.engine, &next.History
 	history.StartTimeUs = s.changelog.GetStartTimeUs(next)
 	if e.config.HistoryRetention == 0 {
-		*history = manifest.History{
-			StartIndex: next.Checkpoint.Position.Index, StartTimeUs: max(history.StartTimeUs, next.Checkpoint.TimeUs),
-		}
-	}
-	if !e.IsTimeUnconfirmed {
+		history.Expire(math.MaxInt64)
+		history.StartIndex = next.Checkpoint.Position.Index
+	} else if !e.IsTimeUnconfirmed {
 		history.Expire(e.getTimeUs() - e.config.HistoryRetention.Microseconds())
 	}
 }

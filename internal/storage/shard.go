@@ -167,9 +167,9 @@ func (s *Shard) AppendWrite(position record.Position, write *record.Write) recor
 
 // Apply adds the next entry of the log. The shard keeps a reference to it.
 func (s *Shard) Apply(entry record.Entry) {
+	s.timeUs = max(s.timeUs, entry.TimeUs())
 	switch position := entry.Position(); entry.Kind() {
 	case record.EntryWrite:
-		s.timeUs = max(s.timeUs, entry.TimeUs())
 		if entry.TimeUs() == 0 {
 			s.noteUntimedWrites()
 		}

@@ -167,7 +167,11 @@ func (o *owner) appendWrite(write *record.Write) record.Position {
 }
 
 func (o *owner) appendEntry(kind record.EntryKind, body []byte) {
-	entry := record.NewEntry(o.getNextPosition(), kind, body)
+	o.addEntry(record.NewEntry(o.getNextPosition(), kind, body))
+}
+
+// addEntry requires an entry at o.getNextPosition.
+func (o *owner) addEntry(entry record.Entry) {
 	if o.isIndexed() {
 		o.store.Apply(entry)
 		o.appliedIndex++

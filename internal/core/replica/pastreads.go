@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/reads"
 )
@@ -133,9 +134,14 @@ func (h *Host) finishTimeCheck(timeUs int64, err error) {
 	}
 }
 
-// startFirstPastRead keeps the state final even if the clocks are set back.
+// startFirstPastRead keeps the state final even if the clocks are set back. The reply waits until the log has
+// committed, so every successor inherits an entry with a later time.
 func (h *Host) startFirstPastRead(r *pastRead) {
-	r.owner.store.AdvanceCommitTime(r.query.AtUs)
+	o := r.owner
+	minTimeUs := o.store.AdvanceCommitTime(r.query.AtUs)
+	if minTimeUs != 0 && !o.isEnded && h.current.ClusterVersion >= clusterversion.V4 {
+		o.addEntry(record.NewMinTimeEntry(o.getNextPosition(), minTimeUs))
+	}
 	h.startPastRead(r)
 }
 

@@ -46,7 +46,10 @@ func TestStateAtFutureTimeIncludesWritesUntilThen(t *testing.T) {
 	}
 	f.commitPut(2)
 	f.runTasksAfter(1600 * time.Millisecond)
-	f.confirm(2)
+	// The reply waits for an EntryMinTime to commit.
+	f.expectLogEnd(at(1, 3))
+	f.expectReplies()
+	f.acknowledge(2)
 	frames := f.client.TakeFrames()
 	if len(frames) != 1 {
 		t.Fatalf("the export got %d replies, expected 1", len(frames))
@@ -73,11 +76,12 @@ func TestOwnerWithoutCreationTimeRefusesTimeBeforeFirstWrite(t *testing.T) {
 		}
 	}
 	checkErr, checkCount = nil, 0
-	for _, timeMs := range []int64{testTimeMs - 1000, testTimeMs} {
-		f.sendPastRead(record.QueryDifference, timeMs)
-		f.confirm(2)
-		f.expectReplies(record.CodeOK)
-	}
+	f.sendPastRead(record.QueryDifference, testTimeMs-1000)
+	f.confirm(2)
+	f.expectReplies(record.CodeOK)
+	f.sendPastRead(record.QueryDifference, testTimeMs)
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK)
 	if checkCount != 1 {
 		t.Errorf("an accepted time and a later one took %d checks, expected 1", checkCount)
 	}

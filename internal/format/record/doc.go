@@ -9,6 +9,7 @@
 //	  kind 0, start of an epoch: no body
 //	  kind 1, write:             write
 //	  kind 2, rejection:         request_id 16 bytes, account_xxh64 u64, digest u32, operation_index i32
+//	  kind 3, minimum time:      no body; it has a commit time, and needs cluster version 4
 //	write     = request_id 16 bytes, flags u8, account bytes, [if_account_revision position],
 //	            [if_unchanged_after position], list<operation>
 //	operation = flags u8, collection bytes, key bytes, [if_revision position], [value bytes]

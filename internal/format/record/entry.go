@@ -22,6 +22,9 @@ const (
 	// EntryRejection records that a write's condition failed, so that a delayed copy of the
 	// request cannot apply after the client was told that it did not.
 	EntryRejection
+	// EntryMinTime has a commit time and no body. It only keeps later writes from getting an earlier
+	// time, and needs cluster version 4.
+	EntryMinTime
 )
 
 // EntryHeaderBytes is the size of an entry without a body.
@@ -61,6 +64,11 @@ func NewWriteEntry(buffer []byte, position Position, timeUs int64, write []byte)
 	return append(codec.AppendUint64(buffer, uint64(timeUs)), write...)
 }
 
+// NewMinTimeEntry returns an EntryMinTime with the commit time timeUs.
+func NewMinTimeEntry(position Position, timeUs int64) Entry {
+	return NewEntry(position, EntryMinTime|flagHasTime, codec.AppendUint64(nil, uint64(timeUs)))
+}
+
 // EncodeRejection returns the body of the entry that rejects write because of operationIndex.
 func EncodeRejection(write *Write, operationIndex int) []byte {
 	body := append(make([]byte, 0, 32), write.ID[:]...)
@@ -80,8 +88,8 @@ func (e Entry) hasTime() bool {
 	return e[PositionBytes]&flagHasTime != 0 && len(e) >= EntryHeaderBytes+EntryTimeBytes
 }
 
-// TimeUs returns a write's commit time in Unix microseconds, which never falls within a shard. It is
-// 0 for other kinds, and for a write of format version 1.
+// TimeUs returns the commit time of an EntryWrite or EntryMinTime in Unix microseconds, which never falls
+// within a shard. It is 0 for other kinds, and for a write of format version 1.
 func (e Entry) TimeUs() int64 {
 	if !e.hasTime() {
 		return 0

@@ -103,7 +103,7 @@ func (m *Memtable) Allocate(sizeBytes int) []byte {
 	return allocated
 }
 
-// Add appends an entry with rowCount operations. request is nil for an EntryStart.
+// Add appends an entry with rowCount operations. request is nil unless it is a write or a rejection.
 func (m *Memtable) Add(entry record.Entry, request *dedupe.Request, rowCount int) {
 	m.last = entry.Position()
 	if len(m.entries) == 0 {

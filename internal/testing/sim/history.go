@@ -216,6 +216,9 @@ func (k *checker) addEntry(s *shardHistory, entry *logEntry) {
 	position := entry.Position()
 	s.entries[position], s.highestIndex = entry, max(s.highestIndex, position.Index)
 	k.entryBytes += int64(len(entry.Entry))
+	if entry.Kind() == record.EntryMinTime {
+		return
+	}
 	if entry.Kind() != record.EntryStart {
 		k.attributeEntry(entry)
 		if entry.Kind() == record.EntryWrite && entry.Write().DeleteAccount {

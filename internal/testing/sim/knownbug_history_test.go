@@ -111,30 +111,3 @@ func TestCursorBeyondUnfinalizedCopyExpires(t *testing.T) {
 		knownbug.ExpectFailure(t, "unfinalized-copy-skips-changes", "silently skips", err)
 	}
 }
-
-func TestPastStateOutlastsFailoverWithClocksSetBack(t *testing.T) {
-	t.Parallel()
-	settings := NewSettings(3)
-	settings.Storage.HistoryRetention = 24 * time.Hour
-	s := startScenario(t, settings)
-	s.RunFor(30 * time.Second)
-	query := record.Query{
-		Kind: record.QueryExport, Account: []byte(scenarioAccount), Limit: 10,
-		AtUs: originMs*1000 + s.Now().Microseconds(),
-	}
-	s.requireValue(s.Execute(s.NewQuery(query)), "flushed")
-
-	s.offsetClocks(-20 * time.Second)
-	s.owner.Crash()
-	s.RunFor(5 * time.Second)
-	s.putWithNodeClock("initial", "later")
-	s.offsetClocks(0)
-	s.RunFor(5 * time.Second)
-	export := s.Execute(s.NewQuery(query))
-	s.require(len(export.GetRows()) == 1, "one row, but got the failure %v", export.Failure)
-	var err error
-	if value := export.GetRows()[0].Value; string(value) != "flushed" {
-		err = fmt.Errorf("the second export of one time has the value %q", value)
-	}
-	knownbug.ExpectFailure(t, "clocks-set-back-change-past", `has the value "later"`, err)
-}

@@ -11,11 +11,11 @@ import (
 
 const clockTestRetention = 24 * time.Hour
 
-// startHistoryScenario returns a cluster of three that retains history and checkpoints within seconds.
-func startHistoryScenario(t *testing.T) *scenario {
+// startHistoryScenario returns a cluster of three that checkpoints within seconds.
+func startHistoryScenario(t *testing.T, retention time.Duration) *scenario {
 	t.Helper()
 	settings := NewSettings(3)
-	settings.Storage.HistoryRetention = clockTestRetention
+	settings.Storage.HistoryRetention = retention
 	settings.Storage.CheckpointAge, settings.Storage.IdleDelay = time.Second, time.Second
 	return startScenario(t, settings)
 }
@@ -30,7 +30,7 @@ func (s *scenario) newPresentExport() record.Query {
 
 func TestIsolatedOwnerWithFastClockKeepsHistory(t *testing.T) {
 	t.Parallel()
-	s := startHistoryScenario(t)
+	s := startHistoryScenario(t, clockTestRetention)
 	s.RunFor(time.Second)
 	query := s.newPresentExport()
 	s.RunFor(time.Second)
@@ -50,7 +50,7 @@ func TestIsolatedOwnerWithFastClockKeepsHistory(t *testing.T) {
 
 func TestNodeWithUnconfirmedClockGivesCursorNoTime(t *testing.T) {
 	t.Parallel()
-	s := startHistoryScenario(t)
+	s := startHistoryScenario(t, clockTestRetention)
 	node := s.owner.Node
 	s.Isolate(node)
 	node.ClockOffset = time.Hour
@@ -62,4 +62,47 @@ func TestNodeWithUnconfirmedClockGivesCursorNoTime(t *testing.T) {
 	call := newCall(wire.FrameChanges)
 	call.payload = change.AppendRequest(call.payload, cursor.NewRequest(s.listShards()))
 	s.requireCode(s.Wait(s.Send(node.Process, call)), record.CodeUnavailable)
+}
+
+func TestPastStateOutlastsFailoverWithClocksSetBack(t *testing.T) {
+	t.Parallel()
+	for name, replaceOwner := range map[string]func(*scenario){
+		"failover": func(s *scenario) { s.owner.Crash() },
+		"cold start after a checkpoint": func(s *scenario) {
+			s.RunFor(5 * time.Second)
+			s.restartFromBucket()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startHistoryScenario(t, clockTestRetention)
+			s.RunFor(time.Minute)
+			query := s.newPresentExport()
+			s.requireValue(s.Execute(s.NewQuery(query)), "flushed")
+
+			s.offsetClocks(-40 * time.Second)
+			replaceOwner(s)
+			s.RunFor(5 * time.Second)
+			s.putWithNodeClock("initial", "later")
+			s.offsetClocks(0)
+			s.RunFor(5 * time.Second)
+			s.requireValue(s.Execute(s.NewQuery(query)), "flushed")
+		})
+	}
+}
+
+func TestPastReadsOfIdleShardAddOneEntry(t *testing.T) {
+	t.Parallel()
+	// Without a retention, the entry's checkpoint must not expire the time.
+	for _, retention := range []time.Duration{0, clockTestRetention} {
+		s := startHistoryScenario(t, retention)
+		s.RunFor(10 * time.Second)
+		query, expectedIndex := s.newPresentExport(), s.checker.shards[0].highestIndex+1
+		for range 3 {
+			s.requireValue(s.Execute(s.NewQuery(query)), "flushed")
+			s.RunFor(5 * time.Second)
+			query.AtUs++
+		}
+		index := s.checker.shards[0].highestIndex
+		s.require(index == expectedIndex, "the log to end at index %d, but got %d", expectedIndex, index)
+	}
 }
