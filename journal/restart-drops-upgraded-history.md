@@ -10,6 +10,11 @@ manifest had an earlier start.
 **Fix.** The first owner stores its start at once, and a stored start wins. It follows all untimed writes, because that upgrade stops all
 nodes.
 
-**Cost.** One PUT of a manifest for each upgraded shard. If the owner dies before that PUT, the history starts at the next takeover.
+That left an owner that dies before this PUT. Its successor now starts the history just before the first timed write that it has inherited, or else at
+its own takeover. No owner accepts a time until a start is stored, so a later start expires none that was accepted.
 
-**Tests.** `TestTakeoverKeepsHistoryAfterUntimedWrites`. `TestUpgradedHistoryOutlivesOwnerWithoutManifest` shows the death before that PUT, and is expected to fail.
+A time in each epoch's start entry would do both, but such a cluster is still at version 2, whose start entries have none.
+
+**Cost.** One PUT of a manifest for each upgraded shard. Until then, reads of a past state get `unavailable`, which clients retry, and polls with `since` wait.
+
+**Tests.** `TestTakeoverKeepsHistoryAfterUntimedWrites`, `TestUpgradedHistoryOutlivesOwnerWithoutManifest` and `TestUpgradedShardAcceptsNoTimeUntilItsStartIsStored`.

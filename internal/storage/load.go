@@ -172,7 +172,7 @@ func (s *Shard) adoptManifest(loaded, known *manifest.Manifest) error {
 // installManifest makes next the shard's state.
 func (s *Shard) installManifest(next *manifest.Manifest) {
 	if next.ClusterID == "" {
-		s.noteUntimedWrites()
+		s.changelog.NoteUntimedWrites()
 	}
 	s.retireMemtables(next)
 	s.setManifest(next)

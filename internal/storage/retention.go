@@ -52,9 +52,6 @@ func (s *Shard) AdvanceCommitTime(timeUs int64) (minTimeUs int64) {
 	return s.timeUs
 }
 
-// noteUntimedWrites starts the retained history after writes of format version 1, which have no commit time.
-func (s *Shard) noteUntimedWrites() { s.changelog.SetMinStartTime(s.openTimeUs) }
-
 // GetHistoryRetention returns Config.HistoryRetention.
 func (e *Engine) GetHistoryRetention() time.Duration { return e.config.HistoryRetention }
 
@@ -89,9 +86,7 @@ func (s *Shard) maybeExpireHistory() {
 	if s.commits.isRunning || len(s.commits.queue) > 0 {
 		return
 	}
-	// The next owner would choose a later start after untimed writes.
-	hasUnstoredStart := history.StartTimeUs != s.changelog.GetStartTimeUs(s.manifest)
-	if hasUnstoredStart || len(history.Intervals) > 0 && !s.engine.IsTimeUnconfirmed &&
+	if s.changelog.IsStartUnstored(s.manifest) || len(history.Intervals) > 0 && !s.engine.IsTimeUnconfirmed &&
 		history.Intervals[0].EndTimeUs < s.engine.getTimeUs()-retentionUs-retentionUs/expiryDelayDivisor {
 		s.enqueueEmptyCommit(func() {})
 	}

@@ -170,9 +170,7 @@ func (s *Shard) Apply(entry record.Entry) {
 	s.timeUs = max(s.timeUs, entry.TimeUs())
 	switch position := entry.Position(); entry.Kind() {
 	case record.EntryWrite:
-		if entry.TimeUs() == 0 {
-			s.noteUntimedWrites()
-		}
+		s.changelog.NoteInheritedWrite(entry.TimeUs())
 		write := entry.Write()
 		request := dedupe.DescribeWrite(position, &write, record.HashAccount(write.Account))
 		s.addWrite(entry, position, &request, &write)

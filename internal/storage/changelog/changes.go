@@ -60,10 +60,10 @@ func (s *Shard) ReadChanges(query Query) (Page, *record.Error) {
 	}
 	s.keepsTailUntil = s.node.config.Executor.Now() + consumerTimeout
 	if query.SinceUs != 0 {
-		if !state.HasOwnManifest {
+		if !state.HasOwnManifest || s.IsStartUnstored(state.Manifest) {
 			return Page{IsLoading: true}, state.Corruption
 		}
-		if query.SinceUs <= s.GetStartTimeUs(state.Manifest) {
+		if query.SinceUs <= state.Manifest.History.StartTimeUs {
 			return Page{}, s.newExpiredError(state.Manifest)
 		}
 		query.AfterIndex = min(s.findIndexBefore(query.SinceUs), state.Durable.Index)

@@ -42,7 +42,9 @@ func (r *pastRead) prepare() (reads.TableRead, *record.Error) {
 	s, query, state := r.shard, &r.query, r.shard.store.GetState()
 	retained, index := &state.Manifest.History, uint64(0)
 	switch number := retained.FindTime(query.AtUs); {
-	case query.AtUs < s.GetStartTimeUs(state.Manifest):
+	case s.IsStartUnstored(state.Manifest):
+		return nil, errStartUnstored
+	case query.AtUs < retained.StartTimeUs:
 		return nil, s.newExpiredError(state.Manifest)
 	case query.AtUs == s.resolved.timeUs:
 		index = s.resolved.index

@@ -3,7 +3,6 @@
 package changelog
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -17,6 +16,8 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 	"github.com/wuhollow/qshard/internal/task"
 )
+
+var errStartUnstored = record.Errorf(record.CodeUnavailable, "the shard has yet to store the start of its history")
 
 // Config configures a Node.
 type Config struct {
@@ -65,9 +66,11 @@ type Shard struct {
 	store Store
 	reads *reads.Shard
 
-	// minStartTimeUs is the History.StartTimeUs of a manifest that has none. A stored one follows all untimed writes.
-	minStartTimeUs int64
-	resolved       resolvedTime
+	// With hasUntimedWrites, untimedEndUs is the History.StartTimeUs of a manifest that has none. A stored one
+	// follows all untimed writes.
+	untimedEndUs     int64
+	hasUntimedWrites bool
+	resolved         resolvedTime
 	// timeWaiters has, for each time that a read is resolving, the other reads that wait for it.
 	timeWaiters map[int64][]*reads.Task
 
@@ -85,18 +88,37 @@ type Shard struct {
 
 // NewShard returns the Shard of store, whose current reads are served by current.
 func (n *Node) NewShard(id record.ShardID, store Store, current *reads.Shard) *Shard {
-	return &Shard{node: n, id: id, store: store, reads: current}
+	return &Shard{node: n, id: id, store: store, reads: current, untimedEndUs: n.config.GetTimeUs()}
 }
 
 // Close frees the tails.
 func (s *Shard) Close() { s.Tick(math.MaxInt64) }
 
-// SetMinStartTime excludes the writes through timeUs from a history that has no stored start.
-func (s *Shard) SetMinStartTime(timeUs int64) { s.minStartTimeUs = timeUs }
+// NoteUntimedWrites starts the retained history after the writes of format version 1, which have no commit time.
+func (s *Shard) NoteUntimedWrites() { s.hasUntimedWrites = true }
+
+// NoteInheritedWrite takes the commit time of an earlier owner's write, or 0. All untimed writes precede all timed
+// ones, because that upgrade stops all nodes.
+func (s *Shard) NoteInheritedWrite(timeUs int64) {
+	if timeUs == 0 {
+		s.NoteUntimedWrites()
+	} else {
+		s.untimedEndUs = min(s.untimedEndUs, timeUs-1)
+	}
+}
+
+// IsStartUnstored reports whether m lacks the history's start. The next owner may choose a later one, so
+// no time is accepted yet.
+func (s *Shard) IsStartUnstored(m *manifest.Manifest) bool {
+	return m.History.StartTimeUs != s.GetStartTimeUs(m)
+}
 
 // GetStartTimeUs returns a time after which m retains every write.
 func (s *Shard) GetStartTimeUs(m *manifest.Manifest) int64 {
-	return cmp.Or(m.History.StartTimeUs, s.minStartTimeUs)
+	if s.hasUntimedWrites && m.History.StartTimeUs == 0 {
+		return s.untimedEndUs
+	}
+	return m.History.StartTimeUs
 }
 
 // ReadStartTime calls done later with HistoryRange.CompleteAfterUs.
@@ -104,7 +126,11 @@ func (s *Shard) ReadStartTime(caller reads.Caller, done func(timeUs int64, failu
 	var timeUs int64
 	t := &reads.Task{Caller: caller, NeedsOwnManifest: true}
 	t.Prepare = func() (reads.TableRead, *record.Error) {
-		timeUs = s.GetStartTimeUs(s.store.GetState().Manifest)
+		m := s.store.GetState().Manifest
+		if s.IsStartUnstored(m) {
+			return nil, errStartUnstored
+		}
+		timeUs = m.History.StartTimeUs
 		return func(*reader.Source) error { return nil }, nil
 	}
 	t.Done = func(failure *record.Error) { done(timeUs, failure) }
