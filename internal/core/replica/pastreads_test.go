@@ -48,8 +48,9 @@ func TestStateAtFutureTimeIncludesWritesUntilThen(t *testing.T) {
 	f.runTasksAfter(1600 * time.Millisecond)
 	// The reply waits for an EntryMinTime to commit.
 	f.expectLogEnd(at(1, 3))
+	f.confirm(2)
 	f.expectReplies()
-	f.acknowledge(2)
+	f.acknowledge(3)
 	frames := f.client.TakeFrames()
 	if len(frames) != 1 {
 		t.Fatalf("the export got %d replies, expected 1", len(frames))
@@ -80,7 +81,8 @@ func TestOwnerWithoutCreationTimeRefusesTimeBeforeFirstWrite(t *testing.T) {
 	f.confirm(2)
 	f.expectReplies(record.CodeOK)
 	f.sendPastRead(record.QueryDifference, testTimeMs)
-	f.acknowledge(2)
+	f.confirm(2)
+	f.acknowledge(3)
 	f.expectReplies(record.CodeOK)
 	if checkCount != 1 {
 		t.Errorf("an accepted time and a later one took %d checks, expected 1", checkCount)
