@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+)
+
+func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
+	const backupURL = "s3://qshard/backup"
+	runbook, err := os.ReadFile("../../../docs/runbook.md")
+	requireSuccess(t, err)
+	script := regexp.MustCompile("(?s)### Rebuild a damaged cluster.*?```sh\n(.*?)```").FindSubmatch(runbook)[1]
+
+	config := backupSourceConfig
+	config.NodeArguments = []string{"--checkpoint-age=1s"}
+	old := startFixture(t, config)
+	ctx, store := clustertest.NewContext(t), old.openStore(devcluster.DefaultBucketURL)
+	input := formatImportLine("alice", "1", "a") + formatImportLine("bob", "1", "b") + formatImportLine("bob", "2", "c")
+	old.runCommand(input, "import", "-").expectSuccess()
+	old.waitForFlush()
+	old.waitUntilStreamsAreTrimmed(store)
+	old.runCommand("", "backup", "--bucket", devcluster.DefaultBucketURL, "--bucket-endpoint", old.Bucket.URL,
+		"--to", backupURL).expectSuccess()
+	old.runCommand("", "restore", "--from", backupURL, "--from-endpoint", old.Bucket.URL,
+		"--to", restoredURL).expectSuccess()
+	old.runCommand("", "delete", "bob", "c", "1").expectSuccess()
+	for index, node := range old.Nodes {
+		old.signalNode(node.ID, syscall.SIGTERM)
+		requireSuccess(t, old.WaitForExit(ctx, index))
+	}
+	shard := record.SelectShard(record.HashAccount([]byte("alice")), config.ShardCount)
+	requireSuccess(t, store.Delete(ctx, []string{manifest.GetObjectKey(shard)}))
+	for index := range old.Nodes {
+		requireSuccess(t, old.Restart(index))
+	}
+	clustertest.WaitUntil(t, func() error {
+		report, err := old.client.GetStatus(ctx)
+		if len(report.Failures) == 0 {
+			return errors.Join(err, errors.New("status names no damage"))
+		}
+		return nil
+	})
+
+	staging := old.startRestored(restoredURL)
+	rebuilt := newFixture(t, clustertest.Start(t, devcluster.Config{NodeCount: 3, ShardCount: 1}))
+	command := newCommand(t, "bash", "-c", string(script))
+	command.Dir = t.TempDir()
+	command.Env = append(command.Env, "PATH="+filepath.Dir(old.Nodes[0].Argv[0])+":"+os.Getenv("PATH"),
+		"OLD="+old.GetEndpoints()[0], "STAGING="+staging.GetEndpoints()[0], "NEW="+rebuilt.GetEndpoints()[0])
+	runToEnd(t, command).expectSuccess()
+	rebuilt.expectValues("alice", map[string]string{"1": "a"})
+	rebuilt.expectValues("bob", map[string]string{"2": "c"})
+}
