@@ -98,6 +98,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [lagging-consumers-delay-live-consumer](lagging-consumers-delay-live-consumer.md)
 - [large-batch-blocks-conditions](large-batch-blocks-conditions.md)
 - [large-reply-starves](large-reply-starves.md)
+- [late-segment-of-up-node-counts-as-erased](late-segment-of-up-node-counts-as-erased.md)
 - [late-table-outlives-erasure](late-table-outlives-erasure.md)
 - [light-account-not-retried](light-account-not-retried.md)
 - [list-restarts](list-restarts.md)
@@ -106,6 +107,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [loss-reports-break-status](loss-reports-break-status.md)
 - [lost-bound-hides-old-manifest](lost-bound-hides-old-manifest.md)
 - [lost-deletion-reported-erased](lost-deletion-reported-erased.md)
+- [lost-deletion-wait-never-ends](lost-deletion-wait-never-ends.md)
 - [lost-last-segment](lost-last-segment.md)
 - [lost-map-blocks-witness-stop](lost-map-blocks-witness-stop.md)
 - [lost-table-beside-orphan](lost-table-beside-orphan.md)
@@ -161,6 +163,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [rollback-succeeds-after-loss](rollback-succeeds-after-loss.md)
 - [rollback-undoes-later-write](rollback-undoes-later-write.md)
 - [route-update-before-routes](route-update-before-routes.md)
+- [runbook-repair-revives-deletions](runbook-repair-revives-deletions.md)
 - [running-nodes-shown-silent](running-nodes-shown-silent.md)
 - [saturated-rolling-kills](saturated-rolling-kills.md)
 - [silent-replicas-block-shard](silent-replicas-block-shard.md)
@@ -171,6 +174,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [slow-get-probes-never-cancelled](slow-get-probes-never-cancelled.md)
 - [slow-link-backup-copies-nothing](slow-link-backup-copies-nothing.md)
 - [slow-link-write-never-ends](slow-link-write-never-ends.md)
+- [slow-map-read-restores-erased-bytes](slow-map-read-restores-erased-bytes.md)
 - [slow-puts-three-restarts](slow-puts-three-restarts.md)
 - [slow-upload-blocks-writes](slow-upload-blocks-writes.md)
 - [small-node-failover-in-flood](small-node-failover-in-flood.md)

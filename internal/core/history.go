@@ -39,10 +39,8 @@ var (
 type history struct {
 	*changefeed.Feed
 	erasureCheckCount int
-	// relocatedLogQueries wait for a listing of this process's relocated logs. One is running unless there are none.
+	// relocatedLogQueries wait for a listing of this process's stream. One is running unless there are none.
 	relocatedLogQueries []erasureQuery
-	// wasDown says that the controller may have stored relocated logs in this process's stream.
-	wasDown bool
 	// membersVersion is the version of the map since which its members are known to be unchanged.
 	membersVersion uint64
 	// admissionVersion is that of the first adopted map that has this process, or 0.
@@ -76,7 +74,6 @@ func (q *erasureQuery) reply(isErased bool) {
 }
 
 func (h *history) observeMap(previous, next *clustermap.Map, self clustermap.Incarnation) {
-	h.wasDown = h.wasDown || next.GetState(self) == clustermap.Down
 	if h.admissionVersion == 0 && next.FindMember(self) != nil {
 		h.admissionVersion = next.Version
 	}
@@ -161,6 +158,10 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 		pending.reply(false)
 	case !isOwner:
 		c.purgeShard(pending)
+	case c.host.IsBeyondInheritedLog(shard, deletion):
+		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, record.Errorf(record.CodeNotFound,
+			"the shard's log ends before revision %s; a loss or a restore has undone the deletion, so repeat it",
+			deletion)))
 	case store.GetErasedIndex() < deletion.Index || c.history.erasureCheckCount == maxErasureCheckCount:
 		pending.reply(false)
 	default:
@@ -202,31 +203,34 @@ func (c *Core) purgeShard(query erasureQuery) {
 	})
 }
 
-// checkOwnRelocatedLogs is the last check of every query. It finds the relocated logs that the stream's
-// writer does not know.
+// checkOwnRelocatedLogs is the last check of every query. It finds what the stream's writer does not know:
+// the controller's relocated logs, stored answers, and segments that a late PUT has created again.
 func (c *Core) checkOwnRelocatedLogs(query erasureQuery) {
-	switch h := &c.history; {
-	case !h.wasDown:
-		query.reply(true)
-	case len(h.relocatedLogQueries) == maxRelocatedLogQueryCount:
+	h := &c.history
+	if len(h.relocatedLogQueries) == maxRelocatedLogQueryCount {
 		query.reply(false)
-	default:
-		h.relocatedLogQueries = append(h.relocatedLogQueries, query)
-		if len(h.relocatedLogQueries) == 1 {
-			c.answerRelocatedLogQueries()
-		}
+		return
+	}
+	h.relocatedLogQueries = append(h.relocatedLogQueries, query)
+	if len(h.relocatedLogQueries) == 1 {
+		c.answerRelocatedLogQueries()
 	}
 }
 
 // answerRelocatedLogQueries shares one listing among the queries that arrived before it began.
 func (c *Core) answerRelocatedLogQueries() {
-	stream := logstream.Stream{Client: c.bucket.WithMaxAttempts(1), ID: c.self}
-	queryCount := len(c.history.relocatedLogQueries)
+	stream := logstream.Stream{Client: c.bucket.WithMaxAttempts(erasureCheckAttemptCount), ID: c.self}
+	queryCount, current := len(c.history.relocatedLogQueries), c.current.Map
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		listing, err := stream.ListRelocatedLogs(ctx)
+		listing, err := stream.SweepAndList(ctx, current)
+		var answers recovery.StoredAnswers
+		if err == nil && listing.HasAnswers {
+			answers, err = recovery.LoadAnswers(ctx, stream.Client, stream.ID)
+		}
 		return func() {
 			for _, query := range c.history.relocatedLogQueries[:queryCount] {
-				query.reply(err == nil && !listing.HoldsEntries(query.shard, query.deletion))
+				query.reply(err == nil && !listing.HoldsEntries(query.shard, query.deletion) &&
+					!answers.HoldsEntries(query.shard, query.deletion))
 			}
 			c.history.relocatedLogQueries = slices.Delete(c.history.relocatedLogQueries, 0, queryCount)
 			if len(c.history.relocatedLogQueries) > 0 {
@@ -256,8 +260,9 @@ func (c *Core) checkAbsentStreams(query erasureQuery, done func(isErased bool)) 
 	check := func(ctx context.Context, index int) error {
 		mayHold, err := uncollected[index].MayHoldEntries(ctx, query.shard, query.deletion)
 		if !mayHold && err == nil {
-			mayHold, err = recovery.MayAnswersHoldEntries(ctx, client, uncollected[index].ID,
-				query.shard, query.deletion)
+			var answers recovery.StoredAnswers
+			answers, err = recovery.LoadAnswers(ctx, client, uncollected[index].ID)
+			mayHold = answers.HoldsEntries(query.shard, query.deletion)
 		}
 		if mayHold {
 			return errErasurePending

@@ -45,7 +45,6 @@ func (f *fixture) runOnlyTask() {
 func TestErasureQueriesShareListingsThatBeginAfterThem(t *testing.T) {
 	const excessCount = 5
 	f := newFixture(t)
-	f.core.history.wasDown = true
 	f.sendErasureQueries(followedShard, maxRelocatedLogQueryCount+excessCount)
 	f.expectErasureReplies(excessCount, record.ErasurePending)
 	for _, expectedCount := range []int{1, maxRelocatedLogQueryCount - 1} {
@@ -57,13 +56,13 @@ func TestErasureQueriesShareListingsThatBeginAfterThem(t *testing.T) {
 func TestOwnerSharesListingOfRelocatedLogs(t *testing.T) {
 	const queryCount = 10
 	f := newFixture(t)
-	f.core.history.wasDown = true
 	f.sendErasureQueries(followedShard, 1)
 	for range queryCount {
 		f.sendErasureQueries(ownedShard, 1)
-		// Task 0 is the listing, and task 1 the check of absent members and then that of the tables.
-		f.executor.RunTask(1)
-		f.executor.RunTask(1)
+		// Task 0 is the listing. The others check the absent members and then the tables.
+		for f.executor.CountTasks() > 1 {
+			f.executor.RunTask(1)
+		}
 	}
 	f.runOnlyTask()
 	f.expectErasureReplies(1, record.ErasedFromStream)

@@ -4,21 +4,32 @@ import (
 	"context"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // RelocatedLogListing is the relocated logs that a stream had at one time.
-type RelocatedLogListing struct{ relocatedLogs []relocatedLog }
+type RelocatedLogListing struct {
+	relocatedLogs []relocatedLog
+	// HasAnswers says that the stream also had the object of GetAnswersKey.
+	HasAnswers bool
+}
 
 // HoldsEntries reports whether a relocated log has an entry of shard that is not after limit.
 func (l RelocatedLogListing) HoldsEntries(shard record.ShardID, limit record.Position) bool {
 	return holdsRelocatedLog(l.relocatedLogs, shard, limit)
 }
 
-// ListRelocatedLogs reads the listing from the bucket.
-func (s Stream) ListRelocatedLogs(ctx context.Context) (RelocatedLogListing, error) {
-	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID)+relocatedLogPrefix)
-	return RelocatedLogListing{listRelocatedLogs(objects)}, err
+// SweepAndList deletes what late PUTs have stored below the bound, and returns what else the writer may not know.
+func (s Stream) SweepAndList(ctx context.Context, m *clustermap.Map) (RelocatedLogListing, error) {
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
+	if err == nil {
+		err = (&listedStream{s, objects}).sweep(ctx, m)
+	}
+	hasAnswers := slices.ContainsFunc(objects,
+		func(object bucket.ObjectInfo) bool { return object.Key == GetAnswersKey(s.ID) })
+	return RelocatedLogListing{listRelocatedLogs(objects), hasAnswers}, err
 }
 
 // MayHoldEntries is Writer.HoldsEntries for a process that cannot be asked. It reads only headers.

@@ -41,19 +41,23 @@ func PruneAnswers(ctx context.Context, client bucket.Client, process clustermap.
 	return err
 }
 
-// MayAnswersHoldEntries reports whether the stored answers of process may have an entry of shard that is not
-// after limit. It is task code.
-func MayAnswersHoldEntries(
-	ctx context.Context, client bucket.Client, process clustermap.Incarnation, shard record.ShardID,
-	limit record.Position,
-) (bool, error) {
+// StoredAnswers is the content of a process's object of answers.
+type StoredAnswers []StoredAnswer
+
+// LoadAnswers returns none if the object is absent. It is task code.
+func LoadAnswers(ctx context.Context, client bucket.Client, process clustermap.Incarnation) (StoredAnswers, error) {
 	answers, err := readAnswers(ctx, client, process)
 	if errors.Is(err, bucket.ErrNotFound) {
-		return false, nil
+		return nil, nil
 	}
-	return err != nil || slices.ContainsFunc(answers, func(stored StoredAnswer) bool {
+	return answers, err
+}
+
+// HoldsEntries reports whether an answer has an entry of shard that is not after limit.
+func (a StoredAnswers) HoldsEntries(shard record.ShardID, limit record.Position) bool {
+	return slices.ContainsFunc(a, func(stored StoredAnswer) bool {
 		return stored.Shard == shard && slices.ContainsFunc(stored.Fragments, func(fragment record.Fragment) bool {
 			return len(fragment.Entries) > 0 && !fragment.First().IsAfter(limit)
 		})
-	}), err
+	})
 }

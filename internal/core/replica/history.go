@@ -33,6 +33,16 @@ func (h *Host) FindChangeSource(id record.ShardID) (changefeed.Source, *record.E
 	}
 }
 
+// IsBeyondInheritedLog reports whether an acknowledged position of an earlier epoch is certainly lost, because the
+// shard's log has not reached its index.
+func (h *Host) IsBeyondInheritedLog(id record.ShardID, position record.Position) bool {
+	if _, failure := h.FindChangeSource(id); failure != nil {
+		return false
+	}
+	o := h.shards[id].owner
+	return position.Epoch < o.config.Epoch && position.Index > o.commitIndex
+}
+
 func (s changeSource) GetCommitPosition() record.Position { return s.log.GetPosition(s.commitIndex) }
 
 func (s changeSource) ReadChanges(query changelog.Query) (changelog.Page, *record.Error) {

@@ -130,3 +130,38 @@ func TestScenarioErasureIsNotReportedOverLatePut(t *testing.T) {
 		})
 	}
 }
+
+func TestScenarioErasureIsNotReportedOverLateSegmentOfUpProcess(t *testing.T) {
+	runScenario(t, newErasureSettings(), func(s *scenario) {
+		puts := s.matchFlushes(Duplicate, s.owner)
+		s.put("key", erasedValue)
+		s.waitUntil("a cached value", func() bool { return s.isValueCached(s.owner) })
+		puts.Remove()
+		isErased := s.deleteAccount()
+		s.RunFor(stepTimeout)
+		s.require(!s.isValueStored(), "the erasure before the late PUT")
+		puts.Release()
+		s.waitUntil("the late PUT", s.isValueStored)
+		s.waitUntilErased(isErased)
+		s.require(!s.isValueStored(), "no object with the value")
+	})
+}
+
+func TestScenarioErasureOfDeletionBeyondTheLogIsNotFound(t *testing.T) {
+	runScenario(t, newErasureSettings(), func(s *scenario) {
+		// A loss leaves the caller with such a revision.
+		deletion := s.put("key", "value")
+		deletion.Index += 5
+		query := func() *Call {
+			return s.Execute(s.NewQuery(record.Query{
+				Kind: record.QueryErasure, Account: []byte(scenarioAccount),
+				Deletion: deletion, MapVersion: s.GetMap().Version,
+			}))
+		}
+		s.require(query().IsOK(), "no verdict from the deletion's own epoch")
+		s.owner.Stop()
+		s.waitUntil("the exit", s.owner.IsEnded)
+		s.RunFor(stepTimeout)
+		s.requireCode(query(), record.CodeNotFound)
+	})
+}

@@ -55,3 +55,28 @@ func TestScenarioLateSegmentOfSilentProcessIsSweptWithinCheckpointAge(t *testing
 		s.require(!s.isValueStored(), "a sweep to delete the late segment")
 	})
 }
+
+// The flush of an overdue entry cannot wait for a map that does not come.
+func TestScenarioResumedReplicaWithoutMapStoresNoErasedValue(t *testing.T) {
+	runScenario(t, newErasureSettings(), func(s *scenario) {
+		paused := s.first
+		s.put("key", erasedValue)
+		s.RunFor(10 * time.Millisecond)
+		maps := s.matchFramesTo(Drop, wire.FrameMap, paused)
+		paused.Pause()
+		s.isolate(paused)
+		s.RunFor(FailoverDeadline)
+		s.waitUntilErased(s.deleteAccount())
+		gets := s.matchRequests(Hold, func(r *BucketRequest) bool {
+			return r.Process == paused && r.Method == MethodGet
+		})
+		paused.Resume()
+		var err error
+		if s.RunUntil(FailoverDeadline, s.isValueStored) {
+			err = errors.New("the bucket holds the erased value")
+		}
+		knownbug.ExpectFailure(s.t, "slow-map-read-restores-erased-bytes", "holds the erased value", err)
+		gets.removeAndRelease()
+		maps.Remove()
+	})
+}
