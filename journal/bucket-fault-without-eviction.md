@@ -17,8 +17,13 @@ probes succeed, and not within 9 s of an outage of its own. With 4 s, a node who
 
 **Cost.** One PUT and one GET every 2 s on each peer of a stalled node.
 
-**What remains.** If more than half of the nodes are stalled, none is evicted, because the rest would get more than twice their share.
+**More than half of the nodes** at first stayed, because the rest would get more than twice their share. But their shards then refused writes for
+as long as the fault lasted, and kept acknowledged writes only in memory. A majority with slow flushes still stays: that is an overloaded bucket, which would stall the
+successors too. A report now also says whether even the node's probes fail, which no load explains. Such nodes are evicted in any number, if two
+work and the controller's probes succeed throughout. This needs cluster version 4.
 
-**Tests.** `TestScenarioOwnerWithBucketFaultIsEvicted`, `TestScenarioHalfOfNodesWithoutBucketAreEvicted` and
-`TestScenarioFaultOfWholeBucketEvictsNobody` in `internal/testing/sim`.
-`TestShardLeavesMajorityWithoutBucket` shows what remains, and is expected to fail.
+**Its cost.** The remaining nodes take all shards, as after as many deaths, and may be overloaded. Reads that the evicted nodes served from their caches move too.
+
+**Tests.** `TestScenarioOwnerWithBucketFaultIsEvicted`, `TestScenarioHalfOfNodesWithoutBucketAreEvicted`, `TestShardLeavesMajorityWithoutBucket`,
+`TestScenarioTwoNodesWithBucketReplaceAllOthers` and `TestScenarioFaultOfWholeBucketEvictsNobody` in `internal/testing/sim`, and
+`TestMostMembersAreEvictedOnlyWhileBucketWorksForTwo`. The eviction of a majority was tested only there, not on real processes.

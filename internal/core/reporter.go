@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -63,6 +64,8 @@ func (c *Core) buildReport() *nodereport.Report {
 	report.Reachable, report.Suspected = c.peers.ListWatched()
 	report.Late, report.Undialable = c.peers.ListLate(), c.peers.ListUndialable()
 	report.SlowFrom, report.SlowTo = c.peers.ListSlow(c.controller.GetReportInterval())
+	report.SlowShardWriteRate = c.host.MeasureSlowShards(slices.Concat(report.SlowFrom, report.SlowTo))
+	report.IsBucketUnreachable = report.IsBucketStalled && c.isBucketUnreachable()
 	report.Redirected = c.controller.ListRedirected()
 	report.Drain, report.DeclareDead = c.listOperatorRequests()
 	if !c.isAdmitted && c.sealCheckCount == 0 {

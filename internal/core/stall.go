@@ -15,10 +15,14 @@ type stallDetector struct {
 	mayReplaceStalled bool
 }
 
+func (c *Core) isBucketUnreachable() bool {
+	return c.monitor.bucket.GetOutageDuration() > controller.StallTimeout
+}
+
 func (c *Core) tickStallDetector() {
 	s, now := &c.stalls, c.config.Executor.Now()
 	s.slowFlushes.Update(now, c.stream.IsTooSlow())
-	isStalled := max(c.stream.GetPendingAge(), c.monitor.bucket.GetOutageDuration()) > controller.StallTimeout ||
+	isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.isBucketUnreachable() ||
 		s.slowFlushes.HasLasted(now, logstream.PlannedDeadline) ||
 		c.controller.IsStalled() || c.guard.GetMapFault() != nil
 	hasStalledPeer := c.peers.HasStalledPeer()

@@ -87,8 +87,7 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 	undialable := d.listUndialable()
 	faulty := append(d.coverLinks(broken, 1), undialable...)
 	brokenCover := slices.Clone(faulty)
-	// If most members cannot use the bucket, the fault is at its end. One member could not replace the others.
-	if workingCount := d.Supporters.CountMembers(d.Map) - len(stalled); workingCount < max(len(stalled), 2) {
+	if !d.mayEvictStalled(stalled) {
 		d.stallsIgnoredUntil = d.Now + stallEvictionDelay
 	}
 	if d.Now < d.stallsIgnoredUntil {
@@ -101,8 +100,8 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 	// A commit can do without one follower or witness, so a single slow link needs no eviction.
 	if cover := d.coverLinks(slow, 2); len(cover) <= max(len(d.Supporters)/slowBudgetDivisor, 1) {
 		for _, member := range cover {
-			if h := &d.getHistory(member).links; h.isSaturated {
-				h.faulty = Timer{}
+			if d.isSlowFromLoad(member) {
+				d.getHistory(member).links.faulty = Timer{}
 			}
 		}
 		faulty = append(faulty, cover...)
@@ -134,6 +133,27 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 		}
 	}
 	return cutOff
+}
+
+// isSlowFromLoad judges a busy member by the shards that its slow links delay, since no others load those links.
+func (d *decider) isSlowFromLoad(member clustermap.Incarnation) bool {
+	report := d.Supporters.Find(member)
+	hasFaultyLinks := report != nil && report.SlowShardWriteRate != nil &&
+		*report.SlowShardWriteRate < saturatedWritesPerSecond
+	return d.getHistory(member).links.isSaturated && !hasFaultyLinks
+}
+
+// mayEvictStalled needs two members that can replace the stalled ones. If most members are slow, the bucket is
+// overloaded, and would stall their successors too. Load does not explain those whose probes fail while this
+// process's succeed.
+func (d *decider) mayEvictStalled(stalled []clustermap.Incarnation) bool {
+	slowCount := 0
+	for _, member := range stalled {
+		if d.IsBucketUnconfirmed || !d.Supporters.Find(member).IsBucketUnreachable {
+			slowCount++
+		}
+	}
+	return d.Supporters.CountMembers(d.Map)-len(stalled) >= max(slowCount, 2)
 }
 
 // listUndialable returns the members that clients cannot reach, by the probes of this process or of two others.

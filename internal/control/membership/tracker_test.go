@@ -128,6 +128,24 @@ func TestStalledMembersAreEvictedSoonerUnlessBucketWasDown(t *testing.T) {
 	}
 }
 
+func TestMostMembersAreEvictedOnlyWhileBucketWorksForTwo(t *testing.T) {
+	for _, test := range []struct {
+		workingCount  int
+		isUnconfirmed bool
+		expected      processes
+	}{{2, false, processes{3, 4, 5, 6, 7}}, {2, true, nil}, {1, false, nil}} {
+		f := newFixture(t, 7)
+		f.IsBucketUnconfirmed = test.isUnconfirmed
+		f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+			report.IsBucketStalled = int(sender) > test.workingCount
+			report.IsBucketUnreachable = report.IsBucketStalled
+		}
+		if down, _ := f.runUntilEviction(); !slices.Equal(down, test.expected) {
+			t.Errorf("with %+v members %v were down", test, down)
+		}
+	}
+}
+
 func (f *fixture) slowDown(slow clustermap.Incarnation, writesPerSecond float64) {
 	writeCount := float64(f.getHistory(slow).links.writeCount + 100)
 	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
@@ -146,6 +164,19 @@ func TestSaturatedMemberIsSparedUntilItStalls(t *testing.T) {
 		f.expectEviction()
 		f.slowDown(2, writesPerSecond)
 		f.expectEviction(2)
+	}
+}
+
+func TestSaturatedMemberIsSparedOnlyForLoadOfItsSlowShards(t *testing.T) {
+	for slowRate, expected := range map[float64]processes{saturatedWritesPerSecond: nil, 100: {2}} {
+		f := newFixture(t, 7)
+		f.slowDown(2, 10*saturatedWritesPerSecond)
+		fillLinks := f.fillReport
+		f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+			fillLinks(sender, report)
+			report.SlowShardWriteRate = &slowRate
+		}
+		f.expectEviction(expected...)
 	}
 }
 

@@ -28,11 +28,16 @@ type Report struct {
 	Late []clustermap.Incarnation `json:",omitzero"`
 	// SlowFrom and SlowTo name the peers from and to which frames take a second or more.
 	SlowFrom, SlowTo []clustermap.Incarnation `json:",omitzero"`
+	// SlowShardWriteRate is the writes a second that the sender accepts for its shards with slow links to both
+	// followers. It is nil if there is no such shard, or if the sender's processors or recoveries may be the cause.
+	SlowShardWriteRate *float64 `json:",omitempty"`
 	// Undialable names the peers that run, but do not answer at their addresses.
 	Undialable []clustermap.Incarnation `json:",omitzero"`
 	// Redirected names the processes that report to the sender because they cannot reach the controller.
 	Redirected      []clustermap.Incarnation `json:",omitzero"`
 	IsBucketStalled bool                     `json:",omitzero"`
+	// IsBucketUnreachable says that the stall is not from load, since even the sender's probes fail.
+	IsBucketUnreachable bool `json:",omitzero"`
 	// IsStopping asks for a drain. IsStopped says that the sender has written its clean seal.
 	IsStopping, IsStopped bool `json:",omitzero"`
 	// IsHandoffOverdue says that a stopping sender can no longer wait for learners and caches.

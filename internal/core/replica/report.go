@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -106,6 +108,21 @@ func (h *Host) TakeRequestCounts() (counts [][2]uint32) {
 		}
 	}
 	return counts
+}
+
+// MeasureSlowShards returns nodereport.Report.SlowShardWriteRate. slowPeers have a slow link in either direction.
+func (h *Host) MeasureSlowShards(slowPeers []clustermap.Incarnation) (writeRate *float64) {
+	if len(slowPeers) == 0 || h.HasRecoveries() || h.IsSaturated != nil && h.IsSaturated() {
+		return nil
+	}
+	for _, s := range h.owned {
+		followers := s.config.Followers()
+		if s.owner != nil && slices.Contains(slowPeers, followers[0]) && slices.Contains(slowPeers, followers[1]) {
+			writeRate = cmp.Or(writeRate, new(float64))
+			*writeRate += s.owner.load.GetRates(h.Executor.Now()).WritesPerSecond
+		}
+	}
+	return writeRate
 }
 
 // CountShards returns how many shards this process owns, and how many of those recover or wait.

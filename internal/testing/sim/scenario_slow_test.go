@@ -97,3 +97,42 @@ func TestScenarioQueuedFramesDoNotHideFailedController(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyOwnerWithSlowLinksIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, writesPerSecond := range []time.Duration{800, 1250} {
+		settings := NewSettings(9)
+		settings.ShardCount = 36
+		c := startCluster(t, settings)
+		slowShard, busyShard := findShardsWithOnlyOwnerInCommon(t, c)
+		owner := c.GetOwner(slowShard)
+		var write func()
+		write = func() {
+			c.client.Start(c.NewPut(c.FindAccount(busyShard, c.random.IntN(100)), "key", ""), 0)
+			c.After(time.Second/writesPerSecond, write)
+		}
+		write()
+		c.RunFor(3 * time.Second)
+		c.Throttle([]*Node{owner.Node}, listNodes(c.GetFollowers(slowShard)), throttledBytesPerSecond)
+		startBusyShard(c, slowShard)
+		if !c.RunUntil(FailoverDeadline, func() bool { return c.GetOwner(slowShard) != owner }) {
+			t.Errorf("at %d writes/s %v is still the owner after %v, and a write gives %v", writesPerSecond,
+				owner, FailoverDeadline, c.Wait(c.Send(owner, c.newProbe(slowShard))).Failure)
+		}
+	}
+}
+
+func findShardsWithOnlyOwnerInCommon(t *testing.T, c *Cluster) (_, _ record.ShardID) {
+	t.Helper()
+	for _, shard := range c.listShards() {
+		replicas := c.GetConfig(shard).Replicas
+		for other := range shard {
+			config := c.GetConfig(other)
+			if config.Owner() == replicas[0] && !config.HasReplica(replicas[1]) && !config.HasReplica(replicas[2]) {
+				return shard, other
+			}
+		}
+	}
+	t.Fatal("no two shards of one owner have disjoint followers")
+	return 0, 0
+}

@@ -109,3 +109,24 @@ func TestScenarioFaultOfWholeBucketEvictsNobody(t *testing.T) {
 		}), "no eviction and no new controller")
 	})
 }
+
+func TestShardLeavesMajorityWithoutBucket(t *testing.T) {
+	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+		s.injectBucketFault(bucketFaults["PUTs fail"], s.owner, s.first, s.second, s.spares[0], s.spares[1])
+		// All five are stalled before the first can be evicted.
+		s.After(FailoverDeadline, s.injectBucketFault(bucketFaults["PUTs fail"], s.processes...).Remove)
+		s.put("key", "value")
+		s.RunFor(stepTimeout)
+		s.require(s.GetOwner(0) != s.owner, "another owner")
+		s.put("later", "value")
+	})
+}
+
+func TestScenarioTwoNodesWithBucketReplaceAllOthers(t *testing.T) {
+	runScenario(t, NewSettings(6), func(s *scenario) {
+		s.injectBucketFault(bucketFaults["PUTs fail"], s.owner, s.first, s.second, s.witnesses[0])
+		s.require(s.writeUntil(2*FailoverDeadline, func() bool { return countDownMembers(s.Cluster) == 4 }),
+			"four evictions")
+		s.RequireWritable()
+	})
+}
