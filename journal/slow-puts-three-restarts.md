@@ -1,22 +1,37 @@
-# Three restarted replicas miss 15 s on a slow bucket
+# Three restarted replicas missed 15 s on a slow bucket
 
-An independent model tester who followed other testers' leads found `slow-puts-three-restarts`. With PUTs of 2 s, a shard whose three replicas crash and restart at once
-took 22 to 25 s to accept writes. **It is still open.**
+**Found by** an independent model tester who followed other testers' leads.
 
-**Cause.** About ten requests of the PUT class run in sequence, and 15 s allow seven.
+**Symptom.** With PUTs of 2 s, a shard whose three replicas crashed and restarted at once took 22 to 25 s to accept writes.
 
-**Attempt.** A start waited for the deletion of its probe's objects, which now runs in the background. The nodes then started after 4.3 to 4.7 s instead of 6.3 to 6.5 s. The outage
-was 24.5 s in one run before, and 20.0 and 19.3 s in two runs after, which also had other changes to the recovery. The first of these went as follows:
+**Cause.** About ten requests of the PUT class, which includes LIST and DELETE, ran in sequence, and 15 s allow seven.
 
-| Until | Step |
+| Until | Step, after the first change below |
 |---|---|
-| 4.6 s | The probe's two rounds, beside the LIST of the map's copies and the registration |
-| 6.2 s | An unrelated update of the map, which was in flight |
+| 4.6 s | The start: the probe's two rounds, beside the LIST of the map's copies and the registration |
+| 6.2 s | An update of the map for other shards, which was in flight |
 | 8.2 s | The update that marks the old processes dead |
-| About 16 s | The LIST, the seal and the reads of the dead streams, with another update that gives new epochs among them |
-| 20.0 s | Two more updates, which recoveries need for their loss reports |
+| About 16 s | The LIST and the seal of the dead streams, a LIST of the tables of a shard without a manifest, and some GETs |
+| 20.0 s | Two updates for the loss reports, since the first recovery to end started one for itself |
 
-**Not built.** Starting before the probe has passed would let a node write to a store that ignores conditions. The rest needs fewer updates of the map: none for planned moves
-while a shard recovers, and one for all loss reports. By this count those would give about 15 s, with no margin.
+**Fix.** Five remain: the start's two, the deaths, the seal and the loss reports.
 
-**Test.** `TestLongShardIsWritableSoonAfterAllReplicasRestartOnASlowBucket` is expected to fail.
+| Change, each added to those before | Longest outage, s |
+|---|---|
+| None | 24.5 |
+| The probe's objects are deleted in the background | 20.2, 19.7 |
+| While its swaps take over 1 s, the controller holds routine updates for up to 15 s after a failure. Deaths and activations wait for others that are due. The likely next owners list the streams of a waiting shard before their processes are dead | 16.0 to 16.3 in four runs |
+| Activations wait for as long as a restart takes, and the tables are listed during the seal | 13.0 to 13.4 in six runs |
+
+An early listing is as safe as a LIST whose reply is late, which a seal already had to tolerate. It is used for 10 s.
+
+**Failed attempts.** Listing and holding on the reports of waiting recoveries gave 17.5 s: with half of the nodes down, the controller may start no
+epoch, so no recovery exists. Both now follow the map. Holding an activation for one swap ended 0.3 s before the nodes had started, and then delayed their proofs.
+Starting before the probe has passed was not built, because a node could then write to a store that ignores conditions.
+
+**Cost.** On a slow bucket, a shard that needs an activation waits up to 4 s longer while another shard waits for silent nodes, and up to 2 s for other recoveries.
+Planned moves and new witnesses wait for up to 15 s. No failover of a member is held. On any bucket, a waiting shard costs a few LISTs and GETs.
+
+**Limit.** The margin is 1.6 s, so nodes that restart that much later, or GETs that are slower too, still miss 15 s.
+
+**Tests.** `TestScenarioRestartedReplicasAreWritableInTimeWithSlowPuts` in the simulator, and `TestLongShardIsWritableSoonAfterAllReplicasRestartOnASlowBucket`.

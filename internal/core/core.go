@@ -132,7 +132,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.host = replica.NewHost(replica.Config{
 		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket, OnMap: c.adoptMap,
 		Peers: c.peers, Stream: c.stream, Engine: c.engine, IsSaturated: config.IsSaturated, Logger: logger,
-		CheckPastTime: config.CheckPastTime,
+		NodeID: config.Identity.ID, CheckPastTime: config.CheckPastTime,
 	}, shardCount)
 	c.history = c.newHistory()
 	c.sessions = c.newSessions()

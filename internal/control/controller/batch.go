@@ -33,9 +33,13 @@ func (b *batch) recordPlan(now time.Duration, readyCount int) {
 // isBatchDue reports whether u should be stored for its deferrable changes alone.
 func (c *Controller) isBatchDue(u *update) bool {
 	now, idleTimeout, maxDelay := c.executor.Now(), batchIdleIntervals*c.GetReportInterval(), maxBatchDelay
-	if slices.ContainsFunc(u.reports, func(report nodereport.Received) bool { return report.IsStopping }) {
+	if hasStoppingNode(u.reports) {
 		maxDelay = idleTimeout // The handoff of a stopping node has a deadline.
 	}
 	hasTimedOut := now-c.batch.grewAt >= idleTimeout || now-c.batch.startedAt >= maxDelay
-	return u.readyCount > 0 && (u.pendingCount == 0 || hasTimedOut)
+	return !u.isHeld && u.readyCount > 0 && (u.pendingCount == 0 || hasTimedOut)
+}
+
+func hasStoppingNode(reports nodereport.Set) bool {
+	return slices.ContainsFunc(reports, func(report nodereport.Received) bool { return report.IsStopping })
 }

@@ -68,6 +68,7 @@ type Controller struct {
 	sweep           streamJob
 	liveness        liveness
 	batch           batch
+	hold            hold
 	// loads has each shard's average requests a second.
 	loads         []float64
 	failoverCount uint64
@@ -112,11 +113,14 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	if c.members.RecordArrivals(now, c.current.Map, current.Map) {
 		c.target.lastArrivalAt = now
 	}
-	c.failoverCount += countFailovers(c.current.Map, current.Map)
+	if count := countFailovers(c.current.Map, current.Map); count > 0 {
+		c.failoverCount, c.hold.failedAt = c.failoverCount+count, now
+	}
 	c.target.recordDepartures(now, current.Map)
 	previous := c.current.Map
 	c.current, c.isDue, c.batch = current, true, batch{}
 	c.unstoredSwaps.Update(now, false)
+	c.hold.urgent.Update(now, false)
 	c.forgetStreams()
 	// Silence counts toward a declaration only if no map since its start can have renewed the member's lease.
 	if c.IsActing() && current.Version > previous.Version+1 || current.Controller != previous.Controller {
@@ -189,6 +193,9 @@ func (c *Controller) Advance(isCandidate bool) {
 	// Shards may be unavailable until an urgent update is stored.
 	isUrgent := !c.IsActing() || !slices.Equal(decision.Members, c.current.Members) ||
 		slices.ContainsFunc(view.Supporters, c.hasPendingActivation)
+	if c.maybeHoldUrgentUpdate(view, decision, isUrgent) {
+		return
+	}
 	if isUrgent || c.pending == nil && view.Now-c.lastPlanAt >= planInterval {
 		c.startUpdate(c.newUpdate(view, decision, isUrgent))
 	}

@@ -28,6 +28,8 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 		timeMs: c.config.GetWallTimeMs(), clusterTimeMs: c.config.Peers.GetClusterTimeMs(),
 		isUrgent: isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
 	}
+	u.isHeld = c.isSlowFailover() && !isUrgent &&
+		c.hasUnavailableShard(view.Supporters) && !hasStoppingNode(view.Supporters)
 	u.next.Version, u.next.Members, u.next.IsInSync = base.Version+1, decision.Members, c.config.IsInSync
 	u.next.IndexMembers()
 	u.next.Controller = c.members.ChooseController(u.next, view)
@@ -95,7 +97,7 @@ func (c *Controller) completeUpdate(u *update, stored clustermap.Stored) {
 		c.endPending()
 	}
 	if stored.Version > c.current.Version {
-		c.lastStoreAt = c.executor.Now()
+		c.lastStoreAt, c.hold.swapDuration = c.executor.Now(), c.executor.Now()-u.startedAt
 		c.logUpdate(u, stored.Map)
 	}
 	c.config.OnMap(stored)

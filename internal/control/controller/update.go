@@ -39,6 +39,8 @@ type update struct {
 	mayTrim bool
 	// An urgent update races several swaps, and waits for no routine update.
 	isUrgent bool
+	// isHeld says that only a change which cannot wait for the running recoveries is a reason to store next. See hold.
+	isHeld bool
 
 	// hasChanges says that next must be stored. readyCount counts the changes that may wait for a batch:
 	// planned moves and durable epochs. pendingCount more of those are expected.
@@ -81,9 +83,11 @@ func (u *update) plan() {
 	plan := placement.PlanConfigs(input)
 	u.pendingCount += plan.PendingCount
 	for _, change := range plan.Changes {
+		shard := &u.next.Shards[change.Shard]
+		isRepair := !change.Config.IsActive && change.Config.Replicas != shard.Current().Replicas
 		change.Config.IsActive = change.Config.IsActive || change.IsPromotion
-		u.applyChange(&u.next.Shards[change.Shard], change.Config)
-		if change.IsDeferrable {
+		u.applyChange(shard, change.Config)
+		if change.IsDeferrable || u.isHeld && !isRepair {
 			u.readyCount++
 		} else {
 			u.hasChanges = true
@@ -106,7 +110,7 @@ func (u *update) applyShardReport(report *nodereport.Shard) {
 		u.readyCount++
 	}
 	for len(shard.Configs) > 1 && shard.Configs[1].Epoch <= min(report.CheckpointEpoch, shard.DurableEpoch) {
-		shard.Configs, u.hasChanges = shard.Configs[1:], u.hasChanges || u.mayTrim
+		shard.Configs, u.hasChanges = shard.Configs[1:], u.hasChanges || u.mayTrim && !u.isHeld
 	}
 	if !report.CanStart {
 		return

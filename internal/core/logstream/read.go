@@ -2,6 +2,7 @@ package logstream
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -23,6 +24,8 @@ type Request struct {
 	// Layout, unless nil, is that of an earlier read of the stream. It saves the requests that open it, and the read
 	// then ignores ShouldSeal and any later segment.
 	Layout *Layout
+	// Listing, unless nil, saves a read with ShouldSeal its LIST. It serves only one read.
+	Listing *Listing
 	// Window is required unless Shards is empty.
 	Window *Window
 	// IsCancelled ends the read with context.Canceled once it is set. It does not interrupt sealing.
@@ -47,9 +50,27 @@ type Layout struct{ found layout }
 // IsLongerThan reports whether l has a segment beyond those of other.
 func (l *Layout) IsLongerThan(other *Layout) bool { return l.found.end > other.found.end }
 
+// Listing is the first step of sealing a stream. It may have any age, since the seal passes every later segment.
+type Listing struct{ found layout }
+
+// List changes nothing in the bucket, so the stream's process may be alive.
+func (s Stream) List(ctx context.Context) (*Listing, error) {
+	found, err := s.findLayout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &Listing{found}, nil
+}
+
 func (s Stream) openForRequest(ctx context.Context, request *Request) (layout, error) {
 	if request.Layout != nil {
 		return request.Layout.found, nil
+	}
+	if request.Listing != nil && request.ShouldSeal {
+		found := request.Listing.found
+		if err := s.readEnd(ctx, &found, true); !errors.Is(err, errCollected) {
+			return found, err
+		}
 	}
 	return s.open(ctx, request.ShouldSeal)
 }

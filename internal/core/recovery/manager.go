@@ -19,6 +19,7 @@ import (
 // Config connects a Manager to the rest of the node.
 type Config struct {
 	Self     clustermap.Incarnation
+	NodeID   string
 	Executor task.Executor
 	// Bucket must retry without a bound.
 	Bucket bucket.Client
@@ -71,18 +72,22 @@ type Manager struct {
 	streamReads  []*streamRead
 	streamWindow logstream.Window
 	answerReads  map[clustermap.Incarnation]answerRead
+	listings     map[clustermap.Incarnation]*earlyListing
 }
 
 // NewManager returns a Manager. The caller then passes it the map with SetMap.
 func NewManager(config Config) *Manager {
 	return &Manager{
 		config: config, streamWindow: logstream.Window{LimitBytes: config.StreamReadBytes},
-		answerReads: map[clustermap.Incarnation]answerRead{},
+		answerReads: map[clustermap.Incarnation]answerRead{}, listings: map[clustermap.Incarnation]*earlyListing{},
 	}
 }
 
 // SetMap adopts current. The caller must then cancel or advance each recovery.
-func (m *Manager) SetMap(current *clustermap.Map) { m.current = current }
+func (m *Manager) SetMap(current *clustermap.Map) {
+	m.current = current
+	m.updateListings()
+}
 
 // Begin returns the recovery of a shard's current epoch, which starts with its first Advance. Only the
 // recovery may change what local holds, until onComplete has run or the recovery is cancelled.

@@ -64,6 +64,8 @@ type attempt struct {
 	queriedAt, timerAt time.Duration
 	// The manifest must be read after the last stream, which may have been trimmed meanwhile.
 	needsManifest, isReadingManifest bool
+	// See maybeCheckEmptiness.
+	isEmptinessRequested, wasEmpty bool
 
 	// end and mayLose are the result of phaseQuerying.
 	end     record.Position
@@ -194,7 +196,8 @@ func (r *Recovery) isManifestCurrent() bool {
 	r.needsManifest, r.isReadingManifest = false, true
 	config, current := &r.manager.config, r.attempt
 	known := integrity.Constraint{
-		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch, AbsentBounds: maps.Clone(r.absentBounds),
+		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
+		WasEmpty: r.wasEmpty, AbsentBounds: maps.Clone(r.absentBounds),
 		LogEnd: record.MaxPosition(r.findHighest(listEarlierConfigs(r.getShard())), r.durable),
 		Floor: r.floor.Merge(record.Floor{
 			Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough()),

@@ -231,6 +231,7 @@ func (r *Recovery) sealDeadStreams() {
 				r.findDeadStream(process) != nil {
 				continue
 			}
+			r.maybeCheckEmptiness(process)
 			r.deadStreams = append(r.deadStreams, deadStream{process: process, status: quorum.Dead})
 			r.manager.requestStream(process, streamReader{
 				recovery:  r,

@@ -102,10 +102,13 @@ func (m *Manager) startStreamReads() {
 	})
 	for _, read := range m.streamReads {
 		if read.request != nil || m.config.Executor.Now() < read.startAt ||
-			m.countRunningPasses(read) >= m.getMaxPassCount(read) {
+			m.countRunningPasses(read) >= m.getMaxPassCount(read) || m.isAwaitingListing(read) {
 			continue
 		}
 		read.request = m.newStreamRequest(read)
+		if read.request.ShouldSeal {
+			read.request.Listing = m.takeListing(read.stream)
+		}
 		// A node owns at most about twice its share.
 		ownedShardCount := 2 * len(m.current.Shards) / max(len(m.current.Target.Nodes), 2)
 		stream := logstream.Stream{
@@ -119,11 +122,15 @@ func (m *Manager) startStreamReads() {
 	}
 }
 
+func (m *Manager) shouldSeal(read *streamRead) bool {
+	return read.isEndOnly && m.current.GetState(read.stream) == clustermap.Dead
+}
+
 func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 	claims := map[record.ShardID]*claim{}
 	request := &logstream.Request{
 		HeldIndexes: map[record.ShardID]uint64{}, Window: &m.streamWindow,
-		ShouldSeal: read.isEndOnly && m.current.GetState(read.stream) == clustermap.Dead,
+		ShouldSeal: m.shouldSeal(read),
 		Admit:      func(shard record.ShardID, sizeBytes int64) bool { return claims[shard].take(sizeBytes) },
 		OnDrop:     func(shard record.ShardID, sizeBytes int64) { claims[shard].shrink(sizeBytes) },
 	}

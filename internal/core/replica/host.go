@@ -46,6 +46,7 @@ type Limits struct {
 // Config connects a Host to the rest of the node.
 type Config struct {
 	Self     clustermap.Incarnation
+	NodeID   string
 	Limits   Limits
 	Executor task.Executor
 	// Bucket must retry without a bound.
@@ -131,7 +132,7 @@ func NewHost(config Config, shardCount int) *Host {
 		environment: shared, memory: &h.memory, indexer: &h.indexer, repliedBytes: map[*peer.Link]int{},
 	}
 	h.recoveries = recovery.NewManager(recovery.Config{
-		Self: config.Self, Executor: config.Executor, Bucket: config.Bucket,
+		Self: config.Self, NodeID: config.NodeID, Executor: config.Executor, Bucket: config.Bucket,
 		Peers: config.Peers, TransferBytes: config.Limits.TransferBytes, StreamReadBytes: config.Limits.StreamReadBytes,
 		ReadCheckpoint: config.Engine.ReadCheckpoint, GetMemoryLimit: h.memory.getRecoveryLimit,
 		OnChange: func() { h.needsReport = true }, Logger: config.Logger,

@@ -37,6 +37,8 @@ type Constraint struct {
 	// LogEnd is the highest position among the answers and streams.
 	LogEnd       record.Position
 	AbsentBounds AbsentBounds
+	// WasEmpty is the result of IsShardEmpty during this recovery.
+	WasEmpty bool
 }
 
 // AbsentBounds has, for each epoch whose owner's stream shows no flush, the key of that stream's bound.
@@ -62,6 +64,16 @@ func (a *AbsentBounds) checkManifest(m *manifest.Manifest) error {
 			manifest.GetObjectKey(m.Shard)))
 	}
 	return nil
+}
+
+// IsShardEmpty reports whether a shard is known to have neither a manifest nor a table. That replaces the listing of a
+// later ReadManifest, because the log of a later table is either still in the streams or below their floor.
+func IsShardEmpty(ctx context.Context, client bucket.Client, shard record.ShardID) bool {
+	if m, err := manifest.Load(ctx, client, shard); err != nil || m.Sequence > 0 {
+		return false
+	}
+	objects, err := client.List(ctx, table.GetKeyPrefix(shard))
+	return err == nil && len(objects) == 0
 }
 
 // ReadManifest reads a shard's manifest and checks it against constraint.
@@ -96,7 +108,7 @@ func checkConstraint(
 ) error {
 	err := cmp.Or(CheckOrigin(ctx, client, m, clusterID, constraint.Epoch), CheckFloor(m, constraint.Floor.Position),
 		constraint.AbsentBounds.checkManifest(m))
-	if err != nil || !constraint.Floor.IsPartial && m.ClusterID != "" {
+	if err != nil || !constraint.Floor.IsPartial && (m.ClusterID != "" || m.Sequence == 0 && constraint.WasEmpty) {
 		return err
 	}
 	objects, err := listTables()

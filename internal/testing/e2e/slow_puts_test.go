@@ -1,14 +1,12 @@
 package e2e
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 	"github.com/wuhollow/qshard/internal/testing/longtest"
 )
 
@@ -33,9 +31,7 @@ func TestLongShardIsWritableSoonAfterAllReplicasRestartOnASlowBucket(t *testing.
 		requireSuccess(t, f.Restart(f.FindNode(id)))
 	}
 	clustertest.WaitUntil(t, write)
-	var err error
 	if outage := time.Since(killTime); outage > 15*time.Second {
-		err = fmt.Errorf("the outage of %v exceeds 15 s", outage)
+		t.Errorf("the outage of %v exceeds 15 s", outage)
 	}
-	knownbug.ExpectIntermittentFailure(t, "slow-puts-three-restarts", "exceeds 15 s", err)
 }

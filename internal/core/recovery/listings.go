@@ -1,0 +1,116 @@
+package recovery
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/quorum"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
+)
+
+// A LIST is as slow as a PUT. The likely next owners of a shard that waits for silent replicas therefore list their
+// streams at once, so that only the seals remain if a restart proves them dead.
+// See journal/slow-puts-three-restarts.md.
+
+// maxListingAge spans a restart. A process that is silent for longer may have flushed meanwhile, and each segment
+// that a listing lacks costs a PUT.
+const maxListingAge = 10 * time.Second
+
+// earlyListing is the one listing of a stream whose process is down.
+type earlyListing struct {
+	startedAt time.Duration
+	isRunning bool
+	// result is nil after an error, and once a read has taken it.
+	result *logstream.Listing
+}
+
+// IsWaiting reports whether the members that are up or dead in current may be too few to recover shard.
+func IsWaiting(current *clustermap.Map, shard *clustermap.Shard) bool {
+	getStatus := func(process clustermap.Incarnation, _ record.Epoch) quorum.Status {
+		return quorum.ExpectStatus(current.GetState(process))
+	}
+	return slices.ContainsFunc(shard.Unsuperseded(), func(config clustermap.Config) bool {
+		return config.IsActive && quorum.Assess(&config, getStatus) == quorum.Insufficient
+	})
+}
+
+func (m *Manager) updateListings() {
+	current := m.current
+	maps.DeleteFunc(m.listings, func(process clustermap.Incarnation, _ *earlyListing) bool {
+		return current.FindMember(process) == nil || current.GetState(process) == clustermap.Up
+	})
+	isDown := func(member clustermap.Member) bool { return member.State == clustermap.Down }
+	if !slices.ContainsFunc(current.Members, isDown) {
+		return
+	}
+	for id := range record.ShardID(len(current.Shards)) {
+		shard := &current.Shards[id]
+		isLikelyOwner := shard.Current().Owner() == m.config.Self || current.Target.GetOwnerID(id) == m.config.NodeID
+		if !isLikelyOwner || !IsWaiting(current, shard) {
+			continue
+		}
+		for _, config := range shard.Unsuperseded() {
+			for _, process := range config.Replicas {
+				m.maybeListEarly(process)
+			}
+		}
+	}
+}
+
+func (m *Manager) maybeListEarly(process clustermap.Incarnation) {
+	if process == 0 || m.current.GetState(process) != clustermap.Down || m.listings[process] != nil {
+		return
+	}
+	listing := &earlyListing{startedAt: m.config.Executor.Now(), isRunning: true}
+	m.listings[process] = listing
+	stream := logstream.Stream{Client: m.config.Bucket.WithMaxAttempts(1), ID: process}
+	m.config.Executor.Spawn(func(ctx context.Context) func() {
+		// After an error, the read that seals lists the stream itself, and reports any damage.
+		result, _ := stream.List(bucket.WithPriority(ctx, bucket.PriorityRecovery))
+		return func() { listing.isRunning, listing.result = false, result }
+	})
+}
+
+func (m *Manager) findRecentListing(process clustermap.Incarnation) *earlyListing {
+	if listing := m.listings[process]; listing != nil && m.config.Executor.Now()-listing.startedAt < maxListingAge {
+		return listing
+	}
+	return nil
+}
+
+func (m *Manager) isAwaitingListing(read *streamRead) bool {
+	listing := m.findRecentListing(read.stream)
+	return listing != nil && listing.isRunning && m.shouldSeal(read)
+}
+
+func (m *Manager) takeListing(process clustermap.Incarnation) (result *logstream.Listing) {
+	if listing := m.findRecentListing(process); listing != nil {
+		result, listing.result = listing.result, nil
+	}
+	return result
+}
+
+// maybeCheckEmptiness lists the tables of a shard without a manifest while the stream of process is sealed, instead
+// of afterwards. It takes one more GET, which a cold start, having no early listing, does not spend on every shard.
+func (r *Recovery) maybeCheckEmptiness(process clustermap.Incarnation) {
+	if r.isEmptinessRequested || r.isReadingManifest || r.manager.findRecentListing(process) == nil {
+		return
+	}
+	r.isEmptinessRequested, r.isReadingManifest = true, true
+	config, current, shard := &r.manager.config, r.attempt, r.header.Shard
+	config.Executor.Spawn(func(ctx context.Context) func() {
+		isEmpty := integrity.IsShardEmpty(bucket.WithPriority(ctx, bucket.PriorityRecovery), config.Bucket, shard)
+		return func() {
+			if r.attempt == current {
+				r.isReadingManifest, r.wasEmpty = false, isEmpty
+				r.Advance()
+			}
+		}
+	})
+}
