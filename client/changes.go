@@ -73,6 +73,12 @@ type ChangePage struct {
 // them. History that is no longer retained gives ErrCursorExpired. A shard with a damaged object gives
 // ErrDataCorrupt, but only when no other shard has a change.
 func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (ChangePage, error) {
+	return c.ReadChangesWithin(ctx, options, record.MaxPageBytes)
+}
+
+// ReadChangesWithin is ReadChanges for a caller that bounds its memory. The page ends with the change that
+// reaches maxBytes, which is clamped to between 1 and 4 MiB.
+func (c *Client) ReadChangesWithin(ctx context.Context, options ChangeOptions, maxBytes int) (ChangePage, error) {
 	if options.Limit < 0 || options.Limit > MaxChangeLimit {
 		return ChangePage{}, record.Errorf(record.CodeInvalidArgument, "limit is %d, expected 1 to %d",
 			options.Limit, MaxChangeLimit)
@@ -95,7 +101,8 @@ func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (Change
 			return page, err
 		}
 	}
-	page, err := c.gatherChanges(ctx, cursor, cmp.Or(options.Limit, DefaultChangeLimit), time.Until(waitEnd))
+	page, err := c.gatherChanges(ctx, cursor, cmp.Or(options.Limit, DefaultChangeLimit),
+		min(max(maxBytes, 1), record.MaxPageBytes), time.Until(waitEnd))
 	if err == nil && isCheckDeferred {
 		// Owners refuse an expired time themselves, but would skip the writes until a future one.
 		if failure := (record.HistoryRange{NowUs: cursor.IssuedUs}).CheckChanges(cursor.SinceUs); failure != nil {

@@ -72,16 +72,16 @@ type fetchResult struct {
 
 // openCursor gives the shards of an opening cursor their position, as far as their owners answer.
 func (c *Client) openCursor(ctx context.Context, cursor *change.Cursor) (ChangePage, error) {
-	return c.gatherChanges(ctx, cursor, 0, 0)
+	return c.gatherChanges(ctx, cursor, 0, record.MaxPageBytes, 0)
 }
 
 // gatherChanges advances cursor by up to limit changes.
 func (c *Client) gatherChanges(
-	ctx context.Context, cursor *change.Cursor, limit int, wait time.Duration,
+	ctx context.Context, cursor *change.Cursor, limit, maxBytes int, wait time.Duration,
 ) (ChangePage, error) {
 	g := &gathering{
 		client: c, cursor: cursor, origin: cursor.Origin, waitEnd: time.Now().Add(wait), roomCount: limit,
-		roomBytes: record.MaxPageBytes,
+		roomBytes: maxBytes,
 	}
 	g.replacement = c.replacement.Load()
 	for isFinished := false; !isFinished; {

@@ -1,6 +1,3 @@
-// The race detector itself crashes in this test, which has thousands of goroutines on fake time.
-//go:build !race
-
 package client_test
 
 import (
@@ -11,7 +8,6 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestStalledPartitionDelaysNoOtherCheckOfTime(t *testing.T) {
@@ -37,6 +33,6 @@ func TestStalledPartitionDelaysNoOtherCheckOfTime(t *testing.T) {
 			_, _ = c.ReadChanges(ctx, client.ChangeOptions{Since: time.Now(), Partition: 1, PartitionCount: 2})
 		})
 		time.Sleep(time.Second)
-		knownbug.ExpectFailure(t, "stalled-partition-blocks-time-checks", "deadline exceeded", checkTime())
+		expectError(t, checkTime())
 	})
 }

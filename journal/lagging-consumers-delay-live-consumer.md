@@ -6,6 +6,9 @@ Case `lagging-consumers-delay-live-consumer`, found by an independent model test
 
 **Cause, from reading.** Since the [bound on polls' memory](change-polls-exceed-memory.md), `pollWithSlot` holds one of few slots while `isPageDue` waits for the bucket.
 
-**Open.** The fix that caused it stays, because its bug was worse.
+**Fix.** A poll collects 32 KiB without a slot, instead of one change, and needs a slot only if that page is full.
 
-**Test.** `TestSmallLivePageNeedsNoSlot` is expected to fail.
+**Cost.** Each poll can hold up to 128 KiB outside the budgets while it waits for a slot. A live consumer of more than 32 KiB a second still
+competes with lagging ones for slots.
+
+**Tests.** `TestSmallLivePageNeedsNoSlot`. `TestPollCollectsFullPageOnlyWithSlot` asserted the bug with tiny changes, and now has changes of 32 KiB.

@@ -15,4 +15,7 @@ Not chosen: probing all remaining reads during the wait. It finds every stalled 
 **Cost.** Such a large request waits only half as long for a failover, and one that needs over 5 s in all needs a `timeout`. Each batch that meets a
 new stalled shard halves the rest again.
 
+Both costs were bugs, whose fixes replaced the shared timeout: [many-reads-halve-timeout](many-reads-halve-timeout.md) and
+[many-reads-fail-when-healthy](many-reads-fail-when-healthy.md).
+
 **Test.** `TestAllBatchesOfReadsShareOneTimeout`.

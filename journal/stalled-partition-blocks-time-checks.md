@@ -6,6 +6,9 @@ Case `stalled-partition-blocks-time-checks`, found by an independent model teste
 
 **Cause, from reading.** Since the [bound on polls' memory](change-polls-exceed-memory.md), `readCommonRange` holds its slots until its deadline, and a check of all shards needs all slots of a FIFO semaphore.
 
-**Open.** The fix that caused it stays, because its bug was worse.
+**Fix.** A check that has no reply after 1 s releases its slots, and waits for 8 random shards without any. It queries all shards again once one
+of those answers, or after 10 s. It does not give up, since the zero range would accept any time.
 
-**Test.** `TestStalledPartitionDelaysNoOtherCheckOfTime` is expected to fail.
+**Cost.** Each stalled partition can still delay another check by 1 s. On a link with a round trip over 1 s, a check takes a second and a round trip longer.
+
+**Test.** `TestStalledPartitionDelaysNoOtherCheckOfTime`.

@@ -15,11 +15,14 @@ import (
 func TestPollCollectsFullPageOnlyWithSlot(t *testing.T) {
 	const changeCount = 10
 	e, node, s := startScripted(t)
+	// Each change fills a small page.
+	write := record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte("alice"), OperationCount: 1})
+	write = record.AppendOperation(write, &record.Operation{Value: make([]byte, smallPageBytes)})
 	section := change.Section{End: change.Position{NextIndex: changeCount + 1}}
 	for index := range uint64(changeCount) {
 		section.Items = append(section.Items, change.Item{
 			Revision: record.Position{Epoch: 1, Index: index + 1},
-			Write:    record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte("alice"), DeleteAccount: true}),
+			Write:    write,
 		})
 	}
 	node.SetHandler(func(request *wiretest.Request) {

@@ -21,6 +21,10 @@ const (
 	operationOverheadBytes = 96
 	// changeSlotTimeout bounds how long a poll that has a change waits to get a full page.
 	changeSlotTimeout = time.Second
+	// smallPageBytes is what a poll may collect without a slot.
+	smallPageBytes = 32 << 10
+	// maxHeldPageBytes fits a small page with the overhead of its changes, unless its last change is large.
+	maxHeldPageBytes = 4 * smallPageBytes
 )
 
 // changesBody is the body of POST /v1/changes. A null member counts as absent.
@@ -131,19 +135,17 @@ func (s *server) pollRepeatably(ctx context.Context, options *client.ChangeOptio
 	return s.pollWithSlot(ctx, *options)
 }
 
-// pollWithSlot waits for a first change without a slot, so that idle polls hold none, and then reads the whole page.
+// pollWithSlot reads a small page without a slot, so that idle and live consumers need none. If that page is full,
+// it takes a slot and reads the whole page.
 func (s *server) pollWithSlot(ctx context.Context, options client.ChangeOptions) (client.ChangePage, error) {
-	probe := options
-	if options.Limit >= 0 && options.Limit <= client.MaxChangeLimit {
-		probe.Limit = 1
-	}
-	first, err := s.Client.ReadChanges(ctx, probe)
-	if err != nil || len(first.Changes) == 0 || !first.HasMore || options.Limit == 1 {
+	first, err := s.Client.ReadChangesWithin(ctx, options, smallPageBytes)
+	if err != nil || !first.HasMore || len(first.Changes) == options.Limit ||
+		measureChanges(first.Changes) < smallPageBytes {
 		return first, err
 	}
 	slotContext, cancel := context.WithTimeout(ctx, changeSlotTimeout)
 	defer cancel()
-	if measureChanges(first.Changes) > chunkBytes {
+	if measureChanges(first.Changes) > maxHeldPageBytes {
 		// No budget counts it during the wait.
 		first, slotContext = client.ChangePage{}, ctx
 	}

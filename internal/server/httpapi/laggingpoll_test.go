@@ -10,7 +10,6 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // The test holds the slots, as polls do that wait for the bucket.
@@ -27,9 +26,7 @@ func TestSmallLivePageNeedsNoSlot(t *testing.T) {
 	}}}
 	node.SetHandler(func(request *wiretest.Request) { request.Reply(change.AppendReply(nil, reply)) })
 	body := e.send(http.MethodPost, "/v1/changes", fmt.Sprintf(`{"since":%q}`, time.Now().Format(time.RFC3339)))
-	var err error
 	if count := strings.Count(body.expectOK(), `"alice"`); count != 2 {
-		err = fmt.Errorf("the page has %d of 2 changes", count)
+		t.Errorf("the page has %d of 2 changes", count)
 	}
-	knownbug.ExpectFailure(t, "lagging-consumers-delay-live-consumer", "has 1 of 2", err)
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -78,7 +76,8 @@ func (s *server) readMany(x *exchange) error {
 }
 
 // resultSource yields the results of reads in order. It runs as many at once as its share of the
-// read-ahead budget can hold, which is nearly always all of them. All batches share the request's timeout.
+// read-ahead budget can hold, which is nearly always all of them. Each batch has the request's timeout. One that times
+// out halves it for the later ones, which bounds the total wait for shards that do not answer.
 type resultSource struct {
 	server   *server
 	exchange *exchange
@@ -99,14 +98,10 @@ func (r *resultSource) takeResult() client.ReadResult {
 	if len(r.results) == 0 || errors.Is(r.results[0].Err, client.ErrNotReserved) {
 		r.release()
 		batch := r.reads[:min(len(r.reads), cmp.Or(2*r.takenCount, maxReadCount))]
-		endTime := time.Now().Add(r.exchange.timeout)
 		r.results, r.takenCount = r.readBatch(batch), 0
 		if errors.Is(r.results[0].Err, client.ErrNotReserved) {
-			r.exchange.timeout = time.Until(endTime)
 			r.results[0] = r.readAlone()
 		}
-		// The time in which the caller receives these results does not count.
-		r.exchange.timeout = time.Until(endTime)
 	}
 	result := r.results[0]
 	r.reads, r.results, r.takenCount = r.reads[1:], r.results[1:], r.takenCount+1
@@ -115,9 +110,8 @@ func (r *resultSource) takeResult() client.ReadResult {
 
 // readBatch sends only the reads whose shard is not silent.
 func (r *resultSource) readBatch(batch []client.Read) []client.ReadResult {
-	isLast := len(batch) == len(r.reads)
 	if len(r.silentShards) == 0 {
-		return r.sendReads(batch, isLast)
+		return r.sendReads(batch)
 	}
 	results := make([]client.ReadResult, len(batch))
 	var sentReads []client.Read
@@ -128,39 +122,28 @@ func (r *resultSource) readBatch(batch []client.Read) []client.ReadResult {
 			sentReads, sentIndexes = append(sentReads, read), append(sentIndexes, index)
 		}
 	}
-	for index, result := range r.sendReads(sentReads, isLast) {
+	for index, result := range r.sendReads(sentReads) {
 		results[sentIndexes[index]] = result
 	}
 	return results
 }
 
-// causeContext lets a deadline that has been moved forward count as a timeout, not as a cancellation.
-type causeContext struct{ context.Context }
-
-func (c causeContext) Err() error { return context.Cause(c.Context) }
-
-// sendReads leaves half of the remaining timeout to later batches, once it is certain that one follows.
-func (r *resultSource) sendReads(reads []client.Read, isLast bool) []client.ReadResult {
-	ctx, cancel := context.WithCancelCause(r.exchange.startTimeout())
-	defer cancel(nil)
-	deadline, _ := ctx.Deadline()
-	timer := time.AfterFunc(math.MaxInt64, func() { cancel(context.DeadlineExceeded) })
-	defer timer.Stop()
-	halveTimeout := sync.OnceFunc(func() { timer.Reset(time.Until(deadline) / 2) })
-	if !isLast {
-		halveTimeout()
-	}
-	results := r.server.Client.ReadManyWithin(causeContext{ctx}, reads, func(sizeBytes int) bool {
-		isReserved := r.reserve(sizeBytes)
-		if !isReserved {
-			halveTimeout()
-		}
-		return isReserved
-	})
-	if ctx.Err() != nil {
+func (r *resultSource) sendReads(reads []client.Read) []client.ReadResult {
+	ctx := r.exchange.startTimeout()
+	results := r.server.Client.ReadManyWithin(ctx, reads, r.reserve)
+	if r.maybeHalveTimeout(ctx) {
 		r.recordSilentShards(ctx, reads, results)
 	}
 	return results
+}
+
+// maybeHalveTimeout reports whether the deadline of ctx has passed. Calls can fail at it before ctx.Err is set.
+func (r *resultSource) maybeHalveTimeout(ctx context.Context) (isExpired bool) {
+	if deadline, _ := ctx.Deadline(); time.Now().Before(deadline) {
+		return false
+	}
+	r.exchange.timeout /= 2
+	return true
 }
 
 // recordSilentShards takes the results of a batch that has timed out.
@@ -203,6 +186,7 @@ func (r *resultSource) readAlone() client.ReadResult {
 	result, reservedBytes, err := readWithinBudget(r.server, r.exchange,
 		func(ctx context.Context) (client.ReadResult, int, error) {
 			result := r.server.Client.ReadMany(ctx, r.reads[:1])[0]
+			r.maybeHalveTimeout(ctx)
 			return result, len(result.Record.Value) + measurePage(&result.Page), result.Err
 		})
 	r.resultBytes, result.Err = reservedBytes, err
