@@ -10,7 +10,8 @@ Case `change-polls-exceed-memory`, found by an independent model tester of the c
 
 The peaks before are the tester's, and those after are from one run. Taking the slot first would let idle long polls hold all of them.
 
-**Cost.** An HTTP poll with several changes asks the owners twice. One that gets no slot within 1 s returns a single change, with `has_more`.
+**Cost.** An HTTP poll with several changes asks the owners twice. One that gets no slot returns a small page, with `has_more`; its wait for one
+was [a bug](lagging-consumers-delay-live-consumer.md).
 Pages of very small operations are shorter.
 
 **Tests.** `TestConcurrentChecksOfTimeShareTheirQueries`, `TestPollCollectsFullPageOnlyWithSlot`, `TestPageOfChangesCountsDecodedOperations`.

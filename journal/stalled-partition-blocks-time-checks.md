@@ -1,6 +1,6 @@
 # A poll with `since` waits for a shard that does not serve
 
-Case `stalled-partition-blocks-time-checks`, found by an independent model tester of the fixes to the change stream. It is a regression from `bfcf4f5`.
+Case `stalled-partition-blocks-time-checks`, found by an independent model tester of the fixes to the change stream. It was a regression from `bfcf4f5`.
 
 **Symptom.** Other such polls and rollbacks through that node or client get `unavailable`.
 

@@ -31,7 +31,11 @@ func TestPollCollectsFullPageOnlyWithSlot(t *testing.T) {
 	})
 	poll := fmt.Sprintf(`{"since":%q}`, time.Now().Format(time.RFC3339))
 	for _, expected := range []int{changeCount, 1} {
+		startTime := time.Now()
 		body := e.send(http.MethodPost, "/v1/changes", poll).expectOK()
+		if elapsed := time.Since(startTime); elapsed >= time.Second {
+			t.Errorf("the poll for %d changes took %v, as if it had waited for a slot", expected, elapsed)
+		}
 		if count := strings.Count(body, `"alice"`); count != expected {
 			t.Errorf("the poll gave %d changes, expected %d", count, expected)
 		}

@@ -19,12 +19,8 @@ const (
 	changeOverheadBytes = 160
 	// operationOverheadBytes is about the memory of a client.Operation.
 	operationOverheadBytes = 96
-	// changeSlotTimeout bounds how long a poll that has a change waits to get a full page.
-	changeSlotTimeout = time.Second
 	// smallPageBytes is what a poll may collect without a slot.
 	smallPageBytes = 32 << 10
-	// maxHeldPageBytes fits a small page with the overhead of its changes, unless its last change is large.
-	maxHeldPageBytes = 4 * smallPageBytes
 )
 
 // changesBody is the body of POST /v1/changes. A null member counts as absent.
@@ -135,30 +131,19 @@ func (s *server) pollRepeatably(ctx context.Context, options *client.ChangeOptio
 	return s.pollWithSlot(ctx, *options)
 }
 
-// pollWithSlot reads a small page without a slot, so that idle and live consumers need none. If that page is full,
-// it takes a slot and reads the whole page.
+// pollWithSlot reads a small page without a slot. If that page is full and a slot is free, it reads the whole page
+// instead. It never waits for a slot, whose holder may be waiting for the bucket.
 func (s *server) pollWithSlot(ctx context.Context, options client.ChangeOptions) (client.ChangePage, error) {
-	first, err := s.Client.ReadChangesWithin(ctx, options, smallPageBytes)
-	if err != nil || !first.HasMore || len(first.Changes) == options.Limit ||
-		measureChanges(first.Changes) < smallPageBytes {
-		return first, err
+	small, err := s.Client.ReadChangesWithin(ctx, options, smallPageBytes)
+	if err != nil || !small.HasMore || len(small.Changes) == options.Limit ||
+		measureChanges(small.Changes) < smallPageBytes || !s.changeSlots.TryAcquire(1) {
+		return small, err
 	}
-	slotContext, cancel := context.WithTimeout(ctx, changeSlotTimeout)
-	defer cancel()
-	if measureChanges(first.Changes) > maxHeldPageBytes {
-		// No budget counts it during the wait.
-		first, slotContext = client.ChangePage{}, ctx
-	}
-	var page client.ChangePage
-	err = record.Errorf(record.CodeUnavailable, "this node is reading its limit of %d pages of changes",
-		s.changeSlots.size)
-	if s.changeSlots.Acquire(slotContext, 1) == nil {
-		defer s.changeSlots.Release(1)
-		options.Wait = 0
-		page, err = s.Client.ReadChanges(ctx, options)
-	}
-	if len(page.Changes) == 0 && len(first.Changes) > 0 && !errors.Is(err, client.ErrCursorExpired) {
-		return first, nil
+	defer s.changeSlots.Release(1)
+	options.Wait = 0
+	page, err := s.Client.ReadChanges(ctx, options)
+	if len(page.Changes) == 0 && !errors.Is(err, client.ErrCursorExpired) {
+		return small, nil
 	}
 	return page, err
 }
