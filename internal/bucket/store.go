@@ -22,6 +22,9 @@ var (
 	ErrQueued = errors.New("the request was queued or throttled")
 )
 
+// UnmatchedETag is well formed, and is the ETag of no object. A PUT that expects it is a probe that stores nothing.
+const UnmatchedETag = `"00000000000000000000000000000000"`
+
 // IsQueueTimeout reports whether a request failed only because others took its turn.
 func IsQueueTimeout(err error) bool {
 	return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrQueued)

@@ -19,8 +19,6 @@ const (
 	probeTimeout    = 30 * time.Second
 	probeRetryDelay = 200 * time.Millisecond
 	cleanupTimeout  = 5 * time.Second
-	// foreignETag is well formed, and is not the ETag of any object of the probe.
-	foreignETag = `"00000000000000000000000000000000"`
 )
 
 // CheckConditions returns an error unless the bucket enforces If-None-Match and If-Match on a PUT,
@@ -65,7 +63,7 @@ func (s *Store) probeConditions(ctx context.Context, keys probeKeys) error {
 			return err
 		}
 		group.Go(func() error { return s.expectRefused(ctx, keys.refusing, "", "If-None-Match: * on an existing key") })
-		return s.expectRefused(ctx, keys.refusing, foreignETag, "If-Match with another ETag")
+		return s.expectRefused(ctx, keys.refusing, bucket.UnmatchedETag, "If-Match with another ETag")
 	})
 	group.Go(func() error {
 		etag, err := s.expectAccepted(ctx, keys.accepting, "", "If-None-Match: * on an absent key")
@@ -74,7 +72,9 @@ func (s *Store) probeConditions(ctx context.Context, keys probeKeys) error {
 		}
 		return err
 	})
-	group.Go(func() error { return s.expectRefused(ctx, keys.absent, foreignETag, "If-Match on an absent key") })
+	group.Go(func() error {
+		return s.expectRefused(ctx, keys.absent, bucket.UnmatchedETag, "If-Match on an absent key")
+	})
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("check the conditional writes of %s: %w", s.url, err)
 	}

@@ -166,6 +166,10 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 			s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 		switch {
 		case getStatus(err) == http.StatusPreconditionFailed, getCode(err) == "NoSuchKey":
+			if expectedETag == bucket.UnmatchedETag {
+				// No other attempt can succeed, so runHedged must not wait for one.
+				return "", nil
+			}
 			return "", bucket.ErrPreconditionFailed
 		case err != nil:
 			return "", s.classifyError(err, 1)
@@ -175,7 +179,11 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 		s.counters.bytesOut.Add(uint64(len(data)))
 		return quoteETag(output.ETag), nil
 	}
-	return run(ctx, s, call[string]{s.writeLane, 1, &s.counters.put, send})
+	etag, err := run(ctx, s, call[string]{s.writeLane, 1, &s.counters.put, send})
+	if etag == "" && err == nil {
+		err = bucket.ErrPreconditionFailed
+	}
+	return etag, err
 }
 
 // List implements bucket.Store.

@@ -21,7 +21,6 @@ const (
 	// ProbeSuffix ends the key of each PUT and DELETE of the monitor. No such object ever exists,
 	// because the PUT's condition requires one.
 	ProbeSuffix = ".probe"
-	probeETag   = `"00000000000000000000000000000000"`
 )
 
 type method uint8
@@ -158,7 +157,7 @@ func (m *BucketMonitor) startProbe(method method, priority bucket.Priority, key 
 		m.observeRequest(ctx, method, key, func() (err error) {
 			switch method {
 			case methodPut:
-				_, err = m.store.Put(ctx, key+ProbeSuffix, []byte(ProbeSuffix), probeETag)
+				_, err = m.store.Put(ctx, key+ProbeSuffix, []byte(ProbeSuffix), bucket.UnmatchedETag)
 			case methodGet:
 				_, err = m.store.Get(ctx, key, bucket.Range{Length: 1})
 			case methodList:
