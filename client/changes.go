@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/change"
@@ -66,6 +67,28 @@ type ChangePage struct {
 	// StalledShardCount is the number of shards that could not be read, as during their failover. Their
 	// changes come in later pages.
 	StalledShardCount int
+
+	// earlierPositions has, for each change, the position of its shard before it.
+	earlierPositions []change.Position
+	clusterID        string
+	shardCount       int
+}
+
+// GetCursorAfter returns the cursor that continues after the first changeCount changes of a page that a Client
+// has returned. It is for a consumer that must stop within the page.
+func (p *ChangePage) GetCursorAfter(changeCount int) (string, error) {
+	if changeCount < 0 || changeCount > len(p.earlierPositions) {
+		return "", record.Errorf(record.CodeInvalidArgument, "changeCount is %d, expected 0 to %d",
+			changeCount, len(p.earlierPositions))
+	}
+	cursor, err := change.ParseCursor(p.Cursor, p.clusterID, p.shardCount)
+	if err != nil {
+		return "", err
+	}
+	for _, position := range slices.Backward(p.earlierPositions[changeCount:]) {
+		*cursor.FindPosition(position.Shard) = position
+	}
+	return cursor.String(), nil
 }
 
 // ReadChanges returns the next durable changes. A consumer that stores each page's Cursor with its

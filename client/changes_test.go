@@ -311,3 +311,51 @@ func TestRollbackFailsIfAccountIsDeletedBetweenPages(t *testing.T) {
 		pending.expect(client.ErrConditionFailed)
 	})
 }
+
+func TestCursorWithinPageContinuesAfterItsChange(t *testing.T) {
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		cluster.Nodes[1].SetHandler(serveChanges)
+		const limit = 20
+		for changeCount := range limit {
+			page, err := c.readPage(limit, 0)
+			expectError(t, err)
+			for _, unread := range page.Changes[changeCount:] {
+				c.counts[unread.Shard]--
+			}
+			c.cursor, err = page.GetCursorAfter(changeCount)
+			expectError(t, err)
+			_, err = page.GetCursorAfter(limit + 1)
+			expectError(t, err, client.ErrInvalidArgument)
+		}
+		c.drain([...]uint64{scriptedLogLength, scriptedLogLength}, 0)
+	})
+}
+
+func TestCursorWithinPageKeepsItsLossReport(t *testing.T) {
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		write := record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte("alice"), DeleteAccount: true})
+		revision := record.Position{Epoch: 1, Index: 1}
+		cluster.Nodes[0].SetHandler(func(request *wiretest.Request) {
+			parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
+			section := change.Section{End: change.Position{NextIndex: 2, LossEpoch: 5}}
+			if parsed.Positions[0].NextIndex < 2 {
+				section.Items = append(section.Items, change.Item{Revision: revision, Write: write})
+			}
+			if parsed.Positions[0].LossEpoch < 5 {
+				section.Items = append(section.Items, change.Item{Revision: revision, LossEpoch: 5})
+			}
+			replyWithSection(request, section)
+		})
+		options := client.ChangeOptions{Since: time.Unix(1, 0), PartitionCount: scriptedShardCount}
+		page, err := c.client.ReadChanges(t.Context(), options)
+		expectError(t, err)
+		for changeCount := range 3 {
+			options.Cursor, err = page.GetCursorAfter(changeCount)
+			expectError(t, err)
+			rest, err := c.client.ReadChanges(t.Context(), options)
+			if err != nil || len(rest.Changes) != 2-changeCount {
+				t.Errorf("after %d of 2 changes, the next page has %+v and error %v", changeCount, rest.Changes, err)
+			}
+		}
+	})
+}

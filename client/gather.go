@@ -46,6 +46,7 @@ type gathering struct {
 	waitEnd, firstChangeTime time.Time
 
 	changes              []Change
+	earlierPositions     []change.Position
 	roomCount, roomBytes int
 	sources              []*changeSource
 	hasReply             bool
@@ -95,7 +96,10 @@ func (c *Client) gatherChanges(
 		return ChangePage{}, attachCause(
 			cmp.Or(g.failure, record.Errorf(record.CodeUnavailable, "no change has arrived")), ctx.Err())
 	}
-	page := ChangePage{Changes: g.changes, Cursor: cursor.String()}
+	page := ChangePage{
+		Changes: g.changes, Cursor: cursor.String(), earlierPositions: g.earlierPositions,
+		clusterID: *cmp.Or(c.clusterID.Load(), new(string)), shardCount: len(c.routes.Load().owners),
+	}
 	for _, source := range g.sources {
 		page.HasMore = page.HasMore || source.state == change.HasMore || source.state == change.Loading
 		page.StalledShardCount += source.stalledShardCount
@@ -291,11 +295,14 @@ func (g *gathering) recordFailure(err error) error {
 
 // consumeSection takes the items for which the page has room, and reports whether those are all.
 func (g *gathering) consumeSection(section *change.Section) (isComplete bool, _ error) {
-	if g.cursor.FindPosition(section.End.Shard) == nil {
+	position := g.cursor.FindPosition(section.End.Shard)
+	if position == nil {
 		return false, errors.New("it has a shard that was not requested")
 	}
 	itemCount := 0
 	for ; itemCount < len(section.Items) && g.roomCount > 0 && g.roomBytes > 0; itemCount++ {
+		g.cursor.Consume(section, itemCount)
+		g.earlierPositions = append(g.earlierPositions, *position)
 		item := &section.Items[itemCount]
 		decoded := decodeChange(section.End.Shard, item)
 		g.changes, g.roomCount = append(g.changes, decoded), g.roomCount-1

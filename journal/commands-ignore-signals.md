@@ -12,6 +12,7 @@ socket fails once it has stalled for 1 s. `changes --cursor-file` waits for `--t
 printed in part. A node's logs are left as they were. Letting a second signal kill the process was not chosen: a supervisor may send only
 one, and an import would lose its resume line.
 
-**Cost.** One goroutine for each 64 KiB of piped output. A consumer whose reader is stuck for the whole timeout repeats up to a page.
+**Cost.** One goroutine for each 64 KiB of piped output. A consumer whose reader was stuck for the whole timeout
+[repeated up to a page](stalled-consumer-repeats-page.md).
 
 **Tests.** `TestInterruptionEndsWaitForWriterOfPipe`, `TestInterruptionEndsWaitForInputFromPipe` and `TestInterruptionEndsWaitForReaderOfPipe`.

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -50,8 +51,8 @@ func (c *ChangesCommand) Run(ctx context.Context, streams *Streams) error {
 	})
 }
 
-// printPages calls saveCursor after each page is printed, so a signal repeats nothing, and a kill
-// repeats at most one page.
+// printPages calls saveCursor after each page is printed, and within one that stalls after a signal. So a signal
+// repeats nothing, and a kill repeats at most one page.
 func (c *ChangesCommand) printPages(
 	ctx context.Context, output *changeWriter, cursor string, saveCursor func(string) error,
 ) error {
@@ -67,7 +68,16 @@ func (c *ChangesCommand) printPages(
 			if err != nil {
 				return err
 			}
-			if err := output.writeChanges(page.Changes); err != nil {
+			writtenCount, err := output.writeChanges(page.Changes)
+			if errors.Is(err, errStalled) {
+				// After any other error the reader is gone, and what the pipe has taken is lost.
+				partialCursor, cursorErr := page.GetCursorAfter(writtenCount)
+				if cursorErr == nil {
+					cursorErr = saveCursor(partialCursor)
+				}
+				err = errors.Join(err, cursorErr)
+			}
+			if err != nil {
 				return err
 			}
 			if err := saveCursor(page.Cursor); err != nil {

@@ -66,19 +66,23 @@ func readLastByte(output io.Writer) (_ byte, isReadable bool) {
 	return last[0], err == nil
 }
 
-func (w *changeWriter) writeChanges(changes []client.Change) error {
+// writeChanges returns the number of changes that the output has certainly taken, even with an error.
+func (w *changeWriter) writeChanges(changes []client.Change) (writtenCount int, _ error) {
 	var lines []byte
 	for index := range changes {
 		previousBytes := len(lines)
 		lines = append(jsonl.AppendChange(lines, &changes[index]), '\n')
 		if len(lines) > maxAtomicWriteBytes {
 			if err := w.writeLines(lines[:previousBytes]); err != nil {
-				return err
+				return writtenCount, err
 			}
-			lines = append(lines[:0], lines[previousBytes:]...)
+			lines, writtenCount = append(lines[:0], lines[previousBytes:]...), index
 		}
 	}
-	return w.writeLines(lines)
+	if err := w.writeLines(lines); err != nil {
+		return writtenCount, err
+	}
+	return len(changes), nil
 }
 
 func (w *changeWriter) writeLines(lines []byte) (err error) {

@@ -46,7 +46,7 @@ func TestPipeGetsWholeLinesAfterKilledRun(t *testing.T) {
 			if err := writer.endPartialLine(); err != nil {
 				t.Fatal(err)
 			}
-			_ = writer.writeChanges(changes)
+			_, _ = writer.writeChanges(changes)
 			file.close()
 		}
 		invalidCount := 0

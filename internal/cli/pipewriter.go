@@ -38,7 +38,7 @@ func limitOutputStalls(ctx context.Context, streams *Streams, command any) *Stre
 		return streams
 	case *ChangesCommand:
 		if command.CursorFile.path != "" {
-			// The next run would repeat a page that is printed in part.
+			// To give up can leave a part of a line, and the consumer may only be slow.
 			stallTimeout = command.Timeout
 		}
 	}
