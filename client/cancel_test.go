@@ -56,3 +56,22 @@ func TestAbandonedExportReleasesItsSnapshot(t *testing.T) {
 		}
 	})
 }
+
+func TestFinishedExportReleasesItsSnapshot(t *testing.T) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		pending := startCall(t, func(ctx context.Context) error {
+			snapshot, err := c.OpenSnapshot(ctx, "alice", time.Time{})
+			if err == nil {
+				snapshot.Records(ctx)(func(client.Record, error) bool { return true })
+			}
+			return err
+		})
+		cluster.Nodes[0].Receive().ReplyWithPage(record.Page{
+			Rows: []record.Row{{Collection: []byte("c"), Key: []byte("k")}}, Snapshot: 9,
+		})
+		pending.expect()
+		if query := cluster.Nodes[0].Receive().Query(); query.Kind != record.QueryRelease || query.Snapshot != 9 {
+			t.Errorf("the query is %+v, expected the release of snapshot 9", query)
+		}
+	})
+}

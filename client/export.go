@@ -29,8 +29,7 @@ type Snapshot struct {
 	query record.Query
 	// page has the rows that have arrived and were not yet yielded.
 	page record.Page
-	// next reads the page after that one, or is nil. It outlives an iteration, because the owner frees
-	// the snapshot soon after its last page.
+	// next reads the page after that one, or is nil. It outlives an iteration.
 	next *prefetch[record.Page]
 }
 
@@ -90,10 +89,7 @@ func convertTime(t time.Time) (unixUs int64) {
 }
 
 func (s *Snapshot) setPage(page record.Page) {
-	s.page, s.query.Snapshot = page, 0
-	if page.HasMore {
-		s.query.Snapshot = page.Snapshot
-	}
+	s.page, s.query.Snapshot = page, page.Snapshot
 }
 
 // Records iterates over the records that earlier iterations have not reached, ordered by collection
@@ -104,7 +100,11 @@ func (s *Snapshot) Records(ctx context.Context) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for {
 			s.maybeReadAhead(ctx)
-			if !s.yieldRows(yield) || !s.page.HasMore {
+			if !s.yieldRows(yield) {
+				return
+			}
+			if !s.page.HasMore {
+				s.Close()
 				return
 			}
 			page, err := s.waitForPage(ctx)
@@ -117,9 +117,12 @@ func (s *Snapshot) Records(ctx context.Context) iter.Seq2[Record, error] {
 	}
 }
 
-// DropPages frees the pages that a stopped iteration has kept. The next one reads them again, which near the end
-// of the snapshot fails with ErrUnavailable if the account has changed.
+// DropPages frees the pages that a stopped iteration has kept, and the next one reads them again. It keeps
+// an export of at most 32 KiB, for which the owner holds no snapshot.
 func (s *Snapshot) DropPages() {
+	if s.query.Snapshot == 0 && s.query.AtUs == 0 && !s.page.HasMore {
+		return
+	}
 	if s.next != nil {
 		s.next.abandon()
 	}

@@ -34,6 +34,7 @@ func TestExportsCountSharedMemtableOnce(t *testing.T) {
 	for _, query := range queries {
 		_, failure := f.read(query)
 		expectCode(t, failure, record.CodeOK)
+		_, _ = f.read(record.Query{Kind: record.QueryRelease, Account: query.Account, Snapshot: query.Snapshot})
 	}
 	f.advance(10 * time.Second)
 	if usedBytes := f.owner.engine.GetStats().MemtableBytes; usedBytes >= 1_000_000 {

@@ -36,7 +36,7 @@ export async function openSnapshot(dispatcher: Dispatcher, account: string, opti
         yield* page.rows;
       }
     } finally {
-      if (page.continuation && !atUs) {
+      if (page.snapshot && !atUs) {
         const release = { kind: QueryKind.release, account, snapshot: page.snapshot };
         // A snapshot that is not released expires on its owner.
         readPage(dispatcher, release, dispatcher.createLimits({ timeoutMs: RELEASE_TIMEOUT_MS })).catch(() => {});

@@ -214,7 +214,7 @@ type Page struct {
 	Rows []Row
 	// Revision is the account's revision, for QueryAccount and QueryExport.
 	Revision Position
-	// Snapshot identifies the snapshot of a QueryExport.
+	// Snapshot identifies the snapshot of a QueryExport. It is 0 if the owner has already released it.
 	Snapshot uint64
 	// HasMore is true exactly when rows remain beyond the last one.
 	HasMore bool
@@ -232,6 +232,11 @@ func AppendRow(dst []byte, row *Row) []byte {
 // AppendPageTrailer ends a page.
 func AppendPageTrailer(dst []byte, revision Position, snapshot uint64, hasMore bool) []byte {
 	return codec.AppendBool(codec.AppendUint64(AppendPosition(dst, revision), snapshot), hasMore)
+}
+
+// ClearPageSnapshot sets Snapshot to 0 in an encoded page.
+func ClearPageSnapshot(encoded []byte) {
+	clear(encoded[len(encoded)-PageTrailerBytes+PositionBytes : len(encoded)-1])
 }
 
 // ParsePage decodes a page. The rows alias encoded, and their slice reuses scratch.

@@ -18,7 +18,9 @@ func TestLoneStalledExportReadsEachPageOnce(t *testing.T) {
 	const pageCount = 100
 	var queryCount atomic.Int64
 	node.SetHandler(func(request *wiretest.Request) {
-		queryCount.Add(1)
+		if request.Query().Kind == record.QueryExport {
+			queryCount.Add(1)
+		}
 		key := append(request.Query().Key, 'k')
 		row := record.Row{Collection: []byte("c"), Key: key, Value: bytes.Repeat([]byte("v"), 160<<10)}
 		request.ReplyWithPage(record.Page{Rows: []record.Row{row}, Snapshot: 1, HasMore: len(key) < pageCount})

@@ -149,13 +149,17 @@ func (r *PendingRead) releaseSnapshot() {
 	r.shard.node.releaseSnapshots(func(held *snapshot) bool { return held == r.snapshot })
 }
 
-// updateSnapshot shortens the life of a snapshot that the client will not continue.
+// updateSnapshot releases a snapshot that the client will not ask for. Any other outlives its last page, because a
+// client that lacks memory drops pages and reads them again.
 func (r *PendingRead) updateSnapshot(failure *record.Error) {
 	switch {
-	case r.snapshot == nil || failure == nil && r.hasMore:
-	case r.query.Snapshot == 0:
+	case r.snapshot == nil || failure != nil && r.continuesExport():
+	case failure != nil:
 		r.releaseSnapshot()
-	case failure == nil:
-		r.snapshot.expiresAt = min(r.snapshot.expiresAt, r.shard.node.config.Executor.Now()+finishedSnapshotTimeout)
+	case !r.continuesExport() && !r.hasMore && len(r.page) <= smallExportBytes:
+		r.releaseSnapshot()
+		record.ClearPageSnapshot(r.page)
+	default:
+		r.snapshot.isFinished = !r.hasMore
 	}
 }

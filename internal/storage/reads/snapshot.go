@@ -16,8 +16,8 @@ import (
 
 const (
 	maxSnapshotCount = 256
-	// finishedSnapshotTimeout is how long a snapshot outlives its last page, for a client that retries it.
-	finishedSnapshotTimeout = 5 * time.Second
+	// An export of one page of at most smallExportBytes keeps no snapshot, and so needs no release.
+	smallExportBytes = 32 << 10
 )
 
 // snapshot is one account as of a log index, for the pages of an export.
@@ -33,6 +33,8 @@ type snapshot struct {
 	view    reader.View
 
 	isDetached bool
+	// isFinished says that the page that was read most recently is the last one.
+	isFinished bool
 	// expiresAt moves with each page, but never beyond deadline.
 	expiresAt, deadline time.Duration
 }
@@ -67,12 +69,15 @@ func (s *snapshotSet) updatePinnedBytes() {
 	}
 }
 
-// evictSnapshot releases one of the snapshots for which isCandidate is true: of the account that has
-// the most, the one that has been idle longest. Abandoned exports so give way to running ones.
+// evictSnapshot releases one of the snapshots for which isCandidate is true, and a finished one if possible: of the
+// account that has the most, the one that has been idle longest. Abandoned exports so give way to running ones.
 func (n *Node) evictSnapshot(isCandidate func(*snapshot) bool) {
 	candidates := slices.DeleteFunc(slices.Clone(n.snapshots.all), func(held *snapshot) bool {
 		return !isCandidate(held)
 	})
+	if slices.ContainsFunc(candidates, func(held *snapshot) bool { return held.isFinished }) {
+		candidates = slices.DeleteFunc(candidates, func(held *snapshot) bool { return !held.isFinished })
+	}
 	counts := map[string]int{}
 	for _, held := range candidates {
 		counts[string(held.account)]++
