@@ -29,6 +29,10 @@ export async function readChanges(dispatcher: Dispatcher, options: ChangeOptions
     }
   } else if (cursor.issuedUs === 0) {
     await checkSince(dispatcher, cursor, limits);
+    const page = await new Gathering(dispatcher, cursor, limits, limit, waitMs).gatherPage();
+    // The check may have had no answer. Owners refuse an expired time, but would skip the writes until a future one.
+    checkLead(cursor.sinceUs, cursor.issuedUs);
+    return page;
   }
   return new Gathering(dispatcher, cursor, limits, limit, waitMs).gatherPage();
 }
@@ -76,12 +80,19 @@ export function decodeHistoryRange(range: Buffer): { completeAfterUs: number; no
   return { completeAfterUs, nowUs: Number(input.readUint64()) };
 }
 
-function checkHistoryRange(range: Buffer, sinceUs: number): void {
-  const { completeAfterUs, nowUs } = decodeHistoryRange(range);
-  const formatTime = (timeUs: number): string => new Date(timeUs / 1000).toISOString();
+function formatTime(timeUs: number): string {
+  return new Date(timeUs / 1000).toISOString();
+}
+
+function checkLead(sinceUs: number, nowUs: number): void {
   if (sinceUs > nowUs + MAX_TIME_LEAD_US) {
     throw new QshardError("invalid_argument", `since is in the future: the cluster's time is ${formatTime(nowUs)}`);
   }
+}
+
+function checkHistoryRange(range: Buffer, sinceUs: number): void {
+  const { completeAfterUs, nowUs } = decodeHistoryRange(range);
+  checkLead(sinceUs, nowUs);
   if (sinceUs <= completeAfterUs) {
     throw new QshardError(
       "cursor_expired",

@@ -10,8 +10,8 @@ import { SILENCE_TIMEOUT_MS } from "../src/link.js";
 import { QueryKind } from "../src/query.js";
 import { decodeWrite, encodeWrite } from "../src/write.js";
 import { REVISION, SUCCESS, startFixture } from "./fixture.js";
-import { SHARD_COUNT } from "./scripted-node.js";
-import { freezeClock, listIndexes } from "./support.js";
+import { Code, SHARD_COUNT } from "./scripted-node.js";
+import { collectElements, freezeClock, listIndexes } from "./support.js";
 
 await loadHasher();
 
@@ -142,4 +142,21 @@ test("a rollback fails after a loss between its writes", async (context) => {
     }
   };
   await assert.rejects(client.rollBackAccount("alice", { at: 1n }), { code: "outcome_unknown" });
+});
+
+test("a future since is refused even if no shard reports its history", async (context) => {
+  const { client, owner } = await startFixture(context);
+  owner.onRequest = (request) =>
+    request.type === FrameType.query ? request.refuse(Code.invalidArgument) : request.reply(encodeReply());
+  await client.readChanges({ since: 2_000_000n });
+  await assert.rejects(client.readChanges({ since: 3_000_000n }), { code: "invalid_argument", message: /future/ });
+});
+
+test("an export releases its snapshot after the last page", async (context) => {
+  const { client, owner } = await startFixture(context);
+  const records = collectElements(client.exportAccount("alice"));
+  const page = new Encoder().addBytes("c").addBytes("k").addRevision(REVISION).addBytes(EMPTY);
+  (await owner.receiveRequest()).reply(page.addRevision(REVISION).addUint64(7n).addBoolean(false).getBytes());
+  assert.equal((await records).length, 1);
+  assert.equal((await owner.receiveRequest()).body[0], QueryKind.release);
 });
