@@ -6,11 +6,14 @@ Case `proxy-rejects-dotted-name`, found by an independent model tester of the Go
 
 **Cause.** nginx decodes and normalizes the path to choose a location, and refuses one that leads above `/`. It does so while it parses the request line.
 
-None of these was built:
+No setting avoids that. The first three of these were tried on nginx 1.22.1:
 
 | Option | Why not |
 |---|---|
-| Forward the request from an `error_page 400` | nginx has not read the headers yet, so the token, the conditions and the body would be missing |
+| `merge_slashes off` | Still 400 |
+| Encode the dots too, as `%2E` | Still 400 |
+| Forward the request from an `error_page 400` | The handler runs, but nginx has not read the headers: the token, the length and the body were empty |
+| Redirect from there, with the path in the query | It would help only callers that follow a 307, and needs a `proxy_pass` with a URI |
 | Proxy TCP with the `stream` module | It cannot move a request from a hung node to the next |
 | A second spelling of names in paths | That is a new API, and the present spelling would still fail |
 
