@@ -196,6 +196,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [ts-export-aliased-cursor](ts-export-aliased-cursor.md)
 - [ts-false-cursor-expired](ts-false-cursor-expired.md)
 - [ts-follow-outage](ts-follow-outage.md)
+- [ts-future-since-unchecked](ts-future-since-unchecked.md)
 - [ts-rollback-before-history](ts-rollback-before-history.md)
 - [ts-tls-node-name](ts-tls-node-name.md)
 - [ts-write-ignores-options](ts-write-ignores-options.md)
