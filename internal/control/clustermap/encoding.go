@@ -48,13 +48,19 @@ func Encode(m *Map) []byte {
 
 func (m *Map) compressBody(envelope codec.Format, body []byte) []byte {
 	envelope.Version = uint8(max(m.ClusterVersion, clusterversion.V2))
-	return envelope.End(compressor.EncodeAll(body, envelope.Begin(nil)), 0)
+	data := envelope.Begin(nil)
+	if m.ClusterVersion < clusterversion.V3 && len(m.EpochSkips) > 0 {
+		data = appendSkippableFrame(data, m.EpochSkips)
+	}
+	return envelope.End(compressor.EncodeAll(body, data), 0)
 }
 
 // decoder reads a body of the given format version.
 type decoder struct {
 	codec.Decoder
 	version uint8
+	// skips has those that precede a body of version 2.
+	skips []EpochSkip
 }
 
 func decompressBody(envelope codec.Format, encoded []byte) (*decoder, error) {
@@ -66,7 +72,8 @@ func decompressBody(envelope codec.Format, encoded []byte) (*decoder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decompress: %w", err)
 	}
-	return &decoder{codec.NewDecoder(body), version}, nil
+	skips, err := readSkippableFrame(compressed)
+	return &decoder{codec.NewDecoder(body), version, skips}, err
 }
 
 func appendLossReports(dst []byte, reports []LossReport) []byte {
@@ -102,13 +109,13 @@ func (m *Map) appendHeader(dst []byte) []byte {
 func readHeader(d *decoder) (m *Map, memberCount int) {
 	m = &Map{ClusterID: d.ReadString(), Version: d.ReadUint64(), Controller: Incarnation(d.ReadUint64())}
 	flags := d.ReadUint8()
-	m.IsInSync = flags&flagInSync != 0
+	m.IsInSync, m.EpochSkips = flags&flagInSync != 0, d.skips
 	m.ClusterVersion = max(clusterversion.Version(d.version), clusterversion.V2)
 	if m.ClusterVersion >= clusterversion.V3 {
 		m.CreatedMs, m.EpochTimeMs = int64(d.ReadUint64()), int64(d.ReadUint64())
 	}
 	if flags&flagHasSkips != 0 && m.ClusterVersion >= clusterversion.V3 {
-		m.EpochSkips = readEpochSkips(d)
+		m.EpochSkips = readEpochSkips(&d.Decoder)
 	}
 	memberCount = d.ReadCount()
 	m.Members = slices.Grow(m.Members, min(memberCount, maxPreallocatedCount))

@@ -23,6 +23,8 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	m.ClusterVersion = clusterversion.V2
 	if seed%4 != 0 {
 		m.ClusterVersion, m.CreatedMs, m.EpochTimeMs = clusterversion.V3, int64(seed), int64(2*seed)
+	}
+	if seed%8 != 0 {
 		m.EpochSkips = []EpochSkip{{1, 5}, {7, record.Epoch(seed)}}
 	}
 	participants := []Incarnation{0}
@@ -62,6 +64,20 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 		}
 	}
 	return m
+}
+
+func TestEarlierReleaseSeesNoSkipsInVersion2(t *testing.T) {
+	m := generateMap(4, 3, 3)
+	withSkips, err := decompressBody(format, Encode(m))
+	digest := m.computeDigest()
+	m.EpochSkips = nil
+	without, otherErr := decompressBody(format, Encode(m))
+	if err != nil || otherErr != nil || len(withSkips.skips) == 0 {
+		t.Fatalf("got the errors %v and %v, expected a map with skips", err, otherErr)
+	}
+	if !reflect.DeepEqual(withSkips.Decoder, without.Decoder) || digest != m.computeDigest() {
+		t.Error("the skips change the body or the digest of a map of version 2")
+	}
 }
 
 func TestEncodeRoundTrips(t *testing.T) {
@@ -132,7 +148,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte, version uint8) {
 		_, _ = Decode(format.End(append(format.Begin(nil), body...), 0))
-		first, err := decodeBody(&decoder{codec.NewDecoder(body), 1 + version%format.Version})
+		first, err := decodeBody(&decoder{codec.NewDecoder(body), 1 + version%format.Version, nil})
 		if err != nil {
 			return
 		}

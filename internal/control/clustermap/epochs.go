@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -40,7 +39,7 @@ func (s EpochSkip) getGeneration() record.Epoch { return s.Next - 1 }
 
 // RecordEpochSkip must precede the first use of next. Every later epoch of any shard must be at least GetMinNewEpoch.
 func (m *Map) RecordEpochSkip(next record.Epoch) {
-	if after := m.GetMaxEpoch(); next > after+1 && m.ClusterVersion >= clusterversion.V3 {
+	if after := m.GetMaxEpoch(); next > after+1 {
 		kept := m.EpochSkips[max(len(m.EpochSkips)+1-maxSkipCount, 0):]
 		m.EpochSkips = append(slices.Clip(kept), EpochSkip{after, next})
 	}
@@ -82,9 +81,29 @@ func appendEpochSkips(dst []byte, skips []EpochSkip) []byte {
 	return dst
 }
 
-func readEpochSkips(d *decoder) (skips []EpochSkip) {
+func readEpochSkips(d *codec.Decoder) (skips []EpochSkip) {
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		skips = append(skips, EpochSkip{record.Epoch(d.ReadUint32()), record.Epoch(d.ReadUint32())})
 	}
 	return skips
+}
+
+// skippableMagic begins a frame that every zstd decoder ignores (RFC 8878, section 3.1.2). Version 2 has the skips
+// there. A controller of an earlier release drops them with its next update, as it must: it may use skipped epochs.
+const skippableMagic = 0x184d2a50
+
+func appendSkippableFrame(dst []byte, skips []EpochSkip) []byte {
+	payload := appendEpochSkips(nil, skips)
+	return append(codec.AppendUint32(codec.AppendUint32(dst, skippableMagic), uint32(len(payload))), payload...)
+}
+
+// readSkippableFrame returns nil if compressed begins with another frame.
+func readSkippableFrame(compressed []byte) ([]EpochSkip, error) {
+	frame := codec.NewDecoder(compressed)
+	if frame.ReadUint32() != skippableMagic {
+		return nil, nil
+	}
+	d := codec.NewDecoder(frame.ReadFixed(int(frame.ReadUint32())))
+	skips := readEpochSkips(&d)
+	return skips, d.Finish()
 }

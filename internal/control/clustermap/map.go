@@ -199,7 +199,7 @@ type Map struct {
 	CreatedMs int64
 	// EpochTimeMs is the Unix time from which the next cold start counts the epochs to skip. It needs V3.
 	EpochTimeMs int64
-	// EpochSkips has those of the last cold starts, in order. It needs V3, and is shared between clones.
+	// EpochSkips has those of the last cold starts, in order. It is shared between clones.
 	EpochSkips []EpochSkip
 	// IsInSync is the commit policy of the controller that wrote this version.
 	IsInSync bool

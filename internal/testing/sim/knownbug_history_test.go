@@ -86,28 +86,41 @@ func (s *scenario) consumeChanges(cursor *change.Cursor) (section change.Section
 	return section
 }
 
+// pollWithDiscardedCursor returns what a copy of version gives a cursor from after the copy, once edit has changed it.
+func pollWithDiscardedCursor(t *testing.T, version clusterversion.Version, edit func(*change.Cursor)) change.Section {
+	t.Helper()
+	original, copied := createStoppedCopies(t, version)
+	original.restartFromBucket()
+	original.put("key", "discarded")
+	cursor, err := change.NewCursor(original.GetMap().ClusterID, 1, 0, 1, 0)
+	original.require(err == nil && original.consumeChanges(cursor).Failure == nil, "a cursor for the present")
+	edit(cursor)
+
+	copied.RunFor(time.Minute)
+	copied.restartFromBucket()
+	copied.put("key", "at a reused index")
+	copied.put("key", "beyond the cursor")
+	return copied.consumeChanges(cursor)
+}
+
 func TestCursorBeyondUnfinalizedCopyExpires(t *testing.T) {
 	t.Parallel()
 	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.V3} {
-		original, copied := createStoppedCopies(t, version)
-		original.restartFromBucket()
-		original.put("key", "discarded")
-		cursor, err := change.NewCursor(original.GetMap().ClusterID, 1, 0, 1, 0)
-		original.require(err == nil && original.consumeChanges(cursor).Failure == nil, "a cursor for the present")
-
-		copied.RunFor(time.Minute)
-		copied.restartFromBucket()
-		copied.put("key", "at a reused index")
-		copied.put("key", "beyond the cursor")
-		section := copied.consumeChanges(cursor)
-		if version > clusterversion.V2 {
-			copied.require(section.Failure != nil && section.Failure.Code == record.CodeCursorExpired,
-				"cursor_expired, but got %+v", section)
-			continue
+		section := pollWithDiscardedCursor(t, version, func(*change.Cursor) {})
+		if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
+			t.Errorf("cluster version %d gives %+v, expected cursor_expired", version, section)
 		}
-		if section.Failure == nil && len(section.Items) == 1 && section.Items[0].LossEpoch == 0 {
-			err = fmt.Errorf("the cursor silently skips the write before %v", section.Items[0].Revision)
-		}
-		knownbug.ExpectFailure(t, "unfinalized-copy-skips-changes", "silently skips", err)
 	}
+}
+
+// With cluster version 2, the earlier releases put no generation into a cursor.
+func TestCursorOfEarlierReleaseBeyondCopyExpires(t *testing.T) {
+	t.Parallel()
+	section := pollWithDiscardedCursor(t, clusterversion.V2,
+		func(cursor *change.Cursor) { cursor.Positions[0].LossEpoch = 0 })
+	var err error
+	if section.Failure == nil && len(section.Items) == 1 && section.Items[0].LossEpoch == 0 {
+		err = fmt.Errorf("the cursor silently skips the write before %v", section.Items[0].Revision)
+	}
+	knownbug.ExpectFailure(t, "unfinalized-copy-skips-changes", "silently skips", err)
 }

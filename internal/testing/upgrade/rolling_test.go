@@ -238,6 +238,7 @@ func (f *fixture) upgradeAllNodes() {
 
 func TestLongRollingUpgrade(t *testing.T) {
 	longtest.Require(t)
+	t.Parallel()
 	for version, commit := range releaseCommits {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
