@@ -19,4 +19,9 @@ No choice of epochs closes this. Let e(t) be the epoch of a restore of A's backu
 The later restore has the same inputs whether or not C exists. So e would have to grow by 2^20 a minute, which exhausts 32 bits in three days. A smaller margin only trades this case for a commoner one: a source that
 goes on after its backup, restored on a machine with a slow clock. An operator avoids it by restoring a backup of the chain's last cluster.
 
+That argument was checked again once [cold starts had the bucket's clock](bucket-copy-with-wrong-clocks.md), which might have replaced the margin. It holds
+even with right clocks. B may go on after C was restored, as in a migration, and cold start at any moment. So C must be some margin above B's epochs at that
+time. The later restore of A has B's inputs, and so B's epochs, which are below C's until the margin has passed. Only a margin of 0 closes the case, and then
+B's first cold start overtakes C. The effect is on the order alone, unless an epoch of the later restore happens to equal one of C's.
+
 **Tests.** `TestLaterRestoreOfAnyGenerationHasAHigherEpoch`, `TestRestoreExceedsAColdStartOfItsRestoredSource`. `TestRestoreExceedsTheDescendantsOfAnEarlierRestore` is expected to fail.
