@@ -1,15 +1,25 @@
-# On an earlier copy of the bucket, only the clock keeps revisions apart
+# On an earlier copy of the bucket, slow clocks or rapid moves lowered revisions
 
-**Open.** Recorded by the project with the [epochs of a cold start](cold-start-epochs.md), and left by [their repair](bucket-copy-epochs-go-back.md).
+**Found by** the authors of the [epochs of a cold start](cold-start-epochs.md) and of [their repair](bucket-copy-epochs-go-back.md).
 
-**Symptom.** A stopped cluster is copied, runs again, and is then started on the copy with all clocks an hour slow. Its revisions are below those of the
-discarded history, so they can repeat, and a stale `If-Match` can hold. With right clocks the same happens if a shard has used over two epochs a second,
+**Symptom.** A stopped cluster was copied, ran again, and was then started on the copy with all clocks an hour slow. Its revisions were below those of the
+discarded history, so they could repeat, and a stale `If-Match` could hold. With right clocks the same happened if a shard had used over two epochs a second,
 on average since the discarded cold start.
 
-**Cause.** Both starts read the same bucket, and take their epoch from the time.
+**Cause.** Both starts read the same bucket, and take their epoch from the time. That was the nodes' time alone, and nothing held a history to its rate.
 
-**Why it stays.** Nothing else in the copy can order the two starts. A random part would make a repeat unlikely, but not keep the order, and an epoch has
-only 32 bits. That was not attempted. Holding epochs to the clock's rate would remove the second condition, and delay failovers.
+**Fix.** A cold start takes the later of the nodes' time and the bucket's, which is the `Date` of its last response. The controller stores no
+epoch that the clock has yet to reach. It waits at most half a second for each, on its monotonic clock, so a wrong time cannot block failovers. A cold start that
+follows the last epoch within a second waits too, where it used to gain a lasting lead.
+
+**Cost.** Within seconds of a cold start, or while all clocks are set back, a failover or move can wait 0.5 s, and a cold start 1 s. Otherwise the epochs
+are far behind the clock, and nothing waits.
+
+**Still open.** Revisions go back if the discarded start had fast clocks, on most nodes or on the bucket, and the copy is started before the right time has
+caught up. So they do if the nodes and the bucket are all slow, which gives the later start exactly the inputs of an earlier one. No rule covers every case: a start that
+sees two different times cannot tell a fast clock from a slow one. The bucket's clock alone would tolerate fast nodes, but not a slow bucket. The later time was chosen
+because an earlier copy often comes from a machine image, and such a machine starts slow. A random part of the epoch would not keep the order, and was not attempted.
 
 **Tests.** `TestStartOnEarlierCopyWithSlowClocksRaisesRevisions` in the simulator, which gets its copy by running one seed twice, and
-`TestColdStartOnEarlierCopyExceedsRapidEpochs` in `internal/control/controller`. Both are expected to fail. The latter assumes that rate; whether real moves reach it was not measured.
+`TestBucketTimeFollowsDateOfLastResponse`. `TestColdStartOnEarlierCopyExceedsRapidEpochs` used to assume 30 moves in 10 s; it now asks a controller for 100, and
+compares the epochs after each. `TestStartOnEarlierCopyExceedsStartWithFastClocks` is expected to fail.

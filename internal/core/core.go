@@ -62,6 +62,8 @@ type Config struct {
 	Store         bucket.Store
 	Network       peer.Network
 	GetWallTimeMs func() int64
+	// GetBucketTimeMs is controller.Config.GetBucketTimeMs.
+	GetBucketTimeMs func() int64
 	// IsSaturated, unless nil, reports whether the driver lacks the processor time to keep up.
 	IsSaturated func() bool
 	// See replica.Config.
@@ -141,6 +143,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		DeclareDeadAfter: config.DeclareDeadAfter,
 		SilenceTimeout:   config.SilenceTimeout, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
 		Bucket: c.bucket, Peers: c.peers, GetWallTimeMs: config.GetWallTimeMs, OnMap: c.adoptMap, Logger: logger,
+		GetBucketTimeMs: config.GetBucketTimeMs,
 	}, executor, initial)
 	c.adoptMap(initial)
 	c.tick()

@@ -86,8 +86,8 @@ func newFixture(t testing.TB) *fixture {
 			BufferBytes: 1 << 20, FollowerLogBytes: 1 << 20, SegmentBytes: 1 << 18, MaxResendBytes: 1 << 18,
 			TransferBytes: 1 << 18,
 		},
-		GetWallTimeMs: func() int64 { return testTimeMs },
-		OnExit:        func(err error) { f.exitErrs = append(f.exitErrs, err) }, Logger: slog.New(slog.DiscardHandler),
+		GetWallTimeMs: func() int64 { return testTimeMs }, GetBucketTimeMs: func() int64 { return 0 },
+		OnExit: func(err error) { f.exitErrs = append(f.exitErrs, err) }, Logger: slog.New(slog.DiscardHandler),
 	}, initial)
 	for process := clustermap.Incarnation(2); process <= processCount; process++ {
 		f.core.HandleConnected(process, &f.senders[process])

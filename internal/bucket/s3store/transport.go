@@ -10,7 +10,10 @@ import (
 )
 
 // httpClient sends the SDK's requests.
-type httpClient struct{ http.Client }
+type httpClient struct {
+	http.Client
+	clock bucketClock
+}
 
 func newHTTPClient(transport *http.Transport, inFlightLimit int) *httpClient {
 	maxConnectionCount := 2 * (min(maxUrgentInFlight, inFlightLimit/4) + inFlightLimit) // Both lanes.
@@ -26,7 +29,7 @@ func newHTTPClient(transport *http.Transport, inFlightLimit int) *httpClient {
 		}
 		return directConnection{connection.(*net.TCPConn)}, nil
 	}
-	return &httpClient{http.Client{Transport: transport, CheckRedirect: checkRedirect}}
+	return &httpClient{Client: http.Client{Transport: transport, CheckRedirect: checkRedirect}}
 }
 
 // Do sets two fields that the SDK leaves empty, removes its wrappers from a payload, and reports progress.
@@ -54,6 +57,7 @@ func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
 	response, err := c.Client.Do(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
 	if err == nil {
 		observed.advance()
+		c.clock.recordResponse(response)
 		response.Body = observedBody{response.Body, observed}
 	}
 	return response, err

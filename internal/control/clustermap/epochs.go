@@ -8,7 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// EpochInterval is below the mean time between a shard's epochs, since each takes an update of the map.
+// EpochInterval is the time in which the clock allows one more epoch. The controller uses none before its time.
 const EpochInterval = 500 * time.Millisecond
 
 // EpochOrigin is the time from which epochs follow the clock, where no map has a later one.

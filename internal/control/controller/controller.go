@@ -49,6 +49,8 @@ type Config struct {
 	Bucket        bucket.Client
 	Peers         *peer.Table
 	GetWallTimeMs func() int64
+	// GetBucketTimeMs returns a lower bound of the Unix time on the bucket's clock, or 0.
+	GetBucketTimeMs func() int64
 	// OnMap receives each map that an update finds or leaves in the bucket.
 	OnMap  func(clustermap.Stored)
 	Logger *slog.Logger
@@ -87,6 +89,8 @@ type Controller struct {
 	unstoredSwaps                        membership.Timer
 	mayEvictStalled                      bool
 	lastPlanAt, lastStoreAt, lastDecayAt time.Duration
+	// epochRaisedAt is when a map last raised the highest epoch.
+	epochRaisedAt time.Duration
 }
 
 // New returns a Controller that has heard from no node.
@@ -118,6 +122,9 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	}
 	c.target.recordDepartures(now, current.Map)
 	previous := c.current.Map
+	if current.GetMaxEpoch() > previous.GetMaxEpoch() {
+		c.epochRaisedAt = now
+	}
 	c.current, c.isDue, c.batch = current, true, batch{}
 	c.unstoredSwaps.Update(now, false)
 	c.hold.urgent.Update(now, false)

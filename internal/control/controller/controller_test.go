@@ -66,7 +66,8 @@ func newSwapFixture(t *testing.T) *swapFixture {
 	stored, logger, getTime := clustermap.Stored{Map: m}, slog.New(slog.DiscardHandler), func() int64 { return 0 }
 	f.Controller = New(Config{
 		Self: 1, Bucket: bucket.Client{Store: &f.store, Runtime: &f.tasks}, GetWallTimeMs: getTime, Logger: logger,
-		Peers: peer.NewTable(peer.Config{GetWallTimeMs: getTime, Logger: logger}, &f.tasks, stored),
+		GetBucketTimeMs: getTime,
+		Peers:           peer.NewTable(peer.Config{GetWallTimeMs: getTime, Logger: logger}, &f.tasks, stored),
 		OnMap: func(next clustermap.Stored) {
 			if next.Version > f.current.Version {
 				f.SetMap(next)

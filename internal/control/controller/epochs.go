@@ -15,6 +15,30 @@ import (
 // epochs, and so revisions, were used meanwhile. A running participant would have refused that map, so only
 // a shard without one skips the epochs that the elapsed time allows. See journal/cold-start-epochs.md.
 
+// coldStartEpochCount is the fewest epochs that a cold start takes. One of them is its generation.
+const coldStartEpochCount = 2
+
+// getEpochTimeMs returns the later of the nodes' and the bucket's time, so that revisions go back only
+// if both are slow.
+func (u *update) getEpochTimeMs() int64 { return max(u.clusterTimeMs, u.bucketTimeMs) }
+
+// isEpochEarly reports whether u would use an epoch that a start on an earlier copy could take now. Such an update
+// is dropped and planned again. The monotonic clock ends the wait, since a wrong time could prolong it without bound.
+func (c *Controller) isEpochEarly(u *update) bool {
+	maxEpoch := int64(u.next.GetMaxEpoch())
+	minDelay := time.Duration(maxEpoch-int64(c.current.GetMaxEpoch())) * clustermap.EpochInterval
+	return maxEpoch > u.getAllowedEpoch() && c.executor.Now()-c.epochRaisedAt < minDelay
+}
+
+// getAllowedEpoch returns the epoch that all histories of the bucket have reached by the clock.
+func (u *update) getAllowedEpoch() int64 {
+	epoch := getClockEpoch(u.getEpochTimeMs())
+	if u.next.ClusterVersion >= clusterversion.V3 {
+		epoch += getEpochLead(u.next)
+	}
+	return epoch
+}
+
 // getMinEpoch returns a lower bound for the next epoch of shard.
 func (u *update) getMinEpoch(shard *clustermap.Shard) record.Epoch {
 	participants := shard.Current().Participants()
@@ -32,12 +56,14 @@ func (u *update) getMinEpoch(shard *clustermap.Shard) record.Epoch {
 // this history has used must not add to it, since a start on an earlier copy knows nothing of them.
 // It refuses a jump over half of the unused epochs, so that no wrong clock exhausts them.
 func (u *update) chooseColdStartEpoch() {
-	m, epoch := u.next, getClockEpoch(u.clusterTimeMs)
+	m, epoch := u.next, u.getAllowedEpoch()
 	minEpoch := int64(m.GetMaxEpoch()) + 1
 	if m.ClusterVersion >= clusterversion.V3 {
-		// One more epoch is the generation, which even a start without elapsed time needs.
-		epoch, minEpoch = epoch+getEpochLead(m), minEpoch+1
-		m.EpochTimeMs = u.clusterTimeMs
+		minEpoch, m.EpochTimeMs = int64(m.GetMaxEpoch())+coldStartEpochCount, u.getEpochTimeMs()
+		if earlyCount := minEpoch - epoch; 0 < earlyCount && earlyCount <= coldStartEpochCount {
+			// The update waits for the clock, so that this history gains no lead over its earlier copies.
+			m.EpochTimeMs += earlyCount * clustermap.EpochInterval.Milliseconds()
+		}
 	}
 	u.isClockImplausible = epoch-minEpoch > (math.MaxUint32-minEpoch)/2
 	if u.isClockImplausible || epoch < minEpoch {
@@ -60,6 +86,6 @@ func getEpochLead(m *clustermap.Map) int64 {
 // maybeStartEpochTime sets Map.EpochTimeMs in a cluster that is new, restored or just finalized.
 func (u *update) maybeStartEpochTime() {
 	if u.next.ClusterVersion >= clusterversion.V3 {
-		u.next.EpochTimeMs = cmp.Or(u.next.EpochTimeMs, u.next.CreatedMs, u.clusterTimeMs)
+		u.next.EpochTimeMs = cmp.Or(u.next.EpochTimeMs, u.next.CreatedMs, u.getEpochTimeMs())
 	}
 }

@@ -26,7 +26,8 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 		next: base.Clone(), reports: view.Supporters, recentReports: slices.Clone(c.reports),
 		reasons: decision.Reasons, loads: slices.Clone(c.loads), renewing: c.listRenewing(),
 		timeMs: c.config.GetWallTimeMs(), clusterTimeMs: c.config.Peers.GetClusterTimeMs(),
-		isUrgent: isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
+		bucketTimeMs: c.config.GetBucketTimeMs(),
+		isUrgent:     isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
 	}
 	u.isHeld = c.isSlowFailover() && !isUrgent &&
 		c.hasUnavailableShard(view.Supporters) && !hasStoppingNode(view.Supporters)
@@ -55,7 +56,7 @@ func (c *Controller) startUpdate(u *update) {
 			}
 			switch {
 			case c.pending != u:
-			case u.hasChanges || c.isBatchDue(u):
+			case (u.hasChanges || c.isBatchDue(u)) && !c.isEpochEarly(u):
 				c.startSwaps(u)
 			default:
 				c.endPending()
@@ -114,7 +115,7 @@ func (c *Controller) logUpdate(u *update, stored *clustermap.Map) {
 		"has_new_target", u.hasNewTarget, "duration", (c.executor.Now() - u.startedAt).Round(time.Millisecond))
 	if u.isClockImplausible {
 		c.config.Logger.Error("the clock is implausible, so this cold start skips no epochs",
-			"cluster_time", time.UnixMilli(u.clusterTimeMs))
+			"cluster_time", time.UnixMilli(u.getEpochTimeMs()))
 	}
 	for _, member := range stored.Members {
 		if reason, isChanged := u.reasons[member.Incarnation]; isChanged {

@@ -26,6 +26,7 @@ type update struct {
 	reasons map[clustermap.Incarnation]string
 	// timeMs is on the clock of this node, and clusterTimeMs on the median clock of the nodes.
 	timeMs, clusterTimeMs int64
+	bucketTimeMs          int64
 	startedAt             time.Duration
 	// See placement.Input.
 	reports, recentReports        nodereport.Set

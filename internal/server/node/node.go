@@ -280,7 +280,8 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		Executor:       n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 {
 			return time.Now().UnixMilli()
 		},
-		AddFigures: n.addFigures, IsSaturated: n.loop.IsSaturated, CheckPastTime: n.checkPastTime,
+		GetBucketTimeMs: n.store.GetTimeMs,
+		AddFigures:      n.addFigures, IsSaturated: n.loop.IsSaturated, CheckPastTime: n.checkPastTime,
 		Logger: config.Logger,
 		OnExit: func(err error) {
 			n.exitErr = err

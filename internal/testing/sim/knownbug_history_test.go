@@ -47,26 +47,36 @@ func (s *scenario) putWithNodeClock(key, value string) record.Position {
 	return s.requireAcknowledged(s.Execute(s.NewWrite(header, put)), key, value)
 }
 
+// compareStartsOnCopy starts two copies a minute apart, with these offsets of the nodes' clocks. It returns
+// an error unless the second has higher revisions.
+func compareStartsOnCopy(t *testing.T, firstOffset, secondOffset time.Duration) error {
+	t.Helper()
+	original, copied := createStoppedCopies(t, clusterversion.Newest)
+	original.offsetClocks(firstOffset)
+	original.restartFromBucket()
+	discarded := original.putWithNodeClock("key", "discarded")
+
+	copied.RunFor(time.Minute)
+	copied.offsetClocks(secondOffset)
+	copied.restartFromBucket()
+	if revision := copied.putWithNodeClock("key", "new"); !revision.IsAfter(discarded) {
+		return fmt.Errorf("revision %v is not above %v", revision, discarded)
+	}
+	return nil
+}
+
 func TestStartOnEarlierCopyWithSlowClocksRaisesRevisions(t *testing.T) {
 	t.Parallel()
 	for _, offset := range []time.Duration{0, -time.Hour} {
-		original, copied := createStoppedCopies(t, clusterversion.Newest)
-		original.restartFromBucket()
-		discarded := original.put("key", "discarded")
-
-		copied.RunFor(time.Minute)
-		copied.offsetClocks(offset)
-		copied.restartFromBucket()
-		var err error
-		if revision := copied.putWithNodeClock("key", "new"); !revision.IsAfter(discarded) {
-			err = fmt.Errorf("revision %v is not above %v", revision, discarded)
-		}
-		if offset < 0 {
-			knownbug.ExpectFailure(t, "bucket-copy-with-wrong-clocks", "is not above", err)
-		} else if err != nil {
-			t.Error(err)
+		if err := compareStartsOnCopy(t, 0, offset); err != nil {
+			t.Errorf("with the offset %v: %v", offset, err)
 		}
 	}
+}
+
+func TestStartOnEarlierCopyExceedsStartWithFastClocks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "bucket-copy-with-wrong-clocks", "is not above", compareStartsOnCopy(t, time.Hour, 0))
 }
 
 // consumeChanges waits for a flush, and moves cursor past the changes that it returns.

@@ -172,8 +172,10 @@ func (p *Process) getCoreConfig() core.Config {
 		IsInSync: n.IsInSync, InitialNodeCount: settings.InitialNodeCount, DeclareDeadAfter: settings.DeclareDeadAfter,
 		Executor: executor{p}, Store: bucketStore{p}, Network: dialer{p}, Logger: logger,
 		GetWallTimeMs: func() int64 { return originMs + (c.now + n.ClockOffset).Milliseconds() },
-		IsSaturated:   p.isSaturated,
-		OnExit:        func(err error) { p.isExiting, p.ExitErr = true, err },
+		// The bucket's clock is right, and its dates have whole seconds.
+		GetBucketTimeMs: func() int64 { return originMs + c.now.Truncate(time.Second).Milliseconds() },
+		IsSaturated:     p.isSaturated,
+		OnExit:          func(err error) { p.isExiting, p.ExitErr = true, err },
 	}
 }
 
