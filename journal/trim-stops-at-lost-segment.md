@@ -1,8 +1,9 @@
 # A trim spreads one lost segment to all shards of its stream
 
-A lead from reading the code, reproduced by a developer in a unit test.
+A lead from reading the code. An independent model tester showed it on real processes, as the cases `lost-segment-spreads-after-trim` and `bound-stops-at-missing-segment`.
 
 **Symptom.** A segment in the middle of a stream is lost, which damages only the shards with entries in it. After the next trim, every reader of that stream got `data_corrupt`, and so did the controller's later trims.
+Other shards then failed after a restart, and their deleted accounts stayed in the later segments until the repair.
 
 **Cause.** The trim raised the bound to the first segment that was still needed, which was the lost one. An absent first slot looks like a lost or older bound, which hides the floors of any shard.
 
@@ -10,4 +11,4 @@ A lead from reading the code, reproduced by a developer in a unit test.
 
 **Cost.** That one segment stays as long as the lost one holds the bound.
 
-**Test.** `TestTrimKeepsLostSegmentFromDamagingOtherShards`, for the writer's trim and the controller's.
+**Tests.** `TestTrimKeepsLostSegmentFromDamagingOtherShards`, for the writer's trim and the controller's. `TestRepeatedTrimsPassLostSegment` trims before, during and after the expiry, also of an intact stream.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 func (f *fixture) getRetainingExpiry() Expiry {
@@ -115,5 +116,34 @@ func TestTrimKeepsLostSegmentFromDamagingOtherShards(t *testing.T) {
 			f.expectIndexes(contents, 2, 1, 2)
 			f.expectCorruption(contents.Logs[1].Damage, key)
 		})
+	}
+}
+
+// Each segment is a minute younger than the one before, so a trim meets every slot before and after its expiry.
+func TestRepeatedTrimsPassLostSegment(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		f, key := newFixture(t), getSlotKey(testStreamID, 2)
+		f.checkpointAge = 10 * time.Minute
+		for _, shard := range []record.ShardID{0, 1, 2, 1, 1} {
+			f.flush(shard)
+			f.executor.Time += time.Minute
+		}
+		// The map shows the checkpoint of shard 0, and only its manifest that of shard 1.
+		m := &clustermap.Map{Shards: []clustermap.Shard{{Configs: []clustermap.Config{{Epoch: 2}}}, {}, {}}}
+		f.released[1] = f.flushed[1]
+		if isLost {
+			f.damage(key, func([]byte) []byte { return nil })
+		}
+		for range 30 {
+			if _, err := f.reader.Collect(t.Context(), m, f.getRetainingExpiry()); err != nil {
+				f.expectCorruption(err, key)
+			}
+			if log := f.mustRead(false).Logs[2]; (log.Damage != nil) != isLost {
+				t.Fatalf("with isLost %t, shard 2 has %+v", isLost, log)
+			}
+			f.executor.Time += 30 * time.Second
+		}
+		// Only the seal is left.
+		f.expectSlots(5)
 	}
 }
