@@ -162,6 +162,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [rollback-not-atomic](rollback-not-atomic.md)
 - [rollback-succeeds-after-loss](rollback-succeeds-after-loss.md)
 - [rollback-undoes-later-write](rollback-undoes-later-write.md)
+- [rolled-back-catalog-unnoticed](rolled-back-catalog-unnoticed.md)
 - [route-update-before-routes](route-update-before-routes.md)
 - [runbook-repair-revives-deletions](runbook-repair-revives-deletions.md)
 - [running-nodes-shown-silent](running-nodes-shown-silent.md)

@@ -94,7 +94,7 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 		return Result{}, damage
 	}
 	r.catalog.generations = append(r.kept, r.next)
-	// The copy goes first, so that a run which is interrupted before the catalog's swap adds no generation.
+	// The copy goes first, so that it shows a rollback of the catalog's swap.
 	if err := r.storeCatalogCopy(ctx); err != nil {
 		return Result{}, err
 	}

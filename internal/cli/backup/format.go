@@ -129,22 +129,42 @@ func decodeCatalog(d *codec.Decoder) *catalog {
 
 // loadCatalog falls back on the catalog's copy. It returns bucket.ErrNotFound if there is no backup.
 func loadCatalog(ctx context.Context, client bucket.Client) (*catalog, error) {
+	// The copy is read first, so that an intact catalog has at least its run.
+	copied, _, copyErr := loadCatalogObject(ctx, client, catalogCopyKey)
+	if copyErr != nil && !isMissingOrDamaged(copyErr) {
+		return nil, copyErr
+	}
 	c, etag, err := loadCatalogObject(ctx, client, catalogKey)
-	if record.IsCorruption(err) || errors.Is(err, bucket.ErrNotFound) {
-		copied, _, copyErr := loadCatalogObject(ctx, client, catalogCopyKey)
-		if copyErr == nil {
-			copied.damage = record.NewCorruptionError(catalogKey,
-				errors.New("it is missing or damaged, but has a copy"))
-			c, err = copied, copied.rebuildGenerations(ctx, client, 0)
-		} else if !errors.Is(copyErr, bucket.ErrNotFound) {
-			err = copyErr
-		}
+	useCopy := func(problem string) {
+		copied.damage = record.NewCorruptionError(catalogKey, errors.New(problem))
+		c, err = copied, copied.rebuildGenerations(ctx, client, 0)
+	}
+	switch {
+	case isMissingOrDamaged(err) && copyErr == nil:
+		useCopy("it is missing or damaged, but has a copy")
+	case isMissingOrDamaged(err) && record.IsCorruption(copyErr):
+		err = copyErr
+	case err != nil || copyErr != nil || copied.clusterID != c.clusterID:
+	case copied.runCount > c.runCount:
+		useCopy("it was rolled back, but has a newer copy")
+	case copied.runCount == c.runCount && copied.nonce == c.nonce && copied.hasFinishedRun():
+		// The run's last swap is pending or was undone. No later run has begun, so its generation is whole.
+		c = copied
 	}
 	if err != nil {
 		return nil, err
 	}
 	c.etag = etag
 	return c, nil
+}
+
+func isMissingOrDamaged(err error) bool {
+	return record.IsCorruption(err) || errors.Is(err, bucket.ErrNotFound)
+}
+
+// hasFinishedRun reports whether the last run has added a generation.
+func (c *catalog) hasFinishedRun() bool {
+	return len(c.generations) > 0 && c.generations[len(c.generations)-1].runNumber == c.runCount
 }
 
 // loadCatalogObject also returns the ETag of a damaged object.

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -79,4 +81,49 @@ func expectGenerations(t *testing.T, copied bucket.Store, result Result, newExpe
 	report, err := NewTransfer(copied, nil).Verify(t.Context(), nil)
 	requireSuccess(t, err)
 	requireSuccess(t, errors.Join(report.Problems...))
+}
+
+// versionedStore keeps every version of the catalog.
+type versionedStore struct {
+	bucket.Store
+	catalogs [][]byte
+}
+
+func (s *versionedStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+	if key == catalogKey {
+		s.catalogs = append(s.catalogs, bytes.Clone(data))
+	}
+	return s.Store.Put(ctx, key, data, expectedETag)
+}
+
+func TestRolledBackCatalogHidesNoGeneration(t *testing.T) {
+	const runCount = 3
+	// Each run stores the catalog twice.
+	for index := range 2 * runCount {
+		runWithFakeClock(t, func(t *testing.T) {
+			newCluster := func(index int) bucket.Store {
+				return newStoppedCluster(t, shardContent{uint64(index + 1), "table", "log"})
+			}
+			copied := &versionedStore{Store: memstore.New()}
+			for runIndex := range runCount {
+				addGeneration(t, newCluster(runIndex), copied)
+				time.Sleep(time.Hour)
+			}
+			replaceObject(t, copied, catalogKey, copied.catalogs[index])
+			restored := memstore.New()
+			_, err := NewTransfer(copied, restored).Restore(t.Context(), time.Time{})
+			requireSuccess(t, err)
+			expectRestored(t, newCluster(runCount-1), restored)
+			report, err := NewTransfer(copied, nil).Verify(t.Context(), nil)
+			// The last run's first version looks like an interruption.
+			if expectsProblem := index < 2*runCount-2; err != nil || len(report.Problems) > 0 != expectsProblem {
+				t.Errorf("with version %d of the catalog, Verify gives %+v, %v", index, report, err)
+			}
+			result, err := NewTransfer(newCluster(runCount), copied).Backup(t.Context(), 9)
+			if err != nil || len(result.GenerationTimes) != runCount+1 {
+				t.Fatalf("with version %d of the catalog, Backup gives %+v, %v", index, result, err)
+			}
+			expectGenerations(t, copied, result, newCluster)
+		})
+	}
 }
