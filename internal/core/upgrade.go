@@ -1,15 +1,21 @@
 package core
 
 import (
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
-// finalizeUpgrade succeeds once the map has the newest cluster version, and the client repeats it until
-// then. Only the controller can apply it, because a report of version 2 has no field to relay it.
+// finalizeUpgrade succeeds once the map and a copy of it have the newest cluster version, and the client repeats it
+// until then. Only the controller can apply it, because a report of version 2 has no field to relay it.
 func (c *Core) finalizeUpgrade() *record.Error {
 	if c.current.ClusterVersion >= clusterversion.Newest {
+		if !c.guard.ConfirmClusterVersion() {
+			return record.Errorf(record.CodeOutcomeUnknown,
+				"the cluster map has the new cluster version, but its copy under %s is not stored yet",
+				clustermap.CopyKeyPrefix)
+		}
 		return nil
 	}
 	var older []string

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/task"
@@ -53,9 +54,13 @@ type Guard struct {
 	jobPutCount atomic.Int64
 	isStopping  atomic.Bool
 
-	check, copy   job
-	copiedVersion uint64
-	peers         peers
+	check, copy job
+	// copiedVersion and copiedClusterVersion are those of the last copy that this process has stored.
+	copiedVersion        uint64
+	copiedClusterVersion clusterversion.Version
+	// needsCopy makes a process that is not the controller store one.
+	needsCopy bool
+	peers     peers
 }
 
 // job is a task that runs once at a time.
@@ -87,6 +92,13 @@ func (g *Guard) GetMapFault() *record.Error { return g.mapFault.Load() }
 // RequestCheck makes even an idle node check the map.
 func (g *Guard) RequestCheck() { g.needsCheck.Store(true) }
 
+// ConfirmClusterVersion reports whether a copy has the cluster version of the current map, and otherwise requests
+// one. A rollback of the map cannot undo that version unnoticed from then on.
+func (g *Guard) ConfirmClusterVersion() bool {
+	g.needsCopy = g.copiedClusterVersion < g.current.Load().ClusterVersion
+	return !g.needsCopy
+}
+
 // Tick starts the jobs that are due.
 func (g *Guard) Tick() {
 	if g.isConfirmed.Swap(false) && g.check.err == nil {
@@ -96,7 +108,7 @@ func (g *Guard) Tick() {
 		g.startCheck()
 	}
 	current := g.current.Load().Map
-	if current.Controller != g.config.Self {
+	if current.Controller != g.config.Self && !g.needsCopy {
 		g.copy.err = nil
 	} else if current.Version > g.copiedVersion && g.isDue(&g.copy) && g.GetMapFault() == nil {
 		g.startCopy(current)
@@ -157,7 +169,7 @@ func (g *Guard) startCopy(current *clustermap.Map) {
 		return func() {
 			g.completeJob(&g.copy, err, 0)
 			if err == nil {
-				g.copiedVersion = current.Version
+				g.copiedVersion, g.copiedClusterVersion, g.needsCopy = current.Version, current.ClusterVersion, false
 			}
 		}
 	})

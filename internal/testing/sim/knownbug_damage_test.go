@@ -2,10 +2,10 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/storage/table"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
@@ -27,9 +27,7 @@ func TestMapRolledBackToNewestCopyIsNoticed(t *testing.T) {
 	s := startScenario(t, settings)
 	s.RunFor(FailoverDeadline)
 	copied := s.GetMap()
-	copies := s.matchRequests(Drop, func(request *BucketRequest) bool {
-		return request.Method == MethodPut && strings.HasPrefix(request.Key, clustermap.CopyKeyPrefix)
-	})
+	copies := s.matchRequests(Drop, isMapCopyPut)
 	s.FinalizeUpgrade()
 	s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion == clusterversion.Newest })
 	s.crashAllNodes()
@@ -46,6 +44,28 @@ func TestMapRolledBackToNewestCopyIsNoticed(t *testing.T) {
 		err = fmt.Errorf("the finalized cluster serves with the earlier version %d, and reports no damage", version)
 	}
 	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "serves with the earlier version", err)
+}
+
+func TestWriteOutlivesRollbackOfItsUncopiedEpoch(t *testing.T) {
+	t.Parallel()
+	s, _ := createStoppedCopies(t, clusterversion.Newest)
+	copyKeys := s.ListKeys(clustermap.CopyKeyPrefix)
+	newestCopy := s.GetObject(copyKeys[len(copyKeys)-1])
+	copies := s.matchRequests(Drop, isMapCopyPut)
+	s.restartFromBucket()
+	s.put("key", "value")
+	s.RunFor(logstream.FlushDeadline)
+	s.crashAllNodes()
+	copies.Remove()
+
+	s.SetObject(clustermap.Key, newestCopy)
+	var err error
+	s.checker.current, err = clustermap.Decode(newestCopy)
+	s.require(err == nil, "an intact copy, but got %v", err)
+	s.restartFromBucket()
+	s.Execute(s.newGet("key"))
+	err, s.violation = s.Err(), nil
+	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "without the committed entry", err)
 }
 
 func TestLostTableBesideOrphanOfMergeStopsNoWrite(t *testing.T) {

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 func TestNodeThatMissedFinalizationRejoins(t *testing.T) {
@@ -25,5 +29,31 @@ func TestNodeThatMissedFinalizationRejoins(t *testing.T) {
 	requirePut(t, c, "after", "value")
 	if !c.RequireReady() || isolated.IsEnded() || isolated.Core.GetClusterVersion() != clusterversion.Newest {
 		t.Fatalf("the resumed node has cluster version %d: %v", isolated.Core.GetClusterVersion(), c.Err())
+	}
+}
+
+func isMapCopyPut(request *BucketRequest) bool {
+	return request.Method == MethodPut && strings.HasPrefix(request.Key, clustermap.CopyKeyPrefix)
+}
+
+func TestConfirmedFinalizationIsInCopyOfMap(t *testing.T) {
+	t.Parallel()
+	settings := NewSettings(3)
+	settings.ClusterVersion = clusterversion.V3
+	s := startScenario(t, settings)
+	copies := s.matchRequests(Drop, isMapCopyPut)
+	s.FinalizeUpgrade()
+	s.RunFor(FailoverDeadline)
+	s.require(s.GetMap().ClusterVersion == clusterversion.Newest, "a finalized map")
+	finalize := func(p *Process) *Call {
+		return s.Wait(s.SendAdmin(p, status.Request{Action: status.ActionFinalizeUpgrade}))
+	}
+	for _, p := range s.processes {
+		s.requireCode(finalize(p), record.CodeOutcomeUnknown)
+	}
+	copies.Remove()
+	for _, p := range s.processes {
+		s.require(s.pollUntil(time.Minute, func() bool { return finalize(p).IsOK() }), "%v to confirm", p)
+		s.require(s.GetObject(clustermap.GetCopyKey(s.GetMap())) != nil, "a copy of the finalized map")
 	}
 }
