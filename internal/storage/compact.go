@@ -76,7 +76,7 @@ func (s *Shard) maybeCompact(now time.Duration) {
 	}
 	if now < state.mergeAt {
 		// The delay favours the clients, whose reads these heads take off the bucket.
-		if state.refresh.urgency == heads.Overdue {
+		if s.getRefreshUrgency() == heads.Overdue {
 			s.maybeRefreshHeads(now)
 		}
 		return

@@ -162,3 +162,20 @@ func TestRefreshWaitsForRemovalOfUnfinishedHeads(t *testing.T) {
 		t.Errorf("HeadsIndex is %d, and the report is %+v", m.HeadsIndex, report)
 	}
 }
+
+func TestSmallDiskGetsFirstHeadsWithoutTakeoverDelay(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{TableBytes: 1 << 20})
+	for account := range 100 {
+		f.fill(fmt.Sprint("account-", account), 0, 50)
+	}
+	f.checkpoint()
+	f.config.Cache = newCache(t, cache.Config{
+		DiskLimitBytes: f.loadManifest().ComputeTotals().SizeBytes / 10, FileSystem: new(cachetest.FileSystem),
+	})
+	f.takeOver()
+	f.markDurable()
+	f.advance(3 * time.Second)
+	if len(f.loadManifest().Heads) == 0 {
+		t.Error("the shard has no heads 3 s after the takeover")
+	}
+}

@@ -132,9 +132,19 @@ func (s *Shard) maybeRemoveHeads() {
 	s.startCompaction(j, func(error) { state.isRemoving = false })
 }
 
+// getRefreshUrgency makes the first heads overdue on a disk that needs them. Until they exist, most reads take up to
+// two GETs for each run.
+func (s *Shard) getRefreshUrgency() heads.Urgency {
+	urgency := s.compactions.refresh.urgency
+	if urgency >= heads.Due && s.manifest.HeadsIndex == 0 && s.engine.headsPolicy.areNeeded {
+		return heads.Overdue
+	}
+	return urgency
+}
+
 func (s *Shard) isRefreshDue(now time.Duration) bool {
 	state, c := &s.compactions.refresh, s.engine.config.Cache
-	switch state.urgency {
+	switch s.getRefreshUrgency() {
 	case heads.NotDue:
 		return false
 	case heads.DueWhenQuiet:
