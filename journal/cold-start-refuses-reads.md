@@ -1,13 +1,27 @@
 # Reads of old records are refused after a cold start
 
-Bug `cold-start-refuses-reads`, a regression from `423436e`; see also [small-disks.md](small-disks.md). **It is open.**
+Bug `cold-start-refuses-reads`, a regression from `423436e`; see also [small-disks.md](small-disks.md). **One of its two causes is open.**
 
-**Symptom.** After a cold start with data far beyond the caches, under a GET limit, 7 to 13% of the calls on old records failed with "too many reads wait for the bucket", in two runs.
-`423436e` failed none, with about 60% of the GETs. We did not repeat those runs.
+**Symptom.** After a cold start with data far beyond the caches, under a GET limit, 7 to 13% of the calls on old records failed with "too many reads wait for the bucket". `423436e` failed none.
+This repeats it, with caches for a tenth of the data:
 
-**Likely cause.** Tables of version 3 store keys apart from values. While neither is cached, a read takes three GETs where version 2 took two, so the same load exceeds the bucket's limit.
-That holds once the table's root is cached. With no cache at all, version 3 took three GETs and version 2 four, against our guess.
+`qshard-check benchmark --nodes 3 --racks 3 --shards 48 --accounts-per-node 3000 --memory-limit 256MiB --disk third --cache-limit 16MiB --uniform --writes-per-node 40 --warm-up 30s history-gets`
 
-**Why it is not fixed.** One GET for both would take all bytes between them, which can be most of a table. A longer queue adds no GETs, and would turn refusals into timeouts. We tried neither.
+| The cold start | Failed reads of about 7,400 | GETs for 100 reads |
+|---|---|---|
+| `423436e`, with `--format 2` | 0 | 44 |
+| Before | 943, 929 | 193, 187 |
+| **Heads at once** | 413, 475, 413 | 165, 185, 174 |
 
-**Test.** `TestColdReadTakesNoMoreGetsThanInVersion2` is expected to fail. It shows the extra GET, not the refusals.
+**First cause, fixed.** `423436e` always had heads. Now a node writes them once it finds its disk too small, but a new owner waited 30 s with that, as with any merge. The first heads of such a disk are now overdue.
+That costs one pass over the shard's tables during the takeover instead of after it.
+
+**Second cause, open.** Tables of version 3 store keys apart from values. If the disk lacks both, a miss takes two GETs for each run instead of one: 182 for 100 old records, against 95.
+The bucket's rate then allows half as many such reads. A disk for a third of the tables has the keys, and the same data took 8 GETs for 100 reads of the ordinary mix, against 13 in `423436e`.
+
+**Failed attempt.** One GET for both, with up to 4 MiB between them, which is any table of these nodes. With `--writes-per-node 80 --warm-up 15s` it halved the GETs, but read 90 to 121 MB/s instead of 8 to 22.
+The reads' memory then refused them: 141 failed, and 63 in the next phase, against 812 and 231. Tables of larger nodes have up to 64 MiB.
+
+**Not tried.** Writing tables of version 2 on a node whose disk cannot hold the keys. It would rewrite all data whenever a failover changes that, and would not help a start on smaller disks.
+
+**Tests.** `TestSmallDiskGetsFirstHeadsWithoutTakeoverDelay` passes. `TestColdReadTakesNoMoreGetsThanInVersion2` is expected to fail.

@@ -23,6 +23,10 @@ const (
 	maxBusyGarbage  = 0.4
 )
 
+// A merge of up to maxBriefMergeBytes takes about as long as the smallest checkpoint. Behind a queue of those, it would
+// leave every shard with many runs, whose descriptions can fill a small node's memory.
+const maxBriefMergeBytes = 128 << 10
+
 // compactionState tracks the jobs that rewrite a shard's tables. Merges of disjoint runs may run
 // together, so that a long one does not hold up the newest runs. Each job merges one key range, and
 // an erasure runs alone between two of them.
@@ -49,6 +53,7 @@ type compactionState struct {
 	quietEstimate estimateInput
 
 	refresh refreshState
+	history historyMergeState
 }
 
 type estimateInput struct {
@@ -60,6 +65,7 @@ func (s *Shard) noteTablesChanged() {
 	state := &s.compactions
 	s.observeRewrittenIndex()
 	state.needsReview, state.maxRequestTimeMs = true, 0
+	state.history.sizeBytes = s.manifest.History.EstimateMemoryBytes()
 	state.refresh.estimatedBytes = heads.EstimateBytes(s.manifest)
 	state.refresh.urgency = heads.GetUrgency(s.manifest, int64(s.engine.config.TableBytes))
 	state.estimated.SizeBytes = min(state.estimated.SizeBytes, s.totals.SizeBytes)
@@ -71,7 +77,12 @@ func (s *Shard) noteTablesChanged() {
 
 func (s *Shard) maybeCompact(now time.Duration) {
 	state := &s.compactions
-	if s.maybeErase(now) || now < state.retryAt || s.engine.compactionCount >= maxCompactionCount {
+	if s.maybeErase(now) || now < state.retryAt {
+		return
+	}
+	// The history's merge has a limit of its own. It comes last, because a merge of all runs starts only alone.
+	defer s.maybeMergeHistory()
+	if s.engine.compactionCount >= maxCompactionCount {
 		return
 	}
 	if now < state.mergeAt {
@@ -174,7 +185,9 @@ func (s *Shard) startMerge(merge manifest.Merge) {
 	for _, run := range runs {
 		state.busyRuns = append(state.busyRuns, run[0].ID)
 	}
-	j := s.newJob(pipeline.Pipeline{ShouldCommit: s.newRangeLimit()})
+	j := s.newJob(pipeline.Pipeline{
+		ShouldCommit: s.newRangeLimit(), PassesCheckpoints: slices.Concat(runs...).SizeBytes() <= maxBriefMergeBytes,
+	})
 	j.Plan = func(source *reader.Source) ([]*compaction.Step, error) {
 		return compaction.PlanMerge(source, runs, rules, int64(e.config.TableBytes))
 	}
@@ -217,7 +230,13 @@ func (s *Shard) startCompaction(j *job, finish func(error)) {
 	// An earlier owner's late commit can hold tables that the plan has not seen.
 	adoptedCount := s.commits.adoptedCount
 	j.isSuperseded = func() bool { return s.commits.adoptedCount != adoptedCount }
-	j.release = func() { e.compactionCount-- }
+	release := j.release
+	j.release = func() {
+		e.compactionCount--
+		if release != nil {
+			release()
+		}
+	}
 	j.finish = func(err error) {
 		state.runningCount--
 		state.needsReview = true

@@ -2,8 +2,8 @@
 //
 // A shard's state is its manifest's tables, overlaid with memtables that index the log entries
 // after them. Three kinds of job change the tables, each by writing new ones and then swapping the
-// manifest: a checkpoint writes frozen memtables as a run, a compaction merges adjacent runs, and
-// an erasure rewrites the tables that hold a deleted account. Package pipeline writes the tables, and
+// manifest: a checkpoint writes frozen memtables as a run, a compaction merges adjacent runs or intervals,
+// and an erasure rewrites the tables that hold a deleted account. Package pipeline writes the tables, and
 // package integrity checks what is stored.
 //
 // Only this package changes a shard. The packages that serve requests see it through reads.Store:
@@ -27,6 +27,8 @@
 //     before and after the heads are merged apart.
 //   - Merge of all runs: at an estimated 40% of garbage, or 12% once the shard is idle.
 //   - Merge of the runs of an earlier format than the cluster version allows: once.
+//   - Merge of the history's small intervals: while the histories in the node's manifests take over an
+//     eighth of Config.MemtableLimitBytes.
 //   - Erasure: the tables with a deleted account are rewritten without it: a quarter of
 //     --erasure-delay after the deletion; at once when idle or after a takeover.
 //   - History expires: with the first commit after --history-retention, and at most a sixteenth of
@@ -66,10 +68,10 @@
 //   - An account at a past time: its current rows, and the versions that merges keep for the
 //     retention. Cost: about that of an export.
 //
-// History adds no PUT to a checkpoint or merge, except for an account that spans tables or has over 4
-// MiB of replaced versions in one. It adds one compressed copy of the retention's writes to the
-// bucket. Erasing an account reads the metadata of every retained table, and rewrites each that has
-// one of its writes.
+// Unless its intervals are merged, history adds no PUT to a checkpoint or merge, except for an account
+// that spans tables or has over 4 MiB of replaced versions in one. It adds one compressed copy of the
+// retention's writes to the bucket. Erasing an account reads the metadata of every retained table, and
+// rewrites each that has one of its writes.
 //
 // # Heads
 //

@@ -77,6 +77,8 @@ type Engine struct {
 	changelog   *changelog.Node
 	warming     warmingState
 	headsPolicy headsPolicy
+	// historyBytes is the memory of the manifests' histories, and historyInputBytes the size of those being merged.
+	historyBytes, historyInputBytes int64
 
 	checkpointCount, compactionCount int
 	listingCount, manifestLoadCount  int
@@ -147,6 +149,7 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.updateHeadsPolicy(now)
 	e.corruptBytes = min(e.countCorruptBytes(), e.config.MemtableLimitBytes/4)
 	e.deletionBytes = e.countDeletionBytes()
+	e.historyBytes = e.countHistoryBytes()
 	e.reclaimMemory(now)
 	// A shard's onCheckpoint may open or close shards.
 	for count := min(len(e.shards), sweepShardCount); count > 0 && len(e.shards) > 0; count-- {

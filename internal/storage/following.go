@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -184,7 +183,9 @@ func (e *Engine) loadFollowedManifest(f *followedShard) {
 		m, err := manifest.Load(ctx, e.client.WithMaxAttempts(maxAttemptCount), id)
 		awaitsChange := err != nil || m.ComputeTotals().HasUnerasedDeletion
 		if !awaitsChange {
-			m, err = dropHistory(m)
+			// The history grows with each retained checkpoint. Current reads and the cache use it only to see an
+			// unerased deletion.
+			m.History.Expire(math.MaxInt64)
 		}
 		return func() {
 			e.warming.loadCount--
@@ -197,18 +198,6 @@ func (e *Engine) loadFollowedManifest(f *followedShard) {
 			}
 		}
 	})
-}
-
-// dropHistory returns what current reads and the cache need of m. The history grows with each retained checkpoint,
-// and they use it only to see an unerased deletion.
-func dropHistory(m *manifest.Manifest) (*manifest.Manifest, error) {
-	if len(m.History.Intervals) == 0 {
-		return m, nil
-	}
-	current := *m
-	current.History.Expire(math.MaxInt64)
-	// The keys of m alias the whole stored object.
-	return manifest.Decode(m.Shard, bucket.Object{Data: current.Encode(), ETag: m.ETag})
 }
 
 func (e *Engine) adoptFollowedManifest(f *followedShard, m *manifest.Manifest) {

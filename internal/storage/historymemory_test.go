@@ -5,17 +5,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
 )
 
 const historyMemoryLimitBytes = 1 << 20
 
 // newLongHistoryFixture returns an idle shard that retains 600 checkpoints of accounts with the longest names.
-func newLongHistoryFixture(t *testing.T) *fixture {
-	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: historyMemoryLimitBytes, HistoryRetention: 72 * time.Hour})
+func newLongHistoryFixture(t *testing.T, memtableLimitBytes int64) *fixture {
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: memtableLimitBytes, HistoryRetention: 72 * time.Hour})
 	for index := range 600 {
 		f.write(fmt.Sprintf("%02048d", index%7), newPut("1", nil))
 		f.checkpoint()
@@ -38,7 +39,7 @@ func (f *fixture) checkHistoryMemory(load func(*node)) error {
 }
 
 func TestSuccessorKeepsNoHistoryInMemory(t *testing.T) {
-	f := newLongHistoryFixture(t)
+	f := newLongHistoryFixture(t, 1<<30)
 	err := f.checkHistoryMemory(func(n *node) {
 		n.engine.FollowShards([]storage.FollowedShard{{Role: cache.RoleSuccessor}})
 	})
@@ -48,7 +49,63 @@ func TestSuccessorKeepsNoHistoryInMemory(t *testing.T) {
 }
 
 func TestOwnerHasBoundedHistoryInMemory(t *testing.T) {
-	f := newLongHistoryFixture(t)
+	f := newLongHistoryFixture(t, historyMemoryLimitBytes)
 	err := f.checkHistoryMemory(func(n *node) { f.open(n, f.checkpoints[len(f.checkpoints)-1]) })
-	knownbug.ExpectFailure(t, "history-manifests-exceed-memory", "the manifest takes", err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSmallOwnerMergesInheritedHistory(t *testing.T) {
+	f := newLongHistoryFixture(t, 1<<30)
+	if count := len(f.loadManifest().History.Intervals); count != 600 {
+		t.Fatalf("a large node has left %d intervals, expected all 600", count)
+	}
+	f.config.MemtableLimitBytes = historyMemoryLimitBytes
+	err := f.checkHistoryMemory(func(n *node) {
+		f.open(n, f.checkpoints[len(f.checkpoints)-1])
+		f.markDurable()
+		f.advance(5 * time.Minute)
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// Each takeover leaves a checkpoint without a write, and so a gap between two intervals.
+func TestMergedHistoryHasEveryWriteAndTime(t *testing.T) {
+	const limitBytes, writeCount = 64 << 10, 60
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: limitBytes, HistoryRetention: 1000 * time.Hour})
+	var writes []record.Entry
+	for index := range writeCount {
+		// The values compress to almost nothing, and only eight fit in a merged interval.
+		f.write("alice", newPut("1", fmt.Appendf(nil, "%0900d", index)))
+		writes = append(writes, f.log[len(f.log)-1])
+		f.checkpoint()
+		f.takeOver()
+		f.checkpoint()
+	}
+	f.advance(5 * time.Minute)
+	if count := len(f.loadManifest().History.Intervals); count < writeCount/8 || count > writeCount/3 {
+		t.Errorf("the history has %d intervals, expected %d to %d", count, writeCount/8, writeCount/3)
+	}
+	query := changelog.Query{MaxCount: 1, MaxBytes: 1 << 20}
+	for index, write := range writes {
+		var page changelog.Page
+		f.waitUntil("a change is read", func() bool {
+			page, _ = f.shard.ReadChanges(query)
+			query.AfterIndex = max(query.AfterIndex, page.EndIndex)
+			return len(page.Entries) > 0
+		})
+		if actual, expected := describeChange(page.Entries[0]), describeChange(write); actual != expected {
+			t.Fatalf("change %d is %.100s, expected %.100s", index, actual, expected)
+		}
+		rows, failure := f.readPast(record.Query{
+			Kind: record.QueryExport, Account: []byte("alice"), Limit: 10, AtUs: write.TimeUs(),
+		})
+		if failure != nil || len(rows) != 1 || rows[0].Revision != write.Position() {
+			t.Fatalf("the export as of write %d gave %d rows and the failure %v, expected that write",
+				index, len(rows), failure)
+		}
+	}
 }

@@ -25,6 +25,8 @@ type job struct {
 	finish func(err error)
 	// release, unless nil, returns the job's share of the node's limits on running jobs. See releaseLimits.
 	release func()
+	// isHistoryOnly keeps the output out of the cache, which holds an unclaimed table for minutes.
+	isHistoryOnly bool
 
 	// mayBeCommitted is true if the job was in a swap that is not known to have failed.
 	mayBeCommitted bool
@@ -73,7 +75,13 @@ func (j *job) BeginUpload(id table.ID) {
 	j.shard.commits.uncommitted = append(j.shard.commits.uncommitted, uncommittedTable{id, j})
 }
 
-func (j *job) CacheTable(added cache.NewTable, release func()) { j.shard.cacheTable(added, release) }
+func (j *job) CacheTable(added cache.NewTable, release func()) {
+	if j.isHistoryOnly {
+		release()
+	} else {
+		j.shard.cacheTable(added, release)
+	}
+}
 
 func (j *job) EndPipeline() {
 	if j.HasFailed() {

@@ -12,8 +12,8 @@ const (
 	// maxClockError is how far the node's clock may differ from the cluster's and still give commit times.
 	maxClockError = time.Second
 	// expiryDelayDivisor of HistoryRetention passes before expired history gets a commit of its own.
-	// A shard that is written drops it with any commit.
-	expiryDelayDivisor = 16
+	// A shard that is written drops it with any commit. A merge of intervals can add as much again.
+	expiryDelayDivisor = 32
 )
 
 // getTimeUs returns the Unix time in microseconds. The node's own clock is the more precise, and the

@@ -47,10 +47,8 @@ type loadedInterval struct {
 	isConsumed, isExpedited bool
 }
 
-// matches also compares the tables, which an erasure replaces.
 func (l *loadedInterval) matches(interval *manifest.Interval) bool {
-	return l.interval.EndIndex == interval.EndIndex &&
-		slices.EqualFunc(l.interval.Runs, interval.Runs, manifest.Run.Equal)
+	return l.interval.Equal(*interval)
 }
 
 // requestInterval queues the load of interval, unless the node has done so already.

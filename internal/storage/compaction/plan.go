@@ -145,6 +145,19 @@ func PlanCheckpoint(memtables []*memtable.Memtable, rules Rules, tableBytes int6
 	return p.createSteps(source, row.Everything)
 }
 
+// PlanHistoryMerge returns the step that writes what one checkpoint of the entries of merge would have written,
+// but for the requests.
+func PlanHistoryMerge(merge history.Merge) *Step {
+	source := &input{rules: Rules{KeepsVersions: true}}
+	for _, interval := range merge.Inputs {
+		source.runs = append(source.runs, interval.Runs...)
+	}
+	return &Step{
+		InputBytes: slices.Concat(source.runs...).SizeBytes(), input: source, timeline: merge.Timeline.Encode(),
+		bounds: row.Range{Start: row.Key{Account: []byte{0}}, End: row.Everything.End},
+	}
+}
+
 // MergeRange selects the next part of a merge: the keys from Start on, with about SizeBytes of input.
 type MergeRange struct {
 	Start     row.Key

@@ -102,6 +102,8 @@ type Step struct {
 	spans  []reader.StoredSpan
 	// erased is the table of Replaces.
 	erased *table.Info
+	// timeline precedes the rows within bounds, in the first table.
+	timeline []row.Row
 }
 
 // ListInputTables returns the tables that the steps of one plan rewrite, together with the earlier ranges of a merge.
@@ -181,6 +183,10 @@ func (s *Step) Merge(output Output) (hasMore bool, err error) {
 	rules, rows := &s.input.rules, s.mergeInputs()
 	defer s.releaseSpans()
 	writer := accountWriter{main: accountOutput{Output: output}, overflow: accountOutput{Output: s.Overflow}}
+	for index := range s.timeline {
+		output.Add(&s.timeline[index])
+	}
+	s.timeline = nil
 	// minIndex is the lowest log index that is visible in the current account.
 	minIndex := rules.CoveredIndex + 1
 	for {

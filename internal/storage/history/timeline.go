@@ -24,16 +24,22 @@ var timelinePrefix = make([]byte, 8)
 var timelineRange = row.Range{End: row.Key{Name: append(bytes.Clone(timelinePrefix[:7]), 1)}}
 
 // EncodeTimeline returns the timeline rows of entries. One without a commit time gets that of its predecessor.
-func EncodeTimeline(entries []record.Entry) (rows []row.Row) {
+func EncodeTimeline(entries []record.Entry) []row.Row {
+	return encodeRows(len(entries), func(index int) (record.Position, int64) {
+		return entries[index].Position(), entries[index].TimeUs()
+	})
+}
+
+func encodeRows(entryCount int, getEntry func(index int) (_ record.Position, timeUs int64)) (rows []row.Row) {
 	var timeUs, encodedUs int64
-	for index, entry := range entries {
-		position := entry.Position()
+	for index := range entryCount {
+		position, entryTimeUs := getEntry(index)
 		if index%maxTimelineRowEntryCount == 0 || position.Epoch != rows[len(rows)-1].Revision.Epoch {
 			name := binary.BigEndian.AppendUint64(bytes.Clone(timelinePrefix), position.Index)
 			rows, encodedUs = append(rows, row.Row{Key: row.Key{Name: name}}), 0
 		}
 		last := &rows[len(rows)-1]
-		timeUs = max(timeUs, entry.TimeUs())
+		timeUs = max(timeUs, entryTimeUs)
 		last.Value = codec.AppendUvarint(last.Value, uint64(timeUs-encodedUs))
 		last.Revision = position
 		encodedUs = timeUs
@@ -61,6 +67,31 @@ func (t *Timeline) addRow(next *row.Row) error {
 	}
 	t.firstIndex = firstIndex
 	return d.Finish()
+}
+
+// extend appends the entries of next that follow those of t. Any between the two are not writes, and repeat the epoch
+// and the time of their predecessor.
+func (t *Timeline) extend(next *Timeline) {
+	if len(t.timesUs) == 0 {
+		t.firstIndex = next.firstIndex
+	}
+	for index := t.getEndIndex(); index < next.getEndIndex(); index++ {
+		source, offset := next, index-next.firstIndex
+		if index < next.firstIndex {
+			source, offset = t, index-1-t.firstIndex
+		}
+		t.epochs, t.timesUs = append(t.epochs, source.epochs[offset]), append(t.timesUs, source.timesUs[offset])
+	}
+}
+
+// getEndIndex returns the log index after the last entry.
+func (t *Timeline) getEndIndex() uint64 { return t.firstIndex + uint64(len(t.timesUs)) }
+
+// Encode returns the timeline rows.
+func (t *Timeline) Encode() []row.Row {
+	return encodeRows(len(t.timesUs), func(index int) (record.Position, int64) {
+		return record.Position{Epoch: t.epochs[index], Index: t.firstIndex + uint64(index)}, t.timesUs[index]
+	})
 }
 
 // FindIndex returns the last log index whose commit time is at most timeUs.

@@ -30,7 +30,7 @@
 //   - A merge is an unfinished one, of the runs from start up to end. Its two runs cover the keys
 //     before next_key. A rewrite is the same for unfinished heads, and absent without any.
 //   - The history has the runs of each checkpoint after start_index that had a write, the oldest
-//     first.
+//     first. Consecutive checkpoints may be merged into one interval.
 //
 // History adds two kinds of row to those of a table. The numbers in their names are big-endian.
 //

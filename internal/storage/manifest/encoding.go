@@ -48,7 +48,7 @@ func (m *Manifest) Encode() []byte {
 }
 
 // Decode parses a shard's manifest. The zero Object gives the manifest of an empty shard. Any
-// error is a *record.Error with CodeDataCorrupt.
+// error is a *record.Error with CodeDataCorrupt. The result shares no memory with object.Data.
 func Decode(shard record.ShardID, object bucket.Object) (*Manifest, error) {
 	if object.ETag == "" && len(object.Data) == 0 {
 		return &Manifest{Shard: shard}, nil
@@ -86,6 +86,8 @@ func Decode(shard record.ShardID, object bucket.Object) (*Manifest, error) {
 	return m, nil
 }
 
+func copyKey(d *codec.Decoder) row.Key { return new(row.ReadKey(d)).Clone() }
+
 func (m *Manifest) readMerges(d *codec.Decoder, version uint8) {
 	var previousEnd uint64
 	for count := d.ReadCount(); count > 0 && !d.Failed(); count-- {
@@ -94,7 +96,7 @@ func (m *Manifest) readMerges(d *codec.Decoder, version uint8) {
 			d.Fail()
 		}
 		m.Merges = append(m.Merges, Merge{
-			int(start), int(end), row.ReadKey(d), Output{readRun(d, m.Shard, version), readRun(d, m.Shard, version)},
+			int(start), int(end), copyKey(d), Output{readRun(d, m.Shard, version), readRun(d, m.Shard, version)},
 		})
 		previousEnd = end
 	}
@@ -105,7 +107,7 @@ func (m *Manifest) readNextHeads(d *codec.Decoder, version uint8) {
 	if d.Len() == 0 {
 		return
 	}
-	m.NextHeads = NextHeads{d.ReadUint64(), row.ReadKey(d), readRun(d, m.Shard, version)}
+	m.NextHeads = NextHeads{d.ReadUint64(), copyKey(d), readRun(d, m.Shard, version)}
 	if m.NextHeads.Index < max(m.HeadsIndex, 1) {
 		d.Fail()
 	}

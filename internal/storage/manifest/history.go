@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -18,7 +19,7 @@ type History struct {
 	Intervals []Interval
 }
 
-// Interval is the log entries of one checkpoint.
+// Interval is the log entries of one checkpoint, or of consecutive ones that were merged.
 type Interval struct {
 	// EndIndex is that of the last write, so that no cursor after it expires with the interval. Older releases
 	// store that of the checkpoint.
@@ -28,6 +29,11 @@ type Interval struct {
 	// Runs are as the checkpoint wrote them, but for erased accounts. They hold every version and every
 	// commit time, and share their tables with Manifest.Runs until those are merged.
 	Runs []Run
+}
+
+// Equal also compares the tables, which an erasure replaces.
+func (i Interval) Equal(other Interval) bool {
+	return i.EndIndex == other.EndIndex && slices.EqualFunc(i.Runs, other.Runs, Run.Equal)
 }
 
 // FindIndex returns the number of the first interval that ends after logIndex.
@@ -50,6 +56,19 @@ func (h *History) ListTables() (tables []*table.Info) {
 	return tables
 }
 
+// EstimateMemoryBytes returns the size of the decoded intervals.
+func (h *History) EstimateMemoryBytes() (sizeBytes int64) {
+	// tableOverheadBytes covers a table.Info, its run and its interval.
+	const tableOverheadBytes = 400
+	for _, info := range h.ListTables() {
+		sizeBytes += tableOverheadBytes
+		for _, key := range [...]*row.Key{&info.First, &info.Last} {
+			sizeBytes += int64(len(key.Account) + len(key.Collection) + len(key.Name))
+		}
+	}
+	return sizeBytes
+}
+
 // The methods below change a copy of a History, and no slice that it shares with the original.
 
 // Append adds the next interval.
@@ -61,6 +80,19 @@ func (h *History) Expire(timeUs int64) {
 		last := &h.Intervals[count-1]
 		*h = History{last.EndIndex, max(h.StartTimeUs, last.EndTimeUs), slices.Clone(h.Intervals[count:])}
 	}
+}
+
+// MergeIntervals replaces the consecutive inputs with one interval of runs, unless any has expired or changed.
+func (h *History) MergeIntervals(inputs []Interval, runs []Run) (isMerged bool) {
+	start := h.FindIndex(inputs[0].EndIndex - 1)
+	end := min(start+len(inputs), len(h.Intervals))
+	if !slices.EqualFunc(h.Intervals[start:end], inputs, Interval.Equal) {
+		return false
+	}
+	merged := inputs[len(inputs)-1]
+	merged.Runs = runs
+	h.Intervals = slices.Concat(h.Intervals[:start], []Interval{merged}, h.Intervals[end:])
+	return true
 }
 
 // ReplaceTables applies replacements to all intervals.

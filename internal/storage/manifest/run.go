@@ -17,6 +17,8 @@ type Run []*table.Info
 func readRun(d *codec.Decoder, shard record.ShardID, version uint8) (run Run) {
 	for tableCount := d.ReadCount(); tableCount > 0 && !d.Failed(); tableCount-- {
 		info := table.ReadInfo(d, shard)
+		// One table that outlives the others must not keep the whole stored manifest in memory.
+		info.First, info.Last = info.First.Clone(), info.Last.Clone()
 		if version > 1 {
 			table.ReadInfoExtension(d, info, version)
 		}

@@ -65,6 +65,8 @@ type Pipeline struct {
 	Refills heads.Refills
 	// IsUrgent lets the steps pass those of other pipelines.
 	IsUrgent bool
+	// PassesCheckpoints gives the steps a processor before any checkpoint that waits for one.
+	PassesCheckpoints bool
 	// MaxStepCount, unless 0, replaces the default limit of the steps in flight.
 	MaxStepCount int
 	// Plan is task code.
@@ -159,7 +161,11 @@ func (p *Pipeline) run(work func(context.Context) error, next func()) {
 
 func (p *Pipeline) runOnProcessor(work func(context.Context) error, next func()) {
 	processors := &p.Resources.Processors
-	processors.Acquire(0, func() {
+	acquire := processors.Acquire
+	if p.PassesCheckpoints {
+		acquire = processors.AcquireUrgently
+	}
+	acquire(0, func() {
 		p.run(work, func() {
 			processors.Release(0)
 			next()
