@@ -47,9 +47,12 @@ func (c *Client) readChangesUntil(
 	return func(yield func(ChangePage, error) bool) {
 		state := catchUp{client: c, end: end, progressTime: time.Now()}
 		for page, err := range followPages(ctx, options, readPage) {
+			yieldTime := time.Now()
 			if !yield(page, err) || err != nil {
 				return
 			}
+			// The consumer's own time is no stall.
+			state.progressTime = state.progressTime.Add(time.Since(yieldTime))
 			pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
 			err = state.measureDistance(pageContext, &page)
 			cancel()

@@ -167,3 +167,54 @@ func TestFutureSinceIsRefusedWithoutHistoryRange(t *testing.T) {
 		expectError(t, err, client.ErrInvalidArgument)
 	})
 }
+
+func TestLoadingShardDelaysNoLaterChangeOfOtherNode(t *testing.T) {
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		writtenAt := time.Now().Add(10 * time.Second)
+		var requestCount atomic.Int64
+		cluster.Nodes[0].SetHandler(func(request *wiretest.Request) {
+			requestCount.Add(1)
+			parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
+			time.Sleep(min(parsed.Wait, time.Until(writtenAt)))
+			if time.Now().Before(writtenAt) {
+				replyWithSection(request, change.Section{End: parsed.Positions[0]})
+			} else {
+				serveChanges(request)
+			}
+		})
+		cluster.Nodes[1].SetHandler(serveLogAfterLoad(time.Hour))
+		page, err := c.readPage(1, time.Second)
+		expectError(t, err)
+		if delay := time.Since(writtenAt); len(page.Changes) != 1 || delay > time.Second || requestCount.Load() > 10 {
+			t.Errorf("the page has %d of 1 changes, %v after the write and after %d requests",
+				len(page.Changes), delay, requestCount.Load())
+		}
+	})
+}
+
+func TestConsumersOwnTimeIsNoStall(t *testing.T) {
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		const stallTimeout = 5 * time.Second
+		servingAt := time.Now().Add(3 * time.Second)
+		cluster.Nodes[0].SetHandler(serveLog)
+		cluster.Nodes[1].SetHandler(func(request *wiretest.Request) {
+			if time.Now().Before(servingAt) {
+				request.Refuse(record.CodeUnavailable)
+			} else {
+				serveLog(request)
+			}
+		})
+		changeCount := 0
+		for page, err := range c.client.CatchUpChanges(t.Context(),
+			client.ChangeOptions{Since: time.Unix(1, 0)}, stallTimeout) {
+			expectError(t, err)
+			changeCount += len(page.Changes)
+			if len(page.Changes) == 0 && page.StalledShardCount > 0 {
+				time.Sleep(2 * stallTimeout)
+			}
+		}
+		if changeCount != 2*scriptedLogLength {
+			t.Errorf("the consumer got %d changes, expected %d", changeCount, 2*scriptedLogLength)
+		}
+	})
+}

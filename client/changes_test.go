@@ -359,3 +359,21 @@ func TestCursorWithinPageKeepsItsLossReport(t *testing.T) {
 		}
 	})
 }
+
+func TestCanceledPollGivesNoInternalCode(t *testing.T) {
+	runWithConsumer(t, func(t *testing.T, cluster *wiretest.Cluster, c *consumer) {
+		cluster.Nodes[1].SetHandler(func(request *wiretest.Request) {
+			time.Sleep(30 * time.Millisecond)
+			replyWithSection(request, change.Section{
+				End: change.Position{Shard: 1}, State: change.Failed,
+				Failure: record.Errorf(record.CodeNotOwner, "scripted"),
+			})
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer time.AfterFunc(time.Second, cancel).Stop()
+		_, err := c.client.ReadChanges(ctx, client.ChangeOptions{
+			Since: time.Unix(1, 0), Partition: 1, PartitionCount: scriptedShardCount, Wait: time.Minute,
+		})
+		expectError(t, err, client.ErrUnavailable, context.Canceled)
+	})
+}

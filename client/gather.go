@@ -176,8 +176,9 @@ func (g *gathering) isPageDue() bool {
 }
 
 func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult) {
-	readyCount := 0
+	readyCount, isLoading := 0, false
 	for _, source := range g.sources {
+		isLoading = isLoading || source.state == change.Loading
 		if source.state == change.HasMore || source.state == change.Loading {
 			readyCount++
 		}
@@ -187,6 +188,10 @@ func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult
 		}
 	}
 	remainingWait := time.Until(g.waitEnd)
+	if isLoading {
+		// An empty page outlasts its wait for as long as the load takes, so the other owners must be polled meanwhile.
+		remainingWait = change.MaxWait
+	}
 	for _, source := range g.sources {
 		var wait time.Duration
 		switch {
@@ -285,6 +290,10 @@ func (g *gathering) recordFailure(err error) error {
 	}
 	if mismatch := g.client.replacement.Load(); mismatch != g.replacement {
 		return new(*mismatch)
+	}
+	if failure.Code == record.CodeNotOwner {
+		// A shard's failure is within a reply, so the dispatcher has not replaced this internal code.
+		failure = record.Errorf(record.CodeUnavailable, "%s", failure.Message)
 	}
 	if !g.isCorrupt() {
 		g.failure = failure

@@ -12,7 +12,7 @@ import { type Cursor, formatCursor, type Origin, type ShardPosition } from "./cu
 import type { Dispatcher } from "./dispatcher.js";
 import { convertToError, type Failure, isTransient, QshardError } from "./errors.js";
 import { FrameType } from "./frames.js";
-import { type Link, PING_DELAY_MS, SILENCE_TIMEOUT_MS } from "./link.js";
+import { type Link, SILENCE_TIMEOUT_MS } from "./link.js";
 import { MAX_PAGE_BYTES } from "./query.js";
 import { findInterruption, RETRY_DELAY_MS } from "./requests.js";
 import type { Change, ChangePage } from "./types.js";
@@ -177,14 +177,19 @@ export class Gathering {
       const isInRound = this.#sources.some((source) => source.isFetching && isReady(source));
       return isInRound ? [] : idle.filter(isBehind);
     }
-    const isWaiting = now < this.#waitEnd || !this.#hasReply;
+    const isWaiting = this.#getRemainingWaitMs() > 0 || !this.#hasReply;
     return idle.filter((source) => isWaiting || isBehind(source));
   }
 
+  /** An empty page outlasts its wait for as long as a load takes, so the other owners must be polled meanwhile. */
+  #getRemainingWaitMs(): number {
+    const isLoading = this.#sources.some(({ state }) => state === ShardState.loading);
+    return isLoading ? MAX_WAIT_MS : Math.min(this.#waitEnd - performance.now(), MAX_WAIT_MS);
+  }
+
   #fetchChanges(source: Source, signal: AbortSignal): Promise<ChangeReply | QshardError> {
-    const now = performance.now();
     const readyCount = this.#sources.filter(isBehind).length || 1;
-    const idleWaitMs = source.state === ShardState.caughtUp ? Math.min(this.#waitEnd - now, MAX_WAIT_MS) : 0;
+    const idleWaitMs = source.state === ShardState.caughtUp ? this.#getRemainingWaitMs() : 0;
     const waitMs = source.state === ShardState.loading ? LOAD_WAIT_MS : Math.max(idleWaitMs, 0);
     // A node serves the shards in order, so the first one varies.
     const first = Math.floor(Math.random() * source.positions.length);
@@ -284,7 +289,7 @@ function isBehind({ state }: Source): boolean {
 }
 
 function isSilent({ link }: Source): boolean {
-  return link?.isSuspect(performance.now(), PING_DELAY_MS) ?? false;
+  return link?.isSilent(performance.now()) ?? false;
 }
 
 function isReady(source: Source): boolean {

@@ -64,7 +64,7 @@ export class Rollback {
       }
       const applied = `${restored.count} records were restored and ${deleted.count} deleted`;
       throw new QshardError("outcome_unknown", `${applied} before the rollback failed: ${describeError(cause)}`, {
-        cause,
+        cause: cause instanceof QshardError ? (cause.cause ?? cause) : cause,
       });
     }
   }

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ShardState } from "../src/change-messages.js";
 import { Decoder, EMPTY, Encoder } from "../src/codec.js";
@@ -31,6 +31,14 @@ function encodeReply(...sections: { shard: number; state: number; hasItem?: bool
     }
   }
   return output.getBytes();
+}
+
+function encodeFullDifference(keyPrefix: string, hasMore: boolean): Buffer {
+  const page = new Encoder();
+  for (const index of listIndexes(1000)) {
+    page.addBytes("c").addBytes(`${keyPrefix}/${index}`).addRevision(REVISION).addBytes(Buffer.of(0, 1));
+  }
+  return page.addRevision(REVISION).addUint64(0n).addBoolean(hasMore).getBytes();
 }
 
 test("partitionCount defaults to that of the cursor", async (context) => {
@@ -128,12 +136,7 @@ test("a rollback fails after a loss between its writes", async (context) => {
       writeCount++;
       request.reply(SUCCESS);
     } else if (request.type === FrameType.query) {
-      const page = new Encoder();
-      for (const index of listIndexes(1000)) {
-        page.addBytes("c").addBytes(`${writeCount}/${index}`).addRevision(REVISION).addBytes(Buffer.of(0, 1));
-      }
-      page.addRevision(REVISION).addUint64(0n);
-      request.reply(page.addBoolean(writeCount === 0).getBytes());
+      request.reply(encodeFullDifference(`${writeCount}`, writeCount === 0));
     } else {
       const shard = new Decoder(request.body.subarray(-4)).readVarint();
       const lossEpoch = writeCount > 0 ? 2 : 0;
@@ -159,4 +162,72 @@ test("an export releases its snapshot after the last page", async (context) => {
   (await owner.receiveRequest()).reply(page.addRevision(REVISION).addUint64(7n).addBoolean(false).getBytes());
   assert.equal((await records).length, 1);
   assert.equal((await owner.receiveRequest()).body[0], QueryKind.release);
+});
+
+/** Gives shard 3 to the second node, and returns a page's promise with each node's first request. */
+async function startPageOnTwoNodes(context: TestContext) {
+  const { client, owner, other } = await startFixture(context);
+  owner.publishRoutes([owner, other], undefined, [1, 1, 1, 2]);
+  const page = client.readChanges({ cursor: createCursorText(), limit: 1000 });
+  return {
+    client,
+    owner,
+    other,
+    page,
+    requests: [await owner.receiveRequest(), await other.receiveRequest()] as const,
+  };
+}
+
+test("a shard that is loading delays no later change of another node", async (context) => {
+  const { owner, other, page, requests } = await startPageOnTwoNodes(context);
+  const loading = encodeReply({ shard: 3, state: ShardState.loading });
+  const clock = freezeClock(context);
+  let loadCount = 0;
+  other.onRequest = async (request) => {
+    await sleep(10);
+    clock.now += 100;
+    request.reply(++loadCount < 100 ? loading : encodeReply());
+  };
+  owner.onRequest = (request) => request.reply(encodeReply({ shard: 0, state: ShardState.caughtUp, hasItem: true }));
+  requests[0].reply(encodeReply());
+  requests[1].reply(loading);
+  assert.equal((await page).changes.length, 1);
+});
+
+test("a page with changes does not wait for a node that has not answered since a failure", async (context) => {
+  const { client, owner, other, page, requests } = await startPageOnTwoNodes(context);
+  const reply = encodeReply({ shard: 0, state: ShardState.caughtUp, hasItem: true });
+  other.isPaused = true;
+  other.closeConnections();
+  requests[0].reply(reply);
+  await page;
+  owner.onRequest = (request) => request.reply(reply);
+  // The failure is old, and no time passes in which the client could detect the silence again.
+  freezeClock(context).now += SILENCE_TIMEOUT_MS;
+  await sleep(200);
+  const next = await client.readChanges({ cursor: createCursorText() });
+  assert.deepEqual([next.changes.length, next.stalledShardCount], [1, 0]);
+});
+
+test("a rollback that is aborted after a write has the signal's reason as its cause", async (context) => {
+  const { client, owner } = await startFixture(context);
+  freezeClock(context);
+  const controller = new AbortController();
+  let writeCount = 0;
+  owner.onRequest = (request) => {
+    if (request.type === FrameType.changes) {
+      const shard = new Decoder(request.body.subarray(-4)).readVarint();
+      request.reply(encodeReply({ shard, state: ShardState.caughtUp }));
+    } else if (request.type === FrameType.query) {
+      request.reply(encodeFullDifference(`${writeCount}`, true));
+    } else if (++writeCount === 1) {
+      request.reply(SUCCESS);
+    } else {
+      controller.abort("the reason");
+    }
+  };
+  await assert.rejects(client.rollBackAccount("alice", { at: 1n, signal: controller.signal }), {
+    code: "outcome_unknown",
+    cause: "the reason",
+  });
 });

@@ -120,8 +120,8 @@ export class ScriptedNode {
     this.#broadcast(FrameType.credit, encodeNumber(limit));
   }
 
-  /** The first of the nodes owns all shards. */
-  publishRoutes(nodes: ScriptedNode[], mapVersion = this.#mapVersion + 1): void {
+  /** owners has each shard's index in nodes, plus 1. By default the first node owns all shards. */
+  publishRoutes(nodes: ScriptedNode[], mapVersion = this.#mapVersion + 1, owners = Array(SHARD_COUNT).fill(1)): void {
     this.#mapVersion = mapVersion;
     const output = new Encoder().addUint64(BigInt(this.#mapVersion));
     if (this.minorVersion > 0) {
@@ -134,7 +134,7 @@ export class ScriptedNode {
         .addBytes("id")
         .addBytes(address);
     }
-    this.#routes = output.addVarint(1).addVarint(SHARD_COUNT).addFixed(Buffer.alloc(SHARD_COUNT, 1)).getBytes();
+    this.#routes = output.addVarint(1).addVarint(SHARD_COUNT).addFixed(Buffer.from(owners)).getBytes();
     this.#broadcast(FrameType.mapVersion, encodeNumber(this.#mapVersion));
   }
 
