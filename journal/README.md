@@ -36,6 +36,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [bucket-copy-with-wrong-clocks](bucket-copy-with-wrong-clocks.md)
 - [bucket-fault-without-eviction](bucket-fault-without-eviction.md)
 - [busy-slow-owner-stays](busy-slow-owner-stays.md)
+- [canceled-poll-gives-not-owner](canceled-poll-gives-not-owner.md)
 - [catch-up-after-loss](catch-up-after-loss.md)
 - [change-consumer-slow-link](change-consumer-slow-link.md)
 - [change-polls-exceed-memory](change-polls-exceed-memory.md)
@@ -102,6 +103,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [late-table-outlives-erasure](late-table-outlives-erasure.md)
 - [light-account-not-retried](light-account-not-retried.md)
 - [list-restarts](list-restarts.md)
+- [loading-shard-blocks-follow](loading-shard-blocks-follow.md)
 - [longest-reads](longest-reads.md)
 - [longest-retention-rewrites-manifests](longest-retention-rewrites-manifests.md)
 - [loss-reports-break-status](loss-reports-break-status.md)
@@ -177,6 +179,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [slow-link-write-never-ends](slow-link-write-never-ends.md)
 - [slow-map-read-restores-erased-bytes](slow-map-read-restores-erased-bytes.md)
 - [slow-puts-three-restarts](slow-puts-three-restarts.md)
+- [slow-reader-fails-catch-up](slow-reader-fails-catch-up.md)
 - [slow-upload-blocks-writes](slow-upload-blocks-writes.md)
 - [small-node-failover-in-flood](small-node-failover-in-flood.md)
 - [snapshot-resume-fails](snapshot-resume-fails.md)
@@ -194,11 +197,13 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [superseded-restore-deletes](superseded-restore-deletes.md)
 - [trim-stops-at-lost-segment](trim-stops-at-lost-segment.md)
 - [truncated-frames-block-gateway](truncated-frames-block-gateway.md)
+- [ts-aborted-rollback-cause](ts-aborted-rollback-cause.md)
 - [ts-export-aliased-cursor](ts-export-aliased-cursor.md)
 - [ts-false-cursor-expired](ts-false-cursor-expired.md)
 - [ts-follow-outage](ts-follow-outage.md)
 - [ts-future-since-unchecked](ts-future-since-unchecked.md)
 - [ts-rollback-before-history](ts-rollback-before-history.md)
+- [ts-silent-node-delays-changes](ts-silent-node-delays-changes.md)
 - [ts-tls-node-name](ts-tls-node-name.md)
 - [ts-write-ignores-options](ts-write-ignores-options.md)
 - [two-stalled-frames-block-gateway](two-stalled-frames-block-gateway.md)
