@@ -204,7 +204,9 @@ paths:
         - $ref: "#/components/parameters/Account"
         - name: at
           in: query
-          description: Export the state at this time, within the history's retention. The default is now.
+          description: |
+            Export the state at this time, within the history's retention. The default is now.
+            An account that had no records then, or was deleted since, gives 404.
           schema: {type: string, format: date-time}
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/KnownRevisions"

@@ -48,7 +48,7 @@ func (c *Client) Export(ctx context.Context, account string) iter.Seq2[Record, e
 }
 
 // OpenSnapshot returns an account as it was at a time, or as it is now for the zero time. An account
-// that did not exist then, or was deleted since, gives ErrNotFound. A time outside the history
+// that had no records then, or was deleted since, gives ErrNotFound. A time outside the history
 // gives the errors of CheckPastTime.
 func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time) (*Snapshot, error) {
 	s := &Snapshot{

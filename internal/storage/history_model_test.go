@@ -206,6 +206,8 @@ func (r *modelRun) checkPastPage(query *record.Query, index int) bool {
 	switch actual, failure := r.readPastPage(query); {
 	case len(r.log) != entryCount:
 		// A write that was being evaluated has changed the expected result.
+	case failure == nil && query.Kind == record.QueryExport && len(past.records) == 0:
+		r.tb.Fatalf("the export at index %d found %s, which had no records", index, query.Account)
 	case failure == nil && !isDeleted:
 		// A page may end before its limit.
 		expected.HasMore = actual.HasMore

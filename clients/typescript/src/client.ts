@@ -180,7 +180,7 @@ export class Client {
     }
   }
 
-  /** Rejects with `not_found` for an account that did not exist at the time, or was deleted since. */
+  /** Rejects with `not_found` for an account that had no records at the time, or was deleted since. */
   openSnapshot(account: string, options: ExportOptions = {}): Promise<Snapshot> {
     return openSnapshot(this.#dispatcher, account, options);
   }

@@ -9,7 +9,10 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-var errDeletedSince = record.Errorf(record.CodeNotFound, "the account was deleted after that time")
+var (
+	errDeletedSince  = record.Errorf(record.CodeNotFound, "the account was deleted after that time")
+	errNoPastRecords = record.Errorf(record.CodeNotFound, "the account had no records then, or was deleted since")
+)
 
 // keyHistory is what the rows and versions of one key say about a past log index.
 type keyHistory struct {
@@ -236,20 +239,19 @@ func (w *pastWriter) readNextKey() (*keyHistory, error) {
 
 // writePastRecords gives the page a revision only if the account has not changed since the index. The rows
 // do not show an earlier one, because the last write before the index may have left none.
+//
+// An account that had no record at the index is not found, even if it existed. Once merges have dropped its
+// deleted records, a later write would make it look newly created, and so change the answer.
 func (w *pastWriter) writePastRecords(layers []layer) error {
-	hasExisted := false
 	err := w.openScanAfterCursor(layers)
 	if err == nil {
-		err = w.writeKeys(nil, func(h *keyHistory) bool {
-			hasExisted = hasExisted || !h.past.revision.IsZero()
-			return h.past.exists
-		})
+		err = w.writeKeys(nil, func(h *keyHistory) bool { return h.past.exists })
 	}
 	switch isWhole := !w.hasMore && len(w.Query.Collection) == 0; {
-	case err != nil || w.revision.Index <= w.scan.index:
-	case isWhole && !hasExisted:
-		return errAccountNotFound
-	default:
+	case err != nil:
+	case isWhole && w.rowCount == 0:
+		return errNoPastRecords
+	case w.revision.Index > w.scan.index:
 		w.revision = record.Position{}
 	}
 	return err

@@ -65,7 +65,7 @@ func (s *shardHistory) matchesReply(current accountVersion, query *record.Query,
 			isPageOf(&page, query, past.listDifferences(current))
 	}
 	nextPast := s.findPast(current, &record.Query{Account: query.Account, AtUs: math.MaxInt64, Snapshot: page.Snapshot})
-	return err == nil && past.exists && (page.Revision.IsZero() || page.Revision == past.position) &&
+	return err == nil && len(past.rows) > 0 && (page.Revision.IsZero() || page.Revision == past.position) &&
 		isPageOf(&page, query, past.rows) &&
 		(!page.HasMore || nextPast.position == past.position)
 }
