@@ -161,8 +161,11 @@ func formatFrame(t *testing.T, frame wiretest.Frame) string {
 	case wire.FrameReport:
 		return fmt.Sprintf("%d %s\n", frame.Type, frame.Payload)
 	case wire.FrameMap:
-		const zstdMagic, checksumBytes = "\x28\xb5\x2f\xfd", 4
-		start := bytes.Index(frame.Payload, []byte(zstdMagic))
+		// Like every release, this gives the envelope's whole payload to the decompressor, which ignores the
+		// skippable frame of version 2. TestLongRollingUpgradeIsReversibleAfterColdStart shows that with its binary.
+		const headerBytes, checksumBytes = 5, 4
+		start := max(bytes.Index(frame.Payload, []byte("QMAP")), bytes.Index(frame.Payload, []byte("QDLT"))) +
+			headerBytes
 		decompressor, err := zstd.NewReader(nil)
 		requireSuccess(t, err)
 		defer decompressor.Close()
