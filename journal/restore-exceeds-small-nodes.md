@@ -1,11 +1,17 @@
 # One restored log exceeds the smallest nodes
 
 An independent model tester of the operator's tools found `restore-exceeds-small-nodes`. A backup with 46 MB of one shard's log was restored on nodes of
-96 MiB, and the peak memory was 125 and 126 MiB. **It is still open.**
+96 MiB, and the peak memory was 125 and 126 MiB.
 
 **Cause.** A recovery holds its shard's whole log, and `hasRoom` admits alone one that exceeds the limit. Larger nodes let a log grow to about 48 MiB.
 
-**Not built,** for lack of time. Refusing the log would stop its shard for good. Either a recovery must checkpoint a durable prefix before it loads the
-rest, although it finds the chain from the end backward, or a restore must write tables in place of logs.
+**Fix.** A restore writes a log of several objects as tables, with one checkpoint for each object (`storage.Checkpointer`). An object has about 4 MiB. The tables' numbers follow from the
+new cluster's ID, so a resumed run writes the same objects, and a takeover replaces none.
 
-**Test.** `TestLongRestoredLogFitsSmallestNodes` is expected to fail.
+**Rejected.** Refusing the log would stop its shard for good. A recovery cannot checkpoint a prefix before it loads the rest, because it finds the chain from the end backward.
+
+**Cost.** `restore` encodes those tables, again if it is resumed. The backup's format is unchanged.
+
+**Limit.** A small node still loads a large one's whole log if it takes over from it, or starts on its bucket.
+
+**Tests.** `TestLongRestoredLogFitsSmallestNodes`, `TestLongLogIsRestoredAsTables` and `TestCheckpointsWithoutOwnerMatchModel`.

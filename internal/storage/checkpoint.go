@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/changelog"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
@@ -155,9 +156,23 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	if isPaced || s.IsWaitingForMerge() {
 		return
 	}
-	count, end, interval := 0, s.manifest.Checkpoint, manifest.Interval{}
-	for ; count < len(s.frozen) && !s.frozen[count].GetCheckpoint().Position.IsAfter(s.durable); count++ {
-		last, entries := s.frozen[count].GetCheckpoint(), s.frozen[count].Entries()
+	count := 0
+	for count < len(s.frozen) && !s.frozen[count].GetCheckpoint().Position.IsAfter(s.durable) {
+		count++
+	}
+	end, interval := advanceCheckpoint(s.manifest.Checkpoint, s.frozen[:count])
+	state.target, state.isScheduled, state.isRunning = end.Position, false, true
+	s.noteCheckpointed()
+	e.checkpointCount++
+	s.newCheckpointJob(count, end, interval).Start()
+}
+
+// advanceCheckpoint returns end after the entries of memtables, and an interval that ends with their last write.
+func advanceCheckpoint(
+	end record.Checkpoint, memtables []*memtable.Memtable,
+) (_ record.Checkpoint, interval manifest.Interval) {
+	for _, frozen := range memtables {
+		last, entries := frozen.GetCheckpoint(), frozen.Entries()
 		end = record.Checkpoint{
 			Position: last.Position, MaxRequestTimeMs: max(end.MaxRequestTimeMs, last.MaxRequestTimeMs),
 			TimeUs: max(end.TimeUs, findLastTimeUs(entries)),
@@ -166,10 +181,7 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 			interval = manifest.Interval{EndIndex: write.Position().Index, EndTimeUs: write.TimeUs()}
 		}
 	}
-	state.target, state.isScheduled, state.isRunning = end.Position, false, true
-	s.noteCheckpointed()
-	e.checkpointCount++
-	s.newCheckpointJob(count, end, interval).Start()
+	return end, interval
 }
 
 // findLastTimeUs returns the last commit time among entries, or 0.

@@ -26,8 +26,9 @@
 // restore first writes shards/restore (QRST: the source's cluster ID bytes, run varint, new ID u64, and
 // optionally the generation's digest bytes, is a takeover bool), which keeps nodes from starting and lets
 // it resume. It copies the tables, writes the manifests with the new ID, and makes the logs the cleanly
-// sealed stream of a dead placeholder member. It writes the map last, and then deletes the marker. The
-// cluster drops the placeholder after its first checkpoints.
+// sealed stream of a dead placeholder member. A log of several objects becomes tables instead, whose
+// numbers follow from the new ID. It writes the map last, and then deletes the marker. The cluster drops
+// the placeholder after its first checkpoints.
 //
 // # Takeovers
 //

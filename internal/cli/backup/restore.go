@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -186,14 +187,17 @@ func (r *restoreRun) buildCluster(ctx context.Context) error {
 
 func (r *restoreRun) restoreShard(ctx context.Context, shard record.ShardID, s *snapshot) error {
 	r.shards[shard] = restoredShard{checkpointEpoch: max(s.manifest.Checkpoint.Position.Epoch, 1), log: s.log}
-	if r.isTakeover && s.manifest.Sequence == 0 {
-		// An empty manifest replaces that of the other restore, or fails its late PUT.
+	if hasLongLog(s) {
+		r.shards[shard] = restoredShard{checkpointEpoch: s.getEnd().Epoch}
+	}
+	if (r.isTakeover || hasLongLog(s)) && s.manifest.Sequence == 0 {
+		// In a takeover, an empty manifest replaces that of the other restore, or fails its late PUT.
 		s.manifest.Epoch, s.manifest.Sequence = 1, 1
 	}
 	if s.manifest.Sequence > 0 {
-		err := r.restoreTables(ctx, s.manifest)
+		err := r.restoreTables(ctx, s)
 		for isConflict(err) {
-			err = r.restoreTables(ctx, s.manifest)
+			err = r.restoreTables(ctx, s)
 		}
 		if err != nil {
 			return err
@@ -203,8 +207,13 @@ func (r *restoreRun) restoreShard(ctx context.Context, shard record.ShardID, s *
 	return nil
 }
 
-// restoreTables stores the tables of m, and then m.
-func (r *restoreRun) restoreTables(ctx context.Context, m *manifest.Manifest) error {
+// hasLongLog reports whether the log of s becomes tables. A recovery holds a shard's whole log, and the smallest
+// node has room for one object of it.
+func hasLongLog(s *snapshot) bool { return len(s.log) > 1 }
+
+// restoreTables stores the tables of s, and then its manifest.
+func (r *restoreRun) restoreTables(ctx context.Context, s *snapshot) error {
+	m := s.manifest
 	listed, err := r.listUnfenced(ctx, getShardPrefix(m.Shard))
 	if err != nil {
 		return err
@@ -237,6 +246,11 @@ func (r *restoreRun) restoreTables(ctx context.Context, m *manifest.Manifest) er
 	if missingKey != "" {
 		return record.NewCorruptionError(missingKey, bucket.ErrNotFound)
 	}
+	if hasLongLog(s) {
+		if m, err = r.checkpointLog(ctx, s, listed, intact); err != nil {
+			return err
+		}
+	}
 	if !isStored {
 		_, err = r.storeObject(ctx, key, m.Encode(), listed[key].ETag)
 	}
@@ -245,6 +259,46 @@ func (r *restoreRun) restoreTables(ctx context.Context, m *manifest.Manifest) er
 		return !isTable || intact.has(listedKey)
 	})
 	return err
+}
+
+// checkpointLog stores the log of s as tables, adds them to intact, and returns the manifest that names them.
+func (r *restoreRun) checkpointLog(
+	ctx context.Context, s *snapshot, listed, intact listing,
+) (*manifest.Manifest, error) {
+	checkpointer := storage.Checkpointer{
+		Manifest: s.manifest, UntimedEndUs: r.generation.getStartTime().UnixMicro(),
+		// The founder is random, so no other restore and no table of the source has these numbers.
+		LastTableNumber: uint64(r.founder) >> 1,
+		StoreTable: func(info *table.Info, data []byte) (err error) {
+			key := info.ID.ObjectKey()
+			if listed[key].SizeBytes == info.SizeBytes() {
+				intact[key] = listed[key]
+				r.countReused(info.SizeBytes())
+			} else {
+				intact[key], err = r.storeObject(ctx, key, data, listed[key].ETag)
+			}
+			return err
+		},
+	}
+	for _, stored := range s.log {
+		// The entries' index and tables take about as much again.
+		if err := r.withBuffer(ctx, 2*maxLogObjectBytes, func() error {
+			fragment, err := loadLog(ctx, r.source, r.sourceClusterID, s.manifest.Shard, stored)
+			if err != nil {
+				return err
+			}
+			previous := checkpointer.Manifest.Checkpoint.Position
+			rest, isLinked := cutFragment(fragment, previous)
+			if !isLinked {
+				return record.NewCorruptionError(stored.getKey(s.manifest.Shard),
+					fmt.Errorf("it does not continue the log at revision %v", previous))
+			}
+			return checkpointer.AddEntries(rest.Entries)
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return checkpointer.Manifest, nil
 }
 
 // checkLeftoverTables verifies the tables of m that another restore has left. Its backup may hold a discarded

@@ -72,6 +72,27 @@ func (o *tableOutput) finish() {
 	}
 }
 
+// EncodeCheckpoint builds the tables of a checkpoint's steps without a node, and passes each to store.
+func EncodeCheckpoint(
+	steps []*compaction.Step, allocate func() TableOptions, store func(info *table.Info, object []byte) error,
+) (written manifest.Output, _ error) {
+	p := &Pipeline{IsCheckpoint: true}
+	for _, step := range steps {
+		main, overflow := tableOutput{TableOptions: allocate()}, tableOutput{TableOptions: allocate()}
+		_, err := p.buildTables(step, &main, &overflow)
+		for _, output := range []*tableOutput{&main, &overflow} {
+			if err == nil && output.info != nil {
+				err = store(output.info, output.object)
+			}
+		}
+		if err != nil {
+			return manifest.Output{}, err
+		}
+		written = manifest.Output{Main: main.appendTo(written.Main), Overflow: overflow.appendTo(written.Overflow)}
+	}
+	return written, nil
+}
+
 // storeTable uploads output, unless it has no rows, and then calls next.
 func (p *Pipeline) storeTable(output *tableOutput, next func()) {
 	if output.info == nil {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 	"github.com/wuhollow/qshard/internal/testing/longtest"
 	"github.com/wuhollow/qshard/internal/testing/testcluster"
 )
@@ -41,14 +40,15 @@ func TestLongRestoredLogFitsSmallestNodes(t *testing.T) {
 		_, err := c.Put(clustertest.NewContext(t), "alice", "posts", "1", []byte("text"))
 		return err
 	})
-	var excess error
+	for _, index := range []int{0, recordCount - 1} {
+		_, err := c.Get(clustertest.NewContext(t), "alice", "blobs", fmt.Sprint(index))
+		requireSuccess(t, err)
+	}
 	for _, node := range restored.Nodes {
 		peakBytes, err := testcluster.ReadPeakMemoryBytes(node.PID)
 		requireSuccess(t, err)
 		if peakBytes > limitBytes {
-			excess = fmt.Errorf("%s used %d MiB, which exceeds its memory limit", node.ID, peakBytes>>20)
+			t.Errorf("%s used %d MiB, which exceeds its memory limit", node.ID, peakBytes>>20)
 		}
 	}
-	// A checkpoint before the backup shortens the log.
-	knownbug.ExpectIntermittentFailure(t, "restore-exceeds-small-nodes", "exceeds its memory limit", excess)
 }
