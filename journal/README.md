@@ -118,6 +118,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [many-reads-fail-together](many-reads-fail-together.md)
 - [many-reads-fail-when-healthy](many-reads-fail-when-healthy.md)
 - [many-reads-halve-timeout](many-reads-halve-timeout.md)
+- [many-reads-halve-to-zero](many-reads-halve-to-zero.md)
 - [many-shards-restart-exceeds-memory](many-shards-restart-exceeds-memory.md)
 - [map-rolled-back-to-copy](map-rolled-back-to-copy.md)
 - [merge-output-explodes](merge-output-explodes.md)

@@ -9,6 +9,7 @@ the reads that timed out.
 
 **Fix.** A batch gets the whole timeout. One that times out halves it for the later ones, which still skip the shards that were silent.
 
-**Cost.** If later batches meet further stalled shards, the timeouts add up to almost twice the request's.
+**Cost.** If later batches meet further stalled shards, the timeouts add up to almost twice the request's, and since
+[many-reads-halve-to-zero](many-reads-halve-to-zero.md) to more.
 
 **Test.** `TestUnansweredReadGetsWholeTimeout`.

@@ -20,6 +20,8 @@ const (
 	maxReadsBodyBytes = 6 << 20
 	// maxReadAheadBytes is what one request may take of the read-ahead budget.
 	maxReadAheadBytes = 4 << 20
+	// minBatchTimeout lets the reads from memory succeed, however many earlier batches have timed out.
+	minBatchTimeout = 500 * time.Millisecond
 )
 
 // readsBody is the body of POST /v1/reads.
@@ -77,7 +79,7 @@ func (s *server) readMany(x *exchange) error {
 
 // resultSource yields the results of reads in order. It runs as many at once as its share of the
 // read-ahead budget can hold, which is nearly always all of them. Each batch has the request's timeout. One that times
-// out halves it for the later ones, which bounds the total wait for shards that do not answer.
+// out halves it for the later ones, which shortens the total wait for shards that do not answer.
 type resultSource struct {
 	server   *server
 	exchange *exchange
@@ -142,7 +144,7 @@ func (r *resultSource) maybeHalveTimeout(ctx context.Context) (isExpired bool) {
 	if deadline, _ := ctx.Deadline(); time.Now().Before(deadline) {
 		return false
 	}
-	r.exchange.timeout /= 2
+	r.exchange.timeout = max(r.exchange.timeout/2, min(r.exchange.timeout, minBatchTimeout))
 	return true
 }
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -44,5 +45,21 @@ func TestUnansweredReadGetsWholeTimeout(t *testing.T) {
 	body, elapsed := sendBatchedReads(t, "silent", timeout)
 	if elapsed < timeout && strings.Contains(body, `"unavailable"`) {
 		t.Errorf("a read failed within %v, before its timeout of %v", elapsed, timeout)
+	}
+}
+
+func TestBatchesThatTimeOutLeaveTimeForReadsFromMemory(t *testing.T) {
+	expired, cancel := context.WithDeadline(t.Context(), time.Now())
+	defer cancel()
+	for timeout, expected := range map[time.Duration]time.Duration{
+		5 * time.Second: 500 * time.Millisecond, 100 * time.Millisecond: 100 * time.Millisecond,
+	} {
+		source := resultSource{exchange: &exchange{timeout: timeout}}
+		for range 20 {
+			source.maybeHalveTimeout(expired)
+		}
+		if source.exchange.timeout != expected {
+			t.Errorf("a timeout of %v has become %v, expected %v", timeout, source.exchange.timeout, expected)
+		}
 	}
 }
