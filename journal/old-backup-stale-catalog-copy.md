@@ -12,6 +12,8 @@ last write, so `--at` never gives a later state than was asked for. It marks all
 **Limits.** The original start times are gone. An interrupted run may be rebuilt too, and counts towards `--keep`. If no run that wrote the copy has ever ended, the copy has no generation and so no shard count.
 `backup` first warned, and then deleted those generations. It now takes the count from the cluster's map, and rebuilds each run that has a snapshot of every shard.
 
+A rebuilt time can lie 1 ms after the previous start, and a run that began in between took it for a later run and failed. `TestRebuiltGenerationSupersedesNoRun` covers that.
+
 **Open.** `restore` has no cluster to ask, and fails until such a `backup`. The snapshots of an interrupted run can look like a whole smaller cluster, and a wrong count would misplace every account.
 The catalog's format has no room for the count that earlier releases would accept.
 

@@ -94,7 +94,7 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 		return Result{}, damage
 	}
 	r.catalog.generations = append(r.kept, r.next)
-	// The copy goes first, so that it shows a rollback of the catalog's swap.
+	// The copy goes first, so that a run which is interrupted before the catalog's swap adds no generation.
 	if err := r.storeCatalogCopy(ctx); err != nil {
 		return Result{}, err
 	}
@@ -105,6 +105,7 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	if err := t.destination.WithMaxAttempts(firstAttemptCount).Delete(ctx, r.garbage); err != nil {
 		return Result{}, errors.Join(damage, fmt.Errorf("the generation is stored, but old ones remain: %w", err))
 	}
+	r.confirmCatalogCopy(ctx)
 	result := r.catalog.describeGeneration(&r.next)
 	result.Warnings = append(result.Warnings, slices.Sorted(maps.Values(r.warnings))...)
 	return result, damage
@@ -169,7 +170,8 @@ func (r *backupRun) claimCatalog(ctx context.Context, clusterID string, shardCou
 			return err
 		}
 	}
-	if count := len(r.catalog.generations); count > 0 {
+	// The time of a rebuilt generation is no start time.
+	if count := len(r.catalog.generations); count > 0 && !r.catalog.generations[count-1].isRebuilt() {
 		// A start time in the future comes from a wrong clock, and must not block backups until then.
 		lastTime := r.catalog.generations[count-1].getStartTime()
 		if lastTime.After(r.invocationTime) && !lastTime.After(time.Now()) {
@@ -205,6 +207,17 @@ func (r *backupRun) storeCatalogCopy(ctx context.Context) error {
 		if !isConflict(err) {
 			return err
 		}
+	}
+}
+
+// confirmCatalogCopy inverts the copy's nonce, which tells a rollback of the run's last swap from an interruption
+// before it. A failure is only a warning, because a repeated run would expire one more generation.
+func (r *backupRun) confirmCatalogCopy(ctx context.Context) {
+	r.catalog.nonce = ^r.catalog.nonce
+	if err := r.storeCatalogCopy(ctx); err != nil && !errors.Is(err, errSuperseded) {
+		r.warnings[catalogCopyKey] = fmt.Sprintf(
+			"%q does not confirm this run, so a rollback of %q could hide its generation: %v",
+			catalogCopyKey, catalogKey, err)
 	}
 }
 

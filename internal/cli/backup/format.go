@@ -27,6 +27,7 @@ var (
 type catalog struct {
 	clusterID string
 	// runCount numbers the runs of Backup, including the unfinished. nonce tells apart two that begin at once.
+	// The catalog's copy has it inverted once the run has ended.
 	runCount, nonce uint64
 	// generations has the oldest first.
 	generations []generation
@@ -145,11 +146,9 @@ func loadCatalog(ctx context.Context, client bucket.Client) (*catalog, error) {
 	case isMissingOrDamaged(err) && record.IsCorruption(copyErr):
 		err = copyErr
 	case err != nil || copyErr != nil || copied.clusterID != c.clusterID:
-	case copied.runCount > c.runCount:
+	case copied.runCount > c.runCount,
+		copied.runCount == c.runCount && copied.nonce == ^c.nonce && !c.hasFinishedRun():
 		useCopy("it was rolled back, but has a newer copy")
-	case copied.runCount == c.runCount && copied.nonce == c.nonce && copied.hasFinishedRun():
-		// The run's last swap is pending or was undone. No later run has begun, so its generation is whole.
-		c = copied
 	}
 	if err != nil {
 		return nil, err

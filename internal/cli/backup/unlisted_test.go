@@ -115,8 +115,7 @@ func TestRolledBackCatalogHidesNoGeneration(t *testing.T) {
 			requireSuccess(t, err)
 			expectRestored(t, newCluster(runCount-1), restored)
 			report, err := NewTransfer(copied, nil).Verify(t.Context(), nil)
-			// The last run's first version looks like an interruption.
-			if expectsProblem := index < 2*runCount-2; err != nil || len(report.Problems) > 0 != expectsProblem {
+			if expectsProblem := index < 2*runCount-1; err != nil || len(report.Problems) > 0 != expectsProblem {
 				t.Errorf("with version %d of the catalog, Verify gives %+v, %v", index, report, err)
 			}
 			result, err := NewTransfer(newCluster(runCount), copied).Backup(t.Context(), 9)
@@ -126,4 +125,16 @@ func TestRolledBackCatalogHidesNoGeneration(t *testing.T) {
 			expectGenerations(t, copied, result, newCluster)
 		})
 	}
+}
+
+// A rebuilt generation is 1 ms after the one before it, unless it has a later write.
+func TestRebuiltGenerationSupersedesNoRun(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
+		cluster := newStoppedCluster(t, shardContent{2, "new", "new"})
+		copied := addGeneration(t, newStoppedCluster(t, shardContent{1, "old", "old"}), memstore.New())
+		staleCopy := getObject(t, copied, catalogCopyKey)
+		replaceObject(t, addGeneration(t, cluster, copied), catalogCopyKey, staleCopy)
+		replaceObject(t, copied, catalogKey, []byte("damaged"))
+		addGeneration(t, cluster, hookedStore{copied, func(string, string) { time.Sleep(time.Millisecond) }})
+	})
 }
