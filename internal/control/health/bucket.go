@@ -128,6 +128,9 @@ func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key s
 		m.gauges[method].record(sentAt, m.now, isAnswered)
 		if isAnswered {
 			m.errorGauges[method].recordAnswer(m.now)
+			if priority == bucket.PriorityFlush {
+				m.gauges[method].postponeProbe(m.now)
+			}
 		} else {
 			m.errorGauges[method].recordFailure(m.now, key, err)
 		}

@@ -64,6 +64,11 @@ func (g *latencyGauge) record(sentAt, now time.Duration, isAnswered bool) {
 	}
 }
 
+// postponeProbe follows a flush. The next one is likely in flight, so a probe would only burden a slow bucket.
+func (g *latencyGauge) postponeProbe(now time.Duration) {
+	g.nextProbeAt = max(g.nextProbeAt, now+confirmationInterval)
+}
+
 // getLatency counts the time that a probe has waited so far, so a slowdown shows before its first answer.
 func (g *latencyGauge) getLatency(now time.Duration) (latency time.Duration) {
 	if now-g.endedAt <= latencyLifetime {

@@ -20,6 +20,8 @@ type monitorFixture struct {
 	monitor      *BucketMonitor
 	deniedPrefix string
 	putCount     int
+	// flushLatency delays the PUTs of flushes.
+	flushLatency time.Duration
 }
 
 func newMonitorFixture(deniedPrefix string) *monitorFixture {
@@ -30,6 +32,9 @@ func newMonitorFixture(deniedPrefix string) *monitorFixture {
 
 func (f *monitorFixture) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
 	f.putCount++
+	if bucket.GetPriority(ctx) == bucket.PriorityFlush {
+		f.advance(f.flushLatency)
+	}
 	if strings.HasPrefix(key, f.deniedPrefix) {
 		return "", errors.New("access denied")
 	}
@@ -84,5 +89,21 @@ func TestBucketIsProbedOnlyOnDemand(t *testing.T) {
 	f.deniedPrefix = ""
 	if pollFor(confirmationLifetime) {
 		t.Error("a bucket that denies PUTs is confirmed")
+	}
+}
+
+func TestSlowFlushesReplaceProbes(t *testing.T) {
+	const flushCount = 10
+	f, ctx := newMonitorFixture("none"), bucket.WithPriority(t.Context(), bucket.PriorityFlush)
+	f.flushLatency = confirmationInterval - 100*time.Millisecond
+	for index := range flushCount {
+		if _, err := f.monitor.Put(ctx, strings.Repeat("k", index+1), nil, ""); err != nil {
+			t.Fatal(err)
+		}
+		f.monitor.RenewConfirmation(nil)
+	}
+	if f.putCount != flushCount || !f.monitor.IsConfirmed() {
+		t.Errorf("confirmed is %v after %d PUTs, expected true after %d",
+			f.monitor.IsConfirmed(), f.putCount, flushCount)
 	}
 }
