@@ -37,6 +37,25 @@ func (c damagingConnection) Read(buffer []byte) (int, error) {
 	return sizeBytes, err
 }
 
+func TestRequestWhoseSizeHasGrownIsSentAgain(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
+	c := newClient(t, client.Options{Endpoints: cluster.GetEndpoints()})
+	var hasDamaged atomic.Bool
+	c.SetDialer(func(_ context.Context, network, address string) (net.Conn, error) {
+		return dialProxy(network, address, func(target io.Writer, data []byte) {
+			if bytes.Contains(data, []byte(intactValue)) && !hasDamaged.Swap(true) {
+				data[2] ^= 0x40 // The first frame gains 4 MiB.
+			}
+			_, _ = target.Write(data)
+		})
+	})
+	_, err := c.Put(clustertest.NewContext(t), "alice", "posts", "1", []byte(intactValue))
+	expectError(t, err)
+	if !hasDamaged.Load() {
+		t.Error("no request was damaged")
+	}
+}
+
 func TestFramesThatAreDamagedInTransitAreSentAgain(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
 	c := newClient(t, client.Options{Endpoints: cluster.GetEndpoints()})

@@ -55,6 +55,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [corrupt-shard-stops-other-checkpoints](corrupt-shard-stops-other-checkpoints.md)
 - [credentials-file-never-reread](credentials-file-never-reread.md)
 - [cursor-partition-count](cursor-partition-count.md)
+- [damaged-frame-length-hangs](damaged-frame-length-hangs.md)
 - [damaged-header-hides-lost-segment](damaged-header-hides-lost-segment.md)
 - [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
 - [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
@@ -139,6 +140,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [periodic-consumer-starves](periodic-consumer-starves.md)
 - [ping-restarts-reply-timer](ping-restarts-reply-timer.md)
 - [planted-faults](planted-faults.md)
+- [probes-burden-slow-bucket](probes-burden-slow-bucket.md)
 - [proxy-drops-misspelt-condition](proxy-drops-misspelt-condition.md)
 - [proxy-refused-write-applies-later](proxy-refused-write-applies-later.md)
 - [proxy-refuses-applied-write](proxy-refuses-applied-write.md)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -106,7 +107,7 @@ func (l *Link) transmit(call *Call) {
 
 func (l *Link) maybeAddChecksum(frameStart int) {
 	if l.HasChecksums {
-		l.output = wire.AddChecksums(l.output, frameStart)
+		l.output = wire.AddClientChecksums(l.output, frameStart)
 	}
 }
 
@@ -136,6 +137,9 @@ func (l *Link) HandleInput(input []byte) (rest []byte, err error) {
 	l.silentSince, l.isPinged, l.receivingUntil = Never, false, l.dispatcher.now+SilenceTimeout
 	for len(input) >= wire.HeaderBytes && l.phase == connected {
 		frameType, payloadBytes, err := wire.ParseHeader(input, wire.MaxPayloadBytes)
+		if err == nil && l.HasChecksums {
+			err = wire.VerifyHeader(input)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -158,8 +162,19 @@ func (l *Link) HandleInput(input []byte) (rest []byte, err error) {
 	return input, nil
 }
 
+// hasRoutes selects the frames whose checksum is not verified, so that a proxy can translate the nodes' addresses.
+// Damaged routes give no wrong answer, since a node refuses calls for shards that it does not own.
+func (l *Link) hasRoutes(frameType wire.FrameType, payload []byte) bool {
+	d := codec.NewDecoder(payload)
+	callID := d.ReadUint64()
+	isReply := frameType == wire.FrameReply && l.routeRequest != nil && callID == l.routeRequest.attempt.callID
+	return !d.Failed() && (isReply || frameType == wire.FrameRouteUpdate)
+}
+
 func (l *Link) handleFrame(frameType wire.FrameType, payload []byte) (err error) {
-	if l.HasChecksums {
+	if l.HasChecksums && l.hasRoutes(frameType, payload) {
+		payload = payload[:len(payload)-wire.ChecksumBytes]
+	} else if l.HasChecksums {
 		if payload, err = wire.VerifyChecksum(frameType, payload); err != nil {
 			return err
 		}

@@ -1,7 +1,7 @@
 import { Encoder } from "./codec.js";
 import type { Session } from "./dial.js";
 import { describeError } from "./errors.js";
-import { addRequest, type Frame, getCreditCost, type Message, verifyChecksum } from "./frames.js";
+import { addRequest, type Frame, getCreditCost, type Message } from "./frames.js";
 
 /** How far a client runs ahead of the replies of a node that grants no credit. */
 const FIXED_WINDOW_BYTES = 1 << 20;
@@ -117,10 +117,11 @@ export class Connection {
   }
 
   #deliverFrames(): void {
-    const { frames, hasChecksums } = this.#session;
+    const { frames } = this.#session;
+    frames.hasChecksums = this.#session.hasChecksums;
     try {
       for (let frame = frames.readFrame(); frame && !this.#isClosed; frame = frames.readFrame()) {
-        this.#listener.handleFrame(hasChecksums ? verifyChecksum(frame) : frame);
+        this.#listener.handleFrame(frame);
       }
     } catch (error) {
       this.close(describeError(error));

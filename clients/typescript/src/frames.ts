@@ -32,6 +32,8 @@ const NO_OPERATION = 0xffff_ffff;
 export interface Frame {
   type: number;
   payload: Buffer;
+  /** Says that the checksum does not match. */
+  isDamaged?: boolean;
 }
 
 /** A request without its call ID. */
@@ -48,9 +50,15 @@ export interface Reply {
 
 export function addRequest(output: Encoder, { type, body }: Message, callId: number, hasChecksum = false): Encoder {
   const payloadBytes = CALL_ID_BYTES + body.length;
-  output.addUint32(payloadBytes + (hasChecksum ? CHECKSUM_BYTES : 0)).addUint8(type);
+  output.addUint32(hasChecksum ? addHeaderCheck(payloadBytes + CHECKSUM_BYTES, type) : payloadBytes).addUint8(type);
   output.addUint32(callId).addUint32(CAUSE_CALL_FLAG).addFixed(body);
   return hasChecksum ? output.addUint32(computeFrameChecksum(type, output.getBytes().subarray(-payloadBytes))) : output;
+}
+
+/** Puts a check into the size's highest byte, since a receiver would never reach the checksum after a grown size. */
+export function addHeaderCheck(payloadBytes: number, type: number): number {
+  const folded = (payloadBytes ^ (payloadBytes >>> 8) ^ (payloadBytes >>> 16) ^ type) & 0xff;
+  return (payloadBytes | ((0x80 | (folded ^ (folded >>> 7))) << 24)) >>> 0;
 }
 
 export function computeFrameChecksum(type: number, payload: Buffer): number {
@@ -58,12 +66,11 @@ export function computeFrameChecksum(type: number, payload: Buffer): number {
 }
 
 /** Returns the frame without its checksum. */
-export function verifyChecksum({ type, payload }: Frame): Frame {
+function verifyChecksum({ type, payload }: Frame): Frame {
   const content = payload.subarray(0, -CHECKSUM_BYTES);
-  if (payload.length < CHECKSUM_BYTES || payload.readUInt32LE(content.length) !== computeFrameChecksum(type, content)) {
-    throw new Error("the frame's checksum does not match its type and payload");
-  }
-  return { type, payload: content };
+  const isDamaged =
+    payload.length < CHECKSUM_BYTES || payload.readUInt32LE(content.length) !== computeFrameChecksum(type, content);
+  return { type, payload: content, isDamaged };
 }
 
 export function getCreditCost({ type, body }: Message): number {
@@ -93,6 +100,7 @@ export function decodeReply(payload: Buffer): Reply {
 
 /** Splits a byte stream into frames. It joins the chunks of a large frame only once all have arrived. */
 export class FrameReader {
+  hasChecksums = false;
   #input: Buffer = Buffer.alloc(0);
   #offset = 0;
   #chunks: Buffer[] = [];
@@ -107,17 +115,21 @@ export class FrameReader {
     if (!this.#makeContiguous(HEADER_BYTES)) {
       return undefined;
     }
-    const frameBytes = HEADER_BYTES + this.#input.readUInt32LE(this.#offset);
-    if (frameBytes > HEADER_BYTES + MAX_PAYLOAD_BYTES) {
+    const sizeField = this.#input.readUInt32LE(this.#offset);
+    const type = this.#input.readUInt8(this.#offset + HEADER_BYTES - 1);
+    const payloadBytes = this.hasChecksums ? sizeField & 0xff_ffff : sizeField;
+    if (payloadBytes > MAX_PAYLOAD_BYTES || (this.hasChecksums && sizeField !== addHeaderCheck(payloadBytes, type))) {
       throw createMalformedError();
     }
+    const frameBytes = HEADER_BYTES + payloadBytes;
     if (!this.#makeContiguous(frameBytes)) {
       return undefined;
     }
     const start = this.#offset + HEADER_BYTES;
     this.#offset += frameBytes;
     this.#unreadBytes -= frameBytes;
-    return { type: this.#input.readUInt8(start - 1), payload: this.#input.subarray(start, this.#offset) };
+    const frame = { type, payload: this.#input.subarray(start, this.#offset) };
+    return this.hasChecksums ? verifyChecksum(frame) : frame;
   }
 
   #makeContiguous(sizeBytes: number): boolean {

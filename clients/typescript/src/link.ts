@@ -142,7 +142,11 @@ export class Link implements ConnectionListener {
     }
   }
 
-  handleFrame({ type, payload }: Frame): void {
+  handleFrame({ type, payload, isDamaged }: Frame): void {
+    // A proxy may translate the addresses in routes. Damaged ones give no wrong answer, since nodes check ownership.
+    if (isDamaged && type !== FrameType.routeUpdate && !(type === FrameType.reply && this.#isSubscription(payload))) {
+      throw new Error("the frame's checksum does not match its type and payload");
+    }
     if (type === FrameType.reply) {
       this.#handleReply(decodeReply(payload));
     } else if (type === FrameType.credit && this.connection) {
@@ -171,6 +175,10 @@ export class Link implements ConnectionListener {
 
   handleClose(reason: string): void {
     this.#handleFailure({ code: "unavailable", message: `connection to ${this.endpoint}: ${reason}` });
+  }
+
+  #isSubscription(reply: Buffer): boolean {
+    return this.#sent.get(decodeReply(reply).callId)?.message.type === FrameType.subscribe;
   }
 
   get #hasQueuedCalls(): boolean {

@@ -20,6 +20,11 @@ const endings: [string, (request: Request) => void, string][] = [
   ["outcome_unknown", (request) => request.refuse(Code.outcomeUnknown), "outcome_unknown"],
   ["a lost connection", (request) => request.socket.destroy(), "outcome_unknown"],
   ["a malformed frame", (request) => request.socket.write(Buffer.alloc(5, 0xff)), "outcome_unknown"],
+  [
+    "a grown size",
+    (request) => request.socket.write(request.encodeReplyFrame(SUCCESS).fill(1, 2, 3)),
+    "outcome_unknown",
+  ],
   ["a damaged reply", replyWithDamage, "outcome_unknown"],
 ];
 for (const [name, endAttempt, code] of endings) {

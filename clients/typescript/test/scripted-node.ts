@@ -1,15 +1,16 @@
+import assert from "node:assert/strict";
 import { once } from "node:events";
 import net from "node:net";
 import type { TestContext } from "node:test";
 import { EMPTY, Encoder } from "../src/codec.js";
 import {
+  addHeaderCheck,
   CALL_ID_BYTES,
   computeFrameChecksum,
   type Frame,
   FrameReader,
   FrameType,
   getCreditCost,
-  verifyChecksum,
 } from "../src/frames.js";
 import { waitUntil } from "./support.js";
 
@@ -32,7 +33,8 @@ const socketsWithChecksums = new WeakSet<net.Socket>();
 function encodeFrame(socket: net.Socket, type: number, content: Buffer): Buffer {
   const checksum = socketsWithChecksums.has(socket) && new Encoder().addUint32(computeFrameChecksum(type, content));
   const payload = checksum ? Buffer.concat([content, checksum.getBytes()]) : content;
-  return new Encoder().addUint32(payload.length).addUint8(type).addFixed(payload).getBytes();
+  const sizeField = checksum ? addHeaderCheck(payload.length, type) : payload.length;
+  return new Encoder().addUint32(sizeField).addUint8(type).addFixed(payload).getBytes();
 }
 
 function sendFrame(socket: net.Socket, type: number, payload: Buffer): void {
@@ -151,7 +153,9 @@ export class ScriptedNode {
     socket.on("data", (chunk: Buffer) => {
       frames.addChunk(chunk);
       for (let frame = frames.readFrame(); frame && !this.isPaused; frame = frames.readFrame()) {
-        this.#handleRequest(new Request(socketsWithChecksums.has(socket) ? verifyChecksum(frame) : frame, socket));
+        assert.ok(!frame.isDamaged);
+        this.#handleRequest(new Request(frame, socket));
+        frames.hasChecksums = socketsWithChecksums.has(socket);
       }
     });
   }

@@ -15,14 +15,37 @@ import (
 // ChecksumBytes is what a checksum adds to a payload.
 const ChecksumBytes = 4
 
-var errChecksum = errors.New("the frame's checksum does not match its type and payload")
+const headerCheckOffset = 3
+
+var (
+	errChecksum    = errors.New("the frame's checksum does not match its type and payload")
+	errHeaderCheck = errors.New("the frame's header is damaged")
+)
 
 func computeChecksum(frameType FrameType, payload []byte) uint32 {
 	return codec.Checksum(payload) ^ uint32(frameType)
 }
 
-// AddChecksums adds a checksum to each frame of buffer from start. Each one moves the frames after it.
-func AddChecksums(buffer []byte, start int) []byte {
+// computeHeaderCheck replaces the highest byte of a client frame's size, which is otherwise 0. A receiver would wait
+// for the end of a frame whose size has grown, and so never reach its checksum.
+func computeHeaderCheck(header []byte) byte {
+	folded := header[0] ^ header[1] ^ header[2] ^ header[4]
+	return 0x80 | (folded ^ folded>>7)
+}
+
+// VerifyHeader checks the first HeaderBytes of a frame of AddClientChecksums.
+func VerifyHeader(data []byte) error {
+	if data[headerCheckOffset] != computeHeaderCheck(data) {
+		return errHeaderCheck
+	}
+	return nil
+}
+
+// AddClientChecksums adds a checksum and a header check to each frame of buffer from start.
+func AddClientChecksums(buffer []byte, start int) []byte { return addChecksums(buffer, start, true) }
+
+// addChecksums moves the later frames for each one.
+func addChecksums(buffer []byte, start int, hasHeaderCheck bool) []byte {
 	for start < len(buffer) {
 		payloadStart := start + HeaderBytes
 		end := payloadStart + int(binary.LittleEndian.Uint32(buffer[start:]))
@@ -30,7 +53,11 @@ func AddChecksums(buffer []byte, start int) []byte {
 		binary.LittleEndian.PutUint32(checksum[:],
 			computeChecksum(FrameType(buffer[payloadStart-1]), buffer[payloadStart:end]))
 		buffer = slices.Insert(buffer, end, checksum[:]...)
-		start = len(EndFrame(buffer[:end+ChecksumBytes], start))
+		EndFrame(buffer[:end+ChecksumBytes], start)
+		if hasHeaderCheck {
+			buffer[start+headerCheckOffset] = computeHeaderCheck(buffer[start:])
+		}
+		start = end + ChecksumBytes
 	}
 	return buffer
 }
@@ -49,9 +76,11 @@ func (s *ChecksumSender) Buffer() []byte {
 }
 
 // Commit implements Sender.
-func (s *ChecksumSender) Commit(buffer []byte) { s.Sender.Commit(AddChecksums(buffer, s.frameStart)) }
+func (s *ChecksumSender) Commit(buffer []byte) {
+	s.Sender.Commit(addChecksums(buffer, s.frameStart, false))
+}
 
-// VerifyChecksum returns the payload of a frame without the checksum of AddChecksums.
+// VerifyChecksum returns the payload of a frame without its checksum.
 func VerifyChecksum(frameType FrameType, payload []byte) ([]byte, error) {
 	end := len(payload) - ChecksumBytes
 	if end < 0 || binary.LittleEndian.Uint32(payload[end:]) != computeChecksum(frameType, payload[:end]) {

@@ -44,6 +44,23 @@ func TestChecksumDetectsEveryFlippedBit(t *testing.T) {
 	}
 }
 
+func TestHeaderCheckDetectsEveryFlippedBit(t *testing.T) {
+	for _, bodyBytes := range []int{0, 300, wire.MaxReplyBodyBytes} {
+		frame := wire.AddClientChecksums(wire.AppendReply(nil, 1, make([]byte, bodyBytes)), 0)
+		_, payloadBytes, err := wire.ParseHeader(frame, wire.MaxPayloadBytes)
+		if err != nil || wire.VerifyHeader(frame) != nil || payloadBytes != len(frame)-wire.HeaderBytes {
+			t.Errorf("a frame of %d bytes has a payload of %d, and the error %v", len(frame), payloadBytes, err)
+		}
+		for bit := range 8 * wire.HeaderBytes {
+			damaged := bytes.Clone(frame[:wire.HeaderBytes])
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if wire.VerifyHeader(damaged) == nil {
+				t.Errorf("the header %x was accepted with bit %d flipped", damaged, bit)
+			}
+		}
+	}
+}
+
 func BenchmarkVerifyChecksum(b *testing.B) {
 	var recorder wiretest.Recorder
 	sendAppend(&wire.ChecksumSender{Sender: &recorder}, make([]byte, 1000))

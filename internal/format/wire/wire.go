@@ -85,6 +85,9 @@ func EndFrame(dst []byte, start int) []byte {
 // ParseHeader decodes the first HeaderBytes of data.
 func ParseHeader(data []byte, maxPayloadBytes int) (frameType FrameType, payloadBytes int, err error) {
 	size := binary.LittleEndian.Uint32(data)
+	if data[headerCheckOffset] != 0 && VerifyHeader(data) == nil {
+		size &= 1<<(8*headerCheckOffset) - 1
+	}
 	if uint64(size) > uint64(maxPayloadBytes) {
 		return 0, 0, fmt.Errorf("frame payload has %d bytes, the limit is %d", size, maxPayloadBytes)
 	}

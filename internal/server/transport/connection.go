@@ -115,7 +115,7 @@ func (c *Connection) Commit(buffer []byte) {
 		return
 	}
 	if c.HasChecksums {
-		buffer = wire.AddChecksums(buffer, len(c.output))
+		buffer = wire.AddClientChecksums(buffer, len(c.output))
 	}
 	c.output = c.maybePostpone(buffer)
 	if !c.isCongested {
@@ -216,6 +216,9 @@ func (c *Connection) getInputBuffer() (buffer []byte, isShared bool) {
 func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
 	for len(buffer) >= wire.HeaderBytes && !c.isClosed && !c.loop.isStopping {
 		frameType, size, err := wire.ParseHeader(buffer, wire.MaxPayloadBytes)
+		if err == nil && c.HasChecksums {
+			err = wire.VerifyHeader(buffer)
+		}
 		end := wire.HeaderBytes + size
 		if err != nil || len(buffer) < end {
 			return buffer, err
