@@ -24,7 +24,8 @@ func (c *Core) tickStallDetector() {
 	s.slowFlushes.Update(now, c.stream.IsTooSlow())
 	isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.isBucketUnreachable() ||
 		s.slowFlushes.HasLasted(now, logstream.PlannedDeadline) ||
-		c.controller.IsStalled() || c.guard.GetMapFault() != nil
+		c.controller.IsStalled() || c.guard.GetMapFault() != nil ||
+		c.succession.hasPollFailed && c.checkLease() != nil
 	hasStalledPeer := c.peers.HasStalledPeer()
 	if hasStalledPeer && !isStalled {
 		c.monitor.bucket.RenewConfirmation(nil)

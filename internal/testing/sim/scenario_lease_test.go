@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
@@ -43,5 +44,18 @@ func TestScenarioProcessWithoutLeaseIsNotDeclaredDead(t *testing.T) {
 		p.Pause()
 		s.RunFor(declarationPeriod)
 		s.require(s.GetMap().GetState(p.Incarnation) == clustermap.Down, "%v to be down", p)
+	})
+}
+
+// Its other requests succeed, so only the expired lease shows the fault.
+func TestScenarioOwnerThatCannotRenewLeaseIsReplaced(t *testing.T) {
+	runScenario(t, newDeclarationSettings(), func(s *scenario) {
+		s.matchRequests(Drop, func(request *BucketRequest) bool {
+			return request.Process == s.owner && request.Method == MethodGet && request.Key == clustermap.Key
+		})
+		for endAt := s.now + stepTimeout; s.now < endAt && s.Err() == nil; s.RunFor(time.Second) {
+			s.RequireWritable()
+		}
+		s.require(s.GetOwner(0) != s.owner, "another owner")
 	})
 }
