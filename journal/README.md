@@ -71,6 +71,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [erased-bytes-return](erased-bytes-return.md)
 - [erasure-check-scans-new-data](erasure-check-scans-new-data.md)
 - [erasure-overdue-with-long-history](erasure-overdue-with-long-history.md)
+- [expired-lease-keeps-shards](expired-lease-keeps-shards.md)
 - [export-all-stops-at-corrupt-shard](export-all-stops-at-corrupt-shard.md)
 - [export-false-loss](export-false-loss.md)
 - [export-keeps-erased-tables](export-keeps-erased-tables.md)
@@ -169,6 +170,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [rollback-succeeds-after-loss](rollback-succeeds-after-loss.md)
 - [rollback-undoes-later-write](rollback-undoes-later-write.md)
 - [rolled-back-catalog-unnoticed](rolled-back-catalog-unnoticed.md)
+- [rolling-kills-restart-recovery](rolling-kills-restart-recovery.md)
 - [route-update-before-routes](route-update-before-routes.md)
 - [runbook-repair-revives-deletions](runbook-repair-revives-deletions.md)
 - [running-nodes-shown-silent](running-nodes-shown-silent.md)

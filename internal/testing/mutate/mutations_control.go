@@ -1,6 +1,9 @@
 package main
 
-const updateFile = "control/controller/update.go"
+const (
+	updateFile   = "control/controller/update.go"
+	electionFile = "control/membership/election.go"
+)
 
 var controllerMutations = []mutation{
 	replace("suspicion_is_death", "control/membership/tracker.go", `clustermap.Down, "most of its peers suspect it"`,
@@ -17,7 +20,16 @@ var controllerMutations = []mutation{
 		withTest("testing/sim", "TestScenarioReplyToDeclarationIsFinal"),
 	replace("controller_never_stalls", "control/controller/controller.go",
 		"c.unstoredSwaps.HasLasted(c.executor.Now(), StallTimeout)", "false").
-		withTest("testing/sim", "TestScenarioControllerThatCannotStoreMapIsReplaced"),
+		withTest("testing/sim", "TestScenarioControllerThatCannotStoreMapIsReplaced").
+		withTest("testing/sim", "TestSeeds"),
+	replace("half_of_nodes_never_acts", electionFile,
+		"isElected := lead > 0 || ", "isElected := lead > 0 || lead < 0 && ").
+		withTest("testing/sim", "TestSeeds"),
+	replace("joiner_takes_map_unchallenged", electionFile,
+		"isElected = view.IsChallengeUnanswered", "isElected = true").
+		withTest("testing/sim", "TestSeeds"),
+	replace("expired_lease_is_no_stall", "core/stall.go", "c.succession.hasPollFailed &&", "false &&").
+		withTest("testing/sim", "TestScenarioOwnerThatCannotRenewLeaseIsReplaced"),
 	replace("addresses_never_probed", "core/core.go", "c.peers.ProbeAddresses(c.isProbed)", "").
 		withTest("testing/sim", "TestScenarioUndialableNodeIsDownUntilItCanBeDialed"),
 	replace("clean_stop_without_owner_stream", "core/recovery/stopped.go", "(config.Owner(),", "(process,").

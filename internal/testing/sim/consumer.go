@@ -140,7 +140,7 @@ func (c *consumer) handleReply(p *Process, body []byte, committed []record.Posit
 			p, *c.cursor.FindPosition(s.id), section.End, section.State, section.Failure)
 		for _, item := range section.Items[:itemCount] {
 			c.checkItem(s, &item)
-			if item.LossEpoch == 0 && c.violation == nil && !c.checker.isDead(p) {
+			if item.LossEpoch == 0 && c.violation == nil && (!p.isDeclared || !c.checker.isDead(p)) {
 				c.checkNotErased(s, s.entries[item.Revision], committed[s.id])
 			}
 		}

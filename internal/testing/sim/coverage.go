@@ -67,6 +67,10 @@ const (
 	PathReportedErasure
 	PathCongestion
 	PathFinalization
+	PathControllerWithoutBucket
+	PathEvenSplit
+	PathBlockedJoin
+	PathDeathUnderFault
 	PathCount
 )
 
@@ -125,6 +129,11 @@ var pathNames = [PathCount]string{
 	PathDifference:             "difference from a past state in several pages",
 	PathPendingErasure:         "bucket still has values of a deleted account",
 	PathReportedErasure:        "nodes report an erasure",
+
+	PathControllerWithoutBucket: "the controller's bucket requests keep failing",
+	PathEvenSplit:               "the cluster stays split in halves",
+	PathBlockedJoin:             "a restarted node cannot join",
+	PathDeathUnderFault:         "an owner dies while one of those faults lasts",
 }
 
 func (p Path) String() string { return pathNames[p] }

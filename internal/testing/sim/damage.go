@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -91,7 +92,7 @@ func (k *checker) markDroppedTablesLost(older, newer *manifest.Manifest) {
 	}
 	for id := range named {
 		if key := id.ObjectKey(); k.GetObject(key) == nil {
-			k.bucket.originals[key], k.orphans[key] = k.bucket.deleted[key], true
+			k.bucket.originals[key], k.orphanedAt[key] = k.bucket.deleted[key], math.MaxInt64
 		}
 	}
 }

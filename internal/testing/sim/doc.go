@@ -27,6 +27,8 @@
 //   - Cut-off owner: It stays paused, throttled, or cut off from its followers, the controller, all
 //     nodes or the bucket. What must hold: P5.
 //   - Isolated minority: It reaches only the bucket. What must hold: P5 on every shard.
+//   - Death under a fault: The controller's bucket requests keep failing, the cluster stays split in halves,
+//     or a restarted node cannot join. An owner is killed meanwhile. What must hold: P5 on every shard.
 //   - Restarts: A rolling restart, rolling kills or a crash loop. What must hold: P5 from each step,
 //     no loss, and then no node owns over 1.3 times its share, rounded up.
 //   - Flood: One account exceeds its share of its shard, first while a replica fails and then
@@ -87,7 +89,8 @@
 //   - Past states: Each page of an export at a past time, and of the differences that a rollback
 //     reads, matches the model.
 //   - Erasure: Once the nodes report an erasure, no table or segment has an earlier value of the
-//     account, except one that a late PUT or a replaced process has stored.
+//     account, except one that a late PUT or a replaced process has stored since the query, or in the
+//     stream of a process that has left the map.
 //   - Memory: The log entries that are reachable from a process's core fit the sum of its limits.
 //   - Other: No panic, livelock, malformed frame, second reply or unrequested exit.
 //

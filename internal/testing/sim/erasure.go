@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -88,11 +89,12 @@ func (write *writeHistory) isErasedBy(deletion *logEntry) bool {
 }
 
 // findUnerased returns an error that names an object with a value that one of deletions must erase, or
-// nil. It searches the objects with the given keys, except for orphans.
-func (w *workload) findUnerased(deletions []*logEntry, keys []string) error {
+// nil. It searches the objects with the given keys, except for the orphans that were stored at or after lateAt.
+func (w *workload) findUnerased(deletions []*logEntry, keys []string, lateAt time.Duration) error {
 	for _, key := range keys {
 		object := w.bucket.objects[key]
-		if w.checker.orphans[key] {
+		if storedAt, isOrphan := w.checker.orphanedAt[key]; isOrphan &&
+			(storedAt >= lateAt || w.isSegmentOfRemovedMember(key)) {
 			continue
 		}
 		if err := w.findUnerasedIn(deletions, key, w.getMarkers(object.etag, object.data)); err != nil {
@@ -100,6 +102,13 @@ func (w *workload) findUnerased(deletions []*logEntry, keys []string) error {
 		}
 	}
 	return nil
+}
+
+// isSegmentOfRemovedMember selects the late PUTs of ended processes that an owner which started after their
+// removal from the map cannot list.
+func (w *workload) isSegmentOfRemovedMember(key string) bool {
+	id, _, isSlot := parseSlotKey(key)
+	return isSlot && w.GetMap().FindMember(id) == nil
 }
 
 func (w *workload) getMarkers(etag string, data []byte) []int {
@@ -267,7 +276,7 @@ func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 	requireErasure := func(prefix string, timeout time.Duration) {
 		var err error
 		deadline := startedAt + timeout
-		search := func() { err = r.load.findUnerased(deletions, r.ListKeys(prefix)) }
+		search := func() { err = r.load.findUnerased(deletions, r.ListKeys(prefix), 0) }
 		r.pollUntil(max(deadline-r.now, 1), func() bool {
 			search()
 			r.Coverage.countIf(PathPendingErasure, err != nil)
@@ -283,14 +292,20 @@ func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 	}
 	requireErasure("shards/", config.ErasureDelay+allowance)
 	trimDelay := max(r.Settings.TrimInterval, stoppedStreamTrimInterval) + r.Settings.getMinErasureDelay()
-	requireErasure("", max(config.ErasureDelay, config.CheckpointAge*9/8+trimDelay)+allowance)
+	logDelay := config.ErasureDelay
+	if config.ErasureDelay < max(core.MinSafeErasureDelay, 3*config.CheckpointAge) {
+		// A node warns of such a delay, or lowers its checkpoint age, so only the log's own bound applies.
+		logDelay = max(logDelay, config.CheckpointAge*9/8+trimDelay)
+	}
+	requireErasure("", logDelay+allowance)
 	r.load.isPaused = false
 	r.endSilence()
 	r.RequireReady()
 }
 
 // watchErasure asks all nodes about a deletion, as delete-account --wait-erased does, until they report its
-// erasure. The tables and the log must then have none of the account's earlier values.
+// erasure. The tables and the log must then have none of the account's earlier values, not even from a late PUT
+// that preceded the queries.
 func (w *workload) watchErasure(deletion *logEntry) {
 	w.After(w.drawDuration(0, 2*time.Second), func() {
 		routes := w.client.routes
@@ -300,7 +315,7 @@ func (w *workload) watchErasure(deletion *logEntry) {
 			return
 		}
 		// A process that is down, and so is not asked, may flush earlier entries at any later time.
-		keys := slices.DeleteFunc(w.ListKeys(""), isAnswersKey)
+		keys, askedAt := slices.DeleteFunc(w.ListKeys(""), isAnswersKey), w.now
 		query.MapVersion = routes.MapVersion
 		var calls []*Call
 		var asked []*Process
@@ -321,7 +336,8 @@ func (w *workload) watchErasure(deletion *logEntry) {
 				return
 			}
 			deletions := []*logEntry{deletion}
-			if err := cmp.Or(w.findUnerased(deletions, keys), w.findUnerasedOnDisks(deletions, asked)); err != nil {
+			err := cmp.Or(w.findUnerased(deletions, keys, askedAt), w.findUnerasedOnDisks(deletions, asked))
+			if err != nil {
 				w.failf("erasure", "the nodes of map %d report an erasure, but %v", routes.MapVersion, err)
 			}
 		})

@@ -26,8 +26,8 @@ type checker struct {
 	streams       map[clustermap.Incarnation]*streamHistory
 	writes        map[record.RequestID]*writeHistory
 
-	// orphans has the result of isOrphan for each stored key.
-	orphans map[string]bool
+	// orphanedAt has the time of the last PUT of each key for which isOrphan held.
+	orphanedAt map[string]time.Duration
 
 	frameScratch Frame
 }
@@ -89,7 +89,7 @@ func newChecker(c *Cluster) checker {
 	k := checker{
 		Cluster: c, current: &clustermap.Map{Shards: make([]clustermap.Shard, c.Settings.ShardCount)},
 		streams: map[clustermap.Incarnation]*streamHistory{}, writes: map[record.RequestID]*writeHistory{},
-		orphans: map[string]bool{},
+		orphanedAt: map[string]time.Duration{},
 	}
 	for id := range record.ShardID(c.Settings.ShardCount) {
 		k.shards = append(k.shards, &shardHistory{

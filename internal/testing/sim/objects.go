@@ -88,7 +88,10 @@ func (k *checker) observeStored(request *BucketRequest) {
 		k.newestCopyKey = max(k.newestCopyKey, request.Key)
 	}
 	k.checkObjectVersion(request)
-	k.orphans[request.Key] = k.isOrphan(request)
+	delete(k.orphanedAt, request.Key)
+	if k.isOrphan(request) {
+		k.orphanedAt[request.Key] = k.now
+	}
 	k.Coverage.countIf(PathStoredAnswer, isAnswersKey(request.Key))
 	if err != nil {
 		k.failf("P4", "%v stored %s, which is malformed: %v", request.Process, request.Key, err)

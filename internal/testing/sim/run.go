@@ -47,6 +47,7 @@ var phases = []struct {
 	{"silent nodes", (*run).maybeSilenceNodes},
 	{"cut-off owner", (*run).maybeCutOffOwner},
 	{"isolated minority", (*run).maybeIsolateMinority},
+	{"death under a fault", (*run).maybeKillOwnerUnderFault},
 	{"restarts", (*run).maybeRestartNodes},
 	{"flood", (*run).maybeFloodAccount},
 	{"erasure", (*run).maybeRequireErasure},
