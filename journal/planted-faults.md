@@ -15,8 +15,10 @@ Seven faults were planted together, and `go test ./...` missed six. Each is now 
 The checker has three more checks.
 
 - **Caught-up pages.** A page without `has_more` or a stalled shard must have passed every write known to be durable. The checker knows that from pages
-  that a consumer discards and, in the replay, from the live pass. It does not check that a stalled count is exact.
-- **Read outages** have the bound of write outages, for each kind of read. The recorded load visits few shards at a time, so it can miss an outage of
-  one shard's reads while other shards answer.
+  that a consumer discards and, in the replay, from the live pass. `TestStalledShardCountEqualsWaitingShards` requires the exact count.
+- **Read outages** have the bound of write outages, for each kind of read. The recorded load visits few shards at a time, so probes also send each kind
+  to every shard.
 - **The erasure deadline** is the nodes' `--erasure-delay`, and the scenario `erasure-deadline` outlasts it. The first mutation tried, which postpones an
   erasure, passed this scenario; the simulator has a test for that one.
+
+`TestLongSmallestNodesStayWithinMemoryLimit` overloads four nodes of 96 MiB and kills one. Their resident memory peaked at 72 to 77 MiB.

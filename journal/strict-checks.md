@@ -214,3 +214,41 @@ A model that wrote none of these changes compared them with the earlier checks, 
 | Another account's p99 at 100 MB/s | At most 20 ms | 21 ms, and in proportion on slower links |
 | 20 MB/s, 0.7 s after a pause of 300 ms | No queue at a round trip of 30 ms | A delay of 242 ms there; no queue at 20 ms |
 | 9,000 writes/s of 1 KB at a round trip of 150 ms | A backlog of 2 s drains in 12 s | It never drains: 2 MiB in flight allow about 3,600 writes/s. It does at 25 ms |
+
+## The loosened checks, compared with the promises
+
+A model that wrote none of the checks made each one strict, ran it with its phase forced, and kept an exception only if a promise names it or a known bug needs it.
+
+| Check | Verdict | Now |
+|---|---|---|
+| P5's clock restarted at each owner's death in rolling kills | **The promise does not allow it.** It hid [a bug](rolling-kills-restart-recovery.md) | Strict, except on the 500 ms bucket, until that bug is fixed |
+| The log's erasure deadline counts the checkpoint age and the trims (seed 201873) | Not allowed with settings that a node accepts unchanged and without a warning | Those get `--erasure-delay` and no more. Shorter delays and longer ages keep the log's own bound |
+| More time for many tables and little merge memory (seed 1000192707) | Allowed: the delay holds only if a node can rewrite the tables in a quarter of it, and the allowance is 0 below that | Unchanged |
+| 15 s more for an erasure if a replica ends | Allowed: the shard must serve, and a move starts its erasure again | Unchanged |
+| Late PUTs, at the deadline | Allowed: the guarantees give them bounds of 10 minutes to 6 hours. Scripts check the sweeps | Unchanged |
+| Late PUTs, at a reported erasure | Too wide: `--wait-erased` lists the bucket for them | Exempt only if they apply after the query, or are segments of a process that has left the map. An owner that started later does not list its stream: 8 of 4,200 seeds with rolling kills. The promise exempts that, and the guarantees now say so |
+| Results after a false declaration | Allowed: it voids P2, and P1 for unflushed writes, under a loss report. Both tools need an operator's declaration, and the checker also the report | Unchanged |
+| A deleted account's changes from a dead process | Too wide: it included deaths by `--declare-dead-after` and by restart | Only after an operator's declaration |
+| `--discount-stalls` | Too wide: nodes that occupy the CPUs or the stand-in cause stalls too | The CPU time of the cluster's processes, divided by the number of CPUs, is not discounted. A stall from their disk or memory use still is |
+
+A new phase keeps a fault for up to five probes of P5, and kills an owner meanwhile: the controller's bucket requests fail, the cluster is split in halves, or a restarted
+node cannot join. It found that [an owner without a lease kept its shards](expired-lease-keeps-shards.md). Its first version also killed an owner just after an isolated
+restart, and shards waited in 5 of 5,000 seeds. The guarantees allow that: the proof of the first death reaches nobody, so two replicas are silent.
+With these checks 10,000 ordinary seeds passed, and 8,000 with the new phase or rolling kills forced. Random combinations of faults still need P5 only after their repair.
+
+## Tests that were replaced after `e3f0aab`
+
+The same model compared them with their predecessors, up to `e817f7b`. Most only turn an expected failure into an assertion, or add one. These changed more:
+
+| Test | Verdict |
+|---|---|
+| A resumed import after an unanswered account deletion | **Weaker, as the promise allows.** It required the later lines, and now requires a failure that names the account. A write in flight at a `kill -9` counts as a user's |
+| An import after a loss report | Stricter: it no longer accepts `outcome_unknown`, and requires the line to resume from |
+| Erasure queries share listings (`core/history_test.go`) | As strict. It no longer counts the owner's other tasks, but an unshared listing would answer early and fail the count of replies |
+| Many reads over HTTP, with a timeout of 2 s in place of 1 s | As strict: both tests fail with the fix reverted |
+| A sparsely polled cluster is ready | As strict. The predecessor failed with and without the bug, and its settings pass in the new test |
+| A bad segment keeps no later one | Stricter, with two bad segments and a repair, but only for cluster version 4, as the guarantees say |
+| A lost table beside an orphan; a cursor beyond a copy; a late table; a start on a copy with wrong clocks | Each was split into a fixed case and an expected failure. No case was dropped |
+| Generations of an earlier release survive the catalog's loss | As strict. It also restores one, which needs `--allow-skipped-shards` |
+| Exports send a release; small pages of changes need no slot | The tests follow the new behaviour, with their bounds |
+| The fuzzing of a backup's inventory | Gone with that format |

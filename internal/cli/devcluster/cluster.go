@@ -196,6 +196,17 @@ func (c *Cluster) getProcesses() (standIn *process, nodes []*process) {
 	return c.standIn, slices.Clone(c.nodes)
 }
 
+// ListPIDs returns the process IDs of the nodes and the stand-in, including those that have ended.
+func (c *Cluster) ListPIDs() (pids []int) {
+	standIn, nodes := c.getProcesses()
+	for _, p := range append(nodes, standIn) {
+		if p != nil {
+			pids = append(pids, p.command.Process.Pid)
+		}
+	}
+	return pids
+}
+
 // Signal sends a signal to a node, unless it has ended.
 func (c *Cluster) Signal(nodeIndex int, signal syscall.Signal) error {
 	return c.getNode(nodeIndex).sendSignal(signal)

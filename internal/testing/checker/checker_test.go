@@ -40,7 +40,7 @@ func TestOnlyStalledTimeIsDiscounted(t *testing.T) {
 	exempt := exemptions{stalls: &stallLog{lastProbeTime: getSecond(0)}}
 	for now := getSecond(0); !now.After(getSecond(30)); now = now.Add(stallProbeInterval) {
 		if !now.After(getSecond(10)) || !now.Before(getSecond(13)) {
-			exempt.stalls.recordProbe(now)
+			exempt.stalls.recordProbe(now, 0)
 		}
 	}
 	for _, c := range []struct {

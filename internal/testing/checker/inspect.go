@@ -32,7 +32,7 @@ func (h *harness) probeShards(
 		}
 		probes.Go(func() {
 			start := time.Now()
-			_, err := h.Client.Put(ctx, h.probeAccounts[shard], "qshard.probe", "probe", nil)
+			_, err := h.Client.Put(ctx, h.probeAccounts[shard], probeCollection, probeKey, nil)
 			h.traffic.observeWrite(bench.WriteOutcome{
 				Shard: shard, Scheduled: start, Completed: time.Now(), Err: err, IsProbe: true,
 			})

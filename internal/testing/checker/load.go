@@ -66,6 +66,8 @@ type traffic struct {
 	routes         *workload.Routes
 	recorder       *workload.Recorder
 	stopSequential func() *sequential.Recording
+	probeClient    *client.Client
+	stopReadProbes func() []readOutage
 
 	stop chan struct{}
 	// finished is closed when the background has ended, and failedCallCount and err are set.
@@ -154,7 +156,11 @@ func (t *traffic) startClients(ctx context.Context, load Load, options client.Op
 		OnAcknowledged: t.onAcknowledged, OnShardStatus: r.Placements.addSample,
 	})
 	if err == nil {
+		t.probeClient, err = client.New(options)
+	}
+	if err == nil {
 		t.stopSequential = sequential.Start(ctx, t.Reporter, t.routes, load.Sequential, r.ShardCount, t.part)
+		t.stopReadProbes = startReadProbes(ctx, t.probeClient, r.ShardCount, t.part.ListShards(r.ShardCount))
 	}
 	return err
 }
@@ -219,9 +225,10 @@ func (t *traffic) finish() (*Recording, error) {
 	if r.Changes != nil {
 		r.Changes.stopConsumers()
 	}
+	r.ReadOutages = t.stopReadProbes()
 	r.Sequential, r.Accounts = t.stopSequential(), t.recorder.Stop()
 	<-t.finished
-	if err := errors.Join(t.err, t.routes.Close()); err != nil {
+	if err := errors.Join(t.err, t.routes.Close(), t.probeClient.Close()); err != nil {
 		return nil, fmt.Errorf("the load failed: %w", err)
 	}
 	if t.acknowledgedCount.Load() == 0 {

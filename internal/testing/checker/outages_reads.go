@@ -24,6 +24,11 @@ func (a *auditor) checkReadOutages(recording *Recording) {
 		for _, outage := range findReadOutages(recording.Accounts, kind) {
 			judge.checkOutage(outage, nil)
 		}
+		for _, outage := range recording.ReadOutages {
+			if outage.Kind == kind {
+				judge.checkOutage(outage.Interval, nil)
+			}
+		}
 		judge.addFigures()
 	}
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"io"
+	"os"
 	"testing"
 	"time"
 
@@ -34,6 +35,22 @@ func TestUnreadDurableChangeNeedsHasMoreOrStalledShard(t *testing.T) {
 		if violations := r.GetResult().Violations; (len(violations) > 0) != (index == 0) {
 			t.Errorf("the page %+v gave the violations %v", empty, violations)
 		}
+	}
+}
+
+func TestStallThatClusterCausesIsNotDiscounted(t *testing.T) {
+	for busyTime, expected := range map[time.Duration]time.Duration{
+		0: 0, 4 * time.Second: 4 * time.Second, 11 * time.Second: 10 * time.Second,
+	} {
+		stalls := stallLog{lastProbeTime: getSecond(0)}
+		stalls.recordProbe(getSecond(10), busyTime)
+		if actual := stalls.measureRunningTime(getSecond(0), getSecond(10)); actual != expected {
+			t.Errorf("with busyTime %v the running time is %v, expected %v", busyTime, actual, expected)
+		}
+	}
+	meter, pids := cpuMeter{}, []int{os.Getpid()}
+	if busyTime := meter.measureBusyTime(pids); busyTime <= 0 {
+		t.Errorf("this process has the busy time %v, expected a positive one", busyTime)
 	}
 }
 

@@ -38,6 +38,8 @@ type Recording struct {
 	AgedWrites aged.Writes
 	Mismatches []bench.Mismatch
 	Outages    []shardInterval
+	// ReadOutages has the read probes that took minKeptOutage or longer.
+	ReadOutages []readOutage
 
 	Placements placementLog
 	// EarlierReports existed at the start, and LossReports were made until the end.

@@ -2,9 +2,12 @@ package checker
 
 import (
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/wuhollow/qshard/internal/testing/testcluster"
 	"github.com/wuhollow/qshard/internal/testing/verdict"
@@ -15,8 +18,8 @@ const (
 	minStallDuration   = 250 * time.Millisecond
 )
 
-// stallLog holds the periods in which this process or the stand-in did not run. No node affects it.
-// It is safe for concurrent use. A nil log is empty.
+// stallLog holds the periods in which this process or the stand-in did not run, less the time for
+// which the cluster's own processes occupied the CPUs. It is safe for concurrent use. A nil log is empty.
 type stallLog struct {
 	mutex         sync.Mutex
 	stalls        []stall
@@ -33,9 +36,11 @@ func (l *stallLog) appendCurrent(stalls []stall, now time.Time) []stall {
 	return append(stalls, stall{l.lastProbeTime, now})
 }
 
-func (l *stallLog) recordProbe(now time.Time) {
+// recordProbe takes the CPU time that the cluster has used since the last probe, divided by the number of CPUs.
+func (l *stallLog) recordProbe(now time.Time, busyTime time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.lastProbeTime = l.lastProbeTime.Add(busyTime)
 	l.stalls, l.lastProbeTime = l.appendCurrent(l.stalls, now), now
 }
 
@@ -54,18 +59,35 @@ func (l *stallLog) measureRunningTime(start, end time.Time) time.Duration {
 	return running
 }
 
+// cpuMeter has the last CPU time of each process, by its ID.
+type cpuMeter map[int]time.Duration
+
+// measureBusyTime returns the CPU time that the processes have used since the last call, divided by the number of CPUs.
+func (m cpuMeter) measureBusyTime(pids []int) (busyTime time.Duration) {
+	for _, pid := range pids {
+		// This is the clock ID of clock_getcpuclockid(3). The call fails once the process has ended.
+		var value unix.Timespec
+		if unix.ClockGettime(int32(^pid<<3|2), &value) != nil {
+			continue
+		}
+		total := time.Duration(value.Nano())
+		busyTime, m[pid] = busyTime+max(total-m[pid], 0), total
+	}
+	return busyTime / time.Duration(runtime.NumCPU())
+}
+
 // startStallProbes returns a function that stops them and reports the stalled time.
 func (h *harness) startStallProbes() (stop func()) {
 	start, url := time.Now(), h.Processes.Bucket.URL+"/_admin/config"
 	prober := &http.Client{Timeout: testcluster.RecoveryTimeout}
-	stalls := &stallLog{lastProbeTime: start}
+	stalls, meter := &stallLog{lastProbeTime: start}, cpuMeter{}
 	h.outageExempt.stalls, h.flushExempt.stalls = stalls, stalls
 	stopProbes := testcluster.StartPeriodic(stallProbeInterval, func() {
 		// A failure ends the stall too, so that a dead stand-in excuses nothing.
 		if response, err := prober.Head(url); err == nil {
 			response.Body.Close()
 		}
-		stalls.recordProbe(time.Now())
+		stalls.recordProbe(time.Now(), meter.measureBusyTime(h.Processes.ListPIDs()))
 	})
 	return func() {
 		stopProbes()

@@ -8,7 +8,8 @@ var promiseMutations = []mutation{
 			inflated.MemoryLimitBytes, inflated.BufferLimitBytes = 16*n.budget.totalBytes, n.budget.limits.BufferBytes
 			n.budget, err = divideMemory(&inflated)
 		}`).
-		withTest("testing/e2e", "TestRunningNodeBudgetsWithinItsMemoryLimit"),
+		withTest("testing/e2e", "TestRunningNodeBudgetsWithinItsMemoryLimit").
+		withTest("testing/e2e", "TestLongSmallestNodesStayWithinMemoryLimit"),
 	disable("promise_restore_never_superseded", "cli/backup/marker.go",
 		"errors.Is(err, bucket.ErrNotFound) || err == nil && object.ETag != r.markerETag").
 		withTest("cli/backup", "TestRestoreWritesNoMapAfterItsMarkerIsReplaced"),
@@ -26,6 +27,24 @@ var promiseMutations = []mutation{
 		}
 		if !query.Kind.NamesShard() {`).
 		withTest("testing/e2e", "TestReadsSucceedWhileNodeIsDown"),
+	replace("promise_reads_of_one_shard_refused", requestsFile, "if err != nil {\n\t\th.responder.fail(call, "+
+		"record.ConvertError(err))\n\t} else if o := h.findOwner(call, query.Shard,", `
+		if query.Kind == record.QueryAccount && query.Shard == 5 {
+			err = record.Errorf(record.CodeUnavailable, "the shard is unreadable")
+		}
+		if err != nil {
+			h.responder.fail(call, record.ConvertError(err))
+		} else if o := h.findOwner(call, query.Shard,`).
+		withTest("testing/checker", "TestLongErasureDeadline"),
+	replace("promise_stalled_nodes_counted_for_shards", "../client/gather.go",
+		"source.stalledShardCount++", "source.stalledShardCount = 1").
+		withTest("testing/e2e", "TestStalledShardCountEqualsWaitingShards"),
+	replace("promise_own_stall_discounted", "testing/checker/stalls.go", "Add(busyTime)", "Add(0)").
+		withTest("testing/checker", "TestStallThatClusterCausesIsNotDiscounted"),
+	replace("promise_erasure_overlooks_late_segment", "core/history.go",
+		"return collected[index].Sweep(ctx, current)", "return nil").
+		andReplace("core/logstream/erasure.go", "err = (&listedStream{s, objects}).sweep(ctx, m)", "err = nil").
+		withTest("testing/sim", "TestSeeds"),
 	replace("promise_erasure_misses_deadline", "storage/erasure.go",
 		"e.executor.Now() + erasure.GetPhase(e.config.ErasureDelay)", "e.executor.Now() + 2*e.config.ErasureDelay").
 		withTest("testing/checker", "TestLongErasureDeadline"),
