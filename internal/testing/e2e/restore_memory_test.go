@@ -4,51 +4,84 @@ import (
 	"crypto/rand"
 	"fmt"
 	"runtime"
+	"syscall"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 	"github.com/wuhollow/qshard/internal/testing/longtest"
 	"github.com/wuhollow/qshard/internal/testing/testcluster"
 )
 
-func TestLongRestoredLogFitsSmallestNodes(t *testing.T) {
-	longtest.Require(t)
+const smallestMemoryLimitBytes, longLogRecordCount = 96 << 20, 460
+
+// startWithLongLog returns large nodes that have flushed 46 MB of one shard's log.
+func startWithLongLog(t *testing.T) *fixture {
+	t.Helper()
 	if runtime.GOOS != "linux" {
 		t.Skip("the peak memory is read from /proc")
 	}
-	const limitBytes, valueBytes, recordCount, backupURL = 96 << 20, 100_000, 460, "s3://qshard/large-log"
 	config := backupSourceConfig
 	config.MemoryLimitBytes = 4 << 30
-	f, value := startFixture(t, config), make([]byte, valueBytes)
-	for index := range recordCount {
+	f, value := startFixture(t, config), make([]byte, 100_000)
+	for index := range longLogRecordCount {
 		rand.Read(value)
 		_, err := f.client.Put(clustertest.NewContext(t), "alice", "blobs", fmt.Sprint(index), value)
 		requireSuccess(t, err)
 	}
 	f.waitForFlush()
-	f.runCommand("", "backup", "--bucket", f.Bucket.Location, "--bucket-endpoint", f.Bucket.URL,
-		"--to", backupURL).expectSuccess()
-	f.runCommand("", "restore", "--to", restoredURL, "--from-endpoint", f.Bucket.URL,
-		"--from", backupURL).expectSuccess()
-	restored := clustertest.Start(t, devcluster.Config{
-		NodeCount: 3, RackCount: 3, ShardCount: config.ShardCount, MemoryLimitBytes: limitBytes,
-		NodeArguments: []string{"--bucket", restoredURL, "--bucket-endpoint", f.Bucket.URL},
+	return f
+}
+
+// checkSmallestNodes serves that shard from bucketURL, and returns an error if a node exceeds its memory limit.
+func (f *fixture) checkSmallestNodes(bucketURL string) (excess error) {
+	t := f.t
+	small := clustertest.Start(t, devcluster.Config{
+		NodeCount: 3, RackCount: 3, ShardCount: backupSourceConfig.ShardCount,
+		MemoryLimitBytes: smallestMemoryLimitBytes,
+		NodeArguments:    []string{"--bucket", bucketURL, "--bucket-endpoint", f.Bucket.URL},
 	})
-	c := newClient(t, restored.GetEndpoints())
+	c := newClient(t, small.GetEndpoints())
 	clustertest.WaitUntil(t, func() error {
 		_, err := c.Put(clustertest.NewContext(t), "alice", "posts", "1", []byte("text"))
 		return err
 	})
-	for _, index := range []int{0, recordCount - 1} {
+	for _, index := range []int{0, longLogRecordCount - 1} {
 		_, err := c.Get(clustertest.NewContext(t), "alice", "blobs", fmt.Sprint(index))
 		requireSuccess(t, err)
 	}
-	for _, node := range restored.Nodes {
+	for _, node := range small.Nodes {
 		peakBytes, err := testcluster.ReadPeakMemoryBytes(node.PID)
 		requireSuccess(t, err)
-		if peakBytes > limitBytes {
-			t.Errorf("%s used %d MiB, which exceeds its memory limit", node.ID, peakBytes>>20)
+		if peakBytes > smallestMemoryLimitBytes {
+			excess = fmt.Errorf("%s used %d MiB, which exceeds its memory limit", node.ID, peakBytes>>20)
 		}
 	}
+	return excess
+}
+
+func TestLongRestoredLogFitsSmallestNodes(t *testing.T) {
+	longtest.Require(t)
+	const backupURL = "s3://qshard/large-log"
+	f := startWithLongLog(t)
+	f.runCommand("", "backup", "--bucket", f.Bucket.Location, "--bucket-endpoint", f.Bucket.URL,
+		"--to", backupURL).expectSuccess()
+	f.runCommand("", "restore", "--to", restoredURL, "--from-endpoint", f.Bucket.URL,
+		"--from", backupURL).expectSuccess()
+	requireSuccess(t, f.checkSmallestNodes(restoredURL))
+}
+
+func TestLongInheritedLogFitsSmallestNodes(t *testing.T) {
+	longtest.Require(t)
+	f := startWithLongLog(t)
+	for _, node := range f.Nodes {
+		f.signalNode(node.ID, syscall.SIGTERM)
+	}
+	for index := range f.Nodes {
+		requireSuccess(t, f.WaitForExit(clustertest.NewContext(t), index))
+	}
+	// A checkpoint before the stop shortens the log.
+	knownbug.ExpectIntermittentFailure(t, "restore-exceeds-small-nodes", "exceeds its memory limit",
+		f.checkSmallestNodes(f.Bucket.Location))
 }
