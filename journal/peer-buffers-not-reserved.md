@@ -2,10 +2,19 @@
 
 Bug `peer-buffers-not-reserved`, recorded by the project from reading the code; see [memory-limit.md](memory-limit.md). **It is open.**
 
-**Cause.** Each peer's incomplete frame and send buffer are outside every limit, so many peers with large frames can take a small node beyond `--memory-limit`. No real node was seen to exceed it for this reason.
+**Cause.** Each peer's incomplete frame and send buffer are outside every limit, so many peers with large frames can take a small node beyond `--memory-limit`.
 
-**Why it is not fixed.** The clients' limit pauses a connection. A peer cannot be paused in that way: two nodes that waited for each other would deadlock, and heartbeats share the connection.
-Senders would need credit from the receiver, which changes the peer protocol. There was no time for that.
+**On real nodes.** Placement gives a node about eight peers that share its shards, whatever the cluster's size. Only a saturated link brought a node to its limit. These are nodes of 96 MiB with writes of 4 MiB, one run each:
+
+| Load | Highest peak, MiB |
+|---|---|
+| A flood, on 16 and on 24 nodes | 81, 82 |
+| All six owners that one node follows write at once, also while it is paused | 78, 77 |
+| A flood on 12 nodes that share 2 Gbit/s | 77 |
+| The same with 500 Mbit/s, where 9 writes succeeded in 25 s | 96 |
+
+**Why it is not fixed.** Peers could take turns for large frames as clients do, but heartbeats wait behind such a frame. On a saturated link the wait would exceed `--silence-timeout` and cause failovers,
+and a shorter wait would bound nothing there. Senders need credit from the receiver, or frames in parts, which changes the peer protocol. We built neither.
 
 **The excess with a full disk.** The same journal records one run that reached 109 of 96 MiB after its disk had filled. We ran `qshard-check storage overload --duration 4s --memory-limit 96MiB --shards 512`
 once more, with the stand-in and six caches on a file system of 900 MiB, which was full at the end. The highest peak of its 13 loads was 91 MiB. That does not explain the earlier run.

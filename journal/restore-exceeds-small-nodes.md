@@ -12,6 +12,7 @@ new cluster's ID, so a resumed run writes the same objects, and a takeover repla
 
 **Cost.** `restore` encodes those tables, again if it is resumed. The backup's format is unchanged.
 
-**Limit.** A small node still loads a large one's whole log if it takes over from it, or starts on its bucket.
+**Open without a restore.** A small node still loads a large one's whole log if it takes over from it, or starts on its bucket: 99 of 96 MiB in one run.
 
 **Tests.** `TestLongRestoredLogFitsSmallestNodes`, `TestLongLogIsRestoredAsTables` and `TestCheckpointsWithoutOwnerMatchModel`.
+`TestLongInheritedLogFitsSmallestNodes` is expected to fail.
