@@ -28,10 +28,13 @@ The merge alone did not pass the case, in which one node owns all shards. Each r
 | Share equal keys between tables | It passes the case, which rewrites one key, and bounds nothing |
 | Load the history only when it is needed | One path that collected tables by an incomplete manifest would delete them for good |
 
+The merges first had the priority of reads, and no limit but their bytes. By the code, a larger node that inherits long histories would then have queued 32 GETs for each shard at once, beside users' reads.
+Now at most 16 run, with the priority of other merges.
+
 **Cost.** By the code, a node beyond the budget adds up to two PUTs and eight GETs for every three checkpoints, and rewrites an interval until it is full.
 
 **Limit.** A shard keeps an interval for each 32nd of the retention that had a write, up to three more, and one or two for each eighth of the memtables' limit that it retains. A small
 node that takes over from a large one holds the whole history until it has merged it.
 
-**Tests.** `TestOwnerHasBoundedHistoryInMemory`, `TestSmallOwnerMergesInheritedHistory`, `TestMergedHistoryHasEveryWriteAndTime` and `TestSuccessorKeepsNoHistoryInMemory`.
+**Tests.** `TestOwnerHasBoundedHistoryInMemory`, `TestSmallOwnerMergesInheritedHistory`, `TestMergedHistoryHasEveryWriteAndTime`, `TestFewHistoriesAreMergedAtOnce` and `TestSuccessorKeepsNoHistoryInMemory`.
 The small limits of the model tests and the simulator cause merges too.

@@ -109,3 +109,32 @@ func TestMergedHistoryHasEveryWriteAndTime(t *testing.T) {
 		}
 	}
 }
+
+func TestFewHistoriesAreMergedAtOnce(t *testing.T) {
+	const shardCount, checkpointCount = 100, 32
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: 8 << 20, HistoryRetention: 1000 * time.Hour})
+	var shards []*storage.Shard
+	for id := range record.ShardID(shardCount) {
+		shards = append(shards, f.owner.engine.Open(id+1, 1, record.Checkpoint{}, func(record.Checkpoint) {}))
+	}
+	// The histories exceed their budget at about the 24th checkpoint, and their tables fit in it together.
+	maxCount := 0
+	for index := range uint64(checkpointCount) {
+		for _, shard := range shards {
+			position := record.Position{Epoch: 1, Index: index + 1}
+			shard.SetDurable(shard.AppendWrite(position, f.newWrite("alice", newPut("1", nil))).Position())
+		}
+		f.owner.engine.RequestCheckpoints()
+		for range 2000 {
+			previousCount := f.bucket.getCount
+			f.advance(time.Millisecond)
+			maxCount = max(maxCount, f.bucket.getCount-previousCount)
+		}
+	}
+	if tableCount := f.owner.engine.GetStats().TableCount; tableCount >= shardCount*checkpointCount {
+		t.Errorf("the shards have %d tables, expected fewer than one for each checkpoint", tableCount)
+	}
+	if expected := 16 * checkpointCount; maxCount > expected {
+		t.Errorf("%d GETs began in one millisecond, expected at most %d", maxCount, expected)
+	}
+}

@@ -20,6 +20,8 @@ const (
 	maxMergedIntervalBytes = 16 << 20
 	// A merge has up to maxHistoryInputCount intervals. It waits for minHistoryInputCount while more can join them.
 	minHistoryInputCount, maxHistoryInputCount = 4, 32
+	// maxHistoryMergeCount bounds the GETs of merges with tiny inputs, and leaves other merges half of their limit.
+	maxHistoryMergeCount = maxCompactionCount / 2
 )
 
 type historyMergeState struct {
@@ -37,9 +39,11 @@ func (e *Engine) countHistoryBytes() (sizeBytes int64) {
 	return sizeBytes
 }
 
+func (e *Engine) getHistoryBudget() int64 { return e.config.MemtableLimitBytes / historyBudgetDivisor }
+
 func (s *Shard) maybeMergeHistory() {
 	e, state, retained := s.engine, &s.compactions.history, &s.manifest.History
-	budgetBytes := e.config.MemtableLimitBytes / historyBudgetDivisor
+	budgetBytes := e.getHistoryBudget()
 	if state.isRunning || e.historyBytes <= budgetBytes || e.historyInputBytes >= budgetBytes {
 		return
 	}
@@ -81,7 +85,7 @@ func (s *Shard) startHistoryMerge(candidates []manifest.Interval, maxBytes int64
 	var merge history.Merge
 	var skippedCount int
 	// Checkpoints must not outrun the job that frees their memory. It runs at most once for each of them.
-	j := s.newJob(pipeline.Pipeline{IsUrgent: true, PassesCheckpoints: true})
+	j := s.newJob(pipeline.Pipeline{PassesCheckpoints: true})
 	j.isHistoryOnly = true
 	j.Plan = func(source *reader.Source) (_ []*compaction.Step, err error) {
 		merge, skippedCount, err = history.SelectMerge(source, candidates, maxBytes)
@@ -95,6 +99,7 @@ func (s *Shard) startHistoryMerge(candidates []manifest.Interval, maxBytes int64
 	}
 	state.isRunning = true
 	inputBytes := manifest.Run((&manifest.History{Intervals: candidates}).ListTables()).SizeBytes()
+	inputBytes = max(inputBytes, e.getHistoryBudget()/maxHistoryMergeCount+1)
 	e.historyInputBytes += inputBytes
 	j.release = func() { e.historyInputBytes -= inputBytes }
 	s.startCompaction(j, func(error) {
