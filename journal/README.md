@@ -133,6 +133,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [overloaded-small-nodes-refuse-all](overloaded-small-nodes-refuse-all.md)
 - [partition-without-majority](partition-without-majority.md)
 - [past-export-of-empty-account-changes](past-export-of-empty-account-changes.md)
+- [past-read-blocks-reads](past-read-blocks-reads.md)
 - [past-read-copies-memtable](past-read-copies-memtable.md)
 - [past-read-never-ends](past-read-never-ends.md)
 - [paused-page-says-safe](paused-page-says-safe.md)

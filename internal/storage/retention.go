@@ -34,17 +34,20 @@ func (e *Engine) getClusterTimeUs() int64 { return e.clockOffsetUs + e.executor.
 // GetDelayUntilPast returns for how long this owner or a successor may still give a write a commit time up to
 // timeUs, which GetHistoryRange must admit. The delay is bounded even if the clocks were set back.
 func (s *Shard) GetDelayUntilPast(timeUs int64) time.Duration {
-	if timeUs < s.timeUs {
+	if s.HasPassed(timeUs) {
 		return 0
 	}
 	leadUs := min(timeUs-s.engine.getClusterTimeUs(), (record.MaxTimeLead + maxClockError).Microseconds())
 	return max(time.Duration(leadUs)*time.Microsecond+maxClockError, 0)
 }
 
+// HasPassed reports whether the shard's last commit time is after timeUs.
+func (s *Shard) HasPassed(timeUs int64) bool { return timeUs < s.timeUs }
+
 // AdvanceCommitTime gives all further writes of this owner a commit time after timeUs. It returns the time
 // that an EntryMinTime needs to bind successors too, or 0 if the shard had passed timeUs already.
 func (s *Shard) AdvanceCommitTime(timeUs int64) (minTimeUs int64) {
-	if timeUs < s.timeUs {
+	if s.HasPassed(timeUs) {
 		return 0
 	}
 	// With the present time, one entry serves all reads of earlier times.

@@ -138,8 +138,18 @@ func (h *Host) finishTimeCheck(timeUs int64, err error) {
 // committed, so every successor inherits an entry with a later time.
 func (h *Host) startFirstPastRead(r *pastRead) {
 	o := r.owner
-	minTimeUs := o.store.AdvanceCommitTime(r.query.AtUs)
-	if minTimeUs != 0 && !o.isEnded && h.current.ClusterVersion >= clusterversion.V4 {
+	needsEntry := !o.store.HasPassed(r.query.AtUs) && !o.isEnded && h.current.ClusterVersion >= clusterversion.V4
+	if needsEntry {
+		// An entry that the followers refuse would hold up every later read of the shard.
+		request := o.beginRequest(r.query.Account, record.HashAccount(r.query.Account))
+		failure := h.admitWrite(o, record.EntryHeaderBytes+record.EntryTimeBytes, request)
+		if failure != nil && failure.Code != record.CodeDataCorrupt {
+			h.responder.fail(r.call,
+				record.Errorf(record.CodeUnavailable, "the shard cannot log the read's time: %s", failure.Message))
+			return
+		}
+	}
+	if minTimeUs := o.store.AdvanceCommitTime(r.query.AtUs); needsEntry {
 		o.addEntry(record.NewMinTimeEntry(o.getNextPosition(), minTimeUs))
 	}
 	h.startPastRead(r)

@@ -99,3 +99,17 @@ func TestNewRequestIDIsAcceptedBeforeFirstTickAfterPause(t *testing.T) {
 	f.expectReplies()
 	f.expectLogEnd(at(1, 1))
 }
+
+func TestPastReadAppendsNoEntryWhileWritesAreRefused(t *testing.T) {
+	f := newTimedFixture(t)
+	f.runTasksAfter(2 * time.Second)
+	f.host.writeRefusal = record.Errorf(record.CodeBufferFull, "scripted")
+	f.sendPastRead(record.QueryExport, testTimeMs+500)
+	f.expectReplies(record.CodeUnavailable)
+	f.expectLogEnd(at(1, 1))
+
+	// The refusal has not advanced the shard's time, which would spare the next read its entry.
+	f.host.writeRefusal = nil
+	f.sendPastRead(record.QueryExport, testTimeMs+500)
+	f.expectLogEnd(at(1, 2))
+}

@@ -107,7 +107,7 @@ func (h *Host) handleWrite(call Call, write *record.Write, lookup *evaluation.Lo
 		}
 		o.waiters.Push(reply)
 	case evaluation.VerdictAccept, evaluation.VerdictConditionFailed:
-		if failure := h.admitWrite(o, write, request); failure != nil {
+		if failure := h.admitWrite(o, len(write.Encoded), request); failure != nil {
 			h.responder.fail(call, failure)
 			return
 		}
@@ -127,12 +127,12 @@ func (o *owner) beginRequest(account []byte, accountHash uint64) admission.Reque
 	return o.host.admission.BeginRequest(&o.load, account, accountHash, o.getNow())
 }
 
-func (h *Host) admitWrite(o *owner, write *record.Write, request admission.Request) *record.Error {
+func (h *Host) admitWrite(o *owner, sizeBytes int, request admission.Request) *record.Error {
 	if failure := cmp.Or(h.writeRefusal, o.store.CheckWritable()); failure != nil {
 		return failure
 	}
 	freeBufferBytes := h.Limits.BufferBytes - h.flusher.unflushedBytes
-	return request.AdmitWrite(len(write.Encoded), &admission.Load{
+	return request.AdmitWrite(sizeBytes, &admission.Load{
 		Buffer:       admission.Memory{FreeBytes: freeBufferBytes, ReserveBytes: h.Limits.BufferBytes / 4},
 		Memtables:    h.memory.getWriteMemory(),
 		IsBucketSlow: h.flusher.isBucketSlow(),
