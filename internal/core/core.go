@@ -102,6 +102,7 @@ type Core struct {
 	// leaseStart is nil until the first read of the map. See checkLease.
 	leaseStart        *clockReading
 	nextTickAt        time.Duration
+	saturatedUntil    time.Duration
 	pendingAdminCount int
 	// shardListings starts each pending list of all shards. The first is running.
 	shardListings []func()

@@ -66,6 +66,7 @@ func (c *Core) buildReport() *nodereport.Report {
 	report.SlowFrom, report.SlowTo = c.peers.ListSlow(c.controller.GetReportInterval())
 	report.SlowShardWriteRate = c.host.MeasureSlowShards(slices.Concat(report.SlowFrom, report.SlowTo))
 	report.IsBucketUnreachable = report.IsBucketStalled && c.isBucketUnreachable()
+	report.IsSaturatedInFailover = c.isSaturatedInFailover()
 	report.Redirected = c.controller.ListRedirected()
 	report.Drain, report.DeclareDead = c.listOperatorRequests()
 	if !c.isAdmitted && c.sealCheckCount == 0 {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
@@ -10,6 +11,9 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 )
+
+// saturationHold keeps the work that has yielded from resuming whenever its absence leaves the event loop idle.
+const saturationHold = 5 * time.Second
 
 // warming keeps the disks of a shard's owner and of its successor alike.
 type warming struct {
@@ -69,7 +73,12 @@ func (c *Core) tickWarming() {
 		shard.IsEmpty = shard.IsEmpty && shard.Checkpoint.IsZero()
 	}
 	c.engine.FollowShards(c.warming.followed)
-	c.engine.ThrottleFill(c.config.IsSaturated != nil && c.config.IsSaturated(), c.host.HasRecoveries())
+	isSaturated := c.config.IsSaturated != nil && c.config.IsSaturated()
+	if isSaturated {
+		c.saturatedUntil = c.config.Executor.Now() + saturationHold
+	}
+	c.engine.ThrottleFill(isSaturated, c.host.HasRecoveries())
+	c.engine.YieldToFailover(c.isSaturatedInFailover())
 	if c.current.ClusterVersion >= clusterversion.V3 {
 		c.engine.SendCacheHints(func(hint *storage.CacheHint) {
 			for _, recipient := range c.warming.recipients[hint.Shard] {
@@ -77,6 +86,11 @@ func (c *Core) tickWarming() {
 			}
 		})
 	}
+}
+
+// isSaturatedInFailover returns nodereport.Report.IsSaturatedInFailover.
+func (c *Core) isSaturatedInFailover() bool {
+	return c.config.Executor.Now() < c.saturatedUntil && c.controller.HasRecentFailure()
 }
 
 // listHintRecipients returns the followers and learners of an owned shard that keep its tables.

@@ -72,9 +72,12 @@ func (s *Shard) maybeCheckManifest(now time.Duration) {
 // checkpoint waits. A thousand at once would take a fifth of its processor time during the takeover. See
 // journal/saturated-failovers.md.
 func (s *Shard) canDeferLoad() bool {
-	e := s.engine
-	return s.loads.isNeeded && !s.checkpoints.isScheduled && e.manifestLoadCount >= maxInspectionCount &&
-		(e.warming.isThrottled[followedLane] || s.getReadManifest() != nil)
+	e, maxCount := s.engine, maxInspectionCount
+	if e.warming.isYielding {
+		maxCount = 1
+	}
+	return s.loads.isNeeded && !s.checkpoints.isScheduled && e.manifestLoadCount >= maxCount &&
+		(e.warming.isThrottled[followedLane] || e.warming.isYielding || s.getReadManifest() != nil)
 }
 
 func (s *Shard) maybeLoadManifest() {

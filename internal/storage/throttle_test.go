@@ -15,20 +15,42 @@ func TestSaturatedNodeFillsSlowlyButCompletely(t *testing.T) {
 	for _, isSaturated := range []bool{false, true} {
 		f := newDiskFixture(t, t.TempDir())
 		f.newCache = func() *cache.Cache { return newCache(t, cache.Config{FileSystem: new(cachetest.FileSystem)}) }
-		engine, shards := f.startNode().engine, make([]storage.FollowedShard, 400)
-		for index := range shards {
-			shards[index] = storage.FollowedShard{ID: record.ShardID(index), Role: cache.RoleSuccessor}
-		}
-		engine.FollowShards(shards)
+		engine := f.startNode().engine
 		engine.ThrottleFill(isSaturated, false)
-		initialCount := f.bucket.getCount
-		f.advance(500 * time.Millisecond)
-		getCounts[isSaturated] = f.bucket.getCount - initialCount
-		f.waitUntil("the shards are warm", func() bool { return engine.IsWarm(0) && engine.IsWarm(399) })
+		getCounts[isSaturated] = f.countGetsOfFill(engine, 400)
 	}
 	if 4*getCounts[true] >= getCounts[false] {
 		t.Errorf("a saturated node made %d GETs, expected under a quarter of %d", getCounts[true], getCounts[false])
 	}
+}
+
+func TestFillYieldsToFailoverButCompletes(t *testing.T) {
+	getCounts := map[bool]int{}
+	for _, isYielding := range []bool{false, true} {
+		f := newDiskFixture(t, t.TempDir())
+		f.newCache = func() *cache.Cache { return newCache(t, cache.Config{FileSystem: new(cachetest.FileSystem)}) }
+		engine := f.startNode().engine
+		engine.ThrottleFill(true, true)
+		engine.YieldToFailover(isYielding)
+		getCounts[isYielding] = f.countGetsOfFill(engine, 100)
+	}
+	if 2*getCounts[true] >= getCounts[false] {
+		t.Errorf("a yielding node made %d GETs, expected under half of %d", getCounts[true], getCounts[false])
+	}
+}
+
+// countGetsOfFill follows shardCount shards until they are warm, and returns the GETs of the first 500 ms.
+func (f *fixture) countGetsOfFill(engine *storage.Engine, shardCount record.ShardID) (getCount int) {
+	shards := make([]storage.FollowedShard, shardCount)
+	for id := range shardCount {
+		shards[id] = storage.FollowedShard{ID: id, Role: cache.RoleSuccessor}
+	}
+	engine.FollowShards(shards)
+	initialCount := f.bucket.getCount
+	f.advance(500 * time.Millisecond)
+	getCount = f.bucket.getCount - initialCount
+	f.waitUntil("the shards are warm", func() bool { return engine.IsWarm(0) && engine.IsWarm(shardCount-1) })
+	return getCount
 }
 
 // measureManifestLoads returns the time in which a node starts the loads of many shards that it opens at base.

@@ -65,6 +65,8 @@ type warmingState struct {
 
 	lanes       [laneCount]fillLane
 	isThrottled [laneCount]bool
+	// isYielding leaves each lane one request.
+	isYielding bool
 	// isReserving is true while a task chooses downloads, and needsDownloads if another must follow it.
 	isReserving, needsDownloads bool
 	fillCount, fillBytes        int64
@@ -103,6 +105,9 @@ func (c Config) getTransferLimit() int64 { return min(c.MemtableLimitBytes/3, ma
 // getFillRequestLimit bounds the GETs of a lane, and those of followed manifests, to a small part of the
 // connections that the node's memory allows.
 func (e *Engine) getFillRequestLimit(lane int) int {
+	if e.warming.isYielding {
+		return 1
+	}
 	if e.warming.isThrottled[lane] {
 		return minFillRequestCount
 	}
@@ -114,6 +119,10 @@ func (e *Engine) getFillRequestLimit(lane int) int {
 func (e *Engine) ThrottleFill(isSaturated, hasRecoveries bool) {
 	e.warming.isThrottled = [laneCount]bool{ownedLane: isSaturated && hasRecoveries, followedLane: isSaturated}
 }
+
+// YieldToFailover slows the fill further than ThrottleFill, while a failover needs the processors. Erasures need
+// its manifests, so it never stops. See journal/saturated-rolling-kills.md.
+func (e *Engine) YieldToFailover(isYielding bool) { e.warming.isYielding = isYielding }
 
 // cacheUpdate is all that one task tells the cache.
 type cacheUpdate struct {
@@ -216,7 +225,7 @@ func (e *Engine) reserveDownloads(
 	for index, minRole := range [laneCount]cache.Role{cache.RoleOwner, cache.RoleSuccessor} {
 		for {
 			freeBytes := e.config.getTransferLimit() - lanes[ownedLane].sizeBytes - lanes[followedLane].sizeBytes
-			if lanes[index].count == maxCounts[index] || freeBytes < neededBytes[index] {
+			if lanes[index].count >= maxCounts[index] || freeBytes < neededBytes[index] {
 				return downloads
 			}
 			download := e.config.Cache.ReserveDownload(maxBytes, minRole)

@@ -74,6 +74,8 @@ type Controller struct {
 	// loads has each shard's average requests a second.
 	loads         []float64
 	failoverCount uint64
+	// recentFailureUntil is failoverDeadline after a map last showed a member fail or die.
+	recentFailureUntil time.Duration
 
 	// finalizeUntil is when the last RequestFinalization expires.
 	finalizeUntil time.Duration
@@ -119,6 +121,9 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	}
 	if count := countFailovers(c.current.Map, current.Map); count > 0 {
 		c.failoverCount, c.hold.failedAt = c.failoverCount+count, now
+	}
+	if hasFailure(c.current.Map, current.Map) {
+		c.recentFailureUntil = now + failoverDeadline
 	}
 	c.target.recordDepartures(now, current.Map)
 	previous := c.current.Map

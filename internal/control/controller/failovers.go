@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -38,6 +39,16 @@ func countFailovers(previous, next *clustermap.Map) (count uint64) {
 	}
 	return count
 }
+
+// hasFailure includes the death of a member that was down, which is all that its restarted node sees of the failure.
+func hasFailure(previous, next *clustermap.Map) bool {
+	return slices.ContainsFunc(next.Members, func(member clustermap.Member) bool {
+		return !member.IsDraining && member.State > previous.GetState(member.Incarnation)
+	})
+}
+
+// HasRecentFailure reports whether a failover may still be in progress.
+func (c *Controller) HasRecentFailure() bool { return c.executor.Now() < c.recentFailureUntil }
 
 // getLateTimeout returns membership.View.LateTimeout.
 func (c *Controller) getLateTimeout() time.Duration {

@@ -38,18 +38,11 @@ func (c *Controller) isSlowFailover() bool {
 }
 
 func (c *Controller) hasUnavailableShard(reports nodereport.Set) bool {
-	return hasShardReport(reports, func(shard nodereport.Shard) bool { return shard.IsRecovering }) ||
-		hasWaitingShard(c.current.Map)
+	return reports.HasRecoveries() || hasWaitingShard(c.current.Map)
 }
 
 func hasWaitingShard(m *clustermap.Map) bool {
 	return slices.ContainsFunc(m.Shards, func(shard clustermap.Shard) bool { return recovery.IsWaiting(m, &shard) })
-}
-
-func hasShardReport(reports nodereport.Set, matches func(nodereport.Shard) bool) bool {
-	return slices.ContainsFunc(reports, func(report nodereport.Received) bool {
-		return slices.ContainsFunc(report.Shards, matches)
-	})
 }
 
 // maybeHoldUrgentUpdate reports whether the update should wait for a step that would otherwise need the next one.
@@ -78,7 +71,7 @@ func (c *Controller) maybeHoldUrgentUpdate(view membership.View, decision member
 		// Nodes that restart together prove their predecessors dead one after another.
 		return isWaiting
 	}
-	return hasShardReport(view.Supporters, func(shard nodereport.Shard) bool {
+	return view.Supporters.HasShard(func(shard nodereport.Shard) bool {
 		return shard.IsRecovering && !shard.CanStart && !shard.IsQueued && shard.Failure == "" &&
 			len(shard.WaitingFor) == 0
 	})

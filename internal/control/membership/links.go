@@ -138,6 +138,9 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 // isSlowFromLoad judges a busy member by the shards that its slow links delay, since no others load those links.
 func (d *decider) isSlowFromLoad(member clustermap.Incarnation) bool {
 	report := d.Supporters.Find(member)
+	if report != nil && report.IsSaturatedInFailover {
+		return true
+	}
 	hasFaultyLinks := report != nil && report.SlowShardWriteRate != nil &&
 		*report.SlowShardWriteRate < saturatedWritesPerSecond
 	return d.getHistory(member).links.isSaturated && !hasFaultyLinks

@@ -180,6 +180,18 @@ func TestSaturatedMemberIsSparedOnlyForLoadOfItsSlowShards(t *testing.T) {
 	}
 }
 
+func TestMemberIsSparedWhileFailoverSaturatesIt(t *testing.T) {
+	f, isSaturated := newFixture(t, 7), true
+	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+		if sender == 2 {
+			report.SlowTo, report.IsSaturatedInFailover = processes{6, 7}, isSaturated
+		}
+	}
+	f.expectEviction()
+	isSaturated = false
+	f.expectEviction(2)
+}
+
 func TestMemberIsSparedWhileItCompletesTakeovers(t *testing.T) {
 	f := newFixture(t, 7)
 	recovering := slices.Repeat([]nodereport.Shard{{IsRecovering: true}}, 10_000)

@@ -20,3 +20,13 @@ func (s Set) CanRecover(m *clustermap.Map, config *clustermap.Config, others ...
 			return quorum.ExpectStatus(state)
 		})
 }
+
+// HasShard reports whether any report in s has a shard that matches.
+func (s Set) HasShard(matches func(Shard) bool) bool {
+	return slices.ContainsFunc(s, func(report Received) bool { return slices.ContainsFunc(report.Shards, matches) })
+}
+
+// HasRecoveries reports whether any shard in s does not serve yet.
+func (s Set) HasRecoveries() bool {
+	return s.HasShard(func(shard Shard) bool { return shard.IsRecovering })
+}

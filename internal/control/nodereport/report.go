@@ -38,6 +38,9 @@ type Report struct {
 	IsBucketStalled bool                     `json:",omitzero"`
 	// IsBucketUnreachable says that the stall is not from load, since even the sender's probes fail.
 	IsBucketUnreachable bool `json:",omitzero"`
+	// IsSaturatedInFailover says that the sender lacks processor time, soon after a member's failure. Takeovers and
+	// new followers then need that time, and each further epoch would add to their work.
+	IsSaturatedInFailover bool `json:",omitzero"`
 	// IsStopping asks for a drain. IsStopped says that the sender has written its clean seal.
 	IsStopping, IsStopped bool `json:",omitzero"`
 	// IsHandoffOverdue says that a stopping sender can no longer wait for learners and caches.

@@ -81,8 +81,8 @@ type configPlanner struct {
 
 	// blockedCount counts the moves that wait only for room on their next owner, unless isExchanging admits them.
 	// inactiveCount counts the shards that get their goal after a recovery.
-	blockedCount, inactiveCount int
-	isExchanging, hasMajority   bool
+	blockedCount, inactiveCount              int
+	isExchanging, hasMajority, hasRecoveries bool
 }
 
 // PlanConfigs returns the next step of each shard toward the target, in shard order. A repair
@@ -109,6 +109,7 @@ func newConfigPlanner(input Input) *configPlanner {
 		Input: input, selector: newSelector(m, input.Loads), hasMajority: HasMajority(m, input.Reports),
 		handoffCounts: make([]int, len(m.Members)), actingCounts: make([]int, len(m.Members)),
 	}
+	p.hasRecoveries = input.Reports.HasRecoveries()
 	p.memberLoads = newMemberLoads(input.Loads, len(m.Members), p.stableCount)
 	return p
 }
@@ -188,7 +189,7 @@ func (p *configPlanner) planShard(s *shardState) (next, goal roles, isPlanned bo
 	if goal.replicas[0] != next.replicas[0] {
 		next.nextOwner = goal.replicas[0]
 	}
-	if isRepaired || next.isSameAs(goal) || !p.isCaughtUp(s, goal) ||
+	if isRepaired || next.isSameAs(goal) || !p.isCaughtUp(s, goal) || p.isMoveDeferred(s, goal) ||
 		next.nextOwner != noNode && !p.admitHandoff(s, next.nextOwner) {
 		return next, goal, false
 	}
@@ -404,6 +405,16 @@ func (p *configPlanner) isCaughtUp(s *shardState, goal roles) bool {
 		return p.findReport(node) == nil || !s.current.learners.contains(node) ||
 			!slices.Contains(report.ReadyLearners, p.Map.Members[node].Incarnation)
 	})
+}
+
+// isMoveDeferred leaves the processors of the shard's owner, and of its next one, to the recoveries. A drain goes on.
+func (p *configPlanner) isMoveDeferred(s *shardState, goal roles) bool {
+	isSaturated := func(node int) bool {
+		return node != noNode && p.findReport(node) != nil && p.findReport(node).IsSaturatedInFailover
+	}
+	isDraining := func(node int) bool { return node != noNode && p.Map.Members[node].IsDraining }
+	return p.hasRecoveries && (isSaturated(s.current.replicas[0]) || isSaturated(goal.replicas[0])) &&
+		!slices.ContainsFunc(s.current.replicas[:], isDraining)
 }
 
 // isHandoffUrgent reports whether the shard is on one feed, or on an overloaded owner, until another takes over.

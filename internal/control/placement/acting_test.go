@@ -335,3 +335,24 @@ func BenchmarkPlanConfigs(b *testing.B) {
 		}
 	}
 }
+
+func TestMovesOfSaturatedNodesWaitForRecoveries(t *testing.T) {
+	for _, test := range []struct{ isSaturated, isRecovering bool }{{true, true}, {true, false}, {false, true}} {
+		c := newCluster(t, newNodes(6, 3, 3), 60)
+		c.getMember(0).State = clustermap.Down
+		c.converge()
+		c.restartNode(0)
+		c.catchUp()
+		c.applyPlan()
+		c.catchUp()
+		for _, report := range c.Reports {
+			report.IsSaturatedInFailover = test.isSaturated
+		}
+		c.Reports.Find(c.Map.Shards[0].Current().Owner()).Shards[0].IsRecovering = test.isRecovering
+		c.resetCounters()
+		c.applyPlan()
+		if isDeferred := c.handoffCount == 0; isDeferred != (test.isSaturated && test.isRecovering) {
+			t.Errorf("with %+v the plan has %d handoffs", test, c.handoffCount)
+		}
+	}
+}
