@@ -57,6 +57,9 @@ type Config struct {
 	InitialNodeCount int
 	DeclareDeadAfter time.Duration
 	SilenceTimeout   time.Duration
+	// DisableIsolationTimeout lets the simulator run processes that outlive their declaration, as those of
+	// earlier releases can. See checkIsolation.
+	DisableIsolationTimeout bool
 
 	Executor      task.Executor
 	Store         bucket.Store
@@ -93,6 +96,7 @@ type Core struct {
 	controller *controller.Controller
 
 	succession succession
+	isolation  isolation
 	warming    warming
 	reporter   reporter
 	monitor    monitor
@@ -141,11 +145,12 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.sessions = c.newSessions()
 	c.controller = controller.New(controller.Config{
 		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount,
-		DeclareDeadAfter: config.DeclareDeadAfter,
-		SilenceTimeout:   config.SilenceTimeout, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
+		DeclareDeadAfter: config.DeclareDeadAfter, DeclarationDelay: c.getDeclarationDelay(),
+		SilenceTimeout: config.SilenceTimeout, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
 		Bucket: c.bucket, Peers: c.peers, GetWallTimeMs: config.GetWallTimeMs, OnMap: c.adoptMap, Logger: logger,
 		GetBucketTimeMs: config.GetBucketTimeMs,
 	}, executor, initial)
+	c.isolation = isolation{c.readClocks(), c.readClocks()}
 	c.adoptMap(initial)
 	c.tick()
 	return c
@@ -312,6 +317,7 @@ func (c *Core) tick() {
 	c.tickMonitor()
 	c.tickStallDetector()
 	c.peers.Tick()
+	c.tickIsolation()
 	c.peers.ProbeAddresses(c.isProbed)
 	clusterTimeMs := c.peers.GetClusterTimeMs()
 	c.host.Tick(clusterTimeMs)

@@ -30,22 +30,28 @@ func (c *Core) readClocks() clockReading {
 	return clockReading{c.config.Executor.Now(), c.config.GetWallTimeMs()}
 }
 
+// isAfter reports whether duration has elapsed since start on either clock.
+func (r clockReading) isAfter(start clockReading, duration time.Duration) bool {
+	return r.monotonic-start.monotonic >= duration || r.wallMs-start.wallMs >= duration.Milliseconds()
+}
+
 // maybeRenewLease follows the adoption of a map whose read began at readStart.
 func (c *Core) maybeRenewLease(readStart clockReading) {
 	if !c.isAdmitted || c.current.GetState(c.self) == clustermap.Up {
 		c.leaseStart = &readStart
+		c.isolation.recordContact(readStart)
 	}
 }
 
-// checkLease returns an error if the cluster may have declared this process dead for its silence.
+// checkLease returns an error if the cluster may have declared this process dead.
 func (c *Core) checkLease() *record.Error {
 	if c.config.DeclareDeadAfter == 0 {
-		return nil
+		return c.checkIsolation()
 	}
 	now, start, duration := c.readClocks(), c.leaseStart, c.controller.GetLeaseDuration()
 	duration -= duration / leaseMarginDivisor
-	if start == nil || now.monotonic-start.monotonic >= duration || now.wallMs-start.wallMs >= duration.Milliseconds() {
+	if start == nil || now.isAfter(*start, duration) {
 		return errLeaseExpired
 	}
-	return nil
+	return c.checkIsolation()
 }

@@ -28,6 +28,8 @@ const (
 type succession struct {
 	// neighbors share an unsuperseded configuration with this process.
 	neighbors map[clustermap.Incarnation]bool
+	// watched adds to them the processes that may act as the controller, or all members on that process.
+	watched map[clustermap.Incarnation]bool
 	// incoming lists the shards that this process does not own, but is the next owner or the target owner of.
 	incoming []record.ShardID
 	// isOwner says that this process owns a shard.
@@ -95,6 +97,7 @@ func (c *Core) chooseTarget() {
 			}
 		}
 	}
+	s.watched = watched
 	// A suspected member stays watched, so that it is taken back only when this link works again.
 	c.peers.Unwatch(func(link *peer.Link) bool {
 		return !watched[link.Incarnation] &&
@@ -178,7 +181,7 @@ func (c *Core) maybePollMap() {
 		return
 	}
 	interval := pollInterval
-	if c.isAdmitted && s.target == c.current.Controller && !c.hasPendingWithdrawal() &&
+	if c.isAdmitted && s.target == c.current.Controller && !c.hasPendingWithdrawal() && !c.isRoundLate() &&
 		!c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) {
 		// A process that the controller has never heard of can replace it from behind a partition.
 		if s.target != c.self && c.config.DeclareDeadAfter == 0 {

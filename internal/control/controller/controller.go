@@ -42,6 +42,8 @@ type Config struct {
 	// unflushed writes of paused replicas, and reads in a bucket outage, for availability on the shards
 	// that wait. See journal/automatic-declaration.md.
 	DeclareDeadAfter time.Duration
+	// See membership.View.
+	DeclarationDelay time.Duration
 	// TrimInterval and GetExpiry apply to the log streams of absent members. See logstream.WriterConfig.
 	TrimInterval time.Duration
 	GetExpiry    func() logstream.Expiry
@@ -187,6 +189,7 @@ func (c *Controller) Advance(isCandidate bool) {
 	view := membership.View{
 		Now: c.executor.Now(), Map: c.current.Map, Supporters: c.ListReports(), IsHeard: c.config.Peers.IsRecentlyHeard,
 		GetStream: c.getStreamState, GetBucketSilence: c.getBucketSilence, LateTimeout: c.getLateTimeout(),
+		DeclarationDelay:    c.config.DeclarationDelay,
 		IsBucketUnconfirmed: !c.mayEvictStalled, IsChallengeUnanswered: c.isChallengeUnanswered(),
 	}
 	if !isCandidate && (c.IsActing() || !view.HasMajority()) {

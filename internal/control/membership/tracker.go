@@ -51,6 +51,8 @@ type View struct {
 	IsHeard func(clustermap.Incarnation) bool
 	// LateTimeout is for how long, at least, a member has failed to send once all its peers report it as late.
 	LateTimeout time.Duration
+	// DeclarationDelay is for how long a member must be down before an operator's declaration applies.
+	DeclarationDelay time.Duration
 	// GetStream returns what is known of the log stream of a member that is not up.
 	GetStream func(clustermap.Incarnation) StreamState
 	// GetBucketSilence returns for how long a member that is down has not renewed its registration,
@@ -88,8 +90,8 @@ type Tracker struct {
 
 // history is what a Tracker remembers of a member beyond the map.
 type history struct {
-	healthy, silent, quarantined Timer
-	links                        linkHistory
+	healthy, down, silent, quarantined Timer
+	links                              linkHistory
 }
 
 // NewTracker returns the Tracker of the process self. declareDeadAfter, unless 0, declares a member
@@ -234,7 +236,8 @@ func (d *decider) applyRequests() {
 		}
 		for _, declared := range report.DeclareDead {
 			// The stored map must show it as down, so that the update which marks it up again fences this one.
-			if d.Map.GetState(declared) == clustermap.Down && d.Supporters.Find(declared) == nil {
+			if d.Map.GetState(declared) == clustermap.Down && d.Supporters.Find(declared) == nil &&
+				d.getHistory(declared).down.HasLasted(d.Now, d.DeclarationDelay) {
 				d.setState(declared, clustermap.Dead, "an operator declared it dead")
 			}
 		}
@@ -268,6 +271,7 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 		}
 		// A running member can contest only a map that is stored.
 		h.silent.Update(d.Now, mayDeclare && !isReporting && d.Map.GetState(id) == clustermap.Down)
+		h.down.Update(d.Now, !isReporting && d.Map.GetState(id) == clustermap.Down)
 		h.healthy.Update(d.Now, isDown && isReporting && !cutOff[id] && d.next.IsNewest(index))
 		h.quarantined.Update(d.Now, !isDown && member.IsQuarantined)
 		member.IsQuarantined = member.IsQuarantined && !h.quarantined.HasLasted(d.Now, quarantine)

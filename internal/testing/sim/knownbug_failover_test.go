@@ -52,9 +52,15 @@ func TestWriteOfPausedReplicasOutlivesTheirDeclaration(t *testing.T) {
 	})
 }
 
-func TestFalselyDeclaredOwnerServesNoStaleRead(t *testing.T) {
-	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+// The pair lacks only one member and the bucket, as it would if that member had crashed in an outage of the bucket.
+func TestFalselyDeclaredMajorityServesNoStaleRead(t *testing.T) {
+	runScenario(t, newQuorumSettings(3), func(s *scenario) {
+		s.hideMapFrom(s.owner, s.first)
+		s.isolate(s.owner, s.first)
+		defer s.startExtraNode("x", s.second.Node, &s.bucket).Crash()
 		s.declarePairFalsely()
+		defer s.owner.Crash()
+		defer s.first.Crash()
 		s.waitForEpochStart(2)
 		s.putAt(s.GetOwner(0), "key", "new")
 		var err error

@@ -170,7 +170,8 @@ func (p *Process) getCoreConfig() core.Config {
 		},
 		Limits: settings.Limits, Storage: storageConfig, TrimInterval: settings.TrimInterval,
 		IsInSync: n.IsInSync, InitialNodeCount: settings.InitialNodeCount, DeclareDeadAfter: settings.DeclareDeadAfter,
-		Executor: executor{p}, Store: bucketStore{p}, Network: dialer{p}, Logger: logger,
+		DisableIsolationTimeout: settings.DisableIsolationTimeout,
+		Executor:                executor{p}, Store: bucketStore{p}, Network: dialer{p}, Logger: logger,
 		GetWallTimeMs: func() int64 { return originMs + (c.now + n.ClockOffset).Milliseconds() },
 		// The bucket's clock is right, and its dates have whole seconds.
 		GetBucketTimeMs: func() int64 { return originMs + c.now.Truncate(time.Second).Milliseconds() },

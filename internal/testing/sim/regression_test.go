@@ -92,7 +92,7 @@ func TestInheritedEntriesDoNotBlockStartEntry(t *testing.T) {
 }
 
 func TestDeclarationReachesEverySilentIncarnation(t *testing.T) {
-	c := startCluster(t, newQuorumSettings(5))
+	c := startCluster(t, disableIsolationTimeout(newQuorumSettings(5)))
 	first := c.GetFollowers(0)[0]
 	n := first.Node
 	first.Pause()

@@ -67,7 +67,7 @@ func (s *scenario) checkpointAndCollect(key string) {
 
 // https://github.com/slatedb/slatedb/pull/1682
 func TestScenarioSealLandsOnCollectedSlot(t *testing.T) {
-	runScenario(t, newCheckpointSettings(), func(s *scenario) {
+	runScenario(t, disableIsolationTimeout(newCheckpointSettings()), func(s *scenario) {
 		seal := s.holdStreamRecovery(Hold, MethodPut, "log/")
 		s.checkpointAndCollect("in the seal's slot")
 		seal.Release()
@@ -84,7 +84,7 @@ func TestScenarioSealLandsOnCollectedSlot(t *testing.T) {
 func TestScenarioRecoveryContinuesFromRaisedBound(t *testing.T) {
 	for method, keyPrefix := range map[Method]string{MethodList: "", MethodGet: "bound"} {
 		t.Run(string(method), func(t *testing.T) {
-			runScenario(t, newCheckpointSettings(), func(s *scenario) {
+			runScenario(t, disableIsolationTimeout(newCheckpointSettings()), func(s *scenario) {
 				reply := s.holdStreamRecovery(HoldReply, method, keyPrefix)
 				s.checkpointAndCollect("only in a table")
 				s.matchRequests(Drop, func(request *BucketRequest) bool {
@@ -104,7 +104,7 @@ func TestScenarioRecoveryContinuesFromRaisedBound(t *testing.T) {
 
 // https://github.com/benbjohnson/litestream/issues/1270
 func TestScenarioSegmentIsDeletedBeforeRecoveryReadsIt(t *testing.T) {
-	runScenario(t, newCheckpointSettings(), func(s *scenario) {
+	runScenario(t, disableIsolationTimeout(newCheckpointSettings()), func(s *scenario) {
 		manifest := s.matchRequests(Hold, isManifestPut)
 		s.matchFlushes(Drop, s.first)
 		revision := s.putOnPair("key")

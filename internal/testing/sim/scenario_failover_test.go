@@ -313,7 +313,7 @@ func TestScenarioInheritedEntryIsNotCheckpointedEarly(t *testing.T) {
 
 // This is a documented limit of P2. What the pair had flushed survives, and its next flush ends it.
 func TestScenarioFalselyDeclaredPairServesStaleRead(t *testing.T) {
-	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+	runScenario(t, disableIsolationTimeout(newQuorumScenarioSettings()), func(s *scenario) {
 		s.put("key", "old")
 		s.declarePairFalsely()
 		s.waitForEpochStart(2)
