@@ -28,11 +28,29 @@ them could save those, which is the default. A process that was started without 
 nodes and the bucket see the same in both. The flag requires the shard to serve again in the second, so it does in the first, without the write.
 Only a flush before each acknowledgement would avoid that.
 
-**Why the stale read is open.** An owner and a follower that reach neither the bucket nor other nodes cannot learn of a declaration, so only a lease can fence them.
-Every process would need one, and an operator's declaration would have to wait for it. An outage of the bucket would then stop all reads, unless peers could
-renew the lease too. That is possible, but has not been built or tried.
+## An operator's false declaration
 
-**Tests.** `TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult` and `TestScenarioProcessWithoutLeaseIsNotDeclaredDead` in
-`internal/testing/sim`. The simulator's check of P2 now exempts only an operator's declarations.
-`TestWriteOfPausedReplicasOutlivesTheirDeclaration` shows the remaining loss, and `TestFalselyDeclaredOwnerServesNoStaleRead` the stale read
-after an operator's false declaration. Both are expected to fail.
+An owner and a follower that an operator had declared dead served stale reads for as long as they could not read the map. **That is fixed in part.**
+
+**Fix.** Every process gives results only for 4 s after its last contact, and a declaration applies only to a member that has been down for 5 s. A contact is a read of a map
+that shows the process as up, or a round of heartbeats that all but one of the members that it watches have echoed. It counts from the request, so a pause or a queue
+cannot prolong it. This fences paused processes, and any group that lacks the bucket and two watched members.
+
+**Cost.** A declaration waits until 5 s after the failure was stored, and a new controller restarts that wait. On a slow bucket, that can take the failover beyond 15 s from the death.
+In an outage of the bucket, a node stops serving reads if two members that it watches fail too. A jump of its wall clock by 4 s refuses its requests until the next contact.
+
+| Attempt | Result |
+|---|---|
+| A lease from the bucket alone | It fences every group, but stops all reads 4 s into an outage of the bucket. `TestEmptiedBucketRefusesWritesUntilItIsRestored` failed |
+| Contact while a process suspects under half of its peers | Stale reads in 3 of 6,000 seeds, against 10 of 1,500 without a fence. Three of five nodes escaped it. Suspicion also ignores a process's own pauses, so it gave no bound |
+
+**What remains.** These are not fenced: a group without the bucket that lacks at most one of the members which its owner watches, such as two of three nodes; and processes of earlier releases.
+A new node can then take over with the remaining one. Such a group sees exactly what it would see in an outage of the bucket in which that member has crashed. The other side sees what it would if the group were destroyed,
+and must then recover. So the rest of the fix would stop reads in every outage of the bucket, which the documents promise to serve, and was not kept.
+
+## Tests
+
+All are in `internal/testing/sim`. `TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult` and `TestScenarioProcessWithoutLeaseIsNotDeclaredDead` test the flag's lease.
+`TestFalselyDeclaredOwnerServesNoStaleRead` and `TestFalselyDeclaredOwnerServesNoStaleReadAfterPause` test the fence. Five scripts and a quarter of the seeds
+run without that fence and its delay, so that seals are still tested against processes that outlive their declaration. The check of P2 exempts only an operator's declarations.
+`TestWriteOfPausedReplicasOutlivesTheirDeclaration` shows the remaining loss, and `TestFalselyDeclaredMajorityServesNoStaleRead` the remaining stale read. Both are expected to fail.
