@@ -160,6 +160,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [restore-deletes-nested-cluster](restore-deletes-nested-cluster.md)
 - [restore-exceeds-small-nodes](restore-exceeds-small-nodes.md)
 - [restore-resumes-other-backup](restore-resumes-other-backup.md)
+- [restored-copy-skips-changes](restored-copy-skips-changes.md)
 - [restores-reuse-revisions](restores-reuse-revisions.md)
 - [resumed-import-skips-account](resumed-import-skips-account.md)
 - [resumed-node-rejects-new-id](resumed-node-rejects-new-id.md)

@@ -114,7 +114,7 @@ func FuzzApplyDelta(f *testing.F) {
 		f.Add(d.ReadRest())
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		first, _, err := decodeDeltaBody(base, &decoder{codec.NewDecoder(body), deltaFormat.Version, nil})
+		first, _, err := decodeDeltaBody(base, &decoder{Decoder: codec.NewDecoder(body), version: deltaFormat.Version})
 		if !reflect.DeepEqual(base, generateMap(1, 3, 3)) {
 			t.Fatal("the base was changed")
 		}

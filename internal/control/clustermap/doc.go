@@ -23,8 +23,8 @@
 //
 //   - The envelope's version is the cluster version. Version 2 added the fields with *, and version 3
 //     those with **.
-//   - flags has 1 for the in-sync policy, and 2 if the skips are present. In version 2, list<skip> is instead
-//     the content of a skippable frame before the zstd frame.
+//   - flags has 1 for the in-sync policy, and 2 if the skips are present. In version 2, list<skip> and the
+//     epoch time are instead the content of a skippable frame before the zstd frame.
 //   - build_version is a result of clusterversion.TagBuild.
 //   - state is 0 for up, 1 for down and 2 for dead. controller is an incarnation.
 //   - Members are sorted by node ID, then by order of joining. Configurations are sorted by epoch, and

@@ -49,8 +49,8 @@ func Encode(m *Map) []byte {
 func (m *Map) compressBody(envelope codec.Format, body []byte) []byte {
 	envelope.Version = uint8(max(m.ClusterVersion, clusterversion.V2))
 	data := envelope.Begin(nil)
-	if m.ClusterVersion < clusterversion.V3 && len(m.EpochSkips) > 0 {
-		data = appendSkippableFrame(data, m.EpochSkips)
+	if m.ClusterVersion < clusterversion.V3 && (len(m.EpochSkips) > 0 || m.EpochTimeMs != 0) {
+		data = appendSkippableFrame(data, skippableFields{m.EpochSkips, m.EpochTimeMs})
 	}
 	return envelope.End(compressor.EncodeAll(body, data), 0)
 }
@@ -59,8 +59,7 @@ func (m *Map) compressBody(envelope codec.Format, body []byte) []byte {
 type decoder struct {
 	codec.Decoder
 	version uint8
-	// skips has those that precede a body of version 2.
-	skips []EpochSkip
+	skippableFields
 }
 
 func decompressBody(envelope codec.Format, encoded []byte) (*decoder, error) {
@@ -72,8 +71,8 @@ func decompressBody(envelope codec.Format, encoded []byte) (*decoder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decompress: %w", err)
 	}
-	skips, err := readSkippableFrame(compressed)
-	return &decoder{codec.NewDecoder(body), version, skips}, err
+	fields, err := readSkippableFrame(compressed)
+	return &decoder{codec.NewDecoder(body), version, fields}, err
 }
 
 func appendLossReports(dst []byte, reports []LossReport) []byte {
@@ -109,7 +108,7 @@ func (m *Map) appendHeader(dst []byte) []byte {
 func readHeader(d *decoder) (m *Map, memberCount int) {
 	m = &Map{ClusterID: d.ReadString(), Version: d.ReadUint64(), Controller: Incarnation(d.ReadUint64())}
 	flags := d.ReadUint8()
-	m.IsInSync, m.EpochSkips = flags&flagInSync != 0, d.skips
+	m.IsInSync, m.EpochSkips, m.EpochTimeMs = flags&flagInSync != 0, d.skips, d.epochTimeMs
 	m.ClusterVersion = max(clusterversion.Version(d.version), clusterversion.V2)
 	if m.ClusterVersion >= clusterversion.V3 {
 		m.CreatedMs, m.EpochTimeMs = int64(d.ReadUint64()), int64(d.ReadUint64())

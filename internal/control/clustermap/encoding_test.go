@@ -25,7 +25,7 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 		m.ClusterVersion, m.CreatedMs, m.EpochTimeMs = clusterversion.V3, int64(seed), int64(2*seed)
 	}
 	if seed%8 != 0 {
-		m.EpochSkips = []EpochSkip{{1, 5}, {7, record.Epoch(seed)}}
+		m.EpochSkips, m.EpochTimeMs = []EpochSkip{{1, 5}, {7, record.Epoch(seed)}}, int64(2*seed)
 	}
 	participants := []Incarnation{0}
 	for index := range memberCount {
@@ -70,7 +70,7 @@ func TestEarlierReleaseSeesNoSkipsInVersion2(t *testing.T) {
 	m := generateMap(4, 3, 3)
 	withSkips, err := decompressBody(format, Encode(m))
 	digest := m.computeDigest()
-	m.EpochSkips = nil
+	m.EpochSkips, m.EpochTimeMs = nil, 0
 	without, otherErr := decompressBody(format, Encode(m))
 	if err != nil || otherErr != nil || len(withSkips.skips) == 0 {
 		t.Fatalf("got the errors %v and %v, expected a map with skips", err, otherErr)
@@ -148,7 +148,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte, version uint8) {
 		_, _ = Decode(format.End(append(format.Begin(nil), body...), 0))
-		first, err := decodeBody(&decoder{codec.NewDecoder(body), 1 + version%format.Version, nil})
+		first, err := decodeBody(&decoder{codec.NewDecoder(body), 1 + version%format.Version, skippableFields{}})
 		if err != nil {
 			return
 		}

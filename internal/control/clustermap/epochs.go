@@ -92,18 +92,24 @@ func readEpochSkips(d *codec.Decoder) (skips []EpochSkip) {
 // there. A controller of an earlier release drops them with its next update, as it must: it may use skipped epochs.
 const skippableMagic = 0x184d2a50
 
-func appendSkippableFrame(dst []byte, skips []EpochSkip) []byte {
-	payload := appendEpochSkips(nil, skips)
+// skippableFields precede a body of version 2.
+type skippableFields struct {
+	skips       []EpochSkip
+	epochTimeMs int64
+}
+
+func appendSkippableFrame(dst []byte, fields skippableFields) []byte {
+	payload := codec.AppendUint64(appendEpochSkips(nil, fields.skips), uint64(fields.epochTimeMs))
 	return append(codec.AppendUint32(codec.AppendUint32(dst, skippableMagic), uint32(len(payload))), payload...)
 }
 
-// readSkippableFrame returns nil if compressed begins with another frame.
-func readSkippableFrame(compressed []byte) ([]EpochSkip, error) {
+// readSkippableFrame returns zero fields if compressed begins with another frame.
+func readSkippableFrame(compressed []byte) (skippableFields, error) {
 	frame := codec.NewDecoder(compressed)
 	if frame.ReadUint32() != skippableMagic {
-		return nil, nil
+		return skippableFields{}, nil
 	}
 	d := codec.NewDecoder(frame.ReadFixed(int(frame.ReadUint32())))
-	skips := readEpochSkips(&d)
-	return skips, d.Finish()
+	fields := skippableFields{readEpochSkips(&d), int64(d.ReadUint64())}
+	return fields, d.Finish()
 }

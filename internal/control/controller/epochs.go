@@ -33,7 +33,7 @@ func (c *Controller) isEpochEarly(u *update) bool {
 // getAllowedEpoch returns the epoch that all histories of the bucket have reached by the clock.
 func (u *update) getAllowedEpoch() int64 {
 	epoch := getClockEpoch(u.getEpochTimeMs())
-	if u.next.ClusterVersion >= clusterversion.V3 {
+	if hasEpochTime(u.next) {
 		epoch += getEpochLead(u.next)
 	}
 	return epoch
@@ -58,7 +58,7 @@ func (u *update) getMinEpoch(shard *clustermap.Shard) record.Epoch {
 func (u *update) chooseColdStartEpoch() {
 	m, epoch := u.next, u.getAllowedEpoch()
 	minEpoch := int64(m.GetMaxEpoch()) + 1
-	if m.ClusterVersion >= clusterversion.V3 {
+	if hasEpochTime(m) {
 		minEpoch, m.EpochTimeMs = int64(m.GetMaxEpoch())+coldStartEpochCount, u.getEpochTimeMs()
 		if earlyCount := minEpoch - epoch; 0 < earlyCount && earlyCount <= coldStartEpochCount {
 			// The update waits for the clock, so that this history gains no lead over its earlier copies.
@@ -73,6 +73,10 @@ func (u *update) chooseColdStartEpoch() {
 	m.RecordEpochSkip(u.coldStartEpoch)
 }
 
+func hasEpochTime(m *clustermap.Map) bool {
+	return m.ClusterVersion >= clusterversion.V3 || m.EpochTimeMs != 0
+}
+
 func getClockEpoch(timeMs int64) int64 {
 	return clustermap.CountEpochs(clustermap.EpochOrigin, time.UnixMilli(timeMs))
 }
@@ -83,9 +87,10 @@ func getEpochLead(m *clustermap.Map) int64 {
 	return max(int64(cmp.Or(m.GetMinNewEpoch(), m.GetMaxEpoch()))-getClockEpoch(m.EpochTimeMs), 0)
 }
 
-// maybeStartEpochTime sets Map.EpochTimeMs in a cluster that is new, restored or just finalized.
+// maybeStartEpochTime sets Map.EpochTimeMs in a cluster that is new, restored or just finalized. With
+// version 2, only epochs that are ahead of the clock need it.
 func (u *update) maybeStartEpochTime() {
-	if u.next.ClusterVersion >= clusterversion.V3 {
+	if hasEpochTime(u.next) || int64(u.next.GetMaxEpoch()) > getClockEpoch(u.getEpochTimeMs()) {
 		u.next.EpochTimeMs = cmp.Or(u.next.EpochTimeMs, u.next.CreatedMs, u.getEpochTimeMs())
 	}
 }

@@ -82,3 +82,25 @@ func TestColdStartOnEarlierCopyExceedsDiscardedEpochs(t *testing.T) {
 		}
 	}
 }
+
+func TestColdStartOnCopyOfVersion2CountsFromItsLead(t *testing.T) {
+	startCluster := func(stored *clustermap.Map, elapsed time.Duration) *clustermap.Map {
+		m, err := clustermap.Decode(clustermap.Encode(stored))
+		if err != nil {
+			t.Fatal(err)
+		}
+		u := &update{clusterTimeMs: clustermap.EpochOrigin.Add(time.Hour + elapsed).UnixMilli(), next: m}
+		u.maybeStartEpochTime()
+		u.beginEpoch(&m.Shards[0], clustermap.Config{})
+		return m
+	}
+	copied := startCluster(&clustermap.Map{
+		ClusterID: "restored", Version: 1, ClusterVersion: clusterversion.V2,
+		Shards: []clustermap.Shard{{Configs: []clustermap.Config{{Epoch: 1 << 21, IsActive: true}}}},
+	}, 0)
+	discarded, current := startCluster(copied, time.Minute), startCluster(copied, 2*time.Minute)
+	if epoch := discarded.GetMaxEpoch(); current.GetMaxEpoch() <= epoch || !current.IsDiscarded(epoch) {
+		t.Errorf("the start has epoch %d and the skips %v, expected both beyond %d",
+			current.GetMaxEpoch(), current.EpochSkips, epoch)
+	}
+}
