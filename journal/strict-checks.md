@@ -238,7 +238,7 @@ With these checks 10,000 ordinary seeds passed, and 8,000 with the new phase or 
 
 ## Tests that were replaced after `e3f0aab`
 
-The same model compared them with their predecessors, up to `e817f7b`. Most only turn an expected failure into an assertion, or add one. These changed more:
+The same model compared them with their predecessors, up to `e817f7b`, and a few later ones. Most only turn an expected failure into an assertion, or add one. These changed more:
 
 | Test | Verdict |
 |---|---|
@@ -250,5 +250,13 @@ The same model compared them with their predecessors, up to `e817f7b`. Most only
 | A bad segment keeps no later one | Stricter, with two bad segments and a repair, but only for cluster version 4, as the guarantees say |
 | A lost table beside an orphan; a cursor beyond a copy; a late table; a start on a copy with wrong clocks | Each was split into a fixed case and an expected failure. No case was dropped |
 | Generations of an earlier release survive the catalog's loss | As strict. It also restores one, which needs `--allow-skipped-shards` |
-| Exports send a release; small pages of changes need no slot | The tests follow the new behaviour, with their bounds |
+| Small pages of changes need no slot | As strict, with changes that fill such a page, and a new bound on the time |
+| `TestExportsCountSharedMemtableOnce` | As strict for clients that release a snapshot. It no longer shows that an earlier client's is freed in 10 s: that now takes the minute that the documents allow |
+| `TestLoneStalledExportReadsEachPageOnce` | As strict: it still counts every page's query exactly, and leaves out only the release |
+| `TestColdStartOnEarlierCopyExceedsRapidEpochs` | Stricter: it offers a real controller 10 moves a second in place of computing 3, and compares the epochs after each |
+| `replica/pastreads_test.go` | Stricter: a past read must now also wait for its entry to commit |
+| The golden peer frames | As strict for the decompressed map, and those of versions 2 and 3 are unchanged. The skippable frame is not compared; other tests cover it |
+| TypeScript's `changes.test.ts` | Only helpers were extracted; no assertion changed |
+| The real-process script for [an empty account's past export](past-export-of-empty-account-changes.md) | As strict on stability: it requires 404 twice in place of 200 twice. But the behaviour is **narrower**: an account that existed without records now counts as absent. No promise required 200 |
+| The real-process script for a lost segment after a trim | As strict, by reading it. Its final assertion is unchanged, and a second earlier segment lets the trim that it awaits happen. Its author saw it fail without the fix |
 | The fuzzing of a backup's inventory | Gone with that format |
