@@ -11,7 +11,8 @@ import (
 )
 
 // IsErased reports whether the bucket and the running nodes' caches hold no more bytes of an account from
-// before its deletion, whose revision DeleteAccount returned. That takes up to the nodes' --erasure-delay.
+// before its deletion, whose revision DeleteAccount returned. That takes up to the nodes' --erasure-delay,
+// or longer for a mass deletion.
 func (c *Client) IsErased(ctx context.Context, account string, deletion Revision) (bool, error) {
 	position, err := record.ParseRevision(string(deletion))
 	if err != nil {
