@@ -134,7 +134,7 @@ func TestFewHistoriesAreMergedAtOnce(t *testing.T) {
 	if tableCount := f.owner.engine.GetStats().TableCount; tableCount >= shardCount*checkpointCount {
 		t.Errorf("the shards have %d tables, expected fewer than one for each checkpoint", tableCount)
 	}
-	if expected := 16 * checkpointCount; maxCount > expected {
+	if expected := 5 * checkpointCount; maxCount > expected {
 		t.Errorf("%d GETs began in one millisecond, expected at most %d", maxCount, expected)
 	}
 }

@@ -20,8 +20,9 @@ const (
 	maxMergedIntervalBytes = 16 << 20
 	// A merge has up to maxHistoryInputCount intervals. It waits for minHistoryInputCount while more can join them.
 	minHistoryInputCount, maxHistoryInputCount = 4, 32
-	// maxHistoryMergeCount bounds the GETs of merges with tiny inputs, and leaves other merges half of their limit.
-	maxHistoryMergeCount = maxCompactionCount / 2
+	// Each merge sends a GET for each input at once. More than maxHistoryMergeCount of them keep all of a small node's
+	// requests in flight, and so starve the background class, in which erasures list and delete.
+	maxHistoryMergeCount = 4
 )
 
 type historyMergeState struct {
