@@ -77,6 +77,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [export-keeps-erased-tables](export-keeps-erased-tables.md)
 - [exports-evicted-by-double-count](exports-evicted-by-double-count.md)
 - [exports-postpone-is-erased](exports-postpone-is-erased.md)
+- [fast-bucket-clock-outruns-restore](fast-bucket-clock-outruns-restore.md)
 - [first-poll-skips-writes](first-poll-skips-writes.md)
 - [folder-marker](folder-marker.md)
 - [follow-hangs-after-restart](follow-hangs-after-restart.md)
@@ -86,6 +87,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [has-more-false-before-deletion](has-more-false-before-deletion.md)
 - [heads-rewrite-invalid-manifest](heads-rewrite-invalid-manifest.md)
 - [history-manifests-exceed-memory](history-manifests-exceed-memory.md)
+- [history-merges-starve-erasure](history-merges-starve-erasure.md)
 - [history-read-refuses-all-writes](history-read-refuses-all-writes.md)
 - [hot-shard-merges-stop-writes](hot-shard-merges-stop-writes.md)
 - [hung-gets-delay-overdue-flush](hung-gets-delay-overdue-flush.md)

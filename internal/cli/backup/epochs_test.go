@@ -87,3 +87,17 @@ func TestRestoreExceedsTheDescendantsOfAnEarlierRestore(t *testing.T) {
 		knownbug.ExpectFailure(t, "restores-reuse-revisions", "is not above", err)
 	})
 }
+
+func TestRestoreExceedsAColdStartWithFastClock(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T) {
+		original, _ := newMovedCluster(t, 0)
+		_, restored := restoreCluster(t, addGeneration(t, original, memstore.New()))
+		// A cold start after the backup takes this epoch if the nodes' or the bucket's clock is 30 days ahead.
+		usedEpoch := clustermap.CountEpochs(clustermap.EpochOrigin, time.Now().Add(30*day))
+		var err error
+		if int64(restored.GetMaxEpoch()) <= usedEpoch {
+			err = fmt.Errorf("epoch %d is not above epoch %d", restored.GetMaxEpoch(), usedEpoch)
+		}
+		knownbug.ExpectFailure(t, "fast-bucket-clock-outruns-restore", "is not above", err)
+	})
+}
