@@ -59,6 +59,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [damaged-header-hides-lost-segment](damaged-header-hides-lost-segment.md)
 - [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
 - [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
+- [down-peers-escape-isolation-timeout](down-peers-escape-isolation-timeout.md)
 - [drain-of-down-node-skips-minimum](drain-of-down-node-skips-minimum.md)
 - [drain-silently-dropped](drain-silently-dropped.md)
 - [drained-node-returns-to-status](drained-node-returns-to-status.md)
@@ -216,6 +217,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [ts-silent-node-delays-changes](ts-silent-node-delays-changes.md)
 - [ts-tls-node-name](ts-tls-node-name.md)
 - [ts-write-ignores-options](ts-write-ignores-options.md)
+- [two-deaths-stop-all-reads](two-deaths-stop-all-reads.md)
 - [two-stalled-frames-block-gateway](two-stalled-frames-block-gateway.md)
 - [unfinalized-copy-skips-changes](unfinalized-copy-skips-changes.md)
 - [unreachable-new-nodes-evict-cluster](unreachable-new-nodes-evict-cluster.md)

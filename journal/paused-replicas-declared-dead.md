@@ -32,25 +32,26 @@ Only a flush before each acknowledgement would avoid that.
 
 An owner and a follower that an operator had declared dead served stale reads for as long as they could not read the map. **That is fixed in part.**
 
-**Fix.** Every process gives results only for 4 s after its last contact, and a declaration applies only to a member that has been down for 5 s. A contact is a read of a map
-that shows the process as up, or a round of heartbeats that all but one of the members that it watches have echoed. It counts from the request, so a pause or a queue
-cannot prolong it. This fences paused processes, and any group that lacks the bucket and two watched members.
+**Fix.** Every process gives results only for 4 s after the confirmation of a map that shows it as up, and a declaration applies only to a member that has been down for 5 s. A map is confirmed by
+reading it, or by heartbeats from a majority of the nodes that show no newer one. Only the controller and its standbys have links to a majority, so heartbeats carry the age of their sender's confirmation.
+Each counts from the request, so a pause or a queue cannot prolong it. This fences paused processes, and any group of up to half of the nodes. It needs cluster version 4.
 
-**Cost.** A declaration waits until 5 s after the failure was stored, and a new controller restarts that wait. On a slow bucket, that can take the failover beyond 15 s from the death.
-In an outage of the bucket, a node stops serving reads if two members that it watches fail too. A jump of its wall clock by 4 s refuses its requests until the next contact.
+**Cost.** A declaration waits until 5 s after the failure was stored, and a new controller restarts that wait. On a slow bucket, that can take the failover beyond 15 s from the death, as in 1 of 40,000 seeds, after a cold start.
+In an outage of the bucket, reads stop if half of the nodes fail too. A jump of a node's wall clock by 4 s refuses its requests until the next heartbeat. A heartbeat has 9 more bytes.
 
 | Attempt | Result |
 |---|---|
 | A lease from the bucket alone | It fences every group, but stops all reads 4 s into an outage of the bucket. `TestEmptiedBucketRefusesWritesUntilItIsRestored` failed |
 | Contact while a process suspects under half of its peers | Stale reads in 3 of 6,000 seeds, against 10 of 1,500 without a fence. Three of five nodes escaped it. Suspicion also ignores a process's own pauses, so it gave no bound |
+| Contact while all but one of the watched members that are up echo heartbeats | A tester of the fix found [a way around it](down-peers-escape-isolation-timeout.md), and [an outage of reads](two-deaths-stop-all-reads.md) |
 
-**What remains.** These are not fenced: a group without the bucket that lacks at most one of the members which its owner watches, such as two of three nodes; and processes of earlier releases.
-A new node can then take over with the remaining one. Such a group sees exactly what it would see in an outage of the bucket in which that member has crashed. The other side sees what it would if the group were destroyed,
+**What remains.** These are not fenced: a majority of the nodes without the bucket, such as two of three; and clusters before version 4.
+Such a majority sees exactly what it would see in an outage of the bucket in which the others have crashed. The other side sees what it would if the group were destroyed,
 and must then recover. So the rest of the fix would stop reads in every outage of the bucket, which the documents promise to serve, and was not kept.
 
 ## Tests
 
 All are in `internal/testing/sim`. `TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult` and `TestScenarioProcessWithoutLeaseIsNotDeclaredDead` test the flag's lease.
-`TestFalselyDeclaredOwnerServesNoStaleRead` and `TestFalselyDeclaredOwnerServesNoStaleReadAfterPause` test the fence. Five scripts and a quarter of the seeds
-run without that fence and its delay, so that seals are still tested against processes that outlive their declaration. The check of P2 exempts only an operator's declarations.
+`TestFalselyDeclaredOwnerServesNoStaleRead` and `TestFalselyDeclaredOwnerServesNoStaleReadAfterPause` test the fence. Five scripts and half of the seeds
+run without that fence and its delay, so that seals are still tested against processes that outlive their declaration. With the fence, the check of P2 exempts only a declared process in a majority that has missed the declaration.
 `TestWriteOfPausedReplicasOutlivesTheirDeclaration` shows the remaining loss, and `TestFalselyDeclaredMajorityServesNoStaleRead` the remaining stale read. Both are expected to fail.

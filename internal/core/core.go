@@ -127,6 +127,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.bucket = bucket.Client{Store: c.guard.GetStore(), Runtime: executor}
 	c.peers = peer.NewTable(peer.Config{
 		Network: guardedNetwork{config.Network, c}, GetWallTimeMs: config.GetWallTimeMs, Logger: logger,
+		GetConfirmationAge: c.getConfirmationAge,
 	}, executor, initial)
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount,
@@ -150,7 +151,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		Bucket: c.bucket, Peers: c.peers, GetWallTimeMs: config.GetWallTimeMs, OnMap: c.adoptMap, Logger: logger,
 		GetBucketTimeMs: config.GetBucketTimeMs,
 	}, executor, initial)
-	c.isolation = isolation{c.readClocks(), c.readClocks()}
+	c.isolation = newIsolation(c.readClocks())
 	c.adoptMap(initial)
 	c.tick()
 	return c

@@ -3,58 +3,75 @@ package core
 import (
 	"time"
 
-	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/control/placement"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// An operator can declare any process dead that is down. One that has lost its peers and the bucket cannot learn
-// of that, so it stops giving results before a declaration can apply. Either contact suffices, so that reads
-// outlast an outage of the bucket. See journal/paused-replicas-declared-dead.md.
+// An operator can declare any process dead that is down. One that has lost most nodes and the bucket cannot learn
+// of that, so it stops giving results before a declaration can apply. Either of them can confirm its map, so that
+// reads outlast an outage of the bucket. See journal/paused-replicas-declared-dead.md.
 const (
-	// isolationTimeout is for how long a process gives results after its last contact.
+	// isolationTimeout is for how long a process gives results after the confirmation of a map that shows it as up.
 	isolationTimeout = 4 * time.Second
-	// declarationDelay adds the time in which a process that has peers learns that it is down.
+	// declarationDelay adds the time in which the map that shows a process as down reaches a majority.
 	declarationDelay = isolationTimeout + time.Second
+	// lateConfirmationAge exceeds the 1 s that a confirmation can take through a peer's heartbeats.
+	lateConfirmationAge = 1500 * time.Millisecond
+	// minSuspension is the least gain of the wall clock between two ticks that counts as a suspension of the machine.
+	minSuspension = 500 * time.Millisecond
 )
 
 var errIsolated = record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0,
-	"this node may have been declared dead: it was paused, or cut off from its peers and the bucket")
+	"this node may have been declared dead: it was paused, or cut off from most nodes and the bucket")
 
-// isolation tracks this process's contact with the rest of the cluster. A contact counts from the time of the
-// request, so neither a pause nor a delayed reply can prolong it.
+// isolation tracks when this process's map was last known to be current.
 type isolation struct {
-	// lastContact is the start of the last round that its peers completed, or of a map read that renews the lease.
-	lastContact clockReading
-	// A round is complete once the peers have echoed heartbeats that were sent after roundStart.
-	roundStart clockReading
+	confirmedAt clockReading
+	// upAt is the last confirmedAt of a map that did not show this process as down.
+	upAt     clockReading
+	lastTick clockReading
+	// resumedAt ends the last suspension. The monotonic clock understates the age of earlier heartbeats.
+	resumedAt time.Duration
 }
 
-func (i *isolation) recordContact(start clockReading) {
-	if start.monotonic >= i.lastContact.monotonic {
-		i.lastContact = start
+func newIsolation(now clockReading) isolation {
+	expired := now.subtract(isolationTimeout)
+	return isolation{confirmedAt: expired, upAt: expired, lastTick: now}
+}
+
+func (c *Core) recordMapConfirmation(at clockReading) {
+	i := &c.isolation
+	if at.monotonic > i.confirmedAt.monotonic {
+		i.confirmedAt = at
+	}
+	if c.isUpOrJoining() {
+		i.upAt = i.confirmedAt
 	}
 }
 
-// tickIsolation completes a round without peers that are too few to take over a shard. A process that is down
-// needs all of them, because only its reports to the controller prevent its declaration.
 func (c *Core) tickIsolation() {
-	i, missingCount := &c.isolation, 0
-	for process := range c.succession.watched {
-		isUp := c.current.GetState(process) == clustermap.Up
-		if isUp && !c.peers.Get(process).HasEchoedSince(i.roundStart.monotonic) {
-			missingCount++
-		}
+	i, now := &c.isolation, c.readClocks()
+	if now.getElapsed(i.lastTick)-(now.monotonic-i.lastTick.monotonic) >= minSuspension {
+		i.resumedAt = now.monotonic
 	}
-	if missingCount == 0 || missingCount < placement.MinReplicaCount && c.current.GetState(c.self) != clustermap.Down {
-		i.recordContact(i.roundStart)
-		i.roundStart = c.readClocks()
+	i.lastTick = now
+	confirmedAt := i.confirmedAt
+	if c.current.ClusterVersion < clusterversion.V4 {
+		// Earlier releases pass on no confirmation, and their controllers delay no declaration.
+		confirmedAt = now
+	} else if at := c.peers.FindMapConfirmation(c.self, i.resumedAt); at > confirmedAt.monotonic {
+		confirmedAt = now.subtract(now.monotonic - at)
 	}
+	c.recordMapConfirmation(confirmedAt)
 }
 
-// isRoundLate reports whether this process must read the map to keep its contact.
-func (c *Core) isRoundLate() bool {
-	return c.succession.isOwner && c.readClocks().isAfter(c.isolation.roundStart, isolationTimeout/4)
+func (c *Core) getConfirmationAge() time.Duration {
+	return c.readClocks().getElapsed(c.isolation.confirmedAt)
+}
+
+// isConfirmationLate reports whether this process must read the map to go on giving results.
+func (c *Core) isConfirmationLate() bool {
+	return c.succession.isOwner && c.getConfirmationAge() >= lateConfirmationAge
 }
 
 func (c *Core) getDeclarationDelay() time.Duration {
@@ -65,7 +82,7 @@ func (c *Core) getDeclarationDelay() time.Duration {
 }
 
 func (c *Core) checkIsolation() *record.Error {
-	if !c.config.DisableIsolationTimeout && c.readClocks().isAfter(c.isolation.lastContact, isolationTimeout) {
+	if !c.config.DisableIsolationTimeout && c.readClocks().getElapsed(c.isolation.upAt) >= isolationTimeout {
 		return errIsolated
 	}
 	return nil

@@ -30,17 +30,25 @@ func (c *Core) readClocks() clockReading {
 	return clockReading{c.config.Executor.Now(), c.config.GetWallTimeMs()}
 }
 
-// isAfter reports whether duration has elapsed since start on either clock.
-func (r clockReading) isAfter(start clockReading, duration time.Duration) bool {
-	return r.monotonic-start.monotonic >= duration || r.wallMs-start.wallMs >= duration.Milliseconds()
+// getElapsed returns the time since start, by the clock that has advanced more.
+func (r clockReading) getElapsed(start clockReading) time.Duration {
+	return max(r.monotonic-start.monotonic, time.Duration(r.wallMs-start.wallMs)*time.Millisecond)
+}
+
+func (r clockReading) subtract(duration time.Duration) clockReading {
+	return clockReading{r.monotonic - duration, r.wallMs - duration.Milliseconds()}
+}
+
+func (c *Core) isUpOrJoining() bool {
+	return !c.isAdmitted || c.current.GetState(c.self) == clustermap.Up
 }
 
 // maybeRenewLease follows the adoption of a map whose read began at readStart.
 func (c *Core) maybeRenewLease(readStart clockReading) {
-	if !c.isAdmitted || c.current.GetState(c.self) == clustermap.Up {
+	if c.isUpOrJoining() {
 		c.leaseStart = &readStart
-		c.isolation.recordContact(readStart)
 	}
+	c.recordMapConfirmation(readStart)
 }
 
 // checkLease returns an error if the cluster may have declared this process dead.
@@ -50,7 +58,7 @@ func (c *Core) checkLease() *record.Error {
 	}
 	now, start, duration := c.readClocks(), c.leaseStart, c.controller.GetLeaseDuration()
 	duration -= duration / leaseMarginDivisor
-	if start == nil || now.isAfter(*start, duration) {
+	if start == nil || now.getElapsed(*start) >= duration {
 		return errLeaseExpired
 	}
 	return c.checkIsolation()

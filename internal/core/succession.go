@@ -28,8 +28,6 @@ const (
 type succession struct {
 	// neighbors share an unsuperseded configuration with this process.
 	neighbors map[clustermap.Incarnation]bool
-	// watched adds to them the processes that may act as the controller, or all members on that process.
-	watched map[clustermap.Incarnation]bool
 	// incoming lists the shards that this process does not own, but is the next owner or the target owner of.
 	incoming []record.ShardID
 	// isOwner says that this process owns a shard.
@@ -97,7 +95,6 @@ func (c *Core) chooseTarget() {
 			}
 		}
 	}
-	s.watched = watched
 	// A suspected member stays watched, so that it is taken back only when this link works again.
 	c.peers.Unwatch(func(link *peer.Link) bool {
 		return !watched[link.Incarnation] &&
@@ -181,12 +178,13 @@ func (c *Core) maybePollMap() {
 		return
 	}
 	interval := pollInterval
-	if c.isAdmitted && s.target == c.current.Controller && !c.hasPendingWithdrawal() && !c.isRoundLate() &&
+	if c.isAdmitted && s.target == c.current.Controller && !c.hasPendingWithdrawal() && !c.isConfirmationLate() &&
 		!c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) {
 		// A process that the controller has never heard of can replace it from behind a partition.
 		if s.target != c.self && c.config.DeclareDeadAfter == 0 {
 			// Otherwise the controller's death would make every node read the map at the same moment.
 			s.nextPollAt = now + c.config.Executor.Jitter(pollInterval)
+			s.hasPollFailed = false // No later poll would end the stall that it can cause.
 			return
 		}
 		interval = leasePollInterval

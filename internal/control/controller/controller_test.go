@@ -67,7 +67,9 @@ func newSwapFixture(t *testing.T) *swapFixture {
 	f.Controller = New(Config{
 		Self: 1, Bucket: bucket.Client{Store: &f.store, Runtime: &f.tasks}, GetWallTimeMs: getTime, Logger: logger,
 		GetBucketTimeMs: getTime,
-		Peers:           peer.NewTable(peer.Config{GetWallTimeMs: getTime, Logger: logger}, &f.tasks, stored),
+		Peers: peer.NewTable(peer.Config{
+			GetWallTimeMs: getTime, GetConfirmationAge: func() time.Duration { return 0 }, Logger: logger,
+		}, &f.tasks, stored),
 		OnMap: func(next clustermap.Stored) {
 			if next.Version > f.current.Version {
 				f.SetMap(next)

@@ -20,8 +20,6 @@ const (
 type linkDelay struct {
 	// echoedAt is when the last heartbeat that the peer has echoed was sent.
 	echoedAt time.Duration
-	// lastEcho is echoedAt without the allowances for a new connection and for this process's own pauses.
-	lastEcho time.Duration
 	// minOffset is the least recent difference between a heartbeat's arrival and its sentAt.
 	// inboundDelay is the last one's excess over that.
 	minOffset, inboundDelay, measuredAt time.Duration
@@ -31,7 +29,6 @@ type linkDelay struct {
 
 func (d *linkDelay) recordHeartbeat(message *heartbeat, now time.Duration) {
 	d.echoedAt = max(d.echoedAt, min(message.echo, now))
-	d.lastEcho = max(d.lastEcho, min(message.echo, now))
 	offset := now - message.sentAt
 	if d.measuredAt == 0 {
 		d.minOffset = offset
@@ -39,9 +36,6 @@ func (d *linkDelay) recordHeartbeat(message *heartbeat, now time.Duration) {
 	d.minOffset = min(d.minOffset+(now-d.measuredAt)/clockDriftDivisor, offset)
 	d.inboundDelay, d.measuredAt = offset-d.minOffset, now
 }
-
-// HasEchoedSince reports whether the peer has confirmed a heartbeat that was sent after start.
-func (l *Link) HasEchoedSince(start time.Duration) bool { return l.lastEcho > start }
 
 // RecordLateEntries notes that log entries have waited about slowRoundTrip for the peer. On a full
 // link they queue in their logs, where heartbeats pass them.

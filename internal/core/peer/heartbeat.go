@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,8 +20,11 @@ type heartbeat struct {
 	// isSilent says that the sender does not hear the receiver, which exposes a one-way partition.
 	isSilent        bool
 	isBucketStalled bool
-	// requestsProbes is encoded only if set, which needs clusterversion.V4.
+	// isExtended says that the remaining members are encoded, which needs clusterversion.V4.
+	isExtended     bool
 	requestsProbes bool
+	// confirmationAge is the result of Config.GetConfirmationAge.
+	confirmationAge time.Duration
 }
 
 const minHeartbeatBytes = 4*8 + 3
@@ -29,8 +33,8 @@ func (h *heartbeat) appendTo(dst []byte) []byte {
 	dst = codec.AppendUint64(codec.AppendUint64(dst, h.mapVersion), uint64(h.clockMs))
 	dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(h.sentAt)), uint64(h.echo))
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, h.isWatching), h.isSilent), h.isBucketStalled)
-	if h.requestsProbes {
-		dst = codec.AppendBool(dst, true)
+	if h.isExtended {
+		dst = codec.AppendUint64(codec.AppendBool(dst, h.requestsProbes), uint64(h.confirmationAge))
 	}
 	return dst
 }
@@ -57,6 +61,9 @@ func (t *Table) sendHeartbeat(link *Link) {
 		isSilent: t.isSilent(link), isBucketStalled: t.IsBucketStalled,
 		requestsProbes: t.executor.Now() < t.requestsProbesUntil,
 	}
+	if t.current.ClusterVersion >= clusterversion.V4 {
+		message.isExtended, message.confirmationAge = true, t.config.GetConfirmationAge()
+	}
 	link.Send(wire.FrameHeartbeat, message.appendTo)
 }
 
@@ -64,9 +71,14 @@ func (t *Table) sendHeartbeat(link *Link) {
 func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
 	d := codec.NewDecoder(payload)
 	message := heartbeat{
-		d.ReadUint64(), int64(d.ReadUint64()), time.Duration(d.ReadUint64()),
-		time.Duration(d.ReadUint64()), d.ReadBool(), d.ReadBool(), d.ReadBool(),
-		len(payload) > minHeartbeatBytes && d.ReadBool(),
+		mapVersion: d.ReadUint64(), clockMs: int64(d.ReadUint64()),
+		sentAt: time.Duration(d.ReadUint64()), echo: time.Duration(d.ReadUint64()),
+		isWatching: d.ReadBool(), isSilent: d.ReadBool(), isBucketStalled: d.ReadBool(),
+		isExtended: len(payload) > minHeartbeatBytes,
+	}
+	if message.isExtended {
+		message.requestsProbes = d.ReadBool()
+		message.confirmationAge = time.Duration(min(d.ReadUint64(), math.MaxInt64))
 	}
 	if err := d.Finish(); err != nil {
 		return err

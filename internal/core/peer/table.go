@@ -43,7 +43,9 @@ type Network interface {
 type Config struct {
 	Network       Network
 	GetWallTimeMs func() int64
-	Logger        *slog.Logger
+	// GetConfirmationAge returns how long ago this node's map was last confirmed. See FindMapConfirmation.
+	GetConfirmationAge func() time.Duration
+	Logger             *slog.Logger
 }
 
 // Table holds a node's links.
@@ -69,6 +71,7 @@ type Table struct {
 	offsetScratch    []int64
 
 	requestsProbesUntil time.Duration
+	echoScratch         []time.Duration
 }
 
 // NewTable returns a Table without links.

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -83,7 +85,7 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	s := k.shards[call.shard]
 	newest, end := s.findReplicatedEnd(p)
 	if arrived.startedEpoch > newest {
-		if !k.isDead(p) || !p.isDeclared {
+		if !k.isDead(p) || !p.isDeclared || k.isFenced(p) {
 			k.failf("P2", "%v served shard %d in epoch %d, although epoch %d had started before the request arrived",
 				p, s.id, newest, arrived.startedEpoch)
 		}
@@ -106,6 +108,21 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	if k.violation == nil {
 		k.commit(s, position)
 	}
+}
+
+// isFenced reports whether P2 holds for p after a false declaration. The exception is a majority that has missed it.
+func (k *checker) isFenced(p *Process) bool {
+	lead := 0
+	for member := range p.Core.GetMap().NewestMembers() {
+		switch peer := k.byIncarnation[member.Incarnation]; {
+		case member.State == clustermap.Dead:
+		case peer != nil && peer.Core != nil && peer.Core.GetMap().GetState(p.Incarnation) == clustermap.Up:
+			lead++
+		default:
+			lead--
+		}
+	}
+	return lead <= 0 && !k.Settings.DisableIsolationTimeout && p.Core.GetMap().ClusterVersion >= clusterversion.V4
 }
 
 // findOwnershipBase returns the position that precedes p's unbroken ownership through epoch.

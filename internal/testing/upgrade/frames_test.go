@@ -123,6 +123,7 @@ func listPeerFrames(t *testing.T, version clusterversion.Version) []wiretest.Fra
 	first.LossReports, first.Target = nil, clustermap.Target{}
 	first.IndexMembers()
 	config := peer.Config{GetWallTimeMs: func() int64 { return 1234 }, Logger: slog.New(slog.DiscardHandler)}
+	config.GetConfirmationAge = func() time.Duration { return time.Millisecond }
 	table := peer.NewTable(config, &tasktest.Executor{Time: time.Second}, clustermap.Stored{Map: first, ETag: "first"})
 
 	var recorder wiretest.Recorder
