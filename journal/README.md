@@ -145,6 +145,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [periodic-consumer-starves](periodic-consumer-starves.md)
 - [ping-restarts-reply-timer](ping-restarts-reply-timer.md)
 - [planted-faults](planted-faults.md)
+- [preupgrade-copy-reuses-revisions](preupgrade-copy-reuses-revisions.md)
 - [probes-burden-slow-bucket](probes-burden-slow-bucket.md)
 - [proxy-drops-misspelt-condition](proxy-drops-misspelt-condition.md)
 - [proxy-refused-write-applies-later](proxy-refused-write-applies-later.md)

@@ -91,6 +91,19 @@ func getEpochLead(m *clustermap.Map) int64 {
 // version 2, only epochs that are ahead of the clock need it.
 func (u *update) maybeStartEpochTime() {
 	if hasEpochTime(u.next) || int64(u.next.GetMaxEpoch()) > getClockEpoch(u.getEpochTimeMs()) {
-		u.next.EpochTimeMs = cmp.Or(u.next.EpochTimeMs, u.next.CreatedMs, u.getEpochTimeMs())
+		u.next.EpochTimeMs = cmp.Or(u.next.EpochTimeMs, u.next.CreatedMs, u.inferEpochTimeMs())
 	}
+}
+
+// inferEpochTimeMs returns the EpochTimeMs of a map that records no time. All starts on copies of that map must
+// agree on its lead, so a lead that the second version's restores explain is rounded up to their step.
+func (u *update) inferEpochTimeMs() int64 {
+	const restoreStep, maxClockLead = 1 << 20, int64(time.Hour / clustermap.EpochInterval)
+	nowMs := u.getEpochTimeMs()
+	lead := int64(u.next.GetMaxEpoch()) - getClockEpoch(nowMs)
+	if lead <= maxClockLead {
+		return nowMs
+	}
+	stepCount := (lead-maxClockLead-1)/restoreStep + 1
+	return nowMs - (stepCount*restoreStep+maxClockLead-lead)*clustermap.EpochInterval.Milliseconds()
 }

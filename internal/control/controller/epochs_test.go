@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
@@ -83,24 +85,50 @@ func TestColdStartOnEarlierCopyExceedsDiscardedEpochs(t *testing.T) {
 	}
 }
 
-func TestColdStartOnCopyOfVersion2CountsFromItsLead(t *testing.T) {
-	startCluster := func(stored *clustermap.Map, elapsed time.Duration) *clustermap.Map {
-		m, err := clustermap.Decode(clustermap.Encode(stored))
-		if err != nil {
-			t.Fatal(err)
-		}
-		u := &update{clusterTimeMs: clustermap.EpochOrigin.Add(time.Hour + elapsed).UnixMilli(), next: m}
-		u.maybeStartEpochTime()
-		u.beginEpoch(&m.Shards[0], clustermap.Config{})
-		return m
+func startCluster(t *testing.T, stored *clustermap.Map, elapsed time.Duration) *clustermap.Map {
+	t.Helper()
+	m, err := clustermap.Decode(clustermap.Encode(stored))
+	if err != nil {
+		t.Fatal(err)
 	}
-	copied := startCluster(&clustermap.Map{
+	u := &update{clusterTimeMs: clustermap.EpochOrigin.Add(time.Hour + elapsed).UnixMilli(), next: m}
+	u.maybeStartEpochTime()
+	u.beginEpoch(&m.Shards[0], clustermap.Config{})
+	return m
+}
+
+func newRestoredVersion2Map() *clustermap.Map {
+	return &clustermap.Map{
 		ClusterID: "restored", Version: 1, ClusterVersion: clusterversion.V2,
 		Shards: []clustermap.Shard{{Configs: []clustermap.Config{{Epoch: 1 << 21, IsActive: true}}}},
-	}, 0)
-	discarded, current := startCluster(copied, time.Minute), startCluster(copied, 2*time.Minute)
+	}
+}
+
+// checkTwoStarts starts on copied after elapsed, and again a minute later.
+func checkTwoStarts(t *testing.T, copied *clustermap.Map, elapsed time.Duration) error {
+	t.Helper()
+	discarded, current := startCluster(t, copied, elapsed), startCluster(t, copied, elapsed+time.Minute)
 	if epoch := discarded.GetMaxEpoch(); current.GetMaxEpoch() <= epoch || !current.IsDiscarded(epoch) {
-		t.Errorf("the start has epoch %d and the skips %v, expected both beyond %d",
+		return fmt.Errorf("the start has epoch %d and the skips %v, expected both beyond %d",
 			current.GetMaxEpoch(), current.EpochSkips, epoch)
 	}
+	return nil
+}
+
+func TestColdStartOnCopyOfVersion2CountsFromItsLead(t *testing.T) {
+	if err := checkTwoStarts(t, startCluster(t, newRestoredVersion2Map(), 0), time.Minute); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestColdStartOnCopyFromBeforeUpgradeCountsFromItsLead(t *testing.T) {
+	if err := checkTwoStarts(t, newRestoredVersion2Map(), time.Minute); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestColdStartsOnCopyFromBeforeUpgradeAgreeOnItsLead(t *testing.T) {
+	stepEnd := 1<<20*clustermap.EpochInterval - 2*time.Hour
+	knownbug.ExpectFailure(t, "preupgrade-copy-reuses-revisions", "expected both beyond",
+		checkTwoStarts(t, newRestoredVersion2Map(), stepEnd-30*time.Second))
 }
