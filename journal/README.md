@@ -187,6 +187,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [slow-connection-never-hedged](slow-connection-never-hedged.md)
 - [slow-consumer-blocks-others](slow-consumer-blocks-others.md)
 - [slow-get-probes-never-cancelled](slow-get-probes-never-cancelled.md)
+- [slow-gets-expire-lease](slow-gets-expire-lease.md)
 - [slow-link-backup-copies-nothing](slow-link-backup-copies-nothing.md)
 - [slow-link-write-never-ends](slow-link-write-never-ends.md)
 - [slow-map-read-restores-erased-bytes](slow-map-read-restores-erased-bytes.md)

@@ -38,7 +38,9 @@ type succession struct {
 	target clustermap.Incarnation
 
 	isPolling, hasPollFailed bool
-	nextPollAt               time.Duration
+	// isPollSlow says that two polls like the last would outlast the lease.
+	isPollSlow bool
+	nextPollAt time.Duration
 	// mapReadAt is when the last successful poll began.
 	mapReadAt time.Duration
 }
@@ -198,6 +200,8 @@ func (c *Core) maybePollMap() {
 		stored, err := clustermap.Load(ctx, c.bucket.WithMaxAttempts(1))
 		return func() {
 			s.isPolling, s.hasPollFailed = false, err != nil
+			s.isPollSlow = c.config.DeclareDeadAfter != 0 &&
+				2*(c.config.Executor.Now()-readStart.monotonic) > c.controller.GetLeaseDuration()
 			if s.hasPollFailed {
 				interval = pollInterval
 			}

@@ -36,7 +36,7 @@ type Report struct {
 	// Redirected names the processes that report to the sender because they cannot reach the controller.
 	Redirected      []clustermap.Incarnation `json:",omitzero"`
 	IsBucketStalled bool                     `json:",omitzero"`
-	// IsBucketUnreachable says that the stall is not from load, since even the sender's probes fail.
+	// IsBucketUnreachable says that the stall is not from load, since the sender's probes or lease renewals fail.
 	IsBucketUnreachable bool `json:",omitzero"`
 	// IsSaturatedInFailover says that the sender lacks processor time, soon after a member's failure. Takeovers and
 	// new followers then need that time, and each further epoch would add to their work.

@@ -47,15 +47,51 @@ func TestScenarioProcessWithoutLeaseIsNotDeclaredDead(t *testing.T) {
 	})
 }
 
+func (s *scenario) matchMapReads(action Action, readers ...*Process) *interception {
+	return s.matchRequests(action, func(request *BucketRequest) bool {
+		return slices.Contains(readers, request.Process) && request.Method == MethodGet && request.Key == clustermap.Key
+	})
+}
+
+func (s *scenario) requireWritesWithNewOwner() {
+	s.t.Helper()
+	for endAt := s.now + stepTimeout; s.now < endAt && s.Err() == nil; s.RunFor(time.Second) {
+		s.RequireWritable()
+	}
+	s.require(s.GetOwner(0) != s.owner, "another owner")
+}
+
 // Its other requests succeed, so only the expired lease shows the fault.
 func TestScenarioOwnerThatCannotRenewLeaseIsReplaced(t *testing.T) {
 	runScenario(t, newDeclarationSettings(), func(s *scenario) {
-		s.matchRequests(Drop, func(request *BucketRequest) bool {
-			return request.Process == s.owner && request.Method == MethodGet && request.Key == clustermap.Key
-		})
-		for endAt := s.now + stepTimeout; s.now < endAt && s.Err() == nil; s.RunFor(time.Second) {
-			s.RequireWritable()
+		s.matchMapReads(Drop, s.owner)
+		s.requireWritesWithNewOwner()
+	})
+}
+
+// Each read of the map succeeds, but too late to renew the lease.
+func TestScenarioOwnerWithSlowLeaseRenewalsIsReplaced(t *testing.T) {
+	settings := newDeclarationSettings()
+	settings.DeclareDeadAfter = 10 * time.Second
+	runScenario(t, settings, func(s *scenario) {
+		s.matchMapReads(HoldReply, s.owner).drawHoldTime = func() time.Duration { return 8 * time.Second }
+		s.requireWritesWithNewOwner()
+	})
+}
+
+func TestScenarioMajorityThatCannotRenewLeasesIsReplaced(t *testing.T) {
+	runScenario(t, newDeclarationSettings(), func(s *scenario) {
+		affected := []*Process{s.owner}
+		for _, p := range s.listUpProcesses() {
+			if p != s.owner && p != s.GetController() && len(affected) < 6 {
+				affected = append(affected, p)
+			}
 		}
-		s.require(s.GetOwner(0) != s.owner, "another owner")
+		// An outage aligns the ends of their leases.
+		outage := s.matchMapReads(Drop, s.listUpProcesses()...)
+		s.RunFor(FailoverDeadline)
+		s.matchMapReads(Drop, affected...)
+		outage.Remove()
+		s.requireWritesWithNewOwner()
 	})
 }
