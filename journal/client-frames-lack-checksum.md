@@ -13,8 +13,8 @@ The node adds it in `Connection.Commit`, because the transport sends progress no
 
 **Cost.** Without TLS, 4 bytes and two CRC-32C for each frame. TypeScript computes it with a table.
 
-**Routes are not verified.** The first version verified them too. That broke the cases `large-reply-starves` and `change-consumer-slow-link`, whose proxy translates the
-nodes' addresses, as it could with earlier releases. Damaged routes can only misdirect calls, which the node then refuses.
+**Routes.** Verifying them broke the cases `large-reply-starves` and `change-consumer-slow-link`, whose proxy translates the nodes' addresses, as it could
+with earlier releases. Not verifying them was [a bug too](damaged-routes-never-heal.md).
 
 **Limit.** Plain HTTP and clients of earlier releases still have only TCP's checksum. An HTTP request has nothing else that the node could verify.
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -162,20 +161,9 @@ func (l *Link) HandleInput(input []byte) (rest []byte, err error) {
 	return input, nil
 }
 
-// hasRoutes selects the frames whose checksum is not verified, so that a proxy can translate the nodes' addresses.
-// Damaged routes give no wrong answer, since a node refuses calls for shards that it does not own.
-func (l *Link) hasRoutes(frameType wire.FrameType, payload []byte) bool {
-	d := codec.NewDecoder(payload)
-	callID := d.ReadUint64()
-	isReply := frameType == wire.FrameReply && l.routeRequest != nil && callID == l.routeRequest.attempt.callID
-	return !d.Failed() && (isReply || frameType == wire.FrameRouteUpdate)
-}
-
 func (l *Link) handleFrame(frameType wire.FrameType, payload []byte) (err error) {
-	if l.HasChecksums && l.hasRoutes(frameType, payload) {
-		payload = payload[:len(payload)-wire.ChecksumBytes]
-	} else if l.HasChecksums {
-		if payload, err = wire.VerifyChecksum(frameType, payload); err != nil {
+	if l.HasChecksums {
+		if payload, err = l.verifyFrame(frameType, payload); err != nil {
 			return err
 		}
 	}

@@ -7,7 +7,7 @@ import tls from "node:tls";
 import { Encoder } from "./codec.js";
 import { convertToError, decodeCode, describeError, type Failure, hasCode, QshardError } from "./errors.js";
 import { type Frame, FrameReader, FrameType } from "./frames.js";
-import { loadHasher } from "./hash.js";
+import { computeChecksum, loadHasher } from "./hash.js";
 import type { ClientOptions } from "./types.js";
 
 const PROTOCOL_VERSION = 2;
@@ -16,6 +16,7 @@ const MINOR_VERSION = 1;
 const NODE_NAME = "node.qshard.internal";
 const HOST_AND_PORT = /^\[?([^\s/[\]]+?)\]?:(\d{1,5})$/;
 const CERTIFICATE_ERROR_CODE = /CERT|UNABLE_TO_VERIFY/;
+const CHECKSUM_MEMBER = ',"crc32c":';
 const WRONG_PROTOCOL = "the other side does not speak the qshard protocol, or only one side uses TLS";
 
 /** A paused socket that has completed the handshake. Its next frames may be in the reader already. */
@@ -70,13 +71,21 @@ export async function dial(endpoint: string, options: ClientOptions, signal: Abo
   }
 }
 
+/** Ends the JSON object that content begins. */
+function addChecksumMember(content: Buffer): Buffer {
+  return Buffer.concat([content, Buffer.from(`${CHECKSUM_MEMBER}${computeChecksum(content)}}`)]);
+}
+
+export function encodeHandshake(message: object): Buffer {
+  return addChecksumMember(Buffer.from(JSON.stringify(message).slice(0, -1)));
+}
+
 async function greet(socket: net.Socket, token: string | undefined, signal: AbortSignal): Promise<Session> {
   // The token is written only once the certificate is verified.
   const hasTls = socket instanceof tls.TLSSocket;
   await once(socket, hasTls ? "secureConnect" : "connect", { signal });
-  const hello = Buffer.from(
-    JSON.stringify({ protocol_version: PROTOCOL_VERSION, minor_version: MINOR_VERSION, checksums: !hasTls, token }),
-  );
+  const versions = { protocol_version: PROTOCOL_VERSION, minor_version: MINOR_VERSION };
+  const hello = encodeHandshake({ ...versions, checksums: !hasTls, token });
   socket.write(new Encoder().addUint32(hello.length).addUint8(FrameType.hello).addFixed(hello).getBytes());
   const frames = new FrameReader();
   const welcome = await new Promise<Frame>((resolve, reject) => {
@@ -104,6 +113,10 @@ async function greet(socket: net.Socket, token: string | undefined, signal: Abor
 function parseWelcome({ type, payload }: Frame): Omit<Session, "socket" | "frames"> {
   if (type !== FrameType.welcome) {
     throw new Error(WRONG_PROTOCOL);
+  }
+  const contentBytes = payload.lastIndexOf(CHECKSUM_MEMBER);
+  if (contentBytes >= 0 && !payload.equals(addChecksumMember(payload.subarray(0, contentBytes)))) {
+    throw new Error("the welcome's checksum does not match its content");
   }
   const welcome: Welcome = JSON.parse(payload.toString());
   if (welcome.code) {

@@ -3,6 +3,7 @@ import { once } from "node:events";
 import net from "node:net";
 import type { TestContext } from "node:test";
 import { EMPTY, Encoder } from "../src/codec.js";
+import { encodeHandshake } from "../src/dial.js";
 import {
   addHeaderCheck,
   CALL_ID_BYTES,
@@ -90,6 +91,8 @@ export class ScriptedNode {
   isPaused = false;
   readonly requests: Request[] = [];
   onRequest: (request: Request) => unknown = (request) => this.requests.push(request);
+  /** Stands for the network between the node and the client, for welcomes and routes. */
+  alterFrame = (frame: Buffer): Buffer => frame;
   readonly canceledIds: Buffer[] = [];
   readonly reports: unknown[] = [];
   #creditLimit = Number.MAX_SAFE_INTEGER;
@@ -164,7 +167,7 @@ export class ScriptedNode {
     if (request.type === FrameType.hello) {
       const checksums = this.minorVersion > 0 && request.body.includes('"checksums":true');
       const welcome = { cluster_id: this.clusterId, minor_version: this.minorVersion, checksums };
-      sendFrame(request.socket, FrameType.welcome, Buffer.from(JSON.stringify(welcome)));
+      request.socket.write(this.alterFrame(encodeFrame(request.socket, FrameType.welcome, encodeHandshake(welcome))));
       if (checksums) {
         socketsWithChecksums.add(request.socket);
       }
@@ -175,7 +178,7 @@ export class ScriptedNode {
     } else if (request.type > FrameType.changes && this.minorVersion === 0) {
       throw new Error(`a node with minor version 0 got frame type ${request.type}`);
     } else if (request.type === FrameType.routes || request.type === FrameType.subscribe) {
-      request.reply(this.#routes);
+      request.socket.write(this.alterFrame(request.encodeReplyFrame(this.#routes)));
     } else if (request.type === FrameType.ping) {
       request.reply(EMPTY);
     } else if (request.type === FrameType.cancel) {

@@ -1,8 +1,10 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -87,4 +89,28 @@ func VerifyChecksum(frameType FrameType, payload []byte) ([]byte, error) {
 		return nil, errChecksum
 	}
 	return payload[:end:end], nil
+}
+
+// checksumMemberStart begins the last member of a handshake's JSON, which is the checksum of all bytes before it.
+const checksumMemberStart = `,"crc32c":`
+
+func encodeChecksumMember(content []byte) []byte {
+	return fmt.Appendf(nil, "%s%d}", checksumMemberStart, codec.Checksum(content))
+}
+
+func addChecksumMember(object []byte) []byte {
+	if string(object) == "{}" {
+		return object
+	}
+	content := object[:len(object)-1]
+	return append(content, encodeChecksumMember(content)...)
+}
+
+// verifyChecksumMember accepts an object without the member, as earlier releases send it.
+func verifyChecksumMember(object []byte) error {
+	end := bytes.LastIndex(object, []byte(checksumMemberStart))
+	if end >= 0 && !bytes.Equal(object[end:], encodeChecksumMember(object[:end])) {
+		return errChecksum
+	}
+	return nil
 }

@@ -2,8 +2,7 @@
 //
 // docs/formats.md defines the notation.
 //
-// Clients and peers use one TCP port, with optional TLS. Only peer frames have a checksum of their
-// own, so without TLS nothing but TCP's checksum protects a request and its reply.
+// Clients and peers use one TCP port, with optional TLS.
 //
 //	frame = payload_size u32, type u8, payload
 //
@@ -20,7 +19,7 @@
 //     message for a refusal.
 //
 // The dialer sends hello and waits for welcome. The node closes the connection after a refusal, or if
-// it is not target.
+// it is not target. Both messages end with the member crc32c, which docs/protocol.md specifies.
 //
 // # Client frames
 //

@@ -198,7 +198,7 @@ func WriteHandshake(w io.Writer, frameType FrameType, message any) error {
 	if err != nil {
 		return err
 	}
-	_, err = w.Write(EndFrame(append(BeginFrame(nil, frameType), payload...), 0))
+	_, err = w.Write(EndFrame(append(BeginFrame(nil, frameType), addChecksumMember(payload)...), 0))
 	return err
 }
 
@@ -214,6 +214,9 @@ func ReadHandshake(r io.Reader, expectedType FrameType, message any) error {
 	}
 	payload := make([]byte, size)
 	if _, err := io.ReadFull(r, payload); err != nil {
+		return err
+	}
+	if err := verifyChecksumMember(payload); err != nil {
 		return err
 	}
 	return json.Unmarshal(payload, message)

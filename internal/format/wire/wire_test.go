@@ -109,6 +109,22 @@ func TestGreet(t *testing.T) {
 	}
 }
 
+func TestFlippedBitChangesNoWelcome(t *testing.T) {
+	sent := wire.Welcome{ClusterID: "0123abcd", Incarnation: 7, MinorVersion: 1, HasChecksums: true}
+	var frame bytes.Buffer
+	if err := wire.WriteHandshake(&frame, wire.FrameWelcome, sent); err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * frame.Len() {
+		damaged := bytes.Clone(frame.Bytes())
+		damaged[bit/8] ^= 1 << (bit % 8)
+		var received wire.Welcome
+		if wire.ReadHandshake(bytes.NewReader(damaged), wire.FrameWelcome, &received) == nil && received != sent {
+			t.Fatalf("%q was accepted as %+v", damaged, received)
+		}
+	}
+}
+
 var exampleRoutes = wire.Routes{
 	MapVersion: 7, Nodes: []wire.RouteNode{{ID: "n0", Address: "a:1"}, {ID: "n1", Address: "b:2"}},
 	Controller: wire.NoNode, Owners: []int{1, wire.NoNode, 0},

@@ -1,0 +1,46 @@
+package dispatch
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// encodeRouteFrames returns new routes as a push, and as the reply to a request that it makes pending.
+func (m *model) encodeRouteFrames() (push, reply []byte) {
+	m.link.HasChecksums = true
+	m.requestRoutes(m.now)
+	m.Advance()
+	update := wire.AppendRouteUpdate(nil, nil, &wire.Routes{
+		MapVersion: 2, Digest: 1, Nodes: []wire.RouteNode{{Address: "node"}, {Address: "inner"}}, Owners: []int{0, 1},
+	})
+	push = wire.EndFrame(append(wire.BeginFrame(nil, wire.FrameRouteUpdate), update...), 0)
+	reply = wire.AppendReply(nil, m.link.routeRequest.attempt.callID, update)
+	return wire.AddClientChecksums(push, 0), wire.AddClientChecksums(reply, 0)
+}
+
+func TestDamagedRoutesEndTheConnection(t *testing.T) {
+	m := newModel(t)
+	push, reply := m.encodeRouteFrames()
+	for _, frame := range [][]byte{push, reply} {
+		for bit := range 8 * (len(frame) - wire.ChecksumBytes) {
+			damaged := bytes.Clone(frame)
+			damaged[bit/8] ^= 1 << (bit % 8)
+			if _, err := m.link.HandleInput(damaged); err == nil || m.routes.MapVersion != 1 {
+				t.Fatalf("a flip of bit %d gave the routes %+v and the error %v", bit, m.routes, err)
+			}
+		}
+	}
+}
+
+func TestTranslatedRoutesAreAdoptedOnceTheyRepeat(t *testing.T) {
+	m := newModel(t)
+	push, reply := m.encodeRouteFrames()
+	for index, frame := range [][]byte{push, reply} {
+		_, err := m.link.HandleInput(bytes.ReplaceAll(frame, []byte("inner"), []byte("outer")))
+		if isRepeat := index > 0; (err == nil) != isRepeat || (m.routes.MapVersion == 2) != isRepeat {
+			t.Errorf("frame %d gave the routes %+v and the error %v", index, m.routes, err)
+		}
+	}
+}
