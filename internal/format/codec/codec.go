@@ -16,6 +16,11 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum returns the CRC-32C of data.
 func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
+// ExtendChecksum returns the CRC-32C of the bytes that have checksum, followed by data.
+func ExtendChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, castagnoli, data)
+}
+
 // AppendUint32 appends value as 4 bytes.
 func AppendUint32(dst []byte, value uint32) []byte {
 	return binary.LittleEndian.AppendUint32(dst, value)

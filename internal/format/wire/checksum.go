@@ -91,6 +91,26 @@ func VerifyChecksum(frameType FrameType, payload []byte) ([]byte, error) {
 	return payload[:end:end], nil
 }
 
+// ChecksumVerifier is VerifyChecksum for a payload that arrives in parts, and is not kept.
+type ChecksumVerifier struct{ computed, received uint32 }
+
+// AddPart takes the next part of the payload, which remainingBytes follow.
+func (v *ChecksumVerifier) AddPart(part []byte, remainingBytes int) {
+	contentBytes := max(len(part)-max(ChecksumBytes-remainingBytes, 0), 0)
+	v.computed = codec.ExtendChecksum(v.computed, part[:contentBytes])
+	for _, value := range part[contentBytes:] {
+		v.received = v.received>>8 | uint32(value)<<24
+	}
+}
+
+// Verify follows the last part.
+func (v *ChecksumVerifier) Verify(frameType FrameType) error {
+	if v.received != v.computed^uint32(frameType) {
+		return errChecksum
+	}
+	return nil
+}
+
 // checksumMemberStart begins the last member of a handshake's JSON, which is the checksum of all bytes before it.
 const checksumMemberStart = `,"crc32c":`
 

@@ -71,3 +71,15 @@ func BenchmarkVerifyChecksum(b *testing.B) {
 		}
 	}
 }
+
+func TestChecksumVerifierTakesPartsOfAnySize(t *testing.T) {
+	payload := wire.AddClientChecksums(wire.AppendReply(nil, 1, []byte("body")), 0)[wire.HeaderBytes:]
+	for split := range len(payload) + 1 {
+		var verifier wire.ChecksumVerifier
+		verifier.AddPart(payload[:split], len(payload)-split)
+		verifier.AddPart(payload[split:], 0)
+		if verifier.Verify(wire.FrameReply) != nil || verifier.Verify(wire.FrameWrite) == nil {
+			t.Errorf("a split after %d bytes gives a wrong result", split)
+		}
+	}
+}

@@ -53,8 +53,7 @@ type Connection struct {
 	hasNewInput bool
 
 	largeFrame
-	// refusedBytes is the rest of a refused frame, which has yet to arrive.
-	refusedBytes int
+	refused refusedFrame
 
 	isDirty, isCongested, isHolding, isClosed bool
 }
@@ -176,11 +175,14 @@ func (c *Connection) read() (isFull bool) {
 	// TLS yields less than it has read.
 	isFull = inputBytes > maxBytes/2
 	c.loop.hasPartialTransfer = c.loop.hasPartialTransfer || isFull
-	wasInFrame, skippedBytes := c.isInFrame(), min(c.refusedBytes, len(buffer))
+	wasInFrame, skippedBytes := c.isInFrame(), min(c.refused.remainingBytes, len(buffer))
 	if !wasInFrame {
 		c.noticeAt = c.loop.now + noticeInterval
 	}
-	c.refusedBytes -= skippedBytes
+	if err := c.skipRefusedPart(buffer[:skippedBytes]); err != nil {
+		c.fail(err)
+		return false
+	}
 	rest, err := c.deliverFrames(buffer[skippedBytes:])
 	c.recordInput(inputBytes, !wasInFrame || len(rest) < len(buffer)-skippedBytes)
 	switch {

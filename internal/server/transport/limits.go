@@ -32,7 +32,7 @@ func (c *Connection) countHeldBytes() int {
 
 // isInFrame reports whether the input so far ends within a frame.
 func (c *Connection) isInFrame() bool {
-	return c.partial != nil || c.refusedBytes > 0 || c.socket.tlsInput.countUnread() > 0
+	return c.partial != nil || c.refused.remainingBytes > 0 || c.socket.tlsInput.countUnread() > 0
 }
 
 // recordInput follows each read. isAtBoundary says that a frame has begun or ended in it.

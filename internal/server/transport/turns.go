@@ -19,12 +19,6 @@ const (
 	maxTurnWait = turnTimeout * 3 / 2
 )
 
-// FrameRefuser is a Handler that can answer a request for which the node has no memory.
-type FrameRefuser interface {
-	// RefuseFrame replaces HandleFrame. head is the start of the payload, and has kilobytes.
-	RefuseFrame(frameType wire.FrameType, head []byte, payloadBytes int)
-}
-
 // largeFrame is the state of a client's incomplete frame.
 type largeFrame struct {
 	// isQueued is set while the connection is in Loop.largeFrames.
@@ -153,18 +147,14 @@ func (l *Loop) closeStalledFrame() (isFound bool) {
 	return false
 }
 
-// refuseOverdueFrame answers one frame, whose rest is then read without being kept.
+// refuseOverdueFrame refuses at most one frame.
 func (l *Loop) refuseOverdueFrame() (isFound bool) {
 	for _, c := range l.largeFrames {
 		if !c.isWaiting || l.now-c.waitingSince <= maxTurnWait {
 			continue
 		}
 		if refuser, ok := c.handler.(FrameRefuser); ok {
-			head := c.partial[wire.HeaderBytes:]
-			frameType, payloadBytes, _ := wire.ParseHeader(c.partial, wire.MaxPayloadBytes)
-			c.partial, c.refusedBytes, c.readAt = nil, payloadBytes-len(head), l.now
-			c.dequeueLargeFrame()
-			refuser.RefuseFrame(frameType, head, payloadBytes)
+			c.refuseFrame(refuser)
 			return true
 		}
 	}
