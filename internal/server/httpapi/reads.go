@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -88,9 +89,10 @@ type resultSource struct {
 	results []client.ReadResult
 	// takenCount results of the last batch were of use. Its other reads were wasted, so the next is sized by it.
 	takenCount int
-	// silentShards has the error of each shard that let a batch time out. Later batches do not wait for it again.
-	silentShards map[record.ShardID]error
-	shardCount   int
+	// suspectShards has the error of each shard that answered no read of the last batch, which has timed out.
+	// silentShards have failed a probe too, and later batches do not wait for them again.
+	suspectShards, silentShards map[record.ShardID]error
+	shardCount                  int
 	// results holds these shares of the read-ahead budget and of the result budget.
 	readAheadBytes atomic.Int64
 	resultBytes    int64
@@ -112,6 +114,7 @@ func (r *resultSource) takeResult() client.ReadResult {
 
 // readBatch sends only the reads whose shard is not silent.
 func (r *resultSource) readBatch(batch []client.Read) []client.ReadResult {
+	r.probeSuspectShards()
 	if len(r.silentShards) == 0 {
 		return r.sendReads(batch)
 	}
@@ -134,7 +137,7 @@ func (r *resultSource) sendReads(reads []client.Read) []client.ReadResult {
 	ctx := r.exchange.startTimeout()
 	results := r.server.Client.ReadManyWithin(ctx, reads, r.reserve)
 	if r.maybeHalveTimeout(ctx) {
-		r.recordSilentShards(ctx, reads, results)
+		r.recordSuspectShards(ctx, reads, results)
 	}
 	return results
 }
@@ -148,8 +151,8 @@ func (r *resultSource) maybeHalveTimeout(ctx context.Context) (isExpired bool) {
 	return true
 }
 
-// recordSilentShards takes the results of a batch that has timed out.
-func (r *resultSource) recordSilentShards(ctx context.Context, reads []client.Read, results []client.ReadResult) {
+// recordSuspectShards takes the results of a batch that has timed out.
+func (r *resultSource) recordSuspectShards(ctx context.Context, reads []client.Read, results []client.ReadResult) {
 	// Known routes need no wait.
 	routes, err := r.server.Client.GetRoutes(ctx)
 	if err != nil {
@@ -158,17 +161,47 @@ func (r *resultSource) recordSilentShards(ctx context.Context, reads []client.Re
 	if r.silentShards == nil {
 		r.silentShards, r.shardCount = map[record.ShardID]error{}, len(routes.Owners)
 	}
+	r.suspectShards = map[record.ShardID]error{}
 	for index := range results {
 		if err := results[index].Err; errors.Is(err, client.ErrUnavailable) {
-			r.silentShards[r.selectShard(reads[index].Account)] = err
+			r.suspectShards[r.selectShard(reads[index].Account)] = err
 		}
 	}
 	// A shard that has answered another read only waits for the bucket.
 	for index := range results {
 		if err := results[index].Err; err == nil || errors.Is(err, client.ErrNotFound) {
-			delete(r.silentShards, r.selectShard(reads[index].Account))
+			delete(r.suspectShards, r.selectShard(reads[index].Account))
 		}
 	}
+}
+
+// probeSuspectShards asks each one that has further reads for an account's revision. That needs only cached metadata,
+// so a shard whose reads merely wait for the bucket answers it.
+func (r *resultSource) probeSuspectShards() {
+	if len(r.suspectShards) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.exchange.getContext(), min(r.exchange.timeout, minBatchTimeout))
+	defer cancel()
+	var probes sync.WaitGroup
+	var mutex sync.Mutex
+	for _, read := range r.reads {
+		shard := r.selectShard(read.Account)
+		failure := r.suspectShards[shard]
+		if failure == nil {
+			continue
+		}
+		delete(r.suspectShards, shard)
+		probes.Go(func() {
+			if _, err := r.server.Client.GetAccountRevision(ctx, read.Account); errors.Is(err, client.ErrUnavailable) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				r.silentShards[shard] = failure
+			}
+		})
+	}
+	probes.Wait()
+	r.suspectShards = nil
 }
 
 func (r *resultSource) selectShard(account string) record.ShardID {
@@ -198,5 +231,5 @@ func (r *resultSource) readAlone() client.ReadResult {
 func (r *resultSource) release() {
 	r.server.readAheadBudget.Release(r.readAheadBytes.Swap(0))
 	r.server.releaseResult(r.resultBytes)
-	r.results, r.resultBytes = nil, 0
+	r.results, r.resultBytes, r.exchange.resultShare = nil, 0, nil
 }

@@ -51,3 +51,19 @@ func TestAllBatchesOfReadsShareOneTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestColdReadDoesNotFailLaterWarmReadOfItsShard(t *testing.T) {
+	e, node, s := startScripted(t)
+	node.SetHandler(func(request *wiretest.Request) {
+		if string(request.Query().Key) != "cold" {
+			request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: []byte("text")}}})
+		}
+	})
+	// Without this budget, no result of the first batch is kept.
+	s.readAheadBudget.TryAcquire(s.readAheadBudget.size)
+	body := e.send(http.MethodPost, "/v1/reads?timeout=2s", `{"reads":[{"account":"a","collection":"c","key":"cold"},`+
+		`{"account":"a","collection":"c","key":"warm"}]}`).expectOK()
+	if strings.Count(body, `"unavailable"`) != 1 || !strings.Contains(body, `"text"`) {
+		t.Errorf("got %s, expected that only the first read fails", body)
+	}
+}

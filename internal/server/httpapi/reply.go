@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"strconv"
 	"time"
 
@@ -55,14 +56,35 @@ func readWithinBudget[T any](
 		return result, 0, err
 	}
 	if s.resultBudget.TryAcquire(int64(sizeBytes)) {
+		x.resultShare = s.newResultShare()
 		return result, int64(sizeBytes), err
 	}
 	if s.resultBudget.Acquire(ctx, record.MaxPageBytes) != nil {
+		s.resultRefusalCount.Add(1)
 		return *new(T), 0, x.newRefusal(record.CodeUnavailable,
 			"slow clients hold this node's %d bytes for large replies", s.resultBudget.size)
 	}
 	result, _, err = read(ctx)
+	x.resultShare = s.newResultShare()
 	return result, record.MaxPageBytes, err
+}
+
+// resultShare limits how long a slow client keeps a share of the result budget that other requests need.
+type resultShare struct {
+	server   *server
+	deadline time.Time
+	// refusalCount is the server's resultRefusalCount when the share was taken.
+	refusalCount int64
+}
+
+func (s *server) newResultShare() *resultShare {
+	return &resultShare{s, time.Now().Add(transferTimeout), s.resultRefusalCount.Load()}
+}
+
+// isOverdue also counts past refusals, since a whole wait can fall within the time of one chunk.
+func (r *resultShare) isOverdue() bool {
+	return r != nil && time.Now().After(r.deadline) &&
+		(r.server.resultRefusalCount.Load() > r.refusalCount || !r.server.resultBudget.TryAcquire(0))
 }
 
 func (s *server) releaseResult(reservedBytes int64) {
@@ -71,7 +93,7 @@ func (s *server) releaseResult(reservedBytes int64) {
 	}
 }
 
-// reply sends a whole body. If that fails the client is gone, and nobody is left to tell.
+// reply sends a whole body. If that fails, net/http closes the connection short of Content-Length.
 func (x *exchange) reply(status int, contentType []string, body []byte) {
 	header := x.writer.Header()
 	header["Content-Type"], header["Content-Length"] = contentType, []string{strconv.Itoa(len(body))}
@@ -102,6 +124,9 @@ func appendMilliseconds(dst []byte, duration time.Duration) []byte {
 // send gives the client transferTimeout to take each chunk of data, however long the request has run.
 func (x *exchange) send(data []byte) error {
 	for {
+		if x.resultShare.isOverdue() {
+			return os.ErrDeadlineExceeded
+		}
 		if err := http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
 			return err
 		}

@@ -19,6 +19,8 @@ type exchange struct {
 	request *http.Request
 	// upload replaces request.Body.
 	upload upload
+	// resultShare is nil unless the reply holds part of the result budget.
+	resultShare *resultShare
 	// These are the decoded variables of the path. The client validates them.
 	account, collection, key, node string
 	query                          url.Values

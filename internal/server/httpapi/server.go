@@ -56,6 +56,8 @@ type server struct {
 	httpServer      *http.Server
 	routes          []route
 	connectionCount atomic.Int64
+	// resultRefusalCount counts the requests that have waited for resultBudget without success.
+	resultRefusalCount atomic.Int64
 	// lifetime ends when the shutdown begins, which long polls must not delay.
 	lifetime context.Context
 }
