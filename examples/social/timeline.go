@@ -14,11 +14,14 @@ import (
 )
 
 const (
-	// A user's followers and timeline are derived from other users' follows and posts. They have an account
-	// of their own, so that a late write cannot bring back a user who was deleted.
+	// Derived data has accounts of its own, so that a late write cannot bring back a user who was deleted.
+	// One has the timeline and the authors that a user follows, and is deleted with the user.
 	derivedAccountPrefix = "derived:"
-	followerCollection   = "follower"
 	timelineCollection   = "timeline"
+	authorCollection     = "author"
+	// The other has the user's followers. It outlasts the user, as their follows do.
+	followersAccountPrefix = derivedAccountPrefix + "followers:"
+	followerCollection     = "follower"
 
 	cursorAccount, cursorCollection, cursorKey = "service:timeline", "cursor", "self"
 )
@@ -64,7 +67,7 @@ func (s Store) applyChange(ctx context.Context, change *client.Change) (err erro
 		log.Printf("shard %d may have lost writes after revision %s", change.Shard, change.Revision)
 	}
 	if change.Kind == client.ChangeAccountDeleted && !strings.HasPrefix(change.Account, derivedAccountPrefix) {
-		_, err = s.client.DeleteAccount(ctx, getDerivedAccount(change.Account))
+		err = s.deleteDerivedData(ctx, change.Account)
 	}
 	for _, operation := range change.Operations {
 		switch operation.Collection {
@@ -77,6 +80,20 @@ func (s Store) applyChange(ctx context.Context, change *client.Change) (err erro
 	return err
 }
 
+func (s Store) deleteDerivedData(ctx context.Context, user string) error {
+	removal := client.Operation{Collection: followerCollection, Key: hashName(user), Delete: true}
+	for author, err := range s.client.Records(ctx, getDerivedAccount(user), authorCollection, client.ListOptions{}) {
+		if err == nil {
+			err = s.write(ctx, followersAccountPrefix+author.Key, removal)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := s.client.DeleteAccount(ctx, getDerivedAccount(user))
+	return err
+}
+
 func newTimelineEntry(author, postKey string, isDeleted bool) client.Operation {
 	if isDeleted {
 		return client.Operation{Collection: timelineCollection, Key: postKey, Delete: true}
@@ -85,7 +102,7 @@ func newTimelineEntry(author, postKey string, isDeleted bool) client.Operation {
 }
 
 func (s Store) fanOutPost(ctx context.Context, author, postKey string, isDeleted bool) error {
-	for follower, err := range s.client.Records(ctx, getDerivedAccount(author),
+	for follower, err := range s.client.Records(ctx, followersAccountPrefix+hashName(author),
 		followerCollection, client.ListOptions{KeysOnly: true}) {
 		if err == nil {
 			err = s.write(ctx, derivedAccountPrefix+follower.Key, newTimelineEntry(author, postKey, isDeleted))
@@ -100,7 +117,12 @@ func (s Store) fanOutPost(ctx context.Context, author, postKey string, isDeleted
 // addFollower also copies the author's newest posts. The stream orders only each account's own changes,
 // so a post can arrive before an earlier follow by someone else.
 func (s Store) addFollower(ctx context.Context, author, follower string, isDeleted bool) error {
-	if err := s.write(ctx, getDerivedAccount(author), client.Operation{
+	if err := s.write(ctx, getDerivedAccount(follower), client.Operation{
+		Collection: authorCollection, Key: hashName(author), Delete: isDeleted,
+	}); err != nil {
+		return err
+	}
+	if err := s.write(ctx, followersAccountPrefix+hashName(author), client.Operation{
 		Collection: followerCollection, Key: hashName(follower), Delete: isDeleted,
 	}); err != nil || isDeleted {
 		return err
