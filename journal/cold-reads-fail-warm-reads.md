@@ -1,6 +1,7 @@
 # Reads that waited for the bucket made their shard count as silent
 
 Found by a model that read the fix of [many-reads-exceed-timeout](many-reads-exceed-timeout.md), and shown by a test of the gateway.
+An independent model tester of the clients showed it on real processes, as [dropped-result-marks-shard-silent](dropped-result-marks-shard-silent.md).
 
 **Symptom.** If all reads of a shard in one batch of `POST /v1/reads` waited for the bucket, its reads from memory in later batches got `unavailable` unsent.
 

@@ -25,7 +25,7 @@ export const MAX_PAYLOAD_BYTES = 8 << 20;
 /** In the upper half of a call ID, this asks for the cause of a refusal. */
 const CAUSE_CALL_FLAG = 1 << 30;
 const CAUSE_CODE_FLAG = 0x80;
-const CHECKSUM_BYTES = 4;
+export const CHECKSUM_BYTES = 4;
 const CALL_COST_BYTES = 1024;
 const NO_OPERATION = 0xffff_ffff;
 

@@ -1,7 +1,7 @@
 import { isUint8Array } from "node:util/types";
 import { Decoder, Encoder } from "./codec.js";
 import { QshardError, requireText } from "./errors.js";
-import { CALL_ID_BYTES, MAX_PAYLOAD_BYTES } from "./frames.js";
+import { CALL_ID_BYTES, CHECKSUM_BYTES, MAX_PAYLOAD_BYTES } from "./frames.js";
 import { encodeRequestId, REQUEST_ID_BYTES } from "./request-id.js";
 import type { Operation, Revision, Write } from "./types.js";
 
@@ -27,7 +27,7 @@ export function encodeWrite(write: Write, ifUnchangedAfter?: Revision): Buffer {
     addOperation(output, operation);
   }
   const encoded = output.getBytes();
-  if (CALL_ID_BYTES + encoded.length > MAX_PAYLOAD_BYTES) {
+  if (CALL_ID_BYTES + encoded.length + CHECKSUM_BYTES > MAX_PAYLOAD_BYTES) {
     throw new QshardError("too_large", `the write has ${encoded.length} bytes, the limit is 4 MiB of values`);
   }
   return encoded;

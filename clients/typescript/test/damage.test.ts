@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { CALL_ID_BYTES, MAX_PAYLOAD_BYTES } from "../src/frames.js";
+import { encodeWrite } from "../src/write.js";
 import { connectToOwner, startFixture } from "./fixture.js";
 import type { ScriptedNode } from "./scripted-node.js";
 
@@ -29,4 +31,11 @@ test("a proxy can translate the addresses in routes", async (context) => {
   const { client, owner, other } = await startFixture(context);
   replaceInFrames(owner, owner.address, other.address, Number.POSITIVE_INFINITY);
   await connectToOwner(client, other);
+});
+
+test("the largest write leaves room for a checksum", () => {
+  const encodeSample = (accountBytes: number) => encodeWrite({ account: "a".repeat(accountBytes) });
+  const sampleBytes = MAX_PAYLOAD_BYTES / 2;
+  const overheadBytes = CALL_ID_BYTES + encodeSample(sampleBytes).length - sampleBytes;
+  assert.throws(() => encodeSample(MAX_PAYLOAD_BYTES - overheadBytes - 3), { code: "too_large" });
 });
