@@ -26,9 +26,8 @@ const (
 type BackfillOptions struct {
 	// Since is the time after which other writers' changes are kept. It must stay within the history's retention.
 	Since time.Time
-	// State, unless nil, lets a later Backfill continue this one. It is read to its end, and then gets 16 bytes
-	// for each write, and 32 more for an account deletion.
-	// Without it, the later one takes this one's writes for changes that it must keep.
+	// State, unless nil, lets a later Backfill continue this one. It is read to its end, and then gets 48 bytes
+	// for each write. Without it, the later one takes this one's writes for changes that it must keep.
 	State io.ReadWriter
 }
 
@@ -41,6 +40,8 @@ type BackfillResult struct {
 	// IsDeleterUnknown says that the operations were left out for a deletion of the account that may be this
 	// backfill's own, whose reply was lost. Nothing in the cluster tells it from a user's.
 	IsDeleterUnknown bool
+	// IsWriterUnknown says the same of a put or delete that was kept, and that the write would have changed.
+	IsWriterUnknown bool
 }
 
 // Backfill writes old data beside live traffic, as if it had been written before all changes since a time. It
@@ -94,8 +95,7 @@ func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResul
 		return result, record.Errorf(record.CodeInvalidArgument, "expected either operations or an account deletion")
 	}
 	if write.DeleteAccount {
-		result.IsAccountKept, err = b.deleteAccount(ctx, write.Account)
-		return result, err
+		return b.deleteAccount(ctx, write.Account)
 	}
 	return b.writeUnchanged(ctx, write.Account, write.Operations)
 }
@@ -112,12 +112,20 @@ func (b *Backfill) writeUnchanged(ctx context.Context, account string, operation
 		}
 		result := BackfillResult{IsDeleterUnknown: changes.isAccountDeleted && b.own.hasOpenDeletion(account)}
 		write := Write{Account: account, ifUnchangedAfter: changes.logEnd}
+		kept := keptWrites{}
 		for index, name := range names {
-			if changes.isAccountDeleted || changes.names[name] {
+			position, isChanged := changes.names[name]
+			if isChanged && !changes.isAccountDeleted {
+				kept[position] = append(kept[position], operations[index])
+			}
+			if isChanged || changes.isAccountDeleted {
 				result.KeptIndexes = append(result.KeptIndexes, index)
 			} else {
 				write.Operations = append(write.Operations, operations[index])
 			}
+		}
+		if result.IsWriterUnknown, err = b.includesOpenWrite(ctx, account, kept); err != nil {
+			return BackfillResult{}, err
 		}
 		if len(write.Operations) > 0 {
 			err = b.apply(ctx, write)
@@ -130,48 +138,47 @@ func (b *Backfill) writeUnchanged(ctx context.Context, account string, operation
 
 // deleteAccount deletes the records one by one if someone else has changed any. A deletion of the account would
 // take those too, and with them the evidence of their deletes.
-func (b *Backfill) deleteAccount(ctx context.Context, account string) (isKept bool, _ error) {
+func (b *Backfill) deleteAccount(ctx context.Context, account string) (BackfillResult, error) {
 	for {
 		changes, err := b.readAnyChange(ctx, account)
 		switch {
 		case err != nil:
-			return false, err
+			return BackfillResult{}, err
 		case changes.isAccountDeleted:
-			return true, nil
+			return BackfillResult{IsAccountKept: true}, nil
 		case len(changes.names) > 0:
-			return true, b.deleteUnchangedRecords(ctx, account)
+			return b.deleteUnchangedRecords(ctx, account, changes)
 		}
-		if err = b.applyDeletion(ctx, account, changes.logEnd); !errors.Is(err, ErrConditionFailed) {
-			return false, err
+		err = b.apply(ctx, Write{Account: account, DeleteAccount: true, ifUnchangedAfter: changes.logEnd})
+		if !errors.Is(err, ErrConditionFailed) {
+			return BackfillResult{}, err
 		}
 	}
 }
 
-// applyDeletion leaves the deletion open in the state until its outcome is there too.
-func (b *Backfill) applyDeletion(ctx context.Context, account string, logEnd record.Position) error {
-	if err := b.own.addDeletionMark(account, deletionOpened); err != nil {
-		return record.Errorf(record.CodeUnavailable, "write the state of the backfill: %v", err)
+func (b *Backfill) deleteUnchangedRecords(
+	ctx context.Context, account string, changes *liveChanges,
+) (result BackfillResult, err error) {
+	kept := keptWrites{}
+	for _, position := range changes.names {
+		kept[position] = nil
 	}
-	err := b.apply(ctx, Write{Account: account, DeleteAccount: true, ifUnchangedAfter: logEnd})
-	if !errors.Is(err, ErrOutcomeUnknown) {
-		_ = b.own.addDeletionMark(account, deletionClosed) // One that stays open can only cause IsDeleterUnknown.
+	result.IsAccountKept = true
+	if result.IsWriterUnknown, err = b.includesOpenWrite(ctx, account, kept); err != nil {
+		return result, err
 	}
-	return err
-}
-
-func (b *Backfill) deleteUnchangedRecords(ctx context.Context, account string) error {
 	for collection, err := range b.client.Collections(ctx, account) {
 		if err == nil {
-			err = b.deleteUnchangedIn(ctx, account, collection)
+			err = b.deleteUnchangedIn(ctx, account, collection, &result)
 		}
 		if err != nil {
-			return err
+			return result, err
 		}
 	}
-	return nil
+	return result, nil
 }
 
-func (b *Backfill) deleteUnchangedIn(ctx context.Context, account, collection string) error {
+func (b *Backfill) deleteUnchangedIn(ctx context.Context, account, collection string, result *BackfillResult) error {
 	for options := (ListOptions{Limit: record.MaxOperationCount, KeysOnly: true}); ; {
 		page, err := b.client.List(ctx, account, collection, options)
 		if err != nil {
@@ -181,7 +188,8 @@ func (b *Backfill) deleteUnchangedIn(ctx context.Context, account, collection st
 		for index, stored := range page.Records {
 			deletes[index] = Operation{Collection: collection, Key: stored.Key, Delete: true}
 		}
-		_, err = b.writeUnchanged(ctx, account, deletes)
+		pageResult, err := b.writeUnchanged(ctx, account, deletes)
+		result.IsWriterUnknown = result.IsWriterUnknown || pageResult.IsWriterUnknown
 		if err != nil || page.Cursor == "" {
 			return err
 		}
@@ -193,8 +201,26 @@ func (b *Backfill) selectShard(account string) record.ShardID {
 	return record.SelectShard(record.HashAccount([]byte(account)), b.shardCount)
 }
 
-// apply sends a write, and remembers it as the backfill's own.
+// apply leaves the write open in the state until its outcome is there too.
 func (b *Backfill) apply(ctx context.Context, write Write) error {
+	var openingMark, closingMark uint32 = operationsOpened, operationsClosed
+	if write.DeleteAccount {
+		openingMark, closingMark = deletionOpened, deletionClosed
+	}
+	fingerprint := computeFingerprint(write.Operations)
+	if err := b.own.addMark(openingMark, write.Account, fingerprint); err != nil {
+		return record.Errorf(record.CodeUnavailable, "write the state of the backfill: %v", err)
+	}
+	err := b.sendWrite(ctx, write)
+	if !errors.Is(err, ErrOutcomeUnknown) {
+		// One that stays open can only cause IsDeleterUnknown or IsWriterUnknown.
+		_ = b.own.addMark(closingMark, write.Account, fingerprint)
+	}
+	return err
+}
+
+// sendWrite remembers the write as the backfill's own.
+func (b *Backfill) sendWrite(ctx context.Context, write Write) error {
 	revision, err := b.writer.Write(ctx, write)
 	if err != nil {
 		return err
@@ -212,7 +238,7 @@ func (b *Backfill) apply(ctx context.Context, write Write) error {
 // liveChanges is what other writers have done to an account since the backfill's time.
 type liveChanges struct {
 	mutex            sync.Mutex
-	names            map[RecordName]bool
+	names            map[RecordName]record.Position
 	isAccountDeleted bool
 	// logEnd is the shard's position at the first read. Later changes may be missing.
 	logEnd record.Position
@@ -224,7 +250,7 @@ func compareNames(a, b RecordName) int {
 
 // readChangesOf covers the sorted names. Each page starts at the first name that the previous has not reached.
 func (b *Backfill) readChangesOf(ctx context.Context, account string, names []RecordName) (*liveChanges, error) {
-	changes := &liveChanges{names: map[RecordName]bool{}}
+	changes := &liveChanges{names: map[RecordName]record.Position{}}
 	for len(names) > 0 {
 		reached, hasMore, err := b.readChangePage(ctx, changes, account, names[0], formatRangeEnd(names[len(names)-1]))
 		if err != nil || !hasMore {
@@ -256,7 +282,7 @@ func formatRangeEnd(last RecordName) string { return last.Collection + "\x00" + 
 
 // readAnyChange covers the whole account, but stops at the first page with another writer's change.
 func (b *Backfill) readAnyChange(ctx context.Context, account string) (changes *liveChanges, err error) {
-	changes = &liveChanges{names: map[RecordName]bool{}}
+	changes = &liveChanges{names: map[RecordName]record.Position{}}
 	var reached RecordName
 	for hasMore := true; hasMore && len(changes.names) == 0; {
 		reached, hasMore, err = b.readChangePage(ctx, changes, account, reached, "")
@@ -287,7 +313,7 @@ func (b *Backfill) readChangePage(
 	for _, row := range page.Rows {
 		reached = RecordName{string(row.Collection), string(row.Key)}
 		if !b.own.contains(shard, row.Revision) {
-			changes.names[reached] = true
+			changes.names[reached] = row.Revision
 		}
 	}
 	return reached, page.HasMore, nil

@@ -14,11 +14,14 @@ import (
 
 const (
 	// A backfill's state has entries of stateEntryBytes. The first is the cluster's hash and the backfill's
-	// time, and each other is the shard and the position of a write, or a deletion mark.
+	// time, and each other is the shard and the position of a write, or a mark.
 	stateEntryBytes = 16
-	// A deletion mark has one of these in place of the shard, and the account's hash as the log index.
+	// A mark has one of these in place of the shard, and the account's hash as the log index.
 	deletionOpened = 0x7f7f7f01
 	deletionClosed = 0x7f7f7f02
+	// The marks of a write of operations also have their fingerprint as the epoch.
+	operationsOpened = 0x7f7f7f03
+	operationsClosed = 0x7f7f7f04
 	// blockIndexCount consecutive log indexes share a bitmap.
 	blockIndexCount = 512
 )
@@ -32,7 +35,9 @@ type ownWrites struct {
 	epochs map[record.ShardID][]record.Epoch
 	// openDeletionCounts has, by account hash, the deletions that may have applied but are not in bitmaps.
 	openDeletionCounts map[uint64]int
-	state              io.Writer
+	// openFingerprints has the same for writes of operations.
+	openFingerprints map[uint64][]uint32
+	state            io.Writer
 }
 
 type logBlock struct {
@@ -50,7 +55,7 @@ func findBit(shard record.ShardID, position record.Position) (block logBlock, of
 func loadOwnWrites(state io.ReadWriter, clusterHash uint64, sinceUs int64) (*ownWrites, error) {
 	own := &ownWrites{
 		bitmaps: map[logBlock]*[blockIndexCount / 8]byte{}, epochs: map[record.ShardID][]record.Epoch{},
-		openDeletionCounts: map[uint64]int{}, state: io.Discard,
+		openDeletionCounts: map[uint64]int{}, openFingerprints: map[uint64][]uint32{}, state: io.Discard,
 	}
 	if state == nil {
 		return own, nil
@@ -91,6 +96,10 @@ func (o *ownWrites) loadEntries(input io.Reader) error {
 
 func (o *ownWrites) applyEntry(shardOrMark uint32, position record.Position) {
 	switch accountHash := position.Index; {
+	case shardOrMark == operationsOpened:
+		o.openFingerprints[accountHash] = append(o.openFingerprints[accountHash], uint32(position.Epoch))
+	case shardOrMark == operationsClosed:
+		o.removeFingerprint(accountHash, uint32(position.Epoch))
 	case shardOrMark == deletionOpened:
 		o.openDeletionCounts[accountHash]++
 	case shardOrMark != deletionClosed:
@@ -99,6 +108,18 @@ func (o *ownWrites) applyEntry(shardOrMark uint32, position record.Position) {
 		o.openDeletionCounts[accountHash]--
 	default:
 		delete(o.openDeletionCounts, accountHash)
+	}
+}
+
+// removeFingerprint removes only one, since an equal write of an earlier run may be open too.
+func (o *ownWrites) removeFingerprint(accountHash uint64, fingerprint uint32) {
+	fingerprints := o.openFingerprints[accountHash]
+	switch index := slices.Index(fingerprints, fingerprint); {
+	case index < 0:
+	case len(fingerprints) == 1:
+		delete(o.openFingerprints, accountHash)
+	default:
+		o.openFingerprints[accountHash] = slices.Delete(fingerprints, index, index+1)
 	}
 }
 
@@ -117,8 +138,9 @@ func (o *ownWrites) add(shard record.ShardID, position record.Position) error {
 	return o.appendEntry(uint32(shard), position)
 }
 
-func (o *ownWrites) addDeletionMark(account string, mark uint32) error {
-	return o.appendEntry(mark, record.Position{Index: record.HashAccount([]byte(account))})
+func (o *ownWrites) addMark(mark uint32, account string, fingerprint uint32) error {
+	accountHash := record.HashAccount([]byte(account))
+	return o.appendEntry(mark, record.Position{Epoch: record.Epoch(fingerprint), Index: accountHash})
 }
 
 func (o *ownWrites) appendEntry(shardOrMark uint32, position record.Position) error {
@@ -133,6 +155,12 @@ func (o *ownWrites) hasOpenDeletion(account string) bool {
 	o.mutex.RLock()
 	defer o.mutex.RUnlock()
 	return o.openDeletionCounts[record.HashAccount([]byte(account))] > 0
+}
+
+func (o *ownWrites) listOpenFingerprints(account string) []uint32 {
+	o.mutex.RLock()
+	defer o.mutex.RUnlock()
+	return slices.Clone(o.openFingerprints[record.HashAccount([]byte(account))])
 }
 
 func (o *ownWrites) contains(shard record.ShardID, position record.Position) bool {

@@ -111,7 +111,7 @@ type Importer struct {
 	lineNumber int64
 	// unknownOutcome is the error of a write that may still apply, or nil.
 	unknownOutcome atomic.Pointer[error]
-	// doubtfulAccounts has those whose last lines were skipped with BackfillResult.IsDeleterUnknown.
+	// doubtfulAccounts has those whose lines were skipped for a write that may be the backfill's own.
 	doubtfulAccounts sync.Map
 
 	putCount, deleteCount, accountDeletionCount, skipCount, keptCount, badCount atomic.Int64
@@ -178,7 +178,7 @@ func (i *Importer) checkDoubtfulAccounts() error {
 		return nil
 	}
 	slices.Sort(accounts)
-	return fmt.Errorf("lines of the accounts %q were skipped for a deletion that is either a user's or an unanswered "+
+	return fmt.Errorf("lines of the accounts %q were skipped for a write that is either a user's or an unanswered "+
 		"one of an earlier run: dump and import these accounts again, with a new time and state file", accounts)
 }
 
@@ -298,7 +298,7 @@ func (i *Importer) attemptWrite(ctx context.Context, b *batch) (client.BackfillR
 }
 
 func (i *Importer) countBatch(b *batch, result client.BackfillResult) {
-	if result.IsDeleterUnknown {
+	if result.IsDeleterUnknown || result.IsWriterUnknown {
 		i.doubtfulAccounts.Store(b.account, nil)
 	} else if b.isAccountDeletion {
 		i.doubtfulAccounts.Delete(b.account)

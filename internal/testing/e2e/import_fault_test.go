@@ -36,6 +36,31 @@ func TestResumedImportReportsLinesBehindItsUnansweredAccountDeletion(t *testing.
 	f.runCommand(input, arguments...).expectFailure(`accounts ["alice"] were skipped`)
 }
 
+func TestResumedImportReportsLinesBehindItsUnansweredPut(t *testing.T) {
+	const stateEntryBytes = 16
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
+	stateFile := filepath.Join(t.TempDir(), "state")
+	arguments := []string{"import", "--keep-changes-since", formatTime(time.Now()), "--state-file", stateFile, "-"}
+	unanswered := formatImportLine("alice", "k", "1") + formatDeleteLine("alice", "absent")
+	f.runCommand(unanswered, arguments...).expectSuccess()
+	// A kill before the reply ends the state before the write's position, which starts with shard 0.
+	state, err := os.ReadFile(stateFile)
+	requireSuccess(t, err)
+	sizeBytes := stateEntryBytes
+	for state[sizeBytes] != 0 {
+		sizeBytes += stateEntryBytes
+	}
+	requireSuccess(t, os.Truncate(stateFile, int64(sizeBytes)))
+	f.runCommand(formatImportLine("alice", "edited", "live"), "import", "-").expectSuccess()
+
+	// Repeated lines change nothing, and the edit is certainly a user's.
+	f.runCommand(unanswered+formatImportLine("alice", "edited", "old"), arguments...).expectSuccess()
+	for _, line := range []string{formatImportLine("alice", "k", "2"), formatAccountDeletionLine("alice")} {
+		f.runCommand(unanswered+line, arguments...).expectFailure(`accounts ["alice"] were skipped`)
+	}
+	f.expectValues("alice", map[string]string{"k": "1", "edited": "live"})
+}
+
 func TestImportFailsAfterALossReport(t *testing.T) {
 	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
 	path := filepath.Join(t.TempDir(), "input")

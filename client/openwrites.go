@@ -1,0 +1,72 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const keptWriteReadConcurrency = 64
+
+// keptWrites has, by the position of a write, the operations of a backfill that were left out for it.
+// None stand for an account deletion.
+type keptWrites map[record.Position][]Operation
+
+// computeFingerprint does not depend on the order of operations.
+func computeFingerprint(operations []Operation) (fingerprint uint32) {
+	var encoded []byte
+	for _, operation := range operations {
+		encoded = codec.AppendBytes(codec.AppendBytes(encoded[:0], operation.Collection), operation.Key)
+		if !operation.Delete {
+			encoded = codec.AppendUint64(encoded, xxhash.Sum64(operation.Value))
+		}
+		fingerprint += uint32(xxhash.Sum64(encoded))
+	}
+	return fingerprint
+}
+
+// includesOpenWrite reports whether one of kept equals an unanswered write of the backfill, and would have been
+// changed. It may still be a user's, since the history keeps neither request IDs nor conditions.
+func (b *Backfill) includesOpenWrite(ctx context.Context, account string, kept keptWrites) (bool, error) {
+	fingerprints := b.own.listOpenFingerprints(account)
+	if len(kept) == 0 || len(fingerprints) == 0 {
+		return false, nil
+	}
+	present, err := b.client.readPresent(ctx, []byte(account))
+	if err != nil {
+		return false, err
+	}
+	var isFound atomic.Bool
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(keptWriteReadConcurrency)
+	for position, skipped := range kept {
+		readers.Go(func() error {
+			start := present
+			start.NextIndex = position.Index
+			write, err := b.client.findChange(ctx, []byte(account), start, func(Change) bool { return true })
+			if err == nil && slices.Contains(fingerprints, computeFingerprint(write.Operations)) &&
+				(len(skipped) == 0 || !containsOperations(write.Operations, skipped)) {
+				isFound.Store(true)
+			}
+			return err
+		})
+	}
+	err = readers.Wait()
+	return isFound.Load(), err
+}
+
+func containsOperations(operations, subset []Operation) bool {
+	return !slices.ContainsFunc(subset, func(a Operation) bool {
+		return !slices.ContainsFunc(operations, func(b Operation) bool {
+			return a.Key == b.Key && a.Collection == b.Collection && a.Delete == b.Delete &&
+				bytes.Equal(a.Value, b.Value)
+		})
+	})
+}
