@@ -59,6 +59,8 @@ func (c *BackupCommand) Run(ctx context.Context, streams *Streams) error {
 		state := "is complete"
 		if len(result.SkippedShards) > 0 {
 			state = "has skipped the damaged shards"
+		} else if err != nil {
+			state = "may be incomplete"
 		}
 		text := fmt.Sprintf("The backup of cluster %s %s. Each generation holds the writes flushed by:",
 			escapeText(result.ClusterID), state)

@@ -185,14 +185,11 @@ func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integr
 		constraints = append(constraints, known)
 	}
 	for _, stream := range c.streams.Streams {
+		if err := stream.CheckMap(current.Map); err != nil {
+			c.streams.Problems = append(c.streams.Problems, err)
+			continue
+		}
 		for _, extent := range stream.Extents {
-			if int(extent.Shard) >= len(constraints) ||
-				extent.End.Epoch > current.Shards[extent.Shard].Current().Epoch {
-				c.streams.Problems = append(c.streams.Problems, record.NewCorruptionError(clustermap.Key,
-					fmt.Errorf("it lacks epoch %d of shard %d, which is in %s%v",
-						extent.End.Epoch, extent.Shard, logstream.KeyPrefix, stream.ID)))
-				break
-			}
 			constraints[extent.Shard].LogEnd = record.MaxPosition(constraints[extent.Shard].LogEnd, extent.End)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -61,6 +62,7 @@ type backupRun struct {
 // Backup adds a generation to the backup in the destination, and then deletes all but the last keepCount.
 // After an error, the earlier generations are intact, and the next run reuses the copied objects. If some
 // shards of the source are damaged, it adds a generation of the others, and returns both it and an error.
+// It also returns both if the source's map lacks a flushed epoch.
 func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	invocationTime := time.Now()
 	current, err := clustermap.LoadChecked(ctx, t.source.WithMaxAttempts(firstAttemptCount))
@@ -79,6 +81,11 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	if current.Map, err = r.reloadMap(ctx, current.Map); err != nil {
 		return Result{}, err
 	}
+	// No node starts on such a map, so a backup and a restore are the repair if no later version of it is left.
+	mapErr := logstream.CheckStoredMap(ctx, t.source)
+	if mapErr != nil && !record.IsCorruption(mapErr) {
+		return Result{}, fmt.Errorf("compare the source's map with its log streams: %w", mapErr)
+	}
 	r.visitShard = r.copyShard
 	r.kept = r.catalog.generations[max(len(r.catalog.generations)+1-keepCount, 0):]
 	r.next = generation{
@@ -92,6 +99,10 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	damage := r.skipDamagedShards()
 	if len(r.damage) == len(current.Shards) {
 		return Result{}, damage
+	}
+	if mapErr != nil {
+		damage = errors.Join(damage,
+			fmt.Errorf("the generation may lack the writes of epochs that the source's map lacks: %w", mapErr))
 	}
 	r.catalog.generations = append(r.kept, r.next)
 	// The copy goes first, so that a run which is interrupted before the catalog's swap adds no generation.

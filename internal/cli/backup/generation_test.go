@@ -154,3 +154,21 @@ func TestShardThatRecoveredWithoutCopiedWritesKeepsItsLastCopy(t *testing.T) {
 		}
 	}
 }
+
+// A backup and a restore repair such a map, so the run must not fail.
+func TestBackupWarnsOfAMapThatLacksAFlushedEpoch(t *testing.T) {
+	cluster := newStoppedCluster(t, shardContent{1, "table", "log"})
+	stream, end := logstream.Plan{ID: 4}, record.Position{Epoch: 2, Index: 4}
+	stream.AddFragment(0, end)
+	key, _ := stream.DescribeFragment(0)
+	replaceObject(t, cluster, key, stream.EncodeFragment(0, record.Fragment{
+		Previous: record.Position{Epoch: 1, Index: 3},
+		Entries:  []record.Entry{record.NewEntry(end, record.EntryStart, nil)},
+	}))
+	replaceObject(t, cluster, clustermap.RegistrationKeyPrefix+stream.ID.String(), []byte{1})
+	requireSuccess(t, stream.Finish(t.Context(), newClient(cluster)))
+	copied := memstore.New()
+	_, err := NewTransfer(cluster, copied).Backup(t.Context(), 1)
+	expectErrorText(t, err, "lacks epoch 2 of shard 0")
+	requireSuccess(t, restoreNewest(t.Context(), copied, memstore.New()))
+}

@@ -54,8 +54,10 @@ type Config struct {
 	// GetBucketTimeMs returns a lower bound of the Unix time on the bucket's clock, or 0.
 	GetBucketTimeMs func() int64
 	// OnMap receives each map that an update finds or leaves in the bucket.
-	OnMap  func(clustermap.Stored)
-	Logger *slog.Logger
+	OnMap func(clustermap.Stored)
+	// OnFatal must end the process, which has not joined, and has found the map damaged.
+	OnFatal func(error)
+	Logger  *slog.Logger
 }
 
 // Controller decides and writes map updates. All methods run on the event loop.
@@ -70,6 +72,7 @@ type Controller struct {
 	streams         map[clustermap.Incarnation]*streamCheck
 	streamTrimCount int
 	sweep           streamJob
+	mapCheck        mapCheck
 	liveness        liveness
 	batch           batch
 	hold            hold
@@ -197,11 +200,16 @@ func (c *Controller) Advance(isCandidate bool) {
 		c.swapError = nil
 		return
 	}
+	// The check runs during the election's delays.
+	isMapConfirmed := c.confirmMap(view.Supporters)
 	if !c.members.MayAct(view) {
 		c.maybeChallenge()
 		return
 	}
 	decision := c.members.Decide(view)
+	if !isMapConfirmed {
+		return
+	}
 	if c.IsActing() {
 		c.checkStreams()
 	}

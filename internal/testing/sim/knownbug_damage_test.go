@@ -46,25 +46,24 @@ func TestMapRolledBackToNewestCopyIsNoticed(t *testing.T) {
 	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "serves with the earlier version", err)
 }
 
-func TestWriteOutlivesRollbackOfItsUncopiedEpoch(t *testing.T) {
+// Nothing is stored after the map, so its rollback is one of the whole bucket.
+func TestLossOfUnflushedWriteInUncopiedEpochIsReported(t *testing.T) {
 	t.Parallel()
 	s, _ := createStoppedCopies(t, clusterversion.Newest)
-	copyKeys := s.ListKeys(clustermap.CopyKeyPrefix)
-	newestCopy := s.GetObject(copyKeys[len(copyKeys)-1])
-	copies := s.matchRequests(Drop, isMapCopyPut)
-	s.restartFromBucket()
-	s.put("key", "value")
-	s.RunFor(logstream.FlushDeadline)
-	s.crashAllNodes()
-	copies.Remove()
-
-	s.SetObject(clustermap.Key, newestCopy)
-	var err error
-	s.checker.current, err = clustermap.Decode(newestCopy)
-	s.require(err == nil, "an intact copy, but got %v", err)
+	s.rollBackUncopiedUpdates(func() {
+		flushes := s.matchRequests(Drop, func(request *BucketRequest) bool {
+			_, _, isSlot := logstream.ParseSlotKey(request.Key)
+			return isSlot && request.Method == MethodPut
+		})
+		defer flushes.Remove()
+		s.restartFromBucket()
+		s.put("key", "value")
+		s.crashAllNodes()
+	})
 	s.restartFromBucket()
 	s.Execute(s.newGet("key"))
-	err, s.violation = s.Err(), nil
+	err := s.Err()
+	s.violation = nil
 	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "without the committed entry", err)
 }
 
