@@ -147,6 +147,11 @@ func (c *catalog) describeGeneration(g *generation) Result {
 	if c.damage != nil {
 		result.Warnings = append(result.Warnings, "in the backup, "+record.ConvertError(c.damage).Message)
 	}
+	if c.hasUnprovenShardCount {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("the backup has too few accounts to prove that its "+
+			"cluster had %d shards; if it had more, no run has finished, and their accounts are missing",
+			len(g.snapshotRuns)))
+	}
 	for _, other := range c.generations {
 		result.GenerationTimes = append(result.GenerationTimes, other.getStartTime())
 		if other.isRebuilt() && (c.unlistedRun > 0 || other.runNumber == g.runNumber) {

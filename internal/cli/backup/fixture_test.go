@@ -58,6 +58,16 @@ type shardContent struct {
 	tableValue, logValue string
 }
 
+// findAccount returns an account of shard.
+func findAccount(shard record.ShardID, shardCount int) []byte {
+	for index := 0; ; index++ {
+		account := fmt.Append(nil, "account-", index)
+		if record.SelectShard(record.HashAccount(account), shardCount) == shard {
+			return account
+		}
+	}
+}
+
 // newStoppedCluster returns the bucket of a cluster with the ID "a" after a clean stop.
 func newStoppedCluster(t *testing.T, shards ...shardContent) bucket.Store {
 	store, stream := memstore.New(), logstream.Plan{ID: 3}
@@ -74,7 +84,7 @@ func newStoppedCluster(t *testing.T, shards ...shardContent) bucket.Store {
 		if content.tableNumber > 0 {
 			fragment.Previous = record.Position{Epoch: 1, Index: 2 * content.tableNumber}
 			builder := table.NewBuilder(table.ID{Shard: shard, Epoch: 1, Number: content.tableNumber}, 4096, 0)
-			next := row.Row{Key: row.Key{Account: []byte("alice")}, Revision: fragment.Previous}
+			next := row.Row{Key: row.Key{Account: findAccount(shard, len(shards))}, Revision: fragment.Previous}
 			builder.Add(&next)
 			next.Collection, next.Name, next.Value = []byte("posts"), []byte("1"), []byte(content.tableValue)
 			builder.Add(&next)

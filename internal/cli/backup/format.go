@@ -38,6 +38,8 @@ type catalog struct {
 	unlistedRun uint64
 	// hasUnknownShardCount says that the generations of such runs are not rebuilt yet.
 	hasUnknownShardCount bool
+	// hasUnprovenShardCount says that they were rebuilt, but that the accounts also fit a larger cluster.
+	hasUnprovenShardCount bool
 }
 
 // generation is the result of one run of Backup.

@@ -42,7 +42,7 @@ type restoredShard struct {
 // Restore makes a new cluster in the destination from the backup in the source. It takes the last
 // generation that began by latestTime, or the last of all if that is zero.
 func (t *Transfer) Restore(ctx context.Context, latestTime time.Time) (Result, error) {
-	c, err := loadCatalog(ctx, t.source.WithMaxAttempts(firstAttemptCount))
+	c, err := loadGenerations(ctx, t.source.WithMaxAttempts(firstAttemptCount))
 	if errors.Is(err, bucket.ErrNotFound) {
 		err = fmt.Errorf("the source was not written by 'qshard backup': it has no object %q", catalogKey)
 	}
@@ -65,7 +65,7 @@ func (t *Transfer) Restore(ctx context.Context, latestTime time.Time) (Result, e
 
 func (t *Transfer) chooseGeneration(c *catalog, latestTime time.Time) (*generation, error) {
 	if len(c.generations) == 0 {
-		return nil, c.explainNoGeneration()
+		return nil, errUnfinished
 	}
 	for _, g := range slices.Backward(c.generations) {
 		if !latestTime.IsZero() && g.getStartTime().After(latestTime) {
@@ -92,7 +92,7 @@ func (r *restoreRun) explainFailure(ctx context.Context, failure error) error {
 		return failure
 	}
 	isRestored := func(g generation) bool { return g.runNumber == r.generation.runNumber }
-	if c, err := loadCatalog(ctx, r.source); err != nil || slices.ContainsFunc(c.generations, isRestored) {
+	if c, err := loadGenerations(ctx, r.source); err != nil || slices.ContainsFunc(c.generations, isRestored) {
 		return fmt.Errorf("%w; 'qshard verify' on the backup names the damaged generations", failure)
 	}
 	return fmt.Errorf("a backup expired the generation of %s during its restore; run the restore again "+

@@ -34,7 +34,6 @@ func (c *catalog) rebuildGenerations(ctx context.Context, client bucket.Client, 
 	if len(c.generations) > 0 {
 		listed = c.generations[len(c.generations)-1]
 	}
-	// The snapshots do not tell the shard count, and with a wrong one a restore would misplace every account.
 	if c.hasUnknownShardCount = len(listed.snapshotRuns) == 0; c.hasUnknownShardCount {
 		return nil
 	}
@@ -63,14 +62,6 @@ func (c *catalog) rebuildGenerations(ctx context.Context, client bucket.Client, 
 		c.generations, timeMs, listed.maxEpoch = append(c.generations, g), g.startTimeMs, g.maxEpoch
 	}
 	return nil
-}
-
-func (c *catalog) explainNoGeneration() error {
-	if c.hasUnknownShardCount {
-		return fmt.Errorf("%q is damaged and %q lists no generation, so the shard count is unknown; "+
-			"one 'qshard backup' of the cluster rebuilds the generations", catalogKey, catalogCopyKey)
-	}
-	return errUnfinished
 }
 
 // listSnapshots returns the shards of which each run has a snapshot.

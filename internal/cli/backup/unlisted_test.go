@@ -9,7 +9,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // Shard 0 changes only in run 2, so that snapshot outlives its generation.
@@ -46,9 +45,7 @@ func newBackupWithEmptyCopy(t *testing.T, newCluster func(runNumber uint64) buck
 		requireSuccess(t, err)
 		time.Sleep(time.Hour)
 	}
-	replaceObject(t, copied, catalogCopyKey, (&catalog{clusterID: "a"}).encode())
-	replaceObject(t, copied, catalogKey, []byte("damaged"))
-	return copied
+	return loseCatalog(t, copied)
 }
 
 func TestGenerationsAreRebuiltFromACopyWithoutAny(t *testing.T) {
@@ -57,8 +54,10 @@ func TestGenerationsAreRebuiltFromACopyWithoutAny(t *testing.T) {
 			return newStoppedCluster(t, shardContent{1, "a", "a"}, shardContent{runNumber, "b", "b"})
 		}
 		copied := newBackupWithEmptyCopy(t, newCluster)
-		_, err := NewTransfer(copied, memstore.New()).Restore(t.Context(), time.Time{})
-		knownbug.ExpectFailure(t, "old-backup-stale-catalog-copy", "the shard count is unknown", err)
+		expectErrorText(t, restoreNewest(t.Context(), copied, memstore.New()), "--allow-skipped-shards")
+		restored, _, err := restoreRebuilt(t, copied)
+		requireSuccess(t, err)
+		expectRestored(t, newCluster(3), restored)
 
 		result, err := NewTransfer(newCluster(4), copied).Backup(t.Context(), 9)
 		if err != nil || len(result.GenerationTimes) != 3 {

@@ -43,14 +43,14 @@ type verifyRun struct {
 // Verify reads and checks every object of the generations in the source, or those of onlyShard. It
 // returns bucket.ErrNotFound if the source has no catalog.
 func (t *Transfer) Verify(ctx context.Context, onlyShard *record.ShardID) (*Report, error) {
-	c, err := loadCatalog(ctx, t.source.WithMaxAttempts(firstAttemptCount))
+	c, err := loadGenerations(ctx, t.source.WithMaxAttempts(firstAttemptCount))
 	switch {
 	case record.IsCorruption(err):
 		return &Report{Problems: []error{err}}, nil
 	case err != nil:
 		return nil, err
 	case len(c.generations) == 0:
-		return &Report{Problems: []error{c.explainNoGeneration()}}, nil
+		return &Report{Problems: []error{errUnfinished}}, nil
 	}
 	firstShard, shardCount := record.ShardID(0), len(c.generations[0].snapshotRuns)
 	if onlyShard != nil {
@@ -68,7 +68,7 @@ func (t *Transfer) Verify(ctx context.Context, onlyShard *record.ShardID) (*Repo
 		return nil, err
 	}
 	// A backup may have expired generations meanwhile, whose objects are rightly missing.
-	later, err := loadCatalog(ctx, t.source)
+	later, err := loadGenerations(ctx, t.source)
 	if err != nil {
 		return nil, err
 	}
