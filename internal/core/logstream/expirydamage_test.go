@@ -83,6 +83,16 @@ func TestWriterConfirmsNoErasureWhileItRetainsASegment(t *testing.T) {
 	}
 }
 
+func TestVerifyNamesASegmentOnceThatSeveralShardsRetain(t *testing.T) {
+	f, key := newExpiringFixture(t), getSlotKey(testStreamID, 1)
+	f.flushAllShards(2)
+	f.damage(key, func([]byte) []byte { return nil })
+	f.executor.Time += 24 * time.Hour
+	_, err := f.collect(f.getRetainingExpiry())
+	f.expectCorruption(err, key)
+	f.expectOnlyProblem(key)
+}
+
 func TestSegmentWithRebuiltHeaderExpires(t *testing.T) {
 	f := newExpiringFixture(t)
 	f.damage(getSlotKey(testStreamID, 1), func(data []byte) []byte { data[0] ^= 1; return data })

@@ -150,8 +150,11 @@ func (s *listedStream) countWrittenSlots(ctx context.Context) (writtenCount Sequ
 func (s Stream) verifyParts(
 	ctx context.Context, parts []part, bound lowerBound, onlyShard *record.ShardID, window *Window,
 ) []error {
+	// Several shards can retain one segment.
+	isIncluded := map[string]bool{}
 	for _, kept := range bound.relocatedLogs {
-		if onlyShard == nil || kept.shard == *onlyShard {
+		if key := kept.getKey(s.ID); !isIncluded[key] && (onlyShard == nil || kept.shard == *onlyShard) {
+			isIncluded[key] = true
 			parts = append(parts, part{relocatedLog: &kept, sizeBytes: kept.sizeBytes})
 		}
 	}
