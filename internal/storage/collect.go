@@ -70,12 +70,13 @@ func (s *Shard) deleteUnpinnedTables() {
 }
 
 // The bucket can store a table long after its sender gave up. No event follows such a PUT, and the table may hold an
-// erased account. So a node that is not idle lists the tables twice in each ErasureDelay until latePutWindow after
-// an erasure or a takeover, and an idle one once at the end of that window. Otherwise they are listed every
+// erased account. So an owner lists the tables twice in each ErasureDelay until latePutWindow after an erasure or a
+// takeover, but an idle one no more often than minIdleListingInterval. The interval then doubles, up to
 // maxListingInterval. S3 refuses a request that arrives 15 minutes after it was signed.
 const (
-	latePutWindow      = 20 * time.Minute
-	maxListingInterval = 6 * time.Hour
+	latePutWindow          = 20 * time.Minute
+	minIdleListingInterval = 5 * time.Minute
+	maxListingInterval     = 6 * time.Hour
 )
 
 // collectionState tracks the search for orphans: tables that a crashed or stale owner wrote but
@@ -111,13 +112,16 @@ func (s *Shard) requireCollection(now time.Duration) {
 }
 
 func (s *Shard) getListingInterval(now time.Duration) time.Duration {
-	switch state := &s.collection; {
-	case state.listedAt >= state.watchUntil:
+	state, interval := &s.collection, s.engine.config.ErasureDelay/2
+	switch {
+	case state.watchUntil == 0:
 		return maxListingInterval
+	case state.listedAt >= state.watchUntil:
+		interval = state.listedAt - state.watchUntil + latePutWindow
 	case s.engine.isIdle(now):
-		return state.watchUntil - state.listedAt
+		interval = min(max(interval, minIdleListingInterval), state.watchUntil-state.listedAt)
 	}
-	return min(s.engine.config.ErasureDelay/2, maxListingInterval)
+	return min(interval, maxListingInterval)
 }
 
 func (s *Shard) maybeCollectOrphans(now time.Duration) {

@@ -1,7 +1,6 @@
 package storage_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -72,8 +71,8 @@ func TestLaterExportsDoNotPostponeConfirmationOfErasure(t *testing.T) {
 	}
 }
 
-// checkLateTable stores an erased table again after putDelay, and returns an error if it outlives ErasureDelay.
-func checkLateTable(t *testing.T, idleDelay, putDelay time.Duration, hasTakeover bool) error {
+// checkLateTable stores an erased table again after putDelay, and returns an error if it outlives timeout.
+func checkLateTable(t *testing.T, idleDelay, putDelay, timeout time.Duration, hasTakeover bool) error {
 	f := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay, IdleDelay: idleDelay})
 	marker := generateBytes(f.random, 100)
 	f.write("alice", newPut("1", marker))
@@ -87,30 +86,40 @@ func checkLateTable(t *testing.T, idleDelay, putDelay time.Duration, hasTakeover
 	}
 	f.advance(putDelay)
 	f.replaceObject(key, data)
-	f.advance(testErasureDelay)
+	f.advance(timeout)
 	if f.hasStoredBytes(marker) {
-		return errors.New("the late table outlives the erasure delay")
+		return fmt.Errorf("the late table outlives %v", timeout)
 	}
 	return nil
 }
 
 func TestLateTableIsCollectedWithinErasureDelay(t *testing.T) {
 	for _, hasTakeover := range []bool{false, true} {
-		if err := checkLateTable(t, time.Hour, 15*time.Minute, hasTakeover); err != nil {
+		if err := checkLateTable(t, time.Hour, 15*time.Minute, testErasureDelay, hasTakeover); err != nil {
 			t.Errorf("with hasTakeover %t: %v", hasTakeover, err)
 		}
 	}
 }
 
 func TestIdleNodeCollectsLateTableWithinErasureDelay(t *testing.T) {
-	if err := checkLateTable(t, time.Minute, 15*time.Minute, false); err != nil {
-		t.Error(err)
+	for _, putDelay := range []time.Duration{2 * time.Minute, 7 * time.Minute, 15 * time.Minute} {
+		if err := checkLateTable(t, time.Minute, putDelay, testErasureDelay, false); err != nil {
+			t.Errorf("with putDelay %v: %v", putDelay, err)
+		}
+	}
+}
+
+func TestTableAfterLatePutWindowIsCollectedWithinItsPutDelay(t *testing.T) {
+	for _, putDelay := range []time.Duration{30 * time.Minute, time.Hour} {
+		if err := checkLateTable(t, time.Minute, putDelay, putDelay, false); err != nil {
+			t.Errorf("with putDelay %v: %v", putDelay, err)
+		}
 	}
 }
 
 func TestTableAfterLatePutWindowIsCollectedWithinErasureDelay(t *testing.T) {
 	knownbug.ExpectFailure(t, "late-table-outlives-erasure", "the late table outlives",
-		checkLateTable(t, time.Hour, 40*time.Minute, false))
+		checkLateTable(t, time.Hour, time.Hour, testErasureDelay, false))
 }
 
 func TestErasureOfLongHistoryKeepsItsDelay(t *testing.T) {
