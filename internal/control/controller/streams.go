@@ -23,6 +23,8 @@ const (
 	streamCheckInterval = 4 * time.Second
 	// maxStreamTrimCount bounds the trims that run at once.
 	maxStreamTrimCount = 8
+	// minSweepInterval bounds the listings of an idle cluster.
+	minSweepInterval = time.Minute
 )
 
 // streamCheck is the state of the log stream of a member that is not up.
@@ -64,21 +66,30 @@ func (c *Controller) forgetStreams() {
 	})
 }
 
-// getSweepInterval is at most the checkpoint age, and so within the erasure delay, while an absent member
-// may have PUTs in flight and may never trim them.
+// getSweepInterval is at most the checkpoint age, and so within the erasure delay. Only a member that is absent, and
+// so may have PUTs in flight that it never trims, takes it below minSweepInterval.
 func (c *Controller) getSweepInterval() time.Duration {
+	interval := min(logstream.SweepInterval, cmp.Or(c.config.GetExpiry().CheckpointAge, logstream.SweepInterval))
 	if len(c.streams) == 0 {
-		return logstream.SweepInterval
+		return max(interval, minSweepInterval)
 	}
-	return min(logstream.SweepInterval, cmp.Or(c.config.GetExpiry().CheckpointAge, logstream.SweepInterval))
+	return interval
+}
+
+func (c *Controller) isSweepDue() bool {
+	now, interval := c.executor.Now(), c.getSweepInterval()
+	if c.sweep.err != nil {
+		interval = min(interval, c.config.TrimInterval, streamCheckInterval)
+	}
+	// A new process does not know when the last sweep ran, and restarts must not postpone the next for ever.
+	return now-c.startedAt >= min(interval, minSweepInterval) && c.sweep.isDue(now, interval)
 }
 
 // checkStreams seals and trims the streams of absent members, and sweeps all streams and registrations.
 func (c *Controller) checkStreams() {
 	c.maybeSweepRegistrations()
 	now, current := c.executor.Now(), c.current.Map
-	isRetryDue := c.sweep.err != nil && c.sweep.isDue(now, min(c.config.TrimInterval, streamCheckInterval))
-	if interval := c.getSweepInterval(); isRetryDue || now-c.startedAt >= interval && c.sweep.isDue(now, interval) {
+	if c.isSweepDue() {
 		c.startStreamJob(&c.sweep, func(ctx context.Context, client bucket.Client) (bool, error) {
 			return false, logstream.Sweep(bucket.WithPriority(ctx, bucket.PriorityBackground), client, current)
 		}, func(bool) {})

@@ -66,7 +66,7 @@ func (s Stream) Collect(ctx context.Context, m *clustermap.Map, expiry Expiry) (
 	s.HasFlushed = m.HasFlushed(s.ID)
 	found, err := s.open(ctx, isDead)
 	if err != nil {
-		return false, err
+		return false, cmp.Or(s.maybeResetBound(ctx, m, err), err)
 	}
 	bound := found.selectBound(m)
 	expiryErr := s.expireByTime(ctx, &found, &bound, expiry)

@@ -93,6 +93,10 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 	m.isRunning = true
 	knownBound, segments, wasDamaged := m.bound, slices.Clip(m.segments), m.damage != nil
 	unexpired, expiry, relocatedLogs := w.findUnexpired(), w.config.GetExpiry(), m.relocatedLogs
+	var replacement *lowerBound
+	if wasDamaged && bound != nil && stream.isBoundDamage(m.damage) {
+		replacement = new(w.getStoredBound())
+	}
 	w.executor.Spawn(func(ctx context.Context) func() {
 		ctx = bucket.WithPriority(ctx, bucket.PriorityBackground)
 		objects, err := stream.audit(ctx, knownBound, segments, relocatedLogs)
@@ -103,7 +107,10 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 		}
 		var expiryErr error
 		if isAudited && bound != nil {
-			if unexpired > bound.sequence || len(relocatedLogs) > 0 {
+			if replacement != nil {
+				expiryErr = stream.replaceDamagedBound(ctx, *replacement)
+			}
+			if expiryErr == nil && (unexpired > bound.sequence || len(relocatedLogs) > 0) {
 				expiryErr = stream.openAndExpire(ctx, bound, unexpired, expiry)
 			}
 			bound.avoidLostSlot(objects, knownBound, knownBound+Sequence(len(segments)))

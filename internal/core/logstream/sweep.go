@@ -64,7 +64,7 @@ func (s *listedStream) sweep(ctx context.Context, m *clustermap.Map) error {
 	}
 	bound, _, err := s.readBound(ctx)
 	if err != nil {
-		return err
+		return cmp.Or(s.maybeResetBound(ctx, m, err), err)
 	}
 	// Nothing is ever read beyond a seal that is not void.
 	found := layout{end: bound.sequence}

@@ -1,0 +1,75 @@
+package logstream
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// No trim can raise a damaged bound, so it would keep its stream's deleted accounts for ever. It is replaced where
+// its content is known or not needed. See journal/damaged-bound-stops-erasures.md.
+
+func (s Stream) isBoundDamage(err error) bool {
+	return record.IsCorruption(err) && record.ConvertError(err).ObjectKey == getBoundKey(s.ID)
+}
+
+// replaceDamagedBound changes no bound that is absent or can be decoded.
+func (s Stream) replaceDamagedBound(ctx context.Context, replacement lowerBound) error {
+	key := getBoundKey(s.ID)
+	object, err := s.Client.Get(ctx, key, bucket.Range{})
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	}
+	if _, damage := s.decodeBound(object.Data); err == nil && damage != nil {
+		_, err = s.Client.Swap(ctx, key, s.encodeBound(replacement), object.ETag)
+	}
+	return err
+}
+
+// getStoredBound returns the bound that the last trim stored.
+func (w *Writer) getStoredBound() lowerBound {
+	bound := lowerBound{sequence: w.maintenance.bound, relocatedLogs: w.maintenance.relocatedLogs}
+	for shard := range w.histories {
+		bound.floors.raise(record.ShardID(shard), w.histories[shard].storedFloor)
+	}
+	return bound
+}
+
+func (s Stream) isUnusedIn(m *clustermap.Map) bool {
+	return m.GetState(s.ID) == clustermap.Dead && !m.IsReferenced(s.ID)
+}
+
+// maybeResetBound follows a trim or sweep that has failed with cause. If that is the bound's damage, and no recovery
+// can read the stream again, the bound restarts at the first segment, so that the next trim or sweep succeeds.
+func (s Stream) maybeResetBound(ctx context.Context, m *clustermap.Map, cause error) error {
+	if !s.isBoundDamage(cause) || !s.isUnusedIn(m) {
+		return nil
+	}
+	// The process may have joined after m.
+	current, err := clustermap.Load(ctx, s.Client)
+	if err == nil {
+		err = clustermap.CheckLineage(m, current.Map)
+	}
+	if err != nil || !s.isUnusedIn(current.Map) {
+		return err
+	}
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
+	if err != nil {
+		return err
+	}
+	// No trim follows in a collected stream. Its bound was at its last seal, and its segments are from late PUTs.
+	member := current.FindMember(s.ID)
+	isCollected := member == nil || member.IsCollected
+	var bound lowerBound
+	for _, object := range slices.Backward(objects) {
+		_, sequence, isSlot := ParseSlotKey(object.Key)
+		if isSeal := IsSeal(int(object.SizeBytes)); isSlot && (isSeal && bound.sequence == 0 || !isSeal && !isCollected) {
+			bound.sequence = sequence
+		}
+	}
+	return s.replaceDamagedBound(ctx, bound)
+}

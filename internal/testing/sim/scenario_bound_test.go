@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/core/logstream"
+)
+
+// storeSegmentOfRemovedOwner stores an erased value once its writer has left the map and beforePut has run.
+func (s *scenario) storeSegmentOfRemovedOwner(beforePut func()) (isErased func() bool) {
+	s.t.Helper()
+	late := s.matchFlushes(ApplyLate, s.owner)
+	s.put("key", "in the slot of the seal")
+	s.waitUntil("the owner's first PUT", late.hasMatched)
+	s.put("key", erasedValue)
+	s.waitUntil("the owner's second PUT", func() bool { return len(s.checker.getStream(s.owner.Incarnation).submitted) > 1 })
+	s.owner.Node.Restart()
+	s.RunFor(FailoverDeadline)
+	isErased = s.deleteAccount()
+	s.waitUntilErased(isErased)
+	s.waitUntil("the owner's removal", func() bool { return s.GetMap().FindMember(s.owner.Incarnation) == nil })
+	beforePut()
+	late.removeAndRelease()
+	s.waitUntil("the late segment", s.isValueStored)
+	return isErased
+}
+
+func (s *scenario) damageOwnerBound() {
+	key := getStreamPrefix(s.owner) + "bound"
+	s.waitUntil("a trim", func() bool { return s.GetObject(key) != nil })
+	s.SetObject(key, []byte("damaged"))
+}
+
+func TestScenarioDamagedBoundStopsNoErasure(t *testing.T) {
+	for _, state := range []string{"running", "restarted"} {
+		t.Run(state, func(t *testing.T) {
+			runScenario(t, newErasureSettings(), func(s *scenario) {
+				s.damageOwnerBound()
+				s.put("key", erasedValue)
+				s.waitUntil("a flush", s.isValueStored)
+				if state == "restarted" {
+					s.owner.Node.Restart()
+					s.damageOwnerBound()
+				}
+				s.waitUntilErased(s.deleteAccount())
+				s.require(!s.isValueStored(), "no object with the value")
+			})
+		})
+	}
+}
+
+func TestScenarioDamagedBoundKeepsNoLateSegment(t *testing.T) {
+	runScenario(t, newErasureSettings(), func(s *scenario) {
+		s.waitUntilErased(s.storeSegmentOfRemovedOwner(s.damageOwnerBound))
+		s.require(!s.isValueStored(), "no object with the value")
+	})
+}
+
+func TestScenarioLateSegmentOfRemovedProcessIsSwept(t *testing.T) {
+	runScenario(t, newErasureSettings(), func(s *scenario) {
+		s.storeSegmentOfRemovedOwner(func() {})
+		s.RunFor(time.Minute + time.Second)
+		s.require(!s.isValueStored(), "a sweep within a minute")
+	})
+}
+
+func TestScenarioRestartsPostponeNoSweep(t *testing.T) {
+	settings := newErasureSettings()
+	settings.Storage.CheckpointAge = logstream.SweepInterval
+	runScenario(t, settings, func(s *scenario) {
+		s.storeSegmentOfRemovedOwner(func() {})
+		for range 2 {
+			s.restartFromBucket()
+			s.RunFor(logstream.SweepInterval / 2)
+		}
+		s.require(!s.isValueStored(), "a sweep within %v", logstream.SweepInterval)
+	})
+}
