@@ -67,7 +67,8 @@ func (s Stream) maybeResetBound(ctx context.Context, m *clustermap.Map, cause er
 	var bound lowerBound
 	for _, object := range slices.Backward(objects) {
 		_, sequence, isSlot := ParseSlotKey(object.Key)
-		if isSeal := IsSeal(int(object.SizeBytes)); isSlot && (isSeal && bound.sequence == 0 || !isSeal && !isCollected) {
+		isSeal := IsSeal(int(object.SizeBytes))
+		if isSlot && (isSeal && bound.sequence == 0 || !isSeal && !isCollected) {
 			bound.sequence = sequence
 		}
 	}
