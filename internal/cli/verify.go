@@ -185,7 +185,7 @@ func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integr
 		constraints = append(constraints, known)
 	}
 	for _, stream := range c.streams.Streams {
-		if err := stream.CheckMap(current.Map); err != nil {
+		if err := logstream.CheckMap(current.Map, stream); err != nil {
 			c.streams.Problems = append(c.streams.Problems, err)
 			continue
 		}

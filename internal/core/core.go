@@ -149,7 +149,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		DeclareDeadAfter: config.DeclareDeadAfter, DeclarationDelay: c.getDeclarationDelay(),
 		SilenceTimeout: config.SilenceTimeout, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
 		Bucket: c.bucket, Peers: c.peers, GetWallTimeMs: config.GetWallTimeMs, OnMap: c.adoptMap, Logger: logger,
-		GetBucketTimeMs: config.GetBucketTimeMs, OnFatal: c.exit,
+		GetBucketTimeMs: config.GetBucketTimeMs,
 	}, executor, initial)
 	c.isolation = newIsolation(c.readClocks())
 	c.adoptMap(initial)

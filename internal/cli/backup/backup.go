@@ -78,13 +78,12 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	}
 	// The generation begins after the claim, so it has every write of those before it in the catalog.
 	startTime := time.Now()
+	streams, err := logstream.ReadSummaries(ctx, t.source)
+	if err != nil {
+		return Result{}, fmt.Errorf("read the source's log streams: %w", err)
+	}
 	if current.Map, err = r.reloadMap(ctx, current.Map); err != nil {
 		return Result{}, err
-	}
-	// No node starts on such a map, so a backup and a restore are the repair if no later version of it is left.
-	mapErr := logstream.CheckStoredMap(ctx, t.source)
-	if mapErr != nil && !record.IsCorruption(mapErr) {
-		return Result{}, fmt.Errorf("compare the source's map with its log streams: %w", mapErr)
 	}
 	r.visitShard = r.copyShard
 	r.kept = r.catalog.generations[max(len(r.catalog.generations)+1-keepCount, 0):]
@@ -100,7 +99,8 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	if len(r.damage) == len(current.Shards) {
 		return Result{}, damage
 	}
-	if mapErr != nil {
+	// No shard starts on such a map, so a backup and a restore are the repair if no later version of it is left.
+	if mapErr := logstream.CheckMap(current.Map, streams...); mapErr != nil {
 		damage = errors.Join(damage,
 			fmt.Errorf("the generation may lack the writes of epochs that the source's map lacks: %w", mapErr))
 	}

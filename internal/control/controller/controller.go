@@ -54,10 +54,8 @@ type Config struct {
 	// GetBucketTimeMs returns a lower bound of the Unix time on the bucket's clock, or 0.
 	GetBucketTimeMs func() int64
 	// OnMap receives each map that an update finds or leaves in the bucket.
-	OnMap func(clustermap.Stored)
-	// OnFatal must end the process, which has not joined, and has found the map damaged.
-	OnFatal func(error)
-	Logger  *slog.Logger
+	OnMap  func(clustermap.Stored)
+	Logger *slog.Logger
 }
 
 // Controller decides and writes map updates. All methods run on the event loop.
@@ -167,7 +165,7 @@ func (c *Controller) ListFailures() (failures []status.Failure) {
 			Message: "updating the cluster map failed: " + c.swapError.Error(),
 		})
 	}
-	return append(failures, c.listStreamFailures()...)
+	return slices.Concat(failures, c.listMapCheckFailures(), c.listStreamFailures())
 }
 
 // Tick expires reports and schedules a decision.
@@ -200,14 +198,12 @@ func (c *Controller) Advance(isCandidate bool) {
 		c.swapError = nil
 		return
 	}
-	// The check runs during the election's delays.
-	isMapConfirmed := c.confirmMap(view.Supporters)
 	if !c.members.MayAct(view) {
 		c.maybeChallenge()
 		return
 	}
 	decision := c.members.Decide(view)
-	if !isMapConfirmed {
+	if !c.advanceMapCheck(view.Supporters) {
 		return
 	}
 	if c.IsActing() {

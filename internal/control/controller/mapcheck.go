@@ -9,36 +9,56 @@ import (
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
-// mapCheck compares the map with the log streams before a cold start builds on it. The newest copy of the map can
-// lack the last updates, and without a running member only the streams show that.
-// See journal/map-rolled-back-to-copy.md.
+// mapCheck compares the map with the log streams before a cold start activates an epoch. The newest copy of the map
+// can lack the last updates, and without a running participant only the streams show that. The check runs beside the
+// recoveries, which take longer. See journal/map-rolled-back-to-copy.md.
 type mapCheck struct {
-	job streamJob
-	// passed is the map at the start of the last check that succeeded, or nil.
-	passed *clustermap.Map
+	streamJob
+	hasStarted, isConfirmed bool
 }
 
-// confirmMap reports whether an update may build on the current map, and otherwise starts the check.
-func (c *Controller) confirmMap(supporters nodereport.Set) bool {
-	check, current := &c.mapCheck, c.current.Map
-	isMember := func(report nodereport.Received) bool { return current.FindMember(report.Sender) != nil }
-	switch {
-	case current.FindMember(c.config.Self) != nil, slices.ContainsFunc(supporters, isMember),
-		check.passed == current, check.passed != nil && isChallenge(check.passed, current):
-		return true
-	case record.IsCorruption(check.job.err):
-		c.config.OnFatal(check.job.err)
-	case check.job.isDue(c.executor.Now(), streamCheckInterval):
-		c.startStreamJob(&check.job, func(ctx context.Context, _ bucket.Client) (bool, error) {
-			// Each request retries without a bound, so that a throttled one does not repeat all others.
-			return true, logstream.CheckStoredMap(bucket.WithPriority(ctx, bucket.PriorityRecovery), c.config.Bucket)
-		}, func(hasPassed bool) {
-			if hasPassed {
-				check.passed, c.isDue = current, true
-			}
-		})
+// IsMapUnconfirmed reports whether the current map may descend from one that was rolled back.
+func (c *Controller) IsMapUnconfirmed() bool { return c.mapCheck.hasStarted && !c.mapCheck.isConfirmed }
+
+// isColdStart reports whether no supporter has created the cluster or takes part in an active epoch.
+func isColdStart(m *clustermap.Map, supporters nodereport.Set) bool {
+	isRunning := func(config clustermap.Config) bool {
+		return config.IsActive && slices.ContainsFunc(supporters,
+			func(report nodereport.Received) bool { return config.HasParticipant(report.Sender) })
 	}
-	return false
+	isCreator := func(report nodereport.Received) bool { return report.Sender.String() == m.ClusterID }
+	return !slices.ContainsFunc(supporters, isCreator) && !slices.ContainsFunc(m.Shards,
+		func(shard clustermap.Shard) bool { return slices.ContainsFunc(shard.Configs, isRunning) })
+}
+
+// advanceMapCheck reports whether an update may start.
+func (c *Controller) advanceMapCheck(supporters nodereport.Set) (mayUpdate bool) {
+	check, current := &c.mapCheck, c.current.Map
+	if check.isConfirmed = check.isConfirmed || !isColdStart(current, supporters); check.isConfirmed {
+		return true
+	}
+	if check.isDue(c.executor.Now(), streamCheckInterval) {
+		check.hasStarted = true
+		c.startStreamJob(&check.streamJob, func(ctx context.Context, _ bucket.Client) (bool, error) {
+			// Each request retries without a bound, so that a throttled one does not repeat all others.
+			streams, err := logstream.ReadSummaries(bucket.WithPriority(ctx, bucket.PriorityRecovery), c.config.Bucket)
+			if err != nil {
+				return false, err
+			}
+			return true, logstream.CheckMap(current, streams...)
+		}, func(hasPassed bool) { check.isConfirmed, c.isDue = check.isConfirmed || hasPassed, true })
+	}
+	// The first placement is active at once.
+	return check.err == nil && len(current.Shards[0].Configs) > 0 &&
+		!slices.ContainsFunc(supporters, c.hasPendingActivation)
+}
+
+func (c *Controller) listMapCheckFailures() []status.Failure {
+	if !c.IsMapUnconfirmed() || !c.IsActing() || !record.IsCorruption(c.mapCheck.err) {
+		return nil
+	}
+	return []status.Failure{status.NewFailure(status.JobMap, status.NoShard, c.mapCheck.err, true)}
 }

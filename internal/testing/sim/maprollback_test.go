@@ -1,8 +1,9 @@
 package sim
 
 import (
-	"bytes"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
@@ -52,17 +53,18 @@ func TestWriteOutlivesRollbackOfItsUncopiedEpoch(t *testing.T) {
 				}
 				s.crashAllNodes()
 			})
-			rolledBack := s.GetObject(clustermap.Key)
-			s.restartFromBucket()
-			for _, n := range s.Nodes {
-				s.waitUntil("the exit of "+n.ID, n.Process.IsEnded)
-				err := n.Process.ExitErr
-				s.require(record.IsCorruption(err) && record.ConvertError(err).ObjectKey == clustermap.Key,
-					"%s to name the map, but got %v", n.ID, err)
+			copyKeys := s.ListKeys(clustermap.CopyKeyPrefix)
+			// Neither the updates of a refused start nor the sweeps of registrations may remove the evidence.
+			for _, duration := range []time.Duration{3 * logstream.SweepInterval, FailoverDeadline} {
+				s.restartFromBucket()
+				s.RunFor(duration)
+				s.require(s.isReported(clustermap.Key), "status to name the map")
+				s.require(!s.GetMap().Shards[0].Current().IsActive, "an inactive epoch")
+				s.crashAllNodes()
 			}
-			s.require(bytes.Equal(s.GetObject(clustermap.Key), rolledBack), "an unchanged map")
+			s.require(slices.Equal(s.ListKeys(clustermap.CopyKeyPrefix), copyKeys), "no copy of the rolled-back map")
 
-			s.RestoreObjects()
+			s.SetObject(clustermap.Key, clustermap.Encode(newest))
 			s.checker.current = newest
 			s.restartFromBucket()
 			s.requireAcknowledgedValues()
