@@ -14,6 +14,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 	"github.com/wuhollow/qshard/internal/task/tasktest"
@@ -66,7 +67,7 @@ func newSwapFixture(t *testing.T) *swapFixture {
 	stored, logger, getTime := clustermap.Stored{Map: m}, slog.New(slog.DiscardHandler), func() int64 { return 0 }
 	f.Controller = New(Config{
 		Self: 1, Bucket: bucket.Client{Store: &f.store, Runtime: &f.tasks}, GetWallTimeMs: getTime, Logger: logger,
-		GetBucketTimeMs: getTime,
+		GetBucketTimeMs: getTime, GetExpiry: func() logstream.Expiry { return logstream.Expiry{} },
 		Peers: peer.NewTable(peer.Config{
 			GetWallTimeMs: getTime, GetConfirmationAge: func() time.Duration { return 0 }, Logger: logger,
 		}, &f.tasks, stored),

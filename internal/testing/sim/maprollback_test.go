@@ -8,7 +8,6 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
-	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // rollBackUncopiedUpdates drops the map's copies during run, which must end all processes. It then replaces the map
