@@ -315,6 +315,8 @@ func TestScenarioInheritedEntryIsNotCheckpointedEarly(t *testing.T) {
 func TestScenarioFalselyDeclaredPairServesStaleRead(t *testing.T) {
 	runScenario(t, disableIsolationTimeout(newQuorumScenarioSettings()), func(s *scenario) {
 		s.put("key", "old")
+		// A flush that meets the seal would end the owner before the read.
+		s.waitForFlush(s.owner)
 		s.declarePairFalsely()
 		s.waitForEpochStart(2)
 		s.putAt(s.GetOwner(0), "key", "new")

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
@@ -52,6 +54,11 @@ func TestScenarioStatusIsSteadyUnderPartialBucketErrors(t *testing.T) {
 	rule := c.InterceptRequests(func(*BucketRequest) Action { return []Action{Pass, Drop}[random.IntN(2)] })
 	requireSteadyStatus(t, c, 15*time.Second, func(status.Cluster) bool { return true })
 	requireSteadyStatus(t, c, 2*time.Minute, isNotReady)
+	// A node whose requests all fail by chance is evicted, and status rightly names its quarantine.
+	isEvicted := func(member clustermap.Member) bool { return member.State != clustermap.Up || member.IsQuarantined }
+	for deadline := c.Now() + time.Minute; slices.ContainsFunc(c.GetMap().Members, isEvicted) && c.Now() < deadline; {
+		requireSteadyStatus(t, c, time.Second, isNotReady)
+	}
 	rule.Remove()
 	requireHealthySoon(t, c)
 }
