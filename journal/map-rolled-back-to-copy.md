@@ -1,6 +1,6 @@
 # A map that is rolled back to its newest copy goes unnoticed
 
-Recorded by the project when it designed the [map's copies](absent-objects.md). **Fixed for a confirmed finalization, and otherwise open.**
+Recorded by the project when it designed the [map's copies](absent-objects.md). **Fixed for flushed writes and a confirmed finalization, and otherwise open.**
 
 **Symptom.** All nodes die after an update of the map, and before its copy is stored. The bucket or an operator then puts the previous map back.
 The cluster serves without that update, and names no damage. A finalization is undone. If the update gave a shard to a process that was no replica before, that epoch's
@@ -10,6 +10,13 @@ writes are lost, and without a loss report if a former replica had stopped clean
 
 **Fix.** `finalize-upgrade` succeeds only once a copy has the new cluster version. It costs that command one PUT.
 
+A flushed write is its own evidence: its stream has an epoch that the old map has not activated. The registrations name those streams, even of processes that the map omits. A controller without a running
+participant of any active epoch reads their last headers and bounds, beside the recoveries, and activates nothing until they agree with the map. Otherwise it stops all updates and sweeps, and status names the map.
+It also stores no copy meanwhile, which would keep nodes from starting on the right version. `verify` applies the same rule. `backup` exits with 1, but adds its generation, since a restore is the only repair without versioning.
+
+**Cost.** One LIST, and for each registered process a LIST and up to three GETs, at a cold start and in a backup. Six nodes at 50 to 500 ms a request were writable 6.6 to 8.2 s after a cold start, against 7.0 to 8.0 s,
+in four alternating runs each. A cluster that would have started without those writes now waits for the repair.
+
 **Failed attempts.** Using a map only once its copy is stored would close the rest, and was built twice. Both versions broke fault tests with faults that the promises cover, unlike this one.
 
 | Waits for the copy | Three replicas restart with PUTs of 2 s; 10.2 s without the wait | Simulator's scenarios |
@@ -17,6 +24,18 @@ writes are lost, and without a loss report if a former replica had stopped clean
 | The controller, after every update | 12.3 to 14.6 s in three runs | `TestManyClientsRecoverFromPausedNode` failed, with a p99 of 104 ms against 6 ms |
 | Every reader of the map, but only after an update that activates an epoch or finalizes | 14.2 to 22.1 s, and over P5's 15 s in four of eight runs | `TestScenarioRestartedReplicasAreWritableInTimeWithSlowPuts` failed |
 
-**Not built.** The controller could store its proposal beside the swap, and a starting node could complete a swap whose proposal it finds. That needs no further PUT in sequence, but a second way to update the map.
+The check of the streams first preceded the cold start's first swap, and ended the process. That took 8.2 to 9.3 s against 6.1 to 7.8 s, and broke the 15 s limit in 5 of 20,000 seeds. Every candidate for controller ran it.
 
-**Tests.** `TestConfirmedFinalizationIsInCopyOfMap` in the simulator. `TestWriteOutlivesRollbackOfItsUncopiedEpoch` and, for an unconfirmed finalization, `TestMapRolledBackToNewestCopyIsNoticed` are expected to fail.
+**Not built.**
+
+| Idea | Why not |
+|---|---|
+| Store the proposal beside the swap, and complete it at a start | Two updates can compete for one version, and a rollback hides which won. A node can also read the map before its proposal is stored |
+| Flush an epoch only after its copy | Two PUTs of 2 s in sequence leave no room within 5 s, and it protects no more than the check does |
+| Rebuild the lost configurations from the streams | Segments name neither their cluster nor their writer's role, so a wrong guess could serve foreign entries |
+
+**Open.** Before the first flush, no object need depend on the update, so the map's rollback equals one of the whole bucket. Only a PUT before the map's use could show it. P1 permits the loss of those writes, but its report
+can be missing. An unconfirmed finalization is undone in the same way. The check is also skipped if a participant has survived without learning of the update, as in a pause.
+
+**Tests.** `TestWriteOutlivesRollbackOfItsUncopiedEpoch` and `TestConfirmedFinalizationIsInCopyOfMap` in the simulator, and `TestBackupWarnsOfAMapThatLacksAFlushedEpoch`.
+`TestLossOfUnflushedWriteInUncopiedEpochIsReported` and `TestMapRolledBackToNewestCopyIsNoticed` are expected to fail.

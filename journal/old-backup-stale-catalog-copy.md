@@ -14,8 +14,12 @@ last write, so `--at` never gives a later state than was asked for. It marks all
 
 A rebuilt time can lie 1 ms after the previous start, and a run that began in between took it for a later run and failed. `TestRebuiltGenerationSupersedesNoRun` covers that.
 
-**Open.** `restore` has no cluster to ask, and fails until such a `backup`. The snapshots of an interrupted run can look like a whole smaller cluster, and a wrong count would misplace every account.
-The catalog's format has no room for the count that earlier releases would accept.
+**Without a cluster.** `restore` failed until such a `backup`. No object stores the count, and the snapshots of an interrupted run can look like a whole smaller cluster. But each account is in the shard of its hash modulo
+the count. `restore` and `verify` now read accounts until one count is left, and rebuild only if every shard of it has a snapshot.
+
+We first expected that always to decide. It cannot exclude a divisor: the first half of the shards is a valid cluster of half the size. The sign is then that the larger count fits too, which happens by chance with probability 1/2
+for each account. So 32 such accounts mean an unfinished run. With fewer, `restore` takes the count of the snapshots, which misplaces none of them, and warns.
 
 **Tests.** `TestStaleCatalogCopyIsNotTakenForCurrent`, `TestGenerationsOfAnEarlierReleaseSurviveTheLossOfTheCatalog`, `TestRebuildOmitsExpiredGenerationsAndKeepsSharedSnapshots`.
-`TestGenerationsAreRebuiltFromACopyWithoutAny` checks the rebuild by `backup`, and expects the earlier `restore` to fail.
+`TestGenerationsAreRebuiltFromACopyWithoutAny` checks the rebuilds by `restore` and `backup`. See also `TestInterruptedRunIsNotRestoredAsASmallerCluster`, `TestAccountsInLogProveShardCount` and
+`TestRestoreWarnsOfAnUnprovenShardCount`.
