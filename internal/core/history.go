@@ -73,6 +73,12 @@ func (q *erasureQuery) reply(isErased bool) {
 	q.call.Client.Commit(wire.AppendReply(q.call.Client.Buffer(), q.call.ID, []byte{byte(state)}))
 }
 
+// refuse ends a query whose check has no result. A reply of false could contradict an earlier one of true.
+func (q *erasureQuery) refuse(cause string) {
+	q.call.Client.Commit(wire.AppendErrorReply(q.call.Client.Buffer(), q.call.ID,
+		record.Errorf(record.CodeUnavailable, "the erasure in shard %d cannot be checked now: %s", q.shard, cause)))
+}
+
 func (h *history) observeMap(previous, next *clustermap.Map, self clustermap.Incarnation) {
 	if h.admissionVersion == 0 && next.FindMember(self) != nil {
 		h.admissionVersion = next.Version
@@ -162,8 +168,12 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, record.Errorf(record.CodeNotFound,
 			"the shard's log ends before revision %s; a loss or a restore has undone the deletion, so repeat it",
 			deletion)))
-	case store.GetErasedIndex() < deletion.Index || c.history.erasureCheckCount == maxErasureCheckCount:
+	case store.IsErasedIndexUnknown(deletion.Index):
+		pending.refuse("its new owner has not yet collected the tables of the previous one")
+	case store.GetErasedIndex() < deletion.Index:
 		pending.reply(false)
+	case c.history.erasureCheckCount == maxErasureCheckCount:
+		pending.refuse("its owner has reached the limit of concurrent checks")
 	default:
 		c.checkBucket(store, slices.Clone(query.Account), pending)
 	}
@@ -183,11 +193,14 @@ func (c *Core) checkBucket(store *storage.Shard, account []byte, query erasureQu
 			query.reply(false)
 		}
 	}
-	c.checkAbsentStreams(query, func(isErased bool) {
-		if isErased {
+	c.checkAbsentStreams(query, func(err error) {
+		switch {
+		case err == nil:
 			store.CheckStoredTables(account, query.deletion, finish)
-		} else {
+		case errors.Is(err, errErasurePending):
 			finish(false, nil)
+		default:
+			finish(false, record.Errorf(record.CodeUnavailable, "check the streams of stopped processes: %v", err))
 		}
 	})
 }
@@ -198,7 +211,8 @@ func (c *Core) purgeShard(query erasureQuery) {
 		if isPurged {
 			c.checkOwnRelocatedLogs(query)
 		} else {
-			query.reply(false)
+			// Any table of the shard that is being written or removed has this effect, whatever it holds.
+			query.refuse("this node is still updating its copies of the shard's tables")
 		}
 	})
 }
@@ -208,7 +222,7 @@ func (c *Core) purgeShard(query erasureQuery) {
 func (c *Core) checkOwnRelocatedLogs(query erasureQuery) {
 	h := &c.history
 	if len(h.relocatedLogQueries) == maxRelocatedLogQueryCount {
-		query.reply(false)
+		query.refuse("this node has reached the limit of waiting checks")
 		return
 	}
 	h.relocatedLogQueries = append(h.relocatedLogQueries, query)
@@ -229,7 +243,11 @@ func (c *Core) answerRelocatedLogQueries() {
 		}
 		return func() {
 			for _, query := range c.history.relocatedLogQueries[:queryCount] {
-				query.reply(err == nil && !listing.HoldsEntries(query.shard, query.deletion) &&
+				if err != nil {
+					query.refuse(err.Error())
+					continue
+				}
+				query.reply(!listing.HoldsEntries(query.shard, query.deletion) &&
 					!answers.HoldsEntries(query.shard, query.deletion))
 			}
 			c.history.relocatedLogQueries = slices.Delete(c.history.relocatedLogQueries, 0, queryCount)
@@ -241,8 +259,8 @@ func (c *Core) answerRelocatedLogQueries() {
 }
 
 // checkAbsentStreams checks the streams of the processes that a client cannot ask. From those that were
-// collected, it deletes what late PUTs have stored since.
-func (c *Core) checkAbsentStreams(query erasureQuery, done func(isErased bool)) {
+// collected, it deletes what late PUTs have stored since. done gets errErasurePending if a stream may hold entries.
+func (c *Core) checkAbsentStreams(query erasureQuery, done func(error)) {
 	client, current := c.bucket.WithMaxAttempts(erasureCheckAttemptCount), c.current.Map
 	var uncollected, collected []logstream.Stream
 	for _, member := range current.Members {
@@ -264,7 +282,7 @@ func (c *Core) checkAbsentStreams(query erasureQuery, done func(isErased bool)) 
 			answers, err = recovery.LoadAnswers(ctx, client, uncollected[index].ID)
 			mayHold = answers.HoldsEntries(query.shard, query.deletion)
 		}
-		if mayHold {
+		if mayHold && err == nil {
 			return errErasurePending
 		}
 		return err
@@ -276,6 +294,6 @@ func (c *Core) checkAbsentStreams(query erasureQuery, done func(isErased bool)) 
 		if err == nil {
 			err = client.Runtime.RunParallel(ctx, len(collected), erasureCheckParallelism, sweep)
 		}
-		return func() { done(err == nil) }
+		return func() { done(err) }
 	})
 }

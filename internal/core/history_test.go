@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -34,6 +35,14 @@ func (f *fixture) expectErasureReplies(expectedCount int, expectedState record.E
 	}
 }
 
+func (f *fixture) expectErasureRefusals(expectedCount int) {
+	f.Helper()
+	expected := slices.Repeat([]record.Code{record.CodeUnavailable}, expectedCount)
+	if codes := f.takeCodes(); !slices.Equal(codes, expected) {
+		f.Fatalf("the replies have the codes %v, expected %v", codes, expected)
+	}
+}
+
 func (f *fixture) runOnlyTask() {
 	f.Helper()
 	if count := f.executor.CountTasks(); count != 1 {
@@ -46,7 +55,7 @@ func TestErasureQueriesShareListingsThatBeginAfterThem(t *testing.T) {
 	const excessCount = 5
 	f := newFixture(t)
 	f.sendErasureQueries(followedShard, maxRelocatedLogQueryCount+excessCount)
-	f.expectErasureReplies(excessCount, record.ErasurePending)
+	f.expectErasureRefusals(excessCount)
 	for _, expectedCount := range []int{1, maxRelocatedLogQueryCount - 1} {
 		f.runOnlyTask()
 		f.expectErasureReplies(expectedCount, record.ErasedFromStream)
@@ -68,4 +77,13 @@ func TestOwnerSharesListingOfRelocatedLogs(t *testing.T) {
 	f.expectErasureReplies(1, record.ErasedFromStream)
 	f.runOnlyTask()
 	f.expectErasureReplies(queryCount, record.ErasedByOwner)
+}
+
+func TestOwnerRefusesErasureQueriesThatItDoesNotCheck(t *testing.T) {
+	const excessCount = 3
+	f := newFixture(t)
+	f.sendErasureQueries(ownedShard, maxErasureCheckCount+excessCount)
+	f.expectErasureRefusals(excessCount)
+	f.executor.RunTasks()
+	f.expectErasureReplies(maxErasureCheckCount, record.ErasedByOwner)
 }

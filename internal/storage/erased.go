@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -11,6 +12,11 @@ import (
 // GetErasedIndex returns a log index through which no table that this owner knows of has bytes of a
 // deleted account.
 func (s *Shard) GetErasedIndex() uint64 { return s.erasures.progress.GetErasedIndex() }
+
+// IsErasedIndexUnknown reports whether a new owner has yet to learn if its predecessor had erased through index.
+func (s *Shard) IsErasedIndexUnknown(index uint64) bool {
+	return s.GetErasedIndex() == 0 && index > 0 && (s.manifest == nil || s.erasures.rewrittenIndex >= index)
+}
 
 // ExpediteErasure ends the delays that batch listings and deletions, because each takeover restarts them.
 func (s *Shard) ExpediteErasure() {
@@ -39,13 +45,13 @@ func (s *Shard) CheckStoredTables(
 	account []byte, deletion record.Position, done func(isErased bool, failure *record.Error),
 ) {
 	if s.manifest == nil {
-		done(false, nil)
+		done(false, s.describeCheckFailure(errors.New("its manifest is not loaded")))
 		return
 	}
 	s.findUnerasedRow(account, deletion, func(isFound bool, err error) {
 		switch {
 		case err != nil:
-			done(false, nil)
+			done(false, s.describeCheckFailure(err))
 		case isFound:
 			done(false, record.Errorf(record.CodeNotFound, "the account has no deletion at revision %s, and "+
 				"still has earlier data; if a loss or a restore has undone the deletion, repeat it", deletion))
@@ -55,14 +61,25 @@ func (s *Shard) CheckStoredTables(
 	})
 }
 
+func (s *Shard) describeCheckFailure(err error) *record.Error {
+	return record.Errorf(record.CodeUnavailable, "shard %d cannot check its tables for an erasure: %v", s.id, err)
+}
+
 func (s *Shard) checkUnknownTables(done func(areAllKnown bool, failure *record.Error)) {
 	e, known := s.engine, map[table.ID]bool{}
 	s.addKnownTables(known)
 	e.executor.Spawn(func(ctx context.Context) func() {
 		objects, err := e.client.WithMaxAttempts(1).List(ctx, table.GetKeyPrefix(s.id))
 		return func() {
+			if s.failure != nil {
+				err = s.failure
+			}
+			if err != nil {
+				done(false, s.describeCheckFailure(err))
+				return
+			}
 			s.addKnownTables(known)
-			areAllKnown := err == nil && s.failure == nil
+			areAllKnown := true
 			for _, object := range objects {
 				id, isTable := table.ParseObjectKey(object.Key)
 				if isTable && !known[id] {

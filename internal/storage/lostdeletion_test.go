@@ -76,3 +76,26 @@ func TestErasureChecksShareOneSearch(t *testing.T) {
 		t.Errorf("four checks made %d GETs, expected the %d of one", count, expected)
 	}
 }
+
+func TestErasureCheckWithoutBucketIsUnavailable(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay})
+	deletion := f.write("alice")
+	f.checkpoint()
+	f.advance(testErasureDelay)
+	f.bucket.isDown = true
+	_, failure := f.checkErasure("alice", deletion)
+	f.bucket.isDown = false
+	expectCode(t, failure, record.CodeUnavailable)
+}
+
+func TestFinishedErasureIsNotPendingAfterTakeover(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay})
+	deletion := f.write("alice")
+	f.checkpoint()
+	f.advance(testErasureDelay)
+	f.takeOver()
+	f.waitUntil("the erased index is known", func() bool { return !f.shard.IsErasedIndexUnknown(deletion.Index) })
+	if index := f.shard.GetErasedIndex(); index < deletion.Index {
+		t.Errorf("the erased index is %d, expected at least %d", index, deletion.Index)
+	}
+}
