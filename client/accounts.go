@@ -39,7 +39,7 @@ func (c *Client) ListAccounts(ctx context.Context, limit int, cursor string) (Ac
 	return c.listAccounts(ctx, limit, cursor, nil)
 }
 
-// listAccounts passes the rest of a corrupt shard if onCorrupt is not nil, and gives it the error.
+// listAccounts skips the damaged accounts if onCorrupt is not nil, and gives it the error.
 func (c *Client) listAccounts(
 	ctx context.Context, limit int, cursor string, onCorrupt func(error),
 ) (AccountPage, error) {
@@ -70,8 +70,8 @@ func (c *Client) listAccounts(
 	}, nil
 }
 
-// Accounts iterates over all accounts. An error ends the iteration. ErrDataCorrupt comes only after the accounts of
-// all intact shards.
+// Accounts iterates over all accounts. An error ends the iteration. ErrDataCorrupt comes only after all accounts
+// whose revisions are intact.
 func (c *Client) Accounts(ctx context.Context) iter.Seq2[Account, error] {
 	return func(yield func(Account, error) bool) {
 		var corruption error
@@ -86,7 +86,7 @@ func (c *Client) Accounts(ctx context.Context) iter.Seq2[Account, error] {
 		}
 		if corruption != nil {
 			yield(Account{}, record.Errorf(record.CodeDataCorrupt,
-				"only the accounts of corrupt shards are missing: %s", record.ConvertError(corruption).Message))
+				"only damaged accounts are missing: %s", record.ConvertError(corruption).Message))
 		}
 	}
 }
@@ -105,7 +105,9 @@ func (c *Client) collectAccounts(
 		for _, result := range window {
 			if onCorrupt != nil && errors.Is(result.err, ErrDataCorrupt) {
 				onCorrupt(result.err)
-			} else if result.err != nil {
+				result.page, result.err = c.queryIntactAccounts(ctx, next)
+			}
+			if result.err != nil {
 				return nil, result.err
 			}
 			for _, row := range result.page.Rows {
@@ -122,6 +124,17 @@ func (c *Client) collectAccounts(
 		}
 	}
 	return accounts, nil
+}
+
+// queryIntactAccounts repeats a query that has met damage. The page is empty if the whole shard is corrupt, or its
+// owner has an earlier release, which does not know the kind.
+func (c *Client) queryIntactAccounts(ctx context.Context, query record.Query) (record.Page, error) {
+	query.Kind = record.QueryIntactAccounts
+	page, err := c.query(ctx, &query)
+	if errors.Is(err, ErrDataCorrupt) || errors.Is(err, ErrInvalidArgument) {
+		return record.Page{}, nil
+	}
+	return page, err
 }
 
 type shardResult struct {

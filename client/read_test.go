@@ -266,6 +266,30 @@ func TestListAccountsReturnsEachAccountOnce(t *testing.T) {
 	}
 }
 
+func TestAccountsIncludesIntactOnesOfDamagedShard(t *testing.T) {
+	node := wiretest.Start(t, 1, 3).Nodes[0]
+	node.SetHandler(func(request *wiretest.Request) {
+		switch query := request.Query(); {
+		case query.Kind == record.QueryAccounts || query.Shard == 0:
+			request.Refuse(record.CodeDataCorrupt)
+		case query.Shard == 1:
+			request.Refuse(record.CodeInvalidArgument)
+		default:
+			rows := []record.Row{{Key: []byte(string(query.Account) + "a")}}
+			request.ReplyWithPage(record.Page{Rows: rows, HasMore: len(query.Account) == 0})
+		}
+	})
+	var names []string
+	var lastErr error
+	for account, err := range newClient(t, client.Options{Endpoints: []string{node.Address}}).Accounts(t.Context()) {
+		names, lastErr = append(names, account.Name), err
+	}
+	expectError(t, lastErr, client.ErrDataCorrupt)
+	if expected := []string{"a", "aa", ""}; !slices.Equal(names, expected) {
+		t.Errorf("the names are %q, expected %q", names, expected)
+	}
+}
+
 func BenchmarkListAccountsOfEmptyShards(b *testing.B) {
 	node := wiretest.Start(b, 1, 4096).Nodes[0]
 	serveAccounts(node, 4096, 10)

@@ -18,7 +18,7 @@ func startAccountNode(t *testing.T, shards ...[]string) (endpointFlag string) {
 	node := wiretest.Start(t, 1, len(shards)).Nodes[0]
 	node.SetHandler(func(request *wiretest.Request) {
 		query, page := request.Query(), record.Page{Rows: []record.Row{{Collection: []byte("c"), Key: []byte("k")}}}
-		if query.Kind == record.QueryAccounts {
+		if query.Kind.ListsAccounts() {
 			page.Rows = nil
 			for _, name := range shards[query.Shard] {
 				page.Rows = append(page.Rows, record.Row{Key: []byte(name)})

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 func (f *fixture) hasFailure(job status.Job, object string) bool {
@@ -135,4 +138,61 @@ func TestManifestRestoredUnderNewETagEndsCorruption(t *testing.T) {
 	f.replaceObject(key, original.Encode())
 	f.checkpoint()
 	f.expectNoFailure()
+}
+
+func TestIntactAccountsAreListedBesideDamagedTables(t *testing.T) {
+	for name, damageTable := range map[string]func(*fixture, *table.Info){
+		"lost":      func(f *fixture, info *table.Info) { f.deleteObject(info.ID.ObjectKey()) },
+		"root":      func(f *fixture, info *table.Info) { f.damageTablePart(info, info.GetRootLocation()) },
+		"partition": func(f *fixture, info *table.Info) { f.damageTablePart(info, info.GetMetadataLocation()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const accountCount = 200
+			f := newFixture(t, 1, storage.Config{BlockBytes: 512})
+			formatName := func(index int) string { return fmt.Sprintf("user%03d", index) }
+			writeRun := func(start, end, step int) *table.Info {
+				for index := start; index < end; index += step {
+					f.fill(formatName(index), 0, 1)
+				}
+				f.write(formatName(start + step))
+				f.checkpoint()
+				return f.loadManifest().Runs[0].FindTable(&row.Key{Account: []byte(formatName(start))})
+			}
+			writeRun(0, accountCount, 1)
+			damaged := []*table.Info{writeRun(20, 90, 2), writeRun(110, 180, 2)}
+			writeRun(0, accountCount, 7)
+			for _, info := range damaged {
+				damageTable(f, info)
+			}
+			f.takeOver()
+			_, failure := f.read(record.Query{Kind: record.QueryAccounts, Limit: accountCount})
+			expectCode(t, failure, record.CodeDataCorrupt)
+
+			var listed, expected []string
+			for query, hasMore := (record.Query{Kind: record.QueryIntactAccounts, Limit: 30}), true; hasMore; {
+				page, failure := f.read(query)
+				expectCode(t, failure, record.CodeOK)
+				for _, account := range page.Rows {
+					listed = append(listed, fmt.Sprint(string(account.Key), "@", account.Revision))
+					query.Account = account.Key
+				}
+				hasMore = page.HasMore
+			}
+			for index := range accountCount {
+				page, failure := f.read(record.Query{Kind: record.QueryAccount, Account: []byte(formatName(index))})
+				if failure == nil {
+					expected = append(expected, fmt.Sprint(formatName(index), "@", page.Revision))
+				}
+			}
+			if !slices.Equal(listed, expected) || len(expected) == 0 {
+				t.Errorf("the list is %v, expected the readable accounts %v", listed, expected)
+			}
+		})
+	}
+}
+
+func (f *fixture) damageTablePart(info *table.Info, location table.Location) {
+	data := slices.Clone(f.getObject(info.ID.ObjectKey()).Data)
+	data[location.Offset+int64(location.StoredBytes)/2] ^= 1
+	f.replaceObject(info.ID.ObjectKey(), data)
 }

@@ -12,7 +12,7 @@ import type { Account, AccountPage, CallOptions, PageOptions } from "./types.js"
 const WINDOW_GROWTH_FACTOR = 8;
 const MAX_WINDOW_SHARD_COUNT = 512;
 
-/** With `onCorrupt`, it passes the rest of a corrupt shard. */
+/** With `onCorrupt`, it skips the damaged accounts. */
 export async function listAccounts(
   dispatcher: Dispatcher,
   options: PageOptions & CallOptions,
@@ -31,6 +31,16 @@ export async function listAccounts(
   return { accounts: accounts.slice(0, limit), cursor: last && Buffer.from(last.name).toString("base64url") };
 }
 
+type ShardPage = Pick<RowPage, "rows" | "continuation">;
+
+/** The whole shard may be corrupt, or its owner may have an earlier release, which does not know the query's kind. */
+function skipUnlistableShard(error: unknown): ShardPage {
+  if (hasCode(error, "data_corrupt") || hasCode(error, "invalid_argument")) {
+    return { rows: [], continuation: undefined };
+  }
+  throw error;
+}
+
 async function collectAccounts(
   dispatcher: Dispatcher,
   after: string,
@@ -38,23 +48,24 @@ async function collectAccounts(
   limits: Limits,
   onCorrupt?: (error: QshardError) => void,
 ): Promise<Account[]> {
-  const handleFailure = (error: unknown): Pick<RowPage, "rows" | "continuation"> => {
-    if (!onCorrupt || !hasCode(error, "data_corrupt")) {
-      throw error;
-    }
-    onCorrupt(error);
-    return { rows: [], continuation: undefined };
-  };
+  const readShard = (query: { shard: number; account: string; limit: number }): Promise<ShardPage> =>
+    readPage(dispatcher, { ...query, kind: QueryKind.accounts }, limits).catch((error: unknown) => {
+      if (!onCorrupt || !hasCode(error, "data_corrupt")) {
+        throw error;
+      }
+      onCorrupt(error);
+      return readPage(dispatcher, { ...query, kind: QueryKind.intactAccounts }, limits).catch(skipUnlistableShard);
+    });
   const shardCount = (await dispatcher.waitForRoutes(limits)).owners.length;
   const accounts: Account[] = [];
   let next = { shard: after ? selectShard(after, shardCount) : 0, account: after };
   for (let width = 1; next.shard < shardCount && accounts.length < count;) {
-    const query = { kind: QueryKind.accounts, limit: Math.min(count - accounts.length, MAX_PAGE_LIMIT) };
+    const limit = Math.min(count - accounts.length, MAX_PAGE_LIMIT);
     const reads = Array.from({ length: Math.min(width, shardCount - next.shard) }, (_, offset) =>
-      readPage(dispatcher, { ...query, shard: next.shard + offset, account: offset === 0 ? next.account : "" }, limits),
+      readShard({ shard: next.shard + offset, account: offset === 0 ? next.account : "", limit }),
     );
     width = Math.min(width * WINDOW_GROWTH_FACTOR, MAX_WINDOW_SHARD_COUNT);
-    for (const { rows, continuation } of await Promise.all(reads.map((read) => read.catch(handleFailure)))) {
+    for (const { rows, continuation } of await Promise.all(reads)) {
       accounts.push(...rows.map(({ key, revision }) => ({ name: key, revision })));
       if (continuation) {
         next.account = continuation.key;

@@ -14,6 +14,7 @@ export const QueryKind = {
   difference: 7,
   erasure: 8,
   historyRange: 9,
+  intactAccounts: 11,
 } as const;
 
 export const DEFAULT_PAGE_LIMIT = 100;

@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { Decoder, Encoder } from "../src/codec.js";
 import { FrameType } from "../src/frames.js";
 import { selectShard } from "../src/hash.js";
+import { QueryKind } from "../src/query.js";
 import { connectToOwner, REVISION, startFixture } from "./fixture.js";
 import { Code, SHARD_COUNT } from "./scripted-node.js";
 import { collectElements } from "./support.js";
@@ -36,6 +37,23 @@ test("an iteration over accounts reports a corrupt shard after all others", asyn
   };
   await assert.rejects(collectNames, { code: "data_corrupt" });
   assert.deepEqual(names, ["user0", "user2", "user3"]);
+});
+
+test("an iteration over accounts includes the intact ones of a damaged shard", async (context) => {
+  const { client, owner } = await startFixture(context);
+  const refusals = [Code.dataCorrupt, Code.invalidArgument];
+  owner.onRequest = (request) => {
+    const code = request.body[0] === QueryKind.accounts ? Code.dataCorrupt : refusals.pop();
+    return code === undefined ? request.reply(encodePage("user", false)) : request.refuse(code);
+  };
+  const names: string[] = [];
+  const collectNames = async (): Promise<void> => {
+    for await (const { name } of client.iterateAccounts()) {
+      names.push(name);
+    }
+  };
+  await assert.rejects(collectNames, { code: "data_corrupt" });
+  assert.equal(names.length, SHARD_COUNT - 2);
 });
 
 test("a past export fails after a loss report, but not after a clean cold start", async (context) => {

@@ -45,10 +45,15 @@ const (
 	// is empty or a collection and a key with a zero byte between them. Page.Snapshot is the log index of that
 	// deletion if it followed AtUs, and Page.Revision is the end of the shard's log.
 	QueryChangedKeys
+	// QueryIntactAccounts is QueryAccounts without the accounts whose revision a damaged table may hold.
+	QueryIntactAccounts
 )
 
+// ListsAccounts reports whether the rows of the result are accounts.
+func (k QueryKind) ListsAccounts() bool { return k == QueryAccounts || k == QueryIntactAccounts }
+
 // NamesShard reports whether Query.Shard selects the shard, and not Query.Account.
-func (k QueryKind) NamesShard() bool { return k == QueryAccounts || k == QueryHistoryRange }
+func (k QueryKind) NamesShard() bool { return k.ListsAccounts() || k == QueryHistoryRange }
 
 // ErasureState is what one node knows about the bytes that precede an account's deletion.
 type ErasureState uint8
@@ -175,7 +180,7 @@ func (q *Query) Validate() error {
 	case QueryCollections, QueryExport, QueryDifference, QueryChangedKeys:
 		return cmp.Or(ValidateAccount(q.Account), validateCursor(q.Collection, MaxCollectionBytes),
 			validateCursor(q.Key, MaxKeyBytes), q.validateLimit())
-	case QueryAccounts:
+	case QueryAccounts, QueryIntactAccounts:
 		return cmp.Or(validateCursor(q.Account, MaxAccountBytes), q.validateLimit())
 	}
 	return Errorf(CodeInvalidArgument, "query kind %d is unknown", q.Kind)

@@ -44,7 +44,7 @@ func TestQueryWithoutTrailerParses(t *testing.T) {
 func TestInvalidQueriesAreRefused(t *testing.T) {
 	name := []byte("a")
 	for _, query := range []record.Query{
-		{Kind: record.QueryChangedKeys + 1, Account: name, Limit: 1},
+		{Kind: record.QueryIntactAccounts + 1, Account: name, Limit: 1},
 		{Kind: record.QueryRecord, Account: name, Collection: name},
 		{Kind: record.QueryAccount},
 		{Kind: record.QueryRecords, Account: name, Collection: name},

@@ -14,10 +14,13 @@ import (
 
 // ListAccounts returns the page of a QueryAccounts over immutable memtables and the resident tables
 // of m. It reads no data block. The Source must be able to block.
+// A QueryIntactAccounts skips damaged metadata, and what the bucket lacks of lostTables.
 func ListAccounts(
-	s *Source, memtables []*memtable.Memtable, m *manifest.Manifest, query *record.Query,
+	s *Source, memtables []*memtable.Memtable, m *manifest.Manifest, query *record.Query, lostTables []table.ID,
 ) ([]byte, error) {
 	bounds := &row.Range{Start: row.Key{Account: row.GetSuccessor(query.Account)}, End: row.Everything.End}
+	s.lostTables = lostTables
+	skipsDamage := query.Kind == record.QueryIntactAccounts
 	var inputs []row.Iterator
 	for _, source := range memtables {
 		inputs = append(inputs, source.IterateAccounts(bounds.Start.Account))
@@ -32,9 +35,16 @@ func ListAccounts(
 		}))
 	}
 	var firstTables []*table.Info
+	var layers []*accountLayer
 	for _, run := range runs {
-		if tables := run.FindTables(bounds); len(tables) > 0 {
-			firstTables, inputs = append(firstTables, tables[0]), append(inputs, iterateAccounts(s, tables, bounds))
+		switch tables := run.FindTables(bounds); {
+		case len(tables) == 0:
+		case skipsDamage:
+			damage := &accountDamage{lostTables: lostTables}
+			layers = append(layers, &accountLayer{rows: iterateAccounts(s, tables, bounds, damage), damage: damage})
+		default:
+			firstTables = append(firstTables, tables[0])
+			inputs = append(inputs, iterateAccounts(s, tables, bounds, nil))
 		}
 	}
 	var err error
@@ -44,6 +54,9 @@ func ListAccounts(
 		})
 	}
 	w, accounts := pageWriter{source: s, limit: query.Limit}, row.Merge(inputs, false)
+	if skipsDamage {
+		accounts = mergeIntactAccounts(slices.Insert(layers, 0, &accountLayer{rows: accounts}))
+	}
 	for err == nil && !w.hasMore {
 		var next *row.Row
 		next, err = accounts.Next()
@@ -58,8 +71,8 @@ func ListAccounts(
 	return w.finish(err)
 }
 
-// iterateAccounts returns the account rows of consecutive tables, each account once.
-func iterateAccounts(s *Source, tables manifest.Run, bounds *row.Range) row.Iterator {
+// iterateAccounts returns the account rows of consecutive tables, each account once. damage may be nil.
+func iterateAccounts(s *Source, tables manifest.Run, bounds *row.Range, damage *accountDamage) row.Iterator {
 	return row.Concatenate(len(tables), func(index int) (row.Iterator, error) {
 		info, rest := tables[index], *bounds
 		if index > 0 {
@@ -70,10 +83,21 @@ func iterateAccounts(s *Source, tables manifest.Run, bounds *row.Range) row.Iter
 		}
 		root, err := s.loadRoot(info, func() []*table.Info { return nil })
 		if err != nil {
-			return nil, err
+			return nil, damage.skipRange(err, info.First.Account, info.Last.Account)
 		}
 		return root.IterateAccounts(&rest, func(index int) (*table.Partition, error) {
-			return s.loadPartition(info, root.GetLocation(index))
+			partition, err := s.loadPartition(info, root.GetLocation(index))
+			if err == nil {
+				return partition, nil
+			}
+			first, last := info.First.Account, info.Last.Account
+			if index > 0 {
+				first = root.GetLastKey(index - 1).Account
+			}
+			if index < root.Count()-1 {
+				last = root.GetLastKey(index).Account
+			}
+			return nil, damage.skipRange(err, first, last)
 		}), nil
 	})
 }

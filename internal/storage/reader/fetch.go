@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -36,6 +37,9 @@ func (e extent) describeCorruption(err error) error {
 }
 
 func (s *Source) getExtent(ctx context.Context, e extent) ([]byte, error) {
+	if slices.Contains(s.lostTables, e.info.ID) {
+		return nil, &MissingTableError{e.info.ID}
+	}
 	object, err := s.client.Get(ctx, e.info.ID.ObjectKey(),
 		bucket.Range{Offset: e.Offset, Length: int64(e.StoredBytes)})
 	if errors.Is(err, bucket.ErrNotFound) {

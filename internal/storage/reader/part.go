@@ -2,7 +2,9 @@ package reader
 
 import (
 	"bytes"
+	"errors"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -219,7 +221,7 @@ func (s *Source) findPartition(info *table.Info, key *row.Key) (_ *table.Partiti
 }
 
 // loadKeyPartition returns the partition of key in a table. If that takes a GET, the tables that
-// listOthers returns share the round.
+// listOthers returns share the round. The read may not need those, so their damage does not fail it.
 func (s *Source) loadKeyPartition(
 	info *table.Info, key *row.Key, listOthers func() []*table.Info,
 ) (*table.Partition, error) {
@@ -231,13 +233,17 @@ func (s *Source) loadKeyPartition(
 		extents := []extent{s.widenMetadata(missing)}
 		for _, other := range listOthers() {
 			partition, missing, err = s.findPartition(other, key)
-			if err != nil {
+			if err != nil && !record.IsCorruption(err) {
 				return nil, err
-			} else if partition == nil {
+			} else if partition == nil && err == nil {
 				extents = append(extents, s.widenMetadata(missing))
 			}
 		}
-		if err := s.fetchToDisk(extents...); err != nil {
+		err = s.fetchToDisk(extents...)
+		if absent, isMissing := errors.AsType[*MissingTableError](err); isMissing && absent.ID != info.ID {
+			err = s.fetchToDisk(extents[0])
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -32,6 +32,8 @@ type Source struct {
 	ctx    context.Context // A Source lives within one task, and iterators call it.
 	client bucket.Client
 	pool   *Pool
+	// lostTables are known to be lost, and cost no GET. Any other that the bucket lacks may merely have been replaced.
+	lostTables []table.ID
 
 	// decoded and fetched retain what this read has loaded, whatever the cache evicts.
 	decoded map[cache.Key]any

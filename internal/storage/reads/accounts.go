@@ -3,7 +3,9 @@ package reads
 import (
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // accountListDivisor of the reads' memory limit bounds what lists of accounts copy from memtables.
@@ -31,14 +33,28 @@ func (r *PendingRead) prepareAccountList() TableRead {
 		memtables = append(memtables, state.Active.Snapshot())
 	}
 	return func(source *reader.Source) (err error) {
-		r.page, err = reader.ListAccounts(source, memtables, m, &r.query)
+		r.page, err = reader.ListAccounts(source, memtables, m, &r.query, r.lostTables)
 		return err
 	}
+}
+
+// addLostTable reports whether failure names one more table that a QueryIntactAccounts can skip.
+func (r *PendingRead) addLostTable(failure *record.Error) bool {
+	if r.query.Kind != record.QueryIntactAccounts || failure == nil || failure.Code != record.CodeDataCorrupt {
+		return false
+	}
+	id, isTable := table.ParseObjectKey(failure.ObjectKey)
+	if !isTable || slices.Contains(r.lostTables, id) {
+		return false
+	}
+	r.lostTables = append(r.lostTables, id)
+	return true
 }
 
 func (r *PendingRead) releaseAccountList() {
 	if r.accountListBytes > 0 {
 		r.shard.node.accountLists.Release(r.accountListBytes)
+		r.accountListBytes = 0
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 var errSnapshotExpired = record.Errorf(record.CodeRequestExpired,
@@ -22,7 +23,7 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 		return record.AppendPageTrailer(dst, record.Position{}, 0, false), nil, nil
 	}
 	var err error
-	if query.Kind != record.QueryAccounts && query.Kind != record.QueryExport {
+	if !query.Kind.ListsAccounts() && query.Kind != record.QueryExport {
 		// A local View would escape to the heap.
 		s.node.view = s.AcquireView(query.Account)
 		page, _, err = s.node.view.AppendPage(dst, s.BeginSource(), reader.Request{Query: query})
@@ -53,6 +54,8 @@ type PendingRead struct {
 	recorder         *reader.EmptyRangeRecorder
 	// accountListBytes is what the read has requested of Node.accountLists.
 	accountListBytes int64
+	// lostTables have failed earlier tasks of a QueryIntactAccounts.
+	lostTables []table.ID
 
 	page    []byte
 	hasMore bool
@@ -62,19 +65,27 @@ type PendingRead struct {
 // instant between the two calls or, for a later page of an export, at the instant of the first.
 // The read fails once the query's timeout has passed.
 func (r *PendingRead) Start(done func(page []byte, failure *record.Error)) {
+	r.startTask(cmp.Or(r.query.Timeout, record.DefaultQueryTimeout), done)
+}
+
+func (r *PendingRead) startTask(timeout time.Duration, done func(page []byte, failure *record.Error)) {
 	r.task = Task{
 		Caller: r.Caller, Prepare: r.prepare, Observe: r.observeAttempt,
 		NeedsOwnManifest: r.query.Kind == record.QueryExport,
 		Done: func(failure *record.Error) {
 			r.updateSnapshot(failure)
 			r.releaseAccountList()
+			if r.addLostTable(failure) {
+				r.startTask(r.task.deadline-r.shard.node.config.Executor.Now(), done)
+				return
+			}
 			if failure != nil {
 				r.page = nil
 			}
 			done(r.page, failure)
 		},
 	}
-	r.shard.StartTask(&r.task, r.query.Account, cmp.Or(r.query.Timeout, record.DefaultQueryTimeout))
+	r.shard.StartTask(&r.task, r.query.Account, timeout)
 }
 
 // GetBucketWait returns the duration of the read's attempts that made GETs.
@@ -86,7 +97,7 @@ func (r *PendingRead) HasUsedDisk() bool { return r.task.hasUsedDisk }
 // prepare captures the state for one attempt.
 func (r *PendingRead) prepare() (TableRead, *record.Error) {
 	s, query := r.shard, &r.query
-	if query.Kind == record.QueryAccounts {
+	if query.Kind.ListsAccounts() {
 		return r.prepareAccountList(), nil
 	}
 	if r.hasMetEmptyRange {

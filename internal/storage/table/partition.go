@@ -98,12 +98,12 @@ func (p *Partition) MayContain(keyHash uint64) bool { return p.filter.mayContain
 func (p *Partition) FindAccount(name []byte, dst *Account) bool { return p.directory.find(name, dst) }
 
 // IterateAccounts returns the account rows of a table from bounds.Start.Account up to bounds.End.
-// It calls loadPartition as it reaches each partition.
+// It calls loadPartition as it reaches each partition, and skips a nil one.
 func (r *Root) IterateAccounts(bounds *row.Range, loadPartition func(index int) (*Partition, error)) row.Iterator {
 	start := r.FindPartition(&bounds.Start)
 	return row.Concatenate(max(r.FindPartition(&bounds.End), start)+1-start, func(distance int) (row.Iterator, error) {
 		p, err := loadPartition(start + distance)
-		if err != nil {
+		if p == nil || err != nil {
 			return nil, err
 		}
 		rest := *bounds

@@ -15,7 +15,7 @@ import (
 )
 
 func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
-	const backupURL = "s3://qshard/backup"
+	const backupURL, rebuiltURL = "s3://qshard/backup", "s3://qshard/rebuilt"
 	runbook, err := os.ReadFile("../../../docs/runbook.md")
 	requireSuccess(t, err)
 	script := regexp.MustCompile("(?s)### Rebuild a damaged cluster.*?```sh\n(.*?)```").FindSubmatch(runbook)[1]
@@ -25,13 +25,19 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 	old := startFixture(t, config)
 	ctx, store := clustertest.NewContext(t), old.openStore(devcluster.DefaultBucketURL)
 	input := formatImportLine("alice", "1", "a") + formatImportLine("bob", "1", "b") + formatImportLine("bob", "2", "c")
-	old.runCommand(input, "import", "-").expectSuccess()
+	old.runCommand(input+formatImportLine("carol", "1", "d"), "import", "-").expectSuccess()
 	old.waitForFlush()
 	old.waitUntilStreamsAreTrimmed(store)
 	old.runCommand("", "backup", "--bucket", devcluster.DefaultBucketURL, "--bucket-endpoint", old.Bucket.URL,
 		"--to", backupURL).expectSuccess()
-	old.runCommand("", "restore", "--from", backupURL, "--from-endpoint", old.Bucket.URL,
-		"--to", restoredURL).expectSuccess()
+	for _, url := range []string{restoredURL, rebuiltURL} {
+		old.runCommand("", "restore", "--from", backupURL, "--from-endpoint", old.Bucket.URL,
+			"--to", url).expectSuccess()
+	}
+	old.runCommand("", "delete-account", "carol").expectSuccess()
+	old.runCommand(formatImportLine("dave", "1", "e"), "import", "-").expectSuccess()
+	oldRecord, err := old.client.Get(ctx, "bob", "c", "2")
+	requireSuccess(t, err)
 	old.runCommand("", "delete", "bob", "c", "1").expectSuccess()
 	for index, node := range old.Nodes {
 		old.signalNode(node.ID, syscall.SIGTERM)
@@ -51,7 +57,7 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 	})
 
 	staging := old.startRestored(restoredURL)
-	rebuilt := newFixture(t, clustertest.Start(t, devcluster.Config{NodeCount: 3, ShardCount: 1}))
+	rebuilt := old.startRestored(rebuiltURL)
 	command := newCommand(t, "bash", "-c", string(script))
 	command.Dir = t.TempDir()
 	command.Env = append(command.Env, "PATH="+filepath.Dir(old.Nodes[0].Argv[0])+":"+os.Getenv("PATH"),
@@ -59,4 +65,10 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 	runToEnd(t, command).expectSuccess()
 	rebuilt.expectValues("alice", map[string]string{"1": "a"})
 	rebuilt.expectValues("bob", map[string]string{"2": "c"})
+	rebuilt.expectValues("carol", map[string]string{})
+	rebuilt.expectValues("dave", map[string]string{"1": "e"})
+	rebuiltRecord, err := rebuilt.client.Get(ctx, "bob", "c", "2")
+	if err != nil || rebuiltRecord.Revision <= oldRecord.Revision {
+		t.Errorf("got revision %s and %v, expected one above %s", rebuiltRecord.Revision, err, oldRecord.Revision)
+	}
 }
