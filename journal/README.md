@@ -45,6 +45,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [client-keeps-old-routes](client-keeps-old-routes.md)
 - [clocks-set-back-change-past](clocks-set-back-change-past.md)
 - [cold-reads-block-warm-read](cold-reads-block-warm-read.md)
+- [cold-reads-fail-warm-reads](cold-reads-fail-warm-reads.md)
 - [cold-reads-starve-local-page](cold-reads-starve-local-page.md)
 - [cold-start-refuses-reads](cold-start-refuses-reads.md)
 - [commands-ignore-signals](commands-ignore-signals.md)
@@ -57,6 +58,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [cursor-partition-count](cursor-partition-count.md)
 - [damaged-frame-length-hangs](damaged-frame-length-hangs.md)
 - [damaged-header-hides-lost-segment](damaged-header-hides-lost-segment.md)
+- [damaged-routes-never-heal](damaged-routes-never-heal.md)
 - [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
 - [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
 - [down-peers-escape-isolation-timeout](down-peers-escape-isolation-timeout.md)
@@ -156,6 +158,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [read-waits-behind-equal-reads](read-waits-behind-equal-reads.md)
 - [reads-after-refusal](reads-after-refusal.md)
 - [ready-while-node-lacks-bucket](ready-while-node-lacks-bucket.md)
+- [refusal-trusts-damaged-call-id](refusal-trusts-damaged-call-id.md)
 - [rejected-write-returns-after-loss](rejected-write-returns-after-loss.md)
 - [rejection-blocks-shard](rejection-blocks-shard.md)
 - [reload-accepts-damaged-ca](reload-accepts-damaged-ca.md)
@@ -184,8 +187,11 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [silent-replicas-block-shard](silent-replicas-block-shard.md)
 - [single-rack](single-rack.md)
 - [slow-bucket-link-recovery-never-ends](slow-bucket-link-recovery-never-ends.md)
+- [slow-clock-cursor-skips-writes](slow-clock-cursor-skips-writes.md)
 - [slow-connection-never-hedged](slow-connection-never-hedged.md)
 - [slow-consumer-blocks-others](slow-consumer-blocks-others.md)
+- [slow-controller-clock-hides-loss](slow-controller-clock-hides-loss.md)
+- [slow-downloads-hold-result-budget](slow-downloads-hold-result-budget.md)
 - [slow-get-probes-never-cancelled](slow-get-probes-never-cancelled.md)
 - [slow-gets-expire-lease](slow-gets-expire-lease.md)
 - [slow-link-backup-copies-nothing](slow-link-backup-copies-nothing.md)

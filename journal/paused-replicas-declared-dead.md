@@ -36,7 +36,7 @@ An owner and a follower that an operator had declared dead served stale reads fo
 reading it, or by heartbeats from a majority of the nodes that show no newer one. Only the controller and its standbys have links to a majority, so heartbeats carry the age of their sender's confirmation.
 Each counts from the request, so a pause or a queue cannot prolong it. This fences paused processes, and any group of up to half of the nodes. It needs cluster version 4.
 
-**Cost.** A declaration waits until 5 s after the failure was stored, and a new controller restarts that wait. On a slow bucket, that can take the failover beyond 15 s from the death, as in 1 of 40,000 seeds, after a cold start.
+**Cost.** A declaration waits until the controller's process has known of the failure for 5 s. After a cold start on a slow bucket, that took the recovery beyond 15 s in 2 of 60,000 seeds, when the wait still began with the election.
 In an outage of the bucket, reads stop if half of the nodes fail too. A jump of a node's wall clock by 4 s refuses its requests until the next heartbeat. A heartbeat has 9 more bytes.
 
 | Attempt | Result |

@@ -127,7 +127,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.bucket = bucket.Client{Store: c.guard.GetStore(), Runtime: executor}
 	c.peers = peer.NewTable(peer.Config{
 		Network: guardedNetwork{config.Network, c}, GetWallTimeMs: config.GetWallTimeMs, Logger: logger,
-		GetConfirmationAge: c.getConfirmationAge,
+		GetConfirmationAge: c.getConfirmationAge, GetBucketTimeMs: config.GetBucketTimeMs,
 	}, executor, initial)
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount,
@@ -148,7 +148,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount,
 		DeclareDeadAfter: config.DeclareDeadAfter, DeclarationDelay: c.getDeclarationDelay(),
 		SilenceTimeout: config.SilenceTimeout, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
-		Bucket: c.bucket, Peers: c.peers, GetWallTimeMs: config.GetWallTimeMs, OnMap: c.adoptMap, Logger: logger,
+		Bucket: c.bucket, Peers: c.peers, OnMap: c.adoptMap, Logger: logger,
 		GetBucketTimeMs: config.GetBucketTimeMs,
 	}, executor, initial)
 	c.isolation = newIsolation(c.readClocks())

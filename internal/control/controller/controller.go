@@ -48,9 +48,8 @@ type Config struct {
 	TrimInterval time.Duration
 	GetExpiry    func() logstream.Expiry
 
-	Bucket        bucket.Client
-	Peers         *peer.Table
-	GetWallTimeMs func() int64
+	Bucket bucket.Client
+	Peers  *peer.Table
 	// GetBucketTimeMs returns a lower bound of the Unix time on the bucket's clock, or 0.
 	GetBucketTimeMs func() int64
 	// OnMap receives each map that an update finds or leaves in the bucket.
@@ -119,6 +118,7 @@ func New(config Config, executor task.Executor, current clustermap.Stored) *Cont
 // SetMap follows the node's map.
 func (c *Controller) SetMap(current clustermap.Stored) {
 	now := c.executor.Now()
+	c.members.RecordDownMembers(now, c.current.Map, current.Map)
 	if c.members.RecordArrivals(now, c.current.Map, current.Map) {
 		c.target.lastArrivalAt = now
 	}

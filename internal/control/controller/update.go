@@ -24,10 +24,10 @@ const (
 type update struct {
 	next    *clustermap.Map
 	reasons map[clustermap.Incarnation]string
-	// timeMs is on the clock of this node, and clusterTimeMs on the median clock of the nodes.
-	timeMs, clusterTimeMs int64
-	bucketTimeMs          int64
-	startedAt             time.Duration
+	// clusterTimeMs is on the median clock of the nodes.
+	clusterTimeMs int64
+	bucketTimeMs  int64
+	startedAt     time.Duration
 	// See placement.Input.
 	reports, recentReports        nodereport.Set
 	renewing                      []clustermap.Incarnation
@@ -122,7 +122,7 @@ func (u *update) applyShardReport(report *nodereport.Shard) {
 	}
 	if report.LossAfter != nil {
 		u.recordLoss(clustermap.LossReport{
-			Shard: report.Shard, Epoch: report.Epoch, LastPosition: *report.LossAfter, TimeMs: u.timeMs,
+			Shard: report.Shard, Epoch: report.Epoch, LastPosition: *report.LossAfter, TimeMs: u.clusterTimeMs,
 		})
 	}
 }

@@ -110,9 +110,10 @@ func planLosses(m *clustermap.Map, shardCount int) *clustermap.Map {
 		u.reports[0].Shards = append(u.reports[0].Shards, nodereport.Shard{
 			Shard: shard, Epoch: epoch, CanStart: true, LossAfter: new(record.Position),
 		})
-		u.timeMs = int64(epoch)
+		u.clusterTimeMs = int64(epoch)
 	}
 	u.plan()
+	u.next.EpochTimeMs = 0 // The times above would make the next call skip epochs.
 	return u.next
 }
 

@@ -81,7 +81,9 @@ type Tracker struct {
 	declareDeadAfter time.Duration
 	histories        map[clustermap.Incarnation]*history
 	// returnTimes has, by node ID, when a node that had failed or stopped last came up again.
-	returnTimes               map[string]time.Duration
+	returnTimes map[string]time.Duration
+	// downTimes has since when all maps have shown a member as down. Every process keeps them.
+	downTimes                 map[clustermap.Incarnation]time.Duration
 	inMinority, growingOutage Timer
 	silences                  silences
 	stallsIgnoredUntil        time.Duration
@@ -90,8 +92,8 @@ type Tracker struct {
 
 // history is what a Tracker remembers of a member beyond the map.
 type history struct {
-	healthy, down, silent, quarantined Timer
-	links                              linkHistory
+	healthy, silent, quarantined Timer
+	links                        linkHistory
 }
 
 // NewTracker returns the Tracker of the process self. declareDeadAfter, unless 0, declares a member
@@ -124,6 +126,22 @@ func (t *Tracker) RecordArrivals(now time.Duration, previous, next *clustermap.M
 		}
 	}
 	return hasArrival
+}
+
+// RecordDownMembers follows the maps of this process.
+func (t *Tracker) RecordDownMembers(now time.Duration, previous, next *clustermap.Map) {
+	// A member may have been up in a map that this process has skipped.
+	isConsecutive := next.Version <= previous.Version+1
+	downTimes := map[clustermap.Incarnation]time.Duration{}
+	for index := range next.Members {
+		if member := &next.Members[index]; member.State == clustermap.Down {
+			downTimes[member.Incarnation] = now
+			if since, wasDown := t.downTimes[member.Incarnation]; wasDown && isConsecutive {
+				downTimes[member.Incarnation] = since
+			}
+		}
+	}
+	t.downTimes = downTimes
 }
 
 // decider makes one Decision.
@@ -237,7 +255,7 @@ func (d *decider) applyRequests() {
 		for _, declared := range report.DeclareDead {
 			// The stored map must show it as down, so that the update which marks it up again fences this one.
 			if d.Map.GetState(declared) == clustermap.Down && d.Supporters.Find(declared) == nil &&
-				d.getHistory(declared).down.HasLasted(d.Now, d.DeclarationDelay) {
+				d.Now-d.downTimes[declared] >= d.DeclarationDelay {
 				d.setState(declared, clustermap.Dead, "an operator declared it dead")
 			}
 		}
@@ -271,7 +289,6 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 		}
 		// A running member can contest only a map that is stored.
 		h.silent.Update(d.Now, mayDeclare && !isReporting && d.Map.GetState(id) == clustermap.Down)
-		h.down.Update(d.Now, !isReporting && d.Map.GetState(id) == clustermap.Down)
 		h.healthy.Update(d.Now, isDown && isReporting && !cutOff[id] && d.next.IsNewest(index))
 		h.quarantined.Update(d.Now, !isDown && member.IsQuarantined)
 		member.IsQuarantined = member.IsQuarantined && !h.quarantined.HasLasted(d.Now, quarantine)

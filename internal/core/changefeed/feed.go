@@ -69,6 +69,7 @@ type Feed struct {
 	positionCount                 int
 	// workDoneAt is when the work so far is within the shared rate.
 	workDoneAt time.Duration
+	clock      clockSteps
 }
 
 // New returns a Feed with no polls.
@@ -121,6 +122,7 @@ func (f *Feed) dropPolls(isDropped func(*poll) bool) {
 
 // Tick lets the waiting polls look again.
 func (f *Feed) Tick() {
+	f.clock.observeTime(f.getTimeUs())
 	f.runnable, f.waiting = append(f.runnable, f.waiting...), nil
 }
 
@@ -155,6 +157,7 @@ func (f *Feed) run(p *poll, now time.Duration) (workBytes int) {
 		p.refuse(record.Errorf(record.CodeUnavailable, "the connection has %d bytes of unread replies", backlogBytes))
 		return 0
 	}
+	f.clock.lowerOrigin(&p.Origin)
 	workBytes, isUrgent := p.readShards(&f.config)
 	switch {
 	case !isUrgent && now < p.deadline:

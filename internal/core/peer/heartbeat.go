@@ -100,7 +100,8 @@ func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
 
 // GetClusterTimeMs returns the median of the wall clocks of this node and its peers, so that one wrong clock
 // decides nothing. The previous result, advanced by the monotonic clock, breaks a tie and stands while no peer
-// is heard. Without one, the slower of two clocks wins. See also HasConfirmedTime.
+// is heard. Without one, the bucket's time breaks it, or else the slower clock wins.
+// See also HasConfirmedTime.
 func (t *Table) GetClusterTimeMs() int64 {
 	// Offsets refer to the monotonic clock, so a jump of this node's wall clock moves only its own.
 	nowMs := t.executor.Now().Milliseconds()
@@ -116,6 +117,9 @@ func (t *Table) GetClusterTimeMs() int64 {
 	switch {
 	case !t.hasConfirmedTime:
 		t.clusterOffsetMs, t.hasConfirmedTime = lower, len(offsets) > 1
+		if t.config.GetBucketTimeMs != nil {
+			t.clusterOffsetMs = min(max(t.config.GetBucketTimeMs()-nowMs, lower), upper)
+		}
 	case len(offsets) > 1:
 		t.clusterOffsetMs = min(max(t.clusterOffsetMs, lower), upper)
 	}

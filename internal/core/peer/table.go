@@ -43,6 +43,8 @@ type Network interface {
 type Config struct {
 	Network       Network
 	GetWallTimeMs func() int64
+	// GetBucketTimeMs is optional, and returns 0 while the bucket's time is unknown.
+	GetBucketTimeMs func() int64
 	// GetConfirmationAge returns how long ago this node's map was last confirmed. See FindMapConfirmation.
 	GetConfirmationAge func() time.Duration
 	Logger             *slog.Logger

@@ -92,3 +92,16 @@ func TestReadsOutlastBucketOutageWithDeaths(t *testing.T) {
 		})
 	}
 }
+
+func TestNewControllerDoesNotRepeatDeclarationDelay(t *testing.T) {
+	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+		victim := s.listNonControllers()[0].Process
+		victim.Crash()
+		s.RunFor(FailoverDeadline)
+		controller := s.GetController()
+		controller.Crash()
+		s.waitUntilDown(controller)
+		s.DeclareDead(victim, FailoverDeadline)
+		s.require(s.RunUntil(2*time.Second, func() bool { return s.checker.isDead(victim) }), "a death within 2 s")
+	})
+}

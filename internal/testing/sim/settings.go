@@ -105,7 +105,7 @@ func drawSettings(seed uint64) Settings {
 	s.BucketLatency, s.DelaySpikeRatio = drawMilliseconds(random, 10, 100, 100, 500), drawOne(random, 0, 0, 0.002, 0.05)
 	s.hasHeavyLoad = seed%50 == 0
 	// Few false declarations outlast their delay, so these seeds test the seals against running processes.
-	s.DisableIsolationTimeout = seed%4 >= 2
+	s.DisableIsolationTimeout = seed%4 == 3
 	if seed >= FirstBiasedSeed {
 		s.applyBias(random)
 	}

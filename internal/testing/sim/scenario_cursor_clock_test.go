@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
+)
+
+const slowClockOffset = -30 * time.Second
+
+// openStalledCursor returns a cursor for the present whose shard did not answer the first request.
+func (s *scenario) openStalledCursor() *change.Cursor {
+	cursor, err := change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, 0)
+	s.require(err == nil, "a cursor, but got %v", err)
+	cursor.RecordTime(originMs*1000 + s.Now().Microseconds())
+	return cursor
+}
+
+// checkStalledCursor opens a cursor, injects a fault, and returns an error unless the cursor gets a later write.
+func checkStalledCursor(t *testing.T, injectFault func(*scenario)) error {
+	t.Helper()
+	s := startHistoryScenario(t, clockTestRetention)
+	s.RunFor(time.Minute)
+	cursor := s.openStalledCursor()
+	injectFault(s)
+	revision := s.put("key", "later")
+	if !slices.ContainsFunc(s.consumeChanges(cursor).Items, func(item change.Item) bool {
+		return item.Revision == revision
+	}) {
+		return errors.New("the cursor skipped the write")
+	}
+	return nil
+}
+
+func TestStalledCursorOutlastsRestartBesideSlowClock(t *testing.T) {
+	t.Parallel()
+	if err := checkStalledCursor(t, func(s *scenario) {
+		s.first.Node.ClockOffset = slowClockOffset
+		s.second.Crash()
+		s.waitUntilDown(s.second)
+		for _, p := range []*Process{s.owner, s.first} {
+			s.restartAndAwaitDeath(p)
+			s.RunFor(5 * time.Second)
+		}
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestStalledCursorOutlastsClocksSetBack(t *testing.T) {
+	t.Parallel()
+	if err := checkStalledCursor(t, func(s *scenario) {
+		s.offsetClocks(slowClockOffset)
+		s.RunFor(time.Second)
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestStalledCursorOutlastsRestartWithClocksSetBack(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "slow-clock-cursor-skips-writes", "skipped", checkStalledCursor(t, func(s *scenario) {
+		s.offsetClocks(slowClockOffset)
+		s.restartFromBucket()
+	}))
+}
+
+func TestLossReachesConsumerDespiteSlowClockOfController(t *testing.T) {
+	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+		replicas := []*Process{s.owner, s.first, s.second}
+		for _, member := range membership.ListSuccession(s.GetMap()) {
+			if p := s.byIncarnation[member.Incarnation]; !slices.Contains(replicas, p) {
+				p.Node.ClockOffset = slowClockOffset
+				break
+			}
+		}
+		cursor, err := change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, originMs*1000+s.Now().Microseconds())
+		s.matchFlushes(Drop, replicas...)
+		s.require(err == nil && s.Execute(s.newPut("key", "lost")).IsOK(), "a cursor and an acknowledgement")
+		s.restartAndAwaitDeath(replicas...)
+		s.RequireWritable()
+		items := s.consumeChanges(cursor).Items
+		s.require(slices.ContainsFunc(items, func(item change.Item) bool { return item.LossEpoch != 0 }),
+			"a loss, but got %v", items)
+	})
+}
