@@ -81,11 +81,13 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [exports-evicted-by-double-count](exports-evicted-by-double-count.md)
 - [exports-postpone-is-erased](exports-postpone-is-erased.md)
 - [fast-bucket-clock-outruns-restore](fast-bucket-clock-outruns-restore.md)
+- [fence-escapes](fence-escapes.md)
 - [first-poll-skips-writes](first-poll-skips-writes.md)
 - [folder-marker](folder-marker.md)
 - [follow-hangs-after-restart](follow-hangs-after-restart.md)
 - [full-buffers-deadlock](full-buffers-deadlock.md)
 - [future-time-omits-writes](future-time-omits-writes.md)
+- [half-down-slow-gets](half-down-slow-gets.md)
 - [half-without-bucket-not-evicted](half-without-bucket-not-evicted.md)
 - [has-more-false-before-deletion](has-more-false-before-deletion.md)
 - [heads-rewrite-invalid-manifest](heads-rewrite-invalid-manifest.md)

@@ -34,10 +34,10 @@ An owner and a follower that an operator had declared dead served stale reads fo
 
 **Fix.** Every process gives results only for 4 s after the confirmation of a map that shows it as up, and a declaration applies only to a member that has been down for 5 s. A map is confirmed by
 reading it, or by heartbeats from a majority of the nodes that show no newer one. Only the controller and its standbys have links to a majority, so heartbeats carry the age of their sender's confirmation.
-Each counts from the request, so a pause or a queue cannot prolong it. This fences paused processes, and any group of up to half of the nodes. It needs cluster version 4.
+Each counts from the request, so a pause or a queue cannot prolong it. This fences any group of up to half of the nodes, and a paused majority that can read the map.
 
 **Cost.** A declaration waits until the controller's process has known of the failure for 5 s. After a cold start on a slow bucket, that took the recovery beyond 15 s in 2 of 60,000 seeds, when the wait still began with the election.
-In an outage of the bucket, reads stop if half of the nodes fail too. A jump of a node's wall clock by 4 s refuses its requests until the next heartbeat. A heartbeat has 9 more bytes.
+In an outage of the bucket, reads stop if half of the nodes fail too, as they do with [slow GETs](half-down-slow-gets.md). A jump of a node's wall clock by 4 s refuses its requests until the next heartbeat. A heartbeat has 9 more bytes.
 
 | Attempt | Result |
 |---|---|
@@ -45,13 +45,13 @@ In an outage of the bucket, reads stop if half of the nodes fail too. A jump of 
 | Contact while a process suspects under half of its peers | Stale reads in 3 of 6,000 seeds, against 10 of 1,500 without a fence. Three of five nodes escaped it. Suspicion also ignores a process's own pauses, so it gave no bound |
 | Contact while all but one of the watched members that are up echo heartbeats | A tester of the fix found [a way around it](down-peers-escape-isolation-timeout.md), and [an outage of reads](two-deaths-stop-all-reads.md) |
 
-**What remains.** These are not fenced: a majority of the nodes without the bucket, such as two of three; and clusters before version 4.
+**What remains.** These are not fenced: a majority of the nodes without the bucket, such as two of three; and a group with a process of an earlier release.
 Such a majority sees exactly what it would see in an outage of the bucket in which the others have crashed. The other side sees what it would if the group were destroyed,
 and must then recover. So the rest of the fix would stop reads in every outage of the bucket, which the documents promise to serve, and was not kept.
 
 ## Tests
 
 All are in `internal/testing/sim`. `TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult` and `TestScenarioProcessWithoutLeaseIsNotDeclaredDead` test the flag's lease.
-`TestFalselyDeclaredOwnerServesNoStaleRead` and `TestFalselyDeclaredOwnerServesNoStaleReadAfterPause` test the fence. Five scripts and half of the seeds
+`TestFalselyDeclaredOwnerServesNoStaleRead` and `TestFalselyDeclaredOwnerServesNoStaleReadAfterPause` test the fence. Five scripts and a quarter of the seeds
 run without that fence and its delay, so that seals are still tested against processes that outlive their declaration. With the fence, the check of P2 exempts only a declared process in a majority that has missed the declaration.
 `TestWriteOfPausedReplicasOutlivesTheirDeclaration` shows the remaining loss, and `TestFalselyDeclaredMajorityServesNoStaleRead` the remaining stale read. Both are expected to fail.

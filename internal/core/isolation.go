@@ -3,7 +3,6 @@ package core
 import (
 	"time"
 
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -28,15 +27,17 @@ var errIsolated = record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0
 type isolation struct {
 	confirmedAt clockReading
 	// upAt is the last confirmedAt of a map that did not show this process as down.
-	upAt     clockReading
-	lastTick clockReading
+	upAt clockReading
+	// failedReadAt is the start of the last read of the map that failed.
+	failedReadAt clockReading
+	lastTick     clockReading
 	// resumedAt ends the last suspension. The monotonic clock understates the age of earlier heartbeats.
 	resumedAt time.Duration
 }
 
 func newIsolation(now clockReading) isolation {
 	expired := now.subtract(isolationTimeout)
-	return isolation{confirmedAt: expired, upAt: expired, lastTick: now}
+	return isolation{confirmedAt: expired, upAt: expired, failedReadAt: expired, lastTick: now}
 }
 
 func (c *Core) recordMapConfirmation(at clockReading) {
@@ -55,14 +56,12 @@ func (c *Core) tickIsolation() {
 		i.resumedAt = now.monotonic
 	}
 	i.lastTick = now
-	confirmedAt := i.confirmedAt
-	if c.current.ClusterVersion < clusterversion.V4 {
-		// Earlier releases pass on no confirmation, and their controllers delay no declaration.
-		confirmedAt = now
-	} else if at := c.peers.FindMapConfirmation(c.self, i.resumedAt); at > confirmedAt.monotonic {
-		confirmedAt = now.subtract(now.monotonic - at)
+	at := max(i.confirmedAt.monotonic, c.peers.FindRelayedConfirmation(i.resumedAt))
+	// A majority that was paused may have been declared dead together, so it first tries the bucket.
+	if now.getElapsed(i.confirmedAt) < isolationTimeout || i.failedReadAt.getElapsed(i.confirmedAt) >= isolationTimeout {
+		at = max(at, c.peers.FindMajorityConfirmation(c.self, i.resumedAt))
 	}
-	c.recordMapConfirmation(confirmedAt)
+	c.recordMapConfirmation(now.subtract(now.monotonic - at))
 }
 
 func (c *Core) getConfirmationAge() time.Duration {

@@ -45,7 +45,7 @@ func (c *Core) isUpOrJoining() bool {
 
 // maybeRenewLease follows the adoption of a map whose read began at readStart.
 func (c *Core) maybeRenewLease(readStart clockReading) {
-	if c.isUpOrJoining() {
+	if c.isUpOrJoining() && (c.leaseStart == nil || readStart.monotonic >= c.leaseStart.monotonic) {
 		c.leaseStart = &readStart
 	}
 	c.recordMapConfirmation(readStart)

@@ -22,6 +22,7 @@ const (
 
 	pollInterval      = time.Second
 	leasePollInterval = 4 * time.Second
+	maxPollCount      = int(isolationTimeout / pollInterval)
 )
 
 // succession decides whom this node watches, and to whom it reports.
@@ -37,7 +38,9 @@ type succession struct {
 	// target is the first process in order that is reachable, which may be this one.
 	target clustermap.Incarnation
 
-	isPolling, hasPollFailed bool
+	pollCount     int
+	lastPollAt    time.Duration
+	hasPollFailed bool
 	// isPollSlow says that two polls like the last would outlast the lease.
 	isPollSlow bool
 	nextPollAt time.Duration
@@ -176,7 +179,10 @@ func (c *Core) isPredecessor(member *clustermap.Member) bool {
 func (c *Core) maybePollMap() {
 	s, now := &c.succession, c.config.Executor.Now()
 	needsLease := c.checkLease() != nil && c.current.GetState(c.self) == clustermap.Up
-	if s.isPolling || now < s.nextPollAt && (!needsLease || s.hasPollFailed) {
+	isDue := s.pollCount == 0 && (now >= s.nextPollAt || needsLease && !s.hasPollFailed)
+	// A confirmation counts from the start of its poll, so slow ones must overlap.
+	needsConfirmation := c.isConfirmationLate() && now-s.lastPollAt >= pollInterval && s.pollCount < maxPollCount
+	if !isDue && !needsConfirmation {
 		return
 	}
 	interval := pollInterval
@@ -194,16 +200,16 @@ func (c *Core) maybePollMap() {
 			interval = controller.PollInterval
 		}
 	}
-	s.isPolling = true
+	s.pollCount, s.lastPollAt = s.pollCount+1, now
 	readStart := c.readClocks()
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		stored, err := clustermap.Load(ctx, c.bucket.WithMaxAttempts(1))
 		return func() {
-			s.isPolling, s.hasPollFailed = false, err != nil
+			s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
 			s.isPollSlow = c.config.DeclareDeadAfter != 0 &&
 				2*(c.config.Executor.Now()-readStart.monotonic) > c.controller.GetLeaseDuration()
 			if s.hasPollFailed {
-				interval = pollInterval
+				interval, c.isolation.failedReadAt = pollInterval, readStart
 			}
 			s.nextPollAt = c.config.Executor.Now() + c.config.Executor.Jitter(interval)
 			if err != nil {
@@ -211,7 +217,7 @@ func (c *Core) maybePollMap() {
 				return
 			}
 			c.adoptMap(stored)
-			s.mapReadAt = readStart.monotonic
+			s.mapReadAt = max(s.mapReadAt, readStart.monotonic)
 			c.maybeRenewLease(readStart)
 		}
 	})

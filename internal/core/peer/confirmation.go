@@ -6,41 +6,66 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
-// FindMapConfirmation returns the latest time at which the heartbeats show this node's map as current: a majority
-// of the nodes had no newer one, or a peer had that confirmation or the bucket's. A peer's evidence dates from
-// the heartbeat that it echoed, so no delay can prolong it. Echoes up to minEcho are ignored.
-func (t *Table) FindMapConfirmation(self clustermap.Incarnation, minEcho time.Duration) time.Duration {
-	now, confirmedAt := t.executor.Now(), time.Duration(math.MinInt64)
-	getEcho := func(link *Link) (time.Duration, bool) {
-		if link == nil || link.remote.mapVersion > t.current.Version {
-			return 0, false
-		}
-		return link.remote.echo, link.remote.echo > minEcho && link.remote.echo <= now
+// A map is confirmed at a time when the bucket, or a majority of the nodes, had no newer one. A peer's evidence
+// dates from the heartbeat that it echoed, so no delay can prolong it.
+
+const noConfirmation = time.Duration(math.MinInt64)
+
+// getSupportedVersion returns 0 for a peer that is no member.
+func (t *Table) getSupportedVersion(link *Link) clusterversion.Version {
+	if member := t.current.FindMember(link.Incarnation); member != nil {
+		return member.GetSupportedVersion()
 	}
+	return 0
+}
+
+// hasEchoed reports whether the peer, which may be nil, had no newer map after minEcho.
+func (t *Table) hasEchoed(link *Link, minEcho time.Duration) bool {
+	return link != nil && link.remote.mapVersion <= t.current.Version &&
+		minEcho < link.remote.echo && link.remote.echo <= t.executor.Now()
+}
+
+// FindRelayedConfirmation returns the latest confirmation of a peer that holds for this node's map too.
+func (t *Table) FindRelayedConfirmation(minEcho time.Duration) time.Duration {
+	confirmedAt := noConfirmation
 	for _, link := range t.links {
-		if echo, ok := getEcho(link); ok && link.remote.isExtended {
-			confirmedAt = max(confirmedAt, echo-link.remote.confirmationAge)
+		if t.hasEchoed(link, minEcho) && (link.remote.isExtended || t.runsEarlierRelease(link)) {
+			confirmedAt = max(confirmedAt, link.remote.echo-link.remote.confirmationAge)
 		}
 	}
-	// Nodes that are down count too, because a minority can have marked them so.
+	return confirmedAt
+}
+
+// runsEarlierRelease finds the peers whose map counts as confirmed at all times. They send no age, and may be
+// the only ones with links to a majority.
+func (t *Table) runsEarlierRelease(link *Link) bool {
+	version := t.getSupportedVersion(link)
+	return version != 0 && version < clusterversion.V4
+}
+
+// FindMajorityConfirmation returns the latest confirmation by this node's own links.
+func (t *Table) FindMajorityConfirmation(self clustermap.Incarnation, minEcho time.Duration) time.Duration {
 	nodeCount, echoes := 0, t.echoScratch[:0]
 	for member := range t.current.NewestMembers() {
-		if member.State == clustermap.Dead {
-			continue
+		// Any other node may run beyond a partition, whatever this map says of it.
+		if member.State != clustermap.Dead || !member.IsDecommissioned {
+			nodeCount++
 		}
-		nodeCount++
-		if member.Incarnation == self {
-			echoes = append(echoes, now)
-		} else if echo, ok := getEcho(t.byIncarnation[member.Incarnation]); ok {
-			echoes = append(echoes, echo)
+		switch link := t.byIncarnation[member.Incarnation]; {
+		case member.Incarnation == self:
+			echoes = append(echoes, t.executor.Now())
+		case member.State != clustermap.Dead && t.hasEchoed(link, minEcho):
+			echoes = append(echoes, link.remote.echo)
 		}
 	}
 	t.echoScratch = echoes
-	if majority := nodeCount/2 + 1; len(echoes) >= majority {
-		slices.Sort(echoes)
-		confirmedAt = max(confirmedAt, echoes[len(echoes)-majority])
+	majority := nodeCount/2 + 1
+	if len(echoes) < majority {
+		return noConfirmation
 	}
-	return confirmedAt
+	slices.Sort(echoes)
+	return echoes[len(echoes)-majority]
 }

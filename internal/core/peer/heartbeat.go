@@ -20,7 +20,7 @@ type heartbeat struct {
 	// isSilent says that the sender does not hear the receiver, which exposes a one-way partition.
 	isSilent        bool
 	isBucketStalled bool
-	// isExtended says that the remaining members are encoded, which needs clusterversion.V4.
+	// isExtended says that the remaining members are encoded, for a receiver that supports clusterversion.V4.
 	isExtended     bool
 	requestsProbes bool
 	// confirmationAge is the result of Config.GetConfirmationAge.
@@ -61,7 +61,7 @@ func (t *Table) sendHeartbeat(link *Link) {
 		isSilent: t.isSilent(link), isBucketStalled: t.IsBucketStalled,
 		requestsProbes: t.executor.Now() < t.requestsProbesUntil,
 	}
-	if t.current.ClusterVersion >= clusterversion.V4 {
+	if t.current.ClusterVersion >= clusterversion.V4 || t.getSupportedVersion(link) >= clusterversion.V4 {
 		message.isExtended, message.confirmationAge = true, t.config.GetConfirmationAge()
 	}
 	link.Send(wire.FrameHeartbeat, message.appendTo)

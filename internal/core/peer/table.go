@@ -45,7 +45,7 @@ type Config struct {
 	GetWallTimeMs func() int64
 	// GetBucketTimeMs is optional, and returns 0 while the bucket's time is unknown.
 	GetBucketTimeMs func() int64
-	// GetConfirmationAge returns how long ago this node's map was last confirmed. See FindMapConfirmation.
+	// GetConfirmationAge returns how long ago this node's map was last confirmed. See FindRelayedConfirmation.
 	GetConfirmationAge func() time.Duration
 	Logger             *slog.Logger
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -115,14 +114,15 @@ func (k *checker) isFenced(p *Process) bool {
 	lead := 0
 	for member := range p.Core.GetMap().NewestMembers() {
 		switch peer := k.byIncarnation[member.Incarnation]; {
-		case member.State == clustermap.Dead:
-		case peer != nil && peer.Core != nil && peer.Core.GetMap().GetState(p.Incarnation) == clustermap.Up:
+		case member.State == clustermap.Dead && member.IsDecommissioned:
+		case member.State != clustermap.Dead && peer != nil &&
+			peer.Core != nil && peer.Core.GetMap().GetState(p.Incarnation) == clustermap.Up:
 			lead++
 		default:
 			lead--
 		}
 	}
-	return lead <= 0 && !k.Settings.DisableIsolationTimeout && p.Core.GetMap().ClusterVersion >= clusterversion.V4
+	return lead <= 0 && !k.Settings.DisableIsolationTimeout
 }
 
 // findOwnershipBase returns the position that precedes p's unbroken ownership through epoch.

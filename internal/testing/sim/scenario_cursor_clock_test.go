@@ -22,12 +22,11 @@ func (s *scenario) openStalledCursor() *change.Cursor {
 }
 
 // checkStalledCursor opens a cursor, injects a fault, and returns an error unless the cursor gets a later write.
-func checkStalledCursor(t *testing.T, injectFault func(*scenario)) error {
-	t.Helper()
-	s := startHistoryScenario(t, clockTestRetention)
+func (s *scenario) checkStalledCursor(injectFault func()) error {
+	s.t.Helper()
 	s.RunFor(time.Minute)
 	cursor := s.openStalledCursor()
-	injectFault(s)
+	injectFault()
 	revision := s.put("key", "later")
 	if !slices.ContainsFunc(s.consumeChanges(cursor).Items, func(item change.Item) bool {
 		return item.Revision == revision
@@ -39,10 +38,10 @@ func checkStalledCursor(t *testing.T, injectFault func(*scenario)) error {
 
 func TestStalledCursorOutlastsRestartBesideSlowClock(t *testing.T) {
 	t.Parallel()
-	if err := checkStalledCursor(t, func(s *scenario) {
-		s.first.Node.ClockOffset = slowClockOffset
-		s.second.Crash()
-		s.waitUntilDown(s.second)
+	s := startHistoryScenario(t, clockTestRetention)
+	s.first.Node.ClockOffset = slowClockOffset
+	s.second.Stop()
+	if err := s.checkStalledCursor(func() {
 		for _, p := range []*Process{s.owner, s.first} {
 			s.restartAndAwaitDeath(p)
 			s.RunFor(5 * time.Second)
@@ -54,7 +53,8 @@ func TestStalledCursorOutlastsRestartBesideSlowClock(t *testing.T) {
 
 func TestStalledCursorOutlastsClocksSetBack(t *testing.T) {
 	t.Parallel()
-	if err := checkStalledCursor(t, func(s *scenario) {
+	s := startHistoryScenario(t, clockTestRetention)
+	if err := s.checkStalledCursor(func() {
 		s.offsetClocks(slowClockOffset)
 		s.RunFor(time.Second)
 	}); err != nil {
@@ -64,7 +64,8 @@ func TestStalledCursorOutlastsClocksSetBack(t *testing.T) {
 
 func TestStalledCursorOutlastsRestartWithClocksSetBack(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "slow-clock-cursor-skips-writes", "skipped", checkStalledCursor(t, func(s *scenario) {
+	s := startHistoryScenario(t, clockTestRetention)
+	knownbug.ExpectFailure(t, "slow-clock-cursor-skips-writes", "skipped", s.checkStalledCursor(func() {
 		s.offsetClocks(slowClockOffset)
 		s.restartFromBucket()
 	}))

@@ -8,7 +8,9 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // disableIsolationTimeout is for scripts that need an immediate declaration, or a process that outlives one.
@@ -57,14 +59,8 @@ func TestFalselyDeclaredMinorityServesNoStaleReadAfterMarkingOthersDown(t *testi
 		}), "the majority to be down")
 		s.injectBucketFault(bucketFault{action: Drop}, replicas...)
 		outage.Remove()
-		for _, p := range replicas {
-			s.DeclareDead(p, time.Minute)
-		}
-		s.require(s.RunUntil(time.Minute, func() bool {
-			return !slices.Contains(replicas, s.GetOwner(0)) && s.getStartedEpoch() == s.GetConfig(0).Epoch
-		}), "a takeover by the majority")
-		s.putAt(s.GetOwner(0), "key", "new")
-		s.requireCode(s.Wait(s.Send(s.owner, s.newGet("key"))), record.CodeUnavailable)
+		s.replaceFalsely(replicas)
+		s.requireOwnerRefusesReads()
 	})
 }
 
@@ -103,5 +99,115 @@ func TestNewControllerDoesNotRepeatDeclarationDelay(t *testing.T) {
 		s.waitUntilDown(controller)
 		s.DeclareDead(victim, FailoverDeadline)
 		s.require(s.RunUntil(2*time.Second, func() bool { return s.checker.isDead(victim) }), "a death within 2 s")
+	})
+}
+
+// listOwnerGroup returns the owner, its first follower and further processes, and then the others.
+func (s *scenario) listOwnerGroup(size int) (group, others []*Process) {
+	others = slices.DeleteFunc(s.listUpProcesses(), func(p *Process) bool { return p == s.owner || p == s.first })
+	return append([]*Process{s.owner, s.first}, others[:size-2]...), others[size-2:]
+}
+
+// replaceFalsely declares group dead, and writes through the next owner.
+func (s *scenario) replaceFalsely(group []*Process) {
+	s.t.Helper()
+	for _, p := range group {
+		s.DeclareDead(p, time.Minute)
+	}
+	s.require(s.RunUntil(time.Minute, func() bool {
+		return !slices.Contains(group, s.GetOwner(0)) && s.getStartedEpoch() == s.GetConfig(0).Epoch
+	}), "a takeover by the other nodes")
+	s.putAt(s.GetOwner(0), "key", "new")
+}
+
+func (s *scenario) cutOffFromBucketAndPeers(group []*Process) {
+	s.injectBucketFault(bucketFault{action: Drop}, group...)
+	s.isolate(group...)
+}
+
+func TestFalselyDeclaredHalfServesNoStaleReadAfterMissingFinalization(t *testing.T) {
+	settings := newQuorumSettings(6)
+	settings.ClusterVersion = clusterversion.V3
+	runScenario(t, settings, func(s *scenario) {
+		group, _ := s.listOwnerGroup(3)
+		s.cutOffFromBucketAndPeers(group)
+		s.replaceFalsely(group)
+		s.requireOwnerRefusesReads()
+	})
+}
+
+func TestFalselyDeclaredMinorityServesNoStaleReadAfterCleanStops(t *testing.T) {
+	runScenario(t, newQuorumSettings(7), func(s *scenario) {
+		group, others := s.listOwnerGroup(3)
+		stopped := slices.DeleteFunc(others, func(p *Process) bool { return p == s.second })[:2]
+		for _, p := range stopped {
+			p.Stop()
+			s.waitUntil("a clean stop", p.IsEnded)
+		}
+		s.RunFor(time.Second)
+		s.cutOffFromBucketAndPeers(group)
+		for _, p := range stopped {
+			p.Node.Restart()
+		}
+		s.replaceFalsely(group)
+		s.requireOwnerRefusesReads()
+	})
+}
+
+func TestFalselyDeclaredMajorityReadsMapFirstAfterPause(t *testing.T) {
+	runScenario(t, newQuorumSettings(5), func(s *scenario) {
+		group, _ := s.listOwnerGroup(3)
+		for _, p := range group {
+			p.Pause()
+		}
+		s.isolate(group...)
+		s.replaceFalsely(group)
+		s.injectBucketFault(bucketFault{action: HoldReply, holdTime: 2 * time.Second}, group...)
+		for _, p := range group {
+			p.Resume()
+		}
+		s.requireOwnerRefusesReads()
+	})
+}
+
+func (s *scenario) requireOwnerRefusesReads() {
+	s.t.Helper()
+	for range 15 {
+		s.requireCode(s.Wait(s.Send(s.owner, s.newGet("key"))), record.CodeUnavailable)
+		s.RunFor(100 * time.Millisecond)
+	}
+}
+
+// readWithHalfOfNodes returns the first failure of a read while the map's GETs slow down to maxDelay.
+func (s *scenario) readWithHalfOfNodes(maxDelay time.Duration) error {
+	group, others := s.listOwnerGroup(2)
+	for _, p := range others {
+		p.Crash()
+	}
+	s.RunFor(FailoverDeadline)
+	s.put("key", "value")
+	delay := time.Second
+	s.matchMapReads(HoldReply, group...).drawHoldTime = func() time.Duration { return delay }
+	for range 400 {
+		if read := s.Wait(s.Send(s.GetOwner(0), s.newGet("key"))); !read.IsOK() {
+			return read.Failure
+		}
+		s.RunFor(100 * time.Millisecond)
+		delay = min(delay+10*time.Millisecond, maxDelay)
+	}
+	return nil
+}
+
+func TestHalfOfNodesServeWithSlowGets(t *testing.T) {
+	runScenario(t, newQuorumSettings(4), func(s *scenario) {
+		err := s.readWithHalfOfNodes(2500 * time.Millisecond)
+		s.require(err == nil, "no failure, but got %v", err)
+	})
+}
+
+func TestHalfOfNodesServeWithGetsBeyondIsolationTimeout(t *testing.T) {
+	runScenario(t, newQuorumSettings(4), func(s *scenario) {
+		err := s.readWithHalfOfNodes(4500 * time.Millisecond)
+		knownbug.ExpectFailure(s.t, "half-down-slow-gets", "may have been declared dead", err)
 	})
 }
