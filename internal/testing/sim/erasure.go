@@ -107,8 +107,11 @@ func (w *workload) findUnerased(deletions []*logEntry, keys []string, lateAt tim
 // isSegmentOfRemovedMember selects the late PUTs of ended processes that an owner which started after their
 // removal from the map cannot list.
 func (w *workload) isSegmentOfRemovedMember(key string) bool {
-	id, _, isSlot := parseSlotKey(key)
-	return isSlot && w.GetMap().FindMember(id) == nil
+	id, _, isLog := parseSlotKey(key)
+	if !isLog {
+		id, _, isLog = logstream.ParseRelocatedLogKey(key)
+	}
+	return isLog && w.GetMap().FindMember(id) == nil
 }
 
 func (w *workload) getMarkers(etag string, data []byte) []int {
