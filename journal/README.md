@@ -56,6 +56,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [corrupt-shard-stops-other-checkpoints](corrupt-shard-stops-other-checkpoints.md)
 - [credentials-file-never-reread](credentials-file-never-reread.md)
 - [cursor-partition-count](cursor-partition-count.md)
+- [damaged-bound-stops-erasures](damaged-bound-stops-erasures.md)
 - [damaged-frame-length-hangs](damaged-frame-length-hangs.md)
 - [damaged-header-hides-lost-segment](damaged-header-hides-lost-segment.md)
 - [damaged-routes-never-heal](damaged-routes-never-heal.md)
@@ -67,6 +68,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [drained-node-returns-to-status](drained-node-returns-to-status.md)
 - [drains-leave-two-replicas](drains-leave-two-replicas.md)
 - [dropped-declaration-ends-node](dropped-declaration-ends-node.md)
+- [dropped-result-marks-shard-silent](dropped-result-marks-shard-silent.md)
 - [duplicate-id-ends-running-node](duplicate-id-ends-running-node.md)
 - [earlier-backup-wins](earlier-backup-wins.md)
 - [empty-delete-reply-counts-as-erased](empty-delete-reply-counts-as-erased.md)
@@ -155,6 +157,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [proxy-refused-write-applies-later](proxy-refused-write-applies-later.md)
 - [proxy-refuses-applied-write](proxy-refuses-applied-write.md)
 - [proxy-rejects-dotted-name](proxy-rejects-dotted-name.md)
+- [queued-heartbeats-set-time-back](queued-heartbeats-set-time-back.md)
 - [read-fails-after-merges](read-fails-after-merges.md)
 - [read-token-reports-failures](read-token-reports-failures.md)
 - [read-waits-behind-equal-reads](read-waits-behind-equal-reads.md)
@@ -171,6 +174,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [restore-resumes-other-backup](restore-resumes-other-backup.md)
 - [restored-copy-skips-changes](restored-copy-skips-changes.md)
 - [restores-reuse-revisions](restores-reuse-revisions.md)
+- [resumed-import-keeps-deleted-account](resumed-import-keeps-deleted-account.md)
 - [resumed-import-skips-account](resumed-import-skips-account.md)
 - [resumed-node-rejects-new-id](resumed-node-rejects-new-id.md)
 - [revoked-token-open-http-requests](revoked-token-open-http-requests.md)
@@ -204,6 +208,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [slow-upload-blocks-writes](slow-upload-blocks-writes.md)
 - [small-node-failover-in-flood](small-node-failover-in-flood.md)
 - [snapshot-resume-fails](snapshot-resume-fails.md)
+- [social-deletion-breaks-timelines](social-deletion-breaks-timelines.md)
 - [social-long-follower](social-long-follower.md)
 - [sparse-readyz-false-503](sparse-readyz-false-503.md)
 - [stale-owner-says-caught-up](stale-owner-says-caught-up.md)
@@ -219,6 +224,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [trim-stops-at-lost-segment](trim-stops-at-lost-segment.md)
 - [truncated-frames-block-gateway](truncated-frames-block-gateway.md)
 - [ts-aborted-rollback-cause](ts-aborted-rollback-cause.md)
+- [ts-checksum-exceeds-frame](ts-checksum-exceeds-frame.md)
 - [ts-export-aliased-cursor](ts-export-aliased-cursor.md)
 - [ts-false-cursor-expired](ts-false-cursor-expired.md)
 - [ts-follow-outage](ts-follow-outage.md)
@@ -232,8 +238,10 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [unfinalized-copy-skips-changes](unfinalized-copy-skips-changes.md)
 - [unreachable-new-nodes-evict-cluster](unreachable-new-nodes-evict-cluster.md)
 - [verify-misses-objects](verify-misses-objects.md)
+- [verify-repeats-retained-segment](verify-repeats-retained-segment.md)
 - [waiting-body-gets-400](waiting-body-gets-400.md)
 - [witness-clean-stop-drops-write](witness-clean-stop-drops-write.md)
 - [write-burst-stops-flushes](write-burst-stops-flushes.md)
 - [wrong-advertise](wrong-advertise.md)
+- [yielding-stalls-consumers](yielding-stalls-consumers.md)
 - [young-cursor-expires](young-cursor-expires.md)

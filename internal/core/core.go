@@ -326,7 +326,9 @@ func (c *Core) tick() {
 	c.engine.IsTimeUnconfirmed = !c.peers.HasConfirmedTime()
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
 	c.stream.Tick()
-	c.history.Tick()
+	if c.peers.HasConfirmedTime() {
+		c.history.Tick()
+	}
 	c.controller.Tick()
 	c.updateOperatorRequests()
 	c.maybePollMap()

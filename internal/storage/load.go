@@ -18,6 +18,8 @@ import (
 type loadState struct {
 	// isNeeded stays true until the first load succeeds.
 	isNeeded, isRunning bool
+	// hasConsumer says that a page of changes has had to wait.
+	hasConsumer bool
 	// hasFailed says that the last load must be repeated at retryAt.
 	hasFailed bool
 	retryAt   time.Duration
@@ -73,7 +75,7 @@ func (s *Shard) maybeCheckManifest(now time.Duration) {
 // journal/saturated-failovers.md.
 func (s *Shard) canDeferLoad() bool {
 	e, maxCount := s.engine, maxInspectionCount
-	if e.warming.isYielding {
+	if e.warming.isYielding && !s.loads.hasConsumer {
 		maxCount = 1
 	}
 	return s.loads.isNeeded && !s.checkpoints.isScheduled && e.manifestLoadCount >= maxCount &&

@@ -45,7 +45,9 @@ func (s *Shard) ReadPast(query *record.Query, caller reads.Caller, done func(pag
 
 // ReadChanges returns the next page of writes. See changelog.Shard.
 func (s *Shard) ReadChanges(query changelog.Query) (changelog.Page, *record.Error) {
-	return s.changelog.ReadChanges(query)
+	page, failure := s.changelog.ReadChanges(query)
+	s.loads.hasConsumer = s.loads.hasConsumer || page.IsLoading
+	return page, failure
 }
 
 // ReadHistoryStart calls done later with HistoryRange.CompleteAfterUs.

@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
 )
 
 func TestSaturatedNodeFillsSlowlyButCompletely(t *testing.T) {
@@ -96,5 +97,29 @@ func TestReplicaLoadsNoManifestBeforeFirstCheckpoint(t *testing.T) {
 	}
 	if warmShard(engine, f.checkpoints[len(f.checkpoints)-1].Position) {
 		t.Error("the shard is warm, although it has a checkpoint whose manifest is not loaded")
+	}
+}
+
+func TestYieldingNodeLoadsManifestsForConsumers(t *testing.T) {
+	const shardCount = 100
+	durations := map[bool]time.Duration{}
+	for _, isYielding := range []bool{false, true} {
+		f := newFixture(t, 1, storage.Config{})
+		engine := f.startNode().engine
+		engine.ThrottleFill(true, true)
+		engine.YieldToFailover(isYielding)
+		initialCount, base := f.bucket.getCount, record.Checkpoint{Position: record.Position{Epoch: 1, Index: 9}}
+		for id := range record.ShardID(shardCount) {
+			shard := engine.Open(shardCount+id, 2, base, func(record.Checkpoint) {})
+			query := changelog.Query{AfterIndex: 1, MaxCount: 1, MaxBytes: 1, Demand: new(changelog.Demand)}
+			if page, failure := shard.ReadChanges(query); !page.IsLoading {
+				t.Fatalf("got %+v and the failure %v, expected a page that is loading", page, failure)
+			}
+		}
+		f.waitUntil("all manifests are loaded", func() bool { return f.bucket.getCount-initialCount >= shardCount })
+		durations[isYielding] = f.now
+	}
+	if durations[true] > 2*durations[false] {
+		t.Errorf("a yielding node took %v, expected about %v", durations[true], durations[false])
 	}
 }

@@ -86,8 +86,8 @@ func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
 	t.hasChanged = t.hasChanged || message.isBucketStalled != link.remote.isBucketStalled
 	link.remote = message
 	link.recordHeartbeat(&message, t.executor.Now())
-	// A heartbeat that has waited in a queue would make the peer's clock look slow.
-	if t.executor.Now()-link.echoedAt <= slowRoundTrip {
+	// A heartbeat that has waited in a queue, or for this process's pause, would make the peer's clock look slow.
+	if t.executor.Now()-max(message.echo, link.connectedAt) <= slowRoundTrip {
 		link.clockOffsetMs, link.hasClock = message.clockMs-t.executor.Now().Milliseconds(), true
 	}
 	if message.isWatching {

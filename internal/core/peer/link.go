@@ -24,6 +24,7 @@ type Link struct {
 	isRefused     bool
 	isSuspected   bool
 	isLate        bool
+	connectedAt   time.Duration
 	lastHeardAt   time.Duration
 	lastWatchedAt time.Duration
 	nextDialAt    time.Duration

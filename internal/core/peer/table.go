@@ -157,7 +157,7 @@ func (t *Table) TakeChange() bool {
 func (t *Table) HandleConnected(peer clustermap.Incarnation, sender wire.Sender) *Link {
 	link := t.Get(peer)
 	link.sender, link.isRefused, link.dialDelay, link.remote = sender, false, 0, heartbeat{}
-	link.lastHeardAt, link.lastWatchedAt = t.executor.Now(), t.executor.Now()
+	link.connectedAt, link.lastHeardAt, link.lastWatchedAt = t.executor.Now(), t.executor.Now(), t.executor.Now()
 	link.echoedAt, link.hasClock, t.hasChanged = t.executor.Now(), false, true
 	t.updateSuspicion(link)
 	t.resendMaps(link, link.maps.confirmedVersion)

@@ -279,3 +279,34 @@ func TestSlowLinkIsListedAtEveryInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestHeartbeatsThatWaitedForOwnPauseLeaveClockAlone(t *testing.T) {
+	f := newFixture(t)
+	f.advance(heartbeatInterval)
+	sentAt := f.executor.Time
+	message := heartbeat{mapVersion: 1, clockMs: sentAt.Milliseconds(), sentAt: sentAt, echo: sentAt}
+	f.receive(f.link, message)
+	other := f.table.HandleConnected(testPeer+1, &f.sender)
+	f.receive(other, message)
+
+	f.executor.Time += 3 * time.Second
+	f.table.Tick()
+	f.receive(f.link, message)
+	f.receive(other, message)
+	if actual, expected := f.table.GetClusterTimeMs(), f.executor.Time.Milliseconds(); actual != expected {
+		t.Errorf("the cluster time is %d ms, expected %d", actual, expected)
+	}
+}
+
+func TestBucketTimeDecidesBetweenTwoClocks(t *testing.T) {
+	const bucketTimeMs, errorMs = 1e9, 30_000
+	for _, clocksMs := range [][2]int64{{0, -errorMs}, {-errorMs, 0}, {0, errorMs}, {errorMs, 0}} {
+		f := newFixture(t)
+		f.table.config.GetWallTimeMs = func() int64 { return bucketTimeMs + clocksMs[0] }
+		f.table.config.GetBucketTimeMs = func() int64 { return bucketTimeMs }
+		f.receive(f.link, heartbeat{mapVersion: 1, clockMs: bucketTimeMs + clocksMs[1]})
+		if actual := f.table.GetClusterTimeMs(); actual != bucketTimeMs {
+			t.Errorf("clock errors %v: the cluster time is %d, expected the bucket's", clocksMs, actual)
+		}
+	}
+}

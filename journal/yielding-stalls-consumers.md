@@ -1,0 +1,11 @@
+# A node that yielded to failovers stalled consumers
+
+Case `yielding-stalls-consumers`, found by an independent model tester of the [mitigation for saturated failovers](saturated-rolling-kills.md), which caused it.
+
+**Symptom.** While saturated nodes failed 8 s apart, a consumer took over a minute for 4,000 writes of moved shards, against 5 s before.
+
+**Cause.** Such a node loads one manifest at a time, unless a read waits. A page of changes did not count as one.
+
+**Fix.** A shard that a consumer waits for is loaded at the usual pace.
+
+**Test.** `TestYieldingNodeLoadsManifestsForConsumers`.
