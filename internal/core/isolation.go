@@ -58,7 +58,8 @@ func (c *Core) tickIsolation() {
 	i.lastTick = now
 	at := max(i.confirmedAt.monotonic, c.peers.FindRelayedConfirmation(i.resumedAt))
 	// A majority that was paused may have been declared dead together, so it first tries the bucket.
-	if now.getElapsed(i.confirmedAt) < isolationTimeout || i.failedReadAt.getElapsed(i.confirmedAt) >= isolationTimeout {
+	if now.getElapsed(i.confirmedAt) < isolationTimeout ||
+		i.failedReadAt.getElapsed(i.confirmedAt) >= isolationTimeout {
 		at = max(at, c.peers.FindMajorityConfirmation(c.self, i.resumedAt))
 	}
 	c.recordMapConfirmation(now.subtract(now.monotonic - at))
