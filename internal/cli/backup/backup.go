@@ -243,10 +243,18 @@ func (r *backupRun) copyShards(ctx context.Context, current *clustermap.Map) err
 	for failedPassCount := 0; failedPassCount < maxFailedPassCount; {
 		doneCount := r.DoneShardCount.Load()
 		r.damage = map[record.ShardID]error{}
+		answers, err := readAnswers(ctx, r.source, current)
+		if err != nil {
+			return fmt.Errorf("read the source's stored answers: %w", err)
+		}
+		// If a recovery has used and deleted an answer meanwhile, only a later map names the stream with its entries.
+		if current, err = r.reloadMap(ctx, current); err != nil {
+			return err
+		}
 		groups := r.groupPendingShards(current)
 		if err := r.runtime.RunParallel(ctx, len(groups),
 			parallelGroupCount, func(ctx context.Context, index int) error {
-				return r.copyGroup(ctx, current, groups[index])
+				return r.copyGroup(ctx, current, answers, groups[index])
 			}); err != nil {
 			return err
 		}
@@ -292,13 +300,15 @@ func (r *backupRun) groupPendingShards(current *clustermap.Map) [][]record.Shard
 	return slices.Collect(maps.Values(groups))
 }
 
-func (r *backupRun) copyGroup(ctx context.Context, current *clustermap.Map, shards []record.ShardID) error {
-	logs, err := readLogs(ctx, r.source, current, shards)
+func (r *backupRun) copyGroup(
+	ctx context.Context, current *clustermap.Map, answers *sourceAnswers, shards []record.ShardID,
+) error {
+	logs, err := readLogs(ctx, r.source, current, answers, shards)
 	if errors.Is(err, errLogsTooLarge) {
-		if err := r.copyGroup(ctx, current, shards[:len(shards)/2]); err != nil {
+		if err := r.copyGroup(ctx, current, answers, shards[:len(shards)/2]); err != nil {
 			return err
 		}
-		return r.copyGroup(ctx, current, shards[len(shards)/2:])
+		return r.copyGroup(ctx, current, answers, shards[len(shards)/2:])
 	}
 	if err != nil {
 		return fmt.Errorf("read the source's log streams: %w", err)

@@ -1,9 +1,9 @@
 // Package backup copies a cluster's bucket while the cluster runs, and makes new clusters from such a copy.
 //
 // A backup is not a cluster: it has no map, so no node can start on it and reuse revisions. Each shard
-// is copied by itself, as its manifest, its tables and the flushed log after them. All objects but the
-// catalog are immutable unless damaged, and a key determines the content, which makes a copy
-// incremental and resumable. Nothing is ever written to a source.
+// is copied by itself, as its manifest, its tables and the log after them, from the streams and stored
+// answers that a recovery would read. All objects but the catalog are immutable unless damaged, and a key
+// determines the content, which makes a copy incremental and resumable. Nothing is ever written to a source.
 //
 // # Formats
 //
@@ -14,7 +14,8 @@
 //     varint, shard u32, the start of the last generation that copied it i64.
 //   - backup-copy: the same, for when that is damaged.
 //   - shards/SHARD/snapshots/RUN: QBSH. Payload: the manifest bytes, list<previous position, end
-//     position, deletes an account bool> of the log after its checkpoint.
+//     position, deletes an account bool> of the log after its checkpoint, and only if true,
+//     may lack acknowledged writes bool.
 //   - shards/SHARD/log/PREVIOUS-END: QBLG. Payload: cluster ID bytes, shard u32, fragment.
 //   - shards/SHARD/tables/EPOCH-NUMBER: the cluster's table, under the same key.
 //   - shards/SHARD/inventory/RUN: only earlier releases write and read it. A run deletes it.

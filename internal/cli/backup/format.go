@@ -183,6 +183,8 @@ type snapshot struct {
 	manifest *manifest.Manifest
 	// log is contiguous. It begins at or before the manifest's checkpoint, and each range ends after it.
 	log []logRange
+	// mayLackWrites says that acknowledged writes after the end may be lost, which the source had yet to report.
+	mayLackWrites bool
 }
 
 // logRange names an object with the entries after previous, through end.
@@ -260,6 +262,10 @@ func (s *snapshot) encode() []byte {
 		data = codec.AppendBool(record.AppendPosition(record.AppendPosition(data, stored.previous), stored.end),
 			stored.hasDeletion)
 	}
+	if s.mayLackWrites {
+		// Otherwise it is omitted, so that earlier releases can read the snapshot.
+		data = codec.AppendBool(data, true)
+	}
 	return snapshotFormat.End(data, 0)
 }
 
@@ -277,6 +283,7 @@ func decodeSnapshot(d *codec.Decoder, clusterID string, shard record.ShardID) *s
 		}
 		s.log = append(s.log, stored)
 	}
+	s.mayLackWrites = d.Len() > 0 && d.ReadBool()
 	return s
 }
 

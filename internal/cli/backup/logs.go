@@ -27,7 +27,7 @@ const (
 
 var errLogsTooLarge = errors.New("the logs of the group of shards exceed the memory limit")
 
-// flushedLog is what the source's streams hold of one shard.
+// flushedLog is what the source's streams and stored answers hold of one shard.
 type flushedLog struct {
 	integrity.Constraint
 	// durableEpoch is that of a map from before the streams were read.
@@ -35,15 +35,20 @@ type flushedLog struct {
 	// losses has the shard's loss reports that are not acknowledged.
 	losses    []clustermap.LossReport
 	fragments []record.Fragment
+	// optionalEnds end the witness fragments whose predecessors may be only in the memory of followers.
+	optionalEnds []record.Position
+	cleanStreams []clustermap.Incarnation
+	// mayLackWrites says that a recovery without the processes that are down or dead would report a loss.
+	mayLackWrites bool
 	// hiddenEnd names an object whose loss hides where the log ends, and damage any other segment that is lost.
 	hiddenEnd error
 	damage    *record.Error
 }
 
-// readLogs reads the streams of all replicas that current keeps for shards, and seals none. Together
-// with a manifest that is read later, they hold every entry that was flushed before current was read.
+// readLogs reads the streams that a recovery of shards could use, and seals none. Together with answers and a
+// manifest that is read later, they hold every entry that was stored before answers and then current were read.
 func readLogs(
-	ctx context.Context, client bucket.Client, current *clustermap.Map, shards []record.ShardID,
+	ctx context.Context, client bucket.Client, current *clustermap.Map, answers *sourceAnswers, shards []record.ShardID,
 ) ([]flushedLog, error) {
 	var heldBytes atomic.Int64
 	admit := func(_ record.ShardID, sizeBytes int64) bool {
@@ -67,16 +72,24 @@ func readLogs(
 				streamShards[replica] = append(streamShards[replica], id)
 			}
 		}
+		for process, stored := range answers.byShard[id] {
+			// A witness that was also a learner has flushed a log.
+			if !stored.End.IsZero() {
+				streamShards[process] = append(streamShards[process], id)
+			}
+		}
 	}
 	delete(streamShards, 0)
 	var mutex sync.Mutex
 	streams, window := slices.Collect(maps.Keys(streamShards)), &logstream.Window{LimitBytes: streamWindowBytes}
-	return logs, client.Runtime.RunParallel(ctx, len(streams),
+	err := client.Runtime.RunParallel(ctx, len(streams),
 		parallelShardCount, func(ctx context.Context, index int) error {
 			request := &logstream.Request{
 				Shards: slices.Compact(streamShards[streams[index]]), Admit: admit, Window: window,
 			}
-			contents, err := logstream.Stream{Client: client, ID: streams[index]}.Read(ctx, request)
+			stream := logstream.Stream{Client: client, ID: streams[index]}
+			stream.HasFlushed = current.HasFlushed(stream.ID)
+			contents, err := stream.Read(ctx, request)
 			if !admit(0, 0) {
 				return errLogsTooLarge
 			}
@@ -88,6 +101,9 @@ func readLogs(
 			for _, shard := range request.Shards {
 				log := &logs[slices.Index(shards, shard)]
 				log.addStream(&contents, err)
+				if contents.IsClean {
+					log.cleanStreams = append(log.cleanStreams, stream.ID)
+				}
 				if contents.AbsentBoundKey != "" {
 					// If the stream's first flush follows this read, the next pass finds it.
 					log.AbsentBounds.AddStream(&current.Shards[shard], streams[index], contents.AbsentBoundKey)
@@ -95,32 +111,58 @@ func readLogs(
 			}
 			return nil
 		})
+	for index := range logs {
+		logs[index].addAnswers(current, answers)
+	}
+	return logs, err
 }
 
 func (l *flushedLog) addStream(contents *logstream.Contents, err error) {
 	l.Floor, l.hiddenEnd = l.Floor.Merge(contents.GetFloor(l.Shard)), cmp.Or(l.hiddenEnd, err)
 	if log := contents.Logs[l.Shard]; log != nil {
-		l.fragments, l.LogEnd, l.damage = append(l.fragments, log.Fragments...),
-			record.MaxPosition(l.LogEnd, log.End), cmp.Or(l.damage, log.Damage)
+		l.fragments, l.damage = append(l.fragments, log.Fragments...), cmp.Or(l.damage, log.Damage)
+		l.raiseEnd(log.End, log.Durable)
 	}
+}
+
+func (l *flushedLog) raiseEnd(positions ...record.Position) {
+	for _, position := range positions {
+		l.LogEnd = record.MaxPosition(l.LogEnd, position)
+	}
+}
+
+// assembleChain returns the chain that ends at end, as far back toward checkpoint as the fragments reach.
+func (l *flushedLog) assembleChain(checkpoint, end record.Position) *shardlog.Chain {
+	chain := shardlog.NewChain(end)
+	for chain.Missing().Index > checkpoint.Index && chain.MaybePrependAny(l.fragments) {
+	}
+	return &chain
 }
 
 // assembleTail returns the log after checkpoint, by the rule of a recovery: the chain that ends at the
 // highest position, and never a lower one.
 func (l *flushedLog) assembleTail(checkpoint record.Position) (record.Fragment, error) {
-	chain := shardlog.NewChain(record.MaxPosition(l.LogEnd, checkpoint))
-	for chain.Missing().Index > checkpoint.Index && chain.MaybePrependAny(l.fragments) {
-	}
+	chain := l.assembleChain(checkpoint, record.MaxPosition(l.LogEnd, checkpoint))
 	tail, isLinked := cutFragment(chain.GetFragment(), checkpoint)
 	if !isLinked {
 		return tail, cmp.Or(l.damage, record.Errorf(record.CodeDataCorrupt,
 			"no log stream links revision %v to the checkpoint at revision %v", chain.Missing(), checkpoint))
 	}
+	for _, end := range l.optionalEnds {
+		if end.IsAfter(tail.End()) {
+			if longer, isLinked := cutFragment(l.assembleChain(checkpoint, end).GetFragment(), checkpoint); isLinked {
+				tail = longer
+			}
+		}
+	}
 	// The first epoch is durable without an entry.
-	if l.hiddenEnd == nil && max(tail.End().Epoch, 1) < l.durableEpoch {
+	if max(tail.End().Epoch, 1) < l.durableEpoch {
+		cause := "so objects under " + logstream.KeyPrefix + " are missing"
+		if l.hiddenEnd != nil {
+			cause = "and the rest may depend on " + record.ConvertError(l.hiddenEnd).Message
+		}
 		return tail, record.Errorf(record.CodeDataCorrupt,
-			"the log ends at revision %v, but epoch %d was flushed, so objects under %s are missing",
-			tail.End(), l.durableEpoch, logstream.KeyPrefix)
+			"the log ends at revision %v, but epoch %d was flushed, %s", tail.End(), l.durableEpoch, cause)
 	}
 	return tail, l.hiddenEnd
 }

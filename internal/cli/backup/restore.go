@@ -35,6 +35,8 @@ type restoreRun struct {
 type restoredShard struct {
 	checkpointEpoch record.Epoch
 	log             []logRange
+	// lossAfter, unless nil, is the last position before a possible loss.
+	lossAfter *record.Position
 	// garbage has the tables that only the restore of another generation needed.
 	garbage []string
 }
@@ -189,6 +191,9 @@ func (r *restoreRun) restoreShard(ctx context.Context, shard record.ShardID, s *
 	r.shards[shard] = restoredShard{checkpointEpoch: max(s.manifest.Checkpoint.Position.Epoch, 1), log: s.log}
 	if hasLongLog(s) {
 		r.shards[shard] = restoredShard{checkpointEpoch: s.getEnd().Epoch}
+	}
+	if s.mayLackWrites {
+		r.shards[shard].lossAfter = new(s.getEnd())
 	}
 	if (r.isTakeover || hasLongLog(s)) && s.manifest.Sequence == 0 {
 		// In a takeover, an empty manifest replaces that of the other restore, or fails its late PUT.
@@ -386,6 +391,11 @@ func (r *restoreRun) buildMap(epoch record.Epoch, now time.Time) *clustermap.Map
 			{Epoch: shard.checkpointEpoch, Replicas: replicas, IsActive: true},
 			{Epoch: epoch, Replicas: replicas, IsActive: true},
 		}}
+		if shard.lossAfter != nil {
+			m.LossReports = append(m.LossReports, clustermap.LossReport{
+				Shard: record.ShardID(index), Epoch: epoch, LastPosition: *shard.lossAfter, TimeMs: now.UnixMilli(),
+			})
+		}
 	}
 	return m
 }

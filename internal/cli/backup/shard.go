@@ -131,7 +131,7 @@ func (c *shardCopy) checkReused(ctx context.Context, s *snapshot) error {
 // canReusePrevious reports whether the previous snapshot is intact and has the content of m and its log
 // through end. Checkpoints and merges alone change no content, but an erasure must reach the backup.
 func (c *shardCopy) canReusePrevious(m *manifest.Manifest, end record.Position) bool {
-	return c.previous != nil && c.previous.getEnd() == end &&
+	return c.previous != nil && c.previous.getEnd() == end && c.previous.mayLackWrites == c.log.mayLackWrites &&
 		(c.previous.manifest.ErasedIndex == m.ErasedIndex || !c.previous.hasDeletedData()) &&
 		!slices.ContainsFunc(c.previous.listKeys(), func(key string) bool { return !c.intact.has(key) })
 }
@@ -150,7 +150,7 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 			m.History.StartTimeUs = time.Now().UnixMicro()
 		}
 		m.ClusterID = c.catalog.clusterID
-		next := &snapshot{manifest: m}
+		next := &snapshot{manifest: m, mayLackWrites: c.log.mayLackWrites}
 		if slices.Contains(next.listKeys(), missingKey) {
 			return nil, record.NewCorruptionError(missingKey, bucket.ErrNotFound)
 		}

@@ -61,7 +61,7 @@ func TestAccountsInLogProveShardCount(t *testing.T) {
 			}
 		}
 		copied := loseCatalog(t, memstore.New())
-		s := snapshot{&manifest.Manifest{ClusterID: "a"}, []logRange{describeFragment(fragment)}}
+		s := snapshot{manifest: &manifest.Manifest{ClusterID: "a"}, log: []logRange{describeFragment(fragment)}}
 		replaceObject(t, copied, s.log[0].getKey(0), encodeLog("a", 0, fragment))
 		replaceObject(t, copied, getSnapshotKey(0, 1), s.encode())
 		_, result, err := restoreRebuilt(t, copied)
