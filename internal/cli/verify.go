@@ -171,6 +171,7 @@ func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integr
 	if err != nil {
 		return nil, err
 	}
+	c.checkRestoredStream(current.Map)
 	for index, shard := range current.Shards {
 		known := integrity.Constraint{
 			Shard: record.ShardID(index), Epoch: shard.LastActive().Epoch,
@@ -194,6 +195,17 @@ func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integr
 		}
 	}
 	return constraints, nil
+}
+
+// checkRestoredStream requires the stream that a restore wrote before m. A damaged one has a problem already.
+func (c *bucketCheck) checkRestoredStream(m *clustermap.Map) {
+	founder := m.FindRestoreFounder()
+	isFounder := func(stream logstream.Summary) bool { return stream.ID == founder.Incarnation }
+	if founder != nil && !founder.IsCollected && len(c.streams.Problems) == 0 &&
+		!slices.ContainsFunc(c.streams.Streams, isFounder) {
+		c.streams.Problems = append(c.streams.Problems,
+			record.NewCorruptionError(logstream.KeyPrefix+founder.Incarnation.String()+"/", bucket.ErrNotFound))
+	}
 }
 
 func printVerifyReport(output io.Writer, report *verifyReport) {

@@ -12,9 +12,23 @@ func (m *Map) IsReferenced(member Incarnation) bool {
 	return slices.ContainsFunc(m.Shards, func(shard Shard) bool { return hasParticipant(shard.Configs, member) })
 }
 
+// FindRestoreFounder returns the member whose stream a restore has written, or nil.
+func (m *Map) FindRestoreFounder() *Member {
+	for index := range m.Members {
+		member := &m.Members[index]
+		if member.ID == "restore-"+m.ClusterID && member.Incarnation.String() == m.ClusterID {
+			return member
+		}
+	}
+	return nil
+}
+
 // HasFlushed reports whether m proves that member has stored a segment: only the owner's own stream makes an epoch
 // durable. The first epoch proves nothing, because it is durable without an entry.
 func (m *Map) HasFlushed(member Incarnation) bool {
+	if founder := m.FindRestoreFounder(); founder != nil && founder.Incarnation == member {
+		return true
+	}
 	return slices.ContainsFunc(m.Shards, func(shard Shard) bool {
 		return shard.DurableEpoch > 1 && slices.ContainsFunc(shard.Configs, func(config Config) bool {
 			return config.Epoch == shard.DurableEpoch && config.Owner() == member

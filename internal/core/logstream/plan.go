@@ -38,6 +38,14 @@ func (p *Plan) EncodeFragment(index int, fragment record.Fragment) []byte {
 	})
 }
 
+// isPlannedFragment reports whether the header s is from EncodeFragment, and so cannot be the last of its stream.
+// A Writer gives each fragment an extent.
+func (s *Segment) isPlannedFragment() bool {
+	hasFragments := len(s.Fragments) > 0 ||
+		len(s.directories) > 0 && len(s.directories[len(s.directories)-1].fragments) > 0
+	return hasFragments && len(s.Extents) == 0
+}
+
 // Finish follows the planned segments with one that has the extents, and with a clean seal.
 func (p *Plan) Finish(ctx context.Context, client bucket.Client) error {
 	last := Sequence(len(p.shards))

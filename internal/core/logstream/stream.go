@@ -298,6 +298,10 @@ func (s Stream) readEnd(ctx context.Context, found *layout, shouldSeal bool) err
 	if err := cmp.Or(err, sealErr, headerErr); err != nil {
 		return err
 	}
+	if last.isPlannedFragment() {
+		return record.NewCorruptionError(getSlotKey(s.ID, found.end),
+			errors.New("it is missing from the stream that a restore wrote; restore the backup again"))
+	}
 	found.bound.merge(lowerBound{floors: last.Floors})
 	found.extents, found.directories = last.Extents, last.directories
 	// A shard that has only relocated logs gets an extent without segments, from the one with the highest end.
