@@ -138,3 +138,32 @@ func TestFewHistoriesAreMergedAtOnce(t *testing.T) {
 		t.Errorf("%d GETs began in one millisecond, expected at most %d", maxCount, expected)
 	}
 }
+
+func TestUrgentCheckpointsDoNotOutrunMerges(t *testing.T) {
+	const shardCount = 256
+	for _, test := range []struct {
+		retention     time.Duration
+		maxTableCount int64
+	}{{0, 5}, {1000 * time.Hour, 16}} {
+		// MaxLogBytes makes every checkpoint urgent.
+		f := newFixture(t, 1, storage.Config{
+			MemtableLimitBytes: 4 << 20, MaxLogBytes: 1, HistoryRetention: test.retention,
+		})
+		f.bucket.maxLatency = 250 * time.Millisecond
+		var shards []*storage.Shard
+		for id := range record.ShardID(shardCount) {
+			shards = append(shards, f.owner.engine.Open(id+1, 1, record.Checkpoint{}, func(record.Checkpoint) {}))
+		}
+		for index := range uint64(60) {
+			for _, shard := range shards {
+				position := record.Position{Epoch: 1, Index: index + 1}
+				shard.SetDurable(shard.AppendWrite(position, f.newWrite("alice", newPut("1", nil))).Position())
+			}
+			f.advance(time.Second)
+		}
+		if count := f.owner.engine.GetStats().TableCount / shardCount; count > test.maxTableCount {
+			t.Errorf("with retention %v, a shard has %d tables, expected at most %d",
+				test.retention, count, test.maxTableCount)
+		}
+	}
+}
