@@ -25,6 +25,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [audit-test-cuts-power-early](audit-test-cuts-power-early.md)
 - [backup-forgets-after-loss-report](backup-forgets-after-loss-report.md)
 - [backup-goes-backward](backup-goes-backward.md)
+- [backup-omits-witness-write](backup-omits-witness-write.md)
 - [backup-reused-keys](backup-reused-keys.md)
 - [backup-reuses-damaged-object](backup-reuses-damaged-object.md)
 - [backup-trusts-old-map](backup-trusts-old-map.md)
@@ -40,6 +41,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [catch-up-after-loss](catch-up-after-loss.md)
 - [change-consumer-slow-link](change-consumer-slow-link.md)
 - [change-polls-exceed-memory](change-polls-exceed-memory.md)
+- [checkpoints-starve-merges](checkpoints-starve-merges.md)
 - [clean-stop-cuts-requests](clean-stop-cuts-requests.md)
 - [client-frames-lack-checksum](client-frames-lack-checksum.md)
 - [client-keeps-old-routes](client-keeps-old-routes.md)
@@ -50,6 +52,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [cold-start-refuses-reads](cold-start-refuses-reads.md)
 - [commands-ignore-signals](commands-ignore-signals.md)
 - [commit-time-before-request](commit-time-before-request.md)
+- [concurrent-erasure-queries-say-false](concurrent-erasure-queries-say-false.md)
 - [conditional-batch-refused-forever](conditional-batch-refused-forever.md)
 - [continual-erasures-starve-merges](continual-erasures-starve-merges.md)
 - [copy-nodes-keep-running](copy-nodes-keep-running.md)
@@ -163,6 +166,8 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [read-waits-behind-equal-reads](read-waits-behind-equal-reads.md)
 - [reads-after-refusal](reads-after-refusal.md)
 - [ready-while-node-lacks-bucket](ready-while-node-lacks-bucket.md)
+- [rebuild-drops-intact-accounts](rebuild-drops-intact-accounts.md)
+- [rebuild-reuses-revisions](rebuild-reuses-revisions.md)
 - [refusal-trusts-damaged-call-id](refusal-trusts-damaged-call-id.md)
 - [rejected-write-returns-after-loss](rejected-write-returns-after-loss.md)
 - [rejection-blocks-shard](rejection-blocks-shard.md)
@@ -173,6 +178,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [restore-exceeds-small-nodes](restore-exceeds-small-nodes.md)
 - [restore-resumes-other-backup](restore-resumes-other-backup.md)
 - [restored-copy-skips-changes](restored-copy-skips-changes.md)
+- [restored-stream-loss-passes-verify](restored-stream-loss-passes-verify.md)
 - [restores-reuse-revisions](restores-reuse-revisions.md)
 - [resumed-import-keeps-deleted-account](resumed-import-keeps-deleted-account.md)
 - [resumed-import-skips-account](resumed-import-skips-account.md)

@@ -1,6 +1,6 @@
 # A resumed backfill silently kept deleted accounts
 
-Case `resumed-import-keeps-deleted-account`, found by an independent model tester of the clients.
+Case `resumed-import-keeps-deleted-account`, found by an independent model tester of the clients. **It is no longer silent, but the lines are still skipped.**
 
 **Symptom.** `import --keep-changes-since --state-file` got SIGKILL among puts, and later lines deleted all 500 accounts. The second run
 exited with 0, and 41 to 101 accounts remained.

@@ -59,6 +59,11 @@ func TestResumedImportReportsLinesBehindItsUnansweredPut(t *testing.T) {
 		f.runCommand(unanswered+line, arguments...).expectFailure(`accounts ["alice"] were skipped`)
 	}
 	f.expectValues("alice", map[string]string{"k": "1", "edited": "live"})
+
+	if _, err = f.client.Get(clustertest.NewContext(t), "alice", "c", "k"); err == nil {
+		err = errors.New("the record of the deleted account remains")
+	}
+	knownbug.ExpectFailure(t, "resumed-import-keeps-deleted-account", "remains", err)
 }
 
 func TestImportFailsAfterALossReport(t *testing.T) {
