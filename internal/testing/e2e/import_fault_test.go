@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestResumedImportReportsLinesBehindItsUnansweredAccountDeletion(t *testing.T) {
