@@ -151,9 +151,10 @@ func (r *Recovery) isLost(source *peer.Link) bool {
 }
 
 // hasLostSource reports whether a process that may hold the missing entry has failed since its answer.
-// The entry may be uncommitted and exist nowhere else, which only new answers can show.
+// Unless it is durable, the entry may be uncommitted and exist nowhere else, which only new answers can show.
 func (r *Recovery) hasLostSource() bool {
-	return slices.ContainsFunc(r.answers, func(source answer) bool {
+	isDurable := r.assembly.chain.Missing().Index <= r.durable.Index
+	return !isDurable && slices.ContainsFunc(r.answers, func(source answer) bool {
 		return r.assembly.mayHold(source) && r.isLost(source.link)
 	})
 }
@@ -171,8 +172,7 @@ func (r *Recovery) maybeReadStreamsEarly() bool {
 	if r.durable.Index <= baseIndex || slices.ContainsFunc(r.answers, holdsStart) || r.lacksReplicaAnswer() {
 		return false
 	}
-	configs := r.getShard().Configs
-	for _, config := range configs[:len(configs)-1] {
+	for _, config := range r.trimUnstarted(r.getShard().Configs) {
 		r.requestEntries(config.Owner())
 	}
 	return r.assembly.pendingStreamCount > 0 && r.assembly.chain.Missing().Index <= r.durable.Index
@@ -239,7 +239,7 @@ func (r *Recovery) expectsAnswer() bool {
 
 func (r *Recovery) lacksReplicaAnswer() bool {
 	m := r.manager
-	return slices.ContainsFunc(listEarlierConfigs(r.getShard()), func(config clustermap.Config) bool {
+	return slices.ContainsFunc(r.listQueriedConfigs(), func(config clustermap.Config) bool {
 		return slices.ContainsFunc(config.Replicas[:], func(process clustermap.Incarnation) bool {
 			return m.current.GetState(process) == clustermap.Up &&
 				r.findAnswer(process) == nil && !m.config.Peers.Get(process).IsSuspected()
@@ -250,13 +250,12 @@ func (r *Recovery) lacksReplicaAnswer() bool {
 // areStreamsRead reports whether all streams that may hold entries have been read, and requests
 // those that have not.
 func (r *Recovery) areStreamsRead() bool {
-	shard := r.getShard()
-	earlier := shard.Configs[:len(shard.Configs)-1]
+	earlier := r.trimUnstarted(r.getShard().Configs)
 	for _, config := range earlier {
 		r.requestEntries(config.Owner())
 	}
 	if !slices.ContainsFunc(earlier, r.hasOwnerFlushed) {
-		for _, config := range listEarlierConfigs(shard) {
+		for _, config := range r.listQueriedConfigs() {
 			r.requestFollowerEntries(&config)
 		}
 	}

@@ -96,7 +96,8 @@ func (m *Manager) Begin(local Holder, onComplete func(Result)) *Recovery {
 		manager: m, local: local, header: local.DescribeLog().Header, onComplete: onComplete,
 		StartedAt: m.config.Executor.Now(),
 	}
-	if earlier := listEarlierConfigs(r.getShard()); len(earlier) > 0 {
+	r.firstEpoch = r.header.Epoch
+	if earlier := r.listQueriedConfigs(); len(earlier) > 0 {
 		r.previousOwner = earlier[0].Owner()
 	}
 	index := sort.Search(len(m.recoveries), func(index int) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,6 +46,8 @@ type Recovery struct {
 	header        protocol.Header
 	onComplete    func(Result)
 	previousOwner clustermap.Incarnation
+	// No epoch from firstEpoch on has started, because this process is the owner of all active ones.
+	firstEpoch record.Epoch
 	// failure is that of the last attempt, until a later one has assembled the log.
 	failure *record.Error
 	// neededBytes is the memory for which phaseQueued waits.
@@ -86,16 +89,38 @@ func (r *Recovery) beginAttempt() {
 }
 
 // BeginNextEpoch turns this into the recovery of the shard's current epoch, which has the same owner.
-// It asks for new answers, but keeps the loaded entries and the stream reads: a position names the
-// same entry in every epoch.
+// The attempt concerns only the epochs before firstEpoch, so it continues unless another owner may have
+// committed entries since. See journal/rolling-kills-restart-recovery.md.
 func (r *Recovery) BeginNextEpoch() {
+	r.header, r.hasDroppedSource = r.local.DescribeLog().Header, false
+	if r.assembly != nil {
+		// Frames of the previous epoch are dropped, so the fetch in flight gets no reply.
+		r.assembly.source, r.assembly.isInherited = nil, true
+	}
+	switch {
+	case r.hasInterveningOwner():
+		r.firstEpoch = r.header.Epoch
+		r.beginAttemptWithEntries()
+	case r.phase == phaseFailed, r.phase == phaseAssembling && r.hasLostSource():
+		r.beginAttemptWithEntries()
+	default:
+		r.sendQueries(nil)
+	}
+}
+
+func (r *Recovery) hasInterveningOwner() bool {
+	return slices.ContainsFunc(r.getShard().Configs, func(config clustermap.Config) bool {
+		return config.Epoch >= r.firstEpoch && config.Owner() != r.manager.config.Self
+	})
+}
+
+// beginAttemptWithEntries asks for new answers, but keeps the loaded entries and the stream reads: a position
+// names the same entry in every epoch.
+func (r *Recovery) beginAttemptWithEntries() {
 	loaded := r.assembly
-	r.header = r.local.DescribeLog().Header
 	r.beginAttempt()
 	if loaded != nil {
 		loaded.fragments = append(loaded.fragments, loaded.chain.GetFragment())
-		loaded.source = nil
-		loaded.isInherited = true
 		r.assembly = loaded
 	}
 }
@@ -130,7 +155,17 @@ func (r *Recovery) Advance() {
 
 func (r *Recovery) isActivated() bool {
 	return r.getShard().Current().IsActive &&
-		(!r.mayLose || r.manager.current.HasLossReport(r.header.Shard, r.header.Epoch))
+		(!r.mayLose || r.isLossReported())
+}
+
+// isLossReported also accepts the report of an unstarted epoch, if it names the same end and so the same writes.
+func (r *Recovery) isLossReported() bool {
+	current := r.manager.current
+	return current.HasLossReport(r.header.Shard, r.header.Epoch) ||
+		slices.ContainsFunc(r.getShard().Configs, func(config clustermap.Config) bool {
+			report := current.FindLossReport(r.header.Shard, config.Epoch)
+			return config.Epoch >= r.firstEpoch && report != nil && report.LastPosition == r.end
+		})
 }
 
 func (r *Recovery) complete() {
@@ -198,7 +233,7 @@ func (r *Recovery) isManifestCurrent() bool {
 	known := integrity.Constraint{
 		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
 		WasEmpty: r.wasEmpty, AbsentBounds: maps.Clone(r.absentBounds),
-		LogEnd: record.MaxPosition(r.findHighest(listEarlierConfigs(r.getShard())), r.durable),
+		LogEnd: record.MaxPosition(r.findHighest(r.listQueriedConfigs()), r.durable),
 		Floor: r.floor.Merge(record.Floor{
 			Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough()),
 		}),

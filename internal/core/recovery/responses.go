@@ -137,13 +137,25 @@ func listEarlierConfigs(shard *clustermap.Shard) []clustermap.Config {
 	return configs[:max(len(configs), 1)-1]
 }
 
+func (r *Recovery) listQueriedConfigs() []clustermap.Config {
+	return r.trimUnstarted(r.getShard().Unsuperseded())
+}
+
+// trimUnstarted omits the configurations from firstEpoch on, which have no entries.
+func (r *Recovery) trimUnstarted(configs []clustermap.Config) []clustermap.Config {
+	for len(configs) > 0 && configs[len(configs)-1].Epoch >= r.firstEpoch {
+		configs = configs[:len(configs)-1]
+	}
+	return configs
+}
+
 // sendQueries asks the participants that have not answered, or only the one at the end of link.
 func (r *Recovery) sendQueries(link *peer.Link) {
 	if r.phase > phaseAssembling {
 		return
 	}
 	asked := []clustermap.Incarnation{0, r.manager.config.Self}
-	for _, config := range listEarlierConfigs(r.getShard()) {
+	for _, config := range r.listQueriedConfigs() {
 		for _, process := range config.Participants() {
 			if (link == nil || link.Incarnation == process) &&
 				!r.hasPeerAnswer(process) && !slices.Contains(asked, process) {
@@ -169,7 +181,7 @@ func (r *Recovery) HandleAnswer(from *peer.Link, message *protocol.LogAnswer) {
 
 // chooseEnd fixes the end of the log, and reports true, once the responses are sufficient.
 func (r *Recovery) chooseEnd() bool {
-	earlier := listEarlierConfigs(r.getShard())
+	earlier := r.listQueriedConfigs()
 	highest := r.findHighest(earlier)
 	r.waitingFor, r.awaitedAnswers = nil, nil
 	coverage, blocking := quorum.AssessEarlier(earlier, highest.Epoch, r.getStatus)

@@ -276,7 +276,7 @@ func TestLostSourceThatStillAnswersCausesOneRestart(t *testing.T) {
 	}
 }
 
-func TestRecoveryKeepsEntriesButNotAnswersAcrossEpochs(t *testing.T) {
+func TestRecoveryKeepsEntriesButNotAnswersAcrossEpochOfAnotherOwner(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{})
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 10)})
@@ -284,7 +284,7 @@ func TestRecoveryKeepsEntriesButNotAnswersAcrossEpochs(t *testing.T) {
 		Header: f.getHeader(), Last: at(1, 10), Fragment: newSizedFragment(4, 10, 0),
 	})
 	f.senders[2].TakeFrames()
-	f.beginEpoch(processes{1, 3, 5}, processes{})
+	f.beginEpochsInOneMap(processes{2, 3, 4}, processes{1, 3, 5})
 	if f.takeLast(2, wire.FrameFetch) != nil {
 		t.Fatal("the recovery fetches before it has new answers")
 	}
@@ -292,7 +292,7 @@ func TestRecoveryKeepsEntriesButNotAnswersAcrossEpochs(t *testing.T) {
 	f.receive(2, wire.FrameFetchReply, &protocol.Fetch{
 		Header: f.getHeader(), Last: at(1, 4), Fragment: newSizedFragment(0, 4, 0),
 	})
-	f.expectLogEnd(at(3, 11))
+	f.expectLogEnd(at(4, 11))
 }
 
 func TestStreamReadThatEndsDuringActivationCountsInNextEpoch(t *testing.T) {
@@ -315,10 +315,10 @@ func TestStreamReadThatEndsDuringActivationCountsInNextEpoch(t *testing.T) {
 	if !f.host.ListShardReports()[0].CanStart {
 		t.Fatalf("got %+v, expected to wait for activation", f.host.ListShardReports()[0])
 	}
-	f.beginEpoch(processes{1, 6, 5}, processes{})
+	f.beginEpochsInOneMap(processes{2, 3, 4}, processes{1, 6, 5})
 	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{
 		Header: f.getHeader(), Base: at(1, 5), End: at(1, 5), Durable: at(1, 5),
 	})
 	f.runFor(time.Second)
-	f.expectLogEnd(at(3, 6))
+	f.expectLogEnd(at(4, 6))
 }

@@ -63,14 +63,6 @@ func (r *run) killEachNode() {
 	r.Coverage[PathRollingKill]++
 	interval := r.drawDuration(2*time.Second, 4*time.Second)
 	for _, index := range r.random.Perm(len(r.Nodes)) {
-		for _, shard := range r.listShards() {
-			// P5 counts from the first death. On the slowest bucket it is missed, so there it counts from the last
-			// owner's. See journal/rolling-kills-restart-recovery.md.
-			if probe := r.probes[shard]; probe != nil && r.Settings.BucketLatency >= slowestBucketLatency &&
-				r.GetOwner(shard) == r.Nodes[index].Process {
-				probe.deadline = r.now + FailoverDeadline
-			}
-		}
 		r.Nodes[index].Restart()
 		r.startProbes()
 		r.RunFor(interval)

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // The followers evict the log, so a recovery reads streams. One node dies at a time, and the new owner never does.
@@ -25,10 +23,6 @@ func TestRecoveryOutlastsRollingKillsOfFollowers(t *testing.T) {
 		for s.Err() == nil && !s.RunUntil(time.Second, func() bool { return probe.IsDone }) {
 			s.GetFollowers(0)[0].Node.Restart()
 		}
-		var err error
-		if probe.Failure != nil {
-			err = fmt.Errorf("the shard is not writable after %v: %w", FailoverDeadline, probe.Failure)
-		}
-		knownbug.ExpectFailure(s.t, "rolling-kills-restart-recovery", "is not writable", err)
+		s.require(probe.IsDone && probe.Failure == nil, "a write within the failover deadline")
 	})
 }
