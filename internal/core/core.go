@@ -34,9 +34,12 @@ import (
 
 const (
 	tickInterval = 50 * time.Millisecond
-	// logWindowCount rounds of GETs download the logs of all of a node's shards, which must fit in the
-	// failover deadline. See journal/segment-directories.md.
-	logWindowCount = 16
+	// A failover has time for failoverWindowCount rounds of GETs. See journal/segment-directories.md.
+	failoverWindowCount = 16
+	// After failures in quick succession, a node's logs are also in the streams of their earlier owners, between
+	// entries that its successor cannot skip. See journal/saturated-rolling-kills.md.
+	failoverStreamCount = 4
+	logWindowCount      = failoverWindowCount / failoverStreamCount
 )
 
 // ErrDeclaredDead ends a process that the cluster no longer counts as alive.

@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // The followers evict the log, so a recovery reads streams. One node dies at a time, and the new owner never does.
@@ -25,4 +28,34 @@ func TestRecoveryOutlastsRollingKillsOfFollowers(t *testing.T) {
 		}
 		s.require(probe.IsDone && probe.Failure == nil, "a write within the failover deadline")
 	})
+}
+
+// Only the log limit starts checkpoints. No backfill ends between the kills, as on saturated processors.
+// The simulator charges no processor time, for which the downloads must leave two thirds of the deadline.
+func TestScenarioRollingKillsAtLogLimitLeaveTimeForSaturation(t *testing.T) {
+	t.Parallel()
+	settings := NewSettings(6)
+	settings.ShardCount = 96
+	settings.Storage.CheckpointAge = time.Hour
+	settings.Limits.BufferBytes, settings.Limits.StreamReadBytes = 100_000, 32_000
+	settings.Limits.MaxResendBytes = 300
+	c := startCluster(t, settings)
+	value := strings.Repeat("v", 1000)
+	startOpenLoad(c, 10*time.Millisecond, func() (record.ShardID, *Call) {
+		shard := drawOne(c.random, c.listShards()...)
+		return shard, c.NewPut(c.FindAccount(shard, c.random.IntN(maxShardAccountCount)), "key", value)
+	})
+	c.RunFor(35 * time.Second)
+	s := &scenario{Cluster: c, t: t}
+	delay := s.matchRequests(HoldReply, func(*BucketRequest) bool { return true })
+	delay.drawHoldTime = func() time.Duration { return slowestBucketLatency - settings.BucketLatency }
+	s.matchFrames(Drop, func(frame *Frame) bool { return frame.Type == wire.FrameBackfill })
+	for _, n := range c.Nodes {
+		for _, shard := range c.listShards() {
+			c.startProbe(shard, FailoverDeadline/3, func() {})
+		}
+		n.Restart()
+		c.RunFor(3 * time.Second)
+	}
+	c.RunFor(FailoverDeadline)
 }
