@@ -79,7 +79,14 @@ func (t *Tracker) MayAct(view View) bool {
 	} else if t.needsChallenge {
 		isElected = view.IsChallengeUnanswered
 	}
-	return isElected && !t.isOutageGrowing(view)
+	return isElected && !t.isJoinDeferred(view) && !t.isOutageGrowing(view)
+}
+
+// isJoinDeferred reports whether this process could take the map, but not join it. Others would not find it there, and
+// take the map in turn. Each version that one of them skips defers its join again.
+func (t *Tracker) isJoinDeferred(view View) bool {
+	own := view.Supporters.Find(t.self)
+	return own != nil && own.Join == nil && view.Map.FindMember(t.self) == nil && view.Map.Controller != t.self
 }
 
 // NeedsChallenge reports whether the last result of MayAct depended on View.IsChallengeUnanswered.
