@@ -69,6 +69,8 @@ Peak throughput and the bill were not measured again.
 - With four or more busy loops, under half of the writes were accepted in the runs that failed. Takeovers took about 7 s, but three nodes then owned all shards, and `bench` refused or queued a shard's writes for 10 s more.
 - `qshard-check run saturated-kills`, with the [documented arguments](saturated-failovers.md) but nodes of 512 MiB, failed with either limit at a load average of 55 to 130. It served 42% of the writes, and was not ready
   after 2 minutes. The longest outages, 28 s with 16 windows and 37 s with 4, began 27 and 49 s after the last kill. Running nodes were evicted for slow links, and in the second run recoveries waited for memory.
+  One more run with 4 windows had 20 s. At 3,000 writes/s the longest outages of any client were 14.4, 10.5 and 11.9 s. Two of those clusters were ready after about 80 s, and one not after 2 minutes.
+  Whether the lower limit delays that is unknown.
 - Not kept, with four busy loops: 16 times the client's rate of retries for recovering shards gave 13.5 and 11.4 s, and rarer probes of followers 15.3 s. Both are within the noise.
 - Not tried: backfill moved only 2 to 5 MB/s to an idle follower, since its window grows with the follower's iterations and not with those of a saturated owner.
 
