@@ -54,7 +54,7 @@ func TestScenarioStatusIsSteadyUnderPartialBucketErrors(t *testing.T) {
 	rule := c.InterceptRequests(func(*BucketRequest) Action { return []Action{Pass, Drop}[random.IntN(2)] })
 	requireSteadyStatus(t, c, 15*time.Second, func(status.Cluster) bool { return true })
 	requireSteadyStatus(t, c, 2*time.Minute, isNotReady)
-	// A node whose requests all fail by chance is evicted, and status rightly names its quarantine.
+	// A node whose PUTs all fail by chance is evicted, and status rightly names its quarantine.
 	isEvicted := func(member clustermap.Member) bool { return member.State != clustermap.Up || member.IsQuarantined }
 	for deadline := c.Now() + time.Minute; slices.ContainsFunc(c.GetMap().Members, isEvicted) && c.Now() < deadline; {
 		requireSteadyStatus(t, c, time.Second, isNotReady)
