@@ -1,6 +1,6 @@
 # A map that is rolled back to its newest copy goes unnoticed
 
-Recorded by the project when it designed the [map's copies](absent-objects.md). **Fixed for flushed writes and a confirmed finalization, and otherwise open.**
+Recorded by the project when it designed the [map's copies](absent-objects.md). **Fixed for a confirmed finalization. The loss of flushed writes is reported, but not prevented.**
 
 **Symptom.** All nodes die after an update of the map, and before its copy is stored. The bucket or an operator then puts the previous map back.
 The cluster serves without that update, and names no damage. A finalization is undone. If the update gave a shard to a process that was no replica before, that epoch's
@@ -11,11 +11,11 @@ writes are lost, and without a loss report if a former replica had stopped clean
 **Fix.** `finalize-upgrade` succeeds only once a copy has the new cluster version. It costs that command one PUT.
 
 A flushed write is its own evidence: its stream has an epoch that the old map has not activated. The registrations name those streams, even of processes that the map omits. A controller without a running
-participant of any active epoch reads their last headers and bounds, beside the recoveries, and activates nothing until they agree with the map. Otherwise it stops all updates and sweeps, and status names the map.
-It also stores no copy meanwhile, which would keep nodes from starting on the right version. `verify` applies the same rule. `backup` exits with 1, but adds its generation, since a restore is the only repair without versioning.
+participant of any active epoch reads their last headers and bounds, beside the recoveries, and activates nothing until it has. A shard with a missing epoch then gets a loss report in the update that activates it.
+`verify` names the map by the same rule. `backup` exits with 1, but adds its generation, since a restore is the only repair of a shard whose manifest has such an epoch.
 
 **Cost.** One LIST, and for each registered process a LIST and up to three GETs, at a cold start and in a backup. Six nodes at 50 to 500 ms a request were writable 6.6 to 8.2 s after a cold start, against 7.0 to 8.0 s,
-in four alternating runs each. A cluster that would have started without those writes now waits for the repair.
+in four alternating runs each.
 
 **Failed attempts.** Using a map only once its copy is stored would close the rest, and was built twice. Both versions broke fault tests with faults that the promises cover, unlike this one.
 
@@ -26,6 +26,9 @@ in four alternating runs each. A cluster that would have started without those w
 
 The check of the streams first preceded the cold start's first swap, and ended the process. That took 8.2 to 9.3 s against 6.1 to 7.8 s, and broke the 15 s limit in 5 of 20,000 seeds. Every candidate for controller ran it.
 
+Commit e5dd478b then refused to start any shard on a mismatch, which kept the flushed writes for an operator who had the right version of the map. A plain copy of a live bucket has the same mismatch and no such
+version, and is far more common: see [live-copy-never-starts](live-copy-never-starts.md).
+
 **Not built.**
 
 | Idea | Why not |
@@ -35,7 +38,9 @@ The check of the streams first preceded the cold start's first swap, and ended t
 | Rebuild the lost configurations from the streams | Segments name neither their cluster nor their writer's role, so a wrong guess could serve foreign entries |
 
 **Open.** Before the first flush, no object need depend on the update, so the map's rollback equals one of the whole bucket. Only a PUT before the map's use could show it. P1 permits the loss of those writes, but its report
-can be missing. An unconfirmed finalization is undone in the same way. The check is also skipped if a participant has survived without learning of the update, as in a pause.
+can be missing. An unconfirmed finalization is undone in the same way. The check is also skipped if a participant has survived without learning of the update, as in a pause. It misses an unreadable stream, and its result is only in the
+controller's memory, so a successor that takes over after the first activation reports nothing for the remaining shards. The new epoch is above the missing ones only by the [clock](cold-start-epochs.md), and a map from
+before the first placement uses epoch 1 again.
 
-**Tests.** `TestWriteOutlivesRollbackOfItsUncopiedEpoch` and `TestConfirmedFinalizationIsInCopyOfMap` in the simulator, and `TestBackupWarnsOfAMapThatLacksAFlushedEpoch`.
-`TestLossOfUnflushedWriteInUncopiedEpochIsReported` and `TestMapRolledBackToNewestCopyIsNoticed` are expected to fail.
+**Tests.** `TestLossOfFlushedWriteInUncopiedEpochIsReported` and `TestConfirmedFinalizationIsInCopyOfMap` in the simulator, and `TestBackupWarnsOfAMapThatLacksAFlushedEpoch`.
+`TestWriteOutlivesRollbackOfItsUncopiedEpoch`, `TestLossOfUnflushedWriteInUncopiedEpochIsReported` and `TestMapRolledBackToNewestCopyIsNoticed` are expected to fail.

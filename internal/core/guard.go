@@ -58,7 +58,6 @@ func (c *Core) tickGuard() {
 	if c.current.Controller != c.self && c.peers.Get(c.current.Controller).IsBucketStalled() {
 		c.guard.RequestCheck()
 	}
-	c.guard.IsMapUnconfirmed = c.controller.IsActing() && c.controller.IsMapUnconfirmed()
 	c.guard.Tick()
 	c.host.SetWriteRefusal(c.guard.GetMapFault())
 }

@@ -48,6 +48,8 @@ type backupRun struct {
 	kept      []generation
 	next      generation
 	keepCount int
+	// missingEpochs are in the streams but not in the map. A manifest of such an epoch is intact.
+	missingEpochs map[record.ShardID]record.Epoch
 	// visitShard is copyShard, except in VerifyLogs.
 	visitShard func(context.Context, *flushedLog) (garbage []string, err error)
 
@@ -78,13 +80,14 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	}
 	// The generation begins after the claim, so it has every write of those before it in the catalog.
 	startTime := time.Now()
-	streams, err := logstream.ReadSummaries(ctx, t.source)
+	streams, err := logstream.ReadSummaries(ctx, t.source, current.Map)
 	if err != nil {
 		return Result{}, fmt.Errorf("read the source's log streams: %w", err)
 	}
 	if current.Map, err = r.reloadMap(ctx, current.Map); err != nil {
 		return Result{}, err
 	}
+	r.missingEpochs = logstream.FindMissingEpochs(current.Map, streams...)
 	r.visitShard = r.copyShard
 	r.kept = r.catalog.generations[max(len(r.catalog.generations)+1-keepCount, 0):]
 	r.next = generation{
@@ -99,7 +102,7 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	if len(r.damage) == len(current.Shards) {
 		return Result{}, damage
 	}
-	// No shard starts on such a map, so a backup and a restore are the repair if no later version of it is left.
+	// A shard with a manifest of a missing epoch cannot start, so a backup and a restore are its repair.
 	if mapErr := logstream.CheckMap(current.Map, streams...); mapErr != nil {
 		damage = errors.Join(damage,
 			fmt.Errorf("the generation may lack the writes of epochs that the source's map lacks: %w", mapErr))
@@ -314,6 +317,7 @@ func (r *backupRun) copyGroup(
 		return fmt.Errorf("read the source's log streams: %w", err)
 	}
 	return r.runtime.RunParallel(ctx, len(shards), parallelShardCount, func(ctx context.Context, index int) error {
+		logs[index].Epoch = max(logs[index].Epoch, r.missingEpochs[shards[index]])
 		garbage, err := r.visitShard(ctx, &logs[index])
 		logs[index].fragments = nil
 		r.mutex.Lock()

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
 func TestEarlierBackupYieldsToOneThatHasFinishedMeanwhile(t *testing.T) {
@@ -167,8 +169,15 @@ func TestBackupWarnsOfAMapThatLacksAFlushedEpoch(t *testing.T) {
 	}))
 	replaceObject(t, cluster, clustermap.RegistrationKeyPrefix+stream.ID.String(), []byte{1})
 	requireSuccess(t, stream.Finish(t.Context(), newClient(cluster)))
-	copied := memstore.New()
-	_, err := NewTransfer(cluster, copied).Backup(t.Context(), 1)
-	expectErrorText(t, err, "lacks epoch 2 of shard 0")
-	requireSuccess(t, restoreNewest(t.Context(), copied, memstore.New()))
+	object, err := cluster.Get(t.Context(), manifest.GetObjectKey(0), bucket.Range{})
+	requireSuccess(t, err)
+	fenced, err := manifest.Decode(0, object)
+	requireSuccess(t, err)
+	for _, fenced.Epoch = range []record.Epoch{1, 2} {
+		replaceObject(t, cluster, manifest.GetObjectKey(0), fenced.Encode())
+		copied := memstore.New()
+		_, err := NewTransfer(cluster, copied).Backup(t.Context(), 1)
+		expectErrorText(t, err, "lacks epoch 2 of shard 0")
+		requireSuccess(t, restoreNewest(t.Context(), copied, memstore.New()))
+	}
 }

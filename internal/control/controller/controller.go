@@ -165,7 +165,7 @@ func (c *Controller) ListFailures() (failures []status.Failure) {
 			Message: "updating the cluster map failed: " + c.swapError.Error(),
 		})
 	}
-	return slices.Concat(failures, c.listMapCheckFailures(), c.listStreamFailures())
+	return append(failures, c.listStreamFailures()...)
 }
 
 // Tick expires reports and schedules a decision.

@@ -9,7 +9,6 @@ import (
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 // mapCheck compares the map with the log streams before a cold start activates an epoch. The newest copy of the map
@@ -17,11 +16,28 @@ import (
 // recoveries, which take longer. See journal/map-rolled-back-to-copy.md.
 type mapCheck struct {
 	streamJob
-	hasStarted, isConfirmed bool
+	isDone     bool
+	rolledBack rolledBackShards
 }
 
-// IsMapUnconfirmed reports whether the current map may descend from one that was rolled back.
-func (c *Controller) IsMapUnconfirmed() bool { return c.mapCheck.hasStarted && !c.mapCheck.isConfirmed }
+// rolledBackShards has the last active epoch, in the checked map, of each shard that has flushed in a later one.
+// It is immutable, so a task may read it.
+type rolledBackShards map[record.ShardID]record.Epoch
+
+// needsLossReport reports whether shard was rolled back, and m has activated no epoch of it since.
+func (r rolledBackShards) needsLossReport(m *clustermap.Map, shard record.ShardID) bool {
+	epoch, isRolledBack := r[shard]
+	return isRolledBack && m.Shards[shard].LastActive().Epoch == epoch
+}
+
+func (r rolledBackShards) hasUnreportedLoss(m *clustermap.Map) bool {
+	for shard := range r {
+		if r.needsLossReport(m, shard) {
+			return true
+		}
+	}
+	return false
+}
 
 // isColdStart reports whether no supporter has created the cluster or takes part in an active epoch.
 func isColdStart(m *clustermap.Map, supporters nodereport.Set) bool {
@@ -37,28 +53,23 @@ func isColdStart(m *clustermap.Map, supporters nodereport.Set) bool {
 // advanceMapCheck reports whether an update may start.
 func (c *Controller) advanceMapCheck(supporters nodereport.Set) (mayUpdate bool) {
 	check, current := &c.mapCheck, c.current.Map
-	if check.isConfirmed = check.isConfirmed || !isColdStart(current, supporters); check.isConfirmed {
+	if check.isDone = check.isDone || !isColdStart(current, supporters); check.isDone {
 		return true
 	}
 	if check.isDue(c.executor.Now(), streamCheckInterval) {
-		check.hasStarted = true
+		rolledBack := rolledBackShards{}
 		c.startStreamJob(&check.streamJob, func(ctx context.Context, _ bucket.Client) (bool, error) {
-			// Each request retries without a bound, so that a throttled one does not repeat all others.
-			streams, err := logstream.ReadSummaries(bucket.WithPriority(ctx, bucket.PriorityRecovery), c.config.Bucket)
-			if err != nil {
-				return false, err
+			ctx = bucket.WithPriority(ctx, bucket.PriorityRecovery)
+			// This client retries without a bound, so that the check waits for the end of an outage.
+			streams, err := logstream.ReadSummaries(ctx, c.config.Bucket, current)
+			for shard := range logstream.FindMissingEpochs(current, streams...) {
+				if int(shard) < len(current.Shards) {
+					rolledBack[shard] = current.Shards[shard].LastActive().Epoch
+				}
 			}
-			return true, logstream.CheckMap(current, streams...)
-		}, func(hasPassed bool) { check.isConfirmed, c.isDue = check.isConfirmed || hasPassed, true })
+			return true, err
+		}, func(isDone bool) { check.isDone, check.rolledBack, c.isDue = check.isDone || isDone, rolledBack, true })
 	}
 	// The first placement is active at once.
-	return check.err == nil && len(current.Shards[0].Configs) > 0 &&
-		!slices.ContainsFunc(supporters, c.hasPendingActivation)
-}
-
-func (c *Controller) listMapCheckFailures() []status.Failure {
-	if !c.IsMapUnconfirmed() || !c.IsActing() || !record.IsCorruption(c.mapCheck.err) {
-		return nil
-	}
-	return []status.Failure{status.NewFailure(status.JobMap, status.NoShard, c.mapCheck.err, true)}
+	return len(current.Shards[0].Configs) > 0 && !slices.ContainsFunc(supporters, c.hasPendingActivation)
 }

@@ -87,7 +87,10 @@ func (c *Controller) isSweepDue() bool {
 
 // checkStreams seals and trims the streams of absent members, and sweeps all streams and registrations.
 func (c *Controller) checkStreams() {
-	c.maybeSweepRegistrations()
+	// Only the registrations lead a later cold start or a backup to the streams that a rolled-back map omits.
+	if !c.mapCheck.rolledBack.hasUnreportedLoss(c.current.Map) {
+		c.maybeSweepRegistrations()
+	}
 	now, current := c.executor.Now(), c.current.Map
 	if c.isSweepDue() {
 		c.startStreamJob(&c.sweep, func(ctx context.Context, client bucket.Client) (bool, error) {

@@ -27,6 +27,7 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 		reasons: decision.Reasons, loads: slices.Clone(c.loads), renewing: c.listRenewing(),
 		clusterTimeMs: c.config.Peers.GetClusterTimeMs(),
 		bucketTimeMs:  c.config.GetBucketTimeMs(),
+		rolledBack:    c.mapCheck.rolledBack,
 		isUrgent:      isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
 	}
 	u.isHeld = c.isSlowFailover() && !isUrgent &&

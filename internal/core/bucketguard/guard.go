@@ -41,9 +41,6 @@ type Config struct {
 
 // Guard runs on the event loop. Tasks use only its atomic fields, through the Store of GetStore.
 type Guard struct {
-	// IsMapUnconfirmed postpones the copy, which would keep nodes from starting on the map from before a rollback.
-	IsMapUnconfirmed bool
-
 	config Config
 	// client bypasses the guard.
 	client bucket.Client
@@ -113,7 +110,7 @@ func (g *Guard) Tick() {
 	current := g.current.Load().Map
 	if current.Controller != g.config.Self && !g.needsCopy {
 		g.copy.err = nil
-	} else if current.Version > g.copiedVersion && g.isDue(&g.copy) && g.GetMapFault() == nil && !g.IsMapUnconfirmed {
+	} else if current.Version > g.copiedVersion && g.isDue(&g.copy) && g.GetMapFault() == nil {
 		g.startCopy(current)
 	}
 }

@@ -2,6 +2,7 @@ package logstream
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,41 +12,96 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// CheckMap returns data_corrupt if one of streams has an epoch that m has not activated. An owner appends only in an
-// active epoch, so the map was then rolled back, provided that m was still current after the streams were read.
+const (
+	// summaryStreamCount streams are summarized at once.
+	summaryStreamCount = 2 * verifyStreamCount
+	// summaryAttemptCount bounds the attempts of each request for a summary, whose stream no shard may need.
+	summaryAttemptCount = 3
+)
+
+// FindMissingEpochs returns, by shard, the highest epoch in streams that m has not activated. An owner appends only in
+// an active epoch, so the map was then rolled back, provided that m was still current after the streams were read.
+func FindMissingEpochs(m *clustermap.Map, streams ...Summary) map[record.ShardID]record.Epoch {
+	epochs := map[record.ShardID]record.Epoch{}
+	addEpoch := func(shard record.ShardID, epoch record.Epoch) {
+		if int(shard) >= len(m.Shards) || epoch > m.Shards[shard].LastActive().Epoch {
+			epochs[shard] = max(epochs[shard], epoch)
+		}
+	}
+	for _, stream := range streams {
+		for shard, floor := range stream.Floors.Positions {
+			addEpoch(shard, floor.Epoch)
+		}
+		for _, extent := range stream.Extents {
+			addEpoch(extent.Shard, extent.End.Epoch)
+		}
+	}
+	return epochs
+}
+
+// CheckMap returns data_corrupt if FindMissingEpochs finds any.
 func CheckMap(m *clustermap.Map, streams ...Summary) error {
 	for _, stream := range streams {
-		var ends Floors
-		ends.merge(stream.Floors)
-		for _, extent := range stream.Extents {
-			ends.raise(extent.Shard, extent.End)
-		}
-		for _, shard := range slices.Sorted(maps.Keys(ends.Positions)) {
-			epoch := ends.Positions[shard].Epoch
-			if int(shard) >= len(m.Shards) || epoch > m.Shards[shard].LastActive().Epoch {
-				return record.NewCorruptionError(clustermap.Key,
-					fmt.Errorf("it lacks epoch %d of shard %d, which is in %s%v", epoch, shard, KeyPrefix, stream.ID))
-			}
+		if epochs := FindMissingEpochs(m, stream); len(epochs) > 0 {
+			shard := slices.Min(slices.Collect(maps.Keys(epochs)))
+			return record.NewCorruptionError(clustermap.Key, fmt.Errorf(
+				"it lacks epoch %d of shard %d, which is in %s%v", epochs[shard], shard, KeyPrefix, stream.ID))
 		}
 	}
 	return nil
 }
 
-// ReadSummaries describes the streams of the registered processes, which include those that a rolled-back map
-// omits. The summary of a stream is empty if damage hides its end.
-func ReadSummaries(ctx context.Context, client bucket.Client) ([]Summary, error) {
+// ReadSummaries describes the streams of the registered processes, which include those that m omits if it was rolled
+// back. The summary of a stream is empty if a damaged or unreadable object hides its end.
+func ReadSummaries(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]Summary, error) {
 	processes, err := clustermap.ListRegistrations(ctx, client)
 	if err != nil {
 		return nil, err
 	}
+	// Each failed start leaves a registration without a stream. A listing of all segments excludes those, but takes
+	// its pages in sequence.
+	if len(processes) > 2*len(m.Members)+summaryStreamCount {
+		streams, err := listStreams(ctx, client)
+		if err != nil {
+			return nil, err
+		}
+		processes = slices.DeleteFunc(processes, func(process clustermap.Incarnation) bool {
+			return !slices.ContainsFunc(streams, func(stream listedStream) bool { return stream.ID == process })
+		})
+	}
 	summaries := make([]Summary, len(processes))
 	return summaries, client.Runtime.RunParallel(ctx, len(processes),
-		2*verifyStreamCount, func(ctx context.Context, index int) error {
-			found, err := Stream{Client: client, ID: processes[index]}.open(ctx, false)
-			if record.IsCorruption(err) {
-				return nil
-			}
-			summaries[index] = Summary{processes[index], found.extents, found.bound.floors}
+		summaryStreamCount, func(ctx context.Context, index int) (err error) {
+			summaries[index], err = Stream{Client: client, ID: processes[index]}.readSummary(ctx)
 			return err
 		})
+}
+
+func (s Stream) readSummary(ctx context.Context) (Summary, error) {
+	summary, err := s.tryReadSummary(ctx)
+	if err == nil || record.IsCorruption(err) {
+		return summary, nil
+	}
+	// The listing has the caller's retries, so an outage of the bucket does not pass for an unreadable object.
+	if _, err := s.Client.List(ctx, getStreamPrefix(s.ID)); err != nil {
+		return Summary{}, err
+	}
+	if summary, err = s.tryReadSummary(ctx); errors.Is(err, bucket.ErrOverloaded) {
+		return Summary{}, err
+	}
+	return summary, nil
+}
+
+func (s Stream) tryReadSummary(ctx context.Context) (Summary, error) {
+	s.Client = s.Client.WithMaxAttempts(summaryAttemptCount)
+	found, err := s.findLayout(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	// A seal names no epoch, so it is not read.
+	found.isSealed = false
+	if err := s.readEnd(ctx, &found, false); err != nil {
+		return Summary{}, err
+	}
+	return Summary{s.ID, found.extents, found.bound.floors}, nil
 }

@@ -278,6 +278,8 @@ func (r *Recovery) Describe(report *nodereport.Shard) {
 	}
 	if report.CanStart && r.mayLose {
 		report.LossAfter = new(r.end)
+	} else if report.CanStart {
+		report.RecoveredEnd = r.end
 	}
 }
 

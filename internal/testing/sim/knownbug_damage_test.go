@@ -46,6 +46,22 @@ func TestMapRolledBackToNewestCopyIsNoticed(t *testing.T) {
 	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "serves with the earlier version", err)
 }
 
+func TestWriteOutlivesRollbackOfItsUncopiedEpoch(t *testing.T) {
+	t.Parallel()
+	s, _ := createStoppedCopies(t, clusterversion.Newest)
+	s.rollBackUncopiedUpdates(func() {
+		s.restartFromBucket()
+		s.put("key", "value")
+		s.RunFor(logstream.FlushDeadline)
+		s.crashAllNodes()
+	})
+	s.restartFromBucket()
+	s.Execute(s.newGet("key"))
+	err := s.Err()
+	s.violation = nil
+	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "without the committed entry", err)
+}
+
 // Nothing is stored after the map, so its rollback is one of the whole bucket.
 func TestLossOfUnflushedWriteInUncopiedEpochIsReported(t *testing.T) {
 	t.Parallel()

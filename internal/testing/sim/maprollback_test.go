@@ -1,31 +1,30 @@
 package sim
 
 import (
-	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // rollBackUncopiedUpdates drops the map's copies during run, which must end all processes. It then replaces the map
-// with its newest copy, and returns the map before that.
-func (s *scenario) rollBackUncopiedUpdates(run func()) (newest *clustermap.Map) {
+// with its newest copy.
+func (s *scenario) rollBackUncopiedUpdates(run func()) {
 	s.t.Helper()
 	copies := s.matchRequests(Drop, isMapCopyPut)
 	run()
 	copies.Remove()
-	newest, copyKeys := s.GetMap(), s.ListKeys(clustermap.CopyKeyPrefix)
+	copyKeys := s.ListKeys(clustermap.CopyKeyPrefix)
 	s.SetObject(clustermap.Key, s.GetObject(copyKeys[len(copyKeys)-1]))
 	var err error
 	s.checker.current, err = clustermap.Decode(s.GetObject(clustermap.Key))
 	s.require(err == nil, "an intact copy, but got %v", err)
-	return newest
 }
 
-func TestWriteOutlivesRollbackOfItsUncopiedEpoch(t *testing.T) {
+func TestLossOfFlushedWriteInUncopiedEpochIsReported(t *testing.T) {
 	for _, name := range []string{"cold start", "activation", "trimmed stream", "clean stop of the owner"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,11 +39,12 @@ func TestWriteOutlivesRollbackOfItsUncopiedEpoch(t *testing.T) {
 				s.RunFor(2 * FailoverDeadline)
 				s.GetOwner(0).Stop()
 			}
-			newest := s.rollBackUncopiedUpdates(func() {
+			var revision record.Position
+			s.rollBackUncopiedUpdates(func() {
 				if name == "clean stop of the owner" {
 					s.waitUntil("a clean stop", s.GetOwner(0).IsEnded)
 				}
-				s.put("key", "value")
+				revision = s.put("key", "value")
 				s.RunFor(logstream.FlushDeadline)
 				if name == "trimmed stream" {
 					s.owner = s.GetOwner(0)
@@ -52,21 +52,51 @@ func TestWriteOutlivesRollbackOfItsUncopiedEpoch(t *testing.T) {
 				}
 				s.crashAllNodes()
 			})
-			copyKeys := s.ListKeys(clustermap.CopyKeyPrefix)
-			// Neither the updates of a refused start nor the sweeps of registrations may remove the evidence.
-			for _, duration := range []time.Duration{3 * logstream.SweepInterval, FailoverDeadline} {
-				s.restartFromBucket()
-				s.RunFor(duration)
+			registrations := s.ListKeys(clustermap.RegistrationKeyPrefix)
+			s.restartFromBucket()
+			isActive := func() bool {
+				config := s.GetMap().Shards[0].Current()
+				return config.IsActive && config.Epoch > revision.Epoch
+			}
+			if name == "trimmed stream" {
+				// The manifest has the missing epoch, so the shard is damaged, and a backup needs the registrations.
+				s.RunFor(3 * logstream.SweepInterval)
 				s.require(s.isReported(clustermap.Key), "status to name the map")
 				s.require(!s.GetMap().Shards[0].Current().IsActive, "an inactive epoch")
-				s.crashAllNodes()
+				for _, key := range registrations {
+					s.require(s.GetObject(key) != nil, "the registration %s", key)
+				}
+				return
 			}
-			s.require(slices.Equal(s.ListKeys(clustermap.CopyKeyPrefix), copyKeys), "no copy of the rolled-back map")
-
-			s.SetObject(clustermap.Key, clustermap.Encode(newest))
-			s.checker.current = newest
-			s.restartFromBucket()
-			s.requireAcknowledgedValues()
+			s.waitUntil("an active epoch above the missing one", isActive)
+			losses := s.GetMap().LossReports
+			// The start entry of the missing epoch precedes the write.
+			expectedIndex := revision.Index - 2
+			if name == "clean stop of the owner" {
+				// The new owner was a follower in the old map, so the recovery reads its stream.
+				expectedIndex = revision.Index
+			}
+			s.require(len(losses) == 1 && losses[0].LastPosition.Index == expectedIndex,
+				"a loss report for the epoch of %v, but got %v", revision, losses)
 		})
 	}
+}
+
+func TestColdStartIgnoresUnreadableStreamThatNoShardNeeds(t *testing.T) {
+	t.Parallel()
+	s, _ := createStoppedCopies(t, clusterversion.Newest)
+	unused := s.owner.Incarnation
+	s.restartFromBucket()
+	s.put("key", "value")
+	s.owner = s.GetOwner(0)
+	s.putAndWaitForTrim("key", "value")
+	s.waitUntil("an unreferenced stream", func() bool { return !s.GetMap().IsReferenced(unused) })
+	s.crashAllNodes()
+	reads := s.matchRequests(Drop, func(request *BucketRequest) bool {
+		return request.Method == MethodGet && strings.HasPrefix(request.Key, logstream.KeyPrefix+unused.String())
+	})
+	s.restartFromBucket()
+	s.put("later", "value")
+	s.requireAcknowledgedValues()
+	s.require(reads.hasMatched(), "a failed GET")
 }
