@@ -42,6 +42,9 @@ type BackfillResult struct {
 	IsDeleterUnknown bool
 	// IsWriterUnknown says the same of a put or delete that was kept, and that the write would have changed.
 	IsWriterUnknown bool
+	// DoubtfulRecords has the records of those puts and deletes. A later result for a record replaces this one.
+	// An account deletion has none if it would have removed only the account itself.
+	DoubtfulRecords []RecordName
 }
 
 // Backfill writes old data beside live traffic, as if it had been written before all changes since a time. It
@@ -124,9 +127,10 @@ func (b *Backfill) writeUnchanged(ctx context.Context, account string, operation
 				write.Operations = append(write.Operations, operations[index])
 			}
 		}
-		if result.IsWriterUnknown, err = b.includesOpenWrite(ctx, account, kept); err != nil {
+		if result.DoubtfulRecords, _, err = b.findDoubtfulRecords(ctx, account, kept); err != nil {
 			return BackfillResult{}, err
 		}
+		result.IsWriterUnknown = len(result.DoubtfulRecords) > 0
 		if len(write.Operations) > 0 {
 			err = b.apply(ctx, write)
 		}
@@ -164,7 +168,7 @@ func (b *Backfill) deleteUnchangedRecords(
 		kept[position] = nil
 	}
 	result.IsAccountKept = true
-	if result.IsWriterUnknown, err = b.includesOpenWrite(ctx, account, kept); err != nil {
+	if _, result.IsWriterUnknown, err = b.findDoubtfulRecords(ctx, account, kept); err != nil {
 		return result, err
 	}
 	for collection, err := range b.client.Collections(ctx, account) {
@@ -190,6 +194,7 @@ func (b *Backfill) deleteUnchangedIn(ctx context.Context, account, collection st
 		}
 		pageResult, err := b.writeUnchanged(ctx, account, deletes)
 		result.IsWriterUnknown = result.IsWriterUnknown || pageResult.IsWriterUnknown
+		result.DoubtfulRecords = append(result.DoubtfulRecords, pageResult.DoubtfulRecords...)
 		if err != nil || page.Cursor == "" {
 			return err
 		}

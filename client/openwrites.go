@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -16,7 +16,6 @@ import (
 const keptWriteReadConcurrency = 64
 
 // keptWrites has, by the position of a write, the operations of a backfill that were left out for it.
-// None stand for an account deletion.
 type keptWrites map[record.Position][]Operation
 
 // computeFingerprint does not depend on the order of operations.
@@ -32,18 +31,21 @@ func computeFingerprint(operations []Operation) (fingerprint uint32) {
 	return fingerprint
 }
 
-// includesOpenWrite reports whether one of kept equals an unanswered write of the backfill, and would have been
-// changed. It may still be a user's, since the history keeps neither request IDs nor conditions.
-func (b *Backfill) includesOpenWrite(ctx context.Context, account string, kept keptWrites) (bool, error) {
+// findDoubtfulRecords considers those of kept that equal an unanswered write of the backfill, and returns their
+// records that would have changed. Such a write may still be a user's, since the history keeps neither request IDs
+// nor conditions.
+func (b *Backfill) findDoubtfulRecords(
+	ctx context.Context, account string, kept keptWrites,
+) (names []RecordName, hasOpenWrite bool, _ error) {
 	fingerprints := b.own.listOpenFingerprints(account)
 	if len(kept) == 0 || len(fingerprints) == 0 {
-		return false, nil
+		return nil, false, nil
 	}
 	present, err := b.client.readPresent(ctx, []byte(account))
 	if err != nil {
-		return false, err
+		return nil, false, err
 	}
-	var isFound atomic.Bool
+	var mutex sync.Mutex
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(keptWriteReadConcurrency)
 	for position, skipped := range kept {
@@ -51,22 +53,26 @@ func (b *Backfill) includesOpenWrite(ctx context.Context, account string, kept k
 			start := present
 			start.NextIndex = position.Index
 			write, err := b.client.findChange(ctx, []byte(account), start, func(Change) bool { return true })
-			if err == nil && slices.Contains(fingerprints, computeFingerprint(write.Operations)) &&
-				(len(skipped) == 0 || !containsOperations(write.Operations, skipped)) {
-				isFound.Store(true)
+			if err != nil || !slices.Contains(fingerprints, computeFingerprint(write.Operations)) {
+				return err
 			}
-			return err
+			mutex.Lock()
+			defer mutex.Unlock()
+			hasOpenWrite = true
+			for _, operation := range skipped {
+				if !containsOperation(write.Operations, operation) {
+					names = append(names, RecordName{operation.Collection, operation.Key})
+				}
+			}
+			return nil
 		})
 	}
 	err = readers.Wait()
-	return isFound.Load(), err
+	return names, hasOpenWrite, err
 }
 
-func containsOperations(operations, subset []Operation) bool {
-	return !slices.ContainsFunc(subset, func(a Operation) bool {
-		return !slices.ContainsFunc(operations, func(b Operation) bool {
-			return a.Key == b.Key && a.Collection == b.Collection && a.Delete == b.Delete &&
-				bytes.Equal(a.Value, b.Value)
-		})
+func containsOperation(operations []Operation, a Operation) bool {
+	return slices.ContainsFunc(operations, func(b Operation) bool {
+		return a.Key == b.Key && a.Collection == b.Collection && a.Delete == b.Delete && bytes.Equal(a.Value, b.Value)
 	})
 }

@@ -111,8 +111,7 @@ type Importer struct {
 	lineNumber int64
 	// unknownOutcome is the error of a write that may still apply, or nil.
 	unknownOutcome atomic.Pointer[error]
-	// doubtfulAccounts has those whose lines were skipped for a write that may be the backfill's own.
-	doubtfulAccounts sync.Map
+	doubtful       doubtfulAccounts
 
 	putCount, deleteCount, accountDeletionCount, skipCount, keptCount, badCount atomic.Int64
 }
@@ -147,9 +146,9 @@ func (i *Importer) Run(ctx context.Context, input io.ReadCloser) error {
 		incomplete.AreLossesUnknown = true
 		incomplete.Cause = cmp.Or(err, fmt.Errorf("check for losses: %w", lossErr))
 	case err == nil:
-		return i.checkDoubtfulAccounts()
+		return i.doubtful.checkEmpty()
 	}
-	return joinInLine(i.checkDoubtfulAccounts(), incomplete)
+	return joinInLine(i.doubtful.checkEmpty(), incomplete)
 }
 
 // joinInLine is errors.Join without the line break. Only first may be nil.
@@ -167,19 +166,6 @@ func (i *Importer) checkLosses(ctx context.Context) error {
 		return i.config.Backfill.CheckLosses(ctx)
 	}
 	return i.config.Writer.CheckLosses(ctx)
-}
-
-func (i *Importer) checkDoubtfulAccounts() error {
-	var accounts []string
-	for account := range i.doubtfulAccounts.Range {
-		accounts = append(accounts, account.(string))
-	}
-	if len(accounts) == 0 {
-		return nil
-	}
-	slices.Sort(accounts)
-	return fmt.Errorf("lines of the accounts %q were skipped for a write that is either a user's or an unanswered "+
-		"one of an earlier run: dump and import these accounts again, with a new time and state file", accounts)
 }
 
 func (i *Importer) writeLines(ctx context.Context, input io.ReadCloser) error {
@@ -298,11 +284,7 @@ func (i *Importer) attemptWrite(ctx context.Context, b *batch) (client.BackfillR
 }
 
 func (i *Importer) countBatch(b *batch, result client.BackfillResult) {
-	if result.IsDeleterUnknown || result.IsWriterUnknown {
-		i.doubtfulAccounts.Store(b.account, nil)
-	} else if b.isAccountDeletion {
-		i.doubtfulAccounts.Delete(b.account)
-	}
+	i.doubtful.applyResult(b, result)
 	var applied Counts
 	if b.isAccountDeletion && !result.IsAccountKept {
 		applied.AccountsDeleted = 1

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -58,6 +59,14 @@ func TestResumedImportReportsLinesBehindItsUnansweredPut(t *testing.T) {
 	f.runCommand(unanswered+formatImportLine("alice", "edited", "old"), arguments...).expectSuccess()
 	for _, line := range []string{formatImportLine("alice", "k", "2"), formatAccountDeletionLine("alice")} {
 		f.runCommand(unanswered+line, arguments...).expectFailure(`accounts ["alice"] were skipped`)
+	}
+	// The last line for each record decides, also across batches.
+	differing := formatImportLine("alice", "k", "0") + strings.Repeat(formatDeleteLine("alice", "other"), 200)
+	deletion := formatAccountDeletionLine("alice")
+	for _, earlier := range []string{differing, deletion, differing + deletion} {
+		f.runCommand(earlier+unanswered, arguments...).expectSuccess()
+		otherRecords := formatDeleteLine("alice", "absent") + formatImportLine("alice", "edited", "old")
+		f.runCommand(earlier+otherRecords, arguments...).expectFailure(`accounts ["alice"] were skipped`)
 	}
 	f.expectValues("alice", map[string]string{"k": "1", "edited": "live"})
 
