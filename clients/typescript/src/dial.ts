@@ -29,6 +29,11 @@ export interface Session {
   hasChecksums: boolean;
 }
 
+/** A handshake whose welcome is not verified yet. */
+interface Greeting extends Pick<Session, "socket" | "frames"> {
+  welcome: Buffer;
+}
+
 interface Welcome {
   code?: number;
   message?: string;
@@ -56,6 +61,26 @@ export function validateEndpoints({ endpoints, token, tls }: ClientOptions): voi
 export async function dial(endpoint: string, options: ClientOptions, signal: AbortSignal): Promise<Session> {
   await loadHasher();
   const address = HOST_AND_PORT.test(endpoint) ? endpoint : await discoverAddress(endpoint, options, signal);
+  let greeting = await connectAndGreet(address, options, signal);
+  const firstWelcome = greeting.welcome;
+  if (!hasValidChecksum(firstWelcome)) {
+    // A proxy's translation of the node's URL repeats, and damage in transit does not.
+    greeting.socket.destroy();
+    greeting = await connectAndGreet(address, options, signal);
+  }
+  const { socket, frames, welcome } = greeting;
+  try {
+    if (!welcome.equals(firstWelcome) && !hasValidChecksum(welcome)) {
+      throw new Error("the welcome's checksum does not match its content");
+    }
+    return { socket, frames, ...parseWelcome(welcome) };
+  } catch (error) {
+    socket.destroy();
+    throw error;
+  }
+}
+
+async function connectAndGreet(address: string, options: ClientOptions, signal: AbortSignal): Promise<Greeting> {
   signal.throwIfAborted();
   const [, host, port] = HOST_AND_PORT.exec(address) ?? [];
   const target = { host, port: Number(port) };
@@ -80,7 +105,7 @@ export function encodeHandshake(message: object): Buffer {
   return addChecksumMember(Buffer.from(JSON.stringify(message).slice(0, -1)));
 }
 
-async function greet(socket: net.Socket, token: string | undefined, signal: AbortSignal): Promise<Session> {
+async function greet(socket: net.Socket, token: string | undefined, signal: AbortSignal): Promise<Greeting> {
   // The token is written only once the certificate is verified.
   const hasTls = socket instanceof tls.TLSSocket;
   await once(socket, hasTls ? "secureConnect" : "connect", { signal });
@@ -107,17 +132,19 @@ async function greet(socket: net.Socket, token: string | undefined, signal: Abor
       .once("close", () => reject(new Error(WRONG_PROTOCOL)));
     signal.addEventListener("abort", () => reject(signal.reason));
   });
-  return { socket, frames, ...parseWelcome(welcome) };
-}
-
-function parseWelcome({ type, payload }: Frame): Omit<Session, "socket" | "frames"> {
-  if (type !== FrameType.welcome) {
+  if (welcome.type !== FrameType.welcome) {
     throw new Error(WRONG_PROTOCOL);
   }
+  return { socket, frames, welcome: welcome.payload };
+}
+
+/** Accepts a welcome without the member, as earlier releases send it. */
+function hasValidChecksum(payload: Buffer): boolean {
   const contentBytes = payload.lastIndexOf(CHECKSUM_MEMBER);
-  if (contentBytes >= 0 && !payload.equals(addChecksumMember(payload.subarray(0, contentBytes)))) {
-    throw new Error("the welcome's checksum does not match its content");
-  }
+  return contentBytes < 0 || payload.equals(addChecksumMember(payload.subarray(0, contentBytes)));
+}
+
+function parseWelcome(payload: Buffer): Omit<Session, "socket" | "frames"> {
   const welcome: Welcome = JSON.parse(payload.toString());
   if (welcome.code) {
     throw convertToError({ code: decodeCode(welcome.code), message: welcome.message ?? "" });

@@ -27,7 +27,7 @@ for (const [name, text, replacement] of [
   });
 }
 
-test("a proxy can translate the addresses in routes", async (context) => {
+test("a proxy can translate the addresses in the welcome and in routes", async (context) => {
   const { client, owner, other } = await startFixture(context);
   replaceInFrames(owner, owner.address, other.address, Number.POSITIVE_INFINITY);
   await connectToOwner(client, other);

@@ -166,7 +166,8 @@ export class ScriptedNode {
   #handleRequest(request: Request): void {
     if (request.type === FrameType.hello) {
       const checksums = this.minorVersion > 0 && request.body.includes('"checksums":true');
-      const welcome = { cluster_id: this.clusterId, minor_version: this.minorVersion, checksums };
+      const identity = { cluster_id: this.clusterId, http_url: `http://${this.address}` };
+      const welcome = { ...identity, minor_version: this.minorVersion, checksums };
       request.socket.write(this.alterFrame(encodeFrame(request.socket, FrameType.welcome, encodeHandshake(welcome))));
       if (checksums) {
         socketsWithChecksums.add(request.socket);

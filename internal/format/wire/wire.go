@@ -224,12 +224,20 @@ func ReadHandshake(r io.Reader, expectedType FrameType, message any) error {
 
 // Greet performs the dialer's half of the handshake. A refusal is a *record.Error.
 func Greet(connection io.ReadWriter, hello Hello) (Welcome, error) {
-	var welcome Welcome
 	hello.ProtocolVersion = ProtocolVersion
 	if err := WriteHandshake(connection, FrameHello, hello); err != nil {
-		return welcome, err
+		return Welcome{}, err
 	}
-	if err := ReadHandshake(connection, FrameWelcome, &welcome); err != nil {
+	var payload json.RawMessage
+	if err := ReadHandshake(connection, FrameWelcome, &payload); err != nil {
+		return Welcome{}, err
+	}
+	return ParseWelcome(payload)
+}
+
+// ParseWelcome does not verify the checksum. A refusal is a *record.Error.
+func ParseWelcome(payload []byte) (welcome Welcome, _ error) {
+	if err := json.Unmarshal(payload, &welcome); err != nil {
 		return welcome, err
 	}
 	if welcome.Code != record.CodeOK {
