@@ -29,7 +29,7 @@ type checkpointState struct {
 	scheduledAt time.Duration
 	// scheduledBytes is the size of the memtables through target.
 	scheduledBytes int64
-	// isScheduled is true until a checkpoint through target starts. Only merges pace an urgent one.
+	// isScheduled is true until a checkpoint through target starts. An urgent one is not paced.
 	isScheduled, isUrgent, isRunning bool
 	retryAt                          time.Duration
 }
@@ -145,16 +145,6 @@ func (s *Shard) IsWaitingForMerge() bool {
 	return s.compactions.runningCount > 0 && len(s.manifest.Runs) >= stallRunCount
 }
 
-// areCheckpointsAheadOfMerges reports whether even an urgent checkpoint must wait for another to end. Each adds to
-// the manifests in memory, which only merges shrink. So while those have a backlog, checkpoints leave them
-// bucket connections, and add fewer intervals than they remove.
-func (e *Engine) areCheckpointsAheadOfMerges() bool {
-	if e.areHistoryMergesBehind() {
-		return e.checkpointCount >= maxHistoryMergeCount*minHistoryInputCount/2
-	}
-	return e.compactionCount >= maxCompactionCount/2 && e.checkpointCount >= maxPacedCheckpointCount
-}
-
 func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	e, state := s.engine, &s.checkpoints
 	if !state.isScheduled || state.isRunning || s.manifest == nil ||
@@ -163,7 +153,7 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	}
 	isPaced := !state.isUrgent &&
 		(e.checkpointCount >= maxPacedCheckpointCount || e.pacedCheckpointBytes >= maxPacedCheckpointBytes)
-	if isPaced || e.areCheckpointsAheadOfMerges() || s.IsWaitingForMerge() {
+	if isPaced || s.IsWaitingForMerge() {
 		return
 	}
 	count := 0

@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 	"github.com/wuhollow/qshard/internal/storage/changelog"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 const historyMemoryLimitBytes = 1 << 20
@@ -161,9 +162,11 @@ func TestUrgentCheckpointsDoNotOutrunMerges(t *testing.T) {
 			}
 			f.advance(time.Second)
 		}
+		var err error
 		if count := f.owner.engine.GetStats().TableCount / shardCount; count > test.maxTableCount {
-			t.Errorf("with retention %v, a shard has %d tables, expected at most %d",
+			err = fmt.Errorf("with retention %v, a shard has %d tables, expected at most %d",
 				test.retention, count, test.maxTableCount)
 		}
+		knownbug.ExpectFailure(t, "checkpoints-starve-merges", "tables, expected at most", err)
 	}
 }

@@ -42,11 +42,6 @@ func (e *Engine) countHistoryBytes() (sizeBytes int64) {
 
 func (e *Engine) getHistoryBudget() int64 { return e.config.MemtableLimitBytes / historyBudgetDivisor }
 
-// areHistoryMergesBehind reports whether the histories have twice their budget, although merges are running.
-func (e *Engine) areHistoryMergesBehind() bool {
-	return e.historyBytes > 2*e.getHistoryBudget() && e.historyInputBytes > 0
-}
-
 func (s *Shard) maybeMergeHistory() {
 	e, state, retained := s.engine, &s.compactions.history, &s.manifest.History
 	budgetBytes := e.getHistoryBudget()
