@@ -45,6 +45,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [clean-stop-cuts-requests](clean-stop-cuts-requests.md)
 - [client-frames-lack-checksum](client-frames-lack-checksum.md)
 - [client-keeps-old-routes](client-keeps-old-routes.md)
+- [clock-step-expires-new-cursor](clock-step-expires-new-cursor.md)
 - [clocks-set-back-change-past](clocks-set-back-change-past.md)
 - [cold-reads-block-warm-read](cold-reads-block-warm-read.md)
 - [cold-reads-fail-warm-reads](cold-reads-fail-warm-reads.md)
@@ -57,6 +58,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [continual-erasures-starve-merges](continual-erasures-starve-merges.md)
 - [copy-nodes-keep-running](copy-nodes-keep-running.md)
 - [corrupt-shard-stops-other-checkpoints](corrupt-shard-stops-other-checkpoints.md)
+- [crash-loop-delays-cold-start](crash-loop-delays-cold-start.md)
 - [credentials-file-never-reread](credentials-file-never-reread.md)
 - [cursor-partition-count](cursor-partition-count.md)
 - [damaged-bound-stops-erasures](damaged-bound-stops-erasures.md)
@@ -108,6 +110,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [import-revives-deleted-account](import-revives-deleted-account.md)
 - [import-succeeds-after-loss](import-succeeds-after-loss.md)
 - [is-erased-never-ends](is-erased-never-ends.md)
+- [joiners-take-map-without-joining](joiners-take-map-without-joining.md)
 - [keep-going-long-line](keep-going-long-line.md)
 - [killed-consumer-torn-line](killed-consumer-torn-line.md)
 - [lagging-consumers-delay-live-consumer](lagging-consumers-delay-live-consumer.md)
@@ -117,6 +120,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [late-table-outlives-erasure](late-table-outlives-erasure.md)
 - [light-account-not-retried](light-account-not-retried.md)
 - [list-restarts](list-restarts.md)
+- [live-copy-never-starts](live-copy-never-starts.md)
 - [loading-shard-blocks-follow](loading-shard-blocks-follow.md)
 - [longest-reads](longest-reads.md)
 - [longest-retention-rewrites-manifests](longest-retention-rewrites-manifests.md)
@@ -134,6 +138,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [many-reads-halve-timeout](many-reads-halve-timeout.md)
 - [many-reads-halve-to-zero](many-reads-halve-to-zero.md)
 - [many-shards-restart-exceeds-memory](many-shards-restart-exceeds-memory.md)
+- [map-repair-backs-up-nothing](map-repair-backs-up-nothing.md)
 - [map-rolled-back-to-copy](map-rolled-back-to-copy.md)
 - [merge-output-explodes](merge-output-explodes.md)
 - [merge-over-table-limit](merge-over-table-limit.md)
@@ -141,6 +146,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [old-backup-stale-catalog-copy](old-backup-stale-catalog-copy.md)
 - [old-client-empty-changes](old-client-empty-changes.md)
 - [old-restore-repeat-fails](old-restore-repeat-fails.md)
+- [one-failed-get-lifts-fence](one-failed-get-lifts-fence.md)
 - [one-fast-clock-drops-history](one-fast-clock-drops-history.md)
 - [overloaded-small-nodes-refuse-all](overloaded-small-nodes-refuse-all.md)
 - [partition-without-majority](partition-without-majority.md)
@@ -169,6 +175,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [rebuild-drops-intact-accounts](rebuild-drops-intact-accounts.md)
 - [rebuild-reuses-revisions](rebuild-reuses-revisions.md)
 - [refusal-trusts-damaged-call-id](refusal-trusts-damaged-call-id.md)
+- [refused-start-misleads-status](refused-start-misleads-status.md)
 - [rejected-write-returns-after-loss](rejected-write-returns-after-loss.md)
 - [rejection-blocks-shard](rejection-blocks-shard.md)
 - [reload-accepts-damaged-ca](reload-accepts-damaged-ca.md)
@@ -180,6 +187,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [restored-copy-skips-changes](restored-copy-skips-changes.md)
 - [restored-stream-loss-passes-verify](restored-stream-loss-passes-verify.md)
 - [restores-reuse-revisions](restores-reuse-revisions.md)
+- [resumed-import-fails-although-right](resumed-import-fails-although-right.md)
 - [resumed-import-keeps-deleted-account](resumed-import-keeps-deleted-account.md)
 - [resumed-import-skips-account](resumed-import-skips-account.md)
 - [resumed-node-rejects-new-id](resumed-node-rejects-new-id.md)
@@ -225,8 +233,10 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [stalled-partition-blocks-time-checks](stalled-partition-blocks-time-checks.md)
 - [stalled-upload-runs-body](stalled-upload-runs-body.md)
 - [status-flaps-with-bucket](status-flaps-with-bucket.md)
+- [steady-download-is-aborted](steady-download-is-aborted.md)
 - [stored-answers-outlive-erasure](stored-answers-outlive-erasure.md)
 - [superseded-restore-deletes](superseded-restore-deletes.md)
+- [translated-host-breaks-welcome](translated-host-breaks-welcome.md)
 - [trim-stops-at-lost-segment](trim-stops-at-lost-segment.md)
 - [truncated-frames-block-gateway](truncated-frames-block-gateway.md)
 - [ts-aborted-rollback-cause](ts-aborted-rollback-cause.md)
@@ -243,6 +253,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [two-stalled-frames-block-gateway](two-stalled-frames-block-gateway.md)
 - [unfinalized-copy-skips-changes](unfinalized-copy-skips-changes.md)
 - [unreachable-new-nodes-evict-cluster](unreachable-new-nodes-evict-cluster.md)
+- [unreadable-seal-blocks-cold-start](unreadable-seal-blocks-cold-start.md)
 - [verify-misses-objects](verify-misses-objects.md)
 - [verify-repeats-retained-segment](verify-repeats-retained-segment.md)
 - [waiting-body-gets-400](waiting-body-gets-400.md)

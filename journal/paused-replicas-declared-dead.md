@@ -36,7 +36,7 @@ An owner and a follower that an operator had declared dead served stale reads fo
 reading it, or by heartbeats from a majority of the nodes that show no newer one. Only the controller and its standbys have links to a majority, so heartbeats carry the age of their sender's confirmation.
 Each counts from the request, so a pause or a queue cannot prolong it. This fences any group of up to half of the nodes, and a paused majority that can read the map.
 
-**Cost.** A declaration waits until the controller's process has known of the failure for 5 s. After a restart of all nodes on new addresses, which P5 does not bound, that takes the recovery beyond the simulator's 15 s in about one seed of 50,000.
+**Cost.** A declaration waits until the controller's process has known of the failure for 5 s. After a restart of all nodes on new addresses, which P5 does not bound, that takes the recovery beyond the simulator's 15 s in about one seed of 30,000.
 In an outage of the bucket, reads stop if half of the nodes fail too, as they do with [slow GETs](half-down-slow-gets.md). A jump of a node's wall clock by 4 s refuses its requests until the next heartbeat. A heartbeat has 9 more bytes.
 
 | Attempt | Result |

@@ -8,4 +8,6 @@ Case `yielding-stalls-consumers`, found by an independent model tester of the [m
 
 **Fix.** A shard that a consumer waits for is loaded at the usual pace.
 
+**Not confirmed on processes.** The case took 7 s once. On a busier machine, another tester measured 13 to 55 s with the fix, and 14 to over 70 s before the mitigation.
+
 **Test.** `TestYieldingNodeLoadsManifestsForConsumers`.

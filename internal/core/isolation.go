@@ -16,6 +16,8 @@ const (
 	declarationDelay = isolationTimeout + time.Second
 	// lateConfirmationAge exceeds the 1 s that a confirmation can take through a peer's heartbeats.
 	lateConfirmationAge = 1500 * time.Millisecond
+	// outageReadCount failed reads, about a second apart, tell an outage of the bucket from a transient error.
+	outageReadCount = 3
 	// minSuspension is the least gain of the wall clock between two ticks that counts as a suspension of the machine.
 	minSuspension = 500 * time.Millisecond
 )
@@ -28,25 +30,31 @@ type isolation struct {
 	confirmedAt clockReading
 	// upAt is the last confirmedAt of a map that did not show this process as down.
 	upAt clockReading
-	// failedReadAt is the start of the last read of the map that failed.
-	failedReadAt clockReading
-	lastTick     clockReading
+	// failedReadCount counts the failed reads of the map that began after confirmedAt had expired.
+	failedReadCount int
+	lastTick        clockReading
 	// resumedAt ends the last suspension. The monotonic clock understates the age of earlier heartbeats.
 	resumedAt time.Duration
 }
 
 func newIsolation(now clockReading) isolation {
 	expired := now.subtract(isolationTimeout)
-	return isolation{confirmedAt: expired, upAt: expired, failedReadAt: expired, lastTick: now}
+	return isolation{confirmedAt: expired, upAt: expired, lastTick: now}
 }
 
 func (c *Core) recordMapConfirmation(at clockReading) {
 	i := &c.isolation
 	if at.monotonic > i.confirmedAt.monotonic {
-		i.confirmedAt = at
+		i.confirmedAt, i.failedReadCount = at, 0
 	}
 	if c.isUpOrJoining() {
 		i.upAt = i.confirmedAt
+	}
+}
+
+func (i *isolation) recordFailedRead(start clockReading) {
+	if start.getElapsed(i.confirmedAt) >= isolationTimeout {
+		i.failedReadCount++
 	}
 }
 
@@ -58,8 +66,7 @@ func (c *Core) tickIsolation() {
 	i.lastTick = now
 	at := max(i.confirmedAt.monotonic, c.peers.FindRelayedConfirmation(i.resumedAt))
 	// A majority that was paused may have been declared dead together, so it first tries the bucket.
-	if now.getElapsed(i.confirmedAt) < isolationTimeout ||
-		i.failedReadAt.getElapsed(i.confirmedAt) >= isolationTimeout {
+	if now.getElapsed(i.confirmedAt) < isolationTimeout || i.failedReadCount >= outageReadCount {
 		at = max(at, c.peers.FindMajorityConfirmation(c.self, i.resumedAt))
 	}
 	c.recordMapConfirmation(now.subtract(now.monotonic - at))

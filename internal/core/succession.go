@@ -209,7 +209,8 @@ func (c *Core) maybePollMap() {
 			s.isPollSlow = c.config.DeclareDeadAfter != 0 &&
 				2*(c.config.Executor.Now()-readStart.monotonic) > c.controller.GetLeaseDuration()
 			if s.hasPollFailed {
-				interval, c.isolation.failedReadAt = pollInterval, readStart
+				interval = pollInterval
+				c.isolation.recordFailedRead(readStart)
 			}
 			s.nextPollAt = c.config.Executor.Now() + c.config.Executor.Jitter(interval)
 			if err != nil {

@@ -93,11 +93,13 @@ func (write *writeHistory) isErasedBy(deletion *logEntry) bool {
 func (w *workload) findUnerased(deletions []*logEntry, keys []string, lateAt time.Duration) error {
 	for _, key := range keys {
 		object := w.bucket.objects[key]
-		if storedAt, isOrphan := w.checker.orphanedAt[key]; isOrphan &&
-			(storedAt >= lateAt || w.isSegmentOfRemovedMember(key)) {
-			continue
+		checked := deletions
+		if storedAt, isOrphan := w.checker.orphanedAt[key]; isOrphan {
+			checked = slices.DeleteFunc(slices.Clone(deletions), func(deletion *logEntry) bool {
+				return storedAt >= lateAt || w.isSegmentOfRemovedMember(key, w.selectShard(deletion.write.Account))
+			})
 		}
-		if err := w.findUnerasedIn(deletions, key, w.getMarkers(object.etag, object.data)); err != nil {
+		if err := w.findUnerasedIn(checked, key, w.getMarkers(object.etag, object.data)); err != nil {
 			return err
 		}
 	}
@@ -106,12 +108,14 @@ func (w *workload) findUnerased(deletions []*logEntry, keys []string, lateAt tim
 
 // isSegmentOfRemovedMember selects the late PUTs of ended processes that an owner which started after their
 // removal from the map cannot list.
-func (w *workload) isSegmentOfRemovedMember(key string) bool {
+func (w *workload) isSegmentOfRemovedMember(key string, shard record.ShardID) bool {
 	id, _, isLog := parseSlotKey(key)
 	if !isLog {
 		id, _, isLog = logstream.ParseRelocatedLogKey(key)
 	}
-	return isLog && w.GetMap().FindMember(id) == nil
+	writer, owner := w.byIncarnation[id], w.GetOwner(shard)
+	return isLog && w.GetMap().FindMember(id) == nil &&
+		(writer == nil || owner == nil || writer.removedVersion <= owner.initialVersion)
 }
 
 func (w *workload) getMarkers(etag string, data []byte) []int {

@@ -71,6 +71,22 @@ func TestStalledCursorOutlastsRestartWithClocksSetBack(t *testing.T) {
 	}))
 }
 
+func TestStalledCursorAfterClockCorrectionOmitsEarlierWrite(t *testing.T) {
+	t.Parallel()
+	s := startHistoryScenario(t, clockTestRetention)
+	for _, offset := range []time.Duration{-slowClockOffset, 0} {
+		s.offsetClocks(offset)
+		s.RunFor(time.Second)
+	}
+	s.put("key", "earlier")
+	s.RunFor(10 * time.Second)
+	var err error
+	if len(s.consumeChanges(s.openStalledCursor()).Items) > 0 {
+		err = errors.New("the cursor has an earlier write")
+	}
+	knownbug.ExpectFailure(t, "clock-step-expires-new-cursor", "earlier write", err)
+}
+
 func TestLossReachesConsumerDespiteSlowClockOfController(t *testing.T) {
 	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
 		replicas := []*Process{s.owner, s.first, s.second}

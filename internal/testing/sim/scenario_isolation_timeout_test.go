@@ -154,6 +154,7 @@ func TestFalselyDeclaredMinorityServesNoStaleReadAfterCleanStops(t *testing.T) {
 	})
 }
 
+// The first read fails, and the next is slow.
 func TestFalselyDeclaredMajorityReadsMapFirstAfterPause(t *testing.T) {
 	runScenario(t, newQuorumSettings(5), func(s *scenario) {
 		group, _ := s.listOwnerGroup(3)
@@ -162,10 +163,13 @@ func TestFalselyDeclaredMajorityReadsMapFirstAfterPause(t *testing.T) {
 		}
 		s.isolate(group...)
 		s.replaceFalsely(group)
-		s.injectBucketFault(bucketFault{action: HoldReply, holdTime: 2 * time.Second}, group...)
+		outage := s.matchMapReads(Drop, group...)
 		for _, p := range group {
 			p.Resume()
 		}
+		s.RunFor(100 * time.Millisecond)
+		outage.Remove()
+		s.injectBucketFault(bucketFault{action: HoldReply, holdTime: 2 * time.Second}, group...)
 		s.requireOwnerRefusesReads()
 	})
 }
