@@ -116,6 +116,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [lagging-consumers-delay-live-consumer](lagging-consumers-delay-live-consumer.md)
 - [large-batch-blocks-conditions](large-batch-blocks-conditions.md)
 - [large-reply-starves](large-reply-starves.md)
+- [late-durable-point-false-corruption](late-durable-point-false-corruption.md)
 - [late-segment-of-up-node-counts-as-erased](late-segment-of-up-node-counts-as-erased.md)
 - [late-table-outlives-erasure](late-table-outlives-erasure.md)
 - [light-account-not-retried](light-account-not-retried.md)

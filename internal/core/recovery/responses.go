@@ -174,7 +174,11 @@ func (r *responses) hasPeerAnswer(process clustermap.Incarnation) bool {
 // HandleAnswer processes a FrameLogAnswer of the recovery's epoch.
 func (r *Recovery) HandleAnswer(from *peer.Link, message *protocol.LogAnswer) {
 	if r.phase <= phaseAssembling && !r.hasPeerAnswer(from.Incarnation) {
+		durable := r.durable
 		r.addAnswer(answer{LogAnswer: message, process: from.Incarnation, link: from})
+		if a := r.assembly; a != nil && len(a.streams) > 0 && r.durable != durable {
+			a.hasEarlierLayout = true
+		}
 		r.Advance()
 	}
 }
