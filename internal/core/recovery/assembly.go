@@ -30,7 +30,7 @@ type assembly struct {
 	memory *claim
 	// isInherited says that the assembly began in an earlier epoch, so its streams may have grown since.
 	isInherited bool
-	// hasEarlierLayout says the same of a stream that was listed before the recovery waited for memory.
+	// hasEarlierLayout says the same of a listing from before a wait for memory, or a later durable point.
 	hasEarlierLayout bool
 
 	// source is the peer that was last asked, at fetchedAt for requestedCount entries, or nil once it has replied.
