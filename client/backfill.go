@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -20,14 +21,17 @@ const (
 	// unsorted input are all that the backfill has written.
 	minNamesPerPage      = 32
 	nameQueryConcurrency = 64
+	// maxChunkOperationCount leaves room for the marker.
+	maxChunkOperationCount = record.MaxOperationCount - 1
 )
 
 // BackfillOptions configures a Backfill.
 type BackfillOptions struct {
 	// Since is the time after which other writers' changes are kept. It must stay within the history's retention.
 	Since time.Time
-	// State, unless nil, lets a later Backfill continue this one. It is read to its end, and then gets 48 bytes
-	// for each write. Without it, the later one takes this one's writes for changes that it must keep.
+	// State, unless nil, lets a later Backfill with the same time continue this one. It is read to its end, and then
+	// gets 16 bytes for each write, or 48 for an account deletion. Without it, the later one takes this one's
+	// account deletions for changes that it must keep.
 	State io.ReadWriter
 }
 
@@ -40,15 +44,12 @@ type BackfillResult struct {
 	// IsDeleterUnknown says that the operations were left out for a deletion of the account that may be this
 	// backfill's own, whose reply was lost. Nothing in the cluster tells it from a user's.
 	IsDeleterUnknown bool
-	// IsWriterUnknown says the same of a put or delete that was kept, and that the write would have changed.
-	IsWriterUnknown bool
-	// DoubtfulRecords has the records of those puts and deletes. A later result for a record replaces this one.
-	// An account deletion has none if it would have removed only the account itself.
-	DoubtfulRecords []RecordName
 }
 
 // Backfill writes old data beside live traffic, as if it had been written before all changes since a time. It
 // reads which keys have changed, and writes the others on the condition that they still have not.
+// Each of its writes of operations also deletes an absent key of the collection "$qshard.import", by which any
+// Backfill with the same time recognizes it.
 // It is safe for concurrent use, with one Write at a time for each account.
 type Backfill struct {
 	client     *Client
@@ -85,8 +86,8 @@ func (b *Backfill) CheckLosses(ctx context.Context) error { return b.writer.Chec
 
 // Write applies the operations whose record no one else has put or deleted since the time, unless someone else
 // has deleted the account since. The write must have no ID and no condition. Once the time has left the
-// history, Write gives ErrCursorExpired. An account deletion that must keep records takes several writes, so after any
-// error it may be applied in part. Repeating it completes it.
+// history, Write gives ErrCursorExpired. More than 999 operations, or an account deletion that must keep records,
+// take several writes, so after any error they may be applied in part. Repeating the call completes it.
 func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResult, err error) {
 	hasCondition := slices.ContainsFunc(write.Operations, func(o Operation) bool {
 		return o.IfAbsent || o.IfRevision != ""
@@ -104,6 +105,21 @@ func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResul
 }
 
 func (b *Backfill) writeUnchanged(ctx context.Context, account string, operations []Operation) (BackfillResult, error) {
+	var result BackfillResult
+	for offset := 0; offset < len(operations); offset += maxChunkOperationCount {
+		chunk, err := b.writeChunk(ctx, account, operations[offset:min(offset+maxChunkOperationCount, len(operations))])
+		if err != nil {
+			return BackfillResult{}, err
+		}
+		for _, index := range chunk.KeptIndexes {
+			result.KeptIndexes = append(result.KeptIndexes, offset+index)
+		}
+		result.IsDeleterUnknown = chunk.IsDeleterUnknown
+	}
+	return result, nil
+}
+
+func (b *Backfill) writeChunk(ctx context.Context, account string, operations []Operation) (BackfillResult, error) {
 	names := make([]RecordName, len(operations))
 	for index, operation := range operations {
 		names[index] = RecordName{operation.Collection, operation.Key}
@@ -115,24 +131,16 @@ func (b *Backfill) writeUnchanged(ctx context.Context, account string, operation
 		}
 		result := BackfillResult{IsDeleterUnknown: changes.isAccountDeleted && b.own.hasOpenDeletion(account)}
 		write := Write{Account: account, ifUnchangedAfter: changes.logEnd}
-		kept := keptWrites{}
 		for index, name := range names {
-			position, isChanged := changes.names[name]
-			if isChanged && !changes.isAccountDeleted {
-				kept[position] = append(kept[position], operations[index])
-			}
-			if isChanged || changes.isAccountDeleted {
+			if _, isChanged := changes.names[name]; isChanged || changes.isAccountDeleted {
 				result.KeptIndexes = append(result.KeptIndexes, index)
 			} else {
 				write.Operations = append(write.Operations, operations[index])
 			}
 		}
-		if result.DoubtfulRecords, _, err = b.findDoubtfulRecords(ctx, account, kept); err != nil {
-			return BackfillResult{}, err
-		}
-		result.IsWriterUnknown = len(result.DoubtfulRecords) > 0
 		if len(write.Operations) > 0 {
-			err = b.apply(ctx, write)
+			write.Operations = append(write.Operations, b.newMarker())
+			err = b.sendWrite(ctx, write)
 		}
 		if !errors.Is(err, ErrConditionFailed) {
 			return result, err
@@ -151,39 +159,29 @@ func (b *Backfill) deleteAccount(ctx context.Context, account string) (BackfillR
 		case changes.isAccountDeleted:
 			return BackfillResult{IsAccountKept: true}, nil
 		case len(changes.names) > 0:
-			return b.deleteUnchangedRecords(ctx, account, changes)
+			return BackfillResult{IsAccountKept: true}, b.deleteUnchangedRecords(ctx, account)
 		}
-		err = b.apply(ctx, Write{Account: account, DeleteAccount: true, ifUnchangedAfter: changes.logEnd})
+		err = b.sendDeletion(ctx, account, changes.logEnd)
 		if !errors.Is(err, ErrConditionFailed) {
 			return BackfillResult{}, err
 		}
 	}
 }
 
-func (b *Backfill) deleteUnchangedRecords(
-	ctx context.Context, account string, changes *liveChanges,
-) (result BackfillResult, err error) {
-	kept := keptWrites{}
-	for _, position := range changes.names {
-		kept[position] = nil
-	}
-	result.IsAccountKept = true
-	if _, result.IsWriterUnknown, err = b.findDoubtfulRecords(ctx, account, kept); err != nil {
-		return result, err
-	}
+func (b *Backfill) deleteUnchangedRecords(ctx context.Context, account string) error {
 	for collection, err := range b.client.Collections(ctx, account) {
 		if err == nil {
-			err = b.deleteUnchangedIn(ctx, account, collection, &result)
+			err = b.deleteUnchangedIn(ctx, account, collection)
 		}
 		if err != nil {
-			return result, err
+			return err
 		}
 	}
-	return result, nil
+	return nil
 }
 
-func (b *Backfill) deleteUnchangedIn(ctx context.Context, account, collection string, result *BackfillResult) error {
-	for options := (ListOptions{Limit: record.MaxOperationCount, KeysOnly: true}); ; {
+func (b *Backfill) deleteUnchangedIn(ctx context.Context, account, collection string) error {
+	for options := (ListOptions{Limit: maxChunkOperationCount, KeysOnly: true}); ; {
 		page, err := b.client.List(ctx, account, collection, options)
 		if err != nil {
 			return err
@@ -192,10 +190,7 @@ func (b *Backfill) deleteUnchangedIn(ctx context.Context, account, collection st
 		for index, stored := range page.Records {
 			deletes[index] = Operation{Collection: collection, Key: stored.Key, Delete: true}
 		}
-		pageResult, err := b.writeUnchanged(ctx, account, deletes)
-		result.IsWriterUnknown = result.IsWriterUnknown || pageResult.IsWriterUnknown
-		result.DoubtfulRecords = append(result.DoubtfulRecords, pageResult.DoubtfulRecords...)
-		if err != nil || page.Cursor == "" {
+		if _, err := b.writeUnchanged(ctx, account, deletes); err != nil || page.Cursor == "" {
 			return err
 		}
 		options.Cursor = page.Cursor
@@ -206,20 +201,15 @@ func (b *Backfill) selectShard(account string) record.ShardID {
 	return record.SelectShard(record.HashAccount([]byte(account)), b.shardCount)
 }
 
-// apply leaves the write open in the state until its outcome is there too.
-func (b *Backfill) apply(ctx context.Context, write Write) error {
-	var openingMark, closingMark uint32 = operationsOpened, operationsClosed
-	if write.DeleteAccount {
-		openingMark, closingMark = deletionOpened, deletionClosed
-	}
-	fingerprint := computeFingerprint(write.Operations)
-	if err := b.own.addMark(openingMark, write.Account, fingerprint); err != nil {
+// sendDeletion leaves the deletion open in the state until its outcome is there too. It cannot have a marker.
+func (b *Backfill) sendDeletion(ctx context.Context, account string, logEnd record.Position) error {
+	if err := b.own.openDeletion(account); err != nil {
 		return record.Errorf(record.CodeUnavailable, "write the state of the backfill: %v", err)
 	}
-	err := b.sendWrite(ctx, write)
+	err := b.sendWrite(ctx, Write{Account: account, DeleteAccount: true, ifUnchangedAfter: logEnd})
 	if !errors.Is(err, ErrOutcomeUnknown) {
-		// One that stays open can only cause IsDeleterUnknown or IsWriterUnknown.
-		_ = b.own.addMark(closingMark, write.Account, fingerprint)
+		// One that stays open can only cause IsDeleterUnknown.
+		_ = b.own.addMark(deletionClosed, account)
 	}
 	return err
 }
@@ -253,21 +243,36 @@ func compareNames(a, b RecordName) int {
 	return cmp.Or(strings.Compare(a.Collection, b.Collection), strings.Compare(a.Key, b.Key))
 }
 
-// readChangesOf covers the sorted names. Each page starts at the first name that the previous has not reached.
+// readChangesOf covers the sorted names.
 func (b *Backfill) readChangesOf(ctx context.Context, account string, names []RecordName) (*liveChanges, error) {
 	changes := &liveChanges{names: map[RecordName]record.Position{}}
+	if err := b.readChangePages(ctx, changes, account, slices.Clone(names)); err != nil {
+		return nil, err
+	}
+	// A change between the names is not worth a read of the markers.
+	maps.DeleteFunc(changes.names, func(name RecordName, _ record.Position) bool {
+		_, isListed := slices.BinarySearchFunc(names, name, compareNames)
+		return !isListed
+	})
+	return changes, b.removeMarkedWrites(ctx, changes, account)
+}
+
+// readChangePages overwrites names. Each page starts at the first name that the previous has not reached.
+func (b *Backfill) readChangePages(
+	ctx context.Context, changes *liveChanges, account string, names []RecordName,
+) error {
 	for len(names) > 0 {
 		reached, hasMore, err := b.readChangePage(ctx, changes, account, names[0], formatRangeEnd(names[len(names)-1]))
 		if err != nil || !hasMore {
-			return changes, err
+			return err
 		}
 		previousCount := len(names)
 		names = slices.DeleteFunc(names, func(name RecordName) bool { return compareNames(name, reached) <= 0 })
 		if previousCount-len(names) < minNamesPerPage {
-			return changes, b.readEachChange(ctx, changes, account, names)
+			return b.readEachChange(ctx, changes, account, names)
 		}
 	}
-	return changes, nil
+	return nil
 }
 
 // readEachChange adds the changes of names to changes, with one query for each.
@@ -291,18 +296,30 @@ func (b *Backfill) readAnyChange(ctx context.Context, account string) (changes *
 	var reached RecordName
 	for hasMore := true; hasMore && len(changes.names) == 0; {
 		reached, hasMore, err = b.readChangePage(ctx, changes, account, reached, "")
+		if err == nil {
+			err = b.removeMarkedWrites(ctx, changes, account)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return changes, err
+	return changes, nil
+}
+
+func (b *Backfill) queryChangedKeys(
+	ctx context.Context, account string, first RecordName, end string,
+) (record.Page, error) {
+	return b.client.query(ctx, &record.Query{
+		Kind: record.QueryChangedKeys, Account: []byte(account), AtUs: b.sinceUs, Limit: record.MaxPageLimit,
+		Collection: []byte(first.Collection), Key: []byte(first.Key), End: []byte(end),
+	})
 }
 
 // readChangePage adds one page of a record.QueryChangedKeys to changes.
 func (b *Backfill) readChangePage(
 	ctx context.Context, changes *liveChanges, account string, first RecordName, end string,
 ) (reached RecordName, hasMore bool, _ error) {
-	page, err := b.client.query(ctx, &record.Query{
-		Kind: record.QueryChangedKeys, Account: []byte(account), AtUs: b.sinceUs, Limit: record.MaxPageLimit,
-		Collection: []byte(first.Collection), Key: []byte(first.Key), End: []byte(end),
-	})
+	page, err := b.queryChangedKeys(ctx, account, first, end)
 	if err != nil {
 		return reached, false, err
 	}

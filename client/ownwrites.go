@@ -19,9 +19,6 @@ const (
 	// A mark has one of these in place of the shard, and the account's hash as the log index.
 	deletionOpened = 0x7f7f7f01
 	deletionClosed = 0x7f7f7f02
-	// The marks of a write of operations also have their fingerprint as the epoch.
-	operationsOpened = 0x7f7f7f03
-	operationsClosed = 0x7f7f7f04
 	// blockIndexCount consecutive log indexes share a bitmap.
 	blockIndexCount = 512
 )
@@ -35,9 +32,7 @@ type ownWrites struct {
 	epochs map[record.ShardID][]record.Epoch
 	// openDeletionCounts has, by account hash, the deletions that may have applied but are not in bitmaps.
 	openDeletionCounts map[uint64]int
-	// openFingerprints has the same for writes of operations.
-	openFingerprints map[uint64][]uint32
-	state            io.Writer
+	state              io.Writer
 }
 
 type logBlock struct {
@@ -55,7 +50,7 @@ func findBit(shard record.ShardID, position record.Position) (block logBlock, of
 func loadOwnWrites(state io.ReadWriter, clusterHash uint64, sinceUs int64) (*ownWrites, error) {
 	own := &ownWrites{
 		bitmaps: map[logBlock]*[blockIndexCount / 8]byte{}, epochs: map[record.ShardID][]record.Epoch{},
-		openDeletionCounts: map[uint64]int{}, openFingerprints: map[uint64][]uint32{}, state: io.Discard,
+		openDeletionCounts: map[uint64]int{}, state: io.Discard,
 	}
 	if state == nil {
 		return own, nil
@@ -96,10 +91,6 @@ func (o *ownWrites) loadEntries(input io.Reader) error {
 
 func (o *ownWrites) applyEntry(shardOrMark uint32, position record.Position) {
 	switch accountHash := position.Index; {
-	case shardOrMark == operationsOpened:
-		o.openFingerprints[accountHash] = append(o.openFingerprints[accountHash], uint32(position.Epoch))
-	case shardOrMark == operationsClosed:
-		o.removeFingerprint(accountHash, uint32(position.Epoch))
 	case shardOrMark == deletionOpened:
 		o.openDeletionCounts[accountHash]++
 	case shardOrMark != deletionClosed:
@@ -108,18 +99,6 @@ func (o *ownWrites) applyEntry(shardOrMark uint32, position record.Position) {
 		o.openDeletionCounts[accountHash]--
 	default:
 		delete(o.openDeletionCounts, accountHash)
-	}
-}
-
-// removeFingerprint removes only one, since an equal write of an earlier run may be open too.
-func (o *ownWrites) removeFingerprint(accountHash uint64, fingerprint uint32) {
-	fingerprints := o.openFingerprints[accountHash]
-	switch index := slices.Index(fingerprints, fingerprint); {
-	case index < 0:
-	case len(fingerprints) == 1:
-		delete(o.openFingerprints, accountHash)
-	default:
-		o.openFingerprints[accountHash] = slices.Delete(fingerprints, index, index+1)
 	}
 }
 
@@ -138,9 +117,17 @@ func (o *ownWrites) add(shard record.ShardID, position record.Position) error {
 	return o.appendEntry(uint32(shard), position)
 }
 
-func (o *ownWrites) addMark(mark uint32, account string, fingerprint uint32) error {
-	accountHash := record.HashAccount([]byte(account))
-	return o.appendEntry(mark, record.Position{Epoch: record.Epoch(fingerprint), Index: accountHash})
+func (o *ownWrites) addMark(mark uint32, account string) error {
+	return o.appendEntry(mark, record.Position{Index: record.HashAccount([]byte(account))})
+}
+
+// openDeletion syncs the state if that is a file. A deletion whose mark a power cut has lost would count as a user's.
+func (o *ownWrites) openDeletion(account string) error {
+	err := o.addMark(deletionOpened, account)
+	if file, canSync := o.state.(interface{ Sync() error }); canSync && err == nil {
+		return file.Sync()
+	}
+	return err
 }
 
 func (o *ownWrites) appendEntry(shardOrMark uint32, position record.Position) error {
@@ -155,12 +142,6 @@ func (o *ownWrites) hasOpenDeletion(account string) bool {
 	o.mutex.RLock()
 	defer o.mutex.RUnlock()
 	return o.openDeletionCounts[record.HashAccount([]byte(account))] > 0
-}
-
-func (o *ownWrites) listOpenFingerprints(account string) []uint32 {
-	o.mutex.RLock()
-	defer o.mutex.RUnlock()
-	return slices.Clone(o.openFingerprints[record.HashAccount([]byte(account))])
 }
 
 func (o *ownWrites) contains(shard record.ShardID, position record.Position) bool {

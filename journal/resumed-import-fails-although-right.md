@@ -13,4 +13,6 @@ All 150,000 records were right.
 
 **Cost.** Memory for the names of the records that were in flight.
 
-**Test.** `TestResumedImportReportsLinesBehindItsUnansweredPut`.
+**Superseded** by the [markers](resumed-import-keeps-deleted-account.md), with which no record is in doubt.
+
+**Test.** `TestResumedImportAppliesLinesBehindItsUnansweredWrites`.

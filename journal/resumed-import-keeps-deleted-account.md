@@ -1,6 +1,6 @@
 # A resumed backfill silently kept deleted accounts
 
-Case `resumed-import-keeps-deleted-account`, found by an independent model tester of the clients. **It is no longer silent, but the lines are still skipped.**
+Case `resumed-import-keeps-deleted-account`, found by an independent model tester of the clients.
 
 **Symptom.** `import --keep-changes-since --state-file` got SIGKILL among puts, and later lines deleted all 500 accounts. The second run
 exited with 0, and 41 to 101 accounts remained.
@@ -8,13 +8,17 @@ exited with 0, and 41 to 101 accounts remained.
 **Cause.** A put was recorded only after its reply, so one in flight counted as a user's. The fix of [resumed-import-skips-account](resumed-import-skips-account.md)
 had marked only account deletions as open.
 
-**Fix.** Every write is marked as open before it is sent, with a fingerprint of its operations. For an account with an open mark, the backfill reads each
-write that it keeps from the change stream. If one has that fingerprint, and a skipped line would have changed it, the import fails at its end and names the account.
-Merely repeated lines and other edits of users cause no error. This also covers several lines for one record, which the documents had excepted.
+**Fix.** Each write of operations also deletes an absent key, `TIME-RANDOM` in the collection `$qshard.import`. Before a backfill keeps a change, it lists the account's
+changed keys with that prefix, whose revisions are exactly its own writes. The marker commits with the write, so this needs neither the reply nor the state file,
+which a power cut can truncate. Nodes need no change.
 
-**Why the lines are not applied.** The history keeps no request ID. If the backfill's write never arrived and a user made an equal one, applying them would destroy the user's.
-A marker operation in each write would tell them apart, but every consumer of the change stream would see it.
+| Tried or rejected | Objection |
+|---|---|
+| A fingerprint of each open write in the state, compared with the change stream (the first fix) | If the write never arrived, an equal one is a user's. So it could only fail and name the account. It also [failed needlessly](resumed-import-fails-although-right.md) and [timed out](resumed-import-times-out.md) |
+| Repeat the write with its request ID | That is answered for only 60 s |
+| One marker key for all writes | A query gives only its last revision, and scans all of its versions |
 
-**Cost.** 48 instead of 16 bytes of state for each write, in three system calls. After a kill, one read of the change stream for each kept write of an account that was in flight.
+**Cost.** One more operation of about 50 bytes in each write, which consumers of the change stream see. A `Backfill.Write` of 1,000 operations takes two writes.
+A batch with a kept line takes one more query for each 1,000 writes that the backfill has made to the account.
 
-**Test.** `TestResumedImportReportsLinesBehindItsUnansweredPut`.
+**Tests.** `TestResumedImportAppliesLinesBehindItsUnansweredWrites`, `TestBackfillOverwritesMoreThanAPageOfUnrecordedWrites`.

@@ -14,6 +14,6 @@ of an account with an open mark fail the import at its end, which names the acco
 condition, and a repeat with the same ID is answered for only 60 s. To take the first deletion after the mark for the backfill's own would
 nearly always be right, but would otherwise refill an account that its user has deleted.
 
-**Cost.** 32 more bytes of state for each account deletion.
+**Cost.** 32 more bytes of state for each account deletion, and an `fsync`, so that a power cut cannot lose the mark.
 
-**Test.** `TestResumedImportReportsLinesBehindItsUnansweredAccountDeletion`. It replaces an expected failure that demanded the lines, which no safe fix can write.
+**Test.** `TestResumedImportReportsLinesBehindItsUnansweredAccountDeletion`. Its demand for the lines is expected to fail.

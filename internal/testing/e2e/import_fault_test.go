@@ -4,18 +4,22 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
+const stateEntryBytes = 16
+
 func TestResumedImportReportsLinesBehindItsUnansweredAccountDeletion(t *testing.T) {
-	const stateEntryBytes = 16
 	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
 	stateFile := filepath.Join(t.TempDir(), "state")
 	arguments := []string{"import", "--keep-changes-since", formatTime(time.Now()), "--state-file", stateFile, "-"}
@@ -36,44 +40,65 @@ func TestResumedImportReportsLinesBehindItsUnansweredAccountDeletion(t *testing.
 	f.runCommand(input, arguments...).expectSuccess()
 	input += formatImportLine("alice", "new", "2")
 	f.runCommand(input, arguments...).expectFailure(`accounts ["alice"] were skipped`)
+
+	_, err = f.client.Get(clustertest.NewContext(t), "alice", "c", "new")
+	knownbug.ExpectFailure(t, "resumed-import-skips-account", "not_found", err)
 }
 
-func TestResumedImportReportsLinesBehindItsUnansweredPut(t *testing.T) {
-	const stateEntryBytes = 16
-	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
-	stateFile := filepath.Join(t.TempDir(), "state")
+func TestResumedImportAppliesLinesBehindItsUnansweredWrites(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1, NodeArguments: frequentCheckpoints})
+	put, remove, stateFile := formatImportLine, formatDeleteLine, filepath.Join(t.TempDir(), "state")
 	arguments := []string{"import", "--keep-changes-since", formatTime(time.Now()), "--state-file", stateFile, "-"}
-	unanswered := formatImportLine("alice", "k", "1") + formatDeleteLine("alice", "absent")
+	unanswered := put("alice", "k", "1") + remove("alice", "absent") + put("alice", "edited", "1") +
+		put("bob", "k", "1") + put("carol", "k", "1")
 	f.runCommand(unanswered, arguments...).expectSuccess()
-	// A kill before the reply ends the state before the write's position, which starts with shard 0.
-	state, err := os.ReadFile(stateFile)
+	requireSuccess(t, os.Truncate(stateFile, stateEntryBytes))
+	// The import's write of dave never arrived, and a user made an equal one.
+	live := put("alice", "edited", "live") + put("carol", "new", "live") + put("dave", "k", "1")
+	f.runCommand(live, "import", "-").expectSuccess()
+	f.runCommand(put("erin", "k", "1"), "import", "--keep-changes-since", formatTime(time.Now()), "-").expectSuccess()
+	f.waitUntilStreamsAreTrimmed(f.openStore(devcluster.DefaultBucketURL))
+	f.restartAllNodes()
+
+	f.runCommand(put("alice", "k", "2")+put("alice", "absent", "2")+put("alice", "edited", "2")+
+		formatAccountDeletionLine("bob")+formatAccountDeletionLine("carol")+
+		put("dave", "k", "2")+put("erin", "k", "2"), arguments...).expectSuccess()
+	f.expectValues("alice", map[string]string{"k": "2", "absent": "2", "edited": "live"})
+	f.runCommand("", "export", "bob").expectFailure("not_found")
+	f.expectValues("carol", map[string]string{"new": "live"})
+	f.expectValues("dave", map[string]string{"k": "1"})
+	f.expectValues("erin", map[string]string{"k": "1"})
+}
+
+func TestBackfillOverwritesMoreThanAPageOfUnrecordedWrites(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
+	ctx, options := clustertest.NewContext(t), client.BackfillOptions{Since: time.Now()}
+	backfill, err := f.client.BeginBackfill(ctx, options)
 	requireSuccess(t, err)
-	sizeBytes := stateEntryBytes
-	for state[sizeBytes] != 0 {
-		sizeBytes += stateEntryBytes
+	operations, expected := make([]client.Operation, record.MaxPageLimit+100), map[string]string{}
+	for index := range operations {
+		operations[index] = client.Operation{Collection: "c", Key: strconv.Itoa(index), Value: []byte("1")}
+		_, err := backfill.Write(ctx, client.Write{Account: "alice", Operations: operations[index : index+1]})
+		requireSuccess(t, err)
+		expected[operations[index].Key] = "1"
 	}
-	requireSuccess(t, os.Truncate(stateFile, int64(sizeBytes)))
-	f.runCommand(formatImportLine("alice", "edited", "live"), "import", "-").expectSuccess()
+	operations = operations[:record.MaxOperationCount]
+	for index := range operations {
+		operations[index].Value, expected[operations[index].Key] = []byte("2"), "2"
+	}
+	backfill, err = f.client.BeginBackfill(ctx, options)
+	requireSuccess(t, err)
+	_, err = backfill.Write(ctx, client.Write{Account: "alice", Operations: operations})
+	requireSuccess(t, err)
+	f.expectValues("alice", expected)
 
-	// Repeated lines change nothing, and the edit is certainly a user's.
-	f.runCommand(unanswered+formatImportLine("alice", "edited", "old"), arguments...).expectSuccess()
-	for _, line := range []string{formatImportLine("alice", "k", "2"), formatAccountDeletionLine("alice")} {
-		f.runCommand(unanswered+line, arguments...).expectFailure(`accounts ["alice"] were skipped`)
+	lastIndex := len(operations) - 1
+	_, err = f.client.Delete(ctx, "alice", "c", operations[lastIndex].Key)
+	requireSuccess(t, err)
+	result, err := backfill.Write(ctx, client.Write{Account: "alice", Operations: operations})
+	if err != nil || !slices.Equal(result.KeptIndexes, []int{lastIndex}) {
+		t.Errorf("got the kept indexes %v and %v, expected only %d", result.KeptIndexes, err, lastIndex)
 	}
-	// The last line for each record decides, also across batches.
-	differing := formatImportLine("alice", "k", "0") + strings.Repeat(formatDeleteLine("alice", "other"), 200)
-	deletion := formatAccountDeletionLine("alice")
-	for _, earlier := range []string{differing, deletion, differing + deletion} {
-		f.runCommand(earlier+unanswered, arguments...).expectSuccess()
-		otherRecords := formatDeleteLine("alice", "absent") + formatImportLine("alice", "edited", "old")
-		f.runCommand(earlier+otherRecords, arguments...).expectFailure(`accounts ["alice"] were skipped`)
-	}
-	f.expectValues("alice", map[string]string{"k": "1", "edited": "live"})
-
-	if _, err = f.client.Get(clustertest.NewContext(t), "alice", "c", "k"); err == nil {
-		err = errors.New("the record of the deleted account remains")
-	}
-	knownbug.ExpectFailure(t, "resumed-import-keeps-deleted-account", "remains", err)
 }
 
 func TestImportFailsAfterALossReport(t *testing.T) {
