@@ -39,8 +39,14 @@ func runManyClients(h *harness) {
 			return
 		}
 		defer c.Close()
-		_, err = c.GetRoutes(h.Context)
+		// A client retries until its deadline, also if this process has reached its limit of open files.
+		ctx, cancel := context.WithTimeout(h.Context, guarantee.FailoverDeadline)
+		_, err = c.GetRoutes(ctx)
+		cancel()
 		h.AbortOnError("connect a client", err)
+		if err != nil {
+			return
+		}
 		load.clients = append(load.clients, c)
 	}
 	// All gets find a value, so that each phase has the same bytes of data.
