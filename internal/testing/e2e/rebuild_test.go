@@ -58,11 +58,22 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 
 	staging := old.startRestored(restoredURL)
 	rebuilt := old.startRestored(rebuiltURL)
-	command := newCommand(t, "bash", "-c", string(script))
-	command.Dir = t.TempDir()
-	command.Env = append(command.Env, "PATH="+filepath.Dir(old.Nodes[0].Argv[0])+":"+os.Getenv("PATH"),
-		"OLD="+old.GetEndpoints()[0], "STAGING="+staging.GetEndpoints()[0], "NEW="+rebuilt.GetEndpoints()[0])
-	runToEnd(t, command).expectSuccess()
+	runScript := func(destination *fixture) commandResult {
+		command := newCommand(t, "bash", "-c", string(script))
+		command.Dir = t.TempDir()
+		command.Env = append(command.Env, "PATH="+filepath.Dir(old.Nodes[0].Argv[0])+":"+os.Getenv("PATH"),
+			"OLD="+old.GetEndpoints()[0], "STAGING="+staging.GetEndpoints()[0], "NEW="+destination.GetEndpoints()[1])
+		return runToEnd(t, command)
+	}
+	empty := newFixture(t, clustertest.Start(t, devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 1}))
+	empty.waitUntilHealthy()
+	runScript(empty).expectFailure("would reuse revisions")
+	empty.expectValues("bob", nil)
+	runScript(old).expectFailure("three different clusters")
+	runScript(staging).expectFailure("three different clusters")
+	for range 2 {
+		runScript(rebuilt).expectSuccess()
+	}
 	rebuilt.expectValues("alice", map[string]string{"1": "a"})
 	rebuilt.expectValues("bob", map[string]string{"2": "c"})
 	rebuilt.expectValues("carol", map[string]string{})
