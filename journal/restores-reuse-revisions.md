@@ -24,4 +24,11 @@ even with right clocks. B may go on after C was restored, as in a migration, and
 time. The later restore of A has B's inputs, and so B's epochs, which are below C's until the margin has passed. Only a margin of 0 closes the case, and then
 B's first cold start overtakes C. The effect is on the order alone, unless an epoch of the later restore happens to equal one of C's.
 
+The proof assumes that a restore leaves no trace in its source. Without that assumption, each restore could record a range of leads in the backup, reserved for its descendants,
+and the next could start above that range. This was not built, because it does not close the case either. B's backup can be restored any number of times, each above the last,
+so B's descendants outgrow any finite range without a trace in A's backup. It would also need write access to backups, and use up epochs:
+with a range of four steps, a daily restore drill exhausts 32 bits in 17 months, and the restore after a disaster then fails.
+
+The runbook's [rebuild](rebuild-reuses-revisions.md) has the replaced cluster at hand, so it compares the revisions, and refuses such a copy.
+
 **Tests.** `TestLaterRestoreOfAnyGenerationHasAHigherEpoch`, `TestRestoreExceedsAColdStartOfItsRestoredSource`. `TestRestoreExceedsTheDescendantsOfAnEarlierRestore` is expected to fail.
