@@ -120,8 +120,16 @@ func (c *Client) ReadChangesWithin(ctx context.Context, options ChangeOptions, m
 		return ChangePage{}, err
 	}
 	if cursor.IsOpening() {
-		if page, err := c.openCursor(ctx, cursor); err != nil || options.Wait == 0 {
-			return page, err
+		page, err := c.openCursor(ctx, cursor)
+		if err == nil {
+			err = c.resolveStalledShards(ctx, cursor)
+		}
+		if err != nil {
+			return ChangePage{}, err
+		}
+		if options.Wait == 0 {
+			page.Cursor = cursor.String()
+			return page, nil
 		}
 	}
 	page, err := c.gatherChanges(ctx, cursor, cmp.Or(options.Limit, DefaultChangeLimit),

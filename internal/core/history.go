@@ -104,7 +104,7 @@ func (h *history) expireRemovedMembers() {
 
 func (c *Core) newHistory() history {
 	return history{getNow: c.config.Executor.Now, Feed: changefeed.New(changefeed.Config{
-		FindSource: c.host.FindChangeSource, GetMap: c.GetMap,
+		FindSource: c.host.FindChangeSource, FindDurablePoint: c.host.FindDurablePoint, GetMap: c.GetMap,
 		GetNow: c.config.Executor.Now, GetClusterTimeMs: c.peers.GetClusterTimeMs,
 		Retention: c.engine.GetHistoryRetention(),
 	})}

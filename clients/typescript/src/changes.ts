@@ -1,10 +1,11 @@
 import type { Limits } from "./call.js";
 import { Decoder } from "./codec.js";
-import { type Cursor, createCursor, parseCursor, type ShardPosition } from "./cursor.js";
+import { type Cursor, createCursor, formatCursor, parseCursor, type ShardPosition } from "./cursor.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { QshardError, requireInteger, requireText } from "./errors.js";
 import { Gathering } from "./gathering.js";
 import { selectShard } from "./hash.js";
+import { resolveStalledShards } from "./lower-bounds.js";
 import { convertTime, QueryKind } from "./query.js";
 import { retryRead, sendQuery } from "./requests.js";
 import type { ChangeOptions, ChangePage } from "./types.js";
@@ -24,8 +25,9 @@ export async function readChanges(dispatcher: Dispatcher, options: ChangeOptions
   const cursor = resolveCursor(options, dispatcher.clusterId, owners.length);
   if (cursor.sinceUs === 0) {
     const opened = await new Gathering(dispatcher, cursor, limits).gatherPage();
+    await resolveStalledShards(dispatcher, cursor, limits);
     if (waitMs === 0) {
-      return opened;
+      return { ...opened, cursor: formatCursor(cursor, dispatcher.clusterId) };
     }
   } else if (cursor.issuedUs === 0) {
     await checkSince(dispatcher, cursor, limits);

@@ -1,18 +1,11 @@
-import { Call, type Limits, TIMEOUT } from "./call.js";
-import {
-  type ChangeReply,
-  decodeChangeReply,
-  encodeChangeRequest,
-  getLogIndex,
-  type Section,
-  ShardState,
-} from "./change-messages.js";
+import type { Limits } from "./call.js";
+import { fetchChanges } from "./change-fetch.js";
+import { type ChangeReply, getLogIndex, type Section, ShardState } from "./change-messages.js";
 import { createMalformedError } from "./codec.js";
 import { type Cursor, formatCursor, type Origin, type ShardPosition } from "./cursor.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { convertToError, type Failure, isTransient, QshardError } from "./errors.js";
-import { FrameType } from "./frames.js";
-import { type Link, SILENCE_TIMEOUT_MS } from "./link.js";
+import type { Link } from "./link.js";
 import { MAX_PAGE_BYTES } from "./query.js";
 import { findInterruption, RETRY_DELAY_MS } from "./requests.js";
 import type { Change, ChangePage } from "./types.js";
@@ -193,35 +186,16 @@ export class Gathering {
     const waitMs = source.state === ShardState.loading ? LOAD_WAIT_MS : Math.max(idleWaitMs, 0);
     // A node serves the shards in order, so the first one varies.
     const first = Math.floor(Math.random() * source.positions.length);
-    const body = encodeChangeRequest({
+    const request = {
       ...this.#origin,
       issuedUs: this.#cursor.issuedUs,
       maxCount: Math.floor(this.#roomCount / readyCount) + 1,
       maxBytes: Math.floor(this.#roomBytes / readyCount) + 1,
       waitMs,
       positions: [...source.positions.slice(first), ...source.positions.slice(0, first)],
-    });
-    // The link does not watch a long poll. A reply may take any time for as long as bytes arrive.
-    const link = source.link as Link;
-    const silence = new AbortController();
-    const checkSilence = (): void => {
-      const remainingMs = link.receivedAt + SILENCE_TIMEOUT_MS - performance.now();
-      if (remainingMs > 0) {
-        timer = setTimeout(checkSilence, remainingMs);
-      } else {
-        silence.abort(TIMEOUT);
-      }
     };
-    let timer = setTimeout(checkSilence, waitMs + SILENCE_TIMEOUT_MS);
-    const limits = { deadline: this.#limits.deadline, signal: AbortSignal.any([signal, silence.signal]) };
-    const call = new Call({ type: FrameType.changes, body }, link, limits);
-    call.isLongPoll = waitMs > 0;
     source.isFetching = true;
-    return this.#dispatcher
-      .submit(call)
-      .then(decodeChangeReply)
-      .catch((error: QshardError) => error)
-      .finally(() => clearTimeout(timer));
+    return fetchChanges(this.#dispatcher, source.link as Link, request, { deadline: this.#limits.deadline, signal });
   }
 
   #applyResult(source: Source, result: ChangeReply | QshardError): void {

@@ -3,7 +3,7 @@ import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ShardState } from "../src/change-messages.js";
 import { Decoder, EMPTY, Encoder } from "../src/codec.js";
-import { createCursor, formatCursor } from "../src/cursor.js";
+import { createCursor, formatCursor, parseCursor } from "../src/cursor.js";
 import { FrameType } from "../src/frames.js";
 import { loadHasher } from "../src/hash.js";
 import { SILENCE_TIMEOUT_MS } from "../src/link.js";
@@ -230,4 +230,27 @@ test("a rollback that is aborted after a write has the signal's reason as its ca
     code: "outcome_unknown",
     cause: "the reason",
   });
+});
+
+test("a cursor for now starts a stalled shard at the highest lower bound, and needs one", async (context) => {
+  const { client, owner, other } = await startFixture(context);
+  const encodeBound = (nextIndex: number): Buffer => {
+    const output = new Encoder().addUint64(1n).addVarint(1).addVarint(0).addVarint(nextIndex).addVarint(0).addVarint(1);
+    output.addUint8(nextIndex ? ShardState.caughtUp : ShardState.failed);
+    return (nextIndex ? output : output.addUint8(Code.unavailable).addBytes("scripted")).addVarint(0).getBytes();
+  };
+  const serveBound = (node: typeof owner, nextIndex: number): void => {
+    node.onRequest = (request) => request.reply(encodeBound(new Decoder(request.body).readBoolean() ? 0 : nextIndex));
+  };
+  const options = { partition: 0, partitionCount: SHARD_COUNT };
+  serveBound(owner, 0);
+  serveBound(other, 0);
+  await assert.rejects(client.readChanges({ ...options, timeoutMs: 300 }), { code: "unavailable" });
+  serveBound(owner, 5);
+  serveBound(other, 9);
+  // This connects to both nodes, so that the clock can stop and neither falls silent.
+  await client.readChanges(options);
+  freezeClock(context);
+  const { cursor } = await client.readChanges(options);
+  assert.equal(parseCursor(cursor, "scripted", SHARD_COUNT).positions.get(0)?.nextIndex, 9);
 });

@@ -55,6 +55,8 @@ type Config struct {
 	GetMap           func() *clustermap.Map
 	GetNow           func() time.Duration
 	GetClusterTimeMs func() int64
+	// FindDurablePoint returns the highest durable point that this node has heard of, for any shard.
+	FindDurablePoint func(record.ShardID) (_ record.Position, isKnown bool)
 	// Retention is the age at which a cursor expires. With 0, one expires only when a shard has passed it.
 	Retention time.Duration
 }
@@ -156,6 +158,11 @@ func (f *Feed) run(p *poll, now time.Duration) (workBytes int) {
 		f.positionCount -= p.getWeight()
 		p.refuse(record.Errorf(record.CodeUnavailable, "the connection has %d bytes of unread replies", backlogBytes))
 		return 0
+	}
+	if p.IsForLowerBounds() {
+		workBytes = p.readLowerBounds(&f.config)
+		f.reply(p)
+		return workBytes
 	}
 	f.clock.lowerOrigin(&p.Origin)
 	workBytes, isUrgent := p.readShards(&f.config)

@@ -186,3 +186,19 @@ func (m *Fetch) AppendTo(dst []byte) []byte {
 func ReadFetch(d *codec.Decoder) Fetch {
 	return Fetch{Last: record.ReadPosition(d), AfterIndex: d.ReadUint64(), Fragment: record.ReadFragment(d, nil)}
 }
+
+// DurablePoint is an element of a FrameDurablePoints.
+type DurablePoint struct {
+	Shard    record.ShardID
+	Position record.Position
+}
+
+// AppendTo appends the element.
+func (m DurablePoint) AppendTo(dst []byte) []byte {
+	return record.AppendPosition(codec.AppendUvarint(dst, uint64(m.Shard)), m.Position)
+}
+
+// ReadDurablePoint is the inverse of DurablePoint.AppendTo.
+func ReadDurablePoint(d *codec.Decoder) DurablePoint {
+	return DurablePoint{Shard: record.ShardID(d.ReadUvarint()), Position: record.ReadPosition(d)}
+}

@@ -14,6 +14,8 @@ import (
 func (h *Host) HandleFrame(from *peer.Link, frameType wire.FrameType, payload []byte) error {
 	d := codec.NewDecoder(payload)
 	switch frameType {
+	case wire.FrameDurablePoints:
+		return h.durablePoints.handleFrame(&d)
 	case wire.FrameConfirm:
 		if message := protocol.ReadConfirmation(&d); d.Finish() == nil && !h.isStopped {
 			message.MapVersion = h.current.Version

@@ -110,6 +110,8 @@ type Host struct {
 	recoveries   *recovery.Manager
 	answerWriter *recovery.AnswerWriter
 
+	durablePoints durablePoints
+
 	// clockOffsetMs is the cluster's Unix time at the executor's time 0.
 	clockOffsetMs int64
 	writeRefusal  *record.Error
@@ -125,6 +127,7 @@ func NewHost(config Config, shardCount int) *Host {
 	h := &Host{environment: environment{Config: config}, shards: make([]*shard, shardCount)}
 	shared := &h.environment
 	h.responder, h.flusher = responder{environment: shared}, flusher{environment: shared}
+	h.durablePoints = durablePoints{environment: shared, known: map[record.ShardID]record.Position{}}
 	h.queue = newAdmissionQueue(h)
 	h.transmitter = transmitter{environment: shared, byProcess: map[clustermap.Incarnation]*channel{}, round: 1}
 	h.memory = logMemory{environment: shared, chunks: shardlog.NewChunkPool(config.Limits.FollowerLogBytes / 8)}
@@ -174,6 +177,9 @@ func (h *Host) AdoptMap(current *clustermap.Map) {
 
 func (h *Host) adoptShard(s *shard, entry *clustermap.Shard) {
 	isNewEpoch := entry.Current().Epoch != s.config.Epoch
+	if isNewEpoch {
+		h.durablePoints.observeShard(s)
+	}
 	s.config, s.isReplica = *entry.Current(), entry.Current().HasReplica(h.Self)
 	isOwner := s.config.Owner() == h.Self && !h.isStopped
 	if isNewEpoch || !s.receivesAppends(h.Self) {
@@ -229,6 +235,7 @@ func (h *Host) flushForAnswers(ids []record.ShardID, onFlushed func([]recovery.S
 func (h *Host) HandleConnected(link *peer.Link) {
 	h.recoveries.HandleConnected(link)
 	h.transmitter.handleConnected(link)
+	delete(h.durablePoints.recipients, link.Incarnation)
 }
 
 // Tick runs the timers that need no better resolution than the node's tick.
@@ -239,6 +246,7 @@ func (h *Host) Tick(clusterTimeMs int64) {
 	h.flusher.advanceDurable(math.MaxInt)
 	h.recoveries.Tick()
 	h.transmitter.tick()
+	h.durablePoints.maybeAnnounce()
 	h.beginSweep()
 	h.advanceSweep(sweepBatchCount)
 	if !h.isStopped {

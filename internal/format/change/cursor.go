@@ -18,8 +18,7 @@ import (
 
 const (
 	cursorVersion = 1
-	// clockMargin is how far before the present a shard starts if it could not tell its position when
-	// the cursor was opened.
+	// clockMargin is how far before the present a shard without a position starts.
 	clockMargin = 2 * time.Second
 )
 
@@ -41,7 +40,7 @@ type Origin struct {
 	// SinceUs is a commit time in Unix microseconds. With IsPresent it is 0 until a node has replied.
 	SinceUs int64
 	// IsPresent starts each shard at its commit point, which depends on no clock. SinceUs then serves
-	// only the shards that did not answer the first request.
+	// only the shards that a client of an earlier release has left without a position.
 	IsPresent bool
 }
 

@@ -1,6 +1,7 @@
 package change
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -83,6 +84,29 @@ func (c *Cursor) NewRequest(shards []record.ShardID) *Request {
 
 // IsOpening reports whether the request asks for no items, but for the present position of each shard that has none.
 func (o Origin) IsOpening() bool { return o.SinceUs == 0 }
+
+// IsForLowerBounds reports whether the request is an opening that any node may answer, with positions at or
+// before the present ones. A node of an earlier release answers only for the shards that it serves.
+func (o Origin) IsForLowerBounds() bool { return o.IsOpening() && !o.IsPresent }
+
+// NewLowerBoundRequest returns a request for the shards that have no position.
+func (c *Cursor) NewLowerBoundRequest() *Request {
+	request := &Request{MaxCount: 1, MaxBytes: 1}
+	for _, position := range c.Positions {
+		if position.NextIndex == 0 {
+			request.Positions = append(request.Positions, position)
+		}
+	}
+	return request
+}
+
+// RaisePosition adopts a lower bound if it is later in the log than the shard's position.
+func (c *Cursor) RaisePosition(bound Position) {
+	if position := c.FindPosition(bound.Shard); position != nil && cmp.Or(
+		cmp.Compare(bound.OpeningEpoch, position.OpeningEpoch), cmp.Compare(bound.NextIndex, position.NextIndex)) > 0 {
+		*position = bound
+	}
+}
 
 // RecordTime must be called with the time of each reply.
 func (c *Cursor) RecordTime(nowUs int64) {

@@ -31,4 +31,6 @@ const (
 	FrameConfirmReply
 	// FrameCacheHint is a storage.CacheHint. It needs cluster version 3.
 	FrameCacheHint
+	// FrameDurablePoints is a sequence of protocol.DurablePoint. It needs cluster version 4.
+	FrameDurablePoints
 )

@@ -1,39 +1,54 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/format/change"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 const slowClockOffset = -30 * time.Second
 
-// openStalledCursor returns a cursor for the present whose shard did not answer the first request.
-func (s *scenario) openStalledCursor() *change.Cursor {
+// openCursorAtTime returns an earlier release's cursor for the present, whose shard did not answer the opening.
+func (s *scenario) openCursorAtTime() *change.Cursor {
 	cursor, err := change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, 0)
 	s.require(err == nil, "a cursor, but got %v", err)
 	cursor.RecordTime(originMs*1000 + s.Now().Microseconds())
 	return cursor
 }
 
-// checkStalledCursor opens a cursor, injects a fault, and returns an error unless the cursor gets a later write.
-func (s *scenario) checkStalledCursor(injectFault func()) error {
+// openCursorAtLowerBound returns a cursor for the present for which only p has answered, from its public form.
+func (s *scenario) openCursorAtLowerBound(p *Process) *change.Cursor {
+	cursor, call := s.openCursorAtTime(), newCall(wire.FrameChanges)
+	call.payload = change.AppendRequest(call.payload, cursor.NewLowerBoundRequest())
+	reply, err := change.ParseReply(s.Wait(s.Send(p, call)).Body)
+	s.require(err == nil && len(reply.Sections) == 1, "one section, but got the error %v", err)
+	cursor.RaisePosition(reply.Sections[0].End)
+	cursor, err = change.ParseCursor(cursor.String(), s.GetMap().ClusterID, 1)
+	s.require(err == nil, "a cursor, but got %v", err)
+	return cursor
+}
+
+func (s *scenario) requireLaterWrite(cursors ...*change.Cursor) {
 	s.t.Helper()
-	s.RunFor(time.Minute)
-	cursor := s.openStalledCursor()
-	injectFault()
 	revision := s.put("key", "later")
-	if !slices.ContainsFunc(s.consumeChanges(cursor).Items, func(item change.Item) bool {
-		return item.Revision == revision
-	}) {
-		return errors.New("the cursor skipped the write")
+	for index, cursor := range cursors {
+		s.require(slices.ContainsFunc(s.listChanges(cursor), func(item change.Item) bool {
+			return item.Revision == revision
+		}), "the later write from cursor %d", index)
 	}
-	return nil
+}
+
+func (s *scenario) listChanges(cursor *change.Cursor) (items []change.Item) {
+	for state := change.HasMore; state == change.HasMore; {
+		section := s.consumeChanges(cursor)
+		s.require(section.Failure == nil, "changes, but got %v", section.Failure)
+		items, state = append(items, section.Items...), section.State
+	}
+	return items
 }
 
 func TestStalledCursorOutlastsRestartBesideSlowClock(t *testing.T) {
@@ -41,34 +56,33 @@ func TestStalledCursorOutlastsRestartBesideSlowClock(t *testing.T) {
 	s := startHistoryScenario(t, clockTestRetention)
 	s.first.Node.ClockOffset = slowClockOffset
 	s.second.Stop()
-	if err := s.checkStalledCursor(func() {
-		for _, p := range []*Process{s.owner, s.first} {
-			s.restartAndAwaitDeath(p)
-			s.RunFor(5 * time.Second)
-		}
-	}); err != nil {
-		t.Error(err)
+	s.RunFor(time.Minute)
+	atTime, atBound := s.openCursorAtTime(), s.openCursorAtLowerBound(s.first)
+	for _, p := range []*Process{s.owner, s.first} {
+		s.restartAndAwaitDeath(p)
+		s.RunFor(5 * time.Second)
 	}
+	s.requireLaterWrite(atTime, atBound)
 }
 
 func TestStalledCursorOutlastsClocksSetBack(t *testing.T) {
 	t.Parallel()
 	s := startHistoryScenario(t, clockTestRetention)
-	if err := s.checkStalledCursor(func() {
-		s.offsetClocks(slowClockOffset)
-		s.RunFor(time.Second)
-	}); err != nil {
-		t.Error(err)
-	}
+	s.RunFor(time.Minute)
+	atTime, atBound := s.openCursorAtTime(), s.openCursorAtLowerBound(s.first)
+	s.offsetClocks(slowClockOffset)
+	s.RunFor(time.Second)
+	s.requireLaterWrite(atTime, atBound)
 }
 
 func TestStalledCursorOutlastsRestartWithClocksSetBack(t *testing.T) {
 	t.Parallel()
 	s := startHistoryScenario(t, clockTestRetention)
-	knownbug.ExpectFailure(t, "slow-clock-cursor-skips-writes", "skipped", s.checkStalledCursor(func() {
-		s.offsetClocks(slowClockOffset)
-		s.restartFromBucket()
-	}))
+	s.RunFor(time.Minute)
+	cursor := s.openCursorAtLowerBound(s.first)
+	s.offsetClocks(slowClockOffset)
+	s.restartFromBucket()
+	s.requireLaterWrite(cursor)
 }
 
 func TestStalledCursorAfterClockCorrectionOmitsEarlierWrite(t *testing.T) {
@@ -80,11 +94,27 @@ func TestStalledCursorAfterClockCorrectionOmitsEarlierWrite(t *testing.T) {
 	}
 	s.put("key", "earlier")
 	s.RunFor(10 * time.Second)
-	var err error
-	if len(s.consumeChanges(s.openStalledCursor()).Items) > 0 {
-		err = errors.New("the cursor has an earlier write")
+	items := s.listChanges(s.openCursorAtLowerBound(s.first))
+	s.require(len(items) == 0, "no earlier write, but got %v", items)
+}
+
+func TestRestartedWitnessOpensCursorWhileReplicasArePaused(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, NewSettings(4))
+	revision, witness := s.put("key", "earlier"), s.GetWitnesses(0)[0]
+	s.RunFor(10 * time.Second)
+	s.restartAndAwaitDeath(witness)
+	s.RunFor(10 * time.Second)
+	replicas := []*Process{s.GetOwner(0), s.GetFollowers(0)[0], s.GetFollowers(0)[1]}
+	for _, p := range replicas {
+		p.Pause()
 	}
-	knownbug.ExpectFailure(t, "clock-step-expires-new-cursor", "earlier write", err)
+	cursor := s.openCursorAtLowerBound(s.GetWitnesses(0)[0])
+	s.require(cursor.Positions[0].NextIndex > revision.Index, "a position after %v, but got %+v", revision, cursor)
+	for _, p := range replicas {
+		p.Resume()
+	}
+	s.requireLaterWrite(cursor)
 }
 
 func TestLossReachesConsumerDespiteSlowClockOfController(t *testing.T) {

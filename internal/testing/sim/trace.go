@@ -21,7 +21,7 @@ var frameNames = map[wire.FrameType]string{
 	wire.FrameHedge: "hedge", wire.FrameHedgeReply: "hedge-reply",
 	wire.FrameBackfill: "backfill", wire.FrameBackfillReply: "backfill-reply",
 	wire.FrameConfirm: "confirm", wire.FrameConfirmReply: "confirm-reply",
-	wire.FrameCacheHint: "cache-hint",
+	wire.FrameCacheHint: "cache-hint", wire.FrameDurablePoints: "durable-points",
 }
 
 type trace struct {

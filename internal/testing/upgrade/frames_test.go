@@ -152,6 +152,9 @@ func listPeerFrames(t *testing.T, version clusterversion.Version) []wiretest.Fra
 	if version >= clusterversion.V3 {
 		link.Send(wire.FrameCacheHint, newFilled[storage.CacheHint]().AppendTo)
 	}
+	if version >= clusterversion.V4 {
+		link.Send(wire.FrameDurablePoints, newFilled[protocol.DurablePoint]().AppendTo)
+	}
 	// The last two of frames are the map and the heartbeat again, with a checksum that depends on the compressor.
 	return append(frames[:len(frames)-2], recorder.TakeFrames()...)
 }
