@@ -17,7 +17,8 @@ func (p *poll) readLowerBounds(config *Config) (workBytes int) {
 			section.State, section.Failure = change.Failed, failure
 		}
 		if end := &section.End; section.Failure == nil {
-			end.OpeningEpoch, end.NextIndex, end.LossEpoch = last.Epoch, last.Index+1, current.FindGeneration(last.Epoch)
+			end.OpeningEpoch, end.NextIndex = last.Epoch, last.Index+1
+			end.LossEpoch = current.FindGeneration(last.Epoch)
 			// The consumer must get the later reports, which can move it back to reused indexes.
 			for _, loss := range findLossReports(current.LossReports, *end) {
 				if loss.Epoch <= last.Epoch {

@@ -14,5 +14,10 @@ var changeMutations = []mutation{
 		"page.EndIndex, page.HasMore = index-1, true", "page.EndIndex, page.HasMore = index, true"),
 	disable("ignore-stored-deletions", "storage/changelog/intervals.go", "!s.hasStoredDeletions"),
 	replace("omit-loss-change", pollFile, "return all[first:end]", "return nil"),
+	replace("start-stalled-shard-at-time", "core/changefeed/lowerbounds.go", "last.Epoch, last.Index+1", "0, 0").
+		withTest("testing/sim", "TestStalledCursorOutlastsRestartWithClocksSetBack").
+		withTest("testing/sim", "TestStalledCursorAfterClockCorrectionOmitsEarlierWrite"),
+	replace("announce-no-durable-point", "core/replica/host.go", "h.durablePoints.maybeAnnounce()", "").
+		withTest("testing/sim", "TestRestartedWitnessOpensCursorWhileReplicasArePaused"),
 	disable("emit-unconfirmed-changes", pollFile, "section.State != change.Failed"),
 }
