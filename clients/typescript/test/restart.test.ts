@@ -1,13 +1,18 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { ShardState } from "../src/change-messages.js";
 import { Encoder } from "../src/codec.js";
 import { hasCode } from "../src/index.js";
 import { connectToOwner, REVISION, SUCCESS, startFixture } from "./fixture.js";
-import { Code, type Request } from "./scripted-node.js";
-import { freezeClock, TIMEOUT_MS, waitUntil } from "./support.js";
+import { Code, type Request, SHARD_COUNT } from "./scripted-node.js";
+import { freezeClock, listIndexes, TIMEOUT_MS, waitUntil } from "./support.js";
 
 function replyWithoutChanges(request: Request): void {
-  request.reply(new Encoder().addUint64(10_000_000n).addVarint(0).getBytes());
+  const output = new Encoder().addUint64(10_000_000n).addVarint(SHARD_COUNT);
+  for (const shard of listIndexes(SHARD_COUNT)) {
+    output.addVarint(shard).addVarint(1).addVarint(0).addVarint(0).addUint8(ShardState.caughtUp).addVarint(0);
+  }
+  request.reply(output.getBytes());
 }
 
 for (const minorVersion of [0, 1]) {
