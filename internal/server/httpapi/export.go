@@ -12,7 +12,7 @@ import (
 const (
 	// stallDelay is how long an export whose client is not reading may keep a slot that another waits for.
 	stallDelay = 100 * time.Millisecond
-	// stallTimeout ends such an export if no memory is left for its chunk to wait in.
+	// stallTimeout without progress ends such an export if no memory is left for its buffer to wait in.
 	stallTimeout = 2 * time.Second
 )
 
@@ -103,12 +103,16 @@ func (e *export) sendUnlessStalled() bool {
 	go func() { sent <- e.sendBuffer() }()
 	ticker := time.NewTicker(stallDelay)
 	defer ticker.Stop()
-	for stall := stallDelay; ; stall += stallDelay {
+	chunkCount, progressTime := e.exchange.sentChunkCount.Load(), time.Now()
+	for {
 		select {
 		case err := <-sent:
 			abortOnError(err)
 			return true
 		case <-ticker.C:
+		}
+		if count := e.exchange.sentChunkCount.Load(); count != chunkCount {
+			chunkCount, progressTime = count, time.Now()
 		}
 		switch {
 		case s.exportSlots.TryAcquire(0):
@@ -116,7 +120,7 @@ func (e *export) sendUnlessStalled() bool {
 		case s.readAheadBudget.TryAcquire(sizeBytes):
 			e.stalledSend, e.stalledBytes = sent, sizeBytes
 			return false
-		case stall >= stallTimeout:
+		case time.Since(progressTime) >= stallTimeout:
 			// This fails only on a connection that is lost already.
 			_ = http.NewResponseController(e.exchange.writer).SetWriteDeadline(time.Now())
 		}
@@ -129,7 +133,7 @@ func (e *export) tryAcquireSlot() bool {
 }
 
 // waitForSlot drops the buffer, which one record can grow to megabytes, since no budget covers the wait.
-func (e *export) waitForSlot() error {
+func (e *export) waitForSlot() (err error) {
 	e.releaseSlot()
 	if e.stalledSend != nil {
 		err := <-e.stalledSend
@@ -138,7 +142,12 @@ func (e *export) waitForSlot() error {
 		abortOnError(err)
 	}
 	e.buffer = nil
-	err := e.server.exportSlots.acquireSlot(e.exchange, "exports")
+	if e.hasChunks {
+		// A reply that has begun cannot be refused. The queue is in order, and each holder progresses or is ended.
+		err = e.server.exportSlots.Acquire(e.exchange.getContext(), 1)
+	} else {
+		err = e.server.exportSlots.acquireSlot(e.exchange, "exports")
+	}
 	e.hasSlot = err == nil
 	return err
 }

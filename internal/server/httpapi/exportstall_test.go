@@ -3,9 +3,12 @@ package httpapi
 import (
 	"bytes"
 	"net/http"
+	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -32,4 +35,64 @@ func TestLoneStalledExportReadsEachPageOnce(t *testing.T) {
 	if lineCount != pageCount || queryCount.Load() != pageCount {
 		t.Errorf("the export has %d lines from %d queries, expected %d each", lineCount, queryCount.Load(), pageCount)
 	}
+}
+
+// pacedWriter takes chunkDuration for each write, and then applies the write deadline.
+type pacedWriter struct {
+	http.ResponseWriter
+	chunkDuration time.Duration
+	deadline      atomic.Pointer[time.Time]
+}
+
+func (w *pacedWriter) SetWriteDeadline(deadline time.Time) error {
+	w.deadline.Store(&deadline)
+	return nil
+}
+
+func (w *pacedWriter) Write(data []byte) (int, error) {
+	time.Sleep(w.chunkDuration)
+	if !time.Now().Before(*w.deadline.Load()) {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return len(data), nil
+}
+
+func TestExportWithoutMemoryToYieldEndsOnlyWithoutProgress(t *testing.T) {
+	for chunkDuration, expected := range map[time.Duration]any{
+		stallTimeout * 3 / 4: nil, 2 * stallTimeout: http.ErrAbortHandler,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &server{limits: limits{exportSlots: newBudget(1), readAheadBudget: newBudget(1)}}
+			e := &export{server: s, chunkedReply: chunkedReply{
+				exchange: &exchange{writer: &pacedWriter{chunkDuration: chunkDuration}},
+				buffer:   make([]byte, 10*chunkBytes), hasChunks: true,
+			}}
+			e.tryAcquireSlot()
+			go func() { _ = s.exportSlots.Acquire(t.Context(), 1) }()
+			defer func() {
+				if actual := recover(); actual != expected {
+					t.Errorf("with %v for a chunk, the send ends with %v, expected %v", chunkDuration, actual, expected)
+				}
+			}()
+			e.sendUnlessStalled()
+		})
+	}
+}
+
+func TestExportThatHasYieldedWaitsForSlotBeyondTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &server{limits: limits{exportSlots: newBudget(1)}}
+		x := &exchange{request: &http.Request{}, timeout: time.Second}
+		e := &export{server: s, chunkedReply: chunkedReply{exchange: x, hasChunks: true}}
+		s.exportSlots.TryAcquire(1)
+		var release sync.WaitGroup
+		release.Go(func() {
+			time.Sleep(2 * x.timeout)
+			s.exportSlots.Release(1)
+		})
+		if err := e.waitForSlot(); err != nil {
+			t.Errorf("the export ends with %v, expected it to resume", err)
+		}
+		release.Wait()
+	})
 }
