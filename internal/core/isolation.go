@@ -16,7 +16,7 @@ const (
 	declarationDelay = isolationTimeout + time.Second
 	// lateConfirmationAge exceeds the 1 s that a confirmation can take through a peer's heartbeats.
 	lateConfirmationAge = 1500 * time.Millisecond
-	// outageReadCount failed reads, about a second apart, tell an outage of the bucket from a transient error.
+	// outageReadCount failed or late reads, about a second apart, tell a fault of the bucket from a transient error.
 	outageReadCount = 3
 	// minSuspension is the least gain of the wall clock between two ticks that counts as a suspension of the machine.
 	minSuspension = 500 * time.Millisecond
@@ -30,8 +30,10 @@ type isolation struct {
 	confirmedAt clockReading
 	// upAt is the last confirmedAt of a map that did not show this process as down.
 	upAt clockReading
-	// failedReadCount counts the failed reads of the map that began after confirmedAt had expired.
+	// failedReadCount counts the reads of the map that began after expiredAt, and failed or were late.
+	// expiredAt is when confirmedAt expired, or when a later pause as long as isolationTimeout ended.
 	failedReadCount int
+	expiredAt       time.Duration
 	lastTick        clockReading
 	// resumedAt ends the last suspension. The monotonic clock understates the age of earlier heartbeats.
 	resumedAt time.Duration
@@ -45,15 +47,16 @@ func newIsolation(now clockReading) isolation {
 func (c *Core) recordMapConfirmation(at clockReading) {
 	i := &c.isolation
 	if at.monotonic > i.confirmedAt.monotonic {
-		i.confirmedAt, i.failedReadCount = at, 0
+		i.confirmedAt = at
 	}
 	if c.isUpOrJoining() {
 		i.upAt = i.confirmedAt
 	}
 }
 
-func (i *isolation) recordFailedRead(start clockReading) {
-	if start.getElapsed(i.confirmedAt) >= isolationTimeout {
+// recordRead follows any read of the map. If that has confirmed the map in time, the next tick resets the count.
+func (i *isolation) recordRead(start clockReading) {
+	if start.monotonic >= i.expiredAt {
 		i.failedReadCount++
 	}
 }
@@ -63,10 +66,14 @@ func (c *Core) tickIsolation() {
 	if now.getElapsed(i.lastTick)-(now.monotonic-i.lastTick.monotonic) >= minSuspension {
 		i.resumedAt = now.monotonic
 	}
+	isConfirmed := now.getElapsed(i.confirmedAt) < isolationTimeout
+	if isConfirmed || now.getElapsed(i.lastTick) >= isolationTimeout {
+		i.expiredAt, i.failedReadCount = now.monotonic, 0
+	}
 	i.lastTick = now
 	at := max(i.confirmedAt.monotonic, c.peers.FindRelayedConfirmation(i.resumedAt))
 	// A majority that was paused may have been declared dead together, so it first tries the bucket.
-	if now.getElapsed(i.confirmedAt) < isolationTimeout || i.failedReadCount >= outageReadCount {
+	if isConfirmed || i.failedReadCount >= outageReadCount {
 		at = max(at, c.peers.FindMajorityConfirmation(c.self, i.resumedAt))
 	}
 	c.recordMapConfirmation(now.subtract(now.monotonic - at))

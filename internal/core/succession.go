@@ -210,8 +210,8 @@ func (c *Core) maybePollMap() {
 				2*(c.config.Executor.Now()-readStart.monotonic) > c.controller.GetLeaseDuration()
 			if s.hasPollFailed {
 				interval = pollInterval
-				c.isolation.recordFailedRead(readStart)
 			}
+			c.isolation.recordRead(readStart)
 			s.nextPollAt = c.config.Executor.Now() + c.config.Executor.Jitter(interval)
 			if err != nil {
 				c.config.Logger.Warn("reading the cluster map failed", "error", err)

@@ -215,3 +215,44 @@ func TestHalfOfNodesServeWithGetsBeyondIsolationTimeout(t *testing.T) {
 		knownbug.ExpectFailure(s.t, "half-down-slow-gets", "may have been declared dead", err)
 	})
 }
+
+func TestMajorityServesAfterPauseWithGetsBeyondIsolationTimeout(t *testing.T) {
+	runScenario(t, newQuorumSettings(3), func(s *scenario) {
+		group, _ := s.listOwnerGroup(3)
+		s.put("key", "value")
+		s.matchMapReads(HoldReply, group...).drawHoldTime = func() time.Duration { return 4500 * time.Millisecond }
+		s.pauseFor(5*time.Second, group)
+		s.RunFor(8 * time.Second)
+		s.requireValue(s.Wait(s.Send(s.GetOwner(0), s.newGet("key"))), "value")
+	})
+}
+
+func TestReadsFromBeforeSecondPauseLiftNoFence(t *testing.T) {
+	runScenario(t, newQuorumSettings(5), func(s *scenario) {
+		group, _ := s.listOwnerGroup(3)
+		frozen := s.freezeMap()
+		s.matchMapReads(HoldReply, group...).drawHoldTime = func() time.Duration { return 4500 * time.Millisecond }
+		s.isolate(group...)
+		s.pauseFor(5*time.Second, group)
+		s.RunFor(3 * time.Second)
+		for _, p := range group {
+			p.Pause()
+		}
+		frozen.Remove()
+		s.replaceFalsely(group)
+		for _, p := range group {
+			p.Resume()
+		}
+		s.requireOwnerRefusesReads()
+	})
+}
+
+func (s *scenario) pauseFor(duration time.Duration, group []*Process) {
+	for _, p := range group {
+		p.Pause()
+	}
+	s.RunFor(duration)
+	for _, p := range group {
+		p.Resume()
+	}
+}
