@@ -16,7 +16,7 @@ peer, and breaks a tie between two. A node that has never had a second clock exp
 
 The other uses lose nothing by a wrong time: an expired segment's entries are relocated, and a forgotten request ID is refused.
 
-**Cost.** None that was measured. A majority of wrong clocks still decides.
+**Cost.** None that was measured. [Two wrong clocks](two-fast-clocks-drop-history.md) needed a further fix.
 
 **Tests.** `TestIsolatedOwnerWithFastClockKeepsHistory` and `TestNodeWithUnconfirmedClockGivesCursorNoTime` in the simulator,
 `TestClusterTimeSurvivesLossOfPeers` and `TestUnconfirmedTimeExpiresNoHistory`.

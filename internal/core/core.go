@@ -326,7 +326,7 @@ func (c *Core) tick() {
 	clusterTimeMs := c.peers.GetClusterTimeMs()
 	c.host.Tick(clusterTimeMs)
 	c.tickWarming()
-	c.engine.IsTimeUnconfirmed = !c.peers.HasConfirmedTime()
+	c.engine.IsTimeUnconfirmed, c.engine.BucketTimeUs = !c.peers.HasConfirmedTime(), c.config.GetBucketTimeMs()*1000
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
 	c.stream.Tick()
 	if c.peers.HasConfirmedTime() {

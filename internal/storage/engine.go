@@ -48,6 +48,8 @@ type Stats struct {
 type Engine struct {
 	// IsTimeUnconfirmed says that the time of Tick rests on one clock. No history expires by such a time.
 	IsTimeUnconfirmed bool
+	// BucketTimeUs is the Unix time on the bucket's clock, or 0. History must have expired by that time too.
+	BucketTimeUs int64
 
 	config   Config
 	executor task.Executor

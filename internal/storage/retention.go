@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -72,6 +73,11 @@ func (s *Shard) GetHistoryRange() record.HistoryRange {
 	return retained
 }
 
+// getExpiryTimeUs returns the time by which history expires. That cannot be undone, so the slower clock decides.
+func (e *Engine) getExpiryTimeUs() int64 {
+	return min(e.getTimeUs(), cmp.Or(e.BucketTimeUs, math.MaxInt64))
+}
+
 // expireHistory drops from next what is older than the retention.
 func (s *Shard) expireHistory(next *manifest.Manifest) {
 	e, history := s.engine, &next.History
@@ -80,7 +86,7 @@ func (s *Shard) expireHistory(next *manifest.Manifest) {
 		history.Expire(math.MaxInt64)
 		history.StartIndex = next.Checkpoint.Position.Index
 	} else if !e.IsTimeUnconfirmed {
-		history.Expire(e.getTimeUs() - e.config.HistoryRetention.Microseconds())
+		history.Expire(e.getExpiryTimeUs() - e.config.HistoryRetention.Microseconds())
 	}
 }
 
@@ -90,7 +96,7 @@ func (s *Shard) maybeExpireHistory() {
 		return
 	}
 	if s.changelog.IsStartUnstored(s.manifest) || len(history.Intervals) > 0 && !s.engine.IsTimeUnconfirmed &&
-		history.Intervals[0].EndTimeUs < s.engine.getTimeUs()-retentionUs-retentionUs/expiryDelayDivisor {
+		history.Intervals[0].EndTimeUs < s.engine.getExpiryTimeUs()-retentionUs-retentionUs/expiryDelayDivisor {
 		s.enqueueEmptyCommit(func() {})
 	}
 }

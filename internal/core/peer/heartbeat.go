@@ -100,30 +100,48 @@ func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
 
 // GetClusterTimeMs returns the median of the wall clocks of this node and its peers, so that one wrong clock
 // decides nothing. The previous result, advanced by the monotonic clock, breaks a tie and stands while no peer
-// is heard. Without one, the bucket's time breaks it, or else the slower clock wins.
+// is heard. Without one, the bucket's time breaks it, or else the slower clock wins. Silent peers count for the
+// previous result, so that a fault gives wrong clocks no majority, unless the bucket's time supports the change.
 // See also HasConfirmedTime.
 func (t *Table) GetClusterTimeMs() int64 {
 	// Offsets refer to the monotonic clock, so a jump of this node's wall clock moves only its own.
 	nowMs := t.executor.Now().Milliseconds()
-	offsets := append(t.offsetScratch[:0], t.config.GetWallTimeMs()-nowMs)
+	offsets, silentCount := append(t.offsetScratch[:0], t.config.GetWallTimeMs()-nowMs), 0
 	for _, link := range t.links {
-		if link.IsConnected() && !link.isSuspected && link.hasClock {
+		if link.hasClock && link.IsConnected() && !link.isSuspected {
 			offsets = append(offsets, link.clockOffsetMs)
+		} else if link.hasClock && link.isWatched {
+			silentCount++
 		}
 	}
-	slices.Sort(offsets)
-	t.offsetScratch = offsets
-	lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
-	switch {
+	var bucketTimeMs int64
+	if t.config.GetBucketTimeMs != nil {
+		bucketTimeMs = t.config.GetBucketTimeMs()
+	}
+	switch previousMs := t.clusterOffsetMs; {
 	case !t.hasConfirmedTime:
-		t.clusterOffsetMs, t.hasConfirmedTime = lower, len(offsets) > 1
-		if t.config.GetBucketTimeMs != nil {
-			t.clusterOffsetMs = min(max(t.config.GetBucketTimeMs()-nowMs, lower), upper)
+		t.clusterOffsetMs, t.hasConfirmedTime = findMedian(offsets, math.MinInt64), len(offsets) > 1
+		if bucketTimeMs != 0 {
+			t.clusterOffsetMs = findMedian(offsets, bucketTimeMs-nowMs)
 		}
 	case len(offsets) > 1:
-		t.clusterOffsetMs = min(max(t.clusterOffsetMs, lower), upper)
+		t.clusterOffsetMs = findMedian(offsets, previousMs)
+		getErrorMs := func(offsetMs int64) float64 { return math.Abs(float64(nowMs + offsetMs - bucketTimeMs)) }
+		if bucketTimeMs == 0 || getErrorMs(t.clusterOffsetMs) > getErrorMs(previousMs) {
+			for range silentCount {
+				offsets = append(offsets, previousMs)
+			}
+			t.clusterOffsetMs = findMedian(offsets, previousMs)
+		}
 	}
+	t.offsetScratch = offsets
 	return nowMs + t.clusterOffsetMs
+}
+
+// findMedian sorts values. Between two middle ones, it returns the number nearest to tieBreaker.
+func findMedian(values []int64, tieBreaker int64) int64 {
+	slices.Sort(values)
+	return min(max(tieBreaker, values[(len(values)-1)/2]), values[len(values)/2])
 }
 
 // HasConfirmedTime is false until GetClusterTimeMs has had a second clock.

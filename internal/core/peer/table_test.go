@@ -218,6 +218,24 @@ func TestClusterTimeSurvivesLossOfPeers(t *testing.T) {
 	}
 }
 
+func TestClusterTimeIgnoresMinorityWhileOthersAreSilent(t *testing.T) {
+	for _, errorMs := range []int64{1e9, -1e9} {
+		f := newFixture(t)
+		f.table.config.GetWallTimeMs = func() int64 { return f.executor.Time.Milliseconds() + errorMs }
+		for index, offsetMs := range []int64{0, 0, 0, errorMs} {
+			link := f.table.HandleConnected(clustermap.Incarnation(10+index), &f.sender)
+			link.isWatched = true
+			f.receive(link, heartbeat{mapVersion: 1, clockMs: offsetMs})
+		}
+		for lostCount := range 4 {
+			if actual, expected := f.table.GetClusterTimeMs(), f.executor.Time.Milliseconds(); actual != expected {
+				t.Errorf("without %d peers the cluster time is %d, expected %d", lostCount, actual, expected)
+			}
+			f.table.HandleDisconnected(clustermap.Incarnation(10 + lostCount))
+		}
+	}
+}
+
 func TestLateEchoesMakeLinkSlowAndLeaveClockAlone(t *testing.T) {
 	f := newFixture(t)
 	receiveDelayed := func(delay time.Duration) {

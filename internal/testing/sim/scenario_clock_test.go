@@ -48,6 +48,24 @@ func TestIsolatedOwnerWithFastClockKeepsHistory(t *testing.T) {
 	s.requireValue(s.Execute(s.NewQuery(query)), "flushed")
 }
 
+func TestFastClocksOfAllNodesKeepHistory(t *testing.T) {
+	t.Parallel()
+	s := startHistoryScenario(t, clockTestRetention)
+	s.RunFor(time.Second)
+	query := s.newPresentExport()
+	s.RunFor(time.Second)
+	s.put("initial", "later")
+	s.RunFor(10 * time.Second)
+
+	for _, offset := range []time.Duration{2 * clockTestRetention, 0} {
+		for _, node := range s.Nodes {
+			node.ClockOffset = offset
+		}
+		s.RunFor(5 * time.Second)
+	}
+	s.requireValue(s.Execute(s.NewQuery(query)), "flushed")
+}
+
 func TestNodeWithUnconfirmedClockGivesCursorNoTime(t *testing.T) {
 	t.Parallel()
 	s := startHistoryScenario(t, clockTestRetention)
