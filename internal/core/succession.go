@@ -201,9 +201,12 @@ func (c *Core) maybePollMap() {
 		}
 	}
 	s.pollCount, s.lastPollAt = s.pollCount+1, now
-	readStart := c.readClocks()
+	readStart, known := c.readClocks(), c.current.Map
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		stored, err := clustermap.Load(ctx, c.bucket.WithMaxAttempts(1))
+		if err == nil {
+			err = clustermap.EnsureRedundancy(ctx, c.bucket.WithMaxAttempts(1), known, stored)
+		}
 		return func() {
 			s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
 			s.isPollSlow = c.config.DeclareDeadAfter != 0 &&
@@ -211,7 +214,10 @@ func (c *Core) maybePollMap() {
 			if s.hasPollFailed {
 				interval = pollInterval
 			}
-			c.isolation.recordRead(readStart)
+			// A newer map that cannot be adopted yet must not lift the fence.
+			if err == nil || stored.Map == nil {
+				c.isolation.recordRead(readStart)
+			}
 			s.nextPollAt = c.config.Executor.Now() + c.config.Executor.Jitter(interval)
 			if err != nil {
 				c.config.Logger.Warn("reading the cluster map failed", "error", err)

@@ -154,6 +154,9 @@ func LoadOrCreateVersion(
 		return Stored{}, fmt.Errorf("the cluster in this bucket has %d shards, but this node is configured for %d",
 			len(stored.Shards), shardCount)
 	}
+	if stored, err = maybeApplyProposal(ctx, client, stored, copies); err != nil {
+		return Stored{}, err
+	}
 	return stored, register(ctx, client, self.Incarnation)
 }
 

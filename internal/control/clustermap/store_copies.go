@@ -16,8 +16,10 @@ import (
 const CopyKeyPrefix = "maps/"
 
 // GetCopyKey returns the key of the copy of m. The keys of one cluster sort by version.
-func GetCopyKey(m *Map) string {
-	return fmt.Sprintf("%s%s/%012d", CopyKeyPrefix, m.ClusterID, m.Version)
+func GetCopyKey(m *Map) string { return getCopyKey(m.ClusterID, m.Version) }
+
+func getCopyKey(clusterID string, version uint64) string {
+	return fmt.Sprintf("%s%s/%012d", CopyKeyPrefix, clusterID, version)
 }
 
 // StoreCopy stores the copy of m, unless it exists. m must have been in the bucket.

@@ -22,28 +22,31 @@ import (
 
 const swapTestMemberCount = 7
 
-// mapStore is a bucket that holds only the map.
+// mapStore is a bucket that holds only the map, its proposals and its copies.
 type mapStore struct {
 	bucket.Store
-	object    bucket.Object
+	objects   map[string]bucket.Object
 	isFailing bool
 }
 
-func (s *mapStore) Get(context.Context, string, bucket.Range) (bucket.Object, error) {
-	return s.object, nil
+func (s *mapStore) Get(_ context.Context, key string, _ bucket.Range) (bucket.Object, error) {
+	if object, exists := s.objects[key]; exists {
+		return object, nil
+	}
+	return bucket.Object{}, bucket.ErrNotFound
 }
 
 func (s *mapStore) List(context.Context, string) ([]bucket.ObjectInfo, error) { return nil, nil }
 
-func (s *mapStore) Put(_ context.Context, _ string, data []byte, expectedETag string) (string, error) {
+func (s *mapStore) Put(_ context.Context, key string, data []byte, expectedETag string) (string, error) {
 	switch {
 	case s.isFailing:
 		return "", errors.New("injected failure")
-	case expectedETag != s.object.ETag:
+	case expectedETag != s.objects[key].ETag:
 		return "", bucket.ErrPreconditionFailed
 	}
-	s.object = bucket.Object{Data: data, ETag: expectedETag + "+"}
-	return s.object.ETag, nil
+	s.objects[key] = bucket.Object{Data: data, ETag: expectedETag + "+"}
+	return s.objects[key].ETag, nil
 }
 
 // swapFixture is the controller, process 1, of a cluster whose one shard is on processes 2 to 4.
@@ -64,6 +67,7 @@ func newSwapFixture(t *testing.T) *swapFixture {
 	}
 	m.IndexMembers()
 	f := &swapFixture{t: t, tasks: tasktest.Executor{Time: time.Hour}}
+	f.store.objects = map[string]bucket.Object{}
 	stored, logger, getTime := clustermap.Stored{Map: m}, slog.New(slog.DiscardHandler), func() int64 { return 0 }
 	f.Controller = New(Config{
 		Self: 1, Bucket: bucket.Client{Store: &f.store, Runtime: &f.tasks}, Logger: logger,
@@ -112,20 +116,53 @@ func (f *swapFixture) expectFailover(expectedVersion uint64) {
 
 var ownerSuspected = nodereport.Report{Suspected: []clustermap.Incarnation{2}}
 
-// startCompetingUpdates leaves the swap of a progress update waiting, and then those of a failover.
+// startCompetingUpdates leaves the proposal and the swap of a progress update waiting, and then those of a failover.
 func (f *swapFixture) startCompetingUpdates() {
 	f.deliverReports(nodereport.Report{Shards: []nodereport.Shard{{Epoch: 1, DurableEpoch: 1}}})
 	f.tasks.RunTask(0)
-	f.expectTaskCount(1)
+	f.expectTaskCount(tasksPerSwap)
 	f.deliverReports(ownerSuspected, 2)
-	f.tasks.RunTask(1)
-	f.expectTaskCount(1 + urgentSwapCount)
+	f.tasks.RunTask(tasksPerSwap)
+	f.expectTaskCount(tasksPerSwap * (1 + urgentSwapCount))
+}
+
+const tasksPerSwap = 2
+
+// runSwap runs the waiting swap with the given index, and its proposal.
+func (f *swapFixture) runSwap(index int) {
+	for range tasksPerSwap {
+		f.tasks.RunTask(tasksPerSwap * index)
+	}
+}
+
+func TestMapIsNotAdoptedBeforeItsProposalIsStored(t *testing.T) {
+	f := newSwapFixture(t)
+	f.startCompetingUpdates()
+	f.tasks.RunTask(tasksPerSwap + 1)
+	if f.current.Version != 1 {
+		t.Fatalf("the controller has adopted version %d, expected 1", f.current.Version)
+	}
+	f.tasks.RunTask(tasksPerSwap)
+	f.expectFailover(2)
+}
+
+func TestMapIsCopiedBeforeAdoptionIfAnotherUpdateHasItsProposal(t *testing.T) {
+	f := newSwapFixture(t)
+	f.startCompetingUpdates()
+	f.tasks.RunTask(0)
+	for f.current.Version == 1 {
+		f.tasks.RunTask(f.tasks.CountTasks() - 1)
+	}
+	f.expectFailover(2)
+	if key := clustermap.GetCopyKey(f.current.Map); !slices.Equal(f.store.objects[key].Data, f.current.Encoded) {
+		t.Errorf("%s does not hold the adopted map", key)
+	}
 }
 
 func TestFailoverOvertakesUpdateInFlight(t *testing.T) {
 	f := newSwapFixture(t)
 	f.startCompetingUpdates()
-	f.tasks.RunTask(urgentSwapCount)
+	f.runSwap(urgentSwapCount)
 	f.expectFailover(2)
 	f.tasks.RunTasks()
 	f.expectFailover(2)
@@ -134,9 +171,9 @@ func TestFailoverOvertakesUpdateInFlight(t *testing.T) {
 func TestOvertakenFailoverRestartsWithoutDelay(t *testing.T) {
 	f := newSwapFixture(t)
 	f.startCompetingUpdates()
-	f.tasks.RunTask(0)
+	f.runSwap(0)
 	f.Advance(true)
-	f.expectTaskCount(urgentSwapCount + 1)
+	f.expectTaskCount(tasksPerSwap*urgentSwapCount + 1)
 	f.tasks.RunTasks()
 	f.expectFailover(3)
 }
@@ -145,7 +182,7 @@ func TestUrgentUpdateFailsOnlyWithItsLastSwap(t *testing.T) {
 	f := newSwapFixture(t)
 	f.store.isFailing = true
 	f.deliverReports(ownerSuspected, 2)
-	for range 1 + urgentSwapCount {
+	for range 1 + tasksPerSwap*urgentSwapCount {
 		if f.pending == nil || f.failedVersion != 0 {
 			t.Fatalf("the update ended with %d tasks left", f.tasks.CountTasks())
 		}
@@ -160,7 +197,7 @@ func TestLateFailureOfStoredUpdateIsNoStall(t *testing.T) {
 	f := newSwapFixture(t)
 	f.deliverReports(ownerSuspected, 2)
 	f.tasks.RunTask(0)
-	f.tasks.RunTask(0)
+	f.runSwap(0)
 	f.store.isFailing = true
 	f.tasks.RunTasks()
 	f.tasks.Time += StallTimeout

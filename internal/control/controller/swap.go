@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -72,26 +73,70 @@ func (c *Controller) endPending() {
 	}
 }
 
-// startSwaps writes u, which ends with the first swap that finds a newer map, or the last that fails.
+// swap tracks the requests that write one update: swaps of the map, and as many PUTs of its proposal.
+type swap struct {
+	update                                 *update
+	runningSwapCount, runningProposalCount int
+	// stored is the first newer map that a swap has found. isOwn says that it is update.next.
+	stored                     clustermap.Stored
+	isOwn, isProposed, isEnded bool
+}
+
+// startSwaps writes u, which ends once a swap has found a newer map that may be adopted, or the last has failed.
 func (c *Controller) startSwaps(u *update) {
-	expectedETag, runningCount := c.current.ETag, 1
+	client, expectedETag, count := c.config.Bucket.WithMaxAttempts(maxAttemptCount), c.current.ETag, 1
 	if u.isUrgent {
-		runningCount = urgentSwapCount
+		count = urgentSwapCount
 	}
+	s := &swap{update: u, runningSwapCount: count, runningProposalCount: count}
 	c.unstoredSwaps.Update(c.executor.Now(), true)
-	for range runningCount {
+	for range count {
 		c.executor.Spawn(func(ctx context.Context) func() {
-			stored, err := clustermap.Swap(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), u.next, expectedETag)
+			err := clustermap.StoreProposal(ctx, client, u.next)
 			return func() {
-				runningCount--
-				if err == nil {
-					c.completeUpdate(u, stored)
-				} else if runningCount == 0 {
+				s.runningProposalCount, s.isProposed = s.runningProposalCount-1, s.isProposed || err == nil
+				c.maybeEndSwap(s)
+			}
+		})
+		c.executor.Spawn(func(ctx context.Context) func() {
+			stored, err := clustermap.Swap(ctx, client, u.next, expectedETag)
+			isOwn := err == nil && bytes.Equal(stored.Encoded, clustermap.Encode(u.next))
+			return func() {
+				s.runningSwapCount--
+				switch {
+				case s.stored.Map != nil:
+				case err == nil:
+					s.stored, s.isOwn = stored, isOwn
+					c.maybeEndSwap(s)
+				case s.runningSwapCount == 0:
 					c.failUpdate(u, err)
 				}
 			}
 		})
 	}
+}
+
+// maybeEndSwap adopts s.stored once a proposal or a copy has it.
+func (c *Controller) maybeEndSwap(s *swap) {
+	if s.isEnded || s.stored.Map == nil || s.isOwn && !s.isProposed && s.runningProposalCount > 0 {
+		return
+	}
+	s.isEnded = true
+	u, known, stored := s.update, c.current.Map, s.stored
+	if s.isOwn && s.isProposed || stored.Version <= known.Version {
+		c.completeUpdate(u, stored)
+		return
+	}
+	c.executor.Spawn(func(ctx context.Context) func() {
+		err := clustermap.EnsureRedundancy(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), known, stored)
+		return func() {
+			if err == nil {
+				c.completeUpdate(u, stored)
+			} else {
+				c.failUpdate(u, err)
+			}
+		}
+	})
 }
 
 func (c *Controller) completeUpdate(u *update, stored clustermap.Stored) {

@@ -34,12 +34,28 @@ func (f *flusher) awaitsMapCheck(shards []*shard) bool {
 		f.Executor.Spawn(func(ctx context.Context) func() {
 			stored, err := clustermap.Load(ctx, f.Bucket.WithMaxAttempts(1))
 			return func() {
-				*check = mapCheck{endedAt: f.Executor.Now()}
-				if err == nil {
-					f.OnMap(stored)
+				if err == nil && stored.Version > f.current.Version {
+					f.adoptCheckedMap(stored)
+				} else {
+					*check = mapCheck{endedAt: f.Executor.Now()}
 				}
 			}
 		})
 	}
 	return f.Executor.Now()-check.startedAt < mapCheckTimeout
+}
+
+// adoptCheckedMap ends a mapCheck that has found a newer map. Its requests get their own mapCheckTimeout.
+func (f *flusher) adoptCheckedMap(stored clustermap.Stored) {
+	known := f.current
+	f.mapCheck.startedAt = f.Executor.Now()
+	f.Executor.Spawn(func(ctx context.Context) func() {
+		err := clustermap.EnsureRedundancy(ctx, f.Bucket.WithMaxAttempts(1), known, stored)
+		return func() {
+			f.mapCheck = mapCheck{endedAt: f.Executor.Now()}
+			if err == nil {
+				f.OnMap(stored)
+			}
+		}
+	})
 }

@@ -1,12 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/core/logstream"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/storage/table"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
@@ -20,67 +16,16 @@ func startScenario(t *testing.T, settings Settings) *scenario {
 	return s
 }
 
-func TestMapRolledBackToNewestCopyIsNoticed(t *testing.T) {
-	t.Parallel()
-	settings := NewSettings(3)
-	settings.ClusterVersion = clusterversion.V3
-	s := startScenario(t, settings)
-	s.RunFor(FailoverDeadline)
-	copied := s.GetMap()
-	copies := s.matchRequests(Drop, isMapCopyPut)
-	s.FinalizeUpgrade()
-	s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion == clusterversion.Newest })
-	s.crashAllNodes()
-	copies.Remove()
-
-	s.SetObject(clustermap.Key, s.GetObject(clustermap.GetCopyKey(copied)))
-	s.checker.current = copied
-	s.restartFromBucket()
-	var err error
-	write := s.Execute(s.newPut("key", "value"))
-	s.RunFor(damageReportDeadline)
-	if version := s.GetMap().ClusterVersion; write.IsOK() && version != clusterversion.Newest &&
-		!s.isReported(clustermap.Key) {
-		err = fmt.Errorf("the finalized cluster serves with the earlier version %d, and reports no damage", version)
-	}
-	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "serves with the earlier version", err)
-}
-
-func TestWriteOutlivesRollbackOfItsUncopiedEpoch(t *testing.T) {
-	t.Parallel()
-	s, _ := createStoppedCopies(t, clusterversion.Newest)
-	s.rollBackUncopiedUpdates(func() {
+// Without a flush nothing is stored after the map, so the rollback is one of the whole bucket.
+func TestWriteOutlivesRollbackOfMapAndAllItsCopies(t *testing.T) {
+	runWithAndWithoutFlush(t, func(s *scenario, writeAndCrash func()) {
+		s.rollBackMapAndCopies(writeAndCrash)
 		s.restartFromBucket()
-		s.put("key", "value")
-		s.RunFor(logstream.FlushDeadline)
-		s.crashAllNodes()
+		s.Execute(s.newGet("key"))
+		err := s.Err()
+		s.violation = nil
+		knownbug.ExpectFailure(s.t, "map-rolled-back-to-copy", "without the committed entry", err)
 	})
-	s.restartFromBucket()
-	s.Execute(s.newGet("key"))
-	err := s.Err()
-	s.violation = nil
-	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "without the committed entry", err)
-}
-
-// Nothing is stored after the map, so its rollback is one of the whole bucket.
-func TestLossOfUnflushedWriteInUncopiedEpochIsReported(t *testing.T) {
-	t.Parallel()
-	s, _ := createStoppedCopies(t, clusterversion.Newest)
-	s.rollBackUncopiedUpdates(func() {
-		flushes := s.matchRequests(Drop, func(request *BucketRequest) bool {
-			_, _, isSlot := logstream.ParseSlotKey(request.Key)
-			return isSlot && request.Method == MethodPut
-		})
-		defer flushes.Remove()
-		s.restartFromBucket()
-		s.put("key", "value")
-		s.crashAllNodes()
-	})
-	s.restartFromBucket()
-	s.Execute(s.newGet("key"))
-	err := s.Err()
-	s.violation = nil
-	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "without the committed entry", err)
 }
 
 func TestLostTableBesideOrphanOfMergeStopsNoWrite(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,18 +11,96 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// rollBackUncopiedUpdates drops the map's copies during run, which must end all processes. It then replaces the map
-// with its newest copy.
-func (s *scenario) rollBackUncopiedUpdates(run func()) {
-	s.t.Helper()
-	copies := s.matchRequests(Drop, isMapCopyPut)
+// rollBackUncopiedUpdates loses the copies of the map that are stored during run, which must end all processes. It then
+// replaces the map with its newest copy, and returns the key of that.
+func (s *scenario) rollBackUncopiedUpdates(run func()) (copyKey string) {
+	isProposal := func(key string) bool { return strings.HasSuffix(key, clustermap.ProposalKeySuffix) }
+	copyKey = slices.Max(slices.DeleteFunc(s.ListKeys(clustermap.CopyKeyPrefix), isProposal))
 	run()
-	copies.Remove()
-	copyKeys := s.ListKeys(clustermap.CopyKeyPrefix)
-	s.SetObject(clustermap.Key, s.GetObject(copyKeys[len(copyKeys)-1]))
+	for _, key := range s.ListKeys(clustermap.CopyKeyPrefix) {
+		if key > copyKey && !isProposal(key) {
+			s.bucket.remove(key)
+		}
+	}
+	s.SetObject(clustermap.Key, s.GetObject(copyKey))
+	return copyKey
+}
+
+// rollBackMapAndCopies is rollBackUncopiedUpdates in a bucket that also loses the proposals.
+func (s *scenario) rollBackMapAndCopies(run func()) {
+	s.t.Helper()
+	copyKey := s.rollBackUncopiedUpdates(run)
+	for _, key := range s.ListKeys(clustermap.CopyKeyPrefix) {
+		if key > copyKey {
+			s.bucket.remove(key)
+		}
+	}
 	var err error
 	s.checker.current, err = clustermap.Decode(s.GetObject(clustermap.Key))
 	s.require(err == nil, "an intact copy, but got %v", err)
+}
+
+// runWithAndWithoutFlush gives script a stopped cluster. writeAndCrash starts it, writes "key", and ends all processes.
+func runWithAndWithoutFlush(t *testing.T, script func(s *scenario, writeAndCrash func())) {
+	for name, flushAction := range map[string]Action{"flushed": Pass, "unflushed": Drop} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, _ := createStoppedCopies(t, clusterversion.Newest)
+			script(s, func() {
+				defer s.matchRequests(flushAction, isSegmentPut).Remove()
+				s.restartFromBucket()
+				s.put("key", "value")
+				if flushAction == Pass {
+					s.RunFor(logstream.FlushDeadline)
+				} else {
+					delete(s.acknowledged, "key")
+				}
+				s.crashAllNodes()
+			})
+		})
+	}
+}
+
+func TestRollbackOfUncopiedEpochKeepsFlushedWriteAndReportsLoss(t *testing.T) {
+	runWithAndWithoutFlush(t, func(s *scenario, writeAndCrash func()) {
+		s.rollBackUncopiedUpdates(writeAndCrash)
+		s.restartFromBucket()
+		s.put("later", "value")
+		s.requireAcknowledgedValues()
+		s.require(len(s.GetMap().LossReports) == 1, "one loss report, but got %v", s.GetMap().LossReports)
+	})
+}
+
+func TestFinalizationOutlivesRollbackToNewestCopy(t *testing.T) {
+	t.Parallel()
+	settings := NewSettings(3)
+	settings.ClusterVersion = clusterversion.V3
+	s := startScenario(t, settings)
+	s.RunFor(FailoverDeadline)
+	isFinalized := func() bool { return s.Nodes[0].Process.Core.GetClusterVersion() == clusterversion.Newest }
+	s.rollBackUncopiedUpdates(func() {
+		s.FinalizeUpgrade()
+		s.waitUntil("the finalization", isFinalized)
+		s.crashAllNodes()
+	})
+	s.restartFromBucket()
+	s.put("key", "value")
+	s.require(isFinalized(), "a finalized cluster")
+}
+
+func TestNoProcessAdoptsMapWithoutProposalOrCopy(t *testing.T) {
+	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+		version := s.GetMap().Version
+		s.matchRequests(Drop, isMapCopyPut)
+		s.matchRequests(Drop, isProposalPut)
+		s.owner.Crash()
+		s.waitUntil("an update", func() bool { return s.GetMap().Version > version })
+		s.owner.Node.Restart()
+		s.RunFor(FailoverDeadline)
+		for _, p := range s.processes {
+			s.require(p.Core == nil || p.Core.GetMap().Version == version, "%v to keep version %d", p, version)
+		}
+	})
 }
 
 func TestLossOfFlushedWriteInUncopiedEpochIsReported(t *testing.T) {
@@ -40,7 +119,7 @@ func TestLossOfFlushedWriteInUncopiedEpochIsReported(t *testing.T) {
 				s.GetOwner(0).Stop()
 			}
 			var revision record.Position
-			s.rollBackUncopiedUpdates(func() {
+			s.rollBackMapAndCopies(func() {
 				if name == "clean stop of the owner" {
 					s.waitUntil("a clean stop", s.GetOwner(0).IsEnded)
 				}

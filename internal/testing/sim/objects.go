@@ -186,6 +186,9 @@ func (k *checker) observeMap(data []byte) error {
 		return err
 	}
 	previous := k.current
+	if next.Version == previous.Version && slices.Equal(data, clustermap.Encode(previous)) {
+		return nil // A starting process has undone a rollback.
+	}
 	k.current = next
 	k.traceMap(previous, next)
 	if next.Version != previous.Version+1 {

@@ -105,6 +105,8 @@ func TestScenarioAppendArrivesAfterFollowersAreFenced(t *testing.T) {
 func TestScenarioReplicaRestartsBeforeMapAddsIt(t *testing.T) {
 	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
 		var added *Process
+		// The restarted process would otherwise apply the update itself.
+		s.matchRequests(Drop, isProposalPut)
 		update := s.matchRequests(Hold, func(request *BucketRequest) bool {
 			if next, err := clustermap.Decode(request.Data); added == nil && isMapPut(request) && err == nil {
 				for _, p := range s.findProcesses(next.Shards[0].Current().Replicas[:]) {

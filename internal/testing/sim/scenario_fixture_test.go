@@ -313,7 +313,10 @@ func (s *scenario) waitForFlush(p *Process) {
 }
 
 // freezeMap fails every controller's updates, so that the script alone changes the map.
-func (s *scenario) freezeMap() *interception { return s.matchRequests(Drop, isMapPut) }
+func (s *scenario) freezeMap() *interception {
+	return s.matchRequests(Drop,
+		func(request *BucketRequest) bool { return isMapPut(request) || isProposalPut(request) })
+}
 
 // hideMapFrom keeps processes at their present map, while their other traffic goes on.
 func (s *scenario) hideMapFrom(processes ...*Process) *interception {

@@ -3,8 +3,10 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -78,9 +80,15 @@ func (f *releasedFormats) isNewerEntry(entry record.Entry) bool {
 	return entry.Write().Encoded[len(record.RequestID{})]&^f.writeFlags != 0
 }
 
+func isProposalPut(request *BucketRequest) bool {
+	return request.Method == MethodPut && strings.HasSuffix(request.Key, clustermap.ProposalKeySuffix)
+}
+
 func (k *checker) checkObjectVersion(request *BucketRequest) {
+	// The proposal of a finalization precedes its map, and earlier releases read no proposal.
 	version := k.current.ClusterVersion
-	if f := formatsByVersion[version]; f != nil && !f.allowsObject(request.Key, request.Data) {
+	if f := formatsByVersion[version]; f != nil && !isProposalPut(request) &&
+		!f.allowsObject(request.Key, request.Data) {
 		k.failf("upgrade", "%v stored %s in a format that cluster version %d does not allow",
 			request.Process, request.Key, version)
 	}

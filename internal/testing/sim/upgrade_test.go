@@ -33,7 +33,8 @@ func TestNodeThatMissedFinalizationRejoins(t *testing.T) {
 }
 
 func isMapCopyPut(request *BucketRequest) bool {
-	return request.Method == MethodPut && strings.HasPrefix(request.Key, clustermap.CopyKeyPrefix)
+	return request.Method == MethodPut && strings.HasPrefix(request.Key, clustermap.CopyKeyPrefix) &&
+		!isProposalPut(request)
 }
 
 func TestConfirmedFinalizationIsInCopyOfMap(t *testing.T) {

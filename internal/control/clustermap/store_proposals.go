@@ -1,0 +1,96 @@
+package clustermap
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// No process uses a version of the map until a second object has it, so a rollback of the map alone undoes nothing
+// unnoticed. A copy must follow the swap, which may lose. A proposal is stored beside the swap, and so saves that
+// wait. The first proposal of a version stays. If another update wins the swap, its copy overrides that proposal.
+// See journal/map-rolled-back-to-copy.md.
+
+// ProposalKeySuffix follows the key of a version's copy in the key of its proposed successor. A proposal therefore
+// sorts before the copy that overrides it, and earlier releases ignore it.
+const ProposalKeySuffix = ".next"
+
+func getProposalKey(next *Map) string {
+	return getCopyKey(next.ClusterID, next.Version-1) + ProposalKeySuffix
+}
+
+// StoreProposal returns a *bucket.ConflictError if the version of next has another proposal. After any other
+// result, a process that starts may apply next, as the bucket may apply a swap that has failed.
+func StoreProposal(ctx context.Context, client bucket.Client, next *Map) error {
+	return client.Create(bucket.WithPriority(ctx, bucket.PriorityMap), getProposalKey(next), Encode(next))
+}
+
+// EnsureRedundancy stores a copy of stored, unless a proposal or a copy has it. It must succeed before
+// a process adopts a map that it did not get from a peer. It ignores a map that cannot follow known, because
+// no process adopts that, and its copy would make it pass checkCopies.
+func EnsureRedundancy(ctx context.Context, client bucket.Client, known *Map, stored Stored) error {
+	if stored.Version > known.Version && CheckLineage(known, stored.Map) == nil {
+		return maybeStoreCopy(ctx, client, stored)
+	}
+	return nil
+}
+
+func maybeStoreCopy(ctx context.Context, client bucket.Client, stored Stored) error {
+	ctx = bucket.WithPriority(ctx, bucket.PriorityMap)
+	proposal, err := client.Get(ctx, getProposalKey(stored.Map), bucket.Range{})
+	if err == nil && bytes.Equal(proposal.Data, stored.Encoded) {
+		return nil
+	}
+	if _, err := client.Get(ctx, GetCopyKey(stored.Map), bucket.Range{}); err == nil {
+		return nil
+	}
+	return StoreCopy(ctx, client, stored.Map)
+}
+
+// maybeApplyProposal returns a map that a new process may adopt. copies must have been listed before stored was read,
+// and have passed checkCopies. A newer proposal was either never applied, or was applied and rolled back.
+func maybeApplyProposal(
+	ctx context.Context, client bucket.Client, stored Stored, copies []bucket.ObjectInfo,
+) (_ Stored, err error) {
+	for _, object := range slices.Backward(copies) {
+		if strings.HasPrefix(object.Key, CopyKeyPrefix+stored.ClusterID+"/") &&
+			strings.HasSuffix(object.Key, ProposalKeySuffix) && object.Key > GetCopyKey(stored.Map) {
+			if stored, err = applyProposal(ctx, client, stored, object.Key); err != nil {
+				return Stored{}, err
+			}
+			break
+		}
+	}
+	isCopy := func(object bucket.ObjectInfo) bool { return object.Key == GetCopyKey(stored.Map) }
+	if stored.Version == 1 || slices.ContainsFunc(copies, isCopy) {
+		return stored, nil
+	}
+	return stored, maybeStoreCopy(ctx, client, stored)
+}
+
+func applyProposal(ctx context.Context, client bucket.Client, stored Stored, key string) (Stored, error) {
+	object, err := client.Get(ctx, key, bucket.Range{})
+	if errors.Is(err, bucket.ErrNotFound) {
+		// The controller deletes a proposal once a later map has a copy.
+		return LoadChecked(ctx, client)
+	} else if err != nil {
+		return Stored{}, err
+	}
+	next, err := Decode(object.Data)
+	if err == nil && getProposalKey(next) != key {
+		err = fmt.Errorf("it holds version %d of cluster %s", next.Version, next.ClusterID)
+	}
+	if err != nil {
+		return Stored{}, record.NewCorruptionError(key, err)
+	}
+	if err := CheckLineage(stored.Map, next); err != nil {
+		return Stored{}, record.NewCorruptionError(Key, fmt.Errorf("the proposal %s does not descend from it", key))
+	}
+	return Swap(ctx, client, next, stored.ETag)
+}
