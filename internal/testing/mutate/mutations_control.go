@@ -36,6 +36,9 @@ var controllerMutations = []mutation{
 		withTest("testing/sim", "TestScenarioCleanStopsAnswerForSilentReplica"),
 	replace("standby_keeps_replaced_entries",
 		"core/replica/standby.go", "!b.log.Contains(end)", "end.Index > b.log.End().Index"),
+	replace("start_ignores_proposal", "control/clustermap/store_proposals.go",
+		"object.Key > GetCopyKey(stored.Map)", "false").
+		withTest("testing/sim", "TestRollbackOfUncopiedEpochKeepsFlushedWriteAndReportsLoss"),
 	replace("node_id_proves_death", "core/succession.go", " && member.Endpoint == identity.Endpoint", ""),
 	replace("drop_configuration_early", updateFile,
 		"min(report.CheckpointEpoch, shard.DurableEpoch)", "shard.DurableEpoch"),
