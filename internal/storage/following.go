@@ -157,21 +157,36 @@ func (e *Engine) drawPollTime() time.Duration {
 	return e.executor.Now() + e.executor.Jitter(min(pollInterval, e.config.ErasureDelay/8))
 }
 
-// loadFollowedManifests starts the loads that are due, first for the shards that are moving to this node.
+// loadFollowedManifests starts the loads that are due. Manifests can change faster than they load, and an outdated one
+// keeps deleted accounts in the cache. So the shards take turns, and those that are moving to this node come first
+// in every second call that has room.
 func (e *Engine) loadFollowedManifests(now time.Duration) {
-	for _, role := range [...]cache.Role{cache.RoleIncoming, cache.RoleSuccessor, cache.RoleOwner} {
-		for _, f := range e.warming.followed {
-			// Open loads the manifest anyway, so that of an owned shard is polled only if its recovery takes long.
-			isDue := now >= f.pollAt || f.isOutdated() && role != cache.RoleOwner
-			if f.Role != role || !isDue || f.isLoading || e.warming.loadCount >= e.getFillRequestLimit(followedLane) {
-				continue
-			}
-			if e.FindShard(f.ID) == nil {
-				e.loadFollowedManifest(f)
-			} else {
-				f.pollAt = e.drawPollTime()
-			}
+	state, maxCount := &e.warming, e.getFillRequestLimit(followedLane)
+	if state.loadCount >= maxCount {
+		return
+	}
+	state.prefersIncoming = !state.prefersIncoming
+	for _, f := range state.followed {
+		if state.prefersIncoming && f.Role == cache.RoleIncoming && state.loadCount < maxCount {
+			e.maybeLoadFollowedManifest(f, now)
 		}
+	}
+	for count := 0; count < len(state.followed) && state.loadCount < maxCount; count++ {
+		state.nextLoadIndex %= len(state.followed)
+		e.maybeLoadFollowedManifest(state.followed[state.nextLoadIndex], now)
+		state.nextLoadIndex++
+	}
+}
+
+func (e *Engine) maybeLoadFollowedManifest(f *followedShard, now time.Duration) {
+	// Open loads the manifest anyway, so that of an owned shard is polled only if its recovery takes long.
+	isDue := now >= f.pollAt || f.isOutdated() && f.Role != cache.RoleOwner
+	switch {
+	case !isDue || f.isLoading:
+	case e.FindShard(f.ID) == nil:
+		e.loadFollowedManifest(f)
+	default:
+		f.pollAt = e.drawPollTime()
 	}
 }
 

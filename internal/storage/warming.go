@@ -49,6 +49,9 @@ type warmingState struct {
 	// followed is in the order of IDs.
 	followed  []*followedShard
 	loadCount int
+	// nextLoadIndex and prefersIncoming belong to loadFollowedManifests.
+	nextLoadIndex   int
+	prefersIncoming bool
 	// changed has the shards whose claims the cache has yet to get.
 	changed []record.ShardID
 	purges  []cachePurge

@@ -1,0 +1,53 @@
+package storage_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
+)
+
+func TestBusyShardsKeepNoDeletedAccountInSuccessorCache(t *testing.T) {
+	const busyCount, erasureDelay = 32, time.Minute
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: 8 << 20, ErasureDelay: erasureDelay})
+	shard := f.owner.engine.Open(busyCount, 1, record.Checkpoint{}, func(record.Checkpoint) {})
+	write := func(index uint64, operations ...record.Operation) {
+		position := record.Position{Epoch: 1, Index: index}
+		shard.SetDurable(shard.AppendWrite(position, f.newWrite("alice", operations...)).Position())
+	}
+	write(1, newPut("1", generateBytes(f.random, 100)))
+	f.advance(time.Minute)
+
+	disk := new(cachetest.FileSystem)
+	f.config.Cache = newCache(t, cache.Config{FileSystem: disk})
+	successor := f.startNode().engine
+	var followed []storage.FollowedShard
+	for id := range record.ShardID(busyCount + 1) {
+		followed = append(followed, storage.FollowedShard{ID: id, Role: cache.RoleSuccessor, IsReplica: true})
+	}
+	successor.FollowShards(followed)
+	f.advance(time.Minute)
+	files, _ := disk.List()
+	if len(files) != 1 {
+		t.Fatalf("the successor has %d files, expected the one table", len(files))
+	}
+
+	write(2)
+	sendHint := func(hint *storage.CacheHint) {
+		if err := successor.HandleCacheHint(hint.AppendTo(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for deadline := f.now + erasureDelay; f.now < deadline; f.advance(tickInterval) {
+		for id := range record.ShardID(busyCount) {
+			sendHint(&storage.CacheHint{Shard: id, Sequence: uint64(f.now)})
+		}
+		f.owner.engine.SendCacheHints(sendHint)
+	}
+	if disk.TryReadAt(files[0].Name, make([]byte, 1), 0) {
+		t.Errorf("the successor still has %s, %v after the account's deletion", files[0].Name, erasureDelay)
+	}
+}
