@@ -44,7 +44,7 @@ func (s Stream) isUnusedIn(m *clustermap.Map) bool {
 }
 
 // maybeResetBound follows a trim or sweep that has failed with cause. If that is the bound's damage, and no recovery
-// can read the stream again, the bound restarts at the first segment, so that the next trim or sweep succeeds.
+// can read the stream again, the bound restarts after the last gap, so that the next trim or sweep succeeds.
 func (s Stream) maybeResetBound(ctx context.Context, m *clustermap.Map, cause error) error {
 	if !s.isBoundDamage(cause) || !s.isUnusedIn(m) {
 		return nil
@@ -61,16 +61,35 @@ func (s Stream) maybeResetBound(ctx context.Context, m *clustermap.Map, cause er
 	if err != nil {
 		return err
 	}
-	// No trim follows in a collected stream. Its bound was at its last seal, and its segments are from late PUTs.
-	member := current.FindMember(s.ID)
-	isCollected := member == nil || member.IsCollected
 	var bound lowerBound
-	for _, object := range slices.Backward(objects) {
-		_, sequence, isSlot := ParseSlotKey(object.Key)
-		isSeal := IsSeal(int(object.SizeBytes))
-		if isSlot && (isSeal && bound.sequence == 0 || !isSeal && !isCollected) {
-			bound.sequence = sequence
-		}
+	if member := current.FindMember(s.ID); member == nil || member.IsCollected {
+		// No trim follows in a collected stream. Its bound was at its last seal, and its segments are from late PUTs.
+		bound.sequence = findLastSeal(objects)
+	} else if bound.sequence, err = s.findEndOfLastGap(ctx, objects); err != nil {
+		return err
 	}
 	return s.replaceDamagedBound(ctx, bound)
+}
+
+// findLastSeal returns 0 if objects have no seal.
+func findLastSeal(objects []bucket.ObjectInfo) Sequence {
+	for _, object := range slices.Backward(objects) {
+		if _, sequence, isSlot := ParseSlotKey(object.Key); isSlot && IsSeal(int(object.SizeBytes)) {
+			return sequence
+		}
+	}
+	return 0
+}
+
+// findEndOfLastGap returns the slot from which objects have every segment that is proven to be written. The first
+// segment would not do as a bound: a late PUT can have stored it, and the trimmed slots after it would count as lost.
+func (s Stream) findEndOfLastGap(ctx context.Context, objects []bucket.ObjectInfo) (Sequence, error) {
+	start, err := s.countProvenSlots(ctx, objects, 0)
+	for _, object := range slices.Backward(objects) {
+		_, sequence, isSlot := ParseSlotKey(object.Key)
+		if isSlot && sequence+1 == start && !IsSeal(int(object.SizeBytes)) {
+			start = sequence
+		}
+	}
+	return start, err
 }
