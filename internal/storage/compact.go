@@ -54,6 +54,8 @@ type compactionState struct {
 
 	refresh refreshState
 	history historyMergeState
+	backlog backlogState
+	waiter  mergeWaiter
 }
 
 type estimateInput struct {
@@ -66,6 +68,7 @@ func (s *Shard) noteTablesChanged() {
 	s.observeRewrittenIndex()
 	state.needsReview, state.maxRequestTimeMs = true, 0
 	state.history.sizeBytes = s.manifest.History.EstimateMemoryBytes()
+	s.updateBacklog()
 	state.refresh.estimatedBytes = heads.EstimateBytes(s.manifest)
 	state.refresh.urgency = heads.GetUrgency(s.manifest, int64(s.engine.config.TableBytes))
 	state.estimated.SizeBytes = min(state.estimated.SizeBytes, s.totals.SizeBytes)
@@ -76,16 +79,20 @@ func (s *Shard) noteTablesChanged() {
 }
 
 func (s *Shard) maybeCompact(now time.Duration) {
-	state := &s.compactions
-	if s.maybeErase(now) || now < state.retryAt {
+	if s.maybeErase(now) || now < s.compactions.retryAt {
 		return
+	}
+	if s.engine.runMerges.admitWaiter(&s.compactions.waiter) {
+		s.maybeMergeRuns(now)
 	}
 	// The history's merge has a limit of its own. It comes last, because a merge of all runs starts only alone.
-	defer s.maybeMergeHistory()
-	if s.engine.compactionCount >= maxCompactionCount {
-		return
-	}
-	if now < state.mergeAt {
+	s.maybeMergeHistory()
+	s.maybeClearBacklog()
+}
+
+func (s *Shard) maybeMergeRuns(now time.Duration) {
+	state := &s.compactions
+	if now < state.mergeAt && (s.engine.FreeBytes() > 0 || !s.isCheckpointPostponed()) {
 		// The delay favours the clients, whose reads these heads take off the bucket.
 		if s.getRefreshUrgency() == heads.Overdue {
 			s.maybeRefreshHeads(now)
@@ -225,17 +232,13 @@ func (s *Shard) newRangeLimit() func() bool {
 // startCompaction runs a job that reads tables, and calls finish when it has ended.
 func (s *Shard) startCompaction(j *job, finish func(error)) {
 	e, state := s.engine, &s.compactions
-	e.compactionCount++
 	state.runningCount++
 	// An earlier owner's late commit can hold tables that the plan has not seen.
 	adoptedCount := s.commits.adoptedCount
 	j.isSuperseded = func() bool { return s.commits.adoptedCount != adoptedCount }
-	release := j.release
-	j.release = func() {
-		e.compactionCount--
-		if release != nil {
-			release()
-		}
+	if !j.isHistoryOnly {
+		e.compactionCount++
+		j.release = func() { e.compactionCount-- }
 	}
 	j.finish = func(err error) {
 		state.runningCount--

@@ -22,7 +22,8 @@
 //
 //   - Checkpoint: under memory pressure; at 48 MiB of memtables; when a follower cannot
 //     fill its gap; once in each --checkpoint-age; when all memtables together exceed
-//     Config.MaxLogBytes; after 30 s without a write on the node.
+//     Config.MaxLogBytes; after 30 s without a write on the node. The two limits of the node start none that
+//     is small beside the shard's backlog of merges; see backlogFactor.
 //   - Merge of adjacent runs: when the result is 3.5 times the largest of them, or above 16 runs. Runs
 //     before and after the heads are merged apart.
 //   - Merge of all runs: at an estimated 40% of garbage, or 12% once the shard is idle.

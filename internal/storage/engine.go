@@ -81,6 +81,7 @@ type Engine struct {
 	headsPolicy headsPolicy
 	// historyBytes is the memory of the manifests' histories, and historyInputBytes the size of those being merged.
 	historyBytes, historyInputBytes int64
+	runMerges, historyMerges        mergeQueue
 
 	checkpointCount, compactionCount int
 	listingCount, manifestLoadCount  int
@@ -101,6 +102,8 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 		pressure:    newPressure(executor.Now()),
 		inspections: limiter.Queue{MaxCount: maxInspectionCount},
 	}
+	e.runMerges.hasRoom = func() bool { return e.compactionCount < maxCompactionCount }
+	e.historyMerges.hasRoom = func() bool { return e.historyInputBytes < e.getHistoryBudget() }
 	e.garbage = garbage.Queue{Executor: executor, Client: client, Logger: config.Logger, Delay: config.CollectionDelay}
 	e.reads = reads.NewNode(reads.Config{
 		Executor: executor, Client: client.WithMaxAttempts(maxAttemptCount), Cache: config.Cache,
@@ -153,6 +156,8 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.deletionBytes = e.countDeletionBytes()
 	e.historyBytes = e.countHistoryBytes()
 	e.reclaimMemory(now)
+	e.runMerges.scheduleWaiters(now)
+	e.historyMerges.scheduleWaiters(now)
 	// A shard's onCheckpoint may open or close shards.
 	for count := min(len(e.shards), sweepShardCount); count > 0 && len(e.shards) > 0; count-- {
 		e.sweepIndex = (e.sweepIndex + 1) % len(e.shards)
@@ -175,9 +180,12 @@ func (e *Engine) getUsedBytes() int64 {
 // nears 0, because Apply never does.
 func (e *Engine) FreeBytes() int64 { return e.config.MemtableLimitBytes - e.getUsedBytes() }
 
-// CanCheckpointsFreeMemory is false if only standbys, request IDs and snapshots use MemtableLimitBytes.
+// CanCheckpointsFreeMemory is false if only standbys, request IDs, snapshots and the entries of postponed checkpoints
+// use MemtableLimitBytes.
 func (e *Engine) CanCheckpointsFreeMemory() bool {
-	return slices.ContainsFunc(e.shards, func(s *Shard) bool { return s.memtableBytes > 0 })
+	return slices.ContainsFunc(e.shards, func(s *Shard) bool {
+		return s.memtableBytes > 0 && (!s.isCheckpointPostponed() || s.checkpoints.scheduledBytes > 0)
+	})
 }
 
 // GetStats returns the current statistics.

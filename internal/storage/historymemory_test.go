@@ -10,7 +10,6 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 	"github.com/wuhollow/qshard/internal/storage/changelog"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 const historyMemoryLimitBytes = 1 << 20
@@ -162,11 +161,32 @@ func TestUrgentCheckpointsDoNotOutrunMerges(t *testing.T) {
 			}
 			f.advance(time.Second)
 		}
-		var err error
 		if count := f.owner.engine.GetStats().TableCount / shardCount; count > test.maxTableCount {
-			err = fmt.Errorf("with retention %v, a shard has %d tables, expected at most %d",
+			t.Errorf("with retention %v, a shard has %d tables, expected at most %d",
 				test.retention, count, test.maxTableCount)
 		}
-		knownbug.ExpectFailure(t, "checkpoints-starve-merges", "tables, expected at most", err)
+	}
+}
+
+func TestMergeBacklogDelaysNoRecoveryOrRequestedCheckpoint(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{MaxLogBytes: 1, CheckpointAge: 10 * time.Hour, IdleDelay: time.Hour})
+	// A new owner merges nothing for a twentieth of CheckpointAge.
+	f.takeOver()
+	for range 30 {
+		f.write("alice", newPut("1", nil))
+		f.checkpoint()
+	}
+	if f.now > time.Minute {
+		t.Errorf("the requested checkpoints took %v, expected at most a minute", f.now)
+	}
+	checkpointCount := len(f.checkpoints)
+	f.write("alice", newPut("1", nil))
+	f.markDurable()
+	f.advance(5 * time.Second)
+	if len(f.checkpoints) > checkpointCount {
+		t.Error("memory pressure has checkpointed one small write beside 30 unmerged runs")
+	}
+	if f.owner.engine.CanCheckpointsFreeMemory() {
+		t.Error("CanCheckpointsFreeMemory is true, so a recovery would wait for the merges")
 	}
 }

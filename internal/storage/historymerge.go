@@ -20,9 +20,9 @@ const (
 	maxMergedIntervalBytes = 16 << 20
 	// A merge has up to maxHistoryInputCount intervals. It waits for minHistoryInputCount while more can join them.
 	minHistoryInputCount, maxHistoryInputCount = 4, 32
-	// Each merge sends a GET for each input at once. More than maxHistoryMergeCount of them keep all of a small node's
+	// Each merge sends a GET for each input at once. More than maxHistoryGetCount of those keep all of a small node's
 	// requests in flight, and so starve the background class, in which erasures list and delete.
-	maxHistoryMergeCount = 4
+	maxHistoryGetCount = 128
 )
 
 type historyMergeState struct {
@@ -31,6 +31,7 @@ type historyMergeState struct {
 	// The intervals through the log index finalIndex cannot be merged any further.
 	finalIndex uint64
 	isRunning  bool
+	waiter     mergeWaiter
 }
 
 func (e *Engine) countHistoryBytes() (sizeBytes int64) {
@@ -45,7 +46,7 @@ func (e *Engine) getHistoryBudget() int64 { return e.config.MemtableLimitBytes /
 func (s *Shard) maybeMergeHistory() {
 	e, state, retained := s.engine, &s.compactions.history, &s.manifest.History
 	budgetBytes := e.getHistoryBudget()
-	if state.isRunning || e.historyBytes <= budgetBytes || e.historyInputBytes >= budgetBytes {
+	if state.isRunning || e.historyBytes <= budgetBytes {
 		return
 	}
 	// An unerased deletion keeps its interval, whose time is the age of the erasure after a takeover.
@@ -58,7 +59,9 @@ func (s *Shard) maybeMergeHistory() {
 			return
 		}
 		if count > 1 {
-			s.startHistoryMerge(intervals[:count], maxBytes)
+			if e.historyMerges.admitWaiter(&state.waiter) {
+				s.startHistoryMerge(intervals[:count], maxBytes)
+			}
 			return
 		}
 		state.finalIndex = intervals[0].EndIndex
@@ -100,7 +103,7 @@ func (s *Shard) startHistoryMerge(candidates []manifest.Interval, maxBytes int64
 	}
 	state.isRunning = true
 	inputBytes := manifest.Run((&manifest.History{Intervals: candidates}).ListTables()).SizeBytes()
-	inputBytes = max(inputBytes, e.getHistoryBudget()/maxHistoryMergeCount+1)
+	inputBytes = max(inputBytes, e.getHistoryBudget()*int64(len(candidates))/maxHistoryGetCount+1)
 	e.historyInputBytes += inputBytes
 	j.release = func() { e.historyInputBytes -= inputBytes }
 	s.startCompaction(j, func(error) {

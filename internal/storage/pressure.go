@@ -78,7 +78,8 @@ func (e *Engine) reclaimMemory(now time.Duration) {
 		if !isStalled && (state.isUrgent || !state.isScheduled) {
 			excessBytes -= state.scheduledBytes
 		}
-		if sizeBytes := s.getReclaimableBytes(); sizeBytes > 0 && s.getCorruption() == nil {
+		if sizeBytes := s.getReclaimableBytes(); sizeBytes > 0 && s.getCorruption() == nil &&
+			!s.isCheckpointPostponed() {
 			candidates = append(candidates, candidate{
 				s, sizeBytes, float64(sizeBytes) * (now - state.dirtyAt + time.Millisecond).Seconds(),
 			})

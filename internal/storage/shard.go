@@ -86,6 +86,7 @@ func (e *Engine) newShard(shard record.ShardID, base record.Checkpoint) *Shard {
 		base: base, timeUs: base.TimeUs, reported: base.Position,
 	}
 	s.checkpoints.slotOffset = e.executor.Jitter(2 * e.config.CheckpointAge)
+	s.compactions.waiter.shard, s.compactions.history.waiter.shard = s, s
 	s.openTimeUs = e.getTimeUs()
 	s.garbage.IsCorrupt = func() bool { return s.getCorruption() != nil }
 	s.reads = e.reads.NewShard(shard, store{s})

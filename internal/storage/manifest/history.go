@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"iter"
 	"slices"
 	"sort"
 
@@ -57,10 +58,17 @@ func (h *History) ListTables() (tables []*table.Info) {
 }
 
 // EstimateMemoryBytes returns the size of the decoded intervals.
-func (h *History) EstimateMemoryBytes() (sizeBytes int64) {
+func (h *History) EstimateMemoryBytes() int64 {
+	return estimateMemoryBytes(slices.Values(h.ListTables()))
+}
+
+// EstimateMemoryBytes returns the size of the descriptions of all tables.
+func (m *Manifest) EstimateMemoryBytes() int64 { return estimateMemoryBytes(m.AllTables()) }
+
+func estimateMemoryBytes(tables iter.Seq[*table.Info]) (sizeBytes int64) {
 	// tableOverheadBytes covers a table.Info, its run and its interval.
 	const tableOverheadBytes = 400
-	for _, info := range h.ListTables() {
+	for info := range tables {
 		sizeBytes += tableOverheadBytes
 		for _, key := range [...]*row.Key{&info.First, &info.Last} {
 			sizeBytes += int64(len(key.Account) + len(key.Collection) + len(key.Name))
