@@ -129,6 +129,7 @@ func (f *flusher) visitShards(shards []*shard) {
 
 // endSweep submits a segment if one is due.
 func (f *flusher) endSweep() {
+	f.detectPause()
 	// A follower's entries are old by design when it flushes them, so only their PUT's age counts.
 	f.unflushedAge, f.lookahead = max(f.ages.unflushed, f.Stream.GetPendingAge()), f.ages.lookahead
 	switch now := f.Executor.Now(); {

@@ -80,3 +80,48 @@ func TestScenarioResumedReplicaWithoutMapStoresNoErasedValue(t *testing.T) {
 		maps.Remove()
 	})
 }
+
+// The entry waits in the connection, and so is new when the process reads it.
+func TestScenarioEntryReceivedDuringPauseIsNotStoredAfterErasure(t *testing.T) {
+	runScenario(t, newErasureSettings(), func(s *scenario) {
+		paused := s.first
+		s.RunFor(FailoverDeadline)
+		maps := s.matchFramesTo(Drop, wire.FrameMap, paused)
+		paused.Pause()
+		s.put("key", erasedValue)
+		s.RunFor(FailoverDeadline)
+		s.waitUntilErased(s.deleteAccount())
+		stores := s.matchRequests(Pass, func(request *BucketRequest) bool { return hasErasedValue(request.Data) })
+		gets := s.matchRequests(Hold, func(request *BucketRequest) bool {
+			return request.Process == paused && request.Method == MethodGet
+		})
+		paused.Resume()
+		s.RunFor(2 * time.Second)
+		gets.removeAndRelease()
+		s.RunFor(FailoverDeadline)
+		s.require(!stores.hasMatched(), "no PUT with the erased value")
+		maps.Remove()
+	})
+}
+
+func TestScenarioOneFailedMapReadRestoresNoErasedValue(t *testing.T) {
+	runScenario(t, newErasureSettings(), func(s *scenario) {
+		paused := s.first
+		s.put("key", erasedValue)
+		s.RunFor(10 * time.Millisecond)
+		maps := s.matchFramesTo(Drop, wire.FrameMap, paused)
+		paused.Pause()
+		s.isolate(paused)
+		s.RunFor(FailoverDeadline)
+		s.waitUntilErased(s.deleteAccount())
+		gets := s.matchRequests(Drop, func(request *BucketRequest) bool {
+			return request.Process == paused && request.Method == MethodGet
+		})
+		paused.Resume()
+		s.RunFor(100 * time.Millisecond)
+		s.require(gets.hasMatched(), "a failed GET")
+		gets.Remove()
+		s.require(!s.RunUntil(FailoverDeadline, s.isValueStored), "no object with the erased value")
+		maps.Remove()
+	})
+}
