@@ -1,11 +1,15 @@
 package checker
 
 import (
+	"cmp"
+	"context"
 	"slices"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/testing/checker/workload"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
 	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
@@ -44,4 +48,30 @@ func (j *caughtUpJudge) checkPage(r *verdict.Reporter, page *client.ChangePage, 
 	if isKept && !page.HasMore && page.StalledShardCount == 0 {
 		copy(j.passed, j.durable)
 	}
+}
+
+// auditHasMore reads the longest log of a partition alone. With more shards, any other's HasMore would hide a
+// missing one.
+func (a *auditor) auditHasMore(ctx context.Context, recording *Recording) {
+	if len(recording.Changes.FirstCursors) == 0 {
+		return
+	}
+	statusContext, cancel := context.WithTimeout(ctx, testcluster.RecoveryTimeout)
+	defer cancel()
+	var cursor *change.Cursor
+	cluster, err := a.cluster.GetStatus(statusContext)
+	if err == nil {
+		cursor, err = change.ParseCursor(recording.Changes.FirstCursors[0], cluster.ClusterID, recording.ShardCount)
+	}
+	if err != nil {
+		a.AddViolation(verdict.Safety, "changes: no cursor for a single shard: %v", err)
+		return
+	}
+	durable := recording.Changes.Live.listLastPositions()
+	longest := slices.MaxFunc(cursor.Positions, func(a, b change.Position) int {
+		return cmp.Compare(durable[a.Shard].Index, durable[b.Shard].Index)
+	})
+	cursor.Partition, cursor.PartitionCount = int(longest.Shard), recording.ShardCount
+	cursor.Positions = []change.Position{longest}
+	newChangeLog(recording.ShardCount).catchUp(ctx, a, []string{cursor.String()}, nil, durable)
 }

@@ -245,6 +245,7 @@ func (a *auditor) startReplay(ctx context.Context, recording *Recording) (compar
 		replayed.catchUp(ctx, a, recording.Changes.FirstCursors, recording.Accounts,
 			recording.Changes.Live.listLastPositions())
 		duration = time.Since(start)
+		a.auditHasMore(ctx, recording)
 	})
 	return func() {
 		replay.Wait()
