@@ -358,7 +358,7 @@ func (b *Backfill) hasForeignDeletion(ctx context.Context, account string, page 
 		return false, err
 	}
 	start.NextIndex = index
-	deletion, err := b.client.findChange(ctx, []byte(account), start, func(Change) bool { return true })
+	deletion, err := b.client.findChange(ctx, []byte(account), start)
 	if err != nil {
 		return false, err
 	}

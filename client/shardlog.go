@@ -3,18 +3,15 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// findChange returns the first change of an account's shard that matches, from start up to the present, or else
+// findChange returns the first change of an account's shard from start up to the present, or else
 // the zero value. It waits for the flush of writes that precede the present.
-func (c *Client) findChange(
-	ctx context.Context, account []byte, start change.Position, matches func(Change) bool,
-) (Change, error) {
+func (c *Client) findChange(ctx context.Context, account []byte, start change.Position) (Change, error) {
 	partition, err := c.selectPartition(ctx, account)
 	if err != nil {
 		return Change{}, err
@@ -29,8 +26,8 @@ func (c *Client) findChange(
 		if err != nil {
 			return Change{}, err
 		}
-		if index := slices.IndexFunc(page.Changes, matches); index >= 0 {
-			return page.Changes[index], nil
+		if len(page.Changes) > 0 {
+			return page.Changes[0], nil
 		}
 	}
 	return Change{}, nil
@@ -43,12 +40,35 @@ func (c *Client) hasLossSince(ctx context.Context, account []byte, start change.
 		return false, err
 	}
 	// A clean cold start raises the loss epoch too. Only the stream tells it from a loss or an earlier bucket copy.
-	start.NextIndex = max(start.NextIndex, present.NextIndex)
-	found, err := c.findChange(ctx, account, start, func(c Change) bool { return c.Kind == ChangeLoss })
-	if found.Kind == ChangeLoss || errors.Is(err, ErrCursorExpired) || present.LossEpoch < start.LossEpoch {
+	start.NextIndex, start.OpeningEpoch = max(start.NextIndex, present.NextIndex), present.OpeningEpoch
+	hasLoss, err := c.hasUnreadLoss(ctx, account, start)
+	if hasLoss || errors.Is(err, ErrCursorExpired) || present.LossEpoch < start.LossEpoch {
 		return true, nil
 	}
 	return false, err
+}
+
+// hasUnreadLoss takes a position at the end of the log, where unread loss reports precede all writes. It avoids the
+// cursor's public form, because only OpeningEpoch shows the owner that the index is from its history.
+func (c *Client) hasUnreadLoss(ctx context.Context, account []byte, end change.Position) (bool, error) {
+	partition, err := c.selectPartition(ctx, account)
+	if err != nil {
+		return false, err
+	}
+	cursor, err := c.resolveCursor(ctx, &partition)
+	if err != nil {
+		return false, err
+	}
+	cursor.SinceUs, cursor.Positions[0] = 1, end
+	for {
+		page, err := c.gatherChanges(ctx, cursor, 1, record.MaxPageBytes, fetchRetryDelay)
+		if len(page.Changes) > 0 {
+			return page.Changes[0].Kind == ChangeLoss, nil
+		}
+		if err != nil || !page.HasMore && page.StalledShardCount == 0 {
+			return false, err
+		}
+	}
 }
 
 // checkLossSince is hasLossSince with ErrOutcomeUnknown for a loss.

@@ -66,7 +66,7 @@ export async function hasLossSince(
   limits: Limits,
 ): Promise<boolean> {
   const present = await readPresent(dispatcher, account, limits);
-  const position = { ...start, nextIndex: Math.max(start.nextIndex, present.nextIndex) };
+  const position = { ...present, lossEpoch: start.lossEpoch, nextIndex: Math.max(start.nextIndex, present.nextIndex) };
   const shardCount = dispatcher.routes.owners.length;
   const cursor = createCursor(shardCount, start.shard, shardCount, Date.now() * 1000);
   cursor.positions.set(start.shard, position);

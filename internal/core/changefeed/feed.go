@@ -42,6 +42,8 @@ const (
 type Source interface {
 	// GetCommitPosition returns a position at or after that of every write that this owner has acknowledged.
 	GetCommitPosition() record.Position
+	// GetFirstOwnPosition returns the position that follows the log that this owner has inherited.
+	GetFirstOwnPosition() record.Position
 	ReadChanges(query changelog.Query) (changelog.Page, *record.Error)
 	// RequestConfirmation starts a round, which IsConfirmed once followers have shown that no later epoch had begun.
 	RequestConfirmation() (round uint64)

@@ -29,6 +29,8 @@ func (s *fakeShard) GetCommitPosition() record.Position {
 	return record.Position{Epoch: 1, Index: s.durableIndex}
 }
 
+func (s *fakeShard) GetFirstOwnPosition() record.Position { return record.Position{Epoch: 1, Index: 1} }
+
 func (s *fakeShard) RequestConfirmation() uint64 { return 1 }
 func (s *fakeShard) IsConfirmed(uint64) bool     { return !s.isCutOff }
 

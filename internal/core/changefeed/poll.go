@@ -115,7 +115,7 @@ func findLossReports(all []clustermap.LossReport, position change.Position) []cl
 func (p *poll) readGeneration(
 	m *clustermap.Map, source Source, position change.Position, query changelog.Query,
 ) change.Section {
-	if m.IsDiscarded(position.LossEpoch) {
+	if m.IsDiscarded(position.LossEpoch) || lacksGeneration(m, source, position) {
 		return change.Section{End: position, State: change.Failed, Failure: errDiscardedCursor}
 	}
 	section := p.readShard(source, position, findLossReports(m.LossReports, position), query)
@@ -130,6 +130,15 @@ func (p *poll) readGeneration(
 	}
 	section.End.LossEpoch = max(section.End.LossEpoch, m.FindGeneration(limit))
 	return section
+}
+
+// lacksGeneration detects a discarded history that had no generation, as under an earlier release with cluster
+// version 2. A consumer of this owner's own entries would have had the generation with them.
+func lacksGeneration(m *clustermap.Map, source Source, position change.Position) bool {
+	first := source.GetFirstOwnPosition()
+	return position.NextIndex > first.Index &&
+		max(position.LossEpoch, position.OpeningEpoch) < m.FindGeneration(first.Epoch) &&
+		len(findLossReports(m.LossReports, position)) == 0
 }
 
 // readShard returns the writes after position, up to the next loss report and with it.

@@ -97,26 +97,28 @@ func (s *scenario) consumeChanges(cursor *change.Cursor) (section change.Section
 }
 
 // pollWithDiscardedCursor returns what a copy of version gives a cursor from after the copy, once edit has changed it.
-func pollWithDiscardedCursor(t *testing.T, version clusterversion.Version, edit func(*change.Cursor)) change.Section {
+func pollWithDiscardedCursor(
+	t *testing.T, version clusterversion.Version, edit func(*scenario, *change.Cursor),
+) change.Section {
 	t.Helper()
 	original, copied := createStoppedCopies(t, version)
 	original.restartFromBucket()
 	original.put("key", "discarded")
 	cursor, err := change.NewCursor(original.GetMap().ClusterID, 1, 0, 1, 0)
 	original.require(err == nil && original.consumeChanges(cursor).Failure == nil, "a cursor for the present")
-	edit(cursor)
 
 	copied.RunFor(time.Minute)
 	copied.restartFromBucket()
 	copied.put("key", "at a reused index")
 	copied.put("key", "beyond the cursor")
+	edit(copied, cursor)
 	return copied.consumeChanges(cursor)
 }
 
 func TestCursorBeyondUnfinalizedCopyExpires(t *testing.T) {
 	t.Parallel()
 	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.V3} {
-		section := pollWithDiscardedCursor(t, version, func(*change.Cursor) {})
+		section := pollWithDiscardedCursor(t, version, func(*scenario, *change.Cursor) {})
 		if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
 			t.Errorf("cluster version %d gives %+v, expected cursor_expired", version, section)
 		}
@@ -127,7 +129,39 @@ func TestCursorBeyondUnfinalizedCopyExpires(t *testing.T) {
 func TestCursorOfEarlierReleaseBeyondCopyExpires(t *testing.T) {
 	t.Parallel()
 	section := pollWithDiscardedCursor(t, clusterversion.V2,
-		func(cursor *change.Cursor) { cursor.Positions[0].LossEpoch = 0 })
+		func(_ *scenario, cursor *change.Cursor) { removeGeneration(cursor) })
+	if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
+		t.Errorf("the section is %+v, expected cursor_expired", section)
+	}
+}
+
+func removeGeneration(cursor *change.Cursor) {
+	cursor.Positions[0] = change.Position{NextIndex: cursor.Positions[0].NextIndex}
+}
+
+func TestCursorOfEarlierReleaseWithinCopyContinues(t *testing.T) {
+	t.Parallel()
+	s, _ := createStoppedCopies(t, clusterversion.V2)
+	s.restartFromBucket()
+	s.put("key", "consumed")
+	cursor, err := change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, 0)
+	s.require(err == nil && s.consumeChanges(cursor).Failure == nil, "a cursor for the present")
+	removeGeneration(cursor)
+	for _, p := range s.processes {
+		p.Stop()
+	}
+	s.RunFor(time.Minute)
+	s.restartFromBucket()
+	s.requireLaterWrite(cursor)
+	s.requireNoLoss()
+}
+
+func TestCursorOfEarlierReleaseBeyondCopyExpiresAfterFailover(t *testing.T) {
+	t.Parallel()
+	section := pollWithDiscardedCursor(t, clusterversion.V2, func(copied *scenario, cursor *change.Cursor) {
+		removeGeneration(cursor)
+		copied.restartAndAwaitDeath(copied.GetOwner(0))
+	})
 	var err error
 	if section.Failure == nil && len(section.Items) == 1 && section.Items[0].LossEpoch == 0 {
 		err = fmt.Errorf("the cursor silently skips the write before %v", section.Items[0].Revision)
