@@ -18,6 +18,10 @@ func serveLossEpoch(lossEpoch record.Epoch, hasReport bool) func(*wiretest.Reque
 		parsed, _ := change.ParseRequest(request.Body, scriptedShardCount)
 		start := parsed.Positions[0]
 		section := change.Section{End: change.Position{Shard: start.Shard, NextIndex: 9, LossEpoch: lossEpoch}}
+		section.End.OpeningEpoch = lossEpoch + 1
+		if !hasReport && !parsed.IsOpening() && start.OpeningEpoch <= lossEpoch {
+			section.State, section.Failure = change.Failed, record.Errorf(record.CodeCursorExpired, "no generation")
+		}
 		if hasReport && !parsed.IsOpening() && start.LossEpoch < lossEpoch {
 			section.Items = []change.Item{{Revision: record.Position{Epoch: 1, Index: 8}, LossEpoch: lossEpoch}}
 		}

@@ -16,6 +16,7 @@ The checker has three more checks.
 
 - **Caught-up pages.** A page without `has_more` or a stalled shard must have passed every write known to be durable. The checker knows that from pages
   that a consumer discards and, in the replay, from the live pass. `TestStalledShardCountEqualsWaitingShards` requires the exact count.
+  Another shard's `has_more` hid the planted fault in some runs, so the replay also reads one shard alone.
 - **Read outages** have the bound of write outages, for each kind of read. The recorded load visits few shards at a time, so probes also send each kind
   to every shard.
 - **The erasure deadline** is the nodes' `--erasure-delay`, and the scenario `erasure-deadline` outlasts it. The first mutation tried, which postpones an

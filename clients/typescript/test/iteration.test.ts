@@ -14,8 +14,10 @@ function encodePage(key: string, hasMore: boolean): Buffer {
 }
 
 function encodeChangeReply(shard: number, lossEpoch: number, hasReport: boolean): Buffer {
+  const openingEpoch = lossEpoch + 1;
   const output = new Encoder().addUint64(10_000_000n).addVarint(1);
-  output.addVarint(shard).addVarint(8).addVarint(lossEpoch).addVarint(1).addUint8(0).addVarint(Number(hasReport));
+  output.addVarint(shard).addVarint(8).addVarint(lossEpoch).addVarint(openingEpoch);
+  output.addUint8(0).addVarint(Number(hasReport));
   return (hasReport ? output.addRevision(REVISION).addUint64(1n).addVarint(lossEpoch).addBytes("") : output).getBytes();
 }
 
@@ -65,6 +67,10 @@ test("a past export fails after a loss report, but not after a clean cold start"
       if (request.type === FrameType.query) {
         pageCount++;
         return request.reply(encodePage(`${pageCount}`, pageCount === 1));
+      }
+      // The last byte is the opening epoch, and 1 is from before the cold start.
+      if (!hasReport && request.body.at(-1) === 1) {
+        return request.refuse(Code.cursorExpired);
       }
       pollCount += Number(pageCount > 0);
       return request.reply(encodeChangeReply(selectShard("alice", SHARD_COUNT), pageCount, hasReport && pollCount > 1));

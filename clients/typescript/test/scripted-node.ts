@@ -25,6 +25,7 @@ export const Code = {
   requestExpired: 10,
   dataCorrupt: 11,
   notOwner: 12,
+  cursorExpired: 13,
 } as const;
 
 export const SHARD_COUNT = 4;

@@ -29,7 +29,7 @@ func (s *fakeShard) GetCommitPosition() record.Position {
 	return record.Position{Epoch: 1, Index: s.durableIndex}
 }
 
-func (s *fakeShard) GetFirstOwnPosition() record.Position { return record.Position{Epoch: 1, Index: 1} }
+func (s *fakeShard) GetFirstOwnPosition() record.Position { return record.Position{Epoch: 9, Index: 3} }
 
 func (s *fakeShard) RequestConfirmation() uint64 { return 1 }
 func (s *fakeShard) IsConfirmed(uint64) bool     { return !s.isCutOff }
@@ -279,6 +279,21 @@ func TestReplacedOwnerDoesNotExpireCursorOfLaterEpoch(t *testing.T) {
 	for _, section := range f.expectReply(2 * confirmationTimeout).Sections {
 		if section.Failure != nil {
 			t.Errorf("the section is %+v, expected no failure", section)
+		}
+	}
+}
+
+func TestPositionBeyondInheritedLogNeedsGeneration(t *testing.T) {
+	for position, isExpired := range map[change.Position]bool{
+		{NextIndex: 3}: false, {NextIndex: 4}: true, {NextIndex: 4, OpeningEpoch: 5}: true,
+		{NextIndex: 4, LossEpoch: 8}: false, {NextIndex: 4, OpeningEpoch: 9}: false,
+	} {
+		f := newFixture(t, 1)
+		f.current.RecordEpochSkip(9)
+		f.shards[0].durableIndex, f.cursor.Positions[0] = 5, position
+		f.sendRequest(1, 1, 0)
+		if failure := f.expectReply(time.Second).Sections[0].Failure; (failure != nil) != isExpired {
+			t.Errorf("the position %+v gives the failure %v", position, failure)
 		}
 	}
 }
