@@ -81,7 +81,8 @@ func (g linkGraph) removeMember(member clustermap.Incarnation) {
 // evictForBadLinks is the rule for faults that most peers do not see, such as an owner that is cut
 // off from just its followers. It finds few members without which no link is broken and no member
 // has two slow ones, and marks down each that stays among them for evictionDelay, even this process.
-// It returns the members with a broken link to the bucket or to a member that is up. See journal/slow-links.md.
+// It returns the members with a broken link to the bucket or to a member that is up or returning.
+// See journal/slow-links.md.
 func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 	broken, slow, stalled := d.buildLinkGraphs()
 	undialable := d.listUndialable()
@@ -124,11 +125,16 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 	for _, member := range undialable {
 		cutOff[member] = true
 	}
+	// Among members that are down and suspect each other, only those outside the cover return.
+	isUpOrReturning := func(member clustermap.Incarnation) bool {
+		return d.isUp(member) || d.next.GetState(member) == clustermap.Down && d.Supporters.Find(member) != nil &&
+			!d.Supporters.Find(member).IsBucketStalled && !slices.Contains(brokenCover, member)
+	}
 	for _, report := range d.Supporters {
 		for _, suspect := range report.Suspected {
-			cutOff[suspect] = cutOff[suspect] || d.isUp(report.Sender)
+			cutOff[suspect] = cutOff[suspect] || isUpOrReturning(report.Sender)
 		}
-		if report.IsBucketStalled || slices.ContainsFunc(report.Suspected, d.isUp) {
+		if report.IsBucketStalled || slices.ContainsFunc(report.Suspected, isUpOrReturning) {
 			cutOff[report.Sender] = true
 		}
 	}

@@ -288,8 +288,9 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 			quarantine = evictionQuarantine
 		}
 		// A running member can contest only a map that is stored.
-		h.silent.Update(d.Now, mayDeclare && !isReporting && d.Map.GetState(id) == clustermap.Down)
-		h.healthy.Update(d.Now, isDown && isReporting && !cutOff[id] && d.next.IsNewest(index))
+		wasDown := d.Map.GetState(id) == clustermap.Down
+		h.silent.Update(d.Now, mayDeclare && !isReporting && wasDown)
+		h.healthy.Update(d.Now, wasDown && isReporting && !cutOff[id] && d.next.IsNewest(index))
 		h.quarantined.Update(d.Now, !isDown && member.IsQuarantined)
 		member.IsQuarantined = member.IsQuarantined && !h.quarantined.HasLasted(d.Now, quarantine)
 		switch {

@@ -1,0 +1,28 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+)
+
+func TestOneOfMembersThatSuspectEachOtherStaysUp(t *testing.T) {
+	f := newFixture(t, 4)
+	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+		others := slices.DeleteFunc(processes{2, 3, 4}, func(peer clustermap.Incarnation) bool { return peer == sender })
+		if report.Reachable = others; sender != 1 {
+			report.Reachable, report.Suspected = processes{1}, others
+		}
+	}
+	for index := range 60 {
+		f.decide()
+		up := slices.DeleteFunc(processes{1, 2, 3, 4}, func(member clustermap.Incarnation) bool {
+			return f.Map.GetState(member) != clustermap.Up
+		})
+		if index >= 3 && !slices.Equal(up, processes{1, 2}) {
+			t.Fatalf("after decision %d the members %v are up, expected 1 and 2", index, up)
+		}
+	}
+}
