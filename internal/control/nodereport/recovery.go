@@ -11,11 +11,26 @@ import (
 // CanRecover reports whether a recovery from config would have sufficient answers, if every process
 // that is up in m, has a report in s or is among others answered.
 func (s Set) CanRecover(m *clustermap.Map, config *clustermap.Config, others ...clustermap.Incarnation) bool {
+	return s.hasCoverage(m, config, others, quorum.ExpectStatus(clustermap.Dead))
+}
+
+// MayRecover is CanRecover if the dead processes have stopped cleanly, which only a recovery finds out.
+// Where the two differ, config has no live pair left without an answering process, and so can commit nothing.
+func (s Set) MayRecover(m *clustermap.Map, config *clustermap.Config, others ...clustermap.Incarnation) bool {
+	return s.hasCoverage(m, config, others, quorum.Stopped)
+}
+
+func (s Set) hasCoverage(
+	m *clustermap.Map, config *clustermap.Config, others []clustermap.Incarnation, deadStatus quorum.Status,
+) bool {
 	return quorum.Insufficient != quorum.Assess(config,
 		func(process clustermap.Incarnation, _ record.Epoch) quorum.Status {
 			state := m.GetState(process)
 			if state == clustermap.Down && (s.Find(process) != nil || slices.Contains(others, process)) {
 				return quorum.Answered
+			}
+			if state == clustermap.Dead {
+				return deadStatus
 			}
 			return quorum.ExpectStatus(state)
 		})

@@ -339,7 +339,7 @@ func (p *configPlanner) replaceOverloadedOwner(s *shardState, replicas nodeSet) 
 // it could not recover. On the large side, the new epoch makes cut-off replicas answer through the bucket.
 // So it does if they have seen this controller's map and left it in place, which a larger side would not.
 func (p *configPlanner) mayStartEpoch(s *shardState) bool {
-	return p.hasMajority || p.Reports.CanRecover(p.Map, s.LastActive(), p.Renewing...)
+	return p.hasMajority || p.Reports.MayRecover(p.Map, s.LastActive(), p.Renewing...)
 }
 
 // isPromotion implements Change.IsPromotion. A controller without a majority may be the one that is cut off.

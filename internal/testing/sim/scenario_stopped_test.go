@@ -42,3 +42,22 @@ func TestScenarioCleanStopsAnswerForSilentReplica(t *testing.T) {
 		})
 	}
 }
+
+func TestScenarioCleanStopsAnswerWithoutMajority(t *testing.T) {
+	runScenario(t, newQuorumSettings(4), func(s *scenario) {
+		s.put("key", "value")
+		frozen := s.freezeMap()
+		stopped, silent := s.listOwnerGroup(2)
+		for index := range stopped {
+			silent[index].CrashSilently()
+			stopped[index].Stop()
+		}
+		s.waitUntil("both exits", func() bool { return stopped[0].IsEnded() && stopped[1].IsEnded() })
+		frozen.Remove()
+		for _, p := range stopped {
+			p.Node.Restart()
+		}
+		s.requireAcknowledgedValues()
+		s.require(len(s.GetMap().LossReports) == 0, "no loss report")
+	})
+}
