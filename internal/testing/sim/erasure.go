@@ -90,13 +90,15 @@ func (write *writeHistory) isErasedBy(deletion *logEntry) bool {
 
 // findUnerased returns an error that names an object with a value that one of deletions must erase, or
 // nil. It searches the objects with the given keys, except for the orphans that were stored at or after lateAt.
-func (w *workload) findUnerased(deletions []*logEntry, keys []string, lateAt time.Duration) error {
+// reporter is the owner that has reported the erasure, or nil for each shard's present one.
+func (w *workload) findUnerased(deletions []*logEntry, keys []string, lateAt time.Duration, reporter *Process) error {
 	for _, key := range keys {
 		object := w.bucket.objects[key]
 		checked := deletions
 		if storedAt, isOrphan := w.checker.orphanedAt[key]; isOrphan {
 			checked = slices.DeleteFunc(slices.Clone(deletions), func(deletion *logEntry) bool {
-				return storedAt >= lateAt || w.isSegmentOfRemovedMember(key, w.selectShard(deletion.write.Account))
+				owner := cmp.Or(reporter, w.GetOwner(w.selectShard(deletion.write.Account)))
+				return storedAt >= lateAt || w.isSegmentOfRemovedMember(key, owner)
 			})
 		}
 		if err := w.findUnerasedIn(checked, key, w.getMarkers(object.etag, object.data)); err != nil {
@@ -108,12 +110,12 @@ func (w *workload) findUnerased(deletions []*logEntry, keys []string, lateAt tim
 
 // isSegmentOfRemovedMember selects the late PUTs of ended processes that an owner which started after their
 // removal from the map cannot list.
-func (w *workload) isSegmentOfRemovedMember(key string, shard record.ShardID) bool {
+func (w *workload) isSegmentOfRemovedMember(key string, owner *Process) bool {
 	id, _, isLog := parseSlotKey(key)
 	if !isLog {
 		id, _, isLog = logstream.ParseRelocatedLogKey(key)
 	}
-	writer, owner := w.byIncarnation[id], w.GetOwner(shard)
+	writer := w.byIncarnation[id]
 	return isLog && w.GetMap().FindMember(id) == nil &&
 		(writer == nil || owner == nil || writer.removedVersion <= owner.initialVersion)
 }
@@ -283,7 +285,7 @@ func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 	requireErasure := func(prefix string, timeout time.Duration) {
 		var err error
 		deadline := startedAt + timeout
-		search := func() { err = r.load.findUnerased(deletions, r.ListKeys(prefix), 0) }
+		search := func() { err = r.load.findUnerased(deletions, r.ListKeys(prefix), 0, nil) }
 		r.pollUntil(max(deadline-r.now, 1), func() bool {
 			search()
 			r.Coverage.countIf(PathPendingErasure, err != nil)
@@ -343,7 +345,10 @@ func (w *workload) watchErasure(deletion *logEntry) {
 				return
 			}
 			deletions := []*logEntry{deletion}
-			err := cmp.Or(w.findUnerased(deletions, keys, askedAt), w.findUnerasedOnDisks(deletions, asked))
+			reporter := asked[slices.IndexFunc(calls, func(call *Call) bool {
+				return record.ErasureState(call.Body[0]) == record.ErasedByOwner
+			})]
+			err := cmp.Or(w.findUnerased(deletions, keys, askedAt, reporter), w.findUnerasedOnDisks(deletions, asked))
 			if err != nil {
 				w.failf("erasure", "the nodes of map %d report an erasure, but %v", routes.MapVersion, err)
 			}
