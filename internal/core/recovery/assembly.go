@@ -272,6 +272,10 @@ func (r *Recovery) areStreamsRead() bool {
 		for _, config := range earlier {
 			r.requestFollowerEntries(&config)
 		}
+		// The end can be that of a learner, which is a replica only of an unstarted epoch.
+		for _, stream := range r.deadStreams {
+			r.requestEntries(stream.process)
+		}
 	}
 	return r.assembly.pendingStreamCount == 0
 }
