@@ -11,7 +11,7 @@ import (
 func TestOneOfMembersThatSuspectEachOtherStaysUp(t *testing.T) {
 	f := newFixture(t, 4)
 	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
-		others := slices.DeleteFunc(processes{2, 3, 4}, func(peer clustermap.Incarnation) bool { return peer == sender })
+		others := slices.DeleteFunc(processes{2, 3, 4}, func(id clustermap.Incarnation) bool { return id == sender })
 		if report.Reachable = others; sender != 1 {
 			report.Reachable, report.Suspected = processes{1}, others
 		}
