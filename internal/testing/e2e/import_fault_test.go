@@ -70,6 +70,28 @@ func TestResumedImportAppliesLinesBehindItsUnansweredWrites(t *testing.T) {
 	f.expectValues("erin", map[string]string{"k": "1"})
 }
 
+// The change stream has only flushed writes, so a read of it would outlast the timeout.
+func TestResumedImportKeepsEditWithoutChangeStream(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
+	stateFile := filepath.Join(t.TempDir(), "state")
+	arguments := []string{"import", "--keep-changes-since", formatTime(time.Now()), "--state-file", stateFile, "-"}
+	f.runCommand(formatImportLine("alice", "k", "1"), arguments...).expectSuccess()
+	// A kill before the reply ends the state before the write's position, which starts with shard 0.
+	state, err := os.ReadFile(stateFile)
+	requireSuccess(t, err)
+	sizeBytes := stateEntryBytes
+	for state[sizeBytes] != 0 {
+		sizeBytes += stateEntryBytes
+	}
+	requireSuccess(t, os.Truncate(stateFile, int64(sizeBytes)))
+
+	f.setBucketSettings(`{"put_latency_ms": [8000, 8000]}`)
+	defer f.setBucketSettings(`{"put_latency_ms": [2, 10]}`)
+	f.runCommand(formatImportLine("alice", "edited", "live"), "import", "-").expectSuccess()
+	f.runCommand(formatImportLine("alice", "edited", "1"), append(arguments, "--timeout=5s")...).expectSuccess()
+	f.expectValues("alice", map[string]string{"k": "1", "edited": "live"})
+}
+
 func TestBackfillOverwritesMoreThanAPageOfUnrecordedWrites(t *testing.T) {
 	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
 	ctx, options := clustertest.NewContext(t), client.BackfillOptions{Since: time.Now()}
