@@ -50,6 +50,8 @@ type backupRun struct {
 	keepCount int
 	// missingEpochs are in the streams but not in the map. A manifest of such an epoch is intact.
 	missingEpochs map[record.ShardID]record.Epoch
+	// streams describes those of all registered processes, which include any that the map omits.
+	streams []logstream.Summary
 	// visitShard is copyShard, except in VerifyLogs.
 	visitShard func(context.Context, *flushedLog) (garbage []string, err error)
 
@@ -87,7 +89,7 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	if current.Map, err = r.reloadMap(ctx, current.Map); err != nil {
 		return Result{}, err
 	}
-	r.missingEpochs = logstream.FindMissingEpochs(current.Map, streams...)
+	r.streams, r.missingEpochs = streams, logstream.FindMissingEpochs(current.Map, streams...)
 	r.visitShard = r.copyShard
 	r.kept = r.catalog.generations[max(len(r.catalog.generations)+1-keepCount, 0):]
 	r.next = generation{
@@ -307,6 +309,9 @@ func (r *backupRun) copyGroup(
 	ctx context.Context, current *clustermap.Map, answers *sourceAnswers, shards []record.ShardID,
 ) error {
 	logs, err := readLogs(ctx, r.source, current, answers, shards)
+	if err == nil {
+		err = r.addMissingEpochs(ctx, logs)
+	}
 	if errors.Is(err, errLogsTooLarge) {
 		if err := r.copyGroup(ctx, current, answers, shards[:len(shards)/2]); err != nil {
 			return err
@@ -317,7 +322,6 @@ func (r *backupRun) copyGroup(
 		return fmt.Errorf("read the source's log streams: %w", err)
 	}
 	return r.runtime.RunParallel(ctx, len(shards), parallelShardCount, func(ctx context.Context, index int) error {
-		logs[index].Epoch = max(logs[index].Epoch, r.missingEpochs[shards[index]])
 		garbage, err := r.visitShard(ctx, &logs[index])
 		logs[index].fragments = nil
 		r.mutex.Lock()

@@ -32,6 +32,10 @@ type flushedLog struct {
 	integrity.Constraint
 	// durableEpoch is that of a map from before the streams were read.
 	durableEpoch record.Epoch
+	// firstMissingEpoch, unless 0, is the first that the map lacks because it was rolled back.
+	firstMissingEpoch record.Epoch
+	// readStreams has those that the map and the answers name.
+	readStreams []clustermap.Incarnation
 	// losses has the shard's loss reports that are not acknowledged.
 	losses    []clustermap.LossReport
 	fragments []record.Fragment
@@ -45,15 +49,20 @@ type flushedLog struct {
 	damage    *record.Error
 }
 
+// newLogAdmission returns a logstream.Request.Admit for a group of shardCount shards.
+func newLogAdmission(shardCount int) func(record.ShardID, int64) bool {
+	var heldBytes atomic.Int64
+	return func(_ record.ShardID, sizeBytes int64) bool {
+		return heldBytes.Add(sizeBytes) <= maxGroupLogBytes || shardCount == 1
+	}
+}
+
 // readLogs reads the streams that a recovery of shards could use, and seals none. Together with answers and a
 // manifest that is read later, they hold every entry that was stored before answers and then current were read.
 func readLogs(
 	ctx context.Context, client bucket.Client, current *clustermap.Map, answers *sourceAnswers, shards []record.ShardID,
 ) ([]flushedLog, error) {
-	var heldBytes atomic.Int64
-	admit := func(_ record.ShardID, sizeBytes int64) bool {
-		return heldBytes.Add(sizeBytes) <= maxGroupLogBytes || len(shards) == 1
-	}
+	admit := newLogAdmission(len(shards))
 	logs, streamShards := make([]flushedLog, len(shards)), map[clustermap.Incarnation][]record.ShardID{}
 	losses := map[record.ShardID][]clustermap.LossReport{}
 	for _, report := range current.LossReports {
@@ -101,6 +110,7 @@ func readLogs(
 			for _, shard := range request.Shards {
 				log := &logs[slices.Index(shards, shard)]
 				log.addStream(&contents, err)
+				log.readStreams = append(log.readStreams, stream.ID)
 				if contents.IsClean {
 					log.cleanStreams = append(log.cleanStreams, stream.ID)
 				}
@@ -140,9 +150,10 @@ func (l *flushedLog) assembleChain(checkpoint, end record.Position) *shardlog.Ch
 }
 
 // assembleTail returns the log after checkpoint, by the rule of a recovery: the chain that ends at the
-// highest position, and never a lower one.
+// highest position, and never a lower one, except after a rollback of the map.
 func (l *flushedLog) assembleTail(checkpoint record.Position) (record.Fragment, error) {
 	chain := l.assembleChain(checkpoint, record.MaxPosition(l.LogEnd, checkpoint))
+	chain = l.dropUnlinkedEpochs(chain, checkpoint)
 	tail, isLinked := cutFragment(chain.GetFragment(), checkpoint)
 	if !isLinked {
 		return tail, cmp.Or(l.damage, record.Errorf(record.CodeDataCorrupt,

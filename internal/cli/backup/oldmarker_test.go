@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
 // newRestoreWithOldMarker returns a complete restore of copied, with a marker that has no digest.
@@ -27,4 +30,19 @@ func TestRestoreCompletesOneOfAnEarlierReleaseThatWroteItsMap(t *testing.T) {
 		err := restoreNewest(t.Context(), pair.backups[1-index], newRestoreWithOldMarker(t, copied))
 		expectErrorText(t, err, "holds a cluster")
 	}
+}
+
+func TestRestoreResumesOneOfAnEarlierReleaseThatFinishedItsStream(t *testing.T) {
+	original := newStoppedCluster(t, shardContent{1, "table", ""})
+	deletePrefix(t, original, logstream.KeyPrefix)
+	storeStream(t, original, 3)
+	copied := addGeneration(t, original, memstore.New())
+	restored := newRestoreWithOldMarker(t, copied)
+	stored, err := clustermap.Load(t.Context(), newClient(restored))
+	requireSuccess(t, err)
+	deletePrefix(t, restored, clustermap.Key)
+	deletePrefix(t, restored, logstream.KeyPrefix)
+	storeStream(t, restored, stored.Shards[0].Current().Owner())
+	requireSuccess(t, restoreNewest(t.Context(), copied, restored))
+	expectRestored(t, original, restored)
 }

@@ -33,8 +33,8 @@ type restoreRun struct {
 }
 
 type restoredShard struct {
-	checkpointEpoch record.Epoch
-	log             []logRange
+	checkpoint record.Position
+	log        []logRange
 	// lossAfter, unless nil, is the last position before a possible loss.
 	lossAfter *record.Position
 	// garbage has the tables that only the restore of another generation needed.
@@ -188,9 +188,9 @@ func (r *restoreRun) buildCluster(ctx context.Context) error {
 }
 
 func (r *restoreRun) restoreShard(ctx context.Context, shard record.ShardID, s *snapshot) error {
-	r.shards[shard] = restoredShard{checkpointEpoch: max(s.manifest.Checkpoint.Position.Epoch, 1), log: s.log}
+	r.shards[shard] = restoredShard{checkpoint: s.manifest.Checkpoint.Position, log: s.log}
 	if hasLongLog(s) {
-		r.shards[shard] = restoredShard{checkpointEpoch: s.getEnd().Epoch}
+		r.shards[shard] = restoredShard{checkpoint: s.getEnd()}
 	}
 	if s.mayLackWrites {
 		r.shards[shard].lossAfter = new(s.getEnd())
@@ -369,7 +369,20 @@ func (r *restoreRun) restoreLogs(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	return stream.Finish(ctx, r.destination)
+	return r.finishStream(ctx, stream)
+}
+
+func (r *restoreRun) finishStream(ctx context.Context, stream logstream.Plan) error {
+	withCheckpoints := stream
+	for shard := range r.shards {
+		withCheckpoints.AddCheckpoint(record.ShardID(shard), r.shards[shard].checkpoint)
+	}
+	err := withCheckpoints.Finish(ctx, r.destination)
+	if isConflict(err) {
+		// An interrupted run of an earlier release has stored the last segment without them.
+		return stream.Finish(ctx, r.destination)
+	}
+	return err
 }
 
 // buildMap gives each shard a configuration for its checkpoint, which is the evidence that a manifest
@@ -387,8 +400,9 @@ func (r *restoreRun) buildMap(epoch record.Epoch, now time.Time) *clustermap.Map
 	}
 	m.IndexMembers()
 	for index, shard := range r.shards {
-		m.Shards[index] = clustermap.Shard{DurableEpoch: shard.checkpointEpoch, Configs: []clustermap.Config{
-			{Epoch: shard.checkpointEpoch, Replicas: replicas, IsActive: true},
+		checkpointEpoch := max(shard.checkpoint.Epoch, 1)
+		m.Shards[index] = clustermap.Shard{DurableEpoch: checkpointEpoch, Configs: []clustermap.Config{
+			{Epoch: checkpointEpoch, Replicas: replicas, IsActive: true},
 			{Epoch: epoch, Replicas: replicas, IsActive: true},
 		}}
 		if shard.lossAfter != nil {

@@ -150,7 +150,7 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 			m.History.StartTimeUs = time.Now().UnixMicro()
 		}
 		m.ClusterID = c.catalog.clusterID
-		next := &snapshot{manifest: m, mayLackWrites: c.log.mayLackWrites}
+		next := &snapshot{manifest: m}
 		if slices.Contains(next.listKeys(), missingKey) {
 			return nil, record.NewCorruptionError(missingKey, bucket.ErrNotFound)
 		}
@@ -158,6 +158,7 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 		if err != nil {
 			return nil, err
 		}
+		next.mayLackWrites = c.log.mayLackWrites
 		if err := c.checkSourceEnd(tail.End()); err != nil {
 			return nil, err
 		}

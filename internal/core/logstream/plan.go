@@ -14,6 +14,12 @@ type Plan struct {
 	ID      clustermap.Incarnation
 	shards  []record.ShardID
 	extents []Extent
+	floors  Floors
+}
+
+// AddCheckpoint records that the manifest of shard reaches position, so that its loss is noticed.
+func (p *Plan) AddCheckpoint(shard record.ShardID, position record.Position) {
+	p.floors.raise(shard, position)
 }
 
 // AddFragment plans the next segment. The fragments of a shard must be added together, in log order.
@@ -49,7 +55,9 @@ func (s *Segment) isPlannedFragment() bool {
 // Finish follows the planned segments with one that has the extents, and with a clean seal.
 func (p *Plan) Finish(ctx context.Context, client bucket.Client) error {
 	last := Sequence(len(p.shards))
-	segment := AppendSegment(nil, &Segment{Stream: p.ID, Sequence: last, FlushedCount: last, Extents: p.extents})
+	segment := AppendSegment(nil, &Segment{
+		Stream: p.ID, Sequence: last, FlushedCount: last, Extents: p.extents, Floors: p.floors,
+	})
 	if err := client.Create(ctx, getSlotKey(p.ID, last), segment); err != nil {
 		return err
 	}
