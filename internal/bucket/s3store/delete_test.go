@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 )
 
@@ -30,5 +31,31 @@ func TestDeleteCarriesContentMD5(t *testing.T) {
 	})
 	if err := store.Delete(t.Context(), []string{"first"}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestDeleteResumesAtTheBatchThatFailed(t *testing.T) {
+	var requestCount, deletedCount atomic.Int64
+	store := openMock(t, func(w http.ResponseWriter, r *http.Request) {
+		var request struct {
+			Keys []string `xml:"Object>Key"`
+		}
+		if xml.NewDecoder(r.Body).Decode(&request) != nil || requestCount.Add(1)%2 == 0 {
+			writeError(w, http.StatusInternalServerError, "InternalError")
+			return
+		}
+		deletedCount.Add(int64(len(request.Keys)))
+		fmt.Fprint(w, "<DeleteResult>")
+		for _, key := range request.Keys {
+			fmt.Fprintf(w, "<Deleted><Key>%s</Key></Deleted>", key)
+		}
+		fmt.Fprint(w, "</DeleteResult>")
+	})
+	keys := make([]string, 1000)
+	for index := range keys {
+		keys[index] = fmt.Sprint("key", index)
+	}
+	if err := store.Delete(t.Context(), keys); err != nil || deletedCount.Load() != int64(len(keys)) {
+		t.Errorf("Delete = %v after %d keys, expected %d", err, deletedCount.Load(), len(keys))
 	}
 }

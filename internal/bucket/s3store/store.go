@@ -198,12 +198,9 @@ func (s *Store) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, e
 	}
 	pageCall := call[*s3.ListObjectsV2Output]{s.writeLane, 1, &s.counters.list, send}
 	for {
-		page, err := run(ctx, s, pageCall)
-		// The caller's retry would begin at the first page, so a long listing might never end.
-		for count := 1; token != nil && isRetriable(ctx, err) && count < bucket.JobAttemptCount; count++ {
-			_ = task.Goroutines{}.Sleep(ctx, task.Goroutines{}.Jitter(pageRetryDelay))
-			page, err = run(ctx, s, pageCall)
-		}
+		page, err := runStep(ctx, token == nil, func() (*s3.ListObjectsV2Output, error) {
+			return run(ctx, s, pageCall)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -230,6 +227,16 @@ func (s *Store) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, e
 	}
 }
 
+// runStep retries any step of a call but the first. The caller's retry begins there, so a long call might never end.
+func runStep[T any](ctx context.Context, isFirst bool, step func() (T, error)) (T, error) {
+	result, err := step()
+	for count := 1; !isFirst && isRetriable(ctx, err) && count < bucket.JobAttemptCount; count++ {
+		_ = task.Goroutines{}.Sleep(ctx, task.Goroutines{}.Jitter(pageRetryDelay))
+		result, err = step()
+	}
+	return result, err
+}
+
 // Delete implements bucket.Store. It sends again the keys that fail within a batch, for as long as
 // each batch deletes at least one.
 func (s *Store) Delete(ctx context.Context, keys []string) error {
@@ -241,13 +248,19 @@ func (s *Store) Delete(ctx context.Context, keys []string) error {
 		// While the bucket throttles, a batch is at most one second of this node's share.
 		batchSize := min(len(pending),
 			int(max(1, min(maxDeleteBatchKeys, s.writeLane.getRate(bucket.GetPriority(ctx))))))
-		failures, err := s.deleteBatch(ctx, pending[:batchSize])
-		if len(failures) == 0 && err != nil {
-			return err
-		}
-		if len(failures) >= batchSize {
-			return fmt.Errorf("delete %s: %s: %s",
+		failures, err := runStep(ctx, len(pending) == len(keys), func() ([]types.Error, error) {
+			failures, err := s.deleteBatch(ctx, pending[:batchSize])
+			switch {
+			case len(failures) == 0:
+				return nil, err
+			case len(failures) < batchSize:
+				return failures, nil
+			}
+			return nil, fmt.Errorf("delete %s: %s: %s",
 				aws.ToString(failures[0].Key), aws.ToString(failures[0].Code), aws.ToString(failures[0].Message))
+		})
+		if err != nil {
+			return err
 		}
 		pending = pending[batchSize:]
 		for _, failure := range failures {
