@@ -14,6 +14,9 @@ import (
 // standardInputName stands for standard input where a file name or a value is expected.
 const standardInputName = "-"
 
+// maxLineBytes fits the change cursor of a cluster with the most shards.
+const maxLineBytes = 4 << 20
+
 // openInterruptible returns a reader of what copyInput writes. Its Read is interrupted by Close or by the end of ctx,
 // which a read of a terminal or a pipe is not. The copying goroutine ends with the input.
 func openInterruptible(ctx context.Context, copyInput func(io.Writer) (int64, error)) io.ReadCloser {
@@ -69,6 +72,7 @@ func readAllLines(ctx context.Context, streams *Streams, path string, consume fu
 	}
 	defer input.Close()
 	scanner, lineNumber := bufio.NewScanner(importer.DecodeText(input)), 1
+	scanner.Buffer(nil, maxLineBytes)
 	for ; scanner.Scan(); lineNumber++ {
 		if err := consume(scanner.Text()); err != nil {
 			return fmt.Errorf("%s: line %d: %w", path, lineNumber, err)
