@@ -103,10 +103,20 @@ func (c *blockCursor) selectBlocks() {
 			c.narrowKeys(summary)
 		}
 	}
-	if !c.keys.IsEmpty() {
+	if !c.keys.IsEmpty() && !c.doKeysPrecedePartition() {
 		c.blockIndexes = c.partition.SearchRange(&c.keys)
 		c.allBlockIndexes = c.blockIndexes
 	}
+}
+
+// doKeysPrecedePartition detects the summary of another collection with the same hash, in a partition without rows
+// within bounds. A reverse scan would take the end of keys for a limit of the previous partition's rows too.
+func (c *blockCursor) doKeysPrecedePartition() bool {
+	if c.partitionIndex == 0 {
+		return false
+	}
+	previousKey := c.root.GetLastKey(c.partitionIndex - 1)
+	return c.keys.End.Compare(&previousKey) <= 0
 }
 
 func (c *blockCursor) narrowKeys(summary table.Summary) {

@@ -71,8 +71,8 @@ func (w *summaryWriter) appendTo(dst []byte) []byte {
 	return dst
 }
 
-// FindSummary returns the summary of a collection, whose RowCount is 0 if the partition has none of
-// its rows. It returns false if the partition does not say.
+// FindSummary returns the summary of a collection, or false if the partition does not say. If the partition has
+// none of its rows, either RowCount is 0 or the summary is that of another collection with the same hash.
 func (a *Account) FindSummary(collection []byte) (summary Summary, isKnown bool) {
 	if !a.hasSummaries || !isSummarized(collection) {
 		return Summary{}, false
