@@ -97,6 +97,8 @@ const (
 	// does so when only an operator can help.
 	failureDelay    = time.Second
 	corruptionDelay = time.Minute
+	// minPauseDuration without a Tick can suffice for a failover and an erasure.
+	minPauseDuration = 5 * time.Second
 
 	// pendingTaskBytes covers the stack and the bucket connection of a read that waits for tables.
 	pendingTaskBytes                 = 128 << 10

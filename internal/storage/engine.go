@@ -91,6 +91,8 @@ type Engine struct {
 	garbage                          garbage.Queue
 	// closed has the ended ownerships that may still store or delete a table.
 	closed []*Shard
+	// resumedAt is the end of the last pause. See detectPause.
+	lastRunAt, resumedAt time.Duration
 }
 
 // NewEngine returns an engine with no open shard, at the newest cluster version.
@@ -142,6 +144,7 @@ func (e *Engine) GetClusterVersion() clusterversion.Version {
 func (e *Engine) Tick(horizonMs int64) {
 	now := e.executor.Now()
 	e.clockOffsetUs = horizonMs*1000 + (record.RequestIDLifetime - now).Microseconds()
+	e.detectPause()
 	e.requests.Expire(horizonMs)
 	e.maybeEvictRequests()
 	e.pressure.observe(now)

@@ -52,6 +52,8 @@ type process struct {
 	pausedUntil time.Duration
 	isDead      bool
 	current     *coroutine
+	// The requests of the process fail until partitionedUntil.
+	partitionedUntil time.Duration
 }
 
 type coroutine struct {
@@ -186,7 +188,7 @@ func (s store) request(ctx context.Context, key string, count *int, apply func()
 	_, _ = digest.Write([]byte(key))
 	*count++
 	s.traceHash = s.traceHash*31 + digest.Sum64() + uint64(p.now)
-	if err := p.Sleep(ctx, p.Jitter(s.maxLatency)); err != nil || s.isDown {
+	if err := p.Sleep(ctx, p.Jitter(s.maxLatency)); err != nil || s.isDown || p.now < p.partitionedUntil {
 		return errInjected
 	}
 	if p.random.Float64() < s.failureRatio {

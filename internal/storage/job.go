@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
@@ -36,6 +38,43 @@ func (s *Shard) newJob(options pipeline.Pipeline) *job {
 	j := &job{Pipeline: options, shard: s}
 	j.Resources, j.Destination = &s.engine.pipelines, j
 	return j
+}
+
+// Start runs the pipeline. An owner that was paused, or whose last such job failed, may have a successor which has
+// erased accounts that the job would store again. It first reloads the manifest, which then fences it.
+func (j *job) Start() {
+	kind := status.JobCompaction
+	if j.IsCheckpoint {
+		kind = status.JobCheckpoint
+	}
+	j.startAfterReload(j.shard.failures.jobErrors[kind] != nil)
+}
+
+func (j *job) startAfterReload(needsReload bool) {
+	s, e := j.shard, j.shard.engine
+	e.detectPause()
+	if j.HasFailed() || !needsReload && s.loads.ownershipCheckedAt >= e.resumedAt {
+		j.Pipeline.Start()
+		return
+	}
+	requestedAt := e.executor.Now()
+	s.reloadManifest(func(failure *record.Error) {
+		if failure == nil {
+			s.loads.ownershipCheckedAt = requestedAt
+		} else {
+			j.Err = failure
+		}
+		j.startAfterReload(false)
+	})
+}
+
+// detectPause runs in each Tick, and before a job, which can start ahead of the first Tick after a pause.
+func (e *Engine) detectPause() {
+	now := e.executor.Now()
+	if now-e.lastRunAt > minPauseDuration {
+		e.resumedAt = now
+	}
+	e.lastRunAt = now
 }
 
 // releaseLimits lets other shards start jobs in the place of these, which have ended or cannot commit for now.

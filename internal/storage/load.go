@@ -26,6 +26,8 @@ type loadState struct {
 	// The stored manifest was last seen at checkedAt. The log then ended at checkedIndex.
 	checkedAt    time.Duration
 	checkedIndex uint64
+	// No later owner had written the manifest by ownershipCheckedAt.
+	ownershipCheckedAt time.Duration
 	// waiters get the result of the running load, and nextWaiters that of the one after it.
 	waiters, nextWaiters []func(*record.Error)
 }

@@ -101,6 +101,8 @@ func (s *Shard) open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) {
 	e, base := s.engine, s.base
 	s.epoch, s.onCheckpoint = epoch, onCheckpoint
 	e.shards = append(e.shards, s)
+	e.detectPause()
+	s.loads.ownershipCheckedAt = e.executor.Now()
 	s.compactions.refresh.refreshAt = e.executor.Now() + e.config.CheckpointAge
 	if base.Position.IsZero() {
 		// The memtables will hold the whole log, so reads need no stored manifest.
