@@ -18,5 +18,7 @@ manifest would delete the merge's output. If that merge rewrote only the lost ta
 It would take a record of each manifest's sequence before each deletion, which is a further PUT for each merge.
 
 **Rejected.** Comparing the orphan's revisions with those of the lost table would accept an old manifest whenever later writes had replaced all rows of that table.
+Requiring all of a merge's inputs to be missing fails too: the history retains some, and a DELETE can apply in part. Taking writes while keeping the orphan would fork the manifest, so that
+restoring the newest version would lose them.
 
 **Tests.** `TestLostTableBesideOrphanStopsNoWrite` in the simulator. `TestLostTableBesideOrphanOfMergeStopsNoWrite` is expected to fail. Both check that no write is missing after the repair.

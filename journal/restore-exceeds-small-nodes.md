@@ -12,7 +12,8 @@ new cluster's ID, so a resumed run writes the same objects, and a takeover repla
 
 **Cost.** `restore` encodes those tables, again if it is resumed. The backup's format is unchanged.
 
-**Open without a restore.** A small node still loads a large one's whole log if it takes over from it, or starts on its bucket: 99 of 96 MiB in one run.
+**Open without a restore.** A small node still loads a large one's whole log if it takes over from it, or starts on its bucket: 99 to 114 of 96 MiB in five runs.
+A lower limit for a shard's log would pass the test and bound nothing, since a large node's log keeps growing while its checkpoint is late. A fix needs a recovery that checkpoints before it has loaded all, and was not tried.
 
 **Tests.** `TestLongRestoredLogFitsSmallestNodes`, `TestLongLogIsRestoredAsTables` and `TestCheckpointsWithoutOwnerMatchModel`.
 `TestLongInheritedLogFitsSmallestNodes` is expected to fail.

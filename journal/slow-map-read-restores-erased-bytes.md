@@ -9,4 +9,15 @@
 **Why it stays.** Without a map or a peer, the process cannot tell this entry from an acknowledged write of which it has the last copy. Waiting without bound was
 the earlier bug, and risks that write. A sweep deletes the segment within the checkpoint age, and a new query about the erasure finds it.
 
+Both cases give the process the same inputs, so no rule inside it is right in both. A fix would have to make the bucket refuse the PUT:
+
+| Option | Objection |
+|---|---|
+| Tried: the controller seals the stream of a silent process that no shard refers to | The simulator's check of P1 failed. The process can have returned since the controller's map, and a seal ends it with its new writes unflushed |
+| Declare such a process dead first | Every long pause or partition would end the process. A seal also takes only one of the 16 slots that it can write at once |
+| Store fillers in those slots | A process that returns [counts them as flushes](erased-bytes-return.md) of new entries. It would take a new step in joining |
+| Not tried: an object that says that no shard needs the process, which it tests with a conditional PUT | A new kind of object, which helps neither while any one shard needs the process, nor with a PUT that it repeats after a partition |
+
+That review found [two other ways](buffered-entry-restores-erased-bytes.md) for the bytes to return, which needed no slow GET and are fixed.
+
 **Test.** `TestScenarioResumedReplicaWithoutMapStoresNoErasedValue`, expected to fail.
