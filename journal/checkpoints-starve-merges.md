@@ -29,6 +29,8 @@ an age or an erasure never wait, and neither does a recovery. Shards get their m
 | Rejected: a budget for the node's backlog, and no urgent checkpoint for a shard beyond an equal share | 74 | 3% already in seconds 110 to 150. A shard used its share at once, and then waited for its merge |
 | **A checkpoint frees twice the backlog** | **77, from second 30 to 330** | **0.4% in seconds 200 to 300** |
 
+In the two minutes after one of those four nodes died, the others refused 50% of the writes before the fix, with outages of 28 s and 98 MiB. With it, they refused 26%, with 5.6 s and 76 MiB.
+
 **Cost.** In the case, the node makes about 20 checkpoints a second instead of 85, and refuses the writes that those cannot take. The [limit of merged histories](history-manifests-exceed-memory.md) remains.
 
 **Tests.** `TestUrgentCheckpointsDoNotOutrunMerges`, `TestMergeBacklogDelaysNoRecoveryOrRequestedCheckpoint`.

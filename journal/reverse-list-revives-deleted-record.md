@@ -15,4 +15,7 @@ reaches that partition last, and was right.
 
 **Cost.** One comparison for each partition. The format is unchanged.
 
+**Limit.** Nothing detects the wrong heads that an earlier release has stored. The runs are right, so a node with a larger disk repairs the shard by removing its heads:
+6 of 600 accounts were wrong before that, and none after. Removing all heads in the upgrade would make most reads of every small disk cold at once, and was not tried.
+
 **Test.** `TestListsOfCollectionsWithOneSummaryHashMatchModel`.
