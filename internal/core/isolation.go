@@ -18,6 +18,8 @@ const (
 	lateConfirmationAge = 1500 * time.Millisecond
 	// outageReadCount failed or late reads, about a second apart, tell a fault of the bucket from a transient error.
 	outageReadCount = 3
+	// minPause is the shortest pause that, if repeated, can keep a majority from reading the map for declarationDelay.
+	minPause = time.Second
 	// minSuspension is the least gain of the wall clock between two ticks that counts as a suspension of the machine.
 	minSuspension = 500 * time.Millisecond
 )
@@ -31,10 +33,12 @@ type isolation struct {
 	// upAt is the last confirmedAt of a map that did not show this process as down.
 	upAt clockReading
 	// failedReadCount counts the reads of the map that began after expiredAt, and failed or were late.
-	// expiredAt is when confirmedAt expired, or when a later pause as long as isolationTimeout ended.
+	// expiredAt is when confirmedAt expired, or when a later pause ended.
 	failedReadCount int
 	expiredAt       time.Duration
 	lastTick        clockReading
+	// pauseEndedAt ends the last interval of at least minPause between two ticks.
+	pauseEndedAt time.Duration
 	// resumedAt ends the last suspension. The monotonic clock understates the age of earlier heartbeats.
 	resumedAt time.Duration
 }
@@ -66,8 +70,12 @@ func (c *Core) tickIsolation() {
 	if now.getElapsed(i.lastTick)-(now.monotonic-i.lastTick.monotonic) >= minSuspension {
 		i.resumedAt = now.monotonic
 	}
-	isConfirmed := now.getElapsed(i.confirmedAt) < isolationTimeout
-	if isConfirmed || now.getElapsed(i.lastTick) >= isolationTimeout {
+	wasPaused := now.getElapsed(i.lastTick) >= minPause
+	if wasPaused {
+		i.pauseEndedAt = now.monotonic
+	}
+	isConfirmed := now.getElapsed(i.confirmedAt) < isolationTimeout && i.confirmedAt.monotonic >= i.pauseEndedAt
+	if isConfirmed || wasPaused {
 		i.expiredAt, i.failedReadCount = now.monotonic, 0
 	}
 	i.lastTick = now

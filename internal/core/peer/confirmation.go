@@ -32,15 +32,15 @@ func (t *Table) hasEchoed(link *Link, minEcho time.Duration) bool {
 func (t *Table) FindRelayedConfirmation(minEcho time.Duration) time.Duration {
 	confirmedAt := noConfirmation
 	for _, link := range t.links {
-		if t.hasEchoed(link, minEcho) && (link.remote.isExtended || t.runsEarlierRelease(link)) {
+		if t.hasEchoed(link, minEcho) && link.remote.isExtended {
 			confirmedAt = max(confirmedAt, link.remote.echo-link.remote.confirmationAge)
 		}
 	}
 	return confirmedAt
 }
 
-// runsEarlierRelease finds the peers whose map counts as confirmed at all times. They send no age, and may be
-// the only ones with links to a majority.
+// runsEarlierRelease finds the peers that each count as a majority. They send no age, and may be
+// the only ones with links to one.
 func (t *Table) runsEarlierRelease(link *Link) bool {
 	version := t.getSupportedVersion(link)
 	return version != 0 && version < clusterversion.V4
@@ -48,6 +48,12 @@ func (t *Table) runsEarlierRelease(link *Link) bool {
 
 // FindMajorityConfirmation returns the latest confirmation by this node's own links.
 func (t *Table) FindMajorityConfirmation(self clustermap.Incarnation, minEcho time.Duration) time.Duration {
+	confirmedAt := noConfirmation
+	for _, link := range t.links {
+		if t.hasEchoed(link, minEcho) && !link.remote.isExtended && t.runsEarlierRelease(link) {
+			confirmedAt = max(confirmedAt, link.remote.echo)
+		}
+	}
 	nodeCount, echoes := 0, t.echoScratch[:0]
 	for member := range t.current.NewestMembers() {
 		// Any other node may run beyond a partition, whatever this map says of it.
@@ -64,8 +70,8 @@ func (t *Table) FindMajorityConfirmation(self clustermap.Incarnation, minEcho ti
 	t.echoScratch = echoes
 	majority := nodeCount/2 + 1
 	if len(echoes) < majority {
-		return noConfirmation
+		return confirmedAt
 	}
 	slices.Sort(echoes)
-	return echoes[len(echoes)-majority]
+	return max(confirmedAt, echoes[len(echoes)-majority])
 }

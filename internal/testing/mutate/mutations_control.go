@@ -39,6 +39,11 @@ var controllerMutations = []mutation{
 	replace("start_ignores_proposal", "control/clustermap/store_proposals.go",
 		"object.Key > GetCopyKey(stored.Map)", "false").
 		withTest("testing/sim", "TestRollbackOfUncopiedEpochKeepsFlushedWriteAndReportsLoss"),
+	replace("inherited_stream_read_is_final", "core/recovery/assembly.go", "a.isInherited || ", "").
+		withTest("core/replica", "TestEntryFlushedAfterInheritedStreamReadIsNotCorruption"),
+	replace("lost_source_of_durable_entry_restarts", "core/recovery/assembly.go",
+		"isDurable := r.assembly.chain.Missing().Index <= r.durable.Index", "isDurable := false").
+		withTest("core/replica", "TestRecoveryKeepsAnswerOfLostSourceIfEntriesAreDurable"),
 	replace("node_id_proves_death", "core/succession.go", " && member.Endpoint == identity.Endpoint", ""),
 	replace("drop_configuration_early", updateFile,
 		"min(report.CheckpointEpoch, shard.DurableEpoch)", "shard.DurableEpoch"),

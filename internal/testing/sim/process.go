@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type Node struct {
 	moveCount int
 	// blockCounts has, for each node, the number of partitions that block traffic to it.
 	blockCounts []uint8
+	// supportedVersion, unless 0, is the cluster version that the next process announces.
+	supportedVersion clusterversion.Version
 }
 
 // Process is one incarnation of a node.
@@ -168,7 +171,7 @@ func (p *Process) getCoreConfig() core.Config {
 	return core.Config{
 		Identity: clustermap.Identity{
 			Incarnation: p.Incarnation, ID: n.ID, Rack: n.Rack, Feed: n.Feed, Address: p.address, Endpoint: p.address,
-			Version: clusterversion.TagBuild("", clusterversion.Newest),
+			Version: clusterversion.TagBuild("", cmp.Or(n.supportedVersion, clusterversion.Newest)),
 		},
 		Limits: settings.Limits, Storage: storageConfig, TrimInterval: settings.TrimInterval,
 		IsInSync: n.IsInSync, InitialNodeCount: settings.InitialNodeCount, DeclareDeadAfter: settings.DeclareDeadAfter,
