@@ -13,6 +13,9 @@ issued the same revisions: a stale `If-Match` held, and a cursor skipped writes.
 
 **Rejected.** A lead for every map of the second version would not depend on the time. But it would use up the margin by which a restore of an earlier backup exceeds the upgraded cluster, which is far commoner.
 
-**Not built.** The controller could take the time from the shards' newest commit, by reading every manifest before its first update.
+**Not built.** The controller could take the time from the shards' newest commit, by reading every manifest before its first update. All starts would then agree, but that time
+can precede the restore. A cluster that was restored twice and not written since has the same map and commit times as one that was idle for six days and then restored once.
+Only the first may get a lead. In the second, the lead would grow with the idle time, and from 12 days on a restore of an earlier backup would reuse its revisions.
+Any limit on the lead that depends on the start's time brings the step back.
 
 **Tests.** `TestColdStartOnCopyFromBeforeUpgradeCountsFromItsLead`. `TestColdStartsOnCopyFromBeforeUpgradeAgreeOnItsLead` is expected to fail.
