@@ -46,11 +46,11 @@ The first version of the proposals stored a copy of any newer map that a node re
 | Rebuild the lost configurations from the streams | Segments name neither their cluster nor their writer's role, so a wrong guess could serve foreign entries |
 
 **Open.** If the bucket loses the update's proposal and copy too, its flushed writes are lost with a report. Before the first flush that equals a rollback of the whole bucket, so the report
-can be missing. Only a start looks for a newer proposal, so a participant that has survived without learning of the update, as in a pause, can replace the rolled-back map first. That was not
-reproduced. It skips the check of the streams too. That check misses an unreadable stream, and its result is only in the
+can be missing. Only a start looks for a newer proposal, so a participant that has survived without learning of the update, as in a pause, can replace the rolled-back map first. Untried is a GET of the proposal before
+every swap, which would lengthen each failover. The survivor skips the check of the streams too. That check misses an unreadable stream, and its result is only in the
 controller's memory, so a successor that takes over after the first activation reports nothing for the remaining shards. The new epoch is above the missing ones only by the [clock](cold-start-epochs.md), and a map from
 before the first placement uses epoch 1 again.
 
 **Tests.** In the simulator, `TestRollbackOfUncopiedEpochKeepsFlushedWriteAndReportsLoss`, `TestFinalizationOutlivesRollbackToNewestCopy` and `TestNoProcessAdoptsMapWithoutProposalOrCopy`; for the earlier fixes
 `TestLossOfFlushedWriteInUncopiedEpochIsReported` and `TestConfirmedFinalizationIsInCopyOfMap`. Also `TestMapIsCopiedBeforeAdoptionIfAnotherUpdateHasItsProposal`, `TestForeignMapGetsNoCopy` and
-`TestBackupWarnsOfAMapThatLacksAFlushedEpoch`. `TestWriteOutlivesRollbackOfMapAndAllItsCopies` is expected to fail.
+`TestBackupWarnsOfAMapThatLacksAFlushedEpoch`. `TestWriteOutlivesRollbackOfMapAndAllItsCopies` and `TestSurvivorThatMissedUpdateDoesNotReplaceRolledBackMap` are expected to fail.

@@ -28,6 +28,29 @@ func TestWriteOutlivesRollbackOfMapAndAllItsCopies(t *testing.T) {
 	})
 }
 
+func TestSurvivorThatMissedUpdateDoesNotReplaceRolledBackMap(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newQuorumSettings(4))
+	s.RunFor(FailoverDeadline)
+	s.second.Pause()
+	s.isolate(s.second)
+	s.rollBackUncopiedUpdates(func() {
+		s.waitUntilDown(s.second)
+		s.put("key", "value")
+		s.RunFor(FailoverDeadline)
+		for _, p := range s.processes {
+			if p != s.second {
+				p.Crash()
+			}
+		}
+	})
+	s.second.Resume()
+	s.RunFor(FailoverDeadline)
+	err := s.Err()
+	s.violation = nil
+	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "follows version", err)
+}
+
 func TestLostTableBesideOrphanOfMergeStopsNoWrite(t *testing.T) {
 	runScenario(t, newDamageSettings(), func(s *scenario) {
 		err := s.loseTableBesideOrphan(func(id table.ID) bool { return id.Number < table.FirstCheckpointNumber })
