@@ -75,10 +75,15 @@ func (l *flushedLog) addAnswers(current *clustermap.Map, answers *sourceAnswers)
 			}
 		}
 	}
+	isRunning := func(process clustermap.Incarnation) bool { return current.GetState(process) == clustermap.Up }
 	coverage, _ := quorum.AssessEarlier(configs, l.LogEnd.Epoch,
 		func(process clustermap.Incarnation, epoch record.Epoch) quorum.Status {
-			// What a running process holds only in memory is too recent for the backup.
-			if current.GetState(process) == clustermap.Up && !slices.Contains(answers.damaged, process) {
+			// What a running process holds only in memory is too recent for the backup. A witness never
+			// flushes, so that holds only while a replica runs too.
+			hasRunningReplica := slices.ContainsFunc(configs, func(config clustermap.Config) bool {
+				return config.Epoch == epoch && slices.ContainsFunc(config.Replicas[:], isRunning)
+			})
+			if hasRunningReplica && isRunning(process) && !slices.Contains(answers.damaged, process) {
 				return quorum.Answered
 			}
 			return getStatus(process, epoch)

@@ -139,6 +139,13 @@ func TestRestoreHasWhatARecoveryFindsOrALossReport(t *testing.T) {
 			c.storeWitnessAnswer(newFirstEpochFragment(2, 3), newFirstEpochFragment(1, 2).End())
 		}, 3, false},
 		"crashed witness": {func(c failedCluster) { c.sealCleanly(lateFollower) }, 1, true},
+		"running witness alone": {func(c failedCluster) {
+			c.sealCleanly(lateFollower)
+			c.setState(clustermap.Up, witness)
+		}, 1, true},
+		"running witness and follower": {func(c failedCluster) {
+			c.setState(clustermap.Up, lateFollower, witness)
+		}, 1, false},
 		"damaged answers": {func(c failedCluster) {
 			c.setState(clustermap.Up, lateFollower, witness)
 			replaceObject(c.t, c, logstream.GetAnswersKey(witness), []byte("damaged"))
