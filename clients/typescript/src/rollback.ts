@@ -62,6 +62,12 @@ export class Rollback {
       if (!this.#hasWritten()) {
         throw cause;
       }
+      if (hasCode(cause, "not_found")) {
+        throw new QshardError(
+          "condition_failed",
+          "the account was deleted, or its shard lost writes, during its rollback",
+        );
+      }
       const applied = `${restored.count} records were restored and ${deleted.count} deleted`;
       throw new QshardError("outcome_unknown", `${applied} before the rollback failed: ${describeError(cause)}`, {
         cause: cause instanceof QshardError ? (cause.cause ?? cause) : cause,

@@ -147,6 +147,26 @@ test("a rollback fails after a loss between its writes", async (context) => {
   await assert.rejects(client.rollBackAccount("alice", { at: 1n }), { code: "outcome_unknown" });
 });
 
+test("a deletion between the writes of a rollback fails its condition", async (context) => {
+  const { client, owner } = await startFixture(context);
+  freezeClock(context);
+  let writeCount = 0;
+  owner.onRequest = (request) => {
+    if (request.type === FrameType.write) {
+      writeCount++;
+      request.reply(SUCCESS);
+    } else if (request.type === FrameType.changes) {
+      const shard = new Decoder(request.body.subarray(-4)).readVarint();
+      request.reply(encodeReply({ shard, state: ShardState.caughtUp }));
+    } else if (writeCount === 0) {
+      request.reply(encodeFullDifference("0", true));
+    } else {
+      request.refuse(Code.notFound);
+    }
+  };
+  await assert.rejects(client.rollBackAccount("alice", { at: 1n }), { code: "condition_failed" });
+});
+
 test("a future since is refused even if no shard reports its history", async (context) => {
   const { client, owner } = await startFixture(context);
   owner.onRequest = (request) =>
