@@ -107,7 +107,7 @@ func New(config Config, executor task.Executor, current clustermap.Stored) *Cont
 	return &Controller{
 		config: config, executor: executor, startedAt: executor.Now(), current: current, members: members,
 		target: targetTracker{
-			initialNodeCount: config.InitialNodeCount, lastArrivalAt: executor.Now(),
+			initialNodeCount: config.InitialNodeCount, lastArrivalAt: executor.Now(), lastJoinAt: executor.Now(),
 			departureTimes: map[string]time.Duration{},
 		},
 		streams: map[clustermap.Incarnation]*streamCheck{}, loads: make([]float64, len(current.Shards)),
@@ -121,6 +121,11 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	c.members.RecordDownMembers(now, c.current.Map, current.Map)
 	if c.members.RecordArrivals(now, c.current.Map, current.Map) {
 		c.target.lastArrivalAt = now
+		if slices.ContainsFunc(current.Members, func(member clustermap.Member) bool {
+			return c.current.FindMember(member.Incarnation) == nil
+		}) {
+			c.target.lastJoinAt = now
+		}
 	}
 	if count := countFailovers(c.current.Map, current.Map); count > 0 {
 		c.failoverCount, c.hold.failedAt = c.failoverCount+count, now

@@ -25,7 +25,8 @@ const (
 // targetTracker decides when the target assignment changes.
 type targetTracker struct {
 	initialNodeCount int
-	lastArrivalAt    time.Duration
+	// lastJoinAt omits the members that only return, which show no start of the cluster.
+	lastArrivalAt, lastJoinAt time.Duration
 	// departureTimes has, by node ID, since when each node of the target is away.
 	departureTimes map[string]time.Duration
 	// proposal was planned for the loads at proposedAt, and has been a gain ever since. It may be empty.
@@ -76,7 +77,7 @@ func (t *targetTracker) listNodes(now time.Duration, m *clustermap.Map) (nodes [
 func (t *targetTracker) prepareUpdate(now time.Duration, u *update) {
 	nodes, absentCount := t.listNodes(now, u.next)
 	u.targetNodes = nodes
-	u.isAwaitingNodes = (now-t.lastArrivalAt)*time.Duration(len(nodes)) < arrivalTimeout*time.Duration(absentCount)
+	u.isAwaitingNodes = (now-t.lastJoinAt)*time.Duration(len(nodes)) < arrivalTimeout*time.Duration(absentCount)
 	isGain := len(nodes) > 0 && slices.Equal(t.proposal.Nodes, nodes) &&
 		placement.GetPeakLoad(t.proposal, u.loads) < (1-minLoadGain)*placement.GetPeakLoad(u.next.Target, u.loads)
 	hasHotShard, hasLasted := placement.HasHotShard(u.loads), now-t.proposedAt >= loadGainPeriod

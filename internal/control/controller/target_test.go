@@ -88,10 +88,10 @@ func TestColdStartWaitsLongerForMoreAbsentNodes(t *testing.T) {
 		for index := range absentCount {
 			f.current.Members[index].State = clustermap.Dead
 		}
-		f.lastArrivalAt = f.now
+		f.lastJoinAt = f.now
 		for f.runUpdate().isAwaitingNodes {
 		}
-		if elapsed := f.now - f.lastArrivalAt; elapsed != expected {
+		if elapsed := f.now - f.lastJoinAt; elapsed != expected {
 			t.Errorf("%d absent nodes were awaited for %v, expected %v", absentCount, elapsed, expected)
 		}
 	}

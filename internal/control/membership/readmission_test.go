@@ -26,3 +26,17 @@ func TestOneOfMembersThatSuspectEachOtherStaysUp(t *testing.T) {
 		}
 	}
 }
+
+func TestDecisionThatEvictsLastMemberReadmitsItsSupporters(t *testing.T) {
+	f := newFixture(t, 3)
+	f.Map.Members[0].State, f.Map.Members[1].State, f.silent = clustermap.Down, clustermap.Down, processes{3}
+	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+		report.Reachable, report.Suspected = processes{3 - sender}, processes{3}
+	}
+	f.decide()
+	for index, expected := range []clustermap.MemberState{clustermap.Up, clustermap.Up, clustermap.Down} {
+		if actual := f.Map.Members[index].State; actual != expected {
+			t.Errorf("member %d is %v, expected %v", index+1, actual, expected)
+		}
+	}
+}

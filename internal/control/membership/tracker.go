@@ -277,6 +277,11 @@ func (d *decider) applyRequests() {
 // dead where that is safe or configured. cutOff has the members that still have a broken link.
 func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 	mayDeclare := d.declareDeadAfter > 0 && d.hasHalfOfNodes()
+	minHealthyDuration := readmissionDelay
+	if d.countMembers(func(member *clustermap.Member) bool { return member.State == clustermap.Up }) == 0 {
+		// Any process can take a map in which no member is up, and each new controller restarts the delay.
+		minHealthyDuration = 0
+	}
 	for index := range d.next.Members {
 		member := &d.next.Members[index]
 		if member.State == clustermap.Dead {
@@ -297,7 +302,7 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 		case !isDown:
 		case d.GetStream(id).IsSealed:
 			d.setState(id, clustermap.Dead, "its log stream is sealed")
-		case h.healthy.HasLasted(d.Now, readmissionDelay):
+		case h.healthy.HasLasted(d.Now, minHealthyDuration):
 			member.IsQuarantined = member.IsQuarantined || d.isFlapping(member.ID)
 			d.setState(id, clustermap.Up, "it is reachable again")
 		case d.GetStream(id).IsCollected &&
