@@ -195,7 +195,15 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if hasMap {
-		group.Go(func() error { return n.store.CheckConditionsWithCleanup(ctx, n.goroutines.Go) })
+		probePassed := make(chan struct{})
+		client.Store = probedStore{n.store, probePassed}
+		group.Go(func() error {
+			err := n.store.CheckConditionsWithCleanup(ctx, n.goroutines.Go)
+			if err == nil {
+				close(probePassed)
+			}
+			return err
+		})
 		// Two cold starts from one copy of the bucket differ only in their time, counted in this interval.
 		group.Go(func() error { return client.Runtime.Sleep(ctx, clustermap.EpochInterval) })
 	} else if err := n.store.CheckConditions(ctx); err != nil {

@@ -1,0 +1,28 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket/memstore"
+)
+
+func TestStartReplacesNoObjectBeforeProbeHasPassed(t *testing.T) {
+	probePassed := make(chan struct{})
+	store := probedStore{memstore.New(), probePassed}
+	etag, err := store.Put(t.Context(), "map", []byte{1}, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := store.Put(ctx, "map", []byte{2}, etag); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the PUT before the probe gave %v, expected a timeout", err)
+	}
+	close(probePassed)
+	if _, err := store.Put(t.Context(), "map", []byte{2}, etag); err != nil {
+		t.Fatal(err)
+	}
+}
