@@ -16,7 +16,6 @@ type rollbackStep struct {
 	conflicts  []RecordName
 	// accountRevision is that of the first page.
 	accountRevision record.Position
-	pageCount       int
 	hasMore         bool
 	// hasAbsentKey says that write restores a record that does not exist now.
 	hasAbsentKey bool
@@ -57,7 +56,6 @@ func (r *Rollback) readStep(ctx context.Context, query *record.Query, start roll
 			return step, err
 		}
 		step.accountRevision, step.hasMore = cmp.Or(step.accountRevision, page.Revision), page.HasMore
-		step.pageCount++
 		for _, row := range page.Rows {
 			if isAdded, err := step.addRow(&row, start); !isAdded {
 				step.hasMore = true
@@ -109,7 +107,7 @@ func (s *rollbackStep) addRow(row *record.Row, start rollbackStart) (isAdded boo
 
 // writeStep fails if a key of step was written after its page was read. A record's revision shows that, but an
 // absent key has none. The revision of the whole account protects one where ifUnchangedAfter cannot: until an
-// upgrade is finalized, and if a checkpoint has passed beforeRead during a long read.
+// upgrade is finalized, and if a checkpoint has passed beforeRead.
 func (r *Rollback) writeStep(ctx context.Context, step *rollbackStep, beforeRead record.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, r.options.StepTimeout)
 	defer cancel()
@@ -119,7 +117,7 @@ func (r *Rollback) writeStep(ctx context.Context, step *rollbackStep, beforeRead
 		_, err := r.client.Write(ctx, write)
 		if errors.Is(err, ErrInvalidArgument) {
 			r.isBeforeUpgrade.Store(true)
-		} else if !errors.Is(err, ErrConditionFailed) || step.pageCount == 1 {
+		} else if !errors.Is(err, ErrConditionFailed) {
 			return err
 		}
 	}

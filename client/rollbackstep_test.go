@@ -77,6 +77,14 @@ func TestRollbackFillsWriteWithValuesOfDeletedRecords(t *testing.T) {
 	}, 4, 2)
 }
 
+func TestRollbackOfOnePageOutlastsCheckpoints(t *testing.T) {
+	expectRollbackWrites(t, func(query *record.Query) record.Page {
+		page := newDifferencePage(query, 1, 1)
+		page.Rows[0].Value = record.AppendDifference(nil, record.Difference{ExistedThen: true})
+		return page
+	}, 1)
+}
+
 func TestResumedRollbackComparesForLongerThanStepTimeout(t *testing.T) {
 	expectRollbackWrites(t, func(query *record.Query) record.Page {
 		time.Sleep(500 * time.Millisecond)

@@ -197,8 +197,7 @@ export class Rollback {
     try {
       await sendWrite(this.#dispatcher, write, limits, hasAbsentKey ? beforeRead : undefined);
     } catch (error) {
-      const mayBeSpurious = revisions.length > 1 && hasCode(error, "condition_failed");
-      if (!hasAbsentKey || !(mayBeSpurious || hasCode(error, "invalid_argument"))) {
+      if (!hasAbsentKey || !(hasCode(error, "condition_failed") || hasCode(error, "invalid_argument"))) {
         throw error;
       }
       await sendWrite(this.#dispatcher, { ...write, ifAccountRevision: revisions[0] }, limits);

@@ -107,6 +107,29 @@ test("a rollback joins short pages in one write, and skips rows that are only a 
   assert.deepEqual(operationCounts, [2]);
 });
 
+test("a rollback of one page outlasts checkpoints", async (context) => {
+  const { client, owner } = await startFixture(context);
+  let writeCount = 0;
+  let queryCount = 0;
+  owner.onRequest = (request) => {
+    if (request.type === FrameType.query) {
+      queryCount++;
+      const page = new Encoder().addBytes("c").addBytes("k").addRevision(REVISION).addBytes(Buffer.of(1, 0));
+      request.reply(page.addRevision(REVISION).addUint64(0n).addBoolean(false).getBytes());
+    } else if (request.type === FrameType.changes) {
+      const shard = new Decoder(request.body.subarray(-4)).readVarint();
+      request.reply(encodeReply({ shard, state: ShardState.caughtUp }));
+    } else if (++writeCount === 1) {
+      request.refuse(Code.conditionFailed);
+    } else {
+      request.reply(SUCCESS);
+    }
+  };
+  freezeClock(context);
+  await client.rollBackAccount("alice", { at: new Date() });
+  assert.deepEqual({ writeCount, queryCount }, { writeCount: 2, queryCount: 1 });
+});
+
 test("a rollback keeps a write that precedes the late first answer of its shard", async (context) => {
   const { client, owner } = await startFixture(context);
   const clock = freezeClock(context);
