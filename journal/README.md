@@ -23,8 +23,10 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [account-lists-exceed-memory](account-lists-exceed-memory.md)
 - [acknowledge-through](acknowledge-through.md)
 - [audit-test-cuts-power-early](audit-test-cuts-power-early.md)
+- [backup-cleanup-restarts-at-first-batch](backup-cleanup-restarts-at-first-batch.md)
 - [backup-forgets-after-loss-report](backup-forgets-after-loss-report.md)
 - [backup-goes-backward](backup-goes-backward.md)
+- [backup-omits-running-witness-write](backup-omits-running-witness-write.md)
 - [backup-omits-witness-write](backup-omits-witness-write.md)
 - [backup-reused-keys](backup-reused-keys.md)
 - [backup-reuses-damaged-object](backup-reuses-damaged-object.md)
@@ -36,7 +38,9 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [bucket-copy-epochs-go-back](bucket-copy-epochs-go-back.md)
 - [bucket-copy-with-wrong-clocks](bucket-copy-with-wrong-clocks.md)
 - [bucket-fault-without-eviction](bucket-fault-without-eviction.md)
+- [buffered-entry-restores-erased-bytes](buffered-entry-restores-erased-bytes.md)
 - [busy-slow-owner-stays](busy-slow-owner-stays.md)
+- [busy-successor-keeps-deleted-account](busy-successor-keeps-deleted-account.md)
 - [canceled-poll-gives-not-owner](canceled-poll-gives-not-owner.md)
 - [catch-up-after-loss](catch-up-after-loss.md)
 - [change-consumer-slow-link](change-consumer-slow-link.md)
@@ -67,6 +71,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [damaged-routes-never-heal](damaged-routes-never-heal.md)
 - [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
 - [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
+- [down-nodes-contend-for-map](down-nodes-contend-for-map.md)
 - [down-peers-escape-isolation-timeout](down-peers-escape-isolation-timeout.md)
 - [drain-of-down-node-skips-minimum](drain-of-down-node-skips-minimum.md)
 - [drain-silently-dropped](drain-silently-dropped.md)
@@ -76,6 +81,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [dropped-result-marks-shard-silent](dropped-result-marks-shard-silent.md)
 - [duplicate-id-ends-running-node](duplicate-id-ends-running-node.md)
 - [earlier-backup-wins](earlier-backup-wins.md)
+- [earlier-release-lifts-fence-after-pause](earlier-release-lifts-fence-after-pause.md)
 - [empty-delete-reply-counts-as-erased](empty-delete-reply-counts-as-erased.md)
 - [empty-ranges-exceed-memory](empty-ranges-exceed-memory.md)
 - [erased-bytes-return](erased-bytes-return.md)
@@ -92,9 +98,11 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [first-poll-skips-writes](first-poll-skips-writes.md)
 - [folder-marker](folder-marker.md)
 - [follow-hangs-after-restart](follow-hangs-after-restart.md)
+- [former-owner-checkpoints-erased-bytes](former-owner-checkpoints-erased-bytes.md)
 - [full-buffers-deadlock](full-buffers-deadlock.md)
 - [future-time-omits-writes](future-time-omits-writes.md)
 - [half-down-slow-gets](half-down-slow-gets.md)
+- [half-ignores-clean-stops](half-ignores-clean-stops.md)
 - [half-without-bucket-not-evicted](half-without-bucket-not-evicted.md)
 - [has-more-false-before-deletion](has-more-false-before-deletion.md)
 - [heads-rewrite-invalid-manifest](heads-rewrite-invalid-manifest.md)
@@ -108,6 +116,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [import-interrupt-late-write](import-interrupt-late-write.md)
 - [import-rate](import-rate.md)
 - [import-revives-deleted-account](import-revives-deleted-account.md)
+- [import-state-not-synced](import-state-not-synced.md)
 - [import-succeeds-after-loss](import-succeeds-after-loss.md)
 - [is-erased-never-ends](is-erased-never-ends.md)
 - [joiners-take-map-without-joining](joiners-take-map-without-joining.md)
@@ -116,13 +125,16 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [lagging-consumers-delay-live-consumer](lagging-consumers-delay-live-consumer.md)
 - [large-batch-blocks-conditions](large-batch-blocks-conditions.md)
 - [large-reply-starves](large-reply-starves.md)
+- [large-values-drain](large-values-drain.md)
 - [late-durable-point-false-corruption](late-durable-point-false-corruption.md)
 - [late-segment-of-up-node-counts-as-erased](late-segment-of-up-node-counts-as-erased.md)
 - [late-table-outlives-erasure](late-table-outlives-erasure.md)
+- [learner-end-blocks-recovery](learner-end-blocks-recovery.md)
 - [light-account-not-retried](light-account-not-retried.md)
 - [list-restarts](list-restarts.md)
 - [live-copy-never-starts](live-copy-never-starts.md)
 - [loading-shard-blocks-follow](loading-shard-blocks-follow.md)
+- [long-cursor-file-unreadable](long-cursor-file-unreadable.md)
 - [longest-reads](longest-reads.md)
 - [longest-retention-rewrites-manifests](longest-retention-rewrites-manifests.md)
 - [loss-reports-break-status](loss-reports-break-status.md)
@@ -140,10 +152,12 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [many-reads-halve-to-zero](many-reads-halve-to-zero.md)
 - [many-shards-restart-exceeds-memory](many-shards-restart-exceeds-memory.md)
 - [map-repair-backs-up-nothing](map-repair-backs-up-nothing.md)
+- [map-repair-empties-shard](map-repair-empties-shard.md)
 - [map-rolled-back-to-copy](map-rolled-back-to-copy.md)
 - [merge-output-explodes](merge-output-explodes.md)
 - [merge-over-table-limit](merge-over-table-limit.md)
 - [migration-rollout-loses-edits](migration-rollout-loses-edits.md)
+- [new-addresses-delay-recovery](new-addresses-delay-recovery.md)
 - [old-backup-stale-catalog-copy](old-backup-stale-catalog-copy.md)
 - [old-client-empty-changes](old-client-empty-changes.md)
 - [old-restore-repeat-fails](old-restore-repeat-fails.md)
@@ -176,6 +190,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [rebuild-drops-intact-accounts](rebuild-drops-intact-accounts.md)
 - [rebuild-reuses-revisions](rebuild-reuses-revisions.md)
 - [refusal-trusts-damaged-call-id](refusal-trusts-damaged-call-id.md)
+- [refused-node-overwrites-map](refused-node-overwrites-map.md)
 - [refused-start-misleads-status](refused-start-misleads-status.md)
 - [rejected-write-returns-after-loss](rejected-write-returns-after-loss.md)
 - [rejection-blocks-shard](rejection-blocks-shard.md)
@@ -186,17 +201,21 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [restore-exceeds-small-nodes](restore-exceeds-small-nodes.md)
 - [restore-resumes-other-backup](restore-resumes-other-backup.md)
 - [restored-copy-skips-changes](restored-copy-skips-changes.md)
+- [restored-shard-loss-is-silent](restored-shard-loss-is-silent.md)
 - [restored-stream-loss-passes-verify](restored-stream-loss-passes-verify.md)
 - [restores-reuse-revisions](restores-reuse-revisions.md)
 - [resumed-import-fails-although-right](resumed-import-fails-although-right.md)
 - [resumed-import-keeps-deleted-account](resumed-import-keeps-deleted-account.md)
 - [resumed-import-skips-account](resumed-import-skips-account.md)
+- [resumed-import-times-out](resumed-import-times-out.md)
 - [resumed-node-rejects-new-id](resumed-node-rejects-new-id.md)
+- [reverse-list-revives-deleted-record](reverse-list-revives-deleted-record.md)
 - [revoked-token-open-http-requests](revoked-token-open-http-requests.md)
 - [rollback-all-ignores-timeout](rollback-all-ignores-timeout.md)
 - [rollback-cannot-resume](rollback-cannot-resume.md)
 - [rollback-exceeds-memory](rollback-exceeds-memory.md)
 - [rollback-not-atomic](rollback-not-atomic.md)
+- [rollback-starves-behind-checkpoints](rollback-starves-behind-checkpoints.md)
 - [rollback-succeeds-after-loss](rollback-succeeds-after-loss.md)
 - [rollback-undoes-later-write](rollback-undoes-later-write.md)
 - [rolled-back-catalog-unnoticed](rolled-back-catalog-unnoticed.md)
@@ -205,6 +224,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [runbook-repair-revives-deletions](runbook-repair-revives-deletions.md)
 - [running-nodes-shown-silent](running-nodes-shown-silent.md)
 - [saturated-rolling-kills](saturated-rolling-kills.md)
+- [short-pauses-skip-fence](short-pauses-skip-fence.md)
 - [silent-replicas-block-shard](silent-replicas-block-shard.md)
 - [single-rack](single-rack.md)
 - [slow-bucket-link-recovery-never-ends](slow-bucket-link-recovery-never-ends.md)
@@ -215,6 +235,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [slow-downloads-hold-result-budget](slow-downloads-hold-result-budget.md)
 - [slow-get-probes-never-cancelled](slow-get-probes-never-cancelled.md)
 - [slow-gets-expire-lease](slow-gets-expire-lease.md)
+- [slow-gets-keep-fence](slow-gets-keep-fence.md)
 - [slow-link-backup-copies-nothing](slow-link-backup-copies-nothing.md)
 - [slow-link-write-never-ends](slow-link-write-never-ends.md)
 - [slow-map-read-restores-erased-bytes](slow-map-read-restores-erased-bytes.md)
@@ -235,8 +256,10 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [stalled-upload-runs-body](stalled-upload-runs-body.md)
 - [status-flaps-with-bucket](status-flaps-with-bucket.md)
 - [steady-download-is-aborted](steady-download-is-aborted.md)
+- [steady-exports-are-aborted](steady-exports-are-aborted.md)
 - [stored-answers-outlive-erasure](stored-answers-outlive-erasure.md)
 - [superseded-restore-deletes](superseded-restore-deletes.md)
+- [suspected-nodes-stay-up](suspected-nodes-stay-up.md)
 - [translated-host-breaks-welcome](translated-host-breaks-welcome.md)
 - [trim-stops-at-lost-segment](trim-stops-at-lost-segment.md)
 - [truncated-frames-block-gateway](truncated-frames-block-gateway.md)
@@ -247,10 +270,12 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [ts-follow-outage](ts-follow-outage.md)
 - [ts-future-since-unchecked](ts-future-since-unchecked.md)
 - [ts-rollback-before-history](ts-rollback-before-history.md)
+- [ts-rollback-deletion-code](ts-rollback-deletion-code.md)
 - [ts-silent-node-delays-changes](ts-silent-node-delays-changes.md)
 - [ts-tls-node-name](ts-tls-node-name.md)
 - [ts-write-ignores-options](ts-write-ignores-options.md)
 - [two-deaths-stop-all-reads](two-deaths-stop-all-reads.md)
+- [two-fast-clocks-drop-history](two-fast-clocks-drop-history.md)
 - [two-stalled-frames-block-gateway](two-stalled-frames-block-gateway.md)
 - [unfinalized-copy-skips-changes](unfinalized-copy-skips-changes.md)
 - [unreachable-new-nodes-evict-cluster](unreachable-new-nodes-evict-cluster.md)
