@@ -30,7 +30,7 @@ var errIsolated = record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0
 // isolation tracks when this process's map was last known to be current.
 type isolation struct {
 	confirmedAt clockReading
-	// upAt is the last confirmedAt of a map that did not show this process as down.
+	// upAt is when the current map was last known not to show this process as down.
 	upAt clockReading
 	// failedReadCount counts the reads of the map that began after expiredAt, and failed or were late.
 	// expiredAt is when confirmedAt expired, or when a later pause ended.
@@ -54,7 +54,13 @@ func (c *Core) recordMapConfirmation(at clockReading) {
 		i.confirmedAt = at
 	}
 	if c.isUpOrJoining() {
-		i.upAt = i.confirmedAt
+		i.recordUpState(i.confirmedAt)
+	}
+}
+
+func (i *isolation) recordUpState(at clockReading) {
+	if at.monotonic >= i.upAt.monotonic {
+		i.upAt = at
 	}
 }
 

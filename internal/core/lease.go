@@ -43,12 +43,12 @@ func (c *Core) isUpOrJoining() bool {
 	return !c.isAdmitted || c.current.GetState(c.self) == clustermap.Up
 }
 
-// maybeRenewLease follows the adoption of a map whose read began at readStart.
+// maybeRenewLease follows a read that began at readStart, of a map that is adopted or shows this process as up.
 func (c *Core) maybeRenewLease(readStart clockReading) {
 	if c.isUpOrJoining() && (c.leaseStart == nil || readStart.monotonic >= c.leaseStart.monotonic) {
 		c.leaseStart = &readStart
+		c.isolation.recordUpState(readStart)
 	}
-	c.recordMapConfirmation(readStart)
 }
 
 // checkLease returns an error if the cluster may have declared this process dead.

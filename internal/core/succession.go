@@ -46,6 +46,8 @@ type succession struct {
 	nextPollAt time.Duration
 	// mapReadAt is when the last successful poll began.
 	mapReadAt time.Duration
+	// adoptionCount counts the running tasks of startAdoption.
+	adoptionCount int
 }
 
 // updateSuccession recomputes the succession for a new map.
@@ -179,7 +181,7 @@ func (c *Core) isPredecessor(member *clustermap.Member) bool {
 func (c *Core) maybePollMap() {
 	s, now := &c.succession, c.config.Executor.Now()
 	needsLease := c.checkLease() != nil && c.current.GetState(c.self) == clustermap.Up
-	isDue := s.pollCount == 0 && (now >= s.nextPollAt || needsLease && !s.hasPollFailed)
+	isDue := s.pollCount == 0 && (now >= s.nextPollAt || needsLease && !s.hasPollFailed && s.adoptionCount == 0)
 	// A confirmation counts from the start of its poll, so slow ones must overlap.
 	needsConfirmation := c.isConfirmationLate() && now-s.lastPollAt >= pollInterval && s.pollCount < maxPollCount
 	if !isDue && !needsConfirmation {
@@ -201,12 +203,9 @@ func (c *Core) maybePollMap() {
 		}
 	}
 	s.pollCount, s.lastPollAt = s.pollCount+1, now
-	readStart, known := c.readClocks(), c.current.Map
+	readStart := c.readClocks()
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		stored, err := clustermap.Load(ctx, c.bucket.WithMaxAttempts(1))
-		if err == nil {
-			err = clustermap.EnsureRedundancy(ctx, c.bucket.WithMaxAttempts(1), known, stored)
-		}
 		return func() {
 			s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
 			s.isPollSlow = c.config.DeclareDeadAfter != 0 &&
@@ -214,18 +213,46 @@ func (c *Core) maybePollMap() {
 			if s.hasPollFailed {
 				interval = pollInterval
 			}
-			// A newer map that cannot be adopted yet must not lift the fence.
-			if err == nil || stored.Map == nil {
-				c.isolation.recordRead(readStart)
-			}
 			s.nextPollAt = c.config.Executor.Now() + c.config.Executor.Jitter(interval)
-			if err != nil {
+			switch {
+			case err != nil:
+				c.isolation.recordRead(readStart)
+				c.config.Logger.Warn("reading the cluster map failed", "error", err)
+			case stored.Version > c.current.Version:
+				c.startAdoption(stored, readStart)
+			default:
+				c.completePoll(stored, readStart)
+			}
+		}
+	})
+}
+
+// startAdoption completes a poll that has found a newer map, once a proposal or a copy has that map. Until then
+// the poll confirms nothing to peers, and lifts this process's fence only if the map shows it as up.
+func (c *Core) startAdoption(stored clustermap.Stored, readStart clockReading) {
+	s, known := &c.succession, c.current.Map
+	if stored.GetState(c.self) == clustermap.Up {
+		c.maybeRenewLease(readStart)
+	}
+	s.adoptionCount++
+	c.config.Executor.Spawn(func(ctx context.Context) func() {
+		err := clustermap.EnsureRedundancy(ctx, c.bucket.WithMaxAttempts(1), known, stored)
+		return func() {
+			s.adoptionCount--
+			if err != nil && stored.Version > c.current.Version {
+				s.hasPollFailed = true
 				c.config.Logger.Warn("reading the cluster map failed", "error", err)
 				return
 			}
-			c.adoptMap(stored)
-			s.mapReadAt = max(s.mapReadAt, readStart.monotonic)
-			c.maybeRenewLease(readStart)
+			c.completePoll(stored, readStart)
 		}
 	})
+}
+
+func (c *Core) completePoll(stored clustermap.Stored, readStart clockReading) {
+	c.isolation.recordRead(readStart)
+	c.adoptMap(stored)
+	c.succession.mapReadAt = max(c.succession.mapReadAt, readStart.monotonic)
+	c.maybeRenewLease(readStart)
+	c.recordMapConfirmation(readStart)
 }

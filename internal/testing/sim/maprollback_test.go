@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
@@ -178,4 +179,36 @@ func TestColdStartIgnoresUnreadableStreamThatNoShardNeeds(t *testing.T) {
 	s.put("later", "value")
 	s.requireAcknowledgedValues()
 	s.require(reads.hasMatched(), "a failed GET")
+}
+
+// No peer delivers the new versions to the owner, so each of its polls is followed by the GET of a proposal.
+func TestSlowProposalReadsFenceNoOwner(t *testing.T) {
+	t.Parallel()
+	for name, declareDeadAfter := range map[string]time.Duration{"confirmation": 0, "lease": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			settings := newQuorumSettings(4)
+			settings.DeclareDeadAfter = declareDeadAfter
+			runScenario(t, settings, func(s *scenario) {
+				s.matchRequests(HoldReply, func(request *BucketRequest) bool {
+					return request.Method == MethodGet && strings.HasSuffix(request.Key, clustermap.ProposalKeySuffix)
+				}).drawHoldTime = func() time.Duration { return 2500 * time.Millisecond }
+				for index := range 30 {
+					s.After(2*FailoverDeadline+time.Duration(index)*time.Second/2, s.storeUnchangedMapVersion)
+				}
+				err := s.readWithHalfOfNodes(2500 * time.Millisecond)
+				s.require(err == nil, "no failure, but got %v", err)
+			})
+		})
+	}
+}
+
+// storeUnchangedMapVersion stores the next version and its proposal, and tells no process.
+func (s *scenario) storeUnchangedMapVersion() {
+	next := s.GetMap().Clone()
+	proposalKey := clustermap.GetCopyKey(next) + clustermap.ProposalKeySuffix
+	next.Version++
+	encoded := clustermap.Encode(next)
+	s.SetObject(proposalKey, encoded)
+	s.SetObject(clustermap.Key, encoded)
+	s.require(s.checker.observeMap(encoded) == nil, "a well-formed map")
 }
