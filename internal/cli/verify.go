@@ -171,6 +171,15 @@ func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integr
 	if err != nil {
 		return nil, err
 	}
+	storedVersion := current.Version
+	if current.Map, err = logstream.ResolveMap(ctx, c.Client, current.Map, c.streams.Streams); err != nil {
+		return nil, err
+	}
+	if current.Version != storedVersion {
+		c.streams.Problems = append(c.streams.Problems, record.NewCorruptionError(clustermap.Key, fmt.Errorf(
+			"it was rolled back to version %d; start a node, which restores version %d from its proposal",
+			storedVersion, current.Version)))
+	}
 	c.checkRestoredStream(current.Map)
 	for index, shard := range current.Shards {
 		known := integrity.Constraint{

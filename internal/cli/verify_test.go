@@ -9,6 +9,8 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/cli/backup"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -71,5 +73,33 @@ func TestVerifyNamesTheMissingStreamOfARestore(t *testing.T) {
 	report, err := check.buildReport(t.Context())
 	if err != nil || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], founder.String()) {
 		t.Errorf("the report is %+v, %v; expected one problem about stream %v", report, err, founder)
+	}
+}
+
+func TestVerifyNamesTheProposalThatRepairsARolledBackMap(t *testing.T) {
+	var check bucketCheck
+	check.Client = bucket.Client{Store: memstore.New(), Runtime: task.Goroutines{}}
+	m := &clustermap.Map{
+		ClusterID: "a", Version: 1, Shards: make([]clustermap.Shard, 1),
+		Members: []clustermap.Member{{Identity: clustermap.Identity{Incarnation: 1}}},
+	}
+	m.IndexMembers()
+	_, err := clustermap.Swap(t.Context(), check.Client, m, "")
+	m.Version++
+	m.Shards[0].Configs = []clustermap.Config{{Epoch: 1, Replicas: [3]clustermap.Incarnation{1}, IsActive: true}}
+	stream, start := logstream.Plan{ID: 1}, record.Position{Epoch: 1, Index: 1}
+	stream.AddFragment(0, start)
+	key, _ := stream.DescribeFragment(0)
+	segment := stream.EncodeFragment(0,
+		record.Fragment{Entries: []record.Entry{record.NewEntry(start, record.EntryStart, nil)}})
+	if err := errors.Join(err,
+		clustermap.StoreProposal(t.Context(), check.Client, m), check.Client.Create(t.Context(), key, segment),
+		stream.Finish(t.Context(), check.Client),
+	); err != nil {
+		t.Fatal(err)
+	}
+	report, err := check.buildReport(t.Context())
+	if err != nil || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], "start a node") {
+		t.Errorf("the report is %+v, %v; expected one problem that a start repairs", report, err)
 	}
 }

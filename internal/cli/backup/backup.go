@@ -82,14 +82,14 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 	}
 	// The generation begins after the claim, so it has every write of those before it in the catalog.
 	startTime := time.Now()
-	streams, err := logstream.ReadSummaries(ctx, t.source, current.Map)
+	r.streams, err = logstream.ReadSummaries(ctx, t.source, current.Map)
 	if err != nil {
 		return Result{}, fmt.Errorf("read the source's log streams: %w", err)
 	}
 	if current.Map, err = r.reloadMap(ctx, current.Map); err != nil {
 		return Result{}, err
 	}
-	r.streams, r.missingEpochs = streams, logstream.FindMissingEpochs(current.Map, streams...)
+	r.missingEpochs = logstream.FindMissingEpochs(current.Map, r.streams...)
 	r.visitShard = r.copyShard
 	r.kept = r.catalog.generations[max(len(r.catalog.generations)+1-keepCount, 0):]
 	r.next = generation{
@@ -105,7 +105,7 @@ func (t *Transfer) Backup(ctx context.Context, keepCount int) (Result, error) {
 		return Result{}, damage
 	}
 	// A shard with a manifest of a missing epoch cannot start, so a backup and a restore are its repair.
-	if mapErr := logstream.CheckMap(current.Map, streams...); mapErr != nil {
+	if mapErr := logstream.CheckMap(current.Map, r.streams...); mapErr != nil {
 		damage = errors.Join(damage,
 			fmt.Errorf("the generation may lack the writes of epochs that the source's map lacks: %w", mapErr))
 	}
@@ -285,6 +285,9 @@ func (r *backupRun) copyShards(ctx context.Context, current *clustermap.Map) err
 // reloadMap fails if the source's map is older than known or than its own copies. Such a map omits streams.
 func (r *backupRun) reloadMap(ctx context.Context, known *clustermap.Map) (*clustermap.Map, error) {
 	later, err := clustermap.LoadChecked(ctx, r.source)
+	if err == nil {
+		later.Map, err = logstream.ResolveMap(ctx, r.source, later.Map, r.streams)
+	}
 	if err == nil {
 		err = clustermap.CheckLineage(known, later.Map)
 	}

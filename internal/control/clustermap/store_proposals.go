@@ -58,13 +58,9 @@ func maybeStoreCopy(ctx context.Context, client bucket.Client, stored Stored) er
 func maybeApplyProposal(
 	ctx context.Context, client bucket.Client, stored Stored, copies []bucket.ObjectInfo,
 ) (_ Stored, err error) {
-	for _, object := range slices.Backward(copies) {
-		if strings.HasPrefix(object.Key, CopyKeyPrefix+stored.ClusterID+"/") &&
-			strings.HasSuffix(object.Key, ProposalKeySuffix) && object.Key > GetCopyKey(stored.Map) {
-			if stored, err = applyProposal(ctx, client, stored, object.Key); err != nil {
-				return Stored{}, err
-			}
-			break
+	if key := findNewerProposal(stored.Map, copies); key != "" {
+		if stored, err = applyProposal(ctx, client, stored, key); err != nil {
+			return Stored{}, err
 		}
 	}
 	isCopy := func(object bucket.ObjectInfo) bool { return object.Key == GetCopyKey(stored.Map) }
@@ -75,22 +71,50 @@ func maybeApplyProposal(
 }
 
 func applyProposal(ctx context.Context, client bucket.Client, stored Stored, key string) (Stored, error) {
-	object, err := client.Get(ctx, key, bucket.Range{})
+	next, err := readProposal(ctx, client, stored.Map, key)
 	if errors.Is(err, bucket.ErrNotFound) {
 		// The controller deletes a proposal once a later map has a copy.
 		return LoadChecked(ctx, client)
 	} else if err != nil {
 		return Stored{}, err
 	}
+	return Swap(ctx, client, next, stored.ETag)
+}
+
+// LoadProposed returns the proposal with which a start would replace stored, or else stored. It writes nothing.
+func LoadProposed(ctx context.Context, client bucket.Client, stored *Map) (*Map, error) {
+	copies, err := client.List(ctx, CopyKeyPrefix)
+	if key := findNewerProposal(stored, copies); err == nil && key != "" {
+		return readProposal(ctx, client, stored, key)
+	}
+	return stored, err
+}
+
+// findNewerProposal returns the key of the last proposal in copies if it is newer than stored, or else "".
+func findNewerProposal(stored *Map, copies []bucket.ObjectInfo) string {
+	for _, object := range slices.Backward(copies) {
+		if strings.HasPrefix(object.Key, CopyKeyPrefix+stored.ClusterID+"/") &&
+			strings.HasSuffix(object.Key, ProposalKeySuffix) && object.Key > GetCopyKey(stored) {
+			return object.Key
+		}
+	}
+	return ""
+}
+
+func readProposal(ctx context.Context, client bucket.Client, stored *Map, key string) (*Map, error) {
+	object, err := client.Get(ctx, key, bucket.Range{})
+	if err != nil {
+		return nil, err
+	}
 	next, err := Decode(object.Data)
 	if err == nil && getProposalKey(next) != key {
 		err = fmt.Errorf("it holds version %d of cluster %s", next.Version, next.ClusterID)
 	}
 	if err != nil {
-		return Stored{}, record.NewCorruptionError(key, err)
+		return nil, record.NewCorruptionError(key, err)
 	}
-	if err := CheckLineage(stored.Map, next); err != nil {
-		return Stored{}, record.NewCorruptionError(Key, fmt.Errorf("the proposal %s does not descend from it", key))
+	if err := CheckLineage(stored, next); err != nil {
+		return nil, record.NewCorruptionError(Key, fmt.Errorf("the proposal %s does not descend from it", key))
 	}
-	return Swap(ctx, client, next, stored.ETag)
+	return next, nil
 }

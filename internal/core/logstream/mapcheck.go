@@ -39,6 +39,21 @@ func FindMissingEpochs(m *clustermap.Map, streams ...Summary) map[record.ShardID
 	return epochs
 }
 
+// ResolveMap returns m, unless FindMissingEpochs shows that it was rolled back. It then returns the map that a start
+// would adopt. Without that evidence, a newer proposal may be that of a running swap, which can still lose.
+func ResolveMap(
+	ctx context.Context, client bucket.Client, m *clustermap.Map, streams []Summary,
+) (*clustermap.Map, error) {
+	if len(FindMissingEpochs(m, streams...)) == 0 {
+		return m, nil
+	}
+	proposed, err := clustermap.LoadProposed(ctx, client, m)
+	if record.IsCorruption(err) {
+		return m, nil // No start applies that proposal, so CheckMap must name the missing epochs.
+	}
+	return proposed, err
+}
+
 // CheckMap returns data_corrupt if FindMissingEpochs finds any.
 func CheckMap(m *clustermap.Map, streams ...Summary) error {
 	for _, stream := range streams {

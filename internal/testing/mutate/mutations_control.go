@@ -37,7 +37,7 @@ var controllerMutations = []mutation{
 	replace("standby_keeps_replaced_entries",
 		"core/replica/standby.go", "!b.log.Contains(end)", "end.Index > b.log.End().Index"),
 	replace("start_ignores_proposal", "control/clustermap/store_proposals.go",
-		"object.Key > GetCopyKey(stored.Map)", "false").
+		"object.Key > GetCopyKey(stored)", "false").
 		withTest("testing/sim", "TestRollbackOfUncopiedEpochKeepsFlushedWriteAndReportsLoss"),
 	replace("inherited_stream_read_is_final", "core/recovery/assembly.go", "a.isInherited || ", "").
 		withTest("core/replica", "TestEntryFlushedAfterInheritedStreamReadIsNotCorruption"),
