@@ -14,6 +14,9 @@ of an account with an open mark fail the import at its end, which names the acco
 condition, and a repeat with the same ID is answered for only 60 s. To take the first deletion after the mark for the backfill's own would
 nearly always be right, but would otherwise refill an account that its user has deleted.
 
+**Built and not kept.** Owners gave a backfill's deletion an odd microsecond as its commit time, and any other an even one. A model test of killed imports then passed 3 of 3 runs.
+But that gives every stored commit time a hidden meaning, takes a concurrent backfill's deletion for this one's, and makes an import depend on status. The present failure is rare, and names its remedy.
+
 **Cost.** 32 more bytes of state for each account deletion, and an `fsync`, so that a power cut cannot lose the mark.
 
 **Test.** `TestResumedImportReportsLinesBehindItsUnansweredAccountDeletion`. Its demand for the lines is expected to fail.
