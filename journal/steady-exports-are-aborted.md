@@ -4,15 +4,14 @@ Case `steady-exports-are-aborted`, found by an independent model tester of [the 
 
 **Symptom.** Of 40 clients that each read an export of 2.1 MB at 100 kB/s, 13 were aborted.
 
-**Cause.** An export that could not yield its slot for lack of memory was ended when one send took 2 s. A send is a whole record, and its progress did not count.
+**Cause.** An export that could not yield its slot for lack of memory was ended when one send took 2 s, although the API allows 30 s for each chunk.
 An export that had yielded was also ended if it waited for its `timeout` to get a slot again.
 
-**Fix.** The 2 s count from the last chunk, and an export whose reply has begun waits for its turn.
+**Fix.** Only the 30 s apply, and an export whose reply has begun waits for its turn.
 
-**Wrong guess.** The first change alone left one abort in 40, which we blamed on TCP windows that open in steps. With 5 s instead of 2, there were up to four.
+**Failed attempts.** Counting the 2 s from the last chunk left one abort in 40, and 5 s left up to four; those came from the second cause. With that fixed too, a further tester
+had 8 aborts at 50 and 25 kB/s. TCP shows a reader's progress in steps, so no short timeout tells a slow one from one that has stopped.
 
-**Rejected.** Without the timeout, clients that have stopped reading would hold all slots for 30 s, and new exports would be refused.
-
-**Cost.** Slow readers keep their slots, so a new export can get 503 instead.
+**Cost.** Once stalled exports have used up the memory for waiting, further ones keep their slots for 30 s instead of 2 s. New exports can get 503 meanwhile, as they can behind slow readers.
 
 **Tests.** `TestExportWithoutMemoryToYieldEndsOnlyWithoutProgress` and `TestExportThatHasYieldedWaitsForSlotBeyondTimeout`.

@@ -59,7 +59,7 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 
 func TestExportWithoutMemoryToYieldEndsOnlyWithoutProgress(t *testing.T) {
 	for chunkDuration, expected := range map[time.Duration]any{
-		stallTimeout * 3 / 4: nil, 2 * stallTimeout: http.ErrAbortHandler,
+		transferTimeout * 3 / 4: nil, 2 * transferTimeout: http.ErrAbortHandler,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := &server{limits: limits{exportSlots: newBudget(1), readAheadBudget: newBudget(1)}}
