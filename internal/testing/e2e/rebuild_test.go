@@ -44,6 +44,7 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 		requireSuccess(t, old.WaitForExit(ctx, index))
 	}
 	shard := record.SelectShard(record.HashAccount([]byte("alice")), config.ShardCount)
+	old.refusals.BeginFault() // The shard's reads fail until the end of the test.
 	requireSuccess(t, store.Delete(ctx, []string{manifest.GetObjectKey(shard)}))
 	for index := range old.Nodes {
 		requireSuccess(t, old.Restart(index))
