@@ -260,3 +260,18 @@ The same model compared them with their predecessors, up to `e817f7b`, and a few
 | The real-process script for [an empty account's past export](past-export-of-empty-account-changes.md) | As strict on stability: it requires 404 twice in place of 200 twice. But the behaviour is **narrower**: an account that existed without records now counts as absent. No promise required 200 |
 | The real-process script for a lost segment after a trim | As strict, by reading it. Its final assertion is unchanged, and a second earlier segment lets the trim that it awaits happen. Its author saw it fail without the fix |
 | The fuzzing of a backup's inventory | Gone with that format |
+
+## Tests that were replaced after `93d0435`
+
+Independent model testers of the fixes compared these with their predecessors, by reading.
+
+| Test | Verdict |
+|---|---|
+| A flushed write in an epoch without a copy of the map | **Weaker**: it accepted a reported loss. [Proposals](map-rolled-back-to-copy.md) now keep the write, and the rest is an expected failure |
+| `planLosses` | As strict: its assertions and times are unchanged |
+| The erasure exemption for segments of removed members | Allowed. It now follows the owner that reported the erasure, as the guarantees do; seed 10004439 at `1ba34404` had judged by its successor |
+| The checker's audit of `has_more` | Stricter: it also reads one shard alone, which catches the mutation in every run |
+| The controller's tests, `freezeMap` and `observeMap`, for proposals | Acceptable: they keep their assertions. `checkObjectVersion` exempts all proposals, but checks the map itself |
+| Cursors for now on a stalled shard | Stricter for this release's cursors. The expected failures for earlier clients were dropped, and had to return |
+| TypeScript's `restart.test.ts` | As strict: only a scripted reply changed |
+| A cursor beyond a bucket copy; a resumed import behind its unanswered writes | Stricter: both require the right result in place of a failure |
