@@ -88,4 +88,7 @@
 // history of up to 512 collections whose newest records were deleted. Until then, a list of such a
 // collection costs a GET. A shard has no heads, and is resident whole, while it is smaller than a
 // sixteenth of a table or the heads would hold over two thirds of its records.
+//
+// Heads that an earlier release has written may be wrong. Reads ignore them, and their owner removes them
+// and starts again from the runs; see heads.AreTrusted.
 package storage

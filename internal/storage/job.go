@@ -100,12 +100,14 @@ func (j *job) CheckCancelled() error {
 // separatesKeys reports whether new tables have format version 3.
 func (e *Engine) separatesKeys() bool { return e.GetClusterVersion() >= clusterversion.V3 }
 
-func (j *job) AllocateTable() pipeline.TableOptions {
+func (j *job) AllocateTable(isTrustedHeads bool) pipeline.TableOptions {
 	s, e := j.shard, j.shard.engine
 	e.tableCount++
 	id := table.ID{Shard: s.id, Epoch: s.epoch, Number: e.tableCount}
 	if j.IsCheckpoint {
 		id.Number += table.FirstCheckpointNumber
+	} else if isTrustedHeads {
+		id.Number += table.FirstHeadsNumber
 	}
 	return pipeline.TableOptions{ID: id, BlockBytes: e.config.BlockBytes, SeparatesKeys: e.separatesKeys()}
 }

@@ -97,8 +97,14 @@ func (s *Shard) maybeRefreshHeads(now time.Duration) {
 	if state.isRemoving {
 		return
 	}
+	if !heads.AreTrusted(m.Heads) || !heads.AreTrusted(m.NextHeads.Run) {
+		s.maybeRemoveHeads(heads.AreTrusted(m.Heads))
+		return
+	}
 	if !s.needsHeads(now) {
-		s.maybeRemoveHeads()
+		// The heads stay until the runs that they stand for have format version 3.
+		s.maybeRemoveHeads(s.hasHeads() &&
+			slices.ContainsFunc(slices.Concat(m.Runs[countRecentRuns(m):]...), (*table.Info).PrecedesVersion3))
 		return
 	}
 	precedesFullMerge := s.compactions.needsFullMerge && s.compactions.runningCount == 0 &&
@@ -109,15 +115,11 @@ func (s *Shard) maybeRefreshHeads(now time.Duration) {
 	}
 }
 
-// maybeRemoveHeads discards an unfinished refresh, which would keep merges from its input. The heads stay
-// until the runs that they stand for have format version 3.
-func (s *Shard) maybeRemoveHeads() {
+// maybeRemoveHeads discards an unfinished refresh, which would keep merges from its input, and the finished
+// heads unless they areNeeded.
+func (s *Shard) maybeRemoveHeads(areNeeded bool) {
 	state, m := &s.compactions.refresh, s.manifest
-	if !s.hasHeads() || state.runningIndex > 0 {
-		return
-	}
-	areNeeded := slices.ContainsFunc(slices.Concat(m.Runs[countRecentRuns(m):]...), (*table.Info).PrecedesVersion3)
-	if areNeeded && m.NextHeads.Index == 0 {
+	if !s.hasHeads() || state.runningIndex > 0 || areNeeded && m.NextHeads.Index == 0 {
 		return
 	}
 	j := s.newJob(pipeline.Pipeline{Plan: func(*reader.Source) ([]*compaction.Step, error) { return nil, nil }})

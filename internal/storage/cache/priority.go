@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -146,11 +147,12 @@ func iterateTables(m *manifest.Manifest) iter.Seq2[*table.Info, age] {
 			runs = append(runs, merge.Output.Main, merge.Output.Overflow)
 			ages = append(ages, ages[merge.End-1], ageOld)
 		}
-		runs, ages = append(runs, m.Heads, m.NextHeads.Run), append(ages, ageHeads, ageNewest)
+		headsRun, headsIndex := heads.GetTrusted(m)
+		runs, ages = append(runs, headsRun, m.NextHeads.Run), append(ages, ageHeads, ageNewest)
 		for index, run := range runs {
 			for _, info := range run {
 				tableAge := ages[index]
-				if m.HeadsIndex > 0 && info.MaxIndex > m.HeadsIndex && index < len(m.Runs) {
+				if headsIndex > 0 && info.MaxIndex > headsIndex && index < len(m.Runs) {
 					tableAge = ageHeads
 				}
 				if !yield(info, tableAge) {

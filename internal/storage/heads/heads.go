@@ -37,12 +37,24 @@ const (
 	Overdue
 )
 
-// IsRecent reports whether a table of m.Runs has rows that the heads do not reflect.
-func IsRecent(m *manifest.Manifest, info *table.Info) bool {
-	return m.HeadsIndex == 0 || info.MaxIndex > m.HeadsIndex
+// AreTrusted reports whether finished or unfinished heads are known to be right. Nothing reads any others.
+// Their last table decides, because a refresh writes all tables in key order, and never builds on untrusted ones.
+func AreTrusted(run manifest.Run) bool { return len(run) == 0 || run[len(run)-1].ID.IsTrustedHeads() }
+
+// GetTrusted returns the Heads and HeadsIndex of m, or none unless they are trusted.
+func GetTrusted(m *manifest.Manifest) (_ manifest.Run, index uint64) {
+	if !AreTrusted(m.Heads) {
+		return nil, 0
+	}
+	return m.Heads, m.HeadsIndex
 }
 
-// GetUrgency judges by the disk space that new heads of m would save.
+// IsRecent reports whether a table of m.Runs has rows that no trusted heads reflect.
+func IsRecent(m *manifest.Manifest, info *table.Info) bool {
+	return m.HeadsIndex == 0 || info.MaxIndex > m.HeadsIndex || !AreTrusted(m.Heads)
+}
+
+// GetUrgency judges by the disk space that new heads of m would save, unless the present ones are untrusted.
 func GetUrgency(m *manifest.Manifest, tableBytes int64) Urgency {
 	var recentBytes int64
 	var largest manifest.Run
@@ -58,6 +70,8 @@ func GetUrgency(m *manifest.Manifest, tableBytes int64) Urgency {
 	}
 	isFirst, isSmall := m.HeadsIndex == 0, recentBytes < tableBytes/minRecentDivisor
 	switch {
+	case !AreTrusted(m.Heads):
+		return Overdue
 	case recentBytes <= m.Heads.SizeBytes()/recentDivisor || isFirst && (isSmall || isMostlyHeads(largest)):
 		return NotDue
 	case isSmall:

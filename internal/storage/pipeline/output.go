@@ -29,8 +29,10 @@ type tableOutput struct {
 	object  []byte
 }
 
-func (p *Pipeline) newTableOutput(expectedBytes int64) tableOutput {
-	return tableOutput{TableOptions: p.Destination.AllocateTable(), expectedBytes: expectedBytes}
+func (p *Pipeline) newTableOutput(step *compaction.Step, expectedBytes int64) tableOutput {
+	// An erasure's output is as trusted as the table that it replaces.
+	options := p.Destination.AllocateTable(p.IsHeads || step.Replaces.IsTrustedHeads())
+	return tableOutput{TableOptions: options, expectedBytes: expectedBytes}
 }
 
 func (o *tableOutput) getBuilder() *table.Builder {

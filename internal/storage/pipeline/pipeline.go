@@ -45,7 +45,7 @@ type Destination interface {
 	// CheckCancelled returns the error that ends the pipeline before its next task, or nil.
 	CheckCancelled() error
 	// AllocateTable returns the options of a new table, whose ID no other has.
-	AllocateTable() TableOptions
+	AllocateTable(isTrustedHeads bool) TableOptions
 	// BeginUpload precedes the PUT of a table, which may exist from then on.
 	BeginUpload(table.ID)
 	// CacheTable takes a stored table, and calls release once it no longer needs the object's bytes.
@@ -232,7 +232,7 @@ func (p *Pipeline) writeTables(step *compaction.Step, written *manifest.Output, 
 		}
 	}
 	merge := func() {
-		main, overflow = p.newTableOutput(step.InputBytes), p.newTableOutput(0)
+		main, overflow = p.newTableOutput(step, step.InputBytes), p.newTableOutput(step, 0)
 		p.runOnProcessor(func(context.Context) (err error) {
 			hasMore, err = p.buildTables(step, &main, &overflow)
 			return err

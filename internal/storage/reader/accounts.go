@@ -28,7 +28,8 @@ func ListAccounts(
 			return nil, err
 		}
 	}
-	runs := []manifest.Run{m.Heads}
+	headsRun, _ := heads.GetTrusted(m)
+	runs := []manifest.Run{headsRun}
 	for _, run := range m.Runs {
 		runs = append(runs, slices.DeleteFunc(slices.Clone(run), func(info *table.Info) bool {
 			return !heads.IsRecent(m, info)

@@ -113,7 +113,11 @@ func (s *shard) writeRun(rows row.Iterator, isHeads bool) (run manifest.Run) {
 	var account row.Row
 	for next, err := rows.Next(); next != nil; {
 		s.tableCount++
-		builder := table.NewBuilder(table.ID{Number: uint64(s.tableCount)}, s.blockBytes, 0)
+		id := table.ID{Number: uint64(s.tableCount)}
+		if isHeads {
+			id.Number += table.FirstHeadsNumber
+		}
+		builder := table.NewBuilder(id, s.blockBytes, 0)
 		if s.random.Float64() < s.version3Ratio {
 			builder.SeparateKeys()
 		}

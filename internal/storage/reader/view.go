@@ -52,7 +52,8 @@ func (set runSet) findTable(m *manifest.Manifest, index int, key *row.Key) (mani
 		if set == allRuns {
 			return nil, nil
 		}
-		return m.Heads, m.Heads.FindTable(key)
+		run, _ := heads.GetTrusted(m)
+		return run, run.FindTable(key)
 	}
 	info := m.Runs[index].FindTable(key)
 	if info != nil && set == residentRuns && !heads.IsRecent(m, info) {

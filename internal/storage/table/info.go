@@ -20,6 +20,15 @@ type ID struct {
 // no other. Earlier releases do not add it, and no process writes that many tables.
 const FirstCheckpointNumber = 1_000_000_000_000
 
+// FirstHeadsNumber is added to the Number of a table of heads whose rows no earlier release has selected. Those
+// releases could fill a head from a wrong list, and kept it in each refresh.
+const FirstHeadsNumber = FirstCheckpointNumber / 2
+
+// IsTrustedHeads reports whether the Number includes FirstHeadsNumber.
+func (id ID) IsTrustedHeads() bool {
+	return FirstHeadsNumber <= id.Number && id.Number < FirstCheckpointNumber
+}
+
 // GetKeyPrefix returns the prefix of the object keys of a shard's tables.
 func GetKeyPrefix(shard record.ShardID) string { return fmt.Sprintf("shards/%d/tables/", shard) }
 
