@@ -26,6 +26,9 @@ import (
 
 var seedCount = flag.Uint64("seeds", 60, "number of seeds of the model test")
 
+// From firstCollidingSeed on, all collections have one summary hash: the low 16 bits of their XXH64.
+const firstCollidingSeed = 1 << 32
+
 // modelRun drives random writes, reads, takeovers and faults, and checks every result against the model.
 type modelRun struct {
 	*fixture
@@ -36,6 +39,7 @@ type modelRun struct {
 	requests     []*record.Write
 	accountCount int
 	keyCount     int
+	collections  []string
 	pendingCount int
 	// consumer is the position of the reader of changes.
 	consumer changelog.Query
@@ -48,7 +52,10 @@ func pick[T any](random *rand.Rand, values ...T) T { return values[random.IntN(l
 func newModelRun(t *testing.T, seed uint64) *modelRun {
 	random := rand.New(rand.NewPCG(seed, 1))
 	r := &modelRun{states: []model{{}}, accountCount: pick(random, 1, 4, 40), keyCount: pick(random, 3, 30, 300)}
-	r.accountRows = map[table.ID][]row.Row{}
+	r.accountRows, r.collections = map[table.ID][]row.Row{}, []string{"a", "ab", "b"}
+	if seed >= firstCollidingSeed {
+		r.collections = []string{"a", "ab69383", "b6831"}
+	}
 	r.fixture = newFixture(t, seed, storage.Config{
 		MemtableLimitBytes: pick[int64](random, 8<<10, 64<<10, 1<<20),
 		CheckpointAge:      pick(random, 200*time.Millisecond, 2*time.Second), IdleDelay: 2 * time.Second,
@@ -107,7 +114,7 @@ func (r *modelRun) generateQuery() record.Query {
 		Kind:  record.QueryKind(r.random.IntN(int(record.QueryExport) + 1)),
 		Limit: pick(r.random, 1, 3, 1000), Reverse: r.random.IntN(2) == 0,
 		Account:    fmt.Appendf(nil, "account-%d", r.random.IntN(1+r.random.IntN(r.accountCount))),
-		Collection: []byte(pick(r.random, "a", "ab", "b")), Key: fmt.Appendf(nil, "%d", r.random.IntN(r.keyCount)),
+		Collection: []byte(pick(r.random, r.collections...)), Key: fmt.Appendf(nil, "%d", r.random.IntN(r.keyCount)),
 	}
 }
 
@@ -379,6 +386,15 @@ func TestMatchesModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
 			t.Parallel()
 			runModel(t, seed)
+		})
+	}
+}
+
+func TestCollidingCollectionsMatchModel(t *testing.T) {
+	for seed := range *seedCount / 2 {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
+			t.Parallel()
+			runModel(t, firstCollidingSeed+seed)
 		})
 	}
 }

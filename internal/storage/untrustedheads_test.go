@@ -15,7 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// storeWrongHeads does what an earlier release could: alice's head is out of order, and has a deleted and a stale record.
+// storeWrongHeads acts as an earlier release: alice's head is out of order, with a deleted and a stale record.
 func (f *fixture) storeWrongHeads(isFinished bool) {
 	builder := table.NewBuilder(table.ID{Epoch: f.epoch, Number: 1000}, 4096, 0)
 	builder.UseHeadLayout()

@@ -232,9 +232,12 @@ func (s *shard) checkQuery(query record.Query) {
 }
 
 func TestReadsThroughHeadsMatchModel(t *testing.T) {
-	for seed := range uint64(12) {
-		s := newShard(t, seed, 4<<(seed%6), 512)
-		s.version3Ratio = float64(seed/4) / 2
+	for seed := range uint64(24) {
+		s := newShard(t, seed, 4<<(seed%6), 512>>(seed/12*2))
+		s.version3Ratio = float64(seed%12/4) / 2
+		// From seed 12 on, both collections have one summary hash, and the partitions are smaller.
+		collections := [...][2]string{{"c00", "c01"}, {"c00", "c01-17175"}}[seed/12]
+		drawCollection := func() []byte { return []byte(collections[s.random.IntN(2)]) }
 		drawName := func(prefix string, count int) []byte {
 			return fmt.Appendf(nil, "%s%02d", prefix, s.random.IntN(count))
 		}
@@ -246,7 +249,7 @@ func TestReadsThroughHeadsMatchModel(t *testing.T) {
 			for range s.random.IntN(120) {
 				operations := []record.Operation{
 					{
-						Collection: drawName("c", 2), Key: drawName(keyPrefix, 24),
+						Collection: drawCollection(), Key: drawName(keyPrefix, 24),
 						Delete: s.random.Float64() < deleteRatio,
 					},
 				}
@@ -258,7 +261,7 @@ func TestReadsThroughHeadsMatchModel(t *testing.T) {
 					Kind: [...]record.QueryKind{
 						record.QueryRecord, record.QueryExport, record.QueryCollections, record.QueryRecords,
 					}[min(index%8, 3)],
-					Account: drawName("a", 2), Collection: drawName("c", 2),
+					Account: drawName("a", 2), Collection: drawCollection(),
 					Key: drawBound(), Start: drawBound(), End: drawBound(),
 					Limit: 1 + s.random.IntN(12), Reverse: s.random.IntN(4) > 0,
 				}
