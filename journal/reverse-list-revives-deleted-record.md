@@ -15,7 +15,9 @@ reaches that partition last, and was right.
 
 **Cost.** One comparison for each partition. The format is unchanged.
 
-**Limit.** Nothing detects the wrong heads that an earlier release has stored. The runs are right, so a node with a larger disk repairs the shard by removing its heads:
-6 of 600 accounts were wrong before that, and none after. Removing all heads in the upgrade would make most reads of every small disk cold at once, and was not tried.
+**Stored heads.** Those of earlier releases [are rewritten](stored-heads-revive-deleted-record.md).
 
-**Test.** `TestListsOfCollectionsWithOneSummaryHashMatchModel`.
+**Other hashes.** The filters only add reads, and the memory cache and the request index compare whole keys. Memtables identify an account by 128 bits and a collection by 64, with a secret seed.
+A request's key includes 64 bits of its account's hash, and the write's digest covers the name too.
+
+**Tests.** `TestListsOfCollectionsWithOneSummaryHashMatchModel`. `TestReadsThroughHeadsMatchModel` and `TestCollidingCollectionsMatchModel` have colliding names too. Without the fix, 10 of the latter's 30 seeds fail.
