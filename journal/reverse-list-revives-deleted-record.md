@@ -18,6 +18,6 @@ reaches that partition last, and was right.
 **Stored heads.** Those of earlier releases [are rewritten](stored-heads-revive-deleted-record.md).
 
 **Other hashes.** The filters only add reads, and the memory cache and the request index compare whole keys. Memtables identify an account by 128 bits and a collection by 64, with a secret seed.
-A request's key includes 64 bits of its account's hash, and the write's digest covers the name too.
+A request's key includes 64 bits of its account's hash, and the write's digest covers the name too. That digest [had a gap of its own](digest-misses-checksummed-values.md).
 
 **Tests.** `TestListsOfCollectionsWithOneSummaryHashMatchModel`. `TestReadsThroughHeadsMatchModel` and `TestCollidingCollectionsMatchModel` have colliding names too. Without the fix, 10 of the latter's 30 seeds fail.

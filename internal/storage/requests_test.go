@@ -4,8 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
+	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
 func TestRequestIDsLeaveMemoryForWrites(t *testing.T) {
@@ -27,5 +32,40 @@ func TestRequestIDsLeaveMemoryForWrites(t *testing.T) {
 		if verdict.Kind != evaluation.VerdictDuplicate || verdict.Position != f.log[index].Position() {
 			t.Fatalf("the verdict on the retry of write %d is %+v, expected a duplicate", index, verdict)
 		}
+	}
+}
+
+func TestReusedRequestIDIsRefusedForChecksummedValues(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	header := f.newWrite("alice", newPut("1", nil)).WriteHeader
+	// All values of one length that end with their own CRC-32C give a write the same CRC-32C.
+	newWrite := func(payload string) *record.Write {
+		return encodeWrite(t, header, newPut("1", codec.AppendUint32([]byte(payload), codec.Checksum([]byte(payload)))))
+	}
+	f.appendEntry(record.EntryWrite, newWrite("first").Encoded)
+	for _, step := range []func(){f.markDurable, f.takeOver, f.checkpoint, f.takeOver} {
+		step()
+		expectCode(t, f.evaluate(newWrite("other")).Failure, record.CodeInvalidArgument)
+		if verdict := f.evaluate(newWrite("first")); verdict.Kind != evaluation.VerdictDuplicate {
+			t.Fatalf("the verdict on the retry is %+v, expected a duplicate", verdict)
+		}
+	}
+}
+
+func TestRequestRowsKeepEarlierDigestUntilFinalization(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	f.setClusterVersion(clusterversion.V3)
+	write := f.newWrite("alice", newPut("1", nil))
+	f.appendEntry(record.EntryWrite, write.Encoded)
+	f.checkpoint()
+	outcome, _, err := reader.FindRequest(reader.NewSource(t.Context(), f.getAuditClient(), nil, nil),
+		f.loadManifest(), dedupe.NewKey(write.ID, record.HashAccount(write.Account)))
+	if err != nil || outcome.Digest != write.Digest() {
+		t.Fatalf("FindRequest returned %v and the digest %x, expected %x", err, outcome.Digest, write.Digest())
+	}
+	f.setClusterVersion(clusterversion.V4)
+	f.takeOver()
+	if verdict := f.evaluate(write); verdict.Kind != evaluation.VerdictDuplicate {
+		t.Fatalf("the verdict on the retry is %+v, expected a duplicate", verdict)
 	}
 }

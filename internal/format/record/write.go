@@ -7,6 +7,8 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wuhollow/qshard/internal/format/codec"
 )
 
@@ -169,6 +171,15 @@ func (w *Write) EncodeAsChange() []byte {
 
 // Digest distinguishes different writes that share a request ID.
 func (w *Write) Digest() uint32 { return codec.Checksum(w.Encoded[len(w.ID):]) }
+
+// ComputeV4Digest replaces Digest for applied writes from cluster version 4 on. A CRC is linear, so Digest is
+// equal for all values of one length that end with their own.
+func (w *Write) ComputeV4Digest() uint32 { return uint32(xxhash.Sum64(w.Encoded[len(w.ID):])) }
+
+// MatchesDigest reports whether digest is that of the write in any cluster version.
+func (w *Write) MatchesDigest(digest uint32) bool {
+	return digest == w.ComputeV4Digest() || digest == w.Digest()
+}
 
 // ParseWrite decodes untrusted bytes and checks every rule and limit of the data model.
 func ParseWrite(encoded []byte) (Write, error) {

@@ -63,7 +63,7 @@ func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup) Verdict {
 	switch {
 	case err != nil:
 		return e.describeError(err)
-	case request.isFound && request.outcome.Digest != write.Digest():
+	case request.isFound && !write.MatchesDigest(request.outcome.Digest):
 		return Verdict{Kind: VerdictRefused, Failure: errRequestReused}
 	case request.isFound:
 		operationIndex, isRejection := request.outcome.GetRejection()

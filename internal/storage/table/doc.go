@@ -18,7 +18,8 @@
 //
 // Every row has a revision, and the highest revision of a key wins. An account is deleted if its
 // revision is its deletion. A request's name is its UUIDv7, with the xxHash64 of the account XORed,
-// big-endian, into the last 8 bytes.
+// big-endian, into the last 8 bytes. Its digest is the CRC-32C of the write after the request ID. From
+// cluster version 4 on it may be the low 32 bits of the xxHash64 of those bytes instead.
 //
 // # Table
 //
