@@ -14,6 +14,8 @@ after a downgrade makes them untrusted again. A restore keeps the numbers.
 A write whose condition was checked against a wrong head, or that a client derived from a wrong answer, is an ordinary entry of the log, and stays.
 
 **Cost.** Each shard with heads is read once, and has more cold reads until then. That repeats if an earlier release owns the shard in between and refreshes them.
+Three nodes with 18 MiB disks and 850 MB of tables were upgraded in turn under 400 lists a second, with GETs of 20 to 80 ms. No list failed, and the slowest took 142 ms, against 48 ms without the rewrite
+(one run each). The time with cold reads grows with the shards.
 
 **Rejected.** Distrusting only heads that are out of order, or accounts with colliding names: a wrong list can end at its limit while it is still in order, and the other collection can have been deleted since.
 A flag in the manifest would have to wait for finalization, because earlier releases refuse unknown fields.
