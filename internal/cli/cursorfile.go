@@ -130,7 +130,11 @@ func (f *cursorFile) saveCursor(cursor string) error {
 	if err := os.Rename(file.Name(), f.path); err != nil {
 		return err
 	}
-	directoryPath, _ := filepath.Split(f.path)
+	return syncParentDirectory(f.path)
+}
+
+func syncParentDirectory(path string) error {
+	directoryPath, _ := filepath.Split(path)
 	directory, err := os.Open(directoryPath + ".")
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -60,7 +61,7 @@ func (c *ImportCommand) Run(ctx context.Context, streams *Streams) error {
 	}
 	backfillOptions := client.BackfillOptions{Since: c.KeepChangesSince.time}
 	if c.StateFile != "" {
-		state, err := os.OpenFile(c.StateFile, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+		state, err := openStateFile(c.StateFile, syncParentDirectory)
 		if err != nil {
 			return err
 		}
@@ -74,6 +75,22 @@ func (c *ImportCommand) Run(ctx context.Context, streams *Streams) error {
 		return err
 	}
 	return c.importFile(ctx, streams, config)
+}
+
+// openStateFile makes the file's directory entry durable, which a sync of the file does not. An existing file
+// needs that too, since its creator may have been killed first.
+func openStateFile(path string, syncParent func(path string) error) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if path, err = filepath.EvalSymlinks(path); err == nil {
+		err = syncParent(path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 func (c *ImportCommand) importFile(ctx context.Context, streams *Streams, config importer.Config) error {
