@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -59,8 +61,15 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 
 	staging := old.startRestored(restoredURL)
 	rebuilt := old.startRestored(rebuiltURL)
-	runScript := func(destination *fixture) commandResult {
-		command := newCommand(t, "bash", "-c", string(script))
+	// The commands whose arguments match the pattern FAILING print nothing, as in an outage.
+	const faultWrapper = `qshard() {
+		[[ $* != $FAILING ]] || { echo 'qshard: unavailable: injected' >&2; return 1; }
+		command qshard "$@"
+	}
+	`
+	runScript := func(destination *fixture, environment ...string) commandResult {
+		command := newCommand(t, "bash", "-c", faultWrapper+string(script))
+		command.Env = append(command.Env, environment...)
 		command.Dir = t.TempDir()
 		command.Env = append(command.Env, "PATH="+filepath.Dir(old.Nodes[0].Argv[0])+":"+os.Getenv("PATH"),
 			"OLD="+old.GetEndpoints()[0], "STAGING="+staging.GetEndpoints()[0], "NEW="+destination.GetEndpoints()[1])
@@ -72,8 +81,18 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 	empty.expectValues("bob", nil)
 	runScript(old).expectFailure("three different clusters")
 	runScript(staging).expectFailure("three different clusters")
-	for range 2 {
-		runScript(rebuilt).expectSuccess()
+	for _, source := range []*fixture{old, staging} {
+		for _, format := range []string{"export --endpoint %s *", "accounts --endpoint %s", "accounts --endpoint %s --json"} {
+			pattern := fmt.Sprintf(format, source.GetEndpoints()[0])
+			runScript(rebuilt, "FAILING="+pattern).expectFailure("unavailable: injected")
+		}
+	}
+	runScript(rebuilt).expectSuccess()
+	staging.runCommand(formatImportLine("bob", "smoke", "x"), "import", "-").expectSuccess()
+	result := runScript(rebuilt)
+	result.expectSuccess()
+	if expected := "created since the backup are lost"; !strings.Contains(result.errorOutput, expected) {
+		t.Errorf("the standard error is %q, expected %q", result.errorOutput, expected)
 	}
 	rebuilt.expectValues("alice", map[string]string{"1": "a"})
 	rebuilt.expectValues("bob", map[string]string{"2": "c"})
