@@ -9,13 +9,22 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
+type lowerBoundGathering struct {
+	gathering
+	// lacksAnnouncements is set by the reply of a node below cluster version 4.
+	lacksAnnouncements bool
+}
+
+func (g *lowerBoundGathering) canStart() bool { return g.lacksAnnouncements || g.cursor.IsResolved() }
+
 // resolveStalledShards starts each shard whose owner has not answered the opening at the highest position that
 // any node knows. It waits while none does, because a start at a time would skip writes if clocks were set back.
+// Before cluster version 4 only replicas know one, so such a shard starts at a time instead of blocking the others.
 func (c *Client) resolveStalledShards(ctx context.Context, cursor *change.Cursor) error {
-	g := &gathering{client: c, cursor: cursor, replacement: c.replacement.Load()}
+	g := &lowerBoundGathering{gathering: gathering{client: c, cursor: cursor, replacement: c.replacement.Load()}}
 	for !cursor.IsResolved() {
 		switch err := g.gatherLowerBounds(ctx); {
-		case err != nil || cursor.IsResolved():
+		case err != nil || g.canStart():
 			return err
 		case g.isCorrupt():
 			return g.failure
@@ -30,8 +39,8 @@ func (c *Client) resolveStalledShards(ctx context.Context, cursor *change.Cursor
 	return nil
 }
 
-// gatherLowerBounds asks every node once. It waits for a silent one only while a shard has no position.
-func (g *gathering) gatherLowerBounds(ctx context.Context) error {
+// gatherLowerBounds asks every node once. It waits for a silent one only while the cursor cannot start.
+func (g *lowerBoundGathering) gatherLowerBounds(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request, pending := g.cursor.NewLowerBoundRequest(), slices.Clone(g.client.routes.Load().nodes)
@@ -42,7 +51,7 @@ func (g *gathering) gatherLowerBounds(ctx context.Context) error {
 			results <- fetchResult{&changeSource{node: node}, reply, err}
 		}()
 	}
-	for slices.ContainsFunc(pending, func(node *link) bool { return !node.isSilent() || !g.cursor.IsResolved() }) {
+	for slices.ContainsFunc(pending, func(node *link) bool { return !node.isSilent() || !g.canStart() }) {
 		select {
 		case result := <-results:
 			index := slices.Index(pending, result.source.node)
@@ -59,14 +68,17 @@ func (g *gathering) gatherLowerBounds(ctx context.Context) error {
 }
 
 // applyLowerBounds returns the errors that no retry can overcome.
-func (g *gathering) applyLowerBounds(result fetchResult) error {
+func (g *lowerBoundGathering) applyLowerBounds(result fetchResult) error {
 	if result.err != nil {
 		return g.recordFailure(result.err)
 	}
 	for _, section := range result.reply.Sections {
-		if section.State != change.Failed {
+		switch {
+		case section.State != change.Failed:
 			g.cursor.RaisePosition(section.End)
-		} else if section.Failure.Code == record.CodeDataCorrupt {
+		case section.Failure.Code == record.CodeNotOwner:
+			g.lacksAnnouncements = true
+		case section.Failure.Code == record.CodeDataCorrupt:
 			g.failure = section.Failure
 		}
 	}

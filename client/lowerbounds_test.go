@@ -18,7 +18,7 @@ func serveLowerBound(bound change.Position) func(*wiretest.Request) {
 		if parsed, _ := change.ParseRequest(request.Body, scriptedShardCount); !parsed.IsForLowerBounds() {
 			section.End = change.Position{NextIndex: 1}
 		} else if bound.NextIndex == 0 {
-			section.State, section.Failure = change.Failed, record.Errorf(record.CodeNotOwner, "scripted")
+			section.State, section.Failure = change.Failed, record.Errorf(record.CodeUnavailable, "scripted")
 		}
 		replyWithSection(request, section)
 	}
@@ -46,6 +46,28 @@ func TestCursorForNowStartsStalledShardAtHighestLowerBound(t *testing.T) {
 		if expected := (record.Position{Epoch: 1, Index: 9}).String(); len(page.Changes) != 1 ||
 			string(page.Changes[0].Revision) != expected {
 			t.Errorf("the changes are %+v, expected revision %s", page.Changes, expected)
+		}
+	})
+}
+
+func TestCursorForNowStartsStalledShardAtTimeBeforeFinalization(t *testing.T) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		cluster.Announce(cluster.AssignShards(0, 1))
+		cluster.Nodes[1].SetPaused(true)
+		cluster.Nodes[0].SetHandler(serveLowerBound(change.Position{Shard: 1}))
+		cluster.Nodes[2].SetHandler(func(request *wiretest.Request) {
+			replyWithSection(request, change.Section{
+				End: change.Position{Shard: 1}, State: change.Failed,
+				Failure: record.Errorf(record.CodeNotOwner, "scripted"),
+			})
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		page, err := c.ReadChanges(ctx, client.ChangeOptions{})
+		expectError(t, err)
+		expectError(t, ctx.Err())
+		if page.StalledShardCount != 1 {
+			t.Errorf("StalledShardCount is %d, expected 1", page.StalledShardCount)
 		}
 	})
 }

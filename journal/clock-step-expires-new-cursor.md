@@ -9,3 +9,4 @@ Case `clock-step-expires-new-cursor`, found by an independent model tester of [t
 **Fix and cost.** The shard [starts at a log index](slow-clock-cursor-skips-writes.md).
 
 **Tests.** `TestStalledCursorAfterClockCorrectionOmitsEarlierWrite` and `TestRestartedWitnessOpensCursorWhileReplicasArePaused`.
+`TestCursorAtTimeAfterClockCorrectionOmitsEarlierWrite` is expected to fail, for the cursors that still hold only a time.

@@ -9,11 +9,13 @@ Case `slow-clock-cursor-skips-writes`, found by an independent model tester of t
 **Fix.** Such a shard starts at a log index. Both clients ask every node for the highest durable point that it knows, which no later write can precede. Followers know it from the log.
 From cluster version 4, an owner also tells its other peers once a second, so the shard's replicas may all be silent. The cursor's format is unchanged, and every release reads it.
 
-**Cost.** While no reachable node knows a point, the opening waits, and gives `unavailable` at its timeout. That happens during a restart of all nodes. Before finalization it also happens while no replica of this release answers.
+**Cost.** While no reachable node knows a point, the opening waits, and gives `unavailable` at its timeout. That happens during a restart of all nodes.
 An owner with writes sends each peer 14 bytes a second for each of its shards. A cursor can return the last writes before a stall, however long ago that began.
 
 **First attempt.** The bucket's time decides between two clocks, and a node that has seen the time set back starts such a shard before the step. A process that starts after the step knows nothing of it, and [later cursors started too early](clock-step-expires-new-cursor.md).
-This remains for the cursors that an earlier release's client or HTTP server opens, which hold only a time and so keep both faults.
+
+**Still open.** That rule remains for the cursors that an earlier release's client or HTTP server opens, and [before finalization](stale-lower-bound-expires-cursor.md) if no replica of this release answers.
+They hold only a time, and so keep both faults. `TestCursorAtTimeOutlastsRestartWithClocksSetBack` is expected to fail.
 
 **Rejected.**
 

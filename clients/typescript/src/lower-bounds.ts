@@ -8,7 +8,8 @@ import { findInterruption, RETRY_DELAY_MS, retryRead } from "./requests.js";
 
 /**
  * Starts each shard whose owner has not answered the opening at the highest position that any node knows. It waits
- * while none does, because a start at a time would skip writes if clocks were set back.
+ * while none does, because a start at a time would skip writes if clocks were set back. Before cluster version 4
+ * only replicas know one, so such a shard starts at a time instead of blocking the others.
  */
 export async function resolveStalledShards(dispatcher: Dispatcher, cursor: Cursor, limits: Limits): Promise<void> {
   if (listUnresolved(cursor).length > 0) {
@@ -20,7 +21,7 @@ function listUnresolved(cursor: Cursor): ShardPosition[] {
   return [...cursor.positions.values()].filter(({ nextIndex }) => nextIndex === 0);
 }
 
-/** Asks every node once. It waits for a silent one only while a shard has no position. */
+/** Asks every node once. It waits for a silent one only while the cursor cannot start. */
 async function gatherLowerBounds(dispatcher: Dispatcher, cursor: Cursor, { deadline, signal }: Limits): Promise<void> {
   const fetches = new AbortController();
   const limits = { deadline, signal: signal ? AbortSignal.any([signal, fetches.signal]) : fetches.signal };
@@ -29,6 +30,9 @@ async function gatherLowerBounds(dispatcher: Dispatcher, cursor: Cursor, { deadl
   const pending = new Set(dispatcher.routes.nodes.flatMap((endpoint) => dispatcher.getLink(endpoint) ?? []));
   const failures: Failure[] = [];
   let hasReply = false;
+  // This is set by the reply of a node below cluster version 4.
+  let lacksAnnouncements = false;
+  const listAwaited = (): ShardPosition[] => (lacksAnnouncements ? [] : listUnresolved(cursor));
   let wake = (): void => {};
   for (const link of pending) {
     void fetchChanges(dispatcher, link, request, limits).then((result) => {
@@ -38,6 +42,7 @@ async function gatherLowerBounds(dispatcher: Dispatcher, cursor: Cursor, { deadl
       } else if (!fetches.signal.aborted) {
         // A later reply could move the cursor past writes that follow the opening.
         hasReply = true;
+        lacksAnnouncements ||= result.sections.some(({ failure }) => failure?.code === "not_owner");
         applyLowerBounds(cursor, result, failures);
       }
       wake();
@@ -45,14 +50,14 @@ async function gatherLowerBounds(dispatcher: Dispatcher, cursor: Cursor, { deadl
   }
   // No event tells of a node's silence.
   const timer = setInterval(() => wake(), RETRY_DELAY_MS);
-  while ([...pending].some((link) => !link.isSilent(performance.now()) || listUnresolved(cursor).length > 0)) {
+  while ([...pending].some((link) => !link.isSilent(performance.now()) || listAwaited().length > 0)) {
     await new Promise<void>((resolve) => {
       wake = resolve;
     });
   }
   clearInterval(timer);
   fetches.abort();
-  const [unresolved] = listUnresolved(cursor);
+  const [unresolved] = listAwaited();
   if (!unresolved) {
     return;
   }

@@ -14,8 +14,8 @@ const (
 	maxCursorLeadUs = int64(time.Hour / time.Microsecond)
 )
 
-// clockSteps records when the cluster's time was set back. The clients of earlier releases start a shard at a time
-// if it is stalled when they open a cursor for the present, and later writes may then have an earlier one.
+// clockSteps records when the cluster's time was set back. With an earlier release or cluster version, a cursor
+// for the present can start a stalled shard at a time, and later writes may then have an earlier one.
 type clockSteps struct {
 	lastTimeUs int64
 	steps      []clockStep

@@ -2,7 +2,13 @@ package changefeed
 
 import (
 	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
+
+// errNoLowerBound makes a client wait. CodeNotOwner instead says that no durable points are announced, as in
+// earlier releases, so that the client starts the shard at a time.
+var errNoLowerBound = record.Errorf(record.CodeUnavailable, "the node knows no durable point of the shard")
 
 // readLowerBounds answers a request that IsForLowerBounds. It needs no confirmation, because a stale position
 // is only lower.
@@ -15,6 +21,9 @@ func (p *poll) readLowerBounds(config *Config) (workBytes int) {
 			last = source.GetCommitPosition()
 		} else if !isKnown {
 			section.State, section.Failure = change.Failed, failure
+			if failure.Code == record.CodeNotOwner && current.ClusterVersion >= clusterversion.V4 {
+				section.Failure = errNoLowerBound
+			}
 		}
 		if end := &section.End; section.Failure == nil {
 			end.OpeningEpoch, end.NextIndex = last.Epoch, last.Index+1

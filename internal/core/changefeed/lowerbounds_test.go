@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -21,5 +22,22 @@ func TestLowerBoundSkipsOnlyLossesBeforeIt(t *testing.T) {
 	expected := change.Position{NextIndex: 8, LossEpoch: 3, OpeningEpoch: 3}
 	if sections[0].End != expected || sections[1].State != change.Failed {
 		t.Errorf("the sections are %+v, expected %+v and a failure", sections, expected)
+	}
+}
+
+func TestMissingLowerBoundPermitsStartAtTimeOnlyBeforeVersion4(t *testing.T) {
+	for version, expected := range map[clusterversion.Version]record.Code{
+		clusterversion.V3: record.CodeNotOwner, clusterversion.V4: record.CodeUnavailable,
+	} {
+		f := newFixture(t, 0)
+		f.current.ClusterVersion = version
+		f.config.FindSource = func(record.ShardID) (Source, *record.Error) {
+			return nil, record.Errorf(record.CodeNotOwner, "scripted")
+		}
+		f.config.FindDurablePoint = func(record.ShardID) (record.Position, bool) { return record.Position{}, false }
+		f.HandleRequest(&f.client, 1, change.AppendRequest(nil, f.cursor.NewLowerBoundRequest()))
+		if failure := f.expectReply(time.Millisecond).Sections[0].Failure; failure == nil || failure.Code != expected {
+			t.Errorf("version %d gives %v, expected %v", version, failure, expected)
+		}
 	}
 }

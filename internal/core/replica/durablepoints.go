@@ -44,6 +44,13 @@ func (p *durablePoints) observeShard(s *shard) (isCurrent bool) {
 	return isCurrent
 }
 
+// maybeDropPoint drops the point of a former replica if no announcement will keep it current.
+func (p *durablePoints) maybeDropPoint(s *shard) {
+	if !s.isReplica && p.current.ClusterVersion < clusterversion.V4 {
+		delete(p.known, s.id)
+	}
+}
+
 func (p *durablePoints) raisePoint(id record.ShardID, position record.Position) {
 	p.known[id] = record.MaxPosition(p.known[id], position)
 }

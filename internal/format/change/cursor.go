@@ -40,7 +40,7 @@ type Origin struct {
 	// SinceUs is a commit time in Unix microseconds. With IsPresent it is 0 until a node has replied.
 	SinceUs int64
 	// IsPresent starts each shard at its commit point, which depends on no clock. SinceUs then serves
-	// only the shards that a client of an earlier release has left without a position.
+	// only the shards without a position, which an earlier release or cluster version can leave.
 	IsPresent bool
 }
 

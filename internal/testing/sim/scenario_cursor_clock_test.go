@@ -1,13 +1,17 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 const slowClockOffset = -30 * time.Second
@@ -20,14 +24,19 @@ func (s *scenario) openCursorAtTime() *change.Cursor {
 	return cursor
 }
 
-// openCursorAtLowerBound returns a cursor for the present for which only p has answered, from its public form.
-func (s *scenario) openCursorAtLowerBound(p *Process) *change.Cursor {
-	cursor, call := s.openCursorAtTime(), newCall(wire.FrameChanges)
-	call.payload = change.AppendRequest(call.payload, cursor.NewLowerBoundRequest())
+func (s *scenario) fetchLowerBound(p *Process) change.Section {
+	call := newCall(wire.FrameChanges)
+	call.payload = change.AppendRequest(call.payload, s.openCursorAtTime().NewLowerBoundRequest())
 	reply, err := change.ParseReply(s.Wait(s.Send(p, call)).Body)
 	s.require(err == nil && len(reply.Sections) == 1, "one section, but got the error %v", err)
-	cursor.RaisePosition(reply.Sections[0].End)
-	cursor, err = change.ParseCursor(cursor.String(), s.GetMap().ClusterID, 1)
+	return reply.Sections[0]
+}
+
+// openCursorAtLowerBound returns a cursor for the present for which only p has answered, from its public form.
+func (s *scenario) openCursorAtLowerBound(p *Process) *change.Cursor {
+	cursor := s.openCursorAtTime()
+	cursor.RaisePosition(s.fetchLowerBound(p).End)
+	cursor, err := change.ParseCursor(cursor.String(), s.GetMap().ClusterID, 1)
 	s.require(err == nil, "a cursor, but got %v", err)
 	return cursor
 }
@@ -85,8 +94,24 @@ func TestStalledCursorOutlastsRestartWithClocksSetBack(t *testing.T) {
 	s.requireLaterWrite(cursor)
 }
 
-func TestStalledCursorAfterClockCorrectionOmitsEarlierWrite(t *testing.T) {
+func TestCursorAtTimeOutlastsRestartWithClocksSetBack(t *testing.T) {
 	t.Parallel()
+	s := startHistoryScenario(t, clockTestRetention)
+	s.RunFor(time.Minute)
+	cursor := s.openCursorAtTime()
+	s.offsetClocks(slowClockOffset)
+	s.restartFromBucket()
+	revision := s.put("key", "later")
+	var err error
+	if !slices.ContainsFunc(s.listChanges(cursor), func(item change.Item) bool { return item.Revision == revision }) {
+		err = errors.New("the cursor skipped the write")
+	}
+	knownbug.ExpectFailure(t, "slow-clock-cursor-skips-writes", "skipped", err)
+}
+
+// startCorrectedClockScenario ends 10 s after a write that follows a correction of fast clocks.
+func startCorrectedClockScenario(t *testing.T) *scenario {
+	t.Helper()
 	s := startHistoryScenario(t, clockTestRetention)
 	for _, offset := range []time.Duration{-slowClockOffset, 0} {
 		s.offsetClocks(offset)
@@ -94,8 +119,46 @@ func TestStalledCursorAfterClockCorrectionOmitsEarlierWrite(t *testing.T) {
 	}
 	s.put("key", "earlier")
 	s.RunFor(10 * time.Second)
+	return s
+}
+
+func TestStalledCursorAfterClockCorrectionOmitsEarlierWrite(t *testing.T) {
+	t.Parallel()
+	s := startCorrectedClockScenario(t)
 	items := s.listChanges(s.openCursorAtLowerBound(s.first))
 	s.require(len(items) == 0, "no earlier write, but got %v", items)
+}
+
+func TestCursorAtTimeAfterClockCorrectionOmitsEarlierWrite(t *testing.T) {
+	t.Parallel()
+	s := startCorrectedClockScenario(t)
+	var err error
+	if len(s.listChanges(s.openCursorAtTime())) > 0 {
+		err = errors.New("the cursor has an earlier write")
+	}
+	knownbug.ExpectFailure(t, "clock-step-expires-new-cursor", "earlier write", err)
+}
+
+func TestFormerReplicaGivesNoStaleLowerBound(t *testing.T) {
+	t.Parallel()
+	for _, version := range []clusterversion.Version{clusterversion.V4, clusterversion.V3} {
+		settings := NewSettings(7)
+		settings.ClusterVersion = version
+		s := startScenario(t, settings)
+		s.RunFor(5 * time.Second)
+		s.Drain(s.owner.Node)
+		s.RunFor(30 * time.Second)
+		s.require(!s.GetMap().Shards[0].Current().HasReplica(s.owner.Incarnation), "a complete drain")
+		revision := s.put("key", "earlier")
+		s.RunFor(3 * time.Second)
+		bound := s.fetchLowerBound(s.GetFollowers(0)[0])
+		s.require(bound.End.NextIndex > revision.Index, "a follower's bound after %v, but got %+v", revision, bound)
+		if bound = s.fetchLowerBound(s.owner); version >= clusterversion.V4 {
+			s.require(bound.End.NextIndex > revision.Index, "a bound after %v, but got %+v", revision, bound)
+		} else {
+			s.require(bound.Failure != nil && bound.Failure.Code == record.CodeNotOwner, "not_owner, but got %+v", bound)
+		}
+	}
 }
 
 func TestRestartedWitnessOpensCursorWhileReplicasArePaused(t *testing.T) {
