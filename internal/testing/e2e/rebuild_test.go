@@ -82,7 +82,9 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 	runScript(old).expectFailure("three different clusters")
 	runScript(staging).expectFailure("three different clusters")
 	for _, source := range []*fixture{old, staging} {
-		for _, format := range []string{"export --endpoint %s *", "accounts --endpoint %s", "accounts --endpoint %s --json"} {
+		for _, format := range []string{
+			"export --endpoint %s *", "accounts --endpoint %s", "accounts --endpoint %s --json",
+		} {
 			pattern := fmt.Sprintf(format, source.GetEndpoints()[0])
 			runScript(rebuilt, "FAILING="+pattern).expectFailure("unavailable: injected")
 		}

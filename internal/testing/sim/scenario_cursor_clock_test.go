@@ -156,7 +156,8 @@ func TestFormerReplicaGivesNoStaleLowerBound(t *testing.T) {
 		if bound = s.fetchLowerBound(s.owner); version >= clusterversion.V4 {
 			s.require(bound.End.NextIndex > revision.Index, "a bound after %v, but got %+v", revision, bound)
 		} else {
-			s.require(bound.Failure != nil && bound.Failure.Code == record.CodeNotOwner, "not_owner, but got %+v", bound)
+			s.require(bound.Failure != nil && bound.Failure.Code == record.CodeNotOwner,
+				"not_owner, but got %+v", bound)
 		}
 	}
 }
