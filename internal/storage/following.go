@@ -44,6 +44,8 @@ type followedShard struct {
 	hintedSequence       uint64
 	isLoading, hasLoaded bool
 	pollAt               time.Duration
+	// dueAt is since when a load has been waiting for its turn, or 0.
+	dueAt time.Duration
 	// heat is the owner's last hint that the cache has yet to get.
 	heat []byte
 
@@ -178,11 +180,29 @@ func (e *Engine) loadFollowedManifests(now time.Duration) {
 	}
 }
 
+// isLoadDue polls the manifest of an owned shard only if its recovery takes long, since Open loads it anyway.
+func (f *followedShard) isLoadDue(now time.Duration) bool {
+	return !f.isLoading && (now >= f.pollAt || f.isOutdated() && f.Role != cache.RoleOwner)
+}
+
+// dropOverdueManifests takes the tables of a shard off the disk if its load waits too long to notice an erasure.
+func (e *Engine) dropOverdueManifests(now time.Duration) {
+	for _, f := range e.warming.followed {
+		switch {
+		case !f.isLoadDue(now) || f.manifest == nil || f.manifest.Sequence == 0:
+			f.dueAt = 0
+		case f.dueAt == 0:
+			f.dueAt = now
+		case now-f.dueAt > e.config.ErasureDelay/4 && e.FindShard(f.ID) == nil:
+			f.manifest, f.hasLoaded = nil, false
+			e.noteChangedShard(f.ID)
+		}
+	}
+}
+
 func (e *Engine) maybeLoadFollowedManifest(f *followedShard, now time.Duration) {
-	// Open loads the manifest anyway, so that of an owned shard is polled only if its recovery takes long.
-	isDue := now >= f.pollAt || f.isOutdated() && f.Role != cache.RoleOwner
 	switch {
-	case !isDue || f.isLoading:
+	case !f.isLoadDue(now):
 	case e.FindShard(f.ID) == nil:
 		e.loadFollowedManifest(f)
 	default:

@@ -11,7 +11,15 @@ import (
 )
 
 func TestBusyShardsKeepNoDeletedAccountInSuccessorCache(t *testing.T) {
-	const busyCount, erasureDelay = 32, time.Minute
+	expectErasureInSuccessorCache(t, 32)
+}
+
+func TestSuccessorCacheErasesAlthoughRoundOfLoadsExceedsDelay(t *testing.T) {
+	expectErasureInSuccessorCache(t, 8000)
+}
+
+func expectErasureInSuccessorCache(t *testing.T, busyCount record.ShardID) {
+	const erasureDelay = time.Minute
 	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: 8 << 20, ErasureDelay: erasureDelay})
 	shard := f.owner.engine.Open(busyCount, 1, record.Checkpoint{}, func(record.Checkpoint) {})
 	write := func(index uint64, operations ...record.Operation) {
@@ -25,8 +33,9 @@ func TestBusyShardsKeepNoDeletedAccountInSuccessorCache(t *testing.T) {
 	f.config.Cache = newCache(t, cache.Config{FileSystem: disk})
 	successor := f.startNode().engine
 	var followed []storage.FollowedShard
-	for id := range record.ShardID(busyCount + 1) {
-		followed = append(followed, storage.FollowedShard{ID: id, Role: cache.RoleSuccessor, IsReplica: true})
+	for id := range busyCount + 1 {
+		followed = append(followed,
+			storage.FollowedShard{ID: id, Role: cache.RoleSuccessor, IsReplica: true, IsEmpty: id < busyCount})
 	}
 	successor.FollowShards(followed)
 	f.advance(time.Minute)
@@ -42,7 +51,7 @@ func TestBusyShardsKeepNoDeletedAccountInSuccessorCache(t *testing.T) {
 		}
 	}
 	for deadline := f.now + erasureDelay; f.now < deadline; f.advance(tickInterval) {
-		for id := range record.ShardID(busyCount) {
+		for id := range busyCount {
 			sendHint(&storage.CacheHint{Shard: id, Sequence: uint64(f.now)})
 		}
 		f.owner.engine.SendCacheHints(sendHint)

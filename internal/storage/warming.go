@@ -167,6 +167,7 @@ func (u *cacheUpdate) applyTo(c *cache.Cache) {
 // tickCache passes the changed shards to the cache, and keeps the fill going.
 func (e *Engine) tickCache(now time.Duration) {
 	e.loadFollowedManifests(now)
+	e.dropOverdueManifests(now)
 	c, state := e.config.Cache, &e.warming
 	if c == nil || state.isUpdating || len(state.changed)+len(state.purges) == 0 && now < state.updateAt {
 		return
