@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -75,4 +76,15 @@ func (t *Table) ListSlow(interval time.Duration) (from, to []clustermap.Incarnat
 		}
 	}
 	return from, to
+}
+
+// AppendSlowSenders adds to from the peers whose heartbeats say that their frames to this node are late. Only
+// the sender sees entries wait in its logs, and its own report of that can queue on a link that is as slow.
+func (t *Table) AppendSlowSenders(from []clustermap.Incarnation) []clustermap.Incarnation {
+	for _, link := range t.links {
+		if link.remote.isSlow && link.IsConnected() && !slices.Contains(from, link.Incarnation) {
+			from = append(from, link.Incarnation)
+		}
+	}
+	return from
 }

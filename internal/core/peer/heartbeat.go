@@ -25,6 +25,8 @@ type heartbeat struct {
 	requestsProbes bool
 	// confirmationAge is the result of Config.GetConfirmationAge.
 	confirmationAge time.Duration
+	// isSlow says that the receiver gets the sender's frames late.
+	isSlow bool
 }
 
 const minHeartbeatBytes = 4*8 + 3
@@ -35,6 +37,7 @@ func (h *heartbeat) appendTo(dst []byte) []byte {
 	dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, h.isWatching), h.isSilent), h.isBucketStalled)
 	if h.isExtended {
 		dst = codec.AppendUint64(codec.AppendBool(dst, h.requestsProbes), uint64(h.confirmationAge))
+		dst = codec.AppendBool(dst, h.isSlow)
 	}
 	return dst
 }
@@ -59,7 +62,7 @@ func (t *Table) sendHeartbeat(link *Link) {
 		mapVersion: t.current.Version, clockMs: t.config.GetWallTimeMs(), isWatching: link.isWatched,
 		sentAt: t.executor.Now(), echo: link.remote.sentAt,
 		isSilent: t.isSilent(link), isBucketStalled: t.IsBucketStalled,
-		requestsProbes: t.executor.Now() < t.requestsProbesUntil,
+		requestsProbes: t.executor.Now() < t.requestsProbesUntil, isSlow: t.executor.Now() < link.outboundSlowUntil,
 	}
 	if t.current.ClusterVersion >= clusterversion.V4 || t.getSupportedVersion(link) >= clusterversion.V4 {
 		message.isExtended, message.confirmationAge = true, t.config.GetConfirmationAge()
@@ -79,6 +82,7 @@ func (t *Table) HandleHeartbeat(link *Link, payload []byte) error {
 	if message.isExtended {
 		message.requestsProbes = d.ReadBool()
 		message.confirmationAge = time.Duration(min(d.ReadUint64(), math.MaxInt64))
+		message.isSlow = d.ReadBool()
 	}
 	if err := d.Finish(); err != nil {
 		return err

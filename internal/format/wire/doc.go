@@ -38,6 +38,8 @@
 //
 //   - 32: heartbeat. Payload: map version u64, Unix milliseconds i64, monotonic nanoseconds i64, the
 //     last such value received i64, is watching bool, receiver is silent bool, bucket is stalled bool.
+//     For a receiver that supports cluster version 4 also: requests probes bool, the age of the map's
+//     confirmation in nanoseconds u64, frames to the receiver are late bool.
 //   - 33: map. Payload: version u64, ETag bytes; then the stored object, a delta, or nothing.
 //   - 34: report. Payload: nodereport.Report as JSON, with the fields of the cluster version.
 //   - 35: append. Payload: round u64, durable position, checkpoint, run.

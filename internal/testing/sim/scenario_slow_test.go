@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // throttledBytesPerSecond is a fifth of the traffic of startBusyShard.
@@ -135,4 +136,22 @@ func findShardsWithOnlyOwnerInCommon(t *testing.T, c *Cluster) (_, _ record.Shar
 	}
 	t.Fatal("no two shards of one owner have disjoint followers")
 	return 0, 0
+}
+
+// Heartbeats pass the entries, as they do while those queue in their log, so only the owner sees that they are late.
+func TestSlowOwnerIsReplacedWhileItsReportsAreQueued(t *testing.T) {
+	settings := NewSettings(4)
+	settings.ShardCount = 4
+	runScenario(t, settings, func(s *scenario) {
+		var shard record.ShardID
+		for s.GetOwner(shard) == s.GetController() {
+			shard++
+		}
+		owner := s.GetOwner(shard)
+		s.matchFrames(Hold, func(frame *Frame) bool {
+			return frame.From == owner && (frame.Type == wire.FrameReport || frame.Type == wire.FrameAppend)
+		})
+		s.Send(owner, s.newProbe(shard))
+		s.require(s.RunUntil(FailoverDeadline/2, func() bool { return s.GetOwner(shard) != owner }), "another owner")
+	})
 }
