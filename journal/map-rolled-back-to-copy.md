@@ -1,6 +1,6 @@
 # A map that is rolled back to its newest copy goes unnoticed
 
-Recorded by the project when it designed the [map's copies](absent-objects.md). **Fixed, unless the bucket also loses the later objects under `maps/`, or a node survives without the update.**
+Recorded by the project when it designed the [map's copies](absent-objects.md). **Fixed, unless the bucket also loses the later objects under `maps/`, or a swap races with the rollback.**
 
 **Symptom.** All nodes die after an update of the map, and before its copy is stored. The bucket or an operator then puts the previous map back.
 The cluster serves without that update, and names no damage. A finalization is undone. If the update gave a shard to a process that was no replica before, that epoch's
@@ -12,8 +12,11 @@ writes are lost, and without a loss report if a former replica had stopped clean
 from the bucket first compares it with the proposal. If two updates compete and the loser has the proposal, the winner's copy is stored before its use, and overrides it. A starting node applies a proposal
 that is newer than the map. It need not know whether that swap was rolled back or never arrived, because a failed swap could always arrive late.
 
+A survivor that has missed the update could replace the rolled-back map first. A node that loses the controller polls the map, so it misses an update only through a pause or a failed read. After either, its next
+update first lists `maps/`, and applies a newer proposal as a start does.
+
 **Cost.** An update takes twice the PUTs, and the slower of the two. A node that gets a new map from the bucket needs one more GET. After competing updates or a failed swap, a copy's PUT precedes the map's use.
-A start can apply an update that its author had given up.
+A process's first update after a pause of 1 s or a failed read waits for a LIST. It, or a start, can apply an update that its author had given up.
 
 **Earlier fixes,** which cover a bucket that loses the proposals too. `finalize-upgrade` succeeds only once a copy has the new cluster version. It costs that command one PUT.
 
@@ -43,14 +46,15 @@ The first version of the proposals stored a copy of any newer map that a node re
 | Idea | Why not |
 |---|---|
 | Flush an epoch only after its copy | Two PUTs of 2 s in sequence leave no room within 5 s, and it protects no more than the check does |
+| Look for a proposal before every swap | It lengthens each step of every failover, and cannot stop a swap that is in flight |
 | Rebuild the lost configurations from the streams | Segments name neither their cluster nor their writer's role, so a wrong guess could serve foreign entries |
 
 **Open.** If the bucket loses the update's proposal and copy too, its flushed writes are lost with a report. Before the first flush that equals a rollback of the whole bucket, so the report
-can be missing. Only a start looks for a newer proposal, so a participant that has survived without learning of the update, as in a pause, can replace the rolled-back map first. Untried is a GET of the proposal before
-every swap, which would lengthen each failover. The survivor skips the check of the streams too. That check misses an unreadable stream, and its result is only in the
+can be missing. A survivor still replaces the rolled-back map if its swap was sent before the rollback and arrives after it, or if the update and the rollback both fall between
+two of its polls. The survivor skips the check of the streams too. That check misses an unreadable stream, and its result is only in the
 controller's memory, so a successor that takes over after the first activation reports nothing for the remaining shards. The new epoch is above the missing ones only by the [clock](cold-start-epochs.md), and a map from
 before the first placement uses epoch 1 again.
 
-**Tests.** In the simulator, `TestRollbackOfUncopiedEpochKeepsFlushedWriteAndReportsLoss`, `TestFinalizationOutlivesRollbackToNewestCopy` and `TestNoProcessAdoptsMapWithoutProposalOrCopy`; for the earlier fixes
+**Tests.** In the simulator, `TestRollbackOfUncopiedEpochKeepsFlushedWriteAndReportsLoss`, `TestFinalizationOutlivesRollbackToNewestCopy`, `TestSurvivorThatMissedUpdateDoesNotReplaceRolledBackMap` and `TestNoProcessAdoptsMapWithoutProposalOrCopy`; for the earlier fixes
 `TestLossOfFlushedWriteInUncopiedEpochIsReported` and `TestConfirmedFinalizationIsInCopyOfMap`. Also `TestMapIsCopiedBeforeAdoptionIfAnotherUpdateHasItsProposal`, `TestForeignMapGetsNoCopy` and
-`TestBackupWarnsOfAMapThatLacksAFlushedEpoch`. `TestWriteOutlivesRollbackOfMapAndAllItsCopies` and `TestSurvivorThatMissedUpdateDoesNotReplaceRolledBackMap` are expected to fail.
+`TestBackupWarnsOfAMapThatLacksAFlushedEpoch`. `TestWriteOutlivesRollbackOfMapAndAllItsCopies` and `TestLateSwapDoesNotReplaceRolledBackMap` are expected to fail.

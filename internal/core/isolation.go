@@ -79,6 +79,7 @@ func (c *Core) tickIsolation() {
 	wasPaused := now.getElapsed(i.lastTick) >= minPause
 	if wasPaused {
 		i.pauseEndedAt = now.monotonic
+		c.controller.RecordPollGap()
 	}
 	isConfirmed := now.getElapsed(i.confirmedAt) < isolationTimeout && i.confirmedAt.monotonic >= i.pauseEndedAt
 	if isConfirmed || wasPaused {

@@ -217,6 +217,7 @@ func (c *Core) maybePollMap() {
 			switch {
 			case err != nil:
 				c.isolation.recordRead(readStart)
+				c.controller.RecordPollGap()
 				c.config.Logger.Warn("reading the cluster map failed", "error", err)
 			case stored.Version > c.current.Version:
 				c.startAdoption(stored, readStart)
@@ -241,6 +242,7 @@ func (c *Core) startAdoption(stored clustermap.Stored, readStart clockReading) {
 			s.adoptionCount--
 			if err != nil && stored.Version > c.current.Version {
 				s.hasPollFailed = true
+				c.controller.RecordPollGap()
 				c.config.Logger.Warn("reading the cluster map failed", "error", err)
 				return
 			}

@@ -2,6 +2,7 @@ package clustermap
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ func getProposalKey(next *Map) string {
 }
 
 // StoreProposal returns a *bucket.ConflictError if the version of next has another proposal. After any other
-// result, a process that starts may apply next, as the bucket may apply a swap that has failed.
+// result, a start or LoadMissed may apply next, as the bucket may apply a swap that has failed.
 func StoreProposal(ctx context.Context, client bucket.Client, next *Map) error {
 	return client.Create(bucket.WithPriority(ctx, bucket.PriorityMap), getProposalKey(next), Encode(next))
 }
@@ -79,6 +80,23 @@ func applyProposal(ctx context.Context, client bucket.Client, stored Stored, key
 		return Stored{}, err
 	}
 	return Swap(ctx, client, next, stored.ETag)
+}
+
+// LoadMissed returns known, unless a proposal or a copy is newer. It then returns the map that a start would adopt.
+func LoadMissed(ctx context.Context, client bucket.Client, known Stored) (Stored, error) {
+	ctx = bucket.WithPriority(ctx, bucket.PriorityMap)
+	copies, err := client.List(ctx, CopyKeyPrefix+known.ClusterID+"/")
+	if err != nil || len(copies) == 0 || copies[len(copies)-1].Key <= GetCopyKey(known.Map) {
+		return known, err
+	}
+	stored, err := Load(ctx, client)
+	if err == nil {
+		err = cmp.Or(CheckLineage(known.Map, stored.Map), checkCopies(stored.Map, copies))
+	}
+	if err != nil {
+		return Stored{}, err
+	}
+	return maybeApplyProposal(ctx, client, stored, copies)
 }
 
 // LoadProposed returns the proposal with which a start would replace stored, or else stored. It writes nothing.

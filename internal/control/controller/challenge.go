@@ -66,7 +66,7 @@ func (c *Controller) maybeChallenge() {
 	}
 	c.pending = &update{next: c.current.Clone(), startedAt: now}
 	c.pending.next.Version++
-	c.startSwaps(c.pending)
+	c.storeUpdate(c.pending)
 }
 
 func (c *Controller) isChallengeUnanswered() bool {

@@ -95,6 +95,8 @@ type Controller struct {
 	lastPlanAt, lastStoreAt, lastDecayAt time.Duration
 	// epochRaisedAt is when a map last raised the highest epoch.
 	epochRaisedAt time.Duration
+	// pollGapCount counts the calls of RecordPollGap, of which checkedPollGapCount preceded a clustermap.LoadMissed.
+	pollGapCount, checkedPollGapCount uint64
 }
 
 // New returns a Controller that has heard from no node.

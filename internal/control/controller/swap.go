@@ -59,7 +59,7 @@ func (c *Controller) startUpdate(u *update) {
 			switch {
 			case c.pending != u:
 			case (u.hasChanges || c.isBatchDue(u)) && !c.isEpochEarly(u):
-				c.startSwaps(u)
+				c.storeUpdate(u)
 			default:
 				c.endPending()
 			}
@@ -82,6 +82,34 @@ type swap struct {
 	isOwn, isProposed, isEnded bool
 }
 
+// RecordPollGap notes a pause or a failed read of the map, in which an update may have been stored and rolled back.
+func (c *Controller) RecordPollGap() { c.pollGapCount++ }
+
+// storeUpdate writes u, unless that would replace an update that this process has missed.
+func (c *Controller) storeUpdate(u *update) {
+	c.unstoredSwaps.Update(c.executor.Now(), true)
+	known, gapCount := c.current, c.pollGapCount
+	if gapCount == c.checkedPollGapCount {
+		c.startSwaps(u)
+		return
+	}
+	c.executor.Spawn(func(ctx context.Context) func() {
+		stored, err := clustermap.LoadMissed(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), known)
+		return func() {
+			if err != nil {
+				c.failUpdate(u, err)
+				return
+			}
+			c.checkedPollGapCount = max(c.checkedPollGapCount, gapCount)
+			if stored.Version > known.Version {
+				c.completeUpdate(u, stored)
+			} else if c.pending == u {
+				c.startSwaps(u)
+			}
+		}
+	})
+}
+
 // startSwaps writes u, which ends once a swap has found a newer map that may be adopted, or the last has failed.
 func (c *Controller) startSwaps(u *update) {
 	client, expectedETag, count := c.config.Bucket.WithMaxAttempts(maxAttemptCount), c.current.ETag, 1
@@ -89,7 +117,6 @@ func (c *Controller) startSwaps(u *update) {
 		count = urgentSwapCount
 	}
 	s := &swap{update: u, runningSwapCount: count, runningProposalCount: count}
-	c.unstoredSwaps.Update(c.executor.Now(), true)
 	for range count {
 		c.executor.Spawn(func(ctx context.Context) func() {
 			err := clustermap.StoreProposal(ctx, client, u.next)

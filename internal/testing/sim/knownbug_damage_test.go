@@ -16,6 +16,24 @@ func startScenario(t *testing.T, settings Settings) *scenario {
 	return s
 }
 
+func TestLateSwapDoesNotReplaceRolledBackMap(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newQuorumSettings(4))
+	s.RunFor(FailoverDeadline)
+	swaps := s.matchRequests(Hold, func(request *BucketRequest) bool {
+		return request.Process == s.second && isMapPut(request)
+	})
+	s.matchMapReads(Hold, s.second)
+	s.isolate(s.second)
+	s.rollBackUpdatesWithoutSurvivor()
+	s.require(swaps.hasMatched(), "a swap in flight")
+	swaps.removeAndRelease()
+	s.RunFor(FailoverDeadline)
+	err := s.Err()
+	s.violation = nil
+	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "follows version", err)
+}
+
 // Without a flush nothing is stored after the map, so the rollback is one of the whole bucket.
 func TestWriteOutlivesRollbackOfMapAndAllItsCopies(t *testing.T) {
 	runWithAndWithoutFlush(t, func(s *scenario, writeAndCrash func()) {
@@ -26,29 +44,6 @@ func TestWriteOutlivesRollbackOfMapAndAllItsCopies(t *testing.T) {
 		s.violation = nil
 		knownbug.ExpectFailure(s.t, "map-rolled-back-to-copy", "without the committed entry", err)
 	})
-}
-
-func TestSurvivorThatMissedUpdateDoesNotReplaceRolledBackMap(t *testing.T) {
-	t.Parallel()
-	s := startScenario(t, newQuorumSettings(4))
-	s.RunFor(FailoverDeadline)
-	s.second.Pause()
-	s.isolate(s.second)
-	s.rollBackUncopiedUpdates(func() {
-		s.waitUntilDown(s.second)
-		s.put("key", "value")
-		s.RunFor(FailoverDeadline)
-		for _, p := range s.processes {
-			if p != s.second {
-				p.Crash()
-			}
-		}
-	})
-	s.second.Resume()
-	s.RunFor(FailoverDeadline)
-	err := s.Err()
-	s.violation = nil
-	knownbug.ExpectFailure(t, "map-rolled-back-to-copy", "follows version", err)
 }
 
 func TestLostTableBesideOrphanOfMergeStopsNoWrite(t *testing.T) {

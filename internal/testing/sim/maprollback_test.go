@@ -212,3 +212,39 @@ func (s *scenario) storeUnchangedMapVersion() {
 	s.SetObject(clustermap.Key, encoded)
 	s.require(s.checker.observeMap(encoded) == nil, "a well-formed map")
 }
+
+// rollBackUpdatesWithoutSurvivor rolls back the updates that mark s.second down, after all other processes have ended.
+func (s *scenario) rollBackUpdatesWithoutSurvivor() {
+	s.rollBackUncopiedUpdates(func() {
+		s.waitUntilDown(s.second)
+		s.put("key", "value")
+		s.RunFor(FailoverDeadline)
+		for _, p := range s.processes {
+			if p != s.second {
+				p.Crash()
+			}
+		}
+	})
+}
+
+func TestSurvivorThatMissedUpdateDoesNotReplaceRolledBackMap(t *testing.T) {
+	for _, fault := range []string{"pause", "partition"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			s := startScenario(t, newQuorumSettings(4))
+			s.RunFor(FailoverDeadline)
+			endFault := s.second.Resume
+			if fault == "pause" {
+				s.second.Pause()
+			} else {
+				endFault = s.matchRequests(Drop,
+					func(request *BucketRequest) bool { return request.Process == s.second }).Remove
+			}
+			s.isolate(s.second)
+			s.rollBackUpdatesWithoutSurvivor()
+			endFault()
+			s.RunFor(FailoverDeadline)
+			s.audit()
+		})
+	}
+}
