@@ -23,11 +23,15 @@ func TestLateSwapDoesNotReplaceRolledBackMap(t *testing.T) {
 	swaps := s.matchRequests(Hold, func(request *BucketRequest) bool {
 		return request.Process == s.second && isMapPut(request)
 	})
-	s.matchMapReads(Hold, s.second)
+	reads := s.matchMapReads(Hold, s.second)
 	s.isolate(s.second)
-	s.rollBackUpdatesWithoutSurvivor()
-	s.require(swaps.hasMatched(), "a swap in flight")
+	s.rollBackUpdatesWithoutSurvivor(func() {
+		s.waitUntil("a swap in flight", swaps.hasMatched)
+		s.second.Pause()
+	})
+	reads.Remove()
 	swaps.removeAndRelease()
+	s.second.Resume()
 	s.RunFor(FailoverDeadline)
 	err := s.Err()
 	s.violation = nil

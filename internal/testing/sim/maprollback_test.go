@@ -181,6 +181,10 @@ func TestColdStartIgnoresUnreadableStreamThatNoShardNeeds(t *testing.T) {
 	s.require(reads.hasMatched(), "a failed GET")
 }
 
+func isProposalGet(request *BucketRequest) bool {
+	return request.Method == MethodGet && strings.HasSuffix(request.Key, clustermap.ProposalKeySuffix)
+}
+
 // No peer delivers the new versions to the owner, so each of its polls is followed by the GET of a proposal.
 func TestSlowProposalReadsFenceNoOwner(t *testing.T) {
 	t.Parallel()
@@ -189,9 +193,8 @@ func TestSlowProposalReadsFenceNoOwner(t *testing.T) {
 			settings := newQuorumSettings(4)
 			settings.DeclareDeadAfter = declareDeadAfter
 			runScenario(t, settings, func(s *scenario) {
-				s.matchRequests(HoldReply, func(request *BucketRequest) bool {
-					return request.Method == MethodGet && strings.HasSuffix(request.Key, clustermap.ProposalKeySuffix)
-				}).drawHoldTime = func() time.Duration { return 2500 * time.Millisecond }
+				reads := s.matchRequests(HoldReply, isProposalGet)
+				reads.drawHoldTime = func() time.Duration { return 2500 * time.Millisecond }
 				for index := range 30 {
 					s.After(2*FailoverDeadline+time.Duration(index)*time.Second/2, s.storeUnchangedMapVersion)
 				}
@@ -213,9 +216,10 @@ func (s *scenario) storeUnchangedMapVersion() {
 	s.require(s.checker.observeMap(encoded) == nil, "a well-formed map")
 }
 
-// rollBackUpdatesWithoutSurvivor rolls back the updates that mark s.second down, after all other processes have ended.
-func (s *scenario) rollBackUpdatesWithoutSurvivor() {
+// rollBackUpdatesWithoutSurvivor rolls back the updates that mark s.second down, and ends all other processes.
+func (s *scenario) rollBackUpdatesWithoutSurvivor(startFault func()) {
 	s.rollBackUncopiedUpdates(func() {
+		startFault()
 		s.waitUntilDown(s.second)
 		s.put("key", "value")
 		s.RunFor(FailoverDeadline)
@@ -240,8 +244,7 @@ func TestSurvivorThatMissedUpdateDoesNotReplaceRolledBackMap(t *testing.T) {
 				endFault = s.matchRequests(Drop,
 					func(request *BucketRequest) bool { return request.Process == s.second }).Remove
 			}
-			s.isolate(s.second)
-			s.rollBackUpdatesWithoutSurvivor()
+			s.rollBackUpdatesWithoutSurvivor(func() { s.isolate(s.second) })
 			endFault()
 			s.RunFor(FailoverDeadline)
 			s.audit()
