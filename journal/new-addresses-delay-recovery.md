@@ -1,11 +1,25 @@
 # A restart on new addresses can take over 15 s
 
-Found by the simulator, in about one seed of 30,000: 8083610 and 8602837 at commit 282a9660. **Open.**
+Found by the simulator, in about one seed of 30,000: 8083610 and 8602837 at commit 282a9660. **Shortened by about 1.6 s, and open with slower buckets.**
 
 **Symptom.** All or most nodes crash, restart on new addresses, and are declared dead as soon as they are down. With bucket requests of 300 ms, a shard was writable after 16.0 to 17.1 s in eight runs.
 
 **Cause.** Two waits of 5 s run in sequence. The new processes first [challenge the controller](unreachable-new-nodes-evict-cluster.md), and only then mark the members down.
 A [declaration](paused-replicas-declared-dead.md) applies 5 s after that. One that names the controller while it is still up skips the challenge.
+
+**Partial fix.** The challenge's first and last reads no longer wait for a timer. The controller polls the map every second, not every two, so a challenge lasts 4 s.
+These are the least, median and longest outages in 24 seeds:
+
+| Bucket requests | Before | Without the timers | And a challenge of 4 s |
+|---|---|---|---|
+| 50 to 500 ms | 14.9, 15.5, 17.2 s | 14.2, 14.9, 16.3 s | 13.1, 14.0, 15.6 s |
+| 300 ms | 16.0, 16.1, 18.4 s | 15.4, 15.5, 17.0 s | 14.3, 14.5, 14.9 s |
+| 500 ms | 18.6, 19.6, 21.6 s | 18.2, 18.3, 19.3 s | 17.2, 17.3, 18.2 s |
+
+The shorter challenge alone let an unreachable node take the map of a healthy cluster in 25 of 420 runs of three minutes, with requests that averaged 0.5 to 3 s, against 6 before.
+The controller now answers before it reads the challenge's proposal, which leaves 4, all at 1 s or more.
+
+**Cost.** An idle controller reads the map twice as often.
 
 **Not built.** Each way to overlap the waits would bring back a worse bug.
 
@@ -13,6 +27,7 @@ A [declaration](paused-replicas-declared-dead.md) applies 5 s after that. One th
 |---|---|
 | Count the declaration's delay from the challenge | A paused member can resume just before it is marked down, read the map, and give results for 4 s more |
 | Let the challenge mark the members down, or end their confirmations | One node that reaches only the bucket would stop a healthy cluster |
+| The same, but the controller answers with an update | With such a node, every outage of PUTs would stop all reads |
 | Seal and recover during the delay, and postpone only the activation | A falsely declared owner would acknowledge writes behind its seal for up to 4 s, which it now flushes |
 
-**Test.** `TestRestartOnNewAddressesIsWritableInTime` is expected to fail.
+**Tests.** `TestRestartOnNewAddressesIsWritableInTime` and `TestControllerAnswersChallengeBeforeItReadsProposal`. `TestRestartOnNewAddressesIsWritableInTimeWithSlowBucket` is expected to fail.

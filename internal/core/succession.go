@@ -187,19 +187,19 @@ func (c *Core) maybePollMap() {
 	if !isDue && !needsConfirmation {
 		return
 	}
-	interval := pollInterval
+	interval := c.config.Executor.Jitter(pollInterval)
 	if c.isAdmitted && s.target == c.current.Controller && !c.hasPendingWithdrawal() && !c.isConfirmationLate() &&
 		!c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) {
 		// A process that the controller has never heard of can replace it from behind a partition.
 		if s.target != c.self && c.config.DeclareDeadAfter == 0 {
 			// Otherwise the controller's death would make every node read the map at the same moment.
-			s.nextPollAt = now + c.config.Executor.Jitter(pollInterval)
+			s.nextPollAt = now + interval
 			s.hasPollFailed = false // No later poll would end the stall that it can cause.
 			return
 		}
-		interval = leasePollInterval
+		interval = c.config.Executor.Jitter(leasePollInterval)
 		if s.target == c.self {
-			interval = controller.PollInterval
+			interval = controller.PollInterval // A single process needs no jitter.
 		}
 	}
 	s.pollCount, s.lastPollAt = s.pollCount+1, now
@@ -211,9 +211,9 @@ func (c *Core) maybePollMap() {
 			s.isPollSlow = c.config.DeclareDeadAfter != 0 &&
 				2*(c.config.Executor.Now()-readStart.monotonic) > c.controller.GetLeaseDuration()
 			if s.hasPollFailed {
-				interval = pollInterval
+				interval = c.config.Executor.Jitter(pollInterval)
 			}
-			s.nextPollAt = c.config.Executor.Now() + c.config.Executor.Jitter(interval)
+			s.nextPollAt = c.config.Executor.Now() + interval
 			switch {
 			case err != nil:
 				c.isolation.recordRead(readStart)
@@ -235,6 +235,7 @@ func (c *Core) startAdoption(stored clustermap.Stored, readStart clockReading) {
 	if stored.GetState(c.self) == clustermap.Up {
 		c.maybeRenewLease(readStart)
 	}
+	c.controller.MaybeAnswerChallenge(known, stored.Map)
 	s.adoptionCount++
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		err := clustermap.EnsureRedundancy(ctx, c.bucket.WithMaxAttempts(1), known, stored)

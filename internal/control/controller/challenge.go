@@ -12,8 +12,8 @@ import (
 // reads that, and answers by renewing its registration. Running members would replace one that cannot.
 // See journal/unreachable-new-nodes-evict-cluster.md.
 const (
-	// PollInterval is the most time between two reads of the map by the controller.
-	PollInterval = 2 * time.Second
+	// PollInterval is the time between two reads of the map by the controller.
+	PollInterval = time.Second
 	// challengeTimeout covers the controller's next read of the map and its first renewal.
 	challengeTimeout = PollInterval + 3*time.Second
 	// challengeInterval separates a sign of life from the next challenge.
@@ -29,14 +29,19 @@ func isChallenge(previous, next *clustermap.Map) bool {
 		})
 }
 
+// MaybeAnswerChallenge need not wait for the adoption of next, because an answer shows only that this process runs.
+func (c *Controller) MaybeAnswerChallenge(previous, next *clustermap.Map) {
+	// One renewal could precede the first read by a process that adopts the challenge late.
+	if c.IsActing() && isChallenge(previous, next) {
+		c.liveness.answersUntil = c.executor.Now() + challengeTimeout
+	}
+}
+
 // observeChallenge follows the map after previous. Any process's challenge serves all that wait for an answer.
 func (c *Controller) observeChallenge(previous *clustermap.Map) {
 	switch known := c.liveness.registrations[c.current.Controller]; {
 	case c.IsActing():
-		// One renewal could precede the first read by a process that adopts the challenge late.
-		if isChallenge(previous, c.current.Map) {
-			c.liveness.answersUntil = c.executor.Now() + challengeTimeout
-		}
+		c.MaybeAnswerChallenge(previous, c.current.Map)
 	case known == nil || known.readCount == 0:
 	case !isChallenge(previous, c.current.Map):
 		known.isChallenged, known.wasActive = false, true
@@ -50,14 +55,15 @@ func (c *Controller) observeChallenge(previous *clustermap.Map) {
 // maybeChallenge first reads the controller's registration, with which to compare later reads.
 func (c *Controller) maybeChallenge() {
 	known, now := c.liveness.registrations[c.current.Controller], c.executor.Now()
-	if !c.members.NeedsChallenge() || known == nil || known.isChallenged ||
-		known.wasActive && known.getSilence() < challengeInterval ||
-		c.pending != nil || now-c.lastPlanAt < planInterval {
+	switch {
+	case !c.members.NeedsChallenge() || known == nil:
 		return
-	}
-	if known.readCount == 0 {
-		c.lastPlanAt = now
+	case known.readCount == 0 && known.readStartedAt == 0 || known.isChallenged && known.isLastReadDue(now):
+		// These two reads do not wait for a renewal, as the others do.
 		c.maybeReadRegistration(c.current.Controller)
+		return
+	case known.readCount == 0 || known.isChallenged || known.wasActive && known.getSilence() < challengeInterval ||
+		c.pending != nil || now-c.lastPlanAt < planInterval:
 		return
 	}
 	if known.wasActive {
@@ -72,4 +78,10 @@ func (c *Controller) maybeChallenge() {
 func (c *Controller) isChallengeUnanswered() bool {
 	known := c.liveness.registrations[c.current.Controller]
 	return known.getSilence() >= challengeTimeout && known.isChallenged
+}
+
+// isLastReadDue reports whether r has enough reads for challengeTimeout, and lacks only one that starts at now.
+func (r *registration) isLastReadDue(now time.Duration) bool {
+	return time.Duration(r.readCount-1)*renewalInterval >= challengeTimeout &&
+		now-r.firstReadAt >= challengeTimeout && r.readStartedAt-r.firstReadAt < challengeTimeout
 }

@@ -95,6 +95,9 @@ type Controller struct {
 	lastPlanAt, lastStoreAt, lastDecayAt time.Duration
 	// epochRaisedAt is when a map last raised the highest epoch.
 	epochRaisedAt time.Duration
+	// The bucket had swappedVersion by swappedAt. Its adoption can wait for a copy.
+	swappedVersion uint64
+	swappedAt      time.Duration
 	// pollGapCount counts the calls of RecordPollGap, of which checkedPollGapCount preceded a clustermap.LoadMissed.
 	pollGapCount, checkedPollGapCount uint64
 }
@@ -120,7 +123,11 @@ func New(config Config, executor task.Executor, current clustermap.Stored) *Cont
 // SetMap follows the node's map.
 func (c *Controller) SetMap(current clustermap.Stored) {
 	now := c.executor.Now()
-	c.members.RecordDownMembers(now, c.current.Map, current.Map)
+	storedAt := now
+	if current.Version == c.swappedVersion {
+		storedAt = c.swappedAt
+	}
+	c.members.RecordDownMembers(storedAt, c.current.Map, current.Map)
 	if c.members.RecordArrivals(now, c.current.Map, current.Map) {
 		c.target.lastArrivalAt = now
 		if slices.ContainsFunc(current.Members, func(member clustermap.Member) bool {

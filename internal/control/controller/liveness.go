@@ -43,6 +43,8 @@ type liveness struct {
 type registration struct {
 	clustermap.Registration
 	isReading bool
+	// readStartedAt is the start of the last read, which may be running or have failed.
+	readStartedAt time.Duration
 	// wasActive says that the process showed a sign of life when this silence began, and isChallenged that
 	// a challenge preceded it.
 	wasActive, isChallenged bool
@@ -144,11 +146,11 @@ func (c *Controller) maybeReadRegistration(member clustermap.Incarnation) {
 	if known == nil || known.isReading {
 		return
 	}
-	known.isReading = true
+	known.isReading, known.readStartedAt = true, startedAt
 	c.executor.Spawn(func(ctx context.Context) func() {
 		found, err := clustermap.ReadRegistration(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), member)
 		return func() {
-			known.isReading = false
+			known.isReading, c.isDue = false, true
 			switch {
 			case err != nil:
 				c.config.Logger.Warn("reading a registration failed", "incarnation", member, "error", err)

@@ -134,6 +134,7 @@ func (c *Controller) startSwaps(u *update) {
 				case s.stored.Map != nil:
 				case err == nil:
 					s.stored, s.isOwn = stored, isOwn
+					c.swappedVersion, c.swappedAt = stored.Version, c.executor.Now()
 					c.maybeEndSwap(s)
 				case s.runningSwapCount == 0:
 					c.failUpdate(u, err)

@@ -72,25 +72,9 @@ func TestFalselyDeclaredMajorityServesNoStaleRead(t *testing.T) {
 	})
 }
 
-// An operator declares each process dead as soon as the map shows it as down.
-func TestRestartOnNewAddressesIsWritableInTime(t *testing.T) {
+func TestRestartOnNewAddressesIsWritableInTimeWithSlowBucket(t *testing.T) {
 	runScenario(t, NewSettings(4), func(s *scenario) {
-		latency := s.matchRequests(Hold, func(*BucketRequest) bool { return true })
-		latency.drawHoldTime = func() time.Duration { return 300 * time.Millisecond }
-		crashedAt, crashed := s.Now(), s.listUpProcesses()
-		s.crashAllNodes()
-		for _, n := range s.Nodes {
-			n.RestartElsewhere()
-		}
-		for _, p := range crashed {
-			s.waitUntilDown(p)
-			s.DeclareDead(p, FailoverDeadline)
-		}
-		s.RequireWritable()
-		var err error
-		if outage := s.Now() - crashedAt; outage > FailoverDeadline {
-			err = fmt.Errorf("the shard was not writable for %v", outage)
-		}
+		err := s.restartOnNewAddresses(500 * time.Millisecond)
 		knownbug.ExpectFailure(s.t, "new-addresses-delay-recovery", "not writable", err)
 	})
 }

@@ -45,6 +45,48 @@ func TestScenarioUnreachableJoinersMarkNoMemberDown(t *testing.T) {
 	}
 }
 
+func TestControllerAnswersChallengeBeforeItReadsProposal(t *testing.T) {
+	runScenario(t, NewSettings(4), func(s *scenario) {
+		isolated := s.Nodes[3]
+		isolated.Process.Stop()
+		s.RunFor(stepTimeout)
+		s.isolate(isolated.Process)
+		reads := s.matchRequests(HoldReply, isProposalGet)
+		joiner := s.startExtraNode("x", isolated, &s.bucket)
+		defer joiner.Crash()
+		s.require(!s.RunUntil(FailoverDeadline, func() bool { return s.GetController() == joiner }), "no takeover")
+		s.require(reads.hasMatched(), "a GET of a proposal")
+	})
+}
+
+// restartOnNewAddresses returns an error if the outage exceeds FailoverDeadline. An operator declares each process
+// dead as soon as the map shows it as down.
+func (s *scenario) restartOnNewAddresses(requestLatency time.Duration) error {
+	latency := s.matchRequests(Hold, func(*BucketRequest) bool { return true })
+	latency.drawHoldTime = func() time.Duration { return requestLatency }
+	crashedAt, crashed := s.Now(), s.listUpProcesses()
+	s.crashAllNodes()
+	for _, n := range s.Nodes {
+		n.RestartElsewhere()
+	}
+	for _, p := range crashed {
+		s.waitUntilDown(p)
+		s.DeclareDead(p, FailoverDeadline)
+	}
+	s.RequireWritable()
+	if outage := s.Now() - crashedAt; outage > FailoverDeadline {
+		return fmt.Errorf("the shard was not writable for %v", outage)
+	}
+	return nil
+}
+
+func TestRestartOnNewAddressesIsWritableInTime(t *testing.T) {
+	runScenario(t, NewSettings(4), func(s *scenario) {
+		err := s.restartOnNewAddresses(300 * time.Millisecond)
+		s.require(err == nil, "a recovery in time, but %v", err)
+	})
+}
+
 // The rest of FailoverDeadline is needed for the declarations and the recoveries.
 func TestScenarioColdStartWithoutMajorityTakesMapInTime(t *testing.T) {
 	t.Parallel()
