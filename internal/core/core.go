@@ -177,6 +177,7 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 	if previous != nil && (next.Version <= previous.Version || clustermap.CheckLineage(previous, next.Map) != nil) {
 		return
 	}
+	c.maybeFence(next.Map)
 	c.current = next
 	c.isAdmitted = c.isAdmitted || next.FindMember(c.self) != nil
 	if !c.isAdmitted && previous != nil && next.Version > previous.Version+1 {

@@ -3,6 +3,8 @@ package core
 import (
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -32,6 +34,10 @@ type isolation struct {
 	confirmedAt clockReading
 	// upAt is when the current map was last known not to show this process as down.
 	upAt clockReading
+	// downVersion is the newest version that is known not to show this process as up.
+	downVersion uint64
+	// suspicion runs while a member that is up is suspected. That member may be marking this process down.
+	suspicion membership.Timer
 	// failedReadCount counts the reads of the map that began after expiredAt, and failed or were late.
 	// expiredAt is when confirmedAt expired, or when a later pause ended.
 	failedReadCount int
@@ -55,6 +61,15 @@ func (c *Core) recordMapConfirmation(at clockReading) {
 	}
 	if c.isUpOrJoining() {
 		i.recordUpState(i.confirmedAt)
+	}
+}
+
+// maybeFence ends the results at once if m, which is newer than the current map, does not show this process as up.
+// A majority may have confirmed the current map long after m was stored.
+func (c *Core) maybeFence(m *clustermap.Map) {
+	if c.isAdmitted && m.ClusterID == c.current.ClusterID && m.GetState(c.self) != clustermap.Up {
+		i := &c.isolation
+		i.upAt, i.downVersion = c.readClocks().subtract(isolationTimeout), max(i.downVersion, m.Version)
 	}
 }
 
@@ -86,6 +101,7 @@ func (c *Core) tickIsolation() {
 		i.expiredAt, i.failedReadCount = now.monotonic, 0
 	}
 	i.lastTick = now
+	i.suspicion.Update(now.monotonic, c.peers.SuspectsUpMember())
 	at := max(i.confirmedAt.monotonic, c.peers.FindRelayedConfirmation(i.resumedAt))
 	// A majority that was paused may have been declared dead together, so it first tries the bucket.
 	if isConfirmed || i.failedReadCount >= outageReadCount {
@@ -98,9 +114,10 @@ func (c *Core) getConfirmationAge() time.Duration {
 	return c.readClocks().getElapsed(c.isolation.confirmedAt)
 }
 
-// isConfirmationLate reports whether this process must read the map to go on giving results.
+// isConfirmationLate reports whether this process must read the map to go on giving results, or to stop in time.
 func (c *Core) isConfirmationLate() bool {
-	return c.succession.isOwner && c.getConfirmationAge() >= lateConfirmationAge
+	return c.succession.isOwner && (c.getConfirmationAge() >= lateConfirmationAge ||
+		c.isolation.suspicion.HasLasted(c.config.Executor.Now(), lateConfirmationAge))
 }
 
 func (c *Core) getDeclarationDelay() time.Duration {

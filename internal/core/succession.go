@@ -232,6 +232,7 @@ func (c *Core) maybePollMap() {
 // the poll confirms nothing to peers, and lifts this process's fence only if the map shows it as up.
 func (c *Core) startAdoption(stored clustermap.Stored, readStart clockReading) {
 	s, known := &c.succession, c.current.Map
+	c.maybeFence(stored.Map)
 	if stored.GetState(c.self) == clustermap.Up {
 		c.maybeRenewLease(readStart)
 	}

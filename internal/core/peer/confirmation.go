@@ -75,3 +75,10 @@ func (t *Table) FindMajorityConfirmation(self clustermap.Incarnation, minEcho ti
 	slices.Sort(echoes)
 	return max(confirmedAt, echoes[len(echoes)-majority])
 }
+
+// SuspectsUpMember reports whether the map shows a suspected peer as up.
+func (t *Table) SuspectsUpMember() bool {
+	return slices.ContainsFunc(t.links, func(link *Link) bool {
+		return link.isSuspected && t.current.GetState(link.Incarnation) == clustermap.Up
+	})
+}

@@ -256,3 +256,21 @@ func (s *scenario) pauseFor(duration time.Duration, group []*Process) {
 		p.Resume()
 	}
 }
+
+func TestFalselyDeclaredMajorityWithSlowBucketServesNoStaleRead(t *testing.T) {
+	runScenario(t, newQuorumSettings(5), func(s *scenario) {
+		group, _ := s.listOwnerGroup(3)
+		s.matchRequests(Drop, func(request *BucketRequest) bool {
+			return slices.Contains(group, request.Process) && (isMapPut(request) || isProposalPut(request))
+		})
+		s.matchRequests(HoldReply, func(request *BucketRequest) bool {
+			return slices.Contains(group, request.Process)
+		}).drawHoldTime = func() time.Duration { return 3 * time.Second }
+		s.isolate(group...)
+		s.replaceFalsely(group)
+		for range 15 {
+			s.requireNoResult(s.Send(s.owner, s.newGet("key")))
+			s.RunFor(100 * time.Millisecond)
+		}
+	})
+}
