@@ -122,6 +122,8 @@ func TestLossOfFlushedWriteInUncopiedEpochIsReported(t *testing.T) {
 			var revision record.Position
 			s.rollBackMapAndCopies(func() {
 				if name == "clean stop of the owner" {
+					// A manifest of the missing epoch would make this the case of the trimmed stream.
+					defer s.matchRequests(Drop, isManifestPut).Remove()
 					s.waitUntil("a clean stop", s.GetOwner(0).IsEnded)
 				}
 				revision = s.put("key", "value")
