@@ -8,16 +8,17 @@ Found by the simulator, in about one seed of 30,000: 8083610 and 8602837 at comm
 A [declaration](paused-replicas-declared-dead.md) applies 5 s after that. One that names the controller while it is still up skips the challenge.
 
 **Partial fix.** The challenge's first and last reads no longer wait for a timer. The controller polls the map every second, not every two, so a challenge lasts 4 s.
+A declaration's delay counts from the reply to the swap, not from the map's adoption, which can wait for a copy.
 These are the least, median and longest outages in 24 seeds:
 
-| Bucket requests | Before | Without the timers | And a challenge of 4 s |
+| Bucket requests | Before | Without the timers | With all changes |
 |---|---|---|---|
-| 50 to 500 ms | 14.9, 15.5, 17.2 s | 14.2, 14.9, 16.3 s | 13.1, 14.0, 15.6 s |
-| 300 ms | 16.0, 16.1, 18.4 s | 15.4, 15.5, 17.0 s | 14.3, 14.5, 14.9 s |
+| 50 to 500 ms | 14.9, 15.5, 17.2 s | 14.2, 14.9, 16.3 s | 13.1, 14.0, 14.6 s |
+| 300 ms | 16.0, 16.1, 18.4 s | 15.4, 15.5, 17.0 s | 14.4, 14.5, 14.9 s |
 | 500 ms | 18.6, 19.6, 21.6 s | 18.2, 18.3, 19.3 s | 17.2, 17.3, 18.2 s |
 
 The shorter challenge alone let an unreachable node take the map of a healthy cluster in 25 of 420 runs of three minutes, with requests that averaged 0.5 to 3 s, against 6 before.
-The controller now answers before it reads the challenge's proposal, which leaves 4, all at 1 s or more.
+The controller now answers before it reads the challenge's proposal, which left 4, and 2 with all changes. A poll with jitter broke the simulator's limit of one GET a second in an idle cluster.
 
 **Cost.** An idle controller reads the map twice as often.
 
