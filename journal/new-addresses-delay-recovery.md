@@ -20,6 +20,8 @@ These are the least, median and longest outages in 24 seeds:
 The shorter challenge alone let an unreachable node take the map of a healthy cluster in 25 of 420 runs of three minutes, with requests that averaged 0.5 to 3 s, against 6 before.
 The controller now answers before it reads the challenge's proposal, which left 4, and 2 with all changes. A poll with jitter broke the simulator's limit of one GET a second in an idle cluster.
 
+One of 20,000 seeds, 10525280, still missed the 15 s. Its challenge began 3.6 s after the faults had ended.
+
 **Cost.** An idle controller reads the map twice as often.
 
 **Not built.** Each way to overlap the waits would bring back a worse bug.
