@@ -8,7 +8,7 @@ Part of case `rolled-back-map-empties-shard`, found by an independent model test
 **Cause.** The log ended in a stream that the map names, but led through one that it omits. The backup did not read that one, and skipped the shard.
 
 **Fix.** For a shard with missing epochs, a backup also reads the streams of the other registered processes. If a gap remains within those epochs, it keeps the log before
-the gap, and a restore reports a loss. All 40 records are now restored. This does not change how the original cluster starts.
+the gap, and a restore reports a loss. All 40 records are now restored. The original cluster's start has [its own fix](rolled-back-map-empties-shard.md).
 
 **Cost.** None unless the map lacks an epoch.
 

@@ -22,7 +22,7 @@
 //     has answered or is dead, or if one of the pair stopped cleanly. Three crashed replicas need no witness.
 //  7. A witness's fragment counts as a log end only with the answer or clean seal of a follower of its configuration.
 //  8. If the entries up to the highest end cannot be fetched, the recovery discards all answers and
-//     starts again. It never takes a lower end.
+//     starts again. It takes a lower end only before a gap in an epoch that a rolled-back map lacks.
 //  9. An owner goes on serving into the next epoch if no other epoch was active in between. It forgets
 //     all acknowledgements.
 //  10. A stored answer holds the log's end, the durable point and the witness fragments with their entries.
@@ -30,9 +30,10 @@
 //  11. It counts only for the epochs below the one that its writer had adopted.
 //  12. A witness never flushes a fragment. Its entries enter a stream only through the log of a new owner
 //     that has chosen its end, and holds all entries from a durable point to that end.
-//  13. The answer stays until the epochs that it covers are superseded, or its writer is up again.
-//  14. A process that stops with entries in a witness fragment stores its answers before its seal, also for the
-//     current epochs. A recovery reads those of dead witnesses before it accepts a loss.
+//  13. The answer stays until the epochs that it covers are superseded, or its writer is up again. A witness
+//     that is up keeps one while it holds overdue entries of a failed owner.
+//  14. A process that stops as a witness of an unsuperseded epoch stores its answers before its seal, also for the
+//     current epochs. A recovery reads those of dead witnesses before it waits or accepts a loss.
 //  15. A replica that stopped cleanly stands for its pair, even if the other is silent. A follower's clean seal
 //     counts, here and in rules 6 and 7, only with the owner's stream, sealed or read after that seal.
 package quorum

@@ -43,7 +43,7 @@ const (
 	// SealedCleanly processes also flushed their whole log before they ended.
 	SealedCleanly
 	// Stopped processes sealed cleanly, and a log end is known that covers all they held in the epoch. That
-	// takes the owner's stream too, since a follower flushes nothing that is durable.
+	// takes the owner's stream too, since a follower flushes nothing that is durable, or a witness's final answer.
 	Stopped
 	// Answered processes have adopted a later epoch and described what they hold.
 	Answered
@@ -81,7 +81,7 @@ func Assess(config *clustermap.Config, getStatus StatusFunc) Coverage {
 	}
 	unansweredCount, hasSilentWitness := 0, false
 	for _, witness := range config.Witnesses[:config.CountWitnesses()] {
-		if status := getStatus(witness, config.Epoch); status != Answered {
+		if status := getStatus(witness, config.Epoch); status < Stopped {
 			unansweredCount, hasSilentWitness = unansweredCount+1, hasSilentWitness || status == Silent
 		}
 	}

@@ -67,6 +67,8 @@ func checkIntersection(t *testing.T, config *clustermap.Config) {
 			s[2] = Silent
 		}
 		coverage, answered := Assess(config, s.getStatus), s.selectProcesses(Answered, Answered)
+		// A witness is Stopped only with its final answer.
+		answered |= s.selectProcesses(Stopped, Stopped) &^ replicas
 		for _, holders := range commitSets {
 			sealed := holders & replicas & s.selectProcesses(Sealed, Stopped)
 			isRead := sealed&1 == 1 && bits.OnesCount(sealed) >= 2

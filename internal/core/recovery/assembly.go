@@ -44,6 +44,8 @@ type assembly struct {
 	// fragments are the entries found in streams. damage names a segment that may have held more.
 	fragments []record.Fragment
 	damage    *record.Error
+	// hasListedStreams says that maybeReadOmittedStreams has begun.
+	hasListedStreams bool
 }
 
 func (r *Recovery) beginAssembly() bool {
@@ -73,7 +75,7 @@ func (r *Recovery) requeue(remainingBytes int64) {
 }
 
 // assembleChain extends the chain back to the checkpoint: from this process's memory, then from that
-// of the others, then from the bucket. It never settles for a lower end.
+// of the others, then from the bucket. It settles for a lower end only after a rollback of the map.
 func (r *Recovery) assembleChain() bool {
 	a := r.assembly
 	for a.chain.Missing().Index > r.checkpoint.Position.Index {
@@ -115,7 +117,9 @@ func (r *Recovery) handleMissingEntry() {
 		r.restart()
 		return
 	}
-	r.fail(cmp.Or(a.damage, r.describeAbsence(a.chain.Missing())))
+	if !r.maybeReadOmittedStreams() && !r.maybeDropUnlinkedEpochs() {
+		r.fail(cmp.Or(a.damage, r.describeAbsence(a.chain.Missing())))
+	}
 }
 
 // describeAbsence returns the error for an entry that intact streams lack. If the entry is durable, the owner
@@ -316,7 +320,11 @@ func (r *Recovery) addEntries(contents logstream.Contents) {
 	a := r.assembly
 	a.pendingStreamCount--
 	if log := contents.Logs[r.header.Shard]; log != nil {
-		a.fragments, r.durable = append(a.fragments, log.Fragments...), record.MaxPosition(r.durable, log.Durable)
+		a.fragments = append(a.fragments, log.Fragments...)
+		// A stream that the map omits only links the end to the checkpoint, and may continue past that end.
+		if !a.hasListedStreams {
+			r.durable = record.MaxPosition(r.durable, log.Durable)
+		}
 		if log.Damage != nil {
 			r.manager.config.Logger.Error("a log segment is missing or damaged",
 				"shard", r.header.Shard, "error", log.Damage)

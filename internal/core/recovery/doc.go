@@ -33,6 +33,9 @@
 // New owners poll that object, at first every 300 ms and later every 2 s. A minority that reaches the
 // bucket therefore makes no shard wait, even one that has all its replicas there.
 //
+// A witness also writes the object in a clean stop, and while no recovery takes over its entries of a
+// failed owner, so that those reach the bucket and backups.
+//
 // The object is an envelope with the magic QANS and version 1. A missing or damaged one is no answer.
 //
 //   - Incarnation; number of answers: 8 bytes; uvarint.

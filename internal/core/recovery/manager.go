@@ -73,6 +73,8 @@ type Manager struct {
 	streamWindow logstream.Window
 	answerReads  map[clustermap.Incarnation]answerRead
 	listings     map[clustermap.Incarnation]*earlyListing
+	// streamIDCallbacks wait for the listing of requestStreamIDs.
+	streamIDCallbacks []func([]clustermap.Incarnation, error)
 }
 
 // NewManager returns a Manager. The caller then passes it the map with SetMap.

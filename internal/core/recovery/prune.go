@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -21,7 +22,8 @@ func PruneAnswers(ctx context.Context, client bucket.Client, process clustermap.
 		answers, decodeErr := DecodeAnswers(process, object.Data)
 		storedCount := len(answers)
 		answers = slices.DeleteFunc(answers, func(stored StoredAnswer) bool {
-			return int(stored.Shard) >= len(m.Shards) || stored.Epoch <= m.Shards[stored.Shard].DurableEpoch
+			return int(stored.Shard) >= len(m.Shards) ||
+				stored.Epoch <= m.Shards[stored.Shard].DurableEpoch && !stored.holdsEntriesOfFailedOwner(m)
 		})
 		if decodeErr == nil && len(answers) == storedCount {
 			return nil
@@ -39,6 +41,19 @@ func PruneAnswers(ctx context.Context, client bucket.Client, process clustermap.
 		return nil
 	}
 	return err
+}
+
+// HasFailedOwner reports whether m neither supersedes epoch of shard nor shows its owner as up.
+func HasFailedOwner(m *clustermap.Map, shard record.ShardID, epoch record.Epoch) bool {
+	return slices.ContainsFunc(m.Shards[shard].Unsuperseded(), func(config clustermap.Config) bool {
+		return config.Epoch == epoch && m.GetState(config.Owner()) != clustermap.Up
+	})
+}
+
+func (a StoredAnswer) holdsEntriesOfFailedOwner(m *clustermap.Map) bool {
+	return slices.ContainsFunc(a.WitnessFragments, func(fragment protocol.WitnessFragment) bool {
+		return fragment.End != fragment.Base && HasFailedOwner(m, a.Shard, fragment.Epoch)
+	})
 }
 
 // StoredAnswers is the content of a process's object of answers.

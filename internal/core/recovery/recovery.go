@@ -174,6 +174,10 @@ func (r *Recovery) complete() {
 	}
 	fragment := r.assembly.chain.GetFragment()
 	result := Result{r.checkpoint, fragment.Entries[r.checkpoint.Position.Index-fragment.Previous.Index:], r.durable}
+	if r.assembly.hasListedStreams {
+		// No later recovery finds the streams that the map omits, so the owner flushes the whole log again.
+		result.Durable = r.checkpoint.Position
+	}
 	r.onComplete(result)
 	// The entries now count against the limit, so it falls before their claim is released.
 	r.manager.refreshMemoryLimit()

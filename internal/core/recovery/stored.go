@@ -140,8 +140,13 @@ func (r *Recovery) awaitsFinalAnswers(earlier []clustermap.Config) (isAwaited bo
 }
 
 func (r *Recovery) handleStoredAnswer(process clustermap.Incarnation, stored StoredAnswer) {
-	// An answer to a later epoch may omit what that epoch has superseded.
-	if r.phase == phaseQuerying && stored.Epoch <= r.header.Epoch && !r.hasAnswered(process, stored.Epoch-1) {
+	// An answer to a later epoch may omit what that epoch has superseded. A process that is dead in this
+	// map has adopted none, so its answer is a final one that also covers this epoch.
+	maxEpoch := r.header.Epoch
+	if r.manager.current.GetState(process) == clustermap.Dead {
+		maxEpoch++
+	}
+	if r.phase == phaseQuerying && stored.Epoch <= maxEpoch && !r.hasAnswered(process, stored.Epoch-1) {
 		r.addAnswer(answer{LogAnswer: stored.LogAnswer, process: process, fragments: stored.Fragments})
 		r.Advance()
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 func (f *fixture) setStates(state clustermap.MemberState, processes ...clustermap.Incarnation) {
@@ -107,5 +108,70 @@ func TestStoredAnswerCountsOnlyForItsWriterAndEarlierEpochs(t *testing.T) {
 				t.Errorf("got the report %+v, expected a start: %t", f.host.ListShardReports()[0], test.isAccepted)
 			}
 		})
+	}
+}
+
+func TestRunningWitnessStoresOverdueEntriesOfFailedOwner(t *testing.T) {
+	for name, endWait := range map[string]func(*fixture){
+		"the owner returns": func(f *fixture) { f.setStates(clustermap.Up, 2) },
+		"the epoch is superseded": func(f *fixture) {
+			f.beginEpoch(processes{4, 5, 6}, processes{1})
+			f.changeMap(func(m *clustermap.Map) { m.Shards[0].DurableEpoch = 2 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, processes{2, 3, 4}, processes{1})
+			f.receiveHedge(at(0, 0), newFragment(at(0, 0), 1))
+			f.setStates(clustermap.Down, 2, 3)
+			f.runFor(time.Second)
+			if f.readStoredAnswers() != nil {
+				t.Fatal("the witness has stored answers within the time of a normal failover")
+			}
+			f.runFor(logstream.FlushDeadline - time.Second)
+			if err := recovery.PruneAnswers(f.Context(), f.host.Bucket, self, f.current); err != nil {
+				t.Fatal(err)
+			}
+			// The witness still takes part in epoch 1, so its answer must not cover that.
+			answers := recovery.StoredAnswers(f.readStoredAnswers())
+			if !answers.HoldsEntries(0, at(1, 1)) || answers[0].Epoch != 1 || f.host.Stats.BucketAnswerCount != 1 {
+				t.Fatalf("got the answers %+v, expected one for epoch 1 with the entry, from one PUT", answers)
+			}
+			endWait(f)
+			f.runFor(time.Second)
+			if f.readStoredAnswers() != nil {
+				t.Error("the answers stay although no shard waits")
+			}
+		})
+	}
+}
+
+// A durable entry may have been erased since.
+func TestRunningWitnessStoresNoDurableEntry(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 4}, processes{1})
+	f.receiveHedge(at(0, 0), newFragment(at(0, 0), 1))
+	f.receive(2, wire.FrameDurablePoints, protocol.DurablePoint{Position: at(1, 1)})
+	f.setStates(clustermap.Down, 2, 3)
+	f.runFor(logstream.FlushDeadline)
+	if answers := f.readStoredAnswers(); answers != nil {
+		t.Errorf("got the answers %+v, expected none", answers)
+	}
+}
+
+func TestFinalAnswerOfWitnessOfRecoveringEpochCounts(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 1}, processes{4})
+	f.setStates(clustermap.Down, 2, 3)
+	data := recovery.EncodeAnswers(4, []recovery.StoredAnswer{
+		{LogAnswer: &protocol.LogAnswer{Header: protocol.Header{Epoch: 3}}},
+	})
+	if err := f.host.Bucket.Create(f.Context(), logstream.GetAnswersKey(4), data); err != nil {
+		t.Fatal(err)
+	}
+	f.beginEpoch(processes{1, 5, 6}, processes{4})
+	for _, state := range []clustermap.MemberState{clustermap.Down, clustermap.Dead} {
+		f.setStates(state, 4)
+		f.runFor(time.Second)
+		if hasStarted := f.host.shards[0].owner != nil; hasStarted != (state == clustermap.Dead) {
+			t.Errorf("with a witness that is %v, hasStarted is %t", state, hasStarted)
+		}
 	}
 }

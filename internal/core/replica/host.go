@@ -251,8 +251,11 @@ func (h *Host) Tick(clusterTimeMs int64) {
 	h.beginSweep()
 	h.advanceSweep(sweepBatchCount)
 	if !h.isStopped {
-		h.answerWriter.Tick()
-	} else if h.hasUnstoredWitnessEntries() {
+		// After a pause, the current map may show that the entries are superseded, and they may be erased.
+		if overdueShards := h.listOverdueShards(); len(overdueShards) == 0 || !h.flusher.awaitsMapCheck(nil) {
+			h.answerWriter.Tick(overdueShards)
+		}
+	} else if h.needsFinalAnswers() {
 		h.answerWriter.StoreFinalAnswers()
 	}
 }
@@ -301,10 +304,4 @@ func (h *Host) Stop() {
 func (h *Host) SetWriteRefusal(failure *record.Error) { h.writeRefusal = failure }
 
 // IsFlushed reports whether the logs and witness fragments of this process are in the bucket.
-func (h *Host) IsFlushed() bool { return h.flusher.isFlushed() && !h.hasUnstoredWitnessEntries() }
-
-func (h *Host) hasUnstoredWitnessEntries() bool {
-	return !h.answerWriter.HasFinalAnswers() && slices.ContainsFunc(h.held, func(s *shard) bool {
-		return slices.ContainsFunc(s.witnessFragments, func(f *witnessFragment) bool { return f.End() != f.Base() })
-	})
-}
+func (h *Host) IsFlushed() bool { return h.flusher.isFlushed() && !h.needsFinalAnswers() }

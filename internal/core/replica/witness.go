@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/core/shardlog"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -60,4 +63,38 @@ func (r *witnessFragment) raiseBase(base record.Position) (freedBytes int64) {
 	}
 	r.Trim(base.Index)
 	return sizeBytes - r.SizeBytes()
+}
+
+// listOverdueShards returns the shards with witness entries that a follower would have flushed by now: their owner
+// has failed, and no recovery has taken them over. Entries that are known to be durable may have been erased since.
+func (h *Host) listOverdueShards() (overdueShards []recovery.OverdueShard) {
+	// Before V4, owners announce no durable points.
+	if h.current.ClusterVersion < clusterversion.V4 {
+		return nil
+	}
+	for _, s := range h.held {
+		for _, fragment := range s.witnessFragments {
+			if end := fragment.End(); end != fragment.Base() && end.IsAfter(h.durablePoints.known[s.id]) &&
+				h.Executor.Now()-fragment.GetArrival(fragment.Base().Index+1) >= h.Stream.GetFollowerDelay() &&
+				recovery.HasFailedOwner(h.current, s.id, fragment.epoch) {
+				overdueShards = append(overdueShards, recovery.OverdueShard{ID: s.id, End: end})
+			}
+		}
+	}
+	return overdueShards
+}
+
+// needsFinalAnswers reports whether a stopped process has yet to store its answers. A recovery also needs the answer
+// of a witness without entries, since it cannot tell a missing object from a lost one.
+func (h *Host) needsFinalAnswers() bool {
+	hasEntries := func(s *shard) bool {
+		return slices.ContainsFunc(s.witnessFragments, func(f *witnessFragment) bool { return f.End() != f.Base() })
+	}
+	isWitness := func(entry clustermap.Shard) bool {
+		return slices.ContainsFunc(entry.Unsuperseded(), func(config clustermap.Config) bool {
+			return slices.Contains(config.Witnesses[:], h.Self)
+		})
+	}
+	return !h.answerWriter.HasFinalAnswers() && (slices.ContainsFunc(h.held, hasEntries) ||
+		h.current.ClusterVersion >= clusterversion.V4 && slices.ContainsFunc(h.current.Shards, isWitness))
 }

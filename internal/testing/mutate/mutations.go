@@ -226,7 +226,7 @@ var witnessMutations = []mutation{
 	replace("rule_12_base_counts_as_durable", witnessFile,
 		"(fragment.durable, message.Durable)", "(fragment.durable, message.Base)"),
 	replace("rule_12_tail_not_flushed", recoveryFile, "r.maybeAdoptTail()", ""),
-	replace("rule_13_answer_deleted_early", "core/recovery/writer.go", "case (!isNeeded || !isDown) && ", "case "),
+	replace("rule_13_answer_deleted_early", "core/recovery/writer.go", "case !isNeeded && ", "case "),
 }
 
 var flushMutations = []mutation{

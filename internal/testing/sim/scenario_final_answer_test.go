@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // Only witnesses hold the write when they stop. The map is frozen meanwhile, so that no recovery asks them.
@@ -69,5 +71,75 @@ func TestScenarioAnswersOfSilentWitnessAreErased(t *testing.T) {
 		s.RunFor(FailoverDeadline)
 		s.waitUntilErased(s.deleteAccount())
 		s.require(!s.isValueStored(), "no object with the value")
+	})
+}
+
+// With a silent witness, the restarted nodes are no majority.
+func TestScenarioStoppedWitnessesAnswerForSilentPair(t *testing.T) {
+	for name, test := range map[string]struct{ hasSilentWitness, stopsFollower, isHedged bool }{
+		"majority":         {},
+		"no majority":      {hasSilentWitness: true},
+		"stopped follower": {hasSilentWitness: true, stopsFollower: true},
+		"hedged write":     {hasSilentWitness: true, stopsFollower: true, isHedged: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			settings := NewSettings(6)
+			settings.Storage = newInSyncScenarioSettings().Storage
+			runScenario(t, settings, func(s *scenario) {
+				frozen := s.freezeMap()
+				if test.isHedged {
+					s.putHedged()
+				}
+				s.owner.CrashSilently()
+				s.first.CrashSilently()
+				if test.hasSilentWitness {
+					s.witnesses[2].CrashSilently()
+				}
+				stopped := slices.Clone(s.witnesses[:2])
+				if test.stopsFollower {
+					stopped = append(stopped, s.second)
+				}
+				for _, p := range stopped {
+					p.Stop()
+				}
+				for _, p := range stopped {
+					s.waitUntil("the exit", p.IsEnded)
+				}
+				frozen.Remove()
+				for _, p := range stopped {
+					p.Node.Restart()
+				}
+				s.put("later", "value")
+				s.requireNoLoss()
+			})
+		})
+	}
+}
+
+// The controller records the drains before it notices the silence.
+func TestShardIsWritableAfterWitnessesDrainBesideSilentPair(t *testing.T) {
+	settings := NewSettings(6)
+	settings.Storage = newInSyncScenarioSettings().Storage
+	runScenario(t, settings, func(s *scenario) {
+		stopped := []*Process{s.second, s.witnesses[0], s.witnesses[1]}
+		for _, p := range stopped {
+			p.Stop()
+		}
+		s.waitUntil("the next epoch", func() bool { return s.GetConfig(0).Epoch > 1 })
+		for _, p := range []*Process{s.owner, s.first, s.witnesses[2]} {
+			p.Pause()
+		}
+		for _, p := range stopped {
+			s.waitUntil("the exit", p.IsEnded)
+		}
+		for _, p := range stopped {
+			p.Node.Restart()
+		}
+		var err error
+		if write := s.Execute(s.newPut("later", "value")); !write.IsOK() {
+			err = fmt.Errorf("the shard waits with %d witnesses: %w",
+				s.GetMap().Shards[0].LastActive().CountWitnesses(), write.Failure)
+		}
+		knownbug.ExpectFailure(s.t, "drained-witnesses-block-recovery", "the shard waits with 0 witnesses", err)
 	})
 }
