@@ -1,12 +1,16 @@
-# A cut-off owner stores a table of erased accounts
+# A cut-off owner retries a table of an erased account
 
-Case `cut-off-owner-retries-erased-table`, found by an independent model tester of [the fix for former owners](former-owner-checkpoints-erased-bytes.md). **It is open.**
+Case `cut-off-owner-retries-erased-table`, found by an independent model tester of the storage fixes.
 
-**Symptom.** An owner was cut off from the bucket and its peers, and its successor erased accounts. When the partition ended, their bytes were back in the bucket for 1 to 10 s. No read returned them.
+**Symptom.** After a partition that outlasted a failover and an erasure, the erased values were back in the bucket for up to 10 s, in 4 of 5 runs.
 
-**Cause.** A checkpoint began during the partition. Its PUTs waited in the node's queue or were retried, and arrived before the node had learnt of its successor. The node then deletes those tables itself.
+**Cause.** The [earlier fix](former-owner-checkpoints-erased-bytes.md) checks the ownership only before a job. A checkpoint that starts in a partition keeps retrying its PUT behind the
+circuit breaker, which sends it when the partition ends.
 
-**Why it is not fixed.** This is a [late table](late-table-outlives-erasure.md): the attempt that is in the network when the partition ends cannot be recalled. Ending the attempts that wait in the queue would
-only make it rarer, and would fail checkpoints whenever the bucket throttles. We did not build that.
+**Fix.** Once an upload or the node's latest one has failed, each PUT of a table follows a GET of the manifest. A later epoch fails the job. The GET is then what waits for the breaker.
 
-**Test.** `TestTableAfterLatePutWindowIsCollectedWithinErasureDelay` is the expected failure of late tables. No test has this trigger.
+**Cost.** One GET of the manifest for each such PUT, which fails while that GET does.
+
+**Limit.** The check and the PUT are not atomic. A PUT that is already in flight or waits for the breaker, with no failed upload before it, can still be a [late table](late-table-outlives-erasure.md).
+
+**Test.** `TestRunningCheckpointRetriesNoTableOfErasedAccount`.

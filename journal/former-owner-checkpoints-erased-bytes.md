@@ -9,6 +9,6 @@ Real processes that resumed from a pause did not show it in nine runs.
 
 **Fix.** A job first reloads the manifest if the shard's last job of that kind has failed, or the process has been paused for over 5 s since the last such check. An erasure changes the manifest's epoch, which ends the ownership.
 
-**Cost.** One GET before such a job, which fails while that GET does. A job that is already running can still store a late table.
+**Cost.** One GET before such a job, which fails while that GET does. A job that is already running has [a check of its own](cut-off-owner-retries-erased-table.md).
 
 **Test.** `TestFormerOwnerStoresNoTableOfErasedAccount`.

@@ -100,6 +100,7 @@ func (e *Engine) newShard(shard record.ShardID, base record.Checkpoint) *Shard {
 func (s *Shard) open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) {
 	e, base := s.engine, s.base
 	s.epoch, s.onCheckpoint = epoch, onCheckpoint
+	s.loads.sharedEpoch.Store(uint32(epoch))
 	e.shards = append(e.shards, s)
 	e.detectPause()
 	s.loads.ownershipCheckedAt = e.executor.Now()
@@ -123,7 +124,10 @@ func (s *Shard) delayMerges() {
 }
 
 // SetEpoch continues the ownership in a higher epoch.
-func (s *Shard) SetEpoch(epoch record.Epoch) { s.epoch = max(s.epoch, epoch) }
+func (s *Shard) SetEpoch(epoch record.Epoch) {
+	s.epoch = max(s.epoch, epoch)
+	s.loads.sharedEpoch.Store(uint32(s.epoch))
+}
 
 // Close ends the ownership and frees its memory. Pending callbacks run later, with CodeNotOwner.
 func (s *Shard) Close() {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -102,10 +101,7 @@ func (p *Pipeline) storeTable(output *tableOutput, next func()) {
 		return
 	}
 	p.Destination.BeginUpload(output.ID)
-	client := p.Resources.Client.WithMaxAttempts(bucket.JobAttemptCount)
-	p.run(func(ctx context.Context) error {
-		return client.Create(bucket.WithPriority(ctx, p.getPriority()), output.ID.ObjectKey(), output.object)
-	}, func() {
+	p.run(func(ctx context.Context) error { return p.uploadTable(ctx, output) }, func() {
 		if !p.HasFailed() {
 			p.Destination.CacheTable(p.describeOutput(output), output.builder.Release)
 		}
