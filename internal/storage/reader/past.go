@@ -2,6 +2,7 @@ package reader
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -39,6 +40,8 @@ type pastScan struct {
 	// nextRow and nextVersion are nil at the end. nextVersion has the key of its record.
 	nextRow, nextVersion               *row.Row
 	rowReplacement, versionReplacement record.Position
+	// rowCount counts the rows and versions that were read.
+	rowCount int
 }
 
 func (p *pastScan) advanceRows() (err error) {
@@ -68,6 +71,7 @@ func (p *pastScan) advanceVersions() error {
 
 // addRow takes a row of h.key, which is the current one if replacement is zero.
 func (p *pastScan) addRow(h *keyHistory, next *row.Row, replacement record.Position) {
+	p.rowCount++
 	if next.Revision.Index < p.deletionIndex {
 		return
 	}
@@ -85,7 +89,7 @@ func (p *pastScan) addRow(h *keyHistory, next *row.Row, replacement record.Posit
 }
 
 // readNextKey returns nil after the last key. It sets current only for a key that has changed since the index.
-func (p *pastScan) readNextKey() (h *keyHistory, err error) {
+func (p *pastScan) readNextKey(countWork func(rowCount int) error) (h *keyHistory, err error) {
 	first := p.nextRow
 	if first == nil || p.nextVersion != nil && p.nextVersion.Compare(&first.Key) < 0 {
 		first = p.nextVersion
@@ -96,11 +100,11 @@ func (p *pastScan) readNextKey() (h *keyHistory, err error) {
 	h = &keyHistory{key: first.Clone()}
 	for err == nil && p.nextRow != nil && p.nextRow.Compare(&h.key) == 0 {
 		p.addRow(h, p.nextRow, p.rowReplacement)
-		err = p.advanceRows()
+		err = cmp.Or(p.advanceRows(), countWork(1))
 	}
 	for err == nil && p.nextVersion != nil && p.nextVersion.Compare(&h.key) == 0 {
 		p.addRow(h, p.nextVersion, p.versionReplacement)
-		err = p.advanceVersions()
+		err = cmp.Or(p.advanceVersions(), countWork(1))
 	}
 	return h, err
 }
@@ -227,10 +231,7 @@ func (w *pastWriter) skipCursor() error {
 }
 
 func (w *pastWriter) readNextKey() (*keyHistory, error) {
-	h, err := w.scan.readNextKey()
-	if err == nil {
-		err = w.countWork(1)
-	}
+	h, err := w.scan.readNextKey(w.countWork)
 	if err != nil {
 		return nil, err
 	}

@@ -16,9 +16,10 @@ const (
 	maxSerialRoundCount = 2
 	lookupParallelism   = 32
 	lookupGroupKeyCount = 4
-	// A page that may end early does so at either limit, long before its timeout.
+	// A page that may end early does so at any of these limits, long before its timeout.
 	maxPageRoundCount = 8
 	maxPageBatchCount = 16
+	maxScanRowCount   = 1 << 18
 	// maxRowOverheadBytes is what the encoding adds to the names and value of a row, or to a page.
 	maxRowOverheadBytes = 24
 )
@@ -38,7 +39,8 @@ func (w *pastWriter) writeKeys(olderRuns []manifest.Run, isSelected func(*keyHis
 		if err != nil || isAtEnd && len(pending) == 0 {
 			return err
 		}
-		if canEndEarly && !w.hasMore && (w.source.roundCount >= maxPageRoundCount || batchCount >= maxPageBatchCount) {
+		if canEndEarly && !w.hasMore && (w.source.roundCount >= maxPageRoundCount || batchCount >= maxPageBatchCount ||
+			w.scan.rowCount >= maxScanRowCount) {
 			if err := w.endPageAfter(batch); err != nil {
 				return err
 			}
@@ -50,11 +52,12 @@ func (w *pastWriter) writeKeys(olderRuns []manifest.Run, isSelected func(*keyHis
 func (w *pastWriter) appendKeys(
 	keys []*keyHistory, isSelected func(*keyHistory) bool,
 ) (_ []*keyHistory, isAtEnd bool, _ error) {
-	sizeBytes := 0
+	sizeBytes, endRowCount := 0, w.scan.rowCount+maxScanRowCount
 	for _, h := range keys {
 		sizeBytes += h.getMemoryBytes()
 	}
-	for len(keys) < maxBatchKeyCount && sizeBytes < record.MaxPageBytes {
+	for len(keys) < maxBatchKeyCount && sizeBytes < record.MaxPageBytes &&
+		(len(keys) == 0 || w.scan.rowCount < endRowCount) {
 		h, err := w.readNextKey()
 		if h == nil {
 			return keys, true, err
