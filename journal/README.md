@@ -26,6 +26,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [backup-cleanup-restarts-at-first-batch](backup-cleanup-restarts-at-first-batch.md)
 - [backup-forgets-after-loss-report](backup-forgets-after-loss-report.md)
 - [backup-goes-backward](backup-goes-backward.md)
+- [backup-ignores-proposal](backup-ignores-proposal.md)
 - [backup-omits-running-witness-write](backup-omits-running-witness-write.md)
 - [backup-omits-witness-write](backup-omits-witness-write.md)
 - [backup-reused-keys](backup-reused-keys.md)
@@ -65,17 +66,20 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [crash-loop-delays-cold-start](crash-loop-delays-cold-start.md)
 - [credentials-file-never-reread](credentials-file-never-reread.md)
 - [cursor-partition-count](cursor-partition-count.md)
+- [cut-off-owner-retries-erased-table](cut-off-owner-retries-erased-table.md)
 - [damaged-bound-stops-erasures](damaged-bound-stops-erasures.md)
 - [damaged-frame-length-hangs](damaged-frame-length-hangs.md)
 - [damaged-header-hides-lost-segment](damaged-header-hides-lost-segment.md)
 - [damaged-routes-never-heal](damaged-routes-never-heal.md)
 - [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
 - [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
+- [digest-misses-checksummed-values](digest-misses-checksummed-values.md)
 - [down-nodes-contend-for-map](down-nodes-contend-for-map.md)
 - [down-peers-escape-isolation-timeout](down-peers-escape-isolation-timeout.md)
 - [drain-of-down-node-skips-minimum](drain-of-down-node-skips-minimum.md)
 - [drain-silently-dropped](drain-silently-dropped.md)
 - [drained-node-returns-to-status](drained-node-returns-to-status.md)
+- [drained-witnesses-block-recovery](drained-witnesses-block-recovery.md)
 - [drains-leave-two-replicas](drains-leave-two-replicas.md)
 - [dropped-declaration-ends-node](dropped-declaration-ends-node.md)
 - [dropped-result-marks-shard-silent](dropped-result-marks-shard-silent.md)
@@ -150,7 +154,9 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [many-reads-fail-when-healthy](many-reads-fail-when-healthy.md)
 - [many-reads-halve-timeout](many-reads-halve-timeout.md)
 - [many-reads-halve-to-zero](many-reads-halve-to-zero.md)
+- [many-shards-cache-keeps-deleted-account](many-shards-cache-keeps-deleted-account.md)
 - [many-shards-restart-exceeds-memory](many-shards-restart-exceeds-memory.md)
+- [many-versions-time-out-past-read](many-versions-time-out-past-read.md)
 - [map-repair-backs-up-nothing](map-repair-backs-up-nothing.md)
 - [map-repair-empties-shard](map-repair-empties-shard.md)
 - [map-rolled-back-to-copy](map-rolled-back-to-copy.md)
@@ -177,11 +183,13 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [planted-faults](planted-faults.md)
 - [preupgrade-copy-reuses-revisions](preupgrade-copy-reuses-revisions.md)
 - [probes-burden-slow-bucket](probes-burden-slow-bucket.md)
+- [proposal-read-expires-lease](proposal-read-expires-lease.md)
 - [proxy-drops-misspelt-condition](proxy-drops-misspelt-condition.md)
 - [proxy-refused-write-applies-later](proxy-refused-write-applies-later.md)
 - [proxy-refuses-applied-write](proxy-refuses-applied-write.md)
 - [proxy-rejects-dotted-name](proxy-rejects-dotted-name.md)
 - [queued-heartbeats-set-time-back](queued-heartbeats-set-time-back.md)
+- [queued-reports-delay-eviction](queued-reports-delay-eviction.md)
 - [read-fails-after-merges](read-fails-after-merges.md)
 - [read-token-reports-failures](read-token-reports-failures.md)
 - [read-waits-behind-equal-reads](read-waits-behind-equal-reads.md)
@@ -219,6 +227,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [rollback-succeeds-after-loss](rollback-succeeds-after-loss.md)
 - [rollback-undoes-later-write](rollback-undoes-later-write.md)
 - [rolled-back-catalog-unnoticed](rolled-back-catalog-unnoticed.md)
+- [rolled-back-map-empties-shard](rolled-back-map-empties-shard.md)
 - [rolling-kills-restart-recovery](rolling-kills-restart-recovery.md)
 - [route-update-before-routes](route-update-before-routes.md)
 - [runbook-repair-revives-deletions](runbook-repair-revives-deletions.md)
@@ -228,6 +237,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [silent-replicas-block-shard](silent-replicas-block-shard.md)
 - [single-rack](single-rack.md)
 - [slow-bucket-link-recovery-never-ends](slow-bucket-link-recovery-never-ends.md)
+- [slow-bucket-majority-escapes-fence](slow-bucket-majority-escapes-fence.md)
 - [slow-clock-cursor-skips-writes](slow-clock-cursor-skips-writes.md)
 - [slow-connection-never-hedged](slow-connection-never-hedged.md)
 - [slow-consumer-blocks-others](slow-consumer-blocks-others.md)
@@ -247,6 +257,8 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [social-deletion-breaks-timelines](social-deletion-breaks-timelines.md)
 - [social-long-follower](social-long-follower.md)
 - [sparse-readyz-false-503](sparse-readyz-false-503.md)
+- [staging-write-refuses-rebuild](staging-write-refuses-rebuild.md)
+- [stale-lower-bound-expires-cursor](stale-lower-bound-expires-cursor.md)
 - [stale-owner-says-caught-up](stale-owner-says-caught-up.md)
 - [stalled-cache-disk-blocks-exit](stalled-cache-disk-blocks-exit.md)
 - [stalled-cache-disk-blocks-reads](stalled-cache-disk-blocks-reads.md)
@@ -257,7 +269,9 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [status-flaps-with-bucket](status-flaps-with-bucket.md)
 - [steady-download-is-aborted](steady-download-is-aborted.md)
 - [steady-exports-are-aborted](steady-exports-are-aborted.md)
+- [stopped-witnesses-block-recovery](stopped-witnesses-block-recovery.md)
 - [stored-answers-outlive-erasure](stored-answers-outlive-erasure.md)
+- [stored-heads-revive-deleted-record](stored-heads-revive-deleted-record.md)
 - [superseded-restore-deletes](superseded-restore-deletes.md)
 - [suspected-nodes-stay-up](suspected-nodes-stay-up.md)
 - [translated-host-breaks-welcome](translated-host-breaks-welcome.md)
