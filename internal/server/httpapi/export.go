@@ -2,14 +2,20 @@ package httpapi
 
 import (
 	"errors"
+	"net"
+	"net/http"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/jsonl"
 )
 
-// stallDelay is how long an export whose client is not reading may keep a slot that another waits for.
-const stallDelay = 100 * time.Millisecond
+const (
+	// stallDelay is how long an export whose client is not reading may keep a slot that another waits for.
+	stallDelay = 100 * time.Millisecond
+	// stallTimeout without progress ends such an export if no memory is left for its buffer to wait in.
+	stallTimeout = 2 * time.Second
+)
 
 // errNoExportSlot ends an attempt that has sent nothing. The export starts again once it has a slot.
 var errNoExportSlot = errors.New("no export slot is free")
@@ -98,6 +104,7 @@ func (e *export) sendUnlessStalled() bool {
 	go func() { sent <- e.sendBuffer() }()
 	ticker := time.NewTicker(stallDelay)
 	defer ticker.Stop()
+	chunkCount, progressTime := e.exchange.sentChunkCount.Load(), time.Now()
 	for {
 		select {
 		case err := <-sent:
@@ -105,9 +112,22 @@ func (e *export) sendUnlessStalled() bool {
 			return true
 		case <-ticker.C:
 		}
-		if hasWaiter := !s.exportSlots.TryAcquire(0); hasWaiter && s.readAheadBudget.TryAcquire(sizeBytes) {
+		if count := e.exchange.sentChunkCount.Load(); count != chunkCount {
+			chunkCount, progressTime = count, time.Now()
+		}
+		switch {
+		case s.exportSlots.TryAcquire(0):
+			// No other export waits for a slot.
+		case s.readAheadBudget.TryAcquire(sizeBytes):
 			e.stalledSend, e.stalledBytes = sent, sizeBytes
 			return false
+		case time.Since(progressTime) >= stallTimeout:
+			// This fails only on a connection that is lost already.
+			_ = http.NewResponseController(e.exchange.writer).SetWriteDeadline(time.Now())
+		default:
+			// The kernel may have room for the rest.
+			connection, _ := e.exchange.request.Context().Value(connectionKey{}).(net.Conn)
+			limitUnsentBytes(connection, 0)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"os"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestLoneStalledExportReadsEachPageOnce(t *testing.T) {
@@ -57,26 +59,34 @@ func (w *pacedWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// sendWithoutMemoryToYield sends a large record while another export waits for the slot.
+func sendWithoutMemoryToYield(t *testing.T, chunkDuration time.Duration) (err error) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &server{limits: limits{exportSlots: newBudget(1), readAheadBudget: newBudget(1)}}
+		e := &export{server: s, chunkedReply: chunkedReply{
+			exchange: &exchange{request: &http.Request{}, writer: &pacedWriter{chunkDuration: chunkDuration}},
+			buffer:   make([]byte, 10*chunkBytes), hasChunks: true,
+		}}
+		e.tryAcquireSlot()
+		go func() { _ = s.exportSlots.Acquire(t.Context(), 1) }()
+		defer func() { err, _ = recover().(error) }()
+		e.sendUnlessStalled()
+	})
+	return err
+}
+
 func TestExportWithoutMemoryToYieldEndsOnlyWithoutProgress(t *testing.T) {
-	for chunkDuration, expected := range map[time.Duration]any{
-		transferTimeout * 3 / 4: nil, 2 * transferTimeout: http.ErrAbortHandler,
+	for chunkDuration, expected := range map[time.Duration]error{
+		stallTimeout * 3 / 4: nil, transferTimeout - time.Second: http.ErrAbortHandler,
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			s := &server{limits: limits{exportSlots: newBudget(1), readAheadBudget: newBudget(1)}}
-			e := &export{server: s, chunkedReply: chunkedReply{
-				exchange: &exchange{writer: &pacedWriter{chunkDuration: chunkDuration}},
-				buffer:   make([]byte, 10*chunkBytes), hasChunks: true,
-			}}
-			e.tryAcquireSlot()
-			go func() { _ = s.exportSlots.Acquire(t.Context(), 1) }()
-			defer func() {
-				if actual := recover(); actual != expected {
-					t.Errorf("with %v for a chunk, the send ends with %v, expected %v", chunkDuration, actual, expected)
-				}
-			}()
-			e.sendUnlessStalled()
-		})
+		if err := sendWithoutMemoryToYield(t, chunkDuration); !errors.Is(err, expected) {
+			t.Errorf("with %v for a chunk, the send ends with %v, expected %v", chunkDuration, err, expected)
+		}
 	}
+}
+
+func TestSlowExportOutlastsShortageOfMemory(t *testing.T) {
+	knownbug.ExpectFailure(t, "steady-exports-are-aborted", "abort", sendWithoutMemoryToYield(t, 2*stallTimeout))
 }
 
 func TestExportThatHasYieldedWaitsForSlotBeyondTimeout(t *testing.T) {
@@ -95,4 +105,24 @@ func TestExportThatHasYieldedWaitsForSlotBeyondTimeout(t *testing.T) {
 		}
 		release.Wait()
 	})
+}
+
+func TestExportWithoutMemoryToYieldUsesSendBuffer(t *testing.T) {
+	e, node, s := startScripted(t)
+	node.SetHandler(func(request *wiretest.Request) {
+		row := record.Row{Collection: []byte("c"), Key: []byte("k"), Value: bytes.Repeat([]byte("v"), 700_000)}
+		request.ReplyWithPage(record.Page{Rows: []record.Row{row}, Snapshot: 1})
+	})
+	s.exportSlots.TryAcquire(s.exportSlots.size - 1)
+	s.readAheadBudget.TryAcquire(s.readAheadBudget.size)
+	const path = exportPath + "?timeout=1m"
+	stalled := e.open(e.formatHead(http.MethodGet, path))
+	for s.exportSlots.TryAcquire(1) {
+		s.exportSlots.Release(1)
+		time.Sleep(time.Millisecond)
+	}
+	expected := e.send(http.MethodGet, path, "").expectOK()
+	if actual := e.receive(stalled, http.MethodGet, path).expectOK(); actual != expected {
+		t.Errorf("the stalled export has %d bytes, expected %d", len(actual), len(expected))
+	}
 }

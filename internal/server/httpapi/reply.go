@@ -138,6 +138,7 @@ func (x *exchange) send(data []byte) error {
 		if _, err := x.writer.Write(data[:chunkBytes]); err != nil {
 			return err
 		}
+		x.sentChunkCount.Add(1)
 		data = data[chunkBytes:]
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
@@ -21,6 +22,8 @@ type exchange struct {
 	upload upload
 	// resultShare is nil unless the reply holds part of the result budget.
 	resultShare *resultShare
+	// sentChunkCount shows the progress within a send to another goroutine.
+	sentChunkCount atomic.Int64
 	// These are the decoded variables of the path. The client validates them.
 	account, collection, key, node string
 	query                          url.Values

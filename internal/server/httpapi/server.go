@@ -94,7 +94,7 @@ func NewServer(config Config) *http.Server {
 func (s *server) limitConnections(connection net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
-		limitUnsentBytes(connection)
+		limitUnsentBytes(connection, chunkBytes)
 		if s.connectionCount.Add(1) > s.connectionLimit {
 			s.Logger.Warn("HTTP connection refused at the connection limit", "limit", s.connectionLimit)
 			_ = connection.Close()
