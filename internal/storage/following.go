@@ -194,7 +194,8 @@ func (e *Engine) dropOverdueManifests(now time.Duration) {
 		case f.dueAt == 0:
 			f.dueAt = now
 		case now-f.dueAt > e.config.ErasureDelay/4 && e.FindShard(f.ID) == nil:
-			f.manifest, f.hasLoaded = nil, false
+			// After nil, the next load would count as a new shard, and restart fillStallTimeout.
+			f.manifest, f.hasLoaded = &manifest.Manifest{Shard: f.ID}, false
 			e.noteChangedShard(f.ID)
 		}
 	}
