@@ -9,6 +9,9 @@ Case `down-nodes-contend-for-map`, found by an independent model tester of the c
 **Fix.** A decision that would leave nobody up readmits its healthy supporters at once. That alone left 15 to 16 s: the readmission counted as the arrival of a cold start, so
 the controller awaited the absent nodes for 7 s. Only a new process now starts that wait.
 
+A tester of that fix then showed `two-chains-contend-for-map`. In a chain of seven, each side had three voters, but could leave only two of them up, so the other side outvoted it in turn.
+Voters that are down and suspect each other now count once; `TestChainOfThreeLeavesMapToPair` tests that.
+
 **Cost.** None that was measured.
 
 **Tests.** `TestDecisionThatEvictsLastMemberReadmitsItsSupporters` and `TestScenarioPairServesAfterBridgeOfChainLosesBucket`.

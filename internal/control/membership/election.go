@@ -65,7 +65,7 @@ func interleaveDomains(members []*clustermap.Member, getDomain func(*clustermap.
 // therefore find out that no controller runs. See NeedsChallenge.
 func (t *Tracker) MayAct(view View) bool {
 	otherCount := view.countNonSupporters()
-	lead := len(view.listVoters()) - otherCount
+	lead := view.countVotes() - otherCount
 	t.updateSilences(view)
 	t.inMinority.Update(view.Now, lead <= 0)
 	hasControllerEnded := view.hasEnded(view.Map.Controller, view.listEnded())
@@ -105,10 +105,26 @@ func (v View) listVoters() nodereport.Set {
 	})
 }
 
+// countVotes omits a voter that is down and has a broken link to another such voter, since only one of them would be
+// readmitted. Otherwise each of two sides could outvote the members that the other leaves up.
+func (v View) countVotes() (count int) {
+	var returning []nodereport.Received
+	for _, voter := range v.listVoters() {
+		if v.Map.GetState(voter.Sender) != clustermap.Down {
+			count++
+		} else if !slices.ContainsFunc(returning, func(other nodereport.Received) bool {
+			return slices.Contains(voter.Suspected, other.Sender) || slices.Contains(other.Suspected, voter.Sender)
+		}) {
+			returning = append(returning, voter)
+		}
+	}
+	return count + len(returning)
+}
+
 // HasMajority lets a process succeed a controller that it still hears, but most members do not. A
 // slow link can deliver the frames of a failed controller for as long as they were queued.
 func (v View) HasMajority() bool {
-	return len(v.Supporters) > 0 && len(v.listVoters()) > v.countNonSupporters()
+	return len(v.Supporters) > 0 && v.countVotes() > v.countNonSupporters()
 }
 
 // countNonSupporters counts the members that are up, and that neither support this process nor have ended.
