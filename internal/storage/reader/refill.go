@@ -44,6 +44,9 @@ func CollectRefills(s *Source, m *manifest.Manifest, bounds *row.Range) heads.Re
 			if len(page) <= heads.MaxHeadBytes {
 				pages[index] = page
 			}
+			// No budget covers what these Sources retain.
+			source.dropDecoded()
+			source.dropFetched()
 		}
 		return nil
 	})
