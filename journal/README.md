@@ -74,6 +74,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
 - [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
 - [digest-misses-checksummed-values](digest-misses-checksummed-values.md)
+- [disconnected-successor-keeps-deleted-account](disconnected-successor-keeps-deleted-account.md)
 - [down-nodes-contend-for-map](down-nodes-contend-for-map.md)
 - [down-peers-escape-isolation-timeout](down-peers-escape-isolation-timeout.md)
 - [drain-of-down-node-skips-minimum](drain-of-down-node-skips-minimum.md)
@@ -197,6 +198,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [ready-while-node-lacks-bucket](ready-while-node-lacks-bucket.md)
 - [rebuild-drops-intact-accounts](rebuild-drops-intact-accounts.md)
 - [rebuild-reuses-revisions](rebuild-reuses-revisions.md)
+- [refills-exceed-memory](refills-exceed-memory.md)
 - [refusal-trusts-damaged-call-id](refusal-trusts-damaged-call-id.md)
 - [refused-node-overwrites-map](refused-node-overwrites-map.md)
 - [refused-start-misleads-status](refused-start-misleads-status.md)

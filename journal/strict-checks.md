@@ -275,3 +275,4 @@ Independent model testers of the fixes compared these with their predecessors, b
 | Cursors for now on a stalled shard | Stricter for this release's cursors. The expected failures for earlier clients were dropped, and had to return |
 | TypeScript's `restart.test.ts` | As strict: only a scripted reply changed |
 | A cursor beyond a bucket copy; a resumed import behind its unanswered writes | Stricter: both require the right result in place of a failure |
+| The rebuild test declares its lost manifest as a fault; `TestColdStartWaitsLongerForMoreAbsentNodes` sets another field | Accepted: no assertion changed |

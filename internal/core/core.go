@@ -328,6 +328,7 @@ func (c *Core) tick() {
 	c.host.Tick(clusterTimeMs)
 	c.tickWarming()
 	c.engine.IsTimeUnconfirmed, c.engine.BucketTimeUs = !c.peers.HasConfirmedTime(), c.config.GetBucketTimeMs()*1000
+	c.engine.IsIsolated = c.checkIsolation() != nil
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
 	c.stream.Tick()
 	if c.peers.HasConfirmedTime() {

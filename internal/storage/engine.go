@@ -50,6 +50,8 @@ type Engine struct {
 	IsTimeUnconfirmed bool
 	// BucketTimeUs is the Unix time on the bucket's clock, or 0. History must have expired by that time too.
 	BucketTimeUs int64
+	// IsIsolated says that the node may count as down, so that erasures proceed without it.
+	IsIsolated bool
 
 	config   Config
 	executor task.Executor

@@ -44,7 +44,7 @@ type followedShard struct {
 	hintedSequence       uint64
 	isLoading, hasLoaded bool
 	pollAt               time.Duration
-	// dueAt is since when a load has been waiting for its turn, or 0.
+	// dueAt is since when a load has been waiting for its turn, or an isolated node has loaded nothing, or 0.
 	dueAt time.Duration
 	// heat is the owner's last hint that the cache has yet to get.
 	heat []byte
@@ -189,7 +189,7 @@ func (f *followedShard) isLoadDue(now time.Duration) bool {
 func (e *Engine) dropOverdueManifests(now time.Duration) {
 	for _, f := range e.warming.followed {
 		switch {
-		case !f.isLoadDue(now) || f.manifest == nil || f.manifest.Sequence == 0:
+		case !f.isLoadDue(now) && !e.IsIsolated || f.manifest == nil || f.manifest.Sequence == 0:
 			f.dueAt = 0
 		case f.dueAt == 0:
 			f.dueAt = now
@@ -237,6 +237,7 @@ func (e *Engine) loadFollowedManifest(f *followedShard) {
 }
 
 func (e *Engine) adoptFollowedManifest(f *followedShard, m *manifest.Manifest) {
+	f.dueAt = 0
 	f.loaded.checkpoint = record.MaxPosition(f.loaded.checkpoint, m.Checkpoint.Position)
 	f.loaded.sequence = max(f.loaded.sequence, m.Sequence)
 	if f.manifest == nil || m.Sequence > f.manifest.Sequence {

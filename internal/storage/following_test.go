@@ -60,3 +60,22 @@ func expectErasureInSuccessorCache(t *testing.T, busyCount record.ShardID) {
 		t.Errorf("the successor still has %s, %v after the account's deletion", files[0].Name, erasureDelay)
 	}
 }
+
+func TestOnlyIsolatedSuccessorEmptiesCacheWithoutBucket(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{ErasureDelay: time.Minute})
+	f.write("alice", newPut("1", nil))
+	f.checkpoint()
+	disk := new(cachetest.FileSystem)
+	f.config.Cache = newCache(t, cache.Config{FileSystem: disk})
+	successor := f.startNode()
+	successor.engine.FollowShards([]storage.FollowedShard{{Role: cache.RoleSuccessor}})
+	f.advance(time.Minute)
+	successor.partitionedUntil = f.now + time.Hour
+	for _, expectedCount := range []int{1, 0} {
+		f.advance(f.config.ErasureDelay * 3 / 4)
+		if files, _ := disk.List(); len(files) != expectedCount {
+			t.Errorf("the successor has %d files, expected %d", len(files), expectedCount)
+		}
+		successor.engine.IsIsolated = true
+	}
+}
