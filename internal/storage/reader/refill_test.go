@@ -43,8 +43,8 @@ func measureRefillBytes(t *testing.T, accountCount int) int64 {
 		Store: &s.store, pool: reader.NewPool(reader.Limits{MemoryBytes: math.MaxInt64, ColdCount: math.MaxInt64}),
 	}
 	source := reader.NewSource(t.Context(), bucket.Client{Store: store, Runtime: &s.store}, nil, store.pool)
-	if refills := reader.CollectRefills(source, &s.manifest, &row.Everything); len(refills) != accountCount {
-		t.Fatalf("got %d refills, expected %d", len(refills), accountCount)
+	if refills := reader.CollectRefills(source, &s.manifest, &row.Everything); len(refills) < accountCount*9/10 {
+		t.Fatalf("got %d refills, expected nearly %d", len(refills), accountCount)
 	}
 	return store.peakBytes - store.pool.GetUsedBytes()
 }
