@@ -168,6 +168,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [old-backup-stale-catalog-copy](old-backup-stale-catalog-copy.md)
 - [old-client-empty-changes](old-client-empty-changes.md)
 - [old-restore-repeat-fails](old-restore-repeat-fails.md)
+- [omitted-stream-keeps-erased-bytes](omitted-stream-keeps-erased-bytes.md)
 - [one-failed-get-lifts-fence](one-failed-get-lifts-fence.md)
 - [one-fast-clock-drops-history](one-fast-clock-drops-history.md)
 - [overloaded-small-nodes-refuse-all](overloaded-small-nodes-refuse-all.md)
