@@ -13,7 +13,7 @@ import (
 // request IDs, so only the marker tells a write whose reply is missing from an equal one of a user.
 //
 // markerCollection sorts before the usual names, so that a page of changed keys between those has no marker.
-const markerCollection = "$qshard.import"
+const markerCollection = record.BackfillMarkerCollection
 
 func (b *Backfill) formatMarkerPrefix() string { return fmt.Sprintf("%d-", b.sinceUs) }
 

@@ -18,7 +18,7 @@ which a power cut can truncate. Nodes need no change.
 | Repeat the write with its request ID | That is answered for only 60 s |
 | One marker key for all writes | A query gives only its last revision, and scans all of its versions |
 
-**Cost.** One more operation of about 50 bytes in each write, which consumers of the change stream see. A `Backfill.Write` of 1,000 operations takes two writes.
+**Cost.** One more operation of about 50 bytes in each write. Consumers saw it at first, which failed the case `old-client-empty-changes`; nodes now omit it (`TestChangeOmitsMarkerOfBackfill`). A `Backfill.Write` of 1,000 operations takes two writes.
 A batch with a kept line takes one more query for each 1,000 writes that the backfill has made to the account.
 In three alternating runs on a busy machine, 100,000 accounts of one record took 3.3 to 3.4 s, against 2.5 to 3.7 s before.
 

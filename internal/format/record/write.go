@@ -159,14 +159,28 @@ func (w *Write) Operations() iter.Seq2[int, Operation] {
 	}
 }
 
+// BackfillMarkerCollection has the absent keys that a backfill deletes to recognize its own writes.
+const BackfillMarkerCollection = "$qshard.import"
+
 // EncodeAsChange returns the write without IfUnchangedAfter, which consumers of cluster version 2 cannot decode.
+// It also omits a backfill's marker.
 func (w *Write) EncodeAsChange() []byte {
-	if w.IfUnchangedAfter.IsZero() {
+	header, operations := w.WriteHeader, w.operations
+	if header.OperationCount > 1 && bytes.Contains(operations, []byte(BackfillMarkerCollection)) {
+		operations = nil
+		for _, operation := range w.Operations() {
+			if operation.Delete && string(operation.Collection) == BackfillMarkerCollection &&
+				header.OperationCount == w.OperationCount {
+				header.OperationCount--
+			} else {
+				operations = AppendOperation(operations, &operation)
+			}
+		}
+	} else if w.IfUnchangedAfter.IsZero() {
 		return w.Encoded
 	}
-	header := w.WriteHeader
 	header.IfUnchangedAfter = Position{}
-	return append(AppendWriteHeader(make([]byte, 0, len(w.Encoded)), &header), w.operations...)
+	return append(AppendWriteHeader(make([]byte, 0, len(w.Encoded)), &header), operations...)
 }
 
 // Digest distinguishes different writes that share a request ID.
