@@ -236,6 +236,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [runbook-repair-revives-deletions](runbook-repair-revives-deletions.md)
 - [running-nodes-shown-silent](running-nodes-shown-silent.md)
 - [saturated-rolling-kills](saturated-rolling-kills.md)
+- [second-failover-exceeds-memory](second-failover-exceeds-memory.md)
 - [short-pauses-skip-fence](short-pauses-skip-fence.md)
 - [silent-replicas-block-shard](silent-replicas-block-shard.md)
 - [single-rack](single-rack.md)
@@ -294,6 +295,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [two-deaths-stop-all-reads](two-deaths-stop-all-reads.md)
 - [two-fast-clocks-drop-history](two-fast-clocks-drop-history.md)
 - [two-stalled-frames-block-gateway](two-stalled-frames-block-gateway.md)
+- [unapplied-proposal-blocks-shards](unapplied-proposal-blocks-shards.md)
 - [unfinalized-copy-skips-changes](unfinalized-copy-skips-changes.md)
 - [unreachable-new-nodes-evict-cluster](unreachable-new-nodes-evict-cluster.md)
 - [unreadable-seal-blocks-cold-start](unreadable-seal-blocks-cold-start.md)

@@ -276,3 +276,6 @@ Independent model testers of the fixes compared these with their predecessors, b
 | TypeScript's `restart.test.ts` | As strict: only a scripted reply changed |
 | A cursor beyond a bucket copy; a resumed import behind its unanswered writes | Stricter: both require the right result in place of a failure |
 | The rebuild test declares its lost manifest as a fault; `TestColdStartWaitsLongerForMoreAbsentNodes` sets another field | Accepted: no assertion changed |
+| The rollback of a map after a clean stop drops manifests | Allowed, but narrower. With a manifest the documented result is `data_corrupt`, which another variant asserts |
+| The model of quorums counts a stopped witness as answered | Weaker, as the new rule requires. No recovery gives a witness that status |
+| `serveLowerBound` | As strict for cluster version 4. Before it, the clock faults are a known issue again |

@@ -15,7 +15,7 @@ func (s Set) CanRecover(m *clustermap.Map, config *clustermap.Config, others ...
 }
 
 // MayRecover is CanRecover if the dead processes have stopped cleanly, which only a recovery finds out.
-// Where the two differ, config has no live pair left without an answering process, and so can commit nothing.
+// Where the two differ, each commit of config needs a dead or answering process, so none is possible.
 func (s Set) MayRecover(m *clustermap.Map, config *clustermap.Config, others ...clustermap.Incarnation) bool {
 	return s.hasCoverage(m, config, others, quorum.Stopped)
 }

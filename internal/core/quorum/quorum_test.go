@@ -67,7 +67,7 @@ func checkIntersection(t *testing.T, config *clustermap.Config) {
 			s[2] = Silent
 		}
 		coverage, answered := Assess(config, s.getStatus), s.selectProcesses(Answered, Answered)
-		// A witness is Stopped only with its final answer.
+		// Only MayRecover takes a witness for Stopped, to start an epoch. A recovery needs its final answer.
 		answered |= s.selectProcesses(Stopped, Stopped) &^ replicas
 		for _, holders := range commitSets {
 			sealed := holders & replicas & s.selectProcesses(Sealed, Stopped)
