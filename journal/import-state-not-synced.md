@@ -11,4 +11,4 @@ The file's directory is synced at the start, because a new file could otherwise 
 
 **Cost.** One `fsync` for each account deletion, and one at the start.
 
-**Tests.** `TestResumedImportAppliesLinesBehindItsUnansweredWrites` and `TestStateFileNeedsSyncOfItsTargetDirectory`.
+**Tests.** `TestResumedImportAppliesLinesBehindItsUnansweredWrites`, `TestMarkOfAccountDeletionIsSyncedBeforeItIsSent` and `TestStateFileNeedsSyncOfItsTargetDirectory`.
