@@ -133,7 +133,12 @@ func (e *Engine) noteBacklogs(backlogs map[record.ShardID]int64, hasNewShards bo
 	for _, f := range state.followed {
 		totalBytes += backlogs[f.ID]
 	}
-	if hasNewShards || totalBytes < state.minBacklogBytes {
+	switch {
+	case hasNewShards:
+		state.minBacklogBytes, state.minBacklogAt, state.maxBacklogGrowthBytes = totalBytes, now, 0
+	case totalBytes >= state.minBacklogBytes:
+		state.maxBacklogGrowthBytes = max(state.maxBacklogGrowthBytes, totalBytes-state.minBacklogBytes)
+	case state.minBacklogBytes > state.maxBacklogGrowthBytes:
 		state.minBacklogBytes, state.minBacklogAt = totalBytes, now
 	}
 	isStalled := !state.hasNewShards && now-state.minBacklogAt >= fillStallTimeout

@@ -65,6 +65,9 @@ type warmingState struct {
 	hasNewShards    bool
 	minBacklogBytes int64
 	minBacklogAt    time.Duration
+	// maxBacklogGrowthBytes is the most that new tables have added to a minimum. Below it, a new minimum shows only
+	// their timing and no progress, and is not recorded.
+	maxBacklogGrowthBytes int64
 
 	lanes       [laneCount]fillLane
 	isThrottled [laneCount]bool
