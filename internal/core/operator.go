@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -79,7 +80,9 @@ func (c *Core) listDeclarable(newest *clustermap.Member) (members []*clustermap.
 			reports.Find(id) != nil || c.peers.IsRecentlyHeard(id) {
 			continue
 		}
-		if member.State == clustermap.Down || len(members) == 0 && c.peers.Get(id).IsSuspected() {
+		// The operator may mean only the earlier processes, unless this one has a successor too.
+		mayBeReplacement := len(members) > 0 && !c.hasJoiner(member.ID, reports)
+		if member.State == clustermap.Down || !mayBeReplacement && c.peers.Get(id).IsSuspected() {
 			members = append(members, member)
 		}
 	}
@@ -91,6 +94,14 @@ func (c *Core) listDeclarable(newest *clustermap.Member) (members []*clustermap.
 	}
 	return nil, record.Errorf(record.CodeInvalidArgument,
 		"node %s is visibly alive; stop its process first, or use drain", newest.ID)
+}
+
+// hasJoiner reports whether a process of the node nodeID is known to wait for its admission.
+func (c *Core) hasJoiner(nodeID string, reports nodereport.Set) bool {
+	return !c.isAdmitted && c.config.Identity.ID == nodeID ||
+		slices.ContainsFunc(reports, func(report nodereport.Received) bool {
+			return report.Join != nil && report.Join.ID == nodeID && c.current.FindMember(report.Sender) == nil
+		})
 }
 
 func (c *Core) updateOperatorRequests() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/bucketguard"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 )
 
@@ -85,6 +86,48 @@ func TestRestartOnNewAddressesIsWritableInTime(t *testing.T) {
 		err := s.restartOnNewAddresses(300 * time.Millisecond)
 		s.require(err == nil, "a recovery in time, but %v", err)
 	})
+}
+
+// The node has a process that is down, a crashed one that the map shows as up, and one that waits to join.
+func TestScenarioDeclarationCoversEveryReplacedProcess(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		replacement := s.replaceOwnerElsewhere()
+		frozen := s.freezeMap()
+		replacement.CrashSilently()
+		joiner := replacement.Node.RestartElsewhere()
+		s.RunFor(3 * time.Second)
+		call := s.SendAdmin(joiner, status.Request{Action: status.ActionDeclareDead, Node: joiner.Node.ID})
+		s.RunFor(settleTime)
+		frozen.Remove()
+		s.waitUntil("the declaration's reply", call.IsOK)
+		s.require(s.checker.isDead(s.owner) && s.checker.isDead(replacement), "both crashed processes to be dead")
+		s.require(!joiner.IsEnded(), "the new process to run")
+	})
+}
+
+func TestScenarioDeclarationSparesSuspectedReplacement(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		replacement := s.replaceOwnerElsewhere()
+		frozen := s.freezeMap()
+		replacement.Pause()
+		s.RunFor(3 * time.Second)
+		call := s.SendAdmin(s.GetController(), status.Request{Action: status.ActionDeclareDead, Node: s.owner.Node.ID})
+		s.RunFor(settleTime)
+		frozen.Remove()
+		s.waitUntil("the declaration's reply", call.IsOK)
+		s.require(s.checker.isDead(s.owner) && !s.checker.isDead(replacement), "only the crashed process to be dead")
+		replacement.Resume()
+	})
+}
+
+// replaceOwnerElsewhere leaves s.owner down, and returns the member that replaces it.
+func (s *scenario) replaceOwnerElsewhere() *Process {
+	s.owner.CrashSilently()
+	p := s.owner.Node.RestartElsewhere()
+	s.waitUntil("the join", func() bool { return s.GetMap().FindMember(p.Incarnation) != nil })
+	s.RunFor(settleTime)
+	s.require(!s.checker.isDead(s.owner), "the first process to be down")
+	return p
 }
 
 // The rest of FailoverDeadline is needed for the declarations and the recoveries.
