@@ -95,6 +95,8 @@ type Controller struct {
 	lastPlanAt, lastStoreAt, lastDecayAt time.Duration
 	// epochRaisedAt is when a map last raised the highest epoch.
 	epochRaisedAt time.Duration
+	// drainStartedAt is when this process last planned an update that begins a drain.
+	drainStartedAt time.Duration
 	// The bucket had swappedVersion by swappedAt. Its adoption can wait for a copy.
 	swappedVersion uint64
 	swappedAt      time.Duration

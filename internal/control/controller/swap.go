@@ -38,9 +38,20 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 	u.next.Controller = c.members.ChooseController(u.next, view)
 	u.hasChanges = !slices.Equal(u.next.Members, base.Members) || u.next.Controller != base.Controller ||
 		u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
+	if hasNewDrain(base.Map, u.next) {
+		c.drainStartedAt = view.Now
+	}
+	u.drainStartedAt = c.drainStartedAt
 	c.maybeFinalize(u)
 	c.target.prepareUpdate(view.Now, u)
 	return u
+}
+
+func hasNewDrain(previous, next *clustermap.Map) bool {
+	return slices.ContainsFunc(next.Members, func(member clustermap.Member) bool {
+		earlier := previous.FindMember(member.Incarnation)
+		return member.IsDraining && earlier != nil && !earlier.IsDraining
+	})
 }
 
 // startUpdate plans u in a task, to keep that off the event loop, and then writes it. It competes

@@ -33,6 +33,7 @@ type update struct {
 	reports, recentReports        nodereport.Set
 	renewing                      []clustermap.Incarnation
 	loads                         []float64
+	drainStartedAt                time.Duration
 	isAwaitingNodes, hasNewTarget bool
 	// targetNodes are the nodes that the target must have. shouldPropose asks for a target for the present loads.
 	targetNodes   []clustermap.Node
@@ -76,6 +77,7 @@ func (u *update) plan() {
 	input := placement.Input{
 		Map: u.next, Reports: u.reports, RecentReports: u.recentReports, Loads: u.loads, Renewing: u.renewing,
 		IsAwaitingNodes: u.isAwaitingNodes, HasNewInput: u.isUrgent || u.hasNewTarget,
+		DrainStartedAt: u.drainStartedAt,
 	}
 	for index := range u.next.Shards {
 		if shard := &u.next.Shards[index]; shard.DurableEpoch < shard.Current().Epoch {

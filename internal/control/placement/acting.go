@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
@@ -31,6 +32,8 @@ type Input struct {
 	// HasNewInput says that the members, the target or the active epochs have changed. Only then do
 	// substitutes move, which rules out cycles.
 	HasNewInput bool
+	// DrainStartedAt is when the last drain of a member began, on the clock of the reports.
+	DrainStartedAt time.Duration
 }
 
 // Change replaces a shard's current configuration. If the participants differ it needs a new epoch,
@@ -161,6 +164,9 @@ func (p *configPlanner) planShards() (plan Plan) {
 // planShard returns the shard's next roles, and the goal that it is moving to.
 func (p *configPlanner) planShard(s *shardState) (next, goal roles, isPlanned bool) {
 	next = s.current
+	if p.shouldKeepDrainingWitnesses(s) {
+		return next, next, false
+	}
 	isRepaired := p.needsRepair(s)
 	if isRepaired {
 		next, isRepaired = p.repair(s)
@@ -236,6 +242,23 @@ func (p *configPlanner) needsRepair(s *shardState) bool {
 			return node != noNode && !p.Map.Members[node].IsAvailable()
 		})
 	return (lacksReplica || lacksWitness) && (s.report == nil || !s.report.IsRecovering)
+}
+
+// shouldKeepDrainingWitnesses lets a drain reduce a shard's witnesses only once the owner has reported during that
+// drain. A silence is noticed later than a drain, and the recovery from a silent pair needs those witnesses.
+func (p *configPlanner) shouldKeepDrainingWitnesses(s *shardState) bool {
+	witnesses := s.current.witnesses
+	hasFailed := func(node int) bool { return node != noNode && !p.isServing(node) }
+	if witnesses.countNodes() <= p.witnessCount || !slices.ContainsFunc(witnesses[:], p.isDraining) ||
+		slices.ContainsFunc(s.current.replicas[:], hasFailed) || slices.ContainsFunc(witnesses[:], hasFailed) {
+		return false
+	}
+	report := p.Reports.Find(s.Current().Owner())
+	return report == nil || report.ReceivedAt < p.DrainStartedAt
+}
+
+func (p *configPlanner) isDraining(node int) bool {
+	return node != noNode && p.Map.Members[node].IsDraining
 }
 
 func (p *configPlanner) holdsLog(s *shardState, node int) bool {
@@ -412,9 +435,8 @@ func (p *configPlanner) isMoveDeferred(s *shardState, goal roles) bool {
 	isSaturated := func(node int) bool {
 		return node != noNode && p.findReport(node) != nil && p.findReport(node).IsSaturatedInFailover
 	}
-	isDraining := func(node int) bool { return node != noNode && p.Map.Members[node].IsDraining }
 	return p.hasRecoveries && (isSaturated(s.current.replicas[0]) || isSaturated(goal.replicas[0])) &&
-		!slices.ContainsFunc(s.current.replicas[:], isDraining)
+		!slices.ContainsFunc(s.current.replicas[:], p.isDraining)
 }
 
 // isHandoffUrgent reports whether the shard is on one feed, or on an overloaded owner, until another takes over.

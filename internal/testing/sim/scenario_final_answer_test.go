@@ -117,6 +117,37 @@ func TestScenarioStoppedWitnessesAnswerForSilentPair(t *testing.T) {
 }
 
 // The controller records the drains before it notices the silence.
+func TestScenarioDrainLeavesWitnessesToSilentPair(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{4, 6} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			settings := NewSettings(nodeCount)
+			settings.Storage = newInSyncScenarioSettings().Storage
+			runScenario(t, settings, func(s *scenario) {
+				s.put("key", "value")
+				minorityCount := len(s.witnesses) / 2
+				for _, p := range append([]*Process{s.owner, s.first}, s.witnesses[:minorityCount]...) {
+					p.Pause()
+				}
+				stopped := append([]*Process{s.second}, s.witnesses[minorityCount:]...)
+				for _, p := range stopped {
+					p.Stop()
+				}
+				for _, p := range stopped {
+					s.waitUntil("the exit", p.IsEnded)
+				}
+				for _, p := range stopped {
+					p.Node.Restart()
+				}
+				s.RequireWritable()
+				s.requireAcknowledgedValues()
+				s.require(len(s.GetMap().LossReports) == 0, "no loss report")
+			})
+		})
+	}
+}
+
+// The pair falls silent after the drain has left it without witnesses, and may have committed alone.
 func TestShardIsWritableAfterWitnessesDrainBesideSilentPair(t *testing.T) {
 	settings := NewSettings(6)
 	settings.Storage = newInSyncScenarioSettings().Storage
@@ -140,6 +171,6 @@ func TestShardIsWritableAfterWitnessesDrainBesideSilentPair(t *testing.T) {
 			err = fmt.Errorf("the shard waits with %d witnesses: %w",
 				s.GetMap().Shards[0].LastActive().CountWitnesses(), write.Failure)
 		}
-		knownbug.ExpectFailure(s.t, "drained-witnesses-block-recovery", "the shard waits with 0 witnesses", err)
+		knownbug.ExpectFailure(s.t, "silent-replicas-block-shard", "the shard waits with 0 witnesses", err)
 	})
 }
