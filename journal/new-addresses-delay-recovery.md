@@ -24,6 +24,15 @@ One of 20,000 seeds, 10525280, still missed the 15 s. Its challenge began 3.6 s 
 
 **Cost.** An idle controller reads the map twice as often.
 
+**A second cause, fixed.** In seed 12049878, two nodes each had a process that was down, a crashed one that the map showed as up, and a third that waited to join.
+A declaration named only the first, because the second could be the running replacement. So it did not name the controller, and the challenge ran.
+It now also names a suspected member whose node has a process that waits to join. The dry run shows that, and the 5 s still apply.
+That widens a false declaration by one case: a suspected replacement that stays down for 5 s while another process with its ID runs.
+
+**Where the rest goes.** Of 40,000 seeds, the three slowest repairs took 13.9 to 14.7 s, all with a restart of all nodes. The new processes take the map after about 4 s,
+the declarations apply 5.4 to 6.5 s later, and the recoveries take 3 to 5 s. In the slowest, 2 s of those repeat a stream's listing, because the controller had collected its segments.
+Reusing the listing there was not built, since it changes how a seal finds the end of a log.
+
 **Not built.** Each way to overlap the waits would bring back a worse bug.
 
 | Idea | Why not |
@@ -33,4 +42,4 @@ One of 20,000 seeds, 10525280, still missed the 15 s. Its challenge began 3.6 s 
 | The same, but the controller answers with an update | With such a node, every outage of PUTs would stop all reads |
 | Seal and recover during the delay, and postpone only the activation | A falsely declared owner would acknowledge writes behind its seal for up to 4 s, which it now flushes |
 
-**Tests.** `TestRestartOnNewAddressesIsWritableInTime` and `TestControllerAnswersChallengeBeforeItReadsProposal`. `TestRestartOnNewAddressesIsWritableInTimeWithSlowBucket` is expected to fail.
+**Tests.** `TestScenarioDeclarationCoversEveryReplacedProcess`, `TestScenarioDeclarationSparesSuspectedReplacement`, `TestRestartOnNewAddressesIsWritableInTime` and `TestControllerAnswersChallengeBeforeItReadsProposal`. `TestRestartOnNewAddressesIsWritableInTimeWithSlowBucket` is expected to fail.

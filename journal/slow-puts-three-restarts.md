@@ -32,6 +32,16 @@ Starting before the probe has passed was not built, because a node could then wr
 **Cost.** On a slow bucket, a shard that needs an activation waits up to 4 s longer while another shard waits for silent nodes, and up to 2 s for other recoveries.
 Planned moves and new witnesses wait for up to 15 s. No failover of a member is held. On any bucket, a waiting shard costs a few LISTs and GETs.
 
-**Limit.** The margin is 1.6 s, so nodes that restart that much later, or GETs that are slower too, still miss 15 s.
+**Open with slower requests.** The margin is 1.6 s, so nodes that restart that much later, or slower requests, still miss 15 s.
+With PUTs of 1.5 to 2.5 s, an independent model tester saw that in 5 of 11 runs. It repeated in 3 of 14 runs on a busy machine, which took 12.7 to 15.9 s.
+With GETs of 5 to 20 ms, six runs took 10.4 to 13.1 s. So the rest is the five rounds of PUTs and the GETs between them, and no round was found that can go:
+
+| Round | Why it follows the one before |
+|---|---|
+| The start's two | The probe needs an object before it can test a refusal |
+| The deaths | Only a process that has started proves them |
+| The seal | It would stop a process that is alive |
+| The loss reports | They name the log's end, which the seal fixes |
 
 **Tests.** `TestScenarioRestartedReplicasAreWritableInTimeWithSlowPuts` in the simulator, and `TestLongShardIsWritableSoonAfterAllReplicasRestartOnASlowBucket`.
+`TestRestartedReplicasAreWritableInTimeWithSlowPutsAndGets` is expected to fail.

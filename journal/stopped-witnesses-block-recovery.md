@@ -1,6 +1,6 @@
 # Witnesses that had stopped cleanly counted as unanswered
 
-Case `stopped-witnesses-block-recovery`, found by an independent model tester of the core. [A second cause](drained-witnesses-block-recovery.md) is open.
+Case `stopped-witnesses-block-recovery`, found by an independent model tester of the core. It had [a second cause](drained-witnesses-block-recovery.md).
 
 **Symptom.** A shard's owner, a follower and one witness paused, and the other witnesses restarted cleanly. The shard was not writable after 45 s.
 
