@@ -11,6 +11,6 @@ which needed the controller's poll and the GET of a proposal.
 
 **Cost.** A process that is wrongly marked down no longer serves for 4 s more. Each owner sends a GET a second while a suspected peer is not yet marked down.
 
-**What remains.** GETs of 4 s or more equal a majority without the bucket, as in `TestFalselyDeclaredMajorityServesNoStaleRead`. An owner that watches no node beyond the partition learns of the map only once a peer has adopted it, which takes two GETs.
+**What remains.** GETs of 4 s or more equal a majority without the bucket, as in `TestFalselyDeclaredMajorityServesNoStaleRead`: until the first returns, it sees what it would in an outage, in which it must serve. An owner that watches no node beyond the partition learns of the map only once a peer has adopted it, which takes two GETs.
 
-**Test.** `TestFalselyDeclaredMajorityWithSlowBucketServesNoStaleRead` in the simulator.
+**Test.** `TestFalselyDeclaredMajorityWithSlowBucketServesNoStaleRead` in the simulator. `TestFalselyDeclaredMajorityWithLateMapServesNoStaleRead`, with GETs of 8 s, is expected to fail.

@@ -36,6 +36,8 @@ type isolation struct {
 	upAt clockReading
 	// downVersion is the newest version that is known not to show this process as up.
 	downVersion uint64
+	// divergedAt is when maybeFenceForDivergence last ended the results, or 0.
+	divergedAt time.Duration
 	// suspicion runs while a member that is up is suspected. That member may be marking this process down.
 	suspicion membership.Timer
 	// failedReadCount counts the reads of the map that began after expiredAt, and failed or were late.
@@ -67,10 +69,25 @@ func (c *Core) recordMapConfirmation(at clockReading) {
 // maybeFence ends the results at once if m, which is newer than the current map, does not show this process as up.
 // A majority may have confirmed the current map long after m was stored.
 func (c *Core) maybeFence(m *clustermap.Map) {
-	if c.isAdmitted && m.ClusterID == c.current.ClusterID && m.GetState(c.self) != clustermap.Up {
+	if c.isEvictedBy(m) {
 		i := &c.isolation
 		i.upAt, i.downVersion = c.readClocks().subtract(isolationTimeout), max(i.downVersion, m.Version)
 	}
+}
+
+// maybeFenceForDivergence is maybeFence for a map that is nil or does not descend from the current one. No adoption can
+// lift that fence, so the next read of a descendant does.
+func (c *Core) maybeFenceForDivergence(m *clustermap.Map) {
+	if m != nil && m.Version > c.current.Version && c.isEvictedBy(m) {
+		now := c.readClocks()
+		c.isolation.upAt, c.isolation.divergedAt = now.subtract(isolationTimeout), now.monotonic
+	}
+}
+
+func (c *Core) isMapDivergent() bool { return c.succession.mapReadAt < c.isolation.divergedAt }
+
+func (c *Core) isEvictedBy(m *clustermap.Map) bool {
+	return c.isAdmitted && m.ClusterID == c.current.ClusterID && m.GetState(c.self) != clustermap.Up
 }
 
 func (i *isolation) recordUpState(at clockReading) {

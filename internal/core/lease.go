@@ -40,7 +40,8 @@ func (r clockReading) subtract(duration time.Duration) clockReading {
 }
 
 func (c *Core) isUpOrJoining() bool {
-	return !c.isAdmitted || c.current.GetState(c.self) == clustermap.Up && c.current.Version >= c.isolation.downVersion
+	return !c.isAdmitted || c.current.GetState(c.self) == clustermap.Up &&
+		c.current.Version >= c.isolation.downVersion && !c.isMapDivergent()
 }
 
 // maybeRenewLease follows a read that began at readStart, of a map that is adopted or shows this process as up.

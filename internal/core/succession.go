@@ -189,7 +189,7 @@ func (c *Core) maybePollMap() {
 	}
 	interval := c.config.Executor.Jitter(pollInterval)
 	if c.isAdmitted && s.target == c.current.Controller && !c.hasPendingWithdrawal() && !c.isConfirmationLate() &&
-		!c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) {
+		!c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) && !c.isMapDivergent() {
 		// A process that the controller has never heard of can replace it from behind a partition.
 		if s.target != c.self && c.config.DeclareDeadAfter == 0 {
 			// Otherwise the controller's death would make every node read the map at the same moment.
@@ -203,9 +203,13 @@ func (c *Core) maybePollMap() {
 		}
 	}
 	s.pollCount, s.lastPollAt = s.pollCount+1, now
-	readStart := c.readClocks()
+	readStart, known := c.readClocks(), c.current.Map
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		stored, err := clustermap.Load(ctx, c.bucket.WithMaxAttempts(1))
+		// A map that is foreign or was rolled back can hide a declaration, so it counts as a failed read.
+		if err == nil {
+			err = clustermap.CheckLineage(known, stored.Map)
+		}
 		return func() {
 			s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
 			s.isPollSlow = c.config.DeclareDeadAfter != 0 &&
@@ -216,6 +220,7 @@ func (c *Core) maybePollMap() {
 			s.nextPollAt = c.config.Executor.Now() + interval
 			switch {
 			case err != nil:
+				c.maybeFenceForDivergence(stored.Map)
 				c.isolation.recordRead(readStart)
 				c.controller.RecordPollGap()
 				c.config.Logger.Warn("reading the cluster map failed", "error", err)

@@ -274,3 +274,25 @@ func TestFalselyDeclaredMajorityWithSlowBucketServesNoStaleRead(t *testing.T) {
 		}
 	})
 }
+
+// Until its first GET returns, the majority sees what it would see in an outage of the bucket.
+func TestFalselyDeclaredMajorityWithLateMapServesNoStaleRead(t *testing.T) {
+	runScenario(t, newQuorumSettings(5), func(s *scenario) {
+		group, _ := s.listOwnerGroup(3)
+		s.matchRequests(Drop, func(request *BucketRequest) bool {
+			return slices.Contains(group, request.Process) && (isMapPut(request) || isProposalPut(request))
+		})
+		s.matchMapReads(HoldReply, group...).drawHoldTime = func() time.Duration { return 8 * time.Second }
+		s.isolate(group...)
+		s.replaceFalsely(group)
+		for _, p := range group {
+			defer p.Crash()
+		}
+		var err error
+		read := s.Wait(s.Send(s.owner, s.newGet("key")))
+		if read.Failure != nil && read.Failure.Code == record.CodeNotFound {
+			err = read.Failure
+		}
+		knownbug.ExpectFailure(s.t, "slow-bucket-majority-escapes-fence", "not_found", err)
+	})
+}

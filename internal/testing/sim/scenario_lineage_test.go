@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
+)
+
+// makeDivergent turns m into a later version of a history that lacks the current owner's epoch.
+func (s *scenario) makeDivergent(m *clustermap.Map) {
+	m.Version += 100
+	m.Shards[0].Configs = slices.Clone(m.Shards[0].Configs)
+	m.Shards[0].Current().Replicas = [3]clustermap.Incarnation{
+		s.second.Incarnation, s.first.Incarnation, s.owner.Incarnation,
+	}
+}
+
+// replaceMapAfterFalseDeclaration lets the declared owner and follower read their own map after change.
+func (s *scenario) replaceMapAfterFalseDeclaration(change func(*scenario, *clustermap.Map)) {
+	group, _ := s.listOwnerGroup(2)
+	outage := s.injectBucketFault(bucketFault{action: Drop}, group...)
+	s.isolate(group...)
+	s.replaceFalsely(group)
+	replacement := s.owner.Core.GetMap().Clone()
+	change(s, replacement)
+	s.SetObject(clustermap.Key, clustermap.Encode(replacement))
+	outage.Remove()
+	s.matchRequests(Drop, func(request *BucketRequest) bool {
+		return slices.Contains(group, request.Process) && request.Method == MethodPut
+	})
+	s.RunFor(FailoverDeadline)
+}
+
+func TestMapOfOtherLineageLiftsNoFence(t *testing.T) {
+	for name, change := range map[string]func(*scenario, *clustermap.Map){
+		"older":     func(_ *scenario, m *clustermap.Map) { m.Version-- },
+		"foreign":   func(_ *scenario, m *clustermap.Map) { m.ClusterID, m.Version = "other", m.Version+100 },
+		"divergent": (*scenario).makeDivergent,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+				s.replaceMapAfterFalseDeclaration(change)
+				s.requireOwnerRefusesReads()
+				s.RestoreObjects()
+			})
+		})
+	}
+}
+
+func TestMapFromBeforeDeclarationLiftsNoFence(t *testing.T) {
+	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+		s.replaceMapAfterFalseDeclaration(func(*scenario, *clustermap.Map) {})
+		s.Wait(s.Send(s.owner, s.newGet("key")))
+		err := s.Err()
+		s.violation = nil
+		knownbug.ExpectFailure(s.t, "foreign-map-lifts-fence", "served shard 0 in epoch 1", err)
+		s.owner.Crash()
+		s.first.Crash()
+		s.RestoreObjects()
+	})
+}
+
+func TestDivergentMapFencesOwnerUntilMapIsRestored(t *testing.T) {
+	settings := newQuorumScenarioSettings()
+	// With a lease, every process polls the map.
+	settings.DeclareDeadAfter = stepTimeout
+	runScenario(t, settings, func(s *scenario) {
+		s.RunFor(FailoverDeadline)
+		replacement := s.GetMap().Clone()
+		s.makeDivergent(replacement)
+		replacement.FindMember(s.owner.Incarnation).State = clustermap.Down
+		s.SetObject(clustermap.Key, clustermap.Encode(replacement))
+		s.RunFor(FailoverDeadline)
+		s.requireOwnerRefusesReads()
+		s.RestoreObjects()
+		s.RunFor(FailoverDeadline)
+		s.put("key", "value")
+	})
+}
