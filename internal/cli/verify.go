@@ -180,6 +180,12 @@ func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integr
 			"it was rolled back to version %d; start a node, which restores version %d from its proposal",
 			storedVersion, current.Version)))
 	}
+	// A start fails on a damaged proposal that is newer than the map.
+	if _, err := clustermap.LoadProposed(ctx, c.Client, current.Map); record.IsCorruption(err) {
+		c.streams.Problems = append(c.streams.Problems, err)
+	} else if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return nil, err
+	}
 	c.checkRestoredStream(current.Map)
 	for index, shard := range current.Shards {
 		known := integrity.Constraint{

@@ -76,6 +76,31 @@ func TestVerifyNamesTheMissingStreamOfARestore(t *testing.T) {
 	}
 }
 
+func TestVerifyNamesADamagedProposalThatStopsAStart(t *testing.T) {
+	var check bucketCheck
+	check.Client = bucket.Client{Store: memstore.New(), Runtime: task.Goroutines{}}
+	m := &clustermap.Map{ClusterID: "a", Version: 1, Shards: make([]clustermap.Shard, 1)}
+	key := clustermap.GetCopyKey(m) + clustermap.ProposalKeySuffix
+	_, err := clustermap.Swap(t.Context(), check.Client, m, "")
+	if err := errors.Join(err, check.Client.Create(t.Context(), key, []byte("damaged"))); err != nil {
+		t.Fatal(err)
+	}
+	report, err := check.buildReport(t.Context())
+	if err != nil || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], key) {
+		t.Errorf("the report is %+v, %v; expected one problem that names %s", report, err, key)
+	}
+	_, err = clustermap.LoadOrCreate(t.Context(), check.Client, clustermap.Identity{Incarnation: 1}, 1)
+	if err == nil || !strings.Contains(err.Error(), key) {
+		t.Errorf("a start gives the error %v, expected one that names %s", err, key)
+	}
+	if err = check.Client.Delete(t.Context(), []string{key}); err == nil {
+		_, err = clustermap.LoadOrCreate(t.Context(), check.Client, clustermap.Identity{Incarnation: 2}, 1)
+	}
+	if err != nil {
+		t.Errorf("a start after the deletion of the proposal fails: %v", err)
+	}
+}
+
 func TestVerifyNamesTheProposalThatRepairsARolledBackMap(t *testing.T) {
 	var check bucketCheck
 	check.Client = bucket.Client{Store: memstore.New(), Runtime: task.Goroutines{}}
