@@ -13,7 +13,7 @@ anyway, because P1 comes first. While a member is absent, the controller also sw
 A lead from reading said that the late segment of a process that has left the map is never swept. The sweep lists all streams, so it is, but two bounds were loose. Without an absent member it ran every 10 minutes, whatever the
 erasure delay; it now follows the checkpoint age, down to a minute. And a new process waited a whole interval for its first sweep, so restarts under 10 minutes apart prevented all. It now waits at most a minute.
 
-An owner forgets such a process after 20 minutes, so a query then no longer lists its stream. The sweep still does.
+A query [lists all streams too](omitted-stream-keeps-erased-bytes.md).
 
 **Cost.** One GET before a flush that is already late. One sweep after a controller's start, and up to one a minute with a short checkpoint age.
 

@@ -20,7 +20,7 @@ A process's first update after a pause of 1 s or a failed read waits for a LIST.
 
 **Earlier fixes,** which cover a bucket that loses the proposals too. `finalize-upgrade` succeeds only once a copy has the new cluster version. It costs that command one PUT.
 
-A flushed write is its own evidence: its stream has an epoch that the old map has not activated. The registrations name those streams, even of processes that the map omits. A controller without a running
+A flushed write is its own evidence: its stream has an epoch that the old map has not activated. The registrations and [a listing](omitted-stream-keeps-erased-bytes.md) name those streams, even of processes that the map omits. A controller without a running
 participant of any active epoch reads their last headers and bounds, beside the recoveries, and activates nothing until it has. A shard with a missing epoch then gets a loss report in the update that activates it.
 `verify` names the map by the same rule. `backup` exits with 1, but adds its generation, since a restore is the only repair of a shard whose manifest has such an epoch.
 

@@ -1,10 +1,11 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/changefeed"
@@ -45,14 +46,6 @@ type history struct {
 	membersVersion uint64
 	// admissionVersion is that of the first adopted map that has this process, or 0.
 	admissionVersion uint64
-	// removed has the members that have left the map so recently that no sweep may have followed.
-	removed []removedMember
-	getNow  func() time.Duration
-}
-
-type removedMember struct {
-	id        clustermap.Incarnation
-	removedAt time.Duration
 }
 
 // erasureQuery asks whether the entries of shard through deletion have left the bucket.
@@ -86,24 +79,10 @@ func (h *history) observeMap(previous, next *clustermap.Map, self clustermap.Inc
 	if previous == nil || next.Version != previous.Version+1 || !slices.Equal(previous.Members, next.Members) {
 		h.membersVersion = next.Version
 	}
-	if previous != nil && h.membersVersion == next.Version {
-		h.expireRemovedMembers()
-		for _, member := range previous.Members {
-			if next.FindMember(member.Incarnation) == nil {
-				h.removed = append(h.removed, removedMember{member.Incarnation, h.getNow()})
-			}
-		}
-	}
-}
-
-func (h *history) expireRemovedMembers() {
-	h.removed = slices.DeleteFunc(h.removed, func(member removedMember) bool {
-		return h.getNow()-member.removedAt > 2*logstream.SweepInterval
-	})
 }
 
 func (c *Core) newHistory() history {
-	return history{getNow: c.config.Executor.Now, Feed: changefeed.New(changefeed.Config{
+	return history{Feed: changefeed.New(changefeed.Config{
 		FindSource: c.host.FindChangeSource, FindDurablePoint: c.host.FindDurablePoint, GetMap: c.GetMap,
 		GetNow: c.config.Executor.Now, GetClusterTimeMs: c.peers.GetClusterTimeMs,
 		Retention: c.engine.GetHistoryRetention(),
@@ -258,42 +237,62 @@ func (c *Core) answerRelocatedLogQueries() {
 	})
 }
 
-// checkAbsentStreams checks the streams of the processes that a client cannot ask. From those that were
-// collected, it deletes what late PUTs have stored since. done gets errErasurePending if a stream may hold entries.
+// checkAbsentStreams checks the streams of the processes that a client cannot ask, including those that are not in
+// the map. From those that were collected, it deletes what late PUTs have stored since. done gets errErasurePending
+// if a stream may hold entries.
 func (c *Core) checkAbsentStreams(query erasureQuery, done func(error)) {
 	client, current := c.bucket.WithMaxAttempts(erasureCheckAttemptCount), c.current.Map
-	var uncollected, collected []logstream.Stream
+	var uncollected []clustermap.Incarnation
 	for _, member := range current.Members {
-		stream := logstream.Stream{Client: client, ID: member.Incarnation}
-		if member.IsCollected {
-			collected = append(collected, stream)
-		} else if member.State != clustermap.Up {
-			uncollected = append(uncollected, stream)
+		if !member.IsCollected && member.State != clustermap.Up {
+			uncollected = append(uncollected, member.Incarnation)
 		}
 	}
-	c.history.expireRemovedMembers()
-	for _, removed := range c.history.removed {
-		collected = append(collected, logstream.Stream{Client: client, ID: removed.id})
+	check := func(ctx context.Context, processes []clustermap.Incarnation) error {
+		return client.Runtime.RunParallel(ctx, len(processes),
+			erasureCheckParallelism, func(ctx context.Context, index int) error {
+				stream := logstream.Stream{Client: client, ID: processes[index]}
+				if current.FindMember(stream.ID) == nil {
+					return query.checkNonMemberStream(ctx, stream)
+				}
+				return query.checkStream(ctx, stream, query.deletion)
+			})
 	}
-	check := func(ctx context.Context, index int) error {
-		mayHold, err := uncollected[index].MayHoldEntries(ctx, query.shard, query.deletion)
-		if !mayHold && err == nil {
-			var answers recovery.StoredAnswers
-			answers, err = recovery.LoadAnswers(ctx, client, uncollected[index].ID)
-			mayHold = answers.HoldsEntries(query.shard, query.deletion)
-		}
-		if mayHold && err == nil {
-			return errErasurePending
-		}
-		return err
-	}
-	sweep := func(ctx context.Context, index int) error { return collected[index].Sweep(ctx, current) }
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		// Most checks that fail do so here, and then cost no sweep.
-		err := client.Runtime.RunParallel(ctx, len(uncollected), erasureCheckParallelism, check)
+		err := check(ctx, uncollected)
+		var nonMembers []clustermap.Incarnation
 		if err == nil {
-			err = client.Runtime.RunParallel(ctx, len(collected), erasureCheckParallelism, sweep)
+			nonMembers, err = logstream.SweepDeparted(ctx, client, current)
+		}
+		if err == nil {
+			err = check(ctx, nonMembers)
 		}
 		return func() { done(err) }
 	})
+}
+
+// checkStream returns errErasurePending if stream may hold an entry of the shard that is not after limit.
+func (q *erasureQuery) checkStream(ctx context.Context, stream logstream.Stream, limit record.Position) error {
+	mayHold, err := stream.MayHoldEntries(ctx, q.shard, limit)
+	if !mayHold && err == nil {
+		var answers recovery.StoredAnswers
+		answers, err = recovery.LoadAnswers(ctx, stream.Client, stream.ID)
+		mayHold = answers.HoldsEntries(q.shard, limit)
+	}
+	if mayHold && err == nil {
+		return errErasurePending
+	}
+	return err
+}
+
+// checkNonMemberStream has no result for entries after the deletion. They are either from an omitted process, or
+// from one that has joined since this process's map.
+func (q *erasureQuery) checkNonMemberStream(ctx context.Context, stream logstream.Stream) error {
+	err := q.checkStream(ctx, stream, logstream.MaxPosition)
+	if !errors.Is(err, errErasurePending) {
+		return err
+	}
+	return cmp.Or(q.checkStream(ctx, stream, q.deletion),
+		fmt.Errorf("%s%v/ has entries of shard %d, but is not in the map", logstream.KeyPrefix, stream.ID, q.shard))
 }

@@ -120,6 +120,15 @@ func Check(ctx context.Context, client bucket.Client, known *Map) error {
 	return CheckLineage(known, found.Map)
 }
 
+// LoadDescendant reads the newest map. It returns data_corrupt unless that is known, or a later version of it.
+func LoadDescendant(ctx context.Context, client bucket.Client, known *Map) (*Map, error) {
+	found, err := Load(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	return found.Map, CheckLineage(known, found.Map)
+}
+
 // LoadOrCreate returns the newest map, and registers self. If the bucket holds no cluster, it
 // creates one with self as its controller. The process must already hold its endpoint, which is
 // the proof that its predecessors are dead.

@@ -67,6 +67,7 @@ type Controller struct {
 	members         *membership.Tracker
 	target          targetTracker
 	streams         map[clustermap.Incarnation]*streamCheck
+	omittedStreams  map[clustermap.Incarnation]*streamJob
 	streamTrimCount int
 	sweep           streamJob
 	mapCheck        mapCheck
@@ -118,7 +119,8 @@ func New(config Config, executor task.Executor, current clustermap.Stored) *Cont
 			departureTimes: map[string]time.Duration{},
 		},
 		streams: map[clustermap.Incarnation]*streamCheck{}, loads: make([]float64, len(current.Shards)),
-		liveness: liveness{registrations: map[clustermap.Incarnation]*registration{}},
+		omittedStreams: map[clustermap.Incarnation]*streamJob{},
+		liveness:       liveness{registrations: map[clustermap.Incarnation]*registration{}},
 	}
 }
 

@@ -64,6 +64,9 @@ func (c *Controller) forgetStreams() {
 		member := c.current.FindMember(id)
 		return !c.IsActing() || member == nil || member.State == clustermap.Up || member.IsCollected
 	})
+	if !c.IsActing() {
+		clear(c.omittedStreams)
+	}
 }
 
 // getSweepInterval is at most the checkpoint age, and so within the erasure delay. Only a member that is absent, and
@@ -91,16 +94,15 @@ func (c *Controller) checkStreams() {
 	if !c.mapCheck.rolledBack.hasUnreportedLoss(c.current.Map) {
 		c.maybeSweepRegistrations()
 	}
-	now, current := c.executor.Now(), c.current.Map
+	now := c.executor.Now()
 	if c.isSweepDue() {
-		c.startStreamJob(&c.sweep, func(ctx context.Context, client bucket.Client) (bool, error) {
-			return false, logstream.Sweep(bucket.WithPriority(ctx, bucket.PriorityBackground), client, current)
-		}, func(bool) {})
+		c.startSweep()
 		// A late PUT can also extend a stream that has no seal.
 		for _, check := range c.streams {
 			check.IsCollected = check.IsCollected && check.IsSealed
 		}
 	}
+	c.maybeTrimOmittedStream()
 	var absent []*clustermap.Member
 	for index := range c.current.Members {
 		member := &c.current.Members[index]
@@ -161,11 +163,7 @@ func (c *Controller) maybeTrimStream(member *clustermap.Member, check *streamChe
 	if isReferenced && check.trimming.err == nil && !check.trimming.isDue(now, c.config.TrimInterval/2) {
 		return
 	}
-	// After a long stop of the cluster all segments have expired, but their shards are about to be checkpointed.
-	expiry := c.config.GetExpiry()
-	if now-c.startedAt < expiry.GetMargin() {
-		expiry = logstream.Expiry{}
-	}
+	expiry := c.getTrimExpiry()
 	c.streamTrimCount++
 	c.startStreamJob(&check.trimming, func(ctx context.Context, client bucket.Client) (bool, error) {
 		ctx = bucket.WithPriority(ctx, bucket.PriorityBackground)
@@ -177,6 +175,15 @@ func (c *Controller) maybeTrimStream(member *clustermap.Member, check *streamChe
 			check.StreamState = membership.StreamState{IsSealed: isDead, IsCollected: true}
 		}
 	})
+}
+
+func (c *Controller) getTrimExpiry() logstream.Expiry {
+	expiry := c.config.GetExpiry()
+	// After a long stop of the cluster all segments have expired, but their shards are about to be checkpointed.
+	if c.executor.Now()-c.startedAt < expiry.GetMargin() {
+		return logstream.Expiry{}
+	}
+	return expiry
 }
 
 // startStreamJob runs work in a task, and then onEnd with its result, which is false after an error.
@@ -200,6 +207,11 @@ func (c *Controller) listStreamFailures() (failures []status.Failure) {
 	for _, id := range slices.Sorted(maps.Keys(c.streams)) {
 		if err := cmp.Or(c.streams[id].sealing.err, c.streams[id].trimming.err); err != nil {
 			failures = append(failures, describeStreamFailure(fmt.Sprint("checking the log stream ", id), err))
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.omittedStreams)) {
+		if err := c.omittedStreams[id].err; err != nil {
+			failures = append(failures, describeStreamFailure(fmt.Sprint("trimming the omitted log stream ", id), err))
 		}
 	}
 	if c.sweep.err != nil && c.IsActing() {

@@ -50,11 +50,8 @@ func (s Stream) maybeResetBound(ctx context.Context, m *clustermap.Map, cause er
 		return nil
 	}
 	// The process may have joined after m.
-	current, err := clustermap.Load(ctx, s.Client)
-	if err == nil {
-		err = clustermap.CheckLineage(m, current.Map)
-	}
-	if err != nil || !s.isUnusedIn(current.Map) {
+	current, err := clustermap.LoadDescendant(ctx, s.Client, m)
+	if err != nil || !s.isUnusedIn(current) {
 		return err
 	}
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))

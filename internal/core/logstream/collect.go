@@ -68,29 +68,38 @@ func (s Stream) Collect(ctx context.Context, m *clustermap.Map, expiry Expiry) (
 	if err != nil {
 		return false, cmp.Or(s.maybeResetBound(ctx, m, err), err)
 	}
+	isCollected, isGapFilled, err := s.collectPrefix(ctx, &found, m, expiry, s.areAnswersUnusedIn(m))
+	if isGapFilled {
+		return s.Collect(ctx, m, expiry)
+	}
+	return isCollected, err
+}
+
+// collectPrefix trims found. isGapFilled says that the stream now continues after it.
+func (s Stream) collectPrefix(
+	ctx context.Context, found *layout, m *clustermap.Map, expiry Expiry, shouldDeleteAnswers bool,
+) (isCollected, isGapFilled bool, _ error) {
 	bound := found.selectBound(m)
-	expiryErr := s.expireByTime(ctx, &found, &bound, expiry)
+	expiryErr := s.expireByTime(ctx, found, &bound, expiry)
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
 	if err == nil && found.isSealed {
 		err = s.checkLastSeal(objects, found.end)
 	}
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	bound.avoidLostSlot(objects, found.bound.sequence, found.end)
 	bound, err = s.trim(ctx, objects, bound, func(key string) bool {
-		return found.isBeyondSeal(key) || key == GetAnswersKey(s.ID) && isDead && !m.IsNeeded(s.ID)
+		return found.isBeyondSeal(key) || key == GetAnswersKey(s.ID) && shouldDeleteAnswers
 	})
 	if err != nil || bound.sequence < found.end {
-		return false, cmp.Or(err, expiryErr)
+		return false, false, cmp.Or(err, expiryErr)
 	}
 	if found.isSealed || found.afterGap == 0 {
-		return len(bound.relocatedLogs) == 0, expiryErr
+		return len(bound.relocatedLogs) == 0, false, expiryErr
 	}
-	if isTaken, err := s.maybeFillGap(ctx, &found, m, expiry); !isTaken {
-		return false, cmp.Or(err, expiryErr)
-	}
-	return s.Collect(ctx, m, expiry)
+	isGapFilled, err = s.maybeFillGap(ctx, found, m, expiry)
+	return false, isGapFilled, cmp.Or(err, expiryErr)
 }
 
 func (l *layout) isBeyondSeal(key string) bool {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -24,12 +23,11 @@ func (l RelocatedLogListing) HoldsEntries(shard record.ShardID, limit record.Pos
 // SweepAndList deletes what late PUTs have stored below the bound, and returns what else the writer may not know.
 func (s Stream) SweepAndList(ctx context.Context, m *clustermap.Map) (RelocatedLogListing, error) {
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
+	listed := listedStream{s, objects}
 	if err == nil {
-		err = (&listedStream{s, objects}).sweep(ctx, m)
+		err = listed.sweep(ctx, m)
 	}
-	hasAnswers := slices.ContainsFunc(objects,
-		func(object bucket.ObjectInfo) bool { return object.Key == GetAnswersKey(s.ID) })
-	return RelocatedLogListing{listRelocatedLogs(objects), hasAnswers}, err
+	return RelocatedLogListing{listRelocatedLogs(objects), listed.hasAnswers()}, err
 }
 
 // MayHoldEntries is Writer.HoldsEntries for a process that cannot be asked. It reads only headers.

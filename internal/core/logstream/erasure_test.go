@@ -1,6 +1,7 @@
 package logstream
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -71,7 +72,7 @@ func TestSweepDeletesOnlyLateSegments(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if err := Sweep(t.Context(), f.reader.Client, &clustermap.Map{}); err != nil {
+		if _, err := Sweep(t.Context(), f.reader.Client, &clustermap.Map{}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -92,7 +93,7 @@ func TestSweepDeletesAnswersOnlyOfSealedStreamThatNoShardNeeds(t *testing.T) {
 	f, key := newFixture(t), GetAnswersKey(testStreamID)
 	expectAnswersAfterSweep := func(m *clustermap.Map, isExpected bool) {
 		t.Helper()
-		if err := Sweep(t.Context(), f.reader.Client, m); err != nil {
+		if _, err := Sweep(t.Context(), f.reader.Client, m); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := f.reader.Client.Get(t.Context(), key, bucket.Range{}); (err == nil) != isExpected {
@@ -102,11 +103,29 @@ func TestSweepDeletesAnswersOnlyOfSealedStreamThatNoShardNeeds(t *testing.T) {
 	if err := f.reader.Client.Create(t.Context(), key, make([]byte, 100)); err != nil {
 		t.Fatal(err)
 	}
-	expectAnswersAfterSweep(&clustermap.Map{}, true)
+	var stored clustermap.Stored
+	storeMap := func(members []clustermap.Member, configs ...clustermap.Config) *clustermap.Map {
+		t.Helper()
+		m := &clustermap.Map{Members: members, Shards: []clustermap.Shard{{Configs: configs}}}
+		m.IndexMembers()
+		var err error
+		if stored, err = clustermap.Swap(t.Context(), f.reader.Client, m, stored.ETag); err != nil {
+			t.Fatal(err)
+		}
+		return m
+	}
+	beforeJoin := storeMap(nil)
+	expectAnswersAfterSweep(beforeJoin, true)
 	f.sealCleanly()
+	members := []clustermap.Member{{Identity: clustermap.Identity{Incarnation: testStreamID}}}
+	beforeRole := storeMap(slices.Clone(members))
+	members[0].State = clustermap.Dead
 	config := clustermap.Config{Epoch: 1, Replicas: [3]clustermap.Incarnation{testStreamID}, IsActive: true}
-	expectAnswersAfterSweep(&clustermap.Map{Shards: []clustermap.Shard{{Configs: []clustermap.Config{config}}}}, true)
-	expectAnswersAfterSweep(&clustermap.Map{}, false)
+	expectAnswersAfterSweep(storeMap(members, config), true)
+	// A paused or replaced controller sweeps with a stale map.
+	expectAnswersAfterSweep(beforeJoin, true)
+	expectAnswersAfterSweep(beforeRole, true)
+	expectAnswersAfterSweep(storeMap(nil, clustermap.Config{Epoch: 2, IsActive: true}), false)
 }
 
 func TestAbandonedEntryPrecedesLowerIndexOfLaterEpoch(t *testing.T) {

@@ -37,7 +37,8 @@ func TestBadSegmentKeepsNoLaterOneOfCheckpointedShard(t *testing.T) {
 			_, err := f.collect(f.getRetainingExpiry())
 			f.expectCorruption(err, keys[0])
 			mayHold, err := f.reader.MayHoldEntries(t.Context(), 1, newPosition(f.flushed[1]))
-			err = errors.Join(err, f.reader.Sweep(t.Context(), &clustermap.Map{}))
+			_, sweepErr := Sweep(t.Context(), f.reader.Client, &clustermap.Map{})
+			err = errors.Join(err, sweepErr)
 			if err != nil || mayHold != (test.expectedSlots != nil) {
 				t.Errorf("MayHoldEntries = %t, %v with the slots %v", mayHold, err, test.expectedSlots)
 			}

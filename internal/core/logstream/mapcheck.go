@@ -66,9 +66,33 @@ func CheckMap(m *clustermap.Map, streams ...Summary) error {
 	return nil
 }
 
-// ReadSummaries describes the streams of the registered processes, which include those that m omits if it was rolled
-// back. The summary of a stream is empty if a damaged or unreadable object hides its end.
+// ReadSummaries describes the streams that have content or a registration, which include those that m omits if it was
+// rolled back. The summary of a stream is empty if a damaged or unreadable object hides its end.
 func ReadSummaries(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]Summary, error) {
+	var registered []clustermap.Incarnation
+	var summaries []Summary
+	var streams []listedStream
+	// A plain copy of a bucket can lack a registration. The listing that shows this is slower, so no read waits for it.
+	err := client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
+		if index == 1 {
+			streams, err = listStreamsInParallel(ctx, client, m)
+		} else if registered, err = listRegisteredWriters(ctx, client, m); err == nil {
+			summaries, err = readSummaries(ctx, client, registered)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	unregistered, err := readSummaries(ctx, client, slices.DeleteFunc(listNonMembers(streams, m),
+		func(process clustermap.Incarnation) bool { return slices.Contains(registered, process) }))
+	return append(summaries, unregistered...), err
+}
+
+// listRegisteredWriters returns the registered processes that may have a stream.
+func listRegisteredWriters(
+	ctx context.Context, client bucket.Client, m *clustermap.Map,
+) ([]clustermap.Incarnation, error) {
 	processes, err := clustermap.ListRegistrations(ctx, client)
 	if err != nil {
 		return nil, err
@@ -76,7 +100,7 @@ func ReadSummaries(ctx context.Context, client bucket.Client, m *clustermap.Map)
 	// Each failed start leaves a registration without a stream. A listing of all segments excludes those, but takes
 	// its pages in sequence.
 	if len(processes) > 2*len(m.Members)+summaryStreamCount {
-		streams, err := listStreams(ctx, client)
+		streams, err := listStreams(ctx, client, KeyPrefix)
 		if err != nil {
 			return nil, err
 		}
@@ -84,6 +108,10 @@ func ReadSummaries(ctx context.Context, client bucket.Client, m *clustermap.Map)
 			return !slices.ContainsFunc(streams, func(stream listedStream) bool { return stream.ID == process })
 		})
 	}
+	return processes, nil
+}
+
+func readSummaries(ctx context.Context, client bucket.Client, processes []clustermap.Incarnation) ([]Summary, error) {
 	summaries := make([]Summary, len(processes))
 	return summaries, client.Runtime.RunParallel(ctx, len(processes),
 		summaryStreamCount, func(ctx context.Context, index int) (err error) {

@@ -325,7 +325,8 @@ func TestSealInSlotOfLostSegmentCausesNoDeletion(t *testing.T) {
 	}
 	_, err := f.collect(Expiry{})
 	f.expectCorruption(err, key)
-	f.expectCorruption(Sweep(t.Context(), f.reader.Client, &clustermap.Map{}), key)
+	_, err = Sweep(t.Context(), f.reader.Client, &clustermap.Map{})
+	f.expectCorruption(err, key)
 	_, err = f.read(true)
 	f.expectCorruption(err, key)
 	f.expectSlots(0, 1, 2)

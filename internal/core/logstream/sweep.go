@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,8 +21,34 @@ type listedStream struct {
 	objects []bucket.ObjectInfo
 }
 
-func listStreams(ctx context.Context, client bucket.Client) (streams []listedStream, err error) {
-	objects, err := client.List(ctx, KeyPrefix)
+// hasContent reports whether the stream has more than a bound and seals.
+func (s *listedStream) hasContent() bool {
+	return slices.ContainsFunc(s.objects,
+		func(object bucket.ObjectInfo) bool { return !IsBoundKey(object.Key) && !IsSeal(int(object.SizeBytes)) })
+}
+
+func (s *listedStream) hasAnswers() bool {
+	key := GetAnswersKey(s.ID)
+	return slices.ContainsFunc(s.objects, func(object bucket.ObjectInfo) bool { return object.Key == key })
+}
+
+// listStreamsInParallel is listStreams for a caller that waits. The pages of one listing are sequential, and a
+// node's stream has about one, so a larger cluster's streams are listed by the first digit of their ID.
+func listStreamsInParallel(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]listedStream, error) {
+	const digitCount, maxSequentialNodeCount = 16, 4
+	if len(m.Target.Nodes) <= maxSequentialNodeCount {
+		return listStreams(ctx, client, KeyPrefix)
+	}
+	listings := make([][]listedStream, digitCount)
+	err := client.Runtime.RunParallel(ctx, digitCount, digitCount, func(ctx context.Context, digit int) (err error) {
+		listings[digit], err = listStreams(ctx, client, fmt.Sprintf("%s%x", KeyPrefix, digit))
+		return err
+	})
+	return slices.Concat(listings...), err
+}
+
+func listStreams(ctx context.Context, client bucket.Client, prefix string) (streams []listedStream, err error) {
+	objects, err := client.List(ctx, prefix)
 	var lastID clustermap.Incarnation
 	for _, object := range objects {
 		id, _, isInStream := parseKey(object.Key)
@@ -38,28 +65,33 @@ func listStreams(ctx context.Context, client bucket.Client) (streams []listedStr
 }
 
 // Sweep deletes, from all streams, what late PUTs have stored after the last trim: for example those of
-// a paused process whose stream was collected meanwhile. It changes no bound and seals nothing.
-func Sweep(ctx context.Context, client bucket.Client, m *clustermap.Map) error {
-	streams, err := listStreams(ctx, client)
+// a paused process whose stream was collected meanwhile. It changes no bound and seals nothing. It returns the
+// result of listNonMembers, even with an error.
+func Sweep(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]clustermap.Incarnation, error) {
+	streams, err := listStreams(ctx, client, KeyPrefix)
 	for _, stream := range streams {
 		err = errors.Join(err, stream.sweep(ctx, m))
 	}
-	return err
+	return listNonMembers(streams, m), err
 }
 
-// Sweep is the function of that name for one stream.
-func (s Stream) Sweep(ctx context.Context, m *clustermap.Map) error {
-	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
+// SweepDeparted is Sweep for the streams of collected members, and of the processes that are not in m.
+func SweepDeparted(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]clustermap.Incarnation, error) {
+	const parallelism = 16
+	streams, err := listStreamsInParallel(ctx, client, m)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return (&listedStream{s, objects}).sweep(ctx, m)
+	streams = slices.DeleteFunc(streams, func(stream listedStream) bool {
+		member := m.FindMember(stream.ID)
+		return member != nil && !member.IsCollected || !stream.hasContent()
+	})
+	return listNonMembers(streams, m), client.Runtime.RunParallel(ctx, len(streams), parallelism,
+		func(ctx context.Context, index int) error { return streams[index].sweep(ctx, m) })
 }
 
 func (s *listedStream) sweep(ctx context.Context, m *clustermap.Map) error {
-	boundKey := getBoundKey(s.ID)
-	if !slices.ContainsFunc(s.objects,
-		func(object bucket.ObjectInfo) bool { return object.Key != boundKey && !IsSeal(int(object.SizeBytes)) }) {
+	if !s.hasContent() {
 		return nil
 	}
 	bound, _, err := s.readBound(ctx)
@@ -75,7 +107,18 @@ func (s *listedStream) sweep(ctx context.Context, m *clustermap.Map) error {
 			return err
 		}
 	}
-	return s.Client.Delete(ctx, bound.listGarbage(s.objects, func(key string) bool {
-		return found.isBeyondSeal(key) || key == GetAnswersKey(s.ID) && found.isSealed && !m.IsNeeded(s.ID)
-	}))
+	shouldDeleteAnswers := s.hasAnswers() && found.isSealed && s.areAnswersUnusedIn(m)
+	if shouldDeleteAnswers && m.FindMember(s.ID) == nil {
+		// The process may have joined after m.
+		m, err = clustermap.LoadDescendant(ctx, s.Client, m)
+		shouldDeleteAnswers = err == nil && s.areAnswersUnusedIn(m)
+	}
+	return cmp.Or(s.Client.Delete(ctx, bound.listGarbage(s.objects, func(key string) bool {
+		return found.isBeyondSeal(key) || key == GetAnswersKey(s.ID) && shouldDeleteAnswers
+	})), err)
+}
+
+// areAnswersUnusedIn requires a dead process, because a later map than m can need any other.
+func (s Stream) areAnswersUnusedIn(m *clustermap.Map) bool {
+	return m.GetState(s.ID) == clustermap.Dead && !m.IsNeeded(s.ID)
 }

@@ -40,7 +40,7 @@ type Summary struct {
 // Verify reads the flushed segments and the relocated logs of every stream, or those that onlyShard needs
 // unless it is nil. It changes nothing. An error means that the bucket could not be read.
 func Verify(ctx context.Context, client bucket.Client, onlyShard *record.ShardID) (Report, error) {
-	streams, err := listStreams(ctx, client)
+	streams, err := listStreams(ctx, client, KeyPrefix)
 	if err != nil {
 		return Report{}, err
 	}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -12,21 +13,69 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// PruneAnswers drops the stored answers of an absent process that m supersedes, with the values in them. The
-// process may be storing newer ones, so the object is replaced conditionally and not deleted. It is task code.
+// PruneAnswers drops the stored answers of an absent process that m supersedes, with the values in them. It is task
+// code.
 func PruneAnswers(ctx context.Context, client bucket.Client, process clustermap.Incarnation, m *clustermap.Map) error {
+	return filterAnswers(ctx, client, process, func(answers StoredAnswers) (_ StoredAnswers, err error) {
+		// An owner that is up in m may have failed since. Only a map from after the answer shows that it has returned.
+		if slices.ContainsFunc(answers, func(stored StoredAnswer) bool {
+			return stored.isSupersededIn(m) && stored.holdsUnsupersededEntries(m)
+		}) {
+			if m, err = clustermap.LoadDescendant(ctx, client, m); err != nil {
+				return nil, err
+			}
+		}
+		return slices.DeleteFunc(answers, func(stored StoredAnswer) bool { return stored.isSupersededIn(m) }), nil
+	})
+}
+
+// PruneOmittedAnswers is PruneAnswers for a stream that m omits. It keeps the entries that no loss report covers, and
+// names them in its error. It reports whether no answer is left.
+func PruneOmittedAnswers(ctx context.Context, stream logstream.Stream, m *clustermap.Map) (isEmpty bool, _ error) {
+	var unreportedErr error
+	isEmpty = true
+	shouldDrop := func(stored StoredAnswer) bool {
+		canDrop := stored.isSupersededIn(m)
+		for _, fragment := range stored.Fragments {
+			err := stream.CheckLossReported(m, stored.Shard, fragment.End().Epoch)
+			if err != nil && len(fragment.Entries) > 0 {
+				unreportedErr, canDrop = err, false
+			}
+		}
+		return canDrop
+	}
+	err := filterAnswers(ctx, stream.Client, stream.ID, func(answers StoredAnswers) (StoredAnswers, error) {
+		answers = slices.DeleteFunc(answers, shouldDrop)
+		isEmpty = len(answers) == 0
+		return answers, nil
+	})
+	return isEmpty, cmp.Or(err, unreportedErr)
+}
+
+func (a StoredAnswer) isSupersededIn(m *clustermap.Map) bool {
+	return int(a.Shard) >= len(m.Shards) || a.Epoch <= m.Shards[a.Shard].DurableEpoch && !a.holdsEntriesOfFailedOwner(m)
+}
+
+func (a StoredAnswer) holdsUnsupersededEntries(m *clustermap.Map) bool {
+	return int(a.Shard) < len(m.Shards) && slices.ContainsFunc(a.WitnessFragments,
+		func(fragment protocol.WitnessFragment) bool {
+			return fragment.End != fragment.Base && fragment.Epoch >= m.Shards[a.Shard].DurableEpoch
+		})
+}
+
+// filterAnswers replaces the object conditionally and does not delete it, because process may be storing newer answers.
+func filterAnswers(
+	ctx context.Context, client bucket.Client, process clustermap.Incarnation,
+	selectKept func(StoredAnswers) (StoredAnswers, error),
+) error {
 	key := logstream.GetAnswersKey(process)
 	object, err := client.Get(ctx, key, bucket.Range{})
 	for err == nil {
 		// A damaged object is no answer, but may still hold values.
 		answers, decodeErr := DecodeAnswers(process, object.Data)
 		storedCount := len(answers)
-		answers = slices.DeleteFunc(answers, func(stored StoredAnswer) bool {
-			return int(stored.Shard) >= len(m.Shards) ||
-				stored.Epoch <= m.Shards[stored.Shard].DurableEpoch && !stored.holdsEntriesOfFailedOwner(m)
-		})
-		if decodeErr == nil && len(answers) == storedCount {
-			return nil
+		if answers, err = selectKept(answers); err != nil || decodeErr == nil && len(answers) == storedCount {
+			return err
 		}
 		_, err = client.Swap(ctx, key, EncodeAnswers(process, answers), object.ETag)
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)

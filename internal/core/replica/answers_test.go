@@ -145,6 +145,27 @@ func TestRunningWitnessStoresOverdueEntriesOfFailedOwner(t *testing.T) {
 	}
 }
 
+func TestPruneWithStaleMapKeepsOverdueEntries(t *testing.T) {
+	f := newFixture(t, processes{2, 3, 4}, processes{1})
+	f.changeMap(func(m *clustermap.Map) { m.Shards[0].DurableEpoch = 1 })
+	stale, stored := f.current, clustermap.Stored{}
+	f.receiveHedge(at(0, 0), newFragment(at(0, 0), 1))
+	f.setStates(clustermap.Down, 2, 3)
+	f.runFor(logstream.FlushDeadline)
+	for _, ownerState := range []clustermap.MemberState{clustermap.Down, clustermap.Up} {
+		latest := f.current.Clone()
+		latest.FindMember(2).State = ownerState
+		var err error
+		if stored, err = clustermap.Swap(f.Context(), f.host.Bucket, latest, stored.ETag); err == nil {
+			err = recovery.PruneAnswers(f.Context(), f.host.Bucket, self, stale)
+		}
+		hasEntry := recovery.StoredAnswers(f.readStoredAnswers()).HoldsEntries(0, at(1, 1))
+		if err != nil || hasEntry != (ownerState == clustermap.Down) {
+			t.Fatalf("with an owner that is %v, hasEntry = %t and the error is %v", ownerState, hasEntry, err)
+		}
+	}
+}
+
 // A durable entry may have been erased since.
 func TestRunningWitnessStoresNoDurableEntry(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{1})

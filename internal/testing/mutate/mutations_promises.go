@@ -41,9 +41,9 @@ var promiseMutations = []mutation{
 		withTest("testing/e2e", "TestStalledShardCountEqualsWaitingShards"),
 	replace("promise_own_stall_discounted", "testing/checker/stalls.go", "Add(busyTime)", "Add(0)").
 		withTest("testing/checker", "TestStallThatClusterCausesIsNotDiscounted"),
-	replace("promise_erasure_overlooks_late_segment", "core/history.go",
-		"return collected[index].Sweep(ctx, current)", "return nil").
-		andReplace("core/logstream/erasure.go", "err = (&listedStream{s, objects}).sweep(ctx, m)", "err = nil").
+	replace("promise_erasure_overlooks_late_segment", "core/logstream/sweep.go",
+		"return streams[index].sweep(ctx, m)", "return nil").
+		andReplace("core/logstream/erasure.go", "err = listed.sweep(ctx, m)", "err = nil").
 		withTest("testing/sim", "TestSeeds"),
 	replace("promise_erasure_misses_deadline", "storage/erasure.go",
 		"e.executor.Now() + erasure.GetPhase(e.config.ErasureDelay)", "e.executor.Now() + 2*e.config.ErasureDelay").

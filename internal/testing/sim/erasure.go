@@ -90,34 +90,17 @@ func (write *writeHistory) isErasedBy(deletion *logEntry) bool {
 
 // findUnerased returns an error that names an object with a value that one of deletions must erase, or
 // nil. It searches the objects with the given keys, except for the orphans that were stored at or after lateAt.
-// reporter is the owner that has reported the erasure, or nil for each shard's present one.
-func (w *workload) findUnerased(deletions []*logEntry, keys []string, lateAt time.Duration, reporter *Process) error {
+func (w *workload) findUnerased(deletions []*logEntry, keys []string, lateAt time.Duration) error {
 	for _, key := range keys {
-		object := w.bucket.objects[key]
-		checked := deletions
-		if storedAt, isOrphan := w.checker.orphanedAt[key]; isOrphan {
-			checked = slices.DeleteFunc(slices.Clone(deletions), func(deletion *logEntry) bool {
-				owner := cmp.Or(reporter, w.GetOwner(w.selectShard(deletion.write.Account)))
-				return storedAt >= lateAt || w.isSegmentOfRemovedMember(key, owner)
-			})
+		if storedAt, isOrphan := w.checker.orphanedAt[key]; isOrphan && storedAt >= lateAt {
+			continue
 		}
-		if err := w.findUnerasedIn(checked, key, w.getMarkers(object.etag, object.data)); err != nil {
+		object := w.bucket.objects[key]
+		if err := w.findUnerasedIn(deletions, key, w.getMarkers(object.etag, object.data)); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// isSegmentOfRemovedMember selects the late PUTs of ended processes that an owner which started after their
-// removal from the map cannot list.
-func (w *workload) isSegmentOfRemovedMember(key string, owner *Process) bool {
-	id, _, isLog := parseSlotKey(key)
-	if !isLog {
-		id, _, isLog = logstream.ParseRelocatedLogKey(key)
-	}
-	writer := w.byIncarnation[id]
-	return isLog && w.GetMap().FindMember(id) == nil &&
-		(writer == nil || owner == nil || writer.removedVersion <= owner.initialVersion)
 }
 
 func (w *workload) getMarkers(etag string, data []byte) []int {
@@ -285,7 +268,7 @@ func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 	requireErasure := func(prefix string, timeout time.Duration) {
 		var err error
 		deadline := startedAt + timeout
-		search := func() { err = r.load.findUnerased(deletions, r.ListKeys(prefix), 0, nil) }
+		search := func() { err = r.load.findUnerased(deletions, r.ListKeys(prefix), 0) }
 		r.pollUntil(max(deadline-r.now, 1), func() bool {
 			search()
 			r.Coverage.countIf(PathPendingErasure, err != nil)
@@ -345,10 +328,7 @@ func (w *workload) watchErasure(deletion *logEntry) {
 				return
 			}
 			deletions := []*logEntry{deletion}
-			reporter := asked[slices.IndexFunc(calls, func(call *Call) bool {
-				return record.ErasureState(call.Body[0]) == record.ErasedByOwner
-			})]
-			err := cmp.Or(w.findUnerased(deletions, keys, askedAt, reporter), w.findUnerasedOnDisks(deletions, asked))
+			err := cmp.Or(w.findUnerased(deletions, keys, askedAt), w.findUnerasedOnDisks(deletions, asked))
 			if err != nil {
 				w.failf("erasure", "the nodes of map %d report an erasure, but %v", routes.MapVersion, err)
 			}

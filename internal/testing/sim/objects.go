@@ -199,9 +199,6 @@ func (k *checker) observeMap(data []byte) error {
 		k.failf("P4", "the creation time moved from %d to %d", previous.CreatedMs, next.CreatedMs)
 	}
 	for _, member := range previous.Members {
-		if p := k.byIncarnation[member.Incarnation]; p != nil && next.FindMember(member.Incarnation) == nil {
-			p.removedVersion = next.Version
-		}
 		if state := next.GetState(member.Incarnation); member.State == clustermap.Dead && state != clustermap.Dead {
 			k.failf("P4", "the dead process %v is %v again", k.byIncarnation[member.Incarnation], state)
 		} else if member.State != clustermap.Dead && state == clustermap.Dead {

@@ -92,8 +92,6 @@ type Process struct {
 	busySince, busyUntil time.Duration
 	// sendingUntil is when the link to the clients is free again.
 	sendingUntil time.Duration
-	// initialVersion is that of its first map, and removedVersion that of the first map without it.
-	initialVersion, removedVersion uint64
 }
 
 // String returns the node ID and the number of the start, like "n3.2".
@@ -153,7 +151,7 @@ func (n *Node) startProcess() *Process {
 				config.OnExit(err)
 				return
 			}
-			p.servingSince, p.initialVersion = c.now, initial.Version
+			p.servingSince = c.now
 			p.Core = core.New(config, initial)
 		}
 	})

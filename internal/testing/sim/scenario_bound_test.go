@@ -66,6 +66,22 @@ func TestScenarioLateSegmentOfRemovedProcessIsSwept(t *testing.T) {
 	})
 }
 
+func TestScenarioErasureCheckFindsLateSegmentOfLongRemovedProcess(t *testing.T) {
+	settings := newErasureSettings()
+	settings.Storage.CheckpointAge = logstream.SweepInterval
+	for name, beforePut := range map[string]func(*scenario){
+		"after 25 minutes": func(s *scenario) { s.RunFor(25 * time.Minute) },
+		"after restart":    func(s *scenario) { s.restartFromBucket(); s.RunFor(2 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, settings, func(s *scenario) {
+				s.waitUntilErased(s.storeSegmentOfRemovedOwner(func() { beforePut(s) }))
+				s.require(!s.isValueStored(), "no object with the value")
+			})
+		})
+	}
+}
+
 func TestScenarioRestartsPostponeNoSweep(t *testing.T) {
 	settings := newErasureSettings()
 	settings.Storage.CheckpointAge = logstream.SweepInterval
