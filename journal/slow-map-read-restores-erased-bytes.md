@@ -16,7 +16,10 @@ Both cases give the process the same inputs, so no rule inside it is right in bo
 | Tried: the controller seals the stream of a silent process that no shard refers to | The simulator's check of P1 failed. The process can have returned since the controller's map, and a seal ends it with its new writes unflushed |
 | Declare such a process dead first | Every long pause or partition would end the process. A seal also takes only one of the 16 slots that it can write at once |
 | Store fillers in those slots | A process that returns [counts them as flushes](erased-bytes-return.md) of new entries. It would take a new step in joining |
-| Not tried: an object that says that no shard needs the process, which it tests with a conditional PUT | A new kind of object, which helps neither while any one shard needs the process, nor with a PUT that it repeats after a partition |
+| Tried: the controller creates a marker once no shard needs the process. A create-only PUT to that key then fails, and the process waits for the map | It passes this bug's test, but is unsafe. A retried or hedged PUT fails on its own first attempt, and only a GET tells that from the marker. With one lost reply, `TestScenarioOverdueWriteIsFlushedWhileGetsHang` failed in 4 of 4 seeds |
+| Tried: the inverse. The controller deletes the process's token, so that only a successful PUT delays the flush | It keeps that flush, and passes this bug's test. But a failed condition stays ambiguous: with one lost reply, the value returned in 4 of 4 seeds |
+
+Neither object helps while any one shard needs the process. A token would also need a new key whenever the process returns, since a late DELETE would otherwise delay the flush of new writes. Neither was kept.
 
 That review found [two other ways](buffered-entry-restores-erased-bytes.md) for the bytes to return, which needed no slow GET and are fixed.
 
