@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"regexp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -162,25 +163,30 @@ func (w *Write) Operations() iter.Seq2[int, Operation] {
 // BackfillMarkerCollection has the absent keys that a backfill deletes to recognize its own writes.
 const BackfillMarkerCollection = "$qshard.import"
 
+// backfillMarkerKey has the backfill's time and a random number.
+var backfillMarkerKey = regexp.MustCompile(`^\d+-[0-9a-f]{16}$`)
+
 // EncodeAsChange returns the write without IfUnchangedAfter, which consumers of cluster version 2 cannot decode.
-// It also omits a backfill's marker.
+// It also omits a backfill's marker, which is the last operation. No write of the public API has that condition.
 func (w *Write) EncodeAsChange() []byte {
-	header, operations := w.WriteHeader, w.operations
-	if header.OperationCount > 1 && bytes.Contains(operations, []byte(BackfillMarkerCollection)) {
-		operations = nil
-		for _, operation := range w.Operations() {
-			if operation.Delete && string(operation.Collection) == BackfillMarkerCollection &&
-				header.OperationCount == w.OperationCount {
-				header.OperationCount--
-			} else {
-				operations = AppendOperation(operations, &operation)
-			}
-		}
-	} else if w.IfUnchangedAfter.IsZero() {
+	if w.IfUnchangedAfter.IsZero() {
 		return w.Encoded
 	}
+	header, operations := w.WriteHeader, make([]byte, 0, len(w.operations))
 	header.IfUnchangedAfter = Position{}
+	for index, operation := range w.Operations() {
+		if index > 0 && index == w.OperationCount-1 && isBackfillMarker(&operation) {
+			header.OperationCount--
+		} else {
+			operations = AppendOperation(operations, &operation)
+		}
+	}
 	return append(AppendWriteHeader(make([]byte, 0, len(w.Encoded)), &header), operations...)
+}
+
+func isBackfillMarker(operation *Operation) bool {
+	return operation.Delete && string(operation.Collection) == BackfillMarkerCollection &&
+		backfillMarkerKey.Match(operation.Key)
 }
 
 // Digest distinguishes different writes that share a request ID.
