@@ -43,10 +43,10 @@ func (v View) classifyShard(
 		if v.Reports.CanRecover(v.Map, shard.LastActive()) {
 			return conditionRecovering, nil
 		}
-		participants := shard.LastActive().Participants()
 		awaited = v.filterMembers(shard.LastActive().Replicas[:], clustermap.Down)
-		if len(awaited) == 0 {
-			awaited = v.filterMembers(participants[:], clustermap.Down)
+		witnesses := v.filterMembers(shard.LastActive().Witnesses[:], clustermap.Down)
+		if len(awaited) == 0 || v.Reports.CanRecover(v.Map, shard.LastActive(), witnesses...) {
+			awaited = append(awaited, witnesses...)
 		}
 	case !v.IsReporting(config.Owner()):
 		return conditionOwnerSilent, nil
@@ -234,8 +234,9 @@ func (v View) GetImpact(members []*clustermap.Member) status.Impact {
 		mayWait := shardStates[condition] == status.ShardWaiting || condition == conditionOwnerSilent
 		if hasMember(awaited) || mayWait &&
 			slices.ContainsFunc(shard.Unsuperseded(), func(config clustermap.Config) bool {
-				return hasMember(slices.DeleteFunc(config.Replicas[:], func(replica clustermap.Incarnation) bool {
-					return v.isHealthy(replica) || v.Map.GetState(replica) == clustermap.Dead
+				participants := config.Participants()
+				return hasMember(slices.DeleteFunc(participants[:], func(process clustermap.Incarnation) bool {
+					return process == 0 || v.isHealthy(process) || v.Map.GetState(process) == clustermap.Dead
 				}))
 			}) {
 			impact.ShardsAtRisk = append(impact.ShardsAtRisk, index)
