@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"errors"
-	"net"
 	"net/http"
 	"time"
 
@@ -126,8 +125,7 @@ func (e *export) sendUnlessStalled() bool {
 			_ = http.NewResponseController(e.exchange.writer).SetWriteDeadline(time.Now())
 		default:
 			// The kernel may have room for the rest.
-			connection, _ := e.exchange.request.Context().Value(connectionKey{}).(net.Conn)
-			limitUnsentBytes(connection, 0)
+			s.liftUnsentLimit(e.exchange)
 		}
 	}
 }

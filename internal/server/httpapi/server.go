@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,8 @@ type server struct {
 	httpServer      *http.Server
 	routes          []route
 	connectionCount atomic.Int64
+	// unlimitedConnections maps each net.Conn of liftUnsentLimit to the context.CancelFunc of its watcher.
+	unlimitedConnections sync.Map
 	// resultRefusalCount counts the requests that have waited for resultBudget without success.
 	resultRefusalCount atomic.Int64
 	// lifetime ends when the shutdown begins, which long polls must not delay.
@@ -103,6 +106,9 @@ func (s *server) limitConnections(connection net.Conn, state http.ConnState) {
 		}
 	case http.StateClosed, http.StateHijacked:
 		s.connectionCount.Add(-1)
+		s.restoreUnsentLimit(connection)
+	case http.StateIdle:
+		s.restoreUnsentLimit(connection)
 	default:
 	}
 }
