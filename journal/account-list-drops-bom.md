@@ -7,7 +7,7 @@ which was not listed, and exited with 0.
 
 **Cause.** The reader of the file took the character for a byte order mark.
 
-**Fix.** `qshard accounts` prints a byte order mark before such a first name. The reader still removes one, because editors add them.
+**Fix.** `qshard accounts` prints an empty line before such a first name; a second mark [failed](rebuild-drops-bom-account.md). The reader still removes a mark, because editors add them.
 
 **Cost.** A list from another source must protect such a first name itself, with a byte order mark or an empty first line.
 

@@ -33,8 +33,9 @@ func (c *AccountsCommand) Run(ctx context.Context, streams *Streams) error {
 			case isEscaped:
 				return fmt.Appendln(line, escapeText(account.Name))
 			case lineCount == 1 && strings.HasPrefix(account.Name, byteOrderMark):
-				// A reader removes one from the start of a file.
-				return fmt.Appendln(line, byteOrderMark+account.Name)
+				// A reader removes one from the start of a file. Unlike a second mark, an empty line is harmless
+				// anywhere in a list that is concatenated or sorted.
+				return fmt.Appendln(line, "\n"+account.Name)
 			default:
 				return append(append(line, account.Name...), '\n')
 			}

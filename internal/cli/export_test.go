@@ -53,7 +53,7 @@ func TestAccountFileKeepsEveryListedName(t *testing.T) {
 	names := []string{"\ufeffalice", " ", "\u3000", "\u00a0"}
 	endpoint, path := startAccountNode(t, names), filepath.Join(t.TempDir(), "names")
 	_, list, _ := runArguments(t, "accounts", endpoint)
-	if err := os.WriteFile(path, []byte(list+"\n\t\n"), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte(list+"\n\t\n"+list), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	exitCode, output, errorOutput := runArguments(t, "export", "--accounts", path, endpoint)

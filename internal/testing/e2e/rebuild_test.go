@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -21,12 +22,16 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 	runbook, err := os.ReadFile("../../../docs/runbook.md")
 	requireSuccess(t, err)
 	script := regexp.MustCompile("(?s)### Rebuild a damaged cluster.*?```sh\n(.*?)```").FindSubmatch(runbook)[1]
+	// The operator corrects the escaped name, which is first in its list and starts like a byte order mark.
+	const damagedAccount = "\ufeffalice"
+	script = bytes.Replace(script, []byte("\nfill_destination\n"),
+		[]byte("\nsed -i 's/\\\\ufeff/\ufeff/' damaged.txt\nfill_destination\n"), 1)
 
 	config := backupSourceConfig
 	config.NodeArguments = []string{"--checkpoint-age=1s"}
 	old := startFixture(t, config)
 	ctx, store := clustertest.NewContext(t), old.openStore(devcluster.DefaultBucketURL)
-	input := formatImportLine("alice", "1", "a") + formatImportLine("bob", "1", "b") + formatImportLine("bob", "2", "c")
+	input := formatImportLine(damagedAccount, "1", "a") + formatImportLine("bob", "1", "b") + formatImportLine("bob", "2", "c")
 	old.runCommand(input+formatImportLine("carol", "1", "d"), "import", "-").expectSuccess()
 	old.waitForFlush()
 	old.waitUntilStreamsAreTrimmed(store)
@@ -45,7 +50,7 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 		old.signalNode(node.ID, syscall.SIGTERM)
 		requireSuccess(t, old.WaitForExit(ctx, index))
 	}
-	shard := record.SelectShard(record.HashAccount([]byte("alice")), config.ShardCount)
+	shard := record.SelectShard(record.HashAccount([]byte(damagedAccount)), config.ShardCount)
 	old.refusals.BeginFault() // The shard's reads fail until the end of the test.
 	requireSuccess(t, store.Delete(ctx, []string{manifest.GetObjectKey(shard)}))
 	for index := range old.Nodes {
@@ -96,7 +101,7 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 	if expected := "created since the backup are lost"; !strings.Contains(result.errorOutput, expected) {
 		t.Errorf("the standard error is %q, expected %q", result.errorOutput, expected)
 	}
-	rebuilt.expectValues("alice", map[string]string{"1": "a"})
+	rebuilt.expectValues(damagedAccount, map[string]string{"1": "a"})
 	rebuilt.expectValues("bob", map[string]string{"2": "c"})
 	rebuilt.expectValues("carol", map[string]string{})
 	rebuilt.expectValues("dave", map[string]string{"1": "e"})

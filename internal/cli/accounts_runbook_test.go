@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestRunbookListsEveryAccountOfBadDeploy(t *testing.T) {
+	runbook, err := os.ReadFile("../../docs/runbook.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	script := regexp.MustCompile("(?s)### Undo a bad deploy.*?```sh\n(.*?)```").FindSubmatch(runbook)[1]
+	// The names come from standard input. This sort models a locale in which different names collate equally.
+	const wrappers = `qshard() { cat; }; jq() { cat; }
+		sort() { if [[ $LC_ALL == C ]]; then command sort "$@"; else command sort -f "$@"; fi; }
+		unset LC_ALL
+	`
+	expected := []string{"\ufeffAlice", "\ufeffalice"}
+	command := exec.CommandContext(t.Context(), "bash", "-c", wrappers+string(script))
+	command.Dir, command.Stdin = t.TempDir(), strings.NewReader(strings.Join(expected, "\n")+"\n")
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	names, err := readAccountFile(t.Context(), nil, filepath.Join(command.Dir, "accounts.txt"))
+	var actual []string
+	for name := range names {
+		actual = append(actual, name)
+	}
+	if err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("the list has %q with error %v, expected %q", actual, err, expected)
+	}
+}
