@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,8 +30,8 @@ func TestRunbookListsEveryAccountOfBadDeploy(t *testing.T) {
 	}
 	names, err := readAccountFile(t.Context(), nil, filepath.Join(command.Dir, "accounts.txt"))
 	var actual []string
-	for name := range names {
-		actual = append(actual, name)
+	for name, nameErr := range names {
+		actual, err = append(actual, name), errors.Join(err, nameErr)
 	}
 	if err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("the list has %q with error %v, expected %q", actual, err, expected)

@@ -31,7 +31,8 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 	config.NodeArguments = []string{"--checkpoint-age=1s"}
 	old := startFixture(t, config)
 	ctx, store := clustertest.NewContext(t), old.openStore(devcluster.DefaultBucketURL)
-	input := formatImportLine(damagedAccount, "1", "a") + formatImportLine("bob", "1", "b") + formatImportLine("bob", "2", "c")
+	input := formatImportLine(damagedAccount, "1", "a") +
+		formatImportLine("bob", "1", "b") + formatImportLine("bob", "2", "c")
 	old.runCommand(input+formatImportLine("carol", "1", "d"), "import", "-").expectSuccess()
 	old.waitForFlush()
 	old.waitUntilStreamsAreTrimmed(store)
