@@ -15,7 +15,10 @@ cannot come from a later version either. Neither kind counts as evidence any mor
 
 **Open.** An unreferenced output of a merge still stops the writes, as does an earlier release's checkpoint. The refusal loses nothing, whereas an owner that builds on an old
 manifest would delete the merge's output. If that merge rewrote only the lost table, both cases have the same objects, so no reader can tell them apart.
-It would take a record of each manifest's sequence before each deletion, which is a further PUT for each merge.
+
+**Failed: a marker before each deletion.** A prototype stored an object named after the manifest's sequence beside the tables, and counted an orphan only beside a marker of a later sequence. The shard then took writes.
+But if the bucket rolled the manifest back and also lost the markers, the next owner deleted the merge's output, the only copy of its records. Today that shard stops, and can be repaired. A plain copy of a live bucket can miss a marker likewise.
+To be safe, an owner would have to require an earlier marker too, so each shard would need one before its first merge, also after an upgrade and a restore. That was not built. It would cost a further PUT for each merge and each expiry of history.
 
 **Rejected.** Comparing the orphan's revisions with those of the lost table would accept an old manifest whenever later writes had replaced all rows of that table.
 Requiring all of a merge's inputs to be missing fails too: the history retains some, and a DELETE can apply in part. Taking writes while keeping the orphan would fork the manifest, so that

@@ -9,8 +9,12 @@ Case `many-versions-time-out-past-read`, found by an independent model tester of
 **Fix.** Versions count as work, and a page with a row ends after 262,144 of them. The case's export now takes 14 s. Its script still fails, since its HTTP requests wait at most 12 s.
 
 **What remains.** A page cannot end within one key, or among keys that it skips. About 20 million versions of those still exceed the timeout.
-Not tried: seeking to the past version and to the oldest one, which the order of version rows allows.
+
+**Failed: seeking.** After 2,048 versions of one key, the scan sought the two around the past index, and the oldest. **That omitted records** from exports and differences, so a rollback would have been wrong.
+Version rows are sorted by their replacement, which is only an upper bound. A merge gives a run's last row of a key the revision of the next run's *last* row, not of its first. So the past version can lie among any later ones,
+and no metadata has a block's lowest revision. A seek is sound only if the version that it finds precedes the index, which is not so if the overwrites began after the next checkpoint.
+A fix needs a new table format, or a cursor within one key in the protocol and both clients. Neither was built.
 
 **Cost.** More pages for such an account, each of which reads its cursor's versions again.
 
-**Tests.** `TestPastExportReportsProgressThroughManyVersions`. `TestPastReadSkipsLaterVersionsOfOneKey` is expected to fail.
+**Tests.** `TestPastExportReportsProgressThroughManyVersions`, and `TestPastExportMatchesLogAmongManyVersions`, which fails with that seek. `TestPastReadSkipsLaterVersionsOfOneKey` is expected to fail.

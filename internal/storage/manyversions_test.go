@@ -2,9 +2,13 @@ package storage_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
@@ -52,4 +56,48 @@ func TestPastReadSkipsLaterVersionsOfOneKey(t *testing.T) {
 		err = fmt.Errorf("the work grows with the versions: %v bytes", allocatedBytes)
 	}
 	knownbug.ExpectFailure(t, "many-versions-time-out-past-read", "grows with the versions", err)
+}
+
+// A merge sorts a run's last version of a key among those of the next run, so no seek by log index finds it.
+func TestPastExportMatchesLogAmongManyVersions(t *testing.T) {
+	const writeCount, deletionOffset = 40_000, 10_000
+	f := newFixture(t, 1, storage.Config{HistoryRetention: 24 * time.Hour, ErasureDelay: 24 * time.Hour})
+	// A state maps each key to its value and revision.
+	state, pastStates := map[string]string{}, map[int64]map[string]string{}
+	for count := range writeCount {
+		operation := newPut(fmt.Sprint(f.random.IntN(3)), fmt.Append(nil, count))
+		if f.random.IntN(4) == 0 {
+			operation.Delete, operation.Value = true, nil
+			f.write("alice", operation)
+			delete(state, string(operation.Key))
+		} else {
+			state[string(operation.Key)] = fmt.Sprintf("%s@%v", operation.Value, f.write("alice", operation))
+		}
+		if count%400 == 0 {
+			pastStates[f.log[len(f.log)-1].TimeUs()] = maps.Clone(state)
+			f.advance(time.Second)
+		}
+		if count%7000 == 0 {
+			f.checkpoint()
+		}
+		if count == deletionOffset {
+			f.write("alice")
+			clear(state)
+			for _, past := range pastStates {
+				clear(past)
+			}
+		}
+	}
+	f.markDurable()
+	for _, timeUs := range slices.Sorted(maps.Keys(pastStates)) {
+		rows, failure := f.readPast(
+			record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1, AtUs: timeUs})
+		actual := map[string]string{}
+		for _, row := range rows {
+			actual[string(row.Key)] = fmt.Sprintf("%s@%v", row.Value, row.Revision)
+		}
+		if !maps.Equal(actual, pastStates[timeUs]) || failure != nil && len(actual) > 0 {
+			t.Errorf("at %d, got %v and the failure %v, expected %v", timeUs, actual, failure, pastStates[timeUs])
+		}
+	}
 }
