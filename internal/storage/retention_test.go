@@ -80,3 +80,23 @@ func TestCursorAfterLastWriteOutlivesItsInterval(t *testing.T) {
 		return len(page.Entries) == 1 && page.Entries[0].Position() == expected
 	})
 }
+
+func TestIdleShardDropsExpiredVersionsOfNewestRun(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
+	f.write("bob", newPut("key", generateBytes(f.random, 1000)))
+	f.checkpoint()
+	f.advance(2 * time.Hour)
+	for range 1000 {
+		f.write("alice", newPut("key", generateBytes(f.random, 1000)))
+	}
+	f.checkpoint()
+	f.advance(3 * time.Hour)
+	if sizeBytes := f.loadManifest().ComputeTotals().SizeBytes; sizeBytes > 10_000 {
+		t.Errorf("the tables have %d bytes for two records of 1,000", sizeBytes)
+	}
+	putCount := f.bucket.putCount
+	f.advance(time.Hour)
+	if f.bucket.putCount != putCount {
+		t.Errorf("the idle shard has made %d more PUTs, expected none", f.bucket.putCount-putCount)
+	}
+}

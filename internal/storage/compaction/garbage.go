@@ -1,6 +1,8 @@
 package compaction
 
 import (
+	"slices"
+
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -20,8 +22,8 @@ func EstimateGarbage(
 	source *reader.Source, m *manifest.Manifest, horizonMs int64, blockBytes int, mayReadBlocks bool,
 ) (float64, error) {
 	var totalBytes, garbageBytes, olderBytes int64
-	// The newest run hides nothing of its own, and has few expired versions unless it is the only one.
-	isSampled := func(index int) bool { return index > 0 || len(m.Runs) == 1 && m.History.StartTimeUs > 0 }
+	samplesNewestRun := len(m.Runs) > 0 && shouldSampleNewestRun(m, mayReadBlocks)
+	isSampled := func(index int) bool { return index > 0 || samplesNewestRun }
 	for index, run := range m.Runs {
 		for _, info := range run {
 			totalBytes += info.DataBytes
@@ -52,6 +54,13 @@ func EstimateGarbage(
 		garbageBytes += hiddenBytes
 	}
 	return float64(garbageBytes+s.expiredBytes) / float64(totalBytes), nil
+}
+
+// shouldSampleNewestRun reports whether that run, which no other hides, may have many expired versions. On a shard
+// that is not quiet, another run will soon be the newest.
+func shouldSampleNewestRun(m *manifest.Manifest, isQuiet bool) bool {
+	isRetained := func(info *table.Info) bool { return info.MaxIndex > m.History.StartIndex }
+	return m.History.StartTimeUs > 0 && (len(m.Runs) == 1 || isQuiet && !slices.ContainsFunc(m.Runs[0], isRetained))
 }
 
 // probeRun divides keys into the size of those that run has a version of, and the others.
