@@ -345,7 +345,7 @@ func (r *restoreRun) restoreLogs(ctx context.Context) error {
 	if err := r.destination.Delete(ctx, garbage); err != nil {
 		return err
 	}
-	stream := logstream.Plan{ID: r.founder}
+	stream := logstream.Plan{ID: r.founder, TimeMs: r.generation.startTimeMs}
 	var ranges []logRange
 	for shard := range r.shards {
 		for _, stored := range r.shards[shard].log {
@@ -379,7 +379,8 @@ func (r *restoreRun) finishStream(ctx context.Context, stream logstream.Plan) er
 	}
 	err := withCheckpoints.Finish(ctx, r.destination)
 	if isConflict(err) {
-		// An interrupted run of an earlier release has stored the last segment without them.
+		// An interrupted run of an earlier release has stored the last segment without them, and without a time.
+		stream.TimeMs = 0
 		return stream.Finish(ctx, r.destination)
 	}
 	return err

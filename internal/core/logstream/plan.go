@@ -11,7 +11,9 @@ import (
 // Plan is a stream whose content is known in advance, with one fragment in each segment. The segments can
 // be stored in any order, and the same plan always gives the same objects.
 type Plan struct {
-	ID      clustermap.Incarnation
+	ID clustermap.Incarnation
+	// TimeMs is the Unix time from which the age of the segments counts. With 0, they never expire.
+	TimeMs  int64
 	shards  []record.ShardID
 	extents []Extent
 	floors  Floors
@@ -39,8 +41,10 @@ func (p *Plan) DescribeFragment(index int) (key string, shard record.ShardID) {
 
 // EncodeFragment returns the segment with the given index.
 func (p *Plan) EncodeFragment(index int, fragment record.Fragment) []byte {
+	fragments := []ShardFragment{{p.shards[index], fragment}}
 	return AppendSegment(nil, &Segment{
-		Stream: p.ID, Sequence: Sequence(index), Fragments: []ShardFragment{{p.shards[index], fragment}},
+		Stream: p.ID, Sequence: Sequence(index), Fragments: fragments,
+		directories: []directory{newDirectory(fragments, p.TimeMs)},
 	})
 }
 
@@ -57,6 +61,7 @@ func (p *Plan) Finish(ctx context.Context, client bucket.Client) error {
 	last := Sequence(len(p.shards))
 	segment := AppendSegment(nil, &Segment{
 		Stream: p.ID, Sequence: last, FlushedCount: last, Extents: p.extents, Floors: p.floors,
+		directories: []directory{{timeMs: p.TimeMs}},
 	})
 	if err := client.Create(ctx, getSlotKey(p.ID, last), segment); err != nil {
 		return err
