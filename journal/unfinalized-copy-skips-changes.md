@@ -1,6 +1,6 @@
 # On a copy from before finalization, a cursor skips writes
 
-Recorded by the project with the [epochs of a cold start](cold-start-epochs.md). **Fixed, except for some cursors of earlier releases.**
+Recorded by the project with the [epochs of a cold start](cold-start-epochs.md). **Fixed, unless an earlier release also runs on the copy.**
 
 **Symptom.** A stopped cluster of version 2 is copied, takes a write, and is then started on the copy. A cursor from the discarded history
 skipped the first new write, with no error. On a copy of version 3 it got `cursor_expired`.
@@ -17,11 +17,18 @@ across a move, such as an import or a rollback, may then fail and need a repeat.
 **Cursors without a generation.** With cluster version 2, an earlier release puts no generation into a cursor, and records no skip. But an owner of this release gives the generation with each of its own entries.
 So it refuses a cursor that is beyond its inherited log and lacks the generation. One such shard expires the whole cursor. The clients' check for losses builds such a position on purpose, and now sends its epoch with it.
 
-**Open.** Two cases remain. After either, rebuild each consumer from an export.
+**After a change of owner.** The next owner could not tell whether its predecessor was of an earlier release, whose valid cursors look the same. With the second version's binary before the copy, such a cursor skipped 20 of 40 writes.
+A skip that is recorded with cluster version 2 now has `RequiresGeneration`, which outlives finalization. The controller clears it with any epoch that begins while a process of an earlier release is not dead.
+While it is set, an owner refuses a cursor that lacks the generation and has passed a write of a later epoch. The retained history shows that, so no index is stored for each shard.
 
-- An earlier release serves the copy too. Its cursor from the discarded history then equals a valid one but for its time of issue, and the bucket has no record of the start. Only clocks could tell them apart.
-- Every shard concerned has a second owner before the first poll. That one cannot tell whether its predecessor was of an earlier release, whose valid cursors look the same. A fix would have to store, for each shard, the first index
-  after the start and the release of every owner since, in a form that earlier releases ignore. That was not built.
+This costs four bytes for each such skip. A cursor from before the start may need one or two intervals of each shard's history, once for each owner. Intervals whose tables precede the start are not read.
+Without the flag, the same check expired valid cursors after a return to the earlier release.
 
-**Tests.** `TestCursorBeyondUnfinalizedCopyExpires`, `TestCursorOfEarlierReleaseBeyondCopyExpires` and `TestCursorOfEarlierReleaseWithinCopyContinues` in the simulator, `TestEarlierReleaseSeesNoSkipsInVersion2`, and `TestLongRollingUpgradeIsReversibleAfterColdStart` with the second version's binary.
-`TestCursorOfEarlierReleaseBeyondCopyExpiresAfterFailover` is expected to fail.
+**Open.** An earlier release runs on the copy too. If it served the copy, its cursor from the discarded history equals a valid one but for its time of issue, and its controller records no start.
+Only clocks could tell them apart, so no change to this release can. If it only joined, a second owner no longer detects the cursor. After either, rebuild each consumer from an export.
+
+**Tests.** `TestCursorBeyondUnfinalizedCopyExpires`, `TestCursorOfEarlierReleaseBeyondCopyExpires`, `TestCursorOfEarlierReleaseBeyondCopyExpiresAfterFailover`, `TestCursorOfEarlierReleaseWithinCopyContinues` and
+`TestCursorFromOwnerOfEarlierReleaseContinuesAfterColdStart` in the simulator, `TestHasReachedEpochMatchesLog`, and `TestLongRollingUpgradeIsReversibleAfterColdStart` with the second version's binary.
+`TestCursorBeyondCopyExpiresAfterEarlierReleaseServedIt` is expected to fail.
+
+`TestCursorOfEarlierReleaseWithinCopyContinues` took its cursor from nodes that announced this release, and removed the generation. No valid cursor is like that, so those nodes now announce the earlier release.

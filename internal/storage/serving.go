@@ -50,6 +50,15 @@ func (s *Shard) ReadChanges(query changelog.Query) (changelog.Page, *record.Erro
 	return page, failure
 }
 
+// HasReachedEpoch reports whether the log has reached limit.Epoch by limit.Index. See changelog.Shard.
+func (s *Shard) HasReachedEpoch(
+	limit record.Position, demand *changelog.Demand,
+) (hasReached, isLoading bool, failure *record.Error) {
+	hasReached, isLoading, failure = s.changelog.HasReachedEpoch(limit, demand)
+	s.loads.hasConsumer = s.loads.hasConsumer || isLoading
+	return hasReached, isLoading, failure
+}
+
 // ReadHistoryStart calls done later with HistoryRange.CompleteAfterUs.
 func (s *Shard) ReadHistoryStart(caller reads.Caller, done func(timeUs int64, failure *record.Error)) {
 	s.changelog.ReadStartTime(caller, done)

@@ -25,7 +25,7 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 		m.ClusterVersion, m.CreatedMs, m.EpochTimeMs = clusterversion.V3, int64(seed), int64(2*seed)
 	}
 	if seed%8 != 0 {
-		m.EpochSkips, m.EpochTimeMs = []EpochSkip{{1, 5}, {7, record.Epoch(seed)}}, int64(2*seed)
+		m.EpochSkips, m.EpochTimeMs = []EpochSkip{{1, 5, seed%3 == 0}, {7, record.Epoch(seed), false}}, int64(2*seed)
 	}
 	participants := []Incarnation{0}
 	for index := range memberCount {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -32,7 +33,12 @@ const maxSkipCount = 256
 
 // EpochSkip says that no shard has an epoch above After and below Next. Those belong to any history that
 // also began with this bucket, and was discarded.
-type EpochSkip struct{ After, Next record.Epoch }
+type EpochSkip struct {
+	After, Next record.Epoch
+	// RequiresGeneration says that a discarded history's cursors may have no generation, as under an earlier release
+	// with cluster version 2, whereas every owner from Next on has given one.
+	RequiresGeneration bool
+}
 
 // getGeneration returns the one skipped epoch that stands for this history.
 func (s EpochSkip) getGeneration() record.Epoch { return s.Next - 1 }
@@ -41,7 +47,7 @@ func (s EpochSkip) getGeneration() record.Epoch { return s.Next - 1 }
 func (m *Map) RecordEpochSkip(next record.Epoch) {
 	if after := m.GetMaxEpoch(); next > after+1 {
 		kept := m.EpochSkips[max(len(m.EpochSkips)+1-maxSkipCount, 0):]
-		m.EpochSkips = append(slices.Clip(kept), EpochSkip{after, next})
+		m.EpochSkips = append(slices.Clip(kept), EpochSkip{after, next, m.ClusterVersion == clusterversion.V2})
 	}
 }
 
@@ -84,6 +90,9 @@ func (m *Map) IsEpochCoveredByLossReport(shard record.ShardID, epoch record.Epoc
 func appendEpochSkips(dst []byte, skips []EpochSkip) []byte {
 	dst = codec.AppendUvarint(dst, uint64(len(skips)))
 	for _, skip := range skips {
+		if skip.RequiresGeneration {
+			dst = codec.AppendUint32(dst, requiredGenerationMarker)
+		}
 		dst = codec.AppendUint32(codec.AppendUint32(dst, uint32(skip.After)), uint32(skip.Next))
 	}
 	return dst
@@ -91,7 +100,12 @@ func appendEpochSkips(dst []byte, skips []EpochSkip) []byte {
 
 func readEpochSkips(d *codec.Decoder) (skips []EpochSkip) {
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-		skips = append(skips, EpochSkip{record.Epoch(d.ReadUint32()), record.Epoch(d.ReadUint32())})
+		after := d.ReadUint32()
+		requiresGeneration := after == requiredGenerationMarker
+		if requiresGeneration {
+			after = d.ReadUint32()
+		}
+		skips = append(skips, EpochSkip{record.Epoch(after), record.Epoch(d.ReadUint32()), requiresGeneration})
 	}
 	return skips
 }

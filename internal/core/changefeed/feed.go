@@ -45,6 +45,7 @@ type Source interface {
 	// GetFirstOwnPosition returns the position that follows the log that this owner has inherited.
 	GetFirstOwnPosition() record.Position
 	ReadChanges(query changelog.Query) (changelog.Page, *record.Error)
+	HasReachedEpoch(limit record.Position, demand *changelog.Demand) (hasReached, isLoading bool, _ *record.Error)
 	// RequestConfirmation starts a round, which IsConfirmed once followers have shown that no later epoch had begun.
 	RequestConfirmation() (round uint64)
 	IsConfirmed(round uint64) bool

@@ -31,6 +31,10 @@ func (s *fakeShard) GetCommitPosition() record.Position {
 
 func (s *fakeShard) GetFirstOwnPosition() record.Position { return record.Position{Epoch: 9, Index: 3} }
 
+func (s *fakeShard) HasReachedEpoch(record.Position, *changelog.Demand) (hasReached, isLoading bool, _ *record.Error) {
+	return false, false, nil
+}
+
 func (s *fakeShard) RequestConfirmation() uint64 { return 1 }
 func (s *fakeShard) IsConfirmed(uint64) bool     { return !s.isCutOff }
 

@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -118,7 +119,17 @@ func (p *poll) readGeneration(
 	if m.IsDiscarded(position.LossEpoch) || lacksGeneration(m, source, position) {
 		return change.Section{End: position, State: change.Failed, Failure: errDiscardedCursor}
 	}
-	section := p.readShard(source, position, findLossReports(m.LossReports, position), query)
+	losses := findLossReports(m.LossReports, position)
+	if missing := findMissingGeneration(m, position); missing != 0 && len(losses) == 0 && !p.IsOpening() {
+		consumed := record.Position{Epoch: missing, Index: position.NextIndex - 1}
+		switch hasReached, isLoading, failure := source.HasReachedEpoch(consumed, query.Demand); {
+		case hasReached || failure != nil:
+			return change.Section{End: position, State: change.Failed, Failure: cmp.Or(failure, errDiscardedCursor)}
+		case isLoading:
+			return change.Section{End: position, State: change.Loading}
+		}
+	}
+	section := p.readShard(source, position, losses, query)
 	last := len(section.Items) - 1
 	endsWithLoss := last >= 0 && section.Items[last].LossEpoch != 0
 	if section.State == change.Failed || section.End.NextIndex == 0 || endsWithLoss {
@@ -139,6 +150,16 @@ func lacksGeneration(m *clustermap.Map, source Source, position change.Position)
 	return position.NextIndex > first.Index &&
 		max(position.LossEpoch, position.OpeningEpoch) < m.FindGeneration(first.Epoch) &&
 		len(findLossReports(m.LossReports, position)) == 0
+}
+
+// findMissingGeneration extends lacksGeneration to the entries of earlier owners. It returns a generation that
+// position would have had with any entry of a later epoch, or 0.
+func findMissingGeneration(m *clustermap.Map, position change.Position) record.Epoch {
+	generation := m.FindRequiredGeneration(max(position.LossEpoch, position.OpeningEpoch))
+	if generation == 0 || position.NextIndex == 0 || generation > m.Shards[position.Shard].Current().Epoch {
+		return 0
+	}
+	return generation
 }
 
 // readShard returns the writes after position, up to the next loss report and with it.

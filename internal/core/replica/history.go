@@ -56,6 +56,12 @@ func (s changeSource) ReadChanges(query changelog.Query) (changelog.Page, *recor
 	return page, failure
 }
 
+func (s changeSource) HasReachedEpoch(
+	limit record.Position, demand *changelog.Demand,
+) (hasReached, isLoading bool, _ *record.Error) {
+	return s.store.HasReachedEpoch(limit, demand)
+}
+
 func (s changeSource) RequestConfirmation() uint64 { return s.requestConfirmation() }
 
 func (s changeSource) IsConfirmed(round uint64) bool { return round <= s.confirmedRound }

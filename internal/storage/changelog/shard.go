@@ -76,6 +76,8 @@ type Shard struct {
 
 	// intervals is the shard's part of Node.intervals and Node.queue.
 	intervals []*loadedInterval
+	// epochStarts has the results of listEpochStarts.
+	epochStarts map[indexRange][]record.Position
 	// tails is in log order.
 	tails          []tail
 	keepsTailUntil time.Duration

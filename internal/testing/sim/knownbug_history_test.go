@@ -141,12 +141,7 @@ func removeGeneration(cursor *change.Cursor) {
 
 func TestCursorOfEarlierReleaseWithinCopyContinues(t *testing.T) {
 	t.Parallel()
-	s, _ := createStoppedCopies(t, clusterversion.V2)
-	s.restartFromBucket()
-	s.put("key", "consumed")
-	cursor, err := change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, 0)
-	s.require(err == nil && s.consumeChanges(cursor).Failure == nil, "a cursor for the present")
-	removeGeneration(cursor)
+	s, cursor := startWithCursorOfEarlierRelease(t)
 	for _, p := range s.processes {
 		p.Stop()
 	}
@@ -156,11 +151,12 @@ func TestCursorOfEarlierReleaseWithinCopyContinues(t *testing.T) {
 	s.requireNoLoss()
 }
 
-func TestCursorOfEarlierReleaseBeyondCopyExpiresAfterFailover(t *testing.T) {
+func TestCursorBeyondCopyExpiresAfterEarlierReleaseServedIt(t *testing.T) {
 	t.Parallel()
 	section := pollWithDiscardedCursor(t, clusterversion.V2, func(copied *scenario, cursor *change.Cursor) {
 		removeGeneration(cursor)
-		copied.restartAndAwaitDeath(copied.GetOwner(0))
+		copied.restartEachNodeAs(clusterversion.V3)
+		copied.restartEachNodeAs(clusterversion.Newest)
 	})
 	var err error
 	if section.Failure == nil && len(section.Items) == 1 && section.Items[0].LossEpoch == 0 {

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// ownerChanges give the shard an owner that has inherited all writes.
+var ownerChanges = map[string]func(*scenario){
+	"failover":   func(s *scenario) { s.restartAndAwaitDeath(s.GetOwner(0)) },
+	"cold start": (*scenario).restartFromTables,
+	"finalization and cold start": func(s *scenario) {
+		s.FinalizeUpgrade()
+		s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion == clusterversion.Newest })
+		s.restartFromTables()
+	},
+}
+
+func (s *scenario) restartFromTables() {
+	revision := s.put("another key", "checkpointed")
+	s.waitUntil("a checkpoint", func() bool { return !revision.IsAfter(s.GetCheckpoint(0)) })
+	s.restartCleanly()
+}
+
+func (s *scenario) restartCleanly() {
+	for _, n := range s.Nodes {
+		n.Process.Stop()
+	}
+	s.RunFor(time.Minute)
+	s.restartFromBucket()
+	s.requireNoLoss()
+}
+
+func TestCursorOfEarlierReleaseBeyondCopyExpiresAfterFailover(t *testing.T) {
+	t.Parallel()
+	for name, changeOwner := range ownerChanges {
+		section := pollWithDiscardedCursor(t, clusterversion.V2, func(copied *scenario, cursor *change.Cursor) {
+			removeGeneration(cursor)
+			changeOwner(copied)
+		})
+		if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
+			t.Errorf("after a %s, the section is %+v, expected cursor_expired", name, section)
+		}
+	}
+}
+
+func (s *scenario) openCursorWithoutGeneration() *change.Cursor {
+	s.put("key", "consumed")
+	cursor, err := change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, 0)
+	s.require(err == nil && s.consumeChanges(cursor).Failure == nil, "a cursor for the present")
+	removeGeneration(cursor)
+	return cursor
+}
+
+// startWithCursorOfEarlierRelease returns a cluster of version 2 whose next processes are of this release.
+func startWithCursorOfEarlierRelease(t *testing.T) (*scenario, *change.Cursor) {
+	t.Helper()
+	s, _ := createStoppedCopies(t, clusterversion.V2)
+	for _, n := range s.Nodes {
+		n.supportedVersion = clusterversion.V3
+	}
+	s.restartFromBucket()
+	cursor := s.openCursorWithoutGeneration()
+	for _, n := range s.Nodes {
+		n.supportedVersion = clusterversion.Newest
+	}
+	return s, cursor
+}
+
+func TestCursorOfEarlierReleaseWithinCopyContinuesAfterFailover(t *testing.T) {
+	t.Parallel()
+	for _, changeOwner := range ownerChanges {
+		s, cursor := startWithCursorOfEarlierRelease(t)
+		s.restartCleanly()
+		revision := s.put("key", "after the cold start")
+		changeOwner(s)
+		items := s.listChanges(cursor)
+		s.require(len(items) > 0 && items[0].Revision == revision, "the write at %v, but got %v", revision, items)
+	}
+}
+
+func (s *scenario) restartEachNodeAs(supportedVersion clusterversion.Version) {
+	for _, n := range s.Nodes {
+		n.supportedVersion = supportedVersion
+		s.restartAndAwaitDeath(n.Process)
+		s.RunFor(10 * time.Second)
+	}
+}
+
+func TestCursorFromOwnerOfEarlierReleaseContinuesAfterColdStart(t *testing.T) {
+	t.Parallel()
+	for _, changeOwner := range ownerChanges {
+		s, _ := createStoppedCopies(t, clusterversion.V2)
+		s.restartFromBucket()
+		s.requireNoLoss()
+		s.restartEachNodeAs(clusterversion.V3)
+		cursor := s.openCursorWithoutGeneration()
+		s.restartEachNodeAs(clusterversion.Newest)
+		changeOwner(s)
+		s.requireLaterWrite(cursor)
+	}
+}
