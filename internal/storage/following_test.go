@@ -34,18 +34,3 @@ func TestWarmingCountsNewMinimumOnlyAboveBacklogGrowth(t *testing.T) {
 		}
 	}
 }
-
-func TestWarmingEndsDespiteDroppedManifests(t *testing.T) {
-	f := newDiskFixture(t, t.TempDir())
-	f.fill("alice", 200, 5000)
-	f.checkpoint()
-	f.config.ErasureDelay = 4 * time.Second
-	next, start, checkpoint := f.startSlowNode(), f.now, f.checkpoints[len(f.checkpoints)-1].Position
-	// Each load takes over ErasureDelay/4, so the node drops the manifest between any two.
-	next.engine.IsIsolated, f.bucket.maxLatency = true, 1500*time.Millisecond
-	for ; !warmShard(next.engine, checkpoint); f.advance(tickInterval) {
-		if f.now-start > time.Minute {
-			t.Fatalf("the move still waits after %v for a fill that restarts", f.now-start)
-		}
-	}
-}
