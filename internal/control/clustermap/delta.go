@@ -91,8 +91,7 @@ func decodeDeltaBody(base *Map, d *decoder) (next *Map, digest uint64, err error
 	next.Shards, next.LossReports, next.Target = slices.Clone(base.Shards), base.LossReports, base.Target
 	for index := range next.Shards {
 		if d.ReadBool() {
-			// A shard has its own allocation, or one that never changes again would retain the others'.
-			next.Shards[index] = next.readShard(d, &[]Config{})
+			next.Shards[index] = next.readShard(d)
 		}
 	}
 	if d.ReadBool() {

@@ -3,6 +3,7 @@ package clustermap
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -33,9 +34,20 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxDecodedBytes), zstd.WithDecoderConcurrency(0))
 )
 
+// WithSharedEncoding returns a copy of m for concurrent requests, for which all calls of Encode return one buffer.
+// Neither map may be changed afterwards.
+func (m *Map) WithSharedEncoding() *Map {
+	shared := *m
+	shared.getEncoding = sync.OnceValue(func() []byte { return Encode(m) })
+	return &shared
+}
+
 // Encode returns the stored form of m.
 func Encode(m *Map) []byte {
-	body := m.appendHeader(nil)
+	if m.getEncoding != nil {
+		return m.getEncoding()
+	}
+	body := m.appendHeader(make([]byte, 0, m.estimateBodyBytes()))
 	for index := range m.Members {
 		body = appendMember(body, &m.Members[index])
 	}
@@ -44,6 +56,16 @@ func Encode(m *Map) []byte {
 		body = m.appendShard(body, &m.Shards[index])
 	}
 	return m.compressBody(format, appendTarget(appendLossReports(body, m.LossReports), m.Target))
+}
+
+// estimateBodyBytes spares Encode the growth of its buffer, which leaves four times the body's size as garbage.
+func (m *Map) estimateBodyBytes() int {
+	const memberBytes, shardBytes, configBytes, lossReportBytes = 256, 12, 16, 32
+	sizeBytes := len(m.Members)*memberBytes + len(m.LossReports)*lossReportBytes
+	for index := range m.Shards {
+		sizeBytes += shardBytes + len(m.Shards[index].Configs)*configBytes
+	}
+	return sizeBytes
 }
 
 func (m *Map) compressBody(envelope codec.Format, body []byte) []byte {
@@ -60,6 +82,9 @@ type decoder struct {
 	codec.Decoder
 	version uint8
 	skippableFields
+	// histories has each distinct Shard.Configs by its encoding. scratchConfigs is the one being read.
+	histories      map[string][]Config
+	scratchConfigs []Config
 }
 
 func decompressBody(envelope codec.Format, encoded []byte) (*decoder, error) {
@@ -72,7 +97,7 @@ func decompressBody(envelope codec.Format, encoded []byte) (*decoder, error) {
 		return nil, fmt.Errorf("decompress: %w", err)
 	}
 	fields, err := readSkippableFrame(compressed)
-	return &decoder{codec.NewDecoder(body), version, fields}, err
+	return &decoder{Decoder: codec.NewDecoder(body), version: version, skippableFields: fields}, err
 }
 
 func appendLossReports(dst []byte, reports []LossReport) []byte {
@@ -183,10 +208,8 @@ func decodeBody(d *decoder) (*Map, error) {
 		return nil, fmt.Errorf("%w: shard count %d", codec.ErrMalformed, shardCount)
 	}
 	m.Shards = make([]Shard, shardCount)
-	const maxSharedConfigCount = 256
-	configs := make([]Config, 0, min(shardCount, maxSharedConfigCount))
 	for index := range m.Shards {
-		m.Shards[index] = m.readShard(d, &configs)
+		m.Shards[index] = m.readShard(d)
 	}
 	m.LossReports = readLossReports(d)
 	if d.version > 1 {
@@ -195,18 +218,26 @@ func decodeBody(d *decoder) (*Map, error) {
 	return m, d.Finish()
 }
 
-// readShard appends the shard's configurations to configs, so that shards share allocations.
-func (m *Map) readShard(d *decoder, configs *[]Config) Shard {
-	durableEpoch, count := record.Epoch(d.ReadUvarint()), d.ReadCount()
-	if count > cap(*configs)-len(*configs) {
-		// append would copy the earlier shards' configurations, and those shards would keep the old array.
-		*configs = make([]Config, 0, cap(*configs))
+// readShard gives shards with equal configurations one slice. A node can hold a dozen decoded maps during a
+// failover, one for each swap, poll and job in flight. See journal/second-failover-exceeds-memory.md.
+func (m *Map) readShard(d *decoder) Shard {
+	durableEpoch := record.Epoch(d.ReadUvarint())
+	start := d.Decoder
+	d.scratchConfigs = d.scratchConfigs[:0]
+	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
+		d.scratchConfigs = append(d.scratchConfigs, m.readConfig(d))
 	}
-	start := len(*configs)
-	for remaining := count; remaining > 0 && !d.Failed(); remaining-- {
-		*configs = append(*configs, m.readConfig(d))
+	encoded := start.ReadFixed(start.Len() - d.Len())
+	configs, isKnown := d.histories[string(encoded)]
+	if !isKnown {
+		if d.histories == nil {
+			d.histories = map[string][]Config{}
+		}
+		// Without spare capacity, an append changes no other shard.
+		configs = append(make([]Config, 0, len(d.scratchConfigs)), d.scratchConfigs...)
+		d.histories[string(encoded)] = configs
 	}
-	return Shard{Configs: slices.Clip((*configs)[start:]), DurableEpoch: durableEpoch}
+	return Shard{Configs: configs, DurableEpoch: durableEpoch}
 }
 
 func readLossReports(d *decoder) (reports []LossReport) {

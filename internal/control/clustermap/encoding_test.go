@@ -148,7 +148,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte, version uint8) {
 		_, _ = Decode(format.End(append(format.Begin(nil), body...), 0))
-		first, err := decodeBody(&decoder{codec.NewDecoder(body), 1 + version%format.Version, skippableFields{}})
+		first, err := decodeBody(&decoder{Decoder: codec.NewDecoder(body), version: 1 + version%format.Version})
 		if err != nil {
 			return
 		}

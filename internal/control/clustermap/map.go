@@ -130,7 +130,7 @@ type Shard struct {
 	// Configs is in epoch order, and empty until the shard is first placed. A Config is kept until
 	// a checkpoint ends in a later epoch, because its replicas' streams hold the log until then.
 	// A superseded one also stands for any missing epochs after it, which had the same owner. Only
-	// the last may be inactive.
+	// the last may be inactive. Other shards and maps can share the slice, so it is never changed in place.
 	Configs []Config
 	// DurableEpoch is the highest epoch known to have a durable point. Earlier epochs are
 	// superseded: nothing in their replicas' or witnesses' memory is needed any more.
@@ -211,6 +211,8 @@ type Map struct {
 	Target      Target
 
 	memberIndexes map[Incarnation]int
+	// getEncoding is set only by WithSharedEncoding.
+	getEncoding func() []byte
 }
 
 // IndexMembers must be called after a change to the length or order of Members.
@@ -346,6 +348,7 @@ func CompareLossReports(a, b LossReport) int {
 // still shared and must be replaced rather than changed in place.
 func (m *Map) Clone() *Map {
 	clone := *m
+	clone.getEncoding = nil
 	clone.Members, clone.Shards, clone.LossReports = slices.Clone(m.Members),
 		slices.Clone(m.Shards), slices.Clone(m.LossReports)
 	return &clone

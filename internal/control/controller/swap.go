@@ -128,17 +128,18 @@ func (c *Controller) startSwaps(u *update) {
 		count = urgentSwapCount
 	}
 	s := &swap{update: u, runningSwapCount: count, runningProposalCount: count}
+	next := u.next.WithSharedEncoding()
 	for range count {
 		c.executor.Spawn(func(ctx context.Context) func() {
-			err := clustermap.StoreProposal(ctx, client, u.next)
+			err := clustermap.StoreProposal(ctx, client, next)
 			return func() {
 				s.runningProposalCount, s.isProposed = s.runningProposalCount-1, s.isProposed || err == nil
 				c.maybeEndSwap(s)
 			}
 		})
 		c.executor.Spawn(func(ctx context.Context) func() {
-			stored, err := clustermap.Swap(ctx, client, u.next, expectedETag)
-			isOwn := err == nil && bytes.Equal(stored.Encoded, clustermap.Encode(u.next))
+			stored, err := clustermap.Swap(ctx, client, next, expectedETag)
+			isOwn := err == nil && bytes.Equal(stored.Encoded, clustermap.Encode(next))
 			return func() {
 				s.runningSwapCount--
 				switch {

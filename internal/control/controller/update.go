@@ -173,10 +173,10 @@ func (u *update) beginEpoch(shard *clustermap.Shard, config clustermap.Config) {
 		u.next.CreatedMs = u.clusterTimeMs
 	}
 	config.IsActive = config.IsActive || config.Epoch == 1 || keptCount >= 2 || config.Owner() == previous.Owner()
+	// The last append would otherwise double the capacity, in every shard of a failover.
+	configs := append(make([]clustermap.Config, 0, len(shard.Configs)+1), shard.Configs...)
 	// An inactive configuration can never become active now, and holds no entries.
-	configs := slices.DeleteFunc(slices.Clone(shard.Configs), func(earlier clustermap.Config) bool {
-		return !earlier.IsActive
-	})
+	configs = slices.DeleteFunc(configs, func(earlier clustermap.Config) bool { return !earlier.IsActive })
 	configs = mergeSuperseded(configs, shard.DurableEpoch)
 	for index := range configs {
 		configs[index].Learners, configs[index].NextOwner = [3]clustermap.Incarnation{}, 0
