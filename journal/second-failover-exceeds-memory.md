@@ -1,7 +1,27 @@
 # A second failover exceeds the memory limit
 
-Case `second-failover-exceeds-memory`, found by an independent model tester of the storage fixes. **It is open, and has no test yet.**
+Case `second-failover-exceeds-memory`, found by an independent model tester of the storage fixes.
 
 **Symptom.** Of four nodes of 96 MiB with 4,096 shards, one was killed and another paused for 6 s. Under contention for processors, a survivor exceeded its limit in 8 of 13 runs, by up to 16 MiB.
 
-**Cause.** It is not known in full. The survivor owns up to 2,500 shards, and the largest item of its heap is 9 to 22 MB of decoded maps. Any retained configuration keeps its whole map's array alive.
+**Cause.** The heap held 9 to 22 MB of decoded maps. Each failover adds a configuration of 96 bytes to every shard, and each of an urgent update's five swaps decoded a map of its own, as did each poll and check.
+The swaps and proposals also encoded the same map 15 times at once.
+
+**Wrong guess.** We expected a pointer that retains old maps. After the failovers, a collection left at most 3.5 MB of configurations, so the maps were only in flight together.
+
+**Fix.** Shards with equal configurations share one slice in a decoded map or delta. The requests of an update share one encoding (`Map.WithSharedEncoding`). The encoder and the planner size their buffers in advance.
+
+Four such clusters and eight busy loops shared four processors, and heap profiles were taken near the peaks:
+
+| Version | Highest peak of each run, MiB |
+|---|---|
+| Before | 100, 112, 108 |
+| Shared configurations, and the encoder's buffer | 86, 86, 90, 88, 84, 93, 95, 89, 85 |
+| **All** | 86, 81, 84, 83, 83, 89, 93, 88, 91, 87, 88, 82 |
+
+**Cost.** Decoding takes a hash look-up for each shard. No format changes.
+
+**Limits.** The margin is small, because the state of each shard and the nodes' reports have no reservation. The run with 93 MiB had further failovers from false suspicions, and no item of its profiles exceeded 3.5 MB.
+A map whose shards all have different epochs shares nothing.
+
+**Tests.** `TestMapsInFlightFitSmallestNode` and `TestRequestsOfFailoverShareOneEncoding`.
