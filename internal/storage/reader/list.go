@@ -132,6 +132,7 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 		isReverse: isReverse, expectedRowCount: w.limit - w.rowCount + 1,
 		isSequential: len(w.Query.Key) > 0 && w.limit >= record.DefaultPageLimit, pageRowCount: w.limit,
 		defersValues: true, isKeysOnly: w.Query.KeysOnly || w.rowCount == w.limit,
+		maxRoundBytes: int64(w.maxValueBytes),
 	}
 	rows, err := c.open(w.view.Memtables), w.countWork(scanCost)
 	for err == nil && !w.hasMore {

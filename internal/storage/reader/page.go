@@ -16,6 +16,7 @@ const (
 var (
 	errRecordNotFound  = record.Errorf(record.CodeNotFound, "the record does not exist")
 	errAccountNotFound = record.Errorf(record.CodeNotFound, "the account does not exist")
+	errValuesTooLarge  = record.Errorf(record.CodeTooLarge, "the values exceed Request.maxValueBytes")
 )
 
 // Request is the read of one page.
@@ -25,6 +26,8 @@ type Request struct {
 	Snapshot uint64
 	// Recorder may be nil. The read then fails with ErrUnknownEmptyRange instead of passing one.
 	Recorder *EmptyRangeRecorder
+	// maxValueBytes, unless 0, ends a read of keys with errValuesTooLarge once their values have more.
+	maxValueBytes int
 }
 
 // pageWriter appends rows to a page until it reaches its limits.
@@ -36,6 +39,7 @@ type pageWriter struct {
 	data                     []byte
 	limit, rowCount          int
 	sizeBytes, reservedBytes int
+	valueBytes               int
 	hasMore                  bool
 	revision                 record.Position
 	// workRowCount counts since the read last yielded, and tombstoneCount since its last record.
@@ -90,6 +94,12 @@ func (w *pageWriter) getValueFilter() valueFilter {
 
 func (w *pageWriter) addRecord(next *row.Row) error {
 	result := record.Row{Collection: next.Collection, Key: next.Name, Revision: next.Revision}
+	if w.rowCount < w.limit && w.maxValueBytes > 0 {
+		value := locateValue(next)
+		if w.valueBytes += value.getSize(); w.valueBytes > w.maxValueBytes {
+			return errValuesTooLarge
+		}
+	}
 	// The row after a full page only shows that there are more.
 	if w.rowCount < w.limit && w.getValueFilter().selects(next) {
 		if next.Loader != nil {

@@ -35,15 +35,7 @@ func CollectRefills(s *Source, m *manifest.Manifest, bounds *row.Range) heads.Re
 	pages := make([][]byte, len(cutoffs))
 	_ = s.RunParallel(min(refillParallelism, len(cutoffs)), func(source *Source, index int) error {
 		for ; index < len(cutoffs); index += refillParallelism {
-			key := &cutoffs[index]
-			query := &record.Query{
-				Kind: record.QueryRecords, Account: key.Account, Collection: key.Collection, End: key.Name,
-				Limit: heads.RefillRowCount, Reverse: true,
-			}
-			page, _, _ := view.AppendPage(nil, source, Request{Query: query, Recorder: new(EmptyRangeRecorder)})
-			if len(page) <= heads.MaxHeadBytes {
-				pages[index] = page
-			}
+			pages[index] = view.readRefill(source, &cutoffs[index])
 			// No budget covers what these Sources retain.
 			source.dropDecoded()
 			source.dropFetched()
@@ -58,6 +50,25 @@ func CollectRefills(s *Source, m *manifest.Manifest, bounds *row.Range) heads.Re
 		}
 	}
 	return refills
+}
+
+// readRefill returns nil if the page below cutoff is unreadable or too large for a head. It measures the values by
+// their keys first, because a page can have megabytes.
+func (v *View) readRefill(s *Source, cutoff *row.Key) []byte {
+	query := &record.Query{
+		Kind: record.QueryRecords, Account: cutoff.Account, Collection: cutoff.Collection, End: cutoff.Name,
+		Limit: heads.RefillRowCount, Reverse: true, KeysOnly: true,
+	}
+	keys := Request{Query: query, Recorder: new(EmptyRangeRecorder), maxValueBytes: heads.MaxHeadBytes}
+	if _, _, err := v.AppendPage(nil, s, keys); err != nil {
+		return nil
+	}
+	query.KeysOnly = false
+	page, _, _ := v.AppendPage(nil, s, Request{Query: query, Recorder: new(EmptyRangeRecorder)})
+	if len(page) > heads.MaxHeadBytes {
+		return nil
+	}
+	return page
 }
 
 // listDeletingCollections returns the collections with a tombstone within bounds that the heads of m do not reflect.

@@ -1,6 +1,8 @@
 package reader
 
 import (
+	"cmp"
+
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -29,6 +31,8 @@ type scan struct {
 	pageRowCount int
 	// plannedRowCount is that of the last round.
 	plannedRowCount int
+	// maxRoundBytes, unless 0, replaces maxPlannedBytes.
+	maxRoundBytes int64
 	// defersValues leaves values to row.Row.Loader. isKeysOnly says that the caller will load none.
 	defersValues, isKeysOnly bool
 }
@@ -150,7 +154,7 @@ func (c *scan) fetchRound(missing extent, partition *table.Partition, rest *row.
 	p := plan{
 		scan: c, round: round{source: c.source, account: c.bounds.Start.Account, needsValues: !c.isKeysOnly},
 		rowCount:  max(c.expectedRowCount, min(roundGrowthFactor*c.plannedRowCount, maxPlannedRowCount)),
-		sizeBytes: maxPlannedBytes,
+		sizeBytes: cmp.Or(c.maxRoundBytes, maxPlannedBytes),
 	}
 	c.plannedRowCount, c.isSequential = p.rowCount, c.isSequential || p.rowCount > roundGrowthFactor*record.MaxPageLimit
 	if c.isSequential {
