@@ -83,6 +83,9 @@ type Client struct {
 	rangeQuerySlots *semaphore.Weighted
 	lastRange       atomic.Pointer[commonRange]
 
+	// The last Receive was receivedAtNs after origin, and receiveIntervalNs after the one before.
+	receivedAtNs, receiveIntervalNs atomic.Int64
+
 	// receiveBudget has Options.MaxReceiveBytes.
 	receiveBudget *semaphore.Weighted
 

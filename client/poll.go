@@ -22,6 +22,8 @@ func (c *Client) Flush() {
 // Options.ManualPolling.
 func (c *Client) Receive() {
 	now := time.Now()
+	elapsed := int64(now.Sub(c.origin))
+	c.receiveIntervalNs.Store(elapsed - c.receivedAtNs.Swap(elapsed))
 	c.pollConnections((*dispatch.Link).HasCalls, func(polled *connection, hasCalls bool) error {
 		if !hasCalls && now.Sub(polled.lastReadTime) < idleReadInterval {
 			return nil
@@ -29,6 +31,15 @@ func (c *Client) Receive() {
 		polled.lastReadTime = now
 		return polled.receiveAvailable()
 	})
+}
+
+// getPollDelay is no silence of a node: a request waits for one poll, and its reply for the next.
+func (c *Client) getPollDelay() time.Duration {
+	if !c.options.ManualPolling {
+		return 0
+	}
+	sinceReceive := time.Since(c.origin) - time.Duration(c.receivedAtNs.Load())
+	return 2 * max(time.Duration(c.receiveIntervalNs.Load()), sinceReceive)
 }
 
 // pollConnections applies poll to each connection, with the result of isBusy for its link.

@@ -186,9 +186,16 @@ func (l *Link) watchConnection() {
 		l.sendPing()
 	}
 	uploadTime := time.Duration(l.pinged.totalBytes-l.answered.totalBytes) * time.Second / minUploadBytesPerSecond
-	if d.isDue(l.silentSince + SilenceTimeout + uploadTime) {
+	if d.isDue(l.silentSince + d.getReplyTimeout() + uploadTime) {
 		l.disconnect(fmt.Errorf("no reply for %v", l.getSilence().Round(time.Millisecond)))
 	}
+}
+
+func (d *Dispatcher) getReplyTimeout() time.Duration {
+	if d.config.GetPollDelay == nil {
+		return SilenceTimeout
+	}
+	return SilenceTimeout + d.config.GetPollDelay()
 }
 
 func (l *Link) sendPing() {

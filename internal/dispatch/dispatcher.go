@@ -52,6 +52,8 @@ type Config struct {
 	// DrawDuration returns a random duration from 0 to below limit.
 	DrawDuration func(limit time.Duration) time.Duration
 	NewRequestID func() record.RequestID
+	// GetPollDelay, unless nil, returns the time that the driver itself adds to a round trip.
+	GetPollDelay func() time.Duration
 }
 
 // Dispatcher holds the pending calls of one client. It is not safe for concurrent use.

@@ -129,7 +129,7 @@ func (d *Dispatcher) maybeAskForRoutes() {
 		return cmp.Or(cmp.Compare(d.rankSource(a), d.rankSource(b)), cmp.Compare(a.askedAt, b.askedAt))
 	})
 	if l.routeRequest == nil {
-		l.routeRequest = &Call{Request: Request{Node: l, Deadline: d.now + SilenceTimeout}}
+		l.routeRequest = &Call{Request: Request{Node: l, Deadline: d.now + d.getReplyTimeout()}}
 		l.askedAt, l.announcedVersion = d.now, 0
 		d.Submit(l.routeRequest)
 	}

@@ -1,0 +1,13 @@
+# Rare polls counted as a node's silence
+
+Case `slow-polling-completes-no-call`, found by an independent model tester of the clients.
+
+**Symptom.** With `ManualPolling` and a poll every 3.5 s, each write on a healthy cluster ended as `outcome_unknown` or `unavailable`.
+
+**Cause.** The 3 s for a reply, and for the routes, ran while the request awaited `Flush` and the reply awaited `Receive`.
+
+**Fix.** Both timeouts allow for two of the application's polling intervals. The TypeScript client has no such mode.
+
+**Cost.** An application that polls rarely replaces a silent connection that much later.
+
+**Test.** `TestCallsCompleteWithPollsBeyondSilenceTimeout`.
