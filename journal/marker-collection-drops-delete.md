@@ -6,9 +6,11 @@ Case `marker-collection-drops-delete`, found by an independent model tester of t
 
 **Cause.** `EncodeAsChange` dropped the first delete in that collection from any write.
 
-**Fix.** It drops only a last operation with a marker's key, from a write with `IfUnchangedAfter`, which the public API cannot set.
-A rollback sets it too, so users must still store no key of a marker's form there.
+**Fix.** It drops only keys of a marker's form, and a put of such a key there is refused.
 
-**Cost.** None.
+**Failed attempt.** Commit 56b584bf also required a backfill's condition, and the last position. A tester of that fix saw every marker after a checkpoint (case
+`checkpointed-changes-show-markers`), because tables keep neither.
 
-**Test.** `TestChangeOmitsMarkerOfBackfill`, whose markers now have the form, position and condition of real ones.
+**Cost.** Those keys are reserved.
+
+**Tests.** `TestChangeOmitsMarkerOfBackfill`, whose marker now has a real one's key, and `TestOnlyPutOfMarkerNameIsRefused`.

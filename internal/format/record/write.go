@@ -164,29 +164,31 @@ func (w *Write) Operations() iter.Seq2[int, Operation] {
 const BackfillMarkerCollection = "$qshard.import"
 
 // backfillMarkerKey has the backfill's time and a random number.
-var backfillMarkerKey = regexp.MustCompile(`^\d+-[0-9a-f]{16}$`)
+var backfillMarkerKey = regexp.MustCompile(`^\d{16}-[0-9a-f]{16}$`)
 
-// EncodeAsChange returns the write without IfUnchangedAfter, which consumers of cluster version 2 cannot decode.
-// It also omits a backfill's marker, which is the last operation. No write of the public API has that condition.
-func (w *Write) EncodeAsChange() []byte {
-	if w.IfUnchangedAfter.IsZero() {
-		return w.Encoded
-	}
-	header, operations := w.WriteHeader, make([]byte, 0, len(w.operations))
-	header.IfUnchangedAfter = Position{}
-	for index, operation := range w.Operations() {
-		if index > 0 && index == w.OperationCount-1 && isBackfillMarker(&operation) {
-			header.OperationCount--
-		} else {
-			operations = AppendOperation(operations, &operation)
-		}
-	}
-	return append(AppendWriteHeader(make([]byte, 0, len(w.Encoded)), &header), operations...)
+// hasMarkerName reports whether no record can have the name, so that its delete changes nothing.
+func (o *Operation) hasMarkerName() bool {
+	return string(o.Collection) == BackfillMarkerCollection && backfillMarkerKey.Match(o.Key)
 }
 
-func isBackfillMarker(operation *Operation) bool {
-	return operation.Delete && string(operation.Collection) == BackfillMarkerCollection &&
-		backfillMarkerKey.Match(operation.Key)
+// EncodeAsChange returns the write without IfUnchangedAfter, which consumers of cluster version 2 cannot decode.
+// It also omits a backfill's marker. Only its name shows that, since tables keep neither conditions nor order.
+func (w *Write) EncodeAsChange() []byte {
+	header, operations := w.WriteHeader, w.operations
+	if header.OperationCount > 1 && bytes.Contains(operations, []byte(BackfillMarkerCollection)) {
+		operations = nil
+		for _, operation := range w.Operations() {
+			if operation.Delete && operation.hasMarkerName() && header.OperationCount > 1 {
+				header.OperationCount--
+			} else {
+				operations = AppendOperation(operations, &operation)
+			}
+		}
+	} else if w.IfUnchangedAfter.IsZero() {
+		return w.Encoded
+	}
+	header.IfUnchangedAfter = Position{}
+	return append(AppendWriteHeader(make([]byte, 0, len(w.Encoded)), &header), operations...)
 }
 
 // Digest distinguishes different writes that share a request ID.
@@ -240,6 +242,10 @@ func (w *Write) validateOperations() error {
 		}
 		if operation.IfAbsent && operation.HasIfRevision {
 			return Errorf(CodeInvalidArgument, "operation %d has both if_absent and if_revision", index)
+		}
+		if !operation.Delete && operation.hasMarkerName() {
+			return Errorf(CodeInvalidArgument, "key %q of collection %q is reserved for backfills",
+				operation.Key, operation.Collection)
 		}
 		valueBytes += len(operation.Value)
 	}
