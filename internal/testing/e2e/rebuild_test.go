@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,6 +35,16 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 	input := formatImportLine(damagedAccount, "1", "a") +
 		formatImportLine("bob", "1", "b") + formatImportLine("bob", "2", "c")
 	old.runCommand(input+formatImportLine("carol", "1", "d"), "import", "-").expectSuccess()
+	// These accounts exist without records. Only the backup has the first, and only the old cluster the second.
+	shard := record.SelectShard(record.HashAccount([]byte(damagedAccount)), config.ShardCount)
+	findName := func(name string, isDamaged bool) string {
+		for (record.SelectShard(record.HashAccount([]byte(name)), config.ShardCount) == shard) != isDamaged {
+			name += "x"
+		}
+		return name
+	}
+	emptyAccounts := []string{findName("empty", true), findName(`empty "\&`, false)}
+	old.runCommand("", "delete", emptyAccounts[0], "c", "1").expectSuccess()
 	old.waitForFlush()
 	old.waitUntilStreamsAreTrimmed(store)
 	old.runCommand("", "backup", "--bucket", devcluster.DefaultBucketURL, "--bucket-endpoint", old.Bucket.URL,
@@ -43,6 +54,7 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 			"--to", url).expectSuccess()
 	}
 	old.runCommand("", "delete-account", "carol").expectSuccess()
+	old.runCommand("", "delete", emptyAccounts[1], "c", "1").expectSuccess()
 	old.runCommand(formatImportLine("dave", "1", "e"), "import", "-").expectSuccess()
 	oldRecord, err := old.client.Get(ctx, "bob", "c", "2")
 	requireSuccess(t, err)
@@ -51,7 +63,6 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 		old.signalNode(node.ID, syscall.SIGTERM)
 		requireSuccess(t, old.WaitForExit(ctx, index))
 	}
-	shard := record.SelectShard(record.HashAccount([]byte(damagedAccount)), config.ShardCount)
 	old.refusals.BeginFault() // The shard's reads fail until the end of the test.
 	requireSuccess(t, store.Delete(ctx, []string{manifest.GetObjectKey(shard)}))
 	for index := range old.Nodes {
@@ -106,6 +117,13 @@ func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
 	rebuilt.expectValues("bob", map[string]string{"2": "c"})
 	rebuilt.expectValues("carol", map[string]string{})
 	rebuilt.expectValues("dave", map[string]string{"1": "e"})
+	names := strings.Split(strings.Trim(rebuilt.runCommand("", "accounts").expectSuccess(), "\n"), "\n")
+	expectedNames := slices.Concat(emptyAccounts, []string{damagedAccount, "bob", "dave"})
+	slices.Sort(names)
+	slices.Sort(expectedNames)
+	if !slices.Equal(names, expectedNames) {
+		t.Errorf("the accounts are %q, expected %q", names, expectedNames)
+	}
 	rebuiltRecord, err := rebuilt.client.Get(ctx, "bob", "c", "2")
 	if err != nil || rebuiltRecord.Revision <= oldRecord.Revision {
 		t.Errorf("got revision %s and %v, expected one above %s", rebuiltRecord.Revision, err, oldRecord.Revision)
