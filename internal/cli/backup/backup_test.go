@@ -140,6 +140,14 @@ func TestEpochExceedsThoseOfTheSourceAndOfEarlierRestores(t *testing.T) {
 	}
 }
 
+func TestRestoreNamesLaterVersionOfManifest(t *testing.T) {
+	copied := addGeneration(t, newEmptyCluster(t, "a"), memstore.New())
+	later := codec.Format{Magic: string((&manifest.Manifest{}).Encode()[:4]), Version: 99}
+	data := codec.AppendBytes(snapshotFormat.Begin(nil), later.End(later.Begin(nil), 0))
+	replaceObject(t, copied, getSnapshotKey(0, 1), snapshotFormat.End(codec.AppendUvarint(data, 0), 0))
+	expectErrorText(t, restoreNewest(t.Context(), copied, memstore.New()), "format version is 99, but this build reads")
+}
+
 func FuzzDecoders(f *testing.F) {
 	for _, encoded := range [][]byte{
 		(&catalog{
@@ -160,7 +168,7 @@ func FuzzDecoders(f *testing.F) {
 			}
 		}
 		d = codec.NewDecoder(payload)
-		s := decodeSnapshot(&d, "a", 0)
+		s, _ := decodeSnapshot(&d, "a", 0)
 		if d.Finish() == nil && s.getEnd().Index < s.manifest.Checkpoint.Position.Index {
 			t.Errorf("the snapshot %+v ends before its checkpoint", s)
 		}

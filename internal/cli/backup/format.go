@@ -269,11 +269,12 @@ func (s *snapshot) encode() []byte {
 	return snapshotFormat.End(data, 0)
 }
 
-func decodeSnapshot(d *codec.Decoder, clusterID string, shard record.ShardID) *snapshot {
+// decodeSnapshot reports every failure through d. The error is that of the manifest, which can name a later version.
+func decodeSnapshot(d *codec.Decoder, clusterID string, shard record.ShardID) (*snapshot, error) {
 	m, err := manifest.Decode(shard, bucket.Object{Data: d.ReadBytes()})
 	if err != nil || m.ClusterID != clusterID {
 		d.Fail()
-		return nil
+		return nil, err
 	}
 	s := &snapshot{manifest: m}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
@@ -284,15 +285,22 @@ func decodeSnapshot(d *codec.Decoder, clusterID string, shard record.ShardID) *s
 		s.log = append(s.log, stored)
 	}
 	s.mayLackWrites = d.Len() > 0 && d.ReadBool()
-	return s
+	return s, nil
 }
 
 func loadSnapshot(
 	ctx context.Context, client bucket.Client, clusterID string, shard record.ShardID, runNumber uint64,
 ) (*snapshot, error) {
-	return loadObject(ctx, client, getSnapshotKey(shard, runNumber), snapshotFormat, func(d *codec.Decoder) *snapshot {
-		return decodeSnapshot(d, clusterID, shard)
+	var manifestErr error
+	key := getSnapshotKey(shard, runNumber)
+	s, err := loadObject(ctx, client, key, snapshotFormat, func(d *codec.Decoder) (s *snapshot) {
+		s, manifestErr = decodeSnapshot(d, clusterID, shard)
+		return s
 	})
+	if manifestErr != nil {
+		err = record.NewCorruptionError(key, errors.New("its copy of "+record.ConvertError(manifestErr).Message))
+	}
+	return s, err
 }
 
 func encodeLog(clusterID string, shard record.ShardID, fragment record.Fragment) []byte {
