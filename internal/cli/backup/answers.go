@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/quorum"
 	"github.com/wuhollow/qshard/internal/core/recovery"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -76,17 +77,24 @@ func (l *flushedLog) addAnswers(current *clustermap.Map, answers *sourceAnswers)
 		}
 	}
 	isRunning := func(process clustermap.Incarnation) bool { return current.GetState(process) == clustermap.Up }
+	storesOverdueEntries := current.ClusterVersion >= clusterversion.V4
 	coverage, _ := quorum.AssessEarlier(configs, l.LogEnd.Epoch,
 		func(process clustermap.Incarnation, epoch record.Epoch) quorum.Status {
 			// What a running process holds only in memory is too recent for the backup. A witness never
-			// flushes, so that holds only while a replica runs too.
-			hasRunningReplica := slices.ContainsFunc(configs, func(config clustermap.Config) bool {
-				return config.Epoch == epoch && slices.ContainsFunc(config.Replicas[:], isRunning)
+			// flushes, so that holds only if it stores overdue entries, and while a replica runs too.
+			isMemoryRecent := slices.ContainsFunc(configs, func(config clustermap.Config) bool {
+				return config.Epoch == epoch && slices.ContainsFunc(config.Replicas[:], isRunning) &&
+					(storesOverdueEntries || slices.Contains(config.Replicas[:], process))
 			})
-			if hasRunningReplica && isRunning(process) && !slices.Contains(answers.damaged, process) {
+			if isMemoryRecent && isRunning(process) && !slices.Contains(answers.damaged, process) {
 				return quorum.Answered
 			}
 			return getStatus(process, epoch)
 		})
 	l.mayLackWrites = coverage != quorum.Complete
+	l.mayOmitWitnessWrites = l.mayLackWrites && !storesOverdueEntries &&
+		slices.ContainsFunc(configs, func(config clustermap.Config) bool {
+			return config.Epoch >= l.LogEnd.Epoch &&
+				slices.ContainsFunc(config.Witnesses[:config.CountWitnesses()], isRunning)
+		})
 }

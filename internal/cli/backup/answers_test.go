@@ -163,6 +163,40 @@ func TestRestoreHasWhatARecoveryFindsOrALossReport(t *testing.T) {
 	}
 }
 
+func TestBackupBeforeFinalizationFailsIfOnlyRunningWitnessMayHoldWrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		running        []clustermap.Incarnation
+		hasAnswer      bool
+		expectsFailure bool
+	}{
+		"witness alone":          {running: []clustermap.Incarnation{witness}, expectsFailure: true},
+		"witness and a follower": {running: []clustermap.Incarnation{witness, lateFollower}, expectsFailure: true},
+		"stored answer":          {running: []clustermap.Incarnation{witness, lateFollower}, hasAnswer: true},
+		"witness and followers":  {running: []clustermap.Incarnation{witness, follower, lateFollower}},
+		"witness and owner":      {running: []clustermap.Incarnation{witness, owner}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, copied, expectedIndex := newFailedCluster(t), memstore.New(), uint64(1)
+			c.changeMap(func(m *clustermap.Map) { m.ClusterVersion = clusterversion.V3 })
+			c.setState(clustermap.Up, test.running...)
+			if test.hasAnswer {
+				expectedIndex = 2
+				c.storeWitnessAnswer(newFirstEpochFragment(1, 2), record.Position{})
+			}
+			// The second run reuses the snapshot of the first.
+			for range 2 {
+				_, err := NewTransfer(c, copied).Backup(t.Context(), 1)
+				if test.expectsFailure {
+					expectErrorText(t, err, "only a running witness holds")
+				} else {
+					requireSuccess(t, err)
+				}
+				expectRestoredEnd(t, copied, expectedIndex, test.expectsFailure)
+			}
+		})
+	}
+}
+
 func TestPossibleLossIsAssessedForEachGeneration(t *testing.T) {
 	c, copied := newFailedCluster(t), memstore.New()
 	for _, state := range []clustermap.MemberState{clustermap.Up, clustermap.Down, clustermap.Up} {

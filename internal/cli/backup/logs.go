@@ -44,6 +44,8 @@ type flushedLog struct {
 	cleanStreams []clustermap.Incarnation
 	// mayLackWrites says that a recovery without the processes that are down or dead would report a loss.
 	mayLackWrites bool
+	// mayOmitWitnessWrites says that a running witness may hold such writes, and will never store them.
+	mayOmitWitnessWrites bool
 	// hiddenEnd names an object whose loss hides where the log ends, and damage any other segment that is lost.
 	hiddenEnd error
 	damage    *record.Error
