@@ -144,6 +144,33 @@ func TestEmptyConditionVariableIsRefused(t *testing.T) {
 	}
 }
 
+func TestEmptyVariableIsRefusedLikeEmptyFlag(t *testing.T) {
+	for _, test := range []struct {
+		variable, commandLine string
+		isRefused             bool
+	}{
+		{"QSHARD_STATE_FILE", "import -", true},
+		{"QSHARD_END", "list a c", true},
+		{"QSHARD_TO_PROFILE", "backup --bucket=s3://a/b --to=s3://c/d", true},
+		{"QSHARD_END", "list a c --end=k", false},
+		{"QSHARD_END", "get a c k", false},
+		{"QSHARD_PREFIX", "list a c", false},
+		{"QSHARD_CA_FILE", "status", false},
+		{"QSHARD_CREDENTIALS_DIR", strings.Join(nodeArguments, " "), false},
+	} {
+		t.Run(test.variable, func(t *testing.T) {
+			t.Setenv(test.variable, "")
+			command, err := newParser(t.Context(), &commands{}, &Streams{}).Parse(strings.Fields(test.commandLine))
+			if err == nil {
+				err = refuseEmptyFlags(command)
+			}
+			if (err != nil) != test.isRefused || err != nil && !strings.Contains(err.Error(), test.variable) {
+				t.Errorf("%q gives %v, expected an error with the variable: %t", test.commandLine, err, test.isRefused)
+			}
+		})
+	}
+}
+
 func TestTokenIsSentOnlyWithTLS(t *testing.T) {
 	layout := security.Layout{Directory: t.TempDir()}
 	if err := security.Generate(layout.Directory, nil); err != nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"reflect"
 	"slices"
 	"time"
@@ -17,16 +18,33 @@ var flagsWithEmptyValue = []string{
 	"cursor", "start", "prefix", "bucket-endpoint", "from-endpoint", "to-endpoint", "advertise", "cache-dir",
 }
 
+// flagsWithEmptyVariable also accept an empty environment variable, which clears inherited credentials.
+var flagsWithEmptyVariable = []string{"ca-file", "token-file", "credentials-dir"}
+
 // refuseEmptyFlags catches an unset shell variable, which would otherwise act as if its flag were absent.
 func refuseEmptyFlags(command *kong.Context) error {
 	for _, element := range command.Path {
-		flag := element.Flag
-		if flag != nil && flag.Target.Kind() == reflect.String &&
-			flag.Target.Len() == 0 && !slices.Contains(flagsWithEmptyValue, flag.Name) {
+		if flag := element.Flag; flag != nil && lacksValue(flag) {
 			return fmt.Errorf("--%s is empty; give it a value or leave it out", flag.Name)
 		}
 	}
+	for _, flag := range command.Flags() {
+		if !lacksValue(flag) || slices.Contains(flagsWithEmptyVariable, flag.Name) {
+			continue
+		}
+		for _, name := range flag.Envs {
+			if _, isSet := os.LookupEnv(name); isSet {
+				return fmt.Errorf("%s is empty; give it a value or unset it", name)
+			}
+		}
+	}
 	return nil
+}
+
+// lacksValue reports whether flag is an empty string, and that has no meaning for it.
+func lacksValue(flag *kong.Flag) bool {
+	return flag.Target.Kind() == reflect.String &&
+		flag.Target.Len() == 0 && !slices.Contains(flagsWithEmptyValue, flag.Name)
 }
 
 // RevisionFlag is a condition. Unlike the field of client.Write, it cannot be set to the empty string.
