@@ -49,6 +49,7 @@ type ChangeOptions struct {
 	// Since is the commit time to start from if there is no Cursor. Zero is now.
 	Since time.Time
 	// Partition, from 0, is one of PartitionCount disjoint sets of accounts. The Cursor remembers both.
+	// If both are zero, any Cursor is accepted, so set PartitionCount to require one of partition 0.
 	Partition, PartitionCount int
 	// Limit is the most changes in the page: DefaultChangeLimit for zero. A page is also cut at 4 MiB.
 	Limit int

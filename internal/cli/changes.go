@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
 )
 
 // ChangesCommand prints the change stream as JSON Lines.
@@ -17,7 +19,7 @@ type ChangesCommand struct {
 	Since          TimeFlag       `placeholder:"TIME" help:"RFC 3339 time to start from, unless the cursor file has a cursor (default: now)."`
 	CursorFile     CursorFileFlag `placeholder:"FILE" help:"Continue from the cursor in this file, and keep it current."`
 	Follow         bool           `help:"Keep waiting for new changes."`
-	Partition      int            `placeholder:"N" help:"Print only this one, from 0, of --partition-count disjoint sets of accounts."`
+	Partition      *int           `placeholder:"N" help:"Print only this one, from 0, of --partition-count disjoint sets of accounts."`
 	PartitionCount int            `placeholder:"N" help:"Number of parallel consumers (default: 1, or that of the cursor)."`
 }
 
@@ -57,8 +59,12 @@ func (c *ChangesCommand) printPages(
 	ctx context.Context, output *changeWriter, cursor string, saveCursor func(string) error,
 ) error {
 	options := client.ChangeOptions{
-		Cursor: cursor, Since: c.Since.time, Limit: client.MaxChangeLimit,
-		Partition: c.Partition, PartitionCount: c.PartitionCount,
+		Cursor: cursor, Since: c.Since.time, Limit: client.MaxChangeLimit, PartitionCount: c.PartitionCount,
+	}
+	if c.Partition != nil {
+		// Without a count, the client would take partition 0 for absent.
+		options.Partition = *c.Partition
+		options.PartitionCount = cmp.Or(c.PartitionCount, change.PeekPartitionCount(cursor))
 	}
 	return c.printWithClient(output.output, func(cluster *client.Client, _ *bufio.Writer) error {
 		for page, err := range c.readPages(ctx, cluster, options) {

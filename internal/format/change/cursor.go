@@ -166,6 +166,15 @@ func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
 	return c, nil
 }
 
+// PeekPartitionCount returns the PartitionCount of a cursor's public form. The result is arbitrary if
+// ParseCursor refuses text, and 0 if that is empty.
+func PeekPartitionCount(text string) int {
+	encoded, _ := base64.RawURLEncoding.DecodeString(text)
+	d := codec.NewDecoder(encoded)
+	_, _, _ = d.ReadUint8(), d.ReadUint64(), d.ReadUvarint() // The version, ClusterHash and Partition.
+	return int(d.ReadUvarint())
+}
+
 // appendColumn appends each value's zigzag difference from the previous one. A zero is followed by
 // the number of further zeros.
 func appendColumn(dst []byte, positions []Position, getValue func(*Position) uint64) []byte {

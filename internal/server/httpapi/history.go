@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/jsonl"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -27,7 +28,7 @@ const (
 type changesBody struct {
 	Cursor         *string `json:"cursor"`
 	Since          *string `json:"since"`
-	Partition      int     `json:"partition"`
+	Partition      *int    `json:"partition"`
 	PartitionCount *int    `json:"partition_count"`
 	Limit          *int    `json:"limit"`
 	Wait           *string `json:"wait"`
@@ -54,7 +55,10 @@ func parseChangeOptions(text []byte) (options client.ChangeOptions, err error) {
 			return options, newInvalidArgumentError("cursor is empty; leave it out to start from now")
 		}
 	}
-	options.Partition = body.Partition
+	if body.Partition != nil {
+		// Without a count, the client would take partition 0 for absent.
+		options.Partition, options.PartitionCount = *body.Partition, change.PeekPartitionCount(options.Cursor)
+	}
 	if body.PartitionCount != nil {
 		options.PartitionCount = *body.PartitionCount
 		if options.PartitionCount == 0 {

@@ -151,6 +151,27 @@ func TestChangesOverHTTP(t *testing.T) {
 	}
 }
 
+func TestPartitionZeroRefusesCursorOfOtherPartition(t *testing.T) {
+	f := startFixture(t, devcluster.Config{})
+	for partition, expectedStatus := range []int{http.StatusOK, http.StatusBadRequest} {
+		page, err := f.client.ReadChanges(clustertest.NewContext(t),
+			client.ChangeOptions{Partition: partition, PartitionCount: 2})
+		requireSuccess(t, err)
+		body := fmt.Sprintf(`{"cursor":%q,"partition":0}`, page.Cursor)
+		if statusCode, _, text := f.sendOverHTTP(http.MethodPost, "/v1/changes", body); statusCode != expectedStatus {
+			t.Errorf("the cursor of partition %d gave %d, expected %d: %s", partition, statusCode, expectedStatus, text)
+		}
+		path := filepath.Join(t.TempDir(), "cursor")
+		requireSuccess(t, os.WriteFile(path, []byte(page.Cursor), 0o600))
+		f.runCommand("", "changes", "--cursor-file", path).expectSuccess()
+		if result := f.runCommand("", "changes", "--cursor-file", path, "--partition=0"); partition == 0 {
+			result.expectSuccess()
+		} else {
+			result.expectFailure("belongs to partition 1 of 2, not to partition 0 of 2")
+		}
+	}
+}
+
 func TestExpiredChangesAreGone(t *testing.T) {
 	f := startFixture(t, devcluster.Config{
 		NodeCount: 3, ShardCount: 8, NodeArguments: []string{"--history-retention=8s", "--checkpoint-age=1s"},
