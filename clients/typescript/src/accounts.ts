@@ -65,7 +65,15 @@ async function collectAccounts(
       readShard({ shard: next.shard + offset, account: offset === 0 ? next.account : "", limit }),
     );
     width = Math.min(width * WINDOW_GROWTH_FACTOR, MAX_WINDOW_SHARD_COUNT);
-    for (const { rows, continuation } of await Promise.all(reads)) {
+    // A shard's failure counts only if the page reaches that shard.
+    for (const result of await Promise.allSettled(reads)) {
+      if (accounts.length >= count) {
+        break;
+      }
+      if (result.status === "rejected") {
+        throw result.reason;
+      }
+      const { rows, continuation } = result.value;
       accounts.push(...rows.map(({ key, revision }) => ({ name: key, revision })));
       if (continuation) {
         next.account = continuation.key;

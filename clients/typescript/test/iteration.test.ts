@@ -13,6 +13,14 @@ function encodePage(key: string, hasMore: boolean): Buffer {
   return row.addRevision(REVISION).addUint64(0n).addBoolean(hasMore).getBytes();
 }
 
+function decodeQueryShard(body: Buffer): number {
+  const query = new Decoder(body);
+  query.skip(4); // The kind and three empty names.
+  query.readVarint();
+  query.readBoolean();
+  return query.readVarint();
+}
+
 function encodeChangeReply(shard: number, lossEpoch: number, hasReport: boolean): Buffer {
   const openingEpoch = lossEpoch + 1;
   const output = new Encoder().addUint64(10_000_000n).addVarint(1);
@@ -24,11 +32,7 @@ function encodeChangeReply(shard: number, lossEpoch: number, hasReport: boolean)
 test("an iteration over accounts reports a corrupt shard after all others", async (context) => {
   const { client, owner } = await startFixture(context);
   owner.onRequest = (request) => {
-    const query = new Decoder(request.body);
-    query.skip(4); // The kind and three empty names.
-    query.readVarint();
-    query.readBoolean();
-    const shard = query.readVarint();
+    const shard = decodeQueryShard(request.body);
     return shard === 1 ? request.refuse(Code.dataCorrupt) : request.reply(encodePage(`user${shard}`, false));
   };
   const names: string[] = [];
@@ -39,6 +43,18 @@ test("an iteration over accounts reports a corrupt shard after all others", asyn
   };
   await assert.rejects(collectNames, { code: "data_corrupt" });
   assert.deepEqual(names, ["user0", "user2", "user3"]);
+});
+
+test("a page of accounts ignores a corrupt shard beyond it", async (context) => {
+  const { client, owner } = await startFixture(context);
+  owner.onRequest = (request) => {
+    const shard = decodeQueryShard(request.body);
+    return shard === 3 ? request.refuse(Code.dataCorrupt) : request.reply(encodePage(`user${shard}`, false));
+  };
+  const { accounts, cursor } = await client.listAccounts({ limit: 2 });
+  assert.equal(accounts.map(({ name }) => name).join(), "user0,user1");
+  assert.ok(cursor);
+  await assert.rejects(client.listAccounts({ limit: 4 }), { code: "data_corrupt" });
 });
 
 test("an iteration over accounts includes the intact ones of a damaged shard", async (context) => {
