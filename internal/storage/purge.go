@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -31,7 +32,12 @@ func (e *Engine) getCacheRetention() time.Duration {
 	if e.warming.isDecommissioned {
 		return 0
 	}
-	return min(cacheRetention, e.config.ErasureDelay/8)
+	return SelectCacheRetention(e.config.ErasureDelay)
+}
+
+// SelectCacheRetention returns how long unclaimed cache files may stay. An erasureDelay of 0 is the default.
+func SelectCacheRetention(erasureDelay time.Duration) time.Duration {
+	return min(cacheRetention, cmp.Or(erasureDelay, DefaultErasureDelay)/8)
 }
 
 // cachePurge is a call of PurgeShard that waits for the next update of the cache.

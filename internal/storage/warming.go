@@ -59,6 +59,9 @@ type warmingState struct {
 	isDecommissioned bool
 	isUpdating       bool
 	updateAt         time.Duration
+	// isolatedAt is since when Engine.IsIsolated has held, or 0. See maybeReleaseOwnedClaims.
+	isolatedAt             time.Duration
+	hasReleasedOwnedClaims bool
 
 	// hasNewShards says that a shard in changed has a new role or its first manifest. minBacklogBytes is the least
 	// that the fill has lacked since the cache got such a claim, and minBacklogAt is when.
@@ -94,9 +97,31 @@ func (e *Engine) noteChangedShard(id record.ShardID) {
 	}
 }
 
+// maybeReleaseOwnedClaims is dropOverdueManifests for open shards. An isolated node serves none of them, and may not
+// learn that another owner erases their accounts. The claims return when the isolation ends.
+func (e *Engine) maybeReleaseOwnedClaims(now time.Duration) {
+	state := &e.warming
+	if !e.IsIsolated {
+		state.isolatedAt = 0
+	} else if state.isolatedAt == 0 {
+		state.isolatedAt = now
+	}
+	isOverdue := e.IsIsolated && now-state.isolatedAt > e.config.ErasureDelay/4
+	if isOverdue != state.hasReleasedOwnedClaims {
+		state.hasReleasedOwnedClaims = isOverdue
+		for _, s := range e.shards {
+			e.noteChangedShard(s.id)
+		}
+	}
+}
+
 // createClaim leaves ErasedIndex to a task.
 func (e *Engine) createClaim(id record.ShardID) cache.Claim {
-	if s := e.FindShard(id); s != nil && s.manifest != nil && s.manifest.Sequence > 0 {
+	s := e.FindShard(id)
+	if s != nil && e.warming.hasReleasedOwnedClaims {
+		return cache.Claim{Shard: id}
+	}
+	if s != nil && s.manifest != nil && s.manifest.Sequence > 0 {
 		return cache.Claim{Shard: id, Role: cache.RoleOwner, Manifest: s.manifest}
 	}
 	if f := e.findFollowedShard(id); f != nil && f.manifest != nil && f.manifest.Sequence > 0 {
@@ -171,6 +196,7 @@ func (u *cacheUpdate) applyTo(c *cache.Cache) {
 func (e *Engine) tickCache(now time.Duration) {
 	e.loadFollowedManifests(now)
 	e.dropOverdueManifests(now)
+	e.maybeReleaseOwnedClaims(now)
 	c, state := e.config.Cache, &e.warming
 	if c == nil || state.isUpdating || len(state.changed)+len(state.purges) == 0 && now < state.updateAt {
 		return

@@ -39,6 +39,7 @@ const (
 // node is one running process. Only the event loop uses core, peers and clients.
 type node struct {
 	config    Config
+	startTime time.Time
 	identity  clustermap.Identity
 	clusterID string
 	httpURL   string
@@ -66,6 +67,7 @@ type node struct {
 func Run(ctx context.Context, config Config) error {
 	n := &node{
 		config: config, peers: map[clustermap.Incarnation]*peerConnections{}, clients: map[*clientHandler]struct{}{},
+		startTime: time.Now(),
 	}
 	err := validateConfig(&config)
 	if err != nil {
@@ -122,7 +124,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.store.Close()
+	stopCacheExpiry := startCacheExpiry(&config)
 	initial, err := n.openCluster(ctx)
+	stopCacheExpiry()
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -236,6 +240,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	blockCache, err := cache.New(cache.Config{
 		MemoryLimitBytes: n.budget.cacheBytes, DiskLimitBytes: config.CacheLimitBytes,
 		Directory: config.CacheDirectory, ClusterID: initial.ClusterID, Logger: config.Logger,
+		StartupDuration: time.Since(n.startTime),
 	})
 	if err != nil {
 		return err

@@ -26,7 +26,9 @@ type Config struct {
 	CallTimeout time.Duration
 	// ClusterID is part of the files' names. Those of another cluster are removed.
 	ClusterID string
-	Logger    *slog.Logger
+	// StartupDuration is how long the process ran before New. It counts toward the retention of earlier files.
+	StartupDuration time.Duration
+	Logger          *slog.Logger
 }
 
 // Key names a part of a table.
@@ -72,6 +74,13 @@ func New(config Config) (*Cache, error) {
 		}
 	}
 	return c, nil
+}
+
+// RemoveFiles removes the cache files in a directory that no Cache has open. An empty directory name does nothing.
+func RemoveFiles(directory string) error {
+	// No cluster has the empty ID, so every file is foreign.
+	c, err := New(Config{Directory: directory})
+	return cmp.Or(err, c.GetDiskError())
 }
 
 // HasDisk reports whether there is a disk tier. The event loop may call it.

@@ -72,7 +72,7 @@ func (d *diskCache) open(config *Config) error {
 	d.chunkBytes = cmp.Or(config.ChunkBytes, selectChunkBytes(d.computeLimit(spaceBytes), config.MemoryLimitBytes))
 	d.mutex.Lock()
 	for _, info := range listed {
-		if !d.adoptFile(info) {
+		if !d.adoptFile(info, -config.StartupDuration) {
 			d.removals = append(d.removals, &cachedTable{fileName: info.Name, needsRemoval: true})
 		}
 	}
@@ -85,7 +85,7 @@ func (d *diskCache) formatFileName(id table.ID, checksum uint32, sizeBytes int64
 	return fmt.Sprintf(fileNameFormat, d.clusterHash, id.Shard, id.Epoch, id.Number, checksum, sizeBytes)
 }
 
-func (d *diskCache) adoptFile(info FileInfo) bool {
+func (d *diskCache) adoptFile(info FileInfo, claimedAt time.Duration) bool {
 	var id table.ID
 	var checksum uint32
 	var sizeBytes int64
@@ -96,7 +96,7 @@ func (d *diskCache) adoptFile(info FileInfo) bool {
 		return false
 	}
 	t := d.addTable(id, checksum, sizeBytes)
-	t.hasFile = true
+	t.hasFile, t.claimedAt = true, claimedAt
 	d.setRank(t, roleAdopted, ageOld)
 	partial := reservation{table: t}
 	for _, extent := range info.Extents {

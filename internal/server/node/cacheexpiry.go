@@ -1,0 +1,27 @@
+package node
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/cache"
+)
+
+// startCacheExpiry removes the cache files of an earlier process if their retention ends while the node waits for the
+// bucket, because other nodes may be erasing accounts. stop waits for a removal, and must precede cache.New.
+func startCacheExpiry(config *Config) (stop func()) {
+	stopRequests := make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-stopRequests:
+				return
+			case <-time.After(storage.SelectCacheRetention(config.ErasureDelay)):
+				if err := cache.RemoveFiles(config.CacheDirectory); err != nil {
+					config.Logger.Warn("removing expired cache files failed", "error", err)
+				}
+			}
+		}
+	}()
+	return func() { stopRequests <- struct{}{} }
+}
