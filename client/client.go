@@ -66,8 +66,9 @@ type Options struct {
 // Client is a handle on one cluster. It is safe for concurrent use, and is meant to be shared.
 type Client struct {
 	options Options
-	// dialContext opens all sockets. Tests replace it.
+	// dialContext opens all sockets. Tests replace it and resolver.
 	dialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	resolver    *net.Resolver
 	// origin is the dispatcher's time 0.
 	origin time.Time
 
@@ -129,7 +130,9 @@ func New(options Options) (*Client, error) {
 		}
 	}
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
-	c := &Client{options: options, origin: time.Now(), timer: time.NewTimer(dispatch.Never)}
+	c := &Client{
+		options: options, resolver: net.DefaultResolver, origin: time.Now(), timer: time.NewTimer(dispatch.Never),
+	}
 	c.dialContext, c.dispatcher, c.failures.changed = new(net.Dialer).DialContext, c.newDispatcher(), newSignal()
 	c.rangeQuerySlots = semaphore.NewWeighted(maxRangeQueryCount)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// dialTimeout covers discovery, TCP, TLS and the handshake.
+	// dialTimeout bounds each step: a TCP connection, discovery, and TLS with the handshake. None includes a look-up.
 	dialTimeout       = 3 * time.Second
 	maxDiscoveryBytes = 4 << 10
 )
@@ -55,8 +55,6 @@ var errOtherCluster = errors.New("the node belongs to cluster")
 // dial returns a connection that has completed the handshake. The code of a failure is that of a refused
 // credential, CodeCursorExpired for another cluster, CodeInvalidArgument for another protocol, or CodeUnavailable.
 func (c *Client) dial(ctx context.Context, endpoint string) (*connection, *Error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
 	connection, err := c.openConnection(ctx, endpoint)
 	if err == nil {
 		return connection, nil
@@ -90,7 +88,13 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 
 // greetNode connects to address. It accepts a welcome with a wrong checksum only if that equals previousWelcome.
 func (c *Client) greetNode(ctx context.Context, address string, previousWelcome []byte) (*connection, error) {
-	connection, err := c.openSocket(ctx, address)
+	dialed, err := c.dialHost(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	connection, err := c.openSocket(ctx, dialed, address)
 	if err != nil {
 		return nil, err
 	}
@@ -120,11 +124,7 @@ func (c *Client) greetNode(ctx context.Context, address string, previousWelcome 
 }
 
 // openSocket also completes the TLS handshake.
-func (c *Client) openSocket(ctx context.Context, address string) (*connection, error) {
-	dialed, err := c.dialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
+func (c *Client) openSocket(ctx context.Context, dialed net.Conn, address string) (*connection, error) {
 	s := &socket{Conn: dialed}
 	if c.options.TLS == nil {
 		return &connection{Conn: s, socket: s}, nil
@@ -151,6 +151,14 @@ func (c *Client) checkClusterID(clusterID string) error {
 
 // discoverAddress asks a node's HTTP API for the address of its binary protocol.
 func (c *Client) discoverAddress(ctx context.Context, baseURL string) (string, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	dialServer := func(_ context.Context, _, address string) (net.Conn, error) {
+		dialed, err := c.dialHost(ctx, address)
+		timer := time.AfterFunc(dialTimeout, func() { cancel(context.DeadlineExceeded) })
+		context.AfterFunc(ctx, func() { timer.Stop() })
+		return dialed, err
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet,
 		strings.TrimSuffix(baseURL, "/")+"/v1/discovery", nil)
 	if err != nil {
@@ -160,7 +168,7 @@ func (c *Client) discoverAddress(ctx context.Context, baseURL string) (string, e
 		request.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}
 	response, err := (&http.Transport{
-		DialContext: c.dialContext, TLSClientConfig: c.options.TLS, DisableKeepAlives: true,
+		DialContext: dialServer, TLSClientConfig: c.options.TLS, DisableKeepAlives: true,
 	}).RoundTrip(request)
 	if err != nil {
 		return "", err

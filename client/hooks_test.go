@@ -11,6 +11,11 @@ func (c *Client) SetDialer(dial func(ctx context.Context, network, address strin
 	c.dialContext = dial
 }
 
+// SetResolver must precede the first call.
+func (c *Client) SetResolver(resolver *net.Resolver) {
+	c.resolver, c.dialContext = resolver, (&net.Dialer{Resolver: resolver}).DialContext
+}
+
 // EmptyCallPool keeps a call's channel from entering or leaving a synctest bubble.
 func EmptyCallPool() { callPool = sync.Pool{New: callPool.New} }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// topTimeout is how long GetTop waits for a node before it lists it as silent.
-const topTimeout = 2 * time.Second
+// GetTop lists a node as silent after one of these.
+const topTimeout, topFirstDialTimeout = 2 * time.Second, 15 * time.Second
 
 // Top lists the busiest accounts and shards.
 type Top = status.Top
@@ -31,14 +32,12 @@ func (c *Client) GetTop(ctx context.Context, limit int) (top Top, _ error) {
 	if err != nil {
 		return top, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, topTimeout)
-	defer cancel()
 	nodes := c.routes.Load().nodes
 	parts, errs := make([]Top, len(nodes)), make([]error, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			body, err := c.execute(ctx, newPinnedCall(wire.FrameAdmin, payload, false), node)
+			body, err := c.requestTop(ctx, node, payload)
 			errs[index] = err
 			if err != nil {
 				return
@@ -60,4 +59,15 @@ func (c *Client) GetTop(ctx context.Context, limit int) (top Top, _ error) {
 	}
 	top.Accounts, top.Shards = status.SelectTop(top.Accounts, limit), status.SelectTop(top.Shards, limit)
 	return top, nil
+}
+
+func (c *Client) requestTop(ctx context.Context, node *link, payload []byte) ([]byte, error) {
+	timeout := topTimeout
+	if _, err := netip.ParseAddrPort(node.Endpoint); err != nil && node.httpURL.Load() == nil && !node.isSilent() {
+		// The first dial includes a look-up, which can exceed topTimeout. The call fails at once if that dial does.
+		timeout = topFirstDialTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return c.execute(ctx, newPinnedCall(wire.FrameAdmin, payload, false), node)
 }

@@ -12,7 +12,8 @@ import (
 func TestOwnerEmptiesCacheOnlyDuringLongIsolation(t *testing.T) {
 	const erasureDelay = time.Minute
 	disk := new(cachetest.FileSystem)
-	f := newFixture(t, 1, storage.Config{ErasureDelay: erasureDelay, Cache: newCache(t, cache.Config{FileSystem: disk})})
+	diskCache := newCache(t, cache.Config{FileSystem: disk})
+	f := newFixture(t, 1, storage.Config{ErasureDelay: erasureDelay, Cache: diskCache})
 	f.write("alice", newPut("1", nil))
 	f.checkpoint()
 	for index, step := range []struct {

@@ -1,3 +1,4 @@
+import dns from "node:dns";
 import { once } from "node:events";
 import http from "node:http";
 import https from "node:https";
@@ -10,6 +11,7 @@ import { type Frame, FrameReader, FrameType } from "./frames.js";
 import { computeChecksum, loadHasher } from "./hash.js";
 import type { ClientOptions } from "./types.js";
 
+const DIAL_TIMEOUT_MS = 3000;
 const PROTOCOL_VERSION = 2;
 const MINOR_VERSION = 1;
 /** Every node's certificate has this name. It need not have the addresses that the nodes advertise. */
@@ -32,6 +34,10 @@ export interface Session {
 /** A handshake whose welcome is not verified yet. */
 interface Greeting extends Pick<Session, "socket" | "frames"> {
   welcome: Buffer;
+}
+
+interface DialOptions extends ClientOptions {
+  lookup: net.LookupFunction;
 }
 
 interface Welcome {
@@ -58,7 +64,37 @@ export function validateEndpoints({ endpoints, token, tls }: ClientOptions): voi
   }
 }
 
+/**
+ * DIAL_TIMEOUT_MS begins anew after each look-up of a host. Only the resolver's own limits bound that, because a
+ * silent name server adds seconds to every one.
+ */
 export async function dial(endpoint: string, options: ClientOptions, signal: AbortSignal): Promise<Session> {
+  signal.throwIfAborted();
+  const dialing = new AbortController();
+  signal.addEventListener("abort", () => dialing.abort(signal.reason));
+  const startTimer = () =>
+    setTimeout(() => dialing.abort(new Error(`no reply for ${DIAL_TIMEOUT_MS} ms`)), DIAL_TIMEOUT_MS);
+  let timer = startTimer();
+  const lookup: net.LookupFunction = (host, lookupOptions, callback) => {
+    clearTimeout(timer);
+    const resolveHost: net.LookupFunction = options.tls?.lookup ?? dns.lookup;
+    resolveHost(host, lookupOptions, (...result) => {
+      if (!dialing.signal.aborted) {
+        timer = startTimer();
+      }
+      callback(...result);
+    });
+  };
+  try {
+    return await openSession(endpoint, { ...options, lookup }, dialing.signal);
+  } catch (error) {
+    throw dialing.signal.reason ?? error;
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+async function openSession(endpoint: string, options: DialOptions, signal: AbortSignal): Promise<Session> {
   await loadHasher();
   const address = HOST_AND_PORT.test(endpoint) ? endpoint : await discoverAddress(endpoint, options, signal);
   let greeting = await connectAndGreet(address, options, signal);
@@ -80,10 +116,10 @@ export async function dial(endpoint: string, options: ClientOptions, signal: Abo
   }
 }
 
-async function connectAndGreet(address: string, options: ClientOptions, signal: AbortSignal): Promise<Greeting> {
+async function connectAndGreet(address: string, options: DialOptions, signal: AbortSignal): Promise<Greeting> {
   signal.throwIfAborted();
   const [, host, port] = HOST_AND_PORT.exec(address) ?? [];
-  const target = { host, port: Number(port) };
+  const target = { host, port: Number(port), lookup: options.lookup };
   const servername = options.tls?.servername ?? NODE_NAME;
   const socket = options.tls ? tls.connect({ ...options.tls, ...target, servername }) : net.connect(target);
   // An error between the handshake and the next listener must not end the process. A close event follows it.
@@ -152,12 +188,12 @@ function parseWelcome(payload: Buffer): Omit<Session, "socket" | "frames"> {
   return { clusterId: welcome.cluster_id ?? "", isLegacy: !welcome.minor_version, hasChecksums: !!welcome.checksums };
 }
 
-async function discoverAddress(baseUrl: string, options: ClientOptions, signal: AbortSignal): Promise<string> {
+async function discoverAddress(baseUrl: string, options: DialOptions, signal: AbortSignal): Promise<string> {
   const headers = options.token ? { Authorization: `Bearer ${options.token}` } : {};
   const url = `${baseUrl.replace(/\/$/, "")}/v1/discovery`;
   const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
     (options.tls ? https : http)
-      .get(url, { ...options.tls, headers, signal, agent: false }, resolve)
+      .get(url, { ...options.tls, headers, signal, agent: false, lookup: options.lookup }, resolve)
       .on("error", reject);
   });
   const reply = (await json(response).catch(() => ({}))) as { address?: string; message?: string };

@@ -13,7 +13,6 @@ export const SUSPICION_DELAY_MS = 250;
 export const PING_DELAY_MS = 1000;
 export const SILENCE_TIMEOUT_MS = 3000;
 const MIN_UPLOAD_BYTES_PER_MS = 256;
-const DIAL_TIMEOUT_MS = 3000;
 const PING_CALL_ID = 0;
 const MAX_CALL_ID = 2 ** 30 - 1;
 const CAUSE_NONE = 0;
@@ -335,7 +334,6 @@ export class Link implements ConnectionListener {
   }
 
   async #connect(dialing: AbortController): Promise<void> {
-    const timer = setTimeout(() => dialing.abort(new Error(`no reply for ${DIAL_TIMEOUT_MS} ms`)), DIAL_TIMEOUT_MS);
     try {
       this.connection = new Connection(await this.#owner.dial(this.endpoint, dialing.signal), this);
       this.failure = undefined;
@@ -343,7 +341,6 @@ export class Link implements ConnectionListener {
     } catch (error) {
       this.#handleFailure(describeDialFailure(this.endpoint, dialing.signal.reason ?? error));
     } finally {
-      clearTimeout(timer);
       this.#dialing = undefined;
     }
   }

@@ -65,7 +65,7 @@ func Run(ctx context.Context, config Config) (Report, error) {
 func runAgainst(
 	ctx context.Context, config *Config, cluster statusSource, open func(*Config) (target, error),
 ) (Report, error) {
-	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	connectCtx, cancel := context.WithTimeout(ctx, max(connectTimeout, config.Timeout))
 	defer cancel()
 	shards, err := cluster.GetShards(connectCtx)
 	if err != nil {

@@ -29,7 +29,7 @@ func openTarget(config *Config) (target, error) {
 	}
 	httpClient, err := httpclient.NewPooled(config.Client)
 	if err == nil && config.Protocol == ProtocolHTTPOwner {
-		ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), max(connectTimeout, config.Timeout))
 		defer cancel()
 		err = httpClient.RouteToOwners(ctx)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"syscall"
 	"time"
@@ -28,11 +29,20 @@ const scrapeConfirmationTimeout, snapshotTimeout = 2500 * time.Millisecond, 4 * 
 
 var errStopped = errors.New("this node has stopped")
 
+// listGatewayEndpoints returns the addresses of this node's binary protocol. The bound one precedes a host name, so
+// that the first request does not wait for two look-ups in sequence.
+func listGatewayEndpoints(advertised string, bound net.Addr) []string {
+	if _, err := netip.ParseAddrPort(advertised); err == nil {
+		return []string{advertised}
+	}
+	return []string{bound.String(), advertised}
+}
+
 // listenHTTP serves the HTTP API, through a client of the cluster. Only /healthz succeeds until open
 // is called, which requires n.loop and n.core. stop waits for requests in flight. A clean stop begins when ctx ends.
-func (n *node) listenHTTP(ctx context.Context, listener net.Listener) (open, stop func(), err error) {
+func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.Addr) (open, stop func(), err error) {
 	gateway, err := client.New(client.Options{
-		Endpoints: []string{n.identity.Address}, TLS: n.guard.PeerTLS(), FailFastWhenFull: true,
+		Endpoints: listGatewayEndpoints(n.identity.Address, bound), TLS: n.guard.PeerTLS(), FailFastWhenFull: true,
 		// A complete reply enters a budget of the HTTP API at once, or is garbage.
 		MaxReceiveBytes: int(n.budget.garbageBytes / 2),
 	})

@@ -111,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.httpURL = httpapi.FormatPublicURL(n.identity.Address,
 		listener.Addr(), httpListener.Addr(), n.guard.ServerTLS() != nil)
-	openHTTP, stopHTTP, err := n.listenHTTP(ctx, httpListener)
+	openHTTP, stopHTTP, err := n.listenHTTP(ctx, httpListener, listener.Addr())
 	if err != nil {
 		return err
 	}

@@ -1,15 +1,13 @@
 package node
 
 import (
-	"context"
-	"encoding/binary"
-	"io"
 	"net"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
-	"time"
+
+	"github.com/wuhollow/qshard/internal/testing/mockdns"
 )
 
 func readPackagingFile(t *testing.T, name string) string {
@@ -49,38 +47,13 @@ func TestPackagingMeetsTheNodesRequirements(t *testing.T) {
 	}
 }
 
-// answerWithLoopback answers one DNS query in the framing of TCP: with 127.0.0.1 for type A, and otherwise
-// with nothing.
-func answerWithLoopback(connection net.Conn, delay time.Duration) {
-	defer connection.Close()
-	var sizeBytes uint16
-	if binary.Read(connection, binary.BigEndian, &sizeBytes) != nil {
-		return
-	}
-	query, _ := io.ReadAll(io.LimitReader(connection, int64(sizeBytes)))
-	const headerBytes, typeA = 12, "\x00\x01"
-	name, rest, _ := strings.Cut(string(query[headerBytes:]), "\x00")
-	answerCount, answer := "\x00\x00", ""
-	if rest[:2] == typeA {
-		answerCount, answer = "\x00\x01", "\xc0\x0c"+rest[:4]+"\x00\x00\x00\x00\x00\x04\x7f\x00\x00\x01"
-	}
-	reply := string(query[:2]) + "\x81\x80\x00\x01" + answerCount +
-		"\x00\x00\x00\x00" + name + "\x00" + rest[:4] + answer
-	time.Sleep(delay)
-	_, _ = connection.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply...))
-}
-
 func TestSlowNameServerLeavesTheDialItsTimeout(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	resolver := &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
-		client, server := net.Pipe()
-		go answerWithLoopback(server, dialTimeout)
-		return client, nil
-	}}
+	resolver := mockdns.NewResolver(dialTimeout, 1)
 	connection, err := dialTCP(t.Context(), resolver,
 		strings.Replace(listener.Addr().String(), "127.0.0.1", "peer.test.", 1))
 	if err != nil {
@@ -89,5 +62,14 @@ func TestSlowNameServerLeavesTheDialItsTimeout(t *testing.T) {
 	defer connection.Close()
 	if _, err := connection.Write([]byte("hello")); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestGatewayGetsFirstRoutesWithoutNameResolution(t *testing.T) {
+	bound := &net.TCPAddr{IP: net.IPv6unspecified, Port: 7}
+	for advertised, expected := range map[string]string{"192.0.2.1:8": "192.0.2.1:8", "n.test:8": "[::]:7 n.test:8"} {
+		if actual := strings.Join(listGatewayEndpoints(advertised, bound), " "); actual != expected {
+			t.Errorf("got the endpoints %q, expected %q", actual, expected)
+		}
 	}
 }

@@ -1,0 +1,97 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/testing/mockdns"
+)
+
+func replaceHost(endpoint string) string {
+	return strings.Replace(endpoint, "127.0.0.1", "node.test.", 1)
+}
+
+// newDiscoveringClient reaches a node and its discovery by name. The first stalledCount requests get no response.
+func newDiscoveringClient(t *testing.T, resolver *net.Resolver, stalledCount int64) *client.Client {
+	node := wiretest.Start(t, 1, 1).Nodes[0]
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) <= stalledCount {
+			<-request.Context().Done()
+		}
+		_, _ = fmt.Fprintf(writer, `{"address":%q}`, replaceHost(node.Address))
+	}))
+	t.Cleanup(server.Close)
+	c := newClient(t, client.Options{Endpoints: []string{replaceHost(server.URL)}})
+	c.SetResolver(resolver)
+	return c
+}
+
+func expectConnection(t *testing.T, c *client.Client) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := c.GetRoutes(ctx); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestDialTimeoutExcludesNameResolution(t *testing.T) {
+	t.Parallel()
+	expectConnection(t, newDiscoveringClient(t, mockdns.NewResolver(3200*time.Millisecond, 1), 0))
+}
+
+func TestStalledDiscoveryTimesOut(t *testing.T) {
+	t.Parallel()
+	expectConnection(t, newDiscoveringClient(t, mockdns.NewResolver(0, 1), 1))
+}
+
+func TestDialSkipsSilentAndRefusingAddresses(t *testing.T) {
+	t.Parallel()
+	c := newDiscoveringClient(t, mockdns.NewResolver(0, 3), 0)
+	c.SetDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		host, port, _ := net.SplitHostPort(address)
+		switch host {
+		case "127.0.0.1":
+			<-ctx.Done()
+		case "127.0.0.3":
+			return net.Dial(network, net.JoinHostPort("127.0.0.1", port))
+		}
+		return nil, net.ErrClosed
+	})
+	expectConnection(t, c)
+}
+
+func TestTopWaitsForNameResolution(t *testing.T) {
+	t.Parallel()
+	cluster := wiretest.StartOn(t, 1, 1, func() net.Listener {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return namedListener{listener}
+	})
+	endpoint := strings.Replace(cluster.Nodes[0].Address, "node.test.", "127.0.0.1", 1)
+	c := newClient(t, client.Options{Endpoints: []string{endpoint}})
+	c.SetResolver(mockdns.NewResolver(2200*time.Millisecond, 1))
+	cluster.Nodes[0].SetHandler(func(request *wiretest.Request) { request.Reply([]byte("{}")) })
+	if _, err := c.GetTop(t.Context(), 1); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// namedListener makes a scripted node advertise a host name.
+type namedListener struct{ net.Listener }
+
+func (l namedListener) Addr() net.Addr {
+	return &net.UnixAddr{Net: "tcp", Name: replaceHost(l.Listener.Addr().String())}
+}
