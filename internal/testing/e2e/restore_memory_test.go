@@ -51,9 +51,15 @@ func (f *fixture) checkSmallestNodes(bucketURL string) (excess error) {
 		_, err := c.Get(clustertest.NewContext(t), "alice", "blobs", fmt.Sprint(index))
 		requireSuccess(t, err)
 	}
-	for _, node := range small.Nodes {
+	return checkPeakMemory(t, small.Nodes)
+}
+
+// checkPeakMemory returns an error if one of nodes has exceeded smallestMemoryLimitBytes.
+func checkPeakMemory(t *testing.T, nodes []devcluster.NodeDescription) (excess error) {
+	for _, node := range nodes {
 		peakBytes, err := testcluster.ReadPeakMemoryBytes(node.PID)
 		requireSuccess(t, err)
+		t.Logf("the peak of %s is %d MiB", node.ID, peakBytes>>20)
 		if peakBytes > smallestMemoryLimitBytes {
 			excess = fmt.Errorf("%s used %d MiB, which exceeds its memory limit", node.ID, peakBytes>>20)
 		}
