@@ -15,5 +15,15 @@ new cluster's ID, so a resumed run writes the same objects, and a takeover repla
 **Open without a restore.** A small node still loads a large one's whole log if it takes over from it, or starts on its bucket: 99 to 114 of 96 MiB in five runs.
 A lower limit for a shard's log would pass the test and bound nothing, since a large node's log keeps growing while its checkpoint is late. A fix needs a recovery that checkpoints before it has loaded all, and was not tried.
 
+**Failed attempts.** We tried to cut what a node needs beside the log. With the same 46 MB, the excess arises during the download:
+
+| Version | Peak of each run, MiB |
+|---|---|
+| Unchanged | 105, 104, 101 |
+| A quarter of the download window | 102, 100, 98 |
+| That, and a collection that returns memory to the kernel after each GET | 97, 107, 101 |
+
+The binary's pages, the idle heap and the log itself take about 80 MiB, and neither change would bound a longer log. Neither was kept.
+
 **Tests.** `TestLongRestoredLogFitsSmallestNodes`, `TestLongLogIsRestoredAsTables` and `TestCheckpointsWithoutOwnerMatchModel`.
 `TestLongInheritedLogFitsSmallestNodes` is expected to fail.

@@ -1,6 +1,6 @@
 # A second failover exceeds the memory limit
 
-Case `second-failover-exceeds-memory`, found by an independent model tester of the storage fixes.
+Case `second-failover-exceeds-memory`, found by an independent model tester of the storage fixes. **Its largest cause is fixed, and a small excess is open.**
 
 **Symptom.** Of four nodes of 96 MiB with 4,096 shards, one was killed and another paused for 6 s. Under contention for processors, a survivor exceeded its limit in 8 of 13 runs, by up to 16 MiB.
 
@@ -18,10 +18,12 @@ Four such clusters and eight busy loops shared four processors, and heap profile
 | Before | 100, 112, 108 |
 | Shared configurations, and the encoder's buffer | 86, 86, 90, 88, 84, 93, 95, 89, 85 |
 | **All** | 86, 81, 84, 83, 83, 89, 93, 88, 91, 87, 88, 82 |
+| Before, without profiles | 91, 108, 100 |
+| **All**, without profiles | 87, 84, 89, **97**, 86, 87, 88, 83, 83 |
 
 **Cost.** Decoding takes a hash look-up for each shard. No format changes.
 
-**Limits.** The margin is small, because the state of each shard and the nodes' reports have no reservation. The run with 93 MiB had further failovers from false suspicions, and no item of its profiles exceeded 3.5 MB.
-A map whose shards all have different epochs shares nothing.
+**Open.** One of those 21 runs still exceeded the limit, on a node that owned 2,561 shards. The state of each shard and the nodes' reports have no reservation, and no item in the profiles of a run with 93 MiB exceeded 3.5 MB.
+A reservation for each shard would leave such a node little for data, and was not tried. A map whose shards all have different epochs shares nothing.
 
-**Tests.** `TestMapsInFlightFitSmallestNode` and `TestRequestsOfFailoverShareOneEncoding`.
+**Tests.** `TestMapsInFlightFitSmallestNode` and `TestRequestsOfFailoverShareOneEncoding`. `TestLongSecondFailoverFitsSmallestNodes` is expected to fail now and then; its first four runs peaked at 96, 93, 93 and 92 MiB, within the limit.
