@@ -18,14 +18,14 @@ across a move, such as an import or a rollback, may then fail and need a repeat.
 So it refuses a cursor that is beyond its inherited log and lacks the generation. One such shard expires the whole cursor. The clients' check for losses builds such a position on purpose, and now sends its epoch with it.
 
 **After a change of owner.** The next owner could not tell whether its predecessor was of an earlier release, whose valid cursors look the same. With the second version's binary before the copy, such a cursor skipped 20 of 40 writes.
-A skip that is recorded with cluster version 2 now has `RequiresGeneration`, which outlives finalization. The controller clears it with any epoch that begins while a process of an earlier release is not dead.
+A skip that is recorded with cluster version 2 now has `RequiresGeneration`, which outlives finalization. The controller clears it with any epoch whose owner is of an earlier release.
 While it is set, an owner refuses a cursor that lacks the generation and has passed a write of a later epoch. The retained history shows that, so no index is stored for each shard.
 
 This costs four bytes for each such skip. A cursor from before the start may need one or two intervals of each shard's history, once for each owner. Intervals whose tables precede the start are not read.
 Without the flag, the same check expired valid cursors after a return to the earlier release.
 
 **Open.** An earlier release runs on the copy too. If it served the copy, its cursor from the discarded history equals a valid one but for its time of issue, and its controller records no start.
-Only clocks could tell them apart, so no change to this release can. If it only joined, a second owner no longer detects the cursor. After either, rebuild each consumer from an export.
+Only clocks could tell them apart, so no change to this release can. If it only owned a shard, a second owner no longer detects the cursor. After either, rebuild each consumer from an export.
 
 **Tests.** `TestCursorBeyondUnfinalizedCopyExpires`, `TestCursorOfEarlierReleaseBeyondCopyExpires`, `TestCursorOfEarlierReleaseBeyondCopyExpiresAfterFailover`, `TestCursorOfEarlierReleaseWithinCopyContinues` and
 `TestCursorFromOwnerOfEarlierReleaseContinuesAfterColdStart` in the simulator, `TestHasReachedEpochMatchesLog`, and `TestLongRollingUpgradeIsReversibleAfterColdStart` with the second version's binary.

@@ -22,10 +22,10 @@ func (m *Map) FindRequiredGeneration(epoch record.Epoch) record.Epoch {
 }
 
 // MaybeClearRequiredGenerations must accompany each new epoch. It clears RequiresGeneration if that epoch's
-// owner may be of an earlier release.
-func (m *Map) MaybeClearRequiredGenerations() {
+// owner is of an earlier release.
+func (m *Map) MaybeClearRequiredGenerations(owner Incarnation) {
 	isEarlierRelease := func(member Member) bool {
-		return member.State != Dead && member.GetSupportedVersion() < clusterversion.V4
+		return member.Incarnation == owner && member.GetSupportedVersion() < clusterversion.V4
 	}
 	if m.FindRequiredGeneration(0) != 0 && slices.ContainsFunc(m.Members, isEarlierRelease) {
 		m.EpochSkips = slices.Clone(m.EpochSkips)

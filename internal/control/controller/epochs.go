@@ -39,9 +39,8 @@ func (u *update) getAllowedEpoch() int64 {
 	return epoch
 }
 
-// getMinEpoch returns a lower bound for the next epoch of shard, and updates the map's skips for that epoch.
+// getMinEpoch returns a lower bound for the next epoch of shard.
 func (u *update) getMinEpoch(shard *clustermap.Shard) record.Epoch {
-	defer u.next.MaybeClearRequiredGenerations()
 	participants := shard.Current().Participants()
 	isRunning := func(process clustermap.Incarnation) bool { return u.recentReports.Find(process) != nil }
 	if len(shard.Configs) == 0 || slices.ContainsFunc(participants[:], isRunning) {

@@ -169,6 +169,7 @@ func (u *update) beginEpoch(shard *clustermap.Shard, config clustermap.Config) {
 	}
 	nextEpoch := shard.Current().Epoch + 1
 	config.Epoch = max(nextEpoch, u.getMinEpoch(shard))
+	u.next.MaybeClearRequiredGenerations(config.Owner())
 	if config.Epoch == 1 && u.next.CreatedMs == 0 && u.next.ClusterVersion >= clusterversion.V3 {
 		u.next.CreatedMs = u.clusterTimeMs
 	}

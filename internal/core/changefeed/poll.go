@@ -120,8 +120,9 @@ func (p *poll) readGeneration(
 		return change.Section{End: position, State: change.Failed, Failure: errDiscardedCursor}
 	}
 	losses := findLossReports(m.LossReports, position)
-	if missing := findMissingGeneration(m, position); missing != 0 && len(losses) == 0 && !p.IsOpening() {
-		consumed := record.Position{Epoch: missing, Index: position.NextIndex - 1}
+	if missing := findMissingGeneration(m, position); missing != 0 && !p.IsOpening() {
+		// A loss report accounts only for the indexes after its last position.
+		consumed := record.Position{Epoch: missing, Index: min(position.NextIndex-1, findGapIndex(losses))}
 		switch hasReached, isLoading, failure := source.HasReachedEpoch(consumed, query.Demand); {
 		case hasReached || failure != nil:
 			return change.Section{End: position, State: change.Failed, Failure: cmp.Or(failure, errDiscardedCursor)}
@@ -208,12 +209,18 @@ func (p *poll) readShard(
 	return section
 }
 
-func (p *poll) fillSection(section *change.Section, page *changelog.Page, losses []clustermap.LossReport) {
-	// A later loss can take entries that an earlier one had recovered, before they became durable.
+// findGapIndex returns the last index before all losses. A later loss can take entries that an earlier one had
+// recovered, before they became durable.
+func findGapIndex(losses []clustermap.LossReport) uint64 {
 	gapIndex := uint64(math.MaxUint64)
 	for _, loss := range losses {
 		gapIndex = min(gapIndex, loss.LastPosition.Index)
 	}
+	return gapIndex
+}
+
+func (p *poll) fillSection(section *change.Section, page *changelog.Page, losses []clustermap.LossReport) {
+	gapIndex := findGapIndex(losses)
 	section.Items = slices.Grow(section.Items, len(page.Entries))
 	for _, entry := range page.Entries {
 		if entry.Position().Index <= gapIndex && (p.IsPresent || entry.TimeUs() >= p.SinceUs) {

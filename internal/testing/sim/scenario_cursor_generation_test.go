@@ -104,3 +104,30 @@ func TestCursorFromOwnerOfEarlierReleaseContinuesAfterColdStart(t *testing.T) {
 		s.requireLaterWrite(cursor)
 	}
 }
+
+func TestCursorOfEarlierReleaseBeyondCopyExpiresAfterPowerCut(t *testing.T) {
+	t.Parallel()
+	section := pollWithDiscardedCursor(t, clusterversion.V2, func(copied *scenario, cursor *change.Cursor) {
+		removeGeneration(cursor)
+		copied.restartWithLossReport()
+	})
+	if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
+		t.Errorf("the section is %+v, expected cursor_expired", section)
+	}
+}
+
+func TestCursorOfEarlierReleaseWithinCopyContinuesAfterPowerCut(t *testing.T) {
+	t.Parallel()
+	s, cursor := startWithCursorOfEarlierRelease(t)
+	s.restartCleanly()
+	revision := s.put("key", "after the cold start")
+	s.restartWithLossReport()
+	items := s.listChanges(cursor)
+	s.require(len(items) > 0 && items[0].Revision == revision, "the write at %v, but got %v", revision, items)
+}
+
+func (s *scenario) restartWithLossReport() {
+	s.restartFromBucket()
+	s.put("another key", "after the power cut")
+	s.require(len(s.GetMap().LossReports) > 0, "a loss report")
+}

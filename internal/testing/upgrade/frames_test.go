@@ -102,6 +102,8 @@ func newFragment() record.Fragment {
 func newMap(version clusterversion.Version) *clustermap.Map {
 	m := newFilled[clustermap.Map]()
 	m.ClusterVersion = version
+	// No map of version 3 has the flag: only an earlier release finalizes to it, and that drops the skips.
+	m.EpochSkips[0].RequiresGeneration = false
 	m.Members = slices.Repeat(m.Members, 9)
 	for index := range m.Members {
 		m.Members[index].Incarnation = clustermap.Incarnation(index + 1)
