@@ -9,6 +9,8 @@ An operator who then restarted the witnesses lost the write.
 
 **Fix.** Status names the silent witnesses whenever their return would let the shard recover. The dry run counts every silent participant of a waiting shard.
 
+The first version missed the list that a new owner reports, which an independent model tester of the fix found (case `status-omits-silent-witnesses`).
+
 **Cost.** The dry run can list a shard that would have recovered without that witness.
 
-**Test.** `TestWaitingShardNamesItsSilentWitnesses`.
+**Tests.** `TestWaitingShardNamesItsSilentWitnesses` and `TestScenarioRecoveryNamesSilentWitnesses`.

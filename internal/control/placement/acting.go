@@ -244,12 +244,12 @@ func (p *configPlanner) needsRepair(s *shardState) bool {
 	return (lacksReplica || lacksWitness) && (s.report == nil || !s.report.IsRecovering)
 }
 
-// shouldKeepDrainingWitnesses lets a drain reduce a shard's witnesses only once the owner has reported during that
+// shouldKeepDrainingWitnesses lets a drain change a shard's witnesses only once the owner has reported during that
 // drain. A silence is noticed later than a drain, and the recovery from a silent pair needs those witnesses.
 func (p *configPlanner) shouldKeepDrainingWitnesses(s *shardState) bool {
 	witnesses := s.current.witnesses
 	hasFailed := func(node int) bool { return node != noNode && !p.isServing(node) }
-	if witnesses.countNodes() <= p.witnessCount || !slices.ContainsFunc(witnesses[:], p.isDraining) ||
+	if !slices.ContainsFunc(witnesses[:], p.isDraining) ||
 		slices.ContainsFunc(s.current.replicas[:], hasFailed) || slices.ContainsFunc(witnesses[:], hasFailed) {
 		return false
 	}

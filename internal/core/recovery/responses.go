@@ -227,9 +227,9 @@ func (r *Recovery) fallBackToStreams(config *clustermap.Config) {
 		}
 	}
 	if quorum.Assess(config, r.getExpectedStatus) == quorum.Insufficient && !r.fallBackToCleanStops(config) {
-		// Witnesses alone can block only a recovery whose missing replicas are dead.
+		// Without a follower's log, no answer of a witness replaces that of a silent replica.
 		r.waitingFor = silent
-		if slices.ContainsFunc(silent, config.HasReplica) {
+		if slices.ContainsFunc(silent, config.HasReplica) && !quorum.HasFollowerLog(config, r.getExpectedStatus) {
 			r.waitingFor = slices.DeleteFunc(silent, func(process clustermap.Incarnation) bool {
 				return !config.HasReplica(process)
 			})

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
@@ -172,5 +174,40 @@ func TestShardIsWritableAfterWitnessesDrainBesideSilentPair(t *testing.T) {
 				s.GetMap().Shards[0].LastActive().CountWitnesses(), write.Failure)
 		}
 		knownbug.ExpectFailure(s.t, "silent-replicas-block-shard", "the shard waits with 0 witnesses", err)
+	})
+}
+
+// The only node that could replace the witness is as silent as the pair.
+func TestScenarioDrainReplacesNoWitnessOfSilentPair(t *testing.T) {
+	settings := NewSettings(5)
+	settings.Storage = newInSyncScenarioSettings().Storage
+	runScenario(t, settings, func(s *scenario) {
+		s.put("key", "value")
+		for _, n := range s.Nodes {
+			if n.Process != s.second && n.Process != s.witnesses[0] {
+				n.Process.Pause()
+			}
+		}
+		s.witnesses[0].Stop()
+		s.waitUntil("the exit", s.witnesses[0].IsEnded)
+		s.witnesses[0].Node.Restart()
+		s.RequireWritable()
+		s.requireAcknowledgedValues()
+	})
+}
+
+func TestScenarioRecoveryNamesSilentWitnesses(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		s.put("key", "unflushed")
+		silent := []*Process{s.owner, s.first, s.witnesses[0], s.witnesses[1]}
+		for _, p := range silent {
+			p.Pause()
+		}
+		s.publishEpoch(s.second, s.witnesses[2], s.first)
+		s.requireWaiting()
+		var cluster status.Cluster
+		reply := s.Wait(s.SendAdmin(s.GetController(), status.Request{Action: status.ActionStatus}))
+		s.require(json.Unmarshal(reply.Body, &cluster) == nil && len(cluster.Awaited) == len(silent),
+			"the shard to await %v, but got %+v and the failure %v", silent, cluster.Awaited, reply.Failure)
 	})
 }
