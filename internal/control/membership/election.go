@@ -7,11 +7,14 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
 const (
 	// minorityDelay lets the larger side of a partition act first.
 	minorityDelay = 3 * time.Second
+	// excludedChallengeDelay is the deadline of a failover, with whose updates a challenge would conflict.
+	excludedChallengeDelay = 15 * time.Second
 	// maxOutageGrowthDelay spans the last part of the silence timeout and one heartbeat interval.
 	maxOutageGrowthDelay = 700 * time.Millisecond
 )
@@ -62,7 +65,8 @@ func interleaveDomains(members []*clustermap.Member, getDomain func(*clustermap.
 // sides, the compare-and-swap decides.
 //
 // No controller can mark down a process that it has never heard. Without a majority, such a process must
-// therefore find out that no controller runs. See NeedsChallenge.
+// therefore find out that no controller runs. See NeedsChallenge. So must a process that is down, once a shard has
+// long waited for its supporters.
 func (t *Tracker) MayAct(view View) bool {
 	otherCount := view.countNonSupporters()
 	lead := view.countVotes() - otherCount
@@ -73,13 +77,29 @@ func (t *Tracker) MayAct(view View) bool {
 	isElected := lead > 0 || !isExcluded && (lead == 0 || t.inMinority.HasLasted(view.Now, minorityDelay))
 	reliesOnJoiners := view.Map.FindMember(t.self) == nil || isExcluded && len(view.Supporters) > otherCount
 	t.needsChallenge = lead <= 0 && otherCount > 0 && reliesOnJoiners && view.Map.Controller != t.self
+	// A controller of an earlier release answers no challenge, and a single process could serve no shard.
+	t.awaited.Update(view.Now, isExcluded && lead <= 0 && view.Map.ClusterVersion >= clusterversion.V4 &&
+		view.countVotes() > 1 && view.hasAwaitedSupporters())
+	t.unanswered.Update(view.Now, view.IsChallengeUnanswered)
 	if t.needsChallenge && hasControllerEnded {
 		// Nobody would answer. A larger side names a new controller within minorityDelay.
 		t.needsChallenge, isElected = false, t.inMinority.HasLasted(view.Now, minorityDelay)
 	} else if t.needsChallenge {
 		isElected = view.IsChallengeUnanswered
+	} else if t.awaited.HasLasted(view.Now, excludedChallengeDelay) {
+		// The members that are up get minorityDelay to replace a controller that has only just failed.
+		t.needsChallenge, isElected = true, t.unanswered.HasLasted(view.Now, minorityDelay)
 	}
 	return isElected && !t.isJoinDeferred(view) && !t.isOutageGrowing(view)
+}
+
+// hasAwaitedSupporters reports whether the supporters alone may recover some shard, which then cannot commit without
+// them.
+func (v View) hasAwaitedSupporters() bool {
+	return slices.ContainsFunc(v.Map.Shards, func(shard clustermap.Shard) bool {
+		config := shard.LastActive()
+		return config.IsActive && v.Supporters.MayRecoverAlone(v.Map, config)
+	})
 }
 
 // isJoinDeferred reports whether this process could take the map, but not join it. Others would not find it there, and

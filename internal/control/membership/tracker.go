@@ -88,6 +88,9 @@ type Tracker struct {
 	silences                  silences
 	stallsIgnoredUntil        time.Duration
 	needsChallenge            bool
+	// awaited runs while this process is down and a shard waits for its supporters, and unanswered while
+	// View.IsChallengeUnanswered holds.
+	awaited, unanswered Timer
 }
 
 // history is what a Tracker remembers of a member beyond the map.
@@ -109,6 +112,7 @@ func NewTracker(self clustermap.Incarnation, declareDeadAfter time.Duration) *Tr
 // ResetTimers is for a process that is no longer a candidate, and so stops observing.
 func (t *Tracker) ResetTimers() {
 	t.inMinority, t.growingOutage, t.needsChallenge = Timer{}, Timer{}, false
+	t.awaited, t.unanswered = Timer{}, Timer{}
 	clear(t.histories)
 	clear(t.silences.startTimes)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/bucketguard"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 )
@@ -182,5 +183,50 @@ func TestScenarioNodeOnCopyFromBeforeRestartExits(t *testing.T) {
 		p := s.startExtraNode("n0", s.Nodes[0], &copied)
 		s.waitUntil("the exit", p.IsEnded)
 		s.require(errors.Is(p.ExitErr, bucketguard.ErrOtherBucket), "ErrOtherBucket, but got %v", p.ExitErr)
+	})
+}
+
+func TestScenarioReturnedReplicasReplaceDeadController(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{6, 8} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			runScenario(t, NewSettings(nodeCount), func(s *scenario) {
+				replicas := []*Process{s.owner, s.first, s.second}
+				for _, p := range replicas {
+					p.Pause()
+				}
+				s.RunFor(FailoverDeadline)
+				for _, p := range s.processes {
+					if slices.Contains(replicas, p) {
+						s.require(s.GetMap().GetState(p.Incarnation) == clustermap.Down, "%v to be down", p)
+						p.Resume()
+					} else {
+						p.CrashSilently()
+					}
+				}
+				s.requireWritable([]record.ShardID{0}, 2*FailoverDeadline)
+				for _, n := range s.Nodes {
+					if n.Process.IsEnded() {
+						n.Restart()
+					}
+				}
+			})
+		})
+	}
+}
+
+// The replicas' answers do not reach the bucket, so their shard waits while both sides run.
+func TestScenarioCutOffReplicasLeaveMapToRunningController(t *testing.T) {
+	runScenario(t, NewSettings(8), func(s *scenario) {
+		answers := s.matchRequests(Drop, func(request *BucketRequest) bool {
+			return request.Method == MethodPut && isAnswersKey(request.Key)
+		})
+		s.isolate(s.owner, s.first, s.second)
+		s.waitUntilDown(s.owner)
+		s.RunFor(FailoverDeadline / 2)
+		controller, version := s.GetController(), s.GetMap().Version
+		s.require(!s.RunUntil(2*time.Minute, func() bool { return s.GetController() != controller }), "no takeover")
+		s.require(answers.hasMatched() && s.GetMap().Version > version+5, "dropped answers, and repeated challenges")
+		answers.Remove()
 	})
 }
