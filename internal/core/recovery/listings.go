@@ -22,6 +22,9 @@ import (
 // that a listing lacks costs a PUT.
 const maxListingAge = 10 * time.Second
 
+// maxJoinerListingCount keeps the LISTs of a cold start from growing with the square of the node count.
+const maxJoinerListingCount = 16
+
 // earlyListing is the one listing of a stream whose process is down.
 type earlyListing struct {
 	startedAt time.Duration
@@ -45,13 +48,21 @@ func (m *Manager) updateListings() {
 	maps.DeleteFunc(m.listings, func(process clustermap.Incarnation, _ *earlyListing) bool {
 		return current.FindMember(process) == nil || current.GetState(process) == clustermap.Up
 	})
-	isDown := func(member clustermap.Member) bool { return member.State == clustermap.Down }
-	if !slices.ContainsFunc(current.Members, isDown) {
+	downCount := 0
+	for index := range current.Members {
+		if current.Members[index].State == clustermap.Down {
+			downCount++
+		}
+	}
+	if downCount == 0 {
 		return
 	}
+	// A process that joins owns nothing, so the controller can give it any shard.
+	listsAll := current.FindMember(m.config.Self) == nil && downCount <= maxJoinerListingCount
 	for id := range record.ShardID(len(current.Shards)) {
 		shard := &current.Shards[id]
-		isLikelyOwner := shard.Current().Owner() == m.config.Self || current.Target.GetOwnerID(id) == m.config.NodeID
+		isLikelyOwner := listsAll || shard.Current().HasReplica(m.config.Self) ||
+			current.Target.GetOwnerID(id) == m.config.NodeID
 		if !isLikelyOwner || !IsWaiting(current, shard) {
 			continue
 		}

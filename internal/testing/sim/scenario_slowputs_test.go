@@ -1,17 +1,27 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
-// As in the S3 stand-in, a LIST or DELETE is as slow as a PUT.
 func restartReplicasWithSlowPuts(t *testing.T, seed uint64, bucketLatency, putLatency time.Duration) error {
 	settings := NewSettings(6)
 	settings.Seed, settings.ShardCount, settings.BucketLatency = seed, 24, bucketLatency
+	return restartWithSlowPuts(t, settings, putLatency, func(c *Cluster) []*Process {
+		return append(c.GetFollowers(0), c.GetOwner(0))
+	})
+}
+
+// As in the S3 stand-in, a LIST or DELETE is as slow as a PUT.
+func restartWithSlowPuts(
+	t *testing.T, settings Settings, putLatency time.Duration, selectProcesses func(*Cluster) []*Process,
+) error {
 	c := startCluster(t, settings)
 	c.InterceptRequests(func(request *BucketRequest) Action {
 		if request.Method == MethodGet {
@@ -24,7 +34,7 @@ func restartReplicasWithSlowPuts(t *testing.T, seed uint64, bucketLatency, putLa
 	if err := c.Err(); err != nil {
 		t.Fatal(err)
 	}
-	for _, p := range append(c.GetFollowers(0), c.GetOwner(0)) {
+	for _, p := range selectProcesses(c) {
 		p.Crash()
 		c.After(c.drawDuration(0, time.Second), func() { p.Node.Restart() })
 	}
@@ -43,6 +53,37 @@ func TestScenarioRestartedReplicasAreWritableInTimeWithSlowPuts(t *testing.T) {
 			}
 		})
 	}
+}
+
+func restartMajorityWithSlowPuts(t *testing.T, seed uint64, nodeCount int) error {
+	settings := newQuorumSettings(nodeCount)
+	settings.Seed, settings.ShardCount, settings.BucketLatency = seed, 24, 100*time.Millisecond
+	return restartWithSlowPuts(t, settings, 2*time.Second, func(c *Cluster) []*Process {
+		survivor := c.GetFollowers(0)[0]
+		return slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool { return p == survivor })
+	})
+}
+
+func TestScenarioRestartedMajorityIsWritableInTimeWithSlowPuts(t *testing.T) {
+	t.Parallel()
+	for _, nodeCount := range []int{3, 4, 16} {
+		for seed := range *scenarioSeedCount {
+			t.Run(fmt.Sprintf("nodes=%d/seed=%d", nodeCount, seed), func(t *testing.T) {
+				if err := restartMajorityWithSlowPuts(t, seed, nodeCount); err != nil {
+					t.Fatal(err)
+				}
+			})
+		}
+	}
+}
+
+func TestLargeRestartedMajorityIsWritableInTimeWithSlowPuts(t *testing.T) {
+	t.Parallel()
+	var err error
+	for seed := range uint64(4) {
+		err = cmp.Or(err, restartMajorityWithSlowPuts(t, seed, 24))
+	}
+	knownbug.ExpectFailure(t, "slow-puts-majority-restarts", "not writable", err)
 }
 
 func TestRestartedReplicasAreWritableInTimeWithSlowPutsAndGets(t *testing.T) {
