@@ -45,13 +45,13 @@ func newBackgroundRequest() *Request {
 	return &Request{Window: &Window{LimitBytes: backgroundWindowBytes}}
 }
 
-// findUnexpired returns a segment of found, from first on, before which all have expired. It loads
+// findUnexpired returns a sequence in [first, end] before which all have expired. It loads
 // directories one group at a time, because usually the first segment is recent.
 func (s Stream) findUnexpired(
-	ctx context.Context, found *layout, directories directoryIndex, first Sequence, expiry Expiry,
+	ctx context.Context, directories directoryIndex, first, end Sequence, expiry Expiry,
 ) (Sequence, error) {
-	for start := first - first%groupSegmentCount; start < found.end; start += groupSegmentCount {
-		group := listSequences(max(start, first), min(start+groupSegmentCount, found.end))
+	for start := first - first%groupSegmentCount; start < end; start += groupSegmentCount {
+		group := listSequences(max(start, first), min(start+groupSegmentCount, end))
 		if err := s.loadDirectories(ctx, directories, group, newBackgroundRequest()); err != nil {
 			return 0, err
 		}
@@ -73,8 +73,13 @@ func (s Stream) expireByTime(ctx context.Context, found *layout, bound *lowerBou
 	if expiry.CheckpointAge == 0 {
 		return nil
 	}
-	directories := found.indexDirectories()
-	unexpired, err := s.findUnexpired(ctx, found, directories, bound.sequence, expiry)
+	directories, end := found.indexDirectories(), found.end
+	if arePlannedExtents(found.extents, end-1) {
+		// A restore's stream has all shards of the cluster, and expires at once. Copying it would outlast their
+		// checkpoints, and no trim with a newer map starts meanwhile. A copy takes about 1 s, so this takes one margin.
+		end = min(end, bound.sequence+expiryShardCount*Sequence(expiry.GetMargin()/time.Second))
+	}
+	unexpired, err := s.findUnexpired(ctx, directories, bound.sequence, end, expiry)
 	if err != nil {
 		return err
 	}

@@ -56,6 +56,19 @@ func (s *Segment) isPlannedFragment() bool {
 	return hasFragments && len(s.Extents) == 0
 }
 
+// arePlannedExtents reports whether extents, from the header of the segment last, are those of Finish. A Writer's
+// include the segment itself.
+func arePlannedExtents(extents []Extent, last Sequence) bool {
+	var next Sequence
+	for _, extent := range extents {
+		if extent.First != next || !extent.Durable.IsZero() {
+			return false
+		}
+		next = extent.Last + 1
+	}
+	return next > 0 && next == last
+}
+
 // Finish follows the planned segments with one that has the extents, and with a clean seal.
 func (p *Plan) Finish(ctx context.Context, client bucket.Client) error {
 	last := Sequence(len(p.shards))

@@ -1,9 +1,12 @@
 package logstream
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -44,5 +47,45 @@ func TestShardWithoutCheckpointDelaysNoErasureInPlannedStream(t *testing.T) {
 	f.expectMayHoldEntries(1, 1, false)
 	if contents, err := f.read(false); err != nil || len(contents.Logs[0].Fragments) != 1 {
 		t.Errorf("the stream has %+v and the error %v, expected the fragment of shard 0", contents, err)
+	}
+}
+
+// storePlannedFragments stores one segment for each of shardCount shards.
+func (f *fixture) storePlannedFragments(shardCount record.ShardID) *Plan {
+	plan := &Plan{ID: testStreamID, TimeMs: f.getExpiry().NowMs}
+	fragment := record.Fragment{Entries: []record.Entry{record.NewEntry(newPosition(1), record.EntryStart, nil)}}
+	for shard := range shardCount {
+		plan.AddFragment(shard, newPosition(1))
+		key, _ := plan.DescribeFragment(int(shard))
+		if err := f.reader.Client.Create(f.Context(), key, plan.EncodeFragment(int(shard), fragment)); err != nil {
+			f.Fatal(err)
+		}
+	}
+	return plan
+}
+
+func (f *fixture) storePlannedStream(shardCount record.ShardID) {
+	if err := f.storePlannedFragments(shardCount).Finish(f.Context(), f.reader.Client); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func TestPlannedStreamExpiresInBoundedPasses(t *testing.T) {
+	const shardCount, passShardCount = 200, 24
+	f := newFixture(t)
+	f.storePlannedStream(shardCount)
+	f.checkpointAge, f.executor.Time = 8*time.Second, time.Hour
+	var readCount atomic.Int64
+	expiry := f.getExpiry()
+	expiry.ReadCheckpoint = func(context.Context, record.ShardID) (record.Position, error) {
+		readCount.Add(1)
+		return newPosition(1), nil
+	}
+	m := &clustermap.Map{Shards: make([]clustermap.Shard, shardCount)}
+	for remaining := int64(shardCount); remaining > 0; remaining -= passShardCount {
+		isCollected, err := f.reader.Collect(t.Context(), m, expiry)
+		if count := readCount.Swap(0); err != nil || count > passShardCount || isCollected != (remaining < passShardCount) {
+			t.Fatalf("Collect = %t, %v after reading %d of %d manifests", isCollected, err, count, remaining)
+		}
 	}
 }
