@@ -94,6 +94,9 @@ func (s *listedStream) sweep(ctx context.Context, m *clustermap.Map) error {
 	if !s.hasContent() {
 		return nil
 	}
+	if isDeleted, err := s.maybeDeleteSupersededRestore(ctx, m); isDeleted || err != nil {
+		return err
+	}
 	bound, _, err := s.readBound(ctx)
 	if err != nil {
 		return cmp.Or(s.maybeResetBound(ctx, m, err), err)
