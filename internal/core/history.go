@@ -40,6 +40,7 @@ var (
 type history struct {
 	*changefeed.Feed
 	erasureCheckCount int
+	sweep             erasureSweep
 	// relocatedLogQueries wait for a listing of this process's stream. One is running unless there are none.
 	relocatedLogQueries []erasureQuery
 	// membersVersion is the version of the map since which its members are known to be unchanged.
@@ -151,7 +152,7 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 		pending.refuse("its new owner has not yet collected the tables of the previous one")
 	case store.GetErasedIndex() < deletion.Index:
 		pending.reply(false)
-	case c.history.erasureCheckCount == maxErasureCheckCount:
+	case c.history.erasureCheckCount >= maxErasureCheckCount:
 		pending.refuse("its owner has reached the limit of concurrent checks")
 	default:
 		c.checkBucket(store, slices.Clone(query.Account), pending)
@@ -161,27 +162,39 @@ func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
 // checkBucket is the owner's check of the objects that no other process answers for.
 func (c *Core) checkBucket(store *storage.Shard, account []byte, query erasureQuery) {
 	c.history.erasureCheckCount++
+	waiting := sweepQuery{query, c.current.Map, c.history.membersVersion}
 	finish := func(isErased bool, failure *record.Error) {
-		c.history.erasureCheckCount--
-		switch {
-		case failure != nil:
-			query.call.Client.Commit(wire.AppendErrorReply(query.call.Client.Buffer(), query.call.ID, failure))
-		case isErased:
-			c.purgeShard(query)
-		default:
-			query.reply(false)
+		// Most checks that fail do so before this, and then cost no sweep.
+		if c.finishErasureCheck(query, isErased, failure) {
+			c.enqueueSweepQuery(waiting)
 		}
 	}
-	c.checkAbsentStreams(query, func(err error) {
-		switch {
-		case err == nil:
+	var uncollected []clustermap.Incarnation
+	for _, member := range c.current.Members {
+		if !member.IsCollected && member.State != clustermap.Up {
+			uncollected = append(uncollected, member.Incarnation)
+		}
+	}
+	c.checkAbsentStreams(uncollected, func(ctx context.Context, stream logstream.Stream) error {
+		return query.checkStream(ctx, stream, query.deletion)
+	}, func(isErased bool, failure *record.Error) {
+		if isErased {
 			store.CheckStoredTables(account, query.deletion, finish)
-		case errors.Is(err, errErasurePending):
-			finish(false, nil)
-		default:
-			finish(false, record.Errorf(record.CodeUnavailable, "check the streams of stopped processes: %v", err))
+		} else {
+			finish(false, failure)
 		}
 	})
+}
+
+// finishErasureCheck ends a check that erasureCheckCount includes. It answers query unless that has passed.
+func (c *Core) finishErasureCheck(query erasureQuery, isErased bool, failure *record.Error) (hasPassed bool) {
+	c.history.erasureCheckCount--
+	if failure != nil {
+		query.call.Client.Commit(wire.AppendErrorReply(query.call.Client.Buffer(), query.call.ID, failure))
+	} else if !isErased {
+		query.reply(false)
+	}
+	return isErased && failure == nil
 }
 
 // purgeShard is every node's check of its cache.
@@ -237,38 +250,22 @@ func (c *Core) answerRelocatedLogQueries() {
 	})
 }
 
-// checkAbsentStreams checks the streams of the processes that a client cannot ask, including those that are not in
-// the map. From those that were collected, it deletes what late PUTs have stored since. done gets errErasurePending
-// if a stream may hold entries.
-func (c *Core) checkAbsentStreams(query erasureQuery, done func(error)) {
-	client, current := c.bucket.WithMaxAttempts(erasureCheckAttemptCount), c.current.Map
-	var uncollected []clustermap.Incarnation
-	for _, member := range current.Members {
-		if !member.IsCollected && member.State != clustermap.Up {
-			uncollected = append(uncollected, member.Incarnation)
-		}
-	}
-	check := func(ctx context.Context, processes []clustermap.Incarnation) error {
-		return client.Runtime.RunParallel(ctx, len(processes),
-			erasureCheckParallelism, func(ctx context.Context, index int) error {
-				stream := logstream.Stream{Client: client, ID: processes[index]}
-				if current.FindMember(stream.ID) == nil {
-					return query.checkNonMemberStream(ctx, stream)
-				}
-				return query.checkStream(ctx, stream, query.deletion)
-			})
-	}
+// checkAbsentStreams runs check on the streams of processes, which a client cannot ask.
+func (c *Core) checkAbsentStreams(
+	processes []clustermap.Incarnation, check func(context.Context, logstream.Stream) error,
+	done func(isErased bool, failure *record.Error),
+) {
+	client := c.bucket.WithMaxAttempts(erasureCheckAttemptCount)
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		// Most checks that fail do so here, and then cost no sweep.
-		err := check(ctx, uncollected)
-		var nonMembers []clustermap.Incarnation
-		if err == nil {
-			nonMembers, err = logstream.SweepDeparted(ctx, client, current)
+		err := client.Runtime.RunParallel(ctx, len(processes),
+			erasureCheckParallelism, func(ctx context.Context, index int) error {
+				return check(ctx, logstream.Stream{Client: client, ID: processes[index]})
+			})
+		var failure *record.Error
+		if err != nil && !errors.Is(err, errErasurePending) {
+			failure = record.Errorf(record.CodeUnavailable, "check the streams of stopped processes: %v", err)
 		}
-		if err == nil {
-			err = check(ctx, nonMembers)
-		}
-		return func() { done(err) }
+		return func() { done(err == nil, failure) }
 	})
 }
 

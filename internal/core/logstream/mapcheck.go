@@ -75,7 +75,7 @@ func ReadSummaries(ctx context.Context, client bucket.Client, m *clustermap.Map)
 	// A plain copy of a bucket can lack a registration. The listing that shows this is slower, so no read waits for it.
 	err := client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
 		if index == 1 {
-			streams, err = listStreamsInParallel(ctx, client, m)
+			streams, err = listStreamsInParallel(ctx, client, EstimateObjectCount(m))
 		} else if registered, err = listRegisteredWriters(ctx, client, m); err == nil {
 			summaries, err = readSummaries(ctx, client, registered)
 		}

@@ -40,7 +40,8 @@ func TestParallelListingFindsStreamsOfEveryFirstDigit(t *testing.T) {
 		}
 	}
 	m := &clustermap.Map{Target: clustermap.Target{Nodes: make([]clustermap.Node, 60)}}
-	if nonMembers, err := SweepDeparted(t.Context(), f.reader.Client, m); len(nonMembers) != 16 || err != nil {
+	nonMembers, _, err := SweepDeparted(t.Context(), f.reader.Client, m, EstimateObjectCount(m))
+	if len(nonMembers) != 16 || err != nil {
 		t.Errorf("SweepDeparted = %v, %v; expected 16 streams", nonMembers, err)
 	}
 }

@@ -32,11 +32,16 @@ func (s *listedStream) hasAnswers() bool {
 	return slices.ContainsFunc(s.objects, func(object bucket.ObjectInfo) bool { return object.Key == key })
 }
 
-// listStreamsInParallel is listStreams for a caller that waits. The pages of one listing are sequential, and a
-// node's stream has about one, so a larger cluster's streams are listed by the first digit of their ID.
-func listStreamsInParallel(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]listedStream, error) {
-	const digitCount, maxSequentialNodeCount = 16, 4
-	if len(m.Target.Nodes) <= maxSequentialNodeCount {
+// The pages of one listing are sequential, so streams with over maxSequentialPageCount are listed in parallel.
+const pageObjectCount, maxSequentialPageCount = 1000, 4
+
+// EstimateObjectCount returns the size of a listing of all streams. That of a busy node has about one page.
+func EstimateObjectCount(m *clustermap.Map) int { return len(m.Target.Nodes) * pageObjectCount }
+
+// listStreamsInParallel is listStreams for a caller that waits. It divides many streams by the first digit of their ID.
+func listStreamsInParallel(ctx context.Context, client bucket.Client, expectedObjectCount int) ([]listedStream, error) {
+	const digitCount = 16
+	if expectedObjectCount <= maxSequentialPageCount*pageObjectCount {
 		return listStreams(ctx, client, KeyPrefix)
 	}
 	listings := make([][]listedStream, digitCount)
@@ -76,17 +81,23 @@ func Sweep(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]clus
 }
 
 // SweepDeparted is Sweep for the streams of collected members, and of the processes that are not in m.
-func SweepDeparted(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]clustermap.Incarnation, error) {
+// objectCount is the size of its listing, or expectedObjectCount if that fails.
+func SweepDeparted(
+	ctx context.Context, client bucket.Client, m *clustermap.Map, expectedObjectCount int,
+) (nonMembers []clustermap.Incarnation, objectCount int, _ error) {
 	const parallelism = 16
-	streams, err := listStreamsInParallel(ctx, client, m)
+	streams, err := listStreamsInParallel(ctx, client, expectedObjectCount)
 	if err != nil {
-		return nil, err
+		return nil, expectedObjectCount, err
+	}
+	for _, stream := range streams {
+		objectCount += len(stream.objects)
 	}
 	streams = slices.DeleteFunc(streams, func(stream listedStream) bool {
 		member := m.FindMember(stream.ID)
 		return member != nil && !member.IsCollected || !stream.hasContent()
 	})
-	return listNonMembers(streams, m), client.Runtime.RunParallel(ctx, len(streams), parallelism,
+	return listNonMembers(streams, m), objectCount, client.Runtime.RunParallel(ctx, len(streams), parallelism,
 		func(ctx context.Context, index int) error { return streams[index].sweep(ctx, m) })
 }
 
