@@ -17,7 +17,7 @@ The controller trims such a stream like that of a silent member, but drops a sha
 | Add the process to the map as a dead member | Its stream would be deleted even without a loss report, and sealed although the process may run on the lost map |
 | Record a missing loss report later | Its last position is unknown by then, and a change consumer goes back to that position |
 
-**Cost.** Each check that would confirm an erasure lists all streams, as do a cold start and a backup: one request for 1,000 objects, and at least 16 with over four nodes.
+**Cost.** Each check that would confirm an erasure lists all streams, as do a cold start and a backup: one request for 1,000 objects, and at least 16 with over four nodes. Concurrent checks [share a listing](erasure-queries-livelock.md).
 
 **Open.** Where a [loss report is missing](map-rolled-back-to-copy.md)
 or the stream is damaged, the bytes stay and the shard's erasures are not confirmed. Status names the stream until an operator deletes it.

@@ -19,7 +19,7 @@ run that was paused before its PUT of the map could also publish a cluster whose
 node's stream. The test then found that a late PUT could replace a table with another history's. A takeover now refuses such a table.
 
 **Cost.** During a takeover, nodes and `verify` call the map damaged instead of missing. Late PUTs can leave unreferenced tables, which the cluster collects, and
-segments, which the superseded run deletes unless it is killed first.
+segments, which the superseded run or [the cluster](stopped-restore-blocks-erasure.md) deletes.
 
 **Tests.** `TestPausedRestoreCannotDamageALaterOne` pauses a restore before each of its requests, in seven orders of two backups.
 `TestSupersededRestoreLeavesTheDestinationToTheLaterOne`.

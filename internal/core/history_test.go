@@ -87,3 +87,28 @@ func TestOwnerRefusesErasureQueriesThatItDoesNotCheck(t *testing.T) {
 	f.executor.RunTasks()
 	f.expectErasureReplies(maxErasureCheckCount, record.ErasedByOwner)
 }
+
+func TestOwnerSharesSweepsThatBeginAfterItsQueries(t *testing.T) {
+	const queryCount = 10
+	f := newFixture(t)
+	f.sendErasureQueries(ownedShard, 1)
+	for f.core.history.erasureCheckCount > 0 {
+		f.runOnlyTask()
+	}
+	for range queryCount {
+		f.sendErasureQueries(ownedShard, 1)
+		// Task 0 is the first query's sweep.
+		for f.executor.CountTasks() > 1 {
+			f.executor.RunTask(1)
+		}
+	}
+	f.expectErasureReplies(0, record.ErasedByOwner)
+	// Listings of the owner's own stream follow each sweep.
+	f.runOnlyTask()
+	f.executor.RunTask(0)
+	f.expectErasureReplies(1, record.ErasedByOwner)
+	for _, expectedCount := range []int{0, 1, queryCount - 1} {
+		f.runOnlyTask()
+		f.expectErasureReplies(expectedCount, record.ErasedByOwner)
+	}
+}

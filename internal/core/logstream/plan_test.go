@@ -84,7 +84,8 @@ func TestPlannedStreamExpiresInBoundedPasses(t *testing.T) {
 	m := &clustermap.Map{Shards: make([]clustermap.Shard, shardCount)}
 	for remaining := int64(shardCount); remaining > 0; remaining -= passShardCount {
 		isCollected, err := f.reader.Collect(t.Context(), m, expiry)
-		if count := readCount.Swap(0); err != nil || count > passShardCount || isCollected != (remaining < passShardCount) {
+		count := readCount.Swap(0)
+		if err != nil || count > passShardCount || isCollected != (remaining < passShardCount) {
 			t.Fatalf("Collect = %t, %v after reading %d of %d manifests", isCollected, err, count, remaining)
 		}
 	}

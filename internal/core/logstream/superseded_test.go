@@ -42,7 +42,8 @@ func TestSweepDeletesOnlyStreamOfSupersededRestore(t *testing.T) {
 			if _, err := Sweep(t.Context(), client, m); err != nil {
 				t.Fatal(err)
 			}
-			if objects, err := client.List(t.Context(), KeyPrefix); err != nil || (len(objects) == 0) != test.isDeleted {
+			objects, err := client.List(t.Context(), KeyPrefix)
+			if err != nil || (len(objects) == 0) != test.isDeleted {
 				t.Errorf("List = %v, %v; expected an empty stream: %t", objects, err, test.isDeleted)
 			}
 		})
