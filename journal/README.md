@@ -26,6 +26,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [backup-cleanup-restarts-at-first-batch](backup-cleanup-restarts-at-first-batch.md)
 - [backup-forgets-after-loss-report](backup-forgets-after-loss-report.md)
 - [backup-goes-backward](backup-goes-backward.md)
+- [backup-hides-later-version](backup-hides-later-version.md)
 - [backup-ignores-proposal](backup-ignores-proposal.md)
 - [backup-omits-running-witness-write](backup-omits-running-witness-write.md)
 - [backup-omits-witness-write](backup-omits-witness-write.md)
@@ -61,11 +62,13 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [concurrent-erasure-queries-say-false](concurrent-erasure-queries-say-false.md)
 - [conditional-batch-refused-forever](conditional-batch-refused-forever.md)
 - [continual-erasures-starve-merges](continual-erasures-starve-merges.md)
+- [copy-cursor-skips-after-power-cut](copy-cursor-skips-after-power-cut.md)
 - [copy-nodes-keep-running](copy-nodes-keep-running.md)
 - [corrupt-shard-stops-other-checkpoints](corrupt-shard-stops-other-checkpoints.md)
 - [crash-loop-delays-cold-start](crash-loop-delays-cold-start.md)
 - [credentials-file-never-reread](credentials-file-never-reread.md)
 - [cursor-partition-count](cursor-partition-count.md)
+- [cut-off-owner-keeps-deleted-account](cut-off-owner-keeps-deleted-account.md)
 - [cut-off-owner-retries-erased-table](cut-off-owner-retries-erased-table.md)
 - [damaged-bound-stops-erasures](damaged-bound-stops-erasures.md)
 - [damaged-frame-length-hangs](damaged-frame-length-hangs.md)
@@ -84,11 +87,13 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [drains-leave-two-replicas](drains-leave-two-replicas.md)
 - [dropped-declaration-ends-node](dropped-declaration-ends-node.md)
 - [dropped-result-marks-shard-silent](dropped-result-marks-shard-silent.md)
+- [dry-run-omits-silent-witnesses](dry-run-omits-silent-witnesses.md)
 - [duplicate-id-ends-running-node](duplicate-id-ends-running-node.md)
 - [earlier-backup-wins](earlier-backup-wins.md)
 - [earlier-release-lifts-fence-after-pause](earlier-release-lifts-fence-after-pause.md)
 - [empty-delete-reply-counts-as-erased](empty-delete-reply-counts-as-erased.md)
 - [empty-ranges-exceed-memory](empty-ranges-exceed-memory.md)
+- [empty-variable-counts-as-absent](empty-variable-counts-as-absent.md)
 - [erased-bytes-return](erased-bytes-return.md)
 - [erasure-check-scans-new-data](erasure-check-scans-new-data.md)
 - [erasure-overdue-with-long-history](erasure-overdue-with-long-history.md)
@@ -101,8 +106,10 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [fast-bucket-clock-outruns-restore](fast-bucket-clock-outruns-restore.md)
 - [fence-escapes](fence-escapes.md)
 - [first-poll-skips-writes](first-poll-skips-writes.md)
+- [fluctuating-backlog-delays-move](fluctuating-backlog-delays-move.md)
 - [folder-marker](folder-marker.md)
 - [follow-hangs-after-restart](follow-hangs-after-restart.md)
+- [foreign-map-lifts-fence](foreign-map-lifts-fence.md)
 - [former-owner-checkpoints-erased-bytes](former-owner-checkpoints-erased-bytes.md)
 - [full-buffers-deadlock](full-buffers-deadlock.md)
 - [future-time-omits-writes](future-time-omits-writes.md)
@@ -117,6 +124,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [hot-shard-merges-stop-writes](hot-shard-merges-stop-writes.md)
 - [hung-gets-delay-overdue-flush](hung-gets-delay-overdue-flush.md)
 - [idle-controller-without-bucket](idle-controller-without-bucket.md)
+- [idle-shard-keeps-expired-versions](idle-shard-keeps-expired-versions.md)
 - [idle-tls-clients-exceed-memory](idle-tls-clients-exceed-memory.md)
 - [import-interrupt-late-write](import-interrupt-late-write.md)
 - [import-rate](import-rate.md)
@@ -130,6 +138,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [lagging-consumers-delay-live-consumer](lagging-consumers-delay-live-consumer.md)
 - [large-batch-blocks-conditions](large-batch-blocks-conditions.md)
 - [large-reply-starves](large-reply-starves.md)
+- [large-value-refills-exceed-memory](large-value-refills-exceed-memory.md)
 - [large-values-drain](large-values-drain.md)
 - [late-durable-point-false-corruption](late-durable-point-false-corruption.md)
 - [late-segment-of-up-node-counts-as-erased](late-segment-of-up-node-counts-as-erased.md)
@@ -161,6 +170,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [map-repair-backs-up-nothing](map-repair-backs-up-nothing.md)
 - [map-repair-empties-shard](map-repair-empties-shard.md)
 - [map-rolled-back-to-copy](map-rolled-back-to-copy.md)
+- [marker-collection-drops-delete](marker-collection-drops-delete.md)
 - [merge-output-explodes](merge-output-explodes.md)
 - [merge-over-table-limit](merge-over-table-limit.md)
 - [migration-rollout-loses-edits](migration-rollout-loses-edits.md)
@@ -173,6 +183,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [one-fast-clock-drops-history](one-fast-clock-drops-history.md)
 - [overloaded-small-nodes-refuse-all](overloaded-small-nodes-refuse-all.md)
 - [partition-without-majority](partition-without-majority.md)
+- [partition-zero-accepts-any-cursor](partition-zero-accepts-any-cursor.md)
 - [past-export-of-empty-account-changes](past-export-of-empty-account-changes.md)
 - [past-read-blocks-reads](past-read-blocks-reads.md)
 - [past-read-copies-memtable](past-read-copies-memtable.md)
@@ -197,6 +208,8 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [read-waits-behind-equal-reads](read-waits-behind-equal-reads.md)
 - [reads-after-refusal](reads-after-refusal.md)
 - [ready-while-node-lacks-bucket](ready-while-node-lacks-bucket.md)
+- [rebuild-drops-bom-account](rebuild-drops-bom-account.md)
+- [rebuild-drops-empty-accounts](rebuild-drops-empty-accounts.md)
 - [rebuild-drops-intact-accounts](rebuild-drops-intact-accounts.md)
 - [rebuild-reuses-revisions](rebuild-reuses-revisions.md)
 - [refills-exceed-memory](refills-exceed-memory.md)
@@ -212,6 +225,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [restore-exceeds-small-nodes](restore-exceeds-small-nodes.md)
 - [restore-resumes-other-backup](restore-resumes-other-backup.md)
 - [restored-copy-skips-changes](restored-copy-skips-changes.md)
+- [restored-segments-never-expire](restored-segments-never-expire.md)
 - [restored-shard-loss-is-silent](restored-shard-loss-is-silent.md)
 - [restored-stream-loss-passes-verify](restored-stream-loss-passes-verify.md)
 - [restores-reuse-revisions](restores-reuse-revisions.md)
@@ -220,6 +234,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [resumed-import-skips-account](resumed-import-skips-account.md)
 - [resumed-import-times-out](resumed-import-times-out.md)
 - [resumed-node-rejects-new-id](resumed-node-rejects-new-id.md)
+- [returned-half-stays-down](returned-half-stays-down.md)
 - [reverse-list-revives-deleted-record](reverse-list-revives-deleted-record.md)
 - [revoked-token-open-http-requests](revoked-token-open-http-requests.md)
 - [rollback-all-ignores-timeout](rollback-all-ignores-timeout.md)
@@ -237,7 +252,9 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [running-nodes-shown-silent](running-nodes-shown-silent.md)
 - [saturated-rolling-kills](saturated-rolling-kills.md)
 - [second-failover-exceeds-memory](second-failover-exceeds-memory.md)
+- [send-buffer-hides-export-progress](send-buffer-hides-export-progress.md)
 - [short-pauses-skip-fence](short-pauses-skip-fence.md)
+- [silent-name-server-blocks-clients](silent-name-server-blocks-clients.md)
 - [silent-replicas-block-shard](silent-replicas-block-shard.md)
 - [single-rack](single-rack.md)
 - [slow-bucket-link-recovery-never-ends](slow-bucket-link-recovery-never-ends.md)
@@ -253,6 +270,8 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [slow-link-backup-copies-nothing](slow-link-backup-copies-nothing.md)
 - [slow-link-write-never-ends](slow-link-write-never-ends.md)
 - [slow-map-read-restores-erased-bytes](slow-map-read-restores-erased-bytes.md)
+- [slow-polling-completes-no-call](slow-polling-completes-no-call.md)
+- [slow-puts-majority-restarts](slow-puts-majority-restarts.md)
 - [slow-puts-three-restarts](slow-puts-three-restarts.md)
 - [slow-reader-fails-catch-up](slow-reader-fails-catch-up.md)
 - [slow-upload-blocks-writes](slow-upload-blocks-writes.md)
@@ -263,6 +282,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [sparse-readyz-false-503](sparse-readyz-false-503.md)
 - [staging-write-refuses-rebuild](staging-write-refuses-rebuild.md)
 - [stale-lower-bound-expires-cursor](stale-lower-bound-expires-cursor.md)
+- [stale-map-deletes-answers](stale-map-deletes-answers.md)
 - [stale-owner-says-caught-up](stale-owner-says-caught-up.md)
 - [stalled-cache-disk-blocks-exit](stalled-cache-disk-blocks-exit.md)
 - [stalled-cache-disk-blocks-reads](stalled-cache-disk-blocks-reads.md)
@@ -282,6 +302,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [trim-stops-at-lost-segment](trim-stops-at-lost-segment.md)
 - [truncated-frames-block-gateway](truncated-frames-block-gateway.md)
 - [ts-aborted-rollback-cause](ts-aborted-rollback-cause.md)
+- [ts-account-page-fails-on-later-shard](ts-account-page-fails-on-later-shard.md)
 - [ts-checksum-exceeds-frame](ts-checksum-exceeds-frame.md)
 - [ts-export-aliased-cursor](ts-export-aliased-cursor.md)
 - [ts-false-cursor-expired](ts-false-cursor-expired.md)
@@ -296,9 +317,12 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [two-fast-clocks-drop-history](two-fast-clocks-drop-history.md)
 - [two-stalled-frames-block-gateway](two-stalled-frames-block-gateway.md)
 - [unapplied-proposal-blocks-shards](unapplied-proposal-blocks-shards.md)
+- [undo-deploy-drops-accounts](undo-deploy-drops-accounts.md)
+- [unfinalized-backup-omits-witness-write](unfinalized-backup-omits-witness-write.md)
 - [unfinalized-copy-skips-changes](unfinalized-copy-skips-changes.md)
 - [unreachable-new-nodes-evict-cluster](unreachable-new-nodes-evict-cluster.md)
 - [unreadable-seal-blocks-cold-start](unreadable-seal-blocks-cold-start.md)
+- [verify-misses-damaged-proposal](verify-misses-damaged-proposal.md)
 - [verify-misses-objects](verify-misses-objects.md)
 - [verify-repeats-retained-segment](verify-repeats-retained-segment.md)
 - [waiting-body-gets-400](waiting-body-gets-400.md)

@@ -13,7 +13,7 @@ The case passed 7 of 7 runs, in 12.9 to 14.5 s from the restart. All running nod
 
 **First version.** It guarded only a reduction. An independent model tester of that fix paused the one spare node too (case `drain-picks-silent-witness`), which then replaced the running witness.
 
-**Cost.** A witness's drain takes up to one more report, 0.5 s, and can take more updates of the map.
+**Cost.** A witness's drain takes up to one more report, 0.5 s, and can take more updates of the map. With PUTs of 2 s, a clean stop among six nodes took 17.2 s, against 14.9 s.
 
 **What remains.** A pair that falls silent after that report gets the epoch without witnesses, and [its shard waits](silent-replicas-block-shard.md) as in any cluster of three.
 Keeping the witnesses until they are dead was not built: each such stop would wait for its timeout, and the same window would follow it.

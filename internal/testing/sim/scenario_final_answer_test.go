@@ -173,7 +173,7 @@ func TestShardIsWritableAfterWitnessesDrainBesideSilentPair(t *testing.T) {
 			err = fmt.Errorf("the shard waits with %d witnesses: %w",
 				s.GetMap().Shards[0].LastActive().CountWitnesses(), write.Failure)
 		}
-		knownbug.ExpectFailure(s.t, "silent-replicas-block-shard", "the shard waits with 0 witnesses", err)
+		knownbug.ExpectFailure(s.t, "drained-witnesses-block-recovery", "the shard waits with 0 witnesses", err)
 	})
 }
 
