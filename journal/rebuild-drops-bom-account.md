@@ -11,4 +11,4 @@ The commands tolerate `not_found`.
 
 **Cost.** None.
 
-**Tests.** `TestAccountFileKeepsEveryListedName` and `TestRunbookRebuildKeepsDeletionsOfIntactShards`, whose damaged account now has such a name.
+**Tests.** `TestAccountFileKeepsEveryListedName` and `TestRunbookRebuildKeepsNameWithByteOrderMark`.

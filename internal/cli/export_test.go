@@ -53,12 +53,14 @@ func TestAccountFileKeepsEveryListedName(t *testing.T) {
 	names := []string{"\ufeffalice", " ", "\u3000", "\u00a0"}
 	endpoint, path := startAccountNode(t, names), filepath.Join(t.TempDir(), "names")
 	_, list, _ := runArguments(t, "accounts", endpoint)
-	if err := os.WriteFile(path, []byte(list+"\n\t\n"+list), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	exitCode, output, errorOutput := runArguments(t, "export", "--accounts", path, endpoint)
-	if exitCode != 0 || strings.Count(output, "\n") != len(names) {
-		t.Errorf("export exited with %d and printed %q and %q, expected %d accounts",
-			exitCode, output, errorOutput, len(names))
+	for _, content := range []string{list + "\n\t\n", list + list} {
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		exitCode, output, errorOutput := runArguments(t, "export", "--accounts", path, endpoint)
+		if exitCode != 0 || strings.Count(output, "\n") != len(names) {
+			t.Errorf("export exited with %d and printed %q and %q, expected %d accounts",
+				exitCode, output, errorOutput, len(names))
+		}
 	}
 }

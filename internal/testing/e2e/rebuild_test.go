@@ -18,15 +18,20 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
-func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
+func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) { checkRunbookRebuild(t, "alice", "") }
+
+// The operator corrects the escaped name, which is first in its list and starts like a byte order mark.
+func TestRunbookRebuildKeepsNameWithByteOrderMark(t *testing.T) {
+	checkRunbookRebuild(t, "\ufeffalice", "sed -i 's/\\\\ufeff/\ufeff/' damaged.txt")
+}
+
+// checkRunbookRebuild runs correction before the runbook's last command.
+func checkRunbookRebuild(t *testing.T, damagedAccount, correction string) {
 	const backupURL, rebuiltURL = "s3://qshard/backup", "s3://qshard/rebuilt"
 	runbook, err := os.ReadFile("../../../docs/runbook.md")
 	requireSuccess(t, err)
 	script := regexp.MustCompile("(?s)### Rebuild a damaged cluster.*?```sh\n(.*?)```").FindSubmatch(runbook)[1]
-	// The operator corrects the escaped name, which is first in its list and starts like a byte order mark.
-	const damagedAccount = "\ufeffalice"
-	script = bytes.Replace(script, []byte("\nfill_destination\n"),
-		[]byte("\nsed -i 's/\\\\ufeff/\ufeff/' damaged.txt\nfill_destination\n"), 1)
+	script = bytes.Replace(script, []byte("\nfill_destination\n"), []byte("\n"+correction+"\nfill_destination\n"), 1)
 
 	config := backupSourceConfig
 	config.NodeArguments = []string{"--checkpoint-age=1s"}
