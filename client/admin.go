@@ -73,11 +73,15 @@ func (c *Client) Drain(ctx context.Context, node string) (Impact, error) {
 
 // DeclareDead declares that a node's process has ended, and waits until the cluster map shows it. A false
 // declaration can lose acknowledged writes. After ErrOutcomeUnknown it may still take effect. With dryRun it
-// only reports the impact.
+// only reports the impact. It applies only to the processes that are silent when the cluster first answers.
 func (c *Client) DeclareDead(ctx context.Context, node string, dryRun bool) (Impact, error) {
-	declaration, err := administer[status.Declaration](ctx, c, status.Request{
-		Action: status.ActionDeclareDead, Node: node, DryRun: dryRun,
-	}, !dryRun)
+	// A dry run selects the processes once. Otherwise each attempt would add those that have become silent since.
+	request := status.Request{Action: status.ActionDeclareDead, Node: node, DryRun: true}
+	declaration, err := administer[status.Declaration](ctx, c, request, false)
+	if err == nil && !dryRun {
+		request.DryRun, request.Incarnations = false, declaration.Incarnations
+		declaration, err = administer[status.Declaration](ctx, c, request, true)
+	}
 	if declaration.IsDropped {
 		err = attachCause(record.Errorf(record.CodeInvalidArgument, "node %s has returned, and is left up", node),
 			ErrDeclarationDropped)
@@ -89,10 +93,12 @@ func (c *Client) DeclareDead(ctx context.Context, node string, dryRun bool) (Imp
 // or with all if that is zero, and waits until the cluster map shows it. They then stay in the status,
 // but are no longer a problem.
 func (c *Client) AcknowledgeLosses(ctx context.Context, through time.Time) (Acknowledgement, error) {
-	request := status.Request{Action: status.ActionAcknowledgeLosses, Through: through}
+	// A dry run selects the reports once, so that a delayed attempt cannot acknowledge later ones.
+	// It counts as a mutation, because a node of an earlier release applies it.
+	request := status.Request{Action: status.ActionAcknowledgeLosses, Through: through, DryRun: true}
 	acknowledged, err := administer[Acknowledgement](ctx, c, request, true)
 	// A node counts only the reports that its map does not show as acknowledged.
-	request.Through = acknowledged.Through
+	request.DryRun, request.Through = false, acknowledged.Through
 	for pending := acknowledged; err == nil && pending.ReportCount > 0; {
 		sleep(ctx, adminRetryDelay)
 		pending, err = administer[Acknowledgement](ctx, c, request, true)

@@ -289,10 +289,12 @@ func TestAdministrativeChangeReportsItsOutcome(t *testing.T) {
 	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 		declareDead := func(ctx context.Context) error { _, err := c.DeclareDead(ctx, "n1", false); return err }
 		pending := startCall(t, declareDead)
+		answerDryRun(t, cluster.Nodes[0], `{}`)
 		cluster.Nodes[0].Receive().Refuse(record.CodeInvalidArgument)
 		pending.expect(client.ErrInvalidArgument)
 
 		pending = startCall(t, declareDead)
+		answerDryRun(t, cluster.Nodes[0], `{}`)
 		cluster.Nodes[0].Receive()
 		pending.cancel()
 		pending.expect(client.ErrOutcomeUnknown, context.Canceled)

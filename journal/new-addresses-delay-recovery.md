@@ -33,6 +33,9 @@ That widens a false declaration by one case: a suspected replacement that stays 
 the declarations apply 5.4 to 6.5 s later, and the recoveries take 3 to 5 s. In the slowest, 2 s of those repeat a stream's listing, because the controller had collected its segments.
 Reusing the listing there was not built, since it changes how a seal finds the end of a log.
 
+Seed 17013956 at commit 00ad9a57 misses the 15 s in the same way. All eight nodes restart, the new processes take the map after 4.7 s, and the declarations apply 5.3 s later.
+Shard 0 is activated after another 4.7 s of sequential bucket requests, and is still opening its tables at the deadline.
+
 **Not built.** Each way to overlap the waits would bring back a worse bug.
 
 | Idea | Why not |

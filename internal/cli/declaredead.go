@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
@@ -57,8 +58,14 @@ func (c *DeclareDeadCommand) awaitOutcome(ctx context.Context) (string, error) {
 		return fmt.Sprintf("Dry run: %s can be declared dead. Nothing has changed.", c.Node), nil
 	}
 	outcome, err := callCluster(ctx, &c.ClientFlags, func(ctx context.Context, cluster *client.Client) (string, error) {
-		for ; ; time.Sleep(statusPollInterval) {
+		// At cluster version 4 the reply was final, so a process that stays silent is one that it did not cover.
+		for isReplyFinal := false; ; time.Sleep(statusPollInterval) {
 			report, err := cluster.GetStatus(ctx)
+			if err != nil && isReplyFinal {
+				return fmt.Sprintf("The declaration is in the cluster map. "+
+					"It does not apply to another process of %s, which is silent and may still run.", c.Node), nil
+			}
+			isReplyFinal = clusterversion.Version(report.ClusterVersion) >= clusterversion.V4
 			if outcome := describeDeclaration(&report, c.Node); outcome != "" || err != nil {
 				return outcome, err
 			}

@@ -138,7 +138,7 @@ func (c *Core) acceptAdmin(
 	case status.ActionDrain, status.ActionDeclareDead:
 		return nil, nil // See handleOperatorRequest.
 	case status.ActionAcknowledgeLosses:
-		acknowledgement := c.acknowledgeLosses(request.Through)
+		acknowledgement := c.acknowledgeLosses(request.Through, request.DryRun)
 		return func(health.View) any { return acknowledgement }, nil
 	case status.ActionFinalizeUpgrade:
 		result := status.Finalization{ClusterVersion: int(c.current.ClusterVersion)}
@@ -151,7 +151,7 @@ func (c *Core) acceptAdmin(
 }
 
 // acknowledgeLosses names each report, so that a loss which is recorded meanwhile is not hidden.
-func (c *Core) acknowledgeLosses(through time.Time) (acknowledgement status.Acknowledgement) {
+func (c *Core) acknowledgeLosses(through time.Time, dryRun bool) (acknowledgement status.Acknowledgement) {
 	pending := lossAcknowledgement{expiresAt: c.config.Executor.Now() + operatorRequestLifetime}
 	for _, loss := range c.current.LossReports {
 		lossTime := time.UnixMilli(loss.TimeMs).UTC()
@@ -165,7 +165,7 @@ func (c *Core) acknowledgeLosses(through time.Time) (acknowledgement status.Ackn
 		}
 	}
 	// Both lists hold the unacknowledged reports up to some time, so the longer includes the other.
-	if len(pending.losses) >= len(c.listAcknowledgedLosses()) {
+	if !dryRun && len(pending.losses) >= len(c.listAcknowledgedLosses()) {
 		c.monitor.acknowledgement, c.reporter.needsReport = pending, true
 	}
 	return acknowledgement

@@ -40,6 +40,20 @@ func TestAdminRequests(t *testing.T) {
 	}
 }
 
+func TestDryRunAcknowledgesNoLoss(t *testing.T) {
+	for body, expected := range map[string]int{
+		`{"action":"acknowledge-losses"}`: 1, `{"action":"acknowledge-losses","dry_run":true}`: 0,
+	} {
+		f := newFixture(t)
+		frame := encodeMapFrame(func(m *clustermap.Map) { m.LossReports = []clustermap.LossReport{{Epoch: 1}} })
+		err := errors.Join(f.core.HandlePeerFrame(2, wire.FrameMap, frame),
+			f.sendRequest(wire.FrameAdmin, []byte(body)))
+		if actual := len(f.core.listAcknowledgedLosses()); err != nil || actual != expected {
+			t.Errorf("%s: got %d acknowledged losses, %v; expected %d", body, actual, err, expected)
+		}
+	}
+}
+
 func TestShardListBeyondFrameLimitIsRefused(t *testing.T) {
 	f := newFixture(t)
 	// Process 2 is a replica of every shard.

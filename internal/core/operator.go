@@ -21,6 +21,8 @@ type operatorRequest struct {
 	// impact is as of the request's arrival.
 	impact    status.Impact
 	expiresAt time.Duration
+	// selected has the members of a dry run.
+	selected []uint64
 	// pending has the members whose change the map lacks.
 	pending []clustermap.Incarnation
 	// returned has the members whose declaration was withdrawn, the last at returnedAt.
@@ -37,8 +39,10 @@ func (c *Core) handleOperatorRequest(call replica.Call, request status.Request) 
 	r := &operatorRequest{
 		call: call, action: request.Action, expiresAt: c.config.Executor.Now() + operatorRequestLifetime,
 	}
-	if !request.DryRun {
-		for _, member := range members {
+	for _, member := range members {
+		if request.DryRun {
+			r.selected = append(r.selected, uint64(member.Incarnation))
+		} else {
 			r.pending = append(r.pending, member.Incarnation)
 		}
 	}
@@ -65,18 +69,22 @@ func (c *Core) listAffectedMembers(request status.Request) ([]*clustermap.Member
 	case request.Action == status.ActionDrain:
 		return []*clustermap.Member{newest}, membership.CheckDrain(c.current.Map, newest)
 	default:
-		return c.listDeclarable(newest)
+		return c.listDeclarable(newest, request.Incarnations)
 	}
 }
 
 // listDeclarable returns the incarnations that a declaration of newest's node applies to: all that
 // are silent. There are several if the node has restarted elsewhere without proof of its death.
-func (c *Core) listDeclarable(newest *clustermap.Member) (members []*clustermap.Member, failure *record.Error) {
+// selected, unless empty, excludes all others.
+func (c *Core) listDeclarable(
+	newest *clustermap.Member, selected []uint64,
+) (members []*clustermap.Member, failure *record.Error) {
 	reports := c.controller.ListReports()
 	for index := range c.current.Members {
 		member := &c.current.Members[index]
 		id := member.Incarnation
 		if member.ID != newest.ID || member.State == clustermap.Dead || id == c.self ||
+			len(selected) > 0 && !slices.Contains(selected, uint64(id)) ||
 			reports.Find(id) != nil || c.peers.IsRecentlyHeard(id) {
 			continue
 		}
@@ -120,7 +128,9 @@ func (c *Core) maybeCompleteRequest(r *operatorRequest) bool {
 	switch {
 	case failure != nil:
 	case len(r.pending) == 0 && c.isWithdrawalFinal(r):
-		encoded, failure = encodeAdminReply(status.Declaration{Impact: r.impact, IsDropped: len(r.returned) > 0})
+		encoded, failure = encodeAdminReply(status.Declaration{
+			Impact: r.impact, IsDropped: len(r.returned) > 0, Incarnations: r.selected,
+		})
 	case c.config.Executor.Now() > r.expiresAt:
 		failure = record.Errorf(record.CodeOutcomeUnknown, "the request %q for %s is not in the cluster map after %v",
 			r.action, r.impact.Node, operatorRequestLifetime)

@@ -46,8 +46,10 @@ type Request struct {
 	Node   string `json:"node,omitempty"`
 	Shard  int    `json:"shard,omitempty"`
 	Limit  int    `json:"limit,omitempty"`
-	// DryRun returns the Impact and changes nothing.
+	// DryRun returns the reply and changes nothing. Earlier releases ignore it in ActionAcknowledgeLosses.
 	DryRun bool `json:"dry_run,omitempty"`
+	// Incarnations, unless empty, restricts ActionDeclareDead to these processes. Earlier releases ignore it.
+	Incarnations []uint64 `json:"incarnations,omitempty"`
 	// Through, unless zero, leaves later loss reports unacknowledged.
 	Through time.Time   `json:"through,omitzero"`
 	Failed  FailedCalls `json:"failed,omitzero"`

@@ -77,3 +77,19 @@ func TestScenarioConcurrentDrainsLeaveThreeNodes(t *testing.T) {
 		s.require(len(s.GetFollowers(0)) == 2, "two followers")
 	})
 }
+
+func TestScenarioRepeatedDeclarationSparesLaterProcess(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		replacement := s.replaceOwnerElsewhere()
+		request := status.Request{Action: status.ActionDeclareDead, Node: s.owner.Node.ID, DryRun: true}
+		var reply status.Declaration
+		s.require(json.Unmarshal(s.Wait(s.SendAdmin(s.GetController(), request)).Body, &reply) == nil, "a reply")
+		replacement.Pause()
+		s.waitUntilDown(replacement)
+		s.RunFor(settleTime)
+		request.DryRun, request.Incarnations = false, reply.Incarnations
+		s.waitUntil("the declaration's reply", s.SendAdmin(s.GetController(), request).IsOK)
+		s.require(s.checker.isDead(s.owner) && !s.checker.isDead(replacement), "only the crashed process to be dead")
+		replacement.Resume()
+	})
+}
