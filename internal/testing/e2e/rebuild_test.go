@@ -18,7 +18,9 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
-func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) { checkRunbookRebuild(t, "alice", "") }
+func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
+	checkRunbookRebuild(t, "alice", "")
+}
 
 // The operator corrects the escaped name, which is first in its list and starts like a byte order mark.
 func TestRunbookRebuildKeepsNameWithByteOrderMark(t *testing.T) {
