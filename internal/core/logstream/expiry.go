@@ -73,17 +73,37 @@ func (s Stream) expireByTime(ctx context.Context, found *layout, bound *lowerBou
 	if expiry.CheckpointAge == 0 {
 		return nil
 	}
-	directories, end := found.indexDirectories(), found.end
-	if arePlannedExtents(found.extents, end-1) {
-		// A restore's stream has all shards of the cluster, and expires at once. Copying it would outlast their
-		// checkpoints, and no trim with a newer map starts meanwhile. A copy takes about 1 s, so this takes one margin.
-		end = min(end, bound.sequence+expiryShardCount*Sequence(expiry.GetMargin()/time.Second))
+	directories, first := found.indexDirectories(), bound.sequence
+	isPlanned := first < found.end && arePlannedExtents(found.extents, found.end-1)
+	if isPlanned {
+		first = found.end - 1 // All segments of a restore have the same time.
 	}
-	unexpired, err := s.findUnexpired(ctx, directories, bound.sequence, end, expiry)
-	if err != nil {
+	unexpired, err := s.findUnexpired(ctx, directories, first, found.end, expiry)
+	switch {
+	case err != nil:
 		return err
+	case isPlanned && unexpired == found.end:
+		unexpired = found.selectPassEnd(bound, expiry)
+	case isPlanned:
+		unexpired = bound.sequence
 	}
 	return s.expireSegments(ctx, found, directories, bound, unexpired, expiry)
+}
+
+// selectPassEnd bounds the shards that one expiry of a restore's stream copies. Copying all would outlast their
+// checkpoints, and no trim with a newer map starts meanwhile. A copy takes about 1 s, so a pass takes one margin.
+func (l *layout) selectPassEnd(bound *lowerBound, expiry Expiry) Sequence {
+	remainingCount := expiryShardCount * int(expiry.GetMargin()/time.Second)
+	for _, extent := range l.extents {
+		if extent.Last < bound.sequence || !extent.End.IsAfter(bound.floors.Positions[extent.Shard]) {
+			continue
+		}
+		if remainingCount == 0 {
+			return extent.First
+		}
+		remainingCount--
+	}
+	return l.end
 }
 
 // openAndExpire is expireSegments for the stream's writer.

@@ -90,3 +90,27 @@ func TestPlannedStreamExpiresInBoundedPasses(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiryOfPlannedStreamCountsOnlyShardsWithoutCheckpoint(t *testing.T) {
+	const shardCount = 200
+	f := newFixture(t)
+	f.storePlannedStream(shardCount)
+	f.checkpointAge, f.executor.Time = 8*time.Second, time.Hour
+	expiry := f.getExpiry()
+	expiry.ReadCheckpoint = func(context.Context, record.ShardID) (record.Position, error) {
+		return record.Position{}, nil
+	}
+	m := &clustermap.Map{Shards: make([]clustermap.Shard, shardCount)}
+	for shard := range m.Shards {
+		if shard%50 != 0 {
+			m.Shards[shard].Configs = []clustermap.Config{{Epoch: 2, IsActive: true}}
+		}
+	}
+	if isCollected, err := f.reader.Collect(t.Context(), m, expiry); isCollected || err != nil {
+		t.Fatalf("Collect = %t, %v", isCollected, err)
+	}
+	f.expectSlots(shardCount + 1)
+	if keys := f.listRelocatedLogKeys(); len(keys) != 4 {
+		t.Errorf("the relocated logs are %v, expected 4", keys)
+	}
+}
