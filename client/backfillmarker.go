@@ -15,7 +15,7 @@ import (
 // markerCollection sorts before the usual names, so that a page of changed keys between those has no marker.
 const markerCollection = record.BackfillMarkerCollection
 
-func (b *Backfill) formatMarkerPrefix() string { return fmt.Sprintf("%d-", b.sinceUs) }
+func (b *Backfill) formatMarkerPrefix() string { return fmt.Sprintf("%016d-", b.sinceUs) }
 
 // newMarker has a unique key, because a query of changed keys gives only the last revision of each.
 func (b *Backfill) newMarker() Operation {

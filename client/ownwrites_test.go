@@ -44,3 +44,15 @@ func TestMarkOfAccountDeletionIsSyncedBeforeItIsSent(t *testing.T) {
 		t.Fatalf("a deletion with a failed sync gave %v, expected ErrUnavailable", err)
 	}
 }
+
+func TestMarkerOfEarlyTimeIsOmittedFromChanges(t *testing.T) {
+	marker := (&Backfill{sinceUs: 1}).newMarker()
+	encoded := record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte("a"), OperationCount: 2})
+	for _, collection := range []string{"c", marker.Collection} {
+		encoded = record.AppendOperation(encoded,
+			&record.Operation{Collection: []byte(collection), Key: []byte(marker.Key), Delete: true})
+	}
+	if write := record.ViewWrite(encoded); bytes.Contains(write.EncodeAsChange(), []byte(marker.Collection)) {
+		t.Errorf("the change has the marker %q", marker.Key)
+	}
+}

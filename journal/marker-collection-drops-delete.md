@@ -9,8 +9,8 @@ Case `marker-collection-drops-delete`, found by an independent model tester of t
 **Fix.** It drops only keys of a marker's form, and a put of such a key there is refused.
 
 **Failed attempt.** Commit 56b584bf also required a backfill's condition, and the last position. A tester of that fix saw every marker after a checkpoint (case
-`checkpointed-changes-show-markers`), because tables keep neither.
+`checkpointed-changes-show-markers`), because tables keep neither. Another found that a time before 2001 had too few digits for the form (`early-backfill-shows-markers`), so it is padded.
 
 **Cost.** Those keys are reserved.
 
-**Tests.** `TestChangeOmitsMarkerOfBackfill`, whose marker now has a real one's key, and `TestOnlyPutOfMarkerNameIsRefused`.
+**Tests.** `TestChangeOmitsMarkerOfBackfill`, whose marker now has a real one's key, `TestMarkerOfEarlyTimeIsOmittedFromChanges` and `TestOnlyPutOfMarkerNameIsRefused`.
