@@ -8,14 +8,15 @@ The rest of case [`stopped-witnesses-block-recovery`](stopped-witnesses-block-re
 and no witnesses. The silent pair alone could commit in that epoch, so [P1 makes the shard wait](silent-replicas-block-shard.md).
 
 **Fix.** A drain changes a shard's witnesses only once the controller has a report that arrived from the owner after that drain began.
-A silent owner sends none, so the witnesses stop in its epoch and store their answers. The failure of a participant, or an overdue handoff, ends the wait.
+A silent owner sends none, so the witnesses stop in its epoch and store their answers. The owner's failure, or an overdue handoff, ends the wait.
 The case passed 7 of 7 runs, in 12.9 to 14.5 s from the restart. All running nodes restart in it, so 5 s of that is the cold start's wait for absent nodes.
 
 **First version.** It guarded only a reduction. An independent model tester of that fix paused the one spare node too (case `drain-picks-silent-witness`), which then replaced the running witness.
+The second version gave way to the repair of any failure. Another tester paused the follower 0.6 s before the others (`staggered-silence-drops-draining-witness`), with the same result.
 
 **Cost.** A witness's drain takes up to one more report, 0.5 s, and can take more updates of the map. With PUTs of 2 s, a clean stop among six nodes took 17.2 s, against 14.9 s.
 
 **What remains.** A pair that falls silent after that report gets the epoch without witnesses, and [its shard waits](silent-replicas-block-shard.md) as in any cluster of three.
 Keeping the witnesses until they are dead was not built: each such stop would wait for its timeout, and the same window would follow it.
 
-**Tests.** `TestScenarioDrainLeavesWitnessesToSilentPair` and `TestScenarioDrainReplacesNoWitnessOfSilentPair`.
+**Tests.** `TestScenarioDrainLeavesWitnessesToSilentPair`, `TestScenarioDrainReplacesNoWitnessOfSilentPair` and `TestScenarioRepairKeepsDrainingWitnessOfSilentOwner`.

@@ -247,10 +247,8 @@ func (p *configPlanner) needsRepair(s *shardState) bool {
 // shouldKeepDrainingWitnesses lets a drain change a shard's witnesses only once the owner has reported during that
 // drain. A silence is noticed later than a drain, and the recovery from a silent pair needs those witnesses.
 func (p *configPlanner) shouldKeepDrainingWitnesses(s *shardState) bool {
-	witnesses := s.current.witnesses
-	hasFailed := func(node int) bool { return node != noNode && !p.isServing(node) }
-	if !slices.ContainsFunc(witnesses[:], p.isDraining) ||
-		slices.ContainsFunc(s.current.replicas[:], hasFailed) || slices.ContainsFunc(witnesses[:], hasFailed) {
+	isStillDraining := func(node int) bool { return p.isDraining(node) && p.isServing(node) }
+	if !slices.ContainsFunc(s.current.witnesses[:], isStillDraining) || !p.isServing(s.current.replicas[0]) {
 		return false
 	}
 	report := p.Reports.Find(s.Current().Owner())

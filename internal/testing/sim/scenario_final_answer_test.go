@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
@@ -178,13 +179,22 @@ func TestShardIsWritableAfterWitnessesDrainBesideSilentPair(t *testing.T) {
 }
 
 // The only node that could replace the witness is as silent as the pair.
-func TestScenarioDrainReplacesNoWitnessOfSilentPair(t *testing.T) {
+func TestScenarioDrainReplacesNoWitnessOfSilentPair(t *testing.T) { stopWitnessOfSilentPair(t, 0) }
+
+// The follower's repair begins before the owner's silence is noticed.
+func TestScenarioRepairKeepsDrainingWitnessOfSilentOwner(t *testing.T) {
+	stopWitnessOfSilentPair(t, 600*time.Millisecond)
+}
+
+func stopWitnessOfSilentPair(t *testing.T, followerLeadTime time.Duration) {
 	settings := NewSettings(5)
 	settings.Storage = newInSyncScenarioSettings().Storage
 	runScenario(t, settings, func(s *scenario) {
 		s.put("key", "value")
+		s.first.Pause()
+		s.RunFor(followerLeadTime)
 		for _, n := range s.Nodes {
-			if n.Process != s.second && n.Process != s.witnesses[0] {
+			if n.Process != s.first && n.Process != s.second && n.Process != s.witnesses[0] {
 				n.Process.Pause()
 			}
 		}
