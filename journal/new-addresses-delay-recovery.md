@@ -35,6 +35,7 @@ Reusing the listing there was not built, since it changes how a seal finds the e
 
 Seed 17013956 at commit 00ad9a57 misses the 15 s in the same way. All eight nodes restart, the new processes take the map after 4.7 s, and the declarations apply 5.3 s later.
 Shard 0 is activated after another 4.7 s of sequential bucket requests, and is still opening its tables at the deadline.
+Seeds 19116842 and 20019286 also restart all nodes, of which only two have new addresses.
 
 **Not built.** Each way to overlap the waits would bring back a worse bug.
 

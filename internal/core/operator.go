@@ -69,17 +69,17 @@ func (c *Core) listAffectedMembers(request status.Request) ([]*clustermap.Member
 	case request.Action == status.ActionDrain:
 		return []*clustermap.Member{newest}, membership.CheckDrain(c.current.Map, newest)
 	default:
-		return c.listDeclarable(newest, request.Incarnations)
+		return c.listDeclarable(newest, request)
 	}
 }
 
 // listDeclarable returns the incarnations that a declaration of newest's node applies to: all that
 // are silent. There are several if the node has restarted elsewhere without proof of its death.
-// selected, unless empty, excludes all others.
+// request.Incarnations, unless empty, excludes all others.
 func (c *Core) listDeclarable(
-	newest *clustermap.Member, selected []uint64,
+	newest *clustermap.Member, request status.Request,
 ) (members []*clustermap.Member, failure *record.Error) {
-	reports := c.controller.ListReports()
+	reports, selected := c.controller.ListReports(), request.Incarnations
 	for index := range c.current.Members {
 		member := &c.current.Members[index]
 		id := member.Incarnation
@@ -90,6 +90,10 @@ func (c *Core) listDeclarable(
 		}
 		// The operator may mean only the earlier processes, unless this one has a successor too.
 		mayBeReplacement := len(members) > 0 && !c.hasJoiner(member.ID, reports)
+		if mayBeReplacement && member == newest && len(selected) == 0 && !request.DryRun {
+			// This may be a retry by an earlier release's client, whose call began while the process ran.
+			continue
+		}
 		if member.State == clustermap.Down || !mayBeReplacement && c.peers.Get(id).IsSuspected() {
 			members = append(members, member)
 		}

@@ -133,3 +133,17 @@ func TestScenarioReplyToDeclarationOfReplacedProcessIsFinal(t *testing.T) {
 		})
 	}
 }
+
+// A client of an earlier release names no process, so any of its requests may be a retry.
+func TestScenarioUnrestrictedDeclarationSparesLaterProcess(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		replacement := s.replaceOwnerElsewhere()
+		replacement.Pause()
+		s.waitUntilDown(replacement)
+		s.RunFor(settleTime)
+		request := status.Request{Action: status.ActionDeclareDead, Node: s.owner.Node.ID}
+		s.waitUntil("the declaration's reply", s.SendAdmin(s.GetController(), request).IsOK)
+		s.require(s.checker.isDead(s.owner) && !s.checker.isDead(replacement), "only the crashed process to be dead")
+		replacement.Resume()
+	})
+}
