@@ -84,7 +84,7 @@ type Client struct {
 	rangeQuerySlots *semaphore.Weighted
 	lastRange       atomic.Pointer[commonRange]
 
-	// The last Receive was receivedAtNs after origin, and receiveIntervalNs after the one before.
+	// The last Receive was receivedAtNs after origin. receiveIntervalNs is the longest recent time between two.
 	receivedAtNs, receiveIntervalNs atomic.Int64
 
 	// receiveBudget has Options.MaxReceiveBytes.

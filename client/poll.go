@@ -23,7 +23,9 @@ func (c *Client) Flush() {
 func (c *Client) Receive() {
 	now := time.Now()
 	elapsed := int64(now.Sub(c.origin))
-	c.receiveIntervalNs.Store(elapsed - c.receivedAtNs.Swap(elapsed))
+	// A long interval decays with time, since one poll may call Receive several times.
+	interval := elapsed - c.receivedAtNs.Swap(elapsed)
+	c.receiveIntervalNs.Store(max(interval, c.receiveIntervalNs.Load()-interval))
 	c.pollConnections((*dispatch.Link).HasCalls, func(polled *connection, hasCalls bool) error {
 		if !hasCalls && now.Sub(polled.lastReadTime) < idleReadInterval {
 			return nil

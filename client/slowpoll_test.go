@@ -9,6 +9,11 @@ import (
 )
 
 func TestCallsCompleteWithPollsBeyondSilenceTimeout(t *testing.T) {
+	writeWithSlowPolls(t, false)
+	writeWithSlowPolls(t, true)
+}
+
+func writeWithSlowPolls(t *testing.T, receivesTwice bool) {
 	runOnFakeTime(t, func(t *testing.T, network *fakeNetwork) {
 		node := wiretest.StartOn(t, 1, 1, network.listen).Nodes[0]
 		node.SetHandler(acknowledge)
@@ -19,11 +24,15 @@ func TestCallsCompleteWithPollsBeyondSilenceTimeout(t *testing.T) {
 		defer c.Close()
 		c.SetDialer(network.dial)
 		// The first write also needs the routes.
-		for range 2 {
-			call := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(time.Minute))
+		for _, timeout := range []time.Duration{time.Minute, 11 * time.Second} {
+			call := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(timeout))
 			for len(call.result) == 0 {
 				time.Sleep(5 * time.Second)
 				c.Receive()
+				if receivesTwice {
+					c.Receive()
+					time.Sleep(300 * time.Millisecond)
+				}
 				c.Flush()
 			}
 			call.expect()
