@@ -12,3 +12,6 @@ The export format is unchanged, since it promises only records.
 **Cost.** One more write for each account, and one more listing of both sources.
 
 **Test.** `TestRunbookRebuildKeepsDeletionsOfIntactShards`.
+
+**A bug of the fix.** It also created, without records, a damaged account that the backup lacks. An independent model tester of the fix found that (case `rebuild-creates-lost-account`).
+The commands now leave the damaged names out of the old cluster's list, which `TestRunbookRebuildCreatesNoDamagedAccountThatBackupLacks` checks.
