@@ -48,6 +48,8 @@ type node struct {
 	guard     *security.Guard
 	store     *s3store.Store
 	threads   threadPinner
+	// resolver resolves the names of peers. Nil selects the default.
+	resolver *net.Resolver
 	// checkPastTime is a method of the HTTP API's client.
 	checkPastTime func(context.Context, time.Time) error
 

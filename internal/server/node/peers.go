@@ -76,9 +76,12 @@ func (n *node) newHello(target clustermap.Incarnation) wire.Hello {
 }
 
 func (n *node) startDial(peer clustermap.Incarnation, address string) {
-	hello := n.newHello(peer)
+	hello, endpoint := n.newHello(peer), ""
+	if member := n.core.GetMap().FindMember(peer); member != nil {
+		endpoint = member.Endpoint
+	}
 	n.loop.Spawn(func(ctx context.Context) func() {
-		socket, welcome, err := n.dialPeer(ctx, hello, address)
+		socket, welcome, err := n.dialMember(ctx, hello, address, endpoint)
 		found, incompatibility := clustermap.Incarnation(welcome.Incarnation), n.findIncompatibility(&welcome)
 		err = cmp.Or(incompatibility, err)
 		if err != nil {
@@ -121,14 +124,27 @@ func (n *node) findIncompatibility(welcome *wire.Welcome) error {
 	return nil
 }
 
-// dialPeer returns a detached socket and the answer to hello. Both may be set even after an error.
+// dialPeer returns a detached socket to the first of addresses that accepts one, and the answer to hello. Both may be
+// set even after an error.
 func (n *node) dialPeer(
-	ctx context.Context, hello wire.Hello, address string,
+	ctx context.Context, hello wire.Hello, addresses ...string,
 ) (*transport.Socket, wire.Welcome, error) {
-	connection, err := dialTCP(ctx, net.DefaultResolver, address)
-	if err != nil {
-		return nil, wire.Welcome{}, err
+	var firstErr error
+	for _, address := range addresses {
+		connection, err := dialTCP(ctx, n.resolver, address)
+		if err == nil {
+			return n.greetPeer(ctx, hello, connection)
+		}
+		firstErr = cmp.Or(firstErr, err)
 	}
+	return nil, wire.Welcome{}, firstErr
+}
+
+// greetPeer performs the dialer's half of the handshake, unless ctx ends first.
+func (n *node) greetPeer(
+	ctx context.Context, hello wire.Hello, connection *net.TCPConn,
+) (*transport.Socket, wire.Welcome, error) {
+	defer context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })()
 	socket := transport.NewSocket(connection, n.guard.PeerTLS(), tls.Client)
 	welcome, err := wire.Greet(socket, hello)
 	if err != nil {
@@ -139,16 +155,10 @@ func (n *node) dialPeer(
 
 // dialTCP tries each IP address of a host for dialTimeout. What remains of that is the connection's deadline.
 func dialTCP(ctx context.Context, resolver *net.Resolver, address string) (*net.TCPConn, error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
-	resolveContext, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	hosts, firstErr := resolver.LookupHost(resolveContext, host)
-	for _, host := range hosts {
+	resolved, firstErr := resolveAddress(ctx, resolver, address)
+	for _, address := range resolved {
 		dialer := net.Dialer{Deadline: time.Now().Add(dialTimeout)}
-		connection, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(host, port))
+		connection, err := dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
 			_ = connection.SetDeadline(dialer.Deadline) // It fails only on a closed connection.
 			return connection.(*net.TCPConn), nil
