@@ -9,11 +9,6 @@ import (
 )
 
 func TestCallsCompleteWithPollsBeyondSilenceTimeout(t *testing.T) {
-	writeWithSlowPolls(t, false)
-	writeWithSlowPolls(t, true)
-}
-
-func writeWithSlowPolls(t *testing.T, receivesTwice bool) {
 	runOnFakeTime(t, func(t *testing.T, network *fakeNetwork) {
 		node := wiretest.StartOn(t, 1, 1, network.listen).Nodes[0]
 		node.SetHandler(acknowledge)
@@ -24,15 +19,11 @@ func writeWithSlowPolls(t *testing.T, receivesTwice bool) {
 		defer c.Close()
 		c.SetDialer(network.dial)
 		// The first write also needs the routes.
-		for _, timeout := range []time.Duration{time.Minute, 11 * time.Second} {
-			call := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(timeout))
+		for range 2 {
+			call := startAsyncWrite(t, c, newPut("alice"), time.Now().Add(time.Minute))
 			for len(call.result) == 0 {
 				time.Sleep(5 * time.Second)
 				c.Receive()
-				if receivesTwice {
-					c.Receive()
-					time.Sleep(300 * time.Millisecond)
-				}
 				c.Flush()
 			}
 			call.expect()

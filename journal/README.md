@@ -76,6 +76,8 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [damaged-routes-never-heal](damaged-routes-never-heal.md)
 - [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
 - [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
+- [declaration-kills-later-process](declaration-kills-later-process.md)
+- [declaration-of-replaced-node-times-out](declaration-of-replaced-node-times-out.md)
 - [digest-misses-checksummed-values](digest-misses-checksummed-values.md)
 - [disconnected-successor-keeps-deleted-account](disconnected-successor-keeps-deleted-account.md)
 - [down-nodes-contend-for-map](down-nodes-contend-for-map.md)
@@ -97,6 +99,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [erased-bytes-return](erased-bytes-return.md)
 - [erasure-check-scans-new-data](erasure-check-scans-new-data.md)
 - [erasure-overdue-with-long-history](erasure-overdue-with-long-history.md)
+- [erasure-queries-livelock](erasure-queries-livelock.md)
 - [expired-lease-keeps-shards](expired-lease-keeps-shards.md)
 - [export-all-stops-at-corrupt-shard](export-all-stops-at-corrupt-shard.md)
 - [export-false-loss](export-false-loss.md)
@@ -149,6 +152,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [live-copy-never-starts](live-copy-never-starts.md)
 - [loading-shard-blocks-follow](loading-shard-blocks-follow.md)
 - [long-cursor-file-unreadable](long-cursor-file-unreadable.md)
+- [long-erasure-refuses-writes](long-erasure-refuses-writes.md)
 - [longest-reads](longest-reads.md)
 - [longest-retention-rewrites-manifests](longest-retention-rewrites-manifests.md)
 - [loss-reports-break-status](loss-reports-break-status.md)
@@ -223,6 +227,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [restart-drops-upgraded-history](restart-drops-upgraded-history.md)
 - [restore-deletes-nested-cluster](restore-deletes-nested-cluster.md)
 - [restore-exceeds-small-nodes](restore-exceeds-small-nodes.md)
+- [restore-expiry-delays-erasure](restore-expiry-delays-erasure.md)
 - [restore-resumes-other-backup](restore-resumes-other-backup.md)
 - [restored-copy-skips-changes](restored-copy-skips-changes.md)
 - [restored-segments-never-expire](restored-segments-never-expire.md)
@@ -293,6 +298,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [status-flaps-with-bucket](status-flaps-with-bucket.md)
 - [steady-download-is-aborted](steady-download-is-aborted.md)
 - [steady-exports-are-aborted](steady-exports-are-aborted.md)
+- [stopped-restore-blocks-erasure](stopped-restore-blocks-erasure.md)
 - [stopped-witnesses-block-recovery](stopped-witnesses-block-recovery.md)
 - [stored-answers-outlive-erasure](stored-answers-outlive-erasure.md)
 - [stored-heads-revive-deleted-record](stored-heads-revive-deleted-record.md)

@@ -12,4 +12,4 @@ The first version used the last interval alone. An independent model tester of t
 
 **Cost.** An application that polls rarely replaces a silent connection that much later.
 
-**Test.** `TestCallsCompleteWithPollsBeyondSilenceTimeout`.
+**Tests.** `TestCallsCompleteWithPollsBeyondSilenceTimeout` and `TestPollDelayOutlastsRepeatedReceiveAndThenDecays`.
