@@ -26,7 +26,7 @@ type Request struct {
 	Snapshot uint64
 	// Recorder may be nil. The read then fails with ErrUnknownEmptyRange instead of passing one.
 	Recorder *EmptyRangeRecorder
-	// maxValueBytes, unless 0, ends a read of keys with errValuesTooLarge once their values have more.
+	// maxValueBytes, unless 0, ends a read with errValuesTooLarge once the values of its keys have more.
 	maxValueBytes int
 }
 

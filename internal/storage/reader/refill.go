@@ -59,12 +59,12 @@ func (v *View) readRefill(s *Source, cutoff *row.Key) []byte {
 		Kind: record.QueryRecords, Account: cutoff.Account, Collection: cutoff.Collection, End: cutoff.Name,
 		Limit: heads.RefillRowCount, Reverse: true, KeysOnly: true,
 	}
-	keys := Request{Query: query, Recorder: new(EmptyRangeRecorder), maxValueBytes: heads.MaxHeadBytes}
-	if _, _, err := v.AppendPage(nil, s, keys); err != nil {
+	request := Request{Query: query, Recorder: new(EmptyRangeRecorder), maxValueBytes: heads.MaxHeadBytes}
+	if _, _, err := v.AppendPage(nil, s, request); err != nil {
 		return nil
 	}
 	query.KeysOnly = false
-	page, _, _ := v.AppendPage(nil, s, Request{Query: query, Recorder: new(EmptyRangeRecorder)})
+	page, _, _ := v.AppendPage(nil, s, request)
 	if len(page) > heads.MaxHeadBytes {
 		return nil
 	}

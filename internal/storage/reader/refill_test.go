@@ -59,12 +59,13 @@ func TestRefillsRetainNoEarlierBlocks(t *testing.T) {
 }
 
 func TestRefillEndsAtValueThatExceedsHead(t *testing.T) {
-	expectRefillBelow(t, 1, 1)
+	expectRefillBelow(t, 1, 1, false)
+	expectRefillBelow(t, 1, 2, true)
 	// Before version 3, a key is in the block of its value.
-	expectRefillBelow(t, 0, 2)
+	expectRefillBelow(t, 0, 2, false)
 }
 
-func expectRefillBelow(t *testing.T, version3Ratio float64, valueCount int64) {
+func expectRefillBelow(t *testing.T, version3Ratio float64, valueCount int64, isOverwritten bool) {
 	const largeValueBytes = 300_000
 	s := newShard(t, 1, 400, 1000)
 	s.version3Ratio = version3Ratio
@@ -80,6 +81,9 @@ func expectRefillBelow(t *testing.T, version3Ratio float64, valueCount int64) {
 	s.refreshHeads()
 	for key := 190; key < 200; key++ {
 		s.write("alice", record.Operation{Collection: []byte("c"), Key: fmt.Appendf(nil, "%03d", key), Delete: true})
+	}
+	for key := 175; key < 190 && isOverwritten; key++ {
+		s.write("alice", record.Operation{Collection: []byte("c"), Key: fmt.Appendf(nil, "%03d", key), Value: []byte("v")})
 	}
 	s.checkpoint()
 	store := &samplingStore{
