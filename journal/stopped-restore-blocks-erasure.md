@@ -15,3 +15,5 @@ must both have the cluster's ID, so that a node with a stale or foreign map cann
 **Cost.** One GET in each sweep for each stream with segments that is not in the map. Until the first sweep, `verify` still names the stream.
 
 **Test.** `TestSweepDeletesOnlyStreamOfSupersededRestore`.
+
+The first version read only shard 0's manifest. An independent model tester of the fix damaged that one (`superseded-stream-needs-manifest-0`), so the first intact one now counts.

@@ -37,6 +37,9 @@ func (s *listedStream) isFromSupersededRestore(ctx context.Context, m *clusterma
 	}
 	// The bucket may belong to that restore, with m stale or foreign. A takeover stores a manifest for every shard.
 	stored, err := manifest.Load(ctx, s.Client, 0)
+	for shard := 1; shard < len(m.Shards) && (record.IsCorruption(err) || err == nil && stored.Sequence == 0); shard++ {
+		stored, err = manifest.Load(ctx, s.Client, record.ShardID(shard))
+	}
 	if err != nil || stored.ClusterID != m.ClusterID {
 		return false, err
 	}

@@ -18,12 +18,13 @@ func TestSweepDeletesOnlyStreamOfSupersededRestore(t *testing.T) {
 		mapID, storedMapID, manifestID string
 		isDeleted                      bool
 	}{
-		"unfinished":  {storeUnfinished, other, other, other, true},
-		"finished":    {storeFinished, other, other, other, true},
-		"founder":     {storeUnfinished, own, own, own, false},
-		"stale map":   {storeFinished, other, own, other, false},
-		"foreign map": {storeFinished, other, other, own, false},
-		"writer":      {func(f *fixture) { f.flush(0, 1, 2) }, other, other, other, false},
+		"unfinished":    {storeUnfinished, other, other, other, true},
+		"finished":      {storeFinished, other, other, other, true},
+		"lost manifest": {storeFinished, other, other, other, true},
+		"founder":       {storeUnfinished, own, own, own, false},
+		"stale map":     {storeFinished, other, own, other, false},
+		"foreign map":   {storeFinished, other, other, own, false},
+		"writer":        {func(f *fixture) { f.flush(0, 1, 2) }, other, other, other, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -34,8 +35,11 @@ func TestSweepDeletesOnlyStreamOfSupersededRestore(t *testing.T) {
 				Shards: make([]clustermap.Shard, testShardCount),
 			}
 			stored := manifest.Manifest{ClusterID: test.manifestID, Epoch: 1, Sequence: 1}
+			if name == "lost manifest" {
+				stored.Shard = 1
+			}
 			if err := errors.Join(client.Create(t.Context(), clustermap.Key, clustermap.Encode(m)),
-				client.Create(t.Context(), manifest.GetObjectKey(0), stored.Encode())); err != nil {
+				client.Create(t.Context(), manifest.GetObjectKey(stored.Shard), stored.Encode())); err != nil {
 				t.Fatal(err)
 			}
 			m.ClusterID = test.mapID
