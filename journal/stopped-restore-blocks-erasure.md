@@ -7,7 +7,7 @@ stayed, and status reported `data_corrupt`. Before [erasure checks listed all st
 
 **Cause.** Only the superseded run deleted its stream. The cluster took it for one that a rolled-back map omits, and waited for a loss report.
 
-**Fix.** A sweep deletes a stream that a restore wrote, unless its founder is the cluster's. It has only copies from a backup. After the listing, the stored map and the manifest of shard 0
+**Fix.** A sweep deletes a stream that a restore wrote, unless its founder is the cluster's. It has only copies from a backup. After the listing, the stored map and the first intact manifest
 must both have the cluster's ID, so that a node with a stale or foreign map cannot delete the real founder's stream.
 
 **Rejected.** A cleanup after SIGINT would not cover a killed run or a late PUT.

@@ -83,7 +83,8 @@ func expectRefillBelow(t *testing.T, version3Ratio float64, valueCount int64, is
 		s.write("alice", record.Operation{Collection: []byte("c"), Key: fmt.Appendf(nil, "%03d", key), Delete: true})
 	}
 	for key := 175; key < 190 && isOverwritten; key++ {
-		s.write("alice", record.Operation{Collection: []byte("c"), Key: fmt.Appendf(nil, "%03d", key), Value: []byte("v")})
+		s.write("alice",
+			record.Operation{Collection: []byte("c"), Key: fmt.Appendf(nil, "%03d", key), Value: []byte("v")})
 	}
 	s.checkpoint()
 	store := &samplingStore{
