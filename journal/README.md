@@ -74,6 +74,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [damaged-frame-length-hangs](damaged-frame-length-hangs.md)
 - [damaged-header-hides-lost-segment](damaged-header-hides-lost-segment.md)
 - [damaged-routes-never-heal](damaged-routes-never-heal.md)
+- [damaged-segment-blocks-erasure-queries](damaged-segment-blocks-erasure-queries.md)
 - [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
 - [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
 - [declaration-kills-later-process](declaration-kills-later-process.md)
@@ -178,6 +179,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [merge-output-explodes](merge-output-explodes.md)
 - [merge-over-table-limit](merge-over-table-limit.md)
 - [migration-rollout-loses-edits](migration-rollout-loses-edits.md)
+- [name-server-outage-stops-flushes](name-server-outage-stops-flushes.md)
 - [new-addresses-delay-recovery](new-addresses-delay-recovery.md)
 - [old-backup-stale-catalog-copy](old-backup-stale-catalog-copy.md)
 - [old-client-empty-changes](old-client-empty-changes.md)
@@ -274,6 +276,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [slow-gets-keep-fence](slow-gets-keep-fence.md)
 - [slow-link-backup-copies-nothing](slow-link-backup-copies-nothing.md)
 - [slow-link-write-never-ends](slow-link-write-never-ends.md)
+- [slow-lookup-marks-peers-down](slow-lookup-marks-peers-down.md)
 - [slow-map-read-restores-erased-bytes](slow-map-read-restores-erased-bytes.md)
 - [slow-polling-completes-no-call](slow-polling-completes-no-call.md)
 - [slow-puts-majority-restarts](slow-puts-majority-restarts.md)

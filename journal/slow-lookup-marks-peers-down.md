@@ -13,4 +13,4 @@ A name server's answer cancels the attempt, so a moved name is not delayed. Now 
 
 **Not changed.** A member behind NAT or a proxy has no such endpoint, so its dials wait for the look-up. So do clients, and the probes that test an address for them.
 
-**Test.** `TestMemberIsDialedAtItsEndpointDuringSlowLookup`.
+**Test.** `TestMemberIsDialedAtItsEndpointDuringSlowLookup`. `TestMemberWithoutEndpointIsDialedDuringSlowLookup` is expected to fail.

@@ -279,3 +279,10 @@ Independent model testers of the fixes compared these with their predecessors, b
 | The rollback of a map after a clean stop drops manifests | Allowed, but narrower. With a manifest the documented result is `data_corrupt`, which another variant asserts |
 | The model of quorums counts a stopped witness as answered | Weaker, as the new rule requires. No recovery gives a witness that status |
 | `serveLowerBound` | As strict for cluster version 4. Before it, the clock faults are a known issue again |
+| `TestCursorOfEarlierReleaseWithinCopyContinues`, whose nodes announce version 3 | As strict for valid cursors. It caught three planted faults |
+| `TestSweepDeletesAnswersOnlyOfSealedStreamThatNoShardNeeds`; the simulator's erasure check | Stricter: two more assertions, and one exemption fewer |
+| `TestDecodedMapHoldsEachConfigOnce`; the map of `TestPeerFramesMatchGolden` | As strict: the limits and the golden files are unchanged |
+| The restarts with slow PUTs, which share a helper | As strict: the same seeds, latencies and 15 s |
+| `TestShardIsWritableAfterWitnessesDrainBesideSilentPair` under another bug's name | As strict, but that row hid the cause, so its own row returned |
+| `TestChangeOmitsMarkerOfBackfill` | Weaker at 56b584bf, where it asserted a bug. As strict since 40779a32 |
+| The account file and the runbook's rebuild, with names that start with U+FEFF | Each had lost its earlier input, and now runs with both |

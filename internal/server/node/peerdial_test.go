@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/security"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 	"github.com/wuhollow/qshard/internal/testing/mockdns"
 )
 
@@ -65,4 +66,29 @@ func TestMemberIsDialedAtItsEndpointDuringSlowLookup(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A member behind NAT has no endpoint in the map.
+func TestMemberWithoutEndpointIsDialedDuringSlowLookup(t *testing.T) {
+	const target, suspicionDelay = 7, time.Second
+	guard, err := security.NewGuard("", false, "127.0.0.1:0", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &node{guard: guard}
+	dial := func(lookupDelay, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		n.resolver = mockdns.NewResolver(lookupDelay, 1)
+		address := strings.Replace(startMockPeer(t, target), "127.0.0.1", "peer.test.", 1)
+		socket, _, err := n.dialMember(ctx, wire.Hello{Target: target}, address, "")
+		if socket != nil {
+			socket.Close()
+		}
+		return err
+	}
+	if err := dial(0, dialTimeout); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectFailure(t, "slow-lookup-marks-peers-down", "lookup peer.test", dial(5*time.Second, suspicionDelay))
 }
