@@ -90,5 +90,5 @@ func TestMemberWithoutEndpointIsDialedDuringSlowLookup(t *testing.T) {
 	if err := dial(0, dialTimeout); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.ExpectFailure(t, "slow-lookup-marks-peers-down", "lookup peer.test", dial(5*time.Second, suspicionDelay))
+	knownbug.ExpectFailure(t, "slow-lookup-marks-peers-down", "i/o timeout", dial(2*suspicionDelay, suspicionDelay))
 }
