@@ -27,7 +27,6 @@
 //
 // Requests use HTTP/1.1, so each attempt has a connection of its own. A timeout, or a second attempt
 // of a map, flush or recovery request, first closes the idle connections, which may be dead too.
-// While no name server answers, new connections go to the host's last IP address.
 //
 // After eight writes of one priority fail with no success in between, that priority sends only one
 // every 0.5 s, or every 4 s from checkpoints down. The first success releases the rest. An outage

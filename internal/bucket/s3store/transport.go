@@ -21,9 +21,9 @@ func newHTTPClient(transport *http.Transport, inFlightLimit int) *httpClient {
 	// HTTP/2 would send a hedge on the connection that has stalled, and share one TCP window among all requests.
 	transport.Protocols, transport.TLSClientConfig.NextProtos = new(http.Protocols), nil
 	transport.Protocols.SetHTTP1(true)
-	dialer := &fallbackDialer{dial: transport.DialContext}
+	dial := transport.DialContext
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := dialer.dialContext(ctx, network, address)
+		connection, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
