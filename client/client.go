@@ -85,7 +85,7 @@ type Client struct {
 	lastRange       atomic.Pointer[commonRange]
 
 	// The last Receive was receivedAtNs after origin. receiveIntervalNs is the longest recent time between two.
-	receivedAtNs, receiveIntervalNs atomic.Int64
+	receivedAtNs, receiveIntervalNs, receiveIntervalExpiresAtNs atomic.Int64
 
 	// receiveBudget has Options.MaxReceiveBytes.
 	receiveBudget *semaphore.Weighted

@@ -23,9 +23,12 @@ func (c *Client) Flush() {
 func (c *Client) Receive() {
 	now := time.Now()
 	elapsed := int64(now.Sub(c.origin))
-	// A long interval decays with time, since one poll may call Receive several times.
+	// A long interval briefly outlasts shorter ones, since one poll may call Receive several times.
 	interval := elapsed - c.receivedAtNs.Swap(elapsed)
-	c.receiveIntervalNs.Store(max(interval, c.receiveIntervalNs.Load()-interval))
+	if interval >= c.receiveIntervalNs.Load() || elapsed > c.receiveIntervalExpiresAtNs.Load() {
+		c.receiveIntervalNs.Store(interval)
+		c.receiveIntervalExpiresAtNs.Store(elapsed + int64(dispatch.SilenceTimeout))
+	}
 	c.pollConnections((*dispatch.Link).HasCalls, func(polled *connection, hasCalls bool) error {
 		if !hasCalls && now.Sub(polled.lastReadTime) < idleReadInterval {
 			return nil

@@ -16,7 +16,7 @@ func TestPollDelayOutlastsRepeatedReceiveAndThenDecays(t *testing.T) {
 		for _, step := range []struct {
 			receiveCount       int
 			interval, expected time.Duration
-		}{{1, 5 * time.Second, 10 * time.Second}, {2, 0, 10 * time.Second}, {5, time.Second, 2 * time.Second}} {
+		}{{1, time.Minute, 2 * time.Minute}, {2, 0, 2 * time.Minute}, {4, time.Second, 2 * time.Second}} {
 			for range step.receiveCount {
 				time.Sleep(step.interval)
 				c.Receive()

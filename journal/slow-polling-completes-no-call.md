@@ -8,7 +8,8 @@ Case `slow-polling-completes-no-call`, found by an independent model tester of t
 
 **Fix.** Both timeouts allow for two of the application's polling intervals. The TypeScript client has no such mode.
 
-The first version used the last interval alone. An independent model tester of the fix called `Receive` twice in a poll (case `double-receive-drops-connection`), so a long one now decays.
+The first version used the last interval alone. An independent model tester of the fix called `Receive` twice in a poll (case `double-receive-drops-connection`), so a long one now counts for 3 s more.
+A linear decay kept a dead connection for two thirds of one idle period, as another found (`idle-poller-keeps-dead-connection`).
 
 **Cost.** An application that polls rarely replaces a silent connection that much later.
 
