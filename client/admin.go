@@ -190,6 +190,7 @@ func (c *Client) askNodes(ctx context.Context, hedged *hedgedRequest, nodes []*l
 	defer cancel()
 	answers := make(chan answer, len(nodes))
 	isSettled := false
+	var droppedBody []byte
 	for pendingCount := 0; pendingCount > 0 || len(nodes) > 0; {
 		var hedge <-chan time.Time
 		if len(nodes) > 0 {
@@ -204,6 +205,9 @@ func (c *Client) askNodes(ctx context.Context, hedged *hedgedRequest, nodes []*l
 		case <-hedge:
 		case result := <-answers:
 			pendingCount--
+			if result.failure == nil && hedged.isMutation && isDroppedDeclaration(result.body) {
+				droppedBody, result = result.body, answer{failure: errNodeHasReturned}
+			}
 			if result.failure != nil && result.failure.Code == record.CodeOutcomeUnknown {
 				hedged.unknownOutcome = result.failure
 			}
@@ -220,7 +224,18 @@ func (c *Client) askNodes(ctx context.Context, hedged *hedgedRequest, nodes []*l
 			}
 		}
 	}
+	if failure != nil && droppedBody != nil && hedged.unknownOutcome == nil {
+		return droppedBody, nil
+	}
 	return body, hedged.explainFailure(failure)
+}
+
+// A dropped declaration counts as a refusal, because it speaks only for its own attempt.
+var errNodeHasReturned = record.Errorf(record.CodeInvalidArgument, "the node has returned")
+
+func isDroppedDeclaration(body []byte) bool {
+	var declaration status.Declaration
+	return json.Unmarshal(body, &declaration) == nil && declaration.IsDropped
 }
 
 // explainFailure returns the outcome of all attempts, of which the last had failure.

@@ -100,3 +100,37 @@ func TestEveryAttemptOfAcknowledgementNamesLastReport(t *testing.T) {
 		pending.expect()
 	})
 }
+
+func TestDroppedDeclarationYieldsToEarlierAttempt(t *testing.T) {
+	replyDropped := func(request *wiretest.Request) { request.Reply([]byte(`{"dropped":true}`)) }
+	dropped := []error{client.ErrInvalidArgument, client.ErrDeclarationDropped}
+	for name, test := range map[string]struct {
+		reply    func(*wiretest.Request)
+		expected []error
+	}{
+		"applied": {func(request *wiretest.Request) { request.Reply([]byte(`{}`)) }, nil},
+		"dropped": {replyDropped, dropped},
+		"refused": {func(request *wiretest.Request) { request.Refuse(record.CodeInvalidArgument) }, dropped},
+		"unknown": {
+			func(request *wiretest.Request) { request.Refuse(record.CodeOutcomeUnknown) },
+			[]error{client.ErrOutcomeUnknown},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+				for _, node := range cluster.Nodes[1:] {
+					node.SetHandler(replyDropped)
+				}
+				pending := startCall(t, func(ctx context.Context) error {
+					_, err := c.DeclareDead(ctx, "n1", false)
+					return err
+				})
+				answerDryRun(t, cluster.Nodes[0], `{}`)
+				first := cluster.Nodes[0].Receive()
+				time.Sleep(1500 * time.Millisecond) // The client asks a second node after a second.
+				test.reply(first)
+				pending.expect(test.expected...)
+			})
+		})
+	}
+}

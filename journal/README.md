@@ -88,6 +88,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [drained-node-returns-to-status](drained-node-returns-to-status.md)
 - [drained-witnesses-block-recovery](drained-witnesses-block-recovery.md)
 - [drains-leave-two-replicas](drains-leave-two-replicas.md)
+- [dropped-declaration-applies-later](dropped-declaration-applies-later.md)
 - [dropped-declaration-ends-node](dropped-declaration-ends-node.md)
 - [dropped-result-marks-shard-silent](dropped-result-marks-shard-silent.md)
 - [dry-run-omits-silent-witnesses](dry-run-omits-silent-witnesses.md)
@@ -242,6 +243,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [resumed-import-times-out](resumed-import-times-out.md)
 - [resumed-node-rejects-new-id](resumed-node-rejects-new-id.md)
 - [returned-half-stays-down](returned-half-stays-down.md)
+- [returned-nodes-behind-stalled-controller](returned-nodes-behind-stalled-controller.md)
 - [reverse-list-revives-deleted-record](reverse-list-revives-deleted-record.md)
 - [revoked-token-open-http-requests](revoked-token-open-http-requests.md)
 - [rollback-all-ignores-timeout](rollback-all-ignores-timeout.md)
@@ -279,6 +281,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [slow-lookup-marks-peers-down](slow-lookup-marks-peers-down.md)
 - [slow-map-read-restores-erased-bytes](slow-map-read-restores-erased-bytes.md)
 - [slow-polling-completes-no-call](slow-polling-completes-no-call.md)
+- [slow-puts-even-partition](slow-puts-even-partition.md)
 - [slow-puts-majority-restarts](slow-puts-majority-restarts.md)
 - [slow-puts-three-restarts](slow-puts-three-restarts.md)
 - [slow-reader-fails-catch-up](slow-reader-fails-catch-up.md)

@@ -1,15 +1,13 @@
-# declaration-of-replaced-node-times-out
+# The declaration of a replaced process times out if it returns
 
-**Found by** an independent model tester of recovery.
+Case `declaration-of-replaced-node-times-out`, found by an independent model tester of recovery. **It is open.**
 
 **Symptom.** A paused node was started at another address and declared dead, and the paused process resumed a second later.
 `declare-dead` exited with 1 after 20 s, with "may still take effect", instead of saying that the declaration was dropped.
 
 **Cause.** A withdrawal was [final](dropped-declaration-ends-node.md) only once the map showed the process as up, and only a node's newest process is marked up again.
 
-**Fix.** For a replaced process, the controller stores a new map even if nothing changes, which fences every update in flight. It replies once that map is stored,
-none of its updates with a death is outstanding, and no node's report declares the process. Other nodes cannot know that, so they still give no final reply; the client asks the controller too.
+**Failed attempt.** In commit c0c9a822, the controller fenced the updates in flight with a new map, and replied once no report declared the process.
+A node that was cut off could still hold another attempt, so [that reply was wrong](dropped-declaration-applies-later.md). The commit was undone, since a timeout is the lesser fault.
 
-**Cost.** One update of the map for such a withdrawal.
-
-**Test.** `TestScenarioReplyToDeclarationOfReplacedProcessIsFinal` in `internal/testing/sim`.
+**Test.** `TestDeclarationOfReplacedProcessIsDroppedAtItsReturn` is expected to fail.

@@ -165,9 +165,6 @@ func (c *Core) updateDeclaration(r *operatorRequest) {
 			c.current.GetState(id) == clustermap.Up && !c.peers.Get(id).IsSuspected()
 		if hasReturned {
 			r.returned, r.returnedAt, c.reporter.needsReport = append(r.returned, id), c.config.Executor.Now(), true
-			if c.isReplacedMember(id) {
-				c.controller.FenceUpdates()
-			}
 		}
 		return hasReturned
 	})
@@ -175,19 +172,10 @@ func (c *Core) updateDeclaration(r *operatorRequest) {
 
 // isWithdrawalFinal reports whether no update in flight can declare a member of r.returned dead. Such an
 // update replaces a map that shows the member as down, so it fails once the bucket has one that shows it as up.
-// A replaced member is never marked up again, so only the controller can confirm its withdrawal.
 func (c *Core) isWithdrawalFinal(r *operatorRequest) bool {
 	return !slices.ContainsFunc(r.returned, func(id clustermap.Incarnation) bool {
-		isFenced := c.current.GetState(id) == clustermap.Up ||
-			c.isReplacedMember(id) && !c.controller.MayDeclareDead(id)
-		return !isFenced || c.succession.mapReadAt <= r.returnedAt
+		return c.current.GetState(id) != clustermap.Up || c.succession.mapReadAt <= r.returnedAt
 	})
-}
-
-// isReplacedMember reports whether the map has a newer process with the node ID of id.
-func (c *Core) isReplacedMember(id clustermap.Incarnation) bool {
-	member := c.current.FindMember(id)
-	return member != nil && c.current.FindNode(member.ID).Incarnation != id
 }
 
 func (c *Core) hasPendingWithdrawal() bool {

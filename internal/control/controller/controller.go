@@ -90,8 +90,6 @@ type Controller struct {
 	// hearing of it, until another swap takes that version.
 	failedVersion uint64
 	swapError     error
-	// fenceVersion is the version that FenceUpdates asked for. deathVersion is that of the last update with a death.
-	fenceVersion, deathVersion uint64
 	// unstoredSwaps runs from the first swap of the current map, until this process has long stopped trying.
 	unstoredSwaps                        membership.Timer
 	mayEvictStalled                      bool

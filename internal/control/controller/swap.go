@@ -37,8 +37,7 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 	u.next.IndexMembers()
 	u.next.Controller = c.members.ChooseController(u.next, view)
 	u.hasChanges = !slices.Equal(u.next.Members, base.Members) || u.next.Controller != base.Controller ||
-		u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion || u.next.Version == c.fenceVersion
-	c.recordDeaths(u)
+		u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
 	if hasNewDrain(base.Map, u.next) {
 		c.drainStartedAt = view.Now
 	}
