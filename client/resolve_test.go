@@ -13,6 +13,7 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 	"github.com/wuhollow/qshard/internal/testing/mockdns"
 )
 
@@ -71,8 +72,8 @@ func TestDialSkipsSilentAndRefusingAddresses(t *testing.T) {
 	expectConnection(t, c)
 }
 
-func TestTopWaitsForNameResolution(t *testing.T) {
-	t.Parallel()
+// newNamedNodeClient has the IP address of a node that advertises a host name.
+func newNamedNodeClient(t *testing.T, resolver *net.Resolver) *client.Client {
 	cluster := wiretest.StartOn(t, 1, 1, func() net.Listener {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -82,8 +83,14 @@ func TestTopWaitsForNameResolution(t *testing.T) {
 	})
 	endpoint := strings.Replace(cluster.Nodes[0].Address, "node.test.", "127.0.0.1", 1)
 	c := newClient(t, client.Options{Endpoints: []string{endpoint}})
-	c.SetResolver(mockdns.NewResolver(2200*time.Millisecond, 1))
+	c.SetResolver(resolver)
 	cluster.Nodes[0].SetHandler(func(request *wiretest.Request) { request.Reply([]byte("{}")) })
+	return c
+}
+
+func TestTopWaitsForNameResolution(t *testing.T) {
+	t.Parallel()
+	c := newNamedNodeClient(t, mockdns.NewResolver(2200*time.Millisecond, 1))
 	if _, err := c.GetTop(t.Context(), 1); err != nil {
 		t.Fatal(err)
 	}
@@ -94,4 +101,17 @@ type namedListener struct{ net.Listener }
 
 func (l namedListener) Addr() net.Addr {
 	return &net.UnixAddr{Net: "tcp", Name: replaceHost(l.Listener.Addr().String())}
+}
+
+// Peers reach such a node at its endpoint in the map, so it can own shards.
+func TestNodeIsDialedWhileNameServersFail(t *testing.T) {
+	t.Parallel()
+	c := newNamedNodeClient(t, &net.Resolver{
+		PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed },
+	})
+	expectConnection(t, c)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := c.Write(ctx, newPut("alice"))
+	knownbug.ExpectFailure(t, "unresolvable-node-regains-shards", "lookup node.test", err)
 }

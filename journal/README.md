@@ -334,6 +334,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [unfinalized-copy-skips-changes](unfinalized-copy-skips-changes.md)
 - [unreachable-new-nodes-evict-cluster](unreachable-new-nodes-evict-cluster.md)
 - [unreadable-seal-blocks-cold-start](unreadable-seal-blocks-cold-start.md)
+- [unresolvable-node-regains-shards](unresolvable-node-regains-shards.md)
 - [verify-misses-damaged-proposal](verify-misses-damaged-proposal.md)
 - [verify-misses-objects](verify-misses-objects.md)
 - [verify-repeats-retained-segment](verify-repeats-retained-segment.md)

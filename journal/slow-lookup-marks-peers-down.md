@@ -9,7 +9,7 @@ A lead of an independent model tester of the core.
 **Fix.** If no name server has answered after 100 ms, the dial also tries the endpoint that the map records for that process. Only that process's own welcome counts there, so the endpoint yields no refusal and no successor.
 A name server's answer cancels the attempt, so a moved name is not delayed. Now only the killed node is marked down, and the longest outage is 1.6 s, also with both name servers silent.
 
-**Cost.** One more connection attempt during a slow look-up.
+**Cost.** One more connection attempt during a slow look-up. A node that [clients cannot dial](unresolvable-node-regains-shards.md) can get shards.
 
 **Not changed.** A member behind NAT or a proxy has no such endpoint, so its dials wait for the look-up. So do clients, and the probes that test an address for them.
 

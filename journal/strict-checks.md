@@ -286,3 +286,4 @@ Independent model testers of the fixes compared these with their predecessors, b
 | `TestShardIsWritableAfterWitnessesDrainBesideSilentPair` under another bug's name | As strict, but that row hid the cause, so its own row returned |
 | `TestChangeOmitsMarkerOfBackfill` | Weaker at 56b584bf, where it asserted a bug. As strict since 40779a32 |
 | The account file and the runbook's rebuild, with names that start with U+FEFF | Each had lost its earlier input, and now runs with both |
+| Two tests of the client's declarations, whose node first answers a dry run | As strict: the same timing and assertions |
