@@ -10,6 +10,7 @@ Case `cut-off-owner-keeps-deleted-account`, found by an independent model tester
 
 **Cost.** A node returns with an empty cache after 9.5 minutes of isolation, or 2 minutes of waiting at its start. It cannot tell the latter from an outage of the whole bucket. Nodes that serve through such an outage keep their caches.
 
-**Not changed.** If most nodes lose the bucket but the owner keeps it, a successor among them is not isolated, and keeps its copy. The erasure query gives `unavailable` meanwhile. Dropping a manifest that is older than the owner's hint would also empty caches after a hint just before a total outage.
+**Open.** If most nodes lose the bucket but the owner keeps it, a successor among them is not isolated, and keeps its copy. The erasure query gives `unavailable` meanwhile. Dropping a manifest that is older than the owner's hint would also empty caches after a hint just before a total outage.
 
 **Tests.** `TestOwnerEmptiesCacheOnlyDuringLongIsolation`, `TestNodeThatWaitsForBucketRemovesCacheFiles`, `TestWaitForBucketCountsTowardCacheRetention`.
+`TestConnectedSuccessorWithoutBucketErasesAccount` is expected to fail.

@@ -13,4 +13,7 @@ A linear decay kept a dead connection for two thirds of one idle period, as anot
 
 **Cost.** An application that polls rarely replaces a silent connection that much later.
 
+**Open.** Only the intervals of `Receive` count. With many of those but a `Flush` every 8.5 s, a further tester had two of three writes end as `outcome_unknown`.
+`TestCallCompletesWithRareFlushes` is expected to fail.
+
 **Tests.** `TestCallsCompleteWithPollsBeyondSilenceTimeout` and `TestPollDelayOutlastsRepeatedReceiveAndThenDecays`.

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestBusyShardsKeepNoDeletedAccountInSuccessorCache(t *testing.T) {
@@ -93,4 +95,31 @@ func TestWarmingEndsDespiteDroppedManifests(t *testing.T) {
 			t.Fatalf("the move still waits after %v for a fill that restarts", f.now-start)
 		}
 	}
+}
+
+// A successor that hears a majority of the nodes is not isolated.
+func TestConnectedSuccessorWithoutBucketErasesAccount(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{ErasureDelay: time.Minute})
+	f.write("alice", newPut("1", nil))
+	f.checkpoint()
+	disk := new(cachetest.FileSystem)
+	f.config.Cache = newCache(t, cache.Config{FileSystem: disk})
+	successor := f.startNode()
+	successor.engine.FollowShards([]storage.FollowedShard{{Role: cache.RoleSuccessor}})
+	f.advance(time.Minute)
+	files, _ := disk.List()
+	successor.partitionedUntil = f.now + time.Hour
+	f.write("alice")
+	for deadline := f.now + f.config.ErasureDelay; f.now < deadline; f.advance(tickInterval) {
+		f.owner.engine.SendCacheHints(func(hint *storage.CacheHint) {
+			if err := successor.engine.HandleCacheHint(hint.AppendTo(nil)); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+	var err error
+	if disk.TryReadAt(files[0].Name, make([]byte, 1), 0) {
+		err = errors.New("the successor still has the account's table")
+	}
+	knownbug.ExpectFailure(t, "cut-off-owner-keeps-deleted-account", "still has", err)
 }
