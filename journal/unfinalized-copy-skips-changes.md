@@ -32,3 +32,5 @@ Only clocks could tell them apart, so no change to this release can. If it only 
 `TestCursorBeyondCopyExpiresAfterEarlierReleaseServedIt` is expected to fail.
 
 `TestCursorOfEarlierReleaseWithinCopyContinues` took its cursor from nodes that announced this release, and removed the generation. No valid cursor is like that, so those nodes now announce the earlier release.
+
+The check of earlier owners' entries hid the mutation of the first check, which `TestCursorWithoutGenerationExpiresBeyondInheritedLog` now catches.

@@ -63,7 +63,7 @@ func expectErasureInSuccessorCache(t *testing.T, busyCount record.ShardID) {
 	}
 }
 
-func TestOnlyIsolatedSuccessorEmptiesCacheWithoutBucket(t *testing.T) {
+func startWarmSuccessor(t *testing.T) (*fixture, *node, *cachetest.FileSystem) {
 	f := newFixture(t, 1, storage.Config{ErasureDelay: time.Minute})
 	f.write("alice", newPut("1", nil))
 	f.checkpoint()
@@ -72,6 +72,11 @@ func TestOnlyIsolatedSuccessorEmptiesCacheWithoutBucket(t *testing.T) {
 	successor := f.startNode()
 	successor.engine.FollowShards([]storage.FollowedShard{{Role: cache.RoleSuccessor}})
 	f.advance(time.Minute)
+	return f, successor, disk
+}
+
+func TestOnlyIsolatedSuccessorEmptiesCacheWithoutBucket(t *testing.T) {
+	f, successor, disk := startWarmSuccessor(t)
 	successor.partitionedUntil = f.now + time.Hour
 	for _, expectedCount := range []int{1, 0} {
 		f.advance(f.config.ErasureDelay * 3 / 4)
@@ -99,14 +104,7 @@ func TestWarmingEndsDespiteDroppedManifests(t *testing.T) {
 
 // A successor that hears a majority of the nodes is not isolated.
 func TestConnectedSuccessorWithoutBucketErasesAccount(t *testing.T) {
-	f := newFixture(t, 1, storage.Config{ErasureDelay: time.Minute})
-	f.write("alice", newPut("1", nil))
-	f.checkpoint()
-	disk := new(cachetest.FileSystem)
-	f.config.Cache = newCache(t, cache.Config{FileSystem: disk})
-	successor := f.startNode()
-	successor.engine.FollowShards([]storage.FollowedShard{{Role: cache.RoleSuccessor}})
-	f.advance(time.Minute)
+	f, successor, disk := startWarmSuccessor(t)
 	files, _ := disk.List()
 	successor.partitionedUntil = f.now + time.Hour
 	f.write("alice")

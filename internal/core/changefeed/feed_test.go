@@ -301,3 +301,19 @@ func TestPositionBeyondInheritedLogNeedsGeneration(t *testing.T) {
 		}
 	}
 }
+
+// Without RequiresGeneration, only the owner's own entries show that a cursor is from a discarded history.
+func TestCursorWithoutGenerationExpiresBeyondInheritedLog(t *testing.T) {
+	for ownEntryCount := range uint64(2) {
+		f := newFixture(t, 0)
+		f.current.EpochSkips, f.shards[0].durableIndex = []clustermap.EpochSkip{{After: 1, Next: 5}}, 5
+		f.cursor.Positions[0].NextIndex = f.shards[0].GetFirstOwnPosition().Index + ownEntryCount
+		f.sendRequest(1, 100, 0)
+		isExpired := slices.ContainsFunc(f.expectReply(2*time.Millisecond).Sections, func(s change.Section) bool {
+			return s.Failure != nil && s.Failure.Code == record.CodeCursorExpired
+		})
+		if isExpired != (ownEntryCount > 0) {
+			t.Errorf("isExpired is %t after %d of the owner's entries", isExpired, ownEntryCount)
+		}
+	}
+}

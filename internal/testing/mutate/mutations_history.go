@@ -20,6 +20,6 @@ var changeMutations = []mutation{
 	replace("announce-no-durable-point", "core/replica/host.go", "h.durablePoints.maybeAnnounce()", "").
 		withTest("testing/sim", "TestRestartedWitnessOpensCursorWhileReplicasArePaused"),
 	disable("accept-cursor-without-generation", pollFile, "position.NextIndex > first.Index").
-		withTest("testing/sim", "TestCursorOfEarlierReleaseBeyondCopyExpires"),
+		withTest("core/changefeed", "TestCursorWithoutGenerationExpiresBeyondInheritedLog"),
 	disable("emit-unconfirmed-changes", pollFile, "section.State != change.Failed"),
 }
