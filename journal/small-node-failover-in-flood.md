@@ -14,6 +14,8 @@ still waits for checkpoints, so the margin is a few seconds.
 
 **Cost.** A full successor refuses the writes of its other shards about 3 s earlier.
 
+**Open.** The margin is thin. Beside other fault tests on the same processors, one of 13 trials took 16.6 s, and the others 9.2 to 15.0 s. No test in the repository shows that.
+
 **Not built.** A permanent reserve for takeovers would let one node's flood stop the writes of its followers' own shards.
 
 **Tests.** `TestQueuedRecoveryListsItsStreamAgainOnlyIfEntriesAreMissing` and `TestWritesLeaveMemoryForLogThatIsNotMeasuredYet`.
