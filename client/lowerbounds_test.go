@@ -49,25 +49,3 @@ func TestCursorForNowStartsStalledShardAtHighestLowerBound(t *testing.T) {
 		}
 	})
 }
-
-func TestCursorForNowStartsStalledShardAtTimeBeforeFinalization(t *testing.T) {
-	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
-		cluster.Announce(cluster.AssignShards(0, 1))
-		cluster.Nodes[1].SetPaused(true)
-		cluster.Nodes[0].SetHandler(serveLowerBound(change.Position{Shard: 1}))
-		cluster.Nodes[2].SetHandler(func(request *wiretest.Request) {
-			replyWithSection(request, change.Section{
-				End: change.Position{Shard: 1}, State: change.Failed,
-				Failure: record.Errorf(record.CodeNotOwner, "scripted"),
-			})
-		})
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		defer cancel()
-		page, err := c.ReadChanges(ctx, client.ChangeOptions{})
-		expectError(t, err)
-		expectError(t, ctx.Err())
-		if page.StalledShardCount != 1 {
-			t.Errorf("StalledShardCount is %d, expected 1", page.StalledShardCount)
-		}
-	})
-}

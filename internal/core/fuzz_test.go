@@ -71,7 +71,8 @@ func listPeerSeeds() [][]byte {
 		round, first, checkpoint, fragment(followedShard))
 	hedgeReply := slices.Concat(header(ownedShard, 1), round, []byte{1, 0}, first, index)
 	return [][]byte{
-		encodeStep(2, wire.FrameHeartbeat, round, codec.AppendUint64(nil, testTimeMs), round, round, []byte{1, 0, 0}),
+		encodeStep(2, wire.FrameHeartbeat, round, codec.AppendUint64(nil, testTimeMs), round, round,
+			[]byte{1, 0, 0, 0}, round, []byte{0}),
 		encodeStep(2, wire.FrameMap, encodeMapFrame(func(m *clustermap.Map) { m.Members[5].State = clustermap.Down })),
 		encodeStep(2, wire.FrameReport, []byte(
 			`{"MapController":1,"Replaces":[3],"Suspected":[4],"Drain":[5],"DeclareDead":[4],"RequestCounts":[[1,9]],`+

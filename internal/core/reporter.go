@@ -45,7 +45,7 @@ func (c *Core) maybeReport() {
 	if target := c.succession.target; target != r.lastTarget || target != c.current.Controller {
 		report.Loads, r.lastTarget = c.controller.ListOwnedLoads(), target
 	}
-	payload, err := nodereport.Encode(report, c.current.ClusterVersion)
+	payload, err := nodereport.Encode(report)
 	if err != nil {
 		c.config.Logger.Error("encoding a report failed", "error", err)
 		return

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
@@ -180,7 +179,7 @@ func fillMemtable(tb testing.TB, w *workload, firstIndex, recordCount int) []*me
 		encoded := w.generateWrite(tb, w.selectAccount(), startTimeMs+int64(index)).Encoded
 		entry := record.NewEntry(record.Position{Epoch: 1, Index: uint64(index)}, record.EntryWrite, encoded)
 		write := entry.Write()
-		request := dedupe.DescribeWrite(entry.Position(), &write, clusterversion.Newest)
+		request := dedupe.DescribeWrite(entry.Position(), &write)
 		filled.Add(entry, &request, write.OperationCount)
 	}
 	filled.Index()

@@ -3,7 +3,6 @@ package storage
 import (
 	"slices"
 
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
@@ -70,8 +69,7 @@ func indexEntries(entries []record.Entry) (memtables []*memtable.Memtable) {
 		switch active := memtables[len(memtables)-1]; entry.Kind() {
 		case record.EntryWrite:
 			write := entry.Write()
-			// Every release accepts the digests of V2.
-			request := dedupe.DescribeWrite(entry.Position(), &write, clusterversion.V2)
+			request := dedupe.DescribeWrite(entry.Position(), &write)
 			active.Add(entry, &request, write.OperationCount)
 		case record.EntryRejection:
 			active.Add(entry, new(dedupe.DescribeRejection(entry)), 0)

@@ -4,13 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
-	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
-	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
 func TestRequestIDsLeaveMemoryForWrites(t *testing.T) {
@@ -49,23 +46,5 @@ func TestReusedRequestIDIsRefusedForChecksummedValues(t *testing.T) {
 		if verdict := f.evaluate(newWrite("first")); verdict.Kind != evaluation.VerdictDuplicate {
 			t.Fatalf("the verdict on the retry is %+v, expected a duplicate", verdict)
 		}
-	}
-}
-
-func TestRequestRowsKeepEarlierDigestUntilFinalization(t *testing.T) {
-	f := newFixture(t, 1, storage.Config{})
-	f.setClusterVersion(clusterversion.V3)
-	write := f.newWrite("alice", newPut("1", nil))
-	f.appendEntry(record.EntryWrite, write.Encoded)
-	f.checkpoint()
-	outcome, _, err := reader.FindRequest(reader.NewSource(t.Context(), f.getAuditClient(), nil, nil),
-		f.loadManifest(), dedupe.NewKey(write.ID, record.HashAccount(write.Account)))
-	if err != nil || outcome.Digest != write.Digest() {
-		t.Fatalf("FindRequest returned %v and the digest %x, expected %x", err, outcome.Digest, write.Digest())
-	}
-	f.setClusterVersion(clusterversion.V4)
-	f.takeOver()
-	if verdict := f.evaluate(write); verdict.Kind != evaluation.VerdictDuplicate {
-		t.Fatalf("the verdict on the retry is %+v, expected a duplicate", verdict)
 	}
 }

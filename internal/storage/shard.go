@@ -165,7 +165,7 @@ func (s *Shard) AppendWrite(position record.Position, write *record.Write) recor
 		s.addMemtableBytes(s.active.SizeBytes() - sizeBefore)
 	}
 	prefetch.LoadBytes(buffer[:cap(buffer)], maxPrefetchedEntryBytes)
-	request := dedupe.DescribeWrite(position, write, s.engine.GetClusterVersion())
+	request := dedupe.DescribeWrite(position, write)
 	s.timeUs = max(s.timeUs, s.engine.getTimeUs())
 	entry := record.NewWriteEntry(buffer, position, s.timeUs, write.Encoded)
 	s.addWrite(entry, position, &request, write)
@@ -179,7 +179,7 @@ func (s *Shard) Apply(entry record.Entry) {
 	case record.EntryWrite:
 		s.changelog.NoteInheritedWrite(entry.TimeUs())
 		write := entry.Write()
-		request := dedupe.DescribeWrite(position, &write, s.engine.GetClusterVersion())
+		request := dedupe.DescribeWrite(position, &write)
 		s.addWrite(entry, position, &request, &write)
 		s.limitCheckpointAge(entry.TimeUs())
 	case record.EntryRejection:

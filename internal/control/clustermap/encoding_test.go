@@ -20,9 +20,9 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	m := &Map{
 		ClusterID: "cluster", Version: random.Uint64(), Controller: Incarnation(random.Uint64()), IsInSync: flip(),
 	}
-	m.ClusterVersion = clusterversion.V2
+	m.ClusterVersion = clusterversion.Oldest
 	if seed%4 != 0 {
-		m.ClusterVersion, m.CreatedMs, m.EpochTimeMs = clusterversion.V3, int64(seed), int64(2*seed)
+		m.ClusterVersion, m.CreatedMs, m.EpochTimeMs = clusterversion.Newest, int64(seed), int64(2*seed)
 	}
 	if seed%8 != 0 {
 		m.EpochSkips, m.EpochTimeMs = []EpochSkip{{1, 5, seed%3 == 0}, {7, record.Epoch(seed), false}}, int64(2*seed)
@@ -64,20 +64,6 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 		}
 	}
 	return m
-}
-
-func TestEarlierReleaseSeesNoSkipsInVersion2(t *testing.T) {
-	m := generateMap(4, 3, 3)
-	withSkips, err := decompressBody(format, Encode(m))
-	digest := m.computeDigest()
-	m.EpochSkips, m.EpochTimeMs = nil, 0
-	without, otherErr := decompressBody(format, Encode(m))
-	if err != nil || otherErr != nil || len(withSkips.skips) == 0 {
-		t.Fatalf("got the errors %v and %v, expected a map with skips", err, otherErr)
-	}
-	if !reflect.DeepEqual(withSkips.Decoder, without.Decoder) || digest != m.computeDigest() {
-		t.Error("the skips change the body or the digest of a map of version 2")
-	}
 }
 
 func TestEncodeRoundTrips(t *testing.T) {

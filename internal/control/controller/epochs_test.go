@@ -26,12 +26,10 @@ func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
 		"restored cluster": {func(u *update) { u.next.Shards[1].Configs[0].Epoch = 1 << 21 }, 1<<21 + 120, nowMs},
 		"slow clock":       {func(u *update) { u.clusterTimeMs -= yearMs }, 9, nowMs - yearMs},
 		"implausible jump": {func(u *update) { u.clusterTimeMs += 40 * yearMs }, 9, nowMs + 40*yearMs},
-		"version 2": {
-			func(u *update) { u.next.ClusterVersion, u.next.EpochTimeMs = clusterversion.V2, 0 }, 7200, 0,
-		},
+		"no epoch time":    {func(u *update) { u.next.EpochTimeMs = 0 }, 7200, nowMs},
 	} {
 		u := &update{clusterTimeMs: nowMs, next: &clustermap.Map{
-			ClusterVersion: clusterversion.V3, EpochTimeMs: nowMs - 60_000,
+			ClusterVersion: clusterversion.Newest, EpochTimeMs: nowMs - 60_000,
 			Shards: []clustermap.Shard{newShard(processes{1, 2, 3}), {Configs: []clustermap.Config{{Epoch: 7}}}},
 		}}
 		test.change(u)
@@ -48,7 +46,7 @@ func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
 func TestRunningShardAvoidsEpochsThatAnotherHasSkipped(t *testing.T) {
 	nowMs := clustermap.EpochOrigin.Add(time.Minute).UnixMilli()
 	u := &update{clusterTimeMs: nowMs, recentReports: nodereport.Set{{Sender: 4}}, next: &clustermap.Map{
-		ClusterVersion: clusterversion.V3,
+		ClusterVersion: clusterversion.Newest,
 		Shards:         []clustermap.Shard{newShard(processes{1, 2, 3}), newShard(processes{4, 5, 6})},
 	}}
 	for index := range u.next.Shards {
@@ -70,7 +68,7 @@ func TestColdStartOnEarlierCopyExceedsDiscardedEpochs(t *testing.T) {
 	// The second is that of a restored cluster.
 	for _, copiedEpoch := range []record.Epoch{1, 1 << 21} {
 		copied := &clustermap.Map{
-			ClusterVersion: clusterversion.V3, EpochTimeMs: copiedAt.UnixMilli(),
+			ClusterVersion: clusterversion.Newest, EpochTimeMs: copiedAt.UnixMilli(),
 			Shards: []clustermap.Shard{{Configs: []clustermap.Config{{Epoch: copiedEpoch}}}},
 		}
 		discarded := copied.Clone()
@@ -99,7 +97,7 @@ func startCluster(t *testing.T, stored *clustermap.Map, elapsed time.Duration) *
 
 func newRestoredVersion2Map() *clustermap.Map {
 	return &clustermap.Map{
-		ClusterID: "restored", Version: 1, ClusterVersion: clusterversion.V2,
+		ClusterID: "restored", Version: 1, ClusterVersion: clusterversion.Oldest,
 		Shards: []clustermap.Shard{{Configs: []clustermap.Config{{Epoch: 1 << 21, IsActive: true}}}},
 	}
 }

@@ -12,7 +12,7 @@ import (
 // newUpgradedFixture returns a cluster of version 2 whose members all support the newest.
 func newUpgradedFixture(t *testing.T) *swapFixture {
 	f := newSwapFixture(t)
-	f.current.ClusterVersion = clusterversion.V2
+	f.current.ClusterVersion = clusterversion.Oldest
 	for index := range f.current.Members {
 		f.current.Members[index].Version = clusterversion.TagBuild("", clusterversion.Newest)
 	}
@@ -44,9 +44,9 @@ func TestFinalizationNeedsEveryOlderProcessDead(t *testing.T) {
 	}{
 		"all upgraded":         {func(*swapFixture) {}, clusterversion.Newest},
 		"older member is dead": {makeOlder(clustermap.Dead), clusterversion.Newest},
-		"older member is down": {makeOlder(clustermap.Down), clusterversion.V2},
-		"older process joins":  {func(f *swapFixture) { f.reportOlderJoiner(99) }, clusterversion.V2},
-		"request has expired":  {func(f *swapFixture) { f.tasks.Time += finalizationLifetime }, clusterversion.V2},
+		"older member is down": {makeOlder(clustermap.Down), clusterversion.Oldest},
+		"older process joins":  {func(f *swapFixture) { f.reportOlderJoiner(99) }, clusterversion.Oldest},
+		"request has expired":  {func(f *swapFixture) { f.tasks.Time += finalizationLifetime }, clusterversion.Oldest},
 	} {
 		f := newUpgradedFixture(t)
 		f.current.FindMember(silent).IsCollected = true

@@ -68,8 +68,12 @@ func TestShardReportChangesOnlyTheNextMap(t *testing.T) {
 	}
 }
 
+// runningProcesses keep a new epoch from counting as a cold start.
+var runningProcesses = nodereport.Set{{Sender: 1}, {Sender: 2}, {Sender: 3}, {Sender: 4}}
+
 func TestHistoryGrowsOnlyWithOwnersAndKeepsThemUntilCheckpointed(t *testing.T) {
 	u := &update{next: &clustermap.Map{Shards: []clustermap.Shard{newShard(processes{1, 2, 3})}}}
+	u.recentReports = runningProcesses
 	shard := &u.next.Shards[0]
 	for epoch := clustermap.Incarnation(2); epoch < 30; epoch++ {
 		shard.DurableEpoch = shard.Current().Epoch
@@ -104,6 +108,7 @@ func TestOnlyCurrentOwnerReportsOnShard(t *testing.T) {
 // planLosses returns the successor of m in which each of the first shardCount shards reports a loss.
 func planLosses(m *clustermap.Map, shardCount int) *clustermap.Map {
 	u := &update{next: m.Clone(), reports: nodereport.Set{{Report: new(nodereport.Report), Sender: 1}}}
+	u.recentReports = runningProcesses
 	for shard := range record.ShardID(shardCount) {
 		u.beginEpoch(&u.next.Shards[shard], clustermap.Config{Replicas: processes{1, 2, 3}})
 		epoch := u.next.Shards[shard].Current().Epoch
@@ -113,7 +118,6 @@ func planLosses(m *clustermap.Map, shardCount int) *clustermap.Map {
 		u.clusterTimeMs = int64(epoch)
 	}
 	u.plan()
-	u.next.EpochTimeMs = 0 // The times above would make the next call skip epochs.
 	return u.next
 }
 
@@ -150,7 +154,7 @@ func TestDroppedLossReportIsOldestAndMarksItsSuccessor(t *testing.T) {
 
 func TestRolledBackShardGetsOneLossReport(t *testing.T) {
 	shards := []clustermap.Shard{newShard(processes{1, 2, 3}), newShard(processes{1, 2, 3})}
-	u := &update{next: &clustermap.Map{Shards: shards}, rolledBack: rolledBackShards{1: 1}}
+	u := &update{next: &clustermap.Map{Shards: shards}, rolledBack: rolledBackShards{1: 1}, recentReports: runningProcesses}
 	end := record.Position{Epoch: 1, Index: 7}
 	for _, replicas := range []processes{{4, 5, 6}, {7, 8, 9}} {
 		for id := range record.ShardID(2) {

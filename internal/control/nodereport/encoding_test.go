@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 func encodeAndDecode(t *testing.T, report *Report) *Report {
 	t.Helper()
-	payload, err := Encode(report, clusterversion.V2)
+	payload, err := Encode(report)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -20,7 +19,7 @@ func TestReportOfMostWaitingShardsFitsInFrame(t *testing.T) {
 			WaitingFor: slices.Repeat([]clustermap.Incarnation{math.MaxUint64}, 5), CanStart: index == 65535,
 		}
 	}
-	encoded, err := Encode(report, clusterversion.Newest)
+	encoded, err := Encode(report)
 	if err != nil || len(encoded) > wire.MaxPayloadBytes {
 		t.Fatalf("the report has %d bytes, with the error %v", len(encoded), err)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -110,17 +109,15 @@ func TestSoleSurvivorOwnsAtMostTwiceItsShare(t *testing.T) {
 	requireAtMost(t, "peak share of owned shards", c.getPeakShare(0, 1), 2)
 }
 
-func TestOlderClusterVersionHasNoCopysetVariant(t *testing.T) {
-	for version, expected := range map[clusterversion.Version]bool{clusterversion.V2: false, clusterversion.V3: true} {
-		m := &clustermap.Map{ClusterVersion: version, Shards: make([]clustermap.Shard, productionShardCount)}
-		m.Target = PlanTarget(m, newNodes(59, 6, 3), noLoads)
-		if hasVariant := len(m.Target.Copysets) > 59; hasVariant != expected {
-			t.Errorf("version %d has %d copysets for 59 nodes", version, len(m.Target.Copysets))
-		}
-		decoded, err := clustermap.Decode(clustermap.Encode(m))
-		if err != nil || !decoded.Target.Equal(m.Target) {
-			t.Errorf("the target of version %d differs after its encoding: %v", version, err)
-		}
+func TestCopysetVariantsSurviveEncoding(t *testing.T) {
+	m := &clustermap.Map{Shards: make([]clustermap.Shard, productionShardCount)}
+	m.Target = PlanTarget(m, newNodes(59, 6, 3), noLoads)
+	if len(m.Target.Copysets) <= 59 {
+		t.Errorf("59 nodes have %d copysets, expected variants", len(m.Target.Copysets))
+	}
+	decoded, err := clustermap.Decode(clustermap.Encode(m))
+	if err != nil || !decoded.Target.Equal(m.Target) {
+		t.Errorf("the target differs after its encoding: %v", err)
 	}
 }
 

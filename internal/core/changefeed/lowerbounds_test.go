@@ -6,7 +6,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/change"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -25,19 +24,15 @@ func TestLowerBoundSkipsOnlyLossesBeforeIt(t *testing.T) {
 	}
 }
 
-func TestMissingLowerBoundPermitsStartAtTimeOnlyBeforeVersion4(t *testing.T) {
-	for version, expected := range map[clusterversion.Version]record.Code{
-		clusterversion.V3: record.CodeNotOwner, clusterversion.V4: record.CodeUnavailable,
-	} {
-		f := newFixture(t, 0)
-		f.current.ClusterVersion = version
-		f.config.FindSource = func(record.ShardID) (Source, *record.Error) {
-			return nil, record.Errorf(record.CodeNotOwner, "scripted")
-		}
-		f.config.FindDurablePoint = func(record.ShardID) (record.Position, bool) { return record.Position{}, false }
-		f.HandleRequest(&f.client, 1, change.AppendRequest(nil, f.cursor.NewLowerBoundRequest()))
-		if failure := f.expectReply(time.Millisecond).Sections[0].Failure; failure == nil || failure.Code != expected {
-			t.Errorf("version %d gives %v, expected %v", version, failure, expected)
-		}
+func TestMissingLowerBoundPermitsNoStartAtTime(t *testing.T) {
+	f := newFixture(t, 0)
+	f.config.FindSource = func(record.ShardID) (Source, *record.Error) {
+		return nil, record.Errorf(record.CodeNotOwner, "scripted")
+	}
+	f.config.FindDurablePoint = func(record.ShardID) (record.Position, bool) { return record.Position{}, false }
+	f.HandleRequest(&f.client, 1, change.AppendRequest(nil, f.cursor.NewLowerBoundRequest()))
+	failure := f.expectReply(time.Millisecond).Sections[0].Failure
+	if failure == nil || failure.Code != record.CodeUnavailable {
+		t.Errorf("the failure is %v, expected unavailable", failure)
 	}
 }

@@ -138,7 +138,7 @@ func TestSegmentWithDamagedFragmentDoesNotExpire(t *testing.T) {
 	f.executor.Time += time.Hour
 	_, err := f.collect(f.getExpiry())
 	f.expectCorruption(err, key)
-	f.expectSlots(0, 1)
+	f.expectSlots(0)
 }
 
 func TestDamagedFragmentKeepsNeitherEarlierSegmentsNorRelocatedLogsOfOtherShards(t *testing.T) {
@@ -149,7 +149,7 @@ func TestDamagedFragmentKeepsNeitherEarlierSegmentsNorRelocatedLogsOfOtherShards
 	f.executor.Time += time.Hour
 	_, err := f.collect(f.getExpiry())
 	f.expectCorruption(err, key)
-	f.expectSlots(2, 3)
+	f.expectSlots(2)
 
 	f.released[0], f.released[1] = f.flushed[0], f.flushed[1]
 	_, err = f.collect(f.getExpiry())
@@ -160,8 +160,11 @@ func TestDamagedFragmentKeepsNeitherEarlierSegmentsNorRelocatedLogsOfOtherShards
 
 	f.damage(key, flipLastBit)
 	f.trimAsController(time.Second)
+	// The retained segment is read before the relocated log, and stays until the shard's checkpoint.
+	f.expectIndexes(f.mustRead(false), 2, 3, 1, 2, 4)
+	f.released = f.flushed
+	f.trimAsController(time.Second)
 	f.expectSlots()
-	f.expectIndexes(f.mustRead(false), 2, 1, 2, 3, 4)
 }
 
 // The floor of an abandoned branch has a higher index than the entries that replace it.

@@ -10,12 +10,6 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-func (f *fixture) getRetainingExpiry() Expiry {
-	expiry := f.getExpiry()
-	expiry.CanRetainSegments = true
-	return expiry
-}
-
 func TestBadSegmentKeepsNoLaterOneOfCheckpointedShard(t *testing.T) {
 	for name, test := range map[string]struct {
 		change        func([]byte) []byte
@@ -34,7 +28,7 @@ func TestBadSegmentKeepsNoLaterOneOfCheckpointedShard(t *testing.T) {
 				f.damage(key, func(data []byte) []byte { originals[key] = bytes.Clone(data); return test.change(data) })
 			}
 			f.executor.Time += 24 * time.Hour
-			_, err := f.collect(f.getRetainingExpiry())
+			_, err := f.collect(f.getExpiry())
 			f.expectCorruption(err, keys[0])
 			mayHold, err := f.reader.MayHoldEntries(t.Context(), 1, newPosition(f.flushed[1]))
 			_, sweepErr := Sweep(t.Context(), f.reader.Client, &clustermap.Map{})
@@ -44,7 +38,7 @@ func TestBadSegmentKeepsNoLaterOneOfCheckpointedShard(t *testing.T) {
 			}
 			f.expectSlots(test.expectedSlots...)
 			for _, key := range keys {
-				_, err = f.collect(f.getRetainingExpiry())
+				_, err = f.collect(f.getExpiry())
 				f.expectCorruption(err, key)
 				if log := f.mustRead(false).Logs[2]; log.Damage == nil || log.End != newPosition(4) {
 					t.Fatalf("shard 2 has %+v, expected a damaged log that ends at index 4", log)
@@ -66,7 +60,6 @@ func TestBadSegmentKeepsNoLaterOneOfCheckpointedShard(t *testing.T) {
 
 func TestWriterConfirmsNoErasureWhileItRetainsASegment(t *testing.T) {
 	f, key := newExpiringFixture(t), getSlotKey(testStreamID, 0)
-	f.writer.config.GetExpiry = f.getRetainingExpiry
 	f.damage(key, func(data []byte) []byte { data[len(data)-1] ^= 1; return data })
 	for range 3 {
 		f.trimAsWriter(time.Hour)
@@ -89,7 +82,7 @@ func TestVerifyNamesASegmentOnceThatSeveralShardsRetain(t *testing.T) {
 	f.flushAllShards(2)
 	f.damage(key, func([]byte) []byte { return nil })
 	f.executor.Time += 24 * time.Hour
-	_, err := f.collect(f.getRetainingExpiry())
+	_, err := f.collect(f.getExpiry())
 	f.expectCorruption(err, key)
 	f.expectOnlyProblem(key)
 }
@@ -146,7 +139,7 @@ func TestRepeatedTrimsPassLostSegment(t *testing.T) {
 			f.damage(key, func([]byte) []byte { return nil })
 		}
 		for range 30 {
-			if _, err := f.reader.Collect(t.Context(), m, f.getRetainingExpiry()); err != nil {
+			if _, err := f.reader.Collect(t.Context(), m, f.getExpiry()); err != nil {
 				f.expectCorruption(err, key)
 			}
 			if log := f.mustRead(false).Logs[2]; (log.Damage != nil) != isLost {

@@ -23,7 +23,6 @@ func TestDamagedSegmentOfRestoreDelaysNoOtherShardsErasure(t *testing.T) {
 	}
 	f.checkpointAge, f.executor.Time = 8*time.Second, time.Hour
 	expiry := f.getExpiry()
-	expiry.CanRetainSegments = true
 	expiry.ReadCheckpoint = func(_ context.Context, shard record.ShardID) (record.Position, error) {
 		return []record.Position{{}, newPosition(1)}[shard], nil
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 	"github.com/wuhollow/qshard/internal/task/tasktest"
@@ -37,7 +38,7 @@ func (*fixture) Probe(clustermap.Incarnation, string) {}
 func (f *fixture) Disconnect(clustermap.Incarnation) { f.disconnectCount++ }
 
 func newMap(version uint64) clustermap.Stored {
-	m := &clustermap.Map{Version: version, Shards: make([]clustermap.Shard, 1)}
+	m := &clustermap.Map{ClusterVersion: clusterversion.Newest, Version: version, Shards: make([]clustermap.Shard, 1)}
 	return clustermap.Stored{Map: m, Encoded: clustermap.Encode(m), ETag: "etag"}
 }
 
@@ -45,7 +46,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t}
 	config := Config{
 		Network: f, GetWallTimeMs: func() int64 { return f.executor.Time.Milliseconds() },
-		Logger: slog.New(slog.DiscardHandler),
+		GetConfirmationAge: func() time.Duration { return 0 }, Logger: slog.New(slog.DiscardHandler),
 	}
 	f.table = NewTable(config, &f.executor, newMap(1))
 	f.link = f.table.Watch(testPeer, "address")

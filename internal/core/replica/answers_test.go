@@ -10,10 +10,8 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/core/recovery"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func (f *fixture) setStates(state clustermap.MemberState, processes ...clustermap.Incarnation) {
@@ -145,19 +143,6 @@ func TestRunningWitnessStoresOverdueEntriesOfFailedOwner(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRunningWitnessStoresOverdueEntriesBeforeFinalization(t *testing.T) {
-	f := newFixture(t, processes{2, 3, 4}, processes{1})
-	f.changeMap(func(m *clustermap.Map) { m.ClusterVersion = clusterversion.V3 })
-	f.receiveHedge(at(0, 0), newFragment(at(0, 0), 1))
-	f.setStates(clustermap.Down, 2, 3)
-	f.runFor(2 * logstream.FlushDeadline)
-	var err error
-	if !recovery.StoredAnswers(f.readStoredAnswers()).HoldsEntries(0, at(1, 1)) {
-		err = errors.New("the bucket lacks the entry")
-	}
-	knownbug.ExpectFailure(t, "unfinalized-backup-omits-witness-write", "the bucket lacks the entry", err)
 }
 
 func TestPruneWithStaleMapKeepsOverdueEntries(t *testing.T) {

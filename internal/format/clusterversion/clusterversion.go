@@ -17,20 +17,22 @@ import (
 type Version uint8
 
 const (
-	// V2 is the version of the last release without rolling upgrades.
+	// V2 and V3 are versions of earlier releases. This build opens their buckets, and runs beside none of their nodes.
 	V2 Version = 2
-	// V3 is the version of the previous release.
 	V3 Version = 3
-	// V4 is the version of this release.
+	// V4 is the version of the previous release.
 	V4 Version = 4
+	// V5 is the version of this release.
+	V5 Version = 5
+	// Oldest is the lowest version that this build runs. It reads an older map as one of this version.
+	Oldest = V4
 	// Newest is the highest version that this build supports. New clusters start with it.
-	Newest = V4
+	Newest = V5
 )
 
 const tagSeparator = "/cluster-v"
 
-// TagBuild returns buildVersion with a suffix that names the highest supported version. A node of V2
-// accepts no new field in the map, but it stores any build version, so the suffix survives its updates.
+// TagBuild returns buildVersion with a suffix that names the highest supported version.
 func TagBuild(buildVersion string, supported Version) string {
 	return buildVersion + tagSeparator + strconv.Itoa(int(supported))
 }

@@ -25,7 +25,8 @@ const (
 	// resolveTimeout lets the resolver pass over two name servers that do not answer.
 	resolveTimeout = 15 * time.Second
 
-	upgradeAdvice = "only adjacent releases run together, so stop all nodes before starting any of the new version"
+	upgradeAdvice = "only adjacent cluster versions run together, so upgrade one release at a time and run " +
+		"'qshard finalize-upgrade' after each, or stop all nodes before starting any of the new release"
 )
 
 type direction int

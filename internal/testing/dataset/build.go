@@ -28,7 +28,7 @@ import (
 
 // The formats that Build can store.
 const (
-	OldestFormat = int(clusterversion.V2)
+	OldestFormat = int(clusterversion.Oldest)
 	NewestFormat = int(clusterversion.Newest)
 )
 

@@ -51,7 +51,6 @@ var controllerMutations = []mutation{
 		"config.Epoch == report.Epoch && config.Owner() == received.Sender", "config.Epoch >= report.Epoch"),
 	replace("inactive_configuration_kept", updateFile, "return !earlier.IsActive", "return false"),
 	replace("epoch_number_reused", updateFile, "shard.Current().Epoch + 1", "previous.Epoch + 1"),
-	replace("new_format_before_finalization",
-		"core/core.go", "SetClusterVersion(next.ClusterVersion)", "SetClusterVersion(3)"),
-	replace("new_report_before_finalization", "core/reporter.go", "report, c.current.ClusterVersion", "report, 3"),
+	replace("new_format_before_finalization", "control/clustermap/encoding.go",
+		"uint8(max(m.ClusterVersion, clusterversion.Oldest))", "uint8(clusterversion.Newest)"),
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
@@ -54,18 +53,6 @@ func TestReturnedReplicasReplaceControllerWithoutBucket(t *testing.T) {
 	runScenario(t, NewSettings(6), func(s *scenario) {
 		replicas, others := s.pauseReplicasUntilDown()
 		s.injectBucketFault(bucketFault{action: Drop}, others...)
-		s.resumeAndExpectOutage(replicas...)
-	})
-}
-
-func TestReturnedReplicasReplaceDeadControllerBeforeFinalization(t *testing.T) {
-	settings := NewSettings(6)
-	settings.ClusterVersion = clusterversion.V3
-	runScenario(t, settings, func(s *scenario) {
-		replicas, others := s.pauseReplicasUntilDown()
-		for _, p := range others {
-			p.CrashSilently()
-		}
 		s.resumeAndExpectOutage(replicas...)
 	})
 }

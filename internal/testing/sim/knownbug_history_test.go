@@ -19,7 +19,7 @@ import (
 func createStoppedCopies(t *testing.T, version clusterversion.Version) (original, copied *scenario) {
 	t.Helper()
 	settings := NewSettings(3)
-	settings.ClusterVersion, settings.Storage.HistoryRetention = version, 24*time.Hour
+	settings.ClusterVersion, settings.Storage.HistoryRetention = max(version, clusterversion.Oldest), 24*time.Hour
 	original, copied = startScenario(t, settings), startScenario(t, settings)
 	for _, s := range []*scenario{original, copied} {
 		for _, p := range s.processes {
@@ -27,6 +27,9 @@ func createStoppedCopies(t *testing.T, version clusterversion.Version) (original
 		}
 		for _, p := range s.processes {
 			s.waitUntil("a clean stop", p.IsEnded)
+		}
+		if version == clusterversion.V2 {
+			s.storeMapAsVersion2()
 		}
 	}
 	copied.require(maps.EqualFunc(original.SnapshotBucket(), copied.SnapshotBucket(), bytes.Equal), "equal buckets")
@@ -117,7 +120,7 @@ func pollWithDiscardedCursor(
 
 func TestCursorBeyondUnfinalizedCopyExpires(t *testing.T) {
 	t.Parallel()
-	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.V3} {
+	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.Oldest} {
 		section := pollWithDiscardedCursor(t, version, func(*scenario, *change.Cursor) {})
 		if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
 			t.Errorf("cluster version %d gives %+v, expected cursor_expired", version, section)
@@ -142,25 +145,6 @@ func removeGeneration(cursor *change.Cursor) {
 func TestCursorOfEarlierReleaseWithinCopyContinues(t *testing.T) {
 	t.Parallel()
 	s, cursor := startWithCursorOfEarlierRelease(t)
-	for _, p := range s.processes {
-		p.Stop()
-	}
-	s.RunFor(time.Minute)
-	s.restartFromBucket()
 	s.requireLaterWrite(cursor)
 	s.requireNoLoss()
-}
-
-func TestCursorBeyondCopyExpiresAfterEarlierReleaseServedIt(t *testing.T) {
-	t.Parallel()
-	section := pollWithDiscardedCursor(t, clusterversion.V2, func(copied *scenario, cursor *change.Cursor) {
-		removeGeneration(cursor)
-		copied.restartEachNodeAs(clusterversion.V3)
-		copied.restartEachNodeAs(clusterversion.Newest)
-	})
-	var err error
-	if section.Failure == nil && len(section.Items) == 1 && section.Items[0].LossEpoch == 0 {
-		err = fmt.Errorf("the cursor silently skips the write before %v", section.Items[0].Revision)
-	}
-	knownbug.ExpectFailure(t, "unfinalized-copy-skips-changes", "silently skips", err)
 }

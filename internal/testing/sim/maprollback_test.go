@@ -75,7 +75,7 @@ func TestRollbackOfUncopiedEpochKeepsFlushedWriteAndReportsLoss(t *testing.T) {
 func TestFinalizationOutlivesRollbackToNewestCopy(t *testing.T) {
 	t.Parallel()
 	settings := NewSettings(3)
-	settings.ClusterVersion = clusterversion.V3
+	settings.ClusterVersion = clusterversion.Oldest
 	s := startScenario(t, settings)
 	s.RunFor(FailoverDeadline)
 	isFinalized := func() bool { return s.Nodes[0].Process.Core.GetClusterVersion() == clusterversion.Newest }

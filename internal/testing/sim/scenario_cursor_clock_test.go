@@ -8,8 +8,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/format/change"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
-	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
@@ -141,24 +139,16 @@ func TestCursorAtTimeAfterClockCorrectionOmitsEarlierWrite(t *testing.T) {
 
 func TestFormerReplicaGivesNoStaleLowerBound(t *testing.T) {
 	t.Parallel()
-	for _, version := range []clusterversion.Version{clusterversion.V4, clusterversion.V3} {
-		settings := NewSettings(7)
-		settings.ClusterVersion = version
-		s := startScenario(t, settings)
-		s.RunFor(5 * time.Second)
-		s.Drain(s.owner.Node)
-		s.RunFor(30 * time.Second)
-		s.require(!s.GetMap().Shards[0].Current().HasReplica(s.owner.Incarnation), "a complete drain")
-		revision := s.put("key", "earlier")
-		s.RunFor(3 * time.Second)
-		bound := s.fetchLowerBound(s.GetFollowers(0)[0])
-		s.require(bound.End.NextIndex > revision.Index, "a follower's bound after %v, but got %+v", revision, bound)
-		if bound = s.fetchLowerBound(s.owner); version >= clusterversion.V4 {
-			s.require(bound.End.NextIndex > revision.Index, "a bound after %v, but got %+v", revision, bound)
-		} else {
-			s.require(bound.Failure != nil && bound.Failure.Code == record.CodeNotOwner,
-				"not_owner, but got %+v", bound)
-		}
+	s := startScenario(t, NewSettings(7))
+	s.RunFor(5 * time.Second)
+	s.Drain(s.owner.Node)
+	s.RunFor(30 * time.Second)
+	s.require(!s.GetMap().Shards[0].Current().HasReplica(s.owner.Incarnation), "a complete drain")
+	revision := s.put("key", "earlier")
+	s.RunFor(3 * time.Second)
+	for _, p := range []*Process{s.GetFollowers(0)[0], s.owner} {
+		bound := s.fetchLowerBound(p)
+		s.require(bound.End.NextIndex > revision.Index, "a bound of %v after %v, but got %+v", p, revision, bound)
 	}
 }
 

@@ -1,11 +1,16 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -56,18 +61,35 @@ func (s *scenario) openCursorWithoutGeneration() *change.Cursor {
 	return cursor
 }
 
-// startWithCursorOfEarlierRelease returns a cluster of version 2 whose next processes are of this release.
+// storeMapAsVersion2 rewrites a stopped cluster's map of version 4 without the times and skips of version 3.
+func (s *scenario) storeMapAsVersion2() {
+	m := s.GetMap().Clone()
+	m.CreatedMs, m.EpochTimeMs, m.EpochSkips = 0, 0, nil
+	s.checker.current = m
+	envelope := codec.Format{Magic: "QMAP", Version: uint8(clusterversion.V4)}
+	compressed, err := envelope.Open(clustermap.Encode(m))
+	s.require(err == nil, "a map of version 4: %v", err)
+	body, err := zstd.DecodeTo(nil, compressed)
+	s.require(err == nil, "a compressed body: %v", err)
+	const versionBytes, controllerBytes, flagsBytes, timesBytes = 8, 8, 1, 16
+	start := len(codec.AppendBytes(nil, m.ClusterID)) + versionBytes + controllerBytes + flagsBytes
+	envelope.Version = uint8(clusterversion.V2)
+	encoded := zstd.EncodeTo(envelope.Begin(nil), slices.Delete(body, start, start+timesBytes))
+	s.SetObject(clustermap.Key, envelope.End(encoded, 0))
+}
+
+// startWithCursorOfEarlierRelease returns a cluster that has started on a bucket of version 2, and a cursor into that.
 func startWithCursorOfEarlierRelease(t *testing.T) (*scenario, *change.Cursor) {
 	t.Helper()
-	s, _ := createStoppedCopies(t, clusterversion.V2)
-	for _, n := range s.Nodes {
-		n.supportedVersion = clusterversion.V3
-	}
+	s, _ := createStoppedCopies(t, clusterversion.Oldest)
 	s.restartFromBucket()
 	cursor := s.openCursorWithoutGeneration()
 	for _, n := range s.Nodes {
-		n.supportedVersion = clusterversion.Newest
+		n.Process.Stop()
 	}
+	s.RunFor(time.Minute)
+	s.storeMapAsVersion2()
+	s.restartFromBucket()
 	return s, cursor
 }
 
@@ -80,28 +102,6 @@ func TestCursorOfEarlierReleaseWithinCopyContinuesAfterFailover(t *testing.T) {
 		changeOwner(s)
 		items := s.listChanges(cursor)
 		s.require(len(items) > 0 && items[0].Revision == revision, "the write at %v, but got %v", revision, items)
-	}
-}
-
-func (s *scenario) restartEachNodeAs(supportedVersion clusterversion.Version) {
-	for _, n := range s.Nodes {
-		n.supportedVersion = supportedVersion
-		s.restartAndAwaitDeath(n.Process)
-		s.RunFor(10 * time.Second)
-	}
-}
-
-func TestCursorFromOwnerOfEarlierReleaseContinuesAfterColdStart(t *testing.T) {
-	t.Parallel()
-	for _, changeOwner := range ownerChanges {
-		s, _ := createStoppedCopies(t, clusterversion.V2)
-		s.restartFromBucket()
-		s.requireNoLoss()
-		s.restartEachNodeAs(clusterversion.V3)
-		cursor := s.openCursorWithoutGeneration()
-		s.restartEachNodeAs(clusterversion.Newest)
-		changeOwner(s)
-		s.requireLaterWrite(cursor)
 	}
 }
 

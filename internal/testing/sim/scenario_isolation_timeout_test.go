@@ -127,7 +127,7 @@ func (s *scenario) cutOffFromBucketAndPeers(group []*Process) {
 
 func TestFalselyDeclaredHalfServesNoStaleReadAfterMissingFinalization(t *testing.T) {
 	settings := newQuorumSettings(6)
-	settings.ClusterVersion = clusterversion.V3
+	settings.ClusterVersion = clusterversion.Oldest
 	runScenario(t, settings, func(s *scenario) {
 		group, _ := s.listOwnerGroup(3)
 		s.cutOffFromBucketAndPeers(group)

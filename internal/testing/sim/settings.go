@@ -120,7 +120,7 @@ func drawSettings(seed uint64) Settings {
 	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
 	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3),
 		drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
-	s.ClusterVersion = drawOne(random, clusterversion.V2, clusterversion.V3, clusterversion.Newest)
+	s.ClusterVersion = drawOne(random, clusterversion.Oldest, clusterversion.Newest, clusterversion.Newest)
 	return s
 }
 

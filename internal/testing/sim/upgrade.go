@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -25,21 +24,17 @@ type releasedFormats struct {
 	envelopes  []string
 }
 
-var version2Envelopes = []string{
-	"QMAP\x02", "QREG\x01", "QMAN\x02", "QSEL\x02", "QSEG\x02", "QBND\x02", "QRMN\x02", "QANS\x01",
-}
-
 var formatsByVersion = map[clusterversion.Version]*releasedFormats{
-	clusterversion.V2: {
-		lastFrame: 46, lastKind: 2, writeFlags: 0b11, tableRoots: []string{"QTBL\x02"}, envelopes: version2Envelopes,
-	},
-	clusterversion.V3: {
-		lastFrame: 47, lastKind: 2, writeFlags: 0b1011, tableRoots: []string{"QTBL\x02", "QTBL\x03"},
-		envelopes: append([]string{"QMAP\x03", "QMAN\x03"}, version2Envelopes...),
+	clusterversion.V4: {
+		lastFrame: 48, lastKind: 3, writeFlags: 0b1011, tableRoots: []string{"QTBL\x02", "QTBL\x03"},
+		envelopes: []string{
+			"QMAP\x04", "QREG\x01", "QMAN\x02", "QMAN\x03", "QSEL\x02", "QSEG\x02", "QBND\x02", "QRMN\x02",
+			"QANS\x01",
+		},
 	},
 }
 
-// scheduleFinalization lets an operator finalize a cluster of version 2, mostly during the faults.
+// scheduleFinalization lets an operator finalize a cluster of the previous version, mostly during the faults.
 func (r *run) scheduleFinalization() {
 	if r.Settings.ClusterVersion < clusterversion.Newest {
 		r.After(r.drawDuration(0, drawOne(r.random, 15*time.Second, 30*time.Second, 2*time.Minute)), r.FinalizeUpgrade)
@@ -58,18 +53,13 @@ func (c *Cluster) FinalizeUpgrade() {
 
 func (k *checker) checkFrameVersion(frame *Frame) {
 	version := k.current.ClusterVersion
-	if f := formatsByVersion[version]; f != nil && !frame.From.usesCopiedBucket() && !f.allowsFrame(frame, version) {
+	if f := formatsByVersion[version]; f != nil && !frame.From.usesCopiedBucket() && !f.allowsFrame(frame) {
 		k.failf("upgrade", "%v sent a frame of type %d that cluster version %d does not allow",
 			frame.From, frame.Type, version)
 	}
 }
 
-func (f *releasedFormats) allowsFrame(frame *Frame, version clusterversion.Version) bool {
-	if frame.Type == wire.FrameReport {
-		report, decodeErr := nodereport.Decode(frame.Payload)
-		restricted, encodeErr := nodereport.Encode(report, version)
-		return decodeErr == nil && encodeErr == nil && bytes.Equal(restricted, frame.Payload)
-	}
+func (f *releasedFormats) allowsFrame(frame *Frame) bool {
 	return frame.Type <= f.lastFrame && !slices.ContainsFunc(frame.Fragment.Entries, f.isNewerEntry)
 }
 

@@ -13,14 +13,14 @@ import (
 
 func TestNodeThatMissedFinalizationRejoins(t *testing.T) {
 	settings := NewSettings(4)
-	settings.ClusterVersion = clusterversion.V2
+	settings.ClusterVersion = clusterversion.Oldest
 	c := startCluster(t, settings)
 	requirePut(t, c, "before", "value")
 	isolated := c.GetOwner(0)
 	isolated.Pause()
 	c.FinalizeUpgrade()
 	c.RunFor(10 * time.Second)
-	if c.GetMap().ClusterVersion != clusterversion.Newest || isolated.Core.GetClusterVersion() != clusterversion.V2 {
+	if c.GetMap().ClusterVersion != clusterversion.Newest || isolated.Core.GetClusterVersion() != clusterversion.Oldest {
 		t.Fatalf("the map has cluster version %d, and the paused node %d",
 			c.GetMap().ClusterVersion, isolated.Core.GetClusterVersion())
 	}
@@ -40,7 +40,7 @@ func isMapCopyPut(request *BucketRequest) bool {
 func TestConfirmedFinalizationIsInCopyOfMap(t *testing.T) {
 	t.Parallel()
 	settings := NewSettings(3)
-	settings.ClusterVersion = clusterversion.V3
+	settings.ClusterVersion = clusterversion.Oldest
 	s := startScenario(t, settings)
 	copies := s.matchRequests(Drop, isMapCopyPut)
 	s.FinalizeUpgrade()
