@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -78,16 +77,6 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 			return nil, err
 		}
 	}
-	connection, err := c.greetNode(ctx, address, nil)
-	if mismatch, ok := errors.AsType[*wire.HandshakeChecksumError](err); ok {
-		// A proxy's translation of the node's URL repeats, and damage in transit does not.
-		return c.greetNode(ctx, address, mismatch.Payload)
-	}
-	return connection, err
-}
-
-// greetNode connects to address. It accepts a welcome with a wrong checksum only if that equals previousWelcome.
-func (c *Client) greetNode(ctx context.Context, address string, previousWelcome []byte) (*connection, error) {
 	dialed, err := c.dialHost(ctx, address)
 	if err != nil {
 		return nil, err
@@ -102,10 +91,6 @@ func (c *Client) greetNode(ctx context.Context, address string, previousWelcome 
 	welcome, err := wire.Greet(connection, wire.Hello{
 		Token: c.options.Token, MinorVersion: wire.MinorVersion, HasChecksums: c.options.TLS == nil,
 	})
-	if mismatch, ok := errors.AsType[*wire.HandshakeChecksumError](err); ok &&
-		bytes.Equal(mismatch.Payload, previousWelcome) {
-		welcome, err = wire.ParseWelcome(previousWelcome)
-	}
 	if !stopClosing() {
 		return nil, fmt.Errorf("handshake: %w", ctx.Err())
 	}

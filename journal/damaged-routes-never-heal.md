@@ -18,3 +18,6 @@ Translation repeats, and damage does not. Hello and welcome end with a `crc32c` 
 **Limit.** A fault that changes the same routes twice in the same way looks like translation.
 
 **Tests.** `TestDamagedRoutesEndTheConnection`, `TestTranslatedRoutesAreAdoptedOnceTheyRepeat`, `TestFlippedBitChangesNoWelcome`, and `damage.test.ts`.
+
+**Later.** The exemption for repeated bytes is gone. A stuck bit in a switch's buffer repeats too, and the only proxy that needed it was a test's, which changed frames without
+their checksums. `TestRepeatedlyDamagedRoutesAreNeverAdopted` replaces the test of translation.

@@ -15,3 +15,5 @@ Case `translated-host-breaks-welcome`, found by an independent model tester of t
 **Limit.** A fault that changes two welcomes in the same way looks like translation. Peers accept no translation, as in all their other frames.
 
 **Tests.** `TestChangedWelcomeIsAcceptedOnlyIfItRepeats`, and `damage.test.ts`.
+
+**Reverted.** The proxy was at fault, and the limit above let a damaged welcome through. A client now refuses every wrong checksum: `TestDamagedWelcomeIsNeverAccepted`.

@@ -34,12 +34,12 @@ func TestDamagedRoutesEndTheConnection(t *testing.T) {
 	}
 }
 
-func TestTranslatedRoutesAreAdoptedOnceTheyRepeat(t *testing.T) {
+func TestRepeatedlyDamagedRoutesAreNeverAdopted(t *testing.T) {
 	m := newModel(t)
 	push, reply := m.encodeRouteFrames()
-	for index, frame := range [][]byte{push, reply} {
+	for index, frame := range [][]byte{push, push, reply, reply} {
 		_, err := m.link.HandleInput(bytes.ReplaceAll(frame, []byte("inner"), []byte("outer")))
-		if isRepeat := index > 0; (err == nil) != isRepeat || (m.routes.MapVersion == 2) != isRepeat {
+		if err == nil || m.routes.MapVersion != 1 {
 			t.Errorf("frame %d gave the routes %+v and the error %v", index, m.routes, err)
 		}
 	}

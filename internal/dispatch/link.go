@@ -41,8 +41,6 @@ type Link struct {
 	askedAt      time.Duration
 	// announcedVersion is a map version that the node has announced since then, or 0.
 	announcedVersion uint64
-	// unverifiedRoutes were in the last frame that was refused for its checksum.
-	unverifiedRoutes []byte
 }
 
 type slot struct {

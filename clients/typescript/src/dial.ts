@@ -31,11 +31,6 @@ export interface Session {
   hasChecksums: boolean;
 }
 
-/** A handshake whose welcome is not verified yet. */
-interface Greeting extends Pick<Session, "socket" | "frames"> {
-  welcome: Buffer;
-}
-
 interface DialOptions extends ClientOptions {
   lookup: net.LookupFunction;
 }
@@ -97,26 +92,6 @@ export async function dial(endpoint: string, options: ClientOptions, signal: Abo
 async function openSession(endpoint: string, options: DialOptions, signal: AbortSignal): Promise<Session> {
   await loadHasher();
   const address = HOST_AND_PORT.test(endpoint) ? endpoint : await discoverAddress(endpoint, options, signal);
-  let greeting = await connectAndGreet(address, options, signal);
-  const firstWelcome = greeting.welcome;
-  if (!hasValidChecksum(firstWelcome)) {
-    // A proxy's translation of the node's URL repeats, and damage in transit does not.
-    greeting.socket.destroy();
-    greeting = await connectAndGreet(address, options, signal);
-  }
-  const { socket, frames, welcome } = greeting;
-  try {
-    if (!welcome.equals(firstWelcome) && !hasValidChecksum(welcome)) {
-      throw new Error("the welcome's checksum does not match its content");
-    }
-    return { socket, frames, ...parseWelcome(welcome) };
-  } catch (error) {
-    socket.destroy();
-    throw error;
-  }
-}
-
-async function connectAndGreet(address: string, options: DialOptions, signal: AbortSignal): Promise<Greeting> {
   signal.throwIfAborted();
   const [, host, port] = HOST_AND_PORT.exec(address) ?? [];
   const target = { host, port: Number(port), lookup: options.lookup };
@@ -141,7 +116,7 @@ export function encodeHandshake(message: object): Buffer {
   return addChecksumMember(Buffer.from(JSON.stringify(message).slice(0, -1)));
 }
 
-async function greet(socket: net.Socket, token: string | undefined, signal: AbortSignal): Promise<Greeting> {
+async function greet(socket: net.Socket, token: string | undefined, signal: AbortSignal): Promise<Session> {
   // The token is written only once the certificate is verified.
   const hasTls = socket instanceof tls.TLSSocket;
   await once(socket, hasTls ? "secureConnect" : "connect", { signal });
@@ -171,7 +146,7 @@ async function greet(socket: net.Socket, token: string | undefined, signal: Abor
   if (welcome.type !== FrameType.welcome) {
     throw new Error(WRONG_PROTOCOL);
   }
-  return { socket, frames, welcome: welcome.payload };
+  return { socket, frames, ...parseWelcome(welcome.payload) };
 }
 
 /** Accepts a welcome without the member, as earlier releases send it. */
@@ -181,6 +156,9 @@ function hasValidChecksum(payload: Buffer): boolean {
 }
 
 function parseWelcome(payload: Buffer): Omit<Session, "socket" | "frames"> {
+  if (!hasValidChecksum(payload)) {
+    throw new Error("the welcome's checksum does not match its content");
+  }
   const welcome: Welcome = JSON.parse(payload.toString());
   if (welcome.code) {
     throw convertToError({ code: decodeCode(welcome.code), message: welcome.message ?? "" });

@@ -32,8 +32,6 @@ const NO_OPERATION = 0xffff_ffff;
 export interface Frame {
   type: number;
   payload: Buffer;
-  /** Says that the checksum does not match. */
-  isDamaged?: boolean;
 }
 
 /** A request without its call ID. */
@@ -68,9 +66,10 @@ export function computeFrameChecksum(type: number, payload: Buffer): number {
 /** Returns the frame without its checksum. */
 function verifyChecksum({ type, payload }: Frame): Frame {
   const content = payload.subarray(0, -CHECKSUM_BYTES);
-  const isDamaged =
-    payload.length < CHECKSUM_BYTES || payload.readUInt32LE(content.length) !== computeFrameChecksum(type, content);
-  return { type, payload: content, isDamaged };
+  if (payload.length < CHECKSUM_BYTES || payload.readUInt32LE(content.length) !== computeFrameChecksum(type, content)) {
+    throw new Error("the frame's checksum does not match its type and payload");
+  }
+  return { type, payload: content };
 }
 
 export function getCreditCost({ type, body }: Message): number {

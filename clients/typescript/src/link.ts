@@ -28,7 +28,6 @@ export interface LinkOwner {
   dial(endpoint: string, signal: AbortSignal): Promise<Session>;
   /** Returns the calls of a link in the order of their submission. */
   listCalls(link: Link): Call[];
-  listLinks(): Link[];
   scheduleSweep(at: number): void;
   revalidateRoutes(): void;
   handleAnnouncement(link: Link, mapVersion: number): void;
@@ -65,8 +64,6 @@ export class Link implements ConnectionListener {
   /** When the node last sent a byte or began to owe one. It outlasts calls, so short timeouts hide no dead socket. */
   #silentSince = NEVER;
   #pingDeadline = NEVER;
-  /** The routes in the last frame with a wrong checksum. */
-  #unverifiedRoutes = EMPTY;
 
   constructor(endpoint: string, owner: LinkOwner) {
     this.endpoint = endpoint;
@@ -144,10 +141,7 @@ export class Link implements ConnectionListener {
     }
   }
 
-  handleFrame({ type, payload, isDamaged }: Frame): void {
-    if (isDamaged && !this.#confirmRoutes(this.#findRoutes(type, payload))) {
-      throw new Error("the frame's checksum does not match its type and payload");
-    }
+  handleFrame({ type, payload }: Frame): void {
     if (type === FrameType.reply) {
       this.#handleReply(decodeReply(payload));
     } else if (type === FrameType.credit && this.connection) {
@@ -176,24 +170,6 @@ export class Link implements ConnectionListener {
 
   handleClose(reason: string): void {
     this.#handleFailure({ code: "unavailable", message: `connection to ${this.endpoint}: ${reason}` });
-  }
-
-  #findRoutes(type: number, payload: Buffer): Buffer {
-    if (type !== FrameType.reply) {
-      return type === FrameType.routeUpdate ? payload : EMPTY;
-    }
-    const { callId, body, failure } = decodeReply(payload);
-    return !failure && this.#sent.get(callId)?.message.type === FrameType.subscribe ? body : EMPTY;
-  }
-
-  /**
-   * Accepts routes with a wrong checksum when they arrive for the second time: a proxy's translation of the nodes'
-   * addresses repeats, and damage in transit does not.
-   */
-  #confirmRoutes(routes: Buffer): boolean {
-    const isRepeated = this.#owner.listLinks().some((link) => link.#unverifiedRoutes.equals(routes));
-    this.#unverifiedRoutes = Buffer.from(routes);
-    return isRepeated && routes.length > 0;
   }
 
   get #hasQueuedCalls(): boolean {

@@ -19,19 +19,13 @@ for (const [name, text, replacement] of [
   ["cluster ID", "scripted", "rcripted"],
   ["owner", "\x04\x01\x01\x01\x01", "\x04\x02\x02\x02\x02"],
 ] as const) {
-  test(`a damaged ${name} ends the connection, and is not kept`, async (context) => {
+  test(`a damaged ${name} ends the connection, and is not kept even if it repeats`, async (context) => {
     const { client, owner } = await startFixture(context);
-    replaceInFrames(owner, text, replacement, 1);
+    replaceInFrames(owner, text, replacement, 2);
     await connectToOwner(client, owner);
-    assert.equal(owner.connectionCount, 2);
+    assert.equal(owner.connectionCount, 3);
   });
 }
-
-test("a proxy can translate the addresses in the welcome and in routes", async (context) => {
-  const { client, owner, other } = await startFixture(context);
-  replaceInFrames(owner, owner.address, other.address, Number.POSITIVE_INFINITY);
-  await connectToOwner(client, other);
-});
 
 test("the largest write leaves room for a checksum", () => {
   const encodeSample = (accountBytes: number) => encodeWrite({ account: "a".repeat(accountBytes) });

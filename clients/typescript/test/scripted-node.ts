@@ -1,4 +1,3 @@
-import assert from "node:assert/strict";
 import { once } from "node:events";
 import net from "node:net";
 import type { TestContext } from "node:test";
@@ -157,7 +156,6 @@ export class ScriptedNode {
     socket.on("data", (chunk: Buffer) => {
       frames.addChunk(chunk);
       for (let frame = frames.readFrame(); frame && !this.isPaused; frame = frames.readFrame()) {
-        assert.ok(!frame.isDamaged);
         this.#handleRequest(new Request(frame, socket));
         frames.hasChecksums = socketsWithChecksums.has(socket);
       }

@@ -126,16 +126,11 @@ func addChecksumMember(object []byte) []byte {
 	return append(content, encodeChecksumMember(content)...)
 }
 
-// HandshakeChecksumError reports a Hello or Welcome that has changed in transit.
-type HandshakeChecksumError struct{ Payload []byte }
-
-func (*HandshakeChecksumError) Error() string { return errChecksum.Error() }
-
 // verifyChecksumMember accepts an object without the member, as earlier releases send it.
 func verifyChecksumMember(object []byte) error {
 	end := bytes.LastIndex(object, []byte(checksumMemberStart))
 	if end >= 0 && !bytes.Equal(object[end:], encodeChecksumMember(object[:end])) {
-		return &HandshakeChecksumError{Payload: object}
+		return errChecksum
 	}
 	return nil
 }

@@ -228,17 +228,9 @@ func Greet(connection io.ReadWriter, hello Hello) (Welcome, error) {
 	if err := WriteHandshake(connection, FrameHello, hello); err != nil {
 		return Welcome{}, err
 	}
-	var payload json.RawMessage
-	if err := ReadHandshake(connection, FrameWelcome, &payload); err != nil {
+	var welcome Welcome
+	if err := ReadHandshake(connection, FrameWelcome, &welcome); err != nil {
 		return Welcome{}, err
-	}
-	return ParseWelcome(payload)
-}
-
-// ParseWelcome does not verify the checksum. A refusal is a *record.Error.
-func ParseWelcome(payload []byte) (welcome Welcome, _ error) {
-	if err := json.Unmarshal(payload, &welcome); err != nil {
-		return welcome, err
 	}
 	if welcome.Code != record.CodeOK {
 		return welcome, record.Errorf(welcome.Code, "%s", welcome.Message)
