@@ -9,6 +9,9 @@ info:
     `did:web:localhost%253A1234`. Names are case-sensitive, non-empty UTF-8 without control characters,
     and not `.` or `..`.
 
+    Any request may repeat its escaped path in the header `Qshard-Path`, and gets 400 if the two differ. Through a
+    proxy, the caller or the proxy must set it.
+
     A failed write was not applied, unless the code is `outcome_unknown`. Then repeat it with the same
     `Idempotency-Key`.
 
@@ -170,6 +173,10 @@ paths:
       tags: [data]
       summary: Delete all records of an account
       parameters:
+        - name: Qshard-Path
+          in: header
+          description: The escaped path. Required, except on a loopback node without credentials.
+          schema: {type: string}
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IfMatch"
       responses:

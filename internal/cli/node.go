@@ -14,6 +14,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/core/peer"
+	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/logging"
 	"github.com/wuhollow/qshard/internal/server/node"
 )
@@ -35,6 +36,7 @@ type NodeCommand struct {
 
 	Listen         string `group:"Network" default:"127.0.0.1:7528" help:"Address for peers and Go clients."`
 	HTTPListen     string `group:"Network" name:"http-listen" default:"127.0.0.1:7401" help:"Address of the HTTP API, the metrics and the status page."`
+	HTTPPathHeader string `group:"Network" name:"http-path-header" enum:"auto,required,optional" default:"auto" help:"Which HTTP requests must repeat their path in Qshard-Path, which exposes a proxy that changes paths: with auto, account deletions and those that show a proxy."`
 	Advertise      string `group:"Network" placeholder:"HOST:PORT" help:"Address at which peers and Go clients reach --listen (default: --listen)."`
 	CredentialsDir string `group:"Network" placeholder:"DIR" help:"The 'node' directory made by 'qshard credentials'. Turns on TLS and tokens."`
 	Insecure       bool   `group:"Network" help:"Listen off loopback without credentials. Anyone who can connect can read, write and act as a peer."`
@@ -133,6 +135,7 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		BucketURL: c.Bucket, BucketEndpoint: c.BucketEndpoint,
 		ListenAddress: c.Listen, AdvertiseAddress: c.Advertise, HTTPListenAddress: c.HTTPListen,
 		CredentialsDirectory: c.CredentialsDir, Insecure: c.Insecure,
+		PathHeaderPolicy: httpapi.PathHeaderPolicy(c.HTTPPathHeader),
 		CacheDirectory:   c.findCacheDirectory(logger),
 		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit),
 		BufferLimitBytes: int64(c.BufferLimit),

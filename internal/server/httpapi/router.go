@@ -26,6 +26,15 @@ type route struct {
 	handle     func(*exchange) error
 }
 
+// isForMonitoring reports whether the route changes nothing, and returns no account's data.
+func (r *route) isForMonitoring() bool {
+	return r.permission == 0 || r.permission == security.PermissionMonitor
+}
+
+func (r *route) isAccountDeletion() bool {
+	return r.method == http.MethodDelete && r.segments[len(r.segments)-1] == "{account}"
+}
+
 func (s *server) buildRoutes() []route {
 	const (
 		accountPath = "/v1/accounts/{account}"
@@ -98,12 +107,16 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if path == "" {
 		path = r.URL.EscapedPath()
 	}
-	if s.StatusPage != nil && (path == "/" || path == "/ui" || strings.HasPrefix(path, "/ui/")) {
+	err := verifyPathHeader(r, path)
+	if err == nil && s.StatusPage != nil && (path == "/" || path == "/ui" || strings.HasPrefix(path, "/ui/")) {
 		s.StatusPage.ServeHTTP(w, r)
 		return
 	}
 	header["Cache-Control"] = noStore
-	if err := s.serveRoute(x, path); err != nil {
+	if err == nil {
+		err = s.serveRoute(x, path)
+	}
+	if err != nil {
 		s.replyWithError(x, err)
 	}
 }
@@ -117,6 +130,9 @@ func (s *server) serveRoute(x *exchange, path string) error {
 	defer s.Guard.UnwatchRequest(x.request)
 	if failure := s.Guard.AuthorizeRequest(x.request, route.permission); failure != nil {
 		return failure
+	}
+	if err := s.requirePathHeader(x.request, route); err != nil {
+		return err
 	}
 	if route.permission == security.PermissionRead || route.permission == security.PermissionWrite {
 		x.startTime = time.Now()

@@ -43,6 +43,7 @@ type Config struct {
 	AdvertiseAddress string
 	Logger           *slog.Logger
 	Guard            *security.Guard
+	PathHeaderPolicy PathHeaderPolicy
 	// Metrics is mounted at /metrics, and StatusPage at / and below /ui/. Either may be nil.
 	Metrics, StatusPage http.Handler
 	// CheckReady, unless nil, is the node's own part of /readyz.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/core"
+	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
@@ -20,6 +21,7 @@ type Config struct {
 	// ListenAddress serves peers and Go clients. AdvertiseAddress is how they reach it.
 	ListenAddress, AdvertiseAddress string
 	HTTPListenAddress               string
+	PathHeaderPolicy                httpapi.PathHeaderPolicy
 	// CacheDirectory is disposable. Empty disables the disk cache.
 	CacheDirectory                                      string
 	MemoryLimitBytes, CacheLimitBytes, BufferLimitBytes int64

@@ -52,7 +52,7 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 	n.checkPastTime = gateway.CheckPastTime
 	server := httpapi.NewServer(httpapi.Config{
 		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger,
-		Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes,
+		Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes, PathHeaderPolicy: n.config.PathHeaderPolicy,
 		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(),
 		CheckReady: n.checkReady, OnRefusal: n.countRefusal,
 	})

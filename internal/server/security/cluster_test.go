@@ -38,7 +38,7 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-func startSecuredCluster(t *testing.T) *securedCluster {
+func startSecuredCluster(t *testing.T, nodeArguments ...string) *securedCluster {
 	t.Helper()
 	c := &securedCluster{layout: security.Layout{Directory: t.TempDir()}, tokens: map[string]string{"missing": ""}}
 	output, err := exec.Command(clustertest.GetBinary(t), "credentials", "--dir", c.layout.Directory).CombinedOutput()
@@ -58,7 +58,7 @@ func startSecuredCluster(t *testing.T) *securedCluster {
 	c.clientTLS, err = security.LoadClientTLS(c.layout.CAFile())
 	requireNoError(t, err)
 	c.Cluster = clustertest.Start(t, devcluster.Config{
-		CredentialsDirectory: c.layout.Directory, NodeArguments: []string{"--log-level=debug"},
+		CredentialsDirectory: c.layout.Directory, NodeArguments: append(nodeArguments, "--log-level=debug"),
 	})
 	return c
 }
@@ -82,6 +82,7 @@ func (c *securedCluster) sendRequest(
 	request, err := http.NewRequestWithContext(clustertest.NewContext(t),
 		method, c.Nodes[1].HTTPURL+path, strings.NewReader(body))
 	requireNoError(t, err)
+	request.Header.Set("Qshard-Path", path)
 	if token := c.tokens[credential]; token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}

@@ -109,11 +109,4 @@ func TestPackagedProxyPreservesNames(t *testing.T) {
 	key := escapeLongest(record.MaxKeyBytes)
 	sendTo(http.MethodPut, list+"/"+key, "")
 	sendTo(http.MethodGet, list+"?start="+key+"&end="+key, "")
-
-	// This is the mistake that the configuration warns of, and it shows that the check above can fail.
-	send(c.startProxy(t, "https://qshard;", "https://qshard; rewrite ^(.*)$ $1 break;"),
-		http.MethodDelete, "../../../bob", "")
-	if _, err := direct.Get(ctx, "bob", "posts", "1"); err == nil {
-		t.Error("a rewrite no longer normalizes the path")
-	}
 }

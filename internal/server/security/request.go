@@ -25,6 +25,9 @@ func (g *Guard) AuthorizeRequest(r *http.Request, required Permission) *record.E
 	return permission.Require(required)
 }
 
+// IsForDevelopment reports whether the node has no credentials and listens only on loopback.
+func (g *Guard) IsForDevelopment() bool { return g.directory == "" && g.isLoopbackOnly }
+
 func parseBearerToken(authorization string) string {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {

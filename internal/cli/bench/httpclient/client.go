@@ -118,6 +118,7 @@ func (c *Client) newRequest(ctx context.Context, baseURL string, call call) (*ht
 	if call.header != nil {
 		request.Header = call.header
 	}
+	request.Header.Set("Qshard-Path", request.URL.EscapedPath())
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
