@@ -5,29 +5,32 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/health"
-	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/core/operator"
 	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-const (
-	// operatorRequestLifetime keeps a declaration that could not be applied from surprising anyone later.
-	operatorRequestLifetime = 30 * time.Second
-	maxPendingAdminCount    = 256
-	// maxRelayedLossCount keeps a report within one frame. Later reports carry the rest.
-	maxRelayedLossCount = 1 << 16
-)
+const maxPendingAdminCount = 256
 
-// lossAcknowledgement travels to the controller in this node's reports until the map shows its effect.
-type lossAcknowledgement struct {
-	losses    []nodereport.LossID
-	expiresAt time.Duration
+// adminCalls has the administrative calls whose replies are being built.
+type adminCalls struct {
+	pendingCount int
+	// shardListings starts each pending list of all shards. The first is running.
+	shardListings []func()
+}
+
+func (c *Core) newOperatorRequests() *operator.Requests {
+	return operator.New(operator.Config{
+		Self: c.config.Identity, Now: c.config.Executor.Now, ListReports: c.controller.ListReports,
+		IsHeard:        c.peers.IsRecentlyHeard,
+		IsSuspected:    func(process clustermap.Incarnation) bool { return c.peers.Get(process).IsSuspected() },
+		GetMapReadTime: c.lease.GetReadTime, RequestReport: func() { c.reporter.needsReport = true },
+	})
 }
 
 // handleAdmin builds the reply in a task, because a description of every shard takes milliseconds.
@@ -42,7 +45,7 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 		c.handleOperatorRequest(call, request)
 		return
 	}
-	c.pendingAdminCount++
+	c.admin.pendingCount++
 	if request.Action == status.ActionStatus {
 		c.AwaitConfirmation(c.monitor.recordStatusRequest(c.config.Executor.Now()), func() {
 			c.replyToAdmin(call, describe, func() {})
@@ -54,17 +57,42 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 		return
 	}
 	// A list of all shards takes megabytes, so only one is built at a time.
-	c.shardListings = append(c.shardListings, func() {
+	c.admin.shardListings = append(c.admin.shardListings, func() {
 		c.replyToAdmin(call, describe, func() {
-			c.shardListings = slices.Delete(c.shardListings, 0, 1)
-			if len(c.shardListings) > 0 {
-				c.shardListings[0]()
+			c.admin.shardListings = slices.Delete(c.admin.shardListings, 0, 1)
+			if len(c.admin.shardListings) > 0 {
+				c.admin.shardListings[0]()
 			}
 		})
 	})
-	if len(c.shardListings) == 1 {
-		c.shardListings[0]()
+	if len(c.admin.shardListings) == 1 {
+		c.admin.shardListings[0]()
 	}
+}
+
+// handleOperatorRequest replies to a drain or a declaration of death once the map shows its outcome.
+func (c *Core) handleOperatorRequest(call replica.Call, request status.Request) {
+	members, failure := c.requests.SelectMembers(request)
+	if failure != nil {
+		sendAdminReply(call, nil, failure)
+		return
+	}
+	reply := func(outcome status.Declaration, failure *record.Error) {
+		var encoded []byte
+		if failure == nil {
+			encoded, failure = encodeAdminReply(outcome)
+		}
+		sendAdminReply(call, encoded, failure)
+	}
+	view := c.getView()
+	c.admin.pendingCount++
+	c.config.Executor.Spawn(func(context.Context) func() {
+		impact := view.GetImpact(members)
+		return func() {
+			c.admin.pendingCount--
+			c.requests.Start(request, members, impact, reply)
+		}
+	})
 }
 
 func (c *Core) replyToAdmin(call replica.Call, describe func(health.View) any, done func()) {
@@ -72,7 +100,7 @@ func (c *Core) replyToAdmin(call replica.Call, describe func(health.View) any, d
 	c.config.Executor.Spawn(func(context.Context) func() {
 		encoded, failure := encodeAdminReply(describe(view))
 		return func() {
-			c.pendingAdminCount--
+			c.admin.pendingCount--
 			done()
 			sendAdminReply(call, encoded, failure)
 		}
@@ -111,9 +139,9 @@ func (c *Core) acceptAdmin(
 	if err := json.Unmarshal(body, request); err != nil {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the request is malformed: %v", err)
 	}
-	if c.pendingAdminCount >= maxPendingAdminCount {
+	if c.admin.pendingCount >= maxPendingAdminCount {
 		return nil, record.Errorf(record.CodeUnavailable, "%d administrative requests are in progress",
-			c.pendingAdminCount)
+			c.admin.pendingCount)
 	}
 	switch request.Action {
 	case status.ActionStatus:
@@ -138,7 +166,7 @@ func (c *Core) acceptAdmin(
 	case status.ActionDrain, status.ActionDeclareDead:
 		return nil, nil // See handleOperatorRequest.
 	case status.ActionAcknowledgeLosses:
-		acknowledgement := c.acknowledgeLosses(request.Through, request.DryRun)
+		acknowledgement := c.requests.AcknowledgeLosses(request.Through, request.DryRun)
 		return func(health.View) any { return acknowledgement }, nil
 	case status.ActionFinalizeUpgrade:
 		result := status.Finalization{ClusterVersion: int(c.current.ClusterVersion)}
@@ -148,37 +176,6 @@ func (c *Core) acceptAdmin(
 		return func(health.View) any { return struct{}{} }, nil
 	}
 	return nil, record.Errorf(record.CodeInvalidArgument, "action %.64q is unknown", request.Action)
-}
-
-// acknowledgeLosses names each report, so that a loss which is recorded meanwhile is not hidden.
-func (c *Core) acknowledgeLosses(through time.Time, dryRun bool) (acknowledgement status.Acknowledgement) {
-	pending := lossAcknowledgement{expiresAt: c.config.Executor.Now() + operatorRequestLifetime}
-	for _, loss := range c.current.LossReports {
-		lossTime := time.UnixMilli(loss.TimeMs).UTC()
-		if loss.IsAcknowledged || !through.IsZero() && lossTime.After(through) {
-			continue
-		}
-		pending.losses = append(pending.losses, nodereport.LossID{Shard: loss.Shard, Epoch: loss.Epoch})
-		acknowledgement.ReportCount++
-		if lossTime.After(acknowledgement.Through) {
-			acknowledgement.Through = lossTime
-		}
-	}
-	// Both lists hold the unacknowledged reports up to some time, so the longer includes the other.
-	if !dryRun && len(pending.losses) >= len(c.listAcknowledgedLosses()) {
-		c.monitor.acknowledgement, c.reporter.needsReport = pending, true
-	}
-	return acknowledgement
-}
-
-// listAcknowledgedLosses returns nodereport.Report.AcknowledgedLosses.
-func (c *Core) listAcknowledgedLosses() []nodereport.LossID {
-	pending := &c.monitor.acknowledgement
-	pending.losses = slices.DeleteFunc(slices.Clone(pending.losses), func(id nodereport.LossID) bool {
-		loss := c.current.FindLossReport(id.Shard, id.Epoch)
-		return loss == nil || loss.IsAcknowledged || c.config.Executor.Now() > pending.expiresAt
-	})
-	return pending.losses[:min(len(pending.losses), maxRelayedLossCount)]
 }
 
 // CheckReady returns an error unless this process is a working member of the cluster.

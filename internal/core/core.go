@@ -19,7 +19,9 @@ import (
 	"github.com/wuhollow/qshard/internal/control/health"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/bucketguard"
+	"github.com/wuhollow/qshard/internal/core/lease"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/operator"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/core/sessions"
@@ -60,8 +62,8 @@ type Config struct {
 	InitialNodeCount int
 	DeclareDeadAfter time.Duration
 	SilenceTimeout   time.Duration
-	// DisableIsolationTimeout lets the simulator run processes that outlive their declaration, as those of
-	// earlier releases can. See checkIsolation.
+	// DisableIsolationTimeout lets the simulator run processes that outlive their declaration, as they can after a
+	// false statement. See lease.Config.IsDisabled.
 	DisableIsolationTimeout bool
 
 	Executor      task.Executor
@@ -97,22 +99,20 @@ type Core struct {
 	history    history
 	sessions   *sessions.Table
 	controller *controller.Controller
+	lease      *lease.Lease
+	requests   *operator.Requests
 
 	succession succession
-	isolation  isolation
+	poller     mapPoller
+	admin      adminCalls
 	warming    warming
 	reporter   reporter
 	monitor    monitor
 	stalls     stallDetector
 	shutdown   shutdown
 
-	// leaseStart is nil until the first read of the map. See checkLease.
-	leaseStart        *clockReading
-	nextTickAt        time.Duration
-	saturatedUntil    time.Duration
-	pendingAdminCount int
-	// shardListings starts each pending list of all shards. The first is running.
-	shardListings []func()
+	nextTickAt     time.Duration
+	saturatedUntil time.Duration
 	// sealCheckCount counts the running checkOwnSeal tasks. The process asks to join only at 0.
 	sealCheckCount int
 	isAdmitted     bool
@@ -130,8 +130,12 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.bucket = bucket.Client{Store: c.guard.GetStore(), Runtime: executor}
 	c.peers = peer.NewTable(peer.Config{
 		Network: guardedNetwork{config.Network, c}, GetWallTimeMs: config.GetWallTimeMs, Logger: logger,
-		GetConfirmationAge: c.getConfirmationAge, GetBucketTimeMs: config.GetBucketTimeMs,
+		GetBucketTimeMs:    config.GetBucketTimeMs,
+		GetConfirmationAge: func() time.Duration { return c.lease.GetConfirmationAge() },
 	}, executor, initial)
+	c.lease = lease.New(lease.Config{
+		Self: c.self, ReadClocks: c.readClocks, Peers: c.peers, IsDisabled: config.DisableIsolationTimeout,
+	})
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount,
 		TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
@@ -149,12 +153,12 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.sessions = c.newSessions()
 	c.controller = controller.New(controller.Config{
 		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount,
-		DeclareDeadAfter: config.DeclareDeadAfter, DeclarationDelay: c.getDeclarationDelay(),
+		DeclareDeadAfter: config.DeclareDeadAfter, DeclarationDelay: c.lease.GetDeclarationDelay(),
 		SilenceTimeout: config.SilenceTimeout, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
 		Bucket: c.bucket, Peers: c.peers, OnMap: c.adoptMap, Logger: logger,
 		GetBucketTimeMs: config.GetBucketTimeMs,
 	}, executor, initial)
-	c.isolation = newIsolation(c.readClocks())
+	c.requests = c.newOperatorRequests()
 	c.adoptMap(initial)
 	c.tick()
 	return c
@@ -177,8 +181,8 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 	if previous != nil && (next.Version <= previous.Version || clustermap.CheckLineage(previous, next.Map) != nil) {
 		return
 	}
-	c.maybeFence(next.Map)
 	c.current = next
+	c.lease.SetMap(next.Map)
 	c.isAdmitted = c.isAdmitted || next.FindMember(c.self) != nil
 	if !c.isAdmitted && previous != nil && next.Version > previous.Version+1 {
 		c.checkOwnSeal()
@@ -194,7 +198,7 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 	c.sessions.SetRoutes(buildRoutes(next.Map), previous == nil || haveRoutesChanged(previous, next.Map))
 	c.controller.SetMap(next)
 	c.updateSuccession()
-	c.updateOperatorRequests() // The controller replies first, since only its impact rests on all reports.
+	c.requests.SetMap(next.Map) // The controller replies first, since only its impact rests on all reports.
 	c.updateWarming()
 	c.host.AdoptMap(next.Map)
 }
@@ -322,20 +326,22 @@ func (c *Core) tick() {
 	c.tickMonitor()
 	c.tickStallDetector()
 	c.peers.Tick()
-	c.tickIsolation()
+	if wasPaused := c.lease.Tick(); wasPaused {
+		c.controller.RecordPollGap()
+	}
 	c.peers.ProbeAddresses(c.isProbed)
 	clusterTimeMs := c.peers.GetClusterTimeMs()
 	c.host.Tick(clusterTimeMs)
 	c.tickWarming()
 	c.engine.IsTimeUnconfirmed, c.engine.BucketTimeUs = !c.peers.HasConfirmedTime(), c.config.GetBucketTimeMs()*1000
-	c.engine.IsIsolated = c.checkIsolation() != nil
+	c.engine.IsIsolated = c.lease.Check() != nil
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
 	c.stream.Tick()
 	if c.peers.HasConfirmedTime() {
 		c.history.Tick()
 	}
 	c.controller.Tick()
-	c.updateOperatorRequests()
+	c.requests.Update()
 	c.maybePollMap()
 	c.tickShutdown()
 }

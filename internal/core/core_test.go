@@ -48,7 +48,7 @@ func TestDryRunAcknowledgesNoLoss(t *testing.T) {
 		frame := encodeMapFrame(func(m *clustermap.Map) { m.LossReports = []clustermap.LossReport{{Epoch: 1}} })
 		err := errors.Join(f.core.HandlePeerFrame(2, wire.FrameMap, frame),
 			f.sendRequest(wire.FrameAdmin, []byte(body)))
-		if actual := len(f.core.listAcknowledgedLosses()); err != nil || actual != expected {
+		if actual := len(f.core.requests.ListAcknowledgedLosses()); err != nil || actual != expected {
 			t.Errorf("%s: got %d acknowledged losses, %v; expected %d", body, actual, err, expected)
 		}
 	}

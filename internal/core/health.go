@@ -31,10 +31,9 @@ type monitor struct {
 	// Status has been polled since pollingSince, and counts as polled until pollingUntil.
 	pollingSince, pollingUntil time.Duration
 
-	failedCalls     status.FailedCalls
-	reads           recentReads
-	calls           health.CallWindow
-	acknowledgement lossAcknowledgement
+	failedCalls status.FailedCalls
+	reads       recentReads
+	calls       health.CallWindow
 }
 
 // recentLatencies has the commit latencies of the last whole second.
@@ -70,7 +69,7 @@ func (c *Core) addHealth(report *nodereport.Report) {
 		BufferFullCount: c.host.Stats.WriteResults[record.CodeBufferFull],
 	}, c.config.Executor.Now())
 	health.SetFailures(&report.Health, c.listFailures())
-	report.AcknowledgedLosses = c.listAcknowledgedLosses()
+	report.AcknowledgedLosses = c.requests.ListAcknowledgedLosses()
 }
 
 func (c *Core) getFigures() status.Figures {

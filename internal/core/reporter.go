@@ -22,7 +22,6 @@ type reporter struct {
 	lastSentAt                   time.Duration
 	lastShardCount               int
 	lastTarget                   clustermap.Incarnation
-	requests                     []*operatorRequest
 	latencies                    recentLatencies
 }
 
@@ -69,7 +68,7 @@ func (c *Core) buildReport() *nodereport.Report {
 	report.IsBucketUnreachable = report.IsBucketStalled && c.isBucketUnreachable()
 	report.IsSaturatedInFailover = c.isSaturatedInFailover()
 	report.Redirected = c.controller.ListRedirected()
-	report.Drain, report.DeclareDead = c.listOperatorRequests()
+	c.requests.AddTo(report)
 	if !c.isAdmitted && c.sealCheckCount == 0 {
 		report.Join = &c.config.Identity
 	}

@@ -17,7 +17,7 @@ type stallDetector struct {
 
 func (c *Core) isBucketUnreachable() bool {
 	return c.monitor.bucket.GetOutageDuration() > controller.StallTimeout ||
-		c.succession.hasPollFailed && c.checkLease() != nil
+		c.poller.hasPollFailed && c.checkLease() != nil
 }
 
 func (c *Core) tickStallDetector() {
@@ -26,7 +26,7 @@ func (c *Core) tickStallDetector() {
 	isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.isBucketUnreachable() ||
 		s.slowFlushes.HasLasted(now, logstream.PlannedDeadline) ||
 		c.controller.IsStalled() || c.guard.GetMapFault() != nil ||
-		c.succession.isPollSlow && c.checkLease() != nil
+		c.poller.isPollSlow && c.checkLease() != nil
 	hasStalledPeer := c.peers.HasStalledPeer()
 	if hasStalledPeer && !isStalled {
 		c.monitor.bucket.RenewConfirmation(nil)

@@ -1,13 +1,10 @@
 package core
 
 import (
-	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/control/controller"
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -19,10 +16,6 @@ const (
 	// cluster that has lost half its nodes finds a live one within a few timeouts.
 	standbyCount  = 2
 	standbyGrowth = 4
-
-	pollInterval      = time.Second
-	leasePollInterval = 4 * time.Second
-	maxPollCount      = int(isolationTimeout / pollInterval)
 )
 
 // succession decides whom this node watches, and to whom it reports.
@@ -37,17 +30,6 @@ type succession struct {
 	order []*clustermap.Member
 	// target is the first process in order that is reachable, which may be this one.
 	target clustermap.Incarnation
-
-	pollCount     int
-	lastPollAt    time.Duration
-	hasPollFailed bool
-	// isPollSlow says that two polls like the last would outlast the lease.
-	isPollSlow bool
-	nextPollAt time.Duration
-	// mapReadAt is when the last successful poll began.
-	mapReadAt time.Duration
-	// adoptionCount counts the running tasks of startAdoption.
-	adoptionCount int
 }
 
 // updateSuccession recomputes the succession for a new map.
@@ -173,95 +155,4 @@ func (c *Core) isProbed(process clustermap.Incarnation) bool {
 func (c *Core) isPredecessor(member *clustermap.Member) bool {
 	identity := &c.config.Identity
 	return member.Incarnation != c.self && member.ID == identity.ID && member.Endpoint == identity.Endpoint
-}
-
-// maybePollMap reads the map from the bucket on the controller, and on any other node while peers
-// may be unable to deliver it. A node that can be declared dead for silence never relies on a peer to
-// learn that it is down, and renews its lease with each read.
-func (c *Core) maybePollMap() {
-	s, now := &c.succession, c.config.Executor.Now()
-	needsLease := c.checkLease() != nil && c.current.GetState(c.self) == clustermap.Up
-	isDue := s.pollCount == 0 && (now >= s.nextPollAt || needsLease && !s.hasPollFailed && s.adoptionCount == 0)
-	// A confirmation counts from the start of its poll, so slow ones must overlap.
-	needsConfirmation := c.isConfirmationLate() && now-s.lastPollAt >= pollInterval && s.pollCount < maxPollCount
-	if !isDue && !needsConfirmation {
-		return
-	}
-	interval := c.config.Executor.Jitter(pollInterval)
-	if c.isAdmitted && s.target == c.current.Controller && !c.hasPendingWithdrawal() && !c.isConfirmationLate() &&
-		!c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(s.target)) && !c.isMapDivergent() {
-		// A process that the controller has never heard of can replace it from behind a partition.
-		if s.target != c.self && c.config.DeclareDeadAfter == 0 {
-			// Otherwise the controller's death would make every node read the map at the same moment.
-			s.nextPollAt = now + interval
-			s.hasPollFailed = false // No later poll would end the stall that it can cause.
-			return
-		}
-		interval = c.config.Executor.Jitter(leasePollInterval)
-		if s.target == c.self {
-			interval = controller.PollInterval // A single process needs no jitter.
-		}
-	}
-	s.pollCount, s.lastPollAt = s.pollCount+1, now
-	readStart, known := c.readClocks(), c.current.Map
-	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		stored, err := clustermap.Load(ctx, c.bucket.WithMaxAttempts(1))
-		// A map that is foreign or was rolled back can hide a declaration, so it counts as a failed read.
-		if err == nil {
-			err = clustermap.CheckLineage(known, stored.Map)
-		}
-		return func() {
-			s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
-			s.isPollSlow = c.config.DeclareDeadAfter != 0 &&
-				2*(c.config.Executor.Now()-readStart.monotonic) > c.controller.GetLeaseDuration()
-			if s.hasPollFailed {
-				interval = c.config.Executor.Jitter(pollInterval)
-			}
-			s.nextPollAt = c.config.Executor.Now() + interval
-			switch {
-			case err != nil:
-				c.maybeFenceForDivergence(stored.Map)
-				c.isolation.recordRead(readStart)
-				c.controller.RecordPollGap()
-				c.config.Logger.Warn("reading the cluster map failed", "error", err)
-			case stored.Version > c.current.Version:
-				c.startAdoption(stored, readStart)
-			default:
-				c.completePoll(stored, readStart)
-			}
-		}
-	})
-}
-
-// startAdoption completes a poll that has found a newer map, once a proposal or a copy has that map. Until then
-// the poll confirms nothing to peers, and lifts this process's fence only if the map shows it as up.
-func (c *Core) startAdoption(stored clustermap.Stored, readStart clockReading) {
-	s, known := &c.succession, c.current.Map
-	c.maybeFence(stored.Map)
-	if stored.GetState(c.self) == clustermap.Up {
-		c.maybeRenewLease(readStart)
-	}
-	c.controller.MaybeAnswerChallenge(known, stored.Map)
-	s.adoptionCount++
-	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		err := clustermap.EnsureRedundancy(ctx, c.bucket.WithMaxAttempts(1), known, stored)
-		return func() {
-			s.adoptionCount--
-			if err != nil && stored.Version > c.current.Version {
-				s.hasPollFailed = true
-				c.controller.RecordPollGap()
-				c.config.Logger.Warn("reading the cluster map failed", "error", err)
-				return
-			}
-			c.completePoll(stored, readStart)
-		}
-	})
-}
-
-func (c *Core) completePoll(stored clustermap.Stored, readStart clockReading) {
-	c.isolation.recordRead(readStart)
-	c.adoptMap(stored)
-	c.succession.mapReadAt = max(c.succession.mapReadAt, readStart.monotonic)
-	c.maybeRenewLease(readStart)
-	c.recordMapConfirmation(readStart)
 }

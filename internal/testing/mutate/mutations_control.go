@@ -11,12 +11,12 @@ var controllerMutations = []mutation{
 	replace("declaration_ignores_renewals",
 		"control/membership/tracker.go", " && d.GetBucketSilence(id) >= d.declareDeadAfter", ""),
 	replace("minority_declares_dead", "control/membership/tracker.go", " && d.hasHalfOfNodes()", ""),
-	replace("declaration_without_map_poll", "core/succession.go", " && c.config.DeclareDeadAfter == 0", ""),
+	replace("declaration_without_map_poll", "core/mappoll.go", " && c.config.DeclareDeadAfter == 0", ""),
 	replace("lease_never_expires", "core/lease.go", "return errLeaseExpired", "return nil").
 		withTest("testing/sim", "TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult"),
-	replace("operator_request_never_expires", "core/operator.go", "c.config.Executor.Now() > r.expiresAt", "false").
+	replace("operator_request_never_expires", "core/operator/requests.go", "q.config.Now() > r.expiresAt", "false").
 		withTest("testing/sim", "TestScenarioExpiredRequestsAreNeitherConfirmedNorApplied"),
-	replace("declaration_survives_return", "core/operator.go", "return hasReturned", "return false").
+	replace("declaration_survives_return", "core/operator/declaration.go", "return hasReturned", "return false").
 		withTest("testing/sim", "TestScenarioReplyToDeclarationIsFinal"),
 	replace("controller_never_stalls", "control/controller/controller.go",
 		"c.unstoredSwaps.HasLasted(c.executor.Now(), StallTimeout)", "false").
@@ -28,7 +28,7 @@ var controllerMutations = []mutation{
 	replace("joiner_takes_map_unchallenged", electionFile,
 		"isElected = view.IsChallengeUnanswered", "isElected = true").
 		withTest("testing/sim", "TestSeeds"),
-	replace("expired_lease_is_no_stall", "core/stall.go", "c.succession.hasPollFailed &&", "false &&").
+	replace("expired_lease_is_no_stall", "core/stall.go", "c.poller.hasPollFailed &&", "false &&").
 		withTest("testing/sim", "TestScenarioOwnerThatCannotRenewLeaseIsReplaced"),
 	replace("addresses_never_probed", "core/core.go", "c.peers.ProbeAddresses(c.isProbed)", "").
 		withTest("testing/sim", "TestScenarioUndialableNodeIsDownUntilItCanBeDialed"),

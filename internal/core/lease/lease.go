@@ -1,0 +1,160 @@
+// Package lease decides whether a process may give results. A recovery needs no answer from replicas that are dead,
+// so their confirmations no longer fence an owner. The owner must therefore have stopped before it can count as dead.
+//
+// A map is confirmed at a time when the bucket, or a majority of its quorum, had no later one. Either suffices, so
+// that reads outlast an outage of the bucket. A process that is up gives results for Duration after a confirmation.
+// Package membership has the other half of the argument. See journal/one-lease.md.
+package lease
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// Duration is for how long a process gives results after a confirmation.
+	Duration = 4 * time.Second
+	// declarationMargin covers the drift between clocks, and the spread of a map to the members that are up.
+	declarationMargin = time.Second
+	// lateConfirmationAge exceeds the 1 s that a confirmation can take through a peer's heartbeats.
+	lateConfirmationAge = 1500 * time.Millisecond
+)
+
+var errExpired = record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0,
+	"this node may have been declared dead: it was paused, or cut off from most nodes and the bucket")
+
+// Peers is the evidence in heartbeats. The times are on this process's monotonic clock, and rest only on echoes of
+// heartbeats that were sent after minEcho.
+type Peers interface {
+	FindRelayedConfirmation(minEcho time.Duration) time.Duration
+	FindMajorityConfirmation(self clustermap.Incarnation, minEcho time.Duration) time.Duration
+	SuspectsUpMember() bool
+}
+
+// Config configures a Lease.
+type Config struct {
+	Self       clustermap.Incarnation
+	ReadClocks func() Instant
+	Peers      Peers
+	// IsDisabled makes Check always succeed. Only the simulator sets it.
+	IsDisabled bool
+}
+
+// Lease is the lease of one process. All methods run on the event loop.
+type Lease struct {
+	config  Config
+	current *clustermap.Map
+	// isAdmitted is set once a map has had this process. isDown says that the current one does not show it as up.
+	isAdmitted, isDown bool
+
+	// confirmedAt is the last confirmation of the current map or an earlier one. renewedAt also covers reads of maps
+	// that are not adopted yet, which peers must not hear of.
+	confirmedAt, renewedAt Instant
+	// readAt is the start of the last read whose map is adopted.
+	readAt time.Duration
+	// downVersion is the newest version that was read, and does not show this process as up.
+	downVersion uint64
+	// divergedAt is when a read last found such a version that does not descend from the current map, or 0.
+	divergedAt time.Duration
+
+	// suspicion runs while a member that is up is suspected. That member may be marking this process down.
+	suspicion membership.Timer
+	pauses    pauseGuard
+}
+
+// New returns an expired Lease. SetMap must precede all other calls.
+func New(config Config) *Lease {
+	now := config.ReadClocks()
+	expired := now.subtract(Duration)
+	return &Lease{config: config, confirmedAt: expired, renewedAt: expired, pauses: pauseGuard{lastTick: now}}
+}
+
+// SetMap follows the node's map.
+func (l *Lease) SetMap(current *clustermap.Map) {
+	l.current, l.isAdmitted = current, l.isAdmitted || current.FindMember(l.config.Self) != nil
+	l.isDown = l.isEvictedBy(current)
+}
+
+func (l *Lease) isEvictedBy(m *clustermap.Map) bool {
+	return l.isAdmitted && m.ClusterID == l.current.ClusterID && m.GetState(l.config.Self) != clustermap.Up
+}
+
+// Check returns an error if the cluster may count this process as dead.
+func (l *Lease) Check() *record.Error {
+	isEvicted := l.isDown || l.downVersion > l.current.Version || l.IsDivergent()
+	if !l.config.IsDisabled && (isEvicted || l.config.ReadClocks().getElapsed(l.renewedAt) >= Duration) {
+		return errExpired
+	}
+	return nil
+}
+
+// GetDeclarationDelay returns for how long a process must have been unable to renew its lease to count as dead.
+func (l *Lease) GetDeclarationDelay() time.Duration {
+	if l.config.IsDisabled {
+		return 0
+	}
+	return Duration + declarationMargin
+}
+
+// RecordRead follows the adoption of the map that a read found. The read began at start.
+func (l *Lease) RecordRead(start Instant) {
+	l.pauses.recordRead(start)
+	l.readAt = max(l.readAt, start.Monotonic)
+	l.confirm(start)
+}
+
+// RecordUnadoptedRead follows a read of a descendant of the current map, which cannot be adopted yet.
+func (l *Lease) RecordUnadoptedRead(start Instant, found *clustermap.Map) {
+	if l.isEvictedBy(found) {
+		l.downVersion = max(l.downVersion, found.Version)
+	} else {
+		l.renewedAt.advanceTo(start)
+	}
+}
+
+// RecordFailedRead follows a read that found no map, or one that does not descend from the current map.
+func (l *Lease) RecordFailedRead(start Instant, found *clustermap.Map) {
+	l.pauses.recordRead(start)
+	if found != nil && found.Version > l.current.Version && l.isEvictedBy(found) {
+		l.divergedAt = l.config.ReadClocks().Monotonic
+	}
+}
+
+// IsDivergent reports whether a map of another lineage has ended the lease. No adoption can renew it then, so the
+// next read of a descendant does.
+func (l *Lease) IsDivergent() bool { return l.readAt < l.divergedAt }
+
+func (l *Lease) confirm(at Instant) {
+	l.confirmedAt.advanceTo(at)
+	l.renewedAt.advanceTo(at)
+}
+
+// Tick takes the peers' confirmations. It reports whether this process was paused since the last call.
+func (l *Lease) Tick() (wasPaused bool) {
+	now, peers := l.config.ReadClocks(), l.config.Peers
+	wasPaused, acceptsMajority := l.pauses.tick(now, l.confirmedAt)
+	l.suspicion.Update(now.Monotonic, peers.SuspectsUpMember())
+	at := max(l.confirmedAt.Monotonic, peers.FindRelayedConfirmation(l.pauses.resumedAt))
+	if acceptsMajority {
+		at = max(at, peers.FindMajorityConfirmation(l.config.Self, l.pauses.resumedAt))
+	}
+	l.confirm(now.subtract(now.Monotonic - at))
+	return wasPaused
+}
+
+// GetConfirmationAge returns how long ago the bucket or a majority confirmed the current map or an earlier one.
+func (l *Lease) GetConfirmationAge() time.Duration {
+	return l.config.ReadClocks().getElapsed(l.confirmedAt)
+}
+
+// GetReadTime returns the start of the last read of the bucket whose map is adopted, or 0.
+func (l *Lease) GetReadTime() time.Duration { return l.readAt }
+
+// NeedsRead reports whether this process must read the map to go on giving results, or to stop in time.
+func (l *Lease) NeedsRead() bool {
+	return l.GetConfirmationAge() >= lateConfirmationAge ||
+		l.suspicion.HasLasted(l.config.ReadClocks().Monotonic, lateConfirmationAge)
+}

@@ -1,0 +1,49 @@
+package lease
+
+import "time"
+
+const (
+	// minPause is the shortest pause that, if repeated, can keep a majority from reading the map before its death.
+	minPause = time.Second
+	// minSuspension is the least gain of the wall clock between two ticks that counts as a suspension of the machine.
+	minSuspension = 500 * time.Millisecond
+	// outageReadCount failed or late reads, about a second apart, tell a fault of the bucket from a transient error.
+	outageReadCount = 3
+)
+
+// pauseGuard makes a majority that was paused try the bucket before it confirms itself. Its processes may have been
+// counted as dead without a quorum: after a false statement, or by a controller of cluster version 4.
+type pauseGuard struct {
+	lastTick Instant
+	// pauseEndedAt ends the last interval of at least minPause between two ticks.
+	pauseEndedAt time.Duration
+	// resumedAt ends the last suspension. The monotonic clock understates the age of earlier heartbeats.
+	resumedAt time.Duration
+	// readCount counts the reads that began after expiredAt, and confirmed nothing in time.
+	// expiredAt is when the confirmation expired, or when a later pause ended.
+	readCount int
+	expiredAt time.Duration
+}
+
+func (g *pauseGuard) recordRead(start Instant) {
+	if start.Monotonic >= g.expiredAt {
+		g.readCount++
+	}
+}
+
+// tick reports whether a pause has just ended, and whether a majority may confirm the map.
+func (g *pauseGuard) tick(now, confirmedAt Instant) (wasPaused, acceptsMajority bool) {
+	elapsed := now.getElapsed(g.lastTick)
+	if elapsed-(now.Monotonic-g.lastTick.Monotonic) >= minSuspension {
+		g.resumedAt = now.Monotonic
+	}
+	g.lastTick, wasPaused = now, elapsed >= minPause
+	if wasPaused {
+		g.pauseEndedAt = now.Monotonic
+	}
+	isConfirmed := now.getElapsed(confirmedAt) < Duration && confirmedAt.Monotonic >= g.pauseEndedAt
+	if isConfirmed || wasPaused {
+		g.expiredAt, g.readCount = now.Monotonic, 0
+	}
+	return wasPaused, isConfirmed || g.readCount >= outageReadCount
+}

@@ -1,0 +1,123 @@
+package core
+
+import (
+	"context"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/controller"
+	"github.com/wuhollow/qshard/internal/core/lease"
+)
+
+const (
+	pollInterval      = time.Second
+	leasePollInterval = 4 * time.Second
+	maxPollCount      = int(lease.Duration / pollInterval)
+)
+
+// mapPoller schedules the reads of the map from the bucket.
+type mapPoller struct {
+	pollCount              int
+	lastPollAt, nextPollAt time.Duration
+	hasPollFailed          bool
+	// adoptionCount counts the running tasks of startAdoption.
+	adoptionCount int
+
+	// isPollSlow says that two polls like the last would outlast the lease.
+	isPollSlow bool
+	// leaseStart is nil until the first read of the map. See checkLease.
+	leaseStart *lease.Instant
+}
+
+func (c *Core) readClocks() lease.Instant {
+	return lease.Instant{Monotonic: c.config.Executor.Now(), WallMs: c.config.GetWallTimeMs()}
+}
+
+// maybePollMap reads the map from the bucket on the controller, and on any other node while peers
+// may be unable to deliver it. A node that can be declared dead for silence never relies on a peer to
+// learn that it is down, and renews its lease with each read.
+func (c *Core) maybePollMap() {
+	s, target, now := &c.poller, c.succession.target, c.config.Executor.Now()
+	needsLease := c.checkLease() != nil && c.current.GetState(c.self) == clustermap.Up
+	isDue := s.pollCount == 0 && (now >= s.nextPollAt || needsLease && !s.hasPollFailed && s.adoptionCount == 0)
+	isLate := c.succession.isOwner && c.lease.NeedsRead()
+	// A confirmation counts from the start of its poll, so slow ones must overlap.
+	needsConfirmation := isLate && now-s.lastPollAt >= pollInterval && s.pollCount < maxPollCount
+	if !isDue && !needsConfirmation {
+		return
+	}
+	interval := c.config.Executor.Jitter(pollInterval)
+	if c.isAdmitted && target == c.current.Controller && !c.requests.NeedsMapRead() && !isLate &&
+		!c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(target)) && !c.lease.IsDivergent() {
+		// A process that the controller has never heard of can replace it from behind a partition.
+		if target != c.self && c.config.DeclareDeadAfter == 0 {
+			// Otherwise the controller's death would make every node read the map at the same moment.
+			s.nextPollAt = now + interval
+			s.hasPollFailed = false // No later poll would end the stall that it can cause.
+			return
+		}
+		interval = c.config.Executor.Jitter(leasePollInterval)
+		if target == c.self {
+			interval = controller.PollInterval // A single process needs no jitter.
+		}
+	}
+	s.pollCount, s.lastPollAt = s.pollCount+1, now
+	readStart, known := c.readClocks(), c.current.Map
+	c.config.Executor.Spawn(func(ctx context.Context) func() {
+		stored, err := clustermap.Load(ctx, c.bucket.WithMaxAttempts(1))
+		// A map that is foreign or was rolled back can hide a declaration, so it counts as a failed read.
+		if err == nil {
+			err = clustermap.CheckLineage(known, stored.Map)
+		}
+		return func() {
+			s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
+			s.isPollSlow = c.config.DeclareDeadAfter != 0 &&
+				2*(c.config.Executor.Now()-readStart.Monotonic) > c.controller.GetLeaseDuration()
+			if s.hasPollFailed {
+				interval = c.config.Executor.Jitter(pollInterval)
+			}
+			s.nextPollAt = c.config.Executor.Now() + interval
+			switch {
+			case err != nil:
+				c.lease.RecordFailedRead(readStart, stored.Map)
+				c.controller.RecordPollGap()
+				c.config.Logger.Warn("reading the cluster map failed", "error", err)
+			case stored.Version > c.current.Version:
+				c.startAdoption(stored, readStart)
+			default:
+				c.completePoll(stored, readStart)
+			}
+		}
+	})
+}
+
+// startAdoption completes a poll that has found a newer map, once a proposal or a copy has that map. Until then
+// the poll confirms nothing to peers, and lifts this process's fence only if the map shows it as up.
+func (c *Core) startAdoption(stored clustermap.Stored, readStart lease.Instant) {
+	s, known := &c.poller, c.current.Map
+	c.lease.RecordUnadoptedRead(readStart, stored.Map)
+	if stored.GetState(c.self) == clustermap.Up {
+		c.maybeRenewLease(readStart)
+	}
+	c.controller.MaybeAnswerChallenge(known, stored.Map)
+	s.adoptionCount++
+	c.config.Executor.Spawn(func(ctx context.Context) func() {
+		err := clustermap.EnsureRedundancy(ctx, c.bucket.WithMaxAttempts(1), known, stored)
+		return func() {
+			s.adoptionCount--
+			if err != nil && stored.Version > c.current.Version {
+				s.hasPollFailed = true
+				c.controller.RecordPollGap()
+				c.config.Logger.Warn("reading the cluster map failed", "error", err)
+				return
+			}
+			c.completePoll(stored, readStart)
+		}
+	})
+}
+
+func (c *Core) completePoll(stored clustermap.Stored, readStart lease.Instant) {
+	c.adoptMap(stored)
+	c.maybeRenewLease(readStart)
+	c.lease.RecordRead(readStart)
+}

@@ -1,0 +1,79 @@
+package operator
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+// listDeclarable returns the incarnations that a declaration of newest's node applies to: all that
+// are silent. There are several if the node has restarted elsewhere without proof of its death.
+// asked.Incarnations, unless empty, excludes all others.
+func (q *Requests) listDeclarable(
+	newest *clustermap.Member, asked status.Request,
+) (members []*clustermap.Member, failure *record.Error) {
+	reports, selected := q.config.ListReports(), asked.Incarnations
+	for index := range q.current.Members {
+		member := &q.current.Members[index]
+		id := member.Incarnation
+		if member.ID != newest.ID || member.State == clustermap.Dead || id == q.config.Self.Incarnation ||
+			len(selected) > 0 && !slices.Contains(selected, uint64(id)) ||
+			reports.Find(id) != nil || q.config.IsHeard(id) {
+			continue
+		}
+		// The operator may mean only the earlier processes, unless this one has a successor too.
+		mayBeReplacement := len(members) > 0 && !q.hasJoiner(member.ID, reports)
+		if mayBeReplacement && member == newest && len(selected) == 0 && !asked.DryRun {
+			// This may be a retry by an earlier release's client, whose call began while the process ran.
+			continue
+		}
+		if member.State == clustermap.Down || !mayBeReplacement && q.config.IsSuspected(id) {
+			members = append(members, member)
+		}
+	}
+	switch {
+	case len(members) > 0:
+		return members, nil
+	case newest.State == clustermap.Dead:
+		return []*clustermap.Member{newest}, nil
+	}
+	return nil, record.Errorf(record.CodeInvalidArgument,
+		"node %s is visibly alive; stop its process first, or use drain", newest.ID)
+}
+
+// hasJoiner reports whether a process of the node nodeID is known to wait for its admission.
+func (q *Requests) hasJoiner(nodeID string, reports nodereport.Set) bool {
+	return q.config.Self.ID == nodeID && q.current.FindMember(q.config.Self.Incarnation) == nil ||
+		slices.ContainsFunc(reports, func(report nodereport.Received) bool {
+			return report.Join != nil && report.Join.ID == nodeID && q.current.FindMember(report.Sender) == nil
+		})
+}
+
+func (q *Requests) updateDeclaration(r *request) {
+	isDead := func(id clustermap.Incarnation) bool { return q.current.GetState(id) == clustermap.Dead }
+	r.returned = slices.DeleteFunc(r.returned, isDead)
+	r.pending = slices.DeleteFunc(slices.DeleteFunc(r.pending, isDead), func(id clustermap.Incarnation) bool {
+		hasReturned := q.config.IsHeard(id) || q.current.GetState(id) == clustermap.Up && !q.config.IsSuspected(id)
+		if hasReturned {
+			r.returned, r.returnedAt = append(r.returned, id), q.config.Now()
+			q.config.RequestReport()
+		}
+		return hasReturned
+	})
+}
+
+// isWithdrawalFinal reports whether no update in flight can declare a member of r.returned dead. Such an
+// update replaces a map that shows the member as down, so it fails once the bucket has one that shows it as up.
+func (q *Requests) isWithdrawalFinal(r *request) bool {
+	return !slices.ContainsFunc(r.returned, func(id clustermap.Incarnation) bool {
+		return q.current.GetState(id) != clustermap.Up || q.config.GetMapReadTime() <= r.returnedAt
+	})
+}
+
+// NeedsMapRead reports whether a reply waits for a read of the map.
+func (q *Requests) NeedsMapRead() bool {
+	return slices.ContainsFunc(q.pending, func(r *request) bool { return len(r.returned) > 0 })
+}

@@ -1,0 +1,147 @@
+// Package operator holds the drains, declarations of death and acknowledgements of losses that a node has accepted.
+// Each travels to the controller in the node's reports until the map shows its outcome. The package performs no I/O.
+package operator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+const (
+	// lifetime keeps a request that could not be applied from surprising anyone later.
+	lifetime        = 30 * time.Second
+	maxPendingCount = 256
+)
+
+// Config configures Requests.
+type Config struct {
+	Self clustermap.Identity
+	Now  func() time.Duration
+	// ListReports returns the reports that this process receives.
+	ListReports func() nodereport.Set
+	// IsHeard and IsSuspected describe the link to a process. Both are false for one that is not watched.
+	IsHeard, IsSuspected func(clustermap.Incarnation) bool
+	// GetMapReadTime returns the start of the last read of the bucket whose map is adopted.
+	GetMapReadTime func() time.Duration
+	// RequestReport follows each change to what a report must carry.
+	RequestReport func()
+}
+
+// Requests has a node's pending requests. All methods run on the event loop.
+type Requests struct {
+	config          Config
+	current         *clustermap.Map
+	pending         []*request
+	acknowledgement lossAcknowledgement
+}
+
+// Reply receives the outcome of a drain or a declaration. If failure is nil, the map shows it.
+type Reply func(outcome status.Declaration, failure *record.Error)
+
+// request is a drain or a declaration of death.
+type request struct {
+	action    status.Action
+	reply     Reply
+	outcome   status.Declaration
+	expiresAt time.Duration
+	// pending has the members whose change the map lacks.
+	pending []clustermap.Incarnation
+	// returned has the members whose declaration was withdrawn, the last at returnedAt.
+	returned   []clustermap.Incarnation
+	returnedAt time.Duration
+}
+
+// New returns Requests without any. SetMap must precede all other calls.
+func New(config Config) *Requests { return &Requests{config: config} }
+
+// SetMap follows the node's map.
+func (q *Requests) SetMap(current *clustermap.Map) {
+	q.current = current
+	q.Update()
+}
+
+// SelectMembers returns the members that a drain or a declaration applies to, or its refusal.
+func (q *Requests) SelectMembers(asked status.Request) ([]*clustermap.Member, *record.Error) {
+	switch newest := q.current.FindNode(asked.Node); {
+	case newest == nil:
+		return nil, record.Errorf(record.CodeNotFound, "node %.64q is not in the cluster", asked.Node)
+	case len(q.pending) >= maxPendingCount:
+		return nil, record.Errorf(record.CodeUnavailable, "%d drains and declarations wait for the cluster map",
+			len(q.pending))
+	case asked.Action == status.ActionDrain:
+		return []*clustermap.Member{newest}, membership.CheckDrain(q.current, newest)
+	default:
+		return q.listDeclarable(newest, asked)
+	}
+}
+
+// Start applies asked to members, which SelectMembers has returned. It leads to exactly one call of reply.
+func (q *Requests) Start(asked status.Request, members []*clustermap.Member, impact status.Impact, reply Reply) {
+	r := &request{action: asked.Action, reply: reply, expiresAt: q.config.Now() + lifetime}
+	r.outcome.Impact = impact
+	for _, member := range members {
+		if asked.DryRun {
+			r.outcome.Incarnations = append(r.outcome.Incarnations, uint64(member.Incarnation))
+		} else {
+			r.pending = append(r.pending, member.Incarnation)
+		}
+	}
+	if !q.maybeComplete(r) {
+		q.pending = append(q.pending, r)
+		q.config.RequestReport()
+	}
+}
+
+// Update replies to the requests that have an outcome or have expired.
+func (q *Requests) Update() { q.pending = slices.DeleteFunc(q.pending, q.maybeComplete) }
+
+func (q *Requests) maybeComplete(r *request) bool {
+	var failure *record.Error
+	if r.action == status.ActionDrain {
+		failure = q.updateDrain(r)
+	} else {
+		q.updateDeclaration(r)
+	}
+	switch {
+	case failure != nil:
+	case len(r.pending) == 0 && q.isWithdrawalFinal(r):
+		r.outcome.IsDropped = len(r.returned) > 0
+	case q.config.Now() > r.expiresAt:
+		failure = record.Errorf(record.CodeOutcomeUnknown, "the request %q for %s is not in the cluster map after %v",
+			r.action, r.outcome.Node, lifetime)
+	default:
+		return false
+	}
+	r.reply(r.outcome, failure)
+	q.config.RequestReport()
+	return true
+}
+
+// updateDrain returns the controller's reason to refuse r, which the map then shows too.
+func (q *Requests) updateDrain(r *request) *record.Error {
+	for _, id := range r.pending {
+		if member := q.current.FindMember(id); member != nil && !member.IsDecommissioned {
+			return membership.CheckDrain(q.current, member)
+		}
+	}
+	r.pending = nil
+	return nil
+}
+
+// AddTo adds the pending drains and declarations to report.
+func (q *Requests) AddTo(report *nodereport.Report) {
+	q.Update()
+	for _, r := range q.pending {
+		if r.action == status.ActionDrain {
+			report.Drain = append(report.Drain, r.pending...)
+		} else {
+			report.DeclareDead = append(report.DeclareDead, r.pending...)
+		}
+	}
+}
