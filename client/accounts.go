@@ -111,7 +111,7 @@ func (c *Client) collectAccounts(
 				return nil, result.err
 			}
 			for _, row := range result.page.Rows {
-				accounts = append(accounts, Account{Name: string(row.Key), Revision: Revision(row.Revision.String())})
+				accounts = append(accounts, Account{string(row.Key), formatRevision(result.page.Timelines, row.Revision)})
 			}
 			if len(accounts) >= count {
 				return accounts, nil

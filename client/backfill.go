@@ -220,7 +220,7 @@ func (b *Backfill) sendWrite(ctx context.Context, write Write) error {
 	if err != nil {
 		return err
 	}
-	position, err := record.ParseRevision(string(revision))
+	position, err := record.ParsePosition(string(revision))
 	if err != nil {
 		return err
 	}
@@ -362,10 +362,11 @@ func (b *Backfill) hasForeignDeletion(ctx context.Context, account string, page 
 	if err != nil {
 		return false, err
 	}
+	// A change that is missing has no revision, and is no own write.
+	found, _ := parseCondition(deletion.Revision)
 	isOwn := slices.ContainsFunc(epochs, func(epoch record.Epoch) bool {
 		// A state of cluster version 3 has deletions under epoch 0, which is unambiguous only without a loss.
-		return epoch == 0 && start.LossEpoch == 0 ||
-			deletion.Revision == Revision(record.Position{Epoch: epoch, Index: index}.String())
+		return epoch == 0 && start.LossEpoch == 0 || found.Position == record.Position{Epoch: epoch, Index: index}
 	})
 	if isOwn {
 		// No other write can have this position, since the log of its epoch has the deletion at that index.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/dispatch"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -45,6 +46,14 @@ type call struct {
 	recorder *TimingRecorder
 }
 
+// nodeReply is the body of a successful reply, with the timelines of its positions.
+type nodeReply struct {
+	body      []byte
+	timelines record.Timelines
+}
+
+func (k *call) getReply() nodeReply { return nodeReply{k.Body, k.Timelines} }
+
 var callPool = sync.Pool{New: func() any { return new(call) }}
 
 // newCall begins a request. The caller appends the body to Frame and ends the frame.
@@ -76,11 +85,11 @@ func (c *Client) deliverResult(k *call) {
 	}
 	switch {
 	case k.onRevision != nil:
-		k.onRevision(decodeRevision(k.Body, k.err))
+		k.onRevision(decodeRevision(k.getReply(), k.err))
 	case k.onRecord != nil:
-		k.onRecord(decodeRecord(k.collection, k.key, k.Body, k.err))
+		k.onRecord(decodeRecord(k.collection, k.key, k.getReply(), k.err))
 	case k.onPage != nil:
-		k.onPage(decodePage(k.collection, k.isKeysOnly, k.Body, k.err))
+		k.onPage(decodePage(k.collection, k.isKeysOnly, k.getReply(), k.err))
 	default:
 		if k.err == nil && k.reserve != nil && !k.reserve(len(k.Body)) {
 			k.Body, k.err = nil, newDroppedReplyError()
@@ -97,6 +106,12 @@ func (c *Client) deliverResult(k *call) {
 
 // execute runs a synchronous call on the owner of its shard or, for one attempt, on node if that is not nil.
 func (c *Client) execute(ctx context.Context, k *call, node *link) ([]byte, error) {
+	reply, err := c.fetchReply(ctx, k, node)
+	return reply.body, err
+}
+
+// fetchReply is execute for a reply that has revisions.
+func (c *Client) fetchReply(ctx context.Context, k *call, node *link) (nodeReply, error) {
 	if node != nil {
 		k.Node = node.Link
 	}
@@ -150,7 +165,7 @@ func (k *call) waitUntil(endTime time.Time) (isFinished bool) {
 }
 
 // waitForResult is the second half of execute.
-func (c *Client) waitForResult(ctx context.Context, k *call) ([]byte, error) {
+func (c *Client) waitForResult(ctx context.Context, k *call) (nodeReply, error) {
 	defer k.release()
 	select {
 	case <-k.finished:
@@ -163,9 +178,9 @@ func (c *Client) waitForResult(ctx context.Context, k *call) ([]byte, error) {
 	}
 	if k.IsShared {
 		// The goroutine that receives could not make the copies of all callers.
-		return bytes.Clone(k.Body), k.err
+		k.Body = bytes.Clone(k.Body)
 	}
-	return k.Body, k.err
+	return k.getReply(), k.err
 }
 
 // start runs an asynchronous call.

@@ -14,7 +14,7 @@ import (
 // before its deletion, whose revision DeleteAccount returned. That takes up to the nodes' --erasure-delay,
 // or longer for a mass deletion.
 func (c *Client) IsErased(ctx context.Context, account string, deletion Revision) (bool, error) {
-	position, err := record.ParseRevision(string(deletion))
+	position, err := record.ParsePosition(string(deletion))
 	if err != nil {
 		return false, err
 	}

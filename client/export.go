@@ -22,7 +22,7 @@ type Snapshot struct {
 	Revision Revision
 
 	client   *Client
-	revision record.Position
+	revision record.Revision
 	// start is the shard's position before the first page of a past time.
 	start change.Position
 	// query continues after the last record that was yielded.
@@ -72,9 +72,9 @@ func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time)
 	if err != nil {
 		return nil, err
 	}
-	s.revision = page.Revision
+	s.revision = page.Timelines.GetRevision(page.Revision)
 	if s.query.AtUs == 0 || !page.Revision.IsZero() {
-		s.Revision = Revision(page.Revision.String())
+		s.Revision = Revision(s.revision.String())
 	}
 	s.setPage(page)
 	return s, nil
@@ -160,8 +160,8 @@ func (s *Snapshot) yieldRows(yield func(Record, error) bool) (isContinued bool) 
 		row := &s.page.Rows[0]
 		s.page.Rows, s.query.Collection, s.query.Key = s.page.Rows[1:], row.Collection, row.Key
 		isContinued = yield(Record{
-			Collection: string(row.Collection), Key: string(row.Key), Revision: Revision(row.Revision.String()),
-			Value: row.Value,
+			Collection: string(row.Collection), Key: string(row.Key), Value: row.Value,
+			Revision: formatRevision(s.page.Timelines, row.Revision),
 		}, nil)
 	}
 	// The cursor must not keep the page's buffer alive.
@@ -178,7 +178,7 @@ func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (record.Pa
 		page, err = s.client.query(ctx, query)
 	}
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRequestExpired) ||
-		err == nil && query.AtUs == 0 && page.Revision != s.revision {
+		err == nil && query.AtUs == 0 && page.Timelines.GetRevision(page.Revision) != s.revision {
 		return record.Page{}, record.Errorf(record.CodeUnavailable,
 			"the owner no longer holds the snapshot at revision %s, so the export must start again", s.revision)
 	}

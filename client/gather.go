@@ -232,17 +232,18 @@ func (c *Client) fetchChanges(ctx context.Context, node *link, request *change.R
 	}).Stop()
 	k := newPinnedCall(wire.FrameChanges, change.AppendRequest(nil, request), false)
 	k.IsCancelable, k.IsLongPoll = true, request.Wait > 0
-	body, err := c.execute(ctx, k, node)
+	encoded, err := c.fetchReply(ctx, k, node)
 	if err != nil && errors.Is(context.Cause(ctx), errSilentOwner) {
 		err = record.Errorf(record.CodeUnavailable, "%s: %v", node.Endpoint, errSilentOwner)
 	}
 	if err != nil {
 		return nil, err
 	}
-	reply, err := change.ParseReply(body)
+	reply, err := change.ParseReply(encoded.body)
 	if err != nil {
 		return nil, newMalformedReplyError(err)
 	}
+	reply.Timelines = encoded.timelines
 	return reply, nil
 }
 
@@ -270,7 +271,7 @@ func (g *gathering) applyResult(result fetchResult) error {
 				return err
 			}
 		}
-		isComplete, err := g.consumeSection(section)
+		isComplete, err := g.consumeSection(section, result.reply.Timelines)
 		switch {
 		case err != nil:
 			return newMalformedReplyError(err)
@@ -303,7 +304,7 @@ func (g *gathering) recordFailure(err error) error {
 }
 
 // consumeSection takes the items for which the page has room, and reports whether those are all.
-func (g *gathering) consumeSection(section *change.Section) (isComplete bool, _ error) {
+func (g *gathering) consumeSection(section *change.Section, timelines record.Timelines) (isComplete bool, _ error) {
 	position := g.cursor.FindPosition(section.End.Shard)
 	if position == nil {
 		return false, errors.New("it has a shard that was not requested")
@@ -313,7 +314,7 @@ func (g *gathering) consumeSection(section *change.Section) (isComplete bool, _ 
 		g.cursor.Consume(section, itemCount)
 		g.earlierPositions = append(g.earlierPositions, *position)
 		item := &section.Items[itemCount]
-		decoded := decodeChange(section.End.Shard, item)
+		decoded := decodeChange(section.End.Shard, item, timelines)
 		g.changes, g.roomCount = append(g.changes, decoded), g.roomCount-1
 		g.roomBytes -= max(len(item.Write), len(decoded.Operations)*operationBytes)
 	}
@@ -324,9 +325,9 @@ func (g *gathering) consumeSection(section *change.Section) (isComplete bool, _ 
 	return itemCount == len(section.Items), nil
 }
 
-func decodeChange(shard record.ShardID, item *change.Item) Change {
+func decodeChange(shard record.ShardID, item *change.Item, timelines record.Timelines) Change {
 	decoded := Change{
-		Kind: ChangeLoss, Shard: int(shard), Revision: Revision(item.Revision.String()),
+		Kind: ChangeLoss, Shard: int(shard), Revision: formatRevision(timelines, item.Revision),
 		Time: time.UnixMicro(item.TimeUs).UTC(),
 	}
 	if item.LossEpoch != 0 {

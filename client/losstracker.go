@@ -38,7 +38,7 @@ func (t *LossTracker) Write(ctx context.Context, write Write) (Revision, error) 
 	if err != nil {
 		return "", err
 	}
-	position, err := record.ParseRevision(string(revision))
+	position, err := record.ParsePosition(string(revision))
 	shard := t.client.routes.Load().selectShard(record.HashAccount([]byte(write.Account)))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

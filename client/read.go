@@ -76,22 +76,30 @@ func (c *Client) Get(ctx context.Context, account, collection, key string) (Reco
 func (c *Client) GetIfChanged(
 	ctx context.Context, account, collection, key string, known Revision,
 ) (_ Record, isChanged bool, err error) {
-	query := newGetQuery(account, collection, key)
-	query.IfNotRevision, err = parseCondition(known)
+	knownRevision, err := parseCondition(known)
 	if err != nil {
 		return Record{}, false, err
 	}
+	query := newGetQuery(account, collection, key)
+	query.IfNotRevision = knownRevision.Position
 	k, err := newQueryCall(&query, getDeadline(ctx))
 	if err != nil {
 		return Record{}, false, err
 	}
-	body, err := c.execute(ctx, k, nil)
-	stored, err := decodeRecord(collection, key, body, err)
-	isChanged = err == nil && !strings.EqualFold(string(stored.Revision), string(known))
-	if !isChanged {
-		stored.Value = nil
+	reply, err := c.fetchReply(ctx, k, nil)
+	stored, err := decodeRecord(collection, key, reply, err)
+	if err != nil || known == "" {
+		return stored, err == nil, err
 	}
-	return stored, isChanged, err
+	switch actual, _ := record.ParseRevision(string(stored.Revision)); {
+	case knownRevision.Matches(actual):
+		stored.Value = nil
+		return stored, false, nil
+	case knownRevision.Position == actual.Position:
+		// The known revision is of another timeline, and the node has omitted the value for its position.
+		return c.GetIfChanged(ctx, account, collection, key, "")
+	}
+	return stored, true, nil
 }
 
 // GetAsync is the asynchronous form of Get.
@@ -112,7 +120,7 @@ func (c *Client) GetAccountRevision(ctx context.Context, account string) (Revisi
 	if err != nil {
 		return "", err
 	}
-	return Revision(page.Revision.String()), nil
+	return formatRevision(page.Timelines, page.Revision), nil
 }
 
 // List returns one page of a collection. An absent account or collection gives an empty page.
@@ -121,8 +129,8 @@ func (c *Client) List(ctx context.Context, account, collection string, options L
 	if err != nil {
 		return Page{}, err
 	}
-	body, err := c.execute(ctx, k, nil)
-	return decodePage(collection, options.KeysOnly, body, err)
+	reply, err := c.fetchReply(ctx, k, nil)
+	return decodePage(collection, options.KeysOnly, reply, err)
 }
 
 // ListAsync is the asynchronous form of List.
@@ -217,16 +225,17 @@ func (c *Client) query(ctx context.Context, query *record.Query) (record.Page, e
 	if err != nil {
 		return record.Page{}, err
 	}
-	body, err := c.execute(ctx, k, nil)
-	return decodeRows(nil, body, err)
+	reply, err := c.fetchReply(ctx, k, nil)
+	return decodeRows(nil, reply, err)
 }
 
 // decodeRows returns the zero page with any error, and at least one row with HasMore.
-func decodeRows(scratch []record.Row, body []byte, err error) (record.Page, error) {
+func decodeRows(scratch []record.Row, reply nodeReply, err error) (record.Page, error) {
 	if err != nil {
 		return record.Page{}, err
 	}
-	page, err := record.ParsePage(body, scratch)
+	page, err := record.ParsePage(reply.body, scratch)
+	page.Timelines = reply.timelines
 	if err != nil {
 		return record.Page{}, newMalformedReplyError(err)
 	}
@@ -236,9 +245,9 @@ func decodeRows(scratch []record.Row, body []byte, err error) (record.Page, erro
 	return page, nil
 }
 
-func decodeRecord(collection, key string, body []byte, err error) (Record, error) {
+func decodeRecord(collection, key string, reply nodeReply, err error) (Record, error) {
 	var scratch [1]record.Row
-	page, err := decodeRows(scratch[:], body, err)
+	page, err := decodeRows(scratch[:], reply, err)
 	if err != nil {
 		return Record{}, err
 	}
@@ -246,17 +255,18 @@ func decodeRecord(collection, key string, body []byte, err error) (Record, error
 		return Record{}, newMalformedReplyError(fmt.Errorf("it has %d rows, expected 1", len(page.Rows)))
 	}
 	return Record{
-		Collection: collection, Key: key, Revision: Revision(page.Rows[0].Revision.String()), Value: page.Rows[0].Value,
+		Collection: collection, Key: key, Value: page.Rows[0].Value,
+		Revision: formatRevision(page.Timelines, page.Rows[0].Revision),
 	}, nil
 }
 
 // rowScratches spares each caller's goroutine the growth of its stack.
 var rowScratches = sync.Pool{New: func() any { return new([record.DefaultPageLimit]record.Row) }}
 
-func decodePage(collection string, isKeysOnly bool, body []byte, err error) (Page, error) {
+func decodePage(collection string, isKeysOnly bool, reply nodeReply, err error) (Page, error) {
 	scratch := rowScratches.Get().(*[record.DefaultPageLimit]record.Row)
 	defer rowScratches.Put(scratch)
-	rows, err := decodeRows(scratch[:], body, err)
+	rows, err := decodeRows(scratch[:], reply, err)
 	if err != nil {
 		return Page{}, err
 	}
@@ -264,21 +274,21 @@ func decodePage(collection string, isKeysOnly bool, body []byte, err error) (Pag
 	var text strings.Builder
 	textBytes := 0
 	for index := range rows.Rows {
-		textBytes += len(rows.Rows[index].Key) + record.RevisionBytes
+		textBytes += len(rows.Rows[index].Key) + record.MaxRevisionBytes
 	}
 	text.Grow(textBytes)
 	addText := func(data []byte) string {
 		text.Write(data)
 		return text.String()[text.Len()-len(data):]
 	}
-	page, revision := Page{Records: make([]Record, len(rows.Rows))}, make([]byte, 0, record.RevisionBytes)
+	page, revision := Page{Records: make([]Record, len(rows.Rows))}, make([]byte, 0, record.MaxRevisionBytes)
 	for index, row := range rows.Rows {
 		if isKeysOnly {
 			row.Value = nil
 		}
 		page.Records[index] = Record{
 			Collection: collection, Key: addText(row.Key), Value: row.Value,
-			Revision: Revision(addText(record.AppendRevision(revision, row.Revision))),
+			Revision: Revision(addText(record.AppendRevision(revision, rows.Timelines.GetRevision(row.Revision)))),
 		}
 	}
 	if rows.HasMore {

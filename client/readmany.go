@@ -116,15 +116,15 @@ func (b *readBatch) drainWindow(ctx context.Context, maxCount int) {
 
 func (b *readBatch) finishRead(ctx context.Context, pending pendingRead) {
 	isFailFast := pending.call.IsFailFast
-	body, err := b.client.waitForResult(ctx, pending.call)
-	b.results[pending.index] = b.reads[pending.index].decodeResult(body, err)
+	reply, err := b.client.waitForResult(ctx, pending.call)
+	b.results[pending.index] = b.reads[pending.index].decodeResult(reply, err)
 	if isFailFast && errors.Is(err, ErrBufferFull) && !errors.Is(err, ErrNotReserved) {
 		b.refusedIndexes = append(b.refusedIndexes, pending.index)
 	}
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return
 	}
-	b.answeredIndexes, b.receivedBytes = append(b.answeredIndexes, pending.index), b.receivedBytes+len(body)
+	b.answeredIndexes, b.receivedBytes = append(b.answeredIndexes, pending.index), b.receivedBytes+len(reply.body)
 	// The window at most quadruples in a round trip, since the first results may be unusually small.
 	b.windowSize = min(b.windowSize+3, max(readWindowBytes*len(b.answeredIndexes)/max(b.receivedBytes, 1), 2))
 }
@@ -163,11 +163,11 @@ func (r *Read) newCall(deadline time.Time) (*call, error) {
 	}
 }
 
-func (r *Read) decodeResult(body []byte, err error) (result ReadResult) {
+func (r *Read) decodeResult(reply nodeReply, err error) (result ReadResult) {
 	if r.Key == "" {
-		result.Page, result.Err = decodePage(r.Collection, r.KeysOnly, body, err)
+		result.Page, result.Err = decodePage(r.Collection, r.KeysOnly, reply, err)
 	} else {
-		result.Record, result.Err = decodeRecord(r.Collection, r.Key, body, err)
+		result.Record, result.Err = decodeRecord(r.Collection, r.Key, reply, err)
 	}
 	return result
 }

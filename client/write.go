@@ -12,7 +12,12 @@ import (
 )
 
 // Revision identifies a write. The revisions of one account sort bytewise in write order.
+// Its length varies.
 type Revision string
+
+func formatRevision(timelines record.Timelines, position record.Position) Revision {
+	return Revision(timelines.GetRevision(position).String())
+}
 
 // Operation is one put or delete of a Write.
 type Operation struct {
@@ -71,7 +76,7 @@ func (c *Client) Write(ctx context.Context, write Write) (Revision, error) {
 	if err != nil {
 		return "", err
 	}
-	return decodeRevision(c.execute(ctx, k, nil))
+	return decodeRevision(c.fetchReply(ctx, k, nil))
 }
 
 // WriteAsync is the asynchronous form of Write.
@@ -114,7 +119,7 @@ func newWriteCall(write *Write, now time.Time) (*call, error) {
 // estimateEncodedBytes returns an upper bound for a valid write, so that a frame is allocated once
 // and an oversized write is refused before it is copied.
 func estimateEncodedBytes(write *Write) int {
-	const headerBytes, operationBytes = 40, 20
+	const headerBytes, operationBytes = 64, 32
 	sizeBytes := headerBytes + len(write.Account)
 	for index := range write.Operations {
 		operation := &write.Operations[index]
@@ -131,8 +136,8 @@ func appendWrite(dst []byte, write *Write) ([]byte, error) {
 	dst = record.AppendWriteHeader(dst, &record.WriteHeader{
 		ID: record.RequestID(write.ID), Account: []byte(write.Account), DeleteAccount: write.DeleteAccount,
 		HasIfAccountRevision: write.IfAccountRevision != "",
-		IfAccountRevision:    accountRevision, OperationCount: len(write.Operations),
-		IfUnchangedAfter: write.ifUnchangedAfter,
+		IfAccountRevision:    accountRevision.Position, IfAccountTimeline: accountRevision.Timeline,
+		IfUnchangedAfter: write.ifUnchangedAfter, OperationCount: len(write.Operations),
 	})
 	for index := range write.Operations {
 		operation := &write.Operations[index]
@@ -146,27 +151,28 @@ func appendWrite(dst []byte, write *Write) ([]byte, error) {
 		dst = record.AppendOperation(dst, &record.Operation{
 			Collection: []byte(operation.Collection), Key: []byte(operation.Key),
 			Value: operation.Value, Delete: operation.Delete,
-			IfAbsent: operation.IfAbsent, HasIfRevision: operation.IfRevision != "", IfRevision: revision,
+			IfAbsent: operation.IfAbsent, HasIfRevision: operation.IfRevision != "",
+			IfRevision: revision.Position, IfTimeline: revision.Timeline,
 		})
 	}
 	return dst, nil
 }
 
-func parseCondition(revision Revision) (record.Position, error) {
+func parseCondition(revision Revision) (record.Revision, error) {
 	if revision == "" {
-		return record.Position{}, nil
+		return record.Revision{}, nil
 	}
 	return record.ParseRevision(string(revision))
 }
 
-func decodeRevision(body []byte, err error) (Revision, error) {
+func decodeRevision(reply nodeReply, err error) (Revision, error) {
 	if err != nil {
 		return "", err
 	}
-	d := codec.NewDecoder(body)
+	d := codec.NewDecoder(reply.body)
 	position := record.ReadPosition(&d)
 	if err := d.Finish(); err != nil {
 		return "", record.Errorf(record.CodeOutcomeUnknown, "the revision in the node's reply is invalid: %v", err)
 	}
-	return Revision(position.String()), nil
+	return formatRevision(reply.timelines, position), nil
 }

@@ -53,6 +53,8 @@ type Request struct {
 type Result struct {
 	// Body aliases the input of HandleInput, unless IsShared.
 	Body []byte
+	// Timelines turn the positions in Body into revisions.
+	Timelines record.Timelines
 	// IsShared says that other calls have the same Body.
 	IsShared bool
 	// Failure is nil after a success. It has CodeOutcomeUnknown if any attempt may have been applied.

@@ -71,7 +71,7 @@ func (e *expectation) checkGet(found client.Record, isFound bool) *Mismatch {
 		return e.newMismatch(true, "the acknowledged record was not found")
 	}
 	version, isValid := parseValue(found.Value, e.account, e.key)
-	position, err := record.ParseRevision(string(found.Revision))
+	position, err := record.ParsePosition(string(found.Revision))
 	switch {
 	case err != nil:
 		return e.newMismatch(false, "%v", err)

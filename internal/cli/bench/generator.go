@@ -154,7 +154,7 @@ func (g *generator) completeWrite(q *request, revision client.Revision, err erro
 	defer g.releaseRequest(q)
 	latency := time.Since(g.start) - q.offset
 	if err == nil {
-		q.Position, err = record.ParseRevision(string(revision))
+		q.Position, err = record.ParsePosition(string(revision))
 		if err != nil {
 			g.reportMismatch(q.newMismatch(false, "%v", err))
 			return

@@ -131,7 +131,7 @@ func (t *outageTracker) probeAccount(
 			for range probesPerSuccess {
 				offerToken(t.credits)
 			}
-			return record.ParseRevision(string(revision))
+			return record.ParsePosition(string(revision))
 		}
 		select {
 		case <-ctx.Done():

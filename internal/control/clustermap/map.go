@@ -202,6 +202,10 @@ type Map struct {
 	EpochTimeMs int64
 	// EpochSkips has those of the last cold starts, in order. It is shared between clones.
 	EpochSkips []EpochSkip
+	// Timelines has one for each cold start and restore since V5.
+	Timelines record.Timelines
+	// IsRestored marks a cluster that a restore has created with V5.
+	IsRestored bool
 	// IsInSync is the commit policy of the controller that wrote this version.
 	IsInSync bool
 	// Members is sorted by ID, and within an ID by the order of joining.

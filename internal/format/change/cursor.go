@@ -33,14 +33,20 @@ type Position struct {
 	// OpeningEpoch is that of the entry before NextIndex, right after a cursor for the present is opened. A
 	// loss reuses indexes, so it takes both to tell which writes came later. The public form omits it.
 	OpeningEpoch record.Epoch
+	// Timeline is that of GetTimelineEpoch in the history that the position was read from, or 0 if that is unknown.
+	Timeline record.TimelineID
 }
+
+// GetTimelineEpoch returns an epoch of the last timeline whose entries or loss reports p may have passed. A generation
+// directly precedes its timeline, and no loss report does.
+func (p Position) GetTimelineEpoch() record.Epoch { return p.LossEpoch + 1 }
 
 // Origin is where a consumer began.
 type Origin struct {
 	// SinceUs is a commit time in Unix microseconds. With IsPresent it is 0 until a node has replied.
 	SinceUs int64
-	// IsPresent starts each shard at its commit point, which depends on no clock. SinceUs then serves
-	// only the shards without a position, which an earlier release or cluster version can leave.
+	// IsPresent starts each shard at its commit point, which depends on no clock. A node refuses it
+	// with a SinceUs for a shard without a position, which a client of cluster version 3 or lower can leave.
 	IsPresent bool
 }
 
@@ -130,7 +136,7 @@ func (c *Cursor) String() string {
 	encoded = codec.AppendBool(encoded, c.IsPresent)
 	encoded = appendColumn(encoded, c.Positions, func(position *Position) uint64 { return position.NextIndex })
 	encoded = appendColumn(encoded, c.Positions, func(position *Position) uint64 { return uint64(position.LossEpoch) })
-	return sealCursor(encoded)
+	return sealCursor(appendTimelineIDs(encoded, c.Positions, getPositionTimeline))
 }
 
 func sealCursor(payload []byte) string {
@@ -160,6 +166,7 @@ func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
 	c.IssuedUs, c.IsPresent = int64(d.ReadUvarint()), d.ReadBool()
 	readColumn(&d, c.Positions, func(position *Position, value uint64) { position.NextIndex = value })
 	readColumn(&d, c.Positions, func(position *Position, value uint64) { position.LossEpoch = record.Epoch(value) })
+	readTimelineIDs(&d, c.Positions, getPositionTimeline)
 	if d.Finish() != nil {
 		return nil, malformed
 	}
@@ -177,7 +184,7 @@ func PeekPartitionCount(text string) int {
 
 // appendColumn appends each value's zigzag difference from the previous one. A zero is followed by
 // the number of further zeros.
-func appendColumn(dst []byte, positions []Position, getValue func(*Position) uint64) []byte {
+func appendColumn[T any](dst []byte, positions []T, getValue func(*T) uint64) []byte {
 	var previous uint64
 	for index := 0; index < len(positions); index++ {
 		difference := int64(getValue(&positions[index]) - previous)
@@ -192,7 +199,7 @@ func appendColumn(dst []byte, positions []Position, getValue func(*Position) uin
 	return dst
 }
 
-func readColumn(d *codec.Decoder, positions []Position, setValue func(*Position, uint64)) {
+func readColumn[T any](d *codec.Decoder, positions []T, setValue func(*T, uint64)) {
 	var value, repeatCount uint64
 	for index := range positions {
 		if repeatCount > 0 {

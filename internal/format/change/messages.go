@@ -68,6 +68,8 @@ type Section struct {
 type Reply struct {
 	NowUs    int64
 	Sections []Section
+	// Timelines is as in record.Page.
+	Timelines record.Timelines
 }
 
 // NewRequest returns a request for shards of the cursor's partition, with the highest limits and no wait.
@@ -128,7 +130,7 @@ func (c *Cursor) Consume(section *Section, itemCount int) {
 	} else if itemCount > 0 {
 		position.NextIndex = section.Items[itemCount-1].Revision.Index + 1
 		// The loss reports that precede the origin were skipped, and must stay so.
-		position.LossEpoch = section.End.LossEpoch
+		position.LossEpoch, position.Timeline = section.End.LossEpoch, section.End.Timeline
 		if section.Items[len(section.Items)-1].LossEpoch != 0 {
 			position.LossEpoch--
 		}
@@ -159,7 +161,7 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	for _, position := range request.Positions {
 		dst = appendPosition(dst, position)
 	}
-	return dst
+	return appendTimelineIDs(dst, request.Positions, getPositionTimeline)
 }
 
 // ParseRequest decodes and validates untrusted bytes.
@@ -180,6 +182,7 @@ func ParseRequest(encoded []byte, shardCount int) (*Request, error) {
 			d.Fail()
 		}
 	}
+	readTimelineIDs(&d, request.Positions, getPositionTimeline)
 	if d.Finish() != nil {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the request for changes is malformed")
 	}
@@ -201,7 +204,7 @@ func AppendReply(dst []byte, reply *Reply) []byte {
 			dst = codec.AppendBytes(codec.AppendUvarint(dst, uint64(item.LossEpoch)), item.Write)
 		}
 	}
-	return dst
+	return appendTimelineIDs(dst, reply.Sections, getSectionTimeline)
 }
 
 // ParseReply is the inverse of AppendReply. The writes alias encoded.
@@ -222,5 +225,6 @@ func ParseReply(encoded []byte) (*Reply, error) {
 			}
 		}
 	}
+	readTimelineIDs(&d, reply.Sections, getSectionTimeline)
 	return reply, d.Finish()
 }

@@ -16,13 +16,13 @@ func TestRevisionsSortLikePositions(t *testing.T) {
 		order := strings.Compare(a.String(), b.String())
 		expectSame(t, []any{a.Compare(b), a.IsAfter(b), record.MaxPosition(a, b)},
 			[]any{order, order > 0, max(a.String(), b.String())})
-		parsed, err := record.ParseRevision(a.String())
+		parsed, err := record.ParsePosition(a.String())
 		expectSame(t, []any{parsed, err}, []any{a, nil})
 	})
 	for _, revision := range []string{
 		"", "1", strings.Repeat("0", 23), strings.Repeat("0", 26), strings.Repeat("g", 24),
 	} {
-		if _, err := record.ParseRevision(revision); getCode(err) != record.CodeInvalidArgument {
+		if _, err := record.ParsePosition(revision); getCode(err) != record.CodeInvalidArgument {
 			t.Errorf("revision %q gave error %v", revision, err)
 		}
 	}

@@ -2,8 +2,6 @@ package record
 
 import (
 	"cmp"
-	"encoding/binary"
-	"encoding/hex"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -24,7 +22,7 @@ func SelectShard(accountHash uint64, shardCount int) ShardID {
 	return ShardID(accountHash % uint64(shardCount))
 }
 
-// Position names a log entry, and is the revision of the write in it. Indexes start at 1 and are
+// Position names a log entry, and the write in it, within one history. Indexes start at 1 and are
 // contiguous across epochs. The zero Position precedes every entry.
 type Position struct {
 	Epoch Epoch
@@ -55,30 +53,8 @@ func MaxPosition(a, b Position) Position {
 	return a
 }
 
-// String returns the public revision: 24 hexadecimal digits that sort like Compare.
-func (p Position) String() string {
-	return string(AppendRevision(make([]byte, 0, RevisionBytes), p))
-}
-
-// RevisionBytes is the length of Position.String.
-const RevisionBytes = 2 * PositionBytes
-
-// AppendRevision appends p.String().
-func AppendRevision(dst []byte, p Position) []byte {
-	var raw [PositionBytes]byte
-	binary.BigEndian.PutUint32(raw[:], uint32(p.Epoch))
-	binary.BigEndian.PutUint64(raw[4:], p.Index)
-	return hex.AppendEncode(dst, raw[:])
-}
-
-// ParseRevision is the inverse of Position.String.
-func ParseRevision(revision string) (Position, error) {
-	raw, err := hex.DecodeString(revision)
-	if err != nil || len(raw) != PositionBytes {
-		return Position{}, Errorf(CodeInvalidArgument, "revision %.64q is not 24 hexadecimal digits", revision)
-	}
-	return Position{Epoch(binary.BigEndian.Uint32(raw)), binary.BigEndian.Uint64(raw[4:])}, nil
-}
+// String returns the revision without a timeline.
+func (p Position) String() string { return Revision{Position: p}.String() }
 
 // AppendPosition appends p as PositionBytes bytes.
 func AppendPosition(dst []byte, p Position) []byte {

@@ -223,6 +223,8 @@ type Page struct {
 	Snapshot uint64
 	// HasMore is true exactly when rows remain beyond the last one.
 	HasMore bool
+	// Timelines is not encoded. A client sets it to those of the connection that the page came on.
+	Timelines Timelines
 }
 
 // PageTrailerBytes is the size of a page without rows.

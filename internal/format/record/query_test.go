@@ -70,6 +70,7 @@ func encodePage(page record.Page) (encoded []byte) {
 func TestPageRoundTrips(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		page := rapid.Make[record.Page]().Draw(t, "page")
+		page.Timelines = nil // It is not encoded.
 		parsed, err := record.ParsePage(encodePage(page), nil)
 		expectSame(t, []any{parsed, err}, []any{page, nil})
 	})

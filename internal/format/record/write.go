@@ -29,6 +29,8 @@ type Operation struct {
 	IfAbsent               bool
 	HasIfRevision          bool
 	IfRevision             Position
+	// IfTimeline, unless 0, is the timeline that the epoch of IfRevision must have. It needs cluster version 5.
+	IfTimeline TimelineID
 }
 
 // WriteHeader is the part of a write that precedes its operations.
@@ -39,6 +41,8 @@ type WriteHeader struct {
 	DeleteAccount        bool
 	HasIfAccountRevision bool
 	IfAccountRevision    Position
+	// IfAccountTimeline is as Operation.IfTimeline.
+	IfAccountTimeline TimelineID
 	// IfUnchangedAfter, unless zero, is a recent position of the shard's log. It requires that no later write
 	// has put or deleted a key of this one, or deleted the account. For a deletion, every key counts. Unlike a
 	// revision it also protects absent keys. It may fail spuriously, and then needs a newer position.
@@ -60,6 +64,7 @@ const (
 	flagIfRevision
 	flagIfAbsent
 	flagIfUnchanged
+	flagIfTimeline
 )
 
 func encodeFlag(isSet bool, flag byte) byte {
@@ -72,10 +77,26 @@ func encodeFlag(isSet bool, flag byte) byte {
 // readFlags fails on an unknown flag, which could be a condition of a newer client.
 func readFlags(d *codec.Decoder, knownFlags byte) byte {
 	flags := d.ReadUint8()
-	if flags&^knownFlags != 0 {
+	if flags&^knownFlags != 0 || flags&(flagIfRevision|flagIfTimeline) == flagIfTimeline {
 		d.Fail()
 	}
 	return flags
+}
+
+func appendCondition(dst []byte, position Position, timeline TimelineID) []byte {
+	if dst = AppendPosition(dst, position); timeline == 0 {
+		return dst
+	}
+	return codec.AppendUint64(dst, uint64(timeline))
+}
+
+func readCondition(d *codec.Decoder, flags byte) (position Position, timeline TimelineID) {
+	if position = ReadPosition(d); flags&flagIfTimeline != 0 {
+		if timeline = TimelineID(d.ReadUint64()); timeline == 0 {
+			d.Fail()
+		}
+	}
+	return position, timeline
 }
 
 // AppendWriteHeader begins a write. The caller appends header.OperationCount operations.
@@ -83,10 +104,11 @@ func AppendWriteHeader(dst []byte, header *WriteHeader) []byte {
 	dst = append(dst, header.ID[:]...)
 	dst = append(dst, encodeFlag(header.DeleteAccount, flagDelete)|
 		encodeFlag(header.HasIfAccountRevision, flagIfRevision)|
-		encodeFlag(!header.IfUnchangedAfter.IsZero(), flagIfUnchanged))
+		encodeFlag(!header.IfUnchangedAfter.IsZero(), flagIfUnchanged)|
+		encodeFlag(header.IfAccountTimeline != 0, flagIfTimeline))
 	dst = codec.AppendBytes(dst, header.Account)
 	if header.HasIfAccountRevision {
-		dst = AppendPosition(dst, header.IfAccountRevision)
+		dst = appendCondition(dst, header.IfAccountRevision, header.IfAccountTimeline)
 	}
 	if !header.IfUnchangedAfter.IsZero() {
 		dst = AppendPosition(dst, header.IfUnchangedAfter)
@@ -97,10 +119,10 @@ func AppendWriteHeader(dst []byte, header *WriteHeader) []byte {
 // AppendOperation appends one operation of a write.
 func AppendOperation(dst []byte, operation *Operation) []byte {
 	dst = append(dst, encodeFlag(operation.Delete, flagDelete)|encodeFlag(operation.HasIfRevision, flagIfRevision)|
-		encodeFlag(operation.IfAbsent, flagIfAbsent))
+		encodeFlag(operation.IfAbsent, flagIfAbsent)|encodeFlag(operation.IfTimeline != 0, flagIfTimeline))
 	dst = codec.AppendBytes(codec.AppendBytes(dst, operation.Collection), operation.Key)
 	if operation.HasIfRevision {
-		dst = AppendPosition(dst, operation.IfRevision)
+		dst = appendCondition(dst, operation.IfRevision, operation.IfTimeline)
 	}
 	if !operation.Delete {
 		dst = codec.AppendBytes(dst, operation.Value)
@@ -109,13 +131,13 @@ func AppendOperation(dst []byte, operation *Operation) []byte {
 }
 
 func readOperation(d *codec.Decoder) Operation {
-	flags := readFlags(d, flagDelete|flagIfRevision|flagIfAbsent)
+	flags := readFlags(d, flagDelete|flagIfRevision|flagIfAbsent|flagIfTimeline)
 	operation := Operation{
 		Collection: d.ReadBytes(), Key: d.ReadBytes(),
 		Delete: flags&flagDelete != 0, HasIfRevision: flags&flagIfRevision != 0, IfAbsent: flags&flagIfAbsent != 0,
 	}
 	if operation.HasIfRevision {
-		operation.IfRevision = ReadPosition(d)
+		operation.IfRevision, operation.IfTimeline = readCondition(d, flags)
 	}
 	if !operation.Delete {
 		operation.Value = d.ReadBytes()
@@ -128,11 +150,11 @@ func ViewWrite(encoded []byte) Write {
 	d := codec.NewDecoder(encoded)
 	write := Write{Encoded: encoded}
 	copy(write.ID[:], d.ReadFixed(len(write.ID)))
-	flags := readFlags(&d, flagDelete|flagIfRevision|flagIfUnchanged)
+	flags := readFlags(&d, flagDelete|flagIfRevision|flagIfUnchanged|flagIfTimeline)
 	write.DeleteAccount, write.HasIfAccountRevision = flags&flagDelete != 0, flags&flagIfRevision != 0
 	write.Account = d.ReadBytes()
 	if write.HasIfAccountRevision {
-		write.IfAccountRevision = ReadPosition(&d)
+		write.IfAccountRevision, write.IfAccountTimeline = readCondition(&d, flags)
 	}
 	if flags&flagIfUnchanged != 0 {
 		write.IfUnchangedAfter = ReadPosition(&d)
@@ -160,6 +182,20 @@ func (w *Write) Operations() iter.Seq2[int, Operation] {
 	}
 }
 
+// FindForeignCondition returns the first operation whose condition has a revision of another history than that of
+// timelines, or NoOperation for the account's condition.
+func (w *Write) FindForeignCondition(timelines Timelines) (operationIndex int, isFound bool) {
+	if timelines.IsForeign(w.IfAccountRevision.Epoch, w.IfAccountTimeline) {
+		return NoOperation, true
+	}
+	for index, operation := range w.Operations() {
+		if timelines.IsForeign(operation.IfRevision.Epoch, operation.IfTimeline) {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
 // BackfillMarkerCollection has the absent keys that a backfill deletes to recognize its own writes.
 const BackfillMarkerCollection = "$qshard.import"
 
@@ -171,23 +207,24 @@ func (o *Operation) hasMarkerName() bool {
 	return string(o.Collection) == BackfillMarkerCollection && backfillMarkerKey.Match(o.Key)
 }
 
-// EncodeAsChange returns the write without IfUnchangedAfter, which consumers of cluster version 2 cannot decode.
+// EncodeAsChange returns the write without IfUnchangedAfter and timelines, which earlier clients cannot decode.
 // It also omits a backfill's marker. Only its name shows that, since tables keep neither conditions nor order.
 func (w *Write) EncodeAsChange() []byte {
-	header, operations := w.WriteHeader, w.operations
-	if header.OperationCount > 1 && bytes.Contains(operations, []byte(BackfillMarkerCollection)) {
-		operations = nil
-		for _, operation := range w.Operations() {
-			if operation.Delete && operation.hasMarkerName() && header.OperationCount > 1 {
-				header.OperationCount--
-			} else {
-				operations = AppendOperation(operations, &operation)
-			}
-		}
-	} else if w.IfUnchangedAfter.IsZero() {
+	// Every timeline is foreign to an empty ancestry.
+	_, hasTimeline := w.FindForeignCondition(nil)
+	mayHaveMarker := w.OperationCount > 1 && bytes.Contains(w.operations, []byte(BackfillMarkerCollection))
+	if !hasTimeline && !mayHaveMarker && w.IfUnchangedAfter.IsZero() {
 		return w.Encoded
 	}
-	header.IfUnchangedAfter = Position{}
+	header, operations := w.WriteHeader, make([]byte, 0, len(w.operations))
+	header.IfUnchangedAfter, header.IfAccountTimeline = Position{}, 0
+	for _, operation := range w.Operations() {
+		if operation.IfTimeline = 0; operation.Delete && operation.hasMarkerName() && header.OperationCount > 1 {
+			header.OperationCount--
+		} else {
+			operations = AppendOperation(operations, &operation)
+		}
+	}
 	return append(AppendWriteHeader(make([]byte, 0, len(w.Encoded)), &header), operations...)
 }
 

@@ -17,8 +17,10 @@ const (
 	// client can no longer use a node.
 	ProtocolVersion = 2
 	// MinorVersion counts the additions to ProtocolVersion. A connection uses the lower one of its two
-	// sides. Version 1 has credits, subscriptions to routes, pings and the causes of refusals.
-	MinorVersion = 1
+	// sides. Version 1 has credits, subscriptions to routes, pings and the causes of refusals. Version 2 has timelines.
+	MinorVersion = 2
+	// TimelinesMinorVersion is the first that has FrameTimelines, and timelines in conditions and cursors.
+	TimelinesMinorVersion = 2
 	// HeaderBytes is the size of a frame without its payload.
 	HeaderBytes = 5
 	// MaxPayloadBytes fits the largest write or page, with all its names.
@@ -66,6 +68,8 @@ const (
 	FrameRouteUpdate
 	// FramePing carries only a call ID. The reply's body is empty.
 	FramePing
+	// FrameTimelines carries the record.Timelines of all later replies on the connection, which begins with none.
+	FrameTimelines
 	// FramePeerBase is the first of the types that only peers may send.
 	FramePeerBase FrameType = 32
 )

@@ -34,11 +34,17 @@ func (x *exchange) checkPreconditions(revision client.Revision) (isAnswered bool
 func (x *exchange) findKnownRevision() client.Revision {
 	if tags := x.request.Header["If-None-Match"]; len(tags) == 1 {
 		tag := strings.Trim(tags[0], `"`)
-		if position, err := record.ParseRevision(tag); err == nil && position.String() == tag {
+		if _, isRevision := parseEntityTag(tag); isRevision {
 			return client.Revision(tag)
 		}
 	}
 	return ""
+}
+
+// parseEntityTag takes a tag without quotes. Tags are case-sensitive.
+func parseEntityTag(tag string) (_ record.Revision, isRevision bool) {
+	revision, err := record.ParseRevision(tag)
+	return revision, err == nil && revision.String() == tag
 }
 
 // matchEntityTags accepts tags without their quotes too. A compressing proxy makes tags weak.
@@ -46,7 +52,9 @@ func matchEntityTags(headerValues []string, revision client.Revision, isWeakAcce
 	for _, value := range headerValues {
 		for tag := range strings.SplitSeq(value, ",") {
 			tag, isWeak := strings.CutPrefix(strings.TrimSpace(tag), "W/")
-			if tag == "*" || strings.Trim(tag, `"`) == string(revision) && (isWeakAccepted || !isWeak) {
+			given, isRevision := parseEntityTag(strings.Trim(tag, `"`))
+			actual, isKnown := parseEntityTag(string(revision))
+			if tag == "*" || isRevision && isKnown && given.Matches(actual) && (isWeakAccepted || !isWeak) {
 				return true
 			}
 		}

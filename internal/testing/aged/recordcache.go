@@ -45,7 +45,7 @@ func (cache *recordCache) parseRecord(c *dataset.Collection, found *client.Recor
 		return observation{}, fmt.Errorf("the record %s has the wrong value %q", found.Key, found.Value)
 	}
 	if found.Revision == "" || string(found.Revision) != string(cached.revisionText) {
-		revision, err := record.ParseRevision(string(found.Revision))
+		revision, err := record.ParsePosition(string(found.Revision))
 		if err != nil {
 			return observation{}, err
 		}

@@ -122,7 +122,7 @@ func (r *request) write(ctx context.Context) error {
 	r.noteReply()
 	var revision record.Position
 	if err == nil {
-		revision, err = record.ParseRevision(string(text))
+		revision, err = record.ParsePosition(string(text))
 	}
 	if !errors.Is(err, client.ErrOutcomeUnknown) {
 		r.ledger.resolveWrite(&r.collection, r.written, revision)

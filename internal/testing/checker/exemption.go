@@ -106,7 +106,7 @@ func (p *lossPolicy) permitsLoss(shard int, position record.Position, scheduled 
 
 func (p *lossPolicy) isReported(shard int, position record.Position) bool {
 	return slices.ContainsFunc(p.reports, func(report status.LossReport) bool {
-		last, err := record.ParseRevision(report.LastRevision)
+		last, err := record.ParsePosition(report.LastRevision)
 		return err == nil && report.Shard == shard && position.IsAfter(last) && uint32(position.Epoch) < report.Epoch
 	})
 }

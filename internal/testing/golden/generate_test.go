@@ -143,7 +143,7 @@ func (g *generator) backfill(account *expectedAccount) {
 
 func (g *generator) recordWrite(account *expectedAccount, write client.Write, revision client.Revision) {
 	var err error
-	g.ends[record.SelectShard(record.HashAccount([]byte(account.Name)), shardCount)], err = record.ParseRevision(
+	g.ends[record.SelectShard(record.HashAccount([]byte(account.Name)), shardCount)], err = record.ParsePosition(
 		string(revision))
 	g.check(err)
 	account.Revision = revision

@@ -40,7 +40,7 @@ func getTimestamp() time.Time { return clockOrigin.Round(0).Add(time.Since(clock
 
 // ParseRevision maps a malformed revision to zero, which the model rejects.
 func ParseRevision(revision client.Revision) record.Position {
-	position, _ := record.ParseRevision(string(revision))
+	position, _ := record.ParsePosition(string(revision))
 	return position
 }
 
