@@ -225,8 +225,11 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, interval mani
 		interval.Runs = j.GetOutput().ListRuns()
 		next.ReplaceRuns(0, 0, interval.Runs)
 		if hasWrite {
-			// Without a retention it expires in the same commit, which moves the history's start.
 			next.History.Append(interval)
+		}
+		if hasWrite && !isRetained {
+			// The runs lack replaced versions, even if the retention has risen since they were planned.
+			dropHistory(next)
 		}
 		return true
 	}

@@ -5,15 +5,16 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/erasure"
 )
 
-// The defaults of Config.CheckpointAge and Config.ErasureDelay.
+// The defaults of Config.CheckpointAge and Config.ErasureDelay. Engine.Reconfigure changes both.
 const (
 	DefaultCheckpointAge = 10 * time.Minute
-	DefaultErasureDelay  = 30 * time.Minute
+	DefaultErasureDelay  = settings.DefaultErasureDelay
 )
 
 // Config configures an Engine. Zero values select the defaults.
@@ -73,7 +74,7 @@ func (c Config) withDefaults() Config {
 	c.ErasureDelay = cmp.Or(c.ErasureDelay, DefaultErasureDelay)
 	c.IdleDelay = cmp.Or(c.IdleDelay, 30*time.Second)
 	c.InheritedLogDelay = cmp.Or(c.InheritedLogDelay, 15*time.Second)
-	c.CollectionDelay = min(cmp.Or(c.CollectionDelay, 30*time.Second), erasure.GetPhase(c.ErasureDelay)/2)
+	c.CollectionDelay = cmp.Or(c.CollectionDelay, 30*time.Second)
 	c.SnapshotTimeout = cmp.Or(c.SnapshotTimeout, time.Minute)
 	c.BlockBytes = cmp.Or(c.BlockBytes, 32<<10)
 	c.TableBytes = cmp.Or(c.TableBytes, int(min(max(c.MemtableLimitBytes/12, 1<<20), 64<<20)))
@@ -82,6 +83,26 @@ func (c Config) withDefaults() Config {
 	c.BackgroundParallelism = cmp.Or(c.BackgroundParallelism, 2)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	return c
+}
+
+func (c Config) getCollectionDelay() time.Duration {
+	return min(c.CollectionDelay, erasure.GetPhase(c.ErasureDelay)/2)
+}
+
+// Reconfigure replaces the fields of the engine's Config that follow the cluster's settings.
+func (e *Engine) Reconfigure(values settings.Values, checkpointAge time.Duration) {
+	isDelayLowered := values.ErasureDelay < e.config.ErasureDelay
+	e.config.HistoryRetention, e.config.ErasureDelay = values.HistoryRetention, values.ErasureDelay
+	e.config.CheckpointAge = cmp.Or(checkpointAge, DefaultCheckpointAge)
+	e.garbage.Delay = e.config.getCollectionDelay()
+	if !isDelayLowered {
+		return
+	}
+	// The next deletion would otherwise share deadlines that the earlier delay has set.
+	for _, s := range e.shards {
+		s.erasures.schedule.EndWait()
+		s.checkpoints.dueAt = min(s.checkpoints.dueAt, e.executor.Now()+s.selectCheckpointAge())
+	}
 }
 
 // getMaxPendingCount bounds the reads and lookups that wait for tables.

@@ -108,7 +108,9 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 	}
 	e.runMerges.hasRoom = func() bool { return e.compactionCount < maxCompactionCount }
 	e.historyMerges.hasRoom = func() bool { return e.historyInputBytes < e.getHistoryBudget() }
-	e.garbage = garbage.Queue{Executor: executor, Client: client, Logger: config.Logger, Delay: config.CollectionDelay}
+	e.garbage = garbage.Queue{
+		Executor: executor, Client: client, Logger: config.Logger, Delay: config.getCollectionDelay(),
+	}
 	e.reads = reads.NewNode(reads.Config{
 		Executor: executor, Client: client.WithMaxAttempts(maxAttemptCount), Cache: config.Cache,
 		Limits: reader.Limits{

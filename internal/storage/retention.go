@@ -83,11 +83,16 @@ func (s *Shard) expireHistory(next *manifest.Manifest) {
 	e, history := s.engine, &next.History
 	history.StartTimeUs = s.changelog.GetStartTimeUs(next)
 	if e.config.HistoryRetention == 0 {
-		history.Expire(math.MaxInt64)
-		history.StartIndex = next.Checkpoint.Position.Index
+		dropHistory(next)
 	} else if !e.IsTimeUnconfirmed {
 		history.Expire(e.getExpiryTimeUs() - e.config.HistoryRetention.Microseconds())
 	}
+}
+
+// dropHistory makes the history of next start at its checkpoint.
+func dropHistory(next *manifest.Manifest) {
+	next.History.Expire(math.MaxInt64)
+	next.History.StartIndex = next.Checkpoint.Position.Index
 }
 
 func (s *Shard) maybeExpireHistory() {
