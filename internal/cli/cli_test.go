@@ -43,7 +43,7 @@ func TestNodeFlagsOverrideVariablesAndEarlierFlags(t *testing.T) {
 		"--cache-limit=2MiB", "--cache-limit", "256MiB", "--erasure-delay=1h", "--cache-dir=c")...).Node
 	expected := node.Config{
 		ID: "n", Rack: "r", Feed: "f", BucketURL: "s3://b/p",
-		ListenAddress: "127.0.0.1:7528", HTTPListenAddress: "127.0.0.1:1",
+		ListenAddress: "127.0.0.1:7528", HTTPListenAddress: "127.0.0.1:1", PathHeaderPolicy: "auto",
 		MemoryLimitBytes: 3 << 29, CacheLimitBytes: 256 << 20,
 		ShardCount: 4096, CommitPolicy: "in-sync", ErasureDelay: time.Hour,
 		CacheDirectory: "c", Version: getVersion(),

@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -23,6 +24,7 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	m.ClusterVersion = clusterversion.Oldest
 	if seed%4 != 0 {
 		m.ClusterVersion, m.CreatedMs, m.EpochTimeMs = clusterversion.Newest, int64(seed), int64(2*seed)
+		m.Settings = settings.NewRecord(settings.Assignments{"history-retention": fmt.Sprint(seed%1000, "s")})
 	}
 	if seed%2 != 0 {
 		m.Timelines, m.IsRestored = record.Timelines{{FirstEpoch: 5, ID: record.TimelineID(seed)}}, seed%4 == 1

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
 // Incarnation identifies one start of a node process, and so one memory. 0 is no process.
@@ -206,8 +207,10 @@ type Map struct {
 	Timelines record.Timelines
 	// IsRestored marks a cluster that a restore has created with V5.
 	IsRestored bool
-	// IsInSync is the commit policy of the controller that wrote this version.
+	// IsInSync is the commit policy of Settings, or else of the controller that wrote this version.
 	IsInSync bool
+	// Settings is set by the first update at V5.
+	Settings settings.Record
 	// Members is sorted by ID, and within an ID by the order of joining.
 	Members     []Member
 	Shards      []Shard
