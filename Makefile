@@ -26,9 +26,9 @@ race:
 test-long:
 	QSHARD_LONG_TESTS=1 go test $(TEST_FLAGS) -run '^TestLong' ./...
 
-# Upgrades a cluster of each earlier release under load. It needs their commits in the git history.
+# Upgrades a cluster of each earlier release. It needs their commits in the git history.
 test-upgrade:
-	QSHARD_LONG_TESTS=1 go test ./internal/testing/upgrade -count 1 -v -run TestLongRollingUpgrade
+	QSHARD_LONG_TESTS=1 go test ./internal/testing/upgrade -count 1 -v -run TestLong
 
 lint: bin/golangci-lint
 	go vet ./...

@@ -1,10 +1,9 @@
-// Package upgrade checks that this release runs together with earlier ones.
+// Package upgrade checks that this release runs together with the previous one, and replaces older ones.
 //
-// TestPeerFramesMatchGolden compares the peer frames of each cluster version with a file in testdata. That of
-// version 2 was written by the same code in a checkout of that release. A released version's file never
-// changes. To write the newest one:
+// TestPeerFramesMatchGolden compares the peer frames of the previous cluster version with a file in testdata, which
+// that release wrote. To write the file of the newest version when it is released:
 //
 //	go test ./internal/testing/upgrade -run TestPeerFramesMatchGolden -generate
 //
-// TestLongRollingUpgrade takes the earlier releases' source from git. `make test-long` runs it.
+// The long tests take the earlier releases' source from git. `make test-long` runs them.
 package upgrade

@@ -20,8 +20,9 @@ import (
 	"github.com/wuhollow/qshard/internal/testing/longtest"
 )
 
-// releaseCommits has the releases from which a rolling upgrade is possible.
-var releaseCommits = map[clusterversion.Version]string{clusterversion.V2: "423436e", clusterversion.V3: "bfcf4f5"}
+var releaseCommits = map[clusterversion.Version]string{
+	clusterversion.V2: "423436e", clusterversion.V3: "bfcf4f5", clusterversion.V4: "b8152a39",
+}
 
 const (
 	loadPackage = "internal/testing/upgrade/load"
@@ -236,19 +237,15 @@ func (f *fixture) upgradeAllNodes() {
 	f.runStep(f.previousVersion, len(f.Nodes))
 }
 
+func (f *fixture) finalizeUpgrade() {
+	f.runCommand(0, fmt.Sprint("version ", clusterversion.Newest), f.current.binary, "finalize-upgrade")
+	f.runStep(clusterversion.Newest, len(f.Nodes))
+}
+
 func TestLongRollingUpgrade(t *testing.T) {
 	longtest.Require(t)
 	t.Parallel()
-	for version, commit := range releaseCommits {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			runRollingUpgrade(t, version)
-		})
-	}
-}
-
-func runRollingUpgrade(t *testing.T, previousVersion clusterversion.Version) {
-	f := startFixture(t, previousVersion)
+	f := startFixture(t, clusterversion.Oldest)
 	defer f.startLoad(f.previous)()
 	defer f.startLoad(f.current)()
 	f.runStep(f.previousVersion, 0)
@@ -260,16 +257,13 @@ func runRollingUpgrade(t *testing.T, previousVersion clusterversion.Version) {
 	f.verifyBucket(f.previous, f.Bucket.Location)
 	f.checkBackup(f.previous)
 
-	for range 2 {
-		f.runCommand(0, fmt.Sprint("version ", clusterversion.Newest), f.current.binary, "finalize-upgrade")
-		f.runStep(clusterversion.Newest, len(f.Nodes))
-	}
+	f.finalizeUpgrade()
+	f.finalizeUpgrade()
 	f.runCommand(0, "Shards: ", f.previous.binary, "status")
-	requireSuccess(t, f.Signal(0, syscall.SIGTERM))
-	requireSuccess(t, f.WaitForExit(clustertest.NewContext(t), 0))
+	f.stopNodes(0)
 	f.Nodes[0].Argv[0] = f.previous.binary
 	refusal := fmt.Sprintf("format version is %d, but this build reads version %d",
-		clusterversion.Newest, previousVersion)
+		clusterversion.Newest, f.previousVersion)
 	f.runCommand(1, refusal, f.Nodes[0].Argv...)
 	f.replaceNode(0, syscall.SIGTERM, f.current)
 	f.replaceNode(1, syscall.SIGKILL, f.current)
