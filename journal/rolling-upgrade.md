@@ -48,3 +48,21 @@ a start. A smaller run showed why: the first start of the new release discards t
 - Reading the cluster version in `Dial` crashed every real node, because `core.New` dials before it returns. The simulator has its own dialer.
 - An old controller reports no cluster version and does not know the action, so the client derives both the reminder and the refusal from status.
 - The old binary's message after finalization calls the map corrupt. It cannot be changed, so the runbook quotes it.
+
+## Dropping versions 2 and 3
+
+Three of the known wrong answers existed only below cluster version 4, and about 35 gates kept those versions running. Only the previous release
+must run beside this one, but every earlier bucket must open.
+
+| Option | Verdict |
+|---|---|
+| Refuse an older map unless it shows all members dead | A cluster that crashed could never be opened, except by its old binary |
+| Keep the old encoders until the members are declared dead | That keeps most of the gates, for a few seconds of each upgrade |
+| Read an older map as version 4, and exit on meeting a running member of an older version before joining | Chosen. The first update stores version 4, and no other code knows the earlier ones |
+
+One case remains: a new node that reaches the bucket, but none of a running older cluster's nodes, takes them for failed and stores version 4. They then
+report a corrupt map, refuse writes and still flush, so nothing is lost.
+
+The filter of reports went too. Every release ignores unknown members, so the golden test now requires only that the released ones are unchanged.
+Two tests of segment expiry had run only with the pre-version-4 setting, so they had never tested what released clusters do; they now expect the retained segment.
+The storage engine can still write tables of format 2, which the tests of their migration need.

@@ -16,3 +16,5 @@ owners announce no durable points, so it would also store entries of accounts th
 **Cost.** At those versions, a backup exits with 1 between the failure of an owner and a follower and their shard's recovery, even if no write is missing.
 
 **Tests.** `TestBackupBeforeFinalizationFailsIfOnlyRunningWitnessMayHoldWrite`. `TestRunningWitnessStoresOverdueEntriesBeforeFinalization` is expected to fail.
+
+It ended with the [cluster versions below 4](rolling-upgrade.md#dropping-versions-2-and-3), which no node runs any more.

@@ -34,3 +34,5 @@ Only clocks could tell them apart, so no change to this release can. If it only 
 `TestCursorOfEarlierReleaseWithinCopyContinues` took its cursor from nodes that announced this release, and removed the generation. No valid cursor is like that, so those nodes now announce the earlier release.
 
 The check of earlier owners' entries hid the mutation of the first check, which `TestCursorWithoutGenerationExpiresBeyondInheritedLog` now catches.
+
+It ended with the [cluster versions below 4](rolling-upgrade.md#dropping-versions-2-and-3), which no node runs any more.
