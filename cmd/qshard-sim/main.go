@@ -3,8 +3,10 @@ package main
 
 import (
 	"bufio"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"runtime"
 	"runtime/pprof"
@@ -28,6 +30,7 @@ type seedsCommand struct {
 	Parallel    uint   `help:"Seeds to run at once (default: the number of CPUs)."`
 	MaxFailures int    `default:"10" help:"Stop after this many failed seeds."`
 	Trace       bool   `help:"Print the events of the first seed, and run no other."`
+	JSON        bool   `help:"Print only one JSON object for each seed, with the hash of its events and its failure."`
 }
 
 func (c *seedsCommand) Run() error {
@@ -39,10 +42,14 @@ func (c *seedsCommand) Run() error {
 	if parallelism == 0 {
 		parallelism = runtime.GOMAXPROCS(0)
 	}
+	results := sim.RunSeeds(c.FirstSeed, c.Count, parallelism)
+	if c.JSON {
+		return printOutcomes(results)
+	}
 	var total, seedCounts sim.Coverage
 	var simulatedTime time.Duration
 	startedAt, runCount, failureCount := time.Now(), 0, 0
-	for result := range sim.RunSeeds(c.FirstSeed, c.Count, parallelism) {
+	for result := range results {
 		runCount, simulatedTime = runCount+1, simulatedTime+result.SimulatedTime
 		total.Add(&result.Coverage)
 		for path, count := range result.Coverage {
@@ -64,6 +71,24 @@ func (c *seedsCommand) Run() error {
 		runCount, simulatedTime.Round(time.Second), time.Since(startedAt).Round(time.Millisecond))
 	if failureCount > 0 {
 		return fmt.Errorf("%d of %d seeds failed", failureCount, runCount)
+	}
+	return nil
+}
+
+func printOutcomes(results iter.Seq[sim.Result]) error {
+	encoder := json.NewEncoder(os.Stdout)
+	for result := range results {
+		outcome := struct {
+			Seed      uint64 `json:"seed"`
+			TraceHash uint64 `json:"trace_hash"`
+			Failure   string `json:"failure,omitempty"`
+		}{Seed: result.Seed, TraceHash: result.TraceHash}
+		if result.Err != nil {
+			outcome.Failure = result.Err.Error()
+		}
+		if err := encoder.Encode(outcome); err != nil {
+			return err
+		}
 	}
 	return nil
 }

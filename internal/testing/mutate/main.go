@@ -20,6 +20,9 @@ type command struct {
 	Pattern *regexp.Regexp `arg:"" default:"." help:"Select the mutations whose name matches this regular expression."`
 	Suites  int            `default:"1" enum:"1,2,3" help:"Go on until this many of the three suites have caught a mutation: scenarios, seeds, unit tests."`
 	Binary  string         `placeholder:"FILE" help:"Run no test. Build qshard with the one selected mutation, for qshard-check --binary."`
+
+	Seeds     uint64 `placeholder:"COUNT" help:"Run no test. Run up to this many random seeds against each mutation of simulated code, and print the first that fails."`
+	FirstSeed uint64 `default:"1000000000" help:"First seed of --seeds."`
 }
 
 func main() {
@@ -43,9 +46,12 @@ func (c *command) execute(ctx context.Context) error {
 		return err
 	}
 	w := workspace{directory, c.Suites}
-	if c.Binary != "" {
-		err = w.buildNode(ctx, selected[0], c.Binary)
-	} else {
+	switch {
+	case c.Binary != "":
+		err = w.build(ctx, selected[0], "./cmd/qshard", c.Binary)
+	case c.Seeds > 0:
+		err = seedSearch{w, c.FirstSeed, c.Seeds}.searchAll(ctx, selected)
+	default:
 		err = w.testAll(ctx, selected)
 	}
 	return errors.Join(err, os.RemoveAll(directory))

@@ -92,12 +92,12 @@ func runGo(ctx context.Context, arguments ...string) error {
 	return nil
 }
 
-func (w workspace) buildNode(ctx context.Context, m mutation, outputPath string) error {
+func (w workspace) build(ctx context.Context, m mutation, packagePath, outputPath string) error {
 	overlay, err := w.writeOverlay(m)
 	if err != nil {
 		return err
 	}
-	return runGo(ctx, "build", overlay, "-o", outputPath, "./cmd/qshard")
+	return runGo(ctx, "build", overlay, "-o", outputPath, packagePath)
 }
 
 // testMutation runs the suites, the quickest first, until suiteCount of them have failed.

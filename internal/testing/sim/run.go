@@ -20,6 +20,7 @@ const (
 
 // Result is the outcome of one seed.
 type Result struct {
+	Seed uint64
 	// Err is nil if every check passed. Its text ends with the command that replays the seed.
 	Err       error
 	TraceHash uint64
@@ -77,7 +78,7 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 			break
 		}
 	}
-	return Result{Err: err, TraceHash: c.GetTraceHash(), Coverage: c.Coverage, SimulatedTime: c.now}
+	return Result{Seed: seed, Err: err, TraceHash: c.GetTraceHash(), Coverage: c.Coverage, SimulatedTime: c.now}
 }
 
 // drawPhase decides whether an optional phase runs. A biased seed favours the rare ones.

@@ -1,40 +1,52 @@
 package sim
 
 import (
+	"context"
 	"iter"
 	"runtime"
 	"sync"
-	"sync/atomic"
 )
 
 // ballastBytes is untouched memory for each worker, which makes collections rare. A seed's live heap
 // varies from 1 to 20 MB, so with a high GOGC the runtime would keep releasing and faulting in pages.
 const ballastBytes = 64 << 20
 
+// maxLeadCount is how many seeds each worker may run ahead of a slow one.
+const maxLeadCount = 32
+
 // RunSeeds runs count seeds from firstSeed on, parallelism at a time, and yields their results in
-// any order. It raises the process's garbage collection target meanwhile.
+// the order of the seeds. It raises the process's garbage collection target meanwhile.
 func RunSeeds(firstSeed, count uint64, parallelism int) iter.Seq[Result] {
 	return func(yield func(Result) bool) {
 		defer runtime.KeepAlive(make([]byte, parallelism*ballastBytes))
-		var startedCount atomic.Uint64
+		ctx, stop := context.WithCancel(context.Background())
+		slots := make(chan struct{}, parallelism)
+		pending := make(chan chan Result, parallelism*maxLeadCount)
 		var workers sync.WaitGroup
-		results := make(chan Result)
-		for range parallelism {
-			workers.Go(func() {
-				for offset := startedCount.Add(1) - 1; offset < count; offset = startedCount.Add(1) - 1 {
-					results <- RunSeed(firstSeed+offset, nil)
+		defer workers.Wait()
+		defer stop()
+		workers.Go(func() {
+			defer close(pending)
+			for offset := range count {
+				result := make(chan Result, 1)
+				slots <- struct{}{}
+				if ctx.Err() != nil {
+					return
 				}
-			})
-		}
-		go func() {
-			workers.Wait()
-			close(results)
-		}()
-		shouldContinue := true
-		for result := range results {
-			shouldContinue = shouldContinue && yield(result)
-			if !shouldContinue {
-				startedCount.Store(count)
+				select {
+				case <-ctx.Done():
+					return
+				case pending <- result:
+				}
+				workers.Go(func() {
+					result <- RunSeed(firstSeed+offset, nil)
+					<-slots
+				})
+			}
+		})
+		for result := range pending {
+			if !yield(<-result) {
+				return
 			}
 		}
 	}

@@ -1,0 +1,44 @@
+package main
+
+import "slices"
+
+// ruleClass says what the removal of a rule can break.
+type ruleClass string
+
+const (
+	// classSafety rules prevent a wrong answer, a loss, a shard that never recovers, or a late erasure.
+	classSafety ruleClass = "safety"
+	// classLiveness rules only save time or memory, or prevent a refusal.
+	classLiveness ruleClass = "liveness"
+)
+
+var ruleClasses = []ruleClass{classSafety, classLiveness}
+
+// livenessMutations names the mutations of classLiveness. Any other is of classSafety.
+var livenessMutations = []string{
+	"addresses_never_probed",
+	"announce-no-durable-point",
+	"availability_every_second_write_refused",
+	"controller_never_stalls",
+	"expired_lease_is_no_stall",
+	"half_of_nodes_never_acts",
+	"inactive_configuration_kept",
+	"inherited_stream_read_is_final",
+	"joiner_takes_map_unchallenged",
+	"lost_source_of_durable_entry_restarts",
+	"promise_lists_refused_while_node_down",
+	"promise_memory_budget_inflated",
+	"promise_reads_of_one_shard_refused",
+	"promise_reports_leave_controller_in_outage",
+	"recovery_ignores_memory",
+	"rule_03_witness_memory_unbounded",
+	"rule_05_witnesses_never_sufficient",
+	"rule_08_answers_never_discarded",
+}
+
+func (m mutation) getClass() ruleClass {
+	if slices.Contains(livenessMutations, m.name) {
+		return classLiveness
+	}
+	return classSafety
+}
