@@ -62,7 +62,11 @@ func (r *recipient) isWitness() bool { return firstWitnessSlot <= r.slot && r.sl
 func (r *recipient) isCurrent() bool { return r.owner.recipients[r.slot] == r }
 
 // isReachable may be called on an unused slot.
-func (r *recipient) isReachable() bool { return r != nil && !r.channel.IsSuspected() }
+// isReachable asks the map too, because a dead process is no longer watched, and so is never suspected.
+func (r *recipient) isReachable() bool {
+	return r != nil && !r.channel.IsSuspected() &&
+		r.owner.host.current.GetState(r.channel.Incarnation) != clustermap.Dead
+}
 
 func (r *recipient) getMatchIndex() uint64 { return r.matchIndex }
 
