@@ -6,11 +6,12 @@
 // The map is an envelope (docs/formats.md) around a zstd frame of at most 64 MiB when decoded.
 //
 //	map     = cluster_id bytes, version u64, controller u64, flags u8, created_ms i64**, epoch_time_ms i64**,
-//	          [list<skip>**], list<member>, list<shard>, list<loss>, target*
+//	          [list<skip>**], list<quorum>***, list<member>, list<shard>, list<loss>, target*
 //	skip    = after_epoch u32, next_epoch u32
+//	quorum  = last_version u64, majority varint, list<incarnation u64>
 //	member  = incarnation u64, node_id bytes, rack bytes, feed bytes, address bytes, endpoint bytes,
-//	          build_version bytes, state u8, is_draining bool, is_decommissioned bool, is_collected bool,
-//	          is_quarantined bool*
+//	          build_version bytes, kernel_id bytes***, state u8, is_draining bool, is_decommissioned bool,
+//	          is_collected bool, is_quarantined bool*
 //	shard   = durable_epoch varint, list<config>
 //	config  = epoch varint, is_active bool, owner varint, 2 x follower varint, 3 x witness varint,
 //	          3 x learner varint*, next_owner varint*
@@ -21,8 +22,8 @@
 //
 // The fields follow these rules:
 //
-//   - The envelope's version is the cluster version. Version 2 added the fields with *, and version 3
-//     those with **.
+//   - The envelope's version is the cluster version. Version 2 added the fields with *, version 3
+//     those with **, and version 5 those with ***.
 //   - flags has 1 for the in-sync policy, and 2 if the skips are present. In version 2, list<skip> and the
 //     epoch time are instead the content of a skippable frame before the zstd frame.
 //   - build_version is a result of clusterversion.TagBuild.

@@ -36,7 +36,12 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	for index := range memberCount {
 		identity := Identity{
 			Incarnation(random.Uint64() | 1), fmt.Sprintf("n%03d", index/2), "rack", "feed", "host:1", "192.0.2.1:1",
-			"v1",
+			"v1", "",
+		}
+		if m.ClusterVersion >= clusterversion.V5 {
+			identity.KernelID = fmt.Sprint("boot ", index)
+			m.EarlierQuorums = append(m.EarlierQuorums[:min(index, 1)],
+				Quorum{LastVersion: seed, Voters: []Incarnation{identity.Incarnation, 7}, Majority: 2})
 		}
 		m.Members = append(m.Members, Member{identity, MemberState(random.IntN(3)), flip(), flip(), flip(), flip()})
 		participants = append(participants, identity.Incarnation)

@@ -43,10 +43,12 @@ type Identity struct {
 	Incarnation    Incarnation
 	ID, Rack, Feed string
 	// Address is what peers and clients dial. Endpoint is the IP address and port that it resolved
-	// to, which only one live process can hold.
+	// to, which only one live process with the same KernelID can hold.
 	Address, Endpoint string
 	// Version is a result of clusterversion.TagBuild.
 	Version string
+	// KernelID is the machine's boot ID and the process's network namespace, or "" if they are unknown. It needs V5.
+	KernelID string
 }
 
 // GetSupportedVersion returns the highest cluster version that the process supports.
@@ -216,6 +218,8 @@ type Map struct {
 	Shards      []Shard
 	LossReports []LossReport
 	Target      Target
+	// EarlierQuorums has those of earlier maps that may still have a majority. It is shared between clones.
+	EarlierQuorums []Quorum
 
 	memberIndexes map[Incarnation]int
 	// getEncoding is set only by WithSharedEncoding.
