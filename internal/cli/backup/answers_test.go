@@ -85,9 +85,10 @@ func (c failedCluster) sealCleanly(process clustermap.Incarnation) {
 
 // storeWitnessAnswer stores the final answer of a witness that holds fragment, and a learner's log through logEnd.
 func (c failedCluster) storeWitnessAnswer(fragment record.Fragment, logEnd record.Position) {
+	epoch := fragment.End().Epoch
 	answer := recovery.StoredAnswer{Fragments: []record.Fragment{fragment}, LogAnswer: &protocol.LogAnswer{
-		Header: protocol.Header{Epoch: 2}, End: logEnd,
-		WitnessFragments: []protocol.WitnessFragment{{Epoch: 1, Base: fragment.Previous, End: fragment.End()}},
+		Header: protocol.Header{Epoch: epoch + 1}, End: logEnd,
+		WitnessFragments: []protocol.WitnessFragment{{Epoch: epoch, Base: fragment.Previous, End: fragment.End()}},
 	}}
 	replaceObject(c.t, c, logstream.GetAnswersKey(witness),
 		recovery.EncodeAnswers(witness, []recovery.StoredAnswer{answer}))
@@ -130,6 +131,9 @@ func TestRestoreHasWhatARecoveryFindsOrALossReport(t *testing.T) {
 			c.setState(clustermap.Up, lateFollower)
 			c.storeWitnessAnswer(newFirstEpochFragment(2, 3), record.Position{})
 		}, 1, false},
+		"all replicas crashed": {func(c failedCluster) {
+			c.storeWitnessAnswer(newFirstEpochFragment(1, 2), record.Position{})
+		}, 2, true},
 		"base lost with all replicas": {func(c failedCluster) {
 			c.storeWitnessAnswer(newFirstEpochFragment(2, 3), record.Position{})
 		}, 1, true},
@@ -163,46 +167,25 @@ func TestRestoreHasWhatARecoveryFindsOrALossReport(t *testing.T) {
 	}
 }
 
-func TestBackupBeforeFinalizationFailsIfOnlyRunningWitnessMayHoldWrite(t *testing.T) {
-	for name, test := range map[string]struct {
-		running        []clustermap.Incarnation
-		hasAnswer      bool
-		expectsFailure bool
-	}{
-		"witness alone":          {running: []clustermap.Incarnation{witness}, expectsFailure: true},
-		"witness and a follower": {running: []clustermap.Incarnation{witness, lateFollower}, expectsFailure: true},
-		"stored answer":          {running: []clustermap.Incarnation{witness, lateFollower}, hasAnswer: true},
-		"witness and followers":  {running: []clustermap.Incarnation{witness, follower, lateFollower}},
-		"witness and owner":      {running: []clustermap.Incarnation{witness, owner}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, copied, expectedIndex := newFailedCluster(t), memstore.New(), uint64(1)
-			c.changeMap(func(m *clustermap.Map) { m.ClusterVersion = clusterversion.V3 })
-			c.setState(clustermap.Up, test.running...)
-			if test.hasAnswer {
-				expectedIndex = 2
-				c.storeWitnessAnswer(newFirstEpochFragment(1, 2), record.Position{})
-			}
-			// The second run reuses the snapshot of the first.
-			for range 2 {
-				_, err := NewTransfer(c, copied).Backup(t.Context(), 1)
-				if test.expectsFailure {
-					expectErrorText(t, err, "only a running witness holds")
-				} else {
-					requireSuccess(t, err)
-				}
-				expectRestoredEnd(t, copied, expectedIndex, test.expectsFailure)
-			}
-		})
-	}
-}
-
 func TestPossibleLossIsAssessedForEachGeneration(t *testing.T) {
 	c, copied := newFailedCluster(t), memstore.New()
 	for _, state := range []clustermap.MemberState{clustermap.Up, clustermap.Down, clustermap.Up} {
 		c.setState(state, owner)
 		expectRestoredEnd(t, addGeneration(t, c, copied), 1, state == clustermap.Down)
 	}
+}
+
+// The follower's stream ends in an epoch between those of the fragment's base and end.
+func TestBackupTakesFragmentWhoseBaseIsInsideAStream(t *testing.T) {
+	c := newFailedCluster(t)
+	c.changeMap(func(m *clustermap.Map) {
+		later := m.Shards[0].Configs[0]
+		later.Epoch = 3
+		m.Shards[0].Configs = append(m.Shards[0].Configs, later)
+	})
+	c.storeSegment(lateFollower, newFragment(1, 1, 1, 2))
+	c.storeWitnessAnswer(newFragment(1, 2, 2, 3), record.Position{})
+	expectRestoredEnd(t, addGeneration(t, c, memstore.New()), 4, true)
 }
 
 func TestBackupFailsIfStreamsEndBeforeAStoredAnswer(t *testing.T) {

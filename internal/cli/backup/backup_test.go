@@ -110,7 +110,7 @@ func newFragment(previousEpoch record.Epoch, previousIndex uint64, epochs ...rec
 func TestTailIsTheHighestChainAndNeverALowerOne(t *testing.T) {
 	stale, current := newFragment(1, 1, 1, 1, 1, 1, 1), newFragment(1, 3, 2, 2)
 	log := flushedLog{fragments: []record.Fragment{current, stale}}
-	log.LogEnd = current.End()
+	log.holdings.LogEnds = []record.Position{stale.End(), current.End()}
 	tail, err := log.assembleTail(record.Position{Epoch: 1, Index: 2})
 	if err != nil || len(tail.Entries) != 3 || tail.Entries[1].Position().Epoch != 2 {
 		t.Errorf("the tail is %v, %v; expected the entry 3 of epoch 1, then two of epoch 2", tail, err)

@@ -20,7 +20,9 @@
 //  5. A new owner needs the answers in docs/architecture.md.
 //  6. One follower's answer or clean seal, and the sealed streams of a dead pair, suffice only once every witness
 //     has answered or is dead, or if one of the pair stopped cleanly. Three crashed replicas need no witness.
-//  7. A witness's fragment counts as a log end only with the answer or clean seal of a follower of its configuration.
+//  7. A witness's fragment counts as a log end if it links: a durable point, a known log or another linked fragment
+//     reaches its base. It always does with the answer or clean seal of a follower of its configuration, and
+//     otherwise not beyond a reported loss.
 //  8. If the entries up to the highest end cannot be fetched, the recovery discards all answers and
 //     starts again. It takes a lower end only before a gap in an epoch that a rolled-back map lacks.
 //  9. An owner goes on serving into the next epoch if no other epoch was active in between. It forgets
@@ -33,7 +35,7 @@
 //  13. The answer stays until the epochs that it covers are superseded, or its writer is up again. A witness
 //     that is up keeps one while it holds overdue entries of a failed owner.
 //  14. A process that stops as a witness of an unsuperseded epoch stores its answers before its seal, also for the
-//     current epochs. A recovery reads those of dead witnesses before it waits or accepts a loss.
+//     current epochs. Before a recovery waits or accepts a loss, it reads those of the witnesses that do not reply.
 //  15. A replica that stopped cleanly stands for its pair, even if the other is silent. A follower's clean seal
 //     counts, here and in rules 6 and 7, only with the owner's stream, sealed or read after that seal.
 package quorum

@@ -242,13 +242,15 @@ func (r *Recovery) expectsAnswer() bool {
 }
 
 func (r *Recovery) lacksReplicaAnswer() bool {
-	m := r.manager
 	return slices.ContainsFunc(r.listQueriedConfigs(), func(config clustermap.Config) bool {
-		return slices.ContainsFunc(config.Replicas[:], func(process clustermap.Incarnation) bool {
-			return m.current.GetState(process) == clustermap.Up &&
-				r.findAnswer(process) == nil && !m.config.Peers.Get(process).IsSuspected()
-		})
+		return slices.ContainsFunc(config.Replicas[:], r.isAnswerDue)
 	})
+}
+
+// isAnswerDue reports whether process seems to run, and has yet to answer.
+func (r *Recovery) isAnswerDue(process clustermap.Incarnation) bool {
+	return r.manager.current.GetState(process) == clustermap.Up && r.findAnswer(process) == nil &&
+		!r.manager.config.Peers.Get(process).IsSuspected()
 }
 
 // areStreamsRead reports whether all streams that may hold entries have been read, and requests

@@ -237,7 +237,7 @@ func (r *Recovery) isManifestCurrent() bool {
 	known := integrity.Constraint{
 		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
 		WasEmpty: r.wasEmpty, AbsentBounds: maps.Clone(r.absentBounds),
-		LogEnd: record.MaxPosition(r.findHighest(r.listQueriedConfigs()), r.durable),
+		LogEnd: r.findHighest(),
 		Floor: r.floor.Merge(record.Floor{
 			Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough()),
 		}),

@@ -43,9 +43,9 @@ type responses struct {
 	floor record.Floor
 	// absentBounds has only sealed streams, since any other can be written before the manifest is read.
 	absentBounds integrity.AbsentBounds
-	// finalAnswers names the processes whose stored answers, if any, were read after their death.
-	finalAnswers []clustermap.Incarnation
-	cleanStops   cleanStops
+	// storedAnswerReads names the processes whose stored answers, if any, were read.
+	storedAnswerReads []storedAnswerRead
+	cleanStops        cleanStops
 	// endKeys has Contents.EndKey of each stream that was read.
 	endKeys map[clustermap.Incarnation]string
 	// layouts has Contents.Layout of each stream whose entries were requested.
@@ -90,25 +90,17 @@ func (r *responses) hasAnswered(process clustermap.Incarnation, epoch record.Epo
 	return found != nil && found.Epoch > epoch
 }
 
-// findHighest returns the highest log end. A witness's fragment counts only with the log of a follower
-// of its configuration, which holds the entries up to the fragment's base.
-func (r *Recovery) findHighest(earlier []clustermap.Config) (highest record.Position) {
-	highest = r.cleanStops.ownerEnd
+// findHighest returns the end of the log, if the responses so far suffice.
+func (r *Recovery) findHighest() record.Position {
+	holdings := quorum.Holdings{Durable: r.durable, LogEnds: slices.Clone(r.cleanStops.ownerEnds)}
+	holdings.AddDurable(r.checkpoint.Position)
 	for _, stream := range r.deadStreams {
-		highest = record.MaxPosition(highest, stream.end)
+		holdings.LogEnds = append(holdings.LogEnds, stream.end)
 	}
 	for _, source := range r.answers {
-		highest = record.MaxPosition(highest, source.End)
-		for _, fragment := range source.WitnessFragments {
-			hasFollower := slices.ContainsFunc(earlier, func(config clustermap.Config) bool {
-				return config.Epoch == fragment.Epoch && quorum.HasFollowerLog(&config, r.getStatus)
-			})
-			if hasFollower {
-				highest = record.MaxPosition(highest, fragment.End)
-			}
-		}
+		holdings.AddAnswer(source.LogAnswer)
 	}
-	return highest
+	return quorum.ChooseEnd(holdings, r.manager.current, r.header.Shard, r.getStatus)
 }
 
 // getStatus implements quorum.StatusFunc.
@@ -186,21 +178,19 @@ func (r *Recovery) HandleAnswer(from *peer.Link, message *protocol.LogAnswer) {
 // chooseEnd fixes the end of the log, and reports true, once the responses are sufficient.
 func (r *Recovery) chooseEnd() bool {
 	earlier := r.listQueriedConfigs()
-	highest := r.findHighest(earlier)
+	highest := r.findHighest()
 	r.waitingFor, r.awaitedAnswers = nil, nil
 	coverage, blocking := quorum.AssessEarlier(earlier, highest.Epoch, r.getStatus)
-	awaitsWitness := coverage != quorum.Complete && r.awaitsFinalAnswers(earlier)
+	awaitsWitness := coverage != quorum.Complete && r.awaitsWitnesses(earlier, coverage == quorum.Lossy)
 	if blocking != nil {
 		r.fallBackToStreams(blocking)
 		return false
 	}
-	if awaitsWitness {
+	// The manifest is read meanwhile, so that the witnesses add no round trip.
+	if !r.isManifestCurrent() || awaitsWitness {
 		return false
 	}
-	if !r.isManifestCurrent() {
-		return false
-	}
-	r.end = record.MaxPosition(highest, record.MaxPosition(r.durable, r.checkpoint.Position))
+	r.end = highest
 	r.mayLose = coverage == quorum.Lossy
 	return r.checkEnd()
 }

@@ -22,8 +22,8 @@ type stoppedReplica struct {
 // cleanStops has the stopped replicas for which the owner's stream has been requested, and read.
 type cleanStops struct {
 	requested, read []stoppedReplica
-	// ownerEnd is the highest end of those streams.
-	ownerEnd record.Position
+	// ownerEnds has the ends of those streams.
+	ownerEnds []record.Position
 }
 
 // fallBackToCleanStops is for a config that would otherwise wait for its silent replicas. It reports
@@ -44,7 +44,7 @@ func (r *Recovery) fallBackToCleanStops(config *clustermap.Config) bool {
 				onRead: func(contents logstream.Contents) {
 					stops.read = append(stops.read, stopped)
 					if log := contents.Logs[r.header.Shard]; log != nil {
-						stops.ownerEnd = record.MaxPosition(stops.ownerEnd, log.End)
+						stops.ownerEnds = append(stops.ownerEnds, log.End)
 						r.durable = record.MaxPosition(r.durable, log.Durable)
 					}
 				},

@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/core/quorum"
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -87,6 +88,12 @@ type answerRead struct {
 	endedAt   time.Duration
 }
 
+// storedAnswerRead is a completed read of the stored answers of process. They are final if it was dead before.
+type storedAnswerRead struct {
+	process clustermap.Incarnation
+	isFinal bool
+}
+
 // maybeReadAnswers gives the stored answers of process to all recoveries. age is that of the caller.
 func (m *Manager) maybeReadAnswers(process clustermap.Incarnation, age time.Duration) {
 	executor, last := m.config.Executor, m.answerReads[process]
@@ -94,7 +101,7 @@ func (m *Manager) maybeReadAnswers(process clustermap.Incarnation, age time.Dura
 		return
 	}
 	m.answerReads[process] = answerRead{isRunning: true}
-	isDead := m.current.GetState(process) == clustermap.Dead
+	read := storedAnswerRead{process, m.current.GetState(process) == clustermap.Dead}
 	executor.Spawn(func(ctx context.Context) func() {
 		answers, err := readAnswers(bucket.WithPriority(ctx, bucket.PriorityRecovery),
 			m.config.Bucket.WithMaxAttempts(1), process)
@@ -108,13 +115,13 @@ func (m *Manager) maybeReadAnswers(process clustermap.Incarnation, age time.Dura
 			for _, stored := range answers {
 				byShard[stored.Shard] = stored
 			}
-			isFinal := isDead && (err == nil || errors.Is(err, bucket.ErrNotFound) || record.IsCorruption(err))
+			isRead := err == nil || errors.Is(err, bucket.ErrNotFound) || record.IsCorruption(err)
 			for _, r := range m.recoveries {
 				if stored, exists := byShard[r.header.Shard]; exists {
 					r.handleStoredAnswer(process, stored)
 				}
-				if isFinal && r.phase == phaseQuerying && !slices.Contains(r.finalAnswers, process) {
-					r.finalAnswers = append(r.finalAnswers, process)
+				if isRead && r.phase == phaseQuerying && !slices.Contains(r.storedAnswerReads, read) {
+					r.storedAnswerReads = append(r.storedAnswerReads, read)
 					r.Advance()
 				}
 			}
@@ -122,15 +129,18 @@ func (m *Manager) maybeReadAnswers(process clustermap.Incarnation, age time.Dura
 	})
 }
 
-// awaitsFinalAnswers reports whether a dead witness may have stored a fragment that counts, and reads its answers.
-func (r *Recovery) awaitsFinalAnswers(earlier []clustermap.Config) (isAwaited bool) {
+// awaitsWitnesses reports whether a witness may yet supply writes, and reads the stored answers of those that do not
+// reply. Before a loss, any witness gets that one chance. Otherwise only a dead one's answer can end a wait.
+func (r *Recovery) awaitsWitnesses(earlier []clustermap.Config, isLossy bool) (isAwaited bool) {
 	for _, config := range earlier {
-		if !quorum.HasFollowerLog(&config, r.getStatus) {
-			continue
-		}
+		hasFollower := quorum.HasFollowerLog(&config, r.getStatus)
 		for _, witness := range config.Witnesses[:config.CountWitnesses()] {
-			if r.manager.current.GetState(witness) == clustermap.Dead && !r.hasAnswered(witness, config.Epoch) &&
-				!slices.Contains(r.finalAnswers, witness) {
+			isDead := r.manager.current.GetState(witness) == clustermap.Dead
+			switch {
+			case r.hasAnswered(witness, config.Epoch), !isLossy && (!hasFollower || !isDead):
+			case r.isAnswerDue(witness) && r.getNow()-r.StartedAt <= peer.SilenceTimeout:
+				isAwaited = true
+			case !slices.Contains(r.storedAnswerReads, storedAnswerRead{witness, isDead}):
 				isAwaited = true
 				r.manager.maybeReadAnswers(witness, r.getNow()-r.StartedAt)
 			}

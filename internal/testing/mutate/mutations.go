@@ -42,6 +42,7 @@ func listMutations() []mutation {
 
 const (
 	quorumFile       = "core/quorum/quorum.go"
+	logEndFile       = "core/quorum/logend.go"
 	admissionFile    = "core/admission/requestid.go"
 	assemblyFile     = "core/recovery/assembly.go"
 	responsesFile    = "core/recovery/responses.go"
@@ -151,7 +152,7 @@ var recoveryMutations = []mutation{
 		"r.needsManifest = r.assembly == nil && !slices.ContainsFunc(r.deadStreams, "+
 			"func(other deadStream) bool { return other.status > 1 })\nr.isManifestCurrent()\nreader.onRead(contents)"),
 	replace("start_without_activation", recoveryFile, "r.getShard().Current().IsActive &&\n", ""),
-	disable("no_loss_report", responsesFile, "coverage == quorum.Lossy"),
+	replace("no_loss_report", responsesFile, "r.mayLose = coverage", "r.mayLose = false && coverage"),
 	replace("drop_log_on_removal", heldShardFile, "if !wasReplica ||", "if true || !wasReplica ||"),
 	replace("recovery_ignores_memory",
 		"core/recovery/memory.go", "p.willLimitRise = limitBytes,", "p.willLimitRise = 1<<50,"),
@@ -193,8 +194,16 @@ var witnessMutations = []mutation{
 		"unansweredCount < commitCount", "unansweredCount <= commitCount"),
 	disable("rule_05_witnesses_never_sufficient", quorumFile, "unansweredCount < commitCount"),
 	replace("rule_06_dead_pair_ignores_witnesses", quorumFile, "case hasSilentWitness:", "case false:"),
-	replace("rule_07_fragment_counts_without_follower", responsesFile, "if hasFollower {", "if hasFollower || true {"),
-	replace("rule_07_fragment_never_counts", responsesFile, "if hasFollower {", "if hasFollower && false {"),
+	replace("rule_07_unlinked_fragment_counts", logEndFile, "return fragment.Base.Index <=",
+		"return true || fragment.Base.Index <="),
+	replace("rule_07_fragment_needs_follower", logEndFile, "return fragment.Base.Index <=",
+		"if true {\nreturn false\n}\nreturn fragment.Base.Index <="),
+	disable("rule_07_follower_does_not_link", logEndFile, "HasFollowerLog(&config, getStatus)"),
+	replace("rule_07_stale_end_links", logEndFile, "end.Epoch == fragment.Base.Epoch", "end.Epoch >= fragment.Base.Epoch"),
+	disable("rule_07_reported_loss_returns", logEndFile, "fragment.End.IsAfter(report.LastPosition)").
+		withTest("testing/sim", "TestScenarioReportedLossIsFinal"),
+	disable("rule_07_loss_ignores_running_witness", "core/recovery/stored.go", "r.isAnswerDue(witness)").
+		withTest("testing/sim", "TestScenarioRunningWitnessesAnswerAfterTheSeals"),
 	replace("rule_08_fall_back_to_lower_end", assemblyFile, "case r.maybeFetch():",
 		"case r.maybeFetch():\ncase r.areStreamsRead() && r.isManifestCurrent():\nr.end "+
 			"= r.getOwnAnswer().End\na.chain = shardlog.NewChain(r.end)"),
@@ -227,6 +236,7 @@ var witnessMutations = []mutation{
 		"(fragment.durable, message.Durable)", "(fragment.durable, message.Base)"),
 	replace("rule_12_tail_not_flushed", recoveryFile, "r.maybeAdoptTail()", ""),
 	replace("rule_13_answer_deleted_early", "core/recovery/writer.go", "case !isNeeded && ", "case "),
+	replace("rule_14_loss_ignores_stored_answers", responsesFile, "earlier, coverage == quorum.Lossy", "earlier, false"),
 }
 
 var flushMutations = []mutation{

@@ -1,0 +1,71 @@
+package quorum
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// Holdings has the positions that answers and streams show of one shard.
+type Holdings struct {
+	// Durable is the highest durable point or checkpoint.
+	Durable record.Position
+	// LogEnds end logs that lead back to a durable point.
+	LogEnds   []record.Position
+	Fragments []protocol.WitnessFragment
+}
+
+// AddDurable adds a durable point or the position of a checkpoint.
+func (h *Holdings) AddDurable(position record.Position) {
+	h.Durable = record.MaxPosition(h.Durable, position)
+}
+
+// AddAnswer adds what a process holds as a replica and as a witness.
+func (h *Holdings) AddAnswer(answer *protocol.LogAnswer) {
+	h.LogEnds, h.Fragments = append(h.LogEnds, answer.End), append(h.Fragments, answer.WitnessFragments...)
+	h.AddDurable(answer.Durable)
+	for _, fragment := range answer.WitnessFragments {
+		h.AddDurable(fragment.Durable)
+	}
+}
+
+// ChooseEnd returns where a recovery or a backup ends the log of shard: the highest position whose chain the holdings
+// contain. See journal/linked-witness-fragments.md.
+func ChooseEnd(
+	holdings Holdings, current *clustermap.Map, shard record.ShardID, getStatus StatusFunc,
+) (end record.Position) {
+	ends, unlinked := slices.Clone(holdings.LogEnds), slices.Clone(holdings.Fragments)
+	isLinked := func(fragment protocol.WitnessFragment) bool {
+		for _, config := range current.Shards[shard].Unsuperseded() {
+			// P1 rests on this case. The follower has acknowledged the base, so unless the bucket has lost a
+			// segment, its log leads there, even if its end does not show that.
+			if config.Epoch == fragment.Epoch && HasFollowerLog(&config, getStatus) {
+				return true
+			}
+			// Clients may have seen the shard without these writes, so a reported loss is final.
+			if report := current.FindLossReport(shard, config.Epoch); report != nil &&
+				config.Epoch > fragment.Epoch && fragment.End.IsAfter(report.LastPosition) {
+				return false
+			}
+		}
+		return fragment.Base.Index <= holdings.Durable.Index ||
+			slices.ContainsFunc(ends, func(end record.Position) bool { return containsBase(end, fragment) })
+	}
+	for index := slices.IndexFunc(unlinked, isLinked); index >= 0; index = slices.IndexFunc(unlinked, isLinked) {
+		ends = append(ends, unlinked[index].End)
+		unlinked = slices.Delete(unlinked, index, index+1)
+	}
+	end = holdings.Durable
+	for _, other := range ends {
+		end = record.MaxPosition(end, other)
+	}
+	return end
+}
+
+// containsBase reports whether the chain that leads to end must contain the base of fragment. An end in another
+// epoch proves nothing: it can be that of a stale owner, who never had the entries that the fragment's owner inherited.
+func containsBase(end record.Position, fragment protocol.WitnessFragment) bool {
+	return end.Index >= fragment.Base.Index && (end.Epoch == fragment.Base.Epoch || end.Epoch == fragment.End.Epoch)
+}
