@@ -71,6 +71,8 @@ const (
 	PathEvenSplit
 	PathBlockedJoin
 	PathDeathUnderFault
+	PathSlowBucket
+	PathStopUnderFault
 	PathCount
 )
 
@@ -134,6 +136,8 @@ var pathNames = [PathCount]string{
 	PathEvenSplit:               "the cluster stays split in halves",
 	PathBlockedJoin:             "a restarted node cannot join",
 	PathDeathUnderFault:         "an owner dies while one of those faults lasts",
+	PathSlowBucket:              "the bucket stays slow during faults",
+	PathStopUnderFault:          "clean stop while another participant has a fault",
 }
 
 func (p Path) String() string { return pathNames[p] }

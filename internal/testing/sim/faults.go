@@ -39,12 +39,13 @@ func startInjector(c *Cluster) *injector {
 		i.crash, i.crash, i.pause, i.stop, i.drain, i.restartAll, i.declareFalsely, i.splitBrain, i.moveWhileRunning,
 		i.partition, i.partitionOneWay, i.partitionPartially, i.throttle,
 		i.resetConnections, i.disturbFrames, i.disturbFrameType,
-		i.jumpClock, i.damageDisks, i.disturbBucket, i.disturbBucket, i.cutOffBucket,
+		i.stopUnderFault, i.jumpClock, i.damageDisks, i.disturbBucket, i.disturbBucket, i.cutOffBucket,
 	}
 	for enabledRatio := drawOne(c.random, 0.15, 0.4, 1); len(i.faults) == 0; {
 		i.faults = slices.DeleteFunc(slices.Clone(kinds), func(fault) bool { return !c.drawChance(enabledRatio) })
 	}
 	i.scheduleFault()
+	i.startConditions()
 	if c.drawChance(0.3) {
 		i.delayRequests(drawOne(c.random, bucket.PriorityFlush, bucket.PriorityFlush,
 			bucket.PriorityRecovery, bucket.PriorityCheckpoint, bucket.PriorityBackground))

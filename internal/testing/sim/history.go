@@ -43,6 +43,8 @@ type shardHistory struct {
 	startedEpoch record.Epoch
 	lossReports  []clustermap.LossReport
 	manifest     *manifest.Manifest
+	// checkpointEpoch is that of the highest checkpoint that was ever stored.
+	checkpointEpoch record.Epoch
 	// manifestsByETag has every version that a node has stored.
 	manifestsByETag  map[string]*manifest.Manifest
 	accountDeletions []*logEntry
@@ -160,6 +162,9 @@ func (k *checker) observeSent(frame *Frame) {
 		k.observeFragment(s, frame.Fragment)
 	}
 	k.coverFrame(s, frame)
+	if !frame.From.usesCopiedBucket() {
+		k.checkSentFrame(frame)
+	}
 }
 
 // applyCommitRule restates the rule of package quorum, so that a change there cannot hide itself.
@@ -179,6 +184,7 @@ func (e *epochHistory) applyCommitRule() {
 }
 
 func (k *checker) observeReceived(frame *Frame) {
+	k.recordReceivedFrame(frame)
 	switch {
 	case frame.Type == wire.FrameAppendReply && frame.IsAccepted:
 		epoch := k.shards[frame.Shard].getEpoch(frame.Epoch)
@@ -232,6 +238,7 @@ func (k *checker) addEntry(s *shardHistory, entry *logEntry) {
 	}
 	epoch.base, epoch.isStarted, s.startedEpoch = entry.previous, true, max(s.startedEpoch, position.Epoch)
 	k.coverStart(s, epoch)
+	k.checkStart(s, epoch)
 	for _, earlier := range s.listStartedEpochs(1) {
 		k.checkRetained(s, earlier, position.Epoch)
 	}
@@ -269,6 +276,9 @@ func (k *checker) commit(s *shardHistory, position record.Position) {
 			k.listHolders(config.Replicas[1:], epoch.acceptedIndexes[:], index)...)
 		entry.witnesses = k.listHolders(config.Witnesses[:], epoch.hedgedIndexes[:], index)
 		entry.committedAt = k.now
+		if entry.write != nil {
+			k.checkAdmitted(entry.holders[0], s, entry)
+		}
 		k.Coverage.countIf(PathHedgedCommit, len(entry.holders) == 2 && len(entry.witnesses) > 0)
 	}
 	epoch.committedIndex, s.committed = position.Index, record.MaxPosition(s.committed, position)

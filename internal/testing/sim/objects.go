@@ -23,6 +23,8 @@ type streamHistory struct {
 	isSealed, isClean bool
 	// wasClean stays true when the clean seal is damaged: its process has stopped all the same.
 	wasClean bool
+	// wasSealed stays set if the seal of another process is removed.
+	wasSealed bool
 	// deletedCount is one more than the highest slot that has been deleted.
 	deletedCount logstream.Sequence
 	// relocated logs has the fragments of each relocated log that is stored, by key.
@@ -53,11 +55,18 @@ func parseSlotKey(key string) (stream clustermap.Incarnation, sequence logstream
 
 func isAnswersKey(key string) bool { return strings.HasSuffix(key, "/answers") }
 
+// isOwnAnswers excludes the controller's rewrite of another process's answers.
+func (r *BucketRequest) isOwnAnswers() bool {
+	return r.Key == logstream.GetAnswersKey(r.Process.Incarnation)
+}
+
 // observeSubmission runs when a process sends a PUT.
 func (k *checker) observeSubmission(request *BucketRequest) {
 	id, sequence, isSlot := parseSlotKey(request.Key)
 	if isSlot && id == request.Process.Incarnation && !logstream.IsSeal(len(request.Data)) {
 		k.getStream(id).submitted[sequence] = request.Data
+	} else if request.isOwnAnswers() && !request.Process.usesCopiedBucket() {
+		k.checkSubmittedAnswers(request.Process, request.Data)
 	}
 }
 
@@ -80,6 +89,8 @@ func (k *checker) observeStored(request *BucketRequest) {
 		err = k.observeSlot(request, stream, sequence)
 	} else if stream, shard, isRelocatedLog := logstream.ParseRelocatedLogKey(request.Key); isRelocatedLog {
 		err = k.observeRelocatedLog(request, k.getStream(stream), shard)
+	} else if request.isOwnAnswers() {
+		err = k.checkStoredAnswers(request.Process, request.Data)
 	} else if request.Key == clustermap.Key {
 		err = k.observeMap(request.Data)
 	} else if strings.HasSuffix(request.Key, "/manifest") {
@@ -122,6 +133,7 @@ func (k *checker) observeSlot(request *BucketRequest, id clustermap.Incarnation,
 	stream.segments[sequence] = segment
 	for ; !stream.isSealed && stream.segments[stream.flushedCount] != nil; stream.flushedCount++ {
 		for _, fragment := range stream.segments[stream.flushedCount].Fragments {
+			k.checkFlushedFragment(k.byIncarnation[id], fragment)
 			for _, entry := range fragment.Entries {
 				k.observeFlushed(k.shards[fragment.Shard].getEpoch(entry.Position().Epoch), entry.Position().Index, id)
 			}
@@ -174,8 +186,9 @@ func (k *checker) observeSeal(writer *Process, id clustermap.Incarnation, sequen
 	case writer == owner:
 		stream.isSealed, stream.isClean, stream.wasClean = true, true, true
 		k.Coverage[PathCleanSeal]++
+		k.checkCleanSeal(owner)
 	default:
-		stream.isSealed = true
+		stream.isSealed, stream.wasSealed = true, true
 		k.Coverage[PathSeal]++
 	}
 }
@@ -257,6 +270,7 @@ func (k *checker) observeConfigs(s *shardHistory, previous, next *clustermap.Sha
 	if config.Epoch < previous.Current().Epoch || next.DurableEpoch < previous.DurableEpoch {
 		k.failf("P4", "the epoch or durable epoch of shard %d went backward in map version %d", s.id, k.current.Version)
 	}
+	k.checkRetiredConfigs(s, previous, next)
 	epoch := s.getEpoch(config.Epoch)
 	if epoch.config.Epoch != 0 && epoch.config.Participants() != config.Participants() {
 		k.failf("P4", "epoch %d of shard %d changed its participants", config.Epoch, s.id)
@@ -299,6 +313,7 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 		k.failf("P4", "%v checkpointed shard %d through %v, which is not committed",
 			request.Process, id, tracePosition(position))
 	}
+	s.checkpointEpoch = max(s.checkpointEpoch, position.Epoch)
 	k.checkCheckpointRetained(s)
 	k.Coverage[PathCheckpoint]++
 	return nil

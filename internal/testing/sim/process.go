@@ -69,7 +69,8 @@ type Process struct {
 	// isDeclared is set once an operator's declaration of death may apply to this process.
 	isDeclared bool
 	// deferred holds the events that fell due during a pause.
-	deferred []func()
+	deferred  []func()
+	resumedAt time.Duration
 	// disturbanceCount counts pauses and faulty bucket requests in progress, and lastDisturbedAt is
 	// when the last one ended. They exempt the process from the flush deadline.
 	disturbanceCount int
@@ -86,6 +87,7 @@ type Process struct {
 	dirty   []*socket
 	peers   map[*Process]*socketPair
 	usage   usage
+	history processHistory
 
 	clients []*clientConnection
 	// busyUntil is when the process has done the work of ClientTraffic so far. It was last idle at busySince.
@@ -129,7 +131,7 @@ func (n *Node) startProcess() *Process {
 	p := &Process{
 		Node: n, Incarnation: clustermap.Incarnation(c.random.Uint64() | 1), cluster: c, disk: n.Disk,
 		name:    fmt.Sprintf("%s.%d", n.ID, len(n.listProcesses())+1),
-		address: n.address, peers: map[*Process]*socketPair{},
+		address: n.address, peers: map[*Process]*socketPair{}, history: newProcessHistory(c.Settings.ShardCount),
 	}
 	p.endBatch = func() { p.isBatching = false }
 	n.Process, c.byIncarnation[p.Incarnation] = p, p
@@ -290,7 +292,7 @@ func (p *Process) Resume() {
 	}
 	c := p.cluster
 	c.tracef("%v resumes", p)
-	p.isPaused = false
+	p.isPaused, p.resumedAt = false, c.now
 	p.endDisturbance()
 	for _, action := range p.deferred {
 		p.post(c.drawDuration(0, c.Settings.NetworkDelay), action)

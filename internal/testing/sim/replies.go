@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -18,23 +19,26 @@ type writeHistory struct {
 	// unrefusedCount counts the attempts that have arrived and were not refused.
 	unrefusedCount int
 	entries        []*logEntry
+	// arrivedAt is when the first attempt arrived.
+	arrivedAt time.Duration
 }
 
 // arrival is what the checker knew when an attempt arrived.
 type arrival struct {
 	committed    record.Position
 	startedEpoch record.Epoch
+	at           time.Duration
 }
 
 func (k *checker) observeArrival(call *Call) arrival {
 	if call.frameType == wire.FrameWrite {
 		if k.writes[call.write.ID] == nil {
-			k.writes[call.write.ID] = &writeHistory{Write: call.write}
+			k.writes[call.write.ID] = &writeHistory{Write: call.write, arrivedAt: k.now}
 		}
 		k.writes[call.write.ID].unrefusedCount++
 	}
 	s := k.shards[call.shard]
-	return arrival{s.committed, s.startedEpoch}
+	return arrival{s.committed, s.startedEpoch, k.now}
 }
 
 // attributeEntry links an entry to the request that caused it.
@@ -73,7 +77,9 @@ func (k *checker) observeReply(p *Process, call *Call, arrived arrival, reply *w
 		k.failf("P4", "%v replied %v", p, reply.Failure)
 	case isResult(reply):
 		k.checkResult(p, call, arrived, reply)
-	case call.frameType == wire.FrameWrite && code != record.CodeOutcomeUnknown:
+	case call.frameType == wire.FrameWrite && code == record.CodeOutcomeUnknown:
+		k.checkUnknownOutcome(p, call, arrived)
+	case call.frameType == wire.FrameWrite:
 		k.writes[call.write.ID].unrefusedCount--
 		k.checkRefusals(k.writes[call.write.ID])
 	}
@@ -104,8 +110,16 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 		k.failf("P3", "%v revealed entry %v of shard %d, which the commit rule has not committed",
 			p, tracePosition(revealed), s.id)
 	}
-	if k.violation == nil {
-		k.commit(s, position)
+	if k.violation != nil {
+		return
+	}
+	k.commit(s, position)
+	// The commit of an entry that follows the request's arrival is a confirmation.
+	if call.frameType != wire.FrameWrite || s.entries[revealed].seenAt < arrived.at {
+		k.checkConfirmed(p, s, call, arrived)
+	}
+	if call.frameType == wire.FrameWrite && reply.Failure != nil {
+		k.checkRejection(p, s, call, newest)
 	}
 }
 

@@ -144,6 +144,7 @@ func (p *Process) flushSockets() {
 		}
 	}
 	p.dirty = p.dirty[:0]
+	p.recordMap()
 }
 
 // parseFrame returns the first frame that s sends in data, and its size.

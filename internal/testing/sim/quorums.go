@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/recovery"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// These invariants say whom an owner must have heard before it starts an epoch or gives a result.
+
+// hasCommitSet reports whether the participants that isIncluded selects can commit with the owner.
+func hasCommitSet(config *clustermap.Config, isIncluded func(clustermap.Incarnation) bool) bool {
+	epoch := epochHistory{config: *config}
+	mark := func(participants []clustermap.Incarnation, indexes []uint64) {
+		for slot, participant := range participants {
+			if participant != 0 && isIncluded(participant) {
+				indexes[slot] = 1
+			}
+		}
+	}
+	mark(config.Replicas[1:], epoch.acceptedIndexes[:])
+	mark(config.Witnesses[:], epoch.hedgedIndexes[:])
+	epoch.applyCommitRule()
+	return epoch.quorumIndex > 0
+}
+
+// checkStart requires an active configuration, and enough answers for each earlier one that may have committed
+// beyond the base.
+func (k *checker) checkStart(s *shardHistory, started *epochHistory) {
+	owner := k.byIncarnation[started.config.Owner()]
+	if !started.config.IsActive {
+		k.failf("invariant", "%v started epoch %d of shard %d, which is not active", owner, started.number, s.id)
+		return
+	}
+	for _, earlier := range s.epochs[s.countEpochsBefore(started.base.Epoch):s.countEpochsBefore(started.number)] {
+		if earlier.config.IsActive && !k.hasSufficientAnswers(owner, s, &earlier.config) {
+			participants := earlier.config.Participants()
+			k.failf("invariant", "%v started epoch %d of shard %d without enough answers from %v of epoch %d",
+				owner, started.number, s.id, k.findProcesses(participants[:]), earlier.number)
+		}
+	}
+}
+
+// hasSufficientAnswers reports whether each set that can commit in config has a member whose entries owner
+// can know, or has lost all that P1 relies on.
+func (k *checker) hasSufficientAnswers(owner *Process, s *shardHistory, config *clustermap.Config) bool {
+	hasAnswered := func(id clustermap.Incarnation) bool {
+		return id == owner.Incarnation || owner.history.shards[s.id].answerEpochs[id] > config.Epoch
+	}
+	isUnknown := func(id clustermap.Incarnation) bool {
+		return id != 0 && !hasAnswered(id) && !k.getStream(id).wasClean &&
+			k.byIncarnation[id].history.shards[s.id].storedAnswerEpoch <= config.Epoch
+	}
+	if !isUnknown(config.Owner()) || !hasCommitSet(config, isUnknown) {
+		return true
+	}
+	isSilent := func(id clustermap.Incarnation) bool { return isUnknown(id) && !k.isDead(k.byIncarnation[id]) }
+	isUnsealed := func(id clustermap.Incarnation) bool {
+		// A rolled-back bound makes a void seal look valid.
+		return isSilent(id) || isUnknown(id) && !k.getStream(id).wasSealed && k.bucket.lastDamageAt == 0
+	}
+	needsWitnesses := !slices.Contains(config.Replicas[:], 0) && slices.ContainsFunc(config.Replicas[1:], hasAnswered)
+	return !slices.ContainsFunc(config.Replicas[:], isUnsealed) &&
+		(!needsWitnesses || !slices.ContainsFunc(config.Witnesses[:], isSilent))
+}
+
+// checkStoredAnswers runs when the bucket has stored the answers of a process. A recovery takes their ends, so
+// the entries through those must be in the bucket too.
+func (k *checker) checkStoredAnswers(p *Process, data []byte) error {
+	answers, err := recovery.DecodeAnswers(p.Incarnation, bytes.Clone(data))
+	for _, answer := range answers {
+		s, held := k.shards[answer.Shard], &p.history.shards[answer.Shard]
+		held.storedAnswerEpoch = max(held.storedAnswerEpoch, answer.Epoch)
+		if !s.isStored(answer.End) {
+			k.failf("invariant", "%v stored an answer with the unflushed end %v of shard %d",
+				p, tracePosition(answer.End), s.id)
+		}
+	}
+	return err
+}
+
+// checkSubmittedAnswers runs when p sends its answers to the bucket.
+func (k *checker) checkSubmittedAnswers(p *Process, data []byte) {
+	answers, _ := recovery.DecodeAnswers(p.Incarnation, data) // checkStoredAnswers reports the error.
+	for _, answer := range answers {
+		k.checkAnswer(p, answer.LogAnswer)
+	}
+}
+
+// checkConfirmed requires that a set that can commit in one of p's epochs has confirmed it since a request arrived.
+func (k *checker) checkConfirmed(p *Process, s *shardHistory, call *Call, arrived arrival) {
+	hasConfirmed := func(id clustermap.Incarnation) bool { return p.history.confirmedAt[id] >= arrived.at }
+	for _, epoch := range slices.Backward(s.epochs) {
+		if epoch.config.Owner() == p.Incarnation && hasCommitSet(&epoch.config, hasConfirmed) {
+			return
+		}
+	}
+	k.failf("invariant", "%v answered %v, but too few peers have confirmed its epoch since %v", p, call, arrived.at)
+}
+
+// checkRejection requires that p's ownership is in the bucket before it rejects a write. If it were lost, the next
+// owner could continue an earlier log, in which an attempt of that write has succeeded.
+func (k *checker) checkRejection(p *Process, s *shardHistory, call *Call, newest record.Epoch) {
+	epoch := s.getEpoch(newest)
+	for ; epoch.config.Owner() == p.Incarnation; epoch = s.getEpoch(max(epoch.base.Epoch, 1)) {
+		if epoch.number == 1 || epoch.storedIndex > 0 {
+			return
+		}
+	}
+	k.failf("invariant", "%v rejected %v before any entry of its ownership was in the bucket", p, call)
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// Independent faults seldom leave replicas with different logs, because the cluster repairs each within a second.
+// The conditions in this file last until all faults end, and delay those repairs. Each seed draws a subset.
+
+// maxSlowRequestTime is the highest latency of a bucket that is slow and works.
+const maxSlowRequestTime = 3 * time.Second
+
+func (i *injector) startConditions() {
+	for _, condition := range []struct {
+		probability float64
+		start       func()
+	}{
+		{0.15, i.slowDownBucket}, {0.3, i.filterEpochs}, {0.3, i.pursueOwners}, {0.2, i.delayFlushes},
+		{0.15, i.delayMaps},
+	} {
+		if i.drawChance(condition.probability) {
+			i.schedule(i.drawSkewedDuration(maxFaultDuration/2), condition.start)
+		}
+	}
+}
+
+// slowRequests makes each request that isAffected selects take between half of latency and latency longer.
+func (c *Cluster) slowRequests(latency time.Duration, isAffected func(*BucketRequest) bool) *Rule {
+	rule := c.InterceptRequests(func(request *BucketRequest) Action {
+		if isAffected(request) {
+			return drawOne(c.random, Hold, HoldReply)
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return c.drawDuration(latency/2, latency) }
+	return rule
+}
+
+// drawSlowMethods returns the writes, the reads, or both.
+func (c *Cluster) drawSlowMethods() []Method {
+	writes, reads := []Method{MethodPut, MethodDelete}, []Method{MethodGet, MethodList}
+	return drawOne(c.random, writes, writes, reads, slices.Concat(writes, reads))
+}
+
+func (i *injector) slowDownBucket() {
+	i.Coverage[PathSlowBucket]++
+	methods, latency := i.drawSlowMethods(), i.drawDuration(time.Second, maxSlowRequestTime)
+	i.tracef("%v take up to %v longer", methods, latency)
+	rule := i.slowRequests(latency, func(request *BucketRequest) bool { return slices.Contains(methods, request.Method) })
+	i.repairs = append(i.repairs, rule.Remove)
+}
+
+// drawSubset returns a predicate that holds for each key with probability, and keeps its answer for that key.
+func drawSubset[Key comparable](c *Cluster, probability float64) func(Key) bool {
+	members := map[Key]bool{}
+	return func(key Key) bool {
+		if _, isDrawn := members[key]; !isDrawn {
+			members[key] = c.drawChance(probability)
+		}
+		return members[key]
+	}
+}
+
+// holdFrames delays the frames that isAffected selects, by up to maxDelay, until all faults end.
+func (i *injector) holdFrames(maxDelay time.Duration, isAffected func(*Frame) bool) {
+	rule := i.InterceptFrames(func(frame *Frame) Action {
+		if isAffected(frame) {
+			return Hold
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return i.drawDuration(maxDelay/2, maxDelay) }
+	i.repairs = append(i.repairs, rule.Remove)
+}
+
+// filterEpochs gives each epoch its own partial network, while the heartbeats pass. Entries then reach only some
+// participants, a start entry only some of those, and a recovery hears different ones.
+func (i *injector) filterEpochs() {
+	type route struct {
+		record.Epoch
+		shard     record.ShardID
+		frameType wire.FrameType
+		from, to  *Process
+		// isOwn is false for inherited entries.
+		isOwn bool
+	}
+	isBlocked := drawSubset[route](i.Cluster, drawOne(i.random, 0.1, 0.25, 0.4))
+	i.holdFrames(drawMilliseconds(i.random, 300, 2000, 6000), func(frame *Frame) bool {
+		return frame.Type >= wire.FrameAppend && isBlocked(route{
+			frame.Epoch, frame.Shard, frame.Type, frame.From, frame.To, frame.Fragment.End().Epoch == frame.Epoch,
+		})
+	})
+}
+
+// delayFlushes keeps the entries of some processes out of the bucket for seconds.
+func (i *injector) delayFlushes() {
+	isAffected := drawSubset[*Process](i.Cluster, drawOne(i.random, 0.5, 1))
+	rule := i.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Priority == bucket.PriorityFlush && isAffected(request.Process) {
+			return drawOne(i.random, Hang, Hang, Hold, ApplyLate)
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return i.drawDuration(0, maxHangTime) }
+	i.repairs = append(i.repairs, rule.Remove)
+}
+
+// delayMaps lets some processes learn of each map late, so they act in epochs that others have left.
+func (i *injector) delayMaps() {
+	isAffected, delay := drawSubset[*Process](i.Cluster, 0.4), i.drawDuration(time.Second, maxHangTime)
+	i.holdFrames(delay, func(frame *Frame) bool { return frame.Type == wire.FrameMap && isAffected(frame.To) })
+	rule := i.slowRequests(delay, func(request *BucketRequest) bool {
+		return request.Priority == bucket.PriorityMap && request.Method != MethodPut && isAffected(request.Process)
+	})
+	i.repairs = append(i.repairs, rule.Remove)
+}
+
+// pursueOwners disturbs one shard's owner soon after each change of its epoch, so that several epochs are unfinished
+// at once, and former owners return with entries that nobody else has.
+func (i *injector) pursueOwners() {
+	shard := record.ShardID(i.random.IntN(i.Settings.ShardCount))
+	faults := drawOne(i.random,
+		[]fault{i.isolateBriefly}, []fault{i.isolateBriefly, i.pauseBriefly}, []fault{i.restartAtOnce},
+		[]fault{i.isolateBriefly, i.pauseBriefly, i.restartAtOnce, i.stop})
+	var lastEpoch record.Epoch
+	var poll func()
+	poll = func() {
+		config := i.GetConfig(shard)
+		if replicas := i.findProcesses(config.Replicas[:]); config.Epoch != lastEpoch && len(replicas) > 1 {
+			lastEpoch = config.Epoch
+			targets := drawOne(i.random, replicas[:1], replicas[:1], replicas[:1], replicas[:2], replicas[1:2])
+			i.schedule(i.drawSkewedDuration(2*time.Second), func() { drawOne(i.random, faults...)(targets) })
+		}
+		i.schedule(pollInterval/10, poll)
+	}
+	poll()
+}
+
+// endBriefly calls repair at about the time that a failover takes.
+func (i *injector) endBriefly(repair func()) {
+	i.repairs = append(i.repairs, repair)
+	i.schedule(i.drawDuration(time.Second/2, 3*time.Second), repair)
+}
+
+func (i *injector) isolateBriefly(targets []*Process) {
+	i.endBriefly(i.Isolate(listNodes(targets)...).Heal)
+}
+
+func (i *injector) pauseBriefly(targets []*Process) {
+	for _, p := range targets {
+		p.Pause()
+		i.endBriefly(p.Resume)
+	}
+}
+
+func (i *injector) restartAtOnce(targets []*Process) {
+	for _, p := range targets {
+		if p == p.Node.Process {
+			p.Node.Restart()
+		}
+	}
+}
+
+// stopUnderFault stops some participants of a shard cleanly, just before or while others suffer a fault.
+func (i *injector) stopUnderFault(targets []*Process) {
+	participants := i.GetConfig(record.ShardID(i.random.IntN(i.Settings.ShardCount))).Participants()
+	for _, p := range i.findProcesses(participants[:]) {
+		if !slices.Contains(targets, p) && i.drawChance(0.5) {
+			i.Coverage[PathStopUnderFault]++
+			i.schedule(i.drawSkewedDuration(time.Second), p.Stop)
+		}
+	}
+	i.schedule(i.drawSkewedDuration(time.Second), func() {
+		drawOne(i.random, i.crash, i.crash, i.pause, i.partition, i.cutOffBucket)(targets)
+	})
+}
