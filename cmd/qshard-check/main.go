@@ -28,6 +28,7 @@ type commands struct {
 	Run        runCommand        `cmd:"" group:"local" help:"Check the guarantees through scenarios of faults."`
 	List       listCommand       `cmd:"" group:"local" help:"List those scenarios."`
 	Benchmark  benchmarkCommand  `cmd:"" group:"local" help:"Measure an application's load on aged data."`
+	Capacity   capacityCommand   `cmd:"" group:"local" help:"Find the highest rate of that load that a node holds."`
 	Throughput throughputCommand `cmd:"" group:"local" help:"Measure high rates and failovers on a new cluster."`
 	Storage    storageCommand    `cmd:"" group:"local" help:"Measure memory, cold reads and space."`
 
@@ -74,6 +75,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 type (
 	listCommand       struct{}
 	benchmarkCommand  struct{ benchmark.Main }
+	capacityCommand   struct{ benchmark.Capacity }
 	throughputCommand struct{ benchmark.Throughput }
 	storageCommand    struct{ storagesteps.Options }
 	loadCommand       struct{ benchmark.Remote }
@@ -90,6 +92,10 @@ func (listCommand) Run() error {
 
 func (c *benchmarkCommand) Run(ctx context.Context) error {
 	return measureLocally(ctx, "benchmark", &c.Cluster, c.Measure)
+}
+
+func (c *capacityCommand) Run(ctx context.Context) error {
+	return measureLocally(ctx, "capacity", &c.Cluster, c.Measure)
 }
 
 func (c *throughputCommand) Run(ctx context.Context) error {

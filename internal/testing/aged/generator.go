@@ -35,10 +35,12 @@ type traffic struct {
 }
 
 // Load sends open-loop traffic, and checks every answer. Like an application, it
-// makes each call on a goroutine of its own, through one client with default options.
+// makes each call on a goroutine of its own, through clients with default options.
 type Load struct {
-	client *client.Client
-	config Config
+	// client asks for routes and status, and callers carry the load.
+	client  *client.Client
+	callers []caller
+	config  Config
 	// ledgers has one element for each collection of the hot accounts, and then one for the rest of each shard.
 	ledgers []*ledger
 	// isInPart is indexed by account. A sender draws the whole cluster's requests, and drops those of other parts.
@@ -50,7 +52,7 @@ type Load struct {
 
 	pending                             sync.WaitGroup
 	pendingReadCount, pendingWriteCount atomic.Int64
-	failureCount                        atomic.Int64
+	failureCount, slowCount             atomic.Int64
 }
 
 // sendLoad sends the part of t that belongs to its shards until ctx ends, and waits for the replies.
@@ -87,7 +89,10 @@ func (s sender) sendRequests(ctx context.Context, t traffic, results *recorder) 
 		if !s.isInPart[accountIndex] {
 			continue
 		}
-		r := &request{Load: s.Load, results: results, kind: kind, scheduledAt: scheduledAt}
+		r := &request{
+			Load: s.Load, caller: s.callers[s.random.IntN(len(s.callers))], results: results, kind: kind,
+			scheduledAt: scheduledAt,
+		}
 		// time.Sleep rounds up to a millisecond, which would count as latency.
 		for delay := time.Until(scheduledAt); delay > 0; delay = time.Until(scheduledAt) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(delay.Nanoseconds())), nil)

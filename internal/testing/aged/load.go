@@ -1,6 +1,7 @@
 package aged
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,11 +26,14 @@ const (
 
 // Options are the flags of every command that sends this load.
 type Options struct {
-	Mix      string        `default:"social" enum:"social,newest" help:"social, or newest for short pages only."`
-	Uniform  bool          `help:"Draw aged accounts uniformly in all phases, instead of by Zipf."`
-	Used     bool          `help:"Accept the creations and deletions of earlier loads on this data set."`
-	Interval time.Duration `default:"1s" help:"Resolution of --output."`
-	Output   string        `placeholder:"FILE" help:"Append each interval's latencies as JSON, for the report command."`
+	Mix           string        `default:"social" enum:"social,newest" help:"social, or newest for short pages only."`
+	ReadsPerWrite uint          `placeholder:"N" help:"Reads for each write (default: 2)."`
+	ClientCount   uint          `name:"clients" placeholder:"N" help:"Clients that share the calls (default: 1)."`
+	HTTP          bool          `help:"Send the calls to each owner's HTTP API."`
+	Uniform       bool          `help:"Draw aged accounts uniformly in all phases, instead of by Zipf."`
+	Used          bool          `help:"Accept the creations and deletions of earlier loads on this data set."`
+	Interval      time.Duration `default:"1s" help:"Resolution of --output."`
+	Output        string        `placeholder:"FILE" help:"Append each interval's latencies as JSON, for the report command."`
 
 	SpikeStart time.Time `and:"spike" placeholder:"TIME" help:"RFC 3339 time from which the rate is tripled."`
 	SpikeEnd   time.Time `and:"spike" placeholder:"TIME" help:"RFC 3339 time until which it is."`
@@ -81,18 +85,21 @@ func NewLoad(ctx context.Context, config Config) (*Load, error) {
 	for index := range l.isInPart {
 		l.isInPart[index] = config.Part.Contains(config.Shape.GetShard(uint32(index)))
 	}
-	l.client, err = client.New(config.Client)
-	return l, err
+	if err := l.openClients(ctx); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
 }
 
 // CountFailures returns the number of calls that were refused or timed out.
 func (l *Load) CountFailures() int64 { return l.failureCount.Load() }
 
-// Close requires that no phase runs.
-func (l *Load) Close() error { return l.client.Close() }
+func (l *Load) getMix() mix {
+	return mixes[l.config.Mix](float64(cmp.Or(l.config.ReadsPerWrite, defaultReadsPerWrite)))
+}
 
 func (l *Load) getTraffic(phaseName string) traffic {
-	t := traffic{mixes[l.config.Mix], l.config.Rate, l.config.Uniform}
+	t := traffic{l.getMix(), l.config.Rate, l.config.Uniform}
 	historyRate := float64(historyReadsPerNode * l.config.Shape.Nodes)
 	switch phaseName {
 	case "spike", "uniform":
@@ -107,31 +114,35 @@ func (l *Load) getTraffic(phaseName string) traffic {
 
 // RunPhase sends load until run returns, waits for the replies and prints the figures.
 func (l *Load) RunPhase(ctx context.Context, name string, run func()) error {
-	var usage bucketUsage
-	l.sampleBucket(ctx, time.Now(), usage.addSample)
-	nodesBefore := l.getNodes(ctx)
+	result, err := l.runTraffic(ctx, name, l.getTraffic(name), run)
+	if result != nil {
+		result.PrintSummary(l.config.Summaries)
+	}
+	return err
+}
+
+// runTraffic returns nil only if it has sent nothing.
+func (l *Load) runTraffic(ctx context.Context, name string, t traffic, run func()) (*PhaseResult, error) {
+	result := &PhaseResult{partCount: l.config.Part.PartCount}
+	l.sampleBucket(ctx, time.Now(), result.bucket.addSample)
+	nodesBefore, cpuBefore := l.getNodes(ctx), getProcessCPUTime()
 	results, err := l.newRecorder(ctx, name)
 	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
+		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	phaseContext, endPhase := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { l.sendLoad(phaseContext, l.getTraffic(name), results) })
+	tasks.Go(func() { l.sendLoad(phaseContext, t, results) })
 	tasks.Go(func() { err = l.outputIntervals(phaseContext, results) })
 	run()
-	nodeUsage := bench.ComputeUsage(nodesBefore, l.getNodes(ctx), time.Since(results.startedAt))
+	result.recorder, result.duration = results, time.Since(results.startedAt)
+	result.generatorCPUTime = getProcessCPUTime() - cpuBefore
 	endPhase()
+	result.nodes = bench.ComputeUsage(nodesBefore, l.getNodes(ctx), result.duration)
 	tasks.Wait()
 	err = errors.Join(err, l.writeOutput(results.takeFinished(false)))
-	l.sampleBucket(ctx, time.Now(), usage.addSample)
-	w := l.config.Summaries
-	results.printSummary(w)
-	if nodeUsage != nil {
-		printLine(w, "  nodes' CPU: %.0f µs for a write and its reads", nodeUsage.CPUMicrosecondsPerWrite)
-	}
-	// This assumes that each part has as many reads.
-	usage.printSummary(w, results.total.getGroup(groupReads).Count*int64(l.config.Part.PartCount))
-	return err
+	l.sampleBucket(ctx, time.Now(), result.bucket.addSample)
+	return result, err
 }
 
 // newRecorder starts a phase with the present owners.

@@ -29,8 +29,8 @@ const (
 )
 
 const (
-	readsPerWrite = 2
-	recentCount   = 10
+	defaultReadsPerWrite = 2
+	recentCount          = 10
 )
 
 func (k requestKind) isWrite() bool { return k == kindPut || k.isConditional() }
@@ -71,26 +71,31 @@ type mix struct {
 	listCollections, recentCollections distribution[dataset.Kind]
 }
 
-// socialMix is an application's traffic. Half of its reads are lists, 40% gets of which a tenth are of old
+// newSocialMix returns an application's traffic. Half of its reads are lists, 40% gets of which a tenth are of old
 // records, and 10% ask for an absent follow or like. Second pages come on top.
-var socialMix = mix{
-	kinds: distribution[requestKind]{
-		{kindCreate, 0.96}, {kindDelete, 0.04}, {kindList, 0.5 * readsPerWrite},
-		{kindRecentGet, 0.36 * readsPerWrite}, {kindOldGet, 0.04 * readsPerWrite}, {kindAbsentGet, 0.1 * readsPerWrite},
-	},
-	pageLimits:        distribution[int]{{10, 20}, {30, 40}, {50, 30}, {100, 10}},
-	nextPageRatio:     0.1,
-	listCollections:   distribution[dataset.Kind]{{dataset.Posts, 2}, {dataset.Likes, 1}, {dataset.Follows, 1}},
-	recentCollections: distribution[dataset.Kind]{{dataset.Posts, 1}},
+func newSocialMix(readsPerWrite float64) mix {
+	return mix{
+		kinds: distribution[requestKind]{
+			{kindCreate, 0.96}, {kindDelete, 0.04}, {kindList, 0.5 * readsPerWrite},
+			{kindRecentGet, 0.36 * readsPerWrite}, {kindOldGet, 0.04 * readsPerWrite},
+			{kindAbsentGet, 0.1 * readsPerWrite},
+		},
+		pageLimits:        distribution[int]{{10, 20}, {30, 40}, {50, 30}, {100, 10}},
+		nextPageRatio:     0.1,
+		listCollections:   distribution[dataset.Kind]{{dataset.Posts, 2}, {dataset.Likes, 1}, {dataset.Follows, 1}},
+		recentCollections: distribution[dataset.Kind]{{dataset.Posts, 1}},
+	}
 }
 
-// newestMix stays within the 10 highest keys of each collection, except for 0.3% of its reads.
-var newestMix = newShortPageMix(distribution[requestKind]{
-	{kindPut, 1}, {kindList, 0.4985 * readsPerWrite}, {kindRecentGet, 0.4985 * readsPerWrite},
-	{kindHistoryList, 0.0015 * readsPerWrite}, {kindHistoryGet, 0.0015 * readsPerWrite},
-})
+// newNewestMix stays within the 10 highest keys of each collection, except for 0.3% of its reads.
+func newNewestMix(readsPerWrite float64) mix {
+	return newShortPageMix(distribution[requestKind]{
+		{kindPut, 1}, {kindList, 0.4985 * readsPerWrite}, {kindRecentGet, 0.4985 * readsPerWrite},
+		{kindHistoryList, 0.0015 * readsPerWrite}, {kindHistoryGet, 0.0015 * readsPerWrite},
+	})
+}
 
-var mixes = map[string]mix{"social": socialMix, "newest": newestMix}
+var mixes = map[string]func(readsPerWrite float64) mix{"social": newSocialMix, "newest": newNewestMix}
 
 func newShortPageMix(kinds distribution[requestKind]) mix {
 	collections := distribution[dataset.Kind]{{dataset.Likes, 3}, {dataset.Follows, 2}, {dataset.Posts, 1}}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/bench"
+	"github.com/wuhollow/qshard/internal/cli/bench/httpclient"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
@@ -17,11 +18,12 @@ var errUnsent = fmt.Errorf("not sent, because %d requests are pending: %w", maxP
 // isFailure reports whether err is a refusal or a timeout. Any other error is a wrong answer.
 func isFailure(err error) bool {
 	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrBufferFull) ||
-		errors.Is(err, client.ErrOutcomeUnknown)
+		errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, httpclient.ErrPoolExhausted)
 }
 
 type request struct {
 	*Load
+	caller      caller
 	results     *recorder
 	interval    *interval
 	kind        requestKind
@@ -82,6 +84,9 @@ func (r *request) measureCall(call func(context.Context) error) {
 	} else if err != nil {
 		r.config.OnMismatch(r.newMismatch(err))
 	}
+	if result.latency > latencyTarget {
+		r.slowCount.Add(1)
+	}
 	r.results.recordCall(r, sendDelay, result)
 }
 
@@ -118,7 +123,7 @@ func (r *request) write(ctx context.Context) error {
 	} else {
 		operation.Value, operation.IfAbsent = c.AppendValue(make([]byte, 0, 256), r.written.Key), r.kind == kindCreate
 	}
-	text, err := r.client.Write(ctx, client.Write{Account: r.account, Operations: []client.Operation{operation}})
+	text, err := r.caller.Write(ctx, client.Write{Account: r.account, Operations: []client.Operation{operation}})
 	r.noteReply()
 	var revision record.Position
 	if err == nil {
@@ -143,7 +148,7 @@ func (r *request) write(ctx context.Context) error {
 
 func (r *request) get(ctx context.Context) error {
 	key := r.collection.FormatKey(r.key)
-	found, err := r.client.Get(ctx, r.account, r.collection.Kind.String(), key)
+	found, err := r.caller.Get(ctx, r.account, r.collection.Kind.String(), key)
 	r.noteReply()
 	if errors.Is(err, client.ErrNotFound) {
 		return r.ledger.checkRange(&r.collection, r.span, r.key, r.key, nil)
@@ -167,7 +172,7 @@ func (r *request) list(ctx context.Context) error {
 	if r.key != dataset.MaxKey {
 		options.Cursor = r.collection.FormatKey(r.key + 1)
 	}
-	page, err := r.client.List(ctx, r.account, r.collection.Kind.String(), options)
+	page, err := r.caller.List(ctx, r.account, r.collection.Kind.String(), options)
 	r.noteReply()
 	r.hasNextPage = r.hasNextPage && page.Cursor != ""
 	if err != nil {

@@ -7,6 +7,8 @@
 //   - rolling-restart: Each node is stopped, and started again.
 //   - empty-disk: One node restarts without its cache.
 //   - growth: A node is added.
+//
+// It fails if any call does. Capacity finds the highest rate of that load that a node holds.
 package benchmark
 
 import (
@@ -45,8 +47,12 @@ type PhaseOptions struct {
 func (o *PhaseOptions) newConfig(r *verdict.Reporter, shape dataset.Shape, output io.Writer) aged.Config {
 	return aged.Config{
 		Options: o.Load, Shape: shape, Rate: o.WritesPerNode * float64(shape.Nodes), Summaries: output,
-		OnMismatch: func(mismatch bench.Mismatch) { r.AddViolation(verdict.Safety, "wrong answer: %v", mismatch) },
+		OnMismatch: newMismatchHandler(r),
 	}
+}
+
+func newMismatchHandler(r *verdict.Reporter) func(bench.Mismatch) {
+	return func(mismatch bench.Mismatch) { r.AddViolation(verdict.Safety, "wrong answer: %v", mismatch) }
 }
 
 // Main is the main benchmark, on this machine.
@@ -80,8 +86,7 @@ func (m *Main) Measure(ctx context.Context, output io.Writer) (verdict.Result, e
 			defer testcluster.StartPeriodic(testcluster.PollInterval, evict)()
 		}
 		config := m.newConfig(c.Reporter, m.Data.GetShape(m.Cluster.NodeCount, m.Cluster.ShardCount), output)
-		config.Client, config.Part, config.StandInURL = c.GetClientOptions(), dataset.Whole, c.Processes.Bucket.URL
-		load, err := aged.NewLoad(ctx, config)
+		load, err := newLocalLoad(c, config)
 		if err != nil {
 			return err
 		}
@@ -96,6 +101,11 @@ func (m *Main) Measure(ctx context.Context, output io.Writer) (verdict.Result, e
 	})
 }
 
+func newLocalLoad(c *testcluster.Cluster, config aged.Config) (*aged.Load, error) {
+	config.Client, config.Part, config.StandInURL = c.GetClientOptions(), dataset.Whole, c.Processes.Bucket.URL
+	return aged.NewLoad(c.Context, config)
+}
+
 type phaseRunner struct {
 	*testcluster.Cluster
 	load     *aged.Load
@@ -107,10 +117,14 @@ func (r phaseRunner) measurePhase(name string, act func()) {
 	if !r.IsRunning() {
 		return
 	}
+	earlierCount := r.load.CountFailures()
 	r.AbortOnError("send load", r.load.RunPhase(r.Context, name, func() {
 		act()
 		r.Sleep(r.duration)
 	}))
+	if count := r.load.CountFailures() - earlierCount; count > 0 {
+		r.AddViolation(verdict.Timing, "%d calls failed in the phase %s", count, name)
+	}
 }
 
 // runPhase ends with all nodes running and the cluster ready.

@@ -46,6 +46,8 @@ type Setup struct {
 	// own shards' bytes.
 	Data       *dataset.Source
 	CacheShare float64
+	// DataNodeCount, unless 0, is the number of nodes that own the data.
+	DataNodeCount int
 	// OnStart, unless nil, is called just before the processes start.
 	OnStart func(*Cluster)
 }
@@ -153,13 +155,13 @@ func (c *Cluster) startProcesses(setup Setup) (err error) {
 	c.LogEvent("%s: %d nodes, %d racks, %d feeds, %d shards, %s, in %s",
 		setup.Name, o.NodeCount, o.RackCount, o.FeedCount, o.ShardCount, o.CommitPolicy, c.Directory)
 	if setup.Data != nil {
-		shape := setup.Data.GetShape(o.NodeCount, o.ShardCount)
+		shape := setup.Data.GetShape(cmp.Or(setup.DataNodeCount, o.NodeCount), o.ShardCount)
 		storedBytes, err := setup.Data.Install(c.Context, shape, c.GetBucketDirectory(), setup.Output)
 		if err != nil {
 			return err
 		}
 		config.CacheLimitBytes = cmp.Or(config.CacheLimitBytes,
-			int64(setup.CacheShare*float64(storedBytes))/int64(o.NodeCount))
+			int64(setup.CacheShare*float64(storedBytes))/int64(shape.Nodes))
 		c.LogEvent("%.2f GB of aged data; caches of %.2f GB",
 			float64(storedBytes)/1e9, float64(config.CacheLimitBytes)/1e9)
 	}

@@ -1,0 +1,53 @@
+package aged
+
+import (
+	"context"
+	"errors"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/bench/httpclient"
+)
+
+// caller is the part of client.Client that carries the load.
+type caller interface {
+	Write(ctx context.Context, write client.Write) (client.Revision, error)
+	Get(ctx context.Context, account, collection, key string) (client.Record, error)
+	List(ctx context.Context, account, collection string, options client.ListOptions) (client.Page, error)
+	Close() error
+}
+
+func (l *Load) openClients(ctx context.Context) (err error) {
+	if l.client, err = client.New(l.config.Client); err != nil {
+		return err
+	}
+	for range max(l.config.ClientCount, 1) {
+		opened, err := l.openCaller(ctx)
+		if err != nil {
+			return err
+		}
+		l.callers = append(l.callers, opened)
+	}
+	return nil
+}
+
+func (l *Load) openCaller(ctx context.Context) (caller, error) {
+	if !l.config.HTTP {
+		return client.New(l.config.Client)
+	}
+	overHTTP, err := httpclient.NewPooled(l.config.Client)
+	if err != nil {
+		return nil, err
+	}
+	return overHTTP, overHTTP.RouteToOwners(ctx)
+}
+
+// Close requires that no phase runs.
+func (l *Load) Close() (err error) {
+	for _, opened := range l.callers {
+		err = errors.Join(err, opened.Close())
+	}
+	if l.client != nil {
+		err = errors.Join(err, l.client.Close())
+	}
+	return err
+}
