@@ -13,8 +13,9 @@ func findHighestRate(firstRate, minRate float64, probe, hold func(rate float64) 
 		if rate < minRate {
 			return 0
 		}
-		// One stall of the machine fails a short step.
-		if probe(rate) || probe(rate) {
+		isPassed := probe(rate)
+		// One stall of the machine can fail a short step.
+		if isPassed || probe(rate) {
 			passed = rate
 		} else {
 			failed = rate
