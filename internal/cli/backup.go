@@ -79,12 +79,15 @@ type RestoreCommand struct {
 	At time.Time `placeholder:"TIME" help:"Restore the last generation that began by this RFC 3339 time. The default is the newest."`
 
 	AllowSkippedShards bool `help:"Accept a generation that skipped damaged shards. They get their last earlier copy, or are empty."`
+
+	AboveRevision RevisionFlag `placeholder:"REVISION" help:"Give only new revisions that sort above this one, whatever the clocks say. Name the highest that an application has seen."`
 }
 
 // Help is the parser's detailed help.
 func (*RestoreCommand) Help() string {
-	return `The destination must be empty. The new cluster has its own ID and no nodes, and its revisions
-are higher than any of the original's. After an interruption, run the same command again.`
+	return `The destination must be empty. The new cluster has its own ID and no nodes, and its new revisions
+differ from all of the original's. They are also higher, if the original's clocks were right.
+After an interruption, run the same command again.`
 }
 
 // Run implements the command.
@@ -92,7 +95,7 @@ func (c *RestoreCommand) Run(ctx context.Context, streams *Streams) error {
 	return c.runTransfer(ctx, streams, s3store.Config{
 		URL: c.From, Endpoint: c.FromEndpoint,
 	}, func(transfer *backup.Transfer) (backup.Result, string, error) {
-		transfer.AllowsSkippedShards = c.AllowSkippedShards
+		transfer.AllowsSkippedShards, transfer.AboveRevision = c.AllowSkippedShards, c.AboveRevision.position
 		result, err := transfer.Restore(ctx, c.At)
 		return result, fmt.Sprintf(
 			"The backup of %s is restored as cluster %s. Start its nodes with --bucket %s --shards %d.",

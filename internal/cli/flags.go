@@ -48,12 +48,15 @@ func lacksValue(flag *kong.Flag) bool {
 }
 
 // RevisionFlag is a condition. Unlike the field of client.Write, it cannot be set to the empty string.
-type RevisionFlag struct{ revision client.Revision }
+type RevisionFlag struct {
+	revision client.Revision
+	position record.Position
+}
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (f *RevisionFlag) UnmarshalText(text []byte) error {
-	_, err := record.ParseRevision(string(text))
-	f.revision = client.Revision(text)
+	position, err := record.ParsePosition(string(text))
+	f.revision, f.position = client.Revision(text), position
 	return err
 }
 

@@ -128,13 +128,13 @@ func TestEpochExceedsThoseOfTheSourceAndOfEarlierRestores(t *testing.T) {
 	// The second belongs to a cluster that was itself restored.
 	for _, maxEpoch := range []record.Epoch{9, 1 << 30} {
 		g := &generation{startTimeMs: startTime.UnixMilli(), maxEpoch: maxEpoch}
-		wrongClock, _ := chooseEpoch(g, time.Unix(0, 0))
-		first, _ := chooseEpoch(g, startTime.Add(time.Minute))
-		second, _ := chooseEpoch(g, startTime.Add(2*time.Minute))
+		wrongClock, _ := chooseEpoch(g, time.Unix(0, 0), record.Position{})
+		first, _ := chooseEpoch(g, startTime.Add(time.Minute), record.Position{})
+		second, _ := chooseEpoch(g, startTime.Add(2*time.Minute), record.Position{})
 		if wrongClock < maxEpoch+1<<20 || first < wrongClock || second < first+60 {
 			t.Errorf("after epoch %d, restores get %d, %d and %d", maxEpoch, wrongClock, first, second)
 		}
-		if _, err := chooseEpoch(g, startTime.AddDate(100, 0, 0)); err == nil {
+		if _, err := chooseEpoch(g, startTime.AddDate(100, 0, 0), record.Position{}); err == nil {
 			t.Error("an epoch beyond 32 bits was accepted")
 		}
 	}

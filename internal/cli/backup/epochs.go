@@ -9,6 +9,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
+// Only the order of revisions depends on this file: the timeline of a restore makes them unique.
+//
 // A cluster's epochs stay below the clock's epoch plus a lead, which is 0 unless a restore has made the cluster. A
 // restore adds leadStep to the lead of its source. See journal/restores-reuse-revisions.md.
 const (
@@ -17,22 +19,19 @@ const (
 	leadStep     = 2 * minEpochSkip
 )
 
-// computeEpochBound returns the highest epoch of m, plus those that a cold start at startTime would skip.
-func computeEpochBound(m *clustermap.Map, startTime time.Time) record.Epoch {
-	epoch := int64(m.GetMaxEpoch())
-	if m.EpochTimeMs != 0 {
-		epoch += clustermap.CountEpochs(time.UnixMilli(m.EpochTimeMs), startTime)
+// checkAboveRevision precedes the copying, so that a mistyped revision fails at once.
+func checkAboveRevision(revision record.Position) error {
+	const maxEpoch = math.MaxUint32 - 2*minEpochSkip
+	if revision.Epoch > maxEpoch {
+		return fmt.Errorf("--above-revision has the epoch %d, the limit is %d", revision.Epoch, maxEpoch)
 	}
-	if maxEpoch := int64(m.GetMaxEpoch()); epoch-maxEpoch > (math.MaxUint32-maxEpoch)/2 {
-		// A cold start refuses such a skip, which comes from a wrong clock.
-		return m.GetMaxEpoch()
-	}
-	return record.Epoch(epoch)
+	return nil
 }
 
-// chooseEpoch returns an epoch above those that the source has used since g, whatever the clock says. The lead is
-// rounded, so all generations of a cluster give the same, and the later of two restores has the higher epoch.
-func chooseEpoch(g *generation, now time.Time) (record.Epoch, error) {
+// chooseEpoch returns an epoch above those that the source has used since g, if its clocks were right, and above
+// the epoch of aboveRevision. The lead is rounded, so that all generations of a cluster give the same, and the later
+// of two restores has the higher epoch.
+func chooseEpoch(g *generation, now time.Time, aboveRevision record.Position) (record.Epoch, error) {
 	startEpoch := clustermap.CountEpochs(clustermap.EpochOrigin, g.getStartTime())
 	sourceLead := max(int64(g.maxEpoch)-startEpoch+leadStep/2, 0) / leadStep * leadStep
 	epoch := max(startEpoch, clustermap.CountEpochs(clustermap.EpochOrigin, now)) + sourceLead + leadStep
@@ -40,5 +39,5 @@ func chooseEpoch(g *generation, now time.Time) (record.Epoch, error) {
 		return 0, fmt.Errorf("the new epoch would be %d, the limit is %d; check this machine's clock",
 			epoch, math.MaxUint32-minEpochSkip)
 	}
-	return record.Epoch(epoch), nil
+	return max(record.Epoch(epoch), aboveRevision.Epoch+minEpochSkip), nil
 }

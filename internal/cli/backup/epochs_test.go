@@ -1,14 +1,15 @@
 package backup
 
 import (
-	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const day = 24 * time.Hour
@@ -73,31 +74,52 @@ func TestRestoreExceedsAColdStartOfItsRestoredSource(t *testing.T) {
 	}
 }
 
-func TestRestoreExceedsTheDescendantsOfAnEarlierRestore(t *testing.T) {
+func getLastRevision(m *clustermap.Map) record.Revision {
+	return m.Timelines.GetRevision(record.Position{Epoch: m.GetMaxEpoch(), Index: 1})
+}
+
+func restoreAbove(t *testing.T, copied bucket.Store, revision record.Position) (*clustermap.Map, error) {
+	destination := memstore.New()
+	transfer := NewTransfer(copied, destination)
+	transfer.AboveRevision = revision
+	if _, err := transfer.Restore(t.Context(), time.Time{}); err != nil {
+		return nil, err
+	}
+	stored, err := clustermap.Load(t.Context(), newClient(destination))
+	return stored.Map, err
+}
+
+func TestRestoreWithTheEpochOfADescendantHasOtherRevisions(t *testing.T) {
 	runWithFakeClock(t, func(t *testing.T) {
 		original, _ := newMovedCluster(t, 0)
 		copied := addGeneration(t, original, memstore.New())
-		moved, _ := restoreCluster(t, copied)
+		moved, parent := restoreCluster(t, copied)
 		_, descendant := restoreCluster(t, addGeneration(t, moved, memstore.New()))
-		time.Sleep(day)
-		var err error
-		if _, later := restoreCluster(t, copied); later.GetMaxEpoch() <= descendant.GetMaxEpoch() {
-			err = fmt.Errorf("epoch %d is not above epoch %d", later.GetMaxEpoch(), descendant.GetMaxEpoch())
+		if len(descendant.Timelines) != 2 || !slices.Equal(descendant.Timelines[:1], parent.Timelines) {
+			t.Errorf("the timelines are %v, expected one after %v", descendant.Timelines, parent.Timelines)
 		}
-		knownbug.ExpectFailure(t, "restores-reuse-revisions", "is not above", err)
+		time.Sleep(leadStep * clustermap.EpochInterval)
+		_, later := restoreCluster(t, copied)
+		used, revision := getLastRevision(descendant), getLastRevision(later)
+		if used.Position != revision.Position || !later.Timelines.IsForeign(used.Position.Epoch, used.Timeline) {
+			t.Errorf("the revisions are %v and %v, expected equal positions in two timelines", used, revision)
+		}
 	})
 }
 
-func TestRestoreExceedsAColdStartWithFastClock(t *testing.T) {
+func TestRestoreExceedsTheGivenRevision(t *testing.T) {
 	runWithFakeClock(t, func(t *testing.T) {
 		original, _ := newMovedCluster(t, 0)
-		_, restored := restoreCluster(t, addGeneration(t, original, memstore.New()))
+		copied := addGeneration(t, original, memstore.New())
 		// A cold start after the backup takes this epoch if the nodes' or the bucket's clock is 30 days ahead.
-		usedEpoch := clustermap.CountEpochs(clustermap.EpochOrigin, time.Now().Add(30*day))
-		var err error
-		if int64(restored.GetMaxEpoch()) <= usedEpoch {
-			err = fmt.Errorf("epoch %d is not above epoch %d", restored.GetMaxEpoch(), usedEpoch)
+		usedEpoch := record.Epoch(clustermap.CountEpochs(clustermap.EpochOrigin, time.Now().Add(30*day)))
+		restored, err := restoreAbove(t, copied, record.Position{Epoch: usedEpoch, Index: 7})
+		requireSuccess(t, err)
+		if restored.GetMaxEpoch() <= usedEpoch {
+			t.Errorf("epoch %d is not above epoch %d", restored.GetMaxEpoch(), usedEpoch)
 		}
-		knownbug.ExpectFailure(t, "fast-bucket-clock-outruns-restore", "is not above", err)
+		if _, err := restoreAbove(t, copied, record.Position{Epoch: math.MaxUint32 - 1}); err == nil {
+			t.Error("a revision that leaves no epochs was accepted")
+		}
 	})
 }

@@ -18,7 +18,7 @@ import (
 const catalogKey, catalogCopyKey = "backup", "backup-copy"
 
 var (
-	catalogFormat  = codec.Format{Magic: "QBAK", Version: 1}
+	catalogFormat  = codec.Format{Magic: "QBAK", Version: 2}
 	snapshotFormat = codec.Format{Magic: "QBSH", Version: 1}
 	logFormat      = codec.Format{Magic: "QBLG", Version: 1}
 )
@@ -46,8 +46,10 @@ type catalog struct {
 type generation struct {
 	runNumber   uint64
 	startTimeMs int64
-	// maxEpoch is at least the highest epoch of any shard when the run ended. See computeEpochBound.
+	// maxEpoch is at least the highest epoch of any shard when the run ended. See Map.EstimateEpoch.
 	maxEpoch record.Epoch
+	// timelines are those of the source when the run ended. With them, restored records keep their revisions.
+	timelines record.Timelines
 	// snapshotRuns has, for each shard, the number of the run that wrote its snapshot, or 0 if it has none.
 	snapshotRuns []uint64
 	// skipped has the shards that were damaged in the source, in ascending order. See also isRebuilt.
@@ -83,8 +85,12 @@ func (g *generation) getCopyTimeMs(shard record.ShardID) int64 {
 func (g *generation) getStartTime() time.Time { return time.UnixMilli(g.startTimeMs).UTC() }
 
 func (c *catalog) encode() []byte {
-	data := codec.AppendUint64(
-		codec.AppendUvarint(codec.AppendBytes(catalogFormat.Begin(nil), c.clusterID), c.runCount), c.nonce)
+	// Version 2 adds the timelines. Without any, the release of cluster version 4 can read the catalog.
+	format := catalogFormat
+	if !slices.ContainsFunc(c.generations, func(g generation) bool { return len(g.timelines) > 0 }) {
+		format.Version = 1
+	}
+	data := codec.AppendUint64(codec.AppendUvarint(codec.AppendBytes(format.Begin(nil), c.clusterID), c.runCount), c.nonce)
 	data = codec.AppendUvarint(data, uint64(len(c.generations)))
 	for _, g := range c.generations {
 		data = codec.AppendUint32(codec.AppendUint64(codec.AppendUvarint(data, g.runNumber), uint64(g.startTimeMs)),
@@ -99,8 +105,11 @@ func (c *catalog) encode() []byte {
 			data = codec.AppendUint32(codec.AppendUvarint(data, uint64(index)), uint32(skipped.shard))
 			data = codec.AppendUint64(data, uint64(skipped.copyTimeMs))
 		}
+		if len(g.timelines) > 0 {
+			data = record.AppendTimelines(codec.AppendUvarint(data, uint64(len(c.generations)+index)), g.timelines)
+		}
 	}
-	return catalogFormat.End(data, 0)
+	return format.End(data, 0)
 }
 
 func decodeCatalog(d *codec.Decoder) *catalog {
@@ -120,12 +129,17 @@ func decodeCatalog(d *codec.Decoder) *catalog {
 		}
 	}
 	for d.Len() > 0 {
-		index, skipped := d.ReadUvarint(), skippedShard{record.ShardID(d.ReadUint32()), int64(d.ReadUint64())}
-		if index >= uint64(len(c.generations)) {
+		// The count of generations is added to the index of one that timelines follow.
+		switch index, count := d.ReadUvarint(), uint64(len(c.generations)); {
+		case index < count:
+			g := &c.generations[index]
+			g.skipped = append(g.skipped, skippedShard{record.ShardID(d.ReadUint32()), int64(d.ReadUint64())})
+		case index < 2*count:
+			c.generations[index-count].timelines = record.ReadTimelines(d)
+		default:
 			d.Fail()
-			break
+			return c
 		}
-		c.generations[index].skipped = append(c.generations[index].skipped, skipped)
 	}
 	return c
 }
@@ -338,7 +352,7 @@ func loadObject[T any](
 func decodeObject[T any](
 	key string, data []byte, format codec.Format, decode func(*codec.Decoder) T,
 ) (decoded T, _ error) {
-	payload, err := format.Open(data)
+	payload, _, err := format.OpenAnyVersion(data)
 	if err == nil {
 		d := codec.NewDecoder(payload)
 		decoded = decode(&d)

@@ -44,6 +44,9 @@ type restoredShard struct {
 // Restore makes a new cluster in the destination from the backup in the source. It takes the last
 // generation that began by latestTime, or the last of all if that is zero.
 func (t *Transfer) Restore(ctx context.Context, latestTime time.Time) (Result, error) {
+	if err := checkAboveRevision(t.AboveRevision); err != nil {
+		return Result{}, err
+	}
 	c, err := loadGenerations(ctx, t.source.WithMaxAttempts(firstAttemptCount))
 	if errors.Is(err, bucket.ErrNotFound) {
 		err = fmt.Errorf("the source was not written by 'qshard backup': it has no object %q", catalogKey)
@@ -176,7 +179,7 @@ func (r *restoreRun) buildCluster(ctx context.Context) error {
 		return err
 	}
 	now := time.Now()
-	epoch, err := chooseEpoch(r.generation, now)
+	epoch, err := chooseEpoch(r.generation, now, r.AboveRevision)
 	if err != nil {
 		return err
 	}
@@ -392,6 +395,9 @@ func (r *restoreRun) buildMap(epoch record.Epoch, now time.Time) *clustermap.Map
 	m := &clustermap.Map{ClusterID: r.founder.String(), Version: 1, Shards: make([]clustermap.Shard, len(r.shards))}
 	// CreatedMs stays unknown, because the history reaches back before the restore.
 	m.ClusterVersion, m.EpochTimeMs = clusterversion.Newest, now.UnixMilli()
+	// The founder is random.
+	m.Timelines = r.generation.timelines.Extend(record.Timeline{FirstEpoch: epoch, ID: record.TimelineID(r.founder)})
+	m.IsRestored = true
 	replicas := [3]clustermap.Incarnation{r.founder, r.founder - 1}
 	for _, process := range replicas[:2] {
 		m.Members = append(m.Members, clustermap.Member{

@@ -44,6 +44,8 @@ type Transfer struct {
 	Progress
 	// AllowsSkippedShards lets Restore take a generation in which some shards are older or empty.
 	AllowsSkippedShards bool
+	// AboveRevision is exceeded by all new revisions of the cluster that Restore makes.
+	AboveRevision record.Position
 
 	source, destination bucket.Client
 	runtime             task.Runtime

@@ -45,7 +45,8 @@ func (c *catalog) rebuildGenerations(ctx context.Context, client bucket.Client, 
 		if runNumber <= c.runCount {
 			continue
 		}
-		g := generation{runNumber: runNumber, maxEpoch: listed.maxEpoch, startTimeMs: timeMs + 1}
+		g := generation{runNumber: runNumber, startTimeMs: timeMs + 1}
+		g.maxEpoch, g.timelines = listed.maxEpoch, listed.timelines
 		for shard := range record.ShardID(len(listed.snapshotRuns)) {
 			if newestRuns[shard] >= listed.snapshotRuns[shard] {
 				g.snapshotRuns = append(g.snapshotRuns, newestRuns[shard])

@@ -200,8 +200,8 @@ type Map struct {
 	ClusterVersion clusterversion.Version
 	// CreatedMs is the Unix time at which the cluster first placed its shards, or 0 if that was before V3.
 	CreatedMs int64
-	// EpochTimeMs is the Unix time from which the next cold start counts the epochs to skip. A map that was
-	// stored with V2 may have 0.
+	// EpochTimeMs is the Unix time from which the next cold start counts the epochs to skip: that of the last
+	// cold start or restore, or 0.
 	EpochTimeMs int64
 	// EpochSkips has those of the last cold starts, in order. It is shared between clones.
 	EpochSkips []EpochSkip

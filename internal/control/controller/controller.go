@@ -94,8 +94,6 @@ type Controller struct {
 	unstoredSwaps                        membership.Timer
 	mayEvictStalled                      bool
 	lastPlanAt, lastStoreAt, lastDecayAt time.Duration
-	// epochRaisedAt is when a map last raised the highest epoch.
-	epochRaisedAt time.Duration
 	// drainStartedAt is when this process last planned an update that begins a drain.
 	drainStartedAt time.Duration
 	// The bucket had swappedVersion by swappedAt. Its adoption can wait for a copy.
@@ -148,9 +146,6 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	}
 	c.target.recordDepartures(now, current.Map)
 	previous := c.current.Map
-	if current.GetMaxEpoch() > previous.GetMaxEpoch() {
-		c.epochRaisedAt = now
-	}
 	c.current, c.isDue, c.batch = current, true, batch{}
 	c.unstoredSwaps.Update(now, false)
 	c.hold.urgent.Update(now, false)

@@ -9,7 +9,6 @@ import (
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
@@ -26,14 +25,17 @@ func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
 		"restored cluster": {func(u *update) { u.next.Shards[1].Configs[0].Epoch = 1 << 21 }, 1<<21 + 120, nowMs},
 		"slow clock":       {func(u *update) { u.clusterTimeMs -= yearMs }, 9, nowMs - yearMs},
 		"implausible jump": {func(u *update) { u.clusterTimeMs += 40 * yearMs }, 9, nowMs + 40*yearMs},
-		"no epoch time":    {func(u *update) { u.next.EpochTimeMs = 0 }, 7200, nowMs},
+		"first timeline":   {func(u *update) { u.next.ClusterVersion = clusterversion.V5 }, 7200, nowMs},
+		"first timeline with a slow clock": {
+			func(u *update) { u.next.ClusterVersion, u.clusterTimeMs = clusterversion.V5, 0 }, 9 + minFirstTimelineStep, 0,
+		},
+		"no epoch time": {func(u *update) { u.next.EpochTimeMs = 0 }, 7207, nowMs},
 	} {
 		u := &update{clusterTimeMs: nowMs, next: &clustermap.Map{
-			ClusterVersion: clusterversion.Newest, EpochTimeMs: nowMs - 60_000,
+			ClusterVersion: clusterversion.Oldest, EpochTimeMs: nowMs - 60_000,
 			Shards: []clustermap.Shard{newShard(processes{1, 2, 3}), {Configs: []clustermap.Config{{Epoch: 7}}}},
 		}}
 		test.change(u)
-		u.maybeStartEpochTime()
 		shard := &u.next.Shards[0]
 		u.beginEpoch(shard, clustermap.Config{Replicas: processes{4, 5, 6}})
 		if epoch := shard.Current().Epoch; epoch != test.expectedEpoch || u.next.EpochTimeMs != test.expectedTimeMs {
@@ -90,7 +92,6 @@ func startCluster(t *testing.T, stored *clustermap.Map, elapsed time.Duration) *
 		t.Fatal(err)
 	}
 	u := &update{clusterTimeMs: clustermap.EpochOrigin.Add(time.Hour + elapsed).UnixMilli(), next: m}
-	u.maybeStartEpochTime()
 	u.beginEpoch(&m.Shards[0], clustermap.Config{})
 	return m
 }
@@ -127,6 +128,29 @@ func TestColdStartOnCopyFromBeforeUpgradeCountsFromItsLead(t *testing.T) {
 
 func TestColdStartsOnCopyFromBeforeUpgradeAgreeOnItsLead(t *testing.T) {
 	stepEnd := 1<<20*clustermap.EpochInterval - 2*time.Hour
-	knownbug.ExpectFailure(t, "preupgrade-copy-reuses-revisions", "expected both beyond",
-		checkTwoStarts(t, newRestoredVersion2Map(), stepEnd-30*time.Second))
+	if err := checkTwoStarts(t, newRestoredVersion2Map(), stepEnd-30*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEachColdStartOfVersion5BeginsOneTimeline(t *testing.T) {
+	startCopy := func(version clusterversion.Version, controller clustermap.Incarnation) *clustermap.Map {
+		u := &update{next: &clustermap.Map{
+			ClusterVersion: version, Members: []clustermap.Member{{Identity: clustermap.Identity{Incarnation: controller}}},
+			Shards: []clustermap.Shard{newShard(processes{1, 2, 3}), newShard(processes{1, 2, 3})},
+		}}
+		for index := range u.next.Shards {
+			u.beginEpoch(&u.next.Shards[index], clustermap.Config{Replicas: processes{controller}})
+		}
+		return u.next
+	}
+	first, second := startCopy(clusterversion.V5, 4), startCopy(clusterversion.V5, 5)
+	epoch := first.GetMaxEpoch()
+	if len(first.Timelines) != 1 || second.GetMaxEpoch() != epoch || first.Timelines.FindID(epoch-1) != 0 ||
+		!second.Timelines.IsForeign(epoch, first.Timelines.FindID(epoch)) {
+		t.Errorf("the timelines are %v and %v, expected one each from epoch %d", first.Timelines, second.Timelines, epoch)
+	}
+	if timelines := startCopy(clusterversion.V4, 4).Timelines; timelines != nil {
+		t.Errorf("a map of version 4 has the timelines %v", timelines)
+	}
 }

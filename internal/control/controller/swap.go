@@ -69,7 +69,7 @@ func (c *Controller) startUpdate(u *update) {
 			}
 			switch {
 			case c.pending != u:
-			case (u.hasChanges || c.isBatchDue(u)) && !c.isEpochEarly(u):
+			case u.hasChanges || c.isBatchDue(u):
 				c.storeUpdate(u)
 			default:
 				c.endPending()

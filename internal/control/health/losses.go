@@ -42,12 +42,13 @@ func (v View) listShardLosses(id record.ShardID) (losses []clustermap.LossReport
 	return losses
 }
 
-func describeLosses(losses []clustermap.LossReport) []status.LossReport {
+func describeLosses(losses []clustermap.LossReport, timelines record.Timelines) []status.LossReport {
 	reports := make([]status.LossReport, len(losses))
 	for index, loss := range losses {
 		reports[index] = status.LossReport{
-			Shard: int(loss.Shard), Epoch: uint32(loss.Epoch), LastRevision: loss.LastPosition.String(),
-			Time: time.UnixMilli(loss.TimeMs).UTC(), IsAcknowledged: loss.IsAcknowledged,
+			Shard: int(loss.Shard), Epoch: uint32(loss.Epoch),
+			LastRevision: timelines.GetRevision(loss.LastPosition).String(),
+			Time:         time.UnixMilli(loss.TimeMs).UTC(), IsAcknowledged: loss.IsAcknowledged,
 		}
 	}
 	return reports

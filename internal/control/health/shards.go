@@ -185,7 +185,7 @@ func (v View) ListShards() status.Shards {
 // GetShard describes one shard.
 func (v View) GetShard(id record.ShardID) status.Shard {
 	shard := v.describeShard(id, v.Reports.IndexShards(v.Map)[id])
-	shard.LossReports = describeLosses(selectLosses(v.listShardLosses(id)))
+	shard.LossReports = describeLosses(selectLosses(v.listShardLosses(id)), v.Map.Timelines)
 	return shard
 }
 

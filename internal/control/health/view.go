@@ -70,8 +70,9 @@ func (v View) GetCluster() status.Cluster {
 		ClusterID: m.ClusterID, Controller: v.getNodeID(m.Controller),
 		MapVersion: m.Version, CommitPolicy: "quorum", Origin: v.getOrigin(),
 		Health: status.SeverityOK, Shards: shards.ShardCounts, Nodes: v.listNodes(),
-		LossReports: describeLosses(selectLosses(m.LossReports)), LossReportCount: len(m.LossReports),
-		Awaited: v.listAwaited(shards.awaitingCounts),
+		LossReports:     describeLosses(selectLosses(m.LossReports), m.Timelines),
+		LossReportCount: len(m.LossReports),
+		Awaited:         v.listAwaited(shards.awaitingCounts),
 	}
 	if m.IsInSync {
 		cluster.CommitPolicy = "in-sync"

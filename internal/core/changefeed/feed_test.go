@@ -29,10 +29,11 @@ func (s *fakeShard) GetCommitPosition() record.Position {
 	return record.Position{Epoch: 1, Index: s.durableIndex}
 }
 
-func (s *fakeShard) GetFirstOwnPosition() record.Position { return record.Position{Epoch: 9, Index: 3} }
-
-func (s *fakeShard) HasReachedEpoch(record.Position, *changelog.Demand) (hasReached, isLoading bool, _ *record.Error) {
-	return false, false, nil
+// HasReachedEpoch answers for a log whose entries from index 3 on follow a cold start.
+func (s *fakeShard) HasReachedEpoch(
+	limit record.Position, _ *changelog.Demand,
+) (hasReached, isLoading bool, _ *record.Error) {
+	return limit.Index >= 3, false, nil
 }
 
 func (s *fakeShard) RequestConfirmation() uint64 { return 1 }
@@ -64,6 +65,8 @@ type fixture struct {
 	current clustermap.Map
 	client  wiretest.Recorder
 	cursor  *change.Cursor
+	// lacksTimelines marks a client of minor version 1.
+	lacksTimelines bool
 }
 
 func newFixture(t rapid.TB, sinceUs int64) *fixture {
@@ -72,6 +75,7 @@ func newFixture(t rapid.TB, sinceUs int64) *fixture {
 	f.Feed = New(Config{
 		FindSource: func(id record.ShardID) (Source, *record.Error) { return &f.shards[id], nil },
 		GetMap:     func() *clustermap.Map { return &f.current }, GetNow: func() time.Duration { return f.now },
+		HasTimelines:     func(wire.Sender) bool { return !f.lacksTimelines },
 		GetClusterTimeMs: func() int64 { return f.now.Milliseconds() }, Retention: time.Minute,
 	})
 	return f
@@ -293,27 +297,11 @@ func TestPositionBeyondInheritedLogNeedsGeneration(t *testing.T) {
 		{NextIndex: 4, LossEpoch: 8}: false, {NextIndex: 4, OpeningEpoch: 9}: false,
 	} {
 		f := newFixture(t, 1)
-		f.current.RecordEpochSkip(9)
+		f.startCold(9, 0)
 		f.shards[0].durableIndex, f.cursor.Positions[0] = 5, position
 		f.sendRequest(1, 1, 0)
 		if failure := f.expectReply(time.Second).Sections[0].Failure; (failure != nil) != isExpired {
 			t.Errorf("the position %+v gives the failure %v", position, failure)
-		}
-	}
-}
-
-// Without RequiresGeneration, only the owner's own entries show that a cursor is from a discarded history.
-func TestCursorWithoutGenerationExpiresBeyondInheritedLog(t *testing.T) {
-	for ownEntryCount := range uint64(2) {
-		f := newFixture(t, 0)
-		f.current.EpochSkips, f.shards[0].durableIndex = []clustermap.EpochSkip{{After: 1, Next: 5}}, 5
-		f.cursor.Positions[0].NextIndex = f.shards[0].GetFirstOwnPosition().Index + ownEntryCount
-		f.sendRequest(1, 100, 0)
-		isExpired := slices.ContainsFunc(f.expectReply(2*time.Millisecond).Sections, func(s change.Section) bool {
-			return s.Failure != nil && s.Failure.Code == record.CodeCursorExpired
-		})
-		if isExpired != (ownEntryCount > 0) {
-			t.Errorf("isExpired is %t after %d of the owner's entries", isExpired, ownEntryCount)
 		}
 	}
 }

@@ -11,14 +11,16 @@ import (
 
 func TestLowerBoundSkipsOnlyLossesBeforeIt(t *testing.T) {
 	f := newFixture(t, 0)
+	f.startCold(3, 7)
 	f.current.LossReports = []clustermap.LossReport{{Epoch: 2}, {Epoch: 3}, {Epoch: 4}}
 	f.config.FindSource = func(record.ShardID) (Source, *record.Error) { return nil, errUnconfirmed }
 	f.config.FindDurablePoint = func(shard record.ShardID) (record.Position, bool) {
-		return record.Position{Epoch: 3, Index: 7}, shard == 0
+		// The second point is of a later epoch than the map has.
+		return record.Position{Epoch: 3 + record.Epoch(shard), Index: 7}, true
 	}
 	f.HandleRequest(&f.client, 1, change.AppendRequest(nil, f.cursor.NewLowerBoundRequest()))
 	sections := f.expectReply(time.Millisecond).Sections
-	expected := change.Position{NextIndex: 8, LossEpoch: 3, OpeningEpoch: 3}
+	expected := change.Position{NextIndex: 8, LossEpoch: 3, OpeningEpoch: 3, Timeline: 7}
 	if sections[0].End != expected || sections[1].State != change.Failed {
 		t.Errorf("the sections are %+v, expected %+v and a failure", sections, expected)
 	}

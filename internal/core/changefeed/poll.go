@@ -1,7 +1,6 @@
 package changefeed
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,8 +13,8 @@ import (
 )
 
 var (
-	errDiscardedCursor = record.Errorf(record.CodeCursorExpired,
-		"the cursor is not from this shard's history, as after the bucket was replaced by an earlier copy")
+	errOnlyTime = record.Errorf(record.CodeCursorExpired,
+		"an earlier release opened the cursor without the shard's position, and no time shows which writes came later")
 	errAwaitingFlush = record.Errorf(record.CodeUnavailable, "the shard's next changes wait for a flush")
 	errUnconfirmed   = record.Errorf(record.CodeUnavailable, "the shard's followers have not confirmed its owner")
 )
@@ -23,9 +22,10 @@ var (
 // poll is one request, from its arrival to its reply.
 type poll struct {
 	*change.Request
-	client   wire.Sender
-	callID   uint64
-	deadline time.Duration
+	client       wire.Sender
+	callID       uint64
+	deadline     time.Duration
+	hasTimelines bool
 
 	// sections is the result of the last readShards, at readAt.
 	sections      []change.Section
@@ -66,7 +66,7 @@ func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 		var source Source
 		source, section.Failure = config.FindSource(position.Shard)
 		if section.Failure == nil {
-			section = p.readGeneration(current, source, position, room)
+			section = p.readInHistory(current, source, position, room)
 		}
 		workBytes += overheadBytes
 		for _, item := range section.Items {
@@ -111,58 +111,6 @@ func findLossReports(all []clustermap.LossReport, position change.Position) []cl
 	return all[first:end]
 }
 
-// readGeneration is readShard for a position that may come from before the bucket was replaced by an earlier
-// copy. It raises LossEpoch to the generation, past no report, because every client keeps that field in its cursor.
-func (p *poll) readGeneration(
-	m *clustermap.Map, source Source, position change.Position, query changelog.Query,
-) change.Section {
-	if m.IsDiscarded(position.LossEpoch) || lacksGeneration(m, source, position) {
-		return change.Section{End: position, State: change.Failed, Failure: errDiscardedCursor}
-	}
-	losses := findLossReports(m.LossReports, position)
-	if missing := findMissingGeneration(m, position); missing != 0 && !p.IsOpening() {
-		// A loss report accounts only for the indexes after its last position.
-		consumed := record.Position{Epoch: missing, Index: min(position.NextIndex-1, findGapIndex(losses))}
-		switch hasReached, isLoading, failure := source.HasReachedEpoch(consumed, query.Demand); {
-		case hasReached || failure != nil:
-			return change.Section{End: position, State: change.Failed, Failure: cmp.Or(failure, errDiscardedCursor)}
-		case isLoading:
-			return change.Section{End: position, State: change.Loading}
-		}
-	}
-	section := p.readShard(source, position, losses, query)
-	last := len(section.Items) - 1
-	endsWithLoss := last >= 0 && section.Items[last].LossEpoch != 0
-	if section.State == change.Failed || section.End.NextIndex == 0 || endsWithLoss {
-		return section
-	}
-	limit := m.Shards[position.Shard].Current().Epoch
-	if pending := findLossReports(m.LossReports, section.End); len(pending) > 0 {
-		limit = pending[0].Epoch
-	}
-	section.End.LossEpoch = max(section.End.LossEpoch, m.FindGeneration(limit))
-	return section
-}
-
-// lacksGeneration detects a discarded history that had no generation, as under an earlier release with cluster
-// version 2. A consumer of this owner's own entries would have had the generation with them.
-func lacksGeneration(m *clustermap.Map, source Source, position change.Position) bool {
-	first := source.GetFirstOwnPosition()
-	return position.NextIndex > first.Index &&
-		max(position.LossEpoch, position.OpeningEpoch) < m.FindGeneration(first.Epoch) &&
-		len(findLossReports(m.LossReports, position)) == 0
-}
-
-// findMissingGeneration extends lacksGeneration to the entries of earlier owners. It returns a generation that
-// position would have had with any entry of a later epoch, or 0.
-func findMissingGeneration(m *clustermap.Map, position change.Position) record.Epoch {
-	generation := m.FindRequiredGeneration(max(position.LossEpoch, position.OpeningEpoch))
-	if generation == 0 || position.NextIndex == 0 || generation > m.Shards[position.Shard].Current().Epoch {
-		return 0
-	}
-	return generation
-}
-
 // readShard returns the writes after position, up to the next loss report and with it.
 func (p *poll) readShard(
 	source Source, position change.Position, losses []clustermap.LossReport, query changelog.Query,
@@ -176,6 +124,9 @@ func (p *poll) readShard(
 		if position.NextIndex == 0 {
 			section.End.OpeningEpoch, section.End.NextIndex = committed.Epoch, committed.Index+1
 		}
+		return section
+	case p.IsPresent && position.NextIndex == 0:
+		section.State, section.Failure = change.Failed, errOnlyTime
 		return section
 	case slices.ContainsFunc(losses, func(loss clustermap.LossReport) bool { return loss.FollowsDropped }):
 		// Only the dropped report could tell which indexes before position were reused.

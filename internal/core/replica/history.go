@@ -45,10 +45,6 @@ func (h *Host) IsBeyondInheritedLog(id record.ShardID, position record.Position)
 
 func (s changeSource) GetCommitPosition() record.Position { return s.log.GetPosition(s.commitIndex) }
 
-func (s changeSource) GetFirstOwnPosition() record.Position {
-	return record.Position{Epoch: s.firstEpoch, Index: s.inheritedIndex + 1}
-}
-
 func (s changeSource) ReadChanges(query changelog.Query) (changelog.Page, *record.Error) {
 	page, failure := s.store.ReadChanges(query)
 	// The previous owner may have flushed more than this one knows to be durable.

@@ -38,8 +38,6 @@ type owner struct {
 	appliedIndex uint64
 	// inheritedIndex is the end of the log at the takeover.
 	inheritedIndex uint64
-	// firstEpoch is the epoch of the takeover.
-	firstEpoch record.Epoch
 	// isTakeover is false for the shard's first owner.
 	isTakeover bool
 	// flushedIndex is the last index that is durable or in this process's gap-free stream prefix.
@@ -79,7 +77,6 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 	h.Stream.Release(s.id, s.checkpoint.Position)
 
 	o := &owner{shard: s, host: h, commitIndex: s.durable.Index, flushedIndex: s.durable.Index}
-	o.firstEpoch = s.config.Epoch
 	if s.config.Epoch > 1 {
 		o.recoveryStartedAt, o.isTakeover = s.recovery.StartedAt, true
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// SetTimelines takes over the timelines of a new map. It must precede any reply with a position of that map's epochs.
-func (t *Table) SetTimelines(timelines record.Timelines) {
+// setTimelines takes over the timelines of a new map. It must precede any reply with a position of that map's epochs.
+func (t *Table) setTimelines(timelines record.Timelines) {
 	if slices.Equal(t.timelines, timelines) {
 		return
 	}
@@ -18,10 +18,10 @@ func (t *Table) SetTimelines(timelines record.Timelines) {
 	}
 }
 
-// HasTimelines reports whether the client of sender has negotiated timelines.
+// HasTimelines reports whether the client of sender reads timelines, which only its handshake can deny.
 func (t *Table) HasTimelines(sender wire.Sender) bool {
 	s := t.bySender[sender]
-	return s != nil && s.hasTimelines
+	return s == nil || s.hasTimelines
 }
 
 func (s *Session) maybeSendTimelines() {

@@ -8,7 +8,6 @@ package change
 import (
 	"encoding/base64"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,11 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-const (
-	cursorVersion = 1
-	// clockMargin is how far before the present a shard without a position starts.
-	clockMargin = 2 * time.Second
-)
+const cursorVersion = 1
 
 // Position is how far a consumer has read one shard.
 type Position struct {

@@ -114,7 +114,7 @@ func (c *Cursor) RaisePosition(bound Position) {
 func (c *Cursor) RecordTime(nowUs int64) {
 	c.IssuedUs = nowUs
 	if c.IsOpening() {
-		c.SinceUs = max(nowUs-clockMargin.Microseconds(), 1)
+		c.SinceUs = max(nowUs, 1)
 	}
 }
 

@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/wuhollow/qshard/internal/format/codec"
+import (
+	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
 
 // NoNode is the index of an absent owner or controller.
 const NoNode = -1
@@ -21,6 +24,8 @@ type Routes struct {
 	Controller int
 	// Owners has, for each shard, an index into Nodes, or NoNode.
 	Owners []int
+	// Timelines is not encoded with the routes. Each connection has its own FrameTimelines.
+	Timelines record.Timelines
 }
 
 // AppendRoutes appends the encoding of routes.

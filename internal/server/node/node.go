@@ -210,8 +210,6 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 			}
 			return err
 		})
-		// Two cold starts from one copy of the bucket differ only in their time, counted in this interval.
-		group.Go(func() error { return client.Runtime.Sleep(ctx, clustermap.EpochInterval) })
 	} else if err := n.store.CheckConditions(ctx); err != nil {
 		return initial, err
 	}

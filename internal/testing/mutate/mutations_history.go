@@ -19,7 +19,5 @@ var changeMutations = []mutation{
 		withTest("testing/sim", "TestStalledCursorAfterClockCorrectionOmitsEarlierWrite"),
 	replace("announce-no-durable-point", "core/replica/host.go", "h.durablePoints.maybeAnnounce()", "").
 		withTest("testing/sim", "TestRestartedWitnessOpensCursorWhileReplicasArePaused"),
-	disable("accept-cursor-without-generation", pollFile, "position.NextIndex > first.Index").
-		withTest("core/changefeed", "TestCursorWithoutGenerationExpiresBeyondInheritedLog"),
 	disable("emit-unconfirmed-changes", pollFile, "section.State != change.Failed"),
 }

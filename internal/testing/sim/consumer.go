@@ -81,10 +81,9 @@ func (c *consumer) sendRequest() {
 	if !c.isCatchingUp {
 		request.MaxCount, request.Wait = drawOne(c.random, 1, 5, change.MaxItemCount),
 			drawOne(c.random, 0, change.MaxWait)
-		// A shard that is read without a lower bound starts at a time, as with a client of an earlier release.
-		if c.cursor.IsPresent && !c.cursor.IsResolved() && c.drawChance(0.5) {
-			request = c.cursor.NewLowerBoundRequest()
-		}
+	}
+	if c.cursor.IsPresent && !c.cursor.IsResolved() && (!c.cursor.IsOpening() || c.drawChance(0.5)) {
+		request = c.cursor.NewLowerBoundRequest()
 	}
 	var committed []record.Position
 	for _, s := range c.checker.shards {

@@ -1,15 +1,14 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 const slowClockOffset = -30 * time.Second
@@ -39,14 +38,11 @@ func (s *scenario) openCursorAtLowerBound(p *Process) *change.Cursor {
 	return cursor
 }
 
-func (s *scenario) requireLaterWrite(cursors ...*change.Cursor) {
+func (s *scenario) requireLaterWrite(cursor *change.Cursor) {
 	s.t.Helper()
 	revision := s.put("key", "later")
-	for index, cursor := range cursors {
-		s.require(slices.ContainsFunc(s.listChanges(cursor), func(item change.Item) bool {
-			return item.Revision == revision
-		}), "the later write from cursor %d", index)
-	}
+	isLaterWrite := func(item change.Item) bool { return item.Revision == revision }
+	s.require(slices.ContainsFunc(s.listChanges(cursor), isLaterWrite), "the later write")
 }
 
 func (s *scenario) listChanges(cursor *change.Cursor) (items []change.Item) {
@@ -64,22 +60,22 @@ func TestStalledCursorOutlastsRestartBesideSlowClock(t *testing.T) {
 	s.first.Node.ClockOffset = slowClockOffset
 	s.second.Stop()
 	s.RunFor(time.Minute)
-	atTime, atBound := s.openCursorAtTime(), s.openCursorAtLowerBound(s.first)
+	cursor := s.openCursorAtLowerBound(s.first)
 	for _, p := range []*Process{s.owner, s.first} {
 		s.restartAndAwaitDeath(p)
 		s.RunFor(5 * time.Second)
 	}
-	s.requireLaterWrite(atTime, atBound)
+	s.requireLaterWrite(cursor)
 }
 
 func TestStalledCursorOutlastsClocksSetBack(t *testing.T) {
 	t.Parallel()
 	s := startHistoryScenario(t, clockTestRetention)
 	s.RunFor(time.Minute)
-	atTime, atBound := s.openCursorAtTime(), s.openCursorAtLowerBound(s.first)
+	cursor := s.openCursorAtLowerBound(s.first)
 	s.offsetClocks(slowClockOffset)
 	s.RunFor(time.Second)
-	s.requireLaterWrite(atTime, atBound)
+	s.requireLaterWrite(cursor)
 }
 
 func TestStalledCursorOutlastsRestartWithClocksSetBack(t *testing.T) {
@@ -92,19 +88,21 @@ func TestStalledCursorOutlastsRestartWithClocksSetBack(t *testing.T) {
 	s.requireLaterWrite(cursor)
 }
 
-func TestCursorAtTimeOutlastsRestartWithClocksSetBack(t *testing.T) {
+func TestCursorAtTimeExpiresAfterRestartWithClocksSetBack(t *testing.T) {
 	t.Parallel()
 	s := startHistoryScenario(t, clockTestRetention)
 	s.RunFor(time.Minute)
 	cursor := s.openCursorAtTime()
 	s.offsetClocks(slowClockOffset)
 	s.restartFromBucket()
-	revision := s.put("key", "later")
-	var err error
-	if !slices.ContainsFunc(s.listChanges(cursor), func(item change.Item) bool { return item.Revision == revision }) {
-		err = errors.New("the cursor skipped the write")
-	}
-	knownbug.ExpectFailure(t, "slow-clock-cursor-skips-writes", "skipped", err)
+	s.put("key", "later")
+	s.requireExpiry(s.consumeChanges(cursor))
+}
+
+func (s *scenario) requireExpiry(section change.Section) {
+	s.t.Helper()
+	s.require(section.Failure != nil && section.Failure.Code == record.CodeCursorExpired,
+		"cursor_expired, but got %+v", section)
 }
 
 // startCorrectedClockScenario ends 10 s after a write that follows a correction of fast clocks.
@@ -127,14 +125,10 @@ func TestStalledCursorAfterClockCorrectionOmitsEarlierWrite(t *testing.T) {
 	s.require(len(items) == 0, "no earlier write, but got %v", items)
 }
 
-func TestCursorAtTimeAfterClockCorrectionOmitsEarlierWrite(t *testing.T) {
+func TestCursorAtTimeExpiresAfterClockCorrection(t *testing.T) {
 	t.Parallel()
 	s := startCorrectedClockScenario(t)
-	var err error
-	if len(s.listChanges(s.openCursorAtTime())) > 0 {
-		err = errors.New("the cursor has an earlier write")
-	}
-	knownbug.ExpectFailure(t, "clock-step-expires-new-cursor", "earlier write", err)
+	s.requireExpiry(s.consumeChanges(s.openCursorAtTime()))
 }
 
 func TestFormerReplicaGivesNoStaleLowerBound(t *testing.T) {

@@ -31,19 +31,23 @@ func (s *scenario) restartFromTables() {
 	s.restartCleanly()
 }
 
-func (s *scenario) restartCleanly() {
+func (s *scenario) stopCleanly() {
 	for _, n := range s.Nodes {
 		n.Process.Stop()
 	}
 	s.RunFor(time.Minute)
+}
+
+func (s *scenario) restartCleanly() {
+	s.stopCleanly()
 	s.restartFromBucket()
 	s.requireNoLoss()
 }
 
-func TestCursorOfEarlierReleaseBeyondCopyExpiresAfterFailover(t *testing.T) {
+func TestCursorWithoutGenerationBeyondCopyExpiresAfterFailover(t *testing.T) {
 	t.Parallel()
 	for name, changeOwner := range ownerChanges {
-		section := pollWithDiscardedCursor(t, clusterversion.V2, func(copied *scenario, cursor *change.Cursor) {
+		section := pollWithDiscardedCursor(t, clusterversion.Oldest, func(copied *scenario, cursor *change.Cursor) {
 			removeGeneration(cursor)
 			changeOwner(copied)
 		})
@@ -51,14 +55,6 @@ func TestCursorOfEarlierReleaseBeyondCopyExpiresAfterFailover(t *testing.T) {
 			t.Errorf("after a %s, the section is %+v, expected cursor_expired", name, section)
 		}
 	}
-}
-
-func (s *scenario) openCursorWithoutGeneration() *change.Cursor {
-	s.put("key", "consumed")
-	cursor, err := change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, 0)
-	s.require(err == nil && s.consumeChanges(cursor).Failure == nil, "a cursor for the present")
-	removeGeneration(cursor)
-	return cursor
 }
 
 // storeMapAsVersion2 rewrites a stopped cluster's map of version 4 without the times and skips of version 3.
@@ -78,25 +74,23 @@ func (s *scenario) storeMapAsVersion2() {
 	s.SetObject(clustermap.Key, envelope.End(encoded, 0))
 }
 
-// startWithCursorOfEarlierRelease returns a cluster that has started on a bucket of version 2, and a cursor into that.
-func startWithCursorOfEarlierRelease(t *testing.T) (*scenario, *change.Cursor) {
+// startWithCursorWithoutGeneration returns a cluster that has had no cold start, and a cursor for its present.
+func startWithCursorWithoutGeneration(t *testing.T, version clusterversion.Version) (*scenario, *change.Cursor) {
 	t.Helper()
-	s, _ := createStoppedCopies(t, clusterversion.Oldest)
-	s.restartFromBucket()
-	cursor := s.openCursorWithoutGeneration()
-	for _, n := range s.Nodes {
-		n.Process.Stop()
-	}
-	s.RunFor(time.Minute)
-	s.storeMapAsVersion2()
-	s.restartFromBucket()
+	settings := NewSettings(3)
+	settings.ClusterVersion, settings.Storage.HistoryRetention = version, 24*time.Hour
+	s := startScenario(t, settings)
+	s.put("key", "consumed")
+	cursor, err := change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, 0)
+	s.require(err == nil && s.consumeChanges(cursor).Failure == nil, "a cursor for the present")
+	removeGeneration(cursor)
 	return s, cursor
 }
 
-func TestCursorOfEarlierReleaseWithinCopyContinuesAfterFailover(t *testing.T) {
+func TestCursorWithoutGenerationWithinCopyContinuesAfterFailover(t *testing.T) {
 	t.Parallel()
 	for _, changeOwner := range ownerChanges {
-		s, cursor := startWithCursorOfEarlierRelease(t)
+		s, cursor := startWithCursorWithoutGeneration(t, clusterversion.Oldest)
 		s.restartCleanly()
 		revision := s.put("key", "after the cold start")
 		changeOwner(s)
@@ -105,9 +99,9 @@ func TestCursorOfEarlierReleaseWithinCopyContinuesAfterFailover(t *testing.T) {
 	}
 }
 
-func TestCursorOfEarlierReleaseBeyondCopyExpiresAfterPowerCut(t *testing.T) {
+func TestCursorWithoutGenerationBeyondCopyExpiresAfterPowerCut(t *testing.T) {
 	t.Parallel()
-	section := pollWithDiscardedCursor(t, clusterversion.V2, func(copied *scenario, cursor *change.Cursor) {
+	section := pollWithDiscardedCursor(t, clusterversion.Oldest, func(copied *scenario, cursor *change.Cursor) {
 		removeGeneration(cursor)
 		copied.restartWithLossReport()
 	})
@@ -116,9 +110,9 @@ func TestCursorOfEarlierReleaseBeyondCopyExpiresAfterPowerCut(t *testing.T) {
 	}
 }
 
-func TestCursorOfEarlierReleaseWithinCopyContinuesAfterPowerCut(t *testing.T) {
+func TestCursorWithoutGenerationWithinCopyContinuesAfterPowerCut(t *testing.T) {
 	t.Parallel()
-	s, cursor := startWithCursorOfEarlierRelease(t)
+	s, cursor := startWithCursorWithoutGeneration(t, clusterversion.Oldest)
 	s.restartCleanly()
 	revision := s.put("key", "after the cold start")
 	s.restartWithLossReport()

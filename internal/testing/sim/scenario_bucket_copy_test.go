@@ -12,7 +12,6 @@ import (
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // createStoppedCopies returns two cleanly stopped clusters with equal buckets, by running one seed twice.
@@ -33,6 +32,8 @@ func createStoppedCopies(t *testing.T, version clusterversion.Version) (original
 		}
 	}
 	copied.require(maps.EqualFunc(original.SnapshotBucket(), copied.SnapshotBucket(), bytes.Equal), "equal buckets")
+	// Real processes draw other incarnations on each copy.
+	copied.random.Uint64()
 	return original, copied
 }
 
@@ -75,11 +76,6 @@ func TestStartOnEarlierCopyWithSlowClocksRaisesRevisions(t *testing.T) {
 			t.Errorf("with the offset %v: %v", offset, err)
 		}
 	}
-}
-
-func TestStartOnEarlierCopyExceedsStartWithFastClocks(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "bucket-copy-with-wrong-clocks", "is not above", compareStartsOnCopy(t, time.Hour, 0))
 }
 
 // consumeChanges waits for a flush, and moves cursor past the changes that it returns.
@@ -128,13 +124,14 @@ func TestCursorBeyondUnfinalizedCopyExpires(t *testing.T) {
 	}
 }
 
-// With cluster version 2, the earlier releases put no generation into a cursor.
-func TestCursorOfEarlierReleaseBeyondCopyExpires(t *testing.T) {
+// A position gets no generation in a history without a cold start, nor from a release of cluster version 2.
+func TestCursorWithoutGenerationBeyondCopyExpires(t *testing.T) {
 	t.Parallel()
-	section := pollWithDiscardedCursor(t, clusterversion.V2,
-		func(_ *scenario, cursor *change.Cursor) { removeGeneration(cursor) })
-	if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
-		t.Errorf("the section is %+v, expected cursor_expired", section)
+	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.Newest} {
+		section := pollWithDiscardedCursor(t, version, func(_ *scenario, cursor *change.Cursor) { removeGeneration(cursor) })
+		if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
+			t.Errorf("cluster version %d gives %+v, expected cursor_expired", version, section)
+		}
 	}
 }
 
@@ -142,9 +139,17 @@ func removeGeneration(cursor *change.Cursor) {
 	cursor.Positions[0] = change.Position{NextIndex: cursor.Positions[0].NextIndex}
 }
 
-func TestCursorOfEarlierReleaseWithinCopyContinues(t *testing.T) {
+// A release of cluster version 2 may have served a copy up to the index of a cursor from the discarded history.
+func TestCursorOfVersion2ExpiresWhenTheVersionIsRaised(t *testing.T) {
 	t.Parallel()
-	s, cursor := startWithCursorOfEarlierRelease(t)
+	s, cursor := startWithCursorWithoutGeneration(t, clusterversion.Oldest)
+	s.put("key", "beyond the cursor")
+	s.stopCleanly()
+	s.storeMapAsVersion2()
+	s.restartFromBucket()
+	s.put("key", "after the upgrade")
+	s.requireExpiry(s.consumeChanges(cursor))
+	cursor, _ = change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, 1)
 	s.requireLaterWrite(cursor)
-	s.requireNoLoss()
+	s.requireLaterWrite(cursor)
 }
