@@ -5,6 +5,7 @@ import type { Link } from "./link.js";
 import type { Rotation } from "./queue.js";
 import { encodeRequestId } from "./request-id.js";
 import type { RetryBudget } from "./retry.js";
+import { NO_TIMELINES } from "./revision.js";
 import type { ReadBatch } from "./sharing.js";
 
 /** This leaves most of a request ID's 60 s for resolving an ambiguous attempt. */
@@ -37,6 +38,8 @@ export class Call {
   readonly limits: Limits;
   readonly cost: number;
   readonly result: Promise<Buffer>;
+  /** They turn the positions in the result into revisions. */
+  timelines = NO_TIMELINES;
 
   /** -1 unless routes have selected the link. */
   shard = -1;
@@ -93,7 +96,8 @@ export class Call {
     return true;
   }
 
-  succeed(body: Buffer): void {
+  succeed(body: Buffer, timelines = NO_TIMELINES): void {
+    this.timelines = timelines;
     this.link?.detach(this);
     this.onFinish?.(this);
     // The copy keeps a small value from holding the memory of a whole read from the socket.

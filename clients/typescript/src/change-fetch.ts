@@ -28,7 +28,7 @@ export function fetchChanges(
   call.isLongPoll = request.waitMs > 0;
   return dispatcher
     .submit(call)
-    .then(decodeChangeReply)
+    .then((body) => decodeChangeReply(body, call.timelines))
     .catch((error: QshardError) => error)
     .finally(() => clearTimeout(timer));
 }

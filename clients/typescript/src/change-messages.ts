@@ -1,7 +1,8 @@
 import { Decoder, Encoder } from "./codec.js";
-import type { Origin, ShardPosition } from "./cursor.js";
+import { addTimelineIds, type Origin, readTimelineIds, type ShardPosition } from "./cursor.js";
 import { decodeCode, type Failure } from "./errors.js";
-import type { Change, RecordName, Revision } from "./types.js";
+import { NO_TIMELINES, type Timelines } from "./revision.js";
+import type { Change, RecordName } from "./types.js";
 import { decodeWrite } from "./write.js";
 
 /** What a further request would find in a shard. */
@@ -43,29 +44,35 @@ export function encodeChangeRequest(request: ChangeRequest): Buffer {
   for (const { shard, nextIndex, lossEpoch, openingEpoch } of request.positions) {
     output.addVarint(shard).addVarint(nextIndex).addVarint(lossEpoch).addVarint(openingEpoch);
   }
+  addTimelineIds(output, request.positions);
   return output.getBytes();
 }
 
-export function decodeChangeReply(body: Buffer): ChangeReply {
+export function decodeChangeReply(body: Buffer, timelines = NO_TIMELINES): ChangeReply {
   const input = new Decoder(body);
-  return { nowUs: Number(input.readUint64()), sections: input.readList(() => readSection(input)) };
+  const nowUs = Number(input.readUint64());
+  const sections = input.readList(() => readSection(input, timelines));
+  const ends = sections.map(({ end }) => end);
+  readTimelineIds(input, ends);
+  return { nowUs, sections };
 }
 
-function readSection(input: Decoder): Section {
+function readSection(input: Decoder, timelines: Timelines): Section {
   const end = {
     shard: input.readVarint(),
     nextIndex: input.readVarint(),
     lossEpoch: input.readVarint(),
     openingEpoch: input.readVarint(),
+    timeline: 0n,
   };
   const state = input.readUint8();
   const failure =
     state === ShardState.failed ? { code: decodeCode(input.readUint8()), message: input.readString() } : undefined;
-  return { end, state, failure, items: input.readList(() => readItem(input, end.shard)) };
+  return { end, state, failure, items: input.readList(() => readItem(input, end.shard, timelines)) };
 }
 
-function readItem(input: Decoder, shard: number): Item {
-  const revision = input.readRevision();
+function readItem(input: Decoder, shard: number, timelines: Timelines): Item {
+  const revision = input.readRevision(timelines);
   const timeUs = input.readUint64();
   const isLoss = input.readVarint() !== 0;
   const write = input.readBytes();
@@ -84,8 +91,4 @@ function readItem(input: Decoder, shard: number): Item {
 
 function encodeSortKey({ collection, key }: RecordName): Buffer {
   return Buffer.from(`${collection}\0${key}`);
-}
-
-export function getLogIndex(revision: Revision): number {
-  return Number.parseInt(revision.slice(8), 16);
 }

@@ -6,6 +6,7 @@ import { askAboutErasure } from "./erasure.js";
 import { QshardError } from "./errors.js";
 import { createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
 import { readPage, retryRead, sendWrite } from "./requests.js";
+import { removeTimeline } from "./revision.js";
 import { Rollback } from "./rollback.js";
 import { openSnapshot } from "./snapshot.js";
 import type {
@@ -110,8 +111,14 @@ export class Client {
     known: Revision,
     options: CallOptions = {},
   ): Promise<StoredRecord | undefined> {
-    const stored = await this.#getRecord(account, { collection, key }, this.#dispatcher.createLimits(options), known);
-    return stored.revision === known.toLowerCase() ? undefined : stored;
+    const limits = this.#dispatcher.createLimits(options);
+    const stored = await this.#getRecord(account, { collection, key }, limits, known);
+    const [expected, position] = [known.toLowerCase(), removeTimeline(stored.revision)];
+    if (expected === stored.revision || expected === position) {
+      return undefined;
+    }
+    // The node omits the value for an equal position, also if the known revision is of another timeline.
+    return removeTimeline(expected) === position ? await this.#getRecord(account, { collection, key }, limits) : stored;
   }
 
   /** Returns the revision of the account's last write. Rejects with `not_found` for an absent account. */

@@ -1,14 +1,9 @@
 // The primitives of docs/protocol.md. Counters are numbers, since none reaches 2^53. Opaque values are bigints.
 import { QshardError } from "./errors.js";
+import { formatRevision, formatUint64, NO_TIMELINES, parseRevision, type Timelines } from "./revision.js";
 import type { Revision } from "./types.js";
 
 export const EMPTY: Buffer = Buffer.alloc(0);
-export const ZERO_REVISION: Revision = "0".repeat(24);
-const REVISION = /^[\da-f]{24}$/i;
-
-export function formatRevision(epoch: number, index: number | bigint): Revision {
-  return epoch.toString(16).padStart(8, "0") + index.toString(16).padStart(16, "0");
-}
 
 export function createMalformedError(): QshardError {
   return new QshardError("unavailable", "the node's reply is malformed");
@@ -89,11 +84,10 @@ export class Encoder {
     return this;
   }
 
+  /** Adds only the position. */
   addRevision(revision: Revision): this {
-    if (!REVISION.test(revision)) {
-      throw new QshardError("invalid_argument", `revision ${JSON.stringify(revision)} is not 24 hexadecimal digits`);
-    }
-    return this.addUint32(Number.parseInt(revision.slice(0, 8), 16)).addUint64(BigInt(`0x${revision.slice(8)}`));
+    const { epoch, index } = parseRevision(revision);
+    return this.addUint32(epoch).addUint64(index);
   }
 
   getBytes(): Buffer {
@@ -161,8 +155,12 @@ export class Decoder {
     return this.#buffer.subarray(this.skip(this.remainingBytes));
   }
 
-  readRevision(): Revision {
-    return formatRevision(this.readUint32(), this.readUint64());
+  readRevision(timelines = NO_TIMELINES): Revision {
+    return formatRevision(this.readUint32(), this.readUint64(), timelines);
+  }
+
+  readTimelines(): Timelines {
+    return this.readList(() => ({ firstEpoch: this.readUint32(), id: formatUint64(this.readUint64()) }));
   }
 
   readList<Element>(readElement: () => Element): Element[] {

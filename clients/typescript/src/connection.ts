@@ -2,6 +2,7 @@ import { Encoder } from "./codec.js";
 import type { Session } from "./dial.js";
 import { describeError } from "./errors.js";
 import { addRequest, type Frame, getCreditCost, type Message } from "./frames.js";
+import { NO_TIMELINES } from "./revision.js";
 
 /** How far a client runs ahead of the replies of a node that grants no credit. */
 const FIXED_WINDOW_BYTES = 1 << 20;
@@ -32,6 +33,8 @@ export class Connection {
   readonly isLegacy: boolean;
   readonly openedAt = performance.now();
   lastPing: Attempt | undefined;
+  /** Those of the last frame that had any. */
+  timelines = NO_TIMELINES;
   readonly #session: Session;
   readonly #listener: ConnectionListener;
   #creditLimit: number;

@@ -1,4 +1,4 @@
-import { Decoder, Encoder } from "./codec.js";
+import { createMalformedError, Decoder, Encoder } from "./codec.js";
 import { hasCode, QshardError, requireInteger } from "./errors.js";
 import { computeChecksum, hashText } from "./hash.js";
 
@@ -14,6 +14,8 @@ export interface ShardPosition {
   lossEpoch: number;
   /** The epoch of the entry before nextIndex, right after a cursor for the present is opened. */
   openingEpoch: number;
+  /** The ID of the timeline that the position was read from, or 0. */
+  timeline: bigint;
 }
 
 /** Where a consumer began. With isPresent, sinceUs is 0 until a node has replied. */
@@ -38,7 +40,7 @@ export function createCursor(shardCount: number, partition: number, partitionCou
   requireInteger("partition", partition, 0, partitionCount - 1);
   const positions = new Map<number, ShardPosition>();
   for (let shard = partition; shard < shardCount; shard += partitionCount) {
-    positions.set(shard, { shard, nextIndex: 0, lossEpoch: 0, openingEpoch: 0 });
+    positions.set(shard, { shard, nextIndex: 0, lossEpoch: 0, openingEpoch: 0, timeline: 0n });
   }
   return { partition, partitionCount, sinceUs, isPresent: sinceUs === 0, issuedUs: 0, positions };
 }
@@ -53,6 +55,7 @@ export function formatCursor(cursor: Cursor, clusterId: string): string {
       [...cursor.positions.values()].map((position) => position[column]),
     );
   }
+  addTimelineIds(output, [...cursor.positions.values()]);
   return output.addUint32(computeChecksum(output.getBytes())).getBytes().toString("base64url");
 }
 
@@ -98,7 +101,35 @@ function decodeCursor(encoded: Buffer, clusterId: string, shardCount: number): C
       position[column] = values.next().value;
     }
   }
+  readTimelineIds(input, [...cursor.positions.values()]);
   return cursor;
+}
+
+/** Ends a cursor or a request with the distinct IDs, and a column of their numbers from 1. It adds nothing for none. */
+export function addTimelineIds(output: Encoder, positions: ShardPosition[]): void {
+  const ids = [...new Set(positions.map(({ timeline }) => timeline))].filter((id) => id !== 0n);
+  if (ids.length > 0) {
+    output.addVarint(ids.length);
+    for (const id of ids) {
+      output.addUint64(id);
+    }
+    const numbers = positions.map(({ timeline }) => ids.indexOf(timeline) + 1);
+    addColumn(output, numbers);
+  }
+}
+
+export function readTimelineIds(input: Decoder, positions: ShardPosition[]): void {
+  if (input.remainingBytes > 0) {
+    const ids = [0n, ...input.readList(() => input.readUint64())];
+    const numbers = readColumn(input);
+    for (const position of positions) {
+      const id = ids[numbers.next().value];
+      if (id === undefined) {
+        throw createMalformedError();
+      }
+      position.timeline = id;
+    }
+  }
 }
 
 function* readColumn(input: Decoder): Generator<number, never> {

@@ -17,6 +17,7 @@ export const FrameType = {
   subscribe: 13,
   routeUpdate: 14,
   ping: 15,
+  timelines: 16,
 } as const;
 
 export const HEADER_BYTES = 5;

@@ -1,6 +1,6 @@
 import type { Limits } from "./call.js";
 import { fetchChanges } from "./change-fetch.js";
-import { type ChangeReply, getLogIndex, type Section, ShardState } from "./change-messages.js";
+import { type ChangeReply, type Section, ShardState } from "./change-messages.js";
 import { createMalformedError } from "./codec.js";
 import { type Cursor, formatCursor, type Origin, type ShardPosition } from "./cursor.js";
 import type { Dispatcher } from "./dispatcher.js";
@@ -8,6 +8,7 @@ import { convertToError, type Failure, isTransient, QshardError } from "./errors
 import type { Link } from "./link.js";
 import { MAX_PAGE_BYTES } from "./query.js";
 import { findInterruption, RETRY_DELAY_MS } from "./requests.js";
+import { getLogIndex } from "./revision.js";
 import type { Change, ChangePage } from "./types.js";
 
 /** The long poll for progress that may bring no change, which a node does not report early. */
@@ -15,8 +16,6 @@ const LOAD_WAIT_MS = 100;
 /** A page with changes waits this long for the bucket, since a node may drop what it has loaded before the next. */
 const MAX_LOAD_DELAY_MS = 2000;
 const MAX_WAIT_MS = 2000;
-/** How far before the present a shard starts if it could not tell its position when the cursor was opened. */
-const CLOCK_MARGIN_US = 2_000_000;
 
 /** The owner of some shards. */
 interface Source {
@@ -209,7 +208,7 @@ export class Gathering {
     }
     this.#hasReply = true;
     this.#cursor.issuedUs = result.nowUs;
-    this.#cursor.sinceUs ||= Math.max(result.nowUs - CLOCK_MARGIN_US, 1);
+    this.#cursor.sinceUs ||= Math.max(result.nowUs, 1);
     source.state = ShardState.caughtUp;
     source.stalledShardCount = 0;
     for (const section of result.sections) {
@@ -252,6 +251,7 @@ export class Gathering {
       position.nextIndex = getLogIndex(change.revision) + 1;
       // The loss reports that precede the origin were skipped, and must stay so.
       position.lossEpoch = end.lossEpoch - (items.at(-1)?.change.kind === "loss" ? 1 : 0);
+      position.timeline = end.timeline;
     }
     Object.assign(position, end);
     return state;

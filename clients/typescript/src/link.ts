@@ -146,6 +146,8 @@ export class Link implements ConnectionListener {
       this.#handleReply(decodeReply(payload));
     } else if (type === FrameType.credit && this.connection) {
       this.connection.recordGrant(Number(new Decoder(payload).readUint64()));
+    } else if (type === FrameType.timelines && this.connection) {
+      this.connection.timelines = new Decoder(payload).readTimelines();
     } else if (type === FrameType.mapVersion) {
       this.#owner.handleAnnouncement(this, Number(new Decoder(payload).readUint64()));
     } else if (type === FrameType.routeUpdate) {
@@ -239,7 +241,7 @@ export class Link implements ConnectionListener {
     if (failure) {
       this.#handleRefusal(call, failure);
     } else {
-      call.succeed(body);
+      call.succeed(body, this.connection?.timelines);
     }
     if (budget && budget === this.#budgets.get(CAUSE_SHARD) && !(failure && isTransient(failure))) {
       // The shard serves again, so its other calls need no further trial.

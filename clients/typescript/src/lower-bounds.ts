@@ -8,8 +8,7 @@ import { findInterruption, RETRY_DELAY_MS, retryRead } from "./requests.js";
 
 /**
  * Starts each shard whose owner has not answered the opening at the highest position that any node knows. It waits
- * while none does, because a start at a time would skip writes if clocks were set back. Before cluster version 4
- * only replicas know one, so such a shard starts at a time instead of blocking the others.
+ * while none does, because a start at a time would skip writes if clocks were set back.
  */
 export async function resolveStalledShards(dispatcher: Dispatcher, cursor: Cursor, limits: Limits): Promise<void> {
   if (listUnresolved(cursor).length > 0) {
@@ -30,9 +29,6 @@ async function gatherLowerBounds(dispatcher: Dispatcher, cursor: Cursor, { deadl
   const pending = new Set(dispatcher.routes.nodes.flatMap((endpoint) => dispatcher.getLink(endpoint) ?? []));
   const failures: Failure[] = [];
   let hasReply = false;
-  // This is set by the reply of a node below cluster version 4.
-  let lacksAnnouncements = false;
-  const listAwaited = (): ShardPosition[] => (lacksAnnouncements ? [] : listUnresolved(cursor));
   let wake = (): void => {};
   for (const link of pending) {
     void fetchChanges(dispatcher, link, request, limits).then((result) => {
@@ -42,7 +38,6 @@ async function gatherLowerBounds(dispatcher: Dispatcher, cursor: Cursor, { deadl
       } else if (!fetches.signal.aborted) {
         // A later reply could move the cursor past writes that follow the opening.
         hasReply = true;
-        lacksAnnouncements ||= result.sections.some(({ failure }) => failure?.code === "not_owner");
         applyLowerBounds(cursor, result, failures);
       }
       wake();
@@ -50,14 +45,14 @@ async function gatherLowerBounds(dispatcher: Dispatcher, cursor: Cursor, { deadl
   }
   // No event tells of a node's silence.
   const timer = setInterval(() => wake(), RETRY_DELAY_MS);
-  while ([...pending].some((link) => !link.isSilent(performance.now()) || listAwaited().length > 0)) {
+  while ([...pending].some((link) => !link.isSilent(performance.now()) || listUnresolved(cursor).length > 0)) {
     await new Promise<void>((resolve) => {
       wake = resolve;
     });
   }
   clearInterval(timer);
   fetches.abort();
-  const [unresolved] = listAwaited();
+  const [unresolved] = listUnresolved(cursor);
   if (!unresolved) {
     return;
   }

@@ -1,6 +1,7 @@
 import { isDate } from "node:util/types";
-import { createMalformedError, Decoder, EMPTY, Encoder, ZERO_REVISION } from "./codec.js";
+import { createMalformedError, Decoder, EMPTY, Encoder } from "./codec.js";
 import { QshardError, requireInteger, requireText } from "./errors.js";
+import { NO_TIMELINES, ZERO_REVISION } from "./revision.js";
 import type { ListOptions, Revision, StoredRecord, Time } from "./types.js";
 
 export const QueryKind = {
@@ -78,18 +79,18 @@ export function encodeQuery(query: Query): Buffer {
   return encoded;
 }
 
-export function decodePage(body: Buffer): RowPage {
+export function decodePage(body: Buffer, timelines = NO_TIMELINES): RowPage {
   const input = new Decoder(body);
   const rows: StoredRecord[] = [];
   while (input.remainingBytes > PAGE_TRAILER_BYTES) {
     rows.push({
       collection: input.readString(),
       key: input.readString(),
-      revision: input.readRevision(),
+      revision: input.readRevision(timelines),
       value: input.readBytes(),
     });
   }
-  const revision = input.readRevision();
+  const revision = input.readRevision(timelines);
   const snapshot = input.readUint64();
   return { rows, revision, snapshot, continuation: input.readBoolean() ? { ...getLastRow(rows) } : undefined };
 }

@@ -24,23 +24,23 @@ export async function sendWrite(
   if (body.length !== REVISION_BYTES) {
     throw new QshardError("outcome_unknown", "the revision in the node's reply is malformed");
   }
-  return new Decoder(body).readRevision();
+  return new Decoder(body).readRevision(call.timelines);
 }
 
-export function sendQuery(
-  dispatcher: Dispatcher,
-  query: Query,
-  limits: Limits,
-  target: Target = query.shard ?? query.account ?? "",
-): Promise<Buffer> {
+function createQueryCall(query: Query, limits: Limits, target: Target = query.shard ?? query.account ?? ""): Call {
   const call = new Call({ type: FrameType.query, body: encodeQuery(query) }, target, limits);
   // The other kinds have state on the node, or are no ordinary reads of an account.
   call.identity = query.kind <= QueryKind.collections ? call.message.body.toString("latin1") : undefined;
-  return dispatcher.submit(call);
+  return call;
+}
+
+export function sendQuery(dispatcher: Dispatcher, query: Query, limits: Limits, target?: Target): Promise<Buffer> {
+  return dispatcher.submit(createQueryCall(query, limits, target));
 }
 
 export async function readPage(dispatcher: Dispatcher, query: Query, limits: Limits): Promise<RowPage> {
-  return decodePage(await sendQuery(dispatcher, query, limits));
+  const call = createQueryCall(query, limits);
+  return decodePage(await dispatcher.submit(call), call.timelines);
 }
 
 /** Returns what has ended a sequence of calls, if anything has. */

@@ -1,13 +1,13 @@
 import type { Limits } from "./call.js";
-import { getLogIndex } from "./change-messages.js";
 import { decodeHistoryRange, readPresent } from "./changes.js";
-import { Decoder, formatRevision } from "./codec.js";
+import { Decoder } from "./codec.js";
 import type { ShardPosition } from "./cursor.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { describeError, hasCode, QshardError } from "./errors.js";
 import { selectShard } from "./hash.js";
 import { convertTime, MAX_PAGE_LIMIT, type Query, QueryKind } from "./query.js";
 import { readPage, sendQuery, sendWrite } from "./requests.js";
+import { formatRevision, getLogIndex, removeTimeline } from "./revision.js";
 import { hasLossSince } from "./snapshot.js";
 import type {
   Operation,
@@ -163,7 +163,8 @@ export class Rollback {
       const page = await readPage(this.#dispatcher, next, this.#createLimits());
       step.revisions.push(page.revision);
       for (const row of page.rows) {
-        if (row.value.length > 0 && (row.revision > start || getLogIndex(row.revision) > this.#startIndex)) {
+        const isAfterStart = removeTimeline(row.revision) > start || getLogIndex(row.revision) > this.#startIndex;
+        if (row.value.length > 0 && isAfterStart) {
           step.conflicts.push(row);
         } else if (row.value.length > 0) {
           const operation = planOperation(row);

@@ -113,12 +113,13 @@ export class SharedReads {
     batch.request.identity = identity;
     batch.request.isShared = true;
     const result = await this.#submit(batch.request).catch((error: QshardError) => error);
+    const { timelines } = batch.request;
     batch.request = undefined;
     for (const read of batch.reads) {
       if (result instanceof Error) {
         read.fail(result);
       } else {
-        read.succeed(result);
+        read.succeed(result, timelines);
       }
     }
   }

@@ -1,12 +1,12 @@
 import type { Limits } from "./call.js";
 import { readPresent } from "./changes.js";
-import { ZERO_REVISION } from "./codec.js";
 import { createCursor, type ShardPosition } from "./cursor.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { hasCode, QshardError } from "./errors.js";
 import { Gathering } from "./gathering.js";
 import { convertTime, MAX_PAGE_LIMIT, type Query, QueryKind, type RowPage } from "./query.js";
 import { RETRY_DELAY_MS, readPage } from "./requests.js";
+import { ZERO_REVISION } from "./revision.js";
 import type { ExportOptions, Snapshot, StoredRecord } from "./types.js";
 
 const RELEASE_TIMEOUT_MS = 1000;
@@ -66,7 +66,11 @@ export async function hasLossSince(
   limits: Limits,
 ): Promise<boolean> {
   const present = await readPresent(dispatcher, account, limits);
-  const position = { ...present, lossEpoch: start.lossEpoch, nextIndex: Math.max(start.nextIndex, present.nextIndex) };
+  const position = {
+    ...start,
+    openingEpoch: present.openingEpoch,
+    nextIndex: Math.max(start.nextIndex, present.nextIndex),
+  };
   const shardCount = dispatcher.routes.owners.length;
   const cursor = createCursor(shardCount, start.shard, shardCount, Date.now() * 1000);
   cursor.positions.set(start.shard, position);

@@ -23,7 +23,7 @@ export interface CallOptions {
   timeoutMs?: number;
 }
 
-/** Identifies a write. The revisions of one account sort as strings in write order. */
+/** Identifies a write. The revisions of one account sort as strings in write order. Its length varies. */
 export type Revision = string;
 
 /** A Date, or Unix microseconds such as `Change.timeUs`. */

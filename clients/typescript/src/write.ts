@@ -3,21 +3,23 @@ import { Decoder, Encoder } from "./codec.js";
 import { QshardError, requireText } from "./errors.js";
 import { CALL_ID_BYTES, CHECKSUM_BYTES, MAX_PAYLOAD_BYTES } from "./frames.js";
 import { encodeRequestId, REQUEST_ID_BYTES } from "./request-id.js";
+import { parseRevision } from "./revision.js";
 import type { Operation, Revision, Write } from "./types.js";
 
 const DELETE = 1;
 const IF_REVISION = 2;
 const IF_ABSENT = 4;
 const IF_UNCHANGED = 8;
+const IF_TIMELINE = 16;
 
 /** Leaves the data model's rules to the node, and checks what the encoding would hide from it. */
 export function encodeWrite(write: Write, ifUnchangedAfter?: Revision): Buffer {
   const { operations = [], ifAccountRevision } = write;
   const output = new Encoder(160 + (operations[0]?.value?.length ?? 0)).addFixed(encodeRequestId(write.requestId));
-  const conditionFlags = (ifAccountRevision === undefined ? 0 : IF_REVISION) | (ifUnchangedAfter ? IF_UNCHANGED : 0);
+  const conditionFlags = getConditionFlags(ifAccountRevision) | (ifUnchangedAfter ? IF_UNCHANGED : 0);
   output.addUint8((write.deleteAccount ? DELETE : 0) | conditionFlags).addBytes(requireText("account", write.account));
   if (ifAccountRevision !== undefined) {
-    output.addRevision(ifAccountRevision);
+    addCondition(output, ifAccountRevision);
   }
   if (ifUnchangedAfter) {
     output.addRevision(ifUnchangedAfter);
@@ -33,13 +35,25 @@ export function encodeWrite(write: Write, ifUnchangedAfter?: Revision): Buffer {
   return encoded;
 }
 
+function getConditionFlags(revision: Revision | undefined): number {
+  return revision === undefined ? 0 : IF_REVISION | (parseRevision(revision).timeline ? IF_TIMELINE : 0);
+}
+
+function addCondition(output: Encoder, revision: Revision): void {
+  const { epoch, index, timeline } = parseRevision(revision);
+  output.addUint32(epoch).addUint64(index);
+  if (timeline) {
+    output.addUint64(timeline);
+  }
+}
+
 function addOperation(output: Encoder, operation: Operation): void {
   const { key, value, ifRevision } = operation;
-  const conditionFlags = (ifRevision === undefined ? 0 : IF_REVISION) | (operation.ifAbsent ? IF_ABSENT : 0);
+  const conditionFlags = getConditionFlags(ifRevision) | (operation.ifAbsent ? IF_ABSENT : 0);
   output.addUint8((operation.delete ? DELETE : 0) | conditionFlags);
   output.addBytes(requireText("collection", operation.collection)).addBytes(requireText("key", key));
   if (ifRevision !== undefined) {
-    output.addRevision(ifRevision);
+    addCondition(output, ifRevision);
   }
   if (!operation.delete) {
     output.addBytes(isUint8Array(value) ? value : requireText("value", value as string));

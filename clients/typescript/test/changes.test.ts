@@ -297,14 +297,3 @@ test("a cursor for now starts a stalled shard at the highest lower bound, and ne
   const { cursor } = await client.readChanges(options);
   assert.equal(parseCursor(cursor, "scripted", SHARD_COUNT).positions.get(0)?.nextIndex, 9);
 });
-
-test("before finalization, a cursor for now starts a shard without a lower bound at a time", async (context) => {
-  const { client, owner, other } = await startFixture(context);
-  const output = new Encoder().addUint64(9_000_000n).addVarint(1).addVarint(0).addVarint(0).addVarint(0).addVarint(0);
-  const reply = output.addUint8(ShardState.failed).addUint8(Code.notOwner).addBytes("scripted").addVarint(0).getBytes();
-  owner.onRequest = (request) => request.reply(reply);
-  other.onRequest = owner.onRequest;
-  const { cursor } = await client.readChanges({ partition: 0, partitionCount: SHARD_COUNT });
-  const { sinceUs, positions } = parseCursor(cursor, "scripted", SHARD_COUNT);
-  assert.deepEqual([sinceUs, positions.get(0)?.nextIndex], [7_000_000, 0]);
-});

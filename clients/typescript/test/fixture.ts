@@ -1,6 +1,7 @@
 import type { TestContext } from "node:test";
-import { Encoder, formatRevision } from "../src/codec.js";
+import { Encoder } from "../src/codec.js";
 import { Client, type ClientOptions } from "../src/index.js";
+import { formatRevision } from "../src/revision.js";
 import { ScriptedNode } from "./scripted-node.js";
 import { TIMEOUT_MS } from "./support.js";
 
