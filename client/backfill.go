@@ -29,9 +29,9 @@ const (
 type BackfillOptions struct {
 	// Since is the time after which other writers' changes are kept. It must stay within the history's retention.
 	Since time.Time
-	// State, unless nil, lets a later Backfill with the same time continue this one. It is read to its end, and then
-	// gets 16 bytes for each write, or 48 for an account deletion. Without it, the later one takes this one's
-	// account deletions for changes that it must keep.
+	// State, unless nil, records the writes, which spares a later Backfill with the same time some queries. It is read
+	// to its end, and then gets 16 bytes for each write. At cluster version 4 an account deletion takes 48, and without
+	// them the later Backfill takes the deletion for a change that it must keep.
 	State io.ReadWriter
 }
 
@@ -42,13 +42,13 @@ type BackfillResult struct {
 	// IsAccountKept says that an account deletion removed at most the records that have not changed.
 	IsAccountKept bool
 	// IsDeleterUnknown says that the operations were left out for a deletion of the account that may be this
-	// backfill's own, whose reply was lost. Nothing in the cluster tells it from a user's.
+	// backfill's own, sent at cluster version 4, whose reply was lost. Nothing in the cluster tells it from a user's.
 	IsDeleterUnknown bool
 }
 
 // Backfill writes old data beside live traffic, as if it had been written before all changes since a time. It
 // reads which keys have changed, and writes the others on the condition that they still have not.
-// Each of its writes of operations also deletes an absent key of the collection "$qshard.import", by which any
+// Each of its writes also deletes an absent key of the collection "$qshard.import", by which any
 // Backfill with the same time recognizes it.
 // It is safe for concurrent use, with one Write at a time for each account.
 type Backfill struct {
@@ -201,15 +201,13 @@ func (b *Backfill) selectShard(account string) record.ShardID {
 	return record.SelectShard(record.HashAccount([]byte(account)), b.shardCount)
 }
 
-// sendDeletion leaves the deletion open in the state until its outcome is there too. It cannot have a marker.
+// sendDeletion adds the marker for which owners leave the deletion out of the changes since the time.
 func (b *Backfill) sendDeletion(ctx context.Context, account string, logEnd record.Position) error {
-	if err := b.own.openDeletion(account); err != nil {
-		return record.Errorf(record.CodeUnavailable, "write the state of the backfill: %v", err)
-	}
-	err := b.sendWrite(ctx, Write{Account: account, DeleteAccount: true, ifUnchangedAfter: logEnd})
-	if !errors.Is(err, ErrOutcomeUnknown) {
-		// One that stays open can only cause IsDeleterUnknown.
-		_ = b.own.addMark(deletionClosed, account)
+	marker := Operation{Collection: markerCollection, Key: record.FormatDeletionMarkerKey(b.sinceUs), Delete: true}
+	_, err := b.writer.Write(ctx,
+		Write{Account: account, DeleteAccount: true, Operations: []Operation{marker}, ifUnchangedAfter: logEnd})
+	if errors.Is(err, ErrInvalidArgument) {
+		return b.sendUnmarkedDeletion(ctx, account, logEnd)
 	}
 	return err
 }
@@ -339,38 +337,4 @@ func (b *Backfill) readChangePage(
 		}
 	}
 	return reached, page.HasMore, nil
-}
-
-// hasForeignDeletion reports whether a page of changed keys names an account deletion by another writer. It has only
-// the log index, which a loss reuses. So after a change of epoch, the change stream must tell the whole revision.
-func (b *Backfill) hasForeignDeletion(ctx context.Context, account string, page *record.Page) (bool, error) {
-	shard, index := b.selectShard(account), page.Snapshot
-	current := record.Position{Epoch: page.Revision.Epoch, Index: index}
-	if index == 0 || b.own.contains(shard, current) {
-		return false, nil
-	}
-	epochs := b.own.listEpochs(shard, index)
-	if len(epochs) == 0 {
-		return true, nil
-	}
-	start, err := b.client.readPresent(ctx, []byte(account))
-	if err != nil {
-		return false, err
-	}
-	start.NextIndex = index
-	deletion, err := b.client.findChange(ctx, []byte(account), start)
-	if err != nil {
-		return false, err
-	}
-	// A change that is missing has no revision, and is no own write.
-	found, _ := parseCondition(deletion.Revision)
-	isOwn := slices.ContainsFunc(epochs, func(epoch record.Epoch) bool {
-		// A state of cluster version 3 has deletions under epoch 0, which is unambiguous only without a loss.
-		return epoch == 0 && start.LossEpoch == 0 || found.Position == record.Position{Epoch: epoch, Index: index}
-	})
-	if isOwn {
-		// No other write can have this position, since the log of its epoch has the deletion at that index.
-		b.own.addAlias(shard, current)
-	}
-	return !isOwn, nil
 }

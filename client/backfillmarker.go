@@ -2,32 +2,26 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// A marker is the delete of an absent key, which a backfill adds to each write of operations. The history keeps no
-// request IDs, so only the marker tells a write whose reply is missing from an equal one of a user.
-//
 // markerCollection sorts before the usual names, so that a page of changed keys between those has no marker.
 const markerCollection = record.BackfillMarkerCollection
 
-func (b *Backfill) formatMarkerPrefix() string { return fmt.Sprintf("%016d-", b.sinceUs) }
-
 // newMarker has a unique key, because a query of changed keys gives only the last revision of each.
 func (b *Backfill) newMarker() Operation {
-	key := fmt.Sprintf("%s%016x", b.formatMarkerPrefix(), rand.Uint64())
-	return Operation{Collection: markerCollection, Key: key, Delete: true}
+	return Operation{Collection: markerCollection, Key: record.FormatMarkerKey(b.sinceUs, rand.Uint64()), Delete: true}
 }
 
 // removeMarkedWrites removes from changes the writes that have a marker of the backfill's time. It reads the
 // markers after the changes, so it also finds a write of an earlier run that has only just arrived.
 func (b *Backfill) removeMarkedWrites(ctx context.Context, changes *liveChanges, account string) error {
-	shard, first := b.selectShard(account), RecordName{markerCollection, b.formatMarkerPrefix()}
-	end := formatRangeEnd(first) + "~"
+	shard, first := b.selectShard(account), RecordName{markerCollection, record.FormatMarkerKey(b.sinceUs, 0)}
+	end := formatRangeEnd(RecordName{markerCollection, record.FormatMarkerKey(b.sinceUs, math.MaxUint64)})
 	for hasMore := !changes.isAccountDeleted; hasMore && len(changes.names) > 0; {
 		page, err := b.queryChangedKeys(ctx, account, first, end)
 		if err != nil {

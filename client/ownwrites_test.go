@@ -39,7 +39,7 @@ func TestMarkOfAccountDeletionIsSyncedBeforeItIsSent(t *testing.T) {
 
 	// This backfill has no writer, so it panics if it sends the deletion.
 	state.syncErr = syscall.EIO
-	err = (&Backfill{own: own}).sendDeletion(t.Context(), "bob", record.Position{})
+	err = (&Backfill{own: own}).sendUnmarkedDeletion(t.Context(), "bob", record.Position{})
 	if !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("a deletion with a failed sync gave %v, expected ErrUnavailable", err)
 	}

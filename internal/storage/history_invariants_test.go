@@ -105,7 +105,7 @@ func (a *historyAuditor) findOldestIndexes(source *reader.Source, info *table.In
 }
 
 // checkKeyIsNotErased requires that a record which the manifest itself names was written after its account's
-// erased deletion.
+// erased deletion, or is that deletion's marker.
 func (a *historyAuditor) checkKeyIsNotErased(key row.Key, erased map[string]uint64) {
 	if key.IsVersion() {
 		key, _ = key.ParseVersionKey()
@@ -114,7 +114,7 @@ func (a *historyAuditor) checkKeyIsNotErased(key row.Key, erased map[string]uint
 	if erasedIndex == 0 || len(key.Collection) == 0 {
 		return
 	}
-	for _, entry := range listWrites(a.log[erasedIndex:], key.Account) {
+	for _, entry := range listWrites(a.log[erasedIndex-1:], key.Account) {
 		write := entry.Write()
 		for _, operation := range write.Operations() {
 			// A cutoff row and the end of a range are named by the successor of a key.

@@ -167,7 +167,10 @@ func (f *fixture) readPastPage(query *record.Query) (page record.Page, failure *
 }
 
 // checkPast compares each page of an export or a difference as of a random write's time with the model.
-func (r *modelRun) checkPast() { r.checkPastPages(func() {}) }
+func (r *modelRun) checkPast() {
+	r.checkPastPages(func() {})
+	r.checkLastDeletions()
+}
 
 // checkPastPages calls interleave between the pages.
 func (r *modelRun) checkPastPages(interleave func()) {

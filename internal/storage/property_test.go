@@ -148,6 +148,9 @@ func (r *modelRun) generateWrite() *record.Write {
 		operations[key] = operation
 	}
 	var sorted []record.Operation
+	if header.DeleteAccount && header.ID[15]%2 == 0 {
+		sorted = append(sorted, r.newDeletionMarker(header.ID))
+	}
 	for _, key := range slices.Sorted(maps.Keys(operations)) {
 		sorted = append(sorted, operations[key])
 	}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
-	"regexp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -37,7 +36,8 @@ type Operation struct {
 type WriteHeader struct {
 	ID      RequestID
 	Account []byte
-	// DeleteAccount removes every record of the account. Such a write has no operations.
+	// DeleteAccount removes every record of the account. Such a write has no operations, except that from cluster
+	// version 5 on it may have a backfill's marker.
 	DeleteAccount        bool
 	HasIfAccountRevision bool
 	IfAccountRevision    Position
@@ -196,30 +196,24 @@ func (w *Write) FindForeignCondition(timelines Timelines) (operationIndex int, i
 	return 0, false
 }
 
-// BackfillMarkerCollection has the absent keys that a backfill deletes to recognize its own writes.
-const BackfillMarkerCollection = "$qshard.import"
-
-// backfillMarkerKey has the backfill's time and a random number.
-var backfillMarkerKey = regexp.MustCompile(`^\d{16}-[0-9a-f]{16}$`)
-
-// hasMarkerName reports whether no record can have the name, so that its delete changes nothing.
-func (o *Operation) hasMarkerName() bool {
-	return string(o.Collection) == BackfillMarkerCollection && backfillMarkerKey.Match(o.Key)
-}
-
 // EncodeAsChange returns the write without IfUnchangedAfter and timelines, which earlier clients cannot decode.
 // It also omits a backfill's marker. Only its name shows that, since tables keep neither conditions nor order.
 func (w *Write) EncodeAsChange() []byte {
 	// Every timeline is foreign to an empty ancestry.
 	_, hasTimeline := w.FindForeignCondition(nil)
-	mayHaveMarker := w.OperationCount > 1 && bytes.Contains(w.operations, []byte(BackfillMarkerCollection))
+	// Only a deletion can do without operations.
+	minCount := 1
+	if w.DeleteAccount {
+		minCount = 0
+	}
+	mayHaveMarker := w.OperationCount > minCount && bytes.Contains(w.operations, []byte(BackfillMarkerCollection))
 	if !hasTimeline && !mayHaveMarker && w.IfUnchangedAfter.IsZero() {
 		return w.Encoded
 	}
 	header, operations := w.WriteHeader, make([]byte, 0, len(w.operations))
 	header.IfUnchangedAfter, header.IfAccountTimeline = Position{}, 0
 	for _, operation := range w.Operations() {
-		if operation.IfTimeline = 0; operation.Delete && operation.hasMarkerName() && header.OperationCount > 1 {
+		if operation.IfTimeline = 0; operation.isMarker() && header.OperationCount > minCount {
 			header.OperationCount--
 		} else {
 			operations = AppendOperation(operations, &operation)
@@ -251,7 +245,7 @@ func ParseWrite(encoded []byte) (Write, error) {
 	case write.OperationCount > MaxOperationCount:
 		return write, Errorf(CodeTooLarge, "the write has %d operations, the limit is %d",
 			write.OperationCount, MaxOperationCount)
-	case write.DeleteAccount && write.OperationCount > 0:
+	case write.DeleteAccount && write.OperationCount > 0 && !write.hasOnlyMarker():
 		return write, Errorf(CodeInvalidArgument, "an account deletion must have no operations")
 	case !write.DeleteAccount && write.OperationCount == 0:
 		return write, Errorf(CodeInvalidArgument, "the write has no operations")

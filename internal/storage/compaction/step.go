@@ -61,13 +61,17 @@ func (r *Rules) keepsRow(next *row.Row, replacement record.Position) bool {
 		_, replacement = next.ParseVersionKey()
 		return r.isInHistory(replacement.Index)
 	}
-	return !r.IsOldest || !next.IsDeletedAccount()
+	return true
 }
 
 // getMinIndex returns the lowest log index that is kept of an account.
 func (r *Rules) getMinIndex(account *row.Row) uint64 {
 	if erasedIndex := r.getErasedIndex(account.Account); account.Revision.Index <= erasedIndex {
 		return erasedIndex + 1
+	}
+	if r.IsOldest {
+		// A backfill's marker has the index of its deletion, and is dropped with it.
+		return max(r.CoveredIndex, account.DeletionIndex) + 1
 	}
 	return max(r.CoveredIndex+1, account.DeletionIndex)
 }

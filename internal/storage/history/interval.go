@@ -114,11 +114,11 @@ func (c *writeCollector) addRow(next *row.Row) error {
 	if !bytes.Equal(c.account, next.Account) {
 		c.account = bytes.Clone(next.Account)
 	}
-	write := cmp.Or(c.writes[offset], &partialWrite{
-		header: record.WriteHeader{Account: c.account, DeleteAccount: next.IsAccount()},
-	})
+	write := cmp.Or(c.writes[offset], &partialWrite{header: record.WriteHeader{Account: c.account}})
 	c.writes[offset] = write
-	if !next.IsAccount() {
+	if next.IsAccount() {
+		write.header.DeleteAccount = true
+	} else {
 		write.header.OperationCount++
 		write.operations = record.AppendOperation(write.operations, &record.Operation{
 			Collection: next.Collection, Key: next.Name, Value: next.Value, Delete: next.IsTombstone,

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -41,11 +42,45 @@ func (w *pastWriter) findLaterDeletion() (uint64, error) {
 	return deletionIndex, nil
 }
 
+// hasDeletionMarker reports whether the backfill with the query's time made the result of findLaterDeletion.
+func (w *pastWriter) hasDeletionMarker(deletionIndex uint64) (bool, error) {
+	key := &row.Key{
+		Account: w.Query.Account, Collection: []byte(record.BackfillMarkerCollection),
+		Name: []byte(record.FormatDeletionMarkerKey(w.Query.AtUs)),
+	}
+	var marker row.Row
+	for index := range w.view.Memtables {
+		if part := &w.view.Memtables[index]; part.DeletionIndex == deletionIndex {
+			return part.FindRow(key, &marker) && marker.Revision.Index == deletionIndex, nil
+		}
+	}
+	retained := &w.view.Manifest.History
+	number := retained.FindIndex(deletionIndex - 1)
+	if number == len(retained.Intervals) {
+		return false, nil
+	}
+	for _, run := range retained.Intervals[number].Runs {
+		view := View{Manifest: &manifest.Manifest{Runs: []manifest.Run{run}}}
+		isFound, err := view.findStoredRow(w.source, allRuns, key, valueFilter{isKeysOnly: true}, &marker)
+		if isFound || err != nil {
+			return isFound && marker.Revision.Index == deletionIndex, err
+		}
+	}
+	return false, nil
+}
+
 // writeChangedKeys answers a QueryChangedKeys.
-func (w *pastWriter) writeChangedKeys(layers []layer) (err error) {
-	w.Snapshot, err = w.findLaterDeletion()
+func (w *pastWriter) writeChangedKeys(layers []layer) error {
+	deletionIndex, err := w.findLaterDeletion()
+	isMarked := false
+	if deletionIndex != 0 {
+		isMarked, err = w.hasDeletionMarker(deletionIndex)
+	}
 	if err != nil {
 		return err
+	}
+	if w.Snapshot = deletionIndex; isMarked {
+		w.Snapshot = 0
 	}
 	last := row.Key{Account: w.Query.Account, Collection: row.MaxName}
 	if len(w.Query.End) > 0 {
@@ -58,7 +93,7 @@ func (w *pastWriter) writeChangedKeys(layers []layer) (err error) {
 		if h == nil || h.key.Compare(&last) > 0 {
 			break
 		}
-		if h.last.Index > w.scan.index {
+		if h.last.Index > max(w.scan.index, deletionIndex) {
 			err = w.add(&record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,35 +15,42 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 const stateEntryBytes = 16
 
-func TestResumedImportReportsLinesBehindItsUnansweredAccountDeletion(t *testing.T) {
-	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
-	stateFile := filepath.Join(t.TempDir(), "state")
-	arguments := []string{"import", "--keep-changes-since", formatTime(time.Now()), "--state-file", stateFile, "-"}
+func TestResumedImportAppliesLinesBehindItsUnansweredAccountDeletion(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1, NodeArguments: frequentCheckpoints})
+	stateFile, since := filepath.Join(t.TempDir(), "state"), formatTime(time.Now())
+	arguments := []string{"import", "--keep-changes-since", since, "--state-file", stateFile, "-"}
 	formatDeletion := func(account string) string {
 		return formatImportLine(account, "old", "1") + formatAccountDeletionLine(account)
 	}
-	f.runCommand(formatDeletion("bob"), arguments...).expectSuccess()
-	_, err := f.client.DeleteAccount(clustertest.NewContext(t), "bob")
+	f.runCommand(formatDeletion("alice")+formatDeletion("bob")+formatDeletion("carol"), arguments...).expectSuccess()
+	requireSuccess(t, os.Truncate(stateFile, stateEntryBytes))
+	// A user deletes bob, and a backfill with another time deletes dave.
+	f.runCommand(formatDeletion("dave"), "import", "--keep-changes-since", formatTime(time.Now()), "-").expectSuccess()
+	deletion, err := f.client.DeleteAccount(clustertest.NewContext(t), "bob")
 	requireSuccess(t, err)
-	f.runCommand(formatDeletion("alice"), arguments...).expectSuccess()
-	// A kill before the deletion's reply leaves out its position and its closing mark.
-	state, err := os.Stat(stateFile)
-	requireSuccess(t, err)
-	requireSuccess(t, os.Truncate(stateFile, state.Size()-2*stateEntryBytes))
 
-	// The later deletion of bob is certainly a user's, and lines before a deletion do not matter.
-	input := formatDeletion("bob") + formatImportLine("bob", "new", "2") + formatDeletion("alice")
-	f.runCommand(input, arguments...).expectSuccess()
-	input += formatImportLine("alice", "new", "2")
-	f.runCommand(input, arguments...).expectFailure(`accounts ["alice"] were skipped`)
-
-	_, err = f.client.Get(clustertest.NewContext(t), "alice", "c", "new")
-	knownbug.ExpectFailure(t, "resumed-import-skips-account", "not_found", err)
+	resumeImport := func(account string) {
+		for _, name := range []string{account, "bob", "dave"} {
+			f.runCommand(formatDeletion(name)+formatImportLine(name, "new", "2"), arguments...).expectSuccess()
+		}
+		f.expectValues(account, map[string]string{"new": "2"})
+		f.expectValues("bob", nil)
+		f.expectValues("dave", nil)
+	}
+	resumeImport("alice")
+	// Only the history then has the deletions.
+	f.waitUntilErased("bob", deletion)
+	f.restartAllNodes()
+	f.runCommand("", "export", "carol").expectFailure("not_found")
+	changes := f.runCommand("", "changes", "--since", since).expectSuccess()
+	if strings.Count(changes, "account_deleted") < 4 || strings.Contains(changes, record.BackfillMarkerCollection) {
+		t.Errorf("the changes are %s, expected the deletions of 4 accounts and no marker", changes)
+	}
+	resumeImport("carol")
 }
 
 func TestResumedImportAppliesLinesBehindItsUnansweredWrites(t *testing.T) {
@@ -140,26 +148,31 @@ func TestImportFailsAfterALossReport(t *testing.T) {
 		return err
 	})
 
-	endFault := f.refusals.BeginFault()
+	f.cutPower(func() {})
+	requireSuccess(t, input.Close())
+	result := <-results
+	result.expectFailure("has reported a loss")
+	result.expectFailure("resume from line 1)")
+}
+
+// cutPower kills all nodes at once, calls whileDown, restarts them, and waits for a further loss report.
+func (f *fixture) cutPower(whileDown func()) {
+	t, ctx, reportCount := f.t, clustertest.NewContext(f.t), len(f.getStatus().LossReports)
+	defer f.refusals.BeginFault()()
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		for index := range f.Nodes {
 			requireSuccess(t, f.Signal(index, signal))
 		}
 	}
+	whileDown()
 	for index := range f.Nodes {
 		_ = f.WaitForExit(ctx, index) // The error names the signal.
 		requireSuccess(t, f.Restart(index))
 	}
 	clustertest.WaitUntil(t, func() error {
-		if report, err := f.client.GetStatus(ctx); err != nil || len(report.LossReports) == 0 {
-			return errors.Join(errors.New("status has no loss report"), err)
+		if report, err := f.client.GetStatus(ctx); err != nil || len(report.LossReports) == reportCount {
+			return errors.Join(errors.New("status has no further loss report"), err)
 		}
 		return nil
 	})
-	endFault()
-
-	requireSuccess(t, input.Close())
-	result := <-results
-	result.expectFailure("has reported a loss")
-	result.expectFailure("resume from line 1)")
 }
