@@ -149,7 +149,7 @@ func (c *Client) resolveCursor(ctx context.Context, options *ChangeOptions) (*ch
 	if err != nil {
 		return nil, err
 	}
-	clusterID, partitionCount := *cmp.Or(c.clusterID.Load(), new(string)), cmp.Or(options.PartitionCount, 1)
+	clusterID, partitionCount := c.GetClusterID(), cmp.Or(options.PartitionCount, 1)
 	if options.Cursor == "" {
 		return change.NewCursor(clusterID, len(table.owners),
 			options.Partition, partitionCount, convertTime(options.Since))

@@ -98,7 +98,7 @@ func (c *Client) gatherChanges(
 	}
 	page := ChangePage{
 		Changes: g.changes, Cursor: cursor.String(), earlierPositions: g.earlierPositions,
-		clusterID: *cmp.Or(c.clusterID.Load(), new(string)), shardCount: len(c.routes.Load().owners),
+		clusterID: c.GetClusterID(), shardCount: len(c.routes.Load().owners),
 	}
 	for _, source := range g.sources {
 		page.HasMore = page.HasMore || source.state == change.HasMore || source.state == change.Loading

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type RollbackCommand struct {
 	At          TimeFlag `required:"" placeholder:"TIME" help:"RFC 3339 time to return to, within the history's retention."`
 	DryRun      bool     `help:"Print what would change, and write nothing."`
 	Concurrency int      `default:"256" help:"Most accounts in progress."`
+
+	StateDirectory string `placeholder:"DIR" help:"Keep the start of an unfinished rollback here, so that another run leaves the same conflicts (default: ~/.local/state/qshard)."`
 }
 
 // Validate is called by the parser.
@@ -35,21 +38,24 @@ func (c *RollbackCommand) Validate() error {
 // Run implements the command.
 func (c *RollbackCommand) Run(ctx context.Context, streams *Streams) error {
 	return c.printWithClient(streams.Output, func(cluster *client.Client, output *bufio.Writer) error {
-		rollback, err := cluster.BeginRollback(ctx,
-			client.RollbackOptions{At: c.At.time, DryRun: c.DryRun, StepTimeout: c.Timeout})
+		report := &rollbackReport{command: c, output: output, progress: newProgressLine(streams.Error)}
+		rollback, start, err := c.beginRollback(ctx, cluster, report)
 		if err != nil {
 			return err
 		}
-		report := &rollbackReport{
-			command: c, output: output, progress: newProgressLine(streams.Error), startTime: time.Now(),
-		}
+		var listedAccounts iter.Seq2[string, error]
 		names := rollback.ChangedAccounts(ctx)
 		if !c.All {
-			names, err = readAccountFile(ctx, streams, c.Accounts)
-			if err != nil {
-				return err
-			}
+			listedAccounts, err = readAccountFile(ctx, streams, c.Accounts)
+			names = listedAccounts
 		}
+		if err == nil && !c.DryRun {
+			err = c.saveStart(report, start, listedAccounts)
+		}
+		if err != nil {
+			return err
+		}
+		report.startTime = time.Now()
 		stopProgress := report.progress.start(report.summarize)
 		err = c.applyAll(ctx, rollback, names, report)
 		if err == nil {
@@ -58,8 +64,46 @@ func (c *RollbackCommand) Run(ctx context.Context, streams *Streams) error {
 		stopProgress()
 		err = errors.Join(err, output.Flush())
 		report.progress.printAbove(report.summarize())
+		if err == nil && report.failedCount+report.conflictCount == 0 {
+			err = report.state.removeStart()
+		}
 		return report.explainOutcome(err)
 	})
+}
+
+// beginRollback resumes an unfinished rollback to the same time, if there is one. It sets report.state.
+func (c *RollbackCommand) beginRollback(
+	ctx context.Context, cluster *client.Client, report *rollbackReport,
+) (rollback *client.Rollback, start string, _ error) {
+	options := client.RollbackOptions{
+		At: c.At.time, DryRun: c.DryRun, StepTimeout: c.Timeout,
+		SaveStart: func(text string) error {
+			start = text
+			return nil
+		},
+	}
+	// This comes first, so that a slow connection does not delay a new start.
+	rollback, err := cluster.BeginRollback(ctx, options)
+	if err != nil {
+		return nil, "", err
+	}
+	report.state = newRollbackState(cmp.Or(c.StateDirectory, findStateDirectory()), cluster.GetClusterID(), c.At.time)
+	if options.Start, err = report.state.loadStart(); err != nil || options.Start == "" {
+		return rollback, start, err
+	}
+	report.progress.printAbove("qshard: resuming the unfinished rollback in " + report.state.directory)
+	rollback, err = cluster.BeginRollback(ctx, options)
+	return rollback, start, err
+}
+
+// saveStart lets a machine without a writable home directory go on, unless the user has named a directory.
+func (c *RollbackCommand) saveStart(report *rollbackReport, start string, listedAccounts iter.Seq2[string, error]) error {
+	err := report.state.saveStart(start, listedAccounts)
+	if err != nil && c.StateDirectory == "" {
+		report.progress.printAbove(fmt.Sprintf("qshard: this rollback cannot be resumed without --state-directory: %v", err))
+		return nil
+	}
+	return err
 }
 
 func (c *RollbackCommand) applyAll(
@@ -80,6 +124,7 @@ func (c *RollbackCommand) applyAll(
 type rollbackReport struct {
 	command   *RollbackCommand
 	progress  *progressLine
+	state     *rollbackState
 	startTime time.Time
 
 	mutex                                   sync.Mutex
@@ -158,12 +203,16 @@ func (r *rollbackReport) explainOutcome(err error) error {
 	if r.failedCount > 0 {
 		err = errors.Join(err, fmt.Errorf("accounts that failed: %d", r.failedCount))
 	}
+	resumption, condition := "the same command resumes it", fmt.Sprintf(" only if %s is removed", r.state.directory)
+	if r.state.path == "" && !r.command.DryRun {
+		resumption, condition = "the same command repeats it, and also undoes the writes since this run began", ""
+	}
 	if err != nil && !errors.Is(err, client.ErrCursorExpired) {
-		err = fmt.Errorf("%w (the rollback is incomplete; the same command resumes it)", err)
+		err = fmt.Errorf("%w (the rollback is incomplete; %s)", err, resumption)
 	}
 	if r.conflictCount > 0 {
 		err = errors.Join(err, fmt.Errorf("conflict: %d records were written during the "+
-			"rollback and are left as they are; another run would roll them back", r.conflictCount))
+			"rollback and are left as they are; another run would roll them back%s", r.conflictCount, condition))
 	}
 	if r.recreatedCount > 0 {
 		const format = "re-created accounts that were not rolled back: %d; they need a time after their deletion"

@@ -22,6 +22,8 @@ const (
 	operationOverheadBytes = 96
 	// smallPageBytes is what a poll may collect without a slot.
 	smallPageBytes = 32 << 10
+	// rollbackStartHeader has the start parameter that resumes a rollback.
+	rollbackStartHeader = "Qshard-Rollback-Start"
 )
 
 // changesBody is the body of POST /v1/changes. A null member counts as absent.
@@ -178,7 +180,13 @@ func (s *server) rollBackAccount(x *exchange) error {
 	if headers.ifAbsent || headers.ifRevision != "" {
 		return newInvalidArgumentError("a rollback takes neither If-Match nor If-None-Match")
 	}
-	var options client.RollbackOptions
+	options := client.RollbackOptions{Start: x.query.Get("start"), SaveStart: func(start string) error {
+		x.writer.Header().Set(rollbackStartHeader, start)
+		return nil
+	}}
+	if options.Start == "" && x.query.Has("start") {
+		return newInvalidArgumentError("start is empty; leave it out to begin a new rollback")
+	}
 	options.At, err = x.parseTime("at")
 	if err != nil {
 		return err

@@ -129,11 +129,20 @@ func (f *fixture) checkNoLossReport() {
 // runCommand runs a client command against the cluster.
 func (f *fixture) runCommand(input string, arguments ...string) commandResult {
 	f.t.Helper()
-	command := newCommand(f.t, append([]string{f.Nodes[0].Argv[0]}, arguments...)...)
-	command.Env = append(command.Env, "QSHARD_ENDPOINT="+strings.Join(f.GetEndpoints(), ","))
+	command := f.newClientCommand(arguments...)
 	command.Stdin = strings.NewReader(input)
 	return runToEnd(f.t, command)
 }
+
+func (f *fixture) newClientCommand(arguments ...string) *exec.Cmd {
+	command := newCommand(f.t, append([]string{f.Nodes[0].Argv[0]}, arguments...)...)
+	command.Env = append(command.Env,
+		"QSHARD_ENDPOINT="+strings.Join(f.GetEndpoints(), ","), "XDG_STATE_HOME="+f.getStateHome())
+	return command
+}
+
+// getStateHome returns a directory of the cluster's own, for the state that commands keep between runs.
+func (f *fixture) getStateHome() string { return f.Nodes[0].LogFile + ".state" }
 
 // newCommand returns a command that cannot outlive the test, with an environment of its own.
 func newCommand(t *testing.T, argv ...string) *exec.Cmd {

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const startFileSuffix = ".start"
+
+// rollbackState is a directory with a file for each unfinished rollback of one cluster to one time. Each file has
+// the same client.RollbackOptions.Start, so a run for only some of the accounts keeps the conflicts too.
+type rollbackState struct {
+	directory string
+	// path is the file of this run's accounts, once it is saved.
+	path string
+}
+
+func newRollbackState(stateDirectory, clusterID string, at time.Time) *rollbackState {
+	name := fmt.Sprintf("rollback-%016x-%d", xxhash.Sum64String(clusterID), at.UnixMicro())
+	return &rollbackState{directory: filepath.Join(stateDirectory, name)}
+}
+
+// findStateDirectory follows the XDG Base Directory Specification.
+func findStateDirectory() string {
+	if directory := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(directory) {
+		return filepath.Join(directory, "qshard")
+	}
+	home := os.Getenv("HOME")
+	if current, err := user.Current(); home == "" && err == nil {
+		home = current.HomeDir
+	}
+	return filepath.Join(home, ".local", "state", "qshard")
+}
+
+// loadStart returns "" if no rollback is unfinished.
+func (s *rollbackState) loadStart() (string, error) {
+	// saveStart reports a directory that is unusable.
+	entries, _ := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), startFileSuffix) {
+			continue
+		}
+		start, err := os.ReadFile(filepath.Join(s.directory, entry.Name()))
+		if !errors.Is(err, fs.ErrNotExist) {
+			return strings.TrimSpace(string(start)), err
+		}
+	}
+	return "", nil
+}
+
+// saveStart outlasts a power cut once it has returned. listedAccounts is nil for all accounts.
+func (s *rollbackState) saveStart(start string, listedAccounts iter.Seq2[string, error]) error {
+	digest := xxhash.New()
+	if listedAccounts != nil {
+		for name := range listedAccounts {
+			fmt.Fprintln(digest, name)
+		}
+	}
+	file := cursorFile{
+		path: filepath.Join(s.directory, fmt.Sprintf("%016x%s", digest.Sum64(), startFileSuffix)), mode: 0o600,
+	}
+	if err := createDurableDirectory(s.directory); err != nil {
+		return err
+	}
+	if err := file.saveCursor(start); err != nil {
+		return err
+	}
+	s.path = file.path
+	return nil
+}
+
+func createDurableDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := createDurableDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncParentDirectory(path)
+}
+
+// removeStart ends the rollback of this run's accounts.
+func (s *rollbackState) removeStart() error {
+	if s.path == "" {
+		return nil
+	}
+	if err := os.Remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	_ = os.Remove(s.directory) // It stays if it has the file of other accounts.
+	return nil
+}
