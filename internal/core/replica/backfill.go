@@ -207,7 +207,8 @@ func (b *backfiller) handleReply(s *shard, reply *protocol.Fetch) {
 	sizeBytes := shardlog.CountEntryBytes(reply.Fragment.Entries)
 	t.sizeBytes, t.requestAt = t.sizeBytes+sizeBytes, now
 	b.meanReplyBytes = ((maxTransfersPerOwner-1)*cmp.Or(b.meanReplyBytes, sizeBytes) + sizeBytes) / maxTransfersPerOwner
-	b.memory.freeBytes -= sizeBytes
+	// Recoveries may have taken the free memory since the last sweep, and only the next one evicts for them.
+	b.memory.freeBytes, b.memory.unmeasuredBytes = b.memory.freeBytes-sizeBytes, b.memory.unmeasuredBytes+sizeBytes
 	t.sizeBytes += b.memory.retained.maybeExtend(s.id, &t.chain)
 	// The time since the last request counts toward this reply's share, but an idle period does not.
 	duration := time.Duration(sizeBytes) * time.Second / backfillBytesPerSecond

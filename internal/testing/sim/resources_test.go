@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -10,7 +11,17 @@ import (
 )
 
 func TestFewNodesRecoverManyLogsWithinLoweredMemoryLimits(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			recoverManyLogsOnFewNodes(t, seed)
+		})
+	}
+}
+
+func recoverManyLogsOnFewNodes(t *testing.T, seed uint64) {
 	settings := NewSettings(15)
+	settings.Seed = seed
 	settings.ShardCount, settings.Storage.CheckpointAge, settings.Storage.IdleDelay = 60, time.Hour, time.Hour
 	// Inherited unflushed entries may exceed the buffer, as the guarantees state, so its limit is not lowered.
 	settings.Limits.BufferBytes = 50_000
