@@ -33,6 +33,7 @@ type NodeCommand struct {
 
 	Bucket         string `group:"Bucket" required:"" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the cluster. Credentials and region are the AWS SDK's standard ones."`
 	BucketEndpoint string `group:"Bucket" placeholder:"URL" help:"S3 endpoint, if the bucket is not on AWS."`
+	IgnoreLastMap  bool   `group:"Bucket" help:"Start even if the bucket lacks the cluster map that --cache-dir last recorded, as an earlier copy or a new prefix does. Give it once."`
 
 	Listen         string `group:"Network" default:"127.0.0.1:7528" help:"Address for peers and Go clients."`
 	HTTPListen     string `group:"Network" name:"http-listen" default:"127.0.0.1:7401" help:"Address of the HTTP API, the metrics and the status page."`
@@ -132,7 +133,7 @@ func (c *NodeCommand) findCacheDirectory(logger *slog.Logger) string {
 func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 	return node.Config{
 		ID: c.ID, Rack: c.Rack, Feed: c.Feed,
-		BucketURL: c.Bucket, BucketEndpoint: c.BucketEndpoint,
+		BucketURL: c.Bucket, BucketEndpoint: c.BucketEndpoint, IgnoresLastMap: c.IgnoreLastMap,
 		ListenAddress: c.Listen, AdvertiseAddress: c.Advertise, HTTPListenAddress: c.HTTPListen,
 		CredentialsDirectory: c.CredentialsDir, Insecure: c.Insecure,
 		PathHeaderPolicy: httpapi.PathHeaderPolicy(c.HTTPPathHeader),

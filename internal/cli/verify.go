@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,7 +119,7 @@ func (c *bucketCheck) buildReport(ctx context.Context) (*verifyReport, error) {
 	switch {
 	case mapErr == nil && len(problems) == 0:
 		// Any damaged object would be reported again, for each shard that needs it.
-		if problems, err = c.backup.VerifyLogs(ctx, stored.Map, c.Shard); err != nil {
+		if problems, err = c.verifyRecovery(ctx, stored.Map); err != nil {
 			return nil, err
 		}
 	case mapErr == nil:
@@ -136,6 +137,17 @@ func (c *bucketCheck) buildReport(ctx context.Context) (*verifyReport, error) {
 	}
 	report.setProblems(problems)
 	return report, nil
+}
+
+// verifyRecovery returns what would keep a cold start from recovering, although every object is intact.
+func (c *bucketCheck) verifyRecovery(ctx context.Context, m *clustermap.Map) (problems []error, _ error) {
+	err := cmp.Or(logstream.CheckStreams(ctx, c.Client, m), clustermap.VerifyNumbered(ctx, c.Client, m))
+	if record.IsCorruption(err) {
+		return []error{err}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return c.backup.VerifyLogs(ctx, m, c.Shard)
 }
 
 // buildBackupReport returns bucket.ErrNotFound if the prefix holds no backup.

@@ -20,12 +20,12 @@ func TestVerifyNamesAMapThatIsOlderThanItsCopy(t *testing.T) {
 	m := &clustermap.Map{ClusterID: "a", Version: 1, Shards: make([]clustermap.Shard, 2)}
 	_, err := clustermap.Swap(t.Context(), check.Client, m, "")
 	m.Version++
-	if err := errors.Join(err, clustermap.StoreCopy(t.Context(), check.Client, m)); err != nil {
+	if err := errors.Join(err, clustermap.StoreNumbered(t.Context(), check.Client, m)); err != nil {
 		t.Fatal(err)
 	}
 	report, err := check.buildReport(t.Context())
-	if err != nil || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], clustermap.GetCopyKey(m)) {
-		t.Errorf("the report is %+v, %v; expected one problem that names %s", report, err, clustermap.GetCopyKey(m))
+	if err != nil || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], clustermap.GetNumberedKey(m)) {
+		t.Errorf("the report is %+v, %v; expected one problem that names %s", report, err, clustermap.GetNumberedKey(m))
 	}
 }
 
@@ -80,7 +80,7 @@ func TestVerifyNamesADamagedProposalThatStopsAStart(t *testing.T) {
 	var check bucketCheck
 	check.Client = bucket.Client{Store: memstore.New(), Runtime: task.Goroutines{}}
 	m := &clustermap.Map{ClusterID: "a", Version: 1, Shards: make([]clustermap.Shard, 1)}
-	key := clustermap.GetCopyKey(m) + clustermap.ProposalKeySuffix
+	key := clustermap.GetNumberedKey(m) + clustermap.ProposalKeySuffix
 	_, err := clustermap.Swap(t.Context(), check.Client, m, "")
 	if err := errors.Join(err, check.Client.Create(t.Context(), key, []byte("damaged"))); err != nil {
 		t.Fatal(err)

@@ -155,7 +155,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount,
 		DeclareDeadAfter: config.DeclareDeadAfter, DeclarationDelay: c.lease.GetDeclarationDelay(),
 		SilenceTimeout: config.SilenceTimeout, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
-		Bucket: c.bucket, Peers: c.peers, OnMap: c.adoptMap, Logger: logger,
+		Bucket: c.bucket, Peers: c.peers, OnMap: c.adoptMap, OnFatal: c.exit, Logger: logger,
 		GetBucketTimeMs: config.GetBucketTimeMs,
 	}, executor, initial)
 	c.requests = c.newOperatorRequests()

@@ -61,14 +61,26 @@ func (c *Core) maybePollMap() {
 			interval = controller.PollInterval // A single process needs no jitter.
 		}
 	}
-	s.pollCount, s.lastPollAt = s.pollCount+1, now
+	s.lastPollAt = now
+	c.startPoll(interval, c.guard.PollMap)
+}
+
+// loadNewestMap has the results of bucketguard.Guard.PollMap. It is task code.
+func (c *Core) loadNewestMap(ctx context.Context, known *clustermap.Map) (_ clustermap.Stored, isNewest bool, _ error) {
+	stored, err := clustermap.LoadDescendant(ctx, c.bucket.WithMaxAttempts(1), known)
+	return stored, true, err
+}
+
+// startPoll runs read, and schedules the next poll after interval.
+func (c *Core) startPoll(
+	interval time.Duration, read func(context.Context, *clustermap.Map) (_ clustermap.Stored, isNewest bool, _ error),
+) {
+	s := &c.poller
+	s.pollCount++
 	readStart, known := c.readClocks(), c.current.Map
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		stored, err := clustermap.Load(ctx, c.bucket.WithMaxAttempts(1))
 		// A map that is foreign or was rolled back can hide a declaration, so it counts as a failed read.
-		if err == nil {
-			err = clustermap.CheckLineage(known, stored.Map)
-		}
+		stored, isNewest, err := read(ctx, known)
 		return func() {
 			s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
 			s.isPollSlow = c.config.DeclareDeadAfter != 0 &&
@@ -82,8 +94,14 @@ func (c *Core) maybePollMap() {
 				c.lease.RecordFailedRead(readStart, stored.Map)
 				c.controller.RecordPollGap()
 				c.config.Logger.Warn("reading the cluster map failed", "error", err)
-			case stored.Version > c.current.Version:
+			case stored.Version > c.current.Version && !c.current.HasNumberedSuccessor() && isNewest:
 				c.startAdoption(stored, readStart)
+			case !isNewest:
+				// A later version may exist, so this read renews no lease.
+				if c.current.HasNumberedSuccessor() {
+					c.adoptMap(stored)
+				}
+				c.startPoll(interval, c.loadNewestMap)
 			default:
 				c.completePoll(stored, readStart)
 			}
@@ -91,8 +109,8 @@ func (c *Core) maybePollMap() {
 	})
 }
 
-// startAdoption completes a poll that has found a newer map, once a proposal or a copy has that map. Until then
-// the poll confirms nothing to peers, and lifts this process's fence only if the map shows it as up.
+// startAdoption completes a poll that has found the successor of a map of cluster version 4, once a proposal or a copy has it.
+// Until then the poll confirms nothing to peers, and lifts this process's fence only if the map shows it as up.
 func (c *Core) startAdoption(stored clustermap.Stored, readStart lease.Instant) {
 	s, known := &c.poller, c.current.Map
 	c.lease.RecordUnadoptedRead(readStart, stored.Map)

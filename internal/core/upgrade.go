@@ -14,7 +14,7 @@ func (c *Core) finalizeUpgrade() *record.Error {
 		if !c.guard.ConfirmClusterVersion() {
 			return record.Errorf(record.CodeOutcomeUnknown,
 				"the cluster map has the new cluster version, but its copy under %s is not stored yet",
-				clustermap.CopyKeyPrefix)
+				clustermap.NumberedKeyPrefix)
 		}
 		return nil
 	}

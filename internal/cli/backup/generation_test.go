@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
@@ -44,12 +45,14 @@ func TestGenerationFromTheFutureBlocksNoBackup(t *testing.T) {
 	runWithFakeClock(t, func(t *testing.T) { addGeneration(t, cluster, copied) })
 }
 
-func TestBackupRefusesAMapThatIsOlderThanItsCopy(t *testing.T) {
+func TestBackupRefusesAMapOfVersion4ThatIsOlderThanItsCopy(t *testing.T) {
 	cluster := newStoppedCluster(t, shardContent{})
 	stored, err := clustermap.Load(t.Context(), newClient(cluster))
 	requireSuccess(t, err)
+	stored.ClusterVersion = clusterversion.V4
+	replaceObject(t, cluster, clustermap.Key, clustermap.Encode(stored.Map))
 	stored.Version++
-	requireSuccess(t, clustermap.StoreCopy(t.Context(), newClient(cluster), stored.Map))
+	requireSuccess(t, clustermap.StoreNumbered(t.Context(), newClient(cluster), stored.Map))
 	_, err = NewTransfer(cluster, memstore.New()).Backup(t.Context(), 1)
 	expectErrorText(t, err, "rolled back to version 1")
 }
@@ -178,6 +181,11 @@ func TestBackupWarnsOfAMapThatLacksAFlushedEpoch(t *testing.T) {
 		copied := memstore.New()
 		_, err := NewTransfer(cluster, copied).Backup(t.Context(), 1)
 		expectErrorText(t, err, "lacks epoch 2 of shard 0")
-		requireSuccess(t, restoreNewest(t.Context(), copied, memstore.New()))
+		restored := memstore.New()
+		requireSuccess(t, restoreNewest(t.Context(), copied, restored))
+		stored, err := clustermap.Load(t.Context(), newClient(restored))
+		if err != nil || len(stored.LossReports) != 1 {
+			t.Errorf("the restored map is %+v, %v; expected one loss report", stored.Map, err)
+		}
 	}
 }

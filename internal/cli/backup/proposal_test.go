@@ -5,12 +5,14 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
 func TestBackupReadsTheProposalOfARolledBackMap(t *testing.T) {
 	cluster := newStoppedCluster(t, shardContent{1, "table", "log"})
 	stored, err := clustermap.Load(t.Context(), newClient(cluster))
 	requireSuccess(t, err)
+	stored.ClusterVersion = clusterversion.V4
 	next := stored.Clone()
 	next.Version++
 	requireSuccess(t, clustermap.StoreProposal(t.Context(), newClient(cluster), next))

@@ -1,5 +1,5 @@
-// Package clustermap defines the cluster map: the one object in the bucket that says which
-// processes exist and which of them hold each shard.
+// Package clustermap defines the cluster map: the record in the bucket of which processes exist and which of
+// them hold each shard. See store_numbered.go for how a version is committed.
 //
 // # Stored format
 //

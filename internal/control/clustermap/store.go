@@ -11,7 +11,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// Key is the map's key in the bucket.
+// Key is that of the root, which names the cluster and holds a committed version of its map. Later versions are found
+// from it, by their numbers.
 const Key = "map"
 
 var errMissing = record.NewCorruptionError(Key, errors.New("it is missing"))
@@ -22,7 +23,7 @@ func IsMissing(err error) bool {
 	return corruption == errMissing
 }
 
-// Stored is a version of the map that is known to have been in the bucket. Its ETag travels with
+// Stored is a committed version of the map. Only cluster version 4 uses its ETag, which travels with
 // it between nodes, so that a new controller can swap it without reading it first.
 type Stored struct {
 	*Map
@@ -40,21 +41,83 @@ func NewStored(object bucket.Object) (Stored, error) {
 	return Stored{Map: m, Encoded: object.Data, ETag: object.ETag}, nil
 }
 
-// Load reads the newest map. It returns bucket.ErrNotFound if no cluster exists.
+// Load returns a map that is at least as new as every version that was committed before the call. It returns
+// bucket.ErrNotFound if no cluster exists.
 func Load(ctx context.Context, client bucket.Client) (Stored, error) {
 	return read(bucket.WithPriority(ctx, bucket.PriorityMap), client)
 }
 
 func read(ctx context.Context, client bucket.Client) (Stored, error) {
+	stored, err := readRoot(ctx, client)
+	if IsMissing(err) {
+		return Stored{}, bucket.ErrNotFound
+	} else if err == nil {
+		stored, _, err = search(ctx, client, stored)
+	}
+	return stored, err
+}
+
+func readRoot(ctx context.Context, client bucket.Client) (Stored, error) {
 	object, err := client.Get(ctx, Key, bucket.Range{})
-	if err != nil {
+	if errors.Is(err, bucket.ErrNotFound) {
+		return Stored{}, errMissing
+	} else if err != nil {
 		return Stored{}, err
 	}
 	return NewStored(object)
 }
 
-// Swap replaces the version expectedETag with next. It returns the version that the bucket then
-// holds, which is another writer's if that one won.
+// LoadChecked is Load for a process that knows no version of the map. It returns data_corrupt if the numbered objects
+// show that the root is foreign, or old where nothing can be found from it.
+func LoadChecked(ctx context.Context, client bucket.Client) (Stored, error) {
+	root, err := readRoot(ctx, client)
+	if IsMissing(err) {
+		return Stored{}, bucket.ErrNotFound
+	} else if err != nil {
+		return Stored{}, err
+	}
+	stored, _, err := searchChecked(ctx, client, root)
+	return stored, err
+}
+
+// searchChecked is LoadChecked from root. It lists the numbered objects only if the search meets none.
+func searchChecked(
+	ctx context.Context, client bucket.Client, root Stored,
+) (_ Stored, listed []bucket.ObjectInfo, _ error) {
+	stored, isNumbered, err := search(ctx, client, root)
+	if err == nil && !isNumbered {
+		listed, err = client.List(ctx, NumberedKeyPrefix)
+	}
+	if err == nil && len(listed) > 0 && listed[len(listed)-1].Key != GetNumberedKey(stored.Map) {
+		// An intact map that is read after the listing is at least as new as each listed object.
+		if stored, err = read(ctx, client); err == nil {
+			err = checkListing(stored.Map, listed)
+		}
+	}
+	if err != nil {
+		return Stored{}, nil, err
+	}
+	return stored, listed, nil
+}
+
+// checkListing returns data_corrupt if listed has a newer version of m, or only other clusters.
+func checkListing(m *Map, listed []bucket.ObjectInfo) (err error) {
+	hasOwnObject := false
+	for _, object := range listed {
+		clusterID, version, isNumbered := ParseNumberedKey(object.Key)
+		if !isNumbered || hasOwnObject && clusterID != m.ClusterID {
+			continue
+		}
+		hasOwnObject = clusterID == m.ClusterID
+		if err = checkVersion(clusterID, version, m); err != nil {
+			err = fmt.Errorf("%w; its newest copy is %s", err, object.Key)
+		}
+	}
+	return err
+}
+
+// Swap commits next in the root, over the version expectedETag: a cluster's first map, or the successor of one with
+// cluster version 4. It returns the version that the root then holds, which is another writer's if that one won.
 func Swap(ctx context.Context, client bucket.Client, next *Map, expectedETag string) (Stored, error) {
 	encoded := Encode(next)
 	etag, err := client.Swap(bucket.WithPriority(ctx, bucket.PriorityMap), Key, encoded, expectedETag)
@@ -108,25 +171,29 @@ func CheckLineage(known, found *Map) error {
 	return nil
 }
 
-// Check returns data_corrupt unless the bucket holds known, or a later version of it. It keeps the priority of ctx.
+// Check returns data_corrupt unless a start would find known, or a later version of it. It keeps the priority of ctx.
 func Check(ctx context.Context, client bucket.Client, known *Map) error {
-	found, err := read(ctx, client)
-	switch {
-	case errors.Is(err, bucket.ErrNotFound):
-		return errMissing
-	case err != nil:
+	// The seals of a failover follow its commit, and so come while the root is one version behind.
+	var found Stored
+	var numbered *bucket.Object
+	err := client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			found, err = readRoot(ctx, client)
+		} else if known.HasNumberedSuccessor() {
+			numbered, err = readNumbered(ctx, client, known.ClusterID, known.Version, bucket.Range{Length: 1})
+		}
+		return err
+	})
+	if err == nil && found.Version < known.Version {
+		if numbered != nil && found.HasNumberedSuccessor() && found.Version+1 == known.Version {
+			return checkVersion(known.ClusterID, 0, found.Map)
+		}
+		found, _, err = search(ctx, client, found)
+	}
+	if err != nil {
 		return err
 	}
 	return CheckLineage(known, found.Map)
-}
-
-// LoadDescendant reads the newest map. It returns data_corrupt unless that is known, or a later version of it.
-func LoadDescendant(ctx context.Context, client bucket.Client, known *Map) (*Map, error) {
-	found, err := Load(ctx, client)
-	if err != nil {
-		return nil, err
-	}
-	return found.Map, CheckLineage(known, found.Map)
 }
 
 // LoadOrCreate returns the newest map, and registers self. If the bucket holds no cluster, it
@@ -144,48 +211,46 @@ func LoadOrCreateVersion(
 		return Stored{}, fmt.Errorf("the shard count is %d, expected 1 to %d", shardCount, MaxShardCount)
 	}
 	ctx = bucket.WithPriority(ctx, bucket.PriorityMap)
-	// The copies are listed first, so that an intact map is at least as new as each of them.
-	copies, err := client.List(ctx, CopyKeyPrefix)
-	if err != nil {
-		return Stored{}, err
-	}
-	stored, err := Load(ctx, client)
-	if errors.Is(err, bucket.ErrNotFound) {
-		stored, err = create(ctx, client, newFirstMap(self, shardCount, version), copies)
-	}
-	if err == nil {
-		err = checkCopies(stored.Map, copies)
+	root, err := readRoot(ctx, client)
+	if IsMissing(err) {
+		root, err = create(ctx, client, newFirstMap(self, shardCount, version))
 	}
 	if err != nil {
 		return Stored{}, err
 	}
-	if len(stored.Shards) != shardCount {
+	if len(root.Shards) != shardCount {
 		return Stored{}, fmt.Errorf("the cluster in this bucket has %d shards, but this node is configured for %d",
-			len(stored.Shards), shardCount)
+			len(root.Shards), shardCount)
 	}
-	if stored, err = maybeApplyProposal(ctx, client, stored, copies); err != nil {
-		return Stored{}, err
-	}
-	return stored, register(ctx, client, self.Incarnation)
+	stored := root
+	err = client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
+		if index == 1 {
+			return register(ctx, client, self.Incarnation)
+		}
+		var listed []bucket.ObjectInfo
+		if stored, listed, err = searchChecked(ctx, client, root); err == nil {
+			stored, err = maybeApplyProposal(ctx, client, stored, listed)
+		}
+		return err
+	})
+	return stored, err
 }
 
-func create(ctx context.Context, client bucket.Client, first *Map, remains []bucket.ObjectInfo) (_ Stored, err error) {
+// create returns the root, which is another process's if that has created the cluster.
+func create(ctx context.Context, client bucket.Client, first *Map) (Stored, error) {
 	// A new cluster over the remains of an old one would answer "not found" for stored records.
-	for _, prefix := range []string{"streams/", "shards/"} {
-		if len(remains) > 0 {
-			break
-		}
-		remains, err = client.List(ctx, prefix)
+	for _, prefix := range []string{NumberedKeyPrefix, "streams/", "shards/"} {
+		remains, err := client.List(ctx, prefix)
 		if err != nil {
 			return Stored{}, err
 		}
-	}
-	if len(remains) > 0 {
-		stored, err := Load(ctx, client)
-		if errors.Is(err, bucket.ErrNotFound) {
-			err = fmt.Errorf("%w, but the bucket holds %s", errMissing, remains[len(remains)-1].Key)
+		if len(remains) > 0 {
+			root, err := readRoot(ctx, client)
+			if IsMissing(err) {
+				err = fmt.Errorf("%w, but the bucket holds %s", err, remains[len(remains)-1].Key)
+			}
+			return root, err
 		}
-		return stored, err
 	}
 	return Swap(ctx, client, first, "")
 }

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -87,17 +85,6 @@ func CheckRegistration(ctx context.Context, client bucket.Client, process Incarn
 		return fmt.Errorf("%w: object %s is missing", ErrUnregistered, getRegistrationKey(process))
 	}
 	return err
-}
-
-// ListRegistrations returns the members, and the other processes that no sweep has found unused.
-func ListRegistrations(ctx context.Context, client bucket.Client) (processes []Incarnation, _ error) {
-	objects, err := client.List(ctx, RegistrationKeyPrefix)
-	for _, object := range objects {
-		if value, err := strconv.ParseUint(strings.TrimPrefix(object.Key, RegistrationKeyPrefix), 16, 64); err == nil {
-			processes = append(processes, Incarnation(value))
-		}
-	}
-	return processes, err
 }
 
 // UnusedRegistrations has the ETags, by key, of the registrations of processes that are not members.

@@ -53,7 +53,7 @@ func (c *Controller) observeChallenge(previous *clustermap.Map) {
 }
 
 // maybeChallenge first reads the controller's registration, with which to compare later reads.
-func (c *Controller) maybeChallenge() {
+func (c *Controller) maybeChallenge(mayUpdate bool) {
 	known, now := c.liveness.registrations[c.current.Controller], c.executor.Now()
 	switch {
 	case !c.members.NeedsChallenge() || known == nil:
@@ -63,7 +63,7 @@ func (c *Controller) maybeChallenge() {
 		c.maybeReadRegistration(c.current.Controller)
 		return
 	case known.readCount == 0 || known.isChallenged || known.wasActive && known.getSilence() < challengeInterval ||
-		c.pending != nil || now-c.lastPlanAt < planInterval:
+		!mayUpdate || c.pending != nil || now-c.lastPlanAt < planInterval:
 		return
 	}
 	if known.wasActive {

@@ -1,5 +1,5 @@
 // Package controller turns the nodes' reports into new versions of the cluster map. Every node has
-// a Controller, and the one that last won the map's compare-and-swap acts. Its decisions affect
+// a Controller, and the one that committed the last version acts. Its decisions affect
 // only availability: any map that it can write is safe, provided that only ended processes are
 // marked dead. The package performs no I/O of its own.
 package controller
@@ -53,8 +53,10 @@ type Config struct {
 	// GetBucketTimeMs returns a lower bound of the Unix time on the bucket's clock, or 0.
 	GetBucketTimeMs func() int64
 	// OnMap receives each map that an update finds or leaves in the bucket.
-	OnMap  func(clustermap.Stored)
-	Logger *slog.Logger
+	OnMap func(clustermap.Stored)
+	// OnFatal ends a process that has not joined, and must not start the cluster.
+	OnFatal func(error)
+	Logger  *slog.Logger
 }
 
 // Controller decides and writes map updates. All methods run on the event loop.
@@ -67,7 +69,6 @@ type Controller struct {
 	members         *membership.Tracker
 	target          targetTracker
 	streams         map[clustermap.Incarnation]*streamCheck
-	omittedStreams  map[clustermap.Incarnation]*streamJob
 	streamTrimCount int
 	sweep           streamJob
 	mapCheck        mapCheck
@@ -96,7 +97,7 @@ type Controller struct {
 	lastPlanAt, lastStoreAt, lastDecayAt time.Duration
 	// drainStartedAt is when this process last planned an update that begins a drain.
 	drainStartedAt time.Duration
-	// The bucket had swappedVersion by swappedAt. Its adoption can wait for a copy.
+	// The bucket had swappedVersion by swappedAt. With cluster version 4, its adoption can wait for a copy.
 	swappedVersion uint64
 	swappedAt      time.Duration
 	// pollGapCount counts the calls of RecordPollGap, of which checkedPollGapCount preceded a clustermap.LoadMissed.
@@ -117,8 +118,7 @@ func New(config Config, executor task.Executor, current clustermap.Stored) *Cont
 			departureTimes: map[string]time.Duration{},
 		},
 		streams: map[clustermap.Incarnation]*streamCheck{}, loads: make([]float64, len(current.Shards)),
-		omittedStreams: map[clustermap.Incarnation]*streamJob{},
-		liveness:       liveness{registrations: map[clustermap.Incarnation]*registration{}},
+		liveness: liveness{registrations: map[clustermap.Incarnation]*registration{}},
 	}
 }
 
@@ -211,12 +211,14 @@ func (c *Controller) Advance(isCandidate bool) {
 		c.swapError = nil
 		return
 	}
+	// The check runs while the election waits.
+	mayUpdate := c.advanceMapCheck(view.Supporters)
 	if !c.members.MayAct(view) {
-		c.maybeChallenge()
+		c.maybeChallenge(mayUpdate)
 		return
 	}
 	decision := c.members.Decide(view)
-	if !c.advanceMapCheck(view.Supporters) {
+	if !mayUpdate {
 		return
 	}
 	if c.IsActing() {

@@ -123,7 +123,7 @@ func (f *swapFixture) startCompetingUpdates() {
 	f.expectTaskCount(tasksPerSwap)
 	f.deliverReports(ownerSuspected, 2)
 	f.tasks.RunTask(tasksPerSwap)
-	f.expectTaskCount(tasksPerSwap * (1 + urgentSwapCount))
+	f.expectTaskCount(tasksPerSwap * (1 + urgentCommitCount))
 }
 
 const tasksPerSwap = 2
@@ -154,7 +154,7 @@ func TestMapIsCopiedBeforeAdoptionIfAnotherUpdateHasItsProposal(t *testing.T) {
 		f.tasks.RunTask(f.tasks.CountTasks() - 1)
 	}
 	f.expectFailover(2)
-	if key := clustermap.GetCopyKey(f.current.Map); !slices.Equal(f.store.objects[key].Data, f.current.Encoded) {
+	if key := clustermap.GetNumberedKey(f.current.Map); !slices.Equal(f.store.objects[key].Data, f.current.Encoded) {
 		t.Errorf("%s does not hold the adopted map", key)
 	}
 }
@@ -162,7 +162,7 @@ func TestMapIsCopiedBeforeAdoptionIfAnotherUpdateHasItsProposal(t *testing.T) {
 func TestFailoverOvertakesUpdateInFlight(t *testing.T) {
 	f := newSwapFixture(t)
 	f.startCompetingUpdates()
-	f.runSwap(urgentSwapCount)
+	f.runSwap(urgentCommitCount)
 	f.expectFailover(2)
 	f.tasks.RunTasks()
 	f.expectFailover(2)
@@ -173,7 +173,7 @@ func TestOvertakenFailoverRestartsWithoutDelay(t *testing.T) {
 	f.startCompetingUpdates()
 	f.runSwap(0)
 	f.Advance(true)
-	f.expectTaskCount(tasksPerSwap*urgentSwapCount + 1)
+	f.expectTaskCount(tasksPerSwap*urgentCommitCount + 1)
 	f.tasks.RunTasks()
 	f.expectFailover(3)
 }
@@ -182,7 +182,7 @@ func TestUrgentUpdateFailsOnlyWithItsLastSwap(t *testing.T) {
 	f := newSwapFixture(t)
 	f.store.isFailing = true
 	f.deliverReports(ownerSuspected, 2)
-	for range 1 + tasksPerSwap*urgentSwapCount {
+	for range 1 + tasksPerSwap*urgentCommitCount {
 		if f.pending == nil || f.failedVersion != 0 {
 			t.Fatalf("the update ended with %d tasks left", f.tasks.CountTasks())
 		}

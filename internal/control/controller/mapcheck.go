@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -11,32 +12,10 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// mapCheck compares the map with the log streams before a cold start activates an epoch. The newest copy of the map
-// can lack the last updates, and without a running participant only the streams show that. The check runs beside the
-// recoveries, which take longer. See journal/map-rolled-back-to-copy.md.
+// mapCheck compares the map with the log streams before a cold start's first update, and so before any seal. Without a
+// running participant, only the streams show that the bucket has lost the last versions. See journal/map-commit-point.md.
 type mapCheck struct {
-	streamJob
-	isDone     bool
-	rolledBack rolledBackShards
-}
-
-// rolledBackShards has the last active epoch, in the checked map, of each shard that has flushed in a later one.
-// It is immutable, so a task may read it.
-type rolledBackShards map[record.ShardID]record.Epoch
-
-// needsLossReport reports whether shard was rolled back, and m has activated no epoch of it since.
-func (r rolledBackShards) needsLossReport(m *clustermap.Map, shard record.ShardID) bool {
-	epoch, isRolledBack := r[shard]
-	return isRolledBack && m.Shards[shard].LastActive().Epoch == epoch
-}
-
-func (r rolledBackShards) hasUnreportedLoss(m *clustermap.Map) bool {
-	for shard := range r {
-		if r.needsLossReport(m, shard) {
-			return true
-		}
-	}
-	return false
+	isRunning, hasPassed bool
 }
 
 // isColdStart reports whether no supporter has created the cluster or takes part in an active epoch.
@@ -53,23 +32,28 @@ func isColdStart(m *clustermap.Map, supporters nodereport.Set) bool {
 // advanceMapCheck reports whether an update may start.
 func (c *Controller) advanceMapCheck(supporters nodereport.Set) (mayUpdate bool) {
 	check, current := &c.mapCheck, c.current.Map
-	if check.isDone = check.isDone || !isColdStart(current, supporters); check.isDone {
-		return true
+	// A member has joined through an update that followed a check.
+	check.hasPassed = check.hasPassed || current.FindMember(c.config.Self) != nil || !isColdStart(current, supporters)
+	if check.hasPassed || check.isRunning {
+		return check.hasPassed
 	}
-	if check.isDue(c.executor.Now(), streamCheckInterval) {
-		rolledBack := rolledBackShards{}
-		c.startStreamJob(&check.streamJob, func(ctx context.Context, _ bucket.Client) (bool, error) {
-			ctx = bucket.WithPriority(ctx, bucket.PriorityRecovery)
-			// This client retries without a bound, so that the check waits for the end of an outage.
-			streams, err := logstream.ReadSummaries(ctx, c.config.Bucket, current)
-			for shard := range logstream.FindMissingEpochs(current, streams...) {
-				if int(shard) < len(current.Shards) {
-					rolledBack[shard] = current.Shards[shard].LastActive().Epoch
-				}
+	check.isRunning = true
+	c.executor.Spawn(func(ctx context.Context) func() {
+		// This client retries without a bound, so that the check waits for the end of an outage.
+		err := logstream.CheckStreams(bucket.WithPriority(ctx, bucket.PriorityRecovery), c.config.Bucket, current)
+		if ctx.Err() != nil {
+			return nil
+		}
+		return func() {
+			check.isRunning, check.hasPassed, c.isDue = false, check.hasPassed || err == nil, true
+			if check.hasPassed || bucket.IsQueueTimeout(err) {
+				return
+			} else if record.IsCorruption(err) {
+				err = fmt.Errorf("%w; put back the later objects under %s, or else run 'qshard backup' on this "+
+					"bucket and 'qshard restore' to a new prefix", err, clustermap.NumberedKeyPrefix)
 			}
-			return true, err
-		}, func(isDone bool) { check.isDone, check.rolledBack, c.isDue = check.isDone || isDone, rolledBack, true })
-	}
-	// The first placement is active at once.
-	return len(current.Shards[0].Configs) > 0 && !slices.ContainsFunc(supporters, c.hasPendingActivation)
+			c.config.OnFatal(err)
+		}
+	})
+	return false
 }

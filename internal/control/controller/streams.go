@@ -64,9 +64,6 @@ func (c *Controller) forgetStreams() {
 		member := c.current.FindMember(id)
 		return !c.IsActing() || member == nil || member.State == clustermap.Up || member.IsCollected
 	})
-	if !c.IsActing() {
-		clear(c.omittedStreams)
-	}
 }
 
 // getSweepInterval is at most the checkpoint age, and so within the erasure delay. Only a member that is absent, and
@@ -90,10 +87,7 @@ func (c *Controller) isSweepDue() bool {
 
 // checkStreams seals and trims the streams of absent members, and sweeps all streams and registrations.
 func (c *Controller) checkStreams() {
-	// Only the registrations lead a later cold start or a backup to the streams that a rolled-back map omits.
-	if !c.mapCheck.rolledBack.hasUnreportedLoss(c.current.Map) {
-		c.maybeSweepRegistrations()
-	}
+	c.maybeSweepRegistrations()
 	now := c.executor.Now()
 	if c.isSweepDue() {
 		c.startSweep()
@@ -102,7 +96,6 @@ func (c *Controller) checkStreams() {
 			check.IsCollected = check.IsCollected && check.IsSealed
 		}
 	}
-	c.maybeTrimOmittedStream()
 	var absent []*clustermap.Member
 	for index := range c.current.Members {
 		member := &c.current.Members[index]
@@ -207,11 +200,6 @@ func (c *Controller) listStreamFailures() (failures []status.Failure) {
 	for _, id := range slices.Sorted(maps.Keys(c.streams)) {
 		if err := cmp.Or(c.streams[id].sealing.err, c.streams[id].trimming.err); err != nil {
 			failures = append(failures, describeStreamFailure(fmt.Sprint("checking the log stream ", id), err))
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(c.omittedStreams)) {
-		if err := c.omittedStreams[id].err; err != nil {
-			failures = append(failures, describeStreamFailure(fmt.Sprint("trimming the omitted log stream ", id), err))
 		}
 	}
 	if c.sweep.err != nil && c.IsActing() {

@@ -1,8 +1,8 @@
 package controller
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,12 +13,14 @@ import (
 const (
 	// maxAttemptCount keeps a decision from outliving its evidence during a bucket outage.
 	maxAttemptCount = 3
-	// urgentSwapCount identical swaps run at once, so that a failover takes the shortest of their
+	// urgentCommitCount identical PUTs run at once, so that a failover takes the shortest of their
 	// latencies. The others fail their condition, and then read back the same map.
-	urgentSwapCount = 5
+	urgentCommitCount = 5
 	// trimInterval delays an update that only drops old configurations.
 	trimInterval = 10 * time.Second
 )
+
+var errCommitLost = errors.New("the bucket has lost the version that it had just stored")
 
 // newUpdate returns an update of the current map that has yet to be planned.
 func (c *Controller) newUpdate(view membership.View, decision membership.Decision, isUrgent bool) *update {
@@ -28,7 +30,6 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 		reasons: decision.Reasons, loads: slices.Clone(c.loads), renewing: c.listRenewing(),
 		clusterTimeMs: c.config.Peers.GetClusterTimeMs(),
 		bucketTimeMs:  c.config.GetBucketTimeMs(),
-		rolledBack:    c.mapCheck.rolledBack,
 		isUrgent:      isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
 	}
 	u.isHeld = c.isSlowFailover() && !isUrgent &&
@@ -84,26 +85,27 @@ func (c *Controller) endPending() {
 	}
 }
 
-// swap tracks the requests that write one update: swaps of the map, and as many PUTs of its proposal.
-type swap struct {
-	update                                 *update
-	runningSwapCount, runningProposalCount int
-	// stored is the first newer map that a swap has found. isOwn says that it is update.next.
-	stored                     clustermap.Stored
-	isOwn, isProposed, isEnded bool
-}
-
-// RecordPollGap notes a pause or a failed read of the map, in which an update may have been stored and rolled back.
+// RecordPollGap notes a pause or a failed read of the map, in which an update may have been committed.
 func (c *Controller) RecordPollGap() { c.pollGapCount++ }
 
-// storeUpdate writes u, unless that would replace an update that this process has missed.
+// storeUpdate writes u. If this process may have missed an update, it first looks for any trace of one, so that the loss
+// or rollback of a single object gives no version a second content.
 func (c *Controller) storeUpdate(u *update) {
 	c.unstoredSwaps.Update(c.executor.Now(), true)
-	known, gapCount := c.current, c.pollGapCount
-	if gapCount == c.checkedPollGapCount {
-		c.startSwaps(u)
+	if c.pollGapCount == c.checkedPollGapCount {
+		c.startCommits(u)
 		return
 	}
+	c.loadMissed(u, func() {
+		if c.pending == u {
+			c.startCommits(u)
+		}
+	})
+}
+
+// loadMissed ends u if the bucket has its version or a later one, and otherwise calls onNone.
+func (c *Controller) loadMissed(u *update, onNone func()) {
+	known, gapCount := c.current, c.pollGapCount
 	c.executor.Spawn(func(ctx context.Context) func() {
 		stored, err := clustermap.LoadMissed(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), known)
 		return func() {
@@ -112,71 +114,47 @@ func (c *Controller) storeUpdate(u *update) {
 				return
 			}
 			c.checkedPollGapCount = max(c.checkedPollGapCount, gapCount)
-			if stored.Version > known.Version {
+			if stored.Version >= u.next.Version {
 				c.completeUpdate(u, stored)
-			} else if c.pending == u {
-				c.startSwaps(u)
+			} else {
+				onNone()
 			}
 		}
 	})
 }
 
-// startSwaps writes u, which ends once a swap has found a newer map that may be adopted, or the last has failed.
-func (c *Controller) startSwaps(u *update) {
-	client, expectedETag, count := c.config.Bucket.WithMaxAttempts(maxAttemptCount), c.current.ETag, 1
+// startCommits writes u, which ends once a request has found a newer map, or the last has failed.
+func (c *Controller) startCommits(u *update) {
+	client, base, next, count := c.config.Bucket.WithMaxAttempts(maxAttemptCount), c.current.Map, u.next.WithSharedEncoding(), 1
 	if u.isUrgent {
-		count = urgentSwapCount
+		count = urgentCommitCount
 	}
-	s := &swap{update: u, runningSwapCount: count, runningProposalCount: count}
-	next := u.next.WithSharedEncoding()
+	if !base.HasNumberedSuccessor() {
+		c.startSwaps(u, client, next, count)
+		return
+	}
+	startedAt, runningCount, isEnded := c.executor.Now(), count, false
 	for range count {
 		c.executor.Spawn(func(ctx context.Context) func() {
-			err := clustermap.StoreProposal(ctx, client, next)
+			stored, err := clustermap.Commit(ctx, client, base, next)
 			return func() {
-				s.runningProposalCount, s.isProposed = s.runningProposalCount-1, s.isProposed || err == nil
-				c.maybeEndSwap(s)
-			}
-		})
-		c.executor.Spawn(func(ctx context.Context) func() {
-			stored, err := clustermap.Swap(ctx, client, next, expectedETag)
-			isOwn := err == nil && bytes.Equal(stored.Encoded, clustermap.Encode(next))
-			return func() {
-				s.runningSwapCount--
+				runningCount--
+				if isEnded || err != nil && runningCount > 0 {
+					return
+				}
+				isEnded = true
 				switch {
-				case s.stored.Map != nil:
-				case err == nil:
-					s.stored, s.isOwn = stored, isOwn
-					c.swappedVersion, c.swappedAt = stored.Version, c.executor.Now()
-					c.maybeEndSwap(s)
-				case s.runningSwapCount == 0:
+				case err != nil:
 					c.failUpdate(u, err)
+				case c.executor.Now()-startedAt >= StallTimeout:
+					// By now another writer may have committed this number, and the bucket may have lost that object.
+					c.loadMissed(u, func() { c.failUpdate(u, errCommitLost) })
+				default:
+					c.completeUpdate(u, stored)
 				}
 			}
 		})
 	}
-}
-
-// maybeEndSwap adopts s.stored once a proposal or a copy has it.
-func (c *Controller) maybeEndSwap(s *swap) {
-	if s.isEnded || s.stored.Map == nil || s.isOwn && !s.isProposed && s.runningProposalCount > 0 {
-		return
-	}
-	s.isEnded = true
-	u, known, stored := s.update, c.current.Map, s.stored
-	if s.isOwn && s.isProposed || stored.Version <= known.Version {
-		c.completeUpdate(u, stored)
-		return
-	}
-	c.executor.Spawn(func(ctx context.Context) func() {
-		err := clustermap.EnsureRedundancy(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), known, stored)
-		return func() {
-			if err == nil {
-				c.completeUpdate(u, stored)
-			} else {
-				c.failUpdate(u, err)
-			}
-		}
-	})
 }
 
 func (c *Controller) completeUpdate(u *update, stored clustermap.Stored) {

@@ -24,7 +24,7 @@ func TestRequestsOfFailoverShareOneEncoding(t *testing.T) {
 	f.config.Bucket.Store = store
 	f.deliverReports(ownerSuspected, 2)
 	f.tasks.RunTask(0)
-	for range urgentSwapCount {
+	for range urgentCommitCount {
 		f.runSwap(0)
 	}
 	f.expectFailover(2)

@@ -151,36 +151,3 @@ func TestDroppedLossReportIsOldestAndMarksItsSuccessor(t *testing.T) {
 		}
 	}
 }
-
-func TestRolledBackShardGetsOneLossReport(t *testing.T) {
-	shards := []clustermap.Shard{newShard(processes{1, 2, 3}), newShard(processes{1, 2, 3})}
-	u := &update{next: &clustermap.Map{Shards: shards}, rolledBack: rolledBackShards{1: 1}, recentReports: runningProcesses}
-	end := record.Position{Epoch: 1, Index: 7}
-	for _, replicas := range []processes{{4, 5, 6}, {7, 8, 9}} {
-		for id := range record.ShardID(2) {
-			shard := &u.next.Shards[id]
-			u.beginEpoch(shard, clustermap.Config{Replicas: replicas})
-			u.applyShardReport(&nodereport.Shard{
-				Shard: id, Epoch: shard.Current().Epoch, CanStart: true, RecoveredEnd: end,
-			})
-		}
-	}
-	expected := []clustermap.LossReport{{Shard: 1, Epoch: 2, LastPosition: end}}
-	if !slices.Equal(u.next.LossReports, expected) {
-		t.Errorf("the loss reports are %+v, expected %+v", u.next.LossReports, expected)
-	}
-}
-
-func TestRolledBackFirstPlacementGetsLossReport(t *testing.T) {
-	f := newTargetFixture(t)
-	clear(f.current.Shards)
-	u := &update{next: f.current.Clone(), loads: f.loads, rolledBack: rolledBackShards{1: 0}}
-	for _, member := range f.current.Members {
-		u.reports = append(u.reports, nodereport.Received{Report: new(nodereport.Report), Sender: member.Incarnation})
-	}
-	f.prepareUpdate(f.now, u)
-	u.plan()
-	if expected := []clustermap.LossReport{{Shard: 1, Epoch: 1}}; !slices.Equal(u.next.LossReports, expected) {
-		t.Errorf("the loss reports are %+v, expected %+v", u.next.LossReports, expected)
-	}
-}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/task"
@@ -27,8 +26,6 @@ const (
 	checkInterval = 8 * time.Second
 	retryInterval = time.Second
 	maxAttempts   = 3
-	// copyDeletionPeriod is the number of map versions after which older copies are deleted.
-	copyDeletionPeriod = 32
 )
 
 // Config configures a Guard.
@@ -47,20 +44,17 @@ type Guard struct {
 
 	current  atomic.Pointer[clustermap.Stored]
 	mapFault atomic.Pointer[record.Error]
-	// needsCheck is set by every request, so an idle node makes no checks. isConfirmed is set by a GET
-	// of the current map, which serves as one.
-	needsCheck, isConfirmed atomic.Bool
+	// needsCheck is set by every request, so an idle node makes no checks. isConfirmed is set by a poll
+	// that serves as one, and isDoubted by a poll that found a fault.
+	needsCheck, isConfirmed, isDoubted atomic.Bool
+	poller                             clustermap.Poller
 	// jobPutCount counts the PUTs in flight, other than those of the map and of flushes.
 	jobPutCount atomic.Int64
 	isStopping  atomic.Bool
 
-	check, copy job
-	// copiedVersion and copiedClusterVersion are those of the last copy that this process has stored.
-	copiedVersion        uint64
-	copiedClusterVersion clusterversion.Version
-	// needsCopy makes a process that is not the controller store one.
-	needsCopy bool
-	peers     peers
+	check  job
+	upkeep upkeep
+	peers  peers
 }
 
 // job is a task that runs once at a time.
@@ -92,11 +86,17 @@ func (g *Guard) GetMapFault() *record.Error { return g.mapFault.Load() }
 // RequestCheck makes even an idle node check the map.
 func (g *Guard) RequestCheck() { g.needsCheck.Store(true) }
 
-// ConfirmClusterVersion reports whether a copy has the cluster version of the current map, and otherwise requests
-// one. A rollback of the map cannot undo that version unnoticed from then on.
-func (g *Guard) ConfirmClusterVersion() bool {
-	g.needsCopy = g.copiedClusterVersion < g.current.Load().ClusterVersion
-	return !g.needsCopy
+// PollMap is clustermap.Poller.Poll with one attempt. It is task code.
+func (g *Guard) PollMap(ctx context.Context, known *clustermap.Map) (_ clustermap.Stored, isNewest bool, _ error) {
+	client := g.client.WithMaxAttempts(1)
+	client.Store = g.GetStore()
+	stored, isNewest, err := g.poller.Poll(ctx, client, known)
+	if record.IsCorruption(err) {
+		g.isDoubted.Store(true)
+	} else if err == nil && g.poller.IsRooted(g.current.Load().Map) {
+		g.isConfirmed.Store(true)
+	}
+	return stored, isNewest, err
 }
 
 // Tick starts the jobs that are due.
@@ -104,15 +104,14 @@ func (g *Guard) Tick() {
 	if g.isConfirmed.Swap(false) && g.check.err == nil {
 		g.check.nextRunAt = g.config.Executor.Now() + checkInterval
 	}
+	// The creation of a number succeeds in any bucket, so only a map fault stops the commits.
+	if g.isDoubted.Swap(false) && g.check.err == nil {
+		g.check.nextRunAt = 0
+	}
 	if g.isDue(&g.check) && (g.needsCheck.Swap(false) || g.check.err != nil) {
 		g.startCheck()
 	}
-	current := g.current.Load().Map
-	if current.Controller != g.config.Self && !g.needsCopy {
-		g.copy.err = nil
-	} else if current.Version > g.copiedVersion && g.isDue(&g.copy) && g.GetMapFault() == nil {
-		g.startCopy(current)
-	}
+	g.tickUpkeep()
 }
 
 func (g *Guard) isDue(j *job) bool { return !j.isRunning && g.config.Executor.Now() >= j.nextRunAt }
@@ -132,7 +131,7 @@ func (g *Guard) startCheck() {
 		err := clustermap.Check(ctx, g.client, known)
 		if clustermap.IsMissing(err) && !hadFault {
 			// In an emptied bucket, the copy keeps a restarted node from creating a new cluster.
-			if err := clustermap.StoreCopy(ctx, g.client, known); err != nil {
+			if err := clustermap.StoreNumbered(ctx, g.client, known); err != nil {
 				g.config.Logger.Warn("storing a copy of the cluster map failed", "error", err)
 			}
 		}
@@ -146,33 +145,13 @@ func (g *Guard) completeCheck(known *clustermap.Map, err error) {
 	if corruption, ok := errors.AsType[*record.Error](err); ok {
 		fault := record.Errorf(record.CodeUnavailable,
 			"%s; writes are refused until it is restored, for example from %s",
-			corruption.Message, clustermap.GetCopyKey(known))
+			corruption.Message, clustermap.GetNumberedKey(known))
 		if g.mapFault.Swap(fault) == nil {
 			g.config.Logger.Error("the bucket no longer holds this cluster's map", "error", fault.Message)
 		}
 	} else if err == nil && g.mapFault.Swap(nil) != nil {
 		g.config.Logger.Info("the bucket holds this cluster's map again")
 	}
-}
-
-func (g *Guard) startCopy(current *clustermap.Map) {
-	shouldDelete, client := current.Version/copyDeletionPeriod != g.copiedVersion/copyDeletionPeriod, g.client
-	client.Store, g.copy.isRunning = g.GetStore(), true
-	g.config.Executor.Spawn(func(ctx context.Context) func() {
-		err := clustermap.StoreCopy(ctx, client, current)
-		if err == nil && shouldDelete {
-			// The next period's deletion covers what this one leaves.
-			if err := clustermap.DeleteOlderCopies(ctx, client, current); err != nil {
-				g.config.Logger.Warn("deleting old copies of the cluster map failed", "error", err)
-			}
-		}
-		return func() {
-			g.completeJob(&g.copy, err, 0)
-			if err == nil {
-				g.copiedVersion, g.copiedClusterVersion, g.needsCopy = current.Version, current.ClusterVersion, false
-			}
-		}
-	})
 }
 
 // ListFailures returns a map fault, and the members that refuse this process.

@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/task/tasktest"
 )
@@ -34,11 +35,13 @@ func (f *fixture) Get(ctx context.Context, key string, byteRange bucket.Range) (
 	return f.Store.Get(ctx, key, byteRange)
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newVersionFixture(t, clusterversion.Newest) }
+
+func newVersionFixture(t *testing.T, version clusterversion.Version) *fixture {
 	f := &fixture{T: t, Store: memstore.New()}
 	f.client = bucket.Client{Store: f.Store, Runtime: &f.executor}
 	var err error
-	f.current, err = f.startProcess(self)
+	f.current, err = clustermap.LoadOrCreateVersion(t.Context(), f.client, clustermap.Identity{Incarnation: self}, 1, version)
 	f.requireSuccess(err)
 	f.guard = New(Config{Self: self, Store: f, Executor: &f.executor, Logger: slog.New(slog.DiscardHandler)}, f.current)
 	f.updateMap(func(m *clustermap.Map) {
@@ -64,9 +67,15 @@ func (f *fixture) updateMap(change func(*clustermap.Map)) {
 	change(next)
 	next.IndexMembers()
 	var err error
-	f.current, err = clustermap.Swap(f.Context(), f.client, next, f.current.ETag)
+	if f.current.HasNumberedSuccessor() {
+		f.current, err = clustermap.Commit(f.Context(), f.client, f.current.Map, next)
+	} else {
+		f.current, err = clustermap.Swap(f.Context(), f.client, next, f.current.ETag)
+	}
 	f.requireSuccess(err)
 	f.guard.SetMap(f.current)
+	// The cleanup follows the copy.
+	f.advance(0)
 	f.advance(0)
 }
 
@@ -95,9 +104,12 @@ func (f *fixture) listKeys(prefix string) (keys []string) {
 
 // mapFaults has, by the expected message, what replaces the map m.
 var mapFaults = map[string]func(m *clustermap.Map) []byte{
-	"it is missing":           func(*clustermap.Map) []byte { return nil },
-	"malformed":               func(*clustermap.Map) []byte { return []byte("arbitrary data") },
-	"rolled back to version":  func(m *clustermap.Map) []byte { m.Version--; return clustermap.Encode(m) },
+	"it is missing": func(*clustermap.Map) []byte { return nil },
+	"malformed":     func(*clustermap.Map) []byte { return []byte("arbitrary data") },
+	"rolled back to version": func(m *clustermap.Map) []byte {
+		m.Version, m.ClusterVersion = m.Version-1, clusterversion.V4
+		return clustermap.Encode(m)
+	},
 	"belongs to cluster next": func(m *clustermap.Map) []byte { m.ClusterID = "next"; return clustermap.Encode(m) },
 }
 
@@ -150,7 +162,7 @@ func TestMapFaultStopsNewProcessUntilMapIsRestoredFromCopy(t *testing.T) {
 			!strings.Contains(err.Error(), expected) {
 			t.Errorf("got %v, expected data_corrupt with %q", err, expected)
 		}
-		object, err := f.Get(t.Context(), clustermap.GetCopyKey(f.current.Map), bucket.Range{})
+		object, err := f.Get(t.Context(), clustermap.GetNumberedKey(f.current.Map), bucket.Range{})
 		f.requireSuccess(err)
 		f.replaceMap(object.Data)
 		_, err = f.startProcess(3)
@@ -190,12 +202,29 @@ func TestIdleNodeMakesNoChecks(t *testing.T) {
 	}
 }
 
-func TestOldCopiesAreDeleted(t *testing.T) {
+func TestOldVersionsBecomeTombstones(t *testing.T) {
 	f := newFixture(t)
-	for range 3 * copyDeletionPeriod {
+	for range 5 * clustermap.TombstonePeriod {
 		f.updateMap(func(*clustermap.Map) {})
-		keys := f.listKeys(clustermap.CopyKeyPrefix)
-		if len(keys) > copyDeletionPeriod || keys[len(keys)-1] != clustermap.GetCopyKey(f.current.Map) {
+		keys, mapCount := f.listKeys(clustermap.NumberedKeyPrefix), 0
+		for _, key := range keys {
+			if object, _ := f.Get(t.Context(), key, bucket.Range{}); !clustermap.IsTombstone(object.Data) {
+				mapCount++
+			}
+		}
+		if version := int(f.current.Version); len(keys) != version-1 || mapCount > 2*clustermap.TombstonePeriod ||
+			mapCount < min(version-1, clustermap.TombstonePeriod) {
+			t.Fatalf("got %d maps in %v at version %d", mapCount, keys, version)
+		}
+	}
+}
+
+func TestOldCopiesOfVersion4AreDeleted(t *testing.T) {
+	f := newVersionFixture(t, clusterversion.V4)
+	for range 3 * clustermap.CopyDeletionPeriod {
+		f.updateMap(func(*clustermap.Map) {})
+		keys := f.listKeys(clustermap.NumberedKeyPrefix)
+		if len(keys) > clustermap.CopyDeletionPeriod || keys[len(keys)-1] != clustermap.GetNumberedKey(f.current.Map) {
 			t.Fatalf("got copies %v at version %d", keys, f.current.Version)
 		}
 	}

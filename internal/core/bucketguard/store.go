@@ -29,11 +29,7 @@ type guardedStore struct {
 
 func (s guardedStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
 	s.guard.RequestCheck()
-	object, err := s.Store.Get(ctx, key, byteRange)
-	if key == clustermap.Key && object.ETag == s.guard.current.Load().ETag {
-		s.guard.isConfirmed.Store(true)
-	}
-	return object, err
+	return s.Store.Get(ctx, key, byteRange)
 }
 
 // Put lets flushes and this process's answers pass: they hold acknowledged writes, a clean stop waits for them, and

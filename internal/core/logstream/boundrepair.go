@@ -51,7 +51,7 @@ func (s Stream) maybeResetBound(ctx context.Context, m *clustermap.Map, cause er
 	}
 	// The process may have joined after m.
 	current, err := clustermap.LoadDescendant(ctx, s.Client, m)
-	if err != nil || !s.isUnusedIn(current) {
+	if err != nil || !s.isUnusedIn(current.Map) {
 		return err
 	}
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))

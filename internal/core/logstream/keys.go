@@ -27,6 +27,9 @@ func IsBoundKey(key string) bool {
 	return strings.HasPrefix(key, KeyPrefix) && strings.HasSuffix(key, "/bound")
 }
 
+// EmptyAnswersBytes is the size of the object at GetAnswersKey once all its answers are dropped.
+const EmptyAnswersBytes = 18
+
 // GetAnswersKey returns the key of a process's answers to recoveries, which are deleted with its segments.
 func GetAnswersKey(stream clustermap.Incarnation) string { return getStreamPrefix(stream) + "answers" }
 

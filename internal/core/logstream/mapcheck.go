@@ -66,49 +66,60 @@ func CheckMap(m *clustermap.Map, streams ...Summary) error {
 	return nil
 }
 
-// ReadSummaries describes the streams that have content or a registration, which include those that m omits if it was
-// rolled back. The summary of a stream is empty if a damaged or unreadable object hides its end.
-func ReadSummaries(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]Summary, error) {
-	var registered []clustermap.Incarnation
-	var summaries []Summary
-	var streams []listedStream
-	// A plain copy of a bucket can lack a registration. The listing that shows this is slower, so no read waits for it.
-	err := client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
-		if index == 1 {
-			streams, err = listStreamsInParallel(ctx, client, EstimateObjectCount(m))
-		} else if registered, err = listRegisteredWriters(ctx, client, m); err == nil {
-			summaries, err = readSummaries(ctx, client, registered)
-		}
-		return err
-	})
+// CheckStreams returns data_corrupt if a stream has an epoch or a process that the map lacks. m is a version that was
+// current before the call.
+func CheckStreams(ctx context.Context, client bucket.Client, m *clustermap.Map) error {
+	summaries, nonMembers, err := readAllSummaries(ctx, client, m)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	unregistered, err := readSummaries(ctx, client, slices.DeleteFunc(listNonMembers(streams, m),
-		func(process clustermap.Incarnation) bool { return slices.Contains(registered, process) }))
-	return append(summaries, unregistered...), err
+	if CheckMap(m, summaries...) != nil {
+		// Only a map that is read after the streams has issued all their epochs.
+		latest, err := clustermap.LoadDescendant(ctx, client, m)
+		if err != nil {
+			return err
+		} else if err := CheckMap(latest.Map, summaries...); err != nil {
+			return err
+		}
+	}
+	return CheckNonMembers(ctx, client, m, nonMembers)
 }
 
-// listRegisteredWriters returns the registered processes that may have a stream.
-func listRegisteredWriters(
+// ReadSummaries describes the streams that m has, and those that it omits if it was rolled back. The summary of a
+// stream is empty if a damaged or unreadable object hides its end.
+func ReadSummaries(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]Summary, error) {
+	summaries, _, err := readAllSummaries(ctx, client, m)
+	return summaries, err
+}
+
+// readAllSummaries also returns the result of listNonMembers.
+func readAllSummaries(
 	ctx context.Context, client bucket.Client, m *clustermap.Map,
-) ([]clustermap.Incarnation, error) {
-	processes, err := clustermap.ListRegistrations(ctx, client)
-	if err != nil {
-		return nil, err
+) (summaries []Summary, nonMembers []clustermap.Incarnation, _ error) {
+	var members, others []clustermap.Incarnation
+	for index := range m.Members {
+		members = append(members, m.Members[index].Incarnation)
 	}
-	// Each failed start leaves a registration without a stream. A listing of all segments excludes those, but takes
-	// its pages in sequence.
-	if len(processes) > 2*len(m.Members)+summaryStreamCount {
-		streams, err := listStreams(ctx, client, KeyPrefix)
-		if err != nil {
-			return nil, err
+	var streams []listedStream
+	// The listing of all streams is slower than those of the members, so they do not wait for it.
+	if err := client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			summaries, err = readSummaries(ctx, client, members)
+		} else {
+			streams, err = listStreamsInParallel(ctx, client, EstimateObjectCount(m))
 		}
-		processes = slices.DeleteFunc(processes, func(process clustermap.Incarnation) bool {
-			return !slices.ContainsFunc(streams, func(stream listedStream) bool { return stream.ID == process })
-		})
+		return err
+	}); err != nil {
+		return nil, nil, err
 	}
-	return processes, nil
+	for _, stream := range streams {
+		// A removed process leaves only its bound and seal. An omitted one may have trimmed all but its floors.
+		if m.FindMember(stream.ID) == nil && (stream.hasContent() || !stream.hasSeal()) {
+			others = append(others, stream.ID)
+		}
+	}
+	otherSummaries, err := readSummaries(ctx, client, others)
+	return append(summaries, otherSummaries...), listNonMembers(streams, m), err
 }
 
 func readSummaries(ctx context.Context, client bucket.Client, processes []clustermap.Incarnation) ([]Summary, error) {
@@ -135,16 +146,39 @@ func (s Stream) readSummary(ctx context.Context) (Summary, error) {
 	return summary, nil
 }
 
+// tryReadSummary takes two round trips, because a cold start waits for it. Even a segment beyond a gap or a seal shows
+// that its epochs were active.
 func (s Stream) tryReadSummary(ctx context.Context) (Summary, error) {
 	s.Client = s.Client.WithMaxAttempts(summaryAttemptCount)
-	found, err := s.findLayout(ctx)
-	if err != nil {
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
+	if err != nil || len(objects) == 0 {
 		return Summary{}, err
 	}
-	// A seal names no epoch, so it is not read.
-	found.isSealed = false
-	if err := s.readEnd(ctx, &found, false); err != nil {
+	var bound lowerBound
+	last := &Segment{}
+	if err := s.Client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			bound, _, err = s.readBound(ctx)
+		} else if sequence, hasSegment := findLastSegment(objects); hasSegment {
+			last, err = s.readHeader(ctx, sequence)
+		}
+		return err
+	}); err != nil {
 		return Summary{}, err
 	}
-	return Summary{s.ID, found.extents, found.bound.floors}, nil
+	bound.merge(lowerBound{floors: last.Floors})
+	for _, kept := range listRelocatedLogs(objects) {
+		last.Extents = append(last.Extents, Extent{Shard: kept.shard, First: 1, End: kept.end})
+	}
+	return Summary{s.ID, last.Extents, bound.floors}, nil
+}
+
+// findLastSegment returns the highest slot in a stream's listing that holds no seal.
+func findLastSegment(objects []bucket.ObjectInfo) (_ Sequence, isFound bool) {
+	for _, object := range slices.Backward(objects) {
+		if _, sequence, isSlot := ParseSlotKey(object.Key); isSlot && !IsSeal(int(object.SizeBytes)) {
+			return sequence, true
+		}
+	}
+	return 0, false
 }

@@ -3,7 +3,6 @@ package logstream
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -16,7 +15,7 @@ import (
 func (s *listedStream) maybeDeleteSupersededRestore(ctx context.Context, m *clustermap.Map) (isDeleted bool, _ error) {
 	isSuperseded, err := s.isFromSupersededRestore(ctx, m)
 	if record.IsCorruption(err) || errors.Is(err, errCollected) || errors.Is(err, bucket.ErrNotFound) {
-		return false, nil // Without the evidence, the rules for an omitted stream apply.
+		return false, nil // The stream then counts as omitted.
 	}
 	if err != nil || !isSuperseded {
 		return false, err
@@ -49,12 +48,11 @@ func (s *listedStream) isFromSupersededRestore(ctx context.Context, m *clusterma
 
 // isPlanned reports whether the last listed segment is from a Plan.
 func (s *listedStream) isPlanned(ctx context.Context) (bool, error) {
-	for _, object := range slices.Backward(s.objects) {
-		if _, sequence, isSlot := ParseSlotKey(object.Key); isSlot && !IsSeal(int(object.SizeBytes)) {
-			last, err := s.readHeader(ctx, sequence)
-			return err == nil && len(last.LowestPositions) == 0 &&
-				(last.isPlannedFragment() || arePlannedExtents(last.Extents, sequence)), err
-		}
+	sequence, hasSegment := findLastSegment(s.objects)
+	if !hasSegment {
+		return false, nil
 	}
-	return false, nil
+	last, err := s.readHeader(ctx, sequence)
+	return err == nil && len(last.LowestPositions) == 0 &&
+		(last.isPlannedFragment() || arePlannedExtents(last.Extents, sequence)), err
 }

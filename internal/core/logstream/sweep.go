@@ -27,6 +27,17 @@ func (s *listedStream) hasContent() bool {
 		func(object bucket.ObjectInfo) bool { return !IsBoundKey(object.Key) && !IsSeal(int(object.SizeBytes)) })
 }
 
+func (s *listedStream) hasSeal() bool {
+	return slices.ContainsFunc(s.objects,
+		func(object bucket.ObjectInfo) bool { return !IsBoundKey(object.Key) && IsSeal(int(object.SizeBytes)) })
+}
+
+func (s *listedStream) hasSealAt(sequence Sequence) bool {
+	return slices.ContainsFunc(s.objects, func(object bucket.ObjectInfo) bool {
+		return IsSeal(int(object.SizeBytes)) && object.Key == getSlotKey(s.ID, sequence)
+	})
+}
+
 func (s *listedStream) hasAnswers() bool {
 	key := GetAnswersKey(s.ID)
 	return slices.ContainsFunc(s.objects, func(object bucket.ObjectInfo) bool { return object.Key == key })
@@ -114,9 +125,7 @@ func (s *listedStream) sweep(ctx context.Context, m *clustermap.Map) error {
 	}
 	// Nothing is ever read beyond a seal that is not void.
 	found := layout{end: bound.sequence}
-	if slices.ContainsFunc(s.objects, func(object bucket.ObjectInfo) bool {
-		return IsSeal(int(object.SizeBytes)) && object.Key == getSlotKey(s.ID, found.end)
-	}) {
+	if s.hasSealAt(found.end) {
 		if err := cmp.Or(s.readSeal(ctx, &found), s.checkLastSeal(s.objects, found.end)); err != nil {
 			return err
 		}
@@ -124,8 +133,9 @@ func (s *listedStream) sweep(ctx context.Context, m *clustermap.Map) error {
 	shouldDeleteAnswers := s.hasAnswers() && found.isSealed && s.areAnswersUnusedIn(m)
 	if shouldDeleteAnswers && m.FindMember(s.ID) == nil {
 		// The process may have joined after m.
-		m, err = clustermap.LoadDescendant(ctx, s.Client, m)
-		shouldDeleteAnswers = err == nil && s.areAnswersUnusedIn(m)
+		var latest clustermap.Stored
+		latest, err = clustermap.LoadDescendant(ctx, s.Client, m)
+		shouldDeleteAnswers = err == nil && s.areAnswersUnusedIn(latest.Map)
 	}
 	return cmp.Or(s.Client.Delete(ctx, bound.listGarbage(s.objects, func(key string) bool {
 		return found.isBeyondSeal(key) || key == GetAnswersKey(s.ID) && shouldDeleteAnswers

@@ -24,7 +24,7 @@
 //     reaches its base. It always does with the answer or clean seal of a follower of its configuration, and
 //     otherwise not beyond a reported loss.
 //  8. If the entries up to the highest end cannot be fetched, the recovery discards all answers and
-//     starts again. It takes a lower end only before a gap in an epoch that a rolled-back map lacks.
+//     starts again.
 //  9. An owner goes on serving into the next epoch if no other epoch was active in between. It forgets
 //     all acknowledgements.
 //  10. A stored answer holds the log's end, the durable point and the witness fragments with their entries.

@@ -44,8 +44,6 @@ type assembly struct {
 	// fragments are the entries found in streams. damage names a segment that may have held more.
 	fragments []record.Fragment
 	damage    *record.Error
-	// hasListedStreams says that maybeReadOmittedStreams has begun.
-	hasListedStreams bool
 }
 
 func (r *Recovery) beginAssembly() bool {
@@ -117,9 +115,7 @@ func (r *Recovery) handleMissingEntry() {
 		r.restart()
 		return
 	}
-	if !r.maybeReadOmittedStreams() && !r.maybeDropUnlinkedEpochs() {
-		r.fail(cmp.Or(a.damage, r.describeAbsence(a.chain.Missing())))
-	}
+	r.fail(cmp.Or(a.damage, r.describeAbsence(a.chain.Missing())))
 }
 
 // describeAbsence returns the error for an entry that intact streams lack. If the entry is durable, the owner
@@ -323,10 +319,7 @@ func (r *Recovery) addEntries(contents logstream.Contents) {
 	a.pendingStreamCount--
 	if log := contents.Logs[r.header.Shard]; log != nil {
 		a.fragments = append(a.fragments, log.Fragments...)
-		// A stream that the map omits only links the end to the checkpoint, and may continue past that end.
-		if !a.hasListedStreams {
-			r.durable = record.MaxPosition(r.durable, log.Durable)
-		}
+		r.durable = record.MaxPosition(r.durable, log.Durable)
 		if log.Damage != nil {
 			r.manager.config.Logger.Error("a log segment is missing or damaged",
 				"shard", r.header.Shard, "error", log.Damage)

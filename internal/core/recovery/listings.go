@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -25,7 +26,7 @@ const maxListingAge = 10 * time.Second
 // maxJoinerListingCount keeps the LISTs of a cold start from growing with the square of the node count.
 const maxJoinerListingCount = 16
 
-// earlyListing is the one listing of a stream whose process is down.
+// earlyListing is the one listing of a stream whose process is down, or is dead while its shard waits for another.
 type earlyListing struct {
 	startedAt time.Duration
 	isRunning bool
@@ -43,7 +44,8 @@ func IsWaiting(current *clustermap.Map, shard *clustermap.Shard) bool {
 	})
 }
 
-func (m *Manager) updateListings() {
+// updateListings follows the map after previous, which may be nil.
+func (m *Manager) updateListings(previous *clustermap.Map) {
 	current := m.current
 	maps.DeleteFunc(m.listings, func(process clustermap.Incarnation, _ *earlyListing) bool {
 		return current.FindMember(process) == nil || current.GetState(process) == clustermap.Up
@@ -57,13 +59,14 @@ func (m *Manager) updateListings() {
 	if downCount == 0 {
 		return
 	}
-	// A process that joins owns nothing, so the controller can give it any shard.
-	listsAll := current.FindMember(m.config.Self) == nil && downCount <= maxJoinerListingCount
+	// A process that joins, or has just joined, owns little, so the controller can give it any shard.
+	listsAll := cmp.Or(previous, current).FindMember(m.config.Self) == nil && downCount <= maxJoinerListingCount
 	for id := range record.ShardID(len(current.Shards)) {
 		shard := &current.Shards[id]
 		isLikelyOwner := listsAll || shard.Current().HasReplica(m.config.Self) ||
 			current.Target.GetOwnerID(id) == m.config.NodeID
-		if !isLikelyOwner || !IsWaiting(current, shard) {
+		// The joins of nodes that restart together can begin a further epoch, which cancels a recovery's own listing.
+		if !isLikelyOwner || shard.Current().IsActive && !IsWaiting(current, shard) {
 			continue
 		}
 		for _, config := range shard.Unsuperseded() {
@@ -75,7 +78,7 @@ func (m *Manager) updateListings() {
 }
 
 func (m *Manager) maybeListEarly(process clustermap.Incarnation) {
-	if process == 0 || m.current.GetState(process) != clustermap.Down || m.listings[process] != nil {
+	if process == 0 || m.current.GetState(process) == clustermap.Up || m.listings[process] != nil {
 		return
 	}
 	listing := &earlyListing{startedAt: m.config.Executor.Now(), isRunning: true}

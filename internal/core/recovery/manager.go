@@ -73,8 +73,6 @@ type Manager struct {
 	streamWindow logstream.Window
 	answerReads  map[clustermap.Incarnation]answerRead
 	listings     map[clustermap.Incarnation]*earlyListing
-	// streamIDCallbacks wait for the listing of requestStreamIDs.
-	streamIDCallbacks []func([]clustermap.Incarnation, error)
 }
 
 // NewManager returns a Manager. The caller then passes it the map with SetMap.
@@ -87,8 +85,9 @@ func NewManager(config Config) *Manager {
 
 // SetMap adopts current. The caller must then cancel or advance each recovery.
 func (m *Manager) SetMap(current *clustermap.Map) {
+	previous := m.current
 	m.current = current
-	m.updateListings()
+	m.updateListings(previous)
 }
 
 // Begin returns the recovery of a shard's current epoch, which starts with its first Advance. Only the

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,40 +15,19 @@ import (
 // PruneAnswers drops the stored answers of an absent process that m supersedes, with the values in them. It is task
 // code.
 func PruneAnswers(ctx context.Context, client bucket.Client, process clustermap.Incarnation, m *clustermap.Map) error {
-	return filterAnswers(ctx, client, process, func(answers StoredAnswers) (_ StoredAnswers, err error) {
+	return filterAnswers(ctx, client, process, func(answers StoredAnswers) (StoredAnswers, error) {
 		// An owner that is up in m may have failed since. Only a map from after the answer shows that it has returned.
 		if slices.ContainsFunc(answers, func(stored StoredAnswer) bool {
 			return stored.isSupersededIn(m) && stored.holdsUnsupersededEntries(m)
 		}) {
-			if m, err = clustermap.LoadDescendant(ctx, client, m); err != nil {
+			latest, err := clustermap.LoadDescendant(ctx, client, m)
+			if err != nil {
 				return nil, err
 			}
+			m = latest.Map
 		}
 		return slices.DeleteFunc(answers, func(stored StoredAnswer) bool { return stored.isSupersededIn(m) }), nil
 	})
-}
-
-// PruneOmittedAnswers is PruneAnswers for a stream that m omits. It keeps the entries that no loss report covers, and
-// names them in its error. It reports whether no answer is left.
-func PruneOmittedAnswers(ctx context.Context, stream logstream.Stream, m *clustermap.Map) (isEmpty bool, _ error) {
-	var unreportedErr error
-	isEmpty = true
-	shouldDrop := func(stored StoredAnswer) bool {
-		canDrop := stored.isSupersededIn(m)
-		for _, fragment := range stored.Fragments {
-			err := stream.CheckLossReported(m, stored.Shard, fragment.End().Epoch)
-			if err != nil && len(fragment.Entries) > 0 {
-				unreportedErr, canDrop = err, false
-			}
-		}
-		return canDrop
-	}
-	err := filterAnswers(ctx, stream.Client, stream.ID, func(answers StoredAnswers) (StoredAnswers, error) {
-		answers = slices.DeleteFunc(answers, shouldDrop)
-		isEmpty = len(answers) == 0
-		return answers, nil
-	})
-	return isEmpty, cmp.Or(err, unreportedErr)
 }
 
 func (a StoredAnswer) isSupersededIn(m *clustermap.Map) bool {

@@ -173,12 +173,7 @@ func (r *Recovery) complete() {
 		return
 	}
 	fragment := r.assembly.chain.GetFragment()
-	result := Result{r.checkpoint, fragment.Entries[r.checkpoint.Position.Index-fragment.Previous.Index:], r.durable}
-	if r.assembly.hasListedStreams {
-		// No later recovery finds the streams that the map omits, so the owner flushes the whole log again.
-		result.Durable = r.checkpoint.Position
-	}
-	r.onComplete(result)
+	r.onComplete(Result{r.checkpoint, fragment.Entries[r.checkpoint.Position.Index-fragment.Previous.Index:], r.durable})
 	// The entries now count against the limit, so it falls before their claim is released.
 	r.manager.refreshMemoryLimit()
 	r.Cancel()

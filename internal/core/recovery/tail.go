@@ -19,10 +19,6 @@ func (r *Recovery) maybeAdoptTail() {
 		r.end == r.durable || a.chain.Missing().Index > r.durable.Index {
 		return
 	}
-	// The tail would start at a durable point to which no stream of the map need lead.
-	if r.isMissingEpoch(r.end.Epoch) {
-		return
-	}
 	tail, isFound := a.chain.FindFragmentAfter(r.durable)
 	if !isFound {
 		return

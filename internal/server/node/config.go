@@ -22,6 +22,8 @@ type Config struct {
 	ListenAddress, AdvertiseAddress string
 	HTTPListenAddress               string
 	PathHeaderPolicy                httpapi.PathHeaderPolicy
+	// IgnoresLastMap starts the node even if its cache directory records a later map than the bucket has.
+	IgnoresLastMap bool
 	// CacheDirectory is disposable. Empty disables the disk cache.
 	CacheDirectory                                      string
 	MemoryLimitBytes, CacheLimitBytes, BufferLimitBytes int64

@@ -58,6 +58,8 @@ type node struct {
 	peers   map[clustermap.Incarnation]*peerConnections
 	clients map[*clientHandler]struct{}
 
+	lastMap *lastMapFile
+
 	// admissionCount counts handshakes in progress and client connections.
 	admissionCount atomic.Int64
 	goroutines     sync.WaitGroup
@@ -126,6 +128,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.store.Close()
+	n.lastMap = openLastMapFile(&config)
+	defer n.lastMap.close()
 	stopCacheExpiry := startCacheExpiry(&config)
 	initial, err := n.openCluster(ctx)
 	stopCacheExpiry()
@@ -196,6 +200,9 @@ func findHeldEndpoint(bound, advertised *net.TCPAddr) (string, error) {
 func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err error) {
 	client := bucket.Client{Store: n.store, Runtime: task.Goroutines{}}
 	hasMap, err := n.waitForBucket(ctx, client)
+	if err == nil && !hasMap {
+		err = n.lastMap.check(nil)
+	}
 	if err != nil {
 		return initial, err
 	}
@@ -217,8 +224,10 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 		initial, err = clustermap.LoadOrCreate(ctx, client, n.identity, n.config.ShardCount)
 		return err
 	})
-	err = group.Wait()
-	return initial, err
+	if err = group.Wait(); err != nil {
+		return initial, err
+	}
+	return initial, n.lastMap.check(initial.Map)
 }
 
 func (n *node) waitForBucket(ctx context.Context, client bucket.Client) (hasMap bool, err error) {
@@ -269,6 +278,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 
 func (n *node) advance() (deadline time.Duration) {
 	n.threads.pinThreads(n.loop.Now())
+	n.lastMap.record(n.core.GetMap())
 	return n.core.Advance()
 }
 

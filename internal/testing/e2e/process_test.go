@@ -118,7 +118,7 @@ func TestEmptiedBucketRefusesWritesUntilItIsRestored(t *testing.T) {
 	var copyKey string
 	clustertest.WaitUntil(t, func() error {
 		problems := fmt.Sprintf("%+v", f.getStatus().Problems)
-		copyKey = regexp.MustCompile(clustermap.CopyKeyPrefix + `\w+/\d+`).FindString(problems)
+		copyKey = regexp.MustCompile(clustermap.NumberedKeyPrefix + `\w+/\d+`).FindString(problems)
 		if copyKey == "" {
 			return fmt.Errorf("no problem names a copy of the map: %s", problems)
 		}

@@ -36,8 +36,8 @@ var controllerMutations = []mutation{
 		withTest("testing/sim", "TestScenarioCleanStopsAnswerForSilentReplica"),
 	replace("standby_keeps_replaced_entries",
 		"core/replica/standby.go", "!b.log.Contains(end)", "end.Index > b.log.End().Index"),
-	replace("start_ignores_proposal", "control/clustermap/store_proposals.go",
-		"object.Key > GetCopyKey(stored)", "false").
+	replace("start_ignores_proposal", "control/clustermap/store_proposals_v4.go",
+		"object.Key > GetNumberedKey(stored)", "false").
 		withTest("testing/sim", "TestRollbackOfUncopiedEpochKeepsFlushedWriteAndReportsLoss"),
 	replace("inherited_stream_read_is_final", "core/recovery/assembly.go", "a.isInherited || ", "").
 		withTest("core/replica", "TestEntryFlushedAfterInheritedStreamReadIsNotCorruption"),

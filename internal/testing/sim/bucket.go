@@ -76,6 +76,9 @@ func newObjectStore() objectStore {
 }
 
 func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) {
+	if request.Method == MethodGet && strings.HasPrefix(request.Key, clustermap.NumberedKeyPrefix) {
+		return // It is part of a read of the map, which the GET of the root stands for.
+	}
 	isPoll := request.Method == MethodGet && request.Key == clustermap.Key
 	lastPollAt := &s.lastPollAt
 	if p := request.Process; p.cluster.Settings.DeclareDeadAfter > 0 {

@@ -278,7 +278,7 @@ func (i *injector) splitBrain([]*Process) {
 	partition, delaysSeal := i.Isolate(listNodes(pair)...), i.drawChance(0.7)
 	rule := i.InterceptRequests(func(request *BucketRequest) Action {
 		switch {
-		case request.Key == clustermap.Key && slices.Contains(pair, request.Process):
+		case isMapKey(request.Key) && slices.Contains(pair, request.Process):
 			return Drop
 		case delaysSeal && request.Method == MethodPut && request.Priority == bucket.PriorityRecovery:
 			return Hold

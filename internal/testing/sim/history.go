@@ -20,11 +20,10 @@ type checker struct {
 	current *clustermap.Map
 	// entryBytes is the size of all entries ever seen.
 	entryBytes int64
-	// newestCopyKey is that of the newest copy of the map.
-	newestCopyKey string
-	shards        []*shardHistory
-	streams       map[clustermap.Incarnation]*streamHistory
-	writes        map[record.RequestID]*writeHistory
+	mapCommits mapCommits
+	shards     []*shardHistory
+	streams    map[clustermap.Incarnation]*streamHistory
+	writes     map[record.RequestID]*writeHistory
 
 	// orphanedAt has the time of the last PUT of each key for which isOrphan held.
 	orphanedAt map[string]time.Duration

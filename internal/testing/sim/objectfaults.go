@@ -131,7 +131,7 @@ func (r *run) drawDamagedContent(key string) []byte {
 		candidates = append(candidates, foreign[drawOne(r.random, foreignKeys...)])
 	}
 	// The map's newest copy is the evidence of its version.
-	isDetectable := key != clustermap.Key || r.GetObject(clustermap.GetCopyKey(r.GetMap())) != nil
+	isDetectable := key != clustermap.Key || r.GetObject(clustermap.GetNumberedKey(r.GetMap())) != nil
 	if versions := r.bucket.olderVersions[key]; len(versions) > 0 && isDetectable {
 		candidates = append(candidates, versions[len(versions)-1], drawOne(r.random, versions...))
 	}

@@ -91,12 +91,10 @@ func (k *checker) observeStored(request *BucketRequest) {
 		err = k.observeRelocatedLog(request, k.getStream(stream), shard)
 	} else if request.isOwnAnswers() {
 		err = k.checkStoredAnswers(request.Process, request.Data)
-	} else if request.Key == clustermap.Key {
-		err = k.observeMap(request.Data)
+	} else if isMapKey(request.Key) {
+		err = k.observeMapObject(request)
 	} else if strings.HasSuffix(request.Key, "/manifest") {
 		err = k.observeManifest(request)
-	} else if strings.HasPrefix(request.Key, clustermap.CopyKeyPrefix) {
-		k.newestCopyKey = max(k.newestCopyKey, request.Key)
 	}
 	k.checkObjectVersion(request)
 	delete(k.orphanedAt, request.Key)
@@ -199,9 +197,7 @@ func (k *checker) observeMap(data []byte) error {
 		return err
 	}
 	previous := k.current
-	if next.Version == previous.Version && slices.Equal(data, clustermap.Encode(previous)) {
-		return nil // A starting process has undone a rollback.
-	}
+	k.mapCommits.record(next, data)
 	k.current = next
 	k.traceMap(previous, next)
 	if next.Version != previous.Version+1 {
@@ -344,8 +340,7 @@ func (k *checker) observeDeletion(p *Process, key string) {
 		delete(k.getStream(id).relocatedLogs, key)
 	} else if id, isTable := table.ParseObjectKey(key); isTable && !k.shards[id.Shard].manifest.CollectTableIDs()[id] {
 		k.Coverage[PathTableDeletion]++
-	} else if !k.isUnusedRegistration(key) &&
-		(!strings.HasPrefix(key, clustermap.CopyKeyPrefix) || key == k.newestCopyKey) {
+	} else if !k.isUnusedRegistration(key) && (!isMapKey(key) || k.isNeededMapObject(key)) {
 		k.failf("P4", "%v deleted %s, which is needed", p, key)
 	}
 }

@@ -32,6 +32,8 @@ type Node struct {
 	ClockOffset time.Duration
 	// Disk holds the cache, and outlives processes.
 	Disk *cachetest.FileSystem
+	// lastMap is the node's record of its map. A script sets it, because many start on an earlier bucket on purpose.
+	lastMap clustermap.LastMap
 	// Process is the node's newest process, which may have ended.
 	Process *Process
 
@@ -145,6 +147,9 @@ func (n *Node) startProcess() *Process {
 		client := bucket.Client{Store: config.Store, Runtime: config.Executor}
 		initial, err := clustermap.LoadOrCreateVersion(ctx, client,
 			config.Identity, c.Settings.ShardCount, c.Settings.ClusterVersion)
+		if err == nil {
+			err = n.lastMap.Check(initial.Map)
+		}
 		if err == nil {
 			config.Storage.Cache, err = p.openCache(initial.ClusterID)
 		}

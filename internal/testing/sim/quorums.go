@@ -74,7 +74,8 @@ func (k *checker) checkStoredAnswers(p *Process, data []byte) error {
 	for _, answer := range answers {
 		s, held := k.shards[answer.Shard], &p.history.shards[answer.Shard]
 		held.storedAnswerEpoch = max(held.storedAnswerEpoch, answer.Epoch)
-		if !s.isStored(answer.End) {
+		// The controller may have filled the slot of a superseded answer's entries with an empty segment.
+		if !s.isStored(answer.End) && answer.Epoch > k.current.Shards[answer.Shard].DurableEpoch {
 			k.failf("invariant", "%v stored an answer with the unflushed end %v of shard %d",
 				p, tracePosition(answer.End), s.id)
 		}

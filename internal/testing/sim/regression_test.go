@@ -23,7 +23,7 @@ func newQuorumSettings(nodeCount int) Settings {
 
 func interceptMapWrites(c *Cluster, action Action) *Rule {
 	return c.InterceptRequests(func(request *BucketRequest) Action {
-		if request.Method == MethodPut && request.Key == clustermap.Key {
+		if isMapPut(request) {
 			return action
 		}
 		return Pass
@@ -75,7 +75,7 @@ func TestInheritedEntriesDoNotBlockStartEntry(t *testing.T) {
 	settings.ShardCount, settings.Limits.BufferBytes = 3, 3000
 	c := startCluster(t, settings)
 	rule := c.InterceptRequests(func(request *BucketRequest) Action {
-		if request.Key != clustermap.Key {
+		if !isMapKey(request.Key) {
 			return Hold
 		}
 		return Pass

@@ -77,7 +77,7 @@ func MeasureScale(seed uint64, nodeCount, shardCount int) (ScaleReport, error) {
 	report := ScaleReport{StartTime: c.now}
 	c.writeRoundRobin(0)
 	c.RunFor(measurementWindow)
-	report.Usage, report.MapBytes = c.measureUsage(func() {}), len(c.bucket.objects[clustermap.Key].data)
+	report.Usage, report.MapBytes = c.measureUsage(func() {}), len(c.GetObject(c.getNewestMapKey()))
 	report.Failovers = []Failover{
 		c.measureFailover("crash of an owner", c.findPlainOwner(), (*Process).Crash),
 		c.measureFailover("silent death of an owner", c.findPlainOwner(), (*Process).CrashSilently),

@@ -48,7 +48,7 @@ func TestScenarioUnreachableJoinersMarkNoMemberDown(t *testing.T) {
 }
 
 func TestControllerAnswersChallengeBeforeItReadsProposal(t *testing.T) {
-	runScenario(t, NewSettings(4), func(s *scenario) {
+	runScenario(t, withVersion4(NewSettings(4)), func(s *scenario) {
 		isolated := s.Nodes[3]
 		isolated.Process.Stop()
 		s.RunFor(stepTimeout)

@@ -6,12 +6,9 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -289,10 +286,6 @@ func isManifestPut(request *BucketRequest) bool {
 	return request.Method == MethodPut && strings.HasSuffix(request.Key, "/manifest")
 }
 
-func isMapPut(request *BucketRequest) bool {
-	return request.Method == MethodPut && request.Key == clustermap.Key
-}
-
 func getStreamPrefix(p *Process) string { return logstream.KeyPrefix + p.Incarnation.String() + "/" }
 
 func (s *scenario) countSegments(p *Process) (count int) {
@@ -322,7 +315,7 @@ func (s *scenario) freezeMap() *interception {
 func (s *scenario) hideMapFrom(processes ...*Process) *interception {
 	i := s.matchFramesTo(Drop, wire.FrameMap, processes...)
 	i.decideRequest = func(request *BucketRequest) Action {
-		return i.decide(request.Key == clustermap.Key && request.Priority == bucket.PriorityMap &&
+		return i.decide(isMapKey(request.Key) && request.Priority == bucket.PriorityMap &&
 			slices.Contains(processes, request.Process), Drop)
 	}
 	return i
@@ -343,9 +336,9 @@ func (s *scenario) publishConfig(config clustermap.Config) {
 	next.Version++
 	next.Shards[0].Configs = append(slices.Clone(next.Shards[0].Configs), config)
 	encoded := clustermap.Encode(next)
-	etag := strconv.FormatUint(xxhash.Sum64(encoded), 16)
-	s.bucket.objects[clustermap.Key] = storedObject{encoded, etag}
 	s.require(s.checker.observeMap(encoded) == nil, "a well-formed map")
+	s.bucket.store(s.getNewestMapKey(), encoded)
+	etag := s.bucket.objects[s.getNewestMapKey()].etag
 	owner := s.byIncarnation[config.Owner()]
 	payload := append(codec.AppendBytes(codec.AppendUint64(nil, next.Version), etag), encoded...)
 	owner.post(0, func() { s.receiveFrame(&Frame{From: owner, To: owner, Type: wire.FrameMap, Payload: payload}) })

@@ -1,11 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
+	"github.com/wuhollow/qshard/internal/core"
 )
 
 // makeDivergent turns m into a later version of a history that lacks the current owner's epoch.
@@ -35,7 +36,14 @@ func (s *scenario) replaceMapAfterFalseDeclaration(change func(*scenario, *clust
 
 func TestMapOfOtherLineageLiftsNoFence(t *testing.T) {
 	for name, change := range map[string]func(*scenario, *clustermap.Map){
-		"older":     func(_ *scenario, m *clustermap.Map) { m.Version-- },
+		"older": func(s *scenario, m *clustermap.Map) {
+			m.Version--
+			for _, key := range s.ListKeys(clustermap.NumberedKeyPrefix) {
+				if key > clustermap.GetNumberedKey(m) {
+					s.RemoveObject(key)
+				}
+			}
+		},
 		"foreign":   func(_ *scenario, m *clustermap.Map) { m.ClusterID, m.Version = "other", m.Version+100 },
 		"divergent": (*scenario).makeDivergent,
 	} {
@@ -50,16 +58,25 @@ func TestMapOfOtherLineageLiftsNoFence(t *testing.T) {
 }
 
 func TestMapFromBeforeDeclarationLiftsNoFence(t *testing.T) {
-	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
-		s.replaceMapAfterFalseDeclaration(func(*scenario, *clustermap.Map) {})
-		s.Wait(s.Send(s.owner, s.newGet("key")))
-		err := s.Err()
-		s.violation = nil
-		knownbug.ExpectFailure(s.t, "foreign-map-lifts-fence", "served shard 0 in epoch 1", err)
-		s.owner.Crash()
-		s.first.Crash()
-		s.RestoreObjects()
-	})
+	for name, change := range map[string]func(*scenario, *clustermap.Map){
+		"rolled-back root": func(*scenario, *clustermap.Map) {},
+		"lost numbers": func(s *scenario, m *clustermap.Map) {
+			*m = *s.GetMap().Clone()
+			for _, key := range s.ListKeys(clustermap.NumberedKeyPrefix) {
+				if key > clustermap.GetNumberedKey(s.owner.Core.GetMap()) {
+					s.RemoveObject(key)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
+				s.replaceMapAfterFalseDeclaration(change)
+				s.require(errors.Is(s.owner.ExitErr, core.ErrDeclaredDead), "the owner's exit, but got %v", s.owner.ExitErr)
+				s.RestoreObjects()
+			})
+		})
+	}
 }
 
 func TestDivergentMapFencesOwnerUntilMapIsRestored(t *testing.T) {

@@ -88,6 +88,9 @@ func TestLargeRestartedMajorityIsWritableInTimeWithSlowPuts(t *testing.T) {
 
 func TestRestartedReplicasAreWritableInTimeWithSlowPutsAndGets(t *testing.T) {
 	t.Parallel()
-	err := restartReplicasWithSlowPuts(t, 1, 500*time.Millisecond, 2500*time.Millisecond)
+	var err error
+	for seed := range uint64(4) {
+		err = cmp.Or(err, restartReplicasWithSlowPuts(t, seed, 500*time.Millisecond, 2500*time.Millisecond))
+	}
 	knownbug.ExpectFailure(t, "slow-puts-three-restarts", "not writable", err)
 }

@@ -33,7 +33,7 @@ func TestNodeThatMissedFinalizationRejoins(t *testing.T) {
 }
 
 func isMapCopyPut(request *BucketRequest) bool {
-	return request.Method == MethodPut && strings.HasPrefix(request.Key, clustermap.CopyKeyPrefix) &&
+	return request.Method == MethodPut && strings.HasPrefix(request.Key, clustermap.NumberedKeyPrefix) &&
 		!isProposalPut(request)
 }
 
@@ -55,6 +55,6 @@ func TestConfirmedFinalizationIsInCopyOfMap(t *testing.T) {
 	copies.Remove()
 	for _, p := range s.processes {
 		s.require(s.pollUntil(time.Minute, func() bool { return finalize(p).IsOK() }), "%v to confirm", p)
-		s.require(s.GetObject(clustermap.GetCopyKey(s.GetMap())) != nil, "a copy of the finalized map")
+		s.require(s.GetObject(clustermap.GetNumberedKey(s.GetMap())) != nil, "a copy of the finalized map")
 	}
 }

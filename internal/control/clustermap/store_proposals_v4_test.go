@@ -12,7 +12,7 @@ import (
 )
 
 func newMapVersion(creator Incarnation, version uint64) *Map {
-	m := newFirstMap(Identity{Incarnation: creator}, 1, clusterversion.Newest)
+	m := newFirstMap(Identity{Incarnation: creator}, 1, clusterversion.V4)
 	m.Version = version
 	return m
 }
@@ -20,7 +20,7 @@ func newMapVersion(creator Incarnation, version uint64) *Map {
 func TestForeignMapGetsNoCopy(t *testing.T) {
 	client := bucket.Client{Store: memstore.New(), Runtime: task.Goroutines{}}
 	err := EnsureRedundancy(t.Context(), client, newMapVersion(1, 1), Stored{Map: newMapVersion(2, 5)})
-	if copies, listErr := client.List(t.Context(), CopyKeyPrefix); len(copies) > 0 || errors.Join(err, listErr) != nil {
+	if copies, listErr := client.List(t.Context(), NumberedKeyPrefix); len(copies) > 0 || errors.Join(err, listErr) != nil {
 		t.Errorf("the copies are %v, expected none: %v", copies, errors.Join(err, listErr))
 	}
 }
@@ -32,7 +32,7 @@ func TestStartAppliesNewestProposalUnlessCopyOverridesIt(t *testing.T) {
 		err = errors.Join(err,
 			StoreProposal(ctx, client, newMapVersion(1, 2)), StoreProposal(ctx, client, newMapVersion(1, 3)))
 		if hasCopy {
-			err = errors.Join(err, StoreCopy(ctx, client, newMapVersion(1, 3)))
+			err = errors.Join(err, StoreNumbered(ctx, client, newMapVersion(1, 3)))
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -13,8 +13,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// No process uses a version of the map until a second object has it, so a rollback of the map alone undoes nothing
-// unnoticed. A copy must follow the swap, which may lose. A proposal is stored beside the swap, and so saves that
+// With cluster version 4, no process uses a map until a second object has it, so a rollback of the root alone undoes
+// nothing. A copy must follow the swap, which may lose. A proposal is stored beside the swap, and so saves that
 // wait. The first proposal of a version stays. If another update wins the swap, its copy overrides that proposal.
 // See journal/map-rolled-back-to-copy.md.
 
@@ -23,7 +23,7 @@ import (
 const ProposalKeySuffix = ".next"
 
 func getProposalKey(next *Map) string {
-	return getCopyKey(next.ClusterID, next.Version-1) + ProposalKeySuffix
+	return getNumberedKey(next.ClusterID, next.Version-1) + ProposalKeySuffix
 }
 
 // StoreProposal returns a *bucket.ConflictError if the version of next has another proposal. After any other
@@ -34,9 +34,9 @@ func StoreProposal(ctx context.Context, client bucket.Client, next *Map) error {
 
 // EnsureRedundancy stores a copy of stored, unless a proposal or a copy has it. It must succeed before
 // a process adopts a map that it did not get from a peer. It ignores a map that cannot follow known, because
-// no process adopts that, and its copy would make it pass checkCopies.
+// no process adopts that, and its copy would make it pass checkListing.
 func EnsureRedundancy(ctx context.Context, client bucket.Client, known *Map, stored Stored) error {
-	if stored.Version > known.Version && CheckLineage(known, stored.Map) == nil {
+	if !known.HasNumberedSuccessor() && stored.Version > known.Version && CheckLineage(known, stored.Map) == nil {
 		return maybeStoreCopy(ctx, client, stored)
 	}
 	return nil
@@ -48,14 +48,14 @@ func maybeStoreCopy(ctx context.Context, client bucket.Client, stored Stored) er
 	if err == nil && bytes.Equal(proposal.Data, stored.Encoded) {
 		return nil
 	}
-	if _, err := client.Get(ctx, GetCopyKey(stored.Map), bucket.Range{}); err == nil {
+	if _, err := client.Get(ctx, GetNumberedKey(stored.Map), bucket.Range{}); err == nil {
 		return nil
 	}
-	return StoreCopy(ctx, client, stored.Map)
+	return StoreNumbered(ctx, client, stored.Map)
 }
 
 // maybeApplyProposal returns a map that a new process may adopt. copies must have been listed before stored was read,
-// and have passed checkCopies. A newer proposal was either never applied, or was applied and rolled back.
+// and have passed checkListing. A newer proposal was either never applied, or was applied and rolled back.
 func maybeApplyProposal(
 	ctx context.Context, client bucket.Client, stored Stored, copies []bucket.ObjectInfo,
 ) (_ Stored, err error) {
@@ -64,8 +64,9 @@ func maybeApplyProposal(
 			return Stored{}, err
 		}
 	}
-	isCopy := func(object bucket.ObjectInfo) bool { return object.Key == GetCopyKey(stored.Map) }
-	if stored.Version == 1 || slices.ContainsFunc(copies, isCopy) {
+	isCopy := func(object bucket.ObjectInfo) bool { return object.Key == GetNumberedKey(stored.Map) }
+	// An empty listing means that the search has met a numbered object.
+	if stored.Version == 1 || stored.HasNumberedSuccessor() && len(copies) == 0 || slices.ContainsFunc(copies, isCopy) {
 		return stored, nil
 	}
 	return stored, maybeStoreCopy(ctx, client, stored)
@@ -84,14 +85,17 @@ func applyProposal(ctx context.Context, client bucket.Client, stored Stored, key
 
 // LoadMissed returns known, unless a proposal or a copy is newer. It then returns the map that a start would adopt.
 func LoadMissed(ctx context.Context, client bucket.Client, known Stored) (Stored, error) {
+	if known.HasNumberedSuccessor() {
+		return LoadDescendant(ctx, client, known.Map)
+	}
 	ctx = bucket.WithPriority(ctx, bucket.PriorityMap)
-	copies, err := client.List(ctx, CopyKeyPrefix+known.ClusterID+"/")
-	if err != nil || len(copies) == 0 || copies[len(copies)-1].Key <= GetCopyKey(known.Map) {
+	copies, err := client.List(ctx, NumberedKeyPrefix+known.ClusterID+"/")
+	if err != nil || len(copies) == 0 || copies[len(copies)-1].Key <= GetNumberedKey(known.Map) {
 		return known, err
 	}
 	stored, err := Load(ctx, client)
 	if err == nil {
-		err = cmp.Or(CheckLineage(known.Map, stored.Map), checkCopies(stored.Map, copies))
+		err = cmp.Or(CheckLineage(known.Map, stored.Map), checkListing(stored.Map, copies))
 	}
 	if err != nil {
 		return Stored{}, err
@@ -101,7 +105,10 @@ func LoadMissed(ctx context.Context, client bucket.Client, known Stored) (Stored
 
 // LoadProposed returns the proposal with which a start would replace stored, or else stored. It writes nothing.
 func LoadProposed(ctx context.Context, client bucket.Client, stored *Map) (*Map, error) {
-	copies, err := client.List(ctx, CopyKeyPrefix)
+	if stored.HasNumberedSuccessor() {
+		return stored, nil
+	}
+	copies, err := client.List(ctx, NumberedKeyPrefix)
 	if key := findNewerProposal(stored, copies); err == nil && key != "" {
 		return readProposal(ctx, client, stored, key)
 	}
@@ -111,8 +118,8 @@ func LoadProposed(ctx context.Context, client bucket.Client, stored *Map) (*Map,
 // findNewerProposal returns the key of the last proposal in copies if it is newer than stored, or else "".
 func findNewerProposal(stored *Map, copies []bucket.ObjectInfo) string {
 	for _, object := range slices.Backward(copies) {
-		if strings.HasPrefix(object.Key, CopyKeyPrefix+stored.ClusterID+"/") &&
-			strings.HasSuffix(object.Key, ProposalKeySuffix) && object.Key > GetCopyKey(stored) {
+		if strings.HasPrefix(object.Key, NumberedKeyPrefix+stored.ClusterID+"/") &&
+			strings.HasSuffix(object.Key, ProposalKeySuffix) && object.Key > GetNumberedKey(stored) {
 			return object.Key
 		}
 	}

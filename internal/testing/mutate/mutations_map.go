@@ -1,0 +1,35 @@
+package main
+
+const (
+	numberedFile = "control/clustermap/store_numbered.go"
+	mapPollFile  = "control/clustermap/store_poll.go"
+	lastMapFile  = "control/clustermap/store_lastmap.go"
+	mapPackage   = "control/clustermap"
+)
+
+var mapMutations = []mutation{
+	replace("old_map_number_is_deleted", numberedFile, "_, err := client.Swap(ctx, listed.Key, tombstone, listed.ETag)",
+		"err := client.Delete(ctx, []string{listed.Key})").
+		withTest("testing/sim", "TestNoVersionIsAdoptedWithTwoContentsAfterLateCommit"),
+	replace("late_map_commit_is_trusted", "control/controller/swap.go",
+		"c.executor.Now()-startedAt >= StallTimeout", "startedAt < 0").
+		withTest("testing/sim", "TestNoVersionIsAdoptedWithTwoContentsAfterLateCommit"),
+	replace("poll_trusts_root", mapPollFile, "case isPresent && next == nil && root.Version == known.Version:",
+		"case root.Version == known.Version:").
+		withTest("testing/sim", "TestMapFromBeforeDeclarationLiftsNoFence"),
+	replace("poll_trusts_absent_number", mapPollFile, "root.Version == known.Version || hasKnown", "true || hasKnown").
+		withTest(mapPackage, "TestRolledBackBucketIsAFaultEvenAfterACommit"),
+	replace("root_hides_rollback", numberedFile, "err = CheckLineage(known, newest.Map)", "err = nil").
+		withTest(mapPackage, "TestRolledBackBucketIsAFaultEvenAfterACommit"),
+	replace("cold_start_ignores_streams", "control/controller/mapcheck.go", "!isColdStart(current, supporters)", "true").
+		withTest("testing/sim", "TestColdStartRefusesMapThatLacksFlushedEpoch"),
+	replace("cold_start_ignores_omitted_process", "core/logstream/mapcheck.go",
+		"CheckNonMembers(ctx, client, m, nonMembers)", "CheckNonMembers(ctx, client, m, nonMembers[:0])").
+		withTest("testing/sim", "TestColdStartRefusesMapThatOmitsUnreadableOrDamagedStream"),
+	replace("node_accepts_older_map", lastMapFile, "case found.Version < l.Version:", "case false:").
+		withTest("testing/sim", "TestNodeRefusesMapOlderThanItsRecord"),
+	replace("node_accepts_other_timeline", lastMapFile, "l.Timeline != 0 &&", "false &&").
+		withTest(mapPackage, "TestLastMapAcceptsOnlyItsContinuationOrARestore"),
+	replace("backup_of_old_map_reports_no_loss", "cli/backup/missingepochs.go", " || r.mapErr != nil", "").
+		withTest("cli/backup", "TestBackupWarnsOfAMapThatLacksAFlushedEpoch"),
+}

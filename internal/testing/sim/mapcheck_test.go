@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+)
+
+// rollBackWholeMap undoes all changes of run to the objects of the map. run must end all processes.
+func (s *scenario) rollBackWholeMap(run func()) {
+	before := s.SnapshotBucket()
+	run()
+	for _, key := range s.ListKeys(clustermap.Key) {
+		s.SetObject(key, before[key])
+	}
+}
+
+// requireRefusedStart starts all nodes, which must exit with cause and store nothing but their registrations.
+func (s *scenario) requireRefusedStart(cause string) {
+	s.t.Helper()
+	before := s.SnapshotBucket()
+	s.restartFromBucket()
+	for _, n := range s.Nodes {
+		s.waitUntil("the exit of "+n.ID, n.Process.IsEnded)
+		err := n.Process.ExitErr
+		s.require(strings.Contains(fmt.Sprint(err), cause), "an error with %q, but got %v", cause, err)
+	}
+	after := s.SnapshotBucket()
+	maps.DeleteFunc(after, func(key string, data []byte) bool {
+		return bytes.Equal(data, before[key]) || strings.HasPrefix(key, clustermap.RegistrationKeyPrefix) ||
+			strings.HasPrefix(key, "probe/")
+	})
+	s.require(len(after) == 0, "an unchanged bucket, but %d objects differ", len(after))
+}
+
+// Without a flush nothing is stored after the map, so only the nodes' records show the rollback.
+func TestNodeRefusesMapOlderThanItsRecord(t *testing.T) {
+	runWithAndWithoutFlush(t, clusterversion.Newest, func(s *scenario, writeAndCrash func()) {
+		s.rollBackWholeMap(writeAndCrash)
+		for _, n := range s.Nodes {
+			n.lastMap = clustermap.NewLastMap("bucket", n.Process.Core.GetMap())
+		}
+		s.requireRefusedStart("but its bucket now holds only version")
+		s.RestoreObjects()
+		s.restartFromBucket()
+		s.put("later", "value")
+		s.requireAcknowledgedValues()
+	})
+}
+
+func TestColdStartRefusesMapThatLacksFlushedEpoch(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.V4, clusterversion.Newest} {
+		for _, name := range []string{"cold start", "activation", "trimmed stream", "clean stop of the owner"} {
+			t.Run(fmt.Sprint(name, version), func(t *testing.T) {
+				t.Parallel()
+				s, _ := createStoppedCopies(t, version)
+				s.restartFromBucket()
+				switch name {
+				case "activation":
+					s.waitUntil("an inactive epoch", func() bool { return !s.GetConfig(0).IsActive })
+				case "clean stop of the owner":
+					s.RunFor(2 * FailoverDeadline)
+					s.GetOwner(0).Stop()
+				}
+				s.rollBackWholeMap(func() {
+					if name == "clean stop of the owner" {
+						s.waitUntil("a clean stop", s.GetOwner(0).IsEnded)
+					}
+					s.put("key", "value")
+					s.RunFor(logstream.FlushDeadline)
+					if name == "trimmed stream" {
+						s.owner = s.GetOwner(0)
+						s.putAndWaitForTrim("key", "value")
+					}
+					s.crashAllNodes()
+				})
+				s.requireRefusedStart("it lacks epoch")
+				s.RestoreObjects()
+				s.restartFromBucket()
+				s.put("later", "value")
+				s.requireAcknowledgedValues()
+			})
+		}
+	}
+}
+
+// The start must not leave the stream's bytes where no erasure reaches them.
+func TestColdStartRefusesMapThatOmitsUnreadableOrDamagedStream(t *testing.T) {
+	for _, fault := range []string{"unreadable", "damaged"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			s, _ := createStoppedCopies(t, clusterversion.Newest)
+			before := s.SnapshotBucket()
+			s.rollBackWholeMap(func() {
+				s.restartFromBucket()
+				s.put("key", erasedValue)
+				s.RunFor(logstream.FlushDeadline)
+				s.crashAllNodes()
+			})
+			isNewSlot := func(key string) bool { _, _, isSlot := parseSlotKey(key); return isSlot && before[key] == nil }
+			for _, key := range s.ListKeys(logstream.KeyPrefix) {
+				if data := s.GetObject(key); isNewSlot(key) && fault == "damaged" {
+					s.SetObject(key, append([]byte("XXXX"), data[4:]...))
+				}
+			}
+			s.matchRequests(Drop, func(request *BucketRequest) bool {
+				return fault == "unreadable" && request.Method == MethodGet && isNewSlot(request.Key)
+			})
+			s.requireRefusedStart("it lacks the process that has written streams/")
+		})
+	}
+}
+
+func TestColdStartAcceptsLateSegmentOfRemovedProcess(t *testing.T) {
+	runScenario(t, newCheckpointSettings(), func(s *scenario) {
+		late := s.matchRequests(Duplicate,
+			func(request *BucketRequest) bool { return request.Process == s.owner && isSegmentPut(request) })
+		s.put("key", "value")
+		s.waitForFlush(s.owner)
+		s.owner.Node.Restart()
+		s.put("later", "value")
+		s.require(s.pollUntil(logstream.SweepInterval, func() bool { return s.GetMap().FindMember(s.owner.Incarnation) == nil }),
+			"the removal of the process")
+		s.crashAllNodes()
+		late.removeAndRelease()
+		s.RunFor(settleTime)
+		s.require(s.countSegments(s.owner) > 0, "a late segment")
+		s.restartFromBucket()
+		s.put("last", "value")
+	})
+}
+
+func TestColdStartIgnoresUnreadableStreamThatNoShardNeeds(t *testing.T) {
+	t.Parallel()
+	s, _ := createStoppedCopies(t, clusterversion.Newest)
+	unused := s.owner.Incarnation
+	s.restartFromBucket()
+	s.put("key", "value")
+	s.owner = s.GetOwner(0)
+	s.putAndWaitForTrim("key", "value")
+	s.waitUntil("an unreferenced stream", func() bool { return !s.GetMap().IsReferenced(unused) })
+	s.crashAllNodes()
+	reads := s.matchRequests(Drop, func(request *BucketRequest) bool {
+		return request.Method == MethodGet && strings.HasPrefix(request.Key, logstream.KeyPrefix+unused.String())
+	})
+	s.restartFromBucket()
+	s.put("later", "value")
+	s.requireAcknowledgedValues()
+	s.require(reads.hasMatched(), "a failed GET")
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+// isMapKey reports whether key is the root of the map, a numbered object or a proposal.
+func isMapKey(key string) bool {
+	return key == clustermap.Key || strings.HasPrefix(key, clustermap.NumberedKeyPrefix)
+}
+
+// isMapPut reports whether request tries to commit a version of the map.
+func isMapPut(request *BucketRequest) bool {
+	if request.Method != MethodPut || !isMapKey(request.Key) || isProposalPut(request) {
+		return false
+	}
+	next, err := clustermap.Decode(request.Data)
+	if err != nil {
+		return false
+	}
+	firstVersion := request.Process.cluster.checker.mapCommits.firstNumberedBase
+	return (request.Key != clustermap.Key) == (firstVersion != 0 && next.Version > firstVersion)
+}
+
+// mapCommits is the checker's record of the committed versions.
+type mapCommits struct {
+	contents map[uint64][]byte
+	// firstNumberedBase is the first version whose successor a numbered object commits, or 0.
+	firstNumberedBase uint64
+	rootVersion       uint64
+	newestNumberedKey string
+}
+
+func (m *mapCommits) record(committed *clustermap.Map, data []byte) {
+	if m.contents == nil {
+		m.contents = map[uint64][]byte{}
+	}
+	m.contents[committed.Version] = data
+	if m.firstNumberedBase == 0 && committed.HasNumberedSuccessor() {
+		m.firstNumberedBase = committed.Version
+	}
+}
+
+// observeMapObject checks that every object of the map but a proposal commits the next version or repeats a committed one.
+func (k *checker) observeMapObject(request *BucketRequest) error {
+	m := &k.mapCommits
+	_, number, isNumbered := clustermap.ParseNumberedKey(request.Key)
+	if request.Key != clustermap.Key {
+		m.newestNumberedKey = max(m.newestNumberedKey, request.Key)
+	}
+	if clustermap.IsTombstone(request.Data) {
+		if isNumbered && number >= m.rootVersion {
+			k.failf("P4", "%v replaced %s before the root had a later version", request.Process, request.Key)
+		}
+		return nil
+	} else if isProposalPut(request) {
+		return nil
+	}
+	stored, err := clustermap.Decode(request.Data)
+	if err != nil {
+		return err
+	}
+	if !isNumbered {
+		m.rootVersion = max(m.rootVersion, stored.Version)
+	}
+	// A copy of cluster version 4 may be of a map that an earlier release has encoded.
+	isEarlierCopy := isNumbered && !stored.HasNumberedSuccessor()
+	if stored.Version <= k.current.Version && (isEarlierCopy || bytes.Equal(request.Data, m.contents[stored.Version])) {
+		return nil
+	} else if !isMapPut(request) {
+		k.failf("P4", "%v stored %s with a map that was not committed", request.Process, request.Key)
+	}
+	return k.observeMap(request.Data)
+}
+
+// isNeededMapObject is false only for what cluster version 4 deletes: the copies and proposals before its newest.
+func (k *checker) isNeededMapObject(key string) bool {
+	m := &k.mapCommits
+	_, number, _ := clustermap.ParseNumberedKey(key)
+	return key == clustermap.Key || key == m.newestNumberedKey || m.firstNumberedBase != 0 && number >= m.firstNumberedBase
+}
+
+// getNewestMapKey returns the key of the object that has committed the newest version.
+func (c *Cluster) getNewestMapKey() string {
+	if base := c.checker.mapCommits.firstNumberedBase; base != 0 && c.GetMap().Version > base {
+		return clustermap.GetNumberedKey(c.GetMap())
+	}
+	return clustermap.Key
+}

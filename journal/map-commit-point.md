@@ -1,0 +1,57 @@
+# One commit point for the map
+
+## Problem
+
+Cluster version 4 commits an update by a compare-and-swap of `map`, and stores it twice more, as a proposal and as a copy, to notice a
+[rollback](map-rolled-back-to-copy.md) of that object. A failover takes 11 PUTs. A rollback brings an old ETag back, so a late swap gives one version two
+contents, and a [declared owner reads a map that shows it as up](foreign-map-lifts-fence.md). A start on a map that lacked epochs went on, and needed
+rules for [the streams that it omitted](omitted-stream-keeps-erased-bytes.md) in recovery, collection and erasure.
+
+## The protocol
+
+1. **Commit.** The successor of a map with cluster version 5 is committed by the creation of `maps/CLUSTER/VERSION`, with `If-None-Match: *`.
+   Only a process that holds the committed version before it sends that PUT.
+2. **No number is deleted.** An old version is replaced by a tombstone of a few bytes, once `map` is later.
+3. **`map` names the cluster, and holds some committed version,** from which a search starts. The controller advances it after each commit, off the path of
+   a failover, and only to a version that a search from it has found. It commits only the first map of cluster version 5: that of a creation, a restore or a finalization.
+4. **Read.** A process that knows version N reads `map` and number N+1 at once. If `map` holds N and N+1 is absent, N is the result. Otherwise it probes the numbers after the
+   highest one found, several at once, until one is absent. If `map` is older than N, the search starts there, and must reach N. Only a tombstone at the end of the probes causes a LIST.
+5. **A cold start** compares the streams with the map before its first update, and so before any seal. It exits if a stream has an epoch that the map has not activated, or belongs to a process
+   that the map lacks and was never collected. A mismatch counts only if the map is unchanged after the streams were read.
+6. **Each node records** the bucket, cluster ID, timeline and version of its last adopted map in its cache directory. It refuses to start on an absent or older map, or on another
+   history or cluster, unless `qshard restore` made that cluster. No record is no evidence.
+
+## Safety
+
+Assume a store with linearizable requests for each key, in which only qshard deletes or replaces objects. Requests may be delayed, repeated or applied after they have failed.
+
+**One content for each version.** A key goes from absent to a map to a tombstone, and never back. So at most one creation applies, however late. By induction on rule 1 the numbers
+have no gap. `map` and peers carry only versions that were committed.
+
+**What a read proves.** A result M needs a GET of M+1 that was sent after the call began and found nothing, or a listing that began after it and ended with M. Numbers have no gap and never vanish, so M is at least
+every version that was committed before the call began. A lease may count from the start of the call. It proves nothing about the time of its return. The result of a commit, and a map from a peer, prove no freshness.
+
+**Finalization.** The commit point of version V+1 is a function of the content of V: `map` if its cluster version is 4, otherwise the number. V has one content, so V+1 has one commit point. The finalizing
+version F is committed by version 4's swap. Every swap of version 4 expects the ETag of a version below F, which `map` never has again. Version 4 stores copies only of committed versions, so at most F, and
+deletes only those below its own. The previous release cannot decode `map` from F on, and exits. If `map` is rolled back below F, it finds the later keys under `maps/`, and exits too.
+
+## If the assumption fails
+
+| Damage | Result |
+|---|---|
+| `map` is rolled back | Nothing: searches take longer until the controller has advanced it. Below F it is a map fault |
+| `map` is missing, damaged or foreign | A map fault, as before. It may be the visible part of an emptied or mixed bucket |
+| The newest number is lost or damaged | `map` has it, except for one PUT's time after the commit |
+| `map` is rolled back, and all later numbers are lost | Running nodes that know a later version have a map fault. A start is refused by a node's record, or by a stream with a later epoch or process |
+| The same, with empty disks and no flush since | Not noticed: bucket and disks equal those of the earlier time |
+| A number is deleted while a process that has not seen it runs, or has its PUT in flight | That process can commit it again. No request can have a condition on another key, so no protocol prevents the PUT. With `map` rolled back too, its reads also equal those before the update |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Delete old numbers below a rising bound | A commit and a read must check the bound *after* their request, because a late PUT can create a deleted number again. That is a second round trip in each step of a failover and in each renewal of a lease |
+| **Tombstones** | One more PUT for each version, in the background, and one small object that stays. A cluster without failures or moves makes no versions |
+| Find the newest by a LIST | It costs as a PUT, for each poll |
+| Poll only N+1 | In an emptied bucket that renews a lease |
+| Repair a missing `map` | A controller that commits into an emptied bucket would hide the loss of everything else |
