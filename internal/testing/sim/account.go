@@ -24,14 +24,18 @@ func searchRows(rows []record.Row, collection, key []byte) (index int, found boo
 	})
 }
 
-func (v accountVersion) listFailedConditions(write *record.Write) (operationIndexes []int) {
-	if write.HasIfAccountRevision && (!v.exists || v.position != write.IfAccountRevision) {
+func (v accountVersion) listFailedConditions(
+	write *record.Write, timelines record.Timelines,
+) (operationIndexes []int) {
+	expected := record.Revision{Position: write.IfAccountRevision, Timeline: write.IfAccountTimeline}
+	if write.HasIfAccountRevision && (!v.exists || !expected.Matches(timelines.GetRevision(v.position))) {
 		operationIndexes = append(operationIndexes, record.NoOperation)
 	}
 	for operationIndex, operation := range write.Operations() {
 		index, found := searchRows(v.rows, operation.Collection, operation.Key)
+		expected = record.Revision{Position: operation.IfRevision, Timeline: operation.IfTimeline}
 		if operation.IfAbsent && found ||
-			operation.HasIfRevision && (!found || v.rows[index].Revision != operation.IfRevision) {
+			operation.HasIfRevision && (!found || !expected.Matches(timelines.GetRevision(v.rows[index].Revision))) {
 			operationIndexes = append(operationIndexes, operationIndex)
 		}
 	}

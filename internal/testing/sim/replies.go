@@ -233,7 +233,7 @@ func (k *checker) evaluateEntry(s *shardHistory, entry *logEntry) {
 		}
 	}
 	before := s.findVersion(write.Account, entry.previous)
-	failedIndexes := before.listFailedConditions(&write.Write)
+	failedIndexes := before.listFailedConditions(&write.Write, k.current.Timelines)
 	switch {
 	case entry.Kind() == record.EntryRejection && !slices.Contains(failedIndexes, entry.Rejection().OperationIndex):
 		k.failf("P2", "entry %v of shard %d rejects a write for condition %d, which holds",

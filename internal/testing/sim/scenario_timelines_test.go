@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// putIfRevision has the condition on the record, or else on the account.
+func (s *scenario) putIfRevision(revision record.Revision, isForAccount bool) *Call {
+	header := record.WriteHeader{ID: s.newRequestID(-s.Nodes[0].ClockOffset), Account: []byte(scenarioAccount)}
+	put := record.Operation{Collection: []byte(defaultCollection), Key: []byte("key"), Value: []byte("conditional")}
+	if isForAccount {
+		header.HasIfAccountRevision, header.IfAccountRevision, header.IfAccountTimeline =
+			true, revision.Position, revision.Timeline
+	} else {
+		put.HasIfRevision, put.IfRevision, put.IfTimeline = true, revision.Position, revision.Timeline
+	}
+	return s.Execute(s.NewWrite(header, put))
+}
+
+func (s *scenario) putForRevision(value string) record.Revision {
+	position := s.putWithNodeClock("key", value)
+	return s.GetMap().Timelines.GetRevision(position)
+}
+
+// startSiblings starts two copies at one time by their clocks, so that they have equal epochs.
+func startSiblings(t *testing.T) (discarded, current *scenario) {
+	discarded, current = createStoppedCopies(t, clusterversion.Newest)
+	for _, s := range []*scenario{discarded, current} {
+		s.restartFromBucket()
+	}
+	return discarded, current
+}
+
+func TestRevisionOfSiblingStartFailsConditions(t *testing.T) {
+	t.Parallel()
+	discarded, current := startSiblings(t)
+	stale, actual := discarded.putForRevision("discarded"), current.putForRevision("current")
+	current.require(stale.Position == actual.Position && stale != actual,
+		"equal positions in two timelines, but got %v and %v", stale, actual)
+	for _, isForAccount := range []bool{false, true} {
+		failure := current.putIfRevision(stale, isForAccount).Failure
+		current.require(failure != nil && failure.Code == record.CodeConditionFailed,
+			"condition_failed, but got %v", failure)
+	}
+	current.requireAcknowledged(current.putIfRevision(actual, false), "key", "conditional")
+}
+
+func TestCursorOfSiblingStartExpires(t *testing.T) {
+	t.Parallel()
+	discarded, current := startSiblings(t)
+	cursor := discarded.openCursorAfterWrite()
+	own := current.openCursorAfterWrite()
+	current.require(own.Positions[0].LossEpoch == cursor.Positions[0].LossEpoch,
+		"equal generations, but got %+v and %+v", own, cursor)
+	current.requireExpiry(current.consumeChanges(cursor))
+	current.requireLaterWrite(own)
+}
+
+func (s *scenario) openCursorAfterWrite() *change.Cursor {
+	s.putWithNodeClock("key", "consumed")
+	cursor, err := change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, 0)
+	s.require(err == nil && s.consumeChanges(cursor).Failure == nil, "a cursor for the present")
+	return cursor
+}
+
+func TestDiscardedStartIsRefusedWithAnyClockOffset(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{0, time.Minute, time.Hour, -time.Hour} {
+		original, copied := createStoppedCopies(t, clusterversion.Newest)
+		original.offsetClocks(offset)
+		original.restartFromBucket()
+		stale, cursor := original.putForRevision("discarded"), original.openCursorAfterWrite()
+		copied.RunFor(time.Minute)
+		copied.restartFromBucket()
+		revision := copied.putForRevision("at a reused index")
+		copied.require(revision != stale && copied.putIfRevision(stale, false).Failure != nil,
+			"a failed condition on %v at %v", stale, revision)
+		copied.put("key", "beyond the cursor")
+		copied.requireExpiry(copied.consumeChanges(cursor))
+	}
+}
+
+func TestRevisionAndCursorOutlastColdStarts(t *testing.T) {
+	t.Parallel()
+	s, cursor := startWithCursorWithoutGeneration(t, clusterversion.Newest)
+	for _, restart := range []func(){s.restartCleanly, s.restartCleanly, s.restartFromBucket} {
+		revision, timeline := s.putForRevision("stored"), s.GetMap().Timelines.GetCurrentID()
+		restart()
+		s.requireAcknowledged(s.putIfRevision(revision, false), "key", "conditional")
+		s.require(s.GetMap().Timelines.GetCurrentID() != timeline, "a new timeline")
+		s.requireLaterWrite(cursor)
+	}
+}
