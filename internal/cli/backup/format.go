@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -50,6 +51,8 @@ type generation struct {
 	maxEpoch record.Epoch
 	// timelines are those of the source when the run ended. With them, restored records keep their revisions.
 	timelines record.Timelines
+	// settings are those of the source, if it had any. Otherwise the restored cluster takes its nodes' flags.
+	settings settings.Record
 	// snapshotRuns has, for each shard, the number of the run that wrote its snapshot, or 0 if it has none.
 	snapshotRuns []uint64
 	// skipped has the shards that were damaged in the source, in ascending order. See also isRebuilt.
@@ -85,9 +88,10 @@ func (g *generation) getCopyTimeMs(shard record.ShardID) int64 {
 func (g *generation) getStartTime() time.Time { return time.UnixMilli(g.startTimeMs).UTC() }
 
 func (c *catalog) encode() []byte {
-	// Version 2 adds the timelines. Without any, the release of cluster version 4 can read the catalog.
+	// Version 2 adds timelines and settings. Without any, the release of cluster version 4 can read the catalog.
 	format := catalogFormat
-	if !slices.ContainsFunc(c.generations, func(g generation) bool { return len(g.timelines) > 0 }) {
+	needsVersion2 := func(g generation) bool { return len(g.timelines) > 0 || g.settings.IsSet() }
+	if !slices.ContainsFunc(c.generations, needsVersion2) {
 		format.Version = 1
 	}
 	data := codec.AppendUint64(codec.AppendUvarint(codec.AppendBytes(format.Begin(nil), c.clusterID), c.runCount), c.nonce)
@@ -107,6 +111,9 @@ func (c *catalog) encode() []byte {
 		}
 		if len(g.timelines) > 0 {
 			data = record.AppendTimelines(codec.AppendUvarint(data, uint64(len(c.generations)+index)), g.timelines)
+		}
+		if g.settings.IsSet() {
+			data = g.settings.Append(codec.AppendUvarint(data, uint64(2*len(c.generations)+index)))
 		}
 	}
 	return format.End(data, 0)
@@ -129,13 +136,15 @@ func decodeCatalog(d *codec.Decoder) *catalog {
 		}
 	}
 	for d.Len() > 0 {
-		// The count of generations is added to the index of one that timelines follow.
+		// The count of generations is added to the index of one that timelines follow, and twice for settings.
 		switch index, count := d.ReadUvarint(), uint64(len(c.generations)); {
 		case index < count:
 			g := &c.generations[index]
 			g.skipped = append(g.skipped, skippedShard{record.ShardID(d.ReadUint32()), int64(d.ReadUint64())})
 		case index < 2*count:
 			c.generations[index-count].timelines = record.ReadTimelines(d)
+		case index < 3*count:
+			c.generations[index-2*count].settings = settings.Read(d)
 		default:
 			d.Fail()
 			return c

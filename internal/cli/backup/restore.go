@@ -397,7 +397,7 @@ func (r *restoreRun) buildMap(epoch record.Epoch, now time.Time) *clustermap.Map
 	m.ClusterVersion, m.EpochTimeMs = clusterversion.Newest, now.UnixMilli()
 	// The founder is random.
 	m.Timelines = r.generation.timelines.Extend(record.Timeline{FirstEpoch: epoch, ID: record.TimelineID(r.founder)})
-	m.IsRestored = true
+	m.IsRestored, m.Settings = true, r.generation.settings
 	replicas := [3]clustermap.Incarnation{r.founder, r.founder - 1}
 	for _, process := range replicas[:2] {
 		m.Members = append(m.Members, clustermap.Member{

@@ -46,7 +46,7 @@ func (c *catalog) rebuildGenerations(ctx context.Context, client bucket.Client, 
 			continue
 		}
 		g := generation{runNumber: runNumber, startTimeMs: timeMs + 1}
-		g.maxEpoch, g.timelines = listed.maxEpoch, listed.timelines
+		g.maxEpoch, g.timelines, g.settings = listed.maxEpoch, listed.timelines, listed.settings
 		for shard := range record.ShardID(len(listed.snapshotRuns)) {
 			if newestRuns[shard] >= listed.snapshotRuns[shard] {
 				g.snapshotRuns = append(g.snapshotRuns, newestRuns[shard])
