@@ -14,3 +14,5 @@ still refused all requests after the right map was put back.
 **Limit.** A map that is rolled back to the process's own version, or to a later one from before the declaration, [cannot be told from a current one](map-rolled-back-to-copy.md) by a poll.
 
 **Tests.** `TestMapOfOtherLineageLiftsNoFence`, `TestDivergentMapFencesOwnerUntilMapIsRestored`. `TestMapFromBeforeDeclarationLiftsNoFence` is expected to fail.
+
+**Closed.** With cluster version 5 a poll also asks for [the next number](map-commit-point.md), so a rollback of `map` lifts no fence, and `TestMapFromBeforeDeclarationLiftsNoFence` passes.

@@ -11,3 +11,5 @@ Found by an independent model tester of the [cold start's map check](map-rolled-
 **Cost.** After a true rollback the flushed writes of the missing epochs are lost, with a report, where the refusal let an operator with a versioned bucket save them. `verify` before the start still names the map. Reports have the new field `RecoveredEnd`. Before cluster version 4 it is not sent, so the loss report covers the shard's whole log.
 
 **Tests.** `TestLossOfFlushedWriteInUncopiedEpochIsReported`, `TestRolledBackShardGetsOneLossReport` and `TestRolledBackFirstPlacementGetsLossReport`.
+
+**Closed.** A cold start [refuses such a copy](map-commit-point.md) again, but now at once and with the way out in its error: a backup and a restore.

@@ -58,3 +58,5 @@ before the first placement uses epoch 1 again.
 **Tests.** In the simulator, `TestRollbackOfUncopiedEpochKeepsFlushedWriteAndReportsLoss`, `TestFinalizationOutlivesRollbackToNewestCopy`, `TestSurvivorThatMissedUpdateDoesNotReplaceRolledBackMap` and `TestNoProcessAdoptsMapWithoutProposalOrCopy`; for the earlier fixes
 `TestLossOfFlushedWriteInUncopiedEpochIsReported` and `TestConfirmedFinalizationIsInCopyOfMap`. Also `TestMapIsCopiedBeforeAdoptionIfAnotherUpdateHasItsProposal`, `TestForeignMapGetsNoCopy` and
 `TestBackupWarnsOfAMapThatLacksAFlushedEpoch`. `TestWriteOutlivesRollbackOfMapAndAllItsCopies` and `TestLateSwapDoesNotReplaceRolledBackMap` are expected to fail.
+
+**Closed.** With cluster version 5, [the numbered object commits](map-commit-point.md), so a rollback of `map` undoes nothing. A cold start on a map that lacks a flushed epoch exits, and so does a node whose own record is newer. That file has what no protocol can notice.

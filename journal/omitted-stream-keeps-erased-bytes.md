@@ -24,3 +24,5 @@ or the stream is damaged, the bytes stay and the shard's erasures are not confir
 
 **Tests.** `TestErasureCoversStreamThatRolledBackMapOmits`, `TestOmittedStreamWithoutLossReportStaysAndBlocksErasure`, `TestScenarioErasureCheckFindsLateSegmentOfLongRemovedProcess`,
 `TestOmittedStreamKeepsOnlyShardsWithoutLossReport`, `TestOmittedAnswersStayUntilLossReport`. The second expects the open part to fail. The simulator's seeds no longer exempt the segments of removed processes.
+
+**Closed.** A cold start now [refuses such a map](map-commit-point.md), even if the stream is damaged, and the collection of omitted streams is gone. A restore copies no such stream.

@@ -16,3 +16,5 @@ log again, because a later recovery sees no missing epoch. A manifest of a missi
 **Cost.** None unless the map lacks an epoch. Then a listing and a read of all streams, and a second copy of the affected logs.
 
 **Test.** `TestShardStartsOnLogThatLeadsThroughStreamMissingFromMap`.
+
+**Closed.** A cold start [refuses such a map](map-commit-point.md), so recoveries no longer read omitted streams. Only a backup does.

@@ -9,3 +9,5 @@ Case `unapplied-proposal-blocks-shards`, found by an independent model tester of
 **Why the fix stays.** Without it, that rollback loses writes. The same wait has always followed if the swap arrived too, so this widens a window by one PUT.
 
 **Test.** `TestMajorityServesAfterProposalOfDeadMinority` is expected to fail.
+
+**Closed.** Cluster version 5 [has no proposals](map-commit-point.md). The test is now `TestMajorityServesAfterUnstoredUpdateOfDeadMinority`, and passes.

@@ -25,7 +25,7 @@ type Shard struct {
 	// that is set. The zero position is a valid LossAfter, which omitzero would drop.
 	CanStart  bool             `json:",omitzero"`
 	LossAfter *record.Position `json:",omitempty"`
-	// RecoveredEnd is set with CanStart in the absence of LossAfter, for a loss that only the controller knows of.
+	// RecoveredEnd is set with CanStart in the absence of LossAfter, for a controller of the previous release.
 	// Cluster versions before 4 omit it, and that loss report then covers the whole log.
 	RecoveredEnd record.Position `json:",omitzero"`
 
