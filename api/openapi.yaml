@@ -473,12 +473,18 @@ paths:
       summary: Declare that a node's process has ended
       description: >-
         A false declaration can lose acknowledged writes. With 200, the cluster map shows the process as dead. A node
-        that is visibly alive, or returns first, is refused.
+        that is visibly alive, or returns first, is refused. Without `force`, so is any node while a majority is silent.
       parameters:
         - $ref: "#/components/parameters/Node"
         - name: dry_run
           in: query
           description: Only report the impact.
+          schema: {type: boolean, default: false}
+        - name: force
+          in: query
+          description: >-
+            State that the processes have ended, where too few nodes run to fence them. If that is false, they can serve
+            stale reads.
           schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/Timeout"
       responses:

@@ -72,11 +72,22 @@ func (c *Client) Drain(ctx context.Context, node string) (Impact, error) {
 }
 
 // DeclareDead declares that a node's process has ended, and waits until the cluster map shows it. A false
-// declaration can lose acknowledged writes. After ErrOutcomeUnknown it may still take effect. With dryRun it
+// declaration can lose acknowledged writes, but causes no stale read: it is refused with ErrInvalidArgument while
+// a majority of the nodes is silent. After ErrOutcomeUnknown it may still take effect. With dryRun it
 // only reports the impact. It applies only to the processes that are silent when the cluster first answers.
 func (c *Client) DeclareDead(ctx context.Context, node string, dryRun bool) (Impact, error) {
+	return c.declareDead(ctx, node, dryRun, false)
+}
+
+// ForceDeclareDead is DeclareDead that also applies while a majority of the nodes is silent. The caller
+// must know that the processes have ended. Otherwise they can serve stale reads.
+func (c *Client) ForceDeclareDead(ctx context.Context, node string, dryRun bool) (Impact, error) {
+	return c.declareDead(ctx, node, dryRun, true)
+}
+
+func (c *Client) declareDead(ctx context.Context, node string, dryRun, force bool) (Impact, error) {
 	// A dry run selects the processes once. Otherwise each attempt would add those that have become silent since.
-	request := status.Request{Action: status.ActionDeclareDead, Node: node, DryRun: true}
+	request := status.Request{Action: status.ActionDeclareDead, Node: node, DryRun: true, Force: force}
 	declaration, err := administer[status.Declaration](ctx, c, request, false)
 	if err == nil && !dryRun {
 		request.DryRun, request.Incarnations = false, declaration.Incarnations

@@ -35,3 +35,5 @@ Four of the five scripts fail with every seed on the earlier code. The fifth sho
 
 A process that is paused, or cut off from both its peers and the bucket, cannot be told from a dead one.
 A [lease](paused-replicas-declared-dead.md) keeps it from serving afterwards.
+
+That lease, the polls of every node and the count of half of the nodes were later replaced by [one lease](one-lease.md).

@@ -1,6 +1,6 @@
 # The declaration of a replaced process times out if it returns
 
-Case `declaration-of-replaced-node-times-out`, found by an independent model tester of recovery. **It is open.**
+Case `declaration-of-replaced-node-times-out`, found by an independent model tester of recovery.
 
 **Symptom.** A paused node was started at another address and declared dead, and the paused process resumed a second later.
 `declare-dead` exited with 1 after 20 s, with "may still take effect", instead of saying that the declaration was dropped.
@@ -11,3 +11,5 @@ Case `declaration-of-replaced-node-times-out`, found by an independent model tes
 A node that was cut off could still hold another attempt, so [that reply was wrong](dropped-declaration-applies-later.md). The commit was undone, since a timeout is the lesser fault.
 
 **Test.** `TestDeclarationOfReplacedProcessIsDroppedAtItsReturn` is expected to fail.
+
+**Closed** by [one lease](one-lease.md#a-declaration-of-a-process-that-returns), and that test passes. A return after the declaration was relayed, or after `--force`, can still end as `outcome_unknown`.

@@ -9,3 +9,5 @@ Found by a new phase of the simulator, in which the controller's requests for th
 **Fix.** A process reports a stall while its lease has expired and its last read of the map has failed. No cost is known.
 
 **Test.** `TestScenarioOwnerThatCannotRenewLeaseIsReplaced`.
+
+This rule and its test went with the second lease. Under [one lease](one-lease.md), peers renew such an owner's lease.

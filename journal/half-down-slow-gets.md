@@ -11,3 +11,5 @@ Case `half-down-slow-gets`, found by an independent model tester of the [fence f
 **Open.** A reply that takes longer than a declaration's delay cannot show that none has applied. A longer delay would move that limit, and slow every declaration. P2 comes first.
 
 **Tests.** `TestHalfOfNodesServeWithSlowGets`. `TestHalfOfNodesServeWithGetsBeyondIsolationTimeout` is expected to fail.
+
+**Closed** by [one lease](one-lease.md). Members that are down no longer count in the quorum, so the others have a majority, and that test passes.

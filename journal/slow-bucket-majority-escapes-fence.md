@@ -14,3 +14,5 @@ which needed the controller's poll and the GET of a proposal.
 **What remains.** GETs of 4 s or more equal a majority without the bucket, as in `TestFalselyDeclaredMajorityServesNoStaleRead`: until the first returns, it sees what it would in an outage, in which it must serve. An owner that watches no node beyond the partition learns of the map only once a peer has adopted it, which takes two GETs.
 
 **Test.** `TestFalselyDeclaredMajorityWithSlowBucketServesNoStaleRead` in the simulator. `TestFalselyDeclaredMajorityWithLateMapServesNoStaleRead`, with GETs of 8 s, is expected to fail.
+
+**Closed** by [one lease](one-lease.md), which refuses the declaration of a majority without `--force`.

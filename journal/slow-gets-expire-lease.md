@@ -11,3 +11,5 @@ Case `slow-gets-expire-lease`, found by an independent model tester of [the fix 
 **Cost.** A node that is down is not readmitted while its reads are that slow.
 
 **Tests.** `TestScenarioOwnerWithSlowLeaseRenewalsIsReplaced` and `TestScenarioMajorityThatCannotRenewLeasesIsReplaced`.
+
+This rule and its tests went with the second lease. Under [one lease](one-lease.md), peers renew such an owner's lease.

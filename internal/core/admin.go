@@ -29,6 +29,7 @@ func (c *Core) newOperatorRequests() *operator.Requests {
 		Self: c.config.Identity, Now: c.config.Executor.Now, ListReports: c.controller.ListReports,
 		IsHeard:        c.peers.IsRecentlyHeard,
 		IsSuspected:    func(process clustermap.Incarnation) bool { return c.peers.Get(process).IsSuspected() },
+		IsFenced:       c.controller.IsFenced,
 		GetMapReadTime: c.lease.GetReadTime, RequestReport: func() { c.reporter.needsReport = true },
 	})
 }
@@ -91,6 +92,7 @@ func (c *Core) handleOperatorRequest(call replica.Call, request status.Request) 
 		return func() {
 			c.admin.pendingCount--
 			c.requests.Start(request, members, impact, reply)
+			c.chooseTarget()
 		}
 	})
 }

@@ -252,7 +252,7 @@ func (c *Core) HandlePeerFrame(from clustermap.Incarnation, frameType wire.Frame
 		return nil
 	case wire.FrameAppendReply, wire.FrameHedgeReply, wire.FrameConfirmReply:
 		// Every result waits for one of these that follows its request. An owner asks again for those that it lacks.
-		if c.checkLease() != nil {
+		if c.lease.Check() != nil {
 			return nil
 		}
 	default:
@@ -272,7 +272,7 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	case wire.FrameWrite, wire.FrameQuery:
 		if isErasureQuery(frameType, body) {
 			c.handleErasureQuery(call, body)
-		} else if failure := c.checkLease(); failure != nil && c.succession.isOwner {
+		} else if failure := c.lease.Check(); failure != nil && c.succession.isOwner {
 			client.Commit(wire.AppendErrorReply(client.Buffer(), call.ID, failure))
 		} else {
 			c.host.HandleRequest(call, body)

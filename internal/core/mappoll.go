@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	pollInterval      = time.Second
-	leasePollInterval = 4 * time.Second
-	maxPollCount      = int(lease.Duration / pollInterval)
+	pollInterval = time.Second
+	maxPollCount = int(lease.Duration / pollInterval)
 )
 
 // mapPoller schedules the reads of the map from the bucket.
@@ -22,11 +21,6 @@ type mapPoller struct {
 	hasPollFailed          bool
 	// adoptionCount counts the running tasks of startAdoption.
 	adoptionCount int
-
-	// isPollSlow says that two polls like the last would outlast the lease.
-	isPollSlow bool
-	// leaseStart is nil until the first read of the map. See checkLease.
-	leaseStart *lease.Instant
 }
 
 func (c *Core) readClocks() lease.Instant {
@@ -34,13 +28,12 @@ func (c *Core) readClocks() lease.Instant {
 }
 
 // maybePollMap reads the map from the bucket on the controller, and on any other node while peers
-// may be unable to deliver it. A node that can be declared dead for silence never relies on a peer to
-// learn that it is down, and renews its lease with each read.
+// may be unable to deliver it, or to renew the lease.
 func (c *Core) maybePollMap() {
 	s, target, now := &c.poller, c.succession.target, c.config.Executor.Now()
-	needsLease := c.checkLease() != nil && c.current.GetState(c.self) == clustermap.Up
+	needsLease := c.lease.Check() != nil && c.current.GetState(c.self) == clustermap.Up
 	isDue := s.pollCount == 0 && (now >= s.nextPollAt || needsLease && !s.hasPollFailed && s.adoptionCount == 0)
-	isLate := c.succession.isOwner && c.lease.NeedsRead()
+	isLate := c.isAdmitted && c.lease.NeedsRead()
 	// A confirmation counts from the start of its poll, so slow ones must overlap.
 	needsConfirmation := isLate && now-s.lastPollAt >= pollInterval && s.pollCount < maxPollCount
 	if !isDue && !needsConfirmation {
@@ -49,17 +42,14 @@ func (c *Core) maybePollMap() {
 	interval := c.config.Executor.Jitter(pollInterval)
 	if c.isAdmitted && target == c.current.Controller && !c.requests.NeedsMapRead() && !isLate &&
 		!c.controller.IsStalled() && !c.peers.IsSlow(c.peers.Get(target)) && !c.lease.IsDivergent() {
-		// A process that the controller has never heard of can replace it from behind a partition.
-		if target != c.self && c.config.DeclareDeadAfter == 0 {
+		if target != c.self {
 			// Otherwise the controller's death would make every node read the map at the same moment.
 			s.nextPollAt = now + interval
-			s.hasPollFailed = false // No later poll would end the stall that it can cause.
+			s.hasPollFailed = false
 			return
 		}
-		interval = c.config.Executor.Jitter(leasePollInterval)
-		if target == c.self {
-			interval = controller.PollInterval // A single process needs no jitter.
-		}
+		// A process that the controller has never heard of can replace it from behind a partition.
+		interval = controller.PollInterval // A single process needs no jitter.
 	}
 	s.lastPollAt = now
 	c.startPoll(interval, c.guard.PollMap)
@@ -83,8 +73,6 @@ func (c *Core) startPoll(
 		stored, isNewest, err := read(ctx, known)
 		return func() {
 			s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
-			s.isPollSlow = c.config.DeclareDeadAfter != 0 &&
-				2*(c.config.Executor.Now()-readStart.Monotonic) > c.controller.GetLeaseDuration()
 			if s.hasPollFailed {
 				interval = c.config.Executor.Jitter(pollInterval)
 			}
@@ -114,9 +102,6 @@ func (c *Core) startPoll(
 func (c *Core) startAdoption(stored clustermap.Stored, readStart lease.Instant) {
 	s, known := &c.poller, c.current.Map
 	c.lease.RecordUnadoptedRead(readStart, stored.Map)
-	if stored.GetState(c.self) == clustermap.Up {
-		c.maybeRenewLease(readStart)
-	}
 	c.controller.MaybeAnswerChallenge(known, stored.Map)
 	s.adoptionCount++
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
@@ -136,6 +121,5 @@ func (c *Core) startAdoption(stored clustermap.Stored, readStart lease.Instant) 
 
 func (c *Core) completePoll(stored clustermap.Stored, readStart lease.Instant) {
 	c.adoptMap(stored)
-	c.maybeRenewLease(readStart)
 	c.lease.RecordRead(readStart)
 }

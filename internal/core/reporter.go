@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -72,10 +73,21 @@ func (c *Core) buildReport() *nodereport.Report {
 	if !c.isAdmitted && c.sealCheckCount == 0 {
 		report.Join = &c.config.Identity
 	}
+	c.addPredecessors(report)
+	return report
+}
+
+// addPredecessors adds the members whose node ID and endpoint this process has taken.
+func (c *Core) addPredecessors(report *nodereport.Report) {
+	kernelID := c.config.Identity.KernelID
 	for index := range c.current.Members {
-		if member := &c.current.Members[index]; member.State != clustermap.Dead && c.isPredecessor(member) {
+		switch member := &c.current.Members[index]; {
+		case member.State == clustermap.Dead || !c.isPredecessor(member):
+		// A map of version 4 has no KernelID, and its controller may know no other way to replace a process.
+		case kernelID != "" && member.KernelID == kernelID, c.current.ClusterVersion < clusterversion.V5:
 			report.Replaces = append(report.Replaces, member.Incarnation)
+		default:
+			report.Displaces = append(report.Displaces, member.Incarnation)
 		}
 	}
-	return report
 }

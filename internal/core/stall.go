@@ -16,8 +16,7 @@ type stallDetector struct {
 }
 
 func (c *Core) isBucketUnreachable() bool {
-	return c.monitor.bucket.GetOutageDuration() > controller.StallTimeout ||
-		c.poller.hasPollFailed && c.checkLease() != nil
+	return c.monitor.bucket.GetOutageDuration() > controller.StallTimeout
 }
 
 func (c *Core) tickStallDetector() {
@@ -25,8 +24,7 @@ func (c *Core) tickStallDetector() {
 	s.slowFlushes.Update(now, c.stream.IsTooSlow())
 	isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.isBucketUnreachable() ||
 		s.slowFlushes.HasLasted(now, logstream.PlannedDeadline) ||
-		c.controller.IsStalled() || c.guard.GetMapFault() != nil ||
-		c.poller.isPollSlow && c.checkLease() != nil
+		c.controller.IsStalled() || c.guard.GetMapFault() != nil
 	hasStalledPeer := c.peers.HasStalledPeer()
 	if hasStalledPeer && !isStalled {
 		c.monitor.bucket.RenewConfirmation(nil)

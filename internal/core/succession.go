@@ -77,7 +77,8 @@ func (c *Core) chooseTarget() {
 	}
 	for _, member := range s.order {
 		hasSameID := !c.isAdmitted && member.ID == c.config.Identity.ID && member.State == clustermap.Up
-		isNeeded := s.neighbors[member.Incarnation] || s.target == c.self || hasSameID
+		isNeeded := s.neighbors[member.Incarnation] || s.target == c.self || hasSameID ||
+			c.requests.IsDeclaring(member.Incarnation)
 		if isNeeded && member.Incarnation != c.self && member.State != clustermap.Dead && !c.isPredecessor(member) {
 			if link := watch(member.Incarnation, member.Address); hasSameID && link.IsConnected() {
 				c.exit(fmt.Errorf("%w: %q runs at %s", ErrNodeIDInUse, member.ID, member.Address))
@@ -151,7 +152,7 @@ func (c *Core) isProbed(process clustermap.Incarnation) bool {
 		})
 }
 
-// isPredecessor reports whether member had this process's node ID and endpoint, and so has ended.
+// isPredecessor reports whether member has this process's node ID and endpoint, and so cannot be dialed.
 func (c *Core) isPredecessor(member *clustermap.Member) bool {
 	identity := &c.config.Identity
 	return member.Incarnation != c.self && member.ID == identity.ID && member.Endpoint == identity.Endpoint

@@ -1,5 +1,14 @@
 package clustermap
 
+import (
+	"math"
+	"time"
+)
+
+// announcedLeaseDuration is in every registration. A controller of the previous release lets
+// --declare-dead-after wait for that long, and so never applies it to a process whose lease a majority can renew.
+const announcedLeaseDuration = time.Duration(math.MaxInt64)
+
 // getQuorumV4 counts every node that may run beyond a partition, whatever m says of it. A controller of the previous
 // release checks no quorum, and relies on that.
 func (m *Map) getQuorumV4() Quorum {

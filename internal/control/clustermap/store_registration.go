@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -25,27 +24,24 @@ var registrationFormat = codec.Format{Magic: "QREG", Version: 1}
 func getRegistrationKey(process Incarnation) string { return RegistrationKeyPrefix + process.String() }
 
 // encodeRegistration gives each renewal its own content, and so its own ETag.
-func encodeRegistration(renewalCount uint64, leaseDuration time.Duration) []byte {
+func encodeRegistration(renewalCount uint64) []byte {
 	data := codec.AppendUint64(registrationFormat.Begin(nil), renewalCount)
-	if leaseDuration > 0 {
-		data = codec.AppendUint64(data, uint64(leaseDuration))
-	}
-	return registrationFormat.End(data, 0)
+	return registrationFormat.End(codec.AppendUint64(data, uint64(announcedLeaseDuration)), 0)
 }
 
 func register(ctx context.Context, client bucket.Client, self Incarnation) error {
-	return client.Create(ctx, getRegistrationKey(self), encodeRegistration(0, 0))
+	return client.Create(ctx, getRegistrationKey(self), encodeRegistration(0))
 }
 
 // RenewRegistration changes the ETag of the registration of self, and returns it. renewalCount must
 // rise with each call. An outdated expectedETag costs two more requests.
 func RenewRegistration(
 	ctx context.Context, client bucket.Client, self Incarnation,
-	renewalCount uint64, leaseDuration time.Duration, expectedETag string,
+	renewalCount uint64, expectedETag string,
 ) (string, error) {
 	for {
 		etag, err := client.Swap(bucket.WithPriority(ctx, bucket.PriorityMap),
-			getRegistrationKey(self), encodeRegistration(renewalCount, leaseDuration), expectedETag)
+			getRegistrationKey(self), encodeRegistration(renewalCount), expectedETag)
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 		if !isConflict {
 			return etag, err
@@ -58,24 +54,15 @@ func RenewRegistration(
 type Registration struct {
 	// ETag is "" if the bucket lacks the registration.
 	ETag string
-	// LeaseDuration, unless 0, is for how long the process serves after it has last read a map that shows it as up.
-	LeaseDuration time.Duration
 }
 
-// ReadRegistration returns the registration of process. A damaged one promises no lease.
+// ReadRegistration returns the registration of process.
 func ReadRegistration(ctx context.Context, client bucket.Client, process Incarnation) (Registration, error) {
 	object, err := client.Get(bucket.WithPriority(ctx, bucket.PriorityMap), getRegistrationKey(process), bucket.Range{})
 	if errors.Is(err, bucket.ErrNotFound) {
 		return Registration{}, nil
 	}
-	registration := Registration{ETag: object.ETag}
-	if payload, err := registrationFormat.Open(object.Data); err == nil {
-		d := codec.NewDecoder(payload)
-		if _, leaseDuration := d.ReadUint64(), d.ReadUint64(); !d.Failed() {
-			registration.LeaseDuration = time.Duration(leaseDuration)
-		}
-	}
-	return registration, err
+	return Registration{ETag: object.ETag}, err
 }
 
 // CheckRegistration returns ErrUnregistered if the bucket lacks the registration of process.

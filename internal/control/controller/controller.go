@@ -37,10 +37,9 @@ type Config struct {
 	// the difference. Set it where nodes pause for 0.6 to 1 s too rarely for the controller to learn
 	// of it. See journal/failover-time.md.
 	SilenceTimeout time.Duration
-	// DeclareDeadAfter, unless 0, declares a node dead once it has reached neither the controller nor
-	// the bucket for that long, and for at least MinDeclareDeadAfter. It is also this process's lease. It trades the
-	// unflushed writes of paused replicas, and reads in a bucket outage, for availability on the shards
-	// that wait. See journal/automatic-declaration.md.
+	// DeclareDeadAfter, unless 0, declares a fenced node dead once it has reached neither the controller nor
+	// the bucket for that long, and for at least MinDeclareDeadAfter. It trades the unflushed writes of paused
+	// replicas for availability on the shards that wait. See journal/one-lease.md.
 	DeclareDeadAfter time.Duration
 	// See membership.View.
 	DeclarationDelay time.Duration
@@ -109,7 +108,7 @@ func New(config Config, executor task.Executor, current clustermap.Stored) *Cont
 	if config.DeclareDeadAfter > 0 {
 		config.DeclareDeadAfter = max(config.DeclareDeadAfter, MinDeclareDeadAfter)
 	}
-	members := membership.NewTracker(config.Self, config.DeclareDeadAfter)
+	members := membership.NewTracker(config.Self)
 	members.RaiseSilenceTimeout(config.SilenceTimeout)
 	return &Controller{
 		config: config, executor: executor, startedAt: executor.Now(), current: current, members: members,
@@ -150,7 +149,7 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	c.unstoredSwaps.Update(now, false)
 	c.hold.urgent.Update(now, false)
 	c.forgetStreams()
-	// Silence counts toward a declaration only if no map since its start can have renewed the member's lease.
+	// A member may have been up in a skipped map, and then renewed no registration.
 	if c.IsActing() && current.Version > previous.Version+1 || current.Controller != previous.Controller {
 		clear(c.liveness.registrations)
 	}
@@ -203,7 +202,7 @@ func (c *Controller) Advance(isCandidate bool) {
 	view := membership.View{
 		Now: c.executor.Now(), Map: c.current.Map, Supporters: c.ListReports(), IsHeard: c.config.Peers.IsRecentlyHeard,
 		GetStream: c.getStreamState, GetBucketSilence: c.getBucketSilence, LateTimeout: c.getLateTimeout(),
-		DeclarationDelay:    c.config.DeclarationDelay,
+		DeclarationDelay: c.config.DeclarationDelay, DeclareDeadAfter: c.config.DeclareDeadAfter,
 		IsBucketUnconfirmed: !c.mayEvictStalled, IsChallengeUnanswered: c.isChallengeUnanswered(),
 	}
 	if !isCandidate && (c.IsActing() || !view.HasMajority()) {

@@ -63,19 +63,27 @@ func (r *registration) getSilence() time.Duration {
 	return min(time.Duration(r.readCount-1)*renewalInterval, r.lastReadAt-r.firstReadAt)
 }
 
-// GetLeaseDuration returns clustermap.Registration.LeaseDuration of this process.
-func (c *Controller) GetLeaseDuration() time.Duration { return c.config.DeclareDeadAfter }
-
-// getBucketSilence implements membership.View.GetBucketSilence. Silence counts only once the member's own
-// lease has expired. A member without a lease might serve on, so its node must also have a newer process.
+// getBucketSilence implements membership.View.GetBucketSilence.
 func (c *Controller) getBucketSilence(member clustermap.Incarnation) time.Duration {
-	found := c.liveness.registrations[member]
-	silence := found.getSilence()
-	if silence == 0 || silence < found.LeaseDuration ||
-		found.LeaseDuration == 0 && c.current.IsNewest(c.current.GetMemberIndex(member)) {
-		return 0
+	return c.liveness.registrations[member].getSilence()
+}
+
+// IsFenced reports whether member is down, and can hold no lease even if it runs.
+func (c *Controller) IsFenced(member clustermap.Incarnation) bool {
+	return c.members.IsFenced(member, c.executor.Now(), c.config.DeclarationDelay)
+}
+
+// updateEarlierQuorums lets the removal of a quorum share an update, since only declarations of death wait for it.
+func (c *Controller) updateEarlierQuorums(u *update) {
+	hasRetired := u.next.UpdateEarlierQuorums(c.current.Map, func(process clustermap.Incarnation) uint64 {
+		if process == c.config.Self {
+			return c.current.Version
+		}
+		return c.config.Peers.GetAdoptedVersion(process)
+	})
+	if hasRetired {
+		u.readyCount++
 	}
-	return silence
 }
 
 // listRenewing returns placement.Input.Renewing.
@@ -112,11 +120,10 @@ func (c *Controller) updateRegistrations() {
 }
 
 // maybeRenewRegistration also runs without Config.DeclareDeadAfter, which may differ on the controller.
-// The first renewal announces the lease.
 func (c *Controller) maybeRenewRegistration() {
 	l, now := &c.liveness, c.executor.Now()
 	isNeeded := len(l.registrations) > 0 || c.current.GetState(c.config.Self) == clustermap.Down ||
-		c.GetLeaseDuration() > 0 && l.etag == "" || now < l.answersUntil ||
+		now < l.answersUntil ||
 		c.current.FindMember(c.config.Self) == nil && now-c.startedAt >= joinerRenewalDelay
 	if l.isRenewing || now < l.nextRenewalAt || !isNeeded {
 		return
@@ -126,7 +133,7 @@ func (c *Controller) maybeRenewRegistration() {
 	renewalCount, expectedETag := l.renewalCount, l.etag
 	c.executor.Spawn(func(ctx context.Context) func() {
 		etag, err := clustermap.RenewRegistration(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount),
-			c.config.Self, renewalCount, c.GetLeaseDuration(), expectedETag)
+			c.config.Self, renewalCount, expectedETag)
 		return func() {
 			l.isRenewing = false
 			if err != nil {

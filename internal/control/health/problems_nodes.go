@@ -44,8 +44,12 @@ func (d *diagnosis) checkAwaitedProcesses() {
 			displaced, displacedNodes = append(displaced, description), append(displacedNodes, process.Node)
 		}
 	}
+	command, risk := "`qshard declare-dead NODE`", ""
+	if len(d.Map.FindSilentMajority()) > 0 {
+		command, risk = "`qshard declare-dead --force NODE`", ", and one that still runs could serve stale reads"
+	}
 	action := resumeSilentNodes +
-		"If it has already exited, start it at the same address, or else run `qshard declare-dead NODE`. " +
+		"If it has already exited, start it at the same address, or else run " + command + ". " +
 		"Either gives up the unflushed writes that only the ended processes held."
 	if len(displaced) > 0 {
 		d.addProblem(status.KindDeclarationNeeded, blockingCritical,
@@ -54,10 +58,9 @@ func (d *diagnosis) checkAwaitedProcesses() {
 				formatNames(displaced)),
 			fmt.Sprintf("If an earlier process still exists, resume or reconnect it: "+
 				"that loses nothing. Once it has certainly ended, run "+
-				"`qshard declare-dead NODE` for %s, which leaves the new process running. "+
-				"That gives up the unflushed writes that only "+
-				"the earlier processes held, and one that still runs could serve stale reads.",
-				formatNames(sortUnique(displacedNodes))))
+				"%s for %s, which leaves the new process running. "+
+				"That gives up the unflushed writes that only the earlier processes held%s.",
+				command, formatNames(sortUnique(displacedNodes)), risk))
 	}
 	if len(displaced) == len(awaited) {
 		action = "Declare those processes dead once they have certainly ended. " +

@@ -13,7 +13,7 @@ func TestNewProcessTakesMapOnlyIfItCanJoin(t *testing.T) {
 		view := newFixture(t, 1).View
 		view.Map.Members[0].State = clustermap.Down
 		view.Supporters = nodereport.Set{{Sender: self, Report: &nodereport.Report{Join: join}}}
-		if mayAct := NewTracker(self, 0).MayAct(view); mayAct != (join != nil) {
+		if mayAct := NewTracker(self).MayAct(view); mayAct != (join != nil) {
 			t.Errorf("MayAct is %t with Join %v, expected %t", mayAct, join, !mayAct)
 		}
 	}

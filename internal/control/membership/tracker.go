@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -51,8 +52,11 @@ type View struct {
 	IsHeard func(clustermap.Incarnation) bool
 	// LateTimeout is for how long, at least, a member has failed to send once all its peers report it as late.
 	LateTimeout time.Duration
-	// DeclarationDelay is for how long a member must be down before an operator's declaration applies.
+	// DeclarationDelay outlasts a lease.
 	DeclarationDelay time.Duration
+	// DeclareDeadAfter, unless 0, declares a member dead once it has been silent that long, both on the network and
+	// in the bucket.
+	DeclareDeadAfter time.Duration
 	// GetStream returns what is known of the log stream of a member that is not up.
 	GetStream func(clustermap.Incarnation) StreamState
 	// GetBucketSilence returns for how long a member that is down has not renewed its registration,
@@ -77,13 +81,12 @@ type Decision struct {
 
 // Tracker holds the timers behind the decisions. A new controller starts without them, which only restarts delays.
 type Tracker struct {
-	self             clustermap.Incarnation
-	declareDeadAfter time.Duration
-	histories        map[clustermap.Incarnation]*history
+	self      clustermap.Incarnation
+	histories map[clustermap.Incarnation]*history
 	// returnTimes has, by node ID, when a node that had failed or stopped last came up again.
 	returnTimes map[string]time.Duration
-	// downTimes has since when all maps have shown a member as down. Every process keeps them.
-	downTimes                 map[clustermap.Incarnation]time.Duration
+	// downPeriods has the members that are down. Every process keeps them.
+	downPeriods               map[clustermap.Incarnation]*downPeriod
 	inMinority, growingOutage Timer
 	silences                  silences
 	stallsIgnoredUntil        time.Duration
@@ -99,11 +102,10 @@ type history struct {
 	links                        linkHistory
 }
 
-// NewTracker returns the Tracker of the process self. declareDeadAfter, unless 0, declares a member
-// dead once it has been silent that long, both on the network and in the bucket.
-func NewTracker(self clustermap.Incarnation, declareDeadAfter time.Duration) *Tracker {
+// NewTracker returns the Tracker of the process self.
+func NewTracker(self clustermap.Incarnation) *Tracker {
 	return &Tracker{
-		self: self, declareDeadAfter: declareDeadAfter, histories: map[clustermap.Incarnation]*history{},
+		self: self, histories: map[clustermap.Incarnation]*history{},
 		returnTimes: map[string]time.Duration{},
 		silences:    silences{startTimes: map[clustermap.Incarnation]time.Duration{}},
 	}
@@ -130,22 +132,6 @@ func (t *Tracker) RecordArrivals(now time.Duration, previous, next *clustermap.M
 		}
 	}
 	return hasArrival
-}
-
-// RecordDownMembers follows the maps of this process.
-func (t *Tracker) RecordDownMembers(now time.Duration, previous, next *clustermap.Map) {
-	// A member may have been up in a map that this process has skipped.
-	isConsecutive := next.Version <= previous.Version+1
-	downTimes := map[clustermap.Incarnation]time.Duration{}
-	for index := range next.Members {
-		if member := &next.Members[index]; member.State == clustermap.Down {
-			downTimes[member.Incarnation] = now
-			if since, wasDown := t.downTimes[member.Incarnation]; wasDown && isConsecutive {
-				downTimes[member.Incarnation] = since
-			}
-		}
-	}
-	t.downTimes = downTimes
 }
 
 // decider makes one Decision.
@@ -253,16 +239,7 @@ func CheckDrain(m *clustermap.Map, member *clustermap.Member) *record.Error {
 
 func (d *decider) applyRequests() {
 	for _, report := range d.Supporters {
-		for _, replaced := range report.Replaces {
-			d.setState(replaced, clustermap.Dead, "a new process holds its node ID and endpoint")
-		}
-		for _, declared := range report.DeclareDead {
-			// The stored map must show it as down, so that the update which marks it up again fences this one.
-			if d.Map.GetState(declared) == clustermap.Down && d.Supporters.Find(declared) == nil &&
-				d.Now-d.downTimes[declared] >= d.DeclarationDelay {
-				d.setState(declared, clustermap.Dead, "an operator declared it dead")
-			}
-		}
+		d.applyDeaths(report)
 		for _, drained := range report.Drain {
 			if member := d.next.FindMember(drained); member != nil && CheckDrain(d.next, member) == nil {
 				member.IsDraining, member.IsDecommissioned = true, true
@@ -280,7 +257,7 @@ func (d *decider) applyRequests() {
 // reviewMembers ends quarantines, marks up the members that are healthy again, and marks others
 // dead where that is safe or configured. cutOff has the members that still have a broken link.
 func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
-	mayDeclare := d.declareDeadAfter > 0 && d.hasHalfOfNodes()
+	mayDeclare := d.mayDeclareSilent()
 	minHealthyDuration := readmissionDelay
 	if d.countMembers(func(member *clustermap.Member) bool { return member.State == clustermap.Up }) == 0 {
 		// Any process can take a map in which no member is up, and each new controller restarts the delay.
@@ -309,26 +286,12 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 		case h.healthy.HasLasted(d.Now, minHealthyDuration):
 			member.IsQuarantined = member.IsQuarantined || d.isFlapping(member.ID)
 			d.setState(id, clustermap.Up, "it is reachable again")
-		case d.GetStream(id).IsCollected &&
-			(!d.next.IsNewest(index) || member.IsDecommissioned) && !d.Map.IsReferenced(id):
+		case d.isObsolete(index):
 			d.setState(id, clustermap.Dead, "it was replaced or drained, and no shard needs it")
-		case h.silent.HasLasted(d.Now, d.declareDeadAfter) && d.GetBucketSilence(id) >= d.declareDeadAfter:
+		case d.isSilentForTooLong(id):
 			d.setState(id, clustermap.Dead, "it was silent for longer than --declare-dead-after")
 		}
 	}
-}
-
-// hasHalfOfNodes reports whether the supporters are no fewer than the other nodes that may be running.
-// Unlike the election, it counts the nodes that are down, since a minority can have marked them so.
-// A single process could serve no shard.
-func (d *decider) hasHalfOfNodes() bool {
-	otherCount := 0
-	for member := range d.next.NewestMembers() {
-		if member.State != clustermap.Dead && d.Supporters.Find(member.Incarnation) == nil {
-			otherCount++
-		}
-	}
-	return len(d.listVoters()) >= max(otherCount, 2)
 }
 
 // isFlapping reports whether a node that returns now must be quarantined. At most a third of the
@@ -362,6 +325,9 @@ func (d *decider) admitJoiners() {
 		}
 		d.next.Members = slices.Insert(d.next.Members, index,
 			clustermap.Member{Identity: *report.Join, IsQuarantined: d.isFlapping(report.Join.ID)})
+		if d.next.ClusterVersion < clusterversion.V5 {
+			d.next.Members[index].KernelID = ""
+		}
 		d.next.IndexMembers()
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
 const reportInterval = 500 * time.Millisecond
@@ -25,7 +26,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, memberCount int) *fixture {
-	m := &clustermap.Map{Controller: 1}
+	m := &clustermap.Map{Controller: 1, ClusterVersion: clusterversion.Newest}
 	for id := range clustermap.Incarnation(memberCount) {
 		m.Members = append(m.Members, clustermap.Member{
 			Identity: clustermap.Identity{Incarnation: id + 1, ID: fmt.Sprintf("n%02d", int(id+1))},
@@ -35,7 +36,7 @@ func newFixture(t *testing.T, memberCount int) *fixture {
 	view := View{Now: time.Hour, Map: m, GetStream: func(clustermap.Incarnation) StreamState { return StreamState{} }}
 	view.GetBucketSilence = func(clustermap.Incarnation) time.Duration { return time.Hour }
 	return &fixture{
-		Tracker: NewTracker(1, 0), View: view, t: t, fillReport: func(clustermap.Incarnation, *nodereport.Report) {},
+		Tracker: NewTracker(1), View: view, t: t, fillReport: func(clustermap.Incarnation, *nodereport.Report) {},
 	}
 }
 
@@ -49,8 +50,16 @@ func (f *fixture) decide(extra ...nodereport.Received) {
 			f.fillReport(id, f.Supporters[index].Report)
 		}
 	}
-	next := &clustermap.Map{Controller: 1, Members: f.Decide(f.View).Members}
+	next := f.Map.Clone()
+	next.Version, next.Members = next.Version+1, f.Decide(f.View).Members
 	next.IndexMembers()
+	next.UpdateEarlierQuorums(f.Map, func(process clustermap.Incarnation) uint64 {
+		if f.Supporters.Find(process) == nil {
+			return 0
+		}
+		return f.Map.Version
+	})
+	f.RecordDownMembers(f.Now, f.Map, next)
 	f.RecordArrivals(f.Now, f.Map, next)
 	f.Map = next
 }
@@ -246,6 +255,7 @@ func TestMemberStaysDownWhileItsLinkIsBroken(t *testing.T) {
 // restartNode replaces the node's process, and reports whether the new one is quarantined.
 func (f *fixture) restartNode(id string) bool {
 	identity := clustermap.Identity{Incarnation: clustermap.Incarnation(len(f.Map.Members) + 1), ID: id}
+	identity.Version = clusterversion.TagBuild("", clusterversion.Newest)
 	f.decide(nodereport.Received{
 		Sender: identity.Incarnation,
 		Report: &nodereport.Report{Join: &identity, Replaces: processes{f.Map.FindNode(id).Incarnation}},
@@ -271,7 +281,7 @@ func TestSilentMemberIsDeclaredDeadOnlyIfConfigured(t *testing.T) {
 		0: clustermap.Down, time.Minute: clustermap.Down, time.Second: clustermap.Dead,
 	} {
 		f := newFixture(t, 3)
-		f.declareDeadAfter, f.silent = declareDeadAfter, processes{3}
+		f.DeclareDeadAfter, f.silent = declareDeadAfter, processes{3}
 		f.fillReport = func(_ clustermap.Incarnation, report *nodereport.Report) { report.Suspected = f.silent }
 		for range 10 {
 			f.decide()
@@ -284,7 +294,7 @@ func TestSilentMemberIsDeclaredDeadOnlyIfConfigured(t *testing.T) {
 
 func TestTimeInIsolationDoesNotCountTowardDeath(t *testing.T) {
 	f := newFixture(t, 3)
-	f.declareDeadAfter, f.silent = 4*reportInterval, processes{2, 3}
+	f.DeclareDeadAfter, f.silent = 4*reportInterval, processes{2, 3}
 	f.fillReport = func(_ clustermap.Incarnation, report *nodereport.Report) { report.Suspected = f.silent }
 	for range 10 {
 		f.decide()
@@ -302,7 +312,7 @@ func TestTimeInIsolationDoesNotCountTowardDeath(t *testing.T) {
 
 func TestTimeOfReportingDoesNotCountTowardDeath(t *testing.T) {
 	f := newFixture(t, 3)
-	f.declareDeadAfter = 4 * reportInterval
+	f.DeclareDeadAfter = 4 * reportInterval
 	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
 		report.IsBucketStalled = sender == 3
 	}
@@ -319,7 +329,7 @@ func TestTimeOfReportingDoesNotCountTowardDeath(t *testing.T) {
 
 func TestUnstoredEvictionDoesNotCountTowardDeath(t *testing.T) {
 	f := newFixture(t, 3)
-	f.declareDeadAfter, f.silent = reportInterval, processes{3}
+	f.DeclareDeadAfter, f.silent = reportInterval, processes{3}
 	f.fillReport = func(_ clustermap.Incarnation, report *nodereport.Report) { report.Suspected = f.silent }
 	stored := f.Map
 	for range 10 {

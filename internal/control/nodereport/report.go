@@ -17,9 +17,10 @@ import (
 type Report struct {
 	// Join is set until the node finds itself in the map.
 	Join *clustermap.Identity `json:",omitzero"`
-	// Replaces names the members with the sender's node ID and endpoint, in a map that the sender
-	// held while it held that endpoint. They are provably dead.
-	Replaces []clustermap.Incarnation `json:",omitzero"`
+	// Replaces and Displaces name the members with the sender's node ID and endpoint, in a map that the sender held
+	// while it held that endpoint. The first have its KernelID too, and so are provably dead. The others may
+	// be running on another machine with the same address.
+	Replaces, Displaces []clustermap.Incarnation `json:",omitzero"`
 	// MapController is the controller in the sender's map.
 	MapController clustermap.Incarnation
 
@@ -36,7 +37,7 @@ type Report struct {
 	// Redirected names the processes that report to the sender because they cannot reach the controller.
 	Redirected      []clustermap.Incarnation `json:",omitzero"`
 	IsBucketStalled bool                     `json:",omitzero"`
-	// IsBucketUnreachable says that the stall is not from load, since the sender's probes or lease renewals fail.
+	// IsBucketUnreachable says that the stall is not from load, since the sender's probes fail.
 	IsBucketUnreachable bool `json:",omitzero"`
 	// IsSaturatedInFailover says that the sender lacks processor time, soon after a member's failure. Takeovers and
 	// new followers then need that time, and each further epoch would add to their work.
@@ -45,8 +46,9 @@ type Report struct {
 	IsStopping, IsStopped bool `json:",omitzero"`
 	// IsHandoffOverdue says that a stopping sender can no longer wait for learners and caches.
 	IsHandoffOverdue bool `json:",omitzero"`
-	// Drain and DeclareDead relay an operator's requests.
-	Drain, DeclareDead []clustermap.Incarnation `json:",omitzero"`
+	// Drain, DeclareDead and DeclareFenced relay an operator's requests. DeclareDead states that the processes have
+	// ended. DeclareFenced applies only to those that cannot hold a lease.
+	Drain, DeclareDead, DeclareFenced []clustermap.Incarnation `json:",omitzero"`
 	// AcknowledgedLosses relays an operator's acknowledgement of loss reports.
 	AcknowledgedLosses []LossID `json:",omitzero"`
 

@@ -2,9 +2,11 @@ package operator
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
@@ -35,8 +37,10 @@ func (q *Requests) listDeclarable(
 		}
 	}
 	switch {
-	case len(members) > 0:
+	case len(members) > 0 && asked.Force:
 		return members, nil
+	case len(members) > 0:
+		return members, q.checkFence(members[len(members)-1].Incarnation)
 	case newest.State == clustermap.Dead:
 		return []*clustermap.Member{newest}, nil
 	}
@@ -52,16 +56,63 @@ func (q *Requests) hasJoiner(nodeID string, reports nodereport.Set) bool {
 		})
 }
 
-func (q *Requests) updateDeclaration(r *request) {
+// checkFence refuses a declaration of process without a statement, if it may be running in a majority.
+func (q *Requests) checkFence(process clustermap.Incarnation) *record.Error {
+	silent := q.current.FindSilentMajority()
+	if silent == nil || q.config.IsFenced(process) {
+		return nil
+	}
+	return record.Errorf(record.CodeInvalidArgument,
+		"too few nodes run to fence %s: the silent processes of %.500s are a majority, and may still serve; "+
+			"reconnect them, or make sure that they have ended and declare them dead with --force",
+		q.current.FindMember(process).ID, strings.Join(slices.Compact(q.current.GetNodeIDs(silent...)), ", "))
+}
+
+// updateDeclaration returns a refusal only while no report has had r, which is therefore final.
+func (q *Requests) updateDeclaration(r *request) *record.Error {
 	isDead := func(id clustermap.Incarnation) bool { return q.current.GetState(id) == clustermap.Dead }
 	r.returned = slices.DeleteFunc(r.returned, isDead)
 	r.pending = slices.DeleteFunc(slices.DeleteFunc(r.pending, isDead), func(id clustermap.Incarnation) bool {
 		hasReturned := q.config.IsHeard(id) || q.current.GetState(id) == clustermap.Up && !q.config.IsSuspected(id)
-		if hasReturned {
+		if hasReturned && slices.Contains(r.relayed, id) {
 			r.returned, r.returnedAt = append(r.returned, id), q.config.Now()
 			q.config.RequestReport()
+		} else if hasReturned {
+			r.outcome.IsDropped = true
 		}
 		return hasReturned
+	})
+	for _, id := range r.pending {
+		if !slices.Contains(r.relayed, id) && (r.isForced || q.config.IsFenced(id)) {
+			r.relayed = append(r.relayed, id)
+			q.config.RequestReport()
+		}
+	}
+	if len(r.relayed) == 0 && len(r.pending) > 0 {
+		return q.checkFence(r.pending[0])
+	}
+	return nil
+}
+
+// addDeclaration relays a statement at once, since it also shortens an election. Any other declaration stays here
+// until it can apply, so that it can be refused or dropped without an update of the map.
+func (q *Requests) addDeclaration(report *nodereport.Report, r *request) {
+	declared := &report.DeclareFenced
+	// A controller of version 4 knows only statements. The wait here fences as far as its map allows.
+	if r.isForced || q.current.ClusterVersion < clusterversion.V5 {
+		declared = &report.DeclareDead
+	}
+	for _, id := range r.pending {
+		if slices.Contains(r.relayed, id) {
+			*declared = append(*declared, id)
+		}
+	}
+}
+
+// IsDeclaring reports whether a declaration of process is pending. The node must then watch it, to notice its return.
+func (q *Requests) IsDeclaring(process clustermap.Incarnation) bool {
+	return slices.ContainsFunc(q.pending, func(r *request) bool {
+		return r.action == status.ActionDeclareDead && slices.Contains(r.pending, process)
 	})
 }
 

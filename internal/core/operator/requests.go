@@ -27,6 +27,8 @@ type Config struct {
 	ListReports func() nodereport.Set
 	// IsHeard and IsSuspected describe the link to a process. Both are false for one that is not watched.
 	IsHeard, IsSuspected func(clustermap.Incarnation) bool
+	// IsFenced reports whether a member can hold no lease, even if it runs.
+	IsFenced func(clustermap.Incarnation) bool
 	// GetMapReadTime returns the start of the last read of the bucket whose map is adopted.
 	GetMapReadTime func() time.Duration
 	// RequestReport follows each change to what a report must carry.
@@ -47,12 +49,15 @@ type Reply func(outcome status.Declaration, failure *record.Error)
 // request is a drain or a declaration of death.
 type request struct {
 	action    status.Action
+	isForced  bool
 	reply     Reply
 	outcome   status.Declaration
 	expiresAt time.Duration
 	// pending has the members whose change the map lacks.
 	pending []clustermap.Incarnation
-	// returned has the members whose declaration was withdrawn, the last at returnedAt.
+	// relayed has the members that a report has asked to declare dead.
+	relayed []clustermap.Incarnation
+	// returned has those of them whose declaration was withdrawn, the last at returnedAt.
 	returned   []clustermap.Incarnation
 	returnedAt time.Duration
 }
@@ -83,7 +88,7 @@ func (q *Requests) SelectMembers(asked status.Request) ([]*clustermap.Member, *r
 
 // Start applies asked to members, which SelectMembers has returned. It leads to exactly one call of reply.
 func (q *Requests) Start(asked status.Request, members []*clustermap.Member, impact status.Impact, reply Reply) {
-	r := &request{action: asked.Action, reply: reply, expiresAt: q.config.Now() + lifetime}
+	r := &request{action: asked.Action, isForced: asked.Force, reply: reply, expiresAt: q.config.Now() + lifetime}
 	r.outcome.Impact = impact
 	for _, member := range members {
 		if asked.DryRun {
@@ -106,12 +111,12 @@ func (q *Requests) maybeComplete(r *request) bool {
 	if r.action == status.ActionDrain {
 		failure = q.updateDrain(r)
 	} else {
-		q.updateDeclaration(r)
+		failure = q.updateDeclaration(r)
 	}
 	switch {
 	case failure != nil:
 	case len(r.pending) == 0 && q.isWithdrawalFinal(r):
-		r.outcome.IsDropped = len(r.returned) > 0
+		r.outcome.IsDropped = r.outcome.IsDropped || len(r.returned) > 0
 	case q.config.Now() > r.expiresAt:
 		failure = record.Errorf(record.CodeOutcomeUnknown, "the request %q for %s is not in the cluster map after %v",
 			r.action, r.outcome.Node, lifetime)
@@ -141,7 +146,7 @@ func (q *Requests) AddTo(report *nodereport.Report) {
 		if r.action == status.ActionDrain {
 			report.Drain = append(report.Drain, r.pending...)
 		} else {
-			report.DeclareDead = append(report.DeclareDead, r.pending...)
+			q.addDeclaration(report, r)
 		}
 	}
 }

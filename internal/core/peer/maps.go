@@ -48,7 +48,7 @@ func (t *Table) SetMap(current clustermap.Stored) {
 	} else {
 		t.deltas = nil
 	}
-	t.current = current
+	t.current, t.quorum = current, current.GetQuorum()
 	for _, link := range t.links {
 		t.sendMaps(link)
 	}

@@ -58,6 +58,7 @@ type Table struct {
 	config   Config
 	executor task.Executor
 	current  clustermap.Stored
+	quorum   clustermap.Quorum
 	deltas   []mapMessage
 	// links has the values of byIncarnation in a deterministic order.
 	links         []*Link
@@ -79,7 +80,7 @@ type Table struct {
 // NewTable returns a Table without links.
 func NewTable(config Config, executor task.Executor, current clustermap.Stored) *Table {
 	return &Table{
-		config: config, executor: executor, current: current,
+		config: config, executor: executor, current: current, quorum: current.GetQuorum(),
 		byIncarnation: map[clustermap.Incarnation]*Link{}, lastTickAt: executor.Now(),
 	}
 }

@@ -20,7 +20,7 @@ const (
 	ActionDrain Action = "drain"
 	// ActionDeclareDead declares that the process of Request.Node has ended, and returns a Declaration
 	// once the map shows the outcome. Any node accepts it. A node that is visibly alive is refused
-	// with invalid_argument.
+	// with invalid_argument. Without Request.Force, so is one that too few nodes run to fence.
 	ActionDeclareDead Action = "declare-dead"
 	// ActionAcknowledgeLosses acknowledges the loss reports up to Request.Through, and returns an
 	// Acknowledgement. Any node accepts it. It is complete when status shows them as acknowledged.
@@ -48,6 +48,8 @@ type Request struct {
 	Limit  int    `json:"limit,omitempty"`
 	// DryRun returns the reply and changes nothing. Earlier releases ignore it in ActionAcknowledgeLosses.
 	DryRun bool `json:"dry_run,omitempty"`
+	// Force states that the processes of ActionDeclareDead have ended. Earlier releases always assume that.
+	Force bool `json:"force,omitempty"`
 	// Incarnations, unless empty, restricts ActionDeclareDead to these processes. Earlier releases ignore it.
 	Incarnations []uint64 `json:"incarnations,omitempty"`
 	// Through, unless zero, leaves later loss reports unacknowledged.

@@ -52,7 +52,15 @@ func (s *server) declareNodeDead(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	return x.replyWithJSON(s.Client.DeclareDead(x.startTimeout(), x.node, dryRun))
+	force, err := x.parseBoolean("force")
+	if err != nil {
+		return err
+	}
+	declareDead := s.Client.DeclareDead
+	if force {
+		declareDead = s.Client.ForceDeclareDead
+	}
+	return x.replyWithJSON(declareDead(x.startTimeout(), x.node, dryRun))
 }
 
 func (s *server) acknowledgeLosses(x *exchange) error {

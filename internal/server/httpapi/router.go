@@ -75,7 +75,7 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodGet, "/v1/discovery", monitor, s.getDiscovery)
 	add(http.MethodPost, "/v1/nodes/{node}/drain", admin, withoutIdempotencyKey(s.withoutBody(s.drainNode)))
 	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin,
-		withoutIdempotencyKey(s.withoutBody(s.declareNodeDead)), "dry_run")
+		withoutIdempotencyKey(s.withoutBody(s.declareNodeDead)), "dry_run", "force")
 	add(http.MethodPost, "/v1/loss-reports/acknowledge", admin,
 		withoutIdempotencyKey(s.withoutBody(s.acknowledgeLosses)), "through")
 	add(http.MethodGet, "/debug/pprof/{profile}", admin, getProfile)

@@ -168,7 +168,7 @@ func createIdentity(config *Config, bound *net.TCPAddr) (clustermap.Identity, er
 	held, err := findHeldEndpoint(bound, endpoint)
 	return clustermap.Identity{
 		Incarnation: incarnation, ID: config.ID, Rack: config.Rack, Feed: config.Feed,
-		Address: address, Endpoint: cmp.Or(held, "unproven "+incarnation.String()),
+		Address: address, Endpoint: cmp.Or(held, "unproven "+incarnation.String()), KernelID: readKernelID(),
 		Version: clusterversion.TagBuild(config.Version, clusterversion.Newest),
 	}, err
 }

@@ -88,7 +88,6 @@ func TestPermittedLossHidesNoOtherDefect(t *testing.T) {
 		reports: []status.LossReport{{Shard: 1, Epoch: 3, LastRevision: kept.String(), Time: getSecond(20)}},
 	}
 	policy.allowed.periods = []*exemption{{[]int{1, 2}, getSecond(10), getSecond(31)}}
-	policy.staleService.periods = []*exemption{{[]int{1, 2}, getSecond(30), getSecond(31)}}
 	newAttempts := func(second int64, revision record.Position) []history.Attempt {
 		return []history.Attempt{
 			{Call: getSecond(second), Return: getSecond(second).Add(time.Millisecond), Revision: revision},
@@ -109,7 +108,7 @@ func TestPermittedLossHidesNoOtherDefect(t *testing.T) {
 		isValid bool
 	}{
 		"lost write is read before the recovery": {1, newRead(15, lost), true},
-		"lost write is read from a stale owner":  {1, newRead(30, lost), true},
+		"lost write is read from a stale owner":  {1, newRead(30, lost), false},
 		"lost write returns":                     {1, newRead(25, lost), false},
 		"stale read before the lost write":       {1, newRead(12, first), false},
 		"recovered write is missing":             {1, newRead(25, first), false},

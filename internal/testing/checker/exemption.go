@@ -94,10 +94,7 @@ func (a *allowances) isDamaged(shard int, at time.Time) bool { return a.damage.o
 // itself reported the loss.
 type lossPolicy struct {
 	allowed exemptions
-	// staleService holds the periods in which a falsely declared owner and follower ran again. What
-	// they acknowledge then is lost under a report that is already in the map.
-	staleService exemptions
-	reports      []status.LossReport
+	reports []status.LossReport
 }
 
 func (p *lossPolicy) permitsLoss(shard int, position record.Position, scheduled time.Time) bool {
@@ -124,9 +121,6 @@ func (p *lossPolicy) describeLoss(shard int) history.Loss {
 		},
 		PrecedesRecovery: func(attempt history.Attempt) bool {
 			return p.allowed.overlaps(shard, attempt.Call, attempt.Return) && isReportedAfter(attempt.Call)
-		},
-		IsStale: func(attempt history.Attempt) bool {
-			return p.staleService.overlaps(shard, attempt.Call, attempt.Return) && isReportedAfter(time.Time{})
 		},
 	}
 }

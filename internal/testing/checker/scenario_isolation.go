@@ -111,7 +111,7 @@ func runFalseDeath(h *harness) {
 		failedNodes := replicas[:failureCount]
 		t := h.silenceNodes(fmt.Sprintf("%d paused", failureCount), failedNodes)
 		t.checkTakeover(takeoverDeadline)
-		t.resolve(guarantee.FlushDeadline, func() { h.declareDeadWrongly(4*time.Second, t.waiting, failedNodes...) })
+		t.resolve(guarantee.FlushDeadline, func() { h.declareDeadWrongly(4*time.Second, failedNodes...) })
 		h.RestartNodes(failedNodes...)
 	}
 	h.WaitUntilReady()
@@ -213,13 +213,12 @@ func (h *harness) switchCommitPolicy() string {
 	return policy
 }
 
-// declareDeadWrongly declares paused nodes dead and resumes them after hold. They must then exit.
-// Until they do, they may serve staleShards, which is sorted and not nil.
-func (h *harness) declareDeadWrongly(hold time.Duration, staleShards []int, nodes ...int) {
+// declareDeadWrongly declares paused nodes dead and resumes them after hold. They must then exit, and give no
+// result before.
+func (h *harness) declareDeadWrongly(hold time.Duration, nodes ...int) {
 	h.ExpectExit(nodes...)
 	h.DeclareDead(nodes...)
 	h.Sleep(hold)
-	defer h.losses.staleService.begin(time.Now(), staleShards)()
 	h.SignalNodes(syscall.SIGCONT, nodes...)
 	ctx, cancel := context.WithTimeout(h.Context, testcluster.RecoveryTimeout)
 	defer cancel()

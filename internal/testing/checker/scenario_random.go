@@ -65,7 +65,7 @@ var processFaults = []randomFault{
 	{impairment: silencesNode, inject: func(h *harness, node int) func() {
 		h.SignalNodes(syscall.SIGSTOP, node)
 		return func() {
-			h.declareDeadWrongly(time.Second, []int{}, node)
+			h.declareDeadWrongly(time.Second, node)
 			h.RestartNodes(node)
 		}
 	}},

@@ -33,7 +33,6 @@ type restartSchedule struct {
 	run func(*harness)
 	// isPlanned permits no failed call. stopsAll lets the first nodes that return own any share.
 	isPlanned, stopsAll bool
-	nodeArguments       []string
 }
 
 func newRestartScenario(name, summary string, schedule restartSchedule) Scenario {
@@ -41,7 +40,6 @@ func newRestartScenario(name, summary string, schedule restartSchedule) Scenario
 		Name: name, Summary: summary, isPlanned: schedule.isPlanned, run: schedule.check,
 		configure: func(c *Config) {
 			c.MemoryLimit = cmp.Or(c.MemoryLimit, 512<<20)
-			c.prependArguments(schedule.nodeArguments...)
 		},
 	}
 }
@@ -125,9 +123,7 @@ var (
 	growth         = restartSchedule{isPlanned: true, run: func(h *harness) { h.AddNodes(h.config.countSpareNodes()) }}
 	coldStart      = restartSchedule{stopsAll: true, run: runColdStart}
 
-	swappedAddresses = restartSchedule{
-		stopsAll: true, run: runSwappedAddresses, nodeArguments: []string{"--declare-dead-after=10s"},
-	}
+	swappedAddresses = restartSchedule{stopsAll: true, run: runSwappedAddresses}
 )
 
 func (c *Config) countSpareNodes() int { return (c.NodeCount + 3) / 4 }
@@ -195,5 +191,6 @@ func runSwappedAddresses(h *harness) {
 			"--id", next.ID, "--rack", next.Rack, "--feed", next.Feed, "--cache-dir", next.CacheDirectory)
 	}
 	h.RestartNodes(h.ListNodes()...)
+	h.ForceAwaitedDead()
 	h.CheckBound("all shards writable after the kill", h.waitUntilWritable(start, nil), coldStartDeadline)
 }

@@ -277,7 +277,7 @@ func TestNodesOnEachOthersAddressesNeedADeclaration(t *testing.T) {
 	f.waitForProblem(status.KindShardsWaiting, "8 shards refuse", "n0 at ", "n1 at ", "n2 at ")
 	f.waitForProblem(status.KindDeclarationNeeded, "only a declaration of death can help")
 	for _, node := range f.Nodes {
-		f.runCommand("", "declare-dead", node.ID).expectSuccess()
+		f.runCommand("", "declare-dead", "--force", node.ID).expectSuccess()
 	}
 	f.waitUntilReady()
 }

@@ -119,9 +119,8 @@ func TestNodesOnEachOthersAddressesRecoverOnceDeclaredDead(t *testing.T) {
 			for index := range f.Nodes {
 				requireSuccess(t, f.Restart(index))
 			}
-			if declareDeadAfter == "0" {
-				f.followAdviceToDeclareDead()
-			}
+			// The earlier processes are a majority, which only a statement can declare dead.
+			f.followAdviceToDeclareDead()
 			f.checkOwnersOnceReady(owners)
 			f.runCommand("", "get", "alice", "posts", "1").expectOutput("hello")
 		})
@@ -133,14 +132,14 @@ func (f *fixture) followAdviceToDeclareDead() {
 	clustertest.WaitUntil(f.t, func() error {
 		cluster, err := f.client.GetStatus(clustertest.NewContext(f.t))
 		if err != nil || cluster.Shards.Waiting != cluster.Shards.Total || len(cluster.Awaited) != len(f.Nodes) ||
-			!strings.Contains(cluster.Problems[0].Action, "declare-dead") {
+			!strings.Contains(cluster.Problems[0].Action, "declare-dead --force") {
 			return errors.Join(err, fmt.Errorf("status is %+v, expected every shard to wait for a declaration",
 				cluster))
 		}
 		return nil
 	})
 	for _, node := range f.Nodes {
-		_, err := f.client.DeclareDead(clustertest.NewContext(f.t), node.ID, false)
+		_, err := f.client.ForceDeclareDead(clustertest.NewContext(f.t), node.ID, false)
 		requireSuccess(f.t, err)
 	}
 }

@@ -146,7 +146,7 @@ func (f *fixture) declareDead(ctx context.Context, earlierAddress string) error 
 		}
 		hasSeal, err := logstream.Stream{Client: f.bucket, ID: member.Incarnation}.HasSeal(ctx)
 		if err == nil && !hasSeal {
-			_, err = operator.DeclareDead(ctx, member.ID, false)
+			_, err = operator.ForceDeclareDead(ctx, member.ID, false)
 		}
 		if err != nil {
 			return err

@@ -8,12 +8,6 @@ const (
 var controllerMutations = []mutation{
 	replace("suspicion_is_death", "control/membership/tracker.go", `clustermap.Down, "most of its peers suspect it"`,
 		`clustermap.Dead, "most of its peers suspect it"`),
-	replace("declaration_ignores_renewals",
-		"control/membership/tracker.go", " && d.GetBucketSilence(id) >= d.declareDeadAfter", ""),
-	replace("minority_declares_dead", "control/membership/tracker.go", " && d.hasHalfOfNodes()", ""),
-	replace("declaration_without_map_poll", "core/mappoll.go", " && c.config.DeclareDeadAfter == 0", ""),
-	replace("lease_never_expires", "core/lease.go", "return errLeaseExpired", "return nil").
-		withTest("testing/sim", "TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult"),
 	replace("operator_request_never_expires", "core/operator/requests.go", "q.config.Now() > r.expiresAt", "false").
 		withTest("testing/sim", "TestScenarioExpiredRequestsAreNeitherConfirmedNorApplied"),
 	replace("declaration_survives_return", "core/operator/declaration.go", "return hasReturned", "return false").
@@ -28,8 +22,6 @@ var controllerMutations = []mutation{
 	replace("joiner_takes_map_unchallenged", electionFile,
 		"isElected = view.IsChallengeUnanswered", "isElected = true").
 		withTest("testing/sim", "TestSeeds"),
-	replace("expired_lease_is_no_stall", "core/stall.go", "c.poller.hasPollFailed &&", "false &&").
-		withTest("testing/sim", "TestScenarioOwnerThatCannotRenewLeaseIsReplaced"),
 	replace("addresses_never_probed", "core/core.go", "c.peers.ProbeAddresses(c.isProbed)", "").
 		withTest("testing/sim", "TestScenarioUndialableNodeIsDownUntilItCanBeDialed"),
 	replace("clean_stop_without_owner_stream", "core/recovery/stopped.go", "(config.Owner(),", "(process,").

@@ -80,16 +80,11 @@ func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) 
 		return // It is part of a read of the map, which the GET of the root stands for.
 	}
 	isPoll := request.Method == MethodGet && request.Key == clustermap.Key
-	lastPollAt := &s.lastPollAt
-	if p := request.Process; p.cluster.Settings.DeclareDeadAfter > 0 {
-		// Every process polls, to learn that it is down before it is declared dead.
-		lastPollAt = &p.lastPollAt
-	}
-	if !isPoll || now-*lastPollAt <= time.Second {
+	if !isPoll || now-s.lastPollAt <= time.Second {
 		s.lastRequestAt = now
 	}
 	if isPoll {
-		*lastPollAt = now
+		s.lastPollAt = now
 	}
 }
 

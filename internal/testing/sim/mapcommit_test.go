@@ -191,7 +191,8 @@ func TestMajorityServesAfterUnstoredUpdateOfDeadMinority(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, newQuorumSettings(5))
 	s.RunFor(FailoverDeadline)
-	_, spares := s.listOwnerGroup(3)
+	_, spares := s.listOwnerGroup(2)
+	spares = slices.DeleteFunc(spares, func(p *Process) bool { return p == s.second })
 	majority := []*Process{s.first, s.second, spares[0]}
 	commits := interceptMapWrites(s.Cluster, Drop)
 	s.pauseFor(6*time.Second, majority)

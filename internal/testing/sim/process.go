@@ -43,6 +43,8 @@ type Node struct {
 	// address is the endpoint of the node's next process, and moveCount counts its changes.
 	address   string
 	moveCount int
+	// bootCount counts the reboots.
+	bootCount int
 	// blockCounts has, for each node, the number of partitions that block traffic to it.
 	blockCounts []uint8
 	// supportedVersion, unless 0, is the cluster version that the next process announces.
@@ -68,8 +70,9 @@ type Process struct {
 	// isSilent means that the machine answers no packet for the ended process.
 	isSilent                          bool
 	isStopRequested, isDrainRequested bool
-	// isDeclared is set once an operator's declaration of death may apply to this process.
-	isDeclared bool
+	// isDeclared is set once an operator's declaration of death may apply to this process, and isFalselyStated if that
+	// was forced while it ran.
+	isDeclared, isFalselyStated bool
 	// deferred holds the events that fell due during a pause.
 	deferred  []func()
 	resumedAt time.Duration
@@ -77,8 +80,8 @@ type Process struct {
 	// when the last one ended. They exempt the process from the flush deadline.
 	disturbanceCount int
 	lastDisturbedAt  time.Duration
-	// lastPollAt is when the process last read the map, and downSince when a map last marked it down.
-	lastPollAt, downSince time.Duration
+	// downSince is when a map last marked the process down.
+	downSince time.Duration
 
 	// timerAt is when Advance is due. isBatching postpones it, so that events form batches.
 	timerAt    time.Duration
@@ -176,7 +179,8 @@ func (p *Process) getCoreConfig() core.Config {
 	return core.Config{
 		Identity: clustermap.Identity{
 			Incarnation: p.Incarnation, ID: n.ID, Rack: n.Rack, Feed: n.Feed, Address: p.address, Endpoint: p.address,
-			Version: clusterversion.TagBuild("", cmp.Or(n.supportedVersion, clusterversion.Newest)),
+			Version:  clusterversion.TagBuild("", cmp.Or(n.supportedVersion, clusterversion.Newest)),
+			KernelID: n.getKernelID(),
 		},
 		Limits: settings.Limits, Storage: storageConfig, TrimInterval: settings.TrimInterval,
 		IsInSync: n.IsInSync, InitialNodeCount: settings.InitialNodeCount, DeclareDeadAfter: settings.DeclareDeadAfter,

@@ -122,7 +122,8 @@ func TestLoneControllerLearnsOfItsDeath(t *testing.T) {
 	for _, n := range others {
 		n.Restart()
 	}
-	c.DeclareDead(controller, FailoverDeadline)
+	// It is a majority of its own map.
+	c.ForceDead(controller, FailoverDeadline)
 	waitUntil(t, c, "the declaration in the map", func() bool { return c.checker.isDead(controller) })
 	requireExit(t, c, controller)
 }

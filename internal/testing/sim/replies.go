@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -90,7 +89,7 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	s := k.shards[call.shard]
 	newest, end := s.findReplicatedEnd(p)
 	if arrived.startedEpoch > newest {
-		if !k.isDead(p) || !p.isDeclared || k.isFenced(p) {
+		if !k.mayServeWhenDead(p) {
 			k.failf("P2", "%v served shard %d in epoch %d, although epoch %d had started before the request arrived",
 				p, s.id, newest, arrived.startedEpoch)
 		}
@@ -121,22 +120,6 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	if call.frameType == wire.FrameWrite && reply.Failure != nil {
 		k.checkRejection(p, s, call, newest)
 	}
-}
-
-// isFenced reports whether P2 holds for p after a false declaration. The exception is a majority that has missed it.
-func (k *checker) isFenced(p *Process) bool {
-	lead := 0
-	for member := range p.Core.GetMap().NewestMembers() {
-		switch peer := k.byIncarnation[member.Incarnation]; {
-		case member.State == clustermap.Dead && member.IsDecommissioned:
-		case member.State != clustermap.Dead && peer != nil &&
-			peer.Core != nil && peer.Core.GetMap().GetState(p.Incarnation) == clustermap.Up:
-			lead++
-		default:
-			lead--
-		}
-	}
-	return lead <= 0 && !k.Settings.DisableIsolationTimeout
 }
 
 // findOwnershipBase returns the position that precedes p's unbroken ownership through epoch.

@@ -112,18 +112,18 @@ func (r *run) startAllNodes() {
 			r.Nodes[a].address, r.Nodes[b].address = r.Nodes[b].address, r.Nodes[a].address
 		})
 	}
-	nodes := slices.Clone(r.Nodes)
+	nodes, restart := slices.Clone(r.Nodes), drawOne(r.random, (*Node).Restart, (*Node).Reboot)
 	if r.drawChance(0.15) {
 		r.Coverage[PathStaggeredStart]++
 		r.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 		earlyCount, spread := 1+r.random.IntN(len(nodes)-1), r.drawDuration(0, maxStartSpread)
 		for _, n := range nodes[:earlyCount] {
-			r.After(r.drawSkewedDuration(spread), func() { n.Restart() })
+			r.After(r.drawSkewedDuration(spread), func() { restart(n) })
 		}
 		nodes = nodes[earlyCount:]
 		r.RunFor(spread)
 	}
 	for _, n := range nodes {
-		r.After(r.drawDuration(0, time.Second), func() { n.Restart() })
+		r.After(r.drawDuration(0, time.Second), func() { restart(n) })
 	}
 }

@@ -141,7 +141,7 @@ func (r *run) operate() {
 // replace gives the node of an ended process a running one.
 func (r *run) replace(p *Process) {
 	if p == p.Node.Process {
-		drawOne(r.random, p.Node.Restart, p.Node.Restart, p.Node.Restart, p.Node.RestartElsewhere)()
+		drawOne(r.random, p.Node.Restart, p.Node.Restart, p.Node.Reboot, p.Node.RestartElsewhere)()
 	}
 }
 

@@ -6,11 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // disableIsolationTimeout is for scripts that need an immediate declaration, or a process that outlives one.
@@ -42,25 +40,6 @@ func TestFalselyDeclaredOwnerServesNoStaleReadAfterPause(t *testing.T) {
 			s.requireCode(s.Wait(s.Send(s.owner, s.newGet("key"))), record.CodeUnavailable)
 			s.RunFor(FailoverDeadline / 50)
 		}
-	})
-}
-
-// The replicas' own map has no other member that is up.
-func TestFalselyDeclaredMinorityServesNoStaleReadAfterMarkingOthersDown(t *testing.T) {
-	runScenario(t, newQuorumSettings(7), func(s *scenario) {
-		replicas := []*Process{s.owner, s.first, s.second}
-		others := slices.DeleteFunc(s.listUpProcesses(), func(p *Process) bool { return slices.Contains(replicas, p) })
-		outage := s.injectBucketFault(bucketFault{action: Drop}, others...)
-		s.isolate(replicas...)
-		s.require(s.RunUntil(time.Minute, func() bool {
-			return !slices.ContainsFunc(others, func(p *Process) bool {
-				return s.owner.Core.GetMap().GetState(p.Incarnation) == clustermap.Up
-			})
-		}), "the majority to be down")
-		s.injectBucketFault(bucketFault{action: Drop}, replicas...)
-		outage.Remove()
-		s.replaceFalsely(replicas)
-		s.requireOwnerRefusesReads()
 	})
 }
 
@@ -114,6 +93,20 @@ func (s *scenario) replaceFalsely(group []*Process) {
 	for _, p := range group {
 		s.DeclareDead(p, time.Minute)
 	}
+	s.writeThroughNextOwner(group)
+}
+
+// replaceAfterFalseStatement is replaceFalsely with --force, which a majority needs.
+func (s *scenario) replaceAfterFalseStatement(group []*Process) {
+	s.t.Helper()
+	for _, p := range group {
+		s.ForceDead(p, time.Minute)
+	}
+	s.writeThroughNextOwner(group)
+}
+
+func (s *scenario) writeThroughNextOwner(group []*Process) {
+	s.t.Helper()
 	s.require(s.RunUntil(time.Minute, func() bool {
 		return !slices.Contains(group, s.GetOwner(0)) && s.getStartedEpoch() == s.GetConfig(0).Epoch
 	}), "a takeover by the other nodes")
@@ -136,24 +129,6 @@ func TestFalselyDeclaredHalfServesNoStaleReadAfterMissingFinalization(t *testing
 	})
 }
 
-func TestFalselyDeclaredMinorityServesNoStaleReadAfterCleanStops(t *testing.T) {
-	runScenario(t, newQuorumSettings(7), func(s *scenario) {
-		group, others := s.listOwnerGroup(3)
-		stopped := slices.DeleteFunc(others, func(p *Process) bool { return p == s.second })[:2]
-		for _, p := range stopped {
-			p.Stop()
-			s.waitUntil("a clean stop", p.IsEnded)
-		}
-		s.RunFor(time.Second)
-		s.cutOffFromBucketAndPeers(group)
-		for _, p := range stopped {
-			p.Node.Restart()
-		}
-		s.replaceFalsely(group)
-		s.requireOwnerRefusesReads()
-	})
-}
-
 // The first read fails, and the next is slow.
 func TestFalselyDeclaredMajorityReadsMapFirstAfterPause(t *testing.T) {
 	runScenario(t, newQuorumSettings(5), func(s *scenario) {
@@ -162,7 +137,7 @@ func TestFalselyDeclaredMajorityReadsMapFirstAfterPause(t *testing.T) {
 			p.Pause()
 		}
 		s.isolate(group...)
-		s.replaceFalsely(group)
+		s.replaceAfterFalseStatement(group)
 		outage := s.matchMapReads(Drop, group...)
 		for _, p := range group {
 			p.Resume()
@@ -202,8 +177,11 @@ func (s *scenario) readWithHalfOfNodes(maxDelay time.Duration) error {
 	return nil
 }
 
+// At version 4 the members that are down count in the quorum, so only overlapping reads renew the lease.
 func TestHalfOfNodesServeWithSlowGets(t *testing.T) {
-	runScenario(t, newQuorumSettings(4), func(s *scenario) {
+	settings := newQuorumSettings(4)
+	settings.ClusterVersion = clusterversion.V4
+	runScenario(t, settings, func(s *scenario) {
 		err := s.readWithHalfOfNodes(2500 * time.Millisecond)
 		s.require(err == nil, "no failure, but got %v", err)
 	})
@@ -212,7 +190,7 @@ func TestHalfOfNodesServeWithSlowGets(t *testing.T) {
 func TestHalfOfNodesServeWithGetsBeyondIsolationTimeout(t *testing.T) {
 	runScenario(t, newQuorumSettings(4), func(s *scenario) {
 		err := s.readWithHalfOfNodes(4500 * time.Millisecond)
-		knownbug.ExpectFailure(s.t, "half-down-slow-gets", "may have been declared dead", err)
+		s.require(err == nil, "no failure, but got %v", err)
 	})
 }
 
@@ -239,7 +217,7 @@ func TestReadsFromBeforeSecondPauseLiftNoFence(t *testing.T) {
 			p.Pause()
 		}
 		frozen.Remove()
-		s.replaceFalsely(group)
+		s.replaceAfterFalseStatement(group)
 		for _, p := range group {
 			p.Resume()
 		}
@@ -267,32 +245,10 @@ func TestFalselyDeclaredMajorityWithSlowBucketServesNoStaleRead(t *testing.T) {
 			return slices.Contains(group, request.Process)
 		}).drawHoldTime = func() time.Duration { return 3 * time.Second }
 		s.isolate(group...)
-		s.replaceFalsely(group)
+		s.replaceAfterFalseStatement(group)
 		for range 15 {
 			s.requireNoResult(s.Send(s.owner, s.newGet("key")))
 			s.RunFor(100 * time.Millisecond)
 		}
-	})
-}
-
-// Until its first GET returns, the majority sees what it would see in an outage of the bucket.
-func TestFalselyDeclaredMajorityWithLateMapServesNoStaleRead(t *testing.T) {
-	runScenario(t, newQuorumSettings(5), func(s *scenario) {
-		group, _ := s.listOwnerGroup(3)
-		s.matchRequests(Drop, func(request *BucketRequest) bool {
-			return slices.Contains(group, request.Process) && (isMapPut(request) || isProposalPut(request))
-		})
-		s.matchMapReads(HoldReply, group...).drawHoldTime = func() time.Duration { return 8 * time.Second }
-		s.isolate(group...)
-		s.replaceFalsely(group)
-		for _, p := range group {
-			defer p.Crash()
-		}
-		var err error
-		read := s.Wait(s.Send(s.owner, s.newGet("key")))
-		if read.Failure != nil && read.Failure.Code == record.CodeNotFound {
-			err = read.Failure
-		}
-		knownbug.ExpectFailure(s.t, "slow-bucket-majority-escapes-fence", "not_found", err)
 	})
 }

@@ -34,17 +34,25 @@ func TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult(t *testing.T) {
 	}
 }
 
-func TestScenarioProcessWithoutLeaseIsNotDeclaredDead(t *testing.T) {
-	runScenario(t, newDeclarationSettings(), func(s *scenario) {
-		timeout := s.Settings.DeclareDeadAfter
-		s.Settings.DeclareDeadAfter = 0
-		p := s.spares[0].Node.Restart()
-		s.Settings.DeclareDeadAfter = timeout
-		s.RequireReady()
-		p.Pause()
-		s.RunFor(declarationPeriod)
-		s.require(s.GetMap().GetState(p.Incarnation) == clustermap.Down, "%v to be down", p)
-	})
+// Paused holders look like destroyed ones, so only waiting saves their write. See journal/one-lease.md.
+func TestWriteOfPausedReplicasIsKeptOrReportedAsLost(t *testing.T) {
+	t.Parallel()
+	for name, settings := range map[string]Settings{
+		"default": newQuorumScenarioSettings(), "declare-dead-after": newDeclarationSettings(),
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, settings, func(s *scenario) {
+				replicas := []*Process{s.owner, s.first, s.second}
+				flushes := s.matchFlushes(Drop, replicas...)
+				s.require(s.Execute(s.newPut("key", "unflushed")).IsOK(), "an acknowledgement")
+				s.pauseFor(declarationPeriod, replicas)
+				flushes.Remove()
+				isKept, isReported := s.Execute(s.newGet("key")).IsOK(), len(s.GetMap().LossReports) > 0
+				s.require(isKept == (settings.DeclareDeadAfter == 0) && isReported != isKept,
+					"the write or its loss report, but the write is kept: %t, and reported: %t", isKept, isReported)
+			})
+		})
+	}
 }
 
 func (s *scenario) matchMapReads(action Action, readers ...*Process) *interception {
@@ -53,45 +61,21 @@ func (s *scenario) matchMapReads(action Action, readers ...*Process) *intercepti
 	})
 }
 
-func (s *scenario) requireWritesWithNewOwner() {
-	s.t.Helper()
-	for endAt := s.now + stepTimeout; s.now < endAt && s.Err() == nil; s.RunFor(time.Second) {
-		s.RequireWritable()
-	}
-	s.require(s.GetOwner(0) != s.owner, "another owner")
+func TestReadsOutlastBucketOutageWithDeclareDeadAfter(t *testing.T) {
+	runScenario(t, newDeclarationSettings(), func(s *scenario) {
+		s.injectBucketFault(bucketFault{action: Drop}, s.listUpProcesses()...)
+		for range 100 {
+			s.requireValue(s.Wait(s.Send(s.owner, s.newGet("initial"))), "flushed")
+			s.RunFor(declarationPeriod / 100)
+		}
+	})
 }
 
-// Its other requests succeed, so only the expired lease shows the fault.
-func TestScenarioOwnerThatCannotRenewLeaseIsReplaced(t *testing.T) {
+func TestOwnerThatCannotReadMapKeepsItsLeaseThroughPeers(t *testing.T) {
 	runScenario(t, newDeclarationSettings(), func(s *scenario) {
 		s.matchMapReads(Drop, s.owner)
-		s.requireWritesWithNewOwner()
-	})
-}
-
-// Each read of the map succeeds, but too late to renew the lease.
-func TestScenarioOwnerWithSlowLeaseRenewalsIsReplaced(t *testing.T) {
-	settings := newDeclarationSettings()
-	settings.DeclareDeadAfter = 10 * time.Second
-	runScenario(t, settings, func(s *scenario) {
-		s.matchMapReads(HoldReply, s.owner).drawHoldTime = func() time.Duration { return 8 * time.Second }
-		s.requireWritesWithNewOwner()
-	})
-}
-
-func TestScenarioMajorityThatCannotRenewLeasesIsReplaced(t *testing.T) {
-	runScenario(t, newDeclarationSettings(), func(s *scenario) {
-		affected := []*Process{s.owner}
-		for _, p := range s.listUpProcesses() {
-			if p != s.owner && p != s.GetController() && len(affected) < 6 {
-				affected = append(affected, p)
-			}
+		for endAt := s.now + stepTimeout; s.now < endAt && s.Err() == nil; s.RunFor(time.Second) {
+			s.RequireWritable()
 		}
-		// An outage aligns the ends of their leases.
-		outage := s.matchMapReads(Drop, s.listUpProcesses()...)
-		s.RunFor(FailoverDeadline)
-		s.matchMapReads(Drop, affected...)
-		outage.Remove()
-		s.requireWritesWithNewOwner()
 	})
 }

@@ -80,17 +80,17 @@ func TestMapFromBeforeDeclarationLiftsNoFence(t *testing.T) {
 }
 
 func TestDivergentMapFencesOwnerUntilMapIsRestored(t *testing.T) {
-	settings := newQuorumScenarioSettings()
-	// With a lease, every process polls the map.
-	settings.DeclareDeadAfter = stepTimeout
-	runScenario(t, settings, func(s *scenario) {
+	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
 		s.RunFor(FailoverDeadline)
 		replacement := s.GetMap().Clone()
 		s.makeDivergent(replacement)
 		replacement.FindMember(s.owner.Incarnation).State = clustermap.Down
 		s.SetObject(clustermap.Key, clustermap.Encode(replacement))
-		s.RunFor(FailoverDeadline)
+		// The owner polls the map while it suspects a member that is up.
+		frozen := s.freezeMap()
+		s.pauseFor(FailoverDeadline, []*Process{s.second})
 		s.requireOwnerRefusesReads()
+		frozen.Remove()
 		s.RestoreObjects()
 		s.RunFor(FailoverDeadline)
 		s.put("key", "value")

@@ -2,13 +2,11 @@ package sim
 
 import (
 	"encoding/json"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func (s *scenario) askController(action status.Action, n *Node) *Call {
@@ -96,9 +94,10 @@ func TestScenarioRepeatedDeclarationSparesLaterProcess(t *testing.T) {
 	})
 }
 
-// The declared process stays down when it returns, because its node has a newer one.
+// The declared process stays down when it returns, because its node has a newer one. A client asks every node in turn,
+// including those that have no link to the process.
 func TestDeclarationOfReplacedProcessIsDroppedAtItsReturn(t *testing.T) {
-	runScenario(t, NewSettings(5), func(s *scenario) {
+	runScenario(t, NewSettings(12), func(s *scenario) {
 		p := s.listNonControllers()[0].Process
 		p.Pause()
 		s.waitUntilDown(p)
@@ -106,16 +105,21 @@ func TestDeclarationOfReplacedProcessIsDroppedAtItsReturn(t *testing.T) {
 		defer replacement.Crash()
 		s.waitUntil("the join", func() bool { return s.GetMap().FindMember(replacement.Incarnation) != nil })
 		s.RunFor(time.Second)
-		call := s.askController(status.ActionDeclareDead, p.Node)
+		var calls []*Call
+		for _, asked := range s.listUpProcesses() {
+			calls = append(calls, s.SendAdmin(asked, status.Request{
+				Action: status.ActionDeclareDead, Node: p.Node.ID, Incarnations: []uint64{uint64(p.Incarnation)},
+			}))
+		}
 		s.RunFor(time.Second)
 		p.Resume()
 		s.RunFor(10 * time.Second)
 		s.require(!s.checker.isDead(p), "no death")
-		var err error
-		if !call.IsDone {
-			err = errors.New("no reply within 10 s")
+		for _, call := range calls {
+			var reply status.Declaration
+			s.require(json.Unmarshal(call.Body, &reply) == nil && reply.IsDropped,
+				"a dropped declaration, but got %q, %v", call.Body, call.Failure)
 		}
-		knownbug.ExpectFailure(s.t, "declaration-of-replaced-node-times-out", "no reply", err)
 	})
 }
 

@@ -11,7 +11,7 @@ func TestFalselyDeclaredMajorityServesNoStaleReadBetweenShortPauses(t *testing.T
 		s.isolate(group...)
 		s.injectBucketFault(bucketFault{action: HoldReply, holdTime: 500 * time.Millisecond}, group...)
 		for _, p := range group {
-			s.DeclareDead(p, time.Minute)
+			s.ForceDead(p, time.Minute)
 		}
 		for !s.owner.IsEnded() && s.Now() < time.Minute {
 			for _, p := range group {

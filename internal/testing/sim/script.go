@@ -100,15 +100,9 @@ func (c *Cluster) SendAdmin(p *Process, request status.Request) *Call {
 	call := newCall(wire.FrameAdmin)
 	call.payload = append(call.payload, body...)
 	// A declaration names a node, so it may apply to any process that the node has when it arrives.
-	markDeclared := func() {
-		for _, other := range c.processes {
-			other.isDeclared = other.isDeclared ||
-				request.Action == status.ActionDeclareDead && other.Node.ID == request.Node
-		}
-	}
-	markDeclared()
+	c.recordDeclaration(request)
 	p.post(c.drawNetworkDelay(), func() {
-		markDeclared()
+		c.recordDeclaration(request)
 		if a := (&attempt{call: call, process: p, onReply: call.finish}); p.Core != nil {
 			a.arrive(a)
 		}
@@ -130,18 +124,6 @@ func (c *Cluster) drawServingProcess() *Process {
 		return drawOne(c.random, serving...)
 	}
 	return nil
-}
-
-// DeclareDead asks random nodes to declare p dead, whenever the map shows it as alive, until
-// timeout has passed. It does not advance time. If p is still running, the declaration is false.
-func (c *Cluster) DeclareDead(p *Process, timeout time.Duration) {
-	if timeout < 0 {
-		return
-	}
-	if !c.checker.isDead(p) {
-		c.sendOperatorRequest(status.Request{Action: status.ActionDeclareDead, Node: p.Node.ID})
-	}
-	c.After(2*pollInterval, func() { c.DeclareDead(p, timeout-2*pollInterval) })
 }
 
 // Drain asks a random node, once, to drain n. It does not advance time.

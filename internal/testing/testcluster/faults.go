@@ -2,17 +2,13 @@ package testcluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
@@ -55,24 +51,32 @@ func (c *Cluster) StopGracefully(nodes ...int) {
 	}
 }
 
-// DeclareDead retries until the map shows each node as dead. A declaration that was only accepted
-// is dropped if the node returns first.
+// DeclareDead retries until the map shows each node as dead. It states nothing, so the nodes may be running.
 func (c *Cluster) DeclareDead(nodes ...int) {
 	for _, id := range c.GetNodeIDs(nodes) {
 		c.LogEvent("declare %s dead", id)
 		c.WaitUntil("declare "+id+" dead", func(ctx context.Context) error {
-			if _, err := c.Admin.DeclareDead(ctx, id, false); err != nil {
-				return err
-			}
-			cluster, err := c.Client.GetStatus(ctx)
-			if slices.ContainsFunc(cluster.Nodes, func(node client.NodeStatus) bool {
-				return node.ID == id && node.State != status.NodeDead
-			}) {
-				return errors.New("the map does not show it as dead yet")
-			}
+			_, err := c.Admin.DeclareDead(ctx, id, false)
 			return err
 		})
 	}
+}
+
+// ForceAwaitedDead acts as a supervisor that knows all silent processes to have ended. It returns once all shards serve.
+func (c *Cluster) ForceAwaitedDead() {
+	c.WaitUntil("declare the awaited processes dead", func(ctx context.Context) error {
+		cluster, err := c.Client.GetStatus(ctx)
+		if err != nil || cluster.Shards.Serving == cluster.Shards.Total {
+			return err
+		}
+		for _, process := range cluster.Awaited {
+			c.LogEvent("declare %s dead with --force", process.Node)
+			if _, err := c.Admin.ForceDeclareDead(ctx, process.Node, false); err != nil {
+				return err
+			}
+		}
+		return fmt.Errorf("shards are %+v", cluster.Shards)
+	})
 }
 
 // SetCommitPolicy takes effect when the nodes next start.

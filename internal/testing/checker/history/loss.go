@@ -12,8 +12,8 @@ type Loss struct {
 	// IsLost reports whether the write that attempt acknowledged is in such a suffix.
 	IsLost func(attempt Attempt) bool
 	// PrecedesRecovery reports whether the owner of such a suffix may have answered attempt before its
-	// successor started, and IsStale whether it may have done so later.
-	PrecedesRecovery, IsStale func(attempt Attempt) bool
+	// successor started.
+	PrecedesRecovery func(attempt Attempt) bool
 }
 
 // ExcludeLoss returns the history with a refusal for each result that may depend on a lost entry. All
@@ -34,14 +34,13 @@ func (a *Account) ExcludeLoss(loss Loss) *Account {
 			var isExcluded bool
 			switch {
 			case operation.Kind != KindWrite:
-				isExcluded = loss.IsStale(attempt) ||
-					hasLoss && attempt.Return.After(firstLossAt) && loss.PrecedesRecovery(attempt)
+				isExcluded = hasLoss && attempt.Return.After(firstLossAt) && loss.PrecedesRecovery(attempt)
 			case attempt.Code == record.CodeOK:
 				isExcluded = loss.IsLost(attempt)
 			case attempt.Code == record.CodeConditionFailed:
 				isExcluded = loss.MayLoseRejection(attempt)
 			}
-			if isExcluded && operation.Kind != KindWrite && !loss.IsStale(attempt) {
+			if isExcluded && operation.Kind != KindWrite {
 				kept.Operations = append(kept.Operations, operation.listRevealingReads(loss, isAcknowledged)...)
 			}
 			if isExcluded {
@@ -70,7 +69,7 @@ func (o *Operation) mayApplyAfterLoss() bool {
 // MayLoseRejection reports whether the log entry of a failed condition may be in a lost suffix. Its reply has no
 // revision that would tell.
 func (l Loss) MayLoseRejection(attempt Attempt) bool {
-	return l.IsStale(attempt) || l.PrecedesRecovery(attempt)
+	return l.PrecedesRecovery(attempt)
 }
 
 // listRevealingReads returns a read of each revision that o saw of a surviving write with an unknown outcome. A

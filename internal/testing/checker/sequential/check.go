@@ -161,8 +161,7 @@ func (c *checker) checkSteps(account *Account) (results []history.Attempt) {
 		}
 		c.checkCode(account, s.Read)
 		s.Read.Revision = s.Observed.Revision
-		isStale := c.DescribeLoss(account.Shard).IsStale(s.Read)
-		if s.Read.Code != record.CodeOK || isStale || c.mayBeLost(account, s.Read) {
+		if s.Read.Code != record.CodeOK || c.mayBeLost(account, s.Read) {
 			continue
 		}
 		c.counts["reads"]++

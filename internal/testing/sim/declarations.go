@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+// DeclareDead asks random nodes to declare p dead, whenever the map shows it as alive, until timeout has passed. It
+// does not advance time. Like a careful operator, it uses --force only once p has ended.
+func (c *Cluster) DeclareDead(p *Process, timeout time.Duration) {
+	c.repeatDeclaration(p, timeout, func() bool { return p.isEnded || c.Settings.DisableIsolationTimeout })
+}
+
+// ForceDead is DeclareDead with --force, which is a false statement while p runs.
+func (c *Cluster) ForceDead(p *Process, timeout time.Duration) {
+	c.repeatDeclaration(p, timeout, func() bool { return true })
+}
+
+func (c *Cluster) repeatDeclaration(p *Process, timeout time.Duration, isForced func() bool) {
+	if timeout < 0 {
+		return
+	}
+	if !c.checker.isDead(p) {
+		request := status.Request{Action: status.ActionDeclareDead, Node: p.Node.ID, Force: isForced()}
+		if request.Force {
+			request.Incarnations = []uint64{uint64(p.Incarnation)}
+		}
+		c.sendOperatorRequest(request)
+	}
+	c.After(2*pollInterval, func() { c.repeatDeclaration(p, timeout-2*pollInterval, isForced) })
+}
+
+// recordDeclaration notes the processes to which request may apply.
+func (c *Cluster) recordDeclaration(request status.Request) {
+	for _, p := range c.processes {
+		isSelected := len(request.Incarnations) == 0 || slices.Contains(request.Incarnations, uint64(p.Incarnation))
+		if request.Action == status.ActionDeclareDead && p.Node.ID == request.Node && isSelected {
+			p.isDeclared, p.isFalselyStated = true, p.isFalselyStated || request.Force && !p.isEnded
+		}
+	}
+}
+
+// Reboot is Restart with a new boot ID, so that the equal endpoint is no proof of death.
+func (n *Node) Reboot() *Process {
+	n.bootCount++
+	return n.Restart()
+}
+
+func (n *Node) getKernelID() string { return fmt.Sprint("boot ", n.bootCount) }
+
+// mayServeWhenDead reports whether P2 exempts p. It must be in a majority that has missed its death, and either some
+// statement was false, or its map is of cluster version 4.
+func (k *checker) mayServeWhenDead(p *Process) bool {
+	if !k.isDead(p) || k.Settings.DisableIsolationTimeout {
+		return k.isDead(p)
+	}
+	m := p.Core.GetMap()
+	quorum, echoCount := m.GetQuorum(), 0
+	for _, voter := range k.findProcesses(quorum.Voters) {
+		if voter.Core != nil && voter.Core.GetMap().GetState(p.Incarnation) == clustermap.Up {
+			echoCount++
+		}
+	}
+	hasFalseStatement := slices.ContainsFunc(k.processes, func(other *Process) bool { return other.isFalselyStated })
+	return echoCount >= quorum.Majority && (hasFalseStatement || p.isDeclared && m.ClusterVersion < clusterversion.V5)
+}

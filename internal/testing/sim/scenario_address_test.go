@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// Other machines start the replicas' node IDs at the same addresses, while the replicas run behind a partition.
+func TestDuplicateEndpointsCauseNoStaleRead(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		replicas := []*Process{s.owner, s.first, s.second}
+		s.injectBucketFault(bucketFault{action: Drop}, replicas...)
+		s.matchFrames(Drop, func(frame *Frame) bool {
+			return slices.Contains(replicas, frame.From) != slices.Contains(replicas, frame.To)
+		})
+		for _, p := range replicas {
+			// This only stops the checker from rejecting the death itself.
+			p.isDeclared, p.Node.Disk = true, p.Node.Disk.Clone()
+			p.Node.bootCount++
+			p.Node.startProcess()
+			defer p.Crash()
+		}
+		s.writeThroughNextOwner(replicas)
+		s.requireOwnerRefusesReads()
+	})
+}
+
+// restartAllNodes returns the time from a crash of all nodes until the shard is writable.
+func (s *scenario) restartAllNodes(restart func(*Node) *Process, requestLatency time.Duration) time.Duration {
+	latency := s.matchRequests(Hold, func(*BucketRequest) bool { return true })
+	latency.drawHoldTime = func() time.Duration { return requestLatency }
+	defer latency.removeAndRelease()
+	crashedAt := s.Now()
+	s.crashAllNodes()
+	for _, n := range s.Nodes {
+		restart(n)
+	}
+	s.RequireWritable()
+	return s.Now() - crashedAt
+}
+
+func TestRestartOfAllNodesWaitsOnlyAfterReboot(t *testing.T) {
+	runScenario(t, NewSettings(6), func(s *scenario) {
+		const declarationDelay = 5 * time.Second
+		outage := s.restartAllNodes((*Node).Restart, time.Millisecond)
+		s.require(outage < declarationDelay, "no wait after a restart, but the outage lasted %v", outage)
+		s.RunFor(FailoverDeadline)
+		outage = s.restartAllNodes((*Node).Reboot, time.Millisecond)
+		s.require(outage > declarationDelay, "a wait after a reboot, but the outage lasted %v", outage)
+	})
+}
+
+func TestRebootOfAllNodesIsWritableInTime(t *testing.T) {
+	runScenario(t, NewSettings(6), func(s *scenario) {
+		outage := s.restartAllNodes((*Node).Reboot, 500*time.Millisecond)
+		s.t.Log(outage)
+		s.require(outage <= FailoverDeadline, "a recovery in time, but the outage lasted %v", outage)
+	})
+}
