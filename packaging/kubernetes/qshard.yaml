@@ -5,7 +5,7 @@
 # `qshard declare-dead` is run for it. A container that restarts inside its pod keeps the address.
 #
 # Where a replacement pod can get its predecessor's IP address, `kubectl delete --force` amounts to
-# that declaration, and can lose acknowledged writes if the old pod still runs.
+# that declaration with --force, and can lose acknowledged writes if the old pod still runs.
 apiVersion: v1
 kind: Service
 metadata:
