@@ -81,7 +81,8 @@ func (c *Client) BeginBackfill(ctx context.Context, options BackfillOptions) (*B
 	}, nil
 }
 
-// CheckLosses is LossTracker.CheckLosses for the writes of the backfill, which should end with it.
+// CheckLosses is LossTracker.CheckLosses for the writes of the backfill and the changes that it has kept. A backfill
+// should end with it.
 func (b *Backfill) CheckLosses(ctx context.Context) error { return b.writer.CheckLosses(ctx) }
 
 // Write applies the operations whose record no one else has put or deleted since the time, unless someone else
@@ -218,11 +219,16 @@ func (b *Backfill) sendWrite(ctx context.Context, write Write) error {
 	if err != nil {
 		return err
 	}
-	position, err := record.ParsePosition(string(revision))
+	parsed, err := parseCondition(revision)
 	if err != nil {
 		return err
 	}
-	if err := b.own.add(b.selectShard(write.Account), position); err != nil {
+	if parsed.Timeline != 0 {
+		// On a copy of the bucket, a user's write can get this position. A later run finds the marker instead.
+		b.own.addAlias(b.selectShard(write.Account), parsed.Position)
+		return nil
+	}
+	if err := b.own.add(b.selectShard(write.Account), parsed.Position); err != nil {
 		return record.Errorf(record.CodeOutcomeUnknown, "the write is missing from the state of the backfill: %v", err)
 	}
 	return nil
@@ -324,6 +330,10 @@ func (b *Backfill) readChangePage(
 	isAccountDeleted, err := b.hasForeignDeletion(ctx, account, &page)
 	if err != nil {
 		return reached, false, err
+	}
+	if isAccountDeleted || len(page.Rows) > 0 {
+		// A line that is left out for a change is missing if a loss takes that change.
+		b.writer.trackEpoch(account, page.Revision.Epoch)
 	}
 	shard := b.selectShard(account)
 	changes.mutex.Lock()

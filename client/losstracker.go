@@ -39,13 +39,18 @@ func (t *LossTracker) Write(ctx context.Context, write Write) (Revision, error) 
 		return "", err
 	}
 	position, err := record.ParsePosition(string(revision))
-	shard := t.client.routes.Load().selectShard(record.HashAccount([]byte(write.Account)))
+	t.trackEpoch(write.Account, position.Epoch)
+	return revision, err
+}
+
+// trackEpoch makes CheckLosses cover what an account's shard has acknowledged in epoch.
+func (t *LossTracker) trackEpoch(account string, epoch record.Epoch) {
+	shard := t.client.routes.Load().selectShard(record.HashAccount([]byte(account)))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if first, exists := t.firstWrites[shard]; !exists || position.Epoch < first.epoch {
-		t.firstWrites[shard] = trackedWrite{write.Account, position.Epoch}
+	if first, exists := t.firstWrites[shard]; !exists || epoch < first.epoch {
+		t.firstWrites[shard] = trackedWrite{account, epoch}
 	}
-	return revision, err
 }
 
 // CheckLosses returns ErrOutcomeUnknown if a shard has reported a loss since it acknowledged one of the writes.

@@ -5,6 +5,7 @@ import type { Dispatcher } from "./dispatcher.js";
 import { isTransient, QshardError } from "./errors.js";
 import { FrameType } from "./frames.js";
 import { decodePage, encodeQuery, type Query, QueryKind, type RowPage } from "./query.js";
+import type { Timelines } from "./revision.js";
 import type { Revision, Write } from "./types.js";
 import { encodeWrite } from "./write.js";
 
@@ -41,6 +42,13 @@ export function sendQuery(dispatcher: Dispatcher, query: Query, limits: Limits, 
 export async function readPage(dispatcher: Dispatcher, query: Query, limits: Limits): Promise<RowPage> {
   const call = createQueryCall(query, limits);
   return decodePage(await dispatcher.submit(call), call.timelines);
+}
+
+/** Returns the timelines that a shard's owner knows. */
+export async function readTimelines(dispatcher: Dispatcher, shard: number, limits: Limits): Promise<Timelines> {
+  const call = createQueryCall({ kind: QueryKind.historyRange, shard }, limits);
+  await dispatcher.submit(call);
+  return call.timelines;
 }
 
 /** Returns what has ended a sequence of calls, if anything has. */

@@ -1,13 +1,13 @@
 import type { Limits } from "./call.js";
-import { decodeHistoryRange, readPresent } from "./changes.js";
+import { readPresent } from "./changes.js";
 import { Decoder } from "./codec.js";
 import type { ShardPosition } from "./cursor.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { describeError, hasCode, QshardError } from "./errors.js";
-import { selectShard } from "./hash.js";
 import { convertTime, MAX_PAGE_LIMIT, type Query, QueryKind } from "./query.js";
-import { readPage, sendQuery, sendWrite } from "./requests.js";
-import { formatRevision, getLogIndex, removeTimeline } from "./revision.js";
+import { readPage, sendWrite } from "./requests.js";
+import { formatRevision, getLogIndex, removeTimeline, ZERO_REVISION } from "./revision.js";
+import { createStart, formatStart, parseStart } from "./rollback-start.js";
 import { hasLossSince } from "./snapshot.js";
 import type {
   Operation,
@@ -20,9 +20,6 @@ import type {
 } from "./types.js";
 
 const MAX_WRITE_VALUE_BYTES = 4 << 20;
-/** A commit point that arrives later, as after a failover, can include writes that were sent well after the start. */
-const MAX_START_DELAY_MS = 100;
-const MAX_CLOCK_READ_COUNT = 3;
 
 /** As much of a difference as one write can undo. */
 interface Step {
@@ -39,6 +36,8 @@ export class Rollback {
   readonly #dispatcher: Dispatcher;
   readonly #account: string;
   readonly #options: RollbackOptions;
+  /** The shard's commit point when it first answered the first run. */
+  #startPoint = ZERO_REVISION;
   /** The last log index before the start, if the first commit point was too late to tell it. */
   #startIndex = Number.POSITIVE_INFINITY;
   readonly #result: RollbackResult = {
@@ -80,12 +79,20 @@ export class Rollback {
     const query: Query = { kind: QueryKind.difference, account: this.#account, keysOnly: true, atUs };
     const startedAt = performance.now();
     const position = await readPresent(this.#dispatcher, this.#account, this.#createLimits());
-    if (performance.now() - startedAt > MAX_START_DELAY_MS) {
-      this.#startIndex = await this.#readStartIndex(query, startedAt);
+    const start = await (this.#options.start === undefined
+      ? createStart(this.#dispatcher, position, startedAt, this.#createLimits())
+      : parseStart(this.#dispatcher, this.#options.start, position.shard, this.#createLimits()));
+    await this.#options.saveStart?.(formatStart(this.#dispatcher, start));
+    this.#startPoint = getCommitPoint(start.nextIndex === 0 ? position : start);
+    if (start.timeUs !== 0) {
+      const timeQuery = { ...query, limit: 1, atUs: Math.max(start.timeUs, atUs) };
+      this.#startIndex = Number((await readPage(this.#dispatcher, timeQuery, this.#createLimits())).snapshot) - 1;
     }
+    // A later step of a resumed rollback also relies on the writes of earlier runs, which may be unflushed.
+    const isResumed = this.#options.start !== undefined && !this.#options.dryRun;
     let hadWritten = false;
     for (let next: Query | undefined = query; next;) {
-      hadWritten = this.#hasWritten();
+      hadWritten = this.#hasWritten() || (isResumed && next !== query);
       next = await this.#undoStep(next, getCommitPoint(position));
     }
     if (hadWritten && (await hasLossSince(this.#dispatcher, this.#account, position, this.#createLimits()))) {
@@ -105,33 +112,11 @@ export class Rollback {
     return getCommitPoint(await readPresent(this.#dispatcher, this.#account, limits));
   }
 
-  /** Each estimate of the start is late by at most its round trip, so no earlier write becomes a conflict. */
-  async #readStartIndex(query: Query, startedAt: number): Promise<number> {
-    const limits = this.#createLimits();
-    const shard = selectShard(this.#account, this.#dispatcher.routes.owners.length);
-    let startUs = Number.POSITIVE_INFINITY;
-    for (let count = 0, isLate = true; isLate && count < MAX_CLOCK_READ_COUNT; count++) {
-      const sentAt = performance.now();
-      try {
-        const range = await sendQuery(this.#dispatcher, { kind: QueryKind.historyRange, shard }, limits);
-        startUs = Math.min(startUs, decodeHistoryRange(range).nowUs - Math.floor((sentAt - startedAt) * 1000));
-      } catch (error) {
-        if (hasCode(error, "invalid_argument")) {
-          return Number.POSITIVE_INFINITY; // An owner of cluster version 2 does not tell its time.
-        }
-        throw error;
-      }
-      isLate = performance.now() - sentAt > MAX_START_DELAY_MS;
-    }
-    const atUs = Math.max(startUs, query.atUs ?? 0);
-    return Number((await readPage(this.#dispatcher, { ...query, limit: 1, atUs }, limits)).snapshot) - 1;
-  }
-
   /** Reads the step again whenever another write has come between the read and its own write. */
-  async #undoStep(query: Query, start: Revision): Promise<Query | undefined> {
+  async #undoStep(query: Query, present: Revision): Promise<Query | undefined> {
     let retryLimits: Limits | undefined;
-    for (let beforeRead = start; ; beforeRead = await this.#readCommitPoint(retryLimits)) {
-      const step = await this.#readStep(query, start);
+    for (let beforeRead = present; ; beforeRead = await this.#readCommitPoint(retryLimits)) {
+      const step = await this.#readStep(query);
       try {
         await this.#writeStep(step, beforeRead);
       } catch (error) {
@@ -155,7 +140,7 @@ export class Rollback {
   }
 
   /** Joins pages, since an owner ends them early when it needs the bucket. A row without a value is only a cursor. */
-  async #readStep(first: Query, start: Revision): Promise<Step> {
+  async #readStep(first: Query): Promise<Step> {
     const next = { ...first, limit: MAX_PAGE_LIMIT };
     const step: Step = { operations: [], conflicts: [], revisions: [], next };
     let valueBytes = 0;
@@ -163,7 +148,8 @@ export class Rollback {
       const page = await readPage(this.#dispatcher, next, this.#createLimits());
       step.revisions.push(page.revision);
       for (const row of page.rows) {
-        const isAfterStart = removeTimeline(row.revision) > start || getLogIndex(row.revision) > this.#startIndex;
+        const isAfterStart =
+          removeTimeline(row.revision) > this.#startPoint || getLogIndex(row.revision) > this.#startIndex;
         if (row.value.length > 0 && isAfterStart) {
           step.conflicts.push(row);
         } else if (row.value.length > 0) {

@@ -150,6 +150,10 @@ export interface ChangePage {
 export interface RollbackOptions extends CallOptions {
   at: Time;
   dryRun?: boolean;
+  /** What saveStart got from an earlier run, which this one resumes: every write since that began is a conflict. */
+  start?: string;
+  /** Is awaited before the first write, also in a dry run. Its error ends the rollback. */
+  saveStart?: (start: string) => void | Promise<void>;
 }
 
 /** A number of records, with the names of the first 1,000. */

@@ -216,6 +216,29 @@ test("snapshots and rollbacks span several pages", async () => {
   assert.deepEqual(describeRecords(await collectElements(client.exportAccount("large"))), expected);
 });
 
+test("a resumed rollback leaves the writes since its first start", async () => {
+  const { cursor } = await client.readChanges();
+  await putAll("resumed", ["1", "2", "3"], "good");
+  const at = (await takeChanges(cursor, 1)).at(-1)?.timeUs ?? assert.fail();
+  await putAll("resumed", ["1", "2", "3"], "bad");
+  let start = "";
+  const saveStart = async (text: string): Promise<void> => {
+    start = text;
+    await client.put("resumed", "c", "1", "during");
+    throw new Error("crash");
+  };
+  await assert.rejects(client.rollBackAccount("resumed", { at, saveStart }), /crash/);
+  await client.delete("resumed", "c", "2");
+  for (const restoredCount of [1, 0]) {
+    const { restored, conflicts } = await client.rollBackAccount("resumed", { at, start });
+    assert.deepEqual([restored.count, conflicts.records.map(({ key }) => key)], [restoredCount, ["1", "2"]]);
+  }
+  for (const damaged of ["", start.slice(0, -2), `x${start}`, `1-1.${start}`]) {
+    await assert.rejects(client.rollBackAccount("resumed", { at, start: damaged }), { code: "invalid_argument" });
+  }
+  assert.deepEqual(describeRecords(await collectElements(client.exportAccount("resumed"))), ["1=during", "3=good"]);
+});
+
 test("a deletion appears in the stream, and is erased", async () => {
   await client.put("deleted", "c", "k", "v");
   const { cursor } = await client.readChanges();

@@ -176,3 +176,19 @@ func (f *fixture) cutPower(whileDown func()) {
 		return nil
 	})
 }
+
+func TestBackfillFailsAfterLossOfKeptChange(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
+	ctx := clustertest.NewContext(t)
+	backfill, err := f.client.BeginBackfill(ctx, client.BackfillOptions{Since: time.Now()})
+	requireSuccess(t, err)
+	f.setBucketSettings(`{"put_latency_ms": [60000, 60000]}`)
+	_, err = f.client.Put(ctx, "alice", "c", "k", []byte("live"))
+	requireSuccess(t, err)
+	_, err = backfill.Write(ctx, client.Write{Account: "alice", Operations: []client.Operation{{Collection: "c", Key: "k"}}})
+	requireSuccess(t, err)
+	f.cutPower(func() { f.setBucketSettings(`{"put_latency_ms": [2, 10]}`) })
+	if err := backfill.CheckLosses(ctx); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Errorf("the check for losses gave %v, expected outcome_unknown", err)
+	}
+}

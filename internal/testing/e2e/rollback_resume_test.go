@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -148,5 +149,41 @@ func TestRollbackResumesAfterLoss(t *testing.T) {
 	f.cutPower(func() {})
 	if err := rollback.CheckLosses(ctx); !errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Errorf("the check for losses gave %v, expected outcome_unknown", err)
+	}
+}
+
+// Another branch of the history can have the same positions, so no job may take those of its state for its own.
+func TestSavedPositionsDoNotApplyToEarlierCopyOfBucket(t *testing.T) {
+	t.Parallel()
+	config := devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 1, Directory: t.TempDir()}
+	bucketDirectory, copyDirectory := filepath.Join(config.Directory, "bucket"), filepath.Join(config.Directory, "copy")
+	f := newFixture(t, clustertest.Start(t, config))
+	ctx, state, options := clustertest.NewContext(t), new(bytes.Buffer), client.RollbackOptions{At: time.Now()}
+	f.runCommand("", "put", "alice", "c", "bad", "1").expectSuccess()
+	requireSuccess(t, f.Stop())
+	requireSuccess(t, os.CopyFS(copyDirectory, os.DirFS(bucketDirectory)))
+
+	f = newFixture(t, clustertest.Start(t, config))
+	backfill, err := f.client.BeginBackfill(ctx, client.BackfillOptions{Since: options.At, State: state})
+	requireSuccess(t, err)
+	_, err = backfill.Write(ctx, client.Write{Account: "bob", Operations: []client.Operation{{Collection: "c", Key: "k"}}})
+	if err != nil || state.Len() != stateEntryBytes {
+		t.Errorf("a write in a timeline gave %v and a state of %d bytes, expected only its header", err, state.Len())
+	}
+	options.DryRun, options.SaveStart = true, func(start string) error {
+		options.Start = start
+		return nil
+	}
+	// The start outlasts a cold start.
+	for range 2 {
+		_, err = f.client.RollBackAccount(ctx, "alice", options)
+		requireSuccess(t, errors.Join(err, f.Stop()))
+		f = newFixture(t, clustertest.Start(t, config))
+	}
+	requireSuccess(t, errors.Join(f.Stop(), os.RemoveAll(bucketDirectory), os.Rename(copyDirectory, bucketDirectory)))
+
+	f = newFixture(t, clustertest.Start(t, config))
+	if _, err := f.client.RollBackAccount(ctx, "alice", options); !errors.Is(err, client.ErrCursorExpired) {
+		t.Errorf("the resumed rollback gave %v, expected cursor_expired", err)
 	}
 }
