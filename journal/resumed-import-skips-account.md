@@ -20,3 +20,5 @@ But that gives every stored commit time a hidden meaning, takes a concurrent bac
 **Cost.** 32 more bytes of state for each account deletion, and an `fsync`, so that a power cut cannot lose the mark.
 
 **Test.** `TestResumedImportReportsLinesBehindItsUnansweredAccountDeletion`. Its demand for the lines is expected to fail.
+
+**Fixed** from cluster version 5 on, where [the deletion has a marker](resumed-jobs.md). The tests are now `TestResumedImportAppliesLinesBehindItsUnansweredAccountDeletion` and, for version 4, `TestLongBackfillResumesAcrossUpgrade`.

@@ -182,6 +182,7 @@ func TestSavedPositionsDoNotApplyToEarlierCopyOfBucket(t *testing.T) {
 	}
 	requireSuccess(t, errors.Join(f.Stop(), os.RemoveAll(bucketDirectory), os.Rename(copyDirectory, bucketDirectory)))
 
+	config.NodeArguments = []string{"--ignore-last-map"}
 	f = newFixture(t, clustertest.Start(t, config))
 	if _, err := f.client.RollBackAccount(ctx, "alice", options); !errors.Is(err, client.ErrCursorExpired) {
 		t.Errorf("the resumed rollback gave %v, expected cursor_expired", err)
