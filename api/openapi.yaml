@@ -511,6 +511,38 @@ paths:
                   report_count: {type: integer}
                   through: {type: string, format: date-time, description: The time of the newest of the reports.}
         default: {$ref: "#/components/responses/Error"}
+  /v1/settings:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: getSettings
+      tags: [cluster]
+      summary: Read the cluster's settings
+      description: It gives invalid_argument until the upgrade to cluster version 5 is finalized.
+      responses:
+        "200":
+          description: All settings.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Settings"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: changeSettings
+      tags: [cluster]
+      summary: Change some settings
+      description: Needs the admin role. It applies all of the changes or none, and takes no Idempotency-Key.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Settings"}
+      responses:
+        "200":
+          description: All settings, once the cluster map has the changes.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Settings"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/upgrade/finalize:
     post:
       operationId: finalizeUpgrade
@@ -891,6 +923,11 @@ components:
           description: The shards that wait for the node, and will recover without its memory.
           type: array
           items: {type: integer}
+    Settings:
+      type: object
+      description: Values as the node's flags of the same names take them.
+      additionalProperties: {type: string}
+      example: {history-retention: 72h0m0s, erasure-delay: 30m0s, commit-policy: in-sync, declare-dead-after: 0s}
     Cluster:
       type: object
       required: [cluster_id, controller, map_version, commit_policy, ready, shard_counts, nodes, problems, loss_reports]
@@ -899,6 +936,8 @@ components:
         controller: {type: string, description: A node ID.}
         map_version: {type: integer, format: int64}
         commit_policy: {type: string}
+        settings: {$ref: "#/components/schemas/Settings"}
+        settings_revision: {type: integer, format: int64, description: It rises with each change of the settings.}
         cluster_version: {type: integer, description: Selects the formats in use. It rises when an upgrade is finalized.}
         reported_by: {type: string, description: The ID of the node that built the report.}
         health: {type: string, description: "The highest severity of the problems: critical, unknown, warning or ok."}

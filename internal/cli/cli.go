@@ -45,6 +45,7 @@ type commands struct {
 	Rollback      RollbackCommand      `cmd:"" group:"Data" help:"Return accounts to their state at a past time."`
 
 	Status            StatusCommand            `cmd:"" group:"Operations" help:"Show the nodes, the shards and any problems."`
+	Settings          SettingsCommand          `cmd:"" group:"Operations" help:"Show or change the settings of the cluster."`
 	Top               TopCommand               `cmd:"" group:"Operations" help:"Show the busiest accounts and shards."`
 	Drain             DrainCommand             `cmd:"" group:"Operations" help:"Move all replicas off a node, and wait until that is done."`
 	DeclareDead       DeclareDeadCommand       `cmd:"" group:"Operations" help:"Declare that a silent node's process has ended."`

@@ -45,7 +45,7 @@ func TestNodeFlagsOverrideVariablesAndEarlierFlags(t *testing.T) {
 		ID: "n", Rack: "r", Feed: "f", BucketURL: "s3://b/p",
 		ListenAddress: "127.0.0.1:7528", HTTPListenAddress: "127.0.0.1:1", PathHeaderPolicy: "auto",
 		MemoryLimitBytes: 3 << 29, CacheLimitBytes: 256 << 20,
-		ShardCount: 4096, CommitPolicy: "in-sync", ErasureDelay: time.Hour,
+		ShardCount: 4096, SettingFlags: map[string]string{"erasure-delay": "1h"},
 		CacheDirectory: "c", Version: getVersion(),
 	}
 	if config := command.buildConfig(nil); !reflect.DeepEqual(config, expected) || command.LogLevel != slog.LevelWarn {

@@ -51,14 +51,12 @@ type NodeCommand struct {
 	BatchDelay  time.Duration `group:"Resources" placeholder:"DURATION" help:"Collect messages for this long, at most 2ms, at any load (default: only while the node is busy)."`
 	LoopCPU     *int          `group:"Resources" name:"loop-cpu" placeholder:"CPU" help:"Run the event loop on this CPU, and the other threads elsewhere. Nothing else should use it."`
 
-	Shards           int            `group:"Cluster" default:"4096" help:"Number of shards. It is fixed when the cluster is created, and every node must agree."`
-	InitialNodes     int            `group:"Cluster" placeholder:"N" help:"Nodes that a new cluster waits for before it places shards (default: until joins pause)."`
-	CommitPolicy     string         `group:"Cluster" enum:"in-sync,quorum" default:"in-sync" help:"With in-sync, shards keep serving when any two nodes die together. With quorum, a shard that loses its owner and a follower waits for one of them."`
-	SilenceTimeout   time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Least time for which no peer must hear a node before its shards fail over, from 600ms to 1s (default: 600ms). Measured stalls raise it."`
-	DeclareDeadAfter time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Declare a node dead once it has reached neither its peers nor the bucket for this long, at least 10s (default: never). Risk: if it was only paused or cut off from both, its unflushed acknowledged writes can be lost. A node with this flag also refuses reads once it has not reached the bucket for this long. Use it only where a supervisor ends silent nodes sooner."`
-	CheckpointAge    time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Longest time that a write stays in the log before it is written to a table; at most a third of --erasure-delay (default: 10m)."`
-	ErasureDelay     time.Duration  `group:"Cluster" placeholder:"DURATION" help:"Longest time that tables and the log keep the bytes of a deleted account (default: 30m)."`
-	HistoryRetention *time.Duration `group:"Cluster" placeholder:"DURATION" help:"How long the change stream and past states are kept, or 0 to keep none (default: 72h)."`
+	Shards         int           `group:"Cluster" default:"4096" help:"Number of shards. It is fixed when the cluster is created, and every node must agree."`
+	InitialNodes   int           `group:"Cluster" placeholder:"N" help:"Nodes that a new cluster waits for before it places shards (default: until joins pause)."`
+	SilenceTimeout time.Duration `group:"Cluster" placeholder:"DURATION" help:"Least time for which no peer must hear a node before its shards fail over, from 600ms to 1s (default: 600ms). Measured stalls raise it."`
+	CheckpointAge  time.Duration `group:"Cluster" placeholder:"DURATION" help:"Longest time that a write stays in the log before it is written to a table; at most a third of --erasure-delay (default: 10m)."`
+
+	SettingFlags `group:"Settings of a new cluster (later, use 'qshard settings')"`
 
 	LogLevel  slog.Level `group:"Logging" default:"info" help:"Lowest level to log: debug, info, warn or error."`
 	LogFormat string     `group:"Logging" enum:"text,json" default:"text" help:"Format of the log on standard error: text or json."`
@@ -83,12 +81,11 @@ func (c *NodeCommand) Validate() error {
 			c.SilenceTimeout, membership.MinSilenceTimeout, peer.SilenceTimeout)
 	case c.InitialNodes < 0:
 		return fmt.Errorf("--initial-nodes is %d, but must not be negative", c.InitialNodes)
-	case c.HistoryRetention != nil && *c.HistoryRetention < 0:
-		return fmt.Errorf("--history-retention is %v, but must not be negative", c.HistoryRetention)
-	case min(c.DeclareDeadAfter, c.CheckpointAge, c.ErasureDelay) < 0:
-		return fmt.Errorf(
-			"--declare-dead-after (%v), --checkpoint-age (%v) and --erasure-delay (%v) must not be negative",
-			c.DeclareDeadAfter, c.CheckpointAge, c.ErasureDelay)
+	case c.CheckpointAge < 0:
+		return fmt.Errorf("--checkpoint-age is %v, but must not be negative", c.CheckpointAge)
+	}
+	if err := c.getAssignments().Validate(); err != nil {
+		return fmt.Errorf("--%w", err)
 	}
 	return nil
 }
@@ -141,10 +138,8 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit),
 		BufferLimitBytes: int64(c.BufferLimit),
 		ProcessorCount:   c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
-		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, CommitPolicy: c.CommitPolicy,
-		SilenceTimeout:   c.SilenceTimeout,
-		DeclareDeadAfter: c.DeclareDeadAfter, CheckpointAge: c.CheckpointAge,
-		ErasureDelay: c.ErasureDelay, HistoryRetention: c.HistoryRetention,
+		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, SettingFlags: c.getAssignments(),
+		SilenceTimeout: c.SilenceTimeout, CheckpointAge: c.CheckpointAge,
 		SlowRequestThreshold: c.SlowRequestThreshold, Version: getVersion(), Logger: logger,
 	}
 }

@@ -43,6 +43,9 @@ func formatStatus(report *status.Cluster) string {
 	fmt.Fprintf(&text, "\nCluster %s: version %d, controller %s, map version %d, commit policy %s\n",
 		escapeText(report.ClusterID), report.ClusterVersion,
 		escapeText(report.Controller), report.MapVersion, escapeText(report.CommitPolicy))
+	if report.Settings != nil {
+		fmt.Fprintf(&text, "Settings: %s\n", escapeText(report.Settings.String()))
+	}
 	fmt.Fprintf(&text, "Shards: %d of %d serving", shards.Serving, shards.Total)
 	for _, class := range []struct {
 		count int

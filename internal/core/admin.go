@@ -173,6 +173,9 @@ func (c *Core) acceptAdmin(
 	case status.ActionFinalizeUpgrade:
 		result := status.Finalization{ClusterVersion: int(c.current.ClusterVersion)}
 		return func(health.View) any { return result }, c.finalizeUpgrade()
+	case status.ActionChangeSettings:
+		current := c.current.Settings.Format()
+		return func(health.View) any { return current }, c.changeSettings(request)
 	case status.ActionCountFailures:
 		c.CountFailedCalls(request.Failed)
 		return func(health.View) any { return struct{}{} }, nil

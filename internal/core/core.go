@@ -27,6 +27,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/sessions"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -55,12 +56,13 @@ type Config struct {
 	Identity clustermap.Identity
 	Limits   replica.Limits
 	Storage  storage.Config
-	// TrimInterval is the least time between two deletions of this node's log segments.
-	TrimInterval time.Duration
+	// SettingFlags apply while the map has no settings. The settings replace Storage's fields of the same names.
+	SettingFlags settings.Assignments
+	// GetLogTiming returns Storage.CheckpointAge, and the least time between two deletions of this node's log
+	// segments. See SelectLogTiming.
+	GetLogTiming func(erasureDelay time.Duration) (checkpointAge, trimInterval time.Duration)
 	// See controller.Config.
-	IsInSync         bool
 	InitialNodeCount int
-	DeclareDeadAfter time.Duration
 	SilenceTimeout   time.Duration
 	// DisableIsolationTimeout lets the simulator run processes that outlive their declaration, as they can after a
 	// false statement. See lease.Config.IsDisabled.
@@ -90,6 +92,8 @@ type Core struct {
 	self    clustermap.Incarnation
 	bucket  bucket.Client
 	current clustermap.Stored
+	// settings are those in force under current.
+	settings settings.Record
 
 	guard      *bucketguard.Guard
 	peers      *peer.Table
@@ -138,8 +142,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	})
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount,
-		TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
-		OnFatal: c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
+		GetExpiry: c.getExpiry, OnFatal: c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
 	}, executor)
 	config.Storage.MaxLogBytes = logWindowCount * config.Limits.StreamReadBytes
 	config.Storage.ClusterID = initial.ClusterID
@@ -152,9 +155,8 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.history = c.newHistory()
 	c.sessions = c.newSessions()
 	c.controller = controller.New(controller.Config{
-		Self: c.self, IsInSync: config.IsInSync, InitialNodeCount: config.InitialNodeCount,
-		DeclareDeadAfter: config.DeclareDeadAfter, DeclarationDelay: c.lease.GetDeclarationDelay(),
-		SilenceTimeout: config.SilenceTimeout, TrimInterval: config.TrimInterval, GetExpiry: c.getExpiry,
+		Self: c.self, InitialNodeCount: config.InitialNodeCount, DeclarationDelay: c.lease.GetDeclarationDelay(),
+		SilenceTimeout: config.SilenceTimeout, GetExpiry: c.getExpiry,
 		Bucket: c.bucket, Peers: c.peers, OnMap: c.adoptMap, OnFatal: c.exit, Logger: logger,
 		GetBucketTimeMs: config.GetBucketTimeMs,
 	}, executor, initial)
@@ -188,6 +190,7 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 		c.checkOwnSeal()
 	}
 	c.engine.SetClusterVersion(next.ClusterVersion)
+	c.applySettings()
 	c.history.observeMap(previous, next.Map, c.self)
 	c.peers.SetMap(next)
 	c.guard.SetMap(next)

@@ -81,7 +81,8 @@ func newFixture(t testing.TB) *fixture {
 		t.Fatal(err)
 	}
 	f.core = New(Config{
-		Identity: initial.Members[0].Identity, IsInSync: true, Executor: &f.executor, Store: store, Network: f,
+		Identity: initial.Members[0].Identity, Executor: &f.executor, Store: store, Network: f,
+		GetLogTiming: func(time.Duration) (_, _ time.Duration) { return 0, 0 },
 		Limits: replica.Limits{
 			BufferBytes: 1 << 20, FollowerLogBytes: 1 << 20, SegmentBytes: 1 << 18, MaxResendBytes: 1 << 18,
 			TransferBytes: 1 << 18,

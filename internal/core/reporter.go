@@ -61,6 +61,7 @@ func (c *Core) buildReport() *nodereport.Report {
 		Shards: c.host.ListShardReports(), RequestCounts: c.host.TakeRequestCounts(),
 	}
 	c.addHealth(report)
+	report.SettingFlags = c.getReportedFlags()
 	report.Reachable, report.Suspected = c.peers.ListWatched()
 	report.Late, report.Undialable = c.peers.ListLate(), c.peers.ListUndialable()
 	report.SlowFrom, report.SlowTo = c.peers.ListSlow(c.controller.GetReportInterval())

@@ -56,9 +56,6 @@ func (s *Shard) AdvanceCommitTime(timeUs int64) (minTimeUs int64) {
 	return s.timeUs
 }
 
-// GetHistoryRetention returns Config.HistoryRetention.
-func (e *Engine) GetHistoryRetention() time.Duration { return e.config.HistoryRetention }
-
 // GetCheckpointAge returns Config.CheckpointAge, or its default.
 func (e *Engine) GetCheckpointAge() time.Duration { return e.config.CheckpointAge }
 

@@ -81,7 +81,8 @@ type Controller struct {
 	recentFailureUntil time.Duration
 
 	// finalizeUntil is when the last RequestFinalization expires.
-	finalizeUntil time.Duration
+	finalizeUntil  time.Duration
+	settingsChange settingsChange
 
 	isDue bool
 	// pending is the newest update of the current map that has not ended, or nil.
@@ -105,9 +106,6 @@ type Controller struct {
 
 // New returns a Controller that has heard from no node.
 func New(config Config, executor task.Executor, current clustermap.Stored) *Controller {
-	if config.DeclareDeadAfter > 0 {
-		config.DeclareDeadAfter = max(config.DeclareDeadAfter, MinDeclareDeadAfter)
-	}
 	members := membership.NewTracker(config.Self)
 	members.RaiseSilenceTimeout(config.SilenceTimeout)
 	return &Controller{

@@ -46,7 +46,7 @@ func TestFinalizationNeedsEveryOlderProcessDead(t *testing.T) {
 		"older member is dead": {makeOlder(clustermap.Dead), clusterversion.Newest},
 		"older member is down": {makeOlder(clustermap.Down), clusterversion.Oldest},
 		"older process joins":  {func(f *swapFixture) { f.reportOlderJoiner(99) }, clusterversion.Oldest},
-		"request has expired":  {func(f *swapFixture) { f.tasks.Time += finalizationLifetime }, clusterversion.Oldest},
+		"request has expired":  {func(f *swapFixture) { f.tasks.Time += requestLifetime }, clusterversion.Oldest},
 	} {
 		f := newUpgradedFixture(t)
 		f.current.FindMember(silent).IsCollected = true
@@ -57,6 +57,15 @@ func TestFinalizationNeedsEveryOlderProcessDead(t *testing.T) {
 			t.Errorf("%s: map %d has cluster version %d, expected map 2 with %d",
 				name, f.current.Version, f.current.ClusterVersion, test.expected)
 		}
+	}
+}
+
+func TestFinalizationWaitsForEachMembersFlags(t *testing.T) {
+	f := newUpgradedFixture(t)
+	f.RequestFinalization()
+	u := &update{next: f.current.Clone(), reports: nodereport.Set{{Report: &nodereport.Report{}, Sender: 1}}}
+	if f.maybeFinalize(u); u.next.ClusterVersion != clusterversion.Oldest {
+		t.Error("the upgrade is finalized with the report of one member")
 	}
 }
 

@@ -44,6 +44,7 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 	}
 	u.drainStartedAt = c.drainStartedAt
 	c.maybeFinalize(u)
+	c.updateSettings(u)
 	c.updateEarlierQuorums(u)
 	c.target.prepareUpdate(view.Now, u)
 	return u

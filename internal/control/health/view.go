@@ -77,6 +77,9 @@ func (v View) GetCluster() status.Cluster {
 	if m.IsInSync {
 		cluster.CommitPolicy = "in-sync"
 	}
+	if m.Settings.IsSet() {
+		cluster.Settings, cluster.SettingsRevision = m.Settings.Format(), m.Settings.Revision
+	}
 	cluster.Failures, cluster.FailureCount = v.listFailures()
 	cluster.Problems = listProblems(v, &cluster, shards)
 	cluster.Ready = !slices.ContainsFunc(cluster.Problems, func(problem status.Problem) bool {

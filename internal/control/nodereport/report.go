@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
@@ -51,6 +52,8 @@ type Report struct {
 	Drain, DeclareDead, DeclareFenced []clustermap.Incarnation `json:",omitzero"`
 	// AcknowledgedLosses relays an operator's acknowledgement of loss reports.
 	AcknowledgedLosses []LossID `json:",omitzero"`
+	// SettingFlags are the flags of a sender whose map has no settings, or would refuse them at its next start.
+	SettingFlags settings.Assignments `json:",omitzero"`
 
 	Shards []Shard `json:",omitzero"`
 	// WarmShards lists the shards that the sender expects to own, and whose cache it has warmed.

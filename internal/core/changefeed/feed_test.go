@@ -76,7 +76,8 @@ func newFixture(t rapid.TB, sinceUs int64) *fixture {
 		FindSource: func(id record.ShardID) (Source, *record.Error) { return &f.shards[id], nil },
 		GetMap:     func() *clustermap.Map { return &f.current }, GetNow: func() time.Duration { return f.now },
 		HasTimelines:     func(wire.Sender) bool { return !f.lacksTimelines },
-		GetClusterTimeMs: func() int64 { return f.now.Milliseconds() }, Retention: time.Minute,
+		GetClusterTimeMs: func() int64 { return f.now.Milliseconds() },
+		GetRetention:     func() time.Duration { return time.Minute },
 	})
 	return f
 }

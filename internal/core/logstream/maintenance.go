@@ -43,6 +43,12 @@ func (m *maintenance) hasLeftovers() bool {
 	return m.damage != nil || len(m.relocatedLogs) > 0 || m.trimErr != nil
 }
 
+// SetTrimInterval replaces WriterConfig.TrimInterval.
+func (w *Writer) SetTrimInterval(interval time.Duration) {
+	w.config.TrimInterval = interval
+	w.maintenance.nextTrimAt = min(w.maintenance.nextTrimAt, w.executor.Now()+interval)
+}
+
 // Tick deletes the prefix of the stream that is released or expired, and audits the rest.
 func (w *Writer) Tick() {
 	m, now := &w.maintenance, w.executor.Now()

@@ -1,7 +1,11 @@
 // Package status defines the administrative requests and the reports that they return.
 package status
 
-import "time"
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/settings"
+)
 
 // Action selects an administrative request.
 type Action string
@@ -28,6 +32,9 @@ const (
 	// ActionFinalizeUpgrade raises the cluster version to the newest, and returns a Finalization. It
 	// fails with a transient error until the map has that version.
 	ActionFinalizeUpgrade Action = "finalize-upgrade"
+	// ActionChangeSettings applies Request.Settings to Request.SettingsRevision, and returns all settings. It fails
+	// with a transient error until the map has them.
+	ActionChangeSettings Action = "change-settings"
 	// ActionCountFailures adds Request.Failed to the node's Figures.
 	ActionCountFailures Action = "count-failures"
 )
@@ -55,6 +62,9 @@ type Request struct {
 	// Through, unless zero, leaves later loss reports unacknowledged.
 	Through time.Time   `json:"through,omitzero"`
 	Failed  FailedCalls `json:"failed,omitzero"`
+
+	Settings         settings.Assignments `json:"settings,omitempty"`
+	SettingsRevision uint64               `json:"settings_revision,omitempty"`
 }
 
 // FailedCalls counts the calls that the cluster failed to serve, once each, as their callers saw
@@ -125,6 +135,9 @@ type Cluster struct {
 	CommitPolicy string `json:"commit_policy"`
 	// ClusterVersion selects the frames and stored formats in use. It rises when an upgrade is finalized.
 	ClusterVersion int `json:"cluster_version"`
+	// Settings is nil while each node follows its own flags. SettingsRevision rises with each change.
+	Settings         settings.Assignments `json:"settings,omitzero"`
+	SettingsRevision uint64               `json:"settings_revision,omitzero"`
 	Origin
 	// Health is the highest severity among Problems.
 	Health Severity `json:"health"`

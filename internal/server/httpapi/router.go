@@ -70,6 +70,8 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
 	add(http.MethodGet, "/v1/shards", monitor, s.listShards)
 	add(http.MethodGet, "/v1/status", monitor, s.getStatus)
+	add(http.MethodGet, "/v1/settings", monitor, s.getSettings)
+	add(http.MethodPost, "/v1/settings", admin, withoutIdempotencyKey(s.changeSettings))
 	add(http.MethodGet, "/v1/top", read, s.getTop, "limit")
 	add(http.MethodGet, "/v1/routes", monitor, s.getRoutes)
 	add(http.MethodGet, "/v1/discovery", monitor, s.getDiscovery)

@@ -63,7 +63,8 @@ func TestNodeThatWaitsForBucketRemovesCacheFiles(t *testing.T) {
 	}))
 	defer server.Close()
 	config := Config{
-		ID: "n", Rack: "r", Feed: "f", CommitPolicy: "quorum", MemoryLimitBytes: 256 << 20, ErasureDelay: time.Second,
+		ID: "n", Rack: "r", Feed: "f", MemoryLimitBytes: 256 << 20,
+		SettingFlags:  map[string]string{"erasure-delay": "1s"},
 		ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0", CacheDirectory: t.TempDir(),
 		BucketURL: "s3://test", BucketEndpoint: server.URL, Logger: slog.New(slog.DiscardHandler),
 	}

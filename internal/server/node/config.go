@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/core"
+	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/storage"
 )
@@ -46,18 +47,12 @@ type Config struct {
 	// InitialNodeCount is how many nodes a new cluster waits for before it places its shards.
 	// With 0 it waits until no node has joined for a moment.
 	InitialNodeCount int
-	// CommitPolicy is "quorum" or "in-sync".
-	CommitPolicy string
+	// SettingFlags give a new cluster its settings. Run refuses a value that an existing cluster has never had.
+	SettingFlags settings.Assignments
 	// See controller.Config.
 	SilenceTimeout time.Duration
-	// DeclareDeadAfter is how long a node may be silent before it is declared dead. 0 is never.
-	DeclareDeadAfter time.Duration
-	// CheckpointAge is the longest that an entry stays outside the tables.
+	// CheckpointAge is the longest that an entry stays outside the tables. The erasure delay can lower it.
 	CheckpointAge time.Duration
-	// ErasureDelay is the longest that the bucket keeps the bytes of a deleted account. It can lower CheckpointAge.
-	ErasureDelay time.Duration
-	// HistoryRetention is how long changes and replaced records are kept. nil selects the default.
-	HistoryRetention *time.Duration
 	// CredentialsDirectory holds the certificates and tokens. Without it, listening off loopback
 	// requires Insecure.
 	CredentialsDirectory string
@@ -72,14 +67,16 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-func (c *Config) warnAboutErasureDelay() {
-	if c.ErasureDelay > 0 && c.ErasureDelay < core.MinSafeErasureDelay {
+// selectLogTiming is core.Config.GetLogTiming.
+func (c *Config) selectLogTiming(erasureDelay time.Duration) (checkpointAge, trimInterval time.Duration) {
+	if erasureDelay < core.MinSafeErasureDelay {
 		c.Logger.Warn("the erasure delay may be missed if a bucket request takes up to 500 ms",
-			"erasure_delay", c.ErasureDelay, "min_safe_delay", core.MinSafeErasureDelay)
+			"erasure_delay", erasureDelay, "min_safe_delay", core.MinSafeErasureDelay)
 	}
-	checkpointAge, _ := core.SelectLogTiming(c.CheckpointAge, c.ErasureDelay)
+	checkpointAge, trimInterval = core.SelectLogTiming(c.CheckpointAge, erasureDelay)
 	if checkpointAge < cmp.Or(c.CheckpointAge, storage.DefaultCheckpointAge) {
-		c.Logger.Warn("the checkpoint age is lowered to fit --erasure-delay, which costs more bucket requests",
+		c.Logger.Warn("the checkpoint age is lowered to fit the erasure delay, which costs more bucket requests",
 			"checkpoint_age", checkpointAge)
 	}
+	return checkpointAge, trimInterval
 }

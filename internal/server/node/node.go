@@ -32,8 +32,6 @@ const (
 	maxLabelBytes      = 128
 	startAttemptCount  = 4
 	startRetryInterval = time.Second
-
-	defaultHistoryRetention = 72 * time.Hour
 )
 
 // node is one running process. Only the event loop uses core, peers and clients.
@@ -85,7 +83,6 @@ func Run(ctx context.Context, config Config) error {
 		config.Logger.Warn("the buffer limit is lowered to fit the memory limit",
 			"requested_bytes", config.BufferLimitBytes, "buffer_limit_bytes", bufferBytes)
 	}
-	config.warnAboutErasureDelay()
 	n.guard, err = security.NewGuard(config.CredentialsDirectory,
 		config.Insecure, config.ListenAddress, config.HTTPListenAddress)
 	if err != nil {
@@ -139,14 +136,14 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if err := initial.Settings.CheckFlags(config.SettingFlags); err != nil {
+		return err
+	}
 	return n.serve(ctx, initial, listener.(*net.TCPListener), openHTTP)
 }
 
 func validateConfig(config *Config) error {
-	if config.CommitPolicy != "quorum" && config.CommitPolicy != "in-sync" {
-		return fmt.Errorf("the commit policy is %q, expected quorum or in-sync", config.CommitPolicy)
-	}
-	return cmp.Or(record.ValidateName("the node ID", []byte(config.ID), maxLabelBytes),
+	return cmp.Or(config.SettingFlags.Validate(), record.ValidateName("the node ID", []byte(config.ID), maxLabelBytes),
 		record.ValidateName("the rack", []byte(config.Rack), maxLabelBytes),
 		record.ValidateName("the feed", []byte(config.Feed), maxLabelBytes))
 }
@@ -284,23 +281,18 @@ func (n *node) advance() (deadline time.Duration) {
 
 func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 	config := &n.config
-	checkpointAge, trimInterval := core.SelectLogTiming(config.CheckpointAge, config.ErasureDelay)
 	return core.Config{
 		Identity: n.identity, Limits: n.budget.limits,
 		Storage: storage.Config{
 			MemtableLimitBytes: n.budget.memtableBytes, MaxReadBytes: n.budget.tableBufferBytes,
-			CheckpointAge: checkpointAge, ErasureDelay: config.ErasureDelay,
-			HistoryRetention:      *cmp.Or(config.HistoryRetention, new(defaultHistoryRetention)),
 			GetWallTimeUs:         func() int64 { return time.Now().UnixMicro() },
 			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1),
 			ReadParallelism:       max((runtime.GOMAXPROCS(0)-1)/2, 2),
 			Cache:                 blockCache, Logger: config.Logger,
 		},
-		TrimInterval:     trimInterval,
-		IsInSync:         config.CommitPolicy == "in-sync",
-		InitialNodeCount: config.InitialNodeCount, DeclareDeadAfter: config.DeclareDeadAfter,
-		SilenceTimeout: config.SilenceTimeout,
-		Executor:       n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 {
+		SettingFlags: config.SettingFlags, GetLogTiming: config.selectLogTiming,
+		InitialNodeCount: config.InitialNodeCount, SilenceTimeout: config.SilenceTimeout,
+		Executor: n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 {
 			return time.Now().UnixMilli()
 		},
 		GetBucketTimeMs: n.store.GetTimeMs,

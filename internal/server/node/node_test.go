@@ -14,7 +14,7 @@ import (
 
 func TestInvalidConfigIsRefusedWithItsCause(t *testing.T) {
 	for expected, change := range map[string]func(*Config){
-		"commit policy":      func(c *Config) { c.CommitPolicy = "majority" },
+		"commit-policy":      func(c *Config) { c.SettingFlags = map[string]string{"commit-policy": "majority"} },
 		"node ID":            func(c *Config) { c.ID = "" },
 		"rack":               func(c *Config) { c.Rack = "a\nb" },
 		"feed":               func(c *Config) { c.Feed = strings.Repeat("f", maxLabelBytes+1) },
@@ -26,7 +26,7 @@ func TestInvalidConfigIsRefusedWithItsCause(t *testing.T) {
 	} {
 		// Without a bucket URL, a config that passed would still start nothing.
 		config := Config{
-			ID: "n", Rack: "r", Feed: "f", CommitPolicy: "quorum", MemoryLimitBytes: 1 << 30,
+			ID: "n", Rack: "r", Feed: "f", MemoryLimitBytes: 1 << 30,
 			ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0",
 		}
 		change(&config)
@@ -37,14 +37,10 @@ func TestInvalidConfigIsRefusedWithItsCause(t *testing.T) {
 }
 
 func TestShortErasureDelayLogsWarning(t *testing.T) {
-	for delay, expected := range map[time.Duration]bool{0: false, 24 * time.Second: true, 25 * time.Second: false} {
+	for delay, expected := range map[time.Duration]bool{time.Hour: false, 24 * time.Second: true, 25 * time.Second: false} {
 		var output strings.Builder
-		// The invalid LoopCPU ends the node before it opens a socket.
-		_ = Run(t.Context(), Config{
-			ID: "n", Rack: "r", Feed: "f", CommitPolicy: "quorum", MemoryLimitBytes: 1 << 30, ErasureDelay: delay,
-			ListenAddress: "127.0.0.1:0", HTTPListenAddress: "127.0.0.1:0", LoopCPU: new(-1),
-			Logger: slog.New(slog.NewTextHandler(&output, nil)),
-		})
+		config := Config{CheckpointAge: time.Second, Logger: slog.New(slog.NewTextHandler(&output, nil))}
+		config.selectLogTiming(delay)
 		if strings.Contains(output.String(), "erasure delay") != expected {
 			t.Errorf("a delay of %v logged %q, expected a warning: %v", delay, output.String(), expected)
 		}

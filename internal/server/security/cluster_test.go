@@ -158,6 +158,10 @@ var operations = []operation{
 	{"admin", "POST", "/v1/nodes/absent/declare-dead", "", func(ctx context.Context, c *client.Client) error {
 		return getError(c.DeclareDead(ctx, "absent", false))
 	}},
+	{"admin", "POST", "/v1/settings", "{}", nil},
+	{everyone, "GET", "/v1/settings", "", func(ctx context.Context, c *client.Client) error {
+		return getError(c.GetSettings(ctx))
+	}},
 	{"admin", "GET", "/debug/pprof/absent", "", nil},
 	{
 		everyone, "GET", "/v1/status", "",
@@ -306,6 +310,16 @@ func TestNodeRefusesToStartOffLoopbackWithoutCredentials(t *testing.T) {
 		}
 		if output, err := node.CombinedOutput(); err == nil || !bytes.Contains(output, []byte("is not on loopback")) {
 			t.Errorf("%s %s: error %v, output %q", flag, wildcardAddress, err, output)
+		}
+	}
+}
+
+func TestOnlyAdministratorChangesSettings(t *testing.T) {
+	c := startSecuredCluster(t)
+	for role, expected := range map[string]error{"write": client.ErrPermissionDenied, "admin": nil} {
+		_, err := c.newClient(t, role).ChangeSettings(clustertest.NewContext(t), client.Settings{"erasure-delay": "1h"})
+		if !errors.Is(err, expected) {
+			t.Errorf("the %s token got %v, expected %v", role, err, expected)
 		}
 	}
 }

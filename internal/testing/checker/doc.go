@@ -81,7 +81,7 @@
 //   - follower-fault: A follower is paused or killed, in turn. Further bounds: Its shards' p99.9 is
 //     under 20 ms.
 //   - dead-witnesses: Two witnesses and a follower of one shard fall silent.
-//   - policy-change: Rolling restarts to the other commit policy and back, each followed by a pair's
+//   - policy-change: Changes of the commit policy with a rolling restart, each followed by a pair's
 //     death.
 //   - rolling-restart, drain, growth: Planned changes. Further bounds: No background call fails, and
 //     those of the next item.

@@ -188,13 +188,13 @@ func runDeadWitnesses(h *harness) {
 
 func runPolicyChange(h *harness) {
 	for range 2 {
-		policy := h.switchCommitPolicy()
 		closeWindow := h.traffic.openWindow(nil)
+		policy := h.switchCommitPolicy()
 		h.RestartEachNode()
 		w := closeWindow()
 		h.AddFigure("rolling restart to "+policy, "%d writes failed; %v", w.failureCount, w.latency.Summarize())
 		if actual := h.GetStatus().CommitPolicy; actual != policy && h.IsRunning() {
-			h.AddViolation(verdict.Safety, "the commit policy is %q after every node restarted with %q", actual, policy)
+			h.AddViolation(verdict.Safety, "the commit policy is %q after a change to %q and a rolling restart", actual, policy)
 		}
 		_, replicas := h.chooseShard()
 		h.runDeathTrial("owner and follower under "+policy, replicas[:2], takeoverDeadline)
@@ -202,13 +202,13 @@ func runPolicyChange(h *harness) {
 	}
 }
 
-// switchCommitPolicy selects the other policy for the nodes that start from now on.
+// switchCommitPolicy changes the cluster to the other policy.
 func (h *harness) switchCommitPolicy() string {
 	policy := testcluster.PolicyInSync
 	if h.config.CommitPolicy == testcluster.PolicyInSync {
 		policy = testcluster.PolicyQuorum
 	}
-	h.LogEvent("nodes now start with the commit policy %s", policy)
+	h.LogEvent("change the commit policy to %s", policy)
 	h.SetCommitPolicy(policy)
 	return policy
 }

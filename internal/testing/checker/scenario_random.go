@@ -155,7 +155,7 @@ func runRandom(h *harness) {
 	for end := time.Now().Add(h.config.Duration); h.IsRunning() && time.Now().Before(end); roundCount++ {
 		switch h.random.IntN(16) {
 		case 0:
-			// Later restarts spread the change, so the two policies coexist for a while.
+			// The controller restarts while shards change their policy.
 			h.switchCommitPolicy()
 			h.RestartNodes(h.FindNodes(h.GetStatus().Controller)...)
 		case 1, 2:

@@ -123,7 +123,7 @@ var Scenarios = []Scenario{
 	},
 	{Name: "no-fault", Summary: "only the load", isPlanned: true, run: func(h *harness) { h.Sleep(h.config.Duration) }},
 	{
-		Name: "policy-change", Summary: "rolling restarts change the commit policy and change it back",
+		Name: "policy-change", Summary: "the commit policy changes and changes back, each time with a rolling restart",
 		run: runPolicyChange,
 	},
 	{

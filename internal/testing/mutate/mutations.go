@@ -37,7 +37,7 @@ func (m mutation) withTest(packagePath, name string) mutation {
 func listMutations() []mutation {
 	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations,
 		streamMutations, storageMutations, changeMutations, controllerMutations, mapMutations, availabilityMutations,
-		leaseMutations, promiseMutations, pathHeaderMutations)
+		leaseMutations, promiseMutations, pathHeaderMutations, settingsMutations)
 }
 
 const (

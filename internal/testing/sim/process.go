@@ -28,6 +28,8 @@ type Node struct {
 	ID, Rack, Feed string
 	// IsInSync is the commit policy of the node's next process.
 	IsInSync bool
+	// SettingFlags, unless nil, replaces the flags that follow from IsInSync and the Settings.
+	SettingFlags map[string]string
 	// ClockOffset is added to the node's wall clock.
 	ClockOffset time.Duration
 	// Disk holds the cache, and outlives processes.
@@ -174,7 +176,7 @@ func (n *Node) listProcesses() []*Process {
 
 func (p *Process) getCoreConfig() core.Config {
 	c, n, settings := p.cluster, p.Node, &p.cluster.Settings
-	logger, storageConfig := c.newLogger(p), settings.Storage
+	logger, storageConfig, trimInterval := c.newLogger(p), settings.Storage, settings.TrimInterval
 	storageConfig.Logger = logger
 	return core.Config{
 		Identity: clustermap.Identity{
@@ -182,8 +184,9 @@ func (p *Process) getCoreConfig() core.Config {
 			Version:  clusterversion.TagBuild("", cmp.Or(n.supportedVersion, clusterversion.Newest)),
 			KernelID: n.getKernelID(),
 		},
-		Limits: settings.Limits, Storage: storageConfig, TrimInterval: settings.TrimInterval,
-		IsInSync: n.IsInSync, InitialNodeCount: settings.InitialNodeCount, DeclareDeadAfter: settings.DeclareDeadAfter,
+		Limits: settings.Limits, Storage: storageConfig, SettingFlags: n.getSettingFlags(),
+		GetLogTiming:            func(time.Duration) (_, _ time.Duration) { return storageConfig.CheckpointAge, trimInterval },
+		InitialNodeCount:        settings.InitialNodeCount,
 		DisableIsolationTimeout: settings.DisableIsolationTimeout,
 		Executor:                executor{p}, Store: bucketStore{p}, Network: dialer{p}, Logger: logger,
 		GetWallTimeMs: func() int64 { return originMs + (c.now + n.ClockOffset).Milliseconds() },

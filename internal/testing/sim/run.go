@@ -68,6 +68,7 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	r := &run{Cluster: c, load: startWorkload(c), probes: make([]*availabilityProbe, c.Settings.ShardCount)}
 	c.WatchMemory(memoryCheckInterval)
 	r.scheduleFinalization()
+	r.scheduleSettingsChanges()
 	var err error
 	for _, phase := range phases {
 		c.tracef("phase: %s", phase.name)

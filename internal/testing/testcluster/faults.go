@@ -3,12 +3,12 @@ package testcluster
 import (
 	"context"
 	"fmt"
-	"strings"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
@@ -79,16 +79,13 @@ func (c *Cluster) ForceAwaitedDead() {
 	})
 }
 
-// SetCommitPolicy takes effect when the nodes next start.
+// SetCommitPolicy changes the cluster's setting. The nodes keep their earlier flag.
 func (c *Cluster) SetCommitPolicy(policy string) {
 	c.Options.CommitPolicy = policy
-	for _, node := range c.Processes.Nodes {
-		for index, argument := range node.Argv {
-			if strings.HasPrefix(argument, "--commit-policy=") {
-				node.Argv[index] = "--commit-policy=" + policy
-			}
-		}
-	}
+	c.WaitUntil("change the commit policy", func(ctx context.Context) error {
+		_, err := c.Admin.ChangeSettings(ctx, client.Settings{"commit-policy": policy})
+		return err
+	})
 }
 
 // RestartEachNode stops and starts the nodes in turn, each when the cluster is ready.

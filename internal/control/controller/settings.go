@@ -1,0 +1,62 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/settings"
+)
+
+// settingsChange is an operator's request. It applies only to the revision that its sender has read, so a delayed
+// repetition cannot undo a later change.
+type settingsChange struct {
+	changes   settings.Assignments
+	revision  uint64
+	expiresAt time.Duration
+}
+
+// Reconfigure replaces the fields of the Config that follow the cluster's settings.
+func (c *Controller) Reconfigure(values settings.Values, trimInterval time.Duration) {
+	c.config.IsInSync, c.config.DeclareDeadAfter = values.CommitPolicy == settings.InSync, values.DeclareDeadAfter
+	c.config.TrimInterval = trimInterval
+}
+
+// RequestSettingsChange asks for an update of the map that applies changes to the given revision of its settings.
+func (c *Controller) RequestSettingsChange(changes settings.Assignments, revision uint64) {
+	c.settingsChange, c.isDue = settingsChange{changes, revision, c.executor.Now() + requestLifetime}, true
+}
+
+// updateSettings records the settings of a cluster that has none, or applies a requested change.
+func (c *Controller) updateSettings(u *update) {
+	if u.next.ClusterVersion < clusterversion.V5 {
+		return
+	}
+	next, memberFlags := u.next.Settings, c.listMemberFlags(u)
+	if !next.IsSet() {
+		next, u.hasChanges = settings.NewRecord(memberFlags...), true
+	}
+	// A member that had started before the first record, or was silent then, can have any flags.
+	for _, flags := range memberFlags {
+		if next.CheckFlags(flags) != nil {
+			next, u.hasChanges = next.Accept(flags), true
+		}
+	}
+	if change := c.settingsChange; c.executor.Now() < change.expiresAt && change.revision == next.Revision {
+		next, u.hasChanges = next.Change(change.changes), true
+	}
+	u.next.Settings, u.next.IsInSync = next, next.CommitPolicy == settings.InSync
+}
+
+func (c *Controller) listMemberFlags(u *update) (memberFlags []settings.Assignments) {
+	for _, report := range u.reports {
+		flags := report.SettingFlags
+		if c.current.ClusterVersion < clusterversion.V5 {
+			// The node has been serving with the default of each flag that it lacks.
+			flags = settings.GetDefaults().Apply(flags).Format()
+		}
+		if len(flags) > 0 && u.next.FindMember(report.Sender) != nil {
+			memberFlags = append(memberFlags, flags)
+		}
+	}
+	return memberFlags
+}
