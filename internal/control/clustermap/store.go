@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -219,8 +220,10 @@ func LoadOrCreateVersion(
 		return Stored{}, err
 	}
 	if len(root.Shards) != shardCount {
-		return Stored{}, fmt.Errorf("the cluster in this bucket has %d shards, but this node is configured for %d",
-			len(root.Shards), shardCount)
+		// The root may be another cluster's, and the node's configuration right.
+		_, _, err = searchChecked(ctx, client, root)
+		return Stored{}, cmp.Or(err, fmt.Errorf(
+			"the cluster in this bucket has %d shards, but this node is configured for %d", len(root.Shards), shardCount))
 	}
 	stored := root
 	err = client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
