@@ -24,7 +24,7 @@ type ImportCommand struct {
 	KeepDeletedAccounts bool `help:"Skip the Jetstream events that delete an account."`
 
 	KeepChangesSince TimeFlag `placeholder:"TIME" help:"Backfill beside live traffic: skip a line if its record was written or deleted, or its account deleted, after this RFC 3339 time."`
-	StateFile        string   `placeholder:"FILE" help:"With --keep-changes-since, record the import's own writes here, so that a resumed or further import can write the accounts that this one deleted."`
+	StateFile        string   `placeholder:"FILE" help:"With --keep-changes-since at cluster version 4, record the import's own writes here, so that a resumed or further import can write the accounts that this one deleted."`
 
 	File string `arg:"" help:"JSON Lines file of records or Jetstream events, or - for standard input."`
 }
@@ -110,7 +110,8 @@ func (c *ImportCommand) importFile(ctx context.Context, streams *Streams, config
 
 	counts := job.GetCounts()
 	if err != nil && config.Backfill != nil && c.StateFile == "" && counts.AccountsDeleted > 0 {
-		progress.printAbove("qshard: without --state-file, another run skips the accounts that this one deleted")
+		progress.printAbove("qshard: at cluster version 4 and without --state-file, " +
+			"another run skips the accounts that this one deleted")
 	}
 	if err == nil && counts.Bad > 0 {
 		err = fmt.Errorf("bad lines that were not imported: %d", counts.Bad)

@@ -97,10 +97,12 @@ func (c *RollbackCommand) beginRollback(
 }
 
 // saveStart lets a machine without a writable home directory go on, unless the user has named a directory.
-func (c *RollbackCommand) saveStart(report *rollbackReport, start string, listedAccounts iter.Seq2[string, error]) error {
+func (c *RollbackCommand) saveStart(
+	report *rollbackReport, start string, listedAccounts iter.Seq2[string, error],
+) error {
 	err := report.state.saveStart(start, listedAccounts)
 	if err != nil && c.StateDirectory == "" {
-		report.progress.printAbove(fmt.Sprintf("qshard: this rollback cannot be resumed without --state-directory: %v", err))
+		report.progress.printAbove("qshard: this rollback cannot be resumed without --state-directory: " + err.Error())
 		return nil
 	}
 	return err
@@ -204,8 +206,8 @@ func (r *rollbackReport) explainOutcome(err error) error {
 		err = errors.Join(err, fmt.Errorf("accounts that failed: %d", r.failedCount))
 	}
 	resumption, condition := "the same command resumes it", fmt.Sprintf(" only if %s is removed", r.state.directory)
-	if r.state.path == "" && !r.command.DryRun {
-		resumption, condition = "the same command repeats it, and also undoes the writes since this run began", ""
+	if !r.state.isKept {
+		resumption, condition = "the same command repeats it, with the writes since this run began", ""
 	}
 	if err != nil && !errors.Is(err, client.ErrCursorExpired) {
 		err = fmt.Errorf("%w (the rollback is incomplete; %s)", err, resumption)

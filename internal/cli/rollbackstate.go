@@ -22,6 +22,8 @@ type rollbackState struct {
 	directory string
 	// path is the file of this run's accounts, once it is saved.
 	path string
+	// isKept says that another run will find the start.
+	isKept bool
 }
 
 func newRollbackState(stateDirectory, clusterID string, at time.Time) *rollbackState {
@@ -51,6 +53,7 @@ func (s *rollbackState) loadStart() (string, error) {
 		}
 		start, err := os.ReadFile(filepath.Join(s.directory, entry.Name()))
 		if !errors.Is(err, fs.ErrNotExist) {
+			s.isKept = true
 			return strings.TrimSpace(string(start)), err
 		}
 	}
@@ -62,7 +65,7 @@ func (s *rollbackState) saveStart(start string, listedAccounts iter.Seq2[string,
 	digest := xxhash.New()
 	if listedAccounts != nil {
 		for name := range listedAccounts {
-			fmt.Fprintln(digest, name)
+			_, _ = digest.WriteString(name + "\n") // It never fails.
 		}
 	}
 	file := cursorFile{
@@ -74,7 +77,7 @@ func (s *rollbackState) saveStart(start string, listedAccounts iter.Seq2[string,
 	if err := file.saveCursor(start); err != nil {
 		return err
 	}
-	s.path = file.path
+	s.path, s.isKept = file.path, true
 	return nil
 }
 

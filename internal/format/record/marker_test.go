@@ -10,7 +10,8 @@ func TestDeletionTakesOnlyOneMarkerAndItsChangeNone(t *testing.T) {
 	markerPut := Operation{Collection: marker.Collection, Key: marker.Key}
 	for index, operations := range [][]Operation{{marker}, {userDelete}, {markerPut}, {marker, userDelete}} {
 		encoded := AppendWriteHeader(nil, &WriteHeader{
-			ID: RequestID{6: 0x70, 8: 0x80}, Account: []byte("alice"), DeleteAccount: true, OperationCount: len(operations),
+			ID: RequestID{6: 0x70, 8: 0x80}, Account: []byte("alice"), DeleteAccount: true,
+			OperationCount: len(operations),
 		})
 		for _, operation := range operations {
 			encoded = AppendOperation(encoded, &operation)
@@ -19,7 +20,8 @@ func TestDeletionTakesOnlyOneMarkerAndItsChangeNone(t *testing.T) {
 		if (err == nil) != (index == 0) {
 			t.Errorf("a deletion with the operations %+v gave %v", operations, err)
 		}
-		if change := ViewWrite(write.EncodeAsChange()); err == nil && (!change.DeleteAccount || change.OperationCount != 0) {
+		change := ViewWrite(write.EncodeAsChange())
+		if err == nil && (!change.DeleteAccount || change.OperationCount != 0) {
 			t.Errorf("the change is %+v, expected a deletion without operations", change.WriteHeader)
 		}
 	}

@@ -43,7 +43,7 @@ const (
 	// QueryChangedKeys returns the keys of Account that were put or deleted after AtUs and after the account's
 	// last deletion, with their last revisions and no values. It covers (Collection, Key) through End, which
 	// is empty or a collection and a key with a zero byte between them. Page.Snapshot is the log index of that
-	// deletion if it followed AtUs, and Page.Revision is the end of the shard's log.
+	// deletion if it followed AtUs and lacks the marker of that time. Page.Revision is the end of the shard's log.
 	QueryChangedKeys
 	// QueryIntactAccounts is QueryAccounts without the accounts whose revision a damaged table may hold.
 	QueryIntactAccounts

@@ -185,7 +185,8 @@ func TestBackfillFailsAfterLossOfKeptChange(t *testing.T) {
 	f.setBucketSettings(`{"put_latency_ms": [60000, 60000]}`)
 	_, err = f.client.Put(ctx, "alice", "c", "k", []byte("live"))
 	requireSuccess(t, err)
-	_, err = backfill.Write(ctx, client.Write{Account: "alice", Operations: []client.Operation{{Collection: "c", Key: "k"}}})
+	_, err = backfill.Write(ctx,
+		client.Write{Account: "alice", Operations: []client.Operation{{Collection: "c", Key: "k"}}})
 	requireSuccess(t, err)
 	f.cutPower(func() { f.setBucketSettings(`{"put_latency_ms": [2, 10]}`) })
 	if err := backfill.CheckLosses(ctx); !errors.Is(err, client.ErrOutcomeUnknown) {

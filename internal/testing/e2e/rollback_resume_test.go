@@ -166,7 +166,8 @@ func TestSavedPositionsDoNotApplyToEarlierCopyOfBucket(t *testing.T) {
 	f = newFixture(t, clustertest.Start(t, config))
 	backfill, err := f.client.BeginBackfill(ctx, client.BackfillOptions{Since: options.At, State: state})
 	requireSuccess(t, err)
-	_, err = backfill.Write(ctx, client.Write{Account: "bob", Operations: []client.Operation{{Collection: "c", Key: "k"}}})
+	_, err = backfill.Write(ctx,
+		client.Write{Account: "bob", Operations: []client.Operation{{Collection: "c", Key: "k"}}})
 	if err != nil || state.Len() != stateEntryBytes {
 		t.Errorf("a write in a timeline gave %v and a state of %d bytes, expected only its header", err, state.Len())
 	}

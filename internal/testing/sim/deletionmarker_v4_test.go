@@ -14,7 +14,8 @@ func TestDeletionWithMarkerNeedsFinalizedUpgrade(t *testing.T) {
 	s := startScenario(t, settings)
 	deleteAccount := func() *Call {
 		return s.Execute(s.NewWrite(record.WriteHeader{Account: []byte("other"), DeleteAccount: true}, record.Operation{
-			Collection: []byte(record.BackfillMarkerCollection), Key: []byte(record.FormatDeletionMarkerKey(1)), Delete: true,
+			Collection: []byte(record.BackfillMarkerCollection), Key: []byte(record.FormatDeletionMarkerKey(1)),
+			Delete: true,
 		}))
 	}
 	s.require(!deleteAccount().IsOK(), "a refusal at cluster version 4")
