@@ -38,7 +38,9 @@ A node that is cut off applies a change only once it reads the map, and until th
 
 Each generation of a backup has its own settings. With only the newest, a mistaken `history-retention=0` would delete the history of an earlier generation as soon as that was restored.
 
-**Not moved.** `--checkpoint-age` and `--silence-timeout` affect only cost and time. At cluster version 4 the map has no room, so the flags apply as before.
+**Not moved.** `--checkpoint-age` and `--silence-timeout` affect only cost and time.
+
+**At cluster version 4** the map has no room, so the flags apply as before, except that a node without `--history-retention` deletes no history. That keeps history too long until the finalization, which can be corrected.
 
 **Tests.** `TestRetentionFlagOfOneNodeDeletesNoHistory`, `TestFinalizationTakesTheSafestFlags`, `TestChangedSettingsOutlastPowerCutWithOutdatedFlags`,
 `TestRetentionRaisedDuringCheckpointLeavesNoGapInHistory`. Random seeds change the commit policy and short retentions during faults.

@@ -21,6 +21,7 @@ func (c *Core) applySettings() {
 	}
 	checkpointAge, trimInterval := c.config.GetLogTiming(values.ErasureDelay)
 	c.engine.Reconfigure(values, checkpointAge)
+	c.engine.SetRetentionUnconfirmed(!c.settings.IsSet() && flags[settings.HistoryRetentionName] == "")
 	c.stream.SetTrimInterval(trimInterval)
 	c.controller.Reconfigure(values, trimInterval)
 }

@@ -37,6 +37,8 @@ type Config struct {
 	ErasureDelay time.Duration
 	// HistoryRetention is how long a shard keeps its changes and its replaced records. With 0 it keeps none.
 	HistoryRetention time.Duration
+	// isRetentionUnconfirmed is set by SetRetentionUnconfirmed.
+	isRetentionUnconfirmed bool
 	// GetWallTimeUs, unless nil, returns the node's Unix time in microseconds. It makes commit times more precise.
 	GetWallTimeUs func() int64
 	// IdleDelay is the time without a write after which the node finishes all background work, and

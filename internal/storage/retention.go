@@ -75,13 +75,23 @@ func (e *Engine) getExpiryTimeUs() int64 {
 	return min(e.getTimeUs(), cmp.Or(e.BucketTimeUs, math.MaxInt64))
 }
 
+// SetRetentionUnconfirmed says whether Config.HistoryRetention is only a default, which the other nodes may not have.
+// No history expires by such a retention.
+func (e *Engine) SetRetentionUnconfirmed(isUnconfirmed bool) {
+	e.config.isRetentionUnconfirmed = isUnconfirmed
+}
+
+func (e *Engine) mayExpireHistory() bool {
+	return !e.IsTimeUnconfirmed && !e.config.isRetentionUnconfirmed
+}
+
 // expireHistory drops from next what is older than the retention.
 func (s *Shard) expireHistory(next *manifest.Manifest) {
 	e, history := s.engine, &next.History
 	history.StartTimeUs = s.changelog.GetStartTimeUs(next)
 	if e.config.HistoryRetention == 0 {
 		dropHistory(next)
-	} else if !e.IsTimeUnconfirmed {
+	} else if e.mayExpireHistory() {
 		history.Expire(e.getExpiryTimeUs() - e.config.HistoryRetention.Microseconds())
 	}
 }
@@ -97,7 +107,7 @@ func (s *Shard) maybeExpireHistory() {
 	if s.commits.isRunning || len(s.commits.queue) > 0 {
 		return
 	}
-	if s.changelog.IsStartUnstored(s.manifest) || len(history.Intervals) > 0 && !s.engine.IsTimeUnconfirmed &&
+	if s.changelog.IsStartUnstored(s.manifest) || len(history.Intervals) > 0 && s.engine.mayExpireHistory() &&
 		history.Intervals[0].EndTimeUs < s.engine.getExpiryTimeUs()-retentionUs-retentionUs/expiryDelayDivisor {
 		s.enqueueEmptyCommit(func() {})
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/placement"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
 // A process that the map shows as down renews its registration in the bucket, which proves that it is
@@ -20,8 +21,8 @@ const (
 	maxRenewalGap = 3 * renewalInterval
 	// A process that has not joined after joinerRenewalDelay renews too, so that no sweep deletes its registration.
 	joinerRenewalDelay = logstream.SweepInterval / 2
-	// MinDeclareDeadAfter covers a process's next poll of the map and its first renewal.
-	MinDeclareDeadAfter = 10 * time.Second
+	// MinDeclareDeadAfter is the least Config.DeclareDeadAfter other than 0.
+	MinDeclareDeadAfter = settings.MinDeclareDeadAfter
 )
 
 // liveness has this process's renewals, and what it has read of those of the members that are down.

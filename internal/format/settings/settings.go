@@ -21,6 +21,8 @@ const (
 )
 
 const (
+	// HistoryRetentionName is the name of Values.HistoryRetention.
+	HistoryRetentionName = "history-retention"
 	// DefaultErasureDelay is the default of Values.ErasureDelay.
 	DefaultErasureDelay = 30 * time.Minute
 	// MinDeclareDeadAfter covers a process's next poll of the map and its first renewal.
@@ -38,9 +40,9 @@ type Values struct {
 	DeclareDeadAfter time.Duration
 }
 
-// The last argument reports whether its first value keeps every promise that the second does.
+// The last argument of each reports whether its first value is safer than its second.
 var definitions = []definition{
-	define("history-retention", func(v *Values) *time.Duration { return &v.HistoryRetention },
+	define(HistoryRetentionName, func(v *Values) *time.Duration { return &v.HistoryRetention },
 		72*time.Hour, parseDuration, func(a, b time.Duration) bool { return a > b }),
 	define("erasure-delay", func(v *Values) *time.Duration { return &v.ErasureDelay },
 		DefaultErasureDelay, parseErasureDelay, func(a, b time.Duration) bool { return a < b }),

@@ -6,6 +6,8 @@ var settingsMutations = []mutation{
 	replace("prefer-own-setting-flags", "core/settings.go",
 		"c.settings = c.current.Settings.Resolve(flags)", "c.settings = settings.Record{}.Resolve(flags)").
 		withTest("testing/sim", "TestRetentionFlagOfOneNodeDeletesNoHistory"),
+	disable("expire-history-by-default-setting", "core/settings.go", "!c.settings.IsSet()").
+		withTest("testing/sim", "TestOmittedRetentionFlagDeletesNoHistory"),
 	disable("finalize-without-default-settings", settingsFile, "c.current.ClusterVersion < clusterversion.V5").
 		withTest("testing/sim", "TestFinalizationTakesTheSafestFlags"),
 	disable("refuse-flags-of-late-member", settingsFile, "next.CheckFlags(flags) != nil").

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -43,6 +44,38 @@ func TestRetentionFlagOfOneNodeDeletesNoHistory(t *testing.T) {
 	}
 	if section := s.consumeChanges(cursor); section.Failure != nil {
 		t.Errorf("the cursor failed with %v, although the cluster's retention is 24h", section.Failure)
+	}
+}
+
+func TestOmittedRetentionFlagDeletesNoHistory(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.V4, clusterversion.V5} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			t.Parallel()
+			initial := NewSettings(3)
+			initial.ClusterVersion, initial.Storage.HistoryRetention = version, 1000*time.Hour
+			s := startScenario(t, initial)
+			s.RunFor(time.Second)
+			query := s.newPresentExport()
+			s.RunFor(time.Second)
+			s.put("initial", "later")
+			s.RunFor(2 * time.Minute)
+			for _, node := range s.Nodes {
+				node.Process.Stop()
+			}
+			for _, node := range s.Nodes {
+				s.waitUntil("a clean stop", node.Process.IsEnded)
+			}
+			s.RunFor(2 * settings.GetDefaults().HistoryRetention)
+			for _, node := range s.Nodes {
+				node.SettingFlags = settings.Assignments{}
+				node.Restart()
+			}
+			s.RunFor(2 * time.Minute)
+			for _, node := range s.Nodes {
+				s.restartWithFlags(node, nil)
+			}
+			s.requireValue(s.Execute(s.NewQuery(query)), "flushed")
+		})
 	}
 }
 
