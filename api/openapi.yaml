@@ -737,7 +737,7 @@ components:
   schemas:
     Revision:
       type: string
-      description: Opaque. The revisions of one account sort bytewise in write order.
+      description: Opaque, and of varying length. The revisions of one account sort bytewise in write order.
     Error:
       type: object
       additionalProperties: false

@@ -24,6 +24,7 @@ var shouldUpdateGolden = flag.Bool("update-golden", false, "rewrite "+goldenFile
 var (
 	goldenPosition  = record.Position{Epoch: 0xf0000002, Index: 1<<40 + 3}
 	goldenRevision  = client.Revision(goldenPosition.String())
+	goldenTimelines = record.Timelines{{FirstEpoch: 2, ID: 9}, {FirstEpoch: 0xf0000000, ID: 0xf102030405060708}}
 	goldenRequestID = client.RequestID{1, 2, 3, 4, 5, 6, 0x77, 8, 0x99, 10, 11, 12, 13, 14, 15, 16}
 	goldenTime      = time.UnixMicro(1_800_000_000_123_456)
 )
@@ -36,6 +37,13 @@ var goldenCalls = map[string]func(context.Context, *client.Client) (any, error){
 				{Collection: "c", Key: "😀", Value: []byte{0, 0xff}, IfAbsent: true},
 				{Collection: "c", Key: "～", Delete: true, IfRevision: goldenRevision},
 			},
+		})
+	},
+	"timeline_write": func(ctx context.Context, c *client.Client) (any, error) {
+		revision := client.Revision(goldenTimelines.GetRevision(goldenPosition).String())
+		return c.Write(ctx, client.Write{
+			Account: "alice", ID: goldenRequestID, IfAccountRevision: revision,
+			Operations: []client.Operation{{Collection: "c", Key: "～", Delete: true, IfRevision: revision}},
 		})
 	},
 	"delete_account": func(ctx context.Context, c *client.Client) (any, error) {
@@ -124,6 +132,20 @@ func addGoldenChanges(t *testing.T, messages map[string][]byte) {
 			{Revision: goldenPosition, TimeUs: timeUs, LossEpoch: goldenPosition.Epoch},
 		}},
 		{End: cursor.Positions[0], State: change.Failed, Failure: record.Errorf(record.CodeCursorExpired, "gone")},
+	}})
+	addGoldenTimelines(cursor, messages)
+}
+
+func addGoldenTimelines(cursor *change.Cursor, messages map[string][]byte) {
+	current := goldenTimelines.GetCurrentID()
+	for index, id := range []record.TimelineID{0, current, current, current, goldenTimelines[0].ID, current} {
+		cursor.Positions[index].Timeline = id
+	}
+	messages["timelines"] = record.AppendTimelines(nil, goldenTimelines)
+	messages["timeline_cursor"] = []byte(cursor.String())
+	messages["timeline_change_request"] = change.AppendRequest(nil, cursor.NewRequest([]record.ShardID{3}))
+	messages["timeline_change_reply"] = change.AppendReply(nil, &change.Reply{Sections: []change.Section{
+		{End: cursor.Positions[1], Items: []change.Item{{Revision: goldenPosition, LossEpoch: goldenPosition.Epoch}}},
 	}})
 }
 

@@ -23,3 +23,5 @@ because an earlier copy often comes from a machine image, and such a machine sta
 **Tests.** `TestStartOnEarlierCopyWithSlowClocksRaisesRevisions` in the simulator, which gets its copy by running one seed twice, and
 `TestBucketTimeFollowsDateOfLastResponse`. `TestColdStartOnEarlierCopyExceedsRapidEpochs` used to assume 30 moves in 10 s; it now asks a controller for 100, and
 compares the epochs after each. `TestStartOnEarlierCopyExceedsStartWithFastClocks` is expected to fail.
+
+**Closed with [timelines](timelines.md).** Revisions no longer repeat. Their order still needs right clocks, and the pacing is gone. `TestDiscardedStartIsRefusedWithAnyClockOffset` replaces the expected failure.

@@ -10,3 +10,5 @@ Case `clock-step-expires-new-cursor`, found by an independent model tester of [t
 
 **Tests.** `TestStalledCursorAfterClockCorrectionOmitsEarlierWrite` and `TestRestartedWitnessOpensCursorWhileReplicasArePaused`.
 `TestCursorAtTimeAfterClockCorrectionOmitsEarlierWrite` is expected to fail, for the cursors that still hold only a time.
+
+**Closed with [timelines](timelines.md).** The node refuses a cursor for now that has only a time. See `TestCursorAtTimeExpiresAfterClockCorrection`.

@@ -22,3 +22,5 @@ A fast bucket with right nodes is likewise indistinguishable from a right bucket
 The runbook's [rebuild](rebuild-reuses-revisions.md) has the original at hand, so it compares the revisions, and refuses such a copy.
 
 **Test.** `TestRestoreExceedsAColdStartWithFastClock`, expected to fail.
+
+**Closed with [timelines](timelines.md).** The revisions are unique, and `--above-revision` restores the order. See `TestRestoreExceedsTheGivenRevision`.

@@ -19,3 +19,5 @@ Only the first may get a lead. In the second, the lead would grow with the idle 
 Any limit on the lead that depends on the start's time brings the step back.
 
 **Tests.** `TestColdStartOnCopyFromBeforeUpgradeCountsFromItsLead`. `TestColdStartsOnCopyFromBeforeUpgradeAgreeOnItsLead` is expected to fail.
+
+**Closed with [timelines](timelines.md).** The rejected lead for every such map is now the rule, so all starts agree. A restore of an earlier backup can then sort lower, but has its own timeline.

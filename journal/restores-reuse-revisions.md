@@ -32,3 +32,5 @@ with a range of four steps, a daily restore drill exhausts 32 bits in 17 months,
 The runbook's [rebuild](rebuild-reuses-revisions.md) has the replaced cluster at hand, so it compares the revisions, and refuses such a copy.
 
 **Tests.** `TestLaterRestoreOfAnyGenerationHasAHigherEpoch`, `TestRestoreExceedsAColdStartOfItsRestoredSource`. `TestRestoreExceedsTheDescendantsOfAnEarlierRestore` is expected to fail.
+
+**Closed with [timelines](timelines.md).** Equal epochs now give different revisions, and `--above-revision` restores the order. See `TestRestoreWithTheEpochOfADescendantHasOtherRevisions`.

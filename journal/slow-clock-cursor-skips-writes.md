@@ -24,3 +24,5 @@ They hold only a time, and so keep both faults. `TestCursorAtTimeOutlastsRestart
 - The checkpoint in the bucket, instead of waiting. It is a lower bound too, but as old as the checkpoint age.
 
 **Tests.** `TestStalledCursorOutlastsRestartWithClocksSetBack` and its neighbors in the simulator, `TestLowerBoundSkipsOnlyLossesBeforeIt`, `TestCursorForNowStartsStalledShardAtHighestLowerBound`, and its TypeScript counterpart.
+
+**Closed with [timelines](timelines.md).** The node refuses a cursor for now that has only a time, and no longer tracks steps of the clock. See `TestCursorAtTimeExpiresAfterRestartWithClocksSetBack`.

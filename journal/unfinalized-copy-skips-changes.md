@@ -36,3 +36,5 @@ Only clocks could tell them apart, so no change to this release can. If it only 
 The check of earlier owners' entries hid the mutation of the first check, which `TestCursorWithoutGenerationExpiresBeyondInheritedLog` now catches.
 
 It ended with the [cluster versions below 4](rolling-upgrade.md#dropping-versions-2-and-3), which no node runs any more.
+
+**Closed with [timelines](timelines.md).** No earlier release shares a cluster with this one, and a cursor of version 2 expires when the version is raised. See `TestCursorOfVersion2ExpiresWhenTheVersionIsRaised`.

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { decodeChangeReply, encodeChangeRequest } from "../src/change-messages.js";
-import { Encoder } from "../src/codec.js";
+import { Decoder, Encoder } from "../src/codec.js";
 import { formatCursor, parseCursor } from "../src/cursor.js";
 import { addRequest, decodeReply, FrameReader, type Reply } from "../src/frames.js";
 import { loadHasher } from "../src/hash.js";
@@ -16,6 +16,7 @@ import { listIndexes, TIMEOUT_MS } from "./support.js";
 const messages: Record<string, string> = JSON.parse(readFileSync("../../api/client-frames.json", "utf8"));
 const getMessage = (name: string): Buffer => Buffer.from(messages[name] ?? assert.fail(name), "hex");
 const revision = "f00000020000010000000003";
+const timeline = "f102030405060708";
 const requestId = "01020304-0506-7708-990a-0b0c0d0e0f10";
 const timeUs = 1_800_000_000_123_456n;
 const [account, collection, key] = ["alice", "c", "k"];
@@ -34,6 +35,13 @@ test("requests", async (context) => {
   const range = { limit: 300, cursor: "ÿz", reverse: true, start: "ÿa", prefix: "ÿ", keysOnly: true };
   const calls: Record<string, () => Promise<unknown>> = {
     write: () => client.write({ account, requestId, ifAccountRevision: revision, operations }),
+    timeline_write: () =>
+      client.write({
+        account,
+        requestId,
+        ifAccountRevision: revision + timeline,
+        operations: [{ ...deletion, ifRevision: revision + timeline }],
+      }),
     delete_account: () => client.deleteAccount(account, { requestId }),
     get: () => client.get(account, collection, key),
     get_if_changed: () => client.getIfChanged(account, collection, key, revision),
@@ -119,12 +127,31 @@ test("cursors and changes", async () => {
   assert.deepEqual(failed?.failure, { code: "cursor_expired", message: "gone" });
 });
 
+test("timelines", async () => {
+  await loadHasher();
+  const text = getMessage("timeline_cursor").toString();
+  const cursor = parseCursor(text, "golden", 12);
+  const positions = [...cursor.positions.values()];
+  const id = BigInt(`0x${timeline}`);
+  assert.deepEqual(
+    positions.map((position) => position.timeline),
+    [0n, id, id, id, 9n, id],
+  );
+  assert.equal(formatCursor(cursor, "golden"), text);
+  const request = { ...cursor, maxCount: 10_000, maxBytes: 256 << 10, waitMs: 0, positions: positions.slice(1, 2) };
+  assert.deepEqual(encodeChangeRequest(request), getMessage("timeline_change_request"));
+  const timelines = new Decoder(getMessage("timelines")).readTimelines();
+  const [section] = decodeChangeReply(getMessage("timeline_change_reply"), timelines).sections;
+  assert.deepEqual([section?.end, section?.items[0]?.change.revision], [positions[1], revision + timeline]);
+});
+
 test("a damaged message is decoded, or refused with a QshardError", () => {
   const decoders: Record<string, (encoded: Buffer) => unknown> = {
     page_reply: (frame) => decodePage(decodeReply(frame.subarray(5)).body),
     routes: decodeRoutes,
     whole_route_update: (update) => applyRouteUpdate(NO_ROUTES, update),
     change_reply: decodeChangeReply,
+    timeline_change_reply: decodeChangeReply,
   };
   for (const [name, decode] of Object.entries(decoders)) {
     const intact = getMessage(name);

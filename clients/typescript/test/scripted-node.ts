@@ -122,7 +122,7 @@ export class ScriptedNode {
 
   grantCredit(limit: number): void {
     this.#creditLimit = limit;
-    this.#broadcast(FrameType.credit, encodeNumber(limit));
+    this.broadcastFrame(FrameType.credit, encodeNumber(limit));
   }
 
   /** owners has each shard's index in nodes, plus 1. By default the first node owns all shards. */
@@ -140,10 +140,10 @@ export class ScriptedNode {
         .addBytes(address);
     }
     this.#routes = output.addVarint(1).addVarint(SHARD_COUNT).addFixed(Buffer.from(owners)).getBytes();
-    this.#broadcast(FrameType.mapVersion, encodeNumber(this.#mapVersion));
+    this.broadcastFrame(FrameType.mapVersion, encodeNumber(this.#mapVersion));
   }
 
-  #broadcast(type: number, payload: Buffer): void {
+  broadcastFrame(type: number, payload: Buffer): void {
     for (const socket of this.#sockets) {
       sendFrame(socket, type, payload);
     }

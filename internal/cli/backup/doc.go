@@ -7,11 +7,13 @@
 //
 // # Formats
 //
-// Each object but the tables is an envelope (docs/formats.md) of version 1. The keys and magics are:
+// Each object but the tables is an envelope (docs/formats.md) of version 1, or 2 for a catalog with timelines or
+// settings. The keys and magics are:
 //
 //   - backup, the catalog: QBAK. Payload: cluster ID bytes, run count varint, nonce u64,
 //     list<generation>, and to its end, for each shard that a generation skipped: the generation's index
-//     varint, shard u32, the start of the last generation that copied it i64.
+//     varint, shard u32, the start of the last generation that copied it i64. An index plus the number of
+//     generations is instead followed by list<first epoch u32, timeline u64>, and plus twice that by the settings.
 //   - backup-copy: the same, for when that is damaged.
 //   - shards/SHARD/snapshots/RUN: QBSH. Payload: the manifest bytes, list<previous position, end
 //     position, deletes an account bool> of the log after its checkpoint, and only if true,

@@ -6,8 +6,10 @@
 // The map is an envelope (docs/formats.md) around a zstd frame of at most 64 MiB when decoded.
 //
 //	map     = cluster_id bytes, version u64, controller u64, flags u8, created_ms i64**, epoch_time_ms i64**,
-//	          [list<skip>**], list<quorum>***, list<member>, list<shard>, list<loss>, target*
+//	          [list<skip>**], [list<timeline>***],
+//	          list<quorum>***, list<member>, list<shard>, list<loss>, target*
 //	skip    = after_epoch u32, next_epoch u32
+//	timeline = first_epoch u32, id u64
 //	quorum  = last_version u64, majority varint, list<incarnation u64>
 //	member  = incarnation u64, node_id bytes, rack bytes, feed bytes, address bytes, endpoint bytes,
 //	          build_version bytes, kernel_id bytes***, state u8, is_draining bool, is_decommissioned bool,
@@ -24,8 +26,9 @@
 //
 //   - The envelope's version is the cluster version. Version 2 added the fields with *, version 3
 //     those with **, and version 5 those with ***.
-//   - flags has 1 for the in-sync policy, and 2 if the skips are present. In version 2, list<skip> and the
-//     epoch time are instead the content of a skippable frame before the zstd frame.
+//   - flags has 1 for the in-sync policy, 2 if the skips are present, 4 if the timelines are, and 8 for a
+//     restored cluster. In version 2, list<skip> and the epoch time are instead the content of a skippable frame
+//     before the zstd frame.
 //   - build_version is a result of clusterversion.TagBuild.
 //   - state is 0 for up, 1 for down and 2 for dead. controller is an incarnation.
 //   - Members are sorted by node ID, then by order of joining. Configurations are sorted by epoch, and

@@ -19,6 +19,7 @@ func TestCursorRoundTripsAndDetectsDamage(t *testing.T) {
 		for index := range cursor.Positions {
 			cursor.Positions[index].NextIndex = rapid.OneOf(rapid.Uint64Max(1), rapid.Uint64()).Draw(t, "index")
 			cursor.Positions[index].LossEpoch = record.Epoch(rapid.Uint32Max(2).Draw(t, "loss epoch"))
+			cursor.Positions[index].Timeline = record.TimelineID(rapid.Uint64Max(3).Draw(t, "timeline") << 62)
 		}
 		text := cursor.String()
 		if parsed, err := ParseCursor(text, "cluster", shardCount); err != nil || !reflect.DeepEqual(parsed, cursor) {
@@ -52,6 +53,7 @@ func TestCursorIsCompact(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	f.Add(AppendRequest(nil, &Request{MaxCount: 1, Positions: []Position{{Shard: 3, NextIndex: 9}}}))
+	f.Add(AppendRequest(nil, &Request{Positions: []Position{{Timeline: 7}, {}, {Timeline: 8}}}))
 	f.Add(AppendReply(nil, &Reply{
 		Sections: []Section{
 			{Items: []Item{{Write: []byte("w")}}}, {State: Failed, Failure: record.Errorf(record.CodeUnavailable, "m")},

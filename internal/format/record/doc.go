@@ -10,9 +10,10 @@
 //	  kind 1, write:             write
 //	  kind 2, rejection:         request_id 16 bytes, account_xxh64 u64, digest u32, operation_index i32
 //	  kind 3, minimum time:      no body; it has a commit time, and needs cluster version 4
-//	write     = request_id 16 bytes, flags u8, account bytes, [if_account_revision position],
+//	write     = request_id 16 bytes, flags u8, account bytes, [if_account_revision condition],
 //	            [if_unchanged_after position], list<operation>
-//	operation = flags u8, collection bytes, key bytes, [if_revision position], [value bytes]
+//	operation = flags u8, collection bytes, key bytes, [if_revision condition], [value bytes]
+//	condition = position, [timeline u64]
 //
 // The flags mean, in a write:
 //
@@ -20,6 +21,7 @@
 //   - 2: if_account_revision is present. In an operation: if_revision is present.
 //   - 4: unused. In an operation: the record must be absent.
 //   - 8: if_unchanged_after follows. It needs cluster version 3.
+//   - 16: the condition has a timeline, also in an operation. It needs cluster version 5.
 //
 // The commit time is present if 128 is added to the kind, as it is for every new write. A request ID
 // is a UUIDv7. A rejection records a failed condition, so that a delayed copy of the request cannot

@@ -36,7 +36,8 @@ func (m mutation) withTest(packagePath, name string) mutation {
 
 func listMutations() []mutation {
 	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations,
-		streamMutations, storageMutations, changeMutations, controllerMutations, mapMutations, availabilityMutations,
+		streamMutations, storageMutations, changeMutations, timelineMutations,
+		controllerMutations, mapMutations, availabilityMutations,
 		leaseMutations, promiseMutations, pathHeaderMutations, settingsMutations)
 }
 

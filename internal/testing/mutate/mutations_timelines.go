@@ -1,0 +1,29 @@
+package main
+
+const (
+	branchesFile  = "core/changefeed/branches.go"
+	coldStartFile = "control/controller/epochs.go"
+)
+
+var timelineMutations = []mutation{
+	replace("reuse-timeline-id", coldStartFile, "ID: deriveTimelineID(m)", "ID: 1").
+		withTest("testing/sim", "TestRevisionOfSiblingStartFailsConditions"),
+	disable("begin-first-timeline-at-next-epoch", coldStartFile, "len(m.Timelines) == 0").
+		withTest("control/controller", "TestColdStartSkipsEpochsOfElapsedTime"),
+	replace("ignore-timeline-of-condition", "core/replica/requests.go", "; isForeign {", "; false && isForeign {").
+		withTest("testing/sim", "TestRevisionOfSiblingStartFailsConditions"),
+	disable("ignore-timeline-of-cursor", branchesFile,
+		"m.Timelines.IsForeign(position.GetTimelineEpoch(), position.Timeline)").
+		withTest("testing/sim", "TestCursorOfSiblingStartExpires"),
+	disable("accept-cursor-without-generation", branchesFile, "missing != 0").
+		withTest("testing/sim", "TestCursorWithoutGenerationBeyondCopyExpires"),
+	disable("accept-cursor-of-version-2", branchesFile, "position.NextIndex > 0").
+		withTest("testing/sim", "TestCursorOfVersion2ExpiresWhenTheVersionIsRaised"),
+	disable("start-cursor-for-now-at-time", pollFile, "p.IsPresent && position.NextIndex == 0").
+		withTest("testing/sim", "TestCursorAtTimeExpiresAfterRestartWithClocksSetBack"),
+	disable("give-lower-bound-beyond-map", "core/changefeed/lowerbounds.go",
+		"last.Epoch > current.Shards[requested.Shard].Current().Epoch").
+		withTest("core/changefeed", "TestLowerBoundSkipsOnlyLossesBeforeIt"),
+	replace("back-up-no-timelines", "cli/backup/backup.go", "r.next.timelines = current.Timelines", "").
+		withTest("cli/backup", "TestRestoreWithTheEpochOfADescendantHasOtherRevisions"),
+}
