@@ -48,7 +48,7 @@ func TestContract(t *testing.T) {
 				t.Run(name, func(t *testing.T) { check(t, store) })
 			}
 			if prober, ok := store.(*s3store.Store); ok {
-				if err := prober.CheckConditions(t.Context()); err != nil {
+				if err := prober.CheckRequirements(t.Context()); err != nil {
 					t.Error(err)
 				}
 				expectKeys(t, store, "probe/", nil)

@@ -74,6 +74,8 @@ type Config struct {
 	GetWallTimeMs func() int64
 	// GetBucketTimeMs is controller.Config.GetBucketTimeMs.
 	GetBucketTimeMs func() int64
+	// GetStoreViolation is that of bucketguard.Config.
+	GetStoreViolation func() error
 	// IsSaturated, unless nil, reports whether the driver lacks the processor time to keep up.
 	IsSaturated func() bool
 	// See replica.Config.
@@ -129,7 +131,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c := &Core{config: config, monitor: monitor{bucket: store}, self: config.Identity.Incarnation}
 	executor, logger, shardCount := config.Executor, config.Logger, len(initial.Shards)
 	c.guard = bucketguard.New(bucketguard.Config{
-		Self: c.self, Store: store, Executor: executor, Logger: logger,
+		Self: c.self, Store: store, GetStoreViolation: config.GetStoreViolation, Executor: executor, Logger: logger,
 	}, initial)
 	c.bucket = bucket.Client{Store: c.guard.GetStore(), Runtime: executor}
 	c.peers = peer.NewTable(peer.Config{

@@ -19,24 +19,35 @@ const (
 	probeTimeout    = 30 * time.Second
 	probeRetryDelay = 200 * time.Millisecond
 	cleanupTimeout  = 5 * time.Second
+	// probeObjectCount keys are in key order by chance in one of 720 unordered listings.
+	probeObjectCount = 6
+
+	absentKeyDescription   = "If-None-Match: * on an absent key"
+	existingKeyDescription = "If-None-Match: * on an existing key"
 )
 
-// CheckConditions returns an error unless the bucket enforces If-None-Match and If-Match on a PUT,
-// without which a stale node could overwrite newer data. It takes three round trips, the last of
-// which deletes its objects.
-func (s *Store) CheckConditions(ctx context.Context) error {
-	return s.CheckConditionsWithCleanup(ctx, func(cleanUp func()) { cleanUp() })
+// CheckRequirements returns an error unless the bucket enforces If-None-Match and If-Match on a PUT, without which a
+// stale node could overwrite newer data, and lists new objects at once and in key order. It takes three round trips,
+// the last of which deletes its objects.
+func (s *Store) CheckRequirements(ctx context.Context) error {
+	return s.CheckRequirementsWithCleanup(ctx, func(cleanUp func()) { cleanUp() })
 }
 
-// CheckConditionsWithCleanup leaves the last round trip of a successful check to runCleanup, which need not wait.
-func (s *Store) CheckConditionsWithCleanup(ctx context.Context, runCleanup func(func())) error {
+// CheckRequirementsWithCleanup leaves the last round trip of a successful check to runCleanup, which need not wait.
+func (s *Store) CheckRequirementsWithCleanup(ctx context.Context, runCleanup func(func())) error {
 	ctx = bucket.WithPriority(ctx, bucket.PriorityMap)
 	prefix := probePrefix + rand.Text()
-	keys := probeKeys{refusing: prefix + "-refusing", accepting: prefix + "-accepting", absent: prefix + "-absent"}
-	err := s.probeConditions(ctx, keys)
+	createdKeys, absentKey := []string{prefix + "-refusing", prefix + "-accepting"}, prefix+"-absent"
+	for len(createdKeys) < probeObjectCount {
+		createdKeys = append(createdKeys, fmt.Sprint(prefix, "-", len(createdKeys)))
+	}
+	err := s.probeRequirements(ctx, createdKeys, absentKey)
+	if err != nil {
+		err = fmt.Errorf("check the conditional writes and listings of %s: %w", s.url, err)
+	}
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-	deleteKeys := func() error { return s.Delete(ctx, []string{keys.refusing, keys.accepting, keys.absent}) }
+	deleteKeys := func() error { return s.Delete(ctx, append(createdKeys, absentKey)) }
 	if err != nil {
 		defer cancel()
 		_ = deleteKeys() // The cause of err probably fails this too.
@@ -51,34 +62,49 @@ func (s *Store) CheckConditionsWithCleanup(ctx context.Context, runCleanup func(
 	return nil
 }
 
-// probeKeys are separate so that the requests of one round do not depend on each other's order.
-type probeKeys struct{ refusing, accepting, absent string }
-
-func (s *Store) probeConditions(ctx context.Context, keys probeKeys) error {
+// probeRequirements uses separate keys, so that the requests of one round do not depend on each other's order.
+func (s *Store) probeRequirements(ctx context.Context, createdKeys []string, absentKey string) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		if _, err := s.expectAccepted(ctx, keys.refusing, "", "If-None-Match: * on an absent key"); err != nil {
+	etags := make([]string, len(createdKeys))
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, key := range createdKeys {
+		group.Go(func() (err error) {
+			etags[index], err = s.expectAccepted(groupContext, key, "", absentKeyDescription)
 			return err
-		}
-		group.Go(func() error { return s.expectRefused(ctx, keys.refusing, "", "If-None-Match: * on an existing key") })
-		return s.expectRefused(ctx, keys.refusing, bucket.UnmatchedETag, "If-Match with another ETag")
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	group, ctx = errgroup.WithContext(ctx)
+	group.Go(func() error { return s.expectRefused(ctx, createdKeys[0], "", existingKeyDescription) })
+	group.Go(func() error {
+		return s.expectRefused(ctx, createdKeys[0], bucket.UnmatchedETag, "If-Match with another ETag")
 	})
 	group.Go(func() error {
-		etag, err := s.expectAccepted(ctx, keys.accepting, "", "If-None-Match: * on an absent key")
-		if err == nil {
-			_, err = s.expectAccepted(ctx, keys.accepting, etag, "If-Match with the current ETag")
+		return s.expectRefused(ctx, absentKey, bucket.UnmatchedETag, "If-Match on an absent key")
+	})
+	group.Go(func() error {
+		_, err := s.expectAccepted(ctx, createdKeys[1], etags[1], "If-Match with the current ETag")
+		return err
+	})
+	group.Go(func() error { return s.expectListed(ctx, createdKeys) })
+	return group.Wait()
+}
+
+// expectListed relies on List to check the order.
+func (s *Store) expectListed(ctx context.Context, keys []string) error {
+	return retryTransient(ctx, func() error {
+		objects, err := s.List(ctx, probePrefix)
+		listing := bucket.NewListing(objects)
+		for _, key := range keys {
+			if _, isListed := listing[key]; err == nil && !isListed {
+				return s.recordViolation("does not list key %q after its PUT", key)
+			}
 		}
 		return err
 	})
-	group.Go(func() error {
-		return s.expectRefused(ctx, keys.absent, bucket.UnmatchedETag, "If-Match on an absent key")
-	})
-	if err := group.Wait(); err != nil {
-		return fmt.Errorf("check the conditional writes of %s: %w", s.url, err)
-	}
-	return nil
 }
 
 func (s *Store) expectAccepted(ctx context.Context, key, expectedETag, description string) (etag string, err error) {
@@ -101,8 +127,7 @@ func (s *Store) expectRefused(ctx context.Context, key, expectedETag, descriptio
 	})
 	switch {
 	case err == nil:
-		return fmt.Errorf("%w: it accepted a PUT with %s, so a stale node could overwrite newer data",
-			errMisconfigured, description)
+		return s.recordAcceptedPut(description)
 	case errors.Is(err, bucket.ErrPreconditionFailed):
 		return nil
 	}

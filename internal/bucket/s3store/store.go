@@ -46,6 +46,7 @@ type Store struct {
 	readLane, writeLane *lane
 	uplink              uplink
 	counters            counters
+	violation           atomic.Pointer[error]
 }
 
 var _ bucket.Store = (*Store)(nil)
@@ -182,6 +183,8 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 	etag, err := run(ctx, s, call[string]{s.writeLane, 1, &s.counters.put, send})
 	if etag == "" && err == nil {
 		err = bucket.ErrPreconditionFailed
+	} else if err == nil && expectedETag == bucket.UnmatchedETag {
+		_ = s.recordAcceptedPut("an If-Match that no object meets") // The PUT itself has succeeded.
 	}
 	return etag, err
 }
@@ -207,7 +210,7 @@ func (s *Store) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, e
 		for _, listed := range page.Contents {
 			key := strings.TrimPrefix(aws.ToString(listed.Key), s.prefix)
 			if len(objects) > 0 && key <= objects[len(objects)-1].Key {
-				return nil, fmt.Errorf("%w: %s lists key %q out of order", errMisconfigured, s.url, key)
+				return nil, s.recordViolation("lists key %q out of order", key)
 			}
 			objects = append(objects, bucket.ObjectInfo{
 				Key: key, SizeBytes: aws.ToInt64(listed.Size), ETag: quoteETag(listed.ETag),

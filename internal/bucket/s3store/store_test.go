@@ -214,7 +214,7 @@ func TestPutReleasesItsData(t *testing.T) {
 	}
 }
 
-func TestCheckConditionsRefusesAnUnsafeBucket(t *testing.T) {
+func TestCheckRequirementsRefusesAnUnsafeBucket(t *testing.T) {
 	for expectedText, rewrite := range map[string]func(*http.Request){
 		"accepted a PUT with If-None-Match: * on an existing key": func(r *http.Request) {
 			r.Header.Del("If-None-Match")
@@ -242,11 +242,11 @@ func TestCheckConditionsRefusesAnUnsafeBucket(t *testing.T) {
 			rewrite(r)
 			proxy.ServeHTTP(w, r)
 		})
-		expectTransient(t, store.CheckConditions(t.Context()), expectedText)
+		expectTransient(t, store.CheckRequirements(t.Context()), expectedText)
 	}
 }
 
-func TestCheckConditionsToleratesTransientErrors(t *testing.T) {
+func TestCheckRequirementsToleratesTransientErrors(t *testing.T) {
 	server := servertest.Start(t, bucketserver.Config{InMemory: true})
 	store := server.OpenStore("n0")
 	if stats := server.GetStats(); stats != (bucketserver.Stats{}) {
@@ -256,7 +256,7 @@ func TestCheckConditionsToleratesTransientErrors(t *testing.T) {
 		`{"put_error_ratio": 0.15, "put_lost_response_ratio": 0.15, ` +
 			`"put_conflict_ratio": 0.15, "get_error_ratio": 0.15}`)
 	for range 3 {
-		if err := store.CheckConditions(t.Context()); err != nil {
+		if err := store.CheckRequirements(t.Context()); err != nil {
 			t.Error(err)
 		}
 	}
@@ -264,7 +264,7 @@ func TestCheckConditionsToleratesTransientErrors(t *testing.T) {
 		t.Errorf("the probe left %d objects", stats.Objects)
 	}
 	missing := servertest.OpenStore(t, s3store.Config{URL: "s3://missing", Endpoint: server.URL})
-	expectTransient(t, missing.CheckConditions(t.Context()), "s3://missing does not exist")
+	expectTransient(t, missing.CheckRequirements(t.Context()), "s3://missing does not exist")
 }
 
 func TestOpenSelectsCredentialsForLoopback(t *testing.T) {

@@ -8,6 +8,7 @@
 package bucketguard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -34,6 +35,8 @@ type Config struct {
 	Store    bucket.Store
 	Executor task.Executor
 	Logger   *slog.Logger
+	// GetStoreViolation, unless nil, returns why Store is unsafe, or nil.
+	GetStoreViolation func() error
 }
 
 // Guard runs on the event loop. Tasks use only its atomic fields, through the Store of GetStore.
@@ -42,8 +45,8 @@ type Guard struct {
 	// client bypasses the guard.
 	client bucket.Client
 
-	current  atomic.Pointer[clustermap.Stored]
-	mapFault atomic.Pointer[record.Error]
+	current              atomic.Pointer[clustermap.Stored]
+	mapFault, storeFault atomic.Pointer[record.Error]
 	// needsCheck is set by every request, so an idle node makes no checks. isConfirmed is set by a poll
 	// that serves as one, and isDoubted by a poll that found a fault.
 	needsCheck, isConfirmed, isDoubted atomic.Bool
@@ -80,8 +83,16 @@ func (g *Guard) SetMap(current clustermap.Stored) {
 	g.updatePeers(current.Map)
 }
 
-// GetMapFault returns the refusal of writes during a map fault, or nil.
-func (g *Guard) GetMapFault() *record.Error { return g.mapFault.Load() }
+// GetMapFault returns the refusal of writes during a map fault, or nil. An unsafe store counts as one.
+func (g *Guard) GetMapFault() *record.Error { return cmp.Or(g.storeFault.Load(), g.mapFault.Load()) }
+
+func (g *Guard) updateStoreFault() {
+	var fault *record.Error
+	if err := g.config.GetStoreViolation(); err != nil {
+		fault = record.Errorf(record.CodeUnavailable, "%v; writes are refused until it is repaired", err)
+	}
+	g.storeFault.Store(fault)
+}
 
 // RequestCheck makes even an idle node check the map.
 func (g *Guard) RequestCheck() { g.needsCheck.Store(true) }
@@ -101,6 +112,9 @@ func (g *Guard) PollMap(ctx context.Context, known *clustermap.Map) (_ clusterma
 
 // Tick starts the jobs that are due.
 func (g *Guard) Tick() {
+	if g.config.GetStoreViolation != nil {
+		g.updateStoreFault()
+	}
 	if g.isConfirmed.Swap(false) && g.check.err == nil {
 		g.check.nextRunAt = g.config.Executor.Now() + checkInterval
 	}
@@ -157,10 +171,11 @@ func (g *Guard) completeCheck(known *clustermap.Map, err error) {
 // ListFailures returns a map fault, and the members that refuse this process.
 func (g *Guard) ListFailures() (failures []status.Failure) {
 	if fault := g.GetMapFault(); fault != nil {
-		failures = append(failures, status.Failure{
-			Job: status.JobMap, Shard: status.NoShard, Object: clustermap.Key, Message: fault.Message,
-			RefusesWrites: true,
-		})
+		failure := status.Failure{Job: status.JobMap, Shard: status.NoShard, Message: fault.Message, RefusesWrites: true}
+		if fault == g.mapFault.Load() {
+			failure.Object = clustermap.Key
+		}
+		failures = append(failures, failure)
 	}
 	for _, incompatible := range g.peers.incompatible {
 		failures = append(failures, status.Failure{

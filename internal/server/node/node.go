@@ -208,13 +208,13 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 		probePassed := make(chan struct{})
 		client.Store = probedStore{n.store, probePassed}
 		group.Go(func() error {
-			err := n.store.CheckConditionsWithCleanup(ctx, n.goroutines.Go)
+			err := n.store.CheckRequirementsWithCleanup(ctx, n.goroutines.Go)
 			if err == nil {
 				close(probePassed)
 			}
 			return err
 		})
-	} else if err := n.store.CheckConditions(ctx); err != nil {
+	} else if err := n.store.CheckRequirements(ctx); err != nil {
 		return initial, err
 	}
 	group.Go(func() (err error) {
@@ -265,6 +265,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	n.goroutines.Go(func() { n.accept(listener) })
 	n.loop.Spawn(n.reloadCredentials)
 	n.loop.Spawn(n.heap.prefault)
+	n.loop.Spawn(n.watchStore)
 	defer context.AfterFunc(ctx, func() { n.loop.Post(n.core.BeginStop) })()
 	err = n.loop.Run(n.advance)
 	// The loop has ended, so this incarnation will never answer again, and the port may go.
@@ -295,8 +296,8 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		Executor: n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 {
 			return time.Now().UnixMilli()
 		},
-		GetBucketTimeMs: n.store.GetTimeMs,
-		AddFigures:      n.addFigures, IsSaturated: n.loop.IsSaturated, CheckPastTime: n.checkPastTime,
+		GetBucketTimeMs: n.store.GetTimeMs, GetStoreViolation: n.store.GetViolation,
+		AddFigures: n.addFigures, IsSaturated: n.loop.IsSaturated, CheckPastTime: n.checkPastTime,
 		Logger: config.Logger,
 		OnExit: func(err error) {
 			n.exitErr = err

@@ -22,3 +22,8 @@ func (s probedStore) Put(ctx context.Context, key string, data []byte, expectedE
 	}
 	return s.Store.Put(ctx, key, data, expectedETag)
 }
+
+func (n *node) watchStore(ctx context.Context) func() {
+	n.store.WatchRequirements(ctx, bucket.RepairCheckInterval)
+	return nil
+}
