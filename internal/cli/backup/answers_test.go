@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"context"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/heartbeat"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/core/recovery"
@@ -38,6 +40,22 @@ func newFailedCluster(t *testing.T) failedCluster {
 	replaceObject(t, c, clustermap.Key, clustermap.Encode(m))
 	c.storeSegment(owner, newFirstEpochFragment(0, 1))
 	return c
+}
+
+// Get acts as a controller that hears every member that is up.
+func (c failedCluster) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	if key == heartbeat.Key {
+		m, err := clustermap.Load(ctx, newClient(c.Store))
+		requireSuccess(c.t, err)
+		var running []clustermap.Incarnation
+		for _, member := range m.Members {
+			if member.State == clustermap.Up {
+				running = append(running, member.Incarnation)
+			}
+		}
+		storeHeartbeat(c.t, c.Store, running...)
+	}
+	return c.Store.Get(ctx, key, byteRange)
 }
 
 // newFirstEpochFragment returns the entries of epoch 1 in (previousIndex, endIndex].
@@ -80,7 +98,11 @@ func (c failedCluster) storeSegment(process clustermap.Incarnation, fragment rec
 }
 
 func (c failedCluster) sealCleanly(process clustermap.Incarnation) {
-	requireSuccess(c.t, (&logstream.Plan{ID: process}).Finish(c.t.Context(), newClient(c)))
+	stream := logstream.Plan{ID: process}
+	if process == owner {
+		stream.AddFragment(0, newFirstEpochFragment(0, 1).End())
+	}
+	requireSuccess(c.t, stream.Finish(c.t.Context(), newClient(c)))
 }
 
 // storeWitnessAnswer stores the final answer of a witness that holds fragment, and a learner's log through logEnd.

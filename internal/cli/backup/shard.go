@@ -33,6 +33,9 @@ func (r *backupRun) copyShard(ctx context.Context, log *flushedLog) (garbage []s
 	if err != nil {
 		return nil, err
 	}
+	if err := c.assessLoss(); err != nil {
+		return nil, err
+	}
 	next, runNumber, err := c.storeSnapshot(ctx)
 	if err != nil {
 		return nil, err
