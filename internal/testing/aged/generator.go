@@ -32,6 +32,7 @@ type traffic struct {
 	// rate is in writes a second, unless the mix has none.
 	rate      float64
 	isUniform bool
+	callers   []caller
 }
 
 // Load sends open-loop traffic, and checks every answer. Like an application, it
@@ -90,7 +91,7 @@ func (s sender) sendRequests(ctx context.Context, t traffic, results *recorder) 
 			continue
 		}
 		r := &request{
-			Load: s.Load, caller: s.callers[s.random.IntN(len(s.callers))], results: results, kind: kind,
+			Load: s.Load, caller: t.callers[s.random.IntN(len(t.callers))], results: results, kind: kind,
 			scheduledAt: scheduledAt,
 		}
 		// time.Sleep rounds up to a millisecond, which would count as latency.

@@ -99,7 +99,7 @@ func (l *Load) getMix() mix {
 }
 
 func (l *Load) getTraffic(phaseName string) traffic {
-	t := traffic{l.getMix(), l.config.Rate, l.config.Uniform}
+	t := traffic{l.getMix(), l.config.Rate, l.config.Uniform, l.callers}
 	historyRate := float64(historyReadsPerNode * l.config.Shape.Nodes)
 	switch phaseName {
 	case "spike", "uniform":

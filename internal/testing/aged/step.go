@@ -29,7 +29,7 @@ type PhaseResult struct {
 
 // RunStep sends requestRate requests a second, and second pages on top, until run returns.
 func (l *Load) RunStep(ctx context.Context, requestRate float64, run func()) (*PhaseResult, error) {
-	t := traffic{mix: l.getMix(), isUniform: l.config.Uniform}
+	t := traffic{mix: l.getMix(), isUniform: l.config.Uniform, callers: l.callers}
 	t.rate = requestRate / t.kinds.sumWeights()
 	return l.runTraffic(ctx, fmt.Sprintf("%.0f requests/s", requestRate), t, run)
 }
@@ -37,9 +37,10 @@ func (l *Load) RunStep(ctx context.Context, requestRate float64, run func()) (*P
 // CountSlowCalls returns the number of calls that have missed the latency target.
 func (l *Load) CountSlowCalls() int64 { return l.slowCount.Load() }
 
-// RunWrites sends only the writes of the mix, until run returns.
+// RunWrites sends only the writes of the mix, and never over HTTP, until run returns.
 func (l *Load) RunWrites(ctx context.Context, writeRate float64, run func()) (*PhaseResult, error) {
-	return l.runTraffic(ctx, "writes", traffic{mixes[l.config.Mix](0), writeRate, l.config.Uniform}, run)
+	t := traffic{mixes[l.config.Mix](0), writeRate, l.config.Uniform, []caller{l.client}}
+	return l.runTraffic(ctx, "writes", t, run)
 }
 
 func (p *PhaseResult) getP99Ms(group string) float64 {
