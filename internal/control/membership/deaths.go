@@ -28,8 +28,12 @@ func (t *Tracker) RecordDownMembers(now time.Duration, previous, next *clusterma
 			continue
 		}
 		period := t.downPeriods[member.Incarnation]
-		if period == nil || !isConsecutive || next.ClusterVersion != previous.ClusterVersion {
+		if period == nil || !isConsecutive {
 			period = &downPeriod{}
+		}
+		// A map of version 4 shows no earlier quorum, but the first one of version 5 can have one.
+		if next.ClusterVersion != previous.ClusterVersion {
+			period.fenced = Timer{}
 		}
 		period.down.Update(now, true)
 		if isFencing {

@@ -55,6 +55,21 @@ func TestSkippedVersionRestartsDelay(t *testing.T) {
 	}
 }
 
+func TestFinalizationRestartsDelayOfDeclarationButNotOfStatement(t *testing.T) {
+	for expected, request := range map[clustermap.MemberState]nodereport.Report{
+		clustermap.Down: {DeclareFenced: processes{5}}, clustermap.Dead: {DeclareDead: processes{5}},
+	} {
+		f := newDeathFixture(t, request, 5)
+		f.Map.ClusterVersion = clusterversion.V4
+		f.expectStateAfter(testDeclarationDelay, clustermap.Down)
+		finalized := f.Map.Clone()
+		finalized.Version, finalized.ClusterVersion = finalized.Version+1, clusterversion.V5
+		f.RecordDownMembers(f.Now, f.Map, finalized)
+		f.Map = finalized
+		f.expectStateAfter(reportInterval, expected)
+	}
+}
+
 func TestStatementNeedsNoQuorumButWaits(t *testing.T) {
 	f := newDeathFixture(t, nodereport.Report{DeclareDead: processes{5}}, 2, 3, 4, 5)
 	f.expectStateAfter(testDeclarationDelay, clustermap.Down)

@@ -25,7 +25,7 @@ var leaseMutations = []mutation{
 		withTest("testing/sim", "TestFalselyDeclaredMajorityServesNoStaleRead"),
 	replace("controller_trusts_relayed_fence", deathsFile, "== nil && d.IsFenced(member, d.Now, d.DeclarationDelay)",
 		"== nil").withTest("control/membership", "TestDeclarationCountsFromRemovalOfEarlierQuorum"),
-	replace("skipped_version_keeps_delay", deathsFile, "|| !isConsecutive ||", "|| !isConsecutive && false ||").
+	replace("skipped_version_keeps_delay", deathsFile, "|| !isConsecutive {", "|| !isConsecutive && false {").
 		withTest("control/membership", "TestSkippedVersionRestartsDelay"),
 	replace("statement_applies_at_once", deathsFile, " && period.down.HasLasted(d.Now, d.DeclarationDelay)", "").
 		withTest("testing/sim", "TestDuplicateEndpointsCauseNoStaleRead"),
