@@ -111,7 +111,8 @@ func (c *Client) collectAccounts(
 				return nil, result.err
 			}
 			for _, row := range result.page.Rows {
-				accounts = append(accounts, Account{string(row.Key), formatRevision(result.page.Timelines, row.Revision)})
+				revision := formatRevision(result.page.Timelines, row.Revision)
+				accounts = append(accounts, Account{Name: string(row.Key), Revision: revision})
 			}
 			if len(accounts) >= count {
 				return accounts, nil

@@ -11,14 +11,15 @@ func FuzzDecodeReplies(f *testing.F) {
 	f.Add(record.AppendPageTrailer(record.AppendRow(nil, &record.Row{Key: []byte("1")}), record.Position{}, 0, true))
 	f.Add(record.AppendPageTrailer(nil, record.Position{}, 0, true))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		page, err := decodePage("posts", false, nodeReply{body: body}, nil)
+		reply := nodeReply{body: body}
+		page, err := decodePage("posts", false, reply, nil)
 		if err == nil && page.Cursor != "" && len(page.Records) == 0 {
 			t.Error("an empty page has a cursor")
 		}
-		if _, err := decodeRecord("posts", "1", nodeReply{body: body}, nil); err != nil && !errors.Is(err, ErrUnavailable) {
+		if _, err := decodeRecord("posts", "1", reply, nil); err != nil && !errors.Is(err, ErrUnavailable) {
 			t.Errorf("the error of a read is %v, expected unavailable", err)
 		}
-		if _, err := decodeRevision(nodeReply{body: body}, nil); err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+		if _, err := decodeRevision(reply, nil); err != nil && !errors.Is(err, ErrOutcomeUnknown) {
 			t.Errorf("the error of a write is %v, expected outcome_unknown", err)
 		}
 	})

@@ -94,7 +94,8 @@ func (c *catalog) encode() []byte {
 	if !slices.ContainsFunc(c.generations, needsVersion2) {
 		format.Version = 1
 	}
-	data := codec.AppendUint64(codec.AppendUvarint(codec.AppendBytes(format.Begin(nil), c.clusterID), c.runCount), c.nonce)
+	data := codec.AppendBytes(format.Begin(nil), c.clusterID)
+	data = codec.AppendUint64(codec.AppendUvarint(data, c.runCount), c.nonce)
 	data = codec.AppendUvarint(data, uint64(len(c.generations)))
 	for _, g := range c.generations {
 		data = codec.AppendUint32(codec.AppendUint64(codec.AppendUvarint(data, g.runNumber), uint64(g.startTimeMs)),

@@ -27,7 +27,8 @@ func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
 		"implausible jump": {func(u *update) { u.clusterTimeMs += 40 * yearMs }, 9, nowMs + 40*yearMs},
 		"first timeline":   {func(u *update) { u.next.ClusterVersion = clusterversion.V5 }, 7200, nowMs},
 		"first timeline with a slow clock": {
-			func(u *update) { u.next.ClusterVersion, u.clusterTimeMs = clusterversion.V5, 0 }, 9 + minFirstTimelineStep, 0,
+			func(u *update) { u.next.ClusterVersion, u.clusterTimeMs = clusterversion.V5, 0 },
+			9 + minFirstTimelineStep, 0,
 		},
 		"no epoch time": {func(u *update) { u.next.EpochTimeMs = 0 }, 7207, nowMs},
 	} {
@@ -136,8 +137,9 @@ func TestColdStartsOnCopyFromBeforeUpgradeAgreeOnItsLead(t *testing.T) {
 func TestEachColdStartOfVersion5BeginsOneTimeline(t *testing.T) {
 	startCopy := func(version clusterversion.Version, controller clustermap.Incarnation) *clustermap.Map {
 		u := &update{next: &clustermap.Map{
-			ClusterVersion: version, Members: []clustermap.Member{{Identity: clustermap.Identity{Incarnation: controller}}},
-			Shards: []clustermap.Shard{newShard(processes{1, 2, 3}), newShard(processes{1, 2, 3})},
+			ClusterVersion: version,
+			Members:        []clustermap.Member{{Identity: clustermap.Identity{Incarnation: controller}}},
+			Shards:         []clustermap.Shard{newShard(processes{1, 2, 3}), newShard(processes{1, 2, 3})},
 		}}
 		for index := range u.next.Shards {
 			u.beginEpoch(&u.next.Shards[index], clustermap.Config{Replicas: processes{controller}})
@@ -148,7 +150,8 @@ func TestEachColdStartOfVersion5BeginsOneTimeline(t *testing.T) {
 	epoch := first.GetMaxEpoch()
 	if len(first.Timelines) != 1 || second.GetMaxEpoch() != epoch || first.Timelines.FindID(epoch-1) != 0 ||
 		!second.Timelines.IsForeign(epoch, first.Timelines.FindID(epoch)) {
-		t.Errorf("the timelines are %v and %v, expected one each from epoch %d", first.Timelines, second.Timelines, epoch)
+		t.Errorf("the timelines are %v and %v, expected one each from epoch %d",
+			first.Timelines, second.Timelines, epoch)
 	}
 	if timelines := startCopy(clusterversion.V4, 4).Timelines; timelines != nil {
 		t.Errorf("a map of version 4 has the timelines %v", timelines)

@@ -27,7 +27,8 @@ func appendTimelineIDs[T any](dst []byte, elements []T, getID func(*T) *record.T
 	for _, id := range ids {
 		dst = codec.AppendUint64(dst, uint64(id))
 	}
-	return appendColumn(dst, elements, func(element *T) uint64 { return uint64(slices.Index(ids, *getID(element)) + 1) })
+	getNumber := func(element *T) uint64 { return uint64(slices.Index(ids, *getID(element)) + 1) }
+	return appendColumn(dst, elements, getNumber)
 }
 
 func readTimelineIDs[T any](d *codec.Decoder, elements []T, getID func(*T) *record.TimelineID) {

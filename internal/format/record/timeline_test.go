@@ -37,7 +37,8 @@ func TestEpochKeepsItsTimelineUntilThatIsDropped(t *testing.T) {
 	for epoch, expected := range map[record.Epoch]record.TimelineID{
 		9: 0, 10: 0, 19: 0, 20: 2, 29: 2, 30: 3, 1 << 31: record.MaxTimelineCount + 1,
 	} {
-		if id := timelines.FindID(epoch); id != expected || timelines.IsForeign(epoch, 0) || !timelines.IsForeign(epoch, 1) {
+		id := timelines.FindID(epoch)
+		if id != expected || timelines.IsForeign(epoch, 0) || !timelines.IsForeign(epoch, 1) {
 			t.Errorf("epoch %d has the timeline %v, expected %v", epoch, id, expected)
 		}
 	}
@@ -51,7 +52,8 @@ func TestChangeOmitsTheTimelinesOfConditions(t *testing.T) {
 			HasIfAccountRevision: true, IfAccountRevision: position, IfAccountTimeline: accountTimeline,
 		})
 		return record.AppendOperation(encoded, &record.Operation{
-			Collection: name, Key: name, Value: name, HasIfRevision: true, IfRevision: position, IfTimeline: recordTimeline,
+			Collection: name, Key: name, Value: name,
+			HasIfRevision: true, IfRevision: position, IfTimeline: recordTimeline,
 		})
 	}
 	for ids, expected := range map[[2]record.TimelineID][]any{

@@ -128,7 +128,8 @@ func TestCursorBeyondUnfinalizedCopyExpires(t *testing.T) {
 func TestCursorWithoutGenerationBeyondCopyExpires(t *testing.T) {
 	t.Parallel()
 	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.Newest} {
-		section := pollWithDiscardedCursor(t, version, func(_ *scenario, cursor *change.Cursor) { removeGeneration(cursor) })
+		section := pollWithDiscardedCursor(t, version,
+			func(_ *scenario, cursor *change.Cursor) { removeGeneration(cursor) })
 		if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
 			t.Errorf("cluster version %d gives %+v, expected cursor_expired", version, section)
 		}
