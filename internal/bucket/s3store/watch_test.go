@@ -27,7 +27,10 @@ type storeFault struct {
 
 var (
 	entryPattern = regexp.MustCompile(`(?s)<Contents>.*?</Contents>`)
-	unordered    = storeFault{changeEntries: func(entries [][]byte) [][]byte { slices.Reverse(entries); return entries }}
+	unordered    = storeFault{changeEntries: func(entries [][]byte) [][]byte {
+		slices.Reverse(entries)
+		return entries
+	}}
 )
 
 // openFaultyStore returns a store that has fault while isFaulty is set.
@@ -45,7 +48,8 @@ func openFaultyStore(t *testing.T, fault storeFault, isFaulty *atomic.Bool) *s3s
 		recorder := httptest.NewRecorder()
 		proxy.ServeHTTP(recorder, r)
 		entries := bytes.Join(fault.changeEntries(entryPattern.FindAll(recorder.Body.Bytes(), -1)), nil)
-		_, _ = io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated>"+string(entries)+"</ListBucketResult>")
+		_, _ = io.WriteString(w,
+			"<ListBucketResult><IsTruncated>false</IsTruncated>"+string(entries)+"</ListBucketResult>")
 	})
 }
 
@@ -90,7 +94,8 @@ func TestViolationLastsWhileStoreBreaksRequirement(t *testing.T) {
 				t.Fatal("the violation ended before the fault")
 			}
 			isFaulty.Store(false)
-			for deadline := time.Now().Add(30 * time.Second); store.GetViolation() != nil; time.Sleep(time.Millisecond) {
+			for deadline := time.Now().Add(30 * time.Second); store.GetViolation() != nil; {
+				time.Sleep(time.Millisecond)
 				if time.Now().After(deadline) {
 					t.Fatalf("the repaired store still has the violation %v", store.GetViolation())
 				}

@@ -32,9 +32,12 @@ func TestRestoreReportsLossUnlessReplicasRunOrStoppedCleanly(t *testing.T) {
 		"clean stop":      {stopped: all},
 		"power cut":       {expectsLoss: true, expectsWarning: true, maxDuration: 2 * heartbeat.Timeout},
 		"late heartbeat": {
-			running: all, heartbeatCount: 1, expectsLoss: true, expectsWarning: true, maxDuration: 2 * heartbeat.Timeout,
+			running: all, heartbeatCount: 1, expectsLoss: true, expectsWarning: true,
+			maxDuration: 2 * heartbeat.Timeout,
 		},
-		"lone controller": {running: all[3:], heartbeatCount: 2, expectsLoss: true, maxDuration: 3 * heartbeat.Interval},
+		"lone controller": {
+			running: all[3:], heartbeatCount: 2, expectsLoss: true, maxDuration: 3 * heartbeat.Interval,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFakeClock(t, func(t *testing.T) {

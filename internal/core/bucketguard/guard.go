@@ -171,7 +171,9 @@ func (g *Guard) completeCheck(known *clustermap.Map, err error) {
 // ListFailures returns a map fault, and the members that refuse this process.
 func (g *Guard) ListFailures() (failures []status.Failure) {
 	if fault := g.GetMapFault(); fault != nil {
-		failure := status.Failure{Job: status.JobMap, Shard: status.NoShard, Message: fault.Message, RefusesWrites: true}
+		failure := status.Failure{
+			Job: status.JobMap, Shard: status.NoShard, Message: fault.Message, RefusesWrites: true,
+		}
 		if fault == g.mapFault.Load() {
 			failure.Object = clustermap.Key
 		}

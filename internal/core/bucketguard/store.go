@@ -61,6 +61,9 @@ func (s guardedStore) Put(ctx context.Context, key string, data []byte, expected
 
 func (s guardedStore) Delete(ctx context.Context, keys []string) error {
 	s.guard.RequestCheck()
+	if fault := s.guard.storeFault.Load(); fault != nil {
+		return newTransientError(fault)
+	}
 	if err := s.checkMap(ctx); err != nil {
 		return err
 	}

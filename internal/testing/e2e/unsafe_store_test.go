@@ -28,9 +28,10 @@ func TestWritesAreRefusedWhileStoreIgnoresConditions(t *testing.T) {
 		httputil.NewSingleHostReverseProxy(standInURL).ServeHTTP(w, r)
 	}))
 	t.Cleanup(store.Close)
-	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 3, BucketEndpoint: store.URL, Environment: []string{
-		"AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test", "AWS_EC2_METADATA_DISABLED=true",
-	}})
+	f := startFixture(t, devcluster.Config{
+		NodeCount: 3, ShardCount: 3, BucketEndpoint: store.URL,
+		Environment: []string{"AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test", "AWS_EC2_METADATA_DISABLED=true"},
+	})
 	_, err = f.client.Put(clustertest.NewContext(t), "alice", "posts", "1", []byte("saved"))
 	requireSuccess(t, err)
 
@@ -44,7 +45,8 @@ func TestWritesAreRefusedWhileStoreIgnoresConditions(t *testing.T) {
 			}
 		}
 		if report.Ready || len(nodes) < 3 {
-			return fmt.Errorf("ready is %t with the failures %+v, expected one on each node", report.Ready, report.Failures)
+			return fmt.Errorf("ready is %t with the failures %+v, expected one on each node",
+				report.Ready, report.Failures)
 		}
 		return nil
 	})

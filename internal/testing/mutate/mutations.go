@@ -38,7 +38,7 @@ func listMutations() []mutation {
 	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations,
 		streamMutations, storageMutations, changeMutations, timelineMutations,
 		controllerMutations, mapMutations, availabilityMutations,
-		leaseMutations, promiseMutations, pathHeaderMutations, settingsMutations)
+		leaseMutations, promiseMutations, pathHeaderMutations, settingsMutations, storeMutations)
 }
 
 const (
@@ -143,8 +143,8 @@ var recoveryMutations = []mutation{
 		"log := contents.Logs[r.header.Shard]; log != nil && process == r.getShard().Configs[0].Owner()"),
 	replace("read_without_seal", "core/logstream/read.go", "s.open(ctx, request.ShouldSeal)", "s.open(ctx, false)").
 		andReplace("core/logstream/read.go", "IsSealed: found.isSealed", "IsSealed: request.ShouldSeal"),
-	replace("highest_index_wins", responsesFile, "highest = record.MaxPosition(highest, source.End)",
-		"if source.End.Index > highest.Index {\nhighest = source.End\n}"),
+	replace("highest_index_wins", logEndFile, "end = record.MaxPosition(end, other)",
+		"if other.Index > end.Index {\nend = other\n}"),
 	replace("chain_ignores_epoch",
 		"core/shardlog/chain.go", "fragment.Entries[count-1].Position() != c.missing", "false"),
 	replace("manifest_not_read_after_streams",
@@ -200,7 +200,8 @@ var witnessMutations = []mutation{
 	replace("rule_07_fragment_needs_follower", logEndFile, "return fragment.Base.Index <=",
 		"if true {\nreturn false\n}\nreturn fragment.Base.Index <="),
 	disable("rule_07_follower_does_not_link", logEndFile, "HasFollowerLog(&config, getStatus)"),
-	replace("rule_07_stale_end_links", logEndFile, "end.Epoch == fragment.Base.Epoch", "end.Epoch >= fragment.Base.Epoch"),
+	replace("rule_07_stale_end_links", logEndFile,
+		"end.Epoch == fragment.Base.Epoch", "end.Epoch >= fragment.Base.Epoch"),
 	disable("rule_07_reported_loss_returns", logEndFile, "fragment.End.IsAfter(report.LastPosition)").
 		withTest("testing/sim", "TestScenarioReportedLossIsFinal"),
 	disable("rule_07_loss_ignores_running_witness", "core/recovery/stored.go", "r.isAnswerDue(witness)").
@@ -237,7 +238,8 @@ var witnessMutations = []mutation{
 		"(fragment.durable, message.Durable)", "(fragment.durable, message.Base)"),
 	replace("rule_12_tail_not_flushed", recoveryFile, "r.maybeAdoptTail()", ""),
 	replace("rule_13_answer_deleted_early", "core/recovery/writer.go", "case !isNeeded && ", "case "),
-	replace("rule_14_loss_ignores_stored_answers", responsesFile, "earlier, coverage == quorum.Lossy", "earlier, false"),
+	replace("rule_14_loss_ignores_stored_answers", responsesFile,
+		"earlier, coverage == quorum.Lossy", "earlier, false"),
 }
 
 var flushMutations = []mutation{

@@ -24,6 +24,6 @@ var timelineMutations = []mutation{
 	disable("give-lower-bound-beyond-map", "core/changefeed/lowerbounds.go",
 		"last.Epoch > current.Shards[requested.Shard].Current().Epoch").
 		withTest("core/changefeed", "TestLowerBoundSkipsOnlyLossesBeforeIt"),
-	replace("back-up-no-timelines", "cli/backup/backup.go", "r.next.timelines = current.Timelines", "").
+	replace("back-up-no-timelines", "cli/backup/backup.go", "= current.Timelines,", "= nil,").
 		withTest("cli/backup", "TestRestoreWithTheEpochOfADescendantHasOtherRevisions"),
 }
