@@ -277,11 +277,13 @@ paths:
       summary: Return an account to its state at a past time
       description: |
         It writes the difference under new revisions. An error after the first write also says what was written, and
-        repeating the request resumes it. A repeat is a new rollback, so `Idempotency-Key` is refused. An account that
+        repeating the request with `start` resumes it. The header `Qshard-Rollback-Start` has that value, in every reply
+        once the rollback has begun. A repeat without it is a new rollback, and `Idempotency-Key` is refused. An account that
         was deleted after the time gives 404, even if it exists again.
       parameters:
         - $ref: "#/components/parameters/Account"
         - {name: at, in: query, required: true, description: A time within the history's retention., schema: {type: string, format: date-time}}
+        - {name: start, in: query, description: "An earlier reply's `Qshard-Rollback-Start`. Every write since that run began is a conflict.", schema: {type: string}}
         - {name: dry_run, in: query, description: Only report the difference., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Timeout"
       responses:
