@@ -43,9 +43,8 @@ func (c *Client) readSettings(ctx context.Context) (_ Settings, revision uint64,
 		case err != nil || cluster.Settings != nil:
 			return cluster.Settings, cluster.SettingsRevision, err
 		case cluster.ClusterVersion < int(clusterversion.V5):
-			return nil, 0, record.Errorf(record.CodeInvalidArgument,
-				"the cluster is at version %d, where each node follows its own flags: run 'qshard finalize-upgrade' first",
-				cluster.ClusterVersion)
+			return nil, 0, record.Errorf(record.CodeInvalidArgument, "the cluster is at version %d, "+
+				"where each node follows its own flags: run 'qshard finalize-upgrade' first", cluster.ClusterVersion)
 		case !sleep(ctx, adminRetryDelay):
 			return nil, 0, attachCause(
 				record.Errorf(record.CodeUnavailable, "the new cluster has not stored its settings yet"), ctx.Err())

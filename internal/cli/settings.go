@@ -12,7 +12,7 @@ import (
 // SettingFlags are the flags of a node that give a new cluster its settings. An empty one is omitted.
 type SettingFlags struct {
 	CommitPolicy     string `placeholder:"POLICY" help:"With in-sync, shards keep serving when any two nodes die together. With quorum, a shard that loses its owner and a follower waits for one of them (default: in-sync)."`
-	DeclareDeadAfter string `placeholder:"DURATION" help:"Declare a node dead once it has reached neither its peers nor the bucket for this long, at least 10s (default: never). Risk: if it was only paused or cut off from both, its unflushed acknowledged writes can be lost. A node with this flag also refuses reads once it has not reached the bucket for this long. Use it only where a supervisor ends silent nodes sooner."`
+	DeclareDeadAfter string `placeholder:"DURATION" help:"Declare a node dead once it has reached neither its peers nor the bucket for this long, at least 10s (default: never). Risk: if it was only paused or cut off from both, its unflushed acknowledged writes can be lost. Use it only where a supervisor ends silent nodes sooner."`
 	ErasureDelay     string `placeholder:"DURATION" help:"Longest time that tables and the log keep the bytes of a deleted account (default: 30m)."`
 	HistoryRetention string `placeholder:"DURATION" help:"How long the change stream and past states are kept, or 0 to keep none (default: 72h)."`
 }

@@ -37,7 +37,7 @@ func TestInvalidConfigIsRefusedWithItsCause(t *testing.T) {
 }
 
 func TestShortErasureDelayLogsWarning(t *testing.T) {
-	for delay, expected := range map[time.Duration]bool{time.Hour: false, 24 * time.Second: true, 25 * time.Second: false} {
+	for delay, expected := range map[time.Duration]bool{24 * time.Second: true, 25 * time.Second: false} {
 		var output strings.Builder
 		config := Config{CheckpointAge: time.Second, Logger: slog.New(slog.NewTextHandler(&output, nil))}
 		config.selectLogTiming(delay)

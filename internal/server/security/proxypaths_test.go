@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 
@@ -24,7 +25,10 @@ var misdirectedRequests = []misdirectedRequest{
 	{http.MethodGet, getKeyPath("../../../bob/records/posts/1"), ""},
 	{http.MethodGet, getKeyPath("../../../bob/export"), ""},
 	{http.MethodGet, getKeyPath("../../../../accounts"), ""},
-	{http.MethodPost, "/v1/accounts/x%2F..%2Fbob/writes", `{"operations":[{"op":"delete","collection":"posts","key":"1"}]}`},
+	{
+		http.MethodPost, "/v1/accounts/x%2F..%2Fbob/writes",
+		`{"operations":[{"op":"delete","collection":"posts","key":"1"}]}`,
+	},
 }
 
 var misdirectedToMonitoring = []misdirectedRequest{
@@ -36,7 +40,10 @@ var misdirectedToMonitoring = []misdirectedRequest{
 func TestNormalizingProxyMisdirectsNoRequest(t *testing.T) {
 	skipWithoutNginx(t)
 	const pathDirective = "proxy_set_header Qshard-Path $qshard_path;"
-	all := append(misdirectedRequests, misdirectedToMonitoring...)
+	all := slices.Concat(misdirectedRequests, misdirectedToMonitoring)
+	invisible := []string{pathDirective, ""}
+	oldProtocol := []string{pathDirective, "", "_version 1.1", "_version 1.0"}
+	forwarding := []string{pathDirective, "proxy_set_header X-Forwarded-For $remote_addr;"}
 	automatic, strict := startSecuredCluster(t), startSecuredCluster(t, "--http-path-header=required")
 	for name, test := range map[string]struct {
 		cluster      *securedCluster
@@ -45,11 +52,11 @@ func TestNormalizingProxyMisdirectsNoRequest(t *testing.T) {
 		requests     []misdirectedRequest
 	}{
 		"packaged":           {automatic, nil, false, all},
-		"client's header":    {automatic, []string{pathDirective, ""}, true, all},
-		"defaults of nginx":  {automatic, []string{pathDirective, "", "_version 1.1", "_version 1.0"}, false, misdirectedRequests},
-		"forwarding header":  {automatic, []string{pathDirective, "proxy_set_header X-Forwarded-For $remote_addr;"}, false, misdirectedRequests},
-		"invisible":          {automatic, []string{pathDirective, ""}, false, misdirectedRequests[:1]},
-		"invisible required": {strict, []string{pathDirective, ""}, false, misdirectedRequests},
+		"client's header":    {automatic, invisible, true, all},
+		"defaults of nginx":  {automatic, oldProtocol, false, misdirectedRequests},
+		"forwarding header":  {automatic, forwarding, false, misdirectedRequests},
+		"invisible":          {automatic, invisible, false, misdirectedRequests[:1]},
+		"invisible required": {strict, invisible, false, misdirectedRequests},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, ctx := test.cluster, clustertest.NewContext(t)
@@ -59,7 +66,8 @@ func TestNormalizingProxyMisdirectsNoRequest(t *testing.T) {
 			proxyURL := c.startProxy(t,
 				append(test.replacements, "https://qshard;", "https://qshard; rewrite ^(.*)$ $1 break;")...)
 			send := func(sent misdirectedRequest, hasHeader bool) (statusCode int, reply string) {
-				request, err := http.NewRequestWithContext(ctx, sent.method, proxyURL+sent.path, strings.NewReader(sent.body))
+				request, err := http.NewRequestWithContext(ctx,
+					sent.method, proxyURL+sent.path, strings.NewReader(sent.body))
 				requireNoError(t, err)
 				request.Header.Set("Authorization", "Bearer "+c.tokens["write"])
 				if hasHeader {

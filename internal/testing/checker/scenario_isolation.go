@@ -194,7 +194,8 @@ func runPolicyChange(h *harness) {
 		w := closeWindow()
 		h.AddFigure("rolling restart to "+policy, "%d writes failed; %v", w.failureCount, w.latency.Summarize())
 		if actual := h.GetStatus().CommitPolicy; actual != policy && h.IsRunning() {
-			h.AddViolation(verdict.Safety, "the commit policy is %q after a change to %q and a rolling restart", actual, policy)
+			h.AddViolation(verdict.Safety, "the commit policy is %q after a change to %q and a rolling restart",
+				actual, policy)
 		}
 		_, replicas := h.chooseShard()
 		h.runDeathTrial("owner and follower under "+policy, replicas[:2], takeoverDeadline)

@@ -27,7 +27,8 @@ func TestChangedSettingsOutlastPowerCutWithOutdatedFlags(t *testing.T) {
 		"commit-policy=in-sync\ndeclare-dead-after=0s\nerasure-delay=30m0s\nhistory-retention=24h0m0s\n")
 	f.runCommand("", "settings", "history-retention=168h", "commit-policy=quorum").expectSuccess()
 	expected := client.Settings{
-		"commit-policy": "quorum", "declare-dead-after": "0s", "erasure-delay": "30m0s", "history-retention": "168h0m0s",
+		"commit-policy": "quorum", "declare-dead-after": "0s",
+		"erasure-delay": "30m0s", "history-retention": "168h0m0s",
 	}
 	f.expectSettings(expected)
 	if output := f.runCommand("", "status").expectSuccess(); !strings.Contains(output, expected.String()) ||

@@ -31,7 +31,8 @@ func selectCommitPolicy(isInSync bool) settings.CommitPolicy {
 // scheduleSettingsChanges lets an operator change the commit policy, and a retention under which history may expire.
 func (r *run) scheduleSettingsChanges() {
 	for range drawOne(r.random, 0, 2, 8) {
-		changes := settings.Assignments{"commit-policy": string(selectCommitPolicy(r.drawChance(r.Settings.InSyncRatio)))}
+		policy := selectCommitPolicy(r.drawChance(r.Settings.InSyncRatio))
+		changes := settings.Assignments{"commit-policy": string(policy)}
 		if r.mayExpireHistory() {
 			changes["history-retention"] = drawOne(r.random, "0", "3s", "1m")
 		}

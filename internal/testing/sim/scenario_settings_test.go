@@ -117,7 +117,9 @@ func TestFinalizationTakesTheSafestFlags(t *testing.T) {
 
 	s.FinalizeUpgrade()
 	s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion == clusterversion.V5 })
-	expected := settings.Values{HistoryRetention: 72 * time.Hour, ErasureDelay: 5 * time.Minute, CommitPolicy: settings.InSync}
+	expected := settings.Values{
+		HistoryRetention: 72 * time.Hour, ErasureDelay: 5 * time.Minute, CommitPolicy: settings.InSync,
+	}
 	s.require(s.GetMap().Settings.Values == expected && s.GetMap().IsInSync,
 		"%+v, but got %+v", expected, s.GetMap().Settings.Values)
 	late.Resume()
