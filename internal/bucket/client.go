@@ -26,6 +26,8 @@ type Client struct {
 	// MaxAttempts bounds the attempts of each request. With 0, a call ends only with a definite
 	// result or with its context.
 	MaxAttempts int
+	// GetExpiry, unless nil, makes the PUTs of users' data expire. See WithRenewingExpiry.
+	GetExpiry ExpiryFunc
 }
 
 // WithMaxAttempts returns a copy of c with another bound on attempts.
@@ -52,7 +54,8 @@ func (c Client) retry(ctx context.Context, operation, key string, attempt func()
 		if isDefinite || err == nil {
 			return err
 		}
-		isFinal := attemptCount == c.MaxAttempts || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrArchived)
+		isFinal := attemptCount == c.MaxAttempts || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrArchived) ||
+			errors.Is(err, ErrObsolete)
 		if isFinal || c.Runtime.Sleep(ctx, c.Runtime.Jitter(delay)) != nil {
 			return fmt.Errorf("%s %s: %w", operation, key, err)
 		}
@@ -99,6 +102,10 @@ func (c Client) Create(ctx context.Context, key string, data []byte) error {
 // Successive versions of a key must differ in content, because an ETag is a digest.
 func (c Client) Swap(ctx context.Context, key string, data []byte, expectedETag string) (etag string, err error) {
 	err = c.retry(ctx, "PUT", key, func() (bool, error) {
+		// The Store checks this too, but a request that is never sent says nothing about the bucket's health.
+		if _, err := GetExpiry(ctx); err != nil {
+			return false, err
+		}
 		etag, err = c.Store.Put(ctx, key, data, expectedETag)
 		if !errors.Is(err, ErrPreconditionFailed) {
 			return false, err

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
@@ -52,6 +53,7 @@ func TestContract(t *testing.T) {
 					t.Error(err)
 				}
 				expectKeys(t, store, "probe/", nil)
+				t.Run("expiry", func(t *testing.T) { checkExpiry(t, prober) })
 			}
 		})
 	}
@@ -220,4 +222,33 @@ func checkListAndDelete(t *testing.T, store bucket.Store) {
 		}
 	}
 	expectKeys(t, store, "list", []string{keys[0], "list0"})
+}
+
+func checkExpiry(t *testing.T, store *s3store.Store) {
+	const key = "expiry/a key+with=symbols"
+	putWithLifetime := func(lifetime time.Duration, data, expectedETag string) (string, error) {
+		expiryMs := store.GetTimeMs() + lifetime.Milliseconds()
+		ctx := bucket.WithExpiry(t.Context(), func(context.Context) (int64, error) { return expiryMs, nil })
+		return store.Put(ctx, key, []byte(data), expectedETag)
+	}
+	// Without a body only the bucket can refuse the PUT.
+	for _, data := range []string{"", "late"} {
+		if _, err := putWithLifetime(-2*time.Second, data, ""); !errors.Is(err, bucket.ErrExpired) {
+			t.Fatalf("an expired PUT of %q gave %v, expected ErrExpired", data, err)
+		}
+	}
+	expectKeys(t, store, key, nil)
+	etag, err := putWithLifetime(time.Minute, "first", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, expectedETag := range []string{"", bucket.UnmatchedETag} {
+		if _, err := putWithLifetime(time.Minute, "other", expectedETag); !errors.Is(err, bucket.ErrPreconditionFailed) {
+			t.Fatalf("a PUT with an expiry over ETag %q gave %v, expected ErrPreconditionFailed", expectedETag, err)
+		}
+	}
+	if _, err := putWithLifetime(time.Minute, "second", etag); err != nil {
+		t.Fatal(err)
+	}
+	expectData(t, store, key, bucket.Range{}, []byte("second"))
 }

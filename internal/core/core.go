@@ -19,6 +19,8 @@ import (
 	"github.com/wuhollow/qshard/internal/control/health"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/bucketguard"
+	"github.com/wuhollow/qshard/internal/core/changefeed"
+	"github.com/wuhollow/qshard/internal/core/erasure"
 	"github.com/wuhollow/qshard/internal/core/lease"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/operator"
@@ -61,6 +63,8 @@ type Config struct {
 	// GetLogTiming returns Storage.CheckpointAge, and the least time between two deletions of this node's log
 	// segments. See SelectLogTiming.
 	GetLogTiming func(erasureDelay time.Duration) (checkpointAge, trimInterval time.Duration)
+	// UploadIdleTimeout is erasure.PermitsConfig.UploadIdleTimeout.
+	UploadIdleTimeout time.Duration
 	// See controller.Config.
 	InitialNodeCount int
 	SilenceTimeout   time.Duration
@@ -102,7 +106,9 @@ type Core struct {
 	stream     *logstream.Writer
 	engine     *storage.Engine
 	host       *replica.Host
-	history    history
+	history    *changefeed.Feed
+	permits    *erasure.Permits
+	erasures   *erasure.Checker
 	sessions   *sessions.Table
 	controller *controller.Controller
 	lease      *lease.Lease
@@ -133,7 +139,8 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.guard = bucketguard.New(bucketguard.Config{
 		Self: c.self, Store: store, GetStoreViolation: config.GetStoreViolation, Executor: executor, Logger: logger,
 	}, initial)
-	c.bucket = bucket.Client{Store: c.guard.GetStore(), Runtime: executor}
+	c.permits = c.newPermits()
+	c.bucket = bucket.Client{Store: c.guard.GetStore(), Runtime: executor, GetExpiry: c.permits.GetExpiry}
 	c.peers = peer.NewTable(peer.Config{
 		Network: guardedNetwork{config.Network, c}, GetWallTimeMs: config.GetWallTimeMs, Logger: logger,
 		GetBucketTimeMs:    config.GetBucketTimeMs,
@@ -144,17 +151,18 @@ func New(config Config, initial clustermap.Stored) *Core {
 	})
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount,
-		GetExpiry: c.getExpiry, OnFatal: c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
+		GetExpiry: c.getExpiry, GetMap: c.permits.GetMap,
+		OnFatal: c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
 	}, executor)
 	config.Storage.MaxLogBytes = logWindowCount * config.Limits.StreamReadBytes
 	config.Storage.ClusterID = initial.ClusterID
 	c.engine = storage.NewEngine(config.Storage, executor, c.bucket)
 	c.host = replica.NewHost(replica.Config{
-		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket, OnMap: c.adoptMap,
+		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket,
 		Peers: c.peers, Stream: c.stream, Engine: c.engine, IsSaturated: config.IsSaturated, Logger: logger,
 		NodeID: config.Identity.ID, CheckPastTime: config.CheckPastTime,
 	}, shardCount)
-	c.history = c.newHistory()
+	c.history, c.erasures = c.newHistory(), c.newErasureChecker()
 	c.sessions = c.newSessions()
 	c.controller = controller.New(controller.Config{
 		Self: c.self, InitialNodeCount: config.InitialNodeCount, DeclarationDelay: c.lease.GetDeclarationDelay(),
@@ -193,7 +201,6 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 	}
 	c.engine.SetClusterVersion(next.ClusterVersion)
 	c.applySettings()
-	c.history.observeMap(previous, next.Map, c.self)
 	c.peers.SetMap(next)
 	c.guard.SetMap(next)
 	if c.isAdmitted && next.GetState(c.self) == clustermap.Dead {
@@ -206,17 +213,23 @@ func (c *Core) adoptMap(next clustermap.Stored) {
 	c.requests.SetMap(next.Map) // The controller replies first, since only its impact rests on all reports.
 	c.updateWarming()
 	c.host.AdoptMap(next.Map)
+	c.updateErasure()
 }
 
 // HandleConnected installs the connection on which frames to a peer are sent from now on.
 func (c *Core) HandleConnected(from clustermap.Incarnation, sender wire.Sender) {
 	c.guard.RecordConnection(from)
 	c.repeatCacheHints(from)
-	c.host.HandleConnected(c.peers.HandleConnected(from, sender))
+	link := c.peers.HandleConnected(from, sender)
+	c.permits.AddPeer(from)
+	c.host.HandleConnected(link)
 }
 
 // HandleDisconnected reports that no connection to a peer is left.
-func (c *Core) HandleDisconnected(from clustermap.Incarnation) { c.peers.HandleDisconnected(from) }
+func (c *Core) HandleDisconnected(from clustermap.Incarnation) {
+	c.peers.HandleDisconnected(from)
+	c.permits.RemovePeer(from)
+}
 
 // HandleDialResult ends a peer.Network.Dial. See peer.Table.HandleDialResult.
 func (c *Core) HandleDialResult(to clustermap.Incarnation, isRefused bool, successor clustermap.Incarnation) {
@@ -254,7 +267,13 @@ func (c *Core) HandlePeerFrame(from clustermap.Incarnation, frameType wire.Frame
 			return err
 		}
 		c.controller.HandleReport(from, report)
-		return nil
+		return c.erasures.RecordWatermark(from, report.Watermark)
+	case wire.FramePermit:
+		return c.permits.HandleFrame(payload)
+	case wire.FrameWatermarkQuery:
+		return c.erasures.HandleWatermarkQuery(from, payload)
+	case wire.FrameWatermarkReply:
+		return c.erasures.HandleWatermarkReply(payload)
 	case wire.FrameAppendReply, wire.FrameHedgeReply, wire.FrameConfirmReply:
 		// Every result waits for one of these that follows its request. An owner asks again for those that it lacks.
 		if c.lease.Check() != nil {
@@ -275,8 +294,8 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	}
 	switch frameType {
 	case wire.FrameWrite, wire.FrameQuery:
-		if isErasureQuery(frameType, body) {
-			c.handleErasureQuery(call, body)
+		if erasure.IsQuery(frameType, body) {
+			c.erasures.HandleQuery(client, call.ID, body)
 		} else if failure := c.lease.Check(); failure != nil && c.succession.isOwner {
 			client.Commit(wire.AppendErrorReply(client.Buffer(), call.ID, failure))
 		} else {
@@ -342,6 +361,8 @@ func (c *Core) tick() {
 	c.engine.IsIsolated = c.lease.Check() != nil
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
 	c.stream.Tick()
+	c.permits.Tick()
+	c.erasures.Tick()
 	if c.peers.HasConfirmedTime() {
 		c.history.Tick()
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -59,5 +60,5 @@ func (c *Core) tickGuard() {
 		c.guard.RequestCheck()
 	}
 	c.guard.Tick()
-	c.host.SetWriteRefusal(c.guard.GetMapFault())
+	c.host.SetWriteRefusal(cmp.Or(c.guard.GetMapFault(), c.permits.CheckWritable()))
 }

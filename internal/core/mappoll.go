@@ -33,7 +33,7 @@ func (c *Core) maybePollMap() {
 	s, target, now := &c.poller, c.succession.target, c.config.Executor.Now()
 	needsLease := c.lease.Check() != nil && c.current.GetState(c.self) == clustermap.Up
 	isDue := s.pollCount == 0 && (now >= s.nextPollAt || needsLease && !s.hasPollFailed && s.adoptionCount == 0)
-	isLate := c.isAdmitted && c.lease.NeedsRead()
+	isLate := c.isAdmitted && c.lease.NeedsRead() || c.permits.NeedsRead()
 	// A confirmation counts from the start of its poll, so slow ones must overlap.
 	needsConfirmation := isLate && now-s.lastPollAt >= pollInterval && s.pollCount < maxPollCount
 	if !isDue && !needsConfirmation {
@@ -67,7 +67,7 @@ func (c *Core) startPoll(
 ) {
 	s := &c.poller
 	s.pollCount++
-	readStart, known := c.readClocks(), c.current.Map
+	readStart, bucketStartMs, known := c.readClocks(), c.config.GetBucketTimeMs(), c.current.Map
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
 		// A map that is foreign or was rolled back can hide a declaration, so it counts as a failed read.
 		stored, isNewest, err := read(ctx, known)
@@ -77,6 +77,9 @@ func (c *Core) startPoll(
 				interval = c.config.Executor.Jitter(pollInterval)
 			}
 			s.nextPollAt = c.config.Executor.Now() + interval
+			if err == nil && isNewest {
+				c.permits.RecordRead(bucketStartMs, stored.Version)
+			}
 			switch {
 			case err != nil:
 				c.lease.RecordFailedRead(readStart, stored.Map)

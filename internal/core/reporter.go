@@ -36,6 +36,7 @@ func (c *Core) maybeReport() {
 	}
 	r.needsReport, r.hasShardChanges, r.lastSentAt = false, false, c.config.Executor.Now()
 	report := c.buildReport()
+	report.Watermark = c.erasures.TakeWatermark(c.succession.target)
 	r.lastShardCount = len(report.Shards)
 	if c.succession.target == c.self {
 		c.controller.HandleReport(c.self, report)

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -69,15 +70,8 @@ func (s *Shard) deleteUnpinnedTables() {
 	})
 }
 
-// The bucket can store a table long after its sender gave up. No event follows such a PUT, and the table may hold an
-// erased account. So an owner lists the tables twice in each ErasureDelay until latePutWindow after an erasure or a
-// takeover, but an idle one no more often than minIdleListingInterval. The interval then doubles, up to
-// maxListingInterval. S3 refuses a request that arrives 15 minutes after it was signed.
-const (
-	latePutWindow          = 20 * time.Minute
-	minIdleListingInterval = 5 * time.Minute
-	maxListingInterval     = 6 * time.Hour
-)
+// maxListingInterval finds damage, and the orphans that a store which ignores expiries has stored late.
+const maxListingInterval = 6 * time.Hour
 
 // collectionState tracks the search for orphans: tables that a crashed or stale owner wrote but
 // never committed, or replaced but never deleted. It costs a LIST, so within maxListingInterval it
@@ -91,9 +85,9 @@ type collectionState struct {
 	// dueAt applies to a busy shard, and retryAt to any.
 	dueAt, retryAt time.Duration
 	listedAt       time.Duration
-	// watchUntil is the end of the last latePutWindow.
-	watchUntil time.Duration
-	pinned     []pinnedTable
+	// firstExpiryAt and lastExpiryAt, unless 0, bound the times at which PUTs expire that no listing has followed.
+	firstExpiryAt, lastExpiryAt time.Duration
+	pinned                      []pinnedTable
 	// fenceCount counts the commits after which the listing is repeated.
 	fenceCount int
 	// orphanEndCount is garbage.Counts.Queued after the last orphan.
@@ -111,22 +105,25 @@ func (s *Shard) requireCollection(now time.Duration) {
 	}
 }
 
-func (s *Shard) getListingInterval(now time.Duration) time.Duration {
-	state, interval := &s.collection, s.engine.config.ErasureDelay/2
-	switch {
-	case state.watchUntil == 0:
-		return maxListingInterval
-	case state.listedAt >= state.watchUntil:
-		interval = state.listedAt - state.watchUntil + latePutWindow
-	case s.engine.isIdle(now):
-		interval = min(max(interval, minIdleListingInterval), state.watchUntil-state.listedAt)
+// expectLateTables follows a takeover or an erasure. An earlier PUT can still store a table with an erased account,
+// and no event would follow that, so the tables are listed once it has expired.
+func (s *Shard) expectLateTables(now time.Duration) {
+	if state := &s.collection; s.engine.SettlingTime > 0 {
+		state.lastExpiryAt = now + s.engine.SettlingTime
+		state.firstExpiryAt = cmp.Or(state.firstExpiryAt, state.lastExpiryAt)
 	}
-	return min(interval, maxListingInterval)
 }
 
 func (s *Shard) maybeCollectOrphans(now time.Duration) {
 	e, state := s.engine, &s.collection
-	if now-state.listedAt >= s.getListingInterval(now) && s.manifest.Sequence > 0 {
+	if state.firstExpiryAt != 0 && now >= state.firstExpiryAt {
+		if now >= state.lastExpiryAt {
+			state.lastExpiryAt = 0
+		}
+		state.firstExpiryAt = state.lastExpiryAt
+		s.requireCollection(now)
+	}
+	if now-state.listedAt >= maxListingInterval && s.manifest.Sequence > 0 {
 		s.requireCollection(now)
 	}
 	if !state.isNeeded || state.isRunning || s.loads.isNeeded ||

@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/changelog"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/erasure"
 	"github.com/wuhollow/qshard/internal/storage/garbage"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -52,11 +53,15 @@ type Engine struct {
 	BucketTimeUs int64
 	// IsIsolated says that the node may count as down, so that erasures proceed without it.
 	IsIsolated bool
+	// SettlingTime is how long the bucket can apply a PUT of a table after the job or the ownership has ended.
+	SettlingTime time.Duration
 
 	config   Config
 	executor task.Executor
 	client   bucket.Client
 	stats    Stats
+	// settlings has the shards whose manifests this node has seen. See GetSettledIndex.
+	settlings map[record.ShardID]*erasure.Settling
 	// clockOffsetUs is the cluster's Unix time at the executor's time 0.
 	clockOffsetUs int64
 	// clusterVersion is atomic because tasks read it.
@@ -102,7 +107,7 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 	config = config.withDefaults()
 	limitBytes := config.MemtableLimitBytes
 	e := &Engine{
-		config: config, executor: executor, client: client,
+		config: config, executor: executor, client: client, settlings: map[record.ShardID]*erasure.Settling{},
 		pressure:    newPressure(executor.Now()),
 		inspections: limiter.Queue{MaxCount: maxInspectionCount},
 	}

@@ -3,15 +3,34 @@ package storage
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/erasure"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // GetErasedIndex returns a log index through which no table that this owner knows of has bytes of a
 // deleted account.
 func (s *Shard) GetErasedIndex() uint64 { return s.erasures.progress.GetErasedIndex() }
+
+// GetSettledIndex returns the log index through which the manifests of a shard have had no deleted account for a
+// SettlingTime, so that every PUT of a table with one has expired. A successor's observations count too.
+func (e *Engine) GetSettledIndex(shard record.ShardID) uint64 {
+	e.observeRewrittenIndex(shard, 0)
+	return e.settlings[shard].GetIndex()
+}
+
+func (e *Engine) observeRewrittenIndex(shard record.ShardID, index uint64) {
+	if e.settlings[shard] == nil {
+		e.settlings[shard] = &erasure.Settling{}
+	}
+	e.settlings[shard].Advance(index, e.executor.Now(), e.SettlingTime)
+}
+
+// IsInherited reports whether an earlier ownership has checkpointed index, and so may have erased through it.
+func (s *Shard) IsInherited(index uint64) bool { return index <= s.base.Position.Index }
 
 // IsErasedIndexUnknown reports whether a new owner has yet to learn if its predecessor had erased through index.
 func (s *Shard) IsErasedIndexUnknown(index uint64) bool {
@@ -130,4 +149,20 @@ func (e *Engine) PurgeShard(shard record.ShardID, erasedIndex uint64, done func(
 	default:
 		e.enqueuePurge(cachePurge{shard: shard, erasedIndex: erasedIndex, done: done})
 	}
+}
+
+// GetCacheErasedIndex returns the log index through which this node's cached tables of a shard have no deleted
+// account. It is math.MaxUint64 if there are none, and for an open shard, whose owner calls PurgeShard.
+func (e *Engine) GetCacheErasedIndex(shard record.ShardID) uint64 {
+	state := &e.warming
+	index, isCached := state.erasedIndexes[shard]
+	switch {
+	case e.config.Cache == nil || e.FindShard(shard) != nil:
+		return math.MaxUint64
+	case state.erasedIndexes == nil, slices.ContainsFunc(state.writing, func(id table.ID) bool { return id.Shard == shard }):
+		return 0
+	case !isCached:
+		return math.MaxUint64
+	}
+	return index
 }

@@ -91,12 +91,13 @@ func (s *Shard) observeRewrittenIndex() {
 	if state.hasUnerasedDeletion && index > state.rewrittenIndex {
 		s.noteErased(s.engine.executor.Now())
 	}
+	s.engine.observeRewrittenIndex(s.id, index)
 	state.rewrittenIndex, state.hasUnerasedDeletion = index, s.totals.HasUnerasedDeletion
 }
 
 // noteErased ends what else keeps replaced tables in the bucket: exports, orphans of earlier owners, and late PUTs.
 func (s *Shard) noteErased(now time.Duration) {
-	s.collection.watchUntil = now + latePutWindow
+	s.expectLateTables(now)
 	s.reads.LimitSnapshots(now + erasure.GetPhase(s.engine.config.ErasureDelay)/2)
 	if s.collection.hasPredecessor {
 		s.requireCollection(now)

@@ -9,7 +9,6 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/erasure"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // mergeAllPolicy merges all runs after each checkpoint.
@@ -71,55 +70,47 @@ func TestLaterExportsDoNotPostponeConfirmationOfErasure(t *testing.T) {
 	}
 }
 
-// checkLateTable stores an erased table again after putDelay, and returns an error if it outlives timeout.
-func checkLateTable(t *testing.T, idleDelay, putDelay, timeout time.Duration, hasTakeover bool) error {
-	f := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay, IdleDelay: idleDelay})
-	marker := generateBytes(f.random, 100)
+// eraseCheckpointedValue returns the deletion of an account, and a function that stores its table again.
+func (f *fixture) eraseCheckpointedValue(marker []byte) (deletion record.Position, storeLateTable func()) {
 	f.write("alice", newPut("1", marker))
 	f.checkpoint()
 	key := f.listTables()[0]
 	data, deletion := f.getObject(key).Data, f.write("alice")
 	f.checkpoint()
-	f.waitUntil("the erasure is confirmed", func() bool { return f.shard.GetErasedIndex() >= deletion.Index })
-	if hasTakeover {
-		f.takeOver()
-	}
-	f.advance(putDelay)
-	f.replaceObject(key, data)
-	f.advance(timeout)
-	if f.hasStoredBytes(marker) {
-		return fmt.Errorf("the late table outlives %v", timeout)
-	}
-	return nil
+	f.waitUntil("the tables are rewritten", func() bool { return f.shard.GetErasedIndex() >= deletion.Index })
+	return deletion, func() { f.replaceObject(key, data) }
 }
 
-func TestLateTableIsCollectedWithinErasureDelay(t *testing.T) {
-	for _, hasTakeover := range []bool{false, true} {
-		if err := checkLateTable(t, time.Hour, 15*time.Minute, testErasureDelay, hasTakeover); err != nil {
-			t.Errorf("with hasTakeover %t: %v", hasTakeover, err)
+func TestLateTableIsCollectedOnceItsPutHasExpired(t *testing.T) {
+	for _, idleDelay := range []time.Duration{time.Minute, time.Hour} {
+		for _, hasTakeover := range []bool{false, true} {
+			f := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay, IdleDelay: idleDelay})
+			f.settlingTime, f.owner.engine.SettlingTime = testErasureDelay/2, testErasureDelay/2
+			marker := generateBytes(f.random, 100)
+			_, storeLateTable := f.eraseCheckpointedValue(marker)
+			if hasTakeover {
+				f.takeOver()
+			}
+			f.advance(f.settlingTime - time.Minute)
+			storeLateTable()
+			f.advance(testErasureDelay / 2)
+			if f.hasStoredBytes(marker) {
+				t.Errorf("with IdleDelay %v and hasTakeover %t, the late table is still stored", idleDelay, hasTakeover)
+			}
 		}
 	}
 }
 
-func TestIdleNodeCollectsLateTableWithinErasureDelay(t *testing.T) {
-	for _, putDelay := range []time.Duration{2 * time.Minute, 7 * time.Minute, 15 * time.Minute} {
-		if err := checkLateTable(t, time.Minute, putDelay, testErasureDelay, false); err != nil {
-			t.Errorf("with putDelay %v: %v", putDelay, err)
+func TestErasureSettlesOnlyOnceEarlierPutsHaveExpired(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay})
+	f.owner.engine.SettlingTime = time.Hour
+	deletion, _ := f.eraseCheckpointedValue([]byte("value"))
+	for _, isSettled := range []bool{false, true} {
+		f.advance(40 * time.Minute)
+		if index := f.owner.engine.GetSettledIndex(0); index >= deletion.Index != isSettled {
+			t.Errorf("at %v the settled index is %d, and the deletion has %d", f.now, index, deletion.Index)
 		}
 	}
-}
-
-func TestTableAfterLatePutWindowIsCollectedWithinItsPutDelay(t *testing.T) {
-	for _, putDelay := range []time.Duration{30 * time.Minute, time.Hour} {
-		if err := checkLateTable(t, time.Minute, putDelay, putDelay, false); err != nil {
-			t.Errorf("with putDelay %v: %v", putDelay, err)
-		}
-	}
-}
-
-func TestTableAfterLatePutWindowIsCollectedWithinErasureDelay(t *testing.T) {
-	knownbug.ExpectFailure(t, "late-table-outlives-erasure", "the late table outlives",
-		checkLateTable(t, time.Hour, time.Hour, testErasureDelay, false))
 }
 
 func TestErasureOfLongHistoryKeepsItsDelay(t *testing.T) {

@@ -29,6 +29,8 @@ const (
 
 // fixture plays the replication core for shard 0: it keeps the log and moves the ownership.
 type fixture struct {
+	// settlingTime is that of the nodes that start from now on.
+	settlingTime time.Duration
 	*scheduler
 	tb     testing.TB
 	config storage.Config
@@ -98,8 +100,10 @@ func (f *fixture) startNode() *node {
 	if f.newCache != nil {
 		f.config.Cache = f.newCache()
 	}
+	getExpiry := func(context.Context) (int64, error) { return 0, nil }
 	n.engine = storage.NewEngine(f.config, n.process,
-		bucket.Client{Store: store{f.bucket, n.process}, Runtime: n.process})
+		bucket.Client{Store: store{f.bucket, n.process}, Runtime: n.process, GetExpiry: getExpiry})
+	n.engine.SettlingTime = f.settlingTime
 	n.engine.SetClusterVersion(f.clusterVersion)
 	var tick func()
 	tick = func() {

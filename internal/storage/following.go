@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/erasure"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
@@ -44,8 +45,8 @@ type followedShard struct {
 	hintedSequence       uint64
 	isLoading, hasLoaded bool
 	pollAt               time.Duration
-	// dueAt is since when a load has been waiting for its turn, or an isolated node has loaded nothing, or 0.
-	dueAt time.Duration
+	// unconfirmedAt, unless 0, is since when the manifest may have changed and no load has succeeded.
+	unconfirmedAt time.Duration
 	// heat is the owner's last hint that the cache has yet to get.
 	heat []byte
 
@@ -190,15 +191,19 @@ func (f *followedShard) isLoadDue(now time.Duration) bool {
 	return !f.isLoading && (now >= f.pollAt || f.isOutdated() && f.Role != cache.RoleOwner)
 }
 
-// dropOverdueManifests takes the tables of a shard off the disk if its load waits too long to notice an erasure.
+// dropOverdueManifests takes the tables of a shard off the disk once its manifest has been in doubt for a quarter of
+// the erasure delay: because the load waits for its turn, hangs or fails, or because the node is isolated.
 func (e *Engine) dropOverdueManifests(now time.Duration) {
 	for _, f := range e.warming.followed {
 		switch {
-		case !f.isLoadDue(now) && !e.IsIsolated || f.manifest == nil || f.manifest.Sequence == 0:
-			f.dueAt = 0
-		case f.dueAt == 0:
-			f.dueAt = now
-		case now-f.dueAt > e.config.ErasureDelay/4 && e.FindShard(f.ID) == nil:
+		case f.manifest == nil || f.manifest.Sequence == 0 || e.FindShard(f.ID) != nil:
+			f.unconfirmedAt = 0
+		case f.unconfirmedAt == 0:
+			if f.isLoadDue(now) || e.IsIsolated {
+				// Only a load ends the doubt.
+				f.unconfirmedAt, f.pollAt = now, min(f.pollAt, e.drawPollTime())
+			}
+		case now-f.unconfirmedAt > e.config.ErasureDelay/4:
 			// After nil, the next load would count as a new shard, and restart fillStallTimeout.
 			f.manifest, f.hasLoaded = &manifest.Manifest{Shard: f.ID}, false
 			e.noteChangedShard(f.ID)
@@ -217,12 +222,16 @@ func (e *Engine) maybeLoadFollowedManifest(f *followedShard, now time.Duration) 
 }
 
 func (e *Engine) loadFollowedManifest(f *followedShard) {
-	f.isLoading = true
+	f.isLoading, f.unconfirmedAt = true, cmp.Or(f.unconfirmedAt, e.executor.Now())
 	e.warming.loadCount++
 	id, known := f.ID, manifestVersion{f.Checkpoint, f.hintedSequence}
 	e.executor.Spawn(func(ctx context.Context) func() {
 		m, err := manifest.Load(ctx, e.client.WithMaxAttempts(maxAttemptCount), id)
-		awaitsChange := err != nil || m.ComputeTotals().HasUnerasedDeletion
+		var totals manifest.Totals
+		if err == nil {
+			totals = m.ComputeTotals()
+		}
+		awaitsChange := err != nil || totals.HasUnerasedDeletion
 		if !awaitsChange {
 			// The history grows with each retained checkpoint. Current reads and the cache use it only to see an
 			// unerased deletion.
@@ -233,6 +242,7 @@ func (e *Engine) loadFollowedManifest(f *followedShard) {
 			f.isLoading, f.hasLoaded, f.loaded, f.pollAt = false, true, known, never
 			if err == nil && (m.ClusterID == "" || m.ClusterID == e.config.ClusterID) {
 				e.adoptFollowedManifest(f, m)
+				e.observeRewrittenIndex(id, erasure.GetRewrittenIndex(m, totals))
 			}
 			if awaitsChange {
 				f.pollAt = e.drawPollTime()
@@ -242,7 +252,7 @@ func (e *Engine) loadFollowedManifest(f *followedShard) {
 }
 
 func (e *Engine) adoptFollowedManifest(f *followedShard, m *manifest.Manifest) {
-	f.dueAt = 0
+	f.unconfirmedAt = 0
 	f.loaded.checkpoint = record.MaxPosition(f.loaded.checkpoint, m.Checkpoint.Position)
 	f.loaded.sequence = max(f.loaded.sequence, m.Sequence)
 	if f.manifest == nil || m.Sequence > f.manifest.Sequence {

@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -29,8 +28,6 @@ type loadState struct {
 	checkedIndex uint64
 	// No later owner had written the manifest by ownershipCheckedAt.
 	ownershipCheckedAt time.Duration
-	// sharedEpoch is the shard's epoch, for the tasks that check the ownership.
-	sharedEpoch atomic.Uint32
 	// waiters get the result of the running load, and nextWaiters that of the one after it.
 	waiters, nextWaiters []func(*record.Error)
 }

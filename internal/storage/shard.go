@@ -2,6 +2,7 @@ package storage
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -28,7 +29,9 @@ type Shard struct {
 	engine *Engine
 	// failure is set once the shard is closed or fenced. It then holds no memory and starts no task.
 	failure *record.Error
-	applied record.Position
+	// isStopped tells tasks that failure is set.
+	isStopped atomic.Bool
+	applied   record.Position
 	// active takes the next entry. It is nil until then.
 	active        *memtable.Memtable
 	memtableBytes int64
@@ -100,7 +103,6 @@ func (e *Engine) newShard(shard record.ShardID, base record.Checkpoint) *Shard {
 func (s *Shard) open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) {
 	e, base := s.engine, s.base
 	s.epoch, s.onCheckpoint = epoch, onCheckpoint
-	s.loads.sharedEpoch.Store(uint32(epoch))
 	e.shards = append(e.shards, s)
 	e.detectPause()
 	s.loads.ownershipCheckedAt = e.executor.Now()
@@ -111,8 +113,7 @@ func (s *Shard) open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) {
 	}
 	if epoch > 1 || !base.Position.IsZero() {
 		s.collection.hasPredecessor, s.loads.isNeeded = true, true
-		// The predecessor may just have erased an account.
-		s.collection.watchUntil = e.executor.Now() + latePutWindow
+		s.expectLateTables(e.executor.Now())
 		s.delayMerges()
 		s.requireCollection(e.executor.Now())
 		s.maybeLoadManifest()
@@ -126,7 +127,6 @@ func (s *Shard) delayMerges() {
 // SetEpoch continues the ownership in a higher epoch.
 func (s *Shard) SetEpoch(epoch record.Epoch) {
 	s.epoch = max(s.epoch, epoch)
-	s.loads.sharedEpoch.Store(uint32(s.epoch))
 }
 
 // Close ends the ownership and frees its memory. Pending callbacks run later, with CodeNotOwner.
@@ -139,6 +139,7 @@ func (s *Shard) stop(failure *record.Error) {
 		return
 	}
 	s.failure = failure
+	s.isStopped.Store(true)
 	s.engine.removeShard(s)
 	s.engine.closed = append(s.engine.closed, s)
 	s.reads.Close()

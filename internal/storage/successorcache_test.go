@@ -1,7 +1,6 @@
 package storage_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestBusyShardsKeepNoDeletedAccountInSuccessorCache(t *testing.T) {
@@ -115,9 +113,7 @@ func TestConnectedSuccessorWithoutBucketErasesAccount(t *testing.T) {
 			}
 		})
 	}
-	var err error
 	if disk.TryReadAt(files[0].Name, make([]byte, 1), 0) {
-		err = errors.New("the successor still has the account's table")
+		t.Error("the successor still has the account's table")
 	}
-	knownbug.ExpectFailure(t, "cut-off-owner-keeps-deleted-account", "still has", err)
 }

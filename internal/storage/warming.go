@@ -55,6 +55,8 @@ type warmingState struct {
 	// changed has the shards whose claims the cache has yet to get.
 	changed []record.ShardID
 	purges  []cachePurge
+	// erasedIndexes is the result of cache.ListErasedIndexes after the last update, or nil before the first.
+	erasedIndexes map[record.ShardID]uint64
 	// isDecommissioned removes the files of a released shard at once.
 	isDecommissioned bool
 	isUpdating       bool
@@ -206,9 +208,9 @@ func (e *Engine) tickCache(now time.Duration) {
 	state.isUpdating, state.updateAt = true, now+cacheUpdateInterval
 	e.executor.Spawn(func(context.Context) func() {
 		update.applyTo(c)
-		backlogs := c.MeasureBacklogs()
+		backlogs, erasedIndexes := c.MeasureBacklogs(), c.ListErasedIndexes()
 		return func() {
-			state.isUpdating = false
+			state.isUpdating, state.erasedIndexes = false, erasedIndexes
 			for _, purge := range update.purges {
 				purge.done(purge.isPurged)
 			}

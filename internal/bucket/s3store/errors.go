@@ -78,3 +78,8 @@ func (s *Store) classifyError(err error, requestCount int) error {
 	}
 	return err
 }
+
+// isSignatureRefusal reports whether err may be about an expired signature. S3 answers 403, and some stores 400.
+func isSignatureRefusal(err error) bool {
+	return getStatus(err) == http.StatusForbidden || getStatus(err) == http.StatusBadRequest
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -97,6 +98,7 @@ func (s *Store) newSDKClient(sdkConfig aws.Config) *s3.Client {
 		}
 		options.HTTPClient = s.httpClient
 		options.Credentials = markedProvider{sdkConfig.Credentials}
+		options.HTTPSignerV4 = expiringSigner{v4.NewSigner(), s}
 		options.Retryer = aws.NopRetryer{}
 		options.AppID = config.ClientName
 		options.APIOptions = append(options.APIOptions, awsmiddleware.AddUserAgentKey(userAgentKey))

@@ -27,6 +27,7 @@ type payload struct {
 	mutex     sync.Mutex
 	data      []byte
 	isRevoked bool
+	expiry    uploadExpiry
 }
 
 // revoke ends all access to data.
@@ -69,6 +70,9 @@ func (r *payloadReader) consumeUnread(consume func(unread []byte) (int, error)) 
 	defer r.mutex.Unlock()
 	if r.isRevoked {
 		return 0, http.ErrBodyReadAfterClose
+	}
+	if err := r.expiry.checkUpload(); err != nil {
+		return 0, err
 	}
 	count, err := consume(r.data[r.offset:][:maxBytes])
 	if count > 0 {

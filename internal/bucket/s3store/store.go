@@ -149,9 +149,13 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)))
 	send := func(ctx context.Context, progress *progress) (string, error) {
 		growStack()
+		expiry, err := s.newUploadExpiry(ctx)
+		if err != nil {
+			return "", err
+		}
 		body := &payload{
 			data: data, progress: progress, upload: upload{uplink: &s.uplink, priority: bucket.GetPriority(ctx)},
-			monitor: bucket.GetUploadMonitor(ctx),
+			monitor: bucket.GetUploadMonitor(ctx), expiry: expiry,
 		}
 		defer body.revoke()
 		input := &s3.PutObjectInput{
@@ -172,6 +176,8 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 				return "", nil
 			}
 			return "", bucket.ErrPreconditionFailed
+		case isSignatureRefusal(err) && expiry.hasPassed(expiry.signedMs):
+			return "", bucket.ErrExpired
 		case err != nil:
 			return "", s.classifyError(err, 1)
 		case aws.ToString(output.ETag) == "":

@@ -60,7 +60,7 @@ func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
 		c.clock.recordResponse(response)
 		response.Body = observedBody{response.Body, observed}
 	}
-	return response, err
+	return response, removeQuery(err)
 }
 
 // observedBody reports each part of a response as progress.

@@ -89,6 +89,9 @@ func (s *server) serveS3(w http.ResponseWriter, r *request) {
 		// net/http omits this for an empty body. The AWS CLI then hangs in its next request.
 		w.WriteHeader(http.StatusContinue)
 	}
+	if r.ContentLength != 0 {
+		r.Body = idleLimitedBody{r.Body, http.NewResponseController(w)}
+	}
 	found, err := findOperation(r)
 	if err == nil {
 		err = s.admit(found, r)
@@ -122,6 +125,8 @@ func (s *server) admit(found operation, r *request) (err error) {
 	r.plan = s.policy.Load().drawPlan(found.kind, r.Header)
 	isBucketRequired := found.scope == scopeObject || found.scope == scopeBucket && found.kind != kindPut
 	switch {
+	case r.isExpired():
+		return newError(http.StatusForbidden, "AccessDenied", "Request has expired")
 	case r.plan.fault == faultThrottle:
 		s.counters.throttled.Add(1)
 		return errSlowDown

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/xml"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -17,8 +18,9 @@ import (
 const (
 	maxKeyBytes = 1024
 	// maxDocumentBytes bounds an XML or JSON request body. It admits 1,000 fully escaped keys.
-	maxDocumentBytes = 8 << 20
-	timestampLayout  = "2006-01-02T15:04:05.000Z"
+	maxDocumentBytes  = 8 << 20
+	timestampLayout   = "2006-01-02T15:04:05.000Z"
+	signingTimeLayout = "20060102T150405Z"
 )
 
 // requestKind selects the counter, the rate limit and the latency of a request.
@@ -63,6 +65,34 @@ func (r *request) waitForDelay() {
 	if remaining := r.plan.delay - time.Since(r.arrivalTime); remaining > 0 {
 		_ = task.Goroutines{}.Sleep(r.serverContext, remaining)
 	}
+}
+
+// isExpired reports whether a presigned request has arrived too late. As in S3, one that began in time continues.
+func (r *request) isExpired() bool {
+	if !r.query.Has("X-Amz-Expires") {
+		return false
+	}
+	date, dateErr := time.Parse(signingTimeLayout, r.query.Get("X-Amz-Date"))
+	lifetime, lifetimeErr := time.ParseDuration(r.query.Get("X-Amz-Expires") + "s")
+	return dateErr != nil || lifetimeErr != nil || r.arrivalTime.After(date.Add(lifetime))
+}
+
+// idleLimitedBody ends an upload that sends nothing for uploadIdleTimeout, as S3 does.
+type idleLimitedBody struct {
+	io.ReadCloser
+	controller *http.ResponseController
+}
+
+const uploadIdleTimeout = 20 * time.Second
+
+func (b idleLimitedBody) Read(buffer []byte) (int, error) {
+	// Setting a deadline fails only on a closed connection, and the read then fails too.
+	_ = b.controller.SetReadDeadline(time.Now().Add(uploadIdleTimeout))
+	count, err := b.ReadCloser.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		_ = b.controller.SetReadDeadline(time.Now().Add(requestTimeout))
+	}
+	return count, err
 }
 
 func (r *request) isExpectingContinue() bool {

@@ -62,8 +62,10 @@ type Report struct {
 	RequestCounts [][2]uint32 `json:",omitzero"`
 	// Loads has pairs of a shard ID and its average requests a second. It goes only to a new
 	// controller, which must plan a failover before it can have an average of its own.
-	Loads   [][2]uint32 `json:",omitzero"`
-	Figures status.Figures
+	Loads [][2]uint32 `json:",omitzero"`
+	// Watermark, if one is due, says what the sender may still have of deleted accounts. Package erasure encodes it.
+	Watermark []byte `json:",omitzero"`
+	Figures   status.Figures
 	Health
 }
 

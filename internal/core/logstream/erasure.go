@@ -4,30 +4,71 @@ import (
 	"context"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// RelocatedLogListing is the relocated logs that a stream had at one time.
-type RelocatedLogListing struct {
+// Survey is what an erasure must check in a listing of streams, apart from the segments of members that are up.
+type Survey struct {
+	// Absent has the members that may have entries which no writer knows, and NonMembers the other such processes.
+	Absent, NonMembers []clustermap.Incarnation
+	// UpWithAnswers has the members that are up and have the object of GetAnswersKey.
+	UpWithAnswers []clustermap.Incarnation
+	// ObjectCount is the size of the listing, or the expected one if that has failed.
+	ObjectCount   int
 	relocatedLogs []relocatedLog
-	// HasAnswers says that the stream also had the object of GetAnswersKey.
-	HasAnswers bool
 }
 
-// HoldsEntries reports whether a relocated log has an entry of shard that is not after limit.
-func (l RelocatedLogListing) HoldsEntries(shard record.ShardID, limit record.Position) bool {
-	return holdsRelocatedLog(l.relocatedLogs, shard, limit)
+// HoldsRelocatedLog reports whether a relocated log has an entry of shard that is not after limit.
+func (s *Survey) HoldsRelocatedLog(shard record.ShardID, limit record.Position) bool {
+	return holdsRelocatedLog(s.relocatedLogs, shard, limit)
 }
 
-// SweepAndList deletes what late PUTs have stored below the bound, and returns what else the writer may not know.
-func (s Stream) SweepAndList(ctx context.Context, m *clustermap.Map) (RelocatedLogListing, error) {
-	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
-	listed := listedStream{s, objects}
-	if err == nil {
-		err = listed.sweep(ctx, m)
+func (s *Survey) addUpStream(stream *listedStream) {
+	s.relocatedLogs = append(s.relocatedLogs, listRelocatedLogs(stream.objects)...)
+	if stream.hasAnswers() {
+		s.UpWithAnswers = append(s.UpWithAnswers, stream.ID)
 	}
-	return RelocatedLogListing{listRelocatedLogs(objects), listed.hasAnswers()}, err
+}
+
+// Survey lists the stream of a process that is up.
+func (s Stream) Survey(ctx context.Context) (survey Survey, _ error) {
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
+	survey.addUpStream(&listedStream{s, objects})
+	return survey, err
+}
+
+// SurveyStreams lists all streams, and sweeps those that nobody trims: of collected members, and of the processes
+// that are not in m. Those stay in the result, because only a later listing shows that the deletions were applied.
+// Unless isExpiryEnforced, a writer cannot know what its stream holds, and the members that are up count as collected.
+func SurveyStreams(
+	ctx context.Context, client bucket.Client, m *clustermap.Map, expectedObjectCount int, isExpiryEnforced bool,
+) (survey Survey, _ error) {
+	const parallelism = 16
+	streams, err := listStreamsInParallel(ctx, client, expectedObjectCount)
+	if err != nil {
+		return Survey{ObjectCount: expectedObjectCount}, err
+	}
+	var departed []listedStream
+	for _, stream := range streams {
+		survey.ObjectCount += len(stream.objects)
+		switch member := m.FindMember(stream.ID); {
+		case !stream.hasContent():
+		case member == nil:
+			departed = append(departed, stream)
+		case member.State == clustermap.Up && isExpiryEnforced:
+			survey.addUpStream(&stream)
+		case member.IsCollected, member.State == clustermap.Up:
+			departed = append(departed, stream)
+			fallthrough
+		default:
+			survey.Absent = append(survey.Absent, stream.ID)
+		}
+	}
+	survey.NonMembers = listNonMembers(departed, m)
+	return survey, client.Runtime.RunParallel(ctx, len(departed), parallelism,
+		func(ctx context.Context, index int) error { return departed[index].sweep(ctx, m) })
 }
 
 // MayHoldEntries is Writer.HoldsEntries for a process that cannot be asked. It reads only headers.

@@ -3,6 +3,7 @@ package logstream
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -35,6 +36,8 @@ func TestStreamDelaysOnlyErasuresOfItsOwnEntries(t *testing.T) {
 	f.flush(1)
 	f.expectMayHoldEntries(0, 1, false)
 	f.expectMayHoldEntries(0, 2, true)
+	// Only the next trim's listing shows that the deleted segment is gone.
+	f.trimAsWriter(time.Minute)
 	if f.writer.HoldsEntries(0, record.Position{Epoch: 1, Index: 1}) ||
 		!f.writer.HoldsEntries(0, record.Position{Epoch: 1, Index: 2}) {
 		t.Error("expected the writer to hold shard 0 from index 2 on")

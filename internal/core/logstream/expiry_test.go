@@ -73,6 +73,8 @@ func TestShardWithoutCheckpointDelaysNoOtherErasure(t *testing.T) {
 
 			trim(f, 15*time.Second)
 			f.expectSlots(2)
+			// Only the next trim's listing shows that the deleted segments are gone.
+			trim(f, 2*time.Second)
 			expectHeld(0, true)
 			expectHeld(1, false)
 			contents := f.mustRead(false)

@@ -29,6 +29,7 @@ type maintenance struct {
 	submitTimes []time.Duration
 	// relocated logs are those that the last trim left.
 	relocatedLogs []relocatedLog
+	settling      settling
 
 	isRunning               bool
 	nextTrimAt, nextAuditAt time.Duration
@@ -39,8 +40,8 @@ type maintenance struct {
 }
 
 // hasLeftovers reports whether a trim is needed even if the bound stays.
-func (m *maintenance) hasLeftovers() bool {
-	return m.damage != nil || len(m.relocatedLogs) > 0 || m.trimErr != nil
+func (m *maintenance) hasLeftovers(now time.Duration) bool {
+	return m.damage != nil || len(m.relocatedLogs) > 0 || m.trimErr != nil || m.settling.isListingDue(m.bound, now)
 }
 
 // SetTrimInterval replaces WriterConfig.TrimInterval.
@@ -54,11 +55,11 @@ func (w *Writer) Tick() {
 	m, now := &w.maintenance, w.executor.Now()
 	switch {
 	case m.isRunning:
-	case m.bound == w.flushedCount && !m.hasLeftovers():
+	case m.bound == w.flushedCount && !m.hasLeftovers(now):
 		m.nextAuditAt = now + bucket.AuditInterval
 	case now >= m.nextTrimAt || m.bytesSinceTrim >= earlyTrimBytes:
 		m.nextTrimAt, m.bytesSinceTrim = now+w.executor.Jitter(w.config.TrimInterval), 0
-		if bound := w.selectBound(); max(bound.sequence, w.findUnexpired()) > m.bound || m.hasLeftovers() {
+		if bound := w.selectBound(); max(bound.sequence, w.findUnexpired()) > m.bound || m.hasLeftovers(now) {
 			w.startMaintenance(&bound)
 		}
 	case now >= m.nextAuditAt:
@@ -99,6 +100,7 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 	m.isRunning = true
 	knownBound, segments, wasDamaged := m.bound, slices.Clip(m.segments), m.damage != nil
 	unexpired, expiry, relocatedLogs := w.findUnexpired(), w.config.GetExpiry(), m.relocatedLogs
+	expiredCount := m.settling.countExpired(m.bound, w.executor.Now())
 	var replacement *lowerBound
 	if wasDamaged && bound != nil && stream.isBoundDamage(m.damage) {
 		replacement = new(w.getStoredBound())
@@ -132,6 +134,7 @@ func (w *Writer) startMaintenance(bound *lowerBound) {
 			}
 			if err == nil {
 				w.finishTrim(*bound)
+				w.recordListing(objects, expiredCount, bound)
 			}
 			m.trimErr = cmp.Or(err, expiryErr)
 			if m.trimErr != nil {
@@ -216,7 +219,6 @@ func (w *Writer) finishTrim(bound lowerBound) {
 			// A floor from a manifest can exceed the checkpoint that this process knew.
 			w.Release(shard, position)
 			w.histories[shard].storedFloor = position
-			w.histories[shard].forgetFragments(bound.sequence)
 		}
 	}
 }

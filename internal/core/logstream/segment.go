@@ -130,7 +130,7 @@ func computeFragmentChecksum(
 	return codec.Checksum(encoded) ^ uint32(identity>>32)
 }
 
-// decodeFragment decodes a stored fragment of shard. The entries alias data.
+// decodeFragment decodes a stored fragment of shard. The entries alias data. A redacted one has none.
 func decodeFragment(
 	data []byte, stream clustermap.Incarnation, sequence Sequence, shard record.ShardID,
 ) (ShardFragment, error) {
@@ -139,6 +139,9 @@ func decodeFragment(
 		binary.LittleEndian.Uint32(data[end:]) != computeFragmentChecksum(data[:end], stream, sequence, shard) {
 		return ShardFragment{Shard: shard}, fmt.Errorf("%w: the fragment of shard %d has a wrong checksum",
 			codec.ErrMalformed, shard)
+	}
+	if isRedacted(data[:end]) {
+		return ShardFragment{Shard: shard}, nil
 	}
 	d := codec.NewDecoder(data[:end])
 	fragment := record.ReadFragment(&d, nil)
@@ -194,7 +197,7 @@ func decodeHeader(data []byte) (segment *Segment, rest []byte, err error) {
 	return segment, data[headerBytes:], d.Finish()
 }
 
-// DecodeSegment is the inverse of AppendSegment. The entries alias data.
+// DecodeSegment is the inverse of AppendSegment, and omits redacted fragments. The entries alias data.
 func DecodeSegment(data []byte) (*Segment, error) {
 	segment, rest, err := decodeHeader(data)
 	if err != nil || len(segment.directories) == 0 {
@@ -206,7 +209,9 @@ func DecodeSegment(data []byte) (*Segment, error) {
 		if err != nil {
 			return nil, err
 		}
-		segment.Fragments = append(segment.Fragments, fragment)
+		if isKept := len(fragment.Entries) > 0 || info.entryCount == 0; isKept {
+			segment.Fragments = append(segment.Fragments, fragment)
+		}
 	}
 	return segment, d.Finish()
 }

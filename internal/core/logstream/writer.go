@@ -11,6 +11,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/histogram"
 	"github.com/wuhollow/qshard/internal/task"
@@ -34,6 +35,8 @@ type WriterConfig struct {
 	TrimInterval time.Duration
 	// GetExpiry may be nil, and segments then never expire.
 	GetExpiry func() Expiry
+	// GetMap returns the adopted map, and tasks call it. It may be nil, and no entry is then obsolete.
+	GetMap func() *clustermap.Map
 	// OnFatal is called when the stream can no longer be written.
 	OnFatal func(error)
 	// OnDamage, unless nil, is called when an object of the stream is found missing or damaged. The
@@ -71,7 +74,7 @@ type shardHistory struct {
 	end, durable record.Position
 	// floor is the end of the released fragments, and storedFloor its value in the stored bound.
 	floor, storedFloor record.Position
-	// released has the fragments that are checkpointed, until their segments are deleted.
+	// released has the fragments that are checkpointed, until their segments are gone. See settling.
 	released []writtenFragment
 	// lowest is the lowest position in released and fragments, or zero if both are empty.
 	lowest record.Position
@@ -83,7 +86,7 @@ func (h *shardHistory) includePosition(position record.Position) {
 	}
 }
 
-// forgetFragments drops the released fragments whose segments, those below bound, are deleted.
+// forgetFragments drops the released fragments whose segments, those below bound, are gone.
 func (h *shardHistory) forgetFragments(bound Sequence) {
 	h.released = slices.DeleteFunc(h.released, func(fragment writtenFragment) bool { return fragment.sequence < bound })
 	h.lowest = record.Position{}
@@ -119,8 +122,13 @@ func NewWriter(config WriterConfig, executor task.Executor) *Writer {
 	return &Writer{config: config, executor: executor, histories: make([]shardHistory, config.ShardCount)}
 }
 
-// CanSubmit reports whether another PUT may start.
-func (w *Writer) CanSubmit() bool { return len(w.pending) < maxPendingSegments }
+// CanSubmit reports whether another PUT may start. One that has expired from the start may not, since the map that
+// renews it can supersede its entries.
+func (w *Writer) CanSubmit() bool {
+	ctx := bucket.WithPriority(context.Background(), bucket.PriorityFlush)
+	_, err := bucket.GetExpiry(w.config.Stream.Client.WithFixedExpiry(ctx))
+	return err == nil && len(w.pending) < maxPendingSegments
+}
 
 // IsIdle reports whether every submitted segment is flushed.
 func (w *Writer) IsIdle() bool { return len(w.pending) == 0 }
@@ -187,7 +195,7 @@ func (w *Writer) Submit(batch Batch) {
 		}
 		buffer := bufferpool.Get(int(batch.SizeBytes) + elementCount*extentBytes)
 		buffer = AppendSegment(buffer[:0], segment)
-		object, err := w.createSlot(bucket.WithUploadMonitor(ctx, &pending.upload), segment.Sequence, buffer)
+		object, err := w.storeSegment(bucket.WithUploadMonitor(ctx, &pending.upload), segment, buffer)
 		bufferpool.Put(buffer)
 		return func() { w.completePut(pending, object, err) }
 	})
@@ -201,8 +209,8 @@ func (w *Writer) createSlot(ctx context.Context, sequence Sequence, data []byte)
 	case !isConflict:
 	case IsSeal(len(conflict.Current.Data)):
 		err = ErrSealed
-	case bytes.Equal(conflict.Current.Data, stream.encodeFiller(sequence)):
-		// Checkpoints cover every entry of data.
+	case bytes.Equal(conflict.Current.Data, stream.encodeFiller(sequence)), isEarlierForm(conflict.Current.Data, data):
+		// Checkpoints cover every entry of data, or an earlier attempt has stored them.
 		object.SizeBytes, object.ETag, err = int64(len(conflict.Current.Data)), conflict.Current.ETag, nil
 	}
 	return object, err
@@ -224,6 +232,8 @@ func (w *Writer) completePut(segment *pendingSegment, object bucket.ObjectInfo, 
 		w.flushedCount++
 		w.maintenance.segments = append(w.maintenance.segments, flushed.object)
 		w.maintenance.submitTimes = append(w.maintenance.submitTimes, flushed.submittedAt)
+		w.maintenance.settling.expiryTimes = append(w.maintenance.settling.expiryTimes,
+			w.executor.Now()+w.config.GetExpiry().SettlingTime)
 		flushed.onFlushed()
 	}
 }
@@ -245,15 +255,4 @@ func (w *Writer) Release(shard record.ShardID, checkpointed record.Position) {
 		history.floor = record.MaxPosition(history.floor, history.fragments[0].end)
 		history.fragments = history.fragments[1:]
 	}
-}
-
-// HoldsEntries reports whether an object that is not deleted yet has an entry of shard that is not after limit.
-// An index would not do as limit: an abandoned entry of an earlier epoch can have a higher one.
-func (w *Writer) HoldsEntries(shard record.ShardID, limit record.Position) bool {
-	if !w.histories[shard].storedFloor.IsZero() &&
-		slices.ContainsFunc(w.maintenance.relocatedLogs, relocatedLog.isRetainedSegment) {
-		return true
-	}
-	lowest := w.histories[shard].lowest
-	return !lowest.IsZero() && !lowest.IsAfter(limit) || holdsRelocatedLog(w.maintenance.relocatedLogs, shard, limit)
 }

@@ -35,7 +35,9 @@ type Config struct {
 	GetMemoryLimit func() (limitBytes int64, willRise bool)
 	// OnChange says that the controller should hear of a recovery's state at once.
 	OnChange func()
-	Logger   *slog.Logger
+	// IsObsolete is logstream.Writer.IsObsolete.
+	IsObsolete func(record.ShardID, record.Position) bool
+	Logger     *slog.Logger
 }
 
 // Holder is what a process holds of a shard, as a replica and as a witness.

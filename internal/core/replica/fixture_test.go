@@ -74,7 +74,7 @@ func newShardedFixture(t testing.TB, shardCount int, replicas, witnesses process
 	}, &f.executor)
 	f.host = NewHost(Config{
 		Self: self, Executor: &f.executor, Bucket: client, Peers: peers, Stream: writer, Logger: logger,
-		Engine: storage.NewEngine(storage.Config{}, &f.executor, client), OnMap: func(clustermap.Stored) {},
+		Engine: storage.NewEngine(storage.Config{}, &f.executor, client),
 		Limits: Limits{
 			BufferBytes: testBufferBytes, FollowerLogBytes: 1 << 30, SegmentBytes: 1 << 30, MaxResendBytes: 1 << 20,
 			TransferBytes: 1 << 20,

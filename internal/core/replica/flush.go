@@ -42,7 +42,6 @@ type flusher struct {
 	// lookahead is followerLookahead while a follower's flush is due, and otherwise 0.
 	lookahead time.Duration
 	ages      flushAges
-	mapCheck  mapCheck
 	// flushed lists the owners whose durable point a segment may have moved.
 	flushed limiter.FIFO[*owner]
 }
@@ -129,7 +128,6 @@ func (f *flusher) visitShards(shards []*shard) {
 
 // endSweep submits a segment if one is due.
 func (f *flusher) endSweep() {
-	f.detectPause()
 	// A follower's entries are old by design when it flushes them, so only their PUT's age counts.
 	f.unflushedAge, f.lookahead = max(f.ages.unflushed, f.Stream.GetPendingAge()), f.ages.lookahead
 	switch now := f.Executor.Now(); {
@@ -173,7 +171,7 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 	if lookahead > 0 {
 		shards = f.held
 	}
-	if !f.Stream.CanSubmit() || f.awaitsMapCheck(shards) {
+	if !f.Stream.CanSubmit() {
 		return false
 	}
 	var batch logstream.Batch

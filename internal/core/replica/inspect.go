@@ -23,7 +23,7 @@ type Message struct {
 
 // InspectFrame decodes a frame that Host.HandleFrame accepts, for traces and checkers.
 func InspectFrame(frameType wire.FrameType, payload []byte) (Message, error) {
-	if frameType == wire.FrameCacheHint || frameType == wire.FrameDurablePoints {
+	if frameType >= wire.FrameCacheHint && frameType <= wire.FrameWatermarkReply {
 		return Message{}, nil
 	}
 	d := codec.NewDecoder(payload)

@@ -65,6 +65,11 @@ const (
 	ErasedFromStream
 	// ErasedByOwner adds that the shard's tables and the streams of stopped processes have none.
 	ErasedByOwner
+	// ErasedInCluster says that the bucket and the caches of all members that are up have none, and that no PUT can
+	// bring them back. It is sent only for Query.AcceptsClusterState.
+	ErasedInCluster
+	// ErasedUnlessLatePut is ErasedInCluster from a cluster whose bucket accepts expired PUTs.
+	ErasedUnlessLatePut
 )
 
 // MaxQueryTimeout is the highest Query.Timeout. The encoding lowers a higher one to it.
@@ -81,6 +86,9 @@ type Query struct {
 	// MapVersion is that of the routes whose nodes all get a QueryErasure. No other kind encodes it or Deletion.
 	MapVersion uint64
 	Deletion   Position
+	// AcceptsClusterState says that the sender of a QueryErasure knows the states after ErasedByOwner. It is encoded in
+	// place of Reverse, which earlier releases ignore in that kind.
+	AcceptsClusterState bool
 
 	// The remaining fields are an optional trailer of the encoding, which older clients omit.
 
@@ -112,7 +120,7 @@ func (q *Query) Clone() Query {
 func AppendQuery(dst []byte, query *Query) []byte {
 	dst = codec.AppendBytes(append(dst, byte(query.Kind)), query.Account)
 	dst = codec.AppendBytes(codec.AppendBytes(dst, query.Collection), query.Key)
-	dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(query.Limit)), query.Reverse)
+	dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(query.Limit)), query.Reverse || query.AcceptsClusterState)
 	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(query.Shard)), query.Snapshot)
 	if query.Kind == QueryErasure {
 		dst = AppendPosition(codec.AppendUvarint(dst, query.MapVersion), query.Deletion)
@@ -150,6 +158,7 @@ func ParseQuery(encoded []byte) (Query, error) {
 	}
 	if query.Kind == QueryErasure {
 		query.MapVersion, query.Deletion = d.ReadUvarint(), ReadPosition(&d)
+		query.AcceptsClusterState, query.Reverse = query.Reverse, false
 	}
 	if d.Len() > 0 {
 		query.Start, query.End, query.KeysOnly = d.ReadBytes(), d.ReadBytes(), d.ReadBool()

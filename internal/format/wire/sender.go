@@ -33,4 +33,8 @@ const (
 	FrameCacheHint
 	// FrameDurablePoints is a sequence of protocol.DurablePoint. It needs cluster version 4.
 	FrameDurablePoints
+	// FramePermit, FrameWatermarkQuery and FrameWatermarkReply belong to package erasure. They need cluster version 5.
+	FramePermit
+	FrameWatermarkQuery
+	FrameWatermarkReply
 )

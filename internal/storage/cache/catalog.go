@@ -137,3 +137,23 @@ func (c *Cache) Purge(id record.ShardID, erasedIndex uint64, uncommitted []table
 	isRemoving := slices.ContainsFunc(d.removals, func(t *cachedTable) bool { return t.id.Shard == id })
 	return !isRemoving && (d.shards[id] == nil || d.shards[id].ErasedIndex >= erasedIndex)
 }
+
+// ListErasedIndexes returns, for each shard with a claim or a table, the log index through which no file has a
+// deleted account. A table that no claim names, or that is being removed, may have any.
+func (c *Cache) ListErasedIndexes() map[record.ShardID]uint64 {
+	d, indexes := c.disk, map[record.ShardID]uint64{}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for id, claim := range d.shards {
+		indexes[id] = claim.ErasedIndex
+	}
+	for _, t := range d.order {
+		if t.shard == nil {
+			indexes[t.id.Shard] = 0
+		}
+	}
+	for _, t := range d.removals {
+		indexes[t.id.Shard] = 0
+	}
+	return indexes
+}

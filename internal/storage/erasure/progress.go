@@ -1,6 +1,8 @@
 package erasure
 
 import (
+	"time"
+
 	"github.com/wuhollow/qshard/internal/storage/garbage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
@@ -37,5 +39,30 @@ func (p *Progress) Advance(rewrittenIndex uint64, counts garbage.Counts) {
 	for p.erasedIndex < rewrittenIndex && !p.IsAwaitingGarbage(counts) {
 		p.erasedIndex, p.rewrittenIndex = p.rewrittenIndex, max(p.rewrittenIndex, rewrittenIndex)
 		p.AwaitGarbage(counts)
+	}
+}
+
+// Settling delays a rising index.
+type Settling struct {
+	index uint64
+	// pending has the later values, and when each was reached.
+	pending []reachedIndex
+}
+
+type reachedIndex struct {
+	index     uint64
+	reachedAt time.Duration
+}
+
+// GetIndex returns the highest index that Advance has had for its delay.
+func (s *Settling) GetIndex() uint64 { return s.index }
+
+// Advance records that index has been reached by now.
+func (s *Settling) Advance(index uint64, now, delay time.Duration) {
+	if count := len(s.pending); index > s.index && (count == 0 || index > s.pending[count-1].index) {
+		s.pending = append(s.pending, reachedIndex{index, now})
+	}
+	for len(s.pending) > 0 && now-s.pending[0].reachedAt >= delay {
+		s.index, s.pending = s.pending[0].index, s.pending[1:]
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -114,4 +115,12 @@ func (p *Pipeline) describeOutput(output *tableOutput) cache.NewTable {
 		return input.Last.Compare(&output.info.First) < 0 || input.First.Compare(&output.info.Last) > 0
 	})
 	return cache.NewTable{Info: output.info, Object: output.object, Inputs: inputs}
+}
+
+// uploadTable is task code. Its retries can outlast a failover and an erasure, whose accounts the table would store
+// again, so each PUT expires.
+func (p *Pipeline) uploadTable(ctx context.Context, output *tableOutput) error {
+	client := p.Resources.Client.WithMaxAttempts(bucket.JobAttemptCount)
+	ctx = client.WithRenewingExpiry(bucket.WithPriority(ctx, p.getPriority()), p.Destination.IsOwned)
+	return client.Create(ctx, output.ID.ObjectKey(), output.object)
 }

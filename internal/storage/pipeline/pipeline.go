@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/limiter"
@@ -39,16 +38,14 @@ type Resources struct {
 	NewSource func(context.Context, bucket.Priority) *reader.Source
 
 	CheckpointMemory, CompactionMemory, Processors limiter.Queue
-
-	hasFailedUpload atomic.Bool
 }
 
 // Destination takes the tables of one Pipeline.
 type Destination interface {
 	// CheckCancelled returns the error that ends the pipeline before its next task, or nil.
 	CheckCancelled() error
-	// CheckOwnership is task code. It fails unless the bucket shows that no later owner has written the manifest.
-	CheckOwnership(context.Context) error
+	// IsOwned reports whether the ownership is still open. Any goroutine may call it.
+	IsOwned() bool
 	// AllocateTable returns the options of a new table, whose ID no other has.
 	AllocateTable(isTrustedHeads bool) TableOptions
 	// BeginUpload precedes the PUT of a table, which may exist from then on.

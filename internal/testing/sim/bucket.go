@@ -14,6 +14,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
 // Method is the kind of a bucket request.
@@ -29,6 +30,9 @@ const (
 
 // maxListPageCount bounds the moments at which one listing looks at the bucket.
 const maxListPageCount = 3
+
+// uploadIdleTimeout is how long after its expiry the bucket can still apply a PUT.
+const uploadIdleTimeout = 2 * time.Second
 
 var errInjected = errors.New("injected bucket failure")
 
@@ -80,11 +84,16 @@ func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) 
 		return // It is part of a read of the map, which the GET of the root stands for.
 	}
 	isPoll := request.Method == MethodGet && request.Key == clustermap.Key
-	if !isPoll || now-s.lastPollAt <= time.Second {
+	lastPollAt := &s.lastPollAt
+	if p := request.Process; p.Core != nil && p.Core.GetMap().ClusterVersion < clusterversion.V5 {
+		// No peer renews its permit.
+		lastPollAt = &p.lastPollAt
+	}
+	if !isPoll || now-*lastPollAt <= time.Second {
 		s.lastRequestAt = now
 	}
 	if isPoll {
-		s.lastPollAt = now
+		*lastPollAt = now
 	}
 }
 
@@ -198,9 +207,18 @@ func (s bucketStore) Get(ctx context.Context, key string, byteRange bucket.Range
 
 func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
 	c, request := s.cluster, &BucketRequest{Process: s.Process, Method: MethodPut, Key: key, Data: bytes.Clone(data)}
+	expiryMs, err := bucket.GetExpiry(ctx)
+	if err != nil {
+		return "", err
+	}
 	c.checker.observeSubmission(request)
 	return exchange(ctx, request, func() (string, error) {
 		store := s.Node.bucket
+		// Any request may have begun in time, and then have been silent.
+		if expiryMs != 0 && !c.Settings.IgnoresExpiry && originMs+(c.now-uploadIdleTimeout).Milliseconds() >= expiryMs {
+			c.tracef("bucket refuses the expired PUT of %s from %v", key, s.Process)
+			return "", bucket.ErrExpired
+		}
 		if store.objects[key].etag != expectedETag {
 			c.tracef("bucket refuses %s from %v", key, s.Process)
 			return "", bucket.ErrPreconditionFailed

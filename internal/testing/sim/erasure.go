@@ -14,8 +14,10 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core"
+	"github.com/wuhollow/qshard/internal/core/erasure"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -218,6 +220,11 @@ func (k *checker) isOrphan(request *BucketRequest) bool {
 // getMinErasureDelay returns the least ErasureDelay that leaves time for a flush and the erasure's requests.
 func (s *Settings) getMinErasureDelay() time.Duration {
 	return logstream.FlushDeadline + erasureRequestCount*s.BucketLatency
+}
+
+// getSettlingTime returns how long the bucket can apply a PUT after its sender has read the map.
+func (s *Settings) getSettlingTime() time.Duration {
+	return erasure.SelectPutLifetime(cmp.Or(s.Storage.ErasureDelay, storage.DefaultErasureDelay)) + uploadIdleTimeout
 }
 
 // getRewriteAllowance is 0 unless an owner has more tables than it can rewrite in a quarter of ErasureDelay,

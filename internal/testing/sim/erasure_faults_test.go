@@ -215,9 +215,11 @@ func TestErasureHasSlackUnderFaults(t *testing.T) {
 	for _, p := range probes {
 		inTables, inLog = append(inTables, p.inTables), append(inLog, p.inLog)
 		untilConfirmed = append(untilConfirmed, p.untilConfirmed)
-		if p.untilConfirmed == 0 || p.untilConfirmed > erasureDelay*2/3 {
-			t.Errorf("the deletion at %v was in tables for %v, in the log for %v, and confirmed after %v, expected %v",
-				p.deletedAt-startedAt, p.inTables, p.inLog, p.untilConfirmed, erasureDelay*2/3)
+		// The confirmation also waits for the PUTs of failed processes to expire.
+		if p.untilConfirmed == 0 || p.untilConfirmed > erasureDelay || max(p.inTables, p.inLog) > erasureDelay*2/3 {
+			t.Errorf("the deletion at %v was in tables for %v and in the log for %v, expected %v, and was confirmed "+
+				"after %v, expected %v", p.deletedAt-startedAt, p.inTables, p.inLog, erasureDelay*2/3, p.untilConfirmed,
+				erasureDelay)
 		}
 	}
 	t.Logf("in tables: %s; in the log: %s; until confirmed: %s",

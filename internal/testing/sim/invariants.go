@@ -211,7 +211,9 @@ func (k *checker) checkAnswer(p *Process, answer *protocol.LogAnswer) {
 // checkFlushedFragment requires that a recovery which takes the fragment's end finds all that precedes it.
 func (k *checker) checkFlushedFragment(p *Process, fragment logstream.ShardFragment) {
 	s, held := k.shards[fragment.Shard], &p.history.shards[fragment.Shard]
-	if !s.isDurable(fragment.Previous) && !s.contains(held.flushed, fragment.Previous) {
+	// No recovery takes the end of a superseded epoch, and the fragments before it may be redacted.
+	isSuperseded := fragment.End().Epoch < k.current.Shards[s.id].DurableEpoch
+	if !isSuperseded && !s.isDurable(fragment.Previous) && !s.contains(held.flushed, fragment.Previous) {
 		k.failf("invariant", "%v flushed shard %d after %v, which is not durable, and its stream ends at %v",
 			p, s.id, tracePosition(fragment.Previous), tracePosition(held.flushed))
 	}

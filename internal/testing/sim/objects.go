@@ -151,10 +151,17 @@ func (k *checker) observeRelocatedLog(request *BucketRequest, stream *streamHist
 }
 
 // hasCopy reports whether a stored relocated log has run.
-func (s *streamHistory) hasCopy(fragment logstream.ShardFragment) bool {
+func (k *checker) hasCopy(s *streamHistory, fragment logstream.ShardFragment) bool {
+	checkpointed := k.shards[fragment.Shard].manifest.Checkpoint.Position
+	// A copy leaves out the checkpointed entries.
+	isCopy := func(other logstream.ShardFragment) bool {
+		cutCount := len(fragment.Entries) - len(other.Entries)
+		return reflect.DeepEqual(other, fragment) || other.Shard == fragment.Shard && cutCount > 0 &&
+			other.Previous == fragment.Entries[cutCount-1].Position() && !other.Previous.IsAfter(checkpointed) &&
+			reflect.DeepEqual(other.Entries, fragment.Entries[cutCount:])
+	}
 	for _, fragments := range s.relocatedLogs {
-		if slices.ContainsFunc(fragments,
-			func(other logstream.ShardFragment) bool { return reflect.DeepEqual(other, fragment) }) {
+		if slices.ContainsFunc(fragments, isCopy) {
 			return true
 		}
 	}
@@ -361,7 +368,8 @@ func (k *checker) checkSlotDeletion(p *Process, key string, stream *streamHistor
 	if sequence >= stream.flushedCount {
 		return
 	}
-	k.checkCheckpointed(p, key, slices.DeleteFunc(slices.Clone(stream.segments[sequence].Fragments), stream.hasCopy))
+	k.checkCheckpointed(p, key, slices.DeleteFunc(slices.Clone(stream.segments[sequence].Fragments),
+		func(fragment logstream.ShardFragment) bool { return k.hasCopy(stream, fragment) }))
 }
 
 // checkCheckpointed checks that the tables have the fragments that p has deleted with key, or replaced by a filler.

@@ -78,6 +78,8 @@ type Process struct {
 	// deferred holds the events that fell due during a pause.
 	deferred  []func()
 	resumedAt time.Duration
+	// lastPollAt is the last read of the map at cluster version 4.
+	lastPollAt time.Duration
 	// disturbanceCount counts pauses and faulty bucket requests in progress, and lastDisturbedAt is
 	// when the last one ended. They exempt the process from the flush deadline.
 	disturbanceCount int
@@ -187,6 +189,7 @@ func (p *Process) getCoreConfig() core.Config {
 		Limits: settings.Limits, Storage: storageConfig, SettingFlags: n.getSettingFlags(),
 		GetLogTiming:            func(time.Duration) (_, _ time.Duration) { return storageConfig.CheckpointAge, trimInterval },
 		InitialNodeCount:        settings.InitialNodeCount,
+		UploadIdleTimeout:       uploadIdleTimeout,
 		DisableIsolationTimeout: settings.DisableIsolationTimeout,
 		Executor:                executor{p}, Store: bucketStore{p}, Network: dialer{p}, Logger: logger,
 		GetWallTimeMs: func() int64 { return originMs + (c.now + n.ClockOffset).Milliseconds() },

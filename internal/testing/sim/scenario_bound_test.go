@@ -7,6 +7,13 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
+// newLatePutSettings has a bucket against whose late PUTs only listings help.
+func newLatePutSettings() Settings {
+	settings := newErasureSettings()
+	settings.IgnoresExpiry = true
+	return settings
+}
+
 // storeSegmentOfRemovedOwner stores an erased value once its writer has left the map and beforePut has run.
 func (s *scenario) storeSegmentOfRemovedOwner(beforePut func()) (isErased func() bool) {
 	s.t.Helper()
@@ -52,14 +59,14 @@ func TestScenarioDamagedBoundStopsNoErasure(t *testing.T) {
 }
 
 func TestScenarioDamagedBoundKeepsNoLateSegment(t *testing.T) {
-	runScenario(t, newErasureSettings(), func(s *scenario) {
+	runScenario(t, newLatePutSettings(), func(s *scenario) {
 		s.waitUntilErased(s.storeSegmentOfRemovedOwner(s.damageOwnerBound))
 		s.require(!s.isValueStored(), "no object with the value")
 	})
 }
 
 func TestScenarioLateSegmentOfRemovedProcessIsSwept(t *testing.T) {
-	runScenario(t, newErasureSettings(), func(s *scenario) {
+	runScenario(t, newLatePutSettings(), func(s *scenario) {
 		s.storeSegmentOfRemovedOwner(func() {})
 		s.RunFor(time.Minute + time.Second)
 		s.require(!s.isValueStored(), "a sweep within a minute")
@@ -67,7 +74,7 @@ func TestScenarioLateSegmentOfRemovedProcessIsSwept(t *testing.T) {
 }
 
 func TestScenarioErasureCheckFindsLateSegmentOfLongRemovedProcess(t *testing.T) {
-	settings := newErasureSettings()
+	settings := newLatePutSettings()
 	settings.Storage.CheckpointAge = logstream.SweepInterval
 	for name, beforePut := range map[string]func(*scenario){
 		"after 25 minutes": func(s *scenario) { s.RunFor(25 * time.Minute) },
@@ -83,7 +90,7 @@ func TestScenarioErasureCheckFindsLateSegmentOfLongRemovedProcess(t *testing.T) 
 }
 
 func TestScenarioRestartsPostponeNoSweep(t *testing.T) {
-	settings := newErasureSettings()
+	settings := newLatePutSettings()
 	settings.Storage.CheckpointAge = logstream.SweepInterval
 	runScenario(t, settings, func(s *scenario) {
 		s.storeSegmentOfRemovedOwner(func() {})

@@ -14,6 +14,8 @@ const erasedValue = markerPrefix + "000000"
 
 func newErasureSettings() Settings {
 	settings := newCheckpointSettings()
+	// The wait for PUTs to expire is a sixth of the delay.
+	settings.Storage.ErasureDelay = 3 * time.Minute
 	settings.CacheMemoryBytes, settings.CacheDiskBytes = 1<<18, 1<<26
 	return settings
 }
@@ -58,8 +60,9 @@ func (s *scenario) deleteAccount() (isErased func() bool) {
 
 func (s *scenario) waitUntilErased(isErased func() bool) {
 	s.t.Helper()
-	for deadline := s.now + stepTimeout; !isErased(); {
-		s.require(s.now < deadline, "a reported erasure within %v", stepTimeout)
+	timeout := stepTimeout + s.Settings.getSettlingTime()
+	for deadline := s.now + timeout; !isErased(); {
+		s.require(s.now < deadline, "a reported erasure within %v", timeout)
 	}
 }
 
@@ -111,7 +114,7 @@ func TestScenarioCleanStopWaitsForTablePut(t *testing.T) {
 func TestScenarioErasureIsNotReportedOverLatePut(t *testing.T) {
 	for name, isLate := range map[string]func(*BucketRequest) bool{"table": isTablePut, "segment": isSegmentPut} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, newErasureSettings(), func(s *scenario) {
+			runScenario(t, newLatePutSettings(), func(s *scenario) {
 				puts := s.matchRequests(Duplicate, func(r *BucketRequest) bool {
 					return r.Process == s.owner && isLate(r)
 				})
@@ -132,7 +135,7 @@ func TestScenarioErasureIsNotReportedOverLatePut(t *testing.T) {
 }
 
 func TestScenarioErasureIsNotReportedOverLateSegmentOfUpProcess(t *testing.T) {
-	runScenario(t, newErasureSettings(), func(s *scenario) {
+	runScenario(t, newLatePutSettings(), func(s *scenario) {
 		puts := s.matchFlushes(Duplicate, s.owner)
 		s.put("key", erasedValue)
 		s.waitUntil("a cached value", func() bool { return s.isValueCached(s.owner) })

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -31,7 +32,11 @@ func TestScenarioWaitingShardKeepsNoSegment(t *testing.T) {
 }
 
 func TestScenarioOwnerReportsErasureOnlyForCurrentMembers(t *testing.T) {
-	runScenario(t, newCheckpointSettings(), func(s *scenario) {
+	// From version 5 on, the owner answers for all members.
+	settings := newCheckpointSettings()
+	settings.ClusterVersion = clusterversion.V4
+	runScenario(t, settings, func(s *scenario) {
+		s.RunFor(settings.getSettlingTime())
 		version := s.GetMap().Version
 		isReported := func(mapVersion uint64) bool {
 			query := record.Query{Kind: record.QueryErasure, Account: []byte("account"), MapVersion: mapVersion}
@@ -39,7 +44,7 @@ func TestScenarioOwnerReportsErasureOnlyForCurrentMembers(t *testing.T) {
 		}
 		s.require(isReported(version) && !isReported(version+100), "a report only for a map that the owner has")
 		s.spares[0].Node.Restart()
-		s.RunFor(FailoverDeadline)
+		s.RunFor(FailoverDeadline + settings.getSettlingTime())
 		s.require(isReported(s.GetMap().Version) && !isReported(version), "no report for a map with other members")
 	})
 }

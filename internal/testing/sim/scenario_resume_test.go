@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/wire"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestScenarioResumedReplicaStoresNoErasedValue(t *testing.T) {
@@ -33,8 +31,7 @@ func TestScenarioResumedReplicaStoresNoErasedValue(t *testing.T) {
 	}
 }
 
-// A PUT that has left its sender cannot be recalled, so the value returns until the next sweep.
-func TestScenarioLateSegmentOfSilentProcessIsSweptWithinCheckpointAge(t *testing.T) {
+func TestScenarioLateSegmentOfSilentProcessIsRefusedAfterErasure(t *testing.T) {
 	settings := newErasureSettings()
 	settings.Storage.CheckpointAge = 10 * time.Second
 	runScenario(t, settings, func(s *scenario) {
@@ -44,19 +41,11 @@ func TestScenarioLateSegmentOfSilentProcessIsSweptWithinCheckpointAge(t *testing
 		s.owner.CrashSilently()
 		s.RunFor(FailoverDeadline)
 		s.waitUntilErased(s.deleteAccount())
-		s.RunFor(stepTimeout)
 		late.removeAndRelease()
-		var err error
-		if s.RunUntil(time.Second, s.isValueStored) {
-			err = errors.New("the bucket holds the erased value")
-		}
-		knownbug.ExpectFailure(s.t, "erased-bytes-return", "holds the erased value", err)
-		s.RunFor(settings.Storage.CheckpointAge + time.Second)
-		s.require(!s.isValueStored(), "a sweep to delete the late segment")
+		s.require(!s.RunUntil(time.Second, s.isValueStored), "no object with the erased value")
 	})
 }
 
-// The flush of an overdue entry cannot wait for a map that does not come.
 func TestScenarioResumedReplicaWithoutMapStoresNoErasedValue(t *testing.T) {
 	runScenario(t, newErasureSettings(), func(s *scenario) {
 		paused := s.first
@@ -71,12 +60,9 @@ func TestScenarioResumedReplicaWithoutMapStoresNoErasedValue(t *testing.T) {
 			return r.Process == paused && r.Method == MethodGet
 		})
 		paused.Resume()
-		var err error
-		if s.RunUntil(FailoverDeadline, s.isValueStored) {
-			err = errors.New("the bucket holds the erased value")
-		}
-		knownbug.ExpectFailure(s.t, "slow-map-read-restores-erased-bytes", "holds the erased value", err)
+		s.require(!s.RunUntil(FailoverDeadline, s.isValueStored), "no object with the erased value without the map")
 		gets.removeAndRelease()
+		s.require(!s.RunUntil(FailoverDeadline, s.isValueStored), "no object with the erased value with the map")
 		maps.Remove()
 	})
 }

@@ -41,6 +41,8 @@ type Settings struct {
 	DelaySpikeRatio float64
 	// BatchRatio is the share of events after which a process waits for more before it sends.
 	BatchRatio float64
+	// IgnoresExpiry makes the bucket apply a PUT however late it is, as one that checks no signatures does.
+	IgnoresExpiry bool
 	// ListSplitRatio is the probability that a listing has another page.
 	ListSplitRatio float64
 	// SocketBufferBytes is how much a connection takes before its sender sees a backlog.

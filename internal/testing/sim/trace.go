@@ -22,6 +22,7 @@ var frameNames = map[wire.FrameType]string{
 	wire.FrameBackfill: "backfill", wire.FrameBackfillReply: "backfill-reply",
 	wire.FrameConfirm: "confirm", wire.FrameConfirmReply: "confirm-reply",
 	wire.FrameCacheHint: "cache-hint", wire.FrameDurablePoints: "durable-points",
+	wire.FrameWatermarkQuery: "watermark-query", wire.FrameWatermarkReply: "watermark-reply",
 }
 
 type trace struct {

@@ -1,0 +1,91 @@
+package s3store
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+)
+
+// expiringSigner presigns the PUTs that expire, because a signature in a header is valid for 15 minutes.
+type expiringSigner struct {
+	*v4.Signer
+	store *Store
+}
+
+// SignHTTP implements s3.HTTPSignerV4.
+func (s expiringSigner) SignHTTP(
+	ctx context.Context, credentials aws.Credentials, request *http.Request, payloadHash, service, region string,
+	signingTime time.Time, options ...func(*v4.SignerOptions),
+) error {
+	body, _ := ctx.Value(payloadKey{}).(*payload)
+	if body == nil || body.expiry.signedMs == 0 {
+		return s.Signer.SignHTTP(ctx, credentials, request, payloadHash, service, region, signingTime, options...)
+	}
+	// Only the sum of the date and the duration matters, so this machine's clock has no part in it.
+	expirySeconds := body.expiry.signedMs / 1000
+	dateSeconds := min(s.store.GetTimeMs()/1000, expirySeconds-1)
+	query := request.URL.Query()
+	query.Set("X-Amz-Expires", strconv.FormatInt(expirySeconds-dateSeconds, 10))
+	request.URL.RawQuery = query.Encode()
+	// Some stores ignore a checksum in the query.
+	keepHeaders := func(o *v4.SignerOptions) { o.DisableHeaderHoisting = true }
+	signed, _, err := s.PresignHTTP(ctx, credentials, request, payloadHash, service, region,
+		time.Unix(dateSeconds, 0), append(options, keepHeaders)...)
+	if err == nil {
+		_, request.URL.RawQuery, _ = strings.Cut(signed, "?")
+	}
+	return err
+}
+
+// uploadExpiry ends an upload that outlasts its expiry, which the bucket checks only at the start of a request.
+type uploadExpiry struct {
+	// signedMs is the expiry in the signature, or 0. checkedMs is the last result of getExpiry.
+	signedMs, checkedMs int64
+	getExpiry           func() (int64, error)
+	getTimeMs           func() int64
+}
+
+func (s *Store) newUploadExpiry(ctx context.Context) (uploadExpiry, error) {
+	expiryMs, err := bucket.GetExpiry(ctx)
+	return uploadExpiry{
+		signedMs: expiryMs, checkedMs: expiryMs, getTimeMs: s.GetTimeMs,
+		getExpiry: func() (int64, error) { return bucket.GetExpiry(ctx) },
+	}, err
+}
+
+// hasPassed reports whether the bucket's clock may be beyond expiryMs. Signatures and dates have whole seconds.
+func (e *uploadExpiry) hasPassed(expiryMs int64) bool {
+	return expiryMs != 0 && e.getTimeMs()/1000 >= expiryMs/1000
+}
+
+// checkUpload precedes each part of the body.
+func (e *uploadExpiry) checkUpload() error {
+	if !e.hasPassed(e.checkedMs) {
+		return nil
+	}
+	expiryMs, err := e.getExpiry()
+	if err == nil && e.hasPassed(expiryMs) {
+		err = bucket.ErrExpired
+	}
+	if err == nil {
+		e.checkedMs = expiryMs
+	}
+	return err
+}
+
+// removeQuery keeps a signature and a session token out of logs and status.
+func removeQuery(err error) error {
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		failure.URL, _, _ = strings.Cut(failure.URL, "?")
+	}
+	return err
+}
