@@ -143,6 +143,10 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	}
 	c.target.recordDepartures(now, current.Map)
 	previous := c.current.Map
+	if current.Version > previous.Version {
+		// Its writer has made any check that it needed.
+		c.mapCheck.pollGapCount, c.mapCheck.err = c.pollGapCount, nil
+	}
 	c.current, c.isDue, c.batch = current, true, batch{}
 	c.unstoredSwaps.Update(now, false)
 	c.hold.urgent.Update(now, false)
@@ -173,6 +177,11 @@ func (c *Controller) ListFailures() (failures []status.Failure) {
 		failures = append(failures, status.Failure{
 			Job: status.JobMap, Shard: status.NoShard,
 			Message: "updating the cluster map failed: " + c.swapError.Error(),
+		})
+	}
+	if err := c.mapCheck.err; err != nil {
+		failures = append(failures, status.Failure{
+			Job: status.JobMap, Shard: status.NoShard, Object: clustermap.Key, Message: err.Error(),
 		})
 	}
 	return append(failures, c.listStreamFailures()...)

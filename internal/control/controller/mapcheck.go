@@ -8,14 +8,19 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/control/placement"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// mapCheck compares the map with the log streams before a cold start's first update, and so before any seal. Without a
-// running participant, only the streams show that the bucket has lost the last versions. See journal/map-commit-point.md.
+// mapCheck compares the map with the log streams, which alone show that the bucket has lost its last versions if no
+// supporter has seen them. It precedes the first update, and so any seal, of a cold start, and of a minority that may
+// have missed an update. See journal/map-commit-point.md.
 type mapCheck struct {
-	isRunning, hasPassed bool
+	streamJob
+	// hasStarted says that this process needs no check for a cold start. pollGapCount of its gaps need none either.
+	hasStarted   bool
+	pollGapCount uint64
 }
 
 // isColdStart reports whether no supporter has created the cluster or takes part in an active epoch.
@@ -33,27 +38,38 @@ func isColdStart(m *clustermap.Map, supporters nodereport.Set) bool {
 func (c *Controller) advanceMapCheck(supporters nodereport.Set) (mayUpdate bool) {
 	check, current := &c.mapCheck, c.current.Map
 	// A member has joined through an update that followed a check.
-	check.hasPassed = check.hasPassed || current.FindMember(c.config.Self) != nil || !isColdStart(current, supporters)
-	if check.hasPassed || check.isRunning {
-		return check.hasPassed
+	isMember := current.FindMember(c.config.Self) != nil
+	check.hasStarted = check.hasStarted || isMember || !isColdStart(current, supporters)
+	if check.hasStarted && (check.pollGapCount == c.pollGapCount || placement.HasMajority(current, supporters)) {
+		check.pollGapCount, check.err = c.pollGapCount, nil
+		return true
+	}
+	if check.isRunning || check.err != nil && !check.isDue(c.executor.Now(), streamCheckInterval) {
+		return false
 	}
 	check.isRunning = true
 	c.executor.Spawn(func(ctx context.Context) func() {
 		// This client retries without a bound, so that the check waits for the end of an outage.
 		err := logstream.CheckStreams(bucket.WithPriority(ctx, bucket.PriorityRecovery), c.config.Bucket, current)
-		if ctx.Err() != nil {
-			return nil
-		}
-		return func() {
-			check.isRunning, check.hasPassed, c.isDue = false, check.hasPassed || err == nil, true
-			if check.hasPassed || bucket.IsQueueTimeout(err) {
-				return
-			} else if record.IsCorruption(err) {
-				err = fmt.Errorf("%w; put back the later objects under %s, or else run 'qshard backup' on this "+
-					"bucket and 'qshard restore' to a new prefix", err, clustermap.NumberedKeyPrefix)
-			}
-			c.config.OnFatal(err)
-		}
+		return func() { c.completeMapCheck(err) }
 	})
 	return false
+}
+
+// completeMapCheck ends only a process that holds nothing. Any other keeps its memory, and checks again.
+func (c *Controller) completeMapCheck(err error) {
+	check := &c.mapCheck
+	if record.IsCorruption(err) {
+		err = fmt.Errorf("%w; put back the later objects under %s, or else run 'qshard backup' on this "+
+			"bucket and 'qshard restore' to a new prefix", err, clustermap.NumberedKeyPrefix)
+		if !check.hasStarted {
+			c.config.OnFatal(err)
+		}
+	}
+	check.streamJob, c.isDue = streamJob{endedAt: c.executor.Now(), err: err}, true
+	if err == nil {
+		check.hasStarted, check.pollGapCount = true, c.pollGapCount
+	} else {
+		c.config.Logger.Error("comparing the cluster map with the log streams failed", "error", err)
+	}
 }

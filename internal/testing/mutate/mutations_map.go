@@ -23,6 +23,8 @@ var mapMutations = []mutation{
 		withTest(mapPackage, "TestRolledBackBucketIsAFaultEvenAfterACommit"),
 	replace("cold_start_ignores_streams", "control/controller/mapcheck.go", "!isColdStart(current, supporters)", "true").
 		withTest("testing/sim", "TestColdStartRefusesMapThatLacksFlushedEpoch"),
+	replace("survivor_ignores_streams", "control/controller/mapcheck.go", "check.pollGapCount == c.pollGapCount ||", "true ||").
+		withTest("testing/sim", "TestSurvivorDoesNotUpdateMapThatLacksFlushedEpoch"),
 	replace("cold_start_ignores_omitted_process", "core/logstream/mapcheck.go",
 		"CheckNonMembers(ctx, client, m, nonMembers)", "CheckNonMembers(ctx, client, m, nonMembers[:0])").
 		withTest("testing/sim", "TestColdStartRefusesMapThatOmitsUnreadableOrDamagedStream"),

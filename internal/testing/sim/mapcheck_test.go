@@ -21,7 +21,7 @@ func (s *scenario) rollBackWholeMap(run func()) {
 	}
 }
 
-// requireRefusedStart starts all nodes, which must exit with cause and store nothing but their registrations.
+// requireRefusedStart starts all nodes, which must exit with cause and store nothing new but their registrations.
 func (s *scenario) requireRefusedStart(cause string) {
 	s.t.Helper()
 	before := s.SnapshotBucket()
@@ -34,7 +34,7 @@ func (s *scenario) requireRefusedStart(cause string) {
 	after := s.SnapshotBucket()
 	maps.DeleteFunc(after, func(key string, data []byte) bool {
 		return bytes.Equal(data, before[key]) || strings.HasPrefix(key, clustermap.RegistrationKeyPrefix) ||
-			strings.HasPrefix(key, "probe/")
+			strings.HasPrefix(key, "probe/") || bytes.Equal(data, before[clustermap.Key])
 	})
 	s.require(len(after) == 0, "an unchanged bucket, but %d objects differ", len(after))
 }
@@ -88,6 +88,33 @@ func TestColdStartRefusesMapThatLacksFlushedEpoch(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSurvivorDoesNotUpdateMapThatLacksFlushedEpoch(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newQuorumSettings(4))
+	s.RunFor(FailoverDeadline)
+	s.second.Pause()
+	s.rollBackWholeMap(s.updateWithoutSurvivor)
+	commits := s.matchRequests(Pass, isMapPut)
+	s.second.Resume()
+	s.RunFor(FailoverDeadline)
+	for _, n := range s.Nodes {
+		if n.Process != s.second {
+			n.Restart()
+		}
+	}
+	s.RunFor(2 * FailoverDeadline)
+	s.require(!commits.hasMatched() && !s.second.IsEnded(), "a running survivor, and no update")
+	s.RestoreObjects()
+	s.RunFor(FailoverDeadline)
+	for _, n := range s.Nodes {
+		if n.Process.IsEnded() {
+			n.Restart()
+		}
+	}
+	s.put("later", "value")
+	s.requireAcknowledgedValues()
 }
 
 // The start must not leave the stream's bytes where no erasure reaches them.
