@@ -214,7 +214,14 @@ func LoadOrCreateVersion(
 	ctx = bucket.WithPriority(ctx, bucket.PriorityMap)
 	root, err := readRoot(ctx, client)
 	if IsMissing(err) {
-		root, err = create(ctx, client, newFirstMap(self, shardCount, version))
+		first := newFirstMap(self, shardCount, version)
+		if root, err = create(ctx, client, first); err == nil && root.ClusterID == first.ClusterID {
+			// The creator is a member already, so a later version may show it as dead, on which no process can start.
+			if root.Version > first.Version {
+				root = Stored{Map: first}
+			}
+			return root, register(ctx, client, self.Incarnation)
+		}
 	}
 	if err != nil {
 		return Stored{}, err

@@ -208,3 +208,19 @@ func TestLastMapAcceptsOnlyItsContinuationOrARestore(t *testing.T) {
 		t.Errorf("a restore gives %v", err)
 	}
 }
+
+func TestCreatorStartsOnItsFirstMap(t *testing.T) {
+	f := &historyFixture{Store: memstore.New(), t: t}
+	f.client = newClient(f)
+	// Another process commits a version after the three LISTs and the PUT of the root.
+	store := &interleavedStore{f.Store, 4, func() {
+		stored, err := Load(t.Context(), f.client)
+		f.requireSuccess(err)
+		f.versions = []*Map{stored.Map}
+		f.commit(1)
+	}}
+	stored, err := LoadOrCreateVersion(t.Context(), newClient(store), Identity{Incarnation: 1}, 4, clusterversion.V5)
+	if err != nil || stored.Version != 1 || len(f.versions) != 2 {
+		t.Errorf("got %+v, %v; expected version 1 of 2", stored.Map, err)
+	}
+}
