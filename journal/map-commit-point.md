@@ -14,10 +14,11 @@ rules for [the streams that it omitted](omitted-stream-keeps-erased-bytes.md) in
 2. **No number is deleted.** An old version is replaced by a tombstone of a few bytes, once `map` is later.
 3. **`map` names the cluster, and holds some committed version,** from which a search starts. The controller advances it after each commit, off the path of
    a failover, and only to a version that a search from it has found. It commits only the first map of cluster version 5: that of a creation, a restore or a finalization.
-4. **Read.** A process that knows version N reads `map` and number N+1 at once. If `map` holds N and N+1 is absent, N is the result. Otherwise it probes the numbers after the
-   highest one found, several at once, until one is absent. If `map` is older than N, the search starts there, and must reach N. Only a tombstone at the end of the probes causes a LIST.
+4. **Read.** A process that knows version N reads `map` and number N+1 at once, and also N until it has seen that in `map`. If N is present and N+1 absent, N is the result.
+   It adopts a later version at once, and then probes the numbers after it, several at once, until one is absent. Only a tombstone at the end of the probes causes a LIST.
 5. **A cold start** compares the streams with the map before its first update, and so before any seal. It exits if a stream has an epoch that the map has not activated, or belongs to a process
-   that the map lacks and was never collected. A mismatch counts only if the map is unchanged after the streams were read.
+   that the map lacks and was never collected. A mismatch counts only against a map that is read after the streams. A minority that was paused or could not read the map makes the same check
+   before it updates the map, but keeps its memory and waits.
 6. **Each node records** the bucket, cluster ID, timeline and version of its last adopted map in its cache directory. It refuses to start on an absent or older map, or on another
    history or cluster, unless `qshard restore` made that cluster. No record is no evidence.
 
@@ -42,9 +43,12 @@ deletes only those below its own. The previous release cannot decode `map` from 
 | `map` is rolled back | Nothing: searches take longer until the controller has advanced it. Below F it is a map fault |
 | `map` is missing, damaged or foreign | A map fault, as before. It may be the visible part of an emptied or mixed bucket |
 | The newest number is lost or damaged | `map` has it, except for one PUT's time after the commit |
+| Any number is lost, and a process that has not seen it creates it again | Nobody uses that content: readers prefer `map`, a process reads before its first commit after a pause or a failed read, and it reads again after a commit that took 6 s |
 | `map` is rolled back, and all later numbers are lost | Running nodes that know a later version have a map fault. A start is refused by a node's record, or by a stream with a later epoch or process |
 | The same, with empty disks and no flush since | Not noticed: bucket and disks equal those of the earlier time |
-| A number is deleted while a process that has not seen it runs, or has its PUT in flight | That process can commit it again. No request can have a condition on another key, so no protocol prevents the PUT. With `map` rolled back too, its reads also equal those before the update |
+| The same, while a process that missed those versions has a PUT in flight, or reads the map | No request can have a condition on another key, so the PUT commits, and the reads equal those before the update. A declared owner can then serve stale reads. Only a read of every stream in each poll could narrow that, and not before a flush or a seal |
+| The same, and a running majority missed those versions | It is not checked, because the check would lengthen each failover after a failed poll |
+| The whole bucket is rolled back under a running controller | It can commit until its next poll, about 1 s. `map` never advances across the gap, so the fault stays, and `verify` names the number beyond it |
 
 ## Options
 
@@ -55,3 +59,28 @@ deletes only those below its own. The previous release cannot decode `map` from 
 | Find the newest by a LIST | It costs as a PUT, for each poll |
 | Poll only N+1 | In an emptied bucket that renews a lease |
 | Repair a missing `map` | A controller that commits into an emptied bucket would hide the loss of everything else |
+| Give each version its parent's checksum | Proposed by an independent model review for the last case above. Not built: the comparison of epochs already refuses most such maps |
+
+## Results
+
+The simulator, with 12 nodes, 48 shards and requests of 50 to 500 ms; 30 seeds, before and after this change alone. The counts are of requests for the map in the 15 s after the fault.
+
+| Fault | Median and longest time until all shards are writable | PUTs | GETs | LISTs |
+|---|---|---|---|---|
+| An owner crashes | 226 and 424 ms, then 111 and 320 ms | 15.1, then 8.8 | 40, then 81 | 0 |
+| The controller dies silently | 1.20 and 1.40 s, then 1.11 and 1.45 s | 14.8, then 8.5 | 46, then 104 | 0 |
+| All nodes restart | 6.09 and 6.70 s, then 5.69 and 6.48 s | 84, then 50 | 206, then 407 | 12, then 0.7 |
+
+An urgent update takes 5 racing PUTs and one of `map`, against 11, and later one tombstone. It waits for the fastest of five, and no longer for the slower of two such. A poll takes two GETs
+instead of one. On an idle cluster only the controller polls.
+
+## Wrong guesses
+
+| First version | What showed it | Change |
+|---|---|---|
+| A poll returned only once it had the newest version | With GETs of 3 s, a declared majority learned of it 3 s later, and served stale reads | It adopts what the first round trip finds. Only the renewal of the lease waits for the second |
+| The check of the streams cost a cold start nothing that mattered | A restart on new addresses took 15.8 s | A summary takes two round trips, the registration runs beside the search, and the challenge's first read beside the check |
+| A start without a LIST could only be faster | With PUTs of 2 s, nodes joined in two updates instead of one, and 7 of 48 seeds took up to 15.7 s | Early listings also cover dead replicas, inactive epochs and a process that has just joined. None of 96 seeds then missed 15 s |
+| The creator searches like any other start | In seed 2389 it found itself dead, and panicked | It starts on its first map |
+
+**Tests.** `mapcommit_test.go` and `mapcheck_test.go` in the simulator, `store_numbered_test.go`, and `lastmap_test.go` with real processes.

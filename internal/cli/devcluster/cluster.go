@@ -4,6 +4,7 @@ package devcluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
 
 // Cluster is a running cluster. Its methods are safe for concurrent use, but the Description must
@@ -52,7 +55,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	c.Bucket = c.config.describeBucket()
 	if c.config.hasStandIn() {
-		if err := c.RestartBucket(ctx); err != nil {
+		if err := cmp.Or(c.removeLastMaps(), c.RestartBucket(ctx)); err != nil {
 			return err
 		}
 	}
@@ -72,6 +75,19 @@ func (c *Cluster) start(ctx context.Context) error {
 		return err
 	}
 	return replaceFile(c.getDescriptionPath(), bytes.NewReader(append(content, '\n')), 0o644)
+}
+
+// removeLastMaps lets a developer delete or replace the stand-in's directory between two runs.
+func (c *Cluster) removeLastMaps() error {
+	directory := filepath.Join(c.config.Directory, "cache")
+	nodes, _ := os.ReadDir(directory) // A directory that is absent or unreadable has no record that a node can read.
+	for _, node := range nodes {
+		err := os.Remove(filepath.Join(directory, node.Name(), clustermap.LastMapFileName))
+		if err != nil && !errors.Is(err, os.ErrNotExist) && node.IsDir() {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) getDescriptionPath() string {

@@ -6,6 +6,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
+// LastMapFileName holds a LastMap in a node's cache directory. See journal/map-commit-point.md.
+const LastMapFileName = "qshard-last-map.json"
+
 // LastMap identifies the last map that a node has adopted. Kept outside the bucket, it is the only evidence that
 // the whole bucket was emptied, rolled back or mistaken for another. The zero value is no evidence.
 type LastMap struct {

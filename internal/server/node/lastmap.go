@@ -13,12 +13,8 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
 
-const (
-	// lastMapFileName holds a clustermap.LastMap in the cache directory. See journal/map-commit-point.md.
-	lastMapFileName = "qshard-last-map.json"
-	// lastMapTimeout keeps a hung disk from blocking a start or an exit.
-	lastMapTimeout = 2 * time.Second
-)
+// lastMapTimeout keeps a hung disk from blocking a start or an exit.
+const lastMapTimeout = 2 * time.Second
 
 // lastMapFile checks a start against the previous process's map, and records this one's. A disk that is absent, empty,
 // damaged or hung is no evidence.
@@ -32,7 +28,7 @@ type lastMapFile struct {
 }
 
 func (f *lastMapFile) getPath() string {
-	return filepath.Join(f.config.CacheDirectory, lastMapFileName)
+	return filepath.Join(f.config.CacheDirectory, clustermap.LastMapFileName)
 }
 
 func openLastMapFile(config *Config) *lastMapFile {

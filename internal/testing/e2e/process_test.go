@@ -167,7 +167,7 @@ func TestNodeDoesNotReplaceMemberOfOlderPeerProtocol(t *testing.T) {
 		}
 	}()
 	runToEnd(t, newCommand(t, f.Nodes[1].Argv...)).expectFailure(
-		"stop all nodes before starting any of the new version")
+		"stop all nodes before starting any of the new release")
 }
 
 func TestNodeOutlivesItsStandardError(t *testing.T) {

@@ -89,8 +89,9 @@ func TestLargeRestartedMajorityIsWritableInTimeWithSlowPuts(t *testing.T) {
 func TestRestartedReplicasAreWritableInTimeWithSlowPutsAndGets(t *testing.T) {
 	t.Parallel()
 	var err error
-	for seed := range uint64(4) {
-		err = cmp.Or(err, restartReplicasWithSlowPuts(t, seed, 500*time.Millisecond, 2500*time.Millisecond))
+	// About one seed in five shows it.
+	for seed := uint64(0); seed < 48 && err == nil; seed++ {
+		err = restartReplicasWithSlowPuts(t, seed, 500*time.Millisecond, 2500*time.Millisecond)
 	}
 	knownbug.ExpectFailure(t, "slow-puts-three-restarts", "not writable", err)
 }
