@@ -257,7 +257,7 @@ Each test's comment has the report's URL.
 | BookKeeper 4701: a fence between check and insertion | Cannot occur on one event loop. `AppendArrivesAfterFollowersAreFenced` is the nearest race |
 | KAFKA-14139: a replica restarts before it is added | `ReplicaRestartsBeforeMapAddsIt` |
 | Icechunk 2099, AWS SDK 6580: a retry gets 412 | `EveryConditionalPutLosesItsReply` |
-| MinIO 21603, mountx 19: conditions are ignored | No protocol survives that. A node refuses such a bucket at its start: `s3store.TestCheckConditionsRefusesAnUnsafeBucket` |
+| MinIO 21603, mountx 19: conditions are ignored | No protocol survives that. A node refuses such a bucket at its start: `s3store.TestCheckRequirementsRefusesAnUnsafeBucket` |
 | Netlify 741: exhausted retries count as success | `ExhaustedRetriesAreNotSuccess` |
 | etcd 20418: a stale read after a pause | `OwnerIsPausedDuringRead` |
 | etcd 7331: a read before the inherited tail commits | `ReadWaitsForInheritedEntriesToCommit` |

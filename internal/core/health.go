@@ -105,7 +105,7 @@ func (c *Core) CountFailedCalls(counts status.FailedCalls) { c.monitor.failedCal
 func (c *Core) isCollector() bool { return c.succession.target == c.self }
 
 // AwaitConfirmation calls observe once a view would know whether the bucket answers each node, or after
-// timeout. The bucket is probed only while someone asks, so an unobserved idle cluster costs no PUT.
+// timeout. The bucket is probed only while someone asks, so an unobserved idle node sends no probe.
 func (c *Core) AwaitConfirmation(timeout time.Duration, observe func()) {
 	if !c.isCollector() {
 		observe()
