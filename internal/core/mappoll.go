@@ -100,7 +100,7 @@ func (c *Core) startPoll(
 	})
 }
 
-// startAdoption completes a poll that has found the successor of a map of cluster version 4, once a proposal or a copy has it.
+// startAdoption completes a poll that has found a newer map with cluster version 4, once a proposal or a copy has it.
 // Until then the poll confirms nothing to peers, and lifts this process's fence only if the map shows it as up.
 func (c *Core) startAdoption(stored clustermap.Stored, readStart lease.Instant) {
 	s, known := &c.poller, c.current.Map

@@ -14,8 +14,6 @@ import (
 func (r *backupRun) addMissingEpochs(ctx context.Context, logs []flushedLog) error {
 	byShard := map[record.ShardID]*flushedLog{}
 	for index := range logs {
-		// The versions that the map lacks may have given any shard an owner that flushed nothing.
-		logs[index].mayLackWrites = logs[index].mayLackWrites || r.mapErr != nil
 		if l := &logs[index]; r.missingEpochs[l.Shard] > l.Epoch {
 			l.firstMissingEpoch, l.Epoch, byShard[l.Shard] = l.Epoch+1, r.missingEpochs[l.Shard], l
 		}

@@ -15,8 +15,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// The creation of a numbered object commits that version. Such a key goes from absent to a map to a tombstone, and never
-// back. So a version has one content however late a PUT arrives, and an absent number has never been committed.
+// The creation of a numbered object commits that version. Such a key goes from absent to a map to a tombstone, and
+// never back. So a version has one content however late a PUT arrives, and an absent number has never been committed.
 // See journal/map-commit-point.md.
 
 // NumberedKeyPrefix starts the keys of the numbered objects.
@@ -85,8 +85,8 @@ func Commit(ctx context.Context, client bucket.Client, base, next *Map) (Stored,
 	return LoadDescendant(ctx, client, base)
 }
 
-// search returns the newest version, from a committed one such as the root's. isNumbered is false if the bucket has no numbered
-// object from that version on.
+// search returns the newest version, from a committed one such as the root's. isNumbered is false if the bucket has
+// no numbered object from that version on.
 func search(ctx context.Context, client bucket.Client, root Stored) (newest Stored, isNumbered bool, _ error) {
 	if !root.HasNumberedSuccessor() {
 		return root, false, nil
@@ -95,7 +95,7 @@ func search(ctx context.Context, client bucket.Client, root Stored) (newest Stor
 	for first, count := root.Version, minProbeCount; ; count = min(2*count, maxProbeCount) {
 		version, object, err := findLastPresent(ctx, client, root.ClusterID, first, count)
 		if err == nil && version == 0 && first > newest.Version+1 {
-			err = record.NewCorruptionError(getNumberedKey(root.ClusterID, first), errors.New("it is listed, but missing"))
+			err = record.NewCorruptionError(getNumberedKey(root.ClusterID, first), bucket.ErrNotFound)
 		}
 		if err != nil || version == 0 {
 			return newest, isNumbered, err
@@ -135,7 +135,9 @@ func findLastPresent(
 }
 
 // findLastListed returns the highest number, which must follow that of a tombstone.
-func findLastListed(ctx context.Context, client bucket.Client, clusterID string, tombstoneVersion uint64) (uint64, error) {
+func findLastListed(
+	ctx context.Context, client bucket.Client, clusterID string, tombstoneVersion uint64,
+) (uint64, error) {
 	objects, err := client.List(ctx, NumberedKeyPrefix+clusterID+"/")
 	if err != nil {
 		return 0, err
@@ -191,7 +193,7 @@ func AdvanceRoot(ctx context.Context, client bucket.Client, known *Map) error {
 	return err
 }
 
-// StoreTombstones replaces old versions, and keeps at least TombstonePeriod before rooted, which has passed AdvanceRoot.
+// StoreTombstones replaces old versions. It keeps at least TombstonePeriod before rooted, which passed AdvanceRoot.
 func StoreTombstones(ctx context.Context, client bucket.Client, rooted *Map) error {
 	ctx = bucket.WithPriority(ctx, bucket.PriorityBackground)
 	var old []bucket.ObjectInfo
@@ -229,8 +231,8 @@ func storeTombstone(ctx context.Context, client bucket.Client, listed bucket.Obj
 	return err
 }
 
-// VerifyNumbered returns data_corrupt if a numbered object lies beyond a gap, or the newest one is damaged. Nodes notice
-// neither while the root has their version.
+// VerifyNumbered returns data_corrupt if a numbered object lies beyond a gap, or the newest one is damaged. Nodes
+// notice neither while the root has their version.
 func VerifyNumbered(ctx context.Context, client bucket.Client, known *Map) error {
 	listed, err := client.List(ctx, NumberedKeyPrefix+known.ClusterID+"/")
 	if err != nil {

@@ -105,7 +105,8 @@ func TestReadsFindNewestVersionAndStaleCommitsLose(t *testing.T) {
 			if earlier.Version < newest {
 				stored, err := Commit(t.Context(), f.client, earlier, newSuccessor(earlier, 2))
 				if err != nil || stored.Controller != 1 || stored.Version <= earlier.Version {
-					t.Fatalf("seed %d: a commit over version %d of %d gives %+v, %v", seed, earlier.Version, newest, stored.Map, err)
+					t.Fatalf("seed %d: a commit over version %d of %d gives %+v, %v",
+						seed, earlier.Version, newest, stored.Map, err)
 				}
 			}
 		}
@@ -121,7 +122,8 @@ func TestPollOfUnchangedMapTakesTwoGets(t *testing.T) {
 		f.getCount, f.listCount = 0, 0
 		_, isNewest, err := poller.Poll(t.Context(), f.client, f.getNewest())
 		if err != nil || !isNewest || f.getCount != expectedCount || f.listCount > 0 {
-			t.Errorf("got %d GETs, %d LISTs and %t, %v; expected %d GETs", f.getCount, f.listCount, isNewest, err, expectedCount)
+			t.Errorf("got %d GETs, %d LISTs and %t, %v; expected %d GETs",
+				f.getCount, f.listCount, isNewest, err, expectedCount)
 		}
 	}
 }
@@ -189,8 +191,9 @@ func TestRootThatIsRolledBackBelowFinalizationIsRefused(t *testing.T) {
 
 func TestLastMapAcceptsOnlyItsContinuationOrARestore(t *testing.T) {
 	last := &Map{ClusterID: "a", Version: 5, IsRestored: true, Timelines: record.Timelines{{FirstEpoch: 1, ID: 7}}}
+	extended := last.Timelines.Extend(record.Timeline{FirstEpoch: 2, ID: 8})
 	for expected, found := range map[string]*Map{
-		"":                {ClusterID: "a", Version: 5, Timelines: last.Timelines.Extend(record.Timeline{FirstEpoch: 2, ID: 8})},
+		"":                {ClusterID: "a", Version: 5, Timelines: extended},
 		"no cluster":      nil,
 		"holds cluster b": {ClusterID: "b", Version: 9},
 		"only version 4":  {ClusterID: "a", Version: 4, IsRestored: true, Timelines: last.Timelines},

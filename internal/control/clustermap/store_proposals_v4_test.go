@@ -20,7 +20,8 @@ func newMapVersion(creator Incarnation, version uint64) *Map {
 func TestForeignMapGetsNoCopy(t *testing.T) {
 	client := bucket.Client{Store: memstore.New(), Runtime: task.Goroutines{}}
 	err := EnsureRedundancy(t.Context(), client, newMapVersion(1, 1), Stored{Map: newMapVersion(2, 5)})
-	if copies, listErr := client.List(t.Context(), NumberedKeyPrefix); len(copies) > 0 || errors.Join(err, listErr) != nil {
+	copies, listErr := client.List(t.Context(), NumberedKeyPrefix)
+	if len(copies) > 0 || errors.Join(err, listErr) != nil {
 		t.Errorf("the copies are %v, expected none: %v", copies, errors.Join(err, listErr))
 	}
 }

@@ -90,8 +90,8 @@ func (c *Controller) endPending() {
 // RecordPollGap notes a pause or a failed read of the map, in which an update may have been committed.
 func (c *Controller) RecordPollGap() { c.pollGapCount++ }
 
-// storeUpdate writes u. If this process may have missed an update, it first looks for any trace of one, so that the loss
-// or rollback of a single object gives no version a second content.
+// storeUpdate writes u. If this process may have missed an update, it first looks for any trace of one, so that the
+// loss or rollback of a single object gives no version a second content.
 func (c *Controller) storeUpdate(u *update) {
 	c.unstoredSwaps.Update(c.executor.Now(), true)
 	if c.pollGapCount == c.checkedPollGapCount {
@@ -127,7 +127,8 @@ func (c *Controller) loadMissed(u *update, onNone func()) {
 
 // startCommits writes u, which ends once a request has found a newer map, or the last has failed.
 func (c *Controller) startCommits(u *update) {
-	client, base, next, count := c.config.Bucket.WithMaxAttempts(maxAttemptCount), c.current.Map, u.next.WithSharedEncoding(), 1
+	client, count := c.config.Bucket.WithMaxAttempts(maxAttemptCount), 1
+	base, next := c.current.Map, u.next.WithSharedEncoding()
 	if u.isUrgent {
 		count = urgentCommitCount
 	}

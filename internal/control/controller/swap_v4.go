@@ -17,7 +17,8 @@ type swap struct {
 	isOwn, isProposed, isEnded bool
 }
 
-// startSwaps writes u over a map of cluster version 4. It ends once a swap has found a newer map that may be adopted, or the last has failed.
+// startSwaps writes u over a map of cluster version 4. It ends once a swap has found a newer map that may be adopted,
+// or the last has failed.
 func (c *Controller) startSwaps(u *update, client bucket.Client, next *clustermap.Map, count int) {
 	expectedETag := c.current.ETag
 	s := &swap{update: u, runningSwapCount: count, runningProposalCount: count}

@@ -41,7 +41,8 @@ func newVersionFixture(t *testing.T, version clusterversion.Version) *fixture {
 	f := &fixture{T: t, Store: memstore.New()}
 	f.client = bucket.Client{Store: f.Store, Runtime: &f.executor}
 	var err error
-	f.current, err = clustermap.LoadOrCreateVersion(t.Context(), f.client, clustermap.Identity{Incarnation: self}, 1, version)
+	f.current, err = clustermap.LoadOrCreateVersion(t.Context(), f.client,
+		clustermap.Identity{Incarnation: self}, 1, version)
 	f.requireSuccess(err)
 	f.guard = New(Config{Self: self, Store: f, Executor: &f.executor, Logger: slog.New(slog.DiscardHandler)}, f.current)
 	f.updateMap(func(m *clustermap.Map) {

@@ -51,10 +51,12 @@ func (g *Guard) tickUpkeep() {
 		return
 	}
 	if (u.copied == nil || current.Version > u.copied.Version) && g.isDue(&u.copy) {
-		g.startUpkeep(&u.copy, selectUpkeepSteps(current).copy, current, func() { u.copied, u.needsCopy = current, false })
+		g.startUpkeep(&u.copy, selectUpkeepSteps(current).copy, current,
+			func() { u.copied, u.needsCopy = current, false })
 	}
 	if copied := u.copied; copied != nil && g.isDue(&u.cleanup) {
-		if steps := selectUpkeepSteps(copied); copied.Version/steps.cleanupPeriod != u.cleanedVersion/steps.cleanupPeriod {
+		steps := selectUpkeepSteps(copied)
+		if copied.Version/steps.cleanupPeriod != u.cleanedVersion/steps.cleanupPeriod {
 			g.startUpkeep(&u.cleanup, steps.cleanUp, copied, func() { u.cleanedVersion = copied.Version })
 		}
 	}

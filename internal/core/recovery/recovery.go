@@ -173,7 +173,8 @@ func (r *Recovery) complete() {
 		return
 	}
 	fragment := r.assembly.chain.GetFragment()
-	r.onComplete(Result{r.checkpoint, fragment.Entries[r.checkpoint.Position.Index-fragment.Previous.Index:], r.durable})
+	entries := fragment.Entries[r.checkpoint.Position.Index-fragment.Previous.Index:]
+	r.onComplete(Result{r.checkpoint, entries, r.durable})
 	// The entries now count against the limit, so it falls before their claim is released.
 	r.manager.refreshMemoryLimit()
 	r.Cancel()

@@ -80,7 +80,8 @@ func TestBackupAndRestoreRepairMapThatLacksFlushedEpochs(t *testing.T) {
 		t.Errorf("verify gives %+v, expected the exit code 1", result)
 	}
 	f.runCommand("", append([]string{"backup", "--to", backupURL}, source...)...).expectFailure("it lacks epoch")
-	f.runCommand("", "restore", "--from", backupURL, "--from-endpoint", f.Bucket.URL, "--to", restoredURL).expectSuccess()
+	f.runCommand("", "restore", "--from", backupURL, "--from-endpoint", f.Bucket.URL, "--to", restoredURL).
+		expectSuccess()
 
 	// The nodes keep their records of the original.
 	f.restartAllNodesWith("--bucket", restoredURL)

@@ -1,6 +1,7 @@
 package main
 
 const (
+	mapCheckFile = "control/controller/mapcheck.go"
 	numberedFile = "control/clustermap/store_numbered.go"
 	mapPollFile  = "control/clustermap/store_poll.go"
 	lastMapFile  = "control/clustermap/store_lastmap.go"
@@ -21,9 +22,9 @@ var mapMutations = []mutation{
 		withTest(mapPackage, "TestRolledBackBucketIsAFaultEvenAfterACommit"),
 	replace("root_hides_rollback", numberedFile, "err = CheckLineage(known, newest.Map)", "err = nil").
 		withTest(mapPackage, "TestRolledBackBucketIsAFaultEvenAfterACommit"),
-	replace("cold_start_ignores_streams", "control/controller/mapcheck.go", "!isColdStart(current, supporters)", "true").
+	replace("cold_start_ignores_streams", mapCheckFile, "!isColdStart(current, supporters)", "true").
 		withTest("testing/sim", "TestColdStartRefusesMapThatLacksFlushedEpoch"),
-	replace("survivor_ignores_streams", "control/controller/mapcheck.go", "check.pollGapCount == c.pollGapCount ||", "true ||").
+	replace("survivor_ignores_streams", mapCheckFile, "check.pollGapCount == c.pollGapCount ||", "true ||").
 		withTest("testing/sim", "TestSurvivorDoesNotUpdateMapThatLacksFlushedEpoch"),
 	replace("cold_start_ignores_omitted_process", "core/logstream/mapcheck.go",
 		"CheckNonMembers(ctx, client, m, nonMembers)", "CheckNonMembers(ctx, client, m, nonMembers[:0])").
@@ -32,6 +33,6 @@ var mapMutations = []mutation{
 		withTest("testing/sim", "TestNodeRefusesMapOlderThanItsRecord"),
 	replace("node_accepts_other_timeline", lastMapFile, "l.Timeline != 0 &&", "false &&").
 		withTest(mapPackage, "TestLastMapAcceptsOnlyItsContinuationOrARestore"),
-	replace("backup_of_old_map_reports_no_loss", "cli/backup/missingepochs.go", " || r.mapErr != nil", "").
-		withTest("cli/backup", "TestBackupWarnsOfAMapThatLacksAFlushedEpoch"),
+	replace("backup_of_old_map_reports_no_loss", "cli/backup/loss.go", "c.mapErr != nil || ", "").
+		withTest("testing/e2e", "TestBackupAndRestoreRepairMapThatLacksFlushedEpochs"),
 }

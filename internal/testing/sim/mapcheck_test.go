@@ -130,7 +130,10 @@ func TestColdStartRefusesMapThatOmitsUnreadableOrDamagedStream(t *testing.T) {
 				s.RunFor(logstream.FlushDeadline)
 				s.crashAllNodes()
 			})
-			isNewSlot := func(key string) bool { _, _, isSlot := parseSlotKey(key); return isSlot && before[key] == nil }
+			isNewSlot := func(key string) bool {
+				_, _, isSlot := parseSlotKey(key)
+				return isSlot && before[key] == nil
+			}
 			for _, key := range s.ListKeys(logstream.KeyPrefix) {
 				if data := s.GetObject(key); isNewSlot(key) && fault == "damaged" {
 					s.SetObject(key, append([]byte("XXXX"), data[4:]...))
@@ -152,8 +155,8 @@ func TestColdStartAcceptsLateSegmentOfRemovedProcess(t *testing.T) {
 		s.waitForFlush(s.owner)
 		s.owner.Node.Restart()
 		s.put("later", "value")
-		s.require(s.pollUntil(logstream.SweepInterval, func() bool { return s.GetMap().FindMember(s.owner.Incarnation) == nil }),
-			"the removal of the process")
+		isRemoved := func() bool { return s.GetMap().FindMember(s.owner.Incarnation) == nil }
+		s.require(s.pollUntil(logstream.SweepInterval, isRemoved), "the removal of the process")
 		s.crashAllNodes()
 		late.removeAndRelease()
 		s.RunFor(settleTime)

@@ -44,7 +44,7 @@ func (m *mapCommits) record(committed *clustermap.Map, data []byte) {
 	}
 }
 
-// observeMapObject checks that every object of the map but a proposal commits the next version or repeats a committed one.
+// observeMapObject checks that every object but a proposal commits the next version or repeats a committed one.
 func (k *checker) observeMapObject(request *BucketRequest) error {
 	m := &k.mapCommits
 	_, number, isNumbered := clustermap.ParseNumberedKey(request.Key)
@@ -80,7 +80,8 @@ func (k *checker) observeMapObject(request *BucketRequest) error {
 func (k *checker) isNeededMapObject(key string) bool {
 	m := &k.mapCommits
 	_, number, _ := clustermap.ParseNumberedKey(key)
-	return key == clustermap.Key || key == m.newestNumberedKey || m.firstNumberedBase != 0 && number >= m.firstNumberedBase
+	return key == clustermap.Key || key == m.newestNumberedKey ||
+		m.firstNumberedBase != 0 && number >= m.firstNumberedBase
 }
 
 // getNewestMapKey returns the key of the object that has committed the newest version.

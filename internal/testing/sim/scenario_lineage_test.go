@@ -72,7 +72,8 @@ func TestMapFromBeforeDeclarationLiftsNoFence(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
 				s.replaceMapAfterFalseDeclaration(change)
-				s.require(errors.Is(s.owner.ExitErr, core.ErrDeclaredDead), "the owner's exit, but got %v", s.owner.ExitErr)
+				s.require(errors.Is(s.owner.ExitErr, core.ErrDeclaredDead),
+					"the owner's exit, but got %v", s.owner.ExitErr)
 				s.RestoreObjects()
 			})
 		})
