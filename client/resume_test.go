@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -98,6 +99,7 @@ type resumeRun struct {
 	t        *testing.T
 	options  client.Options
 	user     *client.Client
+	seed     uint64
 	random   *rand.Rand
 	accounts []string
 	process  *crashingProcess
@@ -116,7 +118,7 @@ func runAtEveryStep(t *testing.T, test func(*resumeRun)) {
 			user := newClient(t, options)
 			for step, hasCrashed := int64(0), true; hasCrashed && !t.Failed(); step++ {
 				r := &resumeRun{
-					t: t, options: options, user: user, random: rand.New(rand.NewPCG(seed, 0)),
+					t: t, options: options, user: user, seed: seed, random: rand.New(rand.NewPCG(seed, 0)),
 					accounts: []string{fmt.Sprint(seed, "-", step, "a"), fmt.Sprint(seed, "-", step, "b")},
 					process:  &crashingProcess{step: step, state: new(bytes.Buffer)},
 				}
@@ -249,5 +251,43 @@ func TestRollbackResumesAfterCrashAtAnyStep(t *testing.T) {
 		r.sendWrites(between)
 		expectError(r.t, rollBackAccounts(clustertest.NewContext(r.t), r.user))
 		r.expectRecords(good, during, between)
+	})
+}
+
+// A consumer that stores a cursor with each change gets every write once, wherever it is interrupted.
+func TestConsumerResumesAfterCrashAtAnyStep(t *testing.T) {
+	since := time.Now()
+	runAtEveryStep(t, func(r *resumeRun) {
+		// All steps read the writes of the first, and so wait for no further flush.
+		r.accounts = []string{fmt.Sprint(r.seed, "a"), fmt.Sprint(r.seed, "b")}
+		cursor, writes := "", r.generateWrites(6, "value", 0)
+		if r.process.step == 0 {
+			r.sendWrites(writes)
+		}
+		var consumed []client.Write
+		consumeChanges := func(ctx context.Context, c *client.Client) error {
+			options := client.ChangeOptions{Cursor: cursor, Since: since, Limit: 4}
+			for page, err := range c.CatchUpChanges(ctx, options, time.Minute) {
+				for index := 0; index < len(page.Changes) && err == nil && ctx.Err() == nil; index++ {
+					if changed := page.Changes[index]; slices.Contains(r.accounts, changed.Account) {
+						consumed = append(consumed,
+							client.Write{Account: changed.Account, Operations: changed.Operations})
+					}
+					cursor, err = page.GetCursorAfter(index + 1)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		r.runUntilCrash(consumeChanges)
+		expectError(r.t, consumeChanges(clustertest.NewContext(r.t), r.user))
+		for _, list := range [][]client.Write{writes, consumed} {
+			slices.SortStableFunc(list, func(a, b client.Write) int { return strings.Compare(a.Account, b.Account) })
+		}
+		if fmt.Sprint(consumed) != fmt.Sprint(writes) {
+			r.t.Errorf("after a crash at step %d, the changes are %v, expected %v", r.process.step, consumed, writes)
+		}
 	})
 }

@@ -27,11 +27,19 @@ func TestRollbackKeepsWriteBeforeLateFirstAnswer(t *testing.T) {
 		delayFirstAnswer()
 		return new(net.Dialer).DialContext(ctx, network, address)
 	})
-	result, err := operator.RollBackAccount(ctx, "alice",
-		client.RollbackOptions{At: at, StepTimeout: clustertest.Timeout})
-	expectError(t, err)
-	expectError(t, postErr)
-	if result.Deleted.Count != 1 || result.Conflicts.Count != 1 || result.Conflicts.Names[0].Key != "new" {
-		t.Errorf("the result is %+v, expected one deletion, and a conflict for the key new", result)
+	rollbackOptions := client.RollbackOptions{At: at, StepTimeout: clustertest.Timeout}
+	rollbackOptions.SaveStart = func(start string) error {
+		rollbackOptions.Start = start
+		return nil
+	}
+	// The second run resumes the first.
+	for _, deletedCount := range []int{1, 0} {
+		result, err := operator.RollBackAccount(ctx, "alice", rollbackOptions)
+		expectError(t, err)
+		expectError(t, postErr)
+		if result.Deleted.Count != deletedCount || result.Conflicts.Count != 1 ||
+			result.Conflicts.Names[0].Key != "new" {
+			t.Errorf("the result is %+v, expected %d deletions, and a conflict for the key new", result, deletedCount)
+		}
 	}
 }

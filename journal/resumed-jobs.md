@@ -8,6 +8,8 @@ A job that is resumed should end like one that was never interrupted. Two did no
 - **Backfill.** Only the state file told its account deletions from a user's. With one [in flight at a kill](resumed-import-skips-account.md) the resumed import failed. Without the file
   it skipped every later line of those accounts, and exited with 0.
 
+On three nodes, with SIGKILL: a rollback of 20,000 accounts undid all 500 writes made since its first start, and an import without a state file left 179 of 5,000 accounts empty. Now the 500 are conflicts, and no account is missing.
+
 ## Rollback: the start is a value
 
 The start has each shard's commit point: epoch, index and timeline. If the commit points [came late](rollback-undoes-later-write.md) it also has a commit time for each shard, whose log index never changes once it
@@ -26,7 +28,7 @@ to an operator who retries only the failed accounts. A file stays after conflict
 
 The losses that a run checks for are those since its own beginning. It compares everything again, so an earlier one is repaired, and would otherwise fail every resumption.
 
-**Cost.** One `fsync`ed file for each command, of about 25 bytes a shard. After a late start, one query of every shard's clock, where only the shards with accounts had one.
+**Cost.** One `fsync`ed file for each command, of up to 84 KB for 4,096 shards. After a late start, one query of every shard's clock, where only the shards with accounts had one.
 
 ## Backfill: a deletion has a marker
 
@@ -54,5 +56,5 @@ At cluster version 4 nodes refuse the marker, and the client falls back on the s
 
 All four were found by reading. The cursor file of `qshard changes` and the exports were read too, with no finding; an export keeps no state between runs.
 
-**Tests.** `TestRollbackResumesAfterCrashAtAnyStep` and `TestBackfillResumesAfterCrashAtAnyStep` end a client before and after each of its sends, on real nodes, and compare the resumed job with a model.
+**Tests.** `TestRollbackResumesAfterCrashAtAnyStep`, `TestBackfillResumesAfterCrashAtAnyStep` and `TestConsumerResumesAfterCrashAtAnyStep` end a client before and after each of its sends, on real nodes, and compare the resumed job with a model.
 `TestMatchesModel` has marked deletions among its merges, erasures and takeovers. The mutations in `mutations_jobs.go` name the other tests.

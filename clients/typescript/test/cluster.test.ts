@@ -6,6 +6,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { formatCursor, parseCursor } from "../src/cursor.js";
 import { type Change, Client, generateRequestId, type Operation, type StoredRecord } from "../src/index.js";
 import { collectElements, listIndexes, TIMEOUT_MS, waitUntil } from "./support.js";
 
@@ -236,6 +237,16 @@ test("a resumed rollback leaves the writes since its first start", async () => {
   for (const damaged of ["", start.slice(0, -2), `x${start}`, `1-1.${start}`]) {
     await assert.rejects(client.rollBackAccount("resumed", { at, start: damaged }), { code: "invalid_argument" });
   }
+  const flags = [`--ca-file=${credentials}/client/ca.crt`, `--token-file=${credentials}/client/admin.token`];
+  const status = execFileSync(binary, ["status", "--json", `--endpoint=${firstNode.http_url}`, ...flags]);
+  const clusterId: string = JSON.parse(status.toString()).cluster_id;
+  const [numbers, text = ""] = start.split(".");
+  const foreign = parseCursor(text, clusterId, 16);
+  for (const position of foreign.positions.values()) {
+    position.timeline = 1n;
+  }
+  const foreignStart = `${numbers}.${formatCursor(foreign, clusterId)}`;
+  await assert.rejects(client.rollBackAccount("resumed", { at, start: foreignStart }), { code: "cursor_expired" });
   assert.deepEqual(describeRecords(await collectElements(client.exportAccount("resumed"))), ["1=during", "3=good"]);
 });
 
