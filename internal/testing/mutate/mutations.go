@@ -38,7 +38,7 @@ func listMutations() []mutation {
 	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations,
 		streamMutations, storageMutations, changeMutations, timelineMutations,
 		controllerMutations, mapMutations, availabilityMutations,
-		leaseMutations, promiseMutations, pathHeaderMutations, settingsMutations, storeMutations)
+		leaseMutations, promiseMutations, jobMutations, pathHeaderMutations, settingsMutations, storeMutations)
 }
 
 const (
