@@ -16,6 +16,7 @@ import (
 func TestEarlierCopyOfBucketReusesNoRevision(t *testing.T) {
 	t.Parallel()
 	config := devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 8, Directory: t.TempDir()}
+	config.NodeArguments = []string{"--ignore-last-map"}
 	bucketDirectory, copyDirectory := filepath.Join(config.Directory, "bucket"), filepath.Join(config.Directory, "copy")
 	var staleRevisions [32]client.Revision
 	// runCluster starts the cluster, calls visit for each account, and stops the cluster.
@@ -59,6 +60,7 @@ func TestEarlierCopyOfBucketReusesNoRevision(t *testing.T) {
 func TestCursorBeyondEarlierCopyOfBucketExpires(t *testing.T) {
 	t.Parallel()
 	config := devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 2, Directory: t.TempDir()}
+	config.NodeArguments = []string{"--ignore-last-map"}
 	bucketDirectory, copyDirectory := filepath.Join(config.Directory, "bucket"), filepath.Join(config.Directory, "copy")
 	readChanges := []string{"changes", "--cursor-file", filepath.Join(config.Directory, "cursor")}
 	requireSuccess(t, clustertest.Start(t, config).Stop())
