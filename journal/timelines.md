@@ -26,11 +26,36 @@ timeline that begins at or before it. Epochs before the first timeline have none
 4. **The owner knows the ID of each of its shard's epochs,** since the map that gave it the shard has them. A stale owner may not, but its failed condition and its `cursor_expired` wait for a confirmation.
    That is why a cursor has an ID for each shard. With one for the whole cursor, a current owner could not tell another branch from a timeline that it has yet to hear of.
 5. **A revision without an ID matches by position,** since released clients drop the ID. So the history before the first timeline must share no epoch with a later timeline of another branch. The
-   first timeline therefore begins at least 2^16 epochs above the map's highest. A collision needs 65,536 further epochs of a shard in the discarded history, and slow clocks.
+   first timeline therefore begins at least 4,096 epochs above the map's highest. A collision needs that many further epochs of a shard in the discarded history, and slow clocks.
 6. **A cursor that has left the shared history** has a foreign ID, or is in an ancestor's discarded continuation. There its loss epoch is a skipped one or belongs to another timeline here, or else
-   its index is too high. A loss report then moves it back. Without one, the entry at its index is of a later cold start whose generation the cursor lacks, which the owner looks up in the log.
+   a loss report follows it. Without one, the entry at its index is of a later cold start whose generation the cursor lacks, which the owner looks up in the log.
 
-Not covered: released clients, which keep the clock's protection; a map of cluster version 4, which cannot hold the list; and a copy from before the first placement, which is an empty cluster.
+## What it does not cover
+
+An independent model review attacked the argument, and found the last three.
+
+| Case | Why it stays |
+|---|---|
+| Released clients | They drop the ID, and keep the protection of right clocks |
+| A copy from before the first placement | It is an empty cluster |
+| A cold start with cluster version 4 | Its map cannot hold the list. It jumps by millions of epochs without an ID, so step 5 does not separate it from a later restore |
+| A participant is paused, the copy is taken, and it resumes after the copy was put back | Step 1 fails: it sees an unchanged map, one peer restarted and one silent, which is an ordinary failover. Only a timeline for each controller would tell them apart, and would lengthen every cluster's revisions. Peers that kept their disks refuse the older map |
+| A copy of a running cluster has flushed, uncommitted entries that the original replaced, and a consumer has read the replacements | It gets the loss report, but with too late a revision. The cursor would need each shard's last epoch, which [triples it](cold-start-epochs.md), also where released clients must parse it |
+
+## What it replaced
+
+Gone are the pacing of epochs, the wait of half a second in each start, the lead inferred for maps of version 2, the steps of the clock in the change feed, and the second check of generations.
+One function estimates the clock's epoch for cold starts and backups. The generation and the lead stay, because they are all that protects a released client, and all that orders two histories.
+
+The wrong guess was a minimum of 2^16 epochs for the first timeline. Two starts on the copy of a recently restored cluster then took the same epoch with right clocks, so released clients would have
+seen repeats. The step is now added, and only where the clock gives less.
+
+Without the pacing, a cold start's timing changed, and a test of memory failed. It also failed with 10 of 40 other seeds before the change: backfill's replies triggered no measurement of the logs. None fails now.
+
+## Cost
+
+Nothing is added to a reply. The owner's check takes 43 ns for a write of one operation. A client formats a revision in 85 to 119 ns among 100 timelines, and in 42 to 46 ns without any; the machine was overloaded.
+A condition with an ID takes 8 more bytes in the log, and each cold start 12 in the map. A cursor of four shards grew from 56 to 72 bytes.
 
 ## Options
 
