@@ -194,7 +194,8 @@ func (r *resumeRun) expectRecords(writes ...[]client.Write) {
 // A backfill acts as if its lines had preceded all writes of users, wherever it is interrupted.
 func TestBackfillResumesAfterCrashAtAnyStep(t *testing.T) {
 	runAtEveryStep(t, func(r *resumeRun) {
-		since, lines := time.Now(), r.generateWrites(10, "line", 0.3)
+		// The last lines write the deleted accounts again.
+		since, lines := time.Now(), slices.Concat(r.generateWrites(6, "line", 0.5), r.generateWrites(4, "last", 0))
 		before, between := r.generateWrites(1, "before", 0.2), r.generateWrites(2, "between", 0.2)
 		writeLines := func(ctx context.Context, c *client.Client, options client.BackfillOptions) error {
 			backfill, err := c.BeginBackfill(ctx, options)

@@ -58,3 +58,5 @@ All four were found by reading. The cursor file of `qshard changes` and the expo
 
 **Tests.** `TestRollbackResumesAfterCrashAtAnyStep`, `TestBackfillResumesAfterCrashAtAnyStep` and `TestConsumerResumesAfterCrashAtAnyStep` end a client before and after each of its sends, on real nodes, and compare the resumed job with a model.
 `TestMatchesModel` has marked deletions among its merges, erasures and takeovers. The mutations in `mutations_jobs.go` name the other tests.
+
+The backfill's test at first passed with the marker ignored: in none of its four seeds did a line survive behind a deletion. Its input now always ends with such lines.

@@ -64,7 +64,10 @@ func (s *rollbackState) loadStart() (string, error) {
 func (s *rollbackState) saveStart(start string, listedAccounts iter.Seq2[string, error]) error {
 	digest := xxhash.New()
 	if listedAccounts != nil {
-		for name := range listedAccounts {
+		for name, err := range listedAccounts {
+			if err != nil {
+				return err
+			}
 			_, _ = digest.WriteString(name + "\n") // It never fails.
 		}
 	}

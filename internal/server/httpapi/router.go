@@ -64,7 +64,7 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodGet, accountPath+"/export", read, s.exportAccount, "at")
 	add(http.MethodPost, "/v1/changes", read, s.readChanges)
 	add(http.MethodPost, accountPath+"/rollback", write,
-		withoutIdempotencyKey(s.withoutBody(s.rollBackAccount)), "at", "dry_run", "start")
+		withoutIdempotencyKey(s.withoutBody(s.rollBackAccount)), "at", "start", "dry_run")
 	add(http.MethodGet, accountPath+"/erasure", read, s.getErasure, "revision")
 	add(http.MethodGet, "/v1/accounts", read, s.listAccounts, "limit", "cursor")
 	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
