@@ -17,7 +17,7 @@ var mapMutations = []mutation{
 		withTest("testing/sim", "TestNoVersionIsAdoptedWithTwoContentsAfterLateCommit"),
 	replace("poll_trusts_root", mapPollFile, "case isPresent && next == nil && root.Version == known.Version:",
 		"case root.Version == known.Version:").
-		withTest("testing/sim", "TestMapFromBeforeDeclarationLiftsNoFence"),
+		withTest(mapPackage, "TestReadsFindNewestVersionAndStaleCommitsLose"),
 	replace("poll_trusts_absent_number", mapPollFile, "root.Version == known.Version || hasKnown", "true || hasKnown").
 		withTest(mapPackage, "TestRolledBackBucketIsAFaultEvenAfterACommit"),
 	replace("root_hides_rollback", numberedFile, "err = CheckLineage(known, newest.Map)", "err = nil").

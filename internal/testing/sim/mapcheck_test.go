@@ -95,10 +95,12 @@ func TestSurvivorDoesNotUpdateMapThatLacksFlushedEpoch(t *testing.T) {
 	s := startScenario(t, newQuorumSettings(4))
 	s.RunFor(FailoverDeadline)
 	s.second.Pause()
+	partition := s.Isolate(s.second.Node)
 	s.rollBackWholeMap(s.updateWithoutSurvivor)
 	commits := s.matchRequests(Pass, isMapPut)
 	s.second.Resume()
 	s.RunFor(FailoverDeadline)
+	partition.Heal()
 	for _, n := range s.Nodes {
 		if n.Process != s.second {
 			n.Restart()
