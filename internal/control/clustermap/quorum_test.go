@@ -124,6 +124,8 @@ func TestNoMapConfirmsFencedMemberInRandomHistories(t *testing.T) {
 			case member.State == Dead:
 			case random.IntN(4) == 0:
 				h.setState([]MemberState{Up, Up, Down, Down, Dead}[random.IntN(5)], member.Incarnation)
+			case random.IntN(2) == 0:
+				h.adopted[member.Incarnation] = h.getCurrent().Version
 			default:
 				h.adopt(member.Incarnation)
 			}

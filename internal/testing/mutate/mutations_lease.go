@@ -37,8 +37,8 @@ var leaseMutations = []mutation{
 		"DeadAfter").withTest("testing/sim", "TestScenarioMinorityDeclaresNobodyDead"),
 	replace("obsolete_voter_counts_as_dead", deathsFile, " && !d.Map.IsEarlierVoter(member.Incarnation)", "").
 		withTest("control/membership", "TestDrainedMemberStaysDownWhileItMayVote"),
-	replace("declaration_without_map_poll", "core/mappoll.go", "c.isAdmitted && c.lease.NeedsRead()", "false").
-		withTest("testing/sim", "TestScenarioSupporterOfStaleControllerIsNotDeclaredDead"),
+	replace("late_confirmation_reads_no_map", "core/mappoll.go", "c.isAdmitted && c.lease.NeedsRead()", "false").
+		withTest("testing/sim", "TestHalfOfNodesServeWithSlowGets"),
 	replace("declaration_watches_nobody", "core/succession.go", "c.requests.IsDeclaring(member.Incarnation)", "false").
 		withTest("testing/sim", "TestDeclarationOfReplacedProcessIsDroppedAtItsReturn"),
 }

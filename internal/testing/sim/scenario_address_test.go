@@ -18,6 +18,8 @@ func TestDuplicateEndpointsCauseNoStaleRead(t *testing.T) {
 			// This only stops the checker from rejecting the death itself.
 			p.isDeclared, p.Node.Disk = true, p.Node.Disk.Clone()
 			p.Node.bootCount++
+			// The replica keeps its connections.
+			delete(s.network.listeners, p.address)
 			p.Node.startProcess()
 			defer p.Crash()
 		}

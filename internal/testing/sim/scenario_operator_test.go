@@ -97,7 +97,7 @@ func TestScenarioRepeatedDeclarationSparesLaterProcess(t *testing.T) {
 // The declared process stays down when it returns, because its node has a newer one. A client asks every node in turn,
 // including those that have no link to the process.
 func TestDeclarationOfReplacedProcessIsDroppedAtItsReturn(t *testing.T) {
-	runScenario(t, NewSettings(12), func(s *scenario) {
+	runScenario(t, NewSettings(30), func(s *scenario) {
 		p := s.listNonControllers()[0].Process
 		p.Pause()
 		s.waitUntilDown(p)
