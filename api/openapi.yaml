@@ -318,6 +318,12 @@ paths:
                 required: [erased]
                 properties:
                   erased: {type: boolean}
+                  not_covered:
+                    description: >-
+                      If `erased` is true, the copies that the cluster cannot check. `late_puts` means that the bucket accepts expired
+                      requests, or that the cluster version is 4.
+                    type: array
+                    items: {type: string, enum: [absent_nodes, object_versions, backups, late_puts]}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts:
     get:

@@ -3,81 +3,104 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// IsErased reports whether the bucket and the running nodes' caches hold no more bytes of an account from
-// before its deletion, whose revision DeleteAccount returned. That takes up to the nodes' --erasure-delay,
-// or longer for a mass deletion.
+// Erasure is the state of the bytes that an account had before its deletion.
+type Erasure struct {
+	// IsErased says that the bucket and the caches of the nodes that are up hold none, and that none can return.
+	IsErased bool `json:"erased"`
+	// NotCovered names what IsErased, if true, says nothing about.
+	NotCovered []ErasureGap `json:"not_covered,omitempty"`
+}
+
+// ErasureGap is a kind of copy that a cluster cannot check.
+type ErasureGap string
+
+// The gaps. Only GapLatePuts depends on the cluster.
+const (
+	// GapAbsentNodes is the disks of the nodes that are stopped or down.
+	GapAbsentNodes ErasureGap = "absent_nodes"
+	// GapObjectVersions is what a bucket with versioning, soft deletion or replication keeps of deleted objects.
+	GapObjectVersions ErasureGap = "object_versions"
+	GapBackups        ErasureGap = "backups"
+	// GapLatePuts says that a delayed PUT can store the bytes again, until a periodic listing finds it: the bucket
+	// accepts expired requests, or an upgrade to cluster version 5 is not finalized.
+	GapLatePuts ErasureGap = "late_puts"
+)
+
+func newErasure(state record.ErasureState) Erasure {
+	if state == record.ErasurePending {
+		return Erasure{}
+	}
+	erasure := Erasure{IsErased: true, NotCovered: []ErasureGap{GapAbsentNodes, GapObjectVersions, GapBackups}}
+	if state != record.ErasedInCluster {
+		erasure.NotCovered = append(erasure.NotCovered, GapLatePuts)
+	}
+	return erasure
+}
+
+// IsErased returns the IsErased of GetErasure.
 func (c *Client) IsErased(ctx context.Context, account string, deletion Revision) (bool, error) {
+	erasure, err := c.GetErasure(ctx, account, deletion)
+	return erasure.IsErased, err
+}
+
+// GetErasure returns the state of an account's bytes from before its deletion, whose revision DeleteAccount returned.
+// The erasure takes up to the cluster's erasure delay, or longer for a mass deletion.
+func (c *Client) GetErasure(ctx context.Context, account string, deletion Revision) (Erasure, error) {
 	position, err := record.ParsePosition(string(deletion))
 	if err != nil {
-		return false, err
+		return Erasure{}, err
 	}
-	query := record.Query{Kind: record.QueryErasure, Account: []byte(account), Deletion: position}
+	query := record.Query{
+		Kind: record.QueryErasure, Account: []byte(account), Deletion: position, AcceptsClusterState: true,
+	}
 	replacement := c.replacement.Load()
 	for {
-		isErased, err := c.askAllAboutErasure(ctx, &query)
+		state, err := c.askClusterAboutErasure(ctx, &query)
 		if err == nil || errors.Is(err, ErrClosed) {
-			return isErased, err
+			return newErasure(state), err
 		}
 		failure, _ := errors.AsType[*Error](err)
 		switch mismatch := c.replacement.Load(); {
 		case failure == nil || !isTransient(failure):
-			return false, err
+			return Erasure{}, err
 		case mismatch != replacement:
-			return false, record.Errorf(record.CodeUnavailable, "%s", mismatch.Message)
+			return Erasure{}, record.Errorf(record.CodeUnavailable, "%s", mismatch.Message)
 		case c.lifetime.Err() != nil:
-			return false, attachCause(failure, ErrClosed)
+			return Erasure{}, attachCause(failure, ErrClosed)
 		}
 		// A call to a chosen node does not make the dispatcher look for new routes, or for another cluster.
 		c.revalidateRoutes()
 		if !sleep(ctx, adminRetryDelay) {
-			return false, attachCause(failure, ctx.Err())
+			return Erasure{}, attachCause(failure, ctx.Err())
 		}
 	}
 }
 
-// askAllAboutErasure asks every node, since any of them may have flushed the account's entries.
-func (c *Client) askAllAboutErasure(ctx context.Context, query *record.Query) (bool, error) {
+// askClusterAboutErasure returns record.ErasurePending with any error.
+func (c *Client) askClusterAboutErasure(ctx context.Context, query *record.Query) (record.ErasureState, error) {
 	table, err := c.waitForRoutes(ctx)
 	if err != nil {
-		return false, err
+		return record.ErasurePending, err
 	}
 	query.MapVersion = table.version
-	// The owner is first: it vouches only for members that are still current, and most polls end there.
 	owner := table.getOwner(record.HashAccount(query.Account))
 	state := record.ErasedFromStream
 	if owner != nil {
 		state, err = c.askAboutErasure(ctx, *query, owner)
-		if err != nil || state == record.ErasurePending {
-			return false, err
-		}
 	}
-	if state != record.ErasedByOwner {
-		return false, record.Errorf(record.CodeUnavailable,
+	switch state {
+	case record.ErasurePending, record.ErasedInCluster, record.ErasedUnlessLatePut:
+		return state, err
+	case record.ErasedByOwner:
+		return c.askOthersAboutErasure(ctx, query, table, owner)
+	default:
+		return record.ErasurePending, record.Errorf(record.CodeUnavailable,
 			"the account's shard is moving or recovering, or the members have changed")
 	}
-	var group errgroup.Group
-	others := slices.DeleteFunc(slices.Clone(table.nodes), func(node *link) bool { return node == owner })
-	states := make([]record.ErasureState, len(others))
-	for index, node := range others {
-		group.Go(func() (err error) {
-			states[index], err = c.askAboutErasure(ctx, *query, node)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil || slices.Contains(states, record.ErasurePending) {
-		return false, err
-	}
-	if !slices.Equal(c.routes.Load().nodes, table.nodes) {
-		return false, record.Errorf(record.CodeUnavailable, "the members have changed")
-	}
-	return true, nil
 }
 
 func (c *Client) askAboutErasure(ctx context.Context, query record.Query, node *link) (record.ErasureState, error) {

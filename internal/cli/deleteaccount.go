@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
@@ -37,36 +38,39 @@ func (c *DeleteAccountCommand) Run(ctx context.Context, streams *Streams) error 
 			return err
 		}
 		startTime := time.Now()
-		defer newProgressLine(streams.Error).start(func() string {
+		stopProgress := newProgressLine(streams.Error).start(func() string {
 			return fmt.Sprintf("waiting for erasure: %.0fs", time.Since(startTime).Seconds())
-		})()
-		switch err := c.waitUntilErased(ctx, cluster, revision); {
+		})
+		erasure, err := c.waitUntilErased(ctx, cluster, revision)
+		stopProgress()
+		switch {
 		case errors.Is(err, client.ErrNotFound):
 			return fmt.Errorf("the deletion was lost: %w", err)
 		case err != nil:
 			return fmt.Errorf("the account is deleted, but not yet known to be erased: %w", err)
 		}
-		return nil
+		_, err = fmt.Fprintf(streams.Error, "erased; not covered: %s\n", strings.Trim(fmt.Sprint(erasure.NotCovered), "[]"))
+		return err
 	})
 }
 
 func (c *DeleteAccountCommand) waitUntilErased(
 	ctx context.Context, cluster *client.Client, revision client.Revision,
-) error {
+) (client.Erasure, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.WaitTimeout,
 		fmt.Errorf("--wait-timeout (%v) has passed", c.WaitTimeout))
 	defer cancel()
 	for {
 		pollContext, cancel := context.WithTimeout(ctx, c.Timeout)
-		isErased, err := cluster.IsErased(pollContext, c.Account, revision)
+		erasure, err := cluster.GetErasure(pollContext, c.Account, revision)
 		cancel()
-		if isErased || err != nil && !errors.Is(err, client.ErrUnavailable) {
-			return err
+		if erasure.IsErased || err != nil && !errors.Is(err, client.ErrUnavailable) {
+			return erasure, err
 		}
 		select {
 		case <-time.After(erasurePollInterval):
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			return erasure, context.Cause(ctx)
 		}
 	}
 }

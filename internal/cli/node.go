@@ -35,6 +35,8 @@ type NodeCommand struct {
 	BucketEndpoint string `group:"Bucket" placeholder:"URL" help:"S3 endpoint, if the bucket is not on AWS."`
 	IgnoreLastMap  bool   `group:"Bucket" help:"Start even if the bucket lacks the cluster map that --cache-dir last recorded, as an earlier copy or a new prefix does. Give it once."`
 
+	BucketIdleTimeout time.Duration `group:"Bucket" placeholder:"DURATION" help:"Longest time that the bucket, or a proxy before it, keeps a silent upload open. The confirmation of an erasure waits for it (default: 20s, as on S3)."`
+
 	Listen         string `group:"Network" default:"127.0.0.1:7528" help:"Address for peers and Go clients."`
 	HTTPListen     string `group:"Network" name:"http-listen" default:"127.0.0.1:7401" help:"Address of the HTTP API, the metrics and the status page."`
 	HTTPPathHeader string `group:"Network" name:"http-path-header" enum:"auto,required,optional" default:"auto" help:"Which HTTP requests must repeat their path in Qshard-Path, which exposes a proxy that changes paths: with auto, account deletions and those that show a proxy."`
@@ -73,6 +75,8 @@ func (c *NodeCommand) Validate() error {
 		return fmt.Errorf("--batch-delay is %v, but must be from 0 to %v", c.BatchDelay, maxBatchDelay)
 	case c.Processors < 0:
 		return fmt.Errorf("--processors is %d, but must not be negative", c.Processors)
+	case c.BucketIdleTimeout < 0:
+		return fmt.Errorf("--bucket-idle-timeout is %v, but must not be negative", c.BucketIdleTimeout)
 	case c.SlowRequestThreshold < 0:
 		return fmt.Errorf("--slow-request-threshold is %v, but must not be negative", c.SlowRequestThreshold)
 	case c.SilenceTimeout != 0 &&
@@ -140,6 +144,7 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		ProcessorCount:   c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
 		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, SettingFlags: c.getAssignments(),
 		SilenceTimeout: c.SilenceTimeout, CheckpointAge: c.CheckpointAge,
+		BucketIdleTimeout:    c.BucketIdleTimeout,
 		SlowRequestThreshold: c.SlowRequestThreshold, Version: getVersion(), Logger: logger,
 	}
 }

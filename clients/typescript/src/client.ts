@@ -17,6 +17,7 @@ import type {
   ChangePage,
   ClientOptions,
   Conditions,
+  Erasure,
   ExportOptions,
   ListOptions,
   Operation,
@@ -228,6 +229,11 @@ export class Client {
 
   /** Tells whether the cluster holds no more bytes from before a deletion, whose revision `deleteAccount` returned. */
   async isErased(account: string, deletion: Revision, options: CallOptions = {}): Promise<boolean> {
+    return (await this.getErasure(account, deletion, options)).erased;
+  }
+
+  /** Like `isErased`, and names the copies that the cluster cannot check. */
+  async getErasure(account: string, deletion: Revision, options: CallOptions = {}): Promise<Erasure> {
     const limits = this.#dispatcher.createLimits(options);
     return retryRead(this.#dispatcher, limits, () => askAboutErasure(this.#dispatcher, account, deletion, limits));
   }

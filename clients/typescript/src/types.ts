@@ -168,3 +168,11 @@ export interface RollbackResult {
   /** Written by someone else after the rollback began, and left as they are. */
   conflicts: RecordNames;
 }
+
+/** The state of the bytes that an account had before its deletion. */
+export interface Erasure {
+  /** The bucket and the caches of the nodes that are up hold none. */
+  erased: boolean;
+  /** What `erased`, if true, says nothing about. With `late_puts`, a delayed PUT can store the bytes again. */
+  notCovered: ("absent_nodes" | "object_versions" | "backups" | "late_puts")[];
+}

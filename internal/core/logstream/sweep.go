@@ -91,27 +91,6 @@ func Sweep(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]clus
 	return listNonMembers(streams, m), err
 }
 
-// SweepDeparted is Sweep for the streams of collected members, and of the processes that are not in m.
-// objectCount is the size of its listing, or expectedObjectCount if that fails.
-func SweepDeparted(
-	ctx context.Context, client bucket.Client, m *clustermap.Map, expectedObjectCount int,
-) (nonMembers []clustermap.Incarnation, objectCount int, _ error) {
-	const parallelism = 16
-	streams, err := listStreamsInParallel(ctx, client, expectedObjectCount)
-	if err != nil {
-		return nil, expectedObjectCount, err
-	}
-	for _, stream := range streams {
-		objectCount += len(stream.objects)
-	}
-	streams = slices.DeleteFunc(streams, func(stream listedStream) bool {
-		member := m.FindMember(stream.ID)
-		return member != nil && !member.IsCollected || !stream.hasContent()
-	})
-	return listNonMembers(streams, m), objectCount, client.Runtime.RunParallel(ctx, len(streams), parallelism,
-		func(ctx context.Context, index int) error { return streams[index].sweep(ctx, m) })
-}
-
 func (s *listedStream) sweep(ctx context.Context, m *clustermap.Map) error {
 	if !s.hasContent() {
 		return nil

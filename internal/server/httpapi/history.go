@@ -208,6 +208,6 @@ func (s *server) rollBackAccount(x *exchange) error {
 }
 
 func (s *server) getErasure(x *exchange) error {
-	isErased, err := s.Client.IsErased(x.startTimeout(), x.account, client.Revision(x.query.Get("revision")))
-	return x.replyWithJSON(map[string]bool{"erased": isErased}, err)
+	erasure, err := s.Client.GetErasure(x.startTimeout(), x.account, client.Revision(x.query.Get("revision")))
+	return x.replyWithJSON(erasure, err)
 }

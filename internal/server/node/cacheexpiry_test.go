@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,9 +34,9 @@ func TestCacheFilesExpireOnlyAfterRetentionAndBeforeStop(t *testing.T) {
 		for _, wait := range []time.Duration{119 * time.Second, 121 * time.Second} {
 			hasCacheFile := createFile(t, config.CacheDirectory, cacheFileName)
 			hasOtherFile := createFile(t, config.CacheDirectory, "other")
-			stop := startCacheExpiry(&config)
+			expiry := startCacheExpiry(&config)
 			time.Sleep(wait)
-			stop()
+			expiry.handOver()
 			time.Sleep(time.Hour)
 			if hasCacheFile() != (wait < 2*time.Minute) || !hasOtherFile() {
 				t.Errorf("after a wait of %v, the cache file exists: %v; the other file exists: %v",
@@ -43,6 +44,43 @@ func TestCacheFilesExpireOnlyAfterRetentionAndBeforeStop(t *testing.T) {
 			}
 		}
 	})
+}
+
+// restartWithCacheFile runs a process for each of runTimes, and reports whether a cache file outlives them.
+func restartWithCacheFile(t *testing.T, hasBucket bool, runTimes ...time.Duration) bool {
+	config := Config{CacheDirectory: t.TempDir()}
+	hasCacheFile := createFile(t, config.CacheDirectory, cacheFileName)
+	for _, runTime := range runTimes {
+		expiry := startCacheExpiry(&config)
+		synctest.Wait()
+		if hasBucket {
+			expiry.handOver()
+		}
+		time.Sleep(runTime)
+		expiry.stop()
+		synctest.Wait()
+	}
+	return hasCacheFile()
+}
+
+func TestRestartsDoNotProlongRetentionOfCacheFiles(t *testing.T) {
+	const short = 100 * time.Millisecond
+	for name, test := range map[string]struct {
+		hasBucket, isKept bool
+		runTimes          []time.Duration
+	}{
+		"without the bucket":       {false, false, slices.Repeat([]time.Duration{45 * time.Second}, 3)},
+		"short runs":               {false, false, slices.Repeat([]time.Duration{short}, 121)},
+		"with the bucket":          {true, false, slices.Repeat([]time.Duration{time.Minute}, 5)},
+		"one restart":              {true, true, []time.Duration{119 * time.Second, time.Second}},
+		"runs that outlast a wait": {true, true, slices.Repeat([]time.Duration{3 * time.Minute}, 5)},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if isKept := restartWithCacheFile(t, test.hasBucket, test.runTimes...); isKept != test.isKept {
+				t.Errorf("%s: the cache file exists: %t, expected %t", name, isKept, test.isKept)
+			}
+		})
+	}
 }
 
 func TestNodeThatWaitsForBucketRemovesCacheFiles(t *testing.T) {

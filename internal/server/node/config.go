@@ -49,6 +49,8 @@ type Config struct {
 	InitialNodeCount int
 	// SettingFlags give a new cluster its settings. Run refuses a value that an existing cluster has never had.
 	SettingFlags settings.Assignments
+	// BucketIdleTimeout is the longest that the bucket keeps a silent upload open. 0 is that of S3.
+	BucketIdleTimeout time.Duration
 	// See controller.Config.
 	SilenceTimeout time.Duration
 	// CheckpointAge is the longest that an entry stays outside the tables. The erasure delay can lower it.

@@ -127,9 +127,10 @@ func Run(ctx context.Context, config Config) error {
 	defer n.store.Close()
 	n.lastMap = openLastMapFile(&config)
 	defer n.lastMap.close()
-	stopCacheExpiry := startCacheExpiry(&config)
+	cacheExpiry := startCacheExpiry(&config)
+	defer cacheExpiry.stop()
 	initial, err := n.openCluster(ctx)
-	stopCacheExpiry()
+	cacheExpiry.handOver()
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -293,7 +294,8 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 			Cache:                 blockCache, Logger: config.Logger,
 		},
 		SettingFlags: config.SettingFlags, GetLogTiming: config.selectLogTiming,
-		InitialNodeCount: config.InitialNodeCount, SilenceTimeout: config.SilenceTimeout,
+		UploadIdleTimeout: config.BucketIdleTimeout,
+		InitialNodeCount:  config.InitialNodeCount, SilenceTimeout: config.SilenceTimeout,
 		Executor: n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 {
 			return time.Now().UnixMilli()
 		},
