@@ -11,6 +11,8 @@ import (
 type stallDetector struct {
 	// slowFlushes must last for a second slow flush, because any short outage causes one.
 	slowFlushes membership.Timer
+	// missingPermit runs while no read of the map, by this process or a peer, lets it accept writes.
+	missingPermit membership.Timer
 	// mayReplaceStalled says that a peer is stalled while the bucket works for this node.
 	mayReplaceStalled bool
 }
@@ -22,8 +24,9 @@ func (c *Core) isBucketUnreachable() bool {
 func (c *Core) tickStallDetector() {
 	s, now := &c.stalls, c.config.Executor.Now()
 	s.slowFlushes.Update(now, c.stream.IsTooSlow())
+	s.missingPermit.Update(now, c.permits.CheckWritable() != nil)
 	isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.isBucketUnreachable() ||
-		s.slowFlushes.HasLasted(now, logstream.PlannedDeadline) ||
+		s.slowFlushes.HasLasted(now, logstream.PlannedDeadline) || s.missingPermit.HasLasted(now, controller.StallTimeout) ||
 		c.controller.IsStalled() || c.guard.GetMapFault() != nil
 	hasStalledPeer := c.peers.HasStalledPeer()
 	if hasStalledPeer && !isStalled {

@@ -24,10 +24,10 @@ type throttledError struct {
 
 func (*throttledError) Error() string { return "the bucket is throttling requests" }
 
-// isDefinite reports whether err is an answer about the object.
+// isDefinite reports whether err is an answer about the object or the request, and so no fault of the bucket.
 func isDefinite(err error) bool {
 	return err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrPreconditionFailed) ||
-		errors.Is(err, bucket.ErrArchived)
+		errors.Is(err, bucket.ErrArchived) || errors.Is(err, bucket.ErrExpired) || errors.Is(err, bucket.ErrObsolete)
 }
 
 // isRetriable reports whether a call has failed with a transient error other than a timeout.

@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/cli"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/dataset"
+	"github.com/wuhollow/qshard/internal/testing/guarantee"
 	"github.com/wuhollow/qshard/internal/testing/testcluster"
 	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
@@ -95,7 +96,8 @@ func (o *AuditOptions) Audit(ctx context.Context, output io.Writer) (verdict.Res
 	defer cluster.Close()
 	a := &auditor{
 		Reporter: verdict.NewReporter(output), allowances: &allowances{}, cluster: cluster,
-		directory: filepath.Dir(o.File), maxOutage: o.MaxOutage, erasureDeadline: o.ErasureDeadline, isQuick: o.Quick,
+		directory: filepath.Dir(o.File), maxOutage: o.MaxOutage, isQuick: o.Quick,
+		erasureDeadline: guarantee.GetConfirmationDeadline(o.ErasureDeadline),
 	}
 	if len(o.Segments) > 0 {
 		a.storedLog, err = loadSegments(o.Segments, recording.Part)

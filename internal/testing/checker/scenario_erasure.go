@@ -8,12 +8,12 @@ import (
 	"github.com/wuhollow/qshard/internal/testing/guarantee"
 )
 
-// getErasureDeadline returns the nodes' --erasure-delay.
+// getErasureDeadline returns the time within which the nodes must confirm an erasure.
 func (c *Config) getErasureDeadline() time.Duration {
 	words := strings.Fields(strings.ReplaceAll(strings.Join(c.NodeArguments, " "), "=", " "))
 	for index, word := range slices.Backward(words) {
 		if delay, err := time.ParseDuration(word); err == nil && index > 0 && words[index-1] == "--erasure-delay" {
-			return delay
+			return guarantee.GetConfirmationDeadline(delay)
 		}
 	}
 	return guarantee.DefaultErasureDeadline

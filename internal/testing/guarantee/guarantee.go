@@ -39,3 +39,12 @@ const (
 
 // DefaultErasureDeadline is the default of the nodes' --erasure-delay.
 const DefaultErasureDeadline = 30 * time.Minute
+
+// GetConfirmationDeadline returns the time within which an erasure is confirmed. A delay of under 3 minutes leaves no
+// room for the expiry of earlier PUTs, with the default of --bucket-idle-timeout.
+func GetConfirmationDeadline(erasureDelay time.Duration) time.Duration {
+	if erasureDelay >= 3*time.Minute {
+		return erasureDelay
+	}
+	return erasureDelay + max(erasureDelay/6, 15*time.Second) + 20*time.Second
+}

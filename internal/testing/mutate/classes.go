@@ -22,6 +22,7 @@ var livenessMutations = []string{
 	"controller_never_stalls",
 	"declaration_watches_nobody",
 	"down_members_vote",
+	"erasure_peers_renew_no_permit",
 	"half_of_nodes_never_acts",
 	"inactive_configuration_kept",
 	"inherited_stream_read_is_final",

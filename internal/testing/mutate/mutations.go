@@ -38,7 +38,8 @@ func listMutations() []mutation {
 	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations,
 		streamMutations, storageMutations, changeMutations, timelineMutations,
 		controllerMutations, mapMutations, availabilityMutations,
-		leaseMutations, promiseMutations, jobMutations, pathHeaderMutations, settingsMutations, storeMutations)
+		erasureMutations, leaseMutations, promiseMutations,
+		jobMutations, pathHeaderMutations, settingsMutations, storeMutations)
 }
 
 const (

@@ -57,6 +57,8 @@ type storedObject struct {
 
 type objectStore struct {
 	objects map[string]storedObject
+	// onStored, unless nil, follows each PUT that is applied.
+	onStored func(key string)
 	// keys is sorted.
 	keys []string
 	// olderVersions has the contents that PUTs have replaced, oldest first.
@@ -253,6 +255,9 @@ func (c *Cluster) applyPut(request *BucketRequest) {
 	c.endDamage(key)
 	c.bucket.store(key, request.Data)
 	c.checker.observeStored(request)
+	if c.bucket.onStored != nil {
+		c.bucket.onStored(key)
+	}
 }
 
 func (s bucketStore) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core"
 	"github.com/wuhollow/qshard/internal/core/erasure"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -297,6 +298,8 @@ func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 		logDelay = max(logDelay, config.CheckpointAge*9/8+trimDelay)
 	}
 	requireErasure("", logDelay+allowance)
+	// The faults of later phases then meet an erasure that is final.
+	r.pollUntil(2*r.Settings.getSettlingTime(), func() bool { return !r.load.isWatchingErasure })
 	r.load.isPaused = false
 	r.endSilence()
 	r.RequireReady()
@@ -313,8 +316,9 @@ func (w *workload) watchErasure(deletion *logEntry) {
 		if !w.isWatchingErasure {
 			return
 		}
-		// A process that is down, and so is not asked, may flush earlier entries at any later time.
+		// At cluster version 4, a process that is down, and so is not asked, may flush earlier entries at any time.
 		keys, askedAt := slices.DeleteFunc(w.ListKeys(""), isAnswersKey), w.now
+		isFinal := w.GetMap().ClusterVersion >= clusterversion.V5 && routes.MapVersion == w.GetMap().Version
 		query.MapVersion = routes.MapVersion
 		var calls []*Call
 		var asked []*Process
@@ -335,12 +339,25 @@ func (w *workload) watchErasure(deletion *logEntry) {
 				return
 			}
 			deletions := []*logEntry{deletion}
+			if isFinal && w.bucket.lastDamageAt == 0 {
+				keys, askedAt, w.finalErasures = w.ListKeys(""), w.now+1, append(w.finalErasures, deletion)
+			}
 			err := cmp.Or(w.findUnerased(deletions, keys, askedAt), w.findUnerasedOnDisks(deletions, asked))
 			if err != nil {
 				w.failf("erasure", "the nodes of map %d report an erasure, but %v", routes.MapVersion, err)
 			}
 		})
 	})
+}
+
+// checkErasuresAreFinal follows each PUT. Only damage, which includes a restored copy, may undo an erasure.
+func (w *workload) checkErasuresAreFinal(key string) {
+	if len(w.finalErasures) == 0 || w.bucket.lastDamageAt != 0 {
+		return
+	}
+	if err := w.findUnerased(w.finalErasures, []string{key}, w.now+1); err != nil {
+		w.failf("erasure", "after the report of an erasure, %v", err)
+	}
 }
 
 func isErasureReported(calls []*Call) (hasOwner bool) {

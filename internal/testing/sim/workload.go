@@ -32,6 +32,8 @@ type workload struct {
 	markedIDs         []record.RequestID
 	markersByETag     map[string][]int
 	isWatchingErasure bool
+	// finalErasures has the deletions whose erasure was reported at cluster version 5.
+	finalErasures []*logEntry
 
 	meanInterval time.Duration
 	// maxRequestAge backdates request IDs, so that some expire while their copies are in flight.
@@ -137,7 +139,7 @@ func (w *workload) recordAcknowledgement(call *Call) {
 		w.revisions[[3]string{account, string(operation.Collection), string(operation.Key)}] = call.GetRevision()
 	}
 	if call.write.DeleteAccount && !w.isWatchingErasure {
-		w.isWatchingErasure = true
+		w.isWatchingErasure, w.bucket.onStored = true, w.checkErasuresAreFinal
 		w.watchErasure(w.checker.shards[call.shard].entries[call.GetRevision()])
 	}
 }

@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/testing/guarantee"
+)
+
+func (s *scenario) matchGets(action Action, readers ...*Process) *interception {
+	return s.matchRequests(action, func(r *BucketRequest) bool {
+		return r.Method == MethodGet && slices.Contains(readers, r.Process)
+	})
+}
+
+func TestScenarioRetriedPutStoresNoErasedValue(t *testing.T) {
+	for name, isRetried := range map[string]func(*BucketRequest) bool{"segment": isSegmentPut, "table": isTablePut} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newErasureSettings(), func(s *scenario) {
+				paused, key := s.owner, ""
+				puts := s.matchRequests(Drop, func(r *BucketRequest) bool {
+					isMatch := r.Process == paused && isRetried(r) && hasErasedValue(r.Data)
+					if isMatch {
+						key = r.Key
+					}
+					return isMatch
+				})
+				s.put("key", erasedValue)
+				s.waitUntil("a failed PUT", puts.hasMatched)
+				paused.Pause()
+				s.RunFor(FailoverDeadline)
+				s.waitUntilErased(s.deleteAccount())
+				puts.Remove()
+				stores := s.matchRequests(Pass, func(r *BucketRequest) bool { return hasErasedValue(r.Data) })
+				retries := s.matchRequests(Pass, func(r *BucketRequest) bool { return r.Key == key && len(r.Data) > 0 })
+				paused.Resume()
+				s.RunFor(stepTimeout)
+				s.require(!stores.hasMatched(), "no PUT with the erased value")
+				s.require(retries.hasMatched() == (name == "segment"), "a retry under the same name only for a segment")
+				s.require(s.GetMap().GetState(paused.Incarnation) == clustermap.Up, "the resumed process to be up")
+			})
+		})
+	}
+}
+
+func TestScenarioErasureIsReportedOnlyOnceLateTableHasExpired(t *testing.T) {
+	runScenario(t, newErasureSettings(), func(s *scenario) {
+		s.RunFor(s.Settings.getSettlingTime())
+		// The earlier segment has expired by then, so only the table delays the report.
+		checkpoints := s.matchRequests(Hold, isTablePut)
+		s.put("key", erasedValue)
+		s.RunFor(3 * time.Second)
+		checkpoints.removeAndRelease()
+		puts := s.matchRequests(Duplicate, func(r *BucketRequest) bool { return isTablePut(r) && hasErasedValue(r.Data) })
+		for end := s.now + s.Settings.getSettlingTime(); s.now < end || !puts.hasMatched(); s.RunFor(time.Second) {
+			s.put(fmt.Sprint(s.now), "merges rewrite the table of the value")
+		}
+		s.waitUntilErased(s.deleteAccount())
+		puts.removeAndRelease()
+		s.require(!s.RunUntil(time.Second, s.isValueStored), "no object with the erased value")
+	})
+}
+
+func TestScenarioOutageBeyondExpiryEndsWithAllEntriesFlushed(t *testing.T) {
+	runScenario(t, newErasureSettings(), func(s *scenario) {
+		outage := s.matchRequests(Drop, func(*BucketRequest) bool { return true })
+		s.put("key", erasedValue)
+		s.RunFor(3 * s.Settings.getSettlingTime())
+		s.require(!s.isValueStored(), "no flush in the outage")
+		outage.Remove()
+		s.require(s.RunUntil(guarantee.FlushDeadline, s.isValueStored), "a flush within the deadline")
+		s.waitForFlush(s.owner)
+		s.restartFromBucket()
+		s.requireAcknowledgedValues()
+	})
+}
+
+func TestScenarioPeersRenewExpiryOfProcessWithoutGets(t *testing.T) {
+	runScenario(t, newErasureSettings(), func(s *scenario) {
+		// The last listings follow the expiry of the first write.
+		s.RunFor(3 * s.Settings.getSettlingTime())
+		others := slices.DeleteFunc(slices.Clone(s.processes), func(p *Process) bool { return p == s.GetController() })
+		gets := s.matchGets(Hold, others...)
+		s.RunFor(2 * s.Settings.getSettlingTime())
+		s.require(!gets.hasMatched(), "no GET of an idle process")
+		s.put("key", erasedValue)
+		s.require(s.RunUntil(guarantee.FlushDeadline, s.isValueStored), "a flush within the deadline")
+		gets.removeAndRelease()
+	})
+}
+
+func TestScenarioWritesAreRefusedBeforeTheirFlushWouldExpire(t *testing.T) {
+	runScenario(t, newErasureSettings(), func(s *scenario) {
+		gets := s.matchGets(Drop, s.processes...)
+		var last *Call
+		for end := s.now + s.Settings.getSettlingTime(); s.now < end; s.RunFor(100 * time.Millisecond) {
+			if call := s.Wait(s.Send(s.owner, s.newPut(fmt.Sprint(s.now), "value"))); call.IsOK() {
+				last = call
+			}
+		}
+		s.require(last != nil && s.checker.shards[0].isDurable(last.GetRevision()), "a flush of each acknowledged write")
+		gets.Remove()
+	})
+}
+
+// At cluster version 4 no peer renews the expiry.
+func TestScenarioOwnerThatCannotRenewExpiryIsReplaced(t *testing.T) {
+	settings := newErasureSettings()
+	settings.ClusterVersion = clusterversion.V4
+	runScenario(t, settings, func(s *scenario) {
+		gets := s.matchRequests(Drop, func(r *BucketRequest) bool {
+			return r.Process == s.owner && r.Method == MethodGet && isMapKey(r.Key)
+		})
+		for end := s.now + 2*s.Settings.getSettlingTime(); s.now < end; s.RunFor(time.Second) {
+			// The owner's other GETs work.
+			s.Send(s.owner, s.newPut("other", "value"))
+		}
+		s.put("key", "value")
+		gets.Remove()
+	})
+}
+
+func TestScenarioStoppingWitnessStoresNoErasedValue(t *testing.T) {
+	settings := newErasureSettings()
+	settings.InSyncRatio = 1
+	runScenario(t, settings, func(s *scenario) {
+		appends := s.matchFramesTo(Drop, wire.FrameAppend, s.first)
+		s.put("key", erasedValue)
+		appends.Remove()
+		s.waitUntilErased(s.deleteAccount())
+		stores := s.matchRequests(Pass, func(r *BucketRequest) bool { return hasErasedValue(r.Data) })
+		for _, p := range s.processes {
+			p.Stop()
+		}
+		s.RunFor(stepTimeout)
+		s.require(!stores.hasMatched(), "no PUT with the erased value")
+		s.restartFromBucket()
+	})
+}
+
+func TestScenarioOwnerAloneReportsErasureAndNamesIgnoredExpiry(t *testing.T) {
+	for expected, settings := range map[record.ErasureState]Settings{
+		record.ErasedInCluster: newErasureSettings(), record.ErasedUnlessLatePut: newLatePutSettings(),
+	} {
+		t.Run(fmt.Sprint(expected), func(t *testing.T) {
+			runScenario(t, settings, func(s *scenario) {
+				s.put("key", erasedValue)
+				deletion := s.Execute(s.NewWrite(record.WriteHeader{Account: []byte(scenarioAccount), DeleteAccount: true}))
+				clear(s.acknowledged)
+				state := record.ErasurePending
+				s.waitUntilErased(func() bool {
+					call := s.Wait(s.Send(s.owner, s.NewQuery(record.Query{
+						Kind: record.QueryErasure, Account: []byte(scenarioAccount), Deletion: deletion.GetRevision(),
+						MapVersion: s.GetMap().Version, AcceptsClusterState: true,
+					})))
+					s.require(call.IsOK(), "an answer to each query of a cluster without faults")
+					s.RunFor(time.Second)
+					state = record.ErasureState(call.Body[0])
+					return state != record.ErasurePending
+				})
+				s.require(state == expected && !s.isValueStored(), "the state %d without the value, got %d", expected, state)
+			})
+		})
+	}
+}
