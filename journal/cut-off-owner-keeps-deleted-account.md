@@ -14,3 +14,5 @@ Case `cut-off-owner-keeps-deleted-account`, found by an independent model tester
 
 **Tests.** `TestOwnerEmptiesCacheOnlyDuringLongIsolation`, `TestNodeThatWaitsForBucketRemovesCacheFiles`, `TestWaitForBucketCountsTowardCacheRetention`.
 `TestConnectedSuccessorWithoutBucketErasesAccount` is expected to fail.
+
+**Closed.** A failed load no longer counts as a confirmation, so that successor drops the shard after a quarter of the delay, and the retention adds up across restarts. See [expiring PUTs](expiring-puts.md#caches).

@@ -23,3 +23,5 @@ block every erasure after one unrepaired crash, and still miss a dead process's 
 
 **Tests.** `TestScenarioResumedReplicaStoresNoErasedValue`, `TestScenarioLateSegmentOfRemovedProcessIsSwept`, `TestScenarioRestartsPostponeNoSweep`.
 `TestScenarioLateSegmentOfSilentProcessIsSweptWithinCheckpointAge` checks the bound, and has the expected failure for the open part.
+
+**Closed** by [PUTs that expire](expiring-puts.md), which replace the timers and reads above.

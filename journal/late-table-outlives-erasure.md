@@ -20,3 +20,5 @@ One that is over 20 minutes late can outlive the delay. A PUT without a deadline
 
 **Tests.** `TestLateTableIsCollectedWithinErasureDelay`, `TestIdleNodeCollectsLateTableWithinErasureDelay`, `TestTableAfterLatePutWindowIsCollectedWithinItsPutDelay`.
 `TestTableAfterLatePutWindowIsCollectedWithinErasureDelay` is expected to fail. Its PUT is an hour late, since a listing now happens to follow one of 40 minutes.
+
+**Closed** by [PUTs that expire](expiring-puts.md), which replace the timers and reads above.

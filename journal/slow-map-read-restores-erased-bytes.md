@@ -1,6 +1,6 @@
 # A resumed replica without the map stores an erased value
 
-**Open.** Case `slow-map-read-restores-erased-bytes`, found by an independent model tester of the operator's tools.
+Case `slow-map-read-restores-erased-bytes`, found by an independent model tester of the operator's tools.
 
 **Symptom.** A follower was paused across an erasure. It resumed while it heard no peer and GETs took over 2.5 s, and stored the erased value in a new segment.
 
@@ -24,3 +24,5 @@ Neither object helps while any one shard needs the process. A token would also n
 That review found [two other ways](buffered-entry-restores-erased-bytes.md) for the bytes to return, which needed no slow GET and are fixed.
 
 **Test.** `TestScenarioResumedReplicaWithoutMapStoresNoErasedValue`, expected to fail.
+
+**Closed** by [PUTs that expire](expiring-puts.md), which replace the timers and reads above.

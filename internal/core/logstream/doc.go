@@ -35,6 +35,7 @@
 //     may not be in the bound yet. is_partial marks a stream that began in version 1.
 //   - lowest has each shard's lowest position in the segments that the writer had not deleted. It
 //     tells whether a stopped process's stream may hold a deleted account. Without any element, it may.
+//   - From cluster version 5, a stored fragment of only zeros, with their checksum, stands for superseded entries.
 //   - A fragment's indexes are contiguous from previous, and its epochs never fall. A segment may hold
 //     uncommitted entries: a shard's log is the chain of fragments that ends at the highest position.
 //
