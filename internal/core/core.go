@@ -68,9 +68,6 @@ type Config struct {
 	// See controller.Config.
 	InitialNodeCount int
 	SilenceTimeout   time.Duration
-	// DisableIsolationTimeout lets the simulator run processes that outlive their declaration, as they can after a
-	// false statement. See lease.Config.IsDisabled.
-	DisableIsolationTimeout bool
 
 	Executor      task.Executor
 	Store         bucket.Store
@@ -146,9 +143,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		GetBucketTimeMs:    config.GetBucketTimeMs,
 		GetConfirmationAge: func() time.Duration { return c.lease.GetConfirmationAge() },
 	}, executor, initial)
-	c.lease = lease.New(lease.Config{
-		Self: c.self, ReadClocks: c.readClocks, Peers: c.peers, IsDisabled: config.DisableIsolationTimeout,
-	})
+	c.lease = lease.New(lease.Config{Self: c.self, ReadClocks: c.readClocks, Peers: c.peers})
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount,
 		GetExpiry: c.getExpiry, GetMap: c.permits.GetMap,
@@ -165,7 +160,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.history, c.erasures = c.newHistory(), c.newErasureChecker()
 	c.sessions = c.newSessions()
 	c.controller = controller.New(controller.Config{
-		Self: c.self, InitialNodeCount: config.InitialNodeCount, DeclarationDelay: c.lease.GetDeclarationDelay(),
+		Self: c.self, InitialNodeCount: config.InitialNodeCount, DeclarationDelay: lease.DeclarationDelay,
 		SilenceTimeout: config.SilenceTimeout, GetExpiry: c.getExpiry,
 		Bucket: c.bucket, Peers: c.peers, OnMap: c.adoptMap, OnFatal: c.exit, Logger: logger,
 		GetBucketTimeMs: config.GetBucketTimeMs,

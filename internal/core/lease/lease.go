@@ -17,8 +17,9 @@ import (
 const (
 	// Duration is for how long a process gives results after a confirmation.
 	Duration = 4 * time.Second
-	// declarationMargin covers the drift between clocks, and the spread of a map to the members that are up.
-	declarationMargin = time.Second
+	// DeclarationDelay is for how long a process must have been unable to renew its lease to count as dead. The last
+	// second covers the drift between clocks and, after a statement, the spread of the map.
+	DeclarationDelay = Duration + time.Second
 	// lateConfirmationAge exceeds the 1 s that a confirmation can take through a peer's heartbeats.
 	lateConfirmationAge = 1500 * time.Millisecond
 )
@@ -39,8 +40,6 @@ type Config struct {
 	Self       clustermap.Incarnation
 	ReadClocks func() Instant
 	Peers      Peers
-	// IsDisabled makes Check always succeed. Only the simulator sets it.
-	IsDisabled bool
 }
 
 // Lease is the lease of one process. All methods run on the event loop.
@@ -85,18 +84,10 @@ func (l *Lease) isEvictedBy(m *clustermap.Map) bool {
 // Check returns an error if the cluster may count this process as dead.
 func (l *Lease) Check() *record.Error {
 	isEvicted := l.isDown || l.downVersion > l.current.Version || l.IsDivergent()
-	if !l.config.IsDisabled && (isEvicted || l.config.ReadClocks().getElapsed(l.renewedAt) >= Duration) {
+	if isEvicted || l.config.ReadClocks().getElapsed(l.renewedAt) >= Duration {
 		return errExpired
 	}
 	return nil
-}
-
-// GetDeclarationDelay returns for how long a process must have been unable to renew its lease to count as dead.
-func (l *Lease) GetDeclarationDelay() time.Duration {
-	if l.config.IsDisabled {
-		return 0
-	}
-	return Duration + declarationMargin
 }
 
 // RecordRead follows the adoption of the map that a read found. The read began at start.

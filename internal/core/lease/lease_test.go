@@ -80,9 +80,6 @@ func TestLeaseCountsFromStartOfRead(t *testing.T) {
 	f.expectValidity(true, "just before the end")
 	f.run(tickInterval)
 	f.expectValidity(false, "at the end")
-	if f.GetDeclarationDelay() <= Duration {
-		t.Errorf("a declaration waits %v, expected over %v", f.GetDeclarationDelay(), Duration)
-	}
 }
 
 func TestPeersRenewLeaseWithoutBucket(t *testing.T) {

@@ -8,12 +8,13 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // DeclareDead asks random nodes to declare p dead, whenever the map shows it as alive, until timeout has passed. It
 // does not advance time. Like a careful operator, it uses --force only once p has ended.
 func (c *Cluster) DeclareDead(p *Process, timeout time.Duration) {
-	c.repeatDeclaration(p, timeout, func() bool { return p.isEnded || c.Settings.DisableIsolationTimeout })
+	c.repeatDeclaration(p, timeout, func() bool { return p.isEnded || c.Settings.OutlivesDeclarations })
 }
 
 // ForceDead is DeclareDead with --force, which is a false statement while p runs.
@@ -45,6 +46,15 @@ func (c *Cluster) recordDeclaration(request status.Request) {
 	}
 }
 
+// maybeForgeConfirmation makes a heartbeat say that its sender's map was just confirmed, as if the sender were in a
+// majority. Any process with a peer can thus outlive a false statement, and test the seals.
+func (c *Cluster) maybeForgeConfirmation(frame *Frame) {
+	const ageOffset, ageBytes = 4*8 + 4, 8
+	if c.Settings.OutlivesDeclarations && frame.To.isFalselyStated && frame.Type == wire.FrameHeartbeat {
+		clear(frame.Payload[ageOffset : ageOffset+ageBytes])
+	}
+}
+
 // Reboot is Restart with a new boot ID, so that the equal endpoint is no proof of death.
 func (n *Node) Reboot() *Process {
 	n.bootCount++
@@ -56,7 +66,9 @@ func (n *Node) getKernelID() string { return fmt.Sprint("boot ", n.bootCount) }
 // mayServeWhenDead reports whether P2 exempts p. It must be in a majority that has missed its death, and either some
 // statement was false, or its map is of cluster version 4.
 func (k *checker) mayServeWhenDead(p *Process) bool {
-	if !k.isDead(p) || k.Settings.DisableIsolationTimeout {
+	hasFalseStatement := slices.ContainsFunc(k.processes, func(other *Process) bool { return other.isFalselyStated })
+	// A forged confirmation is passed on like any other.
+	if !k.isDead(p) || k.Settings.OutlivesDeclarations && hasFalseStatement {
 		return k.isDead(p)
 	}
 	m := p.Core.GetMap()
@@ -66,6 +78,5 @@ func (k *checker) mayServeWhenDead(p *Process) bool {
 			echoCount++
 		}
 	}
-	hasFalseStatement := slices.ContainsFunc(k.processes, func(other *Process) bool { return other.isFalselyStated })
 	return echoCount >= quorum.Majority && (hasFalseStatement || p.isDeclared && m.ClusterVersion < clusterversion.V5)
 }

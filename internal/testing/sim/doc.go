@@ -54,7 +54,7 @@
 //
 // # Faults
 //
-//   - Process: crash with or without resets, pause, clean stop, drain, restart at the same or another
+//   - Process: crash with or without resets, pause, clean stop, drain, reboot, restart at the same or another
 //     endpoint, restart of all, a second process of a paused node.
 //   - Operator: true and false declarations of death, --declare-dead-after.
 //   - Network: symmetric, one-way and partial partitions; resets that lose a suffix; lost, late and
@@ -116,8 +116,8 @@
 //   - Calls: NewPut, NewGet, NewWrite, NewQuery, FindAccount; Execute (routes and retries), Send (one
 //     attempt to one process), Wait, NewClient.
 //   - Processes: Crash, CrashSilently, Pause, Resume, Stop, ResetConnections; Node.Restart,
-//     Node.RestartElsewhere, Node.ClockOffset.
-//   - Operator: DeclareDead, Drain, SendAdmin.
+//     Node.Reboot, Node.RestartElsewhere, Node.ClockOffset.
+//   - Operator: DeclareDead, ForceDead, Drain, SendAdmin.
 //   - Objects: GetObject, SetObject, RemoveObject, RestoreObjects, SnapshotBucket.
 //   - Partitions: Partition, PartitionOneWay, Isolate, then Heal.
 //   - Single frames and requests: InterceptFrames and InterceptRequests choose Pass, Drop, Hold or

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/lease"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -92,7 +93,7 @@ func TestInheritedEntriesDoNotBlockStartEntry(t *testing.T) {
 }
 
 func TestDeclarationReachesEverySilentIncarnation(t *testing.T) {
-	c := startCluster(t, disableIsolationTimeout(newQuorumSettings(5)))
+	c := startCluster(t, newQuorumSettings(5))
 	first := c.GetFollowers(0)[0]
 	n := first.Node
 	first.Pause()
@@ -103,7 +104,7 @@ func TestDeclarationReachesEverySilentIncarnation(t *testing.T) {
 	first.Resume()
 	c.RunFor(2 * time.Second)
 	c.SendAdmin(c.GetController(), status.Request{Action: status.ActionDeclareDead, Node: n.ID})
-	if !c.RunUntil(time.Second, func() bool { return c.checker.isDead(second) }) {
+	if !c.RunUntil(lease.DeclarationDelay+time.Second, func() bool { return c.checker.isDead(second) }) {
 		t.Errorf("%v is not dead after one declaration, while the older %v runs", second, first)
 	}
 }

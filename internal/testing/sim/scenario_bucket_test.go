@@ -67,7 +67,7 @@ func (s *scenario) checkpointAndCollect(key string) {
 
 // https://github.com/slatedb/slatedb/pull/1682
 func TestScenarioSealLandsOnCollectedSlot(t *testing.T) {
-	runScenario(t, disableIsolationTimeout(newCheckpointSettings()), func(s *scenario) {
+	runScenario(t, outliveDeclarations(newCheckpointSettings()), func(s *scenario) {
 		seal := s.holdStreamRecovery(Hold, MethodPut, "log/")
 		s.checkpointAndCollect("in the seal's slot")
 		seal.Release()
@@ -84,7 +84,7 @@ func TestScenarioSealLandsOnCollectedSlot(t *testing.T) {
 func TestScenarioRecoveryContinuesFromRaisedBound(t *testing.T) {
 	for method, keyPrefix := range map[Method]string{MethodList: "", MethodGet: "bound"} {
 		t.Run(string(method), func(t *testing.T) {
-			runScenario(t, disableIsolationTimeout(newCheckpointSettings()), func(s *scenario) {
+			runScenario(t, outliveDeclarations(newCheckpointSettings()), func(s *scenario) {
 				reply := s.holdStreamRecovery(HoldReply, method, keyPrefix)
 				s.checkpointAndCollect("only in a table")
 				s.matchRequests(Drop, func(request *BucketRequest) bool {
@@ -104,8 +104,12 @@ func TestScenarioRecoveryContinuesFromRaisedBound(t *testing.T) {
 
 // https://github.com/benbjohnson/litestream/issues/1270
 func TestScenarioSegmentIsDeletedBeforeRecoveryReadsIt(t *testing.T) {
-	runScenario(t, disableIsolationTimeout(newCheckpointSettings()), func(s *scenario) {
-		manifest := s.matchRequests(Hold, isManifestPut)
+	runScenario(t, outliveDeclarations(newCheckpointSettings()), func(s *scenario) {
+		// The declaration takes long enough for the owner to trim its stream without a checkpoint.
+		manifest := s.matchRequests(Hold, func(request *BucketRequest) bool {
+			isTrim := request.Process == s.owner && request.Method == MethodPut && logstream.IsBoundKey(request.Key)
+			return isManifestPut(request) || isTrim
+		})
 		s.matchFlushes(Drop, s.first)
 		revision := s.putOnPair("key")
 		s.waitUntil("a checkpoint in flight", manifest.hasMatched)

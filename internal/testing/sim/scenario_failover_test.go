@@ -315,7 +315,7 @@ func TestScenarioInheritedEntryIsNotCheckpointedEarly(t *testing.T) {
 
 // This is a documented limit of P2. What the pair had flushed survives, and its next flush ends it.
 func TestScenarioFalselyDeclaredPairServesStaleRead(t *testing.T) {
-	runScenario(t, disableIsolationTimeout(newQuorumScenarioSettings()), func(s *scenario) {
+	runScenario(t, outliveDeclarations(newQuorumScenarioSettings()), func(s *scenario) {
 		s.put("key", "old")
 		// A flush that meets the seal would end the owner before the read.
 		s.waitForFlush(s.owner)

@@ -11,9 +11,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// disableIsolationTimeout is for scripts that need an immediate declaration, or a process that outlives one.
-func disableIsolationTimeout(settings Settings) Settings {
-	settings.DisableIsolationTimeout = true
+// outliveDeclarations is for scripts that need a process that serves after its death.
+func outliveDeclarations(settings Settings) Settings {
+	settings.OutlivesDeclarations = true
 	return settings
 }
 

@@ -24,12 +24,13 @@ type Settings struct {
 	ClusterVersion clusterversion.Version
 
 	// See core.Config. Storage.Cache must be nil.
-	Limits                  replica.Limits
-	Storage                 storage.Config
-	TrimInterval            time.Duration
-	InitialNodeCount        int
-	DeclareDeadAfter        time.Duration
-	DisableIsolationTimeout bool
+	Limits           replica.Limits
+	Storage          storage.Config
+	TrimInterval     time.Duration
+	InitialNodeCount int
+	DeclareDeadAfter time.Duration
+	// OutlivesDeclarations forces every declaration, and lets a running process keep its lease.
+	OutlivesDeclarations bool
 
 	// CacheMemoryBytes is 0 for no cache, and CacheDiskBytes is 0 for none on disk.
 	CacheMemoryBytes, CacheDiskBytes int64
@@ -106,8 +107,8 @@ func drawSettings(seed uint64) Settings {
 	s.NetworkDelay, s.TaskDelay = drawMilliseconds(random, 0.1, 0.5, 3, 10), drawMilliseconds(random, 0.1, 0.1, 1, 10)
 	s.BucketLatency, s.DelaySpikeRatio = drawMilliseconds(random, 10, 100, 100, 500), drawOne(random, 0, 0, 0.002, 0.05)
 	s.hasHeavyLoad = seed%50 == 0
-	// Few false declarations outlast their delay, so these seeds test the seals against running processes.
-	s.DisableIsolationTimeout = seed%4 == 3
+	// Few processes keep a lease after a false statement, so these seeds test the seals against running processes.
+	s.OutlivesDeclarations = seed%4 == 3
 	if seed >= FirstBiasedSeed {
 		s.applyBias(random)
 	}

@@ -204,6 +204,7 @@ func (s *socket) receiveChunk() {
 func (c *Cluster) receiveFrame(frame *Frame) {
 	frame.To.usage.addFrame(frame)
 	c.checker.observeReceived(frame)
+	c.maybeForgeConfirmation(frame)
 	if err := frame.To.Core.HandlePeerFrame(frame.From.Incarnation, frame.Type, frame.Payload); err != nil {
 		c.failf("protocol", "%v rejected a frame of type %d from %v: %v", frame.To, frame.Type, frame.From, err)
 	}
