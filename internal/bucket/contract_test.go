@@ -243,7 +243,8 @@ func checkExpiry(t *testing.T, store *s3store.Store) {
 		t.Fatal(err)
 	}
 	for _, expectedETag := range []string{"", bucket.UnmatchedETag} {
-		if _, err := putWithLifetime(time.Minute, "other", expectedETag); !errors.Is(err, bucket.ErrPreconditionFailed) {
+		_, err := putWithLifetime(time.Minute, "other", expectedETag)
+		if !errors.Is(err, bucket.ErrPreconditionFailed) {
 			t.Fatalf("a PUT with an expiry over ETag %q gave %v, expected ErrPreconditionFailed", expectedETag, err)
 		}
 	}

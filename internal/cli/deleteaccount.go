@@ -49,7 +49,8 @@ func (c *DeleteAccountCommand) Run(ctx context.Context, streams *Streams) error 
 		case err != nil:
 			return fmt.Errorf("the account is deleted, but not yet known to be erased: %w", err)
 		}
-		_, err = fmt.Fprintf(streams.Error, "erased; not covered: %s\n", strings.Trim(fmt.Sprint(erasure.NotCovered), "[]"))
+		gaps := strings.Trim(fmt.Sprint(erasure.NotCovered), "[]")
+		_, err = fmt.Fprintf(streams.Error, "erased; not covered: %s\n", gaps)
 		return err
 	})
 }

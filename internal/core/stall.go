@@ -26,7 +26,8 @@ func (c *Core) tickStallDetector() {
 	s.slowFlushes.Update(now, c.stream.IsTooSlow())
 	s.missingPermit.Update(now, c.permits.CheckWritable() != nil)
 	isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.isBucketUnreachable() ||
-		s.slowFlushes.HasLasted(now, logstream.PlannedDeadline) || s.missingPermit.HasLasted(now, controller.StallTimeout) ||
+		s.slowFlushes.HasLasted(now, logstream.PlannedDeadline) ||
+		s.missingPermit.HasLasted(now, controller.StallTimeout) ||
 		c.controller.IsStalled() || c.guard.GetMapFault() != nil
 	hasStalledPeer := c.peers.HasStalledPeer()
 	if hasStalledPeer && !isStalled {

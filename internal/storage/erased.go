@@ -159,7 +159,8 @@ func (e *Engine) GetCacheErasedIndex(shard record.ShardID) uint64 {
 	switch {
 	case e.config.Cache == nil || e.FindShard(shard) != nil:
 		return math.MaxUint64
-	case state.erasedIndexes == nil, slices.ContainsFunc(state.writing, func(id table.ID) bool { return id.Shard == shard }):
+	case state.erasedIndexes == nil,
+		slices.ContainsFunc(state.writing, func(id table.ID) bool { return id.Shard == shard }):
 		return 0
 	case !isCached:
 		return math.MaxUint64

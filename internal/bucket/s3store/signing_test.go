@@ -38,7 +38,7 @@ func TestUploadOutlastsItsExpiryOnlyIfThatIsRenewed(t *testing.T) {
 			func(context.Context) (int64, error) { return expiryMs.Load(), nil })
 		_, err := store.Put(ctx, "key", make([]byte, bodyBytes), "")
 		if isComplete := <-receivedBytes == bodyBytes; isComplete != isRenewed || err == nil != isRenewed {
-			t.Errorf("with isRenewed %t, the bucket got the whole body: %t; the error is %v", isRenewed, isComplete, err)
+			t.Errorf("with isRenewed %t, the body is complete: %t; the error is %v", isRenewed, isComplete, err)
 		}
 		if err != nil && strings.Contains(err.Error(), "X-Amz-Signature") {
 			t.Errorf("the error %q has the signature", err)

@@ -48,7 +48,9 @@ func (d *departures) observeMap(previous, next *clustermap.Map, now, settlingTim
 
 // findUnsettledCause returns why a process that is not up in m, and so has no watermark, may still store entries of
 // shard, or "".
-func (d *departures) findUnsettledCause(m *clustermap.Map, shard record.ShardID, now, settlingTime time.Duration) string {
+func (d *departures) findUnsettledCause(
+	m *clustermap.Map, shard record.ShardID, now, settlingTime time.Duration,
+) string {
 	for _, process := range m.Shards[shard].ListHolders() {
 		if m.GetState(process) != clustermap.Up {
 			return describeProcess(m, process) + " is not up, and may still store entries of the shard"

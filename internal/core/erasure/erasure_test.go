@@ -65,10 +65,12 @@ func TestPermitCountsFromStartOfReadAndWaitsForItsMap(t *testing.T) {
 func TestPermitOutlastsEachAcknowledgementByThirdOfLifetime(t *testing.T) {
 	f := newPermitsFixture(t, clusterversion.V5)
 	f.RecordRead(startMs, 1)
-	for elapsedMs, expected := range map[int64][2]bool{19_000: {false, true}, 39_000: {true, true}, 41_000: {true, false}} {
+	for elapsedMs, expected := range map[int64][2]bool{
+		19_000: {false, true}, 39_000: {true, true}, 41_000: {true, false},
+	} {
 		f.nowMs = startMs + elapsedMs
 		if actual := [2]bool{f.NeedsRead(), f.CheckWritable() == nil}; actual != expected {
-			t.Errorf("after %d ms, the need for a read and writability are %v, expected %v", elapsedMs, actual, expected)
+			t.Errorf("after %d ms, NeedsRead and writability are %v, expected %v", elapsedMs, actual, expected)
 		}
 	}
 }
@@ -114,7 +116,9 @@ func TestOnlyFlushesGoWithoutExpiryDuringMapFault(t *testing.T) {
 }
 
 // newMap has processes 1 to 4, of which down is down, and one shard with a durable epoch for the last replicas.
-func newMap(version uint64, epoch record.Epoch, down clustermap.Incarnation, replicas [3]clustermap.Incarnation) *clustermap.Map {
+func newMap(
+	version uint64, epoch record.Epoch, down clustermap.Incarnation, replicas [3]clustermap.Incarnation,
+) *clustermap.Map {
 	m := &clustermap.Map{Version: version, Shards: []clustermap.Shard{
 		{Configs: []clustermap.Config{{Epoch: epoch, Replicas: replicas}}, DurableEpoch: epoch},
 	}}
@@ -191,7 +195,8 @@ func FuzzWatermark(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := decodeWatermark(decoded.encode()); err != nil || !bytes.Equal(again.encode(), decoded.encode()) {
+		again, err := decodeWatermark(decoded.encode())
+		if err != nil || !bytes.Equal(again.encode(), decoded.encode()) {
 			t.Errorf("%+v does not survive its encoding: %v", decoded, err)
 		}
 	})

@@ -14,8 +14,8 @@ import (
 // Cluster version 4 has no watermarks, so a client asks every member that is up, and each answers for itself.
 // The clients of that release do so at any version.
 type fanOut struct {
-	// queries wait for a listing of this process's stream. One is running unless there are none.
-	queries []*query
+	// sharedListing is that of this process's stream.
+	sharedListing
 	// membersVersion is the version of the map since which its members are known to be unchanged.
 	membersVersion uint64
 	// admissionVersion is that of the first adopted map that has this process, or 0.
@@ -57,19 +57,8 @@ func (c *Checker) answerForSelf(q *query, routesVersion uint64) {
 
 // enqueueOwnListing finds what the stream's writer does not know, and an owner of the earlier release does not
 // check: the controller's relocated logs and stored answers.
-func (c *Checker) enqueueOwnListing(q *query) {
-	f := &c.fanOut
-	if len(f.queries) == maxWaitingQueryCount {
-		q.refuse("this node has reached the limit of waiting checks")
-		return
-	}
-	f.queries = append(f.queries, q)
-	if len(f.queries) == 1 {
-		c.startOwnListing()
-	}
-}
+func (c *Checker) enqueueOwnListing(q *query) { c.fanOut.enqueue(q, c.startOwnListing) }
 
-// startOwnListing shares one listing among the queries that arrived before it began.
 func (c *Checker) startOwnListing() {
 	f, stream := &c.fanOut, logstream.Stream{Client: c.Bucket, ID: c.Self}
 	queryCount := len(f.queries)
@@ -80,20 +69,13 @@ func (c *Checker) startOwnListing() {
 			answers, err = recovery.LoadAnswers(ctx, stream.Client, stream.ID)
 		}
 		return func() {
-			for _, q := range f.queries[:queryCount] {
-				switch {
-				case err != nil:
-					q.refuse(err.Error())
-				case survey.HoldsRelocatedLog(q.shard, q.deletion) || answers.HoldsEntries(q.shard, q.deletion):
+			f.finish(queryCount, err, func(q *query) {
+				if survey.HoldsRelocatedLog(q.shard, q.deletion) || answers.HoldsEntries(q.shard, q.deletion) {
 					q.reply(record.ErasurePending)
-				default:
+				} else {
 					q.reply(record.ErasedFromStream)
 				}
-			}
-			f.queries = slices.Delete(f.queries, 0, queryCount)
-			if len(f.queries) > 0 {
-				c.startOwnListing()
-			}
+			}, c.startOwnListing)
 		}
 	})
 }

@@ -25,8 +25,7 @@ var errPending = errors.New("a stream may hold entries of the deleted account")
 
 // surveys is the part of an owner's checks that lists all streams.
 type surveys struct {
-	// queries wait for a survey. One is running unless there are none.
-	queries []*query
+	sharedListing
 	// objectCount is the size of the last listing. The streams may have outgrown it from countExpiresAt on.
 	objectCount    int
 	countExpiresAt time.Duration
@@ -34,17 +33,7 @@ type surveys struct {
 	isExpiryEnforced bool
 }
 
-func (c *Checker) enqueueSurvey(q *query) {
-	s := &c.surveys
-	if len(s.queries) == maxWaitingQueryCount {
-		q.refuse("its owner has reached the limit of waiting checks")
-		return
-	}
-	s.queries = append(s.queries, q)
-	if len(s.queries) == 1 {
-		c.startSurvey()
-	}
-}
+func (c *Checker) enqueueSurvey(q *query) { c.surveys.enqueue(q, c.startSurvey) }
 
 // startSurvey shares one listing among the queries that arrived before it began, and have the same members.
 func (c *Checker) startSurvey() {
@@ -67,17 +56,7 @@ func (c *Checker) startSurvey() {
 		return func() {
 			s.objectCount, s.countExpiresAt = survey.ObjectCount, c.Executor.Now()+maxObjectCountAge
 			s.isExpiryEnforced = isEnforced
-			for _, q := range s.queries[:queryCount] {
-				if err != nil {
-					q.refuse(err.Error())
-				} else {
-					c.checkStreams(q, &survey)
-				}
-			}
-			s.queries = slices.Delete(s.queries, 0, queryCount)
-			if len(s.queries) > 0 {
-				c.startSurvey()
-			}
+			s.finish(queryCount, err, func(q *query) { c.checkStreams(q, &survey) }, c.startSurvey)
 		}
 	})
 }

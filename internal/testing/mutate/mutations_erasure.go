@@ -45,5 +45,6 @@ var erasureMutations = []mutation{
 		"\t\t\te.warming.loadCount, f.unconfirmedAt = e.warming.loadCount-1, 0\n").
 		withTest("storage", "TestConnectedSuccessorWithoutBucketErasesAccount"),
 	replace("erasure_restart_renews_cache", "server/node/cacheexpiry.go", "time.ParseDuration(string(text))",
-		"time.ParseDuration(string(text[:0]))").withTest("server/node", "TestRestartsDoNotProlongRetentionOfCacheFiles"),
+		"time.ParseDuration(string(text[:0]))").
+		withTest("server/node", "TestRestartsDoNotProlongRetentionOfCacheFiles"),
 }

@@ -57,7 +57,9 @@ func TestScenarioErasureIsReportedOnlyOnceLateTableHasExpired(t *testing.T) {
 		s.put("key", erasedValue)
 		s.RunFor(3 * time.Second)
 		checkpoints.removeAndRelease()
-		puts := s.matchRequests(Duplicate, func(r *BucketRequest) bool { return isTablePut(r) && hasErasedValue(r.Data) })
+		puts := s.matchRequests(Duplicate, func(r *BucketRequest) bool {
+			return isTablePut(r) && hasErasedValue(r.Data)
+		})
 		for end := s.now + s.Settings.getSettlingTime(); s.now < end || !puts.hasMatched(); s.RunFor(time.Second) {
 			s.put(fmt.Sprint(s.now), "merges rewrite the table of the value")
 		}
@@ -104,7 +106,7 @@ func TestScenarioWritesAreRefusedBeforeTheirFlushWouldExpire(t *testing.T) {
 				last = call
 			}
 		}
-		s.require(last != nil && s.checker.shards[0].isDurable(last.GetRevision()), "a flush of each acknowledged write")
+		s.require(last != nil && s.checker.shards[0].isDurable(last.GetRevision()), "a flush of the last write")
 		gets.Remove()
 	})
 }
@@ -151,7 +153,8 @@ func TestScenarioOwnerAloneReportsErasureAndNamesIgnoredExpiry(t *testing.T) {
 		t.Run(fmt.Sprint(expected), func(t *testing.T) {
 			runScenario(t, settings, func(s *scenario) {
 				s.put("key", erasedValue)
-				deletion := s.Execute(s.NewWrite(record.WriteHeader{Account: []byte(scenarioAccount), DeleteAccount: true}))
+				header := record.WriteHeader{Account: []byte(scenarioAccount), DeleteAccount: true}
+				deletion := s.Execute(s.NewWrite(header))
 				clear(s.acknowledged)
 				state := record.ErasurePending
 				s.waitUntilErased(func() bool {
@@ -164,7 +167,8 @@ func TestScenarioOwnerAloneReportsErasureAndNamesIgnoredExpiry(t *testing.T) {
 					state = record.ErasureState(call.Body[0])
 					return state != record.ErasurePending
 				})
-				s.require(state == expected && !s.isValueStored(), "the state %d without the value, got %d", expected, state)
+				s.require(state == expected, "the state %d, but got %d", expected, state)
+				s.require(!s.isValueStored(), "no object with the value")
 			})
 		})
 	}
