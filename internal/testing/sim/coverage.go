@@ -73,6 +73,10 @@ const (
 	PathDeathUnderFault
 	PathSlowBucket
 	PathStopUnderFault
+	PathSlowFailover
+	PathObscuredPut
+	PathDeclaredMajority
+	PathClientRead
 	PathCount
 )
 
@@ -138,6 +142,10 @@ var pathNames = [PathCount]string{
 	PathDeathUnderFault:         "an owner dies while one of those faults lasts",
 	PathSlowBucket:              "the bucket stays slow during faults",
 	PathStopUnderFault:          "clean stop while another participant has a fault",
+	PathSlowFailover:            "an owner ends while the bucket stays slow",
+	PathObscuredPut:             "a process stalls after a PUT of unknown outcome",
+	PathDeclaredMajority:        "declarations while a majority is cut off",
+	PathClientRead:              "read checked at its client",
 }
 
 func (p Path) String() string { return pathNames[p] }

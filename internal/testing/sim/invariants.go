@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // A broken rule of the protocol gives a wrong answer only if several further faults follow it at the right
@@ -238,6 +239,15 @@ func (s *shardHistory) findDurableEpoch() record.Epoch {
 		}
 	}
 	return 1
+}
+
+// checkTableDeletion requires that p leaves the tables of later owners alone, which may have yet to commit them.
+func (k *checker) checkTableDeletion(p *Process, id table.ID) {
+	s := k.shards[id.Shard]
+	if !slices.ContainsFunc(s.epochs[s.countEpochsBefore(id.Epoch):],
+		func(epoch *epochHistory) bool { return epoch.config.Owner() == p.Incarnation }) {
+		k.failf("invariant", "%v deleted %s, but has owned no epoch from that one on", p, id.ObjectKey())
+	}
 }
 
 // checkRetiredConfigs requires a durable start for each supersession, and a checkpoint for each dropped configuration.

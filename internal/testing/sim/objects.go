@@ -347,6 +347,7 @@ func (k *checker) observeDeletion(p *Process, key string) {
 		delete(k.getStream(id).relocatedLogs, key)
 	} else if id, isTable := table.ParseObjectKey(key); isTable && !k.shards[id.Shard].manifest.CollectTableIDs()[id] {
 		k.Coverage[PathTableDeletion]++
+		k.checkTableDeletion(p, id)
 	} else if !k.isUnusedRegistration(key) && (!isMapKey(key) || k.isNeededMapObject(key)) {
 		k.failf("P4", "%v deleted %s, which is needed", p, key)
 	}

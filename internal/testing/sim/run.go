@@ -16,6 +16,8 @@ const (
 	// quietPeriod is longer than any interval at which a node may have background work.
 	quietPeriod  = 25 * time.Second
 	quietTimeout = 5 * time.Minute
+	// focusedRunCount is how often a seed runs the phase that it repeats.
+	focusedRunCount = 4
 )
 
 // Result is the outcome of one seed.
@@ -37,6 +39,8 @@ type run struct {
 	silent []*Process
 	// probes has the pending probe of each shard during restarts, or nil.
 	probes []*availabilityProbe
+	// isFocused is set during the phase that this seed repeats.
+	isFocused bool
 }
 
 var phases = []struct {
@@ -49,6 +53,7 @@ var phases = []struct {
 	{"cut-off owner", (*run).maybeCutOffOwner},
 	{"isolated minority", (*run).maybeIsolateMinority},
 	{"death under a fault", (*run).maybeKillOwnerUnderFault},
+	{"slow bucket", (*run).maybeSlowDownBucket},
 	{"restarts", (*run).maybeRestartNodes},
 	{"flood", (*run).maybeFloodAccount},
 	{"erasure", (*run).maybeRequireErasure},
@@ -70,9 +75,13 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	r.scheduleFinalization()
 	r.scheduleSettingsChanges()
 	var err error
+	focusedName := r.drawFocus()
 	for _, phase := range phases {
-		c.tracef("phase: %s", phase.name)
-		phase.run(r)
+		r.isFocused = phase.name == focusedName
+		for count := 0; count == 0 || r.isFocused && count < focusedRunCount && c.violation == nil; count++ {
+			c.tracef("phase: %s", phase.name)
+			phase.run(r)
+		}
 		if c.violation != nil {
 			err = fmt.Errorf("seed %d: phase %q: %w\nreplay: go run ./cmd/qshard-sim --first-seed %d --trace",
 				seed, phase.name, c.Err(), seed)
@@ -82,12 +91,22 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	return Result{Seed: seed, Err: err, TraceHash: c.GetTraceHash(), Coverage: c.Coverage, SimulatedTime: c.now}
 }
 
+// drawFocus returns the name of the optional phase that this seed repeats, or "". A rare phase that runs once
+// leaves most of the seed's time to the others, and never meets what it has left behind.
+func (r *run) drawFocus() string {
+	if !r.drawPhase(0.1) {
+		return ""
+	}
+	return drawOne(r.random, "silent nodes", "cut-off owner", "death under a fault", "slow bucket", "erasure",
+		"damaged object", "damaged object", "damaged object")
+}
+
 // drawPhase decides whether an optional phase runs. A biased seed favours the rare ones.
 func (r *run) drawPhase(probability float64) bool {
 	if r.Settings.Seed >= FirstBiasedSeed {
 		probability = math.Sqrt(probability)
 	}
-	return r.drawChance(probability)
+	return r.isFocused || r.drawChance(probability)
 }
 
 func (r *run) injectFaults() {

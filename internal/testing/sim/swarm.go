@@ -179,3 +179,54 @@ func (i *injector) stopUnderFault(targets []*Process) {
 		drawOne(i.random, i.crash, i.crash, i.pause, i.partition, i.cutOffBucket)(targets)
 	})
 }
+
+// obscurePut hides the outcome of some PUT from its sender, which then stalls for longer than a failover.
+func (i *injector) obscurePut([]*Process) {
+	priority := drawOne(i.random, bucket.PriorityMap, bucket.PriorityFlush, bucket.PriorityRecovery,
+		bucket.PriorityCheckpoint, bucket.PriorityCheckpoint, bucket.PriorityCompaction)
+	var rule *Rule
+	rule = i.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Method != MethodPut || request.Priority != priority || i.drawChance(0.5) {
+			return Pass
+		}
+		rule.Remove()
+		i.Coverage[PathObscuredPut]++
+		i.schedule(0, func() { drawOne(i.random, i.pause, i.pause, i.cutOffBucket)([]*Process{request.Process}) })
+		return drawOne(i.random, LoseReply, LoseReply, ApplyLate, Hold)
+	})
+	rule.drawHoldTime = func() time.Duration { return i.drawDuration(0, maxFaultDuration) }
+	i.repairs = append(i.repairs, rule.Remove)
+}
+
+// declareMajority pauses or cuts off most nodes, without the bucket, and asks the others to declare some of them dead.
+func (i *injector) declareMajority([]*Process) {
+	i.Coverage[PathDeclaredMajority]++
+	participants := i.GetConfig(0).Participants()
+	majority := i.findProcesses(participants[:2])
+	for _, index := range i.random.Perm(len(i.Nodes)) {
+		if p := i.Nodes[index].Process; 2*len(majority) <= len(i.Nodes) && !slices.Contains(majority, p) {
+			majority = append(majority, p)
+		}
+	}
+	rule := i.InterceptRequests(func(request *BucketRequest) Action {
+		if slices.Contains(majority, request.Process) {
+			return Drop
+		}
+		return Pass
+	})
+	repairs, isPaused := []func(){i.Isolate(listNodes(majority)...).Heal, rule.Remove}, i.drawChance(0.5)
+	for index, p := range majority {
+		if isPaused {
+			p.Pause()
+			i.scheduleRepair(p.Resume)
+		}
+		if index < 2 || i.drawChance(0.5) {
+			i.DeclareDead(p, maxFaultDuration)
+		}
+	}
+	duration := i.drawDuration(maxFaultDuration, 2*maxFaultDuration)
+	for _, repair := range repairs {
+		i.repairs = append(i.repairs, repair)
+		i.schedule(duration, repair)
+	}
+}

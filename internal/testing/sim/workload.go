@@ -64,6 +64,9 @@ func startWorkload(c *Cluster) *workload {
 		w.keyNames = append(w.keyNames, fmt.Append(nil, "k", index))
 	}
 	w.startCalls()
+	if c.drawChance(0.15) {
+		w.startHotReads()
+	}
 	for range drawOne(c.random, 0, 0, 1, 2) {
 		c.After(c.drawSkewedDuration(maxFaultDuration), func() { w.startConsumer(c.drawChance(0.3)) })
 	}
