@@ -38,6 +38,8 @@ type holding struct {
 	epochAdoptedAt time.Duration
 	// witnessed has the end of what it has accepted as a witness, in the order of the epochs.
 	witnessed []witnessedEnd
+	// receivedRounds has the highest round that it has received from the owner of each epoch.
+	receivedRounds map[record.Epoch]uint64
 	// answerEpochs has the epoch of the last answer that it has received from each peer. storedAnswerEpoch is
 	// that of its own last answer in the bucket.
 	answerEpochs      map[clustermap.Incarnation]record.Epoch
@@ -50,10 +52,15 @@ type witnessedEnd struct {
 }
 
 func newProcessHistory(shardCount int) processHistory {
-	return processHistory{
+	history := processHistory{
 		shards: make([]holding, shardCount), roundSentAt: map[uint64]time.Duration{},
 		confirmedAt: map[clustermap.Incarnation]time.Duration{}, heardAt: map[clustermap.Incarnation]time.Duration{},
 	}
+	for id := range history.shards {
+		history.shards[id].receivedRounds = map[record.Epoch]uint64{}
+		history.shards[id].answerEpochs = map[clustermap.Incarnation]record.Epoch{}
+	}
+	return history
 }
 
 // recordMap ends an iteration.
@@ -109,11 +116,11 @@ func (k *checker) recordReceivedFrame(frame *Frame) {
 		if protocol.ReadConfirmation(&d).MapVersion <= frame.To.Core.GetMap().Version {
 			history.confirmedAt[sender] = max(history.confirmedAt[sender], history.roundSentAt[frame.Round])
 		}
+	case wire.FrameAppend, wire.FrameHedge:
+		rounds := history.shards[frame.Shard].receivedRounds
+		rounds[frame.Epoch] = max(rounds[frame.Epoch], frame.Round)
 	case wire.FrameLogAnswer:
 		held := &history.shards[frame.Shard]
-		if held.answerEpochs == nil {
-			held.answerEpochs = map[clustermap.Incarnation]record.Epoch{}
-		}
 		held.answerEpochs[sender] = max(held.answerEpochs[sender], frame.Epoch)
 	default:
 	}
@@ -168,6 +175,9 @@ func (k *checker) observeAcknowledgement(frame *Frame) {
 	p, s := frame.From, k.shards[frame.Shard]
 	held, isFollower := &p.history.shards[s.id], s.getEpoch(frame.Epoch).config.HasReplica(p.Incarnation)
 	switch last := len(held.witnessed) - 1; {
+	case frame.Round > held.receivedRounds[frame.Epoch]:
+		k.failf("invariant", "%v acknowledges round %d of epoch %d of shard %d, which it has not received",
+			p, frame.Round, frame.Epoch, s.id)
 	case k.getStream(p.Incarnation).wasClean:
 		k.failf("invariant", "%v accepts entries of shard %d after its clean seal", p, s.id)
 	case frame.Type == wire.FrameHedgeReply && last >= 0 && held.witnessed[last].epoch == frame.Epoch:
