@@ -21,7 +21,7 @@ func (i *injector) startConditions() {
 		start       func()
 	}{
 		{0.15, i.slowDownBucket}, {0.3, i.filterEpochs}, {0.3, i.pursueOwners}, {0.2, i.delayFlushes},
-		{0.15, i.delayMaps},
+		{0.15, i.delayMaps}, {0.2, i.pursueSources},
 	} {
 		if i.drawChance(condition.probability) {
 			i.schedule(i.drawSkewedDuration(maxFaultDuration/2), condition.start)
@@ -124,9 +124,7 @@ func (i *injector) delayMaps() {
 // at once, and former owners return with entries that nobody else has.
 func (i *injector) pursueOwners() {
 	shard := record.ShardID(i.random.IntN(i.Settings.ShardCount))
-	faults := drawOne(i.random,
-		[]fault{i.isolateBriefly}, []fault{i.isolateBriefly, i.pauseBriefly}, []fault{i.restartAtOnce},
-		[]fault{i.isolateBriefly, i.pauseBriefly, i.restartAtOnce, i.stop})
+	disturb, burstCount := i.drawBriefFault(), drawOne(i.random, 0, 3, 20)
 	var lastEpoch record.Epoch
 	var poll func()
 	poll = func() {
@@ -134,11 +132,38 @@ func (i *injector) pursueOwners() {
 		if replicas := i.findProcesses(config.Replicas[:]); config.Epoch != lastEpoch && len(replicas) > 1 {
 			lastEpoch = config.Epoch
 			targets := drawOne(i.random, replicas[:1], replicas[:1], replicas[:1], replicas[:2], replicas[1:2])
-			i.schedule(i.drawSkewedDuration(2*time.Second), func() { drawOne(i.random, faults...)(targets) })
+			i.schedule(i.drawSkewedDuration(2*time.Second), func() {
+				disturb(targets)
+				for range burstCount {
+					i.Send(replicas[0], i.NewPut(i.FindAccount(shard, maxShardAccountCount+1), "burst", ""))
+				}
+			})
 		}
 		i.schedule(pollInterval/10, poll)
 	}
 	poll()
+}
+
+// pursueSources disturbs the processes that a recovery has chosen to fetch from, before they reply.
+func (i *injector) pursueSources() {
+	disturb := drawOne(i.random, i.drawBriefFault(), i.crash, i.pause)
+	rule := i.InterceptFrames(func(frame *Frame) Action {
+		if source := frame.To; frame.Type == wire.FrameFetch && i.drawChance(0.7) {
+			i.schedule(0, func() { disturb([]*Process{source}) })
+			return Hold
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return i.drawDuration(0, maxHangTime) }
+	i.repairs = append(i.repairs, rule.Remove)
+}
+
+// drawBriefFault returns a fault that needs no operator.
+func (i *injector) drawBriefFault() fault {
+	faults := drawOne(i.random,
+		[]fault{i.isolateBriefly}, []fault{i.isolateBriefly, i.pauseBriefly}, []fault{i.restartAtOnce},
+		[]fault{i.isolateBriefly, i.pauseBriefly, i.restartAtOnce, i.stop})
+	return func(targets []*Process) { drawOne(i.random, faults...)(targets) }
 }
 
 // endBriefly calls repair at about the time that a failover takes.
