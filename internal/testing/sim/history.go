@@ -42,8 +42,8 @@ type shardHistory struct {
 	startedEpoch record.Epoch
 	lossReports  []clustermap.LossReport
 	manifest     *manifest.Manifest
-	// checkpointEpoch is that of the highest checkpoint that was ever stored.
-	checkpointEpoch record.Epoch
+	// checkpointed is the highest checkpoint that was ever stored.
+	checkpointed record.Position
 	// manifestsByETag has every version that a node has stored.
 	manifestsByETag  map[string]*manifest.Manifest
 	accountDeletions []*logEntry

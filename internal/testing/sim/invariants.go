@@ -22,6 +22,8 @@ type processHistory struct {
 	// previousMap is the process's map at the end of its last iteration.
 	previousMap *clustermap.Map
 	shards      []holding
+	// isDownSinceAnswers says that all its maps since its last PUT of answers have shown it as down.
+	isDownSinceAnswers bool
 	// roundSentAt has the start of each confirmation round, and confirmedAt that of the last one that each peer
 	// has confirmed.
 	roundSentAt map[uint64]time.Duration
@@ -75,6 +77,7 @@ func (p *Process) recordMap() {
 		}
 	}
 	p.history.previousMap = current
+	p.history.isDownSinceAnswers = p.history.isDownSinceAnswers && current.GetState(p.Incarnation) == clustermap.Down
 }
 
 // checkSentFrame runs at the end of the iteration in which the frame was sent.
@@ -151,6 +154,11 @@ func (s *shardHistory) isDurable(position record.Position) bool {
 		})
 }
 
+// needsNoFlush also holds for an entry that a checkpoint has passed, whose segment a filler may have replaced.
+func (s *shardHistory) needsNoFlush(position record.Position) bool {
+	return s.isStored(position) || !position.IsAfter(s.checkpointed)
+}
+
 func (k *checker) checkDurable(p *Process, s *shardHistory, position record.Position) {
 	if !s.isDurable(position) {
 		k.failf("invariant", "%v calls %v of shard %d durable, but that epoch is committed through %d "+
@@ -223,7 +231,8 @@ func (k *checker) checkAnswer(p *Process, answer *protocol.LogAnswer) {
 func (k *checker) checkFlushedFragment(p *Process, fragment logstream.ShardFragment) {
 	s, held := k.shards[fragment.Shard], &p.history.shards[fragment.Shard]
 	// No recovery takes the end of a superseded epoch, and the fragments before it may be redacted.
-	isSuperseded := fragment.End().Epoch < k.current.Shards[s.id].DurableEpoch
+	isSuperseded := fragment.End().Epoch < k.current.Shards[s.id].DurableEpoch ||
+		!fragment.Previous.IsAfter(s.checkpointed)
 	if !isSuperseded && !s.isDurable(fragment.Previous) && !s.contains(held.flushed, fragment.Previous) {
 		k.failf("invariant", "%v flushed shard %d after %v, which is not durable, and its stream ends at %v",
 			p, s.id, tracePosition(fragment.Previous), tracePosition(held.flushed))
@@ -234,7 +243,7 @@ func (k *checker) checkFlushedFragment(p *Process, fragment logstream.ShardFragm
 // checkCleanSeal requires that all that p has acknowledged as a follower is in the bucket, or superseded.
 func (k *checker) checkCleanSeal(p *Process) {
 	for id, held := range p.history.shards {
-		if s, end := k.shards[id], held.acknowledged; !s.isStored(end) && end.Epoch >= s.findDurableEpoch() &&
+		if s, end := k.shards[id], held.acknowledged; !s.needsNoFlush(end) && end.Epoch >= s.findDurableEpoch() &&
 			!held.flushed.IsAfter(end) {
 			k.failf("invariant", "%v sealed cleanly without the entry %v of shard %d", p, tracePosition(end), id)
 		}
@@ -267,9 +276,9 @@ func (k *checker) checkRetiredConfigs(s *shardHistory, previous, next *clusterma
 			next.DurableEpoch, s.id, s.findDurableEpoch())
 	}
 	for _, config := range previous.Configs {
-		if config.IsActive && config.Epoch < next.Configs[0].Epoch && config.Epoch >= s.checkpointEpoch {
+		if config.IsActive && config.Epoch < next.Configs[0].Epoch && config.Epoch >= s.checkpointed.Epoch {
 			k.failf("invariant", "the map drops epoch %d of shard %d, but no checkpoint is beyond epoch %d",
-				config.Epoch, s.id, s.checkpointEpoch)
+				config.Epoch, s.id, s.checkpointed.Epoch)
 		}
 	}
 }

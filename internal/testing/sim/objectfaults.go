@@ -96,13 +96,16 @@ func (r *run) restoreAndRequireService() {
 	r.RequireReady()
 }
 
-// drawObjectKey makes each kind of object equally likely.
+// drawObjectKey favours manifests, on which most rules bear. The other kinds of object are equally likely.
 func (r *run) drawObjectKey() string {
 	keysByKind := map[string][]string{}
 	for _, key := range r.bucket.keys {
 		if kind := classifyObject(key, r.GetObject(key)); kind != "segment" || r.checker.isSegmentReferenced(key) {
 			keysByKind[kind] = append(keysByKind[kind], key)
 		}
+	}
+	if manifests := keysByKind["manifest"]; len(manifests) > 0 && r.drawChance(0.3) {
+		return drawOne(r.random, manifests...)
 	}
 	return drawOne(r.random, keysByKind[drawOne(r.random, slices.Sorted(maps.Keys(keysByKind))...)]...)
 }
@@ -137,8 +140,9 @@ func (r *run) drawDamagedContent(key string) []byte {
 	}
 	if kind == "manifest" {
 		newer := *r.checker.shards[r.listAffectedShards(key)[0]].manifest
-		newer.Epoch += 1000
-		candidates = append(candidates, newer.Encode())
+		twin := newer
+		newer.Epoch, twin.ClusterID = newer.Epoch+1000, "twin"
+		candidates = append(candidates, newer.Encode(), twin.Encode())
 	}
 	return drawOne(r.random, candidates...)
 }

@@ -75,6 +75,10 @@ func (k *checker) observeSubmission(request *BucketRequest) {
 func (k *checker) observeReplacement(key string) {
 	if _, isDamaged := k.bucket.originals[key]; isDamaged && strings.HasSuffix(key, "/manifest") {
 		id, _ := manifest.ParseObjectKey(key)
+		stored, err := manifest.Decode(id, bucket.Object{Data: k.GetObject(key)})
+		if err == nil && stored.ClusterID != k.current.ClusterID {
+			k.failf("P4", "a node has built on %s, which belongs to cluster %q", key, stored.ClusterID)
+		}
 		if older := k.shards[id].manifestsByETag[k.bucket.objects[key].etag]; older != nil {
 			k.markDroppedTablesLost(older, k.shards[id].manifest)
 			k.shards[id].manifest = older
@@ -316,7 +320,7 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 		k.failf("P4", "%v checkpointed shard %d through %v, which is not committed",
 			request.Process, id, tracePosition(position))
 	}
-	s.checkpointEpoch = max(s.checkpointEpoch, position.Epoch)
+	s.checkpointed = record.MaxPosition(s.checkpointed, position)
 	k.checkCheckpointRetained(s)
 	k.Coverage[PathCheckpoint]++
 	return nil

@@ -74,8 +74,7 @@ func (k *checker) checkStoredAnswers(p *Process, data []byte) error {
 	for _, answer := range answers {
 		s, held := k.shards[answer.Shard], &p.history.shards[answer.Shard]
 		held.storedAnswerEpoch = max(held.storedAnswerEpoch, answer.Epoch)
-		// The controller may have filled the slot of a superseded answer's entries with an empty segment.
-		if !s.isStored(answer.End) && answer.Epoch > k.current.Shards[answer.Shard].DurableEpoch {
+		if !s.needsNoFlush(answer.End) {
 			k.failf("invariant", "%v stored an answer with the unflushed end %v of shard %d",
 				p, tracePosition(answer.End), s.id)
 		}
@@ -88,6 +87,19 @@ func (k *checker) checkSubmittedAnswers(p *Process, data []byte) {
 	answers, _ := recovery.DecodeAnswers(p.Incarnation, data) // checkStoredAnswers reports the error.
 	for _, answer := range answers {
 		k.checkAnswer(p, answer.LogAnswer)
+	}
+	p.history.isDownSinceAnswers = p.Core.GetMap().GetState(p.Incarnation) == clustermap.Down
+}
+
+// checkAnswersDeletion requires that a process that is down keeps the answers which a recovery may wait for.
+func (k *checker) checkAnswersDeletion(p *Process) {
+	for id, shard := range p.Core.GetMap().Shards {
+		for _, config := range shard.Unsuperseded() {
+			if p.history.isDownSinceAnswers && config.HasParticipant(p.Incarnation) &&
+				config.Epoch < p.history.shards[id].storedAnswerEpoch {
+				k.failf("invariant", "%v deletes its answer for epoch %d of shard %d", p, config.Epoch, id)
+			}
+		}
 	}
 }
 
