@@ -85,9 +85,9 @@ func (c *consumer) sendRequest() {
 	if c.cursor.IsPresent && !c.cursor.IsResolved() && (!c.cursor.IsOpening() || c.drawChance(0.5)) {
 		request = c.cursor.NewLowerBoundRequest()
 	}
-	var committed []record.Position
+	var sent []arrival
 	for _, s := range c.checker.shards {
-		committed = append(committed, s.committed)
+		sent = append(sent, s.newArrival(c.now))
 	}
 	call := newCall(wire.FrameChanges)
 	call.payload = change.AppendRequest(call.payload, request)
@@ -95,7 +95,7 @@ func (c *consumer) sendRequest() {
 	call.onDone = func() {
 		c.recordFailure(p, call.Failure)
 		if call.Failure == nil {
-			c.handleReply(p, call.Body, committed)
+			c.handleReply(p, call.Body, sent)
 		}
 		c.scheduleRequest()
 	}
@@ -120,8 +120,8 @@ func (c *consumer) recordFailure(p *Process, failure *record.Error) {
 	}
 }
 
-// handleReply takes each shard's commit point from when the request was sent.
-func (c *consumer) handleReply(p *Process, body []byte, committed []record.Position) {
+// handleReply takes each shard's state from when the request was sent.
+func (c *consumer) handleReply(p *Process, body []byte, sent []arrival) {
 	reply, err := change.ParseReply(body)
 	if err != nil {
 		c.failf("protocol", "%v sent malformed changes: %v", p, err)
@@ -132,6 +132,9 @@ func (c *consumer) handleReply(p *Process, body []byte, committed []record.Posit
 		section := &reply.Sections[index]
 		s, itemCount := c.checker.shards[section.End.Shard], len(section.Items)
 		c.recordFailure(p, section.Failure)
+		if itemCount > 0 {
+			c.checkSection(p, section, sent[s.id])
+		}
 		if c.sinceUs == 0 && c.cursor.FindPosition(s.id).NextIndex == 0 {
 			c.progress[s.id].baseIndex = s.highestIndex
 		}
@@ -144,7 +147,7 @@ func (c *consumer) handleReply(p *Process, body []byte, committed []record.Posit
 		for _, item := range section.Items[:itemCount] {
 			c.checkItem(s, &item)
 			if item.LossEpoch == 0 && c.violation == nil && (!p.isDeclared || !c.checker.isDead(p)) {
-				c.checkNotErased(s, s.entries[item.Revision], committed[s.id])
+				c.checkNotErased(s, s.entries[item.Revision], sent[s.id].committed)
 			}
 		}
 		c.cursor.Consume(section, itemCount)
@@ -153,6 +156,17 @@ func (c *consumer) handleReply(p *Process, body []byte, committed []record.Posit
 	c.cursor, err = change.ParseCursor(c.cursor.String(), c.GetMap().ClusterID, c.Settings.ShardCount)
 	if err != nil {
 		c.failf("changes", "a cursor does not parse: %v", err)
+	}
+}
+
+// checkSection requires a confirmed owner, and has_more unless the section has passed what that owner called durable.
+func (c *consumer) checkSection(p *Process, section *change.Section, sent arrival) {
+	s := c.checker.shards[section.End.Shard]
+	c.checker.checkConfirmed(p, s, sent)
+	isCurrent := max(s.startedEpoch, 1) == sent.durable.Epoch && c.GetOwner(s.id) == p
+	if isCurrent && section.State == change.CaughtUp && section.End.NextIndex <= sent.durable.Index {
+		c.failf("changes", "%v says that shard %d has no changes from index %d on, but %v was durable",
+			p, s.id, section.End.NextIndex, tracePosition(sent.durable))
 	}
 }
 

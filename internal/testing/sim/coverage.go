@@ -77,6 +77,8 @@ const (
 	PathObscuredPut
 	PathDeclaredMajority
 	PathClientRead
+	PathStartOnCopy
+	PathRepeatedPosition
 	PathCount
 )
 
@@ -146,6 +148,8 @@ var pathNames = [PathCount]string{
 	PathObscuredPut:             "a process stalls after a PUT of unknown outcome",
 	PathDeclaredMajority:        "declarations while a majority is cut off",
 	PathClientRead:              "read checked at its client",
+	PathStartOnCopy:             "start on an earlier copy of the bucket",
+	PathRepeatedPosition:        "a copy repeats the position of a discarded write",
 }
 
 func (p Path) String() string { return pathNames[p] }

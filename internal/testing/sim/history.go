@@ -42,6 +42,8 @@ type shardHistory struct {
 	startedEpoch record.Epoch
 	lossReports  []clustermap.LossReport
 	manifest     *manifest.Manifest
+	// announcedDurable is the highest durable point that an owner has sent to a follower.
+	announcedDurable record.Position
 	// checkpointed is the highest checkpoint that was ever stored.
 	checkpointed record.Position
 	// manifestsByETag has every version that a node has stored.

@@ -93,7 +93,9 @@ func (k *checker) checkSentFrame(frame *Frame) {
 		}
 	case wire.FrameAppend:
 		k.checkEpochHeld(frame)
-		k.checkDurable(p, k.shards[frame.Shard], frame.Durable)
+		s := k.shards[frame.Shard]
+		k.checkDurable(p, s, frame.Durable)
+		s.announcedDurable = record.MaxPosition(s.announcedDurable, frame.Durable)
 	case wire.FrameHedge:
 		k.checkEpochHeld(frame)
 		protocol.ReadHeader(&d)
@@ -266,6 +268,15 @@ func (k *checker) checkTableDeletion(p *Process, id table.ID) {
 	if !slices.ContainsFunc(s.epochs[s.countEpochsBefore(id.Epoch):],
 		func(epoch *epochHistory) bool { return epoch.config.Owner() == p.Incarnation }) {
 		k.failf("invariant", "%v deleted %s, but has owned no epoch from that one on", p, id.ObjectKey())
+	}
+}
+
+// checkActivation requires that only the recovery of a configuration activates it, which also names any loss.
+func (k *checker) checkActivation(s *shardHistory, previous, next *clustermap.Config) {
+	owner := k.byIncarnation[next.Owner()]
+	if previous.Epoch == next.Epoch && !previous.IsActive && next.IsActive &&
+		owner.Core.GetMap().Shards[s.id].Current().Epoch < next.Epoch {
+		k.failf("invariant", "the map activates epoch %d of shard %d, of which %v has not heard", next.Epoch, s.id, owner)
 	}
 }
 

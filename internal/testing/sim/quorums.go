@@ -104,14 +104,14 @@ func (k *checker) checkAnswersDeletion(p *Process) {
 }
 
 // checkConfirmed requires that a set that can commit in one of p's epochs has confirmed it since a request arrived.
-func (k *checker) checkConfirmed(p *Process, s *shardHistory, call *Call, arrived arrival) {
+func (k *checker) checkConfirmed(p *Process, s *shardHistory, arrived arrival) {
 	hasConfirmed := func(id clustermap.Incarnation) bool { return p.history.confirmedAt[id] >= arrived.at }
 	for _, epoch := range slices.Backward(s.epochs) {
 		if epoch.config.Owner() == p.Incarnation && hasCommitSet(&epoch.config, hasConfirmed) {
 			return
 		}
 	}
-	k.failf("invariant", "%v answered %v, but too few peers have confirmed its epoch since %v", p, call, arrived.at)
+	k.failf("invariant", "%v gave a result of shard %d, but too few peers have confirmed it since %v", p, s.id, arrived.at)
 }
 
 // checkRejection requires that p's ownership is in the bucket before it rejects a write. If it were lost, the next

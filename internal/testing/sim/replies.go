@@ -24,9 +24,13 @@ type writeHistory struct {
 
 // arrival is what the checker knew when an attempt arrived.
 type arrival struct {
-	committed    record.Position
-	startedEpoch record.Epoch
-	at           time.Duration
+	committed, durable record.Position
+	startedEpoch       record.Epoch
+	at                 time.Duration
+}
+
+func (s *shardHistory) newArrival(now time.Duration) arrival {
+	return arrival{s.committed, s.announcedDurable, s.startedEpoch, now}
 }
 
 func (k *checker) observeArrival(call *Call) arrival {
@@ -36,8 +40,7 @@ func (k *checker) observeArrival(call *Call) arrival {
 		}
 		k.writes[call.write.ID].unrefusedCount++
 	}
-	s := k.shards[call.shard]
-	return arrival{s.committed, s.startedEpoch, k.now}
+	return k.shards[call.shard].newArrival(k.now)
 }
 
 // attributeEntry links an entry to the request that caused it.
@@ -115,7 +118,7 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	k.commit(s, position)
 	// The commit of an entry that follows the request's arrival is a confirmation.
 	if call.frameType != wire.FrameWrite || s.entries[revealed].seenAt < arrived.at {
-		k.checkConfirmed(p, s, call, arrived)
+		k.checkConfirmed(p, s, arrived)
 	}
 	if call.frameType == wire.FrameWrite && reply.Failure != nil {
 		k.checkRejection(p, s, call, newest)

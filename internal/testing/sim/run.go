@@ -39,8 +39,9 @@ type run struct {
 	silent []*Process
 	// probes has the pending probe of each shard during restarts, or nil.
 	probes []*availabilityProbe
-	// isFocused is set during the phase that this seed repeats.
-	isFocused bool
+	// focusedName is that of the phase that this seed repeats, during which isFocused is set.
+	focusedName string
+	isFocused   bool
 }
 
 var phases = []struct {
@@ -49,6 +50,7 @@ var phases = []struct {
 }{
 	{"faults", (*run).injectFaults},
 	{"repair", (*run).recover},
+	{"start on a copy", (*run).maybeStartOnCopy},
 	{"silent nodes", (*run).maybeSilenceNodes},
 	{"cut-off owner", (*run).maybeCutOffOwner},
 	{"isolated minority", (*run).maybeIsolateMinority},
@@ -67,17 +69,12 @@ var phases = []struct {
 // RunSeed simulates the cluster, workload and faults that seed selects. A readable trace goes to
 // traceOutput unless it is nil.
 func RunSeed(seed uint64, traceOutput io.Writer) Result {
-	c := NewCluster(drawSettings(seed), traceOutput)
+	r := startRun(seed, traceOutput)
+	c := r.Cluster
 	defer c.Close()
-	c.tracef("settings %+v", c.Settings)
-	r := &run{Cluster: c, load: startWorkload(c), probes: make([]*availabilityProbe, c.Settings.ShardCount)}
-	c.WatchMemory(memoryCheckInterval)
-	r.scheduleFinalization()
-	r.scheduleSettingsChanges()
 	var err error
-	focusedName := r.drawFocus()
 	for _, phase := range phases {
-		r.isFocused = phase.name == focusedName
+		r.isFocused = phase.name == r.focusedName
 		for count := 0; count == 0 || r.isFocused && count < focusedRunCount && c.violation == nil; count++ {
 			c.tracef("phase: %s", phase.name)
 			phase.run(r)
@@ -89,6 +86,17 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 		}
 	}
 	return Result{Seed: seed, Err: err, TraceHash: c.GetTraceHash(), Coverage: c.Coverage, SimulatedTime: c.now}
+}
+
+func startRun(seed uint64, traceOutput io.Writer) *run {
+	c := NewCluster(drawSettings(seed), traceOutput)
+	c.tracef("settings %+v", c.Settings)
+	r := &run{Cluster: c, load: startWorkload(c), probes: make([]*availabilityProbe, c.Settings.ShardCount)}
+	c.WatchMemory(memoryCheckInterval)
+	r.scheduleFinalization()
+	r.scheduleSettingsChanges()
+	r.focusedName = r.drawFocus()
+	return r
 }
 
 // drawFocus returns the name of the optional phase that this seed repeats, or "". A rare phase that runs once
@@ -205,9 +213,7 @@ func (r *run) killAllNodesAfterFlush() {
 		})
 	})
 	r.tracef("cold start")
-	for _, p := range r.processes {
-		p.Crash()
-	}
+	r.crashAllProcesses()
 }
 
 // coldStart audits from the bucket alone.

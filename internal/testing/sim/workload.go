@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -175,6 +176,7 @@ func (w *workload) drawWrite(account []byte, maxValueBytes int) *Call {
 	}
 	if w.drawChance(0.1) {
 		header.IfAccountRevision, header.HasIfAccountRevision = w.revisions[[3]string{string(account)}]
+		header.IfAccountTimeline = w.drawTimeline(header.IfAccountRevision)
 	}
 	header.DeleteAccount = w.drawChance(0.03)
 	if header.DeleteAccount {
@@ -208,8 +210,18 @@ func (w *workload) drawOperation(account []byte, marker string, maxValueBytes in
 		operation.IfRevision, operation.HasIfRevision = w.revisions[[3]string{
 			string(account), string(operation.Collection), string(operation.Key),
 		}]
+		operation.IfTimeline = w.drawTimeline(operation.IfRevision)
 	}
 	return operation
+}
+
+// drawTimeline returns the timeline of a condition on position: its own, another history's, or none.
+func (w *workload) drawTimeline(position record.Position) record.TimelineID {
+	if position.IsZero() || w.Settings.ClusterVersion < clusterversion.V5 {
+		return 0
+	}
+	own := w.GetMap().Timelines.FindID(position.Epoch)
+	return drawOne(w.random, 0, own, own, own+1)
 }
 
 func (w *workload) newExports() (calls []*Call) {
