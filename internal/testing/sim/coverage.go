@@ -79,6 +79,7 @@ const (
 	PathClientRead
 	PathStartOnCopy
 	PathRepeatedPosition
+	PathArbitraryConfig
 	PathCount
 )
 
@@ -150,6 +151,7 @@ var pathNames = [PathCount]string{
 	PathClientRead:              "read checked at its client",
 	PathStartOnCopy:             "start on an earlier copy of the bucket",
 	PathRepeatedPosition:        "a copy repeats the position of a discarded write",
+	PathArbitraryConfig:         "epoch that the controller did not choose",
 }
 
 func (p Path) String() string { return pathNames[p] }

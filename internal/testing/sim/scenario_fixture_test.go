@@ -13,7 +13,6 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
-	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -329,20 +328,7 @@ func (s *scenario) publishEpoch(owner, first, second *Process) {
 	})
 }
 
-// publishConfig stores config as the next epoch, and hands the map to its owner, which spreads it.
-func (s *scenario) publishConfig(config clustermap.Config) {
-	next := s.GetMap().Clone()
-	config.Epoch = s.GetConfig(0).Epoch + 1
-	next.Version++
-	next.Shards[0].Configs = append(slices.Clone(next.Shards[0].Configs), config)
-	encoded := clustermap.Encode(next)
-	s.require(s.checker.observeMap(encoded) == nil, "a well-formed map")
-	s.bucket.store(s.getNewestMapKey(), encoded)
-	etag := s.bucket.objects[s.getNewestMapKey()].etag
-	owner := s.byIncarnation[config.Owner()]
-	payload := append(codec.AppendBytes(codec.AppendUint64(nil, next.Version), etag), encoded...)
-	owner.post(0, func() { s.receiveFrame(&Frame{From: owner, To: owner, Type: wire.FrameMap, Payload: payload}) })
-}
+func (s *scenario) publishConfig(config clustermap.Config) { s.publishShardConfig(0, config) }
 
 // declarePairFalsely cuts the owner and the first follower off from the others and from the map,
 // and declares both dead. They go on committing and flushing.
