@@ -84,6 +84,9 @@ func (c *consumer) sendRequest() {
 	}
 	if c.cursor.IsPresent && !c.cursor.IsResolved() && (!c.cursor.IsOpening() || c.drawChance(0.5)) {
 		request = c.cursor.NewLowerBoundRequest()
+		if c.isCatchingUp {
+			p = c.GetOwner(request.Positions[0].Shard)
+		}
 	}
 	var sent []arrival
 	for _, s := range c.checker.shards {
