@@ -164,7 +164,7 @@ func (a *attempt) send() {
 func (a *attempt) arrive(sender wire.Sender) {
 	p, c := a.process, a.process.cluster
 	if a.isChecked() {
-		a.arrived = c.checker.observeArrival(a.call)
+		a.arrived = c.checker.observeArrival(p, a.call)
 	}
 	payload := bytes.Clone(a.call.payload)
 	if err := p.Core.HandleClientFrame(sender, a.call.frameType, payload); err != nil {

@@ -80,6 +80,8 @@ const (
 	PathStartOnCopy
 	PathRepeatedPosition
 	PathArbitraryConfig
+	PathDuplicateEndpoint
+	PathRolledBackMap
 	PathCount
 )
 
@@ -152,6 +154,8 @@ var pathNames = [PathCount]string{
 	PathStartOnCopy:             "start on an earlier copy of the bucket",
 	PathRepeatedPosition:        "a copy repeats the position of a discarded write",
 	PathArbitraryConfig:         "epoch that the controller did not choose",
+	PathDuplicateEndpoint:       "another machine starts at a running process's address",
+	PathRolledBackMap:           "start on a rolled-back map",
 }
 
 func (p Path) String() string { return pathNames[p] }

@@ -17,7 +17,8 @@ import (
 // form a tree: each epoch is a branch that starts at its base.
 type checker struct {
 	*Cluster
-	current *clustermap.Map
+	current       *clustermap.Map
+	committedMaps []timedMap
 	// entryBytes is the size of all entries ever seen.
 	entryBytes int64
 	mapCommits mapCommits
@@ -57,6 +58,10 @@ type shardHistory struct {
 type epochHistory struct {
 	number record.Epoch
 	config clustermap.Config
+	// configuredIn is the first map that has config.
+	configuredIn *clustermap.Map
+	// hedgeBaseIndex is the highest base that the owner has sent to a witness.
+	hedgeBaseIndex uint64
 	// base precedes the epoch's first entry. It is known once isStarted is set.
 	base                 record.Position
 	isStarted, hasAppend bool
@@ -335,6 +340,8 @@ func (k *checker) checkLoss(s *shardHistory, entry *logEntry, epoch record.Epoch
 		fail("who are not all dead")
 	case !k.areDead(entry.witnesses) && !k.areDead(k.findProcesses(s.getEpoch(position.Epoch).config.Replicas[:])):
 		fail("although a follower and a witness that holds it are not dead")
+	case k.isOnStoppedWitness(s, entry, s.getEpoch(epoch).base) && k.bucket.lastDamageAt == 0:
+		fail("although a witness stored it at its clean stop")
 	case !slices.ContainsFunc(s.lossReports, func(report clustermap.LossReport) bool {
 		return position.Epoch < report.Epoch && report.Epoch <= epoch && !s.contains(report.LastPosition, position)
 	}):

@@ -20,8 +20,10 @@ import (
 // processHistory is what one process has claimed and heard.
 type processHistory struct {
 	// previousMap is the process's map at the end of its last iteration.
-	previousMap *clustermap.Map
-	shards      []holding
+	previousMap     *clustermap.Map
+	shards          []holding
+	adoptedMaps     []timedMap
+	lastIterationAt time.Duration
 	// isDownSinceAnswers says that all its maps since its last PUT of answers have shown it as down.
 	isDownSinceAnswers bool
 	// roundSentAt has the start of each confirmation round, and confirmedAt that of the last one that each peer
@@ -42,9 +44,9 @@ type holding struct {
 	witnessed []witnessedEnd
 	// receivedRounds has the highest round that it has received from the owner of each epoch.
 	receivedRounds map[record.Epoch]uint64
-	// answerEpochs has the epoch of the last answer that it has received from each peer. storedAnswerEpoch is
-	// that of its own last answer in the bucket.
-	answerEpochs      map[clustermap.Incarnation]record.Epoch
+	// answers has the last one that it has received from each peer. storedAnswerEpoch is the epoch of its own last
+	// answer in the bucket.
+	answers           map[clustermap.Incarnation]*protocol.LogAnswer
 	storedAnswerEpoch record.Epoch
 }
 
@@ -60,13 +62,14 @@ func newProcessHistory(shardCount int) processHistory {
 	}
 	for id := range history.shards {
 		history.shards[id].receivedRounds = map[record.Epoch]uint64{}
-		history.shards[id].answerEpochs = map[clustermap.Incarnation]record.Epoch{}
+		history.shards[id].answers = map[clustermap.Incarnation]*protocol.LogAnswer{}
 	}
 	return history
 }
 
 // recordMap ends an iteration.
 func (p *Process) recordMap() {
+	p.history.lastIterationAt = p.cluster.now
 	if p.Core == nil || p.Core.GetMap() == p.history.previousMap {
 		return
 	}
@@ -77,6 +80,7 @@ func (p *Process) recordMap() {
 		}
 	}
 	p.history.previousMap = current
+	p.history.adoptedMaps = append(p.history.adoptedMaps, timedMap{current, p.cluster.now})
 	p.history.isDownSinceAnswers = p.history.isDownSinceAnswers && current.GetState(p.Incarnation) == clustermap.Down
 }
 
@@ -125,8 +129,10 @@ func (k *checker) recordReceivedFrame(frame *Frame) {
 		rounds := history.shards[frame.Shard].receivedRounds
 		rounds[frame.Epoch] = max(rounds[frame.Epoch], frame.Round)
 	case wire.FrameLogAnswer:
-		held := &history.shards[frame.Shard]
-		held.answerEpochs[sender] = max(held.answerEpochs[sender], frame.Epoch)
+		answers, d := history.shards[frame.Shard].answers, codec.NewDecoder(frame.Payload)
+		if answers[sender] == nil || answers[sender].Epoch <= frame.Epoch {
+			answers[sender] = protocol.ReadLogAnswer(&d, protocol.ReadHeader(&d))
+		}
 	default:
 	}
 }
@@ -174,6 +180,7 @@ func (k *checker) checkHedge(frame *Frame, hedge protocol.Hedge) {
 	s := k.shards[frame.Shard]
 	k.checkDurable(frame.From, s, hedge.Durable)
 	epoch := s.getEpoch(frame.Epoch)
+	epoch.hedgeBaseIndex = max(epoch.hedgeBaseIndex, hedge.Base.Index)
 	_, isCommitted := s.findCommit(hedge.Base, nil)
 	if hedge.Base != hedge.Durable && (!isCommitted || hedge.Base.Index > slices.Min(epoch.acceptedIndexes[:])) {
 		k.failf("invariant", "%v gives a witness of shard %d the base %v, committed %t, with the followers at %v",

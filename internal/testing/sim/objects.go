@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"strings"
@@ -209,7 +210,7 @@ func (k *checker) observeMap(data []byte) error {
 	}
 	previous := k.current
 	k.mapCommits.record(next, data)
-	k.current = next
+	k.current, k.committedMaps = next, append(k.committedMaps, timedMap{next, k.now})
 	k.traceMap(previous, next)
 	if next.Version != previous.Version+1 {
 		k.failf("P4", "map version %d follows version %d", next.Version, previous.Version)
@@ -265,6 +266,7 @@ func (k *checker) checkDeath(p *Process, previousState clustermap.MemberState) {
 	switch {
 	case p.isEnded, k.getStream(p.Incarnation).wasClean, !isReferenced:
 	case p.isDeclared, hasTimedOut:
+		k.checkFenced(p)
 		k.Coverage[PathFalseDeath]++
 		k.Coverage.countIf(PathTimedOutDeath, !p.isDeclared)
 	default:
@@ -286,7 +288,7 @@ func (k *checker) observeConfigs(s *shardHistory, previous, next *clustermap.Sha
 	if epoch.config.Epoch == 0 && config.Epoch > 1 && config.IsInSync() != previous.Current().IsInSync() {
 		k.Coverage[PathPolicyChange]++
 	}
-	epoch.config = *config
+	epoch.config, epoch.configuredIn = *config, cmp.Or(epoch.configuredIn, k.current)
 }
 
 func (k *checker) observeManifest(request *BucketRequest) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -36,7 +37,7 @@ func (k *checker) checkStart(s *shardHistory, started *epochHistory) {
 		return
 	}
 	for _, earlier := range s.epochs[s.countEpochsBefore(started.base.Epoch):s.countEpochsBefore(started.number)] {
-		if earlier.config.IsActive && !k.hasSufficientAnswers(owner, s, &earlier.config) {
+		if earlier.config.IsActive && !k.hasSufficientAnswers(owner, s, &earlier.config, started.base) {
 			participants := earlier.config.Participants()
 			k.failf("invariant", "%v started epoch %d of shard %d without enough answers from %v of epoch %d",
 				owner, started.number, s.id, k.findProcesses(participants[:]), earlier.number)
@@ -45,10 +46,15 @@ func (k *checker) checkStart(s *shardHistory, started *epochHistory) {
 }
 
 // hasSufficientAnswers reports whether each set that can commit in config has a member whose entries owner
-// can know, or has lost all that P1 relies on.
-func (k *checker) hasSufficientAnswers(owner *Process, s *shardHistory, config *clustermap.Config) bool {
+// can know and base covers, or has lost all that P1 relies on.
+func (k *checker) hasSufficientAnswers(
+	owner *Process, s *shardHistory, config *clustermap.Config, base record.Position,
+) bool {
+	isBeyondBase := func(f protocol.WitnessFragment) bool { return f.Epoch == config.Epoch && f.End.IsAfter(base) }
 	hasAnswered := func(id clustermap.Incarnation) bool {
-		return id == owner.Incarnation || owner.history.shards[s.id].answerEpochs[id] > config.Epoch
+		answer := owner.history.shards[s.id].answers[id]
+		return id == owner.Incarnation || answer != nil && answer.Epoch > config.Epoch &&
+			!answer.End.IsAfter(base) && !slices.ContainsFunc(answer.WitnessFragments, isBeyondBase)
 	}
 	isUnknown := func(id clustermap.Incarnation) bool {
 		return id != 0 && !hasAnswered(id) && !k.getStream(id).wasClean &&
@@ -65,6 +71,20 @@ func (k *checker) hasSufficientAnswers(owner *Process, s *shardHistory, config *
 	needsWitnesses := !slices.Contains(config.Replicas[:], 0) && slices.ContainsFunc(config.Replicas[1:], hasAnswered)
 	return !slices.ContainsFunc(config.Replicas[:], isUnsealed) &&
 		(!needsWitnesses || !slices.ContainsFunc(config.Witnesses[:], isSilent))
+}
+
+// isOnStoppedWitness reports whether the recovery that ends before entry had to find it: a witness that stopped
+// cleanly before that recovery has stored it, and all earlier writes are recovered.
+func (k *checker) isOnStoppedWitness(s *shardHistory, entry *logEntry, base record.Position) bool {
+	epoch := entry.Position().Epoch
+	report := slices.IndexFunc(s.lossReports, func(report clustermap.LossReport) bool { return report.Epoch > epoch })
+	if report < 0 || entry.previous != base || base.Epoch != epoch || s.getEpoch(epoch).hedgeBaseIndex > base.Index {
+		return false
+	}
+	known := s.getEpoch(s.lossReports[report].Epoch).configuredIn
+	return slices.ContainsFunc(entry.witnesses, func(p *Process) bool {
+		return k.getStream(p.Incarnation).isClean && known.GetState(p.Incarnation) == clustermap.Dead
+	})
 }
 
 // checkStoredAnswers runs when the bucket has stored the answers of a process. A recovery takes their ends, so

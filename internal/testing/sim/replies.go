@@ -27,20 +27,23 @@ type arrival struct {
 	committed, durable record.Position
 	startedEpoch       record.Epoch
 	at                 time.Duration
+	lacksLease         bool
 }
 
 func (s *shardHistory) newArrival(now time.Duration) arrival {
-	return arrival{s.committed, s.announcedDurable, s.startedEpoch, now}
+	return arrival{committed: s.committed, durable: s.announcedDurable, startedEpoch: s.startedEpoch, at: now}
 }
 
-func (k *checker) observeArrival(call *Call) arrival {
+func (k *checker) observeArrival(p *Process, call *Call) arrival {
 	if call.frameType == wire.FrameWrite {
 		if k.writes[call.write.ID] == nil {
 			k.writes[call.write.ID] = &writeHistory{Write: call.write, arrivedAt: k.now}
 		}
 		k.writes[call.write.ID].unrefusedCount++
 	}
-	return k.shards[call.shard].newArrival(k.now)
+	arrived := k.shards[call.shard].newArrival(k.now)
+	arrived.lacksLease = k.mustRefuse(p)
+	return arrived
 }
 
 // attributeEntry links an entry to the request that caused it.
@@ -77,6 +80,8 @@ func (k *checker) observeReply(p *Process, call *Call, arrived arrival, reply *w
 	case code == record.CodeDataCorrupt && !k.mayReportCorruption(),
 		code == record.CodeCursorExpired && !k.mayPrecedeHistory(&call.query):
 		k.failf("P4", "%v replied %v", p, reply.Failure)
+	case arrived.lacksLease && (isResult(reply) || code == record.CodeOutcomeUnknown):
+		k.failf("invariant", "%v accepted %v at %v without a lease", p, call, arrived.at)
 	case isResult(reply):
 		k.checkResult(p, call, arrived, reply)
 	case call.frameType == wire.FrameWrite && code == record.CodeOutcomeUnknown:

@@ -63,6 +63,7 @@ var phases = []struct {
 	{"copied bucket", (*run).maybeCopyBucket},
 	{"emptied bucket", (*run).maybeEmptyBucket},
 	{"damaged object", (*run).maybeDamageObject},
+	{"rolled-back map", (*run).maybeRollBackMap},
 	{"cold start", (*run).coldStart},
 }
 

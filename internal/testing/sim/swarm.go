@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -21,7 +22,7 @@ func (i *injector) startConditions() {
 		start       func()
 	}{
 		{0.15, i.slowDownBucket}, {0.3, i.filterEpochs}, {0.3, i.pursueOwners}, {0.2, i.delayFlushes},
-		{0.15, i.delayMaps}, {0.2, i.pursueSources},
+		{0.15, i.delayMaps}, {0.2, i.pursueSources}, {0.15, i.withholdRoot},
 	} {
 		if i.drawChance(condition.probability) {
 			i.schedule(i.drawSkewedDuration(maxFaultDuration/2), condition.start)
@@ -120,6 +121,17 @@ func (i *injector) delayMaps() {
 	i.repairs = append(i.repairs, rule.Remove)
 }
 
+// withholdRoot keeps the root of the map behind its numbered objects.
+func (i *injector) withholdRoot() {
+	rule := i.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Method == MethodPut && request.Key == clustermap.Key && !isMapPut(request) {
+			return Drop
+		}
+		return Pass
+	})
+	i.repairs = append(i.repairs, rule.Remove)
+}
+
 // pursueOwners disturbs one shard's owner soon after each change of its epoch, so that several epochs are unfinished
 // at once, and former owners return with entries that nobody else has.
 func (i *injector) pursueOwners() {
@@ -202,6 +214,34 @@ func (i *injector) stopUnderFault(targets []*Process) {
 	}
 	i.schedule(i.drawSkewedDuration(time.Second), func() {
 		drawOne(i.random, i.crash, i.crash, i.pause, i.partition, i.cutOffBucket)(targets)
+	})
+}
+
+// endParticipants crashes all replicas of a shard while one follower lags. Its witnesses then have the last writes,
+// and run on, pause, stop cleanly or crash.
+func (i *injector) endParticipants([]*Process) {
+	shard := record.ShardID(i.random.IntN(i.Settings.ShardCount))
+	replicas, witnesses := i.findProcesses(i.GetConfig(shard).Replicas[:]), i.GetWitnesses(shard)
+	if len(witnesses) == 0 {
+		return
+	}
+	late := drawOne(i.random, replicas[1:]...)
+	rule := i.InterceptFrames(func(frame *Frame) Action {
+		if frame.Type == wire.FrameAppend && frame.To == late {
+			return Hold
+		}
+		return Pass
+	})
+	rule.drawHoldTime = func() time.Duration { return maxHangTime }
+	i.endBriefly(rule.Remove)
+	i.schedule(i.drawDuration(0, flushInterval/2), func() {
+		for _, p := range replicas {
+			p.end(i.drawChance(0.5))
+			i.scheduleReplacement(p)
+		}
+		for _, p := range witnesses {
+			drawOne(i.random, i.stop, i.stop, i.crash, i.pause, func([]*Process) {})([]*Process{p})
+		}
 	})
 }
 

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+)
+
+// These invariants are the two halves of journal/one-lease.md: a process takes no request without a lease, and
+// counts as dead only once it can have none. They use the true times at which processes adopted maps.
+
+const leaseDuration = 4 * time.Second
+
+// timedMap is a map and when it was committed or adopted.
+type timedMap struct {
+	*clustermap.Map
+	at time.Duration
+}
+
+// findEchoEnd returns until when p can have confirmed version to its peers.
+func (k *checker) findEchoEnd(p *Process, version uint64) time.Duration {
+	for _, adopted := range p.history.adoptedMaps {
+		if adopted.Version > version {
+			return adopted.at
+		}
+	}
+	if p.isEnded || k.getStream(p.Incarnation).wasClean {
+		return p.history.lastIterationAt
+	}
+	return math.MaxInt64
+}
+
+// findMajorityEnd returns until when most of the members that m shows as up can have confirmed it.
+func (k *checker) findMajorityEnd(m *clustermap.Map) time.Duration {
+	var ends []time.Duration
+	for _, member := range m.Members {
+		if member.State == clustermap.Up {
+			ends = append(ends, k.findEchoEnd(k.byIncarnation[member.Incarnation], m.Version))
+		}
+	}
+	if len(ends) == 0 {
+		return 0
+	}
+	slices.Sort(ends)
+	return ends[(len(ends)-1)/2]
+}
+
+// measureEviction returns for how long the bucket has not shown p as up, and the maps that precede that.
+func (k *checker) measureEviction(p *Process) (time.Duration, []timedMap) {
+	for index, committed := range slices.Backward(k.committedMaps) {
+		if committed.GetState(p.Incarnation) == clustermap.Up {
+			if index == len(k.committedMaps)-1 {
+				break
+			}
+			return k.now - k.committedMaps[index+1].at, k.committedMaps[:index+1]
+		}
+	}
+	return 0, nil
+}
+
+// mayHoldLease reports whether the bucket or a majority can have renewed the lease of p within leaseDuration.
+func (k *checker) mayHoldLease(p *Process) bool {
+	evictedFor, earlier := k.measureEviction(p)
+	return evictedFor < leaseDuration || slices.ContainsFunc(earlier,
+		func(m timedMap) bool { return k.findMajorityEnd(m.Map) > k.now-leaseDuration })
+}
+
+// hasLeases is false if the cluster has had version 4, whose quorums are others.
+func (k *checker) hasLeases() bool {
+	return k.Settings.ClusterVersion >= clusterversion.V5 && !k.Settings.DisableIsolationTimeout
+}
+
+// mustRefuse reports whether p may give no result for a request that arrives now.
+func (k *checker) mustRefuse(p *Process) bool {
+	return k.hasLeases() && (p.Core.GetMap().GetState(p.Incarnation) != clustermap.Up || !k.mayHoldLease(p))
+}
+
+// checkFenced runs when the map counts a running process as dead. A statement needs no quorum, and a false one
+// lets dead processes confirm maps.
+func (k *checker) checkFenced(p *Process) {
+	if !k.hasLeases() {
+		return
+	}
+	hasFalseStatement := slices.ContainsFunc(k.processes, func(other *Process) bool { return other.isFalselyStated })
+	evictedFor, _ := k.measureEviction(p)
+	if evictedFor < leaseDuration || !hasFalseStatement && k.mayHoldLease(p) {
+		k.failf("invariant", "the map counts %v as dead after %v of being down, but it may hold a lease", p, evictedFor)
+	}
+}
+
+// duplicateEndpoints starts other machines with the node IDs and addresses of targets, which are only cut off. The
+// new boot IDs make that a false statement.
+func (i *injector) duplicateEndpoints(targets []*Process) {
+	for _, p := range targets {
+		if n := p.Node; n.Process == p && !p.isEnded && i.checker.hasLeases() {
+			i.Coverage[PathDuplicateEndpoint]++
+			i.pause([]*Process{p})
+			p.isDeclared, p.isFalselyStated = true, true
+			n.Disk, n.bootCount = n.Disk.Clone(), n.bootCount+1
+			n.startProcess()
+			i.repairs = append(i.repairs, p.Crash)
+		}
+	}
+}
