@@ -218,9 +218,7 @@ func (k *checker) coverStart(s *shardHistory, epoch *epochHistory) {
 }
 
 func (k *checker) observeRequest(request *BucketRequest) {
-	if request.Method == MethodDelete && request.isOwnAnswers() {
-		k.checkAnswersDeletion(request.Process)
-	}
+	k.checkRequest(request)
 	k.Coverage.countIf(PathCompaction, request.Method == MethodPut && request.Priority == bucket.PriorityCompaction)
 	if request.Method == MethodGet && request.Priority == bucket.PriorityRecovery {
 		stream, _, isSlot := parseSlotKey(request.Key)

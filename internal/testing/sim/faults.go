@@ -39,7 +39,7 @@ func startInjector(c *Cluster) *injector {
 		i.crash, i.crash, i.pause, i.stop, i.drain, i.restartAll, i.declareFalsely, i.splitBrain, i.moveWhileRunning,
 		i.partition, i.partitionOneWay, i.partitionPartially, i.throttle,
 		i.resetConnections, i.disturbFrames, i.disturbFrameType,
-		i.obscurePut, i.declareMajority, i.reconfigure, i.reconfigure, i.endParticipants, i.duplicateEndpoints,
+		i.declareMajority, i.reconfigure, i.reconfigure, i.endParticipants, i.duplicateEndpoints,
 		i.stopUnderFault, i.jumpClock, i.damageDisks, i.disturbBucket, i.disturbBucket, i.cutOffBucket,
 	}
 	for enabledRatio := drawOne(c.random, 0.15, 0.4, 1); len(i.faults) == 0; {

@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
-	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // A broken rule of the protocol gives a wrong answer only if several further faults follow it at the right
@@ -38,6 +36,8 @@ type holding struct {
 	// acknowledged is the end of what the process has accepted as a follower, and flushed that of its stream.
 	acknowledged, flushed record.Position
 	acknowledgedEpoch     record.Epoch
+	// hasAudited says that it has listed the tables, or has written the first manifest.
+	hasAudited bool
 	// epochAdoptedAt is when the process adopted its current epoch.
 	epochAdoptedAt time.Duration
 	// witnessed has the end of what it has accepted as a witness, in the order of the epochs.
@@ -162,9 +162,10 @@ func (s *shardHistory) isDurable(position record.Position) bool {
 		})
 }
 
-// needsNoFlush also holds for an entry that a checkpoint has passed, whose segment a filler may have replaced.
+// needsNoFlush also holds for an entry that a checkpoint or a durable epoch has passed. No recovery ends there, so
+// its segment may have been redacted, or replaced by a filler.
 func (s *shardHistory) needsNoFlush(position record.Position) bool {
-	return s.isStored(position) || !position.IsAfter(s.checkpointed)
+	return s.isStored(position) || !position.IsAfter(s.checkpointed) || position.Epoch < s.findDurableEpoch()
 }
 
 func (k *checker) checkDurable(p *Process, s *shardHistory, position record.Position) {
@@ -232,71 +233,6 @@ func (k *checker) checkAnswer(p *Process, answer *protocol.LogAnswer) {
 			func(f protocol.WitnessFragment) bool { return f.Epoch == end.epoch && f.End.Index >= end.index }) {
 			k.failf("invariant", "the witness %v has acknowledged index %d in epoch %d of shard %d, but answers %+v",
 				p, end.index, end.epoch, s.id, answer.WitnessFragments)
-		}
-	}
-}
-
-// checkFlushedFragment requires that a recovery which takes the fragment's end finds all that precedes it.
-func (k *checker) checkFlushedFragment(p *Process, fragment logstream.ShardFragment) {
-	s, held := k.shards[fragment.Shard], &p.history.shards[fragment.Shard]
-	// No recovery takes the end of a superseded epoch, and the fragments before it may be redacted.
-	isSuperseded := fragment.End().Epoch < k.current.Shards[s.id].DurableEpoch ||
-		!fragment.Previous.IsAfter(s.checkpointed)
-	if !isSuperseded && !s.isDurable(fragment.Previous) && !s.contains(held.flushed, fragment.Previous) {
-		k.failf("invariant", "%v flushed shard %d after %v, which is not durable, and its stream ends at %v",
-			p, s.id, tracePosition(fragment.Previous), tracePosition(held.flushed))
-	}
-	held.flushed = fragment.End()
-}
-
-// checkCleanSeal requires that all that p has acknowledged as a follower is in the bucket, or superseded.
-func (k *checker) checkCleanSeal(p *Process) {
-	for id, held := range p.history.shards {
-		if s, end := k.shards[id], held.acknowledged; !s.needsNoFlush(end) && end.Epoch >= s.findDurableEpoch() &&
-			!held.flushed.IsAfter(end) {
-			k.failf("invariant", "%v sealed cleanly without the entry %v of shard %d", p, tracePosition(end), id)
-		}
-	}
-}
-
-// findDurableEpoch returns the newest epoch whose start entry is durable. The first epoch has none.
-func (s *shardHistory) findDurableEpoch() record.Epoch {
-	for _, epoch := range slices.Backward(s.epochs) {
-		if epoch.isStarted && s.isDurable(record.Position{Epoch: epoch.number, Index: epoch.base.Index + 1}) {
-			return epoch.number
-		}
-	}
-	return 1
-}
-
-// checkTableDeletion requires that p leaves the tables of later owners alone, which may have yet to commit them.
-func (k *checker) checkTableDeletion(p *Process, id table.ID) {
-	s := k.shards[id.Shard]
-	if !slices.ContainsFunc(s.epochs[s.countEpochsBefore(id.Epoch):],
-		func(epoch *epochHistory) bool { return epoch.config.Owner() == p.Incarnation }) {
-		k.failf("invariant", "%v deleted %s, but has owned no epoch from that one on", p, id.ObjectKey())
-	}
-}
-
-// checkActivation requires that only the recovery of a configuration activates it, which also names any loss.
-func (k *checker) checkActivation(s *shardHistory, previous, next *clustermap.Config) {
-	owner := k.byIncarnation[next.Owner()]
-	if previous.Epoch == next.Epoch && !previous.IsActive && next.IsActive &&
-		owner.Core.GetMap().Shards[s.id].Current().Epoch < next.Epoch {
-		k.failf("invariant", "the map activates epoch %d of shard %d, of which %v has not heard", next.Epoch, s.id, owner)
-	}
-}
-
-// checkRetiredConfigs requires a durable start for each supersession, and a checkpoint for each dropped configuration.
-func (k *checker) checkRetiredConfigs(s *shardHistory, previous, next *clustermap.Shard) {
-	if next.DurableEpoch > previous.DurableEpoch && next.DurableEpoch > s.findDurableEpoch() {
-		k.failf("invariant", "the map calls epoch %d of shard %d durable, but the newest durable one is %d",
-			next.DurableEpoch, s.id, s.findDurableEpoch())
-	}
-	for _, config := range previous.Configs {
-		if config.IsActive && config.Epoch < next.Configs[0].Epoch && config.Epoch >= s.checkpointed.Epoch {
-			k.failf("invariant", "the map drops epoch %d of shard %d, but no checkpoint is beyond epoch %d",
-				config.Epoch, s.id, s.checkpointed.Epoch)
 		}
 	}
 }

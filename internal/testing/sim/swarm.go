@@ -23,6 +23,7 @@ func (i *injector) startConditions() {
 	}{
 		{0.15, i.slowDownBucket}, {0.3, i.filterEpochs}, {0.3, i.pursueOwners}, {0.2, i.delayFlushes},
 		{0.15, i.delayMaps}, {0.2, i.pursueSources}, {0.15, i.withholdRoot},
+		{0.2, i.obscurePuts},
 	} {
 		if i.drawChance(condition.probability) {
 			i.schedule(i.drawSkewedDuration(maxFaultDuration/2), condition.start)
@@ -245,16 +246,17 @@ func (i *injector) endParticipants([]*Process) {
 	})
 }
 
-// obscurePut hides the outcome of some PUT from its sender, which then stalls for longer than a failover.
-func (i *injector) obscurePut([]*Process) {
-	priority := drawOne(i.random, bucket.PriorityMap, bucket.PriorityFlush, bucket.PriorityRecovery,
-		bucket.PriorityCheckpoint, bucket.PriorityCheckpoint, bucket.PriorityCompaction)
-	var rule *Rule
-	rule = i.InterceptRequests(func(request *BucketRequest) Action {
-		if request.Method != MethodPut || request.Priority != priority || i.drawChance(0.5) {
+// obscurePuts hides the outcome of PUTs of one kind of object from their senders, which then stall for longer than a
+// failover takes.
+func (i *injector) obscurePuts() {
+	kind := drawOne(i.random, "manifest", "manifest", "table", "segment", "seal", "bound", "answers", "maps")
+	remainingCount := 4
+	rule := i.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Method != MethodPut || remainingCount == 0 || classifyObject(request.Key, request.Data) != kind ||
+			i.drawChance(0.5) {
 			return Pass
 		}
-		rule.Remove()
+		remainingCount--
 		i.Coverage[PathObscuredPut]++
 		i.schedule(0, func() { drawOne(i.random, i.pause, i.pause, i.cutOffBucket)([]*Process{request.Process}) })
 		return drawOne(i.random, LoseReply, LoseReply, ApplyLate, Hold)
