@@ -42,6 +42,9 @@ func startInjector(c *Cluster) *injector {
 		i.declareMajority, i.reconfigure, i.reconfigure, i.endParticipants, i.duplicateEndpoints,
 		i.stopUnderFault, i.jumpClock, i.damageDisks, i.disturbBucket, i.disturbBucket, i.cutOffBucket,
 	}
+	if c.Settings.favorsRecoveries {
+		kinds = []fault{i.endParticipants, i.endParticipants, i.endParticipants, i.stopUnderFault, i.reconfigure}
+	}
 	for enabledRatio := drawOne(c.random, 0.15, 0.4, 1); len(i.faults) == 0; {
 		i.faults = slices.DeleteFunc(slices.Clone(kinds), func(fault) bool { return !c.drawChance(enabledRatio) })
 	}

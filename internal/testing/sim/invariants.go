@@ -46,8 +46,13 @@ type holding struct {
 	receivedRounds map[record.Epoch]uint64
 	// answers has the last one that it has received from each peer. storedAnswerEpoch is the epoch of its own last
 	// answer in the bucket.
-	answers           map[clustermap.Incarnation]*protocol.LogAnswer
+	answers           map[clustermap.Incarnation]*receivedAnswer
 	storedAnswerEpoch record.Epoch
+}
+
+type receivedAnswer struct {
+	*protocol.LogAnswer
+	at time.Duration
 }
 
 type witnessedEnd struct {
@@ -62,7 +67,7 @@ func newProcessHistory(shardCount int) processHistory {
 	}
 	for id := range history.shards {
 		history.shards[id].receivedRounds = map[record.Epoch]uint64{}
-		history.shards[id].answers = map[clustermap.Incarnation]*protocol.LogAnswer{}
+		history.shards[id].answers = map[clustermap.Incarnation]*receivedAnswer{}
 	}
 	return history
 }
@@ -131,7 +136,7 @@ func (k *checker) recordReceivedFrame(frame *Frame) {
 	case wire.FrameLogAnswer:
 		answers, d := history.shards[frame.Shard].answers, codec.NewDecoder(frame.Payload)
 		if answers[sender] == nil || answers[sender].Epoch <= frame.Epoch {
-			answers[sender] = protocol.ReadLogAnswer(&d, protocol.ReadHeader(&d))
+			answers[sender] = &receivedAnswer{protocol.ReadLogAnswer(&d, protocol.ReadHeader(&d)), k.now}
 		}
 	default:
 	}

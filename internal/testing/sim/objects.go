@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -24,8 +25,8 @@ type streamHistory struct {
 	isSealed, isClean bool
 	// wasClean stays true when the clean seal is damaged: its process has stopped all the same.
 	wasClean bool
-	// wasSealed stays set if the seal of another process is removed.
-	wasSealed bool
+	// sealedAt, unless 0, is when another process first sealed it.
+	sealedAt time.Duration
 	// deletedCount is one more than the highest slot that has been deleted.
 	deletedCount logstream.Sequence
 	// relocated logs has the fragments of each relocated log that is stored, by key.
@@ -198,7 +199,7 @@ func (k *checker) observeSeal(writer *Process, id clustermap.Incarnation, sequen
 		k.Coverage[PathCleanSeal]++
 		k.checkCleanSeal(owner)
 	default:
-		stream.isSealed, stream.wasSealed = true, true
+		stream.isSealed, stream.sealedAt = true, cmp.Or(stream.sealedAt, k.now)
 		k.Coverage[PathSeal]++
 	}
 }

@@ -43,6 +43,34 @@ func (k *checker) checkStart(s *shardHistory, started *epochHistory) {
 				owner, started.number, s.id, k.findProcesses(participants[:]), earlier.number)
 		}
 	}
+	k.checkLossyStart(owner, s, started)
+}
+
+// checkLossyStart requires that a reported loss is final, and that the first report omits nothing which a running
+// witness has offered in time, and which continues the recovered log.
+func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epochHistory) {
+	base, previous := started.base, &s.getEpoch(max(started.base.Epoch, 1)).config
+	for _, report := range s.lossReports {
+		if previous.Epoch < report.Epoch && base.IsAfter(report.LastPosition) {
+			k.failf("invariant", "epoch %d of shard %d starts after %v, although all after %v was reported as lost",
+				started.number, s.id, tracePosition(base), tracePosition(report.LastPosition))
+		}
+		if previous.Epoch < report.Epoch && report.Epoch < started.number {
+			return
+		}
+	}
+	continuesBase := func(f protocol.WitnessFragment) bool {
+		return f.End.Epoch == base.Epoch && f.Base.Index <= base.Index && base.Index < f.End.Index
+	}
+	for _, witness := range k.findProcesses(previous.Witnesses[:]) {
+		// The recovery chooses its end after the seal.
+		answer := owner.history.shards[s.id].answers[witness.Incarnation]
+		if answer != nil && answer.Epoch == started.number && answer.at < k.getStream(previous.Owner()).sealedAt &&
+			witness.downSince == 0 && !k.isDead(witness) && slices.ContainsFunc(answer.WitnessFragments, continuesBase) {
+			k.failf("P1", "epoch %d of shard %d starts after %v, although the witness %v has offered %+v",
+				started.number, s.id, tracePosition(base), witness, answer.WitnessFragments)
+		}
+	}
 }
 
 // hasSufficientAnswers reports whether each set that can commit in config has a member whose entries owner
@@ -66,7 +94,7 @@ func (k *checker) hasSufficientAnswers(
 	isSilent := func(id clustermap.Incarnation) bool { return isUnknown(id) && !k.isDead(k.byIncarnation[id]) }
 	isUnsealed := func(id clustermap.Incarnation) bool {
 		// A rolled-back bound makes a void seal look valid.
-		return isSilent(id) || isUnknown(id) && !k.getStream(id).wasSealed && k.bucket.lastDamageAt == 0
+		return isSilent(id) || isUnknown(id) && k.getStream(id).sealedAt == 0 && k.bucket.lastDamageAt == 0
 	}
 	needsWitnesses := !slices.Contains(config.Replicas[:], 0) && slices.ContainsFunc(config.Replicas[1:], hasAnswered)
 	return !slices.ContainsFunc(config.Replicas[:], isUnsealed) &&

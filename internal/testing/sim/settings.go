@@ -49,7 +49,7 @@ type Settings struct {
 	// SocketBufferBytes is how much a connection takes before its sender sees a backlog.
 	SocketBufferBytes int
 
-	measuresCPU, hasHeavyLoad bool
+	measuresCPU, hasHeavyLoad, favorsRecoveries bool
 }
 
 // NewSettings returns settings for scripts: in-sync nodes on their own racks, one shard, a fast
@@ -111,6 +111,10 @@ func drawSettings(seed uint64) Settings {
 	s.OutlivesDeclarations = seed%4 == 3
 	if seed >= FirstBiasedSeed {
 		s.applyBias(random)
+	}
+	if s.favorsRecoveries = seed%5 == 1; s.favorsRecoveries {
+		// One busy shard with witnesses has unflushed writes at almost every fault.
+		s.NodeCount, s.ShardCount, s.InSyncRatio = max(s.NodeCount, drawOne(random, 4, 6, 7)), 1, 1
 	}
 	if s.hasHeavyLoad {
 		// The logs soon exceed these limits together, which the check of memory needs.

@@ -25,7 +25,7 @@ func (i *injector) startConditions() {
 		{0.15, i.delayMaps}, {0.2, i.pursueSources}, {0.15, i.withholdRoot},
 		{0.2, i.obscurePuts},
 	} {
-		if i.drawChance(condition.probability) {
+		if i.drawChance(condition.probability) || i.Settings.favorsRecoveries && i.drawChance(condition.probability) {
 			i.schedule(i.drawSkewedDuration(maxFaultDuration/2), condition.start)
 		}
 	}
@@ -218,30 +218,30 @@ func (i *injector) stopUnderFault(targets []*Process) {
 	})
 }
 
-// endParticipants crashes all replicas of a shard while one follower lags. Its witnesses then have the last writes,
-// and run on, pause, stop cleanly or crash.
+// endParticipants ends a shard's owner and one follower while the other lags, so that witnesses have the last writes.
+// Each of those and the late follower then runs on, pauses, stops cleanly or crashes.
 func (i *injector) endParticipants([]*Process) {
 	shard := record.ShardID(i.random.IntN(i.Settings.ShardCount))
-	replicas, witnesses := i.findProcesses(i.GetConfig(shard).Replicas[:]), i.GetWitnesses(shard)
-	if len(witnesses) == 0 {
+	owner, followers, witnesses := i.GetOwner(shard), i.GetFollowers(shard), i.GetWitnesses(shard)
+	if len(followers) < 2 || len(witnesses) == 0 {
 		return
 	}
-	late := drawOne(i.random, replicas[1:]...)
+	slot := i.random.IntN(2)
 	rule := i.InterceptFrames(func(frame *Frame) Action {
-		if frame.Type == wire.FrameAppend && frame.To == late {
+		if frame.Type == wire.FrameAppend && frame.From == owner && frame.To == followers[slot] {
 			return Hold
 		}
 		return Pass
 	})
-	rule.drawHoldTime = func() time.Duration { return maxHangTime }
-	i.endBriefly(rule.Remove)
-	i.schedule(i.drawDuration(0, flushInterval/2), func() {
-		for _, p := range replicas {
-			p.end(i.drawChance(0.5))
-			i.scheduleReplacement(p)
-		}
+	// Frames that arrive after their sender's end would hide the lag.
+	rule.drawHoldTime = func() time.Duration { return maxLateTime }
+	end, runOn := drawOne(i.random, i.restartAtOnce, i.restartAtOnce, i.crash), func([]*Process) {}
+	i.repairs = append(i.repairs, rule.Remove, owner.ResetConnections)
+	i.schedule(i.drawDuration(0, 2*flushInterval), func() {
+		end([]*Process{owner, followers[1-slot]})
+		drawOne(i.random, end, end, i.stop, i.pauseBriefly, runOn)(followers[slot : slot+1])
 		for _, p := range witnesses {
-			drawOne(i.random, i.stop, i.stop, i.crash, i.pause, func([]*Process) {})([]*Process{p})
+			drawOne(i.random, i.stop, i.stop, end, i.pauseBriefly, i.isolateBriefly, runOn, runOn)([]*Process{p})
 		}
 	})
 }

@@ -55,6 +55,9 @@ func startWorkload(c *Cluster) *workload {
 	if c.Settings.hasHeavyLoad {
 		w.meanInterval, w.maxValueBytes = 25*time.Millisecond, 400
 	}
+	if c.Settings.favorsRecoveries {
+		w.meanInterval = min(w.meanInterval, 60*time.Millisecond)
+	}
 	for shard := range record.ShardID(c.Settings.ShardCount) {
 		for index := range drawOne(c.random, 1, 2, maxShardAccountCount) {
 			w.accounts = append(w.accounts, []byte(c.FindAccount(shard, index)))
