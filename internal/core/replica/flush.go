@@ -95,7 +95,8 @@ func (f *flusher) getUnsubmittedAge(s *shard) time.Duration {
 // mustFlushAsFollower reports whether a replica must flush its entries itself within lookahead. It
 // needs no peer and no controller, so the last holder of a write always gets it into the bucket.
 func (f *flusher) mustFlushAsFollower(s *shard, lookahead time.Duration) bool {
-	return f.isStopped || f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() || f.hasLostOwner(s) ||
+	return f.isStopped || f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() ||
+		s.submittedIndex < s.reloadedIndex || f.hasLostOwner(s) ||
 		s.config.Owner() != f.Self && f.Peers.Get(s.config.Owner()).IsSuspected()
 }
 

@@ -73,7 +73,7 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 	if recovered.Durable.IsAfter(s.durable) && s.log.Contains(recovered.Durable) {
 		s.setDurable(recovered.Durable)
 	}
-	s.checkpoint, s.isEvicted = recovered.Checkpoint, false
+	s.checkpoint, s.isEvicted, s.reloadedIndex = recovered.Checkpoint, false, s.log.End().Index
 	h.Stream.Release(s.id, s.checkpoint.Position)
 
 	o := &owner{shard: s, host: h, commitIndex: s.durable.Index, flushedIndex: s.durable.Index}

@@ -23,6 +23,9 @@ type shard struct {
 	// submittedIndex is the last index that needs no flush by this process: it is durable, or in
 	// one of this process's segments.
 	submittedIndex uint64
+	// reloadedIndex is the log's end at the last takeover. The arrival times through it are those of the takeover,
+	// so they say nothing about the flush deadline.
+	reloadedIndex uint64
 	// isReplica says that config names this process as the owner or a follower.
 	isReplica bool
 
@@ -52,7 +55,7 @@ func (s *shard) hasGap() bool { return s.log.Base().Index > s.checkpoint.Positio
 
 // resetLog replaces the log with an empty one that starts at the durable point base.
 func (s *shard) resetLog(base record.Position) {
-	s.log, s.durable, s.submittedIndex = shardlog.New(base), base, base.Index
+	s.log, s.durable, s.submittedIndex, s.reloadedIndex = shardlog.New(base), base, base.Index, 0
 }
 
 func (s *shard) setDurable(durable record.Position) {
