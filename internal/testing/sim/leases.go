@@ -68,9 +68,9 @@ func (k *checker) mayHoldLease(p *Process) bool {
 		func(m timedMap) bool { return k.findMajorityEnd(m.Map) > k.now-leaseDuration })
 }
 
-// hasLeases is false if the cluster has had version 4, whose quorums are others.
+// hasLeases is false if the cluster has had version 4, whose quorums are others, or if confirmations are forged.
 func (k *checker) hasLeases() bool {
-	return k.Settings.ClusterVersion >= clusterversion.V5 && !k.Settings.DisableIsolationTimeout
+	return k.Settings.ClusterVersion >= clusterversion.V5 && !k.Settings.OutlivesDeclarations
 }
 
 // mustRefuse reports whether p may give no result for a request that arrives now.

@@ -46,12 +46,15 @@ func (k *checker) checkStart(s *shardHistory, started *epochHistory) {
 	k.checkLossyStart(owner, s, started)
 }
 
-// checkLossyStart requires that a reported loss is final, and that the first report omits nothing which a running
+// checkLossyStart requires that no witness undoes a reported loss, and that the first report omits nothing which a running
 // witness has offered in time, and which continues the recovered log.
 func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epochHistory) {
 	base, previous := started.base, &s.getEpoch(max(started.base.Epoch, 1)).config
+	// A learner's log can bring the entries back after a second loss, as any uncommitted ones can return.
+	isInLog := s.isStored(base) ||
+		slices.ContainsFunc(k.processes, func(p *Process) bool { return !k.isDead(p) && s.contains(s.logEnds[p], base) })
 	for _, report := range s.lossReports {
-		if previous.Epoch < report.Epoch && base.IsAfter(report.LastPosition) {
+		if previous.Epoch < report.Epoch && base.IsAfter(report.LastPosition) && !isInLog {
 			k.failf("invariant", "epoch %d of shard %d starts after %v, although all after %v was reported as lost",
 				started.number, s.id, tracePosition(base), tracePosition(report.LastPosition))
 		}
