@@ -151,19 +151,26 @@ func (e *Engine) PurgeShard(shard record.ShardID, erasedIndex uint64, done func(
 	}
 }
 
-// GetCacheErasedIndex returns the log index through which this node's cached tables of a shard have no deleted
-// account. It is math.MaxUint64 if there are none, and for an open shard, whose owner calls PurgeShard.
-func (e *Engine) GetCacheErasedIndex(shard record.ShardID) uint64 {
-	state := &e.warming
-	index, isCached := state.erasedIndexes[shard]
-	switch {
-	case e.config.Cache == nil || e.FindShard(shard) != nil:
-		return math.MaxUint64
-	case state.erasedIndexes == nil,
-		slices.ContainsFunc(state.writing, func(id table.ID) bool { return id.Shard == shard }):
-		return 0
-	case !isCached:
-		return math.MaxUint64
+// ListCacheErasedIndexes returns, for each of shardCount shards, the log index through which this node's cached
+// tables have no deleted account. It is math.MaxUint64 if there are none, and for an open shard, whose owner calls
+// PurgeShard.
+func (e *Engine) ListCacheErasedIndexes(shardCount int) []uint64 {
+	state, indexes := &e.warming, make([]uint64, shardCount)
+	if e.config.Cache != nil && state.erasedIndexes == nil {
+		return indexes
 	}
-	return index
+	for shard := range record.ShardID(shardCount) {
+		index, isCached := state.erasedIndexes[shard]
+		if !isCached {
+			index = math.MaxUint64
+		}
+		indexes[shard] = index
+	}
+	for _, id := range state.writing {
+		indexes[id.Shard] = 0
+	}
+	for _, s := range e.shards {
+		indexes[s.id] = math.MaxUint64
+	}
+	return indexes
 }

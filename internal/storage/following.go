@@ -196,14 +196,14 @@ func (f *followedShard) isLoadDue(now time.Duration) bool {
 func (e *Engine) dropOverdueManifests(now time.Duration) {
 	for _, f := range e.warming.followed {
 		switch {
-		case f.manifest == nil || f.manifest.Sequence == 0 || e.FindShard(f.ID) != nil:
+		case f.manifest == nil || f.manifest.Sequence == 0:
 			f.unconfirmedAt = 0
 		case f.unconfirmedAt == 0:
 			if f.isLoadDue(now) || e.IsIsolated {
 				// Only a load ends the doubt.
 				f.unconfirmedAt, f.pollAt = now, min(f.pollAt, e.drawPollTime())
 			}
-		case now-f.unconfirmedAt > e.config.ErasureDelay/4:
+		case now-f.unconfirmedAt > e.config.ErasureDelay/4 && e.FindShard(f.ID) == nil:
 			// After nil, the next load would count as a new shard, and restart fillStallTimeout.
 			f.manifest, f.hasLoaded = &manifest.Manifest{Shard: f.ID}, false
 			e.noteChangedShard(f.ID)
@@ -217,7 +217,7 @@ func (e *Engine) maybeLoadFollowedManifest(f *followedShard, now time.Duration) 
 	case e.FindShard(f.ID) == nil:
 		e.loadFollowedManifest(f)
 	default:
-		f.pollAt = e.drawPollTime()
+		f.pollAt, f.unconfirmedAt = e.drawPollTime(), 0
 	}
 }
 

@@ -93,7 +93,7 @@ func TestPeerGetsSameExpiryOnlyFromVersion5(t *testing.T) {
 	}
 }
 
-func TestPermitFromWrongDateEndsWithThatDate(t *testing.T) {
+func TestPermitIsShortenedOnceWhenDateFalls(t *testing.T) {
 	f := newPermitsFixture(t, clusterversion.V5)
 	f.nowMs += time.Hour.Milliseconds()
 	f.RecordRead(f.nowMs, 1)
@@ -103,8 +103,8 @@ func TestPermitFromWrongDateEndsWithThatDate(t *testing.T) {
 	if err := f.HandleFrame(wrong.appendTo(nil)); err != nil {
 		t.Fatal(err)
 	}
-	f.expectExpiry(bucket.PriorityFlush, -1)
-	f.RecordRead(startMs, 1)
+	f.nowMs += 30_000
+	f.Tick()
 	f.expectExpiry(bucket.PriorityFlush, startMs+60_000)
 }
 

@@ -47,11 +47,10 @@ func (c *Checker) TakeWatermark(recipient clustermap.Incarnation) []byte {
 	}
 	m.recipient, m.dueAt = recipient, now+c.Permits.lifetime/watermarksPerLifetime
 	taken := watermark{expiryMs: c.Permits.held.expiryMs}
-	for shard := range record.ShardID(len(c.current.Shards)) {
-		taken.addMark(shardMark{
-			shard, c.Stream.GetLowestPosition(shard), c.Host.FindLowestUnflushed(shard),
-			c.Engine.GetCacheErasedIndex(shard),
-		})
+	for index, cacheErasedIndex := range c.Engine.ListCacheErasedIndexes(len(c.current.Shards)) {
+		shard := record.ShardID(index)
+		taken.addMark(
+			shardMark{shard, c.Stream.GetLowestPosition(shard), c.Host.FindLowestUnflushed(shard), cacheErasedIndex})
 	}
 	c.members.received[c.Self] = &taken
 	return taken.encode()

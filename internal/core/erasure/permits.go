@@ -172,9 +172,10 @@ func (p *Permits) RemovePeer(peer clustermap.Incarnation) { delete(p.sentExpirie
 // Tick passes the permit on to the peers whose own may be an eighth of the lifetime older.
 func (p *Permits) Tick() {
 	if !p.isPlausible(p.held) {
-		p.setPermit(permit{})
-		for peer := range p.sentExpiriesMs {
-			p.sentExpiriesMs[peer] = 0
+		// A response that was held up has this effect too, so the permit is shortened and not dropped.
+		p.setPermit(permit{p.config.GetBucketTimeMs() + p.lifetime.Milliseconds(), p.held.mapVersion})
+		for peer, sentMs := range p.sentExpiriesMs {
+			p.sentExpiriesMs[peer] = min(sentMs, p.held.expiryMs)
 		}
 	}
 	for _, peer := range slices.Sorted(maps.Keys(p.sentExpiriesMs)) {
