@@ -58,6 +58,12 @@ func fillValue(value reflect.Value, path string) {
 	case kind == reflect.Slice:
 		value.Set(reflect.MakeSlice(value.Type(), 1, 1))
 		fillValue(value.Index(0), path)
+	case kind == reflect.Map:
+		key, element := reflect.New(value.Type().Key()).Elem(), reflect.New(value.Type().Elem()).Elem()
+		fillValue(key, path)
+		fillValue(element, path)
+		value.Set(reflect.MakeMap(value.Type()))
+		value.SetMapIndex(key, element)
 	case kind == reflect.Array:
 		for index := range value.Len() {
 			fillValue(value.Index(index), fmt.Sprint(path, index))
@@ -103,6 +109,9 @@ func newFragment() record.Fragment {
 func newMap(version clusterversion.Version) *clustermap.Map {
 	m := newFilled[clustermap.Map]()
 	m.ClusterVersion = version
+	if version < clusterversion.V5 {
+		m.Timelines, m.IsRestored = nil, false
+	}
 	m.EpochSkips[0].RequiresGeneration = false
 	m.Members = slices.Repeat(m.Members, 9)
 	for index := range m.Members {
