@@ -85,10 +85,17 @@ went down later, since a voter could pass its confirmation on. The refusal names
 ## Cost
 
 An entry has 8 bytes for each voter, and normally lasts for one version. Its removal shares an update with the durable epochs of the same failover, and otherwise waits 1 s for one. A declaration
-right after a failure takes that much longer. In the simulator, with 6 nodes and 500 ms for every bucket request, a reboot of all nodes takes 13.5 to 13.6 s. A restart without a reboot waits no longer than before.
+right after a failure takes that much longer. In the simulator, with 6 nodes and 500 ms for every bucket request, a reboot of all nodes takes 13.5 to 13.6 s. Six real processes on a busy machine, with the S3 stand-in's default latency, were
+writable 7.0 to 7.4 s after a kill of all, and 11.8 to 12.2 s if they then saw another boot ID, in three alternating runs each.
 
 Removed: the second lease and its margin, the poll of every node that it needed, two rules that evicted owners whose GETs were slow or failed, the lease in registrations, and the count of half of the nodes.
 The black-box checker no longer permits any stale read after a declaration.
+
+## Wrong steps
+
+- Finalization restarted the 5 s of statements too. Seed 1733 then missed the 15 s after a cold start on swapped addresses.
+- The first test of duplicate addresses passed without the fix, because the simulator closed the first process's connections when the second took its address. Its mutations showed that.
+- The plan counted only dead members out of the quorum. That leaves half of a cluster without a majority for as long as nobody declares the other half.
 
 ## A declaration of a process that returns
 

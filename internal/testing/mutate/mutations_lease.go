@@ -19,7 +19,7 @@ var leaseMutations = []mutation{
 		withTest("testing/sim", "TestHalfOfNodesServeWithGetsBeyondIsolationTimeout"),
 	replace("earlier_quorums_forgotten", mapQuorumFile, "slices.Clone(previous.EarlierQuorums)", "[]Quorum(nil)").
 		withTest("testing/sim", "TestFalselyDeclaredMajorityServesNoStaleRead"),
-	replace("voter_retires_at_own_version", mapQuorumFile, "(voter) > quorum.LastVersion", "(voter) >= quorum.LastVersion").
+	replace("voter_retires_at_own_version", mapQuorumFile, "> quorum.LastVersion", ">= quorum.LastVersion").
 		withTest("control/clustermap", "TestNoMapConfirmsFencedMemberInRandomHistories"),
 	replace("declaration_ignores_quorums", deathsFile, "if isFencing {", "if isFencing || true {").
 		withTest("testing/sim", "TestFalselyDeclaredMajorityServesNoStaleRead"),

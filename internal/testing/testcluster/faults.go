@@ -62,7 +62,7 @@ func (c *Cluster) DeclareDead(nodes ...int) {
 	}
 }
 
-// ForceAwaitedDead acts as a supervisor that knows all silent processes to have ended. It returns once all shards serve.
+// ForceAwaitedDead acts as a supervisor that knows the silent processes to have ended, until all shards serve.
 func (c *Cluster) ForceAwaitedDead() {
 	c.WaitUntil("declare the awaited processes dead", func(ctx context.Context) error {
 		cluster, err := c.Client.GetStatus(ctx)
