@@ -48,7 +48,7 @@ At cluster version 4 each process reads the map itself, and zeroes nothing, beca
 |---|---|
 | S3 checks the expiry only at the start of a request | Its user guide, "Download and upload objects with presigned URLs" |
 | S3 ends an idle upload with `RequestTimeout` | Its list of error codes, which gives no duration. The default of 20 s was not measured |
-| SeaweedFS 4.18 refuses an expired PUT, and enforces `If-None-Match` and `If-Match` in a presigned one | `TestContract`. Its idle timeout is 120 s by `weed server -h` |
+| SeaweedFS 4.18 refuses an expired PUT, and enforces `If-None-Match` and `If-Match` in a presigned one | `TestContract`, and `--wait-erased` on three nodes. Its idle timeout is 120 s by `weed server -h` |
 | A node's own clock has no part | The signature's date and duration come from the responses' `Date` |
 
 Nothing was run against S3 itself. The argument assumes that the bucket's clock does not step back, and that no proxy holds a request that the store has already admitted. The owner tests whether the store refuses an expired PUT. If it does not,
@@ -64,9 +64,10 @@ the owner lists the streams of members that are up too, and names `late_puts`. T
 | Built first: zero only checkpointed epochs, and restart the wait at each change of the shard's configuration or owner | Safe but slow. In `TestErasureHasSlackUnderFaults`, with a delay of 180 s, the confirmation took 88 s at the median and up to 298 s. Counting only holders that have left and are not up, and the successor's view of the manifest, brought all under 180 s |
 | At cluster version 4, send without an expiry after 2.5 s | Dropped after an independent model review: a process that is paused across the finalization would do so too |
 | A missing permit only refuses writes | A random seed showed an owner at version 4 whose reads of the map failed, and which stayed the owner. It now counts as stalled |
+| Drop a permit that is ahead of the bucket's date | A response that was held up lowers the estimate too, and would refuse writes. The permit is shortened instead |
 | A key for each table in the manifest | Not built: it needs no clock, but leaves the segments |
 
-That review also found the stopping learner, which flushes entries of an epoch that is never superseded. Writing the watermark showed that a witness kept its last hedged entries for ever, and stored them at a clean stop. It now drops them once they are durable.
+That review also found the stopping learner, which flushes entries of an epoch that is never superseded. A wrong guess was that a witness keeps its last hedged entries for ever. The mutation of the code that dropped them survived, because the owner already announces each durable point to it, and that code is gone.
 
 **Cost.** With `--erasure-delay 30s` on real processes, `--wait-erased` takes 40 to 43 s, of which 35 s are the settling time. A stream that falls idle, and a shard after an erasure or a takeover, are listed once more. Each relocated log takes one more GET.
 

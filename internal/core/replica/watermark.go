@@ -7,8 +7,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// FindLowestUnflushed drops a witness's durable entries, and returns the lowest position of a shard that this process
-// may yet put into a segment or a stored answer under its current map, or zero for none.
+// FindLowestUnflushed returns the lowest position of a shard that this process may yet put into a segment or a stored
+// answer under its current map, or zero for none.
 func (h *Host) FindLowestUnflushed(id record.ShardID) (lowest record.Position) {
 	s := h.shards[id]
 	if s == nil {
@@ -26,7 +26,6 @@ func (h *Host) FindLowestUnflushed(id record.ShardID) (lowest record.Position) {
 	if s.submittedIndex < s.log.End().Index {
 		include(s.log.GetPosition(s.submittedIndex + 1))
 	}
-	h.dropDurableHedges(s)
 	for _, fragment := range s.witnessFragments {
 		if fragment.End() != fragment.Base() {
 			include(fragment.GetPosition(fragment.Base().Index + 1))
@@ -38,16 +37,4 @@ func (h *Host) FindLowestUnflushed(id record.ShardID) (lowest record.Position) {
 // MayStoreAnswers reports whether the bucket may yet apply a PUT of answers that this process has already built.
 func (h *Host) MayStoreAnswers(settlingTime time.Duration) bool {
 	return h.answerWriter.MayStoreEntries(settlingTime)
-}
-
-// dropDurableHedges does for a witness what the owner's next hedge would, which may never come. The entries would
-// otherwise outlast their erasure, and enter the answers of a clean stop.
-func (h *Host) dropDurableHedges(s *shard) {
-	durable := h.durablePoints.known[s.id]
-	for _, fragment := range s.witnessFragments {
-		if fragment.epoch == durable.Epoch && fragment.End() != fragment.Base() && !fragment.End().IsAfter(durable) {
-			h.memory.witnessBytes -= fragment.raiseBase(durable)
-			fragment.durable = durable
-		}
-	}
 }

@@ -37,8 +37,6 @@ var erasureMutations = []mutation{
 		withTest("core/logstream", "TestDeletedSegmentCountsUntilListingAfterItsExpiryLacksIt"),
 	disable("erasure_trusts_deletion", settlingFile, "isSlot && !IsSeal(int(object.SizeBytes))").
 		withTest("core/logstream", "TestDeletedSegmentCountsUntilListingAfterItsExpiryLacksIt"),
-	replace("erasure_keeps_hedged_entries", "core/replica/watermark.go", "\th.dropDurableHedges(s)\n", "").
-		withTest("testing/sim", "TestScenarioStoppingWitnessStoresNoErasedValue"),
 	replace("erasure_trusts_any_bucket", "core/erasure/survey.go", "isEnforced, err = c.probeExpiry(ctx)",
 		"isEnforced = true").withTest("testing/sim", "TestScenarioOwnerAloneReportsErasureAndNamesIgnoredExpiry"),
 	replace("erasure_failed_load_confirms_cache", "storage/following.go", "\t\t\te.warming.loadCount--\n",

@@ -51,20 +51,18 @@ func TestScenarioRetriedPutStoresNoErasedValue(t *testing.T) {
 
 func TestScenarioErasureIsReportedOnlyOnceLateTableHasExpired(t *testing.T) {
 	runScenario(t, newErasureSettings(), func(s *scenario) {
-		s.RunFor(s.Settings.getSettlingTime())
-		// The earlier segment has expired by then, so only the table delays the report.
-		checkpoints := s.matchRequests(Hold, isTablePut)
+		hasValue := func(r *BucketRequest) bool { return isTablePut(r) && hasErasedValue(r.Data) }
+		first := s.matchRequests(Hold, hasValue)
 		s.put("key", erasedValue)
-		s.RunFor(3 * time.Second)
-		checkpoints.removeAndRelease()
-		puts := s.matchRequests(Duplicate, func(r *BucketRequest) bool {
-			return isTablePut(r) && hasErasedValue(r.Data)
-		})
-		for end := s.now + s.Settings.getSettlingTime(); s.now < end || !puts.hasMatched(); s.RunFor(time.Second) {
-			s.put(fmt.Sprint(s.now), "merges rewrite the table of the value")
-		}
-		s.waitUntilErased(s.deleteAccount())
-		puts.removeAndRelease()
+		s.waitUntil("a table's PUT", first.hasMatched)
+		isErased := s.deleteAccount()
+		// That PUT expires, as do those of the segments, so only its retry can delay the report.
+		s.RunFor(stepTimeout)
+		retries := s.matchRequests(Duplicate, hasValue)
+		first.removeAndRelease()
+		s.waitUntil("a retry", retries.hasMatched)
+		s.waitUntilErased(isErased)
+		retries.removeAndRelease()
 		s.require(!s.RunUntil(time.Second, s.isValueStored), "no object with the erased value")
 	})
 }
@@ -134,8 +132,9 @@ func TestScenarioStoppingWitnessStoresNoErasedValue(t *testing.T) {
 	runScenario(t, settings, func(s *scenario) {
 		appends := s.matchFramesTo(Drop, wire.FrameAppend, s.first)
 		s.put("key", erasedValue)
+		isErased := s.deleteAccount()
 		appends.Remove()
-		s.waitUntilErased(s.deleteAccount())
+		s.waitUntilErased(isErased)
 		stores := s.matchRequests(Pass, func(r *BucketRequest) bool { return hasErasedValue(r.Data) })
 		for _, p := range s.processes {
 			p.Stop()
