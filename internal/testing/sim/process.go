@@ -187,7 +187,9 @@ func (p *Process) getCoreConfig() core.Config {
 			KernelID: n.getKernelID(),
 		},
 		Limits: settings.Limits, Storage: storageConfig, SettingFlags: n.getSettingFlags(),
-		GetLogTiming:      func(time.Duration) (_, _ time.Duration) { return storageConfig.CheckpointAge, trimInterval },
+		GetLogTiming: func(time.Duration) (_, _ time.Duration) {
+			return storageConfig.CheckpointAge, trimInterval
+		},
 		InitialNodeCount:  settings.InitialNodeCount,
 		UploadIdleTimeout: uploadIdleTimeout,
 		Executor:          executor{p}, Store: bucketStore{p}, Network: dialer{p}, Logger: logger,
