@@ -236,6 +236,10 @@ func (c *Core) HandleProbeResult(to clustermap.Incarnation, isReached bool) {
 	c.peers.HandleProbeResult(to, isReached)
 }
 
+// HandlePeerInput reports that a part of a frame has arrived from a peer. A link that is busy with a large frame is
+// slow, and not silent.
+func (c *Core) HandlePeerInput(from clustermap.Incarnation) { c.peers.RecordFrame(c.peers.Get(from)) }
+
 // HandlePeerFrame processes a frame from a peer. After an error the driver closes the connection.
 // payload is valid only during the call.
 func (c *Core) HandlePeerFrame(from clustermap.Incarnation, frameType wire.FrameType, payload []byte) error {

@@ -199,7 +199,7 @@ func (t *Table) IsRecentlyHeard(peer clustermap.Incarnation) bool {
 		t.executor.Now()-link.lastHeardAt < SilenceTimeout*6/10
 }
 
-// RecordFrame notes that a frame has arrived on link.
+// RecordFrame notes that a frame, or a part of one, has arrived on link.
 func (t *Table) RecordFrame(link *Link) { link.lastHeardAt = t.executor.Now() }
 
 func (t *Table) maybeDial(link *Link) {

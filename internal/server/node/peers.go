@@ -233,6 +233,9 @@ func (h *peerHandler) HandleFrame(frameType wire.FrameType, payload []byte) erro
 	return err
 }
 
+// HandlePartialFrame implements transport.InputObserver.
+func (h *peerHandler) HandlePartialFrame() { h.node.core.HandlePeerInput(h.peer) }
+
 // HandleClose implements transport.Handler.
 func (h *peerHandler) HandleClose(error) {
 	h.node.peers[h.peer].connections[h.direction] = nil

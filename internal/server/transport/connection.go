@@ -26,6 +26,12 @@ type Handler interface {
 	HandleClose(cause error)
 }
 
+// InputObserver is a Handler that needs to know of a sender's progress within a frame.
+type InputObserver interface {
+	// HandlePartialFrame follows each read that adds to an incomplete frame.
+	HandlePartialFrame()
+}
+
 // Connection is a socket on a Loop. It implements wire.Sender.
 type Connection struct {
 	// HasChecksums, if set before Start, adds one to each frame that is sent. The Handler verifies the others.
@@ -184,6 +190,9 @@ func (c *Connection) read() (isFull bool) {
 		return false
 	}
 	rest, err := c.deliverFrames(buffer[skippedBytes:])
+	if observer, ok := c.handler.(InputObserver); ok && inputBytes > 0 && len(rest) > 0 && err == nil {
+		observer.HandlePartialFrame()
+	}
 	c.recordInput(inputBytes, !wasInFrame || len(rest) < len(buffer)-skippedBytes)
 	switch {
 	case err != nil || readErr != nil:

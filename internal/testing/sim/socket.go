@@ -9,6 +9,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
+// partialInputInterval is how often the receiver of a throttled link reads a part of the chunk in transit.
+const partialInputInterval = 100 * time.Millisecond
+
 // Frame is a frame between two processes. It is valid only during the call that receives it.
 type Frame struct {
 	From, To *Process
@@ -117,7 +120,11 @@ func (s *socket) cancelThrottling() {
 func (s *socket) schedulePump() {
 	if c := s.process.cluster; !s.isPumping && len(s.queue) > 0 {
 		s.isPumping = true
-		c.After(max(s.queue[0].readyAt-c.now, 0), s.pump)
+		delay := max(s.queue[0].readyAt-c.now, 0)
+		if s.busyUntil > c.now {
+			delay = min(delay, partialInputInterval)
+		}
+		c.After(delay, s.pump)
 	}
 }
 
@@ -173,6 +180,10 @@ func (s *socket) deliverChunk() {
 		s.isPumping, s.queue, s.queuedBytes = false, nil, 0
 	case receiver.isPaused || !s.process.Node.canReach(receiver.Node):
 		c.network.stalled = append(c.network.stalled, s.pump)
+	case s.queue[0].readyAt > c.now:
+		receiver.handle(func() { receiver.Core.HandlePeerInput(s.process.Incarnation) })
+		s.isPumping = false
+		s.schedulePump()
 	default:
 		if s.queuedBytes > c.Settings.SocketBufferBytes {
 			// The sender's socket becomes writable, which wakes its loop.
