@@ -161,3 +161,12 @@ slow link for those 20 s. The graph now asks the map whether the member has a ro
 Seed 1000059627 at `df727ed`: an owner that was also the controller lost the bucket, and its shard took 16.2 s. The 6 s before a node reports a stall and the
 4 s of the one rule ran in series. A stall now needs 2 s more. No delay at all would evict the first nodes to notice an outage of the whole bucket, and the
 last to notice its end. The latter keep their 4 s, because stalls do not count for 2 s after half of the members had one.
+
+## A large frame is not silence
+
+The test that a general overload evicts no node ran one seed, and 12 of 70 others failed it. A frame that needs over a second on its link made the
+sender silent, and so suspected. Suspicion counts as a broken link, for which there is no budget of evictions. The same made a slow owner's second
+link broken instead of slow, and the cover then chose its other end: 2 of 20 seeds kept that owner for over 7.5 s.
+
+Treating a suspected link as slow while the cluster is overloaded was rejected, since it would leave a real partition unhandled during an overload. Now each read that
+adds to a frame counts as a sign of life, and the simulator's throttled links deliver such reads. Both tests pass 40 of 40 seeds.

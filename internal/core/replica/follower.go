@@ -44,11 +44,6 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *protocol.Append)
 		reply.NeedsCheckpoint = s.hasGap() && !h.memory.canBackfill(s)
 	}
 	from.Send(wire.FrameAppendReply, reply.AppendTo)
-	if h.memory.isStale() {
-		// One iteration can bring the whole logs of many shards, so the eviction cannot wait for its end.
-		h.beginSweep()
-		h.finishSweep()
-	}
 }
 
 // maybeSkipTo restarts the log at a durable position that it lacks. The log then ends or diverges

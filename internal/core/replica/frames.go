@@ -40,6 +40,11 @@ func (h *Host) HandleFrame(from *peer.Link, frameType wire.FrameType, payload []
 	// These entries alias payload, and would keep a large frame's buffer alive.
 	clear(h.entryBuffer)
 	h.entryBuffer = h.entryBuffer[:0]
+	if h.memory.isStale() {
+		// The appends or backfill of one iteration can bring many whole logs, so the eviction cannot wait for its end.
+		h.beginSweep()
+		h.finishSweep()
+	}
 	return err
 }
 

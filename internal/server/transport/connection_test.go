@@ -90,6 +90,15 @@ func checkEchoOfAllSizes(t *testing.T, isClient bool) {
 	})
 }
 
+func TestPartOfFrameIsReported(t *testing.T) {
+	f := newFixture(t, 1<<20)
+	s, frame := f.connect(false, nil, echoFrame), generateFrames(100)
+	for count := 1; count <= 2; count++ {
+		f.check(<-f.writeAsync(s, frame[40*(count-1):40*count]))
+		f.waitUntil("a reported part", func() bool { return s.partialReadCount == count })
+	}
+}
+
 func TestFrameThatArrivedWithHandshakeIsDelivered(t *testing.T) {
 	runWithAndWithoutTLS(t, noLimitBytes, func(f *fixture) {
 		frames := generateFrames(10, 10)

@@ -79,17 +79,20 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 
 // session is a connection. Only the loop uses its fields, except for remote and closed.
 type session struct {
-	remote     net.Conn
-	connection *Connection
-	onFrame    func(s *session, payload []byte) error
-	frameCount int
-	closed     chan error
+	partialReadCount int
+	remote           net.Conn
+	connection       *Connection
+	onFrame          func(s *session, payload []byte) error
+	frameCount       int
+	closed           chan error
 }
 
 func (s *session) HandleFrame(_ wire.FrameType, payload []byte) error {
 	s.frameCount++
 	return s.onFrame(s, payload)
 }
+
+func (s *session) HandlePartialFrame() { s.partialReadCount++ }
 
 func (s *session) HandleClose(cause error) { s.closed <- cause }
 

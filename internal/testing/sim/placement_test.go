@@ -32,6 +32,12 @@ func (c *Cluster) listOwnedShards(p *Process) []record.ShardID {
 	return slices.DeleteFunc(c.listShards(), func(shard record.ShardID) bool { return c.GetOwner(shard) != p })
 }
 
+func (c *Cluster) countShardsOf(nodeID string) int {
+	return len(slices.DeleteFunc(c.listShards(), func(shard record.ShardID) bool {
+		return c.GetOwner(shard).Node.ID != nodeID
+	}))
+}
+
 func TestSuccessorsTakeOver(t *testing.T) {
 	for name, remove := range map[string]func(*Process){
 		"crash": (*Process).CrashSilently, "stop": (*Process).Stop,
@@ -44,7 +50,10 @@ func TestSuccessorsTakeOver(t *testing.T) {
 			remove(owner)
 			waitUntil(t, c, "new owners", func() bool { return len(c.listOwnedShards(owner)) == 0 })
 			others := slices.DeleteFunc(slices.Clone(shards), func(shard record.ShardID) bool {
-				return c.GetOwner(shard).Node.ID == target.GetSuccessorID(shard)
+				successorID := target.GetSuccessorID(shard)
+				// A planned move takes no node beyond 125% of the others' mean.
+				return c.GetOwner(shard).Node.ID == successorID ||
+					name == "stop" && c.countShardsOf(successorID) >= 240*125/100/11
 			})
 			// A drain is permanent, so its shards must also spread over the nodes that are no peers of the owner.
 			if name != "drain" && len(others) > 0 || len(others) >= len(shards)/2 {

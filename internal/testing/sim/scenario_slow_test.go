@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -40,8 +41,17 @@ func TestScenarioSlowOwnerIsReplacedInTime(t *testing.T) {
 }
 
 func TestScenarioOverloadEvictsNoNode(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			overloadAllLinks(t, seed)
+		})
+	}
+}
+
+func overloadAllLinks(t *testing.T, seed uint64) {
 	settings := NewSettings(9)
-	settings.ShardCount = 9
+	settings.Seed, settings.ShardCount = seed, 9
 	c := startCluster(t, settings)
 	c.Throttle(c.Nodes, c.Nodes, throttledBytesPerSecond)
 	for shard := range record.ShardID(settings.ShardCount) {
