@@ -50,7 +50,8 @@ One function estimates the clock's epoch for cold starts and backups. The genera
 The wrong guess was a minimum of 2^16 epochs for the first timeline. Two starts on the copy of a recently restored cluster then took the same epoch with right clocks, so released clients would have
 seen repeats. The step is now added, and only where the clock gives less.
 
-Without the pacing, a cold start's timing changed, and a test of memory failed. It also failed with 10 of 40 other seeds before the change: backfill's replies triggered no measurement of the logs. None fails now.
+Without the pacing, a cold start's timing changed, and a test of memory failed. It also failed with 10 of 40 other seeds before the change: several replies to backfill in one iteration each took the same free memory.
+Measuring the logs sooner passed those 40, but 6 of them failed again after other changes of timing. A reply that finds no free memory is now dropped, and 160 of 160 seeds pass.
 
 ## Cost
 

@@ -199,6 +199,11 @@ func (b *backfiller) handleReply(s *shard, reply *protocol.Fetch) {
 	if t == nil || reply.Last != t.chain.Missing() {
 		return
 	}
+	if !b.memory.canBackfill(s) {
+		// Earlier replies of this iteration have taken the free memory.
+		b.endTransfer(s)
+		return
+	}
 	shardlog.DetachEntries(reply.Fragment.Entries)
 	if !t.chain.MaybePrepend(reply.Fragment) && t.chain.Missing().Index > s.checkpoint.Position.Index {
 		t.requestAt = now + protocol.ResendInterval
@@ -207,8 +212,7 @@ func (b *backfiller) handleReply(s *shard, reply *protocol.Fetch) {
 	sizeBytes := shardlog.CountEntryBytes(reply.Fragment.Entries)
 	t.sizeBytes, t.requestAt = t.sizeBytes+sizeBytes, now
 	b.meanReplyBytes = ((maxTransfersPerOwner-1)*cmp.Or(b.meanReplyBytes, sizeBytes) + sizeBytes) / maxTransfersPerOwner
-	// Recoveries may have taken the free memory since the last sweep, and only the next one evicts for them.
-	b.memory.freeBytes, b.memory.unmeasuredBytes = b.memory.freeBytes-sizeBytes, b.memory.unmeasuredBytes+sizeBytes
+	b.memory.freeBytes -= sizeBytes
 	t.sizeBytes += b.memory.retained.maybeExtend(s.id, &t.chain)
 	// The time since the last request counts toward this reply's share, but an idle period does not.
 	duration := time.Duration(sizeBytes) * time.Second / backfillBytesPerSecond
