@@ -56,7 +56,7 @@ func (r *run) maybeStartOnCopy() {
 // prepareCopy reports whether this seed takes a copy now. It sometimes stops the cluster cleanly first.
 func (r *run) prepareCopy() bool {
 	// With cluster version 4 only the clocks keep revisions apart.
-	if !r.drawPhase(0.04) || r.GetMap().ClusterVersion < clusterversion.V5 ||
+	if !r.drawPhase(0.05) || r.GetMap().ClusterVersion < clusterversion.V5 ||
 		!r.pollUntil(settleTimeout, r.areAllNodesSettled) {
 		return false
 	}
@@ -108,6 +108,10 @@ func (r *run) recordDiscardedHistory() (history discardedHistory) {
 		return history.cursor.FindPosition(0).NextIndex > last.Index
 	}) {
 		r.failf("changes", "a consumer has not reached %v after %v", tracePosition(last), readyTimeout)
+	}
+	if position := history.cursor.FindPosition(0); r.drawChance(0.3) {
+		// A cursor of an earlier release has neither a generation nor a timeline.
+		*position = change.Position{NextIndex: position.NextIndex}
 	}
 	return history
 }

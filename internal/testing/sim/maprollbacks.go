@@ -6,23 +6,67 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// maybeRollBackMap stops the cluster after a flush in a new epoch, and undoes all changes to the objects of the map
-// since before that epoch. No start may succeed. The evidence is in the streams, or in the nodes' records.
+// maybeRollBackMap waits for a flush in a new epoch, and undoes all changes to the objects of the map since before
+// that epoch. Running nodes must notice that. No start may succeed, given the streams or the nodes' records.
 func (r *run) maybeRollBackMap() {
-	if !r.drawPhase(0.03) || r.GetMap().ClusterVersion < clusterversion.V5 ||
+	if !r.drawPhase(0.05) || r.GetMap().ClusterVersion < clusterversion.V5 ||
 		!r.pollUntil(settleTimeout, r.areAllNodesSettled) {
 		return
 	}
 	r.Coverage[PathRolledBackMap]++
 	before := r.SnapshotBucket()
-	r.beginFlushedEpoch()
-	r.killAllNodesAfterFlush()
-	r.requireRefusedRollback(before)
-	r.startAllNodes()
+	if len(r.Nodes) > 3 && r.drawChance(0.25) {
+		r.rollBackUnderSurvivor(before)
+	} else if r.beginFlushedEpoch(); r.drawChance(0.6) {
+		r.killAllNodesAfterFlush()
+		r.requireRefusedRollback(before)
+		r.startAllNodes()
+	} else if r.RequireReady() && r.pollUntil(settleTimeout, r.areAllNodesSettled) {
+		r.requireNoticedRollback(before)
+	}
 	r.load.isPaused = false
 	r.restoreAndRequireService()
+}
+
+// rollBackUnderSurvivor leaves only a paused process that has missed all the undone maps. The checkers reject its commit.
+func (r *run) rollBackUnderSurvivor(before map[string][]byte) {
+	survivor, epoch := r.GetOwner(0), r.GetConfig(0).Epoch
+	survivor.Pause()
+	partition := r.Isolate(survivor.Node)
+	r.waitForFlushedEpoch(epoch)
+	r.waitForLastFlush()
+	others := r.listOtherNodes([]*Node{survivor.Node})
+	for _, n := range others {
+		n.Process.Crash()
+	}
+	r.RunFor(maxLateTime)
+	r.rollBack(r.ListKeys(clustermap.Key), before)
+	survivor.Resume()
+	r.RunFor(FailoverDeadline)
+	r.RestoreObjects()
+	partition.Heal()
+	for _, n := range others {
+		n.Restart()
+	}
+}
+
+func (r *run) rollBack(keys []string, before map[string][]byte) {
+	for _, key := range keys {
+		r.SetObject(key, before[key])
+	}
+}
+
+// requireNoticedRollback rolls the map back under running nodes.
+func (r *run) requireNoticedRollback(before map[string][]byte) {
+	r.rollBack(r.ListKeys(clustermap.Key), before)
+	// A further commit repairs the rollback.
+	version := r.GetMap().Version
+	if !r.pollUntil(damageDeadline, func() bool { return r.isDiagnosed(clustermap.Key) || r.GetMap().Version > version }) {
+		r.failf("damage", "status does not name the map %v after its rollback", damageDeadline)
+	}
 }
 
 // beginFlushedEpoch gives the first shard a new epoch, with a member or a new process as its owner.
@@ -35,9 +79,13 @@ func (r *run) beginFlushedEpoch() {
 		owner.Pause()
 		defer owner.Resume()
 	}
+	r.waitForFlushedEpoch(epoch)
+}
+
+func (r *run) waitForFlushedEpoch(after record.Epoch) {
 	r.RequireWritable()
-	if !r.pollUntil(FailoverDeadline, func() bool { return r.GetMap().Shards[0].DurableEpoch > epoch }) {
-		r.failf("P5", "shard 0 has no durable epoch after %d", epoch)
+	if !r.pollUntil(FailoverDeadline, func() bool { return r.GetMap().Shards[0].DurableEpoch > after }) {
+		r.failf("P5", "shard 0 has no durable epoch after %d", after)
 	}
 }
 
@@ -52,9 +100,7 @@ func (r *run) requireRefusedRollback(before map[string][]byte) {
 	if hasRecords {
 		keys = slices.Concat(r.ListKeys(""), slices.Sorted(maps.Keys(before)))
 	}
-	for _, key := range keys {
-		r.SetObject(key, before[key])
-	}
+	r.rollBack(keys, before)
 	restart := r.onExit
 	r.onExit = nil
 	for _, n := range r.Nodes {

@@ -204,6 +204,12 @@ func (r *run) maybeQuiesce() {
 
 // killAllNodesAfterFlush pauses the load, and kills every process one flush deadline after the last commit.
 func (r *run) killAllNodesAfterFlush() {
+	r.waitForLastFlush()
+	r.tracef("cold start")
+	r.crashAllProcesses()
+}
+
+func (r *run) waitForLastFlush() {
 	r.load.isPaused = true
 	r.RunUntil(readyTimeout, func() bool { return r.load.pendingCount == 0 })
 	r.RunFor(logstream.FlushDeadline)
@@ -213,8 +219,6 @@ func (r *run) killAllNodesAfterFlush() {
 			return r.now-s.lastCommitAt < logstream.FlushDeadline
 		})
 	})
-	r.tracef("cold start")
-	r.crashAllProcesses()
 }
 
 // coldStart audits from the bucket alone.

@@ -19,7 +19,9 @@ const (
 	coldStartDeadline = 30 * time.Second
 	// readyTimeout covers a drain that runs into its own timeout, and the restart after it.
 	readyTimeout = 60 * time.Second
-	pollInterval = 250 * time.Millisecond
+	// adminDeadline adds a second to the lifetime of an operator's request.
+	adminDeadline = 31 * time.Second
+	pollInterval  = 250 * time.Millisecond
 	// defaultCollection holds the records of NewPut and NewGet.
 	defaultCollection = "c0"
 )
@@ -105,9 +107,18 @@ func (c *Cluster) SendAdmin(p *Process, request status.Request) *Call {
 		c.recordDeclaration(request)
 		if a := (&attempt{call: call, process: p, onReply: call.finish}); p.Core != nil {
 			a.arrive(a)
+			c.After(adminDeadline, func() { a.requireReply(request) })
 		}
 	})
 	return call
+}
+
+// requireReply runs adminDeadline after the arrival. A request that stays pending could apply at any later time.
+func (a *attempt) requireReply(request status.Request) {
+	p, c := a.process, a.process.cluster
+	if !a.hasReply && p.isServing() && p.resumedAt < c.now-time.Second {
+		c.failf("operator", "%v has not answered %s %s after %v", p, request.Action, request.Node, adminDeadline)
+	}
 }
 
 // sendOperatorRequest sends request to a random process that can take it, if there is one.
