@@ -38,7 +38,7 @@ func listMutations() []mutation {
 	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations,
 		streamMutations, storageMutations, changeMutations, timelineMutations,
 		controllerMutations, mapMutations, availabilityMutations,
-		erasureMutations, leaseMutations, promiseMutations,
+		erasureMutations, leaseMutations, guardMutations, promiseMutations,
 		jobMutations, pathHeaderMutations, settingsMutations, storeMutations)
 }
 

@@ -20,6 +20,7 @@ type processHistory struct {
 	// previousMap is the process's map at the end of its last iteration.
 	previousMap     *clustermap.Map
 	shards          []holding
+	answersStoredAt time.Duration
 	adoptedMaps     []timedMap
 	lastIterationAt time.Duration
 	// isDownSinceAnswers says that all its maps since its last PUT of answers have shown it as down.
@@ -113,6 +114,7 @@ func (k *checker) checkSentFrame(frame *Frame) {
 		k.checkEpochHeld(frame)
 		if frame.IsAccepted {
 			k.observeAcknowledgement(frame)
+			k.watchWitnessedEntries(frame)
 		}
 	case wire.FrameLogAnswer:
 		k.checkEpochHeld(frame)

@@ -122,6 +122,7 @@ func (k *checker) isOnStoppedWitness(s *shardHistory, entry *logEntry, base reco
 // the entries through those must be in the bucket too.
 func (k *checker) checkStoredAnswers(p *Process, data []byte) error {
 	answers, err := recovery.DecodeAnswers(p.Incarnation, bytes.Clone(data))
+	p.history.answersStoredAt = k.now
 	for _, answer := range answers {
 		s, held := k.shards[answer.Shard], &p.history.shards[answer.Shard]
 		held.storedAnswerEpoch = max(held.storedAnswerEpoch, answer.Epoch)

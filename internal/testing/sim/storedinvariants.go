@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -25,6 +26,33 @@ func (k *checker) checkFlushedFragment(p *Process, fragment logstream.ShardFragm
 			p, s.id, tracePosition(fragment.Previous), tracePosition(held.flushed))
 	}
 	held.flushed = fragment.End()
+}
+
+// watchWitnessedEntries requires that a witness stores the entries of a failed owner that nobody flushes, since a
+// backup has no other source. The bound covers its own delay, a flush and the PUT.
+func (k *checker) watchWitnessedEntries(reply *Frame) {
+	p, s, epoch, end, acceptedAt := reply.From, k.shards[reply.Shard], reply.Epoch, reply.End, k.now
+	if reply.Type != wire.FrameHedgeReply || end.Index <= reply.BaseIndex {
+		return
+	}
+	isOverdue := func() bool {
+		m := p.Core.GetMap()
+		return p.isServing() && !p.isTargeted() && !s.needsNoFlush(end) && m.Shards[s.id].DurableEpoch <= epoch &&
+			end.Index > s.getEpoch(epoch).hedgeBaseIndex && m.GetState(s.getEpoch(epoch).config.Owner()) != clustermap.Up
+	}
+	k.After(logstream.FlushDeadline, func() {
+		overdueAt := k.now
+		if !isOverdue() {
+			return
+		}
+		k.After(logstream.FlushDeadline/2, func() {
+			isDisturbed := p.disturbanceCount > 0 || p.lastDisturbedAt > overdueAt-logstream.FlushDeadline
+			hasNewMap := p.history.adoptedMaps[len(p.history.adoptedMaps)-1].at > overdueAt
+			if isOverdue() && !isDisturbed && !hasNewMap && p.history.answersStoredAt < acceptedAt {
+				k.failf("invariant", "the witness %v has not stored %v of shard %d", p, tracePosition(end), s.id)
+			}
+		})
+	})
 }
 
 // checkCleanSeal requires that all that p has acknowledged as a follower is in the bucket, or superseded.
