@@ -45,9 +45,9 @@ type holding struct {
 	witnessed []witnessedEnd
 	// receivedRounds has the highest round that it has received from the owner of each epoch.
 	receivedRounds map[record.Epoch]uint64
-	// answers has the last one that it has received from each peer. storedAnswerEpoch is the epoch of its own last
+	// answers has those that it has received from each peer. storedAnswerEpoch is the epoch of its own last
 	// answer in the bucket.
-	answers           map[clustermap.Incarnation]*receivedAnswer
+	answers           map[clustermap.Incarnation][]receivedAnswer
 	storedAnswerEpoch record.Epoch
 }
 
@@ -68,7 +68,7 @@ func newProcessHistory(shardCount int) processHistory {
 	}
 	for id := range history.shards {
 		history.shards[id].receivedRounds = map[record.Epoch]uint64{}
-		history.shards[id].answers = map[clustermap.Incarnation]*receivedAnswer{}
+		history.shards[id].answers = map[clustermap.Incarnation][]receivedAnswer{}
 	}
 	return history
 }
@@ -137,9 +137,8 @@ func (k *checker) recordReceivedFrame(frame *Frame) {
 		rounds[frame.Epoch] = max(rounds[frame.Epoch], frame.Round)
 	case wire.FrameLogAnswer:
 		answers, d := history.shards[frame.Shard].answers, codec.NewDecoder(frame.Payload)
-		if answers[sender] == nil || answers[sender].Epoch <= frame.Epoch {
-			answers[sender] = &receivedAnswer{protocol.ReadLogAnswer(&d, protocol.ReadHeader(&d)), k.now}
-		}
+		answer := protocol.ReadLogAnswer(&d, protocol.ReadHeader(&d))
+		answers[sender] = append(answers[sender], receivedAnswer{answer, k.now})
 	default:
 	}
 }

@@ -92,15 +92,16 @@ func (k *checker) checkFenced(p *Process) {
 }
 
 // duplicateEndpoints starts other machines with the node IDs and addresses of targets, which are only cut off. The
-// new boot IDs make that a false statement.
+// new boot IDs make that a false statement, which each makes about the other.
 func (i *injector) duplicateEndpoints(targets []*Process) {
 	for _, p := range targets {
 		if n := p.Node; n.Process == p && !p.isEnded && i.checker.hasLeases() {
 			i.Coverage[PathDuplicateEndpoint]++
 			i.pause([]*Process{p})
-			p.isDeclared, p.isFalselyStated = true, true
 			n.Disk, n.bootCount = n.Disk.Clone(), n.bootCount+1
-			n.startProcess()
+			for _, duplicate := range []*Process{p, n.startProcess()} {
+				duplicate.isDeclared, duplicate.isFalselyStated = true, true
+			}
 			i.repairs = append(i.repairs, p.Crash)
 		}
 	}

@@ -65,13 +65,16 @@ func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epoc
 	continuesBase := func(f protocol.WitnessFragment) bool {
 		return f.End.Epoch == base.Epoch && f.Base.Index <= base.Index && base.Index < f.End.Index
 	}
+	// The recovery chooses its end after the seal.
+	isOmitted := func(answer receivedAnswer) bool {
+		return answer.Epoch == started.number && answer.at < k.getStream(previous.Owner()).sealedAt &&
+			slices.ContainsFunc(answer.WitnessFragments, continuesBase)
+	}
 	for _, witness := range k.findProcesses(previous.Witnesses[:]) {
-		// The recovery chooses its end after the seal.
-		answer := owner.history.shards[s.id].answers[witness.Incarnation]
-		if answer != nil && answer.Epoch == started.number && answer.at < k.getStream(previous.Owner()).sealedAt &&
-			witness.downSince == 0 && !k.isDead(witness) && slices.ContainsFunc(answer.WitnessFragments, continuesBase) {
-			k.failf("P1", "epoch %d of shard %d starts after %v, although the witness %v has offered %+v",
-				started.number, s.id, tracePosition(base), witness, answer.WitnessFragments)
+		answers := owner.history.shards[s.id].answers[witness.Incarnation]
+		if witness.downSince == 0 && !k.isDead(witness) && slices.ContainsFunc(answers, isOmitted) {
+			k.failf("P1", "epoch %d of shard %d starts after %v, although the witness %v has offered more",
+				started.number, s.id, tracePosition(base), witness)
 		}
 	}
 }
@@ -82,10 +85,12 @@ func (k *checker) hasSufficientAnswers(
 	owner *Process, s *shardHistory, config *clustermap.Config, base record.Position,
 ) bool {
 	isBeyondBase := func(f protocol.WitnessFragment) bool { return f.Epoch == config.Epoch && f.End.IsAfter(base) }
+	isCovered := func(answer receivedAnswer) bool {
+		return answer.Epoch > config.Epoch && !answer.End.IsAfter(base) &&
+			!slices.ContainsFunc(answer.WitnessFragments, isBeyondBase)
+	}
 	hasAnswered := func(id clustermap.Incarnation) bool {
-		answer := owner.history.shards[s.id].answers[id]
-		return id == owner.Incarnation || answer != nil && answer.Epoch > config.Epoch &&
-			!answer.End.IsAfter(base) && !slices.ContainsFunc(answer.WitnessFragments, isBeyondBase)
+		return id == owner.Incarnation || slices.ContainsFunc(owner.history.shards[s.id].answers[id], isCovered)
 	}
 	isUnknown := func(id clustermap.Incarnation) bool {
 		return id != 0 && !hasAnswered(id) && !k.getStream(id).wasClean &&
