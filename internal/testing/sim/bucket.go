@@ -243,7 +243,7 @@ func (c *Cluster) applyPut(request *BucketRequest) {
 		stream := c.checker.getStream(id)
 		stream.isSealed = stream.isSealed && sequence != stream.flushedCount
 	} else if original, isDamaged := c.bucket.originals[key]; isDamaged &&
-		(bytes.Equal(request.Data, original) || c.precedesDamage(request) || c.isSealOfEmptiedStream(request)) {
+		(bytes.Equal(request.Data, original) || c.precedesDamage(request) || c.fillsEmptiedSlot(request)) {
 		// Only the damage lets this PUT apply, so it changes or undoes the damage.
 		c.SetObject(key, request.Data)
 		return

@@ -65,11 +65,12 @@ func (c *Cluster) precedesDamage(request *BucketRequest) bool {
 	return request.sentAt < c.bucket.lastDamageAt && (!isManifest || !isAwaited || c.GetObject(request.Key) == nil)
 }
 
-// isSealOfEmptiedStream reports whether request seals a stream in a bucket that was emptied after its
-// sender had checked the map.
-func (c *Cluster) isSealOfEmptiedStream(request *BucketRequest) bool {
+// fillsEmptiedSlot reports whether request seals a stream, or retries a commit that has lost, in a bucket that was
+// emptied after its sender had checked the map.
+func (c *Cluster) fillsEmptiedSlot(request *BucketRequest) bool {
 	_, _, isSlot := parseSlotKey(request.Key)
-	return isSlot && logstream.IsSeal(len(request.Data)) && c.GetObject(clustermap.Key) == nil
+	_, _, isNumbered := clustermap.ParseNumberedKey(request.Key)
+	return (isNumbered || isSlot && logstream.IsSeal(len(request.Data))) && c.GetObject(clustermap.Key) == nil
 }
 
 // restoreMissingObjects is RestoreObjects for a program that overwrites no object.

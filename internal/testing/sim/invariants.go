@@ -85,6 +85,7 @@ func (p *Process) recordMap() {
 			p.history.shards[id].epochAdoptedAt = p.cluster.now
 		}
 	}
+	p.cluster.checker.checkAdoptedMap(p, current)
 	p.history.previousMap = current
 	p.history.adoptedMaps = append(p.history.adoptedMaps, timedMap{current, p.cluster.now})
 	p.history.isDownSinceAnswers = p.history.isDownSinceAnswers && current.GetState(p.Incarnation) == clustermap.Down

@@ -20,6 +20,16 @@ type timedMap struct {
 	at time.Duration
 }
 
+// checkAdoptedMap requires that a version has one content, on which both the leases and the epochs rest.
+func (k *checker) checkAdoptedMap(p *Process, adopted *clustermap.Map) {
+	isAdopted := func(m timedMap) bool {
+		return m.Version == adopted.Version && m.Controller == adopted.Controller && slices.Equal(m.Members, adopted.Members)
+	}
+	if adopted.HasNumberedSuccessor() && !p.usesCopiedBucket() && !slices.ContainsFunc(k.committedMaps, isAdopted) {
+		k.failf("P4", "%v has adopted a map of version %d that was not committed", p, adopted.Version)
+	}
+}
+
 // findEchoEnd returns until when p can have confirmed version to its peers.
 func (k *checker) findEchoEnd(p *Process, version uint64) time.Duration {
 	for _, adopted := range p.history.adoptedMaps {
