@@ -81,6 +81,7 @@ instead of one. On an idle cluster only the controller polls.
 | A poll returned only once it had the newest version | With GETs of 3 s, a declared majority learned of it 3 s later, and served stale reads | It adopts what the first round trip finds. Only the renewal of the lease waits for the second |
 | The check of the streams cost a cold start nothing that mattered | A restart on new addresses took 15.8 s | A summary takes two round trips, the registration runs beside the search, and the challenge's first read beside the check |
 | A start without a LIST could only be faster | With PUTs of 2 s, nodes joined in two updates instead of one, and 7 of 48 seeds took up to 15.7 s | Early listings also cover dead replicas, inactive epochs and a process that has just joined. None of 96 seeds then missed 15 s |
+| Any later map ended a survivor's need for the check | A random seed adopted one that the bucket had kept, and committed over the lost ones after it | Only a check or a majority ends it |
 | The creator searches like any other start | In seed 2389 it found itself dead, and panicked | It starts on its first map |
 
 **Tests.** `mapcommit_test.go` and `mapcheck_test.go` in the simulator, `store_numbered_test.go`, and `lastmap_test.go` with real processes.

@@ -143,10 +143,8 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	}
 	c.target.recordDepartures(now, current.Map)
 	previous := c.current.Map
-	if current.Version > previous.Version {
-		// Its writer has made any check that it needed.
-		c.mapCheck.pollGapCount, c.mapCheck.err = c.pollGapCount, nil
-	}
+	// A later map ends no need for a check, because versions after it may have been lost.
+	c.mapCheck.err = nil
 	c.current, c.isDue, c.batch = current, true, batch{}
 	c.unstoredSwaps.Update(now, false)
 	c.hold.urgent.Update(now, false)

@@ -91,12 +91,27 @@ func TestColdStartRefusesMapThatLacksFlushedEpoch(t *testing.T) {
 }
 
 func TestSurvivorDoesNotUpdateMapThatLacksFlushedEpoch(t *testing.T) {
-	t.Parallel()
-	s := startScenario(t, newQuorumSettings(4))
+	for _, adoptsLaterMap := range []bool{false, true} {
+		t.Run(fmt.Sprint("adoptsLaterMap=", adoptsLaterMap), func(t *testing.T) {
+			t.Parallel()
+			startScenario(t, newQuorumSettings(4)).checkSurvivorOfRollback(adoptsLaterMap)
+		})
+	}
+}
+
+func (s *scenario) checkSurvivorOfRollback(adoptsLaterMap bool) {
 	s.RunFor(FailoverDeadline)
 	s.second.Pause()
 	partition := s.Isolate(s.second.Node)
-	s.rollBackWholeMap(s.updateWithoutSurvivor)
+	if adoptsLaterMap {
+		// The bucket keeps a version that the survivor has missed. Its writer knew nothing of the lost ones.
+		s.waitUntilDown(s.second)
+		s.RunFor(FailoverDeadline)
+	}
+	s.rollBackWholeMap(func() {
+		s.restartAndAwaitDeath(s.first)
+		s.updateWithoutSurvivor()
+	})
 	commits := s.matchRequests(Pass, isMapPut)
 	s.second.Resume()
 	s.RunFor(FailoverDeadline)
