@@ -230,7 +230,8 @@ func LoadOrCreateVersion(
 		// The root may be another cluster's, and the node's configuration right.
 		_, _, err = searchChecked(ctx, client, root)
 		return Stored{}, cmp.Or(err, fmt.Errorf(
-			"the cluster in this bucket has %d shards, but this node is configured for %d", len(root.Shards), shardCount))
+			"the cluster in this bucket has %d shards, but this node is configured for %d",
+			len(root.Shards), shardCount))
 	}
 	stored := root
 	err = client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
