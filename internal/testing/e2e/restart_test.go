@@ -105,7 +105,9 @@ func TestNodesOnEachOthersAddressesRecoverOnceDeclaredDead(t *testing.T) {
 	t.Parallel()
 	for _, declareDeadAfter := range []string{"0", "2s"} {
 		t.Run("--declare-dead-after="+declareDeadAfter, func(t *testing.T) {
-			f := startFixture(t, devcluster.Config{NodeCount: 3, RackCount: 3})
+			f := startFixture(t, devcluster.Config{
+				NodeCount: 3, RackCount: 3, NodeArguments: []string{"--declare-dead-after", declareDeadAfter},
+			})
 			owners := f.listOwners()
 			f.runCommand("", "put", "alice", "posts", "1", "hello").expectSuccess()
 			f.waitUntilFlushed(1)
@@ -114,7 +116,7 @@ func TestNodesOnEachOthersAddressesRecoverOnceDeclaredDead(t *testing.T) {
 				next := f.Nodes[(index+1)%len(f.Nodes)]
 				f.Nodes[index].Argv = append(node.Argv,
 					"--id", next.ID, "--rack", next.Rack, "--feed", next.Feed,
-					"--cache-dir", t.TempDir(), "--declare-dead-after", declareDeadAfter)
+					"--cache-dir", t.TempDir())
 			}
 			for index := range f.Nodes {
 				requireSuccess(t, f.Restart(index))

@@ -13,7 +13,7 @@ var leaseMutations = []mutation{
 		withTest("core/lease", "TestOnlyMapThatShowsProcessUpRenewsLease"),
 	replace("paused_majority_confirms_itself", leaseFile, "if acceptsMajority {", "if acceptsMajority || true {").
 		withTest("testing/sim", "TestFalselyDeclaredMajorityReadsMapFirstAfterPause"),
-	replace("minority_renews_lease", mapQuorumFile, "len(quorum.Voters)/2 + 1", "min(len(quorum.Voters), 2)").
+	replace("minority_renews_lease", mapQuorumFile, "len(quorum.Voters)/2 + 1", "min(len(quorum.Voters)/2+1, 2)").
 		withTest("control/clustermap", "TestDownMembersAreFencedOnceNoMajorityCanLackTheirMap"),
 	replace("down_members_vote", mapQuorumFile, "member.State == Up {", "member.State != Dead {").
 		withTest("testing/sim", "TestHalfOfNodesServeWithGetsBeyondIsolationTimeout"),
