@@ -22,7 +22,8 @@ var erasureMutations = []mutation{
 	replace("erasure_table_retried_by_former_owner", "storage/job.go", "!j.shard.isStopped.Load()", "true").
 		withTest("testing/sim", "TestScenarioRetriedPutStoresNoErasedValue"),
 	replace("erasure_redacts_needed_entries", redactionFile, "end.Epoch < entry.DurableEpoch",
-		"end.Epoch <= entry.DurableEpoch").withTest("testing/sim", "TestSeeds"),
+		"end.Epoch <= entry.DurableEpoch").
+		withTest("testing/sim", "TestScenarioOutageBeyondExpiryEndsWithAllEntriesFlushed"),
 	disable("erasure_upload_outlasts_expiry", "bucket/s3store/signing.go", "err == nil && e.hasPassed(expiryMs)").
 		withTest("bucket/s3store", "TestUploadOutlastsItsExpiryOnlyIfThatIsRenewed"),
 	disable("erasure_precedes_expiry_of_tables", checkerFile, "c.Engine.GetSettledIndex(q.shard) < q.deletion.Index").
@@ -37,6 +38,9 @@ var erasureMutations = []mutation{
 		withTest("core/logstream", "TestDeletedSegmentCountsUntilListingAfterItsExpiryLacksIt"),
 	disable("erasure_trusts_deletion", settlingFile, "isSlot && !IsSeal(int(object.SizeBytes))").
 		withTest("core/logstream", "TestDeletedSegmentCountsUntilListingAfterItsExpiryLacksIt"),
+	replace("erasure_watermark_omits_unclaimed_files", "storage/cache/catalog.go",
+		"if t.shard == nil {\n\t\t\tindexes", "if false {\n\t\t\tindexes").
+		withTest("testing/sim", "TestScenarioReportedErasureCoversCacheOfFormerOwner"),
 	replace("erasure_trusts_any_bucket", "core/erasure/survey.go", "isEnforced, err = c.probeExpiry(ctx)",
 		"isEnforced = true").withTest("testing/sim", "TestScenarioOwnerAloneReportsErasureAndNamesIgnoredExpiry"),
 	replace("erasure_failed_load_confirms_cache", "storage/following.go", "\t\t\te.warming.loadCount--\n",

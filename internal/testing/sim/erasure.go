@@ -256,6 +256,42 @@ func (r *run) maybeRequireErasure() {
 		return
 	}
 	r.requireErasure(r.drawChance(0.3), r.drawChance(0.5))
+	if len(r.Nodes) > 3 && r.drawChance(0.5) && r.pollUntil(settleTimeout, r.areAllNodesSettled) {
+		r.eraseDuringPause()
+	}
+}
+
+// eraseDuringPause pauses an owner with failed PUTs of an account's values. They arrive, and it repeats them, once
+// the account's erasure is reported. checkErasuresAreFinal judges the result.
+func (r *run) eraseDuringPause() {
+	account := drawOne(r.random, r.load.accounts...)
+	shard, prefix := r.load.selectShard(account), drawOne(r.random, logstream.KeyPrefix, "shards/")
+	owner, hasFailedPut := r.GetOwner(shard), false
+	late := r.InterceptRequests(func(request *BucketRequest) Action {
+		hasAccount := slices.ContainsFunc(listMarkers(request.Data), func(number int) bool {
+			return number < len(r.load.markedIDs) &&
+				bytes.Equal(r.checker.writes[r.load.markedIDs[number]].Account, account)
+		})
+		if request.Process != owner || !strings.HasPrefix(request.Key, prefix) || !hasAccount {
+			return Pass
+		}
+		hasFailedPut = true
+		return ApplyLate
+	})
+	r.RunUntil(settleTimeout, func() bool { return hasFailedPut })
+	late.Remove()
+	owner.Pause()
+	r.RunFor(FailoverDeadline)
+	if call := r.Execute(r.NewWrite(record.WriteHeader{Account: account, DeleteAccount: true})); call.IsOK() {
+		deletion := r.checker.shards[shard].entries[call.GetRevision()]
+		r.load.watchErasure(deletion)
+		r.pollUntil(r.Settings.Storage.ErasureDelay+2*r.Settings.getSettlingTime(),
+			func() bool { return slices.Contains(r.load.finalErasures, deletion) })
+	}
+	late.Release()
+	owner.Resume()
+	r.RunFor(logstream.FlushDeadline)
+	r.RequireReady()
 }
 
 // requireErasure allows the tables no time beyond ErasureDelay, except for a failover that it causes.
@@ -309,6 +345,7 @@ func (r *run) requireErasure(pausesLoad, endsReplica bool) {
 // erasure. The tables and the log must then have none of the account's earlier values, not even from a late PUT
 // that preceded the queries.
 func (w *workload) watchErasure(deletion *logEntry) {
+	w.bucket.onStored = w.checkErasuresAreFinal
 	w.After(w.drawDuration(0, 2*time.Second), func() {
 		routes := w.client.routes
 		query := record.Query{Kind: record.QueryErasure, Account: deletion.write.Account, Deletion: deletion.Position()}

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -71,16 +73,25 @@ func isTablePut(request *BucketRequest) bool {
 }
 
 func TestScenarioReportedErasureCoversCacheOfFormerOwner(t *testing.T) {
-	runScenario(t, newErasureSettings(), func(s *scenario) {
-		s.put("key", erasedValue)
-		s.waitUntil("a cached value", func() bool { return s.isValueCached(s.owner) })
-		// A spare that starts with a copy of the owner's disk holds tables that it will never claim.
-		node := s.spares[0].Node
-		node.Disk = s.owner.disk.Clone()
-		node.Restart()
-		s.waitUntilErased(s.deleteAccount())
-		s.require(!slices.ContainsFunc(s.processes, s.isValueCached), "no cache with the value")
-	})
+	for _, version := range []clusterversion.Version{clusterversion.V4, clusterversion.V5} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			settings := newErasureSettings()
+			settings.ClusterVersion = version
+			runScenario(t, settings, func(s *scenario) {
+				s.put("key", erasedValue)
+				s.waitUntil("a cached value", func() bool { return s.isValueCached(s.owner) })
+				disk, isErased := s.owner.disk.Clone(), s.deleteAccount()
+				s.waitUntilErased(isErased)
+				// A spare that starts with a copy of the owner's disk holds tables that it will never claim.
+				node := s.spares[0].Node
+				node.Disk = disk
+				p := node.Restart()
+				s.waitUntil("the join", func() bool { return s.GetMap().GetState(p.Incarnation) == clustermap.Up })
+				s.waitUntilErased(isErased)
+				s.require(!slices.ContainsFunc(s.processes, s.isValueCached), "no cache with the value")
+			})
+		})
+	}
 }
 
 func TestScenarioDrainedNodePurgesItsCache(t *testing.T) {

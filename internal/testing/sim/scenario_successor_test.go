@@ -3,6 +3,7 @@ package sim
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -82,11 +83,14 @@ func TestScenarioErasurePurgesSuccessor(t *testing.T) {
 		})
 	})
 	t.Run("before it is reported", func(t *testing.T) {
-		runScenario(t, newErasureSettings(), func(s *scenario) {
+		// The successor must keep its tables until all PUTs have expired.
+		settings := newErasureSettings()
+		settings.Storage.ErasureDelay = 18 * time.Minute
+		runScenario(t, settings, func(s *scenario) {
 			successor := s.warmSuccessor()
 			gets := s.matchShardGets(Drop, successor, "shards/0/")
 			isErased := s.deleteAccount()
-			s.RunFor(stepTimeout)
+			s.RunFor(stepTimeout + settings.getSettlingTime())
 			s.require(!s.isValueStored() && s.isValueCached(successor), "the value only on the successor's disk")
 			s.require(!isErased(), "no report of the erasure")
 			gets.Remove()

@@ -146,7 +146,7 @@ func (w *workload) recordAcknowledgement(call *Call) {
 		w.revisions[[3]string{account, string(operation.Collection), string(operation.Key)}] = call.GetRevision()
 	}
 	if call.write.DeleteAccount && !w.isWatchingErasure {
-		w.isWatchingErasure, w.bucket.onStored = true, w.checkErasuresAreFinal
+		w.isWatchingErasure = true
 		w.watchErasure(w.checker.shards[call.shard].entries[call.GetRevision()])
 	}
 }
