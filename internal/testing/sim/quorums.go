@@ -62,6 +62,9 @@ func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epoc
 			return
 		}
 	}
+	if !k.current.HasLossReport(s.id, started.number) {
+		return
+	}
 	continuesBase := func(f protocol.WitnessFragment) bool {
 		return f.End.Epoch == base.Epoch && f.Base.Index <= base.Index && base.Index < f.End.Index
 	}
