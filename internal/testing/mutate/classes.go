@@ -33,6 +33,7 @@ var livenessMutations = []string{
 	"promise_reads_of_one_shard_refused",
 	"promise_reports_leave_controller_in_outage",
 	"recovery_ignores_memory",
+	"refuse-flags-of-late-member",
 	"rule_03_witness_memory_unbounded",
 	"rule_05_witnesses_never_sufficient",
 	"rule_08_answers_never_discarded",

@@ -49,3 +49,10 @@ func (c *Cluster) requestSettingsChange(changes settings.Assignments) {
 		})
 	}
 }
+
+// checkSettingsChange requires a request for the revision that a change replaces, so that no late one undoes another.
+func (k *checker) checkSettingsChange(previous, next settings.Record) {
+	if previous.IsSet() && next.Revision > previous.Revision && !k.requestedRevisions[previous.Revision] {
+		k.failf("operator", "revision %d of the settings was replaced without a request for it", previous.Revision)
+	}
+}

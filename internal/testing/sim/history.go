@@ -19,6 +19,8 @@ type checker struct {
 	*Cluster
 	current       *clustermap.Map
 	committedMaps []timedMap
+	// requestedRevisions has the revisions of the settings that an operator has asked to change.
+	requestedRevisions map[uint64]bool
 	// entryBytes is the size of all entries ever seen.
 	entryBytes int64
 	mapCommits mapCommits
@@ -97,7 +99,7 @@ func newChecker(c *Cluster) checker {
 	k := checker{
 		Cluster: c, current: &clustermap.Map{Shards: make([]clustermap.Shard, c.Settings.ShardCount)},
 		streams: map[clustermap.Incarnation]*streamHistory{}, writes: map[record.RequestID]*writeHistory{},
-		orphanedAt: map[string]time.Duration{},
+		orphanedAt: map[string]time.Duration{}, requestedRevisions: map[uint64]bool{},
 	}
 	for id := range record.ShardID(c.Settings.ShardCount) {
 		k.shards = append(k.shards, &shardHistory{

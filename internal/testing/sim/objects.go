@@ -213,6 +213,7 @@ func (k *checker) observeMap(data []byte) error {
 	k.mapCommits.record(next, data)
 	k.current, k.committedMaps = next, append(k.committedMaps, timedMap{next, k.now})
 	k.traceMap(previous, next)
+	k.checkSettingsChange(previous.Settings, next.Settings)
 	if next.Version != previous.Version+1 {
 		k.failf("P4", "map version %d follows version %d", next.Version, previous.Version)
 	}

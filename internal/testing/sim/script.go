@@ -101,6 +101,9 @@ func (c *Cluster) SendAdmin(p *Process, request status.Request) *Call {
 	body, _ := json.Marshal(request)
 	call := newCall(wire.FrameAdmin)
 	call.payload = append(call.payload, body...)
+	if request.Action == status.ActionChangeSettings {
+		c.checker.requestedRevisions[request.SettingsRevision] = true
+	}
 	// A declaration names a node, so it may apply to any process that the node has when it arrives.
 	c.recordDeclaration(request)
 	p.post(c.drawNetworkDelay(), func() {
