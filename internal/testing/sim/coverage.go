@@ -82,6 +82,7 @@ const (
 	PathArbitraryConfig
 	PathDuplicateEndpoint
 	PathRolledBackMap
+	PathFinalErasure
 	PathCount
 )
 
@@ -156,6 +157,7 @@ var pathNames = [PathCount]string{
 	PathArbitraryConfig:         "epoch that the controller did not choose",
 	PathDuplicateEndpoint:       "another machine starts at a running process's address",
 	PathRolledBackMap:           "start on a rolled-back map",
+	PathFinalErasure:            "late PUTs and a stalled process follow a final erasure",
 }
 
 func (p Path) String() string { return pathNames[p] }

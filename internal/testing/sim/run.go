@@ -59,6 +59,7 @@ var phases = []struct {
 	{"restarts", (*run).maybeRestartNodes},
 	{"flood", (*run).maybeFloodAccount},
 	{"erasure", (*run).maybeRequireErasure},
+	{"final erasure", (*run).maybeUndoErasure},
 	{"quiet", (*run).maybeQuiesce},
 	{"copied bucket", (*run).maybeCopyBucket},
 	{"emptied bucket", (*run).maybeEmptyBucket},
@@ -107,7 +108,7 @@ func (r *run) drawFocus() string {
 		return ""
 	}
 	return drawOne(r.random, "silent nodes", "cut-off owner", "death under a fault", "slow bucket", "erasure",
-		"damaged object", "damaged object", "damaged object")
+		"final erasure", "damaged object", "damaged object", "damaged object")
 }
 
 // drawPhase decides whether an optional phase runs. A biased seed favours the rare ones.

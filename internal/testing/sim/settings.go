@@ -109,6 +109,7 @@ func drawSettings(seed uint64) Settings {
 	s.hasHeavyLoad = seed%50 == 0
 	// Few processes keep a lease after a false statement, so these seeds test the seals against running processes.
 	s.OutlivesDeclarations = seed%4 == 3
+	s.IgnoresExpiry = seed%7 == 2
 	if seed >= FirstBiasedSeed {
 		s.applyBias(random)
 	}
