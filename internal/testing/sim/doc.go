@@ -14,7 +14,8 @@
 // their cursor.
 //
 // Every seed has the first two phases and the last. It draws the others. Seeds from FirstBiasedSeed on
-// favour the rare phases and the most demanding settings.
+// favour the rare phases and the most demanding settings. Some seeds repeat one phase, and every fifth has
+// one busy shard whose replicas keep ending while witnesses hold its last writes.
 //
 //   - Faults: 4 to 24 s of the faults below, aimed at a shard's participants, the controller or a
 //     feed, at random times or at a step such as a log query, a hedge or a seal. What must hold: If
@@ -22,6 +23,9 @@
 //     or loses a write.
 //   - Repair: All faults end. Each ended process is restarted or declared dead. What must hold: P5,
 //     then ready.
+//   - Start on a copy: A second run of the seed continues or restarts, also with fast clocks, and is
+//     discarded. The first then starts on the bucket as it was. What must hold: No revision repeats, and
+//     no condition or cursor of the discarded history is accepted.
 //   - Silent nodes: One to five die silently, sometimes while the surviving follower lags. No operator
 //     acts. What must hold: P5, except on the shards that the guarantees let wait.
 //   - Cut-off owner: It stays paused, throttled, or cut off from its followers, the controller, all
@@ -29,6 +33,7 @@
 //   - Isolated minority: It reaches only the bucket. What must hold: P5 on every shard.
 //   - Death under a fault: The controller's bucket requests keep failing, the cluster stays split in halves,
 //     or a restarted node cannot join. An owner is killed meanwhile. What must hold: P5 on every shard.
+//   - Slow bucket: All PUTs or GETs take up to 2 s, and an owner ends meanwhile. What must hold: P5.
 //   - Restarts: A rolling restart, rolling kills or a crash loop. What must hold: P5 from each step,
 //     no loss, and then no node owns over 1.3 times its share, rounded up.
 //   - Flood: One account exceeds its share of its shard, first while a replica fails and then
@@ -36,6 +41,8 @@
 //     by the admission queue, at once or later.
 //   - Erasure: An account is deleted, and sometimes a replica of its shard ends. What must hold: The
 //     values of all deleted accounts leave the tables, and then the log, within their delays.
+//   - Final erasure: Late PUTs and a stalled process keep a deleted account's values until the erasure
+//     is reported. What must hold: The values never return.
 //   - Quiet: No load. What must hold: Old segments, configurations and members go, and only the
 //     controller's poll of the map remains.
 //   - Copied bucket: Three nodes start on a copy. What must hold: They get no link to the cluster, and
@@ -46,6 +53,8 @@
 //     cluster's, with nodes running or stopped. It is restored later. What must hold: Within 30 s all
 //     shards serve or status names the object. Other shards stay writable, and service returns after
 //     the repair.
+//   - Rolled-back map: The map loses its versions since before a flushed epoch. What must hold: Running
+//     nodes notice it, no start succeeds, and a paused survivor commits nothing.
 //   - Cold start: All processes are killed 5 s after the last write. They restart together or
 //     staggered, sometimes on each other's addresses. What must hold: P5. Every account and the change
 //     stream are read from the bucket alone.
@@ -55,14 +64,17 @@
 // # Faults
 //
 //   - Process: crash with or without resets, pause, clean stop, drain, reboot, restart at the same or another
-//     endpoint, restart of all, a second process of a paused node.
-//   - Operator: true and false declarations of death, --declare-dead-after.
+//     endpoint, restart of all, a second process of a paused node, also at its address.
+//   - Operator: true and false declarations of death, also of a majority; --declare-dead-after.
+//   - Controller: epochs with arbitrary participants.
 //   - Network: symmetric, one-way and partial partitions; resets that lose a suffix; lost, late and
 //     repeated frames; full socket buffers; throttled links.
 //   - Clock: one node off by up to a day, or several by up to 2 s.
 //   - Disk: full; cache files corrupt, truncated, removed or exchanged.
 //   - Bucket, for some nodes or all: errors, hangs, slow or lost replies, PUTs and DELETEs applied
 //     late or twice, listings that are not snapshots.
+//   - Lasting conditions, of which a seed draws a subset: a slow bucket, late flushes or maps, a partial
+//     network for each epoch, and a fault after each new epoch, fetch or PUT of unknown outcome.
 //
 // # Checks
 //
@@ -79,7 +91,7 @@
 //     position never names two entries. No owner answers a request that arrived after a later epoch
 //     began, unless it was falsely declared dead.
 //   - P3: A refused attempt leaves no entry. A reply reveals only entries that the configuration's
-//     commit rule has committed.
+//     commit rule has committed. An owner without followers, or behind on its flushes, accepts no write.
 //   - P4: Manifests and maps never go backward. A checkpoint is committed, and later epochs inherit
 //     it. No seal, named table or uncheckpointed segment is deleted. No reply is data_corrupt unless
 //     an object was damaged.
@@ -91,6 +103,10 @@
 //   - Erasure: Once the nodes report an erasure, no table or segment has an earlier value of the
 //     account, except one that a late PUT or a replaced process has stored since the query, or in the
 //     stream of a process that has left the map.
+//   - Invariants: Each step of the safety argument holds when it is taken, whether or not a wrong answer
+//     follows. A durable point is committed and stored; an answer has all that its sender acknowledged; an
+//     epoch starts on enough answers; a result follows a confirmation and a lease; a process that may
+//     hold a lease is not dead.
 //   - Memory: The log entries that are reachable from a process's core fit the sum of its limits.
 //   - Other: No panic, livelock, malformed frame, second reply or unrequested exit.
 //
