@@ -58,7 +58,8 @@ func startInjector(c *Cluster) *injector {
 		i.delayReplication()
 	}
 	if c.Settings.DeclareDeadAfter > 0 && c.drawChance(0.4) {
-		i.schedule(c.drawDuration(0, maxFaultDuration/2), i.outlastDeclarationTimeout)
+		i.schedule(c.drawDuration(0, maxFaultDuration/2),
+			drawOne(c.random, i.outlastDeclarationTimeout, func() { i.declareMajority(nil) }))
 	}
 	return i
 }

@@ -285,7 +285,7 @@ func (p *Process) selectSocket(other *Process) {
 		p.Core.HandleDisconnected(other.Incarnation)
 	case pair.active:
 	default:
-		pair.active = selected
+		pair.active, p.history.heardAt[other.Incarnation] = selected, p.cluster.now
 		p.Core.HandleConnected(other.Incarnation, selected)
 	}
 }

@@ -287,7 +287,8 @@ func (i *injector) declareMajority([]*Process) {
 			p.Pause()
 			i.scheduleRepair(p.Resume)
 		}
-		if index < 2 || i.drawChance(0.5) {
+		// With DeclareDeadAfter, the others need no request.
+		if i.Settings.DeclareDeadAfter == 0 && (index < 2 || i.drawChance(0.5)) {
 			i.DeclareDead(p, maxFaultDuration)
 		}
 	}
