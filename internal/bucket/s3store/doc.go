@@ -15,6 +15,8 @@
 //   - Recoveries, user reads, checkpoints and background jobs, in that order, share 512 slots. A 503
 //     limits their rate for about 2 s, or 8 s for compaction and other background jobs, which also
 //     get only half of the slots.
+//   - 503s that persist at under a fifth of the requests, and do not rise with the rate, cause no limit.
+//     Recoveries also keep a rate that falls from 200 a second to 0 as the share of 503s rises to a third.
 //   - User reads take turns by account. Under a lasting backlog, one whose account would wait over half a
 //     second is refused at once.
 //   - Map, flush, recovery and user read requests get a second attempt above the measured tail. The

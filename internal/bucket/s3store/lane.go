@@ -32,6 +32,13 @@ const (
 	writeFairnessGain = 0
 )
 
+// Many nodes that share a low limit get a fifth of 503s even while each limits its rate, so a higher maxRatio would
+// give the bucket to the nodes in a trial. Background work tolerates less, so that other nodes' reads end its trials.
+var (
+	foregroundTolerance = errorTolerance{maxRatio: 0.2, minErrorCount: 5}
+	backgroundTolerance = errorTolerance{maxRatio: 0.15, minErrorCount: 24}
+)
+
 var (
 	errQueueFull = errors.New("too many bucket requests are queued")
 	errNoSlot    = fmt.Errorf("%w: all connections that the memory limit permits are in use", bucket.ErrOverloaded)
@@ -93,9 +100,19 @@ func newWriteLane(deferrableLimit int) *lane {
 }
 
 func newLane(fairnessGain float64, deferrableLimit int) *lane {
+	foreground := rateLimit{
+		meanDoublingTime: foregroundDoublingTime, fairnessGain: fairnessGain,
+		tolerance: foregroundTolerance,
+	}
+	recovery := foreground
+	// A floor raises the ratio of 503s under a real limit, which holds the slowest nodes back most.
+	recovery.hasFloor, recovery.fairnessGain = true, 1.5*fairnessGain
 	l := &lane{deferrableLimit: deferrableLimit, tiers: []tier{
-		{bucket.PriorityRecovery, rateLimit{meanDoublingTime: foregroundDoublingTime, fairnessGain: fairnessGain}},
-		{bucket.PriorityCompaction, rateLimit{meanDoublingTime: backgroundDoublingTime}},
+		{bucket.PriorityRecovery, recovery},
+		{bucket.PriorityRead, foreground},
+		{bucket.PriorityCompaction, rateLimit{
+			meanDoublingTime: backgroundDoublingTime, tolerance: backgroundTolerance,
+		}},
 	}}
 	l.createdAt = time.Now()
 	l.ownRequester.IsAccepted.Store(true)
