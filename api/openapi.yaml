@@ -461,6 +461,20 @@ paths:
                 required: [address]
                 properties:
                   address: {type: string}
+                  cluster_id: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tunnel:
+    get:
+      operationId: openTunnel
+      tags: [cluster]
+      summary: Relay this connection to a node's binary port
+      description: For commands that reach only an HTTP port. That node authenticates the client itself.
+      parameters:
+        - {name: address, in: query, required: true, description: The advertised address of a node of this cluster., schema: {type: string}}
+        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [qshard]}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "101": {description: The connection now carries the binary protocol.}
         default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{node}/drain:
     post:

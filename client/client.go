@@ -61,6 +61,11 @@ type Options struct {
 	// own spends less than half the CPU on a write, since no call moves between threads; see
 	// journal/client-batching.md. It is off because the application must poll. It requires Unix.
 	ManualPolling bool
+	// IsOperator is for tools that must work when applications cannot. The Client may then take the few connections
+	// that a node reserves beyond its limit. It also reaches a node that it cannot dial through the HTTP port of an
+	// endpoint, such as a forwarded one, unless it has ManualPolling. It is off because a fleet would use up
+	// the reserve. See journal/connection-limits.md.
+	IsOperator bool
 }
 
 // Client is a handle on one cluster. It is safe for concurrent use, and is meant to be shared.
@@ -75,6 +80,10 @@ type Client struct {
 	routes atomic.Pointer[routeTable]
 	// clusterID is learned from the first node. No call is sent to a node of another cluster.
 	clusterID atomic.Pointer[string]
+	// discoveryURL is the endpoint that has last answered a discovery.
+	discoveryURL atomic.Pointer[string]
+	// prefersTunnel says that the last connection was made through discoveryURL.
+	prefersTunnel atomic.Bool
 	// replacement changes each time that an endpoint mismatches while no node of the cluster is reachable.
 	replacement atomic.Pointer[Error]
 	failures    failureCounter

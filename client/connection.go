@@ -120,6 +120,10 @@ func (c *connection) writeDirectly() {
 }
 
 func (c *connection) writeUntilIdle() error {
+	// writeDirectly may have left a backlog, and no batch.
+	if err := c.socket.drainBacklog(); err != nil {
+		return err
+	}
 	for isTaken := true; isTaken; isTaken = c.takeNextBatch(false) {
 		// The socket copies what the kernel does not take, so it gets a large batch in parts.
 		for part := range slices.Chunk(c.batch, maxBufferBytes) {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -71,13 +72,24 @@ func (c *Client) dial(ctx context.Context, endpoint string) (*connection, *Error
 
 func (c *Client) openConnection(ctx context.Context, address string) (*connection, error) {
 	if isURL(address) {
-		var err error
-		address, err = c.discoverAddress(ctx, address)
+		discovered, err := c.discoverAddress(ctx, address)
 		if err != nil {
 			return nil, err
 		}
+		c.discoveryURL.Store(new(address))
+		address = discovered
 	}
-	dialed, err := c.dialHost(ctx, address)
+	if baseURL := c.discoveryURL.Load(); baseURL != nil && c.options.IsOperator && !c.options.ManualPolling {
+		return c.openDirectlyOrTunneled(ctx, *baseURL, address)
+	}
+	return c.greetNode(ctx, c.dialHost, address)
+}
+
+// greetNode dials address, and completes the handshake.
+func (c *Client) greetNode(
+	ctx context.Context, dial func(context.Context, string) (net.Conn, error), address string,
+) (*connection, error) {
+	dialed, err := dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +102,7 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
 	welcome, err := wire.Greet(connection, wire.Hello{
 		Token: c.options.Token, MinorVersion: wire.MinorVersion, HasChecksums: c.options.TLS == nil,
+		IsOperator: c.options.IsOperator,
 	})
 	if !stopClosing() {
 		return nil, fmt.Errorf("handshake: %w", ctx.Err())
@@ -134,40 +147,66 @@ func (c *Client) checkClusterID(clusterID string) error {
 	return fmt.Errorf("%w %q, expected %q", errOtherCluster, clusterID, *c.clusterID.Load())
 }
 
-// discoverAddress asks a node's HTTP API for the address of its binary protocol.
-func (c *Client) discoverAddress(ctx context.Context, baseURL string) (string, error) {
+// httpReply has the fields of a discovery, or of an error.
+type httpReply struct {
+	Address, Message string
+	ClusterID        string `json:"cluster_id"`
+}
+
+func readHTTPReply(response *http.Response) (reply httpReply, err error) {
+	defer response.Body.Close()
+	err = json.NewDecoder(io.LimitReader(response.Body, maxDiscoveryBytes)).Decode(&reply)
+	return reply, err
+}
+
+// discoverAddress asks a node's HTTP API for the address of its binary protocol. It binds the Client to that node's
+// cluster, because behind a forwarded port the address can belong to another one.
+func (c *Client) discoverAddress(ctx context.Context, baseURL string) (address string, _ error) {
+	err := c.requestHTTP(ctx, baseURL, "/v1/discovery", http.Header{},
+		func(response *http.Response, _ net.Conn) error {
+			reply, err := readHTTPReply(response)
+			switch {
+			case response.StatusCode == http.StatusUnauthorized:
+				return record.Errorf(record.CodeUnauthenticated, "%s", reply.Message)
+			case response.StatusCode == http.StatusForbidden:
+				return record.Errorf(record.CodePermissionDenied, "%s", reply.Message)
+			case err != nil || response.StatusCode != http.StatusOK || reply.Address == "":
+				return fmt.Errorf("GET /v1/discovery returned status %d and no node address", response.StatusCode)
+			}
+			address = reply.Address
+			return c.checkClusterID(reply.ClusterID)
+		})
+	return address, err
+}
+
+// requestHTTP sends a GET on a connection of its own. handle must close the response's body, or keep the connection.
+func (c *Client) requestHTTP(
+	ctx context.Context, baseURL, target string, header http.Header, handle func(*http.Response, net.Conn) error,
+) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	var connection atomic.Pointer[net.Conn]
 	dialServer := func(_ context.Context, _, address string) (net.Conn, error) {
 		dialed, err := c.dialHost(ctx, address)
 		timer := time.AfterFunc(dialTimeout, func() { cancel(context.DeadlineExceeded) })
 		context.AfterFunc(ctx, func() { timer.Stop() })
+		connection.Store(&dialed)
 		return dialed, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet,
-		strings.TrimSuffix(baseURL, "/")+"/v1/discovery", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(baseURL, "/")+target, nil)
 	if err != nil {
-		return "", err
+		return err
 	}
+	request.Header = header
 	if c.options.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.options.Token)
 	}
+	//nolint:bodyclose // handle does.
 	response, err := (&http.Transport{
 		DialContext: dialServer, TLSClientConfig: c.options.TLS, DisableKeepAlives: true,
 	}).RoundTrip(request)
 	if err != nil {
-		return "", err
+		return err
 	}
-	defer response.Body.Close()
-	var reply struct{ Address, Message string }
-	err = json.NewDecoder(io.LimitReader(response.Body, maxDiscoveryBytes)).Decode(&reply)
-	switch {
-	case response.StatusCode == http.StatusUnauthorized:
-		return "", record.Errorf(record.CodeUnauthenticated, "%s", reply.Message)
-	case response.StatusCode == http.StatusForbidden:
-		return "", record.Errorf(record.CodePermissionDenied, "%s", reply.Message)
-	case err != nil || response.StatusCode != http.StatusOK || reply.Address == "":
-		return "", fmt.Errorf("GET /v1/discovery returned status %d and no node address", response.StatusCode)
-	}
-	return reply.Address, nil
+	return handle(response, *connection.Load())
 }

@@ -24,7 +24,12 @@ type socket struct {
 // which would wake a thread for each packet. Read then returns os.ErrDeadlineExceeded if nothing has
 // arrived, which TLS can resume from.
 func (s *socket) stopBlocking(shouldDetach bool) error {
-	raw, err := s.Conn.(syscall.Conn).SyscallConn()
+	direct, hasDescriptor := s.Conn.(syscall.Conn)
+	if !hasDescriptor {
+		s.writeAvailable = func([]byte) (int, error) { return 0, nil }
+		return nil
+	}
+	raw, err := direct.SyscallConn()
 	if err != nil {
 		return err
 	}

@@ -75,6 +75,7 @@ func (f *ClientFlags) newClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.IsOperator = true
 	return client.New(options)
 }
 

@@ -46,7 +46,7 @@ func (c *ImportCommand) Run(ctx context.Context, streams *Streams) error {
 	if err != nil {
 		return err
 	}
-	options.FailFastWhenFull = true
+	options.FailFastWhenFull, options.IsOperator = true, true
 	cluster, err := client.New(options)
 	if err != nil {
 		return err

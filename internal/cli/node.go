@@ -44,6 +44,8 @@ type NodeCommand struct {
 	CredentialsDir string `group:"Network" placeholder:"DIR" help:"The 'node' directory made by 'qshard credentials'. Turns on TLS and tokens."`
 	Insecure       bool   `group:"Network" help:"Listen off loopback without credentials. Anyone who can connect can read, write and act as a peer."`
 
+	ShutdownDelay time.Duration `group:"Network" default:"5s" help:"After SIGTERM, fail /readyz/node and keep serving for at least this long, so that a load balancer removes the node first."`
+
 	CacheDir    string        `group:"Resources" placeholder:"DIR" help:"Directory of the disposable disk cache, or 'none' (default: a directory for this node under the user's cache directory)."`
 	MemoryLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Memory for the whole process, such as 4GiB (default: 3/4 of the machine's or cgroup's memory)."`
 	CacheLimit  ByteSize      `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir (default: half of the free space)."`
@@ -77,6 +79,8 @@ func (c *NodeCommand) Validate() error {
 		return fmt.Errorf("--processors is %d, but must not be negative", c.Processors)
 	case c.BucketIdleTimeout < 0:
 		return fmt.Errorf("--bucket-idle-timeout is %v, but must not be negative", c.BucketIdleTimeout)
+	case c.ShutdownDelay < 0:
+		return fmt.Errorf("--shutdown-delay is %v, but must not be negative", c.ShutdownDelay)
 	case c.SlowRequestThreshold < 0:
 		return fmt.Errorf("--slow-request-threshold is %v, but must not be negative", c.SlowRequestThreshold)
 	case c.SilenceTimeout != 0 &&
@@ -144,7 +148,7 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		ProcessorCount:   c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
 		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, SettingFlags: c.getAssignments(),
 		SilenceTimeout: c.SilenceTimeout, CheckpointAge: c.CheckpointAge,
-		BucketIdleTimeout:    c.BucketIdleTimeout,
+		BucketIdleTimeout: c.BucketIdleTimeout, ShutdownDelay: c.ShutdownDelay,
 		SlowRequestThreshold: c.SlowRequestThreshold, Version: getVersion(), Logger: logger,
 	}
 }

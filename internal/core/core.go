@@ -65,6 +65,9 @@ type Config struct {
 	GetLogTiming func(erasureDelay time.Duration) (checkpointAge, trimInterval time.Duration)
 	// UploadIdleTimeout is erasure.PermitsConfig.UploadIdleTimeout.
 	UploadIdleTimeout time.Duration
+	// ShutdownDelay is the least time for which a stopping node is unready and still serves, so that a load balancer
+	// removes it first. The handoff runs meanwhile.
+	ShutdownDelay time.Duration
 	// See controller.Config.
 	InitialNodeCount int
 	SilenceTimeout   time.Duration

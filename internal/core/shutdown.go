@@ -56,7 +56,7 @@ func (c *Core) tickShutdown() {
 	elapsed := c.config.Executor.Now() - c.shutdown.phaseStartedAt
 	switch c.shutdown.phase {
 	case phaseDraining:
-		if c.isDrained() || elapsed > drainTimeout {
+		if elapsed >= c.config.ShutdownDelay && (c.isDrained() || elapsed > drainTimeout) {
 			c.config.Logger.Info("stopping: flushing", "is_drained", !c.current.IsNeeded(c.self))
 			c.host.Stop()
 			c.guard.StopJobs()

@@ -134,5 +134,6 @@ func (c *Config) buildEnvironment() []string {
 	if c.hasStandIn() {
 		environment = append(environment, StandInEnvironment...)
 	}
-	return append(environment, c.Environment...)
+	// No load balancer is in front of these nodes. Unlike a flag, a variable also suits an older Binary.
+	return append(append(environment, "QSHARD_SHUTDOWN_DELAY=0s"), c.Environment...)
 }

@@ -166,6 +166,8 @@ type Hello struct {
 	MinorVersion int `json:"minor_version,omitempty"`
 	// HasChecksums is sent by a client without TLS. See Welcome.
 	HasChecksums bool `json:"checksums,omitempty"`
+	// IsOperator asks for one of the connections that a node reserves beyond its limit on clients.
+	IsOperator bool `json:"operator,omitempty"`
 	// ClusterID is required from a peer. A node refuses a client that sends another one than its own.
 	ClusterID string `json:"cluster_id,omitempty"`
 	// Incarnation is nonzero exactly when the dialer is a peer.
@@ -195,6 +197,9 @@ type Welcome struct {
 	// IsUnregistered marks the refusal of a peer whose registration is not in the node's bucket.
 	IsUnregistered bool `json:"unregistered,omitempty"`
 }
+
+// TunnelProtocol is the value of Upgrade with which a node's HTTP API relays a connection to a binary port.
+const TunnelProtocol = "qshard"
 
 // WriteHandshake sends a Hello or a Welcome.
 func WriteHandshake(w io.Writer, frameType FrameType, message any) error {

@@ -13,13 +13,17 @@ func addConnectionToContext(ctx context.Context, connection net.Conn) context.Co
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
 
+func unwrapTLS(connection net.Conn) net.Conn {
+	if secure, ok := connection.(*tls.Conn); ok {
+		return secure.NetConn()
+	}
+	return connection
+}
+
 // resetConnection ends the connection of r without blocking, and drops what the kernel has yet to send.
 func resetConnection(r *http.Request) {
-	connection := r.Context().Value(connectionKey{})
-	if secure, ok := connection.(*tls.Conn); ok {
-		connection = secure.NetConn()
-	}
-	if tcp, ok := connection.(*net.TCPConn); ok {
+	connection, _ := r.Context().Value(connectionKey{}).(net.Conn)
+	if tcp, ok := unwrapTLS(connection).(*net.TCPConn); ok {
 		// These fail only on a connection that is closed already.
 		_, _ = tcp.SetLinger(0), tcp.Close()
 	}

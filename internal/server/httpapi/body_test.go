@@ -3,9 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"encoding/base64"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -87,15 +85,6 @@ func TestExhaustedBodyBudgetRefusesOnlyLargeBodies(t *testing.T) {
 	}
 	e.send(http.MethodPut, recordPath+"?timeout=10ms", large).expectError(http.StatusTooManyRequests, "buffer_full")
 	e.send(http.MethodPut, recordPath, large[1:]).expectOK()
-}
-
-func TestConnectionsAreBounded(t *testing.T) {
-	e, _, s := startScripted(t)
-	s.connectionCount.Store(maxConnectionCount - 1)
-	e.receive(e.open(e.formatHead(http.MethodGet, "/healthz")), http.MethodGet, "/healthz").expectOK()
-	if _, err := e.open("").Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-		t.Errorf("a connection over the limit gave %v, expected EOF", err)
-	}
 }
 
 func TestSmallNodeLimitsBatchBodyButTakesLargestWrite(t *testing.T) {

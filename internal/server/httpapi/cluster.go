@@ -40,7 +40,11 @@ func (s *server) getTop(x *exchange) error {
 }
 
 func (s *server) getDiscovery(x *exchange) error {
-	return x.replyWithJSON(map[string]string{"address": s.AdvertiseAddress}, nil)
+	reply := map[string]string{"address": s.AdvertiseAddress}
+	if s.GetClusterID != nil {
+		reply["cluster_id"] = s.GetClusterID()
+	}
+	return x.replyWithJSON(reply, nil)
 }
 
 func (s *server) drainNode(x *exchange) error {

@@ -16,7 +16,11 @@ const (
 	// and about 150 KiB with the longest header and the largest reply that needs no budget.
 	memoryPerConnectionBytes = 512 << 10
 	typicalConnectionBytes   = 40 << 10
-	maxConnectionCount       = 8192
+	// maxConnectionCount keeps a large node from reserving gigabytes for connections.
+	maxConnectionCount = 32768
+	// For every reserveDivisor data connections there is one for other requests, and one tunnel, which takes two
+	// descriptors. An operator's command needs a tunnel to each node.
+	reserveDivisor, minTunnelCount = 8, 64
 
 	// budgetDivisor gives each budget its share of the node's limit.
 	budgetDivisor  = 32
@@ -50,7 +54,9 @@ func (b *bodyBudget) hasWaiters() bool { return !b.TryAcquire(0) || !b.lookupBud
 // limits bound the memory of requests. Each kind has its own budget, so that slow clients of one
 // kind leave the others working.
 type limits struct {
-	connectionLimit int64
+	// See connectionTable.
+	connectionLimit, reserveCount int64
+	tunnelSlots                   budget
 	// bodyBudget and resultBudget count the bytes of large request bodies and of large results.
 	smallBodyBudget, bodyBudget bodyBudget
 	resultBudget                budget
@@ -63,11 +69,17 @@ type limits struct {
 
 // newLimits gives all budgets the same size, but each at least its largest item. A body as long as the
 // largest frame fits any write in base64.
-func newLimits(memoryBytes int64) limits {
+func newLimits(memoryBytes, descriptorLimit int64) limits {
+	connectionCount := min(memoryBytes/memoryPerConnectionBytes, maxConnectionCount)
+	if descriptorLimit > 0 {
+		connectionCount = min(connectionCount, max(descriptorLimit*reserveDivisor/(reserveDivisor+3), reserveDivisor))
+	}
+	reserveCount := connectionCount / reserveDivisor
 	budgetBytes := min(memoryBytes/budgetDivisor, maxBudgetBytes)
 	pageCount := max(budgetBytes/record.MaxPageBytes, 1)
 	return limits{
-		connectionLimit:  min(memoryBytes/memoryPerConnectionBytes, maxConnectionCount),
+		connectionLimit: connectionCount, reserveCount: reserveCount,
+		tunnelSlots:      newBudget(max(reserveCount, minTunnelCount)),
 		smallBodyBudget:  newBodyBudget(memoryBytes / smallBodyDivisor),
 		bodyBudget:       newBodyBudget(max(budgetBytes, wire.MaxPayloadBytes)),
 		resultBudget:     newBudget(max(budgetBytes, record.MaxPageBytes)),
@@ -80,9 +92,15 @@ func newLimits(memoryBytes int64) limits {
 
 // GetMemoryBytes returns what the server of a node with memoryLimitBytes holds when all its limits are reached.
 func GetMemoryBytes(memoryLimitBytes int64) int64 {
-	l := newLimits(memoryLimitBytes)
-	return l.connectionLimit*typicalConnectionBytes + l.exportSlots.size*record.MaxPageBytes +
+	l := newLimits(memoryLimitBytes, 0)
+	return (l.connectionLimit+l.reserveCount)*typicalConnectionBytes + l.exportSlots.size*record.MaxPageBytes +
 		l.smallBodyBudget.size + l.bodyBudget.size + l.resultBudget.size + l.readAheadBudget.size
+}
+
+// CountDescriptors returns how many sockets a server opens when all its limits are reached.
+func CountDescriptors(memoryLimitBytes, descriptorLimit int64) int64 {
+	l := newLimits(memoryLimitBytes, descriptorLimit)
+	return l.connectionLimit + l.reserveCount + 2*l.tunnelSlots.size
 }
 
 // newRefusal counts and returns the error of a request for which a budget has no room.

@@ -75,6 +75,7 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodGet, "/v1/top", read, s.getTop, "limit")
 	add(http.MethodGet, "/v1/routes", monitor, s.getRoutes)
 	add(http.MethodGet, "/v1/discovery", monitor, s.getDiscovery)
+	add(http.MethodGet, "/v1/tunnel", monitor, s.openTunnel, "address")
 	add(http.MethodPost, "/v1/nodes/{node}/drain", admin, withoutIdempotencyKey(s.withoutBody(s.drainNode)))
 	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin,
 		withoutIdempotencyKey(s.withoutBody(s.declareNodeDead)), "dry_run", "force")
@@ -137,6 +138,9 @@ func (s *server) serveRoute(x *exchange, path string) error {
 		return err
 	}
 	if route.permission == security.PermissionRead || route.permission == security.PermissionWrite {
+		if err := s.admitDataRequest(x); err != nil {
+			return err
+		}
 		x.startTime = time.Now()
 		if x.account != "" {
 			s.pointToOwner(x)

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"syscall"
 	"time"
@@ -64,10 +63,7 @@ func getAcknowledgedBytes(connection net.Conn) (totalBytes uint64) {
 
 // controlSocket does nothing for a connection that is closed or has no socket.
 func controlSocket(connection net.Conn, control func(fd int)) {
-	if secured, ok := connection.(*tls.Conn); ok {
-		connection = secured.NetConn()
-	}
-	if socket, ok := connection.(syscall.Conn); ok {
+	if socket, ok := unwrapTLS(connection).(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) { control(int(fd)) })
 		}

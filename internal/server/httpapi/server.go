@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
 
@@ -26,7 +27,6 @@ const (
 	// transferTimeout is how long a client may take to send progressBytes of a body, or to receive one chunk of
 	// a reply.
 	transferTimeout = 30 * time.Second
-	refusalDelay    = time.Millisecond
 	idleTimeout     = 2 * time.Minute
 
 	// maxHeaderBytes leaves room for the longest names with every byte percent-encoded.
@@ -39,6 +39,8 @@ type Config struct {
 	Client *client.Client
 	// MemoryLimitBytes is that of the whole node. It scales the limits on connections, bodies and replies.
 	MemoryLimitBytes int64
+	// DescriptorLimit, unless 0, lowers the limits on connections so that the server opens at most that many.
+	DescriptorLimit int64
 	// AdvertiseAddress is the host:port of the node's binary protocol.
 	AdvertiseAddress string
 	Logger           *slog.Logger
@@ -46,6 +48,10 @@ type Config struct {
 	PathHeaderPolicy PathHeaderPolicy
 	// Metrics is mounted at /metrics, and StatusPage at / and below /ui/. Either may be nil.
 	Metrics, StatusPage http.Handler
+	// GetClusterID, unless nil, names the cluster in a discovery.
+	GetClusterID func() string
+	// IsNodeAddress, unless nil, permits tunnels to other addresses than AdvertiseAddress.
+	IsNodeAddress func(address string) bool
 	// CheckReady, unless nil, is the node's own part of /readyz.
 	CheckReady func() error
 	// OnRefusal, unless nil, is told of each request that the server refuses for lack of its own resources.
@@ -55,9 +61,9 @@ type Config struct {
 type server struct {
 	Config
 	limits
-	httpServer      *http.Server
-	routes          []route
-	connectionCount atomic.Int64
+	httpServer  *http.Server
+	routes      []route
+	connections connectionTable
 	// unlimitedConnections maps each net.Conn of liftUnsentLimit to the context.CancelFunc of its watcher.
 	unlimitedConnections sync.Map
 	// resultRefusalCount counts the requests that have waited for resultBudget without success.
@@ -73,7 +79,8 @@ func NewServer(config Config) *http.Server {
 		config.Logger = slog.Default()
 	}
 	lifetime, endLifetime := context.WithCancel(context.Background())
-	s := &server{Config: config, lifetime: lifetime, limits: newLimits(config.MemoryLimitBytes)}
+	s := &server{Config: config, lifetime: lifetime, limits: newLimits(config.MemoryLimitBytes, config.DescriptorLimit)}
+	s.connections = newConnectionTable(s.connectionLimit, s.reserveCount)
 	s.routes = s.buildRoutes()
 	// With HTTP/2, one connection would carry many requests past connectionLimit.
 	var protocols http.Protocols
@@ -99,19 +106,30 @@ func (s *server) limitConnections(connection net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		limitUnsentBytes(connection, chunkBytes)
-		if s.connectionCount.Add(1) > s.connectionLimit {
-			s.Logger.Warn("HTTP connection refused at the connection limit", "limit", s.connectionLimit)
-			_ = connection.Close()
-			// This delays the next accept. net/http allocates buffers even for a closed connection.
-			time.Sleep(refusalDelay)
-		}
-	case http.StateClosed, http.StateHijacked:
-		s.connectionCount.Add(-1)
-		s.restoreUnsentLimit(connection)
+		s.connections.add(s.lifetime, connection)
+	case http.StateActive:
+		s.connections.setIdle(connection, false)
 	case http.StateIdle:
 		s.restoreUnsentLimit(connection)
-	default:
+		s.connections.setIdle(connection, true)
+	case http.StateClosed, http.StateHijacked:
+		s.connections.remove(connection)
+		s.restoreUnsentLimit(connection)
 	}
+}
+
+// admitDataRequest closes a refused connection, so that it leaves the reserve to others.
+func (s *server) admitDataRequest(x *exchange) error {
+	connection, hasConnection := x.request.Context().Value(connectionKey{}).(net.Conn)
+	if !hasConnection || s.connections.admitData(connection) {
+		return nil
+	}
+	x.writer.Header().Set("Connection", "close")
+	// The rest of a slow body must not keep it either.
+	s.connections.setIdle(connection, true)
+	return x.newRefusal(record.CodeUnavailable,
+		"this node has %d active HTTP connections, which is the limit for its --memory-limit and open files",
+		s.connectionLimit)
 }
 
 // errorLogWriter logs the lines of net/http as an attribute, since they can quote a client.

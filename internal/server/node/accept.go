@@ -16,23 +16,13 @@ import (
 
 const (
 	handshakeTimeout = 3 * time.Second
-	// Clients may take only part of the connections, so that peers can always get in.
-	maxClientCount, reservedHandshakeCount = 8000, 1000
-	// These parts of the memory limit permit one idle client, which holds up to 8 KiB, and one handshake in
-	// progress. They lower the counts above only below 250 MiB.
-	memoryPerClientBytes, memoryPerHandshakeBytes = 32 << 10, 256 << 10
-
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-func (n *node) getClientLimit() int64 {
-	return min(n.budget.totalBytes/memoryPerClientBytes, maxClientCount)
-}
-
 func (n *node) accept(listener *net.TCPListener) {
-	serverTLS, maxAdmissionCount := n.guard.ServerTLS(), n.getClientLimit()+reservedHandshakeCount
+	serverTLS := n.guard.ServerTLS()
 	// Further connections wait in the listener's queue.
-	handshakes := make(chan struct{}, n.budget.totalBytes/memoryPerHandshakeBytes)
+	handshakes := make(chan struct{}, n.connectionLimits.handshakeCount)
 	for {
 		connection, err := listener.AcceptTCP()
 		switch {
@@ -41,15 +31,10 @@ func (n *node) accept(listener *net.TCPListener) {
 		case err != nil:
 			n.config.Logger.Warn("accepting a connection failed", "error", err)
 			time.Sleep(acceptRetryDelay)
-		case n.admissionCount.Load() >= maxAdmissionCount:
-			n.config.Logger.Warn("refusing a connection", "limit", maxAdmissionCount)
-			_ = connection.Close()
 		default:
 			handshakes <- struct{}{}
-			n.admissionCount.Add(1)
 			n.goroutines.Go(func() {
 				defer func() { <-handshakes }()
-				defer n.admissionCount.Add(-1)
 				socket := transport.NewSocket(connection, serverTLS, tls.Server)
 				err := errors.Join(connection.SetDeadline(time.Now().Add(handshakeTimeout)), n.welcome(socket))
 				if err != nil {
@@ -78,12 +63,20 @@ func (n *node) welcome(socket *transport.Socket) error {
 		welcome.HasChecksums = hello.HasChecksums
 		if hello.Incarnation != 0 {
 			failure = n.checkPeer(&hello, &welcome)
+		} else {
+			failure = n.admitClient(hello.IsOperator)
 		}
 	}
 	if failure != nil {
 		welcome.Code, welcome.Message = failure.Code, failure.Message
 		return errors.Join(failure, wire.WriteHandshake(socket, wire.FrameWelcome, welcome))
 	}
+	var isAttached bool
+	defer func() {
+		if hello.Incarnation == 0 && !isAttached {
+			n.clients.releaseSlot()
+		}
+	}()
 	if err := wire.WriteHandshake(socket, wire.FrameWelcome, welcome); err != nil {
 		return err
 	}
@@ -94,7 +87,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 	if err := socket.Detach(); err != nil {
 		return err
 	}
-	isAttached := n.loop.Call(func() {
+	isAttached = n.loop.Call(func() {
 		if peer := clustermap.Incarnation(hello.Incarnation); peer != 0 {
 			n.attachPeer(socket, peer, inbound)
 		} else {
@@ -150,9 +143,6 @@ func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) *record.Er
 		failure = record.Errorf(record.CodeInvalidArgument,
 			"the dialer belongs to cluster %.32q, but node %s belongs to cluster %q",
 			hello.ClusterID, n.identity.ID, n.clusterID)
-	case !isPeer && n.admissionCount.Load() > n.getClientLimit():
-		failure = record.Errorf(record.CodeUnavailable, "node %s has %d client connections",
-			n.identity.ID, n.getClientLimit())
 	}
 	return failure
 }

@@ -28,13 +28,16 @@ type clientHandler struct {
 	permission security.Permission
 	// authorize returns the permission of the connection's token or certificate under the current credentials.
 	authorize func() security.Permission
+	activity  clientActivity
 }
 
+// attachClient takes over the slot of admitClient.
 func (n *node) attachClient(socket *transport.Socket, token string, welcome *wire.Welcome) {
 	tlsState := socket.GetTLSState()
 	connection, err := n.loop.Attach(socket, true)
 	if err != nil {
 		n.config.Logger.Warn("attaching a connection failed", "error", err)
+		n.clients.releaseSlot()
 		return
 	}
 	connection.HasChecksums = welcome.HasChecksums
@@ -47,8 +50,7 @@ func (n *node) attachClient(socket *transport.Socket, token string, welcome *wir
 	if threshold := n.config.SlowRequestThreshold; threshold > 0 {
 		handler.sender = newSlowRequestLog(connection, threshold, n.loop, n.config.Logger)
 	}
-	n.clients[handler] = struct{}{}
-	n.admissionCount.Add(1)
+	n.clients.add(handler, n.loop.Now())
 	handler.session = n.core.HandleClientOpen(handler.sender, welcome.MinorVersion)
 	connection.Start(handler)
 }
@@ -64,6 +66,7 @@ func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) (e
 	if len(payload) < callIDBytes || frameType >= wire.FramePeerBase {
 		return fmt.Errorf("frame type %d with %d bytes is not a request", frameType, len(payload))
 	}
+	h.node.clients.recordActivity(h, h.node.loop.Now())
 	h.session.RecordFrame(frameType, len(payload))
 	if failure := h.permission.Require(getRequiredPermission(frameType, payload[callIDBytes:])); failure != nil {
 		h.connection.Commit(wire.AppendErrorReply(h.connection.Buffer(), binary.LittleEndian.Uint64(payload), failure))
@@ -84,11 +87,15 @@ func (h *clientHandler) RefuseFrame(frameType wire.FrameType, head []byte, paylo
 	h.connection.Commit(wire.AppendErrorReply(h.connection.Buffer(), binary.LittleEndian.Uint64(head), errNoTurn))
 }
 
+func (h *clientHandler) close(cause error) {
+	h.connection.Close()
+	h.HandleClose(cause)
+}
+
 // HandleClose implements transport.Handler.
 func (h *clientHandler) HandleClose(cause error) {
-	delete(h.node.clients, h)
+	h.node.clients.remove(h)
 	h.node.core.HandleClientClose(h.sender)
-	h.node.admissionCount.Add(-1)
 	h.node.config.Logger.Debug("a client connection ended", "cause", cause)
 }
 

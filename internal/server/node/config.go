@@ -59,8 +59,10 @@ type Config struct {
 	// requires Insecure.
 	CredentialsDirectory string
 	Insecure             bool
-	// Reloads makes the node read CredentialsDirectory again for each value received.
+	// Reloads makes the node read CredentialsDirectory again for each value received, as a change of its files does.
 	Reloads <-chan os.Signal
+	// ShutdownDelay is core.Config.ShutdownDelay.
+	ShutdownDelay time.Duration
 	// SlowRequestThreshold, unless 0, logs the reads and writes that take longer. It is off because it costs
 	// an allocation for each request and puts account names in the log. Turn it on to explain a slow tail.
 	SlowRequestThreshold time.Duration

@@ -8,11 +8,13 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
@@ -43,6 +45,8 @@ func listGatewayEndpoints(advertised string, bound net.Addr) []string {
 func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.Addr) (open, stop func(), err error) {
 	gateway, err := client.New(client.Options{
 		Endpoints: listGatewayEndpoints(n.identity.Address, bound), TLS: n.guard.PeerTLS(), FailFastWhenFull: true,
+		// Status, and so /readyz, passes through this client.
+		IsOperator: true,
 		// A complete reply enters a budget of the HTTP API at once, or is garbage.
 		MaxReceiveBytes: int(n.budget.garbageBytes / 2),
 	})
@@ -54,6 +58,8 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger,
 		Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes, PathHeaderPolicy: n.config.PathHeaderPolicy,
 		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(),
+		DescriptorLimit: n.connectionLimits.httpDescriptorCount,
+		GetClusterID:    func() string { return n.clusterID }, IsNodeAddress: n.isNodeAddress,
 		CheckReady: n.checkReady, OnRefusal: n.countRefusal,
 	})
 	open = httpapi.RefuseUntilOpened(server)
@@ -87,6 +93,15 @@ func (n *node) checkReady() (err error) {
 		return errStopped
 	}
 	return err
+}
+
+func (n *node) isNodeAddress(address string) (isFound bool) {
+	n.loop.Call(func() {
+		isFound = slices.ContainsFunc(n.core.GetMap().Members, func(member clustermap.Member) bool {
+			return member.Address == address && member.State != clustermap.Dead
+		})
+	})
+	return isFound
 }
 
 func (n *node) countRefusal(isWrite bool) {

@@ -9,7 +9,6 @@ import (
 	"net"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +21,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/security"
+	"github.com/wuhollow/qshard/internal/server/sysinfo"
 	"github.com/wuhollow/qshard/internal/server/transport"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
@@ -34,18 +34,19 @@ const (
 	startRetryInterval = time.Second
 )
 
-// node is one running process. Only the event loop uses core, peers and clients.
+// node is one running process. Only the event loop uses core and peers.
 type node struct {
-	config    Config
-	startTime time.Time
-	identity  clustermap.Identity
-	clusterID string
-	httpURL   string
-	budget    memoryBudget
-	heap      heapRegion
-	guard     *security.Guard
-	store     *s3store.Store
-	threads   threadPinner
+	config           Config
+	startTime        time.Time
+	identity         clustermap.Identity
+	clusterID        string
+	httpURL          string
+	budget           memoryBudget
+	connectionLimits connectionLimits
+	heap             heapRegion
+	guard            *security.Guard
+	store            *s3store.Store
+	threads          threadPinner
 	// resolver resolves the names of peers. Nil selects the default.
 	resolver *net.Resolver
 	// checkPastTime is a method of the HTTP API's client.
@@ -54,21 +55,19 @@ type node struct {
 	loop    *transport.Loop
 	core    *core.Core
 	peers   map[clustermap.Incarnation]*peerConnections
-	clients map[*clientHandler]struct{}
+	clients clientTable
 
 	lastMap *lastMapFile
 
-	// admissionCount counts handshakes in progress and client connections.
-	admissionCount atomic.Int64
-	goroutines     sync.WaitGroup
-	exitErr        error
+	goroutines sync.WaitGroup
+	exitErr    error
 }
 
 // Run runs a node until it fails or ctx ends. It then hands its shards over, flushes all that it
 // holds, and returns.
 func Run(ctx context.Context, config Config) error {
 	n := &node{
-		config: config, peers: map[clustermap.Incarnation]*peerConnections{}, clients: map[*clientHandler]struct{}{},
+		config: config, peers: map[clustermap.Incarnation]*peerConnections{},
 		startTime: time.Now(),
 	}
 	err := validateConfig(&config)
@@ -83,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 		config.Logger.Warn("the buffer limit is lowered to fit the memory limit",
 			"requested_bytes", config.BufferLimitBytes, "buffer_limit_bytes", bufferBytes)
 	}
+	n.connectionLimits = divideDescriptors(sysinfo.GetDescriptorLimit(), n.budget.totalBytes)
 	n.guard, err = security.NewGuard(config.CredentialsDirectory,
 		config.Insecure, config.ListenAddress, config.HTTPListenAddress)
 	if err != nil {
@@ -261,7 +261,8 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	openHTTP()
 	config.Logger.Info("node started", "incarnation", n.identity.Incarnation,
 		"cluster", n.clusterID, "address", n.identity.Address,
-		"memory_limit_bytes", n.budget.totalBytes, "buffer_limit_bytes", n.budget.limits.BufferBytes)
+		"memory_limit_bytes", n.budget.totalBytes, "buffer_limit_bytes", n.budget.limits.BufferBytes,
+		"client_limit", n.connectionLimits.clientCount)
 
 	n.goroutines.Go(func() { n.accept(listener) })
 	n.loop.Spawn(n.reloadCredentials)
@@ -294,8 +295,8 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 			Cache:                 blockCache, Logger: config.Logger,
 		},
 		SettingFlags: config.SettingFlags, GetLogTiming: config.selectLogTiming,
-		UploadIdleTimeout: config.BucketIdleTimeout,
-		InitialNodeCount:  config.InitialNodeCount, SilenceTimeout: config.SilenceTimeout,
+		UploadIdleTimeout: config.BucketIdleTimeout, ShutdownDelay: config.ShutdownDelay,
+		InitialNodeCount: config.InitialNodeCount, SilenceTimeout: config.SilenceTimeout,
 		Executor: n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 {
 			return time.Now().UnixMilli()
 		},

@@ -3,18 +3,19 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 )
+
+const credentialsPollInterval = time.Second
 
 var errRevoked = errors.New("its credential was revoked")
 
-// reloadCredentials is a task that serves Config.Reloads until the loop ends.
+// reloadCredentials is a task that follows Config.Reloads and the changes of the directory until the loop ends.
 func (n *node) reloadCredentials(ctx context.Context) func() {
 	for {
 		n.maybeLogUnpublishedURL()
-		select {
-		case <-ctx.Done():
+		if !n.waitForReload(ctx) {
 			return nil
-		case <-n.config.Reloads:
 		}
 		if err := n.guard.Reload(); err != nil {
 			n.config.Logger.Error("reloading the credentials failed, so the previous ones stay in use", "error", err)
@@ -25,13 +26,26 @@ func (n *node) reloadCredentials(ctx context.Context) func() {
 	}
 }
 
+// waitForReload returns false if ctx ends first.
+func (n *node) waitForReload(ctx context.Context) bool {
+	for !n.guard.PollChange() {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-n.config.Reloads:
+			return true
+		case <-time.After(credentialsPollInterval):
+		}
+	}
+	return true
+}
+
 // closeRevokedClients ends the connections whose permission has changed, because a connection is
 // authenticated only when it opens.
 func (n *node) closeRevokedClients() {
-	for handler := range n.clients {
+	for _, handler := range n.clients.listHandlers() {
 		if handler.authorize() != handler.permission {
-			handler.connection.Close()
-			handler.HandleClose(errRevoked)
+			handler.close(errRevoked)
 		}
 	}
 }

@@ -16,13 +16,15 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// Guard authenticates a node's callers. It is safe for concurrent use.
+// Guard authenticates a node's callers. It is safe for concurrent use, but one goroutine at a time reloads it.
 type Guard struct {
 	directory string
 	// credentials holds nil exactly if directory is empty.
 	credentials    atomic.Pointer[credentials]
 	isLoopbackOnly bool
 	requests       openRequests
+	// These are results of digestDirectory.
+	reloadedDigest, polledDigest string
 }
 
 // credentials are the immutable result of reading the directory once.
@@ -74,6 +76,7 @@ func (g *Guard) Reload() error {
 	if g.directory == "" {
 		return nil
 	}
+	g.reloadedDigest = digestDirectory(g.directory)
 	loaded, err := loadCredentials(g.directory)
 	if err == nil {
 		g.credentials.Store(loaded)

@@ -3,6 +3,7 @@ package sysinfo
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/pbnjay/memory"
@@ -17,6 +18,13 @@ func GetMemoryBytes() int64 {
 		memoryBytes = min(memoryBytes, limitBytes)
 	}
 	return int64(memoryBytes)
+}
+
+// GetDescriptorLimit returns how many files the process may open. The Go runtime has raised that to the hard limit.
+func GetDescriptorLimit() int64 {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
+	return int64(min(limit.Cur, math.MaxInt32))
 }
 
 // GetFreeDiskBytes returns the space available to an unprivileged user on the file system of path.

@@ -3,6 +3,7 @@ package cache
 import (
 	"errors"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -61,7 +62,12 @@ type directory struct {
 func newDirectory(path string) *directory {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // After a failure, one file stays open.
-	return &directory{path: path, maxOpenCount: int(min(limit.Cur/openDivisor, maxOpenCount))}
+	return &directory{path: path, maxOpenCount: int(GetMaxOpenFileCount(int64(min(limit.Cur, math.MaxInt32))))}
+}
+
+// GetMaxOpenFileCount returns how many of a process's descriptorLimit files a Cache keeps open.
+func GetMaxOpenFileCount(descriptorLimit int64) int64 {
+	return min(descriptorLimit/openDivisor, maxOpenCount)
 }
 
 // GetFreeBytes also notices that an operator has deleted the directory or its files.

@@ -1,0 +1,26 @@
+package main
+
+var fleetMutations = []mutation{
+	disable("fleet_sporadic_errors_limit_rate", "bucket/s3store/ratelimit.go",
+		"chargedCount > 0 && r.tolerance.recordError(now)").
+		withTest("bucket/s3store", "TestErrorsThatIgnoreTheRateDoNotLimitIt"),
+	disable("fleet_trial_never_ends", "bucket/s3store/errortolerance.go",
+		"t.isInTrial && t.excessCount > maxExcessCount").
+		withTest("bucket/s3store", "TestTrialEndsWhenTheErrorRatioRises"),
+	replace("fleet_partial_copy_reloaded", "server/security/change.go", "g.polledDigest == previousDigest &&",
+		"(g.polledDigest == previousDigest || true) &&").
+		withTest("server/security", "TestChangeIsReportedOnceItIsStable"),
+	replace("fleet_credentials_not_polled", "server/node/reload.go", "for !n.guard.PollChange() {", "for {").
+		withTest("server/security", "TestChangedCredentialsApplyWithoutSignal"),
+	replace("fleet_no_shutdown_delay", "core/shutdown.go", "elapsed >= c.config.ShutdownDelay && ", "").
+		withTest("server/security", "TestStoppingNodeIsUnreadyAndServesForShutdownDelay"),
+	disable("fleet_tunnel_to_any_address", "server/httpapi/tunnel.go",
+		"address != s.AdvertiseAddress && (s.IsNodeAddress == nil || !s.IsNodeAddress(address))").
+		withTest("server/httpapi", "TestTunnelReachesOnlyNodesOfTheCluster"),
+	replace("fleet_no_operator_reserve", "server/node/clienttable.go",
+		"limit+n.connectionLimits.operatorCount", "limit").
+		withTest("server/security", "TestFullNodeAdmitsOperatorsAndReplacesIdleClients"),
+	replace("fleet_data_takes_http_reserve", "server/httpapi/connections.go",
+		"t.dataCount < t.dataLimit ||", "true ||").
+		withTest("server/httpapi", "TestActiveDataConnectionsLockOutNoProbe"),
+}
