@@ -37,10 +37,20 @@ An independent model review attacked the argument, and found the last three.
 | Case | Why it stays |
 |---|---|
 | Released clients | They drop the ID, and keep the protection of right clocks |
-| A copy from before the first placement | It is an empty cluster |
+| A copy from before any node had joined | It equals an empty bucket, whose first history has no ID |
 | A cold start with cluster version 4 | Its map cannot hold the list. It jumps by millions of epochs without an ID, so step 5 does not separate it from a later restore |
-| A participant is paused, the copy is taken, and it resumes after the copy was put back | Step 1 fails: it sees an unchanged map, one peer restarted and one silent, which is an ordinary failover. Only a timeline for each controller would tell them apart, and would lengthen every cluster's revisions. Peers that kept their disks refuse the older map |
+| Half of the participants or more are paused, the copy is taken, and they resume after the copy was put back | Step 1 fails: they see an unchanged map and failed peers, which is an ordinary failover. Only a timeline for each controller would tell them apart, and would lengthen every cluster's revisions. Peers that kept their disks refuse the older map |
 | A copy of a running cluster has flushed, uncommitted entries that the original replaced, and a consumer has read the replacements | It gets the loss report, but with too late a revision. The cursor would need each shard's last epoch, which [triples it](cold-start-epochs.md), also where released clients must parse it |
+
+A second independent model review ran real processes, and narrowed two cases:
+
+- **A copy from before the first placement** repeated every revision. A stale condition held, and a cursor skipped three writes. A controller that finds none of such a map's members running now begins a timeline.
+  The placement keeps an empty epoch 1 in front, since a shard's first configuration shows whether it has a manifest.
+- **One paused process** made the start on the copy an ordinary failover. A start is now also cold if under half of the shards' participants run. Exactly half does not count, since the loss of
+  one of two power feeds should not lengthen revisions. A resumed owner can still append in its old epoch, which a cursor takes for the discarded entries at those indexes, as in the table's last case.
+
+It also mixed released clients with HTTP. They refuse long revisions and cursors with an error, and their short revision sorts below the long one of the same write. No encoding avoids that: a released client
+formats and parses exactly the position, so a string that it shares can tell two histories apart only if their positions differ. The upgrade therefore begins with the clients.
 
 ## What it replaced
 

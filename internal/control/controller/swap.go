@@ -43,6 +43,7 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 		c.drainStartedAt = view.Now
 	}
 	u.drainStartedAt = c.drainStartedAt
+	u.maybeRecordUnplacedStart(base.Map)
 	c.maybeFinalize(u)
 	c.updateSettings(u)
 	c.updateEarlierQuorums(u)

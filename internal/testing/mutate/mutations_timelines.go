@@ -26,4 +26,8 @@ var timelineMutations = []mutation{
 		withTest("core/changefeed", "TestLowerBoundSkipsOnlyLossesBeforeIt"),
 	replace("back-up-no-timelines", "cli/backup/backup.go", "= current.Timelines,", "= nil,").
 		withTest("cli/backup", "TestRestoreWithTheEpochOfADescendantHasOtherRevisions"),
+	disable("trust-paused-participant", coldStartFile, "u.newEpochCount == 0").
+		withTest("testing/sim", "TestStartOnCopyBesidePausedProcessIsAnotherHistory"),
+	disable("place-copy-without-timeline", coldStartFile, "len(base.Members) > 0").
+		withTest("testing/sim", "TestStartOnCopyFromBeforePlacementIsAnotherHistory"),
 }

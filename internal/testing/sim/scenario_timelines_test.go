@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -95,4 +96,55 @@ func TestRevisionAndCursorOutlastColdStarts(t *testing.T) {
 		s.require(s.GetMap().Timelines.GetCurrentID() != timeline, "a new timeline")
 		s.requireLaterWrite(cursor)
 	}
+}
+
+// requireOtherHistory writes past the index of stale, which like cursor is from a discarded history.
+func (s *scenario) requireOtherHistory(stale record.Revision, cursor *change.Cursor) {
+	s.t.Helper()
+	for index := uint64(0); index < cursor.Positions[0].NextIndex; {
+		revision := s.putForRevision("current")
+		s.require(!stale.Matches(revision), "another revision than %v", stale)
+		index = revision.Position.Index
+	}
+	s.requireExpiry(s.consumeChanges(cursor))
+}
+
+func TestStartOnCopyFromBeforePlacementIsAnotherHistory(t *testing.T) {
+	t.Parallel()
+	startUnplaced := func() *scenario {
+		settings := NewSettings(3)
+		settings.Storage.HistoryRetention = time.Hour
+		s := &scenario{Cluster: NewCluster(settings, nil), t: t, acknowledged: map[string]string{}}
+		t.Cleanup(s.Close)
+		s.waitUntil("a map with a member", func() bool { return s.GetMap() != nil && len(s.GetMap().Members) > 0 })
+		s.require(s.GetMap().GetMaxEpoch() == 0, "no placed shard")
+		return s
+	}
+	original, copied := startUnplaced(), startUnplaced()
+	original.require(original.RequireReady(), "a ready cluster")
+	stale, cursor := original.putForRevision("discarded"), original.openCursorAfterWrite()
+	original.require(stale.Timeline == 0, "no timeline in a new cluster")
+	for _, n := range copied.Nodes {
+		n.Restart()
+	}
+	copied.require(copied.RequireReady(), "a ready cluster")
+	copied.requireOtherHistory(stale, cursor)
+	copied.require(copied.GetMap().CreatedMs != 0, "a creation time")
+	copied.restartCleanly()
+}
+
+func TestStartOnCopyBesidePausedProcessIsAnotherHistory(t *testing.T) {
+	t.Parallel()
+	original, copied := startHistoryScenario(t, time.Hour), startHistoryScenario(t, time.Hour)
+	for _, s := range []*scenario{original, copied} {
+		s.RunFor(logstream.FlushDeadline)
+		s.owner.Pause()
+	}
+	original.RunFor(FailoverDeadline)
+	stale, cursor := original.putForRevision("discarded"), original.openCursorAfterWrite()
+	copied.first.Node.Restart()
+	copied.second.Node.Restart()
+	copied.owner.Resume()
+	copied.RunFor(FailoverDeadline)
+	copied.requireOtherHistory(stale, cursor)
 }
