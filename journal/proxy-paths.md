@@ -26,7 +26,11 @@ whatever the proxy does to paths. The packaged nginx sets it. By default it is r
 
 Monitoring routes never require it, since probes and scrapers cannot always add a header, and those routes hold no account's data.
 
-**What remains** by default: a proxy that normalizes and shows nothing can misdirect reads and records' writes of a program that does not send the header.
+An independent model review put an nginx with default settings in front of the packaged one, which copied the normalized path into the header, and so deleted the account. The packaged one
+now sets no header for a request that shows an earlier proxy, and adds `X-Forwarded-Proto`, so that the node refuses it.
+
+**What remains** by default: a proxy that normalizes and shows nothing can misdirect reads and records' writes of a program that does not send the header. It can also delete an account on a loopback node without
+credentials, or through a second proxy that sets the header, where only the program's own header helps. Otherwise
 `required` closes that. A proxy that forwards a decoded line break lets its callers write whole requests, which no header prevents.
 
 **Tests.** `TestNormalizingProxyMisdirectsNoRequest` runs six configurations of nginx. `TestPathHeaderMustNameTheSameSegments`, `TestPathHeaderPolicy`.

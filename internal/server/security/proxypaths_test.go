@@ -41,9 +41,9 @@ func TestNormalizingProxyMisdirectsNoRequest(t *testing.T) {
 	skipWithoutNginx(t)
 	const pathDirective = "proxy_set_header Qshard-Path $qshard_path;"
 	all := slices.Concat(misdirectedRequests, misdirectedToMonitoring)
-	invisible := []string{pathDirective, ""}
-	oldProtocol := []string{pathDirective, "", "_version 1.1", "_version 1.0"}
-	forwarding := []string{pathDirective, "proxy_set_header X-Forwarded-For $remote_addr;"}
+	invisible := []string{pathDirective, "", "proxy_set_header X-Forwarded-Proto $scheme;", ""}
+	oldProtocol := slices.Concat(invisible, []string{"_version 1.1", "_version 1.0"})
+	forwarding := []string{pathDirective, ""}
 	automatic, strict := startSecuredCluster(t), startSecuredCluster(t, "--http-path-header=required")
 	for name, test := range map[string]struct {
 		cluster      *securedCluster
@@ -89,5 +89,31 @@ func TestNormalizingProxyMisdirectsNoRequest(t *testing.T) {
 				t.Errorf("a request with its path in the header got %d %s", statusCode, reply)
 			}
 		})
+	}
+}
+
+// An outer proxy has normalized the path, so the packaged one must not vouch for what it receives.
+func TestPackagedProxyBehindAnotherSetsNoPathHeader(t *testing.T) {
+	skipWithoutNginx(t)
+	c, ctx := startSecuredCluster(t), clustertest.NewContext(t)
+	proxyURL := c.startProxy(t)
+	const path = "/v1/accounts/bob"
+	for _, test := range []struct {
+		header   http.Header
+		expected int
+	}{
+		{http.Header{"X-Forwarded-For": {"127.0.0.1"}}, http.StatusBadRequest},
+		{http.Header{"Via": {"1.1 outer"}}, http.StatusBadRequest},
+		{http.Header{"Via": {"1.1 outer"}, "Qshard-Path": {path}}, http.StatusOK},
+		{http.Header{}, http.StatusOK},
+	} {
+		request, err := http.NewRequestWithContext(ctx, http.MethodDelete, proxyURL+path, nil)
+		requireNoError(t, err)
+		request.Header = test.header.Clone()
+		request.Header.Set("Authorization", "Bearer "+c.tokens["write"])
+		statusCode, reply := performRoundTrip(t, &tls.Config{RootCAs: c.clientTLS.RootCAs}, request)
+		if statusCode != test.expected {
+			t.Errorf("the headers %v got %d %.200s, expected %d", test.header, statusCode, reply, test.expected)
+		}
 	}
 }
