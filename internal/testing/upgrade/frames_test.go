@@ -109,9 +109,6 @@ func newFragment() record.Fragment {
 func newMap(version clusterversion.Version) *clustermap.Map {
 	m := newFilled[clustermap.Map]()
 	m.ClusterVersion = version
-	if version < clusterversion.V5 {
-		m.Timelines, m.IsRestored = nil, false
-	}
 	m.EpochSkips[0].RequiresGeneration = false
 	m.Members = slices.Repeat(m.Members, 9)
 	for index := range m.Members {
