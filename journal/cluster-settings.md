@@ -8,6 +8,10 @@ commit policy and `--declare-dead-after` on which node was the controller.
 records them, so creation, finalization and the restore of an older backup share one path. It takes the safest of the members' values: the longest retention,
 the shortest erasure delay, in-sync, and the latest declaration. At a finalization an omitted flag counts as its default, since the node has served with that. Otherwise it counts for nothing.
 
+An independent model review found two paths on which the default of 72 hours replaced a retention of 1,000: a finalization while the only node with the flag was stopped, and the restore of a backup of
+version 4 without flags. If no running node has the flag, both now record 100 years, and status warns until a command sets the retention. Refusing instead would let one broken machine block an upgrade, and
+would stop a restore that the released docs describe.
+
 ## Flags after creation
 
 | Option | Result |

@@ -1,8 +1,11 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/settings"
 )
@@ -33,6 +36,10 @@ func (c *Controller) updateSettings(u *update) {
 	}
 	next, memberFlags := u.next.Settings, c.listMemberFlags(u)
 	if !next.IsSet() {
+		if u.isRetentionUnknown(c.current.Map) {
+			memberFlags = append(memberFlags,
+				settings.Assignments{settings.HistoryRetentionName: settings.UnknownRetention.String()})
+		}
 		next, u.hasChanges = settings.NewRecord(memberFlags...), true
 	}
 	// A member that had started before the first record, or was silent then, can have any flags.
@@ -45,6 +52,23 @@ func (c *Controller) updateSettings(u *update) {
 		next, u.hasChanges = next.Change(change.changes), true
 	}
 	u.next.Settings, u.next.IsInSync = next, next.CommitPolicy == settings.InSync
+}
+
+// isRetentionUnknown reports whether the cluster has history from before its settings, and only nodes that are absent
+// can say how long it was meant to be kept.
+func (u *update) isRetentionUnknown(base *clustermap.Map) bool {
+	if slices.ContainsFunc(u.reports, func(report nodereport.Received) bool {
+		return report.SettingFlags[settings.HistoryRetentionName] != "" && u.next.FindMember(report.Sender) != nil
+	}) {
+		return false
+	}
+	for member := range u.next.NewestMembers() {
+		isAbsent := !member.IsDecommissioned && u.reports.Find(member.Incarnation) == nil
+		if isAbsent && base.ClusterVersion < clusterversion.V5 {
+			return true
+		}
+	}
+	return base.IsRestored
 }
 
 func (c *Controller) listMemberFlags(u *update) (memberFlags []settings.Assignments) {

@@ -52,6 +52,7 @@ func listProblems(v View, cluster *status.Cluster, shards *shardSummary) []statu
 	d.checkRedundancy()
 	d.checkMoves()
 	d.checkLosses()
+	d.checkRetention()
 	slices.SortStableFunc(d.problems, func(a, b status.Problem) int {
 		return cmp.Or(slices.Index(status.Severities, a.Severity)-slices.Index(status.Severities, b.Severity),
 			slices.Index(status.Kinds, a.Kind)-slices.Index(status.Kinds, b.Kind))

@@ -23,6 +23,8 @@ const (
 const (
 	// HistoryRetentionName is the name of Values.HistoryRetention.
 	HistoryRetentionName = "history-retention"
+	// UnknownRetention keeps all history of an upgraded or restored cluster until an operator sets the retention.
+	UnknownRetention = 100 * 365 * 24 * time.Hour
 	// DefaultErasureDelay is the default of Values.ErasureDelay.
 	DefaultErasureDelay = 30 * time.Minute
 	// MinDeclareDeadAfter covers a process's next poll of the map and its first renewal.

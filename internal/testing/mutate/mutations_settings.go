@@ -18,4 +18,6 @@ var settingsMutations = []mutation{
 		withTest("control/controller", "TestFinalizationWaitsForEachMembersFlags"),
 	disable("retain-checkpoint-without-versions", "storage/checkpoint.go", "hasWrite && !isRetained").
 		withTest("storage", "TestRetentionRaisedDuringCheckpointLeavesNoGapInHistory"),
+	disable("default-unknown-retention", settingsFile, "u.isRetentionUnknown(c.current.Map)").
+		withTest("testing/sim", "TestFinalizationWithoutTheOnlyRetentionFlagDeletesNoHistory"),
 }

@@ -146,3 +146,26 @@ func TestDelayedSettingsRequestUndoesNoLaterChange(t *testing.T) {
 	s.RunFor(5 * time.Second)
 	s.require(s.GetMap().Settings.HistoryRetention == 2*time.Hour, "the later value")
 }
+
+func TestFinalizationWithoutTheOnlyRetentionFlagDeletesNoHistory(t *testing.T) {
+	t.Parallel()
+	initial := NewSettings(4)
+	initial.ClusterVersion, initial.Storage.HistoryRetention = clusterversion.V4, 1000*time.Hour
+	s := startScenario(t, initial)
+	s.RunFor(time.Second)
+	query := s.newPresentExport()
+	s.RunFor(time.Second)
+	s.put("initial", "later")
+	s.RunFor(2 * time.Minute)
+	s.stopCleanly()
+	s.RunFor(2 * settings.GetDefaults().HistoryRetention)
+	for _, node := range s.Nodes[1:] {
+		node.SettingFlags = settings.Assignments{}
+		node.Restart()
+	}
+	s.RunFor(time.Minute)
+	s.FinalizeUpgrade()
+	s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion == clusterversion.V5 })
+	s.RunFor(2 * time.Minute)
+	s.requireValue(s.Execute(s.NewQuery(query)), "flushed")
+}
