@@ -46,7 +46,7 @@ func TestNodeFlagsOverrideVariablesAndEarlierFlags(t *testing.T) {
 		ListenAddress: "127.0.0.1:7528", HTTPListenAddress: "127.0.0.1:1", PathHeaderPolicy: "auto",
 		MemoryLimitBytes: 3 << 29, CacheLimitBytes: 256 << 20,
 		ShardCount: 4096, SettingFlags: map[string]string{"erasure-delay": "1h"},
-		CacheDirectory: "c", Version: getVersion(),
+		CacheDirectory: "c", ShutdownDelay: 5 * time.Second, Version: getVersion(),
 	}
 	if config := command.buildConfig(nil); !reflect.DeepEqual(config, expected) || command.LogLevel != slog.LevelWarn {
 		t.Errorf("the configuration is %+v at level %v, expected %+v at WARN", config, command.LogLevel, expected)
