@@ -43,19 +43,32 @@ func findStateDirectory() string {
 	return filepath.Join(home, ".local", "state", "qshard")
 }
 
-// loadStart returns "" if no rollback is unfinished.
+// loadStart returns "" if no rollback is unfinished. A start that cannot be read is an error, because a new one would
+// undo that rollback's conflicts.
 func (s *rollbackState) loadStart() (string, error) {
-	// saveStart reports a directory that is unusable.
-	entries, _ := os.ReadDir(s.directory)
+	entries, err := os.ReadDir(s.directory)
+	if err != nil {
+		if _, statErr := os.Lstat(s.directory); statErr == nil {
+			return "", fmt.Errorf("read the start of an unfinished rollback: %w", err)
+		}
+		return "", nil // saveStart reports a parent that is unusable.
+	}
 	for _, entry := range entries {
 		if !strings.HasSuffix(entry.Name(), startFileSuffix) {
 			continue
 		}
-		start, err := os.ReadFile(filepath.Join(s.directory, entry.Name()))
-		if !errors.Is(err, fs.ErrNotExist) {
-			s.isKept = true
-			return strings.TrimSpace(string(start)), err
+		path := filepath.Join(s.directory, entry.Name())
+		content, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
 		}
+		start := strings.TrimSpace(string(content))
+		if err == nil && start == "" {
+			err = fmt.Errorf("%s is empty, expected the start of an unfinished rollback; "+
+				"without that file, a run also undoes the writes since that rollback began", path)
+		}
+		s.isKept = true
+		return start, err
 	}
 	return "", nil
 }
