@@ -7,7 +7,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
+	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
 func TestRequestIDsLeaveMemoryForWrites(t *testing.T) {
@@ -47,4 +49,24 @@ func TestReusedRequestIDIsRefusedForChecksummedValues(t *testing.T) {
 			t.Fatalf("the verdict on the retry is %+v, expected a duplicate", verdict)
 		}
 	}
+}
+
+// A bucket of cluster version 3 has such rows.
+func TestRetryMatchesRequestRowWithCRCDigest(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	write := f.newWrite("alice", newPut("1", nil))
+	position := record.Position{Epoch: f.epoch, Index: uint64(len(f.log)) + 1}
+	f.log = append(f.log, record.NewWriteEntry(nil, position, write.ID.TimeMs()*1000, write.Encoded))
+	f.shard.ApplyWithCRCDigest(f.log[len(f.log)-1])
+	f.checkpoint()
+	outcome, _, err := reader.FindRequest(reader.NewSource(t.Context(), f.getAuditClient(), nil, nil),
+		f.loadManifest(), dedupe.NewKey(write.ID, record.HashAccount(write.Account)))
+	if err != nil || outcome.Digest != write.Digest() {
+		t.Fatalf("FindRequest returned %v and the digest %x, expected %x", err, outcome.Digest, write.Digest())
+	}
+	f.takeOver()
+	if verdict := f.evaluate(write); verdict.Kind != evaluation.VerdictDuplicate || verdict.Position != position {
+		t.Fatalf("the verdict on the retry is %+v, expected a duplicate of %v", verdict, position)
+	}
+	expectCode(t, f.evaluate(encodeWrite(t, write.WriteHeader, newPut("2", nil))).Failure, record.CodeInvalidArgument)
 }
