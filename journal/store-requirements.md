@@ -19,4 +19,8 @@ A node whose own path to the store is at fault counts as stalled, and so loses i
 **What remains.** No client can know that a condition was checked, unless it was meant to fail. A store that drops both conditions is unnoticed for up to
 24 s of writes, and one that drops a single one for 48 s. Harm in that time also takes a race, such as that of two controllers.
 
+**Destinations.** `backup` and `restore` at first took any store. An independent model review overlapped two backups with `--keep 1` behind a proxy that dropped the
+conditions. The earlier run replaced the catalog with one whose objects the later had deleted. Both exited with 0, and nothing could be restored. Both commands now
+probe their destination, after checking what it holds, so that a wrong `--to` still gets no write. Test: `TestBackupAndRestoreRefuseDestinationThatIgnoresConditions`.
+
 **Tests.** `TestCheckRequirementsRefusesWrongListings`, `TestViolationLastsWhileStoreBreaksRequirement`, and `TestWritesAreRefusedWhileStoreIgnoresConditions` on real processes.

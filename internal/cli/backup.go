@@ -165,6 +165,7 @@ func (f *DestinationFlags) runTransfer(
 		return err
 	}
 	t := backup.NewTransfer(source, destination)
+	t.CheckDestination = destination.CheckRequirements
 	stopProgress := startProgress(streams.Error, func() string { return formatTransfer(&t.Progress) })
 	result, text, err := run(t)
 	stopProgress()

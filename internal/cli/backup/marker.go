@@ -88,7 +88,11 @@ func (r *restoreRun) claimDestination(ctx context.Context) (err error) {
 	case hasMarker && found.sourceClusterID != r.sourceClusterID:
 		return errors.New(
 			"the destination holds an unfinished restore of another cluster; empty it, or use another prefix")
-	case isResumed:
+	}
+	if err := r.maybeCheckDestination(ctx); err != nil {
+		return err
+	}
+	if isResumed {
 		r.marker, r.markerETag = found, object.ETag
 		return nil
 	}

@@ -46,6 +46,9 @@ type Transfer struct {
 	AllowsSkippedShards bool
 	// AboveRevision is exceeded by all new revisions of the cluster that Restore makes.
 	AboveRevision record.Position
+	// CheckDestination, unless nil, precedes the first write. Only the store's conditions fence an overlapping run,
+	// which could otherwise replace the catalog with one whose objects are deleted.
+	CheckDestination func(context.Context) error
 
 	source, destination bucket.Client
 	runtime             task.Runtime
@@ -85,6 +88,14 @@ func (t *Transfer) checkEmptyDestination(ctx context.Context) error {
 		return fmt.Errorf("the destination holds the object %s, expected an empty prefix", objects[index].Key)
 	}
 	return err
+}
+
+// maybeCheckDestination writes to the destination, so it follows the checks of what that holds.
+func (t *Transfer) maybeCheckDestination(ctx context.Context) error {
+	if t.CheckDestination == nil {
+		return nil
+	}
+	return t.CheckDestination(ctx)
 }
 
 // listing indexes objects by key.
