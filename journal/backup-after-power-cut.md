@@ -26,6 +26,10 @@ memory holds writes that the backup should have.
 The backup waits for two changes of the object, and compares no clocks. The first can be the late PUT of a controller that has crashed. Each PUT is conditional on the one before,
 and its list is taken after that ETag is known, so the second list is from after the backup began. That takes 2 to 4 s, or 10 s without a controller. A backup after a clean stop does not wait.
 
+A clean stop during that wait also ends the heartbeats, and at first gave 8 of 10 shards a false report. So the backup then looks at the streams of the unlisted processes
+again. One that was open at its read, and is now sealed cleanly, was running then. On five nodes, eight kills, stops and pauses of the controller during a backup gave no false report, nor did PUTs
+of 3 and 6 s. PUTs of 9 s did, but with those the backup does lack writes that are older than the flush window.
+
 The key is under `probe/`, which earlier releases ignore, so the controller writes it at cluster version 4 too. A controller of an earlier release
 writes none, and its backups restore with loss reports. An idle cluster now costs 43,200 PUTs a day.
 

@@ -56,6 +56,8 @@ At cluster version 4 nodes refuse the marker, and the client falls back on the s
 
 All four were found by reading. The cursor file of `qshard changes` and the exports were read too, with no finding; an export keeps no state between runs.
 
+An independent model review found a fifth: a state file that was empty, or a directory that could not be read, counted as no unfinished rollback. Both are now errors.
+
 **Tests.** `TestRollbackResumesAfterCrashAtAnyStep`, `TestBackfillResumesAfterCrashAtAnyStep` and `TestConsumerResumesAfterCrashAtAnyStep` end a client before and after each of its sends, on real nodes, and compare the resumed job with a model.
 `TestMatchesModel` has marked deletions among its merges, erasures and takeovers. The mutations in `mutations_jobs.go` name the other tests.
 

@@ -1,14 +1,46 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/heartbeat"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/quorum"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
+
+// liveness is what the bucket shows, after the backup has begun, of the processes that its map has as up.
+type liveness struct {
+	// running are in the heartbeat. stopped are not, but have sealed their streams cleanly.
+	running, stopped []clustermap.Incarnation
+}
+
+func awaitLiveness(ctx context.Context, client bucket.Client, current *clustermap.Map) (found liveness, err error) {
+	if found.running, err = heartbeat.AwaitRunning(ctx, client); err != nil {
+		return found, err
+	}
+	silent := slices.DeleteFunc(slices.Clone(current.Members), func(member clustermap.Member) bool {
+		return member.State != clustermap.Up || slices.Contains(found.running, member.Incarnation)
+	})
+	found.stopped = make([]clustermap.Incarnation, len(silent))
+	err = client.Runtime.RunParallel(ctx, len(silent), parallelShardCount, func(ctx context.Context, index int) error {
+		stream := logstream.Stream{Client: client, ID: silent[index].Incarnation}
+		contents, err := stream.Read(ctx, &logstream.Request{})
+		if contents.IsClean {
+			found.stopped[index] = stream.ID
+		}
+		if record.IsCorruption(err) {
+			return nil
+		}
+		return err
+	})
+	found.stopped = slices.DeleteFunc(found.stopped, func(process clustermap.Incarnation) bool { return process == 0 })
+	return found, err
+}
 
 // assessLoss sets mayLackWrites. It waits for heartbeats only if the result depends on whether the processes that
 // the map shows as up still run.
@@ -20,14 +52,17 @@ func (c *shardCopy) assessLoss() error {
 	if l.mayLackWrites || l.isComplete(func(clustermap.Incarnation) bool { return false }) {
 		return nil
 	}
-	running, err := l.answers.awaitRunning()
+	found, err := l.answers.awaitLiveness()
 	if err != nil {
-		return fmt.Errorf("read the source's heartbeat: %w", err)
+		return fmt.Errorf("find the source's running processes: %w", err)
 	}
 	l.mayLackWrites = !l.isComplete(func(process clustermap.Incarnation) bool {
-		return isUp(process) && slices.Contains(running, process)
+		// A process that has sealed its stream since the backup read it was running then.
+		wasOpen := slices.Contains(l.readStreams, process) && !slices.Contains(l.cleanStreams, process)
+		return isUp(process) &&
+			(slices.Contains(found.running, process) || wasOpen && slices.Contains(found.stopped, process))
 	})
-	if len(running) == 0 {
+	if l.mayLackWrites && len(found.running) == 0 {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.warnings[heartbeat.Key] = fmt.Sprintf("the source did not stop cleanly, and stored no heartbeat for %v, "+

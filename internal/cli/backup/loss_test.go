@@ -23,14 +23,18 @@ func storeHeartbeat(t *testing.T, store bucket.Store, running ...clustermap.Inca
 func TestRestoreReportsLossUnlessReplicasRunOrStoppedCleanly(t *testing.T) {
 	all := []clustermap.Incarnation{owner, follower, lateFollower, witness}
 	for name, test := range map[string]struct {
-		running, stopped            []clustermap.Incarnation
+		running, stopped, stopping  []clustermap.Incarnation
 		heartbeatCount              int
 		expectsLoss, expectsWarning bool
 		maxDuration                 time.Duration
 	}{
-		"running cluster": {running: all, heartbeatCount: 2, maxDuration: 3 * heartbeat.Interval},
-		"clean stop":      {stopped: all},
-		"power cut":       {expectsLoss: true, expectsWarning: true, maxDuration: 2 * heartbeat.Timeout},
+		"running cluster":              {running: all, heartbeatCount: 2, maxDuration: 3 * heartbeat.Interval},
+		"clean stop":                   {stopped: all},
+		"power cut":                    {expectsLoss: true, expectsWarning: true, maxDuration: 2 * heartbeat.Timeout},
+		"clean stop during the backup": {stopping: all, maxDuration: 2 * heartbeat.Timeout},
+		"only a witness stops during the backup": {
+			stopping: all[3:], expectsLoss: true, expectsWarning: true, maxDuration: 2 * heartbeat.Timeout,
+		},
 		"late heartbeat": {
 			running: all, heartbeatCount: 1, expectsLoss: true, expectsWarning: true,
 			maxDuration: 2 * heartbeat.Timeout,
@@ -46,6 +50,9 @@ func TestRestoreReportsLossUnlessReplicasRunOrStoppedCleanly(t *testing.T) {
 				storeHeartbeat(t, c.Store, all...)
 				for _, process := range test.stopped {
 					c.sealCleanly(process)
+				}
+				for _, process := range test.stopping {
+					time.AfterFunc(heartbeat.Interval, func() { c.sealCleanly(process) })
 				}
 				for index := range test.heartbeatCount {
 					time.AfterFunc(time.Duration(index+1)*heartbeat.Interval,
