@@ -2,6 +2,10 @@ package upgrade
 
 import (
 	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +14,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/testing/longtest"
 )
+
+const stateEntryBytes = 16
 
 // Until the upgrade is finalized only the state identifies a backfill's account deletions. The backfill must say so
 // if a kill has left one open, also afterwards.
@@ -32,8 +38,7 @@ func TestLongBackfillResumesAcrossUpgrade(t *testing.T) {
 		sizeBytes := len(state)
 		sendWrite(client.Write{Account: unanswered, DeleteAccount: true})
 		// A kill before the reply leaves at most the entry that opens the deletion.
-		const entryBytes = 16
-		state = state[:min(sizeBytes+entryBytes, len(state))]
+		state = state[:min(sizeBytes+stateEntryBytes, len(state))]
 	}
 	deleteAccounts("old-answered", "old-unanswered")
 	f.upgradeAllNodes()
@@ -50,4 +55,35 @@ func TestLongBackfillResumesAcrossUpgrade(t *testing.T) {
 			t.Errorf("a write of %s gave %+v, expected IsDeleterUnknown to be %t", account, result, isInDoubt)
 		}
 	}
+}
+
+func TestLongResumedImportReportsLinesBehindUnansweredDeletionAtVersion4(t *testing.T) {
+	longtest.Require(t)
+	t.Parallel()
+	f, since := startFixture(t, clusterversion.V4), time.Now().Format(time.RFC3339Nano)
+	inputFile, stateFile := filepath.Join(t.TempDir(), "input"), filepath.Join(t.TempDir(), "state")
+	runImport := func(expectedExitCode int, expectedText string, lines ...string) {
+		requireSuccess(t, os.WriteFile(inputFile, []byte(strings.Join(lines, "\n")), 0o600))
+		f.runCommand(expectedExitCode, expectedText,
+			f.current.binary, "import", "--keep-changes-since", since, "--state-file", stateFile, inputFile)
+	}
+	formatPut := func(account string) string {
+		return fmt.Sprintf(`{"account":%q,"collection":"c","key":"k","value":"v"}`, account)
+	}
+	formatDeletion := func(account string) string {
+		return fmt.Sprintf(`{"did":%q,"kind":"account","account":{"active":false,"status":"deleted"}}`, account)
+	}
+	runImport(0, "", formatPut("bob"), formatDeletion("bob"))
+	_, err := f.client.DeleteAccount(clustertest.NewContext(t), "bob")
+	requireSuccess(t, err)
+	runImport(0, "", formatPut("alice"), formatDeletion("alice"))
+	// A kill before the deletion's reply leaves out its position and its closing mark.
+	state, err := os.Stat(stateFile)
+	requireSuccess(t, err)
+	requireSuccess(t, os.Truncate(stateFile, state.Size()-2*stateEntryBytes))
+
+	// The later deletion of bob is certainly a user's, and lines before a deletion do not matter.
+	lines := []string{formatDeletion("bob"), formatPut("bob"), formatPut("alice"), formatDeletion("alice")}
+	runImport(0, "", lines...)
+	runImport(1, `accounts ["alice"] were skipped`, append(lines, formatPut("alice"))...)
 }
