@@ -37,7 +37,7 @@ func TestContract(t *testing.T) {
 			return openStandIn(t, servertest.Start(t, bucketserver.Config{InMemory: true}))
 		},
 		"spread":    func(t *testing.T) bucket.Store { return openStandIn(t, servertest.StartSpread(t, 3)) },
-		"seaweedfs": openSeaweedFS,
+		"seaweedfs": openSeaweedFS, "external": openExternalStore,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

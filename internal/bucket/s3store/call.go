@@ -16,7 +16,7 @@ import (
 const (
 	// admissionTimeout bounds the time that a call spends queued or throttled.
 	admissionTimeout = 10 * time.Second
-	// An urgent request that was throttled is sent again after a delay that doubles between these.
+	// A throttled request that no rate limit delays is sent again after a delay that doubles between these.
 	initialUrgentRetryDelay = 20 * time.Millisecond
 	maxUrgentRetryDelay     = 200 * time.Millisecond
 
@@ -66,7 +66,7 @@ func run[Result any](ctx context.Context, s *Store, c call[Result]) (result Resu
 		if throttled, ok := errors.AsType[*throttledError](err); !ok || throttled.isPartial {
 			return result, err
 		}
-		if isUrgent(needed.priority) {
+		if isUrgent(needed.priority) || errors.Is(err, errKeyThrottled) {
 			_ = task.Goroutines{}.Sleep(admissionContext, task.Goroutines{}.Jitter(retryDelay))
 		}
 	}

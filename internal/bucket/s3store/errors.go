@@ -22,6 +22,9 @@ type throttledError struct {
 	isPartial bool
 }
 
+// errKeyThrottled is R2's limit of one write a second to a key. It counts no request, and so limits no other key.
+var errKeyThrottled = &throttledError{}
+
 func (*throttledError) Error() string { return "the bucket is throttling requests" }
 
 // isDefinite reports whether err is an answer about the object or the request, and so no fault of the bucket.

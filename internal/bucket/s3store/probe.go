@@ -37,13 +37,17 @@ func (s *Store) CheckRequirements(ctx context.Context) error {
 func (s *Store) CheckRequirementsWithCleanup(ctx context.Context, runCleanup func(func())) error {
 	ctx = bucket.WithPriority(ctx, bucket.PriorityMap)
 	prefix := probePrefix + rand.Text()
-	createdKeys, absentKey := []string{prefix + "-refusing", prefix + "-accepting"}, prefix+"-absent"
+	createdKeys := []string{prefix + "-create-refusing", prefix + "-accepting", prefix + "-swap-refusing"}
+	absentKey := prefix + "-absent"
 	for len(createdKeys) < probeObjectCount {
 		createdKeys = append(createdKeys, fmt.Sprint(prefix, "-", len(createdKeys)))
 	}
 	err := s.probeRequirements(ctx, createdKeys, absentKey)
 	if err != nil {
 		err = fmt.Errorf("check the conditional writes and listings of %s: %w", s.url, err)
+	}
+	if errors.Is(err, errMisconfigured) && s.isVersioned.Load() {
+		err = fmt.Errorf("%w; the bucket is versioned, which breaks conditional writes on Ceph RGW", err)
 	}
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
@@ -77,19 +81,30 @@ func (s *Store) probeRequirements(ctx context.Context, createdKeys []string, abs
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	group, ctx = errgroup.WithContext(ctx)
-	group.Go(func() error { return s.expectRefused(ctx, createdKeys[0], "", existingKeyDescription) })
+	wasBare := s.etagForm.Load() == bareETagForm
+	group, groupContext = errgroup.WithContext(ctx)
+	group.Go(func() error { return s.expectRefused(groupContext, createdKeys[0], "", existingKeyDescription) })
+	group.Go(func() error { return s.expectMismatchesRefused(groupContext, createdKeys[2], absentKey) })
 	group.Go(func() error {
-		return s.expectRefused(ctx, createdKeys[0], bucket.UnmatchedETag, "If-Match with another ETag")
-	})
-	group.Go(func() error {
-		return s.expectRefused(ctx, absentKey, bucket.UnmatchedETag, "If-Match on an absent key")
-	})
-	group.Go(func() error {
-		_, err := s.expectAccepted(ctx, createdKeys[1], etags[1], "If-Match with the current ETag")
+		_, err := s.expectAccepted(groupContext, createdKeys[1], etags[1], "If-Match with the current ETag")
 		return err
 	})
-	group.Go(func() error { return s.expectListed(ctx, createdKeys) })
+	group.Go(func() error { return s.expectListed(groupContext, createdKeys) })
+	err := group.Wait()
+	if err == nil && !wasBare && s.etagForm.Load() == bareETagForm {
+		// This store refuses every quoted ETag, so those refusals have shown nothing.
+		return s.expectMismatchesRefused(ctx, createdKeys[2], absentKey)
+	}
+	return err
+}
+
+func (s *Store) expectMismatchesRefused(ctx context.Context, createdKey, absentKey string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for key, description := range map[string]string{
+		createdKey: "If-Match with another ETag", absentKey: "If-Match on an absent key",
+	} {
+		group.Go(func() error { return s.expectRefused(ctx, key, bucket.UnmatchedETag, description) })
+	}
 	return group.Wait()
 }
 

@@ -47,6 +47,9 @@ type Store struct {
 	uplink              uplink
 	counters            counters
 	violation           atomic.Pointer[error]
+	etagForm            atomic.Int32
+	// isVersioned says that the last PUT has returned a version ID.
+	isVersioned atomic.Bool
 }
 
 var _ bucket.Store = (*Store)(nil)
@@ -105,14 +108,6 @@ func (s *Store) Get(ctx context.Context, key string, byteRange bucket.Range) (bu
 	return run(ctx, s, call[bucket.Object]{s.readLane, 1, &s.counters.get, send})
 }
 
-// quoteETag gives all ETags one form, because some stores omit the quotes in a LIST.
-func quoteETag(etag *string) string {
-	if text := aws.ToString(etag); text == "" || strings.HasSuffix(text, `"`) {
-		return text
-	}
-	return `"` + *etag + `"`
-}
-
 // growStack gives a new goroutine, in one step, the stack that a call of the SDK needs. Otherwise the
 // runtime doubles it several times within the call, and adjusts dozens of frames each time.
 //
@@ -143,8 +138,9 @@ func readBody(ctx context.Context, output *s3.GetObjectOutput, byteRange bucket.
 	return data, nil
 }
 
-// Put implements bucket.Store.
-func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+func (s *Store) putObject(
+	ctx context.Context, key string, data []byte, expectedETag string, etagForm int32,
+) (string, error) {
 	// The CRC protects the data in transit, at a tenth of the cost of signing its SHA-256.
 	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)))
 	send := func(ctx context.Context, progress *progress) (string, error) {
@@ -162,9 +158,12 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 			Bucket: &s.bucketName, Key: new(s.prefix + key), Body: body.newReader(),
 			ContentLength: new(int64(len(data))), ChecksumCRC32: &checksum,
 		}
-		if expectedETag == "" {
+		switch {
+		case expectedETag == "":
 			input.IfNoneMatch = new("*")
-		} else {
+		case etagForm == bareETagForm:
+			input.IfMatch = new(strings.Trim(expectedETag, `"`))
+		default:
 			input.IfMatch = &expectedETag
 		}
 		output, err := s.sdk.Load().PutObject(context.WithValue(ctx, payloadKey{}, body), input,
@@ -176,6 +175,8 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 				return "", nil
 			}
 			return "", bucket.ErrPreconditionFailed
+		case getCode(err) == "TooManyRequests" && expectedETag != "":
+			return "", errKeyThrottled
 		case isSignatureRefusal(err) && expiry.hasPassed(expiry.signedMs):
 			return "", bucket.ErrExpired
 		case err != nil:
@@ -183,6 +184,7 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, expectedETag s
 		case aws.ToString(output.ETag) == "":
 			return "", errors.New("the response has no ETag")
 		}
+		s.isVersioned.Store(cmp.Or(aws.ToString(output.VersionId), "null") != "null")
 		s.counters.bytesOut.Add(uint64(len(data)))
 		return quoteETag(output.ETag), nil
 	}

@@ -1,0 +1,106 @@
+package s3store_test
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/s3store"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
+)
+
+// openWithIfMatch returns a store whose If-Match headers pass through translate. An empty result removes the header.
+func openWithIfMatch(t *testing.T, translate func(etag string, isQuoted bool) string) *s3store.Store {
+	target, _ := url.Parse(servertest.Start(t, bucketserver.Config{InMemory: true}).URL)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	return openMock(t, func(w http.ResponseWriter, r *http.Request) {
+		if etag := r.Header.Get("If-Match"); etag != "" {
+			r.Header.Set("If-Match", translate(etag, strings.HasPrefix(etag, `"`)))
+		}
+		proxy.ServeHTTP(w, r)
+	})
+}
+
+// expectSwaps begins with a refusal, as a command that runs no probe can.
+func expectSwaps(t *testing.T, store *s3store.Store, firstData string) {
+	t.Helper()
+	first, err := store.Put(t.Context(), "key", []byte(firstData), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, step := range []struct {
+		key, etag string
+		expected  error
+	}{
+		{"key", `"other"`, bucket.ErrPreconditionFailed},
+		{"absent", first, bucket.ErrPreconditionFailed},
+		{"key", first, nil},
+		{"key", first, bucket.ErrPreconditionFailed},
+	} {
+		if _, err := store.Put(t.Context(), step.key, []byte{byte(index)}, step.etag); !errors.Is(err, step.expected) {
+			t.Fatalf("step %d gave %v, expected %v", index, err, step.expected)
+		}
+	}
+}
+
+func TestStoreThatMatchesOnlyBareETags(t *testing.T) {
+	matchBare := func(etag string, isQuoted bool) string {
+		if isQuoted {
+			return bucket.UnmatchedETag
+		}
+		return `"` + etag + `"`
+	}
+	for _, firstData := range []string{"first", ""} {
+		expectSwaps(t, openWithIfMatch(t, matchBare), firstData)
+	}
+	if err := openWithIfMatch(t, matchBare).CheckRequirements(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestStoreThatMatchesQuotedETagsGetsNoBareOne(t *testing.T) {
+	expectSwaps(t, openWithIfMatch(t, func(etag string, isQuoted bool) string {
+		if !isQuoted {
+			t.Errorf("If-Match is %s, expected quotes", etag)
+		}
+		return etag
+	}), "first")
+}
+
+func TestProbeRefusesStoreThatIgnoresBareETags(t *testing.T) {
+	store := openWithIfMatch(t, func(_ string, isQuoted bool) string {
+		if isQuoted {
+			return bucket.UnmatchedETag
+		}
+		return ""
+	})
+	if err := store.CheckRequirements(t.Context()); err == nil || !strings.Contains(err.Error(), "accepted a PUT") {
+		t.Errorf("the probe gave %v, expected a refusal of the store", err)
+	}
+}
+
+// R2 answers 429 to a second write of one key within a second.
+func TestLimitOfOneKeySlowsNoOtherKey(t *testing.T) {
+	var refusedCount atomic.Int64
+	store := openMock(t, func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/hot") && refusedCount.Add(1) <= 4 {
+			writeError(w, http.StatusTooManyRequests, "TooManyRequests")
+			return
+		}
+		w.Header().Set("ETag", `"etag"`)
+	})
+	ctx, startTime := bucket.WithPriority(t.Context(), bucket.PriorityCompaction), time.Now()
+	if _, err := store.Put(ctx, "hot", nil, `"etag"`); err != nil || time.Since(startTime) < 100*time.Millisecond {
+		t.Fatalf("the PUT gave %v after %v, expected success after a backoff", err, time.Since(startTime))
+	}
+	if rate := store.GetWriteRate(bucket.PriorityCompaction); rate < 1e9 {
+		t.Errorf("other keys are limited to %.1f requests a second", rate)
+	}
+}
