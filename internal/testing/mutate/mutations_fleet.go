@@ -7,6 +7,15 @@ var fleetMutations = []mutation{
 	disable("fleet_trial_never_ends", "bucket/s3store/errortolerance.go",
 		"t.isInTrial && t.excessCount > maxExcessCount").
 		withTest("bucket/s3store", "TestTrialEndsWhenTheErrorRatioRises"),
+	replace("fleet_bare_etag_after_any_conflict", "bucket/s3store/etag.go",
+		"s.checkCurrentETag(ctx, key, expectedETag)", "error(nil)").
+		withTest("bucket/s3store", "TestStoreThatMatchesQuotedETagsGetsNoBareOne"),
+	disable("fleet_bare_etags_not_probed", "bucket/s3store/probe.go",
+		"err == nil && !wasBare && s.etagForm.Load() == bareETagForm").
+		withTest("bucket/s3store", "TestProbeRefusesStoreThatIgnoresBareETags"),
+	disable("fleet_key_limit_slows_all", "bucket/s3store/store.go",
+		`getCode(err) == "TooManyRequests" && expectedETag != ""`).
+		withTest("bucket/s3store", "TestLimitOfOneKeySlowsNoOtherKey"),
 	replace("fleet_partial_copy_reloaded", "server/security/change.go", "g.polledDigest == previousDigest &&",
 		"(g.polledDigest == previousDigest || true) &&").
 		withTest("server/security", "TestChangeIsReportedOnceItIsStable"),
