@@ -8,7 +8,7 @@ const (
 // storeMutations remove the checks of the object store, and those of the evidence that a backup finds there.
 var storeMutations = []mutation{
 	replace("store_listing_not_probed", "bucket/s3store/probe.go",
-		"return s.expectListed(ctx, createdKeys)", "return nil").
+		"return s.expectListed(groupContext, createdKeys)", "return nil").
 		withTest("bucket/s3store", "TestCheckRequirementsRefusesWrongListings"),
 	replace("store_conditions_not_checked_again", "bucket/s3store/watch.go", "s.checkRefusal(ctx, etags[0])", "").
 		withTest("bucket/s3store", storeWatchTest),
