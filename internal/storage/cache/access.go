@@ -8,7 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// findPart returns a table and its chunks that overlap part, or nil. It requires the mutex.
+// findPart returns a table and its chunks that overlap part, or nil.
 func (d *diskCache) findPart(info *table.Info, part table.Location) (*cachedTable, chunkRange) {
 	t := d.findTable(info)
 	if t == nil || part.Offset < 0 || part.StoredBytes <= 0 || part.End() > t.sizeBytes {
@@ -17,8 +17,9 @@ func (d *diskCache) findPart(info *table.Info, part table.Location) (*cachedTabl
 	return t, d.getOverlappingChunks(part)
 }
 
-// locatePart returns where part is stored. It requires the mutex, and releases it.
+// locatePart returns where part is stored.
 func (d *diskCache) locatePart(info *table.Info, part table.Location, addsHeat bool) (_ storedPart, isStored bool) {
+	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	t, chunks := d.findPart(info, part)
 	if t == nil || !t.isStored(chunks) {
@@ -37,22 +38,24 @@ func (c *Cache) HasOnDisk(info *table.Info, part table.Location) bool {
 	if !c.isDiskUsable() {
 		return false
 	}
-	c.disk.mutex.Lock()
-	_, isStored := c.disk.locatePart(info, part, false)
-	return isStored
+	t, chunks := c.disk.findPart(info, part)
+	return t != nil && t.isStored(chunks)
 }
 
-// TryReadDisk is ReadDisk into dst, for the event loop. It returns false if that would have to wait.
+// TryReadDisk is ReadDisk into dst, for the event loop and its workers. It returns false if that would have to wait.
+// It takes no lock, so wrong bytes may be those of a concurrent eviction, and are no reason to Reject.
 func (c *Cache) TryReadDisk(info *table.Info, part table.Location, dst []byte) bool {
-	// Most holders of the mutex need it for less time than these attempts take.
-	const maxAttemptCount = 1000
-	for attempt := 0; attempt < maxAttemptCount && c.HasDisk(); attempt++ {
-		if c.disk.mutex.TryLock() {
-			stored, isStored := c.disk.locatePart(info, part, true)
-			return isStored && stored.copyTo(dst[:part.StoredBytes], c.disk.files.TryReadAt)
-		}
+	if !c.HasDisk() {
+		return false
 	}
-	return false
+	d := c.disk
+	t, chunks := d.findPart(info, part)
+	if t == nil || !t.isStored(chunks) {
+		return false
+	}
+	t.markRead(chunks)
+	stored := storedPart{t.fileName, part.Offset, d.listOverflowChunks(t, chunks)}
+	return stored.copyTo(dst[:part.StoredBytes], d.files.TryReadAt)
 }
 
 // ReadDisk returns a part of a table from disk, or nil. The caller must verify the bytes, and call
@@ -70,7 +73,6 @@ func (c *Cache) readDisk(ctx context.Context, info *table.Info, part table.Locat
 	if !c.isDiskUsable() {
 		return nil
 	}
-	c.disk.mutex.Lock()
 	stored, isStored := c.disk.locatePart(info, part, addsHeat)
 	if !isStored {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,6 +43,10 @@ type Cache struct {
 	memory memoryCache
 	// disk tracks the tables even if it has no file system.
 	disk *diskCache
+
+	_                    cacheLinePadding
+	hitCounters          [hitCounterCount]HitCounter
+	selectedCounterCount atomic.Uint32
 }
 
 // New opens a cache, with the files of an earlier process. A directory that cannot be used is
@@ -54,8 +59,8 @@ func New(config Config) (*Cache, error) {
 	}
 	c := &Cache{disk: &diskCache{
 		clusterHash: xxhash.Sum64String(config.ClusterID), chunkBytes: cmp.Or(config.ChunkBytes, pageBytes),
-		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		shards: map[record.ShardID]*Claim{}, tables: map[table.ID]*cachedTable{},
+		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		shards:   map[record.ShardID]*Claim{},
 		space:    space{configuredLimitBytes: config.DiskLimitBytes},
 		overflow: overflowSpace{memoryLimitBytes: config.MemoryLimitBytes},
 	}}

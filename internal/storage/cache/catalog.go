@@ -21,9 +21,8 @@ type Claim struct {
 
 func getFileBytes(info *table.Info) int64 { return info.GetMetadataLocation().End() }
 
-// findTable requires the mutex.
 func (d *diskCache) findTable(info *table.Info) *cachedTable {
-	if t := d.tables[info.ID]; t != nil && t.checksum == info.MetadataChecksum && t.sizeBytes == getFileBytes(info) {
+	if t := d.tables.get(info.ID); t != nil && t.checksum == info.MetadataChecksum && t.sizeBytes == getFileBytes(info) {
 		return t
 	}
 	return nil
@@ -34,10 +33,12 @@ func (d *diskCache) addTable(id table.ID, checksum uint32, sizeBytes int64) *cac
 	if d.files != nil {
 		t.fileName = d.formatFileName(id, checksum, sizeBytes)
 		t.chunks = make([]chunk, divideRoundingUp(sizeBytes, d.chunkBytes))
+		t.storedChunks, t.readChunks = newChunkSet(len(t.chunks)), newChunkSet(len(t.chunks))
 		last := len(t.chunks) - 1
 		t.indexStart, t.missingBytes[classCold] = len(t.chunks), int64(last)*d.chunkBytes+d.getAllocatedBytes(t, last)
 	}
-	d.tables[id], d.order = t, append(d.order, t)
+	d.tables.set(id, t)
+	d.order = append(d.order, t)
 	return t
 }
 
@@ -46,7 +47,7 @@ func (d *diskCache) addTable(id table.ID, checksum uint32, sizeBytes int64) *cac
 func (d *diskCache) findOrAddTable(info *table.Info) *cachedTable {
 	t := d.findTable(info)
 	if t == nil {
-		if other := d.tables[info.ID]; other != nil {
+		if other := d.tables.get(info.ID); other != nil {
 			d.removeTables(func(t *cachedTable) bool { return t == other })
 		}
 		t = d.addTable(info.ID, info.MetadataChecksum, getFileBytes(info))
@@ -65,7 +66,7 @@ func (d *diskCache) removeTables(isRemoved func(*cachedTable) bool) {
 			return false
 		}
 		d.clearFile(t)
-		delete(d.tables, t.id)
+		d.tables.delete(t.id)
 		return true
 	})
 }
@@ -80,6 +81,7 @@ func (c *Cache) Update(now time.Duration, claims []Claim, retention time.Duratio
 	d := c.disk
 	d.mutex.Lock()
 	d.now = now
+	d.recordUnlockedReads()
 	for _, claim := range claims {
 		d.applyClaim(claim)
 	}
@@ -88,7 +90,7 @@ func (c *Cache) Update(now time.Duration, claims []Claim, retention time.Duratio
 	})
 	d.clearReadFlags()
 	d.decayHeat()
-	c.memory.retainTables(func(id table.ID) bool { return d.tables[id] != nil })
+	c.memory.retainTables(func(id table.ID) bool { return d.tables.get(id) != nil })
 	d.unlock()
 	if c.HasDisk() {
 		d.updateLimit()
@@ -129,7 +131,7 @@ func (c *Cache) Purge(id record.ShardID, erasedIndex uint64, uncommitted []table
 	d.removeTables(func(t *cachedTable) bool {
 		return t.shard == nil && t.id.Shard == id && !slices.Contains(uncommitted, t.id)
 	})
-	c.memory.retainTables(func(id table.ID) bool { return d.tables[id] != nil })
+	c.memory.retainTables(func(id table.ID) bool { return d.tables.get(id) != nil })
 	d.unlock()
 
 	d.mutex.Lock()

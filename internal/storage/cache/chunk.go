@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -55,6 +56,16 @@ type cachedTable struct {
 	checksum  uint32
 	sizeBytes int64
 	fileName  string
+	// storedChunks mirrors chunkStored for TryReadDisk, which takes no lock. It adds to readChunks, and sets
+	// hasReadChunks afterwards.
+	storedChunks, readChunks chunkSet
+	hasReadChunks            atomic.Bool
+	// overflow has, by index, the immutable bytes of the overflowCount chunks that are in memory instead of the file.
+	overflow      concurrentMap[int, []byte]
+	overflowCount atomic.Int32
+
+	// The remaining fields require the mutex.
+
 	// info is nil for a file of an earlier process that no claim has named.
 	info *table.Info
 	// demotedBytes is what limitKeys has taken from the index.
@@ -63,8 +74,6 @@ type cachedTable struct {
 	chunks []chunk
 	// predicted has the class that the table's layout gives each chunk. It is nil until the disk is scarce.
 	predicted []chunkClass
-	// overflow has, by index, the immutable bytes of the chunks that are in memory instead of the file.
-	overflow map[int][]byte
 	// indexStart is the first chunk with keys or metadata.
 	indexStart int
 	// uninspected describes a table whose layout has yet to be found.
@@ -108,8 +117,8 @@ func (t *cachedTable) getPriority(class chunkClass) priority {
 }
 
 func (t *cachedTable) isStored(chunks chunkRange) bool {
-	for _, c := range t.chunks[chunks.start:chunks.end] {
-		if c.getState() != chunkStored {
+	for index := chunks.start; index < chunks.end; index++ {
+		if !t.storedChunks.contains(index) {
 			return false
 		}
 	}
@@ -158,6 +167,7 @@ func (d *diskCache) countChunk(t *cachedTable, index int, sign int64) {
 func (d *diskCache) setChunk(t *cachedTable, index int, next chunk) {
 	d.countChunk(t, index, -1)
 	t.chunks[index] = next
+	t.storedChunks.set(index, next.getState() == chunkStored)
 	d.countChunk(t, index, 1)
 }
 

@@ -34,10 +34,12 @@ type diskCache struct {
 	logger      *slog.Logger
 	lastErr     atomic.Pointer[error]
 	stats       atomic.Pointer[DiskStats]
+	// tables changes only under the mutex.
+	tables concurrentMap[table.ID, *cachedTable]
+	_      cacheLinePadding
 
 	mutex  sync.Mutex
 	shards map[record.ShardID]*Claim
-	tables map[table.ID]*cachedTable
 	// order has the tables in the order of arrival, which keeps every choice deterministic.
 	order []*cachedTable
 	// holes and removals are the work that unlock does.
@@ -92,7 +94,7 @@ func (d *diskCache) adoptFile(info FileInfo, claimedAt time.Duration) bool {
 	_, err := fmt.Sscanf(info.Name, fileNameFormat, new(uint64),
 		&id.Shard, &id.Epoch, &id.Number, &checksum, &sizeBytes)
 	isValid := err == nil && d.formatFileName(id, checksum, sizeBytes) == info.Name
-	if !isValid || sizeBytes <= 0 || sizeBytes > maxFileBytes || d.tables[id] != nil {
+	if !isValid || sizeBytes <= 0 || sizeBytes > maxFileBytes || d.tables.get(id) != nil {
 		return false
 	}
 	t := d.addTable(id, checksum, sizeBytes)
@@ -121,7 +123,7 @@ func (d *diskCache) adoptFile(info FileInfo, claimedAt time.Duration) bool {
 // clearFile drops all chunks of a table, and has unlock remove its file.
 func (d *diskCache) clearFile(t *cachedTable) {
 	d.setState(t, chunkRange{0, len(t.chunks)}, chunkAbsent)
-	for index := range t.overflow {
+	for index := 0; index < len(t.chunks) && t.overflowCount.Load() > 0; index++ {
 		d.takeOverflowChunk(t, index)
 	}
 	t.generation++

@@ -56,6 +56,26 @@ func (d *diskCache) recordRead(t *cachedTable, chunks chunkRange) {
 	}
 }
 
+// markRead is recordRead without the mutex. It takes effect at the next Update.
+func (t *cachedTable) markRead(chunks chunkRange) {
+	for index := chunks.start; index < chunks.end; index++ {
+		t.readChunks.set(index, true)
+	}
+	if !t.hasReadChunks.Load() {
+		t.hasReadChunks.Store(true)
+	}
+}
+
+func (d *diskCache) recordUnlockedReads() {
+	for _, t := range d.order {
+		if t.hasReadChunks.Load() && t.hasReadChunks.Swap(false) {
+			for index := range t.readChunks.takeAll() {
+				d.recordRead(t, chunkRange{index, index + 1})
+			}
+		}
+	}
+}
+
 func (d *diskCache) clearReadFlags() {
 	for _, flagged := range d.flagged {
 		flagged.table.chunks[flagged.index] &^= readFlag
@@ -132,7 +152,7 @@ func (d *diskCache) applyTableHeat(id table.ID, chunkBytes uint64, decoder *code
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var heats []uint8
-	t := d.tables[id]
+	t := d.tables.get(id)
 	if t != nil {
 		heats = make([]uint8, len(t.chunks))
 	}

@@ -37,8 +37,8 @@ type memoryCache struct {
 	limitBytes int64
 	// chains is a hash table of fixed size. A lookup takes no lock, so no task can delay the event loop,
 	// and misses the processor's caches twice, where one in a sync.Map does so at each level of a trie.
-	chains              []atomic.Pointer[memoryEntry]
-	hitCount, missCount atomic.Int64
+	chains []atomic.Pointer[memoryEntry]
+	_      cacheLinePadding
 
 	// mutex serializes changes. The front of a queue is its oldest entry.
 	mutex     sync.Mutex
@@ -47,6 +47,7 @@ type memoryCache struct {
 	elements  map[table.ID]map[int64]*list.Element
 	// overflowBytes is the part of limitBytes that the disk's overflow has.
 	overflowBytes int64
+	_             cacheLinePadding
 }
 
 func (m *memoryCache) setLimit(limitBytes int64) {
@@ -96,12 +97,8 @@ func (m *memoryCache) findLink(key Key) (*atomic.Pointer[memoryEntry], *memoryEn
 func (c *Cache) Get(key Key) any {
 	entry := c.findEntry(key)
 	if entry == nil {
-		if c != nil {
-			c.memory.missCount.Add(1)
-		}
 		return nil
 	}
-	c.memory.hitCount.Add(1)
 	if !entry.isReferenced.Load() {
 		entry.isReferenced.Store(true)
 	}

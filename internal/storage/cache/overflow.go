@@ -55,19 +55,18 @@ func (d *diskCache) addOverflowChunk(r reservation, index int, data []byte) (isA
 	if !r.isValid() || d.overflow.usedBytes >= d.overflow.limitBytes {
 		return false
 	}
-	if r.table.overflow == nil {
-		r.table.overflow = map[int][]byte{}
-	}
-	r.table.overflow[index] = bytes.Clone(data)
+	r.table.overflow.set(index, bytes.Clone(data))
+	r.table.overflowCount.Add(1)
 	d.overflow.usedBytes += d.getAllocatedBytes(r.table, index)
 	return true
 }
 
 // takeOverflowChunk removes and returns the bytes of a chunk, or nil. The caller must change the chunk's state.
 func (d *diskCache) takeOverflowChunk(t *cachedTable, index int) []byte {
-	data := t.overflow[index]
+	data := t.overflow.get(index)
 	if data != nil {
-		delete(t.overflow, index)
+		t.overflow.delete(index)
+		t.overflowCount.Add(-1)
 		d.overflow.usedBytes -= d.getAllocatedBytes(t, index)
 	}
 	return data
@@ -85,11 +84,11 @@ func (d *diskCache) shrinkOverflow() int64 {
 	d.mutex.Lock()
 	targetBytes := max(d.overflow.limitBytes, d.overflow.usedBytes-maxMovedBytes)
 	for _, t := range d.order {
-		for index := 0; len(t.overflow) > 0 && index < len(t.chunks); index++ {
+		for index := 0; t.overflowCount.Load() > 0 && index < len(t.chunks); index++ {
 			if d.overflow.usedBytes-min(d.chunkBytes, d.overflow.usedBytes) < targetBytes {
 				break
 			}
-			if t.chunks[index].getState() == chunkStored && t.overflow[index] != nil {
+			if t.chunks[index].getState() == chunkStored && t.overflow.get(index) != nil {
 				moved, data := chunkRange{index, index + 1}, d.takeOverflowChunk(t, index)
 				d.setState(t, moved, chunkReserved)
 				moves = append(moves, move{reservation{t, t.generation, []chunkRange{moved}}, data})
@@ -110,8 +109,8 @@ type overflowChunk struct {
 }
 
 func (d *diskCache) listOverflowChunks(t *cachedTable, chunks chunkRange) (found []overflowChunk) {
-	for index := chunks.start; index < chunks.end && len(t.overflow) > 0; index++ {
-		if data := t.overflow[index]; data != nil {
+	for index := chunks.start; index < chunks.end && t.overflowCount.Load() > 0; index++ {
+		if data := t.overflow.get(index); data != nil {
 			found = append(found, overflowChunk{int64(index) * d.chunkBytes, data})
 		}
 	}

@@ -28,7 +28,7 @@ type DiskStats struct {
 
 // Stats is a snapshot of a Cache's gauges and cumulative counters.
 type Stats struct {
-	// MemoryHits and MemoryMisses count the calls of Get.
+	// MemoryHits and MemoryMisses sum the HitCounters.
 	MemoryHits, MemoryMisses int64
 	DiskStats
 }
@@ -38,7 +38,12 @@ func (c *Cache) GetStats() Stats {
 	if c == nil {
 		return Stats{}
 	}
-	return Stats{c.memory.hitCount.Load(), c.memory.missCount.Load(), *cmp.Or(c.disk.stats.Load(), &DiskStats{})}
+	stats := Stats{DiskStats: *cmp.Or(c.disk.stats.Load(), &DiskStats{})}
+	for index := range c.hitCounters {
+		stats.MemoryHits += c.hitCounters[index].hitCount.Load()
+		stats.MemoryMisses += c.hitCounters[index].missCount.Load()
+	}
+	return stats
 }
 
 // publishStats requires the mutex.

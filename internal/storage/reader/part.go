@@ -90,7 +90,9 @@ func (t *partType[T]) find(s *Source, p *part) (*T, error) {
 	if value, isRetained := s.decoded[key].(*T); isRetained {
 		return value, nil
 	}
-	if value, isCached := s.cache.Get(key).(*T); isCached {
+	value, isCached := s.cache.Get(key).(*T)
+	s.hitCounter.CountLookup(isCached)
+	if isCached {
 		return value, nil
 	}
 	if !s.canBlock() {

@@ -26,7 +26,8 @@ func (e *MissingTableError) Error() string { return "object " + e.ID.ObjectKey()
 
 // Source loads the parts of tables for one read. It is not safe for concurrent use.
 type Source struct {
-	cache *cache.Cache
+	cache      *cache.Cache
+	hitCounter *cache.HitCounter
 	// Only the event loop has loop, and only a task has ctx.
 	loop   *loopState
 	ctx    context.Context // A Source lives within one task, and iterators call it.
@@ -57,7 +58,7 @@ type Source struct {
 
 // NewCachedSource returns a Source for the event loop. It may serve any number of reads; see Begin.
 func NewCachedSource(c *cache.Cache) *Source {
-	return (&Source{cache: c, loop: new(loopState)}).Begin()
+	return (&Source{cache: c, hitCounter: c.SelectHitCounter(), loop: new(loopState)}).Begin()
 }
 
 // NewSource returns a Source for a task, whose reads end soon after ctx. A nil pool is unlimited;
@@ -66,7 +67,7 @@ func NewSource(ctx context.Context, client bucket.Client, c *cache.Cache, pool *
 	if pool == nil {
 		pool = NewPool(Limits{MemoryBytes: math.MaxInt64, ColdCount: math.MaxInt64})
 	}
-	return &Source{cache: c, ctx: ctx, client: client, pool: pool, usage: new(readUsage)}
+	return &Source{cache: c, hitCounter: c.SelectHitCounter(), ctx: ctx, client: client, pool: pool, usage: new(readUsage)}
 }
 
 // Run calls read with one of the pool's processors, which it gives up whenever it waits.
@@ -85,7 +86,8 @@ func (s *Source) RunParallel(count int, read func(source *Source, index int) err
 	err := s.wait(func() error {
 		return s.client.Runtime.RunParallel(s.ctx, count, count, func(ctx context.Context, index int) error {
 			sources[index] = Source{
-				cache: s.cache, ctx: ctx, client: s.client, pool: s.pool, usage: s.usage, parallelCount: int64(count),
+				cache: s.cache, hitCounter: s.hitCounter, ctx: ctx, client: s.client, pool: s.pool, usage: s.usage,
+				parallelCount: int64(count),
 			}
 			defer sources[index].Close()
 			return sources[index].Run(func(source *Source) error { return read(source, index) })
