@@ -250,20 +250,29 @@ func LoadOrCreateVersion(
 // create returns the root, which is another process's if that has created the cluster.
 func create(ctx context.Context, client bucket.Client, first *Map) (Stored, error) {
 	// A new cluster over the remains of an old one would answer "not found" for stored records.
-	for _, prefix := range []string{NumberedKeyPrefix, "streams/", "shards/"} {
-		remains, err := client.List(ctx, prefix)
-		if err != nil {
-			return Stored{}, err
-		}
-		if len(remains) > 0 {
-			root, err := readRoot(ctx, client)
-			if IsMissing(err) {
-				err = fmt.Errorf("%w, but the bucket holds %s", err, remains[len(remains)-1].Key)
-			}
+	err := CheckNoRemains(ctx, client)
+	if err == nil {
+		return Swap(ctx, client, first, "")
+	} else if IsMissing(err) {
+		if root, err := readRoot(ctx, client); !IsMissing(err) {
 			return root, err
 		}
 	}
-	return Swap(ctx, client, first, "")
+	return Stored{}, err
+}
+
+// CheckNoRemains is for a bucket without a root. If that holds other objects of a cluster, the error satisfies
+// IsMissing and names one, preferably the newest map.
+func CheckNoRemains(ctx context.Context, client bucket.Client) error {
+	for _, prefix := range []string{NumberedKeyPrefix, "streams/", "shards/"} {
+		remains, err := client.List(ctx, prefix)
+		if err != nil {
+			return err
+		} else if len(remains) > 0 {
+			return fmt.Errorf("%w, but the bucket holds %s", errMissing, remains[len(remains)-1].Key)
+		}
+	}
+	return nil
 }
 
 func newFirstMap(creator Identity, shardCount int, version clusterversion.Version) *Map {

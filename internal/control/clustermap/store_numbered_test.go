@@ -193,7 +193,7 @@ func TestLastMapAcceptsOnlyItsContinuationOrARestore(t *testing.T) {
 	last := &Map{ClusterID: "a", Version: 5, IsRestored: true, Timelines: record.Timelines{{FirstEpoch: 1, ID: 7}}}
 	extended := last.Timelines.Extend(record.Timeline{FirstEpoch: 2, ID: 8})
 	for expected, found := range map[string]*Map{
-		"":                {ClusterID: "a", Version: 5, Timelines: extended},
+		"":                {ClusterID: "a", Version: 6, Timelines: extended},
 		"no cluster":      nil,
 		"holds cluster b": {ClusterID: "b", Version: 9},
 		"only version 4":  {ClusterID: "a", Version: 4, IsRestored: true, Timelines: last.Timelines},
@@ -206,6 +206,9 @@ func TestLastMapAcceptsOnlyItsContinuationOrARestore(t *testing.T) {
 		if err := (LastMap{}).Check(found); err != nil {
 			t.Errorf("an empty record gives %v", err)
 		}
+	}
+	if err := NewLastMap("", last).Check(last); err != nil {
+		t.Errorf("the same map gives %v", err)
 	}
 	if err := NewLastMap("", last).Check(&Map{ClusterID: "b", Version: 1, IsRestored: true}); err != nil {
 		t.Errorf("a restore gives %v", err)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
 
@@ -21,10 +23,10 @@ const lastMapTimeout = 2 * time.Second
 type lastMapFile struct {
 	config   *Config
 	previous clustermap.LastMap
-	// queuedVersion and queue belong to the event loop. queue holds at most the newest map that is not written yet.
-	queuedVersion uint64
-	queue         chan clustermap.LastMap
-	writerDone    chan struct{}
+	// seenVersion and queue belong to the event loop. queue holds at most the newest map that is not written yet.
+	seenVersion uint64
+	queue       chan *clustermap.Map
+	writerDone  chan struct{}
 }
 
 func (f *lastMapFile) getPath() string {
@@ -32,12 +34,13 @@ func (f *lastMapFile) getPath() string {
 }
 
 func openLastMapFile(config *Config) *lastMapFile {
-	f := &lastMapFile{config: config, queue: make(chan clustermap.LastMap, 1), writerDone: make(chan struct{})}
+	f := &lastMapFile{config: config, queue: make(chan *clustermap.Map, 1), writerDone: make(chan struct{})}
 	results := make(chan clustermap.LastMap, 1)
 	go func() {
 		defer close(f.writerDone)
-		results <- f.read()
-		f.writeQueued()
+		previous := f.read()
+		results <- previous
+		f.writeQueued(previous)
 	}()
 	select {
 	case f.previous = <-results:
@@ -65,29 +68,38 @@ func (f *lastMapFile) read() (last clustermap.LastMap) {
 }
 
 // check takes nil if the bucket has no map.
-func (f *lastMapFile) check(found *clustermap.Map) error {
-	err := f.previous.Check(found)
-	if err != nil && f.config.IgnoresLastMap {
+func (f *lastMapFile) check(ctx context.Context, client bucket.Client, found *clustermap.Map) error {
+	err := f.previous.CheckHistory(ctx, client.WithMaxAttempts(startAttemptCount), found)
+	if err == nil {
+		return nil
+	} else if f.config.IgnoresLastMap {
 		f.config.Logger.Warn("starting despite the record of the last map", "error", err)
-		f.previous = clustermap.LastMap{}
-	} else if err != nil {
-		return fmt.Errorf("%w; check --bucket (%s) and --bucket-endpoint, or, to accept the loss of all later writes, "+
-			"start once with --ignore-last-map or delete %s", err, f.config.BucketURL, f.getPath())
+		return nil
 	}
-	return nil
+	err = fmt.Errorf("%w; check --bucket (%s) and --bucket-endpoint, or, to accept the loss of all later writes, "+
+		"start once with --ignore-last-map or delete %s", err, f.config.BucketURL, f.getPath())
+	if found == nil {
+		// If only the root is missing, the prefix is right, and the repair loses nothing.
+		return cmp.Or(clustermap.CheckNoRemains(ctx, client), err)
+	}
+	return err
 }
 
-// record runs on the event loop, and never blocks.
-func (f *lastMapFile) record(current *clustermap.Map) {
-	if current.Version == f.queuedVersion || f.config.CacheDirectory == "" {
+// record runs on the event loop, and never blocks. A process that has not joined keeps its predecessor's record, so a
+// start that a wrong cluster rejects does not bar the node from its own.
+func (f *lastMapFile) record(current *clustermap.Map, self clustermap.Incarnation) {
+	if current.Version == f.seenVersion || f.config.CacheDirectory == "" {
+		return
+	}
+	f.seenVersion = current.Version
+	if current.FindMember(self) == nil {
 		return
 	}
 	select {
 	case <-f.queue:
 	default:
 	}
-	f.queuedVersion = current.Version
-	f.queue <- clustermap.NewLastMap(f.config.BucketURL, current)
+	f.queue <- current
 }
 
 // close waits for the last write.
@@ -99,10 +111,10 @@ func (f *lastMapFile) close() {
 	}
 }
 
-func (f *lastMapFile) writeQueued() {
+func (f *lastMapFile) writeQueued(previous clustermap.LastMap) {
 	var previousErr error
-	for last := range f.queue {
-		err := f.write(last)
+	for current := range f.queue {
+		err := f.write(previous.BuildSuccessor(f.config.BucketURL, current))
 		if err != nil && previousErr == nil {
 			f.config.Logger.Warn("recording the last map failed", "error", err)
 		}

@@ -199,17 +199,17 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 	client := bucket.Client{Store: n.store, Runtime: task.Goroutines{}}
 	hasMap, err := n.waitForBucket(ctx, client)
 	if err == nil && !hasMap {
-		err = n.lastMap.check(nil)
+		err = n.lastMap.check(ctx, client, nil)
 	}
 	if err != nil {
 		return initial, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	if hasMap {
 		probePassed := make(chan struct{})
 		client.Store = probedStore{n.store, probePassed}
 		group.Go(func() error {
-			err := n.store.CheckRequirementsWithCleanup(ctx, n.goroutines.Go)
+			err := n.store.CheckRequirementsWithCleanup(groupContext, n.goroutines.Go)
 			if err == nil {
 				close(probePassed)
 			}
@@ -219,13 +219,13 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 		return initial, err
 	}
 	group.Go(func() (err error) {
-		initial, err = clustermap.LoadOrCreate(ctx, client, n.identity, n.config.ShardCount)
+		initial, err = clustermap.LoadOrCreate(groupContext, client, n.identity, n.config.ShardCount)
 		return err
 	})
 	if err = group.Wait(); err != nil {
 		return initial, err
 	}
-	return initial, n.lastMap.check(initial.Map)
+	return initial, n.lastMap.check(ctx, client, initial.Map)
 }
 
 func (n *node) waitForBucket(ctx context.Context, client bucket.Client) (hasMap bool, err error) {
@@ -273,13 +273,16 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	err = n.loop.Run(n.advance)
 	// The loop has ended, so this incarnation will never answer again, and the port may go.
 	err = errors.Join(err, n.exitErr, listener.Close())
+	if err == nil {
+		n.advanceRootAtExit(ctx)
+	}
 	n.goroutines.Wait()
 	return err
 }
 
 func (n *node) advance() (deadline time.Duration) {
 	n.threads.pinThreads(n.loop.Now())
-	n.lastMap.record(n.core.GetMap())
+	n.lastMap.record(n.core.GetMap(), n.identity.Incarnation)
 	return n.core.Advance()
 }
 

@@ -1,15 +1,22 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/json"
+	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/task"
 )
 
 // stopAllNodes stops the nodes cleanly. The caller restarts them.
@@ -90,5 +97,115 @@ func TestBackupAndRestoreRepairMapThatLacksFlushedEpochs(t *testing.T) {
 	requireSuccess(t, err)
 	if reports := f.getStatus().LossReports; len(reports) != 4 {
 		t.Errorf("the loss reports are %+v, expected one for each shard", reports)
+	}
+}
+
+func (f *fixture) loadMap() clustermap.Stored {
+	client := bucket.Client{Store: f.openStoreAt(f.Bucket.URL), Runtime: task.Goroutines{}}
+	stored, err := clustermap.Load(clustertest.NewContext(f.t), client)
+	requireSuccess(f.t, err)
+	return stored
+}
+
+// restoreBackup restores a new backup of sourceURL to destinationURL.
+func (f *fixture) restoreBackup(sourceURL, destinationURL string) {
+	backupURL := destinationURL + "-backup"
+	f.runCommand("", "backup", "--bucket", sourceURL, "--bucket-endpoint", f.Bucket.URL, "--to", backupURL).
+		expectSuccess()
+	f.runCommand("", "restore", "--from", backupURL, "--from-endpoint", f.Bucket.URL, "--to", destinationURL).
+		expectSuccess()
+}
+
+func TestNodeRefusesRestoredClusterThatItHasLeft(t *testing.T) {
+	const firstURL, secondURL = "s3://qshard/first", "s3://qshard/second"
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 4})
+	defer f.refusals.BeginFault()()
+	f.stopAllNodes()
+	for _, url := range []string{firstURL, secondURL} {
+		f.restoreBackup(f.Bucket.Location, url)
+		f.restartAllNodesWith("--bucket", url)
+		f.stopAllNodes()
+	}
+	f.runFirstNode("--bucket", firstURL).expectFailure("which this node has left")
+}
+
+func TestNodeThatRestoredClusterRejectsStartsOnItsOwn(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 4})
+	defer f.refusals.BeginFault()()
+	f.stopAllNodes()
+	f.restoreBackup(f.Bucket.Location, restoredURL)
+	// The staging copy runs with the same node IDs, and disks of its own.
+	original := slices.Clone(f.Nodes[0].Argv)
+	f.restartAllNodesWith("--bucket", restoredURL, "--cache-dir", "none")
+	original = append(original, "--listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0")
+	runToEnd(t, newCommand(t, slices.Concat(original, []string{"--bucket", restoredURL})...)).
+		expectFailure("in use by a live process")
+	f.stopAllNodes()
+	for index := range f.Nodes {
+		f.Nodes[index].Argv = f.Nodes[index].Argv[:len(f.Nodes[index].Argv)-4]
+	}
+	f.restartAllNodesWith()
+}
+
+func TestNodeRefusesRollbackThatNodeWithoutRecordHasContinued(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 4})
+	defer f.refusals.BeginFault()()
+	store, ctx := f.openStoreAt(f.Bucket.URL), clustertest.NewContext(t)
+	_, err := f.client.Put(ctx, "account", "posts", "earlier", nil)
+	requireSuccess(t, err)
+	f.stopAllNodes()
+	// The bucket goes back to the version before the first node's record.
+	newest, recordedVersion := f.loadMap(), f.readLastMap(0).Version
+	previous := newest.Clone()
+	var keys []string
+	for previous.Version = recordedVersion; previous.Version <= newest.Version; previous.Version++ {
+		keys = append(keys, clustermap.GetNumberedKey(previous))
+	}
+	previous.Version = recordedVersion - 1
+	object, err := store.Get(ctx, clustermap.GetNumberedKey(previous), bucket.Range{})
+	requireSuccess(t, err)
+	requireSuccess(t, store.Delete(ctx, append(keys, clustermap.Key)))
+	objectSet{clustermap.Key: object.Data}.uploadMissing(t, store)
+
+	f.Nodes[1].Argv = append(f.Nodes[1].Argv, "--cache-dir", "none")
+	requireSuccess(t, f.Restart(1))
+	clustertest.WaitUntil(t, func() error {
+		if version := f.loadMap().Version; version < recordedVersion {
+			return fmt.Errorf("the map has version %d, expected %d", version, recordedVersion)
+		}
+		return nil
+	})
+	f.runFirstNode().expectFailure("another history")
+}
+
+func (f *fixture) readLastMap(index int) (last clustermap.LastMap) {
+	data, err := os.ReadFile(filepath.Join(f.Nodes[index].CacheDirectory, clustermap.LastMapFileName))
+	requireSuccess(f.t, err)
+	requireSuccess(f.t, json.Unmarshal(data, &last))
+	return last
+}
+
+func TestStartOnMissingRootNamesNewestMap(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 4})
+	defer f.refusals.BeginFault()()
+	f.stopAllNodes()
+	newest, store := f.loadMap(), f.openStoreAt(f.Bucket.URL)
+	requireSuccess(t, store.Delete(clustertest.NewContext(t), []string{clustermap.Key}))
+	f.runFirstNode().expectFailure("it is missing, but the bucket holds " + clustermap.GetNumberedKey(newest.Map))
+	objectSet{clustermap.Key: newest.Encoded}.uploadMissing(t, store)
+	f.restartAllNodesWith()
+}
+
+func TestCleanStopStoresNewestMapTwice(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 4})
+	defer f.refusals.BeginFault()()
+	for range 3 {
+		f.stopAllNodes()
+		newest := f.loadMap()
+		root, err := f.openStoreAt(f.Bucket.URL).Get(clustertest.NewContext(t), clustermap.Key, bucket.Range{})
+		if err != nil || !bytes.Equal(root.Data, newest.Encoded) {
+			t.Fatalf("the root lacks the newest version, %d; the error is %v", newest.Version, err)
+		}
+		f.restartAllNodesWith()
 	}
 }

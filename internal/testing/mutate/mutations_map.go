@@ -33,6 +33,10 @@ var mapMutations = []mutation{
 		withTest("testing/sim", "TestNodeRefusesMapOlderThanItsRecord"),
 	replace("node_accepts_other_timeline", lastMapFile, "l.Timeline != 0 &&", "false &&").
 		withTest(mapPackage, "TestLastMapAcceptsOnlyItsContinuationOrARestore"),
+	replace("node_accepts_former_cluster", lastMapFile, "slices.Contains(l.FormerClusterIDs, found.ClusterID)", "false").
+		withTest(mapPackage, "TestLastMapRefusesRestoredClusterThatNodeHasLeft"),
+	replace("node_accepts_rewritten_version", lastMapFile, "return l.Check(ancestor.Map)", "_ = ancestor").
+		withTest(mapPackage, "TestLastMapRefusesVersionWithOtherContent"),
 	replace("backup_of_old_map_reports_no_loss", "cli/backup/loss.go", "c.mapErr != nil || ", "").
 		withTest("testing/e2e", "TestBackupAndRestoreRepairMapThatLacksFlushedEpochs"),
 }
