@@ -13,14 +13,14 @@ rules for [the streams that it omitted](omitted-stream-keeps-erased-bytes.md) in
    Only a process that holds the committed version before it sends that PUT.
 2. **No number is deleted.** An old version is replaced by a tombstone of a few bytes, once `map` is later.
 3. **`map` names the cluster, and holds some committed version,** from which a search starts. The controller advances it after each commit, off the path of
-   a failover, and only to a version that a search from it has found. It commits only the first map of cluster version 5: that of a creation, a restore or a finalization.
+   a failover, and only to a version that a search from it has found. So does each node after a clean stop. It commits only the first map of cluster version 5: that of a creation, a restore or a finalization.
 4. **Read.** A process that knows version N reads `map` and number N+1 at once, and also N until it has seen that in `map`. If N is present and N+1 absent, N is the result.
    It adopts a later version at once, and then probes the numbers after it, several at once, until one is absent. Only a tombstone at the end of the probes causes a LIST.
 5. **A cold start** compares the streams with the map before its first update, and so before any seal. It exits if a stream has an epoch that the map has not activated, or belongs to a process
    that the map lacks and was never collected. A mismatch counts only against a map that is read after the streams. A minority that was paused or could not read the map makes the same check
    before it updates the map, but keeps its memory and waits.
-6. **Each node records** the bucket, cluster ID, timeline and version of its last adopted map in its cache directory. It refuses to start on an absent or older map, or on another
-   history or cluster, unless `qshard restore` made that cluster. No record is no evidence.
+6. **Each node records** the bucket, cluster ID, timeline, version and digest of the last map in which it is a member, in its cache directory. It refuses to start on an absent or older map, or on another
+   history or cluster, unless `qshard restore` made that cluster and the node has never left it. No record is no evidence.
 
 ## Safety
 
@@ -40,9 +40,9 @@ deletes only those below its own. The previous release cannot decode `map` from 
 
 | Damage | Result |
 |---|---|
-| `map` is rolled back | Nothing: searches take longer until the controller has advanced it. Below F it is a map fault |
+| `map` is rolled back | Nothing: searches take longer until the next commit or clean stop advances it. Below F it is a map fault |
 | `map` is missing, damaged or foreign | A map fault, as before. It may be the visible part of an emptied or mixed bucket |
-| The newest number is lost or damaged | `map` has it, except for one PUT's time after the commit |
+| The newest number is lost or damaged | `map` has it, except for one PUT's time after the commit, or after a crash of all nodes in that time |
 | Any number is lost, and a process that has not seen it creates it again | Nobody uses that content: readers prefer `map`, a process reads before its first commit after a pause or a failed read, and it reads again after a commit that took 6 s |
 | `map` is rolled back, and all later numbers are lost | Running nodes that know a later version have a map fault. A start is refused by a node's record, or by a stream with a later epoch or process |
 | The same, with empty disks and no flush since | Not noticed: bucket and disks equal those of the earlier time |
@@ -83,5 +83,9 @@ instead of one. On an idle cluster only the controller polls.
 | A start without a LIST could only be faster | With PUTs of 2 s, nodes joined in two updates instead of one, and 7 of 48 seeds took up to 15.7 s | Early listings also cover dead replicas, inactive epochs and a process that has just joined. None of 96 seeds then missed 15 s |
 | Any later map ended a survivor's need for the check | A random seed adopted one that the bucket had kept, and committed over the lost ones after it | Only a check or a majority ends it |
 | The creator searches like any other start | In seed 2389 it found itself dead, and panicked | It starts on its first map |
+| Any restored cluster is an explicit choice | An independent model review started the nodes of a second restore on the prefix of the first, and they served its old data | The record lists the clusters that the node has left. A staging copy stays accepted: nothing tells it from a replacement |
+| Each adopted map is worth recording | A node that a staging copy rejected for its ID was then refused by its own cluster | Only a member records |
+| A higher version continues the record | After a rollback, one node with an empty disk committed the missing number. The others, restarted by a supervisor, accepted it within 2 s, and a flushed write was lost | A start compares the digest of the recorded version, at the cost of one GET. The controller's incarnation did not suffice, because a challenge keeps it |
+| The controller advances `map` in time | After each of 6 clean stops it was 1 to 3 versions behind, so one damaged object prevented a start | Each node advances it before it exits |
 
 **Tests.** `mapcommit_test.go` and `mapcheck_test.go` in the simulator, `store_numbered_test.go`, and `lastmap_test.go` with real processes.
