@@ -83,11 +83,10 @@ type collectionState struct {
 	// waits for that, because a version built on an old one could not be repaired by restoring the newest.
 	needsAudit bool
 	// dueAt applies to a busy shard, and retryAt to any.
-	dueAt, retryAt time.Duration
-	listedAt       time.Duration
-	// firstExpiryAt and lastExpiryAt, unless 0, bound the times at which PUTs expire that no listing has followed.
-	firstExpiryAt, lastExpiryAt time.Duration
-	pinned                      []pinnedTable
+	dueAt, retryAt       time.Duration
+	listedAt             time.Duration
+	expiries, expiriesV4 expiryRange
+	pinned               []pinnedTable
 	// fenceCount counts the commits after which the listing is repeated.
 	fenceCount int
 	// orphanEndCount is garbage.Counts.Queued after the last orphan.
@@ -108,19 +107,32 @@ func (s *Shard) requireCollection(now time.Duration) {
 // expectLateTables follows a takeover or an erasure. An earlier PUT can still store a table with an erased account,
 // and no event would follow that, so the tables are listed once it has expired.
 func (s *Shard) expectLateTables(now time.Duration) {
-	if state := &s.collection; s.engine.SettlingTime > 0 {
-		state.lastExpiryAt = now + s.engine.SettlingTime
-		state.firstExpiryAt = cmp.Or(state.firstExpiryAt, state.lastExpiryAt)
+	if s.engine.SettlingTime > 0 {
+		s.collection.expiries.addExpiry(now + s.engine.SettlingTime)
+		s.expectLateTablesV4(now)
 	}
+}
+
+// expiryRange bounds the times at which PUTs expire that no listing has followed. The zero value has none.
+type expiryRange struct{ firstAt, lastAt time.Duration }
+
+func (r *expiryRange) addExpiry(at time.Duration) { r.firstAt, r.lastAt = cmp.Or(r.firstAt, at), at }
+
+// takeDue reports whether a listing is due, and counts it as made.
+func (r *expiryRange) takeDue(now time.Duration) bool {
+	if r.firstAt == 0 || now < r.firstAt {
+		return false
+	}
+	if now >= r.lastAt {
+		r.lastAt = 0
+	}
+	r.firstAt = r.lastAt
+	return true
 }
 
 func (s *Shard) maybeCollectOrphans(now time.Duration) {
 	e, state := s.engine, &s.collection
-	if state.firstExpiryAt != 0 && now >= state.firstExpiryAt {
-		if now >= state.lastExpiryAt {
-			state.lastExpiryAt = 0
-		}
-		state.firstExpiryAt = state.lastExpiryAt
+	if state.expiries.takeDue(now) || state.expiriesV4.takeDue(now) {
 		s.requireCollection(now)
 	}
 	if now-state.listedAt >= maxListingInterval && s.manifest.Sequence > 0 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
@@ -96,6 +97,33 @@ func TestLateTableIsCollectedOnceItsPutHasExpired(t *testing.T) {
 			f.advance(testErasureDelay / 2)
 			if f.hasStoredBytes(marker) {
 				t.Errorf("with IdleDelay %v and hasTakeover %t, the late table is still stored", idleDelay, hasTakeover)
+			}
+		}
+	}
+}
+
+func TestLateTableWithoutExpiryIsCollected(t *testing.T) {
+	for name, test := range map[string]struct {
+		version           clusterversion.Version
+		putDelay, timeout time.Duration
+	}{
+		"from the previous release":          {clusterversion.V4, 15 * time.Minute, testErasureDelay},
+		"in a store that ignores the expiry": {clusterversion.V5, time.Hour, 6 * time.Hour},
+	} {
+		for _, hasTakeover := range []bool{false, true} {
+			f := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay, IdleDelay: time.Minute})
+			f.settlingTime, f.owner.engine.SettlingTime = time.Minute, time.Minute
+			f.setClusterVersion(test.version)
+			marker := generateBytes(f.random, 100)
+			_, storeLateTable := f.eraseCheckpointedValue(marker)
+			if hasTakeover {
+				f.takeOver()
+			}
+			f.advance(test.putDelay)
+			storeLateTable()
+			f.advance(test.timeout)
+			if f.hasStoredBytes(marker) {
+				t.Errorf("with hasTakeover %t, the late table %s outlives %v", hasTakeover, name, test.timeout)
 			}
 		}
 	}
