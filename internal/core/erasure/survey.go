@@ -67,16 +67,20 @@ func (c *Checker) probeExpiry(ctx context.Context) (isEnforced bool, _ error) {
 	if nowMs == 0 {
 		return false, nil
 	}
-	expiryMs := nowMs - (dateError + c.Permits.config.UploadIdleTimeout).Milliseconds()
-	ctx = bucket.WithExpiry(ctx, func(context.Context) (int64, error) { return expiryMs, nil })
-	switch _, err := c.UnmonitoredStore.Put(ctx, ExpiryProbeKey, nil, bucket.UnmatchedETag); {
-	case errors.Is(err, bucket.ErrExpired):
-		return true, nil
-	case errors.Is(err, bucket.ErrPreconditionFailed):
-		return false, nil
-	default:
-		return false, err
+	put := func(lifetime time.Duration) error {
+		getExpiry := func(context.Context) (int64, error) { return nowMs + lifetime.Milliseconds(), nil }
+		_, err := c.UnmonitoredStore.Put(bucket.WithExpiry(ctx, getExpiry), ExpiryProbeKey, nil, bucket.UnmatchedETag)
+		return err
 	}
+	err := put(-dateError - c.Permits.config.UploadIdleTimeout)
+	if isEnforced = errors.Is(err, bucket.ErrExpired); isEnforced {
+		// A refusal for another reason, such as the credentials, looks the same, but also meets a valid PUT.
+		err = put(maxPutLifetime)
+	}
+	if errors.Is(err, bucket.ErrPreconditionFailed) {
+		return isEnforced, nil
+	}
+	return false, err
 }
 
 // checkStreams reads what the survey cannot tell from keys, and no watermark covers.
