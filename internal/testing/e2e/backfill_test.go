@@ -19,7 +19,10 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/importer"
 )
 
-var frequentCheckpoints = []string{"--checkpoint-age=1s", "--erasure-delay=4s"}
+// shortIdleTimeout saves 19 s of the wait for an erasure, in tests that hold no PUT.
+const shortIdleTimeout = "--bucket-idle-timeout=1s"
+
+var frequentCheckpoints = []string{"--checkpoint-age=1s", "--erasure-delay=4s", shortIdleTimeout}
 
 func formatAccountDeletionLine(account string) string {
 	return fmt.Sprintf(`{"did":%q,"kind":"account","account":{"active":false,"status":"deleted"}}`+"\n", account)

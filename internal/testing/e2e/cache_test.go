@@ -40,7 +40,9 @@ func (f *fixture) waitForCache(id string, marker []byte, isCached bool) {
 }
 
 func TestDrainAndErasurePurgeCaches(t *testing.T) {
-	f := startFixture(t, devcluster.Config{NodeArguments: []string{"--checkpoint-age=2s", "--erasure-delay=20s"}})
+	f := startFixture(t, devcluster.Config{
+		NodeArguments: []string{"--checkpoint-age=2s", "--erasure-delay=20s", shortIdleTimeout},
+	})
 	marker, owner := f.putMarkedRecord("alice"), f.getPlacement("alice").Owner
 	f.waitForCache(owner, marker, true)
 	f.refusals.ExpectMoves()

@@ -157,7 +157,8 @@ func TestRequestsThatWouldApplyAgainRefuseIdempotencyKey(t *testing.T) {
 
 func TestRollbackLeavesRecreatedAccount(t *testing.T) {
 	f := startFixture(t, devcluster.Config{
-		NodeCount: 3, ShardCount: 4, NodeArguments: []string{"--checkpoint-age=2s", "--erasure-delay=4s"},
+		NodeCount: 3, ShardCount: 4,
+		NodeArguments: []string{"--checkpoint-age=2s", "--erasure-delay=4s", shortIdleTimeout},
 	})
 	f.runCommand("", "put", "alice", "c", "old", "erased").expectSuccess()
 	at := formatTime(f.findTimeOfLastWrite())
