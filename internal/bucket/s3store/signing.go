@@ -2,7 +2,9 @@ package s3store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -11,9 +13,13 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/smithy-go"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 )
+
+// maxDateLag is the skew that S3 allows a signature in a header.
+const maxDateLag = 15 * time.Minute
 
 // expiringSigner presigns the PUTs that expire, because a signature in a header is valid for 15 minutes.
 type expiringSigner struct {
@@ -32,7 +38,7 @@ func (s expiringSigner) SignHTTP(
 	}
 	// Only the sum of the date and the duration matters, so this machine's clock has no part in it.
 	expirySeconds := body.expiry.signedMs / 1000
-	dateSeconds := min(s.store.GetTimeMs()/1000, expirySeconds-1)
+	dateSeconds := min(s.store.httpClient.clock.last.Load().getTimeMs()/1000, expirySeconds-1)
 	query := request.URL.Query()
 	query.Set("X-Amz-Expires", strconv.FormatInt(expirySeconds-dateSeconds, 10))
 	request.URL.RawQuery = query.Encode()
@@ -80,6 +86,44 @@ func (e *uploadExpiry) checkUpload() error {
 		e.checkedMs = expiryMs
 	}
 	return err
+}
+
+// classifyPresignedError is classifyError for a PUT with expiry.
+func (s *Store) classifyPresignedError(err error, expiry *uploadExpiry) error {
+	refusal, _ := errors.AsType[smithy.APIError](err)
+	switch {
+	case isSignatureRefusal(err) && expiry.hasPassed(expiry.signedMs):
+		return bucket.ErrExpired
+	case getCode(err) != "AccessDenied":
+		return s.classifyError(err, 1)
+	case strings.HasPrefix(refusal.ErrorMessage(), "Request has expired"):
+		s.logger.Warn("the bucket's clock is ahead of the Date in its responses; check the clock of any proxy",
+			"min_lag_ms", expiry.signedMs-s.httpClient.clock.last.Load().getTimeMs())
+		s.httpClient.clock.recordRefusal(expiry.signedMs)
+		return bucket.ErrExpired
+	}
+	return fmt.Errorf("%w; its policy must also allow presigned PUTs", s.classifyError(err, 1))
+}
+
+// CheckPresignedPuts returns an error if the bucket denies a presigned PUT. A node would otherwise acknowledge writes
+// that it cannot flush. It must follow another request, which gives the date, and it stores nothing.
+func (s *Store) CheckPresignedPuts(ctx context.Context) error {
+	if s.GetTimeMs() == 0 {
+		return nil // Without dates, no PUT is presigned.
+	}
+	ctx, cancel := context.WithTimeout(bucket.WithPriority(ctx, bucket.PriorityMap), probeTimeout)
+	defer cancel()
+	ctx = bucket.WithExpiry(ctx, func(context.Context) (int64, error) {
+		return s.GetTimeMs() + maxDateLag.Milliseconds(), nil
+	})
+	err := s.expectRefused(ctx, probePrefix+rand.Text()+"-absent", bucket.UnmatchedETag, "If-Match and a presigned URL")
+	if errors.Is(err, bucket.ErrExpired) {
+		err = fmt.Errorf("its clock is over %v ahead of the Date in its responses; check that of any proxy", maxDateLag)
+	}
+	if err != nil {
+		return fmt.Errorf("check the presigned PUTs of %s: %w", s.url, err)
+	}
+	return nil
 }
 
 // removeQuery keeps a signature and a session token out of logs and status.

@@ -2,14 +2,21 @@ package s3store_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/s3store"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver"
+	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
+	"github.com/wuhollow/qshard/internal/task"
 )
 
 func TestUploadOutlastsItsExpiryOnlyIfThatIsRenewed(t *testing.T) {
@@ -43,5 +50,50 @@ func TestUploadOutlastsItsExpiryOnlyIfThatIsRenewed(t *testing.T) {
 		if err != nil && strings.Contains(err.Error(), "X-Amz-Signature") {
 			t.Errorf("the error %q has the signature", err)
 		}
+	}
+}
+
+// openProxiedStore has a proxy whose dates are dateLag behind the clock of the stand-in.
+func openProxiedStore(t *testing.T, dateLag time.Duration) *s3store.Store {
+	target, _ := url.Parse(servertest.Start(t, bucketserver.Config{InMemory: true}).URL)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ModifyResponse = func(response *http.Response) error {
+		response.Header.Set("Date", time.Now().Add(-dateLag).UTC().Format(http.TimeFormat))
+		return nil
+	}
+	store := openMock(t, proxy.ServeHTTP)
+	if _, err := store.Get(t.Context(), "date", bucket.Range{}); !errors.Is(err, bucket.ErrNotFound) {
+		t.Fatal(err)
+	}
+	return store
+}
+
+func TestRenewedPutSucceedsBehindProxyWithLateClock(t *testing.T) {
+	store := openProxiedStore(t, 10*time.Minute)
+	ctx := bucket.WithExpiry(t.Context(), func(context.Context) (int64, error) {
+		return store.GetTimeMs() + (3 * time.Minute).Milliseconds(), nil
+	})
+	client := bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: 4}
+	if err := client.Create(ctx, "key", []byte("data")); err != nil {
+		t.Error(err)
+	}
+	if timeMs, nowMs := store.GetTimeMs(), time.Now().UnixMilli(); timeMs > nowMs {
+		t.Errorf("the time is %d ms, expected a lower bound of %d", timeMs, nowMs)
+	}
+}
+
+func TestCheckPresignedPutsNamesTheCause(t *testing.T) {
+	if err := openProxiedStore(t, time.Minute).CheckPresignedPuts(t.Context()); err != nil {
+		t.Error(err)
+	}
+	expectTransient(t, openProxiedStore(t, time.Hour).CheckPresignedPuts(t.Context()), "ahead of the Date")
+
+	denying := openMock(t, func(w http.ResponseWriter, _ *http.Request) {
+		writeError(w, http.StatusForbidden, "AccessDenied")
+	})
+	_, _ = denying.Get(t.Context(), "date", bucket.Range{}) // An error has a date too.
+	expectTransient(t, denying.CheckPresignedPuts(t.Context()), "must also allow presigned PUTs")
+	if timeMs, nowMs := denying.GetTimeMs(), time.Now().UnixMilli(); timeMs > nowMs {
+		t.Errorf("after a denial the time is %d ms, expected a lower bound of %d", timeMs, nowMs)
 	}
 }

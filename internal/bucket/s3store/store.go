@@ -177,8 +177,8 @@ func (s *Store) putObject(
 			return "", bucket.ErrPreconditionFailed
 		case getCode(err) == "TooManyRequests" && expectedETag != "":
 			return "", errKeyThrottled
-		case isSignatureRefusal(err) && expiry.hasPassed(expiry.signedMs):
-			return "", bucket.ErrExpired
+		case err != nil && expiry.signedMs != 0:
+			return "", s.classifyPresignedError(err, &expiry)
 		case err != nil:
 			return "", s.classifyError(err, 1)
 		case aws.ToString(output.ETag) == "":

@@ -49,4 +49,13 @@ var erasureMutations = []mutation{
 	replace("erasure_restart_renews_cache", "server/node/cacheexpiry.go", "time.ParseDuration(string(text))",
 		"time.ParseDuration(string(text[:0]))").
 		withTest("server/node", "TestRestartsDoNotProlongRetentionOfCacheFiles"),
+	replace("erasure_refusal_corrects_no_clock", "bucket/s3store/signing.go",
+		"s.httpClient.clock.recordRefusal(expiry.signedMs)", "").
+		withTest("bucket/s3store", "TestRenewedPutSucceedsBehindProxyWithLateClock"),
+	replace("erasure_denial_counts_as_expiry", "core/erasure/survey.go", "err = put(maxPutLifetime)",
+		"return true, nil").withTest("core/erasure", "TestExpiryCountsAsEnforcedOnlyIfValidPutIsAdmitted"),
+	replace("erasure_ignores_puts_of_previous_release", "storage/collect.go", "s.expectLateTablesV4(now)", "").
+		withTest("storage", "TestLateTableWithoutExpiryIsCollected"),
+	replace("erasure_late_table_never_listed", "storage/collect.go", "now-state.listedAt >= maxListingInterval",
+		"false").withTest("storage", "TestLateTableWithoutExpiryIsCollected"),
 }
