@@ -71,6 +71,20 @@ That review also found the stopping learner, which flushes entries of an epoch t
 
 **Cost.** With `--erasure-delay 30s` on real processes, `--wait-erased` takes 40 to 43 s, of which 35 s are the settling time. A stream that falls idle, and a shard after an erasure or a takeover, are listed once more. Each relocated log takes one more GET.
 
+## Found by an independent model review on real processes
+
+| Fault | Before | Now |
+|---|---|---|
+| The bucket's policy denies presigned PUTs, and the nodes are upgraded in turn | Each passed its probe, and acknowledged writes that none could flush. A kill lost 20 of 512 | The first node exits at its start. Backups need no such PUT, so the check is separate |
+| A proxy's `Date` is 30 s behind the store, with a lifetime of 15 s | Each renewed PUT had expired already, and status blamed the credentials. A kill lost 150 of 361 | `Request has expired` proves that the bucket's clock has passed the signed time, so it is a second lower bound for an hour. None of 1,946 writes was lost or refused |
+| The PUT that tests the expiry gets 403 for another reason | The expiry counted as enforced until the process ended | A valid PUT must then reach its condition |
+| A table of the previous release arrives 15 minutes late | It stayed for up to 6 hours, and no longer for 20 minutes | At cluster version 4, one more listing follows after 20 minutes |
+
+Flushing without an expiry after such a refusal was not built: the other nodes would go on reporting final erasures. A store with another message for an expired request gets no correction of the clock.
+
+With a restart every 12 s among four nodes, no erasure was confirmed until about 20 s after the last one, because a holder had always left within the settling time. MinIO 2025.01.20, which verifies signatures, accepted the presigned PUTs with temporary credentials
+and a prefix with `=`, `+` and a space.
+
 ## Caches
 
 A successor's failed load of a manifest counted as a confirmation, so one without the bucket kept a deleted account. Now only a successful load ends the doubt, and a quarter of the delay in doubt drops the shard's tables. The price is that a

@@ -218,6 +218,7 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 	} else if err := n.store.CheckRequirements(ctx); err != nil {
 		return initial, err
 	}
+	group.Go(func() error { return n.store.CheckPresignedPuts(groupContext) })
 	group.Go(func() (err error) {
 		initial, err = clustermap.LoadOrCreate(groupContext, client, n.identity, n.config.ShardCount)
 		return err
