@@ -50,7 +50,8 @@ func (l LastMap) BuildSuccessor(bucketURL string, m *Map) LastMap {
 // later versions over a rollback while the others are refused, so a higher version alone does not continue l. An object
 // that is a tombstone, absent, damaged or unreadable is no evidence.
 func (l LastMap) CheckHistory(ctx context.Context, client bucket.Client, found *Map) error {
-	if err := l.Check(found); err != nil || found == nil || found.ClusterID != l.ClusterID || found.Version == l.Version {
+	err := l.Check(found)
+	if err != nil || found == nil || found.ClusterID != l.ClusterID || found.Version == l.Version {
 		return err
 	}
 	key := getNumberedKey(l.ClusterID, l.Version)

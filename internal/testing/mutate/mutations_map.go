@@ -33,7 +33,8 @@ var mapMutations = []mutation{
 		withTest("testing/sim", "TestNodeRefusesMapOlderThanItsRecord"),
 	replace("node_accepts_other_timeline", lastMapFile, "l.Timeline != 0 &&", "false &&").
 		withTest(mapPackage, "TestLastMapAcceptsOnlyItsContinuationOrARestore"),
-	replace("node_accepts_former_cluster", lastMapFile, "slices.Contains(l.FormerClusterIDs, found.ClusterID)", "false").
+	replace("node_accepts_former_cluster", lastMapFile,
+		"slices.Contains(l.FormerClusterIDs, found.ClusterID)", "false").
 		withTest(mapPackage, "TestLastMapRefusesRestoredClusterThatNodeHasLeft"),
 	replace("node_accepts_rewritten_version", lastMapFile, "return l.Check(ancestor.Map)", "_ = ancestor").
 		withTest(mapPackage, "TestLastMapRefusesVersionWithOtherContent"),
