@@ -191,7 +191,8 @@ func TestReplacedBucketKeySavesUnflushedWrite(t *testing.T) {
 	requireSuccess(t, err)
 	var isFirstKeyRevoked, wasFlushRejected atomic.Bool
 	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if isFirstKeyRevoked.Load() && strings.Contains(r.Header.Get("Authorization"), "Credential=first/") {
+		signature := r.Header.Get("Authorization") + "Credential=" + r.URL.Query().Get("X-Amz-Credential")
+		if isFirstKeyRevoked.Load() && strings.Contains(signature, "Credential=first/") {
 			wasFlushRejected.CompareAndSwap(false, r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/log/"))
 			w.WriteHeader(http.StatusForbidden)
 			return
