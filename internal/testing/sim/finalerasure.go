@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -55,9 +56,10 @@ func (r *run) withholdValues(sender *Process) *Rule {
 	})
 }
 
-// stallProcess pauses p, cuts it off from everything, restarts it, or leaves it alone.
+// stallProcess pauses p, cuts it off from everything, restarts it, keeps its cache from following the
+// manifest, or leaves it alone.
 func (r *run) stallProcess(p *Process) (repair func()) {
-	switch r.random.IntN(4) {
+	switch r.random.IntN(5) {
 	case 0:
 		p.Pause()
 		// It then resumes without news from its peers.
@@ -74,6 +76,10 @@ func (r *run) stallProcess(p *Process) (repair func()) {
 		}
 	case 2:
 		p.Node.Restart()
+	case 3:
+		return r.failRequests(p.Node, func(request *BucketRequest) bool {
+			return strings.HasPrefix(request.Key, "shards/0/") && p != r.GetOwner(0)
+		})
 	}
 	return func() {}
 }
