@@ -219,7 +219,8 @@ func haveSameEffect(expected, actual record.Write) bool {
 		return operations
 	}
 	return bytes.Equal(expected.Account, actual.Account) && expected.DeleteAccount == actual.DeleteAccount &&
-		slices.Equal(listOperations(expected), listOperations(actual))
+		(expected.DeleteAccount && actual.OperationCount == 0 ||
+			!expected.DeleteAccount && slices.Equal(listOperations(expected), listOperations(actual)))
 }
 
 // isErased reports whether a later deletion of entry's account satisfies isEffective.

@@ -182,7 +182,12 @@ func (w *workload) drawWrite(account []byte, maxValueBytes int) *Call {
 		header.IfAccountTimeline = w.drawTimeline(header.IfAccountRevision)
 	}
 	header.DeleteAccount = w.drawChance(0.03)
-	if header.DeleteAccount {
+	if header.DeleteAccount && w.GetMap().ClusterVersion >= clusterversion.V5 && w.drawChance(0.3) {
+		// A backfill's marker must change nothing else.
+		return w.NewWrite(header, record.Operation{
+			Collection: []byte(record.BackfillMarkerCollection), Key: []byte(record.FormatDeletionMarkerKey(1)), Delete: true,
+		})
+	} else if header.DeleteAccount {
 		return w.NewWrite(header)
 	}
 	var operations []record.Operation
