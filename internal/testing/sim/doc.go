@@ -101,8 +101,8 @@
 //   - Past states: Each page of an export at a past time, and of the differences that a rollback
 //     reads, matches the model.
 //   - Erasure: Once the nodes report an erasure, no table or segment has an earlier value of the
-//     account, except one that a late PUT or a replaced process has stored since the query, or in the
-//     stream of a process that has left the map.
+//     account, and no later PUT stores one. That last part needs cluster version 5, and a bucket that
+//     refuses expired PUTs.
 //   - Invariants: Each step of the safety argument holds when it is taken, whether or not a wrong answer
 //     follows. A durable point is committed and stored; an answer has all that its sender acknowledged; an
 //     epoch starts on enough answers; a result follows a confirmation and a lease; a process that may

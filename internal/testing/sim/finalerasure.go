@@ -29,13 +29,16 @@ func (r *run) maybeUndoErasure() {
 		r.load.startCall(r.load.drawWrite(account, r.load.maxValueBytes), func() {})
 		r.RunFor(r.drawDuration(0, pollInterval))
 	}
-	puts.Remove()
+	if r.drawChance(0.3) {
+		puts.Remove()
+	}
 	repair := r.stallProcess(stalled)
 	call := r.Execute(r.NewWrite(record.WriteHeader{Account: account, DeleteAccount: true}))
 	r.load.isPaused = r.drawChance(0.7)
 	if call.IsOK() {
 		r.waitForFinalErasure(r.checker.shards[0].entries[call.GetRevision()])
 	}
+	puts.Remove()
 	puts.Release()
 	repair()
 	r.load.isPaused = false
