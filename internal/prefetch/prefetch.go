@@ -8,8 +8,11 @@ import "unsafe"
 func Load[T any](value *T) { loadRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
 // LoadBytes prefetches the first maxBytes of data.
-func LoadBytes(data []byte, maxBytes int) {
-	if sizeBytes := min(len(data), maxBytes); sizeBytes > 0 {
-		loadRange(unsafe.Pointer(&data[0]), uintptr(sizeBytes))
+func LoadBytes(data []byte, maxBytes int) { LoadSlice(data, maxBytes) }
+
+// LoadSlice prefetches the first maxBytes of elements.
+func LoadSlice[T any](elements []T, maxBytes int) {
+	if len(elements) > 0 && maxBytes > 0 {
+		loadRange(unsafe.Pointer(&elements[0]), min(uintptr(len(elements))*unsafe.Sizeof(elements[0]), uintptr(maxBytes)))
 	}
 }

@@ -72,13 +72,16 @@ type HitCounter struct {
 	_                   cacheLinePadding
 }
 
-// CountLookup counts a hit or a miss.
-func (c *HitCounter) CountLookup(isHit bool) {
-	switch {
-	case c == nil:
-	case isHit:
-		c.hitCount.Add(1)
-	default:
+// CountHits adds count hits.
+func (c *HitCounter) CountHits(count int) {
+	if c != nil {
+		c.hitCount.Add(int64(count))
+	}
+}
+
+// CountMiss adds a miss.
+func (c *HitCounter) CountMiss() {
+	if c != nil {
 		c.missCount.Add(1)
 	}
 }

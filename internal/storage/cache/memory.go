@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -79,11 +80,18 @@ func (c *Cache) findEntry(key Key) *memoryEntry {
 	return entry
 }
 
-// findLink returns the entry of key and the pointer to it, or nil and the end of its chain.
-func (m *memoryCache) findLink(key Key) (*atomic.Pointer[memoryEntry], *memoryEntry) {
+func (m *memoryCache) getChain(key Key) *atomic.Pointer[memoryEntry] {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	hash := ((uint64(key.Table.Shard)<<40+key.Table.Number)*oddMultiplier + uint64(key.Offset)) * oddMultiplier
-	link := &m.chains[hash>>32*uint64(len(m.chains))>>32]
+	return &m.chains[hash>>32*uint64(len(m.chains))>>32]
+}
+
+// Prefetch precedes a Get, whose first miss of the processor's caches then overlaps with other work.
+func (c *Cache) Prefetch(key Key) { prefetch.Load(c.memory.getChain(key)) }
+
+// findLink returns the entry of key and the pointer to it, or nil and the end of its chain.
+func (m *memoryCache) findLink(key Key) (*atomic.Pointer[memoryEntry], *memoryEntry) {
+	link := m.getChain(key)
 	for {
 		entry := link.Load()
 		if entry == nil || entry.key == key {

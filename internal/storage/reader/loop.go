@@ -82,7 +82,7 @@ func (t *partType[T]) readOnLoop(s *Source, p *part) (*T, error) {
 	}
 	s.hasUsedDisk = true
 	if isCached {
-		s.cache.TryPut(p.getKey(), t.class, &target.decoded, p.getMemoryBytes())
+		s.cache.TryPut(p.getKey(), t.class, &target.decoded, p.getMemoryBytes(&target.decoded))
 	}
 	return &target.decoded, nil
 }

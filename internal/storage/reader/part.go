@@ -29,8 +29,11 @@ func newBlockPart(info *table.Info, entry table.BlockEntry) part {
 	return part{extent: extent{info, entry.Location}, values: entry.Values}
 }
 
-// getMemoryBytes counts the stored bytes too, which a decoded part may alias.
-func (p *part) getMemoryBytes() int64 {
+// getMemoryBytes returns the size of decoded, with the stored bytes that it may alias.
+func (p *part) getMemoryBytes(decoded any) int64 {
+	if metadata, isMetadata := decoded.(interface{ CountIndexBytes() int }); isMetadata {
+		return int64(p.StoredBytes + metadata.CountIndexBytes())
+	}
 	if p.values.StoredBytes == 0 && p.StoredBytes > p.DecodedBytes {
 		return int64(p.StoredBytes)
 	}
@@ -90,11 +93,11 @@ func (t *partType[T]) find(s *Source, p *part) (*T, error) {
 	if value, isRetained := s.decoded[key].(*T); isRetained {
 		return value, nil
 	}
-	value, isCached := s.cache.Get(key).(*T)
-	s.hitCounter.CountLookup(isCached)
-	if isCached {
+	if value, isCached := s.cache.Get(key).(*T); isCached {
+		s.hitCounter.CountHits(1)
 		return value, nil
 	}
+	s.hitCounter.CountMiss()
 	if !s.canBlock() {
 		return t.readOnLoop(s, p)
 	}
@@ -103,7 +106,7 @@ func (t *partType[T]) find(s *Source, p *part) (*T, error) {
 		return nil, err
 	}
 	if !p.isTransient {
-		s.cache.Put(key, t.class, value, p.getMemoryBytes())
+		s.cache.Put(key, t.class, value, p.getMemoryBytes(value))
 	}
 	if s.decoded == nil {
 		s.decoded = map[cache.Key]any{}
@@ -111,7 +114,7 @@ func (t *partType[T]) find(s *Source, p *part) (*T, error) {
 		s.dropDecoded()
 	}
 	s.decoded[key] = value
-	return value, s.reserve(&s.decodedBytes, p.getMemoryBytes())
+	return value, s.reserve(&s.decodedBytes, p.getMemoryBytes(value))
 }
 
 func (t *partType[T]) readLocal(s *Source, p *part) (*T, error) {

@@ -84,21 +84,16 @@ func (v *View) visitLayers(
 	} else if m == nil {
 		return ErrWouldBlock
 	}
-	for index := range len(m.Runs) + 1 {
-		l := layer{isHeads: index == len(m.Runs)}
-		l.run, l.info = set.findTable(m, index, key)
-		if l.info == nil {
-			continue
-		}
+	probes := s.appendProbes(make([]probe, 0, expectedRunCount), m, set, key)
+	if keyHash != nil {
+		prefetchFilters(probes, *keyHash)
+	} else {
+		prefetchAccounts(probes, key.Account)
+	}
+	for index := range probes {
+		l := layer{run: probes[index].run, isHeads: probes[index].runIndex == len(m.Runs), info: probes[index].info}
 		var err error
-		l.partition, err = s.loadKeyPartition(l.info, key, func() (others []*table.Info) {
-			for older := index + 1; older <= len(m.Runs); older++ {
-				if _, info := set.findTable(m, older, key); info != nil {
-					others = append(others, info)
-				}
-			}
-			return others
-		})
+		l.partition, err = s.loadProbedPartition(probes[index:], key)
 		if err != nil {
 			return err
 		}
@@ -106,6 +101,9 @@ func (v *View) visitLayers(
 		isFiltered := keyHash != nil && l.info.MaxDeletionIndex == 0 && !l.isHeads
 		if isFiltered && !l.partition.MayContain(*keyHash) {
 			continue
+		}
+		if isFiltered {
+			l.partition.PrefetchIndexes()
 		}
 		// A false positive of the filter costs a GET only in a task, which therefore asks both.
 		if (!isFiltered || s.canBlock()) && !l.partition.FindAccount(key.Account, &l.account) {

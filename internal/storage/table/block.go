@@ -132,10 +132,22 @@ func (b *Block) readKey(index int, dst *row.Key) codec.Decoder {
 func (b *Block) readRow(index int, dst *row.Row) (isValid bool) {
 	d := b.readKey(index, &dst.Key)
 	dst.Revision = readRevision(&d)
-	lengthPlusOne := d.ReadUvarint()
-	dst.IsTombstone, dst.DeletionIndex = lengthPlusOne == 0, 0
-	dst.Value = d.ReadFixed(int(max(lengthPlusOne, 1) - 1))
+	dst.Value, dst.IsTombstone = readRowValue(&d)
+	dst.DeletionIndex = 0
 	return !d.Failed()
+}
+
+func readRowValue(d *codec.Decoder) (value []byte, isTombstone bool) {
+	lengthPlusOne := d.ReadUvarint()
+	return d.ReadFixed(int(max(lengthPlusOne, 1) - 1)), lengthPlusOne == 0
+}
+
+// readValue does not read the row's account and collection, which may be far from it.
+func (b *Block) readValue(index int) []byte {
+	d := b.rows.decodeElement(index)
+	_, _, _, _ = d.ReadUvarint(), d.ReadUvarint(), d.ReadBytes(), readRevision(&d)
+	value, _ := readRowValue(&d)
+	return value
 }
 
 // compareKey compares a row's key with key, and decodes no more of it than that takes.
@@ -153,19 +165,19 @@ func (b *Block) compareKey(index int, key *row.Key) int {
 	return bytes.Compare(d.ReadBytes(), key.Name)
 }
 
-// search returns the index of the first row from start on that is at or after key.
-func (b *Block) search(start int, key *row.Key) int {
-	return start + sort.Search(b.getRowCount()-start, func(offset int) bool {
-		return b.compareKey(start+offset, key) >= 0
+// search returns the index of the first of rows that is at or after key, or their End.
+func (b *Block) search(rows row.Interval, key *row.Key) int {
+	return rows.Start + sort.Search(rows.End-rows.Start, func(offset int) bool {
+		return b.compareKey(rows.Start+offset, key) >= 0
 	})
 }
 
 // SearchRange returns the rows within bounds.
 func (b *Block) SearchRange(bounds *row.Range) row.Interval {
 	start, count := 0, b.getRowCount()
-	// Most ranges of a block index are empty, and most ranges of a merge cover a whole block.
+	// Most ranges of a merge cover a whole block.
 	if count > 0 && b.compareKey(0, &bounds.Start) < 0 {
-		start = b.search(0, &bounds.Start)
+		start = b.search(row.Interval{End: count}, &bounds.Start)
 	}
 	switch {
 	case start == count || b.compareKey(start, &bounds.End) >= 0:
@@ -173,11 +185,11 @@ func (b *Block) SearchRange(bounds *row.Range) row.Interval {
 	case b.compareKey(count-1, &bounds.End) < 0:
 		return row.Interval{Start: start, End: count}
 	}
-	return row.Interval{Start: start, End: b.search(start+1, &bounds.End)}
+	return row.Interval{Start: start, End: b.search(row.Interval{Start: start + 1, End: count}, &bounds.End)}
 }
 
 // FindRow returns the index of the row of key, if there is one.
 func (b *Block) FindRow(key *row.Key) (index int, isFound bool) {
-	index = b.search(0, key)
+	index = b.search(row.Interval{End: b.getRowCount()}, key)
 	return index, index < b.getRowCount() && b.compareKey(index, key) == 0
 }

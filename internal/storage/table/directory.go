@@ -5,6 +5,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
@@ -37,6 +38,9 @@ func (w *directoryWriter) add(account *row.Row) {
 type directory struct {
 	restarts     offsetArray
 	hasSummaries bool
+	// names and offsets have an element for each account.
+	names   namePrefixes
+	offsets []uint32
 }
 
 // Account is an account's entry in a directory.
@@ -55,7 +59,9 @@ func parseDirectory(encoded []byte, hasSummaries bool) (directory, error) {
 	restarts, err := parseOffsetArray(encoded)
 	d, restartCount, nameLength := codec.NewDecoder(restarts.data), 0, 0
 	var scratch Account
+	accountCount := 0
 	for index := 0; d.Len() > 0; index++ {
+		accountCount++
 		if index%restartInterval == 0 {
 			if restartCount == restarts.getCount() {
 				return directory{}, codec.ErrMalformed
@@ -74,7 +80,22 @@ func parseDirectory(encoded []byte, hasSummaries bool) (directory, error) {
 	if d.Failed() || restartCount != restarts.getCount() {
 		return directory{}, codec.ErrMalformed
 	}
-	return directory{restarts, hasSummaries}, err
+	parsed := directory{restarts: restarts, hasSummaries: hasSummaries, offsets: make([]uint32, accountCount)}
+	parsed.names = newNamePrefixes(parsed.locateAccounts)
+	return parsed, err
+}
+
+// locateAccounts yields each name, and sets its offset.
+func (r *directory) locateAccounts(yield func(name []byte) bool) {
+	var name []byte
+	d := r.restarts.decodeAt(0)
+	for index := range r.offsets {
+		r.offsets[index] = uint32(len(r.restarts.data) - d.Len())
+		sharedLength, suffix := readAccount(&d, r.hasSummaries, new(Account))
+		if name = append(name[:sharedLength], suffix...); !yield(name) {
+			return
+		}
+	}
 }
 
 // readAccount decodes all of an account row but its name, and returns the parts of that.
@@ -101,7 +122,33 @@ func (r *directory) seek(name []byte) codec.Decoder {
 	return r.restarts.decodeElement(next - 1)
 }
 
+// prefetchAccount precedes find, and reports whether that may succeed.
+func (r *directory) prefetchAccount(name []byte) bool {
+	const typicalAccountBytes = 256
+	candidates := r.names.findCandidates(name)
+	if !candidates.IsEmpty() {
+		prefetch.LoadBytes(r.restarts.data[r.offsets[candidates.Start]:], typicalAccountBytes)
+	}
+	return !candidates.IsEmpty()
+}
+
 func (r *directory) find(name []byte, dst *Account) bool {
+	candidates := r.names.findCandidates(name)
+	if candidates.IsEmpty() {
+		return false
+	}
+	index := candidates.Start
+	d := r.restarts.decodeAt(uint64(r.offsets[index]))
+	sharedLength, suffix := readAccount(&d, r.hasSummaries, dst)
+	if candidates.End > index+1 || sharedLength > uint64(min(len(name), r.names.countCoveredBytes())) {
+		return r.findFromRestart(name, dst)
+	}
+	// The prefix has matched the bytes that the row omits.
+	dst.IsConfined = index > 0 && d.Len() > 0
+	return bytes.Equal(name[sharedLength:], suffix)
+}
+
+func (r *directory) findFromRestart(name []byte, dst *Account) bool {
 	var buffer [128]byte
 	candidate := buffer[:0]
 	for d := r.seek(name); d.Len() > 0; {

@@ -65,7 +65,8 @@ func (l Location) isValidPart(section, previous Location) bool {
 
 // Index lists consecutive parts of a table, blocks or partitions, with the last key of each.
 type Index struct {
-	entries Block
+	entries  Block
+	accounts namePrefixes
 	// baseOffset is where the stored offsets of the parts count from.
 	baseOffset int64
 }
@@ -73,7 +74,7 @@ type Index struct {
 // parse checks that the parts are contiguous and within section, and so are their values within
 // valueSection. If that is empty, they must have none.
 func (x *Index) parse(encoded []byte, section, valueSection Location) error {
-	if err := x.entries.parseRows(encoded); err != nil {
+	if err := x.parseEntries(encoded); err != nil {
 		return err
 	}
 	var previous BlockEntry
@@ -91,6 +92,17 @@ func (x *Index) parse(encoded []byte, section, valueSection Location) error {
 	return nil
 }
 
+func (x *Index) parseEntries(encoded []byte) error {
+	if err := x.entries.parseRows(encoded); err != nil {
+		return err
+	}
+	x.accounts = newNamePrefixes(func(yield func([]byte) bool) {
+		for index := 0; index < x.Count() && yield(x.GetLastKey(index).Account); index++ {
+		}
+	})
+	return nil
+}
+
 // Count returns the number of parts.
 func (x *Index) Count() int { return x.entries.rows.getCount() }
 
@@ -99,9 +111,7 @@ func (x *Index) GetLocation(index int) Location { return x.GetEntry(index).Locat
 
 // GetEntry returns the locations of a block and its values.
 func (x *Index) GetEntry(index int) BlockEntry {
-	var stored row.Row
-	x.entries.readRow(index, &stored)
-	d := codec.NewDecoder(stored.Value)
+	d := codec.NewDecoder(x.entries.readValue(index))
 	entry := BlockEntry{Location: readLocation(&d)}
 	entry.Offset += x.baseOffset
 	if d.Len() > 0 {
@@ -117,10 +127,19 @@ func (x *Index) GetLastKey(index int) (key row.Key) {
 }
 
 // Search returns the first part that does not end before key, or Count().
-func (x *Index) Search(key *row.Key) int { return x.entries.search(0, key) }
+func (x *Index) Search(key *row.Key) int {
+	return x.entries.search(x.accounts.findCandidates(key.Account), key)
+}
 
 // SearchRange returns the parts that may hold keys within bounds.
 func (x *Index) SearchRange(bounds *row.Range) row.Interval {
-	found := x.entries.SearchRange(bounds)
-	return row.Interval{Start: found.Start, End: min(found.End+1, x.Count())}
+	start := x.Search(&bounds.Start)
+	return row.Interval{Start: start, End: min(max(start, x.Search(&bounds.End))+1, x.Count())}
+}
+
+// prefetchEntries precedes a Search for a key of account.
+func (x *Index) prefetchEntries(account []byte) {
+	if candidates := x.accounts.findCandidates(account); candidates.Start < x.Count() {
+		x.entries.rows.prefetchElements(candidates.Start, min(candidates.End+1, x.Count()))
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
@@ -25,17 +26,32 @@ func (i *Info) getRootFormat() codec.Format {
 }
 
 // Root is the index of a table's partitions, of which there is at least one. It is immutable.
-type Root struct{ Index }
+type Root struct {
+	Index
+	// offsets repeats those of the partitions, so that finding one in a cache reads no entry.
+	offsets []uint32
+}
 
 // Parse verifies the bytes at info.GetRootLocation. r then aliases stored.
 func (r *Root) Parse(info *Info, stored []byte) error {
+	if err := r.parseIndex(info, stored); err != nil {
+		return err
+	}
+	r.offsets = make([]uint32, r.Count())
+	for index := range r.offsets {
+		r.offsets[index] = uint32(r.GetLocation(index).Offset)
+	}
+	return nil
+}
+
+func (r *Root) parseIndex(info *Info, stored []byte) error {
 	if info.IsVersion1() {
 		var w blockWriter
 		location := info.GetMetadataLocation()
 		location.Checksum = info.MetadataChecksum
 		w.addLocations(&info.Last, location)
 		w.finish()
-		return r.entries.parseRows(w.data)
+		return r.parseEntries(w.data)
 	}
 	payload, err := info.getRootFormat().Open(stored)
 	if err != nil {
@@ -50,6 +66,12 @@ func (r *Root) Parse(info *Info, stored []byte) error {
 	}
 	return nil
 }
+
+// GetOffset returns the Offset of GetLocation.
+func (r *Root) GetOffset(index int) int64 { return int64(r.offsets[index]) }
+
+// CountIndexBytes returns the memory that Parse has allocated.
+func (r *Root) CountIndexBytes() int { return r.accounts.countBytes() + 4*len(r.offsets) }
 
 // FindPartition returns the partition that has the row of key if the table does, and the account
 // row of key.Account if the table does.
@@ -89,6 +111,33 @@ func (p *Partition) Parse(info *Info, location Location, stored []byte) (err err
 		return fmt.Errorf("table metadata: %w", codec.ErrMalformed)
 	}
 	return nil
+}
+
+// CountIndexBytes returns the memory that Parse has allocated.
+func (p *Partition) CountIndexBytes() int {
+	return p.accounts.countBytes() + p.directory.names.countBytes() + 4*len(p.directory.offsets)
+}
+
+// PrefetchFilter precedes MayContain. A read of several runs calls it for each first, so that the misses overlap.
+func (p *Partition) PrefetchFilter(keyHash uint64) {
+	if len(p.filter) > 0 {
+		prefetch.Load(p.filter.getGroup(keyHash))
+	}
+}
+
+// PrefetchIndexes precedes PrefetchAccount in the same way.
+func (p *Partition) PrefetchIndexes() {
+	p.directory.names.prefetch()
+	prefetch.LoadSlice(p.directory.offsets, maxPrefetchBytes)
+	p.accounts.prefetch()
+	prefetch.LoadBytes(p.entries.rows.offsets, maxPrefetchBytes)
+}
+
+// PrefetchAccount precedes FindAccount, and a Search for one of the account's keys.
+func (p *Partition) PrefetchAccount(name []byte) {
+	if p.directory.prefetchAccount(name) {
+		p.prefetchEntries(name)
+	}
 }
 
 // MayContain reports whether the filter passes the key with the hash keyHash.
