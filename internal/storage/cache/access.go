@@ -10,7 +10,10 @@ import (
 
 // findPart returns a table and its chunks that overlap part, or nil.
 func (d *diskCache) findPart(info *table.Info, part table.Location) (*cachedTable, chunkRange) {
-	t := d.findTable(info)
+	return d.findChunks(d.findTable(info), part)
+}
+
+func (d *diskCache) findChunks(t *cachedTable, part table.Location) (*cachedTable, chunkRange) {
 	if t == nil || part.Offset < 0 || part.StoredBytes <= 0 || part.End() > t.sizeBytes {
 		return nil, chunkRange{}
 	}
@@ -40,22 +43,6 @@ func (c *Cache) HasOnDisk(info *table.Info, part table.Location) bool {
 	}
 	t, chunks := c.disk.findPart(info, part)
 	return t != nil && t.isStored(chunks)
-}
-
-// TryReadDisk is ReadDisk into dst, for the event loop and its workers. It returns false if that would have to wait.
-// It takes no lock, so wrong bytes may be those of a concurrent eviction, and are no reason to Reject.
-func (c *Cache) TryReadDisk(info *table.Info, part table.Location, dst []byte) bool {
-	if !c.HasDisk() {
-		return false
-	}
-	d := c.disk
-	t, chunks := d.findPart(info, part)
-	if t == nil || !t.isStored(chunks) {
-		return false
-	}
-	t.markRead(chunks)
-	stored := storedPart{t.fileName, part.Offset, d.listOverflowChunks(t, chunks)}
-	return stored.copyTo(dst[:part.StoredBytes], d.files.TryReadAt)
 }
 
 // ReadDisk returns a part of a table from disk, or nil. The caller must verify the bytes, and call

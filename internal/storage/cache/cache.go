@@ -66,7 +66,8 @@ func New(config Config) (*Cache, error) {
 	}}
 	c.memory.setLimit(config.MemoryLimitBytes)
 	if config.FileSystem == nil && config.Directory != "" {
-		config.FileSystem, config.CallTimeout = newDirectory(config.Directory), directoryCallTimeout
+		c.disk.directory = newDirectory(config.Directory)
+		config.FileSystem, config.CallTimeout = c.disk.directory, directoryCallTimeout
 	}
 	if config.FileSystem != nil && config.CallTimeout > 0 {
 		c.disk.timedFiles = &timedFileSystem{files: config.FileSystem, timeout: config.CallTimeout}

@@ -21,8 +21,13 @@ type Claim struct {
 
 func getFileBytes(info *table.Info) int64 { return info.GetMetadataLocation().End() }
 
+// isTable accepts a nil receiver.
+func (t *cachedTable) isTable(info *table.Info) bool {
+	return t != nil && t.id == info.ID && t.checksum == info.MetadataChecksum && t.sizeBytes == getFileBytes(info)
+}
+
 func (d *diskCache) findTable(info *table.Info) *cachedTable {
-	if t := d.tables.get(info.ID); t != nil && t.checksum == info.MetadataChecksum && t.sizeBytes == getFileBytes(info) {
+	if t := d.tables.get(info.ID); t.isTable(info) {
 		return t
 	}
 	return nil

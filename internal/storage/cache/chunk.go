@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -56,6 +57,8 @@ type cachedTable struct {
 	checksum  uint32
 	sizeBytes int64
 	fileName  string
+	// openFile is the directory's last handle of fileName. It may have been closed since.
+	openFile atomic.Pointer[os.File]
 	// storedChunks mirrors chunkStored for TryReadDisk, which takes no lock. It adds to readChunks, and sets
 	// hasReadChunks afterwards.
 	storedChunks, readChunks chunkSet

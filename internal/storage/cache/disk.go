@@ -21,14 +21,17 @@ const (
 	// fileNameFormat has the hash of the cluster's ID, and the table's ID, checksum and size.
 	fileNameFormat = "qshard-%x-%d-%d-%d-%x-%db.cache"
 	// maxFileBytes exceeds any table that a manifest can name.
-	maxFileBytes = 1 << 31
+	maxFileBytes     = 1 << 31
+	recentTableCount = 4096
 )
 
 // diskCache is the catalog of tables and their files. No file is accessed under its mutex.
 type diskCache struct {
 	files FileSystem
 	// timedFiles is files, or nil if its calls have no timeout.
-	timedFiles  *timedFileSystem
+	timedFiles *timedFileSystem
+	// directory is what timedFiles calls, or nil for another FileSystem.
+	directory   *directory
 	clusterHash uint64
 	chunkBytes  int64
 	logger      *slog.Logger
@@ -36,7 +39,9 @@ type diskCache struct {
 	stats       atomic.Pointer[DiskStats]
 	// tables changes only under the mutex.
 	tables concurrentMap[table.ID, *cachedTable]
-	_      cacheLinePadding
+	// recentTables spares TryReadDisk a lookup in tables. It may have removed ones, which have no stored chunk.
+	recentTables [recentTableCount]atomic.Pointer[cachedTable]
+	_            cacheLinePadding
 
 	mutex  sync.Mutex
 	shards map[record.ShardID]*Claim

@@ -192,7 +192,11 @@ func (d *directory) ReadAt(name string, data []byte, offset int64) error {
 }
 
 func (d *directory) TryReadAt(name string, data []byte, offset int64) bool {
-	file := d.findOpenFile(name)
+	return tryReadFile(d.findOpenFile(name), data, offset)
+}
+
+// tryReadFile accepts a file that is nil or closed.
+func tryReadFile(file *os.File, data []byte, offset int64) bool {
 	read := func(descriptor int) error { return readWithoutWaiting(descriptor, data, offset) }
 	return file != nil && controlFile(file, read) == nil
 }

@@ -25,8 +25,29 @@ type loopState struct {
 	remainingBytes int
 	blocks         scratchParts[table.Block]
 	valueBlocks    scratchParts[table.ValueBlock]
+	// compressed has the stored bytes of the last compressed part.
+	compressed []byte
 	// recentParts has checksums, each at its remainder.
 	recentParts [recentPartCount]uint32
+}
+
+// arena allocates elements that are valid until the next read begins.
+type arena[T any] struct{ used []T }
+
+// allocate returns count zero elements. A nil arena takes them from the heap.
+func (a *arena[T]) allocate(count int) []T {
+	const capacity = 32
+	if a == nil || len(a.used)+count > capacity {
+		return make([]T, count)
+	}
+	start := len(a.used)
+	a.used = slices.Grow(a.used, capacity-start)[:start+count]
+	return a.used[start : start+count : start+count]
+}
+
+func (a *arena[T]) reset() {
+	clear(a.used)
+	a.used = a.used[:0]
 }
 
 type scratchPart[T any] struct {
@@ -53,6 +74,8 @@ func (p *scratchParts[T]) takeNext() *scratchPart[T] {
 func (s *Source) Begin() *Source {
 	s.loop.remainingBytes, s.loop.blocks.usedCount, s.loop.valueBlocks.usedCount = maxLoopBytes, 0, 0
 	s.hasUsedDisk = false
+	s.layers.reset()
+	s.iterators.reset()
 	return s
 }
 
@@ -76,8 +99,12 @@ func (t *partType[T]) readOnLoop(s *Source, p *part) (*T, error) {
 	} else {
 		target = t.getScratch(s.loop).takeNext()
 	}
-	target.stored = slices.Grow(target.stored[:0], p.StoredBytes)[:p.StoredBytes]
-	if !s.cache.TryReadDisk(p.info, p.Location, target.stored) || t.parse(*p, target.stored, &target.decoded) != nil {
+	stored := &target.stored
+	if p.isCompressed() && p.StoredBytes <= maxReusedBytes {
+		stored = &s.loop.compressed
+	}
+	*stored = slices.Grow((*stored)[:0], p.StoredBytes)[:p.StoredBytes]
+	if !s.cache.TryReadDisk(p.info, p.Location, *stored) || t.parse(*p, *stored, &target.decoded) != nil {
 		return nil, ErrWouldBlock
 	}
 	s.hasUsedDisk = true

@@ -34,10 +34,19 @@ func (p *part) getMemoryBytes(decoded any) int64 {
 	if metadata, isMetadata := decoded.(interface{ CountIndexBytes() int }); isMetadata {
 		return int64(p.StoredBytes + metadata.CountIndexBytes())
 	}
-	if p.values.StoredBytes == 0 && p.StoredBytes > p.DecodedBytes {
-		return int64(p.StoredBytes)
+	switch {
+	case p.values.StoredBytes > 0:
+		return int64(p.StoredBytes + p.DecodedBytes)
+	case p.isCompressed():
+		// The allocator rounds up by as much.
+		return int64(p.DecodedBytes + p.DecodedBytes/8)
 	}
-	return int64(p.StoredBytes + p.DecodedBytes)
+	return int64(p.StoredBytes)
+}
+
+// isCompressed reports whether the decoded part is a copy that does not alias the stored bytes.
+func (p *part) isCompressed() bool {
+	return p.values.StoredBytes == 0 && p.StoredBytes < p.DecodedBytes
 }
 
 // getWorkBytes returns what decoding the part counts against maxLoopBytes.
@@ -95,6 +104,9 @@ func (t *partType[T]) find(s *Source, p *part) (*T, error) {
 	}
 	if value, isCached := s.cache.Get(key).(*T); isCached {
 		s.hitCounter.CountHits(1)
+		if block, isBlock := any(value).(*table.Block); isBlock {
+			block.Prefetch()
+		}
 		return value, nil
 	}
 	s.hitCounter.CountMiss()

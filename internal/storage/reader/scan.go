@@ -45,7 +45,7 @@ func (c *scan) open(memtables []memtable.Account) row.Iterator {
 	for index, expectedCount := 0, c.expectedRowCount-1; index < len(memtables); index, expectedCount = index+1, 0 {
 		inputs = append(inputs, memtables[index].IterateRows(&c.bounds, c.isReverse, expectedCount))
 	}
-	iterators := make([]layerIterator, len(c.layers))
+	iterators := c.source.iterators.allocate(len(c.layers))
 	for index := range iterators {
 		iterators[index].scan, iterators[index].cursor = c, newBlockCursor(c, &c.layers[index], &c.bounds)
 		inputs = append(inputs, &iterators[index])

@@ -36,6 +36,10 @@ type Source struct {
 	// lostTables are known to be lost, and cost no GET. Any other that the bucket lacks may merely have been replaced.
 	lostTables []table.ID
 
+	// Only the event loop has these.
+	layers    *arena[layer]
+	iterators *arena[layerIterator]
+
 	// decoded and fetched retain what this read has loaded, whatever the cache evicts.
 	decoded map[cache.Key]any
 	fetched []fetchedExtent
@@ -58,7 +62,11 @@ type Source struct {
 
 // NewCachedSource returns a Source for the event loop. It may serve any number of reads; see Begin.
 func NewCachedSource(c *cache.Cache) *Source {
-	return (&Source{cache: c, hitCounter: c.SelectHitCounter(), loop: new(loopState)}).Begin()
+	s := &Source{
+		cache: c, hitCounter: c.SelectHitCounter(), loop: new(loopState),
+		layers: new(arena[layer]), iterators: new(arena[layerIterator]),
+	}
+	return s.Begin()
 }
 
 // NewSource returns a Source for a task, whose reads end soon after ctx. A nil pool is unlimited;

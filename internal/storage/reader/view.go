@@ -118,10 +118,10 @@ func (v *View) visitLayers(
 
 // appendLayers appends the layers of key.Account, the newest first.
 func (v *View) appendLayers(dst []layer, s *Source, set runSet, key *row.Key) ([]layer, error) {
-	const expectedLayerCount = 4
+	const expectedLayerCount = 8
 	err := v.visitLayers(s, set, key, nil, func(l layer) (bool, error) {
 		if dst == nil {
-			dst = make([]layer, 0, expectedLayerCount)
+			dst = s.layers.allocate(expectedLayerCount)[:0]
 		}
 		dst = append(dst, l)
 		return false, nil

@@ -102,13 +102,6 @@ func (b *Block) parseRows(encoded []byte) (err error) {
 	return err
 }
 
-func (b *Block) getRowCount() int {
-	if b.hasKeysOnly {
-		return b.keys.groupRows.getTotal()
-	}
-	return b.rows.getCount()
-}
-
 // ReadRow stores the row at index in dst.
 func (b *Block) ReadRow(index int, dst *row.Row) {
 	if b.hasKeysOnly {
@@ -152,9 +145,6 @@ func (b *Block) readValue(index int) []byte {
 
 // compareKey compares a row's key with key, and decodes no more of it than that takes.
 func (b *Block) compareKey(index int, key *row.Key) int {
-	if b.hasKeysOnly {
-		return b.keys.compareKey(index, key)
-	}
 	d := b.rows.decodeElement(index)
 	for _, name := range [...][]byte{key.Account, key.Collection} {
 		stored := b.rows.decodeAt(d.ReadUvarint())
@@ -174,7 +164,12 @@ func (b *Block) search(rows row.Interval, key *row.Key) int {
 
 // SearchRange returns the rows within bounds.
 func (b *Block) SearchRange(bounds *row.Range) row.Interval {
-	start, count := 0, b.getRowCount()
+	if b.hasKeysOnly {
+		start, _ := b.keys.search(&bounds.Start)
+		end, _ := b.keys.search(&bounds.End)
+		return row.Interval{Start: start, End: max(start, end)}
+	}
+	start, count := 0, b.rows.getCount()
 	// Most ranges of a merge cover a whole block.
 	if count > 0 && b.compareKey(0, &bounds.Start) < 0 {
 		start = b.search(row.Interval{End: count}, &bounds.Start)
@@ -190,6 +185,9 @@ func (b *Block) SearchRange(bounds *row.Range) row.Interval {
 
 // FindRow returns the index of the row of key, if there is one.
 func (b *Block) FindRow(key *row.Key) (index int, isFound bool) {
-	index = b.search(row.Interval{End: b.getRowCount()}, key)
-	return index, index < b.getRowCount() && b.compareKey(index, key) == 0
+	if b.hasKeysOnly {
+		return b.keys.search(key)
+	}
+	index = b.search(row.Interval{End: b.rows.getCount()}, key)
+	return index, index < b.rows.getCount() && b.compareKey(index, key) == 0
 }

@@ -16,7 +16,8 @@ const maxPackedBits = 56
 type column struct {
 	base     uint64
 	bitCount int
-	packed   []byte
+	// packed goes on to the end of the block, so that most loads of 8 bytes are within it.
+	packed []byte
 }
 
 func appendColumn(dst []byte, numbers []uint64) []byte {
@@ -46,21 +47,27 @@ func readColumn(d *codec.Decoder, count int) column {
 	if c.bitCount > maxPackedBits && c.bitCount != 64 {
 		d.Fail()
 	}
-	c.packed = d.ReadFixed((count*c.bitCount + 7) / 8)
+	rest := *d
+	c.packed = rest.ReadRest()
+	d.ReadFixed((count*c.bitCount + 7) / 8)
 	return c
 }
 
 func (c *column) get(index int) uint64 {
 	firstBit := uint(index * c.bitCount)
-	var word uint64
-	if rest := c.packed[firstBit/8:]; len(rest) >= 8 {
-		word = binary.LittleEndian.Uint64(rest)
-	} else {
-		for offset, next := range rest {
-			word |= uint64(next) << (8 * offset)
-		}
+	return c.base + loadWord(c.packed, firstBit/8)>>(firstBit%8)&c.getMask()
+}
+
+func (c *column) getMask() uint64 { return 1<<uint(c.bitCount) - 1 }
+
+// loadWord returns 8 bytes from offset, with zeros for those beyond data.
+func loadWord(data []byte, offset uint) uint64 {
+	if offset+8 <= uint(len(data)) {
+		return binary.LittleEndian.Uint64(data[offset:])
 	}
-	return c.base + word>>(firstBit%8)&(1<<uint(c.bitCount)-1)
+	var word [8]byte
+	copy(word[:], data[offset:])
+	return binary.LittleEndian.Uint64(word[:])
 }
 
 // bounds divides a sequence into consecutive parts: part i is [bounds[i], bounds[i+1]).
@@ -74,8 +81,10 @@ func readBounds(d *codec.Decoder, count int, reused bounds) bounds {
 	}
 	result := slices.Grow(reused[:0], count+1)[:count+1]
 	var end, all uint64
-	for index := range count {
-		length := lengths.get(index)
+	packed, base, mask, bitCount := lengths.packed, lengths.base, lengths.getMask(), uint(lengths.bitCount)
+	for index := range result[:count] {
+		firstBit := uint(index) * bitCount
+		length := base + loadWord(packed, firstBit/8)>>(firstBit%8)&mask
 		result[index], end, all = uint32(end), end+length, all|length
 	}
 	// A sum of lengths that are each small cannot overflow.
@@ -126,19 +135,36 @@ func (l *nameList) decode(d *codec.Decoder, count int, text []byte) []byte {
 	if d.Failed() {
 		return nil
 	}
-	data := slices.Grow(l.data[:0], l.bounds.getTotal())[:l.bounds.getTotal()]
-	var previous []byte
-	for index := range count {
-		name, sharedLength := data[l.bounds[index]:l.bounds[index+1]], sharedLengths.get(index)
-		if sharedLength > uint64(min(len(name), len(previous))) || len(name)-int(sharedLength) > len(text) {
+	data := slices.Grow(l.data[:0], l.bounds.getTotal()+shortCopyBytes)[:l.bounds.getTotal()+shortCopyBytes]
+	packed, base, mask := sharedLengths.packed, sharedLengths.base, sharedLengths.getMask()
+	previousStart, start, textStart := 0, 0, 0
+	for index, end := range l.bounds[1:] {
+		firstBit := uint(index * sharedLengths.bitCount)
+		sharedLength := base + loadWord(packed, firstBit/8)>>(firstBit%8)&mask
+		suffixLength := int(end) - start - int(sharedLength)
+		if sharedLength > uint64(start-previousStart) || uint(suffixLength) > uint(len(text)-textStart) {
 			d.Fail()
 			return nil
 		}
-		copy(name, previous[:sharedLength])
-		text, previous = text[copy(name[sharedLength:], text):], name
+		copyWithExcess(data[start:], data[previousStart:], int(sharedLength))
+		copyWithExcess(data[start+int(sharedLength):], text[textStart:], suffixLength)
+		previousStart, start, textStart = start, int(end), textStart+suffixLength
 	}
-	l.data = data
-	return text
+	l.data = data[:start]
+	return text[textStart:]
+}
+
+// shortCopyBytes is copied without a call.
+const shortCopyBytes = 48
+
+// copyWithExcess copies count bytes. It may also overwrite the rest of the first shortCopyBytes of dst.
+func copyWithExcess(dst, source []byte, count int) {
+	if count <= shortCopyBytes && len(source) >= shortCopyBytes {
+		short := [shortCopyBytes]byte(source)
+		*(*[shortCopyBytes]byte)(dst) = short
+	} else {
+		copy(dst, source[:count])
+	}
 }
 
 func (l *nameList) get(index int) []byte {

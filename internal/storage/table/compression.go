@@ -159,7 +159,8 @@ func describeBlockError(location Location, err error) error {
 
 func decompressBlock(location Location, stored []byte, buffer *[]byte) ([]byte, error) {
 	end := len(stored) - blockTrailerBytes
-	if end < 0 {
+	// A reader takes a block that is smaller than its content for compressed, and reuses stored.
+	if end < 0 || stored[end] == encodingRaw && len(stored) < location.DecodedBytes {
 		return nil, codec.ErrMalformed
 	}
 	return decompress(stored[:end], stored[end], location.DecodedBytes, buffer)

@@ -3,10 +3,12 @@ package table
 import (
 	"bytes"
 	"fmt"
+	"sort"
 	"sync"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
@@ -131,10 +133,23 @@ func (b *keyBlock) readRow(index int, dst *row.Row) {
 	dst.Value, dst.DeletionIndex, dst.IsTombstone = nil, 0, b.tombstones.get(index) != 0
 }
 
-func (b *keyBlock) compareKey(index int, key *row.Key) int {
-	group := b.groupRows.findPart(index)
-	stored := row.Key{Account: b.accounts.get(group), Collection: b.collections.get(group), Name: b.names.get(index)}
-	return stored.Compare(key)
+func (b *keyBlock) compareGroup(group int, key *row.Key) int {
+	if order := bytes.Compare(b.accounts.get(group), key.Account); order != 0 {
+		return order
+	}
+	return bytes.Compare(b.collections.get(group), key.Collection)
+}
+
+// search returns the first row that is at or after key, and whether it has key.
+func (b *keyBlock) search(key *row.Key) (index int, isFound bool) {
+	group, isFound := sort.Find(len(b.groupRows)-1, func(group int) int { return -b.compareGroup(group, key) })
+	start := int(b.groupRows[group])
+	if !isFound {
+		return start, false
+	}
+	count := int(b.groupRows[group+1]) - start
+	offset, isFound := sort.Find(count, func(offset int) int { return bytes.Compare(key.Name, b.names.get(start+offset)) })
+	return start + offset, isFound
 }
 
 // ValuePointer locates a value that is stored apart from its key. The zero ValuePointer locates none.
@@ -181,4 +196,21 @@ func (b *ValueBlock) Decode(location Location, stored []byte) (err error) {
 // GetValue requires that b is the block of pointer.
 func (b *ValueBlock) GetValue(pointer *ValuePointer) []byte {
 	return b.content[pointer.start:pointer.end:pointer.end]
+}
+
+// Prefetch precedes the use of a block that was decoded long ago, so that the misses of its arrays overlap.
+func (b *Block) Prefetch() {
+	if !b.hasKeysOnly {
+		return
+	}
+	keys := b.keys
+	prefetch.Load(keys)
+	for _, names := range [...]*nameList{&keys.accounts, &keys.collections, &keys.names} {
+		prefetch.LoadBytes(names.data, maxPrefetchBytes/2)
+		prefetch.LoadSlice(names.bounds, maxPrefetchBytes)
+	}
+	for _, parts := range [...]bounds{keys.groupRows, keys.valueBlockRows, keys.rowValues, keys.valueBlocks} {
+		prefetch.LoadSlice(parts, maxPrefetchBytes)
+	}
+	prefetch.LoadBytes(keys.epochs.packed, maxPrefetchBytes)
 }

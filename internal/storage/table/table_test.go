@@ -61,7 +61,7 @@ func readTable(info *Info, object []byte) (rows []row.Row, _ error) {
 
 func appendRows(rows []row.Row, info *Info, object []byte, block *Block) ([]row.Row, error) {
 	var values ValueBlock
-	for index := range block.getRowCount() {
+	for index := range block.SearchRange(&row.Everything).End {
 		var next row.Row
 		block.ReadRow(index, &next)
 		if pointer := block.LocateValue(index); !pointer.IsZero() {
@@ -279,6 +279,7 @@ func FuzzMetadata(f *testing.F) {
 			return
 		}
 		var account Account
+		partition.PrefetchAccount(key.Account)
 		partition.FindAccount(key.Account, &account)
 		account.FindSummary(key.Collection)
 		partition.MayContain(key.Hash())

@@ -232,11 +232,12 @@ func BenchmarkLookups(b *testing.B) {
 		runtime.GC()
 		b.ReportAllocs()
 		b.ResetTimer()
-		startTime := getProcessorTime()
+		startTime, startStats := getProcessorTime(), n.cache.GetStats()
 		pprof.Do(b.Context(), pprof.Labels("measured", b.Name()), func(context.Context) {
 			b.ReportMetric(float64(n.runLookups(lookups, sources))/float64(b.N), "tasks/op")
 		})
 		b.ReportMetric(float64(getProcessorTime()-startTime)/float64(b.N), "cpu-ns/op")
+		b.ReportMetric(float64(n.cache.GetStats().MemoryMisses-startStats.MemoryMisses)/float64(b.N), "misses/op")
 		b.StopTimer()
 		visitInParallel(lookups, runtime.GOMAXPROCS(0), func(_ int, part []lookup) {
 			var expected []byte
