@@ -170,3 +170,16 @@ link broken instead of slow, and the cover then chose its other end: 2 of 20 see
 
 Treating a suspected link as slow while the cluster is overloaded was rejected, since it would leave a real partition unhandled during an overload. Now each read that
 adds to a frame counts as a sign of life, and the simulator's throttled links deliver such reads. Both tests pass 40 of 40 seeds.
+
+### Blocked links
+
+An independent model review found the price. Two owners of seven whose links carried 300 to 25,000 bytes a second, with values of 30 KB, used to be suspected, and no shard waited
+over 5 s. Now they were merely slow, and exceeded the budget of one member in 20, so most runs had a shard without a write for 30 s to all of their 45 s.
+
+| Option | Longest time without a write, with two or three such owners |
+|---|---|
+| Parts count as life for only 3 s after a complete frame | Up to 23 s if frames took over 4 s, and 45 s if they took 1 to 3 s |
+| Evict for blocked links if the cover of the slow ones leaves none | 31 s, because the cover leaves single links |
+| Evict for blocked links if at most half of the members cover all slow ones | 7 s in 80 runs. Chosen |
+
+A link is blocked while it has delivered only parts of one frame for a second. The rule thus evicts only members that suspicion used to evict. The overload test passes 100 of 100 seeds.

@@ -241,7 +241,9 @@ func (c *Core) HandleProbeResult(to clustermap.Incarnation, isReached bool) {
 
 // HandlePeerInput reports that a part of a frame has arrived from a peer. A link that is busy with a large frame is
 // slow, and not silent.
-func (c *Core) HandlePeerInput(from clustermap.Incarnation) { c.peers.RecordFrame(c.peers.Get(from)) }
+func (c *Core) HandlePeerInput(from clustermap.Incarnation) {
+	c.peers.RecordPartialFrame(c.peers.Get(from))
+}
 
 // HandlePeerFrame processes a frame from a peer. After an error the driver closes the connection.
 // payload is valid only during the call.

@@ -65,7 +65,7 @@ func (c *Core) buildReport() *nodereport.Report {
 	report.SettingFlags = c.getReportedFlags()
 	report.Reachable, report.Suspected = c.peers.ListWatched()
 	report.Late, report.Undialable = c.peers.ListLate(), c.peers.ListUndialable()
-	report.SlowFrom, report.SlowTo = c.peers.ListSlow(c.controller.GetReportInterval())
+	report.SlowFrom, report.SlowTo, report.BlockedFrom = c.peers.ListSlow(c.controller.GetReportInterval())
 	report.SlowShardWriteRate = c.host.MeasureSlowShards(slices.Concat(report.SlowFrom, report.SlowTo))
 	report.SlowFrom = c.peers.AppendSlowSenders(report.SlowFrom)
 	report.IsBucketUnreachable = report.IsBucketStalled && c.isBucketUnreachable()

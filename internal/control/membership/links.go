@@ -98,14 +98,11 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 	for _, member := range faulty {
 		slow.removeMember(member)
 	}
-	// A commit can do without one follower or witness, so a single slow link needs no eviction.
-	if cover := d.coverLinks(slow, 2); len(cover) <= max(len(d.Supporters)/slowBudgetDivisor, 1) {
-		for _, member := range cover {
-			if d.isSlowFromLoad(member) {
-				d.getHistory(member).links.faulty = Timer{}
-			}
+	for _, member := range d.listSlowMembers(slow) {
+		if d.isSlowFromLoad(member) {
+			d.getHistory(member).links.faulty = Timer{}
 		}
-		faulty = append(faulty, cover...)
+		faulty = append(faulty, member)
 	}
 	for _, member := range faulty {
 		h := &d.getHistory(member).links
@@ -139,6 +136,26 @@ func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 		}
 	}
 	return cutOff
+}
+
+// listSlowMembers returns the members to which the slow links are due, unless the cluster is overloaded.
+func (d *decider) listSlowMembers(slow linkGraph) []clustermap.Incarnation {
+	// A commit can do without one follower or witness, so a single slow link needs no eviction.
+	cover := d.coverLinks(slow, 2)
+	if len(cover) <= max(len(d.Supporters)/slowBudgetDivisor, 1) {
+		return cover
+	}
+	// A blocked link is as bad as a broken one, provided that half of the members have no slow link among themselves.
+	cover = append(cover, d.coverLinks(slow, 1)...)
+	upCount := d.countMembers(func(member *clustermap.Member) bool { return member.State == clustermap.Up })
+	if 2*len(cover) > upCount {
+		return nil
+	}
+	return slices.DeleteFunc(cover, func(member clustermap.Incarnation) bool {
+		return !slices.ContainsFunc(d.Supporters, func(report nodereport.Received) bool {
+			return slices.Contains(report.BlockedFrom, member) || report.Sender == member && len(report.BlockedFrom) > 0
+		})
+	})
 }
 
 // isSlowFromLoad judges a busy member by the shards that its slow links delay, since no others load those links.

@@ -107,6 +107,16 @@ func TestEvictionCoversBadLinksWithFewMembers(t *testing.T) {
 		"two slow links":               {reports{2: {SlowTo: processes{3, 4}}}, processes{2}},
 		"slow links beyond the budget": {reports{2: {SlowTo: processes{3, 4}}, 5: {SlowTo: processes{6, 7}}}, nil},
 		"no bucket for most":           {reports{2: stalled, 3: stalled, 4: stalled, 5: stalled}, nil},
+		"blocked links beyond the budget": {
+			reports{2: {SlowTo: processes{3, 4}}, 5: {SlowTo: processes{6, 7}}, 3: {BlockedFrom: processes{2}}},
+			processes{2},
+		},
+		"blocked links in an overload": {
+			reports{
+				1: {SlowTo: processes{2, 3}}, 2: {SlowTo: processes{3}}, 3: {BlockedFrom: processes{1, 2}},
+				4: {SlowTo: processes{5, 6}}, 5: {SlowTo: processes{6}},
+			}, nil,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 7)

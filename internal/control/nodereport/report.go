@@ -30,6 +30,8 @@ type Report struct {
 	Late []clustermap.Incarnation `json:",omitzero"`
 	// SlowFrom and SlowTo name the peers from and to which frames take a second or more.
 	SlowFrom, SlowTo []clustermap.Incarnation `json:",omitzero"`
+	// BlockedFrom names the peers from which only parts of one frame have arrived for a second or more.
+	BlockedFrom []clustermap.Incarnation `json:",omitzero"`
 	// SlowShardWriteRate is the writes a second that the sender accepts for its shards with slow links to both
 	// followers. It is nil if there is no such shard, or if the sender's processors or recoveries may be the cause.
 	SlowShardWriteRate *float64 `json:",omitempty"`

@@ -26,6 +26,8 @@ type linkDelay struct {
 	minOffset, inboundDelay, measuredAt time.Duration
 
 	inboundSlowUntil, outboundSlowUntil time.Duration
+	// lastFrameAt is when the last complete frame arrived.
+	lastFrameAt, blockedUntil time.Duration
 }
 
 func (d *linkDelay) recordHeartbeat(message *heartbeat, now time.Duration) {
@@ -41,6 +43,15 @@ func (d *linkDelay) recordHeartbeat(message *heartbeat, now time.Duration) {
 // RecordLateEntries notes that log entries have waited about slowRoundTrip for the peer. On a full
 // link they queue in their logs, where heartbeats pass them.
 func (t *Table) RecordLateEntries(link *Link) { link.outboundSlowUntil = t.executor.Now() + slowHold }
+
+// RecordPartialFrame notes that a part of a frame has arrived on link. The link is then not silent, but it is blocked
+// if it has completed no frame for SilenceTimeout.
+func (t *Table) RecordPartialFrame(link *Link) {
+	link.lastHeardAt = t.executor.Now()
+	if link.lastHeardAt-link.lastFrameAt > SilenceTimeout {
+		link.blockedUntil = link.lastHeardAt + slowHold
+	}
+}
 
 // updateSlowness counts silence too. A link that passes only the first frames of each connection
 // is never suspected for long.
@@ -63,9 +74,9 @@ func (t *Table) IsSlow(link *Link) bool {
 	return t.executor.Now() < max(link.inboundSlowUntil, link.outboundSlowUntil)
 }
 
-// ListSlow returns the peers whose frames arrive late, and those that get this node's frames late.
-// A caller that asks once every interval misses none.
-func (t *Table) ListSlow(interval time.Duration) (from, to []clustermap.Incarnation) {
+// ListSlow returns the peers whose frames arrive late, those that get this node's frames late, and those whose links
+// to this node are blocked. A caller that asks once every interval misses none.
+func (t *Table) ListSlow(interval time.Duration) (from, to, blocked []clustermap.Incarnation) {
 	since := max(t.executor.Now()-max(interval-slowHold, 0), 0)
 	for _, link := range t.links {
 		if since < link.inboundSlowUntil {
@@ -74,8 +85,11 @@ func (t *Table) ListSlow(interval time.Duration) (from, to []clustermap.Incarnat
 		if since < link.outboundSlowUntil {
 			to = append(to, link.Incarnation)
 		}
+		if since < link.blockedUntil {
+			blocked = append(blocked, link.Incarnation)
+		}
 	}
-	return from, to
+	return from, to, blocked
 }
 
 // AppendSlowSenders adds to from the peers whose heartbeats say that their frames to this node are late. Only

@@ -158,7 +158,8 @@ func (t *Table) TakeChange() bool {
 func (t *Table) HandleConnected(peer clustermap.Incarnation, sender wire.Sender) *Link {
 	link := t.Get(peer)
 	link.sender, link.isRefused, link.dialDelay, link.remote = sender, false, 0, heartbeat{}
-	link.connectedAt, link.lastHeardAt, link.lastWatchedAt = t.executor.Now(), t.executor.Now(), t.executor.Now()
+	link.connectedAt, link.lastWatchedAt = t.executor.Now(), t.executor.Now()
+	t.RecordFrame(link)
 	link.echoedAt, link.hasClock, t.hasChanged = t.executor.Now(), false, true
 	t.updateSuspicion(link)
 	t.resendMaps(link, link.maps.confirmedVersion)
@@ -199,8 +200,10 @@ func (t *Table) IsRecentlyHeard(peer clustermap.Incarnation) bool {
 		t.executor.Now()-link.lastHeardAt < SilenceTimeout*6/10
 }
 
-// RecordFrame notes that a frame, or a part of one, has arrived on link.
-func (t *Table) RecordFrame(link *Link) { link.lastHeardAt = t.executor.Now() }
+// RecordFrame notes that a frame has arrived on link.
+func (t *Table) RecordFrame(link *Link) {
+	link.lastHeardAt, link.lastFrameAt = t.executor.Now(), t.executor.Now()
+}
 
 func (t *Table) maybeDial(link *Link) {
 	if link.isWatched && !link.IsConnected() && !link.isDialing && t.executor.Now() >= link.nextDialAt {
@@ -247,6 +250,7 @@ func (t *Table) Tick() {
 	}
 	for _, link := range t.links {
 		link.lastHeardAt, link.echoedAt = min(link.lastHeardAt+ownPause, now), min(link.echoedAt+ownPause, now)
+		link.lastFrameAt = min(link.lastFrameAt+ownPause, now)
 		if link.isWatched {
 			link.lastWatchedAt = now
 		}

@@ -248,7 +248,7 @@ func TestLateEchoesMakeLinkSlowAndLeaveClockAlone(t *testing.T) {
 		receiveDelayed(delay)
 	}
 	f.expectSuspected(false)
-	if from, _ := f.table.ListSlow(0); !slices.Contains(from, testPeer) {
+	if from, _, _ := f.table.ListSlow(0); !slices.Contains(from, testPeer) {
 		t.Error("a link with a delay of a minute is not slow")
 	}
 	if lagMs := f.executor.Time.Milliseconds() - f.table.GetClusterTimeMs(); lagMs > slowRoundTrip.Milliseconds() {
@@ -268,7 +268,7 @@ func TestLateOutboundFramesAreNotAttributedToPeer(t *testing.T) {
 		f.advance(heartbeatInterval)
 		f.receive(f.link, heartbeat{mapVersion: 1, sentAt: time.Hour + f.executor.Time})
 	}
-	if from, to := f.table.ListSlow(0); len(from) > 0 || !slices.Contains(to, testPeer) {
+	if from, to, _ := f.table.ListSlow(0); len(from) > 0 || !slices.Contains(to, testPeer) {
 		t.Errorf("frames are slow from %v and to %v, expected only the second to name the peer", from, to)
 	}
 }
@@ -289,11 +289,11 @@ func TestSlowLinkIsListedAtEveryInterval(t *testing.T) {
 		f := newFixture(t)
 		f.table.RecordLateEntries(f.link)
 		f.executor.Time += interval - time.Millisecond
-		if _, to := f.table.ListSlow(interval); len(to) != 1 {
+		if _, to, _ := f.table.ListSlow(interval); len(to) != 1 {
 			t.Errorf("interval %v: the next list misses the slow link", interval)
 		}
 		f.executor.Time += max(interval, slowHold)
-		if _, to := f.table.ListSlow(interval); len(to) != 0 {
+		if _, to, _ := f.table.ListSlow(interval); len(to) != 0 {
 			t.Errorf("interval %v: the link is still listed", interval)
 		}
 	}

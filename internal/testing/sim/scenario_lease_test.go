@@ -75,6 +75,7 @@ func TestOwnerThatCannotReadMapKeepsItsLeaseThroughPeers(t *testing.T) {
 	runScenario(t, newDeclarationSettings(), func(s *scenario) {
 		s.matchMapReads(Drop, s.owner)
 		for endAt := s.now + stepTimeout; s.now < endAt && s.Err() == nil; s.RunFor(time.Second) {
+			s.requireValue(s.Wait(s.Send(s.owner, s.newGet("initial"))), "flushed")
 			s.RequireWritable()
 		}
 	})

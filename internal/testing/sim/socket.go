@@ -181,6 +181,7 @@ func (s *socket) deliverChunk() {
 	case receiver.isPaused || !s.process.Node.canReach(receiver.Node):
 		c.network.stalled = append(c.network.stalled, s.pump)
 	case s.queue[0].readyAt > c.now:
+		receiver.history.heardAt[s.process.Incarnation] = c.now
 		receiver.handle(func() { receiver.Core.HandlePeerInput(s.process.Incarnation) })
 		s.isPumping = false
 		s.schedulePump()
