@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
@@ -96,6 +97,12 @@ func TestProblemsAndReadiness(t *testing.T) {
 			}
 		}, false, "declaration_needed shards_waiting node_down shards_under_replicated",
 			"only a declaration of death can help"},
+		"silent majority that no shard needs": {func(v *View) {
+			v.Map.ClusterVersion, v.Map.IsInSync = clusterversion.V5, false
+			v.Map.Shards[0].Configs[0].Witnesses = processes{}
+			v.Map.EarlierQuorums = []clustermap.Quorum{{Voters: []clustermap.Incarnation{4, 5}, Majority: 2}}
+			v.silence(clustermap.Down, 4, 5)
+		}, true, "node_down node_down", "`qshard declare-dead --force NODE`"},
 		"unflushed failover": {func(v *View) {
 			v.Map.IsInSync = false
 			v.silence(clustermap.Dead, 1)

@@ -73,7 +73,20 @@ func (d *diagnosis) checkAwaitedProcesses() {
 	}
 }
 
+// checkSilentMajority covers a majority that no shard waits for. Nothing but its return or a statement ends it.
+func (d *diagnosis) checkSilentMajority() {
+	if silent := d.Map.FindSilentMajority(); len(silent) > 0 && len(d.cluster.Awaited) == 0 {
+		d.addProblem(status.KindNodeDown, warning,
+			fmt.Sprintf("The silent processes of %s are a majority, and may still serve. Until that ends, a drain "+
+				"does not retire them, --declare-dead-after does not apply, and a declaration needs --force.",
+				formatNames(sortUnique(d.Map.GetNodeIDs(silent...)))),
+			"Resume or reconnect them. For one that has certainly ended, run `qshard declare-dead --force NODE`, "+
+				"and repeat that until this clears.")
+	}
+}
+
 func (d *diagnosis) checkNodes() {
+	d.checkSilentMajority()
 	if nodes := d.listNodesInState(status.NodeUnknown); len(nodes) > 0 && d.Collector == d.Self.Incarnation {
 		action := resumeSilentNodes + "Shards fail over within seconds, but only while the bucket works."
 		if len(d.Reports) == 1 {
