@@ -88,6 +88,9 @@ An entry has 8 bytes for each voter, and normally lasts for one version. Its rem
 right after a failure takes that much longer. In the simulator, with 6 nodes and 500 ms for every bucket request, a reboot of all nodes takes 13.5 to 13.6 s. Six real processes on a busy machine, with the S3 stand-in's default latency, were
 writable 7.0 to 7.4 s after a kill of all, and 11.8 to 12.2 s if they then saw another boot ID, in three alternating runs each.
 
+With 2 s PUTs the wait breaks P5. Three replicas of six real processes were writable after 13.2 s in the same network namespace and 18.7 s in a new one, and all six after 22.6 s in new ones, in one run each.
+The 5 s overlap the start of the new processes, but not the recovery, which seals the old streams and so must follow the death. Starting it sooner would need owners that recover but hold their results until the leases end.
+
 Removed: the second lease and its margin, the poll of every node that it needed, two rules that evicted owners whose GETs were slow or failed, the lease in registrations, and the count of half of the nodes.
 The black-box checker no longer permits any stale read after a declaration.
 
@@ -95,6 +98,8 @@ The black-box checker no longer permits any stale read after a declaration.
 
 - Finalization restarted the 5 s of statements too. Seed 1733 then missed the 15 s after a cold start on swapped addresses.
 - The first test of duplicate addresses passed without the fix, because the simulator closed the first process's connections when the second took its address. Its mutations showed that.
+- Status named a silent majority only while a shard waited for it. An independent model review drained four of seven nodes and then powered them off together. They stayed in the cluster,
+  `--declare-dead-after` no longer applied to anyone, and status advised another drain. The majority is now a problem of its own.
 - The plan counted only dead members out of the quorum. That leaves half of a cluster without a majority for as long as nobody declares the other half.
 
 ## A declaration of a process that returns

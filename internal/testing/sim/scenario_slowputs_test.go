@@ -95,3 +95,18 @@ func TestRestartedReplicasAreWritableInTimeWithSlowPutsAndGets(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "slow-puts-three-restarts", "not writable", err)
 }
+
+// The new boot ID adds the delay of a statement. Without it, the same run is in time.
+func TestRebootedReplicasAreWritableInTimeWithSlowPuts(t *testing.T) {
+	t.Parallel()
+	settings := NewSettings(6)
+	settings.ShardCount, settings.BucketLatency = 24, 500*time.Millisecond
+	err := restartWithSlowPuts(t, settings, 2*time.Second, func(c *Cluster) []*Process {
+		replicas := append(c.GetFollowers(0), c.GetOwner(0))
+		for _, p := range replicas {
+			p.Node.bootCount++
+		}
+		return replicas
+	})
+	knownbug.ExpectFailure(t, "slow-puts-three-restarts", "not writable", err)
+}
