@@ -5,7 +5,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/cli/bucketserver"
@@ -23,6 +22,9 @@ const (
 	groupOrdinary = "ordinary accounts"
 	// groupSendDelays shows whether the generator was the limit.
 	groupSendDelays = "send delays"
+	// These are parts of the calls' latencies.
+	groupQueueWaits       = "waits in the owner"
+	groupReplicationWaits = "waits for followers"
 
 	hotAccountCount = 10
 	minStall        = 5 * time.Second
@@ -30,6 +32,7 @@ const (
 
 var summaryGroups = []string{
 	groupWrites, groupConditional, groupReads, groupMoved, groupMovedFirstSecond, groupOrdinary, groupSendDelays,
+	groupQueueWaits, groupReplicationWaits,
 }
 
 // interval is a line of the JSON output. It has either the requests that were scheduled from Time on,
@@ -45,8 +48,6 @@ type interval struct {
 	// StallCounts has the calls that took at least minStall from their sending, by the address of the shard's owner.
 	StallCounts countMap            `json:"stall_counts,omitempty"`
 	Bucket      *bucketserver.Stats `json:"bucket,omitempty"`
-
-	pendingCount atomic.Int64
 }
 
 // countMap is a multiset. The zero value is empty.

@@ -17,7 +17,9 @@ const (
 // outcome describes one call.
 type outcome struct {
 	latency, bucketWait time.Duration
-	failure             error
+	// queueWait and replicationWait are what the owner reports.
+	queueWait, replicationWait time.Duration
+	failure                    error
 }
 
 // histogram has HdrHistogram's compressed encoding as its text form.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
@@ -157,10 +158,11 @@ func (l *Load) newRecorder(ctx context.Context, phaseName string) (*recorder, er
 	if len(routes.Owners) != shardCount {
 		return nil, fmt.Errorf("the cluster has %d shards, and the data set %d", len(routes.Owners), shardCount)
 	}
-	owners := make([]shardOwner, len(routes.Owners))
+	owners := make([]atomic.Pointer[shardOwner], len(routes.Owners))
 	for shard, node := range routes.Owners {
+		owners[shard].Store(new(shardOwner))
 		if node >= 0 {
-			owners[shard].address = routes.Nodes[node].Address
+			owners[shard].Load().address = routes.Nodes[node].Address
 		}
 	}
 	return &recorder{phaseName: phaseName, startedAt: time.Now(), intervalLength: l.config.Interval,

@@ -2,9 +2,11 @@ package aged
 
 import (
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode"
 )
@@ -16,6 +18,30 @@ type shardOwner struct {
 	movedAt time.Time
 }
 
+// intervalPartCount locks keep the replies of a large load from waiting for each other.
+const intervalPartCount = 16
+
+// openInterval is an interval that may lack replies.
+type openInterval struct {
+	start        time.Time
+	pendingCount atomic.Int64
+	parts        [intervalPartCount]struct {
+		mutex sync.Mutex
+		interval
+	}
+}
+
+func (o *openInterval) merge(phaseName string) *interval {
+	merged := &interval{Phase: phaseName, Time: o.start}
+	for index := range o.parts {
+		merged.addRequests(&o.parts[index].interval)
+		for address, count := range o.parts[index].StallCounts {
+			merged.StallCounts.add(address, count)
+		}
+	}
+	return merged
+}
+
 // recorder collects the latencies of one phase, and keeps an interval only until its last reply.
 type recorder struct {
 	phaseName      string
@@ -24,12 +50,10 @@ type recorder struct {
 
 	openMutex sync.Mutex
 	// open is in time order.
-	open []*interval
+	open []*openInterval
 
-	// mutex also guards the figures of the open intervals.
-	mutex sync.Mutex
 	// owners is indexed by shard.
-	owners []shardOwner
+	owners []atomic.Pointer[shardOwner]
 
 	// The other fields belong to the caller of takeFinished.
 	total interval
@@ -39,19 +63,19 @@ type recorder struct {
 
 // beginRequest returns the interval of a request that is about to be sent. Intervals follow the wall
 // clock, so that those of several generators can be merged.
-func (r *recorder) beginRequest(scheduledAt time.Time) *interval {
+func (r *recorder) beginRequest(scheduledAt time.Time) *openInterval {
 	start := scheduledAt.Truncate(r.intervalLength)
 	r.openMutex.Lock()
 	defer r.openMutex.Unlock()
-	if len(r.open) == 0 || start.After(r.open[len(r.open)-1].Time) {
-		r.open = append(r.open, &interval{Phase: r.phaseName, Time: start})
+	if len(r.open) == 0 || start.After(r.open[len(r.open)-1].start) {
+		r.open = append(r.open, &openInterval{start: start})
 	}
 	current := r.open[len(r.open)-1]
 	current.pendingCount.Add(1)
 	return current
 }
 
-func (r *recorder) endRequest(i *interval) { i.pendingCount.Add(-1) }
+func (r *recorder) endRequest(i *openInterval) { i.pendingCount.Add(-1) }
 
 // describeFailure omits the digits of err, so that addresses and durations do not multiply the causes.
 func describeFailure(sent *request, err error) string {
@@ -69,14 +93,17 @@ func describeFailure(sent *request, err error) string {
 }
 
 func (r *recorder) recordCall(sent *request, sendDelay time.Duration, result outcome) {
-	address, i := sent.client.FindOwner(sent.account).Address, sent.interval
+	address := sent.client.FindOwner(sent.account).Address
 	cause := describeFailure(sent, result.failure)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	owner := &r.owners[sent.shard]
+	owner := r.owners[sent.shard].Load()
 	if result.failure == nil && address != "" && address != owner.address {
-		*owner = shardOwner{address, sent.repliedAt}
+		r.owners[sent.shard].CompareAndSwap(owner, &shardOwner{address, sent.repliedAt})
+		owner = r.owners[sent.shard].Load()
 	}
+	part := &sent.interval.parts[rand.IntN(intervalPartCount)]
+	part.mutex.Lock()
+	defer part.mutex.Unlock()
+	i := &part.interval
 	if result.failure != nil && i.Failure == "" {
 		i.Failure = result.failure.Error()
 	}
@@ -87,6 +114,8 @@ func (r *recorder) recordCall(sent *request, sendDelay time.Duration, result out
 		i.StallCounts.add(address, 1)
 	}
 	i.getGroup(groupSendDelays).record(outcome{latency: sendDelay})
+	i.getGroup(groupQueueWaits).record(outcome{latency: result.queueWait})
+	i.getGroup(groupReplicationWaits).record(outcome{latency: result.replicationWait})
 	isRead := !sent.kind.isWrite()
 	recordIf := func(isMember bool, group string) {
 		if isMember {
@@ -103,7 +132,7 @@ func (r *recorder) recordCall(sent *request, sendDelay time.Duration, result out
 }
 
 // takeFinished removes and returns the intervals that have all replies. The last one stays while isSending.
-func (r *recorder) takeFinished(isSending bool) []*interval {
+func (r *recorder) takeFinished(isSending bool) (finished []*interval) {
 	// minSlowCount keeps a few reads from deciding the p99 of a phase's partial last interval.
 	const minSlowCount = 10
 	r.openMutex.Lock()
@@ -111,11 +140,13 @@ func (r *recorder) takeFinished(isSending bool) []*interval {
 	for count < len(r.open) && r.open[count].pendingCount.Load() == 0 && (count+1 < len(r.open) || !isSending) {
 		count++
 	}
-	finished := slices.Clone(r.open[:count])
+	closed := slices.Clone(r.open[:count])
 	r.open = slices.Delete(r.open, 0, count)
 	r.openMutex.Unlock()
 
-	for _, next := range finished {
+	for _, open := range closed {
+		next := open.merge(r.phaseName)
+		finished = append(finished, next)
 		r.total.addRequests(next)
 		for _, name := range []string{groupReads, groupMoved} {
 			if reads := next.Groups[name]; reads != nil && reads.SlowCount > max(reads.Count/100, minSlowCount) {

@@ -25,7 +25,7 @@ type request struct {
 	*Load
 	caller      caller
 	results     *recorder
-	interval    *interval
+	interval    *openInterval
 	kind        requestKind
 	scheduledAt time.Time
 
@@ -77,7 +77,11 @@ func (r *request) measureCall(call func(context.Context) error) {
 	r.span = r.ledger.beginSpan()
 	sendDelay := time.Since(r.scheduledAt)
 	err := call(client.WithTimingRecorder(ctx, &timing))
-	result := outcome{latency: r.repliedAt.Sub(r.scheduledAt), bucketWait: timing.GetLongest().Bucket}
+	reported := timing.GetLongest()
+	result := outcome{
+		latency: r.repliedAt.Sub(r.scheduledAt), bucketWait: reported.Bucket,
+		queueWait: reported.Queued, replicationWait: reported.Replicating,
+	}
 	if isFailure(err) {
 		result.failure = err
 		r.failureCount.Add(1)

@@ -76,9 +76,11 @@ func (p *PhaseResult) getRequestCPUMicroseconds() float64 {
 func (p *PhaseResult) String() string {
 	total := &p.recorder.total
 	return fmt.Sprintf("%s for %.0f s: write p99 %.1f ms, read p99 %.1f ms, longest write %.0f ms, %d failed; "+
+		"p99 in the owner %.1f ms, for followers %.1f ms; "+
 		"nodes' CPU %.1f µs a request; generator %.0f%% busy, send p99 %.1f ms",
 		p.recorder.phaseName, p.duration.Seconds(), p.getP99Ms(groupWrites), p.getP99Ms(groupReads),
-		total.getGroup(groupWrites).getPercentileMs(100), total.countFailures(), p.getRequestCPUMicroseconds(),
+		total.getGroup(groupWrites).getPercentileMs(100), total.countFailures(),
+		p.getP99Ms(groupQueueWaits), p.getP99Ms(groupReplicationWaits), p.getRequestCPUMicroseconds(),
 		100*p.getGeneratorUtilization(), p.getP99Ms(groupSendDelays))
 }
 

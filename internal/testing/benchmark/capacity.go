@@ -24,6 +24,7 @@ const (
 	capacityNodeCount, capacityFeedCount, ownerIndex = 3, 2, 2
 	// capacityClientCount keeps the event loop of one client from being the limit.
 	capacityClientCount = 8
+	capacityCacheBytes  = 16 << 30
 	minRequestRate      = 100
 	// fillWriteRate fills the memtables, and is within the capacity of one core.
 	fillWriteRate   = 20_000
@@ -61,10 +62,10 @@ func (m *Capacity) Measure(ctx context.Context, output io.Writer) (verdict.Resul
 	o := &m.Cluster
 	o.NodeCount, o.RackCount, o.FeedCount = capacityNodeCount, capacityNodeCount, capacityFeedCount
 	o.NodeArguments = slices.Insert(o.NodeArguments, 0, fmt.Sprint("--processors=", m.Cores))
+	// The load writes more than a small data set has.
+	o.CacheLimit = cmp.Or(o.CacheLimit, capacityCacheBytes)
 	m.Load.ClientCount = cmp.Or(m.Load.ClientCount, capacityClientCount)
-	setup := testcluster.Setup{
-		Name: "capacity", Output: output, Data: &m.Data, DataNodeCount: 1, CacheShare: testcluster.FullCacheShare,
-	}
+	setup := testcluster.Setup{Name: "capacity", Output: output, Data: &m.Data, DataNodeCount: 1}
 	return testcluster.Run(ctx, o, setup, func(c *testcluster.Cluster) error {
 		load, err := newLocalLoad(c, aged.Config{
 			Options: m.Load, Shape: m.Data.GetShape(1, o.ShardCount), Rate: fillWriteRate, Summaries: output,
