@@ -9,6 +9,9 @@ type FairQueue[Key comparable, Request any] struct {
 	// Quantum is the cost that a flow may start in each turn.
 	Quantum                    int
 	TargetDelay, BurstDuration time.Duration
+	// CanServe, unless nil, reports whether a resource that all flows share has room. Otherwise Serve ends as it does
+	// with its budget.
+	CanServe func() bool
 
 	flows map[Key]*flow[Key, Request]
 	// turns has all flows in round-robin order, except those that a running Serve has put in blocked.
@@ -147,7 +150,7 @@ func (q *FairQueue[Key, Request]) Push(key Key, request Request, size int64, now
 func (q *FairQueue[Key, Request]) Serve(
 	now time.Duration, budget int, start func(Request) (cost int, isTaken bool),
 ) (isBusy bool) {
-	for budget > 0 && q.turns.Len() > 0 {
+	for budget > 0 && q.turns.Len() > 0 && (q.CanServe == nil || q.CanServe()) {
 		f := *q.turns.Peek()
 		isBlocked := false
 		if f.deficit > 0 && f.requests.Len() > 0 {

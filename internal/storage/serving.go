@@ -5,6 +5,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/changelog"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
+	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/reads"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -37,6 +38,29 @@ func (s *Shard) Read(query *record.Query, dst []byte) ([]byte, *record.Error, *r
 	}
 	return s.reads.Read(query, dst)
 }
+
+// IsOpen reports whether the shard still answers requests.
+func (s *Shard) IsOpen() bool { return s.failure == nil }
+
+// DetachRead fixes the instant of a read of an open shard. See reads.Shard.
+func (s *Shard) DetachRead(r *reads.DetachedRead, arena *reads.Arena) { s.reads.DetachRead(r, arena) }
+
+// FinishRead returns the result of a read that has run. See reads.Shard.
+func (s *Shard) FinishRead(r *reads.DetachedRead) ([]byte, *record.Error, *reads.PendingRead) {
+	if s.failure != nil {
+		return nil, s.failure, nil
+	}
+	return s.reads.FinishRead(r)
+}
+
+// NeedsTables reports whether Evaluate would read tables for write. See evaluation.Evaluator.
+func (s *Shard) NeedsTables(write *record.Write) bool { return s.evaluator.NeedsTables(write) }
+
+// DetachLookup prepares the lookup of a write's conditions. See evaluation.Evaluator.
+func (s *Shard) DetachLookup(l *evaluation.DetachedLookup) { s.evaluator.DetachLookup(l) }
+
+// RunWithSource lets any thread run detached reads and lookups. See reads.Node.
+func (e *Engine) RunWithSource(run func(*reader.Source)) { e.reads.RunWithSource(run) }
 
 // ReadPast answers a query as of query.AtUs. See changelog.Shard.
 func (s *Shard) ReadPast(query *record.Query, caller reads.Caller, done func(page []byte, failure *record.Error)) {

@@ -22,8 +22,9 @@ const (
 )
 
 // admissionQueue holds the requests that cannot start on arrival: their shard is recovering, their account
-// has its share in flight, their connection is behind, or the iteration has done enough. Flows take turns,
-// and one that waits delays no other. A node that keeps up leaves it empty. See journal/flow-control.md.
+// has its share in flight, their connection is behind, all batches of lookups are in use, or the iteration has done
+// enough. Flows take turns, and one that waits delays no other. A node that keeps up leaves it empty.
+// See journal/flow-control.md.
 type admissionQueue struct {
 	host    *Host
 	waiting limiter.FairQueue[flowKey, waitingRequest]
@@ -49,18 +50,22 @@ type waitingRequest struct {
 func newAdmissionQueue(h *Host) admissionQueue {
 	return admissionQueue{host: h, waiting: limiter.FairQueue[flowKey, waitingRequest]{
 		Quantum: turnCost, TargetDelay: admission.TargetDelay, BurstDuration: admission.MaxDelay / 2,
+		CanServe: h.batcher.canStartLookup,
 	}}
 }
 
 // admit reports whether a request starts now. Otherwise it has queued or refused the request.
-func (q *admissionQueue) admit(o *owner, call *Call, request admission.Request, payload []byte) bool {
+func (q *admissionQueue) admit(
+	o *owner, call *Call, request admission.Request, payload []byte, needsLookup bool,
+) bool {
 	flow := flowKey{shard: o.shard, accountHash: request.GetAccountHash()}
 	if !call.IsWrite {
 		flow.reader = call.Client
 	}
 	// Copying a large write into the queue would take about as long as starting it.
 	hasBudget := q.iterationCost < maxIterationCost || len(payload) > turnCost
-	if call.isAdmitted || hasBudget && q.canStart(flow) && !q.waiting.HasFlow(flow) {
+	if call.isAdmitted ||
+		hasBudget && q.canStart(flow) && !q.waiting.HasFlow(flow) && (!needsLookup || q.host.batcher.admitLookup()) {
 		call.isAdmitted = true
 		q.iterationCost += admission.RequestCost
 		return true
@@ -149,7 +154,7 @@ func (q *admissionQueue) advance() (isBusy bool) {
 	}
 	isBusy = q.waiting.Serve(q.host.Executor.Now(), maxIterationCost, q.maybeResume)
 	q.iterationCost = 0
-	return isBusy
+	return isBusy && q.host.batcher.canStartLookup()
 }
 
 // maybeResume starts or expires a request, unless it must go on waiting.

@@ -28,6 +28,9 @@ type Call struct {
 
 	// isAdmitted says that the request has had its turn.
 	isAdmitted bool
+	// hasLeftBatch keeps a request from entering a second lookupBatch. batch, unless nil, holds the page of its result.
+	hasLeftBatch bool
+	batch        *lookupBatch
 	// hasReadDisk says that a query took bytes from the disk cache.
 	hasReadDisk bool
 	timing      wire.Timing
@@ -66,6 +69,7 @@ type waiter struct {
 // responder sends and counts the replies to clients, and bounds the memory of those that wait.
 type responder struct {
 	*environment
+	batcher *lookupBatcher
 	// resultBytes of reads wait for followers, and lookupBytes of writes for tables.
 	resultBytes, lookupBytes int64
 	// These are parts of lookupBytes; see chargeLookup.
@@ -96,8 +100,11 @@ func (r *responder) recyclePage(page []byte) {
 // releasePage ends the use of a read's result.
 func (r *responder) releasePage(w *waiter) {
 	r.resultBytes -= countHeldBytes(w.page)
-	// A task allocates its own page. Keeping those would fill the pool with buffers that nothing takes.
-	if w.arrivalRound == 0 {
+	switch {
+	case w.batch != nil:
+		r.batcher.release(w.batch)
+	case w.arrivalRound == 0:
+		// A task allocates its own page. Keeping those would fill the pool with buffers that nothing takes.
 		r.recyclePage(w.page)
 	}
 }

@@ -35,6 +35,8 @@ const (
 	memoryPerBucketRequestBytes = 2 << 20
 	// maxSegmentBytes for each processor also download about 50 MB/s if a GET takes 300 ms.
 	maxSegmentBytes = 16 << 20
+	// inlineLookupCount lookups take about as long as a hand-off to another thread and back.
+	inlineLookupCount = 4
 )
 
 // reservations divide the heap, and sum to it. Every limit of the node is within one of them.
@@ -100,7 +102,8 @@ func divideMemory(config *Config) (memoryBudget, error) {
 		limits: replica.Limits{
 			BufferBytes: bufferBytes, FollowerLogBytes: r.followerLogBytes, RequestBytes: r.requestBytes / 2,
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), MaxResendBytes: 256 << 10, TransferBytes: 512 << 10,
-			StreamReadBytes: min(streamReadBytes, processorCount*maxSegmentBytes),
+			StreamReadBytes:      min(streamReadBytes, processorCount*maxSegmentBytes),
+			LookupProcessorCount: int(processorCount) - 1, InlineLookupCount: inlineLookupCount,
 		},
 	}, nil
 }

@@ -51,7 +51,7 @@ var (
 )
 
 // Evaluate checks a write against the end of an open shard's log: first for a duplicate, then its conditions.
-// lookup is nil, or the result of a Prefetch of the same write.
+// lookup is nil, or the result of a Prefetch or a DetachedLookup of the same write.
 func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup) Verdict {
 	if lookup != nil && lookup.evaluator != e {
 		lookup = nil
@@ -59,7 +59,11 @@ func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup) Verdict {
 	key := dedupe.NewKey(write.ID, record.HashAccount(write.Account))
 	// This arrives while the caller admits the write.
 	e.requests.Prefetch(e.scope, key)
-	request, err := e.findRequest(key, lookup)
+	requestLookup := lookup
+	if lookup != nil && lookup.lacksRequest {
+		requestLookup = nil
+	}
+	request, err := e.findRequest(key, requestLookup)
 	switch {
 	case err != nil:
 		return e.describeError(err)

@@ -27,7 +27,9 @@ type Lookup struct {
 	write     *record.Write
 
 	// request is valid until the index evicts more than the evictedCount at the lookup's end.
-	request         requestResult
+	request requestResult
+	// lacksRequest says that the lookup has not searched for the request.
+	lacksRequest    bool
 	evictedCount    int64
 	accountRevision record.Position
 	// revisions has the record revision, or zero, of each conditional operation.

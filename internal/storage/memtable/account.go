@@ -87,8 +87,13 @@ type Account struct {
 	rows        sortedRows
 }
 
-// Detach makes a safe for concurrent use and independent of later writes to its memtable.
-func (a *Account) Detach() { a.rows.order = slices.Clone(a.rows.order) }
+// Detach makes a safe for concurrent use and independent of later writes to its memtable. It appends what that takes
+// to buffer, and returns the result.
+func (a *Account) Detach(buffer []uint32) []uint32 {
+	extended := append(buffer, a.rows.order...)
+	a.rows.order = slices.Clip(extended[len(buffer):])
+	return extended
+}
 
 // GetAccountRow returns the account row.
 func (a *Account) GetAccountRow() row.Row {

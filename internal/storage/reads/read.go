@@ -22,17 +22,22 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 		s.node.releaseSnapshots(func(held *snapshot) bool { return held == released })
 		return record.AppendPageTrailer(dst, record.Position{}, 0, false), nil, nil
 	}
-	var err error
-	if !query.Kind.ListsAccounts() && query.Kind != record.QueryExport {
-		// A local View would escape to the heap.
-		s.node.view = s.AcquireView(query.Account)
-		page, _, err = s.node.view.AppendPage(dst, s.BeginSource(), reader.Request{Query: query})
-		s.ReleaseView(&s.node.view)
-		if !errors.Is(err, reader.ErrWouldBlock) && !errors.Is(err, reader.ErrUnknownEmptyRange) {
-			return page, s.store.DescribeFailure(err), nil
-		}
+	if !CanDetach(query) {
+		return s.finishRead(query, nil, reader.ErrWouldBlock)
 	}
-	pending = &PendingRead{shard: s, query: *query, hasMetEmptyRange: errors.Is(err, reader.ErrUnknownEmptyRange)}
+	// A local View would escape to the heap.
+	s.node.view = s.AcquireView(query.Account)
+	page, _, err := s.node.view.AppendPage(dst, s.BeginSource(), reader.Request{Query: query})
+	s.ReleaseView(&s.node.view)
+	return s.finishRead(query, page, err)
+}
+
+// finishRead takes the result of an attempt that could not block.
+func (s *Shard) finishRead(query *record.Query, page []byte, err error) ([]byte, *record.Error, *PendingRead) {
+	if !errors.Is(err, reader.ErrWouldBlock) && !errors.Is(err, reader.ErrUnknownEmptyRange) {
+		return page, s.store.DescribeFailure(err), nil
+	}
+	pending := &PendingRead{shard: s, query: *query, hasMetEmptyRange: errors.Is(err, reader.ErrUnknownEmptyRange)}
 	pending.query.Account, pending.query.Collection, pending.query.Key =
 		bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
 	pending.query.Start, pending.query.End = bytes.Clone(query.Start), bytes.Clone(query.End)

@@ -114,13 +114,5 @@ func (s *Shard) ReleaseView(view *reader.View) {
 
 // GetDetachedView returns the current state of an account, for a task.
 func (s *Shard) GetDetachedView(account []byte) reader.View {
-	view := s.AcquireView(bytes.Clone(account))
-	detached := view
-	detached.Memtables, detached.EmptyRanges = slices.Clone(view.Memtables), slices.Clone(view.EmptyRanges)
-	s.ReleaseView(&view)
-	// Only the newest part can be in the active memtable.
-	if len(detached.Memtables) > 0 {
-		detached.Memtables[0].Detach()
-	}
-	return detached
+	return s.detachView(bytes.Clone(account), new(Arena))
 }

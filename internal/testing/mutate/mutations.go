@@ -39,7 +39,7 @@ func listMutations() []mutation {
 		streamMutations, storageMutations, changeMutations, timelineMutations,
 		controllerMutations, mapMutations, availabilityMutations,
 		erasureMutations, leaseMutations, guardMutations, promiseMutations,
-		jobMutations, pathHeaderMutations, settingsMutations, storeMutations, fleetMutations)
+		jobMutations, pathHeaderMutations, settingsMutations, storeMutations, fleetMutations, batchMutations)
 }
 
 const (

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// newBatchingFixture returns an owner with a committed record of alice, and no waiting task.
+func newBatchingFixture(t *testing.T, valueBytes int) *fixture {
+	f := newFixture(t, processes{self, 2, 3}, processes{})
+	f.executor.RunTasks()
+	f.sendWrite(f.encodeWrite("alice", valueBytes))
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK)
+	f.executor.RunTasks()
+	f.host.Limits.LookupProcessorCount = 1
+	return f
+}
+
+// sendGets sends count reads in one iteration of the event loop.
+func (f *fixture) sendGets(account string, count int) {
+	for range count {
+		f.host.HandleRequest(Call{Client: &f.client}, record.AppendQuery(nil, &record.Query{
+			Kind: record.QueryRecord, Account: []byte(account), Collection: []byte("c"), Key: []byte("k"),
+		}))
+	}
+	f.host.Advance(time.Hour)
+}
+
+func (f *fixture) finishBatches() {
+	f.executor.RunTasks()
+	f.host.Advance(time.Hour)
+}
+
+func (f *fixture) expectTaskCount(expected int) {
+	f.Helper()
+	if count := f.executor.CountTasks(); count != expected {
+		f.Fatalf("%d tasks wait, expected %d", count, expected)
+	}
+}
+
+func TestBatchedReadWaitsForConfirmationAfterItsArrival(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	f.sendGets("alice", 1)
+	f.confirm(2)
+	f.expectReplies()
+	f.finishBatches()
+	f.expectReplies(record.CodeOK)
+
+	f.sendGets("alice", 1)
+	f.expectTaskCount(1)
+	f.finishBatches()
+	f.expectReplies()
+	f.confirm(2)
+	f.expectReplies(record.CodeOK)
+}
+
+func TestBatchedReadOfFormerOwnerGivesNoResult(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	f.sendGets("alice", 1)
+	f.beginEpoch(processes{2, self, 3}, processes{})
+	f.finishBatches()
+	f.expectReplies(record.CodeNotOwner)
+	if count := f.host.batcher.usedCount; count != 0 {
+		t.Errorf("%d batches are in use", count)
+	}
+}
+
+func TestFewLookupsStayOnTheLoop(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	f.host.Limits.InlineLookupCount = 2
+	f.sendGets("alice", 2)
+	f.sendGets("alice", 2)
+	f.expectTaskCount(0)
+	f.sendGets("alice", 3)
+	f.expectTaskCount(1)
+}
+
+func TestLookupsBeyondTheBatchesWaitAndTakeTurns(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	windowCount := f.host.batcher.maxUsedCount * maxBatchLookupCount
+	f.sendGets("alice", 4*windowCount)
+	f.expectTaskCount(f.host.batcher.maxUsedCount)
+	f.sendGets("bob", 1)
+	var codes []record.Code
+	for len(codes) <= 4*windowCount {
+		f.confirm(2)
+		f.finishBatches()
+		codes = append(codes, f.takeReplies()...)
+	}
+	if index := slices.Index(codes, record.CodeNotFound); index < 0 || index > 2*windowCount {
+		t.Errorf("bob's reply has index %d, expected it within two windows of %d", index, windowCount)
+	}
+}
+
+func TestPagesBeyondTheBatchAreReadOnTheLoop(t *testing.T) {
+	for _, valueBytes := range []int{30_000, 100_000} {
+		t.Run(fmt.Sprint(valueBytes), func(t *testing.T) {
+			f := newBatchingFixture(t, valueBytes)
+			f.sendGets("alice", 4)
+			f.finishBatches()
+			f.confirm(2)
+			frames := f.client.TakeFrames()
+			for _, frame := range frames {
+				if len(frame.Payload) < valueBytes {
+					t.Errorf("a reply has %d bytes: %q", len(frame.Payload), frame.Payload)
+				}
+			}
+			if len(frames) != 4 || f.host.batcher.usedCount != 0 {
+				t.Errorf("got %d replies with %d batches in use, expected 4 and 0",
+					len(frames), f.host.batcher.usedCount)
+			}
+		})
+	}
+}
