@@ -22,7 +22,7 @@ type command struct {
 	Binary  string         `placeholder:"FILE" help:"Run no test. Build qshard with the one selected mutation, for qshard-check --binary."`
 
 	Seeds     uint64 `placeholder:"COUNT" help:"Run no test. Run up to this many random seeds against each mutation of simulated code, and print the first that fails."`
-	FirstSeed uint64 `default:"1000000000" help:"First seed of --seeds."`
+	FirstSeed uint64 `default:"1" help:"First seed of --seeds."`
 }
 
 func main() {

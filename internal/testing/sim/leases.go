@@ -23,7 +23,8 @@ type timedMap struct {
 // checkAdoptedMap requires that a version has one content, on which both the leases and the epochs rest.
 func (k *checker) checkAdoptedMap(p *Process, adopted *clustermap.Map) {
 	isAdopted := func(m timedMap) bool {
-		return m.Version == adopted.Version && m.Controller == adopted.Controller && slices.Equal(m.Members, adopted.Members)
+		return m.Version == adopted.Version && m.Controller == adopted.Controller &&
+			slices.Equal(m.Members, adopted.Members)
 	}
 	if adopted.HasNumberedSuccessor() && !p.usesCopiedBucket() && !slices.ContainsFunc(k.committedMaps, isAdopted) {
 		k.failf("P4", "%v has adopted a map of version %d that was not committed", p, adopted.Version)

@@ -31,7 +31,7 @@ func (r *run) maybeRollBackMap() {
 	r.restoreAndRequireService()
 }
 
-// rollBackUnderSurvivor leaves only a paused process that has missed all the undone maps. The checkers reject its commit.
+// rollBackUnderSurvivor leaves only a paused process that has missed the undone maps. The checkers reject its commit.
 func (r *run) rollBackUnderSurvivor(before map[string][]byte) {
 	survivor, epoch := r.GetOwner(0), r.GetConfig(0).Epoch
 	survivor.Pause()
@@ -64,7 +64,8 @@ func (r *run) requireNoticedRollback(before map[string][]byte) {
 	r.rollBack(r.ListKeys(clustermap.Key), before)
 	// A further commit repairs the rollback.
 	version := r.GetMap().Version
-	if !r.pollUntil(damageDeadline, func() bool { return r.isDiagnosed(clustermap.Key) || r.GetMap().Version > version }) {
+	isNoticed := func() bool { return r.isDiagnosed(clustermap.Key) || r.GetMap().Version > version }
+	if !r.pollUntil(damageDeadline, isNoticed) {
 		r.failf("damage", "status does not name the map %v after its rollback", damageDeadline)
 	}
 }

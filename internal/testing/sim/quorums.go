@@ -46,13 +46,13 @@ func (k *checker) checkStart(s *shardHistory, started *epochHistory) {
 	k.checkLossyStart(owner, s, started)
 }
 
-// checkLossyStart requires that no witness undoes a reported loss, and that the first report omits nothing which a running
-// witness has offered in time, and which continues the recovered log.
+// checkLossyStart requires that no witness undoes a reported loss, and that the first report omits nothing which a
+// running witness has offered in time, and which continues the recovered log.
 func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epochHistory) {
 	base, previous := started.base, &s.getEpoch(max(started.base.Epoch, 1)).config
 	// A learner's log can bring the entries back after a second loss, as any uncommitted ones can return.
-	isInLog := s.isStored(base) ||
-		slices.ContainsFunc(k.processes, func(p *Process) bool { return !k.isDead(p) && s.contains(s.logEnds[p], base) })
+	holdsBase := func(p *Process) bool { return !k.isDead(p) && s.contains(s.logEnds[p], base) }
+	isInLog := s.isStored(base) || slices.ContainsFunc(k.processes, holdsBase)
 	for _, report := range s.lossReports {
 		if previous.Epoch < report.Epoch && base.IsAfter(report.LastPosition) && !isInLog {
 			k.failf("invariant", "epoch %d of shard %d starts after %v, although all after %v was reported as lost",
@@ -171,7 +171,8 @@ func (k *checker) checkConfirmed(p *Process, s *shardHistory, arrived arrival) {
 			return
 		}
 	}
-	k.failf("invariant", "%v gave a result of shard %d, but too few peers have confirmed it since %v", p, s.id, arrived.at)
+	k.failf("invariant", "%v gave a result of shard %d, but too few peers have confirmed it since %v",
+		p, s.id, arrived.at)
 }
 
 // checkRejection requires that p's ownership is in the bucket before it rejects a write. If it were lost, the next

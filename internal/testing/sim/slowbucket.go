@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/core/logstream"
@@ -16,10 +15,7 @@ func (r *run) maybeSlowDownBucket() {
 		return
 	}
 	r.Coverage[PathSlowFailover]++
-	methods := r.drawSlowMethods()
-	latency := r.drawDuration(slowFailoverLatency/2, slowFailoverLatency) - r.Settings.BucketLatency
-	r.tracef("%v take up to %v longer", methods, latency)
-	rule := r.slowRequests(latency, func(request *BucketRequest) bool { return slices.Contains(methods, request.Method) })
+	rule := r.slowDownMethods(r.drawDuration(slowFailoverLatency/2, slowFailoverLatency) - r.Settings.BucketLatency)
 	r.RunFor(r.drawDuration(0, logstream.FlushDeadline))
 	r.RequireWritable()
 	if r.pollUntil(FailoverDeadline, r.areAllNodesSettled) {

@@ -38,7 +38,8 @@ func (k *checker) watchWitnessedEntries(reply *Frame) {
 	isOverdue := func() bool {
 		m := p.Core.GetMap()
 		return p.isServing() && !p.isTargeted() && !s.needsNoFlush(end) && m.Shards[s.id].DurableEpoch <= epoch &&
-			end.Index > s.getEpoch(epoch).hedgeBaseIndex && m.GetState(s.getEpoch(epoch).config.Owner()) != clustermap.Up
+			end.Index > s.getEpoch(epoch).hedgeBaseIndex &&
+			m.GetState(s.getEpoch(epoch).config.Owner()) != clustermap.Up
 	}
 	k.After(logstream.FlushDeadline, func() {
 		overdueAt := k.now
@@ -112,7 +113,8 @@ func (k *checker) checkActivation(s *shardHistory, previous, next *clustermap.Co
 	owner := k.byIncarnation[next.Owner()]
 	if previous.Epoch == next.Epoch && !previous.IsActive && next.IsActive &&
 		owner.Core.GetMap().Shards[s.id].Current().Epoch < next.Epoch {
-		k.failf("invariant", "the map activates epoch %d of shard %d, of which %v has not heard", next.Epoch, s.id, owner)
+		k.failf("invariant", "the map activates epoch %d of shard %d, of which %v has not heard",
+			next.Epoch, s.id, owner)
 	}
 }
 

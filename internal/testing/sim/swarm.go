@@ -43,18 +43,18 @@ func (c *Cluster) slowRequests(latency time.Duration, isAffected func(*BucketReq
 	return rule
 }
 
-// drawSlowMethods returns the writes, the reads, or both.
-func (c *Cluster) drawSlowMethods() []Method {
+// slowDownMethods is slowRequests for all writes, all reads, or both.
+func (c *Cluster) slowDownMethods(latency time.Duration) *Rule {
 	writes, reads := []Method{MethodPut, MethodDelete}, []Method{MethodGet, MethodList}
-	return drawOne(c.random, writes, writes, reads, slices.Concat(writes, reads))
+	methods := drawOne(c.random, writes, writes, reads, slices.Concat(writes, reads))
+	c.tracef("%v take up to %v longer", methods, latency)
+	return c.slowRequests(latency,
+		func(request *BucketRequest) bool { return slices.Contains(methods, request.Method) })
 }
 
 func (i *injector) slowDownBucket() {
 	i.Coverage[PathSlowBucket]++
-	methods, latency := i.drawSlowMethods(), i.drawDuration(time.Second, maxSlowRequestTime)
-	i.tracef("%v take up to %v longer", methods, latency)
-	rule := i.slowRequests(latency, func(request *BucketRequest) bool { return slices.Contains(methods, request.Method) })
-	i.repairs = append(i.repairs, rule.Remove)
+	i.repairs = append(i.repairs, i.slowDownMethods(i.drawDuration(time.Second, maxSlowRequestTime)).Remove)
 }
 
 // drawSubset returns a predicate that holds for each key with probability, and keeps its answer for that key.

@@ -20,7 +20,8 @@ func TestNodeThatMissedFinalizationRejoins(t *testing.T) {
 	isolated.Pause()
 	c.FinalizeUpgrade()
 	c.RunFor(10 * time.Second)
-	if c.GetMap().ClusterVersion != clusterversion.Newest || isolated.Core.GetClusterVersion() != clusterversion.Oldest {
+	if c.GetMap().ClusterVersion != clusterversion.Newest ||
+		isolated.Core.GetClusterVersion() != clusterversion.Oldest {
 		t.Fatalf("the map has cluster version %d, and the paused node %d",
 			c.GetMap().ClusterVersion, isolated.Core.GetClusterVersion())
 	}

@@ -185,7 +185,8 @@ func (w *workload) drawWrite(account []byte, maxValueBytes int) *Call {
 	if header.DeleteAccount && w.GetMap().ClusterVersion >= clusterversion.V5 && w.drawChance(0.3) {
 		// A backfill's marker must change nothing else.
 		return w.NewWrite(header, record.Operation{
-			Collection: []byte(record.BackfillMarkerCollection), Key: []byte(record.FormatDeletionMarkerKey(1)), Delete: true,
+			Collection: []byte(record.BackfillMarkerCollection), Key: []byte(record.FormatDeletionMarkerKey(1)),
+			Delete: true,
 		})
 	} else if header.DeleteAccount {
 		return w.NewWrite(header)
