@@ -12,7 +12,7 @@ figures are in [docs/](../docs).
 | Single runs | the [first](first-version-figures.md), [second](second-version-figures.md) and [third](third-version-figures.md) version |
 | Storage | [memtable](memtable.md), [table format](table-format.md), [compaction](compaction-policy.md), [heads](heads.md), [keys apart from values](keys-and-values.md), [the disk cache](disk-cache.md), [small disks](small-disks.md), [read latency](read-latency.md), [manifest validation](manifest-validation.md), [verify](verify.md), [bounded reads](bounded-reads.md), [history](history.md), [expiring PUTs](expiring-puts.md), [absent objects](absent-objects.md), [erasure](erasure-invariants.md) and [its confirmation](erasure-confirmation.md), [its deadline](erasure-deadline.md), [the packages of storage](storage-packages.md), [storage targets](storage-targets.md), [the CPU of storage](storage-cpu.md), [bucket requests](bucket-scheduler.md), [sporadic 503s](sporadic-throttling.md), [Ceph, R2 and MinIO](other-stores.md), [the S3 stand-in](bucket-server.md) |
 | Interfaces | [client retries](client-retries.md), [the TypeScript client](typescript-client.md), [the change stream](change-stream.md), [gaps in a consumer](stream-gaps.md), [rollback and backfill](repair-tools.md), [resuming them](resumed-jobs.md), [HTTP](http-api.md), [proxies that change paths](proxy-paths.md), [the speed of each interface](interfaces.md), [import](import.md), [the dev cluster](dev-cluster.md), [credentials](credentials.md), [Secrets, balancers and forwarded ports](orchestrators.md), [limits on connections](connection-limits.md), [metrics and logs](visibility.md), [health](health.md), [steady status and the proxy](steady-status.md), [backup](backup.md) |
-| Verification | [simulation](simulation.md), [mutation testing](mutation-testing.md), [the black-box checker](black-box-checker.md), [one harness](one-harness.md), [strict checks](strict-checks.md), the [first](review.md), [second](second-review.md) and [third](third-review.md) design review, [the promise check](promise-check.md) and [its tools](promise-check-tools.md), [the tests of each promise](promise-tests.md), [tests under stalls](tests-under-stalls.md) |
+| Verification | [simulation](simulation.md), [mutation testing](mutation-testing.md), [seeds that catch mutations](seeds-catch-mutations.md), [the black-box checker](black-box-checker.md), [one harness](one-harness.md), [strict checks](strict-checks.md), the [first](review.md), [second](second-review.md) and [third](third-review.md) design review, [the promise check](promise-check.md) and [its tools](promise-check-tools.md), [the tests of each promise](promise-tests.md), [tests under stalls](tests-under-stalls.md) |
 
 ## Bugs
 
@@ -37,6 +37,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [bad-segment-keeps-later-ones](bad-segment-keeps-later-ones.md)
 - [blank-account-name-skipped](blank-account-name-skipped.md)
 - [blocked-inbound-port](blocked-inbound-port.md)
+- [brief-ownership-delays-flush](brief-ownership-delays-flush.md)
 - [bucket-copy-epochs-go-back](bucket-copy-epochs-go-back.md)
 - [bucket-copy-with-wrong-clocks](bucket-copy-with-wrong-clocks.md)
 - [bucket-fault-without-eviction](bucket-fault-without-eviction.md)
@@ -76,6 +77,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [damaged-routes-never-heal](damaged-routes-never-heal.md)
 - [damaged-segment-blocks-erasure-queries](damaged-segment-blocks-erasure-queries.md)
 - [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
+- [dead-follower-counts-as-reachable](dead-follower-counts-as-reachable.md)
 - [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
 - [declaration-kills-later-process](declaration-kills-later-process.md)
 - [declaration-of-replaced-node-times-out](declaration-of-replaced-node-times-out.md)
@@ -332,6 +334,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [undo-deploy-drops-accounts](undo-deploy-drops-accounts.md)
 - [unfinalized-backup-omits-witness-write](unfinalized-backup-omits-witness-write.md)
 - [unfinalized-copy-skips-changes](unfinalized-copy-skips-changes.md)
+- [unplaced-timelines-do-not-rise](unplaced-timelines-do-not-rise.md)
 - [unreachable-new-nodes-evict-cluster](unreachable-new-nodes-evict-cluster.md)
 - [unreadable-seal-blocks-cold-start](unreadable-seal-blocks-cold-start.md)
 - [unresolvable-node-regains-shards](unresolvable-node-regains-shards.md)

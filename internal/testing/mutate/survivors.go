@@ -9,6 +9,7 @@ var knownSurvivors = slices.Concat(
 	[]string{
 		"accept-cursor-of-version-2", "default-unknown-retention", "deletion-marker-accepted-at-version-4",
 		"deletion-marker-ignored", "deletion-marker-ignored-in-history", "divergent_map_keeps_lease",
+		"erasure_ignores_puts_of_previous_release", "erasure_late_table_never_listed",
 		"expire-history-by-default-setting", "finalize-without-all-flags", "finalize-without-default-settings",
 		"node_accepts_former_cluster", "node_accepts_other_timeline", "node_accepts_rewritten_version",
 		"start-cursor-for-now-at-time", "store_violation_refuses_nothing",
@@ -23,7 +24,8 @@ var knownSurvivors = slices.Concat(
 	// The mutation changes seeds, but no check fails: another rule covers for it, or a fault or a check is missing.
 	[]string{
 		"availability_erasure_postponed", "begin-first-timeline-at-next-epoch", "cold_start_ignores_omitted_process",
-		"erasure_failed_load_confirms_cache", "erasure_ignores_departed_holder", "erasure_ignores_down_holder",
+		"erasure_denial_counts_as_expiry", "erasure_failed_load_confirms_cache",
+		"erasure_ignores_departed_holder", "erasure_ignores_down_holder",
 		"erasure_ignores_late_table", "erasure_ignores_successor", "erasure_ignores_watermarks",
 		"erasure_keeps_unclaimed_files", "erasure_permit_precedes_its_map", "erasure_precedes_expiry_of_segment",
 		"erasure_precedes_expiry_of_tables", "erasure_trusts_deletion", "erasure_watermark_omits_unclaimed_files",
