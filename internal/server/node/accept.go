@@ -31,8 +31,6 @@ func (n *node) accept(listener *net.TCPListener) {
 		case err != nil:
 			n.config.Logger.Warn("accepting a connection failed", "error", err)
 			time.Sleep(acceptRetryDelay)
-		case len(handshakes) > cap(handshakes)/2 && isHandshakeStale(connection):
-			_ = connection.Close()
 		default:
 			handshakes <- struct{}{}
 			n.goroutines.Go(func() {

@@ -64,7 +64,7 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 	})
 	open = httpapi.RefuseUntilOpened(server)
 	if serverTLS := n.guard.ServerTLS(); serverTLS != nil {
-		listener = tls.NewListener(listener, skipAbandonedHandshakes(serverTLS))
+		listener = tls.NewListener(listener, serverTLS)
 	}
 	var serving sync.WaitGroup
 	serving.Go(func() {
