@@ -28,7 +28,7 @@ All are from one machine that other work kept at a load of about twice its 32 co
 | 3,000 busy HTTP connections to a node that takes 2,048, before | 13 of 20 requests each for `/metrics`, `/readyz/node` and `/v1/status` failed. 12,780 writes got no reply |
 | The same, after | All 60 succeeded within 62 ms. The excess writes got 503 |
 | 20,000 new clients of six nodes write at the same moment | All succeeded within 5.6 s, and their next writes within 0.9 s. `qshard status` took up to 1.2 s, and a probe 25 ms |
-| The same with TLS, seven runs | All succeeded within 11 to 17 s in six. In the other, over half missed a deadline of 19 s, and then succeeded. No probe failed. `qshard status` took up to 5 s, and missed a timeout of 5 s four times in 166 |
+| The same with TLS, seven runs, three of them with the shedding below | All succeeded within 11 to 17 s in six. In the other, many missed a deadline of 19 s, and then succeeded. No probe failed. `qshard status` took up to 5 s, and missed a timeout of 5 s four times in 166 |
 | 20,000 new clients of three nodes, which is over their limit, from four starved processes | Many missed 19 s in both rounds. No probe failed, and status missed 5 s four times in 37 |
 
 With TLS both sides lacked the processor time for 60,000 handshakes, so dials timed out and were repeated. The reserve does not help an operator then: the kernel's queue comes before the hello.

@@ -39,4 +39,5 @@ A recovery cannot wait for a trial, so it also has a **floor**, which falls with
 The price is 1.7 to 2.7 times the 503s while many nodes recover under a real limit. Above 20% of sporadic 503s the limit still applies: at 20%, a recovery gets about 35 requests
 a second, and reads 20. That ratio is what a crowded real limit looks like, so tolerating more would stop respecting one.
 
-On real processes with 10% of 503s and a log of 180 s, the longest outage was 10.0 s, on a machine with a load of twice its cores.
+On real processes with 10% of 503s and a log of 180 s, the longest outage was 10.8 s, on a machine with a load of twice its cores.
+In `qshard-check run bucket-flood`, 4.7 to 7.3% of the GETs were throttled, against 4.1 to 4.7% before, and the bucket served as many.
