@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -109,5 +110,31 @@ func TestDetachedReadKeepsItsInstant(t *testing.T) {
 	}
 	if err != nil || fmt.Sprint(keys) != "[b d f stored]" {
 		t.Errorf("the page has the keys %v and the error %v, expected those before the last write", keys, err)
+	}
+}
+
+// Nothing would bound the memory of such pages, of which each processor could hold megabytes.
+func TestDetachedReadAllocatesNoPageBeyondItsBuffer(t *testing.T) {
+	const valueBytes = 512 << 10
+	f := newCachedFixture(t)
+	for _, key := range []string{"a", "b", "c", "d", "e"} {
+		f.write("alice", newPut(key, make([]byte, valueBytes)))
+	}
+	for _, query := range []record.Query{
+		{Kind: record.QueryRecord, Key: []byte("a")}, {Kind: record.QueryRecords, Limit: 10},
+	} {
+		query.Account, query.Collection = []byte("alice"), []byte("posts")
+		read, buffer := reads.DetachedRead{Query: query}, make([]byte, 0, 1000)
+		f.shard.DetachRead(&read, new(reads.Arena))
+		f.owner.engine.RunWithSource(func(source *reader.Source) {
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			_, hasResult := read.Run(source, buffer)
+			runtime.ReadMemStats(&after)
+			if allocatedBytes := after.TotalAlloc - before.TotalAlloc; hasResult || allocatedBytes >= valueBytes {
+				t.Errorf("a query of kind %d allocated %d bytes and hasResult is %v, expected no page",
+					query.Kind, allocatedBytes, hasResult)
+			}
+		})
 	}
 }

@@ -1,6 +1,8 @@
 package reader
 
 import (
+	"errors"
+
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
@@ -19,6 +21,9 @@ var (
 	errValuesTooLarge  = record.Errorf(record.CodeTooLarge, "the values exceed Request.maxValueBytes")
 )
 
+// ErrBufferTooSmall reports that the page of a Request with HasFixedBuffer would not fit.
+var ErrBufferTooSmall = errors.New("the page exceeds the capacity of its buffer")
+
 // Request is the read of one page.
 type Request struct {
 	Query *record.Query
@@ -26,6 +31,8 @@ type Request struct {
 	Snapshot uint64
 	// Recorder may be nil. The read then fails with ErrUnknownEmptyRange instead of passing one.
 	Recorder *EmptyRangeRecorder
+	// HasFixedBuffer ends the read with ErrBufferTooSmall before a row makes its buffer grow.
+	HasFixedBuffer bool
 	// maxValueBytes, unless 0, ends a read with errValuesTooLarge once the values of its keys have more.
 	maxValueBytes int
 }
@@ -66,6 +73,9 @@ func (w *pageWriter) add(next *record.Row) error {
 	w.hasMore = w.rowCount == w.limit || w.rowCount > 0 && w.sizeBytes > record.MaxPageBytes
 	if w.hasMore {
 		return nil
+	}
+	if w.HasFixedBuffer && len(w.data)+rowBytes+maxRowOverheadBytes > cap(w.data) {
+		return ErrBufferTooSmall
 	}
 	if err := w.countWork(rowBytes / bytesPerRow); err != nil {
 		return err

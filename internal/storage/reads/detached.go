@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -62,9 +63,9 @@ func (s *Shard) DetachRead(r *DetachedRead, arena *Arena) {
 // the extended buffer. If the page does not fit, the read has no result and must be repeated.
 func (r *DetachedRead) Run(source *reader.Source, buffer []byte) (extended []byte, hasResult bool) {
 	unused := buffer[len(buffer):]
-	r.page, _, r.err = r.view.AppendPage(unused, source.Begin(), reader.Request{Query: &r.Query})
+	r.page, _, r.err = r.view.AppendPage(unused, source.Begin(), reader.Request{Query: &r.Query, HasFixedBuffer: true})
 	r.hasUsedDisk = source.HasUsedDisk()
-	if len(r.page) > cap(unused) {
+	if errors.Is(r.err, reader.ErrBufferTooSmall) || len(r.page) > cap(unused) {
 		r.page = nil
 		return buffer, false
 	}
