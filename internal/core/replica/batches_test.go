@@ -117,3 +117,16 @@ func TestPagesBeyondTheBatchAreReadOnTheLoop(t *testing.T) {
 		})
 	}
 }
+
+func TestReadThatLeavesItsBatchIsChargedOnce(t *testing.T) {
+	getReadRate := func(lookupProcessorCount int) float64 {
+		f := newBatchingFixture(t, 100_000)
+		f.host.Limits.LookupProcessorCount = lookupProcessorCount
+		f.sendGets("alice", 2)
+		f.finishBatches()
+		return f.host.admission.ListAccountLoads(f.executor.Now())[0].ReadsPerSecond
+	}
+	if actual, expected := getReadRate(1), getReadRate(0); actual != expected {
+		t.Errorf("the account has %v reads a second, expected %v as without batches", actual, expected)
+	}
+}
