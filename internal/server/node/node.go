@@ -258,6 +258,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 		return err
 	}
 	n.clusterID, n.loop.BatchDelay = initial.ClusterID, config.BatchDelay
+	n.loop.HasSpareProcessors = n.budget.limits.LookupProcessorCount > 1
 	n.core = core.New(n.getCoreConfig(blockCache), initial)
 	openHTTP()
 	config.Logger.Info("node started", "incarnation", n.identity.Incarnation,

@@ -50,6 +50,8 @@ type Connection struct {
 	writtenBytes int
 	postponed    postponedReplies
 	events       uint32
+	// sendingBytes are with a task, and precede output.
+	sendingBytes int
 
 	// writtenAt and readAt are the last progress in each direction. recentInputBytes have arrived since readAt.
 	writtenAt, readAt time.Duration
@@ -130,7 +132,7 @@ func (c *Connection) Commit(buffer []byte) {
 
 // Backlog implements wire.Sender.
 func (c *Connection) Backlog() int {
-	return len(c.output) - c.writtenBytes + c.postponed.sizeBytes + c.socket.countUnwritten()
+	return c.sendingBytes + len(c.output) - c.writtenBytes + c.postponed.sizeBytes + c.socket.countUnwritten()
 }
 
 // Close discards unwritten output and closes the socket.
@@ -143,7 +145,10 @@ func (c *Connection) Close() {
 	delete(c.loop.connections, int32(c.socket.fd))
 	// Closing alone leaves the registration in place while a duplicate of the descriptor exists.
 	_ = unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_DEL, c.socket.fd, nil)
-	c.socket.Close()
+	// Otherwise a task could write to another connection that has got the descriptor's number.
+	if c.sendingBytes == 0 {
+		c.socket.Close()
+	}
 }
 
 func (c *Connection) fail(cause error) {
@@ -245,6 +250,14 @@ func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
 
 func (c *Connection) write() {
 	c.isDirty = false
+	if c.sendingBytes > 0 {
+		// A client that is far behind must still be paused and counted.
+		if !c.isClosed {
+			c.trackHeldBytes()
+			c.updateEvents()
+		}
+		return
+	}
 	for canWriteMore := !c.isClosed; canWriteMore; {
 		canWriteMore = c.writeOutput()
 	}

@@ -31,6 +31,7 @@ func newFixture(t *testing.T, maxClientBytes int) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{T: t, loop: loop}
+	loop.HasSpareProcessors = true
 	loop.readClock = func() time.Duration {
 		f.now++
 		return f.now

@@ -55,7 +55,7 @@ func (l *Loop) sendProgressNotices() {
 }
 
 func (c *Connection) trackHeldBytes() {
-	if c.isClient && !c.isHolding && (c.isCongested || c.isInFrame()) {
+	if c.isClient && !c.isHolding && (c.isCongested || c.isInFrame() || c.sendingBytes > 0 && c.Backlog() > c.sendingBytes) {
 		c.isHolding, c.loop.holding = true, append(c.loop.holding, c)
 	}
 }

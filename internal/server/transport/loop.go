@@ -33,6 +33,8 @@ type Loop struct {
 	task.Goroutines
 	// BatchDelay, unless 0, replaces that of the batchPolicy. It is set before Run.
 	BatchDelay time.Duration
+	// HasSpareProcessors, if set before Run, lets tasks send the replies of a busy loop.
+	HasSpareProcessors bool
 
 	epollFD      int
 	ctx          context.Context
@@ -50,7 +52,9 @@ type Loop struct {
 	connections map[int32]*Connection
 	// dirty connections have output to write in this iteration. holding lists the clients with
 	// unwritten output or an incomplete frame.
-	dirty, holding        []*Connection
+	dirty, holding []*Connection
+	// sending has the connections whose send is in flight.
+	sending               map[*Connection]struct{}
 	freeBuffers           [][]byte
 	freeBufferBytes       int
 	maxClientBacklogBytes int
@@ -80,6 +84,7 @@ func NewLoop(maxClientBacklogBytes int) (*Loop, error) {
 	startedAt := time.Now()
 	l := &Loop{
 		epollFD: epollFD, stopped: make(chan struct{}), connections: map[int32]*Connection{},
+		sending:               map[*Connection]struct{}{},
 		maxClientBacklogBytes: maxClientBacklogBytes, readBuffer: make([]byte, 0, 2*readBytes),
 		recordBuffer: make([]byte, 0, tlsInputBytes),
 		readClock:    func() time.Duration { return time.Since(startedAt) },
@@ -246,6 +251,9 @@ func (l *Loop) runPosted() {
 
 func (l *Loop) writeDirty() {
 	l.sendProgressNotices()
+	if l.HasSpareProcessors {
+		l.startSends()
+	}
 	// A failed write runs a handler, which may add connections to the list.
 	for index := 0; index < len(l.dirty); index++ {
 		l.dirty[index].write()
@@ -268,6 +276,9 @@ func (l *Loop) close() {
 	}
 	l.cancel()
 	l.launcher.close()
+	for connection := range l.sending {
+		connection.socket.Close()
+	}
 	l.threadClock.close()
 	_, _ = unix.Close(l.posted.fd), unix.Close(l.epollFD)
 }
