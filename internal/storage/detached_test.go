@@ -138,3 +138,24 @@ func TestDetachedReadAllocatesNoPageBeyondItsBuffer(t *testing.T) {
 		})
 	}
 }
+
+func TestDetachedReadsShareTheRowOrderUntilAWrite(t *testing.T) {
+	f, arena := newCachedFixture(t), new(reads.Arena)
+	f.write("alice", newPut("b", nil), newPut("c", nil))
+	var detached []*reads.DetachedRead
+	detachRead := func(key string) (sizeBytes int) {
+		detached = append(detached, &reads.DetachedRead{Query: newGet("alice", key)})
+		f.shard.DetachRead(detached[len(detached)-1], arena)
+		return arena.SizeBytes()
+	}
+	if firstBytes, secondBytes := detachRead("b"), detachRead("a"); secondBytes != firstBytes {
+		t.Errorf("the second read grew the arena from %d to %d bytes", firstBytes, secondBytes)
+	}
+	f.write("alice", newPut("a", nil))
+	detachRead("a")
+	for index, expected := range []record.Code{record.CodeOK, record.CodeNotFound, record.CodeOK} {
+		f.owner.engine.RunWithSource(func(source *reader.Source) { detached[index].Run(source, make([]byte, 0, 1000)) })
+		_, failure, _ := f.shard.FinishRead(detached[index])
+		expectCode(t, failure, expected)
+	}
+}

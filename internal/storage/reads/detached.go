@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync"
@@ -25,6 +26,20 @@ func (a *Arena) Reset() {
 	a.parts, a.orders = a.parts[:0], a.orders[:0]
 }
 
+// detachPart lets the views of an unchanged account share one copy of its row order, which can have 64 KiB.
+func (a *Arena) detachPart(index int) {
+	part := &a.parts[index]
+	for earlierIndex := range a.parts[:index] {
+		earlier := &a.parts[earlierIndex]
+		if earlier.Revision == part.Revision && earlier.FirstIndex == part.FirstIndex &&
+			bytes.Equal(earlier.Name, part.Name) {
+			*part = *earlier
+			return
+		}
+	}
+	a.orders = part.Detach(a.orders)
+}
+
 // detachView returns the current state of an account for another thread. It aliases account and arena.
 func (s *Shard) detachView(account []byte, arena *Arena) reader.View {
 	view := s.AcquireView(account)
@@ -34,7 +49,7 @@ func (s *Shard) detachView(account []byte, arena *Arena) reader.View {
 	s.ReleaseView(&view)
 	// Only the newest part can be in the active memtable.
 	if len(detached.Memtables) > 0 {
-		arena.orders = detached.Memtables[0].Detach(arena.orders)
+		arena.detachPart(start)
 	}
 	return detached
 }

@@ -9,8 +9,11 @@ var batchMutations = []mutation{
 	replace("batch_reused_before_its_replies", requestsFile, "call.batch.referenceCount++", "reply.batch = nil").
 		withTest("testing/sim", "TestSeeds"),
 	replace("batched_read_shares_memtable_order", "storage/reads/detached.go",
-		"arena.orders = detached.Memtables[0].Detach(arena.orders)", "").
+		"a.orders = part.Detach(a.orders)", "").
 		withTest("storage", "TestDetachedReadKeepsItsInstant"),
+	replace("batched_read_shares_older_view", "storage/reads/detached.go",
+		"earlier.Revision == part.Revision && ", "").
+		withTest("storage", "TestDetachedReadsShareTheRowOrderUntilAWrite"),
 	replace("batched_condition_outlasts_checkpoint", "storage/evaluation/evaluate.go",
 		"lookup.coveredIndex == e.store.GetState().CoveredIndex",
 		"(lookup.lacksRequest || lookup.coveredIndex == e.store.GetState().CoveredIndex)").
