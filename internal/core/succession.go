@@ -24,6 +24,8 @@ type succession struct {
 	neighbors map[clustermap.Incarnation]bool
 	// incoming lists the shards that this process does not own, but is the next owner or the target owner of.
 	incoming []record.ShardID
+	// succeeded lists the shards that this process would take over at their owner's failure.
+	succeeded []record.ShardID
 	// isOwner says that this process owns a shard.
 	isOwner bool
 	// order lists the members in the order in which they would become the controller.
@@ -36,6 +38,7 @@ type succession struct {
 func (c *Core) updateSuccession() {
 	m, s := c.current.Map, &c.succession
 	s.neighbors, s.incoming, s.isOwner = map[clustermap.Incarnation]bool{}, nil, false
+	s.succeeded = c.listSucceededShards()
 	node := m.Target.FindNode(c.config.Identity.ID)
 	for index := range m.Shards {
 		shard := &m.Shards[index]

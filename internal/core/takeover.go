@@ -30,3 +30,14 @@ func (c *Core) listExpectedTakeovers() []record.ShardID {
 	slices.Sort(expected)
 	return expected
 }
+
+// listSucceededShards returns, in order, the shards whose preferred next owner is this process.
+func (c *Core) listSucceededShards() (succeeded []record.ShardID) {
+	m := c.current.Map
+	for id := range record.ShardID(len(m.Shards)) {
+		if m.Shards[id].Current().HasReplica(c.self) && m.GetSuccessor(id) == c.self {
+			succeeded = append(succeeded, id)
+		}
+	}
+	return succeeded
+}

@@ -48,10 +48,14 @@ func (e *Engine) RequestCheckpoints() {
 
 // noteDirty starts the age of the unscheduled entries, if there were none.
 func (s *Shard) noteDirty() {
-	if e, state := s.engine, &s.checkpoints; s.memtableBytes == state.scheduledBytes {
-		age := s.selectCheckpointAge()
-		state.dirtyAt, state.dueAt = e.executor.Now(), e.executor.Now()+age
+	if s.memtableBytes == s.checkpoints.scheduledBytes {
+		s.startCheckpointAge()
 	}
+}
+
+func (s *Shard) startCheckpointAge() {
+	now := s.engine.executor.Now()
+	s.checkpoints.dirtyAt, s.checkpoints.dueAt = now, now+s.selectCheckpointAge()
 }
 
 // selectCheckpointAge returns the time until the shard's next slot, which recurs every CheckpointAge. Slots

@@ -192,8 +192,8 @@ func (e *Engine) getUsedBytes() int64 {
 // nears 0, because Apply never does.
 func (e *Engine) FreeBytes() int64 { return e.config.MemtableLimitBytes - e.getUsedBytes() }
 
-// CanCheckpointsFreeMemory is false if only standbys, request IDs, snapshots and the entries of postponed checkpoints
-// use MemtableLimitBytes.
+// CanCheckpointsFreeMemory is false if only request IDs, snapshots and the entries of postponed checkpoints use
+// MemtableLimitBytes.
 func (e *Engine) CanCheckpointsFreeMemory() bool {
 	return slices.ContainsFunc(e.shards, func(s *Shard) bool {
 		return s.memtableBytes > 0 && (!s.isCheckpointPostponed() || s.checkpoints.scheduledBytes > 0)

@@ -39,9 +39,11 @@ type Shard struct {
 	timeUs int64
 	// mayRefuseWrites spares CheckWritable a look at failures.
 	mayRefuseWrites bool
-	evaluator       evaluation.Evaluator
-	reads           reads.Shard
-	changelog       *changelog.Shard
+	// isStandby keeps the shard out of the engine's totals and its request index.
+	isStandby bool
+	evaluator evaluation.Evaluator
+	reads     reads.Shard
+	changelog *changelog.Shard
 
 	base       record.Checkpoint
 	id         record.ShardID
@@ -90,7 +92,6 @@ func (e *Engine) newShard(shard record.ShardID, base record.Checkpoint) *Shard {
 	}
 	s.checkpoints.slotOffset = e.executor.Jitter(2 * e.config.CheckpointAge)
 	s.compactions.waiter.shard, s.compactions.history.waiter.shard = s, s
-	s.openTimeUs = e.getTimeUs()
 	s.garbage.IsCorrupt = func() bool { return s.getCorruption() != nil }
 	s.reads = e.reads.NewShard(shard, store{s})
 	s.changelog = e.changelog.NewShard(shard, store{s}, &s.reads)
@@ -102,7 +103,7 @@ func (e *Engine) newShard(shard record.ShardID, base record.Checkpoint) *Shard {
 
 func (s *Shard) open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) {
 	e, base := s.engine, s.base
-	s.epoch, s.onCheckpoint = epoch, onCheckpoint
+	s.epoch, s.onCheckpoint, s.openTimeUs = epoch, onCheckpoint, e.getTimeUs()
 	e.shards = append(e.shards, s)
 	e.detectPause()
 	s.loads.ownershipCheckedAt = e.executor.Now()
@@ -114,14 +115,10 @@ func (s *Shard) open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) {
 	if epoch > 1 || !base.Position.IsZero() {
 		s.collection.hasPredecessor, s.loads.isNeeded = true, true
 		s.expectLateTables(e.executor.Now())
-		s.delayMerges()
+		s.compactions.mergeAt = e.executor.Now() + e.config.CheckpointAge/takeoverDelayDivisor
 		s.requireCollection(e.executor.Now())
 		s.maybeLoadManifest()
 	}
-}
-
-func (s *Shard) delayMerges() {
-	s.compactions.mergeAt = s.engine.executor.Now() + s.engine.config.CheckpointAge/takeoverDelayDivisor
 }
 
 // SetEpoch continues the ownership in a higher epoch.
@@ -153,7 +150,9 @@ func (s *Shard) stop(failure *record.Error) {
 
 func (s *Shard) addMemtableBytes(sizeBytes int64) {
 	s.memtableBytes += sizeBytes
-	s.engine.memtableBytes += sizeBytes
+	if !s.isStandby {
+		s.engine.memtableBytes += sizeBytes
+	}
 }
 
 // AppendWrite adds write as the next entry of the log, at position, and returns that entry. It costs
@@ -205,9 +204,11 @@ func (s *Shard) addEntry(entry record.Entry, position record.Position, request *
 		return
 	}
 	s.applied = position
-	s.engine.pressure.appliedBytes += int64(len(entry))
-	if request != nil {
-		s.evaluator.AddRequest(request)
+	if !s.isStandby {
+		s.engine.pressure.appliedBytes += int64(len(entry))
+		if request != nil {
+			s.evaluator.AddRequest(request)
+		}
 	}
 	if s.active == nil {
 		if s.applied.Index <= s.getCoveredIndex() {

@@ -1,25 +1,25 @@
 package storage
 
-import "github.com/wuhollow/qshard/internal/format/record"
+import (
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+)
 
-// Standby holds the memtables of a shard that this node is about to own, so that a planned takeover
-// need not index the log. It starts no task and serves nothing. Its index counts against
-// MemtableLimitBytes, but its entries are the caller's until Open. It must end with Open or Close.
+// Standby holds the memtables of a shard that this node may come to own, so that its takeover need not index the
+// log. It starts no task and serves nothing. Until Open, all its memory is the caller's: it takes no part of
+// MemtableLimitBytes and causes no checkpoint, and the caller discards it by dropping the reference.
 type Standby struct {
 	shard      *Shard
 	entryBytes int64
+	// firstWrite is nil until an entry is a write.
+	firstWrite record.Entry
 }
 
 // NewStandby returns a Standby for the entries after base, which is as for Engine.Open.
 func (e *Engine) NewStandby(shard record.ShardID, base record.Checkpoint) *Standby {
 	s := e.newShard(shard, base)
-	s.delayMerges()
+	s.isStandby = true
 	return &Standby{shard: s}
-}
-
-// HasRoomForStandbys keeps half of the reserve for writes, since no checkpoint can free a Standby's memory.
-func (e *Engine) HasRoomForStandbys() bool {
-	return e.FreeBytes() > e.pressure.getReserveBytes(e.config.MemtableLimitBytes)/2
 }
 
 // GetSpan returns the position of the base, and that of the last applied entry.
@@ -27,23 +27,57 @@ func (b *Standby) GetSpan() (base, end record.Position) {
 	return b.shard.base.Position, b.shard.applied
 }
 
+// CountIndexBytes returns the memory beside that of the entries. It is 0 for a nil Standby.
+func (b *Standby) CountIndexBytes() int64 {
+	if b == nil {
+		return 0
+	}
+	return b.shard.memtableBytes - b.entryBytes + b.shard.erasures.schedule.SizeBytes()
+}
+
 // Apply adds the next entries of the log, which need not be committed. It keeps references to them.
 func (b *Standby) Apply(entries []record.Entry) {
-	var sizeBytes int64
+	e := b.shard.engine
+	defer func(deletionBytes int64) { e.deletionBytes = deletionBytes }(e.deletionBytes)
 	for _, entry := range entries {
 		b.shard.Apply(entry)
-		sizeBytes += int64(len(entry))
+		b.entryBytes += int64(len(entry))
+		if b.firstWrite == nil && entry.Kind() == record.EntryWrite {
+			b.firstWrite = entry
+		}
 	}
-	b.entryBytes += sizeBytes
-	b.shard.engine.memtableBytes -= sizeBytes
 }
 
 // Open is Engine.Open, followed by Apply of the Standby's entries.
 func (b *Standby) Open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) *Shard {
-	b.shard.engine.memtableBytes += b.entryBytes
-	b.shard.open(epoch, onCheckpoint)
-	return b.shard
+	s, e := b.shard, b.shard.engine
+	s.isStandby = false
+	s.open(epoch, onCheckpoint)
+	e.memtableBytes += s.memtableBytes
+	e.pressure.appliedBytes += b.entryBytes
+	e.deletionBytes += s.erasures.schedule.SizeBytes()
+	if s.memtableBytes == 0 {
+		return s
+	}
+	for _, frozen := range s.frozen {
+		s.addRequests(frozen)
+	}
+	if s.active != nil {
+		s.addRequests(s.active)
+	}
+	// The delay of the first checkpoint counts from the takeover, not from the indexing.
+	s.startCheckpointAge()
+	if b.firstWrite != nil {
+		s.limitCheckpointAge(b.firstWrite.TimeUs())
+	}
+	return s
 }
 
-// Close frees the index. Its request IDs expire as usual, and match no later ownership.
-func (b *Standby) Close() { b.shard.engine.memtableBytes -= b.shard.memtableBytes - b.entryBytes }
+// addRequests makes the evaluator know the requests of m. No memory of the node's request index can be freed early,
+// so a Standby's requests enter it only at Open.
+func (s *Shard) addRequests(m *memtable.Memtable) {
+	requests := m.Requests()
+	for index := range requests {
+		s.evaluator.AddRequest(&requests[index])
+	}
+}

@@ -19,7 +19,8 @@ const marginDivisor = 8
 //  2. recoveries, including those that still wait for it;
 //  3. new writes, up to the memtables' limit and, while checkpoints are late, a third of FollowerLogBytes.
 //     The rest is there for takeovers. Inherited entries stay in that rest until their checkpoint;
-//  4. followers' durable entries, which only speed up a takeover, and are dropped when others need room.
+//  4. followers' durable entries, which only speed up a takeover, and are dropped when others need room;
+//  5. the indexes of standbys, which take whatever is unused in either limit.
 type logMemory struct {
 	*environment
 	chunks       shardlog.ChunkPool
@@ -34,6 +35,8 @@ type logMemory struct {
 	// The remaining fields are as of that sweep. pinnedBytes are outside the memtables and cannot be dropped.
 	// Recoveries hold or await recoveryBytes. freeBytes is what all leave.
 	pinnedBytes, recoveryBytes, freeBytes int64
+	// unusedBytes also has what the memtables leave of their limit, but not what recoveries await.
+	unusedBytes int64
 	// hasRoomToOwn says that the memtables could also take the shards that are moving here.
 	hasRoomToOwn bool
 	// See isBufferFull.
@@ -158,6 +161,7 @@ func (m *logMemory) enforceLimit(recoveringBytes, awaitedBytes, flushingBytes in
 	m.freeBytes = limitBytes - m.pinnedBytes - cachedBytes + min(spareBytes, incomingBytes)
 	m.retained.enforceLimit(m.Executor.Now(), m.freeBytes)
 	m.freeBytes -= m.retained.sizeBytes
+	m.unusedBytes = m.freeBytes + max(spareBytes-incomingBytes, 0) - awaitedBytes
 	if m.freeBytes < 0 && cachedBytes > 0 {
 		excessBytes := m.evictEntries(-m.freeBytes, func(s *shard) bool { return s.config.NextOwner == m.Self })
 		m.evictEntries(excessBytes, func(*shard) bool { return m.hasRoomToOwn })

@@ -215,14 +215,16 @@ func TestLogLargerThanMemoryLimitIsFetchedAlone(t *testing.T) {
 	f.expectFetchOfLargeLog()
 }
 
-func TestRecoveryAwaitsNoMemoryThatOnlyStandbysHold(t *testing.T) {
+func TestRecoveryAwaitsNoMemoryThatOnlyRequestIDsHold(t *testing.T) {
 	f := newFixture(t, processes{2, 3, 4}, processes{})
 	f.host.Limits.FollowerLogBytes = 2500
-	f.host.Engine = storage.NewEngine(storage.Config{MemtableLimitBytes: 100}, &f.executor, f.host.Bucket)
+	f.host.Engine = storage.NewEngine(storage.Config{MemtableLimitBytes: 10}, &f.executor, f.host.Bucket)
 	entry := record.NewWriteEntry(nil, at(1, 1), 1, f.encodeWrite("a", 1))
-	f.host.Engine.NewStandby(0, record.Checkpoint{}).Apply([]record.Entry{entry})
+	store := f.host.Engine.Open(0, 1, record.Checkpoint{}, nil)
+	store.Apply(entry)
+	store.Close()
 	if freeBytes := f.host.Engine.FreeBytes(); freeBytes >= 0 {
-		t.Fatalf("%d bytes are free, expected the standby to exceed MemtableLimitBytes", freeBytes)
+		t.Fatalf("%d bytes are free, expected the request ID to exceed MemtableLimitBytes", freeBytes)
 	}
 	f.expectFetchOfLargeLog()
 }

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage"
 )
 
 const standbyEntryCount = 20 * minIndexBatchCount
@@ -20,7 +22,7 @@ func newStandbyFixture(t *testing.T) (f *fixture, lastWrite []byte) {
 	fragment.Entries = append(fragment.Entries, record.NewWriteEntry(nil, at(1, standbyEntryCount), 1, lastWrite))
 	f.receiveAppend(2, fragment, at(0, 0))
 	passCount := 0
-	for ; len(f.host.PrepareTakeovers([]record.ShardID{0})) == 0; passCount++ {
+	for ; len(f.host.PrepareTakeovers([]record.ShardID{0}, nil)) == 0; passCount++ {
 		f.advance(standbyInterval)
 		if passCount == standbyEntryCount {
 			t.Fatal("the takeover is never prepared")
@@ -35,7 +37,7 @@ func newStandbyFixture(t *testing.T) (f *fixture, lastWrite []byte) {
 func TestPreparedTakeoverServesAtOnceAndKnowsRequests(t *testing.T) {
 	f, lastWrite := newStandbyFixture(t)
 	f.beginEpoch(processes{1, 2, 3}, processes{})
-	f.host.PrepareTakeovers(nil)
+	f.host.PrepareTakeovers(nil, nil)
 	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, standbyEntryCount)})
 	f.sendWrite(lastWrite)
 	f.expectLogEnd(at(2, standbyEntryCount+1))
@@ -58,7 +60,7 @@ func TestTakeoverDiscardsStandbyOfReplacedEntries(t *testing.T) {
 
 func TestStandbyReturnsItsMemory(t *testing.T) {
 	for name, end := range map[string]func(*fixture){
-		"cancelled move": func(f *fixture) { f.host.PrepareTakeovers(nil) },
+		"cancelled move": func(f *fixture) { f.host.PrepareTakeovers(nil, nil) },
 		"checkpoint": func(f *fixture) {
 			last := at(1, standbyEntryCount)
 			f.receive(2, wire.FrameAppend, &protocol.Append{
@@ -74,12 +76,91 @@ func TestStandbyReturnsItsMemory(t *testing.T) {
 		},
 	} {
 		f, _ := newStandbyFixture(t)
-		before := f.host.Engine.GetStats()
+		beforeBytes := f.countIndexBytes()
 		end(f)
-		after := f.host.Engine.GetStats()
-		if before.MemtableBytes <= before.RequestBytes || after.MemtableBytes != after.RequestBytes {
-			t.Errorf("%s: the memtables went from %d to %d bytes, expected from some to none",
-				name, before.MemtableBytes-before.RequestBytes, after.MemtableBytes-after.RequestBytes)
+		if afterBytes := f.countIndexBytes(); beforeBytes == 0 || afterBytes != 0 {
+			t.Errorf("%s: the indexes went from %d to %d bytes, expected from some to none", name, beforeBytes, afterBytes)
 		}
 	}
+}
+
+// countIndexBytes returns the memory of the standbys and the memtables, without that of request IDs.
+func (f *fixture) countIndexBytes() int64 {
+	stats := f.host.Engine.GetStats()
+	sizeBytes := stats.MemtableBytes - stats.RequestBytes
+	for _, b := range f.host.indexer.standbys.standbys {
+		sizeBytes += b.store.CountIndexBytes()
+	}
+	return sizeBytes
+}
+
+// followWrites makes process 1 the successor of every shard, and gives each count writes.
+func (f *fixture) followWrites(count uint64) {
+	f.host.Limits.BufferBytes = 1 << 30
+	var ids []record.ShardID
+	for id := range record.ShardID(len(f.current.Shards)) {
+		ids = append(ids, id)
+		message := protocol.Append{Header: protocol.Header{Shard: id, Epoch: 1}}
+		for index := range count {
+			write := f.encodeWrite(fmt.Sprint("account-", index), 1)
+			message.Fragment.Entries = append(message.Fragment.Entries, record.NewWriteEntry(nil, at(1, index+1), 1, write))
+		}
+		f.receive(2, wire.FrameAppend, &message)
+	}
+	if prepared := f.host.PrepareTakeovers(nil, ids); len(prepared) > 0 {
+		f.Fatalf("shards %v are reported as prepared, expected only expected takeovers to be", prepared)
+	}
+	f.runStandbyPasses()
+}
+
+func (f *fixture) runStandbyPasses() {
+	for range 40 {
+		f.advance(standbyInterval)
+	}
+}
+
+func TestSuccessorIndexesWithoutTakingMemoryFromWrites(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	freeBytes := f.host.Engine.FreeBytes()
+	f.followWrites(2 * minIndexBatchCount)
+	if usedBytes := freeBytes - f.host.Engine.FreeBytes(); usedBytes != 0 {
+		t.Errorf("the standby takes %d bytes of MemtableLimitBytes, expected 0", usedBytes)
+	}
+	f.beginEpoch(processes{1, 2, 3}, processes{})
+	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 2*minIndexBatchCount)})
+	if count := f.host.shards[0].owner.countUnindexed(); count > 0 {
+		t.Errorf("the takeover has %d entries to index, expected 0", count)
+	}
+	if stats := f.host.Engine.GetStats(); stats.RequestBytes == 0 || stats.MemtableBytes <= stats.RequestBytes {
+		t.Errorf("the engine counts %d bytes, %d of them for requests, expected the inherited entries and requests",
+			stats.MemtableBytes, stats.RequestBytes)
+	}
+}
+
+func TestIndexesYieldToLogsAndToExpectedTakeovers(t *testing.T) {
+	f := newShardedFixture(t, 2, processes{2, 1, 3}, processes{})
+	f.host.Engine = storage.NewEngine(storage.Config{MemtableLimitBytes: 1}, &f.executor, f.host.Bucket)
+	f.followWrites(10 * minIndexBatchCount)
+	standbys := f.host.indexer.standbys.standbys
+	indexBytes, logBytes := standbys[0].store.CountIndexBytes(), 2*standbys[0].log.SizeBytes()
+	expectIndexed := func(expected ...bool) {
+		t.Helper()
+		f.runStandbyPasses()
+		for id, b := range standbys {
+			isIndexed := b.store.CountIndexBytes() == indexBytes
+			if isIndexed != expected[id] || b.hasGap() {
+				t.Errorf("shard %d: isIndexed is %v and hasGap %v, expected %v and false", id, isIndexed, b.hasGap(), expected[id])
+			}
+		}
+		if freeBytes := f.host.Limits.FollowerLogBytes - logBytes - f.countIndexBytes(); freeBytes < -1 {
+			t.Errorf("the logs and indexes exceed FollowerLogBytes by %d bytes", -freeBytes)
+		}
+	}
+	expectIndexed(true, true)
+	f.host.Limits.FollowerLogBytes = logBytes + indexBytes*3/2
+	expectIndexed(true, false)
+	f.host.PrepareTakeovers([]record.ShardID{1}, []record.ShardID{0, 1})
+	expectIndexed(false, true)
+	f.host.Limits.FollowerLogBytes = logBytes
+	expectIndexed(false, false)
 }

@@ -32,6 +32,7 @@ func (h *Host) advanceSweep(maxCount int) (isRunning bool) {
 		meanLogBytes := h.memory.sizes.ownedBytes / int64(max(len(h.owned), 1))
 		h.memory.enforceLimit(h.recoveries.CountLoadedBytes(), h.recoveries.CountAwaitedBytes(meanLogBytes),
 			h.flusher.flushingFollowedBytes)
+		h.indexer.standbys.enforceLimit(h.memory.unusedBytes)
 	}
 	for _, s := range batch {
 		if s.owner != nil {
