@@ -1,9 +1,6 @@
 package storage
 
-import (
-	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/memtable"
-)
+import "github.com/wuhollow/qshard/internal/format/record"
 
 // Standby holds the memtables of a shard that this node may come to own, so that its takeover need not index the
 // log. It starts no task and serves nothing. Until Open, all its memory is the caller's: it takes no part of
@@ -59,11 +56,14 @@ func (b *Standby) Open(epoch record.Epoch, onCheckpoint func(record.Checkpoint))
 	if s.memtableBytes == 0 {
 		return s
 	}
+	// The node's index cannot free one shard's requests, so they enter it only now, and only those of the log's
+	// last seconds: clients retry the writes that were in flight.
+	minTimeMs := s.timeUs/1000 - minEvictedAge.Milliseconds()
 	for _, frozen := range s.frozen {
-		s.addRequests(frozen)
+		s.evaluator.InheritRequests(frozen.Requests(), minTimeMs)
 	}
 	if s.active != nil {
-		s.addRequests(s.active)
+		s.evaluator.InheritRequests(s.active.Requests(), minTimeMs)
 	}
 	// The delay of the first checkpoint counts from the takeover, not from the indexing.
 	s.startCheckpointAge()
@@ -71,13 +71,4 @@ func (b *Standby) Open(epoch record.Epoch, onCheckpoint func(record.Checkpoint))
 		s.limitCheckpointAge(b.firstWrite.TimeUs())
 	}
 	return s
-}
-
-// addRequests makes the evaluator know the requests of m. No memory of the node's request index can be freed early,
-// so a Standby's requests enter it only at Open.
-func (s *Shard) addRequests(m *memtable.Memtable) {
-	requests := m.Requests()
-	for index := range requests {
-		s.evaluator.AddRequest(&requests[index])
-	}
 }

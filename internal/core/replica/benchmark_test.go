@@ -40,7 +40,7 @@ type successorLoad struct {
 	writes            [][]byte
 }
 
-const successorShardCount = 68
+const successorShardCount, writesPerMs = 68, 20
 
 func newSuccessorLoad(b *testing.B, isSuccessor bool) *successorLoad {
 	l := &successorLoad{
@@ -49,8 +49,8 @@ func newSuccessorLoad(b *testing.B, isSuccessor bool) *successorLoad {
 	}
 	l.host.Limits.BufferBytes = 1 << 30
 	for index := range 1 << 18 {
-		l.executor.Time += 50 * time.Microsecond
-		l.writes = append(l.writes, l.encodeWrite(fmt.Sprint("account-", index*7919%100_003), 250))
+		account := fmt.Sprint("account-", index*7919%100_003)
+		l.writes = append(l.writes, l.encodeWriteAt(testTimeMs+int64(index/writesPerMs), account, 250))
 	}
 	if isSuccessor {
 		var ids []record.ShardID
@@ -64,7 +64,7 @@ func newSuccessorLoad(b *testing.B, isSuccessor bool) *successorLoad {
 
 // sendWrites sends 20,000 writes a second. A shard's checkpoint trails its log by 2 s, and moves every maxLogCount.
 func (l *successorLoad) sendWrites(count int, maxLogCount uint64) {
-	const tailCount, writesPerTick = 2 * 20_000 / successorShardCount, 1000
+	const tailCount, writesPerTick = 2000 * writesPerMs / successorShardCount, 1000
 	var entry record.Entry
 	for number := range count {
 		id := number % successorShardCount
@@ -72,7 +72,8 @@ func (l *successorLoad) sendWrites(count int, maxLogCount uint64) {
 		if end-l.checkpoints[id] >= maxLogCount {
 			l.checkpoints[id] = end - tailCount
 		}
-		entry = record.NewWriteEntry(entry[:0], at(1, end+1), 1, l.writes[number%len(l.writes)])
+		timeUs := (testTimeMs + int64(number/writesPerMs)) * 1000
+		entry = record.NewWriteEntry(entry[:0], at(1, end+1), timeUs, l.writes[number%len(l.writes)])
 		previous := at(record.Epoch(min(end, 1)), end)
 		l.receive(2, wire.FrameAppend, &protocol.Append{
 			Header: protocol.Header{Shard: record.ShardID(id), Epoch: 1}, Durable: previous,

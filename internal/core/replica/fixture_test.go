@@ -167,9 +167,13 @@ func newRequestID(timeMs int64, counter uint32) (id record.RequestID) {
 }
 
 func (f *fixture) encodeWrite(account string, valueBytes int) []byte {
+	return f.encodeWriteAt(testTimeMs, account, valueBytes)
+}
+
+func (f *fixture) encodeWriteAt(timeMs int64, account string, valueBytes int) []byte {
 	f.requestCount++
 	write := record.AppendWriteHeader(nil, &record.WriteHeader{
-		ID: newRequestID(testTimeMs, f.requestCount), Account: []byte(account), OperationCount: 1,
+		ID: newRequestID(timeMs, f.requestCount), Account: []byte(account), OperationCount: 1,
 	})
 	return record.AppendOperation(write, &record.Operation{
 		Collection: []byte("c"), Key: []byte("k"), Value: make([]byte, valueBytes),

@@ -66,13 +66,7 @@ func (o *owner) getNow() time.Duration { return o.host.Executor.Now() }
 // be flushed again, because only this process's own stream can make its start entry durable.
 func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 	now := h.Executor.Now()
-	s.resetLog(recovered.Checkpoint.Position)
-	for _, entry := range recovered.Entries {
-		s.log.Append(entry, now)
-	}
-	if recovered.Durable.IsAfter(s.durable) && s.log.Contains(recovered.Durable) {
-		s.setDurable(recovered.Durable)
-	}
+	s.adoptRecoveredLog(recovered, now)
 	s.checkpoint, s.isEvicted, s.reloadedIndex = recovered.Checkpoint, false, s.log.End().Index
 	h.Stream.Release(s.id, s.checkpoint.Position)
 
@@ -87,6 +81,26 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 	h.memory.addInherited(o)
 	h.indexer.enqueue(o, now)
 	o.startEpoch()
+}
+
+// adoptRecoveredLog replaces the log with the recovered one. A durable prefix that both have stays in place, since
+// appending a long log again would take most of a prepared takeover's time.
+func (s *shard) adoptRecoveredLog(recovered recovery.Result, now time.Duration) {
+	base, durable, entries := recovered.Checkpoint.Position, recovered.Durable, recovered.Entries
+	count := int(durable.Index) - int(base.Index)
+	hasDurable := 0 < count && count <= len(entries) && entries[count-1].Position() == durable
+	if hasDurable && s.log.Base() == base && s.log.Contains(durable) {
+		s.log.Truncate(durable.Index)
+		entries = entries[count:]
+	} else {
+		s.resetLog(base)
+	}
+	for _, entry := range entries {
+		s.log.Append(entry, now)
+	}
+	if hasDurable {
+		s.durable, s.submittedIndex = durable, durable.Index
+	}
 }
 
 // maybeContinue carries the owner into its next epoch without a pause. Its own log is a sufficient

@@ -24,6 +24,9 @@ type Evaluator struct {
 	// maxRequestTimeMs covers the applied entries, and baseRequestTimeMs those before them.
 	maxRequestTimeMs, baseRequestTimeMs int64
 
+	// Inherited requests before omittedBeforeMs may be only in the memtables, like evicted ones.
+	omittedBeforeMs int64
+
 	store   Store
 	reads   *reads.Shard
 	lookups []*Lookup
@@ -54,6 +57,18 @@ func NewEvaluator(config Config) Evaluator {
 func (e *Evaluator) AddRequest(request *dedupe.Request) {
 	e.requests.Add(e.scope, request)
 	e.maxRequestTimeMs = max(e.maxRequestTimeMs, request.Key.TimeMs())
+}
+
+// InheritRequests is AddRequest for many requests, before the first evaluation. Those before minTimeMs stay out of
+// the index, so that their retries cost a lookup.
+func (e *Evaluator) InheritRequests(requests []dedupe.Request, minTimeMs int64) {
+	for index := range requests {
+		if timeMs := requests[index].Key.TimeMs(); timeMs >= minTimeMs {
+			e.AddRequest(&requests[index])
+		} else {
+			e.omittedBeforeMs, e.maxRequestTimeMs = max(e.omittedBeforeMs, timeMs+1), max(e.maxRequestTimeMs, timeMs)
+		}
+	}
 }
 
 // AppendLookupTimes appends the timestamps of the running lookups' requests, which the index must not evict.

@@ -10,7 +10,7 @@ import (
 
 // mayBeEvicted reports whether the request may be among the applied entries although the index lacks it.
 func (e *Evaluator) mayBeEvicted(key dedupe.Key) bool {
-	return key.TimeMs() <= e.maxRequestTimeMs && key.TimeMs() < e.requests.EvictedBeforeMs()
+	return key.TimeMs() <= e.maxRequestTimeMs && key.TimeMs() < max(e.requests.EvictedBeforeMs(), e.omittedBeforeMs)
 }
 
 // memtableRequests is the requests of a shard's memtables at one instant.

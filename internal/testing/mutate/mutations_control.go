@@ -28,6 +28,11 @@ var controllerMutations = []mutation{
 		withTest("testing/sim", "TestScenarioCleanStopsAnswerForSilentReplica"),
 	replace("standby_keeps_replaced_entries",
 		"core/replica/standby.go", "!b.log.Contains(end)", "end.Index > b.log.End().Index"),
+	replace("standby_forgets_omitted_requests", "storage/evaluation/requests.go",
+		"max(e.requests.EvictedBeforeMs(), e.omittedBeforeMs)", "e.requests.EvictedBeforeMs()").
+		withTest("storage", "TestOpenedStandbyRecognizesEveryRetry"),
+	replace("successor_never_indexes", "core/warming.go", "c.succession.succeeded", "nil").
+		withTest("testing/sim", "TestScenarioSuccessorTakesOverWithIndexedLog"),
 	replace("start_ignores_proposal", "control/clustermap/store_proposals_v4.go",
 		"object.Key > GetNumberedKey(stored)", "false").
 		withTest("testing/sim", "TestRollbackOfUncopiedEpochKeepsFlushedWriteAndReportsLoss"),

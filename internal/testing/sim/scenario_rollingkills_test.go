@@ -30,10 +30,9 @@ func TestRecoveryOutlastsRollingKillsOfFollowers(t *testing.T) {
 	})
 }
 
-// Only the log limit starts checkpoints. No backfill ends between the kills, as on saturated processors.
-// The simulator charges no processor time, for which the downloads must leave two thirds of the deadline.
-func TestScenarioRollingKillsAtLogLimitLeaveTimeForSaturation(t *testing.T) {
-	t.Parallel()
+// startClusterAtLogLimit has a slow bucket, and only the log limit starts its checkpoints. No backfill ends between
+// kills, as on saturated processors.
+func startClusterAtLogLimit(t *testing.T) *Cluster {
 	settings := NewSettings(6)
 	settings.ShardCount = 96
 	settings.Storage.CheckpointAge = time.Hour
@@ -50,6 +49,13 @@ func TestScenarioRollingKillsAtLogLimitLeaveTimeForSaturation(t *testing.T) {
 	delay := s.matchRequests(HoldReply, func(*BucketRequest) bool { return true })
 	delay.drawHoldTime = func() time.Duration { return slowestBucketLatency - settings.BucketLatency }
 	s.matchFrames(Drop, func(frame *Frame) bool { return frame.Type == wire.FrameBackfill })
+	return c
+}
+
+// The simulator charges no processor time, for which the downloads must leave two thirds of the deadline.
+func TestScenarioRollingKillsAtLogLimitLeaveTimeForSaturation(t *testing.T) {
+	t.Parallel()
+	c := startClusterAtLogLimit(t)
 	for _, n := range c.Nodes {
 		for _, shard := range c.listShards() {
 			c.startProbe(shard, FailoverDeadline/3, func() {})
@@ -58,4 +64,18 @@ func TestScenarioRollingKillsAtLogLimitLeaveTimeForSaturation(t *testing.T) {
 		c.RunFor(3 * time.Second)
 	}
 	c.RunFor(FailoverDeadline)
+}
+
+// No checkpoint that the first kill starts can end before the last, so only the log limit bounds these recoveries.
+func TestScenarioKillsFasterThanCheckpointsKeepFailoverDeadline(t *testing.T) {
+	t.Parallel()
+	c := startClusterAtLogLimit(t)
+	for _, n := range c.Nodes {
+		c.RunFor(500 * time.Millisecond)
+		n.Restart()
+	}
+	for _, shard := range c.listShards() {
+		c.startProbe(shard, FailoverDeadline, func() {})
+	}
+	c.RunFor(2 * FailoverDeadline)
 }

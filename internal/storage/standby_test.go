@@ -1,0 +1,61 @@
+package storage_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
+)
+
+// takeOverFromStandby gives the shard to a node that has indexed the whole log for standbyDuration.
+func (f *fixture) takeOverFromStandby(standbyDuration time.Duration) {
+	f.owner.isDead = true
+	f.owner = f.startNode()
+	standby := f.owner.engine.NewStandby(0, record.Checkpoint{})
+	standby.Apply(f.log)
+	f.advance(standbyDuration)
+	f.epoch++
+	f.shard = standby.Open(f.epoch, func(record.Checkpoint) {})
+	f.appendEntry(record.EntryStart, nil)
+	f.markDurable()
+}
+
+func TestOpenedStandbyRecognizesEveryRetry(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{IdleDelay: time.Hour})
+	for range 10 {
+		f.advance(time.Second)
+		f.write("alice", newPut("1", nil))
+	}
+	writes := f.log
+	f.takeOverFromStandby(time.Second)
+	if verdict := f.shard.Evaluate(new(writes[len(writes)-1].Write()), nil); verdict.Kind != evaluation.VerdictDuplicate {
+		t.Errorf("the verdict on the retry of the last write is %+v, expected a duplicate without a lookup", verdict)
+	}
+	for _, location := range []string{"memtables", "tables"} {
+		for _, entry := range writes {
+			verdict := f.evaluate(new(entry.Write()))
+			if verdict.Kind != evaluation.VerdictDuplicate || verdict.Position != entry.Position() {
+				t.Fatalf("the verdict on the retry of %v in the %s is %+v, expected a duplicate",
+					entry.Position(), location, verdict)
+			}
+		}
+		f.shard.RequestCheckpoint(uint64(len(f.log)))
+		f.waitUntil("the checkpoint is stored", func() bool { return f.owner.engine.GetStats().CheckpointCount > 0 })
+	}
+}
+
+// A checkpoint at once would compete with the takeovers of other shards.
+func TestInheritedLogDelayCountsFromTakeoverOfStandby(t *testing.T) {
+	const delay = 15 * time.Second
+	f := newFixture(t, 1, storage.Config{IdleDelay: time.Hour, InheritedLogDelay: delay})
+	f.write("alice", newPut("1", nil))
+	f.takeOverFromStandby(4 * delay)
+	for expectedCount, duration := range []time.Duration{delay - time.Second, 3 * time.Second} {
+		f.advance(duration)
+		if count := f.owner.engine.GetStats().CheckpointCount; count != int64(expectedCount) {
+			t.Fatalf("%d checkpoints were written by %v, expected %d", count, f.now, expectedCount)
+		}
+	}
+}
