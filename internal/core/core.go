@@ -44,7 +44,7 @@ const (
 	// After failures in quick succession, a node's logs are also in the streams of their earlier owners, between
 	// entries that its successor cannot skip. See journal/saturated-rolling-kills.md.
 	failoverStreamCount = 4
-	logWindowCount      = failoverWindowCount
+	logWindowCount      = failoverWindowCount / failoverStreamCount
 )
 
 // ErrDeclaredDead ends a process that the cluster no longer counts as alive.

@@ -166,7 +166,6 @@ func (o *owner) abandonWaiters(limit time.Duration) {
 func (o *owner) tick() {
 	o.load.Tick(o.getNow())
 	o.probeRecipients()
-	o.maybeCheckpointExposedLog()
 	o.abandonWaiters(o.getNow() - waiterTimeout)
 	if len(o.host.current.Shards[o.id].Configs) > maxKeptConfigCount {
 		o.store.RequestCheckpoint(o.startIndex)
