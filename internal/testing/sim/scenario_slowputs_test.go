@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -80,8 +79,9 @@ func TestScenarioRestartedMajorityIsWritableInTimeWithSlowPuts(t *testing.T) {
 func TestLargeRestartedMajorityIsWritableInTimeWithSlowPuts(t *testing.T) {
 	t.Parallel()
 	var err error
-	for seed := range uint64(4) {
-		err = cmp.Or(err, restartMajorityWithSlowPuts(t, seed, 24))
+	// Only some seeds show it.
+	for seed := uint64(0); seed < 48 && err == nil; seed++ {
+		err = restartMajorityWithSlowPuts(t, seed, 24)
 	}
 	knownbug.ExpectFailure(t, "slow-puts-majority-restarts", "not writable", err)
 }
