@@ -1,6 +1,6 @@
 # Indexed successors, and a log limit that stays
 
-The aim was a longest write of 150 ms after `kill -9` under heavy writes, from 422 ms, with half the PUTs. **The first is nearly met, and the second is not.**
+The aim was a longest write of 150 ms after `kill -9` under heavy writes, from 422 ms, with half the PUTs. **Neither is met.** The longest write fell to 156 to 225 ms, and the PUTs are unchanged.
 All timings are from a shared machine with a load average of 50 to 110 on 32 cores. They show directions, and overstate every duration.
 
 ## The takeover
@@ -36,7 +36,7 @@ qshard-check throughput --nodes 4 --racks 4 --shards 272 --memory-limit 4GiB --b
 
 | Longest outage, ms | Before | After |
 |---|---|---|
-| That command | @OLD@ | @NEW@ |
+| That command | 403, 742 (with failed writes), 457 | 225, 188, 156 |
 | `capacity --kill` at 10,000 requests/s on a small data set, with the usual bucket | 393, 692, 553 | 578, 406, 344 |
 | Of that, after the map was stored | 292, 583, 409 | 314, 192, 175 |
 

@@ -30,7 +30,8 @@ func TestOpenedStandbyRecognizesEveryRetry(t *testing.T) {
 	}
 	writes := f.log
 	f.takeOverFromStandby(time.Second)
-	if verdict := f.shard.Evaluate(new(writes[len(writes)-1].Write()), nil); verdict.Kind != evaluation.VerdictDuplicate {
+	lastWrite := writes[len(writes)-1].Write()
+	if verdict := f.shard.Evaluate(&lastWrite, nil); verdict.Kind != evaluation.VerdictDuplicate {
 		t.Errorf("the verdict on the retry of the last write is %+v, expected a duplicate without a lookup", verdict)
 	}
 	for _, location := range []string{"memtables", "tables"} {

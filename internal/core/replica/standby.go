@@ -23,7 +23,8 @@ type standby struct {
 	*shard
 	host *Host
 	set  *standbySet
-	// isExpected says that the takeover is planned, or that the owner is late. Others get only the memory that these leave.
+	// isExpected says that the takeover is planned, or that the owner is late. Others get only the memory
+	// that these leave.
 	isExpected bool
 	// store is nil while the log has a gap. hasCaughtUp says that it has reached the log's end once since
 	// the takeover became expected.

@@ -79,7 +79,8 @@ func TestStandbyReturnsItsMemory(t *testing.T) {
 		beforeBytes := f.countIndexBytes()
 		end(f)
 		if afterBytes := f.countIndexBytes(); beforeBytes == 0 || afterBytes != 0 {
-			t.Errorf("%s: the indexes went from %d to %d bytes, expected from some to none", name, beforeBytes, afterBytes)
+			t.Errorf("%s: the indexes went from %d to %d bytes, expected from some to none",
+				name, beforeBytes, afterBytes)
 		}
 	}
 }
@@ -103,7 +104,8 @@ func (f *fixture) followWrites(count uint64) {
 		message := protocol.Append{Header: protocol.Header{Shard: id, Epoch: 1}}
 		for index := range count {
 			write := f.encodeWrite(fmt.Sprint("account-", index), 1)
-			message.Fragment.Entries = append(message.Fragment.Entries, record.NewWriteEntry(nil, at(1, index+1), 1, write))
+			entry := record.NewWriteEntry(nil, at(1, index+1), 1, write)
+			message.Fragment.Entries = append(message.Fragment.Entries, entry)
 		}
 		f.receive(2, wire.FrameAppend, &message)
 	}
@@ -149,7 +151,8 @@ func TestIndexesYieldToLogsAndToExpectedTakeovers(t *testing.T) {
 		for id, b := range standbys {
 			isIndexed := b.store.CountIndexBytes() == indexBytes
 			if isIndexed != expected[id] || b.hasGap() {
-				t.Errorf("shard %d: isIndexed is %v and hasGap %v, expected %v and false", id, isIndexed, b.hasGap(), expected[id])
+				t.Errorf("shard %d: isIndexed is %v and hasGap %v, expected %v and false",
+					id, isIndexed, b.hasGap(), expected[id])
 			}
 		}
 		if freeBytes := f.host.Limits.FollowerLogBytes - logBytes - f.countIndexBytes(); freeBytes < -1 {
