@@ -90,7 +90,7 @@ In these runs of the new version, p99 was at its normal 3 s after each pause and
 | Not built | Reason |
 |---|---|
 | A timeout for each link, from its own delays | Two lost packets silence a link for 600 ms, and a link's history is too short to predict that. The controller sees the stalls of all nodes, and one peer that hears a node vetoes the early failover |
-| Successors index all the time | It costs the index's memory and 2 to 4 µs for each write, and the wait for the map already covers the work |
+| Successors index all the time | It costs the index's memory and 2 to 4 µs for each write, and the wait for the map already covers the work. It does not after `kill -9`, so this was [built later](indexed-successors.md) |
 | Store the map early, and announce it only after the timeout | It hides the PUT, but a node that resumes then needs another epoch |
 | An early failover of the controller | Its successor has no history of stalls, and no reports until the others suspect the controller |
 

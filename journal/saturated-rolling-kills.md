@@ -62,7 +62,7 @@ between other shards' entries. One new owner downloaded about 600 MB for 180 MB 
 | 6 | **43.1** | **22.5** | **33.9** | 14.5 |
 
 **Cost.** A node whose logs reach 64 MiB for each processor writes up to four times as many checkpoints, which it must also merge. The case's warm-up took 59 to 64 s of processor time instead of 50 to 64 s.
-Peak throughput and the bill were not measured again.
+Peak throughput and the bill were not measured again. [Checkpoints of exposed logs](indexed-successors.md#the-log-limit-stays-at-4-windows) cannot replace the lower limit.
 
 ## What remains
 

@@ -139,7 +139,7 @@ At `1c758cf`, 8 of 100,000 seeds failed, all for lack of progress. No check was 
 
 A later change gave seed 1000000200 another path, on which it broke P5. A recovery that exceeds the memory limit is admitted alone, unless checkpoints are about to raise that limit, which was
 assumed whenever the memtables were over theirs. But this node owned no shard: request IDs and the index that it had prepared for the same takeover held the 30,000 bytes, so the recovery waited
-for memory that only it could free. It now waits only while an owned shard has memtables (`TestRecoveryAwaitsNoMemoryThatOnlyStandbysHold`).
+for memory that only it could free. It now waits only while an owned shard has memtables (`TestRecoveryAwaitsNoMemoryThatOnlyRequestIDsHold`).
 
 Seeds 4,100,001 to 4,160,000 and 1,004,100,001 to 1,004,120,000 then ran, in batches at commits from `1dcc41e` to `ef40e81`. Only 1004118409 failed, like 3057038: my first fix had
 joined the tables of one run, and this shard had 25 runs. The round now covers all runs, and that batch passes. The seed's exports still take up to 11 rounds, probably because its disk
