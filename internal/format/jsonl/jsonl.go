@@ -6,8 +6,6 @@ import (
 	"encoding/base64"
 	"unicode/utf8"
 
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/wuhollow/qshard/client"
 )
 
@@ -23,14 +21,7 @@ func AppendRecord(dst []byte, account string, r client.Record) []byte {
 // AppendValue appends the member "value" if value is valid UTF-8, and "value_base64" otherwise.
 func AppendValue(dst, value []byte) []byte {
 	if utf8.Valid(value) {
-		return AppendString(append(dst, `"value":`...), value)
+		return appendValidString(append(dst, `"value":`...), value)
 	}
 	return append(base64.StdEncoding.AppendEncode(append(dst, `"value_base64":"`...), value), '"')
-}
-
-// AppendString appends text as a JSON string, with U+FFFD for any invalid UTF-8.
-func AppendString[Text ~string | ~[]byte](dst []byte, text Text) []byte {
-	// The only error reports that a replacement was made.
-	dst, _ = jsontext.AppendQuote(dst, text)
-	return dst
 }
