@@ -6,13 +6,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,6 +20,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/uuid"
 
 	"github.com/wuhollow/qshard/client"
@@ -195,10 +197,10 @@ type jsonOperation struct {
 	Op          string          `json:"op"`
 	Collection  string          `json:"collection"`
 	Key         string          `json:"key"`
-	Value       *string         `json:"value,omitempty"`
+	Value       *string         `json:"value,omitzero"`
 	ValueBase64 []byte          `json:"value_base64,omitempty"`
 	IfRevision  client.Revision `json:"if_revision,omitempty"`
-	IfAbsent    bool            `json:"if_absent,omitempty"`
+	IfAbsent    bool            `json:"if_absent,omitzero"`
 }
 
 // Write uses the single-record routes where they can express write, and the batch route otherwise.
@@ -258,7 +260,7 @@ func encodeBatch(call *call, write client.Write) (err error) {
 	}
 	call.method, call.segments = http.MethodPost, append(call.segments, "writes")
 	call.header.Set("Content-Type", "application/json")
-	call.body, err = json.Marshal(batch)
+	call.body, err = json.Marshal(batch, jsontext.AllowInvalidUTF8(true))
 	return err
 }
 
@@ -316,7 +318,7 @@ func (c *Client) List(
 		Cursor  string       `json:"cursor"`
 	}
 	err = json.Unmarshal(body, &reply)
-	page := client.Page{Cursor: reply.Cursor}
+	page := client.Page{Cursor: reply.Cursor, Records: slices.Grow([]client.Record(nil), len(reply.Records))}
 	for _, found := range reply.Records {
 		found.Collection = collection
 		page.Records = append(page.Records, found.toRecord())

@@ -43,12 +43,10 @@ func newPool(tlsConfig *tls.Config) *pool {
 
 func (p *pool) exchange(request *http.Request) (reply, error) {
 	ctx := request.Context()
-	select {
-	case p.busy <- struct{}{}:
-		defer func() { <-p.busy }()
-	case <-time.After(maxPoolWait):
+	if !p.acquireSlot() {
 		return reply{}, ErrPoolExhausted
 	}
+	defer func() { <-p.busy }()
 	connection, err := p.takeConnection(request)
 	if err != nil {
 		return reply{}, err
@@ -67,6 +65,21 @@ func (p *pool) exchange(request *http.Request) (reply, error) {
 		}
 	}
 	return received, err
+}
+
+// acquireSlot starts a timer only if it must wait.
+func (p *pool) acquireSlot() (isAcquired bool) {
+	select {
+	case p.busy <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case p.busy <- struct{}{}:
+		return true
+	case <-time.After(maxPoolWait):
+		return false
+	}
 }
 
 func (p *pool) takeConnection(request *http.Request) (*pooledConnection, error) {
@@ -119,6 +132,16 @@ func readReply(response *http.Response, err error) (reply, error) {
 		return reply{}, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	body, err := readBody(response)
 	return reply{response.StatusCode, response.Header, body, response.Close}, err
+}
+
+// readBody takes a body of known length with one allocation, and without a system call for each doubling of a buffer.
+func readBody(response *http.Response) ([]byte, error) {
+	if response.ContentLength < 0 || response.ContentLength > maxReplyBytes {
+		return io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	}
+	body := make([]byte, response.ContentLength)
+	_, err := io.ReadFull(response.Body, body)
+	return body, err
 }
