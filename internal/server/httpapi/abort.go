@@ -23,8 +23,8 @@ func unwrapTLS(connection net.Conn) net.Conn {
 // resetConnection ends the connection of r without blocking, and drops what the kernel has yet to send.
 func resetConnection(r *http.Request) {
 	connection, _ := r.Context().Value(connectionKey{}).(net.Conn)
-	if tcp, ok := unwrapTLS(connection).(*net.TCPConn); ok {
+	if tcp, ok := unwrapTLS(connection).(interface{ SetLinger(seconds int) error }); ok {
 		// These fail only on a connection that is closed already.
-		_, _ = tcp.SetLinger(0), tcp.Close()
+		_, _ = tcp.SetLinger(0), unwrapTLS(connection).Close()
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path"
 	"runtime"
 	"strings"
 	"testing"
@@ -20,9 +21,10 @@ import (
 )
 
 const (
-	// backendVariable makes BenchmarkServerProcess serve: as a bare proxy for a URL, and as the API
-	// for a node's address.
+	// backendVariable makes BenchmarkServerProcess serve: as a bare proxy for a URL, as the API
+	// for a node's address, and with a constant reply for noBackend.
 	backendVariable          = "QSHARD_TEST_BACKEND"
+	noBackend                = "none"
 	benchmarkConnectionCount = 32
 )
 
@@ -46,12 +48,15 @@ func BenchmarkServerProcess(b *testing.B) {
 		b.Skip("BenchmarkThroughputPerCore runs this one in a child process")
 	}
 	httpServer := newBareProxy(backend)
-	if !strings.HasPrefix(backend, "http://") {
+	if backend == noBackend {
+		value := make([]byte, 1024)
+		httpServer.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(value) })
+	} else if !strings.HasPrefix(backend, "http://") {
 		httpServer = NewServer(newConfig(backend))
 	}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	fmt.Println("http://" + listener.Addr().String())
-	go func() { _ = httpServer.Serve(listener) }()
+	go func() { _ = httpServer.Serve(NewListener(listener)) }()
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }
 
@@ -74,15 +79,29 @@ func startServerProcess(b *testing.B, backend string) (serverURL string, stop fu
 	}
 }
 
-// BenchmarkThroughputPerCore compares the API with a bare proxy, for 1 KB values. Each runs on one
-// thread of a child process, in front of a backend that answers at once.
+func buildPageOfLikes(rowCount int) (page record.Page) {
+	for index := range rowCount {
+		page.Rows = append(page.Rows, record.Row{
+			Key: fmt.Appendf(nil, "%013d", index),
+			Value: fmt.Appendf(nil, `{"$type":"likes","createdAt":"2026-01-02T03:04:05.678Z",`+
+				`"subject":{"cid":"bafyrei%052d","uri":"at://did:plc:%024[1]d/app.bsky.feed.post/%013[1]d"}}`, index),
+		})
+	}
+	return page
+}
+
+// BenchmarkThroughputPerCore compares the API with a bare proxy, for 1 KB values, and with net/http alone.
+// Each runs on one thread of a child process, in front of a backend that answers at once.
 func BenchmarkThroughputPerCore(b *testing.B) {
 	value := bytes.Repeat([]byte("v"), 1024)
-	node := wiretest.Start(b, 1, 1).Nodes[0]
+	node, page := wiretest.Start(b, 1, 1).Nodes[0], buildPageOfLikes(50)
 	node.SetHandler(func(request *wiretest.Request) {
-		if request.Type == wire.FrameWrite {
+		switch {
+		case request.Type == wire.FrameWrite:
 			request.Acknowledge(scriptedRevision)
-		} else {
+		case request.Query().Kind == record.QueryRecords:
+			request.ReplyWithPage(page)
+		default:
 			request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: value}}})
 		}
 	})
@@ -95,11 +114,15 @@ func BenchmarkThroughputPerCore(b *testing.B) {
 	}))
 	defer httpBackend.Close()
 	for _, test := range []struct {
-		name, method, backend string
-		body                  []byte
+		name, method, path, backend string
+		body                        []byte
 	}{
-		{"bare", http.MethodPut, httpBackend.URL, value}, {"api", http.MethodPut, node.Address, value},
-		{"bare", http.MethodGet, httpBackend.URL, nil}, {"api", http.MethodGet, node.Address, nil},
+		{"bare", http.MethodPut, recordPath, httpBackend.URL, value},
+		{"api", http.MethodPut, recordPath, node.Address, value},
+		{"constant", http.MethodGet, recordPath, noBackend, nil},
+		{"bare", http.MethodGet, recordPath, httpBackend.URL, nil},
+		{"api", http.MethodGet, recordPath, node.Address, nil},
+		{"page", http.MethodGet, path.Dir(recordPath), node.Address, nil},
 	} {
 		b.Run(test.method+"/"+test.name, func(b *testing.B) {
 			serverURL, stop := startServerProcess(b, test.backend)
@@ -110,7 +133,7 @@ func BenchmarkThroughputPerCore(b *testing.B) {
 			b.RunParallel(func(iterations *testing.PB) {
 				for iterations.Next() {
 					response, err := transport.RoundTrip(
-						must(http.NewRequest(test.method, serverURL+recordPath, bytes.NewReader(test.body))))
+						must(http.NewRequest(test.method, serverURL+test.path, bytes.NewReader(test.body))))
 					if err != nil || response.StatusCode != http.StatusOK {
 						b.Errorf("the reply is %v with error %v", response, err)
 						return

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"net/http"
@@ -118,9 +119,10 @@ func (s *server) listRecords(x *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	reply := chunkedReply{exchange: x, contentType: jsonType}
-	buffer := make([]byte, 0, min(measurePage(&page)*5/4+(len(page.Records)+1)*recordOverheadBytes, chunkBytes))
-	reply.buffer = append(jsonl.AppendPage(buffer, &page, reply.drain), '\n')
+	reply, buffer := chunkedReply{exchange: x, contentType: jsonType}, bufferPool.Get().(*bytes.Buffer)
+	defer releaseBuffer(buffer)
+	buffer.Grow(min(measurePage(&page)*5/4+(len(page.Records)+1)*recordOverheadBytes, chunkBytes))
+	reply.buffer = append(jsonl.AppendPage(buffer.AvailableBuffer(), &page, reply.drain), '\n')
 	reply.finish()
 	return nil
 }

@@ -80,7 +80,7 @@ func startScripted(t *testing.T, adjustments ...func(*Config)) (endpoint, *wiret
 
 func serve(t *testing.T, httpServer *http.Server) endpoint {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go func() { _ = httpServer.Serve(listener) }()
+	go func() { _ = httpServer.Serve(NewListener(listener)) }()
 	t.Cleanup(func() { _, _ = httpServer.Close(), httpServer.Handler.(*server).Client.Close() })
 	return endpoint{t: t, address: listener.Addr().String()}
 }

@@ -98,6 +98,7 @@ func (x *exchange) reply(status int, contentType []string, body []byte) {
 	header := x.writer.Header()
 	header["Content-Type"], header["Content-Length"] = contentType, []string{strconv.Itoa(len(body))}
 	x.writeHeader(status)
+	x.announceBody(len(body))
 	_ = x.send(body)
 }
 

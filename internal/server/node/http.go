@@ -63,6 +63,7 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 		CheckReady: n.checkReady, OnRefusal: n.countRefusal,
 	})
 	open = httpapi.RefuseUntilOpened(server)
+	listener = httpapi.NewListener(listener)
 	if serverTLS := n.guard.ServerTLS(); serverTLS != nil {
 		listener = tls.NewListener(listener, serverTLS)
 	}
