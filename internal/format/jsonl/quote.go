@@ -59,8 +59,10 @@ func appendValidString(dst, text []byte) []byte {
 			continue
 		}
 		plainBytes := bits.TrailingZeros64(marks) / 8
-		dst = appendEncodedByte(dst[:len(dst)-wordBytes+plainBytes], text[plainBytes])
-		text = text[plainBytes+1:]
+		dst, text = dst[:len(dst)-wordBytes+plainBytes], text[plainBytes:]
+		for ; len(text) > 0 && encodedBytes[text[0]].sizeBytes > 1; text = text[1:] {
+			dst = appendEncodedByte(dst, text[0])
+		}
 	}
 	for _, character := range text {
 		dst = appendEncodedByte(dst, character)

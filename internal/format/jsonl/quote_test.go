@@ -40,8 +40,13 @@ func FuzzStringMatchesLibrary(f *testing.F) {
 }
 
 func BenchmarkString(b *testing.B) {
-	text := []byte(`{"$type":"likes","createdAt":"2026-01-02T03:04:05.678Z","subject":{"cid":"bafyrei` +
+	like := []byte(`{"$type":"likes","createdAt":"2026-01-02T03:04:05.678Z","subject":{"cid":"bafyrei` +
 		strings.Repeat("k", 52) + `","uri":"at://did:plc:abcdefghijklmnopqrstuvwx/app.bsky.feed.post/3kabcdefghijk"}}`)
+	b.Run("like", func(b *testing.B) { measureQuoting(b, like) })
+	b.Run("zeros", func(b *testing.B) { measureQuoting(b, make([]byte, len(like))) })
+}
+
+func measureQuoting(b *testing.B, text []byte) {
 	var buffer []byte
 	b.Run("library", func(b *testing.B) {
 		b.SetBytes(int64(len(text)))
