@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
@@ -32,10 +34,16 @@ func TestPollCollectsFullPageOnlyWithSlot(t *testing.T) {
 	poll := fmt.Sprintf(`{"since":%q}`, time.Now().Format(time.RFC3339))
 	for _, expected := range []int{changeCount, 1} {
 		startTime := time.Now()
-		body := e.send(http.MethodPost, "/v1/changes", poll).expectOK()
+		connection := e.open(e.formatHead(http.MethodPost, "/v1/changes", fmt.Sprint("Content-Length: ", len(poll))) + poll)
+		// A wait for a slot precedes the first byte. The transfer and the validation of the body do not count.
+		_ = must(connection.SyscallConn()).Read(func(fd uintptr) bool {
+			count, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
+			return count > 0
+		})
 		if elapsed := time.Since(startTime); elapsed >= time.Second {
 			t.Errorf("the poll for %d changes took %v, as if it had waited for a slot", expected, elapsed)
 		}
+		body := e.receive(connection, http.MethodPost, "/v1/changes").expectOK()
 		if count := strings.Count(body, `"alice"`); count != expected {
 			t.Errorf("the poll gave %d changes, expected %d", count, expected)
 		}
