@@ -33,7 +33,9 @@ func TestStringMatchesLibraryForEachBytePairAtEachOffset(t *testing.T) {
 }
 
 func FuzzStringMatchesLibrary(f *testing.F) {
-	for _, text := range []string{"", `{"a":"\\b"}`, "<é>&\u2028\ufffd😀\x7f", strings.Repeat("\x00", 17), "\xed\xa0\x80"} {
+	for _, text := range []string{
+		"", `{"a":"\\b"}`, "<é>&\u2028\ufffd😀\x7f", strings.Repeat("\x00", 17), "\xed\xa0\x80",
+	} {
 		f.Add([]byte(text))
 	}
 	f.Fuzz(compareWithLibrary)

@@ -32,9 +32,10 @@ func TestPollCollectsFullPageOnlyWithSlot(t *testing.T) {
 			&change.Reply{NowUs: time.Now().UnixMicro(), Sections: []change.Section{section}}))
 	})
 	poll := fmt.Sprintf(`{"since":%q}`, time.Now().Format(time.RFC3339))
+	head := e.formatHead(http.MethodPost, "/v1/changes", fmt.Sprint("Content-Length: ", len(poll)))
 	for _, expected := range []int{changeCount, 1} {
 		startTime := time.Now()
-		connection := e.open(e.formatHead(http.MethodPost, "/v1/changes", fmt.Sprint("Content-Length: ", len(poll))) + poll)
+		connection := e.open(head + poll)
 		// A wait for a slot precedes the first byte. The transfer and the validation of the body do not count.
 		_ = must(connection.SyscallConn()).Read(func(fd uintptr) bool {
 			count, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ)
