@@ -13,6 +13,7 @@ func LoadBytes(data []byte, maxBytes int) { LoadSlice(data, maxBytes) }
 // LoadSlice prefetches the first maxBytes of elements.
 func LoadSlice[T any](elements []T, maxBytes int) {
 	if len(elements) > 0 && maxBytes > 0 {
-		loadRange(unsafe.Pointer(&elements[0]), min(uintptr(len(elements))*unsafe.Sizeof(elements[0]), uintptr(maxBytes)))
+		sizeBytes := uintptr(len(elements)) * unsafe.Sizeof(elements[0])
+		loadRange(unsafe.Pointer(&elements[0]), min(sizeBytes, uintptr(maxBytes)))
 	}
 }

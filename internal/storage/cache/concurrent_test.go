@@ -55,7 +55,8 @@ func TestTryReadDiskAddsHeatLikeReadDisk(t *testing.T) {
 	actual := encodeHeatAfter(func(c *cache.Cache, index int) {
 		c.TryReadDisk(info, getChunk(index), make([]byte, chunkBytes))
 	})
-	if unread := encodeHeatAfter(func(*cache.Cache, int) {}); !bytes.Equal(actual, expected) || len(actual) <= len(unread) {
+	unread := encodeHeatAfter(func(*cache.Cache, int) {})
+	if !bytes.Equal(actual, expected) || len(actual) <= len(unread) {
 		t.Errorf("the encoded heat is %x, expected %x", actual, expected)
 	}
 }

@@ -17,6 +17,8 @@ type TableOptions struct {
 	ID            table.ID
 	BlockBytes    int
 	SeparatesKeys bool
+	// AllowsPackedBlocks requires cluster version 5.
+	AllowsPackedBlocks bool
 }
 
 // tableOutput passes a table from one task of a step to the next. It has no builder until its first row.
@@ -40,6 +42,9 @@ func (o *tableOutput) getBuilder() *table.Builder {
 		o.builder = table.NewBuilder(o.ID, o.BlockBytes, o.expectedBytes)
 		if o.SeparatesKeys {
 			o.builder.SeparateKeys()
+		}
+		if o.AllowsPackedBlocks {
+			o.builder.AllowPackedBlocks()
 		}
 	}
 	return o.builder

@@ -95,7 +95,7 @@ func (t *partType[T]) readOnLoop(s *Source, p *part) (*T, error) {
 	isCached := t.class == cache.ClassMetadata || s.loop.noteRead(p)
 	var target *scratchPart[T]
 	if isCached || max(p.StoredBytes, p.DecodedBytes) > maxReusedBytes {
-		target = new(scratchPart[T])
+		target, p.neededBytes = new(scratchPart[T]), 0
 	} else {
 		target = t.getScratch(s.loop).takeNext()
 	}

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -23,6 +24,8 @@ type part struct {
 	upcoming table.Location
 	// isTransient keeps a part that a task reads once out of the memory cache.
 	isTransient bool
+	// neededBytes, unless 0, is the end of the last value that the read takes from a value block.
+	neededBytes int
 }
 
 func newBlockPart(info *table.Info, entry table.BlockEntry) part {
@@ -91,7 +94,7 @@ func parseValueBlock(p part, stored []byte, dst *table.ValueBlock) error {
 	if err := table.VerifyBlock(p.info, p.Location, stored); err != nil {
 		return err
 	}
-	return dst.Decode(p.Location, stored)
+	return dst.DecodePrefix(p.Location, stored, cmp.Or(p.neededBytes, p.DecodedBytes))
 }
 
 func (e extent) getKey() cache.Key { return cache.Key{Table: e.info.ID, Offset: e.Offset} }
@@ -113,6 +116,7 @@ func (t *partType[T]) find(s *Source, p *part) (*T, error) {
 	if !s.canBlock() {
 		return t.readOnLoop(s, p)
 	}
+	p.neededBytes = 0 // Others may use what a task decodes.
 	value, err := t.readLocal(s, p)
 	if value == nil || err != nil {
 		return nil, err

@@ -120,6 +120,9 @@ func (i *layerIterator) LoadValue() (err error) {
 	}
 	if i.valueBlock == nil || i.valueOffset != pointer.Block.Offset {
 		values := part{extent: extent{i.cursor.info, pointer.Block}, isTransient: c.isSequential}
+		if c.isReverse {
+			values.neededBytes = pointer.GetEnd()
+		}
 		if c.source.canBlock() {
 			values.upcoming = i.locateLastExpectedValue()
 		}

@@ -75,7 +75,9 @@ func NewSource(ctx context.Context, client bucket.Client, c *cache.Cache, pool *
 	if pool == nil {
 		pool = NewPool(Limits{MemoryBytes: math.MaxInt64, ColdCount: math.MaxInt64})
 	}
-	return &Source{cache: c, hitCounter: c.SelectHitCounter(), ctx: ctx, client: client, pool: pool, usage: new(readUsage)}
+	return &Source{
+		cache: c, hitCounter: c.SelectHitCounter(), ctx: ctx, client: client, pool: pool, usage: new(readUsage),
+	}
 }
 
 // Run calls read with one of the pool's processors, which it gives up whenever it waits.

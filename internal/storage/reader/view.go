@@ -235,7 +235,7 @@ func (s *Source) findRow(
 		}
 		return true, nil
 	}
-	valuePart := part{extent: extent{info, pointer.Block}}
+	valuePart := part{extent: extent{info, pointer.Block}, neededBytes: pointer.GetEnd()}
 	valueBlock, err := valueBlocks.load(s, &valuePart, func() error { return fetch(valuePart.extent) })
 	if err != nil {
 		return false, err

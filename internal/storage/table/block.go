@@ -83,7 +83,7 @@ func (b *Block) Decode(entry *BlockEntry, stored []byte) error {
 		}
 		return describeBlockError(entry.Location, b.keys.decode(stored, entry.Values))
 	}
-	content, err := decompressBlock(entry.Location, stored, &b.buffer)
+	content, err := decompressBlock(entry.Location, stored, maxBlockBytes, &b.buffer)
 	if err == nil {
 		err = b.parseRows(content)
 	}

@@ -71,6 +71,11 @@ func NewBuilder(id ID, blockBytes int, expectedBytes int64) *Builder {
 // SeparateKeys selects format version 3. It must precede the first row.
 func (b *Builder) SeparateKeys() { b.separatesKeys = true }
 
+// AllowPackedBlocks lets blocks have an encoding that requires cluster version 5.
+func (b *Builder) AllowPackedBlocks() {
+	b.compressor.allowsPacked, b.keys.compressor.allowsPacked = true, true
+}
+
 // UseHeadLayout selects format version 2 with small blocks, and omits the filters and summaries, which
 // only save reads of blocks from the bucket. It must precede the first row.
 func (b *Builder) UseHeadLayout() {

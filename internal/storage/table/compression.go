@@ -11,12 +11,15 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/storage/table/lzpack"
 )
 
 // A stored block is its content, one of these bytes, and a checksum.
 const (
 	encodingRaw  = 0
 	encodingZstd = 1
+	// encodingPacked requires cluster version 5.
+	encodingPacked = 2
 
 	blockTrailerBytes = 1 + 4
 )
@@ -58,8 +61,13 @@ func mustSucceed[T any](value T, err error) T {
 // compressor spends almost no time on incompressible data. A byte sample cannot see repetitions of
 // random-looking values, so it only permits skipping blocks after an attempt has failed.
 type compressor struct {
+	// buffer has the last compressed block, in encoding.
 	buffer                       []byte
+	encoding                     byte
 	skipCount, previousSkipCount int
+	// allowsPacked permits encodingPacked, for which selector then decides.
+	allowsPacked bool
+	selector     encodingSelector
 }
 
 // compress returns the compressed block, valid until the next call, or nil to store it raw.
@@ -84,17 +92,25 @@ func (c *compressor) compress(block []byte) []byte {
 // compressTail compresses data[start:] in place if that pays, and appends its encoding.
 func (c *compressor) compressTail(data []byte, start int) []byte {
 	if compressed := c.compress(data[start:]); compressed != nil {
-		return append(append(data[:start], compressed...), encodingZstd)
+		return append(append(data[:start], compressed...), c.encoding)
 	}
 	return append(data, encodingRaw)
 }
 
 // encode compresses data into c.buffer, and reports whether that saves enough.
 func (c *compressor) encode(data []byte) bool {
-	encoder, _ := encoders.Get().(*zstd.Encoder)
-	c.buffer = encoder.EncodeAll(data, c.buffer[:0])
-	encoders.Put(encoder)
+	if c.allowsPacked && len(data) <= lzpack.MaxContentBytes {
+		c.buffer, c.encoding = c.selector.encode(c.buffer[:0], data)
+	} else {
+		c.buffer, c.encoding = appendZstd(c.buffer[:0], data), encodingZstd
+	}
 	return len(c.buffer) <= len(data)-len(data)/minSavingDivisor
+}
+
+func appendZstd(dst, data []byte) []byte {
+	encoder, _ := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	return encoder.EncodeAll(data, dst)
 }
 
 // hasRepetitions estimates, at a fraction of the cost of encode, whether matches save half of what
@@ -157,17 +173,18 @@ func describeBlockError(location Location, err error) error {
 	return fmt.Errorf("the block at offset %d: %w", location.Offset, err)
 }
 
-func decompressBlock(location Location, stored []byte, buffer *[]byte) ([]byte, error) {
+func decompressBlock(location Location, stored []byte, neededBytes int, buffer *[]byte) ([]byte, error) {
 	end := len(stored) - blockTrailerBytes
 	// A reader takes a block that is smaller than its content for compressed, and reuses stored.
 	if end < 0 || stored[end] == encodingRaw && len(stored) < location.DecodedBytes {
 		return nil, codec.ErrMalformed
 	}
-	return decompress(stored[:end], stored[end], location.DecodedBytes, buffer)
+	return decompress(stored[:end], stored[end], location.DecodedBytes, neededBytes, buffer)
 }
 
-// decompress returns encoded if it is raw, and otherwise its content in *buffer, which grows as needed.
-func decompress(encoded []byte, encoding byte, expectedBytes int, buffer *[]byte) ([]byte, error) {
+// decompress returns encoded if it is raw, and otherwise its content in *buffer, which grows as needed. The content
+// after neededBytes may be undefined.
+func decompress(encoded []byte, encoding byte, expectedBytes, neededBytes int, buffer *[]byte) ([]byte, error) {
 	switch encoding {
 	case encodingRaw:
 		return encoded, nil
@@ -178,6 +195,13 @@ func decompress(encoded []byte, encoding byte, expectedBytes int, buffer *[]byte
 		content, err := decoder.DecodeAll(encoded, slices.Grow((*buffer)[:0], expectedBytes+16))
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", codec.ErrMalformed, err)
+		}
+		*buffer = content
+		return content, nil
+	case encodingPacked:
+		content, err := lzpack.Decode(*buffer, encoded, neededBytes)
+		if err != nil {
+			return nil, err
 		}
 		*buffer = content
 		return content, nil

@@ -31,8 +31,9 @@
 // where the part starts. The manifest has the root's, the root those of the partitions, and a
 // partition those of its blocks. Intact bytes from another offset, table or cluster therefore fail.
 //
-// Every block ends with one byte, 0 for raw or 1 for a zstd frame, and the located checksum of all
-// before it. Content is compressed if that saves an eighth of it, unless it is mostly request rows.
+// Every block ends with one byte, 0 for raw, 1 for a zstd frame or 2 for package lzpack, and the located checksum
+// of all before it. Content is compressed if that saves an eighth of it, unless it is mostly request rows. From
+// cluster version 5 on, lzpack is preferred where it takes at most an eighth more than zstd.
 //
 // # Value block
 //

@@ -112,7 +112,7 @@ func (b *keyBlock) decode(stored []byte, values Location) error {
 	}
 	buffer, _ := textBuffers.Get().(*[]byte)
 	defer textBuffers.Put(buffer)
-	text, err := decompress(d.ReadRest(), stored[len(stored)-blockTrailerBytes], 0, buffer)
+	text, err := decompress(d.ReadRest(), stored[len(stored)-blockTrailerBytes], 0, maxBlockBytes, buffer)
 	if err != nil {
 		return err
 	}
@@ -148,7 +148,9 @@ func (b *keyBlock) search(key *row.Key) (index int, isFound bool) {
 		return start, false
 	}
 	count := int(b.groupRows[group+1]) - start
-	offset, isFound := sort.Find(count, func(offset int) int { return bytes.Compare(key.Name, b.names.get(start+offset)) })
+	offset, isFound := sort.Find(count, func(offset int) int {
+		return bytes.Compare(key.Name, b.names.get(start+offset))
+	})
 	return start + offset, isFound
 }
 
@@ -160,6 +162,9 @@ type ValuePointer struct {
 
 // IsZero reports whether p locates no value.
 func (p *ValuePointer) IsZero() bool { return p.end == 0 }
+
+// GetEnd returns the offset after the value in its decoded block.
+func (p *ValuePointer) GetEnd() int { return p.end }
 
 // GetSize returns the length of the value.
 func (p *ValuePointer) GetSize() int { return p.end - p.start }
@@ -184,8 +189,13 @@ func (b *Block) LocateValue(index int) ValuePointer {
 type ValueBlock struct{ content, buffer []byte }
 
 // Decode takes the stored bytes that VerifyBlock has accepted. It reuses the memory of b, and may alias stored.
-func (b *ValueBlock) Decode(location Location, stored []byte) (err error) {
-	b.content, err = decompressBlock(location, stored, &b.buffer)
+func (b *ValueBlock) Decode(location Location, stored []byte) error {
+	return b.DecodePrefix(location, stored, maxBlockBytes)
+}
+
+// DecodePrefix is Decode for a reader of only the values whose GetEnd is at most neededBytes.
+func (b *ValueBlock) DecodePrefix(location Location, stored []byte, neededBytes int) (err error) {
+	b.content, err = decompressBlock(location, stored, neededBytes, &b.buffer)
 	if err == nil && len(b.content) != location.DecodedBytes {
 		err = fmt.Errorf("%w: %d bytes of values, expected %d",
 			codec.ErrMalformed, len(b.content), location.DecodedBytes)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"unsafe"
 
 	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -85,4 +86,4 @@ func (p *namePrefixes) findCandidates(name []byte) row.Interval {
 
 func (p *namePrefixes) prefetch() { prefetch.LoadSlice(p.prefixes, maxPrefetchBytes) }
 
-func (p *namePrefixes) countBytes() int { return prefixBytes * len(p.prefixes) }
+func (p *namePrefixes) countBytes() int { return int(unsafe.Sizeof(*p)) + prefixBytes*len(p.prefixes) }

@@ -24,7 +24,8 @@ func drawSimilarName(random *rand.Rand, commonLength int) []byte {
 func TestPrefixSearchesAgreeWithComparisons(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		commonLength, builder := random.IntN(maxCommonBytes+prefixBytes), newTestBuilder(100+random.IntN(4000), true)
+		commonLength := random.IntN(maxCommonBytes + prefixBytes)
+		builder := newTestBuilder(100+random.IntN(4000), layout{separatesKeys: true})
 		var names [][]byte
 		for range 1 + random.IntN(100) {
 			names = append(names, drawSimilarName(random, commonLength))
@@ -37,7 +38,8 @@ func TestPrefixSearchesAgreeWithComparisons(t *testing.T) {
 		for index, name := range names {
 			builder.Add(&row.Row{Key: row.Key{Account: name}, Revision: record.Position{Index: uint64(index)}})
 			for number := range random.IntN(4) {
-				builder.Add(&row.Row{Key: row.Key{Account: name, Collection: []byte("c"), Name: []byte{'a' + byte(number)}}})
+				key := row.Key{Account: name, Collection: []byte("c"), Name: []byte{'a' + byte(number)}}
+				builder.Add(&row.Row{Key: key})
 			}
 		}
 		metadata := parseTestMetadata(builder.Finish())
@@ -66,7 +68,8 @@ func checkSearches(t *testing.T, metadata *Metadata, names [][]byte, key *row.Ke
 			t.Fatalf("Search(%q) = %d, expected %d", *key, actual, expected)
 		}
 		var fast, slow Account
-		if p.directory.findFromRestart(key.Account, &slow) && (!p.FindAccount(key.Account, &fast) || fast.IsConfined != slow.IsConfined) {
+		if p.directory.findFromRestart(key.Account, &slow) &&
+			(!p.FindAccount(key.Account, &fast) || fast.IsConfined != slow.IsConfined) {
 			t.Fatalf("FindAccount(%q) returned %+v, expected %+v", key.Account, fast, slow)
 		}
 	}

@@ -13,16 +13,23 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// forEachLayout calls test for format versions 2 and 3.
-func forEachLayout(t *testing.T, test func(t *testing.T, separatesKeys bool)) {
-	t.Run("version 2", func(t *testing.T) { test(t, false) })
-	t.Run("version 3", func(t *testing.T) { test(t, true) })
+// layout selects the format of a table.
+type layout struct{ separatesKeys, allowsPacked bool }
+
+// forEachLayout calls test for format versions 2 and 3, with and without packed blocks.
+func forEachLayout(t *testing.T, test func(t *testing.T, l layout)) {
+	for _, l := range []layout{{false, false}, {true, false}, {false, true}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", l), func(t *testing.T) { test(t, l) })
+	}
 }
 
-func newTestBuilder(blockBytes int, separatesKeys bool) *Builder {
+func newTestBuilder(blockBytes int, l layout) *Builder {
 	builder := NewBuilder(ID{1, 2, 3}, blockBytes, 0)
-	if separatesKeys {
+	if l.separatesKeys {
 		builder.SeparateKeys()
+	}
+	if l.allowsPacked {
+		builder.AllowPackedBlocks()
 	}
 	return builder
 }
@@ -40,8 +47,8 @@ func buildTable(builder *Builder, accountCount int, generateValue func() []byte)
 	return builder.Finish()
 }
 
-func buildSmallTable(separatesKeys bool, word string) (*Info, []byte) {
-	return buildTable(newTestBuilder(1200, separatesKeys), 40, func() []byte { return bytes.Repeat([]byte(word), 10) })
+func buildSmallTable(l layout, word string) (*Info, []byte) {
+	return buildTable(newTestBuilder(1200, l), 40, func() []byte { return bytes.Repeat([]byte(word), 10) })
 }
 
 // readTable decodes all of a table.
@@ -82,7 +89,7 @@ func appendRows(rows []row.Row, info *Info, object []byte, block *Block) ([]row.
 }
 
 func TestRowsSurviveEncoding(t *testing.T) {
-	forEachLayout(t, func(t *testing.T, separatesKeys bool) {
+	forEachLayout(t, func(t *testing.T, l layout) {
 		for seed := range uint64(130) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			drawName := func(count int) []byte {
@@ -103,7 +110,7 @@ func TestRowsSurviveEncoding(t *testing.T) {
 			}
 			row.SortVersions(expected)
 			expected = slices.CompactFunc(expected, func(a, b row.Row) bool { return a.Compare(&b.Key) == 0 })
-			builder := newTestBuilder(1<<random.IntN(17), separatesKeys)
+			builder := newTestBuilder(1<<random.IntN(17), l)
 			for index, next := range expected {
 				if index == 0 || !bytes.Equal(next.Account, expected[index-1].Account) {
 					builder.Add(&row.Row{Key: row.Key{Account: next.Account}})
@@ -121,8 +128,8 @@ func TestRowsSurviveEncoding(t *testing.T) {
 }
 
 func TestDetectsEveryChangedByte(t *testing.T) {
-	forEachLayout(t, func(t *testing.T, separatesKeys bool) {
-		info, object := buildSmallTable(separatesKeys, "value")
+	forEachLayout(t, func(t *testing.T, l layout) {
+		info, object := buildSmallTable(l, "value")
 		if _, err := readTable(info, object); err != nil {
 			t.Fatal(err)
 		}
@@ -145,9 +152,9 @@ func parseTestMetadata(info *Info, object []byte) *Metadata {
 }
 
 func TestDetectsBlockOfTableWithSameID(t *testing.T) {
-	forEachLayout(t, func(t *testing.T, separatesKeys bool) {
-		info, object := buildSmallTable(separatesKeys, "value")
-		twinInfo, twin := buildSmallTable(separatesKeys, "other")
+	forEachLayout(t, func(t *testing.T, l layout) {
+		info, object := buildSmallTable(l, "value")
+		twinInfo, twin := buildSmallTable(l, "other")
 		if twinInfo.GetValueLocation() != info.GetValueLocation() {
 			t.Fatal("the tables differ in layout, so the test proves nothing")
 		}
@@ -157,7 +164,7 @@ func TestDetectsBlockOfTableWithSameID(t *testing.T) {
 			t.Errorf("a block of another cluster's table gave %v", err)
 		}
 		values := parseTestMetadata(info, object).GetEntry(0).Values
-		if separatesKeys && VerifyValues(values, object[:values.End()]) == nil {
+		if l.separatesKeys && VerifyValues(values, object[:values.End()]) == nil {
 			t.Error("the values of another cluster's table were accepted")
 		}
 	})
@@ -166,7 +173,7 @@ func TestDetectsBlockOfTableWithSameID(t *testing.T) {
 func TestPartitionSizeIsBounded(t *testing.T) {
 	const blockBytes = 32 << 10
 	for variant := range 4 {
-		hasRecords, builder := variant%2 == 0, newTestBuilder(blockBytes, variant >= 2)
+		hasRecords, builder := variant%2 == 0, newTestBuilder(blockBytes, layout{separatesKeys: variant >= 2})
 		for index := range 50_000 {
 			next := row.Row{Key: row.Key{Account: fmt.Appendf(nil, "account-%05d", index)}}
 			builder.Add(&next)
@@ -214,15 +221,17 @@ func TestFilterRejectsAbsentKeys(t *testing.T) {
 
 func TestCompressesWhatSavesSpace(t *testing.T) {
 	const defaultBlockBytes = 32 << 10
-	t.Run("version 2", func(t *testing.T) { checkCompression(t, defaultBlockBytes, false, 100) })
+	t.Run("version 2", func(t *testing.T) { checkCompression(t, defaultBlockBytes, layout{}, 100) })
 	// Each value block of 8 KiB stores the repeated value once.
-	t.Run("version 3", func(t *testing.T) { checkCompression(t, defaultBlockBytes, true, 145) })
+	t.Run("version 3", func(t *testing.T) { checkCompression(t, defaultBlockBytes, layout{separatesKeys: true}, 145) })
+	// A packed block takes a header for each 62 bytes of a repetition.
+	t.Run("packed", func(t *testing.T) { checkCompression(t, defaultBlockBytes, layout{true, true}, 145+145/8) })
 	t.Run("version 3 with value blocks of 32 KiB", func(t *testing.T) {
-		checkCompression(t, defaultBlockBytes*valueBlockDivisor, true, 100)
+		checkCompression(t, defaultBlockBytes*valueBlockDivisor, layout{separatesKeys: true}, 100)
 	})
 }
 
-func checkCompression(t *testing.T, blockBytes int, separatesKeys bool, maxRepeatedBytes int64) {
+func checkCompression(t *testing.T, blockBytes int, l layout, maxRepeatedBytes int64) {
 	random, count := rand.NewChaCha8([32]byte{}), 0
 	generateRandom := func() []byte {
 		value := make([]byte, 1000)
@@ -244,7 +253,7 @@ func checkCompression(t *testing.T, blockBytes int, separatesKeys bool, maxRepea
 			return generateRandom()
 		}, 580},
 	} {
-		info, _ := buildTable(newTestBuilder(blockBytes, separatesKeys), 1000, test.generateValue)
+		info, _ := buildTable(newTestBuilder(blockBytes, l), 1000, test.generateValue)
 		if info.SizeBytes() > 1000*test.maxBytes {
 			t.Errorf("%s values take %d bytes each, expected at most %d", name, info.SizeBytes()/1000, test.maxBytes)
 		}
@@ -259,13 +268,13 @@ func drainRows(rows row.Iterator) {
 // FuzzMetadata computes valid checksums, so that it reaches the decoders behind them.
 func FuzzMetadata(f *testing.F) {
 	for _, separatesKeys := range []bool{false, true} {
-		info, object := buildSmallTable(separatesKeys, "value")
+		info, object := buildSmallTable(layout{separatesKeys: separatesKeys}, "value")
 		whole := Location{StoredBytes: len(object)}
 		f.Add(separatesKeys, mustSucceed(info.getRootFormat().Open(whole.Slice(object, info.GetRootLocation()))))
 		f.Add(separatesKeys, whole.Slice(object, parseTestMetadata(info, object).root.GetLocation(0)))
 	}
 	f.Fuzz(func(_ *testing.T, separatesKeys bool, payload []byte) {
-		info, object := buildSmallTable(separatesKeys, "value")
+		info, object := buildSmallTable(layout{separatesKeys: separatesKeys}, "value")
 		metadata := parseTestMetadata(info, object)
 		whole := Location{StoredBytes: len(object)}
 		format := info.getRootFormat()
@@ -294,8 +303,8 @@ func FuzzMetadata(f *testing.F) {
 func FuzzBlock(f *testing.F) {
 	var infos []*Info
 	var objects [][]byte
-	for variant, blockBytes := range []int{100, 400, 400, 32 << 10} {
-		builder := newTestBuilder(blockBytes, variant >= 2)
+	for variant, blockBytes := range []int{100, 400, 400, 32 << 10, 32 << 10} {
+		builder := newTestBuilder(blockBytes, layout{variant >= 2, variant == 4})
 		builder.Add(&row.Row{Key: row.Key{Account: []byte("a")}})
 		builder.Add(&row.Row{
 			Key: row.Key{Account: []byte("a"), Collection: bytes.Repeat([]byte("c"), 1+blockBytes/100)},

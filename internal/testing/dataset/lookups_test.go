@@ -115,7 +115,7 @@ func (l *lookup) appendActual(dst []byte, view *reader.View, source *reader.Sour
 		return dst, err
 	}
 	page, _, err := view.AppendPage(dst, source, reader.Request{Query: &l.query})
-	if failure, isFailure := err.(*record.Error); isFailure && failure.Code == record.CodeNotFound { //nolint:errorlint // errors.As allocates.
+	if failure, isFailure := errors.AsType[*record.Error](err); isFailure && failure.Code == record.CodeNotFound {
 		return dst, nil
 	}
 	return page, err
@@ -242,7 +242,8 @@ func BenchmarkLookups(b *testing.B) {
 		visitInParallel(lookups, runtime.GOMAXPROCS(0), func(_ int, part []lookup) {
 			var expected []byte
 			for index := 0; index < len(part) && !b.Failed(); index++ {
-				if expected = part[index].appendExpected(expected[:0], revisions); codec.Checksum(expected) != part[index].checksum {
+				expected = part[index].appendExpected(expected[:0], revisions)
+				if codec.Checksum(expected) != part[index].checksum {
 					b.Errorf("the result of %+v differs from the data set", part[index].query)
 				}
 			}

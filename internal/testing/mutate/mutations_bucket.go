@@ -37,6 +37,13 @@ var storageMutations = []mutation{
 		"{\no.store.SetDurable(o.log.GetPosition(o.flushedIndex))\n}\nindex := min(o.commitIndex"),
 	replace("checkpoint_unflushed", ownerFile, "index := min(o.commitIndex", "if o.isIndexed() && o.commitIndex "+
 		">= o.log.Base().Index {\no.store.SetDurable(o.log.GetPosition(o.commitIndex))\n}\nindex := min(o.commitIndex"),
+	replace("packed_blocks_at_version_4", "storage/job.go",
+		"AllowsPackedBlocks: e.GetClusterVersion() >= clusterversion.V5", "AllowsPackedBlocks: true").
+		withTest("storage", "TestPackedBlocksNeedClusterVersion5"),
+	replace("loop_caches_partly_decoded_block", "storage/reader/loop.go", "new(scratchPart[T]), 0",
+		"new(scratchPart[T]), p.neededBytes").withTest("storage", "TestPartlyDecodedBlockIsNotCached"),
+	replace("task_caches_partly_decoded_block", "storage/reader/part.go", "p.neededBytes = 0", "").
+		withTest("storage", "TestPartlyDecodedBlockIsNotCached"),
 	disable("manifest_epoch_ignored", "storage/load.go", "loaded.Epoch > s.epoch"),
 	replace("delete_live_table", "storage/collect.go", "if !live[info.ID] {", "if len(live) >= 0 {"),
 	replace("delete_table_of_later_epoch", "storage/integrity/constraint.go", " && id.Epoch <= maxEpoch", ""),

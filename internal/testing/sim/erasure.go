@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core"
 	"github.com/wuhollow/qshard/internal/core/erasure"
@@ -20,6 +18,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/table"
+	"github.com/wuhollow/qshard/internal/testing/compressed"
 )
 
 // Each value of the workload ends in a marker that names its write. The checks of erasure search the
@@ -28,15 +27,11 @@ import (
 const (
 	markerPrefix     = "<w"
 	markerDigitCount = 6
-	zstdMagic        = "\x28\xb5\x2f\xfd"
 	// erasureRequestCount bounds the sequential bucket requests of an erasure, at the highest latency.
 	erasureRequestCount = 40
 	// stoppedStreamTrimInterval is the controller's, which a seed's shorter TrimInterval does not lower.
 	stoppedStreamTrimInterval = 4 * time.Second
 )
-
-// The constructor fails only on invalid options.
-var decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(1<<24))
 
 // newMarker returns the marker of the write with the given ID.
 func (w *workload) newMarker(id record.RequestID) string {
@@ -55,32 +50,12 @@ func appendMarkers(numbers []int, data []byte) []int {
 	return numbers
 }
 
-// listMarkers returns the numbers of the markers in an object. A zstd frame counts as its content,
-// because its literals can join parts of different markers.
+// listMarkers returns the numbers of the markers in an object, also in its compressed parts.
 func listMarkers(data []byte) (numbers []int) {
-	for {
-		start := bytes.Index(data, []byte(zstdMagic))
-		if start < 0 {
-			return appendMarkers(numbers, data)
-		}
-		end := start + measureFrame(data[start:])
-		content, _ := decompressor.DecodeAll(data[start:end], nil) // Bytes that only resemble a frame have no content.
-		numbers, data = appendMarkers(appendMarkers(numbers, data[:start]), content), data[end:]
+	for part := range compressed.Expand(data) {
+		numbers = appendMarkers(numbers, part)
 	}
-}
-
-// measureFrame returns the size of the zstd frame that starts data. A seed's frames have one block.
-func measureFrame(data []byte) int {
-	const blockHeaderBytes, checksumBytes = 3, 4
-	var header zstd.Header
-	if header.Decode(data) != nil {
-		return len(zstdMagic)
-	}
-	sizeBytes := header.HeaderSize + blockHeaderBytes + header.FirstBlock.CompressedSize
-	if header.HasCheckSum {
-		sizeBytes += checksumBytes
-	}
-	return min(sizeBytes, len(data))
+	return numbers
 }
 
 // isErasedBy reports whether write belongs to the account of deletion, and entered a log only before it.
@@ -132,7 +107,7 @@ func (w *workload) findUnerasedOnDisks(deletions []*logEntry, processes []*Proce
 	return nil
 }
 
-// listCachedMarkers returns the markers of a cache file. A hole can hide the start of a zstd frame, whose literals
+// listCachedMarkers returns the markers of a cache file. A hole can hide the start of a frame, whose literals
 // then resemble other markers. So a part of an object in the bucket has only markers that the object has.
 func (w *workload) listCachedMarkers(file []byte) []int {
 	markers := listMarkers(file)

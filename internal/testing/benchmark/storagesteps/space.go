@@ -9,12 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
+	"github.com/wuhollow/qshard/internal/testing/compressed"
 )
 
 // measureChurn writes the data set four times, and then deletes half of its records and a quarter
@@ -121,23 +120,12 @@ func countObjectsWith(ctx context.Context, store bucket.Store, marker []byte) (i
 	return count.Load(), err
 }
 
-var (
-	zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
-	// The constructor fails only on a wrong option.
-	zstdDecoder, _ = zstd.NewReader(nil)
-)
-
-// containsMarker searches data and every zstd frame in it, without knowing the object's format.
+// containsMarker searches data and every compressed frame in it, without knowing the object's format.
 func containsMarker(data, marker []byte) bool {
-	if bytes.Contains(data, marker) {
-		return true
-	}
-	for start := bytes.Index(data, zstdMagic); start >= 0; start = bytes.Index(data, zstdMagic) {
-		// The bytes after the frame give an error, along with the frame's content.
-		if content, _ := zstdDecoder.DecodeAll(data[start:], nil); bytes.Contains(content, marker) {
+	for part := range compressed.Expand(data) {
+		if bytes.Contains(part, marker) {
 			return true
 		}
-		data = data[start+1:]
 	}
-	return false
+	return bytes.Contains(data, marker)
 }
