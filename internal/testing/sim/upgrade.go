@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/storage/table"
+	"github.com/wuhollow/qshard/internal/storage/table/lzpack"
 )
 
 // releasedFormats restates what a node of a released cluster version accepts, so that a change to an
@@ -86,8 +87,15 @@ func (k *checker) checkObjectVersion(request *BucketRequest) {
 
 func (f *releasedFormats) allowsObject(key string, data []byte) bool {
 	if _, isTable := table.ParseObjectKey(key); isTable {
-		return slices.ContainsFunc(f.tableRoots, func(root string) bool { return bytes.Contains(data, []byte(root)) })
+		return !hasPackedBlock(data) &&
+			slices.ContainsFunc(f.tableRoots, func(root string) bool { return bytes.Contains(data, []byte(root)) })
 	}
 	hasEnvelope := func(envelope string) bool { return bytes.HasPrefix(data, []byte(envelope)) }
 	return slices.ContainsFunc(f.envelopes, hasEnvelope)
+}
+
+// hasPackedBlock reports whether a table has a block in an encoding that no released version reads.
+func hasPackedBlock(data []byte) bool {
+	start := bytes.Index(data, []byte(lzpack.Magic))
+	return start >= 0 && lzpack.MeasureBlock(data[start:]) > 0
 }
