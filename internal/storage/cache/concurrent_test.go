@@ -60,3 +60,17 @@ func TestTryReadDiskAddsHeatLikeReadDisk(t *testing.T) {
 		t.Errorf("the encoded heat is %x, expected %x", actual, expected)
 	}
 }
+
+func TestHasFreeMemoryFollowsTheEntries(t *testing.T) {
+	c := newCache(t, cache.Config{MemoryLimitBytes: 100_000})
+	count := 0
+	for ; c.HasFreeMemory() && count < 100; count++ {
+		c.Put(getKey(count), cache.ClassData, count, 2000)
+	}
+	if c.Get(getKey(0)) == nil || count < 35 {
+		t.Errorf("HasFreeMemory held for %d entries, expected nearly all that fit without an eviction", count)
+	}
+	if fill(c, 0); !c.HasFreeMemory() {
+		t.Error("HasFreeMemory is false after all tables were removed")
+	}
+}

@@ -39,7 +39,9 @@ type memoryCache struct {
 	// chains is a hash table of fixed size. A lookup takes no lock, so no task can delay the event loop,
 	// and misses the processor's caches twice, where one in a sync.Map does so at each level of a trie.
 	chains []atomic.Pointer[memoryEntry]
-	_      cacheLinePadding
+	// hasRoom says that an entry would evict no other. It rarely changes.
+	hasRoom atomic.Bool
+	_       cacheLinePadding
 
 	// mutex serializes changes. The front of a queue is its oldest entry.
 	mutex     sync.Mutex
@@ -54,6 +56,7 @@ type memoryCache struct {
 func (m *memoryCache) setLimit(limitBytes int64) {
 	const bytesPerChain = 2 << 10
 	m.limitBytes, m.chains = limitBytes, make([]atomic.Pointer[memoryEntry], limitBytes/bytesPerChain+1)
+	m.publishRoom()
 }
 
 // getEntryLimit requires the mutex.
@@ -64,7 +67,21 @@ func (m *memoryCache) setOverflowBytes(sizeBytes int64) {
 	defer m.mutex.Unlock()
 	m.overflowBytes = sizeBytes
 	m.makeRoom(0)
+	m.publishRoom()
 }
+
+// publishRoom requires the mutex.
+func (m *memoryCache) publishRoom() {
+	const reserveDivisor = 16
+	limitBytes := m.getEntryLimit()
+	hasRoom := m.usedBytes[ClassData]+m.usedBytes[ClassMetadata] < limitBytes-limitBytes/reserveDivisor
+	if m.hasRoom.Load() != hasRoom {
+		m.hasRoom.Store(hasRoom)
+	}
+}
+
+// HasFreeMemory reports whether a small entry would evict no other. The event loop may call it.
+func (c *Cache) HasFreeMemory() bool { return c != nil && c.memory.hasRoom.Load() }
 
 func (m *memoryCache) makeRoom(sizeBytes int64) {
 	for m.usedBytes[ClassData]+m.usedBytes[ClassMetadata]+sizeBytes > m.getEntryLimit() {
@@ -158,6 +175,7 @@ func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
 	}
 	m.elements[key.Table][key.Offset] = m.queues[class].PushBack(entry)
 	m.usedBytes[class] += sizeBytes
+	m.publishRoom()
 }
 
 // GetDataCapacity returns the bytes of memory that metadata leaves for ClassData.
@@ -205,4 +223,5 @@ func (m *memoryCache) retainTables(isRetained func(table.ID) bool) {
 			}
 		}
 	}
+	m.publishRoom()
 }

@@ -19,8 +19,8 @@ const (
 )
 
 // loopState lets reads on the event loop use the disk cache where the kernel holds it in memory. Blocks
-// are decoded into reused memory, and enter the memory cache only when they are read twice in a short
-// time. So a read of cold data leaves no garbage, and evicts nothing.
+// are decoded into reused memory, and enter a full memory cache only when they are read twice in a short
+// time. So a read of cold data then leaves no garbage, and evicts nothing.
 type loopState struct {
 	remainingBytes int
 	blocks         scratchParts[table.Block]
@@ -92,7 +92,7 @@ func (t *partType[T]) readOnLoop(s *Source, p *part) (*T, error) {
 	if s.loop.remainingBytes < 0 || !s.cache.HasDisk() {
 		return nil, ErrWouldBlock
 	}
-	isCached := t.class == cache.ClassMetadata || s.loop.noteRead(p)
+	isCached := t.class == cache.ClassMetadata || s.loop.noteRead(p) || s.cache.HasFreeMemory()
 	var target *scratchPart[T]
 	if isCached || max(p.StoredBytes, p.DecodedBytes) > maxReusedBytes {
 		target, p.neededBytes = new(scratchPart[T]), 0
