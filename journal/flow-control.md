@@ -10,7 +10,7 @@ runtime. Rolling kills on two cores broke P5, accounts were not charged for GETs
 
 ## Choice
 
-- **One queue**, `limiter.FairQueue`, replaces pacing and parking. A flow is an account's writes, its reads from one connection, or a recovering shard.
+- **One queue**, `limiter.FairQueue`, replaces pacing and parking. A flow is an account's writes, its reads from one connection ([now from all](#an-accounts-reads-are-one-flow)), or a recovering shard.
   A node that keeps up never touches it. Like CoDel it tells a burst from a standing backlog by time, but it estimates the wait from the
   service rate, because the age of the oldest request lags.
 - **GETs** wait in the bucket's scheduler, in the same type of queue. Only a task knows that a read needs the bucket, and returning it to the loop
@@ -211,3 +211,21 @@ Rejected without a run:
 - One budget for all of HTTP. A slow upload would block large reads, and `/v1/reads` would wait for results while it holds its body.
 - One timeout for slow clients. 30 s lets a stalled frame block others that long, and 5 s closes clients that are only paused.
 - Pausing a connection once it holds as much as is free. A large node would keep 200 MB for one client that does not read.
+
+## An account's reads are one flow
+
+With a flow for each connection, an account that 800 clients read had 800 turns in a round. That mattered little while lookups seldom queued. Once they
+waited for batches, its neighbours waited for the whole round. An independent model review measured 800 clients with two 10 KB pages in flight each, on 96 MiB
+nodes of a loaded machine, in runs of 3 s:
+
+| Flows of reads | Neighbours' p99, ms | Pages a second |
+|---|---|---|
+| The previous release | 30 | 6,000 |
+| For each connection, with batches | 224, 253, 260 | 6,600, 6,300, 7,900 |
+| For each account, with batches | 45, 28 | 5,400, 6,400 |
+
+On 2 GiB nodes the p99 was 100 to 150 ms with either kind of flow, so there it has another cause. Only a connection with 1 MiB of unread replies still has
+a flow of its own, since it would block the account's other readers. The cost is that the clients of one account share its queue and its refusals,
+as they do for writes.
+
+Not chosen, without a run: letting a few light lookups pass the queue in each iteration, which helps only as many as that constant allows.

@@ -32,13 +32,16 @@ type admissionQueue struct {
 	iterationCost int
 }
 
-// flowKey identifies an account's writes, its reads from one connection, or a recovering shard's requests.
+// flowKey identifies an account's writes, its reads, or a recovering shard's requests. So an account gets no more
+// turns for having more connections. Only its reads from a slowReader, which would block the others, are a flow apart.
 type flowKey struct {
-	shard        *shard
-	isRecovering bool
-	accountHash  uint64
-	reader       wire.Sender
+	shard                *shard
+	isRecovering, isRead bool
+	accountHash          uint64
+	slowReader           wire.Sender
 }
+
+func isBehind(client wire.Sender) bool { return client.Backlog() >= maxUnsentReplyBytes }
 
 type waitingRequest struct {
 	Call
@@ -58,9 +61,9 @@ func newAdmissionQueue(h *Host) admissionQueue {
 func (q *admissionQueue) admit(
 	o *owner, call *Call, request admission.Request, payload []byte, needsLookup bool,
 ) bool {
-	flow := flowKey{shard: o.shard, accountHash: request.GetAccountHash()}
-	if !call.IsWrite {
-		flow.reader = call.Client
+	flow := flowKey{shard: o.shard, accountHash: request.GetAccountHash(), isRead: !call.IsWrite}
+	if flow.isRead && isBehind(call.Client) {
+		flow.slowReader = call.Client
 	}
 	// Copying a large write into the queue would take about as long as starting it.
 	hasBudget := q.iterationCost < maxIterationCost || len(payload) > turnCost
@@ -117,7 +120,7 @@ func (q *admissionQueue) canStart(flow flowKey) bool {
 		return true
 	case flow.isRecovering:
 		return s.owner.isIndexed()
-	case flow.reader != nil && !q.hasRoomForReply(flow):
+	case flow.isRead && !q.hasRoomForReply(flow):
 		return false
 	default:
 		return s.owner.load.HasRoom(flow.accountHash)
@@ -128,7 +131,7 @@ func (q *admissionQueue) canStart(flow flowKey) bool {
 func (q *admissionQueue) hasRoomForReply(flow flowKey) bool {
 	h := q.host
 	freeBytes := h.Limits.RequestBytes/2 - h.responder.resultBytes
-	if freeBytes > h.responder.resultBytes && flow.reader.Backlog() < maxUnsentReplyBytes {
+	if freeBytes > h.responder.resultBytes && (flow.slowReader == nil || !isBehind(flow.slowReader)) {
 		return true
 	}
 	return freeBytes > 0 && h.admission.GetReadBytes(flow.accountHash, h.Executor.Now()) < maxUnsentReplyBytes
@@ -172,8 +175,9 @@ func (q *admissionQueue) maybeResume(request waitingRequest) (cost int, isTaken 
 	if !q.canStart(request.flow) {
 		return 0, false
 	}
-	// The end of a recovery admits no account beyond its share.
-	call.isAdmitted = !request.flow.isRecovering
+	// The end of a recovery admits no account beyond its share, and a reader that has fallen behind changes its flow.
+	hasFallenBehind := request.flow.isRead && request.flow.slowReader == nil && isBehind(call.Client)
+	call.isAdmitted = !request.flow.isRecovering && !hasFallenBehind
 	previousCost := q.iterationCost
 	q.host.HandleRequest(call, request.payload)
 	return max(q.iterationCost-previousCost, admission.RequestCost), true

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
 
 // newBatchingFixture returns an owner with a committed record of alice, and no waiting task.
@@ -128,5 +129,42 @@ func TestReadThatLeavesItsBatchIsChargedOnce(t *testing.T) {
 	}
 	if actual, expected := getReadRate(1), getReadRate(0); actual != expected {
 		t.Errorf("the account has %v reads a second, expected %v as without batches", actual, expected)
+	}
+}
+
+func TestAccountGetsOneTurnForAllItsConnections(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	windowCount := f.host.batcher.maxUsedCount * maxBatchLookupCount
+	clients := make([]wiretest.Recorder, 4*windowCount)
+	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryAccount, Account: []byte("alice")})
+	for index := range clients {
+		f.host.HandleRequest(Call{Client: &clients[index]}, query)
+	}
+	f.sendGets("bob", 1)
+	for range 2 {
+		f.confirm(2)
+		f.finishBatches()
+	}
+	f.expectReplies(record.CodeNotFound)
+}
+
+func TestReaderThatFallsBehindLeavesItsAccountsFlow(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	windowCount := f.host.batcher.maxUsedCount * maxBatchLookupCount
+	f.sendGets("alice", windowCount)
+	var slowReader wiretest.Recorder
+	f.host.HandleRequest(Call{Client: &slowReader},
+		record.AppendQuery(nil, &record.Query{Kind: record.QueryAccount, Account: []byte("alice")}))
+	f.sendGets("alice", 1)
+	slowReader.Commit(make([]byte, maxUnsentReplyBytes))
+	f.host.shards[0].owner.beginRequest([]byte("alice"), record.HashAccount([]byte("alice"))).
+		ChargeReply(2 * maxUnsentReplyBytes)
+	for range 2 {
+		f.confirm(2)
+		f.finishBatches()
+	}
+	if count := len(f.takeReplies()); count != windowCount+1 || slowReader.Backlog() != maxUnsentReplyBytes {
+		t.Errorf("the other reader has %d replies and the slow one a backlog of %d, expected %d and %d",
+			count, slowReader.Backlog(), windowCount+1, maxUnsentReplyBytes)
 	}
 }
