@@ -37,10 +37,12 @@ func TestRealCluster(t *testing.T) {
 	address := strings.TrimPrefix(cluster.GetEndpoints()[0], "http://")
 	for name, test := range map[string]func(*testing.T, endpoint){
 		"records": testRecords, "names": testNames, "conditions": testConditions, "request IDs": testRequestIDs,
-		"pages": testPages, "large pages": testLargePages, "accounts": testAccounts, "reports": testReports,
+		"pages": testPages, "large pages": testLargePages, "accounts": testAccounts,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, endpoint{t: t, address: address, shouldRetry: true}) })
 	}
+	// This one is last, because its drain moves shards, which would answer the others with not_owner.
+	t.Run("reports", func(t *testing.T) { testReports(t, endpoint{t: t, address: address, shouldRetry: true}) })
 }
 
 func testRecords(t *testing.T, e endpoint) {

@@ -55,7 +55,8 @@ func (l *Loop) sendProgressNotices() {
 }
 
 func (c *Connection) trackHeldBytes() {
-	if c.isClient && !c.isHolding && (c.isCongested || c.isInFrame() || c.sendingBytes > 0 && c.Backlog() > c.sendingBytes) {
+	isBehindSend := c.sendingBytes > 0 && c.Backlog() > c.sendingBytes
+	if c.isClient && !c.isHolding && (c.isCongested || c.isInFrame() || isBehindSend) {
 		c.isHolding, c.loop.holding = true, append(c.loop.holding, c)
 	}
 }

@@ -1,7 +1,8 @@
 // Package reads answers queries about the shards that a node owns. It decides what runs on the event loop and what
 // in a task, and holds the snapshots of exports. Package reader produces the pages.
 //
-// It changes no shard, and sees one only through Store. All methods belong to the event loop.
+// It changes no shard, and sees one only through Store. All methods belong to the event loop, except the lookup
+// of a DetachedRead, which reads a view that the loop has fixed.
 //
 // # Deleted records
 //
