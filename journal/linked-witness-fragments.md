@@ -71,3 +71,7 @@ of death and no fragment. The model did not find the counterexample to the first
 
 The change shifted the timing of a simulated restart with lowered memory limits, which exposed an unrelated fault. A follower evicted durable entries only at the
 end of an iteration, and one iteration brought six whole logs. It now evicts after the append that makes its measurement stale.
+
+Two random seeds later reported a start without enough answers. In both, a follower had answered an earlier epoch of the new owner and then crashed, so the recovery
+sealed three replicas and waited for no witness, as the rule says. The simulator had counted that follower as a survivor. It now does so only while the stream has no seal
+by another process, and it also requires the witnesses after a follower's clean stop. `TestScenarioAnswerOfCrashedFollowerAwaitsNoWitness` has the schedule.

@@ -107,7 +107,12 @@ func (k *checker) hasSufficientAnswers(
 		// A rolled-back bound makes a void seal look valid.
 		return isSilent(id) || isUnknown(id) && k.getStream(id).sealedAt == 0 && k.bucket.lastDamageAt == 0
 	}
-	needsWitnesses := !slices.Contains(config.Replicas[:], 0) && slices.ContainsFunc(config.Replicas[1:], hasAnswered)
+	// Three crashed replicas need no witness. A recovery may have dropped the answer of one that it then sealed.
+	hasSurvived := func(id clustermap.Incarnation) bool {
+		stream := k.getStream(id)
+		return stream.isClean || hasAnswered(id) && stream.sealedAt == 0
+	}
+	needsWitnesses := !slices.Contains(config.Replicas[:], 0) && slices.ContainsFunc(config.Replicas[1:], hasSurvived)
 	return !slices.ContainsFunc(config.Replicas[:], isUnsealed) &&
 		(!needsWitnesses || !slices.ContainsFunc(config.Witnesses[:], isSilent))
 }
