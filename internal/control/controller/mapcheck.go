@@ -48,16 +48,18 @@ func (c *Controller) advanceMapCheck(supporters nodereport.Set) (mayUpdate bool)
 		return false
 	}
 	check.isRunning = true
+	// A gap during the check may follow its reads, and so needs another check.
+	gapCount := c.pollGapCount
 	c.executor.Spawn(func(ctx context.Context) func() {
 		// This client retries without a bound, so that the check waits for the end of an outage.
 		err := logstream.CheckStreams(bucket.WithPriority(ctx, bucket.PriorityRecovery), c.config.Bucket, current)
-		return func() { c.completeMapCheck(err) }
+		return func() { c.completeMapCheck(gapCount, err) }
 	})
 	return false
 }
 
 // completeMapCheck ends only a process that holds nothing. Any other keeps its memory, and checks again.
-func (c *Controller) completeMapCheck(err error) {
+func (c *Controller) completeMapCheck(gapCount uint64, err error) {
 	check := &c.mapCheck
 	if record.IsCorruption(err) {
 		err = fmt.Errorf("%w; put back the later objects under %s, or else run 'qshard backup' on this "+
@@ -68,7 +70,7 @@ func (c *Controller) completeMapCheck(err error) {
 	}
 	check.streamJob, c.isDue = streamJob{endedAt: c.executor.Now(), err: err}, true
 	if err == nil {
-		check.hasStarted, check.pollGapCount = true, c.pollGapCount
+		check.hasStarted, check.pollGapCount = true, max(check.pollGapCount, gapCount)
 	} else {
 		c.config.Logger.Error("comparing the cluster map with the log streams failed", "error", err)
 	}
