@@ -50,6 +50,14 @@ deletes only those below its own. The previous release cannot decode `map` from 
 | The same, and a running majority missed those versions | It is not checked, because the check would lengthen each failover after a failed poll |
 | The whole bucket is rolled back under a running controller | It can commit until its next poll, about 1 s. `map` never advances across the gap, so the fault stays, and `verify` names the number beyond it |
 
+The simulator's checks once demanded more than two of these rows allow:
+
+- Seed 30005415 crashed all nodes 0.46 s after a commit, before `map` had it, and removed that number. The version had begun no epoch and added no process, and simulated nodes start without
+  their records, so the bucket equalled that before the commit. Only waiting for `map` before each use of a version would prevent that, at a second round trip in each failover. The random damage now
+  removes no object for which all three hold: it commits the newest version, `map` is older, and no process runs. It still corrupts that object, and a script shows that the records refuse the start.
+- In seed 1030002861 a paused owner renewed its lease from the rolled-back map, and accepted a write that no follower acknowledged. The checker now grants a lease to a process whose
+  version was the newest in the bucket within the last 4 s. It still rejects each wrong result, and each commit.
+
 ## Options
 
 | Option | Result |
@@ -82,6 +90,7 @@ instead of one. On an idle cluster only the controller polls.
 | The check of the streams cost a cold start nothing that mattered | A restart on new addresses took 15.8 s | A summary takes two round trips, the registration runs beside the search, and the challenge's first read beside the check |
 | A start without a LIST could only be faster | With PUTs of 2 s, nodes joined in two updates instead of one, and 7 of 48 seeds took up to 15.7 s | Early listings also cover dead replicas, inactive epochs and a process that has just joined. None of 96 seeds then missed 15 s |
 | Any later map ended a survivor's need for the check | A random seed adopted one that the bucket had kept, and committed over the lost ones after it | Only a check or a majority ends it |
+| A check covers every pause and failed read before its end | In seed 811511 it read the streams before a pause of 26 s and ended after it. The survivor committed version 26 over a lost 39 | It covers only those before its start |
 | The creator searches like any other start | In seed 2389 it found itself dead, and panicked | It starts on its first map |
 | Any restored cluster is an explicit choice | An independent model review started the nodes of a second restore on the prefix of the first, and they served its old data | The record lists the clusters that the node has left. A staging copy stays accepted: nothing tells it from a replacement |
 | Each adopted map is worth recording | A node that a staging copy rejected for its ID was then refused by its own cluster | Only a member records |

@@ -27,6 +27,7 @@ func (c *Cluster) SnapshotBucket() map[string][]byte {
 // counts as damaged until its original content is back, or a node replaces or deletes it. While any
 // object is damaged, the checkers accept data_corrupt replies and exits, but no wrong result.
 func (c *Cluster) SetObject(key string, data []byte) {
+	c.checker.recordMapRollback()
 	original, isDamaged := c.bucket.originals[key]
 	if !isDamaged {
 		original, c.bucket.lastDamageAt = c.GetObject(key), c.now

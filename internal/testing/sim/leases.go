@@ -79,6 +79,14 @@ func (k *checker) mayHoldLease(p *Process) bool {
 		func(m timedMap) bool { return k.findMajorityEnd(m.Map) > k.now-leaseDuration })
 }
 
+// mayHaveReadRolledBackMap reports whether a read within leaseDuration can have found the map of p as the newest,
+// because the bucket had lost all later versions. No process can tell that from a read before their commit.
+func (k *checker) mayHaveReadRolledBackMap(p *Process) bool {
+	k.recordMapRollback()
+	return k.mapCommits.rolledBackVersion == p.Core.GetMap().Version &&
+		k.now-k.mapCommits.rolledBackUntil < leaseDuration
+}
+
 // hasLeases is false if the cluster has had version 4, whose quorums are others, or if confirmations are forged.
 func (k *checker) hasLeases() bool {
 	return k.Settings.ClusterVersion >= clusterversion.V5 && !k.Settings.OutlivesDeclarations
@@ -86,7 +94,8 @@ func (k *checker) hasLeases() bool {
 
 // mustRefuse reports whether p may give no result for a request that arrives now.
 func (k *checker) mustRefuse(p *Process) bool {
-	return k.hasLeases() && (p.Core.GetMap().GetState(p.Incarnation) != clustermap.Up || !k.mayHoldLease(p))
+	return k.hasLeases() && (p.Core.GetMap().GetState(p.Incarnation) != clustermap.Up ||
+		!k.mayHoldLease(p) && !k.mayHaveReadRolledBackMap(p))
 }
 
 // checkFenced runs when the map counts a running process as dead. A statement needs no quorum, and a false one

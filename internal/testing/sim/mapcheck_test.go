@@ -6,10 +6,12 @@ import (
 	"maps"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // rollBackWholeMap undoes all changes of run to the objects of the map. run must end all processes.
@@ -200,4 +202,86 @@ func TestColdStartIgnoresUnreadableStreamThatNoShardNeeds(t *testing.T) {
 	s.put("later", "value")
 	s.requireAcknowledgedValues()
 	s.require(reads.hasMatched(), "a failed GET")
+}
+
+// A check that began before a pause has read the streams before the flush that shows the rollback.
+func TestSurvivorRepeatsStreamCheckThatSpansPause(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newQuorumSettings(4))
+	s.RunFor(FailoverDeadline)
+	frozen := s.freezeMap()
+	s.isolate(s.second)
+	s.RunFor(FailoverDeadline)
+	s.second.Pause()
+	s.RunFor(2 * time.Second)
+	listings := s.matchRequests(HoldReply, func(request *BucketRequest) bool {
+		return request.Process == s.second && request.Method == MethodList
+	})
+	s.second.Resume()
+	s.waitUntil("a check of the streams", func() bool { return listings.CountHeld() > len(s.Nodes) })
+	s.RunFor(time.Second / 2)
+	s.second.Pause()
+	listings.removeAndRelease()
+	frozen.Remove()
+	s.rollBackWholeMap(s.updateWithoutSurvivor)
+	commits := s.matchRequests(Pass, isMapPut)
+	s.second.Resume()
+	s.RunFor(2 * FailoverDeadline)
+	s.require(!commits.hasMatched() && !s.second.IsEnded(), "a running survivor, and no update")
+}
+
+// A read of the rolled-back map equals one before the update, so the checker must accept the lease, but only that long.
+func TestRolledBackMapRenewsLeaseOfSurvivorButGivesNoResult(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newQuorumSettings(4))
+	s.RunFor(FailoverDeadline)
+	s.second = s.owner
+	s.second.Pause()
+	s.isolate(s.second)
+	s.rollBackWholeMap(func() {
+		s.updateWithoutSurvivor()
+		s.SetObject(clustermap.Key, s.GetObject(clustermap.GetNumberedKey(s.second.Core.GetMap())))
+		s.require(s.checker.mustRefuse(s.second), "no lease while a later version is stored")
+	})
+	// The manifest's later epoch would soon stop the writes too.
+	s.matchRequests(Hold, func(request *BucketRequest) bool { return strings.HasSuffix(request.Key, "/manifest") })
+	s.second.Resume()
+	s.RunFor(time.Second / 2)
+	write := s.Send(s.second, s.newPut("key", "stale"))
+	s.requireNoResult(write, s.Send(s.second, s.newGet("key")))
+	s.requireCode(write, record.CodeOutcomeUnknown)
+	s.hideMapFrom(s.second)
+	s.RestoreObjects()
+	s.require(!s.checker.mustRefuse(s.second), "a lease that outlasts the repair")
+	s.RunFor(leaseDuration)
+	s.require(s.checker.mustRefuse(s.second), "no lease %v after the repair", leaseDuration)
+}
+
+// Without the object, the bucket equals that before the commit.
+func TestOnlyRecordsShowLossOfNumberThatRootLacksAfterCrash(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newQuorumSettings(4))
+	s.RunFor(FailoverDeadline)
+	rootedKey := s.getNewestMapKey()
+	rootPuts := s.matchRequests(Drop,
+		func(request *BucketRequest) bool { return request.Method == MethodPut && request.Key == clustermap.Key })
+	s.second.Crash()
+	s.waitUntilDown(s.second)
+	s.RunFor(FailoverDeadline)
+	key := s.getNewestMapKey()
+	s.require(!s.isOnlyEvidenceOfNewestMap(key), "evidence in the memory of the nodes")
+	s.crashAllNodes()
+	rootPuts.Remove()
+	s.require(s.isOnlyEvidenceOfNewestMap(key) && !s.isOnlyEvidenceOfNewestMap(rootedKey), "evidence only in %s", key)
+	s.RemoveObject(key)
+	for _, n := range s.Nodes {
+		n.lastMap = clustermap.NewLastMap("bucket", s.owner.Core.GetMap())
+	}
+	s.requireRefusedStart("but its bucket now holds only version")
+	s.RestoreObjects()
+	s.restartFromBucket()
+	s.put("later", "value")
+	s.RunFor(FailoverDeadline)
+	s.crashAllNodes()
+	s.require(!s.isOnlyEvidenceOfNewestMap(s.getNewestMapKey()), "evidence in the root")
 }

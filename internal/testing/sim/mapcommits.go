@@ -2,7 +2,9 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
@@ -32,6 +34,9 @@ type mapCommits struct {
 	firstNumberedBase uint64
 	rootVersion       uint64
 	newestNumberedKey string
+	// Until rolledBackUntil, the bucket had lost all versions after rolledBackVersion.
+	rolledBackVersion uint64
+	rolledBackUntil   time.Duration
 }
 
 func (m *mapCommits) record(committed *clustermap.Map, data []byte) {
@@ -90,4 +95,29 @@ func (c *Cluster) getNewestMapKey() string {
 		return clustermap.GetNumberedKey(c.GetMap())
 	}
 	return clustermap.Key
+}
+
+// isOnlyEvidenceOfNewestMap reports whether neither the root nor a running process can show the loss of key.
+func (c *Cluster) isOnlyEvidenceOfNewestMap(key string) bool {
+	return key == c.getNewestMapKey() && c.checker.mapCommits.rootVersion < c.GetMap().Version &&
+		!slices.ContainsFunc(c.Nodes, (*Node).isRunning)
+}
+
+// recordMapRollback notes whether the root and the numbered objects all lack the newest versions at this time.
+func (k *checker) recordMapRollback() {
+	if _, isDamaged := k.bucket.originals[k.getNewestMapKey()]; !isDamaged {
+		return
+	}
+	root, err := clustermap.Decode(k.GetObject(clustermap.Key))
+	if err != nil || root.ClusterID != k.current.ClusterID {
+		return
+	}
+	version := root.Version
+	for _, key := range k.ListKeys(clustermap.NumberedKeyPrefix) {
+		_, number, _ := clustermap.ParseNumberedKey(key)
+		version = max(version, number)
+	}
+	if version < k.current.Version {
+		k.mapCommits.rolledBackVersion, k.mapCommits.rolledBackUntil = version, k.now
+	}
 }

@@ -70,7 +70,12 @@ func (r *run) maybeDamageObject() {
 		r.killAllNodesAfterFlush()
 	}
 	key := r.drawObjectKey()
-	r.SetObject(key, r.drawDamagedContent(key))
+	content := r.drawDamagedContent(key)
+	for content == nil && r.isOnlyEvidenceOfNewestMap(key) {
+		// The nodes start without their records here, so this loss leaves no evidence, which the guarantees state.
+		content = r.drawDamagedContent(key)
+	}
+	r.SetObject(key, content)
 	r.Coverage[PathDamagedObject]++
 	if isStopped {
 		r.startAllNodes()
