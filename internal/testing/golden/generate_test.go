@@ -3,6 +3,9 @@ package golden
 import (
 	"cmp"
 	"crypto/sha512"
+	"encoding/base32"
+	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -106,6 +109,7 @@ func (g *generator) writeRound(round int) {
 				Collection: "posts", Key: fmt.Sprint(round), Value: fmt.Appendf(nil, "%x", sha512.Sum512(value)),
 				IfAbsent: true,
 			},
+			{Collection: "documents", Key: fmt.Sprint(round), Value: buildDocument(value)},
 			{Collection: "profile", Key: "self", Value: value},
 			{Collection: "likes", Key: fmt.Sprint(round)},
 		}})
@@ -119,6 +123,17 @@ func (g *generator) writeRound(round int) {
 			{Collection: "likes", Key: fmt.Sprint(max(round-2, 0)), Delete: true},
 		}})
 	}
+}
+
+// buildDocument returns a value that has every alphabet of packed blocks, other bytes, and a short period.
+func buildDocument(seed []byte) []byte {
+	hash := sha512.Sum512(seed)
+	return fmt.Appendf(nil,
+		`{"at":"2027-01-02T03:04:05.%dZ","id":%q,"url":%q,"data":%q,`+
+			`"text":"plain words of %s. Is It A Sentence? 日本%s"}`,
+		binary.LittleEndian.Uint64(hash[:]), strings.ToLower(base32.StdEncoding.EncodeToString(hash[:20])),
+		base64.RawURLEncoding.EncodeToString(hash[:]), base64.RawStdEncoding.EncodeToString(hash[1:]),
+		seed, strings.Repeat("ab", 50))
 }
 
 func (g *generator) write(account *expectedAccount, write client.Write) {

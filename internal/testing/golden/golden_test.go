@@ -1,6 +1,7 @@
 package golden
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -10,12 +11,16 @@ import (
 	"testing"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
+	"github.com/wuhollow/qshard/internal/storage/table/lzpack"
 )
 
 func TestNodesReadGoldenBuckets(t *testing.T) {
@@ -89,6 +94,8 @@ func (f *fixture) checkCoverage() {
 		tables, err := manifest.Load(f.ctx, f.bucket, shard)
 		f.check(err)
 		found["several runs of tables"] = found["several runs of tables"] || len(tables.Runs) > 1
+		found["packed block"] = found["packed block"] ||
+			slices.ContainsFunc(tables.ListCurrentTables(), f.hasPackedBlock)
 		for _, member := range stored.Members {
 			contents, err := logstream.Stream{Client: f.bucket, ID: member.Incarnation}.Read(f.ctx,
 				&logstream.Request{Window: &logstream.Window{}, Shards: []record.ShardID{shard}})
@@ -113,6 +120,15 @@ func (f *fixture) checkCoverage() {
 			f.Fatalf("the bucket has no %s", feature)
 		}
 	}
+	if isFound := found["packed block"]; isFound != (stored.ClusterVersion >= clusterversion.V5) {
+		f.Fatalf("the presence of a packed block is %v at cluster version %d", isFound, stored.ClusterVersion)
+	}
+}
+
+func (f *fixture) hasPackedBlock(info *table.Info) bool {
+	object, err := f.bucket.Get(f.ctx, info.ID.ObjectKey(), bucket.Range{})
+	f.check(err)
+	return bytes.Contains(object.Data, []byte(lzpack.Magic))
 }
 
 func describeEntry(entry record.Entry, stream logstream.Contents) string {
