@@ -1,8 +1,11 @@
 package storage_test
 
 import (
+	"runtime"
+	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -58,5 +61,33 @@ func TestInheritedLogDelayCountsFromTakeoverOfStandby(t *testing.T) {
 		if count := f.owner.engine.GetStats().CheckpointCount; count != int64(expectedCount) {
 			t.Fatalf("%d checkpoints were written by %v, expected %d", count, f.now, expectedCount)
 		}
+	}
+}
+
+// A Standby has no Close, so its engine must neither count nor reference any of its memory.
+func TestDroppedStandbyLeavesNothingInItsEngine(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{IdleDelay: time.Hour})
+	f.write("alice", newPut("1", make([]byte, 100)))
+	f.write("alice")
+	engine := f.startNode().engine
+	expectedFreeBytes := engine.FreeBytes()
+	standby := engine.NewStandby(0, record.Checkpoint{})
+	var references []weak.Pointer[byte]
+	for _, original := range f.log {
+		entry := slices.Clone(original)
+		standby.Apply([]record.Entry{entry})
+		references = append(references, weak.Make(&entry[0]))
+	}
+	if indexBytes := standby.CountIndexBytes(); indexBytes <= 0 {
+		t.Fatalf("the index has %d bytes, expected some", indexBytes)
+	}
+	runtime.GC()
+	for index, reference := range references {
+		if reference.Value() != nil {
+			t.Errorf("entry %d is still reachable without the Standby", index+1)
+		}
+	}
+	if freeBytes := engine.FreeBytes(); freeBytes != expectedFreeBytes {
+		t.Errorf("FreeBytes is %d, expected %d", freeBytes, expectedFreeBytes)
 	}
 }
