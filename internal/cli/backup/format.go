@@ -89,6 +89,7 @@ func (g *generation) getStartTime() time.Time { return time.UnixMilli(g.startTim
 
 func (c *catalog) encode() []byte {
 	// Version 2 adds timelines and settings. Without any, the release of cluster version 4 can read the catalog.
+	// A source of cluster version 5 always has settings, which keeps that release from restoring its packed blocks.
 	format := catalogFormat
 	needsVersion2 := func(g generation) bool { return len(g.timelines) > 0 || g.settings.IsSet() }
 	if !slices.ContainsFunc(c.generations, needsVersion2) {
