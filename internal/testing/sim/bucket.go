@@ -217,7 +217,8 @@ func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedE
 	return exchange(ctx, request, func() (string, error) {
 		store := s.Node.bucket
 		// Any request may have begun in time, and then have been silent.
-		if expiryMs != 0 && !c.Settings.IgnoresExpiry && originMs+(c.now-uploadIdleTimeout).Milliseconds() >= expiryMs {
+		if expiryMs != 0 && !c.Settings.IgnoresExpiry &&
+			originMs+(c.now+c.bucketClockOffset-uploadIdleTimeout).Milliseconds() >= expiryMs {
 			c.tracef("bucket refuses the expired PUT of %s from %v", key, s.Process)
 			return "", bucket.ErrExpired
 		}

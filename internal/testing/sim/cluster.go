@@ -52,6 +52,10 @@ type Cluster struct {
 	// accountNames sorts the first accountCount names by shard.
 	accountNames [][]string
 	accountCount int
+
+	// bucketClockOffset is added to the bucket's clock. storeViolation is what the nodes' probes of the store report.
+	bucketClockOffset time.Duration
+	storeViolation    error
 }
 
 // NewCluster starts the nodes of a new cluster. A readable trace goes to traceOutput unless it is nil.

@@ -82,6 +82,18 @@ const (
 	PathArbitraryConfig
 	PathDuplicateEndpoint
 	PathRolledBackMap
+	PathForkedHistory
+	PathForeignRecord
+	PathEarlierCursor
+	PathDelayedMaps
+	PathRollbackAtCommit
+	PathRollbackWithDamage
+	PathRollbackToCopy
+	PathLostNumber
+	PathDifferingFlags
+	PathChangingRetention
+	PathChangedKeys
+	PathUnsafeStore
 	PathFinalErasure
 	PathCount
 )
@@ -156,6 +168,18 @@ var pathNames = [PathCount]string{
 	PathRepeatedPosition:        "a copy repeats the position of a discarded write",
 	PathArbitraryConfig:         "epoch that the controller did not choose",
 	PathDuplicateEndpoint:       "another machine starts at a running process's address",
+	PathForkedHistory:           "epochs of two histories are compared",
+	PathForeignRecord:           "a node starts with the record of other clusters",
+	PathEarlierCursor:           "cursor of an earlier release",
+	PathDelayedMaps:             "a process gets all frames but the maps",
+	PathRollbackAtCommit:        "the map is rolled back at a commit",
+	PathRollbackWithDamage:      "the map is rolled back, and later segments are damaged",
+	PathRollbackToCopy:          "only a proposal has the newest map",
+	PathLostNumber:              "a late commit finds its number lost",
+	PathDifferingFlags:          "finalization with differing flags",
+	PathChangingRetention:       "the retention changes during checkpoints",
+	PathChangedKeys:             "checked query of a backfill's changed keys",
+	PathUnsafeStore:             "the store is reported as unsafe",
 	PathRolledBackMap:           "start on a rolled-back map",
 	PathFinalErasure:            "late PUTs and a stalled process follow a final erasure",
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
@@ -25,7 +26,8 @@ func (r *run) maybeRollBackMap() {
 		r.requireRefusedRollback(before)
 		r.startAllNodes()
 	} else if r.RequireReady() && r.pollUntil(settleTimeout, r.areAllNodesSettled) {
-		r.requireNoticedRollback(before)
+		r.rollBack(r.ListKeys(clustermap.Key), before)
+		r.requireNoticedRollback(damageDeadline)
 	}
 	r.load.isPaused = false
 	r.restoreAndRequireService()
@@ -59,14 +61,13 @@ func (r *run) rollBack(keys []string, before map[string][]byte) {
 	}
 }
 
-// requireNoticedRollback rolls the map back under running nodes.
-func (r *run) requireNoticedRollback(before map[string][]byte) {
-	r.rollBack(r.ListKeys(clustermap.Key), before)
+// requireNoticedRollback follows a rollback under running nodes.
+func (r *run) requireNoticedRollback(timeout time.Duration) {
 	// A further commit repairs the rollback.
 	version := r.GetMap().Version
 	isNoticed := func() bool { return r.isDiagnosed(clustermap.Key) || r.GetMap().Version > version }
-	if !r.pollUntil(damageDeadline, isNoticed) {
-		r.failf("damage", "status does not name the map %v after its rollback", damageDeadline)
+	if !r.pollUntil(timeout, isNoticed) {
+		r.failf("damage", "status does not name the map %v after its rollback", timeout)
 	}
 }
 
@@ -110,12 +111,16 @@ func (r *run) requireRefusedRollback(before map[string][]byte) {
 		}
 		n.Restart()
 	}
-	if !r.RunUntil(damageDeadline, func() bool { return !slices.ContainsFunc(r.Nodes, (*Node).isRunning) }) {
-		r.failf("damage", "a node still runs %v after its start on a rolled-back map", damageDeadline)
-	}
+	r.requireAllNodesExit()
 	r.onExit = restart
 	for _, n := range r.Nodes {
 		n.lastMap = clustermap.LastMap{}
 	}
 	r.RestoreObjects()
+}
+
+func (r *run) requireAllNodesExit() {
+	if !r.RunUntil(damageDeadline, func() bool { return !slices.ContainsFunc(r.Nodes, (*Node).isRunning) }) {
+		r.failf("damage", "a node still runs %v after its start on a rolled-back map", damageDeadline)
+	}
 }

@@ -49,6 +49,9 @@ func (s *shardHistory) matchesReply(current accountVersion, query *record.Query,
 		return current.matchesReply(query, reply)
 	}
 	past := s.findPast(current, query)
+	if query.Kind == record.QueryChangedKeys {
+		return s.matchesChangedKeys(past, query, reply)
+	}
 	isCursorLost := !query.CursorRevision.IsZero() && !s.contains(current.position, query.CursorRevision)
 	isDeleted := !current.exists || !past.deletion.IsZero()
 	if _, hasCursorRow := searchRows(past.rows, query.Collection, query.Key); query.Snapshot != 0 && !hasCursorRow {

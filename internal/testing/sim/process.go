@@ -155,7 +155,7 @@ func (n *Node) startProcess() *Process {
 		initial, err := clustermap.LoadOrCreateVersion(ctx, client,
 			config.Identity, c.Settings.ShardCount, c.Settings.ClusterVersion)
 		if err == nil {
-			err = n.lastMap.Check(initial.Map)
+			err = n.lastMap.CheckHistory(ctx, client.WithMaxAttempts(3), initial.Map)
 		}
 		if err == nil {
 			config.Storage.Cache, err = p.openCache(initial.ClusterID)
@@ -194,10 +194,13 @@ func (p *Process) getCoreConfig() core.Config {
 		UploadIdleTimeout: uploadIdleTimeout,
 		Executor:          executor{p}, Store: bucketStore{p}, Network: dialer{p}, Logger: logger,
 		GetWallTimeMs: func() int64 { return originMs + (c.now + n.ClockOffset).Milliseconds() },
-		// The bucket's clock is right, and its dates have whole seconds.
-		GetBucketTimeMs: func() int64 { return originMs + c.now.Truncate(time.Second).Milliseconds() },
-		IsSaturated:     p.isSaturated,
-		OnExit:          func(err error) { p.isExiting, p.ExitErr = true, err },
+		// The bucket's dates have whole seconds.
+		GetBucketTimeMs: func() int64 {
+			return originMs + (c.now + c.bucketClockOffset).Truncate(time.Second).Milliseconds()
+		},
+		GetStoreViolation: func() error { return c.storeViolation },
+		IsSaturated:       p.isSaturated,
+		OnExit:            func(err error) { p.isExiting, p.ExitErr = true, err },
 	}
 }
 
@@ -256,6 +259,9 @@ func (p *Process) exit() {
 	case errors.Is(p.ExitErr, core.ErrDeclaredDead), errors.Is(p.ExitErr, logstream.ErrSealed):
 		// The map's checker decides whether the death was legitimate.
 		isExpected = c.GetMap().GetState(p.Incarnation) == clustermap.Dead
+	case p.Core == nil && p.Node.lastMap.ClusterID != "":
+		// Whoever has set the record decides whether the refusal was legitimate.
+		isExpected = true
 	case p.ExitErr != nil:
 		// A process refuses to take the node ID of a live one, or of one that it has just heard.
 		isExpected = errors.Is(p.ExitErr, core.ErrNodeIDInUse) && p.Node.moveCount > 0 || c.mayReportCorruption()

@@ -66,6 +66,7 @@ var phases = []struct {
 	{"damaged object", (*run).maybeDamageObject},
 	{"rolled-back map", (*run).maybeRollBackMap},
 	{"cold start", (*run).coldStart},
+	{"auxiliary run", (*run).maybeStartAuxiliaryRun},
 }
 
 // RunSeed simulates the cluster, workload and faults that seed selects. A readable trace goes to

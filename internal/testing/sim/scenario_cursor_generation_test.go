@@ -1,16 +1,11 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
-	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
-	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -55,23 +50,6 @@ func TestCursorWithoutGenerationBeyondCopyExpiresAfterFailover(t *testing.T) {
 			t.Errorf("after a %s, the section is %+v, expected cursor_expired", name, section)
 		}
 	}
-}
-
-// storeMapAsVersion2 rewrites a stopped cluster's map of version 4 without the times and skips of version 3.
-func (s *scenario) storeMapAsVersion2() {
-	m := s.GetMap().Clone()
-	m.CreatedMs, m.EpochTimeMs, m.EpochSkips = 0, 0, nil
-	s.checker.current = m
-	envelope := codec.Format{Magic: "QMAP", Version: uint8(clusterversion.V4)}
-	compressed, err := envelope.Open(clustermap.Encode(m))
-	s.require(err == nil, "a map of version 4: %v", err)
-	body, err := zstd.DecodeTo(nil, compressed)
-	s.require(err == nil, "a compressed body: %v", err)
-	const versionBytes, controllerBytes, flagsBytes, timesBytes = 8, 8, 1, 16
-	start := len(codec.AppendBytes(nil, m.ClusterID)) + versionBytes + controllerBytes + flagsBytes
-	envelope.Version = uint8(clusterversion.V2)
-	encoded := zstd.EncodeTo(envelope.Begin(nil), slices.Delete(body, start, start+timesBytes))
-	s.SetObject(clustermap.Key, envelope.End(encoded, 0))
 }
 
 // startWithCursorWithoutGeneration returns a cluster that has had no cold start, and a cursor for its present.

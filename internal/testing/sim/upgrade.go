@@ -68,7 +68,9 @@ func (f *releasedFormats) isNewerEntry(entry record.Entry) bool {
 	if entry.Kind() != record.EntryWrite {
 		return entry.Kind() > f.lastKind
 	}
-	return entry.Write().Encoded[len(record.RequestID{})]&^f.writeFlags != 0
+	write := entry.Write()
+	// No released version stores the marker in a backfill's deletion.
+	return write.Encoded[len(record.RequestID{})]&^f.writeFlags != 0 || write.DeleteAccount && write.OperationCount > 0
 }
 
 func isProposalPut(request *BucketRequest) bool {
