@@ -5,33 +5,25 @@ import "slices"
 // knownSurvivors names the safety mutations that only scripts and unit tests are known to catch, by the cause. A run
 // with --seeds fails for any other survivor. See journal/seeds-catch-mutations.md.
 var knownSurvivors = slices.Concat(
-	// No seed has the input: an earlier release, another cluster's cache, a backfill, differing flags, a broken store.
+	// No seed has the input, such as an earlier release.
 	[]string{
-		"accept-cursor-of-version-2", "default-unknown-retention", "deletion-marker-accepted-at-version-4",
-		"deletion-marker-ignored", "deletion-marker-ignored-in-history", "divergent_map_keeps_lease",
-		"erasure_ignores_puts_of_previous_release", "erasure_late_table_never_listed",
-		"expire-history-by-default-setting", "finalize-without-all-flags", "finalize-without-default-settings",
-		"node_accepts_former_cluster", "node_accepts_other_timeline", "node_accepts_rewritten_version",
-		"start-cursor-for-now-at-time", "store_violation_refuses_nothing",
+		"divergent_map_keeps_lease", "erasure_ignores_puts_of_previous_release", "erasure_late_table_never_listed",
 	},
 	// Seeds almost never reach the rule.
 	[]string{
-		"controller_trusts_relayed_fence", "durable_point_without_epoch", "give-lower-bound-beyond-map",
-		"operator_request_never_expires", "place-copy-without-timeline", "retain-checkpoint-without-versions",
-		"root_hides_rollback", "rule_07_follower_does_not_link", "rule_07_reported_loss_returns",
-		"rule_07_stale_end_links", "standby_keeps_replaced_entries", "start_ignores_proposal",
+		"controller_trusts_relayed_fence", "durable_point_without_epoch", "operator_request_never_expires",
+		"rule_07_follower_does_not_link", "rule_07_reported_loss_returns", "rule_07_stale_end_links",
+		"standby_keeps_replaced_entries",
 	},
 	// The mutation changes seeds, but no check fails: another rule covers for it, or a fault or a check is missing.
 	[]string{
-		"availability_erasure_postponed", "begin-first-timeline-at-next-epoch", "cold_start_ignores_omitted_process",
-		"erasure_denial_counts_as_expiry", "erasure_failed_load_confirms_cache",
-		"erasure_ignores_departed_holder", "erasure_ignores_down_holder",
-		"erasure_ignores_late_table", "erasure_ignores_successor", "erasure_ignores_watermarks",
-		"erasure_keeps_unclaimed_files", "erasure_permit_precedes_its_map", "erasure_precedes_expiry_of_segment",
-		"erasure_precedes_expiry_of_tables", "erasure_trusts_deletion", "erasure_watermark_omits_unclaimed_files",
-		"erasure_write_outlasts_permit", "late_map_commit_is_trusted", "obsolete_voter_counts_as_dead",
-		"paused_majority_confirms_itself", "poll_trusts_absent_number", "rule_07_loss_ignores_running_witness",
-		"rule_12_tail_not_flushed", "skipped_version_keeps_delay", "trust-paused-participant",
-		"unadopted_eviction_keeps_lease", "void_seal_accepted", "witness_stores_no_overdue_entries",
+		"availability_erasure_postponed", "erasure_denial_counts_as_expiry", "erasure_failed_load_confirms_cache",
+		"erasure_ignores_departed_holder", "erasure_ignores_down_holder", "erasure_ignores_late_table",
+		"erasure_ignores_successor", "erasure_ignores_watermarks", "erasure_keeps_unclaimed_files",
+		"erasure_permit_precedes_its_map", "erasure_precedes_expiry_of_segment", "erasure_precedes_expiry_of_tables",
+		"erasure_trusts_deletion", "erasure_watermark_omits_unclaimed_files", "erasure_write_outlasts_permit",
+		"obsolete_voter_counts_as_dead", "paused_majority_confirms_itself", "rule_07_loss_ignores_running_witness",
+		"rule_12_tail_not_flushed", "skipped_version_keeps_delay", "unadopted_eviction_keeps_lease",
+		"void_seal_accepted", "witness_stores_no_overdue_entries",
 	},
 )

@@ -58,6 +58,8 @@
 //   - Cold start: All processes are killed 5 s after the last write. They restart together or
 //     staggered, sometimes on each other's addresses. What must hold: P5. Every account and the change
 //     stream are read from the bucket alone.
+//   - Auxiliary run: About a quarter of the seeds end with a short run of another cluster, under one of the faults in
+//     auxiliaryRuns: forked histories, lost versions of the map, differing flags, a backfill, or an unsafe store.
 //
 // P5 means that each shard acknowledges a new write within 15 s.
 //

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -95,7 +94,8 @@ func (r *run) requireDistinctEpochs(copied *clustermap.Map, discarded *Cluster) 
 			if first.Epoch > copied.Shards[id].Current().Epoch && epoch.hasAppend &&
 				discarded.checker.shards[id].getEpoch(first.Epoch).hasAppend &&
 				discarded.GetMap().Timelines.GetRevision(first).Matches(r.GetMap().Timelines.GetRevision(first)) {
-				r.failf("P2", "the revisions of epoch %d of shard %d match those of a discarded history", first.Epoch, id)
+				r.failf("P2", "the revisions of epoch %d of shard %d match those of a discarded history",
+					first.Epoch, id)
 			}
 		}
 	}
@@ -106,12 +106,13 @@ func (r *run) requireDistinctEpochs(copied *clustermap.Map, discarded *Cluster) 
 func (r *run) requireRefusedRecord(discarded *clustermap.Map) {
 	r.commitMapsThrough(discarded.Version + r.random.Uint64N(3))
 	key := clustermap.GetNumberedKey(discarded)
-	isUnreadable := discarded.Timelines.GetCurrentID() != 0 && r.GetMap().Version > discarded.Version && r.drawChance(0.5)
+	isUnreadable := discarded.Timelines.GetCurrentID() != 0 && r.GetMap().Version > discarded.Version &&
+		r.drawChance(0.5)
 	if r.RunFor(time.Second); clustermap.IsTombstone(r.GetObject(key)) {
 		return
 	}
 	r.applyToRequests(Drop, func(request *BucketRequest) bool {
-		return isUnreadable && request.Key == key && request.Priority == bucket.PriorityMap && request.Process.Core == nil
+		return isUnreadable && request.Key == key && request.Process.Core == nil
 	})
 	if r.startWithRecord(clustermap.NewLastMap("bucket", discarded)) {
 		r.failf("damage", "a node whose last map is version %d of a discarded history has started", discarded.Version)

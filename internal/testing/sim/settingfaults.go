@@ -134,7 +134,8 @@ func (r *run) exportRetainedStates(s *shardHistory) {
 	for ; entry != nil && entry.Position().Index > s.manifest.History.StartIndex; entry = s.entries[entry.previous] {
 		if entry.Kind() == record.EntryWrite {
 			r.Send(r.GetOwner(s.id), r.NewQuery(record.Query{
-				Kind: record.QueryExport, Account: entry.write.Account, AtUs: entry.TimeUs(), Limit: record.MaxPageLimit,
+				Kind: record.QueryExport, Account: entry.write.Account, AtUs: entry.TimeUs(),
+				Limit: record.MaxPageLimit,
 			}))
 		}
 	}
