@@ -12,6 +12,9 @@ An independent model review found two paths on which the default of 72 hours rep
 version 4 without flags. If no running node has the flag, both now record 100 years, and status warns until a command sets the retention. Refusing instead would let one broken machine block an upgrade, and
 would stop a restore that the released docs describe.
 
+A random seed then found a finalization without any member's flags. The controller was a process that stopped before it had joined, and all members were down. It recorded the default erasure delay
+of 30 minutes in a cluster of 10 s, so an erasure was late, and a real node would have refused to start with its flag. The finalization and the first record now wait for the report of a member.
+
 ## Flags after creation
 
 | Option | Result |

@@ -17,14 +17,14 @@ func (c *Controller) RequestFinalization() {
 }
 
 // maybeFinalize checks the members of the very map that it changes, so an older process joins either
-// before that map, which prevents it, or never. It waits for a report of each that is up, since their flags become
-// the cluster's settings.
+// before that map, which prevents it, or never. It waits for a report of each that is up, and of at least one, since
+// their flags become the cluster's settings.
 func (c *Controller) maybeFinalize(u *update) {
 	isRequested := c.executor.Now() < c.finalizeUntil && u.next.ClusterVersion < clusterversion.Newest
 	isUnreported := func(member clustermap.Member) bool {
 		return member.State == clustermap.Up && u.reports.Find(member.Incarnation) == nil
 	}
-	if isRequested && len(u.reports.ListOlderProcesses(u.next)) == 0 &&
+	if isRequested && len(u.reports.ListOlderProcesses(u.next)) == 0 && u.hasMemberReport() &&
 		!slices.ContainsFunc(u.next.Members, isUnreported) {
 		u.next.ClusterVersion, u.hasChanges = clusterversion.Newest, true
 	}

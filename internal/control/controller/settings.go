@@ -31,7 +31,7 @@ func (c *Controller) RequestSettingsChange(changes settings.Assignments, revisio
 
 // updateSettings records the settings of a cluster that has none, or applies a requested change.
 func (c *Controller) updateSettings(u *update) {
-	if u.next.ClusterVersion < clusterversion.V5 {
+	if u.next.ClusterVersion < clusterversion.V5 || !u.next.Settings.IsSet() && !u.hasMemberReport() {
 		return
 	}
 	next, memberFlags := u.next.Settings, c.listMemberFlags(u)
@@ -52,6 +52,14 @@ func (c *Controller) updateSettings(u *update) {
 		next, u.hasChanges = next.Change(change.changes), true
 	}
 	u.next.Settings, u.next.IsInSync = next, next.CommitPolicy == settings.InSync
+}
+
+// hasMemberReport is false while only processes run that stop before they have joined. The first settings would then
+// be the defaults, which override the flags of all nodes, and refuse their next start.
+func (u *update) hasMemberReport() bool {
+	return slices.ContainsFunc(u.reports, func(report nodereport.Received) bool {
+		return u.next.FindMember(report.Sender) != nil
+	})
 }
 
 // isRetentionUnknown reports whether the cluster has history from before its settings, and only nodes that are absent

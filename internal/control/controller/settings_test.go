@@ -29,3 +29,18 @@ func TestRestoreWithoutSettingsTakesNoDefaultRetention(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstSettingsWaitForReportOfMember(t *testing.T) {
+	const nonmember = 99
+	f := newSwapFixture(t)
+	f.current.ClusterVersion, f.current.Settings = clusterversion.V5, settings.Record{}
+	report := &nodereport.Report{SettingFlags: settings.Assignments{"erasure-delay": "5m"}}
+	u := &update{next: f.current.Clone(), reports: nodereport.Set{{Report: report, Sender: nonmember}}}
+	if f.updateSettings(u); u.next.Settings.IsSet() {
+		t.Fatalf("the settings %v are recorded without the report of a member", u.next.Settings.Format())
+	}
+	u.reports[0].Sender = 1
+	if f.updateSettings(u); u.next.Settings.ErasureDelay != 5*time.Minute {
+		t.Errorf("the settings are %v, expected the member's erasure-delay=5m", u.next.Settings.Format())
+	}
+}

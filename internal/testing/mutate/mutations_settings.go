@@ -16,6 +16,10 @@ var settingsMutations = []mutation{
 		withTest("testing/sim", "TestDelayedSettingsRequestUndoesNoLaterChange"),
 	disable("finalize-without-all-flags", "control/controller/finalization.go", "member.State == clustermap.Up").
 		withTest("control/controller", "TestFinalizationWaitsForEachMembersFlags"),
+	replace("finalize-without-member", "control/controller/finalization.go", " && u.hasMemberReport()", "").
+		withTest("testing/sim", "TestScenarioFirstSettingsNeedMemberFlags"),
+	disable("record-settings-without-member", settingsFile, "!u.hasMemberReport()").
+		withTest("control/controller", "TestFirstSettingsWaitForReportOfMember"),
 	disable("retain-checkpoint-without-versions", "storage/checkpoint.go", "hasWrite && !isRetained").
 		withTest("storage", "TestRetentionRaisedDuringCheckpointLeavesNoGapInHistory"),
 	disable("default-unknown-retention", settingsFile, "u.isRetentionUnknown(c.current.Map)").
