@@ -41,7 +41,8 @@ marks p dead replaces a version of that run, at T + 5 s or later. Every map that
 Passing a confirmation on changes neither V nor t. The lease ends by T + 4 s. The last second covers the drift between two clocks. A lease counts on the monotonic
 and on the wall clock, whichever has advanced more, because the first stops while a machine is suspended.
 
-The argument needs that a dead voter echoes nothing. That holds after a clean stop, a proof by address and a true statement. A member that rule 4 or rule 7
+The argument needs that a dead voter echoes nothing. That holds after a proof by address and a true statement. We assumed it for a clean stop too, until a seed
+showed a process that ran on for 8 s, because the reply to its seal was lost. It now withdraws its vote before it sends the seal. A member that rule 4 or rule 7
 marks dead is a voter of no remaining entry, and of no later quorum.
 
 **Why the map stores earlier quorums.** The current map does not tell which majorities exist. Two of three nodes can be cut off, and the cluster can then grow to nine.

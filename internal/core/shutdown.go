@@ -65,6 +65,8 @@ func (c *Core) tickShutdown() {
 	case phaseFlushing:
 		if c.host.IsFlushed() && (c.isCleanedUp() || elapsed > cleanupTimeout) {
 			c.enterPhase(phaseSealing)
+			// The seal proves this process's end as soon as it is stored, and its reply may never come.
+			c.peers.WithdrawVote()
 			c.stream.SealCleanly(c.completeSeal)
 		}
 	case phaseSealed:

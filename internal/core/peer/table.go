@@ -75,6 +75,7 @@ type Table struct {
 
 	requestsProbesUntil time.Duration
 	echoScratch         []time.Duration
+	isVoteWithdrawn     bool
 }
 
 // NewTable returns a Table without links.

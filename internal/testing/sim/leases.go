@@ -33,15 +33,18 @@ func (k *checker) checkAdoptedMap(p *Process, adopted *clustermap.Map) {
 
 // findEchoEnd returns until when p can have confirmed version to its peers.
 func (k *checker) findEchoEnd(p *Process, version uint64) time.Duration {
+	end := time.Duration(math.MaxInt64)
+	if stream := k.getStream(p.Incarnation); stream.wasClean {
+		end = stream.stoppedAt
+	} else if p.isEnded {
+		end = p.history.lastIterationAt
+	}
 	for _, adopted := range p.history.adoptedMaps {
 		if adopted.Version > version {
-			return adopted.at
+			return min(end, adopted.at)
 		}
 	}
-	if p.isEnded || k.getStream(p.Incarnation).wasClean {
-		return p.history.lastIterationAt
-	}
-	return math.MaxInt64
+	return end
 }
 
 // findMajorityEnd returns until when most of the members that m shows as up can have confirmed it.

@@ -25,6 +25,8 @@ type streamHistory struct {
 	isSealed, isClean bool
 	// wasClean stays true when the clean seal is damaged: its process has stopped all the same.
 	wasClean bool
+	// stoppedAt is when the clean seal was last stored.
+	stoppedAt time.Duration
 	// sealedAt, unless 0, is when another process first sealed it.
 	sealedAt time.Duration
 	// deletedCount is one more than the highest slot that has been deleted.
@@ -195,7 +197,7 @@ func (k *checker) observeSeal(writer *Process, id clustermap.Incarnation, sequen
 		k.failf("P1", "%v sealed the stream of %v at %d, beyond its first free slot %d",
 			writer, owner, sequence, stream.flushedCount)
 	case writer == owner:
-		stream.isSealed, stream.isClean, stream.wasClean = true, true, true
+		stream.isSealed, stream.isClean, stream.wasClean, stream.stoppedAt = true, true, true, k.now
 		k.Coverage[PathCleanSeal]++
 		k.checkCleanSeal(owner)
 	default:

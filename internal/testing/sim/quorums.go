@@ -183,11 +183,20 @@ func (k *checker) checkConfirmed(p *Process, s *shardHistory, arrived arrival) {
 // checkRejection requires that p's ownership is in the bucket before it rejects a write. If it were lost, the next
 // owner could continue an earlier log, in which an attempt of that write has succeeded.
 func (k *checker) checkRejection(p *Process, s *shardHistory, call *Call, newest record.Epoch) {
-	epoch := s.getEpoch(newest)
-	for ; epoch.config.Owner() == p.Incarnation; epoch = s.getEpoch(max(epoch.base.Epoch, 1)) {
+	for epoch := s.getEpoch(newest); epoch.config.Owner() == p.Incarnation; {
 		if epoch.number == 1 || epoch.storedIndex > 0 {
 			return
 		}
+		previous := max(epoch.base.Epoch, 1)
+		if !epoch.isStarted {
+			// Its start entry has not left the owner, which then continued the last log that had started.
+			for _, earlier := range s.epochs[:s.countEpochsBefore(epoch.number)] {
+				if earlier.isStarted {
+					previous = earlier.number
+				}
+			}
+		}
+		epoch = s.getEpoch(previous)
 	}
 	k.failf("invariant", "%v rejected %v before any entry of its ownership was in the bucket", p, call)
 }
