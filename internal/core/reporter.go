@@ -75,6 +75,9 @@ func (c *Core) buildReport() *nodereport.Report {
 	if !c.isAdmitted && c.sealCheckCount == 0 {
 		report.Join = &c.config.Identity
 	}
+	if c.current.ClusterVersion < clusterversion.V5 {
+		report.KernelID = c.config.Identity.KernelID
+	}
 	c.addPredecessors(report)
 	return report
 }

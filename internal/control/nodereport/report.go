@@ -18,6 +18,8 @@ import (
 type Report struct {
 	// Join is set until the node finds itself in the map.
 	Join *clustermap.Identity `json:",omitzero"`
+	// KernelID is set while the map has version 4, which cannot store it. The finalization adds it.
+	KernelID string `json:",omitzero"`
 	// Replaces and Displaces name the members with the sender's node ID and endpoint, in a map that the sender held
 	// while it held that endpoint. The first have its KernelID too, and so are provably dead. The others may
 	// be running on another machine with the same address.

@@ -29,6 +29,8 @@ var leaseMutations = []mutation{
 		withTest("control/membership", "TestSkippedVersionRestartsDelay"),
 	replace("statement_applies_at_once", deathsFile, " && period.down.HasLasted(d.Now, d.DeclarationDelay)", "").
 		withTest("testing/sim", "TestDuplicateEndpointsCauseNoStaleRead"),
+	replace("sealing_process_confirms_map", "core/shutdown.go", "c.peers.WithdrawVote()", "").
+		withTest("testing/sim", "TestScenarioProcessWithUnansweredSealRenewsNoLease"),
 	replace("address_proves_death", "core/reporter.go", " && member.KernelID == kernelID", "").
 		withTest("testing/sim", "TestDuplicateEndpointsCauseNoStaleRead"),
 	replace("declaration_ignores_renewals", deathsFile, "d.GetBucketSilence(member) >= d.DeclareDeadAfter && ", "").

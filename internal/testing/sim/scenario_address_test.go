@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
 // Other machines start the replicas' node IDs at the same addresses, while the replicas run behind a partition.
@@ -58,5 +60,17 @@ func TestRebootOfAllNodesIsWritableInTime(t *testing.T) {
 		outage := s.restartAllNodes((*Node).Reboot, 500*time.Millisecond)
 		s.t.Log(outage)
 		s.require(outage <= FailoverDeadline, "a recovery in time, but the outage lasted %v", outage)
+	})
+}
+
+func TestFirstRestartAfterUpgradeWaitsForNoLease(t *testing.T) {
+	settings := NewSettings(6)
+	settings.ClusterVersion = clusterversion.Oldest
+	runScenario(t, settings, func(s *scenario) {
+		s.FinalizeUpgrade()
+		s.RunFor(FailoverDeadline)
+		s.require(s.GetMap().ClusterVersion == clusterversion.Newest, "a finalized upgrade")
+		outage := s.restartAllNodes((*Node).Restart, time.Millisecond)
+		s.require(outage < 5*time.Second, "no wait after a restart, but the outage lasted %v", outage)
 	})
 }
