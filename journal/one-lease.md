@@ -42,7 +42,9 @@ Passing a confirmation on changes neither V nor t. The lease ends by T + 4 s. Th
 and on the wall clock, whichever has advanced more, because the first stops while a machine is suspended.
 
 The argument needs that a dead voter echoes nothing. That holds after a proof by address and a true statement. We assumed it for a clean stop too, until a seed
-showed a process that ran on for 8 s, because the reply to its seal was lost. It now withdraws its vote before it sends the seal. A member that rule 4 or rule 7
+showed a process that ran on for 8 s, because the reply to its seal was lost. It now withdraws its vote before it sends the seal, and leaves itself out of its own majority.
+It still passes confirmations on. At first it did not, and an independent model review stopped the controller and both standbys of 24 nodes in an outage of the bucket: only those
+three had links to a majority, so the owner's reads ended. A node of the release ignores the withdrawal, and takes no confirmation from such a process. A member that rule 4 or rule 7
 marks dead is a voter of no remaining entry, and of no later quorum.
 
 **Why the map stores earlier quorums.** The current map does not tell which majorities exist. Two of three nodes can be cut off, and the cluster can then grow to nine.

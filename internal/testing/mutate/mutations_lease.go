@@ -31,6 +31,8 @@ var leaseMutations = []mutation{
 		withTest("testing/sim", "TestDuplicateEndpointsCauseNoStaleRead"),
 	replace("sealing_process_confirms_map", "core/shutdown.go", "c.peers.WithdrawVote()", "").
 		withTest("testing/sim", "TestScenarioProcessWithUnansweredSealRenewsNoLease"),
+	replace("sealing_process_counts_own_vote", "core/peer/confirmation.go", " && !t.isVoteWithdrawn {", " {").
+		withTest("testing/sim", "TestScenarioProcessWithUnansweredSealRenewsNoLease"),
 	replace("address_proves_death", "core/reporter.go", " && member.KernelID == kernelID", "").
 		withTest("testing/sim", "TestDuplicateEndpointsCauseNoStaleRead"),
 	replace("declaration_ignores_renewals", deathsFile, "d.GetBucketSilence(member) >= d.DeclareDeadAfter && ", "").

@@ -34,10 +34,11 @@ func (k *checker) checkAdoptedMap(p *Process, adopted *clustermap.Map) {
 // findEchoEnd returns until when p can have confirmed version to its peers.
 func (k *checker) findEchoEnd(p *Process, version uint64) time.Duration {
 	end := time.Duration(math.MaxInt64)
-	if stream := k.getStream(p.Incarnation); stream.wasClean {
-		end = stream.stoppedAt
-	} else if p.isEnded {
+	if p.isEnded {
 		end = p.history.lastIterationAt
+	}
+	if stream := k.getStream(p.Incarnation); stream.wasClean {
+		end = min(end, stream.stoppedAt)
 	}
 	for _, adopted := range p.history.adoptedMaps {
 		if adopted.Version > version {

@@ -3,7 +3,9 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
@@ -16,9 +18,7 @@ func TestScenarioProcessWithUnansweredSealRenewsNoLease(t *testing.T) {
 		stopping := s.second
 		side := []*Process{s.owner, s.first, stopping}
 		seal := s.matchRequests(HoldReply, func(request *BucketRequest) bool {
-			_, _, isSlot := parseSlotKey(request.Key)
-			return request.Process == stopping && isSlot && request.Method == MethodPut &&
-				logstream.IsSeal(len(request.Data))
+			return request.Process == stopping && isSealPut(request)
 		})
 		s.isolate(side...)
 		outage := s.matchRequests(Drop, func(request *BucketRequest) bool {
@@ -34,4 +34,38 @@ func TestScenarioProcessWithUnansweredSealRenewsNoLease(t *testing.T) {
 		outage.Remove()
 		seal.removeAndRelease()
 	})
+}
+
+// Only the controller and its standbys have links to a majority of so many nodes. They still send heartbeats while
+// they wait for their seals, so no other node replaces them.
+func TestScenarioSealingProcessesRelayConfirmationsInBucketOutage(t *testing.T) {
+	runScenario(t, newQuorumSettings(24), func(s *scenario) {
+		s.RunFor(FailoverDeadline)
+		var stopping []*Process
+		for _, member := range membership.ListSuccession(s.GetMap())[:3] {
+			stopping = append(stopping, s.checker.byIncarnation[member.Incarnation])
+		}
+		if slices.Contains(stopping, s.owner) {
+			s.t.Skip("this seed makes the owner the controller or a standby")
+		}
+		hasSentSeal := map[*Process]bool{}
+		outage := s.matchRequests(Drop, func(request *BucketRequest) bool {
+			if isSealPut(request) {
+				hasSentSeal[request.Process] = true
+			}
+			return true
+		})
+		for _, p := range stopping {
+			p.Stop()
+		}
+		s.RunFor(40 * time.Second)
+		s.require(len(hasSentSeal) == len(stopping), "a seal of each of %v", stopping)
+		s.requireValue(s.Wait(s.Send(s.owner, s.newGet("initial"))), "flushed")
+		outage.Remove()
+	})
+}
+
+func isSealPut(request *BucketRequest) bool {
+	_, _, isSlot := parseSlotKey(request.Key)
+	return isSlot && request.Method == MethodPut && logstream.IsSeal(len(request.Data))
 }
