@@ -54,7 +54,7 @@ The simulator's checks once demanded more than two of these rows allow:
 
 - Seed 30005415 crashed all nodes 0.46 s after a commit, before `map` had it, and removed that number. The version had begun no epoch and added no process, and simulated nodes start without
   their records, so the bucket equalled that before the commit. Only waiting for `map` before each use of a version would prevent that, at a second round trip in each failover. The random damage now
-  removes no object for which all three hold: it commits the newest version, `map` is older, and no process runs. It still corrupts that object, and a script shows that the records refuse the start.
+  removes no object for which all four hold: it commits the newest version, `map` is older, no epoch that it began has a flush, and no process runs. It still corrupts that object, and a script shows that the records refuse the start.
 - In seed 1030002861 a paused owner renewed its lease from the rolled-back map, and accepted a write that no follower acknowledged. The checker now grants a lease to a process whose
   version was the newest in the bucket within the last 4 s. It still rejects each wrong result, and each commit.
 

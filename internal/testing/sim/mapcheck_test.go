@@ -285,3 +285,24 @@ func TestOnlyRecordsShowLossOfNumberThatRootLacksAfterCrash(t *testing.T) {
 	s.crashAllNodes()
 	s.require(!s.isOnlyEvidenceOfNewestMap(s.getNewestMapKey()), "evidence in the root")
 }
+
+func TestFlushShowsLossOfNumberThatRootLacksAfterCrash(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newQuorumSettings(4))
+	s.RunFor(FailoverDeadline)
+	rootPuts := s.matchRequests(Drop,
+		func(request *BucketRequest) bool { return request.Method == MethodPut && request.Key == clustermap.Key })
+	epoch := s.GetConfig(0).Epoch
+	s.second.Crash()
+	s.waitUntil("a new epoch", func() bool { return s.GetConfig(0).Epoch > epoch })
+	frozen := s.freezeMap()
+	s.waitUntil("a flush in that epoch", s.checker.hasFlushInNewestMap)
+	s.crashAllNodes()
+	rootPuts.Remove()
+	frozen.Remove()
+	key := s.getNewestMapKey()
+	s.require(s.checker.mapCommits.rootVersion < s.GetMap().Version, "a root without the newest version")
+	s.require(!s.isOnlyEvidenceOfNewestMap(key), "evidence in the flush")
+	s.RemoveObject(key)
+	s.requireRefusedStart("it lacks epoch")
+}

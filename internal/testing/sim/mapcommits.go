@@ -97,10 +97,22 @@ func (c *Cluster) getNewestMapKey() string {
 	return clustermap.Key
 }
 
-// isOnlyEvidenceOfNewestMap reports whether neither the root nor a running process can show the loss of key.
+// isOnlyEvidenceOfNewestMap reports whether no root, flush or running process can show the loss of key.
 func (c *Cluster) isOnlyEvidenceOfNewestMap(key string) bool {
 	return key == c.getNewestMapKey() && c.checker.mapCommits.rootVersion < c.GetMap().Version &&
-		!slices.ContainsFunc(c.Nodes, (*Node).isRunning)
+		!slices.ContainsFunc(c.Nodes, (*Node).isRunning) && !c.checker.hasFlushInNewestMap()
+}
+
+// hasFlushInNewestMap reports whether the bucket has an entry of an epoch that the newest version began.
+func (k *checker) hasFlushInNewestMap() bool {
+	for _, s := range k.shards {
+		for _, epoch := range s.epochs {
+			if epoch.storedIndex > 0 && epoch.configuredIn != nil && epoch.configuredIn.Version == k.current.Version {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // recordMapRollback notes whether the root and the numbered objects all lack the newest versions at this time.
