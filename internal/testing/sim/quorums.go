@@ -54,7 +54,9 @@ func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epoc
 	holdsBase := func(p *Process) bool { return !k.isDead(p) && s.contains(s.logEnds[p], base) }
 	isInLog := s.isStored(base) || slices.ContainsFunc(k.processes, holdsBase)
 	for _, report := range s.lossReports {
-		if previous.Epoch < report.Epoch && base.IsAfter(report.LastPosition) && !isInLog {
+		// Processes that were falsely declared dead can still start an earlier epoch, which the report has superseded.
+		isSuperseded := started.number < report.Epoch && k.isDead(owner)
+		if previous.Epoch < report.Epoch && base.IsAfter(report.LastPosition) && !isInLog && !isSuperseded {
 			k.failf("invariant", "epoch %d of shard %d starts after %v, although all after %v was reported as lost",
 				started.number, s.id, tracePosition(base), tracePosition(report.LastPosition))
 		}
