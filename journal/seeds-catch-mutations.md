@@ -60,6 +60,31 @@ They found three gaps in the product. Each needs damage to the bucket or a copy,
 - **A bad segment hides its stream's bound.** If a rolled-back map omits a process whose only segments are below its bound, and the last is damaged or unreadable, the summary drops the bound's floors too, and the start goes on. 4 of 1,147 runs.
 - **A copy that is put back within about 2 s of the controller's pause.** Its reports have not expired, so it takes the ended processes for running, and begins no timeline. 2 of 500 runs. The run now takes 5 s to put a copy back.
 
+## Erasure
+
+Its 17 survivors did cover for each other, but none was redundant. Under an erasure delay of seconds, every wait ends before that for the expiry of PUTs. One seed of 25 now has phases of its own
+(`erasureseeds.go`), and the others keep their traces. All 17 fail within the first 1,000 seeds. The numbers are the first seed that was seen to fail.
+
+| Change | Mutations, without the prefix `erasure_` |
+|---|---|
+| **A PUT that the bucket would still accept counts as stored** at a final report, so no late delivery has to meet the right moment. Failing PUTs move the last expiry beyond the other waits | `precedes_expiry_of_tables` 87, `ignores_departed_holder` 87, `precedes_expiry_of_segment` 237 |
+| The same, while the start of the next epoch cannot be flushed | `ignores_down_holder` 87 |
+| The same in a bucket that ignores expiries, and for a while denies such PUTs | `denial_counts_as_expiry` 712 |
+| In every seed: no PUT expires over a lifetime after the commit of a map that its sender lacks | `permit_precedes_its_map` 2 |
+| **An erasure delay of 4 minutes**, under which a cache outlasts the PUTs. Caches cannot read the manifest, or a node returns with an old disk. Queries go on after the first report | `ignores_watermarks` 12, `failed_load_confirms_cache` 187, `keeps_unclaimed_files` 262, `ignores_successor` 512, `watermark_omits_unclaimed_files` 512 |
+| DELETEs that are confirmed and not applied | `trusts_deletion` 137, `ignores_late_table` 212 |
+| No read of the map succeeds, and each acknowledged write must still be flushed | `write_outlasts_permit` 12 |
+| A late table, and then a pause of all processes, so that hours cost few events | `ignores_puts_of_previous_release` 262, `late_table_never_listed` 862 |
+| Continual deletions at the shortest erasure delay | `availability_erasure_postponed` 487 |
+
+Drawing each of six faults independently caught 13. The other four followed several changes together: more specific faults, and only one to three at a time, since each further one can delay the report until the missing wait has passed.
+`availability_erasure_postponed`, `keeps_unclaimed_files` and `ignores_departed_holder` each failed in only 2 of 60 such seeds, so a change of the traces can move them beyond seed 1,000.
+
+At cluster version 4 a process that is down repeats its PUT for ever. A report was wrongly blamed for an object that it had stored again during the query, which `late_puts` excludes.
+
+**An open bug.** The owner tests the expiry with an expired PUT and then a valid one. If a denial of both ends between them, a bucket that ignores expiries counts as enforcing them until the process ends,
+and the reply omits `late_puts`. `denyExpiringPuts` never ends its fault at that point.
+
 ## Wrong guesses
 
 Most first failures of an invariant were its own errors:

@@ -7,7 +7,7 @@ import "slices"
 var knownSurvivors = slices.Concat(
 	// No seed has the input, such as an earlier release.
 	[]string{
-		"divergent_map_keeps_lease", "erasure_ignores_puts_of_previous_release", "erasure_late_table_never_listed",
+		"divergent_map_keeps_lease",
 	},
 	// Seeds almost never reach the rule.
 	[]string{
@@ -17,11 +17,6 @@ var knownSurvivors = slices.Concat(
 	},
 	// The mutation changes seeds, but no check fails: another rule covers for it, or a fault or a check is missing.
 	[]string{
-		"availability_erasure_postponed", "erasure_denial_counts_as_expiry", "erasure_failed_load_confirms_cache",
-		"erasure_ignores_departed_holder", "erasure_ignores_down_holder", "erasure_ignores_late_table",
-		"erasure_ignores_successor", "erasure_ignores_watermarks", "erasure_keeps_unclaimed_files",
-		"erasure_permit_precedes_its_map", "erasure_precedes_expiry_of_segment", "erasure_precedes_expiry_of_tables",
-		"erasure_trusts_deletion", "erasure_watermark_omits_unclaimed_files", "erasure_write_outlasts_permit",
 		"obsolete_voter_counts_as_dead", "paused_majority_confirms_itself", "rule_07_loss_ignores_running_witness",
 		"rule_12_tail_not_flushed", "skipped_version_keeps_delay", "unadopted_eviction_keeps_lease",
 		"void_seal_accepted", "witness_stores_no_overdue_entries",

@@ -59,6 +59,11 @@ type objectStore struct {
 	objects map[string]storedObject
 	// onStored, unless nil, follows each PUT that is applied.
 	onStored func(key string)
+	// onSent, unless nil, precedes each attempt of a PUT.
+	onSent func(sentPut)
+	// ignoresDeletion and deniesPut, unless nil, select the requests of those faults.
+	ignoresDeletion func(key string) bool
+	deniesPut       func(sentPut) bool
 	// keys is sorted.
 	keys []string
 	// olderVersions has the contents that PUTs have replaced, oldest first.
@@ -214,11 +219,12 @@ func (s bucketStore) Put(ctx context.Context, key string, data []byte, expectedE
 		return "", err
 	}
 	c.checker.observeSubmission(request)
+	if c.bucket.onSent != nil {
+		c.bucket.onSent(sentPut{request, expiryMs})
+	}
 	return exchange(ctx, request, func() (string, error) {
 		store := s.Node.bucket
-		// Any request may have begun in time, and then have been silent.
-		if expiryMs != 0 && !c.Settings.IgnoresExpiry &&
-			originMs+(c.now+c.bucketClockOffset-uploadIdleTimeout).Milliseconds() >= expiryMs {
+		if c.hasExpired(expiryMs) || store.deniesPut != nil && store.deniesPut(sentPut{request, expiryMs}) {
 			c.tracef("bucket refuses the expired PUT of %s from %v", key, s.Process)
 			return "", bucket.ErrExpired
 		}
@@ -306,6 +312,8 @@ func (s bucketStore) Delete(ctx context.Context, keys []string) error {
 		for _, key := range keys {
 			if s.usesCopiedBucket() {
 				s.Node.bucket.remove(key)
+			} else if c.bucket.ignoresDeletion != nil && c.bucket.ignoresDeletion(key) {
+				c.tracef("bucket ignores the deletion of %s for %v", key, s.Process)
 			} else if _, exists := c.bucket.objects[key]; exists || c.bucket.originals[key] != nil {
 				c.tracef("bucket deletes %s for %v", key, s.Process)
 				c.checker.observeDeletion(s.Process, key)

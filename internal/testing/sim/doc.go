@@ -61,6 +61,16 @@
 //   - Auxiliary run: About a quarter of the seeds end with a short run of another cluster, under one of the faults in
 //     auxiliaryRuns: forked histories, lost versions of the map, differing flags, a backfill, or an unsafe store.
 //
+// One seed of 25 has only the repair, the following phases, the cold start and any auxiliary run. It keeps its
+// cluster version, and may have an erasure delay of minutes.
+//
+//   - Continual deletions: They arrive more often than checkpoints end. What must hold: The erasure delay.
+//   - Disturbed erasure: PUTs of tables or segments keep failing, a holder is evicted, a node returns with an
+//     old disk, caches cannot follow the manifest, or the bucket ignores DELETEs or denies expiring PUTs. What
+//     must hold: At each report the values are in no object, cache or unexpired PUT.
+//   - Expired permits: No node can read the map. What must hold: Each acknowledged write is flushed.
+//   - Late table: A PUT without an expiry follows the erasure by far. What must hold: A listing collects it.
+//
 // P5 means that each shard acknowledges a new write within 15 s.
 //
 // # Faults
@@ -104,7 +114,7 @@
 //     reads, matches the model.
 //   - Erasure: Once the nodes report an erasure, no table or segment has an earlier value of the
 //     account, and no later PUT stores one. That last part needs cluster version 5, and a bucket that
-//     refuses expired PUTs.
+//     refuses expired PUTs. No PUT expires over a lifetime after a map that its sender lacks.
 //   - Invariants: Each step of the safety argument holds when it is taken, whether or not a wrong answer
 //     follows. A durable point is committed and stored; an answer has all that its sender acknowledged; an
 //     epoch starts on enough answers; a result follows a confirmation and a lease; a process that may

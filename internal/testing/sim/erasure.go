@@ -68,9 +68,11 @@ func (write *writeHistory) isErasedBy(deletion *logEntry) bool {
 
 // findUnerased returns an error that names an object with a value that one of deletions must erase, or
 // nil. It searches the objects with the given keys, except for the orphans that were stored at or after lateAt.
+// Unless lateAt is 0, it also omits what a process that was not up has stored since then.
 func (w *workload) findUnerased(deletions []*logEntry, keys []string, lateAt time.Duration) error {
 	for _, key := range keys {
-		if storedAt, isOrphan := w.checker.orphanedAt[key]; isOrphan && storedAt >= lateAt {
+		if storedAt, isOrphan := w.checker.orphanedAt[key]; isOrphan && storedAt >= lateAt ||
+			lateAt > 0 && w.checker.storedByAbsentAt[key] >= lateAt {
 			continue
 		}
 		object := w.bucket.objects[key]

@@ -30,6 +30,8 @@ type checker struct {
 
 	// orphanedAt has the time of the last PUT of each key for which isOrphan held.
 	orphanedAt map[string]time.Duration
+	// storedByAbsentAt has the time of the last PUT of each key whose sender was not up.
+	storedByAbsentAt map[string]time.Duration
 
 	frameScratch Frame
 }
@@ -99,7 +101,8 @@ func newChecker(c *Cluster) checker {
 	k := checker{
 		Cluster: c, current: &clustermap.Map{Shards: make([]clustermap.Shard, c.Settings.ShardCount)},
 		streams: map[clustermap.Incarnation]*streamHistory{}, writes: map[record.RequestID]*writeHistory{},
-		orphanedAt: map[string]time.Duration{}, requestedRevisions: map[uint64]bool{},
+		orphanedAt:       map[string]time.Duration{},
+		storedByAbsentAt: map[string]time.Duration{}, requestedRevisions: map[uint64]bool{},
 	}
 	for id := range record.ShardID(c.Settings.ShardCount) {
 		k.shards = append(k.shards, &shardHistory{

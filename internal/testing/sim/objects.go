@@ -109,6 +109,9 @@ func (k *checker) observeStored(request *BucketRequest) {
 	if k.isOrphan(request) {
 		k.orphanedAt[request.Key] = k.now
 	}
+	if k.current.GetState(request.Process.Incarnation) != clustermap.Up {
+		k.storedByAbsentAt[request.Key] = k.now
+	}
 	k.Coverage.countIf(PathStoredAnswer, isAnswersKey(request.Key))
 	if err != nil {
 		k.failf("P4", "%v stored %s, which is malformed: %v", request.Process, request.Key, err)

@@ -44,10 +44,12 @@ type run struct {
 	isFocused   bool
 }
 
-var phases = []struct {
+type phase struct {
 	name string
 	run  func(*run)
-}{
+}
+
+var phases = []phase{
 	{"faults", (*run).injectFaults},
 	{"repair", (*run).recover},
 	{"start on a copy", (*run).maybeStartOnCopy},
@@ -76,7 +78,7 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 	c := r.Cluster
 	defer c.Close()
 	var err error
-	for _, phase := range phases {
+	for _, phase := range r.selectPhases() {
 		r.isFocused = phase.name == r.focusedName
 		for count := 0; count == 0 || r.isFocused && count < focusedRunCount && c.violation == nil; count++ {
 			c.tracef("phase: %s", phase.name)
@@ -92,14 +94,30 @@ func RunSeed(seed uint64, traceOutput io.Writer) Result {
 }
 
 func startRun(seed uint64, traceOutput io.Writer) *run {
-	c := NewCluster(drawSettings(seed), traceOutput)
+	settings := drawSettings(seed)
+	if settings.favorsErasures = seed%erasureSeedInterval == 12; settings.favorsErasures {
+		settings.applyErasureBias()
+	}
+	c := NewCluster(settings, traceOutput)
 	c.tracef("settings %+v", c.Settings)
 	r := &run{Cluster: c, load: startWorkload(c), probes: make([]*availabilityProbe, c.Settings.ShardCount)}
+	if c.Settings.favorsErasures {
+		// Its cluster version stays, and the check of memory would take most of its idle time.
+		r.focusedName = "disturbed erasure"
+		return r
+	}
 	c.WatchMemory(memoryCheckInterval)
 	r.scheduleFinalization()
 	r.scheduleSettingsChanges()
 	r.focusedName = r.drawFocus()
 	return r
+}
+
+func (r *run) selectPhases() []phase {
+	if r.Settings.favorsErasures {
+		return erasurePhases
+	}
+	return phases
 }
 
 // drawFocus returns the name of the optional phase that this seed repeats, or "". A rare phase that runs once

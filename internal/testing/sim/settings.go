@@ -49,7 +49,7 @@ type Settings struct {
 	// SocketBufferBytes is how much a connection takes before its sender sees a backlog.
 	SocketBufferBytes int
 
-	measuresCPU, hasHeavyLoad, favorsRecoveries bool
+	measuresCPU, hasHeavyLoad, favorsRecoveries, favorsErasures bool
 }
 
 // NewSettings returns settings for scripts: in-sync nodes on their own racks, one shard, a fast

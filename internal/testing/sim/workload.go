@@ -35,6 +35,8 @@ type workload struct {
 	isWatchingErasure bool
 	// finalErasures has the deletions whose erasure was reported at cluster version 5.
 	finalErasures []*logEntry
+	// sentPuts has the PUTs with values that may not have expired, in a seed that favors erasures.
+	sentPuts []sentPut
 
 	meanInterval time.Duration
 	// maxRequestAge backdates request IDs, so that some expire while their copies are in flight.
@@ -67,6 +69,7 @@ func startWorkload(c *Cluster) *workload {
 	for index := range drawOne(c.random, 3, 3, 3, 40) {
 		w.keyNames = append(w.keyNames, fmt.Append(nil, "k", index))
 	}
+	c.bucket.onSent = w.observePut
 	w.startCalls()
 	if c.drawChance(0.15) {
 		w.startHotReads()
