@@ -2,6 +2,34 @@
 
 Each check was made by a model that wrote none of the product. [Earlier checks](#earlier-checks) used a tool of their own, which is now part of `qshard-check`.
 
+## Cluster version 5, on one machine
+
+**An independent model review of `66b4126b` found no violation.** It ran once, with a recorder and a checker that are not in the repository and share only the Go client with it.
+
+Six nodes on three feeds had default flags, so 4,096 shards. For 5 minutes, 812 accounts on 737 shards got about 1,000 batches of 1 KB a second, through Go and through HTTP to any node.
+A third were conditional, and 12 accounts had four writers each. A read followed each acknowledged write. The faults, in order:
+
+1. `kill -9` of one node, SIGSTOP of the controller, and `kill -9` of two nodes, for 17 s each. Then two clean restarts.
+2. SIGSTOP of two nodes while the bucket fails, loses and delays requests. A bucket outage of 12 s. `kill -9` of one node with PUTs of 2 s. SIGSTOP of five nodes.
+3. Three restarts of all nodes with empty disks: after SIGTERM, after `kill -9` 5 s after the writers paused, and after `kill -9` under load.
+
+| Promise | Result |
+|---|---|
+| P1, P4 | Of 307,176 acknowledged writes, 1,017 were lost, all in the 0.9 s before the last `kill -9` and under loss reports. The others were read back intact, and `verify` passed |
+| P2, batches, conditions, retries | Kept in 404,435 reads, 98,629 applied conditional writes and 34,507 repeated attempts |
+| P3 | None of 8,629 refused writes appeared. 984 writes began while one node ran, and 4,360 over 5 s into the bucket's outage; none was acknowledged during that fault |
+| P5 | At most 7.1 s between two acknowledgements of an account, against 2.6 s without a fault. This includes attempts at paused nodes, and leaves out the outage, the pause of five and the restarts of all |
+| The change stream | Each of the 306,413 stored writes once and in order, and all 8,192 loss reports: one for each shard after each `kill -9` of all nodes |
+| The checker can fail | It detected all 14 faults that were planted in the record |
+
+`qshard-check run recovery-storm correlated-loss backlog --tls` and `make test-upgrade` passed on the same commit.
+
+The first of two rehearsals failed, for two faults of my tools. The checker rejected the loss reports of the idle power cut, which P1 permits. And one writer waited 15.0 s because it sent six attempts in a row
+to the paused nodes; a running node answered it at once. Writers now avoid a node for 10 s after a failed attempt, and the limit is unchanged. No second model reviewed those corrections.
+
+The recorder did not cover partitions, separate machines, the brief's rate and data size, TypeScript, erasure, rollback, backups, damage, clock jumps, declarations of death, `quorum` or a real S3. P4 shows only through its effects.
+The scenarios `false-death`, `isolated-minority`, `pair-return` and `erasure-deadline` passed on `c0041db0`, ten commits earlier, and were not repeated.
+
 ## Sixty nodes, through an upgrade
 
 **The [third](#run-m) and [fourth](#run-n) runs found no violation. The fourth followed the last fix.** The first two failed, chiefly because writes waited for over 15 s at the spike. None found a lost write outside the guarantees, or a wrong answer.
