@@ -81,6 +81,7 @@ const (
 	PathRepeatedPosition
 	PathArbitraryConfig
 	PathDuplicateEndpoint
+	PathFaultSequence
 	PathRolledBackMap
 	PathForkedHistory
 	PathForeignRecord
@@ -167,6 +168,7 @@ var pathNames = [PathCount]string{
 	PathStartOnCopy:             "start on an earlier copy of the bucket",
 	PathRepeatedPosition:        "a copy repeats the position of a discarded write",
 	PathArbitraryConfig:         "epoch that the controller did not choose",
+	PathFaultSequence:           "faults in a fixed order",
 	PathDuplicateEndpoint:       "another machine starts at a running process's address",
 	PathForkedHistory:           "epochs of two histories are compared",
 	PathForeignRecord:           "a node starts with the record of other clusters",

@@ -66,7 +66,7 @@ func (n *Node) getKernelID() string { return fmt.Sprint("boot ", n.bootCount) }
 // mayServeWhenDead reports whether P2 exempts p. It must be in a majority that has missed its death, and either some
 // statement was false, or its map is of cluster version 4.
 func (k *checker) mayServeWhenDead(p *Process) bool {
-	hasFalseStatement := slices.ContainsFunc(k.processes, func(other *Process) bool { return other.isFalselyStated })
+	hasFalseStatement := k.hasFalseStatement()
 	// A forged confirmation is passed on like any other.
 	if !k.isDead(p) || k.Settings.OutlivesDeclarations && hasFalseStatement {
 		return k.isDead(p)

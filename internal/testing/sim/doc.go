@@ -21,6 +21,8 @@
 //     feed, at random times or at a step such as a log query, a hedge or a seal. What must hold: If
 //     status says ready 5 s after the last fault began, any one node can be killed, and no shard waits
 //     or loses a write.
+//     A quarter of the seeds begin this phase with one of the sequences in sequences.go, which are
+//     faults in a fixed order, with drawn targets and delays.
 //   - Repair: All faults end. Each ended process is restarted or declared dead. What must hold: P5,
 //     then ready.
 //   - Start on a copy: A second run of the seed continues or restarts, also with fast clocks, and is

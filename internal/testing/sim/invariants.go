@@ -116,6 +116,8 @@ func (k *checker) checkSentFrame(frame *Frame) {
 		if frame.IsAccepted {
 			k.observeAcknowledgement(frame)
 			k.watchWitnessedEntries(frame)
+		} else if frame.Type == wire.FrameAppendReply {
+			k.checkRewindPoint(frame)
 		}
 	case wire.FrameLogAnswer:
 		k.checkEpochHeld(frame)
@@ -180,6 +182,20 @@ func (k *checker) checkDurable(p *Process, s *shardHistory, position record.Posi
 		k.failf("invariant", "%v calls %v of shard %d durable, but that epoch is committed through %d "+
 			"and stored through %d", p, tracePosition(position), s.id,
 			s.getEpoch(position.Epoch).quorumIndex, s.getEpoch(position.Epoch).storedIndex)
+	}
+}
+
+// checkRewindPoint requires that a follower which rejects entries asks for those after a durable entry of its own log.
+// Only such a prefix is in the log of every owner.
+func (k *checker) checkRewindPoint(reply *Frame) {
+	s := k.shards[reply.Shard]
+	epoch := s.getEpoch(reply.End.Epoch)
+	for epoch.number > 0 && epoch.base.Index >= reply.BaseIndex {
+		epoch = s.getEpoch(epoch.base.Epoch)
+	}
+	// A former owner may never have revealed its start.
+	if epoch.isStarted {
+		k.checkDurable(reply.From, s, record.Position{Epoch: epoch.number, Index: reply.BaseIndex})
 	}
 }
 

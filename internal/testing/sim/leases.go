@@ -108,11 +108,31 @@ func (k *checker) checkFenced(p *Process) {
 	if !k.hasLeases() {
 		return
 	}
-	hasFalseStatement := slices.ContainsFunc(k.processes, func(other *Process) bool { return other.isFalselyStated })
 	evictedFor, _ := k.measureEviction(p)
-	if evictedFor < leaseDuration || !hasFalseStatement && k.mayHoldLease(p) {
+	if evictedFor < leaseDuration || !k.hasFalseStatement() && k.mayHoldLease(p) {
 		k.failf("invariant", "the map counts %v as dead after %v of being down, but it may hold a lease", p, evictedFor)
 	}
+}
+
+// checkRetiredQuorums requires that no majority can renew the lease of a process that is down, once the map has no
+// earlier quorum. The delay of a declaration counts from then.
+func (k *checker) checkRetiredQuorums() {
+	if !k.hasLeases() || len(k.current.EarlierQuorums) > 0 || k.hasFalseStatement() {
+		return
+	}
+	for _, member := range k.current.Members {
+		if p := k.byIncarnation[member.Incarnation]; member.State == clustermap.Down && !p.isEnded {
+			_, earlier := k.measureEviction(p)
+			if slices.ContainsFunc(earlier, func(m timedMap) bool { return k.findMajorityEnd(m.Map) > k.now }) {
+				k.failf("invariant", "map version %d has no earlier quorum, but a majority can renew the lease of %v",
+					k.current.Version, p)
+			}
+		}
+	}
+}
+
+func (k *checker) hasFalseStatement() bool {
+	return slices.ContainsFunc(k.processes, func(p *Process) bool { return p.isFalselyStated })
 }
 
 // duplicateEndpoints starts other machines with the node IDs and addresses of targets, which are only cut off. The

@@ -235,6 +235,7 @@ func (k *checker) observeMap(data []byte) error {
 			k.byIncarnation[member.Incarnation].downSince = k.now
 		}
 	}
+	k.checkRetiredQuorums()
 	for index, s := range k.shards {
 		k.observeConfigs(s, &previous.Shards[index], &next.Shards[index])
 	}
@@ -259,7 +260,8 @@ func (k *checker) checkLossReport(s *shardHistory, report clustermap.LossReport)
 	}
 }
 
-// checkDeath checks that only an operator's choice makes a running process dead while shards need it.
+// checkDeath checks that only an operator's choice makes a running process dead, unless it was replaced or
+// drained and no shard needs it.
 // DeclareDeadAfter applies only to one that was paused, or had bucket faults, while it was down.
 func (k *checker) checkDeath(p *Process, previousState clustermap.MemberState) {
 	isReferenced := slices.ContainsFunc(k.current.Shards, func(shard clustermap.Shard) bool {
@@ -270,8 +272,10 @@ func (k *checker) checkDeath(p *Process, previousState clustermap.MemberState) {
 	timeout := k.Settings.DeclareDeadAfter
 	hasTimedOut := timeout > 0 && previousState == clustermap.Down && k.now-p.downSince >= timeout &&
 		(p.disturbanceCount > 0 || p.lastDisturbedAt > p.downSince)
+	newest := k.current.FindNode(p.Node.ID)
+	isRetired := newest == nil || newest.Incarnation != p.Incarnation || newest.IsDecommissioned
 	switch {
-	case p.isEnded, k.getStream(p.Incarnation).wasClean, !isReferenced:
+	case p.isEnded, k.getStream(p.Incarnation).wasClean, !isReferenced && isRetired:
 	case p.isDeclared, hasTimedOut:
 		k.checkFenced(p)
 		k.Coverage[PathFalseDeath]++

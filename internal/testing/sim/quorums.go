@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/protocol"
@@ -64,18 +65,24 @@ func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epoc
 			return
 		}
 	}
+	// The recovery chooses its end after the seal.
+	k.checkOffersTaken(s, started, k.getStream(previous.Owner()).sealedAt)
+}
+
+// checkOffersTaken requires that a start with a loss report omits nothing that witnesses have offered before deadline.
+func (k *checker) checkOffersTaken(s *shardHistory, started *epochHistory, deadline time.Duration) {
 	if !k.current.HasLossReport(s.id, started.number) {
 		return
 	}
+	owner, base := k.byIncarnation[started.config.Owner()], started.base
 	continuesBase := func(f protocol.WitnessFragment) bool {
 		return f.End.Epoch == base.Epoch && f.Base.Index <= base.Index && base.Index < f.End.Index
 	}
-	// The recovery chooses its end after the seal.
 	isOmitted := func(answer receivedAnswer) bool {
-		return answer.Epoch == started.number && answer.at < k.getStream(previous.Owner()).sealedAt &&
+		return answer.Epoch == started.number && answer.at < deadline &&
 			slices.ContainsFunc(answer.WitnessFragments, continuesBase)
 	}
-	for _, witness := range k.findProcesses(previous.Witnesses[:]) {
+	for _, witness := range k.findProcesses(s.getEpoch(max(base.Epoch, 1)).config.Witnesses[:]) {
 		answers := owner.history.shards[s.id].answers[witness.Incarnation]
 		if witness.downSince == 0 && !k.isDead(witness) && slices.ContainsFunc(answers, isOmitted) {
 			k.failf("P1", "epoch %d of shard %d starts after %v, although the witness %v has offered more",

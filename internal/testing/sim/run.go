@@ -139,7 +139,7 @@ func (r *run) drawPhase(probability float64) bool {
 }
 
 func (r *run) injectFaults() {
-	if r.drawChance(0.9) {
+	if !r.maybeRunFaultSequence() && r.drawChance(0.9) {
 		r.RequireWritable()
 	}
 	i := startInjector(r.Cluster)

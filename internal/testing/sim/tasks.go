@@ -26,6 +26,8 @@ type unwinding struct{}
 type taskPool struct {
 	all, idle []*coroutine
 	running   *coroutine
+	// stallRatio is the share of the tasks without a request whose result is late.
+	stallRatio float64
 }
 
 func (c *Cluster) newCoroutine() *coroutine {
@@ -97,8 +99,9 @@ func (e executor) Now() time.Duration { return e.cluster.now - e.servingSince }
 
 func (e executor) Spawn(work func(context.Context) func()) {
 	e.startTask(func() {
+		startedAt := e.cluster.now
 		if completion := work(context.Background()); completion != nil {
-			e.post(e.cluster.drawDuration(0, e.cluster.Settings.TaskDelay), completion)
+			e.post(e.cluster.drawDuration(0, e.cluster.Settings.TaskDelay)+e.drawTaskStall(startedAt), completion)
 		}
 	})
 }
