@@ -95,3 +95,30 @@ Most first failures of an invariant were its own errors:
 - With a duplicated address, the earlier process also displaces the later one.
 
 Withholding PUTs throughout an erasure, and not only before it, caught none of seven further mutations in 300 seeds.
+
+## Fault sequences
+
+The survivors of replication, recovery and the lease each needed three to six faults in one order. A quarter of the seeds now begin with a sequence of `sequences.go`, which fixes the order and draws
+the targets, the delays and the variant. The random faults follow in the state that it leaves. The choice has its own random source, so the other seeds kept their traces.
+A sequence is closer to a script than a drawn fault is: it shows that the checks notice a broken rule under many settings and loads, but it finds an unknown bug only near that rule.
+
+| Sequence | Mutation, and the first seed with that sequence that fails | Check |
+|---|---|---|
+| An unheard epoch replaces a replica's uncommitted entries | `durable_point_without_epoch` 2, `standby_keeps_replaced_entries` 191 | New: a rejection names a durable entry of its sender's log. P2 |
+| An entry is inherited across a stale owner's epoch, and becomes a witness's base | `rule_07_stale_end_links` 26, `rule_07_follower_does_not_link` 712 | P5. Enough answers |
+| All replicas end after a hedge. The witnesses answer late, only after a loss report, or are never asked | `rule_07_loss_ignores_running_witness` 11, `rule_07_reported_loss_returns` 327, `witness_stores_no_overdue_entries` 140 | Existing ones, the first with a later deadline |
+| A process goes down, up and down while most nodes miss the maps | `controller_trusts_relayed_fence` 46, `skipped_version_keeps_delay` 541 | A dead process holds no lease, now even if no shard needs it |
+| A majority with a drained voter is cut off | `obsolete_voter_counts_as_dead` 18 | New: without earlier quorums, no majority can renew the lease of a process that is down |
+| An owner that a majority confirms resumes dead, or reads an eviction that it cannot adopt | `paused_majority_confirms_itself` 285, `unadopted_eviction_keeps_lease` 17, `divergent_map_keeps_lease` 99 | It gives no result |
+| The map cannot be updated for over 30 s | `operator_request_never_expires` 4 | Every request has a reply |
+| The results of tasks stall for longer than a checkpoint takes | `batched_condition_outlasts_checkpoint` 62 | P2 |
+
+The sequences found no bug. Three mutations remain:
+
+- `rule_12_tail_not_flushed`. Witnesses have stored their overdue entries since that rule was added, and recoveries read them. The rule's own scenario passes without it, so it is a candidate for deletion.
+- `batched_read_shares_older_view`. The two reads of one batch, and the write between them, arrive in one iteration. That write cannot have committed, so the older view is still linearizable.
+- `void_seal_accepted`. A listing precedes its read of the bound, and a second sealer's PUT has the same content, so neither takes a void seal. What remains is a read of a listed segment that was collected and then
+  replaced by a late seal. No sequence has that.
+
+Two wrong guesses. A successor of the controller was expected to skip the maps that it had missed, but each refused PUT shows it the next one, so it skips only while its PUTs fail.
+And the check of rejections failed for former owners that had never sent their start entry, whose base the checker cannot know.
