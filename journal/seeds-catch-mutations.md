@@ -85,8 +85,8 @@ Drawing each of six faults independently caught 13. The other four followed seve
 
 At cluster version 4 a process that is down repeats its PUT for ever. A report was wrongly blamed for an object that it had stored again during the query, which `late_puts` excludes.
 
-**An open bug.** The owner tests the expiry with an expired PUT and then a valid one. If a denial of both ends between them, a bucket that ignores expiries counts as enforcing them until the process ends,
-and the reply omits `late_puts`. `denyExpiringPuts` never ends its fault at that point.
+**A bug.** The owner tested the expiry with an expired PUT and then a valid one. If a denial of both ends between them, a bucket that ignores expiries counts as enforcing them until the process ends,
+and the reply omits `late_puts`. A second expired PUT now follows the valid one.
 
 ## Wrong guesses
 

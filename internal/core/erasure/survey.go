@@ -72,13 +72,21 @@ func (c *Checker) probeExpiry(ctx context.Context) (isEnforced bool, _ error) {
 		_, err := c.UnmonitoredStore.Put(bucket.WithExpiry(ctx, getExpiry), ExpiryProbeKey, nil, bucket.UnmatchedETag)
 		return err
 	}
-	err := put(-dateError - c.Permits.config.UploadIdleTimeout)
-	if isEnforced = errors.Is(err, bucket.ErrExpired); isEnforced {
+	expiredLifetime := -dateError - c.Permits.config.UploadIdleTimeout
+	err := put(expiredLifetime)
+	if errors.Is(err, bucket.ErrExpired) {
 		// A refusal for another reason, such as the credentials, looks the same, but also meets a valid PUT.
 		err = put(maxPutLifetime)
+		if !errors.Is(err, bucket.ErrPreconditionFailed) {
+			return false, err
+		}
+		// That other reason may have ended before the valid PUT.
+		if err = put(expiredLifetime); errors.Is(err, bucket.ErrExpired) {
+			return true, nil
+		}
 	}
 	if errors.Is(err, bucket.ErrPreconditionFailed) {
-		return isEnforced, nil
+		return false, nil
 	}
 	return false, err
 }

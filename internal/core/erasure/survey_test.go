@@ -39,3 +39,25 @@ func TestExpiryCountsAsEnforcedOnlyIfValidPutIsAdmitted(t *testing.T) {
 		}
 	}
 }
+
+// recoveringStore ignores expiries, and denies its first PUT.
+type recoveringStore struct {
+	bucket.Store
+	hasDenied bool
+}
+
+func (s *recoveringStore) Put(context.Context, string, []byte, string) (string, error) {
+	if !s.hasDenied {
+		s.hasDenied = true
+		return "", bucket.ErrExpired
+	}
+	return "", bucket.ErrPreconditionFailed
+}
+
+func TestDenialThatEndsDuringProbeIsNoExpiry(t *testing.T) {
+	permits := newPermitsFixture(t, clusterversion.V5).Permits
+	c := NewChecker(Config{Permits: permits, UnmonitoredStore: &recoveringStore{}})
+	if isEnforced, err := c.probeExpiry(t.Context()); isEnforced || err != nil {
+		t.Errorf("isEnforced is %t and the error is %v, expected false and nil", isEnforced, err)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/core/erasure"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -163,18 +162,10 @@ func (f *erasureFaults) ignoreDeletions() {
 func (f *erasureFaults) denyExpiringPuts() {
 	startAt := f.now + logstream.FlushDeadline + f.drawDelay(1)
 	endAt := startAt + f.drawDelay(2)
-	// An open bug: if the denial ends between the two PUTs of a probe, an ignored expiry counts as enforced.
-	// See journal/seeds-catch-mutations.md.
-	isProbing := map[*Process]bool{}
 	f.bucket.deniesPut = func(put sentPut) bool {
-		p := put.Process
 		isDenied := put.expiryMs != 0 && !f.isRepaired && startAt <= f.now && f.now < endAt
-		if put.Key == erasure.ExpiryProbeKey {
-			isDenied = isDenied || isProbing[p]
-			isProbing[p] = isDenied && put.expiryMs < originMs+f.now.Milliseconds()
-		}
 		if isDenied {
-			p.lastDisturbedAt = f.now
+			put.Process.lastDisturbedAt = f.now
 		}
 		return isDenied
 	}
