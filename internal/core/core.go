@@ -166,7 +166,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		Self: c.self, InitialNodeCount: config.InitialNodeCount, DeclarationDelay: lease.DeclarationDelay,
 		SilenceTimeout: config.SilenceTimeout, GetExpiry: c.getExpiry,
 		Bucket: c.bucket, Peers: c.peers, OnMap: c.adoptMap, OnFatal: c.exit, Logger: logger,
-		GetBucketTimeMs: config.GetBucketTimeMs,
+		GetBucketTimeMs: config.GetBucketTimeMs, GetResumeTime: c.lease.GetResumeTime,
 	}, executor, initial)
 	c.requests = c.newOperatorRequests()
 	c.adoptMap(initial)

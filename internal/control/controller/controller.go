@@ -51,6 +51,8 @@ type Config struct {
 	Peers  *peer.Table
 	// GetBucketTimeMs returns a lower bound of the Unix time on the bucket's clock, or 0.
 	GetBucketTimeMs func() int64
+	// GetResumeTime returns when the machine's last suspension ended, or 0.
+	GetResumeTime func() time.Duration
 	// OnMap receives each map that an update finds or leaves in the bucket.
 	OnMap func(clustermap.Stored)
 	// OnFatal ends a process that has not joined, and must not start the cluster.

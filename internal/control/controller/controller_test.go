@@ -70,7 +70,8 @@ func newSwapFixture(t *testing.T) *swapFixture {
 	f.store.objects = map[string]bucket.Object{}
 	stored, logger, getTime := clustermap.Stored{Map: m}, slog.New(slog.DiscardHandler), func() int64 { return 0 }
 	f.Controller = New(Config{
-		Self: 1, Bucket: bucket.Client{Store: &f.store, Runtime: &f.tasks}, Logger: logger,
+		GetResumeTime: func() time.Duration { return 0 },
+		Self:          1, Bucket: bucket.Client{Store: &f.store, Runtime: &f.tasks}, Logger: logger,
 		GetBucketTimeMs: getTime, GetExpiry: func() logstream.Expiry { return logstream.Expiry{} },
 		Peers: peer.NewTable(peer.Config{
 			GetWallTimeMs: getTime, GetConfirmationAge: func() time.Duration { return 0 }, Logger: logger,

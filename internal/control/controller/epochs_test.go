@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -20,7 +19,7 @@ func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
 		expectedTimeMs int64
 	}{
 		"cold start":       {func(*update) {}, 7200, nowMs},
-		"running follower": {func(u *update) { u.recentReports = nodereport.Set{{Sender: 3}} }, 2, nowMs - 60_000},
+		"running follower": {func(u *update) { u.running = []clustermap.Incarnation{3} }, 2, nowMs - 60_000},
 		"new cluster":      {func(u *update) { u.next.EpochTimeMs, u.next.CreatedMs = 0, nowMs-5000 }, 7200, nowMs},
 		"restored cluster": {func(u *update) { u.next.Shards[1].Configs[0].Epoch = 1 << 21 }, 1<<21 + 120, nowMs},
 		"slow clock":       {func(u *update) { u.clusterTimeMs -= yearMs }, 9, nowMs - yearMs},
@@ -48,7 +47,7 @@ func TestColdStartSkipsEpochsOfElapsedTime(t *testing.T) {
 
 func TestRunningShardAvoidsEpochsThatAnotherHasSkipped(t *testing.T) {
 	nowMs := clustermap.EpochOrigin.Add(time.Minute).UnixMilli()
-	u := &update{clusterTimeMs: nowMs, recentReports: nodereport.Set{{Sender: 4}}, next: &clustermap.Map{
+	u := &update{clusterTimeMs: nowMs, running: []clustermap.Incarnation{4}, next: &clustermap.Map{
 		ClusterVersion: clusterversion.Newest,
 		Shards:         []clustermap.Shard{newShard(processes{1, 2, 3}), newShard(processes{4, 5, 6})},
 	}}

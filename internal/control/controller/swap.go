@@ -28,9 +28,9 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 	u := &update{
 		next: base.Clone(), reports: view.Supporters, recentReports: slices.Clone(c.reports),
 		reasons: decision.Reasons, loads: slices.Clone(c.loads), renewing: c.listRenewing(),
-		clusterTimeMs: c.config.Peers.GetClusterTimeMs(),
-		bucketTimeMs:  c.config.GetBucketTimeMs(),
-		isUrgent:      isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
+		clusterTimeMs: c.config.Peers.GetClusterTimeMs(), running: c.listRunning(),
+		bucketTimeMs: c.config.GetBucketTimeMs(),
+		isUrgent:     isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
 	}
 	u.isHeld = c.isSlowFailover() && !isUrgent &&
 		c.hasUnavailableShard(view.Supporters) && !hasStoppingNode(view.Supporters)

@@ -69,11 +69,11 @@ func TestShardReportChangesOnlyTheNextMap(t *testing.T) {
 }
 
 // runningProcesses keep a new epoch from counting as a cold start.
-var runningProcesses = nodereport.Set{{Sender: 1}, {Sender: 2}, {Sender: 3}, {Sender: 4}}
+var runningProcesses = []clustermap.Incarnation{1, 2, 3, 4}
 
 func TestHistoryGrowsOnlyWithOwnersAndKeepsThemUntilCheckpointed(t *testing.T) {
 	u := &update{next: &clustermap.Map{Shards: []clustermap.Shard{newShard(processes{1, 2, 3})}}}
-	u.recentReports = runningProcesses
+	u.running = runningProcesses
 	shard := &u.next.Shards[0]
 	for epoch := clustermap.Incarnation(2); epoch < 30; epoch++ {
 		shard.DurableEpoch = shard.Current().Epoch
@@ -108,7 +108,7 @@ func TestOnlyCurrentOwnerReportsOnShard(t *testing.T) {
 // planLosses returns the successor of m in which each of the first shardCount shards reports a loss.
 func planLosses(m *clustermap.Map, shardCount int) *clustermap.Map {
 	u := &update{next: m.Clone(), reports: nodereport.Set{{Report: new(nodereport.Report), Sender: 1}}}
-	u.recentReports = runningProcesses
+	u.running = runningProcesses
 	for shard := range record.ShardID(shardCount) {
 		u.beginEpoch(&u.next.Shards[shard], clustermap.Config{Replicas: processes{1, 2, 3}})
 		epoch := u.next.Shards[shard].Current().Epoch

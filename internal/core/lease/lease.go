@@ -144,6 +144,9 @@ func (l *Lease) GetConfirmationAge() time.Duration {
 // GetReadTime returns the start of the last read of the bucket whose map is adopted, or 0.
 func (l *Lease) GetReadTime() time.Duration { return l.readAt }
 
+// GetResumeTime returns when the machine's last suspension ended, or 0.
+func (l *Lease) GetResumeTime() time.Duration { return l.pauses.getResumeTime(l.config.ReadClocks()) }
+
 // NeedsRead reports whether this process must read the map to go on giving results, or to stop in time.
 func (l *Lease) NeedsRead() bool {
 	return l.GetConfirmationAge() >= lateConfirmationAge ||

@@ -31,13 +31,18 @@ func (g *pauseGuard) recordRead(start Instant) {
 	}
 }
 
+// getResumeTime also covers a suspension since the last tick.
+func (g *pauseGuard) getResumeTime(now Instant) time.Duration {
+	if now.getElapsed(g.lastTick)-(now.Monotonic-g.lastTick.Monotonic) >= minSuspension {
+		return now.Monotonic
+	}
+	return g.resumedAt
+}
+
 // tick reports whether a pause has just ended, and whether a majority may confirm the map.
 func (g *pauseGuard) tick(now, confirmedAt Instant) (wasPaused, acceptsMajority bool) {
-	elapsed := now.getElapsed(g.lastTick)
-	if elapsed-(now.Monotonic-g.lastTick.Monotonic) >= minSuspension {
-		g.resumedAt = now.Monotonic
-	}
-	g.lastTick, wasPaused = now, elapsed >= minPause
+	g.resumedAt, wasPaused = g.getResumeTime(now), now.getElapsed(g.lastTick) >= minPause
+	g.lastTick = now
 	if wasPaused {
 		g.pauseEndedAt = now.Monotonic
 	}

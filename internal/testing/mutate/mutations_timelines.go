@@ -28,6 +28,8 @@ var timelineMutations = []mutation{
 		withTest("cli/backup", "TestRestoreWithTheEpochOfADescendantHasOtherRevisions"),
 	disable("trust-paused-participant", coldStartFile, "u.newEpochCount == 0").
 		withTest("testing/sim", "TestStartOnCopyBesidePausedProcessIsAnotherHistory"),
+	replace("trust-report-before-pause", coldStartFile, "(report.Sender, start)", "(report.Sender, 0*start)").
+		withTest("testing/sim", "TestStartOnCopyBesideBrieflyPausedControllerBeginsTimeline"),
 	disable("place-copy-without-timeline", coldStartFile, "len(base.Members) > 0").
 		withTest("testing/sim", "TestStartOnCopyFromBeforePlacementIsAnotherHistory"),
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -8,10 +9,6 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
-
-// minCopyTime is how long an operator takes to put a copy back. A controller that is paused for less than the lifetime
-// of its reports counts their senders as running, and begins no timeline.
-const minCopyTime = 5 * time.Second
 
 // forkHistory is maybeStartOnCopy for the copies and clocks with which only timelines keep two histories apart. It
 // compares their epochs, which must differ before any revision can.
@@ -21,7 +18,8 @@ func (r *run) forkHistory() {
 	twin.prepareFork()
 	paused := r.prepareFork()
 	copied := r.GetMap()
-	twin.trace.output = r.trace.output
+	// Equal random sources would give both histories the same incarnations, and so the same timeline.
+	twin.random, twin.trace.output = rand.New(rand.NewPCG(r.Settings.Seed, 2)), r.trace.output
 	r.tracef("the discarded history begins")
 	twin.extendDiscardedHistory()
 	r.tracef("the discarded history ends")
@@ -33,7 +31,7 @@ func (r *run) forkHistory() {
 			p.Crash()
 		}
 	}
-	if r.RunFor(twin.now - r.now + minCopyTime); r.GetMap() != copied {
+	if r.RunFor(twin.now - r.now); r.GetMap() != copied {
 		return // A PUT in flight has reached both buckets, which no copy allows.
 	}
 	hasSlowClocks := paused == nil && r.drawChance(0.4)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -147,4 +148,26 @@ func TestStartOnCopyBesidePausedProcessIsAnotherHistory(t *testing.T) {
 	copied.owner.Resume()
 	copied.RunFor(FailoverDeadline)
 	copied.requireOtherHistory(stale, cursor)
+}
+
+// The controller still has reports from before its pause, in which the others can have replaced it.
+func TestStartOnCopyBesideBrieflyPausedControllerBeginsTimeline(t *testing.T) {
+	t.Parallel()
+	s := startHistoryScenario(t, time.Hour)
+	controller := s.GetController()
+	controller.Pause()
+	for _, n := range s.Nodes {
+		if n != controller.Node {
+			n.Process.CrashSilently()
+		}
+	}
+	s.RunFor(peer.SilenceTimeout)
+	for _, n := range s.Nodes {
+		if n != controller.Node {
+			n.Restart()
+		}
+	}
+	controller.Resume()
+	s.RequireWritable()
+	s.require(s.GetMap().Timelines.GetCurrentID() != 0, "a timeline")
 }
