@@ -52,6 +52,15 @@ A second independent model review ran real processes, and narrowed two cases:
 It also mixed released clients with HTTP. They refuse long revisions and cursors with an error, and their short revision sorts below the long one of the same write. No encoding avoids that: a released client
 formats and parses exactly the position, so a string that it shares can tell two histories apart only if their positions differ. The upgrade therefore begins with the clients.
 
+## Reports from before a pause
+
+A process counted as running while the controller had its report, for 2.5 s. But peers replace a silent controller after 1 s, so a whole discarded history fits in that time.
+A process now counts only if it has answered a heartbeat or a handshake of the last second, since it cannot have timed out on the controller before that.
+
+The first attempt took only heartbeats. A new connection has no echo for up to 0.4 s, so new clusters began timelines, which 3% of the forked runs noticed.
+In 500 seeds the rule adds 119 timelines to 2,081. In 69 of them the controller heard a process without a recent round trip, as after its own pause. A needless timeline only lengthens revisions.
+An update that was planned before the pause is still stored after it. No check can precede a PUT closely enough, so the guarantees require that all processes end first.
+
 ## What it replaced
 
 Gone are the pacing of epochs, the wait of half a second in each start, the lead inferred for maps of version 2, the steps of the clock in the change feed, and the second check of generations.
