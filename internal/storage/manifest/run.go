@@ -83,14 +83,26 @@ func (r Run) FindTables(bounds *row.Range) Run {
 }
 
 // SizeBytes returns the total size of the tables.
-func (r Run) SizeBytes() (sizeBytes int64) {
-	for _, info := range r {
-		sizeBytes += info.SizeBytes()
+func (r Run) SizeBytes() int64 { return r.Summarize().SizeBytes }
+
+// Summarize returns the totals of the tables. For a large run of a stored manifest it reads few of their Infos, so
+// the event loop may call it.
+func (r Run) Summarize() (totals table.Totals) {
+	if len(r) > 0 && r[0].RunPrefix != nil && r.hasPrefix(r[0].RunPrefix.Tables) {
+		totals, r = r[0].RunPrefix.Totals, r[len(r[0].RunPrefix.Tables):]
 	}
-	return sizeBytes
+	for _, info := range r {
+		totals.Add(info.GetTotals())
+	}
+	return totals
+}
+
+// hasPrefix reports whether r begins with the very Infos of prefix, which must not be empty.
+func (r Run) hasPrefix(prefix Run) bool {
+	return len(prefix) <= len(r) && (&r[0] == &prefix[0] || slices.Equal(r[:len(prefix)], prefix))
 }
 
 // Equal reports whether two runs have the same tables.
 func (r Run) Equal(other Run) bool {
-	return slices.EqualFunc(r, other, func(a, b *table.Info) bool { return a.ID == b.ID })
+	return slices.EqualFunc(r, other, func(a, b *table.Info) bool { return a == b || a.ID == b.ID })
 }

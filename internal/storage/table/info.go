@@ -81,6 +81,9 @@ type Info struct {
 
 	// KeyBytes is the size of the key blocks, which end DataBytes. It is 0 before format version 3.
 	KeyBytes int64
+
+	// RunPrefix, which is not stored, may be set in the first table of a large run. See manifest.Run.Summarize.
+	RunPrefix *RunPrefix
 }
 
 // MaxHeadRowCount is the number of a collection's highest records that are its head.
