@@ -3,6 +3,7 @@ package aged
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/bench/httpclient"
@@ -20,14 +21,23 @@ func (l *Load) openClients(ctx context.Context) (err error) {
 	if l.client, err = client.New(l.config.Client); err != nil {
 		return err
 	}
-	for range max(l.config.ClientCount, 1) {
+	if l.callers, err = l.openCallers(ctx, max(l.config.ClientCount, 1)); err != nil {
+		return err
+	}
+	l.hotCallers, err = l.openCallers(ctx, l.config.HotClientCount)
+	return err
+}
+
+// openCallers also returns the callers that precede an error.
+func (l *Load) openCallers(ctx context.Context, count uint) (callers []caller, _ error) {
+	for range count {
 		opened, err := l.openCaller(ctx)
 		if err != nil {
-			return err
+			return callers, err
 		}
-		l.callers = append(l.callers, opened)
+		callers = append(callers, opened)
 	}
-	return nil
+	return callers, nil
 }
 
 func (l *Load) openCaller(ctx context.Context) (caller, error) {
@@ -43,7 +53,7 @@ func (l *Load) openCaller(ctx context.Context) (caller, error) {
 
 // Close requires that no phase runs.
 func (l *Load) Close() (err error) {
-	for _, opened := range l.callers {
+	for _, opened := range slices.Concat(l.callers, l.hotCallers) {
 		err = errors.Join(err, opened.Close())
 	}
 	if l.client != nil {

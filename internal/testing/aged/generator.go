@@ -30,80 +30,124 @@ const (
 type traffic struct {
 	mix
 	// rate is in writes a second, unless the mix has none.
-	rate      float64
-	isUniform bool
-	callers   []caller
+	rate float64
+	// pendingCount, unless 0, replaces rate: each of so many requests is followed by the next at once.
+	pendingCount int
+	isUniform    bool
+	callers      []caller
 }
 
 // Load sends open-loop traffic, and checks every answer. Like an application, it
 // makes each call on a goroutine of its own, through clients with default options.
 type Load struct {
 	// client asks for routes and status, and callers carry the load.
-	client  *client.Client
-	callers []caller
-	config  Config
+	client              *client.Client
+	callers, hotCallers []caller
+	config              Config
 	// ledgers has one element for each collection of the hot accounts, and then one for the rest of each shard.
 	ledgers []*ledger
 	// isInPart is indexed by account. A sender draws the whole cluster's requests, and drops those of other parts.
-	isInPart []bool
+	isInPart            []bool
+	hotPageAccountIndex uint32
 
 	// firstKeyUs and latestKeyUs are the Unix times in this load's keys.
 	firstKeyUs  int64
 	latestKeyUs atomic.Int64
 
-	pending                             sync.WaitGroup
 	pendingReadCount, pendingWriteCount atomic.Int64
 	failureCount, slowCount             atomic.Int64
 }
 
 // sendLoad sends the part of t that belongs to its shards until ctx ends, and waits for the replies.
 func (l *Load) sendLoad(ctx context.Context, t traffic, results *recorder) {
+	var pending sync.WaitGroup
+	defer pending.Wait()
+	if t.pendingCount > 0 {
+		for range t.pendingCount {
+			pending.Go(func() { l.newSender(&t, results).sendInSequence(ctx) })
+		}
+		return
+	}
 	senderCount := min(1+int(t.rate*t.kinds.sumWeights()/senderRate), max(runtime.GOMAXPROCS(0)/4, 1))
 	t.rate /= float64(senderCount)
 	for range senderCount {
-		s := sender{l, rand.New(rand.NewPCG(rand.Uint64(), 0))}
-		l.pending.Go(func() { s.sendRequests(ctx, t, results) })
+		pending.Go(func() { l.newSender(&t, results).sendOnSchedule(ctx, &pending) })
 	}
-	l.pending.Wait()
 }
 
-// sender starts requests as a Poisson process. The sum of several is one too, and a sender that waits for the
-// collector then delays only its share. It takes no lock that the check of a reply holds.
+// sender starts requests. It takes no lock that the check of a reply holds.
 type sender struct {
 	*Load
-	random *rand.Rand
+	traffic     *traffic
+	results     *recorder
+	random      *rand.Rand
+	drawAccount func(*rand.Rand) uint32
 }
 
-func (s sender) sendRequests(ctx context.Context, t traffic, results *recorder) {
-	drawAccount := bench.NewZipfSampler(s.config.Shape.CountAccounts(), zipfExponent)
+func (l *Load) newSender(t *traffic, results *recorder) *sender {
+	accountCount := l.config.Shape.CountAccounts()
+	s := &sender{l, t, results, rand.New(rand.NewPCG(rand.Uint64(), 0)), bench.NewZipfSampler(accountCount, zipfExponent)}
 	if t.isUniform {
-		drawAccount = func(random *rand.Rand) uint32 { return random.Uint32N(uint32(s.config.Shape.CountAccounts())) }
+		s.drawAccount = func(random *rand.Rand) uint32 { return random.Uint32N(uint32(accountCount)) }
 	}
-	meanGap := float64(time.Second) / (t.rate * t.kinds.sumWeights())
-	for scheduledAt := results.startedAt; ctx.Err() == nil; {
+	return s
+}
+
+// drawRequest returns nil for a request of another part.
+func (s *sender) drawRequest(scheduledAt time.Time) *request {
+	r := &request{Load: s.Load, mix: &s.traffic.mix, results: s.results, scheduledAt: scheduledAt}
+	switch r.kind = s.traffic.kinds.draw(s.random); r.kind {
+	case kindHistoryList, kindHistoryGet:
+		r.accountIndex = s.drawAccountBySize()
+	case kindHotPage:
+		r.accountIndex = s.hotPageAccountIndex
+	default:
+		r.accountIndex = s.drawAccount(s.random)
+	}
+	if !s.isInPart[r.accountIndex] {
+		return nil
+	}
+	r.caller = s.traffic.callers[s.random.IntN(len(s.traffic.callers))]
+	return r
+}
+
+// sendOnSchedule follows a Poisson process. The sum of several is one too, and a sender that waits for the
+// collector then delays only its share.
+func (s *sender) sendOnSchedule(ctx context.Context, pending *sync.WaitGroup) {
+	meanGap := float64(time.Second) / (s.traffic.rate * s.traffic.kinds.sumWeights())
+	for scheduledAt := s.results.startedAt; ctx.Err() == nil; {
 		gap := s.random.ExpFloat64() * meanGap / s.config.getRateFactor(scheduledAt)
 		scheduledAt = scheduledAt.Add(time.Duration(gap))
-		kind, accountIndex := t.kinds.draw(s.random), drawAccount(s.random)
-		if kind == kindHistoryList || kind == kindHistoryGet {
-			accountIndex = s.drawAccountBySize()
-		}
-		if !s.isInPart[accountIndex] {
+		r := s.drawRequest(scheduledAt)
+		if r == nil {
 			continue
-		}
-		r := &request{
-			Load: s.Load, caller: t.callers[s.random.IntN(len(t.callers))], results: results, kind: kind,
-			scheduledAt: scheduledAt,
 		}
 		// time.Sleep rounds up to a millisecond, which would count as latency.
 		for delay := time.Until(scheduledAt); delay > 0; delay = time.Until(scheduledAt) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(delay.Nanoseconds())), nil)
 		}
-		r.interval = results.beginRequest(scheduledAt)
-		s.pending.Go(func() {
-			r.chooseTarget(&t.mix, accountIndex)
-			r.run()
-		})
+		r.interval = s.results.beginRequest(scheduledAt)
+		pending.Go(r.run)
 	}
+}
+
+func (s *sender) sendInSequence(ctx context.Context) {
+	for ctx.Err() == nil {
+		if r := s.drawRequest(time.Now()); r != nil {
+			r.interval = s.results.beginRequest(r.scheduledAt)
+			r.run()
+		}
+	}
+}
+
+// findHotPageAccount returns the hot account with the most records.
+func findHotPageAccount(shape dataset.Shape) (largest uint32) {
+	for index := range uint32(min(hotAccountCount, shape.CountAccounts())) {
+		if shape.GetAccount(index).Weight > shape.GetAccount(largest).Weight {
+			largest = index
+		}
+	}
+	return largest
 }
 
 func (l *Load) getLedger(c *dataset.Collection, shard int) *ledger {
@@ -113,13 +157,15 @@ func (l *Load) getLedger(c *dataset.Collection, shard int) *ledger {
 	return l.ledgers[hotCollectionCount+shard]
 }
 
-func (r *request) chooseTarget(m *mix, accountIndex uint32) {
-	account, random := r.config.Shape.GetAccount(accountIndex), rand.New(rand.NewPCG(rand.Uint64(), 0))
-	r.shard = r.config.Shape.GetShard(accountIndex)
+func (r *request) chooseTarget() {
+	m, account, random := r.mix, r.config.Shape.GetAccount(r.accountIndex), rand.New(rand.NewPCG(rand.Uint64(), 0))
+	r.shard = r.config.Shape.GetShard(r.accountIndex)
 	kind := dataset.DrawKind(random)
 	switch r.kind {
 	case kindList:
 		kind = m.listCollections.draw(random)
+	case kindHotPage:
+		kind = dataset.Likes
 	case kindRecentGet:
 		kind = m.recentCollections.draw(random)
 	case kindAbsentGet:
@@ -138,6 +184,8 @@ func (r *request) chooseTarget(m *mix, accountIndex uint32) {
 	case kindList:
 		r.key, r.pageLimit = dataset.MaxKey, m.pageLimits.draw(random)
 		r.hasNextPage = random.Float64() < m.nextPageRatio
+	case kindHotPage:
+		r.key, r.pageLimit = dataset.MaxKey, hotPageLimit
 	case kindHistoryList:
 		r.pageLimit = m.pageLimits.draw(random)
 	case kindRecentGet:
@@ -171,7 +219,7 @@ func (r *request) drawNewKey() dataset.Key {
 }
 
 // drawAccountBySize makes all records about equally likely.
-func (s sender) drawAccountBySize() uint32 {
+func (s *sender) drawAccountBySize() uint32 {
 	// maxWeight bounds the mean number of draws, to about 25.
 	maxWeight := 20 * float64(s.config.Shape.Records)
 	for {

@@ -53,6 +53,8 @@ type Config struct {
 	Client client.Options
 	Shape  dataset.Shape
 	Part   dataset.Part
+	// HotClientCount further clients send the hot pages of RunStep.
+	HotClientCount uint
 	// Rate is the whole cluster's writes a second, outside a spike.
 	Rate float64
 	// StandInURL, unless empty, adds the bucket's requests to the figures.
@@ -77,7 +79,7 @@ func NewLoad(ctx context.Context, config Config) (*Load, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Load{config: config, firstKeyUs: time.Now().UnixMicro()}
+	l := &Load{config: config, firstKeyUs: time.Now().UnixMicro(), hotPageAccountIndex: findHotPageAccount(config.Shape)}
 	l.latestKeyUs.Store(l.firstKeyUs)
 	for range hotCollectionCount + config.Shape.CountShards() {
 		l.ledgers = append(l.ledgers, newLedger(revisions, config.Used))
@@ -100,7 +102,7 @@ func (l *Load) getMix() mix {
 }
 
 func (l *Load) getTraffic(phaseName string) traffic {
-	t := traffic{l.getMix(), l.config.Rate, l.config.Uniform, l.callers}
+	t := traffic{mix: l.getMix(), rate: l.config.Rate, isUniform: l.config.Uniform, callers: l.callers}
 	historyRate := float64(historyReadsPerNode * l.config.Shape.Nodes)
 	switch phaseName {
 	case "spike", "uniform":
@@ -115,7 +117,7 @@ func (l *Load) getTraffic(phaseName string) traffic {
 
 // RunPhase sends load until run returns, waits for the replies and prints the figures.
 func (l *Load) RunPhase(ctx context.Context, name string, run func()) error {
-	result, err := l.runTraffic(ctx, name, l.getTraffic(name), run)
+	result, err := l.runTraffic(ctx, name, run, l.getTraffic(name))
 	if result != nil {
 		result.PrintSummary(l.config.Summaries)
 	}
@@ -123,7 +125,7 @@ func (l *Load) RunPhase(ctx context.Context, name string, run func()) error {
 }
 
 // runTraffic returns nil only if it has sent nothing.
-func (l *Load) runTraffic(ctx context.Context, name string, t traffic, run func()) (*PhaseResult, error) {
+func (l *Load) runTraffic(ctx context.Context, name string, run func(), all ...traffic) (*PhaseResult, error) {
 	result := &PhaseResult{partCount: l.config.Part.PartCount}
 	l.sampleBucket(ctx, time.Now(), result.bucket.addSample)
 	nodesBefore, cpuBefore := l.getNodes(ctx), getProcessCPUTime()
@@ -133,7 +135,9 @@ func (l *Load) runTraffic(ctx context.Context, name string, t traffic, run func(
 	}
 	phaseContext, endPhase := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { l.sendLoad(phaseContext, t, results) })
+	for _, t := range all {
+		tasks.Go(func() { l.sendLoad(phaseContext, t, results) })
+	}
 	tasks.Go(func() { err = l.outputIntervals(phaseContext, results) })
 	run()
 	result.recorder, result.duration = results, time.Since(results.startedAt)

@@ -26,11 +26,14 @@ const (
 	// kindHistoryList and kindHistoryGet read at a record that is drawn from the whole data set.
 	kindHistoryList requestKind = "history lists"
 	kindHistoryGet  requestKind = "history gets"
+	// kindHotPage reads the highest likes of one popular account, about 10 KB.
+	kindHotPage requestKind = "hot pages"
 )
 
 const (
 	defaultReadsPerWrite = 2
 	recentCount          = 10
+	hotPageLimit         = 50
 )
 
 func (k requestKind) isWrite() bool { return k == kindPut || k.isConditional() }

@@ -23,11 +23,13 @@ func isFailure(err error) bool {
 
 type request struct {
 	*Load
-	caller      caller
-	results     *recorder
-	interval    *openInterval
-	kind        requestKind
-	scheduledAt time.Time
+	caller       caller
+	mix          *mix
+	accountIndex uint32
+	results      *recorder
+	interval     *openInterval
+	kind         requestKind
+	scheduledAt  time.Time
 
 	shard      int
 	ledger     *ledger
@@ -47,6 +49,7 @@ type request struct {
 
 func (r *request) run() {
 	defer r.results.endRequest(r.interval)
+	r.chooseTarget()
 	pendingCount := &r.pendingReadCount
 	if r.kind.isWrite() {
 		pendingCount = &r.pendingWriteCount

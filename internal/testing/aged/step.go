@@ -17,6 +17,9 @@ const (
 	maxGeneratorUtilization = 0.8
 )
 
+// neighbourRate is a node's share of the requests at the spike.
+const neighbourRate = 9000
+
 // PhaseResult has the figures of one phase.
 type PhaseResult struct {
 	recorder  *recorder
@@ -27,11 +30,33 @@ type PhaseResult struct {
 	duration, generatorCPUTime time.Duration
 }
 
-// RunStep sends requestRate requests a second, and second pages on top, until run returns.
-func (l *Load) RunStep(ctx context.Context, requestRate float64, run func()) (*PhaseResult, error) {
-	t := traffic{mix: l.getMix(), isUniform: l.config.Uniform, callers: l.callers}
-	t.rate = requestRate / t.kinds.sumWeights()
-	return l.runTraffic(ctx, fmt.Sprintf("%.0f requests/s", requestRate), t, run)
+// Step is the amount of load of RunStep. Second pages come on top.
+type Step struct {
+	// Rate is in requests a second.
+	Rate float64
+	// PendingCount, unless 0, replaces Rate with a closed loop, which has that many requests pending.
+	PendingCount int
+}
+
+func (s Step) String() string {
+	if s.PendingCount > 0 {
+		return fmt.Sprintf("%d pending requests", s.PendingCount)
+	}
+	return fmt.Sprintf("%.0f requests/s", s.Rate)
+}
+
+// RunStep sends the mix until run returns. With Config.HotClientCount the step is of one account's page instead, and
+// the mix goes on beside it at neighbourRate.
+func (l *Load) RunStep(ctx context.Context, step Step, run func()) (*PhaseResult, error) {
+	newTraffic := func(m mix, step Step, callers []caller) traffic {
+		return traffic{m, step.Rate / m.kinds.sumWeights(), step.PendingCount, l.config.Uniform, callers}
+	}
+	if len(l.hotCallers) == 0 {
+		return l.runTraffic(ctx, step.String(), run, newTraffic(l.getMix(), step, l.callers))
+	}
+	return l.runTraffic(ctx, step.String(), run,
+		newTraffic(mix{kinds: distribution[requestKind]{{kindHotPage, 1}}}, step, l.hotCallers),
+		newTraffic(l.getMix(), Step{Rate: neighbourRate}, l.callers))
 }
 
 // CountSlowCalls returns the number of calls that have missed the latency target.
@@ -39,18 +64,19 @@ func (l *Load) CountSlowCalls() int64 { return l.slowCount.Load() }
 
 // RunWrites sends only the writes of the mix, and never over HTTP, until run returns.
 func (l *Load) RunWrites(ctx context.Context, writeRate float64, run func()) (*PhaseResult, error) {
-	t := traffic{mixes[l.config.Mix](0), writeRate, l.config.Uniform, []caller{l.client}}
-	return l.runTraffic(ctx, "writes", t, run)
+	t := traffic{mixes[l.config.Mix](0), writeRate, 0, l.config.Uniform, []caller{l.client}}
+	return l.runTraffic(ctx, "writes", run, t)
 }
 
 func (p *PhaseResult) getP99Ms(group string) float64 {
 	return p.recorder.total.getGroup(group).getPercentileMs(99)
 }
 
-// MeetsTarget reports whether no call failed, and both the reads and the writes had a p99 under 20 ms.
+// MeetsTarget reports whether no call failed, and the reads, the writes and the ordinary accounts had a p99 under 20 ms.
 func (p *PhaseResult) MeetsTarget() bool {
 	return p.recorder.total.countCalls() > 0 && p.recorder.total.countFailures() == 0 &&
-		max(p.getP99Ms(groupReads), p.getP99Ms(groupWrites)) < float64(latencyTarget.Milliseconds())
+		max(p.getP99Ms(groupReads), p.getP99Ms(groupWrites), p.getP99Ms(groupOrdinary)) <
+			float64(latencyTarget.Milliseconds())
 }
 
 // IsGeneratorLimited reports whether this process may have caused the latencies.
@@ -63,24 +89,25 @@ func (p *PhaseResult) getGeneratorUtilization() float64 {
 	return p.generatorCPUTime.Seconds() / p.duration.Seconds() / float64(runtime.GOMAXPROCS(0))
 }
 
-// getRequestCPUMicroseconds is for all nodes together.
-func (p *PhaseResult) getRequestCPUMicroseconds() float64 {
-	if p.nodes == nil {
-		return 0
-	}
-	total := &p.recorder.total
-	return p.nodes.CPUMicrosecondsPerWrite * float64(total.getGroup(groupWrites).Count) / float64(total.countCalls())
+// CountRequests includes the second pages.
+func (p *PhaseResult) CountRequests() int64 { return p.recorder.total.countCalls() }
+
+// CountFailures returns the number of calls that were refused or timed out.
+func (p *PhaseResult) CountFailures() int64 { return p.recorder.total.countFailures() }
+
+// getRate leaves out the second pages, like Step.Rate.
+func (p *PhaseResult) getRate() float64 {
+	return float64(p.CountRequests()-p.recorder.total.getGroup(string(kindNextPage)).Count) / p.duration.Seconds()
 }
 
 // String returns one line.
 func (p *PhaseResult) String() string {
-	total := &p.recorder.total
-	return fmt.Sprintf("%s for %.0f s: write p99 %.1f ms, read p99 %.1f ms, longest write %.0f ms, %d failed; "+
-		"p99 in the owner %.1f ms, for followers %.1f ms; "+
-		"nodes' CPU %.1f µs a request; generator %.0f%% busy, send p99 %.1f ms",
-		p.recorder.phaseName, p.duration.Seconds(), p.getP99Ms(groupWrites), p.getP99Ms(groupReads),
-		total.getGroup(groupWrites).getPercentileMs(100), total.countFailures(),
-		p.getP99Ms(groupQueueWaits), p.getP99Ms(groupReplicationWaits), p.getRequestCPUMicroseconds(),
+	return fmt.Sprintf("%s for %.0f s: %.0f sent/s, write p99 %.1f ms, read p99 %.1f ms, "+
+		"ordinary accounts' p99 %.1f ms, longest write %.0f ms, %d failed; "+
+		"p99 in the owner %.1f ms, for followers %.1f ms; generator %.0f%% busy, send p99 %.1f ms",
+		p.recorder.phaseName, p.duration.Seconds(), p.getRate(), p.getP99Ms(groupWrites), p.getP99Ms(groupReads),
+		p.getP99Ms(groupOrdinary), p.recorder.total.getGroup(groupWrites).getPercentileMs(100), p.CountFailures(),
+		p.getP99Ms(groupQueueWaits), p.getP99Ms(groupReplicationWaits),
 		100*p.getGeneratorUtilization(), p.getP99Ms(groupSendDelays))
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"syscall"
@@ -27,8 +28,9 @@ const (
 	capacityCacheBytes  = 16 << 30
 	minRequestRate      = 100
 	// fillWriteRate fills the memtables, and is within the capacity of one core.
-	fillWriteRate   = 20_000
-	maxFillDuration = 3 * time.Minute
+	fillWriteRate                      = 20_000
+	maxFillDuration                    = 3 * time.Minute
+	warmUpPendingCount, warmUpDuration = 256, 3 * time.Second
 )
 
 // Capacity finds the highest rate of the aged load that one node holds with a p99 under 20 ms and no failure.
@@ -41,12 +43,16 @@ type Capacity struct {
 	Data    dataset.Source      `embed:"" group:"Aged data"`
 	Load    aged.Options        `embed:"" group:"Load"`
 
-	Cores     int           `default:"8" help:"CPUs of the measured node."`
-	FirstRate float64       `default:"10000" help:"Requests a second of the first probe."`
-	Rate      []float64     `help:"Hold each of these rates instead of searching."`
-	Probe     time.Duration `default:"4s" help:"Length of a step of the search."`
-	Hold      time.Duration `default:"60s" help:"Time for which a rate must be held."`
-	Kill      bool          `help:"Then kill the node at that rate, and measure for the time of --hold."`
+	Cores      int           `default:"8" help:"CPUs of the measured node."`
+	FirstRate  float64       `default:"40000" help:"Requests a second of the first probe."`
+	Rate       []float64     `help:"Hold each of these rates instead of searching."`
+	Pending    []int         `placeholder:"N" help:"Instead of searching, saturate the node with N pending requests."`
+	HotClients uint          `placeholder:"N" help:"The rate is of one account's page, from N clients, beside a light mix."`
+	Probe      time.Duration `default:"4s" help:"Length of a step of the search."`
+	Hold       time.Duration `default:"60s" help:"Time for which a rate must be held."`
+	Kill       bool          `help:"Then kill the node at that rate, and measure for the time of --hold."`
+	Quick      bool          `help:"Do not wait for the first merge. The results are then too good."`
+	Profile    string        `placeholder:"DIR" help:"Write CPU profiles of the last hold to this directory."`
 }
 
 // Measure builds the data set unless it exists.
@@ -67,9 +73,11 @@ func (m *Capacity) Measure(ctx context.Context, output io.Writer) (verdict.Resul
 	m.Load.ClientCount = cmp.Or(m.Load.ClientCount, capacityClientCount)
 	setup := testcluster.Setup{Name: "capacity", Output: output, Data: &m.Data, DataNodeCount: 1}
 	return testcluster.Run(ctx, o, setup, func(c *testcluster.Cluster) error {
+		// A run that misses its rate keeps its logs, but need not keep three copies of the data.
+		defer os.RemoveAll(filepath.Join(c.Directory, "cache"))
 		load, err := newLocalLoad(c, aged.Config{
 			Options: m.Load, Shape: m.Data.GetShape(1, o.ShardCount), Rate: fillWriteRate, Summaries: output,
-			OnMismatch: newMismatchHandler(c.Reporter),
+			OnMismatch: newMismatchHandler(c.Reporter), HotClientCount: m.HotClients,
 		})
 		if err != nil {
 			return err
@@ -106,7 +114,7 @@ type capacityRun struct {
 	load    *aged.Load
 	output  io.Writer
 	// lastMiss is the last step that missed the target, and so the one that limits the result.
-	lastMiss *aged.PhaseResult
+	lastMiss *stepResult
 }
 
 // warmUp waits for warm caches, and then writes until the owner checkpoints and merges, as one that has run for long.
@@ -120,6 +128,15 @@ func (r *capacityRun) warmUp() {
 		}
 		return err
 	})
+	if !r.options.Quick {
+		r.fillMemtables()
+	}
+	// The first reads open the clients' connections and load the tables' indexes.
+	_, err := r.load.RunStep(r.Context, aged.Step{PendingCount: warmUpPendingCount}, func() { r.Sleep(warmUpDuration) })
+	r.AbortOnError("warm up", err)
+}
+
+func (r *capacityRun) fillMemtables() {
 	_, err := r.load.RunWrites(r.Context, fillWriteRate, func() {
 		for start := time.Now(); r.IsRunning() && r.countJobs().merges == 0; r.Sleep(time.Second) {
 			if time.Since(start) > maxFillDuration {
@@ -138,24 +155,16 @@ func (r *capacityRun) countJobs() jobCounts {
 	return jobCounts{counters["qshard_checkpoints_total"], counters["qshard_compactions_total"]}
 }
 
-// runStep returns nil after an abort.
-func (r *capacityRun) runStep(rate float64, duration time.Duration) *aged.PhaseResult {
-	if !r.IsRunning() {
-		return nil
-	}
-	// A step ends early once 2% of its calls are slow, since no later ones could then restore its p99.
-	maxSlowCount, end := r.load.CountSlowCalls()+int64(rate*duration.Seconds()/50), time.Now().Add(duration)
-	result, err := r.load.RunStep(r.Context, rate, func() {
-		for r.IsRunning() && time.Now().Before(end) && r.load.CountSlowCalls() <= maxSlowCount {
+// runStep returns nil after an abort. With mayEndEarly it ends once 2% of its calls are slow, since no later ones
+// could then restore its p99.
+func (r *capacityRun) runStep(step aged.Step, duration time.Duration, mayEndEarly bool) *stepResult {
+	maxSlowCount, end := r.load.CountSlowCalls()+int64(step.Rate*duration.Seconds()/50), time.Now().Add(duration)
+	result := r.measureStep(step, func() {
+		for r.IsRunning() && time.Now().Before(end) && (!mayEndEarly || r.load.CountSlowCalls() <= maxSlowCount) {
 			r.Sleep(testcluster.PollInterval)
 		}
 	})
-	r.AbortOnError("send load", err)
-	if !r.IsRunning() {
-		return nil
-	}
-	r.LogEvent("%v", result)
-	if !result.MeetsTarget() {
+	if result != nil && !result.MeetsTarget() {
 		r.lastMiss = result
 		// The node's backlog must not count against the next step.
 		r.Sleep(time.Second)
@@ -164,13 +173,15 @@ func (r *capacityRun) runStep(rate float64, duration time.Duration) *aged.PhaseR
 }
 
 func (r *capacityRun) probeRate(rate float64) bool {
-	result := r.runStep(rate, r.options.Probe)
+	result := r.runStep(aged.Step{Rate: rate}, r.options.Probe, true)
 	return result != nil && result.MeetsTarget()
 }
 
-func (r *capacityRun) holdRate(rate float64) bool {
-	before := r.countJobs()
-	result := r.runStep(rate, r.options.Hold)
+// holdStep reports whether step met the target. A step that was chosen by a flag is reported even if it did not.
+func (r *capacityRun) holdStep(step aged.Step, isChosen bool) bool {
+	before, stopProfiles := r.countJobs(), r.startProfiles()
+	result := r.runStep(step, r.options.Hold, !isChosen)
+	stopProfiles()
 	if result == nil {
 		return false
 	}
@@ -178,43 +189,61 @@ func (r *capacityRun) holdRate(rate float64) bool {
 	if ownedCount < r.Options.ShardCount {
 		r.AddViolation(verdict.Timing, "the measured node owns only %d of %d shards", ownedCount, r.Options.ShardCount)
 	}
-	if result.MeetsTarget() {
+	if result.MeetsTarget() || isChosen {
 		result.PrintSummary(r.output)
-		r.AddFigure("held", "%v; %.0f checkpoints and %.0f merges",
+		r.AddFigure("hold", "%v; %.0f checkpoints and %.0f merges",
 			result, after.checkpoints-before.checkpoints, after.merges-before.merges)
 	}
-	return result.MeetsTarget()
+	// A closed loop has no target for its latency.
+	return result.MeetsTarget() || step.PendingCount > 0 && result.CountFailures() == 0
 }
 
 func (r *capacityRun) measure() {
-	rate := 0.0
-	for _, rate = range r.options.Rate {
-		if !r.holdRate(rate) {
-			r.AddViolation(verdict.Timing, "%.0f requests/s were not held", rate)
+	var steps []aged.Step
+	for _, count := range r.options.Pending {
+		steps = append(steps, aged.Step{PendingCount: count})
+	}
+	for _, rate := range r.options.Rate {
+		steps = append(steps, aged.Step{Rate: rate})
+	}
+	for _, step := range steps {
+		if !r.holdStep(step, true) {
+			r.AddViolation(verdict.Timing, "%v were not held", step)
 		}
 	}
-	if len(r.options.Rate) == 0 {
-		rate = findHighestRate(r.options.FirstRate, minRequestRate, r.probeRate, r.holdRate)
-		r.AddFigure("capacity", "%.0f requests/s", rate)
-		if rate == 0 {
-			r.AddViolation(verdict.Timing, "not even %d requests/s were held", minRequestRate)
-		} else if r.lastMiss.IsGeneratorLimited() {
-			r.AddViolation(verdict.Timing, "the generator may be the limit: %v", r.lastMiss)
-		}
+	if len(steps) == 0 {
+		steps = append(steps, aged.Step{Rate: r.findCapacity()})
 	}
-	if r.options.Kill && rate > 0 {
-		r.measureKill(rate)
+	if last := steps[len(steps)-1]; r.options.Kill && last != (aged.Step{}) {
+		r.measureKill(last)
 	}
 }
 
-func (r *capacityRun) measureKill(rate float64) {
-	result, err := r.load.RunStep(r.Context, rate, func() {
+func (r *capacityRun) findCapacity() float64 {
+	hold := func(rate float64) bool { return r.holdStep(aged.Step{Rate: rate}, false) }
+	rate := findHighestRate(r.options.FirstRate, minRequestRate, r.probeRate, hold)
+	r.AddFigure("capacity", "%.0f requests/s", rate)
+	if rate == 0 {
+		r.AddViolation(verdict.Timing, "not even %d requests/s were held", minRequestRate)
+	} else if r.lastMiss.IsGeneratorLimited() {
+		r.AddViolation(verdict.Timing, "the generator may be the limit: %v", r.lastMiss)
+	}
+	return rate
+}
+
+func (r *capacityRun) measureKill(step aged.Step) {
+	result := r.measureStep(step, func() {
+		// The node must die with the backlog of this load.
+		r.Sleep(time.Second)
 		r.SignalNodes(syscall.SIGKILL, ownerIndex)
 		r.Sleep(r.options.Hold)
 	})
-	r.AbortOnError("send load", err)
-	if r.IsRunning() {
-		result.PrintSummary(r.output)
-		r.AddFigure("through a kill", "%v", result)
+	if result == nil {
+		return
+	}
+	result.PrintSummary(r.output)
+	r.AddFigure("through a kill", "%v", result)
+	if count := result.CountFailures(); count > 0 {
+		r.AddViolation(verdict.Timing, "%d calls failed through the kill", count)
 	}
 }

@@ -72,8 +72,8 @@ type Cluster struct {
 	Network *partition.Network
 	Frames  *partition.FrameFilter
 
-	clientOptions  client.Options
-	adminTokenFile string
+	clientOptions              client.Options
+	adminTokenFile, adminToken string
 	// mayExit holds the IDs of the nodes whose next exit is no crash.
 	mayExit sync.Map
 }
@@ -237,6 +237,8 @@ func (c *Cluster) connect() (err error) {
 	c.clientOptions, err = c.Connection.Options()
 	c.Client, clientErr = Connect(c.Connection)
 	c.Admin, adminErr = Connect(admin)
+	adminOptions, _ := admin.Options() // Connect has reported any error.
+	c.adminToken = adminOptions.Token
 	return errors.Join(err, clientErr, adminErr)
 }
 

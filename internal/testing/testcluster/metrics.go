@@ -1,9 +1,12 @@
 package testcluster
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
@@ -12,25 +15,13 @@ import (
 // GetCounters returns the counters in the metrics of a node by name, each summed over its labels.
 func (c *Cluster) GetCounters(node int) map[string]float64 {
 	counters := map[string]float64{}
-	transport := &http.Transport{TLSClientConfig: c.clientOptions.TLS, DisableKeepAlives: true}
 	c.WaitUntil("get the metrics", func(ctx context.Context) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Processes.Nodes[node].HTTPURL+"/metrics", nil)
+		text, err := c.fetchPath(ctx, node, "/metrics")
 		if err != nil {
 			return err
-		}
-		if c.clientOptions.Token != "" {
-			request.Header.Set("Authorization", "Bearer "+c.clientOptions.Token)
-		}
-		response, err := transport.RoundTrip(request)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			return fmt.Errorf("the status is %s", response.Status)
 		}
 		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(response.Body)
+		families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
 		clear(counters)
 		for name, family := range families {
 			for _, metric := range family.GetMetric() {
@@ -40,4 +31,29 @@ func (c *Cluster) GetCounters(node int) map[string]float64 {
 		return err
 	})
 	return counters
+}
+
+// FetchCPUProfile profiles a node for whole seconds.
+func (c *Cluster) FetchCPUProfile(node int, duration time.Duration) ([]byte, error) {
+	return c.fetchPath(c.Context, node, fmt.Sprint("/debug/pprof/profile?seconds=", max(int(duration.Seconds()), 1)))
+}
+
+func (c *Cluster) fetchPath(ctx context.Context, node int, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Processes.Nodes[node].HTTPURL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	if c.adminToken != "" {
+		request.Header.Set("Authorization", "Bearer "+c.adminToken)
+	}
+	transport := &http.Transport{TLSClientConfig: c.clientOptions.TLS, DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("the status of %s is %s", path, response.Status)
+	}
+	return io.ReadAll(response.Body)
 }
