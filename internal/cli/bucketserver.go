@@ -22,6 +22,8 @@ type BucketServerCommand struct {
 	Upstream    []string `group:"Storage" placeholder:"URL" help:"Spread the objects over these bucket servers instead. Their order decides which one holds a key."`
 
 	Settings bucketserver.Settings `embed:"" group:"Latency, limits and faults"`
+
+	ConnectionBandwidth ByteSize `group:"Latency, limits and faults" default:"90MB" placeholder:"SIZE" help:"Bytes a second for each connection; 0 is no limit (default: ${default})."`
 }
 
 // Run serves until ctx ends.
@@ -30,6 +32,7 @@ func (c *BucketServerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
+	c.Settings.ConnectionBytesPerS = int64(c.ConnectionBandwidth)
 	return bucketserver.Run(ctx, listener, bucketserver.Config{
 		Upstreams:         c.Upstream,
 		InMemory:          c.InMemory,

@@ -106,6 +106,7 @@ func (s *server) serveS3(w http.ResponseWriter, r *request) {
 		s.router.forward(w, r)
 		return
 	default:
+		r.paceBody()
 		result, err = found.handle(s, r)
 	}
 	if err != nil {
@@ -157,6 +158,9 @@ func (s *server) respond(w http.ResponseWriter, r *request, result response) {
 	}
 	if r.plan.fault == faultTruncatedBody {
 		result.length /= 2 // net/http closes the connection after a body shorter than Content-Length.
+	}
+	if result.content != nil && r.plan.bytesPerSecond > 0 {
+		result.content = pacedBlobReader{result.content, r.newPacer()}
 	}
 	s.counters.bytesOut.Add(result.length)
 	if result.write(w) != nil {

@@ -34,14 +34,18 @@ type plan struct {
 	fault fault
 	// lateDelay is the time from the response to the commit, for faultLateCommit.
 	lateDelay time.Duration
+	// bytesPerSecond limits the bodies, unless it is 0.
+	bytesPerSecond int64
 }
 
-const planFormat = "%d_%d_%d"
+const planFormat = "%d_%d_%d_%d"
 
-func (p plan) encode() string { return fmt.Sprintf(planFormat, p.delay, p.fault, p.lateDelay) }
+func (p plan) encode() string {
+	return fmt.Sprintf(planFormat, p.delay, p.fault, p.lateDelay, p.bytesPerSecond)
+}
 
 func decodePlan(text string) (p plan, err error) {
-	_, err = fmt.Sscanf(text, planFormat, &p.delay, &p.fault, &p.lateDelay)
+	_, err = fmt.Sscanf(text, planFormat, &p.delay, &p.fault, &p.lateDelay, &p.bytesPerSecond)
 	if err != nil || max(p.delay, p.lateDelay) > maxDelayMs*time.Millisecond {
 		return plan{}, newInvalidArgument("%s %q is malformed", planParameter, text)
 	}
@@ -81,7 +85,9 @@ func (p *policy) drawPlan(kind requestKind, header http.Header) plan {
 	if kind.isRead() {
 		latency, limiter = p.GetLatencyMs, p.getLimiter
 	}
-	result := plan{delay: drawDuration(latency), lateDelay: drawDuration(p.PutLateDelayMs)}
+	result := plan{
+		delay: drawDuration(latency), lateDelay: drawDuration(p.PutLateDelayMs), bytesPerSecond: p.ConnectionBytesPerS,
+	}
 	if !limiter.Allow() {
 		return plan{delay: min(result.delay, maxThrottleDelay), fault: faultThrottle}
 	}

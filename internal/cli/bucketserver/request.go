@@ -44,6 +44,8 @@ type request struct {
 	query       url.Values
 	plan        plan
 	arrivalTime time.Time
+	// upload has counted the bytes of the body that were read.
+	upload pacer
 	// serverContext ends the injected delay. The client's context does not, because S3 may commit a
 	// complete upload whose client has disconnected.
 	serverContext context.Context
@@ -60,9 +62,10 @@ func newRequest(serverContext context.Context, r *http.Request) *request {
 // getName returns the name of key in the index.
 func (r *request) getName(key string) string { return r.bucket + "/" + key }
 
-// waitForDelay returns when the injected delay, counted from the request's arrival, is over.
+// waitForDelay returns when the injected delay, counted from the request's arrival, is over. The time that the
+// bandwidth gives the request's body adds to it.
 func (r *request) waitForDelay() {
-	if remaining := r.plan.delay - time.Since(r.arrivalTime); remaining > 0 {
+	if remaining := r.plan.delay + r.upload.getDuration() - time.Since(r.arrivalTime); remaining > 0 {
 		_ = task.Goroutines{}.Sleep(r.serverContext, remaining)
 	}
 }

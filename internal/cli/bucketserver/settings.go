@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	maxDelayMs        = 600_000
-	maxLimitPerSecond = 1_000_000_000
+	maxDelayMs             = 600_000
+	maxLimitPerSecond      = 1_000_000_000
+	maxConnectionBytesPerS = 1e12
 )
 
 // Settings are the latency, limits and faults in force. They are both the flags of the command and
@@ -18,6 +19,9 @@ type Settings struct {
 	GetLatencyMs []float64 `json:"get_latency_ms" default:"50,500" placeholder:"MIN,MAX" help:"Uniform latency of GET and HEAD (default: ${default})."`
 	PutLimitPerS float64   `json:"put_limit_per_s" default:"3500" help:"PUTs, LISTs and deleted keys a second before 503 SlowDown; 0 is no limit."`
 	GetLimitPerS float64   `json:"get_limit_per_s" default:"5500" help:"GETs and HEADs a second before 503 SlowDown; 0 is no limit."`
+	// ConnectionBytesPerS limits the body of each request and response, unless it is 0. Its flag takes a size, and so
+	// belongs to the command.
+	ConnectionBytesPerS int64 `json:"connection_bytes_per_s,omitempty" kong:"-"`
 
 	PutErrorRatio        float64   `json:"put_error_ratio" placeholder:"RATIO" help:"Ratio of PUT, LIST and DELETE that get 500 and are not applied."`
 	GetErrorRatio        float64   `json:"get_error_ratio" placeholder:"RATIO" help:"Ratio of GET and HEAD that get 500."`
@@ -58,6 +62,7 @@ func (s Settings) validate() error {
 	}{
 		{"put_limit_per_s", s.PutLimitPerS, maxLimitPerSecond},
 		{"get_limit_per_s", s.GetLimitPerS, maxLimitPerSecond},
+		{"connection_bytes_per_s", float64(s.ConnectionBytesPerS), maxConnectionBytesPerS},
 		{"put_error_ratio", s.PutErrorRatio, 1},
 		{"get_error_ratio", s.GetErrorRatio, 1},
 		{"put_hang_ratio", s.PutHangRatio, 1},
