@@ -69,10 +69,14 @@ func findOperation(r *request) (operation, error) {
 	index := slices.IndexFunc(operations, func(o operation) bool {
 		return o.method == r.Method && o.scope == requestScope && (o.subresource == "" || r.query.Has(o.subresource))
 	})
-	if index < 0 || r.Header.Get("X-Amz-Copy-Source") != "" {
+	isCopy := r.Header.Get(copySourceHeader) != ""
+	if index < 0 || isCopy && (r.Method != http.MethodPut || requestScope != scopeObject) {
 		return operation{}, newNotImplemented("this form of " + r.Method)
 	}
 	found := operations[index]
+	if isCopy {
+		found = copyOperation
+	}
 	for parameter := range r.query {
 		isSupported := parameter == found.subresource || slices.Contains(plainParameters, parameter) ||
 			strings.HasPrefix(parameter, "X-Amz-") || parameter == "partNumber" && found.subresource == "uploadId"

@@ -50,7 +50,6 @@ func TestObjectRequests(t *testing.T) {
 		server.Expect(412, "PUT", path, "x", "If-Match", `"0"`)
 		server.Expect(501, "PUT", path, "x", "If-None-Match", etag)
 		server.Expect(501, "PUT", path+"?tagging", "x")
-		server.Expect(501, "PUT", path, "", "X-Amz-Copy-Source", "qshard/other")
 		server.Expect(412, "GET", path, "", "If-Match", `"0"`)
 		server.Expect(304, "GET", path, "", "If-None-Match", etag)
 		server.Expect(412, "DELETE", path, "", "If-Match", `"0"`)
