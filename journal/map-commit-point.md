@@ -43,7 +43,7 @@ deletes only those below its own. The previous release cannot decode `map` from 
 | `map` is rolled back | Nothing: searches take longer until the next commit or clean stop advances it. Below F it is a map fault |
 | `map` is missing, damaged or foreign | A map fault, as before. It may be the visible part of an emptied or mixed bucket |
 | The newest number is lost or damaged | `map` has it, except for one PUT's time after the commit, or after a crash of all nodes in that time |
-| Any number is lost, and a process that has not seen it creates it again | Nobody uses that content: readers prefer `map`, a process reads before its first commit after a pause or a failed read, and it reads again after a commit that took 6 s |
+| Any number is lost, and a process that has not seen it creates it again | Nobody uses that content: readers prefer `map`, a process reads before its first commit after a pause or a failed read, and it reads `map` again after a commit or a read that took 6 s. A start does so whenever a number is later than `map` |
 | `map` is rolled back, and all later numbers are lost | Running nodes that know a later version have a map fault. A start is refused by a node's record, or by a stream with a later epoch or process |
 | The same, with empty disks and no flush since | Not noticed: bucket and disks equal those of the earlier time |
 | The same, while a process that missed those versions has a PUT in flight, or reads the map | No request can have a condition on another key, so the PUT commits, and the reads equal those before the update. A declared owner can then serve stale reads. Only a read of every stream in each poll could narrow that, and not before a flush or a seal |

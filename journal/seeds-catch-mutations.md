@@ -54,14 +54,11 @@ Each fails within the first 800 seeds.
 
 Most of these runs are narrower than the random faults: they fix the order of the steps, and draw the cluster, targets and times. `finalize-without-all-flags` took 218 runs with pauses and crashes, and 12 once one node's reports were dropped.
 
-They found three gaps in the product. Each needs damage to the bucket or a copy, and the runs avoid them for now:
+They found three gaps in the product. Each needs damage to the bucket or a copy, and all are fixed:
 
-- **A pause between the GETs of one poll.** The poll reads `map` before the pause, and after it a lost number that the process's own late commit has created again. The process adopts that content. 4 of 1,481 runs.
-- **A bad segment hides its stream's bound.** If a rolled-back map omits a process whose only segments are below its bound, and the last is damaged or unreadable, the summary drops the bound's floors too, and the start goes on. 4 of 1,147 runs.
+- **A pause between the GETs of one poll.** The poll reads `map` before the pause, and after it a lost number that the process's own late commit has created again. The process adopts that content. 4 of 1,481 runs. Fixed: a read that took 6 s reads `map` again before its result counts, and the run draws this again. Discarding such a result also passed, but no node would then learn of an update while all GETs take 6 s.
+- **A bad segment hides its stream's bound.** If a rolled-back map omits a process whose only segments are below its bound, and the last is damaged or unreadable, the summary drops the bound's floors too, and the start goes on. 4 of 1,147 runs. Fixed: the summary keeps them, and the run draws this again.
 - **A copy that is put back within about 2 s of the controller's pause.** Its reports have not expired, so it takes the ended processes for running, and begins no timeline. 2 of 500 runs. [Fixed](timelines.md#reports-from-before-a-pause).
-
-Fixes for the first two were tried, and are not in the code. One let a poll that took 6 s adopt nothing, which leaves the same pattern in `loadMissed`. The other returned the bound's floors with the
-error of `tryReadSummary`. With both, 2,000 runs of each kind passed without the exclusions, but seed 1000000033 missed P5 after a restart of all nodes with a declaration. The cause was not found.
 
 ## Erasure
 

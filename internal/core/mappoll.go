@@ -68,34 +68,37 @@ func (c *Core) startPoll(
 	s := &c.poller
 	s.pollCount++
 	readStart, bucketStartMs, known := c.readClocks(), c.config.GetBucketTimeMs(), c.current.Map
-	c.config.Executor.Spawn(func(ctx context.Context) func() {
+	var isNewest bool
+	poll := func(ctx context.Context) (stored clustermap.Stored, err error) {
 		// A map that is foreign or was rolled back can hide a declaration, so it counts as a failed read.
-		stored, isNewest, err := read(ctx, known)
-		return func() {
-			s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
-			if s.hasPollFailed {
-				interval = c.config.Executor.Jitter(pollInterval)
+		stored, isNewest, err = read(ctx, known)
+		return stored, err
+	}
+	client := c.bucket.WithMaxAttempts(1)
+	clustermap.SpawnRead(c.config.Executor, client, known, poll, func(stored clustermap.Stored, err error) {
+		s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
+		if s.hasPollFailed {
+			interval = c.config.Executor.Jitter(pollInterval)
+		}
+		s.nextPollAt = c.config.Executor.Now() + interval
+		if err == nil && isNewest {
+			c.permits.RecordRead(bucketStartMs, stored.Version)
+		}
+		switch {
+		case err != nil:
+			c.lease.RecordFailedRead(readStart, stored.Map)
+			c.controller.RecordPollGap()
+			c.config.Logger.Warn("reading the cluster map failed", "error", err)
+		case stored.Version > c.current.Version && !c.current.HasNumberedSuccessor() && isNewest:
+			c.startAdoption(stored, readStart)
+		case !isNewest:
+			// A later version may exist, so this read renews no lease.
+			if c.current.HasNumberedSuccessor() {
+				c.adoptMap(stored)
 			}
-			s.nextPollAt = c.config.Executor.Now() + interval
-			if err == nil && isNewest {
-				c.permits.RecordRead(bucketStartMs, stored.Version)
-			}
-			switch {
-			case err != nil:
-				c.lease.RecordFailedRead(readStart, stored.Map)
-				c.controller.RecordPollGap()
-				c.config.Logger.Warn("reading the cluster map failed", "error", err)
-			case stored.Version > c.current.Version && !c.current.HasNumberedSuccessor() && isNewest:
-				c.startAdoption(stored, readStart)
-			case !isNewest:
-				// A later version may exist, so this read renews no lease.
-				if c.current.HasNumberedSuccessor() {
-					c.adoptMap(stored)
-				}
-				c.startPoll(interval, c.loadNewestMap)
-			default:
-				c.completePoll(stored, readStart)
-			}
+			c.startPoll(interval, c.loadNewestMap)
+		default:
+			c.completePoll(stored, readStart)
 		}
 	})
 }

@@ -53,7 +53,7 @@ func read(ctx context.Context, client bucket.Client) (Stored, error) {
 	if IsMissing(err) {
 		return Stored{}, bucket.ErrNotFound
 	} else if err == nil {
-		stored, _, err = search(ctx, client, stored)
+		stored, _, err = searchAfterRoot(ctx, client, stored)
 	}
 	return stored, err
 }
@@ -85,7 +85,7 @@ func LoadChecked(ctx context.Context, client bucket.Client) (Stored, error) {
 func searchChecked(
 	ctx context.Context, client bucket.Client, root Stored,
 ) (_ Stored, listed []bucket.ObjectInfo, _ error) {
-	stored, isNumbered, err := search(ctx, client, root)
+	stored, isNumbered, err := searchAfterRoot(ctx, client, root)
 	if err == nil && !isNumbered {
 		listed, err = client.List(ctx, NumberedKeyPrefix)
 	}

@@ -108,20 +108,18 @@ func (c *Controller) storeUpdate(u *update) {
 
 // loadMissed ends u if the bucket has its version or a later one, and otherwise calls onNone.
 func (c *Controller) loadMissed(u *update, onNone func()) {
-	known, gapCount := c.current, c.pollGapCount
-	c.executor.Spawn(func(ctx context.Context) func() {
-		stored, err := clustermap.LoadMissed(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), known)
-		return func() {
-			if err != nil {
-				c.failUpdate(u, err)
-				return
-			}
-			c.checkedPollGapCount = max(c.checkedPollGapCount, gapCount)
-			if stored.Version >= u.next.Version {
-				c.completeUpdate(u, stored)
-			} else {
-				onNone()
-			}
+	known, gapCount, client := c.current, c.pollGapCount, c.config.Bucket.WithMaxAttempts(maxAttemptCount)
+	read := func(ctx context.Context) (clustermap.Stored, error) { return clustermap.LoadMissed(ctx, client, known) }
+	clustermap.SpawnRead(c.executor, client, known.Map, read, func(stored clustermap.Stored, err error) {
+		if err != nil {
+			c.failUpdate(u, err)
+			return
+		}
+		c.checkedPollGapCount = max(c.checkedPollGapCount, gapCount)
+		if stored.Version >= u.next.Version {
+			c.completeUpdate(u, stored)
+		} else {
+			onNone()
 		}
 	})
 }
@@ -150,7 +148,7 @@ func (c *Controller) startCommits(u *update) {
 				switch {
 				case err != nil:
 					c.failUpdate(u, err)
-				case c.executor.Now()-startedAt >= StallTimeout:
+				case c.executor.Now()-startedAt >= clustermap.LateReplyDelay:
 					// By now another writer may have committed this number, and the bucket may have lost that object.
 					c.loadMissed(u, func() { c.failUpdate(u, errCommitLost) })
 				default:

@@ -86,7 +86,7 @@ func CheckStreams(ctx context.Context, client bucket.Client, m *clustermap.Map) 
 }
 
 // ReadSummaries describes the streams that m has, and those that it omits if it was rolled back. The summary of a
-// stream is empty if a damaged or unreadable object hides its end.
+// stream has at most the floors of its bound if a damaged or unreadable object hides its end.
 func ReadSummaries(ctx context.Context, client bucket.Client, m *clustermap.Map) ([]Summary, error) {
 	summaries, _, err := readAllSummaries(ctx, client, m)
 	return summaries, err
@@ -155,16 +155,21 @@ func (s Stream) tryReadSummary(ctx context.Context) (Summary, error) {
 		return Summary{}, err
 	}
 	var bound lowerBound
+	var headerErr error
 	last := &Segment{}
 	if err := s.Client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
 			bound, _, err = s.readBound(ctx)
 		} else if sequence, hasSegment := findLastSegment(objects); hasSegment {
-			last, err = s.readHeader(ctx, sequence)
+			last, headerErr = s.readHeader(ctx, sequence)
 		}
 		return err
 	}); err != nil {
 		return Summary{}, err
+	}
+	if headerErr != nil {
+		// The segment may be below the bound, whose floors are then the only evidence of the stream's epochs.
+		return Summary{ID: s.ID, Floors: bound.floors}, headerErr
 	}
 	bound.merge(lowerBound{floors: last.Floors})
 	for _, kept := range listRelocatedLogs(objects) {

@@ -13,8 +13,14 @@ var mapMutations = []mutation{
 		"err := client.Delete(ctx, []string{listed.Key})").
 		withTest("testing/sim", "TestNoVersionIsAdoptedWithTwoContentsAfterLateCommit"),
 	replace("late_map_commit_is_trusted", "control/controller/swap.go",
-		"c.executor.Now()-startedAt >= StallTimeout", "startedAt < 0").
+		"c.executor.Now()-startedAt >= clustermap.LateReplyDelay", "startedAt < 0").
 		withTest("testing/sim", "TestNoVersionIsAdoptedWithTwoContentsAfterLateCommit"),
+	replace("late_map_read_is_trusted", "control/clustermap/store_late.go",
+		"executor.Now()-startedAt >= LateReplyDelay", "startedAt < 0").
+		withTest("testing/sim", "TestPollThatSpansPauseAdoptsNoRecreatedNumber"),
+	replace("bad_segment_hides_bound", "core/logstream/mapcheck.go",
+		"Summary{ID: s.ID, Floors: bound.floors}", "Summary{}").
+		withTest("core/logstream", "TestSummaryKeepsFloorsOfBoundBesideDamagedSegment"),
 	replace("poll_trusts_root", mapPollFile, "case isPresent && next == nil && root.Version == known.Version:",
 		"case root.Version == known.Version:").
 		withTest(mapPackage, "TestReadsFindNewestVersionAndStaleCommitsLose"),

@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
 // rollBackRoot undoes the changes of run to the object that commits with cluster version 4. run must end all
@@ -200,4 +201,37 @@ func TestMajorityServesAfterUnstoredUpdateOfDeadMinority(t *testing.T) {
 	spares[1].CrashSilently()
 	commits.Remove()
 	s.RequireWritable()
+}
+
+// The controller reads the root before its pause, and after it the number that its own late commit has created again.
+func TestPollThatSpansPauseAdoptsNoRecreatedNumber(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newQuorumSettings(4))
+	s.RunFor(FailoverDeadline)
+	listDivergent, stalled := s.compareAdoptedMaps(), s.GetController()
+	next := s.GetMap().Clone()
+	next.Version++
+	lateKey := clustermap.GetNumberedKey(next)
+	matchLateKey := func(method Method) *interception {
+		return s.matchRequests(Hold, func(request *BucketRequest) bool {
+			return request.Process == stalled && request.Method == method && request.Key == lateKey
+		})
+	}
+	commits := matchLateKey(MethodPut)
+	s.requestSettingsChange(settings.Assignments{settings.HistoryRetentionName: longRetention.String()})
+	s.waitUntil("a commit in flight", commits.hasMatched)
+	reads := matchLateKey(MethodGet)
+	s.waitUntil("a poll in flight", reads.hasMatched)
+	s.RunFor(200 * time.Millisecond)
+	stalled.Pause()
+	s.isolate(stalled)
+	s.RunFor(FailoverDeadline)
+	s.RemoveObject(lateKey)
+	commits.removeAndRelease()
+	s.RunFor(time.Second)
+	reads.removeAndRelease()
+	stalled.Resume()
+	s.RunFor(FailoverDeadline)
+	s.require(len(listDivergent()) == 0, "one content of each version, but %v have two", listDivergent())
+	s.require(stalled.Core.GetMap().Version >= s.GetMap().Version-1, "the paused process to adopt the later maps")
 }

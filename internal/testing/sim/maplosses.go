@@ -74,8 +74,6 @@ func (r *run) rollBackAndDamageStreams() {
 	for _, key := range r.ListKeys(logstream.KeyPrefix) {
 		switch stream, _, isSlot := parseSlotKey(key); {
 		case !isSlot || copied.FindMember(stream) != nil:
-		case r.GetObject(logstream.KeyPrefix+stream.String()+"/bound") != nil:
-			// Open bug: a bad segment below the bound hides the bound's floors. See journal/seeds-catch-mutations.md.
 		case r.drawChance(0.5):
 			unreadable = append(unreadable, key)
 		default:
@@ -124,20 +122,16 @@ func (r *run) loseNumberOfLateCommit() {
 	if !r.waitUntilSettled() {
 		return
 	}
-	stalled, lateKey, lastReadAt := r.GetController(), "", r.now
+	stalled, lateKey := r.GetController(), ""
 	commits := r.applyToRequests(Hold, func(request *BucketRequest) bool {
 		isCommit := request.Process == stalled && isMapPut(request)
 		if isCommit {
 			lateKey = request.Key
-		} else if request.Process == stalled && request.Method == MethodGet && isMapKey(request.Key) {
-			lastReadAt = r.now
 		}
 		return isCommit
 	})
 	r.requestMapUpdate()
-	// Open bug: a pause between the GETs of one poll lets it adopt the late content. See
-	// journal/seeds-catch-mutations.md.
-	if !r.RunUntil(FailoverDeadline, func() bool { return lateKey != "" && r.now-lastReadAt > pollInterval }) {
+	if !r.RunUntil(FailoverDeadline, func() bool { return lateKey != "" }) {
 		return
 	}
 	stalled.Pause()
