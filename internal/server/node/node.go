@@ -19,6 +19,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/heapregion"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/security"
 	"github.com/wuhollow/qshard/internal/server/sysinfo"
@@ -43,7 +44,7 @@ type node struct {
 	httpURL          string
 	budget           memoryBudget
 	connectionLimits connectionLimits
-	heap             heapRegion
+	heap             heapregion.Region
 	guard            *security.Guard
 	store            *s3store.Store
 	threads          threadPinner
@@ -268,7 +269,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 
 	n.goroutines.Go(func() { n.accept(listener) })
 	n.loop.Spawn(n.reloadCredentials)
-	n.loop.Spawn(n.heap.prefault)
+	n.loop.Spawn(n.heap.Prefault)
 	n.loop.Spawn(n.storeHeartbeats)
 	n.loop.Spawn(n.watchStore)
 	defer context.AfterFunc(ctx, func() { n.loop.Post(n.core.BeginStop) })()

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"github.com/wuhollow/qshard/internal/heapregion"
 )
 
 const (
@@ -21,16 +23,16 @@ const (
 )
 
 // tuneRuntime fits the Go runtime to a heap of long-lived entries. See journal/memory.md.
-func tuneRuntime(budget memoryBudget, config *Config) heapRegion {
+func tuneRuntime(budget memoryBudget, config *Config) heapregion.Region {
 	runtime.GOMAXPROCS(max(cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0)), minProcessorCount))
 	pacer := collectorPacer{goalBytes: budget.runtimeBytes / 100 * heapGoalPercent, maxPercent: maxGCPercent}
 	if config.Preallocate {
 		// A heap that stayed below its goal would be returned to the kernel.
 		pacer.maxPercent = pacer.goalBytes / minLiveBytes * 100
 	}
-	var region heapRegion
+	var region heapregion.Region
 	if pacer.goalBytes >= minHugePageHeapBytes || config.Preallocate {
-		region = reserveHeap(pacer.goalBytes, config.Preallocate)
+		region = heapregion.Reserve(pacer.goalBytes, config.Preallocate)
 	}
 	debug.SetMemoryLimit(budget.runtimeBytes)
 	pacer.pace()

@@ -45,7 +45,8 @@ type Load struct {
 	callers, hotCallers []caller
 	config              Config
 	// ledgers has one element for each collection of the hot accounts, and then one for the rest of each shard.
-	ledgers []*ledger
+	ledgers  []*ledger
+	verified *verifiedRecords
 	// isInPart is indexed by account. A sender draws the whole cluster's requests, and drops those of other parts.
 	isInPart            []bool
 	hotPageAccountIndex uint32
@@ -71,7 +72,7 @@ func (l *Load) sendLoad(ctx context.Context, t traffic, results *recorder) {
 	senderCount := min(1+int(t.rate*t.kinds.sumWeights()/senderRate), max(runtime.GOMAXPROCS(0)/4, 1))
 	t.rate /= float64(senderCount)
 	for range senderCount {
-		pending.Go(func() { l.newSender(&t, results).sendOnSchedule(ctx, &pending) })
+		pending.Go(func() { l.newSender(&t, results).sendOnSchedule(ctx) })
 	}
 }
 
@@ -93,49 +94,63 @@ func (l *Load) newSender(t *traffic, results *recorder) *sender {
 	return s
 }
 
-// drawRequest returns nil for a request of another part.
-func (s *sender) drawRequest(scheduledAt time.Time) *request {
-	r := &request{Load: s.Load, mix: &s.traffic.mix, results: s.results, scheduledAt: scheduledAt}
-	switch r.kind = s.traffic.kinds.draw(s.random); r.kind {
+// ticket is what a sender decides of a request.
+type ticket struct {
+	kind         requestKind
+	accountIndex uint32
+	scheduledAt  time.Time
+	caller       caller
+	interval     *openInterval
+}
+
+// drawTicket reports false for a request of another part.
+func (s *sender) drawTicket(scheduledAt time.Time) (_ ticket, isInPart bool) {
+	t := ticket{kind: s.traffic.kinds.draw(s.random), scheduledAt: scheduledAt}
+	switch t.kind {
 	case kindHistoryList, kindHistoryGet:
-		r.accountIndex = s.drawAccountBySize()
+		t.accountIndex = s.drawAccountBySize()
 	case kindHotPage:
-		r.accountIndex = s.hotPageAccountIndex
+		t.accountIndex = s.hotPageAccountIndex
 	default:
-		r.accountIndex = s.drawAccount(s.random)
+		t.accountIndex = s.drawAccount(s.random)
 	}
-	if !s.isInPart[r.accountIndex] {
-		return nil
-	}
-	r.caller = s.traffic.callers[s.random.IntN(len(s.traffic.callers))]
-	return r
+	t.caller = s.traffic.callers[s.random.IntN(len(s.traffic.callers))]
+	return t, s.isInPart[t.accountIndex]
+}
+
+func (s *sender) newRequest() *request {
+	return &request{Load: s.Load, worker: newWorker(), mix: &s.traffic.mix, results: s.results}
 }
 
 // sendOnSchedule follows a Poisson process. The sum of several is one too, and a sender that waits for the
 // collector then delays only its share.
-func (s *sender) sendOnSchedule(ctx context.Context, pending *sync.WaitGroup) {
+func (s *sender) sendOnSchedule(ctx context.Context) {
+	var workers workerPool
+	defer workers.close()
 	meanGap := float64(time.Second) / (s.traffic.rate * s.traffic.kinds.sumWeights())
 	for scheduledAt := s.results.startedAt; ctx.Err() == nil; {
 		gap := s.random.ExpFloat64() * meanGap / s.config.getRateFactor(scheduledAt)
 		scheduledAt = scheduledAt.Add(time.Duration(gap))
-		r := s.drawRequest(scheduledAt)
-		if r == nil {
+		t, isInPart := s.drawTicket(scheduledAt)
+		if !isInPart {
 			continue
 		}
 		// time.Sleep rounds up to a millisecond, which would count as latency.
 		for delay := time.Until(scheduledAt); delay > 0; delay = time.Until(scheduledAt) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(delay.Nanoseconds())), nil)
 		}
-		r.interval = s.results.beginRequest(scheduledAt)
-		pending.Go(r.run)
+		t.interval = s.results.beginRequest(scheduledAt)
+		workers.start(s, t)
 	}
 }
 
 func (s *sender) sendInSequence(ctx context.Context) {
+	r := s.newRequest()
+	defer func() { r.cancel() }()
 	for ctx.Err() == nil {
-		if r := s.drawRequest(time.Now()); r != nil {
-			r.interval = s.results.beginRequest(r.scheduledAt)
-			r.run()
+		if t, isInPart := s.drawTicket(time.Now()); isInPart {
+			t.interval = s.results.beginRequest(t.scheduledAt)
+			r.run(t)
 		}
 	}
 }
@@ -158,7 +173,7 @@ func (l *Load) getLedger(c *dataset.Collection, shard int) *ledger {
 }
 
 func (r *request) chooseTarget() {
-	m, account, random := r.mix, r.config.Shape.GetAccount(r.accountIndex), rand.New(rand.NewPCG(rand.Uint64(), 0))
+	m, account, random := r.mix, r.config.Shape.GetAccount(r.accountIndex), r.random
 	r.shard = r.config.Shape.GetShard(r.accountIndex)
 	kind := dataset.DrawKind(random)
 	switch r.kind {

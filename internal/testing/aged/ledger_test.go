@@ -34,7 +34,8 @@ func TestOnlyLinearizablePagesAreAccepted(t *testing.T) {
 	l.resolveWrite(&c, written[refused], record.Position{})
 	l.resolveWrite(&c, beginDelete(deleted), revision)
 	l.resolveWrite(&c, beginDelete(kept), record.Position{})
-	r := &request{ledger: l, collection: c, key: dataset.MaxKey, span: l.beginSpan()}
+	r := newPageRequest(l, c)
+	r.span = l.beginSpan()
 	l.resolveWrite(&c, written[concurrent], revision)
 	l.resolveWrite(&c, beginDelete(beingDeleted), revision)
 	r.noteReply()
@@ -92,7 +93,8 @@ func BenchmarkCheckPage(b *testing.B) {
 	c := account.GetCollection(dataset.Posts)
 	for _, backlogCount := range []int{0, 10_000} {
 		l, page := newLedger(dataset.Revisions{}, false), client.Page{Cursor: c.FormatKey(dataset.EndUs)}
-		r := &request{ledger: l, collection: c, key: dataset.MaxKey, pageLimit: 40}
+		r := newPageRequest(l, c)
+		r.pageLimit = 40
 		for index := range r.pageLimit + backlogCount {
 			e := l.beginCreate(&c, dataset.Key(dataset.EndUs+index))
 			if index < r.pageLimit {
@@ -109,6 +111,12 @@ func BenchmarkCheckPage(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func newPageRequest(l *ledger, c dataset.Collection) *request {
+	return &request{
+		Load: &Load{verified: newVerifiedRecords(1)}, worker: newWorker(), ledger: l, collection: c, key: dataset.MaxKey,
 	}
 }
 

@@ -80,6 +80,7 @@ func NewLoad(ctx context.Context, config Config) (*Load, error) {
 		return nil, err
 	}
 	l := &Load{config: config, firstKeyUs: time.Now().UnixMicro(), hotPageAccountIndex: findHotPageAccount(config.Shape)}
+	l.verified = newVerifiedRecords(config.Shape.CountAccounts())
 	l.latestKeyUs.Store(l.firstKeyUs)
 	for range hotCollectionCount + config.Shape.CountShards() {
 		l.ledgers = append(l.ledgers, newLedger(revisions, config.Used))

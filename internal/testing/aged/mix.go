@@ -34,6 +34,8 @@ const (
 	defaultReadsPerWrite = 2
 	recentCount          = 10
 	hotPageLimit         = 50
+	// maxPageLimit and maxValueBytes only size buffers.
+	maxPageLimit, maxValueBytes = 100, 1024
 )
 
 func (k requestKind) isWrite() bool { return k == kindPut || k.isConditional() }

@@ -53,7 +53,7 @@ func (w Writes) groupByShard() [][]int {
 func (w Writes) ReadBack(
 	ctx context.Context, cluster *client.Client, timeout time.Duration, onMismatch func(bench.Mismatch),
 ) bench.Counts {
-	load, expected := &Load{}, newLedger(dataset.Revisions{}, false)
+	load, expected := &Load{verified: newVerifiedRecords(1)}, newLedger(dataset.Revisions{}, false)
 	for _, e := range w.Entries {
 		expected.written.Set(e)
 	}
@@ -65,8 +65,8 @@ func (w Writes) ReadBack(
 		e := &w.Entries[index]
 		c := w.Shape.GetCollection(e.CollectionID)
 		r := &request{
-			Load: load, caller: cluster, kind: kindOldGet, ledger: expected, account: c.GetAccountName(),
-			collection: c, key: e.Key,
+			Load: load, worker: new(worker), ticket: ticket{caller: cluster, kind: kindOldGet}, ledger: expected,
+			account: c.GetAccountName(), collection: c, key: e.Key,
 		}
 		r.scheduledAt, r.span = time.Now(), expected.beginSpan()
 		ctx, cancel := context.WithTimeout(ctx, timeout)

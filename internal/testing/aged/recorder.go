@@ -25,15 +25,60 @@ const intervalPartCount = 16
 type openInterval struct {
 	start        time.Time
 	pendingCount atomic.Int64
-	parts        [intervalPartCount]struct {
-		mutex sync.Mutex
-		interval
+	parts        [intervalPartCount]intervalPart
+}
+
+// intervalPart adds its calls to the histograms in batches. One call touches eight histograms, which are otherwise
+// in the cache of another processor.
+type intervalPart struct {
+	mutex   sync.Mutex
+	samples []sample
+	interval
+}
+
+const sampleBatchSize = 512
+
+// sample is one call.
+type sample struct {
+	outcome
+	sendDelay                                 time.Duration
+	kind                                      requestKind
+	isOrdinary, isMoved, isMovedInFirstSecond bool
+}
+
+func (p *intervalPart) recordSamples() {
+	recordIf := func(group string, isMember func(*sample) bool) {
+		var latencies *latencies
+		for index := range p.samples {
+			if s := &p.samples[index]; isMember(s) {
+				if latencies == nil {
+					latencies = p.getGroup(group)
+				}
+				latencies.record(s.outcome)
+			}
+		}
 	}
+	recordIf(groupWrites, func(s *sample) bool { return s.kind.isWrite() })
+	recordIf(groupConditional, func(s *sample) bool { return s.kind.isConditional() })
+	recordIf(groupReads, func(s *sample) bool { return !s.kind.isWrite() })
+	recordIf(groupMoved, func(s *sample) bool { return s.isMoved })
+	recordIf(groupMovedFirstSecond, func(s *sample) bool { return s.isMovedInFirstSecond })
+	recordIf(groupOrdinary, func(s *sample) bool { return s.isOrdinary })
+	sendDelays, queueWaits := p.getGroup(groupSendDelays), p.getGroup(groupQueueWaits)
+	replicationWaits := p.getGroup(groupReplicationWaits)
+	for _, s := range p.samples {
+		p.getGroup(string(s.kind)).record(s.outcome)
+		sendDelays.record(outcome{latency: s.sendDelay})
+		queueWaits.record(outcome{latency: s.queueWait})
+		replicationWaits.record(outcome{latency: s.replicationWait})
+	}
+	p.samples = p.samples[:0]
 }
 
 func (o *openInterval) merge(phaseName string) *interval {
 	merged := &interval{Phase: phaseName, Time: o.start}
 	for index := range o.parts {
+		o.parts[index].recordSamples()
 		merged.addRequests(&o.parts[index].interval)
 		for address, count := range o.parts[index].StallCounts {
 			merged.StallCounts.add(address, count)
@@ -113,22 +158,15 @@ func (r *recorder) recordCall(sent *request, sendDelay time.Duration, result out
 	if result.latency-sendDelay >= minStall {
 		i.StallCounts.add(address, 1)
 	}
-	i.getGroup(groupSendDelays).record(outcome{latency: sendDelay})
-	i.getGroup(groupQueueWaits).record(outcome{latency: result.queueWait})
-	i.getGroup(groupReplicationWaits).record(outcome{latency: result.replicationWait})
 	isRead := !sent.kind.isWrite()
-	recordIf := func(isMember bool, group string) {
-		if isMember {
-			i.getGroup(group).record(result)
-		}
+	part.samples = append(part.samples, sample{
+		outcome: result, sendDelay: sendDelay, kind: sent.kind, isOrdinary: sent.accountIndex >= hotAccountCount,
+		isMoved:              isRead && !owner.movedAt.IsZero(),
+		isMovedInFirstSecond: isRead && sent.repliedAt.Before(owner.movedAt.Add(time.Second)),
+	})
+	if len(part.samples) == sampleBatchSize {
+		part.recordSamples()
 	}
-	recordIf(true, string(sent.kind))
-	recordIf(!isRead, groupWrites)
-	recordIf(sent.kind.isConditional(), groupConditional)
-	recordIf(isRead, groupReads)
-	recordIf(isRead && !owner.movedAt.IsZero(), groupMoved)
-	recordIf(isRead && sent.repliedAt.Before(owner.movedAt.Add(time.Second)), groupMovedFirstSecond)
-	recordIf(sent.collection.AccountIndex >= hotAccountCount, groupOrdinary)
 }
 
 // takeFinished removes and returns the intervals that have all replies. The last one stays while isSending.

@@ -21,15 +21,13 @@ func isFailure(err error) bool {
 		errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, httpclient.ErrPoolExhausted)
 }
 
+// request is reused by its worker.
 type request struct {
 	*Load
-	caller       caller
-	mix          *mix
-	accountIndex uint32
-	results      *recorder
-	interval     *openInterval
-	kind         requestKind
-	scheduledAt  time.Time
+	*worker
+	mix     *mix
+	results *recorder
+	ticket
 
 	shard      int
 	ledger     *ledger
@@ -47,7 +45,8 @@ type request struct {
 	repliedAt time.Time
 }
 
-func (r *request) run() {
+func (r *request) run(t ticket) {
+	*r = request{Load: r.Load, worker: r.worker, mix: r.mix, results: r.results, ticket: t}
 	defer r.results.endRequest(r.interval)
 	r.chooseTarget()
 	pendingCount := &r.pendingReadCount
@@ -74,13 +73,11 @@ func (r *request) run() {
 
 // measureCall runs call, which must call noteReply before it checks the answer.
 func (r *request) measureCall(call func(context.Context) error) {
-	var timing client.TimingRecorder
-	ctx, cancel := context.WithDeadline(context.Background(), r.scheduledAt.Add(requestTimeout))
-	defer cancel()
+	ctx := r.beginCall(r.scheduledAt)
 	r.span = r.ledger.beginSpan()
 	sendDelay := time.Since(r.scheduledAt)
-	err := call(client.WithTimingRecorder(ctx, &timing))
-	reported := timing.GetLongest()
+	err := call(ctx)
+	reported := r.timing.GetLongest()
 	result := outcome{
 		latency: r.repliedAt.Sub(r.scheduledAt), bucketWait: reported.Bucket,
 		queueWait: reported.Queued, replicationWait: reported.Replicating,
@@ -128,7 +125,8 @@ func (r *request) write(ctx context.Context) error {
 	if r.kind == kindDelete {
 		operation.Delete, operation.IfRevision = true, client.Revision(r.written.Revision.String())
 	} else {
-		operation.Value, operation.IfAbsent = c.AppendValue(make([]byte, 0, 256), r.written.Key), r.kind == kindCreate
+		r.value = c.AppendValue(r.value[:0], r.written.Key)
+		operation.Value, operation.IfAbsent = r.value, r.kind == kindCreate
 	}
 	text, err := r.caller.Write(ctx, client.Write{Account: r.account, Operations: []client.Operation{operation}})
 	r.noteReply()
@@ -208,18 +206,21 @@ func (r *request) checkPage(page client.Page) (lowest dataset.Key, _ error) {
 
 // parseRecords checks each value, and that the keys descend from r.key.
 func (r *request) parseRecords(records []client.Record) ([]observation, error) {
-	observations, highest := make([]observation, len(records)), r.key
-	cache := recordCaches.Get().(*recordCache)
-	defer recordCaches.Put(cache)
+	if err := r.verified.check(&r.collection, records); err != nil {
+		return nil, err
+	}
+	r.observations = r.observations[:0]
+	highest := r.key
 	for index := range records {
-		found, err := cache.parseRecord(&r.collection, &records[index])
+		key := dataset.DecodeKey(records[index].Key)
+		if key > highest {
+			return nil, fmt.Errorf("the key %q is out of order", records[index].Key)
+		}
+		revision, err := record.ParsePosition(string(records[index].Revision))
 		if err != nil {
 			return nil, err
 		}
-		if found.key > highest {
-			return nil, fmt.Errorf("the key %q is out of order", records[index].Key)
-		}
-		observations[index], highest = found, found.key-1
+		r.observations, highest = append(r.observations, observation{key, revision}), key-1
 	}
-	return observations, nil
+	return r.observations, nil
 }

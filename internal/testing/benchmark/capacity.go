@@ -9,11 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/heapregion"
 	"github.com/wuhollow/qshard/internal/testing/aged"
 	"github.com/wuhollow/qshard/internal/testing/dataset"
 	"github.com/wuhollow/qshard/internal/testing/testcluster"
@@ -65,6 +67,7 @@ func (m *Capacity) Measure(ctx context.Context, output io.Writer) (verdict.Resul
 		return verdict.Result{}, fmt.Errorf("--cores is %d, expected at least 1 and under half of the %d CPUs",
 			m.Cores, len(cpus))
 	}
+	defer runtime.KeepAlive(prepareHeap())
 	o := &m.Cluster
 	o.NodeCount, o.RackCount, o.FeedCount = capacityNodeCount, capacityNodeCount, capacityFeedCount
 	o.NodeArguments = slices.Insert(o.NodeArguments, 0, fmt.Sprint("--processors=", m.Cores))
@@ -83,7 +86,6 @@ func (m *Capacity) Measure(ctx context.Context, output io.Writer) (verdict.Resul
 			return err
 		}
 		defer load.Close()
-		defer runtime.KeepAlive(make([]byte, 4*ballastBytes))
 		if err := m.pinProcesses(c, cpus); err != nil {
 			return err
 		}
@@ -92,6 +94,16 @@ func (m *Capacity) Measure(ctx context.Context, output io.Writer) (verdict.Resul
 		r.measure()
 		return nil
 	})
+}
+
+// prepareHeap returns a ballast, and touches the heap that it leaves for garbage. Otherwise the first seconds of reads
+// would spend a third of the generator's time in page faults, and stall it.
+func prepareHeap() (ballast []byte) {
+	const gcPercent = 100
+	ballast = make([]byte, 2*ballastBytes)
+	heapregion.Reserve(4*ballastBytes, true)
+	debug.SetGCPercent(gcPercent)
+	return ballast
 }
 
 func (m *Capacity) pinProcesses(c *testcluster.Cluster, cpus []int) error {

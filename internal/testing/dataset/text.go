@@ -21,9 +21,11 @@ func appendBase32(dst []byte, number uint64, digitCount int) []byte {
 	return dst
 }
 
+// parseBase32 returns any number for other characters than base32Digits.
 func parseBase32(digits string) (number uint64) {
-	for index := range len(digits) {
-		number = number<<5 | uint64(strings.IndexByte(base32Digits, digits[index]))
+	for _, digit := range []byte(digits) {
+		// Bit 6 tells a letter from a decimal digit. A branch would be mispredicted.
+		number = number<<5 | uint64(digit-'2'-digit>>6*('a'-'2'-6))&31
 	}
 	return number
 }
@@ -52,18 +54,22 @@ func (c *Collection) FormatKey(key Key) string {
 	return string(c.AppendKey(make([]byte, 0, maxKeyBytes), key))
 }
 
+// DecodeKey is ParseKey for a text that is known to be valid.
+func DecodeKey(text string) Key {
+	digits := strings.TrimPrefix(text, didPrefix)
+	return Key(parseBase32(digits[:min(len(digits), numberDigits)]))
+}
+
 // ParseKey reports false unless FormatKey can produce text.
 func (c *Collection) ParseKey(text string) (Key, bool) {
-	digits := strings.TrimPrefix(text, didPrefix)
-	key := Key(parseBase32(digits[:min(len(digits), numberDigits)]))
+	key := DecodeKey(text)
 	return key, text == string(c.AppendKey(make([]byte, 0, maxKeyBytes), key))
 }
 
 // ParseWriteTime returns the time that was passed to Collection.NewKey, given the text of the key.
 func ParseWriteTime(text string) time.Time {
-	digits := strings.TrimPrefix(text, didPrefix)
-	number := parseBase32(digits[:min(len(digits), numberDigits)])
-	if digits != text {
+	number := uint64(DecodeKey(text))
+	if strings.HasPrefix(text, didPrefix) {
 		number = getSubjectTimeUs(Key(number))
 	}
 	return time.UnixMicro(int64(number))

@@ -1,4 +1,5 @@
-package node
+// Package heapregion backs the Go heap with huge pages, which it touches before their use.
+package heapregion
 
 import (
 	"context"
@@ -25,13 +26,14 @@ const (
 	prefaultInterval                         = 50 * time.Millisecond
 )
 
-// heapRegion has the address of each hugePageBytes of the heap, in ascending order. The runtime has no
+// Region has the address of each hugePageBytes of the heap, in ascending order. The runtime has no
 // setting for huge or prefaulted pages, but it never unmaps its heap, and it reuses low addresses first.
 // All advice to the kernel is only a hint, so its errors do not matter. See journal/memory.md.
-type heapRegion []uintptr
+type Region []uintptr
 
-// reserveHeap maps sizeBytes of heap, with huge pages. It returns the part that is not yet touched.
-func reserveHeap(sizeBytes int64, shouldTouch bool) (region heapRegion) {
+// Reserve maps sizeBytes of heap, with huge pages. It returns the part that is not yet touched, and leaves
+// the collector off.
+func Reserve(sizeBytes int64, shouldTouch bool) (region Region) {
 	parts := make([][]byte, max(sizeBytes/heapPartBytes, 1))
 	debug.SetGCPercent(-1)
 	for index := range parts {
@@ -53,15 +55,15 @@ func reserveHeap(sizeBytes int64, shouldTouch bool) (region heapRegion) {
 
 // populate maps the pages without changing them. It takes one at a time, because the call holds a lock
 // for which the runtime's mmap would wait.
-func (r heapRegion) populate() {
+func (r Region) populate() {
 	for _, address := range r {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePageBytes, unix.MADV_POPULATE_WRITE)
 	}
 }
 
-// prefault is a task that touches pages before the heap grows into them. A virtual machine's host
+// Prefault is a task that touches pages before the heap grows into them. A virtual machine's host
 // provides a page at its first touch, which would stall the event loop for milliseconds.
-func (r heapRegion) prefault(ctx context.Context) func() {
+func (r Region) Prefault(ctx context.Context) func() {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},

@@ -1,4 +1,4 @@
-package node
+package heapregion
 
 import (
 	"os"
@@ -21,7 +21,7 @@ func TestPopulateMapsPagesWithoutChangingThem(t *testing.T) {
 	}
 	memory[0] = 7
 	address, residency := uintptr(unsafe.Pointer(&memory[0])), make([]byte, hugePageBytes/os.Getpagesize())
-	heapRegion{address}.populate()
+	Region{address}.populate()
 	_, _, errno := unix.Syscall(unix.SYS_MINCORE, address, hugePageBytes, uintptr(unsafe.Pointer(&residency[0])))
 	if index := slices.Index(residency, 0); errno != 0 || index >= 0 || memory[0] != 7 {
 		t.Errorf("got errno %d, first unmapped page %d and first byte %d", errno, index, memory[0])
