@@ -19,7 +19,7 @@ func (e *Engine) CountExcessBufferBytes() int64 {
 	// must not stop writes.
 	reservedBytes := GetBufferReservation(e.config.MemtableLimitBytes)
 	readBytes := min(e.reads.GetBufferBytes(), e.config.getReadLimit(), reservedBytes)
-	usedBytes := e.pipelines.CheckpointMemory.GetUsedBytes() + e.pipelines.CompactionMemory.GetUsedBytes() + readBytes +
+	usedBytes := e.pipelines.CheckpointWindow.GetUsedBytes() + e.pipelines.CompactionWindow.GetUsedBytes() + readBytes +
 		e.warming.sumDownloadBytes() + e.warming.writeBytes + e.changelog.GetBufferBytes()
 	return max(usedBytes-reservedBytes, 0)
 }

@@ -146,7 +146,8 @@ func (s *Shard) scheduleUrgentCheckpoint(now time.Duration) {
 
 // IsWaitingForMerge reports whether no checkpoint will free the shard's memory until a merge has ended.
 func (s *Shard) IsWaitingForMerge() bool {
-	return s.compactions.runningCount > 0 && len(s.manifest.Runs) >= stallRunCount
+	return s.compactions.runningCount > 0 && len(s.manifest.Runs) >= stallRunCount &&
+		!slices.ContainsFunc(s.manifest.Runs[:stallRunCount], s.isBeyondMerges)
 }
 
 func (s *Shard) maybeStartCheckpoint(now time.Duration) {

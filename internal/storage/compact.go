@@ -28,8 +28,8 @@ const (
 const maxBriefMergeBytes = 128 << 10
 
 // compactionState tracks the jobs that rewrite a shard's tables. Merges of disjoint runs may run
-// together, so that a long one does not hold up the newest runs. Each job merges one key range, and
-// an erasure runs alone between two of them.
+// together, so that a long one does not hold up the newest runs. Each job merges one key range. An
+// erasure starts between two of them, and only merges of later checkpoints run beside it.
 type compactionState struct {
 	// busyRuns has the first table of each run in a running merge.
 	busyRuns     []table.ID
@@ -79,14 +79,17 @@ func (s *Shard) noteTablesChanged() {
 }
 
 func (s *Shard) maybeCompact(now time.Duration) {
-	if s.maybeErase(now) || now < s.compactions.retryAt {
+	s.maybeErase(now)
+	if s.isErasureWaiting() || now < s.compactions.retryAt {
 		return
 	}
 	if s.engine.runMerges.admitWaiter(&s.compactions.waiter) {
 		s.maybeMergeRuns(now)
 	}
 	// The history's merge has a limit of its own. It comes last, because a merge of all runs starts only alone.
-	s.maybeMergeHistory()
+	if s.erasures.running == nil {
+		s.maybeMergeHistory()
+	}
 	s.maybeClearBacklog()
 }
 
@@ -100,7 +103,7 @@ func (s *Shard) maybeMergeRuns(now time.Duration) {
 		return
 	}
 	for _, merge := range s.manifest.Merges {
-		if !slices.ContainsFunc(s.manifest.Runs[merge.Start:merge.End], s.isBeingMerged) {
+		if !slices.ContainsFunc(s.manifest.Runs[merge.Start:merge.End], s.isBeingRewritten) {
 			s.startMerge(merge)
 		}
 	}
@@ -119,8 +122,13 @@ func (s *Shard) maybeMergeRuns(now time.Duration) {
 	}
 }
 
-func (s *Shard) isBeingMerged(run manifest.Run) bool {
-	return slices.Contains(s.compactions.busyRuns, run[0].ID)
+func (s *Shard) isBeingRewritten(run manifest.Run) bool {
+	return slices.Contains(s.compactions.busyRuns, run[0].ID) || s.erasures.running.HasInput(run)
+}
+
+// isBeyondMerges reports whether no merge will soon take run, so that waiting for one would not help.
+func (s *Shard) isBeyondMerges(run manifest.Run) bool {
+	return s.erasures.running.HasInput(run)
 }
 
 // selectRuns returns the interval of runs to merge next: by the policy, or else to rewrite those of an earlier format.
@@ -130,7 +138,7 @@ func (s *Shard) selectRuns() (start, end int) {
 	refreshStart, refreshEnd := s.findRefreshInput()
 	for index, run := range m.Runs {
 		// An adopted manifest can have a merge that still waits for a superseded job to end.
-		isInput := s.isBeingMerged(run) || m.FindMerge(index, index+1) != nil ||
+		isInput := s.isBeingRewritten(run) || m.FindMerge(index, index+1) != nil ||
 			refreshStart <= index && index < refreshEnd
 		runBytes[index] = run.SizeBytes()
 		if isInput || slices.ContainsFunc(run, func(info *table.Info) bool { return s.isDamaged(info.ID) }) {
@@ -226,17 +234,18 @@ func (s *Shard) startMerge(merge manifest.Merge) {
 func (s *Shard) newRangeLimit() func() bool {
 	executor := s.engine.executor
 	commitAt := executor.Now() + mergeCommitInterval
-	return func() bool { return executor.Now() >= commitAt || s.isErasureDue() }
+	return func() bool { return executor.Now() >= commitAt || s.isErasureWaiting() }
 }
 
-// startCompaction runs a job that reads tables, and calls finish when it has ended.
+// startCompaction runs a job that reads tables, and calls finish when it has ended. The job counts as a merge of the
+// node, unless it has a release for another limit.
 func (s *Shard) startCompaction(j *job, finish func(error)) {
 	e, state := s.engine, &s.compactions
 	state.runningCount++
 	// An earlier owner's late commit can hold tables that the plan has not seen.
 	adoptedCount := s.commits.adoptedCount
 	j.isSuperseded = func() bool { return s.commits.adoptedCount != adoptedCount }
-	if !j.isHistoryOnly {
+	if j.release == nil {
 		e.compactionCount++
 		j.release = func() { e.compactionCount-- }
 	}

@@ -136,7 +136,8 @@ const (
 	// urgent. After many deaths every shard needs one, and all at once would crowd out replication.
 	maxPacedCheckpointBytes = 16 << 20
 	maxPacedCheckpointCount = 32
-	maxCompactionCount      = 32
+	// Running merges and erasures have separate limits, so that neither kind excludes the other.
+	maxCompactionCount, maxErasureCount = 32, 64
 	// maxCompactionBytes bounds the input of the running merges. Their transfers share the network
 	// with heartbeats and replication, whatever the node's memory.
 	maxCompactionBytes = 64 << 20
@@ -145,10 +146,6 @@ const (
 	takeoverDelayDivisor = 20
 	// mergeCommitInterval after the start of a range, a merge starts no more steps and commits those that it has.
 	mergeCommitInterval = 30 * time.Second
-	// maxStepCount bounds the steps in flight of each kind.
-	maxStepCount = 256
-	// maxErasureStepCount of those may belong to one erasure, which has a step for each retained checkpoint.
-	maxErasureStepCount = maxStepCount / 2
 	// maxInspectionCount bounds the tasks that warm metadata, estimate garbage or list orphans.
 	maxInspectionCount = 16
 	// stallRunCount is the number of runs at which a shard's checkpoints wait for its compactions.

@@ -90,12 +90,12 @@ type Engine struct {
 	historyBytes, historyInputBytes int64
 	runMerges, historyMerges        mergeQueue
 
-	checkpointCount, compactionCount int
-	listingCount, manifestLoadCount  int
-	pacedCheckpointBytes             int64
-	pipelines                        pipeline.Resources
-	inspections                      limiter.Queue
-	garbage                          garbage.Queue
+	checkpointCount, compactionCount, erasureCount int
+	listingCount, manifestLoadCount                int
+	pacedCheckpointBytes                           int64
+	pipelines                                      pipeline.Resources
+	inspections                                    limiter.Queue
+	garbage                                        garbage.Queue
 	// closed has the ended ownerships that may still store or delete a table.
 	closed []*Shard
 	// resumedAt is the end of the last pause. See detectPause.
@@ -130,8 +130,8 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 	})
 	e.pipelines = pipeline.Resources{
 		Executor: executor, Client: e.client, NewSource: e.newBackgroundSource,
-		CheckpointMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: limitBytes / 4},
-		CompactionMemory: limiter.Queue{MaxCount: maxStepCount, MaxBytes: min(limitBytes/3, maxCompactionBytes)},
+		CheckpointWindow: pipeline.NewWindow(limitBytes/4, limitBytes/4),
+		CompactionWindow: pipeline.NewWindow(min(limitBytes/3, maxCompactionBytes), min(limitBytes/3, maxCompactionBytes)),
 		Processors:       limiter.Queue{MaxCount: config.BackgroundParallelism},
 	}
 	e.SetClusterVersion(clusterversion.Newest)

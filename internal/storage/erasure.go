@@ -13,10 +13,11 @@ import (
 
 // erasureState connects package erasure to a shard's jobs.
 type erasureState struct {
-	schedule  erasure.Schedule
-	progress  erasure.Progress
-	searches  rowSearches
-	isRunning bool
+	schedule erasure.Schedule
+	progress erasure.Progress
+	searches rowSearches
+	// running is the rewrite of the running erasure, or nil.
+	running *erasure.Rewrite
 	// rewrittenIndex and hasUnerasedDeletion are those of the last manifest that observeRewrittenIndex saw.
 	rewrittenIndex      uint64
 	hasUnerasedDeletion bool
@@ -40,8 +41,7 @@ func (s *Shard) requireErasure(deletion *record.Write) {
 	}
 }
 
-// maybeErase advances an erasure, and reports whether one is running or waits for merges to end.
-func (s *Shard) maybeErase(now time.Duration) bool {
+func (s *Shard) maybeErase(now time.Duration) {
 	e, schedule := s.engine, &s.erasures.schedule
 	schedule.ObserveManifest(s.manifest, s.totals)
 	if s.isQuiet(now) || s.shouldEraseEarly() {
@@ -53,20 +53,17 @@ func (s *Shard) maybeErase(now time.Duration) bool {
 		// A merge may already have dropped the account, which leaves nothing to rewrite.
 		s.noteErased(now)
 	}
-	if !s.isErasureDue() {
-		return s.erasures.isRunning
-	}
-	// Erasures have a higher limit, so that long merges of other shards do not delay them.
-	if s.compactions.runningCount == 0 && now >= s.erasures.retryAt && e.compactionCount < 2*maxCompactionCount {
+	if s.isErasureWaiting() && s.compactions.runningCount == 0 && now >= s.erasures.retryAt &&
+		e.erasureCount < maxErasureCount {
 		s.startErasure()
 	}
-	return true
 }
 
-// isErasureDue does not delay the deletions in an earlier owner's tables, whose age is unknown.
-func (s *Shard) isErasureDue() bool {
+// isErasureWaiting reports whether an erasure is due and has not started. It needs the shard's other jobs to end. It
+// does not delay the deletions in an earlier owner's tables, whose age is unknown.
+func (s *Shard) isErasureWaiting() bool {
 	readyIndex := max(s.erasures.schedule.GetReadyIndex(), s.base.Position.Index)
-	return s.totals.HasUnerasedDeletion && s.manifest.ErasedIndex < readyIndex &&
+	return s.erasures.running == nil && s.totals.HasUnerasedDeletion && s.manifest.ErasedIndex < readyIndex &&
 		s.engine.executor.Now() >= s.erasures.deferredUntil
 }
 
@@ -106,19 +103,21 @@ func (s *Shard) noteErased(now time.Duration) {
 
 func (s *Shard) startErasure() {
 	e, state, rewrite := s.engine, &s.erasures, &erasure.Rewrite{Input: s.manifest}
-	state.isRunning = true
+	state.running = rewrite
 	startedAt := e.executor.Now()
-	j := s.newJob(pipeline.Pipeline{IsUrgent: true, MaxStepCount: maxErasureStepCount, Plan: rewrite.Plan})
+	j := s.newJob(pipeline.Pipeline{IsUrgent: true, Plan: rewrite.Plan})
 	j.edit = func(next *manifest.Manifest) bool {
 		rewrite.EditManifest(next, &j.Pipeline)
 		return true
 	}
+	e.erasureCount++
+	j.release = func() { e.erasureCount-- }
 	s.startCompaction(j, func(err error) {
-		state.isRunning = false
+		state.running = nil
 		switch now := e.executor.Now(); {
 		case err == nil:
 			e.stats.ErasureCount++
-			// The next erasure may be due already, and a series of them would exclude merges for ever.
+			// The next erasure may be due already, and a series of them would exclude merges of its input for ever.
 			if len(s.manifest.Runs) > e.config.CompactionPolicy.MaxRunCount {
 				state.deferredUntil = now + min(now-startedAt, erasure.GetPhase(e.config.ErasureDelay)/2)
 			}

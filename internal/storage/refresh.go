@@ -94,7 +94,7 @@ func (s *Shard) findRefreshInput() (start, end int) {
 // maybeRefreshHeads starts a refresh or its next range. A merge of all runs needs one first.
 func (s *Shard) maybeRefreshHeads(now time.Duration) {
 	state, m := &s.compactions.refresh, s.manifest
-	if state.isRemoving {
+	if state.isRemoving || s.erasures.running != nil {
 		return
 	}
 	if !heads.AreTrusted(m.Heads) || !heads.AreTrusted(m.NextHeads.Run) {

@@ -1,6 +1,8 @@
 package erasure
 
 import (
+	"slices"
+
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
@@ -8,10 +10,16 @@ import (
 )
 
 // Rewrite removes the accounts whose deletions are in the tables of Input. It covers runs, heads, unfinished
-// merges and history in one commit, so no merge may run beside it.
+// merges and history in one commit, so only merges of later runs may run beside it.
 type Rewrite struct {
 	Input     *manifest.Manifest
 	deletions map[string]uint64
+}
+
+// HasInput reports whether run is one of those of Input. A nil Rewrite has none.
+func (r *Rewrite) HasInput(run manifest.Run) bool {
+	return r != nil &&
+		slices.ContainsFunc(r.Input.Runs, func(input manifest.Run) bool { return input[0].ID == run[0].ID })
 }
 
 // Plan is the Plan of the rewrite's pipeline.
@@ -33,8 +41,12 @@ func (r *Rewrite) EditManifest(next *manifest.Manifest, finished *pipeline.Pipel
 			current[step.Replaces] = finished.Outputs[index].Main
 		}
 	}
+	laterRunCount := 0
+	for laterRunCount < len(next.Runs) && !r.HasInput(next.Runs[laterRunCount]) {
+		laterRunCount++
+	}
 	next.ReplaceTables(current)
 	next.History.ReplaceTables(retained)
-	next.EraseProgressKeys(r.deletions)
+	next.EraseProgressKeys(r.deletions, laterRunCount)
 	next.ErasedIndex = max(next.ErasedIndex, r.Input.Checkpoint.Position.Index)
 }

@@ -113,7 +113,8 @@ func (m *Manifest) ReplaceTables(replacements Replacements) {
 // EraseProgressKeys removes the record names of the accounts in deletions from each NextKey. Their tables
 // must be replaced already. A rewrite goes back to the start of such an account, which repeats no work. It
 // is discarded only if its output still has the account, which was then written again within its input.
-func (m *Manifest) EraseProgressKeys(deletions map[string]uint64) {
+// The first laterRunCount runs follow the deletions, so their merges, which may be running, stay as they are.
+func (m *Manifest) EraseProgressKeys(deletions map[string]uint64, laterRunCount int) {
 	rewind := func(nextKey *row.Key, output Run) (isValid bool) {
 		if deletions[string(nextKey.Account)] == 0 {
 			return true
@@ -123,7 +124,7 @@ func (m *Manifest) EraseProgressKeys(deletions map[string]uint64) {
 	}
 	var merges []Merge
 	for _, merge := range m.Merges {
-		if rewind(&merge.NextKey, merge.Output.Main) {
+		if merge.End <= laterRunCount || rewind(&merge.NextKey, merge.Output.Main) {
 			merges = append(merges, merge)
 		}
 	}

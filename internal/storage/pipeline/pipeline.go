@@ -7,7 +7,6 @@
 package pipeline
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -23,12 +22,9 @@ import (
 	"github.com/wuhollow/qshard/internal/task"
 )
 
-const (
-	defaultMaxStepCount = 8
-	// A step begins new tables once its output exceeds its input by half and by outputSlackBytes. Rows can
-	// compress far worse beside their new neighbors, and only the input's size is reserved.
-	outputSlackBytes = 256 << 10
-)
+// A step begins new tables once its output exceeds its input by half and by outputSlackBytes. Rows can
+// compress far worse beside their new neighbors, and only the input's size is reserved.
+const outputSlackBytes = 256 << 10
 
 // Resources are shared by the pipelines of a node.
 type Resources struct {
@@ -37,7 +33,8 @@ type Resources struct {
 	// NewSource is task code.
 	NewSource func(context.Context, bucket.Priority) *reader.Source
 
-	CheckpointMemory, CompactionMemory, Processors limiter.Queue
+	CheckpointWindow, CompactionWindow Window
+	Processors                         limiter.Queue
 }
 
 // Destination takes the tables of one Pipeline.
@@ -65,12 +62,10 @@ type Pipeline struct {
 	// IsHeads reduces the output to heads.
 	IsHeads bool
 	Refills heads.Refills
-	// IsUrgent lets the steps pass those of other pipelines.
+	// IsUrgent gives the steps the larger share of the Window.
 	IsUrgent bool
 	// PassesCheckpoints gives the steps a processor before any checkpoint that waits for one.
 	PassesCheckpoints bool
-	// MaxStepCount, unless 0, replaces the default limit of the steps in flight.
-	MaxStepCount int
 	// Plan is task code.
 	Plan func(*reader.Source) ([]*compaction.Step, error)
 	// ShouldCommit, unless nil, ends the pipeline early: Steps is cut to those that have started, at least one.
@@ -83,6 +78,10 @@ type Pipeline struct {
 	Err error
 
 	startedCount, runningCount int
+	// isWaiting is true while the next step is queued in the Window.
+	isWaiting bool
+	// debtBytes is the pipeline's part of that of the Window.
+	debtBytes int64
 }
 
 // GetOutput returns the runs that the pipeline has written.
@@ -127,6 +126,9 @@ func (p *Pipeline) Start() {
 	}
 	startSteps := func() {
 		p.Outputs = make([]manifest.Output, len(p.Steps))
+		for _, step := range p.Steps {
+			p.addDebt(step.InputBytes)
+		}
 		p.advance()
 	}
 	if p.IsCheckpoint {
@@ -175,50 +177,58 @@ func (p *Pipeline) runOnProcessor(work func(context.Context) error, next func())
 	})
 }
 
-// advance starts more steps, or ends the pipeline once none is left.
-func (p *Pipeline) advance() {
-	// A step that ends within runStep calls advance again, so this call holds a count of its own.
-	p.runningCount++
-	maxStepCount := cmp.Or(p.MaxStepCount, defaultMaxStepCount)
-	for !p.HasFailed() && p.startedCount < len(p.Steps) && p.runningCount <= maxStepCount {
-		p.startedCount++
-		p.runningCount++
-		p.runStep(p.startedCount - 1)
+func (p *Pipeline) getWindow() *Window {
+	if p.IsCheckpoint {
+		return &p.Resources.CheckpointWindow
 	}
-	p.runningCount--
-	if p.runningCount > 0 {
-		return
-	}
-	p.Destination.EndPipeline()
+	return &p.Resources.CompactionWindow
 }
 
-func (p *Pipeline) runStep(index int) {
-	step := p.Steps[index]
-	// A step waits with its input and then with its output, and has both only during the short merge.
-	memory := &p.Resources.CompactionMemory
-	if p.IsCheckpoint {
-		memory = &p.Resources.CheckpointMemory
-	}
-	acquire := memory.Acquire
+func (p *Pipeline) addDebt(sizeBytes int64) {
+	p.debtBytes += sizeBytes
+	p.getWindow().addDebt(sizeBytes)
+}
+
+// advance queues the next step, or ends the pipeline once none is left.
+func (p *Pipeline) advance() {
+	maxCount := maxPipelineStepCount
 	if p.IsUrgent {
-		acquire = memory.AcquireUrgently
+		maxCount = maxUrgentStepCount
 	}
-	finishStep := func() {
-		memory.Release(step.InputBytes)
-		p.runningCount--
-		p.advance()
+	switch {
+	case p.isWaiting:
+	case !p.HasFailed() && p.startedCount < len(p.Steps) && p.runningCount < maxCount:
+		p.isWaiting = true
+		// A step waits with its input and then with its output, and has both only during the short merge.
+		p.getWindow().acquire(p.Steps[p.startedCount].InputBytes, p.IsUrgent, p.startStep)
+	case p.runningCount == 0:
+		p.addDebt(-p.debtBytes)
+		p.Destination.EndPipeline()
 	}
-	acquire(step.InputBytes, func() {
-		// Steps get their memory in order, so those that are left out are the last.
-		if index > 0 && p.ShouldCommit != nil && p.ShouldCommit() {
-			p.Steps = p.Steps[:min(index, len(p.Steps))]
-		}
-		if index >= len(p.Steps) {
-			finishStep()
-		} else {
-			p.writeTables(step, &p.Outputs[index], finishStep)
-		}
-	})
+}
+
+// startStep runs once the next step has its share of the Window.
+func (p *Pipeline) startStep() {
+	index, window, executor := p.startedCount, p.getWindow(), p.Resources.Executor
+	step, startedAt := p.Steps[index], executor.Now()
+	if index > 0 && p.ShouldCommit != nil && p.ShouldCommit() {
+		p.Steps = p.Steps[:index]
+	}
+	if index == len(p.Steps) || p.HasFailed() {
+		window.release(step.InputBytes)
+	} else {
+		p.startedCount++
+		p.runningCount++
+		p.writeTables(step, &p.Outputs[index], func() {
+			p.addDebt(-step.InputBytes)
+			window.observeStep(step.InputBytes, executor.Now()-startedAt, executor.Now())
+			window.release(step.InputBytes)
+			p.runningCount--
+			p.advance()
+		})
+	}
+	p.isWaiting = false
+	p.advance()
 }
 
 // writeTables stores the remaining rows of step, adds their tables to written, and then calls next.
