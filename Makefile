@@ -8,7 +8,7 @@ VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match '
 # Each parallel test may run a cluster. With one for each core, they stall a machine whose memory is slow to map.
 TEST_FLAGS ?= -parallel 8 -timeout 30m
 
-.PHONY: build test race test-long test-upgrade lint sim bench deb ci
+.PHONY: build test race race-cluster race-storage test-long test-upgrade lint sim bench deb ci
 
 # A static binary.
 build:
@@ -17,9 +17,14 @@ build:
 test:
 	go test $(TEST_FLAGS) ./...
 
-# GOFLAGS also reaches the nodes that the tests build. The long model runs are left to `test`.
-race:
+race: race-cluster race-storage
+
+# GOFLAGS also reaches the nodes that the tests build.
+race-cluster:
 	GOFLAGS=-race go test $(TEST_FLAGS) ./client ./internal/testing/e2e
+
+# The long model runs are left to `test`.
+race-storage:
 	GOFLAGS=-race go test $(TEST_FLAGS) -short ./internal/bucket/s3store ./internal/storage/...
 
 # The fault tests that need many cores or much time, with the rolling upgrades.
