@@ -3,46 +3,38 @@ package cache
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// findPart returns a table and its chunks that overlap part, or nil.
-func (d *diskCache) findPart(info *table.Info, part table.Location) (*cachedTable, chunkRange) {
-	return d.findChunks(d.findTable(info), part)
-}
-
-func (d *diskCache) findChunks(t *cachedTable, part table.Location) (*cachedTable, chunkRange) {
+// findChunks returns the chunks of t that overlap part. It accepts a nil t.
+func (d *diskCache) findChunks(t *cachedTable, part table.Location) (_ chunkRange, isValid bool) {
 	if t == nil || part.Offset < 0 || part.StoredBytes <= 0 || part.End() > t.sizeBytes {
-		return nil, chunkRange{}
+		return chunkRange{}, false
 	}
-	return t, d.getOverlappingChunks(part)
-}
-
-// locatePart returns where part is stored.
-func (d *diskCache) locatePart(info *table.Info, part table.Location, addsHeat bool) (_ storedPart, isStored bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	t, chunks := d.findPart(info, part)
-	if t == nil || !t.isStored(chunks) {
-		return storedPart{}, false
-	}
-	if addsHeat {
-		d.recordRead(t, chunks)
-	}
-	return storedPart{t.fileName, part.Offset, d.listOverflowChunks(t, chunks)}, true
+	return d.getOverlappingChunks(part), true
 }
 
 func (c *Cache) isDiskUsable() bool { return c.HasDisk() && !c.disk.timedFiles.isStalled() }
 
+// findStoredPart returns a table and its chunks that overlap part, or nil unless all are stored. It takes no lock.
+func (c *Cache) findStoredPart(info *table.Info, part table.Location) (*cachedTable, chunkRange) {
+	if !c.isDiskUsable() {
+		return nil, chunkRange{}
+	}
+	t := c.disk.findTable(info)
+	if chunks, isValid := c.disk.findChunks(t, part); isValid && t.isStored(chunks) {
+		return t, chunks
+	}
+	return nil, chunkRange{}
+}
+
 // HasOnDisk reports, without I/O, whether the disk should hold part.
 func (c *Cache) HasOnDisk(info *table.Info, part table.Location) bool {
-	if !c.isDiskUsable() {
-		return false
-	}
-	t, chunks := c.disk.findPart(info, part)
-	return t != nil && t.isStored(chunks)
+	t, _ := c.findStoredPart(info, part)
+	return t != nil
 }
 
 // ReadDisk returns a part of a table from disk, or nil. The caller must verify the bytes, and call
@@ -57,20 +49,21 @@ func (c *Cache) ScanDisk(ctx context.Context, info *table.Info, part table.Locat
 }
 
 func (c *Cache) readDisk(ctx context.Context, info *table.Info, part table.Location, addsHeat bool) []byte {
-	if !c.isDiskUsable() {
+	t, chunks := c.findStoredPart(info, part)
+	if t == nil {
 		return nil
 	}
-	stored, isStored := c.disk.locatePart(info, part, addsHeat)
-	if !isStored {
-		return nil
+	d := c.disk
+	if addsHeat {
+		d.reads.addChunks(t, chunks)
 	}
 	data := bucket.Allocate(ctx, part.StoredBytes)
 	var err error
-	readFile := func(name string, dst []byte, offset int64) bool {
-		err = c.disk.files.ReadAt(name, dst, offset)
+	readFile := func(dst []byte, offset int64) bool {
+		err = d.files.ReadAt(d.formatFileName(t.tableIdentity), dst, offset)
 		return err == nil
 	}
-	if !stored.copyTo(data, readFile) {
+	if !d.copyPart(t, chunks, part.Offset, data, readFile) {
 		if !errors.Is(err, errStalled) {
 			c.Reject(info, part)
 		}
@@ -85,7 +78,8 @@ func (c *Cache) Reject(info *table.Info, part table.Location) {
 	d := c.disk
 	d.mutex.Lock()
 	defer d.unlock()
-	if t, chunks := d.findPart(info, part); t != nil && t.isStored(chunks) {
+	t := d.findTable(info)
+	if chunks, isValid := d.findChunks(t, part); isValid && t.isStored(chunks) {
 		d.clearFile(t)
 		d.delayDownloads(t)
 	}
@@ -96,10 +90,14 @@ func (c *Cache) CanStoreMetadata(info *table.Info) bool {
 	if !c.isDiskUsable() {
 		return false
 	}
-	c.disk.mutex.Lock()
-	defer c.disk.mutex.Unlock()
-	t := c.disk.findTable(info)
-	return t != nil && info.MetadataBytes <= c.disk.getFillRoom(t.getPriority(classIndex))
+	d := c.disk
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	claimed, isKnown := d.findClaimedTable(info)
+	if t := d.findTable(info); t != nil {
+		claimed.rank, isKnown = t.rank, true
+	}
+	return isKnown && info.MetadataBytes <= d.getFillRoom(claimed.getPriority(classIndex))
 }
 
 // AlignFetch widens part to whole chunks, so that WriteDisk can keep all of it. The event loop may call it.
@@ -118,7 +116,8 @@ func (c *Cache) WriteDisk(info *table.Info, part table.Location, data []byte) {
 	d := c.disk
 	var reserved reservation
 	d.mutex.Lock()
-	if t, _ := d.findPart(info, part); t != nil {
+	t := d.findOrAddClaimedTable(info)
+	if _, isValid := d.findChunks(t, part); isValid {
 		chunks := d.getContainedChunks(t, part)
 		d.raiseHeat(t, chunks, nearHeat)
 		reserved = d.reserve(t, chunks, d.getReplacementRoom)
@@ -133,13 +132,17 @@ func (c *Cache) RecordMiss(info *table.Info, part, fetched table.Location, data 
 	if !c.HasDisk() {
 		return
 	}
-	c.disk.mutex.Lock()
-	if t, chunks := c.disk.findPart(info, part); t != nil {
-		c.disk.recordRead(t, chunks)
-		t.missCount++
-		c.disk.missedBytes += int64(part.StoredBytes)
+	d := c.disk
+	d.mutex.Lock()
+	t := d.findOrAddClaimedTable(info)
+	if chunks, isValid := d.findChunks(t, part); isValid {
+		d.changeTable(t, func() {
+			d.recordRead(t, chunks)
+			t.missCount = min(t.missCount+1, math.MaxInt32-1)
+		})
+		d.missedBytes += int64(part.StoredBytes)
 	}
-	c.disk.mutex.Unlock()
+	d.unlock()
 	if aligned := c.AlignFetch(info, part); fetched.Contains(aligned) {
 		c.WriteDisk(info, aligned, fetched.Slice(data, aligned))
 	}
@@ -158,12 +161,15 @@ func (c *Cache) AddTable(ctx context.Context, added NewTable) {
 	d, whole := c.disk, table.Location{StoredBytes: len(added.Object)}
 	d.mutex.Lock()
 	t := d.findOrAddTable(added.Info)
-	if t.shard == nil && len(added.Inputs) == 0 {
-		d.setRank(t, RoleOwner, ageNewest)
-	} else if t.shard == nil {
-		d.setRank(t, RoleOwner, ageOld)
+	if !t.isClaimed {
+		d.changeTable(t, func() {
+			t.rank = rank{role: RoleOwner, age: ageOld}
+			if len(added.Inputs) == 0 {
+				t.age = ageNewest
+			}
+		})
 	}
-	if d.isScarce && t.uninspected != nil {
+	if d.isScarce && t.isUninspected {
 		d.mutex.Unlock()
 		readKeys := c.listReadKeys(ctx, added.Inputs, new(added.Info.GetRange()))
 		d.applyLayout(added.Info, findLayout(added.Info, whole, added.Object, readKeys))
@@ -173,8 +179,9 @@ func (c *Cache) AddTable(ctx context.Context, added NewTable) {
 		d.unlock()
 		return
 	}
-	index := d.reserve(t, chunkRange{t.indexStart, len(t.chunks)}, d.getReplacementRoom)
-	values := d.reserve(t, chunkRange{0, t.indexStart}, d.getReplacementRoom)
+	valueChunks, indexChunks := d.splitChunks(added.Info)
+	index := d.reserve(t, indexChunks, d.getReplacementRoom)
+	values := d.reserve(t, valueChunks, d.getReplacementRoom)
 	d.unlock()
 	d.write(index, whole, added.Object)
 	d.write(values, whole, added.Object)

@@ -7,14 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // Config configures a Cache.
 type Config struct {
+	// MemoryLimitBytes also covers the catalog and the manifests of its claims. See GetExcessBytes.
 	MemoryLimitBytes int64
 	// DiskLimitBytes defaults to half of the file system's free space.
 	DiskLimitBytes int64
@@ -43,6 +41,8 @@ type Cache struct {
 	memory memoryCache
 	// disk tracks the tables even if it has no file system.
 	disk *diskCache
+	// catalogBytes is catalogTotals.memoryBytes as of the last Update.
+	catalogBytes atomic.Int64
 
 	_                    cacheLinePadding
 	hitCounters          [hitCounterCount]HitCounter
@@ -57,13 +57,7 @@ func New(config Config) (*Cache, error) {
 			"the cache limits are %d bytes of memory and %d bytes of disk, expected neither to be negative",
 			config.MemoryLimitBytes, config.DiskLimitBytes)
 	}
-	c := &Cache{disk: &diskCache{
-		clusterHash: xxhash.Sum64String(config.ClusterID), chunkBytes: cmp.Or(config.ChunkBytes, pageBytes),
-		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		shards:   map[record.ShardID]*Claim{},
-		space:    space{configuredLimitBytes: config.DiskLimitBytes},
-		overflow: overflowSpace{memoryLimitBytes: config.MemoryLimitBytes},
-	}}
+	c := &Cache{disk: newDiskCache(&config)}
 	c.memory.setLimit(config.MemoryLimitBytes)
 	if config.FileSystem == nil && config.Directory != "" {
 		c.disk.directory = newDirectory(config.Directory)
@@ -102,4 +96,25 @@ func (c *Cache) GetDiskError() error {
 		return errStalled
 	}
 	return *cmp.Or(c.disk.lastErr.Load(), new(error))
+}
+
+// getCatalogLimit leaves blocks a quarter of the memory, without which every read would decode its metadata.
+func (c *Cache) getCatalogLimit() int64 { return c.memory.limitBytes / 4 * 3 }
+
+// chargeMemory takes the memory of the catalog, and overflowBytes, from that of decoded blocks.
+func (c *Cache) chargeMemory(overflowBytes int64) {
+	c.disk.mutex.Lock()
+	catalogBytes := c.disk.memoryBytes
+	c.disk.mutex.Unlock()
+	c.catalogBytes.Store(catalogBytes)
+	c.memory.setReservedBytes(min(catalogBytes, c.getCatalogLimit()) + overflowBytes)
+}
+
+// GetExcessBytes returns the part of Stats.CatalogBytes that does not fit in Config.MemoryLimitBytes, and that the
+// caller must take from elsewhere. The event loop may call it.
+func (c *Cache) GetExcessBytes() int64 {
+	if c == nil {
+		return 0
+	}
+	return max(c.catalogBytes.Load()-c.getCatalogLimit(), 0)
 }

@@ -19,65 +19,74 @@ type Claim struct {
 	ErasedIndex uint64
 }
 
-func getFileBytes(info *table.Info) int64 { return info.GetMetadataLocation().End() }
-
-// isTable accepts a nil receiver.
-func (t *cachedTable) isTable(info *table.Info) bool {
-	return t != nil && t.id == info.ID && t.checksum == info.MetadataChecksum && t.sizeBytes == getFileBytes(info)
+// claimedRun is a run of a claim.
+type claimedRun struct {
+	tables manifest.Run
+	rank
+	// The first entryCount tables have entries, so the fill's search for a bare one begins after them.
+	entryCount int
 }
 
-func (d *diskCache) findTable(info *table.Info) *cachedTable {
-	if t := d.tables.get(info.ID); t.isTable(info) {
-		return t
+type claimedTable struct {
+	info *table.Info
+	rank
+	// claimNumber is that of the last claim that has changed the table's run.
+	claimNumber uint32
+}
+
+// shardCatalog has the last claim of a shard, and the totals of its tables.
+type shardCatalog struct {
+	id          record.ShardID
+	role        Role
+	erasedIndex uint64
+	claimNumber uint32
+	// runs is replaced, not edited, but for entryCount.
+	runs   []claimedRun
+	tables map[table.ID]claimedTable
+	// claimBytes is the memory of the manifest, runs and tables.
+	claimBytes int64
+	// unclaimed has the shard's other entries, by claimedAt.
+	unclaimed tableQueue
+	// removalCount counts the files that have yet to be removed.
+	removalCount int
+
+	priorityTotals
+	// backlogs has the shard's part of each fillQueue.backlogBytes, unless that is 0.
+	backlogs      map[*fillQueue]int64
+	reservedBytes int64
+	// uninspectedCount counts the shard's entries in diskCache.uninspected.
+	uninspectedCount int64
+	// isFullyDemoted says that limitKeys has found no further table to demote.
+	isFullyDemoted bool
+}
+
+func (d *diskCache) getShard(id record.ShardID) *shardCatalog {
+	shard := d.shardsByID[id]
+	if shard == nil {
+		shard = &shardCatalog{id: id, backlogs: map[*fillQueue]int64{}}
+		d.shardsByID[id], d.shards = shard, append(d.shards, shard)
 	}
-	return nil
+	return shard
 }
 
-func (d *diskCache) addTable(id table.ID, checksum uint32, sizeBytes int64) *cachedTable {
-	t := &cachedTable{id: id, checksum: checksum, sizeBytes: sizeBytes, claimedAt: d.now}
-	if d.files != nil {
-		t.fileName = d.formatFileName(id, checksum, sizeBytes)
-		t.chunks = make([]chunk, divideRoundingUp(sizeBytes, d.chunkBytes))
-		t.storedChunks, t.readChunks = newChunkSet(len(t.chunks)), newChunkSet(len(t.chunks))
-		last := len(t.chunks) - 1
-		t.indexStart, t.missingBytes[classCold] = len(t.chunks), int64(last)*d.chunkBytes+d.getAllocatedBytes(t, last)
+func (d *diskCache) findClaim(id table.ID) (claimed claimedTable, isClaimed bool) {
+	if shard := d.shardsByID[id.Shard]; shard != nil {
+		claimed, isClaimed = shard.tables[id]
 	}
-	d.tables.set(id, t)
-	d.order = append(d.order, t)
-	return t
+	return claimed, isClaimed
 }
 
-// findOrAddTable replaces a table of the same ID with other content, which is from a bucket that has since
-// been restored.
-func (d *diskCache) findOrAddTable(info *table.Info) *cachedTable {
-	t := d.findTable(info)
-	if t == nil {
-		if other := d.tables.get(info.ID); other != nil {
-			d.removeTables(func(t *cachedTable) bool { return t == other })
-		}
-		t = d.addTable(info.ID, info.MetadataChecksum, getFileBytes(info))
+func (d *diskCache) findClaimedTable(info *table.Info) (_ claimedTable, isClaimed bool) {
+	claimed, isFound := d.findClaim(info.ID)
+	return claimed, isFound && getIdentity(claimed.info) == getIdentity(info)
+}
+
+// rewindRuns follows the removal of an entry, which may be of any run.
+func (s *shardCatalog) rewindRuns() {
+	for index := range s.runs {
+		s.runs[index].entryCount = 0
 	}
-	if info.KeyBytes > 0 && t.indexStart == len(t.chunks) {
-		t.uninspected = info
-	}
-	t.info = info
-	d.setIndexStart(t, int(info.GetKeyLocation().Offset/d.chunkBytes))
-	return t
 }
-
-func (d *diskCache) removeTables(isRemoved func(*cachedTable) bool) {
-	d.order = slices.DeleteFunc(d.order, func(t *cachedTable) bool {
-		if !isRemoved(t) {
-			return false
-		}
-		d.clearFile(t)
-		d.tables.delete(t.id)
-		return true
-	})
-}
-
-// isNew reports whether the table was just written, and has yet to be claimed.
-func (t *cachedTable) isNew() bool { return t.shard == nil && t.role == RoleOwner }
 
 // Update applies claims, each of which replaces its shard's last. It purges, from disk and memory,
 // the tables that a claim no longer names, and those that none has named for retention. now is the
@@ -87,45 +96,127 @@ func (c *Cache) Update(now time.Duration, claims []Claim, retention time.Duratio
 	d.mutex.Lock()
 	d.now = now
 	d.recordUnlockedReads()
+	d.mutex.Unlock()
 	for _, claim := range claims {
 		d.applyClaim(claim)
 	}
-	d.removeTables(func(t *cachedTable) bool {
-		return t.shard == nil && (now-t.claimedAt >= retention || !t.isNew() && d.shards[t.id.Shard] != nil)
-	})
-	d.clearReadFlags()
+	d.mutex.Lock()
+	for _, shard := range d.shards {
+		isExpired := func(t *cachedTable) bool { return now-t.claimedAt >= retention }
+		if oldest := shard.unclaimed.getFirst(); oldest != nil && (shard.role != RoleNone || isExpired(oldest)) {
+			d.removeUnclaimed(shard, func(t *cachedTable) bool {
+				return isExpired(t) || !t.isNew() && shard.role != RoleNone
+			})
+		}
+	}
+	d.endDelays()
 	d.decayHeat()
-	c.memory.retainTables(func(id table.ID) bool { return d.tables.get(id) != nil })
-	d.unlock()
+	c.finishRemovals()
+	var overflowBytes int64
 	if c.HasDisk() {
 		d.updateLimit()
-		c.memory.setOverflowBytes(d.shrinkOverflow())
+		overflowBytes = d.shrinkOverflow()
+	}
+	c.chargeMemory(overflowBytes)
+}
+
+// applyClaim visits only the tables of the runs that have changed.
+func (d *diskCache) applyClaim(claim Claim) {
+	runs, claimBytes := listClaimedRuns(claim), int64(0)
+	if claim.Manifest != nil {
+		claimBytes = claim.Manifest.EstimateMemoryBytes()
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	shard := d.getShard(claim.Shard)
+	previous := shard.runs
+	shard.role, shard.erasedIndex, shard.runs = claim.Role, claim.ErasedIndex, runs
+	shard.claimNumber, shard.isFullyDemoted = shard.claimNumber+1, false
+	for index, run := range runs {
+		kept := slices.IndexFunc(previous, func(other claimedRun) bool {
+			return other.rank == run.rank && slices.Equal(other.tables, run.tables)
+		})
+		if kept < 0 {
+			d.claimRun(shard, run)
+			continue
+		}
+		runs[index].entryCount = previous[kept].entryCount
+		previous = slices.Concat(previous[:kept], previous[kept+1:])
+	}
+	for _, run := range previous {
+		for _, info := range run.tables {
+			if claimed, isFound := shard.tables[info.ID]; isFound && claimed.claimNumber != shard.claimNumber {
+				d.releaseTable(shard, claimed)
+			}
+		}
+	}
+	if len(shard.tables) == 0 {
+		// A map keeps its capacity.
+		shard.tables = nil
+	}
+	claimBytes += claimMemoryBytes * int64(len(shard.tables))
+	d.memoryBytes, shard.claimBytes = d.memoryBytes+claimBytes-shard.claimBytes, claimBytes
+}
+
+func (d *diskCache) claimRun(shard *shardCatalog, run claimedRun) {
+	if shard.tables == nil {
+		shard.tables = map[table.ID]claimedTable{}
+	}
+	for _, info := range run.tables {
+		next := claimedTable{info, run.rank, shard.claimNumber}
+		previous, wasClaimed := shard.tables[info.ID]
+		if wasClaimed && getIdentity(previous.info) != getIdentity(info) {
+			d.releaseTable(shard, previous)
+			wasClaimed = false
+		}
+		shard.tables[info.ID] = next
+		switch t := d.findTable(info); {
+		case t == nil:
+			if wasClaimed {
+				d.countBareTable(shard, previous, -1)
+			}
+			d.countBareTable(shard, next, 1)
+		case wasClaimed && t.rank == run.rank:
+			t.info = info
+		default:
+			d.changeTable(t, func() {
+				d.setInfo(t, info)
+				t.isClaimed, t.rank = true, run.rank
+			})
+		}
 	}
 }
 
-func (d *diskCache) applyClaim(claim Claim) {
-	previous, next := d.shards[claim.Shard], &claim
-	d.shards[claim.Shard] = next
-	if claim.Role == RoleNone {
-		delete(d.shards, claim.Shard)
-	}
-	for info, tableAge := range iterateTables(claim.Manifest) {
-		t := d.findOrAddTable(info)
-		if t.shard == nil {
-			t.claimedAt = d.now
-		}
-		t.shard = next
-		d.setRank(t, claim.Role, tableAge)
-	}
-	if previous == nil {
+func (d *diskCache) releaseTable(shard *shardCatalog, claimed claimedTable) {
+	delete(shard.tables, claimed.info.ID)
+	if t := d.findTable(claimed.info); t != nil {
+		d.changeTable(t, func() { t.isClaimed, t.claimedAt, t.rank = false, d.now, rank{} })
 		return
 	}
-	for info := range iterateTables(previous.Manifest) {
-		if t := d.findTable(info); t != nil && t.shard == previous {
-			t.shard, t.claimedAt = nil, d.now
-			d.setRank(t, RoleNone, ageOld)
+	d.countBareTable(shard, claimed, -1)
+	d.forgotten = append(d.forgotten, claimed.info.ID)
+}
+
+func (d *diskCache) removeUnclaimed(shard *shardCatalog, isRemoved func(*cachedTable) bool) {
+	for _, item := range slices.Backward(slices.Clone(shard.unclaimed.items)) {
+		if isRemoved(item.table) {
+			d.removeEntry(item.table)
 		}
 	}
+}
+
+// finishRemovals drops the blocks and files of the tables that have left the catalog, and releases the mutex.
+func (c *Cache) finishRemovals() {
+	d := c.disk
+	candidates := append(d.forgotten, c.memory.takeNewTables()...)
+	d.forgotten = nil
+	c.memory.removeTables(slices.DeleteFunc(candidates, func(id table.ID) bool {
+		_, isClaimed := d.findClaim(id)
+		return isClaimed || d.index.find(id) != nil
+	}))
+	d.removeFiles(&d.removals)
+	d.removeForeignFiles()
+	d.unlock()
 }
 
 // Purge removes the tables of a shard that neither its claim nor uncommitted names. It reports whether no
@@ -133,16 +224,14 @@ func (d *diskCache) applyClaim(claim Claim) {
 func (c *Cache) Purge(id record.ShardID, erasedIndex uint64, uncommitted []table.ID) bool {
 	d := c.disk
 	d.mutex.Lock()
-	d.removeTables(func(t *cachedTable) bool {
-		return t.shard == nil && t.id.Shard == id && !slices.Contains(uncommitted, t.id)
-	})
-	c.memory.retainTables(func(id table.ID) bool { return d.tables.get(id) != nil })
-	d.unlock()
+	shard := d.getShard(id)
+	d.removeUnclaimed(shard, func(t *cachedTable) bool { return !slices.Contains(uncommitted, t.id) })
+	c.finishRemovals()
 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	isRemoving := slices.ContainsFunc(d.removals, func(t *cachedTable) bool { return t.id.Shard == id })
-	return !isRemoving && (d.shards[id] == nil || d.shards[id].ErasedIndex >= erasedIndex)
+	isRemoving := shard.removalCount > 0 || len(d.foreignNames) > 0
+	return !isRemoving && (shard.role == RoleNone || shard.erasedIndex >= erasedIndex)
 }
 
 // ListErasedIndexes returns, for each shard with a claim or a table, the log index through which no file has a
@@ -151,16 +240,16 @@ func (c *Cache) ListErasedIndexes() map[record.ShardID]uint64 {
 	d, indexes := c.disk, map[record.ShardID]uint64{}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for id, claim := range d.shards {
-		indexes[id] = claim.ErasedIndex
-	}
-	for _, t := range d.order {
-		if t.shard == nil {
-			indexes[t.id.Shard] = 0
+	for _, shard := range d.shards {
+		if shard.unclaimed.Len() > 0 || shard.removalCount > 0 {
+			indexes[shard.id] = 0
+		} else if shard.role != RoleNone {
+			indexes[shard.id] = shard.erasedIndex
 		}
 	}
-	for _, t := range d.removals {
-		indexes[t.id.Shard] = 0
+	if len(d.foreignNames) > 0 {
+		// The names of earlier versions tell no shard, so one stands for all.
+		indexes[0] = 0
 	}
 	return indexes
 }

@@ -1,9 +1,9 @@
 package cache
 
 import (
-	"os"
-	"sync/atomic"
-	"time"
+	"iter"
+	"slices"
+	"sort"
 
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -14,8 +14,8 @@ const (
 	maxChunkBytes = 256 << 10
 )
 
-// selectChunkBytes prefers small chunks, because a read needs a few kilobytes of each. But every chunk of a claimed
-// table takes a byte of memory. Those of a full disk get at most a sixteenth of memoryLimitBytes.
+// selectChunkBytes prefers small chunks, because a read needs a few kilobytes of each. But chunks that differ from
+// their neighbours take memory, so a full disk has at most one for each 16 bytes of memoryLimitBytes.
 func selectChunkBytes(diskLimitBytes, memoryLimitBytes int64) int64 {
 	const memoryDivisor = 16
 	chunkBytes := int64(pageBytes)
@@ -25,107 +25,136 @@ func selectChunkBytes(diskLimitBytes, memoryLimitBytes int64) int64 {
 	return chunkBytes
 }
 
-// chunk has a state in its two high bits, and a flag and its heat in the low ones. Heat counts recent reads.
-// It outlasts an eviction, so that a chunk that keeps being missed outranks those that were read once.
-type chunk uint8
+// chunk has a state, the class that the table's layout predicts, and a heat, from its high bits to its low ones. Heat
+// counts recent reads. It outlasts an eviction, so that a chunk that keeps being missed outranks those that were read
+// once.
+type chunk uint16
 
 const (
-	chunkAbsent chunk = iota << 6
+	heatBits, classBits, stateBits = 4, 4, 2
+	chunkBits                      = heatBits + classBits + stateBits
+	// nearHeat is that of a chunk that was only fetched with another. A read gives at least one more.
+	nearHeat      = 1
+	maxHeat       = 1<<heatBits - 1
+	predictedMask = (1<<classBits - 1) << heatBits
+	stateMask     = chunkStored
+)
+
+const (
+	chunkAbsent chunk = iota << (heatBits + classBits)
 	// chunkEvicted is absent, and cannot be reserved until its space is freed.
 	chunkEvicted
 	// chunkReserved and chunkStored count against the limit.
 	chunkReserved
 	chunkStored
-
-	stateMask = chunkStored
-	// readFlag is set from a read until the next Update, so that the blocks and attempts of one query count once.
-	readFlag = 1 << heatBits
-	// nearHeat is that of a chunk that was only fetched with another. A read gives at least one more.
-	nearHeat = 1
-	maxHeat  = 1<<heatBits - 1
 )
 
-func (c chunk) getState() chunk { return c & stateMask }
-func (c chunk) getHeat() uint8  { return uint8(c & maxHeat) }
+func (c chunk) getState() chunk          { return c & stateMask }
+func (c chunk) getHeat() uint8           { return uint8(c & maxHeat) }
+func (c chunk) getPredicted() chunkClass { return chunkClass(c & predictedMask >> heatBits) }
+func (c chunk) getClass() chunkClass     { return max(classesByHeat[c.getHeat()], c.getPredicted()) }
+
+func (c chunk) withHeat(heat uint8) chunk { return c&^maxHeat | chunk(min(heat, maxHeat)) }
 
 // chunkRange is the chunks [start, end) of a table.
 type chunkRange struct{ start, end int }
 
-// cachedTable is a table and its file.
-type cachedTable struct {
-	id        table.ID
-	checksum  uint32
-	sizeBytes int64
-	fileName  string
-	// openFile is the directory's last handle of fileName. It may have been closed since.
-	openFile atomic.Pointer[os.File]
-	// storedChunks mirrors chunkStored for TryReadDisk, which takes no lock. It adds to readChunks, and sets
-	// hasReadChunks afterwards.
-	storedChunks, readChunks chunkSet
-	hasReadChunks            atomic.Bool
-	// overflow has, by index, the immutable bytes of the overflowCount chunks that are in memory instead of the file.
-	overflow      concurrentMap[int, []byte]
-	overflowCount atomic.Int32
+func (r chunkRange) isEmpty() bool { return r.start >= r.end }
 
-	// The remaining fields require the mutex.
-
-	// info is nil for a file of an earlier process that no claim has named.
-	info *table.Info
-	// demotedBytes is what limitKeys has taken from the index.
-	demotedBytes int64
-
-	chunks []chunk
-	// predicted has the class that the table's layout gives each chunk. It is nil until the disk is scarce.
-	predicted []chunkClass
-	// indexStart is the first chunk with keys or metadata.
-	indexStart int
-	// uninspected describes a table whose layout has yet to be found.
-	uninspected *table.Info
-	// usedBytes and missingBytes divide the chunks of each class.
-	usedBytes, missingBytes [chunkClassCount]int64
-	// reservedBytes is the part of usedBytes that is yet to be written.
-	reservedBytes int64
-	// evictionIndex is the chunk at which the next eviction begins.
-	evictionIndex int
-	missCount     int
-
-	role Role
-	age  age
-	// shard is nil while no claim names the table. claimedAt is when that last changed.
-	shard     *Claim
-	claimedAt time.Duration
-
-	// generation counts the times that the file was cleared, which voids its reservations.
-	generation int
-	// userCount counts the changes of the file in progress. A write would create a removed file again.
-	userCount               int
-	hasFile, needsRemoval   bool
-	failureCount            int
-	retryAt, removalRetryAt time.Duration
+func (r chunkRange) intersect(other chunkRange) chunkRange {
+	return chunkRange{max(r.start, other.start), min(r.end, other.end)}
 }
 
-func (t *cachedTable) getClass(index int) chunkClass {
-	observed, predicted := classesByHeat[t.chunks[index].getHeat()], classCold
-	if t.predicted != nil {
-		predicted = t.predicted[index]
+// appendRange adds later chunks to ranges, by extending the last if it can.
+func appendRange(ranges []chunkRange, chunks chunkRange) []chunkRange {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].end == chunks.start {
+		ranges[last].end = chunks.end
+		return ranges
 	}
-	if index >= t.indexStart && predicted != classDeepKeys {
-		return classIndex
+	return append(ranges, chunks)
+}
+
+// extent has the index of a chunk above that chunk's bits. All chunks up to the next extent equal it.
+type extent uint32
+
+// maxChunkCount bounds the chunks of a table, so that an extent has room for their indexes.
+const maxChunkCount = 1 << (32 - chunkBits)
+
+func (e extent) getStart() int   { return int(e >> chunkBits) }
+func (e extent) getChunk() chunk { return chunk(e & (1<<chunkBits - 1)) }
+
+// chunkMap is the run-length encoding of a table's chunks, so its size follows their differences and not the table's
+// size. The first extent starts at 0, and neighbours differ.
+type chunkMap []extent
+
+// search returns the index of the extent that has a chunk.
+func (m chunkMap) search(chunkIndex int) int {
+	return sort.Search(len(m), func(index int) bool { return m[index].getStart() > chunkIndex }) - 1
+}
+
+func (m chunkMap) getRange(index int) chunkRange {
+	if index+1 < len(m) {
+		return chunkRange{m[index].getStart(), m[index+1].getStart()}
 	}
-	return max(observed, predicted)
+	return chunkRange{m[index].getStart(), maxChunkCount}
 }
 
-func (t *cachedTable) getPriority(class chunkClass) priority {
-	return getPriority(t.role, t.age, class)
-}
-
-func (t *cachedTable) isStored(chunks chunkRange) bool {
-	for index := chunks.start; index < chunks.end; index++ {
-		if !t.storedChunks.contains(index) {
-			return false
+// iterate divides chunks into ranges of equal ones. The caller may change the map meanwhile.
+func (m *chunkMap) iterate(chunks chunkRange) iter.Seq2[chunkRange, chunk] {
+	return func(yield func(chunkRange, chunk) bool) {
+		for index := -1; !chunks.isEmpty(); index++ {
+			if index < 0 || index >= len(*m) || (*m)[index].getStart() != chunks.start {
+				index = m.search(chunks.start)
+			}
+			equal := m.getRange(index).intersect(chunks)
+			if !yield(equal, (*m)[index].getChunk()) {
+				return
+			}
+			chunks.start = equal.end
 		}
 	}
-	return true
+}
+
+// appendExtent continues the map with c from start on.
+func (m chunkMap) appendExtent(start int, c chunk) chunkMap {
+	if len(m) > 0 && m[len(m)-1].getChunk() == c {
+		return m
+	}
+	return append(m, extent(start)<<chunkBits|extent(c))
+}
+
+// set replaces chunks, which are equal and among the first chunkCount, by c.
+func (m chunkMap) set(chunks chunkRange, c chunk, chunkCount int) chunkMap {
+	index := m.search(chunks.start)
+	first, end, equal := max(index-1, 0), min(index+2, len(m)), m.getRange(index)
+	next := append(make(chunkMap, 0, 5), m[first:index]...)
+	if equal.start < chunks.start {
+		next = append(next, m[index])
+	}
+	next = next.appendExtent(chunks.start, c)
+	if chunks.end < min(equal.end, chunkCount) {
+		next = next.appendExtent(chunks.end, m[index].getChunk())
+	}
+	if index+1 < end {
+		next = next.appendExtent(equal.end, m[index+1].getChunk())
+	}
+	return slices.Replace(m, first, end, next...)
+}
+
+// copyStored returns a map that tells only which chunks are stored, or nil if none is.
+func (m chunkMap) copyStored() *chunkMap {
+	var stored chunkMap
+	for _, e := range m {
+		state := e.getChunk().getState()
+		if state != chunkStored {
+			state = chunkAbsent
+		}
+		stored = stored.appendExtent(e.getStart(), state)
+	}
+	if len(stored) == 1 && stored[0].getChunk() == chunkAbsent {
+		return nil
+	}
+	return &stored
 }
 
 func divideRoundingUp(dividend, divisor int64) int64 { return (dividend + divisor - 1) / divisor }
@@ -135,13 +164,23 @@ func (d *diskCache) getOverlappingChunks(part table.Location) chunkRange {
 	return chunkRange{int(part.Offset / d.chunkBytes), int(divideRoundingUp(part.End(), d.chunkBytes))}
 }
 
+func (d *diskCache) getAllChunks(t *cachedTable) chunkRange {
+	return chunkRange{0, int(divideRoundingUp(t.sizeBytes, d.chunkBytes))}
+}
+
 // getContainedChunks returns the chunks that lie within part.
 func (d *diskCache) getContainedChunks(t *cachedTable, part table.Location) chunkRange {
 	start := int(divideRoundingUp(part.Offset, d.chunkBytes))
 	if part.End() >= t.sizeBytes {
-		return chunkRange{start, len(t.chunks)}
+		return chunkRange{start, d.getAllChunks(t).end}
 	}
 	return chunkRange{start, int(part.End() / d.chunkBytes)}
+}
+
+// splitChunks returns the chunks of a table that have only values, and those with keys or metadata.
+func (d *diskCache) splitChunks(info *table.Info) (values, index chunkRange) {
+	index = d.getOverlappingChunks(info.GetKeyLocation().Cover(info.GetMetadataLocation()))
+	return chunkRange{0, index.start}, index
 }
 
 func (d *diskCache) getLocation(chunks chunkRange, fileBytes int64) table.Location {
@@ -149,59 +188,68 @@ func (d *diskCache) getLocation(chunks chunkRange, fileBytes int64) table.Locati
 	return table.Location{Offset: offset, StoredBytes: int(min(int64(chunks.end)*d.chunkBytes, fileBytes) - offset)}
 }
 
-func (d *diskCache) getAllocatedBytes(t *cachedTable, index int) int64 {
-	return min(d.chunkBytes, divideRoundingUp(t.sizeBytes-int64(index)*d.chunkBytes, pageBytes)*pageBytes)
+// getAllocatedBytes returns the space that chunks take in the file of t.
+func (d *diskCache) getAllocatedBytes(t *cachedTable, chunks chunkRange) int64 {
+	if chunks.isEmpty() {
+		return 0
+	}
+	lastOffset := int64(chunks.end-1) * d.chunkBytes
+	lastBytes := min(d.chunkBytes, divideRoundingUp(t.sizeBytes-lastOffset, pageBytes)*pageBytes)
+	return lastOffset - int64(chunks.start)*d.chunkBytes + lastBytes
 }
 
-// countChunk adds a chunk to the totals, or with a sign of -1 subtracts it.
-func (d *diskCache) countChunk(t *cachedTable, index int, sign int64) {
-	class, sizeBytes := t.getClass(index), sign*d.getAllocatedBytes(t, index)
-	if t.chunks[index] < chunkReserved {
-		t.missingBytes[class] += sizeBytes
-		return
-	}
-	if t.chunks[index].getState() == chunkReserved {
+// countChunks adds chunks that equal c to the sizes of t, or with a sign of -1 subtracts them.
+func (d *diskCache) countChunks(t *cachedTable, chunks chunkRange, c chunk, sign int64) {
+	sizeBytes := int32(sign * d.getAllocatedBytes(t, chunks))
+	switch c.getState() {
+	case chunkReserved:
 		t.reservedBytes += sizeBytes
+		fallthrough
+	case chunkStored:
+		t.usedBytes[c.getClass()] += sizeBytes
+	default:
+		t.missingBytes[c.getClass()] += sizeBytes
 	}
-	t.usedBytes[class] += sizeBytes
-	d.usedBytes[t.getPriority(class)] += sizeBytes
 }
 
-func (d *diskCache) setChunk(t *cachedTable, index int, next chunk) {
-	d.countChunk(t, index, -1)
-	t.chunks[index] = next
-	t.storedChunks.set(index, next.getState() == chunkStored)
-	d.countChunk(t, index, 1)
+// updateChunks replaces each of chunks by the result of change.
+func (d *diskCache) updateChunks(t *cachedTable, chunks chunkRange, change func(chunk) chunk) {
+	isOutermost := false
+	for equal, previous := range t.chunks.iterate(chunks) {
+		next := change(previous)
+		if next == previous {
+			continue
+		}
+		isOutermost = d.beginChange(t) || isOutermost
+		d.countChunks(t, equal, previous, -1)
+		d.countChunks(t, equal, next, 1)
+		t.chunks = t.chunks.set(equal, next, d.getAllChunks(t).end)
+		t.hasStoredChanged = t.hasStoredChanged ||
+			(next.getState() == chunkStored) != (previous.getState() == chunkStored)
+	}
+	if isOutermost {
+		d.endChange(t)
+	}
 }
 
 func (d *diskCache) setState(t *cachedTable, chunks chunkRange, state chunk) {
-	for index := chunks.start; index < chunks.end; index++ {
-		d.setChunk(t, index, t.chunks[index]&^stateMask|state)
-	}
+	d.updateChunks(t, chunks, func(c chunk) chunk { return c&^stateMask | state })
 }
 
-// setRank changes what the priorities of a table's chunks depend on.
-func (d *diskCache) setRank(t *cachedTable, role Role, tableAge age) {
-	for class := range chunkClassCount {
-		d.usedBytes[t.getPriority(class)] -= t.usedBytes[class]
-		d.usedBytes[getPriority(role, tableAge, class)] += t.usedBytes[class]
-	}
-	t.role, t.age = role, tableAge
+func (d *diskCache) predictClass(t *cachedTable, chunks chunkRange, class chunkClass) {
+	d.updateChunks(t, chunks, func(c chunk) chunk { return c&^predictedMask | chunk(class)<<heatBits })
 }
 
-func (d *diskCache) setIndexStart(t *cachedTable, indexStart int) {
-	for t.indexStart > indexStart {
-		d.countChunk(t, t.indexStart-1, -1)
-		t.indexStart--
-		d.countChunk(t, t.indexStart, 1)
+// iterateEqual divides values, which has one for each chunk, into ranges of equal ones.
+func iterateEqual[T comparable](values []T) iter.Seq2[chunkRange, T] {
+	return func(yield func(chunkRange, T) bool) {
+		for start, end := 0, 0; start < len(values); start = end {
+			for end < len(values) && values[end] == values[start] {
+				end++
+			}
+			if !yield(chunkRange{start, end}, values[start]) {
+				return
+			}
+		}
 	}
-}
-
-// appendChunk adds a chunk to ranges, by extending the last if it can.
-func appendChunk(ranges []chunkRange, index int) []chunkRange {
-	if last := len(ranges) - 1; last >= 0 && ranges[last].end == index {
-		ranges[last].end++
-		return ranges
-	}
-	return append(ranges, chunkRange{index, index + 1})
 }

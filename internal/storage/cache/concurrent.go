@@ -2,15 +2,29 @@ package cache
 
 import (
 	"iter"
-	"math/bits"
 	"sync"
 	"sync/atomic"
+
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// This file has the containers that TryReadDisk and Get use without a lock.
+// This file has the containers that reads use without a lock.
 
 // cacheLinePadding separates fields that different threads write, or that one writes and others read.
 type cacheLinePadding [64]byte
+
+const (
+	oddMultiplier = 0x9e3779b97f4a7c15
+	// A hash table has a slot for each bytesPerSlot of Config.MemoryLimitBytes.
+	bytesPerSlot = 2 << 10
+)
+
+func hashTableID(id table.ID) uint64 {
+	return (uint64(id.Shard)<<48 + uint64(id.Epoch)<<24 + id.Number) * oddMultiplier
+}
+
+// selectSlot maps hash to [0, slotCount).
+func selectSlot(hash uint64, slotCount int) int { return int(hash >> 32 * uint64(slotCount) >> 32) }
 
 // concurrentMap is a typed sync.Map.
 type concurrentMap[K comparable, V any] struct{ entries sync.Map }
@@ -26,41 +40,45 @@ func (m *concurrentMap[K, V]) set(key K, value V) { m.entries.Store(key, value) 
 
 func (m *concurrentMap[K, V]) delete(key K) { m.entries.Delete(key) }
 
-// chunkSet has a bit for each chunk of a table. It is safe for concurrent use.
-type chunkSet []atomic.Uint32
+// chunkReference has the number of an entry, plus 1, above the index of one of its chunks.
+type chunkReference uint64
 
-const chunksPerWord = 32
-
-func newChunkSet(chunkCount int) chunkSet {
-	return make(chunkSet, divideRoundingUp(int64(chunkCount), chunksPerWord))
+func newChunkReference(t *cachedTable, index int) chunkReference {
+	return chunkReference(t.number+1)*maxChunkCount + chunkReference(index)
 }
 
-func (s chunkSet) contains(index int) bool {
-	return s[index/chunksPerWord].Load()>>(index%chunksPerWord)&1 != 0
+func (r chunkReference) split() (number, index int) {
+	return int(r/maxChunkCount) - 1, int(r % maxChunkCount)
 }
 
-// set writes only if the bit changes.
-func (s chunkSet) set(index int, isMember bool) {
-	switch word, mask := &s[index/chunksPerWord], uint32(1)<<(index%chunksPerWord); {
-	case s.contains(index) == isMember:
-	case isMember:
-		word.Or(mask)
-	default:
-		word.And(^mask)
+// readSet has the chunks that were read since the last Update. Its size is fixed, so that it bounds the work of an
+// Update. Reads that collide replace each other, which leaves a sample in which the most read chunks prevail.
+type readSet []atomic.Uint64
+
+// maxReadSlotCount suffices for 200,000 reads of different chunks a second.
+const maxReadSlotCount = 1 << 18
+
+// addChunks writes nothing if the set has them already.
+func (s readSet) addChunks(t *cachedTable, chunks chunkRange) {
+	for index := chunks.start; index < chunks.end; index++ {
+		reference := uint64(newChunkReference(t, index))
+		pair := s[selectSlot(reference*oddMultiplier, len(s)-1):]
+		switch first := pair[0].Load(); {
+		case first == reference || pair[1].Load() == reference:
+		case first == 0:
+			pair[0].Store(reference)
+		default:
+			pair[1].Store(reference)
+		}
 	}
 }
 
 // takeAll removes and yields the members.
-func (s chunkSet) takeAll() iter.Seq[int] {
-	return func(yield func(int) bool) {
+func (s readSet) takeAll() iter.Seq[chunkReference] {
+	return func(yield func(chunkReference) bool) {
 		for index := range s {
-			if s[index].Load() == 0 {
-				continue
-			}
-			for word := s[index].Swap(0); word != 0; word &= word - 1 {
-				if !yield(index*chunksPerWord + bits.TrailingZeros32(word)) {
-					return
-				}
+			if s[index].Load() != 0 && !yield(chunkReference(s[index].Swap(0))) {
+				return
 			}
 		}
 	}

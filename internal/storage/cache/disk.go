@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -20,12 +22,14 @@ const (
 	filePattern = "qshard-*.cache"
 	// fileNameFormat has the hash of the cluster's ID, and the table's ID, checksum and size.
 	fileNameFormat = "qshard-%x-%d-%d-%d-%x-%db.cache"
-	// maxFileBytes exceeds any table that a manifest can name.
-	maxFileBytes     = 1 << 31
-	recentTableCount = 4096
+	// maxFileBytes exceeds any table that a node writes, and keeps sums of a table's chunks within an int32.
+	maxFileBytes = 1<<31 - maxChunkBytes
+	// minSlotCount is the least size of diskCache.index and diskCache.reads.
+	minSlotCount = 4096
 )
 
-// diskCache is the catalog of tables and their files. No file is accessed under its mutex.
+// diskCache is the catalog of tables and their files. No file is accessed under its mutex, and no read of a stored
+// chunk takes it.
 type diskCache struct {
 	files FileSystem
 	// timedFiles is files, or nil if its calls have no timeout.
@@ -37,26 +41,55 @@ type diskCache struct {
 	logger      *slog.Logger
 	lastErr     atomic.Pointer[error]
 	stats       atomic.Pointer[DiskStats]
-	// tables changes only under the mutex.
-	tables concurrentMap[table.ID, *cachedTable]
-	// recentTables spares TryReadDisk a lookup in tables. It may have removed ones, which have no stored chunk.
-	recentTables [recentTableCount]atomic.Pointer[cachedTable]
-	_            cacheLinePadding
+	index       tableIndex
+	reads       readSet
+	// overflowChunks has the immutable bytes of the chunks that are in memory instead of their files.
+	overflowChunks concurrentMap[overflowKey, []byte]
+	_              cacheLinePadding
 
-	mutex  sync.Mutex
-	shards map[record.ShardID]*Claim
-	// order has the tables in the order of arrival, which keeps every choice deterministic.
-	order []*cachedTable
-	// holes and removals are the work that unlock does.
-	holes    []reservation
-	removals []*cachedTable
+	mutex sync.Mutex
 	// now is the time of the last Update.
 	now time.Duration
+	// shards and fillQueues are in the order of arrival, which keeps every choice deterministic.
+	shards          []*shardCatalog
+	shardsByID      map[record.ShardID]*shardCatalog
+	fillQueues      []*fillQueue
+	fillQueuesByKey map[fillKey]*fillQueue
+	// entries is nil at freeNumbers.
+	entries     []*cachedTable
+	freeNumbers []int32
+	// delayed is in the order of retryAt. uninspected has the entries that canBeInspected.
+	delayed, uninspected, demoted tableQueue
+	// holes and cleared are the work that unlock does. removals can be many, and wait for finishRemovals.
+	holes             []reservation
+	cleared, removals []*cachedTable
+	// foreignNames has the files that no entry describes, and that have yet to be removed.
+	foreignNames   []string
+	foreignRetryAt time.Duration
+	// forgotten has the tables that may have left the catalog with blocks in memory.
+	forgotten []table.ID
+	catalogTotals
 	space
 	heatDecay
 	overflow overflowSpace
 	// nextScatteredAt paces the downloads of single chunks for successors.
 	nextScatteredAt time.Duration
+}
+
+func newDiskCache(config *Config) *diskCache {
+	d := &diskCache{
+		clusterHash: xxhash.Sum64String(config.ClusterID), chunkBytes: cmp.Or(config.ChunkBytes, pageBytes),
+		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), index: make(tableIndex, 1),
+		shardsByID: map[record.ShardID]*shardCatalog{}, fillQueuesByKey: map[fillKey]*fillQueue{},
+		uninspected: tableQueue{kind: kindLayout}, demoted: tableQueue{kind: kindLayout},
+		space:     space{configuredLimitBytes: config.DiskLimitBytes},
+		heatDecay: heatDecay{counted: map[chunkReference]bool{}},
+		overflow:  overflowSpace{memoryLimitBytes: config.MemoryLimitBytes},
+	}
+	for level := range d.evictable {
+		d.evictable[level].kind = kindEviction
+	}
+	return d
 }
 
 // open adopts the cluster's files, and removes any other cache file.
@@ -77,64 +110,81 @@ func (d *diskCache) open(config *Config) error {
 	}
 	d.files, d.initialSpaceBytes = config.FileSystem, spaceBytes
 	d.chunkBytes = cmp.Or(config.ChunkBytes, selectChunkBytes(d.computeLimit(spaceBytes), config.MemoryLimitBytes))
-	d.mutex.Lock()
+	slotCount := max(config.MemoryLimitBytes/bytesPerSlot, minSlotCount)
+	d.index, d.reads = make(tableIndex, slotCount), make(readSet, min(slotCount, maxReadSlotCount))
 	for _, info := range listed {
 		if !d.adoptFile(info, -config.StartupDuration) {
-			d.removals = append(d.removals, &cachedTable{fileName: info.Name, needsRemoval: true})
+			d.foreignNames = append(d.foreignNames, info.Name)
 		}
 	}
+	d.mutex.Lock()
+	d.removeForeignFiles()
 	d.unlock()
 	d.updateLimit()
 	return nil
 }
 
-func (d *diskCache) formatFileName(id table.ID, checksum uint32, sizeBytes int64) string {
-	return fmt.Sprintf(fileNameFormat, d.clusterHash, id.Shard, id.Epoch, id.Number, checksum, sizeBytes)
+func (d *diskCache) formatFileName(t tableIdentity) string {
+	return fmt.Sprintf(fileNameFormat, d.clusterHash, t.id.Shard, t.id.Epoch, t.id.Number, t.checksum, t.sizeBytes)
 }
 
 func (d *diskCache) adoptFile(info FileInfo, claimedAt time.Duration) bool {
-	var id table.ID
-	var checksum uint32
-	var sizeBytes int64
+	var identity tableIdentity
 	_, err := fmt.Sscanf(info.Name, fileNameFormat, new(uint64),
-		&id.Shard, &id.Epoch, &id.Number, &checksum, &sizeBytes)
-	isValid := err == nil && d.formatFileName(id, checksum, sizeBytes) == info.Name
-	if !isValid || sizeBytes <= 0 || sizeBytes > maxFileBytes || d.tables.get(id) != nil {
+		&identity.id.Shard, &identity.id.Epoch, &identity.id.Number, &identity.checksum, &identity.sizeBytes)
+	isValid := err == nil && d.formatFileName(identity) == info.Name
+	if !isValid || !d.canHold(identity.sizeBytes) || d.index.find(identity.id) != nil {
 		return false
 	}
-	t := d.addTable(id, checksum, sizeBytes)
-	t.hasFile, t.claimedAt = true, claimedAt
-	d.setRank(t, roleAdopted, ageOld)
+	t := d.addEntry(identity)
 	partial := reservation{table: t}
-	for _, extent := range info.Extents {
-		chunks := d.getContainedChunks(t, extent)
-		d.setState(t, chunks, chunkStored)
-		// A crash, or a process with smaller chunks, leaves parts of chunks.
-		overlapping := d.getOverlappingChunks(extent)
-		for _, index := range [...]int{overlapping.start, overlapping.end - 1} {
-			if index < len(t.chunks) && t.chunks[index] == chunkAbsent {
-				t.chunks[index], partial.ranges = chunkEvicted, appendChunk(partial.ranges, index)
+	d.changeTable(t, func() {
+		t.hasFile, t.claimedAt, t.role = true, claimedAt, roleAdopted
+		all := d.getAllChunks(t)
+		for _, extent := range info.Extents {
+			chunks := d.getContainedChunks(t, extent)
+			// A crash, or a process with smaller chunks, leaves parts of chunks.
+			d.setState(t, d.getOverlappingChunks(extent).intersect(all), chunkEvicted)
+			d.setState(t, chunks, chunkStored)
+			// Heat is not stored. The chunks between holes have outranked those, so they count as read.
+			if chunks.start > 0 && chunks.end < all.end {
+				d.raiseHeat(t, chunks, nearHeat+1)
 			}
 		}
-		// Heat is not stored. The chunks between holes have outranked those, so they count as read.
-		if chunks.start > 0 && chunks.end < len(t.chunks) {
-			d.raiseHeat(t, chunks, nearHeat+1)
+		for equal, c := range t.chunks.iterate(all) {
+			if c.getState() == chunkEvicted {
+				partial.ranges = appendRange(partial.ranges, equal)
+			}
 		}
+	})
+	if len(partial.ranges) > 0 {
+		d.holes = append(d.holes, partial)
 	}
-	d.holes = append(d.holes, partial)
 	return true
 }
 
-// clearFile drops all chunks of a table, and has unlock remove its file.
+// canHold reports whether an entry can describe a file of that size.
+func (d *diskCache) canHold(fileBytes int64) bool {
+	return fileBytes > 0 && fileBytes <= min(maxFileBytes, (maxChunkCount-1)*d.chunkBytes)
+}
+
+// clearFile drops all chunks of a table, and has its file removed: by unlock, unless the entry is removed too.
 func (d *diskCache) clearFile(t *cachedTable) {
-	d.setState(t, chunkRange{0, len(t.chunks)}, chunkAbsent)
-	for index := 0; index < len(t.chunks) && t.overflowCount.Load() > 0; index++ {
-		d.takeOverflowChunk(t, index)
-	}
-	t.generation++
-	if t.hasFile && !t.needsRemoval {
-		t.needsRemoval, d.removals = true, append(d.removals, t)
-	}
+	d.changeTable(t, func() {
+		d.setState(t, d.getAllChunks(t), chunkAbsent)
+		d.dropOverflowChunks(t, d.getAllChunks(t))
+		t.generation++
+		if !t.hasFile || t.needsRemoval {
+			return
+		}
+		t.needsRemoval = true
+		t.shard.removalCount++
+		if t.isRemoved {
+			d.removals = append(d.removals, t)
+		} else {
+			d.cleared = append(d.cleared, t)
+		}
+	})
 }
 
 // unlock frees the space of evicted chunks and cleared files, and releases the mutex.
@@ -145,51 +195,76 @@ func (d *diskCache) unlock() {
 		d.holes = d.holes[:len(d.holes)-1]
 		d.punchHoles(hole)
 	}
-	for _, t := range slices.Clone(d.removals) {
-		if t.needsRemoval && t.userCount == 0 && d.now >= t.removalRetryAt {
-			d.removeFile(t)
+	d.removeFiles(&d.cleared)
+}
+
+// removeFiles empties a list of entries. It leaves the files that it cannot remove to the next finishRemovals, and
+// those that are being changed to the end of that change.
+func (d *diskCache) removeFiles(list *[]*cachedTable) {
+	tables := *list
+	*list = nil
+	for _, t := range tables {
+		if t.needsRemoval && t.userCount == 0 && (d.now < t.removalRetryAt || !d.removeFile(t)) {
+			d.removals = append(d.removals, t)
 		}
 	}
 }
 
-// changeFile releases the mutex while it calls change.
-func (d *diskCache) changeFile(t *cachedTable, change func() error) error {
+// changeFile releases the mutex while it calls change with the name of the file.
+func (d *diskCache) changeFile(t *cachedTable, change func(name string) error) error {
 	t.userCount++
 	d.mutex.Unlock()
-	err := change()
+	err := change(d.formatFileName(t.tableIdentity))
 	d.mutex.Lock()
 	t.userCount--
 	return err
 }
 
-func (d *diskCache) removeFile(t *cachedTable) {
-	err := d.changeFile(t, func() error { return d.files.Remove(t.fileName) })
-	if errors.Is(err, errStalled) {
-		return
-	}
-	if err != nil {
+func (d *diskCache) removeFile(t *cachedTable) (isRemoved bool) {
+	err := d.changeFile(t, d.files.Remove)
+	if err == nil {
+		t.shard.removalCount--
+		d.changeTable(t, func() { t.hasFile, t.needsRemoval = false, false })
+		d.maybeRemoveEntry(t)
+	} else if !errors.Is(err, errStalled) {
 		d.lastErr.Store(&err)
 		t.removalRetryAt = d.now + growthDelay
+	}
+	return err == nil
+}
+
+// removeForeignFiles releases the mutex meanwhile.
+func (d *diskCache) removeForeignFiles() {
+	if len(d.foreignNames) == 0 || d.now < d.foreignRetryAt {
 		return
 	}
-	t.hasFile, t.needsRemoval = false, false
-	d.removals = slices.DeleteFunc(d.removals, func(other *cachedTable) bool { return other == t })
+	names := slices.Clone(d.foreignNames)
+	d.foreignRetryAt = d.now + growthDelay
+	d.mutex.Unlock()
+	names = slices.DeleteFunc(names, func(name string) bool {
+		err := d.files.Remove(name)
+		if err != nil {
+			d.lastErr.Store(&err)
+		}
+		return err == nil
+	})
+	d.mutex.Lock()
+	d.foreignNames = names
 }
 
 func (d *diskCache) punchHoles(evicted reservation) {
-	t := evicted.table
 	// A file system without holes can free only whole files.
-	_ = d.changeChunks(evicted, chunkAbsent, func(part table.Location) error {
+	_ = d.changeChunks(evicted, chunkAbsent, func(name string, part table.Location) error {
 		// The last page of the file is freed only by a hole that covers all of it.
 		sizeBytes := divideRoundingUp(int64(part.StoredBytes), d.chunkBytes) * d.chunkBytes
-		return d.files.PunchHole(t.fileName, part.Offset, sizeBytes)
+		return d.files.PunchHole(name, part.Offset, sizeBytes)
 	})
 }
 
 // reservation is chunks of a table that only their holder may change.
 type reservation struct {
 	table      *cachedTable
-	generation int
+	generation int32
 	ranges     []chunkRange
 }
 
@@ -197,13 +272,17 @@ func (r reservation) isValid() bool { return len(r.ranges) > 0 && r.table.genera
 
 // changeChunks calls change for each range of r without the mutex, and then sets their state. After an
 // error it clears the file instead.
-func (d *diskCache) changeChunks(r reservation, state chunk, change func(table.Location) error) error {
+func (d *diskCache) changeChunks(r reservation, state chunk, change func(string, table.Location) error) error {
 	for _, chunks := range r.ranges {
 		if !r.isValid() {
 			break
 		}
 		r.table.hasFile = true
-		err := d.changeFile(r.table, func() error { return change(d.getLocation(chunks, r.table.sizeBytes)) })
+		part := d.getLocation(chunks, r.table.sizeBytes)
+		err := d.changeFile(r.table, func(name string) error { return change(name, part) })
+		if r.table.needsRemoval {
+			d.cleared = append(d.cleared, r.table)
+		}
 		if err != nil {
 			d.clearFile(r.table)
 			return err
@@ -222,12 +301,12 @@ func (d *diskCache) write(r reservation, part table.Location, data []byte) {
 	if !r.isValid() {
 		return
 	}
-	err := d.changeChunks(r, chunkStored, func(chunks table.Location) error {
+	err := d.changeChunks(r, chunkStored, func(name string, chunks table.Location) error {
 		rest := d.storeInOverflow(r, part.Slice(data, chunks), chunks.Offset)
 		if len(rest) == 0 {
 			return nil
 		}
-		return d.files.WriteAt(r.table.fileName, rest, chunks.End()-int64(len(rest)))
+		return d.files.WriteAt(name, rest, chunks.End()-int64(len(rest)))
 	})
 	if errors.Is(err, errStalled) {
 		return

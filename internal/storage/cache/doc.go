@@ -9,7 +9,11 @@
 // A chunk's priority follows from its table's role and age, its reads (heat.go), and its rows' ranks (layout.go).
 // A disk that is too small for the owned tables continues in memory (overflow.go).
 //
-// Only the timeout of a hung disk (stall.go) has goroutines or a clock, so the simulator runs the rest unchanged.
+// No regular cost follows the number of tables. Only a table with a file or with heat has an entry (entry.go), whose
+// chunks are run-length encoded (chunk.go). Each change updates the totals and queues (totals.go), and a read of
+// stored chunks takes no lock (concurrent.go).
+//
+// Only a real directory (filesystem.go, stall.go) has goroutines or a clock, so the simulator runs the rest unchanged.
 // The event loop may call only the methods that say so, which never wait. A nil *Cache stores nothing.
 //
 // # Cache files

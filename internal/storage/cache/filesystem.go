@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -45,6 +46,8 @@ const (
 	// The cache keeps open a quarter of the files that the process may, but at most maxOpenCount.
 	openDivisor  = 4
 	maxOpenCount = 1 << 16
+	// parallelScanCount files are opened at once at a start, when each inode is a read of the disk.
+	parallelScanCount = 32
 )
 
 // directory is the FileSystem of a real process. It keeps files open, because the event loop cannot open one.
@@ -90,23 +93,32 @@ func (d *directory) List() (files []FileInfo, err error) {
 	entries, err := os.ReadDir(d.path)
 	for _, entry := range entries {
 		if entry.Type().IsRegular() {
-			files = append(files, FileInfo{entry.Name(), listExtents(filepath.Join(d.path, entry.Name()))})
+			files = append(files, FileInfo{Name: entry.Name()})
 		}
 	}
+	var scans sync.WaitGroup
+	for part := range slices.Chunk(files, len(files)/parallelScanCount+1) {
+		scans.Go(func() {
+			for index := range part {
+				part[index].Extents = listExtents(filepath.Join(d.path, part[index].Name))
+			}
+		})
+	}
+	scans.Wait()
 	return files, err
 }
 
 // listExtents takes what it cannot read for a hole.
 func listExtents(path string) (extents []table.Location) {
-	file, err := os.Open(path)
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil
 	}
-	defer file.Close()
+	defer unix.Close(descriptor)
 	for end := int64(0); ; {
-		start, err := file.Seek(end, unix.SEEK_DATA)
+		start, err := unix.Seek(descriptor, end, unix.SEEK_DATA)
 		if err == nil {
-			end, err = file.Seek(start, unix.SEEK_HOLE)
+			end, err = unix.Seek(descriptor, start, unix.SEEK_HOLE)
 		}
 		if err != nil {
 			return extents

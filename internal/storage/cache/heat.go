@@ -1,11 +1,11 @@
 package cache
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -13,89 +13,74 @@ const (
 	// All heat is halved once misses have fetched decayTurnoverCount times the disk, or after maxDecayInterval.
 	decayTurnoverCount = 2
 	maxDecayInterval   = 6 * time.Hour
-	// maxDecayChunkCount bounds the work of one Update.
-	maxDecayChunkCount = 1 << 16
-	// heatBits is the width of a heat.
-	heatBits = 4
+	// maxDecayExtentCount bounds the work of one Update.
+	maxDecayExtentCount = 1 << 16
+	// maxReadBatchCount bounds the reads that are counted while the mutex is held.
+	maxReadBatchCount = 1024
 )
 
 // heatDecay lets recent reads outweigh old ones.
 type heatDecay struct {
 	missedBytes int64
 	decayedAt   time.Duration
-	// decaying has the tables that the running decay has yet to reach.
-	decaying []*cachedTable
-	// flagged has the chunks with readFlag.
-	flagged []chunkReference
-}
-
-type chunkReference struct {
-	table *cachedTable
-	index int
-}
-
-func (d *diskCache) setHeat(t *cachedTable, index int, heat uint8) {
-	if next := t.chunks[index]&^maxHeat | chunk(min(heat, maxHeat)); next != t.chunks[index] {
-		d.setChunk(t, index, next)
-	}
+	// The running decay has yet to reach the first decayingCount entries.
+	decayingCount int
+	// counted has the chunks whose misses have added heat since the last Update, so that the blocks and attempts of
+	// one query count once.
+	counted map[chunkReference]bool
 }
 
 func (d *diskCache) raiseHeat(t *cachedTable, chunks chunkRange, minHeat uint8) {
-	for index := chunks.start; index < chunks.end; index++ {
-		d.setHeat(t, index, max(t.chunks[index].getHeat(), minHeat))
+	d.updateChunks(t, chunks, func(c chunk) chunk { return c.withHeat(max(c.getHeat(), minHeat)) })
+}
+
+func addRead(c chunk) chunk {
+	if c.getClass() == classIndex {
+		return c
 	}
+	return c.withHeat(max(c.getHeat(), nearHeat) + 1)
 }
 
 func (d *diskCache) recordRead(t *cachedTable, chunks chunkRange) {
 	for index := chunks.start; index < chunks.end; index++ {
-		if t.chunks[index]&readFlag == 0 && t.getClass(index) != classIndex {
-			d.setHeat(t, index, max(t.chunks[index].getHeat(), nearHeat)+1)
-			t.chunks[index] |= readFlag
-			d.flagged = append(d.flagged, chunkReference{t, index})
+		if reference := newChunkReference(t, index); !d.counted[reference] {
+			d.counted[reference] = true
+			d.updateChunks(t, chunkRange{index, index + 1}, addRead)
 		}
 	}
 }
 
-// markRead is recordRead without the mutex. It takes effect at the next Update.
-func (t *cachedTable) markRead(chunks chunkRange) {
-	for index := chunks.start; index < chunks.end; index++ {
-		t.readChunks.set(index, true)
-	}
-	if !t.hasReadChunks.Load() {
-		t.hasReadChunks.Store(true)
-	}
-}
-
+// recordUnlockedReads releases the mutex between batches. A read of an entry that has since been replaced warms the
+// wrong chunk, which is harmless.
 func (d *diskCache) recordUnlockedReads() {
-	for _, t := range d.order {
-		if t.hasReadChunks.Load() && t.hasReadChunks.Swap(false) {
-			for index := range t.readChunks.takeAll() {
-				d.recordRead(t, chunkRange{index, index + 1})
-			}
+	count := 0
+	for reference := range d.reads.takeAll() {
+		number, index := reference.split()
+		if t := d.entries[number]; t != nil && !d.counted[reference] {
+			d.updateChunks(t, chunkRange{index, index + 1}.intersect(d.getAllChunks(t)), addRead)
+		}
+		if count++; count%maxReadBatchCount == 0 {
+			d.mutex.Unlock()
+			d.mutex.Lock()
 		}
 	}
-}
-
-func (d *diskCache) clearReadFlags() {
-	for _, flagged := range d.flagged {
-		flagged.table.chunks[flagged.index] &^= readFlag
-	}
-	d.flagged = slices.Delete(d.flagged, 0, len(d.flagged))
+	clear(d.counted)
 }
 
 func (d *diskCache) decayHeat() {
 	// Chunks with the highest heat cannot be told apart, so they must not fill the disk.
 	isSaturated := d.isScarce && d.usedBytes[priorityOwnedHot] > (d.limitBytes-d.sumUsedBytes(priorityOwnedHeads))/2
 	isDue := isSaturated || d.missedBytes > decayTurnoverCount*d.limitBytes || d.now-d.decayedAt > maxDecayInterval
-	if isDue && len(d.decaying) == 0 {
-		d.heatDecay = heatDecay{decayedAt: d.now, decaying: slices.Clone(d.order)}
+	if isDue && d.decayingCount == 0 {
+		d.missedBytes, d.decayedAt, d.decayingCount = 0, d.now, len(d.entries)
 	}
-	for count := 0; count < maxDecayChunkCount && len(d.decaying) > 0; d.decaying = d.decaying[1:] {
-		t := d.decaying[0]
-		for index, c := range t.chunks {
-			d.setHeat(t, index, c.getHeat()/2)
+	for count := 0; count < maxDecayExtentCount && d.decayingCount > 0; count++ {
+		d.decayingCount--
+		if t := d.entries[d.decayingCount]; t != nil {
+			count += len(t.chunks)
+			d.updateChunks(t, d.getAllChunks(t), func(c chunk) chunk { return c.withHeat(c.getHeat() / 2) })
+			d.maybeRemoveEntry(t)
 		}
-		count += len(t.chunks)
 	}
 }
 
@@ -105,13 +90,16 @@ func (d *diskCache) decayHeat() {
 func (c *Cache) EncodeHeat(shard record.ShardID, maxBytes int) []byte {
 	d := c.disk
 	d.mutex.Lock()
-	claimed := d.shards[shard]
+	var runs []manifest.Run
+	for _, run := range d.getShard(shard).runs {
+		runs = append(runs, run.tables)
+	}
 	d.mutex.Unlock()
-	for minHeat := uint8(1); claimed != nil && minHeat <= maxHeat; minHeat *= 2 {
+	for minHeat := uint8(1); len(runs) > 0 && minHeat <= maxHeat; minHeat *= 2 {
 		encoded := codec.AppendUvarint(nil, uint64(d.chunkBytes))
-		for info := range iterateTables(claimed.Manifest) {
-			if len(encoded) <= maxBytes {
-				encoded = d.appendTableHeat(encoded, info, minHeat)
+		for _, run := range runs {
+			for index := 0; index < len(run) && len(encoded) <= maxBytes; index++ {
+				encoded = d.appendTableHeat(encoded, run[index], minHeat)
 			}
 		}
 		if len(encoded) <= maxBytes {
@@ -122,13 +110,17 @@ func (c *Cache) EncodeHeat(shard record.ShardID, maxBytes int) []byte {
 }
 
 func (d *diskCache) appendTableHeat(dst []byte, info *table.Info, minHeat uint8) []byte {
+	t, previous := d.findTable(info), -1
+	if t == nil {
+		return dst
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	t, previous := d.findTable(info), -1
 	extended := codec.AppendUvarint(codec.AppendUvarint(dst, uint64(info.ID.Epoch)), info.ID.Number)
-	for index := 0; t != nil && index < len(t.chunks); index++ {
-		if heat := t.chunks[index].getHeat(); heat >= minHeat {
-			extended, previous = codec.AppendUvarint(extended, uint64(index-previous)<<heatBits|uint64(heat)), index
+	for equal, c := range t.chunks.iterate(d.getAllChunks(t)) {
+		for index := equal.start; index < equal.end && c.getHeat() >= minHeat; index++ {
+			extended = codec.AppendUvarint(extended, uint64(index-previous)<<heatBits|uint64(c.getHeat()))
+			previous = index
 		}
 	}
 	if previous < 0 {
@@ -152,9 +144,12 @@ func (d *diskCache) applyTableHeat(id table.ID, chunkBytes uint64, decoder *code
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var heats []uint8
-	t := d.tables.get(id)
+	t := d.index.find(id)
+	if claimed, isClaimed := d.findClaim(id); isClaimed && d.files != nil {
+		t = d.findOrAddTable(claimed.info)
+	}
 	if t != nil {
-		heats = make([]uint8, len(t.chunks))
+		heats = make([]uint8, d.getAllChunks(t).end)
 	}
 	var position uint64
 	for entry := decoder.ReadUvarint(); entry != 0 && !decoder.Failed(); entry = decoder.ReadUvarint() {
@@ -167,7 +162,12 @@ func (d *diskCache) applyTableHeat(id table.ID, chunkBytes uint64, decoder *code
 			*heat = max(*heat, uint8(entry&maxHeat))
 		}
 	}
-	for index, heat := range heats {
-		d.setHeat(t, index, heat)
+	if t == nil {
+		return
 	}
+	d.changeTable(t, func() {
+		for equal, heat := range iterateEqual(heats) {
+			d.updateChunks(t, equal, func(c chunk) chunk { return c.withHeat(heat) })
+		}
+	})
 }

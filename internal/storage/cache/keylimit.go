@@ -1,6 +1,10 @@
 package cache
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/storage/table"
+)
 
 // Keys outrank all values, so on a disk that they fill even the most read record would cost a GET each time.
 // Some tables are then demoted: all their keys count as deep, and stay only if they are read. Each pair of
@@ -10,46 +14,70 @@ const (
 	startPercent, stopPercent = 100, 90
 	// Meanwhile the rest of the index stays between these.
 	demotionPercent, promotionPercent = 55, 50
+	// maxKeyChangeCount bounds the work of one Update.
+	maxKeyChangeCount = 4096
 )
 
-func (t *cachedTable) sumIndexBytes() int64 {
+func (t *cachedTable) sumIndexBytes() int32 {
 	return t.usedBytes[classIndex] + t.missingBytes[classIndex]
 }
 
-func (t *cachedTable) isOwned() bool { return t.shard != nil && t.role == RoleOwner }
+func (d *diskCache) getPercentOfLimit(sizeBytes int64) int64 {
+	return 100 * sizeBytes / max(d.limitBytes, 1)
+}
 
 func (d *diskCache) limitKeys() {
-	var indexBytes, demotedBytes int64
-	for _, t := range d.order {
-		if t.isOwned() {
-			indexBytes, demotedBytes = indexBytes+t.sumIndexBytes(), demotedBytes+t.demotedBytes
-		}
+	wholePercent := d.getPercentOfLimit(d.owned.indexBytes + d.owned.demotedBytes)
+	isLimited := wholePercent >= startPercent || d.owned.demotedBytes > 0 && wholePercent >= stopPercent
+	if isLimited {
+		d.demoteTables()
 	}
-	getPercent := func(sizeBytes int64) int64 { return 100 * sizeBytes / max(d.limitBytes, 1) }
-	wholePercent := getPercent(indexBytes + demotedBytes)
-	isLimited := wholePercent >= startPercent || demotedBytes > 0 && wholePercent >= stopPercent
-	// The disk is least likely to have the tables that came last.
-	for _, t := range slices.Backward(d.order) {
-		isCandidate := t.isOwned() && t.age <= ageNewer && t.demotedBytes == 0
-		if isCandidate && isLimited && getPercent(indexBytes) > demotionPercent {
-			d.demoteKeys(t)
-			indexBytes -= t.demotedBytes
+	for range min(d.demoted.Len(), maxKeyChangeCount) {
+		t := d.demoted.getFirst()
+		if isLimited && d.getPercentOfLimit(d.owned.indexBytes+t.info.KeyBytes) > promotionPercent {
+			return
 		}
-	}
-	for _, t := range d.order {
-		if t.demotedBytes > 0 && (!isLimited || getPercent(indexBytes+t.info.KeyBytes) <= promotionPercent) {
-			d.predictClass(t, d.getContainedChunks(t, t.info.GetKeyLocation()), classCold)
-			t.demotedBytes, t.uninspected = 0, t.info
-			indexBytes += t.info.KeyBytes
-		}
+		d.changeTable(t, func() {
+			d.predictClass(t, d.getContainedChunks(t, t.info.GetKeyLocation()), classIndex)
+			t.demotedBytes, t.isUninspected, t.shard.isFullyDemoted = 0, true, false
+		})
 	}
 }
 
-func (d *diskCache) demoteKeys(t *cachedTable) {
-	previousBytes := t.sumIndexBytes()
-	d.predictClass(t, d.getContainedChunks(t, t.info.GetKeyLocation()), classDeepKeys)
-	t.demotedBytes = previousBytes - t.sumIndexBytes()
-	if t.demotedBytes > 0 {
-		t.uninspected = nil
+// demoteTables begins with the tables that came last, which the disk is least likely to have.
+func (d *diskCache) demoteTables() {
+	count := 0
+	for _, shard := range slices.Backward(d.shards) {
+		if shard.role != RoleOwner || shard.isFullyDemoted {
+			continue
+		}
+		for _, run := range slices.Backward(shard.runs) {
+			for index := len(run.tables) - 1; index >= 0 && run.age <= ageNewer; index-- {
+				if d.getPercentOfLimit(d.owned.indexBytes) <= demotionPercent || count == maxKeyChangeCount {
+					return
+				}
+				if d.demoteKeys(run.tables[index]) {
+					count++
+				}
+			}
+		}
+		shard.isFullyDemoted = true
 	}
+}
+
+func (d *diskCache) demoteKeys(info *table.Info) (isDemoted bool) {
+	if info.KeyBytes < d.chunkBytes {
+		return false
+	}
+	t := d.findOrAddTable(info)
+	if t.demotedBytes > 0 {
+		return false
+	}
+	d.changeTable(t, func() {
+		previousBytes := t.sumIndexBytes()
+		d.predictClass(t, d.getContainedChunks(t, info.GetKeyLocation()), classDeepKeys)
+		t.demotedBytes = previousBytes - t.sumIndexBytes()
+		t.isUninspected = t.isUninspected && t.demotedBytes == 0
+	})
+	return t.demotedBytes > 0
 }

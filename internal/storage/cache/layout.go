@@ -64,9 +64,21 @@ type readKey struct {
 	heat uint8
 }
 
-// needsLayout reports whether the disk may have to choose among the chunks of t, and has its keys to do so.
-func (d *diskCache) needsLayout(t *cachedTable) bool {
-	return d.isScarce && t.uninspected != nil && t.shard != nil && t.missingBytes[classIndex]+t.reservedBytes == 0
+// canBeInspected reports whether the disk has the keys of a claimed table whose layout is unknown.
+func (t *cachedTable) canBeInspected() bool {
+	return t.isUninspected && t.isClaimed && t.missingBytes[classIndex]+t.reservedBytes == 0
+}
+
+func (d *diskCache) queueForLayout(t *cachedTable) {
+	var q *tableQueue
+	switch {
+	case t.isRemoved:
+	case t.demotedBytes > 0:
+		q = &d.demoted
+	case t.canBeInspected():
+		q = &d.uninspected
+	}
+	t.setQueue(kindLayout, q, int64(t.number))
 }
 
 // InspectLayouts ranks the chunks of tables with about maxBytes of keys. It reports whether any table needed that.
@@ -77,10 +89,10 @@ func (c *Cache) InspectLayouts(ctx context.Context, maxBytes int64) (hasInspecte
 	d := c.disk
 	var tables []*table.Info
 	d.mutex.Lock()
-	for _, t := range d.order {
-		if maxBytes > 0 && d.needsLayout(t) {
-			tables, maxBytes = append(tables, t.uninspected), maxBytes-t.uninspected.KeyBytes
-		}
+	// Only a scarce disk has to choose among the chunks of a table.
+	for index := 0; d.isScarce && maxBytes > 0 && index < d.uninspected.Len(); index++ {
+		info := d.uninspected.items[index].table.info
+		tables, maxBytes = append(tables, info), maxBytes-info.KeyBytes
 	}
 	d.mutex.Unlock()
 	for _, info := range tables {
@@ -100,16 +112,19 @@ func (d *diskCache) applyLayout(info *table.Info, found *layout) {
 	if t == nil || t.demotedBytes > 0 {
 		return
 	}
-	t.uninspected = nil
-	for index, score := range scores[:min(len(scores), t.indexStart)] {
-		d.predictClass(t, chunkRange{index, index + 1}, classifyScore(score))
-	}
-	for _, keys := range found.deepKeys {
-		d.predictClass(t, d.getContainedChunks(t, keys), classDeepKeys)
-	}
-	for _, part := range found.inherited {
-		d.raiseHeat(t, d.getOverlappingChunks(part.Location), part.heat)
-	}
+	values, _ := d.splitChunks(info)
+	d.changeTable(t, func() {
+		t.isUninspected = false
+		for equal, score := range iterateEqual(scores[:values.end]) {
+			d.predictClass(t, equal, classifyScore(score))
+		}
+		for _, keys := range found.deepKeys {
+			d.predictClass(t, d.getContainedChunks(t, keys), classDeepKeys)
+		}
+		for _, part := range found.inherited {
+			d.raiseHeat(t, d.getOverlappingChunks(part.Location), part.heat)
+		}
+	})
 }
 
 // scorePages returns the score of each chunk, in which a collection counts once.
@@ -130,17 +145,6 @@ func (d *diskCache) scorePages(info *table.Info, pages []pageBlock) []int {
 		scoredStart = min(scoredStart, chunks.start)
 	}
 	return scores
-}
-
-func (d *diskCache) predictClass(t *cachedTable, chunks chunkRange, class chunkClass) {
-	if t.predicted == nil {
-		t.predicted = make([]chunkClass, len(t.chunks))
-	}
-	for index := chunks.start; index < chunks.end; index++ {
-		d.countChunk(t, index, -1)
-		t.predicted[index] = class
-		d.countChunk(t, index, 1)
-	}
 }
 
 // decodeKeys reports false for damage, which the next read of those keys repairs.
@@ -257,10 +261,14 @@ func (d *diskCache) appendReadKeys(keys []readKey, info *table.Info, block *tabl
 func (d *diskCache) measureHeat(info *table.Info, part table.Location) (lowest, highest uint8) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	t, chunks := d.findPart(info, part)
-	lowest = maxHeat
-	for index := chunks.start; index < chunks.end; index++ {
-		lowest, highest = min(lowest, t.chunks[index].getHeat()), max(highest, t.chunks[index].getHeat())
+	t := d.findTable(info)
+	chunks, isValid := d.findChunks(t, part)
+	if !isValid {
+		return 0, 0
 	}
-	return min(lowest, highest), highest
+	lowest = maxHeat
+	for _, c := range t.chunks.iterate(chunks) {
+		lowest, highest = min(lowest, c.getHeat()), max(highest, c.getHeat())
+	}
+	return lowest, highest
 }

@@ -2,6 +2,8 @@ package cache
 
 import (
 	"container/list"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -48,24 +50,26 @@ type memoryCache struct {
 	queues    [classCount]list.List
 	usedBytes [classCount]int64
 	elements  map[table.ID]map[int64]*list.Element
-	// overflowBytes is the part of limitBytes that the disk's overflow has.
-	overflowBytes int64
+	// newTables has the keys that were added to elements since the last takeNewTables.
+	newTables map[table.ID]bool
+	// reservedBytes is the part of limitBytes that the catalog and the disk's overflow have.
+	reservedBytes int64
 	_             cacheLinePadding
 }
 
 func (m *memoryCache) setLimit(limitBytes int64) {
-	const bytesPerChain = 2 << 10
-	m.limitBytes, m.chains = limitBytes, make([]atomic.Pointer[memoryEntry], limitBytes/bytesPerChain+1)
+	m.elements, m.newTables = map[table.ID]map[int64]*list.Element{}, map[table.ID]bool{}
+	m.limitBytes, m.chains = limitBytes, make([]atomic.Pointer[memoryEntry], limitBytes/bytesPerSlot+1)
 	m.publishRoom()
 }
 
 // getEntryLimit requires the mutex.
-func (m *memoryCache) getEntryLimit() int64 { return max(m.limitBytes-m.overflowBytes, 0) }
+func (m *memoryCache) getEntryLimit() int64 { return max(m.limitBytes-m.reservedBytes, 0) }
 
-func (m *memoryCache) setOverflowBytes(sizeBytes int64) {
+func (m *memoryCache) setReservedBytes(sizeBytes int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.overflowBytes = sizeBytes
+	m.reservedBytes = sizeBytes
 	m.makeRoom(0)
 	m.publishRoom()
 }
@@ -98,9 +102,7 @@ func (c *Cache) findEntry(key Key) *memoryEntry {
 }
 
 func (m *memoryCache) getChain(key Key) *atomic.Pointer[memoryEntry] {
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	hash := ((uint64(key.Table.Shard)<<40+key.Table.Number)*oddMultiplier + uint64(key.Offset)) * oddMultiplier
-	return &m.chains[hash>>32*uint64(len(m.chains))>>32]
+	return &m.chains[selectSlot((hashTableID(key.Table)+uint64(key.Offset))*oddMultiplier, len(m.chains))]
 }
 
 // Prefetch precedes a Get, whose first miss of the processor's caches then overlaps with other work.
@@ -167,11 +169,8 @@ func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
 	}
 	link.Store(entry)
 	m.makeRoom(sizeBytes)
-	if m.elements == nil {
-		m.elements = map[table.ID]map[int64]*list.Element{}
-	}
 	if m.elements[key.Table] == nil {
-		m.elements[key.Table] = map[int64]*list.Element{}
+		m.elements[key.Table], m.newTables[key.Table] = map[int64]*list.Element{}, true
 	}
 	m.elements[key.Table][key.Offset] = m.queues[class].PushBack(entry)
 	m.usedBytes[class] += sizeBytes
@@ -209,19 +208,27 @@ func (m *memoryCache) remove(element *list.Element) {
 	delete(m.elements[entry.key.Table], entry.key.Offset)
 	if len(m.elements[entry.key.Table]) == 0 {
 		delete(m.elements, entry.key.Table)
+		delete(m.newTables, entry.key.Table)
 	}
 }
 
-// retainTables removes the entries of all other tables.
-func (m *memoryCache) retainTables(isRetained func(table.ID) bool) {
+// takeNewTables returns, in any order, the tables that have gained their first entry since the last call.
+func (m *memoryCache) takeNewTables() []table.ID {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for id, elements := range m.elements {
-		if !isRetained(id) {
-			for _, element := range elements {
-				m.remove(element)
-			}
+	ids := slices.Collect(maps.Keys(m.newTables))
+	clear(m.newTables)
+	return ids
+}
+
+// removeTables holds the mutex for one table at a time.
+func (m *memoryCache) removeTables(ids []table.ID) {
+	for _, id := range ids {
+		m.mutex.Lock()
+		for _, element := range m.elements[id] {
+			m.remove(element)
 		}
+		m.publishRoom()
+		m.mutex.Unlock()
 	}
-	m.publishRoom()
 }

@@ -16,23 +16,25 @@ type overflowSpace struct {
 	memoryLimitBytes int64
 	// usedBytes may pass limitBytes by less than a chunk.
 	limitBytes, usedBytes int64
+	// nextNumber is the entry at which shrinkOverflow continues.
+	nextNumber int
+}
+
+type overflowKey struct {
+	table *cachedTable
+	index int
 }
 
 func (d *diskCache) sumFileBytes() int64 { return d.sumUsedBytes(0) - d.overflow.usedBytes }
 
 // computeOverflowLimit takes no memory from the metadata of owned tables.
 func (d *diskCache) computeOverflowLimit() int64 {
-	var tableBytes, metadataBytes int64
-	for _, t := range d.order {
-		if t.isOwned() {
-			tableBytes, metadataBytes = tableBytes+t.sizeBytes, metadataBytes+t.info.MetadataBytes
-		}
-	}
 	// The fill begins with the most important chunks, which should outlast a restart.
-	if tableBytes <= d.fileLimitBytes || d.sumUsedBytes(0) < d.fileLimitBytes/4*3 {
+	if d.owned.fileBytes <= d.fileLimitBytes || d.sumUsedBytes(0) < d.fileLimitBytes/4*3 {
 		return 0
 	}
-	return max(d.overflow.memoryLimitBytes-d.overflow.memoryLimitBytes/decodedBlockDivisor-metadataBytes, 0)
+	limitBytes := d.overflow.memoryLimitBytes
+	return max(limitBytes-limitBytes/decodedBlockDivisor-d.owned.metadataBytes-d.memoryBytes, 0)
 }
 
 // storeInOverflow takes the first chunks of data, which begins at offset in the table of r, and returns the rest.
@@ -55,27 +57,36 @@ func (d *diskCache) addOverflowChunk(r reservation, index int, data []byte) (isA
 	if !r.isValid() || d.overflow.usedBytes >= d.overflow.limitBytes {
 		return false
 	}
-	r.table.overflow.set(index, bytes.Clone(data))
+	d.overflowChunks.set(overflowKey{r.table, index}, bytes.Clone(data))
 	r.table.overflowCount.Add(1)
-	d.overflow.usedBytes += d.getAllocatedBytes(r.table, index)
+	d.overflow.usedBytes += d.getAllocatedBytes(r.table, chunkRange{index, index + 1})
 	return true
 }
 
 // takeOverflowChunk removes and returns the bytes of a chunk, or nil. The caller must change the chunk's state.
 func (d *diskCache) takeOverflowChunk(t *cachedTable, index int) []byte {
-	data := t.overflow.get(index)
+	data := d.overflowChunks.get(overflowKey{t, index})
 	if data != nil {
-		t.overflow.delete(index)
+		d.overflowChunks.delete(overflowKey{t, index})
 		t.overflowCount.Add(-1)
-		d.overflow.usedBytes -= d.getAllocatedBytes(t, index)
+		d.overflow.usedBytes -= d.getAllocatedBytes(t, chunkRange{index, index + 1})
 	}
 	return data
+}
+
+// dropOverflowChunks makes those of chunks absent that are in memory.
+func (d *diskCache) dropOverflowChunks(t *cachedTable, chunks chunkRange) {
+	for index := chunks.start; index < chunks.end && t.overflowCount.Load() > 0; index++ {
+		if d.takeOverflowChunk(t, index) != nil {
+			d.setState(t, chunkRange{index, index + 1}, chunkAbsent)
+		}
+	}
 }
 
 // shrinkOverflow moves some of the chunks beyond a lowered limit to their files. It returns the memory that the
 // overflow needs until the next call.
 func (d *diskCache) shrinkOverflow() int64 {
-	const maxMovedBytes = 16 << 20
+	const maxMovedBytes, maxEntryCount = 16 << 20, 1 << 16
 	type move struct {
 		reserved reservation
 		data     []byte
@@ -83,15 +94,16 @@ func (d *diskCache) shrinkOverflow() int64 {
 	var moves []move
 	d.mutex.Lock()
 	targetBytes := max(d.overflow.limitBytes, d.overflow.usedBytes-maxMovedBytes)
-	for _, t := range d.order {
-		for index := 0; t.overflowCount.Load() > 0 && index < len(t.chunks); index++ {
-			if d.overflow.usedBytes-min(d.chunkBytes, d.overflow.usedBytes) < targetBytes {
-				break
-			}
-			if t.chunks[index].getState() == chunkStored && t.overflow.get(index) != nil {
-				moved, data := chunkRange{index, index + 1}, d.takeOverflowChunk(t, index)
+	isExceeded := func() bool { return d.overflow.usedBytes-d.chunkBytes >= targetBytes || targetBytes == 0 }
+	for count := min(len(d.entries), maxEntryCount); count > 0 && d.overflow.usedBytes > 0 && isExceeded(); count-- {
+		d.overflow.nextNumber = (d.overflow.nextNumber + 1) % len(d.entries)
+		t := d.entries[d.overflow.nextNumber]
+		for index := 0; t != nil && t.overflowCount.Load() > 0 && index < d.getAllChunks(t).end; index++ {
+			moved := chunkRange{index, index + 1}
+			if isExceeded() && t.isStored(moved) && d.overflowChunks.get(overflowKey{t, index}) != nil {
 				d.setState(t, moved, chunkReserved)
-				moves = append(moves, move{reservation{t, t.generation, []chunkRange{moved}}, data})
+				reserved := reservation{t, t.generation, []chunkRange{moved}}
+				moves = append(moves, move{reserved, d.takeOverflowChunk(t, index)})
 			}
 		}
 	}
@@ -103,39 +115,24 @@ func (d *diskCache) shrinkOverflow() int64 {
 	return neededBytes
 }
 
-type overflowChunk struct {
-	offset int64
-	data   []byte
-}
-
-func (d *diskCache) listOverflowChunks(t *cachedTable, chunks chunkRange) (found []overflowChunk) {
+// copyPart fills dst with the bytes at offset, which are in chunks: from the overflow, or else with readFile. It
+// takes no lock.
+func (d *diskCache) copyPart(
+	t *cachedTable, chunks chunkRange, offset int64, dst []byte, readFile func(dst []byte, offset int64) bool,
+) bool {
 	for index := chunks.start; index < chunks.end && t.overflowCount.Load() > 0; index++ {
-		if data := t.overflow.get(index); data != nil {
-			found = append(found, overflowChunk{int64(index) * d.chunkBytes, data})
+		data, chunkOffset := d.overflowChunks.get(overflowKey{t, index}), int64(index)*d.chunkBytes
+		if data == nil {
+			continue
 		}
-	}
-	return found
-}
-
-// storedPart is the part of a table at offset. What overflow lacks of it is in the file.
-type storedPart struct {
-	fileName string
-	offset   int64
-	overflow []overflowChunk
-}
-
-// copyTo fills dst, which has the size of the part, unless readFile fails.
-func (p storedPart) copyTo(dst []byte, readFile func(name string, dst []byte, offset int64) bool) bool {
-	offset := p.offset
-	for _, c := range p.overflow {
-		if fileBytes := c.offset - offset; fileBytes > 0 {
-			if !readFile(p.fileName, dst[:fileBytes], offset) {
+		if fileBytes := chunkOffset - offset; fileBytes > 0 {
+			if !readFile(dst[:fileBytes], offset) {
 				return false
 			}
-			dst, offset = dst[fileBytes:], c.offset
+			dst, offset = dst[fileBytes:], chunkOffset
 		}
-		copiedBytes := copy(dst, c.data[offset-c.offset:])
+		copiedBytes := copy(dst, data[offset-chunkOffset:])
 		dst, offset = dst[copiedBytes:], offset+int64(copiedBytes)
 	}
-	return len(dst) == 0 || readFile(p.fileName, dst, offset)
+	return len(dst) == 0 || readFile(dst, offset)
 }

@@ -32,8 +32,9 @@ func TestOwnedTablesOverflowIntoMemoryAndReturnToFiles(t *testing.T) {
 	}
 
 	downloadCount := fill(c, 2*time.Second, newClaim(cache.RoleOwner, second))
-	if capacity := c.GetDataCapacity(); downloadCount > 0 || capacity != memoryBytes {
-		t.Errorf("blocks may take %d bytes after %d downloads, expected all after none", capacity, downloadCount)
+	if capacity := c.GetDataCapacity(); downloadCount > 0 || capacity != memoryBytes-c.GetStats().CatalogBytes {
+		t.Errorf("blocks may take %d bytes after %d downloads, expected all but the catalog's after none",
+			capacity, downloadCount)
 	}
 	expectStored(t, c, first, false, false)
 	if !read(t, newCache(t, config), second, part) {

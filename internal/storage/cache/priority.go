@@ -1,12 +1,10 @@
 package cache
 
 import (
-	"iter"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
-	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // priority orders all chunks, from the first to be evicted. journal/disk-cache.md has the hit rates behind it.
@@ -136,31 +134,39 @@ func getPriority(role Role, tableAge age, class chunkClass) priority {
 	}
 }
 
-// iterateTables yields the tables of m that reads use or will use, the newest run first. m may be nil.
-func iterateTables(m *manifest.Manifest) iter.Seq2[*table.Info, age] {
-	return func(yield func(*table.Info, age) bool) {
-		if m == nil {
-			return
+// rank is what a claim says about a table.
+type rank struct {
+	role Role
+	age  age
+	// isResident is for DiskStats.ResidentBytes.
+	isResident bool
+}
+
+func (r rank) getPriority(class chunkClass) priority { return getPriority(r.role, r.age, class) }
+
+// listClaimedRuns returns the runs that reads use or will use, the newest first.
+func listClaimedRuns(claim Claim) (claimed []claimedRun) {
+	m := claim.Manifest
+	if m == nil {
+		return nil
+	}
+	runs, ages := slices.Clone(m.Runs), listRunAges(m.Runs)
+	for _, merge := range m.Merges {
+		runs = append(runs, merge.Output.Main, merge.Output.Overflow)
+		ages = append(ages, ages[merge.End-1], ageOld)
+	}
+	headsRun, headsIndex := heads.GetTrusted(m)
+	runs, ages = append(runs, headsRun, m.NextHeads.Run), append(ages, ageHeads, ageNewest)
+	for index, run := range runs {
+		if headsIndex > 0 && index < len(m.Runs) && run.Summarize().MaxIndex > headsIndex {
+			ages[index] = ageHeads
 		}
-		runs, ages := slices.Clone(m.Runs), listRunAges(m.Runs)
-		for _, merge := range m.Merges {
-			runs = append(runs, merge.Output.Main, merge.Output.Overflow)
-			ages = append(ages, ages[merge.End-1], ageOld)
-		}
-		headsRun, headsIndex := heads.GetTrusted(m)
-		runs, ages = append(runs, headsRun, m.NextHeads.Run), append(ages, ageHeads, ageNewest)
-		for index, run := range runs {
-			for _, info := range run {
-				tableAge := ages[index]
-				if headsIndex > 0 && info.MaxIndex > headsIndex && index < len(m.Runs) {
-					tableAge = ageHeads
-				}
-				if !yield(info, tableAge) {
-					return
-				}
-			}
+		if len(run) > 0 {
+			isResident := ages[index] == ageHeads || m.HeadsIndex == 0
+			claimed = append(claimed, claimedRun{tables: run, rank: rank{claim.Role, ages[index], isResident}})
 		}
 	}
+	return claimed
 }
 
 func listRunAges(runs []manifest.Run) []age {

@@ -24,22 +24,14 @@ type space struct {
 	limitBytes, fileLimitBytes int64
 	// initialSpaceBytes is what the cache could have taken when it was opened.
 	initialSpaceBytes int64
-	usedBytes         [priorityCount]int64
 	// isScarce says that the claimed tables fill most of the limit, or exceed it.
 	isScarce bool
 	// Until growsAt, which follows a failed write, the cache is limited to loweredLimitBytes.
 	growsAt           time.Duration
 	loweredLimitBytes int64
-	// evictionIndex is the table in order at which the next eviction begins.
-	evictionIndex int
-}
-
-// sumUsedBytes returns the size of the chunks of priority lowest and above.
-func (s *space) sumUsedBytes(lowest priority) (sizeBytes int64) {
-	for _, usedBytes := range s.usedBytes[lowest:] {
-		sizeBytes += usedBytes
-	}
-	return sizeBytes
+	// evictable has each entry at the lowest priority of its used chunks. They take turns, which turnCount counts.
+	evictable [priorityCount]tableQueue
+	turnCount int64
 }
 
 // computeLimit takes the free space plus the cache's own. By default a cache takes half of a disk of its own, and
@@ -68,9 +60,8 @@ func (d *diskCache) updateLimit() {
 	d.limitBytes = d.fileLimitBytes + d.overflow.limitBytes
 	d.limitKeys()
 	d.makeRoom(priorityCount)
+	d.isScarce = d.owned.TotalBytes+d.followed.TotalBytes > d.fileLimitBytes/8*7
 	d.publishStats()
-	stats := d.stats.Load()
-	d.isScarce = stats.Owned.TotalBytes+stats.Successor.TotalBytes > d.fileLimitBytes/8*7
 }
 
 func (d *diskCache) stopGrowth(cause error) {
@@ -104,24 +95,58 @@ func (d *diskCache) getReplacementRoom(needed priority) int64 {
 // reserve takes the absent chunks of candidates for which getRoom has space, and evicts others for them.
 func (d *diskCache) reserve(t *cachedTable, candidates chunkRange, getRoom func(priority) int64) reservation {
 	r := reservation{table: t, generation: t.generation}
-	if d.timedFiles.isStalled() {
+	if d.timedFiles.isStalled() || t.needsRemoval {
 		return r
 	}
-	for index := candidates.start; index < candidates.end && !t.needsRemoval; index++ {
-		needed, sizeBytes := t.getPriority(t.getClass(index)), d.getAllocatedBytes(t, index)
-		if t.chunks[index].getState() != chunkAbsent || sizeBytes > getRoom(needed) {
+	for chunks, c := range t.chunks.iterate(candidates) {
+		if c.getState() != chunkAbsent {
 			continue
 		}
-		d.setState(t, chunkRange{index, index + 1}, chunkReserved)
+		needed := t.getPriority(c.getClass())
+		if chunks = d.limitChunks(t, chunks, getRoom(needed)); chunks.isEmpty() {
+			continue
+		}
+		d.setState(t, chunks, chunkReserved)
 		d.makeRoom(needed + 1)
-		if d.sumUsedBytes(0) > d.getLimitBytes() {
-			// Other reservations hold the room.
-			d.setState(t, chunkRange{index, index + 1}, chunkAbsent)
+		// Other reservations may hold the room.
+		kept := d.limitChunks(t, chunks, d.getAllocatedBytes(t, chunks)+d.getLimitBytes()-d.sumUsedBytes(0))
+		d.setState(t, chunkRange{kept.end, chunks.end}, chunkAbsent)
+		if !kept.isEmpty() {
+			r.ranges = appendRange(r.ranges, kept)
+		}
+		if kept != chunks {
 			break
 		}
-		r.ranges = appendChunk(r.ranges, index)
 	}
 	return r
+}
+
+// limitChunks returns the first of chunks that fit in maxBytes.
+func (d *diskCache) limitChunks(t *cachedTable, chunks chunkRange, maxBytes int64) chunkRange {
+	if d.getAllocatedBytes(t, chunks) > maxBytes {
+		chunks.end = chunks.start + int(max(maxBytes, 0)/d.chunkBytes)
+	}
+	return chunks
+}
+
+// queueForEviction keeps the turn of an entry that stays in its queue.
+func (d *diskCache) queueForEviction(t *cachedTable) {
+	lowest := priorityCount
+	for class := range chunkClassCount {
+		if t.usedBytes[class] > 0 {
+			lowest = min(lowest, t.getPriority(class))
+		}
+	}
+	if lowest == priorityCount {
+		t.setQueue(kindEviction, nil, 0)
+	} else if q := &d.evictable[lowest]; t.queues.queues[kindEviction] != q {
+		d.endTurn(t, q)
+	}
+}
+
+func (d *diskCache) endTurn(t *cachedTable, q *tableQueue) {
+	d.turnCount++
+	t.setQueue(kindEviction, q, d.turnCount)
 }
 
 // makeRoom evicts chunks below the priority kept, the lowest first, until the cache is within its limit.
@@ -133,13 +158,14 @@ func (d *diskCache) makeRoom(kept priority) {
 			return
 		}
 		excessBytes += min(limitBytes/evictionDivisor, maxEvictionBytes)
-		for count := len(d.order); count >= 0 && d.usedBytes[victim] > 0; count-- {
-			d.evictionIndex %= len(d.order)
-			excessBytes -= d.evictChunks(d.order[d.evictionIndex], victim, excessBytes)
-			if excessBytes <= 0 {
-				break
+		q := &d.evictable[victim]
+		// The first entry may begin in its middle, and so gets a second turn.
+		for count := q.Len(); count >= 0 && q.Len() > 0 && excessBytes > 0; count-- {
+			t := q.getFirst()
+			excessBytes -= d.evictChunks(t, victim, excessBytes)
+			if excessBytes > 0 && q.getFirst() == t {
+				d.endTurn(t, q)
 			}
-			d.evictionIndex++
 		}
 	}
 }
@@ -147,29 +173,31 @@ func (d *diskCache) makeRoom(kept priority) {
 // evictChunks evicts about maxBytes of a table's chunks of one priority, from where the last call stopped to at
 // most the table's end. It returns their size.
 func (d *diskCache) evictChunks(t *cachedTable, victim priority, maxBytes int64) (evictedBytes int64) {
-	var candidateBytes int64
-	for class := range chunkClassCount {
-		if t.getPriority(class) == victim {
-			candidateBytes += t.usedBytes[class]
-		}
-	}
+	rest := chunkRange{int(t.evictionIndex), d.getAllChunks(t).end}
 	evicted := reservation{table: t, generation: t.generation}
-	for ; t.evictionIndex < len(t.chunks) && evictedBytes < min(maxBytes, candidateBytes); t.evictionIndex++ {
-		index := t.evictionIndex
-		if t.chunks[index].getState() == chunkStored && t.getPriority(t.getClass(index)) == victim {
-			state := chunkAbsent
-			overflowBytes := d.takeOverflowChunk(t, index)
-			if overflowBytes == nil {
-				state, evicted.ranges = chunkEvicted, appendChunk(evicted.ranges, index)
+	t.evictionIndex = 0
+	d.changeTable(t, func() {
+		for chunks, c := range t.chunks.iterate(rest) {
+			if c.getState() != chunkStored || t.getPriority(c.getClass()) != victim {
+				continue
 			}
-			d.setState(t, chunkRange{index, index + 1}, state)
-			evictedBytes += d.getAllocatedBytes(t, index)
+			chunks = d.limitChunks(t, chunks, maxBytes-evictedBytes+d.chunkBytes-1)
+			d.setState(t, chunks, chunkEvicted)
+			d.dropOverflowChunks(t, chunks)
+			for inFile, c := range t.chunks.iterate(chunks) {
+				if c.getState() == chunkEvicted {
+					evicted.ranges = appendRange(evicted.ranges, inFile)
+				}
+			}
+			if evictedBytes += d.getAllocatedBytes(t, chunks); evictedBytes >= maxBytes {
+				t.evictionIndex = int32(chunks.end)
+				break
+			}
 		}
-	}
-	if evictedBytes < maxBytes {
-		t.evictionIndex = 0
-	}
-	if evictedBytes > 0 {
+	})
+	if !t.hasUsedChunks() {
+		d.clearFile(t)
+	} else if len(evicted.ranges) > 0 {
 		d.holes = append(d.holes, evicted)
 	}
 	return evictedBytes

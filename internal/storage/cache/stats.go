@@ -1,6 +1,9 @@
 package cache
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // Warmth is the size of some tables, and the part of it that is on disk.
 type Warmth struct{ TotalBytes, StoredBytes int64 }
@@ -30,6 +33,8 @@ type DiskStats struct {
 type Stats struct {
 	// MemoryHits and MemoryMisses sum the HitCounters.
 	MemoryHits, MemoryMisses int64
+	// CatalogBytes is the memory of the catalog and its claims' manifests.
+	CatalogBytes int64
 	DiskStats
 }
 
@@ -38,7 +43,7 @@ func (c *Cache) GetStats() Stats {
 	if c == nil {
 		return Stats{}
 	}
-	stats := Stats{DiskStats: *cmp.Or(c.disk.stats.Load(), &DiskStats{})}
+	stats := Stats{DiskStats: *cmp.Or(c.disk.stats.Load(), &DiskStats{}), CatalogBytes: c.catalogBytes.Load()}
 	for index := range c.hitCounters {
 		stats.MemoryHits += c.hitCounters[index].hitCount.Load()
 		stats.MemoryMisses += c.hitCounters[index].missCount.Load()
@@ -48,26 +53,10 @@ func (c *Cache) GetStats() Stats {
 
 // publishStats requires the mutex.
 func (d *diskCache) publishStats() {
-	stats, room := &DiskStats{DiskBytes: d.sumFileBytes(), DiskLimitBytes: d.fileLimitBytes}, d.measureFillRoom()
-	for _, t := range d.order {
-		if t.shard == nil {
-			continue
-		}
-		warmth := &stats.Successor
-		if t.role == RoleOwner {
-			warmth = &stats.Owned
-			stats.IndexBytes += t.sumIndexBytes() + t.demotedBytes
-			if t.age == ageHeads || t.shard.Manifest.HeadsIndex == 0 {
-				stats.ResidentBytes += t.sizeBytes
-			}
-		}
-		for class := range chunkClassCount {
-			warmth.TotalBytes += t.usedBytes[class] + t.missingBytes[class]
-			warmth.StoredBytes += t.usedBytes[class]
-		}
-		warmth.StoredBytes -= t.reservedBytes
-		_, isMissing := d.findFillClass(t, &room)
-		stats.IsFilling = stats.IsFilling || isMissing
-	}
-	d.stats.Store(stats)
+	room := d.measureFillRoom()
+	d.stats.Store(&DiskStats{
+		DiskBytes: d.sumFileBytes(), DiskLimitBytes: d.fileLimitBytes, Owned: d.owned.Warmth, Successor: d.followed,
+		IndexBytes: d.owned.indexBytes + d.owned.demotedBytes, ResidentBytes: d.owned.residentBytes,
+		IsFilling: slices.ContainsFunc(d.fillQueues, func(q *fillQueue) bool { return d.canFill(q, &room) }),
+	})
 }

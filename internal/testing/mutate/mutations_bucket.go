@@ -58,10 +58,10 @@ var storageMutations = []mutation{
 	replace("erasure_skips_unfinished_merge",
 		"storage/compaction/erasure.go", "m.ListCurrentTables()", "slices.Collect(m.Tables())"),
 	replace("erasure_skips_history", "storage/erasure/rewrite.go", "next.History.ReplaceTables(retained)", ""),
-	replace("erasure_ignores_successor", "storage/cache/catalog.go", "d.shards[id].ErasedIndex >= erasedIndex", "true").
-		andReplace("storage/cache/catalog.go", "indexes[id] = claim.ErasedIndex", "_, _ = id, claim").
+	replace("erasure_ignores_successor", "storage/cache/catalog.go", "shard.erasedIndex >= erasedIndex", "true").
+		andReplace("storage/cache/catalog.go", "indexes[shard.id] = shard.erasedIndex", "").
 		withTest("testing/sim", "TestScenarioErasurePurgesSuccessor"),
-	replace("erasure_keeps_unclaimed_files", "storage/cache/catalog.go", "t.shard == nil && t.id.Shard == id", "false").
+	replace("erasure_keeps_unclaimed_files", "storage/cache/catalog.go", "!slices.Contains(uncommitted, t.id)", "false").
 		withTest("testing/sim", "TestScenarioReportedErasureCoversCacheOfFormerOwner"),
 	disable("erasure_ignores_late_table", "storage/erased.go", "isTable && !known[id]").
 		withTest("testing/sim", "TestScenarioErasureIsNotReportedOverLatePut"),

@@ -39,7 +39,7 @@ var erasureMutations = []mutation{
 	disable("erasure_trusts_deletion", settlingFile, "isSlot && !IsSeal(int(object.SizeBytes))").
 		withTest("core/logstream", "TestDeletedSegmentCountsUntilListingAfterItsExpiryLacksIt"),
 	replace("erasure_watermark_omits_unclaimed_files", "storage/cache/catalog.go",
-		"if t.shard == nil {\n\t\t\tindexes", "if false {\n\t\t\tindexes").
+		"shard.unclaimed.Len() > 0 || ", "").
 		withTest("testing/sim", "TestScenarioReportedErasureCoversCacheOfFormerOwner"),
 	replace("erasure_trusts_any_bucket", "core/erasure/survey.go", "isEnforced, err = c.probeExpiry(ctx)",
 		"isEnforced = true").withTest("testing/sim", "TestScenarioOwnerAloneReportsErasureAndNamesIgnoredExpiry"),
