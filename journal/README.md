@@ -262,6 +262,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [runbook-repair-revives-deletions](runbook-repair-revives-deletions.md)
 - [running-nodes-shown-silent](running-nodes-shown-silent.md)
 - [saturated-rolling-kills](saturated-rolling-kills.md)
+- [seal-previews](seal-previews.md)
 - [second-failover-exceeds-memory](second-failover-exceeds-memory.md)
 - [send-buffer-hides-export-progress](send-buffer-hides-export-progress.md)
 - [short-pauses-skip-fence](short-pauses-skip-fence.md)

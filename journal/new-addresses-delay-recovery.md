@@ -47,3 +47,11 @@ Seeds 19116842 and 20019286 also restart all nodes, of which only two have new a
 | Seal and recover during the delay, and postpone only the activation | A falsely declared owner would acknowledge writes behind its seal for up to 4 s, which it now flushes |
 
 **Tests.** `TestScenarioDeclarationCoversEveryReplacedProcess`, `TestScenarioDeclarationSparesSuspectedReplacement`, `TestRestartOnNewAddressesIsWritableInTime` and `TestControllerAnswersChallengeBeforeItReadsProposal`. `TestRestartOnNewAddressesIsWritableInTimeWithSlowBucket` is expected to fail.
+
+## The seeds had another cause
+
+Seeds 40008479 at 690c8dcc and 51003525 at cde42bbd ran no challenge. A survivor waited 7 to 9 s for its [check of the streams](map-commit-point.md), because each failed poll of the map asked for a new one,
+and polls that had hung during the outage went on failing for 3 s after its end. Such a poll now counts only if it began after the last failure that counted, or after the last poll that succeeded.
+`TestScenarioHungPollRepeatsNoStreamCheck` covers that.
+
+[Previews](seal-previews.md) took the restart of all nodes with requests of 500 ms to 15.0 to 15.7 s. That is the two waits, 0.7 s without a process, and about 11 requests in sequence.

@@ -17,3 +17,5 @@ The first guess was the minority's wait of 3 s. It stays, because it lets the la
 **Open in large clusters.** Without the limit, the LISTs of a cold start would grow with the square of the node count. With it, a restart of 23 of 24 simulated nodes took up to 15.9 s.
 
 **Tests.** `TestScenarioRestartedMajorityIsWritableInTimeWithSlowPuts`. `TestLargeRestartedMajorityIsWritableInTimeWithSlowPuts` is expected to fail.
+
+**Fixed** for large clusters too, by [previews](seal-previews.md): 24 seeds took at most 13.6 s, and that test now passes.

@@ -45,3 +45,5 @@ With GETs of 5 to 20 ms, six runs took 10.4 to 13.1 s. So the rest is the five r
 
 **Tests.** `TestScenarioRestartedReplicasAreWritableInTimeWithSlowPuts` in the simulator, and `TestLongShardIsWritableSoonAfterAllReplicasRestartOnASlowBucket`.
 `TestRestartedReplicasAreWritableInTimeWithSlowPutsAndGets` is expected to fail.
+
+**Fixed** for PUTs of 2.5 s and for reboots: [the loss reports no longer wait for the seal](seal-previews.md). Both tests of those now pass.

@@ -18,7 +18,9 @@ const (
 type mapPoller struct {
 	pollCount              int
 	lastPollAt, nextPollAt time.Duration
-	hasPollFailed          bool
+	// lastGapAt is when a failed poll was last reported to the controller.
+	lastGapAt     time.Duration
+	hasPollFailed bool
 	// adoptionCount counts the running tasks of startAdoption.
 	adoptionCount int
 }
@@ -87,7 +89,7 @@ func (c *Core) startPoll(
 		switch {
 		case err != nil:
 			c.lease.RecordFailedRead(readStart, stored.Map)
-			c.controller.RecordPollGap()
+			c.maybeRecordPollGap(readStart.Monotonic)
 			c.config.Logger.Warn("reading the cluster map failed", "error", err)
 		case stored.Version > c.current.Version && !c.current.HasNumberedSuccessor() && isNewest:
 			c.startAdoption(stored, readStart)
@@ -101,6 +103,15 @@ func (c *Core) startPoll(
 			c.completePoll(stored, readStart)
 		}
 	})
+}
+
+// maybeRecordPollGap follows a failed poll. One that hung until after an outage says nothing new, and would only make
+// the controller repeat its checks.
+func (c *Core) maybeRecordPollGap(startedAt time.Duration) {
+	if s := &c.poller; startedAt >= s.lastGapAt || startedAt >= c.lease.GetReadTime() {
+		s.lastGapAt = c.config.Executor.Now()
+		c.controller.RecordPollGap()
+	}
 }
 
 // startAdoption completes a poll that has found a newer map with cluster version 4, once a proposal or a copy has it.

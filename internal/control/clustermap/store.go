@@ -174,7 +174,8 @@ func CheckLineage(known, found *Map) error {
 
 // Check returns data_corrupt unless a start would find known, or a later version of it. It keeps the priority of ctx.
 func Check(ctx context.Context, client bucket.Client, known *Map) error {
-	// The seals of a failover follow its commit, and so come while the root is one version behind.
+	// The seals of a failover follow its commits, and so come while the root is a few versions behind. The first
+	// round of a search from there would reach known.
 	var found Stored
 	var numbered *bucket.Object
 	err := client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
@@ -186,7 +187,7 @@ func Check(ctx context.Context, client bucket.Client, known *Map) error {
 		return err
 	})
 	if err == nil && found.Version < known.Version {
-		if numbered != nil && found.HasNumberedSuccessor() && found.Version+1 == known.Version {
+		if numbered != nil && found.HasNumberedSuccessor() && known.Version-found.Version < minProbeCount {
 			return checkVersion(known.ClusterID, 0, found.Map)
 		}
 		found, _, err = search(ctx, client, found)

@@ -248,6 +248,7 @@ func (c *Controller) hasPendingActivation(report nodereport.Received) bool {
 		}
 		config := c.current.Shards[shard.Shard].Current()
 		return config.Epoch == shard.Epoch &&
-			(!config.IsActive || shard.LossAfter != nil && !c.current.HasLossReport(shard.Shard, shard.Epoch))
+			(!config.IsActive ||
+				shard.LossAfter != nil && !c.current.MatchesLoss(shard.Shard, shard.Epoch, *shard.LossAfter))
 	})
 }

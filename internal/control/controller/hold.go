@@ -65,6 +65,8 @@ func (c *Controller) maybeHoldUrgentUpdate(view membership.View, decision member
 	switch {
 	case isWaiting && view.Now-h.failedAt < restartPutCount*swapDuration:
 		return true
+	case isWaiting && decision.NextDeathAt != 0 && decision.NextDeathAt-view.Now < swapDuration:
+		return true
 	case h.urgent.HasLasted(view.Now, swapDuration):
 		return false
 	case len(decision.Reasons) > 0:

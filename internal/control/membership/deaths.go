@@ -75,8 +75,13 @@ func (d *decider) applyDeaths(report nodereport.Received) {
 // applyStatement needs no quorum. If the statement is false, its delay still outlasts the lease of a minority.
 func (d *decider) applyStatement(member clustermap.Incarnation, reason string) {
 	period := d.downPeriods[member]
-	if period != nil && d.Supporters.Find(member) == nil && period.down.HasLasted(d.Now, d.DeclarationDelay) {
+	if period == nil || d.Supporters.Find(member) != nil {
+		return
+	}
+	if dueAt := period.down.startedAt + d.DeclarationDelay; d.Now >= dueAt {
 		d.setState(member, clustermap.Dead, reason)
+	} else if d.nextDeathAt == 0 || dueAt < d.nextDeathAt {
+		d.nextDeathAt = dueAt
 	}
 }
 

@@ -77,6 +77,8 @@ type Decision struct {
 	Members []clustermap.Member
 	// Reasons explains each change of state.
 	Reasons map[clustermap.Incarnation]string
+	// NextDeathAt, unless 0, is when the first statement of death that awaits only its delay will apply.
+	NextDeathAt time.Duration
 }
 
 // Tracker holds the timers behind the decisions. A new controller starts without them, which only restarts delays.
@@ -138,8 +140,9 @@ func (t *Tracker) RecordArrivals(now time.Duration, previous, next *clustermap.M
 type decider struct {
 	*Tracker
 	View
-	next    *clustermap.Map
-	reasons map[clustermap.Incarnation]string
+	next        *clustermap.Map
+	reasons     map[clustermap.Incarnation]string
+	nextDeathAt time.Duration
 }
 
 // Decide returns the members of the next map.
@@ -152,12 +155,12 @@ func (t *Tracker) Decide(view View) Decision {
 	})
 	next := *view.Map
 	next.Members = slices.Clone(next.Members)
-	d := &decider{t, view, &next, map[clustermap.Incarnation]string{}}
+	d := &decider{t, view, &next, map[clustermap.Incarnation]string{}, 0}
 	d.evictSuspected()
 	d.applyRequests()
 	d.reviewMembers(d.evictForBadLinks())
 	d.admitJoiners()
-	return Decision{d.listUncollected(), d.reasons}
+	return Decision{d.listUncollected(), d.reasons, d.nextDeathAt}
 }
 
 func (t *Tracker) getHistory(member clustermap.Incarnation) *history {

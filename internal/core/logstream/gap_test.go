@@ -136,7 +136,7 @@ func TestSealDuringFillingKeepsEndOfRelocatedLog(t *testing.T) {
 		if _, _, isSlot := ParseSlotKey(key); isSlot && method == "PUT" {
 			fillerCount++
 			if fillerCount == 2 {
-				err = errors.Join(err, f.reader.readEnd(t.Context(), &found, true))
+				err = errors.Join(err, f.reader.readEnd(t.Context(), &found, f.reader.seal))
 			}
 		}
 	}

@@ -24,7 +24,7 @@ type Request struct {
 	// Layout, unless nil, is that of an earlier read of the stream. It saves the requests that open it, and the read
 	// then ignores ShouldSeal and any later segment.
 	Layout *Layout
-	// Listing, unless nil, saves a read with ShouldSeal its LIST. It serves only one read.
+	// Listing, unless nil, saves the read its LIST.
 	Listing *Listing
 	// Window is required unless Shards is empty.
 	Window *Window
@@ -66,9 +66,12 @@ func (s Stream) openForRequest(ctx context.Context, request *Request) (layout, e
 	if request.Layout != nil {
 		return request.Layout.found, nil
 	}
-	if request.Listing != nil && request.ShouldSeal {
-		found := request.Listing.found
-		if err := s.readEnd(ctx, &found, true); !errors.Is(err, errCollected) {
+	if request.Listing != nil {
+		found, findEnd := request.Listing.found.clone(), s.findFreeSlot
+		if request.ShouldSeal {
+			findEnd = s.seal
+		}
+		if err := s.readEnd(ctx, &found, findEnd); !errors.Is(err, errCollected) {
 			return found, err
 		}
 	}

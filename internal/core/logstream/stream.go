@@ -53,6 +53,14 @@ func (l *layout) addSegment(sizeBytes int64) {
 	l.end, l.segmentBytes = l.end+1, append(l.segmentBytes, sizeBytes)
 }
 
+// clone lets several reads extend one listing.
+func (l *layout) clone() layout {
+	clone := *l
+	clone.segmentBytes, clone.bound = slices.Clone(l.segmentBytes), lowerBound{}
+	clone.bound.merge(l.bound)
+	return clone
+}
+
 func (l *layout) getSegmentBytes(sequence Sequence) int64 {
 	return l.segmentBytes[sequence-l.bound.sequence]
 }
@@ -251,6 +259,22 @@ func (s Stream) seal(ctx context.Context, found *layout) error {
 	return nil
 }
 
+// findFreeSlot passes the segments that were stored after the listing, as seal would, and changes nothing.
+func (s Stream) findFreeSlot(ctx context.Context, found *layout) error {
+	for {
+		object, err := s.Client.Get(ctx, getSlotKey(s.ID, found.end), bucket.Range{})
+		switch {
+		case errors.Is(err, bucket.ErrNotFound):
+			return nil
+		case err != nil:
+			return err
+		case IsSeal(len(object.Data)):
+			return s.readSeal(ctx, found)
+		}
+		found.addSegment(int64(len(object.Data)))
+	}
+}
+
 // checkUncollected returns errCollected if the stored bound is above sequence.
 func (s Stream) checkUncollected(ctx context.Context, sequence Sequence) error {
 	bound, _, err := s.readBound(ctx)
@@ -262,10 +286,14 @@ func (s Stream) checkUncollected(ctx context.Context, sequence Sequence) error {
 
 // open finds the stream's prefix, sealing it first if shouldSeal, and reads its extents.
 func (s Stream) open(ctx context.Context, shouldSeal bool) (layout, error) {
+	var findEnd func(context.Context, *layout) error
+	if shouldSeal {
+		findEnd = s.seal
+	}
 	for {
 		found, err := s.findLayout(ctx)
 		if err == nil {
-			err = s.readEnd(ctx, &found, shouldSeal)
+			err = s.readEnd(ctx, &found, findEnd)
 		}
 		if !errors.Is(err, errCollected) {
 			return found, err
@@ -274,16 +302,16 @@ func (s Stream) open(ctx context.Context, shouldSeal bool) (layout, error) {
 }
 
 // readEnd completes found with its seal and its last header. It requests both at once, because a
-// failover waits for them and the end seldom moves.
-func (s Stream) readEnd(ctx context.Context, found *layout, shouldSeal bool) error {
+// failover waits for them and the end seldom moves. findEnd, unless nil, extends a stream without a seal.
+func (s Stream) readEnd(ctx context.Context, found *layout, findEnd func(context.Context, *layout) error) error {
 	last, listedEnd, hasSegment := &Segment{}, found.end, found.end > found.bound.sequence
 	var sealErr, headerErr error
 	err := s.Client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) error {
 		switch {
 		case index == 0 && found.isSealed:
 			sealErr = s.readSeal(ctx, found)
-		case index == 0 && shouldSeal:
-			sealErr = s.seal(ctx, found)
+		case index == 0 && findEnd != nil:
+			sealErr = findEnd(ctx, found)
 		case index == 1 && hasSegment:
 			last, headerErr = s.readHeader(ctx, listedEnd-1)
 		}

@@ -35,8 +35,9 @@ func (h *Holdings) AddAnswer(answer *protocol.LogAnswer) {
 // contain. See journal/linked-witness-fragments.md.
 func ChooseEnd(
 	holdings Holdings, current *clustermap.Map, shard record.ShardID, getStatus StatusFunc,
-) (end record.Position) {
+) record.Position {
 	ends, unlinked := slices.Clone(holdings.LogEnds), slices.Clone(holdings.Fragments)
+	highestLogEnd := findHighest(holdings.Durable, ends)
 	isLinked := func(fragment protocol.WitnessFragment) bool {
 		for _, config := range current.Shards[shard].Unsuperseded() {
 			// P1 rests on this case. The follower has acknowledged the base, so unless the bucket has lost a
@@ -44,9 +45,10 @@ func ChooseEnd(
 			if config.Epoch == fragment.Epoch && HasFollowerLog(&config, getStatus) {
 				return true
 			}
-			// Clients may have seen the shard without these writes, so a reported loss is final.
-			if report := current.FindLossReport(shard, config.Epoch); report != nil &&
-				config.Epoch > fragment.Epoch && fragment.End.IsAfter(report.LastPosition) {
+			// Clients may have seen the shard without these writes, so a reported loss is final. One that a log
+			// passes is not: it came from a preview of a stream that then grew.
+			if report := current.FindLossReport(shard, config.Epoch); report != nil && config.Epoch > fragment.Epoch &&
+				fragment.End.IsAfter(report.LastPosition) && !highestLogEnd.IsAfter(report.LastPosition) {
 				return false
 			}
 		}
@@ -57,7 +59,10 @@ func ChooseEnd(
 		ends = append(ends, unlinked[index].End)
 		unlinked = slices.Delete(unlinked, index, index+1)
 	}
-	end = holdings.Durable
+	return findHighest(holdings.Durable, ends)
+}
+
+func findHighest(end record.Position, ends []record.Position) record.Position {
 	for _, other := range ends {
 		end = record.MaxPosition(end, other)
 	}

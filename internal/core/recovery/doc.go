@@ -10,8 +10,8 @@
 //   - Assembling: loads the log back to the checkpoint: from its own memory, then from peers, then
 //     from streams. The entries after the durable point are flushed during a stream read. Requests:
 //     wait up to 1 s.
-//   - Activating: waits for the map to activate its epoch, and to record a possible loss. Requests:
-//     wait up to 1 s.
+//   - Activating: waits for the map to activate its epoch, and to record a possible loss, and for the
+//     seals of the streams that it has only previewed. Requests: wait up to 1 s.
 //   - Failed: has met a missing, damaged or outdated object, and tries again every 2 s. Requests: are
 //     refused with the cause.
 //

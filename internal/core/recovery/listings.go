@@ -29,8 +29,9 @@ const maxJoinerListingCount = 16
 // earlyListing is the one listing of a stream whose process is down, or is dead while its shard waits for another.
 type earlyListing struct {
 	startedAt time.Duration
-	isRunning bool
-	// result is nil after an error, and once a read has taken it.
+	// isTaken is set once a seal has used the listing.
+	isRunning, isTaken bool
+	// result is nil after an error.
 	result *logstream.Listing
 }
 
@@ -100,29 +101,36 @@ func (m *Manager) findRecentListing(process clustermap.Incarnation) *earlyListin
 
 func (m *Manager) isAwaitingListing(read *streamRead) bool {
 	listing := m.findRecentListing(read.stream)
-	return listing != nil && listing.isRunning && m.shouldSeal(read)
+	return listing != nil && listing.isRunning && (read.isPreview || m.shouldSeal(read))
 }
 
-func (m *Manager) takeListing(process clustermap.Incarnation) (result *logstream.Listing) {
-	if listing := m.findRecentListing(process); listing != nil {
-		result, listing.result = listing.result, nil
+// takeListing leaves the listing to the seal if the read is a preview.
+func (m *Manager) takeListing(read *streamRead) (result *logstream.Listing) {
+	if listing := m.findRecentListing(read.stream); listing != nil && (read.isPreview || !listing.isTaken) {
+		result, listing.isTaken = listing.result, listing.isTaken || !read.isPreview
 	}
 	return result
 }
 
 // maybeCheckEmptiness lists the tables of a shard without a manifest while the stream of process is sealed, instead
 // of afterwards. It takes one more GET, which a cold start, having no early listing, does not spend on every shard.
+// An attempt that rests on a preview assumes that the listing finds nothing.
 func (r *Recovery) maybeCheckEmptiness(process clustermap.Incarnation) {
 	if r.isEmptinessRequested || r.isReadingManifest || r.manager.findRecentListing(process) == nil {
 		return
 	}
-	r.isEmptinessRequested, r.isReadingManifest = true, true
+	r.isEmptinessRequested, r.isCheckingEmptiness = true, true
 	config, current, shard := &r.manager.config, r.attempt, r.header.Shard
 	config.Executor.Spawn(func(ctx context.Context) func() {
-		isEmpty := integrity.IsShardEmpty(bucket.WithPriority(ctx, bucket.PriorityRecovery), config.Bucket, shard)
+		ctx = bucket.WithPriority(ctx, bucket.PriorityRecovery)
+		isEmpty, hasManifest := integrity.IsShardEmpty(ctx, config.Bucket, shard)
 		return func() {
-			if r.attempt == current {
-				r.isReadingManifest, r.wasEmpty = false, isEmpty
+			switch {
+			case r.attempt != current:
+			case r.assumesEmptiness && !isEmpty && !hasManifest:
+				r.discardPreviews()
+			default:
+				r.isCheckingEmptiness, r.wasEmpty = false, isEmpty
 				r.Advance()
 			}
 		}

@@ -56,6 +56,7 @@ type Recovery struct {
 	awaitedQueue *fetchQueue
 	// hasDroppedSource is set once a source has failed, which permits one new attempt without retryDelay.
 	hasDroppedSource bool
+	hasFailedPreview bool
 	// A task's result is dropped if the attempt that started it has been replaced.
 	*attempt
 }
@@ -68,7 +69,7 @@ type attempt struct {
 	// The manifest must be read after the last stream, which may have been trimmed meanwhile.
 	needsManifest, isReadingManifest bool
 	// See maybeCheckEmptiness.
-	isEmptinessRequested, wasEmpty bool
+	isEmptinessRequested, isCheckingEmptiness, assumesEmptiness, wasEmpty bool
 
 	// end and mayLose are the result of phaseQuerying.
 	end     record.Position
@@ -145,10 +146,10 @@ func (r *Recovery) Advance() {
 			r.manager.config.OnChange()
 		}
 	}
-	if r.phase == phaseAssembling {
+	if r.phase == phaseAssembling && !r.restsOnPreview() {
 		r.maybeAdoptTail()
 	}
-	if r.phase == phaseActivating && r.isActivated() {
+	if r.phase == phaseActivating && r.isActivated() && !r.restsOnPreview() {
 		r.complete()
 	}
 }
@@ -161,7 +162,7 @@ func (r *Recovery) isActivated() bool {
 // isLossReported also accepts the report of an unstarted epoch, if it names the same end and so the same writes.
 func (r *Recovery) isLossReported() bool {
 	current := r.manager.current
-	return current.HasLossReport(r.header.Shard, r.header.Epoch) ||
+	return current.MatchesLoss(r.header.Shard, r.header.Epoch, r.end) ||
 		slices.ContainsFunc(r.getShard().Configs, func(config clustermap.Config) bool {
 			report := current.FindLossReport(r.header.Shard, config.Epoch)
 			return config.Epoch >= r.firstEpoch && report != nil && report.LastPosition == r.end
@@ -201,6 +202,10 @@ func (r *Recovery) Cancel() {
 
 // fail discards the attempt, and refuses requests with err until another succeeds.
 func (r *Recovery) fail(err error) {
+	if r.restsOnPreview() {
+		r.discardPreviews()
+		return
+	}
 	failure := record.ConvertError(err)
 	r.manager.config.Logger.Error("shard recovery failed",
 		"shard", r.header.Shard, "epoch", r.header.Epoch, "error", failure)
@@ -228,11 +233,14 @@ func (r *Recovery) isManifestCurrent() bool {
 	if !r.needsManifest || r.isReadingManifest {
 		return !r.isReadingManifest
 	}
-	r.needsManifest, r.isReadingManifest = false, true
+	if r.isCheckingEmptiness && !r.restsOnPreview() {
+		return false
+	}
+	r.needsManifest, r.isReadingManifest, r.assumesEmptiness = false, true, r.isCheckingEmptiness
 	config, current := &r.manager.config, r.attempt
 	known := integrity.Constraint{
 		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
-		WasEmpty: r.wasEmpty, AbsentBounds: maps.Clone(r.absentBounds),
+		WasEmpty: r.wasEmpty || r.assumesEmptiness, AbsentBounds: maps.Clone(r.absentBounds),
 		LogEnd: r.findHighest(),
 		Floor: r.floor.Merge(record.Floor{
 			Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough()),
@@ -292,11 +300,11 @@ func (r *Recovery) describePhase() string {
 		return "waits to retry a failed recovery"
 	case r.phase == phaseQueued:
 		return fmt.Sprintf("waits for %d bytes of memory to recover", r.neededBytes)
-	case r.phase == phaseActivating:
+	case r.phase == phaseActivating && !r.isActivated():
 		return "waits for the controller to activate its epoch"
 	case len(r.waitingFor) > 0:
 		return "waits for " + joinNodeIDs(r.waitingFor) + " to return or be declared dead"
-	case r.isReadingManifest:
+	case r.isReadingManifest, r.isCheckingEmptiness:
 		return "reads its manifest"
 	case r.phase == phaseAssembling && len(r.assembly.streams) == 0:
 		return "fetches its log from a peer"

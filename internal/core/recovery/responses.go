@@ -31,6 +31,8 @@ type deadStream struct {
 	status quorum.Status
 	end    record.Position
 	layout *logstream.Layout
+	// previewedEndKey, unless empty, names the slot that the seal must take for the other fields to hold.
+	previewedEndKey string
 }
 
 // responses are what the participants of earlier epochs, and the streams of the dead ones, have shown.
@@ -48,7 +50,7 @@ type responses struct {
 	cleanStops        cleanStops
 	// endKeys has Contents.EndKey of each stream that was read.
 	endKeys map[clustermap.Incarnation]string
-	// layouts has Contents.Layout of each stream whose entries were requested.
+	// layouts has Contents.Layout of each stream that was previewed, or whose entries were requested.
 	layouts map[clustermap.Incarnation]*logstream.Layout
 
 	// waitingFor names the processes that are down and without which the responses cannot suffice.
@@ -230,7 +232,6 @@ func (r *Recovery) fallBackToStreams(config *clustermap.Config) {
 // sealDeadStreams seals the streams of all dead replicas of the kept configurations, and reads their ends.
 // That takes several round trips, so one configuration after another could exceed the failover deadline.
 func (r *Recovery) sealDeadStreams() {
-	current := r.attempt
 	for _, config := range r.getShard().Configs {
 		for _, process := range config.Replicas {
 			if process == 0 || r.manager.current.GetState(process) != clustermap.Dead ||
@@ -239,11 +240,7 @@ func (r *Recovery) sealDeadStreams() {
 			}
 			r.maybeCheckEmptiness(process)
 			r.deadStreams = append(r.deadStreams, deadStream{process: process, status: quorum.Dead})
-			r.manager.requestStream(process, streamReader{
-				recovery:  r,
-				isCurrent: func() bool { return r.attempt == current && r.phase == phaseQuerying },
-				onRead:    func(contents logstream.Contents) { r.addDeadStream(process, contents) },
-			})
+			r.requestSeal(process)
 		}
 	}
 }

@@ -84,8 +84,8 @@ func readAnswers(ctx context.Context, client bucket.Client, process clustermap.I
 
 // answerRead is the last read of a process's stored answers.
 type answerRead struct {
-	isRunning bool
-	endedAt   time.Duration
+	isRunning, isFinal bool
+	endedAt            time.Duration
 }
 
 // storedAnswerRead is a completed read of the stored answers of process. They are final if it was dead before.
@@ -97,16 +97,20 @@ type storedAnswerRead struct {
 // maybeReadAnswers gives the stored answers of process to all recoveries. age is that of the caller.
 func (m *Manager) maybeReadAnswers(process clustermap.Incarnation, age time.Duration) {
 	executor, last := m.config.Executor, m.answerReads[process]
-	if last.isRunning || executor.Now()-last.endedAt < min(age/pollBackoffDivisor, maxPollInterval) {
+	read := storedAnswerRead{process, m.current.GetState(process) == clustermap.Dead}
+	// A failover waits for the first read after a death.
+	if read.isFinal == last.isFinal &&
+		(last.isRunning || executor.Now()-last.endedAt < min(age/pollBackoffDivisor, maxPollInterval)) {
 		return
 	}
-	m.answerReads[process] = answerRead{isRunning: true}
-	read := storedAnswerRead{process, m.current.GetState(process) == clustermap.Dead}
+	m.answerReads[process] = answerRead{isRunning: true, isFinal: read.isFinal}
 	executor.Spawn(func(ctx context.Context) func() {
 		answers, err := readAnswers(bucket.WithPriority(ctx, bucket.PriorityRecovery),
 			m.config.Bucket.WithMaxAttempts(1), process)
 		return func() {
-			m.answerReads[process] = answerRead{endedAt: executor.Now()}
+			if m.answerReads[process].isFinal == read.isFinal {
+				m.answerReads[process] = answerRead{isFinal: read.isFinal, endedAt: executor.Now()}
+			}
 			if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 				m.config.Logger.Warn("reading stored answers failed",
 					"object", logstream.GetAnswersKey(process), "error", err)

@@ -28,24 +28,31 @@ type streamReader struct {
 	// stream is sealed if its process is dead.
 	memory    *claim
 	heldIndex uint64
+	// isPreview reads only the end, without a seal.
+	isPreview bool
 	isCurrent func() bool
 	onRead    func(logstream.Contents)
 }
 
+// readKind is equal for the requests that can share a pass.
+type readKind struct {
+	stream               clustermap.Incarnation
+	isEndOnly, isPreview bool
+}
+
 // streamRead is one pass over a stream, for all recoveries that asked for it in time.
 type streamRead struct {
-	stream    clustermap.Incarnation
-	isEndOnly bool
-	readers   []streamReader
+	readKind
+	readers []streamReader
 	// requestedAt is the time of the first request.
 	requestedAt, startAt time.Duration
 	// request is nil until the read starts.
 	request *logstream.Request
 }
 
-func (m *Manager) findPendingRead(stream clustermap.Incarnation, isEndOnly bool) *streamRead {
+func (m *Manager) findPendingRead(kind readKind) *streamRead {
 	for _, read := range m.streamReads {
-		if read.stream == stream && read.isEndOnly == isEndOnly && read.request == nil {
+		if read.readKind == kind && read.request == nil {
 			return read
 		}
 	}
@@ -53,9 +60,10 @@ func (m *Manager) findPendingRead(stream clustermap.Incarnation, isEndOnly bool)
 }
 
 func (m *Manager) requestStream(stream clustermap.Incarnation, reader streamReader) {
-	read := m.findPendingRead(stream, reader.memory == nil)
+	kind := readKind{stream, reader.memory == nil, reader.isPreview}
+	read := m.findPendingRead(kind)
 	if read == nil {
-		read = &streamRead{stream: stream, isEndOnly: reader.memory == nil, requestedAt: m.config.Executor.Now()}
+		read = &streamRead{readKind: kind, requestedAt: m.config.Executor.Now()}
 		m.streamReads = append(m.streamReads, read)
 	}
 	read.readers = append(read.readers, reader)
@@ -71,7 +79,7 @@ func (m *Manager) requestStream(stream clustermap.Incarnation, reader streamRead
 
 func (m *Manager) countRunningPasses(read *streamRead) (count int) {
 	for _, other := range m.streamReads {
-		if other.stream == read.stream && other.isEndOnly == read.isEndOnly && other.request != nil {
+		if other.readKind == read.readKind && other.request != nil {
 			count++
 		}
 	}
@@ -106,8 +114,8 @@ func (m *Manager) startStreamReads() {
 			continue
 		}
 		read.request = m.newStreamRequest(read)
-		if read.request.ShouldSeal {
-			read.request.Listing = m.takeListing(read.stream)
+		if read.isPreview || read.request.ShouldSeal {
+			read.request.Listing = m.takeListing(read)
 		}
 		// A node owns at most about twice its share.
 		ownedShardCount := 2 * len(m.current.Shards) / max(len(m.current.Target.Nodes), 2)
@@ -123,7 +131,7 @@ func (m *Manager) startStreamReads() {
 }
 
 func (m *Manager) shouldSeal(read *streamRead) bool {
-	return read.isEndOnly && m.current.GetState(read.stream) == clustermap.Dead
+	return read.isEndOnly && !read.isPreview && m.current.GetState(read.stream) == clustermap.Dead
 }
 
 func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
@@ -140,7 +148,8 @@ func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 		}
 		shard := reader.recovery.header.Shard
 		request.Shards, claims[shard] = append(request.Shards, shard), reader.memory
-		if dead := reader.recovery.findDeadStream(read.stream); dead != nil && dead.layout != nil {
+		if dead := reader.recovery.findDeadStream(read.stream); dead != nil && dead.layout != nil &&
+			dead.previewedEndKey == "" {
 			request.Layout = dead.layout
 		}
 		if read.isEndOnly {
@@ -155,8 +164,9 @@ func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 	return request
 }
 
-// maybeReuseLayout spares a pass the LIST, which is as slow as a PUT, if all its recoveries have measured their logs in
-// an earlier one. Their ends are fixed, so a segment that the layout lacks can only leave an entry missing.
+// maybeReuseLayout spares a pass the LIST, which is as slow as a PUT, if all its recoveries have a preview, or have
+// measured their logs in an earlier one.
+// Their ends are fixed, so a segment that the layout lacks can only leave an entry missing.
 func (read *streamRead) maybeReuseLayout() (longest *logstream.Layout) {
 	readers := slices.DeleteFunc(slices.Clone(read.readers),
 		func(other streamReader) bool { return !other.isCurrent() })
@@ -180,10 +190,14 @@ func (m *Manager) completeStreamRead(read *streamRead, contents logstream.Conten
 	for _, reader := range read.readers {
 		switch r := reader.recovery; {
 		case !reader.isCurrent():
+		case err != nil && read.isPreview:
+			// The seal reports any damage.
 		case err != nil:
 			r.fail(err)
 		default:
-			r.needsManifest, r.floor = true, r.floor.Merge(contents.GetFloor(r.header.Shard))
+			confirmsPreview := read.isEndOnly && r.getPreviewedEndKey(read.stream) == contents.EndKey
+			r.needsManifest = r.needsManifest || !confirmsPreview
+			r.floor = r.floor.Merge(contents.GetFloor(r.header.Shard))
 			r.endKeys[read.stream] = contents.EndKey
 			if !read.isEndOnly {
 				r.layouts[read.stream] = contents.Layout

@@ -120,7 +120,7 @@ func TestRecoveryWithoutDeadPairWaitsForLossReport(t *testing.T) {
 		t.Fatalf("got %+v, expected a possible loss after index 1", report)
 	}
 	f.expectLogEnd(at(1, 1))
-	f.changeMap(func(m *clustermap.Map) { m.LossReports = []clustermap.LossReport{{Epoch: 2}} })
+	f.changeMap(func(m *clustermap.Map) { m.LossReports = []clustermap.LossReport{{Epoch: 2, LastPosition: at(1, 1)}} })
 	f.expectLogEnd(at(2, 2))
 }
 

@@ -176,7 +176,8 @@ func TestRecoveriesFromStreamsQueueForMemory(t *testing.T) {
 		var losses []clustermap.LossReport
 		for _, report := range f.host.ListShardReports() {
 			if report.CanStart {
-				losses = append(losses, clustermap.LossReport{Shard: report.Shard, Epoch: 2})
+				losses = append(losses,
+					clustermap.LossReport{Shard: report.Shard, Epoch: 2, LastPosition: *report.LossAfter})
 			} else if f.host.shards[report.Shard].owner == nil &&
 				(!report.IsQueued || !strings.Contains(report.Cause, "memory")) {
 				t.Fatalf("got %+v, expected a recovery that is queued for memory", report)

@@ -68,12 +68,12 @@ func (a *AbsentBounds) checkManifest(m *manifest.Manifest) error {
 
 // IsShardEmpty reports whether a shard is known to have neither a manifest nor a table. That replaces the listing of a
 // later ReadManifest, because the log of a later table is either still in the streams or below their floor.
-func IsShardEmpty(ctx context.Context, client bucket.Client, shard record.ShardID) bool {
+func IsShardEmpty(ctx context.Context, client bucket.Client, shard record.ShardID) (isEmpty, hasManifest bool) {
 	if m, err := manifest.Load(ctx, client, shard); err != nil || m.Sequence > 0 {
-		return false
+		return false, err == nil
 	}
 	objects, err := client.List(ctx, table.GetKeyPrefix(shard))
-	return err == nil && len(objects) == 0
+	return err == nil && len(objects) == 0, false
 }
 
 // ReadManifest reads a shard's manifest and checks it against constraint.

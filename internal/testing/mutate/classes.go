@@ -19,6 +19,7 @@ var livenessMutations = []string{
 	"addresses_never_probed",
 	"announce-no-durable-point",
 	"availability_every_second_write_refused",
+	"availability_hung_poll_is_gap",
 	"controller_never_stalls",
 	"declaration_watches_nobody",
 	"down_members_vote",

@@ -39,6 +39,7 @@ func listMutations() []mutation {
 		streamMutations, storageMutations, changeMutations, timelineMutations,
 		controllerMutations, mapMutations, availabilityMutations,
 		erasureMutations, leaseMutations, guardMutations, promiseMutations,
+		previewMutations,
 		jobMutations, pathHeaderMutations, settingsMutations, storeMutations, fleetMutations, batchMutations)
 }
 
@@ -149,7 +150,7 @@ var recoveryMutations = []mutation{
 	replace("chain_ignores_epoch",
 		"core/shardlog/chain.go", "fragment.Entries[count-1].Position() != c.missing", "false"),
 	replace("manifest_not_read_after_streams",
-		"core/recovery/streams.go", "r.needsManifest, r.floor = true,", "r.floor ="),
+		"core/recovery/streams.go", "r.needsManifest || !confirmsPreview", "r.needsManifest && confirmsPreview"),
 	replace("manifest_read_after_first_stream_only", "core/recovery/streams.go", "reader.onRead(contents)",
 		"r.needsManifest = r.assembly == nil && !slices.ContainsFunc(r.deadStreams, "+
 			"func(other deadStream) bool { return other.status > 1 })\nr.isManifestCurrent()\nreader.onRead(contents)"),

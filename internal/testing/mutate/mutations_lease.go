@@ -27,7 +27,7 @@ var leaseMutations = []mutation{
 		"== nil").withTest("control/membership", "TestDeclarationCountsFromRemovalOfEarlierQuorum"),
 	replace("skipped_version_keeps_delay", deathsFile, "|| !isConsecutive {", "|| !isConsecutive && false {").
 		withTest("control/membership", "TestSkippedVersionRestartsDelay"),
-	replace("statement_applies_at_once", deathsFile, " && period.down.HasLasted(d.Now, d.DeclarationDelay)", "").
+	replace("statement_applies_at_once", deathsFile, "d.Now >= dueAt", "dueAt > 0").
 		withTest("testing/sim", "TestDuplicateEndpointsCauseNoStaleRead"),
 	replace("sealing_process_confirms_map", "core/shutdown.go", "c.peers.WithdrawVote()", "").
 		withTest("testing/sim", "TestScenarioProcessWithUnansweredSealRenewsNoLease"),

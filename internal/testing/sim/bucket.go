@@ -145,6 +145,7 @@ func exchange[T any](ctx context.Context, request *BucketRequest, apply func() (
 	action, rule := c.filterRequest(request)
 	c.recordRequest(request, action)
 	c.checker.observeRequest(request)
+	c.checker.recordPreview(request)
 	routine, latency := c.tasks.running, c.drawDuration(c.Settings.BucketLatency/10, c.Settings.BucketLatency)
 	outbound := c.drawDuration(0, latency)
 	perform := func() { result, err = apply() }

@@ -33,6 +33,7 @@ const (
 	PathCleanSeal
 	PathVoidSeal
 	PathLossReport
+	PathOutdatedPreview
 	PathPermittedLoss
 	PathFalseDeath
 	PathTimedOutDeath
@@ -119,6 +120,7 @@ var pathNames = [PathCount]string{
 	PathSeal:                   "seal",
 	PathCleanSeal:              "clean seal",
 	PathVoidSeal:               "void seal",
+	PathOutdatedPreview:        "segment after a preview",
 	PathLossReport:             "loss report",
 	PathPermittedLoss:          "committed entry lost as P1 permits",
 	PathFalseDeath:             "false declaration of death",

@@ -143,10 +143,17 @@ func (i *injector) duplicateEndpoints(targets []*Process) {
 			i.Coverage[PathDuplicateEndpoint]++
 			i.pause([]*Process{p})
 			n.Disk, n.bootCount = n.Disk.Clone(), n.bootCount+1
-			for _, duplicate := range []*Process{p, n.startProcess()} {
-				duplicate.isDeclared, duplicate.isFalselyStated = true, true
-			}
+			n.startProcess()
 			i.repairs = append(i.repairs, p.Crash)
+		}
+	}
+}
+
+// recordDuplicates notes the false statements of a new process and of those that still run at its endpoint.
+func (p *Process) recordDuplicates() {
+	for _, other := range p.Node.listProcesses() {
+		if other != p && !other.isEnded && other.address == p.address {
+			p.isDeclared, p.isFalselyStated, other.isDeclared, other.isFalselyStated = true, true, true, true
 		}
 	}
 }

@@ -29,6 +29,8 @@ type streamHistory struct {
 	stoppedAt time.Duration
 	// sealedAt, unless 0, is when another process first sealed it.
 	sealedAt time.Duration
+	// previewedAt, unless 0, precedes sealedAt. See recordPreview.
+	previewedAt time.Duration
 	// deletedCount is one more than the highest slot that has been deleted.
 	deletedCount logstream.Sequence
 	// relocated logs has the fragments of each relocated log that is stored, by key.
@@ -251,7 +253,11 @@ func (k *checker) observeMap(data []byte) error {
 // checkLossReport checks that some owner and follower have both died without a clean seal.
 func (k *checker) checkLossReport(s *shardHistory, report clustermap.LossReport) {
 	k.Coverage[PathLossReport]++
-	mayHaveLost := func(p *Process) bool { return k.isDead(p) && !k.getStream(p.Incarnation).isClean }
+	mayHaveLost := func(p *Process) bool {
+		// A clean seal that arrives after a preview might as well have lost the slot to the recovery's seal.
+		stream := k.getStream(p.Incarnation)
+		return k.isDead(p) && (!stream.isClean || stream.previewedAt != 0 && stream.previewedAt < stream.stoppedAt)
+	}
 	if !slices.ContainsFunc(s.epochs[:s.countEpochsBefore(report.Epoch)], func(epoch *epochHistory) bool {
 		replicas := k.findProcesses(epoch.config.Replicas[:])
 		return len(replicas) > 1 && mayHaveLost(replicas[0]) && slices.ContainsFunc(replicas[1:], mayHaveLost)

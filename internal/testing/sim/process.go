@@ -146,6 +146,7 @@ func (n *Node) startProcess() *Process {
 	n.Process, c.byIncarnation[p.Incarnation] = p, p
 	if !p.usesCopiedBucket() {
 		c.processes = append(c.processes, p)
+		p.recordDuplicates()
 	}
 	c.tracef("%v starts as %v at %s, in-sync %t", p, p.Incarnation, p.address, n.IsInSync)
 	c.listen(p)

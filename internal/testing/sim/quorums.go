@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,7 +58,8 @@ func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epoc
 	for _, report := range s.lossReports {
 		// Processes that were falsely declared dead can still start an earlier epoch, which the report has superseded.
 		isSuperseded := started.number < report.Epoch && k.isDead(owner)
-		if previous.Epoch < report.Epoch && base.IsAfter(report.LastPosition) && !isInLog && !isSuperseded {
+		if previous.Epoch < report.Epoch && base.IsAfter(report.LastPosition) && !isInLog && !isSuperseded &&
+			!s.isDisproved(report, base) {
 			k.failf("invariant", "epoch %d of shard %d starts after %v, although all after %v was reported as lost",
 				started.number, s.id, tracePosition(base), tracePosition(report.LastPosition))
 		}
@@ -65,8 +67,9 @@ func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epoc
 			return
 		}
 	}
-	// The recovery chooses its end after the seal.
-	k.checkOffersTaken(s, started, k.getStream(previous.Owner()).sealedAt)
+	// The recovery chooses its end after the preview or the seal.
+	stream := k.getStream(previous.Owner())
+	k.checkOffersTaken(s, started, cmp.Or(stream.previewedAt, stream.sealedAt))
 }
 
 // checkOffersTaken requires that a start with a loss report omits nothing that witnesses have offered before deadline.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func restartReplicasWithSlowPuts(t *testing.T, seed uint64, bucketLatency, putLatency time.Duration) error {
@@ -78,35 +76,37 @@ func TestScenarioRestartedMajorityIsWritableInTimeWithSlowPuts(t *testing.T) {
 
 func TestLargeRestartedMajorityIsWritableInTimeWithSlowPuts(t *testing.T) {
 	t.Parallel()
-	var err error
-	// Only some seeds show it.
-	for seed := uint64(0); seed < 48 && err == nil; seed++ {
-		err = restartMajorityWithSlowPuts(t, seed, 24)
+	// Without previews, seed 10 took 15.7 s.
+	for seed := range 3 * *scenarioSeedCount {
+		if err := restartMajorityWithSlowPuts(t, seed, 24); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
 	}
-	knownbug.ExpectFailure(t, "slow-puts-majority-restarts", "not writable", err)
 }
 
 func TestRestartedReplicasAreWritableInTimeWithSlowPutsAndGets(t *testing.T) {
 	t.Parallel()
-	var err error
-	// About one seed in five shows it.
-	for seed := uint64(0); seed < 48 && err == nil; seed++ {
-		err = restartReplicasWithSlowPuts(t, seed, 500*time.Millisecond, 2500*time.Millisecond)
+	for seed := range 3 * *scenarioSeedCount {
+		if err := restartReplicasWithSlowPuts(t, seed, 500*time.Millisecond, 2500*time.Millisecond); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
 	}
-	knownbug.ExpectFailure(t, "slow-puts-three-restarts", "not writable", err)
 }
 
-// The new boot ID adds the delay of a statement. Without it, the same run is in time.
+// The new boot ID adds the delay of a statement.
 func TestRebootedReplicasAreWritableInTimeWithSlowPuts(t *testing.T) {
 	t.Parallel()
 	settings := NewSettings(6)
 	settings.ShardCount, settings.BucketLatency = 24, 500*time.Millisecond
-	err := restartWithSlowPuts(t, settings, 2*time.Second, func(c *Cluster) []*Process {
-		replicas := append(c.GetFollowers(0), c.GetOwner(0))
-		for _, p := range replicas {
-			p.Node.bootCount++
+	for settings.Seed = range 3 * *scenarioSeedCount {
+		if err := restartWithSlowPuts(t, settings, 2*time.Second, func(c *Cluster) []*Process {
+			replicas := append(c.GetFollowers(0), c.GetOwner(0))
+			for _, p := range replicas {
+				p.Node.bootCount++
+			}
+			return replicas
+		}); err != nil {
+			t.Fatalf("seed %d: %v", settings.Seed, err)
 		}
-		return replicas
-	})
-	knownbug.ExpectFailure(t, "slow-puts-three-restarts", "not writable", err)
+	}
 }

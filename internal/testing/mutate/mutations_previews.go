@@ -1,0 +1,18 @@
+package main
+
+const previewsFile = "core/recovery/previews.go"
+
+var previewMutations = []mutation{
+	replace("preview_needs_no_seal", recoveryFile, "r.isActivated() && !r.restsOnPreview()", "r.isActivated()").
+		withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
+	replace("preview_ignores_later_segment", previewsFile, "contents.EndKey != stream.previewedEndKey || ", "").
+		withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
+	replace("preview_needs_no_listing", previewsFile, "r.assumesEmptiness && r.isCheckingEmptiness ||", "false ||").
+		withTest("testing/sim", "TestScenarioPreviewAwaitsListingOfTables"),
+	replace("preview_keeps_wrong_loss_report", "control/clustermap/losses.go", "report.LastPosition == end", "true").
+		withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
+	replace("preview_report_bars_witness", logEndFile, "!highestLogEnd.IsAfter(report.LastPosition)",
+		"(true || highestLogEnd.IsZero())").withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
+	replace("availability_hung_poll_is_gap", "core/mappoll.go", "startedAt >= s.lastGapAt ||", "true ||").
+		withTest("testing/sim", "TestScenarioHungPollRepeatsNoStreamCheck"),
+}

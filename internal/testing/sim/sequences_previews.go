@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// recordPreview notes the first GET of the free slot of a dead process. A recovery may choose its end from then on.
+func (k *checker) recordPreview(request *BucketRequest) {
+	if id, sequence, isSlot := parseSlotKey(request.Key); isSlot && request.Method == MethodGet {
+		stream := k.getStream(id)
+		if stream.previewedAt == 0 && stream.sealedAt == 0 && sequence == stream.flushedCount &&
+			k.current.GetState(id) == clustermap.Dead {
+			stream.previewedAt = k.now
+		}
+	}
+}
+
+// isDisproved reports whether the bucket has the entry after report in the log that ends at end.
+func (s *shardHistory) isDisproved(report clustermap.LossReport, end record.Position) bool {
+	isUnused := s.getEpoch(report.Epoch).committedIndex == 0
+	return isUnused && slices.ContainsFunc(s.epochs, func(epoch *epochHistory) bool {
+		next := record.Position{Epoch: epoch.number, Index: report.LastPosition.Index + 1}
+		return s.entries[next] != nil && s.contains(end, next) && s.isStored(next)
+	})
+}
+
+func (s faultSequence) holdRequests(isAffected func(*BucketRequest) bool) (release func()) {
+	rule := s.InterceptRequests(func(request *BucketRequest) Action {
+		if isAffected(request) {
+			return Hold
+		}
+		return Pass
+	})
+	return func() {
+		rule.Remove()
+		rule.Release()
+	}
+}
+
+// outdatePreview stores the last segment of a crashed owner once a preview of its stream has led to a loss report, and
+// before the seal. With witnesses, they hold a write that continues that segment. It returns the acknowledged writes.
+func (s faultSequence) outdatePreview(restartsNewOwner bool) (acknowledged []*Call) {
+	replicas, history := s.getReplicas(), s.checker.shards[0]
+	owner, reportCount, isSegmentHeld := replicas[0], len(history.lossReports), false
+	isFlush := func(request *BucketRequest) bool { return request.Priority == bucket.PriorityFlush }
+	defer s.dropRequests(func(request *BucketRequest) bool {
+		return isFlush(request) && slices.Contains(replicas, request.Process) &&
+			(request.Process != owner || isSegmentHeld)
+	})()
+	releaseSegment := s.holdRequests(func(request *BucketRequest) bool {
+		isHeld := isFlush(request) && request.Process == owner
+		isSegmentHeld = isSegmentHeld || isHeld
+		return isHeld
+	})
+	defer releaseSegment()
+	releaseSeals := s.holdRequests(func(request *BucketRequest) bool {
+		_, _, isSlot := parseSlotKey(request.Key)
+		return isSlot && logstream.IsSeal(len(request.Data))
+	})
+	defer releaseSeals()
+	acknowledged = append(acknowledged, s.Wait(s.Send(owner, s.NewPut(s.getAccount(), "late", "value"))))
+	s.RunUntil(2*flushInterval, func() bool { return isSegmentHeld })
+	if len(s.GetWitnesses(0)) > 0 {
+		defer s.dropFrames(func(frame *Frame) bool {
+			return frame.Type == wire.FrameAppend && frame.To == replicas[2]
+		})()
+		acknowledged = append(acknowledged, s.Wait(s.Send(owner, s.NewPut(s.getAccount(), "hedged", "value"))))
+	}
+	for _, p := range replicas {
+		p.Crash()
+	}
+	s.waitForState(clustermap.Down, replicas...)
+	for _, p := range replicas {
+		p.Node.Restart()
+	}
+	if !s.RunUntil(sequenceTimeout, func() bool { return len(history.lossReports) > reportCount }) {
+		return nil
+	}
+	s.Coverage[PathOutdatedPreview]++
+	releaseSegment()
+	s.RunFor(s.Settings.BucketLatency)
+	if restartsNewOwner {
+		s.GetOwner(0).Node.Restart()
+	}
+	releaseSeals()
+	epoch := s.GetConfig(0).Epoch
+	if s.RunUntil(sequenceTimeout, func() bool { return history.startedEpoch >= epoch }) {
+		s.checker.checkOffersTaken(history, history.getEpoch(history.startedEpoch), s.now)
+		if !restartsNewOwner {
+			s.checker.checkLastLossReport(history)
+		}
+	}
+	return acknowledged
+}
+
+// checkLastLossReport requires that the last report names the base of the epoch that has just started.
+func (k *checker) checkLastLossReport(s *shardHistory) {
+	base, report := s.getEpoch(s.startedEpoch).base, s.lossReports[len(s.lossReports)-1]
+	if report.LastPosition != base {
+		k.failf("P1", "epoch %d of shard %d starts after %v, but the last loss report names %v",
+			s.startedEpoch, s.id, tracePosition(base), tracePosition(report.LastPosition))
+	}
+}
