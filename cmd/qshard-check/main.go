@@ -29,6 +29,7 @@ type commands struct {
 	List       listCommand       `cmd:"" group:"local" help:"List those scenarios."`
 	Benchmark  benchmarkCommand  `cmd:"" group:"local" help:"Measure an application's load on aged data."`
 	Capacity   capacityCommand   `cmd:"" group:"local" help:"Find the highest rate of that load that a node holds."`
+	Count      countCommand      `cmd:"" group:"local" help:"Measure that load with the table counts of old data."`
 	Throughput throughputCommand `cmd:"" group:"local" help:"Measure high rates and failovers on a new cluster."`
 	Storage    storageCommand    `cmd:"" group:"local" help:"Measure memory, cold reads and space."`
 
@@ -76,6 +77,7 @@ type (
 	listCommand       struct{}
 	benchmarkCommand  struct{ benchmark.Main }
 	capacityCommand   struct{ benchmark.Capacity }
+	countCommand      struct{ benchmark.Count }
 	throughputCommand struct{ benchmark.Throughput }
 	storageCommand    struct{ storagesteps.Options }
 	loadCommand       struct{ benchmark.Remote }
@@ -96,6 +98,10 @@ func (c *benchmarkCommand) Run(ctx context.Context) error {
 
 func (c *capacityCommand) Run(ctx context.Context) error {
 	return measureLocally(ctx, "capacity", &c.Cluster, c.Measure)
+}
+
+func (c *countCommand) Run(ctx context.Context) error {
+	return measureLocally(ctx, "count", &c.Cluster, c.Measure)
 }
 
 func (c *throughputCommand) Run(ctx context.Context) error {

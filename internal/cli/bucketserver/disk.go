@@ -63,6 +63,10 @@ func (d *diskMedium) load(restore func(*object) error) error {
 		switch filepath.Ext(name) {
 		case uncommittedExtension:
 			err = file.remove()
+		case filepath.Ext(placeholdersFileName):
+			if name == placeholdersFileName {
+				err = loadPlaceholders(file.path, restore)
+			}
 		case committedExtension:
 			restored := &object{blob: file}
 			restored.metadata, err = file.readMetadata()

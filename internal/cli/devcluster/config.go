@@ -57,6 +57,8 @@ type Config struct {
 	BucketEndpoint string
 	// BucketInMemory keeps the stand-in's objects in memory, so they are lost when it stops.
 	BucketInMemory bool
+	// BucketBinary, if set, is the executable of the stand-in.
+	BucketBinary string
 	// BucketArguments are further flags for the stand-in.
 	BucketArguments []string
 

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -75,7 +76,7 @@ func (c *Config) describeBucket() BucketDescription {
 	}
 	bucket.URL, bucket.LogFile = "http://"+address, c.getLogPath("bucket")
 	bucket.Argv = append([]string{
-		c.Binary, "bucket-server", "--listen=" + address, "--bucket=" + bucket.Name, storage,
+		cmp.Or(c.BucketBinary, c.Binary), "bucket-server", "--listen=" + address, "--bucket=" + bucket.Name, storage,
 	}, c.BucketArguments...)
 	return bucket
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/cli/bucketserver"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
@@ -54,25 +55,45 @@ func (s *Source) buildOnce(ctx context.Context, shape Shape, directory string, o
 	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	partial := directory + ".partial"
+	if err := serveDirectory(ctx, partial, func(ctx context.Context, config s3store.Config) error {
+		return Build(ctx, config, shape, Whole, s.Format, output)
+	}); err != nil {
+		return err
+	}
+	return os.Rename(partial, directory)
+}
+
+// serveDirectory runs a stand-in on directory for the time of use.
+func serveDirectory(ctx context.Context, directory string, use func(context.Context, s3store.Config) error) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
-	partial, serverErrs := directory+".partial", make(chan error, 1)
+	serverErrs := make(chan error, 1)
 	ctx, stop := context.WithCancel(ctx)
 	go func() {
 		defer stop()
-		serverErrs <- bucketserver.Run(ctx, listener, bucketserver.Config{Directory: partial})
+		serverErrs <- bucketserver.Run(ctx, listener, bucketserver.Config{Directory: directory})
 	}()
-	err = Build(ctx, s3store.Config{
+	err = use(ctx, s3store.Config{
 		URL: devcluster.DefaultBucketURL, Endpoint: "http://" + listener.Addr().String(),
 		AccessKeyID: "builder", SecretAccessKey: "builder",
-	}, shape, Whole, s.Format, output)
+	})
 	stop()
-	if err := errors.Join(<-serverErrs, err); err != nil {
-		return err
-	}
-	return os.Rename(partial, directory)
+	return errors.Join(<-serverErrs, err)
+}
+
+// UseDirectory gives use a client of the bucket in the directory of a stand-in that does not run.
+func UseDirectory(ctx context.Context, directory string, use func(context.Context, bucket.Client) error) error {
+	return serveDirectory(ctx, directory, func(ctx context.Context, config s3store.Config) error {
+		store, err := s3store.Open(ctx, config)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return use(ctx, NewBucketClient(store))
+	})
 }
 
 func linkObjects(source, destination string) (sizeBytes int64, _ error) {

@@ -48,7 +48,9 @@ type Setup struct {
 	CacheShare float64
 	// DataNodeCount, unless 0, is the number of nodes that own the data.
 	DataNodeCount int
-	// OnStart, unless nil, is called just before the processes start.
+	// BucketBinary, if set, is the executable of the stand-in.
+	BucketBinary string
+	// OnStart, unless nil, is called just before the processes start. It may set Options.CacheLimit.
 	OnStart func(*Cluster)
 }
 
@@ -176,6 +178,7 @@ func (c *Cluster) startProcesses(setup Setup) (err error) {
 	}
 	if setup.OnStart != nil {
 		setup.OnStart(c)
+		config.CacheLimitBytes = cmp.Or(int64(o.CacheLimit), config.CacheLimitBytes)
 	}
 	ctx, cancel := context.WithTimeout(c.Context, RecoveryTimeout)
 	defer cancel()
@@ -191,7 +194,8 @@ func (c *Cluster) buildConfig(setup Setup) devcluster.Config {
 	o := c.Options
 	latency := fmt.Sprintf("%g,%g", o.BucketLatencyMs[0], o.BucketLatencyMs[1])
 	config := devcluster.Config{
-		Binary: o.Binary, CopyBinary: true, Directory: c.Directory, BasePort: o.BasePort,
+		Binary: o.Binary, BucketBinary: setup.BucketBinary, CopyBinary: true,
+		Directory: c.Directory, BasePort: o.BasePort,
 		NodeCount: o.NodeCount, MaxNodeCount: o.NodeCount + setup.SpareNodeCount,
 		RackCount: o.RackCount, FeedCount: o.FeedCount, ShardCount: o.ShardCount,
 		MemoryLimitBytes: int64(o.MemoryLimit), CacheLimitBytes: int64(o.CacheLimit),

@@ -1,0 +1,227 @@
+package benchmark
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/wuhollow/qshard/internal/cli"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/aged"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
+)
+
+const (
+	// maxSlowdown bounds each figure by that of the first table count.
+	maxSlowdown = 1.5
+	// countCheckpointAge gives every shard a commit within the warm-up, and about twice the commits of the spike.
+	countCheckpointAge = 30 * time.Second
+	// countGetsPerNode is the default: one of 60 nodes' share of S3's limit.
+	countGetsPerNode = 92
+)
+
+// Count measures what the number of tables costs a node, apart from their bytes.
+//
+// It runs the cluster and the load of Capacity once for each count. The shards have the same aged data each time,
+// from which all answers are checked, and below it that many placeholders. The nodes run unmodified.
+type Count struct {
+	Cluster testcluster.Options `kong:"embed,group=Cluster,set='memory_limit=4GiB',set='shards=68'"`
+	Data    dataset.Source      `embed:"" group:"Aged data"`
+	Load    aged.Options        `embed:"" group:"Load"`
+
+	Tables  []int         `default:"0,100000,500000" help:"Further tables of the owner. The first count is the baseline."`
+	Cores   int           `default:"8" help:"CPUs of the owner, and of both its followers."`
+	Rate    float64       `default:"9000" help:"Requests a second."`
+	WarmUp  time.Duration `default:"35s" help:"Least time before the hold."`
+	Hold    time.Duration `default:"20s" help:"Time before the owner is killed. The load goes on for 10 s after that."`
+	StandIn string        `placeholder:"FILE" help:"The qshard executable of the stand-in (default: built from this module)."`
+	Profile string        `placeholder:"DIR" help:"Write CPU profiles of the last hold to this directory."`
+}
+
+// countFigures are those of one table count.
+type countFigures struct{ hold, kill aged.Latencies }
+
+// Measure builds the data set unless it exists.
+func (m *Count) Measure(ctx context.Context, output io.Writer) (total verdict.Result, _ error) {
+	// An earlier release's stand-in has no placeholders.
+	standIn := testcluster.Options{Binary: m.StandIn}
+	removeStandIn, err := standIn.BuildBinary(ctx)
+	if err != nil {
+		return total, err
+	}
+	defer removeStandIn()
+	var baseline *countFigures
+	for _, tableCount := range m.Tables {
+		result, err := m.runCluster(ctx, output, standIn.Binary, tableCount, func(r *capacityRun) {
+			figures := m.measureCluster(r)
+			if baseline == nil {
+				baseline = figures
+			} else if figures != nil {
+				compareFigures(r.Reporter, figures, baseline)
+			}
+		})
+		if total.ViolationCount += result.ViolationCount; err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+func (m *Count) runCluster(
+	ctx context.Context, output io.Writer, standInBinary string, tableCount int, measure func(*capacityRun),
+) (verdict.Result, error) {
+	capacity := &Capacity{Cluster: m.Cluster, Cores: m.Cores, Hold: m.Hold, Profile: m.Profile}
+	cpus, err := listCPUs()
+	if err == nil && (m.Cores < 1 || 2*m.Cores >= len(cpus) || tableCount < 0) {
+		err = fmt.Errorf("--cores is %d and --tables has %d, expected 1 to under half of the %d CPUs, and at least 0",
+			m.Cores, tableCount, len(cpus))
+	}
+	if err != nil {
+		return verdict.Result{}, err
+	}
+	// The next cluster inherits the affinity of this process.
+	defer func() { _ = pinProcess(os.Getpid(), cpus) }()
+	o := &capacity.Cluster
+	o.NodeCount, o.RackCount, o.FeedCount = capacityNodeCount, capacityNodeCount, capacityFeedCount
+	if o.GetsPerNode < 0 {
+		o.GetsPerNode = countGetsPerNode
+	}
+	o.NodeArguments = slices.Concat([]string{
+		fmt.Sprint("--processors=", m.Cores), fmt.Sprint("--checkpoint-age=", countCheckpointAge),
+	}, o.NodeArguments)
+	setup := testcluster.Setup{
+		Name: fmt.Sprint("count-", tableCount), Output: output, Data: &m.Data, DataNodeCount: 1,
+		BucketBinary: standInBinary, OnStart: func(c *testcluster.Cluster) { installPlaceholders(c, tableCount) },
+	}
+	m.Load.ClientCount = cmp.Or(m.Load.ClientCount, capacityClientCount)
+	return testcluster.Run(ctx, o, setup, func(c *testcluster.Cluster) error {
+		defer func() {
+			c.Processes.Kill()
+			_ = os.RemoveAll(filepath.Join(c.Directory, "cache"))
+		}()
+		load, err := newLocalLoad(c, aged.Config{
+			Options: m.Load, Shape: m.Data.GetShape(1, o.ShardCount), Rate: m.Rate, Summaries: output,
+			OnMismatch: newMismatchHandler(c.Reporter),
+		})
+		if err != nil {
+			return err
+		}
+		defer load.Close()
+		defer runtime.KeepAlive(make([]byte, 4*ballastBytes))
+		if err := capacity.pinProcesses(c, cpus); err != nil {
+			return err
+		}
+		measure(&capacityRun{Cluster: c, options: capacity, load: load, output: output})
+		return nil
+	})
+}
+
+// installPlaceholders gives every node the files of every shard, since it cannot tell which the node will claim. A
+// node removes the others after two minutes.
+func installPlaceholders(c *testcluster.Cluster, tableCount int) {
+	var directories []string
+	for index := range capacityNodeCount {
+		directories = append(directories, filepath.Join(c.Directory, "cache", fmt.Sprint("n", index)))
+	}
+	added, err := addPlaceholders(c.Context, c.GetBucketDirectory(), c.Options.ShardCount, tableCount)
+	c.AbortOnError("add placeholders", err)
+	sizeBytes, err := added.linkCacheFiles(directories)
+	c.AbortOnError("link the placeholders", err)
+	c.Options.CacheLimit = cli.ByteSize(sizeBytes + capacityCacheBytes)
+	c.LogEvent("%d placeholders of %s, of which each cache has %s", tableCount,
+		humanize.Bytes(uint64(tableCount)*placeholderBytes), humanize.Bytes(uint64(sizeBytes)))
+}
+
+// measureCluster returns nil after an abort.
+func (m *Count) measureCluster(r *capacityRun) *countFigures {
+	step := aged.Step{Rate: m.Rate}
+	// An idle node would estimate its garbage, and so read placeholders.
+	_, err := r.load.RunWrites(r.Context, m.Rate/3, func() {
+		end := time.Now().Add(m.WarmUp)
+		r.WaitUntil("wait until the caches are full", func(ctx context.Context) error {
+			cluster, err := r.Client.GetStatus(ctx)
+			if err == nil && slices.ContainsFunc(cluster.Nodes, func(node status.Node) bool {
+				return node.IsCacheFilling || node.CacheBytes == 0
+			}) {
+				return errors.New("a cache is still filling")
+			}
+			return err
+		})
+		r.LogEvent("the caches are full")
+		r.SleepUntil(end)
+	})
+	r.AbortOnError("warm up", err)
+	r.measureStep(step, func() { r.Sleep(warmUpDuration) })
+
+	stopProfiles := r.startProfiles()
+	hold := r.measureStep(step, func() { r.Sleep(m.Hold) })
+	stopProfiles()
+	checkNodes(r, "hold", r.ListNodes())
+	kill := r.measureStep(step, func() {
+		r.Sleep(time.Second)
+		r.SignalNodes(syscall.SIGKILL, ownerIndex)
+		r.Sleep(10 * time.Second)
+	})
+	checkNodes(r, "kill", r.ListNodes()[:ownerIndex])
+	if hold == nil || kill == nil {
+		return nil
+	}
+	hold.PrintSummary(r.output)
+	kill.PrintSummary(r.output)
+	if count := hold.CountFailures() + kill.CountFailures(); count > 0 {
+		r.AddViolation(verdict.Timing, "%d calls failed", count)
+	}
+	figures := &countFigures{hold.GetLatencies(), kill.GetLatencies()}
+	r.AddFigure("hold", "%+v ms", figures.hold)
+	r.AddFigure("through a kill", "%+v ms", figures.kill)
+	return figures
+}
+
+// checkNodes checks the peak memory of nodes, and that none has needed the content of a placeholder.
+func checkNodes(r *capacityRun, phase string, nodes []int) {
+	var peaks []string
+	for _, index := range nodes {
+		peakBytes, err := testcluster.ReadPeakMemoryBytes(r.Processes.Nodes[index].PID)
+		r.AbortOnError("read a node's memory", err)
+		peaks = append(peaks, humanize.IBytes(peakBytes))
+		if limitBytes := uint64(r.Options.MemoryLimit); peakBytes > limitBytes {
+			r.AddViolation(verdict.Safety, "%s: node %d used %s, its limit is %s",
+				phase, index, humanize.IBytes(peakBytes), humanize.IBytes(limitBytes))
+		}
+	}
+	if problems := fmt.Sprintf("%+v", r.GetStatus().Problems); strings.Contains(problems, "/tables/") {
+		r.AddViolation(verdict.Safety, "%s: status names a table: %s", phase, problems)
+	}
+	r.AddFigure(phase+": peak memory", "%v", peaks)
+}
+
+func compareFigures(r *verdict.Reporter, actual, baseline *countFigures) {
+	for _, figure := range []struct {
+		name             string
+		actual, baseline float64
+	}{
+		{"read p99", actual.hold.ReadP99, baseline.hold.ReadP99},
+		{"write p99", actual.hold.WriteP99, baseline.hold.WriteP99},
+		{"failover of reads", actual.kill.LongestRead, baseline.kill.LongestRead},
+		{"failover of writes", actual.kill.LongestWrite, baseline.kill.LongestWrite},
+	} {
+		ratio := figure.actual / figure.baseline
+		r.AddFigure(figure.name, "%.1f ms, %.2f times the baseline's", figure.actual, ratio)
+		if ratio > maxSlowdown {
+			r.AddViolation(verdict.Timing, "the %s is over %.1f times the baseline's", figure.name, maxSlowdown)
+		}
+	}
+}
