@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -21,10 +20,10 @@ const (
 // billedNode is one node of a cluster of 60 nodes, with equally loaded shards.
 type billedNode struct {
 	*fixture
-	workload                      *workload
-	shards                        [billShardCount]*storage.Shard
-	positions                     [billShardCount]record.Position
-	manifestCount, headTableCount int
+	workload      *workload
+	shards        [billShardCount]*storage.Shard
+	positions     [billShardCount]record.Position
+	manifestCount int
 }
 
 func newBilledNode(tb testing.TB, memtableBytes int64) *billedNode {
@@ -36,15 +35,9 @@ func newBilledNode(tb testing.TB, memtableBytes int64) *billedNode {
 	for id := range n.shards {
 		n.shards[id] = n.owner.engine.Open(record.ShardID(id+1), 1, record.Checkpoint{}, func(record.Checkpoint) {})
 	}
-	headKeys := map[string]bool{}
-	n.bucket.checkWrite = func(key string, data []byte, _ string) {
-		if shard, isManifest := manifest.ParseObjectKey(key); isManifest {
-			m, _ := manifest.Decode(shard, bucket.Object{Data: data})
-			for _, info := range m.Heads {
-				headKeys[info.ID.ObjectKey()] = true
-			}
+	n.bucket.checkWrite = func(key string, _ []byte, _ string) {
+		if _, isManifest := manifest.ParseObjectKey(key); isManifest {
 			n.manifestCount++
-			n.headTableCount = len(headKeys)
 		}
 	}
 	return n
@@ -64,11 +57,11 @@ func (n *billedNode) runLoad(duration time.Duration) map[string]int {
 	return map[string]int{
 		"write-class/s": n.bucket.putCount + n.bucket.otherCount,
 		"DELETE/s":      n.bucket.otherCount, "manifest-PUT/s": n.manifestCount,
-		"heads-PUT/s": n.headTableCount, "checkpoints/s": int(n.owner.engine.GetStats().CheckpointCount),
+		"checkpoints/s": int(n.owner.engine.GetStats().CheckpointCount),
 	}
 }
 
-// BenchmarkBill reports the requests of 60 nodes, without those for the log, once every account's head is full.
+// BenchmarkBill reports the requests of 60 nodes, without those for the log, after four hours.
 func BenchmarkBill(b *testing.B) {
 	const warmUp, duration = 4 * time.Hour, 6 * time.Hour
 	for _, memtableMiB := range []int64{200, 800, 2500} {

@@ -225,7 +225,10 @@ func TestWarmingEndsWhenTablesGrowFasterThanFill(t *testing.T) {
 
 func TestWarmingWaitsForSlowFillThatProgresses(t *testing.T) {
 	f := newDiskFixture(t, t.TempDir())
-	f.fill("alice", 200, 5000)
+	// All records are in first pages.
+	for account := range 50 {
+		f.fill(fmt.Sprint("bob-", account), 0, 100)
+	}
 	f.checkpoint()
 	next, start, checkpoint := f.startSlowNode(), f.now, f.checkpoints[len(f.checkpoints)-1]
 	f.waitUntil("the shard is warm", func() bool { return warmShard(next.engine, checkpoint.Position) })
@@ -235,9 +238,32 @@ func TestWarmingWaitsForSlowFillThatProgresses(t *testing.T) {
 	f.shard.Close()
 	f.bucket.isDown = true
 	f.open(next, checkpoint)
-	for key := 0; key < 5200; key += 100 {
-		_, failure := f.read(newGet("alice", fmt.Sprintf("%07d", key)))
+	for account := range 50 {
+		_, failure := f.read(newGet(fmt.Sprint("bob-", account), fmt.Sprintf("%07d", 2*account)))
 		expectCode(t, failure, record.CodeOK)
+	}
+}
+
+func TestMoveWaitsOnlyForWorkingSet(t *testing.T) {
+	const recordCount = 5200
+	f := newDiskFixture(t, t.TempDir())
+	f.fill("alice", 200, recordCount-200)
+	f.checkpoint()
+	next, start, checkpoint := f.startSlowNode(), f.now, f.checkpoints[len(f.checkpoints)-1]
+	f.waitUntil("the shard is warm", func() bool { return warmShard(next.engine, checkpoint.Position) })
+	if stored := next.engine.GetStats().Successor.GetRatio(); stored > 0.2 {
+		t.Errorf("the shard is warm after %v with %.2f of its tables, expected at most 0.2", f.now-start, stored)
+	}
+	f.shard.Close()
+	f.open(next, checkpoint)
+	if !f.isLocal(recordCount-1) || !f.isLocal(recordCount-100) {
+		t.Error("the first page has waited for the bucket")
+	}
+	f.advance(5 * time.Minute)
+	for key := 0; key < recordCount; key += 100 {
+		if !f.isLocal(key) {
+			t.Fatalf("the fill has not stored record %d in the background", key)
+		}
 	}
 }
 

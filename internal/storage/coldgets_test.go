@@ -1,7 +1,6 @@
 package storage_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // countColdGets returns the GETs of one read of an old record, after that of a distant one has cached the root.
@@ -29,10 +27,8 @@ func countColdGets(t *testing.T, version clusterversion.Version) (count int) {
 }
 
 func TestColdReadTakesNoMoreGetsThanInVersion2(t *testing.T) {
-	var err error
 	count, expected := countColdGets(t, clusterversion.Newest), countColdGets(t, clusterversion.V2)
 	if count > expected {
-		err = fmt.Errorf("the read made %d GETs, expected at most %d", count, expected)
+		t.Errorf("the read made %d GETs, expected at most %d", count, expected)
 	}
-	knownbug.ExpectFailure(t, "cold-start-refuses-reads", "the read made 3 GETs, expected at most 2", err)
 }

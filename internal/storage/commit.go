@@ -76,6 +76,7 @@ func (s *Shard) maybeCommit() {
 	}
 	previous, next := s.manifest, *s.manifest
 	next.ClusterID, next.Epoch, next.Sequence = e.config.ClusterID, s.epoch, previous.Sequence+1
+	next.DropHeads()
 	var applied, rejected []*job
 	for len(state.queue) > 0 && (len(applied) == 0 || !state.isIsolating) {
 		j := state.queue[0]
@@ -154,9 +155,7 @@ func describeChange(jobs []*job, previous *manifest.Manifest) manifest.Change {
 	change := manifest.Change{Previous: previous}
 	for _, j := range jobs {
 		change.Outputs = append(change.Outputs, j.ListTables()...)
-		if !j.IsHeads {
-			change.Inputs = append(change.Inputs, compaction.ListInputTables(j.Steps)...)
-		}
+		change.Inputs = append(change.Inputs, compaction.ListInputTables(j.Steps)...)
 	}
 	return change
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
-	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -43,8 +42,7 @@ type compactionState struct {
 	reviewedVersion clusterversion.Version
 
 	needsFullMerge, isEstimating bool
-	// hasRefreshed is true once the heads were refreshed for the full merge.
-	hasRefreshed bool
+	isDroppingHeads              bool
 	// estimated has the totals at the last estimate of garbage, or lower ones since.
 	estimated manifest.Totals
 	// maxRequestTimeMs covers the request rows in the tables.
@@ -52,7 +50,6 @@ type compactionState struct {
 	// quietEstimate identifies the input of the last estimate on a quiet shard.
 	quietEstimate estimateInput
 
-	refresh refreshState
 	history historyMergeState
 	backlog backlogState
 	waiter  mergeWaiter
@@ -69,8 +66,6 @@ func (s *Shard) noteTablesChanged() {
 	state.needsReview, state.maxRequestTimeMs = true, 0
 	state.history.sizeBytes = s.manifest.History.EstimateMemoryBytes()
 	s.updateBacklog()
-	state.refresh.estimatedBytes = heads.EstimateBytes(s.manifest)
-	state.refresh.urgency = heads.GetUrgency(s.manifest, int64(s.engine.config.TableBytes))
 	state.estimated.SizeBytes = min(state.estimated.SizeBytes, s.totals.SizeBytes)
 	state.estimated.RowCount = min(state.estimated.RowCount, s.totals.RowCount)
 	for info := range s.manifest.Tables() {
@@ -96,10 +91,6 @@ func (s *Shard) maybeCompact(now time.Duration) {
 func (s *Shard) maybeMergeRuns(now time.Duration) {
 	state := &s.compactions
 	if now < state.mergeAt && (s.engine.FreeBytes() > 0 || !s.isCheckpointPostponed()) {
-		// The delay favours the clients, whose reads these heads take off the bucket.
-		if s.getRefreshUrgency() == heads.Overdue {
-			s.maybeRefreshHeads(now)
-		}
 		return
 	}
 	for _, merge := range s.manifest.Merges {
@@ -107,10 +98,13 @@ func (s *Shard) maybeMergeRuns(now time.Duration) {
 			s.startMerge(merge)
 		}
 	}
-	s.maybeRefreshHeads(now)
-	if state.needsFullMerge && state.runningCount == 0 && s.manifest.NextHeads.Index == 0 {
-		state.needsFullMerge, state.hasRefreshed = false, false
-		s.startMerge(manifest.Merge{Start: countRecentRuns(s.manifest), End: len(s.manifest.Runs)})
+	if s.manifest.HasHeads() && !state.isDroppingHeads {
+		state.isDroppingHeads = true
+		s.enqueueEmptyCommit(func() { state.isDroppingHeads = false })
+	}
+	if state.needsFullMerge && state.runningCount == 0 {
+		state.needsFullMerge = false
+		s.startMerge(manifest.Merge{End: len(s.manifest.Runs)})
 	}
 	if version := s.engine.GetClusterVersion(); state.needsReview || version != state.reviewedVersion {
 		start, end := s.selectRuns()
@@ -135,33 +129,22 @@ func (s *Shard) isBeyondMerges(run manifest.Run) bool {
 func (s *Shard) selectRuns() (start, end int) {
 	m, policy := s.manifest, s.engine.config.CompactionPolicy
 	runBytes := make([]int64, len(m.Runs))
-	refreshStart, refreshEnd := s.findRefreshInput()
 	for index, run := range m.Runs {
 		// An adopted manifest can have a merge that still waits for a superseded job to end.
-		isInput := s.isBeingRewritten(run) || m.FindMerge(index, index+1) != nil ||
-			refreshStart <= index && index < refreshEnd
+		isInput := s.isBeingRewritten(run) || m.FindMerge(index, index+1) != nil
 		runBytes[index] = run.SizeBytes()
 		if isInput || slices.ContainsFunc(run, func(info *table.Info) bool { return s.isDamaged(info.ID) }) {
 			runBytes[index] = compaction.Busy
 		}
 	}
-	recentCount := countRecentRuns(m)
-	start, end = policy.SelectRuns(runBytes[:recentCount])
+	start, end = policy.SelectRuns(runBytes)
 	if start < end {
 		return start, end
 	}
-	start, end = policy.SelectRuns(runBytes[recentCount:])
-	if start < end {
-		return recentCount + start, recentCount + end
-	}
-	isOutdated := (*table.Info).IsVersion1
-	if s.engine.separatesKeys() {
-		isOutdated = (*table.Info).PrecedesVersion3
-	}
 	needsRewrite := func(index int) bool {
-		return runBytes[index] != compaction.Busy && slices.ContainsFunc(m.Runs[index], isOutdated)
+		return runBytes[index] != compaction.Busy && m.Runs[index].Summarize().PrecedesVersion(s.engine.getTableVersion())
 	}
-	for start = recentCount; start < len(m.Runs) && !needsRewrite(start); {
+	for start = 0; start < len(m.Runs) && !needsRewrite(start); {
 		start++
 	}
 	for end = start; end < len(m.Runs) && needsRewrite(end); {

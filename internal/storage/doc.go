@@ -24,10 +24,10 @@
 //     fill its gap; once in each --checkpoint-age; when all memtables together exceed
 //     Config.MaxLogBytes; after 30 s without a write on the node. The two limits of the node start none that
 //     is small beside the shard's backlog of merges; see backlogFactor.
-//   - Merge of adjacent runs: when the result is 3.5 times the largest of them, or above 16 runs. Runs
-//     before and after the heads are merged apart.
+//   - Merge of adjacent runs: when the result is 3.5 times the largest of them, or above 16 runs.
 //   - Merge of all runs: at an estimated 40% of garbage, or 12% once the shard is idle.
 //   - Merge of the runs of an earlier format than the cluster version allows: once.
+//   - Removal of an earlier release's heads: with the first commit, or when merges begin.
 //   - Merge of the history's small intervals: while the histories in the node's manifests take over an
 //     eighth of Config.MemtableLimitBytes.
 //   - Erasure: the tables with a deleted account are rewritten without it: a quarter of
@@ -48,7 +48,7 @@
 // meanwhile. A shard's checkpoints wait while it has 96 runs and a merge is running.
 //
 // An erasure ends the current key range of each merge, and its steps pass those of all merges on the
-// node. It rewrites runs, heads, unfinished merges and history in one commit. It finds the tables by
+// node. It rewrites runs, unfinished merges and history in one commit. It finds the tables by
 // their bounds, which cover every account row. It needs a working bucket and intact tables; merges go
 // on while a damaged one blocks it. It is listed as a failure once it is later than --erasure-delay. A
 // stale owner that writes a table after its successor's listing and then dies leaves an orphan until
@@ -73,22 +73,4 @@
 // that spans tables or has over 4 MiB of replaced versions in one. It adds one compressed copy of the
 // retention's writes to the bucket. Erasing an account reads the metadata of every retained table, and
 // rewrites each that has one of its writes.
-//
-// # Heads
-//
-// A shard's heads are a run of tables with every account's revision and the 10 highest records of each
-// collection, as of one log index. The recent tables hold the log after that index. Both together are
-// the shard's resident tables. A read uses the memtables and the resident tables, and goes on to the
-// older runs only below a collection's cutoff. From cluster version 3 on, only a node with a small disk
-// keeps heads; see headsPolicy.
-//
-// The owner rewrites the heads once the recent tables have a sixth of their size. A shard that is
-// being written also needs a sixteenth of a table, and waits for --checkpoint-age unless the disk cache
-// is nearly full. A rewrite records its progress as a merge does. It reads only resident tables, and the
-// history of up to 512 collections whose newest records were deleted. Until then, a list of such a
-// collection costs a GET. A shard has no heads, and is resident whole, while it is smaller than a
-// sixteenth of a table or the heads would hold over two thirds of its records.
-//
-// Heads that an earlier release has written may be wrong. Reads ignore them, and their owner removes them
-// and starts again from the runs; see heads.AreTrusted.
 package storage

@@ -82,10 +82,9 @@ type Engine struct {
 	deletionBytes int64
 	pressure      pressure
 
-	reads       *reads.Node
-	changelog   *changelog.Node
-	warming     warmingState
-	headsPolicy headsPolicy
+	reads     *reads.Node
+	changelog *changelog.Node
+	warming   warmingState
 	// historyBytes is the memory of the manifests' histories, and historyInputBytes the size of those being merged.
 	historyBytes, historyInputBytes int64
 	runMerges, historyMerges        mergeQueue
@@ -163,7 +162,6 @@ func (e *Engine) Tick(horizonMs int64) {
 	}
 	e.tickCache(now)
 	e.changelog.Tick(now)
-	e.updateHeadsPolicy(now)
 	e.corruptBytes = min(e.countCorruptBytes(), e.config.MemtableLimitBytes/4)
 	e.deletionBytes = e.countDeletionBytes()
 	e.historyBytes = e.countHistoryBytes()

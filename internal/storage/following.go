@@ -50,7 +50,7 @@ type followedShard struct {
 	// heat is the owner's last hint that the cache has yet to get.
 	heat []byte
 
-	// isFilled says that the disk has all of manifest that it can hold.
+	// isFilled says that the disk has all of the working set of manifest that it can hold.
 	isFilled bool
 	// isFillStalled says that fillStallTimeout has passed in the present Role.
 	isFillStalled bool
@@ -111,7 +111,7 @@ func (e *Engine) replaceFollowedShards(shards []FollowedShard) {
 	}
 }
 
-// IsWarm reports whether a followed shard's reads would be as local on this node as its disk allows,
+// IsWarm reports whether a followed shard's working set is on this node's disk, as far as that has room,
 // or the fill has stopped gaining on its tables.
 func (e *Engine) IsWarm(id record.ShardID) bool {
 	f := e.findFollowedShard(id)
@@ -169,7 +169,7 @@ func (e *Engine) drawPollTime() time.Duration {
 // keeps deleted accounts in the cache. So the shards take turns, and those that are moving to this node come first
 // in every second call that has room.
 func (e *Engine) loadFollowedManifests(now time.Duration) {
-	state, maxCount := &e.warming, e.getFillRequestLimit(followedLane)
+	state, maxCount := &e.warming, e.getFillRequestLimit(cache.LaneBackground)
 	if state.loadCount >= maxCount {
 		return
 	}

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -110,18 +109,5 @@ func TestOpensGoldenBucket(t *testing.T) {
 	f.advance(5 * time.Minute)
 	if slices.ContainsFunc(slices.Collect(f.loadManifest().AllTables()), (*table.Info).IsVersion1) {
 		t.Error("the manifest still has a table of format version 1")
-	}
-}
-
-func TestUpgradedShardWritesHeadsAtOnce(t *testing.T) {
-	f := newFixture(t, 1, storage.Config{TableBytes: 64 << 10})
-	f.setClusterVersion(clusterversion.V2)
-	if err := f.loadGoldenBucket(); err != nil {
-		t.Fatal(err)
-	}
-	f.open(f.startNode(), f.loadManifest().Checkpoint)
-	f.advance(3 * time.Second)
-	if f.loadManifest().HeadsIndex == 0 {
-		t.Errorf("the manifest has no heads %v after the takeover", f.now)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// heatInterval separates a shard's hints that carry its heat.
+	// heatInterval separates a shard's hints that carry its heat, while its manifest stays the same.
 	heatInterval = 30 * time.Second
 	// maxHeatBytes describes at least 2 GiB of a shard, and delays other frames on a 1 Gbit/s link by 1 ms.
 	maxHeatBytes = 128 << 10
@@ -58,7 +58,7 @@ func (e *Engine) RequestCacheHint(id record.ShardID) {
 }
 
 // SendCacheHints passes to send, now or later on the loop, the hints that are due: one for each new manifest, and
-// one with the heat in each heatInterval.
+// one with the heat soon after that and in each heatInterval.
 func (e *Engine) SendCacheHints(send func(*CacheHint)) {
 	now := e.executor.Now()
 	for _, s := range e.shards {
@@ -67,8 +67,12 @@ func (e *Engine) SendCacheHints(send func(*CacheHint)) {
 			continue
 		}
 		hint := &CacheHint{Shard: s.id, Sequence: s.manifest.Sequence}
-		s.hints.sequence = hint.Sequence
 		isHeatDue := now >= s.hints.heatAt
+		if hint.Sequence != s.hints.sequence {
+			// A successor cannot tell what a merge's output has inherited. The cache needs a moment to get the manifest.
+			s.hints.heatAt = min(s.hints.heatAt, now+2*cacheUpdateInterval)
+		}
+		s.hints.sequence = hint.Sequence
 		if isHeatDue {
 			s.hints.heatAt = now + e.executor.Jitter(heatInterval)
 		}

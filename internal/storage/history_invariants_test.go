@@ -61,7 +61,6 @@ func (a *historyAuditor) checkManifest(key string, data []byte, expectedETag str
 	for _, merge := range m.Merges {
 		a.checkKeyIsNotErased(merge.NextKey, erased)
 	}
-	a.checkKeyIsNotErased(m.NextHeads.NextKey, erased)
 	a.checkIntervals(source, m, erased)
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -16,8 +15,7 @@ import (
 //
 //  1. A table's bounds cover each account in its directory.
 //  2. No table has an account row from before an erased deletion of that account.
-//  3. The newest rows of all runs are the accounts at the checkpoint, and so are those of the recent tables
-//     and the heads.
+//  3. The newest rows of all runs are the accounts at the checkpoint.
 func (r *modelRun) checkAccountRows(m *manifest.Manifest) {
 	erasedIndexes := map[string]uint64{}
 	for _, entry := range r.log[:m.ErasedIndex] {
@@ -43,10 +41,6 @@ func (r *modelRun) checkAccountRows(m *manifest.Manifest) {
 	tables := slices.Concat(m.Runs...)
 	if actual := r.collectRevisions(tables); !maps.Equal(actual, expected) {
 		r.tb.Fatalf("the runs have the accounts %v, expected %v", actual, expected)
-	}
-	tables = slices.DeleteFunc(tables, func(info *table.Info) bool { return !heads.IsRecent(m, info) })
-	if actual := r.collectRevisions(append(tables, m.Heads...)); !maps.Equal(actual, expected) {
-		r.tb.Fatalf("the recent tables and the heads have the accounts %v, expected %v", actual, expected)
 	}
 }
 

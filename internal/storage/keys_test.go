@@ -35,7 +35,14 @@ func newReverseList(limit int) record.Query {
 func (f *fixture) checkKeysNeedNoValue() {
 	for info := range f.loadManifest().Tables() {
 		object := f.getObject(info.ID.ObjectKey()).Data
-		clear(object[:info.GetValueLocation().End()])
+		metadata, err := table.ParseMetadata(info, object[info.DataBytes:][:info.MetadataBytes])
+		if err != nil {
+			f.tb.Fatal(err)
+		}
+		for index := range metadata.BlockCount() {
+			values := metadata.GetEntry(index).Values
+			clear(object[values.Offset:values.End()])
+		}
 		f.replaceObject(info.ID.ObjectKey(), object)
 	}
 	for key := 0; key < 900; key += 37 {
@@ -66,26 +73,30 @@ func TestConditionsAndKeyListsReadNoValue(t *testing.T) {
 	f.checkKeysNeedNoValue()
 }
 
-func TestTablesKeepFormat2UntilFinalizationAndAreThenRewritten(t *testing.T) {
+func TestTablesKeepTheirFormatUntilFinalizationAndAreThenRewritten(t *testing.T) {
+	checkFormatUpgrade(t, clusterversion.V2, table.Version2)
+	checkFormatUpgrade(t, clusterversion.V4, table.Version3)
+}
+
+func checkFormatUpgrade(t *testing.T, earlier clusterversion.Version, expectedVersion byte) {
 	f := newFixture(t, 1, storage.Config{TableBytes: 128 << 10, HistoryRetention: 24 * time.Hour})
-	f.setClusterVersion(clusterversion.V2)
+	f.setClusterVersion(earlier)
 	f.fillRuns()
 	f.advance(5 * time.Minute)
 	f.fill("bob", 0, 1)
 	f.checkpoint()
 	const versionOffset = 4
 	version := f.getObject(manifest.GetObjectKey(0)).Data[versionOffset]
-	if version != 2 || len(f.loadManifest().Heads) == 0 {
-		t.Fatalf("the manifest has version %d and the heads %v, expected version 2 with heads",
-			version, f.loadManifest().Heads)
+	if version != expectedVersion {
+		t.Fatalf("the manifest has version %d in cluster version %d, expected %d", version, earlier, expectedVersion)
 	}
 
-	f.setClusterVersion(clusterversion.V3)
+	f.setClusterVersion(clusterversion.V5)
 	f.advance(15 * time.Minute)
 	m, report := f.loadManifest(), f.verify()
-	if slices.ContainsFunc(m.ListCurrentTables(), (*table.Info).PrecedesVersion3) ||
+	if slices.ContainsFunc(m.ListCurrentTables(), func(info *table.Info) bool { return !info.HasSections }) ||
 		len(report.Problems)+report.OrphanCount > 0 {
-		t.Fatalf("the manifest is %+v and the report %+v, expected only intact tables of version 3", m, report)
+		t.Fatalf("the manifest is %+v and the report %+v, expected only intact tables of version 4", m, report)
 	}
 	past, failure := f.readPast(record.Query{
 		Kind: record.QueryExport, Account: []byte("alice"), Limit: 1000, AtUs: f.log[299].TimeUs(),

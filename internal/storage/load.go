@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -81,7 +82,7 @@ func (s *Shard) canDeferLoad() bool {
 		maxCount = 1
 	}
 	return s.loads.isNeeded && !s.checkpoints.isScheduled && e.manifestLoadCount >= maxCount &&
-		(e.warming.isThrottled[followedLane] || e.warming.isYielding || s.getReadManifest() != nil)
+		(e.warming.isThrottled[cache.LaneBackground] || e.warming.isYielding || s.getReadManifest() != nil)
 }
 
 func (s *Shard) maybeLoadManifest() {

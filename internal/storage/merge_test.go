@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -74,8 +72,7 @@ func TestNextOwnerContinuesMerge(t *testing.T) {
 	if len(f.loadManifest().Merges) != 1 {
 		t.Fatal("the merge has ended before the takeover")
 	}
-	inputs := slices.Concat(f.loadManifest().Runs...)
-	for _, info := range append(inputs, f.loadManifest().Heads...) {
+	for info := range f.loadManifest().Tables() {
 		written = slices.DeleteFunc(written, func(key string) bool { return key == info.ID.ObjectKey() })
 	}
 	f.takeOver()
@@ -108,32 +105,5 @@ func TestErasureInterruptsMerge(t *testing.T) {
 	for _, account := range []string{"aaron", "zoe"} {
 		_, failure := f.read(newGet(account, "1"))
 		expectCode(t, failure, record.CodeNotFound)
-	}
-}
-
-// In a table with summaries, a cutoff row is missed if it ends a block and its collection has a long last key.
-func TestErasureKeepsCutoffsOfHeads(t *testing.T) {
-	const accountCount = 200
-	f := newFixture(t, 1, storage.Config{TableBytes: 1 << 20, BlockBytes: 4096})
-	f.setClusterVersion(clusterversion.V2)
-	for account := range accountCount {
-		for key := range 40 {
-			f.write(fmt.Sprint(account), newPut(fmt.Sprint(key), generateBytes(f.random, f.random.IntN(40))))
-		}
-		f.write(fmt.Sprint(account), newPut(strings.Repeat("z", 40), nil))
-	}
-	f.checkpoint()
-	f.advance(5 * time.Minute)
-	before := f.loadManifest()
-	f.write("0")
-	f.checkpoint()
-	f.advance(5 * time.Minute)
-	if after := f.loadManifest(); after.HeadsIndex != before.HeadsIndex || after.Heads.Equal(before.Heads) {
-		t.Fatalf("the heads went from index %d to %d, expected only the erasure to rewrite them",
-			before.HeadsIndex, after.HeadsIndex)
-	}
-	for account := 1; account < accountCount; account++ {
-		_, failure := f.read(newGet(fmt.Sprint(account), "0"))
-		expectCode(t, failure, record.CodeOK)
 	}
 }

@@ -37,7 +37,7 @@ func (c *Checkpointer) AddEntries(entries []record.Entry) error {
 	output, err := pipeline.EncodeCheckpoint(steps, func() pipeline.TableOptions {
 		c.LastTableNumber++
 		id := table.ID{Shard: next.Shard, Epoch: next.Epoch, Number: c.LastTableNumber}
-		return pipeline.TableOptions{ID: id, BlockBytes: config.BlockBytes, SeparatesKeys: true}
+		return pipeline.TableOptions{ID: id, BlockBytes: config.BlockBytes, Version: table.Version3}
 	}, c.StoreTable)
 	if err != nil {
 		return err

@@ -107,7 +107,6 @@ func (s *Shard) open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) {
 	e.shards = append(e.shards, s)
 	e.detectPause()
 	s.loads.ownershipCheckedAt = e.executor.Now()
-	s.compactions.refresh.refreshAt = e.executor.Now() + e.config.CheckpointAge
 	if base.Position.IsZero() {
 		// The memtables will hold the whole log, so reads need no stored manifest.
 		s.manifest = &manifest.Manifest{Shard: s.id}

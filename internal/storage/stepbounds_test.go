@@ -3,11 +3,9 @@ package storage_test
 import (
 	"bytes"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
@@ -59,29 +57,5 @@ func TestMergeEndsTablesByOutputSize(t *testing.T) {
 func TestMergeKeepsLargeValuesCompressed(t *testing.T) {
 	if sizeBytes := mergeInterleavedValues(t, 200_000).SizeBytes(); sizeBytes > 2*interleavedTableBytes {
 		t.Errorf("the run has %d bytes, expected at most %d", sizeBytes, 2*interleavedTableBytes)
-	}
-}
-
-// The fixture fails the test if two steps write the same cutoff row.
-func TestRefreshKeepsRecordAndItsCutoffInOneStep(t *testing.T) {
-	const accountCount = 40
-	f := newFixture(t, 1, storage.Config{TableBytes: 128 << 10})
-	f.setClusterVersion(clusterversion.V2)
-	for round := range 2 {
-		for index := range accountCount {
-			account := fmt.Sprintf("user%03d", index)
-			avatar := append(generateBytes(f.random, 6000), make([]byte, 60_000)...)
-			f.write(account, newPut(strings.Repeat("a", 300), avatar))
-			if round == 0 {
-				// This size ends each block of the heads at a cutoff row.
-				f.write(account, newPut("text", generateBytes(f.random, 16_200)))
-				f.fill("bob", 10*index, 10)
-			}
-		}
-		f.checkpoint()
-		f.advance(5 * time.Minute)
-		if index := f.loadManifest().HeadsIndex; index != uint64(len(f.log)) {
-			t.Fatalf("HeadsIndex is %d after round %d, expected %d", index, round, len(f.log))
-		}
 	}
 }

@@ -17,20 +17,14 @@ const (
 	// cacheUpdateInterval paces the purges and retries of a cache whose shards do not change.
 	cacheUpdateInterval = 500 * time.Millisecond
 	maxDownloadBytes    = 8 << 20
-	// maxOwnedDownloadCount GETs in flight take most of a node's share of the bucket's request rate.
-	maxOwnedDownloadCount = 16
-	minFillRequestCount   = 4
+	// maxUrgentDownloadCount GETs in flight take most of a node's share of the bucket's request rate.
+	maxUrgentDownloadCount = 16
+	minFillRequestCount    = 4
 )
 
-// The fill has two lanes. That of owned shards passes users' reads, whose misses would otherwise starve the only
-// thing that ends them. That of followed shards gets the share of one account.
-const (
-	ownedLane = iota
-	followedLane
-	laneCount
-)
-
-var fillPriorities = [laneCount]bucket.Priority{bucket.PriorityRecovery, bucket.PriorityRead}
+// The urgent lane passes users' reads, whose misses would otherwise starve the only thing that ends them. The other
+// gets the share of one account.
+var fillPriorities = [cache.LaneCount]bucket.Priority{bucket.PriorityRecovery, bucket.PriorityRead}
 
 // fillLane counts downloads in flight.
 type fillLane struct {
@@ -74,8 +68,8 @@ type warmingState struct {
 	// their timing and no progress, and is not recorded.
 	maxBacklogGrowthBytes int64
 
-	lanes       [laneCount]fillLane
-	isThrottled [laneCount]bool
+	lanes       [cache.LaneCount]fillLane
+	isThrottled [cache.LaneCount]bool
 	// isYielding leaves each lane one request.
 	isYielding bool
 	// isReserving is true while a task chooses downloads, and needsDownloads if another must follow it.
@@ -137,7 +131,7 @@ func (c Config) getTransferLimit() int64 { return min(c.MemtableLimitBytes/3, ma
 
 // getFillRequestLimit bounds the GETs of a lane, and those of followed manifests, to a small part of the
 // connections that the node's memory allows.
-func (e *Engine) getFillRequestLimit(lane int) int {
+func (e *Engine) getFillRequestLimit(lane cache.Lane) int {
 	if e.warming.isYielding {
 		return 1
 	}
@@ -147,10 +141,10 @@ func (e *Engine) getFillRequestLimit(lane int) int {
 	return int(min(max(e.config.getTransferLimit()>>20, minFillRequestCount), 48))
 }
 
-// ThrottleFill slows the fill while the node's processors are saturated. That of owned shards saves more time
+// ThrottleFill slows the fill while the node's processors are saturated. The urgent lane saves more time
 // than it takes, so it yields only to recoveries. See journal/saturated-failovers.md.
 func (e *Engine) ThrottleFill(isSaturated, hasRecoveries bool) {
-	e.warming.isThrottled = [laneCount]bool{ownedLane: isSaturated && hasRecoveries, followedLane: isSaturated}
+	e.warming.isThrottled = [cache.LaneCount]bool{cache.LaneUrgent: isSaturated && hasRecoveries, cache.LaneBackground: isSaturated}
 }
 
 // YieldToFailover slows the fill further than ThrottleFill, while a failover needs the processors. Erasures need
@@ -208,14 +202,15 @@ func (e *Engine) tickCache(now time.Duration) {
 	state.isUpdating, state.updateAt = true, now+cacheUpdateInterval
 	e.executor.Spawn(func(context.Context) func() {
 		update.applyTo(c)
-		backlogs, erasedIndexes := c.MeasureBacklogs(), c.ListErasedIndexes()
+		backlogs, hasWork := c.MeasureBacklogs()
+		erasedIndexes := c.ListErasedIndexes()
 		return func() {
 			state.isUpdating, state.erasedIndexes = false, erasedIndexes
 			for _, purge := range update.purges {
 				purge.done(purge.isPurged)
 			}
 			e.noteBacklogs(backlogs, hasNewShards)
-			if len(backlogs) > 0 {
+			if hasWork {
 				e.startDownloads()
 			}
 		}
@@ -231,15 +226,15 @@ func (e *Engine) startDownloads() {
 	}
 	state.isReserving = true
 	lanes, maxBytes := state.lanes, min(maxDownloadBytes, e.config.getTransferLimit()/4)
-	maxCounts := [laneCount]int{
-		min(e.getFillRequestLimit(ownedLane), maxOwnedDownloadCount), e.getFillRequestLimit(followedLane),
+	maxCounts := [cache.LaneCount]int{
+		min(e.getFillRequestLimit(cache.LaneUrgent), maxUrgentDownloadCount), e.getFillRequestLimit(cache.LaneBackground),
 	}
 	e.executor.Spawn(func(ctx context.Context) func() {
 		hasInspected := e.config.Cache.InspectLayouts(ctx, maxBytes)
 		downloads := e.reserveDownloads(lanes, maxCounts, maxBytes)
 		return func() {
 			state.isReserving = false
-			for index := range downloads {
+			for index := range cache.LaneCount {
 				for _, download := range downloads[index] {
 					e.startDownload(download, index)
 				}
@@ -251,19 +246,19 @@ func (e *Engine) startDownloads() {
 	})
 }
 
-// reserveDownloads runs in a task. Followed shards get a turn only while the owned ones lack nothing, and leave
-// those the room for one download.
+// reserveDownloads runs in a task. The background gets a turn only while the urgent lane has nothing to start, and
+// leaves it the room for one download.
 func (e *Engine) reserveDownloads(
-	lanes [laneCount]fillLane, maxCounts [laneCount]int, maxBytes int64,
-) (downloads [laneCount][]*cache.Download) {
-	neededBytes := [laneCount]int64{maxBytes, 2 * maxBytes}
-	for index, minRole := range [laneCount]cache.Role{cache.RoleOwner, cache.RoleSuccessor} {
+	lanes [cache.LaneCount]fillLane, maxCounts [cache.LaneCount]int, maxBytes int64,
+) (downloads [cache.LaneCount][]*cache.Download) {
+	neededBytes := [cache.LaneCount]int64{maxBytes, 2 * maxBytes}
+	for index := range cache.LaneCount {
 		for {
-			freeBytes := e.config.getTransferLimit() - lanes[ownedLane].sizeBytes - lanes[followedLane].sizeBytes
+			freeBytes := e.config.getTransferLimit() - lanes[cache.LaneUrgent].sizeBytes - lanes[cache.LaneBackground].sizeBytes
 			if lanes[index].count >= maxCounts[index] || freeBytes < neededBytes[index] {
 				return downloads
 			}
-			download := e.config.Cache.ReserveDownload(maxBytes, minRole)
+			download := e.config.Cache.ReserveDownload(maxBytes, index)
 			if download == nil {
 				break
 			}
@@ -274,7 +269,7 @@ func (e *Engine) reserveDownloads(
 	return downloads
 }
 
-func (e *Engine) startDownload(download *cache.Download, laneIndex int) {
+func (e *Engine) startDownload(download *cache.Download, laneIndex cache.Lane) {
 	state := &e.warming
 	state.lanes[laneIndex].addDownload(download, 1)
 	byteRange := bucket.Range{Offset: download.Range.Offset, Length: int64(download.Range.StoredBytes)}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -58,12 +59,7 @@ func (c *Cache) readDisk(ctx context.Context, info *table.Info, part table.Locat
 		d.reads.addChunks(t, chunks)
 	}
 	data := bucket.Allocate(ctx, part.StoredBytes)
-	var err error
-	readFile := func(dst []byte, offset int64) bool {
-		err = d.files.ReadAt(d.formatFileName(t.tableIdentity), dst, offset)
-		return err == nil
-	}
-	if !d.copyPart(t, chunks, part.Offset, data, readFile) {
+	if err := d.files.ReadAt(d.formatFileName(t.tableIdentity), data, part.Offset); err != nil {
 		if !errors.Is(err, errStalled) {
 			c.Reject(info, part)
 		}
@@ -97,7 +93,7 @@ func (c *Cache) CanStoreMetadata(info *table.Info) bool {
 	if t := d.findTable(info); t != nil {
 		claimed.rank, isKnown = t.rank, true
 	}
-	return isKnown && info.MetadataBytes <= d.getFillRoom(claimed.getPriority(classIndex))
+	return isKnown && info.MetadataBytes <= d.getFillRoom(claimed.getPriority(classMetadata))
 }
 
 // AlignFetch widens part to whole chunks, so that WriteDisk can keep all of it. The event loop may call it.
@@ -158,31 +154,32 @@ type NewTable struct {
 
 // AddTable stores as much of a new table as its priorities allow. It inherits the heat of its inputs.
 func (c *Cache) AddTable(ctx context.Context, added NewTable) {
-	d, whole := c.disk, table.Location{StoredBytes: len(added.Object)}
+	d, info, whole := c.disk, added.Info, table.Location{StoredBytes: len(added.Object)}
 	d.mutex.Lock()
-	t := d.findOrAddTable(added.Info)
+	t := d.findOrAddTable(info)
 	if !t.isClaimed {
-		d.changeTable(t, func() {
-			t.rank = rank{role: RoleOwner, age: ageOld}
-			if len(added.Inputs) == 0 {
-				t.age = ageNewest
-			}
-		})
+		d.changeTable(t, func() { t.rank = rank{role: RoleOwner, isRecent: len(added.Inputs) == 0} })
 	}
-	if d.isScarce && t.isUninspected {
-		d.mutex.Unlock()
-		readKeys := c.listReadKeys(ctx, added.Inputs, new(added.Info.GetRange()))
-		d.applyLayout(added.Info, findLayout(added.Info, whole, added.Object, readKeys))
-		d.mutex.Lock()
+	needsInspection := d.isScarce && t.isUninspected
+	d.mutex.Unlock()
+	if needsInspection || len(added.Inputs) > 0 {
+		metadata, err := table.ParseMetadata(info, whole.Slice(added.Object, info.GetMetadataLocation()))
+		if needsInspection {
+			d.predictColdKeys(info, metadata)
+		}
+		if err == nil {
+			c.inheritHeat(ctx, metadata, added.Inputs)
+		}
 	}
-	if d.findTable(added.Info) != t {
-		d.unlock()
-		return
+	d.mutex.Lock()
+	var reserved []reservation
+	if parts := d.divideChunks(info); d.findTable(info) == t {
+		for _, predicted := range slices.Backward(parts[:]) {
+			reserved = append(reserved, d.reserve(t, predicted.chunkRange, d.getReplacementRoom))
+		}
 	}
-	valueChunks, indexChunks := d.splitChunks(added.Info)
-	index := d.reserve(t, indexChunks, d.getReplacementRoom)
-	values := d.reserve(t, valueChunks, d.getReplacementRoom)
 	d.unlock()
-	d.write(index, whole, added.Object)
-	d.write(values, whole, added.Object)
+	for _, r := range reserved {
+		d.write(r, whole, added.Object)
+	}
 }

@@ -29,7 +29,7 @@ func BenchmarkCatalog(b *testing.B) {
 		emptyBytes := measureHeapBytes()
 		c.Update(0, claims, time.Minute)
 		for _, info := range tables {
-			index := c.AlignFetch(info, info.GetKeyLocation().Cover(info.GetMetadataLocation()))
+			index := c.AlignFetch(info, info.GetHotLocation().Cover(info.GetMetadataLocation()))
 			c.WriteDisk(info, index, data[:index.StoredBytes])
 		}
 		catalogBytes := measureHeapBytes() - emptyBytes
@@ -51,7 +51,7 @@ func BenchmarkCatalog(b *testing.B) {
 			for b.Loop() {
 				info := tables[rand.IntN(len(tables))]
 				c.RecordMiss(info, table.Location{StoredBytes: 1}, table.Location{}, nil)
-				c.ReserveDownload(8<<20, RoleSuccessor)
+				c.ReserveDownload(8<<20, LaneBackground)
 			}
 		})
 		b.Run(fmt.Sprint(tableCount, "/read"), func(b *testing.B) {

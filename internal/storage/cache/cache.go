@@ -101,13 +101,13 @@ func (c *Cache) GetDiskError() error {
 // getCatalogLimit leaves blocks a quarter of the memory, without which every read would decode its metadata.
 func (c *Cache) getCatalogLimit() int64 { return c.memory.limitBytes / 4 * 3 }
 
-// chargeMemory takes the memory of the catalog, and overflowBytes, from that of decoded blocks.
-func (c *Cache) chargeMemory(overflowBytes int64) {
+// chargeMemory takes the memory of the catalog from that of decoded blocks.
+func (c *Cache) chargeMemory() {
 	c.disk.mutex.Lock()
 	catalogBytes := c.disk.memoryBytes
 	c.disk.mutex.Unlock()
 	c.catalogBytes.Store(catalogBytes)
-	c.memory.setReservedBytes(min(catalogBytes, c.getCatalogLimit()) + overflowBytes)
+	c.memory.setReservedBytes(min(catalogBytes, c.getCatalogLimit()))
 }
 
 // GetExcessBytes returns the part of Stats.CatalogBytes that does not fit in Config.MemoryLimitBytes, and that the

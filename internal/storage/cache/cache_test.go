@@ -59,7 +59,7 @@ func getContent(id table.ID, part table.Location) []byte {
 // fill applies claims, completes the downloads, and returns their number.
 func fill(c *cache.Cache, now time.Duration, claims ...cache.Claim) (downloadCount int) {
 	c.Update(now, claims, retention)
-	reserve := func() *cache.Download { return c.ReserveDownload(1<<20, cache.RoleSuccessor) }
+	reserve := func() *cache.Download { return c.ReserveDownload(1<<20, cache.LaneBackground) }
 	for download := reserve(); download != nil; download = reserve() {
 		download.Finish(getContent(download.Table, download.Range))
 		downloadCount++
@@ -210,7 +210,7 @@ func TestRandomUseReturnsRightBytesWithinLimit(t *testing.T) {
 				if running != nil {
 					running.Finish(getContent(running.Table, running.Range))
 				}
-				running = c.ReserveDownload(3*chunkBytes, cache.RoleSuccessor)
+				running = c.ReserveDownload(3*chunkBytes, cache.LaneBackground)
 			default:
 				part := table.Location{Offset: random.Int64N(dataBytes), StoredBytes: 1 + random.IntN(chunkBytes)}
 				if read(t, c, info, part) {
@@ -303,7 +303,8 @@ func TestFullDiskDelaysDownloads(t *testing.T) {
 	files := &cachetest.FileSystem{IsFull: true}
 	c := newCache(t, cache.Config{FileSystem: files})
 	fill(c, 0, newClaim(cache.RoleOwner, newInfo(1)))
-	if fill(c, time.Second) != 0 || len(c.MeasureBacklogs()) > 0 || c.GetDiskError() == nil {
+	downloadCount := fill(c, time.Second)
+	if backlogs, _ := c.MeasureBacklogs(); downloadCount != 0 || len(backlogs) > 0 || c.GetDiskError() == nil {
 		t.Error("expected an error, no download, and no wait for one, right after a failed write")
 	}
 	files.IsFull = false

@@ -52,12 +52,9 @@ type shardCatalog struct {
 
 	priorityTotals
 	// backlogs has the shard's part of each fillQueue.backlogBytes, unless that is 0.
-	backlogs      map[*fillQueue]int64
-	reservedBytes int64
-	// uninspectedCount counts the shard's entries in diskCache.uninspected.
-	uninspectedCount int64
-	// isFullyDemoted says that limitKeys has found no further table to demote.
-	isFullyDemoted bool
+	backlogs map[*fillQueue]int64
+	// downloadingBytes is the size of the running downloads for the working set.
+	downloadingBytes int64
 }
 
 func (d *diskCache) getShard(id record.ShardID) *shardCatalog {
@@ -112,12 +109,10 @@ func (c *Cache) Update(now time.Duration, claims []Claim, retention time.Duratio
 	d.endDelays()
 	d.decayHeat()
 	c.finishRemovals()
-	var overflowBytes int64
 	if c.HasDisk() {
 		d.updateLimit()
-		overflowBytes = d.shrinkOverflow()
 	}
-	c.chargeMemory(overflowBytes)
+	c.chargeMemory()
 }
 
 // applyClaim visits only the tables of the runs that have changed.
@@ -131,7 +126,7 @@ func (d *diskCache) applyClaim(claim Claim) {
 	shard := d.getShard(claim.Shard)
 	previous := shard.runs
 	shard.role, shard.erasedIndex, shard.runs = claim.Role, claim.ErasedIndex, runs
-	shard.claimNumber, shard.isFullyDemoted = shard.claimNumber+1, false
+	shard.claimNumber++
 	for index, run := range runs {
 		kept := slices.IndexFunc(previous, func(other claimedRun) bool {
 			return other.rank == run.rank && slices.Equal(other.tables, run.tables)

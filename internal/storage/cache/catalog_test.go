@@ -77,8 +77,7 @@ func checkTotals(d *diskCache) error {
 		return fmt.Errorf("the node's totals are off by %+v", d.catalogTotals)
 	}
 	for _, shard := range d.shards {
-		if shard.priorityTotals != (priorityTotals{}) || len(shard.backlogs) > 0 ||
-			shard.reservedBytes != 0 || shard.uninspectedCount != 0 {
+		if shard.priorityTotals != (priorityTotals{}) || len(shard.backlogs) > 0 {
 			return fmt.Errorf("the totals of shard %d are off: %+v", shard.id, shard)
 		}
 	}
@@ -122,6 +121,7 @@ func TestTotalsAndQueuesFollowRandomChanges(t *testing.T) {
 			return &table.Info{
 				ID: table.ID{Shard: shard, Number: uint64(number)}, MetadataChecksum: uint32(random.IntN(40) / 39),
 				DataBytes: int64(8+2*number)*chunkBytes + 100, KeyBytes: int64(number) * chunkBytes, MetadataBytes: 500,
+				HasSections: number%3 > 0, HotBytes: int64(number%3*number) * chunkBytes,
 			}
 		}
 		var downloads []*Download
@@ -142,7 +142,7 @@ func TestTotalsAndQueuesFollowRandomChanges(t *testing.T) {
 			case 1:
 				c.AddTable(t.Context(), NewTable{Info: info, Object: data})
 			case 2, 3:
-				if download := c.ReserveDownload(8*chunkBytes, RoleSuccessor); download != nil {
+				if download := c.ReserveDownload(8*chunkBytes, LaneBackground); download != nil {
 					downloads = append(downloads, download)
 				}
 			case 4, 5:
@@ -169,6 +169,12 @@ func TestTotalsAndQueuesFollowRandomChanges(t *testing.T) {
 				t.Fatalf("seed %d, step %d: %v", seed, step, err)
 			}
 		}
+		for _, download := range downloads {
+			download.Finish(data)
+		}
+		if slices.ContainsFunc(c.disk.shards, func(shard *shardCatalog) bool { return shard.downloadingBytes != 0 }) {
+			t.Fatalf("seed %d: a shard has downloadingBytes after all downloads have ended", seed)
+		}
 	}
 }
 
@@ -182,6 +188,7 @@ func createLargeClaims(tableCount int) (claims []Claim) {
 			*run = append(*run, &table.Info{
 				ID:        table.ID{Shard: shard, Number: uint64(index)},
 				DataBytes: 64<<20 - 300<<10, MetadataBytes: 300 << 10, KeyBytes: 1 << 20,
+				HasSections: true, HotBytes: 1 << 20,
 			})
 		}
 		claims = append(claims, Claim{Shard: shard, Role: []Role{RoleOwner, RoleSuccessor}[shard%2], Manifest: m})
@@ -192,27 +199,27 @@ func createLargeClaims(tableCount int) (claims []Claim) {
 func countEntries(c *Cache) int { return len(c.disk.entries) - len(c.disk.freeNumbers) }
 
 func TestOnlyTablesWithChunksHaveEntries(t *testing.T) {
-	const tableCount, indexBytes, storedCount = 13600, 1<<20 + 300<<10, 50
+	const tableCount, indexBytes, storedCount = 13600, 300 << 10, 50
 	c := newNullCache(t, Config{DiskLimitBytes: storedCount * indexBytes, MemoryLimitBytes: 1 << 30})
 	claims, data := createLargeClaims(tableCount), make([]byte, 8<<20)
 	for index := range claims {
 		claims[index].Role = RoleSuccessor
 	}
 	c.Update(0, claims, time.Minute)
-	if backlogs := c.MeasureBacklogs(); countEntries(c) > 0 || len(backlogs) != len(claims) {
+	if backlogs, _ := c.MeasureBacklogs(); countEntries(c) > 0 || len(backlogs) != len(claims) {
 		t.Fatalf("%d tables have entries, and the shards %v have backlogs; expected none and all",
 			countEntries(c), slices.Sorted(maps.Keys(backlogs)))
 	}
-	for download := c.ReserveDownload(8<<20, RoleSuccessor); download != nil; {
+	for download := c.ReserveDownload(8<<20, LaneBackground); download != nil; {
 		download.Finish(data)
-		download = c.ReserveDownload(8<<20, RoleSuccessor)
+		download = c.ReserveDownload(8<<20, LaneBackground)
 	}
 	if count := countEntries(c); count < storedCount*9/10 || count > storedCount {
 		t.Errorf("%d tables have entries, expected about %d", count, storedCount)
 	}
 
 	added := &table.Info{ID: table.ID{Shard: 999}, DataBytes: storedCount * indexBytes, MetadataBytes: 1}
-	added.KeyBytes = added.DataBytes - 1
+	added.DataBytes, added.MetadataBytes = 0, added.DataBytes
 	c.AddTable(t.Context(), NewTable{Info: added, Object: make([]byte, added.SizeBytes())})
 	if count := countEntries(c); count != 1 {
 		t.Errorf("%d tables have entries after one has evicted all others, expected 1", count)
@@ -238,7 +245,7 @@ func TestCatalogIsChargedToMemoryLimit(t *testing.T) {
 func TestReadsOfStoredChunksTakeNoLock(t *testing.T) {
 	c, claims := newNullCache(t, Config{MemoryLimitBytes: 1 << 20}), createLargeClaims(136)
 	c.Update(0, claims[:1], time.Minute)
-	info, download := claims[0].Manifest.Runs[0][0], c.ReserveDownload(8<<20, RoleOwner)
+	info, download := claims[0].Manifest.Runs[0][0], c.ReserveDownload(8<<20, LaneUrgent)
 	download.Finish(make([]byte, download.Range.StoredBytes))
 	c.disk.mutex.Lock()
 	c.memory.mutex.Lock()

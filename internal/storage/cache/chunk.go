@@ -52,7 +52,6 @@ const (
 func (c chunk) getState() chunk          { return c & stateMask }
 func (c chunk) getHeat() uint8           { return uint8(c & maxHeat) }
 func (c chunk) getPredicted() chunkClass { return chunkClass(c & predictedMask >> heatBits) }
-func (c chunk) getClass() chunkClass     { return max(classesByHeat[c.getHeat()], c.getPredicted()) }
 
 func (c chunk) withHeat(heat uint8) chunk { return c&^maxHeat | chunk(min(heat, maxHeat)) }
 
@@ -175,12 +174,6 @@ func (d *diskCache) getContainedChunks(t *cachedTable, part table.Location) chun
 		return chunkRange{start, d.getAllChunks(t).end}
 	}
 	return chunkRange{start, int(part.End() / d.chunkBytes)}
-}
-
-// splitChunks returns the chunks of a table that have only values, and those with keys or metadata.
-func (d *diskCache) splitChunks(info *table.Info) (values, index chunkRange) {
-	index = d.getOverlappingChunks(info.GetKeyLocation().Cover(info.GetMetadataLocation()))
-	return chunkRange{0, index.start}, index
 }
 
 func (d *diskCache) getLocation(chunks chunkRange, fileBytes int64) table.Location {

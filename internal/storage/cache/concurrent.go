@@ -2,7 +2,6 @@ package cache
 
 import (
 	"iter"
-	"sync"
 	"sync/atomic"
 
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -25,20 +24,6 @@ func hashTableID(id table.ID) uint64 {
 
 // selectSlot maps hash to [0, slotCount).
 func selectSlot(hash uint64, slotCount int) int { return int(hash >> 32 * uint64(slotCount) >> 32) }
-
-// concurrentMap is a typed sync.Map.
-type concurrentMap[K comparable, V any] struct{ entries sync.Map }
-
-// get returns the zero V for an absent key.
-func (m *concurrentMap[K, V]) get(key K) V {
-	found, _ := m.entries.Load(key)
-	value, _ := found.(V)
-	return value
-}
-
-func (m *concurrentMap[K, V]) set(key K, value V) { m.entries.Store(key, value) }
-
-func (m *concurrentMap[K, V]) delete(key K) { m.entries.Delete(key) }
 
 // chunkReference has the number of an entry, plus 1, above the index of one of its chunks.
 type chunkReference uint64

@@ -43,9 +43,7 @@ type diskCache struct {
 	stats       atomic.Pointer[DiskStats]
 	index       tableIndex
 	reads       readSet
-	// overflowChunks has the immutable bytes of the chunks that are in memory instead of their files.
-	overflowChunks concurrentMap[overflowKey, []byte]
-	_              cacheLinePadding
+	_           cacheLinePadding
 
 	mutex sync.Mutex
 	// now is the time of the last Update.
@@ -59,7 +57,7 @@ type diskCache struct {
 	entries     []*cachedTable
 	freeNumbers []int32
 	// delayed is in the order of retryAt. uninspected has the entries that canBeInspected.
-	delayed, uninspected, demoted tableQueue
+	delayed, uninspected tableQueue
 	// holes and cleared are the work that unlock does. removals can be many, and wait for finishRemovals.
 	holes             []reservation
 	cleared, removals []*cachedTable
@@ -71,7 +69,6 @@ type diskCache struct {
 	catalogTotals
 	space
 	heatDecay
-	overflow overflowSpace
 	// nextScatteredAt paces the downloads of single chunks for successors.
 	nextScatteredAt time.Duration
 }
@@ -81,10 +78,9 @@ func newDiskCache(config *Config) *diskCache {
 		clusterHash: xxhash.Sum64String(config.ClusterID), chunkBytes: cmp.Or(config.ChunkBytes, pageBytes),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), index: make(tableIndex, 1),
 		shardsByID: map[record.ShardID]*shardCatalog{}, fillQueuesByKey: map[fillKey]*fillQueue{},
-		uninspected: tableQueue{kind: kindLayout}, demoted: tableQueue{kind: kindLayout},
-		space:     space{configuredLimitBytes: config.DiskLimitBytes},
-		heatDecay: heatDecay{counted: map[chunkReference]bool{}},
-		overflow:  overflowSpace{memoryLimitBytes: config.MemoryLimitBytes},
+		uninspected: tableQueue{kind: kindLayout},
+		space:       space{configuredLimitBytes: config.DiskLimitBytes},
+		heatDecay:   heatDecay{counted: map[chunkReference]bool{}},
 	}
 	for level := range d.evictable {
 		d.evictable[level].kind = kindEviction
@@ -172,7 +168,6 @@ func (d *diskCache) canHold(fileBytes int64) bool {
 func (d *diskCache) clearFile(t *cachedTable) {
 	d.changeTable(t, func() {
 		d.setState(t, d.getAllChunks(t), chunkAbsent)
-		d.dropOverflowChunks(t, d.getAllChunks(t))
 		t.generation++
 		if !t.hasFile || t.needsRemoval {
 			return
@@ -302,11 +297,7 @@ func (d *diskCache) write(r reservation, part table.Location, data []byte) {
 		return
 	}
 	err := d.changeChunks(r, chunkStored, func(name string, chunks table.Location) error {
-		rest := d.storeInOverflow(r, part.Slice(data, chunks), chunks.Offset)
-		if len(rest) == 0 {
-			return nil
-		}
-		return d.files.WriteAt(name, rest, chunks.End()-int64(len(rest)))
+		return d.files.WriteAt(name, part.Slice(data, chunks), chunks.Offset)
 	})
 	if errors.Is(err, errStalled) {
 		return

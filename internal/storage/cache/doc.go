@@ -6,8 +6,9 @@
 //
 // The disk holds tables in chunks. One order of priorities (priority.go) decides which: the fill works
 // down it (fill.go), and eviction works up it (space.go). Claims (catalog.go) say which tables count.
-// A chunk's priority follows from its table's role and age, its reads (heat.go), and its rows' ranks (layout.go).
-// A disk that is too small for the owned tables continues in memory (overflow.go).
+// A chunk's priority follows from its table's role and age, its section (layout.go), and its reads (heat.go), which
+// the output of a merge inherits (inheritance.go). The working set is the metadata, the hot sections, and the chunks
+// that are read often. The fill takes it first, and a planned move waits only for that.
 //
 // No regular cost follows the number of tables. Only a table with a file or with heat has an entry (entry.go), whose
 // chunks are run-length encoded (chunk.go). Each change updates the totals and queues (totals.go), and a read of

@@ -25,7 +25,7 @@ func getIdentity(info *table.Info) tableIdentity {
 
 // cachedTable is the entry of a table that has a file, or chunks with heat. A claimed table without one is bare.
 type cachedTable struct {
-	// Reads use the fields through overflowCount without the mutex.
+	// Reads use the fields through number without the mutex.
 	tableIdentity
 	// next continues the chain of tableIndex. It stays valid after the entry's removal, for lookups that are at it.
 	next atomic.Pointer[cachedTable]
@@ -35,8 +35,6 @@ type cachedTable struct {
 	openFile atomic.Pointer[os.File]
 	// number is the entry's index in diskCache.entries.
 	number int32
-	// overflowCount counts the chunks that are in memory instead of the file.
-	overflowCount atomic.Int32
 
 	// The totals and queues depend on the fields through needsRemoval, which change only within changeTable.
 
@@ -46,15 +44,14 @@ type cachedTable struct {
 	chunks chunkMap
 	// usedBytes and missingBytes divide the chunks of each class.
 	usedBytes, missingBytes [chunkClassCount]int32
-	// reservedBytes is the part of usedBytes that is yet to be written, and demotedBytes what limitKeys has taken
-	// from the index.
-	reservedBytes, demotedBytes int32
-	missCount                   int32
+	// reservedBytes is the part of usedBytes that is yet to be written.
+	reservedBytes int32
+	missCount     int32
 	// claimedAt is when isClaimed last changed.
 	claimedAt time.Duration
 	rank
 	isClaimed bool
-	// isUninspected says that the table's layout has yet to be found.
+	// isUninspected says that the table's cold keys have yet to be found.
 	isUninspected bool
 	// isDelayed keeps the fill from the table until retryAt.
 	isDelayed    bool
@@ -115,12 +112,13 @@ func (d *diskCache) addEntry(identity tableIdentity) *cachedTable {
 	return t
 }
 
-// setInfo tells an entry where its index is. It belongs within changeTable.
+// setInfo tells an entry where its sections are. It belongs within changeTable.
 func (d *diskCache) setInfo(t *cachedTable, info *table.Info) {
 	if t.info == nil {
-		_, index := d.splitChunks(info)
-		d.predictClass(t, index, classIndex)
-		t.isUninspected = info.KeyBytes > 0
+		for _, predicted := range d.divideChunks(info) {
+			d.predictClass(t, predicted.chunkRange, predicted.class)
+		}
+		t.isUninspected = hasColdKeys(info)
 	}
 	t.info = info
 }
@@ -173,8 +171,7 @@ func (d *diskCache) removeEntry(t *cachedTable) {
 
 // maybeRemoveEntry makes a claimed table bare if its entry records nothing more than that would.
 func (d *diskCache) maybeRemoveEntry(t *cachedTable) {
-	isUnused := t.isClaimed && !t.isRemoved && !t.hasFile && !t.hasUsedChunks() && t.demotedBytes == 0 &&
-		t.failureCount == 0
+	isUnused := t.isClaimed && !t.isRemoved && !t.hasFile && !t.hasUsedChunks() && t.failureCount == 0
 	if isUnused && !slices.ContainsFunc(t.chunks, func(e extent) bool { return e.getChunk().getHeat() > 0 }) {
 		d.removeEntry(t)
 	}

@@ -11,13 +11,27 @@ import (
 )
 
 const (
-	// maxWholeDownloadBytes is the size up to which a table's values share the GET of its index.
+	// maxWholeDownloadBytes is the size up to which a table's blocks share the GET of its metadata.
 	maxWholeDownloadBytes = 2 << 20
+	// maxGapBytes is the most that a GET takes between two chunks that it is for. It exceeds the values of a stripe.
+	maxGapBytes = 512 << 10
 	// An owner downloads chunks that were read once it lacks minYieldCount, and 1/minYieldDivisor of their table.
 	minYieldCount, minYieldDivisor = 8, 256
 	// scatteredInterval separates the GETs that take only the chunks that a successor's owner has read. They
 	// never end, unlike the rest of the fill, so they get a small part of the bucket's request rate.
 	scatteredInterval = 500 * time.Millisecond
+)
+
+// Lane selects the downloads that ReserveDownload considers.
+type Lane int
+
+// The lanes.
+const (
+	// LaneUrgent has the working set of the owned shards, whose every miss is a GET that a user waits for.
+	LaneUrgent Lane = iota
+	// LaneBackground has all downloads.
+	LaneBackground
+	LaneCount
 )
 
 // Download is a range of a table for which the disk has reserved room. Its holder must call Finish.
@@ -27,18 +41,21 @@ type Download struct {
 
 	disk     *diskCache
 	reserved reservation
+	// workingSetBytes is its part of shardCatalog.downloadingBytes.
+	workingSetBytes int64
 }
 
 // Finish stores the bytes of Range, or ends the reservation if data is too short.
 func (l *Download) Finish(data []byte) {
 	d := l.disk
-	if len(data) >= l.Range.StoredBytes {
+	isComplete := len(data) >= l.Range.StoredBytes
+	if isComplete {
 		d.write(l.reserved, l.Range, data)
-		return
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if l.reserved.isValid() {
+	l.reserved.table.shard.downloadingBytes -= l.workingSetBytes
+	if !isComplete && l.reserved.isValid() {
 		for _, chunks := range l.reserved.ranges {
 			d.setState(l.reserved.table, chunks, chunkAbsent)
 		}
@@ -68,8 +85,8 @@ type fillKey struct {
 	// class is the most important of which the table lacks chunks. The disk must have room at priority for them.
 	class    chunkClass
 	priority priority
-	// isUninspected is false for classIndex, which does not depend on the layout.
-	isUninspected bool
+	// isUninspected is false in the working set, which does not depend on the inspection.
+	isUninspected, isInWorkingSet bool
 }
 
 // fillQueue has the entries of one fillKey, the most missed first, and otherwise in the order of their IDs.
@@ -78,11 +95,6 @@ type fillQueue struct {
 	tableQueue
 	// backlogBytes is the size of the chunks that those lack, and the bare tables of the key.
 	backlogBytes int64
-}
-
-// isChosenByReads reports whether only heat gives a chunk the class.
-func (class chunkClass) isChosenByReads() bool {
-	return class == classNear || class >= classRead && class <= classHot
 }
 
 // findFillKey requires a claimed table.
@@ -95,6 +107,7 @@ func (d *diskCache) findFillKey(t *cachedTable) (key fillKey, isMissing bool) {
 		// A miss costs a GET only if it happens, so an owner's GET in advance must prevent many, as after a failover.
 		isWorthGet := next.class > classRead &&
 			int64(missingBytes) >= max(t.sizeBytes/minYieldDivisor, minYieldCount*d.chunkBytes)
+		next.isInWorkingSet = t.isInWorkingSet(next.class)
 		if t.role == RoleOwner && next.class.isChosenByReads() && !isWorthGet {
 			next.priority = t.getPriority(classCold)
 		}
@@ -102,7 +115,7 @@ func (d *diskCache) findFillKey(t *cachedTable) (key fillKey, isMissing bool) {
 			key, isMissing = next, true
 		}
 	}
-	key.isUninspected = t.isUninspected && key.class != classIndex
+	key.isUninspected = t.isUninspected && !key.isInWorkingSet
 	return key, isMissing && !t.needsRemoval && !t.isDelayed
 }
 
@@ -160,11 +173,6 @@ func (d *diskCache) isPaced(q *fillQueue, room *fillRoom) bool {
 	return q.role == RoleSuccessor && q.class.isChosenByReads() && room[q.getPriority(classCold)] < d.chunkBytes
 }
 
-// awaitsOwnedLayouts reports whether owned values will take the free space as soon as their keys have been inspected.
-func (d *diskCache) awaitsOwnedLayouts() bool {
-	return d.isScarce && d.owned.TotalBytes > d.limitBytes && d.owned.uninspectedCount > 0
-}
-
 // getFirstKey orders queues of equal priority. Bare tables come last.
 func (q *fillQueue) getFirstKey() int64 {
 	if q.Len() == 0 {
@@ -173,16 +181,14 @@ func (q *fillQueue) getFirstKey() int64 {
 	return q.items[0].key
 }
 
-func (d *diskCache) selectFillQueue(minRole Role, room *fillRoom) (best *fillQueue) {
-	if d.awaitsOwnedLayouts() {
-		minRole = max(minRole, RoleIncoming)
-	}
+func (d *diskCache) selectFillQueue(lane Lane, room *fillRoom) (best *fillQueue) {
 	for _, q := range d.fillQueues {
-		if !d.canFill(q, room) || q.role < minRole || d.now < d.nextScatteredAt && d.isPaced(q, room) {
+		isInLane := lane == LaneBackground || q.role == RoleOwner && q.isInWorkingSet
+		if !d.canFill(q, room) || !isInLane || d.now < d.nextScatteredAt && d.isPaced(q, room) {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(q.priority, best.priority),
-			cmp.Compare(best.getFirstKey(), q.getFirstKey()), cmp.Compare(q.age, best.age)) > 0 {
+			cmp.Compare(best.getFirstKey(), q.getFirstKey())) > 0 {
 			best = q
 		}
 	}
@@ -202,14 +208,14 @@ func (d *diskCache) addBareTable(q *fillQueue) {
 	}
 }
 
-// ReserveDownload returns the most important range of at most maxBytes that the disk lacks, or nil. It considers
-// the shards of minRole and above. Among equals, it prefers the table that reads have missed most.
-func (c *Cache) ReserveDownload(maxBytes int64, minRole Role) *Download {
+// ReserveDownload returns the most important range of at most maxBytes that the disk lacks, or nil. Among equals,
+// it prefers the table that reads have missed most.
+func (c *Cache) ReserveDownload(maxBytes int64, lane Lane) *Download {
 	d := c.disk
 	d.mutex.Lock()
 	defer d.unlock()
 	room := d.measureFillRoom()
-	q := d.selectFillQueue(minRole, &room)
+	q := d.selectFillQueue(lane, &room)
 	if q == nil {
 		return nil
 	}
@@ -228,44 +234,70 @@ func (c *Cache) ReserveDownload(maxBytes int64, minRole Role) *Download {
 		return nil
 	}
 	span := chunkRange{reserved.ranges[0].start, reserved.ranges[len(reserved.ranges)-1].end}
-	return &Download{Table: t.id, Range: d.getLocation(span, t.sizeBytes), disk: d, reserved: reserved}
+	download := &Download{Table: t.id, Range: d.getLocation(span, t.sizeBytes), disk: d, reserved: reserved}
+	if q.isInWorkingSet {
+		download.workingSetBytes = int64(download.Range.StoredBytes)
+		t.shard.downloadingBytes += download.workingSetBytes
+	}
+	return download
 }
 
-// selectWindow returns the chunks that may share a GET with a table's first absent one of class.
-func (d *diskCache) selectWindow(t *cachedTable, class chunkClass, maxBytes int64, room *fillRoom) chunkRange {
-	all := d.getAllChunks(t)
-	first, maxCount := all.end, int(max(maxBytes/d.chunkBytes, 1))
-	for equal, c := range t.chunks.iterate(all) {
-		if c.getState() == chunkAbsent && c.getClass() == class {
-			first = equal.start
-			break
+// selectWindowClass returns the lowest class of the chunks for which a download for class extends its range. The working
+// set comes without the rest, and large metadata by itself, so that neither waits for more bytes than it needs.
+func (d *diskCache) selectWindowClass(t *cachedTable, class chunkClass, maxBytes int64, room *fillRoom) chunkClass {
+	hasRoom := room[t.getPriority(classCold)] >= min(maxBytes, t.sizeBytes+pageBytes)
+	wholeBytes := min(maxBytes, maxWholeDownloadBytes)
+	switch {
+	case hasRoom && (class < classHotSection || t.sizeBytes <= wholeBytes):
+		return classCold
+	case class == classMetadata && t.sizeBytes-t.info.GetHotLocation().Offset > wholeBytes:
+		return classMetadata
+	case class >= classHotSection && t.info.HasSections:
+		return classHotSection
+	}
+	return min(class, classDeepKeys)
+}
+
+// selectWindow returns the chunks that share a GET with a table's first absent one of class.
+func (d *diskCache) selectWindow(t *cachedTable, class chunkClass, maxBytes int64, room *fillRoom) (window chunkRange) {
+	minClass, hasClass := d.selectWindowClass(t, class, maxBytes, room), false
+	maxCount, maxGapCount := int(max(maxBytes/d.chunkBytes, 1)), int(maxGapBytes/d.chunkBytes)
+	for equal, c := range t.chunks.iterate(d.getAllChunks(t)) {
+		for c.getState() == chunkAbsent && c.getClass() >= minClass && !equal.isEmpty() {
+			if window.isEmpty() || equal.start-window.end > maxGapCount || equal.start >= window.start+maxCount {
+				if hasClass {
+					return window
+				}
+				window.start = equal.start
+			}
+			window.end = min(equal.end, window.start+maxCount)
+			equal.start, hasClass = window.end, hasClass || c.getClass() == class
 		}
 	}
-	// Aligned windows divide a table into the fewest GETs.
-	hasRoom := room[t.getPriority(classCold)] >= min(maxBytes, t.sizeBytes+pageBytes)
-	if hasRoom && (class != classIndex || t.sizeBytes <= min(maxBytes, maxWholeDownloadBytes)) {
-		first = first / maxCount * maxCount
-	}
-	return chunkRange{first, min(first+maxCount, all.end)}
+	return window
 }
 
-// MeasureBacklogs returns the shards with tables of which the fill has yet to store something, each with the bytes
-// of those tables that are not stored.
-func (c *Cache) MeasureBacklogs() map[record.ShardID]int64 {
+// MeasureBacklogs returns the shards of whose working set the fill has yet to store something, each with the bytes
+// that its tables lack. hasWork also covers the rest of the fill.
+func (c *Cache) MeasureBacklogs() (backlogs map[record.ShardID]int64, hasWork bool) {
 	d := c.disk
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	backlogs, room := map[record.ShardID]int64{}, d.measureFillRoom()
 	for _, shard := range d.shards {
-		backlogBytes := shard.reservedBytes
+		backlogBytes := shard.downloadingBytes
 		for q, sizeBytes := range shard.backlogs {
-			if d.canFill(q, &room) || d.isScarce && q.isUninspected {
+			if q.isInWorkingSet && d.canFill(q, &room) {
 				backlogBytes += sizeBytes
 			}
 		}
-		if backlogBytes > 0 || d.isScarce && shard.uninspectedCount > 0 {
+		if backlogBytes > 0 {
 			backlogs[shard.id] = backlogBytes
 		}
 	}
-	return backlogs
+	return backlogs, d.isFilling(&room) || d.isScarce && d.uninspected.Len() > 0
+}
+
+func (d *diskCache) isFilling(room *fillRoom) bool {
+	return slices.ContainsFunc(d.fillQueues, func(q *fillQueue) bool { return d.canFill(q, room) })
 }

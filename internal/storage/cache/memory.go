@@ -52,7 +52,7 @@ type memoryCache struct {
 	elements  map[table.ID]map[int64]*list.Element
 	// newTables has the keys that were added to elements since the last takeNewTables.
 	newTables map[table.ID]bool
-	// reservedBytes is the part of limitBytes that the catalog and the disk's overflow have.
+	// reservedBytes is the part of limitBytes that the catalog has.
 	reservedBytes int64
 	_             cacheLinePadding
 }

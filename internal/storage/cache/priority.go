@@ -3,69 +3,103 @@ package cache
 import (
 	"slices"
 
-	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
-// priority orders all chunks, from the first to be evicted. journal/disk-cache.md has the hit rates behind it.
-type priority uint8
-
-const (
-	// priorityReleased is for shards that have left the node.
-	priorityReleased priority = iota
-	prioritySuccessorOld
-	prioritySuccessorNewer
-	priorityOwnedOld
-	priorityOwnedNewer
-	prioritySuccessorRead
-	prioritySuccessorIndex
-	// priorityOwnedNear is for the chunks that were fetched with one that a read needed.
-	priorityOwnedNear
-	// The four priorities of pages are for unread values, by the reads that their ranks predict.
-	priorityOwnedLongPage
-	// priorityOwnedDeepKeys is for the unread keys far below the highest of their collection.
-	priorityOwnedDeepKeys
-	priorityOwnedMediumPage
-	priorityOwnedShortPage
-	priorityOwnedSeveralPages
-	// priorityOwnedRead is for chunks that one read has needed, and for the newest runs.
-	priorityOwnedRead
-	// priorityAdopted is for the files of an earlier process, until their shards' manifests are loaded.
-	priorityAdopted
-	priorityOwnedReread
-	priorityOwnedWarm
-	priorityOwnedWarmer
-	priorityOwnedHot
-	priorityOwnedIndex
-	// priorityOwnedHeads is highest, because a shard has heads only if the disk may be too small for its keys.
-	priorityOwnedHeads
-	priorityCount
-)
-
-// chunkClass is what a chunk adds to its table's role and age in its priority.
+// chunkClass estimates how often a chunk is read, from the part of its table that it is in and from its heat.
 type chunkClass uint8
 
 const (
+	// classCold is for values outside the hot section.
 	classCold chunkClass = iota
+	// classNear is for those that were fetched with one that a read needed.
 	classNear
-	classLongPage
+	// classShallowKeys is for the cold keys that are nearest to the hot rows of their collection. A collection that has
+	// no others is small, so each of its keys gets more of its conditions.
 	classDeepKeys
-	classMediumPage
-	classShortPage
-	classSeveralPages
+	classShallowKeys
 	classRead
 	classReread
-	classWarm
-	classWarmer
-	classHot
-	// classIndex is for keys and metadata.
-	classIndex
+	// classHotSection is for first pages. It and the classes above it are the working set.
+	classHotSection
+	classFrequent
+	classFrequent2
+	classFrequent3
+	classMostFrequent
+	classMetadata
 	chunkClassCount
 )
 
-var classesByHeat = [maxHeat + 1]chunkClass{
-	classCold, classNear, classRead, classReread, classWarm, classWarm, classWarmer, classWarmer,
-	classWarmer, classWarmer, classHot, classHot, classHot, classHot, classHot, classHot,
+// maxHeatBonus is the highest of heatBonuses.
+const maxHeatBonus = 2
+
+// heatBonuses counts a read as more where the layout predicts further ones.
+var heatBonuses = [chunkClassCount]uint8{classDeepKeys: 1, classShallowKeys: 1, classHotSection: maxHeatBonus}
+
+var classesByHeat = [maxHeat + maxHeatBonus + 1]chunkClass{
+	classCold, classNear, classRead, classReread, classFrequent, classFrequent, classFrequent2, classFrequent2,
+	classFrequent2, classFrequent3, classFrequent3, classFrequent3, classFrequent3, classMostFrequent,
+	classMostFrequent, classMostFrequent, classMostFrequent, classMostFrequent,
+}
+
+func (c chunk) getClass() chunkClass {
+	predicted := c.getPredicted()
+	if c.getHeat() == 0 {
+		return predicted
+	}
+	return max(predicted, classesByHeat[c.getHeat()+heatBonuses[predicted]])
+}
+
+// isChosenByReads reports whether only heat gives a chunk the class.
+func (class chunkClass) isChosenByReads() bool {
+	return class == classNear || class >= classRead && class != classHotSection && class != classMetadata
+}
+
+// priority orders all chunks, from the first to be evicted. journal/working-set.md has the hit rates behind it.
+type priority uint8
+
+// A successor's working set outranks all of an owner's chunks that are not in its own, which reserves its share. If
+// the disk cannot hold both, the successor keeps what is read about twice as often as what the owner keeps.
+const (
+	// priorityReleased is for shards that have left the node.
+	priorityReleased priority = iota
+	prioritySuccessorCold
+	priorityOwnedCold
+	prioritySuccessorKeys
+	priorityOwnedNear
+	priorityOwnedDeepKeys
+	priorityOwnedShallowKeys
+	priorityOwnedRead
+	priorityOwnedReread
+	prioritySuccessorHotSection
+	prioritySuccessorFrequent
+	priorityOwnedHotSection
+	prioritySuccessorFrequent2
+	// priorityAdopted is for the files of an earlier process, until their shards' manifests are loaded.
+	priorityAdopted
+	priorityOwnedFrequent
+	prioritySuccessorFrequent3
+	priorityOwnedFrequent2
+	prioritySuccessorMostFrequent
+	priorityOwnedFrequent3
+	priorityOwnedMostFrequent
+	priorityOwnedMetadata
+	priorityCount
+)
+
+var prioritiesByClass = [chunkClassCount]struct{ owned, successor priority }{
+	classCold:         {priorityOwnedCold, prioritySuccessorCold},
+	classNear:         {priorityOwnedNear, prioritySuccessorCold},
+	classDeepKeys:     {priorityOwnedDeepKeys, prioritySuccessorKeys},
+	classShallowKeys:  {priorityOwnedShallowKeys, prioritySuccessorKeys},
+	classRead:         {priorityOwnedRead, prioritySuccessorKeys},
+	classReread:       {priorityOwnedReread, prioritySuccessorKeys},
+	classHotSection:   {priorityOwnedHotSection, prioritySuccessorHotSection},
+	classFrequent:     {priorityOwnedFrequent, prioritySuccessorFrequent},
+	classFrequent2:    {priorityOwnedFrequent2, prioritySuccessorFrequent2},
+	classFrequent3:    {priorityOwnedFrequent3, prioritySuccessorFrequent3},
+	classMostFrequent: {priorityOwnedMostFrequent, prioritySuccessorMostFrequent},
+	classMetadata:     {priorityOwnedMetadata, prioritySuccessorMostFrequent},
 }
 
 // Role says why a node keeps a shard's tables.
@@ -82,67 +116,29 @@ const (
 	roleAdopted
 )
 
-// age places a table within its shard.
-type age uint8
+// rank is what a claim says about a table.
+type rank struct {
+	role Role
+	// isRecent is true for the runs within the newest sixteenth of the shard's bytes. All of their chunks count as
+	// read, which also spares the next merge its GETs.
+	isRecent bool
+}
 
-const (
-	ageOld age = iota
-	// ageNewer and ageNewest are for the runs within the newest quarter and sixteenth of the shard's bytes.
-	ageNewer
-	ageNewest
-	// ageHeads is for the heads of table format 2, and the tables written since.
-	ageHeads
-)
-
-// A chunk has the higher of the priorities for its table's age and for its class.
-type rolePriorities struct{ owned, successor priority }
-
-var (
-	prioritiesByAge = [...]rolePriorities{
-		ageOld:    {priorityOwnedOld, prioritySuccessorOld},
-		ageNewer:  {priorityOwnedNewer, prioritySuccessorNewer},
-		ageNewest: {priorityOwnedRead, prioritySuccessorRead},
-		ageHeads:  {priorityOwnedHeads, prioritySuccessorRead},
+func (r rank) getPriority(class chunkClass) priority {
+	if r.isRecent {
+		class = max(class, classRead)
 	}
-	prioritiesByClass = [chunkClassCount]rolePriorities{
-		classCold:         {priorityOwnedOld, prioritySuccessorOld},
-		classNear:         {priorityOwnedNear, prioritySuccessorOld},
-		classDeepKeys:     {priorityOwnedDeepKeys, prioritySuccessorRead},
-		classLongPage:     {priorityOwnedLongPage, prioritySuccessorNewer},
-		classMediumPage:   {priorityOwnedMediumPage, prioritySuccessorNewer},
-		classShortPage:    {priorityOwnedShortPage, prioritySuccessorRead},
-		classSeveralPages: {priorityOwnedSeveralPages, prioritySuccessorRead},
-		classRead:         {priorityOwnedRead, prioritySuccessorNewer},
-		classWarm:         {priorityOwnedWarm, prioritySuccessorRead},
-		classReread:       {priorityOwnedReread, prioritySuccessorRead},
-		classWarmer:       {priorityOwnedWarmer, prioritySuccessorRead},
-		classHot:          {priorityOwnedHot, prioritySuccessorRead},
-		classIndex:        {priorityOwnedIndex, prioritySuccessorIndex},
-	}
-)
-
-func getPriority(role Role, tableAge age, class chunkClass) priority {
-	switch role {
+	switch r.role {
 	case RoleNone:
 		return priorityReleased
 	case roleAdopted:
 		return priorityAdopted
 	case RoleSuccessor:
-		return max(prioritiesByAge[tableAge].successor, prioritiesByClass[class].successor)
+		return prioritiesByClass[class].successor
 	default:
-		return max(prioritiesByAge[tableAge].owned, prioritiesByClass[class].owned)
+		return prioritiesByClass[class].owned
 	}
 }
-
-// rank is what a claim says about a table.
-type rank struct {
-	role Role
-	age  age
-	// isResident is for DiskStats.ResidentBytes.
-	isResident bool
-}
-
-func (r rank) getPriority(class chunkClass) priority { return getPriority(r.role, r.age, class) }
 
 // listClaimedRuns returns the runs that reads use or will use, the newest first.
 func listClaimedRuns(claim Claim) (claimed []claimedRun) {
@@ -150,39 +146,28 @@ func listClaimedRuns(claim Claim) (claimed []claimedRun) {
 	if m == nil {
 		return nil
 	}
-	runs, ages := slices.Clone(m.Runs), listRunAges(m.Runs)
+	recentCount := countRecentRuns(m.Runs)
+	for index, run := range m.Runs {
+		claimed = append(claimed, claimedRun{tables: run, rank: rank{claim.Role, index < recentCount}})
+	}
 	for _, merge := range m.Merges {
-		runs = append(runs, merge.Output.Main, merge.Output.Overflow)
-		ages = append(ages, ages[merge.End-1], ageOld)
+		claimed = append(claimed,
+			claimedRun{tables: merge.Output.Main, rank: rank{claim.Role, merge.End <= recentCount}},
+			claimedRun{tables: merge.Output.Overflow, rank: rank{role: claim.Role}})
 	}
-	headsRun, headsIndex := heads.GetTrusted(m)
-	runs, ages = append(runs, headsRun, m.NextHeads.Run), append(ages, ageHeads, ageNewest)
-	for index, run := range runs {
-		if headsIndex > 0 && index < len(m.Runs) && run.Summarize().MaxIndex > headsIndex {
-			ages[index] = ageHeads
-		}
-		if len(run) > 0 {
-			isResident := ages[index] == ageHeads || m.HeadsIndex == 0
-			claimed = append(claimed, claimedRun{tables: run, rank: rank{claim.Role, ages[index], isResident}})
-		}
-	}
-	return claimed
+	return slices.DeleteFunc(claimed, func(run claimedRun) bool { return len(run.tables) == 0 })
 }
 
-func listRunAges(runs []manifest.Run) []age {
-	const newerDivisor, newestDivisor = 4, 16
-	var totalBytes, newerBytes int64
+func countRecentRuns(runs []manifest.Run) (count int) {
+	const recentDivisor = 16
+	var totalBytes, recentBytes int64
 	for _, run := range runs {
 		totalBytes += run.SizeBytes()
 	}
-	ages := make([]age, len(runs))
-	for index, run := range runs {
-		newerBytes += run.SizeBytes()
-		if newerBytes <= totalBytes/newestDivisor {
-			ages[index] = ageNewest
-		} else if newerBytes <= totalBytes/newerDivisor {
-			ages[index] = ageNewer
+	for ; count < len(runs); count++ {
+		if recentBytes += runs[count].SizeBytes(); recentBytes > totalBytes/recentDivisor {
+			break
 		}
 	}
-	return ages
+	return count
 }

@@ -9,7 +9,7 @@ const (
 	// kindFill is for the fill's queues, diskCache.delayed, and each shard's unclaimed entries.
 	kindFill queueKind = iota
 	kindEviction
-	// kindLayout is for diskCache.uninspected and diskCache.demoted.
+	// kindLayout is for diskCache.uninspected.
 	kindLayout
 	queueKindCount
 )

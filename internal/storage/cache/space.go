@@ -20,8 +20,7 @@ const (
 type space struct {
 	// configuredLimitBytes is 0 for the default, which follows the free space.
 	configuredLimitBytes int64
-	// limitBytes is fileLimitBytes plus the limit of the overflow.
-	limitBytes, fileLimitBytes int64
+	limitBytes           int64
 	// initialSpaceBytes is what the cache could have taken when it was opened.
 	initialSpaceBytes int64
 	// isScarce says that the claimed tables fill most of the limit, or exceed it.
@@ -55,12 +54,9 @@ func (d *diskCache) updateLimit() {
 		d.lastErr.Store(&err)
 		return
 	}
-	d.fileLimitBytes = d.computeLimit(freeBytes + d.sumFileBytes())
-	d.overflow.limitBytes = d.computeOverflowLimit()
-	d.limitBytes = d.fileLimitBytes + d.overflow.limitBytes
-	d.limitKeys()
+	d.limitBytes = d.computeLimit(freeBytes + d.sumUsedBytes(0))
 	d.makeRoom(priorityCount)
-	d.isScarce = d.owned.TotalBytes+d.followed.TotalBytes > d.fileLimitBytes/8*7
+	d.isScarce = d.owned.TotalBytes+d.followed.TotalBytes > d.limitBytes/8*7
 	d.publishStats()
 }
 
@@ -83,8 +79,8 @@ func (d *diskCache) getFillRoom(needed priority) int64 {
 	return d.getLimitBytes() - d.getLimitBytes()/fillMarginDivisor - d.sumUsedBytes(needed)
 }
 
-// getReplacementRoom is getFillRoom for bytes that cost no further GET. Those of reads and of the newest
-// runs also displace older chunks of their own priority.
+// getReplacementRoom is getFillRoom for bytes that cost no further GET. Those of owned shards also displace older
+// chunks of their own priority, unless they are cold.
 func (d *diskCache) getReplacementRoom(needed priority) int64 {
 	if needed >= priorityOwnedNear {
 		needed++
@@ -183,12 +179,7 @@ func (d *diskCache) evictChunks(t *cachedTable, victim priority, maxBytes int64)
 			}
 			chunks = d.limitChunks(t, chunks, maxBytes-evictedBytes+d.chunkBytes-1)
 			d.setState(t, chunks, chunkEvicted)
-			d.dropOverflowChunks(t, chunks)
-			for inFile, c := range t.chunks.iterate(chunks) {
-				if c.getState() == chunkEvicted {
-					evicted.ranges = appendRange(evicted.ranges, inFile)
-				}
-			}
+			evicted.ranges = appendRange(evicted.ranges, chunks)
 			if evictedBytes += d.getAllocatedBytes(t, chunks); evictedBytes >= maxBytes {
 				t.evictionIndex = int32(chunks.end)
 				break

@@ -1,9 +1,6 @@
 package cache
 
-import (
-	"cmp"
-	"slices"
-)
+import "cmp"
 
 // Warmth is the size of some tables, and the part of it that is on disk.
 type Warmth struct{ TotalBytes, StoredBytes int64 }
@@ -23,8 +20,8 @@ type DiskStats struct {
 	Owned, Successor Warmth
 	// IndexBytes is the size of the owned shards' keys and metadata.
 	IndexBytes int64
-	// ResidentBytes is the size of the owned shards' heads and later tables, and of those that have no heads.
-	ResidentBytes int64
+	// WorkingSetBytes is the size of their metadata, their hot sections, and what is read often.
+	WorkingSetBytes int64
 	// IsFilling says that the fill has more to store.
 	IsFilling bool
 }
@@ -55,8 +52,8 @@ func (c *Cache) GetStats() Stats {
 func (d *diskCache) publishStats() {
 	room := d.measureFillRoom()
 	d.stats.Store(&DiskStats{
-		DiskBytes: d.sumFileBytes(), DiskLimitBytes: d.fileLimitBytes, Owned: d.owned.Warmth, Successor: d.followed,
-		IndexBytes: d.owned.indexBytes + d.owned.demotedBytes, ResidentBytes: d.owned.residentBytes,
-		IsFilling: slices.ContainsFunc(d.fillQueues, func(q *fillQueue) bool { return d.canFill(q, &room) }),
+		DiskBytes: d.sumUsedBytes(0), DiskLimitBytes: d.limitBytes, Owned: d.owned.Warmth, Successor: d.followed,
+		IndexBytes: d.owned.indexBytes, WorkingSetBytes: d.owned.workingSetBytes,
+		IsFilling: d.isFilling(&room),
 	})
 }

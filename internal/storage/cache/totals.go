@@ -28,11 +28,7 @@ func (p *priorityTotals) sumUsedBytes(lowest priority) (sizeBytes int64) {
 // ownedTotals sums over the claimed tables of RoleOwner.
 type ownedTotals struct {
 	Warmth
-	fileBytes, metadataBytes, residentBytes int64
-	// indexBytes excludes demotedBytes.
-	indexBytes, demotedBytes int64
-	// uninspectedCount excludes delayed tables.
-	uninspectedCount int64
+	indexBytes, workingSetBytes int64
 }
 
 // catalogTotals sums over all entries and bare tables.
@@ -92,11 +88,11 @@ func (d *diskCache) countBareTable(shard *shardCatalog, claimed claimedTable, si
 	}
 	t := cachedTable{
 		tableIdentity: getIdentity(claimed.info), shard: shard, info: claimed.info, rank: claimed.rank,
-		isClaimed: true, isUninspected: claimed.info.KeyBytes > 0,
+		isClaimed: true, isUninspected: hasColdKeys(claimed.info),
 	}
-	values, index := d.splitChunks(claimed.info)
-	t.missingBytes[classCold] = int32(d.getAllocatedBytes(&t, values))
-	t.missingBytes[classIndex] = int32(d.getAllocatedBytes(&t, index))
+	for _, predicted := range d.divideChunks(claimed.info) {
+		t.missingBytes[predicted.class] = int32(d.getAllocatedBytes(&t, predicted.chunkRange))
+	}
 	d.countTable(&t, sign)
 }
 
@@ -119,32 +115,30 @@ func (d *diskCache) countTable(t *cachedTable, sign int64) *fillQueue {
 		}
 		usedBytes, missingBytes = usedBytes+used, missingBytes+missing
 	}
-	t.shard.reservedBytes += sign * int64(t.reservedBytes)
 	if !t.isClaimed {
 		return nil
 	}
 	warmth := &d.followed
 	if t.role == RoleOwner {
 		warmth = &d.owned.Warmth
-		d.owned.countTable(t, sign)
+		d.owned.indexBytes += sign * (t.info.KeyBytes + t.info.MetadataBytes)
+		d.owned.workingSetBytes += sign * t.sumWorkingSetBytes()
 	}
 	warmth.TotalBytes += usedBytes + missingBytes
 	warmth.StoredBytes += usedBytes - sign*int64(t.reservedBytes)
-	if t.canBeInspected() {
-		t.shard.uninspectedCount += sign
-	}
 	return d.countBacklog(t, missingBytes)
 }
 
-func (o *ownedTotals) countTable(t *cachedTable, sign int64) {
-	o.fileBytes += sign * t.sizeBytes
-	o.metadataBytes += sign * t.info.MetadataBytes
-	o.indexBytes += sign * int64(t.sumIndexBytes())
-	o.demotedBytes += sign * int64(t.demotedBytes)
-	if t.isResident {
-		o.residentBytes += sign * t.sizeBytes
+// isInWorkingSet requires a claimed table. One of an earlier format has first pages anywhere.
+func (t *cachedTable) isInWorkingSet(class chunkClass) bool {
+	return class >= classHotSection || !t.info.HasSections
+}
+
+func (t *cachedTable) sumWorkingSetBytes() (sizeBytes int64) {
+	for class := range chunkClassCount {
+		if t.isInWorkingSet(class) {
+			sizeBytes += int64(t.usedBytes[class] + t.missingBytes[class])
+		}
 	}
-	if t.isUninspected && !t.isDelayed {
-		o.uninspectedCount += sign
-	}
+	return sizeBytes
 }

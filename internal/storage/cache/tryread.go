@@ -11,9 +11,18 @@ func (c *Cache) TryReadDisk(info *table.Info, part table.Location, dst []byte) b
 	}
 	d := c.disk
 	d.reads.addChunks(t, chunks)
-	return d.copyPart(t, chunks, part.Offset, dst[:part.StoredBytes], func(dst []byte, offset int64) bool {
-		return d.tryReadTable(t, dst, offset)
-	})
+	return d.tryReadTable(t, dst[:part.StoredBytes], part.Offset)
+}
+
+// RecordMemoryHit counts a read of a part that is decoded in memory. The most read parts would otherwise look unread
+// to the disk, and to a successor. The event loop may call it.
+func (c *Cache) RecordMemoryHit(info *table.Info, part table.Location) {
+	if c.HasDisk() {
+		t := c.disk.findTable(info)
+		if chunks, isValid := c.disk.findChunks(t, part); isValid {
+			c.disk.reads.addChunks(t, chunks)
+		}
+	}
 }
 
 // tryReadTable is TryReadAt, without the directory's lookup of the name while the file stays open.

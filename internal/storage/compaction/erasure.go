@@ -36,15 +36,13 @@ func FindDeletions(source *reader.Source, m *manifest.Manifest) (map[string]uint
 // account's name too, since its deletion has nothing to hide once they are applied. Only the history
 // keeps the deletion, so a table that it shares with a run can have two steps.
 func PlanErasure(source *reader.Source, m *manifest.Manifest, deletions map[string]uint64) ([]*Step, error) {
-	steps, err := planTableErasures(source, m.ListCurrentTables(), Rules{deletions: deletions, KeepsVersions: true})
+	// The commit drops any heads.
+	current := *m
+	current.DropHeads()
+	steps, err := planTableErasures(source, current.ListCurrentTables(),
+		Rules{deletions: deletions, KeepsVersions: true})
 	if err != nil {
 		return nil, err
-	}
-	headTables := slices.Concat(m.Heads, m.NextHeads.Run)
-	for _, step := range steps {
-		step.IsInHeads = slices.ContainsFunc(headTables, func(info *table.Info) bool {
-			return info.ID == step.Replaces
-		})
 	}
 	historySteps, err := planTableErasures(source, m.History.ListTables(),
 		Rules{deletions: deletions, KeepsVersions: true, keepsDeletions: true})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
-	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/history"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
@@ -78,19 +77,6 @@ func (p *partitioner) addTable(metadata *table.Metadata, bounds *row.Range) {
 	}
 }
 
-func mayBeCutoff(key *row.Key) bool {
-	return len(key.Collection) > 0 && heads.IsCutoff(&row.Row{Key: *key})
-}
-
-// adjustBoundary returns the first key from key on at which a step may end. A record and its cutoff row belong to
-// the same step, because a rewrite of the heads can turn the former into the latter.
-func adjustBoundary(key row.Key) row.Key {
-	if mayBeCutoff(&key) {
-		key.Name = row.GetSuccessor(key.Name)
-	}
-	return key
-}
-
 // createSteps returns steps of equal size that cover bounds.
 func (p *partitioner) createSteps(source *input, bounds row.Range) []*Step {
 	slices.SortStableFunc(p.samples, func(a, b sample) int { return a.key.Compare(&b.key) })
@@ -103,7 +89,6 @@ func (p *partitioner) createSteps(source *input, bounds row.Range) []*Step {
 	steps := []*Step{last}
 	for index, next := range p.samples {
 		last.InputBytes += next.sizeBytes
-		next.key = adjustBoundary(next.key)
 		if last.InputBytes >= stepBytes && index+1 < len(p.samples) &&
 			next.key.Compare(&last.bounds.Start) > 0 && next.key.Compare(&bounds.End) < 0 {
 			last.bounds.End = next.key
@@ -174,7 +159,7 @@ func (r MergeRange) selectTables(runs []manifest.Run) (bounds row.Range, tables 
 	for _, info := range tables {
 		r.SizeBytes -= info.SizeBytes()
 		if r.SizeBytes <= 0 && info.Last.Compare(&tables[len(tables)-1].Last) < 0 {
-			bounds.End = adjustBoundary(info.GetRange().End)
+			bounds.End = info.GetRange().End
 			break
 		}
 	}

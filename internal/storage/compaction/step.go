@@ -93,8 +93,6 @@ type Step struct {
 	// Replaces is the table that a step of an erasure rewrites, in the history or outside it.
 	Replaces    table.ID
 	IsInHistory bool
-	// IsInHeads says that the output needs the layout of heads, since no other can hold cutoff rows.
-	IsInHeads bool
 	// Overflow gets the replaced versions that do not fit in the output; see accountWriter. The caller must
 	// set it if the rules keep versions.
 	Overflow Output
@@ -178,7 +176,7 @@ func (s *Step) releaseSpans() {
 }
 
 func (s *Step) shouldStopBefore(next *row.Row) bool {
-	return s.IsOutputFull != nil && s.IsOutputFull() && next.Compare(&s.bounds.Start) > 0 && !mayBeCutoff(&next.Key)
+	return s.IsOutputFull != nil && s.IsOutputFull() && next.Compare(&s.bounds.Start) > 0
 }
 
 // Merge writes the rows that the rules keep, and frees the fetched input. It does not block. If it stops

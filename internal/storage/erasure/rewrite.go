@@ -9,7 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
-// Rewrite removes the accounts whose deletions are in the tables of Input. It covers runs, heads, unfinished
+// Rewrite removes the accounts whose deletions are in the tables of Input. It covers runs, unfinished
 // merges and history in one commit, so only merges of later runs may run beside it.
 type Rewrite struct {
 	Input     *manifest.Manifest

@@ -15,11 +15,12 @@
 //	           tombstone_size varint, request_size varint, max_request_time_ms varint, max_deletion_index varint,
 //	           metadata_checksum u32, first key, last key, root_size varint*, max_index varint*,
 //	           head_row_count varint*,
-//	           key_size varint**
+//	           key_size varint**, has_sections u8***, hot_size varint***
 //	key      = account bytes, collection bytes, name bytes
 //
-// Fields with * exist from version 2 on, and those with ** in version 3, which a manifest has only if a
-// key_size is not 0. The fields follow these rules:
+// Fields with * exist from version 2 on, those with ** from version 3 and those with *** from version 4. A manifest
+// has the version of its newest table, but at least 2. Only earlier releases write heads, a rewrite or a
+// head_row_count. The fields follow these rules:
 //
 //   - epoch is the writer's, and no writer replaces a higher one. sequence rises with each version,
 //     and checkpoint never goes backward.

@@ -2,7 +2,6 @@ package manifest
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -11,14 +10,14 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-var format = codec.Format{Magic: "QMAN", Version: 3}
+var format = codec.Format{Magic: "QMAN", Version: 4}
 
-// Encode returns the stored form. It has version 2 unless a table has version 3, so whoever can read the
-// tables can read the manifest.
+// Encode returns the stored form. It has the format version of its newest table, but at least 2, so whoever can
+// read the tables can read the manifest.
 func (m *Manifest) Encode() []byte {
-	version, hasKeyBlocks := uint8(2), func(info *table.Info) bool { return info.KeyBytes > 0 }
-	if slices.ContainsFunc(append(m.ListCurrentTables(), m.History.ListTables()...), hasKeyBlocks) {
-		version = 3
+	version := uint8(table.Version2)
+	for _, info := range append(m.ListCurrentTables(), m.History.ListTables()...) {
+		version = max(version, uint8(info.GetVersion()))
 	}
 	data := codec.Format{Magic: format.Magic, Version: version}.Begin(nil)
 	data = codec.AppendUint32(codec.AppendUint32(data, uint32(m.Shard)), uint32(m.Epoch))

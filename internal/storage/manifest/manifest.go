@@ -29,7 +29,8 @@ type Manifest struct {
 	ErasedIndex uint64
 	// Runs cover disjoint intervals of the log, the newest first.
 	Runs []Run
-	// Heads is a copy of each account's newest records as of the log index HeadsIndex, which is 0 for none.
+	// Heads is an earlier release's copy of each account's newest records as of the log index HeadsIndex, which is 0
+	// for none. It may be wrong, and no read uses it. See DropHeads.
 	Heads      Run
 	HeadsIndex uint64
 	NextHeads  NextHeads
@@ -60,10 +61,10 @@ func (m *Manifest) IsSuccessorOf(earlier *Manifest) bool {
 		(earlier.ClusterID == "" || m.ClusterID == earlier.ClusterID)
 }
 
-// Tables iterates over the tables that reads use: those of all runs, the newest run first, and the heads.
+// Tables iterates over the tables that reads use: those of all runs, the newest run first.
 func (m *Manifest) Tables() iter.Seq[*table.Info] {
 	return func(yield func(*table.Info) bool) {
-		for _, run := range append(slices.Clip(m.Runs), m.Heads) {
+		for _, run := range m.Runs {
 			for _, info := range run {
 				if !yield(info) {
 					return
@@ -73,9 +74,16 @@ func (m *Manifest) Tables() iter.Seq[*table.Info] {
 	}
 }
 
+// HasHeads reports whether an earlier release has left finished or unfinished heads.
+func (m *Manifest) HasHeads() bool { return max(m.HeadsIndex, m.NextHeads.Index) > 0 }
+
+// DropHeads removes them from a copy of a manifest. Each commit does, so nothing else has to keep them current or
+// erase accounts from them.
+func (m *Manifest) DropHeads() { m.Heads, m.HeadsIndex, m.NextHeads = nil, 0, NextHeads{} }
+
 // ListCurrentTables returns all tables but those that only the history has.
 func (m *Manifest) ListCurrentTables() []*table.Info {
-	tables := append(slices.Collect(m.Tables()), m.NextHeads.Run...)
+	tables := slices.Concat(slices.Concat(m.Runs...), m.Heads, m.NextHeads.Run)
 	for _, merge := range m.Merges {
 		tables = append(append(tables, merge.Output.Main...), merge.Output.Overflow...)
 	}

@@ -20,8 +20,8 @@ func newExample() *Manifest {
 			Last: newKey(last), DataBytes: 100, MetadataBytes: 50,
 			MetadataChecksum: 1, RowCount: 2, TombstoneBytes: 3,
 			RequestBytes: 4, MaxRequestTimeMs: 5, MaxDeletionIndex: 6,
-			// The tables have both formats.
-			KeyBytes: int64(number % 2),
+			// The tables have several formats.
+			RootBytes: 10, KeyBytes: int64(number % 3), HasSections: number%3 == 2, HotBytes: int64(number % 3 / 2 * 40),
 		}
 	}
 	return &Manifest{

@@ -31,7 +31,7 @@ type Merge struct {
 	Output  Output
 }
 
-// NextHeads is the progress of an unfinished rewrite of the heads, which any later owner continues.
+// NextHeads is the progress of an earlier release's unfinished rewrite of the heads.
 type NextHeads struct {
 	// Index is the HeadsIndex that they will have, or 0 if there is no such rewrite.
 	Index uint64
@@ -97,10 +97,9 @@ func (m *Manifest) ReplaceRuns(start, end int, runs []Run) {
 // Replacements maps a table to those that take its place, which may be none.
 type Replacements map[table.ID]Run
 
-// ReplaceTables applies replacements to everything but the history.
+// ReplaceTables applies replacements to the runs and the unfinished merges.
 func (m *Manifest) ReplaceTables(replacements Replacements) {
-	m.Heads, m.Merges = m.Heads.replaceTables(replacements), slices.Clone(m.Merges)
-	m.NextHeads.Run = m.NextHeads.Run.replaceTables(replacements)
+	m.Merges = slices.Clone(m.Merges)
 	for index := range m.Merges {
 		output := &m.Merges[index].Output
 		*output = Output{output.Main.replaceTables(replacements), output.Overflow.replaceTables(replacements)}
@@ -129,9 +128,6 @@ func (m *Manifest) EraseProgressKeys(deletions map[string]uint64, laterRunCount 
 		}
 	}
 	m.Merges = merges
-	if !rewind(&m.NextHeads.NextKey, m.NextHeads.Run) {
-		m.NextHeads = NextHeads{}
-	}
 }
 
 func replaceTables(runs []Run, replacements Replacements) (result []Run) {

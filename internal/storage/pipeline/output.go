@@ -14,11 +14,8 @@ import (
 
 // TableOptions identify a new table and choose its format.
 type TableOptions struct {
-	ID            table.ID
-	BlockBytes    int
-	SeparatesKeys bool
-	// AllowsPackedBlocks requires cluster version 5.
-	AllowsPackedBlocks bool
+	ID                  table.ID
+	BlockBytes, Version int
 }
 
 // tableOutput passes a table from one task of a step to the next. It has no builder until its first row.
@@ -31,21 +28,14 @@ type tableOutput struct {
 	object  []byte
 }
 
-func (p *Pipeline) newTableOutput(step *compaction.Step, expectedBytes int64) tableOutput {
-	// An erasure's output is as trusted as the table that it replaces.
-	options := p.Destination.AllocateTable(p.IsHeads || step.Replaces.IsTrustedHeads())
-	return tableOutput{TableOptions: options, expectedBytes: expectedBytes}
+func (p *Pipeline) newTableOutput(expectedBytes int64) tableOutput {
+	return tableOutput{TableOptions: p.Destination.AllocateTable(), expectedBytes: expectedBytes}
 }
 
 func (o *tableOutput) getBuilder() *table.Builder {
 	if o.builder == nil {
 		o.builder = table.NewBuilder(o.ID, o.BlockBytes, o.expectedBytes)
-		if o.SeparatesKeys {
-			o.builder.SeparateKeys()
-		}
-		if o.AllowsPackedBlocks {
-			o.builder.AllowPackedBlocks()
-		}
+		o.builder.SetVersion(o.Version)
 	}
 	return o.builder
 }

@@ -1,4 +1,4 @@
-// Package pipeline writes the tables of a checkpoint, merge, erasure or refresh of heads.
+// Package pipeline writes the tables of a checkpoint, merge or erasure.
 //
 // A Pipeline is planned in one task. Each step then fetches, merges and uploads in three more, so that
 // only merging holds one of the node's processors, and the wait for each resource happens on the loop.
@@ -14,7 +14,6 @@ import (
 	"github.com/wuhollow/qshard/internal/limiter"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
-	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -44,7 +43,7 @@ type Destination interface {
 	// IsOwned reports whether the ownership is still open. Any goroutine may call it.
 	IsOwned() bool
 	// AllocateTable returns the options of a new table, whose ID no other has.
-	AllocateTable(isTrustedHeads bool) TableOptions
+	AllocateTable() TableOptions
 	// BeginUpload precedes the PUT of a table, which may exist from then on.
 	BeginUpload(table.ID)
 	// CacheTable takes a stored table, and calls release once it no longer needs the object's bytes.
@@ -59,9 +58,6 @@ type Pipeline struct {
 	Destination Destination
 	// IsCheckpoint is true if the input is in memory.
 	IsCheckpoint bool
-	// IsHeads reduces the output to heads.
-	IsHeads bool
-	Refills heads.Refills
 	// IsUrgent gives the steps the larger share of the Window.
 	IsUrgent bool
 	// PassesCheckpoints gives the steps a processor before any checkpoint that waits for one.
@@ -106,8 +102,8 @@ func (p *Pipeline) getPriority() bucket.Priority {
 	if p.IsCheckpoint {
 		return bucket.PriorityCheckpoint
 	}
-	if p.IsHeads || p.IsUrgent {
-		// Cold reads can use all of the bucket's rate. They must starve neither the job that ends them, nor an erasure.
+	if p.IsUrgent {
+		// Cold reads can use all of the bucket's rate. They must not starve an erasure.
 		return bucket.PriorityRead
 	}
 	return bucket.PriorityCompaction
@@ -244,7 +240,7 @@ func (p *Pipeline) writeTables(step *compaction.Step, written *manifest.Output, 
 		}
 	}
 	merge := func() {
-		main, overflow = p.newTableOutput(step, step.InputBytes), p.newTableOutput(step, 0)
+		main, overflow = p.newTableOutput(step.InputBytes), p.newTableOutput(0)
 		p.runOnProcessor(func(context.Context) (err error) {
 			hasMore, err = p.buildTables(step, &main, &overflow)
 			return err
@@ -269,15 +265,6 @@ func (p *Pipeline) buildTables(step *compaction.Step, main, overflow *tableOutpu
 	}
 	// The step outlives its tables, and must not keep their objects in memory.
 	defer func() { step.IsOutputFull, step.Overflow = nil, nil }()
-	if p.IsHeads {
-		writer := heads.NewWriter(main.getBuilder())
-		writer.Refills = p.Refills
-		defer writer.Finish()
-		return step.Merge(writer)
-	}
-	if step.IsInHeads {
-		main.getBuilder().UseHeadLayout()
-	}
 	step.Overflow = overflow
 	return step.Merge(main)
 }

@@ -5,14 +5,13 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// ListAccounts returns the page of a QueryAccounts over immutable memtables and the resident tables
+// ListAccounts returns the page of a QueryAccounts over immutable memtables and the runs
 // of m. It reads no data block. The Source must be able to block.
 // A QueryIntactAccounts skips damaged metadata, and what the bucket lacks of lostTables.
 func ListAccounts(
@@ -28,16 +27,9 @@ func ListAccounts(
 			return nil, err
 		}
 	}
-	headsRun, _ := heads.GetTrusted(m)
-	runs := []manifest.Run{headsRun}
-	for _, run := range m.Runs {
-		runs = append(runs, slices.DeleteFunc(slices.Clone(run), func(info *table.Info) bool {
-			return !heads.IsRecent(m, info)
-		}))
-	}
 	var firstTables []*table.Info
 	var layers []*accountLayer
-	for _, run := range runs {
+	for _, run := range m.Runs {
 		switch tables := run.FindTables(bounds); {
 		case len(tables) == 0:
 		case skipsDamage:

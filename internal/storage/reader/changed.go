@@ -61,7 +61,7 @@ func (w *pastWriter) hasDeletionMarker(deletionIndex uint64) (bool, error) {
 	}
 	for _, run := range retained.Intervals[number].Runs {
 		view := View{Manifest: &manifest.Manifest{Runs: []manifest.Run{run}}}
-		isFound, err := view.findStoredRow(w.source, allRuns, key, valueFilter{isKeysOnly: true}, &marker)
+		isFound, err := view.findStoredRow(w.source, key, valueFilter{isKeysOnly: true}, &marker)
 		if isFound || err != nil {
 			return isFound && marker.Revision.Index == deletionIndex, err
 		}

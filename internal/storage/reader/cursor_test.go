@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 func TestListsOfCollectionsWithOneSummaryHashMatchModel(t *testing.T) {
@@ -12,7 +13,7 @@ func TestListsOfCollectionsWithOneSummaryHashMatchModel(t *testing.T) {
 	collections := [][]byte{[]byte("posts"), []byte("thread-36393")}
 	for seed := range uint64(200) {
 		s := newShard(t, seed, 16<<(seed%5), 128<<(seed%3))
-		s.version3Ratio = float64(seed % 2)
+		s.versions = []int{table.Version2 + int(seed/3%3)}
 		drawKey := func(index int) []byte {
 			// The higher collection has the lower keys in two thirds of the seeds.
 			return fmt.Appendf(nil, "%03d", 100+s.random.IntN(30)-index*(int(seed/6%3)*40-20))
@@ -34,7 +35,7 @@ func TestListsOfCollectionsWithOneSummaryHashMatchModel(t *testing.T) {
 				}
 				s.checkQuery(query)
 			}
-			[...]func(){s.checkpoint, s.checkpoint, s.refreshHeads}[s.random.IntN(3)]()
+			s.checkpoint()
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (d *countingDisk) ReadAt(name string, data []byte, offset int64) error {
 // buildPostTable returns a table of alice's posts.
 func buildPostTable(recordCount int, makeValue func(key []byte) []byte) (*table.Info, []byte) {
 	builder := table.NewBuilder(table.ID{Number: 1}, 32<<10, 0)
-	builder.SeparateKeys()
+	builder.SetVersion(table.Version3)
 	next := row.Row{Key: row.Key{Account: []byte("alice")}, Revision: record.Position{Epoch: 1, Index: 1}}
 	builder.Add(&next)
 	for index := range recordCount {

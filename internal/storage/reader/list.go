@@ -39,70 +39,13 @@ func getListRange(query *record.Query) row.Range {
 	return bounds
 }
 
-func (w *pageWriter) findResidentLayers(bounds row.Range, isReverse bool) (resident []layer, lowest cutoff, err error) {
-	resident, err = w.view.appendLayers(nil, w.source, residentRuns, bounds.GetOrigin(isReverse))
-	if count := len(resident); err == nil && count > 0 && resident[count-1].isHeads {
-		lowest, err = findCutoff(w.source, resident[count-1], bounds)
-	}
-	return resident, lowest, err
-}
-
-// writeRange appends the records within bounds: those above the cutoff from the resident runs, and
-// the others, if the page reaches them, from all runs.
+// writeRange appends the records within bounds.
 func (w *pageWriter) writeRange(bounds row.Range, isReverse bool) error {
 	defer w.closeEmptyRange()
 	if bounds.IsEmpty() {
 		return nil
 	}
-	resident, lowest, err := w.findResidentLayers(bounds, isReverse)
-	if err != nil {
-		return err
-	}
-	if !lowest.isPresent {
-		return w.writeLayers(resident, bounds, isReverse)
-	}
-	above, below := row.Range{Start: lowest.key, End: bounds.End}, bounds.Intersect(&row.Range{End: lowest.key})
-	if !isReverse {
-		if err := w.writeHistory(below, false); err != nil {
-			return err
-		}
-		return w.writeLayers(resident, above, false)
-	}
-	err = w.writeLayers(resident, above, true)
-	if err != nil || w.hasMore {
-		return err
-	}
-	coversCutoff := len(bounds.Start.Name) == 0 && lowest.key.Compare(&bounds.End) <= 0
-	if coversCutoff && w.rowCount == w.limit {
-		w.hasMore, err = w.hasRecordBelow(resident, below, lowest.recordCount)
-		if err != nil || w.hasMore {
-			return err
-		}
-	}
-	return w.writeHistory(below, true)
-}
-
-// hasRecordBelow reports whether the resident runs prove that a record is within below, all the keys
-// under a cutoff that counts recordCount.
-func (w *pageWriter) hasRecordBelow(resident []layer, below row.Range, recordCount int) (bool, error) {
-	c := &scan{
-		source: w.source, layers: resident[:len(resident)-1], bounds: below, isReverse: true, expectedRowCount: 1,
-	}
-	c.isKeysOnly = true
-	for rows := c.open(w.view.Memtables); recordCount > 0; {
-		next, err := rows.Next()
-		if next == nil || !next.IsTombstone {
-			return true, err
-		}
-		if !next.Revision.IsZero() {
-			recordCount--
-		}
-	}
-	return false, nil
-}
-
-func (w *pageWriter) writeHistory(bounds row.Range, isReverse bool) error {
-	layers, err := w.view.appendLayers(nil, w.source, allRuns, bounds.GetOrigin(isReverse))
+	layers, err := w.view.appendLayers(nil, w.source, bounds.GetOrigin(isReverse))
 	if err != nil {
 		return err
 	}
@@ -132,7 +75,6 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 		isReverse: isReverse, expectedRowCount: w.limit - w.rowCount + 1,
 		isSequential: len(w.Query.Key) > 0 && w.limit >= record.DefaultPageLimit, pageRowCount: w.limit,
 		defersValues: true, isKeysOnly: w.Query.KeysOnly || w.rowCount == w.limit,
-		maxRoundBytes: int64(w.maxValueBytes),
 	}
 	rows, err := c.open(w.view.Memtables), w.countWork(scanCost)
 	for err == nil && !w.hasMore {
@@ -167,13 +109,12 @@ func (w *pageWriter) closeEmptyRange() {
 	w.tombstoneCount = 0
 }
 
-// writeCollections seeks past each collection, so its cost does not depend on their sizes. One with a
-// record has a row in the resident runs, if only its cutoff.
+// writeCollections seeks past each collection, so its cost does not depend on their sizes.
 func (w *pageWriter) writeCollections() error {
 	bounds := getAccountRange(w.Query.Account, w.Query.Collection, row.MaxName)
-	resident, err := w.view.appendLayers(nil, w.source, residentRuns, &bounds.Start)
+	layers, err := w.view.appendLayers(nil, w.source, &bounds.Start)
 	for err == nil && !w.hasMore {
-		c := &scan{source: w.source, layers: resident, bounds: bounds, expectedRowCount: 1, isKeysOnly: true}
+		c := &scan{source: w.source, layers: layers, bounds: bounds, expectedRowCount: 1, isKeysOnly: true}
 		var first *row.Row
 		first, err = c.open(w.view.Memtables).Next()
 		if first == nil {

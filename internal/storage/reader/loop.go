@@ -23,6 +23,7 @@ const (
 // time. So a read of cold data then leaves no garbage, and evicts nothing.
 type loopState struct {
 	remainingBytes int
+	hitCount       int
 	blocks         scratchParts[table.Block]
 	valueBlocks    scratchParts[table.ValueBlock]
 	// compressed has the stored bytes of the last compressed part.
@@ -84,6 +85,14 @@ func (l *loopState) noteRead(p *part) (isRepeated bool) {
 	slot := &l.recentParts[p.Checksum%recentPartCount]
 	isRepeated, *slot = *slot == p.Checksum, p.Checksum
 	return isRepeated
+}
+
+// sampleHit selects the hits in memory that the disk cache hears of. The interval is prime, so that it does not keep
+// step with the blocks of a repeated read.
+func (l *loopState) sampleHit() (isSelected bool) {
+	const interval = 7
+	l.hitCount++
+	return l.hitCount%interval == 0
 }
 
 // readOnLoop leaves damage to the task, which can fetch the part again.

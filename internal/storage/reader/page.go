@@ -18,7 +18,6 @@ const (
 var (
 	errRecordNotFound  = record.Errorf(record.CodeNotFound, "the record does not exist")
 	errAccountNotFound = record.Errorf(record.CodeNotFound, "the account does not exist")
-	errValuesTooLarge  = record.Errorf(record.CodeTooLarge, "the values exceed Request.maxValueBytes")
 )
 
 // ErrBufferTooSmall reports that the page of a Request with HasFixedBuffer would not fit.
@@ -33,8 +32,6 @@ type Request struct {
 	Recorder *EmptyRangeRecorder
 	// HasFixedBuffer ends the read with ErrBufferTooSmall before a row makes its buffer grow.
 	HasFixedBuffer bool
-	// maxValueBytes, unless 0, ends a read with errValuesTooLarge once the values of its keys have more.
-	maxValueBytes int
 }
 
 // pageWriter appends rows to a page until it reaches its limits.
@@ -46,7 +43,6 @@ type pageWriter struct {
 	data                     []byte
 	limit, rowCount          int
 	sizeBytes, reservedBytes int
-	valueBytes               int
 	hasMore                  bool
 	revision                 record.Position
 	// workRowCount counts since the read last yielded, and tombstoneCount since its last record.
@@ -104,12 +100,6 @@ func (w *pageWriter) getValueFilter() valueFilter {
 
 func (w *pageWriter) addRecord(next *row.Row) error {
 	result := record.Row{Collection: next.Collection, Key: next.Name, Revision: next.Revision}
-	if w.rowCount < w.limit && w.maxValueBytes > 0 {
-		value := locateValue(next)
-		if w.valueBytes += value.getSize(); w.valueBytes > w.maxValueBytes {
-			return errValuesTooLarge
-		}
-	}
 	// The row after a full page only shows that there are more.
 	if w.rowCount < w.limit && w.getValueFilter().selects(next) {
 		if next.Loader != nil {

@@ -110,6 +110,9 @@ func (t *partType[T]) find(s *Source, p *part) (*T, error) {
 		if block, isBlock := any(value).(*table.Block); isBlock {
 			block.Prefetch()
 		}
+		if t.class == cache.ClassData && s.loop != nil && s.loop.sampleHit() {
+			s.cache.RecordMemoryHit(p.info, p.Location)
+		}
 		return value, nil
 	}
 	s.hitCounter.CountMiss()

@@ -153,7 +153,7 @@ func (w *pastWriter) listLayers() (layers []layer, err error) {
 	}
 	for runs := w.view.Manifest.Runs; !w.view.hidesTables(); runs = w.listRunsAfter(layers[len(layers)-1]) {
 		view, count := View{Manifest: &manifest.Manifest{Runs: runs}}, len(layers)
-		layers, err = view.appendLayers(layers, w.source, allRuns, &row.Key{Account: w.Query.Account})
+		layers, err = view.appendLayers(layers, w.source, &row.Key{Account: w.Query.Account})
 		if err != nil || len(layers) == count || layers[len(layers)-1].account.DeletionIndex == 0 {
 			break
 		}

@@ -79,7 +79,8 @@ func (p *plan) addBlocks(rest *row.Range) error {
 
 func (p *plan) addBlock(l *plannedLayer) {
 	var values table.Location
-	if p.round.needsValues {
+	// A GET of keys from several stripes takes the values between them too.
+	if info := l.next.info; p.round.needsValues || info.IsHot(l.next.Location) == info.IsHot(l.next.values) {
 		values = l.next.values
 	}
 	if p.readsAhead {

@@ -16,9 +16,8 @@ const expectedRunCount = 12
 
 // probe is the table of a run that may have a key.
 type probe struct {
-	runIndex int
-	run      manifest.Run
-	info     *table.Info
+	run  manifest.Run
+	info *table.Info
 	// partition is nil unless it and its root are in the memory cache. partitionOffset is -1 without the root.
 	partition       *table.Partition
 	partitionOffset int64
@@ -28,11 +27,11 @@ func (p *probe) getPartitionKey() cache.Key {
 	return cache.Key{Table: p.info.ID, Offset: p.partitionOffset}
 }
 
-// appendProbes appends a probe for each run of set whose bounds cover key.Account, the newest first.
-func (s *Source) appendProbes(dst []probe, m *manifest.Manifest, set runSet, key *row.Key) []probe {
-	for index := range len(m.Runs) + 1 {
-		if run, info := set.findTable(m, index, key); info != nil {
-			dst = append(dst, probe{runIndex: index, run: run, info: info, partitionOffset: -1})
+// appendProbes appends a probe for each run whose bounds cover key.Account, the newest first.
+func (s *Source) appendProbes(dst []probe, m *manifest.Manifest, key *row.Key) []probe {
+	for _, run := range m.Runs {
+		if info := run.FindTable(key); info != nil {
+			dst = append(dst, probe{run: run, info: info, partitionOffset: -1})
 		}
 	}
 	for index := range dst {

@@ -16,7 +16,6 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
-	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -25,7 +24,7 @@ import (
 	"github.com/wuhollow/qshard/internal/task/tasktest"
 )
 
-// shard builds runs and heads by hand, beside a model of its records.
+// shard builds runs by hand, beside a model of its records.
 type shard struct {
 	t        *testing.T
 	random   *rand.Rand
@@ -33,12 +32,11 @@ type shard struct {
 	manifest manifest.Manifest
 	active   *memtable.Memtable
 	index    uint64
-	refills  heads.Refills
 	// records maps "account collection key" to a log index.
 	records                               map[string]uint64
 	tableCount, tableRowCount, blockBytes int
-	// version3Ratio of the tables have format version 3.
-	version3Ratio float64
+	// versions has the format versions that a table may have.
+	versions []int
 }
 
 type countingStore struct {
@@ -66,6 +64,7 @@ func newShard(t *testing.T, seed uint64, tableRowCount, blockBytes int) *shard {
 		t: t, random: rand.New(rand.NewPCG(seed, 0)),
 		store: countingStore{Store: memstore.New()}, active: new(memtable.Memtable),
 		records: map[string]uint64{}, tableRowCount: tableRowCount, blockBytes: blockBytes,
+		versions: []int{table.Version4},
 	}
 }
 
@@ -103,31 +102,15 @@ func (s *shard) write(account string, operations ...record.Operation) {
 	s.active.Index()
 }
 
-type output interface {
-	Add(*row.Row)
-	AddContinuedAccount(*row.Row)
-}
-
 // writeRun cuts tables at random rows, and drops those that an account's deletion hides.
-func (s *shard) writeRun(rows row.Iterator, isHeads bool) (run manifest.Run) {
+func (s *shard) writeRun(rows row.Iterator) (run manifest.Run) {
 	var account row.Row
 	for next, err := rows.Next(); next != nil; {
 		s.tableCount++
-		id := table.ID{Number: uint64(s.tableCount)}
-		if isHeads {
-			id.Number += table.FirstHeadsNumber
-		}
-		builder := table.NewBuilder(id, s.blockBytes, 0)
-		if s.random.Float64() < s.version3Ratio {
-			builder.SeparateKeys()
-		}
-		target, finish := output(builder), func() {}
-		if isHeads {
-			writer := heads.NewWriter(builder)
-			target, finish, writer.Refills = writer, writer.Finish, s.refills
-		}
+		builder := table.NewBuilder(table.ID{Number: uint64(s.tableCount)}, s.blockBytes, 0)
+		builder.SetVersion(s.versions[s.random.IntN(len(s.versions))])
 		if !next.IsAccount() {
-			target.AddContinuedAccount(&account)
+			builder.AddContinuedAccount(&account)
 		}
 		for rowCount := s.tableRowCount/2 + s.random.IntN(s.tableRowCount); next != nil; next, err = rows.Next() {
 			if !next.IsAccount() && next.Revision.Index < account.DeletionIndex {
@@ -138,13 +121,12 @@ func (s *shard) writeRun(rows row.Iterator, isHeads bool) (run manifest.Run) {
 					break
 				}
 			}
-			target.Add(next)
+			builder.Add(next)
 			if next.IsAccount() {
 				account = row.Row{Key: next.Clone(), Revision: next.Revision, DeletionIndex: next.DeletionIndex}
 			}
 		}
 		s.check(err)
-		finish()
 		if info, object := builder.Finish(); info != nil {
 			_, err = s.store.Put(s.t.Context(), info.ID.ObjectKey(), object, "")
 			run = append(run, info)
@@ -155,30 +137,10 @@ func (s *shard) writeRun(rows row.Iterator, isHeads bool) (run manifest.Run) {
 }
 
 func (s *shard) checkpoint() {
-	if run := s.writeRun(s.active.Sort().Iterate(&row.Everything, true), false); len(run) > 0 {
+	if run := s.writeRun(s.active.Sort().Iterate(&row.Everything, true)); len(run) > 0 {
 		s.manifest.Runs = slices.Insert(s.manifest.Runs, 0, run)
 	}
 	s.active = new(memtable.Memtable)
-}
-
-func (s *shard) refreshHeads() {
-	s.checkpoint()
-	source, m := s.newSource(nil), &s.manifest
-	tables := slices.DeleteFunc(slices.Concat(m.Runs...), func(info *table.Info) bool {
-		return !heads.IsRecent(m, info)
-	})
-	loaded, err := source.LoadMetadata(append(tables, m.Heads...)...)
-	s.check(err)
-	var inputs []row.Iterator
-	for _, metadata := range loaded {
-		inputs = append(inputs, metadata.IterateAccounts(&row.Everything), source.StreamRows(metadata, 1000))
-	}
-	// Refills are optional, so the heads must also be right without them.
-	s.refills = nil
-	if s.index%3 > 0 {
-		s.refills = reader.CollectRefills(source, m, &row.Everything)
-	}
-	m.Heads, m.HeadsIndex = s.writeRun(row.Merge(inputs, false), true), s.index
 }
 
 func (s *shard) read(c *cache.Cache, query record.Query) record.Page {
@@ -231,10 +193,10 @@ func (s *shard) checkQuery(query record.Query) {
 	}
 }
 
-func TestReadsThroughHeadsMatchModel(t *testing.T) {
+func TestReadsMatchModel(t *testing.T) {
 	for seed := range uint64(24) {
 		s := newShard(t, seed, 4<<(seed%6), 512>>(seed/12*2))
-		s.version3Ratio = float64(seed%12/4) / 2
+		s.versions = [...][]int{{table.Version2}, {table.Version2, table.Version3, table.Version4}, s.versions}[seed%12/4]
 		// From seed 12 on, both collections have one summary hash, and the partitions are smaller.
 		collections := [...][2]string{{"c00", "c01"}, {"c00", "c01-17175"}}[seed/12]
 		drawCollection := func() []byte { return []byte(collections[s.random.IntN(2)]) }
@@ -255,7 +217,7 @@ func TestReadsThroughHeadsMatchModel(t *testing.T) {
 				}
 				s.write(string(drawName("a", 2)), operations[:min(1, s.random.IntN(400))]...)
 			}
-			[...]func(){s.checkpoint, s.refreshHeads, func() {}}[s.random.IntN(3)]()
+			[...]func(){s.checkpoint, s.checkpoint, func() {}}[s.random.IntN(3)]()
 			for index := range 48 {
 				query := record.Query{
 					Kind: [...]record.QueryKind{
@@ -271,8 +233,37 @@ func TestReadsThroughHeadsMatchModel(t *testing.T) {
 	}
 }
 
-// newAgedShard returns heads over four runs, each with recordCount posts of alice, and a disk cache
-// with the heads and all metadata.
+// Collections of these sizes have cold rows, and values of these sizes put their keys in either section.
+func TestReadsAcrossSectionsMatchModel(t *testing.T) {
+	for seed := range uint64(12) {
+		s := newShard(t, seed, 200<<(seed%3), 512<<(seed%4))
+		values := rand.NewChaCha8([32]byte{})
+		drawName := func(count int) []byte { return fmt.Appendf(nil, "%03d", s.random.IntN(count)) }
+		for range 3 {
+			for range 1200 {
+				operation := record.Operation{Collection: drawName(2), Key: drawName(400), Delete: s.random.IntN(8) == 0}
+				if !operation.Delete {
+					operation.Value = make([]byte, s.random.IntN(20<<(seed/2*2)))
+					_, _ = values.Read(operation.Value)
+				}
+				s.write(string(drawName(2)), operation)
+			}
+			s.checkpoint()
+			for index := range 30 {
+				s.checkQuery(record.Query{
+					Kind: [...]record.QueryKind{
+						record.QueryRecord, record.QueryExport, record.QueryRecords,
+					}[min(index%4, 2)],
+					Account: drawName(2), Collection: drawName(2), Key: [...][]byte{drawName(400), nil}[index/24],
+					Limit: 1 + s.random.IntN(300), Reverse: s.random.IntN(2) == 0, KeysOnly: index%8 == 7,
+				})
+			}
+		}
+	}
+}
+
+// newAgedShard returns four runs, each with recordCount posts of alice, and a disk cache
+// with their hot sections and metadata.
 func newAgedShard(t *testing.T, recordCount int) (*shard, *cache.Cache) {
 	s := newShard(t, 1, 10_000, 32<<10)
 	values := rand.NewChaCha8([32]byte{})
@@ -286,11 +277,9 @@ func newAgedShard(t *testing.T, recordCount int) (*shard, *cache.Cache) {
 			s.checkpoint()
 		}
 	}
-	s.refreshHeads()
-	// The disk has room for the metadata and the heads, but for no other block.
-	limitBytes := s.manifest.Heads.SizeBytes()
+	var limitBytes int64
 	for info := range s.manifest.Tables() {
-		limitBytes += info.MetadataBytes + 2*cachetest.HoleBytes
+		limitBytes += info.HotBytes + info.MetadataBytes + 2*cachetest.HoleBytes
 	}
 	c, err := cache.New(cache.Config{
 		MemoryLimitBytes: 64 << 20, DiskLimitBytes: limitBytes * 32 / 31,
@@ -299,7 +288,7 @@ func newAgedShard(t *testing.T, recordCount int) (*shard, *cache.Cache) {
 	s.check(err)
 	c.Update(0, []cache.Claim{{Role: cache.RoleOwner, Manifest: &s.manifest}}, time.Minute)
 	for download := c.ReserveDownload(1<<30,
-		cache.RoleSuccessor); download != nil; download = c.ReserveDownload(1<<30, cache.RoleSuccessor) {
+		cache.LaneBackground); download != nil; download = c.ReserveDownload(1<<30, cache.LaneBackground) {
 		object, _ := s.store.Get(t.Context(), download.Table.ObjectKey(), bucket.Range{})
 		download.Finish(object.Data[download.Range.Offset:])
 	}
@@ -314,8 +303,8 @@ func TestReadsOfAgedShardTakeFewGets(t *testing.T) {
 		"newest records":   {record.Query{Kind: record.QueryRecords}, 0},
 		"newest record":    {record.Query{Kind: record.QueryRecord, Key: []byte("0000790")}, 0},
 		"absent record":    {record.Query{Kind: record.QueryRecord, Key: []byte("0000900")}, 0},
-		"old record":       {record.Query{Kind: record.QueryRecord, Key: []byte("0000100")}, 1},
-		"page of last run": {record.Query{Kind: record.QueryRecords, Key: []byte("0000100")}, 1},
+		"old record":       {record.Query{Kind: record.QueryRecord, Key: []byte("0000050")}, 1},
+		"page of last run": {record.Query{Kind: record.QueryRecords, Key: []byte("0000050")}, 1},
 		"page of two runs": {record.Query{Kind: record.QueryRecords, Key: []byte("0000605")}, 2},
 	} {
 		s, c := newAgedShard(t, 200)
@@ -360,19 +349,5 @@ func TestScanOfSmallTablesFetchesTheirMetadataTogether(t *testing.T) {
 			t.Errorf("query kind %d read %d tables in %d rounds of GETs, expected two for metadata and one for blocks",
 				query.Kind, s.tableCount, s.store.roundCount)
 		}
-	}
-}
-
-func TestRefreshReplacesDeletedHeadRecords(t *testing.T) {
-	s, _ := newAgedShard(t, 200)
-	for _, key := range []string{"0000799", "0000795"} {
-		s.write("alice", record.Operation{Collection: []byte("posts"), Key: []byte(key), Delete: true})
-	}
-	s.refreshHeads()
-	s.checkQuery(record.Query{
-		Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 10, Reverse: true,
-	})
-	if keys := slices.Compact(s.store.keys); !slices.Equal(keys, []string{s.manifest.Heads[0].ID.ObjectKey()}) {
-		t.Errorf("the list read %v, expected only the heads", keys)
 	}
 }

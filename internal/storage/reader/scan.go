@@ -1,8 +1,6 @@
 package reader
 
 import (
-	"cmp"
-
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -31,8 +29,6 @@ type scan struct {
 	pageRowCount int
 	// plannedRowCount is that of the last round.
 	plannedRowCount int
-	// maxRoundBytes, unless 0, replaces maxPlannedBytes.
-	maxRoundBytes int64
 	// defersValues leaves values to row.Row.Loader. isKeysOnly says that the caller will load none.
 	defersValues, isKeysOnly bool
 }
@@ -157,7 +153,7 @@ func (c *scan) fetchRound(missing extent, partition *table.Partition, rest *row.
 	p := plan{
 		scan: c, round: round{source: c.source, account: c.bounds.Start.Account, needsValues: !c.isKeysOnly},
 		rowCount:  max(c.expectedRowCount, min(roundGrowthFactor*c.plannedRowCount, maxPlannedRowCount)),
-		sizeBytes: cmp.Or(c.maxRoundBytes, maxPlannedBytes),
+		sizeBytes: maxPlannedBytes,
 	}
 	c.plannedRowCount, c.isSequential = p.rowCount, c.isSequential || p.rowCount > roundGrowthFactor*record.MaxPageLimit
 	if c.isSequential {
@@ -172,7 +168,7 @@ func (c *scan) fetchRound(missing extent, partition *table.Partition, rest *row.
 		return err
 	}
 	if !p.readsAhead {
-		return c.source.fetchToDisk(p.round.listWidened()...)
+		return p.round.fetch()
 	}
 	err := c.source.fetchAhead(p.round.extents)
 	if _, isRetained := c.source.findFetched(missing); err == nil && !isRetained {

@@ -78,11 +78,11 @@ func (s *Source) loadMetadata(tables []*table.Info, maxDataBytes int64) ([]*tabl
 }
 
 // Span is the consecutive blocks [Start, End) of a table, with their values. They cost one GET,
-// or two if the values are far from the keys.
+// or two if the cold ones are far from the hot ones.
 type Span struct {
 	Metadata   *table.Metadata
 	Start, End int
-	// isKeysOnly leaves out the values that are stored apart.
+	// isKeysOnly needs none of the values that are stored apart.
 	isKeysOnly bool
 }
 
@@ -92,37 +92,55 @@ func NewSpan(metadata *table.Metadata, bounds *row.Range) Span {
 	return Span{Metadata: metadata, Start: start, End: end}
 }
 
-// getLocations returns where the blocks and their values are stored. The values come first, if there are any.
-func (s Span) getLocations() (blocks, values table.Location) {
-	if s.Start == s.End {
-		return blocks, values
+// spanLocations covers the parts of a span that are cold, and those that are hot.
+type spanLocations struct{ cold, hot table.Location }
+
+func (l *spanLocations) addBlock(s Span, index int) {
+	entry := s.Metadata.GetEntry(index)
+	if s.isKeysOnly {
+		entry.Values = table.Location{}
 	}
-	first, last := s.Metadata.GetEntry(s.Start), s.Metadata.GetEntry(s.End-1)
-	if !s.isKeysOnly {
-		values = first.Values.Cover(last.Values)
+	for _, part := range [...]table.Location{entry.Location, entry.Values} {
+		covering := &l.cold
+		if s.Metadata.Info.IsHot(part) {
+			covering = &l.hot
+		}
+		if covering.StoredBytes == 0 {
+			*covering = table.Location{Offset: part.Offset, StoredBytes: part.StoredBytes}
+		} else if part.StoredBytes > 0 {
+			*covering = covering.Cover(part)
+		}
 	}
-	return first.Cover(last.Location), values
+}
+
+func (l *spanLocations) sumStoredBytes() int64 { return int64(l.cold.StoredBytes + l.hot.StoredBytes) }
+
+func (s Span) getLocations() (locations spanLocations) {
+	for index := s.Start; index < s.End; index++ {
+		locations.addBlock(s, index)
+	}
+	return locations
 }
 
 // listLocations returns the range of each GET.
 func (s Span) listLocations() []table.Location {
-	switch blocks, values := s.getLocations(); {
-	case blocks.StoredBytes == 0:
+	switch l := s.getLocations(); {
+	case l.sumStoredBytes() == 0:
 		return nil
-	case values.StoredBytes == 0:
-		return []table.Location{blocks}
-	case blocks.Offset-values.End() <= maxSkippedBytes:
-		return []table.Location{values.Cover(blocks)}
+	case l.cold.StoredBytes == 0:
+		return []table.Location{l.hot}
+	case l.hot.StoredBytes == 0:
+		return []table.Location{l.cold}
+	case l.hot.Offset-l.cold.End() <= maxSkippedBytes:
+		return []table.Location{l.cold.Cover(l.hot)}
 	default:
-		return []table.Location{values, blocks}
+		return []table.Location{l.cold, l.hot}
 	}
 }
 
-// StoredBytes returns the size of the span in its table.
-func (s Span) StoredBytes() int64 {
-	blocks, values := s.getLocations()
-	return int64(blocks.StoredBytes + values.StoredBytes)
-}
+// StoredBytes returns the size of the span in its table, with the other blocks of its first and last stripes that
+// lie between its own.
+func (s Span) StoredBytes() int64 { return new(s.getLocations()).sumStoredBytes() }
 
 // DecodedBytes returns the size of the span after decompression.
 func (s Span) DecodedBytes() (decodedBytes int64) {
@@ -140,7 +158,7 @@ func (s Span) verify(fetched *fetchedExtent) (err error) {
 		if fetched.Contains(entry.Location) {
 			err = table.VerifyBlock(fetched.info, entry.Location, fetched.Slice(fetched.stored, entry.Location))
 		}
-		if err == nil && entry.Values.StoredBytes > 0 && fetched.Contains(entry.Values) {
+		if err == nil && !s.isKeysOnly && entry.Values.StoredBytes > 0 && fetched.Contains(entry.Values) {
 			err = table.VerifyValues(entry.Values, fetched.Slice(fetched.stored, entry.Values))
 		}
 	}
@@ -150,8 +168,15 @@ func (s Span) verify(fetched *fetchedExtent) (err error) {
 // StoredSpan is a span with its stored bytes, for a single pass.
 type StoredSpan struct {
 	Span
-	// The first of fetched has the values, and the last the blocks.
+	// fetched has the cold parts, and then the hot ones, or both in one.
 	fetched []*fetchedExtent
+}
+
+func (s *StoredSpan) findFetched(part table.Location) *fetchedExtent {
+	if s.fetched[0].Contains(part) {
+		return s.fetched[0]
+	}
+	return s.fetched[len(s.fetched)-1]
 }
 
 // FetchSpans reads spans in parallel and verifies their checksums.
@@ -207,7 +232,8 @@ func (i *spanIterator) Next() (*row.Row, error) {
 		if i.nextBlockIndex == i.span.End {
 			return nil, nil
 		}
-		entry, fetched := i.span.Metadata.GetEntry(i.nextBlockIndex), i.span.fetched[len(i.span.fetched)-1]
+		entry := i.span.Metadata.GetEntry(i.nextBlockIndex)
+		fetched := i.span.findFetched(entry.Location)
 		if err := i.block.Decode(&entry, prefetchPart(fetched, entry.Location)); err != nil {
 			return nil, fetched.describeCorruption(err)
 		}
@@ -219,7 +245,8 @@ func (i *spanIterator) Next() (*row.Row, error) {
 	if pointer.IsZero() || i.span.isKeysOnly {
 		return &i.current, nil
 	}
-	if fetched := i.span.fetched[0]; pointer.Block.End() != i.valueEnd {
+	if pointer.Block.End() != i.valueEnd {
+		fetched := i.span.findFetched(pointer.Block)
 		if err := i.valueBlock.Decode(pointer.Block, prefetchPart(fetched, pointer.Block)); err != nil {
 			return nil, fetched.describeCorruption(err)
 		}
@@ -250,11 +277,13 @@ func (s *Source) StreamKeys(metadata *table.Metadata, bounds *row.Range, chunkBy
 
 func (s *Source) streamSpan(whole Span, bounds *row.Range, chunkBytes int) row.Iterator {
 	var spans []Span
+	var last spanLocations
 	for index := whole.Start; index < whole.End; index++ {
-		if len(spans) == 0 || spans[len(spans)-1].StoredBytes() >= int64(chunkBytes) {
-			spans = append(spans, Span{whole.Metadata, index, index, whole.isKeysOnly})
+		if len(spans) == 0 || last.sumStoredBytes() >= int64(chunkBytes) {
+			spans, last = append(spans, Span{whole.Metadata, index, index, whole.isKeysOnly}), spanLocations{}
 		}
 		spans[len(spans)-1].End++
+		last.addBlock(whole, index)
 	}
 	chunk := new(StoredSpan)
 	// The last call only releases the last chunk.

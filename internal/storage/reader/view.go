@@ -3,7 +3,6 @@ package reader
 import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
-	"github.com/wuhollow/qshard/internal/storage/heads"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -35,37 +34,9 @@ func (v *View) hidesTables() bool {
 	return len(v.Memtables) > 0 && v.Memtables[len(v.Memtables)-1].DeletionIndex != 0
 }
 
-// runSet selects the runs that a read overlays with the memtables.
-type runSet uint8
-
-const (
-	// allRuns has every record.
-	allRuns runSet = iota
-	// residentRuns, the recent runs and then the heads, has those above their collection's cutoff.
-	residentRuns
-)
-
-// findTable returns the run at index, where the heads follow m.Runs, and its FindTable(key). The
-// table is nil if the set lacks it.
-func (set runSet) findTable(m *manifest.Manifest, index int, key *row.Key) (manifest.Run, *table.Info) {
-	if index == len(m.Runs) {
-		if set == allRuns {
-			return nil, nil
-		}
-		run, _ := heads.GetTrusted(m)
-		return run, run.FindTable(key)
-	}
-	info := m.Runs[index].FindTable(key)
-	if info != nil && set == residentRuns && !heads.IsRecent(m, info) {
-		return nil, nil
-	}
-	return m.Runs[index], info
-}
-
 // layer is a run with visible rows of an account.
 type layer struct {
-	run     manifest.Run
-	isHeads bool
+	run manifest.Run
 	// partition is that of the key for which the run was visited, in the table info.
 	info      *table.Info
 	partition *table.Partition
@@ -76,7 +47,7 @@ type layer struct {
 // With a keyHash, which must be that of key, it may also skip layers that lack key, and visit runs
 // without reading the account.
 func (v *View) visitLayers(
-	s *Source, set runSet, key *row.Key, keyHash *uint64, visit func(layer) (isDone bool, err error),
+	s *Source, key *row.Key, keyHash *uint64, visit func(layer) (isDone bool, err error),
 ) error {
 	m := v.Manifest
 	if v.hidesTables() {
@@ -84,21 +55,21 @@ func (v *View) visitLayers(
 	} else if m == nil {
 		return ErrWouldBlock
 	}
-	probes := s.appendProbes(make([]probe, 0, expectedRunCount), m, set, key)
+	probes := s.appendProbes(make([]probe, 0, expectedRunCount), m, key)
 	if keyHash != nil {
 		prefetchFilters(probes, *keyHash)
 	} else {
 		prefetchAccounts(probes, key.Account)
 	}
 	for index := range probes {
-		l := layer{run: probes[index].run, isHeads: probes[index].runIndex == len(m.Runs), info: probes[index].info}
+		l := layer{run: probes[index].run, info: probes[index].info}
 		var err error
 		l.partition, err = s.loadProbedPartition(probes[index:], key)
 		if err != nil {
 			return err
 		}
 		// The filter is faster than the directory, but says nothing about deletions.
-		isFiltered := keyHash != nil && l.info.MaxDeletionIndex == 0 && !l.isHeads
+		isFiltered := keyHash != nil && l.info.MaxDeletionIndex == 0
 		if isFiltered && !l.partition.MayContain(*keyHash) {
 			continue
 		}
@@ -117,9 +88,9 @@ func (v *View) visitLayers(
 }
 
 // appendLayers appends the layers of key.Account, the newest first.
-func (v *View) appendLayers(dst []layer, s *Source, set runSet, key *row.Key) ([]layer, error) {
+func (v *View) appendLayers(dst []layer, s *Source, key *row.Key) ([]layer, error) {
 	const expectedLayerCount = 8
-	err := v.visitLayers(s, set, key, nil, func(l layer) (bool, error) {
+	err := v.visitLayers(s, key, nil, func(l layer) (bool, error) {
 		if dst == nil {
 			dst = s.layers.allocate(expectedLayerCount)[:0]
 		}
@@ -136,7 +107,7 @@ func (v *View) FindRevision(s *Source, account []byte) (record.Position, error) 
 	if len(v.Memtables) > 0 {
 		newest = v.Memtables[0].GetAccountRow()
 	} else {
-		err = v.visitLayers(s, residentRuns, &row.Key{Account: account}, nil, func(l layer) (bool, error) {
+		err = v.visitLayers(s, &row.Key{Account: account}, nil, func(l layer) (bool, error) {
 			newest.Revision, newest.DeletionIndex = l.account.Revision, l.account.DeletionIndex
 			return true, nil
 		})
@@ -177,7 +148,7 @@ func (v *View) findRecord(s *Source, key *row.Key, values valueFilter) (found ro
 		isFound = v.Memtables[index].FindRow(key, &found)
 	}
 	if !isFound {
-		isFound, err = v.findStoredRow(s, residentRuns, key, values, &found)
+		isFound, err = v.findStoredRow(s, key, values, &found)
 	}
 	if !isFound || found.IsTombstone {
 		return row.Row{}, err
@@ -185,22 +156,14 @@ func (v *View) findRecord(s *Source, key *row.Key, values valueFilter) (found ro
 	return found, err
 }
 
-func (v *View) findStoredRow(
-	s *Source, set runSet, key *row.Key, values valueFilter, dst *row.Row,
-) (isFound bool, err error) {
-	keyHash, lowest := key.Hash(), cutoff{}
-	err = v.visitLayers(s, set, key, &keyHash, func(l layer) (_ bool, err error) {
+func (v *View) findStoredRow(s *Source, key *row.Key, values valueFilter, dst *row.Row) (isFound bool, err error) {
+	keyHash := key.Hash()
+	err = v.visitLayers(s, key, &keyHash, func(l layer) (_ bool, err error) {
 		if l.partition.MayContain(keyHash) {
 			isFound, err = s.findRow(l.info, l.partition, key, values, dst)
 		}
-		if err == nil && !isFound && l.isHeads {
-			lowest, err = findCutoff(s, l, row.Range{Start: *key, End: *key})
-		}
 		return isFound, err
 	})
-	if lowest.isPresent && err == nil {
-		return v.findStoredRow(s, allRuns, key, values, dst)
-	}
 	return isFound, err
 }
 
@@ -217,7 +180,7 @@ func (s *Source) findRow(
 		r := round{source: s, account: key.Account, needsValues: !values.isKeysOnly}
 		r.addExtent(missing, partition)
 		r.addBlock(&keys, partition)
-		return s.fetchToDisk(r.listWidened()...)
+		return r.fetch()
 	}
 	block, err := blocks.load(s, &keys, func() error { return fetch(keys.extent) })
 	if err != nil {
@@ -242,37 +205,6 @@ func (s *Source) findRow(
 	}
 	dst.Value = valueBlock.GetValue(&pointer)
 	return true, nil
-}
-
-// cutoff is the lowest key from which the heads lack no record.
-type cutoff struct {
-	isPresent bool
-	key       row.Key
-	// recordCount is a lower bound of the records below key in its collection, as of the heads.
-	recordCount int
-}
-
-// findCutoff returns the cutoff of the heads for bounds, unless they lack no record from its Start on.
-func findCutoff(s *Source, l layer, bounds row.Range) (cutoff, error) {
-	// maxRowCount bounds the search in an account with many collections, which a higher cutoff ends.
-	const maxRowCount = record.MaxPageLimit
-	bounds.End.Name = row.MaxName
-	c := &scan{
-		source: s, layers: []layer{l}, bounds: bounds, isReverse: true, expectedRowCount: table.MaxHeadRowCount + 1,
-	}
-	for rows, rowCount := c.open(nil), 0; ; rowCount++ {
-		switch next, err := rows.Next(); {
-		case next == nil:
-			return cutoff{}, err
-		case heads.IsCutoff(next):
-			return cutoff{
-				true, row.Key{Account: next.Account, Collection: next.Collection, Name: row.GetSuccessor(next.Name)},
-				heads.CountRecordsBelow(next),
-			}, nil
-		case rowCount == maxRowCount:
-			return cutoff{isPresent: true, key: next.Key}, nil
-		}
-	}
 }
 
 // FindRequest returns the outcome of a request that the tables of m hold.

@@ -15,10 +15,10 @@ const (
 	MaxBlockTargetBytes = 1 << 20
 	// partitionDivisor of the block size is the size of a partition.
 	partitionDivisor = 4
-	// headBlockDivisor of the block size is that of a table of heads, whose every read decodes a block.
-	headBlockDivisor = 2
+	// expectedHotDivisor of a table is the room with which its hot section starts.
+	expectedHotDivisor = 4
 
-	// In format version 3, a value block ends at valueBlockDivisor of the block size. A key block ends with
+	// From format version 3 on, a value block ends at valueBlockDivisor of the block size. A key block ends with
 	// the value block in which it reaches keyBlockDivisor of that size, or its values reach maxValuesFactor
 	// times it. At twice its size it ends the value block. See journal/keys-and-values.md.
 	valueBlockDivisor = 4
@@ -26,18 +26,19 @@ const (
 	maxValuesFactor   = 2
 )
 
-// Builder encodes one table. Rows are copied once, straight into the object's buffer.
+// Builder encodes one table.
 type Builder struct {
 	info                       Info
 	blockBytes, partitionBytes int
-	// blocks has the object's buffer. If separatesKeys, that gets only values, of which the open block
-	// has valueRowCount. Those of the open key block are at values, and keyData has the finished key blocks.
-	blocks        blockWriter
-	separatesKeys bool
-	valueRowCount int
-	values        Location
-	keys          keyBlockWriter
-	keyData       []byte
+	version                    int
+	// section gets the open block, of whose open value block valueRowCount is the size. The cold section has the
+	// object's buffer. otherSection, isHot, areColdKeysHot and queue are for format version 4.
+	section
+	otherSection          section
+	isHot, areColdKeysHot bool
+	queue                 rowQueue
+	valueRowCount         int
+	keys                  keyBlockWriter
 
 	metadata   metadataWriter
 	compressor compressor
@@ -57,38 +58,38 @@ func NewBuilder(id ID, blockBytes int, expectedBytes int64) *Builder {
 	blockBytes = min(blockBytes, MaxBlockTargetBytes)
 	b.metadata.reset()
 	*b = Builder{
-		info: Info{ID: id}, blockBytes: blockBytes, partitionBytes: blockBytes / partitionDivisor,
-		blocks: blockWriter{
+		info: Info{ID: id}, blockBytes: blockBytes, partitionBytes: blockBytes / partitionDivisor, version: Version2,
+		section: section{keyData: b.keyData[:0], blocks: blockWriter{
 			data: bufferpool.Get(int(expectedBytes + expectedBytes/16))[:0], offsets: b.blocks.offsets[:0],
-		},
-		metadata: b.metadata, compressor: compressor{buffer: b.compressor.buffer},
-		keys: b.keys, keyData: b.keyData[:0],
+		}},
+		otherSection: section{keyData: b.otherSection.keyData[:0]},
+		queue:        rowQueue{rows: b.queue.rows[:0], data: b.queue.data[:0]},
+		metadata:     b.metadata, compressor: compressor{buffer: b.compressor.buffer}, keys: b.keys,
 	}
 	b.keys.compressor = compressor{buffer: b.keys.compressor.buffer}
 	return b
 }
 
-// SeparateKeys selects format version 3. It must precede the first row.
-func (b *Builder) SeparateKeys() { b.separatesKeys = true }
-
-// AllowPackedBlocks lets blocks have an encoding that requires cluster version 5.
-func (b *Builder) AllowPackedBlocks() {
-	b.compressor.allowsPacked, b.keys.compressor.allowsPacked = true, true
+// SetVersion selects a format version above 2. It must precede the first row.
+func (b *Builder) SetVersion(version int) {
+	b.version, b.info.HasSections = version, version >= Version4
+	b.compressor.allowsPacked, b.keys.compressor.allowsPacked = b.info.HasSections, b.info.HasSections
+	if b.info.HasSections {
+		b.otherSection.blocks.data = bufferpool.Get(cap(b.blocks.data) / expectedHotDivisor)[:0]
+	}
 }
 
-// UseHeadLayout selects format version 2 with small blocks, and omits the filters and summaries, which
-// only save reads of blocks from the bucket. It must precede the first row.
-func (b *Builder) UseHeadLayout() {
-	b.blockBytes, b.metadata.isMinimal, b.separatesKeys = b.blockBytes/headBlockDivisor, true, false
-}
+func (b *Builder) separatesKeys() bool { return b.version >= Version3 }
 
 // GetDataBytes returns the size of the blocks so far.
-func (b *Builder) GetDataBytes() int64 { return int64(len(b.blocks.data) + len(b.keyData)) }
+func (b *Builder) GetDataBytes() int64 {
+	return int64(b.getSizeBytes() + b.otherSection.getSizeBytes())
+}
 
 // Release recycles the builder and the object that Finish returned.
 func (b *Builder) Release() {
 	bufferpool.Put(b.blocks.data)
-	b.blocks = blockWriter{offsets: b.blocks.offsets}
+	b.blocks, b.otherSection.blocks = blockWriter{offsets: b.blocks.offsets}, blockWriter{}
 	if b.keys.getRowCount() == 0 {
 		builders.Put(b)
 	}
@@ -105,10 +106,17 @@ func (b *Builder) Add(next *row.Row) {
 		}
 		b.continuedAccount.Account = name[:0]
 	}
-	if next.IsAccount() {
+	switch {
+	case next.IsAccount():
 		b.addAccount(next)
-		return
+	case b.info.HasSections:
+		b.queueRow(next)
+	default:
+		b.appendToBlock(next)
 	}
+}
+
+func (b *Builder) appendToBlock(next *row.Row) {
 	b.beginRow(next)
 	rowBytes := b.appendRow(next)
 	b.metadata.addRow(next)
@@ -121,7 +129,7 @@ func (b *Builder) Add(next *row.Row) {
 	if next.IsTombstone {
 		b.tombstoneBytes += rowBytes
 	}
-	if b.separatesKeys && b.blocks.getSizeBytes() >= b.blockBytes/valueBlockDivisor {
+	if b.separatesKeys() && b.blocks.getSizeBytes() >= b.blockBytes/valueBlockDivisor {
 		b.finishValueBlock()
 	}
 	if b.isBlockFull() {
@@ -132,7 +140,7 @@ func (b *Builder) Add(next *row.Row) {
 // appendRow returns the size of next before compression.
 func (b *Builder) appendRow(next *row.Row) int {
 	sizeBefore := b.blocks.getSizeBytes() + b.keys.decodedBytes
-	if !b.separatesKeys {
+	if !b.separatesKeys() {
 		b.blocks.add(next)
 		return b.blocks.getSizeBytes() - sizeBefore + 4
 	}
@@ -145,7 +153,7 @@ func (b *Builder) appendRow(next *row.Row) int {
 }
 
 func (b *Builder) isBlockFull() bool {
-	if !b.separatesKeys {
+	if !b.separatesKeys() {
 		return b.blocks.getSizeBytes() >= b.blockBytes
 	}
 	keyBlockBytes := b.blockBytes / keyBlockDivisor
@@ -166,6 +174,7 @@ func (b *Builder) AddContinuedAccount(account *row.Row) {
 }
 
 func (b *Builder) addAccount(account *row.Row) {
+	b.flushQueue(true)
 	b.beginRow(account)
 	b.metadata.addAccount(account)
 	b.info.MaxDeletionIndex = max(b.info.MaxDeletionIndex, account.DeletionIndex)
@@ -179,7 +188,7 @@ func (b *Builder) beginRow(next *row.Row) {
 	if sizeBytes > 2*b.partitionBytes && b.hasOpenBlock() {
 		b.finishBlock()
 	}
-	if sizeBytes > b.partitionBytes && !b.hasOpenBlock() {
+	if !b.hasOpenBlock() && (sizeBytes > b.partitionBytes || b.info.HasSections && b.checkStripes()) {
 		b.finishPartition()
 	}
 }
@@ -188,7 +197,11 @@ func (b *Builder) finishPartition() {
 	if account := b.metadata.account.Account; bytes.Compare(account, b.info.Last.Account) > 0 {
 		b.info.Last.Set(&row.Key{Account: account})
 	}
-	b.metadata.finishPartition(&b.info.Last)
+	var stripes []byte
+	if b.info.HasSections {
+		stripes = b.finishStripes()
+	}
+	b.metadata.finishPartition(&b.info.Last, stripes)
 }
 
 // sealBlock compresses the open part of the object's buffer, and appends its trailer.
@@ -201,10 +214,18 @@ func (b *Builder) sealBlock(rowCount int) Location {
 	} else {
 		w.data = append(w.data, encodingRaw)
 	}
-	location.Checksum = b.info.ID.computeChecksum(location.Offset, w.data[w.start:])
+	location.Checksum = b.computeChecksum(location.Offset, w.data[w.start:])
 	w.data = codec.AppendUint32(w.data, location.Checksum)
 	location.StoredBytes, w.start = w.getSizeBytes(), len(w.data)
 	return location
+}
+
+// computeChecksum agrees with Info.getChecksumOffset.
+func (b *Builder) computeChecksum(offset int64, block []byte) uint32 {
+	if b.info.HasSections {
+		offset = 0
+	}
+	return b.info.ID.computeChecksum(offset, block)
 }
 
 func (b *Builder) finishValueBlock() {
@@ -227,10 +248,12 @@ func (b *Builder) finishKeyBlock() BlockEntry {
 	keys := Location{Offset: int64(len(b.keyData)), DecodedBytes: b.keys.decodedBytes, RowCount: b.keys.getRowCount()}
 	b.info.Last.Set(new(b.keys.getLastKey()))
 	b.keyData = b.keys.finish(b.keyData)
-	keys.Checksum = b.info.ID.computeChecksum(^keys.Offset, b.keyData[keys.Offset:])
+	keys.Checksum = b.computeChecksum(^keys.Offset, b.keyData[keys.Offset:])
 	b.keyData = codec.AppendUint32(b.keyData, keys.Checksum)
 	keys.StoredBytes = len(b.keyData) - int(keys.Offset)
-	b.metadata.index.addLocations(&b.info.Last, keys, values)
+	b.info.KeyBytes += int64(keys.StoredBytes)
+	b.stripeRowCount += keys.RowCount
+	b.metadata.index.addLocations(&b.info.Last, b.isHot, keys, values)
 	return BlockEntry{keys, values}
 }
 
@@ -239,13 +262,13 @@ func (b *Builder) finishRowBlock() BlockEntry {
 	b.info.Last.Set(&b.blocks.last)
 	b.blocks.finish()
 	location := b.sealBlock(rowCount)
-	b.metadata.index.addLocations(&b.info.Last, location)
+	b.metadata.index.addLocations(&b.info.Last, false, location)
 	return BlockEntry{Location: location}
 }
 
 func (b *Builder) finishBlock() {
 	finish := b.finishRowBlock
-	if b.separatesKeys {
+	if b.separatesKeys() {
 		finish = b.finishKeyBlock
 	}
 	entry := finish()
@@ -263,12 +286,17 @@ func (b *Builder) Finish() (*Info, []byte) {
 	if !b.hasRows {
 		return nil, nil
 	}
+	b.flushQueue(true)
 	if b.hasOpenBlock() {
 		b.finishBlock()
 	}
+	// A table without blocks has format version 2.
+	b.info.HasSections = b.info.HasSections && b.info.KeyBytes > 0
 	b.finishPartition()
-	info := b.info
-	info.KeyBytes = int64(len(b.keyData))
-	b.blocks.data = b.metadata.appendTo(append(b.blocks.data, b.keyData...), &info)
+	b.selectSection(false)
+	info, hot := b.info, b.otherSection.blocks.data
+	info.HotBytes = int64(len(hot))
+	b.blocks.data = b.metadata.appendTo(append(append(b.blocks.data, b.keyData...), hot...), &info)
+	bufferpool.Put(hot)
 	return &info, b.blocks.data
 }

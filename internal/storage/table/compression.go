@@ -140,10 +140,7 @@ func VerifyBlock(info *Info, location Location, stored []byte) error {
 		return fmt.Errorf("%w: the block at offset %d has %d bytes, expected %d",
 			codec.ErrMalformed, location.Offset, len(stored), location.StoredBytes)
 	}
-	end, offset := len(stored)-4, location.Offset
-	if keyOffset := offset - info.GetKeyLocation().Offset; keyOffset >= 0 {
-		offset = ^keyOffset
-	}
+	end, offset := len(stored)-4, info.getChecksumOffset(location)
 	switch checksum := binary.LittleEndian.Uint32(stored[end:]); {
 	case checksum != info.ID.computeChecksum(offset, stored[:end]):
 		return fmt.Errorf("%w: the block at offset %d fails its checksum", codec.ErrMalformed, location.Offset)

@@ -1,5 +1,5 @@
 // Package table encodes the immutable sorted objects that hold a shard's rows. A table has three
-// contiguous sections: value blocks, key blocks and metadata. The metadata is partitions of a few
+// contiguous sections: cold blocks, hot blocks and metadata. The metadata is partitions of a few
 // kilobytes, each with a block index, an account directory and a row filter, and a root that indexes
 // the partitions. The manifest has the root's checksum, the root those of the partitions, they those of
 // the key blocks, and these those of the value blocks, so every byte that is read is tied to the
@@ -23,17 +23,26 @@
 //
 // # Table
 //
-// Value blocks, key blocks, the partitions, the root, and the root's size as a u32. A partition ends once
+// The cold section, the hot section, the partitions, the root, and the root's size as a u32. A partition ends once
 // it has 8 KiB. A table has up to about a twelfth of the node's memtable limit, between 1 and 64 MiB.
+//
+// In version 4, which requires cluster version 5, the hot section has the rows of each collection from its 101st
+// highest record on, up to 128 KiB, or all of them if at most 16 records would be left. No block has rows of both
+// sections. Each section has a stripe for each partition: its value blocks, and then their key blocks. A partition
+// also ends once a stripe has 256 KiB, so that one GET can take a value and its key. The key blocks of a cold stripe
+// with 4 KiB a row follow the partition's hot stripe instead, and such a stripe has no limit.
+//
+// In version 3 the cold section has all value blocks, and the hot one all key blocks. In earlier versions all blocks
+// are cold.
 //
 // A located checksum is the CRC-32C of the bytes, XORed with the upper 32 bits of (((shard << 32 |
 // epoch) * K + number) * K + offset) * K modulo 2^64, where K is 0x9e3779b97f4a7c15 and offset is
-// where the part starts. The manifest has the root's, the root those of the partitions, and a
+// where the part starts, or 0 for a block of version 4. The manifest has the root's, the root those of the partitions, and a
 // partition those of its blocks. Intact bytes from another offset, table or cluster therefore fail.
 //
 // Every block ends with one byte, 0 for raw, 1 for a zstd frame or 2 for package lzpack, and the located checksum
-// of all before it. Content is compressed if that saves an eighth of it, unless it is mostly request rows. From
-// cluster version 5 on, lzpack is preferred where it takes at most an eighth more than zstd.
+// of all before it. Content is compressed if that saves an eighth of it, unless it is mostly request rows. In
+// version 4, lzpack is preferred where it takes at most an eighth more than zstd.
 //
 // # Value block
 //
@@ -42,8 +51,9 @@
 // # Key block
 //
 // All else of the rows of whole value blocks. It ends with the value block in which it reaches 2.7 KiB
-// in memory, or its values 64 KiB. Its offset counts from the first key block, and is inverted bitwise
-// for its checksum. A group is consecutive rows with one account and collection.
+// in memory, or its values 64 KiB. Its offset counts from the first key block of its stripe, or in version 3
+// of its table, where it is inverted bitwise for its checksum.
+// A group is consecutive rows with one account and collection.
 //
 //	key block = row count, group count, value block count: varint each
 //	            for the rows: epoch, index, is tombstone, value length: column each
@@ -72,11 +82,13 @@
 // An index is row block content with a row for each of consecutive parts. The row's key is the
 // part's last. Its value is four varints (offset, stored size, decoded size and row count; the last
 // two are 0 for a partition) and the located checksum as a u32. That of a key block repeats
-// those fields for all its value blocks together, with the low 32 bits of their xxHash64 as checksum.
+// those fields for all its value blocks together, with the low 32 bits of their xxHash64 as checksum. Their
+// offset counts from their section. A last byte, 1, marks the rows of a block as those of the hot section.
 //
 // The root is an envelope with the magic QTBL, around an index of the partitions. Its version
-// is 3 if the table has a key block, and otherwise 2. A partition is one byte, 1 if it has summaries,
-// and three fields of type bytes:
+// is the table's, or 2 without a key block. A partition is one byte, 1 if it has summaries; in version 4 the offset
+// of its hot key blocks in their section (varint), one byte, 1 if its cold ones are in the hot section too, and their
+// offset in their section (varint); and three fields of type bytes:
 //
 //   - index: its key or row blocks.
 //   - directory: the account rows, a u32 offset for every 16th, and the count of those as a u32. A row
@@ -98,11 +110,6 @@
 //
 // # Heads
 //
-// A shard's heads are one more run, of version 2 with 16 KiB blocks and no filters or summaries. As of the
-// manifest's heads index it repeats the row of every live account and, of each collection, the 10
-// highest records, or as many as fit in 64 KiB. A table is recent if it has a row after that index.
-//
-// A collection with more records also has a cutoff row. Its name is that of the highest record left
-// out, followed by a zero byte. Its value is one byte, a lower bound of the number of records below
-// it.
+// Earlier releases may leave one more run, of version 2 with no filters or summaries, which repeats the 10 highest
+// records of each collection. A name in it may end with a zero byte. Only a verification reads such a table.
 package table

@@ -40,13 +40,16 @@ type BlockEntry struct {
 	Values Location
 }
 
-// addLocations appends a row of an Index.
-func (w *blockWriter) addLocations(lastKey *row.Key, locations ...Location) {
+// addLocations appends a row of an Index. isHot marks the offsets as those of the hot section.
+func (w *blockWriter) addLocations(lastKey *row.Key, isHot bool, locations ...Location) {
 	value := make([]byte, 0, 64)
 	for _, l := range locations {
 		value = codec.AppendUvarint(codec.AppendUvarint(value, uint64(l.Offset)), uint64(l.StoredBytes))
 		value = codec.AppendUvarint(codec.AppendUvarint(value, uint64(l.DecodedBytes)), uint64(l.RowCount))
 		value = codec.AppendUint32(value, l.Checksum)
+	}
+	if isHot {
+		value = append(value, 1)
 	}
 	w.add(&row.Row{Key: *lastKey, Value: value})
 }
@@ -67,27 +70,36 @@ func (l Location) isValidPart(section, previous Location) bool {
 type Index struct {
 	entries  Block
 	accounts namePrefixes
-	// baseOffset is where the stored offsets of the parts count from.
-	baseOffset int64
+	// cold and hot are where the stored offsets count from.
+	cold, hot baseOffsets
 }
 
-// parse checks that the parts are contiguous and within section, and so are their values within
-// valueSection. If that is empty, they must have none.
-func (x *Index) parse(encoded []byte, section, valueSection Location) error {
+type baseOffsets struct{ parts, values int32 }
+
+// stripe is where consecutive parts and their values may be stored.
+type stripe struct{ parts, values Location }
+
+// parse checks that the parts of each stripe are contiguous and within it, and so are their values, or that
+// they have none.
+func (x *Index) parse(encoded []byte, cold, hot stripe, hasValues bool) error {
 	if err := x.parseEntries(encoded); err != nil {
 		return err
 	}
-	var previous BlockEntry
+	var previousCold, previousHot BlockEntry
 	for index := range x.Count() {
-		entry := x.GetEntry(index)
-		areValuesValid := entry.Values == Location{}
-		if valueSection.StoredBytes > 0 {
-			areValuesValid = entry.Values.isValidPart(valueSection, previous.Values)
+		entry, isHot := x.readEntry(index)
+		bounds, previous := &cold, &previousCold
+		if isHot {
+			bounds, previous = &hot, &previousHot
 		}
-		if !areValuesValid || !entry.isValidPart(section, previous.Location) {
+		areValuesValid := entry.Values == Location{}
+		if hasValues {
+			areValuesValid = entry.Values.isValidPart(bounds.values, previous.Values)
+		}
+		if !areValuesValid || !entry.isValidPart(bounds.parts, previous.Location) {
 			return codec.ErrMalformed
 		}
-		previous = entry
+		*previous = entry
 	}
 	return nil
 }
@@ -111,13 +123,23 @@ func (x *Index) GetLocation(index int) Location { return x.GetEntry(index).Locat
 
 // GetEntry returns the locations of a block and its values.
 func (x *Index) GetEntry(index int) BlockEntry {
+	entry, _ := x.readEntry(index)
+	return entry
+}
+
+func (x *Index) readEntry(index int) (entry BlockEntry, isHot bool) {
 	d := codec.NewDecoder(x.entries.readValue(index))
-	entry := BlockEntry{Location: readLocation(&d)}
-	entry.Offset += x.baseOffset
+	entry.Location = readLocation(&d)
 	if d.Len() > 0 {
 		entry.Values = readLocation(&d)
 	}
-	return entry
+	base, isHot := x.cold, d.Len() > 0
+	if isHot {
+		base = x.hot
+	}
+	entry.Offset += int64(base.parts)
+	entry.Values.Offset += int64(base.values)
+	return entry, isHot
 }
 
 // GetLastKey returns the last key of a part.

@@ -20,15 +20,6 @@ type ID struct {
 // no other. Earlier releases do not add it, and no process writes that many tables.
 const FirstCheckpointNumber = 1_000_000_000_000
 
-// FirstHeadsNumber is added to the Number of a table of heads whose rows no earlier release has selected. Those
-// releases could fill a head from a wrong list, and kept it in each refresh.
-const FirstHeadsNumber = FirstCheckpointNumber / 2
-
-// IsTrustedHeads reports whether the Number includes FirstHeadsNumber.
-func (id ID) IsTrustedHeads() bool {
-	return FirstHeadsNumber <= id.Number && id.Number < FirstCheckpointNumber
-}
-
 // GetKeyPrefix returns the prefix of the object keys of a shard's tables.
 func GetKeyPrefix(shard record.ShardID) string { return fmt.Sprintf("shards/%d/tables/", shard) }
 
@@ -76,24 +67,48 @@ type Info struct {
 	RootBytes int64
 	// MaxIndex is the highest log index of any row.
 	MaxIndex uint64
-	// HeadRowCount is the part of RowCount that is among the last MaxHeadRowCount of its collection.
-	HeadRowCount int64
 
-	// KeyBytes is the size of the key blocks, which end DataBytes. It is 0 before format version 3.
+	// KeyBytes is the size of the key blocks. It is 0 before format version 3, in which they end DataBytes.
 	KeyBytes int64
+	// HasSections is true from format version 4 on. HotBytes is then the size of the hot section, which ends DataBytes.
+	HasSections bool
+	HotBytes    int64
 
 	// RunPrefix, which is not stored, may be set in the first table of a large run. See manifest.Run.Summarize.
 	RunPrefix *RunPrefix
 }
 
-// MaxHeadRowCount is the number of a collection's highest records that are its head.
-const MaxHeadRowCount = 10
+// The format versions of a table.
+const (
+	Version1 = 1 + iota
+	// Version2 has partitions.
+	Version2
+	// Version3 stores keys apart from values.
+	Version3
+	// Version4 has a cold and a hot section. It requires cluster version 5.
+	Version4
+)
+
+// GetVersion returns the table's format version. A table without blocks is the same from version 2 on.
+func (i *Info) GetVersion() int {
+	switch {
+	case i.HasSections:
+		return Version4
+	case i.KeyBytes > 0:
+		return Version3
+	case i.IsVersion1():
+		return Version1
+	}
+	return Version2
+}
 
 // IsVersion1 reports whether the table has the format without partitions.
 func (i *Info) IsVersion1() bool { return i.RootBytes == 0 }
 
-// PrecedesVersion3 reports whether a rewrite in format version 3 would change the table's layout.
-func (i *Info) PrecedesVersion3() bool { return i.IsVersion1() || i.DataBytes > 0 && i.KeyBytes == 0 }
+// PrecedesVersion reports whether a rewrite in a format version would change the table's layout.
+func (i *Info) PrecedesVersion(version int) bool {
+	return i.GetVersion() < version && (i.DataBytes > 0 || i.IsVersion1())
+}
 
 // SizeBytes returns the size of the object.
 func (i *Info) SizeBytes() int64 { return i.DataBytes + i.MetadataBytes + footerBytes }
@@ -101,14 +116,34 @@ func (i *Info) SizeBytes() int64 { return i.DataBytes + i.MetadataBytes + footer
 // GetDataLocation returns the location of all blocks.
 func (i *Info) GetDataLocation() Location { return Location{StoredBytes: int(i.DataBytes)} }
 
-// GetValueLocation returns the location of the blocks that hold values.
-func (i *Info) GetValueLocation() Location {
-	return Location{StoredBytes: int(i.DataBytes - i.KeyBytes)}
+// GetColdLocation returns the location of the blocks before GetHotLocation.
+func (i *Info) GetColdLocation() Location {
+	return Location{StoredBytes: int(i.GetHotLocation().Offset)}
 }
 
-// GetKeyLocation returns the location of the key blocks, which is empty before format version 3.
-func (i *Info) GetKeyLocation() Location {
-	return Location{Offset: i.DataBytes - i.KeyBytes, StoredBytes: int(i.KeyBytes)}
+// GetHotLocation returns the location of the blocks that most reads need: the hot section, or in format version 3
+// the key blocks. It is empty in earlier versions.
+func (i *Info) GetHotLocation() Location {
+	sizeBytes := i.KeyBytes
+	if i.HasSections {
+		sizeBytes = i.HotBytes
+	}
+	return Location{Offset: i.DataBytes - sizeBytes, StoredBytes: int(sizeBytes)}
+}
+
+// IsHot reports whether a block is within GetHotLocation.
+func (i *Info) IsHot(block Location) bool { return block.Offset >= i.GetHotLocation().Offset }
+
+// getChecksumOffset returns what a block's checksum takes for its offset. A builder does not know that of a key
+// block yet, nor that of any block of the hot section. The index ties each checksum to its location in any case.
+func (i *Info) getChecksumOffset(block Location) int64 {
+	switch {
+	case i.HasSections:
+		return 0
+	case i.IsHot(block):
+		return ^(block.Offset - i.GetHotLocation().Offset)
+	}
+	return block.Offset
 }
 
 // GetMetadataLocation returns the location of all partitions and the root.
@@ -148,9 +183,13 @@ func AppendInfo(dst []byte, info *Info) []byte {
 // AppendInfoExtension appends the fields that follow AppendInfo's in a manifest of version 2 or later.
 func AppendInfoExtension(dst []byte, info *Info, manifestVersion uint8) []byte {
 	dst = codec.AppendUvarint(dst, uint64(info.RootBytes))
-	dst = codec.AppendUvarint(codec.AppendUvarint(dst, info.MaxIndex), uint64(info.HeadRowCount))
+	// Earlier releases follow MaxIndex with a count, from which they estimate the size of heads.
+	dst = append(codec.AppendUvarint(dst, info.MaxIndex), 0)
 	if manifestVersion >= 3 {
 		dst = codec.AppendUvarint(dst, uint64(info.KeyBytes))
+	}
+	if manifestVersion >= 4 {
+		dst = codec.AppendUvarint(codec.AppendBool(dst, info.HasSections), uint64(info.HotBytes))
 	}
 	return dst
 }
@@ -158,14 +197,17 @@ func AppendInfoExtension(dst []byte, info *Info, manifestVersion uint8) []byte {
 // ReadInfoExtension is the inverse of AppendInfoExtension.
 func ReadInfoExtension(d *codec.Decoder, info *Info, manifestVersion uint8) {
 	info.RootBytes = int64(d.ReadUvarint())
-	info.MaxIndex, info.HeadRowCount = d.ReadUvarint(), int64(d.ReadUvarint())
+	info.MaxIndex, _ = d.ReadUvarint(), d.ReadUvarint()
 	if manifestVersion >= 3 {
 		info.KeyBytes = int64(d.ReadUvarint())
 	}
-	if info.KeyBytes != 0 && uint64(info.KeyBytes) >= uint64(info.DataBytes) {
+	if manifestVersion >= 4 {
+		info.HasSections, info.HotBytes = d.ReadBool(), int64(d.ReadUvarint())
+	}
+	if info.KeyBytes != 0 && uint64(info.KeyBytes) >= uint64(info.DataBytes) || info.HasSections && info.KeyBytes == 0 {
 		d.Fail()
 	}
-	if uint64(info.RootBytes) > uint64(info.MetadataBytes) || uint64(info.HeadRowCount) > uint64(info.RowCount) {
+	if uint64(info.RootBytes) > uint64(info.MetadataBytes) || uint64(info.HotBytes) > uint64(info.DataBytes) {
 		d.Fail()
 	}
 }

@@ -26,28 +26,50 @@ func ParseMetadata(info *Info, stored []byte) (*Metadata, error) {
 		return nil, err
 	}
 	m := &Metadata{Info: info, root: root, blockStarts: []int{0}}
-	isContiguous, end, valueEnd := true, int64(0), int64(0)
-	if info.KeyBytes > 0 {
-		end = info.GetKeyLocation().Offset
-	}
-	expectedValueEnd := end
 	for index := range root.Count() {
 		location := root.GetLocation(index)
 		p := new(Partition)
 		if err := p.Parse(info, location, section.Slice(stored, location)); err != nil {
 			return nil, err
 		}
-		if p.Count() > 0 {
-			first, last := p.GetEntry(0), p.GetEntry(p.Count()-1)
-			isContiguous = isContiguous && first.Offset == end && first.Values.Offset == valueEnd
-			end, valueEnd = last.End(), last.Values.End()
-		}
 		m.partitions, m.blockStarts = append(m.partitions, p), append(m.blockStarts, m.BlockCount()+p.Count())
 	}
-	if !isContiguous || end != info.DataBytes || valueEnd != expectedValueEnd {
+	if !m.areBlocksContiguous() {
 		return nil, fmt.Errorf("table metadata: %w", codec.ErrMalformed)
 	}
 	return m, nil
+}
+
+// areBlocksContiguous reports whether the blocks fill both sections, in order.
+func (m *Metadata) areBlocksContiguous() bool {
+	info, isContiguous := m.Info, true
+	coldEnd, hotEnd := int64(0), info.GetHotLocation().Offset
+	advance := func(block Location) {
+		end := &coldEnd
+		if info.IsHot(block) {
+			end = &hotEnd
+		}
+		if block.StoredBytes > 0 {
+			isContiguous, *end = isContiguous && block.Offset == *end, block.End()
+		}
+	}
+	var coldBlocks, hotBlocks []Location
+	for _, p := range m.partitions {
+		coldBlocks, hotBlocks = coldBlocks[:0], hotBlocks[:0]
+		for index := range p.Count() {
+			entry, isHot := p.readEntry(index)
+			advance(entry.Values)
+			if isHot {
+				hotBlocks = append(hotBlocks, entry.Location)
+			} else {
+				coldBlocks = append(coldBlocks, entry.Location)
+			}
+		}
+		for _, block := range append(hotBlocks, coldBlocks...) {
+			advance(block)
+		}
+	}
+	return isContiguous && coldEnd == info.GetHotLocation().Offset && hotEnd == info.DataBytes
 }
 
 // BlockCount returns the number of data blocks.

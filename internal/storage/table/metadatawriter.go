@@ -11,9 +11,6 @@ const footerBytes = 4
 
 // metadataWriter encodes the partitions of a table while its blocks are written.
 type metadataWriter struct {
-	// isMinimal omits filters and summaries.
-	isMinimal bool
-
 	// These fields hold the open partition.
 	index     blockWriter
 	directory directoryWriter
@@ -22,9 +19,8 @@ type metadataWriter struct {
 	// account is the last account row, whose name is empty before the first.
 	account row.Row
 
-	data         []byte
-	finished     []finishedPartition
-	headRowCount int64
+	data     []byte
+	finished []finishedPartition
 }
 
 type finishedPartition struct {
@@ -34,7 +30,7 @@ type finishedPartition struct {
 
 // reset keeps the buffers.
 func (w *metadataWriter) reset() {
-	w.isMinimal, w.data, w.finished, w.headRowCount = false, w.data[:0], w.finished[:0], 0
+	w.data, w.finished = w.data[:0], w.finished[:0]
 	w.account.Account, w.summaries.data, w.summaries.rowCount = w.account.Account[:0], w.summaries.data[:0], 0
 	w.beginPartition()
 }
@@ -61,36 +57,27 @@ func (w *metadataWriter) addAccount(account *row.Row) {
 }
 
 func (w *metadataWriter) finishAccount() {
-	if w.directory.accountCount > 0 && !w.isMinimal {
+	if w.directory.accountCount > 0 {
 		w.directory.data = w.summaries.appendTo(w.directory.data)
 	}
 }
 
 func (w *metadataWriter) addRow(next *row.Row) {
-	if w.isMinimal {
-		return
-	}
 	w.hashes = append(w.hashes, next.Hash())
-	if !isSummarized(next.Collection) {
-		return
-	}
-	w.summaries.add(&next.Key)
-	if w.summaries.rowCount <= MaxHeadRowCount {
-		w.headRowCount++
+	if isSummarized(next.Collection) {
+		w.summaries.add(&next.Key)
 	}
 }
 
-func (w *metadataWriter) finishPartition(lastKey *row.Key) {
+// finishPartition takes the result of Builder.finishStripes.
+func (w *metadataWriter) finishPartition(lastKey *row.Key, stripes []byte) {
 	w.finishAccount()
 	w.index.finish()
 	w.directory.data = appendOffsets(w.directory.data, w.directory.restarts)
-	var rowFilter filter
-	if !w.isMinimal {
-		rowFilter = buildFilter(w.hashes)
-	}
 	start := len(w.data)
-	w.data = codec.AppendBytes(codec.AppendBool(w.data, !w.isMinimal), w.index.data)
-	w.data = codec.AppendBytes(codec.AppendBytes(w.data, w.directory.data), rowFilter)
+	w.data = append(codec.AppendBool(w.data, true), stripes...)
+	w.data = codec.AppendBytes(codec.AppendBytes(w.data, w.index.data), w.directory.data)
+	w.data = codec.AppendBytes(w.data, buildFilter(w.hashes))
 	w.finished = append(w.finished, finishedPartition{lastKey.Clone(), len(w.data) - start})
 	w.beginPartition()
 }
@@ -98,14 +85,14 @@ func (w *metadataWriter) finishPartition(lastKey *row.Key) {
 // appendTo appends the finished partitions, the root and the footer to a table's blocks, and
 // describes them in info.
 func (w *metadataWriter) appendTo(object []byte, info *Info) []byte {
-	info.DataBytes, info.HeadRowCount = int64(len(object)), w.headRowCount
+	info.DataBytes = int64(len(object))
 	object = append(object, w.data...)
 	var root blockWriter
 	location := Location{Offset: info.DataBytes}
 	for _, next := range w.finished {
 		location = Location{Offset: location.End(), StoredBytes: next.sizeBytes}
 		location.Checksum = info.ID.computeChecksum(location.Offset, object[location.Offset:location.End()])
-		root.addLocations(&next.lastKey, location)
+		root.addLocations(&next.lastKey, false, location)
 	}
 	root.finish()
 	rootStart := len(object)

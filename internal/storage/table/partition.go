@@ -17,12 +17,8 @@ var (
 		codec.ErrMalformed)
 )
 
-// getRootFormat returns version 2 for a table without blocks, whose versions 2 and 3 do not differ.
 func (i *Info) getRootFormat() codec.Format {
-	if i.KeyBytes > 0 {
-		return codec.Format{Magic: version1Format.Magic, Version: 3}
-	}
-	return codec.Format{Magic: version1Format.Magic, Version: 2}
+	return codec.Format{Magic: version1Format.Magic, Version: uint8(max(i.GetVersion(), Version2))}
 }
 
 // Root is the index of a table's partitions, of which there is at least one. It is immutable.
@@ -49,7 +45,7 @@ func (r *Root) parseIndex(info *Info, stored []byte) error {
 		var w blockWriter
 		location := info.GetMetadataLocation()
 		location.Checksum = info.MetadataChecksum
-		w.addLocations(&info.Last, location)
+		w.addLocations(&info.Last, false, location)
 		w.finish()
 		return r.parseEntries(w.data)
 	}
@@ -60,7 +56,7 @@ func (r *Root) parseIndex(info *Info, stored []byte) error {
 	if info.ID.computeChecksum(info.GetRootLocation().Offset, payload) != info.MetadataChecksum {
 		return errOtherMetadata
 	}
-	err = r.parse(payload, info.GetMetadataLocation(), Location{})
+	err = r.parse(payload, stripe{parts: info.GetMetadataLocation()}, stripe{}, false)
 	if err != nil || r.Count() == 0 {
 		return fmt.Errorf("table metadata: %w", codec.ErrMalformed)
 	}
@@ -99,18 +95,42 @@ func (p *Partition) Parse(info *Info, location Location, stored []byte) (err err
 	d := codec.NewDecoder(stored)
 	hasSummaries := !info.IsVersion1() && d.ReadBool()
 	var index Index
-	section, valueSection := info.GetDataLocation(), Location{}
-	if info.KeyBytes > 0 {
-		section, valueSection = info.GetKeyLocation(), info.GetValueLocation()
-	}
-	index.baseOffset = section.Offset
-	indexErr := index.parse(d.ReadBytes(), section, valueSection)
+	cold, hot := index.locateStripes(info, &d)
+	indexErr := index.parse(d.ReadBytes(), cold, hot, info.KeyBytes > 0)
 	accounts, directoryErr := parseDirectory(d.ReadBytes(), hasSummaries)
 	*p = Partition{index, accounts, d.ReadBytes()}
 	if cmp.Or(d.Finish(), indexErr, directoryErr) != nil || len(p.filter)%filterGroupBytes != 0 {
 		return fmt.Errorf("table metadata: %w", codec.ErrMalformed)
 	}
 	return nil
+}
+
+// locateStripes sets the base offsets of a partition's index. In format version 4 it reads them from d.
+func (x *Index) locateStripes(info *Info, d *codec.Decoder) (cold, hot stripe) {
+	coldSection, hotSection := info.GetColdLocation(), info.GetHotLocation()
+	switch info.GetVersion() {
+	case Version3:
+		x.cold.parts = int32(hotSection.Offset)
+		return stripe{hotSection, coldSection}, stripe{}
+	case Version4:
+		hot = divideSection(hotSection, d)
+		if areColdKeysHot := d.ReadBool(); areColdKeysHot {
+			cold = stripe{divideSection(hotSection, d).parts, coldSection}
+		} else {
+			cold = divideSection(coldSection, d)
+		}
+		x.cold.parts = int32(cold.parts.Offset)
+		x.hot = baseOffsets{int32(hot.parts.Offset), int32(hotSection.Offset)}
+		return cold, hot
+	}
+	return stripe{parts: coldSection}, stripe{}
+}
+
+// divideSection reads the offset within section of a partition's key blocks, which follow any values.
+func divideSection(section Location, d *codec.Decoder) stripe {
+	valueBytes := int(min(d.ReadUvarint(), uint64(section.StoredBytes)))
+	values := Location{Offset: section.Offset, StoredBytes: valueBytes}
+	return stripe{Location{Offset: values.End(), StoredBytes: section.StoredBytes - valueBytes}, values}
 }
 
 // CountIndexBytes returns the memory that Parse has allocated.

@@ -25,7 +25,7 @@ func TestPrefixSearchesAgreeWithComparisons(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		commonLength := random.IntN(maxCommonBytes + prefixBytes)
-		builder := newTestBuilder(100+random.IntN(4000), layout{separatesKeys: true})
+		builder := newTestBuilder(100+random.IntN(4000), Version3)
 		var names [][]byte
 		for range 1 + random.IntN(100) {
 			names = append(names, drawSimilarName(random, commonLength))

@@ -13,24 +13,16 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// layout selects the format of a table.
-type layout struct{ separatesKeys, allowsPacked bool }
-
-// forEachLayout calls test for format versions 2 and 3, with and without packed blocks.
-func forEachLayout(t *testing.T, test func(t *testing.T, l layout)) {
-	for _, l := range []layout{{false, false}, {true, false}, {false, true}, {true, true}} {
-		t.Run(fmt.Sprintf("%+v", l), func(t *testing.T) { test(t, l) })
+// forEachVersion calls test for each format version that a Builder writes.
+func forEachVersion(t *testing.T, test func(t *testing.T, version int)) {
+	for version := Version2; version <= Version4; version++ {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { test(t, version) })
 	}
 }
 
-func newTestBuilder(blockBytes int, l layout) *Builder {
+func newTestBuilder(blockBytes, version int) *Builder {
 	builder := NewBuilder(ID{1, 2, 3}, blockBytes, 0)
-	if l.separatesKeys {
-		builder.SeparateKeys()
-	}
-	if l.allowsPacked {
-		builder.AllowPackedBlocks()
-	}
+	builder.SetVersion(version)
 	return builder
 }
 
@@ -47,8 +39,8 @@ func buildTable(builder *Builder, accountCount int, generateValue func() []byte)
 	return builder.Finish()
 }
 
-func buildSmallTable(l layout, word string) (*Info, []byte) {
-	return buildTable(newTestBuilder(1200, l), 40, func() []byte { return bytes.Repeat([]byte(word), 10) })
+func buildSmallTable(version int, word string) (*Info, []byte) {
+	return buildTable(newTestBuilder(1200, version), 40, func() []byte { return bytes.Repeat([]byte(word), 10) })
 }
 
 // readTable decodes all of a table.
@@ -89,16 +81,16 @@ func appendRows(rows []row.Row, info *Info, object []byte, block *Block) ([]row.
 }
 
 func TestRowsSurviveEncoding(t *testing.T) {
-	forEachLayout(t, func(t *testing.T, l layout) {
+	forEachVersion(t, func(t *testing.T, version int) {
 		for seed := range uint64(130) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			drawName := func(count int) []byte {
 				return bytes.Repeat(fmt.Append(nil, random.IntN(count)), 1+int(seed%7))
 			}
-			expected := make([]row.Row, 1+random.IntN(400))
+			expected := make([]row.Row, 1+random.IntN(800))
 			for index := range expected {
 				next := &expected[index]
-				next.Key = row.Key{Account: drawName(12), Collection: drawName(3), Name: drawName(1000)}
+				next.Key = row.Key{Account: drawName(1 + int(seed%12)), Collection: drawName(3), Name: drawName(1000)}
 				// The seeds cover every width of a column.
 				next.Revision = record.Position{
 					Epoch: record.Epoch(random.Uint32() >> (seed % 33)), Index: random.Uint64() >> (seed % 65),
@@ -110,7 +102,7 @@ func TestRowsSurviveEncoding(t *testing.T) {
 			}
 			row.SortVersions(expected)
 			expected = slices.CompactFunc(expected, func(a, b row.Row) bool { return a.Compare(&b.Key) == 0 })
-			builder := newTestBuilder(1<<random.IntN(17), l)
+			builder := newTestBuilder(1<<random.IntN(17), version)
 			for index, next := range expected {
 				if index == 0 || !bytes.Equal(next.Account, expected[index-1].Account) {
 					builder.Add(&row.Row{Key: row.Key{Account: next.Account}})
@@ -128,8 +120,8 @@ func TestRowsSurviveEncoding(t *testing.T) {
 }
 
 func TestDetectsEveryChangedByte(t *testing.T) {
-	forEachLayout(t, func(t *testing.T, l layout) {
-		info, object := buildSmallTable(l, "value")
+	forEachVersion(t, func(t *testing.T, version int) {
+		info, object := buildSmallTable(version, "value")
 		if _, err := readTable(info, object); err != nil {
 			t.Fatal(err)
 		}
@@ -152,19 +144,19 @@ func parseTestMetadata(info *Info, object []byte) *Metadata {
 }
 
 func TestDetectsBlockOfTableWithSameID(t *testing.T) {
-	forEachLayout(t, func(t *testing.T, l layout) {
-		info, object := buildSmallTable(l, "value")
-		twinInfo, twin := buildSmallTable(l, "other")
-		if twinInfo.GetValueLocation() != info.GetValueLocation() {
+	forEachVersion(t, func(t *testing.T, version int) {
+		info, object := buildSmallTable(version, "value")
+		twinInfo, twin := buildSmallTable(version, "other")
+		if twinInfo.DataBytes != info.DataBytes {
 			t.Fatal("the tables differ in layout, so the test proves nothing")
 		}
-		copy(object, twin[:info.GetValueLocation().End()])
+		values := parseTestMetadata(info, object).GetEntry(0).Values
+		copy(object, twin[:cmp.Or(values.End(), info.DataBytes)])
 		_, err := readTable(info, object)
 		if err == nil || !strings.Contains(err.Error(), "belongs to another table") {
 			t.Errorf("a block of another cluster's table gave %v", err)
 		}
-		values := parseTestMetadata(info, object).GetEntry(0).Values
-		if l.separatesKeys && VerifyValues(values, object[:values.End()]) == nil {
+		if version >= Version3 && VerifyValues(values, object[:values.End()]) == nil {
 			t.Error("the values of another cluster's table were accepted")
 		}
 	})
@@ -172,8 +164,8 @@ func TestDetectsBlockOfTableWithSameID(t *testing.T) {
 
 func TestPartitionSizeIsBounded(t *testing.T) {
 	const blockBytes = 32 << 10
-	for variant := range 4 {
-		hasRecords, builder := variant%2 == 0, newTestBuilder(blockBytes, layout{separatesKeys: variant >= 2})
+	for variant := range 6 {
+		hasRecords, builder := variant%2 == 0, newTestBuilder(blockBytes, Version2+variant/2)
 		for index := range 50_000 {
 			next := row.Row{Key: row.Key{Account: fmt.Appendf(nil, "account-%05d", index)}}
 			builder.Add(&next)
@@ -221,17 +213,17 @@ func TestFilterRejectsAbsentKeys(t *testing.T) {
 
 func TestCompressesWhatSavesSpace(t *testing.T) {
 	const defaultBlockBytes = 32 << 10
-	t.Run("version 2", func(t *testing.T) { checkCompression(t, defaultBlockBytes, layout{}, 100) })
+	t.Run("version 2", func(t *testing.T) { checkCompression(t, defaultBlockBytes, Version2, 100) })
 	// Each value block of 8 KiB stores the repeated value once.
-	t.Run("version 3", func(t *testing.T) { checkCompression(t, defaultBlockBytes, layout{separatesKeys: true}, 145) })
+	t.Run("version 3", func(t *testing.T) { checkCompression(t, defaultBlockBytes, Version3, 145) })
 	// A packed block takes a header for each 62 bytes of a repetition.
-	t.Run("packed", func(t *testing.T) { checkCompression(t, defaultBlockBytes, layout{true, true}, 145+145/8) })
+	t.Run("packed", func(t *testing.T) { checkCompression(t, defaultBlockBytes, Version4, 145+145/8) })
 	t.Run("version 3 with value blocks of 32 KiB", func(t *testing.T) {
-		checkCompression(t, defaultBlockBytes*valueBlockDivisor, layout{separatesKeys: true}, 100)
+		checkCompression(t, defaultBlockBytes*valueBlockDivisor, Version3, 100)
 	})
 }
 
-func checkCompression(t *testing.T, blockBytes int, l layout, maxRepeatedBytes int64) {
+func checkCompression(t *testing.T, blockBytes int, version int, maxRepeatedBytes int64) {
 	random, count := rand.NewChaCha8([32]byte{}), 0
 	generateRandom := func() []byte {
 		value := make([]byte, 1000)
@@ -253,7 +245,7 @@ func checkCompression(t *testing.T, blockBytes int, l layout, maxRepeatedBytes i
 			return generateRandom()
 		}, 580},
 	} {
-		info, _ := buildTable(newTestBuilder(blockBytes, l), 1000, test.generateValue)
+		info, _ := buildTable(newTestBuilder(blockBytes, version), 1000, test.generateValue)
 		if info.SizeBytes() > 1000*test.maxBytes {
 			t.Errorf("%s values take %d bytes each, expected at most %d", name, info.SizeBytes()/1000, test.maxBytes)
 		}
@@ -267,14 +259,14 @@ func drainRows(rows row.Iterator) {
 
 // FuzzMetadata computes valid checksums, so that it reaches the decoders behind them.
 func FuzzMetadata(f *testing.F) {
-	for _, separatesKeys := range []bool{false, true} {
-		info, object := buildSmallTable(layout{separatesKeys: separatesKeys}, "value")
+	for variant := range uint8(3) {
+		info, object := buildSmallTable(Version2+int(variant%3), "value")
 		whole := Location{StoredBytes: len(object)}
-		f.Add(separatesKeys, mustSucceed(info.getRootFormat().Open(whole.Slice(object, info.GetRootLocation()))))
-		f.Add(separatesKeys, whole.Slice(object, parseTestMetadata(info, object).root.GetLocation(0)))
+		f.Add(variant, mustSucceed(info.getRootFormat().Open(whole.Slice(object, info.GetRootLocation()))))
+		f.Add(variant, whole.Slice(object, parseTestMetadata(info, object).root.GetLocation(0)))
 	}
-	f.Fuzz(func(_ *testing.T, separatesKeys bool, payload []byte) {
-		info, object := buildSmallTable(layout{separatesKeys: separatesKeys}, "value")
+	f.Fuzz(func(_ *testing.T, variant uint8, payload []byte) {
+		info, object := buildSmallTable(Version2+int(variant%3), "value")
 		metadata := parseTestMetadata(info, object)
 		whole := Location{StoredBytes: len(object)}
 		format := info.getRootFormat()
@@ -304,7 +296,7 @@ func FuzzBlock(f *testing.F) {
 	var infos []*Info
 	var objects [][]byte
 	for variant, blockBytes := range []int{100, 400, 400, 32 << 10, 32 << 10} {
-		builder := newTestBuilder(blockBytes, layout{variant >= 2, variant == 4})
+		builder := newTestBuilder(blockBytes, Version2+variant/2)
 		builder.Add(&row.Row{Key: row.Key{Account: []byte("a")}})
 		builder.Add(&row.Row{
 			Key: row.Key{Account: []byte("a"), Collection: bytes.Repeat([]byte("c"), 1+blockBytes/100)},

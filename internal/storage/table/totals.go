@@ -7,13 +7,13 @@ const infoOverheadBytes = 320
 
 // Totals has the sums and maximums of the Infos of some tables.
 type Totals struct {
-	TableCount, SizeBytes, RowCount, HeadRowCount int64
+	TableCount, SizeBytes, RowCount int64
 	// MemoryBytes is the size of the Infos themselves.
 	MemoryBytes                int64
 	MaxIndex, MaxDeletionIndex uint64
 	MaxRequestTimeMs           int64
-	// HasVersion1 and HasPreVersion3 say that IsVersion1, or PrecedesVersion3, holds for any table.
-	HasVersion1, HasPreVersion3 bool
+	// outdatedVersions has bit v set if PrecedesVersion(v) holds for any table.
+	outdatedVersions uint8
 }
 
 // Add includes other in t.
@@ -21,14 +21,15 @@ func (t *Totals) Add(other Totals) {
 	t.TableCount += other.TableCount
 	t.SizeBytes += other.SizeBytes
 	t.RowCount += other.RowCount
-	t.HeadRowCount += other.HeadRowCount
 	t.MemoryBytes += other.MemoryBytes
 	t.MaxIndex = max(t.MaxIndex, other.MaxIndex)
 	t.MaxDeletionIndex = max(t.MaxDeletionIndex, other.MaxDeletionIndex)
 	t.MaxRequestTimeMs = max(t.MaxRequestTimeMs, other.MaxRequestTimeMs)
-	t.HasVersion1 = t.HasVersion1 || other.HasVersion1
-	t.HasPreVersion3 = t.HasPreVersion3 || other.HasPreVersion3
+	t.outdatedVersions |= other.outdatedVersions
 }
+
+// PrecedesVersion reports whether Info.PrecedesVersion holds for any table.
+func (t Totals) PrecedesVersion(version int) bool { return t.outdatedVersions>>version&1 != 0 }
 
 // GetTotals returns the Totals of one table.
 func (i *Info) GetTotals() Totals {
@@ -36,10 +37,14 @@ func (i *Info) GetTotals() Totals {
 	for _, key := range [...]*row.Key{&i.First, &i.Last} {
 		memoryBytes += len(key.Account) + len(key.Collection) + len(key.Name)
 	}
+	var outdatedVersions uint8
+	for version := Version4; i.PrecedesVersion(version); version-- {
+		outdatedVersions |= 1 << version
+	}
 	return Totals{
-		TableCount: 1, SizeBytes: i.SizeBytes(), RowCount: i.RowCount, HeadRowCount: i.HeadRowCount,
+		TableCount: 1, SizeBytes: i.SizeBytes(), RowCount: i.RowCount,
 		MemoryBytes: int64(memoryBytes), MaxIndex: i.MaxIndex, MaxDeletionIndex: i.MaxDeletionIndex,
-		MaxRequestTimeMs: i.MaxRequestTimeMs, HasVersion1: i.IsVersion1(), HasPreVersion3: i.PrecedesVersion3(),
+		MaxRequestTimeMs: i.MaxRequestTimeMs, outdatedVersions: outdatedVersions,
 	}
 }
 

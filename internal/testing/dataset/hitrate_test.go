@@ -88,7 +88,7 @@ func (n *cachedNode) fillCache(now time.Duration, budgetBytes int64) (sizeBytes 
 	n.cache.Update(now, nil, time.Hour)
 	for sizeBytes < budgetBytes {
 		hasInspected := n.cache.InspectLayouts(n.Context(), maxBytes)
-		download := n.cache.ReserveDownload(maxBytes, cache.RoleSuccessor)
+		download := n.cache.ReserveDownload(maxBytes, cache.LaneBackground)
 		if download == nil && !hasInspected {
 			break
 		}

@@ -37,9 +37,10 @@ var storageMutations = []mutation{
 		"{\no.store.SetDurable(o.log.GetPosition(o.flushedIndex))\n}\nindex := min(o.commitIndex"),
 	replace("checkpoint_unflushed", ownerFile, "index := min(o.commitIndex", "if o.isIndexed() && o.commitIndex "+
 		">= o.log.Base().Index {\no.store.SetDurable(o.log.GetPosition(o.commitIndex))\n}\nindex := min(o.commitIndex"),
-	replace("packed_blocks_at_version_4", "storage/job.go",
-		"AllowsPackedBlocks: e.GetClusterVersion() >= clusterversion.V5", "AllowsPackedBlocks: true").
+	replace("packed_blocks_at_version_4", "storage/job.go", "version >= clusterversion.V5", "true").
 		withTest("storage", "TestPackedBlocksNeedClusterVersion5"),
+	replace("commit_keeps_heads", "storage/commit.go", "\tnext.DropHeads()\n", "").
+		withTest("storage", "TestWrongHeadsOfEarlierReleaseAreIgnoredAndRemoved"),
 	replace("loop_caches_partly_decoded_block", "storage/reader/loop.go", "new(scratchPart[T]), 0",
 		"new(scratchPart[T]), p.neededBytes").withTest("storage", "TestPartlyDecodedBlockIsNotCached"),
 	replace("task_caches_partly_decoded_block", "storage/reader/part.go", "p.neededBytes = 0", "").
