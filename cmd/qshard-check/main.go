@@ -30,6 +30,7 @@ type commands struct {
 	Benchmark  benchmarkCommand  `cmd:"" group:"local" help:"Measure an application's load on aged data."`
 	Capacity   capacityCommand   `cmd:"" group:"local" help:"Find the highest rate of that load that a node holds."`
 	Count      countCommand      `cmd:"" group:"local" help:"Measure that load with the table counts of old data."`
+	Shape      shapeCommand      `cmd:"" group:"local" help:"Measure that load with disks for a part of the data."`
 	Throughput throughputCommand `cmd:"" group:"local" help:"Measure high rates and failovers on a new cluster."`
 	Storage    storageCommand    `cmd:"" group:"local" help:"Measure memory, cold reads and space."`
 
@@ -78,6 +79,7 @@ type (
 	benchmarkCommand  struct{ benchmark.Main }
 	capacityCommand   struct{ benchmark.Capacity }
 	countCommand      struct{ benchmark.Count }
+	shapeCommand      struct{ benchmark.Shape }
 	throughputCommand struct{ benchmark.Throughput }
 	storageCommand    struct{ storagesteps.Options }
 	loadCommand       struct{ benchmark.Remote }
@@ -102,6 +104,10 @@ func (c *capacityCommand) Run(ctx context.Context) error {
 
 func (c *countCommand) Run(ctx context.Context) error {
 	return measureLocally(ctx, "count", &c.Cluster, c.Measure)
+}
+
+func (c *shapeCommand) Run(ctx context.Context) error {
+	return measureLocally(ctx, "shape", &c.Cluster, c.Measure)
 }
 
 func (c *throughputCommand) Run(ctx context.Context) error {

@@ -44,6 +44,8 @@ type Load struct {
 	client              *client.Client
 	callers, hotCallers []caller
 	config              Config
+	// lastLatencies belongs to the caller of RunPhase.
+	lastLatencies Latencies
 	// ledgers has one element for each collection of the hot accounts, and then one for the rest of each shard.
 	ledgers  []*ledger
 	verified *verifiedRecords

@@ -15,6 +15,8 @@ const (
 	groupWrites      = "writes"
 	groupConditional = "conditional writes"
 	groupReads       = "reads"
+	// groupRecent has the reads of first and second pages, of their records, and of absent ones.
+	groupRecent = "recent reads"
 	// groupMoved has the reads that a shard has answered since it got a new owner, within one phase.
 	groupMoved            = "moved shards' reads"
 	groupMovedFirstSecond = "those in the 1st second"
@@ -31,8 +33,8 @@ const (
 )
 
 var summaryGroups = []string{
-	groupWrites, groupConditional, groupReads, groupMoved, groupMovedFirstSecond, groupOrdinary, groupSendDelays,
-	groupQueueWaits, groupReplicationWaits,
+	groupWrites, groupConditional, groupReads, groupRecent, groupMoved, groupMovedFirstSecond, groupOrdinary,
+	groupSendDelays, groupQueueWaits, groupReplicationWaits,
 }
 
 // interval is a line of the JSON output. It has either the requests that were scheduled from Time on,

@@ -121,6 +121,7 @@ func (l *Load) RunPhase(ctx context.Context, name string, run func()) error {
 	result, err := l.runTraffic(ctx, name, run, l.getTraffic(name))
 	if result != nil {
 		result.PrintSummary(l.config.Summaries)
+		l.lastLatencies = result.GetLatencies()
 	}
 	return err
 }

@@ -42,6 +42,10 @@ func (k requestKind) isWrite() bool { return k == kindPut || k.isConditional() }
 
 func (k requestKind) isConditional() bool { return k == kindCreate || k == kindDelete }
 
+func (k requestKind) isRecentRead() bool {
+	return k == kindList || k == kindNextPage || k == kindRecentGet || k == kindAbsentGet
+}
+
 // distribution has a weight for each value.
 type distribution[T any] []struct {
 	value  T

@@ -61,6 +61,7 @@ func (p *intervalPart) recordSamples() {
 	recordIf(groupWrites, func(s *sample) bool { return s.kind.isWrite() })
 	recordIf(groupConditional, func(s *sample) bool { return s.kind.isConditional() })
 	recordIf(groupReads, func(s *sample) bool { return !s.kind.isWrite() })
+	recordIf(groupRecent, func(s *sample) bool { return s.kind.isRecentRead() })
 	recordIf(groupMoved, func(s *sample) bool { return s.isMoved })
 	recordIf(groupMovedFirstSecond, func(s *sample) bool { return s.isMovedInFirstSecond })
 	recordIf(groupOrdinary, func(s *sample) bool { return s.isOrdinary })

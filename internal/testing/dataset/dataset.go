@@ -46,7 +46,7 @@ const ShardsPerNode = 68
 // Accounts is the part of a Shape that does not depend on the cluster.
 type Accounts struct {
 	AccountsPerNode int  `default:"${accounts_per_node=30000}" help:"Accounts for each node."`
-	Records         int  `default:"500" help:"Mean number of records of an account."`
+	Records         int  `default:"${records=500}" help:"Mean number of records of an account."`
 	TimeKeys        bool `help:"Key likes and follows by time, like posts, instead of by subject."`
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 )
@@ -40,7 +41,7 @@ func (f *tracingFileSystem) TryReadAt(name string, data []byte, offset int64) bo
 // popularity, and holds the most probable pages. A read costs one GET for each table of which it lacks a page.
 func BenchmarkIdealCache(b *testing.B) {
 	const drawCount, samplesPerAccount, readCount = 2_000_000, 40, 50_000
-	n, random := newCachedNode(b), rand.New(rand.NewPCG(1, 0))
+	n, random := newCachedNode(b, memstore.New(), 0), rand.New(rand.NewPCG(1, 0))
 	files := &tracingFileSystem{pages: map[filePage]bool{}}
 	n.openCache(cache.Config{FileSystem: files, ChunkBytes: pageBytes})
 	n.fillCache(0, math.MaxInt64)
@@ -53,7 +54,7 @@ func BenchmarkIdealCache(b *testing.B) {
 		sampleCount := min(count, 1)*samplesPerAccount + count/samplesPerAccount
 		for range sampleCount {
 			files.pages = map[filePage]bool{}
-			n.readAccount(uint32(index), random)
+			n.readAccount(uint32(index), drawRead, random)
 			for page := range files.pages {
 				weights[page] += float64(count) / float64(sampleCount)
 			}
@@ -69,7 +70,7 @@ func BenchmarkIdealCache(b *testing.B) {
 	getCount := 0
 	for range readCount {
 		files.pages = map[filePage]bool{}
-		n.readAccount(n.drawOwnAccount(random), random)
+		n.readAccount(n.drawOwnAccount(random), drawRead, random)
 		missedFiles := map[string]bool{}
 		for page := range files.pages {
 			if weights[page] == 0 {
