@@ -48,15 +48,16 @@ func BenchmarkServerProcess(b *testing.B) {
 		b.Skip("BenchmarkThroughputPerCore runs this one in a child process")
 	}
 	httpServer := newBareProxy(backend)
+	serve := httpServer.Serve
 	if backend == noBackend {
 		value := make([]byte, 1024)
 		httpServer.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(value) })
 	} else if !strings.HasPrefix(backend, "http://") {
-		httpServer = NewServer(newConfig(backend))
+		serve = AddKeepAlive(NewServer(newConfig(backend))).Serve
 	}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	fmt.Println("http://" + listener.Addr().String())
-	go func() { _ = httpServer.Serve(NewListener(listener)) }()
+	go func() { _ = serve(NewListener(listener)) }()
 	_, _ = io.Copy(io.Discard, os.Stdin)
 }
 

@@ -75,13 +75,16 @@ func startScripted(t *testing.T, adjustments ...func(*Config)) (endpoint, *wiret
 		adjust(&config)
 	}
 	httpServer := NewServer(config)
-	return serve(t, httpServer), node, httpServer.Handler.(*server)
+	s := httpServer.Handler.(*server)
+	return serve(t, httpServer), node, s
 }
 
 func serve(t *testing.T, httpServer *http.Server) endpoint {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go func() { _ = httpServer.Serve(NewListener(listener)) }()
-	t.Cleanup(func() { _, _ = httpServer.Close(), httpServer.Handler.(*server).Client.Close() })
+	gateway := httpServer.Handler.(*server).Client
+	running := AddKeepAlive(httpServer)
+	go func() { _ = running.Serve(NewListener(listener)) }()
+	t.Cleanup(func() { _, _ = running.Close(), gateway.Close() })
 	return endpoint{t: t, address: listener.Addr().String()}
 }
 

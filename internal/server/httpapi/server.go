@@ -14,6 +14,7 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/server/keepalive"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
 
@@ -100,6 +101,15 @@ func NewServer(config Config) *http.Server {
 	}
 	s.httpServer.RegisterOnShutdown(endLifetime)
 	return s.httpServer
+}
+
+// AddKeepAlive makes the requests for accounts' data cheaper. It follows all other changes of httpServer.
+func AddKeepAlive(httpServer *http.Server) *keepalive.Server {
+	return keepalive.New(httpServer, func(r *http.Request) bool {
+		// An export interrupts its own writes.
+		path := r.URL.Path
+		return strings.HasPrefix(path, "/v1/accounts/") && !strings.HasSuffix(path, "/export") || path == "/v1/reads"
+	})
 }
 
 func (s *server) limitConnections(connection net.Conn, state http.ConnState) {

@@ -54,7 +54,7 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 		return nil, nil, err
 	}
 	n.checkPastTime = gateway.CheckPastTime
-	server := httpapi.NewServer(httpapi.Config{
+	apiServer := httpapi.NewServer(httpapi.Config{
 		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger,
 		Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes, PathHeaderPolicy: n.config.PathHeaderPolicy,
 		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(),
@@ -62,7 +62,8 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 		GetClusterID:    func() string { return n.clusterID }, IsNodeAddress: n.isNodeAddress,
 		CheckReady: n.checkReady, OnRefusal: n.countRefusal,
 	})
-	open = httpapi.RefuseUntilOpened(server)
+	open = httpapi.RefuseUntilOpened(apiServer)
+	server := httpapi.AddKeepAlive(apiServer)
 	listener = httpapi.NewListener(listener)
 	if serverTLS := n.guard.ServerTLS(); serverTLS != nil {
 		listener = tls.NewListener(listener, serverTLS)
