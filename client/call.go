@@ -10,10 +10,15 @@ import (
 	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	cpucache "github.com/wuhollow/qshard/internal/prefetch"
 )
 
-// maxPooledFrameBytes keeps rare large frames out of the pool.
-const maxPooledFrameBytes = 64 << 10
+const (
+	// maxPooledFrameBytes keeps rare large frames out of the pool.
+	maxPooledFrameBytes = 64 << 10
+	// maxPrefetchedBytes fit a first-level cache.
+	maxPrefetchedBytes = 32 << 10
+)
 
 // noDeadline is later than any real deadline.
 var noDeadline = time.Now().AddDate(100, 0, 0)
@@ -180,6 +185,8 @@ func (c *Client) waitForResult(ctx context.Context, k *call) (nodeReply, error) 
 		// The goroutine that receives could not make the copies of all callers.
 		k.Body = bytes.Clone(k.Body)
 	}
+	// Another processor has written the body. Parsing it would wait for one cache line after the other.
+	cpucache.LoadBytes(k.Body, maxPrefetchedBytes)
 	return k.getReply(), k.err
 }
 

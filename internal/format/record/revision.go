@@ -24,17 +24,28 @@ func (r Revision) String() string {
 
 // AppendRevision appends r.String().
 func AppendRevision(dst []byte, r Revision) []byte {
-	raw := binary.BigEndian.AppendUint32(make([]byte, 0, MaxRevisionBytes/2), uint32(r.Position.Epoch))
-	raw = binary.BigEndian.AppendUint64(raw, r.Position.Index)
+	dst = appendHex(dst, uint32(r.Position.Epoch))
+	dst = appendHex(appendHex(dst, uint32(r.Position.Index>>32)), uint32(r.Position.Index))
 	if r.Timeline != 0 {
-		raw = binary.BigEndian.AppendUint64(raw, uint64(r.Timeline))
+		dst = appendHex(appendHex(dst, uint32(r.Timeline>>32)), uint32(r.Timeline))
 	}
-	return hex.AppendEncode(dst, raw)
+	return dst
+}
+
+// appendHex appends 8 digits as one word. A client formats a revision for each listed record.
+func appendHex(dst []byte, number uint32) []byte {
+	const eachByte = 0x0101010101010101
+	nibbles := uint64(number)
+	nibbles = (nibbles | nibbles<<16) & 0x0000ffff0000ffff
+	nibbles = (nibbles | nibbles<<8) & 0x00ff00ff00ff00ff
+	nibbles = (nibbles | nibbles<<4) & (0x0f * eachByte)
+	letters := (nibbles + 6*eachByte) >> 4 & eachByte
+	return binary.BigEndian.AppendUint64(dst, nibbles+'0'*eachByte+letters*('a'-'0'-10))
 }
 
 // ParseRevision is the inverse of Revision.String.
 func ParseRevision(text string) (revision Revision, _ error) {
-	raw, err := hex.DecodeString(text)
+	raw, err := hex.AppendDecode(make([]byte, 0, MaxRevisionBytes/2), []byte(text))
 	if len(raw) == PositionBytes+timelineIDBytes {
 		revision.Timeline = TimelineID(binary.BigEndian.Uint64(raw[PositionBytes:]))
 	}

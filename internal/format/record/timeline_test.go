@@ -3,6 +3,7 @@ package record_test
 import (
 	"bytes"
 	"slices"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -17,6 +18,7 @@ func TestRevisionsRoundTripAndSortByPosition(t *testing.T) {
 		a, b := rapid.Make[record.Revision]().Draw(t, "a"), rapid.Make[record.Revision]().Draw(t, "b")
 		parsed, err := record.ParseRevision(a.String())
 		expectSame(t, []any{parsed, err}, []any{a, nil})
+		expectSame(t, a.String()[:24], fmt.Sprintf("%08x%016x", uint32(a.Position.Epoch), a.Position.Index))
 		if a.Position != b.Position {
 			expectSame(t, strings.Compare(a.String(), b.String()), a.Position.Compare(b.Position))
 		}
