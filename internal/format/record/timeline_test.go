@@ -2,8 +2,8 @@ package record_test
 
 import (
 	"bytes"
-	"slices"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 

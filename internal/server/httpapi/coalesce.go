@@ -65,8 +65,7 @@ func (x *exchange) announceBody(sizeBytes int) {
 	if sizeBytes < minCoalescedBytes || sizeBytes > chunkBytes || x.request.Method == http.MethodHead {
 		return
 	}
-	connection, _ := x.request.Context().Value(connectionKey{}).(net.Conn)
-	if coalescing, ok := unwrapTLS(connection).(*coalescingConnection); ok {
+	if coalescing, ok := unwrapTLS(x.connection).(*coalescingConnection); ok {
 		coalescing.expectedBytes.Store(int64(sizeBytes))
 	}
 }

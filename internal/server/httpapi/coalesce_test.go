@@ -20,7 +20,7 @@ import (
 // startSizedReplies serves /N with a body of N bytes, and returns a connection to the server.
 func startSizedReplies(t *testing.T, isTLS bool) net.Conn {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		x := &exchange{writer: w, request: r}
+		x := &exchange{writer: w, request: r, connection: getConnection(r)}
 		x.reply(http.StatusOK, binaryType, []byte(buildBody(must(strconv.Atoi(r.URL.Path[1:])))))
 	}))
 	server.Listener, server.Config.ConnContext = NewListener(server.Listener), addConnectionToContext

@@ -37,7 +37,7 @@ func (s *server) writeRecord(x *exchange, operation client.Operation) error {
 	operation.Key = x.key
 	operation.IfRevision = headers.ifRevision
 	operation.IfAbsent = headers.ifAbsent
-	return x.replyWithRevision(s.Client.Write(x.startTimeout(), client.Write{
+	return x.replyWithRevision(s.Client.Write(x.startCall(), client.Write{
 		Account: x.account, Operations: []client.Operation{operation}, ID: headers.id,
 	}))
 }
@@ -57,7 +57,7 @@ func (s *server) applyBatch(x *exchange) error {
 			return err
 		}
 		write.Account, write.ID = x.account, headers.id
-		return x.replyWithRevision(s.Client.Write(x.startTimeout(), write))
+		return x.replyWithRevision(s.Client.Write(x.startCall(), write))
 	})
 }
 
@@ -69,16 +69,17 @@ func (s *server) deleteAccount(x *exchange) error {
 	if headers.ifAbsent {
 		return newInvalidArgumentError("an account deletion takes If-Match, not If-None-Match")
 	}
-	return x.replyWithRevision(s.Client.Write(x.startTimeout(), client.Write{
+	return x.replyWithRevision(s.Client.Write(x.startCall(), client.Write{
 		Account: x.account, DeleteAccount: true, IfAccountRevision: headers.ifRevision, ID: headers.id,
 	}))
 }
 
 func (s *server) getRecord(x *exchange) error {
-	stored, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (client.Record, int, error) {
+	get := func(ctx context.Context) (client.Record, int, error) {
 		stored, _, err := s.Client.GetIfChanged(ctx, x.account, x.collection, x.key, x.findKnownRevision())
 		return stored, len(stored.Value), err
-	})
+	}
+	stored, reservedBytes, err := readWithinBudget(x.startCall(), s, x, get)
 	defer s.releaseResult(reservedBytes)
 	if err != nil {
 		return err
@@ -91,7 +92,7 @@ func (s *server) getRecord(x *exchange) error {
 }
 
 func (s *server) getAccount(x *exchange) error {
-	return x.replyWithRevision(s.Client.GetAccountRevision(x.startTimeout(), x.account))
+	return x.replyWithRevision(s.Client.GetAccountRevision(x.startCall(), x.account))
 }
 
 func (s *server) listRecords(x *exchange) (err error) {
@@ -111,10 +112,11 @@ func (s *server) listRecords(x *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	page, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (client.Page, int, error) {
+	list := func(ctx context.Context) (client.Page, int, error) {
 		page, err := s.Client.List(ctx, x.account, x.collection, options)
 		return page, measurePage(&page), err
-	})
+	}
+	page, reservedBytes, err := readWithinBudget(x.startCall(), s, x, list)
 	defer s.releaseResult(reservedBytes)
 	if err != nil {
 		return err

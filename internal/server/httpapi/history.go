@@ -95,13 +95,14 @@ func (s *server) readChanges(x *exchange) error {
 		return err
 	}
 	x.timeout += options.Wait
-	page, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) (client.ChangePage, int, error) {
+	poll := func(ctx context.Context) (client.ChangePage, int, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(s.lifetime, cancel)()
 		page, err := s.pollRepeatably(ctx, &options)
 		return page, measureChanges(page.Changes), err
-	})
+	}
+	page, reservedBytes, err := readWithinBudget(x.startTimeout(), s, x, poll)
 	defer s.releaseResult(reservedBytes)
 	if err != nil {
 		return err

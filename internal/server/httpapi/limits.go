@@ -125,14 +125,15 @@ func (s *server) replyWithList(x *exchange, slots budget, name string, build fun
 		return err
 	}
 	defer slots.Release(1)
-	body, reservedBytes, err := readWithinBudget(s, x, func(ctx context.Context) ([]byte, int, error) {
+	buildBody := func(ctx context.Context) ([]byte, int, error) {
 		list, err := build(ctx)
 		if err != nil {
 			return nil, 0, err
 		}
 		body, err := json.Marshal(list)
 		return body, len(body), err
-	})
+	}
+	body, reservedBytes, err := readWithinBudget(x.startTimeout(), s, x, buildBody)
 	defer s.releaseResult(reservedBytes)
 	if err == nil {
 		x.reply(http.StatusOK, jsonType, append(body, '\n'))

@@ -218,7 +218,7 @@ func (r *resultSource) reserve(sizeBytes int) bool {
 
 // readAlone runs the first read under the rules of a request of its own.
 func (r *resultSource) readAlone() client.ReadResult {
-	result, reservedBytes, err := readWithinBudget(r.server, r.exchange,
+	result, reservedBytes, err := readWithinBudget(r.exchange.startTimeout(), r.server, r.exchange,
 		func(ctx context.Context) (client.ReadResult, int, error) {
 			result := r.server.Client.ReadMany(ctx, r.reads[:1])[0]
 			r.maybeHalveTimeout(ctx)

@@ -48,9 +48,8 @@ var errorStatuses = map[record.Code]int{
 // releaseResult even after an error. The size is known only after the read. If the budget is exhausted
 // then, the result is dropped and read again later, since waiting with it would bound nothing.
 func readWithinBudget[T any](
-	s *server, x *exchange, read func(context.Context) (T, int, error),
+	ctx context.Context, s *server, x *exchange, read func(context.Context) (T, int, error),
 ) (_ T, reservedBytes int64, _ error) {
-	ctx := x.startTimeout()
 	result, sizeBytes, err := read(ctx)
 	if sizeBytes <= chunkBytes {
 		return result, 0, err
@@ -59,6 +58,10 @@ func readWithinBudget[T any](
 		x.resultShare = s.newResultShare()
 		return result, int64(sizeBytes), err
 	}
+	// A callContext would not end this wait.
+	deadline, _ := ctx.Deadline()
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
 	if s.resultBudget.Acquire(ctx, record.MaxPageBytes) != nil {
 		s.resultRefusalCount.Add(1)
 		return *new(T), 0, x.newRefusal(record.CodeUnavailable,

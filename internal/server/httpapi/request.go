@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,6 +19,8 @@ import (
 type exchange struct {
 	writer  http.ResponseWriter
 	request *http.Request
+	// connection is nil unless a server has accepted the request.
+	connection net.Conn
 	// upload replaces request.Body.
 	upload upload
 	// resultShare is nil unless the reply holds part of the result budget.
@@ -31,6 +34,7 @@ type exchange struct {
 	// errorStatus, unless zero, replaces the status that an error's code implies.
 	errorStatus int
 	cancel      context.CancelFunc
+	call        callContext
 	onRefusal   func(isWrite bool)
 	// isRead marks a request that has a body, and still ends with its caller.
 	isRead bool
@@ -42,7 +46,10 @@ type exchange struct {
 }
 
 func (s *server) newExchange(w http.ResponseWriter, r *http.Request) *exchange {
-	return &exchange{writer: w, request: r, upload: newUpload(w, r, s.httpServer.ReadTimeout), onRefusal: s.OnRefusal}
+	return &exchange{
+		writer: w, request: r, connection: getConnection(r), upload: newUpload(w, r, s.httpServer.ReadTimeout),
+		onRefusal: s.OnRefusal,
+	}
 }
 
 func (x *exchange) getContext() context.Context {
@@ -63,6 +70,21 @@ func (x *exchange) startTimeout() (ctx context.Context) {
 	x.stopTimeout()
 	ctx, x.cancel = context.WithTimeout(x.getContext(), x.timeout)
 	return ctx
+}
+
+// callContext has a deadline, but no timer that would end it then. That suffices for one call of the client, which
+// enforces the deadline itself.
+type callContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c *callContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
+// startCall is startTimeout for a single call of the client, at a fraction of the cost.
+func (x *exchange) startCall() context.Context {
+	x.call = callContext{x.getContext(), time.Now().Add(x.timeout)}
+	return &x.call
 }
 
 func (x *exchange) stopTimeout() {

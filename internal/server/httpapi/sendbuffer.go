@@ -20,7 +20,7 @@ func limitUnsentBytes(connection net.Conn, limitBytes int) {
 
 // liftUnsentLimit lets the rest of the reply fill the send buffer, until restoreUnsentLimit.
 func (s *server) liftUnsentLimit(x *exchange) {
-	connection, _ := x.request.Context().Value(connectionKey{}).(net.Conn)
+	connection := x.connection
 	if _, isLifted := s.unlimitedConnections.Load(connection); connection == nil || isLifted {
 		return
 	}

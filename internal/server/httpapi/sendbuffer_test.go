@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"crypto/tls"
 	"io"
 	"net"
@@ -65,7 +64,7 @@ func openSocketPair(t *testing.T) (sender, receiver net.Conn) {
 func TestLiftedUnsentLimitShowsProgressAndEndsWithReply(t *testing.T) {
 	connection, peer := openSocketPair(t)
 	s := &server{}
-	x := &exchange{request: new(http.Request).WithContext(context.WithValue(t.Context(), connectionKey{}, connection))}
+	x := &exchange{connection: connection}
 	s.liftUnsentLimit(x)
 
 	// The peer reads at most half of this write, so it does not return.

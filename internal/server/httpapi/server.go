@@ -130,13 +130,12 @@ func (s *server) limitConnections(connection net.Conn, state http.ConnState) {
 
 // admitDataRequest closes a refused connection, so that it leaves the reserve to others.
 func (s *server) admitDataRequest(x *exchange) error {
-	connection, hasConnection := x.request.Context().Value(connectionKey{}).(net.Conn)
-	if !hasConnection || s.connections.admitData(connection) {
+	if x.connection == nil || s.connections.admitData(x.connection) {
 		return nil
 	}
 	x.writer.Header().Set("Connection", "close")
 	// The rest of a slow body must not keep it either.
-	s.connections.setIdle(connection, true)
+	s.connections.setIdle(x.connection, true)
 	return x.newRefusal(record.CodeUnavailable,
 		"this node has %d active HTTP connections, which is the limit for its --memory-limit and open files",
 		s.connectionLimit)

@@ -29,7 +29,8 @@ func TestUnusualHeadsAreLeftToLibrary(t *testing.T) {
 		t.Errorf("the ordinary head has %d bytes, expected %d", headBytes, len(ordinaryHead))
 	}
 	for _, change := range unusualHeads {
-		if head := strings.Replace(ordinaryHead, change[0], change[1], 1); p.parseHead([]byte(head), new(http.Request)) > 0 {
+		head := strings.Replace(ordinaryHead, change[0], change[1], 1)
+		if p.parseHead([]byte(head), new(http.Request)) > 0 {
 			t.Errorf("%q was accepted", head)
 		}
 	}

@@ -90,7 +90,8 @@ func startServer(t *testing.T, isSecure bool, timeout time.Duration) *testServer
 	if s.address = listener.Addr().String(); isSecure {
 		source := httptest.NewTLSServer(nil)
 		source.Close()
-		listener, s.clientTLS = tls.NewListener(listener, source.TLS), source.Client().Transport.(*http.Transport).TLSClientConfig
+		listener = tls.NewListener(listener, source.TLS)
+		s.clientTLS = source.Client().Transport.(*http.Transport).TLSClientConfig
 	}
 	go func() { _ = s.Serve(listener) }()
 	t.Cleanup(func() { _ = s.Close() })
@@ -136,17 +137,17 @@ func (c *testClient) send(text string) {
 	}
 }
 
-func (c *testClient) receive() (_ *http.Response, body string, _ error) {
+func (c *testClient) receive() (_ http.Response, body string, _ error) {
 	reply, err := http.ReadResponse(c.reader, nil)
 	if err != nil {
-		return nil, "", err
+		return http.Response{}, "", err
 	}
 	defer reply.Body.Close()
 	data, err := io.ReadAll(reply.Body)
-	return reply, string(data), err
+	return *reply, string(data), err
 }
 
-func (c *testClient) expectEcho(expected string) *http.Response {
+func (c *testClient) expectEcho(expected string) http.Response {
 	c.t.Helper()
 	reply, body, err := c.receive()
 	if err != nil || body != expected {
@@ -207,7 +208,8 @@ func (s *testServer) checkStates() {
 	defer s.mutex.Unlock()
 	for _, states := range s.states {
 		isIrregular := func(state http.ConnState) bool { return state != http.StateActive && state != http.StateIdle }
-		if len(s.states) > 1 || states[0] != http.StateNew || slices.ContainsFunc(states[1:len(states)-1], isIrregular) {
+		if len(s.states) > 1 || states[0] != http.StateNew ||
+			slices.ContainsFunc(states[1:len(states)-1], isIrregular) {
 			s.t.Errorf("one of %d connections had the states %v", len(s.states), states)
 		}
 	}

@@ -116,7 +116,8 @@ func BenchmarkCheckPage(b *testing.B) {
 
 func newPageRequest(l *ledger, c dataset.Collection) *request {
 	return &request{
-		Load: &Load{verified: newVerifiedRecords(1)}, worker: newWorker(), ledger: l, collection: c, key: dataset.MaxKey,
+		Load: &Load{verified: newVerifiedRecords(1)}, worker: newWorker(), ledger: l, collection: c,
+		key: dataset.MaxKey,
 	}
 }
 

@@ -73,7 +73,8 @@ func (r *capacityRun) startProfiles() (stop func()) {
 		return func() {}
 	}
 	var generatorProfile bytes.Buffer
-	r.AbortOnError("start a profile", errors.Join(os.MkdirAll(directory, 0o755), pprof.StartCPUProfile(&generatorProfile)))
+	r.AbortOnError("start a profile",
+		errors.Join(os.MkdirAll(directory, 0o755), pprof.StartCPUProfile(&generatorProfile)))
 	ownerErrors := make(chan error)
 	go func() {
 		profile, err := r.FetchCPUProfile(ownerIndex, r.options.Hold)
