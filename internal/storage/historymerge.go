@@ -103,7 +103,7 @@ func (s *Shard) startHistoryMerge(candidates []manifest.Interval, maxBytes int64
 	}
 	state.isRunning = true
 	inputBytes := manifest.Run((&manifest.History{Intervals: candidates}).ListTables()).SizeBytes()
-	inputBytes = max(inputBytes, e.getHistoryBudget()*int64(len(candidates))/maxHistoryGetCount+1)
+	inputBytes = max(inputBytes, e.getHistoryBudget()*int64(len(candidates))/(maxHistoryGetCount-maxHistoryInputCount)+1)
 	e.historyInputBytes += inputBytes
 	j.release = func() { e.historyInputBytes -= inputBytes }
 	s.startCompaction(j, func(error) {
