@@ -488,6 +488,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Impact"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{node}/undrain:
+    post:
+      operationId: undrainNode
+      tags: [cluster]
+      summary: Let a drained node take shards again
+      parameters:
+        - $ref: "#/components/parameters/Node"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": {$ref: "#/components/responses/Impact"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{node}/declare-dead:
     post:
       operationId: declareNodeDead
@@ -1044,6 +1055,7 @@ components:
         version: {type: string}
         owned_shards: {type: integer}
         replica_count: {type: integer}
+        weight: {type: number, description: "The share of the shards relative to the median node's, or 0 if it is to have none."}
         unflushed_bytes: {type: integer, format: int64}
         unflushed_age_ms: {type: integer, format: int64}
         write_count: {type: integer, format: int64}

@@ -182,6 +182,15 @@ groups:
           summary: "Shards have replicas that share a rack or a power feed."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmisplaced
 
+      - alert: QshardShardsUnbalanced
+        expr: max by (job) (qshard_cluster_problem{kind="shards_unbalanced"})
+        for: 30m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "A node has over twice its share of the shards."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsunbalanced
+
       - alert: QshardShardsMoving
         expr: max by (job) (qshard_cluster_problem{kind="shards_moving"})
         for: 30m

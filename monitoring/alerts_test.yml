@@ -40,6 +40,7 @@ tests:
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_under_replicated", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_exposed", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_misplaced", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_unbalanced", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_moving", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="loss_reported", severity="warning"}', values: 1x31 stale }
     alert_rule_test:
@@ -203,6 +204,14 @@ tests:
               summary: "Shards have replicas that share a rack or a power feed."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmisplaced
       - { alertname: QshardShardsMisplaced, eval_time: 29m45s, exp_alerts: [] }
+      - alertname: QshardShardsUnbalanced
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "A node has over twice its share of the shards."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsunbalanced
+      - { alertname: QshardShardsUnbalanced, eval_time: 29m45s, exp_alerts: [] }
       - alertname: QshardShardsMoving
         eval_time: 31m
         exp_alerts:

@@ -48,6 +48,7 @@ type commands struct {
 	Settings          SettingsCommand          `cmd:"" group:"Operations" help:"Show or change the settings of the cluster."`
 	Top               TopCommand               `cmd:"" group:"Operations" help:"Show the busiest accounts and shards."`
 	Drain             DrainCommand             `cmd:"" group:"Operations" help:"Move all replicas off a node, and wait until that is done."`
+	Undrain           UndrainCommand           `cmd:"" group:"Operations" help:"Let a drained node take shards again."`
 	DeclareDead       DeclareDeadCommand       `cmd:"" group:"Operations" help:"Declare that a silent node's process has ended."`
 	AcknowledgeLosses AcknowledgeLossesCommand `cmd:"" group:"Operations" help:"Record that the loss reports have been dealt with."`
 	FinalizeUpgrade   FinalizeUpgradeCommand   `cmd:"" group:"Operations" help:"Turn on the formats of a new release."`

@@ -54,12 +54,12 @@ func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
 	stopProgress()
 	switch {
 	case node.State == status.NodeUp:
-		return fmt.Errorf("%s is not draining, as after a restart; repeat the command", c.Node)
+		return fmt.Errorf("%s is no longer draining; repeat the command", c.Node)
 	case err != nil:
 		return fmt.Errorf("the drain continues, and 'qshard status' shows its progress: %w", err)
 	case node.State == status.NodeDrained:
 		return c.printReport(streams.Output, impact,
-			fmt.Sprintf("%s is drained: %d replicas moved. It is safe to stop, and takes shards again if restarted.",
+			fmt.Sprintf("%s is drained: %d replicas moved. It is safe to stop. 'qshard undrain' lets it take shards again.",
 				name, impact.ShardCount))
 	case wasRunning:
 		return fmt.Errorf("%s became %s before it was drained; see 'qshard status'", c.Node, node.State)

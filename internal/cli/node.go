@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
@@ -24,6 +25,11 @@ const logFlushTimeout = time.Second
 
 // maxBatchDelay keeps the delays of an owner and a follower well within the 20 ms that a write may take.
 const maxBatchDelay = 2 * time.Millisecond
+
+const (
+	minWeight = 1.0 / clustermap.TypicalWeight
+	maxWeight = clustermap.MaxWeight * minWeight
+)
 
 // NodeCommand runs one node.
 type NodeCommand struct {
@@ -51,6 +57,7 @@ type NodeCommand struct {
 	CacheLimit  ByteSize      `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir (default: half of the free space)."`
 	BufferLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
 	Processors  int           `group:"Resources" placeholder:"N" help:"Threads that run at once, at least 4. Lower it when nodes share a machine (default: the number of cores)."`
+	Weight      float64       `group:"Resources" placeholder:"RATIO" help:"Share of the shards, relative to the median node's, from 0.01 to 100 (default: that ratio of its scarcest of processors, memory and disk)."`
 	Preallocate bool          `group:"Resources" help:"Touch most of --memory-limit at the start, so that no write waits for a first page fault."`
 	BatchDelay  time.Duration `group:"Resources" placeholder:"DURATION" help:"Collect messages for this long, at most 2ms, at any load (default: only while the node is busy)."`
 	LoopCPU     *int          `group:"Resources" name:"loop-cpu" placeholder:"CPU" help:"Run the event loop on this CPU, and the other threads elsewhere. Nothing else should use it."`
@@ -77,6 +84,8 @@ func (c *NodeCommand) Validate() error {
 		return fmt.Errorf("--batch-delay is %v, but must be from 0 to %v", c.BatchDelay, maxBatchDelay)
 	case c.Processors < 0:
 		return fmt.Errorf("--processors is %d, but must not be negative", c.Processors)
+	case c.Weight != 0 && !(c.Weight >= minWeight && c.Weight <= maxWeight):
+		return fmt.Errorf("--weight is %v, but must be from %v to %v", c.Weight, minWeight, maxWeight)
 	case c.BucketIdleTimeout < 0:
 		return fmt.Errorf("--bucket-idle-timeout is %v, but must not be negative", c.BucketIdleTimeout)
 	case c.ShutdownDelay < 0:
@@ -144,8 +153,8 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		PathHeaderPolicy: httpapi.PathHeaderPolicy(c.HTTPPathHeader),
 		CacheDirectory:   c.findCacheDirectory(logger),
 		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit),
-		BufferLimitBytes: int64(c.BufferLimit),
-		ProcessorCount:   c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
+		BufferLimitBytes: int64(c.BufferLimit), Weight: c.Weight,
+		ProcessorCount: c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
 		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, SettingFlags: c.getAssignments(),
 		SilenceTimeout: c.SilenceTimeout, CheckpointAge: c.CheckpointAge,
 		BucketIdleTimeout: c.BucketIdleTimeout, ShutdownDelay: c.ShutdownDelay,

@@ -79,7 +79,7 @@ func formatStatus(report *status.Cluster) string {
 
 func printNodeTable(text io.Writer, nodes []status.Node) {
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tSTATE\tRACK\tFEED\tADDRESS\tOWNED\tREPLICAS\tUNFLUSHED\tAGE\tCOMMIT "+
+	fmt.Fprintln(table, "NODE\tSTATE\tRACK\tFEED\tADDRESS\tWEIGHT\tOWNED\tREPLICAS\tUNFLUSHED\tAGE\tCOMMIT "+
 		"P99\tREAD P99\tLOCAL\tWARM\tVERSION")
 	for _, node := range nodes {
 		figures, reads := "-\t-\t-", status.ReadFigures{}
@@ -88,10 +88,10 @@ func printNodeTable(text io.Writer, nodes []status.Node) {
 				humanize.IBytes(uint64(node.UnflushedBytes)), node.UnflushedAgeMs, node.CommitP99Ms)
 			reads = node.ReadFigures
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n",
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%g\t%d\t%d\t%s\t%s\t%s\n",
 			escapeText(node.ID), escapeText(node.State), escapeText(
 				node.Rack), escapeText(node.Feed), escapeText(node.Address),
-			node.OwnedShards, node.ReplicaCount, figures, formatReadFigures(reads), escapeText(node.Version))
+			node.Weight, node.OwnedShards, node.ReplicaCount, figures, formatReadFigures(reads), escapeText(node.Version))
 	}
 	table.Flush()
 }

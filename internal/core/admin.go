@@ -42,7 +42,8 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 		sendAdminReply(call, nil, failure)
 		return
 	}
-	if request.Action == status.ActionDrain || request.Action == status.ActionDeclareDead {
+	if slices.Contains(
+		[]status.Action{status.ActionDrain, status.ActionUndrain, status.ActionDeclareDead}, request.Action) {
 		c.handleOperatorRequest(call, request)
 		return
 	}
@@ -71,7 +72,7 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 	}
 }
 
-// handleOperatorRequest replies to a drain or a declaration of death once the map shows its outcome.
+// handleOperatorRequest replies to a drain, its end, or a declaration of death once the map shows its outcome.
 func (c *Core) handleOperatorRequest(call replica.Call, request status.Request) {
 	members, failure := c.requests.SelectMembers(request)
 	if failure != nil {
@@ -88,7 +89,7 @@ func (c *Core) handleOperatorRequest(call replica.Call, request status.Request) 
 	view := c.getView()
 	c.admin.pendingCount++
 	c.config.Executor.Spawn(func(context.Context) func() {
-		impact := view.GetImpact(members)
+		impact := view.GetImpact(request.Node, members)
 		return func() {
 			c.admin.pendingCount--
 			c.requests.Start(request, members, impact, reply)
@@ -165,7 +166,7 @@ func (c *Core) acceptAdmin(
 			top.Accounts[index].Node = c.config.Identity.ID
 		}
 		return func(health.View) any { return top }, nil
-	case status.ActionDrain, status.ActionDeclareDead:
+	case status.ActionDrain, status.ActionUndrain, status.ActionDeclareDead:
 		return nil, nil // See handleOperatorRequest.
 	case status.ActionAcknowledgeLosses:
 		acknowledgement := c.requests.AcknowledgeLosses(request.Through, request.DryRun)

@@ -76,7 +76,7 @@ func (c *Core) buildReport() *nodereport.Report {
 		report.Join = &c.config.Identity
 	}
 	if c.current.ClusterVersion < clusterversion.V5 {
-		report.KernelID = c.config.Identity.KernelID
+		report.Identity = &c.config.Identity
 	}
 	c.addPredecessors(report)
 	return report

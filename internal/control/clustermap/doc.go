@@ -7,20 +7,21 @@
 //
 //	map     = cluster_id bytes, version u64, controller u64, flags u8, created_ms i64**, epoch_time_ms i64**,
 //	          [list<skip>**], [list<timeline>***],
-//	          list<quorum>***, list<member>, list<shard>, list<loss>, target*
+//	          list<quorum>***, list<drained_node_id bytes>***, list<member>, list<shard>, list<loss>, target*
 //	skip    = after_epoch u32, next_epoch u32
 //	timeline = first_epoch u32, id u64
 //	quorum  = last_version u64, majority varint, list<incarnation u64>
 //	member  = incarnation u64, node_id bytes, rack bytes, feed bytes, address bytes, endpoint bytes,
-//	          build_version bytes, kernel_id bytes***, state u8, is_draining bool, is_decommissioned bool,
-//	          is_collected bool, is_quarantined bool*
+//	          build_version bytes, kernel_id bytes***, capacity***, state u8, is_draining bool,
+//	          is_decommissioned bool, is_collected bool, is_quarantined bool*
+//	capacity = processor_count varint, memory_bytes varint, disk_bytes varint, weight varint
 //	shard   = durable_epoch varint, list<config>
 //	config  = epoch varint, is_active bool, owner varint, 2 x follower varint, 3 x witness varint,
 //	          3 x learner varint*, next_owner varint*
 //	loss    = shard varint, epoch varint, last_recovered position, unix_time_ms i64, is_acknowledged bool*,
 //	          follows_dropped bool*
 //	target  = list<node>; unless that is empty, shard count x (copyset varint, owner varint)
-//	node    = node_id bytes, rack bytes, feed bytes, 3 x (replica varint, witness varint)
+//	node    = node_id bytes, rack bytes, feed bytes, weight varint***, 3 x (replica varint, witness varint)
 //
 // The fields follow these rules:
 //

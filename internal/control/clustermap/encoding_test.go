@@ -36,16 +36,19 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	for index := range memberCount {
 		identity := Identity{
 			Incarnation(random.Uint64() | 1), fmt.Sprintf("n%03d", index/2), "rack", "feed", "host:1", "192.0.2.1:1",
-			"v1", "",
+			"v1", "", Capacity{},
 		}
+		node := Node{fmt.Sprintf("n%03d", index), "rack", "feed", TypicalWeight}
 		if m.ClusterVersion >= clusterversion.V5 {
-			identity.KernelID = fmt.Sprint("boot ", index)
+			identity.KernelID, node.Weight = fmt.Sprint("boot ", index), 1+index
+			m.DrainedIDs = append(m.DrainedIDs[:min(index, 2)], node.ID)
+			identity.Capacity = Capacity{8, 1 << 35, int64(index) << 30, index}
 			m.EarlierQuorums = append(m.EarlierQuorums[:min(index, 1)],
 				Quorum{LastVersion: seed, Voters: []Incarnation{identity.Incarnation, 7}, Majority: 2})
 		}
 		m.Members = append(m.Members, Member{identity, MemberState(random.IntN(3)), flip(), flip(), flip(), flip()})
 		participants = append(participants, identity.Incarnation)
-		m.Target.Nodes = append(m.Target.Nodes, Node{fmt.Sprintf("n%03d", index), "rack", "feed"})
+		m.Target.Nodes = append(m.Target.Nodes, node)
 		m.Target.Copysets = append(m.Target.Copysets,
 			Copyset{[3]int{index, index - 1, 0}, [3]int{random.IntN(memberCount), NoNode, NoNode}})
 	}

@@ -49,6 +49,8 @@ type Identity struct {
 	Version string
 	// KernelID is the machine's boot ID and the process's network namespace, or "" if they are unknown. It needs V5.
 	KernelID string
+	// Capacity needs V5 too.
+	Capacity Capacity `json:",omitzero"`
 }
 
 // GetSupportedVersion returns the highest cluster version that the process supports.
@@ -57,8 +59,8 @@ func (i *Identity) GetSupportedVersion() clusterversion.Version {
 	return supported
 }
 
-// GetNode returns the node that the process runs as.
-func (i *Identity) GetNode() Node { return Node{i.ID, i.Rack, i.Feed} }
+// GetNode returns the node that the process runs as, with TypicalWeight.
+func (i *Identity) GetNode() Node { return Node{i.ID, i.Rack, i.Feed, TypicalWeight} }
 
 // Member is a process in the map.
 type Member struct {
@@ -66,7 +68,7 @@ type Member struct {
 	State MemberState
 	// IsDraining members hand their shards over and get no new ones.
 	IsDraining bool
-	// IsDecommissioned members were drained by an operator, and leave the map once collected.
+	// IsDecommissioned members were drained by an operator or have retired, and leave the map once collected.
 	IsDecommissioned bool
 	// IsCollected is set once a dead member's log segments are deleted.
 	IsCollected bool
@@ -190,6 +192,9 @@ type LossReport struct {
 	FollowsDropped bool
 }
 
+// MaxDrainedIDCount bounds Map.DrainedIDs.
+const MaxDrainedIDCount = 1024
+
 // Map is one version of the cluster map. It is immutable once it has been shared.
 type Map struct {
 	ClusterID  string
@@ -220,6 +225,9 @@ type Map struct {
 	Target      Target
 	// EarlierQuorums has those of earlier maps that may still have a majority. It is shared between clones.
 	EarlierQuorums []Quorum
+	// DrainedIDs has the last MaxDrainedIDCount nodes that an operator has drained with V5, oldest first. Their
+	// later processes get no shards either. It is shared between clones.
+	DrainedIDs []string
 
 	memberIndexes map[Incarnation]int
 	// getEncoding is set only by WithSharedEncoding.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -24,7 +25,11 @@ type Target struct {
 }
 
 // Node is a node ID with its failure domains.
-type Node struct{ ID, Rack, Feed string }
+type Node struct {
+	ID, Rack, Feed string
+	// Weight is proportional to the node's share of the shards. It is TypicalWeight before V5.
+	Weight int
+}
 
 // Copyset is a set of nodes that hold shards together. It has indexes in Target.Nodes.
 type Copyset struct{ Replicas, Witnesses [3]int }
@@ -66,10 +71,14 @@ func appendCopyset(dst []byte, copyset Copyset) []byte {
 }
 
 // appendTarget writes the last part of a body. The variants extend to its end.
-func appendTarget(dst []byte, target Target) []byte {
+func (m *Map) appendTarget(dst []byte) []byte {
+	target := m.Target
 	dst = codec.AppendUvarint(dst, uint64(len(target.Nodes)))
 	for index, node := range target.Nodes {
 		dst = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(dst, node.ID), node.Rack), node.Feed)
+		if m.ClusterVersion >= clusterversion.V5 {
+			dst = codec.AppendUvarint(dst, uint64(node.Weight))
+		}
 		dst = appendCopyset(dst, target.Copysets[index])
 	}
 	for _, assignment := range target.Shards {
@@ -81,7 +90,7 @@ func appendTarget(dst []byte, target Target) []byte {
 	return dst
 }
 
-func readTarget(d *codec.Decoder, shardCount int) (target Target) {
+func readTarget(d *decoder, shardCount int) (target Target) {
 	nodeCount := d.ReadCount()
 	readIndex := func(limit int) int {
 		index := d.ReadUvarint()
@@ -99,8 +108,11 @@ func readTarget(d *codec.Decoder, shardCount int) (target Target) {
 	capacity := min(nodeCount, maxPreallocatedCount)
 	target.Nodes, target.Copysets = slices.Grow(target.Nodes, capacity), slices.Grow(target.Copysets, capacity)
 	for len(target.Nodes) < nodeCount && !d.Failed() {
-		target.Nodes = append(target.Nodes, Node{ID: d.ReadString(), Rack: d.ReadString(), Feed: d.ReadString()})
-		target.Copysets = append(target.Copysets, readCopyset())
+		node := Node{ID: d.ReadString(), Rack: d.ReadString(), Feed: d.ReadString(), Weight: TypicalWeight}
+		if d.hasWeights {
+			node.Weight = readWeight(&d.Decoder, 1)
+		}
+		target.Nodes, target.Copysets = append(target.Nodes, node), append(target.Copysets, readCopyset())
 	}
 	for nodeCount > 0 && len(target.Shards) < shardCount {
 		target.Shards = append(target.Shards,

@@ -27,17 +27,5 @@ func (c *Controller) maybeFinalize(u *update) {
 	if isRequested && len(u.reports.ListOlderProcesses(u.next)) == 0 && u.hasMemberReport() &&
 		!slices.ContainsFunc(u.next.Members, isUnreported) {
 		u.next.ClusterVersion, u.hasChanges = clusterversion.Newest, true
-		u.recordKernelIDs()
-	}
-}
-
-// recordKernelIDs completes the members of a map of version 4. Otherwise the first restart of each would prove no
-// death, and its shards would wait for its lease.
-func (u *update) recordKernelIDs() {
-	u.next.Members = slices.Clone(u.next.Members)
-	for _, report := range u.reports {
-		if member := u.next.FindMember(report.Sender); member != nil {
-			member.KernelID = report.KernelID
-		}
 	}
 }

@@ -36,15 +36,17 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 		c.hasUnavailableShard(view.Supporters) && !hasStoppingNode(view.Supporters)
 	u.next.Version, u.next.Members, u.next.IsInSync = base.Version+1, decision.Members, c.config.IsInSync
 	u.next.IndexMembers()
+	u.updateDrains()
 	u.next.Controller = c.members.ChooseController(u.next, view)
-	u.hasChanges = !slices.Equal(u.next.Members, base.Members) || u.next.Controller != base.Controller ||
-		u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
+	u.hasChanges = u.hasChanges || !slices.Equal(u.next.Members, base.Members) ||
+		u.next.Controller != base.Controller || u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
 	if hasNewDrain(base.Map, u.next) {
 		c.drainStartedAt = view.Now
 	}
 	u.drainStartedAt = c.drainStartedAt
 	u.maybeRecordUnplacedStart(base.Map)
 	c.maybeFinalize(u)
+	u.updateIdentities(base.Map)
 	c.updateSettings(u)
 	c.updateEarlierQuorums(u)
 	c.target.prepareUpdate(view.Now, u)

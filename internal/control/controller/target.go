@@ -50,6 +50,7 @@ func (t *targetTracker) recordDepartures(now time.Duration, m *clustermap.Map) {
 // listNodes returns the nodes that the target of m should have, and how many of them are away.
 func (t *targetTracker) listNodes(now time.Duration, m *clustermap.Map) (nodes []clustermap.Node, absentCount int) {
 	isFirst, areNodesJoining := len(m.Target.Nodes) == 0, now-t.lastArrivalAt < joinDelay
+	var members []*clustermap.Member
 	for member := range m.NewestMembers() {
 		departedAt, hasDeparted := t.departureTimes[member.ID]
 		stays := (isFirst || m.Target.FindNode(member.ID) != clustermap.NoNode) &&
@@ -58,11 +59,12 @@ func (t *targetTracker) listNodes(now time.Duration, m *clustermap.Map) (nodes [
 		if member.IsDecommissioned || !stays && !isAdded {
 			continue
 		}
-		nodes = append(nodes, member.GetNode())
+		members = append(members, member)
 		if !member.IsAvailable() {
 			absentCount++
 		}
 	}
+	nodes = placement.ListNodes(members)
 	// The shards of a restored cluster are with decommissioned members.
 	owner := m.FindMember(m.Shards[0].Current().Owner())
 	isNewCluster := isFirst && (owner == nil || owner.IsDecommissioned)

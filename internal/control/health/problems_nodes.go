@@ -167,8 +167,9 @@ func (d *diagnosis) checkRedundancy() {
 	if s.Misplaced > 0 {
 		d.addProblem(status.KindShardsMisplaced, warning,
 			formatShards(s.Misplaced, "has", "have")+" replicas that share a rack or a power feed.",
-			"Bring up nodes on the missing racks or feeds. Replicas then move by themselves.")
+			"Bring up nodes on the racks or feeds that have none or few. Replicas then move by themselves.")
 	}
+	d.checkBalance()
 	if d.Collector != d.Self.Incarnation {
 		return
 	}
@@ -187,6 +188,19 @@ func (d *diagnosis) checkRedundancy() {
 	}
 	if d.Map.IsInSync && len(d.listNodesInState(status.NodeUnknown)) == 0 {
 		d.checkWitnesses()
+	}
+}
+
+func (d *diagnosis) checkBalance() {
+	var nodes []string
+	for _, node := range placement.ListOverloaded(d.Map.Target) {
+		nodes = append(nodes, fmt.Sprintf("%s (rack %s, feed %s)", node.ID, node.Rack, node.Feed))
+	}
+	if len(nodes) > 0 {
+		d.addProblem(status.KindShardsUnbalanced, warning,
+			fmt.Sprintf("Nodes have over twice their share, to keep shards on separate racks and feeds: %s.",
+				formatNames(nodes)),
+			"Add nodes on those racks or feeds, or on a further one.")
 	}
 }
 

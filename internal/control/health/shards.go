@@ -215,10 +215,9 @@ func (v View) describeShard(id record.ShardID, report *nodereport.Shard) status.
 	return described
 }
 
-// GetImpact describes what draining members, or declaring them dead, would affect. They are one or
-// more incarnations of one node.
-func (v View) GetImpact(members []*clustermap.Member) status.Impact {
-	impact := status.Impact{Node: members[0].ID, ShardsAtRisk: []int{}}
+// GetImpact describes what draining members, or declaring them dead, would affect. They are incarnations of node.
+func (v View) GetImpact(node string, members []*clustermap.Member) status.Impact {
+	impact := status.Impact{Node: node, ShardsAtRisk: []int{}}
 	hasMember := func(incarnations []clustermap.Incarnation) bool {
 		return slices.ContainsFunc(members, func(member *clustermap.Member) bool {
 			return slices.Contains(incarnations, member.Incarnation)

@@ -21,7 +21,7 @@ func TestWaitingShardNamesItsSilentWitnesses(t *testing.T) {
 		v := newView()
 		v.silence(clustermap.Down, test.silent...)
 		awaited := strings.Join(v.GetShard(0).WaitingFor, " ")
-		impact := v.GetImpact([]*clustermap.Member{v.Map.FindMember(4)})
+		impact := v.GetImpact("n4", []*clustermap.Member{v.Map.FindMember(4)})
 		if awaited != test.expectedAwaited || len(impact.ShardsAtRisk) > 0 != test.isAtRisk {
 			t.Errorf("with %v silent, the shard awaits %q, expected %q; a declaration of n4 risks the shards %v",
 				test.silent, awaited, test.expectedAwaited, impact.ShardsAtRisk)

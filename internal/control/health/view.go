@@ -113,6 +113,9 @@ func (v View) listNodes() []status.Node {
 			Incarnation: member.Incarnation.String(), Version: member.Version, IsSilent: true,
 			OwnedShards: ownedCounts[member.Incarnation], ReplicaCount: replicaCounts[member.Incarnation],
 		}
+		if targetNode := v.Map.Target.FindNode(member.ID); targetNode != clustermap.NoNode {
+			node.Weight = float64(v.Map.Target.Nodes[targetNode].Weight) / clustermap.TypicalWeight
+		}
 		if report := v.Reports.Find(member.Incarnation); report != nil {
 			node.Figures, node.IsSilent = report.Figures, false
 		}

@@ -18,8 +18,8 @@ import (
 type Report struct {
 	// Join is set until the node finds itself in the map.
 	Join *clustermap.Identity `json:",omitzero"`
-	// KernelID is set while the map has version 4, which cannot store it. The finalization adds it.
-	KernelID string `json:",omitzero"`
+	// Identity is set while the map has version 4, which cannot store all of it. The finalization adds the rest.
+	Identity *clustermap.Identity `json:",omitzero"`
 	// Replaces and Displaces name the members with the sender's node ID and endpoint, in a map that the sender held
 	// while it held that endpoint. The first have its KernelID too, and so are provably dead. The others may
 	// be running on another machine with the same address.
@@ -54,6 +54,8 @@ type Report struct {
 	// Drain, DeclareDead and DeclareFenced relay an operator's requests. DeclareDead states that the processes have
 	// ended. DeclareFenced applies only to those that cannot hold a lease.
 	Drain, DeclareDead, DeclareFenced []clustermap.Incarnation `json:",omitzero"`
+	// Undrain relays the node IDs whose drain an operator ends.
+	Undrain []string `json:",omitzero"`
 	// AcknowledgedLosses relays an operator's acknowledgement of loss reports.
 	AcknowledgedLosses []LossID `json:",omitzero"`
 	// SettingFlags are the flags of a sender whose map has no settings, or would refuse them at its next start.

@@ -13,7 +13,7 @@ const (
 	// handoffRoundCount spreads the unprepared takeovers of a node's share over that many maps, because
 	// the new owner indexes each log before it serves.
 	handoffRoundCount = 4
-	// maxActingShare bounds the shards that a member owns at any time, relative to the mean. It
+	// maxActingShare bounds the shards that a member owns at any time, relative to its share. It
 	// outranks a complete log and a warm cache, because an overloaded owner fails too.
 	maxActingShare = 2
 )
@@ -113,7 +113,7 @@ func newConfigPlanner(input Input) *configPlanner {
 		handoffCounts: make([]int, len(m.Members)), actingCounts: make([]int, len(m.Members)),
 	}
 	p.hasRecoveries = input.Reports.HasRecoveries()
-	p.memberLoads = newMemberLoads(input.Loads, len(m.Members), p.stableCount)
+	p.memberLoads = newMemberLoads(input.Loads, len(m.Members), p.nodeCount)
 	return p
 }
 
@@ -232,7 +232,8 @@ func (p *configPlanner) needsRepair(s *shardState) bool {
 		return true
 	case !s.Current().IsActive:
 		// A new epoch starts a recovery again from nothing, which pays only if it waits behind many others.
-		isDelayed := s.report != nil && s.report.IsQueued || p.initialOwnedCounts[replicas[0]] > p.ownedLimits.excess+1
+		isDelayed := s.report != nil && s.report.IsQueued ||
+			p.initialOwnedCounts[replicas[0]] > p.ownedLimits[replicas[0]].excess+1
 		return isDelayed && !p.holdsLog(s, replicas[0]) && p.getGoal(s, false).replicas[0] != replicas[0]
 	}
 	lacksReplica := replicas.contains(noNode) &&
@@ -310,7 +311,11 @@ func (p *configPlanner) addDrainingMembers(replicas nodeSet) nodeSet {
 }
 
 // isOverloaded reports whether one more shard would take node beyond maxActingShare.
-func (p *configPlanner) isOverloaded(node int) bool { return p.actingCounts[node] >= p.maxOwnedCount }
+func (p *configPlanner) isOverloaded(node int) bool {
+	return p.actingCounts[node] >= p.maxOwnedCounts[node]
+}
+
+func (p *configPlanner) getActingShare(node int) int { return p.scale(node, p.actingCounts[node], 1) }
 
 // isStuck reports whether the shard's recovery waits for the memory of an owner that is above its share.
 func (p *configPlanner) isStuck(s *shardState) bool {
@@ -325,7 +330,7 @@ func (p *configPlanner) avoidOverload(s *shardState, replicas nodeSet) int {
 	}
 	return chooseNode(replicas[:], emptySet, emptySet, func(node int) rank {
 		isUnfit := p.isUnfitToOwn(node)
-		return rank{toPenalty(isUnfit), toPenalty(isUnfit && node != replicas[0]), p.actingCounts[node]}
+		return rank{toPenalty(isUnfit), toPenalty(isUnfit && node != replicas[0]), p.getActingShare(node)}
 	})
 }
 
@@ -348,7 +353,7 @@ func (p *configPlanner) replaceOverloadedOwner(s *shardState, replicas nodeSet) 
 	others := replicas.withSlot(slot, noNode)
 	candidates := slices.DeleteFunc(p.listCandidates(s, sampleCount), p.isUnfitToOwn)
 	owner = chooseNode(candidates, others, emptySet, func(node int) rank {
-		return rank{p.getReplicaOverlap(others, slot, node), p.actingCounts[node]}
+		return rank{p.getReplicaOverlap(others, slot, node), p.getActingShare(node)}
 	})
 	if owner == noNode {
 		return replicas
@@ -386,7 +391,7 @@ func (p *configPlanner) chooseSuccessor(s *shardState, survivors nodeSet) int {
 		return rank{
 			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node),
 			toPenalty(p.isOverloaded(node)), p.rankDistance(s, node),
-			toPenalty(node != s.target.replicas[0]), toPenalty(node != s.target.replicas[1]), p.actingCounts[node],
+			toPenalty(node != s.target.replicas[0]), toPenalty(node != s.target.replicas[1]), p.getActingShare(node),
 		}
 	})
 }
@@ -446,7 +451,8 @@ func (p *configPlanner) isHandoffUrgent(s *shardState) bool {
 // admitHandoff lets nextOwner take over once it has indexed the log and warmed its cache, or sooner if that is urgent.
 func (p *configPlanner) admitHandoff(s *shardState, nextOwner int) bool {
 	isWarm := slices.Contains(p.findReport(nextOwner).WarmShards, s.id)
-	if !isWarm && (!p.isHandoffUrgent(s) || p.handoffCounts[nextOwner] > p.ownedLimits.excess/handoffRoundCount) {
+	maxHandoffCount := p.ownedLimits[nextOwner].excess / handoffRoundCount
+	if !isWarm && (!p.isHandoffUrgent(s) || p.handoffCounts[nextOwner] > maxHandoffCount) {
 		return false
 	}
 	// Without witnesses, an owner that shares its feed with a follower is a greater risk than an overload.

@@ -40,3 +40,29 @@ func CountPendingReturns(m *clustermap.Map) (count int) {
 	}
 	return count
 }
+
+// ListOverloaded returns the nodes to which racks and feeds force target to give over maxActingShare times their
+// share of the owners or the replicas.
+func ListOverloaded(target clustermap.Target) (overloaded []clustermap.Node) {
+	ownedCounts, replicaCounts := make([]int, len(target.Nodes)), make([]int, len(target.Nodes))
+	for _, assignment := range target.Shards {
+		ownedCounts[assignment.Owner]++
+		nodeSet(target.Copysets[assignment.Copyset].Replicas).addTo(replicaCounts, 1)
+	}
+	s := newShares(target.Nodes)
+	exceedsShare := func(counts []int, roleCount int) []bool {
+		exceeds := make([]bool, len(counts))
+		for node, limits := range s.listLimits(roleCount) {
+			exceeds[node] = counts[node] > max(limits.overload, maxActingShare*roleCount*s.weights[node]/s.totalWeight)
+		}
+		return exceeds
+	}
+	ownsExcess := exceedsShare(ownedCounts, len(target.Shards))
+	holdsExcess := exceedsShare(replicaCounts, len(emptySet)*len(target.Shards))
+	for index, node := range target.Nodes {
+		if ownsExcess[index] || holdsExcess[index] {
+			overloaded = append(overloaded, node)
+		}
+	}
+	return overloaded
+}

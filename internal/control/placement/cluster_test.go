@@ -19,7 +19,7 @@ func newNodes(nodeCount, rackCount, feedCount int) (nodes []clustermap.Node) {
 		rack := index % rackCount
 		nodes = append(nodes, clustermap.Node{
 			ID: fmt.Sprintf("n%03d", index), Rack: fmt.Sprint("r", rack),
-			Feed: fmt.Sprint("f", rack*feedCount/rackCount),
+			Feed: fmt.Sprint("f", rack*feedCount/rackCount), Weight: clustermap.TypicalWeight,
 		})
 	}
 	return nodes

@@ -65,8 +65,9 @@ func (p *configPlanner) maybeOffload(s *shardState) {
 	}
 	if futureOwner := s.current.getFutureOwner(); futureOwner != successor {
 		shiftedLoad := (1 - followerCost) * load
-		isGain := r.nodeLoads[successor]+shiftedLoad < maxOffloadRatio*r.nodeLoads[owner]
-		hasRoom := p.ownedCounts[successor]+1 < p.ownedLimits.overload
+		weightRatio := float64(p.weights[successor]) / float64(p.weights[owner])
+		isGain := r.nodeLoads[successor]+shiftedLoad < maxOffloadRatio*weightRatio*r.nodeLoads[owner]
+		hasRoom := p.ownedCounts[successor]+1 < p.ownedLimits[successor].overload
 		if futureOwner != owner || !r.isStarting[owner] || load < 1 || !isGain || !hasRoom {
 			return
 		}

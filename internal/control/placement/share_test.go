@@ -61,8 +61,8 @@ func TestShardsReturnWhileAnotherNodeIsDown(t *testing.T) {
 		requireAtMost(t, fmt.Sprintf("seed %d: pending returns", seed), CountPendingReturns(c.Map), 0)
 		requireAtMost(t, fmt.Sprintf("seed %d: pending moves", seed), PlanConfigs(c.Input).PendingCount, 0)
 		// An owner that is alone on its feed outranks the bound in the target, and without witnesses.
-		if p := newSelector(c.Map, c.Loads); p.witnessCount > 0 && maxTargetCount <= p.ownedLimits.excess {
-			requireAtMost(t, fmt.Sprintf("seed %d: owned shards", seed), c.getMaxOwnedCount(), p.maxOwnedCount)
+		if p := newSelector(c.Map, c.Loads); p.witnessCount > 0 && maxTargetCount <= p.ownedLimits[0].excess {
+			requireAtMost(t, fmt.Sprintf("seed %d: owned shards", seed), c.getMaxOwnedCount(), p.maxOwnedCounts[0])
 		}
 	}
 }

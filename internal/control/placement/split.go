@@ -11,13 +11,13 @@ import (
 // slot, so that each shard which the node sheds costs a single copy.
 func (p *targetPlanner) splitCopysets(previousSets []nodeSet) {
 	// A shared slot counts as half for both nodes.
-	halfCounts := make([]int, len(p.Nodes))
-	for node, count := range p.followerCounts {
-		halfCounts[node] = 2 * count
+	halfWeights := make([]int, len(p.Nodes))
+	for node, weight := range p.followedWeights {
+		halfWeights[node] = 2 * weight
 	}
 	isNew := func(replicas nodeSet) bool { return !slices.Contains(previousSets, replicas) }
-	for node, count := range p.followerCounts {
-		if count < len(emptySet) {
+	for node, followedWeight := range p.followedWeights {
+		if followedWeight < len(emptySet)*p.weights[node] {
 			continue
 		}
 		var best clustermap.Copyset
@@ -30,9 +30,10 @@ func (p *targetPlanner) splitCopysets(previousSets []nodeSet) {
 			}
 			getRank := func(other int) rank {
 				isWorse := p.getReplicaOverlap(replicas, slot, other) > p.getReplicaOverlap(replicas, slot, node)
+				isAsLoaded := (halfWeights[other]+p.weights[index])*p.weights[node] >= halfWeights[node]*p.weights[other]
 				// The shards of a new copyset need a copy in any case.
 				return rank{
-					toPenalty(isWorse || halfCounts[other]+1 >= halfCounts[node]), halfCounts[other],
+					toPenalty(isWorse || isAsLoaded), p.scale(other, halfWeights[other], p.weights[index]),
 					toPenalty(isNew(replicas.withSlot(slot, other))), toPenalty(!isNew(replicas)),
 					p.getOverlap(copyset.Witnesses, other), hashPair(index, other),
 				}
@@ -47,8 +48,8 @@ func (p *targetPlanner) splitCopysets(previousSets []nodeSet) {
 			}
 		}
 		if bestRank != nil {
-			nodeSet(p.Copysets[best.Replicas[0]].Replicas).addTo(halfCounts, -1)
-			nodeSet(best.Replicas).addTo(halfCounts, 1)
+			nodeSet(p.Copysets[best.Replicas[0]].Replicas).addTo(halfWeights, -p.weights[best.Replicas[0]])
+			nodeSet(best.Replicas).addTo(halfWeights, p.weights[best.Replicas[0]])
 			p.Copysets = append(p.Copysets, best)
 		}
 	}

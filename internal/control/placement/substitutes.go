@@ -15,19 +15,21 @@ const sampleCount = 64
 // better. Nodes are indexes in Map.Members.
 type selector struct {
 	topology
+	// shares counts the available members that are not quarantined, or else one typical node.
+	shares
 	current *clustermap.Map
 	// available lists the members that may be given roles, shuffled. byTargetNode has, for each node of the
 	// target, its member that is available and not quarantined, or noNode.
 	available, byTargetNode []int
 	candidates              []int
-	// stableCount, which is at least 1, counts the available members that are not quarantined.
-	witnessCount, stableCount  int
-	ownedLimits, replicaLimits roleLimits
-	// maxOwnedCount is maxActingShare in shards.
-	maxOwnedCount int
-	// weights is indexed by shard, and the slices below it by node. They count each shard's goal.
-	weights                                                 []int
-	replicaCounts, witnessCounts, ownedCounts, ownedWeights []int
+	witnessCount            int
+	// relativeLoads is indexed by shard, and the slices below it by node.
+	relativeLoads              []int
+	ownedLimits, replicaLimits []roleLimits
+	// maxOwnedCounts has maxActingShare in shards.
+	maxOwnedCounts []int
+	// These count each shard's goal.
+	replicaCounts, witnessCounts, ownedCounts, ownedLoads []int
 	// returningCounts counts the shards that are yet to be planned, and whose goal will then add to ownedCounts.
 	returningCounts []int
 }
@@ -36,33 +38,43 @@ func newSelector(m *clustermap.Map, loads []float64) selector {
 	newCounts := func() []int { return make([]int, len(m.Members)) }
 	p := selector{
 		current: m, byTargetNode: slices.Repeat([]int{noNode}, len(m.Target.Nodes)),
-		replicaCounts: newCounts(), witnessCounts: newCounts(), ownedCounts: newCounts(), ownedWeights: newCounts(),
+		replicaCounts: newCounts(), witnessCounts: newCounts(), ownedCounts: newCounts(), ownedLoads: newCounts(),
 		returningCounts: newCounts(),
 	}
-	nodes, stableCount := make([]clustermap.Node, len(m.Members)), 0
+	nodes := make([]clustermap.Node, len(m.Members))
 	for index := range m.Members {
-		member := &m.Members[index]
-		nodes[index] = member.GetNode()
-		if !member.IsAvailable() {
-			continue
+		member, targetNode := &m.Members[index], m.Target.FindNode(m.Members[index].ID)
+		if nodes[index] = member.GetNode(); targetNode != noNode {
+			nodes[index].Weight = m.Target.Nodes[targetNode].Weight
 		}
-		p.available, stableCount = append(p.available, index), stableCount+toPenalty(!member.IsQuarantined)
-		if node := m.Target.FindNode(member.ID); node != noNode && !member.IsQuarantined {
-			p.byTargetNode[node] = index
+		p.weights = append(p.weights, nodes[index].Weight)
+		if member.IsAvailable() {
+			p.available = append(p.available, index)
+		}
+		if member.IsAvailable() && !member.IsQuarantined {
+			p.nodeCount, p.totalWeight = p.nodeCount+1, p.totalWeight+nodes[index].Weight
+			if targetNode != noNode {
+				p.byTargetNode[targetNode] = index
+			}
 		}
 	}
 	slices.SortFunc(p.available, func(a, b int) int { return hashPair(0, a) - hashPair(0, b) })
 	if m.IsInSync {
-		p.witnessCount = max(GetWitnessCount(stableCount), min(GetWitnessCount(len(p.available)), 1))
+		p.witnessCount = max(GetWitnessCount(p.nodeCount), min(GetWitnessCount(len(p.available)), 1))
 	}
-	stableCount = max(stableCount, 1)
-	p.stableCount = stableCount
-	p.topology, p.weights = newTopology(nodes), getWeights(loads, stableCount)
-	p.ownedLimits, p.replicaLimits = newRoleLimits(len(m.Shards), stableCount),
-		newRoleLimits(len(emptySet)*len(m.Shards), stableCount)
-	// Absent nodes count toward this mean while the others have room, since they are often back within seconds.
-	p.maxOwnedCount = max(maxActingShare*len(m.Shards)/len(m.Target.Nodes), p.ownedLimits.excess+1)
-	p.ownedLimits.overload = min(p.ownedLimits.overload, p.maxOwnedCount)
+	if p.nodeCount == 0 {
+		p.nodeCount, p.totalWeight = 1, clustermap.TypicalWeight
+	}
+	p.topology, p.relativeLoads = newTopology(nodes), getRelativeLoads(loads, p.nodeCount)
+	p.ownedLimits, p.replicaLimits = p.listLimits(len(m.Shards)), p.listLimits(len(emptySet)*len(m.Shards))
+	// Absent nodes count toward this share while the others have room, since they are often back within seconds.
+	targetWeight := newShares(m.Target.Nodes).totalWeight
+	for node, weight := range p.weights {
+		limits := &p.ownedLimits[node]
+		p.maxOwnedCounts = append(p.maxOwnedCounts,
+			max(maxActingShare*len(m.Shards)*weight/targetWeight, limits.excess+1))
+		limits.overload = min(limits.overload, p.maxOwnedCounts[node])
+	}
 	return p
 }
 
@@ -91,7 +103,7 @@ func (p *selector) addUsage(shard record.ShardID, r roles, delta int) {
 	r.witnesses.addTo(p.witnessCounts, delta)
 	if owner := r.getFutureOwner(); owner != noNode {
 		p.ownedCounts[owner] += delta
-		p.ownedWeights[owner] += delta * p.weights[shard]
+		p.ownedLoads[owner] += delta * p.relativeLoads[shard]
 	}
 }
 
@@ -132,12 +144,15 @@ func (p *selector) chooseGoal(s *shardState) roles {
 	replicas := p.fillReplicas(s, s.target.replicas, p.listCandidates(s, sampleCount))
 	replicas = replicas.withFirst(chooseNode(replicas[:], emptySet, emptySet, func(node int) rank {
 		isTarget := node == s.target.replicas[0]
-		usage := p.ownedLimits.classify(p.ownedCounts[node] + p.returningCounts[node])
+		usage := p.ownedLimits[node].classify(p.ownedCounts[node] + p.returningCounts[node])
+		// The target lets an owner share its feed only if the other feeds lack room.
+		mayShareFeed := isTarget && p.sharesFeed(s.target.replicas, node)
 		return rank{
 			p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget),
-			toPenalty(p.sharesFeed(replicas, node)), toPenalty(!isTarget),
+			toPenalty(p.sharesFeed(replicas, node) && !mayShareFeed), toPenalty(!isTarget),
 			usage.excess, toPenalty(node != s.target.replicas[1]),
-			toPenalty(node != s.current.nextOwner), toPenalty(node != s.current.replicas[0]), p.ownedWeights[node],
+			toPenalty(node != s.current.nextOwner), toPenalty(node != s.current.replicas[0]),
+			p.scale(node, p.ownedLoads[node], p.relativeLoads[s.id]),
 		}
 	}))
 	return roles{replicas, p.chooseWitnesses(s, replicas), emptySet, noNode}
@@ -159,9 +174,9 @@ func (p *selector) fillReplicas(s *shardState, replicas nodeSet, candidates []in
 			continue
 		}
 		replicas[slot] = chooseNode(candidates, replicas, emptySet, func(node int) rank {
-			isTarget, usage := s.target.replicas.contains(node), p.replicaLimits.classify(p.replicaCounts[node])
+			isTarget, usage := s.target.replicas.contains(node), p.replicaLimits[node].classify(p.replicaCounts[node])
 			if p.wouldOwn(replicas, slot, node) {
-				owned := p.ownedLimits.classify(p.ownedCounts[node])
+				owned := p.ownedLimits[node].classify(p.ownedCounts[node])
 				usage = usagePenalties{
 					max(usage.overload, owned.overload), max(usage.excess, owned.excess), usage.surplus + owned.surplus,
 				}
@@ -191,7 +206,7 @@ func (p *selector) chooseWitnesses(s *shardState, replicas nodeSet) nodeSet {
 			countSharing(p.feeds, witnesses, node) >= p.witnessCount/2
 	}
 	getRank := func(node int) rank {
-		usage := p.replicaLimits.classify(p.witnessCounts[node])
+		usage := p.replicaLimits[node].classify(p.witnessCounts[node])
 		return rank{
 			p.getQuarantinePenalty(node), toPenalty(isUnsafe(node)),
 			toPenalty(!s.target.witnesses.contains(node)), toPenalty(!s.current.witnesses.contains(node)),

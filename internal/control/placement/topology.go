@@ -16,11 +16,6 @@ const (
 	noNode = clustermap.NoNode
 	// MinReplicaCount is an owner and a follower.
 	MinReplicaCount = 2
-	// maxSharePercent bounds a node's roles, relative to the mean, where racks and feeds leave a choice.
-	maxSharePercent = 125
-	// overloadPercent bounds a substitute's roles even at the cost of the spread over racks and
-	// feeds. Otherwise the last node of a feed would get every shard, and fail too.
-	overloadPercent = 175
 )
 
 // nodeSet has the indexes of a shard's replicas or witnesses, and noNode in unused slots.
@@ -94,26 +89,6 @@ func hashPair(copyset, node int) int {
 	mixed := (uint64(copyset)<<32 | uint64(node)) * 0x9e3779b97f4a7c15
 	return int((mixed ^ mixed>>32) * 0xbf58476d1ce4e5b9 >> 33)
 }
-
-// roleLimits has counts of roles from which a node is a worse choice, by increasing importance. At
-// surplus the next substitute is preferred. Each one adds a copyset, and so risk, while it lasts.
-type roleLimits struct{ surplus, excess, overload int }
-
-// usagePenalties says whether one more role would exceed each of the roleLimits. Only surplus says by
-// how much, so a role moves only to a node that stays within the limit, and cannot move back.
-type usagePenalties struct{ overload, excess, surplus int }
-
-func newRoleLimits(roleCount, nodeCount int) roleLimits {
-	getLimit := func(percent int) int { return max(roleCount*percent/100, roleCount+nodeCount-1) / nodeCount }
-	return roleLimits{getLimit((100 + maxSharePercent) / 2), getLimit(maxSharePercent), getLimit(overloadPercent) + 1}
-}
-
-func (l roleLimits) classify(count int) usagePenalties {
-	return usagePenalties{toPenalty(count >= l.overload), toPenalty(count >= l.excess), getExcess(count, l.surplus)}
-}
-
-// getExcess returns by how much one more role would take count beyond limit.
-func getExcess(count, limit int) int { return max(count+1-limit, 0) }
 
 // GetWitnessCount returns how many witnesses a shard has under the in-sync policy. Two would
 // tolerate no more failures than one.

@@ -1,5 +1,6 @@
-// Package operator holds the drains, declarations of death and acknowledgements of losses that a node has accepted.
-// Each travels to the controller in the node's reports until the map shows its outcome. The package performs no I/O.
+// Package operator holds the drains, their ends, the declarations of death and the acknowledgements of losses that a
+// node has accepted. Each travels to the controller in the node's reports until the map shows its outcome. The package
+// performs no I/O.
 package operator
 
 import (
@@ -9,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
@@ -46,7 +48,7 @@ type Requests struct {
 // Reply receives the outcome of a drain or a declaration. If failure is nil, the map shows it.
 type Reply func(outcome status.Declaration, failure *record.Error)
 
-// request is a drain or a declaration of death.
+// request is a drain, its end, or a declaration of death.
 type request struct {
 	action    status.Action
 	isForced  bool
@@ -71,16 +73,21 @@ func (q *Requests) SetMap(current *clustermap.Map) {
 	q.Update()
 }
 
-// SelectMembers returns the members that a drain or a declaration applies to, or its refusal.
+// SelectMembers returns the members that asked applies to, or its refusal. The end of a drain applies to an ID alone.
 func (q *Requests) SelectMembers(asked status.Request) ([]*clustermap.Member, *record.Error) {
 	switch newest := q.current.FindNode(asked.Node); {
-	case newest == nil:
+	case newest == nil && (asked.Action != status.ActionUndrain || !q.isDrained(asked.Node)):
 		return nil, record.Errorf(record.CodeNotFound, "node %.64q is not in the cluster", asked.Node)
 	case len(q.pending) >= maxPendingCount:
 		return nil, record.Errorf(record.CodeUnavailable, "%d drains and declarations wait for the cluster map",
 			len(q.pending))
 	case asked.Action == status.ActionDrain:
 		return []*clustermap.Member{newest}, membership.CheckDrain(q.current, newest)
+	case asked.Action == status.ActionUndrain && q.isDrained(asked.Node) && q.current.ClusterVersion < clusterversion.V5:
+		return nil, record.Errorf(record.CodeInvalidArgument,
+			"before 'qshard finalize-upgrade', only a restart ends the drain of %s", asked.Node)
+	case asked.Action == status.ActionUndrain:
+		return nil, nil
 	default:
 		return q.listDeclarable(newest, asked)
 	}
@@ -108,14 +115,20 @@ func (q *Requests) Update() { q.pending = slices.DeleteFunc(q.pending, q.maybeCo
 
 func (q *Requests) maybeComplete(r *request) bool {
 	var failure *record.Error
-	if r.action == status.ActionDrain {
+	isComplete := false
+	switch r.action {
+	case status.ActionDrain:
 		failure = q.updateDrain(r)
-	} else {
+		isComplete = len(r.pending) == 0
+	case status.ActionUndrain:
+		isComplete = !q.isDrained(r.outcome.Node)
+	default:
 		failure = q.updateDeclaration(r)
+		isComplete = len(r.pending) == 0 && q.isWithdrawalFinal(r)
 	}
 	switch {
 	case failure != nil:
-	case len(r.pending) == 0 && q.isWithdrawalFinal(r):
+	case isComplete:
 		r.outcome.IsDropped = r.outcome.IsDropped || len(r.returned) > 0
 	case q.config.Now() > r.expiresAt:
 		failure = record.Errorf(record.CodeOutcomeUnknown, "the request %q for %s is not in the cluster map after %v",
@@ -131,7 +144,9 @@ func (q *Requests) maybeComplete(r *request) bool {
 // updateDrain returns the controller's reason to refuse r, which the map then shows too.
 func (q *Requests) updateDrain(r *request) *record.Error {
 	for _, id := range r.pending {
-		if member := q.current.FindMember(id); member != nil && !member.IsDecommissioned {
+		member := q.current.FindMember(id)
+		if member != nil && (!member.IsDecommissioned ||
+			q.current.ClusterVersion >= clusterversion.V5 && !slices.Contains(q.current.DrainedIDs, member.ID)) {
 			return membership.CheckDrain(q.current, member)
 		}
 	}
@@ -139,13 +154,23 @@ func (q *Requests) updateDrain(r *request) *record.Error {
 	return nil
 }
 
-// AddTo adds the pending drains and declarations to report.
+// isDrained reports whether the present or the next process of a node would get no shards.
+func (q *Requests) isDrained(id string) bool {
+	newest := q.current.FindNode(id)
+	return slices.Contains(q.current.DrainedIDs, id) ||
+		newest != nil && newest.IsDecommissioned && newest.State != clustermap.Dead
+}
+
+// AddTo adds the pending requests to report.
 func (q *Requests) AddTo(report *nodereport.Report) {
 	q.Update()
 	for _, r := range q.pending {
-		if r.action == status.ActionDrain {
+		switch r.action {
+		case status.ActionDrain:
 			report.Drain = append(report.Drain, r.pending...)
-		} else {
+		case status.ActionUndrain:
+			report.Undrain = append(report.Undrain, r.outcome.Node)
+		default:
 			q.addDeclaration(report, r)
 		}
 	}

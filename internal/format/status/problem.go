@@ -41,6 +41,7 @@ const (
 	KindShardsUnderReplicated Kind = "shards_under_replicated"
 	KindShardsExposed         Kind = "shards_exposed"
 	KindShardsMisplaced       Kind = "shards_misplaced"
+	KindShardsUnbalanced      Kind = "shards_unbalanced"
 	KindShardsMoving          Kind = "shards_moving"
 	KindReadsCold             Kind = "reads_cold"
 	KindErasureOverdue        Kind = "erasure_overdue"
@@ -56,7 +57,7 @@ var Kinds = []Kind{
 	KindNodeSilent, KindNodeDown, KindLinksBroken, KindJobFailing, KindWritesRefused,
 	KindReadsCold, KindRequestsFailing, KindNodeStopped,
 	KindShardsRecovering, KindShardsUnderReplicated, KindShardsExposed,
-	KindShardsMisplaced, KindShardsMoving, KindErasureOverdue, KindLossReported,
+	KindShardsMisplaced, KindShardsUnbalanced, KindShardsMoving, KindErasureOverdue, KindLossReported,
 	KindUpgradeUnfinished,
 }
 

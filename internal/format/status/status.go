@@ -19,9 +19,11 @@ const (
 	ActionPlacement Action = "placement"
 	// ActionTop returns the Top of the node itself, with Request.Limit.
 	ActionTop Action = "top"
-	// ActionDrain asks that Request.Node be relieved of all shards until it restarts, and returns
+	// ActionDrain asks that Request.Node be relieved of all shards until ActionUndrain, and returns
 	// an Impact once the map has the drain. Any node accepts it. It is complete when the node's state is NodeDrained.
 	ActionDrain Action = "drain"
+	// ActionUndrain ends the drain of Request.Node, and returns an Impact once the map shows that. Any node accepts it.
+	ActionUndrain Action = "undrain"
 	// ActionDeclareDead declares that the process of Request.Node has ended, and returns a Declaration
 	// once the map shows the outcome. Any node accepts it. A node that is visibly alive is refused
 	// with invalid_argument. Without Request.Force, so is one that too few nodes run to fence.
@@ -185,6 +187,8 @@ type Node struct {
 	Version      string `json:"version"`
 	OwnedShards  int    `json:"owned_shards"`
 	ReplicaCount int    `json:"replica_count"`
+	// Weight is proportional to the node's share of the shards, and 1 for the median node. It is 0 outside the target.
+	Weight float64 `json:"weight"`
 	// IsSilent says that the node does not report. Its Figures are then unknown, and all 0.
 	IsSilent bool `json:"silent"`
 	Figures

@@ -51,6 +51,10 @@ func (s *server) drainNode(x *exchange) error {
 	return x.replyWithJSON(s.Client.Drain(x.startTimeout(), x.node))
 }
 
+func (s *server) undrainNode(x *exchange) error {
+	return x.replyWithJSON(s.Client.Undrain(x.startTimeout(), x.node))
+}
+
 func (s *server) declareNodeDead(x *exchange) error {
 	dryRun, err := x.parseBoolean("dry_run")
 	if err != nil {

@@ -77,6 +77,7 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodGet, "/v1/discovery", monitor, s.getDiscovery)
 	add(http.MethodGet, "/v1/tunnel", monitor, s.openTunnel, "address")
 	add(http.MethodPost, "/v1/nodes/{node}/drain", admin, withoutIdempotencyKey(s.withoutBody(s.drainNode)))
+	add(http.MethodPost, "/v1/nodes/{node}/undrain", admin, withoutIdempotencyKey(s.withoutBody(s.undrainNode)))
 	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin,
 		withoutIdempotencyKey(s.withoutBody(s.declareNodeDead)), "dry_run", "force")
 	add(http.MethodPost, "/v1/loss-reports/acknowledge", admin,

@@ -30,6 +30,8 @@ type Config struct {
 	MemoryLimitBytes, CacheLimitBytes, BufferLimitBytes int64
 	// ProcessorCount bounds the threads that run at once. 0 is the Go runtime's default.
 	ProcessorCount int
+	// Weight, unless 0, is the share of the shards relative to the median node's. By default it follows the resources.
+	Weight float64
 	// Preallocate touches the heap at the start, which removes the stalls of first touches under
 	// load. It is off because the node then starts slowly and always uses most of its memory limit.
 	// Turn it on for dedicated virtual machines and benchmarks. See journal/memory.md.

@@ -72,7 +72,7 @@ func (r *reservations) getConnectionLimit() int { return int(r.connectionBytes) 
 
 // memoryBudget divides the memory limit.
 type memoryBudget struct {
-	totalBytes, runtimeBytes int64
+	totalBytes, runtimeBytes, processorCount int64
 	reservations
 	limits replica.Limits
 }
@@ -98,7 +98,7 @@ func divideMemory(config *Config) (memoryBudget, error) {
 	// over a quarter of the other logs, a small node would have too little left to recover a busy shard.
 	streamReadBytes := max(bufferBytes/2, min(2*maxSegmentBytes, r.followerLogBytes/4))
 	return memoryBudget{
-		totalBytes: totalBytes, runtimeBytes: runtimeBytes, reservations: r,
+		totalBytes: totalBytes, runtimeBytes: runtimeBytes, processorCount: processorCount, reservations: r,
 		limits: replica.Limits{
 			BufferBytes: bufferBytes, FollowerLogBytes: r.followerLogBytes, RequestBytes: r.requestBytes / 2,
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), MaxResendBytes: 256 << 10, TransferBytes: 512 << 10,

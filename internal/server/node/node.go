@@ -254,6 +254,9 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	if err != nil {
 		return err
 	}
+	if n.identity.Capacity, err = n.measureCapacity(blockCache); err != nil {
+		return err
+	}
 	n.loop, err = transport.NewLoop(n.budget.getConnectionLimit())
 	if err != nil {
 		return err

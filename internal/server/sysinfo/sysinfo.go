@@ -35,3 +35,12 @@ func GetFreeDiskBytes(path string) (int64, error) {
 	}
 	return int64(statistics.Bavail) * statistics.Bsize, nil
 }
+
+// GetDiskBytes returns the size of the file system of path.
+func GetDiskBytes(path string) (int64, error) {
+	var statistics unix.Statfs_t
+	if err := unix.Statfs(path, &statistics); err != nil {
+		return 0, fmt.Errorf("read the size of the file system of %s: %w", path, err)
+	}
+	return int64(statistics.Blocks) * statistics.Bsize, nil
+}

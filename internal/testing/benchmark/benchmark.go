@@ -138,6 +138,7 @@ func (r phaseRunner) runPhase(name string) {
 		r.measurePhase(name, func() {
 			r.DrainNode(drainedNode)
 			r.StopGracefully(drainedNode)
+			r.UndrainNode(drainedNode)
 		})
 		r.measurePhase("return-after-drain", func() { r.startNode(drainedNode) })
 	case "rolling-restart":

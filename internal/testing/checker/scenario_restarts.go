@@ -163,6 +163,7 @@ func runDrain(h *harness) {
 	const node = 1
 	h.DrainNode(node)
 	h.StopGracefully(node)
+	h.UndrainNode(node)
 	h.RestartNodes(node)
 }
 

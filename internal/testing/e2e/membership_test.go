@@ -56,6 +56,21 @@ func TestDrainedNodeHoldsNothing(t *testing.T) {
 	f.checkNoLossReport()
 }
 
+func TestDrainOutlastsRestartUntilUndrain(t *testing.T) {
+	f := startFixture(t, devcluster.Config{})
+	const id = "n2"
+	f.runCommand("", "undrain", "no-such-node").expectFailure("no-such-node")
+	f.runCommand("", "drain", "--wait-timeout=0", id).expectSuccess()
+	drained := f.getStatus().Nodes[f.FindNode(id)].Incarnation
+	f.signalNode(id, syscall.SIGKILL)
+	requireSuccess(t, f.Restart(f.FindNode(id)))
+	f.waitForNode(id, func(node status.Node) bool {
+		return node.Incarnation != drained && node.State == status.NodeDrained && node.Weight == 0
+	})
+	f.runCommand("", "undrain", id).expectSuccess()
+	f.waitForShare(id)
+}
+
 func TestAddedNodesTakeTheirShare(t *testing.T) {
 	f := startFixture(t, devcluster.Config{MaxNodeCount: 9, RackCount: 3})
 	load := f.startWorkload()

@@ -177,6 +177,14 @@ func (n *Node) listProcesses() []*Process {
 	return slices.DeleteFunc(slices.Clone(n.cluster.processes), func(p *Process) bool { return p.Node != n })
 }
 
+// getWeight returns 0 for the default. Any other changes with each boot.
+func (n *Node) getWeight() int {
+	if settings := &n.cluster.Settings; settings.hasUnequalWeights {
+		return clustermap.TypicalWeight / 4 << ((settings.Seed + uint64(n.index) + uint64(n.bootCount)) % 4)
+	}
+	return 0
+}
+
 func (p *Process) getCoreConfig() core.Config {
 	c, n, settings := p.cluster, p.Node, &p.cluster.Settings
 	logger, storageConfig, trimInterval := c.newLogger(p), settings.Storage, settings.TrimInterval
@@ -185,7 +193,7 @@ func (p *Process) getCoreConfig() core.Config {
 		Identity: clustermap.Identity{
 			Incarnation: p.Incarnation, ID: n.ID, Rack: n.Rack, Feed: n.Feed, Address: p.address, Endpoint: p.address,
 			Version:  clusterversion.TagBuild("", cmp.Or(n.supportedVersion, clusterversion.Newest)),
-			KernelID: n.getKernelID(),
+			KernelID: n.getKernelID(), Capacity: clustermap.Capacity{Weight: n.getWeight()},
 		},
 		Limits: settings.Limits, Storage: storageConfig, SettingFlags: n.getSettingFlags(),
 		GetLogTiming: func(time.Duration) (_, _ time.Duration) {

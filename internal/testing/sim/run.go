@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 const (
@@ -174,15 +176,19 @@ func (r *run) recover() {
 }
 
 // operate is an operator who watches the map. It declares an ended process dead unless its
-// successor proves that, and restarts a drained node, because only that gives it shards again.
+// successor proves that, and returns each drained node to service.
 func (r *run) operate() {
 	for _, member := range r.GetMap().Members {
 		switch p := r.byIncarnation[member.Incarnation]; {
 		case p.isEnded && p.address != p.Node.Process.address:
 			r.DeclareDead(p, 0)
-		case member.IsDecommissioned && !p.isEnded && !p.isStopRequested:
+		case member.IsDecommissioned && !p.isEnded && !p.isStopRequested &&
+			(p.isDrainRequested || r.GetMap().ClusterVersion < clusterversion.V5):
 			p.Stop()
 		}
+	}
+	for _, id := range r.GetMap().DrainedIDs {
+		r.sendOperatorRequest(status.Request{Action: status.ActionUndrain, Node: id})
 	}
 	r.After(restartDelay, r.operate)
 }

@@ -50,6 +50,7 @@ type Settings struct {
 	SocketBufferBytes int
 
 	measuresCPU, hasHeavyLoad, favorsRecoveries, favorsErasures bool
+	hasUnequalWeights                                           bool
 }
 
 // NewSettings returns settings for scripts: in-sync nodes on their own racks, one shard, a fast
@@ -110,6 +111,7 @@ func drawSettings(seed uint64) Settings {
 	// Few processes keep a lease after a false statement, so these seeds test the seals against running processes.
 	s.OutlivesDeclarations = seed%4 == 3
 	s.IgnoresExpiry = seed%7 == 2
+	s.hasUnequalWeights = seed%11 == 10
 	if seed >= FirstBiasedSeed {
 		s.applyBias(random)
 	}

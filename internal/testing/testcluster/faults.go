@@ -108,6 +108,13 @@ func (c *Cluster) AddNodes(count int) {
 	c.WaitUntilBalanced()
 }
 
+// UndrainNode lets the node take shards again.
+func (c *Cluster) UndrainNode(node int) {
+	c.LogEvent("undrain %s", c.Processes.Nodes[node].ID)
+	output, err := c.NewAdminCommand("undrain", c.Processes.Nodes[node].ID).CombinedOutput()
+	c.AbortOnError(fmt.Sprintf("end the drain of a node (%s)", output), err)
+}
+
 // DrainNode returns when the node has no replica left.
 func (c *Cluster) DrainNode(node int) {
 	c.LogEvent("drain %s", c.Processes.Nodes[node].ID)

@@ -1,0 +1,43 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+)
+
+// updateDrains extends an operator's drain from a process to its node ID, until an operator ends it. It also retires
+// the nodes that have stopped cleanly and left the target, as those of an autoscaling group do. They may return.
+func (u *update) updateDrains() {
+	m := u.next
+	if m.ClusterVersion < clusterversion.V5 {
+		return
+	}
+	drainedIDs := slices.Clone(m.DrainedIDs)
+	for _, report := range u.reports {
+		for _, process := range report.Drain {
+			member := m.FindMember(process)
+			if member != nil && member.IsDecommissioned && !slices.Contains(drainedIDs, member.ID) {
+				drainedIDs = append(drainedIDs, member.ID)
+			}
+		}
+		for _, id := range report.Undrain {
+			drainedIDs = slices.DeleteFunc(drainedIDs, func(drainedID string) bool { return drainedID == id })
+			if member := m.FindNode(id); member != nil && member.IsDecommissioned && member.State != clustermap.Dead {
+				own := u.reports.Find(member.Incarnation)
+				member.IsDraining, member.IsDecommissioned, u.hasChanges = own != nil && own.IsStopping, false, true
+			}
+		}
+	}
+	if !slices.Equal(drainedIDs, m.DrainedIDs) {
+		m.DrainedIDs, u.hasChanges = drainedIDs[max(len(drainedIDs)-clustermap.MaxDrainedIDCount, 0):], true
+	}
+	for member := range m.NewestMembers() {
+		hasLeft := member.State == clustermap.Dead && member.IsDraining &&
+			len(m.Target.Nodes) > 0 && m.Target.FindNode(member.ID) == clustermap.NoNode
+		if !member.IsDecommissioned && (hasLeft || slices.Contains(m.DrainedIDs, member.ID)) {
+			member.IsDraining, member.IsDecommissioned, u.hasChanges = true, true, true
+		}
+	}
+}
