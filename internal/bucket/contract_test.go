@@ -54,6 +54,7 @@ func TestContract(t *testing.T) {
 				}
 				expectKeys(t, store, "probe/", nil)
 				t.Run("expiry", func(t *testing.T) { checkExpiry(t, prober) })
+				t.Run("copies", func(t *testing.T) { checkCopies(t, prober) })
 			}
 		})
 	}
