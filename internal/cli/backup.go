@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -24,6 +25,17 @@ type DestinationFlags struct {
 	ToEndpoint string `placeholder:"URL" help:"S3 endpoint of the destination. The default is that of the source; 'aws' selects AWS."`
 	ToProfile  string `placeholder:"NAME" help:"Profile in the AWS configuration files with the destination's credentials and region, if they differ from the source's."`
 	JSON       bool   `help:"Print the report as JSON."`
+
+	NoServerCopy bool `help:"Upload every table, also if the store could copy it."`
+	WorkerFlags
+	RunID string `placeholder:"ID" help:"With --part, a name that all workers of this run share, and no earlier run had."`
+}
+
+func (f *DestinationFlags) validate() error {
+	if (f.Part == nil) != (f.RunID == "") {
+		return errors.New("--part and --run-id need each other")
+	}
+	return f.WorkerFlags.validate()
 }
 
 // BackupCommand copies a cluster's bucket.
@@ -39,7 +51,7 @@ func (*BackupCommand) Help() string {
 	return `Each run adds a generation with every write that was flushed when it began, and copies only
 the objects that the destination lacks or has damaged. Within --keep runs it rereads all that
 it reuses. The cluster may be running, and is only read. After an interruption, run the same
-command again.`
+command again. With --part, the run is complete once every worker has succeeded.`
 }
 
 // Validate is called by the parser.
@@ -47,7 +59,7 @@ func (c *BackupCommand) Validate() error {
 	if c.Keep < 1 {
 		return fmt.Errorf("--keep is %d, expected 1 or more", c.Keep)
 	}
-	return nil
+	return c.validate()
 }
 
 // Run implements the command.
@@ -87,8 +99,12 @@ type RestoreCommand struct {
 func (*RestoreCommand) Help() string {
 	return `The destination must be empty. The new cluster has its own ID and no nodes, and its new revisions
 differ from all of the original's. They are also higher, if the original's clocks were right.
-After an interruption, run the same command again.`
+After an interruption, run the same command again. With --part, the restore is complete once every
+worker has succeeded.`
 }
+
+// Validate is called by the parser.
+func (c *RestoreCommand) Validate() error { return c.validate() }
 
 // Run implements the command.
 func (c *RestoreCommand) Run(ctx context.Context, streams *Streams) error {
@@ -100,7 +116,7 @@ func (c *RestoreCommand) Run(ctx context.Context, streams *Streams) error {
 		return result, fmt.Sprintf(
 			"The backup of %s is restored as cluster %s. Start its nodes with --bucket %s --shards %d.",
 			result.StartTime.Format(time.RFC3339Nano), result.ClusterID,
-			escapeText(c.To), transfer.ShardCount.Load()), err
+			escapeText(c.To), result.ShardCount), err
 	})
 }
 
@@ -114,6 +130,9 @@ type transferReport struct {
 	ReusedCount     int64       `json:"reused_objects"`
 	ReusedBytes     int64       `json:"reused_bytes"`
 
+	ServerCopiedCount int64 `json:"server_copied_objects"`
+
+	MissingParts  []int            `json:"missing_parts,omitempty"`
 	SkippedShards []record.ShardID `json:"skipped_shards,omitempty"`
 	Warnings      []string         `json:"warnings,omitempty"`
 }
@@ -166,6 +185,10 @@ func (f *DestinationFlags) runTransfer(
 	}
 	t := backup.NewTransfer(source, destination)
 	t.CheckDestination = destination.CheckRequirements
+	f.configure(t, f.RunID)
+	if !f.NoServerCopy && to.Endpoint == from.Endpoint {
+		t.CopyOnServer = destination.NewCopyFunc(source)
+	}
 	stopProgress := startProgress(streams.Error, func() string { return formatTransfer(&t.Progress) })
 	result, text, err := run(t)
 	stopProgress()
@@ -182,8 +205,12 @@ func (f *DestinationFlags) runTransfer(
 		return cmp.Or(err, printJSON(streams.Output, transferReport{
 			result.ClusterID, result.StartTime, result.GenerationTimes,
 			t.ShardCount.Load(), t.CopiedCount.Load(), t.CopiedBytes.Load(), t.ReusedCount.Load(), t.ReusedBytes.Load(),
-			result.SkippedShards, result.Warnings,
+			t.ServerCopiedCount.Load(), result.MissingParts, result.SkippedShards, result.Warnings,
 		}))
+	}
+	if len(result.MissingParts) > 0 {
+		text = fmt.Sprintf("Part %d is done. The run is complete once these parts are too: %s.",
+			*f.Part, strings.Trim(fmt.Sprint(result.MissingParts), "[]"))
 	}
 	_, printErr := fmt.Fprintf(streams.Output, "%s.\n%s\n", formatTransfer(&t.Progress), text)
 	return cmp.Or(err, printErr)

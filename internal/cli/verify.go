@@ -27,7 +27,8 @@ type VerifyCommand struct {
 	Bucket         string          `required:"" placeholder:"s3://NAME/PREFIX" help:"Bucket and prefix of the cluster or backup. That of 'qshard dev' is ${default_bucket}."`
 	BucketEndpoint string          `placeholder:"URL" help:"S3 endpoint, if the bucket is not on AWS. That of 'qshard dev' is http://127.0.0.1:7400."`
 	Shard          *record.ShardID `placeholder:"N" help:"Check only this shard."`
-	JSON           bool            `help:"Print the report as JSON."`
+	WorkerFlags
+	JSON bool `help:"Print the report as JSON."`
 }
 
 type verifyReport struct {
@@ -43,6 +44,14 @@ type verifyReport struct {
 	Problems          []string `json:"problems"`
 }
 
+// Validate is called by the parser.
+func (c *VerifyCommand) Validate() error {
+	if c.Shard != nil && c.PartCount != 0 {
+		return errors.New("--shard and --part exclude each other")
+	}
+	return c.validate()
+}
+
 // Run implements the command. It fails if any object is missing or damaged.
 func (c *VerifyCommand) Run(ctx context.Context, streams *Streams) error {
 	store, err := s3store.Open(ctx, s3store.Config{
@@ -54,7 +63,9 @@ func (c *VerifyCommand) Run(ctx context.Context, streams *Streams) error {
 	defer store.Close()
 	check := &bucketCheck{backup: backup.NewTransfer(store, nil)}
 	check.Client = bucket.Client{Store: store, Runtime: task.Goroutines{}, MaxAttempts: bucket.JobAttemptCount}
-	check.Shard = c.Shard
+	check.onlyShard, check.BufferBytes = c.Shard, c.getBufferBytes()
+	c.configure(check.backup, "")
+	check.part = check.backup.Part
 	stopProgress := newProgressLine(streams.Error).start(check.formatProgress)
 	report, err := check.buildReport(ctx)
 	stopProgress()
@@ -77,6 +88,10 @@ type bucketCheck struct {
 	integrity.Verifier
 	streams logstream.Report
 	backup  *backup.Transfer
+	// onlyShard and part select the shards. selected is nil for all.
+	onlyShard *record.ShardID
+	part      backup.Part
+	selected  []record.ShardID
 }
 
 func (c *bucketCheck) formatProgress() string {
@@ -98,14 +113,20 @@ func (c *bucketCheck) buildReport(ctx context.Context) (*verifyReport, error) {
 			return report, err
 		}
 	}
-	var err error
-	switch _, isCorrupt := errors.AsType[*record.Error](mapErr); {
-	case isCorrupt || errors.Is(mapErr, bucket.ErrNotFound):
-		c.streams, err = logstream.Verify(ctx, c.Client, c.Shard)
-	case mapErr != nil:
-		err = mapErr
-	case c.Shard != nil && int(*c.Shard) >= len(stored.Shards):
-		err = fmt.Errorf("--shard is %d, expected 0 to %d", *c.Shard, len(stored.Shards)-1)
+	err := mapErr
+	if _, isCorrupt := errors.AsType[*record.Error](mapErr); mapErr == nil {
+		c.Shards, err = c.part.ListShards(len(stored.Shards), c.onlyShard)
+		if len(c.Shards) < len(stored.Shards) {
+			c.selected = c.Shards
+		}
+	} else if isCorrupt || errors.Is(mapErr, bucket.ErrNotFound) {
+		if c.onlyShard != nil {
+			c.Shards = []record.ShardID{*c.onlyShard}
+		} else if c.part.Index > 0 {
+			// Without a map the parts are unknown, so the first has all shards.
+			c.Shards = []record.ShardID{}
+		}
+		c.streams, err = logstream.Verify(ctx, c.Client, c.Shards)
 	}
 	if err != nil {
 		return nil, err
@@ -147,12 +168,12 @@ func (c *bucketCheck) verifyRecovery(ctx context.Context, m *clustermap.Map) (pr
 	} else if err != nil {
 		return nil, err
 	}
-	return c.backup.VerifyLogs(ctx, m, c.Shard)
+	return c.backup.VerifyLogs(ctx, m, c.Shards)
 }
 
 // buildBackupReport returns bucket.ErrNotFound if the prefix holds no backup.
 func (c *bucketCheck) buildBackupReport(ctx context.Context) (*verifyReport, error) {
-	checked, err := c.backup.Verify(ctx, c.Shard)
+	checked, err := c.backup.Verify(ctx, c.onlyShard)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +195,7 @@ func (r *verifyReport) setProblems(problems []error) {
 
 // readConstraints checks the streams, and returns what they and the map say about each shard.
 func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integrity.Constraint, err error) {
-	c.streams, err = logstream.Verify(ctx, c.Client, c.Shard)
+	c.streams, err = logstream.Verify(ctx, c.Client, c.selected)
 	if err != nil {
 		return nil, err
 	}

@@ -36,17 +36,19 @@ func TestVerifierReportsOnlyManifestsThatStayBelowTheirFloor(t *testing.T) {
 	f.checkpoint()
 	for name, test := range map[string]struct {
 		staleCount    int64
-		shard         *record.ShardID
+		shards        []record.ShardID
 		expectedCount int
 	}{
-		"checkpoint during the check": {1, new(record.ShardID), 0},
-		"old manifest":                {2, new(record.ShardID), 1},
+		"checkpoint during the check": {1, []record.ShardID{0}, 0},
+		"old manifest":                {2, []record.ShardID{0}, 1},
 		"shard without objects":       {0, nil, 1},
+		"two batches":                 {2, []record.ShardID{0, 1}, 2},
 	} {
 		objects := &staleManifestStore{Store: f.bucket.objects, stale: stale}
 		objects.staleCount.Store(test.staleCount)
 		verifier := integrity.Verifier{
-			Client: f.getAuditClient(), Shard: test.shard, Map: &clustermap.Map{ClusterID: f.config.ClusterID},
+			Client: f.getAuditClient(), Shards: test.shards, BatchObjectCount: 1,
+			Map: &clustermap.Map{ClusterID: f.config.ClusterID},
 		}
 		verifier.Client.Store = objects
 		verifier.ReadConstraints = func(context.Context) ([]integrity.Constraint, error) {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -156,6 +157,8 @@ func FuzzDecoders(f *testing.F) {
 		(&snapshot{
 			manifest: &manifest.Manifest{ClusterID: "a"}, log: []logRange{describeFragment(newFragment(0, 0, 1, 2))},
 		}).encode(),
+		(&shardChecks{2, 1, listing{"key": {bucket.ObjectInfo{Key: "key", ETag: "a"}, 4, 5, 6}}}).encode(),
+		(&backupPart{generation: generation{snapshotRuns: []uint64{0, 1}}, garbage: []string{"key"}}).encode(),
 	} {
 		f.Add(encoded[5 : len(encoded)-4])
 	}
@@ -166,6 +169,18 @@ func FuzzDecoders(f *testing.F) {
 			if err != nil || string(again.encode()) != string(c.encode()) {
 				t.Errorf("the catalog %+v became %+v, %v", c, again, err)
 			}
+		}
+		d = codec.NewDecoder(payload)
+		if checks := decodeChecks(&d); d.Finish() == nil {
+			again, err := decodeObject("", checks.encode(), checksFormat, decodeChecks)
+			if err != nil || !reflect.DeepEqual(again, checks) {
+				t.Errorf("the checks %+v became %+v, %v", checks, again, err)
+			}
+		}
+		d = codec.NewDecoder(payload)
+		if part := decodeBackupPart(&d, 2); d.Finish() == nil {
+			merged := mergeParts([]backupPart{part, part})
+			_ = merged.describeDamage()
 		}
 		d = codec.NewDecoder(payload)
 		s, _ := decodeSnapshot(&d, "a", 0)

@@ -2,8 +2,8 @@
 //
 // A backup is not a cluster: it has no map, so no node can start on it and reuse revisions. Each shard
 // is copied by itself, as its manifest, its tables and the log after them, from the streams and stored
-// answers that a recovery would read. All objects but the catalog are immutable unless damaged, and a key
-// determines the content, which makes a copy incremental and resumable. Nothing is ever written to a source.
+// answers that a recovery would read. All objects but the catalog and the checks are immutable unless damaged,
+// and a key determines the content, which makes a copy incremental and resumable. Nothing is ever written to a source.
 //
 // # Formats
 //
@@ -20,6 +20,9 @@
 //     may lack acknowledged writes bool.
 //   - shards/SHARD/log/PREVIOUS-END: QBLG. Payload: cluster ID bytes, shard u32, fragment.
 //   - shards/SHARD/tables/EPOCH-NUMBER: the cluster's table, under the same key.
+//   - shards/SHARD/checks: QBCK. Payload: run varint, turn varint, list<key bytes, ETag bytes, size varint,
+//     CRC-32 u32, the manifest's metadata checksum u32, age in runs u32> of the objects that were found intact.
+//     It only saves reads, and earlier releases delete it.
 //   - shards/SHARD/inventory/RUN: only earlier releases write and read it. A run deletes it.
 //
 // A generation is its run's number varint, its start in Unix milliseconds i64, a bound on the epochs u32,
@@ -27,11 +30,25 @@
 // when it ends. It then deletes the objects that no generation needs.
 //
 // restore first writes shards/restore (QRST: the source's cluster ID bytes, run varint, new ID u64, and
-// optionally the generation's digest bytes, is a takeover bool), which keeps nodes from starting and lets
+// optionally the generation's digest bytes, is a takeover bool, and then the workers' run ID bytes and
+// arguments bytes), which keeps nodes from starting and lets
 // it resume. It copies the tables, writes the manifests with the new ID, and makes the logs the cleanly
 // sealed stream of a dead placeholder member. A log of several objects becomes tables instead, whose
 // numbers follow from the new ID. It writes the map last, and then deletes the marker. The cluster drops
 // the placeholder after its first checkpoints.
+//
+// # Workers
+//
+// The workers of a backup share one claim of the catalog, whose nonce is a hash of their run ID. Those of a restore
+// share the marker. Each stores a record when its range of shards is done, and then lists the records. Whoever
+// finds them all swaps the catalog or writes the map, and deletes them.
+//
+//   - parts/RUN/start: QBRS. Payload: the generation's start i64, the workers' arguments bytes.
+//   - parts/RUN/PART-of-COUNT: QBPT. Payload: a catalog with the part's generation bytes, the map's version varint,
+//     list<key bytes> of garbage, the messages of the first damaged shard and of the map's damage bytes.
+//   - parts/NEW_ID/PART-of-COUNT, of a restore: QRPT. Payload: list<key bytes> of garbage.
+//
+// Two workers may run one part. The first snapshot of a shard counts, and the first record.
 //
 // # Takeovers
 //

@@ -48,7 +48,7 @@ func (c *shardCopy) assessLoss() error {
 	l := c.log
 	isUp := func(process clustermap.Incarnation) bool { return l.current.GetState(process) == clustermap.Up }
 	// The versions that a map lacks may have given any shard an owner that flushed nothing.
-	l.mayLackWrites = c.mapErr != nil || !l.isComplete(isUp)
+	l.mayLackWrites = c.next.mapErr != nil || !l.isComplete(isUp)
 	if l.mayLackWrites || l.isComplete(func(clustermap.Incarnation) bool { return false }) {
 		return nil
 	}

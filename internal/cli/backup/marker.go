@@ -35,12 +35,18 @@ type marker struct {
 	digest string
 	// isTakeover says that the restore of another generation has written to the destination, and may still run.
 	isTakeover bool
+	// runID and arguments are those of the workers, if there are several.
+	runID, arguments string
 }
 
 func (m *marker) encode() []byte {
 	data := codec.AppendUvarint(codec.AppendBytes(markerFormat.Begin(nil), m.sourceClusterID), m.runNumber)
 	data = codec.AppendBytes(codec.AppendUint64(data, uint64(m.founder)), m.digest)
-	return markerFormat.End(codec.AppendBool(data, m.isTakeover), 0)
+	data = codec.AppendBool(data, m.isTakeover)
+	if m.runID != "" {
+		data = codec.AppendBytes(codec.AppendBytes(data, m.runID), m.arguments)
+	}
+	return markerFormat.End(data, 0)
 }
 
 func decodeMarker(d *codec.Decoder) marker {
@@ -49,6 +55,9 @@ func decodeMarker(d *codec.Decoder) marker {
 	}
 	if d.Len() > 0 {
 		m.digest, m.isTakeover = d.ReadString(), d.ReadBool()
+	}
+	if d.Len() > 0 {
+		m.runID, m.arguments = d.ReadString(), d.ReadString()
 	}
 	return m
 }
@@ -65,17 +74,22 @@ func (r *restoreRun) computeDigest(ctx context.Context) (string, error) {
 	return string(digest[:]), err
 }
 
+func (r *restoreRun) loadMarker(ctx context.Context) (found marker, etag string, _ error) {
+	object, err := r.destination.WithMaxAttempts(firstAttemptCount).Get(ctx, markerKey, bucket.Range{})
+	if err == nil {
+		found, err = decodeObject(markerKey, object.Data, markerFormat, decodeMarker)
+	}
+	return found, object.ETag, err
+}
+
 // claimDestination sets r.marker, which is that of an unfinished restore of r.generation if there is one.
 func (r *restoreRun) claimDestination(ctx context.Context) (err error) {
 	if r.digest, err = r.computeDigest(ctx); err != nil {
 		return err
 	}
-	var found marker
-	object, err := r.destination.WithMaxAttempts(firstAttemptCount).Get(ctx, markerKey, bucket.Range{})
+	found, etag, err := r.loadMarker(ctx)
 	hasMarker := err == nil
-	if hasMarker {
-		found, err = decodeObject(markerKey, object.Data, markerFormat, decodeMarker)
-	} else if errors.Is(err, bucket.ErrNotFound) {
+	if errors.Is(err, bucket.ErrNotFound) {
 		err = r.checkEmptyDestination(ctx)
 	}
 	isResumed := found.digest == r.digest
@@ -88,16 +102,26 @@ func (r *restoreRun) claimDestination(ctx context.Context) (err error) {
 	case hasMarker && found.sourceClusterID != r.sourceClusterID:
 		return errors.New(
 			"the destination holds an unfinished restore of another cluster; empty it, or use another prefix")
+	case r.runID != "" && found.runID == r.runID && !isResumed:
+		return r.newGenerationError()
 	}
 	if err := r.maybeCheckDestination(ctx); err != nil {
 		return err
 	}
-	if isResumed {
-		r.marker, r.markerETag = found, object.ETag
+	switch {
+	case !isResumed:
+		r.founder, r.isTakeover = clustermap.Incarnation(rand.Uint64()|3), hasMarker
+	case r.runID == "":
+		r.marker, r.markerETag = found, etag
 		return nil
+	case r.runID == found.runID:
+		ownArguments := r.arguments
+		r.marker, r.markerETag = found, etag
+		return r.Part.checkArguments(found.arguments, ownArguments)
+	default:
+		r.founder, r.isTakeover = found.founder, found.isTakeover
 	}
-	r.founder, r.isTakeover = clustermap.Incarnation(rand.Uint64()|3), hasMarker
-	r.markerETag, err = r.destination.Swap(ctx, markerKey, r.encode(), object.ETag)
+	r.markerETag, err = r.destination.Swap(ctx, markerKey, r.encode(), etag)
 	if isConflict(err) {
 		return errRestoreSuperseded
 	}

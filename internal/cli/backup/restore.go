@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -29,7 +30,11 @@ type restoreRun struct {
 	// fenceETag is that of the object at the map's key, if there is one.
 	markerETag, fenceETag string
 	generation            *generation
-	shards                []restoredShard
+	// shards has all, of which this worker restores ownShards.
+	shards    []restoredShard
+	ownShards []record.ShardID
+	// garbage has that of all shards.
+	garbage []string
 }
 
 type restoredShard struct {
@@ -47,25 +52,52 @@ func (t *Transfer) Restore(ctx context.Context, latestTime time.Time) (Result, e
 	if err := checkAboveRevision(t.AboveRevision); err != nil {
 		return Result{}, err
 	}
-	c, err := loadGenerations(ctx, t.source.WithMaxAttempts(firstAttemptCount))
+	t.copier.probeKeys = []string{catalogKey, catalogCopyKey}
+	r := &restoreRun{Transfer: t}
+	c, err := r.begin(ctx, latestTime)
+	if err != nil && t.Part.IsShared() {
+		// Another worker of this run may have claimed the destination meanwhile.
+		if found, _, loadErr := r.loadMarker(ctx); loadErr == nil && found.runID == t.Part.RunID {
+			c, err = r.begin(ctx, latestTime)
+		}
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	err = r.restoreGeneration(ctx)
+	result := c.describeGeneration(r.generation)
+	if missing, isUnfinished := errors.AsType[*missingPartsError](err); isUnfinished {
+		result.MissingParts = missing.indexes
+	} else if err != nil {
+		return Result{}, r.explainFailure(ctx, err)
+	}
+	result.ClusterID = r.founder.String()
+	return result, nil
+}
+
+// begin chooses the generation and claims the destination.
+func (r *restoreRun) begin(ctx context.Context, latestTime time.Time) (*catalog, error) {
+	c, err := loadGenerations(ctx, r.source.WithMaxAttempts(firstAttemptCount))
 	if errors.Is(err, bucket.ErrNotFound) {
 		err = fmt.Errorf("the source was not written by 'qshard backup': it has no object %q", catalogKey)
 	}
 	if err != nil {
-		return Result{}, err
+		return nil, err
 	}
-	r := &restoreRun{Transfer: t}
-	r.generation, err = t.chooseGeneration(c, latestTime)
-	if err != nil {
-		return Result{}, err
+	if r.Part.IsShared() {
+		if latestTime, err = r.joinGeneration(ctx, c, latestTime); err != nil {
+			return nil, err
+		}
 	}
+	if r.generation, err = r.chooseGeneration(c, latestTime); err != nil {
+		return nil, err
+	}
+	if r.ownShards, err = r.Part.ListShards(len(r.generation.snapshotRuns), nil); err != nil {
+		return nil, err
+	}
+	r.ShardCount.Store(int64(len(r.ownShards)))
 	r.sourceClusterID, r.runNumber = c.clusterID, r.generation.runNumber
-	if err := r.restoreGeneration(ctx); err != nil {
-		return Result{}, r.explainFailure(ctx, err)
-	}
-	result := c.describeGeneration(r.generation)
-	result.ClusterID = r.founder.String()
-	return result, nil
+	return c, r.explainFailure(ctx, r.claimDestination(ctx))
 }
 
 func (t *Transfer) chooseGeneration(c *catalog, latestTime time.Time) (*generation, error) {
@@ -106,10 +138,6 @@ func (r *restoreRun) explainFailure(ctx context.Context, failure error) error {
 
 func (r *restoreRun) restoreGeneration(ctx context.Context) error {
 	r.shards = make([]restoredShard, len(r.generation.snapshotRuns))
-	r.ShardCount.Store(int64(len(r.shards)))
-	if err := r.claimDestination(ctx); err != nil {
-		return err
-	}
 	state, err := r.fenceMap(ctx)
 	if err == nil && !state.isMap {
 		r.fenceETag = state.etag
@@ -122,11 +150,16 @@ func (r *restoreRun) restoreGeneration(ctx context.Context) error {
 		return errors.Join(errHoldsCluster, r.destination.Delete(ctx, []string{markerKey}))
 	}
 	// A DELETE has no condition, and until the map exists, a later restore may need any of these tables.
-	var garbage []string
-	for _, shard := range r.shards {
-		garbage = append(garbage, shard.garbage...)
+	partKeys, err := r.listPartKeys(ctx, math.MaxUint64)
+	if err != nil {
+		return err
 	}
-	return r.destination.Delete(ctx, append(garbage, markerKey))
+	return r.destination.Delete(ctx, slices.Concat(r.garbage, partKeys, []string{markerKey}))
+}
+
+func (r *restoreRun) ownsShard(shard record.ShardID) bool {
+	_, isOwn := slices.BinarySearch(r.ownShards, shard)
+	return isOwn
 }
 
 // resolveBuild follows buildCluster. A run that is fenced deletes its stream, which no cluster would collect.
@@ -135,7 +168,7 @@ func (r *restoreRun) resolveBuild(ctx context.Context, buildErr error) (mapState
 		return mapState{clusterID: r.founder.String(), isMap: true}, nil
 	}
 	// If another run has written the map, the listings may include tables of its running cluster.
-	clear(r.shards)
+	r.garbage = nil
 	state, err := r.loadMapState(ctx)
 	switch {
 	case err != nil || state.clusterID == "":
@@ -175,7 +208,17 @@ func (r *restoreRun) buildCluster(ctx context.Context) error {
 	if err := r.visitSnapshots(ctx, r.restoreShard); err != nil {
 		return err
 	}
-	if err := r.restoreLogs(ctx); err != nil {
+	for _, shard := range r.shards {
+		r.garbage = append(r.garbage, shard.garbage...)
+	}
+	stream, err := r.restoreLogs(ctx)
+	if err == nil && r.Part.IsShared() {
+		err = r.finishPart(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := r.finishStream(ctx, stream); err != nil {
 		return err
 	}
 	now := time.Now()
@@ -197,6 +240,9 @@ func (r *restoreRun) restoreShard(ctx context.Context, shard record.ShardID, s *
 	}
 	if s.mayLackWrites {
 		r.shards[shard].lossAfter = new(s.getEnd())
+	}
+	if !r.ownsShard(shard) {
+		return nil
 	}
 	if (r.isTakeover || hasLongLog(s)) && s.manifest.Sequence == 0 {
 		// In a takeover, an empty manifest replaces that of the other restore, or fails its late PUT.
@@ -235,19 +281,15 @@ func (r *restoreRun) restoreTables(ctx context.Context, s *snapshot) error {
 		}
 		isStored = existing.ClusterID == m.ClusterID
 	}
-	if r.isTakeover && !isStored {
-		if err := r.checkLeftoverTables(ctx, m, listed); err != nil {
-			return err
-		}
+	checks, err := loadChecks(ctx, r.source, m.Shard)
+	if err != nil {
+		return err
 	}
-	intact := listing{}
-	for info := range m.AllTables() {
-		if object := listed[info.ID.ObjectKey()]; object.SizeBytes == info.SizeBytes() {
-			intact[object.Key] = object
-			r.countReused(object.SizeBytes)
-		}
+	intact, err := r.listReusableTables(ctx, m, listed, checks.objects, isStored)
+	if err != nil {
+		return err
 	}
-	missingKey, err := r.copyTables(ctx, m, listed, intact)
+	missingKey, err := r.copyTables(ctx, m, checks.objects, listed, intact)
 	if err != nil {
 		return err
 	}
@@ -309,17 +351,40 @@ func (r *restoreRun) checkpointLog(
 	return checkpointer.Manifest, nil
 }
 
-// checkLeftoverTables verifies the tables of m that another restore has left. Its backup may hold a discarded
-// history of the cluster, with other content under the same key. No fence covers the replacement of a table.
-func (r *restoreRun) checkLeftoverTables(ctx context.Context, m *manifest.Manifest, listed listing) error {
-	s := &snapshot{manifest: m}
-	objects := slices.DeleteFunc(s.listObjects(), func(object snapshotObject) bool { return !listed.has(object.key) })
-	damage, err := r.checkObjects(ctx, r.destination, s, objects)
-	if cause := cmp.Or(damage...); cause != nil {
-		return fmt.Errorf("another restore has left other content in the destination; empty it, "+
-			"or use another prefix: %s", record.ConvertError(cause).Message)
+// listReusableTables returns the intact tables of m that an earlier run has left. Until the manifest isStored, one
+// may be a copy that the server has not confirmed. After a takeover, it may also be from a discarded history of the
+// cluster, with other content under the same key, and no fence covers the replacement of a table.
+func (r *restoreRun) listReusableTables(
+	ctx context.Context, m *manifest.Manifest, listed, checked listing, isStored bool,
+) (listing, error) {
+	s, intact := &snapshot{manifest: m}, listing{}
+	var unproven []snapshotObject
+	for _, object := range s.listObjects() {
+		found := listed[object.key]
+		verified, isVerified := checked.findVerified(object)
+		if found.SizeBytes == object.table.SizeBytes() &&
+			(isStored || isVerified && found.ETag != "" && found.ETag == verified.ETag) {
+			intact[object.key] = found
+		} else if listed.has(object.key) && !isStored {
+			unproven = append(unproven, object)
+		}
 	}
-	return err
+	results, err := r.checkObjects(ctx, r.destination, s, unproven, checked)
+	if err != nil {
+		return nil, err
+	}
+	for index, object := range unproven {
+		if cause := results[index].damage; cause == nil {
+			intact[object.key] = listed[object.key]
+		} else if r.isTakeover {
+			return nil, fmt.Errorf("another restore has left other content in the destination; empty it, "+
+				"or use another prefix: %s", record.ConvertError(cause).Message)
+		}
+	}
+	for _, object := range intact {
+		r.countReused(object.SizeBytes)
+	}
+	return intact, nil
 }
 
 // listUnfenced lists objects that this run may replace: none belongs to a later founder or a running cluster.
@@ -334,11 +399,12 @@ func (r *restoreRun) listUnfenced(ctx context.Context, prefix string) (listing, 
 	return listed, r.checkMarker(ctx)
 }
 
-// restoreLogs makes each log object one segment of the founder's stream.
-func (r *restoreRun) restoreLogs(ctx context.Context) error {
+// restoreLogs makes each log object one segment of the founder's stream, and stores those of r.ownShards.
+func (r *restoreRun) restoreLogs(ctx context.Context) (logstream.Plan, error) {
+	stream := logstream.Plan{ID: r.founder, TimeMs: r.generation.startTimeMs}
 	present, err := r.listUnfenced(ctx, logstream.KeyPrefix)
 	if err != nil {
-		return err
+		return stream, err
 	}
 	// The founders of the other streams are fenced, and no later restore has their IDs.
 	garbage := slices.DeleteFunc(present.listKeys(), func(key string) bool {
@@ -346,9 +412,8 @@ func (r *restoreRun) restoreLogs(ctx context.Context) error {
 		return !isSlot || founder == r.founder
 	})
 	if err := r.destination.Delete(ctx, garbage); err != nil {
-		return err
+		return stream, err
 	}
-	stream := logstream.Plan{ID: r.founder, TimeMs: r.generation.startTimeMs}
 	var ranges []logRange
 	for shard := range r.shards {
 		for _, stored := range r.shards[shard].log {
@@ -356,8 +421,11 @@ func (r *restoreRun) restoreLogs(ctx context.Context) error {
 			ranges = append(ranges, stored)
 		}
 	}
-	if err := r.runtime.RunParallel(ctx, len(ranges), parallelShardCount, func(ctx context.Context, index int) error {
+	err = r.runtime.RunParallel(ctx, len(ranges), parallelShardCount, func(ctx context.Context, index int) error {
 		key, shard := stream.DescribeFragment(index)
+		if !r.ownsShard(shard) {
+			return nil
+		}
 		if present.has(key) {
 			r.countReused(present[key].SizeBytes)
 			return nil
@@ -369,10 +437,8 @@ func (r *restoreRun) restoreLogs(ctx context.Context) error {
 			}
 			return err
 		})
-	}); err != nil {
-		return err
-	}
-	return r.finishStream(ctx, stream)
+	})
+	return stream, err
 }
 
 func (r *restoreRun) finishStream(ctx context.Context, stream logstream.Plan) error {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -16,39 +17,57 @@ import (
 type shardCopy struct {
 	*backupRun
 	log *flushedLog
-	// listed has the destination's objects at the start. intact has those that this run has read or written:
-	// a listing proves nothing, because damage can keep the size and ETag. damage has those that failed their check.
+	// listed has the destination's objects at the start. intact has those that this run has read or written, and
+	// those for which checks stand in. damage has those that failed their check.
 	listed, intact listing
 	damage         map[string]error
-	// previous is the shard's snapshot in the last generation, from the run previousRun, or nil.
+	checks         shardChecks
+	// previous is the shard's last snapshot, from the run previousRun, or nil.
 	previous    *snapshot
 	previousRun uint64
 }
 
 // copyShard gives a shard a snapshot in r.next, and returns its objects that are then garbage.
 func (r *backupRun) copyShard(ctx context.Context, log *flushedLog) (garbage []string, err error) {
-	c := &shardCopy{backupRun: r, log: log, intact: listing{}, damage: map[string]error{}}
+	// A conflict is with a worker that this one replaces, or with the server's unconfirmed copy.
+	for range maxFailedPassCount {
+		c := &shardCopy{backupRun: r, log: log, intact: listing{}, damage: map[string]error{}}
+		if garbage, err = c.run(ctx); !isConflict(err) {
+			break
+		}
+	}
+	return garbage, err
+}
+
+func (c *shardCopy) run(ctx context.Context) (garbage []string, err error) {
 	defer c.reportDamage()
-	c.listed, err = r.listDestination(ctx, getShardPrefix(log.Shard))
+	shard := c.log.Shard
+	c.listed, err = c.listDestination(ctx, getShardPrefix(shard))
 	if err != nil {
 		return nil, err
 	}
 	if err := c.assessLoss(); err != nil {
 		return nil, err
 	}
+	if err := c.loadOwnChecks(ctx); err != nil {
+		return nil, err
+	}
 	next, runNumber, err := c.storeSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
+	if err := c.storeChecks(ctx); err != nil {
+		return nil, err
+	}
 	for _, key := range next.listKeys() {
 		if c.listed.has(key) && c.damage[key] == nil {
-			r.countReused(c.listed[key].SizeBytes)
+			c.countReused(c.listed[key].SizeBytes)
 		}
 	}
-	r.next.snapshotRuns[log.Shard] = runNumber
+	c.next.snapshotRuns[shard] = runNumber
 	unused := maps.Clone(c.listed)
 	maps.Copy(unused, c.intact)
-	for _, key := range append(next.listKeys(), getSnapshotKey(log.Shard, runNumber)) {
+	for _, key := range append(next.listKeys(), getSnapshotKey(shard, runNumber), getChecksKey(shard)) {
 		delete(unused, key)
 	}
 	return c.listGarbage(ctx, unused, runNumber)
@@ -71,6 +90,14 @@ func (c *shardCopy) storeSnapshot(ctx context.Context) (_ *snapshot, runNumber u
 	if err := c.loadPrevious(ctx); err != nil {
 		return nil, 0, err
 	}
+	if c.previousRun == c.next.runNumber {
+		// Another worker's record of this part may name that snapshot, so it must stay.
+		if !c.isPreviousIntact() {
+			return nil, 0, fmt.Errorf("the copy of shard %d that this run has made is damaged; "+
+				"begin a run with another --run-id", c.log.Shard)
+		}
+		return c.previous, c.previousRun, nil
+	}
 	next, err := c.buildSnapshot(ctx)
 	if err != nil || next == c.previous {
 		return next, c.previousRun, err
@@ -83,6 +110,9 @@ func (c *shardCopy) storeSnapshot(ctx context.Context) (_ *snapshot, runNumber u
 func (c *shardCopy) loadPrevious(ctx context.Context) (err error) {
 	if generations := c.catalog.generations; len(generations) > 0 {
 		c.previousRun = generations[len(generations)-1].snapshotRuns[c.log.Shard]
+	}
+	if c.Part.IsShared() && c.listed.has(getSnapshotKey(c.log.Shard, c.next.runNumber)) {
+		c.previousRun = c.next.runNumber
 	}
 	if c.previousRun == 0 {
 		return nil
@@ -104,7 +134,7 @@ func (c *shardCopy) loadPrevious(ctx context.Context) (err error) {
 			c.damage[key] = record.NewCorruptionError(key, bucket.ErrNotFound)
 		}
 	}
-	_, err = c.copyTables(ctx, previous.manifest, c.listed, c.intact)
+	_, err = c.copyTables(ctx, previous.manifest, nil, c.listed, c.intact)
 	if record.IsCorruption(err) {
 		// It counts against the source only if the current manifest names the table too.
 		return nil
@@ -114,18 +144,20 @@ func (c *shardCopy) loadPrevious(ctx context.Context) (err error) {
 
 // checkReused reads the objects of s that the destination lists, unless their state is known.
 func (c *shardCopy) checkReused(ctx context.Context, s *snapshot) error {
+	c.trustChecked(s)
 	objects := slices.DeleteFunc(s.listObjects(), func(object snapshotObject) bool {
 		return !c.listed.has(object.key) || c.intact.has(object.key) || c.damage[object.key] != nil
 	})
-	damage, err := c.checkObjects(ctx, c.destination, s, objects)
+	results, err := c.checkObjects(ctx, c.destination, s, objects, c.checks.objects)
 	if err != nil {
 		return err
 	}
 	for index, object := range objects {
-		if damage[index] != nil {
-			c.damage[object.key] = damage[index]
+		if result := results[index]; result.damage != nil {
+			c.damage[object.key] = result.damage
 		} else {
-			c.intact[object.key] = c.listed[object.key]
+			info := c.listed[object.key].ObjectInfo
+			c.intact[object.key] = storedObject{info, result.checksum, result.metadataChecksum, 0}
 		}
 	}
 	return nil
@@ -134,8 +166,12 @@ func (c *shardCopy) checkReused(ctx context.Context, s *snapshot) error {
 // canReusePrevious reports whether the previous snapshot is intact and has the content of m and its log
 // through end. Checkpoints and merges alone change no content, but an erasure must reach the backup.
 func (c *shardCopy) canReusePrevious(m *manifest.Manifest, end record.Position) bool {
-	return c.previous != nil && c.previous.getEnd() == end && c.previous.mayLackWrites == c.log.mayLackWrites &&
-		(c.previous.manifest.ErasedIndex == m.ErasedIndex || !c.previous.hasDeletedData()) &&
+	return c.isPreviousIntact() && c.previous.getEnd() == end && c.previous.mayLackWrites == c.log.mayLackWrites &&
+		(c.previous.manifest.ErasedIndex == m.ErasedIndex || !c.previous.hasDeletedData())
+}
+
+func (c *shardCopy) isPreviousIntact() bool {
+	return c.previous != nil &&
 		!slices.ContainsFunc(c.previous.listKeys(), func(key string) bool { return !c.intact.has(key) })
 }
 
@@ -178,7 +214,7 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 		if err := c.compareKeptTables(ctx, m); err != nil {
 			return nil, err
 		}
-		missingKey, err = c.copyTables(ctx, m, c.listed, c.intact)
+		missingKey, err = c.copyTables(ctx, m, nil, c.listed, c.intact)
 		if err != nil {
 			return nil, err
 		}

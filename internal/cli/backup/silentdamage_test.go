@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -37,13 +36,18 @@ func (s *damagedStore) Put(ctx context.Context, key string, data []byte, expecte
 
 func TestBackupRepairsDamageThatKeepsSizeAndETag(t *testing.T) {
 	cluster := newStoppedCluster(t, shardContent{1, "table", "log"})
-	copied := &damagedStore{Store: addGeneration(t, cluster, memstore.New())}
-	objects, err := copied.List(t.Context(), getShardPrefix(0))
-	requireSuccess(t, err)
-	for _, object := range objects {
-		if strings.Contains(object.Key, "/tables/") {
-			copied.damagedKey = object.Key
+	// The damage comes at each distance from the table's turn.
+	for earlierCount := 1; earlierCount <= defaultKeepCount; earlierCount++ {
+		copied := &damagedStore{Store: memstore.New()}
+		for runIndex := range earlierCount + defaultKeepCount {
+			if runIndex == earlierCount {
+				copied.damagedKey = "shards/0/tables/1-1"
+			}
+			runCountingReads(t, cluster, copied, defaultKeepCount, "")
 		}
+		if !copied.isRepaired.Load() {
+			t.Errorf("%d runs have not repaired the damage after run %d", defaultKeepCount, earlierCount)
+		}
+		requireSuccess(t, restoreNewest(t.Context(), copied, memstore.New()))
 	}
-	requireSuccess(t, restoreNewest(t.Context(), addGeneration(t, cluster, copied), memstore.New()))
 }

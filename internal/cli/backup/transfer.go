@@ -14,9 +14,6 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/integrity"
-	"github.com/wuhollow/qshard/internal/storage/manifest"
-	"github.com/wuhollow/qshard/internal/storage/table"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -26,10 +23,12 @@ const (
 
 	parallelShardCount = 256
 	parallelTableCount = 16
-	// maxBufferBytes bounds the tables and log objects that are being copied.
-	maxBufferBytes = 512 << 20
+	// DefaultBufferBytes bounds the tables and log objects that are being copied, unless SetBufferBytes is called.
+	DefaultBufferBytes = 512 << 20
 	// maxLogObjectBytes is about the most that a recovery reads at once.
 	maxLogObjectBytes = 4 << 20
+
+	probePrefix = "probe/"
 )
 
 // Progress counts the work of one transfer. Any goroutine may load it.
@@ -37,11 +36,16 @@ type Progress struct {
 	DoneShardCount, ShardCount atomic.Int64
 	// Reused objects were in the destination already.
 	CopiedCount, CopiedBytes, ReusedCount, ReusedBytes atomic.Int64
+	// ServerCopiedCount is the part of CopiedCount that was not uploaded.
+	ServerCopiedCount atomic.Int64
 }
 
 // Transfer is one backup, restore or verification.
 type Transfer struct {
 	Progress
+	Part Part
+	// CopyOnServer, unless nil, may copy from the source to the destination. It is probed before its use.
+	CopyOnServer bucket.CopyFunc
 	// AllowsSkippedShards lets Restore take a generation in which some shards are older or empty.
 	AllowsSkippedShards bool
 	// AboveRevision is exceeded by all new revisions of the cluster that Restore makes.
@@ -53,16 +57,29 @@ type Transfer struct {
 	source, destination bucket.Client
 	runtime             task.Runtime
 	buffer              *semaphore.Weighted
+	bufferBytes         int64
+	copier              serverCopier
 }
 
 // NewTransfer returns a Transfer that reads source and writes destination.
 func NewTransfer(source, destination bucket.Store) *Transfer {
-	runtime := task.Goroutines{}
-	return &Transfer{
+	return NewTransferWithRuntime(source, destination, task.Goroutines{})
+}
+
+// NewTransferWithRuntime is NewTransfer with another source of goroutines and delays.
+func NewTransferWithRuntime(source, destination bucket.Store, runtime task.Runtime) *Transfer {
+	t := &Transfer{
 		source:      bucket.Client{Store: source, Runtime: runtime, MaxAttempts: laterAttemptCount},
 		destination: bucket.Client{Store: destination, Runtime: runtime, MaxAttempts: laterAttemptCount},
-		runtime:     runtime, buffer: semaphore.NewWeighted(maxBufferBytes),
+		runtime:     runtime, copier: serverCopier{slots: semaphore.NewWeighted(parallelCopyCount)},
 	}
+	t.SetBufferBytes(DefaultBufferBytes)
+	return t
+}
+
+// SetBufferBytes must precede the transfer. Each table is one request, so this also bounds the connections in use.
+func (t *Transfer) SetBufferBytes(sizeBytes int64) {
+	t.buffer, t.bufferBytes = semaphore.NewWeighted(sizeBytes), sizeBytes
 }
 
 var errHoldsCluster = errors.New("the destination holds a cluster, expected an empty prefix")
@@ -82,7 +99,7 @@ func (t *Transfer) checkEmptyDestination(ctx context.Context) error {
 	objects, err := t.destination.WithMaxAttempts(firstAttemptCount).List(ctx, "")
 	index := slices.IndexFunc(objects, func(object bucket.ObjectInfo) bool {
 		isDirectory := object.SizeBytes == 0 && (object.Key == "" || strings.HasSuffix(object.Key, "/"))
-		return !isDirectory && !strings.HasPrefix(object.Key, "probe/")
+		return !isDirectory && !strings.HasPrefix(object.Key, probePrefix)
 	})
 	if index >= 0 {
 		return fmt.Errorf("the destination holds the object %s, expected an empty prefix", objects[index].Key)
@@ -98,8 +115,23 @@ func (t *Transfer) maybeCheckDestination(ctx context.Context) error {
 	return t.CheckDestination(ctx)
 }
 
+// storedObject is an object, and what is known of it if it was verified.
+type storedObject struct {
+	bucket.ObjectInfo
+	// checksum is that of all of a table's bytes. metadataChecksum is the manifest's, which identifies the table.
+	checksum, metadataChecksum uint32
+	// age counts the runs since the object was read or written.
+	age int64
+}
+
 // listing indexes objects by key.
-type listing map[string]bucket.ObjectInfo
+type listing map[string]storedObject
+
+// findVerified returns the entry for object in a listing of verified ones. One key can have held other tables.
+func (l listing) findVerified(object snapshotObject) (_ storedObject, isFound bool) {
+	verified, isFound := l[object.key]
+	return verified, isFound && (object.table == nil || object.table.MetadataChecksum == verified.metadataChecksum)
+}
 
 func (l listing) has(key string) bool { return l[key].Key != "" }
 
@@ -109,7 +141,7 @@ func (t *Transfer) listDestination(ctx context.Context, prefix string) (listing,
 	objects, err := t.destination.List(ctx, prefix)
 	listed := make(listing, len(objects))
 	for _, object := range objects {
-		listed[object.Key] = object
+		listed[object.Key] = storedObject{ObjectInfo: object}
 	}
 	return listed, err
 }
@@ -117,14 +149,18 @@ func (t *Transfer) listDestination(ctx context.Context, prefix string) (listing,
 // storeObject creates an object, or replaces the damaged one that has replacedETag.
 func (t *Transfer) storeObject(
 	ctx context.Context, key string, data []byte, replacedETag string,
-) (bucket.ObjectInfo, error) {
+) (storedObject, error) {
 	etag, err := t.destination.Swap(ctx, key, data, replacedETag)
 	if err != nil {
-		return bucket.ObjectInfo{}, fmt.Errorf("write to the destination: %w", err)
+		return storedObject{}, fmt.Errorf("write to the destination: %w", err)
 	}
+	t.countCopied(int64(len(data)))
+	return storedObject{ObjectInfo: bucket.ObjectInfo{Key: key, SizeBytes: int64(len(data)), ETag: etag}}, nil
+}
+
+func (t *Transfer) countCopied(sizeBytes int64) {
 	t.CopiedCount.Add(1)
-	t.CopiedBytes.Add(int64(len(data)))
-	return bucket.ObjectInfo{Key: key, SizeBytes: int64(len(data)), ETag: etag}, nil
+	t.CopiedBytes.Add(sizeBytes)
 }
 
 func (t *Transfer) countReused(sizeBytes int64) {
@@ -134,49 +170,10 @@ func (t *Transfer) countReused(sizeBytes int64) {
 
 // withBuffer calls work, which holds about sizeBytes, once there is memory for it.
 func (t *Transfer) withBuffer(ctx context.Context, sizeBytes int64, work func() error) error {
-	sizeBytes = min(sizeBytes, maxBufferBytes)
+	sizeBytes = min(sizeBytes, t.bufferBytes)
 	if err := t.buffer.Acquire(ctx, sizeBytes); err != nil {
 		return err
 	}
 	defer t.buffer.Release(sizeBytes)
 	return work()
-}
-
-// copyTables verifies and copies the tables of m that are not in intact, over any object in listed,
-// and adds them to intact. It goes on after a table that is damaged in the source or missing from
-// it, and returns the first damage, or else the key of a missing table.
-func (t *Transfer) copyTables(
-	ctx context.Context, m *manifest.Manifest, listed, intact listing,
-) (missingKey string, _ error) {
-	tables := slices.Collect(m.AllTables())
-	tables = slices.DeleteFunc(tables, func(info *table.Info) bool { return intact.has(info.ID.ObjectKey()) })
-	copied, readErrors := make([]bucket.ObjectInfo, len(tables)), make([]error, len(tables))
-	err := t.runtime.RunParallel(ctx, len(tables), parallelTableCount, func(ctx context.Context, index int) error {
-		info, key := tables[index], tables[index].ID.ObjectKey()
-		return t.withBuffer(ctx, info.SizeBytes(), func() error {
-			data, err := integrity.ReadTable(ctx, t.source, info, m.Checkpoint.Position)
-			if errors.Is(err, bucket.ErrNotFound) || record.IsCorruption(err) {
-				readErrors[index] = err
-				return nil
-			}
-			if err == nil {
-				copied[index], err = t.storeObject(ctx, key, data, listed[key].ETag)
-			}
-			return err
-		})
-	})
-	if err != nil {
-		return "", err
-	}
-	for index, readErr := range readErrors {
-		switch {
-		case readErr == nil:
-			intact[copied[index].Key] = copied[index]
-		case errors.Is(readErr, bucket.ErrNotFound):
-			missingKey = tables[index].ID.ObjectKey()
-		case err == nil:
-			err = readErr
-		}
-	}
-	return missingKey, err
 }

@@ -40,7 +40,7 @@ type verifyRun struct {
 	damage map[string]damagedObject
 }
 
-// Verify reads and checks every object of the generations in the source, or those of onlyShard. It
+// Verify reads and checks every object of the generations in the source, or those of t.Part or onlyShard. It
 // returns bucket.ErrNotFound if the source has no catalog.
 func (t *Transfer) Verify(ctx context.Context, onlyShard *record.ShardID) (*Report, error) {
 	c, err := loadGenerations(ctx, t.source.WithMaxAttempts(firstAttemptCount))
@@ -52,17 +52,14 @@ func (t *Transfer) Verify(ctx context.Context, onlyShard *record.ShardID) (*Repo
 	case len(c.generations) == 0:
 		return &Report{Problems: []error{errUnfinished}}, nil
 	}
-	firstShard, shardCount := record.ShardID(0), len(c.generations[0].snapshotRuns)
-	if onlyShard != nil {
-		if int(*onlyShard) >= shardCount {
-			return nil, fmt.Errorf("--shard is %d, expected 0 to %d", *onlyShard, shardCount-1)
-		}
-		firstShard, shardCount = *onlyShard, 1
+	shards, err := t.Part.ListShards(len(c.generations[0].snapshotRuns), onlyShard)
+	if err != nil {
+		return nil, err
 	}
-	t.ShardCount.Store(int64(shardCount))
+	t.ShardCount.Store(int64(len(shards)))
 	r := &verifyRun{Transfer: t, catalog: c, damage: map[string]damagedObject{}}
-	err = t.runtime.RunParallel(ctx, shardCount, parallelShardCount, func(ctx context.Context, index int) error {
-		return r.verifyShard(ctx, firstShard+record.ShardID(index))
+	err = t.runtime.RunParallel(ctx, len(shards), parallelShardCount, func(ctx context.Context, index int) error {
+		return r.verifyShard(ctx, shards[index])
 	})
 	if err != nil {
 		return nil, err
@@ -86,18 +83,15 @@ func (t *Transfer) Verify(ctx context.Context, onlyShard *record.ShardID) (*Repo
 			return nil, err
 		}
 	}
-	r.addProblems(later.generations, onlyShard)
+	r.addProblems(later.generations, shards)
 	return &r.Report, nil
 }
 
-// VerifyLogs returns the damage of each shard of a cluster, or of onlyShard, whose flushed log does not lead
+// VerifyLogs returns the damage of each of a cluster's shards whose flushed log does not lead
 // from its checkpoint to its durable epoch. That is all that shows the loss of a whole stream.
-func (t *Transfer) VerifyLogs(ctx context.Context, m *clustermap.Map, onlyShard *record.ShardID) ([]error, error) {
-	r := &backupRun{Transfer: t, next: generation{snapshotRuns: make([]uint64, len(m.Shards))}}
-	if onlyShard != nil {
-		r.next.snapshotRuns = slices.Repeat([]uint64{1}, len(m.Shards))
-		r.next.snapshotRuns[*onlyShard] = 0
-	}
+func (t *Transfer) VerifyLogs(ctx context.Context, m *clustermap.Map, shards []record.ShardID) ([]error, error) {
+	r := &backupRun{Transfer: t, shards: shards}
+	r.next.snapshotRuns = make([]uint64, len(m.Shards))
 	r.visitShard = func(ctx context.Context, log *flushedLog) ([]string, error) {
 		stored, err := integrity.ReadManifest(ctx, t.source, m.ClusterID, log.Constraint)
 		if err == nil {
@@ -116,7 +110,7 @@ func (t *Transfer) VerifyLogs(ctx context.Context, m *clustermap.Map, onlyShard 
 	return problems, err
 }
 
-func (r *verifyRun) addProblems(generations []generation, onlyShard *record.ShardID) {
+func (r *verifyRun) addProblems(generations []generation, shards []record.ShardID) {
 	for _, key := range slices.Sorted(maps.Keys(r.damage)) {
 		object := r.damage[key]
 		var names []string
@@ -132,7 +126,7 @@ func (r *verifyRun) addProblems(generations []generation, onlyShard *record.Shar
 	}
 	for _, g := range generations {
 		for _, skipped := range g.skipped {
-			if !g.isRebuilt() && (onlyShard == nil || *onlyShard == skipped.shard) {
+			if !g.isRebuilt() && slices.Contains(shards, skipped.shard) {
 				r.Problems = append(r.Problems,
 					fmt.Errorf("in the generation of %s, %v", formatTime(g.startTimeMs), skipped))
 			}
@@ -177,9 +171,9 @@ func (r *verifyRun) verifyObjects(ctx context.Context, s *snapshot, results map[
 		_, isChecked := results[object.key]
 		return isChecked
 	})
-	damage, err := r.checkObjects(ctx, r.source, s, objects)
+	checks, err := r.checkObjects(ctx, r.source, s, objects, nil)
 	for index, object := range objects {
-		results[object.key] = damage[index]
+		results[object.key] = checks[index].damage
 		if object.table == nil {
 			r.LogCount.Add(1)
 			continue
@@ -189,30 +183,4 @@ func (r *verifyRun) verifyObjects(ctx context.Context, s *snapshot, results map[
 		r.TableBytes.Add(object.table.SizeBytes())
 	}
 	return err
-}
-
-// checkObjects reads objects of s as a restore does, and returns for each its damage or nil.
-func (t *Transfer) checkObjects(
-	ctx context.Context, client bucket.Client, s *snapshot, objects []snapshotObject,
-) ([]error, error) {
-	m, damage := s.manifest, make([]error, len(objects))
-	err := t.runtime.RunParallel(ctx, len(objects), parallelTableCount, func(ctx context.Context, index int) error {
-		object := objects[index]
-		err := t.withBuffer(ctx, object.estimateBytes(), func() (err error) {
-			if object.table != nil {
-				_, err = integrity.ReadTable(ctx, client, object.table, m.Checkpoint.Position)
-			} else {
-				_, err = loadLog(ctx, client, m.ClusterID, m.Shard, object.log)
-			}
-			return err
-		})
-		if errors.Is(err, bucket.ErrNotFound) {
-			err = record.NewCorruptionError(object.key, err)
-		}
-		if record.IsCorruption(err) {
-			damage[index], err = err, nil
-		}
-		return err
-	})
-	return damage, err
 }

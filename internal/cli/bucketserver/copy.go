@@ -77,7 +77,7 @@ func (s *server) openCopySource(r *request) (metadata, blobReader, error) {
 	case strings.Contains(header, "?"):
 		return metadata{}, nil, newNotImplemented("a copy of a version")
 	case name == r.getName(r.key):
-		return metadata{}, nil, newError(http.StatusBadRequest, "InvalidRequest", "the copy's source is its destination")
+		return metadata{}, nil, newError(http.StatusBadRequest, "InvalidRequest", "the source is the destination")
 	case s.store.find(bucketNamePrefix+bucketName) == nil:
 		return metadata{}, nil, errNoSuchBucket
 	}

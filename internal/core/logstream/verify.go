@@ -37,9 +37,9 @@ type Summary struct {
 	Floors  Floors
 }
 
-// Verify reads the flushed segments and the relocated logs of every stream, or those that onlyShard needs
+// Verify reads the flushed segments and the relocated logs of every stream, or those that shards need
 // unless it is nil. It changes nothing. An error means that the bucket could not be read.
-func Verify(ctx context.Context, client bucket.Client, onlyShard *record.ShardID) (Report, error) {
+func Verify(ctx context.Context, client bucket.Client, shards []record.ShardID) (Report, error) {
 	streams, err := listStreams(ctx, client, KeyPrefix)
 	if err != nil {
 		return Report{}, err
@@ -50,7 +50,7 @@ func Verify(ctx context.Context, client bucket.Client, onlyShard *record.ShardID
 	}
 	results, window := make([][]error, len(streams)), &Window{LimitBytes: verifyBufferBytes}
 	err = client.Runtime.RunParallel(ctx, len(streams), verifyStreamCount, func(ctx context.Context, index int) error {
-		report.Streams[index], results[index] = streams[index].verify(ctx, onlyShard, window)
+		report.Streams[index], results[index] = streams[index].verify(ctx, shards, window)
 		return nil
 	})
 	for _, result := range slices.Concat(results...) {
@@ -65,32 +65,34 @@ func Verify(ctx context.Context, client bucket.Client, onlyShard *record.ShardID
 }
 
 // verify returns the result of reading each object. The summary is empty if damage hides the stream's end.
-func (s *listedStream) verify(ctx context.Context, onlyShard *record.ShardID, window *Window) (Summary, []error) {
+func (s *listedStream) verify(ctx context.Context, shards []record.ShardID, window *Window) (Summary, []error) {
 	found, err := s.open(ctx, false)
 	if record.IsCorruption(err) {
 		isRepeated := func(other error) bool {
 			return record.IsCorruption(other) &&
 				record.ConvertError(other).ObjectKey == record.ConvertError(err).ObjectKey
 		}
-		return Summary{}, append([]error{err}, slices.DeleteFunc(s.verifyListed(ctx, onlyShard, window), isRepeated)...)
+		return Summary{}, append([]error{err}, slices.DeleteFunc(s.verifyListed(ctx, shards, window), isRepeated)...)
 	}
 	if err != nil {
 		return Summary{}, []error{err}
 	}
 	var parts []part
+	extents := slices.DeleteFunc(slices.Clone(found.extents),
+		func(extent Extent) bool { return !slices.Contains(shards, extent.Shard) })
 	for sequence := found.bound.sequence; sequence < found.end; sequence++ {
-		if onlyShard == nil || slices.ContainsFunc(found.extents,
-			func(extent Extent) bool { return extent.Shard == *onlyShard && extent.contains(sequence) }) {
+		if shards == nil || slices.ContainsFunc(extents,
+			func(extent Extent) bool { return extent.contains(sequence) }) {
 			parts = append(parts, part{sequence: sequence, sizeBytes: found.getSegmentBytes(sequence)})
 		}
 	}
-	results := s.verifyParts(ctx, parts, found.bound, onlyShard, window)
+	results := s.verifyParts(ctx, parts, found.bound, shards, window)
 	return Summary{s.ID, found.extents, found.bound.floors}, results
 }
 
 // verifyListed is for a stream that cannot be opened. It reads the listed segments, and the absent slots that a
 // seal or a later segment proves to have been written.
-func (s *listedStream) verifyListed(ctx context.Context, onlyShard *record.ShardID, window *Window) (results []error) {
+func (s *listedStream) verifyListed(ctx context.Context, shards []record.ShardID, window *Window) (results []error) {
 	bound, _, err := s.readBound(ctx)
 	if err != nil && !record.IsCorruption(err) {
 		return []error{err}
@@ -122,7 +124,7 @@ func (s *listedStream) verifyListed(ctx context.Context, onlyShard *record.Shard
 		}
 		next, isNextKnown = sequence+1, true
 	}
-	return append(s.verifyParts(ctx, parts, bound, onlyShard, window), results...)
+	return append(s.verifyParts(ctx, parts, bound, shards, window), results...)
 }
 
 // countWrittenSlots returns the end of the prefix that the last seal or the last intact header proves.
@@ -148,12 +150,12 @@ func (s *listedStream) countWrittenSlots(ctx context.Context) (writtenCount Sequ
 
 // verifyParts returns the result of reading each of parts, and each relocated log of bound.
 func (s Stream) verifyParts(
-	ctx context.Context, parts []part, bound lowerBound, onlyShard *record.ShardID, window *Window,
+	ctx context.Context, parts []part, bound lowerBound, shards []record.ShardID, window *Window,
 ) []error {
 	// Several shards can retain one segment.
 	isIncluded := map[string]bool{}
 	for _, kept := range bound.relocatedLogs {
-		if key := kept.getKey(s.ID); !isIncluded[key] && (onlyShard == nil || kept.shard == *onlyShard) {
+		if key := kept.getKey(s.ID); !isIncluded[key] && (shards == nil || slices.Contains(shards, kept.shard)) {
 			isIncluded[key] = true
 			parts = append(parts, part{relocatedLog: &kept, sizeBytes: kept.sizeBytes})
 		}

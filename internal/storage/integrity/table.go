@@ -33,21 +33,23 @@ func (o downloadedObject) Get(ctx context.Context, key string, byteRange bucket.
 	return bucket.Object{Data: data}, nil
 }
 
-// ReadTable reads all of a table with one GET, and verifies it. A missing one gives bucket.ErrNotFound.
-func ReadTable(
-	ctx context.Context, client bucket.Client, info *table.Info, checkpoint record.Position,
-) ([]byte, error) {
+// DownloadTable reads all of a table with one GET, and checks only its size. A missing one gives bucket.ErrNotFound.
+func DownloadTable(ctx context.Context, client bucket.Client, info *table.Info) (bucket.Object, error) {
 	key := info.ID.ObjectKey()
 	object, err := client.Get(ctx, key, bucket.Range{Length: info.SizeBytes() + 1})
-	if err != nil {
-		return nil, err
-	}
-	if int64(len(object.Data)) != info.SizeBytes() {
-		return nil, record.NewCorruptionError(key,
+	if err == nil && int64(len(object.Data)) != info.SizeBytes() {
+		err = record.NewCorruptionError(key,
 			fmt.Errorf("its size differs from the manifest's %d bytes", info.SizeBytes()))
 	}
-	client.Store = downloadedObject{client.Store, key, object.Data}
-	return object.Data, VerifyTable(ctx, client, info, checkpoint)
+	return object, err
+}
+
+// VerifyDownloadedTable is VerifyTable for the data of DownloadTable.
+func VerifyDownloadedTable(
+	ctx context.Context, client bucket.Client, info *table.Info, checkpoint record.Position, data []byte,
+) error {
+	client.Store = downloadedObject{client.Store, info.ID.ObjectKey(), data}
+	return VerifyTable(ctx, client, info, checkpoint)
 }
 
 // VerifyTable checks the checksums, and that the rows agree with the metadata and the manifest.

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -19,9 +18,11 @@ import (
 )
 
 const (
-	// A Verifier makes up to verifyParallelism requests at once, for up to verifyBufferBytes of tables.
-	verifyParallelism = 512
-	verifyBufferBytes = 512 << 20
+	// A Verifier makes up to verifyParallelism requests at once.
+	verifyParallelism  = 512
+	defaultBufferBytes = 512 << 20
+	// A batch of shards ends once it has defaultBatchObjectCount objects, which take about 1 KB each.
+	defaultBatchObjectCount = 100_000
 	// maxManifestVersionCount bounds how often a Verifier follows a running owner to a newer manifest.
 	maxManifestVersionCount = 16
 )
@@ -42,10 +43,13 @@ type Report struct {
 // may be running.
 type Verifier struct {
 	Client bucket.Client
-	// Shard, unless nil, is the only shard to check.
-	Shard *record.ShardID
+	// Shards, unless nil, are the only ones to check, in ascending order. They are checked in batches.
+	Shards []record.ShardID
+	// BufferBytes bounds the tables in memory, and BatchObjectCount a batch. Each has a default.
+	BufferBytes      int64
+	BatchObjectCount int
 	// With a Map, manifests get the checks of a recovery. ReadConstraints must then return the floor and log
-	// end of each shard of the map, from the streams. It is called after the listing.
+	// end of each shard of the map, from the streams. It is called after the listing of each batch.
 	Map             *clustermap.Map
 	ReadConstraints func(context.Context) ([]Constraint, error)
 	// CheckedBytes of TotalBytes of tables have been read. Any goroutine may load them.
@@ -79,10 +83,38 @@ type tableCheck struct {
 
 // Run performs the check. An error means that the bucket could not be read.
 func (v *Verifier) Run(ctx context.Context) (report Report, err error) {
-	objects, err := v.listObjects(ctx)
-	if err != nil {
-		return report, err
+	if v.Shards == nil {
+		objects, err := v.listAllObjects(ctx)
+		if err != nil {
+			return report, err
+		}
+		return report, v.checkBatch(ctx, nil, objects, &report)
 	}
+	var objects []bucket.ObjectInfo
+	var batch []record.ShardID
+	for shards := range slices.Chunk(v.Shards, min(verifyParallelism, cmp.Or(v.BatchObjectCount, verifyParallelism))) {
+		listed, err := v.listObjects(ctx, len(shards), func(index int) string {
+			return fmt.Sprintf("shards/%d/", shards[index])
+		})
+		if err != nil {
+			return report, err
+		}
+		objects, batch = append(objects, listed...), append(batch, shards...)
+		isLast := batch[len(batch)-1] == v.Shards[len(v.Shards)-1]
+		if isLast || len(objects) >= cmp.Or(v.BatchObjectCount, defaultBatchObjectCount) {
+			if err := v.checkBatch(ctx, batch, objects, &report); err != nil {
+				return report, err
+			}
+			objects, batch = nil, nil
+		}
+	}
+	return report, nil
+}
+
+// checkBatch adds to report the shards of batch, or all if that is nil. objects has their listings.
+func (v *Verifier) checkBatch(
+	ctx context.Context, batch []record.ShardID, objects []bucket.ObjectInfo, report *Report,
+) (err error) {
 	shards := groupByShard(objects)
 	var constraints []Constraint
 	err = v.Client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
@@ -95,22 +127,25 @@ func (v *Verifier) Run(ctx context.Context) (report Report, err error) {
 		return err
 	})
 	if err == nil && v.Map != nil {
-		err = v.applyConstraints(ctx, shards, constraints)
+		err = v.applyConstraints(ctx, shards, slices.DeleteFunc(constraints, func(known Constraint) bool {
+			_, isInBatch := slices.BinarySearch(batch, known.Shard)
+			return batch != nil && !isInBatch
+		}))
 	}
 	if err != nil {
-		return report, err
+		return err
 	}
 	for _, shard := range shards.listSorted() {
 		report.addShard(shard)
 	}
-	return report, nil
+	return nil
 }
 
 // applyConstraints checks a shard again if its manifest contradicts the constraint, which may only be newer.
 func (v *Verifier) applyConstraints(ctx context.Context, shards shardChecks, constraints []Constraint) error {
 	for _, known := range constraints {
 		needsManifest := CheckFloor(&manifest.Manifest{}, known.Floor.Position) != nil
-		if needsManifest && (v.Shard == nil || *v.Shard == known.Shard) || shards[known.Shard] != nil {
+		if needsManifest || shards[known.Shard] != nil {
 			shards.getOrCreate(known.Shard).constraint = known
 		}
 	}
@@ -150,19 +185,23 @@ func (v *Verifier) checkShards(ctx context.Context, shards []*shardCheck) (err e
 	return err
 }
 
-// listObjects divides the keys by their first digits, because the pages of one listing are sequential.
-func (v *Verifier) listObjects(ctx context.Context) ([]bucket.ObjectInfo, error) {
-	if v.Shard != nil {
-		return v.Client.List(ctx, fmt.Sprintf("shards/%d/", *v.Shard))
-	}
-	parts := make([][]bucket.ObjectInfo, 100)
+// listAllObjects divides the keys by their first digits, because the pages of one listing are sequential.
+func (v *Verifier) listAllObjects(ctx context.Context) ([]bucket.ObjectInfo, error) {
+	return v.listObjects(ctx, 100, func(index int) string {
+		if index < 10 {
+			return fmt.Sprintf("shards/%d/", index)
+		}
+		return fmt.Sprintf("shards/%d", index)
+	})
+}
+
+func (v *Verifier) listObjects(
+	ctx context.Context, prefixCount int, getPrefix func(index int) string,
+) ([]bucket.ObjectInfo, error) {
+	parts := make([][]bucket.ObjectInfo, prefixCount)
 	err := v.Client.Runtime.RunParallel(ctx, len(parts),
 		verifyParallelism, func(ctx context.Context, index int) (err error) {
-			prefix := fmt.Sprintf("shards/%d/", index)
-			if index >= 10 {
-				prefix = strings.TrimSuffix(prefix, "/")
-			}
-			parts[index], err = v.Client.List(ctx, prefix)
+			parts[index], err = v.Client.List(ctx, getPrefix(index))
 			return err
 		})
 	return slices.Concat(parts...), err
@@ -228,14 +267,15 @@ func (v *Verifier) checkManifest(ctx context.Context, shard *shardCheck) error {
 // checkTables reads tables of similar size together, so that their count can fill the buffer.
 func (v *Verifier) checkTables(ctx context.Context, shards []*shardCheck) error {
 	var bySizeClass [64][]*tableCheck
+	bufferBytes := cmp.Or(v.BufferBytes, defaultBufferBytes)
 	for _, shard := range shards {
 		for _, check := range shard.unchecked {
-			class := bits.Len64(uint64(max(check.info.SizeBytes(), verifyBufferBytes/verifyParallelism-1)))
+			class := bits.Len64(uint64(max(check.info.SizeBytes(), bufferBytes/verifyParallelism-1)))
 			bySizeClass[class] = append(bySizeClass[class], check)
 		}
 	}
 	for class, checks := range bySizeClass {
-		limit := min(max(verifyBufferBytes>>class, 1), verifyParallelism)
+		limit := int(min(max(bufferBytes>>class, 1), verifyParallelism))
 		if err := v.Client.Runtime.RunParallel(ctx, len(checks), limit, func(ctx context.Context, index int) error {
 			return v.checkTable(ctx, checks[index])
 		}); err != nil {
@@ -247,7 +287,10 @@ func (v *Verifier) checkTables(ctx context.Context, shards []*shardCheck) error 
 
 func (v *Verifier) checkTable(ctx context.Context, check *tableCheck) error {
 	defer v.CheckedBytes.Add(check.info.SizeBytes())
-	_, err := ReadTable(ctx, v.Client, check.info, check.checkpoint)
+	object, err := DownloadTable(ctx, v.Client, check.info)
+	if err == nil {
+		err = VerifyDownloadedTable(ctx, v.Client, check.info, check.checkpoint, object.Data)
+	}
 	check.isMissing = errors.Is(err, bucket.ErrNotFound)
 	if check.isMissing {
 		err = record.NewCorruptionError(check.info.ID.ObjectKey(), bucket.ErrNotFound)

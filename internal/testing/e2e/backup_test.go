@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,8 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/control/heartbeat"
+	"github.com/wuhollow/qshard/internal/task"
 )
 
 const (
@@ -177,6 +180,24 @@ func (s hookedStore) Put(ctx context.Context, key string, data []byte, expectedE
 	return s.Store.Put(ctx, key, data, expectedETag)
 }
 
+// fastHeartbeatStore shows a new version of the heartbeat in each GET. With fastRuntime, it saves each of
+// hundreds of backups the 2 to 4 s for which it waits for two versions.
+type fastHeartbeatStore struct{ bucket.Store }
+
+func (s fastHeartbeatStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	object, err := s.Store.Get(ctx, key, byteRange)
+	if key == heartbeat.Key {
+		object.ETag = rand.Text()
+	}
+	return object, err
+}
+
+type fastRuntime struct{ task.Goroutines }
+
+func (r fastRuntime) Sleep(ctx context.Context, duration time.Duration) error {
+	return r.Goroutines.Sleep(ctx, duration/20)
+}
+
 // runInterrupted interrupts a transfer after ever more requests to the destination, until one run succeeds.
 func runInterrupted(
 	t *testing.T, source, destination bucket.Store, run func(context.Context, *backup.Transfer) (backup.Result, error),
@@ -184,12 +205,13 @@ func runInterrupted(
 	for limit := int64(1); ; limit++ {
 		ctx, cancel := context.WithCancel(t.Context())
 		var requestCount atomic.Int64
-		result, err := run(ctx, backup.NewTransfer(source, hookedStore{destination, func(string) error {
+		interrupted := hookedStore{destination, func(string) error {
 			if requestCount.Add(1) > limit {
 				cancel()
 			}
 			return ctx.Err()
-		}}))
+		}}
+		result, err := run(ctx, backup.NewTransferWithRuntime(fastHeartbeatStore{source}, interrupted, fastRuntime{}))
 		cancel()
 		if !errors.Is(err, context.Canceled) {
 			requireSuccess(t, err)
@@ -200,6 +222,7 @@ func runInterrupted(
 
 func TestGenerationsAreIncrementalAndSurviveInterruptions(t *testing.T) {
 	f := startFixture(t, backupSourceConfig)
+	f.setBucketSettings(`{"put_latency_ms": [0, 0], "get_latency_ms": [0, 0]}`)
 	source, copied := f.openStore(f.Bucket.Location), memstore.New()
 	var written appendLog
 	var generations []appendLog

@@ -38,7 +38,7 @@ func listMutations() []mutation {
 	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations,
 		streamMutations, storageMutations, changeMutations, timelineMutations,
 		controllerMutations, mapMutations, availabilityMutations,
-		erasureMutations, leaseMutations, guardMutations, promiseMutations,
+		backupMutations, erasureMutations, leaseMutations, guardMutations, promiseMutations,
 		previewMutations,
 		jobMutations, pathHeaderMutations, settingsMutations, storeMutations, fleetMutations, batchMutations)
 }

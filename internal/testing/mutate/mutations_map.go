@@ -46,6 +46,6 @@ var mapMutations = []mutation{
 		withTest(mapPackage, "TestLastMapRefusesRestoredClusterThatNodeHasLeft"),
 	replace("node_accepts_rewritten_version", lastMapFile, "return l.Check(ancestor.Map)", "_ = ancestor").
 		withTest(mapPackage, "TestLastMapRefusesVersionWithOtherContent"),
-	replace("backup_of_old_map_reports_no_loss", "cli/backup/loss.go", "c.mapErr != nil || ", "").
+	replace("backup_of_old_map_reports_no_loss", "cli/backup/loss.go", "c.next.mapErr != nil || ", "").
 		withTest("testing/e2e", "TestBackupAndRestoreRepairMapThatLacksFlushedEpochs"),
 }
