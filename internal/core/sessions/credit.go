@@ -9,11 +9,18 @@ import (
 // Credit bounds the one queue that a node cannot see: the requests in its sockets. It returns when a
 // frame is read, so a call that then waits for followers, a shard or the bucket holds none.
 //
-// A connection's window is what the node has read from it in creditInterval, plus a share of a pool. The
+// A connection's window is what the node reads from it in windowDuration, plus a share of a pool. The
 // pool is large while the node keeps up, so that no round trip or stall of the network limits a client.
-// An overloaded node has a small one, and so about creditInterval of work in its sockets. The excess
-// stays in the clients, where it costs the node nothing.
+// An overloaded node has a small one. The excess stays in the clients, where it costs the node nothing.
+//
+// An overloaded loop reads all windows in each iteration, and a commit takes several iterations. So the windows
+// decide the latency of accepted calls. See journal/scenario-latencies.md.
 const (
+	windowDuration = creditInterval / 2
+	// ratePeriod is the time constant of a connection's rate. It spans several iterations of a slow loop, or each
+	// window would exceed the last iteration's input by the pool.
+	ratePeriod = 200 * time.Millisecond
+	// A connection counts as active for one to two creditInterval.
 	creditInterval      = 25 * time.Millisecond
 	overloadedPoolBytes = 128 << 10
 	// A node with small windows has idle moments although the overload lasts. So the pool only doubles in each
@@ -47,14 +54,35 @@ func (r *recentSum) getLarger(now time.Duration) int64 {
 	return max(r.current, r.previous)
 }
 
-func (s *Session) chargeCost(cost int64) {
-	now := s.table.config.GetNow()
-	s.recentCost.advance(now)
-	if s.recentCost.current == 0 && cost > 0 {
-		s.table.activeCount.advance(now)
-		s.table.activeCount.current++
+// readRate is the moving average of what the node reads from a connection.
+type readRate struct {
+	// cost was read in duration, which approaches ratePeriod. The last frame was read at readAt.
+	cost, duration float64
+	readAt         time.Duration
+}
+
+// addCost starts anew after a pause, so that a backlog drains at the node's full rate.
+func (r *readRate) addCost(cost int64, now time.Duration) {
+	elapsed := float64(now - r.readAt)
+	if now-r.readAt > ratePeriod {
+		*r, elapsed = readRate{}, 0
 	}
-	s.recentCost.current += cost
+	weight := float64(ratePeriod) / (float64(ratePeriod) + elapsed)
+	r.cost, r.duration, r.readAt = r.cost*weight+float64(cost), r.duration*weight+elapsed, now
+}
+
+func (r *readRate) getWindowCost() int64 {
+	return int64(r.cost * float64(windowDuration) / max(r.duration, float64(windowDuration)))
+}
+
+func (s *Session) chargeCost(cost int64) {
+	if now := s.table.config.GetNow(); cost > 0 {
+		if s.rate.cost == 0 || s.rate.readAt/creditInterval != now/creditInterval {
+			s.table.activeCount.advance(now)
+			s.table.activeCount.current++
+		}
+		s.rate.addCost(cost, now)
+	}
 	s.table.pool.iterationCost += cost
 	s.readCost += cost
 	s.maybeGrantCredit()
@@ -68,7 +96,7 @@ func (s *Session) maybeGrantCredit() {
 	factor := t.config.GetCreditFactor()
 	pool := t.pool.getSize()
 	share := min(pool/max(t.activeCount.getLarger(now), 1), wire.FullWindowBytes)
-	window := int64(float64(max(share+s.recentCost.getLarger(now), minWindowBytes)) * factor)
+	window := int64(float64(max(share+s.rate.getWindowCost(), minWindowBytes)) * factor)
 	// A grant from a quiet time is withdrawn, or many clients together could fill the sockets for seconds.
 	limit := s.readCost + window
 	if limit > s.creditLimit+min(window/2, grantBytes) || limit < s.creditLimit-window {

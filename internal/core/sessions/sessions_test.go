@@ -129,3 +129,34 @@ func TestPoolOfOverloadedNodeGrowsWithItsIterations(t *testing.T) {
 		}
 	}
 }
+
+// The node reads a whole window in each iteration, which takes as long as that input costs.
+func TestIterationsOfOverloadedNodeStayShort(t *testing.T) {
+	const costPerMs, maxIterationTime = 12 << 10, 25 * time.Millisecond
+	var now, iterationTime time.Duration
+	table := sessions.NewTable(sessions.Config{
+		GetNow: func() time.Duration { return now }, GetCreditFactor: func() float64 { return 1 },
+		IsSaturated: func() bool { return true },
+	})
+	table.SetRoutes(newRoutes(1, 0, 0), true)
+	client := new(wiretest.Recorder)
+	session := table.Open(client, 1)
+	var limit, sentCost uint64
+	for ; now < 5*time.Second; now += iterationTime {
+		for _, frame := range client.TakeFrames() {
+			if frame.Type == wire.FrameCredit {
+				limit, _ = wire.ParseNumberFrame(frame.Payload)
+			}
+		}
+		// As in the transport, an iteration's input has a limit.
+		startCost := sentCost
+		for ; sentCost < min(limit, startCost+512<<10); sentCost += wire.CallCostBytes {
+			session.RecordFrame(wire.FrameQuery, 0)
+		}
+		table.Advance()
+		iterationTime = time.Duration(max(sentCost-startCost, 1)) * time.Millisecond / costPerMs
+		if now > 2*time.Second && iterationTime > maxIterationTime {
+			t.Fatalf("the iteration at %v takes %v, expected at most %v", now, iterationTime, maxIterationTime)
+		}
+	}
+}
