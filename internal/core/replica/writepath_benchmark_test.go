@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
+	"syscall"
 	"testing"
 	"time"
 
@@ -93,9 +95,26 @@ func appendCreate(dst []byte, random *rand.Rand, number int, value []byte) []byt
 	}), &operation)
 }
 
+// useHugePages gives the heap huge pages, as a node does.
+func useHugePages(b *testing.B) {
+	parts := make([][]byte, 96)
+	for index := range parts {
+		parts[index] = make([]byte, 16<<20)
+		_ = syscall.Madvise(parts[index], syscall.MADV_HUGEPAGE) // It is only a hint.
+		for offset := 0; offset < len(parts[index]); offset += 4 << 10 {
+			parts[index][offset] = 1
+		}
+	}
+	runtime.KeepAlive(parts)
+	previousPercent := debug.SetGCPercent(-1)
+	b.Cleanup(func() { debug.SetGCPercent(previousPercent) })
+}
+
 // BenchmarkWritePath measures a conditional write of 1 KB on each of its replicas, from its frame to its reply.
-// It leaves out system calls, flushes and tables. A node's loop does the work of all three roles.
+// It leaves out system calls, flushes, tables and garbage collection.
+// A node's loop does the work of all three roles.
 func BenchmarkWritePath(b *testing.B) {
+	useHugePages(b)
 	durations := map[string]time.Duration{}
 	for b.Loop() {
 		runtime.GC()

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/hashindex"
 )
 
 // hashSeed is secret, so that no client can choose names that collide. No result depends on it.
@@ -25,38 +26,40 @@ type AccountKey struct {
 // NewAccountKey returns a key that aliases name.
 func NewAccountKey(name []byte) *AccountKey { return &AccountKey{newAccountID(name), name} }
 
-// accountState fills one cache line.
 type accountState struct {
-	id      accountID
-	lastKey keySummary
+	id accountID
 	// lastEntry has the account's revision, and its name at nameOffset.
 	lastEntry, deletionEntryPlusOne        uint32
 	nameOffset, nameLength                 uint16
 	orderOffset, orderCount, orderCapacity uint32
 }
 
-// accountTable finds the state of an account. Neither the map nor the states hold a pointer, so the
-// garbage collector skips both.
+// accountTable finds the state of an account. It holds no pointer, so the garbage collector skips it.
 type accountTable struct {
-	numbers map[accountID]uint32
-	states  []accountState
+	slots  hashindex.Slots
+	states []accountState
 }
 
 func (t *accountTable) find(id accountID) *accountState {
-	if number, isPresent := t.numbers[id]; isPresent {
-		return &t.states[number]
+	number, isPresent := t.slots.Find(uint32(id.keyedHash), func(number int) bool { return t.states[number].id == id })
+	if !isPresent {
+		return nil
 	}
-	return nil
+	return &t.states[number]
 }
 
 func (t *accountTable) findOrAdd(id accountID) *accountState {
 	if state := t.find(id); state != nil {
 		return state
 	}
-	if t.numbers == nil {
-		t.numbers = map[accountID]uint32{}
+	count := len(t.states)
+	if count == t.slots.GetCapacity() {
+		t.slots = hashindex.New(count + 1)
+		for number := range t.states {
+			t.slots.Add(uint32(t.states[number].id.keyedHash), number)
+		}
 	}
-	t.numbers[id] = uint32(len(t.states))
+	t.slots.Add(uint32(id.keyedHash), count)
 	t.states = append(grow(t.states, 1), accountState{id: id})
-	return &t.states[len(t.states)-1]
+	return &t.states[count]
 }

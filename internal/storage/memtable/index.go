@@ -15,7 +15,7 @@ const (
 	entryNamesBytes = 128
 )
 
-// rowLocation finds the parts of one operation in its entry.
+// rowLocation finds the parts of one operation in its entry. It fills one cache line.
 type rowLocation struct {
 	summary                                   keySummary
 	entry                                     uint32
@@ -58,6 +58,7 @@ func (m *Memtable) Index() {
 	for number := start; number < len(m.entries); number++ {
 		if m.entries[number].Kind() == record.EntryWrite {
 			writes = append(writes, m.locateRows(uint32(number)))
+			m.accounts.slots.Prefetch(uint32(writes[len(writes)-1].id.keyedHash))
 		}
 	}
 	for index := range writes {
@@ -105,16 +106,13 @@ func (m *Memtable) insertWrite(write *pendingWrite, firstRowNumber uint32) {
 func (m *Memtable) insertRow(state *accountState, rowNumber uint32) {
 	location, rows := &m.rows[rowNumber], m.getRows(state)
 	index := len(rows.order)
-	if index > 0 && location.summary.compare(&state.lastKey) <= 0 {
+	if index > 0 {
 		key := location.getKey(m.entries)
 		index = rows.search(&key)
 		if index < len(rows.order) && rows.compare(index, &key) == 0 {
 			rows.order[index] = rowNumber
 			return
 		}
-	}
-	if index == len(rows.order) {
-		state.lastKey = location.summary
 	}
 	if state.orderCount == state.orderCapacity {
 		state.orderOffset, state.orderCapacity = uint32(len(m.orders)), max(1, 2*state.orderCapacity)

@@ -8,31 +8,38 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// keySummary decides most comparisons within a collection without reading an entry.
+// prefix is the first 16 bytes of a name, padded with zeros, as big-endian integers.
+type prefix struct{ high, low uint64 }
+
+func newPrefix(name []byte) prefix {
+	var padded [16]byte
+	copy(padded[:], name)
+	return prefix{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+}
+
+func (p prefix) compare(other prefix) int {
+	if p.high != other.high {
+		return cmp.Compare(p.high, other.high)
+	}
+	return cmp.Compare(p.low, other.low)
+}
+
+// keySummary decides most comparisons without reading an entry.
 type keySummary struct {
-	collectionHash uint64
-	// namePrefix is the first 16 bytes of the name, padded with zeros, as big-endian integers.
-	namePrefix [2]uint64
+	collectionHash   uint64
+	collection, name prefix
 }
 
 func summarizeKey(collection, name []byte) keySummary {
-	var prefix [16]byte
-	copy(prefix[:], name)
-	return keySummary{
-		maphash.Bytes(hashSeed, collection),
-		[2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])},
-	}
+	return keySummary{maphash.Bytes(hashSeed, collection), newPrefix(collection), newPrefix(name)}
 }
 
 // compare returns the order of two keys, or 0 if their summaries do not decide it.
 func (s *keySummary) compare(other *keySummary) int {
-	switch {
-	case s.collectionHash != other.collectionHash:
-		return 0
-	case s.namePrefix[0] != other.namePrefix[0]:
-		return cmp.Compare(s.namePrefix[0], other.namePrefix[0])
+	if s.collectionHash != other.collectionHash {
+		return s.collection.compare(other.collection)
 	}
-	return cmp.Compare(s.namePrefix[1], other.namePrefix[1])
+	return s.name.compare(other.name)
 }
 
 // recordKey is the key of a record within its account.

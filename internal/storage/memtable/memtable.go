@@ -26,8 +26,8 @@ const MaxRowCount = 1 << 14
 const (
 	memtableOverheadBytes = 512
 	entryOverheadBytes    = 72
-	rowOverheadBytes      = 72
-	accountOverheadBytes  = 120
+	rowOverheadBytes      = 92
+	accountOverheadBytes  = 72
 	// allocatorSlackDivisor estimates the rounding of an entry to its size class, or its share of a
 	// slab's unused end.
 	allocatorSlackDivisor = 16

@@ -21,11 +21,11 @@ func formatKey(key *row.Key) string {
 	return fmt.Sprintf("%s %s %s", key.Account, key.Collection, key.Name)
 }
 
-// generateKey returns names that differ within a summary's prefix, or only after it.
+// generateKey returns collections and names that differ within a summary's prefix, or only after it.
 func generateKey(random *rand.Rand) row.Key {
 	return row.Key{
 		Account:    fmt.Append(nil, "account", random.IntN(1+random.IntN(60))),
-		Collection: fmt.Append(nil, "c", random.IntN(3)),
+		Collection: fmt.Append(nil, strings.Repeat("c", 1+15*random.IntN(2)), random.IntN(3)),
 		Name:       fmt.Append(nil, strings.Repeat("k", 15*random.IntN(3)), random.IntN(40)),
 	}
 }
