@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/cli/bench"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/guarantee"
 	"github.com/wuhollow/qshard/internal/testing/testcluster"
@@ -143,6 +144,8 @@ func runPairReturn(h *harness) {
 }
 
 func runFollowerFault(h *harness) {
+	// The p99.9 is the third slowest write of a trial, so one collection of this process would decide it.
+	defer bench.SpaceCollections()()
 	h.repeatTrials(func(name string, index int) {
 		_, replicas := h.chooseShard()
 		follower, signal := replicas[1], []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL}[index%2]
