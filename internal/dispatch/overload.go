@@ -190,7 +190,7 @@ func (l *Link) maybeShed(call *Call) bool {
 	tolerance := (l.creditLimit - l.answered.totalCost) / 2
 	if !l.isShedding() {
 		// A backlog grows for a while without any overload if the node drains those of other clients first.
-		tolerance *= 6
+		tolerance *= 4
 	}
 	if l.costs[queued]+uncreditedCost <= l.backlogCost+tolerance || l.estimateCostAhead(call) <= tolerance {
 		return false
