@@ -42,6 +42,16 @@ func NewStored(object bucket.Object) (Stored, error) {
 	return Stored{Map: m, Encoded: object.Data, ETag: object.ETag}, nil
 }
 
+// encodeChecked returns next as a reader would find it. Once stored, a version that does not decode stops every node.
+func encodeChecked(next *Map) (Stored, error) {
+	encoded := Encode(next)
+	decoded, err := Decode(encoded)
+	if err != nil {
+		return Stored{}, fmt.Errorf("version %d of the map is not stored, because it is invalid: %w", next.Version, err)
+	}
+	return Stored{Map: decoded, Encoded: encoded}, nil
+}
+
 // Load returns a map that is at least as new as every version that was committed before the call. It returns
 // bucket.ErrNotFound if no cluster exists.
 func Load(ctx context.Context, client bucket.Client) (Stored, error) {
@@ -120,12 +130,15 @@ func checkListing(m *Map, listed []bucket.ObjectInfo) (err error) {
 // Swap commits next in the root, over the version expectedETag: a cluster's first map, or the successor of one with
 // cluster version 4. It returns the version that the root then holds, which is another writer's if that one won.
 func Swap(ctx context.Context, client bucket.Client, next *Map, expectedETag string) (Stored, error) {
-	encoded := Encode(next)
-	etag, err := client.Swap(bucket.WithPriority(ctx, bucket.PriorityMap), Key, encoded, expectedETag)
+	own, err := encodeChecked(next)
+	if err != nil {
+		return Stored{}, err
+	}
+	own.ETag, err = client.Swap(bucket.WithPriority(ctx, bucket.PriorityMap), Key, own.Encoded, expectedETag)
 	conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 	switch {
 	case err == nil:
-		return NewStored(bucket.Object{Data: encoded, ETag: etag})
+		return own, nil
 	case !isConflict:
 		return Stored{}, err
 	case conflict.Current.ETag == "":

@@ -69,13 +69,19 @@ func decodeNumbered(key string, object bucket.Object) (Stored, error) {
 
 // Commit tries to make next the successor of base, which must have a numbered successor. It returns a committed version
 // after base, which is another writer's if that one won. After an error, next may still be committed at any later time.
+// client must bound its attempts.
 func Commit(ctx context.Context, client bucket.Client, base, next *Map) (Stored, error) {
-	key, encoded := GetNumberedKey(next), Encode(next)
-	etag, err := client.Swap(bucket.WithPriority(ctx, bucket.PriorityMap), key, encoded, "")
+	own, err := encodeChecked(next)
+	if err != nil {
+		return Stored{}, err
+	}
+	key, creator := GetNumberedKey(next), client
+	creator.Store = &refusalStore{Store: client.Store}
+	own.ETag, err = creator.Swap(bucket.WithPriority(ctx, bucket.PriorityMap), key, own.Encoded, "")
 	conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 	switch {
 	case err == nil:
-		return decodeNumbered(key, bucket.Object{Data: encoded, ETag: etag})
+		return own, nil
 	case !isConflict:
 		return Stored{}, err
 	}
@@ -83,6 +89,24 @@ func Commit(ctx context.Context, client bucket.Client, base, next *Map) (Stored,
 		return winner, CheckLineage(base, winner.Map)
 	}
 	return LoadDescendant(ctx, client, base)
+}
+
+// refusalStore sends no PUT after a refused one, so that the retries of a commit only look for the winner. If the
+// bucket has lost that since, another PUT would give its version a second content.
+type refusalStore struct {
+	bucket.Store
+	refusal error
+}
+
+func (s *refusalStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+	if s.refusal != nil {
+		return "", s.refusal
+	}
+	etag, err := s.Store.Put(ctx, key, data, expectedETag)
+	if errors.Is(err, bucket.ErrPreconditionFailed) {
+		s.refusal = err
+	}
+	return etag, err
 }
 
 // search returns the newest version, from a committed one such as the root's. isNumbered is false if the bucket has

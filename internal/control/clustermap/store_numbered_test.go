@@ -2,6 +2,7 @@ package clustermap
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/task/tasktest"
 )
 
 // historyFixture is a bucket that counts requests, and the versions that it has committed.
@@ -228,5 +230,47 @@ func TestCreatorStartsOnItsFirstMap(t *testing.T) {
 	stored, err := LoadOrCreateVersion(t.Context(), newClient(store), Identity{Incarnation: 1}, 4, clusterversion.V5)
 	if err != nil || stored.Version != 1 || len(f.versions) != 2 {
 		t.Errorf("got %+v, %v; expected version 1 of 2", stored.Map, err)
+	}
+}
+
+func TestMapThatDoesNotDecodeIsNotStored(t *testing.T) {
+	f := newHistoryFixture(t)
+	base := f.getNewest()
+	invalid := newSuccessor(base, 1)
+	invalid.Shards = nil
+	root, err := readRoot(t.Context(), f.client)
+	f.requireSuccess(err)
+	_, commitErr := Commit(t.Context(), f.client, base, invalid)
+	_, swapErr := Swap(t.Context(), f.client, invalid, root.ETag)
+	if proposalErr := StoreProposal(t.Context(), f.client, invalid); commitErr == nil || swapErr == nil ||
+		proposalErr == nil {
+		t.Errorf("got %v, %v and %v, expected three errors", commitErr, swapErr, proposalErr)
+	}
+	loaded, err := LoadChecked(t.Context(), f.client)
+	f.requireSuccess(err)
+	if loaded.Version != base.Version {
+		t.Errorf("the map has version %d, expected %d", loaded.Version, base.Version)
+	}
+}
+
+// losingStore loses an object right after it has refused a PUT.
+type losingStore struct{ bucket.Store }
+
+func (s losingStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+	etag, err := s.Store.Put(ctx, key, data, expectedETag)
+	if err != nil {
+		return "", errors.Join(err, s.Delete(ctx, []string{key}))
+	}
+	return etag, nil
+}
+
+func TestRefusedCommitDoesNotCreateLostNumber(t *testing.T) {
+	f := newHistoryFixture(t)
+	f.commit(1)
+	loser := newSuccessor(f.versions[0], 2)
+	client := bucket.Client{Store: losingStore{f}, Runtime: &tasktest.Executor{}, MaxAttempts: 3}
+	_, err := Commit(t.Context(), client, f.versions[0], loser)
+	if _, getErr := f.Get(t.Context(), GetNumberedKey(loser), bucket.Range{}); err == nil || getErr == nil {
+		t.Errorf("the commit gives %v and a GET of its number %v, expected two errors", err, getErr)
 	}
 }

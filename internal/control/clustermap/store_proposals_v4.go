@@ -29,7 +29,11 @@ func getProposalKey(next *Map) string {
 // StoreProposal returns a *bucket.ConflictError if the version of next has another proposal. After any other
 // result, a start or LoadMissed may apply next, as the bucket may apply a swap that has failed.
 func StoreProposal(ctx context.Context, client bucket.Client, next *Map) error {
-	return client.Create(bucket.WithPriority(ctx, bucket.PriorityMap), getProposalKey(next), Encode(next))
+	proposal, err := encodeChecked(next)
+	if err != nil {
+		return err
+	}
+	return client.Create(bucket.WithPriority(ctx, bucket.PriorityMap), getProposalKey(next), proposal.Encoded)
 }
 
 // EnsureRedundancy stores a copy of stored, unless a proposal or a copy has it. It must succeed before
