@@ -33,7 +33,9 @@ func (c *Core) readClocks() lease.Instant {
 // may be unable to deliver it, or to renew the lease.
 func (c *Core) maybePollMap() {
 	s, target, now := &c.poller, c.succession.target, c.config.Executor.Now()
-	needsLease := c.lease.Check() != nil && c.current.GetState(c.self) == clustermap.Up
+	isRolledBack := c.controller.HasFoundRollback()
+	c.lease.SetRolledBack(isRolledBack)
+	needsLease := !isRolledBack && c.lease.Check() != nil && c.current.GetState(c.self) == clustermap.Up
 	isDue := s.pollCount == 0 && (now >= s.nextPollAt || needsLease && !s.hasPollFailed && s.adoptionCount == 0)
 	isLate := c.isAdmitted && c.lease.NeedsRead() || c.permits.NeedsRead()
 	// A confirmation counts from the start of its poll, so slow ones must overlap.

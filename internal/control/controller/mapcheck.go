@@ -34,6 +34,9 @@ func isColdStart(m *clustermap.Map, supporters nodereport.Set) bool {
 		func(shard clustermap.Shard) bool { return slices.ContainsFunc(shard.Configs, isRunning) })
 }
 
+// HasFoundRollback reports whether the streams have shown that the bucket has lost the versions after the current one.
+func (c *Controller) HasFoundRollback() bool { return record.IsCorruption(c.mapCheck.err) }
+
 // advanceMapCheck reports whether an update may start.
 func (c *Controller) advanceMapCheck(supporters nodereport.Set) (mayUpdate bool) {
 	check, current := &c.mapCheck, c.current.Map

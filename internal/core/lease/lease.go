@@ -58,6 +58,8 @@ type Lease struct {
 	downVersion uint64
 	// divergedAt is when a read last found such a version that does not descend from the current map, or 0.
 	divergedAt time.Duration
+	// isRolledBack says that the bucket has lost later maps, which may count this process as dead.
+	isRolledBack bool
 
 	// suspicion runs while a member that is up is suspected. That member may be marking this process down.
 	suspicion membership.Timer
@@ -83,12 +85,15 @@ func (l *Lease) isEvictedBy(m *clustermap.Map) bool {
 
 // Check returns an error if the cluster may count this process as dead.
 func (l *Lease) Check() *record.Error {
-	isEvicted := l.isDown || l.downVersion > l.current.Version || l.IsDivergent()
+	isEvicted := l.isDown || l.downVersion > l.current.Version || l.IsDivergent() || l.isRolledBack
 	if isEvicted || l.config.ReadClocks().getElapsed(l.renewedAt) >= Duration {
 		return errExpired
 	}
 	return nil
 }
+
+// SetRolledBack ends the lease for as long as the bucket is known to have lost the maps after the current one.
+func (l *Lease) SetRolledBack(isRolledBack bool) { l.isRolledBack = isRolledBack }
 
 // RecordRead follows the adoption of the map that a read found. The read began at start.
 func (l *Lease) RecordRead(start Instant) {

@@ -13,6 +13,10 @@ var previewMutations = []mutation{
 		withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
 	replace("preview_report_bars_witness", logEndFile, "!highestLogEnd.IsAfter(report.LastPosition)",
 		"(true || highestLogEnd.IsZero())").withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
+	replace("rolled_back_map_keeps_lease", "core/lease/lease.go", " || l.isRolledBack", "").
+		withTest("testing/sim", "TestSurvivorThatHasFoundRollbackHoldsNoLease"),
+	replace("refused_commit_is_repeated", numberedFile, "if s.refusal != nil {", "if false {").
+		withTest(mapPackage, "TestRefusedCommitDoesNotCreateLostNumber"),
 	replace("availability_hung_poll_is_gap", "core/mappoll.go", "startedAt >= s.lastGapAt ||", "true ||").
 		withTest("testing/sim", "TestScenarioHungPollRepeatsNoStreamCheck"),
 }

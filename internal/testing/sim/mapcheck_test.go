@@ -306,3 +306,19 @@ func TestFlushShowsLossOfNumberThatRootLacksAfterCrash(t *testing.T) {
 	s.RemoveObject(key)
 	s.requireRefusedStart("it lacks epoch")
 }
+
+// A witness or follower on the survivor's side would confirm its reads, so only the lease can refuse them.
+func TestSurvivorThatHasFoundRollbackHoldsNoLease(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newQuorumSettings(4))
+	s.RunFor(FailoverDeadline)
+	s.second = s.owner
+	s.second.Pause()
+	s.isolate(s.second)
+	s.rollBackWholeMap(s.updateWithoutSurvivor)
+	s.second.Resume()
+	s.RunFor(FailoverDeadline)
+	read := s.Wait(s.Send(s.second, s.newGet("key")))
+	s.require(read.Failure != nil && strings.Contains(read.Failure.Message, "may have been declared dead"),
+		"a refusal for the lease, but got %v", read.Failure)
+}
