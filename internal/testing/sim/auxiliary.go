@@ -41,6 +41,8 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"changing retention", configureNoRetention, (*run).changeRetentionDuringCheckpoints},
 	{"backfill", configureAnyVersion, (*run).queryChangedKeys},
 	{"unsafe store", configureAnyVersion, (*run).reportUnsafeStore},
+	{"first settings without a member", configureAnyVersion, (*run).stopOnlyProcessBeforeFirstSettings},
+	{"pause in a check of the streams", configureLongLogs, (*run).pauseDuringStreamCheck},
 }
 
 func keepSettings(*Settings, *rand.Rand) {}

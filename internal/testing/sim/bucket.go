@@ -321,6 +321,7 @@ func (s bucketStore) Delete(ctx context.Context, keys []string) error {
 				c.endDamage(key)
 				c.bucket.deleted[key] = c.GetObject(key)
 				c.bucket.remove(key)
+				c.maybeStoreVoidSeal(key)
 			}
 		}
 		return struct{}{}, nil

@@ -63,20 +63,20 @@ func (n *Node) Reboot() *Process {
 
 func (n *Node) getKernelID() string { return fmt.Sprint("boot ", n.bootCount) }
 
-// mayServeWhenDead reports whether P2 exempts p. It must be in a majority that has missed its death, and either some
-// statement was false, or its map is of cluster version 4.
+// mayServeWhenDead reports whether P2 exempts p. It must be in a majority that has missed its death, and either a false
+// statement has named a process of that majority, or its map is of cluster version 4.
 func (k *checker) mayServeWhenDead(p *Process) bool {
-	hasFalseStatement := k.hasFalseStatement()
 	// A forged confirmation is passed on like any other.
-	if !k.isDead(p) || k.Settings.OutlivesDeclarations && hasFalseStatement {
+	if !k.isDead(p) || k.Settings.OutlivesDeclarations && k.hasFalseStatement() {
 		return k.isDead(p)
 	}
 	m := p.Core.GetMap()
-	quorum, echoCount := m.GetQuorum(), 0
-	for _, voter := range k.findProcesses(quorum.Voters) {
-		if voter.Core != nil && voter.Core.GetMap().GetState(p.Incarnation) == clustermap.Up {
-			echoCount++
-		}
-	}
-	return echoCount >= quorum.Majority && (hasFalseStatement || p.isDeclared && m.ClusterVersion < clusterversion.V5)
+	quorum := m.GetQuorum()
+	majority := slices.DeleteFunc(k.findProcesses(quorum.Voters), func(voter *Process) bool {
+		// A reply can follow the check of the lease by the timeout of a request.
+		hasEnded := voter.isEnded && k.now-voter.history.lastIterationAt > leaseDuration+attemptTimeout
+		return voter.Core == nil || hasEnded || voter.Core.GetMap().GetState(p.Incarnation) != clustermap.Up
+	})
+	isStated := slices.ContainsFunc(majority, func(voter *Process) bool { return voter.isFalselyStated })
+	return len(majority) >= quorum.Majority && (isStated || p.isDeclared && m.ClusterVersion < clusterversion.V5)
 }

@@ -332,8 +332,7 @@ func (w *workload) watchErasure(deletion *logEntry) {
 		}
 		// At cluster version 4, a process that is down, and so is not asked, may flush earlier entries at any time.
 		keys, askedAt := slices.DeleteFunc(w.ListKeys(""), isAnswersKey), w.now
-		isFinal := w.GetMap().ClusterVersion >= clusterversion.V5 && routes.MapVersion == w.GetMap().Version &&
-			!w.Settings.IgnoresExpiry
+		isFinal := w.GetMap().ClusterVersion >= clusterversion.V5 && !w.Settings.IgnoresExpiry
 		query.MapVersion = routes.MapVersion
 		var calls []*Call
 		var asked []*Process

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -149,4 +150,36 @@ func (r *run) loseNumberOfLateCommit() {
 	r.RunFor(r.drawDuration(0, 2*time.Second))
 	partition.Heal()
 	r.RequireWritable()
+}
+
+// configureLongLogs trims no stream, since a later bound would show a rollback even after an old listing.
+func configureLongLogs(s *Settings, random *rand.Rand) {
+	configureSpareNodes(s, random)
+	s.Storage.CheckpointAge, s.Storage.IdleDelay, s.Storage.InheritedLogDelay = time.Hour, time.Hour, time.Hour
+}
+
+// pauseDuringStreamCheck pauses an isolated process after its check has listed the streams. The bucket then loses the
+// maps that it misses, and the checkers reject its commit.
+func (r *run) pauseDuringStreamCheck() {
+	if !r.waitUntilSettled() {
+		return
+	}
+	survivor := r.GetOwner(0)
+	commits := r.applyToRequests(Drop, isMapPut)
+	r.Isolate(survivor.Node)
+	survivor.Pause()
+	r.RunFor(r.drawDuration(2*time.Second, 2*leaseDuration))
+	listings := r.applyToRequests(HoldReply,
+		func(request *BucketRequest) bool { return request.Process == survivor && request.Method == MethodList })
+	survivor.Resume()
+	if !r.RunUntil(FailoverDeadline, func() bool { return listings.CountHeld() > len(r.Nodes) }) {
+		return
+	}
+	r.RunFor(r.drawDuration(0, time.Second))
+	before := r.SnapshotBucket()
+	commits.Remove()
+	listings.Remove()
+	survivor.Pause()
+	listings.Release()
+	r.rollBackUnderPausedSurvivor(survivor, before)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -35,23 +36,30 @@ func (r *run) maybeRollBackMap() {
 
 // rollBackUnderSurvivor leaves only a paused process that has missed the undone maps. The checkers reject its commit.
 func (r *run) rollBackUnderSurvivor(before map[string][]byte) {
-	survivor, epoch := r.GetOwner(0), r.GetConfig(0).Epoch
+	survivor := r.GetOwner(0)
 	survivor.Pause()
 	partition := r.Isolate(survivor.Node)
-	r.waitForFlushedEpoch(epoch)
+	r.rollBackUnderPausedSurvivor(survivor, before)
+	r.RestoreObjects()
+	partition.Heal()
+	for _, n := range r.listOtherNodes([]*Node{survivor.Node}) {
+		n.Restart()
+	}
+}
+
+func (r *run) rollBackUnderPausedSurvivor(survivor *Process, before map[string][]byte) {
+	r.waitForFlushedEpoch(r.GetConfig(0).Epoch)
 	r.waitForLastFlush()
-	others := r.listOtherNodes([]*Node{survivor.Node})
-	for _, n := range others {
+	for _, n := range r.listOtherNodes([]*Node{survivor.Node}) {
 		n.Process.Crash()
 	}
 	r.RunFor(maxLateTime)
 	r.rollBack(r.ListKeys(clustermap.Key), before)
 	survivor.Resume()
 	r.RunFor(FailoverDeadline)
-	r.RestoreObjects()
-	partition.Heal()
-	for _, n := range others {
-		n.Restart()
+	if read := r.Wait(r.Send(survivor, r.NewGet(r.FindAccount(0, 0), "key"))); read.Failure != nil &&
+		!strings.Contains(read.Failure.Message, "declared dead") {
+		r.failf("invariant", "%v holds a lease although the streams show a rollback: %v", survivor, read.Failure)
 	}
 }
 

@@ -259,3 +259,25 @@ func (r *run) maybeCopyBucket() {
 	}
 	r.RequireWritable()
 }
+
+// voidSealPeriod seeds have one with maybeStoreVoidSeal. It is coprime to the other periods.
+const voidSealPeriod = 7
+
+// maybeStoreVoidSeal gives the slot of a segment that was just collected to a seal, as the late PUT of a recovery with
+// an older listing would.
+func (c *Cluster) maybeStoreVoidSeal(key string) {
+	id, sequence, isSlot := parseSlotKey(key)
+	if !isSlot || c.Settings.Seed%voidSealPeriod != 0 {
+		return
+	}
+	stream := c.checker.getStream(id)
+	if stream.isSealed && !stream.isClean && sequence < stream.flushedCount && c.bucket.lastDamageAt == 0 {
+		for _, other := range c.ListKeys(logstream.KeyPrefix + id.String() + "/log/") {
+			if seal := c.GetObject(other); logstream.IsSeal(len(seal)) {
+				c.Coverage[PathVoidSeal]++
+				c.bucket.store(key, seal)
+				return
+			}
+		}
+	}
+}

@@ -111,6 +111,7 @@ func (k *checker) observeStored(request *BucketRequest) {
 	if k.isOrphan(request) {
 		k.orphanedAt[request.Key] = k.now
 	}
+	delete(k.storedByAbsentAt, request.Key)
 	if k.current.GetState(request.Process.Incarnation) != clustermap.Up {
 		k.storedByAbsentAt[request.Key] = k.now
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/membership"
-	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
 // The three replicas, of which one stops, are a majority of five. The other nodes find its seal, and so
@@ -63,9 +62,4 @@ func TestScenarioSealingProcessesRelayConfirmationsInBucketOutage(t *testing.T) 
 		s.requireValue(s.Wait(s.Send(s.owner, s.newGet("initial"))), "flushed")
 		outage.Remove()
 	})
-}
-
-func isSealPut(request *BucketRequest) bool {
-	_, _, isSlot := parseSlotKey(request.Key)
-	return isSlot && request.Method == MethodPut && logstream.IsSeal(len(request.Data))
 }

@@ -330,3 +330,13 @@ func TestScenarioLastHolderFlushesAlone(t *testing.T) {
 			"a flush with no controller and no peer")
 	})
 }
+
+// The witnesses end before they store the write, so only the new owner can flush it.
+func TestScenarioFetchedWriteIsFlushedWithoutWitnesses(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		sequence := faultSequence{&run{Cluster: s.Cluster}}
+		sequence.blockGapRead()
+		s.require(s.witnesses[0].IsEnded(), "a fetch from the witnesses")
+		s.requireValue(s.Execute(s.NewGet(sequence.getAccount(), "key")), "hedged")
+	})
+}

@@ -36,12 +36,13 @@ func (s faultSequence) listSequences() (sequences []func()) {
 	addIf(nodeCount == 3, s.outlastRequests)
 	addIf(nodeCount >= 4 && !isV4, s.divergeLog, s.showDivergentMap)
 	addIf(nodeCount >= 4 && s.checker.hasLeases(), s.flapMember, s.flapMember, s.loseDrainedVoter)
-	addIf(nodeCount >= 5 && s.checker.hasLeases(), s.resumeDeclaredMajority)
+	addIf(nodeCount >= 5 && s.checker.hasLeases(), s.resumeDeclaredMajority, s.loseReplyToCleanSeal)
 	addIf(nodeCount >= 5 && isV4, s.showUnadoptableEviction)
 	addIf(nodeCount >= 6 && !isV4, func() { s.outdatePreview(s.drawChance(0.5)) })
 	// Only a short message has inherited entries and no later one.
 	addIf(nodeCount >= 5 && !isV4 && settings.Limits.TransferBytes <= 1000, s.bypassStaleOwner)
-	addIf(nodeCount >= 6 && settings.InSyncRatio == 1, s.abandonWitnesses, s.delayWitnesses, s.silenceWitnesses)
+	addIf(nodeCount >= 6 && settings.InSyncRatio == 1, s.abandonWitnesses, s.delayWitnesses, s.silenceWitnesses,
+		s.blockGapRead)
 	addIf(settings.Limits.LookupProcessorCount > 0 && settings.Storage.CheckpointAge < maxTaskStall, s.stallTasks)
 	return sequences
 }

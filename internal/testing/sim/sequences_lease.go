@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -82,6 +83,32 @@ func (s faultSequence) resumeDeclaredMajority() {
 	}
 	if isDead {
 		s.requireNoResult(majority[0], "it was declared dead during a pause, and reaches the bucket")
+	}
+}
+
+// loseReplyToCleanSeal cuts off a majority, of which one process stops and never learns that its seal is stored. The
+// others may then be declared dead.
+func (s faultSequence) loseReplyToCleanSeal() {
+	majority := s.drawMajority(s.GetOwner(0))
+	stopping, others := majority[len(majority)-1], majority[:len(majority)-1]
+	seal := s.applyToRequests(HoldReply,
+		func(request *BucketRequest) bool { return request.Process == stopping && isSealPut(request) })
+	defer seal.Release()
+	defer seal.Remove()
+	defer s.Isolate(listNodes(majority)...).Heal()
+	defer s.dropRequests(func(request *BucketRequest) bool {
+		return slices.Contains(majority, request.Process) && request.Priority != bucket.PriorityFlush &&
+			(request.Process != stopping || !request.isOwnAnswers())
+	})()
+	stopping.Stop()
+	if !s.RunUntil(4*sequenceTimeout, func() bool { return s.checker.getStream(stopping.Incarnation).isClean }) {
+		return
+	}
+	for _, p := range others {
+		s.DeclareDead(p, sequenceTimeout)
+	}
+	if s.waitForState(clustermap.Dead, others...) {
+		s.requireNoResult(others[0], "it was declared dead after a voter of its majority had sealed its stream")
 	}
 }
 

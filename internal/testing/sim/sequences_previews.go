@@ -30,13 +30,13 @@ func (s *shardHistory) isDisproved(report clustermap.LossReport, end record.Posi
 	})
 }
 
+func isSealPut(request *BucketRequest) bool {
+	_, _, isSlot := parseSlotKey(request.Key)
+	return isSlot && request.Method == MethodPut && logstream.IsSeal(len(request.Data))
+}
+
 func (s faultSequence) holdRequests(isAffected func(*BucketRequest) bool) (release func()) {
-	rule := s.InterceptRequests(func(request *BucketRequest) Action {
-		if isAffected(request) {
-			return Hold
-		}
-		return Pass
-	})
+	rule := s.applyToRequests(Hold, isAffected)
 	return func() {
 		rule.Remove()
 		rule.Release()
@@ -59,10 +59,7 @@ func (s faultSequence) outdatePreview(restartsNewOwner bool) (acknowledged []*Ca
 		return isHeld
 	})
 	defer releaseSegment()
-	releaseSeals := s.holdRequests(func(request *BucketRequest) bool {
-		_, _, isSlot := parseSlotKey(request.Key)
-		return isSlot && logstream.IsSeal(len(request.Data))
-	})
+	releaseSeals := s.holdRequests(isSealPut)
 	defer releaseSeals()
 	acknowledged = append(acknowledged, s.Wait(s.Send(owner, s.NewPut(s.getAccount(), "late", "value"))))
 	s.RunUntil(2*flushInterval, func() bool { return isSegmentHeld })

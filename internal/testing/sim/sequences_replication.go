@@ -9,9 +9,11 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
 // maxTaskStall is the longest that a starved thread delays the result of a task.
@@ -174,6 +176,54 @@ func (s faultSequence) silenceWitnesses() {
 	})()
 	if s.RunUntil(sequenceTimeout, func() bool { return len(s.checker.shards[0].lossReports) > 0 }) {
 		s.GetOwner(0).Node.Restart()
+	}
+}
+
+// blockGapRead leaves a write only with a new owner, which has fetched it from witnesses that then end, and cannot read
+// the older entries. It must flush that write all the same.
+func (s faultSequence) blockGapRead() {
+	replicas, witnesses, history := s.getReplicas(), s.GetWitnesses(0), s.checker.shards[0]
+	survivor, pair, epoch := replicas[2], replicas[:2], s.GetConfig(0).Epoch
+	permitUpdates := s.freezeMap()
+	defer permitUpdates()
+	defer s.dropFrames(func(frame *Frame) bool {
+		return frame.Type == wire.FrameAppend && frame.From == pair[0] && frame.To == survivor
+	})()
+	defer s.dropRequests(func(request *BucketRequest) bool {
+		_, isManifest := manifest.ParseObjectKey(request.Key)
+		stream, _, isSlot := parseSlotKey(request.Key)
+		return isManifest && request.Method == MethodPut ||
+			isSlot && stream == pair[0].Incarnation && request.Process != pair[0]
+	})()
+	s.Wait(s.Send(pair[0], s.NewPut(s.getAccount(), "gap", "value")))
+	s.RunFor(3 * flushInterval)
+	defer s.dropRequests(func(request *BucketRequest) bool {
+		return slices.Contains(pair, request.Process) && request.Priority == bucket.PriorityFlush
+	})()
+	write := s.Wait(s.Send(pair[0], s.NewPut(s.getAccount(), "key", "hedged")))
+	for _, p := range pair {
+		p.Crash()
+	}
+	permitUpdates()
+	hasFetched := false
+	defer s.InterceptFrames(func(frame *Frame) Action {
+		hasFetched = hasFetched || write.IsOK() && frame.Type == wire.FrameFetchReply && frame.To == survivor &&
+			frame.Shard == 0 && frame.Fragment.Previous.Index <= history.announcedDurable.Index &&
+			len(frame.Fragment.Entries) > 0
+		return Pass
+	}).Remove()
+	if !s.RunUntil(2*flushInterval, func() bool { return hasFetched }) {
+		return
+	}
+	defer s.freezeMap()()
+	s.RunFor(flushInterval / 4)
+	for _, p := range witnesses {
+		p.Crash()
+	}
+	s.RunFor(logstream.FlushDeadline)
+	if s.GetConfig(0).Epoch == epoch+1 && !history.isStored(write.GetRevision()) {
+		s.failf("P1", "%v has not flushed the entry %v, which it has fetched from witnesses",
+			survivor, tracePosition(write.GetRevision()))
 	}
 }
 

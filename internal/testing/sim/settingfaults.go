@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -100,6 +101,34 @@ func (r *run) checkFirstSettings() {
 			r.failf("upgrade", "the finalization stores %v, but %v, up %t, has run with %v",
 				stored.Format(), n.Process, isUp, own.Format())
 		}
+	}
+}
+
+// stopOnlyProcessBeforeFirstSettings leaves the creation or the finalization to a process that stops before it has
+// joined. The settings must still be those of the nodes' flags.
+func (r *run) stopOnlyProcessBeforeFirstSettings() {
+	if r.Settings.ClusterVersion >= clusterversion.V5 {
+		commits := r.applyToRequests(Drop,
+			func(request *BucketRequest) bool { return isMapPut(request) && request.Key != clustermap.Key })
+		r.RunUntil(readyTimeout, func() bool { return r.GetMap().Version > 0 })
+		r.crashAllProcesses()
+		commits.Remove()
+	} else if r.waitUntilSettled() {
+		r.crashAllProcesses()
+	}
+	stopping := drawOne(r.random, r.Nodes...).Restart()
+	seal := r.applyToRequests(Drop, isSealPut)
+	r.FinalizeUpgrade()
+	r.RunFor(r.drawDuration(time.Second/2, 2*time.Second))
+	stopping.Stop()
+	r.RunFor(FailoverDeadline)
+	seal.Remove()
+	r.restartAllNodes()
+	if !r.RunUntil(readyTimeout, func() bool { return r.GetMap().Settings.IsSet() }) {
+		r.failf("upgrade", "the map has no settings after %v", readyTimeout)
+	} else if stored := r.GetMap().Settings; stored.HistoryRetention != longRetention ||
+		stored.ErasureDelay > cmp.Or(r.Settings.Storage.ErasureDelay, settings.DefaultErasureDelay) {
+		r.failf("upgrade", "the first settings are %v, which no node has asked for", stored.Format())
 	}
 }
 
