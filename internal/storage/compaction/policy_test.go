@@ -34,7 +34,9 @@ func simulatePolicy(
 
 // TestPolicyBoundsRunsAndRewrites logs, with -v, the table in journal/compaction-policy.md.
 func TestPolicyBoundsRunsAndRewrites(t *testing.T) {
-	for _, p := range []Policy{{1.1, 64}, {1.5, 64}, {2.5, 64}, {3.5, 64}, {5, 64}, {8, 64}, {3.5, 12}, DefaultPolicy} {
+	for _, p := range []Policy{
+		{1.1, 64, 0}, {1.5, 64, 0}, {2.5, 64, 0}, {3.5, 64, 0}, {5, 64, 0}, {8, 64, 0}, {3.5, 12, 0}, DefaultPolicy,
+	} {
 		for _, spread := range []int64{2, 20} {
 			amplification, mergeRatio, meanRunCount, maxRunCount := simulatePolicy(p, 4000, spread)
 			t.Logf("%v, spread %2d: amplification %.1f, merges %.2f, runs %.1f, at most %d",
@@ -43,6 +45,26 @@ func TestPolicyBoundsRunsAndRewrites(t *testing.T) {
 				t.Errorf("%v has up to %d runs and an amplification of %.1f", p, maxRunCount, amplification)
 			}
 		}
+	}
+}
+
+// A shard of the design load has a checkpoint of 8.8 MB every 10 minutes.
+func TestAmplificationDoesNotGrowWithAge(t *testing.T) {
+	const yearCheckpointCount, checkpointBytes, simulatedBytes = 52_560, 8_800_000, 1500
+	p := DefaultPolicy
+	p.SealedBytes = p.SealedBytes * simulatedBytes / checkpointBytes
+	afterYear, _, _, _ := simulatePolicy(p, yearCheckpointCount, 2)
+	afterThreeYears, _, _, maxRunCount := simulatePolicy(p, 3*yearCheckpointCount, 2)
+	if afterThreeYears > afterYear+0.2 || maxRunCount > 80 {
+		t.Errorf("the amplification is %.1f after a year and %.1f after three, with up to %d runs",
+			afterYear, afterThreeYears, maxRunCount)
+	}
+}
+
+func TestPolicyMergesRunsBetweenSealedOnes(t *testing.T) {
+	p := Policy{GrowthFactor: 3.5, MaxRunCount: 4, SealedBytes: 100}
+	if start, end := p.SelectRuns([]int64{1, 100, 100, 100, 100, 5, 5, 5, 5, 100}); start != 5 || end != 9 {
+		t.Errorf("the selection is [%d, %d), expected [5, 9)", start, end)
 	}
 }
 
