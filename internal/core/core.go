@@ -363,6 +363,7 @@ func (c *Core) tick() {
 	c.tickWarming()
 	c.engine.IsTimeUnconfirmed, c.engine.BucketTimeUs = !c.peers.HasConfirmedTime(), c.config.GetBucketTimeMs()*1000
 	c.engine.IsIsolated = c.lease.Check() != nil
+	c.paceRewrites()
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
 	c.stream.Tick()
 	c.permits.Tick()

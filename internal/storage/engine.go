@@ -130,7 +130,7 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 	e.pipelines = pipeline.Resources{
 		Executor: executor, Client: e.client, NewSource: e.newBackgroundSource,
 		CheckpointWindow: pipeline.NewWindow(limitBytes/4, limitBytes/4),
-		CompactionWindow: pipeline.NewWindow(min(limitBytes/3, maxCompactionBytes), min(limitBytes/3, maxCompactionBytes)),
+		CompactionWindow: pipeline.NewWindow(min(limitBytes/3, maxCompactionBytes), limitBytes/3),
 		Processors:       limiter.Queue{MaxCount: config.BackgroundParallelism},
 	}
 	e.SetClusterVersion(clusterversion.Newest)
@@ -178,6 +178,9 @@ func (e *Engine) Tick(horizonMs int64) {
 	})
 	e.garbage.Tick(now)
 }
+
+// YieldRewrites lowers the rate of merges and erasures, while flushes or a failover need the links or the processors.
+func (e *Engine) YieldRewrites() { e.pipelines.CompactionWindow.Yield(e.executor.Now()) }
 
 // getUsedBytes leaves out up to a quarter of the limit for corrupt shards, so that the others
 // have room even if one of them had filled the memory.
