@@ -122,7 +122,7 @@ func (s *Shard) isBeingRewritten(run manifest.Run) bool {
 
 // isBeyondMerges reports whether no merge will soon take run, so that waiting for one would not help.
 func (s *Shard) isBeyondMerges(run manifest.Run) bool {
-	return s.erasures.running.HasInput(run)
+	return s.erasures.running.HasInput(run) || s.engine.config.CompactionPolicy.IsSealed(run.SizeBytes())
 }
 
 // selectRuns returns the interval of runs to merge next: by the policy, or else to rewrite those of an earlier format.
@@ -147,8 +147,11 @@ func (s *Shard) selectRuns() (start, end int) {
 	for start = 0; start < len(m.Runs) && !needsRewrite(start); {
 		start++
 	}
-	for end = start; end < len(m.Runs) && needsRewrite(end); {
-		end++
+	// A merge needs room for its input twice, and a sealed run gains nothing from others.
+	for end = start; end < len(m.Runs) && needsRewrite(end); end++ {
+		if policy.IsSealed(runBytes[end]) {
+			return start, max(end, start+1)
+		}
 	}
 	return start, end
 }
