@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
@@ -17,6 +18,11 @@ const historyMemoryLimitBytes = 1 << 20
 // newLongHistoryFixture returns an idle shard that retains 600 checkpoints of accounts with the longest names.
 func newLongHistoryFixture(t *testing.T, memtableLimitBytes int64) *fixture {
 	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: memtableLimitBytes, HistoryRetention: 72 * time.Hour})
+	if memtableLimitBytes > historyMemoryLimitBytes {
+		// By this retention no two checkpoints share a slot, so none are merged by key range. Nor do they expire.
+		f.owner.engine.SetRetentionUnconfirmed(true)
+		f.owner.engine.Reconfigure(settings.Values{HistoryRetention: time.Second, ErasureDelay: time.Hour}, 0)
+	}
 	for index := range 600 {
 		f.write(fmt.Sprintf("%02048d", index%7), newPut("1", nil))
 		f.checkpoint()

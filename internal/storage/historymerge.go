@@ -11,14 +11,22 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// A manifest describes each retained checkpoint, however small, and its owner holds it in memory. So a node that
-// is short of memory merges consecutive intervals. That costs requests, which other nodes save.
+// Consecutive intervals are merged for two reasons. An erasure rewrites each table that has its account, and an active
+// account is in most checkpoints. So intervals that no further one can join are merged once, into small tables of one
+// key range each. And a manifest describes each retained checkpoint, however small. So a node that is short of memory
+// merges them repeatedly, into few tables. See journal/history-by-key-range.md.
 const (
-	// historyBudgetDivisor of MemtableLimitBytes is the size of all histories at which merges start. It also
-	// bounds the input of the running merges, and with maxMergedIntervalBytes the writes of a merged interval.
-	historyBudgetDivisor   = 8
-	maxMergedIntervalBytes = 16 << 20
-	// A merge has up to maxHistoryInputCount intervals. It waits for minHistoryInputCount while more can join them.
+	// historyBudgetDivisor of MemtableLimitBytes is the size of all histories from which memory is short. It also
+	// bounds the input of the running merges.
+	historyBudgetDivisor = 8
+	// A consumer of changes loads an interval whole. The writes of a merged one take up to the budget within
+	// smallIntervalBytes, or up to largeIntervalDivisor of MemtableLimitBytes within largeIntervalBytes.
+	smallIntervalBytes, largeIntervalBytes = 16 << 20, 128 << 20
+	largeIntervalDivisor                   = 24
+	// keyRangeDivisor of TableBytes is the size of the small tables.
+	keyRangeDivisor = 8
+	// A merge has up to maxHistoryInputCount intervals. Fewer than minHistoryInputCount are merged only to save memory,
+	// and only once no more can join them.
 	minHistoryInputCount, maxHistoryInputCount = 4, 32
 	// Each merge sends a GET for each input at once. More than maxHistoryGetCount of those keep all of a small node's
 	// requests in flight, and so starve the background class, in which erasures list and delete.
@@ -28,10 +36,11 @@ const (
 type historyMergeState struct {
 	// sizeBytes is the memory of the current manifest's history.
 	sizeBytes int64
-	// The intervals through the log index finalIndex cannot be merged any further.
-	finalIndex uint64
-	isRunning  bool
-	waiter     mergeWaiter
+	// The intervals through the log index finalIndex cannot be merged any further. Those through splitIndex need no
+	// merge by key range, and nor do any in the manifest of idleSequence.
+	finalIndex, splitIndex, idleSequence uint64
+	isRunning                            bool
+	waiter                               mergeWaiter
 }
 
 func (e *Engine) countHistoryBytes() (sizeBytes int64) {
@@ -43,29 +52,38 @@ func (e *Engine) countHistoryBytes() (sizeBytes int64) {
 
 func (e *Engine) getHistoryBudget() int64 { return e.config.MemtableLimitBytes / historyBudgetDivisor }
 
+func (e *Engine) getMaxIntervalBytes() int64 {
+	return max(min(e.getHistoryBudget(), smallIntervalBytes),
+		min(e.config.MemtableLimitBytes/largeIntervalDivisor, largeIntervalBytes))
+}
+
 func (s *Shard) maybeMergeHistory() {
 	e, state, retained := s.engine, &s.compactions.history, &s.manifest.History
-	budgetBytes := e.getHistoryBudget()
-	if state.isRunning || e.historyBytes <= budgetBytes {
+	isMemoryShort := e.historyBytes > e.getHistoryBudget()
+	if state.isRunning || !isMemoryShort && state.idleSequence == s.manifest.Sequence {
 		return
+	}
+	doneIndex, minCount := &state.splitIndex, minHistoryInputCount
+	if isMemoryShort {
+		doneIndex, minCount = &state.finalIndex, 2
 	}
 	// An unerased deletion keeps its interval, whose time is the age of the erasure after a takeover.
 	intervals := retained.Intervals[:retained.FindIndex(s.manifest.ErasedIndex)]
-	intervals = intervals[min(retained.FindIndex(state.finalIndex), len(intervals)):]
-	maxBytes := min(budgetBytes, maxMergedIntervalBytes)
+	intervals = intervals[min(retained.FindIndex(max(*doneIndex, state.finalIndex)), len(intervals)):]
 	for ; len(intervals) > 0; intervals = intervals[1:] {
-		count := s.countMergeableIntervals(intervals, maxBytes)
-		if count == len(intervals) && count < minHistoryInputCount {
-			return
+		count := s.countMergeableIntervals(intervals, e.getMaxIntervalBytes())
+		if count == len(intervals) && (!isMemoryShort || count < minHistoryInputCount) {
+			break
 		}
-		if count > 1 {
+		if count >= minCount {
 			if e.historyMerges.admitWaiter(&state.waiter) {
-				s.startHistoryMerge(intervals[:count], maxBytes)
+				s.startHistoryMerge(intervals[:count], isMemoryShort)
 			}
 			return
 		}
-		state.finalIndex = intervals[0].EndIndex
+		*doneIndex = intervals[0].EndIndex
 	}
+	state.idleSequence = s.manifest.Sequence
 }
 
 // countMergeableIntervals returns how many of the first intervals are within the limits of one, by the manifest alone.
@@ -84,12 +102,15 @@ func (s *Shard) countMergeableIntervals(intervals []manifest.Interval, maxBytes 
 	return len(intervals)
 }
 
-func (s *Shard) startHistoryMerge(candidates []manifest.Interval, maxBytes int64) {
-	e, state := s.engine, &s.compactions.history
+func (s *Shard) startHistoryMerge(candidates []manifest.Interval, isMemoryShort bool) {
+	e, state, maxBytes := s.engine, &s.compactions.history, s.engine.getMaxIntervalBytes()
 	var merge history.Merge
 	var skippedCount int
 	// Checkpoints must not outrun the job that frees their memory. It runs at most once for each of them.
-	j := s.newJob(pipeline.Pipeline{PassesCheckpoints: true})
+	j := s.newJob(pipeline.Pipeline{PassesCheckpoints: isMemoryShort})
+	if !isMemoryShort {
+		j.SplitBytes = int64(e.config.TableBytes / keyRangeDivisor)
+	}
 	j.isHistoryOnly = true
 	j.Plan = func(source *reader.Source) (_ []*compaction.Step, err error) {
 		merge, skippedCount, err = history.SelectMerge(source, candidates, maxBytes)
@@ -106,8 +127,11 @@ func (s *Shard) startHistoryMerge(candidates []manifest.Interval, maxBytes int64
 	inputBytes = max(inputBytes, e.getHistoryBudget()*int64(len(candidates))/(maxHistoryGetCount-maxHistoryInputCount)+1)
 	e.historyInputBytes += inputBytes
 	j.release = func() { e.historyInputBytes -= inputBytes }
-	s.startCompaction(j, func(error) {
+	s.startCompaction(j, func(err error) {
 		state.isRunning = false
+		if err == nil && !isMemoryShort {
+			state.splitIndex = merge.Inputs[len(merge.Inputs)-1].EndIndex
+		}
 		if skippedCount > 0 {
 			state.finalIndex = candidates[skippedCount-1].EndIndex
 		}

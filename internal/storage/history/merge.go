@@ -1,11 +1,17 @@
 package history
 
 import (
-	"errors"
+	"slices"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
+
+// writeOverheadBytes covers what an entry of ReadWrites has beside its account, its key and its value.
+const writeOverheadBytes = record.EntryHeaderBytes + record.EntryTimeBytes + record.MaxCollectionBytes + 32
 
 // Merge is consecutive intervals that can become one.
 type Merge struct {
@@ -20,16 +26,16 @@ func SelectMerge(
 	source *reader.Source, candidates []manifest.Interval, maxBytes int64,
 ) (merge Merge, skippedCount int, err error) {
 	// The source retains what this reads, for the passes below.
-	if _, err := source.LoadMetadataForPass((&manifest.History{Intervals: candidates}).ListTables()...); err != nil {
+	loaded, err := source.LoadMetadataForPass((&manifest.History{Intervals: candidates}).ListTables()...)
+	if err != nil {
 		return Merge{}, 0, err
 	}
 	var totalBytes int64
 	end := 0
 	for ; end < len(candidates); end++ {
-		sizeBytes, err := measureWrites(source, &candidates[end], maxBytes)
-		if err != nil {
-			return Merge{}, 0, err
-		}
+		tableCount := len(slices.Concat(candidates[end].Runs...))
+		sizeBytes := boundWriteBytes(loaded[:tableCount])
+		loaded = loaded[tableCount:]
 		if totalBytes += sizeBytes; totalBytes > maxBytes {
 			if end-skippedCount > 1 {
 				break
@@ -51,14 +57,19 @@ func SelectMerge(
 	return merge, skippedCount, nil
 }
 
-// measureWrites returns the size of the result of ReadWrites, or any number above maxBytes if that is larger.
-func measureWrites(source *reader.Source, interval *manifest.Interval, maxBytes int64) (sizeBytes int64, _ error) {
-	entries, err := ReadWrites(source, interval, maxBytes)
-	if tooLarge, isTooLarge := errors.AsType[*TooLargeError](err); isTooLarge {
-		return tooLarge.DecodedBytes, nil
+// boundWriteBytes returns an upper bound of the result of ReadWrites for the tables of an interval. Each entry repeats
+// names that a table stores once.
+func boundWriteBytes(tables []*table.Metadata) (sizeBytes int64) {
+	for _, metadata := range tables {
+		accounts, maxAccountBytes, writeCount := metadata.IterateAccounts(&row.Everything), 0, metadata.Info.RowCount
+		for next, _ := accounts.Next(); next != nil; next, _ = accounts.Next() {
+			maxAccountBytes = max(maxAccountBytes, len(next.Account))
+			if next.DeletionIndex != 0 {
+				writeCount++
+			}
+		}
+		sizeBytes += reader.NewSpan(metadata, &row.Everything).DecodedBytes() +
+			writeCount*int64(maxAccountBytes+writeOverheadBytes)
 	}
-	for _, entry := range entries {
-		sizeBytes += int64(len(entry))
-	}
-	return sizeBytes, err
+	return sizeBytes
 }

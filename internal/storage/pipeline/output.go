@@ -28,10 +28,6 @@ type tableOutput struct {
 	object  []byte
 }
 
-func (p *Pipeline) newTableOutput(expectedBytes int64) tableOutput {
-	return tableOutput{TableOptions: p.Destination.AllocateTable(), expectedBytes: expectedBytes}
-}
-
 func (o *tableOutput) getBuilder() *table.Builder {
 	if o.builder == nil {
 		o.builder = table.NewBuilder(o.ID, o.BlockBytes, o.expectedBytes)
@@ -55,18 +51,75 @@ func (o *tableOutput) getSizeBytes() int64 {
 	return o.builder.GetDataBytes()
 }
 
-// appendTo adds the finished table to run, unless it has no rows.
-func (o *tableOutput) appendTo(run manifest.Run) manifest.Run {
-	if o.info == nil {
-		return run
-	}
-	return append(run, o.info)
-}
-
 func (o *tableOutput) finish() {
 	if o.builder != nil {
 		o.info, o.object = o.builder.Finish()
 	}
+}
+
+// stepOutput is the tables of one pass over a step. As a compaction.Output it fills those of main in order.
+type stepOutput struct {
+	main     []tableOutput
+	overflow tableOutput
+	// openIndex is that of the table of main which takes rows. The earlier ones have closedBytes.
+	openIndex   int
+	closedBytes int64
+}
+
+func newStepOutput(inputBytes, splitBytes int64, allocate func() TableOptions) (output stepOutput) {
+	count := int64(1)
+	if splitBytes > 0 {
+		count += inputBytes / splitBytes
+	}
+	for range count {
+		output.main = append(output.main, tableOutput{TableOptions: allocate(), expectedBytes: inputBytes / count})
+	}
+	output.overflow.TableOptions = allocate()
+	return output
+}
+
+// Add begins the next table only with an account, which therefore needs no second account row.
+func (o *stepOutput) Add(next *row.Row) {
+	if o.openIndex+1 < len(o.main) && next.IsAccount() {
+		if open := &o.main[o.openIndex]; open.getSizeBytes() > open.expectedBytes {
+			o.openIndex, o.closedBytes = o.openIndex+1, o.closedBytes+open.getSizeBytes()
+		}
+	}
+	o.main[o.openIndex].Add(next)
+}
+
+// AddContinuedAccount implements compaction.Output.
+func (o *stepOutput) AddContinuedAccount(account *row.Row) {
+	o.main[o.openIndex].AddContinuedAccount(account)
+}
+
+func (o *stepOutput) getSizeBytes() int64 {
+	return o.closedBytes + o.main[o.openIndex].getSizeBytes() + o.overflow.getSizeBytes()
+}
+
+func (o *stepOutput) finish() {
+	for index := range o.main {
+		o.main[index].finish()
+	}
+	o.overflow.finish()
+}
+
+// listFinished returns the tables that have rows.
+func (o *stepOutput) listFinished() []tableOutput {
+	return slices.DeleteFunc(slices.Concat(o.main, []tableOutput{o.overflow}), func(output tableOutput) bool {
+		return output.info == nil
+	})
+}
+
+func (o *stepOutput) describe() (written manifest.Output) {
+	for _, output := range o.listFinished() {
+		if output.ID == o.overflow.ID {
+			written.Overflow = append(written.Overflow, output.info)
+		} else {
+			written.Main = append(written.Main, output.info)
+		}
+	}
+	return written
 }
 
 // EncodeCheckpoint builds the tables of a checkpoint's steps without a node, and passes each to store.
@@ -75,34 +128,39 @@ func EncodeCheckpoint(
 ) (written manifest.Output, _ error) {
 	p := &Pipeline{IsCheckpoint: true}
 	for _, step := range steps {
-		main, overflow := tableOutput{TableOptions: allocate()}, tableOutput{TableOptions: allocate()}
-		_, err := p.buildTables(step, &main, &overflow)
-		for _, output := range []*tableOutput{&main, &overflow} {
-			if err == nil && output.info != nil {
-				err = store(output.info, output.object)
+		output := newStepOutput(step.InputBytes, 0, allocate)
+		_, err := p.buildTables(step, &output)
+		for _, finished := range output.listFinished() {
+			if err == nil {
+				err = store(finished.info, finished.object)
 			}
 		}
 		if err != nil {
 			return manifest.Output{}, err
 		}
-		written = manifest.Output{Main: main.appendTo(written.Main), Overflow: overflow.appendTo(written.Overflow)}
+		written = written.Extend(output.describe())
 	}
 	return written, nil
 }
 
-// storeTable uploads output, unless it has no rows, and then calls next.
-func (p *Pipeline) storeTable(output *tableOutput, next func()) {
-	if output.info == nil {
+// storeTables uploads outputs at once, and then calls next.
+func (p *Pipeline) storeTables(outputs []tableOutput, next func()) {
+	pendingCount := len(outputs)
+	if pendingCount == 0 {
 		next()
-		return
 	}
-	p.Destination.BeginUpload(output.ID)
-	p.run(func(ctx context.Context) error { return p.uploadTable(ctx, output) }, func() {
-		if !p.HasFailed() {
-			p.Destination.CacheTable(p.describeOutput(output), output.builder.Release)
-		}
-		next()
-	})
+	for index := range outputs {
+		output := &outputs[index]
+		p.Destination.BeginUpload(output.ID)
+		p.run(func(ctx context.Context) error { return p.uploadTable(ctx, output) }, func() {
+			if !p.HasFailed() {
+				p.Destination.CacheTable(p.describeOutput(output), output.builder.Release)
+			}
+			if pendingCount--; pendingCount == 0 {
+				next()
+			}
+		})
+	}
 }
 
 func (p *Pipeline) describeOutput(output *tableOutput) cache.NewTable {

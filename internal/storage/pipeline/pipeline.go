@@ -62,6 +62,8 @@ type Pipeline struct {
 	IsUrgent bool
 	// PassesCheckpoints gives the steps a processor before any checkpoint that waits for one.
 	PassesCheckpoints bool
+	// SplitBytes, unless 0, divides the output of each step into tables of about that size.
+	SplitBytes int64
 	// Plan is task code.
 	Plan func(*reader.Source) ([]*compaction.Step, error)
 	// ShouldCommit, unless nil, ends the pipeline early: Steps is cut to those that have started, at least one.
@@ -229,10 +231,10 @@ func (p *Pipeline) startStep() {
 
 // writeTables stores the remaining rows of step, adds their tables to written, and then calls next.
 func (p *Pipeline) writeTables(step *compaction.Step, written *manifest.Output, next func()) {
-	var main, overflow tableOutput
+	var output stepOutput
 	hasMore := false
 	finish := func() {
-		*written = manifest.Output{Main: main.appendTo(written.Main), Overflow: overflow.appendTo(written.Overflow)}
+		*written = written.Extend(output.describe())
 		if hasMore {
 			p.writeTables(step, written, next)
 		} else {
@@ -240,13 +242,11 @@ func (p *Pipeline) writeTables(step *compaction.Step, written *manifest.Output, 
 		}
 	}
 	merge := func() {
-		main, overflow = p.newTableOutput(step.InputBytes), p.newTableOutput(0)
+		output = newStepOutput(step.InputBytes, p.SplitBytes, p.Destination.AllocateTable)
 		p.runOnProcessor(func(context.Context) (err error) {
-			hasMore, err = p.buildTables(step, &main, &overflow)
+			hasMore, err = p.buildTables(step, &output)
 			return err
-		}, func() {
-			p.storeTable(&main, func() { p.storeTable(&overflow, finish) })
-		})
+		}, func() { p.storeTables(output.listFinished(), finish) })
 	}
 	if p.IsCheckpoint {
 		merge()
@@ -255,16 +255,15 @@ func (p *Pipeline) writeTables(step *compaction.Step, written *manifest.Output, 
 	}
 }
 
-func (p *Pipeline) buildTables(step *compaction.Step, main, overflow *tableOutput) (hasMore bool, err error) {
-	defer main.finish()
-	defer overflow.finish()
+func (p *Pipeline) buildTables(step *compaction.Step, output *stepOutput) (hasMore bool, err error) {
+	defer output.finish()
 	// A checkpoint is planned by its size before compression.
 	if !p.IsCheckpoint {
 		limitBytes := step.InputBytes + step.InputBytes/2 + outputSlackBytes
-		step.IsOutputFull = func() bool { return main.getSizeBytes()+overflow.getSizeBytes() >= limitBytes }
+		step.IsOutputFull = func() bool { return output.getSizeBytes() >= limitBytes }
 	}
 	// The step outlives its tables, and must not keep their objects in memory.
 	defer func() { step.IsOutputFull, step.Overflow = nil, nil }()
-	step.Overflow = overflow
-	return step.Merge(main)
+	step.Overflow = &output.overflow
+	return step.Merge(output)
 }
