@@ -176,10 +176,12 @@ func (r *run) pauseDuringStreamCheck() {
 		return
 	}
 	r.RunFor(r.drawDuration(0, time.Second))
-	before := r.SnapshotBucket()
-	commits.Remove()
 	listings.Remove()
 	survivor.Pause()
+	// A listing that is still in flight would otherwise be held for ever.
+	r.RunFor(r.Settings.BucketLatency)
 	listings.Release()
+	before := r.SnapshotBucket()
+	commits.Remove()
 	r.rollBackUnderPausedSurvivor(survivor, before)
 }

@@ -98,6 +98,16 @@ func (f *releasedFormats) allowsObject(key string, data []byte) bool {
 
 // hasPackedBlock reports whether a table has a block in an encoding that no released version reads.
 func hasPackedBlock(data []byte) bool {
-	start := bytes.Index(data, []byte(lzpack.Magic))
-	return start >= 0 && lzpack.MeasureBlock(data[start:]) > 0
+	for {
+		start := bytes.Index(data, []byte(lzpack.Magic))
+		if start < 0 {
+			return false
+		}
+		// Compressed bytes have the magic number by chance.
+		block := data[start:][:lzpack.MeasureBlock(data[start:])]
+		if _, err := lzpack.Decode(nil, block, lzpack.MaxContentBytes); err == nil {
+			return true
+		}
+		data = data[start+1:]
+	}
 }
