@@ -318,6 +318,31 @@ func TestReadsOfAgedShardTakeFewGets(t *testing.T) {
 	}
 }
 
+func TestFirstPagesNeedOnlyHotSections(t *testing.T) {
+	for _, keyPrefix := range []string{"", strings.Repeat("k", 40)} {
+		s := newShard(t, 1, 100_000, 32<<10)
+		for index := range 12 * 300 {
+			s.write(fmt.Sprint(index%4), record.Operation{
+				Collection: fmt.Append(nil, index/4%3), Key: fmt.Appendf(nil, "%s%07d", keyPrefix, index),
+				Value: make([]byte, 100),
+			})
+		}
+		s.checkpoint()
+		info := s.manifest.Runs[0][0]
+		object, err := s.store.Get(t.Context(), info.ID.ObjectKey(), bucket.Range{})
+		s.check(err)
+		damaged := slices.Concat(make([]byte, info.GetHotLocation().Offset), object.Data[info.GetHotLocation().Offset:])
+		_, err = s.store.Put(t.Context(), info.ID.ObjectKey(), damaged, object.ETag)
+		s.check(err)
+		for index := range 12 {
+			s.checkQuery(record.Query{
+				Kind: record.QueryRecords, Account: fmt.Append(nil, index%4), Collection: fmt.Append(nil, index/4),
+				Limit: record.DefaultPageLimit, Reverse: true,
+			})
+		}
+	}
+}
+
 func TestLongScanReadsAhead(t *testing.T) {
 	for _, query := range []record.Query{{Kind: record.QueryExport}, {Kind: record.QueryRecords, Reverse: true}} {
 		s, c := newAgedShard(t, 5000)

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"bytes"
+
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
@@ -156,7 +158,25 @@ func (x *Index) Search(key *row.Key) int {
 // SearchRange returns the parts that may hold keys within bounds.
 func (x *Index) SearchRange(bounds *row.Range) row.Interval {
 	start := x.Search(&bounds.Start)
-	return row.Interval{Start: start, End: min(max(start, x.Search(&bounds.End))+1, x.Count())}
+	last := max(start, x.Search(&bounds.End))
+	if start < last && last < x.Count() && x.followsCollection(last, &bounds.End) {
+		last--
+	}
+	return row.Interval{Start: start, End: min(last+1, x.Count())}
+}
+
+// followsCollection reports whether a block is known to begin after the collection of key, because it is cold and
+// follows hot rows of that. A first page would otherwise need the cold keys of the next collection.
+func (x *Index) followsCollection(index int, key *row.Key) bool {
+	if x.hot == (baseOffsets{}) {
+		return false
+	}
+	if _, isHot := x.readEntry(index); isHot {
+		return false
+	}
+	_, isPreviousHot := x.readEntry(index - 1)
+	previous := x.GetLastKey(index - 1)
+	return isPreviousHot && bytes.Equal(previous.Collection, key.Collection) && bytes.Equal(previous.Account, key.Account)
 }
 
 // prefetchEntries precedes a Search for a key of account.
