@@ -142,7 +142,8 @@ func (s *Shard) selectRuns() (start, end int) {
 		return start, end
 	}
 	needsRewrite := func(index int) bool {
-		return runBytes[index] != compaction.Busy && m.Runs[index].Summarize().PrecedesVersion(s.engine.getTableVersion())
+		return runBytes[index] != compaction.Busy &&
+			m.Runs[index].Summarize().PrecedesVersion(s.engine.getTableVersion())
 	}
 	for start = 0; start < len(m.Runs) && !needsRewrite(start); {
 		start++

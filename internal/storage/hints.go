@@ -69,7 +69,7 @@ func (e *Engine) SendCacheHints(send func(*CacheHint)) {
 		hint := &CacheHint{Shard: s.id, Sequence: s.manifest.Sequence}
 		isHeatDue := now >= s.hints.heatAt
 		if hint.Sequence != s.hints.sequence {
-			// A successor cannot tell what a merge's output has inherited. The cache needs a moment to get the manifest.
+			// A successor cannot tell what a merge's output has inherited. The cache gets the manifest meanwhile.
 			s.hints.heatAt = min(s.hints.heatAt, now+2*cacheUpdateInterval)
 		}
 		s.hints.sequence = hint.Sequence

@@ -144,7 +144,9 @@ func (e *Engine) getFillRequestLimit(lane cache.Lane) int {
 // ThrottleFill slows the fill while the node's processors are saturated. The urgent lane saves more time
 // than it takes, so it yields only to recoveries. See journal/saturated-failovers.md.
 func (e *Engine) ThrottleFill(isSaturated, hasRecoveries bool) {
-	e.warming.isThrottled = [cache.LaneCount]bool{cache.LaneUrgent: isSaturated && hasRecoveries, cache.LaneBackground: isSaturated}
+	e.warming.isThrottled = [cache.LaneCount]bool{
+		cache.LaneUrgent: isSaturated && hasRecoveries, cache.LaneBackground: isSaturated,
+	}
 }
 
 // YieldToFailover slows the fill further than ThrottleFill, while a failover needs the processors. Erasures need
@@ -227,7 +229,8 @@ func (e *Engine) startDownloads() {
 	state.isReserving = true
 	lanes, maxBytes := state.lanes, min(maxDownloadBytes, e.config.getTransferLimit()/4)
 	maxCounts := [cache.LaneCount]int{
-		min(e.getFillRequestLimit(cache.LaneUrgent), maxUrgentDownloadCount), e.getFillRequestLimit(cache.LaneBackground),
+		min(e.getFillRequestLimit(cache.LaneUrgent), maxUrgentDownloadCount),
+		e.getFillRequestLimit(cache.LaneBackground),
 	}
 	e.executor.Spawn(func(ctx context.Context) func() {
 		hasInspected := e.config.Cache.InspectLayouts(ctx, maxBytes)
@@ -254,7 +257,8 @@ func (e *Engine) reserveDownloads(
 	neededBytes := [cache.LaneCount]int64{maxBytes, 2 * maxBytes}
 	for index := range cache.LaneCount {
 		for {
-			freeBytes := e.config.getTransferLimit() - lanes[cache.LaneUrgent].sizeBytes - lanes[cache.LaneBackground].sizeBytes
+			freeBytes := e.config.getTransferLimit() -
+				lanes[cache.LaneUrgent].sizeBytes - lanes[cache.LaneBackground].sizeBytes
 			if lanes[index].count >= maxCounts[index] || freeBytes < neededBytes[index] {
 				return downloads
 			}

@@ -160,6 +160,8 @@ func (e exporter) exportReads(s *Snapshot) {
 	e.sendGauge("disk_cache_limit_bytes", "Limit of the disk cache.", float64(f.CacheLimitBytes))
 	e.sendGauge("disk_cache_needed_bytes", "Limit with which all reads are local.", float64(f.CacheNeededBytes))
 	e.sendGauge("disk_cache_index_bytes", "Size of the owned shards' keys and metadata.", float64(s.IndexBytes))
+	e.sendGauge("disk_cache_working_set_bytes", "Size of the owned shards' metadata, first pages and most read chunks.",
+		float64(s.WorkingSetBytes))
 	e.sendCounter("disk_cache_fill_requests_total", "GETs that filled the disk cache.", float64(s.FillCount))
 	e.sendCounter("disk_cache_fill_bytes_total", "Size of those GETs.", float64(s.FillBytes))
 }

@@ -64,7 +64,7 @@ type Snapshot struct {
 	CheckpointCount, CompactionCount uint64
 	CacheHitCount, CacheMissCount    uint64
 	// See storage.Stats.
-	ColdReadCount, IndexBytes, FillCount, FillBytes int64
+	ColdReadCount, IndexBytes, WorkingSetBytes, FillCount, FillBytes int64
 }
 
 // BucketCounts has the fields of s3store.Counts, which converts to it.

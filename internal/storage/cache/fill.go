@@ -242,8 +242,8 @@ func (c *Cache) ReserveDownload(maxBytes int64, lane Lane) *Download {
 	return download
 }
 
-// selectWindowClass returns the lowest class of the chunks for which a download for class extends its range. The working
-// set comes without the rest, and large metadata by itself, so that neither waits for more bytes than it needs.
+// selectWindowClass returns the lowest class of the chunks for which a download for class extends its range. The
+// working set comes without the rest, and large metadata by itself, so that neither waits for other bytes.
 func (d *diskCache) selectWindowClass(t *cachedTable, class chunkClass, maxBytes int64, room *fillRoom) chunkClass {
 	hasRoom := room[t.getPriority(classCold)] >= min(maxBytes, t.sizeBytes+pageBytes)
 	wholeBytes := min(maxBytes, maxWholeDownloadBytes)

@@ -21,7 +21,8 @@ func newExample() *Manifest {
 			MetadataChecksum: 1, RowCount: 2, TombstoneBytes: 3,
 			RequestBytes: 4, MaxRequestTimeMs: 5, MaxDeletionIndex: 6,
 			// The tables have several formats.
-			RootBytes: 10, KeyBytes: int64(number % 3), HasSections: number%3 == 2, HotBytes: int64(number % 3 / 2 * 40),
+			RootBytes: 10, KeyBytes: int64(number % 3), HasSections: number%3 == 2,
+			HotBytes: int64(number % 3 / 2 * 40),
 		}
 	}
 	return &Manifest{

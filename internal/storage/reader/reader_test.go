@@ -196,7 +196,9 @@ func (s *shard) checkQuery(query record.Query) {
 func TestReadsMatchModel(t *testing.T) {
 	for seed := range uint64(24) {
 		s := newShard(t, seed, 4<<(seed%6), 512>>(seed/12*2))
-		s.versions = [...][]int{{table.Version2}, {table.Version2, table.Version3, table.Version4}, s.versions}[seed%12/4]
+		s.versions = [...][]int{
+			{table.Version2}, {table.Version2, table.Version3, table.Version4}, s.versions,
+		}[seed%12/4]
 		// From seed 12 on, both collections have one summary hash, and the partitions are smaller.
 		collections := [...][2]string{{"c00", "c01"}, {"c00", "c01-17175"}}[seed/12]
 		drawCollection := func() []byte { return []byte(collections[s.random.IntN(2)]) }
@@ -241,7 +243,9 @@ func TestReadsAcrossSectionsMatchModel(t *testing.T) {
 		drawName := func(count int) []byte { return fmt.Appendf(nil, "%03d", s.random.IntN(count)) }
 		for range 3 {
 			for range 1200 {
-				operation := record.Operation{Collection: drawName(2), Key: drawName(400), Delete: s.random.IntN(8) == 0}
+				operation := record.Operation{
+					Collection: drawName(2), Key: drawName(400), Delete: s.random.IntN(8) == 0,
+				}
 				if !operation.Delete {
 					operation.Value = make([]byte, s.random.IntN(20<<(seed/2*2)))
 					_, _ = values.Read(operation.Value)

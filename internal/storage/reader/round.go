@@ -59,7 +59,8 @@ func (r *round) fetch() error {
 func (r *round) addExtent(next extent, partition *table.Partition) {
 	index := slices.IndexFunc(r.extents, func(e extent) bool {
 		skippedBytes := e.Cover(next.Location).StoredBytes - e.StoredBytes - next.StoredBytes
-		return e.info == next.info && (e.info.IsHot(e.Location) == e.info.IsHot(next.Location) || skippedBytes <= maxSkippedBytes)
+		isSameSection := e.info.IsHot(e.Location) == e.info.IsHot(next.Location)
+		return e.info == next.info && (isSameSection || skippedBytes <= maxSkippedBytes)
 	})
 	if index < 0 {
 		r.extents, r.partitions = append(r.extents, next), append(r.partitions, partition)

@@ -27,8 +27,9 @@
 // it has 8 KiB. A table has up to about a twelfth of the node's memtable limit, between 1 and 64 MiB.
 //
 // In version 4, which requires cluster version 5, the hot section has the rows of each collection from its 101st
-// highest record on, up to 128 KiB, or all of them if at most 16 records would be left. No block has rows of both
-// sections. Each section has a stripe for each partition: its value blocks, and then their key blocks. A partition
+// highest record on, up to 128 KiB, or all of them if at most 16 records would be left. No cold row follows a hot one
+// of its collection, and no block has rows of both sections.
+// Each section has a stripe for each partition: its value blocks, and then their key blocks. A partition
 // also ends once a stripe has 256 KiB, so that one GET can take a value and its key. The key blocks of a cold stripe
 // with 4 KiB a row follow the partition's hot stripe instead, and such a stripe has no limit.
 //
@@ -37,8 +38,8 @@
 //
 // A located checksum is the CRC-32C of the bytes, XORed with the upper 32 bits of (((shard << 32 |
 // epoch) * K + number) * K + offset) * K modulo 2^64, where K is 0x9e3779b97f4a7c15 and offset is
-// where the part starts, or 0 for a block of version 4. The manifest has the root's, the root those of the partitions, and a
-// partition those of its blocks. Intact bytes from another offset, table or cluster therefore fail.
+// where the part starts, or 0 for a block of version 4. The manifest has the root's, the root those of the
+// partitions, and a partition those of its blocks. Intact bytes from another offset, table or cluster fail.
 //
 // Every block ends with one byte, 0 for raw, 1 for a zstd frame or 2 for package lzpack, and the located checksum
 // of all before it. Content is compressed if that saves an eighth of it, unless it is mostly request rows. In

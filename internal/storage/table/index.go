@@ -176,7 +176,8 @@ func (x *Index) followsCollection(index int, key *row.Key) bool {
 	}
 	_, isPreviousHot := x.readEntry(index - 1)
 	previous := x.GetLastKey(index - 1)
-	return isPreviousHot && bytes.Equal(previous.Collection, key.Collection) && bytes.Equal(previous.Account, key.Account)
+	return isPreviousHot && bytes.Equal(previous.Collection, key.Collection) &&
+		bytes.Equal(previous.Account, key.Account)
 }
 
 // prefetchEntries precedes a Search for a key of account.

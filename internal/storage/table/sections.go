@@ -16,7 +16,7 @@ const (
 	MaxHotRecordCount = record.DefaultPageLimit + 1
 	// maxHotBytes bounds the hot rows of one collection, which include its tombstones.
 	maxHotBytes = 128 << 10
-	// minColdRecordCount keeps a collection whole if fewer records would be cold, since they would cost two more blocks.
+	// minColdRecordCount keeps a collection whole unless more records would be cold, which cost two more blocks.
 	minColdRecordCount = 16
 )
 

@@ -89,7 +89,9 @@ type sender struct {
 
 func (l *Load) newSender(t *traffic, results *recorder) *sender {
 	accountCount := l.config.Shape.CountAccounts()
-	s := &sender{l, t, results, rand.New(rand.NewPCG(rand.Uint64(), 0)), bench.NewZipfSampler(accountCount, zipfExponent)}
+	s := &sender{
+		l, t, results, rand.New(rand.NewPCG(rand.Uint64(), 0)), bench.NewZipfSampler(accountCount, zipfExponent),
+	}
 	if t.isUniform {
 		s.drawAccount = func(random *rand.Rand) uint32 { return random.Uint32N(uint32(accountCount)) }
 	}

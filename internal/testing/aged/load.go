@@ -79,7 +79,9 @@ func NewLoad(ctx context.Context, config Config) (*Load, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Load{config: config, firstKeyUs: time.Now().UnixMicro(), hotPageAccountIndex: findHotPageAccount(config.Shape)}
+	l := &Load{
+		config: config, firstKeyUs: time.Now().UnixMicro(), hotPageAccountIndex: findHotPageAccount(config.Shape),
+	}
 	l.verified = newVerifiedRecords(config.Shape.CountAccounts())
 	l.latestKeyUs.Store(l.firstKeyUs)
 	for range hotCollectionCount + config.Shape.CountShards() {

@@ -72,7 +72,7 @@ func (p *PhaseResult) getP99Ms(group string) float64 {
 	return p.recorder.total.getGroup(group).getPercentileMs(99)
 }
 
-// MeetsTarget reports whether no call failed, and the reads, the writes and the ordinary accounts had a p99 under 20 ms.
+// MeetsTarget reports whether no call failed, and reads, writes and the ordinary accounts had a p99 under 20 ms.
 func (p *PhaseResult) MeetsTarget() bool {
 	return p.recorder.total.countCalls() > 0 && p.recorder.total.countFailures() == 0 &&
 		max(p.getP99Ms(groupReads), p.getP99Ms(groupWrites), p.getP99Ms(groupOrdinary)) <

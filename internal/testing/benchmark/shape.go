@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -20,6 +21,8 @@ const (
 	maxP99Ms = 20
 	// shapeNode is killed, and replaced.
 	shapeNode = 2
+	// shapeShardsPerNode is the default, with which a shard has several runs of full tables.
+	shapeShardsPerNode = 16
 )
 
 // Shape measures a cluster whose disks hold a part of its tables. It has few accounts, but each has the records of
@@ -30,7 +33,7 @@ const (
 //   - replace: That node, killed now unless it was before, starts with an empty disk and takes its share of the shards.
 //   - double: As many nodes join as there are, and take their shares.
 type Shape struct {
-	Cluster testcluster.Options `kong:"embed,group=Cluster,set='memory_limit=256MiB',set='gets_per_node=92',set='shards=96'"`
+	Cluster testcluster.Options `kong:"embed,group=Cluster,set='memory_limit=256MiB',set='gets_per_node=92'"`
 	Data    dataset.Source      `kong:"embed,group='Aged data',set='accounts_per_node=1000',set='records=4000'"`
 	Load    aged.Options        `embed:"" group:"Load"`
 
@@ -47,6 +50,7 @@ func (m *Shape) Measure(ctx context.Context, output io.Writer) (verdict.Result, 
 	if isPositive := m.DiskShare > 0; !isPositive {
 		return verdict.Result{}, fmt.Errorf("--disk-share is %v, expected a positive number", m.DiskShare)
 	}
+	m.Cluster.ShardCount = cmp.Or(m.Cluster.ShardCount, shapeShardsPerNode*m.Cluster.NodeCount)
 	setup := testcluster.Setup{
 		Name: "shape", Output: output, Data: &m.Data, CacheShare: m.DiskShare, BucketBinary: m.StandIn,
 		SpareNodeCount: m.Cluster.NodeCount,

@@ -63,7 +63,8 @@ func (n *cachedNode) requireSuccess(err error) {
 }
 
 func newCachedNode(b *testing.B, objects bucket.Store, nodeIndex int) *cachedNode {
-	shape := Accounts{AccountsPerNode: *hitRateAccountCount, Records: *hitRateRecordCount}.GetShape(6, *hitRateShardCount)
+	accounts := Accounts{AccountsPerNode: *hitRateAccountCount, Records: *hitRateRecordCount}
+	shape := accounts.GetShape(6, *hitRateShardCount)
 	n := &cachedNode{
 		B: b, store: countingStore{Store: objects}, shape: shape, manifests: map[int]*manifest.Manifest{},
 		drawAccount: bench.NewZipfSampler(shape.CountAccounts(), 0.99),
