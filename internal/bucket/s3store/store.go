@@ -201,28 +201,19 @@ func (s *Store) putObject(
 func (s *Store) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, error) {
 	var objects []bucket.ObjectInfo
 	var token *string
-	send := func(ctx context.Context, _ *progress) (*s3.ListObjectsV2Output, error) {
-		page, err := s.sdk.Load().ListObjectsV2(ctx, &s3.ListObjectsV2Input{
-			Bucket: &s.bucketName, Prefix: new(s.prefix + prefix), ContinuationToken: token,
-		})
-		return page, s.classifyError(err, 1)
-	}
-	pageCall := call[*s3.ListObjectsV2Output]{s.writeLane, 1, &s.counters.list, send}
+	send := func(ctx context.Context, _ *progress) (listPage, error) { return s.getListPage(ctx, prefix, token) }
+	pageCall := call[listPage]{s.writeLane, 1, &s.counters.list, send}
 	for {
-		page, err := runStep(ctx, token == nil, func() (*s3.ListObjectsV2Output, error) {
-			return run(ctx, s, pageCall)
-		})
+		page, err := runStep(ctx, token == nil, func() (listPage, error) { return run(ctx, s, pageCall) })
 		if err != nil {
 			return nil, err
 		}
-		for _, listed := range page.Contents {
-			key := strings.TrimPrefix(aws.ToString(listed.Key), s.prefix)
-			if len(objects) > 0 && key <= objects[len(objects)-1].Key {
-				return nil, s.recordViolation("lists key %q out of order", key)
+		for _, object := range page.objects {
+			object.Key = strings.TrimPrefix(object.Key, s.prefix)
+			if len(objects) > 0 && object.Key <= objects[len(objects)-1].Key {
+				return nil, s.recordViolation("lists key %q out of order", object.Key)
 			}
-			objects = append(objects, bucket.ObjectInfo{
-				Key: key, SizeBytes: aws.ToInt64(listed.Size), ETag: quoteETag(listed.ETag),
-			})
+			objects = append(objects, object)
 		}
 		// Only IsTruncated marks the end: a page may be short or empty. The SDK accepts an empty
 		// response body as a page without it.
