@@ -1,6 +1,9 @@
 package storage
 
-import "cmp"
+import (
+	"cmp"
+	"fmt"
+)
 
 // GetBufferReservation returns the memory that an engine needs beside its memtables, for the tables that
 // it writes, merges, downloads and reads.
@@ -21,5 +24,19 @@ func (e *Engine) CountExcessBufferBytes() int64 {
 	readBytes := min(e.reads.GetBufferBytes(), e.config.getReadLimit(), reservedBytes)
 	usedBytes := e.pipelines.CheckpointWindow.GetUsedBytes() + e.pipelines.CompactionWindow.GetUsedBytes() + readBytes +
 		e.warming.sumDownloadBytes() + e.warming.writeBytes + e.changelog.GetBufferBytes()
-	return max(usedBytes-reservedBytes, 0)
+	return max(usedBytes-reservedBytes, 0) + min(e.config.Cache.GetExcessBytes(), e.getMaxCatalogExcess())
+}
+
+// getMaxCatalogExcess bounds what the cache's catalog takes from the logs. No checkpoint frees it, so it must not stop
+// writes.
+func (e *Engine) getMaxCatalogExcess() int64 { return e.config.MemtableLimitBytes / 2 }
+
+// checkCatalogMemory returns an error if the node has more tables than its memory has room to describe.
+func (e *Engine) checkCatalogMemory() error {
+	excessBytes := e.config.Cache.GetExcessBytes() - e.getMaxCatalogExcess()
+	if excessBytes <= 0 {
+		return nil
+	}
+	return fmt.Errorf("the descriptions of the node's tables take %d bytes more than its memory has room for; "+
+		"raise --memory-limit or add nodes", excessBytes)
 }

@@ -18,16 +18,12 @@ import (
 // listReplacedTables returns the tables of previous and of the finished jobs that next does not name. A
 // job has such a table if the history that it has rewritten has expired meanwhile.
 func listReplacedTables(jobs []*job, previous, next *manifest.Manifest) (ids []table.ID) {
-	tables, live := slices.Collect(previous.AllTables()), next.CollectTableIDs()
 	for _, j := range jobs {
-		tables = append(tables, j.ListTables()...)
-	}
-	for _, info := range tables {
-		if !live[info.ID] {
+		for _, info := range j.ListTables() {
 			ids = append(ids, info.ID)
 		}
 	}
-	return ids
+	return append(next.ListDropped(previous), next.SelectUnnamed(ids)...)
 }
 
 // pinnedTable is garbage that an export still reads.
@@ -215,9 +211,9 @@ func (s *Shard) deleteOrphans(ids []table.ID) {
 // selectOrphans returns the candidates that no manifest can name once this ownership has written one.
 // Every later manifest adds only tables that are uncommitted here, or that belong to a higher epoch.
 func (s *Shard) selectOrphans(candidates []table.ID) []table.ID {
-	known := s.manifest.CollectTableIDs()
+	known := map[table.ID]bool{}
 	for _, uncommitted := range s.commits.uncommitted {
 		known[uncommitted.id] = true
 	}
-	return slices.DeleteFunc(candidates, func(id table.ID) bool { return known[id] })
+	return s.manifest.SelectUnnamed(slices.DeleteFunc(candidates, func(id table.ID) bool { return known[id] }))
 }

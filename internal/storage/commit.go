@@ -94,7 +94,7 @@ func (s *Shard) maybeCommit() {
 			next.ErasedIndex = next.Checkpoint.Position.Index
 		}
 		state.baseSequence = previous.Sequence
-		s.startSwap(applied, previous, &next)
+		s.startCommit(applied, previous, &next)
 	}
 	for _, j := range rejected {
 		s.abandonJob(j)
@@ -117,13 +117,13 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 		var current *manifest.Manifest
 		if isConflict {
-			current, err = manifest.Decode(next.Shard, conflict.Current)
+			current, err = manifest.LoadFrom(ctx, client, next.Shard, conflict.Current, previous)
 			if err == nil {
 				err = integrity.CheckOrigin(ctx, client, current, next.ClusterID, next.Epoch)
 			}
 		}
 		return func() {
-			for _, j := range jobs {
+			for _, j := range s.appendListUpload(jobs) {
 				j.mayBeCommitted = true
 			}
 			switch {
@@ -138,6 +138,7 @@ func (s *Shard) startSwap(jobs []*job, previous, next *manifest.Manifest) {
 				next.ETag = etag
 				s.finishCommit(jobs, previous, next, replaced)
 			}
+			s.endListUpload()
 			s.commits.isRunning = false
 			s.maybeCommit()
 			s.schedule(e.executor.Now())
@@ -164,6 +165,7 @@ func describeChange(jobs []*job, previous *manifest.Manifest) manifest.Change {
 func (s *Shard) rejectCommit(jobs []*job, err error) {
 	state := &s.commits
 	s.engine.stats.InvalidManifestCount++
+	s.endListUpload()
 	if len(jobs) == 1 {
 		jobs[0].Err = err
 	}
@@ -182,7 +184,7 @@ func (s *Shard) finishCommit(jobs []*job, previous, next *manifest.Manifest, rep
 	}
 	s.deleteTables(replaced, erasure.GetRewrittenIndex(previous, previous.ComputeTotals()))
 	releaseLimits(jobs...)
-	for _, j := range jobs {
+	for _, j := range s.appendListUpload(jobs) {
 		s.releaseTables(j)
 		j.finish(nil)
 	}
@@ -203,19 +205,25 @@ func (s *Shard) resolveConflict(jobs []*job, previous, current *manifest.Manifes
 		s.commits.retryAt = s.loads.retryAt
 		return
 	}
-	live := current.CollectTableIDs()
-	for _, j := range jobs {
-		j.mayBeCommitted = !current.IsSuccessorOf(previous) ||
-			slices.ContainsFunc(j.ListTables(), func(info *table.Info) bool { return live[info.ID] })
+	for _, j := range s.appendListUpload(jobs) {
+		ids := s.listTablesOf(j)
+		j.mayBeCommitted = !current.IsSuccessorOf(previous) || len(current.SelectUnnamed(ids)) < len(ids)
 	}
 }
 
-// releaseTables returns the tables of j, which no later swap will add.
-func (s *Shard) releaseTables(j *job) (ids []table.ID) {
-	s.commits.uncommitted = slices.DeleteFunc(s.commits.uncommitted, func(candidate uncommittedTable) bool {
+func (s *Shard) listTablesOf(j *job) (ids []table.ID) {
+	for _, candidate := range s.commits.uncommitted {
 		if candidate.job == j {
 			ids = append(ids, candidate.id)
 		}
+	}
+	return ids
+}
+
+// releaseTables returns the tables of j, which no later swap will add.
+func (s *Shard) releaseTables(j *job) []table.ID {
+	ids := s.listTablesOf(j)
+	s.commits.uncommitted = slices.DeleteFunc(s.commits.uncommitted, func(candidate uncommittedTable) bool {
 		return candidate.job == j
 	})
 	return ids

@@ -57,6 +57,8 @@ type Config struct {
 	TableBytes int
 	// MergeRangeBytes is about the most input between two commits of a merge. The default is 64 tables.
 	MergeRangeBytes int64
+	// MinListedTableCount tables of large runs move from the manifest to its table list. The default is 256.
+	MinListedTableCount int
 	// CompactionPolicy defaults to compaction.DefaultPolicy.
 	CompactionPolicy compaction.Policy
 	// BackgroundParallelism is the number of tables that are sorted or encoded at once. The default is 2.
@@ -81,6 +83,7 @@ func (c Config) withDefaults() Config {
 	c.BlockBytes = cmp.Or(c.BlockBytes, 32<<10)
 	c.TableBytes = cmp.Or(c.TableBytes, int(min(max(c.MemtableLimitBytes/12, 1<<20), 64<<20)))
 	c.MergeRangeBytes = cmp.Or(c.MergeRangeBytes, 64*int64(c.TableBytes))
+	c.MinListedTableCount = cmp.Or(c.MinListedTableCount, 256)
 	c.CompactionPolicy = cmp.Or(c.CompactionPolicy, compaction.DefaultPolicy)
 	c.BackgroundParallelism = cmp.Or(c.BackgroundParallelism, 2)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/erasure"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -85,10 +86,11 @@ func (s *Shard) describeCheckFailure(err error) *record.Error {
 }
 
 func (s *Shard) checkUnknownTables(done func(areAllKnown bool, failure *record.Error)) {
-	e, known := s.engine, map[table.ID]bool{}
-	s.addKnownTables(known)
+	e, known, m := s.engine, map[table.ID]bool{}, s.manifest
+	s.addUnnamedTables(known)
 	e.executor.Spawn(func(ctx context.Context) func() {
 		objects, err := e.client.WithMaxAttempts(1).List(ctx, table.GetKeyPrefix(s.id))
+		unnamed := integrity.AuditTables(m, objects, ^record.Epoch(0)).Unreferenced
 		return func() {
 			if s.failure != nil {
 				err = s.failure
@@ -97,26 +99,18 @@ func (s *Shard) checkUnknownTables(done func(areAllKnown bool, failure *record.E
 				done(false, s.describeCheckFailure(err))
 				return
 			}
-			s.addKnownTables(known)
-			areAllKnown := true
-			for _, object := range objects {
-				id, isTable := table.ParseObjectKey(object.Key)
-				if isTable && !known[id] {
-					areAllKnown, s.collection.isNeeded, s.collection.dueAt = false, true, 0
-				}
+			s.addUnnamedTables(known)
+			unknown := s.manifest.SelectUnnamed(slices.DeleteFunc(unnamed, func(id table.ID) bool { return known[id] }))
+			if len(unknown) > 0 {
+				s.collection.isNeeded, s.collection.dueAt = true, 0
 			}
-			done(areAllKnown, nil)
+			done(len(unknown) == 0, nil)
 		}
 	})
 }
 
-// addKnownTables adds the tables that GetErasedIndex accounts for. That excludes orphans.
-func (s *Shard) addKnownTables(known map[table.ID]bool) {
-	if s.manifest != nil {
-		for info := range s.manifest.AllTables() {
-			known[info.ID] = true
-		}
-	}
+// addUnnamedTables adds the tables beside the manifest's that GetErasedIndex accounts for. That excludes orphans.
+func (s *Shard) addUnnamedTables(known map[table.ID]bool) {
 	for _, id := range s.listUncommittedTables() {
 		known[id] = true
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -234,7 +235,7 @@ func (e *Engine) ListFailures() (failures []status.Failure) {
 	for _, s := range e.shards {
 		failures = s.appendFailures(failures)
 	}
-	if err := e.config.Cache.GetDiskError(); err != nil {
+	if err := cmp.Or(e.config.Cache.GetDiskError(), e.checkCatalogMemory()); err != nil {
 		failures = append(failures, status.NewFailure(status.JobDiskCache, status.NoShard, err, false))
 	}
 	if err := e.garbage.GetStats().Err; err != nil {

@@ -224,9 +224,9 @@ func (e *Engine) maybeLoadFollowedManifest(f *followedShard, now time.Duration) 
 func (e *Engine) loadFollowedManifest(f *followedShard) {
 	f.isLoading, f.unconfirmedAt = true, cmp.Or(f.unconfirmedAt, e.executor.Now())
 	e.warming.loadCount++
-	id, known := f.ID, manifestVersion{f.Checkpoint, f.hintedSequence}
+	id, known, previous := f.ID, manifestVersion{f.Checkpoint, f.hintedSequence}, f.manifest
 	e.executor.Spawn(func(ctx context.Context) func() {
-		m, err := manifest.Load(ctx, e.client.WithMaxAttempts(maxAttemptCount), id)
+		m, err := manifest.Reload(ctx, e.client.WithMaxAttempts(maxAttemptCount), id, previous)
 		var totals manifest.Totals
 		if err == nil {
 			totals = m.ComputeTotals()

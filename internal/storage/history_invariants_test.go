@@ -44,7 +44,7 @@ func (a *historyAuditor) checkManifest(key string, data []byte, expectedETag str
 	if key != manifest.GetObjectKey(0) || a.getObject(key).ETag != expectedETag {
 		return
 	}
-	m, err := manifest.Decode(0, bucket.Object{Data: data})
+	m, err := a.decodeManifest(bucket.Object{Data: data})
 	a.expectSuccess(err)
 	source := reader.NewSource(a.tb.Context(), a.getAuditClient(), nil, nil)
 	erased := collectLastDeletions(a.log[:m.ErasedIndex])

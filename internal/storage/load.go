@@ -93,8 +93,12 @@ func (s *Shard) maybeLoadManifest() {
 	state.isRunning, state.waiters, state.nextWaiters = true, state.nextWaiters, nil
 	e.manifestLoadCount++
 	client, id, epoch, known := e.client.WithMaxAttempts(maxAttemptCount), s.id, s.epoch, s.manifest
+	listed := known
+	if f := e.findFollowedShard(id); f != nil && known == nil {
+		listed = f.manifest
+	}
 	e.executor.Spawn(func(ctx context.Context) func() {
-		loaded, err := manifest.Load(ctx, client, id)
+		loaded, err := manifest.Reload(ctx, client, id, listed)
 		if err == nil {
 			err = integrity.CheckOrigin(ctx, client, loaded, e.config.ClusterID, epoch)
 		}
@@ -205,7 +209,7 @@ func (s *Shard) setManifest(next *manifest.Manifest) {
 // replaced, so that the caller may start again.
 func (s *Shard) resolveMissingTable(id table.ID, done func(*record.Error)) {
 	s.reloadManifest(func(failure *record.Error) {
-		if failure == nil && s.failure == nil && s.manifest.CollectTableIDs()[id] {
+		if failure == nil && s.failure == nil && len(s.manifest.SelectUnnamed([]table.ID{id})) == 0 {
 			failure = s.describeFailure(record.NewCorruptionError(id.ObjectKey(), bucket.ErrNotFound))
 		}
 		done(failure)
@@ -221,9 +225,5 @@ func (e *Engine) newBackgroundSource(ctx context.Context, priority bucket.Priori
 // ReadCheckpoint returns the checkpoint in a shard's manifest, or zero if the shard has never had one.
 // A manifest that violates constraint gives a *record.Error with CodeDataCorrupt. It is task code.
 func (e *Engine) ReadCheckpoint(ctx context.Context, constraint integrity.Constraint) (record.Checkpoint, error) {
-	m, err := integrity.ReadManifest(ctx, e.client, e.config.ClusterID, constraint)
-	if err != nil {
-		return record.Checkpoint{}, err
-	}
-	return m.Checkpoint, nil
+	return integrity.ReadCheckpoint(ctx, e.client, e.config.ClusterID, constraint)
 }

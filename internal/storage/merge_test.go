@@ -11,12 +11,13 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 const longMergeKeyCount = 2000
 
 func (f *fixture) loadManifest() *manifest.Manifest {
-	m, err := manifest.Decode(0, f.getObject(manifest.GetObjectKey(0)))
+	m, err := f.decodeManifest(f.getObject(manifest.GetObjectKey(0)))
 	if err != nil {
 		f.tb.Fatal(err)
 	}
@@ -67,7 +68,10 @@ func (f *fixture) finishLongMerge() {
 
 func TestNextOwnerContinuesMerge(t *testing.T) {
 	f, _ := startLongMerge(t, storage.Config{})
-	written := f.listTables()
+	written := slices.DeleteFunc(f.listTables(), func(key string) bool {
+		id, _ := table.ParseObjectKey(key)
+		return id.IsList()
+	})
 	f.advance(time.Minute)
 	if len(f.loadManifest().Merges) != 1 {
 		t.Fatal("the merge has ended before the takeover")

@@ -66,6 +66,8 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 		MergeRangeBytes:  pick[int64](random, 0, 8000),
 		HistoryRetention: pick(random, 0, 5*time.Second, 20*time.Second, 24*time.Hour),
 		CompactionPolicy: pick(random, compaction.DefaultPolicy, compaction.Policy{GrowthFactor: 1.3, MaxRunCount: 3}),
+
+		MinListedTableCount: [...]int{2, 16}[seed%2],
 	})
 	if seed%3 == 2 {
 		// Each node has a cache of its own.
@@ -87,8 +89,8 @@ func (r *modelRun) checkManifestWrite(key string, data []byte, expectedETag stri
 	if key != manifest.GetObjectKey(0) || current.ETag != expectedETag {
 		return
 	}
-	previous, _ := manifest.Decode(0, current)
-	next, err := manifest.Decode(0, bucket.Object{Data: data})
+	previous, _ := r.decodeManifest(current)
+	next, err := r.decodeManifest(bucket.Object{Data: data})
 	if err != nil || next.Epoch < previous.Epoch || previous.Checkpoint.Position.IsAfter(next.Checkpoint.Position) ||
 		next.Checkpoint.Position.Index > uint64(r.durableIndex) {
 		r.tb.Fatalf("manifest %+v (%v) replaces %+v at the durable index %d", next, err, previous, r.durableIndex)
@@ -351,7 +353,7 @@ func (r *modelRun) checkQuiescence() {
 		r.tb.Fatalf("the tables gave %d rows and %v, which differ from the model's %d",
 			len(actual.Rows), err, len(expected.Rows))
 	}
-	m, _ := manifest.Decode(0, r.getObject(manifest.GetObjectKey(0)))
+	m, _ := r.decodeManifest(r.getObject(manifest.GetObjectKey(0)))
 	for info := range m.Tables() {
 		for _, account := range r.listAccountRows(info) {
 			if _, isPresent := r.getState()[string(account.Account)]; !isPresent {

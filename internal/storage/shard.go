@@ -62,6 +62,7 @@ type Shard struct {
 
 	loads       loadState
 	commits     commitState
+	tableList   tableListState
 	checkpoints checkpointState
 	compactions compactionState
 	collection  collectionState
@@ -293,6 +294,7 @@ func (s *Shard) schedule(now time.Duration) {
 		s.maybeStartCheckpoint(now)
 		s.maybeCompact(now)
 		s.maybeExpireHistory()
+		s.maybeCheckTableList(now)
 	}
 	s.maybeCollectOrphans(now)
 	s.advanceErasedIndex()

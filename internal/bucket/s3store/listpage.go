@@ -37,7 +37,9 @@ func (s *Store) getListPage(ctx context.Context, prefix string, token *string) (
 	})
 	page.ListObjectsV2Output, err = s.sdk.Load().ListObjectsV2(ctx,
 		&s3.ListObjectsV2Input{Bucket: &s.bucketName, Prefix: new(s.prefix + prefix), ContinuationToken: token},
-		s3.WithAPIOptions(func(stack *middleware.Stack) error { return stack.Deserialize.Add(extract, middleware.After) }))
+		s3.WithAPIOptions(func(stack *middleware.Stack) error {
+			return stack.Deserialize.Add(extract, middleware.After)
+		}))
 	if err != nil {
 		return page, s.classifyError(err, 1)
 	}

@@ -27,7 +27,8 @@ func decodeEntries(document []byte) (objects []bucket.ObjectInfo, _ error) {
 	}
 	err := xml.Unmarshal(document, &page)
 	for _, entry := range page.Contents {
-		objects = append(objects, bucket.ObjectInfo{Key: entry.Key, SizeBytes: entry.Size, ETag: quoteETag(&entry.ETag)})
+		etag := quoteETag(&entry.ETag)
+		objects = append(objects, bucket.ObjectInfo{Key: entry.Key, SizeBytes: entry.Size, ETag: etag})
 	}
 	return objects, err
 }
@@ -61,7 +62,8 @@ func FuzzExtractEntries(f *testing.F) {
 	f.Fuzz(func(t *testing.T, inside string) {
 		document := createListDocument("<Contents>" + inside + "</Contents>")
 		extracted, _ := extractEntries(document)
-		if expected, err := decodeEntries(document); err == nil && extracted != nil && !slices.Equal(extracted, expected) {
+		expected, err := decodeEntries(document)
+		if err == nil && extracted != nil && !slices.Equal(extracted, expected) {
 			t.Errorf("extracted %v, expected %v", extracted, expected)
 		}
 	})

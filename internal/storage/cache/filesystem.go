@@ -10,6 +10,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -46,26 +47,45 @@ const (
 	// The cache keeps open a quarter of the files that the process may, but at most maxOpenCount.
 	openDivisor  = 4
 	maxOpenCount = 1 << 16
+	// stripeOpenCount is about the number of open files in a fileStripe.
+	stripeOpenCount = 256
 	// parallelScanCount files are opened at once at a start, when each inode is a read of the disk.
 	parallelScanCount = 32
 )
 
 // directory is the FileSystem of a real process. It keeps files open, because the event loop cannot open one.
 type directory struct {
-	path         string
-	maxOpenCount int
-
-	// namesMutex orders opening and unlinking, so that no removed file stays open.
-	namesMutex sync.Mutex
+	path string
 	// files maps a name to its *os.File. A load takes no lock.
-	files     sync.Map
-	openCount int
+	files sync.Map
+	// A node can have far more files than descriptors, so that many reads open one. Only those in one stripe wait for
+	// each other.
+	stripes                []fileStripe
+	maxOpenCountEachStripe int
+}
+
+// fileStripe has the open files whose names hash to it.
+type fileStripe struct {
+	// mutex orders opening and unlinking, so that no removed file stays open.
+	mutex sync.Mutex
+	// names has the oldest first.
+	names []string
 }
 
 func newDirectory(path string) *directory {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // After a failure, one file stays open.
-	return &directory{path: path, maxOpenCount: int(GetMaxOpenFileCount(int64(min(limit.Cur, math.MaxInt32))))}
+	openCount := max(int(GetMaxOpenFileCount(int64(min(limit.Cur, math.MaxInt32)))), 1)
+	stripeCount := max(openCount/stripeOpenCount, 1)
+	return &directory{
+		path: path, stripes: make([]fileStripe, stripeCount), maxOpenCountEachStripe: openCount / stripeCount,
+	}
+}
+
+func (d *directory) lockStripe(name string) *fileStripe {
+	stripe := &d.stripes[selectSlot(xxhash.Sum64String(name), len(d.stripes))]
+	stripe.mutex.Lock()
+	return stripe
 }
 
 // GetMaxOpenFileCount returns how many of a process's descriptorLimit files a Cache keeps open.
@@ -75,9 +95,15 @@ func GetMaxOpenFileCount(descriptorLimit int64) int64 {
 
 // GetFreeBytes also notices that an operator has deleted the directory or its files.
 func (d *directory) GetFreeBytes() (int64, error) {
-	d.namesMutex.Lock()
-	d.closeFilesWhile(func(name string) bool { return unix.Access(filepath.Join(d.path, name), unix.F_OK) != nil })
-	d.namesMutex.Unlock()
+	for key := range d.files.Range {
+		name := key.(string)
+		if unix.Access(filepath.Join(d.path, name), unix.F_OK) == nil {
+			break
+		}
+		stripe := d.lockStripe(name)
+		d.closeFile(stripe, name)
+		stripe.mutex.Unlock()
+	}
 	var stat unix.Statfs_t
 	if err := errors.Join(os.MkdirAll(d.path, 0o700), unix.Statfs(d.path, &stat)); err != nil {
 		return 0, err
@@ -133,22 +159,13 @@ func (d *directory) findOpenFile(name string) *os.File {
 	return file
 }
 
-// closeFile requires namesMutex.
-func (d *directory) closeFile(name string) {
+// closeFile requires the mutex of stripe.
+func (d *directory) closeFile(stripe *fileStripe, name string) {
 	if file := d.findOpenFile(name); file != nil {
 		d.files.Delete(name)
-		d.openCount--
+		index := slices.Index(stripe.names, name)
+		stripe.names = slices.Delete(stripe.names, index, index+1)
 		_ = file.Close() // A lost write fails the checksum of its next read.
-	}
-}
-
-// closeFilesWhile closes files in an arbitrary order. It requires namesMutex.
-func (d *directory) closeFilesWhile(shouldClose func(name string) bool) {
-	for name := range d.files.Range {
-		if !shouldClose(name.(string)) {
-			return
-		}
-		d.closeFile(name.(string))
 	}
 }
 
@@ -156,12 +173,14 @@ func (d *directory) openFile(name string, flags int) (*os.File, error) {
 	if file := d.findOpenFile(name); file != nil {
 		return file, nil
 	}
-	d.namesMutex.Lock()
-	defer d.namesMutex.Unlock()
+	stripe := d.lockStripe(name)
+	defer stripe.mutex.Unlock()
 	if file := d.findOpenFile(name); file != nil {
 		return file, nil
 	}
-	d.closeFilesWhile(func(string) bool { return d.openCount >= d.maxOpenCount })
+	if len(stripe.names) == d.maxOpenCountEachStripe {
+		d.closeFile(stripe, stripe.names[0])
+	}
 	file, err := os.OpenFile(filepath.Join(d.path, name), flags|os.O_RDWR|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
@@ -169,7 +188,7 @@ func (d *directory) openFile(name string, flags int) (*os.File, error) {
 	// The kernel's read-ahead would spend the disk and the page cache on other accounts' records.
 	_ = controlFile(file, func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) })
 	d.files.Store(name, file)
-	d.openCount++
+	stripe.names = append(stripe.names, name)
 	return file, nil
 }
 
@@ -246,9 +265,9 @@ func (d *directory) PunchHole(name string, offset, sizeBytes int64) error {
 }
 
 func (d *directory) Remove(name string) error {
-	d.namesMutex.Lock()
-	defer d.namesMutex.Unlock()
-	d.closeFile(name)
+	stripe := d.lockStripe(name)
+	defer stripe.mutex.Unlock()
+	d.closeFile(stripe, name)
 	if err := os.Remove(filepath.Join(d.path, name)); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}

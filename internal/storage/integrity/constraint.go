@@ -69,7 +69,7 @@ func (a *AbsentBounds) checkManifest(m *manifest.Manifest) error {
 // IsShardEmpty reports whether a shard is known to have neither a manifest nor a table. That replaces the listing of a
 // later ReadManifest, because the log of a later table is either still in the streams or below their floor.
 func IsShardEmpty(ctx context.Context, client bucket.Client, shard record.ShardID) (isEmpty, hasManifest bool) {
-	if m, err := manifest.Load(ctx, client, shard); err != nil || m.Sequence > 0 {
+	if m, err := manifest.LoadHeader(ctx, client, shard); err != nil || m.Sequence > 0 {
 		return false, err == nil
 	}
 	objects, err := client.List(ctx, table.GetKeyPrefix(shard))
@@ -80,7 +80,29 @@ func IsShardEmpty(ctx context.Context, client bucket.Client, shard record.ShardI
 func ReadManifest(
 	ctx context.Context, client bucket.Client, clusterID string, constraint Constraint,
 ) (*manifest.Manifest, error) {
-	m, err := manifest.Load(ctx, client, constraint.Shard)
+	return readManifest(ctx, client, clusterID, constraint, manifest.Load)
+}
+
+// ReadCheckpoint is ReadManifest without the GET of a table list, unless the checks need the tables.
+func ReadCheckpoint(
+	ctx context.Context, client bucket.Client, clusterID string, constraint Constraint,
+) (record.Checkpoint, error) {
+	load := manifest.LoadHeader
+	if constraint.Floor.IsPartial {
+		load = manifest.Load
+	}
+	m, err := readManifest(ctx, client, clusterID, constraint, load)
+	if err != nil {
+		return record.Checkpoint{}, err
+	}
+	return m.Checkpoint, nil
+}
+
+func readManifest(
+	ctx context.Context, client bucket.Client, clusterID string, constraint Constraint,
+	load func(context.Context, bucket.Client, record.ShardID) (*manifest.Manifest, error),
+) (*manifest.Manifest, error) {
+	m, err := load(ctx, client, constraint.Shard)
 	if err != nil {
 		return nil, err
 	}
@@ -93,8 +115,8 @@ func ReadManifest(
 	})
 	if record.IsCorruption(err) {
 		// The listing contradicts the manifest only if no owner has replaced that meanwhile.
-		if later, laterErr := manifest.Load(ctx, client, m.Shard); laterErr == nil && later.ETag != m.ETag {
-			return ReadManifest(ctx, client, clusterID, constraint)
+		if later, laterErr := manifest.LoadHeader(ctx, client, m.Shard); laterErr == nil && later.ETag != m.ETag {
+			return readManifest(ctx, client, clusterID, constraint, load)
 		}
 	}
 	return m, err
@@ -164,23 +186,39 @@ type TableAudit struct {
 	Damage       []*record.Error
 	hasWrongSize bool
 	Unreferenced []table.ID
-	listing      bucket.Listing
+	// listing has the unreferenced tables, and those of another size.
+	listing bucket.Listing
 }
 
 // AuditTables ignores unreferenced tables above maxEpoch. Its damage counts only if the manifest is
 // unchanged afterwards, because another owner may have replaced the tables.
 func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch record.Epoch) *TableAudit {
-	audit, referenced := &TableAudit{manifest: m, listing: bucket.NewListing(objects)}, map[table.ID]bool{}
+	audit, unconfirmed := &TableAudit{manifest: m, listing: bucket.Listing{}}, map[table.ID]*table.Info{}
 	for info := range m.AllTables() {
-		referenced[info.ID] = true
-		if err := audit.listing.CheckObject(info.ID.ObjectKey(), info.SizeBytes()); err != nil {
-			audit.Damage = append(audit.Damage, record.NewCorruptionError(info.ID.ObjectKey(), err))
-			audit.hasWrongSize = audit.hasWrongSize || !errors.Is(err, bucket.ErrNotFound)
-		}
+		unconfirmed[info.ID] = info
 	}
 	for _, object := range objects {
-		if id, isTable := table.ParseObjectKey(object.Key); isTable && id.Epoch <= maxEpoch && !referenced[id] {
-			audit.Unreferenced = append(audit.Unreferenced, id)
+		id, isTable := table.ParseObjectKey(object.Key)
+		info := unconfirmed[id]
+		switch {
+		case !isTable || m.List != nil && id == m.List.ID:
+		case info != nil && info.SizeBytes() == object.SizeBytes:
+			delete(unconfirmed, id)
+		default:
+			audit.listing[object.Key] = object.SizeBytes
+			if info == nil && id.Epoch <= maxEpoch {
+				audit.Unreferenced = append(audit.Unreferenced, id)
+			}
+		}
+	}
+	if len(unconfirmed) == 0 {
+		return audit
+	}
+	for info := range m.AllTables() {
+		if unconfirmed[info.ID] != nil {
+			err := audit.listing.CheckObject(info.ID.ObjectKey(), info.SizeBytes())
+			audit.Damage = append(audit.Damage, record.NewCorruptionError(info.ID.ObjectKey(), err))
+			audit.hasWrongSize = audit.hasWrongSize || !errors.Is(err, bucket.ErrNotFound)
 		}
 	}
 	return audit
@@ -212,6 +250,9 @@ func (a *TableAudit) checkLogEnd(ctx context.Context, client bucket.Client, logE
 	end := record.MaxPosition(logEnd, a.manifest.Checkpoint.Position)
 	return client.Runtime.RunParallel(ctx, len(a.Unreferenced),
 		maxParallelGetCount, func(ctx context.Context, index int) error {
+			if a.Unreferenced[index].IsList() {
+				return nil
+			}
 			key := a.Unreferenced[index].ObjectKey()
 			revision, err := readRevisionBound(ctx, client, key, a.listing[key])
 			if err == nil && revision.IsAfter(end) {

@@ -33,6 +33,14 @@
 //   - The history has the runs of each checkpoint after start_index that had a write, the oldest
 //     first. Consecutive checkpoints may be merged into one interval.
 //
+// From cluster version 5 on, the tables of large runs may be in a TableList. Both objects then wrap a manifest:
+//
+//	"QMRT" 1 = list_epoch varint, list_number varint, list_size varint, list_checksum u32, manifest
+//	"QLST" 1 = epoch varint, number varint, manifest
+//
+// The list's manifest has only a shard and runs. Each of them stands in the other manifest as its first table, at the
+// start of a run or of a merge's output. list_checksum is that of the list's envelope.
+//
 // History adds two kinds of row to those of a table. The numbers in their names are big-endian.
 //
 //   - a replaced record or tombstone: (account, 0xff, name). The name is the collection, 0, the key,

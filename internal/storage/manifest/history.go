@@ -1,11 +1,9 @@
 package manifest
 
 import (
-	"iter"
 	"slices"
 	"sort"
 
-	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -58,24 +56,10 @@ func (h *History) ListTables() (tables []*table.Info) {
 }
 
 // EstimateMemoryBytes returns the size of the decoded intervals.
-func (h *History) EstimateMemoryBytes() int64 {
-	return estimateMemoryBytes(slices.Values(h.ListTables()))
-}
+func (h *History) EstimateMemoryBytes() int64 { return Run(h.ListTables()).Summarize().MemoryBytes }
 
 // EstimateMemoryBytes returns the size of the descriptions of all tables.
-func (m *Manifest) EstimateMemoryBytes() int64 { return estimateMemoryBytes(m.AllTables()) }
-
-func estimateMemoryBytes(tables iter.Seq[*table.Info]) (sizeBytes int64) {
-	// tableOverheadBytes covers a table.Info, its run and its interval.
-	const tableOverheadBytes = 400
-	for info := range tables {
-		sizeBytes += tableOverheadBytes
-		for _, key := range [...]*row.Key{&info.First, &info.Last} {
-			sizeBytes += int64(len(key.Account) + len(key.Collection) + len(key.Name))
-		}
-	}
-	return sizeBytes
-}
+func (m *Manifest) EstimateMemoryBytes() int64 { return m.summarize().MemoryBytes }
 
 // The methods below change a copy of a History, and no slice that it shares with the original.
 

@@ -2,13 +2,10 @@ package manifest
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -37,6 +34,8 @@ type Manifest struct {
 	// Merges has the unfinished merges, in the order of their runs.
 	Merges  []Merge
 	History History
+	// List, unless nil, stores the first tables of the large runs, which are complete here nevertheless.
+	List *TableList
 	// ETag is that of the stored object. It is not encoded.
 	ETag string
 }
@@ -82,12 +81,15 @@ func (m *Manifest) HasHeads() bool { return max(m.HeadsIndex, m.NextHeads.Index)
 func (m *Manifest) DropHeads() { m.Heads, m.HeadsIndex, m.NextHeads = nil, 0, NextHeads{} }
 
 // ListCurrentTables returns all tables but those that only the history has.
-func (m *Manifest) ListCurrentTables() []*table.Info {
-	tables := slices.Concat(slices.Concat(m.Runs...), m.Heads, m.NextHeads.Run)
+func (m *Manifest) ListCurrentTables() []*table.Info { return slices.Concat(m.listCurrentRuns()...) }
+
+// listCurrentRuns may return empty runs.
+func (m *Manifest) listCurrentRuns() []Run {
+	runs := slices.Concat(m.Runs, []Run{m.Heads, m.NextHeads.Run})
 	for _, merge := range m.Merges {
-		tables = append(append(tables, merge.Output.Main...), merge.Output.Overflow...)
+		runs = append(runs, merge.Output.Main, merge.Output.Overflow)
 	}
-	return tables
+	return runs
 }
 
 // AllTables iterates once over every table that the manifest names.
@@ -100,13 +102,47 @@ func (m *Manifest) AllTables() iter.Seq[*table.Info] {
 	return slices.Values(append(current, retained...))
 }
 
-// CollectTableIDs returns the set of AllTables.
+// CollectTableIDs returns the set of AllTables, and the ID of List.
 func (m *Manifest) CollectTableIDs() map[table.ID]bool {
 	ids := map[table.ID]bool{}
 	for info := range m.AllTables() {
 		ids[info.ID] = true
 	}
+	if m.List != nil {
+		ids[m.List.ID] = true
+	}
 	return ids
+}
+
+// SelectUnnamed returns those of ids that CollectTableIDs lacks, in the same slice. It reads no listed table.
+func (m *Manifest) SelectUnnamed(ids []table.ID) []table.ID {
+	if len(ids) == 0 {
+		return nil
+	}
+	isUnnamed := map[table.ID]bool{}
+	for _, id := range ids {
+		isUnnamed[id] = !m.List.hasID(id)
+	}
+	for _, run := range append(m.getRoot().listCurrentRuns(), m.History.ListTables()) {
+		for _, info := range run {
+			delete(isUnnamed, info.ID)
+		}
+	}
+	return slices.DeleteFunc(ids, func(id table.ID) bool { return !isUnnamed[id] })
+}
+
+// ListDropped returns what CollectTableIDs has for previous, and lacks for m.
+func (m *Manifest) ListDropped(previous *Manifest) (ids []table.ID) {
+	if previous.List == m.List {
+		previous = previous.getRoot()
+	}
+	for info := range previous.AllTables() {
+		ids = append(ids, info.ID)
+	}
+	if previous.List != nil {
+		ids = append(ids, previous.List.ID)
+	}
+	return m.SelectUnnamed(ids)
 }
 
 // Totals are sums over the tables of a manifest.
@@ -116,25 +152,27 @@ type Totals struct {
 	HasUnerasedDeletion bool
 }
 
-// ComputeTotals returns the sums over all tables.
-func (m *Manifest) ComputeTotals() (totals Totals) {
-	for info := range m.AllTables() {
-		totals.TableCount++
-		totals.SizeBytes += info.SizeBytes()
-		totals.RowCount += info.RowCount
-		totals.HasUnerasedDeletion = totals.HasUnerasedDeletion || info.MaxDeletionIndex > m.ErasedIndex
-	}
-	return totals
+// ComputeTotals returns the sums over all tables. The event loop may call it.
+func (m *Manifest) ComputeTotals() Totals {
+	totals := m.summarize()
+	return Totals{totals.TableCount, totals.SizeBytes, totals.RowCount, totals.MaxDeletionIndex > m.ErasedIndex}
 }
 
-// Load reads a shard's manifest. See Decode.
-func Load(ctx context.Context, client bucket.Client, shard record.ShardID) (*Manifest, error) {
-	object, err := client.Get(ctx, GetObjectKey(shard), bucket.Range{})
-	if errors.Is(err, bucket.ErrNotFound) {
-		return &Manifest{Shard: shard}, nil
+// summarize visits only the tables of the history, and of the runs that may share one with it.
+func (m *Manifest) summarize() (totals table.Totals) {
+	retained := map[table.ID]*table.Info{}
+	for _, info := range m.History.ListTables() {
+		retained[info.ID] = info
 	}
-	if err != nil {
-		return nil, err
+	for _, run := range m.listCurrentRuns() {
+		summary := run.Summarize()
+		totals.Add(summary)
+		for index := 0; index < len(run) && len(retained) > 0 && summary.MaxIndex > m.History.StartIndex; index++ {
+			delete(retained, run[index].ID)
+		}
 	}
-	return Decode(shard, object)
+	for _, info := range retained {
+		totals.Add(info.GetTotals())
+	}
+	return totals
 }

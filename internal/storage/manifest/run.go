@@ -60,7 +60,12 @@ func (r Run) isEmpty() bool { return len(r) == 0 }
 
 // search returns the index of the first table that does not end before key.
 func (r Run) search(key *row.Key) int {
-	return sort.Search(len(r), func(index int) bool { return r[index].Last.Compare(key) >= 0 })
+	candidates := row.Interval{End: len(r)}
+	if memo := r.getMemo(); memo != nil {
+		candidates = memo.FindCandidates(key.Account)
+	}
+	r = r[candidates.Start:candidates.End]
+	return candidates.Start + sort.Search(len(r), func(index int) bool { return r[index].Last.Compare(key) >= 0 })
 }
 
 // FindTable returns the table that has the row of key if the run does, and the account row of
@@ -85,11 +90,11 @@ func (r Run) FindTables(bounds *row.Range) Run {
 // SizeBytes returns the total size of the tables.
 func (r Run) SizeBytes() int64 { return r.Summarize().SizeBytes }
 
-// Summarize returns the totals of the tables. For a large run of a stored manifest it reads few of their Infos, so
+// Summarize returns the totals of the tables. For a large run of a stored manifest it reads no Info, so
 // the event loop may call it.
 func (r Run) Summarize() (totals table.Totals) {
-	if len(r) > 0 && r[0].RunPrefix != nil && r.hasPrefix(r[0].RunPrefix.Tables) {
-		totals, r = r[0].RunPrefix.Totals, r[len(r[0].RunPrefix.Tables):]
+	if memo := r.getMemo(); memo != nil {
+		return memo.Totals
 	}
 	for _, info := range r {
 		totals.Add(info.GetTotals())
@@ -97,9 +102,28 @@ func (r Run) Summarize() (totals table.Totals) {
 	return totals
 }
 
-// hasPrefix reports whether r begins with the very Infos of prefix, which must not be empty.
-func (r Run) hasPrefix(prefix Run) bool {
-	return len(prefix) <= len(r) && (&r[0] == &prefix[0] || slices.Equal(r[:len(prefix)], prefix))
+// getMemo returns nil unless r is the very slice that memoize has returned. So no edit can use an outdated memo.
+func (r Run) getMemo() *table.RunMemo {
+	if len(r) == 0 {
+		return nil
+	}
+	if memo := r[0].RunMemo; memo != nil && len(memo.Tables) == len(r) && &memo.Tables[0] == &r[0] {
+		return memo
+	}
+	return nil
+}
+
+// memoize returns a run of equal tables, which has a memo unless it is small.
+func (r Run) memoize() Run {
+	const minMemoizedCount = 8
+	// Even in a small run, an outdated memo would keep replaced tables in memory.
+	if r[0].RunMemo == nil && len(r) < minMemoizedCount || r.getMemo() != nil {
+		return r
+	}
+	first := *r[0]
+	memoized := slices.Clip(slices.Concat(Run{&first}, r[1:]))
+	first.RunMemo = table.NewRunMemo(memoized, r.Summarize())
+	return memoized
 }
 
 // Equal reports whether two runs have the same tables.

@@ -23,16 +23,37 @@ type Change struct {
 // EncodeValidated returns the stored form of m. It returns ErrInvalid unless that form decodes to a
 // consistent manifest, which change can have made.
 func (m *Manifest) EncodeValidated(change Change) ([]byte, error) {
-	data := m.Encode()
-	decoded, err := Decode(change.Previous.Shard, bucket.Object{Data: data})
+	data := m.encodeStored()
+	decoded, err := DecodeStored(change.Previous.Shard, bucket.Object{Data: data}, m, nil)
 	if err == nil {
-		err = cmp.Or(decoded.checkIndexes(), decoded.checkProgress(change.Previous), decoded.checkTables(change))
+		if m.List == change.Previous.List {
+			// The commit that added the list has checked its tables.
+			decoded, change.Previous = decoded.getRoot(), change.Previous.getRoot()
+		}
+		err = cmp.Or(m.checkList(), decoded.checkIndexes(),
+			decoded.checkProgress(change.Previous), decoded.checkTables(change))
 	}
 	if err != nil {
 		// Decode's error is not wrapped, because no stored object is damaged.
 		return nil, fmt.Errorf("%w: version %d: %s", ErrInvalid, m.Sequence, err.Error())
 	}
 	return data, nil
+}
+
+// checkList checks that the list would bring back no table that m has replaced, and repeats none.
+func (m *Manifest) checkList() error {
+	if m.List == nil {
+		return nil
+	}
+	if !m.List.isPartOf(m) {
+		return fmt.Errorf("%s has tables that begin no run", m.List.ID.ObjectKey())
+	}
+	for _, info := range m.getRoot().ListCurrentTables() {
+		if m.List.hasID(info.ID) && m.List.runs[info.ID] == nil {
+			return fmt.Errorf("%s is named twice", info.ID.ObjectKey())
+		}
+	}
+	return nil
 }
 
 // checkIndexes checks that nothing in m is beyond its checkpoint or its epoch.

@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -156,8 +157,12 @@ func (s *Shard) CollectPinnedTables() (pinned map[table.ID]bool) {
 		if pinned == nil {
 			pinned = map[table.ID]bool{}
 		}
-		for info := range held.view.Manifest.Tables() {
-			pinned[info.ID] = pinned[info.ID] || info.CoversAccount(held.account)
+		end := row.Key{Account: row.GetSuccessor(held.account)}
+		bounds := row.Range{Start: row.Key{Account: held.account}, End: end}
+		for _, run := range held.view.Manifest.Runs {
+			for _, info := range run.FindTables(&bounds) {
+				pinned[info.ID] = true
+			}
 		}
 	}
 	return pinned

@@ -3,6 +3,8 @@ package table
 import (
 	"bytes"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -20,6 +22,12 @@ type ID struct {
 // no other. Earlier releases do not add it, and no process writes that many tables.
 const FirstCheckpointNumber = 1_000_000_000_000
 
+// FirstListNumber is added to the Number of a manifest's table list, which is stored and collected like a table.
+const FirstListNumber = 2 * FirstCheckpointNumber
+
+// IsList reports whether the Number includes FirstListNumber.
+func (id ID) IsList() bool { return id.Number-FirstListNumber < FirstCheckpointNumber }
+
 // GetKeyPrefix returns the prefix of the object keys of a shard's tables.
 func GetKeyPrefix(shard record.ShardID) string { return fmt.Sprintf("shards/%d/tables/", shard) }
 
@@ -30,8 +38,16 @@ func (id ID) ObjectKey() string {
 
 // ParseObjectKey is the inverse of ID.ObjectKey.
 func ParseObjectKey(key string) (id ID, isTable bool) {
-	_, err := fmt.Sscanf(key, "shards/%d/tables/%d-%d", &id.Shard, &id.Epoch, &id.Number)
-	return id, err == nil && id.ObjectKey() == key
+	rest, isTable := strings.CutPrefix(key, "shards/")
+	shard, rest, _ := strings.Cut(rest, "/tables/")
+	epoch, number, _ := strings.Cut(rest, "-")
+	parse := func(text string, bitCount int) uint64 {
+		value, err := strconv.ParseUint(text, 10, bitCount)
+		isTable = isTable && err == nil && (text[0] != '0' || len(text) == 1)
+		return value
+	}
+	id = ID{record.ShardID(parse(shard, 32)), record.Epoch(parse(epoch, 32)), parse(number, 64)}
+	return id, isTable
 }
 
 // computeChecksum returns the checksum of data at offset in the table. It depends on the location,
@@ -74,8 +90,8 @@ type Info struct {
 	HasSections bool
 	HotBytes    int64
 
-	// RunPrefix, which is not stored, may be set in the first table of a large run. See manifest.Run.Summarize.
-	RunPrefix *RunPrefix
+	// RunMemo, which is not stored, may be set in the first table of a large run. See manifest.Run.Summarize.
+	RunMemo *RunMemo
 }
 
 // The format versions of a table.

@@ -3,7 +3,7 @@ package table
 import "github.com/wuhollow/qshard/internal/storage/row"
 
 // infoOverheadBytes covers an Info and its share of a run and an interval.
-const infoOverheadBytes = 320
+const infoOverheadBytes = 400
 
 // Totals has the sums and maximums of the Infos of some tables.
 type Totals struct {
@@ -48,8 +48,26 @@ func (i *Info) GetTotals() Totals {
 	}
 }
 
-// RunPrefix memoizes the Totals of consecutive tables. It is immutable.
-type RunPrefix struct {
+// RunMemo has the Totals and an index of a run. It is immutable.
+type RunMemo struct {
 	Tables []*Info
 	Totals
+	lastAccounts namePrefixes
+}
+
+// NewRunMemo takes the Totals of tables, which must be in the order of their keys.
+func NewRunMemo(tables []*Info, totals Totals) *RunMemo {
+	return &RunMemo{tables, totals, newNamePrefixes(func(yield func([]byte) bool) {
+		for _, info := range tables {
+			if !yield(info.Last.Account) {
+				return
+			}
+		}
+	})}
+}
+
+// FindCandidates returns the Tables that may end within account. It reads no Info, each of which would miss the
+// processor's caches. All earlier tables end before the account, and all later ones after it.
+func (m *RunMemo) FindCandidates(account []byte) row.Interval {
+	return m.lastAccounts.findCandidates(account)
 }

@@ -86,7 +86,7 @@ func createPlaceholderRuns(model *table.Info, tableCount int) (runs []manifest.R
 		var run manifest.Run
 		for precedingShare += share; number < tableCount*precedingShare/shareSum; number++ {
 			info := *model
-			info.ID.Number, info.RunPrefix = uint64(firstPlaceholderNumber+number), nil
+			info.ID.Number, info.RunMemo = uint64(firstPlaceholderNumber+number), nil
 			info.DataBytes, info.MetadataBytes = placeholderBytes-placeholderMetadataBytes, placeholderMetadataBytes
 			info.KeyBytes, info.RootBytes, info.RowCount = placeholderKeyBytes, placeholderMetadataBytes, 1<<16
 			info.MaxIndex, info.MaxDeletionIndex, info.TombstoneBytes, info.RequestBytes = 1, 0, 0, 0

@@ -46,7 +46,7 @@ var storageMutations = []mutation{
 	replace("task_caches_partly_decoded_block", "storage/reader/part.go", "p.neededBytes = 0", "").
 		withTest("storage", "TestPartlyDecodedBlockIsNotCached"),
 	disable("manifest_epoch_ignored", "storage/load.go", "loaded.Epoch > s.epoch"),
-	replace("delete_live_table", "storage/collect.go", "if !live[info.ID] {", "if len(live) >= 0 {"),
+	replace("delete_live_table", "storage/manifest/manifest.go", "return m.SelectUnnamed(ids)", "return ids"),
 	replace("delete_table_of_later_epoch", "storage/integrity/constraint.go", " && id.Epoch <= maxEpoch", ""),
 	replace("delete_uncommitted_table", "storage/collect.go", "known[uncommitted.id] = true", "_ = uncommitted"),
 	replace("delete_orphan_before_fencing",
@@ -64,7 +64,7 @@ var storageMutations = []mutation{
 		withTest("testing/sim", "TestScenarioErasurePurgesSuccessor"),
 	replace("erasure_keeps_unclaimed_files", "storage/cache/catalog.go", "!slices.Contains(uncommitted, t.id)", "false").
 		withTest("testing/sim", "TestScenarioReportedErasureCoversCacheOfFormerOwner"),
-	disable("erasure_ignores_late_table", "storage/erased.go", "isTable && !known[id]").
+	replace("erasure_ignores_late_table", "storage/erased.go", "done(len(unknown) == 0, nil)", "done(true, nil)").
 		withTest("testing/sim", "TestScenarioErasureIsNotReportedOverLatePut"),
 	replace("delete_table_of_unknown_swap", "storage/commit.go", "if !j.mayBeCommitted {", "if true {"),
 }

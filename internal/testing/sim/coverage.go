@@ -41,6 +41,8 @@ const (
 	PathCheckpoint
 	PathCompaction
 	PathTableDeletion
+	PathTableList
+	PathKeptTableList
 	PathSegmentDeletion
 	PathRelocatedLog
 	PathSilentNode
@@ -128,6 +130,8 @@ var pathNames = [PathCount]string{
 	PathServiceAfterFalseDeath: "stale owner serves after a false declaration",
 	PathCheckpoint:             "manifest swap",
 	PathCompaction:             "compaction request",
+	PathTableList:              "manifest with a table list",
+	PathKeptTableList:          "commit that keeps its table list",
 	PathTableDeletion:          "table deletion",
 	PathSegmentDeletion:        "segment deletion",
 	PathRelocatedLog:           "relocated log of an expired segment",

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -81,7 +80,7 @@ func (k *checker) observeSubmission(request *BucketRequest) {
 func (k *checker) observeReplacement(key string) {
 	if _, isDamaged := k.bucket.originals[key]; isDamaged && strings.HasSuffix(key, "/manifest") {
 		id, _ := manifest.ParseObjectKey(key)
-		stored, err := manifest.Decode(id, bucket.Object{Data: k.GetObject(key)})
+		stored, err := k.decodeManifest(id, k.GetObject(key))
 		if err == nil && stored.ClusterID != k.current.ClusterID {
 			k.failf("P4", "a node has built on %s, which belongs to cluster %q", key, stored.ClusterID)
 		}
@@ -311,7 +310,7 @@ func (k *checker) observeConfigs(s *shardHistory, previous, next *clustermap.Sha
 
 func (k *checker) observeManifest(request *BucketRequest) error {
 	id, _ := manifest.ParseObjectKey(request.Key)
-	next, err := manifest.Decode(id, bucket.Object{Data: request.Data})
+	next, err := k.decodeManifest(id, request.Data)
 	if err != nil {
 		return err
 	}
@@ -328,6 +327,7 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 			request.Process, id, previous.Epoch, tracePosition(previous.Checkpoint.Position),
 			next.Epoch, tracePosition(position))
 	}
+	k.checkTableList(request, previous, next)
 	for info := range next.Tables() {
 		if key := info.ID.ObjectKey(); k.GetObject(key) == nil && k.bucket.originals[key] == nil {
 			k.failf("P4", "%v stored a manifest that names the missing table %s", request.Process, key)

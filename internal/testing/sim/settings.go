@@ -111,6 +111,7 @@ func drawSettings(seed uint64) Settings {
 	// Few processes keep a lease after a false statement, so these seeds test the seals against running processes.
 	s.OutlivesDeclarations = seed%4 == 3
 	s.IgnoresExpiry = seed%7 == 2
+	s.Storage.MinListedTableCount = [...]int{0, 2, 5}[seed%3]
 	s.hasUnequalWeights = seed%11 == 10
 	if seed >= FirstBiasedSeed {
 		s.applyBias(random)

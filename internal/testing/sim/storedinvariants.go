@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -89,7 +88,7 @@ func (k *checker) checkRequest(request *BucketRequest) {
 	}
 	if request.Method == MethodPut && strings.HasSuffix(request.Key, "/manifest") && !p.usesCopiedBucket() {
 		id, _ := manifest.ParseObjectKey(request.Key)
-		next, err := manifest.Decode(id, bucket.Object{Data: request.Data})
+		next, err := k.decodeManifest(id, request.Data)
 		// Another owner's version may be a rolled-back one, which only a listing shows.
 		held := &p.history.shards[id]
 		held.hasAudited = held.hasAudited || err != nil || next.Sequence == 1

@@ -1,0 +1,159 @@
+package storage_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+)
+
+func (f *fixture) decodeManifest(object bucket.Object) (*manifest.Manifest, error) {
+	return manifest.DecodeStored(0, object, nil, func(key string) (bucket.Object, error) {
+		return f.bucket.objects.Get(f.tb.Context(), key, bucket.Range{})
+	})
+}
+
+func getListedAccount(index int) string { return fmt.Sprintf("account-%03d", index) }
+
+// newListedFixture stores one run of about 100 tables, and returns the key of its table list.
+func newListedFixture(t *testing.T, version clusterversion.Version) (f *fixture, listKey string) {
+	f = newFixture(t, 1, storage.Config{TableBytes: 2000, MinListedTableCount: 32, ErasureDelay: testErasureDelay})
+	f.setClusterVersion(version)
+	for index := range 100 {
+		f.fill(getListedAccount(index), 0, 2)
+	}
+	f.checkpoint()
+	f.advance(5 * time.Minute)
+	if list := f.loadManifest().List; list != nil {
+		listKey = list.ID.ObjectKey()
+	}
+	if (listKey != "") != (version >= clusterversion.V5) {
+		t.Fatalf("at cluster version %d the table list is %q", version, listKey)
+	}
+	return f, listKey
+}
+
+func (f *fixture) expectIntactShard() {
+	f.tb.Helper()
+	f.expectNoFailure()
+	_, failure := f.read(newGet(getListedAccount(70), "0000001"))
+	expectCode(f.tb, failure, record.CodeOK)
+	if report := f.verify(); len(report.Problems) > 0 || report.OrphanCount > 0 {
+		f.tb.Errorf("verify reports %+v, expected neither a problem nor an orphan", report)
+	}
+}
+
+func TestVersion4StoresNoTableListUntilItIsRaised(t *testing.T) {
+	f, _ := newListedFixture(t, clusterversion.V4)
+	f.setClusterVersion(clusterversion.V5)
+	f.fill("bob", 0, 1)
+	f.checkpoint()
+	f.advance(time.Hour)
+	if f.loadManifest().List == nil {
+		t.Error("the manifest has no table list after the upgrade")
+	}
+	f.expectIntactShard()
+}
+
+func TestCheckpointsAndTakeoversKeepTableList(t *testing.T) {
+	f, listKey := newListedFixture(t, clusterversion.V5)
+	storedBytes := 0
+	f.bucket.checkWrite = func(key string, data []byte, _ string) {
+		if key == manifest.GetObjectKey(0) || strings.HasPrefix(string(data), "QLST") {
+			storedBytes = max(storedBytes, len(data))
+		}
+	}
+	for round := range 2 {
+		f.fill("bob", round, 1)
+		f.checkpoint()
+		f.takeOver()
+	}
+	f.markDurable()
+	f.advance(time.Hour)
+	if m := f.loadManifest(); m.List.ID.ObjectKey() != listKey || storedBytes > len(m.Encode())/5 {
+		t.Errorf("a commit has stored %d of the manifest's %d bytes, and the list is %v, expected %s",
+			storedBytes, len(m.Encode()), m.List.ID, listKey)
+	}
+	f.expectIntactShard()
+}
+
+func TestErasureRemovesNameFromTableList(t *testing.T) {
+	for _, hasTakeover := range []bool{false, true} {
+		f, listKey := newListedFixture(t, clusterversion.V5)
+		account := f.loadManifest().Runs[0][50].Last.Account
+		if !strings.Contains(string(f.getObject(listKey).Data), string(account)) {
+			t.Fatalf("the list lacks the name %s", account)
+		}
+		deletion := f.write(string(account))
+		f.checkpoint()
+		if hasTakeover {
+			// The old list is then an orphan.
+			f.waitUntil("the list is replaced", func() bool { return f.loadManifest().List.ID.ObjectKey() != listKey })
+			f.takeOver()
+			f.markDurable()
+		}
+		f.waitUntil("the account is erased", func() bool { return f.shard.GetErasedIndex() >= deletion.Index })
+		if f.hasStoredBytes(account) {
+			t.Errorf("with a takeover %t, the bucket still has the name %s", hasTakeover, account)
+		}
+		f.advance(time.Minute)
+		f.expectIntactShard()
+	}
+}
+
+func TestOwnerReplacesDamagedTableList(t *testing.T) {
+	for _, isMissing := range []bool{true, false} {
+		f, listKey := newListedFixture(t, clusterversion.V5)
+		if isMissing {
+			f.deleteObject(listKey)
+		} else {
+			f.replaceObject(listKey, make([]byte, len(f.getObject(listKey).Data)))
+		}
+		f.fill("bob", 0, 1)
+		f.checkpoint()
+		f.advance(bucket.AuditInterval + 5*time.Second)
+		f.takeOver()
+		f.markDurable()
+		f.advance(time.Hour)
+		f.expectIntactShard()
+	}
+}
+
+func TestShardWithoutItsTableListIsCorruptUntilRepaired(t *testing.T) {
+	f, listKey := newListedFixture(t, clusterversion.V5)
+	list, tableCount := f.getObject(listKey).Data, len(f.listTables())
+	f.deleteObject(listKey)
+	f.takeOver()
+	f.markDurable()
+	f.advance(time.Hour)
+	_, failure := f.read(newGet(getListedAccount(70), "0000001"))
+	expectCode(t, failure, record.CodeDataCorrupt)
+	expectCode(t, f.shard.CheckWritable(), record.CodeDataCorrupt)
+	if !f.hasFailure(status.JobCheckpoint, listKey) || len(f.listTables()) != tableCount-1 {
+		t.Errorf("the failures are %+v, and %d of %d tables remain",
+			f.owner.engine.ListFailures(), len(f.listTables()), tableCount-1)
+	}
+	f.replaceObject(listKey, list)
+	f.advance(time.Hour)
+	f.expectIntactShard()
+}
+
+func TestTableListsMatchModel(t *testing.T) {
+	for seed := range *seedCount / 3 {
+		t.Run(fmt.Sprint("seed_", seed), func(t *testing.T) {
+			t.Parallel()
+			r := newModelRun(t, seed)
+			for range 700 {
+				r.takeStep()
+			}
+			r.checkQuiescence()
+		})
+	}
+}
