@@ -35,6 +35,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/reads"
 	"github.com/wuhollow/qshard/internal/task"
+	"github.com/wuhollow/qshard/internal/worker"
 )
 
 const (
@@ -83,6 +84,7 @@ type Config struct {
 	// IsSaturated, unless nil, reports whether the driver lacks the processor time to keep up.
 	IsSaturated func() bool
 	// See replica.Config.
+	Workers       worker.Pool
 	CheckPastTime func(context.Context, time.Time) error
 	// AddFigures, unless nil, adds the driver's measurements to a report.
 	AddFigures func(*status.Figures)
@@ -158,7 +160,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.host = replica.NewHost(replica.Config{
 		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket,
 		Peers: c.peers, Stream: c.stream, Engine: c.engine, IsSaturated: config.IsSaturated, Logger: logger,
-		NodeID: config.Identity.ID, CheckPastTime: config.CheckPastTime,
+		NodeID: config.Identity.ID, CheckPastTime: config.CheckPastTime, Workers: config.Workers,
 	}, shardCount)
 	c.history, c.erasures = c.newHistory(), c.newErasureChecker()
 	c.sessions = c.newSessions()

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"testing"
@@ -49,7 +50,7 @@ func TestDetachedConditionSeesWritesDuringItsLookup(t *testing.T) {
 				create.IfAbsent = true
 				lookup := evaluation.DetachedLookup{Write: *f.newWrite("alice", create)}
 				f.shard.DetachLookup(&lookup)
-				f.owner.engine.RunWithSource(lookup.Run)
+				lookup.Run(f.owner.engine.NewSource())
 				if lookup.GetResult() == nil {
 					t.Fatal("the cache did not suffice for the lookup")
 				}
@@ -79,7 +80,7 @@ func TestDetachedLookupHidesNoInheritedRequest(t *testing.T) {
 	_, failure := f.read(newGet("alice", "new"))
 	expectCode(t, failure, record.CodeOK)
 	f.shard.DetachLookup(&lookup)
-	f.owner.engine.RunWithSource(lookup.Run)
+	lookup.Run(f.owner.engine.NewSource())
 	verdict := f.shard.Evaluate(&lookup.Write, lookup.GetResult())
 	isSearched := verdict.Kind == evaluation.VerdictDuplicate || verdict.Kind == evaluation.VerdictPending
 	if lookup.GetResult() == nil || !isSearched {
@@ -87,29 +88,44 @@ func TestDetachedLookupHidesNoInheritedRequest(t *testing.T) {
 	}
 }
 
-func TestDetachedReadKeepsItsInstant(t *testing.T) {
-	f := newCachedFixture(t)
-	for _, key := range []string{"b", "d", "f"} {
-		f.write("alice", newPut(key, nil))
+// listDetached returns the keys of alice's posts in the view of read.
+func (f *fixture) listDetached(t *testing.T, read *reads.DetachedRead) (keys []string) {
+	query := record.Query{Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 3}
+	encoded, err := read.Run(f.owner.engine.NewSource(), &query, make([]byte, 0, 1000))
+	page, parseErr := record.ParsePage(encoded, nil)
+	if err != nil || parseErr != nil {
+		t.Fatal(err, parseErr)
 	}
-	read := reads.DetachedRead{Query: record.Query{
-		Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 10,
-	}}
-	f.shard.DetachRead(&read, new(reads.Arena))
-	// This shifts the account's rows in place, once a read has indexed it.
-	f.write("alice", newPut("a", nil))
-	_, failure := f.read(newGet("alice", "a"))
-	expectCode(t, failure, record.CodeOK)
-	f.owner.engine.RunWithSource(func(source *reader.Source) { read.Run(source, make([]byte, 0, 1000)) })
-	encoded, failure, _ := f.shard.FinishRead(&read)
-	expectCode(t, failure, record.CodeOK)
-	page, err := record.ParsePage(encoded, nil)
-	var keys []string
 	for _, row := range page.Rows {
 		keys = append(keys, string(row.Key))
 	}
-	if err != nil || fmt.Sprint(keys) != "[b d f stored]" {
-		t.Errorf("the page has the keys %v and the error %v, expected those before the last write", keys, err)
+	return keys
+}
+
+// writeManyRows gives alice a row order that reads share.
+func (f *fixture) writeManyRows() {
+	var puts []record.Operation
+	for index := range 100 {
+		puts = append(puts, newPut(fmt.Sprint("x", index), nil))
+	}
+	f.write("alice", puts...)
+}
+
+func TestDetachedReadKeepsItsInstant(t *testing.T) {
+	for _, hasManyRows := range []bool{false, true} {
+		f := newCachedFixture(t)
+		f.write("alice", newPut("b", nil), newPut("d", nil), newPut("f", nil))
+		if hasManyRows {
+			f.writeManyRows()
+		}
+		var before, after reads.DetachedRead
+		f.shard.DetachRead(&before, []byte("alice"))
+		// This shifts the account's rows in place, once a read has indexed it.
+		f.write("alice", newPut("a", nil))
+		f.shard.DetachRead(&after, []byte("alice"))
+		if keys := fmt.Sprint(f.listDetached(t, &before), f.listDetached(t, &after)); keys != "[b d f] [a b d]" {
+			t.Errorf("with hasManyRows=%t, the reads before and after a write have the keys %s", hasManyRows, keys)
+		}
 	}
 }
 
@@ -124,38 +140,40 @@ func TestDetachedReadAllocatesNoPageBeyondItsBuffer(t *testing.T) {
 		{Kind: record.QueryRecord, Key: []byte("a")}, {Kind: record.QueryRecords, Limit: 10},
 	} {
 		query.Account, query.Collection = []byte("alice"), []byte("posts")
-		read, buffer := reads.DetachedRead{Query: query}, make([]byte, 0, 1000)
-		f.shard.DetachRead(&read, new(reads.Arena))
-		f.owner.engine.RunWithSource(func(source *reader.Source) {
-			var before, after runtime.MemStats
-			runtime.ReadMemStats(&before)
-			_, hasResult := read.Run(source, buffer)
-			runtime.ReadMemStats(&after)
-			if allocatedBytes := after.TotalAlloc - before.TotalAlloc; hasResult || allocatedBytes >= valueBytes {
-				t.Errorf("a query of kind %d allocated %d bytes and hasResult is %v, expected no page",
-					query.Kind, allocatedBytes, hasResult)
-			}
-		})
+		read, buffer, source := new(reads.DetachedRead), make([]byte, 0, 1000), f.owner.engine.NewSource()
+		f.shard.DetachRead(read, query.Account)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := read.Run(source, &query, buffer)
+		runtime.ReadMemStats(&after)
+		allocatedBytes := after.TotalAlloc - before.TotalAlloc
+		if !errors.Is(err, reader.ErrBufferTooSmall) || allocatedBytes >= valueBytes {
+			t.Errorf("a query of kind %d allocated %d bytes and gave %v, expected no page", query.Kind, allocatedBytes, err)
+		}
 	}
 }
 
-func TestDetachedReadsShareTheRowOrderUntilAWrite(t *testing.T) {
-	f, arena := newCachedFixture(t), new(reads.Arena)
-	f.write("alice", newPut("b", nil), newPut("c", nil))
-	var detached []*reads.DetachedRead
-	detachRead := func(key string) (sizeBytes int) {
-		detached = append(detached, &reads.DetachedRead{Query: newGet("alice", key)})
-		f.shard.DetachRead(detached[len(detached)-1], arena)
-		return arena.SizeBytes()
+func TestDetachedReadsShareTheRowOrderUntilTheLastIsReleased(t *testing.T) {
+	f := newCachedFixture(t)
+	f.write("alice", newPut("b", nil), newPut("d", nil), newPut("f", nil))
+	f.writeManyRows()
+	var first, second, later reads.DetachedRead
+	f.shard.DetachRead(&first, []byte("alice"))
+	firstBytes := f.owner.engine.GetDetachedBytes()
+	f.shard.DetachRead(&second, []byte("alice"))
+	if secondBytes := f.owner.engine.GetDetachedBytes(); firstBytes == 0 || secondBytes != firstBytes {
+		t.Errorf("the second read changed the shared memory from %d to %d bytes", firstBytes, secondBytes)
 	}
-	if firstBytes, secondBytes := detachRead("b"), detachRead("a"); secondBytes != firstBytes {
-		t.Errorf("the second read grew the arena from %d to %d bytes", firstBytes, secondBytes)
-	}
+	f.shard.ReleaseRead(&first)
+	f.shard.DetachRead(&first, []byte("other"))
 	f.write("alice", newPut("a", nil))
-	detachRead("a")
-	for index, expected := range []record.Code{record.CodeOK, record.CodeNotFound, record.CodeOK} {
-		f.owner.engine.RunWithSource(func(source *reader.Source) { detached[index].Run(source, make([]byte, 0, 1000)) })
-		_, failure, _ := f.shard.FinishRead(detached[index])
-		expectCode(t, failure, expected)
+	f.shard.DetachRead(&later, []byte("alice"))
+	if keys := fmt.Sprint(f.listDetached(t, &second)); keys != "[b d f]" {
+		t.Errorf("the second read has the keys %s, expected those before the last write", keys)
+	}
+	f.shard.ReleaseRead(&second)
+	f.shard.ReleaseRead(&later)
+	if sizeBytes := f.owner.engine.GetDetachedBytes(); sizeBytes != 0 {
+		t.Errorf("%d bytes are left after the last read", sizeBytes)
 	}
 }

@@ -43,14 +43,17 @@ func (s *Shard) Read(query *record.Query, dst []byte) ([]byte, *record.Error, *r
 func (s *Shard) IsOpen() bool { return s.failure == nil }
 
 // DetachRead fixes the instant of a read of an open shard. See reads.Shard.
-func (s *Shard) DetachRead(r *reads.DetachedRead, arena *reads.Arena) { s.reads.DetachRead(r, arena) }
+func (s *Shard) DetachRead(r *reads.DetachedRead, account []byte) { s.reads.DetachRead(r, account) }
 
-// FinishRead returns the result of a read that has run. See reads.Shard.
-func (s *Shard) FinishRead(r *reads.DetachedRead) ([]byte, *record.Error, *reads.PendingRead) {
+// ReleaseRead follows DetachRead. See reads.Shard.
+func (s *Shard) ReleaseRead(r *reads.DetachedRead) { s.reads.ReleaseRead(r) }
+
+// FinishRead takes the error of a detached read. See reads.Shard.
+func (s *Shard) FinishRead(query *record.Query, err error) (*record.Error, *reads.PendingRead) {
 	if s.failure != nil {
-		return nil, s.failure, nil
+		return s.failure, nil
 	}
-	return s.reads.FinishRead(r)
+	return s.reads.FinishRead(query, err)
 }
 
 // NeedsTables reports whether Evaluate would read tables for write. See evaluation.Evaluator.
@@ -59,8 +62,11 @@ func (s *Shard) NeedsTables(write *record.Write) bool { return s.evaluator.Needs
 // DetachLookup prepares the lookup of a write's conditions. See evaluation.Evaluator.
 func (s *Shard) DetachLookup(l *evaluation.DetachedLookup) { s.evaluator.DetachLookup(l) }
 
-// RunWithSource lets any thread run detached reads and lookups. See reads.Node.
-func (e *Engine) RunWithSource(run func(*reader.Source)) { e.reads.RunWithSource(run) }
+// NewSource lets a thread run detached reads and lookups. See reads.Node.
+func (e *Engine) NewSource() *reader.Source { return e.reads.NewSource() }
+
+// GetDetachedBytes returns the memory that detached reads share.
+func (e *Engine) GetDetachedBytes() int64 { return e.reads.GetDetachedBytes() }
 
 // ReadPast answers a query as of query.AtUs. See changelog.Shard.
 func (s *Shard) ReadPast(query *record.Query, caller reads.Caller, done func(page []byte, failure *record.Error)) {

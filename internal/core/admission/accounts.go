@@ -22,6 +22,8 @@ type usage struct {
 
 	writeCount, readCount, refusalCount float32
 	writtenBytes, readBytes             float32
+	// meanReplyBytes is a moving average over an account's reads.
+	meanReplyBytes float32
 }
 
 func (u *usage) decay(now time.Duration) {

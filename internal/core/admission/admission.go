@@ -26,6 +26,8 @@ const (
 	// An account's share of a reserve of memory is 1/reserveShareDivisor of what is left of it. Memory
 	// drains for seconds at a time, during which the account's usage decays.
 	reserveShareDivisor = 16
+	// A result moves the account's mean size by 1/replySmoothingDivisor of their difference.
+	replySmoothingDivisor = 8
 )
 
 // Controller holds the usage of a node's busiest accounts. The zero value is ready for use.
@@ -105,4 +107,14 @@ func (r Request) AdmitWrite(sizeBytes int, load *Load) *record.Error {
 func (r Request) ChargeRead() { r.charge(usage{readCount: 1}) }
 
 // ChargeReply charges the account for the result of a read.
-func (r Request) ChargeReply(sizeBytes int) { r.charge(usage{readBytes: float32(sizeBytes)}) }
+func (r Request) ChargeReply(sizeBytes int) {
+	mean := &r.account.meanReplyBytes
+	if r.account.readBytes == 0 {
+		*mean = float32(sizeBytes)
+	}
+	*mean += (float32(sizeBytes) - *mean) / replySmoothingDivisor
+	r.charge(usage{readBytes: float32(sizeBytes)})
+}
+
+// EstimateReplyBytes returns the size of the account's recent results, or 0.
+func (r Request) EstimateReplyBytes() int { return int(r.account.meanReplyBytes) }

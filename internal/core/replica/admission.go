@@ -22,7 +22,7 @@ const (
 )
 
 // admissionQueue holds the requests that cannot start on arrival: their shard is recovering, their account
-// has its share in flight, their connection is behind, all batches of lookups are in use, or the iteration has done
+// has its share in flight, their connection is behind, the workers have enough lookups, or the iteration has done
 // enough. Flows take turns, and one that waits delays no other. A node that keeps up leaves it empty.
 // See journal/flow-control.md.
 type admissionQueue struct {
@@ -130,8 +130,9 @@ func (q *admissionQueue) canStart(flow flowKey) bool {
 // hasRoomForReply judges an account by what it has read recently, since a reply's size is not yet known.
 func (q *admissionQueue) hasRoomForReply(flow flowKey) bool {
 	h := q.host
-	freeBytes := h.Limits.RequestBytes/2 - h.responder.resultBytes
-	if freeBytes > h.responder.resultBytes && (flow.slowReader == nil || !isBehind(flow.slowReader)) {
+	resultBytes := h.responder.getResultBytes()
+	freeBytes := h.Limits.RequestBytes/2 - resultBytes
+	if freeBytes > resultBytes && (flow.slowReader == nil || !isBehind(flow.slowReader)) {
 		return true
 	}
 	return freeBytes > 0 && h.admission.GetReadBytes(flow.accountHash, h.Executor.Now()) < maxUnsentReplyBytes

@@ -1,81 +1,104 @@
 package replica
 
 import (
-	"context"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/limiter"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
-	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
-// Lookups in cached tables are most of a request's processor time, so a busy loop passes them to tasks in batches.
-// The loop fixes what each one sees, and releases its result under the same rules as one of its own.
+// Lookups in cached tables are most of a request's processor time, so a busy loop passes them to workers in batches.
 //
-// While all batches are in use, requests wait in the admission queue, where accounts take turns. If the loop did their
-// lookups itself, its iterations would grow until the tasks were mostly idle. See journal/batched-lookups.md.
+// For a read, the loop fixes a view and holds it as it would hold a result: until the log has committed that far, and a
+// round that began after the read arrived is confirmed. Only then does a worker get it, which can therefore reply at
+// once. The conditions of a write come back to the loop.
+//
+// While the workers have enough, requests wait in the admission queue, where accounts take turns. If the loop did their
+// lookups itself, its iterations would grow until the workers were mostly idle. See journal/workers.md.
 const (
 	maxBatchLookupCount = 16
-	// A batch's pages share up to maxBatchPageBytes, and its requests and views end it at a quarter of that. The least
-	// memory has room for minBatchCount batches.
+	// A batch's replies have up to maxBatchPageBytes. The least memory has room for minBatchCount batches.
 	maxBatchPageBytes = 256 << 10
 	minBatchCount     = 4
-	// A processor may have batchesPerProcessor batches waiting, so that it outlasts an iteration of the loop.
-	batchesPerProcessor = 6
+	// A worker may have batchesPerWorker batches waiting, so that it outlasts an iteration of the loop.
+	batchesPerWorker = 6
+	// A read that waits for followers counts as the workers' load for at most backlogInterval, which is about what they
+	// need for a full backlog. So a shard with late followers delays no other.
+	backlogInterval = 2 * time.Millisecond
 	// maxBatchedWriteBytes keeps the copy of a write cheaper than its lookup.
 	maxBatchedWriteBytes = 16 << 10
+	// maxIdlePayloadBytes bounds the buffer that an unused lookup keeps.
+	maxIdlePayloadBytes = 2 << 10
 )
 
-// batchedLookup is a read, or the conditions of a write.
-type batchedLookup struct {
+// lookup is a read, or the conditions of a write.
+type lookup struct {
 	owner   *owner
 	call    Call
 	payload []byte
-	read    reads.DetachedRead
-	// hasPage is false for a read that found no room in the batch.
-	hasPage    bool
+	// queuedAt is when the lookup entered its batch.
+	queuedAt time.Duration
+
+	read reads.DetachedRead
+	// index is the end of the log in the view of read.
+	index       uint64
+	accountHash uint64
+	// interval is lookupBatcher.interval at the read's arrival.
+	interval time.Duration
+	// estimatedBytes is the expected size of the page.
+	estimatedBytes int
+	result         readResult
+
 	conditions evaluation.DetachedLookup
 }
 
-// lookupBatch belongs to its task from start until finish.
-type lookupBatch struct {
-	lookups         []batchedLookup
-	payloads, pages []byte
-	views           reads.Arena
-	beganAt         time.Duration
-	// referenceCount counts the replies that wait with a part of pages, and 1 for finish.
-	referenceCount int
-}
-
-// lookupBatcher reuses its batches. One is in use until its last reply, so their count bounds their memory.
+// lookupBatcher forms the batches, and bounds their count and so their memory.
 type lookupBatcher struct {
-	host                    *Host
-	open                    *lookupBatch
-	idle                    []*lookupBatch
-	runningCount, usedCount int
-	pageBytes, maxUsedCount int
+	host *Host
+	// unstarted has the batches in the order of their first lookups. open has those with room, by their group.
+	unstarted    limiter.FIFO[*lookupBatch]
+	open         []*lookupBatch
+	runningCount int
+	// batchedCount lookups are in a batch. heldCount reads have arrived in the backlogInterval that began at
+	// interval, and wait for followers.
+	batchedCount, heldCount int
+	interval                time.Duration
 	// inlineCount counts the lookups that this iteration has done on the loop.
 	inlineCount int
-	// hasWaitingRequests keeps new requests from passing those that wait for a batch.
+	// hasWaitingRequests keeps new requests from passing those that wait for the workers.
 	hasWaitingRequests bool
+
+	pageBytes, maxRunningCount int
+	idleBatches                []*lookupBatch
+	idleLookups                []*lookup
+	// Each worker uses the element with its index.
+	workspaces []workspace
 }
 
 // newLookupBatcher takes the half of Limits.RequestBytes that admission leaves to the results which it cannot foresee.
 // A batch counts half as much again as its pages.
 func newLookupBatcher(h *Host) lookupBatcher {
-	limitBytes := int(h.Limits.RequestBytes / 2)
+	limitBytes, workerCount := int(h.Limits.RequestBytes/2), max(h.Limits.WorkerCount, 1)
 	pageBytes := max(min(limitBytes*2/3/minBatchCount, maxBatchPageBytes), 1)
-	return lookupBatcher{host: h, pageBytes: pageBytes, maxUsedCount: limitBytes * 2 / 3 / pageBytes}
+	return lookupBatcher{
+		host: h, pageBytes: pageBytes, maxRunningCount: min(limitBytes*2/3/pageBytes, batchesPerWorker*workerCount),
+		open: make([]*lookupBatch, workerCount+1), workspaces: make([]workspace, workerCount),
+	}
 }
 
-func (b *lookupBatcher) canOpenBatch() bool {
-	return b.runningCount < batchesPerProcessor*b.host.Limits.LookupProcessorCount && b.usedCount < b.maxUsedCount
+func (b *lookupBatcher) getMaxLookupCount() int { return b.maxRunningCount * maxBatchLookupCount }
+
+func (b *lookupBatcher) advanceInterval() {
+	if interval := b.host.Executor.Now().Truncate(backlogInterval); interval != b.interval {
+		b.interval, b.heldCount = interval, 0
+	}
 }
 
-// canStartLookup is also true if no batch runs, since replies that wait for followers can hold all for seconds.
 func (b *lookupBatcher) canStartLookup() bool {
-	return b.open != nil || b.runningCount == 0 || b.canOpenBatch()
+	b.advanceInterval()
+	return b.batchedCount+b.heldCount < b.getMaxLookupCount()
 }
 
 // admitLookup reports whether a request that has just arrived may start its lookup.
@@ -84,52 +107,41 @@ func (b *lookupBatcher) admitLookup() bool {
 	return !b.hasWaitingRequests
 }
 
-// shouldBatch decides about the next lookup, and opens a batch for it. A hand-off takes longer than a few lookups do.
+// shouldBatch decides about the next lookup. A hand-off takes longer than a few lookups do.
 func (b *lookupBatcher) shouldBatch(call *Call) bool {
-	switch {
-	case call.hasLeftBatch:
+	limits := &b.host.Limits
+	if call.hasLeftBatch || limits.WorkerCount == 0 {
 		return false
-	case b.open != nil:
-		return true
-	case b.runningCount == 0 && b.inlineCount < b.host.Limits.InlineLookupCount:
+	}
+	if b.batchedCount+b.heldCount == 0 && b.inlineCount < limits.InlineLookupCount {
 		b.inlineCount++
 		return false
-	case !b.canOpenBatch():
-		return false
 	}
-	if last := len(b.idle) - 1; last >= 0 {
-		b.open, b.idle = b.idle[last], b.idle[:last]
-	} else {
-		b.open = &lookupBatch{
-			lookups: make([]batchedLookup, 0, maxBatchLookupCount), pages: make([]byte, 0, b.pageBytes),
-		}
-	}
-	b.usedCount, b.open.beganAt = b.usedCount+1, b.host.Executor.Now()
 	return true
 }
 
-// addLookup returns the next lookup of the open batch, with its own copy of payload.
-func (b *lookupBatcher) addLookup(o *owner, call Call, payload []byte) *batchedLookup {
-	batch := b.open
-	start := len(batch.payloads)
-	batch.lookups, batch.payloads = batch.lookups[:len(batch.lookups)+1], append(batch.payloads, payload...)
-	l := &batch.lookups[len(batch.lookups)-1]
-	l.owner, l.call, l.payload = o, call, batch.payloads[start:len(batch.payloads):len(batch.payloads)]
+// newLookup returns a lookup with its own copy of payload.
+func (b *lookupBatcher) newLookup(o *owner, call *Call, payload []byte) (l *lookup) {
+	if last := len(b.idleLookups) - 1; last >= 0 {
+		l, b.idleLookups = b.idleLookups[last], b.idleLookups[:last]
+	} else {
+		l = new(lookup)
+	}
+	l.owner, l.call, l.payload = o, *call, append(l.payload[:0], payload...)
 	return l
 }
 
-// maybeAddRead reports whether a batch has taken the admitted query, whose encoding is payload.
-func (b *lookupBatcher) maybeAddRead(o *owner, call Call, query *record.Query, payload []byte) bool {
-	if !reads.CanDetach(query) || !o.store.IsOpen() || !b.shouldBatch(&call) {
-		return false
+func (b *lookupBatcher) recycleLookup(l *lookup) {
+	if l.call.IsWrite {
+		l.conditions.Release()
+	} else {
+		b.host.responder.resultBytes -= countHeldBytes(l.payload)
+		l.owner.store.ReleaseRead(&l.read)
 	}
-	// The confirmation only has to follow the request's arrival, so it overlaps the lookup.
-	call.arrivalRound = o.requestConfirmation()
-	l := b.addLookup(o, call, payload)
-	l.read.Query, _ = record.ParseQuery(l.payload) // It has been parsed before.
-	o.store.DetachRead(&l.read, &b.open.views)
-	b.startIfFull()
-	return true
+	l.owner, l.call.Client, l.result = nil, nil, readResult{}
+	if len(b.idleLookups) < 2*b.getMaxLookupCount() && cap(l.payload) <= maxIdlePayloadBytes {
+		b.idleLookups = append(b.idleLookups, l)
+	}
 }
 
 func (o *owner) canBatchConditions(write *record.Write) bool {
@@ -142,84 +154,82 @@ func (b *lookupBatcher) maybeAddWrite(o *owner, call Call, write *record.Write) 
 	if !b.shouldBatch(&call) {
 		return false
 	}
-	l := b.addLookup(o, call, write.Encoded)
-	l.conditions.Write = record.ViewWrite(l.payload)
+	l := b.newLookup(o, &call, write.Encoded)
+	l.conditions.Write, l.estimatedBytes = record.ViewWrite(l.payload), len(l.payload)
 	o.store.DetachLookup(&l.conditions)
-	b.startIfFull()
+	b.addToBatch(l)
 	return true
 }
 
-func (b *lookupBatcher) startIfFull() {
-	if len(b.open.lookups) == maxBatchLookupCount || len(b.open.payloads)+b.open.views.SizeBytes() > b.pageBytes/4 {
-		b.start()
+// newRead fixes the view of an admitted query, whose encoding is payload. It ends with releaseRead or abandonRead.
+func (b *lookupBatcher) newRead(o *owner, call *Call, query *record.Query, payload []byte) *lookup {
+	l := b.newLookup(o, call, payload)
+	o.store.DetachRead(&l.read, query.Account)
+	b.advanceInterval()
+	l.index, l.interval = o.log.End().Index, b.interval
+	b.heldCount++
+	b.host.responder.resultBytes += countHeldBytes(payload)
+	return l
+}
+
+func (b *lookupBatcher) endHold(l *lookup) {
+	if l.interval == b.interval {
+		b.heldCount--
 	}
 }
 
-// endIteration follows the turns of the waiting requests.
-func (b *lookupBatcher) endIteration() {
-	b.inlineCount, b.hasWaitingRequests = 0, b.hasWaitingRequests && !b.canStartLookup()
-	if b.open != nil {
-		b.start()
-	}
+// releaseRead takes a read whose view is committed and confirmed.
+func (b *lookupBatcher) releaseRead(l *lookup) {
+	b.endHold(l)
+	b.addToBatch(l)
 }
 
-func (b *lookupBatcher) start() {
-	batch, engine := b.open, b.host.Engine
-	b.open, b.runningCount = nil, b.runningCount+1
-	b.host.Executor.Spawn(func(context.Context) func() {
-		engine.RunWithSource(batch.run)
-		return func() { b.finish(batch) }
-	})
+func (b *lookupBatcher) abandonRead(l *lookup) {
+	b.endHold(l)
+	b.recycleLookup(l)
 }
 
-// run skips the reads after one whose page has not fitted, since those may be as large.
-func (batch *lookupBatch) run(source *reader.Source) {
-	isFull := false
-	for index := range batch.lookups {
-		switch l := &batch.lookups[index]; {
-		case l.call.IsWrite:
-			l.conditions.Run(source)
-		case !isFull:
-			batch.pages, l.hasPage = l.read.Run(source, batch.pages)
-			isFull = !l.hasPage
+func (b *lookupBatcher) addToBatch(l *lookup) {
+	group := b.host.Workers.GetGroup(l.call.Client)
+	batch := b.open[group]
+	if batch == nil {
+		if last := len(b.idleBatches) - 1; last >= 0 {
+			batch, b.idleBatches = b.idleBatches[last], b.idleBatches[:last]
+		} else {
+			batch = &lookupBatch{batcher: b}
 		}
+		batch.group, b.open[group] = group, batch
+		b.unstarted.Push(batch)
+	}
+	l.queuedAt = b.host.Executor.Now()
+	batch.lookups, batch.estimatedBytes = append(batch.lookups, l), batch.estimatedBytes+l.estimatedBytes
+	b.batchedCount++
+	if len(batch.lookups) == maxBatchLookupCount || batch.estimatedBytes > b.pageBytes/2 {
+		b.open[group] = nil
 	}
 }
 
-func (b *lookupBatcher) finish(batch *lookupBatch) {
-	h := b.host
-	b.runningCount, batch.referenceCount = b.runningCount-1, 1
-	elapsed := h.Executor.Now() - batch.beganAt
-	for index := range batch.lookups {
-		l := &batch.lookups[index]
-		call := l.call.addWait(elapsed, 0)
-		call.hasLeftBatch = true
-		switch {
-		case call.IsWrite:
-			h.handleWrite(call, &l.conditions.Write, l.conditions.GetResult())
-			l.conditions.Release()
-		case l.hasPage && !l.owner.isEnded:
-			call.hasReadDisk = l.read.HasUsedDisk()
-			page, failure, pending := l.owner.store.FinishRead(&l.read)
-			if page != nil {
-				call.batch = batch
-			}
-			h.finishRead(l.owner, call, &l.read.Query, page, failure, pending)
-		default:
-			// Large pages need the room that admission waits for.
-			call.isAdmitted, call.arrivalRound = false, 0
-			h.HandleRequest(call, l.payload)
+// endIteration follows the turns of the waiting requests. It lowers limit to when those can next go on.
+func (b *lookupBatcher) endIteration(limit time.Duration) time.Duration {
+	for ; b.unstarted.Len() > 0 && b.runningCount < b.maxRunningCount; b.unstarted.Pop() {
+		batch := *b.unstarted.Peek()
+		if b.open[batch.group] == batch {
+			b.open[batch.group] = nil
 		}
-		l.owner, l.call, l.read, l.hasPage = nil, Call{}, reads.DetachedRead{}, false
+		b.runningCount++
+		batch.start()
 	}
-	batch.views.Reset()
-	b.release(batch)
+	isFull := !b.canStartLookup()
+	b.inlineCount, b.hasWaitingRequests = 0, b.hasWaitingRequests && isFull
+	if isFull && b.heldCount > 0 {
+		return min(limit, b.interval+backlogInterval)
+	}
+	return limit
 }
 
-func (b *lookupBatcher) release(batch *lookupBatch) {
-	batch.referenceCount--
-	if batch.referenceCount == 0 {
-		batch.lookups, batch.payloads, batch.pages = batch.lookups[:0], batch.payloads[:0], batch.pages[:0]
-		b.idle, b.usedCount = append(b.idle, batch), b.usedCount-1
-	}
+func (b *lookupBatcher) recycleBatch(batch *lookupBatch) {
+	b.runningCount, b.batchedCount = b.runningCount-1, b.batchedCount-len(batch.lookups)
+	clear(batch.lookups)
+	batch.lookups, batch.estimatedBytes = batch.lookups[:0], 0
+	b.idleBatches = append(b.idleBatches, batch)
 }

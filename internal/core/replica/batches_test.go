@@ -18,7 +18,7 @@ func newBatchingFixture(t *testing.T, valueBytes int) *fixture {
 	f.acknowledge(2)
 	f.expectReplies(record.CodeOK)
 	f.executor.RunTasks()
-	f.host.Limits.LookupProcessorCount = 1
+	f.host.Limits.WorkerCount = 1
 	return f
 }
 
@@ -33,6 +33,7 @@ func (f *fixture) sendGets(account string, count int) {
 }
 
 func (f *fixture) finishBatches() {
+	f.host.Advance(time.Hour)
 	f.executor.RunTasks()
 	f.host.Advance(time.Hour)
 }
@@ -44,20 +45,64 @@ func (f *fixture) expectTaskCount(expected int) {
 	}
 }
 
+func (f *fixture) expectIdleBatcher() {
+	f.Helper()
+	if b := &f.host.batcher; b.batchedCount+b.heldCount+b.runningCount != 0 || f.host.responder.getResultBytes() != 0 {
+		f.Errorf("%d lookups are batched and %d held, with %d running batches and %d bytes, expected none",
+			b.batchedCount, b.heldCount, b.runningCount, f.host.responder.getResultBytes())
+	}
+}
+
 func TestBatchedReadWaitsForConfirmationAfterItsArrival(t *testing.T) {
 	f := newBatchingFixture(t, 10)
+	for range 2 {
+		f.sendGets("alice", 1)
+		f.finishBatches()
+		f.expectReplies()
+		f.confirm(2)
+		f.expectTaskCount(1)
+		f.finishBatches()
+		f.expectReplies(record.CodeOK)
+	}
+	f.expectIdleBatcher()
+}
+
+func TestBatchedReadWaitsForTheCommitOfItsView(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	// An entry without a waiting reply, which would hold the read's.
+	f.host.shards[0].owner.appendEntry(record.EntryStart, nil)
 	f.sendGets("alice", 1)
 	f.confirm(2)
+	f.finishBatches()
 	f.expectReplies()
+	f.acknowledge(3)
 	f.finishBatches()
 	f.expectReplies(record.CodeOK)
+}
 
-	f.sendGets("alice", 1)
+func TestBatchedReadSeesNoLaterWrite(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	f.sendGets("bob", 1)
+	f.sendWrite(f.encodeWrite("bob", 10))
+	f.sendGets("bob", 1)
+	f.confirm(2)
+	f.finishBatches()
+	f.expectReplies(record.CodeNotFound)
+	f.acknowledge(3)
+	f.finishBatches()
+	f.expectReplies(record.CodeOK, record.CodeOK)
+}
+
+func TestEqualReadsOfABatchShareNoPageAcrossAWrite(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	f.sendGets("bob", 2)
+	f.sendWrite(f.encodeWrite("bob", 10))
+	f.sendGets("bob", 2)
+	f.acknowledge(3)
+	f.confirm(2)
 	f.expectTaskCount(1)
 	f.finishBatches()
-	f.expectReplies()
-	f.confirm(2)
-	f.expectReplies(record.CodeOK)
+	f.expectReplies(record.CodeOK, record.CodeNotFound, record.CodeNotFound, record.CodeOK, record.CodeOK)
 }
 
 func TestBatchedReadOfFormerOwnerGivesNoResult(t *testing.T) {
@@ -66,28 +111,43 @@ func TestBatchedReadOfFormerOwnerGivesNoResult(t *testing.T) {
 	f.beginEpoch(processes{2, self, 3}, processes{})
 	f.finishBatches()
 	f.expectReplies(record.CodeNotOwner)
-	if count := f.host.batcher.usedCount; count != 0 {
-		t.Errorf("%d batches are in use", count)
-	}
+	f.expectIdleBatcher()
 }
 
 func TestFewLookupsStayOnTheLoop(t *testing.T) {
 	f := newBatchingFixture(t, 10)
 	f.host.Limits.InlineLookupCount = 2
 	f.sendGets("alice", 2)
-	f.sendGets("alice", 2)
-	f.expectTaskCount(0)
 	f.sendGets("alice", 3)
+	f.confirm(2)
+	if count := len(f.takeReplies()); count != 4 {
+		t.Errorf("the loop has sent %d replies, expected 4", count)
+	}
 	f.expectTaskCount(1)
+}
+
+func TestReadsThatWaitForFollowersSoonLeaveTheWorkersToOthers(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	f.sendGets("alice", f.host.batcher.getMaxLookupCount()+1)
+	deadline := f.host.Advance(time.Hour)
+	if f.host.queue.waiting.IsEmpty() || deadline > f.executor.Now()+backlogInterval {
+		t.Fatalf("no read waits for its turn, or the next iteration is only at %v", deadline)
+	}
+	f.advance(backlogInterval)
+	if !f.host.queue.waiting.IsEmpty() {
+		t.Error("a read still waits for its turn")
+	}
 }
 
 func TestLookupsBeyondTheBatchesWaitAndTakeTurns(t *testing.T) {
 	f := newBatchingFixture(t, 10)
-	windowCount := f.host.batcher.maxUsedCount * maxBatchLookupCount
+	windowCount := f.host.batcher.getMaxLookupCount()
 	f.sendGets("alice", 4*windowCount)
-	f.expectTaskCount(f.host.batcher.maxUsedCount)
 	f.sendGets("bob", 1)
-	var codes []record.Code
+	f.confirm(2)
+	f.expectTaskCount(f.host.batcher.maxRunningCount)
+	f.finishBatches()
+	codes := f.takeReplies()
 	for len(codes) <= 4*windowCount {
 		f.confirm(2)
 		f.finishBatches()
@@ -103,6 +163,7 @@ func TestPagesBeyondTheBatchAreReadOnTheLoop(t *testing.T) {
 		t.Run(fmt.Sprint(valueBytes), func(t *testing.T) {
 			f := newBatchingFixture(t, valueBytes)
 			f.sendGets("alice", 4)
+			f.confirm(2)
 			f.finishBatches()
 			f.confirm(2)
 			frames := f.client.TakeFrames()
@@ -111,19 +172,20 @@ func TestPagesBeyondTheBatchAreReadOnTheLoop(t *testing.T) {
 					t.Errorf("a reply has %d bytes: %q", len(frame.Payload), frame.Payload)
 				}
 			}
-			if len(frames) != 4 || f.host.batcher.usedCount != 0 {
-				t.Errorf("got %d replies with %d batches in use, expected 4 and 0",
-					len(frames), f.host.batcher.usedCount)
+			if len(frames) != 4 {
+				t.Errorf("got %d replies, expected 4", len(frames))
 			}
+			f.expectIdleBatcher()
 		})
 	}
 }
 
 func TestReadThatLeavesItsBatchIsChargedOnce(t *testing.T) {
-	getReadRate := func(lookupProcessorCount int) float64 {
+	getReadRate := func(workerCount int) float64 {
 		f := newBatchingFixture(t, 100_000)
-		f.host.Limits.LookupProcessorCount = lookupProcessorCount
+		f.host.Limits.WorkerCount = workerCount
 		f.sendGets("alice", 2)
+		f.confirm(2)
 		f.finishBatches()
 		return f.host.admission.ListAccountLoads(f.executor.Now())[0].ReadsPerSecond
 	}
@@ -134,7 +196,7 @@ func TestReadThatLeavesItsBatchIsChargedOnce(t *testing.T) {
 
 func TestAccountGetsOneTurnForAllItsConnections(t *testing.T) {
 	f := newBatchingFixture(t, 10)
-	windowCount := f.host.batcher.maxUsedCount * maxBatchLookupCount
+	windowCount := f.host.batcher.getMaxLookupCount()
 	clients := make([]wiretest.Recorder, 4*windowCount)
 	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryAccount, Account: []byte("alice")})
 	for index := range clients {
@@ -150,7 +212,7 @@ func TestAccountGetsOneTurnForAllItsConnections(t *testing.T) {
 
 func TestReaderThatFallsBehindLeavesItsAccountsFlow(t *testing.T) {
 	f := newBatchingFixture(t, 10)
-	windowCount := f.host.batcher.maxUsedCount * maxBatchLookupCount
+	windowCount := f.host.batcher.getMaxLookupCount()
 	f.sendGets("alice", windowCount)
 	var slowReader wiretest.Recorder
 	f.host.HandleRequest(Call{Client: &slowReader},

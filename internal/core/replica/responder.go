@@ -28,9 +28,8 @@ type Call struct {
 
 	// isAdmitted says that the request has had its turn.
 	isAdmitted bool
-	// hasLeftBatch keeps a request from entering a second lookupBatch. batch, unless nil, holds the page of its result.
+	// hasLeftBatch keeps a request from entering a second lookupBatch.
 	hasLeftBatch bool
-	batch        *lookupBatch
 	// hasReadDisk says that a query took bytes from the disk cache.
 	hasReadDisk bool
 	timing      wire.Timing
@@ -64,6 +63,8 @@ type waiter struct {
 	revision record.Position
 	page     []byte
 	failure  *record.Error
+	// read, unless nil, has the view from which a worker will take the result.
+	read *lookup
 }
 
 // responder sends and counts the replies to clients, and bounds the memory of those that wait.
@@ -99,30 +100,48 @@ func (r *responder) recyclePage(page []byte) {
 
 // releasePage ends the use of a read's result.
 func (r *responder) releasePage(w *waiter) {
+	if w.read != nil {
+		r.batcher.abandonRead(w.read)
+		return
+	}
 	r.resultBytes -= countHeldBytes(w.page)
-	switch {
-	case w.batch != nil:
-		r.batcher.release(w.batch)
-	case w.arrivalRound == 0:
+	if w.arrivalRound == 0 {
 		// A task allocates its own page. Keeping those would fill the pool with buffers that nothing takes.
 		r.recyclePage(w.page)
 	}
 }
 
+// getMaxBacklogBytes is below the clients' memory. A connection that exceeds that would be closed with all its calls.
+func (r *responder) getMaxBacklogBytes() int64 {
+	return max(r.Limits.RequestBytes, wire.MaxPayloadBytes)
+}
+
+// getResultBytes adds the views that reads share to resultBytes.
+func (r *responder) getResultBytes() int64 { return r.resultBytes + r.Engine.GetDetachedBytes() }
+
+func (r *responder) recordReadLatency(call *Call) {
+	timing := &call.timing
+	r.Stats.ReadLatencies[call.getReadSource()].Observe(timing.Queued + timing.Bucket + timing.Replicating)
+}
+
 func (r *responder) complete(w *waiter) {
-	w.timing.Replicating = r.Executor.Now() - w.createdAt
-	if w.IsWrite {
+	w.timing.Replicating += r.Executor.Now() - w.createdAt
+	switch {
+	case w.read != nil:
+		w.read.call.timing = w.timing
+		r.batcher.releaseRead(w.read)
+		return
+	case w.IsWrite:
 		r.Stats.CommitLatency.Observe(w.timing.Replicating)
-	} else {
-		r.Stats.ReadLatencies[w.getReadSource()].Observe(w.timing.Queued + w.timing.Bucket + w.timing.Replicating)
+	default:
+		r.recordReadLatency(&w.Call)
 		defer r.releasePage(w)
 	}
 	if w.failure != nil {
 		r.fail(w.Call, w.failure)
 		return
 	}
-	// A connection that exceeds the clients' memory would be closed with all its calls.
-	if !w.IsWrite && int64(w.Client.Backlog()+len(w.page)) > max(r.Limits.RequestBytes, wire.MaxPayloadBytes) {
+	if !w.IsWrite && int64(w.Client.Backlog()+len(w.page)) > r.getMaxBacklogBytes() {
 		r.fail(w.Call, record.Errorf(record.CodeUnavailable, "the connection has %d bytes of unread replies",
 			w.Client.Backlog()))
 		return
@@ -137,7 +156,7 @@ func (r *responder) complete(w *waiter) {
 
 // abandon answers a request that its owner will not complete. An appended write may still commit.
 func (r *responder) abandon(o *owner, w *waiter) {
-	w.timing.Replicating = r.Executor.Now() - w.createdAt
+	w.timing.Replicating += r.Executor.Now() - w.createdAt
 	if w.IsWrite {
 		r.fail(w.Call, record.Errorf(record.CodeOutcomeUnknown,
 			"shard %d moved or lost its followers before the write committed", o.id))

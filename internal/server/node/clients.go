@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/wuhollow/qshard/internal/core/sessions"
@@ -21,7 +22,7 @@ var errNoTurn = record.NewRefusal(record.CodeBufferFull, record.CauseNode, 0,
 // clientHandler authorizes the requests of one client connection.
 type clientHandler struct {
 	node       *node
-	connection *transport.Connection
+	connection *transport.Client
 	// sender is connection, or its slowRequestLog.
 	sender     wire.Sender
 	session    *sessions.Session
@@ -34,13 +35,12 @@ type clientHandler struct {
 // attachClient takes over the slot of admitClient.
 func (n *node) attachClient(socket *transport.Socket, token string, welcome *wire.Welcome) {
 	tlsState := socket.GetTLSState()
-	connection, err := n.loop.Attach(socket, true)
+	connection, err := n.loop.AttachClient(socket, welcome.HasChecksums)
 	if err != nil {
 		n.config.Logger.Warn("attaching a connection failed", "error", err)
 		n.clients.releaseSlot()
 		return
 	}
-	connection.HasChecksums = welcome.HasChecksums
 	handler := &clientHandler{node: n, connection: connection,
 		sender: connection, authorize: func() security.Permission {
 			permission, _ := n.guard.AuthorizeConnection(tlsState, token)
@@ -56,13 +56,7 @@ func (n *node) attachClient(socket *transport.Socket, token string, welcome *wir
 }
 
 // HandleFrame implements transport.Handler.
-func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) (err error) {
-	if h.connection.HasChecksums {
-		if payload, err = wire.VerifyChecksum(frameType, payload); err != nil {
-			h.node.config.Logger.Warn("a client's frame was damaged in transit", "error", err)
-			return err
-		}
-	}
+func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) error {
 	if len(payload) < callIDBytes || frameType >= wire.FramePeerBase {
 		return fmt.Errorf("frame type %d with %d bytes is not a request", frameType, len(payload))
 	}
@@ -80,9 +74,6 @@ func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) (e
 
 // RefuseFrame implements transport.FrameRefuser.
 func (h *clientHandler) RefuseFrame(frameType wire.FrameType, head []byte, payloadBytes int) {
-	if h.connection.HasChecksums {
-		payloadBytes -= wire.ChecksumBytes
-	}
 	h.session.RecordFrame(frameType, payloadBytes)
 	h.connection.Commit(wire.AppendErrorReply(h.connection.Buffer(), binary.LittleEndian.Uint64(head), errNoTurn))
 }
@@ -96,6 +87,9 @@ func (h *clientHandler) close(cause error) {
 func (h *clientHandler) HandleClose(cause error) {
 	h.node.clients.remove(h)
 	h.node.core.HandleClientClose(h.sender)
+	if errors.Is(cause, transport.ErrDamagedFrame) {
+		h.node.config.Logger.Warn("a client's frame was damaged in transit", "error", cause)
+	}
 	h.node.config.Logger.Debug("a client connection ended", "cause", cause)
 }
 

@@ -35,6 +35,8 @@ const (
 	memoryPerBucketRequestBytes = 2 << 20
 	// maxSegmentBytes for each processor also download about 50 MB/s if a GET takes 300 ms.
 	maxSegmentBytes = 16 << 20
+	// memoryPerWorkerBytes of the connections' share permit one worker. One loop keeps at most maxWorkerCount busy.
+	memoryPerWorkerBytes, maxWorkerCount = 2 << 20, 15
 	// inlineLookupCount lookups take about as long as a hand-off to another thread and back.
 	inlineLookupCount = 4
 )
@@ -97,13 +99,14 @@ func divideMemory(config *Config) (memoryBudget, error) {
 	// Even with a small buffer, a node reads in parallel the segments that a larger one has written. With
 	// over a quarter of the other logs, a small node would have too little left to recover a busy shard.
 	streamReadBytes := max(bufferBytes/2, min(2*maxSegmentBytes, r.followerLogBytes/4))
+	workerCount := min(processorCount-1, max(r.connectionBytes/memoryPerWorkerBytes, 1), maxWorkerCount)
 	return memoryBudget{
 		totalBytes: totalBytes, runtimeBytes: runtimeBytes, processorCount: processorCount, reservations: r,
 		limits: replica.Limits{
 			BufferBytes: bufferBytes, FollowerLogBytes: r.followerLogBytes, RequestBytes: r.requestBytes / 2,
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), MaxResendBytes: 256 << 10, TransferBytes: 512 << 10,
-			StreamReadBytes:      min(streamReadBytes, processorCount*maxSegmentBytes),
-			LookupProcessorCount: int(processorCount) - 1, InlineLookupCount: inlineLookupCount,
+			StreamReadBytes: min(streamReadBytes, processorCount*maxSegmentBytes),
+			WorkerCount:     int(workerCount), InlineLookupCount: inlineLookupCount,
 		},
 	}, nil
 }

@@ -262,7 +262,9 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 		return err
 	}
 	n.clusterID, n.loop.BatchDelay = initial.ClusterID, config.BatchDelay
-	n.loop.HasSpareProcessors = n.budget.limits.LookupProcessorCount > 1
+	if err := n.loop.AddWorkers(n.budget.limits.WorkerCount, int(n.budget.connectionBytes/2)); err != nil {
+		return err
+	}
 	n.core = core.New(n.getCoreConfig(blockCache), initial)
 	openHTTP()
 	config.Logger.Info("node started", "incarnation", n.identity.Incarnation,
@@ -293,20 +295,20 @@ func (n *node) advance() (deadline time.Duration) {
 }
 
 func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
-	config := &n.config
+	config, taskProcessorCount := &n.config, runtime.GOMAXPROCS(0)-n.budget.limits.WorkerCount
 	return core.Config{
 		Identity: n.identity, Limits: n.budget.limits,
 		Storage: storage.Config{
 			MemtableLimitBytes: n.budget.memtableBytes, MaxReadBytes: n.budget.tableBufferBytes,
 			GetWallTimeUs:         func() int64 { return time.Now().UnixMicro() },
-			BackgroundParallelism: max(runtime.GOMAXPROCS(0)/2, 1),
-			ReadParallelism:       max((runtime.GOMAXPROCS(0)-1)/2, 2),
+			BackgroundParallelism: max(taskProcessorCount/2, 1),
+			ReadParallelism:       max((taskProcessorCount-1)/2, 2),
 			Cache:                 blockCache, Logger: config.Logger,
 		},
 		SettingFlags: config.SettingFlags, GetLogTiming: config.selectLogTiming,
 		UploadIdleTimeout: config.BucketIdleTimeout, ShutdownDelay: config.ShutdownDelay,
 		InitialNodeCount: config.InitialNodeCount, SilenceTimeout: config.SilenceTimeout,
-		Executor: n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 {
+		Executor: n.loop, Workers: n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 {
 			return time.Now().UnixMilli()
 		},
 		GetBucketTimeMs: n.store.GetTimeMs, GetStoreViolation: n.store.GetViolation,

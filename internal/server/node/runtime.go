@@ -24,7 +24,9 @@ const (
 
 // tuneRuntime fits the Go runtime to a heap of long-lived entries. See journal/memory.md.
 func tuneRuntime(budget memoryBudget, config *Config) heapregion.Region {
-	runtime.GOMAXPROCS(max(cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0)), minProcessorCount))
+	// A worker keeps its processor while it waits for events, so each has its own. The kernel shares the CPUs.
+	runtime.GOMAXPROCS(max(cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0)), minProcessorCount) +
+		budget.limits.WorkerCount)
 	pacer := collectorPacer{goalBytes: budget.runtimeBytes / 100 * heapGoalPercent, maxPercent: maxGCPercent}
 	if config.Preallocate {
 		// A heap that stayed below its goal would be returned to the kernel.

@@ -18,6 +18,9 @@ const (
 	maxFreeBufferBytes = 1 << 20
 )
 
+// ErrDamagedFrame ends a client's connection at a frame whose checksum does not match.
+var ErrDamagedFrame = errors.New("a client's frame was damaged in transit")
+
 // Handler receives the events of a Connection.
 type Handler interface {
 	// HandleFrame closes the connection by returning an error. payload is valid only during the call.
@@ -34,14 +37,14 @@ type InputObserver interface {
 
 // Connection is a socket on a Loop. It implements wire.Sender.
 type Connection struct {
-	// HasChecksums, if set before Start, adds one to each frame that is sent. The Handler verifies the others.
-	HasChecksums bool
-
 	loop    *Loop
 	socket  *Socket
 	handler Handler
 	// A peer is never paused: two nodes that waited for each other to read would deadlock.
 	isClient bool
+	// hasChecksums and client are set by AttachClient.
+	hasChecksums bool
+	client       *Client
 
 	// partial holds the start of an incomplete frame.
 	partial []byte
@@ -50,8 +53,6 @@ type Connection struct {
 	writtenBytes int
 	postponed    postponedReplies
 	events       uint32
-	// sendingBytes are with a task, and precede output.
-	sendingBytes int
 
 	// writtenAt and readAt are the last progress in each direction. recentInputBytes have arrived since readAt.
 	writtenAt, readAt time.Duration
@@ -64,6 +65,8 @@ type Connection struct {
 	refused refusedFrame
 
 	isDirty, isCongested, isHolding, isClosed bool
+	// isLeaving says that a worker no longer reads the connection, and has asked the event loop to take it.
+	isLeaving bool
 }
 
 // Attach adds socket to the loop. The caller then calls Start.
@@ -73,14 +76,30 @@ func (l *Loop) Attach(socket *Socket, isClient bool) (*Connection, error) {
 		l.batchPolicy.recordRoundTrip(socket.getMinRoundTrip())
 		socket.growBuffers(maxPeerReadCount * readBytes)
 	}
-	err := unix.EpollCtl(l.epollFD, unix.EPOLL_CTL_ADD, socket.fd,
-		&unix.EpollEvent{Events: c.events, Fd: int32(socket.fd)})
-	if err != nil {
+	if err := c.register(); err != nil {
 		socket.Close()
-		return nil, fmt.Errorf("register socket: %w", err)
+		return nil, err
 	}
-	l.connections[int32(socket.fd)] = c
 	return c, nil
+}
+
+func (c *Connection) register() error {
+	fd := c.socket.fd
+	err := unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: c.events, Fd: int32(fd)})
+	if err != nil {
+		return fmt.Errorf("register socket: %w", err)
+	}
+	c.loop.connections[int32(fd)] = c
+	c.loop.allocateBuffers()
+	return nil
+}
+
+// unregister must precede closing, which leaves the registration in place while a duplicate of the descriptor exists.
+func (c *Connection) unregister() {
+	if fd := c.socket.fd; c.loop.connections[int32(fd)] == c {
+		delete(c.loop.connections, int32(fd))
+		_ = unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_DEL, fd, nil)
+	}
 }
 
 // Start delivers events to handler, beginning with any frames that TLS read along with the handshake.
@@ -107,9 +126,9 @@ func (l *Loop) takeFreeBuffer() (buffer []byte) {
 	return buffer
 }
 
-// recycleBuffer keeps a written buffer if the free ones then have at most a quarter of the clients' memory.
+// recycleBuffer keeps a written buffer if there is room.
 func (l *Loop) recycleBuffer(buffer []byte) {
-	hasRoom := len(l.freeBuffers) < maxFreeBufferCount && l.freeBufferBytes+cap(buffer) <= l.maxClientBacklogBytes/4
+	hasRoom := len(l.freeBuffers) < maxFreeBufferCount && l.freeBufferBytes+cap(buffer) <= l.maxFreeBufferBytes
 	if buffer != nil && cap(buffer) <= maxFreeBufferBytes && hasRoom {
 		l.freeBuffers = append(l.freeBuffers, buffer[:0])
 		l.freeBufferBytes += cap(buffer)
@@ -121,7 +140,7 @@ func (c *Connection) Commit(buffer []byte) {
 	if c.isClosed {
 		return
 	}
-	if c.HasChecksums {
+	if c.hasChecksums {
 		buffer = wire.AddClientChecksums(buffer, len(c.output))
 	}
 	c.output = c.maybePostpone(buffer)
@@ -132,7 +151,7 @@ func (c *Connection) Commit(buffer []byte) {
 
 // Backlog implements wire.Sender.
 func (c *Connection) Backlog() int {
-	return c.sendingBytes + len(c.output) - c.writtenBytes + c.postponed.sizeBytes + c.socket.countUnwritten()
+	return len(c.output) - c.writtenBytes + c.postponed.sizeBytes + c.socket.countUnwritten()
 }
 
 // Close discards unwritten output and closes the socket.
@@ -142,13 +161,8 @@ func (c *Connection) Close() {
 	}
 	c.isClosed, c.partial, c.output, c.writtenBytes, c.postponed = true, nil, nil, 0, postponedReplies{}
 	c.dequeueLargeFrame()
-	delete(c.loop.connections, int32(c.socket.fd))
-	// Closing alone leaves the registration in place while a duplicate of the descriptor exists.
-	_ = unix.EpollCtl(c.loop.epollFD, unix.EPOLL_CTL_DEL, c.socket.fd, nil)
-	// Otherwise a task could write to another connection that has got the descriptor's number.
-	if c.sendingBytes == 0 {
-		c.socket.Close()
-	}
+	c.unregister()
+	c.socket.Close()
 }
 
 func (c *Connection) fail(cause error) {
@@ -232,7 +246,7 @@ func (c *Connection) getInputBuffer() (buffer []byte, isShared bool) {
 func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
 	for len(buffer) >= wire.HeaderBytes && !c.isClosed && !c.loop.isStopping {
 		frameType, size, err := wire.ParseHeader(buffer, wire.MaxPayloadBytes)
-		if err == nil && c.HasChecksums {
+		if err == nil && c.hasChecksums {
 			err = wire.VerifyHeader(buffer)
 		}
 		end := wire.HeaderBytes + size
@@ -240,7 +254,13 @@ func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
 			return buffer, err
 		}
 		c.loop.batchPolicy.frameCount++
-		if err := c.handler.HandleFrame(frameType, buffer[wire.HeaderBytes:end:end]); err != nil {
+		payload := buffer[wire.HeaderBytes:end:end]
+		if c.hasChecksums {
+			if payload, err = wire.VerifyChecksum(frameType, payload); err != nil {
+				return nil, errors.Join(ErrDamagedFrame, err)
+			}
+		}
+		if err := c.handler.HandleFrame(frameType, payload); err != nil {
 			return nil, err
 		}
 		buffer = buffer[end:]
@@ -250,14 +270,6 @@ func (c *Connection) deliverFrames(buffer []byte) (rest []byte, err error) {
 
 func (c *Connection) write() {
 	c.isDirty = false
-	if c.sendingBytes > 0 {
-		// A client that is far behind must still be paused and counted.
-		if !c.isClosed {
-			c.trackHeldBytes()
-			c.updateEvents()
-		}
-		return
-	}
 	for canWriteMore := !c.isClosed; canWriteMore; {
 		canWriteMore = c.writeOutput()
 	}
@@ -295,7 +307,7 @@ func (c *Connection) updateEvents() {
 	if c.isCongested {
 		events = unix.EPOLLOUT
 	}
-	if !c.isClient || c.Backlog() < pauseBacklogBytes && !c.isWaiting {
+	if !c.isClient || c.Backlog() < pauseBacklogBytes && !c.isWaiting && !c.isLeaving {
 		events |= unix.EPOLLIN
 	}
 	if events == c.events {

@@ -31,7 +31,6 @@ func newFixture(t *testing.T, maxClientBytes int) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{T: t, loop: loop}
-	loop.HasSpareProcessors = true
 	loop.readClock = func() time.Duration {
 		f.now++
 		return f.now
@@ -83,9 +82,11 @@ type session struct {
 	partialReadCount int
 	remote           net.Conn
 	connection       *Connection
-	onFrame          func(s *session, payload []byte) error
-	frameCount       int
-	closed           chan error
+	// client is nil for a peer.
+	client     *Client
+	onFrame    func(s *session, payload []byte) error
+	frameCount int
+	closed     chan error
 }
 
 func (s *session) HandleFrame(_ wire.FrameType, payload []byte) error {
@@ -98,7 +99,11 @@ func (s *session) HandlePartialFrame() { s.partialReadCount++ }
 func (s *session) HandleClose(cause error) { s.closed <- cause }
 
 func (s *session) send(payload []byte) {
-	s.connection.Commit(appendFrame(s.connection.Buffer(), payload))
+	var sender wire.Sender = s.connection
+	if s.client != nil {
+		sender = s.client
+	}
+	sender.Commit(appendFrame(sender.Buffer(), payload))
 }
 
 func echoFrame(s *session, payload []byte) error {
@@ -137,9 +142,13 @@ func (f *fixture) connect(isClient bool, earlyData []byte, onFrame func(*session
 	f.check(<-written)
 	f.check(socket.Detach())
 	f.loop.Call(func() {
-		s.connection, err = f.loop.Attach(socket, isClient)
-		if err == nil {
-			s.connection.Start(s)
+		if !isClient {
+			if s.connection, err = f.loop.Attach(socket, false); err == nil {
+				s.connection.Start(s)
+			}
+		} else if s.client, err = f.loop.AttachClient(socket, false); err == nil {
+			s.connection = s.client.connection
+			s.client.Start(s)
 		}
 	})
 	f.check(err)

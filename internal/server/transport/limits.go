@@ -55,8 +55,7 @@ func (l *Loop) sendProgressNotices() {
 }
 
 func (c *Connection) trackHeldBytes() {
-	isBehindSend := c.sendingBytes > 0 && c.Backlog() > c.sendingBytes
-	if c.isClient && !c.isHolding && (c.isCongested || c.isInFrame() || isBehindSend) {
+	if c.isClient && !c.isHolding && (c.isCongested || c.isInFrame()) {
 		c.isHolding, c.loop.holding = true, append(c.loop.holding, c)
 	}
 }
@@ -70,6 +69,8 @@ func (c *Connection) getReadBytes() int {
 		return readBytes
 	case c.loop.hasWaitingFrames:
 		return minReadBytes
+	case c.loop.isWorker:
+		return max(min(maxUnhandledBytes/max(c.loop.readyClientCount, 1), workerReadBytes), minReadBytes)
 	}
 	return max(readBytes/max(c.loop.readyClientCount, 1), minReadBytes)
 }
@@ -99,11 +100,8 @@ func (c *Connection) measureStall() (stall time.Duration) {
 // that make no progress or, when all together hold too much, those that hold most, the stalled ones first.
 func (l *Loop) limitClients() {
 	l.admitLargeFrames()
-	l.holding = slices.DeleteFunc(l.holding, func(c *Connection) bool {
-		c.isHolding = !c.isClosed && (c.isInFrame() || c.Backlog() > 0)
-		return !c.isHolding
-	})
-	totalBytes := 0
+	l.pruneHolding()
+	totalBytes := l.workers.countHeldBytes()
 	for _, c := range l.holding {
 		if c.measureStall() > progressTimeout {
 			c.fail(errSlowClient)
@@ -115,7 +113,7 @@ func (l *Loop) limitClients() {
 	if totalBytes <= l.maxClientBacklogBytes {
 		return
 	}
-	slices.SortFunc(l.holding, func(a, b *Connection) int { return b.countHeldBytes() - a.countHeldBytes() })
+	l.sortHolding()
 	for _, minStall := range []time.Duration{turnTimeout, 0} {
 		for _, c := range l.holding {
 			if !c.isClosed && totalBytes > l.maxClientBacklogBytes && c.measureStall() >= minStall {
@@ -124,4 +122,16 @@ func (l *Loop) limitClients() {
 			}
 		}
 	}
+}
+
+func (l *Loop) pruneHolding() {
+	l.holding = slices.DeleteFunc(l.holding, func(c *Connection) bool {
+		c.isHolding = !c.isClosed && (c.isInFrame() || c.Backlog() > 0)
+		return !c.isHolding
+	})
+}
+
+// sortHolding puts those that hold most first.
+func (l *Loop) sortHolding() {
+	slices.SortFunc(l.holding, func(a, b *Connection) int { return b.countHeldBytes() - a.countHeldBytes() })
 }

@@ -3,6 +3,9 @@
 // One goroutine waits on epoll, reads every ready socket, runs the state machine, and then writes
 // each connection's output once. Batches therefore form by themselves under load, across shards
 // and clients, and a request crosses no goroutine or lock. See journal/transport.md.
+//
+// A busy loop gives its clients' connections to workers: threads that do the same for their sockets, exchange batches
+// of frames with the loop, and run its lookups. See journal/workers.md.
 package transport
 
 import (
@@ -27,14 +30,12 @@ const (
 	maxClockLag = 100 * time.Millisecond
 )
 
-// Loop is an event loop. It implements task.Executor. Unless noted, its methods and those of its
+// Loop is an event loop. It implements task.Executor and worker.Pool. Unless noted, its methods and those of its
 // connections may be called only on the loop.
 type Loop struct {
 	task.Goroutines
-	// BatchDelay, unless 0, replaces that of the batchPolicy. It is set before Run.
+	// BatchDelay, unless 0, replaces that of the batchPolicy. It is set before AddWorkers.
 	BatchDelay time.Duration
-	// HasSpareProcessors, if set before Run, lets tasks send the replies of a busy loop.
-	HasSpareProcessors bool
 
 	epollFD      int
 	ctx          context.Context
@@ -52,15 +53,13 @@ type Loop struct {
 	connections map[int32]*Connection
 	// dirty connections have output to write in this iteration. holding lists the clients with
 	// unwritten output or an incomplete frame.
-	dirty, holding []*Connection
-	// sending has the connections whose send is in flight.
-	sending               map[*Connection]struct{}
-	freeBuffers           [][]byte
-	freeBufferBytes       int
-	maxClientBacklogBytes int
-	readBuffer            []byte
-	cipherBuffer          []byte
-	recordBuffer          []byte
+	dirty, holding                      []*Connection
+	freeBuffers                         [][]byte
+	freeBufferBytes, maxFreeBufferBytes int
+	maxClientBacklogBytes               int
+	readBuffer                          []byte
+	cipherBuffer                        []byte
+	recordBuffer                        []byte
 	// largeFrames lists the clients with an incomplete large frame, the oldest first.
 	largeFrames      []*Connection
 	hasWaitingFrames bool
@@ -72,37 +71,68 @@ type Loop struct {
 
 	posted   mailbox
 	launcher *launcher
+	workers  workerPool
+	// isWorker marks the Loop of a socketWorker, which has only connections and a mailbox.
+	isWorker bool
+	// err is the result of Run.
+	err error
 }
 
 // NewLoop returns a Loop that lets all clients together hold maxClientBacklogBytes in unread
 // replies and incomplete requests.
 func NewLoop(maxClientBacklogBytes int) (*Loop, error) {
+	l, err := newPoller(maxClientBacklogBytes)
+	if err != nil {
+		return nil, err
+	}
+	if l.launcher, err = startLauncher(); err != nil {
+		l.closePoller()
+		return nil, fmt.Errorf("poll an eventfd: %w", err)
+	}
+	startedAt := time.Now()
+	l.readClock = func() time.Duration { return time.Since(startedAt) }
+	l.saturation.takeRunnableTime = l.threadClock.takeRunnableTime
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	return l, nil
+}
+
+// newPoller returns a Loop that has only an epoll instance and a mailbox.
+func newPoller(maxClientBacklogBytes int) (*Loop, error) {
 	epollFD, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
-	startedAt := time.Now()
 	l := &Loop{
 		epollFD: epollFD, stopped: make(chan struct{}), connections: map[int32]*Connection{},
-		sending:               map[*Connection]struct{}{},
-		maxClientBacklogBytes: maxClientBacklogBytes, readBuffer: make([]byte, 0, 2*readBytes),
-		recordBuffer: make([]byte, 0, tlsInputBytes),
-		readClock:    func() time.Duration { return time.Since(startedAt) },
+		maxClientBacklogBytes: maxClientBacklogBytes, maxFreeBufferBytes: maxClientBacklogBytes / 4,
 	}
 	if err := l.posted.open(); err != nil {
 		return nil, errors.Join(err, unix.Close(epollFD))
 	}
 	err = unix.EpollCtl(epollFD, unix.EPOLL_CTL_ADD, l.posted.fd,
 		&unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(l.posted.fd)})
-	if err == nil {
-		l.launcher, err = startLauncher()
-	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("poll an eventfd: %w", err), unix.Close(l.posted.fd), unix.Close(epollFD))
+		l.closePoller()
+		return nil, fmt.Errorf("poll an eventfd: %w", err)
 	}
-	l.saturation.takeRunnableTime = l.threadClock.takeRunnableTime
-	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l, nil
+}
+
+func (l *Loop) closePoller() {
+	l.posted.seal()
+	_, _ = unix.Close(l.posted.fd), unix.Close(l.epollFD)
+}
+
+// allocateBuffers waits for the first connection, which a quiet node's workers never get.
+func (l *Loop) allocateBuffers() {
+	if l.readBuffer != nil {
+		return
+	}
+	sizeBytes := 2 * readBytes
+	if l.isWorker {
+		sizeBytes = 3 * workerReadBytes
+	}
+	l.readBuffer, l.recordBuffer = make([]byte, 0, sizeBytes), make([]byte, 0, tlsInputBytes)
 }
 
 // Now implements task.Executor.
@@ -154,6 +184,8 @@ func (l *Loop) Call(function func()) bool {
 // Stop makes Run return without delivering another event.
 func (l *Loop) Stop() { l.isStopping = true }
 
+func (l *Loop) fail(err error) { l.err, l.isStopping = err, true }
+
 // Run delivers events until Stop. It calls advance after each batch of events, and by the time that
 // advance last returned. It then closes all connections, and cancels and awaits all tasks.
 func (l *Loop) Run(advance func() (deadline time.Duration)) error {
@@ -185,12 +217,13 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		}
 		l.writeDirty()
 		idleSince = l.readClock()
+		l.workers.recordIteration(l.now, idleSince)
 		hasWorkLeft := deadline <= l.now || l.hasPartialTransfer || count == maxEventCount
 		if count > 0 && !hasWorkLeft {
 			l.collectBatch()
 		}
 	}
-	return nil
+	return l.err
 }
 
 // wait blocks without telling the scheduler, so the loop keeps its processor. After an ordinary
@@ -251,9 +284,7 @@ func (l *Loop) runPosted() {
 
 func (l *Loop) writeDirty() {
 	l.sendProgressNotices()
-	if l.HasSpareProcessors {
-		l.startSends()
-	}
+	l.workers.send()
 	// A failed write runs a handler, which may add connections to the list.
 	for index := 0; index < len(l.dirty); index++ {
 		l.dirty[index].write()
@@ -263,22 +294,28 @@ func (l *Loop) writeDirty() {
 	if len(l.holding) > 0 {
 		l.limitClients()
 	}
+	l.workers.moveClients()
+	l.workers.send()
 }
 
 // CountConnections returns the number of open connections.
-func (l *Loop) CountConnections() int { return len(l.connections) }
+func (l *Loop) CountConnections() int {
+	count := len(l.connections)
+	for _, link := range l.workers.links {
+		count += len(link.clients)
+	}
+	return count
+}
 
 func (l *Loop) close() {
 	l.posted.seal()
 	close(l.stopped)
+	l.workers.close()
 	for _, connection := range l.connections {
 		connection.Close()
 	}
 	l.cancel()
 	l.launcher.close()
-	for connection := range l.sending {
-		connection.socket.Close()
-	}
 	l.threadClock.close()
-	_, _ = unix.Close(l.posted.fd), unix.Close(l.epollFD)
+	l.closePoller()
 }

@@ -39,16 +39,23 @@ func (m *mailbox) push(function func()) bool {
 	if m.isSealed {
 		return false
 	}
+	if m.enqueue(function) {
+		m.wake()
+	}
+	return true
+}
+
+// enqueue is push for a sender that precedes seal. It reports whether wake must follow.
+func (m *mailbox) enqueue(function func()) (wasEmpty bool) {
 	added := &message{function: function, previous: m.newest.Load()}
 	for !m.newest.CompareAndSwap(added.previous, added) {
 		added.previous = m.newest.Load()
 	}
-	if added.previous == nil {
-		// The write fails only if the counter is about to overflow, and then the receiver wakes anyway.
-		m.accessCounter(unix.SYS_WRITE)
-	}
-	return true
+	return added.previous == nil
 }
+
+// wake fails only if the counter is about to overflow, and then the receiver wakes anyway.
+func (m *mailbox) wake() { m.accessCounter(unix.SYS_WRITE) }
 
 // takeAll returns the functions in the order of their pushes. It does not block.
 func (m *mailbox) takeAll() (functions []func()) {

@@ -32,10 +32,11 @@ func (c *Connection) refuseFrame(refuser FrameRefuser) {
 	c.refused = refusedFrame{remainingBytes: payloadBytes - len(received), frameType: frameType}
 	c.dequeueLargeFrame()
 	sendRefusal := func() { refuser.RefuseFrame(frameType, head, payloadBytes) }
-	if !c.HasChecksums {
+	if !c.hasChecksums {
 		sendRefusal()
 		return
 	}
+	payloadBytes -= wire.ChecksumBytes
 	c.refused.sendRefusal = sendRefusal
 	c.refused.verifier.AddPart(received, c.refused.remainingBytes)
 }

@@ -21,7 +21,7 @@ func TestRefusalNeedsAnIntactFrame(t *testing.T) {
 		// The frame after the refused one ends the output.
 		isEnded := false
 		waiting := f.connect(true, nil, func(*session, []byte) error { isEnded = true; return nil })
-		f.loop.Call(func() { waiting.connection.HasChecksums = true })
+		f.loop.Call(func() { waiting.connection.hasChecksums = true })
 		f.writeAsync(waiting, slices.Concat(frame, wire.AddClientChecksums(generateFrames(10), 0)))
 		f.waitUntil("the frame waits", func() bool { return waiting.connection.isWaiting })
 		for part := range slices.Chunk(rest[:2*minReadBytes], minReadBytes) {

@@ -192,14 +192,6 @@ func (s *Socket) write(data []byte, scratch *[]byte) (takenBytes int, err error)
 	return takenBytes, err
 }
 
-// encrypt appends the ciphertext of data to dst. The socket must hold no unwritten output.
-func (s *Socket) encrypt(dst, data []byte) ([]byte, error) {
-	s.cipher.output = dst
-	_, err := s.secure.Write(data)
-	dst, s.cipher.output = s.cipher.output, nil
-	return dst, err
-}
-
 func (s *Socket) countUnwritten() int {
 	if s.cipher == nil {
 		return 0

@@ -87,7 +87,7 @@ func (c *Connection) queueLargeFrame(hasDelivered bool) {
 	}
 	// A short start of a frame is copied out of the shared buffer, and needs less than its turn.
 	c.setTurnBytes(min(c.turnBytes, cap(c.partial)))
-	if c.isClient && !c.isClosed && !c.isQueued && len(c.partial) >= minReadBytes {
+	if c.isClient && !c.loop.isWorker && !c.isClosed && !c.isQueued && len(c.partial) >= minReadBytes {
 		c.isQueued, c.loop.largeFrames = true, append(c.loop.largeFrames, c)
 	}
 }

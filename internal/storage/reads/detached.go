@@ -1,67 +1,66 @@
 package reads
 
 import (
-	"bytes"
-	"errors"
 	"slices"
-	"sync"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
-// Arena is reused memory for the views of several DetachedReads. The zero Arena is empty.
-type Arena struct {
-	parts  []memtable.Account
-	orders []uint32
+const (
+	// maxSmallOrderCount rows take less time to copy than to share.
+	maxSmallOrderCount = 64
+	// maxFreeOrderCount unused copies are kept, each of up to 64 KiB.
+	maxFreeOrderCount = 16
+)
+
+// orderCopy is the part of an account in a shard's newest memtable, with its own row order. The DetachedReads
+// between two writes of the account share it.
+type orderCopy struct {
+	part           memtable.Account
+	order          []uint32
+	referenceCount int
 }
 
-// SizeBytes returns the size of the copied row orders, which is all that can be large.
-func (a *Arena) SizeBytes() int { return 4 * len(a.orders) }
-
-// Reset invalidates the views, and keeps them from pinning their memtables.
-func (a *Arena) Reset() {
-	clear(a.parts)
-	a.parts, a.orders = a.parts[:0], a.orders[:0]
+// orderCopies reuses the copies of a Node.
+type orderCopies struct {
+	free []*orderCopy
+	// usedBytes is the capacity of those that have a reference.
+	usedBytes int64
 }
 
-// detachPart lets the views of an unchanged account share one copy of its row order, which can have 64 KiB.
-func (a *Arena) detachPart(index int) {
-	part := &a.parts[index]
-	for earlierIndex := range a.parts[:index] {
-		earlier := &a.parts[earlierIndex]
-		if earlier.Revision == part.Revision && earlier.FirstIndex == part.FirstIndex &&
-			bytes.Equal(earlier.Name, part.Name) {
-			*part = *earlier
-			return
-		}
+func (c *orderCopies) create(part *memtable.Account) (created *orderCopy) {
+	if last := len(c.free) - 1; last >= 0 {
+		created, c.free = c.free[last], c.free[:last]
+	} else {
+		created = new(orderCopy)
 	}
-	a.orders = part.Detach(a.orders)
+	created.part = *part
+	created.order = created.part.Detach(created.order[:0])
+	c.usedBytes += 4 * int64(cap(created.order))
+	return created
 }
 
-// detachView returns the current state of an account for another thread. It aliases account and arena.
-func (s *Shard) detachView(account []byte, arena *Arena) reader.View {
-	view := s.AcquireView(account)
-	detached, start := view, len(arena.parts)
-	arena.parts = append(arena.parts, view.Memtables...)
-	detached.Memtables, detached.EmptyRanges = slices.Clip(arena.parts[start:]), slices.Clone(view.EmptyRanges)
-	s.ReleaseView(&view)
-	// Only the newest part can be in the active memtable.
-	if len(detached.Memtables) > 0 {
-		arena.detachPart(start)
+func (c *orderCopies) release(released *orderCopy) {
+	if released.referenceCount--; released.referenceCount > 0 {
+		return
 	}
-	return detached
+	c.usedBytes -= 4 * int64(cap(released.order))
+	released.part = memtable.Account{}
+	if len(c.free) < maxFreeOrderCount {
+		c.free = append(c.free, released)
+	}
 }
 
 // DetachedRead is the work that Shard.Read does on the loop, for another thread. It has the same bounds.
+// Its memory is reused after Shard.ReleaseRead.
 type DetachedRead struct {
-	Query record.Query
-
-	view        reader.View
-	page        []byte
-	err         error
-	hasUsedDisk bool
+	view    reader.View
+	account []byte
+	// The view's newest part has its row order in smallOrder or in shared.
+	smallOrder []uint32
+	shared     *orderCopy
 }
 
 // CanDetach reports whether a query may be a DetachedRead.
@@ -69,52 +68,62 @@ func CanDetach(query *record.Query) bool {
 	return !query.Kind.ListsAccounts() && query.Kind != record.QueryExport && query.Kind != record.QueryRelease
 }
 
-// DetachRead fixes the instant of r. What r.Query aliases must stay valid until FinishRead.
-func (s *Shard) DetachRead(r *DetachedRead, arena *Arena) {
-	r.view = s.detachView(r.Query.Account, arena)
-}
-
-// Run may be called on any thread, and never blocks. It puts the page into the unused capacity of buffer, and returns
-// the extended buffer. If the page does not fit, the read has no result and must be repeated.
-func (r *DetachedRead) Run(source *reader.Source, buffer []byte) (extended []byte, hasResult bool) {
-	unused := buffer[len(buffer):]
-	r.page, _, r.err = r.view.AppendPage(unused, source.Begin(), reader.Request{Query: &r.Query, HasFixedBuffer: true})
-	r.hasUsedDisk = source.HasUsedDisk()
-	if errors.Is(r.err, reader.ErrBufferTooSmall) || len(r.page) > cap(unused) {
-		r.page = nil
-		return buffer, false
+// DetachRead fixes the instant of a read of account. ReleaseRead must follow.
+func (s *Shard) DetachRead(r *DetachedRead, account []byte) {
+	r.account = append(r.account[:0], account...)
+	s.fillView(&r.view, r.account)
+	r.view.EmptyRanges = slices.Clone(r.view.EmptyRanges)
+	if len(r.view.Memtables) == 0 {
+		return
 	}
-	return buffer[:len(buffer)+len(r.page)], true
-}
-
-// HasUsedDisk reports whether Run took bytes from the disk cache.
-func (r *DetachedRead) HasUsedDisk() bool { return r.hasUsedDisk }
-
-// FinishRead returns what Read would have returned at the instant of DetachRead.
-func (s *Shard) FinishRead(r *DetachedRead) (page []byte, failure *record.Error, pending *PendingRead) {
-	return s.finishRead(&r.Query, r.page, r.err)
-}
-
-// sourcePool has the sources of the threads that run DetachedReads. Its size follows their concurrency.
-type sourcePool struct {
-	mutex sync.Mutex
-	idle  []*reader.Source
-}
-
-// RunWithSource calls run with a source that never blocks. Any thread may call it.
-func (n *Node) RunWithSource(run func(*reader.Source)) {
-	p := &n.sources
-	var source *reader.Source
-	p.mutex.Lock()
-	if last := len(p.idle) - 1; last >= 0 {
-		source, p.idle = p.idle[last], p.idle[:last]
+	// Only the newest part can be in the active memtable.
+	part := &r.view.Memtables[0]
+	if part.CountRows() <= maxSmallOrderCount {
+		r.smallOrder = part.Detach(r.smallOrder[:0])
+		return
 	}
-	p.mutex.Unlock()
-	if source == nil {
-		source = reader.NewCachedSource(n.config.Cache)
+	// An entry writes to one account, so a revision identifies that.
+	if s.lastCopy == nil || s.lastCopy.part.Revision != part.Revision {
+		s.lastCopy = s.node.orderCopies.create(part)
 	}
-	run(source)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.idle = append(p.idle, source)
+	r.shared = s.lastCopy
+	r.shared.referenceCount++
+	*part = r.shared.part
+	part.Name = r.account
 }
+
+// ReleaseRead keeps r from pinning memtables and tables. The shard may have been closed.
+func (s *Shard) ReleaseRead(r *DetachedRead) {
+	if r.shared != nil {
+		if s.node.orderCopies.release(r.shared); r.shared == s.lastCopy && r.shared.referenceCount == 0 {
+			s.lastCopy = nil
+		}
+	}
+	clear(r.view.Memtables)
+	r.view, r.shared = reader.View{Memtables: r.view.Memtables[:0]}, nil
+}
+
+// GetAccount returns the account of DetachRead.
+func (r *DetachedRead) GetAccount() []byte { return r.account }
+
+// Run may be called on any thread, and never blocks. It puts the page of query, which names the account of DetachRead,
+// into the capacity of the empty buffer. If the page does not fit, the error is reader.ErrBufferTooSmall.
+func (r *DetachedRead) Run(source *reader.Source, query *record.Query, buffer []byte) (page []byte, err error) {
+	page, _, err = r.view.AppendPage(buffer, source.Begin(), reader.Request{Query: query, HasFixedBuffer: true})
+	if len(page) > cap(buffer) {
+		return nil, reader.ErrBufferTooSmall
+	}
+	return page, err
+}
+
+// FinishRead returns what Read would have returned for an error of DetachedRead.Run.
+func (s *Shard) FinishRead(query *record.Query, err error) (*record.Error, *PendingRead) {
+	_, failure, pending := s.finishRead(query, nil, err)
+	return failure, pending
+}
+
+// NewSource returns a source that never blocks, for one thread's detached reads and lookups. Any thread may call it.
+func (n *Node) NewSource() *reader.Source { return reader.NewCachedSource(n.config.Cache) }
+
+// GetDetachedBytes returns the memory that the DetachedReads share.
+func (n *Node) GetDetachedBytes() int64 { return n.orderCopies.usedBytes }

@@ -34,7 +34,7 @@ type Node struct {
 	cachedSource *reader.Source
 	view         reader.View
 	viewScratch  []memtable.Account
-	sources      sourcePool
+	orderCopies  orderCopies
 
 	pool          *reader.Pool
 	pending       map[*Task]struct{}

@@ -61,6 +61,8 @@ type Shard struct {
 	node  *Node
 	id    record.ShardID
 	store Store
+	// lastCopy, unless nil, is the newest that a DetachedRead of this shard uses.
+	lastCopy *orderCopy
 	// readFailureEndsAt is 0 unless a failed read is being reported.
 	readFailureEndsAt time.Duration
 }
@@ -92,18 +94,22 @@ func (s *Shard) BeginSource() *reader.Source { return s.node.cachedSource.Begin(
 // AcquireView returns the current state of an account, and aliases account. ReleaseView must follow before the
 // node's next view or write.
 func (s *Shard) AcquireView(account []byte) reader.View {
+	view := reader.View{Memtables: s.node.viewScratch}
+	s.fillView(&view, account)
+	return view
+}
+
+// fillView reuses the array of view.Memtables.
+func (s *Shard) fillView(view *reader.View, account []byte) {
 	s.store.IndexMemtables()
 	state, key := s.store.GetState(), memtable.NewAccountKey(account)
-	view := reader.View{
-		Memtables: s.node.viewScratch[:0], Manifest: state.Manifest, EmptyRanges: s.getEmptyRanges(account),
-	}
+	*view = reader.View{Memtables: view.Memtables[:0], Manifest: state.Manifest, EmptyRanges: s.getEmptyRanges(account)}
 	if state.Active != nil {
 		view.AddMemtable(state.Active, key)
 	}
 	for _, frozen := range slices.Backward(state.Frozen) {
 		view.AddMemtable(frozen, key)
 	}
-	return view
 }
 
 // ReleaseView keeps the result of AcquireView from pinning its memtables.
@@ -113,6 +119,12 @@ func (s *Shard) ReleaseView(view *reader.View) {
 }
 
 // GetDetachedView returns the current state of an account, for a task.
-func (s *Shard) GetDetachedView(account []byte) reader.View {
-	return s.detachView(bytes.Clone(account), new(Arena))
+func (s *Shard) GetDetachedView(account []byte) (view reader.View) {
+	s.fillView(&view, bytes.Clone(account))
+	view.EmptyRanges = slices.Clone(view.EmptyRanges)
+	// Only the newest part can be in the active memtable.
+	if len(view.Memtables) > 0 {
+		view.Memtables[0].Detach(nil)
+	}
+	return view
 }

@@ -102,11 +102,11 @@ var requestMutations = []mutation{
 		"waiting.sequence <= call.attempt.lastSequence", "true").
 		withTest("dispatch", "TestSharedReadsAreNeverStaleAndFinishOnce").
 		withTest("dispatch", "TestSharedReadTakesNoEarlierNotFound"),
-	replace("read_without_confirmation", requestsFile,
+	replace("read_without_confirmation", queriesFile,
 		"Index, o.selectRound(&call)", "Index, 0\ndefer o.releaseWaiters()"),
-	replace("read_reuses_earlier_round", requestsFile, "Index, o.selectRound(&call)",
+	replace("read_reuses_earlier_round", queriesFile, "Index, o.selectRound(&call)",
 		"Index, o.selectRound(&call)-1\ndefer o.releaseWaiters()"),
-	replace("read_before_commit", requestsFile,
+	replace("read_before_commit", queriesFile,
 		"= o.log.End().Index, o.selectRound(&call)", "= 0, o.requestConfirmation()"),
 	replace("duplicate_reply_before_commit", requestsFile, "index: o.log.End().Index, round:", "round:"),
 	replace("duplicate_reply_without_confirmation", requestsFile, ", round: o.requestConfirmation()", ""),

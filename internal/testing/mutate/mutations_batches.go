@@ -1,19 +1,22 @@
 package main
 
-const batchesFile = "core/replica/batches.go"
+const queriesFile = "core/replica/queries.go"
 
 var batchMutations = []mutation{
-	replace("batched_read_before_confirmation", batchesFile,
-		"call.arrivalRound = o.requestConfirmation()", "call.arrivalRound = max(o.confirmedRound, 1)").
+	replace("batched_read_before_confirmation", queriesFile, "round: o.requestConfirmation(), createdAt",
+		"round: o.requestConfirmation() - 1, createdAt").
+		andReplace(queriesFile, "\treturn true\n", "\to.releaseWaiters()\n\treturn true\n").
 		withTest("core/replica", "TestBatchedReadWaitsForConfirmationAfterItsArrival"),
-	replace("batch_reused_before_its_replies", requestsFile, "call.batch.referenceCount++", "reply.batch = nil").
-		withTest("testing/sim", "TestSeeds"),
+	replace("batched_read_before_commit", queriesFile, "index: read.index, ", "").
+		withTest("core/replica", "TestBatchedReadWaitsForTheCommitOfItsView"),
+	replace("batched_read_shares_older_page", "core/replica/lookupbatch.go", " && earlier.index == l.index", "").
+		withTest("core/replica", "TestEqualReadsOfABatchShareNoPageAcrossAWrite"),
 	replace("batched_read_shares_memtable_order", "storage/reads/detached.go",
-		"a.orders = part.Detach(a.orders)", "").
+		"r.smallOrder = part.Detach(r.smallOrder[:0])", "").
 		withTest("storage", "TestDetachedReadKeepsItsInstant"),
 	replace("batched_read_shares_older_view", "storage/reads/detached.go",
-		"earlier.Revision == part.Revision && ", "").
-		withTest("storage", "TestDetachedReadsShareTheRowOrderUntilAWrite"),
+		" || s.lastCopy.part.Revision != part.Revision", "").
+		withTest("storage", "TestDetachedReadKeepsItsInstant"),
 	replace("batched_condition_outlasts_checkpoint", "storage/evaluation/evaluate.go",
 		"lookup.coveredIndex == e.store.GetState().CoveredIndex",
 		"(lookup.lacksRequest || lookup.coveredIndex == e.store.GetState().CoveredIndex)").

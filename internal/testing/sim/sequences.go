@@ -43,7 +43,7 @@ func (s faultSequence) listSequences() (sequences []func()) {
 	addIf(nodeCount >= 5 && !isV4 && settings.Limits.TransferBytes <= 1000, s.bypassStaleOwner)
 	addIf(nodeCount >= 6 && settings.InSyncRatio == 1, s.abandonWitnesses, s.delayWitnesses, s.silenceWitnesses,
 		s.blockGapRead)
-	addIf(settings.Limits.LookupProcessorCount > 0 && settings.Storage.CheckpointAge < maxTaskStall, s.stallTasks)
+	addIf(settings.Limits.WorkerCount > 0 && settings.Storage.CheckpointAge < maxTaskStall, s.stallTasks)
 	return sequences
 }
 

@@ -130,7 +130,7 @@ func drawSettings(seed uint64) Settings {
 	s.Storage.ErasureDelay = max(s.Storage.ErasureDelay, s.getMinErasureDelay())
 	s.Limits.StreamReadBytes = s.Limits.BufferBytes << (2 * (seed % 3)) / 4
 	if seed%3 == 2 {
-		s.Limits.LookupProcessorCount, s.Limits.InlineLookupCount = 1, int(seed/3%2)
+		s.Limits.WorkerCount, s.Limits.InlineLookupCount = 1, int(seed/3%2)
 	}
 	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3),
 		drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
