@@ -225,6 +225,7 @@ type spanIterator struct {
 	// valueBlock is the one that ends at valueEnd.
 	valueBlock table.ValueBlock
 	valueEnd   int64
+	origin     row.ValueOrigin
 }
 
 func (i *spanIterator) Next() (*row.Row, error) {
@@ -242,17 +243,23 @@ func (i *spanIterator) Next() (*row.Row, error) {
 	index := i.rows.TakeNext(false)
 	i.block.ReadRow(index, &i.current)
 	pointer := i.block.LocateValue(index)
+	i.current.Origin = nil
 	if pointer.IsZero() || i.span.isKeysOnly {
 		return &i.current, nil
 	}
 	if pointer.Block.End() != i.valueEnd {
 		fetched := i.span.findFetched(pointer.Block)
-		if err := i.valueBlock.Decode(pointer.Block, prefetchPart(fetched, pointer.Block)); err != nil {
+		i.origin = row.ValueOrigin{
+			Stored: prefetchPart(fetched, pointer.Block), BlockOffset: pointer.Block.Offset,
+			DecodedBytes: pointer.Block.DecodedBytes,
+		}
+		if err := i.valueBlock.Decode(pointer.Block, i.origin.Stored); err != nil {
 			return nil, fetched.describeCorruption(err)
 		}
 		i.valueEnd = pointer.Block.End()
 	}
-	i.current.Value = i.valueBlock.GetValue(&pointer)
+	i.origin.ValueOffset = pointer.GetEnd() - pointer.GetSize()
+	i.current.Value, i.current.Origin = i.valueBlock.GetValue(&pointer), &i.origin
 	return &i.current, nil
 }
 

@@ -112,6 +112,16 @@ type Row struct {
 	IsTombstone   bool
 	// Loader, unless nil, has yet to set Value. Only an iterator that was asked to defer values sets it.
 	Loader ValueLoader
+	// Origin, unless nil, lets a rewrite copy the compressed block of Value. It is valid as long as the row.
+	Origin *ValueOrigin
+}
+
+// ValueOrigin locates a value in a table. Each pass over a table has its own, which it updates for each row.
+type ValueOrigin struct {
+	// Stored is the block at BlockOffset. It decodes to DecodedBytes, of which the value begins at ValueOffset.
+	Stored                    []byte
+	BlockOffset               int64
+	DecodedBytes, ValueOffset int
 }
 
 // ValueLoader is an iterator that reads a value only on request.

@@ -42,6 +42,7 @@ type Builder struct {
 
 	metadata   metadataWriter
 	compressor compressor
+	copier     blockCopier
 	// tombstoneBytes and requestBytes count within the open block.
 	tombstoneBytes, requestBytes int
 	hasRows                      bool
@@ -65,6 +66,7 @@ func NewBuilder(id ID, blockBytes int, expectedBytes int64) *Builder {
 		otherSection: section{keyData: b.otherSection.keyData[:0]},
 		queue:        rowQueue{rows: b.queue.rows[:0], data: b.queue.data[:0]},
 		metadata:     b.metadata, compressor: compressor{buffer: b.compressor.buffer}, keys: b.keys,
+		copier: blockCopier{spareBuffers: b.copier.spareBuffers},
 	}
 	b.keys.compressor = compressor{buffer: b.keys.compressor.buffer}
 	return b
@@ -106,12 +108,14 @@ func (b *Builder) Add(next *row.Row) {
 		}
 		b.continuedAccount.Account = name[:0]
 	}
-	switch {
-	case next.IsAccount():
+	if next.IsAccount() {
 		b.addAccount(next)
-	case b.info.HasSections:
+		return
+	}
+	b.trackOrigin(next)
+	if b.info.HasSections {
 		b.queueRow(next)
-	default:
+	} else {
 		b.appendToBlock(next)
 	}
 }
@@ -129,8 +133,8 @@ func (b *Builder) appendToBlock(next *row.Row) {
 	if next.IsTombstone {
 		b.tombstoneBytes += rowBytes
 	}
-	if b.separatesKeys() && b.blocks.getSizeBytes() >= b.blockBytes/valueBlockDivisor {
-		b.finishValueBlock()
+	if b.separatesKeys() {
+		b.maybeFinishValueBlock()
 	}
 	if b.isBlockFull() {
 		b.finishBlock()
@@ -214,6 +218,12 @@ func (b *Builder) sealBlock(rowCount int) Location {
 	} else {
 		w.data = append(w.data, encodingRaw)
 	}
+	return b.appendChecksum(location)
+}
+
+// appendChecksum ends the open part of the object's buffer, which is the encoded block at location.
+func (b *Builder) appendChecksum(location Location) Location {
+	w := &b.blocks
 	location.Checksum = b.computeChecksum(location.Offset, w.data[w.start:])
 	w.data = codec.AppendUint32(w.data, location.Checksum)
 	location.StoredBytes, w.start = w.getSizeBytes(), len(w.data)
@@ -228,12 +238,13 @@ func (b *Builder) computeChecksum(offset int64, block []byte) uint32 {
 	return b.info.ID.computeChecksum(offset, block)
 }
 
-func (b *Builder) finishValueBlock() {
-	location := b.sealBlock(b.valueRowCount)
+func (b *Builder) finishValueBlock() { b.addValueBlock(b.sealBlock(b.valueRowCount)) }
+
+func (b *Builder) addValueBlock(location Location) {
 	b.keys.addValueBlock(location)
 	b.values.StoredBytes += location.StoredBytes
 	b.values.DecodedBytes += location.DecodedBytes
-	b.valueRowCount = 0
+	b.valueRowCount -= location.RowCount
 }
 
 // finishKeyBlock gives the block its offset within the key blocks, since their start is not known yet.
