@@ -68,8 +68,8 @@ func (s *Shard) noteTablesChanged() {
 	s.updateBacklog()
 	state.estimated.SizeBytes = min(state.estimated.SizeBytes, s.totals.SizeBytes)
 	state.estimated.RowCount = min(state.estimated.RowCount, s.totals.RowCount)
-	for info := range s.manifest.Tables() {
-		state.maxRequestTimeMs = max(state.maxRequestTimeMs, info.MaxRequestTimeMs)
+	for _, run := range s.manifest.Runs {
+		state.maxRequestTimeMs = max(state.maxRequestTimeMs, run.Summarize().MaxRequestTimeMs)
 	}
 }
 
@@ -83,7 +83,7 @@ func (s *Shard) maybeCompact(now time.Duration) {
 	}
 	// The history's merge has a limit of its own. It comes last, because a merge of all runs starts only alone.
 	if s.erasures.running == nil {
-		s.maybeMergeHistory()
+		s.maybeMergeHistory(now)
 	}
 	s.maybeClearBacklog()
 }
@@ -120,6 +120,11 @@ func (s *Shard) isBeingRewritten(run manifest.Run) bool {
 	return slices.Contains(s.compactions.busyRuns, run[0].ID) || s.erasures.running.HasInput(run)
 }
 
+func (s *Shard) hasDamagedTable(run manifest.Run) bool {
+	return len(s.failures.damagedTables) > 0 &&
+		slices.ContainsFunc(run, func(info *table.Info) bool { return s.isDamaged(info.ID) })
+}
+
 // isBeyondMerges reports whether no merge will soon take run, so that waiting for one would not help.
 func (s *Shard) isBeyondMerges(run manifest.Run) bool {
 	return s.erasures.running.HasInput(run) || s.engine.config.CompactionPolicy.IsSealed(run.SizeBytes())
@@ -133,7 +138,7 @@ func (s *Shard) selectRuns() (start, end int) {
 		// An adopted manifest can have a merge that still waits for a superseded job to end.
 		isInput := s.isBeingRewritten(run) || m.FindMerge(index, index+1) != nil
 		runBytes[index] = run.SizeBytes()
-		if isInput || slices.ContainsFunc(run, func(info *table.Info) bool { return s.isDamaged(info.ID) }) {
+		if isInput || s.hasDamagedTable(run) {
 			runBytes[index] = compaction.Busy
 		}
 	}

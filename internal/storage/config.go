@@ -141,9 +141,9 @@ const (
 	maxPacedCheckpointCount = 32
 	// Running merges and erasures have separate limits, so that neither kind excludes the other.
 	maxCompactionCount, maxErasureCount = 32, 64
-	// maxCompactionBytes bounds the input of the running merges. Their transfers share the network
-	// with heartbeats and replication, whatever the node's memory.
-	maxCompactionBytes = 64 << 20
+	// baseTransferBytes of tables may be in flight without a backlog. They share the network with heartbeats and
+	// replication, whatever the node's memory.
+	baseTransferBytes = 64 << 20
 	// takeoverDelayDivisor of CheckpointAge passes before a new owner merges, so that it first
 	// serves the clients' backlog.
 	takeoverDelayDivisor = 20

@@ -24,12 +24,13 @@
 //     fill its gap; once in each --checkpoint-age; when all memtables together exceed
 //     Config.MaxLogBytes; after 30 s without a write on the node. The two limits of the node start none that
 //     is small beside the shard's backlog of merges; see backlogFactor.
-//   - Merge of adjacent runs: when the result is 3.5 times the largest of them, or above 16 runs.
+//   - Merge of adjacent runs: when the result is 3.5 times the largest of them, or above 16 runs. A run of 16 GiB
+//     is sealed: it is no input, and does not count.
 //   - Merge of all runs: at an estimated 40% of garbage, or 12% once the shard is idle.
 //   - Merge of the runs of an earlier format than the cluster version allows: once.
 //   - Removal of an earlier release's heads: with the first commit, or when merges begin.
-//   - Merge of the history's small intervals: while the histories in the node's manifests take over an
-//     eighth of Config.MemtableLimitBytes.
+//   - Merge of the history's intervals: once, into tables by key range, when no further one can join them;
+//     and repeatedly while the histories in the node's manifests take over an eighth of Config.MemtableLimitBytes.
 //   - Erasure: the tables with a deleted account are rewritten without it: a quarter of
 //     --erasure-delay after the deletion; at once when idle or after a takeover.
 //   - History expires: with the first commit after --history-retention, and at most a sixteenth of
@@ -42,13 +43,14 @@
 // A write's age counts from its commit, also under a new owner, which waits at most a twentieth of
 // --checkpoint-age with an overdue checkpoint.
 //
-// A node merges about 64 MiB at a time, and a new owner first waits a twentieth of --checkpoint-age. A
+// Merges and erasures share a pipeline.Window of 64 MiB, which a backlog widens to a third of
+// Config.MemtableLimitBytes. A new owner first waits a twentieth of --checkpoint-age. A
 // merge records its progress in the manifest after 64 tables of input or 30 s, and the next owner
 // continues from there. Reads use the input runs until the last key range, so the bucket holds both
-// meanwhile. A shard's checkpoints wait while it has 96 runs and a merge is running.
+// meanwhile. A shard's checkpoints wait while it has 96 runs that merges can take, and one is running.
 //
-// An erasure ends the current key range of each merge, and its steps pass those of all merges on the
-// node. It rewrites runs, unfinished merges and history in one commit. It finds the tables by
+// An erasure ends the current key range of each merge. Later checkpoints are merged beside it, and merges
+// keep a quarter of the window. It rewrites runs, unfinished merges and history in one commit. It finds the tables by
 // their bounds, which cover every account row. It needs a working bucket and intact tables; merges go
 // on while a damaged one blocks it. It is listed as a failure once it is later than --erasure-delay. A
 // stale owner that writes a table after its successor's listing and then dies leaves an orphan until
@@ -69,8 +71,8 @@
 //   - An account at a past time: its current rows, and the versions that merges keep for the
 //     retention. Cost: about that of an export.
 //
-// Unless its intervals are merged, history adds no PUT to a checkpoint or merge, except for an account
-// that spans tables or has over 4 MiB of replaced versions in one. It adds one compressed copy of the
-// retention's writes to the bucket. Erasing an account reads the metadata of every retained table, and
+// History adds no PUT to a checkpoint or a merge of runs, except for an account that spans tables or has
+// over 4 MiB of replaced versions in one. It adds one compressed copy of the retention's writes to the
+// bucket, and rewrites that once. Erasing an account reads the metadata of every retained table, and
 // rewrites each that has one of its writes.
 package storage

@@ -130,7 +130,7 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 	e.pipelines = pipeline.Resources{
 		Executor: executor, Client: e.client, NewSource: e.newBackgroundSource,
 		CheckpointWindow: pipeline.NewWindow(limitBytes/4, limitBytes/4),
-		CompactionWindow: pipeline.NewWindow(min(limitBytes/3, maxCompactionBytes), limitBytes/3),
+		CompactionWindow: pipeline.NewWindow(config.getTransferLimit(), limitBytes/3),
 		Processors:       limiter.Queue{MaxCount: config.BackgroundParallelism},
 	}
 	e.SetClusterVersion(clusterversion.Newest)

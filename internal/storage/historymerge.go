@@ -2,13 +2,13 @@ package storage
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/history"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
 	"github.com/wuhollow/qshard/internal/storage/reader"
-	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // Consecutive intervals are merged for two reasons. An erasure rewrites each table that has its account, and an active
@@ -57,10 +57,10 @@ func (e *Engine) getMaxIntervalBytes() int64 {
 		min(e.config.MemtableLimitBytes/largeIntervalDivisor, largeIntervalBytes))
 }
 
-func (s *Shard) maybeMergeHistory() {
+func (s *Shard) maybeMergeHistory(now time.Duration) {
 	e, state, retained := s.engine, &s.compactions.history, &s.manifest.History
 	isMemoryShort := e.historyBytes > e.getHistoryBudget()
-	if state.isRunning || !isMemoryShort && state.idleSequence == s.manifest.Sequence {
+	if state.isRunning || !isMemoryShort && (state.idleSequence == s.manifest.Sequence || now < s.compactions.mergeAt) {
 		return
 	}
 	doneIndex, minCount := &state.splitIndex, minHistoryInputCount
@@ -94,8 +94,7 @@ func (s *Shard) countMergeableIntervals(intervals []manifest.Interval, maxBytes 
 		tables := slices.Concat(interval.Runs...)
 		maxBytes -= tables.SizeBytes()
 		isInSlot := interval.EndTimeUs/slotUs == intervals[0].EndTimeUs/slotUs
-		if count == maxHistoryInputCount || maxBytes < 0 || !isInSlot ||
-			slices.ContainsFunc(tables, func(info *table.Info) bool { return s.isDamaged(info.ID) }) {
+		if count == maxHistoryInputCount || maxBytes < 0 || !isInSlot || s.hasDamagedTable(tables) {
 			return count
 		}
 	}

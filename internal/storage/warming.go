@@ -126,8 +126,8 @@ func (e *Engine) createClaim(id record.ShardID) cache.Claim {
 	return cache.Claim{Shard: id}
 }
 
-// getTransferLimit bounds the bytes of downloads, and those of new tables that wait for the disk.
-func (c Config) getTransferLimit() int64 { return min(c.MemtableLimitBytes/3, maxCompactionBytes) }
+// getTransferLimit bounds the bytes of downloads, and those of rewrites without a backlog.
+func (c Config) getTransferLimit() int64 { return min(c.MemtableLimitBytes/3, baseTransferBytes) }
 
 // getFillRequestLimit bounds the GETs of a lane, and those of followed manifests, to a small part of the
 // connections that the node's memory allows.
@@ -297,7 +297,9 @@ func (e *Engine) startDownload(download *cache.Download, laneIndex cache.Lane) {
 // it no longer reads added.Object.
 func (s *Shard) cacheTable(added cache.NewTable, release func()) {
 	e, state := s.engine, &s.engine.warming
-	if !e.config.Cache.HasDisk() || s.failure != nil || state.writeBytes >= e.config.getTransferLimit() {
+	// Several steps of a wide window can end at once.
+	limitBytes := max(e.config.getTransferLimit(), e.config.MemtableLimitBytes/8)
+	if !e.config.Cache.HasDisk() || s.failure != nil || state.writeBytes >= limitBytes {
 		release()
 		return
 	}

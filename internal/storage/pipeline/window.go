@@ -18,14 +18,14 @@ const (
 	debtRoundCount = 4
 	// A step that takes over maxStepDuration has queued for a link or a processor. Alone it takes half as long.
 	maxStepDuration = 5 * time.Second
-	// initialCeilingFactor times MinBytes is the ceiling before any step has ended.
-	initialCeilingFactor = 4
+	// initialCeilingFactor times minBytes is the ceiling before any step has ended.
+	initialCeilingFactor = 8
 	// yieldInterval separates two reductions by Yield.
 	yieldInterval = time.Second
 )
 
-// Window bounds the bytes of the steps in flight, and so their memory and their rate. It is between MinBytes and
-// MaxBytes: as large as the planned steps need, under a ceiling that follows what the node's links and processors carry.
+// Window bounds the bytes of the steps in flight, and so their memory and their rate. It is between minBytes and
+// maxBytes: as large as the planned steps need, under a ceiling that follows what the node's links and processors carry.
 // A larger step runs alone. See journal/rewrite-window.md.
 type Window struct {
 	minBytes, maxBytes, ceilingBytes int64

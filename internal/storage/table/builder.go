@@ -151,9 +151,19 @@ func (b *Builder) appendRow(next *row.Row) int {
 	b.keys.add(next)
 	b.valueRowCount++
 	if !next.IsTombstone {
+		b.reserveBytes(len(next.Value))
 		b.blocks.data = append(b.blocks.data, next.Value...)
 	}
 	return b.blocks.getSizeBytes() + b.keys.decodedBytes - sizeBefore
+}
+
+// reserveBytes gives a full hot section the room of the whole table in one step, where append would copy it often.
+func (b *Builder) reserveBytes(sizeBytes int) {
+	data, tableBytes := b.blocks.data, cap(b.otherSection.blocks.data)
+	if b.isHot && cap(data)-len(data) < sizeBytes+b.blockBytes && cap(data) < tableBytes/2 {
+		b.blocks.data = append(bufferpool.Get(tableBytes)[:0], data...)
+		bufferpool.Put(data)
+	}
 }
 
 func (b *Builder) isBlockFull() bool {

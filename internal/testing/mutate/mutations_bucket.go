@@ -57,7 +57,16 @@ var storageMutations = []mutation{
 		"storage/integrity/constraint.go", `m.ClusterID != "" && m.ClusterID != clusterID`),
 	replace("commit_before_audit", "storage/commit.go", " || s.collection.needsAudit", ""),
 	replace("erasure_skips_unfinished_merge",
-		"storage/compaction/erasure.go", "m.ListCurrentTables()", "slices.Collect(m.Tables())"),
+		"storage/compaction/erasure.go", "current.ListCurrentTables()", "slices.Collect(current.Tables())"),
+	replace("erasure_runs_beside_merge_of_its_input", "storage/compact.go",
+		"run[0].ID) || s.erasures.running.HasInput(run)", "run[0].ID)").
+		withTest("storage", "TestErasureKeepsMergeOfRecreatedAccount"),
+	replace("erasure_rewinds_later_merge", "storage/manifest/merge.go", "merge.End <= laterRunCount || ", "").
+		withTest("storage", "TestErasureKeepsMergeOfRecreatedAccount"),
+	replace("copied_block_has_values_of_next_block", "storage/table/blockcopy.go",
+		" || origin.BlockOffset != c.blockOffset", "").withTest("storage/table", "TestRewriteCopiesOnlyUnchangedBlocks"),
+	replace("copied_block_has_values_of_other_table", "storage/table/blockcopy.go",
+		"c.firstRow = 0\n\t\treturn", "return").withTest("storage/table", "TestRewriteCopiesOnlyUnchangedBlocks"),
 	replace("erasure_skips_history", "storage/erasure/rewrite.go", "next.History.ReplaceTables(retained)", ""),
 	replace("erasure_ignores_successor", "storage/cache/catalog.go", "shard.erasedIndex >= erasedIndex", "true").
 		andReplace("storage/cache/catalog.go", "indexes[shard.id] = shard.erasedIndex", "").
