@@ -312,7 +312,10 @@ func (b *Builder) Finish() (*Info, []byte) {
 		b.finishBlock()
 	}
 	// A table without blocks has format version 2.
-	b.info.HasSections = b.info.HasSections && b.info.KeyBytes > 0
+	if b.info.HasSections && b.info.KeyBytes == 0 {
+		b.info.HasSections = false
+		b.metadata.removeStripes()
+	}
 	b.finishPartition()
 	b.selectSection(false)
 	info, hot := b.info, b.otherSection.blocks.data

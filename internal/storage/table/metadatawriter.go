@@ -24,8 +24,8 @@ type metadataWriter struct {
 }
 
 type finishedPartition struct {
-	lastKey   row.Key
-	sizeBytes int
+	lastKey                row.Key
+	sizeBytes, stripeBytes int
 }
 
 // reset keeps the buffers.
@@ -78,8 +78,20 @@ func (w *metadataWriter) finishPartition(lastKey *row.Key, stripes []byte) {
 	w.data = append(codec.AppendBool(w.data, true), stripes...)
 	w.data = codec.AppendBytes(codec.AppendBytes(w.data, w.index.data), w.directory.data)
 	w.data = codec.AppendBytes(w.data, buildFilter(w.hashes))
-	w.finished = append(w.finished, finishedPartition{lastKey.Clone(), len(w.data) - start})
+	w.finished = append(w.finished, finishedPartition{lastKey.Clone(), len(w.data) - start, len(stripes)})
 	w.beginPartition()
+}
+
+// removeStripes gives the finished partitions the encoding of the format versions before 4.
+func (w *metadataWriter) removeStripes() {
+	rest := w.data
+	w.data = w.data[:0]
+	for index := range w.finished {
+		next := &w.finished[index]
+		w.data = append(append(w.data, rest[0]), rest[1+next.stripeBytes:next.sizeBytes]...)
+		rest = rest[next.sizeBytes:]
+		next.sizeBytes, next.stripeBytes = next.sizeBytes-next.stripeBytes, 0
+	}
 }
 
 // appendTo appends the finished partitions, the root and the footer to a table's blocks, and
