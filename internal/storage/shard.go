@@ -169,6 +169,10 @@ func (s *Shard) AppendWrite(position record.Position, write *record.Write) recor
 	s.timeUs = max(s.timeUs, s.engine.getTimeUs())
 	entry := record.NewWriteEntry(buffer, position, s.timeUs, write.Encoded)
 	s.addWrite(entry, position, &request, write)
+	if evaluation.HasCondition(write) {
+		// Its evaluation has just loaded all that indexing reads.
+		s.indexActive()
+	}
 	return entry
 }
 

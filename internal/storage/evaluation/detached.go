@@ -23,7 +23,7 @@ type DetachedLookup struct {
 func (e *Evaluator) NeedsTables(write *record.Write) bool {
 	tables := e.store.GetState().Manifest
 	return write.OperationCount <= maxInlineConditionCount && tables != nil && len(tables.Runs) > 0 &&
-		hasCondition(write)
+		HasCondition(write)
 }
 
 // DetachLookup prepares l for Run. l.Write must satisfy NeedsTables.

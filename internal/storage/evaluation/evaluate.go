@@ -75,7 +75,7 @@ func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup) Verdict {
 			Kind: VerdictDuplicate, Position: request.outcome.Position(), IsRejection: isRejection,
 			OperationIndex: operationIndex,
 		}
-	case !hasCondition(write):
+	case !HasCondition(write):
 		return Verdict{Kind: VerdictAccept}
 	}
 	return e.checkConditions(write, lookup)
@@ -92,7 +92,8 @@ func isConditional(operation *record.Operation) bool {
 	return operation.IfAbsent || operation.HasIfRevision
 }
 
-func hasCondition(write *record.Write) bool {
+// HasCondition reports whether evaluating write reads its account.
+func HasCondition(write *record.Write) bool {
 	for _, operation := range write.Operations() {
 		if isConditional(&operation) {
 			return true
