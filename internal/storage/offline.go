@@ -1,11 +1,11 @@
 package storage
 
 import (
+	"math"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/compaction"
-	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
@@ -61,24 +61,10 @@ func isUntimedWrite(entry record.Entry) bool {
 	return entry.Kind() == record.EntryWrite && entry.TimeUs() == 0
 }
 
-func indexEntries(entries []record.Entry) (memtables []*memtable.Memtable) {
+func indexEntries(entries []record.Entry) []*memtable.Memtable {
+	builder := memtableBuilder{maxBytes: math.MaxInt64}
 	for _, entry := range entries {
-		if len(memtables) == 0 || memtables[len(memtables)-1].IsFull() {
-			memtables = append(memtables, new(memtable.Memtable))
-		}
-		switch active := memtables[len(memtables)-1]; entry.Kind() {
-		case record.EntryWrite:
-			write := entry.Write()
-			request := dedupe.DescribeWrite(entry.Position(), &write)
-			active.Add(entry, &request, write.OperationCount)
-		case record.EntryRejection:
-			active.Add(entry, new(dedupe.DescribeRejection(entry)), 0)
-		default:
-			active.Add(entry, nil, 0)
-		}
+		builder.addEntry(entry)
 	}
-	for _, frozen := range memtables {
-		frozen.Index()
-	}
-	return memtables
+	return builder.listMemtables()
 }

@@ -39,11 +39,9 @@ type Shard struct {
 	timeUs int64
 	// mayRefuseWrites spares CheckWritable a look at failures.
 	mayRefuseWrites bool
-	// isStandby keeps the shard out of the engine's totals and its request index.
-	isStandby bool
-	evaluator evaluation.Evaluator
-	reads     reads.Shard
-	changelog *changelog.Shard
+	evaluator       evaluation.Evaluator
+	reads           reads.Shard
+	changelog       *changelog.Shard
 
 	base       record.Checkpoint
 	id         record.ShardID
@@ -79,17 +77,11 @@ type Shard struct {
 func (e *Engine) Open(
 	shard record.ShardID, epoch record.Epoch, base record.Checkpoint, onCheckpoint func(record.Checkpoint),
 ) *Shard {
-	s := e.newShard(shard, base)
-	s.open(epoch, onCheckpoint)
-	return s
-}
-
-// newShard returns a shard that accepts Apply, and starts no task until it is opened.
-func (e *Engine) newShard(shard record.ShardID, base record.Checkpoint) *Shard {
 	e.openCount++
 	s := &Shard{
 		engine: e, id: shard, applied: base.Position, durable: base.Position,
 		base: base, timeUs: base.TimeUs, reported: base.Position,
+		epoch: epoch, onCheckpoint: onCheckpoint, openTimeUs: e.getTimeUs(),
 	}
 	s.checkpoints.slotOffset = e.executor.Jitter(2 * e.config.CheckpointAge)
 	s.compactions.waiter.shard, s.compactions.history.waiter.shard = s, s
@@ -99,12 +91,6 @@ func (e *Engine) newShard(shard record.ShardID, base record.Checkpoint) *Shard {
 	s.evaluator = evaluation.NewEvaluator(evaluation.Config{
 		Store: store{s}, Reads: &s.reads, Base: base, Requests: &e.requests, Scope: dedupe.Scope(e.openCount),
 	})
-	return s
-}
-
-func (s *Shard) open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) {
-	e, base := s.engine, s.base
-	s.epoch, s.onCheckpoint, s.openTimeUs = epoch, onCheckpoint, e.getTimeUs()
 	e.shards = append(e.shards, s)
 	e.detectPause()
 	s.loads.ownershipCheckedAt = e.executor.Now()
@@ -119,6 +105,7 @@ func (s *Shard) open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) {
 		s.requireCollection(e.executor.Now())
 		s.maybeLoadManifest()
 	}
+	return s
 }
 
 // SetEpoch continues the ownership in a higher epoch.
@@ -150,9 +137,7 @@ func (s *Shard) stop(failure *record.Error) {
 
 func (s *Shard) addMemtableBytes(sizeBytes int64) {
 	s.memtableBytes += sizeBytes
-	if !s.isStandby {
-		s.engine.memtableBytes += sizeBytes
-	}
+	s.engine.memtableBytes += sizeBytes
 }
 
 // AppendWrite adds write as the next entry of the log, at position, and returns that entry. It costs
@@ -181,11 +166,10 @@ func (s *Shard) Apply(entry record.Entry) {
 	s.timeUs = max(s.timeUs, entry.TimeUs())
 	switch position := entry.Position(); entry.Kind() {
 	case record.EntryWrite:
-		s.changelog.NoteInheritedWrite(entry.TimeUs())
 		write := entry.Write()
 		request := dedupe.DescribeWrite(position, &write)
 		s.addWrite(entry, position, &request, &write)
-		s.limitCheckpointAge(entry.TimeUs())
+		s.noteInheritedWrite(entry.TimeUs())
 	case record.EntryRejection:
 		request := dedupe.DescribeRejection(entry)
 		s.addEntry(entry, position, &request, 0)
@@ -197,8 +181,18 @@ func (s *Shard) Apply(entry record.Entry) {
 func (s *Shard) addWrite(entry record.Entry, position record.Position, request *dedupe.Request, write *record.Write) {
 	s.reads.NoteWrite(write)
 	s.addEntry(entry, position, request, write.OperationCount)
+	s.maybeNoteDeletion(write)
+}
+
+func (s *Shard) noteInheritedWrite(commitTimeUs int64) {
+	s.changelog.NoteInheritedWrite(commitTimeUs)
+	s.limitCheckpointAge(commitTimeUs)
+}
+
+// maybeNoteDeletion takes the write at s.applied.
+func (s *Shard) maybeNoteDeletion(write *record.Write) {
 	if write.DeleteAccount && s.failure == nil {
-		s.changelog.AddDeletion(string(write.Account), position.Index)
+		s.changelog.AddDeletion(string(write.Account), s.applied.Index)
 		s.requireErasure(write)
 	}
 }
@@ -208,11 +202,9 @@ func (s *Shard) addEntry(entry record.Entry, position record.Position, request *
 		return
 	}
 	s.applied = position
-	if !s.isStandby {
-		s.engine.pressure.appliedBytes += int64(len(entry))
-		if request != nil {
-			s.evaluator.AddRequest(request)
-		}
+	s.engine.pressure.appliedBytes += int64(len(entry))
+	if request != nil {
+		s.evaluator.AddRequest(request)
 	}
 	if s.active == nil {
 		if s.applied.Index <= s.getCoveredIndex() {

@@ -1,27 +1,79 @@
 package storage
 
-import "github.com/wuhollow/qshard/internal/format/record"
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/dedupe"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+)
+
+// memtableBuilder indexes consecutive entries without a Shard, and so on any thread.
+type memtableBuilder struct {
+	maxBytes int64
+	// frozen is in log order, and indexed. active is nil until it has an entry.
+	frozen []*memtable.Memtable
+	active *memtable.Memtable
+}
+
+func (b *memtableBuilder) addEntry(entry record.Entry) {
+	if b.active == nil {
+		b.active = new(memtable.Memtable)
+	}
+	switch entry.Kind() {
+	case record.EntryWrite:
+		write := entry.Write()
+		request := dedupe.DescribeWrite(entry.Position(), &write)
+		b.active.Add(entry, &request, write.OperationCount)
+	case record.EntryRejection:
+		b.active.Add(entry, new(dedupe.DescribeRejection(entry)), 0)
+	default:
+		b.active.Add(entry, nil, 0)
+	}
+	if b.active.IsFull() || b.active.SizeBytes() >= b.maxBytes {
+		b.active.Index()
+		b.frozen, b.active = append(b.frozen, b.active), nil
+	}
+}
+
+// listMemtables indexes all entries, and returns their memtables in log order.
+func (b *memtableBuilder) listMemtables() []*memtable.Memtable {
+	if b.active == nil {
+		return b.frozen
+	}
+	b.active.Index()
+	return append(b.frozen, b.active)
+}
 
 // Standby holds the memtables of a shard that this node may come to own, so that its takeover need not index the
 // log. It starts no task and serves nothing. Until Open, all its memory is the caller's: it takes no part of
 // MemtableLimitBytes and causes no checkpoint, and the caller discards it by dropping the reference.
 type Standby struct {
-	shard      *Shard
-	entryBytes int64
-	// firstWrite is nil until an entry is a write.
-	firstWrite record.Entry
+	engine     *Engine
+	shard      record.ShardID
+	base       record.Checkpoint
+	indexBytes atomic.Int64
+
+	// mutex guards the remaining fields. Only Open can contend for it, and then waits for one Apply.
+	mutex     sync.Mutex
+	isOpen    bool
+	memtables memtableBuilder
+	applied   record.Position
+	// timeUs is the last commit time.
+	timeUs                    int64
+	entryBytes, deletionBytes int64
+	// notableWrites affect more of a Shard than its memtables: the deletions of accounts, the first write, and the
+	// first with a commit time.
+	notableWrites []record.Entry
 }
 
 // NewStandby returns a Standby for the entries after base, which is as for Engine.Open.
 func (e *Engine) NewStandby(shard record.ShardID, base record.Checkpoint) *Standby {
-	s := e.newShard(shard, base)
-	s.isStandby = true
-	return &Standby{shard: s}
-}
-
-// GetSpan returns the position of the base, and that of the last applied entry.
-func (b *Standby) GetSpan() (base, end record.Position) {
-	return b.shard.base.Position, b.shard.applied
+	return &Standby{
+		engine: e, shard: shard, base: base, applied: base.Position, timeUs: base.TimeUs,
+		memtables: memtableBuilder{maxBytes: int64(e.config.TableBytes)},
+	}
 }
 
 // CountIndexBytes returns the memory beside that of the entries. It is 0 for a nil Standby.
@@ -29,46 +81,63 @@ func (b *Standby) CountIndexBytes() int64 {
 	if b == nil {
 		return 0
 	}
-	return b.shard.memtableBytes - b.entryBytes + b.shard.erasures.schedule.SizeBytes()
+	return b.indexBytes.Load()
 }
 
-// Apply adds the next entries of the log, which need not be committed. It keeps references to them.
+// Apply adds the next entries of the log, which need not be committed, and keeps references to them. It may run in a
+// task. After Open it does nothing.
 func (b *Standby) Apply(entries []record.Entry) {
-	e := b.shard.engine
-	defer func(deletionBytes int64) { e.deletionBytes = deletionBytes }(e.deletionBytes)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isOpen {
+		return
+	}
 	for _, entry := range entries {
-		b.shard.Apply(entry)
+		b.memtables.addEntry(entry)
+		b.applied, b.timeUs = entry.Position(), max(b.timeUs, entry.TimeUs())
 		b.entryBytes += int64(len(entry))
-		if b.firstWrite == nil && entry.Kind() == record.EntryWrite {
-			b.firstWrite = entry
+		if entry.Kind() == record.EntryWrite {
+			b.noteWrite(entry)
 		}
 	}
+	sizeBytes := b.deletionBytes - b.entryBytes
+	for _, indexed := range b.memtables.listMemtables() {
+		sizeBytes += indexed.SizeBytes()
+	}
+	b.indexBytes.Store(sizeBytes)
 }
 
-// Open is Engine.Open, followed by Apply of the Standby's entries.
-func (b *Standby) Open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) *Shard {
-	s, e := b.shard, b.shard.engine
-	s.isStandby = false
-	s.open(epoch, onCheckpoint)
-	e.memtableBytes += s.memtableBytes
-	e.pressure.appliedBytes += b.entryBytes
-	e.deletionBytes += s.erasures.schedule.SizeBytes()
-	if s.memtableBytes == 0 {
-		return s
+func (b *Standby) noteWrite(entry record.Entry) {
+	count := len(b.notableWrites)
+	if write := entry.Write(); write.DeleteAccount {
+		b.deletionBytes += estimateDeletionBytes(write.Account)
+	} else if count > 0 && (entry.TimeUs() == 0 || b.notableWrites[count-1].TimeUs() != 0) {
+		return
 	}
+	b.notableWrites = append(b.notableWrites, entry)
+}
+
+// Open is Engine.Open, followed by Apply of the Standby's entries. Those end at applied.
+func (b *Standby) Open(epoch record.Epoch, onCheckpoint func(record.Checkpoint)) (_ *Shard, applied record.Position) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isOpen = true
+	s := b.engine.Open(b.shard, epoch, b.base, onCheckpoint)
+	s.frozen, s.active = b.memtables.frozen, b.memtables.active
+	s.engine.pressure.appliedBytes += b.entryBytes
 	// The node's index cannot free one shard's requests, so they enter it only now, and only those of the log's
 	// last seconds: clients retry the writes that were in flight.
-	minTimeMs := s.timeUs/1000 - minEvictedAge.Milliseconds()
-	for _, frozen := range s.frozen {
-		s.evaluator.InheritRequests(frozen.Requests(), minTimeMs)
+	minTimeMs := b.timeUs/1000 - minEvictedAge.Milliseconds()
+	for _, indexed := range b.memtables.listMemtables() {
+		s.noteDirty()
+		s.addMemtableBytes(indexed.SizeBytes())
+		s.evaluator.InheritRequests(indexed.Requests(), minTimeMs)
 	}
-	if s.active != nil {
-		s.evaluator.InheritRequests(s.active.Requests(), minTimeMs)
+	for _, entry := range b.notableWrites {
+		s.applied, s.timeUs = entry.Position(), max(s.timeUs, entry.TimeUs())
+		s.noteInheritedWrite(entry.TimeUs())
+		s.maybeNoteDeletion(new(entry.Write()))
 	}
-	// The delay of the first checkpoint counts from the takeover, not from the indexing.
-	s.startCheckpointAge()
-	if b.firstWrite != nil {
-		s.limitCheckpointAge(b.firstWrite.TimeUs())
-	}
-	return s
+	s.applied, s.timeUs = b.applied, b.timeUs
+	return s, s.applied
 }

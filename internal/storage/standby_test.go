@@ -20,7 +20,7 @@ func (f *fixture) takeOverFromStandby(standbyDuration time.Duration) {
 	standby.Apply(f.log)
 	f.advance(standbyDuration)
 	f.epoch++
-	f.shard = standby.Open(f.epoch, func(record.Checkpoint) {})
+	f.shard, _ = standby.Open(f.epoch, func(record.Checkpoint) {})
 	f.appendEntry(record.EntryStart, nil)
 	f.markDurable()
 }
@@ -61,6 +61,27 @@ func TestInheritedLogDelayCountsFromTakeoverOfStandby(t *testing.T) {
 		if count := f.owner.engine.GetStats().CheckpointCount; count != int64(expectedCount) {
 			t.Fatalf("%d checkpoints were written by %v, expected %d", count, f.now, expectedCount)
 		}
+	}
+}
+
+// A deletion takes memory until it is erased.
+func TestOpenedStandbyKnowsItsDeletedAccounts(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{IdleDelay: time.Hour})
+	f.write("alice", newPut("1", nil))
+	f.write("alice")
+	f.write("bob", newPut("1", nil))
+	replaying, prepared := f.startNode().engine, f.startNode().engine
+	shard := replaying.Open(0, 2, record.Checkpoint{}, func(record.Checkpoint) {})
+	standby := prepared.NewStandby(0, record.Checkpoint{})
+	for _, entry := range f.log {
+		shard.Apply(entry)
+		standby.Apply([]record.Entry{entry})
+	}
+	// A read indexes the memtables.
+	shard.Read(&record.Query{Kind: record.QueryAccount, Account: []byte("bob")}, nil)
+	standby.Open(2, func(record.Checkpoint) {})
+	if actual, expected := prepared.FreeBytes(), replaying.FreeBytes(); actual != expected {
+		t.Errorf("FreeBytes is %d after the takeover, expected %d as after Apply", actual, expected)
 	}
 }
 

@@ -84,6 +84,7 @@ func (l *successorLoad) sendWrites(count int, maxLogCount uint64) {
 		if number%writesPerTick == 0 {
 			l.senders[2].TakeFrames()
 			l.advance(standbyInterval)
+			l.executor.RunTasks()
 		}
 	}
 }

@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/task"
 )
 
 // A new owner applies the inherited entries to its memtable in batches, one for each iteration of the
@@ -38,12 +40,13 @@ func (x *indexer) enqueue(o *owner, now time.Duration) {
 }
 
 // applyBatch applies one batch, and reports whether entries remain. Owners precede standbys.
-func (x *indexer) applyBatch(now time.Duration) bool {
+func (x *indexer) applyBatch(executor task.Executor) bool {
+	now := executor.Now()
 	budget := uint64(
 		min(max((now-x.lastBatchAt).Milliseconds()*indexedEntriesPerMs, minIndexBatchCount), maxIndexBatchCount))
 	x.lastBatchAt = now
 	if len(x.owners) == 0 {
-		return x.standbys.applyBatch(now, budget/standbyBatchDivisor)
+		x.standbys.maybeStartBatch(executor)
 	}
 	for ; budget > 0 && len(x.owners) > 0; x.owners = slices.Delete(x.owners, 0, 1) {
 		o := x.owners[0]

@@ -2,20 +2,24 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/task"
 )
 
 // A follower that would take a shard over indexes its copy of the log while the owner still serves, so the
-// takeover has only the last entries left. See journal/restarts.md and journal/indexed-successors.md.
+// takeover has only the last entries left. One task at a time does that work for all shards.
+// See journal/restarts.md and journal/indexed-successors.md.
 const (
 	// standbyInterval separates the passes over all standbys.
 	standbyInterval = 50 * time.Millisecond
-	// No request waits for a standby, so its batches are that much smaller than an owner's.
-	standbyBatchDivisor = 8
+	// A task indexes up to standbyBatchCount entries. That bounds how long a takeover waits for it, and by how much
+	// the indexes exceed their memory.
+	standbyBatchCount = 1000
 )
 
 // standby is a shard that this process may come to own.
@@ -26,9 +30,10 @@ type standby struct {
 	// isExpected says that the takeover is planned, or that the owner is late. Others get only the memory
 	// that these leave.
 	isExpected bool
-	// store is nil while the log has a gap. hasCaughtUp says that it has reached the log's end once since
-	// the takeover became expected.
-	store       *storage.Standby
+	// store is nil while the log has a gap. It has the entries in (base, end], or a task is adding the last of them.
+	store     *storage.Standby
+	base, end record.Position
+	// hasCaughtUp says that store has reached the log's end once since the takeover became expected.
 	hasCaughtUp bool
 	// firstBaseIndex, unless 0, is the end of the first gap that the log was seen with.
 	firstBaseIndex uint64
@@ -40,9 +45,10 @@ type standbySet struct {
 	// passIndex is the next standby of the running pass.
 	passIndex  int
 	nextPassAt time.Duration
-	// freeBytes is the memory that the indexes leave, and unexpectedBytes what the expected standbys may take from the
-	// others.
-	freeBytes, unexpectedBytes int64
+	isIndexing bool
+	// freeBytes is what the indexes leave of limitBytes, and unexpectedBytes what the expected standbys may take from
+	// the others.
+	limitBytes, freeBytes, unexpectedBytes int64
 }
 
 // PrepareTakeovers indexes the logs of the expected shards, and of those whose successor this process is, until the
@@ -108,25 +114,23 @@ func (b *standby) hasRoom() bool {
 
 // enforceLimit drops indexes until they fit in limitBytes, those of expected takeovers last.
 func (set *standbySet) enforceLimit(limitBytes int64) {
-	set.freeBytes, set.unexpectedBytes = limitBytes, 0
+	set.limitBytes, set.freeBytes, set.unexpectedBytes = limitBytes, limitBytes, 0
 	for _, isExpected := range [...]bool{true, false} {
 		for _, b := range set.standbys {
 			if b.isExpected != isExpected {
 				continue
 			}
 			b.dropOutdatedStore()
-			if b.store.CountIndexBytes() > set.freeBytes {
+			sizeBytes := b.store.CountIndexBytes()
+			if sizeBytes > set.freeBytes {
 				b.store = nil
+				continue
 			}
-			set.addIndexBytes(b, b.store.CountIndexBytes())
+			set.freeBytes -= sizeBytes
+			if !isExpected {
+				set.unexpectedBytes += sizeBytes
+			}
 		}
-	}
-}
-
-func (set *standbySet) addIndexBytes(b *standby, sizeBytes int64) {
-	set.freeBytes -= sizeBytes
-	if !b.isExpected {
-		set.unexpectedBytes += sizeBytes
 	}
 }
 
@@ -136,50 +140,68 @@ func (set *standbySet) findStandby(id record.ShardID) (index int, isPresent bool
 	})
 }
 
-// applyBatch applies up to budget entries, and reports whether the pass is unfinished.
-func (set *standbySet) applyBatch(now time.Duration, budget uint64) bool {
-	if now < set.nextPassAt {
-		return false
-	}
-	for ; set.passIndex < len(set.standbys); set.passIndex++ {
-		budget -= set.standbys[set.passIndex].applyEntries(budget)
-		if budget == 0 {
-			return true
-		}
-	}
-	set.passIndex, set.nextPassAt = 0, now+standbyInterval
-	return false
+// standbyPart is the entries that a task adds to one store.
+type standbyPart struct {
+	store   *storage.Standby
+	entries []record.Entry
 }
 
-// applyEntries applies up to maxCount entries, and returns their number.
-func (b *standby) applyEntries(maxCount uint64) uint64 {
+// maybeStartBatch continues the pass with a task, unless one is running.
+func (set *standbySet) maybeStartBatch(executor task.Executor) {
+	if set.isIndexing || executor.Now() < set.nextPassAt {
+		return
+	}
+	var parts []standbyPart
+	for freeCount := standbyBatchCount; set.passIndex < len(set.standbys); set.passIndex++ {
+		b := set.standbys[set.passIndex]
+		if entries := b.takeEntries(freeCount); len(entries) > 0 {
+			parts, freeCount = append(parts, standbyPart{b.store, entries}), freeCount-len(entries)
+		}
+		if freeCount == 0 {
+			break
+		}
+	}
+	if set.passIndex >= len(set.standbys) {
+		set.passIndex, set.nextPassAt = 0, executor.Now()+standbyInterval
+	}
+	if set.isIndexing = len(parts) > 0; !set.isIndexing {
+		return
+	}
+	executor.Spawn(func(context.Context) func() {
+		for _, part := range parts {
+			part.store.Apply(part.entries)
+		}
+		return func() {
+			set.isIndexing = false
+			set.enforceLimit(set.limitBytes)
+		}
+	})
+}
+
+// takeEntries returns up to maxCount entries, which the caller must apply to b.store.
+func (b *standby) takeEntries(maxCount int) []record.Entry {
 	h := b.host
 	b.dropOutdatedStore()
 	if !b.isFollowing || b.hasGap() || !b.hasRoom() {
-		return 0
+		return nil
 	}
 	if b.store == nil {
-		b.store = h.Engine.NewStandby(b.id, b.checkpoint)
+		b.store, b.base, b.end = h.Engine.NewStandby(b.id, b.checkpoint), b.checkpoint.Position, b.checkpoint.Position
 	}
-	_, end := b.store.GetSpan()
-	count := min(maxCount, b.log.End().Index-end.Index)
 	b.log.ShareEntries()
-	bytesBefore := b.store.CountIndexBytes()
-	b.store.Apply(b.log.GetFragment(end.Index, end.Index+count).Entries)
-	b.set.addIndexBytes(b, b.store.CountIndexBytes()-bytesBefore)
-	if count < maxCount && b.isExpected && !b.hasCaughtUp {
+	fragment := b.log.GetFragment(b.end.Index, min(b.end.Index+uint64(maxCount), b.log.End().Index))
+	b.end = fragment.End()
+	if b.end == b.log.End() && b.isExpected && !b.hasCaughtUp {
 		b.hasCaughtUp, h.needsReport = true, true
 	}
-	return count
+	return fragment.Entries
 }
 
 // dropOutdatedStore keeps only a store that indexes a prefix of the log. After a checkpoint, which
 // ends that, the log is short and soon indexed again.
 func (b *standby) dropOutdatedStore() {
-	if b.store != nil {
-		if base, end := b.store.GetSpan(); base != b.log.Base() || !b.log.Contains(end) {
-			b.store = nil
-		}
+	if b.base != b.log.Base() || !b.log.Contains(b.end) {
+		b.store = nil
 	}
 }
 
@@ -190,8 +212,8 @@ func (set *standbySet) openStore(o *owner) {
 		set.standbys, b.shard = slices.Delete(set.standbys, index, index+1), o.shard
 		b.dropOutdatedStore()
 		if b.store != nil {
-			_, end := b.store.GetSpan()
-			o.store, o.appliedIndex = b.store.Open(o.config.Epoch, o.handleCheckpoint), end.Index
+			store, applied := b.store.Open(o.config.Epoch, o.handleCheckpoint)
+			o.store, o.appliedIndex = store, applied.Index
 			return
 		}
 	}

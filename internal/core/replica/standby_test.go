@@ -24,6 +24,7 @@ func newStandbyFixture(t *testing.T) (f *fixture, lastWrite []byte) {
 	passCount := 0
 	for ; len(f.host.PrepareTakeovers([]record.ShardID{0}, nil)) == 0; passCount++ {
 		f.advance(standbyInterval)
+		f.executor.RunTasks()
 		if passCount == standbyEntryCount {
 			t.Fatal("the takeover is never prepared")
 		}
@@ -56,6 +57,30 @@ func TestTakeoverDiscardsStandbyOfReplacedEntries(t *testing.T) {
 	}
 	f.sendWrite(lastWrite)
 	f.expectLogEnd(at(3, standbyEntryCount+2))
+}
+
+// The takeover indexes the entries of a task that has yet to run, and that task must then leave the memtables alone.
+func TestTakeoverOvertakesTaskOfStandby(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	f.followWrites(10)
+	lastWrite := f.encodeWrite("a", 1)
+	f.receiveAppend(2, record.Fragment{
+		Previous: at(1, 10), Entries: []record.Entry{record.NewWriteEntry(nil, at(1, 11), 1, lastWrite)},
+	}, at(0, 0))
+	f.advance(standbyInterval)
+	if count := f.executor.CountTasks(); count != 1 {
+		t.Fatalf("%d tasks wait, expected that of the standby", count)
+	}
+	store := f.host.indexer.standbys.standbys[0].store
+	expectedBytes := store.CountIndexBytes()
+	f.beginEpoch(processes{1, 2, 3}, processes{})
+	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 11)})
+	f.executor.RunTask(0)
+	if actualBytes := store.CountIndexBytes(); actualBytes != expectedBytes {
+		t.Errorf("the index grew from %d to %d bytes after the takeover", expectedBytes, actualBytes)
+	}
+	f.sendWrite(lastWrite)
+	f.expectLogEnd(at(2, 12))
 }
 
 func TestStandbyReturnsItsMemory(t *testing.T) {
@@ -118,6 +143,7 @@ func (f *fixture) followWrites(count uint64) {
 func (f *fixture) runStandbyPasses() {
 	for range 40 {
 		f.advance(standbyInterval)
+		f.executor.RunTasks()
 	}
 }
 

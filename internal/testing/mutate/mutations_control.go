@@ -27,7 +27,11 @@ var controllerMutations = []mutation{
 	replace("clean_stop_without_owner_stream", "core/recovery/stopped.go", "(config.Owner(),", "(process,").
 		withTest("testing/sim", "TestScenarioCleanStopsAnswerForSilentReplica"),
 	replace("standby_keeps_replaced_entries",
-		"core/replica/standby.go", "!b.log.Contains(end)", "end.Index > b.log.End().Index"),
+		"core/replica/standby.go", "!b.log.Contains(b.end)", "b.end.Index > b.log.End().Index"),
+	replace("standby_indexes_after_takeover", "storage/standby.go", "b.isOpen = true", "").
+		withTest("core/replica", "TestTakeoverOvertakesTaskOfStandby"),
+	replace("standby_forgets_deletions", "storage/standby.go", "s.maybeNoteDeletion(new(entry.Write()))", "").
+		withTest("storage", "TestOpenedStandbyKnowsItsDeletedAccounts"),
 	replace("standby_forgets_omitted_requests", "storage/evaluation/requests.go",
 		"max(e.requests.EvictedBeforeMs(), e.omittedBeforeMs)", "e.requests.EvictedBeforeMs()").
 		withTest("storage", "TestOpenedStandbyRecognizesEveryRetry"),
