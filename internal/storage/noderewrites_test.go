@@ -15,7 +15,10 @@ import (
 
 // These benchmarks run all shards of a node with 16 GiB for hours of simulated time, in which computing takes none.
 // rewriteScale divides the rates, the accounts, the memory, the tables and the 90 MB/s of a connection.
-const rewriteScale, rewriteAccountCount = 200, 10_000 / rewriteScale
+const (
+	rewriteScale, rewriteAccountCount = 200, 10_000 / rewriteScale
+	rewriteMemtableBytes              = 3400 << 20
+)
 
 // limitedStore adds the time of each transfer to the latency of Store.
 type limitedStore struct {
@@ -51,7 +54,7 @@ type scaledNode struct {
 func newScaledNode(b *testing.B, shardCount int, retention time.Duration) *scaledNode {
 	n := &scaledNode{workload: newWorkload(0), ends: make([]record.Position, shardCount)}
 	n.fixture = newFixture(b, 1, storage.Config{
-		MemtableLimitBytes: 3400 << 20 / rewriteScale, MaxLogBytes: 512 << 20 / rewriteScale,
+		MemtableLimitBytes: rewriteMemtableBytes, MaxLogBytes: 512 << 20 / rewriteScale,
 		TableBytes: 64 << 20 / rewriteScale, BlockBytes: 4 << 10, HistoryRetention: retention, BackgroundParallelism: 4,
 	})
 	// A request takes one to two times this, 275 ms on average.
@@ -60,6 +63,7 @@ func newScaledNode(b *testing.B, shardCount int, retention time.Duration) *scale
 	n.engine = storage.NewEngine(n.config, process,
 		bucket.Client{Store: limitedStore{store{n.bucket, process}, process}, Runtime: process})
 	n.owner.engine = n.engine
+	n.engine.ScaleWindow(rewriteScale)
 	n.advance(tickInterval)
 	for id := range shardCount {
 		n.shards = append(n.shards, n.engine.Open(record.ShardID(id), 1, record.Checkpoint{}, func(record.Checkpoint) {}))
@@ -77,7 +81,8 @@ func (n *scaledNode) appendWrite(id int, write *record.Write) {
 func (n *scaledNode) runSecond(count int) {
 	for range count {
 		id, account := n.random.IntN(len(n.shards)), fmt.Append(nil, n.random.IntN(rewriteAccountCount))
-		if n.engine.FreeBytes() <= 0 || n.shards[id].IsWaitingForMerge() {
+		isFull := rewriteMemtableBytes-n.engine.FreeBytes() >= rewriteMemtableBytes/rewriteScale
+		if isFull || n.shards[id].IsWaitingForMerge() {
 			n.refusedCount++
 		} else {
 			n.appendWrite(id, n.workload.generateWrite(n.tb, account, n.getWallTimeMs()))
