@@ -54,22 +54,20 @@ func (w *pageWriter) writeRange(bounds row.Range, isReverse bool) error {
 
 // writeLayers appends the records within bounds of the memtables and layers, and skips the empty ranges.
 func (w *pageWriter) writeLayers(layers []layer, bounds row.Range, isReverse bool) error {
-	for emptyRanges := w.view.EmptyRanges.findOverlapping(&bounds); !emptyRanges.IsEmpty(); {
-		emptyRange, before := &w.view.EmptyRanges[emptyRanges.TakeNext(isReverse)], bounds
-		*before.GetOrigin(!isReverse), *bounds.GetOrigin(isReverse) =
-			*emptyRange.GetOrigin(isReverse), *emptyRange.GetOrigin(!isReverse)
-		if err := w.writeScan(layers, before, isReverse); err != nil || w.hasMore {
+	for !w.hasMore && !bounds.IsEmpty() {
+		emptyRange, err := w.writeScan(layers, bounds, isReverse)
+		if emptyRange == nil {
 			return err
 		}
+		*bounds.GetOrigin(isReverse) = *emptyRange.GetOrigin(!isReverse)
 		w.Recorder.extend(&emptyRange.Start, &emptyRange.End, false, isReverse)
+		w.gapCost += scanCost
 	}
-	return w.writeScan(layers, bounds, isReverse)
+	return nil
 }
 
-func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool) error {
-	if w.hasMore || bounds.IsEmpty() {
-		return nil
-	}
+// writeScan ends early at an empty range that is worth a seek, and returns it.
+func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool) (*row.Range, error) {
 	c := &scan{
 		source: w.source, layers: layers, bounds: bounds,
 		isReverse: isReverse, expectedRowCount: w.limit - w.rowCount + 1,
@@ -77,7 +75,7 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 		defersValues: true, isKeysOnly: w.Query.KeysOnly || w.rowCount == w.limit,
 	}
 	rows, err := c.open(w.view.Memtables), w.countWork(scanCost)
-	for err == nil && !w.hasMore {
+	for tombstoneCount := 0; err == nil && !w.hasMore; {
 		var next *row.Row
 		next, err = rows.Next()
 		if next == nil {
@@ -87,26 +85,32 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 		switch {
 		case err != nil || next.Revision.IsZero():
 		case next.IsTombstone:
-			w.tombstoneCount++
-			if w.tombstoneCount >= minEmptyRangeRowCount {
-				if w.Recorder == nil {
-					return ErrUnknownEmptyRange
-				}
-				c.plannedRowCount = max(c.plannedRowCount, w.tombstoneCount)
-			}
+			w.gapCost++
 			w.Recorder.extend(&next.Key, &next.Key, true, isReverse)
+			if tombstoneCount++; tombstoneCount >= minSkippingRowCount {
+				if emptyRange, _ := w.view.EmptyRanges.findContaining(&next.Key); emptyRange != nil {
+					return emptyRange, nil
+				}
+			}
+			if w.gapCost >= minEmptyRangeRowCount {
+				if w.Recorder == nil {
+					return nil, ErrUnknownEmptyRange
+				}
+				c.plannedRowCount = max(c.plannedRowCount, tombstoneCount)
+			}
 		default:
-			w.closeEmptyRange()
+			w.Recorder.passRecord(&next.Key, w.gapCost, isReverse)
+			tombstoneCount, w.gapCost = 0, 0
 			c.expectedRowCount--
 			err = w.addRecord(next)
 		}
 	}
-	return err
+	return nil, err
 }
 
 func (w *pageWriter) closeEmptyRange() {
-	w.Recorder.close(w.tombstoneCount)
-	w.tombstoneCount = 0
+	w.Recorder.close(w.gapCost)
+	w.gapCost = 0
 }
 
 // writeCollections seeks past each collection, so its cost does not depend on their sizes.

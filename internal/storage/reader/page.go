@@ -45,8 +45,8 @@ type pageWriter struct {
 	sizeBytes, reservedBytes int
 	hasMore                  bool
 	revision                 record.Position
-	// workRowCount counts since the read last yielded, and tombstoneCount since its last record.
-	workRowCount, tombstoneCount int
+	// workRowCount counts since the read last yielded, and gapCost since its last record.
+	workRowCount, gapCost int
 }
 
 // countWork ends a read on the loop that has done enough. A task yields, or ends with its context.

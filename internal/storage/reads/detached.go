@@ -1,8 +1,6 @@
 package reads
 
 import (
-	"slices"
-
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -72,7 +70,7 @@ func CanDetach(query *record.Query) bool {
 func (s *Shard) DetachRead(r *DetachedRead, account []byte) {
 	r.account = append(r.account[:0], account...)
 	s.fillView(&r.view, r.account)
-	r.view.EmptyRanges = slices.Clone(r.view.EmptyRanges)
+	r.view.EmptyRanges = r.view.EmptyRanges.Clone()
 	if len(r.view.Memtables) == 0 {
 		return
 	}

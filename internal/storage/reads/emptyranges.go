@@ -59,13 +59,13 @@ func (s *emptyRangeSet) removeAccount(state *accountEmptyRanges) {
 func (s *Shard) getEmptyRanges(account []byte) reader.EmptyRanges {
 	state := s.emptyRanges[string(account)]
 	if state == nil {
-		return nil
+		return reader.EmptyRanges{}
 	}
 	s.node.emptyRanges.accounts.MoveToBack(state.element)
 	return state.known
 }
 
-// NoteWrite removes the keys that write puts from its account's empty ranges.
+// NoteWrite applies write to its account's empty ranges.
 func (s *Shard) NoteWrite(write *record.Write) {
 	state := s.emptyRanges[string(write.Account)]
 	if state == nil {
@@ -73,11 +73,13 @@ func (s *Shard) NoteWrite(write *record.Write) {
 	}
 	if write.DeleteAccount {
 		// The empty ranges are still empty, but their bounds are keys that erasure must remove.
-		state.known, state.unwritten = nil, nil
+		state.known, state.unwritten = reader.EmptyRanges{}, reader.EmptyRanges{}
 	}
 	for _, operation := range write.Operations() {
 		key := (&row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key})
-		if !operation.Delete {
+		if operation.Delete {
+			state.known.Include(key)
+		} else {
 			state.known.Exclude(key)
 			state.unwritten.Exclude(key)
 		}
@@ -99,9 +101,9 @@ func (s *Shard) beginRecording(account []byte, t *Task) (mayRecord bool, failure
 	if !state.isRecording {
 		name := bytes.Clone(account)
 		state.isRecording = true
-		state.unwritten = reader.EmptyRanges{
-			{Start: row.Key{Account: name}, End: row.Key{Account: name, Collection: row.MaxName}},
-		}
+		state.unwritten = reader.NewEmptyRanges(row.Range{
+			Start: row.Key{Account: name}, End: row.Key{Account: name, Collection: row.MaxName},
+		})
 		return true, nil
 	}
 	if len(state.waiters) == maxEmptyRangeWaiterCount {
@@ -119,7 +121,7 @@ func (s *Shard) beginRecording(account []byte, t *Task) (mayRecord bool, failure
 // updateEmptyRanges follows each change of state. It evicts other accounts if the node's ranges exceed their limit.
 func (s *Shard) updateEmptyRanges(state *accountEmptyRanges) {
 	set := &s.node.emptyRanges
-	if !state.isRecording && (len(state.known) == 0 || s.store.GetState().Failure != nil) {
+	if !state.isRecording && (state.known.CountBytes() == 0 || s.store.GetState().Failure != nil) {
 		set.removeAccount(state)
 		return
 	}
@@ -140,7 +142,7 @@ func (s *Shard) endRecording(account []byte, recorded reader.EmptyRanges) {
 	state := s.emptyRanges[string(account)]
 	waiters := state.waiters
 	state.known = state.known.Join(recorded.Intersect(state.unwritten))
-	state.isRecording, state.unwritten, state.waiters = false, nil, nil
+	state.isRecording, state.unwritten, state.waiters = false, reader.EmptyRanges{}, nil
 	s.updateEmptyRanges(state)
 	// The last has the most time left, should it have to continue the recording.
 	for _, t := range slices.Backward(waiters) {

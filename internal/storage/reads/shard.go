@@ -121,7 +121,7 @@ func (s *Shard) ReleaseView(view *reader.View) {
 // GetDetachedView returns the current state of an account, for a task.
 func (s *Shard) GetDetachedView(account []byte) (view reader.View) {
 	s.fillView(&view, bytes.Clone(account))
-	view.EmptyRanges = slices.Clone(view.EmptyRanges)
+	view.EmptyRanges = view.EmptyRanges.Clone()
 	// Only the newest part can be in the active memtable.
 	if len(view.Memtables) > 0 {
 		view.Memtables[0].Detach(nil)
