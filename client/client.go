@@ -30,6 +30,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/resolver"
 )
 
 // DefaultMaxPendingBytes is the default of Options.MaxPendingBytes.
@@ -73,7 +74,7 @@ type Client struct {
 	options Options
 	// dialContext opens all sockets. Tests replace it and resolver.
 	dialContext func(ctx context.Context, network, address string) (net.Conn, error)
-	resolver    *net.Resolver
+	resolver    resolver.Resolver
 	// origin is the dispatcher's time 0.
 	origin time.Time
 
@@ -140,7 +141,7 @@ func New(options Options) (*Client, error) {
 	}
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
 	c := &Client{
-		options: options, resolver: net.DefaultResolver, origin: time.Now(), timer: time.NewTimer(dispatch.Never),
+		options: options, origin: time.Now(), timer: time.NewTimer(dispatch.Never),
 	}
 	c.dialContext, c.dispatcher, c.failures.changed = new(net.Dialer).DialContext, c.newDispatcher(), newSignal()
 	c.rangeQuerySlots = semaphore.NewWeighted(maxRangeQueryCount)

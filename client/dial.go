@@ -82,7 +82,7 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 	if baseURL := c.discoveryURL.Load(); baseURL != nil && c.options.IsOperator && !c.options.ManualPolling {
 		return c.openDirectlyOrTunneled(ctx, *baseURL, address)
 	}
-	return c.greetNode(ctx, c.dialHost, address)
+	return c.dialNode(ctx, address)
 }
 
 // greetNode dials address, and completes the handshake.

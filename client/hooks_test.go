@@ -13,7 +13,7 @@ func (c *Client) SetDialer(dial func(ctx context.Context, network, address strin
 
 // SetResolver must precede the first call.
 func (c *Client) SetResolver(resolver *net.Resolver) {
-	c.resolver, c.dialContext = resolver, (&net.Dialer{Resolver: resolver}).DialContext
+	c.resolver.NameServers, c.dialContext = resolver, (&net.Dialer{Resolver: resolver}).DialContext
 }
 
 // EmptyCallPool keeps a call's channel from entering or leaving a synctest bubble.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/resolver"
 )
 
 // fallbackDelay after the dial of one IP address of a host, that of the next begins. It is net.Dialer's default.
@@ -13,30 +15,40 @@ const fallbackDelay = 300 * time.Millisecond
 // dialHost resolves the host of address, and returns a TCP connection to it. Only the resolver's own limits bound the
 // look-up, because a silent name server adds seconds to every one.
 func (c *Client) dialHost(ctx context.Context, address string) (net.Conn, error) {
-	host, port, err := net.SplitHostPort(address)
-	// The zero IPAddr keeps an empty host, which means this machine.
-	ipAddresses := []net.IPAddr{{}}
-	if host != "" {
-		ipAddresses, err = c.resolver.LookupIPAddr(ctx, host)
-	}
+	resolved, err := c.resolver.Resolve(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	if len(ipAddresses) == 0 {
-		return nil, &net.AddrError{Err: "the host has no IP address", Addr: host}
-	}
-	return c.dialAnyAddress(ctx, ipAddresses, port)
+	return c.dialAnyAddress(ctx, resolved)
+}
+
+// dialNode returns a connection that has completed the handshake. An earlier IP address of its host serves while no
+// name server answers, if a node of the Client's cluster is there. Any of them refuses calls for others' shards.
+func (c *Client) dialNode(ctx context.Context, address string) (*connection, error) {
+	return resolver.Dial(ctx, &c.resolver, address, "",
+		func(ctx context.Context, resolved []string, isCurrent bool) (*connection, error) {
+			if !isCurrent && c.GetClusterID() == "" {
+				return nil, errOtherCluster
+			}
+			dial := func(ctx context.Context, _ string) (net.Conn, error) { return c.dialAnyAddress(ctx, resolved) }
+			greeted, err := c.greetNode(ctx, dial, address)
+			if err == nil && !isCurrent && greeted.welcome.ClusterID == "" {
+				_ = greeted.Close()
+				return nil, errOtherCluster
+			}
+			return greeted, err
+		})
 }
 
 // dialAnyAddress returns the first connection, or else the first error. Each dial has dialTimeout.
-func (c *Client) dialAnyAddress(ctx context.Context, ipAddresses []net.IPAddr, port string) (net.Conn, error) {
+func (c *Client) dialAnyAddress(ctx context.Context, addresses []string) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	connections, errs := make(chan net.Conn), make(chan error, len(ipAddresses))
-	dialAddress := func(ipAddress net.IPAddr) {
+	connections, errs := make(chan net.Conn), make(chan error, len(addresses))
+	dialAddress := func(address string) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
-		connection, err := c.dialContext(ctx, "tcp", net.JoinHostPort(ipAddress.String(), port))
+		connection, err := c.dialContext(ctx, "tcp", address)
 		if err != nil {
 			errs <- err
 			return
@@ -49,9 +61,9 @@ func (c *Client) dialAnyAddress(ctx context.Context, ipAddresses []net.IPAddr, p
 		}
 	}
 	var firstErr error
-	for startedCount, failedCount := 0, 0; failedCount < len(ipAddresses); {
-		if startedCount < len(ipAddresses) {
-			go dialAddress(ipAddresses[startedCount])
+	for startedCount, failedCount := 0, 0; failedCount < len(addresses); {
+		if startedCount < len(addresses) {
+			go dialAddress(addresses[startedCount])
 			startedCount++
 		}
 		select {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 	"github.com/wuhollow/qshard/internal/testing/mockdns"
 )
 
@@ -104,14 +103,39 @@ func (l namedListener) Addr() net.Addr {
 }
 
 // Peers reach such a node at its endpoint in the map, so it can own shards.
-func TestNodeIsDialedWhileNameServersFail(t *testing.T) {
+func TestNodeIsRedialedWhileNameServersFail(t *testing.T) {
 	t.Parallel()
+	var hasFailed atomic.Bool
+	working := mockdns.NewResolver(0, 1)
 	c := newNamedNodeClient(t, &net.Resolver{
-		PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed },
+		PreferGo: true, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if hasFailed.Load() {
+				return nil, net.ErrClosed
+			}
+			return working.Dial(ctx, network, address)
+		},
 	})
-	expectConnection(t, c)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	connections := make(chan net.Conn, 100)
+	c.SetDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil {
+			connections <- connection
+		}
+		return connection, err
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	_, err := c.Write(ctx, newPut("alice"))
-	knownbug.ExpectFailure(t, "unresolvable-node-regains-shards", "lookup node.test", err)
+	if _, err := c.GetTop(ctx, 1); err != nil {
+		t.Fatal(err)
+	}
+	hasFailed.Store(true)
+	for len(connections) > 0 {
+		_ = (<-connections).(*net.TCPConn).CloseWrite()
+	}
+	for _, err := c.GetTop(ctx, 1); err != nil; _, err = c.GetTop(ctx, 1) {
+		if ctx.Err() != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
 }

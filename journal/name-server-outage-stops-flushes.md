@@ -1,6 +1,6 @@
 # A name server outage stops flushes to a healthy bucket
 
-A lead of an independent model tester of the core. **It is open.**
+A lead of an independent model tester of the core. It [cannot be fixed safely](one-resolver.md#the-bucket).
 
 **Symptom.** The bucket had a host name, and both name servers were silent for 90 s. A node's unflushed age reached 85 s, and 80 of 5,280 writes failed.
 
@@ -12,4 +12,4 @@ Limiting it to HTTPS was built too, and is not enough if both servers have a cer
 
 **Rejected.** Keeping the idle connections: they [may be dead](bucket-scheduler.md).
 
-**Test.** `TestBucketIsRedialedWhileNameServersFail` is expected to fail.
+**Test.** `TestBucketIsNotDialedAtEarlierAddress` keeps that attempt out.

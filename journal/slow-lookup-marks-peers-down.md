@@ -11,6 +11,6 @@ A name server's answer cancels the attempt, so a moved name is not delayed. Now 
 
 **Cost.** One more connection attempt during a slow look-up. A node that [clients cannot dial](unresolvable-node-regains-shards.md) can get shards.
 
-**Not changed.** A member behind NAT or a proxy has no such endpoint, so its dials wait for the look-up. So do clients, and the probes that test an address for them.
+**Later.** [One resolver](one-resolver.md) also covers members behind NAT or a proxy, which have no such endpoint.
 
-**Test.** `TestMemberIsDialedAtItsEndpointDuringSlowLookup`. `TestMemberWithoutEndpointIsDialedDuringSlowLookup` is expected to fail.
+**Tests.** `TestMemberIsDialedAtItsEndpointDuringSlowLookup` and `TestMemberWithoutEndpointIsDialedDuringSlowLookup`.

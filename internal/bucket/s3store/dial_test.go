@@ -3,19 +3,19 @@ package s3store
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 	"github.com/wuhollow/qshard/internal/testing/mockdns"
 )
 
-func TestBucketIsRedialedWhileNameServersFail(t *testing.T) {
+// Another store may have the earlier IP address, and would take the flushes.
+func TestBucketIsNotDialedAtEarlierAddress(t *testing.T) {
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
 	var resolver atomic.Pointer[net.Resolver]
@@ -41,8 +41,7 @@ func TestBucketIsRedialedWhileNameServersFail(t *testing.T) {
 	if err := sendWith(mockdns.NewResolver(0, 1)); err != nil {
 		t.Fatal(err)
 	}
-	refusing := &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
-		return nil, syscall.ECONNREFUSED
-	}}
-	knownbug.ExpectFailure(t, "name-server-outage-stops-flushes", "lookup bucket.test", sendWith(refusing))
+	if err := sendWith(mockdns.NewFailingResolver()); !errors.As(err, new(*net.DNSError)) {
+		t.Errorf("a request without a name server returned %v, expected an error of the look-up", err)
+	}
 }

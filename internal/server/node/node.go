@@ -20,6 +20,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/heapregion"
+	"github.com/wuhollow/qshard/internal/resolver"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/security"
 	"github.com/wuhollow/qshard/internal/server/sysinfo"
@@ -48,8 +49,9 @@ type node struct {
 	guard            *security.Guard
 	store            *s3store.Store
 	threads          threadPinner
-	// resolver resolves the names of peers. Nil selects the default.
-	resolver *net.Resolver
+	resolver         *resolver.Resolver
+	// prefetchedVersion is that of the last map given to prefetchAddresses.
+	prefetchedVersion uint64
 	// checkPastTime is a method of the HTTP API's client.
 	checkPastTime func(context.Context, time.Time) error
 
@@ -69,7 +71,7 @@ type node struct {
 func Run(ctx context.Context, config Config) error {
 	n := &node{
 		config: config, peers: map[clustermap.Incarnation]*peerConnections{},
-		startTime: time.Now(),
+		startTime: time.Now(), resolver: &resolver.Resolver{Timeout: resolveTimeout},
 	}
 	err := validateConfig(&config)
 	if err != nil {
@@ -291,6 +293,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 func (n *node) advance() (deadline time.Duration) {
 	n.threads.pinThreads(n.loop.Now())
 	n.lastMap.record(n.core.GetMap(), n.identity.Incarnation)
+	n.prefetchAddresses(n.core.GetMap())
 	return n.core.Advance()
 }
 

@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/resolver"
 	"github.com/wuhollow/qshard/internal/server/security"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 	"github.com/wuhollow/qshard/internal/testing/mockdns"
 )
 
@@ -37,25 +38,21 @@ func startMockPeer(t *testing.T, incarnation uint64) string {
 
 func TestMemberIsDialedAtItsEndpointDuringSlowLookup(t *testing.T) {
 	const target, other = 7, 9
-	guard, err := security.NewGuard("", false, "127.0.0.1:0", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
 	for name, test := range map[string]struct {
 		lookupDelay                  time.Duration
 		atEndpoint, atName, expected uint64
 	}{
 		"silent name server":            {resolveTimeout, target, 0, target},
-		"other process at the endpoint": {3 * lookupFallbackDelay, other, target, target},
-		"silent endpoint":               {3 * lookupFallbackDelay, 0, target, target},
-		"successor at the name":         {3 * lookupFallbackDelay, other, other, other},
+		"other process at the endpoint": {3 * resolver.FallbackDelay, other, target, target},
+		"silent endpoint":               {3 * resolver.FallbackDelay, 0, target, target},
+		"successor at the name":         {3 * resolver.FallbackDelay, other, other, other},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), dialTimeout)
 			defer cancel()
 			address := strings.Replace(startMockPeer(t, test.atName), "127.0.0.1", "peer.test.", 1)
 			endpoint := startMockPeer(t, test.atEndpoint)
-			n := &node{guard: guard, resolver: mockdns.NewResolver(test.lookupDelay, 1)}
+			n := newDialingNode(t, test.lookupDelay)
 			socket, welcome, err := n.dialMember(ctx, wire.Hello{Target: target}, address, endpoint)
 			if socket != nil {
 				socket.Close()
@@ -68,27 +65,38 @@ func TestMemberIsDialedAtItsEndpointDuringSlowLookup(t *testing.T) {
 	}
 }
 
-// A member behind NAT has no endpoint in the map.
-func TestMemberWithoutEndpointIsDialedDuringSlowLookup(t *testing.T) {
-	const target, suspicionDelay = 7, time.Second
+func TestSlowNameServerLeavesTheDialItsTimeout(t *testing.T) {
+	n := newDialingNode(t, dialTimeout)
+	address := strings.Replace(startMockPeer(t, 7), "127.0.0.1", "peer.test.", 1)
+	socket, _, err := n.dialMember(t.Context(), wire.Hello{Target: 7}, address, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	socket.Close()
+}
+
+func newDialingNode(t *testing.T, lookupDelay time.Duration) *node {
 	guard, err := security.NewGuard("", false, "127.0.0.1:0", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &node{guard: guard}
-	dial := func(lookupDelay, timeout time.Duration) error {
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		defer cancel()
-		n.resolver = mockdns.NewResolver(lookupDelay, 1)
-		address := strings.Replace(startMockPeer(t, target), "127.0.0.1", "peer.test.", 1)
-		socket, _, err := n.dialMember(ctx, wire.Hello{Target: target}, address, "")
-		if socket != nil {
-			socket.Close()
-		}
-		return err
-	}
-	if err := dial(0, dialTimeout); err != nil {
+	return &node{guard: guard, resolver: &resolver.Resolver{NameServers: mockdns.NewResolver(lookupDelay, 1)}}
+}
+
+// A member behind NAT has no endpoint in the map.
+func TestMemberWithoutEndpointIsDialedDuringSlowLookup(t *testing.T) {
+	const target, suspicionDelay, lookupDelay = 7, time.Second, 2 * time.Second
+	n := newDialingNode(t, lookupDelay)
+	address := strings.Replace(startMockPeer(t, target), "127.0.0.1", "peer.test.", 1)
+	n.prefetchAddresses(&clustermap.Map{
+		Version: 1, Members: []clustermap.Member{{Identity: clustermap.Identity{Address: address}}},
+	})
+	time.Sleep(2 * lookupDelay)
+	ctx, cancel := context.WithTimeout(t.Context(), suspicionDelay)
+	defer cancel()
+	socket, _, err := n.dialMember(ctx, wire.Hello{Target: target}, address, "")
+	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.ExpectFailure(t, "slow-lookup-marks-peers-down", "i/o timeout", dial(2*suspicionDelay, suspicionDelay))
+	socket.Close()
 }

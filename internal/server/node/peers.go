@@ -61,7 +61,9 @@ func (n *node) Dial(peer clustermap.Incarnation, address string) {
 func (n *node) Probe(peer clustermap.Incarnation, address string) {
 	hello := n.newHello(n.identity.Incarnation)
 	n.loop.Spawn(func(ctx context.Context) func() {
-		socket, welcome, _ := n.dialPeer(ctx, hello, address)
+		// A new client has no earlier answer. An error leaves no address, and so no welcome.
+		resolved, _ := n.resolver.Resolve(ctx, address)
+		socket, welcome, _ := n.dialPeer(ctx, hello, resolved...)
 		if socket != nil {
 			socket.Close()
 		}
@@ -125,16 +127,19 @@ func (n *node) findIncompatibility(welcome *wire.Welcome) error {
 	return nil
 }
 
-// dialPeer returns a detached socket to the first of addresses that accepts one, and the answer to hello. Both may be
-// set even after an error.
+// dialPeer returns a detached socket to the first of the resolved addresses that accepts one, and the answer to hello.
+// Both may be set even after an error.
 func (n *node) dialPeer(
 	ctx context.Context, hello wire.Hello, addresses ...string,
 ) (*transport.Socket, wire.Welcome, error) {
 	var firstErr error
 	for _, address := range addresses {
-		connection, err := dialTCP(ctx, n.resolver, address)
+		// What remains of the timeout is the handshake's.
+		dialer := net.Dialer{Deadline: time.Now().Add(dialTimeout)}
+		connection, err := dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
-			return n.greetPeer(ctx, hello, connection)
+			_ = connection.SetDeadline(dialer.Deadline) // It fails only on a closed connection.
+			return n.greetPeer(ctx, hello, connection.(*net.TCPConn))
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
@@ -152,21 +157,6 @@ func (n *node) greetPeer(
 		return socket, welcome, err
 	}
 	return socket, welcome, socket.Detach()
-}
-
-// dialTCP tries each IP address of a host for dialTimeout. What remains of that is the connection's deadline.
-func dialTCP(ctx context.Context, resolver *net.Resolver, address string) (*net.TCPConn, error) {
-	resolved, firstErr := resolveAddress(ctx, resolver, address)
-	for _, address := range resolved {
-		dialer := net.Dialer{Deadline: time.Now().Add(dialTimeout)}
-		connection, err := dialer.DialContext(ctx, "tcp", address)
-		if err == nil {
-			_ = connection.SetDeadline(dialer.Deadline) // It fails only on a closed connection.
-			return connection.(*net.TCPConn), nil
-		}
-		firstErr = cmp.Or(firstErr, err)
-	}
-	return nil, firstErr
 }
 
 // Disconnect implements peer.Network.

@@ -6,8 +6,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/wuhollow/qshard/internal/testing/mockdns"
 )
 
 func readPackagingFile(t *testing.T, name string) string {
@@ -44,24 +42,6 @@ func TestPackagingMeetsTheNodesRequirements(t *testing.T) {
 				t.Errorf("%s does not match %s", name, pattern)
 			}
 		}
-	}
-}
-
-func TestSlowNameServerLeavesTheDialItsTimeout(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	resolver := mockdns.NewResolver(dialTimeout, 1)
-	connection, err := dialTCP(t.Context(), resolver,
-		strings.Replace(listener.Addr().String(), "127.0.0.1", "peer.test.", 1))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer connection.Close()
-	if _, err := connection.Write([]byte("hello")); err != nil {
-		t.Error(err)
 	}
 }
 

@@ -19,6 +19,13 @@ func NewResolver(delay time.Duration, addressCount byte) *net.Resolver {
 	}}
 }
 
+// NewFailingResolver reaches no name server.
+func NewFailingResolver() *net.Resolver {
+	return &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		return nil, net.ErrClosed
+	}}
+}
+
 // untimedConnection ignores the timeout in the machine's resolv.conf.
 type untimedConnection struct{ net.Conn }
 
