@@ -46,7 +46,7 @@ var (
 // ErrClosed is matched, in addition to its code, by the error of a call that Close ended or preceded.
 var ErrClosed = errors.New("the client is closed")
 
-// ErrNotReserved is matched, in addition to ErrBufferFull, by a read that ReadManyWithin had no memory for.
+// ErrNotReserved is matched, in addition to ErrBufferFull, by a read whose caller had no memory for it.
 var ErrNotReserved = errors.New("the caller has reserved no memory for it")
 
 // ErrAccountRecreated is matched, in addition to ErrNotFound, by the rollback of an account that was deleted

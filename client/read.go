@@ -86,7 +86,7 @@ func (c *Client) GetIfChanged(
 	if err != nil {
 		return Record{}, false, err
 	}
-	reply, err := c.fetchReply(ctx, k, nil)
+	reply, err := c.fetchReservedReply(ctx, k)
 	stored, err := decodeRecord(collection, key, reply, err)
 	if err != nil || known == "" {
 		return stored, err == nil, err
@@ -129,7 +129,7 @@ func (c *Client) List(ctx context.Context, account, collection string, options L
 	if err != nil {
 		return Page{}, err
 	}
-	reply, err := c.fetchReply(ctx, k, nil)
+	reply, err := c.fetchReservedReply(ctx, k)
 	return decodePage(collection, options.KeysOnly, reply, err)
 }
 

@@ -64,6 +64,19 @@ func (c *Client) ReadManyWithin(ctx context.Context, reads []Read, reserve func(
 	return b.results
 }
 
+type reservationKey struct{}
+
+// WithReservation returns a context with which Get, GetIfChanged and List bound their memory like ReadManyWithin.
+func WithReservation(ctx context.Context, reserve func(sizeBytes int) bool) context.Context {
+	return context.WithValue(ctx, reservationKey{}, reserve)
+}
+
+// fetchReservedReply is fetchReply for the reads of WithReservation.
+func (c *Client) fetchReservedReply(ctx context.Context, k *call) (nodeReply, error) {
+	k.reserve, _ = ctx.Value(reservationKey{}).(func(int) bool)
+	return c.fetchReply(ctx, k, nil)
+}
+
 // readBatch is the state of one ReadManyWithin.
 type readBatch struct {
 	client  *Client

@@ -75,9 +75,10 @@ func (s *server) deleteAccount(x *exchange) error {
 }
 
 func (s *server) getRecord(x *exchange) error {
-	get := func(ctx context.Context) (client.Record, int, error) {
+	get := func(ctx context.Context, reserve func(int) bool) (client.Record, error) {
+		ctx = client.WithReservation(ctx, reserve)
 		stored, _, err := s.Client.GetIfChanged(ctx, x.account, x.collection, x.key, x.findKnownRevision())
-		return stored, len(stored.Value), err
+		return stored, err
 	}
 	stored, reservedBytes, err := readWithinBudget(x.startCall(), s, x, get)
 	defer s.releaseResult(reservedBytes)
@@ -112,9 +113,8 @@ func (s *server) listRecords(x *exchange) (err error) {
 	if err != nil {
 		return err
 	}
-	list := func(ctx context.Context) (client.Page, int, error) {
-		page, err := s.Client.List(ctx, x.account, x.collection, options)
-		return page, measurePage(&page), err
+	list := func(ctx context.Context, reserve func(int) bool) (client.Page, error) {
+		return s.Client.List(client.WithReservation(ctx, reserve), x.account, x.collection, options)
 	}
 	page, reservedBytes, err := readWithinBudget(x.startCall(), s, x, list)
 	defer s.releaseResult(reservedBytes)

@@ -102,7 +102,7 @@ func (s *server) readChanges(x *exchange) error {
 		page, err := s.pollRepeatably(ctx, &options)
 		return page, measureChanges(page.Changes), err
 	}
-	page, reservedBytes, err := readWithinBudget(x.startTimeout(), s, x, poll)
+	page, reservedBytes, err := readWithinBudget(x.startTimeout(), s, x, reserveAfter(poll))
 	defer s.releaseResult(reservedBytes)
 	if err != nil {
 		return err

@@ -133,7 +133,7 @@ func (s *server) replyWithList(x *exchange, slots budget, name string, build fun
 		body, err := json.Marshal(list)
 		return body, len(body), err
 	}
-	body, reservedBytes, err := readWithinBudget(x.startTimeout(), s, x, buildBody)
+	body, reservedBytes, err := readWithinBudget(x.startTimeout(), s, x, reserveAfter(buildBody))
 	defer s.releaseResult(reservedBytes)
 	if err == nil {
 		x.reply(http.StatusOK, jsonType, append(body, '\n'))

@@ -219,10 +219,10 @@ func (r *resultSource) reserve(sizeBytes int) bool {
 // readAlone runs the first read under the rules of a request of its own.
 func (r *resultSource) readAlone() client.ReadResult {
 	result, reservedBytes, err := readWithinBudget(r.exchange.startTimeout(), r.server, r.exchange,
-		func(ctx context.Context) (client.ReadResult, int, error) {
-			result := r.server.Client.ReadMany(ctx, r.reads[:1])[0]
+		func(ctx context.Context, reserve func(int) bool) (client.ReadResult, error) {
+			result := r.server.Client.ReadManyWithin(ctx, r.reads[:1], reserve)[0]
 			r.maybeHalveTimeout(ctx)
-			return result, len(result.Record.Value) + measurePage(&result.Page), result.Err
+			return result, result.Err
 		})
 	r.resultBytes, result.Err = reservedBytes, err
 	return result

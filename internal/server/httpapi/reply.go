@@ -44,32 +44,62 @@ var errorStatuses = map[record.Code]int{
 	record.CodeDataCorrupt:      http.StatusInternalServerError,
 }
 
+// reservingRead passes the size of its result to reserve, and fails with client.ErrNotReserved if that refuses. A read
+// of the client does so before it copies the reply, which equal reads share, or waits for a processor with it.
+type reservingRead[T any] func(ctx context.Context, reserve func(sizeBytes int) bool) (T, error)
+
+// reserveAfter adapts a read that bounds its own memory until it returns.
+func reserveAfter[T any](read func(context.Context) (_ T, sizeBytes int, _ error)) reservingRead[T] {
+	return func(ctx context.Context, reserve func(int) bool) (T, error) {
+		result, sizeBytes, err := read(ctx)
+		if !reserve(sizeBytes) {
+			return *new(T), client.ErrNotReserved
+		}
+		return result, err
+	}
+}
+
 // readWithinBudget returns the result of read with its share of the budget, which the caller passes to
 // releaseResult even after an error. The size is known only after the read. If the budget is exhausted
 // then, the result is dropped and read again later, since waiting with it would bound nothing.
 func readWithinBudget[T any](
-	ctx context.Context, s *server, x *exchange, read func(context.Context) (T, int, error),
+	ctx context.Context, s *server, x *exchange, read reservingRead[T],
 ) (_ T, reservedBytes int64, _ error) {
-	result, sizeBytes, err := read(ctx)
-	if sizeBytes <= chunkBytes {
-		return result, 0, err
+	result, err := read(ctx, func(sizeBytes int) bool {
+		if sizeBytes <= chunkBytes {
+			return true
+		}
+		isAcquired := s.resultBudget.TryAcquire(int64(sizeBytes))
+		if isAcquired {
+			reservedBytes += int64(sizeBytes)
+		}
+		return isAcquired
+	})
+	if errors.Is(err, client.ErrNotReserved) {
+		s.releaseResult(reservedBytes)
+		if err := s.waitForLargestResult(ctx, x); err != nil {
+			return *new(T), 0, err
+		}
+		reservedBytes = record.MaxPageBytes
+		result, err = read(ctx, func(int) bool { return true })
 	}
-	if s.resultBudget.TryAcquire(int64(sizeBytes)) {
+	if reservedBytes > 0 {
 		x.resultShare = s.newResultShare()
-		return result, int64(sizeBytes), err
 	}
+	return result, reservedBytes, err
+}
+
+func (s *server) waitForLargestResult(ctx context.Context, x *exchange) error {
 	// A callContext would not end this wait.
 	deadline, _ := ctx.Deadline()
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	if s.resultBudget.Acquire(ctx, record.MaxPageBytes) != nil {
-		s.resultRefusalCount.Add(1)
-		return *new(T), 0, x.newRefusal(record.CodeUnavailable,
-			"slow clients hold this node's %d bytes for large replies", s.resultBudget.size)
+	if s.resultBudget.Acquire(ctx, record.MaxPageBytes) == nil {
+		return nil
 	}
-	result, _, err = read(ctx)
-	x.resultShare = s.newResultShare()
-	return result, record.MaxPageBytes, err
+	s.resultRefusalCount.Add(1)
+	return x.newRefusal(record.CodeUnavailable,
+		"slow clients hold this node's %d bytes for large replies", s.resultBudget.size)
 }
 
 // resultShare limits how long a slow client keeps a share of the result budget that other requests need.

@@ -13,7 +13,7 @@ import (
 // startSlowDownload receives a result of the largest size, at a chunk every 10 s.
 func (s *echoSession) startSlowDownload() <-chan error {
 	download := func(x *exchange) error {
-		body, reservedBytes, err := readWithinBudget(x.startTimeout(), s.server, x, readLargestResult)
+		body, reservedBytes, err := readWithinBudget(x.startTimeout(), s.server, x, reserveAfter(readLargestResult))
 		defer s.server.releaseResult(reservedBytes)
 		x.reply(http.StatusOK, binaryType, body)
 		return err
@@ -45,7 +45,7 @@ func TestSlowDownloadEndsOnlyIfItsMemoryIsNeeded(t *testing.T) {
 			time.Sleep(time.Second)
 			if otherTimeout > 0 {
 				other := &exchange{request: &http.Request{}, timeout: otherTimeout}
-				_, _, err := readWithinBudget(other.startTimeout(), s.server, other, readLargestResult)
+				_, _, err := readWithinBudget(other.startTimeout(), s.server, other, reserveAfter(readLargestResult))
 				if (err == nil) != (otherTimeout > transferTimeout) {
 					s.t.Errorf("a read with a timeout of %v gave %v", otherTimeout, err)
 				}
