@@ -96,6 +96,11 @@ func (m *Count) runCluster(
 	defer func() { _ = pinProcess(os.Getpid(), cpus) }()
 	o := &capacity.Cluster
 	o.NodeCount, o.RackCount, o.FeedCount = capacityNodeCount, capacityNodeCount, capacityFeedCount
+	if len(o.BucketLatencyMs) == 2 {
+		// A failover waits for one PUT, whose random latency would hide any other difference.
+		meanMs := (o.BucketLatencyMs[0] + o.BucketLatencyMs[1]) / 2
+		o.BucketLatencyMs = []float64{meanMs, meanMs}
+	}
 	if o.GetsPerNode < 0 {
 		o.GetsPerNode = countGetsPerNode
 	}

@@ -90,6 +90,9 @@ func createPlaceholderRuns(model *table.Info, tableCount int) (runs []manifest.R
 			info.DataBytes, info.MetadataBytes = placeholderBytes-placeholderMetadataBytes, placeholderMetadataBytes
 			info.KeyBytes, info.RootBytes, info.RowCount = placeholderKeyBytes, placeholderMetadataBytes, 1<<16
 			info.MaxIndex, info.MaxDeletionIndex, info.TombstoneBytes, info.RequestBytes = 1, 0, 0, 0
+			if info.HasSections {
+				info.HotBytes = storedSuffixBytes - placeholderMetadataBytes
+			}
 			// No name of the load has this suffix.
 			account := []byte((&dataset.Account{Index: random.Uint32()}).GetName() + "-" + fmt.Sprint(number))
 			name := []byte("3kabcdefghi2a")
