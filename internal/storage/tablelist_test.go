@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 func (f *fixture) decodeManifest(object bucket.Object) (*manifest.Manifest, error) {
@@ -155,5 +156,39 @@ func TestTableListsMatchModel(t *testing.T) {
 			}
 			r.checkQuiescence()
 		})
+	}
+}
+
+// The reply to the swap is lost, and a later owner replaces the manifest before the retry.
+func TestFencedOwnerDeletesItsTableListOnlyIfNoManifestNamesIt(t *testing.T) {
+	for _, isApplied := range []bool{true, false} {
+		f, _ := newListedFixture(t, clusterversion.V4)
+		var listKey string
+		f.bucket.checkWrite = func(key string, data []byte, _ string) {
+			if key != manifest.GetObjectKey(0) {
+				listKey = key
+				return
+			}
+			f.bucket.checkWrite = nil
+			if isApplied {
+				f.replaceObject(key, data)
+			}
+			previous := f.loadManifest()
+			later := *previous
+			later.Epoch, later.Sequence = later.Epoch+1, later.Sequence+1
+			encoded, err := later.EncodeValidated(manifest.Change{Previous: previous})
+			if err != nil {
+				t.Fatal(err)
+			}
+			f.replaceObject(key, encoded)
+		}
+		f.setClusterVersion(clusterversion.V5)
+		f.fill("bob", 0, 1)
+		f.markDurable()
+		f.advance(time.Hour)
+		id, _ := table.ParseObjectKey(listKey)
+		if exists := f.getObject(listKey).Data != nil; !id.IsList() || exists != isApplied {
+			t.Errorf("after a swap that was applied: %t, %q exists: %t", isApplied, listKey, exists)
+		}
 	}
 }

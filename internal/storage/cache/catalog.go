@@ -47,6 +47,8 @@ type shardCatalog struct {
 	claimBytes int64
 	// unclaimed has the shard's other entries, by claimedAt.
 	unclaimed tableQueue
+	// heated has those that have had heat since the last decay.
+	heated tableQueue
 	// removalCount counts the files that have yet to be removed.
 	removalCount int
 
@@ -60,7 +62,7 @@ type shardCatalog struct {
 func (d *diskCache) getShard(id record.ShardID) *shardCatalog {
 	shard := d.shardsByID[id]
 	if shard == nil {
-		shard = &shardCatalog{id: id, backlogs: map[*fillQueue]int64{}}
+		shard = &shardCatalog{id: id, heated: tableQueue{kind: kindHeat}, backlogs: map[*fillQueue]int64{}}
 		d.shardsByID[id], d.shards = shard, append(d.shards, shard)
 	}
 	return shard

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -100,6 +101,9 @@ func checkEntry(d *diskCache, t *cachedTable) error {
 	claimed, isClaimed := d.findClaimedTable(t.info)
 	if isClaimed != t.isClaimed || isClaimed && claimed.rank != t.rank {
 		return fmt.Errorf("the claim is %+v", claimed)
+	}
+	if t.hasHeat() && t.queues.queues[kindHeat] != &t.shard.heated {
+		return errors.New("its heat is not queued")
 	}
 	previous := t.queues.queues
 	if d.changeTable(t, func() {}); t.queues.queues != previous {

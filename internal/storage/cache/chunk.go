@@ -217,6 +217,9 @@ func (d *diskCache) updateChunks(t *cachedTable, chunks chunkRange, change func(
 		d.countChunks(t, equal, previous, -1)
 		d.countChunks(t, equal, next, 1)
 		t.chunks = t.chunks.set(equal, next, d.getAllChunks(t).end)
+		if next.getHeat() > 0 && !t.isRemoved {
+			t.setQueue(kindHeat, &t.shard.heated, 0)
+		}
 		t.hasStoredChanged = t.hasStoredChanged ||
 			(next.getState() == chunkStored) != (previous.getState() == chunkStored)
 	}

@@ -86,6 +86,10 @@ func (t *cachedTable) isNew() bool { return !t.isClaimed && t.role == RoleOwner 
 
 func (t *cachedTable) hasUsedChunks() bool { return t.usedBytes != [chunkClassCount]int32{} }
 
+func (t *cachedTable) hasHeat() bool {
+	return slices.ContainsFunc(t.chunks, func(e extent) bool { return e.getChunk().getHeat() > 0 })
+}
+
 // findTable returns the entry of a table, or nil. It takes no lock.
 func (d *diskCache) findTable(info *table.Info) *cachedTable {
 	if t := d.index.find(info.ID); t != nil && t.tableIdentity == getIdentity(info) {
@@ -159,6 +163,7 @@ func (d *diskCache) removeEntry(t *cachedTable) {
 		t.isRemoved = true
 		d.clearFile(t)
 	})
+	t.setQueue(kindHeat, nil, 0)
 	d.index.remove(t)
 	d.entries[t.number], d.freeNumbers = nil, append(d.freeNumbers, t.number)
 	if t.isClaimed {
@@ -172,7 +177,7 @@ func (d *diskCache) removeEntry(t *cachedTable) {
 // maybeRemoveEntry makes a claimed table bare if its entry records nothing more than that would.
 func (d *diskCache) maybeRemoveEntry(t *cachedTable) {
 	isUnused := t.isClaimed && !t.isRemoved && !t.hasFile && !t.hasUsedChunks() && t.failureCount == 0
-	if isUnused && !slices.ContainsFunc(t.chunks, func(e extent) bool { return e.getChunk().getHeat() > 0 }) {
+	if isUnused && !t.hasHeat() {
 		d.removeEntry(t)
 	}
 }

@@ -1,11 +1,11 @@
 package cache
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -79,6 +79,9 @@ func (d *diskCache) decayHeat() {
 		if t := d.entries[d.decayingCount]; t != nil {
 			count += len(t.chunks)
 			d.updateChunks(t, d.getAllChunks(t), func(c chunk) chunk { return c.withHeat(c.getHeat() / 2) })
+			if !t.hasHeat() {
+				t.setQueue(kindHeat, nil, 0)
+			}
 			d.maybeRemoveEntry(t)
 		}
 	}
@@ -90,17 +93,13 @@ func (d *diskCache) decayHeat() {
 func (c *Cache) EncodeHeat(shard record.ShardID, maxBytes int) []byte {
 	d := c.disk
 	d.mutex.Lock()
-	var runs []manifest.Run
-	for _, run := range d.getShard(shard).runs {
-		runs = append(runs, run.tables)
-	}
+	catalog := d.getShard(shard)
+	heated, isClaimed := slices.Clone(catalog.heated.items), catalog.role != RoleNone
 	d.mutex.Unlock()
-	for minHeat := uint8(1); len(runs) > 0 && minHeat <= maxHeat; minHeat *= 2 {
+	for minHeat := uint8(1); isClaimed && minHeat <= maxHeat; minHeat *= 2 {
 		encoded := codec.AppendUvarint(nil, uint64(d.chunkBytes))
-		for _, run := range runs {
-			for index := 0; index < len(run) && len(encoded) <= maxBytes; index++ {
-				encoded = d.appendTableHeat(encoded, run[index], minHeat)
-			}
+		for index := 0; index < len(heated) && len(encoded) <= maxBytes; index++ {
+			encoded = d.appendTableHeat(encoded, heated[index].table, minHeat)
 		}
 		if len(encoded) <= maxBytes {
 			return encoded
@@ -109,21 +108,17 @@ func (c *Cache) EncodeHeat(shard record.ShardID, maxBytes int) []byte {
 	return nil
 }
 
-func (d *diskCache) appendTableHeat(dst []byte, info *table.Info, minHeat uint8) []byte {
-	t, previous := d.findTable(info), -1
-	if t == nil {
-		return dst
-	}
+func (d *diskCache) appendTableHeat(dst []byte, t *cachedTable, minHeat uint8) []byte {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	extended := codec.AppendUvarint(codec.AppendUvarint(dst, uint64(info.ID.Epoch)), info.ID.Number)
+	extended, previous := codec.AppendUvarint(codec.AppendUvarint(dst, uint64(t.id.Epoch)), t.id.Number), -1
 	for equal, c := range t.chunks.iterate(d.getAllChunks(t)) {
 		for index := equal.start; index < equal.end && c.getHeat() >= minHeat; index++ {
 			extended = codec.AppendUvarint(extended, uint64(index-previous)<<heatBits|uint64(c.getHeat()))
 			previous = index
 		}
 	}
-	if previous < 0 {
+	if previous < 0 || !t.isClaimed {
 		return dst
 	}
 	return append(extended, 0)

@@ -11,6 +11,8 @@ const (
 	kindEviction
 	// kindLayout is for diskCache.uninspected.
 	kindLayout
+	// kindHeat is for each shard's entries that may have heat.
+	kindHeat
 	queueKindCount
 )
 

@@ -68,9 +68,9 @@ func DecodeStored(
 	case err != nil:
 		return nil, err
 	case reference == nil:
-		return root.attachList(nil)
+		return root.attachList(nil, nil)
 	case known != nil && known.List != nil && known.List.ListReference == *reference:
-		return root.attachList(known.List)
+		return root.attachList(known.List, known.listRuns(0))
 	}
 	stored, err := getList(reference.ID.ObjectKey())
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
@@ -84,7 +84,7 @@ func DecodeStored(
 		return nil, record.NewCorruptionError(reference.ID.ObjectKey(), fmt.Errorf(
 			"%w; it is the table list of %s, which may itself be old or foreign", err, GetObjectKey(shard)))
 	}
-	return root.attachList(list)
+	return root.attachList(list, nil)
 }
 
 // LoadHeader is Load in one GET, for a caller that needs no table. The result has none.

@@ -210,8 +210,9 @@ func decodeRoot(shard record.ShardID, object bucket.Object) (_ *Manifest, refere
 	return m, reference, err
 }
 
-// attachList returns the result of decodeRoot with the tables of list, which may be nil.
-func (m *Manifest) attachList(list *TableList) (*Manifest, error) {
+// attachList returns the result of decodeRoot with the tables of list, which may be nil. It shares a listed run
+// with knownRuns if it can, which spares it a new memo, and the cache a pass over its tables.
+func (m *Manifest) attachList(list *TableList, knownRuns []Run) (*Manifest, error) {
 	if list == nil {
 		return m.mapRuns(Run.memoize), nil
 	}
@@ -224,6 +225,9 @@ func (m *Manifest) attachList(list *TableList) (*Manifest, error) {
 		default:
 			isOrdered = isOrdered && listed[len(listed)-1].Last.Compare(&run[1].First) < 0
 			run = slices.Concat(listed, run[1:])
+			if index := slices.IndexFunc(knownRuns, run.Equal); index >= 0 {
+				run = knownRuns[index]
+			}
 		}
 		return run.memoize()
 	})

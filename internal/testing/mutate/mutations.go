@@ -39,7 +39,7 @@ func listMutations() []mutation {
 		streamMutations, storageMutations, changeMutations, timelineMutations,
 		controllerMutations, mapMutations, availabilityMutations,
 		backupMutations, erasureMutations, leaseMutations, guardMutations, promiseMutations,
-		previewMutations,
+		previewMutations, tableListMutations,
 		jobMutations, pathHeaderMutations, settingsMutations, storeMutations, fleetMutations, batchMutations)
 }
 
