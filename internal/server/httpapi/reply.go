@@ -19,6 +19,8 @@ const (
 	// chunkBytes is the unit in which a long reply is sent. A result up to this size needs no share of
 	// the budget, because the socket's buffer takes it at once.
 	chunkBytes = 64 << 10
+	// encodingBytes cover the names and the revision in the reply with one such value.
+	encodingBytes = 2 << 10
 )
 
 // Values of Content-Type.
@@ -66,7 +68,7 @@ func readWithinBudget[T any](
 	ctx context.Context, s *server, x *exchange, read reservingRead[T],
 ) (_ T, reservedBytes int64, _ error) {
 	result, err := read(ctx, func(sizeBytes int) bool {
-		if sizeBytes <= chunkBytes {
+		if sizeBytes <= chunkBytes+encodingBytes {
 			return true
 		}
 		isAcquired := s.resultBudget.TryAcquire(int64(sizeBytes))

@@ -139,7 +139,7 @@ func TestExhaustedResultBudgetRefusesOnlyLargeResults(t *testing.T) {
 		sizeBytes := must(strconv.Atoi(string(request.Query().Collection)))
 		request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: make([]byte, sizeBytes)}}})
 	})
-	large := fmt.Sprint("/v1/accounts/alice/records/", chunkBytes+1)
+	large := fmt.Sprint("/v1/accounts/alice/records/", chunkBytes+encodingBytes)
 	small := fmt.Sprint("/v1/accounts/alice/records/", chunkBytes)
 	for _, key := range []string{"", "/k"} {
 		e.send(http.MethodGet, large+key, "").expectOK()
