@@ -73,7 +73,7 @@ func (s *shardCountSearch) addAccount(shard record.ShardID, account []byte) {
 
 // readSnapshots skips damaged objects. Whatever needs one reports it.
 func (s *shardCountSearch) readSnapshots(ctx context.Context, clusterID string) error {
-	shardsByRun, err := listSnapshots(ctx, s.client)
+	shardsByRun, err := listSnapshots(ctx, s.client, 0)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,10 @@ func (g *generation) describeRebuild() string {
 // is stored after its objects, so each is whole. Nothing proves that a run has ended, so all shards count as skipped.
 // shardCount is that of the cluster, or 0 if it is unknown.
 func (c *catalog) rebuildGenerations(ctx context.Context, client bucket.Client, shardCount int) error {
-	shardsByRun, err := listSnapshots(ctx, client)
+	if len(c.generations) > 0 {
+		shardCount = len(c.generations[0].snapshotRuns)
+	}
+	shardsByRun, err := listSnapshots(ctx, client, shardCount)
 	runNumbers := slices.Sorted(maps.Keys(shardsByRun))
 	if err != nil || len(runNumbers) == 0 || slices.Max(runNumbers) <= c.runCount {
 		return err
@@ -65,11 +68,21 @@ func (c *catalog) rebuildGenerations(ctx context.Context, client bucket.Client, 
 	return nil
 }
 
-// listSnapshots returns the shards of which each run has a snapshot.
-func listSnapshots(ctx context.Context, client bucket.Client) (map[uint64][]record.ShardID, error) {
-	objects, err := client.List(ctx, "shards/")
+// listSnapshots returns the shards of which each run has a snapshot. With a shardCount of 0, it must list the
+// tables too.
+func listSnapshots(ctx context.Context, client bucket.Client, shardCount int) (map[uint64][]record.ShardID, error) {
+	listings := make([][]bucket.ObjectInfo, max(shardCount, 1))
+	err := client.Runtime.RunParallel(ctx, len(listings),
+		parallelShardCount, func(ctx context.Context, index int) (err error) {
+			prefix := "shards/"
+			if shardCount > 0 {
+				prefix = getShardPrefix(record.ShardID(index)) + "snapshots/"
+			}
+			listings[index], err = client.List(ctx, prefix)
+			return err
+		})
 	shardsByRun := map[uint64][]record.ShardID{}
-	for _, object := range objects {
+	for _, object := range slices.Concat(listings...) {
 		var shard record.ShardID
 		var runNumber uint64
 		if _, err := fmt.Sscanf(object.Key, "shards/%d/snapshots/%d", &shard, &runNumber); err == nil {
