@@ -12,3 +12,5 @@ generation fails with `data_corrupt`. That lasts for up to `--keep` runs.
 **Cost.** A run downloads about one generation from its destination. When the inventories were designed, that took 60 s against 11 s; it was not measured again.
 
 **Test.** `TestBackupRepairsDamageThatKeepsSizeAndETag` in `internal/cli/backup`.
+
+**Later.** That cost outgrew a day, so the reads [rotate again](backup-rotation.md), and the guide states the delay. The test now allows `--keep` runs.

@@ -8,3 +8,5 @@ An independent model tester of the backup tools found `verify-misses-objects`. `
 named as one range, because a lost bound makes every collected segment look lost. With `--shard`, it reads all of such a stream, since the extents are unknown.
 
 **Tests.** `TestVerifyNamesEachBadSegmentOfAStream`, `TestVerifyNamesAMapThatIsOlderThanItsCopy`.
+
+**Later.** Since numbered objects commit the map, an old `map` alone stops no node. `TestVerifyFailsOnAnOldMapExactlyIfNodesRefuseIt` compares the verdicts with and without the later numbers.

@@ -27,7 +27,7 @@ func newTableSource(client bucket.Client, m *manifest.Manifest, object snapshotO
 	return s
 }
 
-// read returns the intact table. It checks the rows, which takes fifty times as long as a checksum, only of bytes
+// read returns the intact table. It checks the rows, which takes far longer than a checksum, only of bytes
 // that are not verified.
 func (s *tableSource) read(ctx context.Context) ([]byte, error) {
 	object, err := integrity.DownloadTable(ctx, s.client, s.table)
