@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sort"
@@ -79,6 +80,29 @@ func (g EmptyRanges) findContaining(key *row.Key) (_ *row.Range, index int) {
 		return nil, 0
 	}
 	return g.ranges[index], index
+}
+
+// findLoneKey returns the key that alone separates the empty range which ends at key, in the direction isReverse, from
+// the next one, and that next one. It returns nil otherwise.
+func (g EmptyRanges) findLoneKey(key *row.Key, isReverse bool) (lone *row.Key, next *row.Range) {
+	lowerIndex := g.findTouching(&row.Range{Start: *key, End: *key}).Start
+	if isReverse {
+		lowerIndex--
+	}
+	if lowerIndex < 0 || lowerIndex+1 >= len(g.ranges) {
+		return nil, nil
+	}
+	lower, upper := g.ranges[lowerIndex], g.ranges[lowerIndex+1]
+	name, isSuccessor := bytes.CutSuffix(upper.Start.Name, []byte{0})
+	if !isSuccessor || lower.End.Compare(&row.Key{
+		Account: upper.Start.Account, Collection: upper.Start.Collection, Name: name,
+	}) != 0 {
+		return nil, nil
+	}
+	if isReverse {
+		return &lower.End, lower
+	}
+	return &lower.End, upper
 }
 
 // add inserts emptyRange, which it retains, and joins those that touch it.

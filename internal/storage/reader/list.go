@@ -2,6 +2,7 @@ package reader
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -59,11 +60,33 @@ func (w *pageWriter) writeLayers(layers []layer, bounds row.Range, isReverse boo
 		if emptyRange == nil {
 			return err
 		}
-		*bounds.GetOrigin(isReverse) = *emptyRange.GetOrigin(!isReverse)
-		w.Recorder.extend(&emptyRange.Start, &emptyRange.End, false, isReverse)
 		w.gapCost += scanCost
+		for emptyRange != nil && !w.hasMore && err == nil {
+			*bounds.GetOrigin(isReverse) = *emptyRange.GetOrigin(!isReverse)
+			w.Recorder.extend(&emptyRange.Start, &emptyRange.End, false, isReverse)
+			emptyRange, err = w.writeLoneRecord(&bounds, isReverse)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// writeLoneRecord saves a seek in every layer if bounds begin with a record that lies alone between two empty ranges,
+// and is in a memtable, like a new job of a queue. It then appends that record, and returns the second range.
+func (w *pageWriter) writeLoneRecord(bounds *row.Range, isReverse bool) (*row.Range, error) {
+	key, nextRange := w.view.EmptyRanges.findLoneKey(bounds.GetOrigin(isReverse), isReverse)
+	if key == nil || key.Compare(&bounds.Start) < 0 || key.Compare(&bounds.End) >= 0 {
+		return nil, nil
+	}
+	var found row.Row
+	if !w.view.findMemtableRow(key, &found) || found.IsTombstone {
+		return nil, nil
+	}
+	w.Recorder.passRecord(key, w.gapCost, isReverse)
+	w.gapCost = 0
+	return nextRange, cmp.Or(w.countWork(loneRecordCost), w.addRecord(&found))
 }
 
 // writeScan ends early at an empty range that is worth a seek, and returns it.

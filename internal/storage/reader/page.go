@@ -8,10 +8,12 @@ import (
 )
 
 // The work that one read may do on the event loop, and in a task before it yields its processor.
-// Opening a scan counts as scanCost rows, and a row as one more for each bytesPerRow.
+// Opening a scan counts as scanCost rows, a search in the memtables as loneRecordCost, and a row as one more for each
+// bytesPerRow.
 const (
 	maxWorkRowCount = 2048
 	scanCost        = 32
+	loneRecordCost  = 4
 	bytesPerRow     = 1 << 10
 )
 

@@ -143,10 +143,7 @@ func (f valueFilter) selects(next *row.Row) bool {
 
 func (v *View) findRecord(s *Source, key *row.Key, values valueFilter) (found row.Row, err error) {
 	s.limitParallelBytes()
-	isFound := false
-	for index := 0; index < len(v.Memtables) && !isFound; index++ {
-		isFound = v.Memtables[index].FindRow(key, &found)
-	}
+	isFound := v.findMemtableRow(key, &found)
 	if !isFound {
 		isFound, err = v.findStoredRow(s, key, values, &found)
 	}
@@ -154,6 +151,15 @@ func (v *View) findRecord(s *Source, key *row.Key, values valueFilter) (found ro
 		return row.Row{}, err
 	}
 	return found, err
+}
+
+func (v *View) findMemtableRow(key *row.Key, dst *row.Row) bool {
+	for index := range v.Memtables {
+		if v.Memtables[index].FindRow(key, dst) {
+			return true
+		}
+	}
+	return false
 }
 
 func (v *View) findStoredRow(s *Source, key *row.Key, values valueFilter, dst *row.Row) (isFound bool, err error) {
