@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -47,8 +48,9 @@ type call struct {
 	finished chan struct{}
 	err      error
 	// reserve, unless nil, decides whether Body is kept.
-	reserve  func(sizeBytes int) bool
-	recorder *TimingRecorder
+	reserve       func(sizeBytes int) bool
+	reservedBytes int
+	recorder      *TimingRecorder
 }
 
 // nodeReply is the body of a successful reply, with the timelines of its positions.
@@ -82,7 +84,9 @@ func (c *Client) deliverResult(k *call) {
 		// A callback may modify its slices.
 		k.Body = bytes.Clone(k.Body)
 	}
-	if k.Failure != nil {
+	if errors.Is(k.Cause, ErrNotReserved) {
+		k.err = newDroppedReplyError()
+	} else if k.Failure != nil {
 		k.err = attachCause(k.Failure, k.Cause)
 		if k.Node == nil && k.Frame != nil {
 			c.failures.countFailure(k.IsMutation, k.Failure.Code, k.Cause)
@@ -96,7 +100,7 @@ func (c *Client) deliverResult(k *call) {
 	case k.onPage != nil:
 		k.onPage(decodePage(k.collection, k.isKeysOnly, k.getReply(), k.err))
 	default:
-		if k.err == nil && k.reserve != nil && !k.reserve(len(k.Body)) {
+		if k.err == nil && k.reserve != nil && !k.reserveReply(len(k.Body)) {
 			k.Body, k.err = nil, newDroppedReplyError()
 		}
 		// A longer body has its buffer to itself; see keepPartialFrame.

@@ -37,6 +37,8 @@ type connection struct {
 	received, receiveBuffer []byte
 	// endReceiveTurn is nil unless that frame is over maxBufferBytes.
 	endReceiveTurn func()
+	// skipBytes of further input are the rest of a reply that its caller has no memory for.
+	skipBytes int
 
 	// pollMutex makes Flush and Receive take turns. It keeps the socket from being closed, and its descriptor
 	// reused, during their system calls.
@@ -150,8 +152,10 @@ func (c *connection) receive() (isFull bool, _ error) {
 	}
 	c.received = c.received[:len(c.received)+readBytes]
 	isFull = len(c.received) == cap(c.received)
+	skippedBytes := min(c.skipBytes, len(c.received))
+	c.skipBytes -= skippedBytes
 	c.link.client.lock()
-	rest, err := c.link.HandleInput(c.received)
+	rest, err := c.link.HandleInput(c.received[skippedBytes:])
 	c.link.client.unlock()
 	if err != nil {
 		return false, err
@@ -179,8 +183,9 @@ func (c *connection) keepPartialFrame(rest []byte, shouldGrow bool) {
 		c.endReceiveTurn()
 		c.endReceiveTurn = nil
 	}
-	if frameBytes > maxBufferBytes {
-		c.endReceiveTurn = c.link.client.waitForReceiveTurn(frameBytes)
+	if frameBytes > maxBufferBytes && !c.admitLargeFrame(rest, frameBytes) {
+		c.received, c.skipBytes = c.receiveBuffer, frameBytes-len(rest)
+		return
 	}
 	buffer := c.receiveBuffer
 	if isOversized {

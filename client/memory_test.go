@@ -61,3 +61,36 @@ func TestLargeRepliesTakeTurnsAndOutlastStalledNode(t *testing.T) {
 		}
 	})
 }
+
+func TestUnreservedLargeReplyIsSkippedAtItsHeader(t *testing.T) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		page := record.Page{Rows: []record.Row{{Value: bytes.Repeat([]byte("v"), record.MaxValueBytes)}}}
+		var reservedBytes int
+		startGet := func(key string, hasMemory bool) *pendingCall {
+			return startCall(t, func(ctx context.Context) error {
+				stored, err := c.Get(client.WithReservation(ctx, func(sizeBytes int) bool {
+					if hasMemory {
+						reservedBytes += sizeBytes
+					}
+					return hasMemory
+				}), findAccount(0), "posts", key)
+				if err == nil && !bytes.Equal(stored.Value, page.Rows[0].Value) {
+					t.Errorf("the value of %s is wrong", key)
+				}
+				return err
+			})
+		}
+		refused := startGet("refused", false)
+		request := cluster.Nodes[0].Receive()
+		frame := wire.AppendReply(nil, request.GetCallID(), page.Rows[0].Value)
+		request.SendRaw(frame[:1000])
+		refused.expect(client.ErrNotReserved, client.ErrBufferFull)
+		request.SendRaw(frame[1000:])
+
+		cluster.Nodes[0].SetHandler(func(request *wiretest.Request) { request.ReplyWithPage(page) })
+		startGet("admitted", true).expect()
+		if extraBytes := reservedBytes - record.MaxValueBytes; extraBytes < 0 || extraBytes > 1000 {
+			t.Errorf("%d bytes were reserved, expected about %d", reservedBytes, record.MaxValueBytes)
+		}
+	})
+}

@@ -447,3 +447,6 @@ func (r *Request) SendRaw(data []byte) { r.session.Commit(data) }
 
 // Disconnect closes the request's connection without a reply.
 func (r *Request) Disconnect() { _ = r.session.connection.Close() }
+
+// GetCallID returns the ID that a reply in SendRaw must have.
+func (r *Request) GetCallID() uint64 { return r.callID }
