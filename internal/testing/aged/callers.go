@@ -9,8 +9,8 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/bench/httpclient"
 )
 
-// caller is the part of client.Client that carries the load.
-type caller interface {
+// Caller is the part of client.Client that carries the load.
+type Caller interface {
 	Write(ctx context.Context, write client.Write) (client.Revision, error)
 	Get(ctx context.Context, account, collection, key string) (client.Record, error)
 	List(ctx context.Context, account, collection string, options client.ListOptions) (client.Page, error)
@@ -18,6 +18,10 @@ type caller interface {
 }
 
 func (l *Load) openClients(ctx context.Context) (err error) {
+	if l.config.OtherSystem != nil {
+		l.callers = []Caller{l.config.OtherSystem}
+		return nil
+	}
 	if l.client, err = client.New(l.config.Client); err != nil {
 		return err
 	}
@@ -29,7 +33,7 @@ func (l *Load) openClients(ctx context.Context) (err error) {
 }
 
 // openCallers also returns the callers that precede an error.
-func (l *Load) openCallers(ctx context.Context, count uint) (callers []caller, _ error) {
+func (l *Load) openCallers(ctx context.Context, count uint) (callers []Caller, _ error) {
 	for range count {
 		opened, err := l.openCaller(ctx)
 		if err != nil {
@@ -40,7 +44,7 @@ func (l *Load) openCallers(ctx context.Context, count uint) (callers []caller, _
 	return callers, nil
 }
 
-func (l *Load) openCaller(ctx context.Context) (caller, error) {
+func (l *Load) openCaller(ctx context.Context) (Caller, error) {
 	if !l.config.HTTP {
 		return client.New(l.config.Client)
 	}

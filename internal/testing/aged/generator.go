@@ -34,15 +34,15 @@ type traffic struct {
 	// pendingCount, unless 0, replaces rate: each of so many requests is followed by the next at once.
 	pendingCount int
 	isUniform    bool
-	callers      []caller
+	callers      []Caller
 }
 
 // Load sends open-loop traffic, and checks every answer. Like an application, it
 // makes each call on a goroutine of its own, through clients with default options.
 type Load struct {
-	// client asks for routes and status, and callers carry the load.
+	// client asks for routes and status, unless it is nil. callers carry the load.
 	client              *client.Client
-	callers, hotCallers []caller
+	callers, hotCallers []Caller
 	config              Config
 	// lastLatencies belongs to the caller of RunPhase.
 	lastLatencies Latencies
@@ -103,7 +103,7 @@ type ticket struct {
 	kind         requestKind
 	accountIndex uint32
 	scheduledAt  time.Time
-	caller       caller
+	caller       Caller
 	interval     *openInterval
 }
 

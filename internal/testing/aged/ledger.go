@@ -98,7 +98,7 @@ type ledger struct {
 	clock          atomic.Uint32
 	highestTimeKey atomic.Uint64
 
-	mutex   sync.Mutex
+	mutex   sync.RWMutex
 	written *btree.BTreeG[entry]
 	// unacknowledged has the creations that are pending, were refused or have an unknown outcome. No read must find
 	// them. In written, a backlog of writes would slow every scan, and thereby grow.
@@ -158,8 +158,8 @@ func (l *ledger) descend(c *dataset.Collection, highest dataset.Key) iter.Seq[en
 
 // drawHighKey returns one of the highest count keys that exist, or the lowest aged key if none does.
 func (l *ledger) drawHighKey(c *dataset.Collection, count int, random *rand.Rand) dataset.Key {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
 	key, liveCount := c.GetKey(0), 0
 	for e := range l.descend(c, dataset.MaxKey) {
 		if !e.isLive() {
@@ -243,8 +243,8 @@ func (l *ledger) checkRange(c *dataset.Collection, read span, lowest, highest da
 			highest = max(highest, found[0].key)
 		}
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
 	for e := range l.descend(c, highest) {
 		if e.Key < lowest {
 			break

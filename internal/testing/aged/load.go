@@ -51,8 +51,10 @@ func (o *Options) getRateFactor(at time.Time) float64 {
 type Config struct {
 	Options
 	Client client.Options
-	Shape  dataset.Shape
-	Part   dataset.Part
+	// OtherSystem, unless nil, gets the calls in place of a cluster.
+	OtherSystem Caller
+	Shape       dataset.Shape
+	Part        dataset.Part
 	// HotClientCount further clients send the hot pages of RunStep.
 	HotClientCount uint
 	// Rate is the whole cluster's writes a second, outside a spike.
@@ -156,6 +158,9 @@ func (l *Load) runTraffic(ctx context.Context, name string, run func(), all ...t
 
 // newRecorder starts a phase with the present owners.
 func (l *Load) newRecorder(ctx context.Context, phaseName string) (*recorder, error) {
+	if l.client == nil {
+		return &recorder{phaseName: phaseName, startedAt: time.Now(), intervalLength: l.config.Interval}, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	routes, err := l.client.GetRoutes(ctx)
@@ -179,6 +184,9 @@ func (l *Load) newRecorder(ctx context.Context, phaseName string) (*recorder, er
 
 // getNodes returns nil if the cluster does not answer.
 func (l *Load) getNodes(ctx context.Context) []client.NodeStatus {
+	if l.client == nil {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, testcluster.PollTimeout)
 	defer cancel()
 	cluster, _ := l.client.GetStatus(ctx)

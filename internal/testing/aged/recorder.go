@@ -138,14 +138,21 @@ func describeFailure(sent *request, err error) string {
 	return calls + " of " + accounts + ": " + strings.Join(strings.FieldsFunc(err.Error(), unicode.IsDigit), "N")
 }
 
-func (r *recorder) recordCall(sent *request, sendDelay time.Duration, result outcome) {
-	address := sent.client.FindOwner(sent.account).Address
-	cause := describeFailure(sent, result.failure)
-	owner := r.owners[sent.shard].Load()
-	if result.failure == nil && address != "" && address != owner.address {
-		r.owners[sent.shard].CompareAndSwap(owner, &shardOwner{address, sent.repliedAt})
-		owner = r.owners[sent.shard].Load()
+// trackOwner returns the address to which the shard's calls go now, and the node that last answered for it.
+func (r *recorder) trackOwner(sent *request, isAnswered bool) (address string, _ *shardOwner) {
+	if sent.client == nil {
+		return "", new(shardOwner)
 	}
+	address, owner := sent.client.FindOwner(sent.account).Address, &r.owners[sent.shard]
+	if previous := owner.Load(); isAnswered && address != "" && address != previous.address {
+		owner.CompareAndSwap(previous, &shardOwner{address, sent.repliedAt})
+	}
+	return address, owner.Load()
+}
+
+func (r *recorder) recordCall(sent *request, sendDelay time.Duration, result outcome) {
+	address, owner := r.trackOwner(sent, result.failure == nil)
+	cause := describeFailure(sent, result.failure)
 	part := &sent.interval.parts[rand.IntN(intervalPartCount)]
 	part.mutex.Lock()
 	defer part.mutex.Unlock()

@@ -48,7 +48,7 @@ func (s Step) String() string {
 // RunStep sends the mix until run returns. With Config.HotClientCount the step is of one account's page instead, and
 // the mix goes on beside it at neighbourRate.
 func (l *Load) RunStep(ctx context.Context, step Step, run func()) (*PhaseResult, error) {
-	newTraffic := func(m mix, step Step, callers []caller) traffic {
+	newTraffic := func(m mix, step Step, callers []Caller) traffic {
 		return traffic{m, step.Rate / m.kinds.sumWeights(), step.PendingCount, l.config.Uniform, callers}
 	}
 	if len(l.hotCallers) == 0 {
@@ -64,7 +64,7 @@ func (l *Load) CountSlowCalls() int64 { return l.slowCount.Load() }
 
 // RunWrites sends only the writes of the mix, and never over HTTP, until run returns.
 func (l *Load) RunWrites(ctx context.Context, writeRate float64, run func()) (*PhaseResult, error) {
-	t := traffic{mixes[l.config.Mix](0), writeRate, 0, l.config.Uniform, []caller{l.client}}
+	t := traffic{mixes[l.config.Mix](0), writeRate, 0, l.config.Uniform, []Caller{l.client}}
 	return l.runTraffic(ctx, "writes", run, t)
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,28 @@ func listCPUs() (cpus []int, _ error) {
 		}
 	}
 	return cpus, nil
+}
+
+// CPUs are those of each role in a measurement of capacity.
+type CPUs struct{ Owner, Followers, Generator []int }
+
+// DivideCPUs gives the owner coreCount of the CPUs that this process may use, and its followers as many.
+func DivideCPUs(coreCount int) (CPUs, error) {
+	cpus, err := listCPUs()
+	if err != nil {
+		return CPUs{}, err
+	}
+	if coreCount < 1 || 2*coreCount >= len(cpus) {
+		return CPUs{}, fmt.Errorf("--cores is %d, expected at least 1 and under half of the %d CPUs",
+			coreCount, len(cpus))
+	}
+	return CPUs{cpus[:coreCount], cpus[coreCount : 2*coreCount], cpus[2*coreCount:]}, nil
+}
+
+// PinGenerator restricts this process.
+func (c CPUs) PinGenerator() error {
+	runtime.GOMAXPROCS(len(c.Generator))
+	return pinProcess(os.Getpid(), c.Generator)
 }
 
 // pinProcess restricts all threads of a running process to cpus. A new thread inherits its creator's set, so

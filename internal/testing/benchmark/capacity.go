@@ -59,15 +59,11 @@ type Capacity struct {
 
 // Measure builds the data set unless it exists.
 func (m *Capacity) Measure(ctx context.Context, output io.Writer) (verdict.Result, error) {
-	cpus, err := listCPUs()
+	cpus, err := DivideCPUs(m.Cores)
 	if err != nil {
 		return verdict.Result{}, err
 	}
-	if m.Cores < 1 || 2*m.Cores >= len(cpus) {
-		return verdict.Result{}, fmt.Errorf("--cores is %d, expected at least 1 and under half of the %d CPUs",
-			m.Cores, len(cpus))
-	}
-	defer runtime.KeepAlive(prepareHeap())
+	defer runtime.KeepAlive(PrepareHeap())
 	o := &m.Cluster
 	o.NodeCount, o.RackCount, o.FeedCount = capacityNodeCount, capacityNodeCount, capacityFeedCount
 	o.NodeArguments = slices.Insert(o.NodeArguments, 0, fmt.Sprint("--processors=", m.Cores))
@@ -86,7 +82,7 @@ func (m *Capacity) Measure(ctx context.Context, output io.Writer) (verdict.Resul
 			return err
 		}
 		defer load.Close()
-		if err := m.pinProcesses(c, cpus); err != nil {
+		if err := pinProcesses(c, cpus); err != nil {
 			return err
 		}
 		r := &capacityRun{Cluster: c, options: m, load: load, output: output}
@@ -96,9 +92,9 @@ func (m *Capacity) Measure(ctx context.Context, output io.Writer) (verdict.Resul
 	})
 }
 
-// prepareHeap returns a ballast, and touches the heap that it leaves for garbage. Otherwise the first seconds of reads
+// PrepareHeap returns a ballast, and touches the heap that it leaves for garbage. Otherwise the first seconds of reads
 // would spend a third of the generator's time in page faults, and stall it.
-func prepareHeap() (ballast []byte) {
+func PrepareHeap() (ballast []byte) {
 	const gcPercent = 100
 	ballast = make([]byte, 2*ballastBytes)
 	heapregion.Reserve(4*ballastBytes, true)
@@ -106,14 +102,12 @@ func prepareHeap() (ballast []byte) {
 	return ballast
 }
 
-func (m *Capacity) pinProcesses(c *testcluster.Cluster, cpus []int) error {
-	ownerCPUs, followerCPUs, otherCPUs := cpus[:m.Cores], cpus[m.Cores:2*m.Cores], cpus[2*m.Cores:]
-	runtime.GOMAXPROCS(len(otherCPUs))
-	err := errors.Join(pinProcess(os.Getpid(), otherCPUs), pinProcess(c.Processes.Bucket.PID, otherCPUs))
+func pinProcesses(c *testcluster.Cluster, cpus CPUs) error {
+	err := errors.Join(cpus.PinGenerator(), pinProcess(c.Processes.Bucket.PID, cpus.Generator))
 	for index, node := range c.Processes.Nodes {
-		nodeCPUs := followerCPUs
+		nodeCPUs := cpus.Followers
 		if index == ownerIndex {
-			nodeCPUs = ownerCPUs
+			nodeCPUs = cpus.Owner
 		}
 		err = errors.Join(err, pinProcess(node.PID, nodeCPUs))
 	}

@@ -84,16 +84,15 @@ func (m *Count) runCluster(
 	ctx context.Context, output io.Writer, standInBinary string, tableCount int, measure func(*capacityRun),
 ) (verdict.Result, error) {
 	capacity := &Capacity{Cluster: m.Cluster, Cores: m.Cores, Hold: m.Hold, Profile: m.Profile}
-	cpus, err := listCPUs()
-	if err == nil && (m.Cores < 1 || 2*m.Cores >= len(cpus) || tableCount < 0) {
-		err = fmt.Errorf("--cores is %d and --tables has %d, expected 1 to under half of the %d CPUs, and at least 0",
-			m.Cores, tableCount, len(cpus))
+	cpus, err := DivideCPUs(m.Cores)
+	if tableCount < 0 {
+		err = fmt.Errorf("--tables has %d, expected at least 0", tableCount)
 	}
 	if err != nil {
 		return verdict.Result{}, err
 	}
 	// The next cluster inherits the affinity of this process.
-	defer func() { _ = pinProcess(os.Getpid(), cpus) }()
+	defer func() { _ = pinProcess(os.Getpid(), slices.Concat(cpus.Owner, cpus.Followers, cpus.Generator)) }()
 	o := &capacity.Cluster
 	o.NodeCount, o.RackCount, o.FeedCount = capacityNodeCount, capacityNodeCount, capacityFeedCount
 	if len(o.BucketLatencyMs) == 2 {
@@ -126,7 +125,7 @@ func (m *Count) runCluster(
 		}
 		defer load.Close()
 		defer runtime.KeepAlive(make([]byte, 4*ballastBytes))
-		if err := capacity.pinProcesses(c, cpus); err != nil {
+		if err := pinProcesses(c, cpus); err != nil {
 			return err
 		}
 		measure(&capacityRun{Cluster: c, options: capacity, load: load, output: output})
