@@ -38,7 +38,11 @@ The restore had `--no-server-copy --buffer 64MiB`, because the server's copies l
 | 4 | 6.3 s | 4.8 s | 4.7 s |
 | 8 | 4.5 s | 3.1 s | 4.5 s |
 
-No run used several machines.
+Two more runs with one worker took 14.5 to 15.2, 12.4 to 12.7 and 9.5 to 9.6 s, and two with four took 5.6 to 5.8, 4.5 to 4.7 and 4.2 to 5.5 s. No run used several machines.
+
+**One process.** A table is one request, so the buffer bounds the connections. It was 512 MiB, which holds eight of the largest tables, and now grows with the processors. A `verify` of 3,091 MB
+with 12 processors and the default latency downloaded at 910 to 1,000 MB/s with the old buffer, and at 1,030 to 1,630 MB/s with the new one, which is about what the processors check. The whole
+command took 5.2 to 6.5 s with either, and on 1,707 MB or with 5 to 20 ms of latency the larger buffer gained nothing. These tables average 20 MB; a long run with larger ones was not measured.
 
 On SeaweedFS, four workers made four backups of a cluster, three of them under load, and then verified and restored the last. Each worker got up to two SIGKILLs at random times, and was
 repeated. The restored cluster's export equalled the original's, 17,549 lines. Unit tests kill or pause a worker at each of its requests.
