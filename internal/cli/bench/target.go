@@ -27,7 +27,7 @@ func openTarget(config *Config) (target, error) {
 		options.ManualPolling = !config.NoManualPolling
 		return client.New(options)
 	}
-	httpClient, err := httpclient.NewPooled(config.Client)
+	httpClient, err := httpclient.NewPooled(config.Client, httpclient.DefaultPoolOptions)
 	if err == nil && config.Protocol == ProtocolHTTPOwner {
 		ctx, cancel := context.WithTimeout(context.Background(), max(connectTimeout, config.Timeout))
 		defer cancel()

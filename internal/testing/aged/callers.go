@@ -9,6 +9,10 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/bench/httpclient"
 )
 
+// httpConnectionCount is what all clients together open to a node, whose limit is 2,048 with 1 GiB. A request holds
+// one while it waits for the bucket, so a cold start needs many. Further ones queue, like those of the Go client.
+const httpConnectionCount = 2000
+
 // Caller is the part of client.Client that carries the load.
 type Caller interface {
 	Write(ctx context.Context, write client.Write) (client.Revision, error)
@@ -48,9 +52,15 @@ func (l *Load) openCaller(ctx context.Context) (Caller, error) {
 	if !l.config.HTTP {
 		return client.New(l.config.Client)
 	}
-	overHTTP, err := httpclient.NewPooled(l.config.Client)
+	overHTTP, err := httpclient.NewPooled(l.config.Client, httpclient.PoolOptions{
+		ConnectionCount: max(httpConnectionCount/int(max(l.config.ClientCount, 1)+l.config.HotClientCount), 1),
+		MaxWait:         requestTimeout / 2,
+	})
 	if err != nil {
 		return nil, err
+	}
+	if l.config.AnyNode {
+		return overHTTP, nil
 	}
 	return overHTTP, overHTTP.RouteToOwners(ctx)
 }

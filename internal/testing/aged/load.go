@@ -31,6 +31,7 @@ type Options struct {
 	ReadsPerWrite uint          `placeholder:"N" help:"Reads for each write (default: 2)."`
 	ClientCount   uint          `name:"clients" placeholder:"N" help:"Clients that share the calls (default: 1)."`
 	HTTP          bool          `help:"Send the calls to each owner's HTTP API."`
+	AnyNode       bool          `help:"With --http, send them to all nodes in turn, which forward them."`
 	Uniform       bool          `help:"Draw aged accounts uniformly in all phases, instead of by Zipf."`
 	Used          bool          `help:"Accept the creations and deletions of earlier loads on this data set."`
 	Interval      time.Duration `default:"1s" help:"Resolution of --output."`

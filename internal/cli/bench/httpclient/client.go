@@ -43,16 +43,17 @@ type Client struct {
 	transport    *http.Transport
 	requestCount atomic.Uint64
 	// pools, unless nil, replaces transport. It has a *pool for each host.
-	pools *sync.Map
+	pools       *sync.Map
+	poolOptions PoolOptions
 	// ownerURLs is indexed by shard, and is empty without RouteToOwners.
 	ownerURLs []atomic.Pointer[string]
 }
 
 // NewPooled is New for a load generator. A request that finds no connection gives ErrPoolExhausted.
-func NewPooled(options client.Options) (*Client, error) {
+func NewPooled(options client.Options, poolOptions PoolOptions) (*Client, error) {
 	c, err := New(options)
 	if err == nil {
-		c.pools = new(sync.Map)
+		c.pools, c.poolOptions = new(sync.Map), poolOptions
 	}
 	return c, err
 }
@@ -160,7 +161,7 @@ func (c *Client) exchange(request *http.Request) (reply, error) {
 	}
 	hostPool, ok := c.pools.Load(request.URL.Host)
 	if !ok {
-		hostPool, _ = c.pools.LoadOrStore(request.URL.Host, newPool(c.transport.TLSClientConfig))
+		hostPool, _ = c.pools.LoadOrStore(request.URL.Host, newPool(c.transport.TLSClientConfig, c.poolOptions))
 	}
 	return hostPool.(*pool).exchange(request)
 }

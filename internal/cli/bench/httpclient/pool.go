@@ -13,9 +13,18 @@ import (
 	"time"
 )
 
-// maxPoolWait is how long a request waits for a connection that other requests keep busy. A longer
-// queue would only measure the generator.
-const maxPoolWait = 250 * time.Millisecond
+// PoolOptions bound the connections to each node.
+type PoolOptions struct {
+	ConnectionCount int
+	// MaxWait is how long a request waits for a connection that other requests keep busy.
+	MaxWait time.Duration
+}
+
+// DefaultPoolOptions have a short queue, since a longer one would only measure the generator.
+var DefaultPoolOptions = PoolOptions{maxConnectionsPerNode, 250 * time.Millisecond}
+
+// readBufferBytes take most pages with one system call.
+const readBufferBytes = 32 << 10
 
 // ErrPoolExhausted reports a request that was not sent.
 var ErrPoolExhausted = errors.New("the request was not sent: all connections to the node are busy")
@@ -24,6 +33,7 @@ var ErrPoolExhausted = errors.New("the request was not sent: all connections to 
 // http.Transport involves three and takes more CPU than the node does.
 type pool struct {
 	tlsConfig *tls.Config
+	maxWait   time.Duration
 	// busy has an element for each exchange in progress.
 	busy chan struct{}
 
@@ -37,8 +47,8 @@ type pooledConnection struct {
 	writer *bufio.Writer
 }
 
-func newPool(tlsConfig *tls.Config) *pool {
-	return &pool{tlsConfig: tlsConfig, busy: make(chan struct{}, maxConnectionsPerNode)}
+func newPool(tlsConfig *tls.Config, options PoolOptions) *pool {
+	return &pool{tlsConfig: tlsConfig, maxWait: options.MaxWait, busy: make(chan struct{}, options.ConnectionCount)}
 }
 
 func (p *pool) exchange(request *http.Request) (reply, error) {
@@ -77,7 +87,7 @@ func (p *pool) acquireSlot() (isAcquired bool) {
 	select {
 	case p.busy <- struct{}{}:
 		return true
-	case <-time.After(maxPoolWait):
+	case <-time.After(p.maxWait):
 		return false
 	}
 }
@@ -100,7 +110,8 @@ func (p *pool) takeConnection(request *http.Request) (*pooledConnection, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &pooledConnection{connection, bufio.NewReader(connection), bufio.NewWriter(connection)}, nil
+	reader := bufio.NewReaderSize(connection, readBufferBytes)
+	return &pooledConnection{connection, reader, bufio.NewWriter(connection)}, nil
 }
 
 func (p *pool) closeIdleConnections() {
