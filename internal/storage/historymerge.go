@@ -123,7 +123,9 @@ func (s *Shard) startHistoryMerge(candidates []manifest.Interval, isMemoryShort 
 	}
 	state.isRunning = true
 	inputBytes := manifest.Run((&manifest.History{Intervals: candidates}).ListTables()).SizeBytes()
-	inputBytes = max(inputBytes, e.getHistoryBudget()*int64(len(candidates))/(maxHistoryGetCount-maxHistoryInputCount)+1)
+	// The last merge is admitted whole.
+	const sharedGetCount = maxHistoryGetCount - maxHistoryInputCount
+	inputBytes = max(inputBytes, e.getHistoryBudget()*int64(len(candidates))/sharedGetCount+1)
 	e.historyInputBytes += inputBytes
 	j.release = func() { e.historyInputBytes -= inputBytes }
 	s.startCompaction(j, func(err error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
-// These benchmarks run all shards of a node with 16 GiB for hours of simulated time, in which computing takes none.
+// This file runs the shards of a node with 16 GiB in simulated time, in which computing takes none.
 // rewriteScale divides the rates, the accounts, the memory, the tables and the 90 MB/s of a connection.
 const (
 	rewriteScale, rewriteAccountCount = 200, 10_000 / rewriteScale
@@ -51,9 +51,9 @@ type scaledNode struct {
 	refusedCount int
 }
 
-func newScaledNode(b *testing.B, shardCount int, retention time.Duration) *scaledNode {
+func newScaledNode(tb testing.TB, shardCount int, retention time.Duration) *scaledNode {
 	n := &scaledNode{workload: newWorkload(0), ends: make([]record.Position, shardCount)}
-	n.fixture = newFixture(b, 1, storage.Config{
+	n.fixture = newFixture(tb, 1, storage.Config{
 		MemtableLimitBytes: rewriteMemtableBytes, MaxLogBytes: 512 << 20 / rewriteScale,
 		TableBytes: 64 << 20 / rewriteScale, BlockBytes: 4 << 10, HistoryRetention: retention, BackgroundParallelism: 4,
 	})
@@ -66,7 +66,8 @@ func newScaledNode(b *testing.B, shardCount int, retention time.Duration) *scale
 	n.engine.ScaleWindow(rewriteScale)
 	n.advance(tickInterval)
 	for id := range shardCount {
-		n.shards = append(n.shards, n.engine.Open(record.ShardID(id), 1, record.Checkpoint{}, func(record.Checkpoint) {}))
+		shard := n.engine.Open(record.ShardID(id), 1, record.Checkpoint{}, func(record.Checkpoint) {})
+		n.shards = append(n.shards, shard)
 	}
 	return n
 }
@@ -105,6 +106,35 @@ func (n *scaledNode) measure(b *testing.B, work func()) {
 	b.ReportMetric(float64(n.refusedCount)*rewriteScale, "refused-writes")
 	if after.FailureCount > 0 {
 		b.Errorf("%d background tasks have failed", after.FailureCount)
+	}
+}
+
+func TestBacklogIsMergedFastUnlessFlushesAreLate(t *testing.T) {
+	const shardCount, runCount, runRecordCount = 8, 4, 200_000 / rewriteScale
+	measureRate := func(isFlushLate bool) (bytesPerSecond float64) {
+		n := newScaledNode(t, shardCount, 0)
+		for run := range runCount {
+			for index := range shardCount * runRecordCount {
+				account := fmt.Append(nil, index%99)
+				n.appendWrite(index%shardCount, n.workload.generateWrite(t, account, n.getWallTimeMs()))
+			}
+			n.engine.RequestCheckpoints()
+			n.waitUntil("the runs are stored", func() bool {
+				return n.engine.GetStats().CheckpointCount >= int64(shardCount*(run+1))
+			})
+		}
+		startedAt := n.now
+		n.waitUntil("the runs are merged", func() bool {
+			if isFlushLate {
+				n.engine.YieldRewrites()
+			}
+			return n.engine.GetStats().RunCount == shardCount
+		})
+		return float64(n.engine.GetStats().CompactionBytes) * rewriteScale / (n.now - startedAt).Seconds()
+	}
+	if rate, yieldingRate := measureRate(false), measureRate(true); rate < 300e6 || yieldingRate > 60e6 {
+		t.Errorf("the node merged %.0f MB/s, and %.0f with late flushes; expected at least 300 and at most 60",
+			rate/1e6, yieldingRate/1e6)
 	}
 }
 

@@ -34,7 +34,9 @@ func (f *fixture) expectListedKeys(expected map[string]bool, isReverse bool) (is
 func (f *fixture) setKeys(keys []string, isDelete bool, live map[string]bool) {
 	var operations []record.Operation
 	for _, key := range keys {
-		operations = append(operations, record.Operation{Collection: []byte("posts"), Key: []byte(key), Delete: isDelete})
+		operation := newPut(key, nil)
+		operation.Delete = isDelete
+		operations = append(operations, operation)
 		if live[key] = true; isDelete {
 			delete(live, key)
 		}

@@ -25,12 +25,12 @@ const (
 )
 
 // Window bounds the bytes of the steps in flight, and so their memory and their rate. It is between minBytes and
-// maxBytes: as large as the planned steps need, under a ceiling that follows what the node's links and processors carry.
+// maxBytes: as large as the planned steps need, under a ceiling that follows the node's links and processors.
 // A larger step runs alone. See journal/rewrite-window.md.
 type Window struct {
 	minBytes, maxBytes, ceilingBytes int64
 	nextYieldAt                      time.Duration
-	// debtBytes is the size of the planned steps that have not ended. peakDebtBytes is its maximum since no step waited.
+	// debtBytes is the size of the planned steps that have not ended. peakDebtBytes is its maximum while any waits.
 	debtBytes, peakDebtBytes int64
 
 	stepCount int
@@ -128,7 +128,8 @@ func (w *Window) startWaiting() {
 		if len(w.urgent.steps) == 0 || isContended && w.urgentLeadBytes > 0 {
 			queue, leadFactor = &w.ordinary, -urgentShareFactor
 		}
-		if w.stepCount > 0 && (w.stepCount >= maxStepCount || w.usedBytes+queue.steps[0].sizeBytes > w.getLimitBytes()) {
+		hasRoom := w.stepCount < maxStepCount && w.usedBytes+queue.steps[0].sizeBytes <= w.getLimitBytes()
+		if w.stepCount > 0 && !hasRoom {
 			return
 		}
 		step := queue.pop()

@@ -56,9 +56,8 @@ func (b *Builder) trackOrigin(next *row.Row) {
 		buffer, c.spareBuffers = c.spareBuffers[last][:0], c.spareBuffers[:last]
 	}
 	const checksumBytes = blockTrailerBytes - 1
-	c.complete.Push(copiedBlock{
-		c.firstRow, c.addedCount, origin.DecodedBytes, append(buffer, origin.Stored[:len(origin.Stored)-checksumBytes]...),
-	})
+	buffer = append(buffer, origin.Stored[:len(origin.Stored)-checksumBytes]...)
+	c.complete.Push(copiedBlock{c.firstRow, c.addedCount, origin.DecodedBytes, buffer})
 	c.firstRow, c.origin = 0, nil
 }
 

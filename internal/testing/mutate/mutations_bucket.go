@@ -64,8 +64,9 @@ var storageMutations = []mutation{
 	replace("erasure_rewinds_later_merge", "storage/manifest/merge.go", "merge.End <= laterRunCount || ", "").
 		withTest("storage", "TestErasureKeepsMergeOfRecreatedAccount"),
 	replace("copied_block_has_values_of_next_block", "storage/table/blockcopy.go",
-		" || origin.BlockOffset != c.blockOffset", "").withTest("storage/table", "TestRewriteCopiesOnlyUnchangedBlocks"),
-	replace("copied_block_has_values_of_other_table", "storage/table/blockcopy.go",
+		" || origin.BlockOffset != c.blockOffset", "").
+		withTest("storage/table", "TestRewriteCopiesOnlyUnchangedBlocks"),
+	replace("copied_block_spans_foreign_value", "storage/table/blockcopy.go",
 		"c.firstRow = 0\n\t\treturn", "return").withTest("storage/table", "TestRewriteCopiesOnlyUnchangedBlocks"),
 	replace("erasure_skips_history", "storage/erasure/rewrite.go", "next.History.ReplaceTables(retained)", ""),
 	replace("erasure_ignores_successor", "storage/cache/catalog.go", "shard.erasedIndex >= erasedIndex", "true").

@@ -75,7 +75,8 @@ func BenchmarkIngest(b *testing.B) {
 			startedAt := n.Now()
 			n.waitUntil(func() bool {
 				elapsed := n.Now() - startedAt
-				for ; float64(writeCount) < writesPerSecond*elapsed.Seconds() && n.engine.FreeBytes() > 0; writeCount++ {
+				dueCount := int64(writesPerSecond * elapsed.Seconds())
+				for ; writeCount < dueCount && n.engine.FreeBytes() > 0; writeCount++ {
 					n.writeRecords(n.shards[writeCount%shardCount], 1)
 				}
 				maxRunCount = max(maxRunCount, n.engine.GetStats().RunCount)

@@ -99,7 +99,8 @@ func (n *node) restart(config storage.Config) {
 		if s.Shard != nil {
 			s.Close()
 		}
-		s.Shard = n.engine.Open(record.ShardID(id), n.epoch, s.checkpoint, func(c record.Checkpoint) { s.checkpoint = c })
+		s.Shard = n.engine.Open(record.ShardID(id), n.epoch, s.checkpoint,
+			func(checkpoint record.Checkpoint) { s.checkpoint = checkpoint })
 		s.end = record.Position{Epoch: n.epoch, Index: s.end.Index + 1}
 		s.otherIndexes[s.end.Index] = true
 		s.Apply(record.NewEntry(s.end, record.EntryStart, nil))
