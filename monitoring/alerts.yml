@@ -182,6 +182,15 @@ groups:
           summary: "Shards have replicas that share a rack or a power feed."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmisplaced
 
+      - alert: QshardNodeDegraded
+        expr: max by (job) (qshard_cluster_problem{kind="node_degraded"})
+        for: 5m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "A node delays its frames, and other replicas own its shards."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodedegraded
+
       - alert: QshardShardsUnbalanced
         expr: max by (job) (qshard_cluster_problem{kind="shards_unbalanced"})
         for: 30m

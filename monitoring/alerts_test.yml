@@ -40,6 +40,7 @@ tests:
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_under_replicated", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_exposed", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_misplaced", severity="warning"}', values: 1x31 stale }
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="node_degraded", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_unbalanced", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="shards_moving", severity="warning"}', values: 1x31 stale }
       - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="loss_reported", severity="warning"}', values: 1x31 stale }
@@ -204,6 +205,14 @@ tests:
               summary: "Shards have replicas that share a rack or a power feed."
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardshardsmisplaced
       - { alertname: QshardShardsMisplaced, eval_time: 29m45s, exp_alerts: [] }
+      - alertname: QshardNodeDegraded
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "A node delays its frames, and other replicas own its shards."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardnodedegraded
+      - { alertname: QshardNodeDegraded, eval_time: 4m45s, exp_alerts: [] }
       - alertname: QshardShardsUnbalanced
         eval_time: 31m
         exp_alerts:

@@ -69,6 +69,8 @@ func (c *Core) buildReport() *nodereport.Report {
 	report.SlowShardWriteRate = c.host.MeasureSlowShards(slices.Concat(report.SlowFrom, report.SlowTo))
 	report.SlowFrom = c.peers.AppendSlowSenders(report.SlowFrom)
 	report.IsBucketUnreachable = report.IsBucketStalled && c.isBucketUnreachable()
+	report.DelayedFrom = c.peers.ListDelayed(c.controller.GetReportInterval())
+	report.IsSaturated = c.config.IsSaturated != nil && c.config.IsSaturated()
 	report.IsSaturatedInFailover = c.isSaturatedInFailover()
 	report.Redirected = c.controller.ListRedirected()
 	c.requests.AddTo(report)

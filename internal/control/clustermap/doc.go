@@ -13,7 +13,7 @@
 //	quorum  = last_version u64, majority varint, list<incarnation u64>
 //	member  = incarnation u64, node_id bytes, rack bytes, feed bytes, address bytes, endpoint bytes,
 //	          build_version bytes, kernel_id bytes***, capacity***, state u8, is_draining bool,
-//	          is_decommissioned bool, is_collected bool, is_quarantined bool*
+//	          is_decommissioned bool, is_collected bool, member_flags u8*
 //	capacity = processor_count varint, memory_bytes varint, disk_bytes varint, weight varint
 //	shard   = durable_epoch varint, list<config>
 //	config  = epoch varint, is_active bool, owner varint, 2 x follower varint, 3 x witness varint,
@@ -30,6 +30,7 @@
 //   - flags has 1 for the in-sync policy, 2 if the skips are present, 4 if the timelines are, and 8 for a
 //     restored cluster. In version 2, list<skip> and the epoch time are instead the content of a skippable frame
 //     before the zstd frame.
+//   - member_flags has 1 for a quarantined member and, from version 5 on, 2 for a degraded one.
 //   - build_version is a result of clusterversion.TagBuild.
 //   - state is 0 for up, 1 for down and 2 for dead. controller is an incarnation.
 //   - Members are sorted by node ID, then by order of joining. Configurations are sorted by epoch, and

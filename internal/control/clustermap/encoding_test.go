@@ -46,7 +46,9 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 			m.EarlierQuorums = append(m.EarlierQuorums[:min(index, 1)],
 				Quorum{LastVersion: seed, Voters: []Incarnation{identity.Incarnation, 7}, Majority: 2})
 		}
-		m.Members = append(m.Members, Member{identity, MemberState(random.IntN(3)), flip(), flip(), flip(), flip()})
+		m.Members = append(m.Members, Member{
+			identity, MemberState(random.IntN(3)), flip(), flip(), flip(), flip(), identity.KernelID != "" && index%3 == 1,
+		})
 		participants = append(participants, identity.Incarnation)
 		m.Target.Nodes = append(m.Target.Nodes, node)
 		m.Target.Copysets = append(m.Target.Copysets,

@@ -75,6 +75,8 @@ type Member struct {
 	// IsQuarantined members have just failed repeatedly or partially. For some seconds they get
 	// only the roles that no other member can fill.
 	IsQuarantined bool
+	// IsDegraded members delay their frames. They stay followers, but own only what no other replica can. It needs V5.
+	IsDegraded bool
 }
 
 // IsAvailable reports whether the member may be given shards.

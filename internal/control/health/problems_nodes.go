@@ -87,6 +87,7 @@ func (d *diagnosis) checkSilentMajority() {
 
 func (d *diagnosis) checkNodes() {
 	d.checkSilentMajority()
+	d.checkDegradedNodes()
 	if nodes := d.listNodesInState(status.NodeUnknown); len(nodes) > 0 && d.Collector == d.Self.Incarnation {
 		action := resumeSilentNodes + "Shards fail over within seconds, but only while the bucket works."
 		if len(d.Reports) == 1 {
@@ -117,6 +118,19 @@ func (d *diagnosis) checkNodes() {
 		d.addProblem(status.KindNodeStopped, warning,
 			fmt.Sprintf("Nodes are stopped, which leaves less capacity and fewer witnesses: %s.", formatNames(stopped)),
 			"Start them again, which risks nothing. Run `qshard drain NODE` for a node that will not return.")
+	}
+}
+
+func (d *diagnosis) checkDegradedNodes() {
+	nodes := slices.DeleteFunc(d.listNodesInState(status.NodeUp), func(id string) bool {
+		return !d.Map.FindNode(id).IsDegraded
+	})
+	if len(nodes) > 0 {
+		d.addProblem(status.KindNodeDegraded, warning,
+			fmt.Sprintf("Frames to and from %s are often delayed, so other replicas own the shards there.",
+				formatNames(nodes)),
+			"Check the machine for packet loss and a lack of processor time, or run `qshard drain NODE`. "+
+				"The shards return once the delays have ended.")
 	}
 }
 

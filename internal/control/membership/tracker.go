@@ -9,7 +9,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
-	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -93,6 +92,8 @@ type Tracker struct {
 	silences                  silences
 	stallsIgnoredUntil        time.Duration
 	needsChallenge            bool
+	// delaySamples has the last ones, oldest first.
+	delaySamples []delaySample
 	// awaited runs while this process is down and a shard waits for its supporters, and unanswered while
 	// View.IsChallengeUnanswered holds.
 	awaited, unanswered Timer
@@ -102,6 +103,7 @@ type Tracker struct {
 type history struct {
 	healthy, silent, quarantined Timer
 	links                        linkHistory
+	probation                    probation
 }
 
 // NewTracker returns the Tracker of the process self.
@@ -159,6 +161,7 @@ func (t *Tracker) Decide(view View) Decision {
 	d.evictSuspected()
 	d.applyRequests()
 	d.reviewMembers(d.evictForBadLinks())
+	d.reviewDegradations()
 	d.admitJoiners()
 	return Decision{d.listUncollected(), d.reasons, d.nextDeathAt}
 }
@@ -328,9 +331,6 @@ func (d *decider) admitJoiners() {
 		}
 		d.next.Members = slices.Insert(d.next.Members, index,
 			clustermap.Member{Identity: *report.Join, IsQuarantined: d.isFlapping(report.Join.ID)})
-		if d.next.ClusterVersion < clusterversion.V5 {
-			d.next.Members[index].KernelID = ""
-		}
 		d.next.IndexMembers()
 	}
 }

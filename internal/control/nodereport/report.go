@@ -34,6 +34,8 @@ type Report struct {
 	SlowFrom, SlowTo []clustermap.Incarnation `json:",omitzero"`
 	// BlockedFrom names the peers from which only parts of one frame have arrived for a second or more.
 	BlockedFrom []clustermap.Incarnation `json:",omitzero"`
+	// DelayedFrom names the peers from which a heartbeat has recently taken longer than a request should.
+	DelayedFrom []clustermap.Incarnation `json:",omitzero"`
 	// SlowShardWriteRate is the writes a second that the sender accepts for its shards with slow links to both
 	// followers. It is nil if there is no such shard, or if the sender's processors or recoveries may be the cause.
 	SlowShardWriteRate *float64 `json:",omitempty"`
@@ -44,6 +46,8 @@ type Report struct {
 	IsBucketStalled bool                     `json:",omitzero"`
 	// IsBucketUnreachable says that the stall is not from load, since the sender's probes fail.
 	IsBucketUnreachable bool `json:",omitzero"`
+	// IsSaturated says that the sender's event loop has almost no idle time.
+	IsSaturated bool `json:",omitzero"`
 	// IsSaturatedInFailover says that the sender lacks processor time, soon after a member's failure. Takeovers and
 	// new followers then need that time, and each further epoch would add to their work.
 	IsSaturatedInFailover bool `json:",omitzero"`

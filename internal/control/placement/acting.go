@@ -134,7 +134,8 @@ func (p *configPlanner) planShards() (plan Plan) {
 		emptySet.withSlot(0, s.current.replicas[0]).addTo(p.actingCounts, 1)
 		p.inactiveCount += toPenalty(!s.Current().IsActive)
 		p.memberLoads.addShard(&s, p.Loads[id])
-		isAtTarget[id] = s.current.isSameAs(s.target) && p.isComplete(s.current)
+		isAtTarget[id] = s.current.isSameAs(s.target) && p.isComplete(s.current) &&
+			!p.isDegraded(s.current.replicas[0])
 	}
 	p.initialOwnedCounts = slices.Clone(p.ownedCounts)
 	for id := range record.ShardID(len(m.Shards)) {
@@ -258,6 +259,10 @@ func (p *configPlanner) shouldKeepDrainingWitnesses(s *shardState) bool {
 
 func (p *configPlanner) isDraining(node int) bool {
 	return node != noNode && p.Map.Members[node].IsDraining
+}
+
+func (p *configPlanner) isDegraded(node int) bool {
+	return node != noNode && p.Map.Members[node].IsDegraded
 }
 
 func (p *configPlanner) holdsLog(s *shardState, node int) bool {
@@ -390,7 +395,7 @@ func (p *configPlanner) chooseSuccessor(s *shardState, survivors nodeSet) int {
 	return chooseNode(survivors[:], emptySet, emptySet, func(node int) rank {
 		return rank{
 			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node),
-			toPenalty(p.isOverloaded(node)), p.rankDistance(s, node),
+			toPenalty(p.isOverloaded(node)), p.rankDistance(s, node), toPenalty(p.isDegraded(node)),
 			toPenalty(node != s.target.replicas[0]), toPenalty(node != s.target.replicas[1]), p.getActingShare(node),
 		}
 	})
@@ -442,10 +447,10 @@ func (p *configPlanner) isMoveDeferred(s *shardState, goal roles) bool {
 		!slices.ContainsFunc(s.current.replicas[:], p.isDraining)
 }
 
-// isHandoffUrgent reports whether the shard is on one feed, or on an overloaded owner, until another takes over.
+// isHandoffUrgent reports whether the shard is on one feed, or on an overloaded or degraded owner.
 func (p *configPlanner) isHandoffUrgent(s *shardState) bool {
 	owner := s.current.replicas[0]
-	return !p.mayOwn(s.current.replicas, owner) || p.isOverloaded(owner)
+	return !p.mayOwn(s.current.replicas, owner) || p.isOverloaded(owner) || p.isDegraded(owner)
 }
 
 // admitHandoff lets nextOwner take over once it has indexed the log and warmed its cache, or sooner if that is urgent.

@@ -60,7 +60,7 @@ func (r *memberLoads) isCandidate(owner int, load float64) bool {
 func (p *configPlanner) maybeOffload(s *shardState) {
 	r, load := &p.memberLoads, p.Loads[s.id]
 	owner, successor := s.target.replicas[0], s.target.replicas[1]
-	if !r.isCandidate(owner, load) || !p.mayOwn(s.target.replicas, successor) {
+	if !r.isCandidate(owner, load) || !p.mayOwn(s.target.replicas, successor) || p.isDegraded(successor) {
 		return
 	}
 	if futureOwner := s.current.getFutureOwner(); futureOwner != successor {

@@ -149,13 +149,22 @@ func (p *selector) chooseGoal(s *shardState) roles {
 		mayShareFeed := isTarget && p.sharesFeed(s.target.replicas, node)
 		return rank{
 			p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget),
-			toPenalty(p.sharesFeed(replicas, node) && !mayShareFeed), toPenalty(!isTarget),
+			p.rankExposure(node, p.sharesFeed(replicas, node) && !mayShareFeed), toPenalty(!isTarget),
 			usage.excess, toPenalty(node != s.target.replicas[1]),
 			toPenalty(node != s.current.nextOwner), toPenalty(node != s.current.replicas[0]),
 			p.scale(node, p.ownedLoads[node], p.relativeLoads[s.id]),
 		}
 	}))
 	return roles{replicas, p.chooseWitnesses(s, replicas), emptySet, noNode}
+}
+
+// rankExposure prefers an owner that shares its feed to a degraded one only if witnesses hold writes on another feed.
+func (p *selector) rankExposure(owner int, sharesFeed bool) int {
+	isDegraded := p.current.Members[owner].IsDegraded
+	if p.witnessCount > 0 {
+		return 2*toPenalty(isDegraded) + toPenalty(sharesFeed)
+	}
+	return 2*toPenalty(sharesFeed) + toPenalty(isDegraded)
 }
 
 // restoreGoal returns the goal for which the shard's learners and next owner were chosen.

@@ -13,6 +13,8 @@ const (
 	slowRoundTrip = time.Second
 	// slowHold is how long a link counts as slow after its last late frame.
 	slowHold = time.Second
+	// A heartbeat is delayed if it takes maxUsualDelay longer than the fastest recent one. That is the aim for a write.
+	maxUsualDelay = 20 * time.Millisecond
 	// clockDriftDivisor bounds the drift between two monotonic clocks to 0.1%.
 	clockDriftDivisor = 1000
 )
@@ -25,7 +27,7 @@ type linkDelay struct {
 	// inboundDelay is the last one's excess over that.
 	minOffset, inboundDelay, measuredAt time.Duration
 
-	inboundSlowUntil, outboundSlowUntil time.Duration
+	inboundSlowUntil, outboundSlowUntil, delayedUntil time.Duration
 	// lastFrameAt is when the last complete frame arrived.
 	lastFrameAt, blockedUntil time.Duration
 }
@@ -38,6 +40,9 @@ func (d *linkDelay) recordHeartbeat(message *heartbeat, now time.Duration) {
 	}
 	d.minOffset = min(d.minOffset+(now-d.measuredAt)/clockDriftDivisor, offset)
 	d.inboundDelay, d.measuredAt = offset-d.minOffset, now
+	if d.inboundDelay > maxUsualDelay {
+		d.delayedUntil = now + slowHold
+	}
 }
 
 // RecordLateEntries notes that log entries have waited about slowRoundTrip for the peer. On a full
@@ -77,7 +82,7 @@ func (t *Table) IsSlow(link *Link) bool {
 // ListSlow returns the peers whose frames arrive late, those that get this node's frames late, and those whose links
 // to this node are blocked. A caller that asks once every interval misses none.
 func (t *Table) ListSlow(interval time.Duration) (from, to, blocked []clustermap.Incarnation) {
-	since := max(t.executor.Now()-max(interval-slowHold, 0), 0)
+	since := t.getHoldStart(interval)
 	for _, link := range t.links {
 		if since < link.inboundSlowUntil {
 			from = append(from, link.Incarnation)
@@ -90,6 +95,22 @@ func (t *Table) ListSlow(interval time.Duration) (from, to, blocked []clustermap
 		}
 	}
 	return from, to, blocked
+}
+
+// ListDelayed returns the peers from which a heartbeat was delayed, on the link or before this node read it.
+func (t *Table) ListDelayed(interval time.Duration) (from []clustermap.Incarnation) {
+	since := t.getHoldStart(interval)
+	for _, link := range t.links {
+		if since < link.delayedUntil {
+			from = append(from, link.Incarnation)
+		}
+	}
+	return from
+}
+
+// getHoldStart returns the time after which a hold must end to be reported.
+func (t *Table) getHoldStart(interval time.Duration) time.Duration {
+	return max(t.executor.Now()-max(interval-slowHold, 0), 0)
 }
 
 // AppendSlowSenders adds to from the peers whose heartbeats say that their frames to this node are late. Only

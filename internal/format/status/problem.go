@@ -32,6 +32,7 @@ const (
 	KindNoController          Kind = "no_controller"
 	KindNodeSilent            Kind = "node_silent"
 	KindNodeDown              Kind = "node_down"
+	KindNodeDegraded          Kind = "node_degraded"
 	KindLinksBroken           Kind = "links_broken"
 	KindJobFailing            Kind = "job_failing"
 	KindWritesRefused         Kind = "writes_refused"
@@ -54,7 +55,7 @@ const (
 var Kinds = []Kind{
 	KindDataCorrupt, KindFlushOverdue, KindBucketErrors, KindBucketSlow,
 	KindDeclarationNeeded, KindShardsWaiting, KindNoController,
-	KindNodeSilent, KindNodeDown, KindLinksBroken, KindJobFailing, KindWritesRefused,
+	KindNodeSilent, KindNodeDown, KindLinksBroken, KindNodeDegraded, KindJobFailing, KindWritesRefused,
 	KindReadsCold, KindRequestsFailing, KindNodeStopped,
 	KindShardsRecovering, KindShardsUnderReplicated, KindShardsExposed,
 	KindShardsMisplaced, KindShardsUnbalanced, KindShardsMoving, KindErasureOverdue, KindLossReported,

@@ -1,0 +1,188 @@
+package membership
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+)
+
+// A member that loses packets or lacks processor time stays heard, but delays every request of the shards that it owns.
+// Its successors take those over. It remains a follower, where witnesses hide its delays and heartbeats keep measuring
+// them. See journal/degraded-nodes.md.
+
+const (
+	// The delayed links are sampled once a second. A member is degraded if it has some in all but one of
+	// delaySampleCount samples, which a few stalls do not cause.
+	delaySampleCount = 6
+	// It must also have outlierFactor times as many as the mean of the others.
+	outlierFactor = 4
+	// One member in degradedBudgetDivisor may be degraded, since the others carry its load.
+	degradedBudgetDivisor = 10
+	// A member recovers after a probation without such delays. Its full load is then the last probe, so each
+	// relapse doubles the probation.
+	minProbation = 30 * time.Second
+	maxProbation = 32 * time.Minute
+)
+
+// delaySample describes one second.
+type delaySample struct {
+	takenAt time.Duration
+	// links has the sender and the receiver of each link that has delayed a heartbeat.
+	links   [][2]clustermap.Incarnation
+	reports nodereport.Set
+}
+
+// probation is what the controller remembers of a member that is or was degraded.
+type probation struct {
+	duration, lastDelayedAt time.Duration
+}
+
+func (d *decider) reviewDegradations() {
+	if d.Map.ClusterVersion < clusterversion.V5 || !d.maybeSampleDelays() {
+		return
+	}
+	outliers := d.listDelayOutliers()
+	for index := range d.next.Members {
+		member := &d.next.Members[index]
+		if !member.IsDegraded || member.State == clustermap.Dead {
+			continue
+		}
+		p := &d.getHistory(member.Incarnation).probation
+		if p.duration == 0 || slices.Contains(outliers, member.Incarnation) {
+			*p = probation{max(p.duration, minProbation), d.Now}
+		}
+		if d.Now-p.lastDelayedAt >= p.duration {
+			member.IsDegraded = false
+			d.reasons[member.Incarnation] = cmp.Or(d.reasons[member.Incarnation], "it no longer delays its frames")
+		}
+	}
+	upCount := d.countMembers((*clustermap.Member).IsAvailable)
+	for _, outlier := range outliers {
+		member, p := d.next.FindMember(outlier), &d.getHistory(outlier).probation
+		degradedCount := d.countMembers(func(other *clustermap.Member) bool {
+			return other.IsDegraded && other.IsAvailable()
+		})
+		if member.IsDegraded || degradedCount >= max(upCount/degradedBudgetDivisor, 1) || d.isDelayedByLoad(member) {
+			continue
+		}
+		// An update that was not stored is no relapse, and neither is one after a long time.
+		if idleTime := d.Now - p.lastDelayedAt; idleTime >= p.duration {
+			isRelapse := idleTime < p.duration+maxProbation
+			p.duration = min(2*p.duration, maxProbation)
+			if !isRelapse || p.duration == 0 {
+				p.duration = minProbation
+			}
+		}
+		member.IsDegraded, p.lastDelayedAt = true, d.Now
+		d.reasons[outlier] = "it is degraded: its frames are delayed far more often than those of others"
+	}
+}
+
+// maybeSampleDelays reports whether it has taken a sample. A controller that has paused starts again.
+func (d *decider) maybeSampleDelays() bool {
+	if count := len(d.delaySamples); count > 0 {
+		elapsed := d.Now - d.delaySamples[count-1].takenAt
+		if elapsed < time.Second {
+			return false
+		}
+		if elapsed > delaySampleCount*time.Second {
+			d.delaySamples = nil
+		}
+	}
+	sample := delaySample{takenAt: d.Now, reports: d.Supporters}
+	for _, report := range d.Supporters {
+		for _, sender := range report.DelayedFrom {
+			sample.links = append(sample.links, [2]clustermap.Incarnation{sender, report.Sender})
+		}
+	}
+	d.delaySamples = append(d.delaySamples[max(len(d.delaySamples)+1-delaySampleCount, 0):], sample)
+	return true
+}
+
+// delayCounts describes the delayed links of one member.
+type delayCounts struct {
+	linkCount int
+	samples   map[int]bool
+	peers     map[clustermap.Incarnation]bool
+}
+
+// countDelays omits the links of the excluded members, and of those that are not up.
+func (d *decider) countDelays(excluded []clustermap.Incarnation) map[clustermap.Incarnation]*delayCounts {
+	counts := map[clustermap.Incarnation]*delayCounts{}
+	isOmitted := func(member clustermap.Incarnation) bool { return !d.isUp(member) || slices.Contains(excluded, member) }
+	for index, sample := range d.delaySamples {
+		for _, link := range sample.links {
+			if slices.ContainsFunc(link[:], isOmitted) {
+				continue
+			}
+			for end, member := range link {
+				if counts[member] == nil {
+					counts[member] = &delayCounts{samples: map[int]bool{}, peers: map[clustermap.Incarnation]bool{}}
+				}
+				c := counts[member]
+				c.linkCount, c.samples[index], c.peers[link[1-end]] = c.linkCount+1, true, true
+			}
+		}
+	}
+	return counts
+}
+
+// listDelayOutliers returns the few members, the worst first, without which the others have hardly any delays.
+func (d *decider) listDelayOutliers() []clustermap.Incarnation {
+	upCount := d.countMembers(func(member *clustermap.Member) bool { return member.State == clustermap.Up })
+	var suspects []clustermap.Incarnation
+	var linkCounts []int
+	counts := d.countDelays(nil)
+	// One beyond the budget keeps a further fault from ending a probation.
+	for len(counts) > 0 && len(suspects) <= max(upCount/degradedBudgetDivisor, 1) && 2*len(suspects) < upCount-1 {
+		worst := slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b clustermap.Incarnation) int {
+			return counts[a].linkCount - counts[b].linkCount
+		})
+		// The two ends of a single link look alike.
+		if c := counts[worst]; len(c.samples) < delaySampleCount-1 || len(c.peers) < 2 {
+			break
+		}
+		suspects, linkCounts = append(suspects, worst), append(linkCounts, counts[worst].linkCount)
+		counts = d.countDelays(suspects)
+	}
+	remainingCount := 0
+	for _, c := range counts {
+		remainingCount += c.linkCount
+	}
+	var outliers []clustermap.Incarnation
+	for index, suspect := range suspects {
+		if linkCounts[index]*(upCount-len(suspects)) >= outlierFactor*remainingCount {
+			outliers = append(outliers, suspect)
+		}
+	}
+	return outliers
+}
+
+// isDelayedByLoad reports whether a saturated member has far more requests than the median one, or does get its
+// processors. Its load would then delay its successors alike.
+func (d *decider) isDelayedByLoad(member *clustermap.Member) bool {
+	first := d.delaySamples[0].reports
+	var requestCounts []uint64
+	countRequests := func(report, earlier *nodereport.Received) uint64 {
+		before := earlier.Figures.WriteCount + earlier.Figures.ReadCount
+		return max(report.Figures.WriteCount+report.Figures.ReadCount, before) - before
+	}
+	for _, report := range d.Supporters {
+		if earlier := first.Find(report.Sender); earlier != nil {
+			requestCounts = append(requestCounts, countRequests(&report, earlier))
+		}
+	}
+	report, earlier := d.Supporters.Find(member.Incarnation), first.Find(member.Incarnation)
+	if report == nil || earlier == nil || !report.IsSaturated {
+		return false
+	}
+	slices.Sort(requestCounts)
+	usedSeconds := report.Figures.ProcessCPUSeconds - earlier.Figures.ProcessCPUSeconds
+	totalSeconds := float64(member.Capacity.ProcessorCount) * (report.ReceivedAt - earlier.ReceivedAt).Seconds()
+	return 2*countRequests(report, earlier) > 3*requestCounts[len(requestCounts)/2] || 4*usedSeconds > totalSeconds
+}

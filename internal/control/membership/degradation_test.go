@@ -1,0 +1,110 @@
+package membership
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+)
+
+// delayLinks delays each link of a faulty member with faultRatio, and any other with noiseRatio.
+func (f *fixture) delayLinks(faulty processes, faultRatio, noiseRatio float64) {
+	random := rand.New(rand.NewPCG(1, 2))
+	f.fillReport = func(receiver clustermap.Incarnation, report *nodereport.Report) {
+		for _, member := range f.Map.Members {
+			ratio := noiseRatio
+			if slices.Contains(faulty, receiver) || slices.Contains(faulty, member.Incarnation) {
+				ratio = faultRatio
+			}
+			if member.Incarnation != receiver && random.Float64() < ratio {
+				report.DelayedFrom = append(report.DelayedFrom, member.Incarnation)
+			}
+		}
+	}
+}
+
+func (f *fixture) listDegraded() (degraded processes) {
+	for _, member := range f.Map.Members {
+		if member.IsDegraded {
+			degraded = append(degraded, member.Incarnation)
+		}
+	}
+	return degraded
+}
+
+// runUntilDegradedCount gives up after timeout.
+func (f *fixture) runUntilDegradedCount(count int, timeout time.Duration) (elapsed time.Duration) {
+	for ; elapsed < timeout && len(f.listDegraded()) != count; elapsed += reportInterval {
+		f.decide()
+	}
+	return elapsed
+}
+
+func TestOnlyOutliersAreDegraded(t *testing.T) {
+	for name, test := range map[string]struct {
+		memberCount            int
+		faulty, expected       processes
+		faultRatio, noiseRatio float64
+	}{
+		"one of three":         {3, processes{2}, processes{2}, 0.5, 0},
+		"the controller":       {6, processes{1}, processes{1}, 0.3, 0.01},
+		"two of twenty":        {20, processes{4, 9}, processes{4, 9}, 0.3, 0.01},
+		"a noisy cluster":      {6, nil, nil, 0, 0.5},
+		"a very noisy cluster": {3, nil, nil, 0, 1},
+		"half of the members":  {8, processes{1, 2, 3, 4}, nil, 0.9, 0},
+	} {
+		f := newFixture(t, test.memberCount)
+		f.delayLinks(test.faulty, test.faultRatio, test.noiseRatio)
+		for elapsed := reportInterval; elapsed < 5*time.Minute; elapsed += reportInterval {
+			if f.decide(); elapsed > 7*time.Second && !slices.Equal(f.listDegraded(), test.expected) {
+				t.Fatalf("%s: %v are degraded after %v, expected %v", name, f.listDegraded(), elapsed, test.expected)
+			}
+		}
+	}
+}
+
+func TestOneOfTwoOutliersAmongSixIsDegraded(t *testing.T) {
+	f := newFixture(t, 6)
+	f.delayLinks(processes{2, 3}, 0.5, 0)
+	if f.runUntilDegradedCount(2, time.Minute); len(f.listDegraded()) != 1 {
+		t.Errorf("%v are degraded, expected one member", f.listDegraded())
+	}
+}
+
+func TestRelapseDoublesProbation(t *testing.T) {
+	f := newFixture(t, 6)
+	for _, expected := range []time.Duration{minProbation, 2 * minProbation, 4 * minProbation} {
+		f.delayLinks(processes{2}, 1, 0)
+		f.runUntilDegradedCount(1, time.Minute)
+		f.delayLinks(nil, 0, 0)
+		if elapsed := f.runUntilDegradedCount(0, time.Hour); elapsed < expected || elapsed > expected+3*time.Second {
+			t.Errorf("the member recovered after %v, expected about %v", elapsed, expected)
+		}
+	}
+}
+
+func TestSaturatedMemberIsDegradedOnlyIfLoadIsNoCause(t *testing.T) {
+	for name, test := range map[string]struct {
+		requestFactor uint64
+		usedCoreCount float64
+		expectedCount int
+	}{"starved": {1, 0.8, 1}, "hot": {2, 1.5, 0}, "at its capacity": {1, 6, 0}} {
+		f := newFixture(t, 6)
+		f.Map.Members[1].Capacity.ProcessorCount = 8
+		f.delayLinks(processes{2}, 1, 0)
+		addDelays := f.fillReport
+		f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+			addDelays(sender, report)
+			if report.Figures.ReadCount = uint64(f.Now.Milliseconds()); sender == 2 {
+				report.IsSaturated, report.Figures.ProcessCPUSeconds = true, test.usedCoreCount*f.Now.Seconds()
+				report.Figures.ReadCount *= test.requestFactor
+			}
+		}
+		if f.runUntilDegradedCount(1, time.Minute); len(f.listDegraded()) != test.expectedCount {
+			t.Errorf("%s: %v are degraded, expected %d members", name, f.listDegraded(), test.expectedCount)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+# Degraded nodes
+
+## Problem
+
+A link counted as slow at 1 s, 50 times the aim for a write. A node that lost 5% of its packets, or got a tenth of its processor time, therefore kept its shards. A sixth of all requests then
+met its delays, which set the cluster's p99 for as long as the fault lasted. Status said nothing.
+
+## Design
+
+**The measure** is the one-way delay of heartbeats, above the least recent one on that link. Each receiver reports the peers from which one took over 20 ms. That needs no load and no new frame, and
+it goes on after the shards have left. A lossy node shows in both directions. A starved one shows in its own report, since it reads late.
+
+**The rule.** The controller samples those links once a second. A member is degraded if it has delayed links to at least two peers, in five of the last six samples, and four times as many as the others have without it.
+Its shards then move to their successors, without waiting for a batch or a warm cache. It stays a follower, so no log is copied, and [hedges](commit-policy.md) hide its delays.
+
+| Bound | Reason |
+|---|---|
+| One member in ten, and at least one | The others carry the load |
+| Not a saturated member with 1.5 times the median's requests, or one that uses a quarter of its processors | Load is the cause, and would [delay its successors alike](slow-links.md) |
+| Without witnesses, not to an owner that shares its feed | A write could then be acknowledged on one feed |
+
+**The end.** The shards return after 30 s without such delays. A node with a small CPU quota may be on time as a follower and late as an owner, so the returned load is the last probe, and each relapse doubles
+the wait, up to 32 minutes.
+
+| Option | Verdict |
+|---|---|
+| Lower the threshold for slow links | An eviction copies logs and takes the node's votes. Every lower threshold has caused cascades under overload |
+| The existing quarantine | It also moves the followers' roles, whose logs would cross the lossy links |
+| The owners' commit latency | It omits the way from and to the clients, and ends with the last shard |
+| A probe that spins on all processors | It would fail wherever nodes share a machine, and delay the followers' work |
+
+## Measurements
+
+Six nodes on one shared machine had 512 shards, 6,000 writes/s and as many reads. A firewall rule dropped packets to and from one node's sockets, or signals stopped it for 90 ms of each 100.
+The latency is the second highest of each second's ten p99s of 100 ms. There was one run of each fault.
+
+| Fault | Before the move | Moved after | From 7 s on |
+|---|---|---|---|
+| 5% loss | 290 to 690 ms | 5.6 s | 4 to 10 ms |
+| 15% loss | 1,000 to 1,300 ms | 5.8 s | 3 to 7 ms, and 23 ms in one second |
+| A tenth of the time | 94 to 230 ms | 5.4 s | 5 to 10 ms |
+
+At 15% the rule for slow links evicted the node later. Calls through the degraded node's own HTTP port stay slow.
