@@ -40,7 +40,7 @@ func listMutations() []mutation {
 		controllerMutations, mapMutations, availabilityMutations,
 		backupMutations, erasureMutations, leaseMutations, guardMutations, promiseMutations,
 		previewMutations, tableListMutations,
-		jobMutations, pathHeaderMutations, settingsMutations, storeMutations, fleetMutations, batchMutations)
+		jobMutations, httpMutations, settingsMutations, storeMutations, fleetMutations, batchMutations)
 }
 
 const (
