@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"path"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -124,11 +126,24 @@ func (d *diskCache) formatFileName(t tableIdentity) string {
 	return fmt.Sprintf(fileNameFormat, d.clusterHash, t.id.Shard, t.id.Epoch, t.id.Number, t.checksum, t.sizeBytes)
 }
 
+// parseFileName is the inverse of formatFileName. With fmt.Sscanf it would take a third of a start's time.
+func (d *diskCache) parseFileName(name string) (_ tableIdentity, isValid bool) {
+	const fieldCount = 7
+	fields := strings.Split(strings.TrimSuffix(name, "b.cache"), "-")
+	if len(fields) != fieldCount {
+		return tableIdentity{}, false
+	}
+	parse := func(index, base int) uint64 {
+		value, _ := strconv.ParseUint(fields[index], base, 64) // The comparison below fails after an error.
+		return value
+	}
+	id := table.ID{Shard: record.ShardID(parse(2, 10)), Epoch: record.Epoch(parse(3, 10)), Number: parse(4, 10)}
+	identity := tableIdentity{id, uint32(parse(5, 16)), int64(parse(6, 10))}
+	return identity, d.formatFileName(identity) == name
+}
+
 func (d *diskCache) adoptFile(info FileInfo, claimedAt time.Duration) bool {
-	var identity tableIdentity
-	_, err := fmt.Sscanf(info.Name, fileNameFormat, new(uint64),
-		&identity.id.Shard, &identity.id.Epoch, &identity.id.Number, &identity.checksum, &identity.sizeBytes)
-	isValid := err == nil && d.formatFileName(identity) == info.Name
+	identity, isValid := d.parseFileName(info.Name)
 	if !isValid || !d.canHold(identity.sizeBytes) || d.index.find(identity.id) != nil {
 		return false
 	}

@@ -11,10 +11,12 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wuhollow/qshard/internal/cli"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -48,7 +50,7 @@ type Count struct {
 	WarmUp  time.Duration `default:"35s" help:"Least time before the hold."`
 	Hold    time.Duration `default:"20s" help:"Time before the owner is killed. The load goes on for 10 s after that."`
 	StandIn string        `placeholder:"FILE" help:"The qshard executable of the stand-in (default: built from this module)."`
-	Profile string        `placeholder:"DIR" help:"Write CPU profiles of the last hold to this directory."`
+	Profile string        `placeholder:"DIR" help:"Write CPU profiles of the last hold and takeover to this directory."`
 }
 
 // countFigures are those of one table count.
@@ -114,7 +116,11 @@ func (m *Count) runCluster(
 	return testcluster.Run(ctx, o, setup, func(c *testcluster.Cluster) error {
 		defer func() {
 			c.Processes.Kill()
-			_ = os.RemoveAll(filepath.Join(c.Directory, "cache"))
+			var removals sync.WaitGroup
+			for _, node := range c.Processes.Nodes {
+				removals.Go(func() { _ = os.RemoveAll(node.CacheDirectory) })
+			}
+			removals.Wait()
 		}()
 		load, err := newLocalLoad(c, aged.Config{
 			Options: m.Load, Shape: m.Data.GetShape(1, o.ShardCount), Rate: m.Rate, Summaries: output,
@@ -176,6 +182,7 @@ func (m *Count) measureCluster(r *capacityRun) *countFigures {
 	checkNodes(r, "hold", r.ListNodes())
 	kill := r.measureStep(step, func() {
 		r.Sleep(time.Second)
+		defer m.startSuccessorProfile(r)()
 		r.SignalNodes(syscall.SIGKILL, ownerIndex)
 		r.Sleep(10 * time.Second)
 	})
@@ -192,6 +199,18 @@ func (m *Count) measureCluster(r *capacityRun) *countFigures {
 	r.AddFigure("hold", "%+v ms", figures.hold)
 	r.AddFigure("through a kill", "%+v ms", figures.kill)
 	return figures
+}
+
+// startSuccessorProfile covers the first seconds of a takeover, if --profile asks for that.
+func (m *Count) startSuccessorProfile(r *capacityRun) (wait func()) {
+	var group errgroup.Group
+	if m.Profile != "" {
+		group.Go(func() error {
+			profile, err := r.FetchCPUProfile(0, 3*time.Second)
+			return errors.Join(err, os.WriteFile(filepath.Join(m.Profile, "successor.pprof"), profile, 0o644))
+		})
+	}
+	return func() { r.AbortOnError("write a profile", group.Wait()) }
 }
 
 // checkNodes checks the peak memory of nodes, and that none has needed the content of a placeholder.

@@ -7,11 +7,11 @@ const (
 
 var tableListMutations = []mutation{
 	disable("table_list_outlives_its_table", tableListFile, "m.List != nil && !m.List.isPartOf(m)").
-		withTest("storage", "TestErasureRemovesNameFromTableList"),
+		withTest("storage", "TestTableListsMatchModel"),
 	disable("table_list_is_never_deleted", "storage/manifest/manifest.go", "previous.List != nil").
 		withTest("storage", "TestErasureRemovesNameFromTableList"),
 	replace("table_list_counts_as_garbage", tableListFile, "isFound || id == l.ID", "isFound").
-		withTest("storage", "TestCheckpointsAndTakeoversKeepTableList"),
+		withTest("storage", "TestFencedOwnerDeletesItsTableListOnlyIfNoManifestNamesIt"),
 	replace("table_list_of_unknown_swap_is_deleted", "storage/commit.go",
 		"range s.appendListUpload(jobs) {\n\t\t\t\tj.may", "range jobs {\n\t\t\t\tj.may").
 		andReplace("storage/commit.go", "range s.appendListUpload(jobs) {\n\t\tids", "range jobs {\n\t\tids").
