@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -221,4 +223,39 @@ func FuzzDecodeStored(f *testing.F) {
 			t.Errorf("%+v cannot be decoded again: %v", m, err)
 		}
 	})
+}
+
+// The golden buckets have no shard that is large enough for a list.
+func TestStoredRootAndListStillDecode(t *testing.T) {
+	root, rootErr := os.ReadFile("testdata/root")
+	list, listErr := os.ReadFile("testdata/list")
+	getList := func(string) (bucket.Object, error) { return bucket.Object{Data: list}, nil }
+	actual, err := DecodeStored(0, bucket.Object{Data: root}, nil, getList)
+	expected := &Manifest{Sequence: 1, ClusterID: "golden", Runs: []Run{newRun(1, 2), newRun(10, 15)}}
+	if err := errors.Join(rootErr, listErr, err); err != nil || !bytes.Equal(actual.Encode(), expected.Encode()) {
+		t.Errorf("DecodeStored returned %+v and %v, expected %+v", actual, err, expected)
+	}
+}
+
+// BenchmarkCommit times what a checkpoint's commit computes for a shard of 7,350 tables, and reports what it stores.
+func BenchmarkCommit(b *testing.B) {
+	for name, minListedCount := range map[string]int{"listed": 256, "inline": math.MaxInt} {
+		b.Run(name, func(b *testing.B) {
+			previous := &Manifest{Runs: []Run{newRun(100, 200), newRun(1000, 2750), newRun(10_000, 15_500)}}
+			if previous.ReviewTableList(minListedCount) {
+				previous.List, _, _ = previous.BuildTableList(table.ID{Number: table.FirstListNumber}, minListedCount)
+			}
+			for b.Loop() {
+				next, added := *previous, newRun(1, 2)
+				next.Sequence++
+				next.ReplaceRuns(0, 0, []Run{added})
+				next.ReviewTableList(minListedCount)
+				data, err := next.EncodeValidated(Change{Previous: previous, Outputs: added})
+				if err != nil || len(next.ListDropped(previous)) > 0 || next.ComputeTotals().TableCount != 7351 {
+					b.Fatal("the commit is wrong", err)
+				}
+				b.ReportMetric(float64(len(data)), "stored-B")
+			}
+		})
+	}
 }
