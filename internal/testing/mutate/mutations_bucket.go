@@ -74,7 +74,7 @@ var storageMutations = []mutation{
 		withTest("testing/sim", "TestScenarioErasurePurgesSuccessor"),
 	replace("erasure_keeps_unclaimed_files", "storage/cache/catalog.go", "!slices.Contains(uncommitted, t.id)", "false").
 		withTest("testing/sim", "TestScenarioReportedErasureCoversCacheOfFormerOwner"),
-	replace("erasure_ignores_late_table", "storage/erased.go", "done(len(unknown) == 0, nil)", "done(true, nil)").
+	replace("erasure_ignores_late_table", "storage/erased.go", "return known[id]", "return true").
 		withTest("testing/sim", "TestScenarioErasureIsNotReportedOverLatePut"),
 	replace("delete_table_of_unknown_swap", "storage/commit.go", "if !j.mayBeCommitted {", "if true {"),
 }
