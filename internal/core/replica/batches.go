@@ -18,7 +18,7 @@ import (
 // While the workers have enough, requests wait in the admission queue, where accounts take turns. If the loop did their
 // lookups itself, its iterations would grow until the workers were mostly idle. See journal/workers.md.
 const (
-	maxBatchLookupCount = 16
+	maxBatchLookupCount = 32
 	// A batch's replies have up to maxBatchPageBytes. The least memory has room for minBatchCount batches.
 	maxBatchPageBytes = 256 << 10
 	minBatchCount     = 4

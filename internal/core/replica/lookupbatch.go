@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/worker"
 )
@@ -48,8 +49,16 @@ func (batch *lookupBatch) start() {
 	h.Workers.Start(batch, batch.group, len(batch.lookups))
 }
 
+// prefetchLookups overlaps their transfers from another processor's cache.
+func (batch *lookupBatch) prefetchLookups() {
+	for _, l := range batch.lookups {
+		prefetch.Load(l)
+	}
+}
+
 // Run implements worker.Job. It skips the reads after one whose page has not fitted, since those may be as large.
 func (batch *lookupBatch) Run(workerIndex int, replies worker.Replies) {
+	batch.prefetchLookups()
 	b := batch.batcher
 	w := &b.workspaces[workerIndex]
 	if w.source == nil {
@@ -112,6 +121,7 @@ func (l *lookup) maybeReply(replies worker.Replies) {
 
 // Finish implements worker.Job.
 func (batch *lookupBatch) Finish() {
+	batch.prefetchLookups()
 	b := batch.batcher
 	for _, l := range batch.lookups {
 		call := l.call.addWait(b.host.Executor.Now()-l.queuedAt, 0)

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"time"
 	"unsafe"
 
@@ -48,9 +47,8 @@ func (p *batchPolicy) updateDelay(now time.Duration) time.Duration {
 	return time.Duration(min(max(fraction, 0), 1) * float64(fullDelay))
 }
 
-// collectBatch sleeps until the batch delay after the iteration began.
-func (l *Loop) collectBatch() {
-	delay := cmp.Or(l.BatchDelay, l.batchPolicy.updateDelay(l.now))
+// collectBatch sleeps until delay after the iteration began.
+func (l *Loop) collectBatch(delay time.Duration) {
 	if delay == 0 {
 		return
 	}

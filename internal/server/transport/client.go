@@ -133,6 +133,7 @@ func (c *Client) recallFor(duration time.Duration) {
 	if !c.isRecalled {
 		delivery := c.worker.getDelivery()
 		c.isRecalled, delivery.recalled = true, append(delivery.recalled, c)
+		c.worker.stayingCount--
 	}
 }
 
@@ -140,14 +141,16 @@ func (c *Client) recallFor(duration time.Duration) {
 func (c *Client) maybeMove() {
 	c.isMoving = false
 	connection, pool := c.connection, &c.loop.workers
-	if connection.isClosed || connection.isDirty || connection.refused.remainingBytes > 0 ||
-		connection.needsLoop() || connection.countHeldBytes() > pool.maxHeldBytes/4 {
+	if pool.demand.holderCount == 0 || connection.isClosed || connection.isDirty ||
+		connection.refused.remainingBytes > 0 || connection.needsLoop() ||
+		connection.countHeldBytes() > pool.maxHeldBytes/4 {
 		return
 	}
 	connection.detach()
 	c.worker, c.relayedBytes, c.receivedBytes = pool.selectHolder(), 0, 0
 	c.settledBytes.Store(-int64(connection.Backlog()))
 	c.worker.clients[c] = struct{}{}
+	c.worker.stayingCount++
 	delivery := c.worker.getDelivery()
 	delivery.attached = append(delivery.attached, c)
 }
@@ -155,6 +158,9 @@ func (c *Client) maybeMove() {
 // takeBack follows a worker's last report of the connection. cause is nil unless the worker has closed it.
 func (c *Client) takeBack(cause error) {
 	delete(c.worker.clients, c)
+	if !c.isRecalled {
+		c.worker.stayingCount--
+	}
 	output, connection := c.recalledOutput, c.connection
 	c.worker, c.isRecalled, c.recalledOutput = nil, false, worker.Output{}
 	connection.loop, connection.handler, connection.isLeaving = c.loop, loopHandler{c}, false
@@ -178,7 +184,7 @@ func (c *Client) handleRelayedFrame(frameType wire.FrameType, payload []byte) {
 	}
 	l.batchPolicy.frameCount++
 	l.workers.demand.frameCount++
-	if !l.workers.demand.isHigh {
+	if !c.isRecalled && l.workers.hasExcessClients(c.worker) {
 		c.recallFor(0)
 	}
 	if err := c.handler.HandleFrame(frameType, payload); err != nil {
@@ -195,7 +201,7 @@ func (h loopHandler) HandleFrame(frameType wire.FrameType, payload []byte) error
 	if c.connection.isQueued {
 		c.staysUntil = c.loop.now + minLoopStay
 	}
-	if pool.demand.isHigh && !c.isMoving && c.loop.now >= c.staysUntil {
+	if pool.demand.holderCount > 0 && !c.isMoving && c.loop.now >= c.staysUntil {
 		c.isMoving, pool.moving = true, append(pool.moving, c)
 	}
 	return c.handler.HandleFrame(frameType, payload)

@@ -9,6 +9,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ const (
 // connections may be called only on the loop.
 type Loop struct {
 	task.Goroutines
-	// BatchDelay, unless 0, replaces that of the batchPolicy. It is set before AddWorkers.
+	// BatchDelay, unless 0, replaces that of the batchPolicy. It is set before Run.
 	BatchDelay time.Duration
 
 	epollFD      int
@@ -219,8 +220,10 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		idleSince = l.readClock()
 		l.workers.recordIteration(l.now, idleSince)
 		hasWorkLeft := deadline <= l.now || l.hasPartialTransfer || count == maxEventCount
+		delay := cmp.Or(l.BatchDelay, l.batchPolicy.updateDelay(l.now))
+		l.workers.setPolling(delay >= minFullBatchDelay)
 		if count > 0 && !hasWorkLeft {
-			l.collectBatch()
+			l.collectBatch(delay)
 		}
 	}
 	return l.err

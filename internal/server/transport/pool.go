@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -23,12 +24,18 @@ type workerPool struct {
 	moving  []*Client
 	started []*job
 	running sync.WaitGroup
+	// isPolling tells the workers that the loop has its full batch delay. The padding keeps it in their caches.
+	_         [64]byte
+	isPolling atomic.Bool
+	_         [64]byte
 }
 
 // workerLink is the event loop's state of one worker.
 type workerLink struct {
 	worker  *socketWorker
 	clients map[*Client]struct{}
+	// stayingCount of clients are not recalled.
+	stayingCount int
 	// lookupCount counts those of the unfinished jobs that it runs.
 	lookupCount int
 	// delivery is nil until this iteration has something for the worker.
@@ -86,7 +93,7 @@ func (l *Loop) GetGroup(client wire.Sender) int {
 func (l *Loop) Start(work worker.Job, group, lookupCount int) {
 	p, j := &l.workers, jobs.Get().(*job)
 	j.Job, j.lookupCount = work, lookupCount
-	j.runner = slices.MinFunc(p.links, func(a, b *workerLink) int { return a.lookupCount - b.lookupCount })
+	j.runner = p.selectRunner()
 	if group > 0 {
 		holder := p.links[group-1]
 		if j.holder = holder.worker; holder.lookupCount <= j.runner.lookupCount+maxLookupImbalance {
@@ -116,8 +123,27 @@ func (w *workerLink) enqueue(function func()) {
 	w.needsWake = w.worker.loop.posted.enqueue(function) || w.needsWake
 }
 
+// selectRunner returns the holder with the fewest lookups. Other workers take only what all holders would delay.
+func (p *workerPool) selectRunner() *workerLink {
+	selected := p.links[0]
+	for index, link := range p.links {
+		isEligible := index < p.demand.holderCount || selected.lookupCount > maxLookupImbalance
+		if isEligible && link.lookupCount < selected.lookupCount {
+			selected = link
+		}
+	}
+	return selected
+}
+
+// selectHolder requires a positive demand.holderCount.
 func (p *workerPool) selectHolder() *workerLink {
-	return slices.MinFunc(p.links, func(a, b *workerLink) int { return len(a.clients) - len(b.clients) })
+	holders := p.links[:p.demand.holderCount]
+	return slices.MinFunc(holders, func(a, b *workerLink) int { return a.stayingCount - b.stayingCount })
+}
+
+// hasExcessClients reports whether one of link's clients belongs elsewhere.
+func (p *workerPool) hasExcessClients(link *workerLink) bool {
+	return link.worker.index >= p.demand.holderCount || link.stayingCount > p.selectHolder().stayingCount*9/8+1
 }
 
 // send posts all deliveries before any job, whose replies could otherwise pass them by way of another worker.
@@ -139,6 +165,12 @@ func (p *workerPool) send() {
 			link.needsWake = false
 			link.worker.loop.posted.wake()
 		}
+	}
+}
+
+func (p *workerPool) setPolling(isPolling bool) {
+	if p.isPolling.Load() != isPolling {
+		p.isPolling.Store(isPolling)
 	}
 }
 

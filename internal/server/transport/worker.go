@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/worker"
 )
 
@@ -34,6 +35,8 @@ type socketWorker struct {
 	report *report
 	// readyEvents are those that the last wait has returned and that have not been served.
 	events, readyEvents []unix.EpollEvent
+	// activeUntil is processorHoldTime after the last event.
+	activeUntil time.Duration
 	// undelivered takes the output for clients that the worker does not hold.
 	undelivered *worker.Output
 	spareOutput worker.Output
@@ -75,21 +78,25 @@ func newSocketWorker(main *Loop, index int) (*socketWorker, error) {
 	if err != nil {
 		return nil, err
 	}
-	loop.readClock = func() time.Duration { return main.readClock() }
-	loop.isWorker, loop.BatchDelay, loop.maxFreeBufferBytes = true, main.BatchDelay, main.workers.maxHeldBytes
+	loop.readClock = main.readClock
+	loop.isWorker, loop.maxFreeBufferBytes = true, main.workers.maxHeldBytes
 	return &socketWorker{index: index, loop: loop, main: main, events: make([]unix.EpollEvent, maxEventCount)}, nil
 }
 
 func (w *socketWorker) run() {
 	l := w.loop
-	for isActive := false; !l.isStopping; {
-		var err error
-		if isActive, err = w.wait(isActive); err != nil && !errors.Is(err, unix.EINTR) {
+	for !l.isStopping {
+		if err := w.wait(); err != nil && !errors.Is(err, unix.EINTR) {
 			w.main.Post(func() { w.main.fail(fmt.Errorf("wait for the events of worker %d: %w", w.index, err)) })
 			return
 		}
 		l.now, l.hasPartialTransfer = l.readClock(), false
 		l.renewTimeSlice()
+		if len(w.readyEvents) > 0 {
+			w.activeUntil = l.now + processorHoldTime
+		} else if len(l.holding) == 0 {
+			continue
+		}
 		// Frames go first, so that the loop and the followers work on them during the lookups.
 		w.readSockets()
 		w.sendReport()
@@ -98,14 +105,12 @@ func (w *socketWorker) run() {
 		w.writeDirty()
 		w.sendReport()
 		w.busyTime.Add(int64(l.readClock() - l.now))
-		if isActive && !l.hasPartialTransfer && len(w.readyEvents) == 0 {
-			l.collectBatch()
-		}
 	}
 }
 
-// wait fills readyEvents if that is empty. wasActive is the last result, which is false after a timeout.
-func (w *socketWorker) wait(wasActive bool) (isActive bool, err error) {
+// wait fills readyEvents if that is empty. On a busy node an active worker polls, and does not wait for events. Each
+// wake-up would cost the event loop several microseconds, for an interrupt of another processor.
+func (w *socketWorker) wait() (err error) {
 	var count int
 	l, timeoutMs := w.loop, -1
 	if len(l.holding) > 0 {
@@ -113,18 +118,21 @@ func (w *socketWorker) wait(wasActive bool) (isActive bool, err error) {
 	}
 	switch {
 	case len(w.readyEvents) > 0 && w.canRead():
-		return true, nil
+		return nil
 	case len(w.readyEvents) > 0:
 		_, err = unix.Poll([]unix.PollFd{{Fd: int32(l.posted.fd), Events: unix.POLLIN}}, timeoutMs)
-		return true, err
-	case wasActive:
+		return err
+	case l.now >= w.activeUntil:
+		count, err = unix.EpollWait(l.epollFD, w.events, timeoutMs)
+	case !w.main.workers.isPolling.Load() || l.hasPartialTransfer:
 		count, err = l.wait(w.events, processorHoldTime)
 	default:
-		count, err = unix.EpollWait(l.epollFD, w.events, timeoutMs)
+		l.collectBatch(minFullBatchDelay)
+		count, err = l.wait(w.events, 0)
 	}
 	w.readyEvents = w.events[:max(count, 0)]
 	l.readyClientCount = len(w.readyEvents)
-	return count > 0 || wasActive && err != nil, err
+	return err
 }
 
 func (w *socketWorker) canRead() bool {
@@ -272,6 +280,9 @@ func (w *socketWorker) sendReport() {
 
 // handleReport runs on the event loop.
 func (w *socketWorker) handleReport(r *report) {
+	// The report is in another processor's cache.
+	prefetch.LoadSlice(r.frames, maxUnhandledBytes)
+	prefetch.LoadBytes(r.payloads, maxUnhandledBytes)
 	start := 0
 	for _, frame := range r.frames {
 		frame.client.handleRelayedFrame(frame.frameType, r.payloads[start:frame.end:frame.end])

@@ -13,7 +13,7 @@ import (
 
 const testWorkerCount, testWorkerBytes = 3, 1 << 20
 
-// addWorkers gives the loop and its new workers the real clock, and a demand that only setDemand changes.
+// addWorkers gives the loop and its new workers the real clock, and a demand that only setHolderCount changes.
 func (f *fixture) addWorkers() {
 	startedAt := time.Now()
 	f.loop.Call(func() {
@@ -23,14 +23,14 @@ func (f *fixture) addWorkers() {
 	})
 }
 
-func (f *fixture) setDemand(isHigh bool) {
-	f.loop.Call(func() { f.loop.workers.demand.isHigh = isHigh })
+func (f *fixture) setHolderCount(count int) {
+	f.loop.Call(func() { f.loop.workers.demand.holderCount = count })
 }
 
 // connectToWorker returns an echoing client whose connection is with a worker.
 func (f *fixture) connectToWorker() *session {
 	f.Helper()
-	f.setDemand(true)
+	f.setHolderCount(testWorkerCount)
 	s := f.connect(true, nil, echoFrame)
 	f.exchangeFrame(s, 10)
 	f.waitUntil("a worker has the connection", func() bool { return s.client.holder.Load() != nil })
@@ -81,11 +81,37 @@ func TestConnectionsFollowTheDemand(t *testing.T) {
 				f.Errorf("%d workers hold %d connections, expected %d of each", len(holders), count, testWorkerCount)
 			}
 		})
-		f.setDemand(false)
+		f.setHolderCount(0)
 		f.exchangeFrame(s, 10)
 		f.waitForReturn(s)
 		f.exchangeFrame(s, 10)
 	})
+}
+
+func TestConnectionsSpreadOverTheHolders(t *testing.T) {
+	f := newFixture(t, noLimitBytes)
+	f.addWorkers()
+	var sessions []*session
+	for range 2 * testWorkerCount {
+		sessions = append(sessions, f.connect(true, nil, echoFrame))
+	}
+	for _, expected := range [][testWorkerCount]int{{6, 0, 0}, {2, 2, 2}, {3, 3, 0}} {
+		f.setHolderCount(len(sessions) / expected[0])
+		var actual [testWorkerCount]int
+		for deadline := time.Now().Add(testTimeout); actual != expected; {
+			for _, s := range sessions {
+				f.exchangeFrame(s, 10)
+			}
+			f.loop.Call(func() {
+				for index, link := range f.loop.workers.links {
+					actual[index] = len(link.clients)
+				}
+			})
+			if time.Now().After(deadline) {
+				t.Fatalf("the workers hold %v connections, expected %v", actual, expected)
+			}
+		}
+	}
 }
 
 func TestLargeFrameTakesItsTurnOnTheLoop(t *testing.T) {
@@ -192,7 +218,7 @@ func TestStopSendsTheLastRepliesOfWorkers(t *testing.T) {
 func TestWorkerVerifiesChecksums(t *testing.T) {
 	f := newFixture(t, noLimitBytes)
 	f.addWorkers()
-	f.setDemand(true)
+	f.setHolderCount(testWorkerCount)
 	s, frame := f.connect(true, nil, echoFrame), wire.AddClientChecksums(generateFrames(10), 0)
 	f.loop.Call(func() { s.connection.hasChecksums = true })
 	for range 2 {
@@ -226,33 +252,40 @@ func TestJobsOfOneConnectionUseAllWorkers(t *testing.T) {
 	f.waitUntil("each worker has finished a job", func() bool { return len(jobCounts) == testWorkerCount })
 }
 
-func TestDemandNeedsABusyLoopAndSeveralFramesInAnIteration(t *testing.T) {
-	pool := workerPool{links: []*workerLink{{worker: new(socketWorker)}, {worker: new(socketWorker)}}}
+func TestHolderCountFollowsTheLoad(t *testing.T) {
+	var pool workerPool
+	for range 4 {
+		pool.links = append(pool.links, &workerLink{worker: new(socketWorker)})
+	}
 	now := time.Duration(0)
 	for _, step := range []struct {
-		name                                      string
-		loopPercent, workerPercent, tenFrameCount int
-		isHigh                                    bool
+		name                                                  string
+		duration                                              time.Duration
+		loopPercent, workerPercent, frameCount, expectedCount int
 	}{
-		{"one caller that awaits each reply", 90, 0, 5, false},
-		{"a quiet loop", 40, 0, 100, false},
-		{"a busy loop", 60, 0, 100, true},
-		{"workers have its load", 10, 20, 100, true},
-		{"the load has ended", 10, 10, 100, false},
-		{"lookups on workers", 30, 30, 100, true},
-		{"one caller again", 30, 30, 5, false},
+		{"one caller that awaits each reply", time.Second, 90, 0, 1, 0},
+		{"a quiet loop", time.Second, 40, 0, 20, 0},
+		{"a busy loop", demandInterval, 60, 0, 20, 1},
+		{"a worker has its load", time.Second, 10, 20, 20, 1},
+		{"a spike", demandInterval, 50, 200, 20, 3},
+		{"a short pause", holderCountPeriod / 2, 0, 0, 0, 3},
+		{"all workers are busy", time.Second, 50, 400, 20, 4},
+		{"the load has ended", time.Second, 10, 10, 20, 0},
+		{"lookups on workers", time.Second, 30, 30, 20, 1},
+		{"one caller again", time.Second, 30, 30, 1, 0},
 	} {
-		const iterationCount, period = 100, saturationInterval / 100
-		for range iterationCount / 10 {
-			pool.demand.frameCount += step.tenFrameCount
-			for range 10 {
+		// frameCount is that of two iterations.
+		const period = time.Millisecond
+		for range step.duration / period / 2 {
+			pool.demand.frameCount += step.frameCount
+			for range 2 {
 				now += period
 				pool.links[0].worker.busyTime.Add(int64(period) * int64(step.workerPercent) / 100)
 				pool.recordIteration(now-period*time.Duration(step.loopPercent)/100, now)
 			}
 		}
-		if pool.demand.isHigh != step.isHigh {
-			t.Errorf("%s: isHigh is %t", step.name, pool.demand.isHigh)
+		if count := pool.demand.holderCount; count != step.expectedCount {
+			t.Errorf("%s: %d holders, expected %d", step.name, count, step.expectedCount)
 		}
 	}
 }

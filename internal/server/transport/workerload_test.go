@@ -72,7 +72,8 @@ func (f *fixture) replyInOrder(
 			lastWorker = s.client.worker
 			counts.moveCount++
 		}
-		s.client.staysUntil, f.loop.workers.demand.isHigh = 0, number%16 < 12
+		s.client.staysUntil, f.loop.workers.demand.holderCount = 0, int(number/4%(testWorkerCount+1))
+		f.loop.BatchDelay = time.Duration(number/50%2) * minFullBatchDelay
 		handled <- struct{}{}
 		if !isSentByJob(number) {
 			s.send(generateReply(client, number))

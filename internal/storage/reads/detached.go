@@ -9,8 +9,8 @@ import (
 const (
 	// maxSmallOrderCount rows take less time to copy than to share.
 	maxSmallOrderCount = 64
-	// maxFreeOrderCount unused copies are kept, each of up to 64 KiB.
-	maxFreeOrderCount = 16
+	// maxFreeOrderBytes of unused copies are kept, each of up to 64 KiB.
+	maxFreeOrderBytes = 1 << 20
 )
 
 // orderCopy is the part of an account in a shard's newest memtable, with its own row order. The DetachedReads
@@ -21,22 +21,25 @@ type orderCopy struct {
 	referenceCount int
 }
 
+func (c *orderCopy) getSizeBytes() int64 { return 4 * int64(cap(c.order)) }
+
 // orderCopies reuses the copies of a Node.
 type orderCopies struct {
 	free []*orderCopy
-	// usedBytes is the capacity of those that have a reference.
-	usedBytes int64
+	// usedBytes is the capacity of those that have a reference, and freeBytes that of the others.
+	usedBytes, freeBytes int64
 }
 
 func (c *orderCopies) create(part *memtable.Account) (created *orderCopy) {
 	if last := len(c.free) - 1; last >= 0 {
 		created, c.free = c.free[last], c.free[:last]
+		c.freeBytes -= created.getSizeBytes()
 	} else {
 		created = new(orderCopy)
 	}
 	created.part = *part
 	created.order = created.part.Detach(created.order[:0])
-	c.usedBytes += 4 * int64(cap(created.order))
+	c.usedBytes += created.getSizeBytes()
 	return created
 }
 
@@ -44,10 +47,10 @@ func (c *orderCopies) release(released *orderCopy) {
 	if released.referenceCount--; released.referenceCount > 0 {
 		return
 	}
-	c.usedBytes -= 4 * int64(cap(released.order))
+	c.usedBytes -= released.getSizeBytes()
 	released.part = memtable.Account{}
-	if len(c.free) < maxFreeOrderCount {
-		c.free = append(c.free, released)
+	if c.freeBytes < maxFreeOrderBytes {
+		c.free, c.freeBytes = append(c.free, released), c.freeBytes+released.getSizeBytes()
 	}
 }
 
