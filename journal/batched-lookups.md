@@ -38,6 +38,6 @@ They raise the CPU time of a request at 40,000 a second from 66 to 69 µs to 82 
 ## What limits it now
 
 The loop takes about 12 µs a request: 3.5 in system calls, 1.5 to 2.5 to copy a reply and compute its checksum, and 2 in the admission queue.
-A rate of 200,000 a second allows 5 µs, so it needs workers that own the clients' connections and encode replies in place. That is not built.
+A rate of 200,000 a second allows 5 µs, so it needs [workers](workers.md) that own the clients' connections. They have replaced the sends in tasks, and the order of lookup and confirmation.
 
 The first step after the warm-up has stalls of 200 to 360 ms, whose cause is unknown.

@@ -31,7 +31,8 @@
 //
 // After a read arrives, the owner asks its followers which map version they have, and hedges that
 // question like a write. A reply counts if the version is not above the owner's. One exchange with
-// each peer serves all reads of an iteration of the event loop.
+// each peer serves all reads of an iteration of the event loop. A busy owner holds the read's view
+// meanwhile, and a worker then looks it up and replies.
 //
 // # New followers and learners
 //

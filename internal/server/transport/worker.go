@@ -79,7 +79,7 @@ func newSocketWorker(main *Loop, index int) (*socketWorker, error) {
 		return nil, err
 	}
 	loop.readClock = main.readClock
-	loop.isWorker, loop.maxFreeBufferBytes = true, main.workers.maxHeldBytes
+	loop.isWorker, loop.maxFreeBufferBytes = true, main.workers.maxHeldBytes/2
 	return &socketWorker{index: index, loop: loop, main: main, events: make([]unix.EpollEvent, maxEventCount)}, nil
 }
 
