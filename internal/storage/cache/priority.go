@@ -58,8 +58,8 @@ func (class chunkClass) isChosenByReads() bool {
 // priority orders all chunks, from the first to be evicted. journal/working-set.md has the hit rates behind it.
 type priority uint8
 
-// A successor's working set outranks all of an owner's chunks that are not in its own, which reserves its share. If
-// the disk cannot hold both, the successor keeps what is read about twice as often as what the owner keeps.
+// The owner's working set comes first, then the successor's, and then the rest of each. So no read of an old record
+// takes the successor's share, and a disk that is too small for both serves the present reads.
 const (
 	// priorityReleased is for shards that have left the node.
 	priorityReleased priority = iota
@@ -73,14 +73,14 @@ const (
 	priorityOwnedReread
 	prioritySuccessorHotSection
 	prioritySuccessorFrequent
-	priorityOwnedHotSection
 	prioritySuccessorFrequent2
+	prioritySuccessorFrequent3
+	prioritySuccessorMostFrequent
+	priorityOwnedHotSection
 	// priorityAdopted is for the files of an earlier process, until their shards' manifests are loaded.
 	priorityAdopted
 	priorityOwnedFrequent
-	prioritySuccessorFrequent3
 	priorityOwnedFrequent2
-	prioritySuccessorMostFrequent
 	priorityOwnedFrequent3
 	priorityOwnedMostFrequent
 	priorityOwnedMetadata
