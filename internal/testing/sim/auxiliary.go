@@ -34,7 +34,7 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"cursor of an earlier release", useOldestVersion, (*run).resumeEarlierCursor},
 	{"delayed maps", configureSpareNodes, (*run).delayMapsOfOneProcess},
 	{"rollback at a commit", keepSettings, (*run).rollBackAtCommit},
-	{"rollback with damaged streams", keepSettings, (*run).rollBackAndDamageStreams},
+	{"rollback with damaged streams", configureShortLogs, (*run).rollBackAndDamageStreams},
 	{"rollback to a copy", useOldestVersion, (*run).rollBackUncopiedRoot},
 	{"lost number", configureSpareNodes, (*run).loseNumberOfLateCommit},
 	{"differing flags", configureFinalization, (*run).finalizeWithDifferingFlags},
@@ -43,6 +43,8 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"unsafe store", configureAnyVersion, (*run).reportUnsafeStore},
 	{"first settings without a member", configureAnyVersion, (*run).stopOnlyProcessBeforeFirstSettings},
 	{"pause in a check of the streams", configureLongLogs, (*run).pauseDuringStreamCheck},
+	{"lost winner of a refused commit", configureSpareNodes, (*run).loseWinnerOfRefusedCommit},
+	{"delayed listing of tables", configureLongLogs, func(r *run) { r.delayTableListing() }},
 }
 
 func keepSettings(*Settings, *rand.Rand) {}

@@ -67,6 +67,9 @@ func (r *run) rollBackAndDamageStreams() {
 	if !r.pollUntil(FailoverDeadline, r.isSettled) {
 		return
 	}
+	if r.drawChance(0.5) {
+		r.trimStreamsWithoutDeletion()
+	}
 	r.crashAllProcesses()
 	r.RunFor(time.Second)
 	r.Coverage[PathRollbackWithDamage]++
@@ -84,6 +87,50 @@ func (r *run) rollBackAndDamageStreams() {
 	r.applyToRequests(Drop, func(request *BucketRequest) bool { return slices.Contains(unreadable, request.Key) })
 	r.restartAllNodes()
 	r.requireAllNodesExit()
+}
+
+// trimStreamsWithoutDeletion lets the bounds of the streams pass all their segments, which stay.
+func (r *run) trimStreamsWithoutDeletion() {
+	deletions := r.applyToRequests(Drop, func(request *BucketRequest) bool { return request.Method == MethodDelete })
+	r.RunFor(2*r.Settings.Storage.CheckpointAge + 2*r.Settings.TrimInterval + logstream.FlushDeadline)
+	deletions.Remove()
+}
+
+func configureShortLogs(s *Settings, _ *rand.Rand) { s.Storage.CheckpointAge = time.Second }
+
+// loseWinnerOfRefusedCommit removes a number between the refusal of another commit of that version, and that commit's
+// read of it. The checkers reject a second content.
+func (r *run) loseWinnerOfRefusedCommit() {
+	if !r.waitUntilSettled() {
+		return
+	}
+	controller, key := r.GetController(), ""
+	loser := r.applyToRequests(Hold, func(request *BucketRequest) bool {
+		isFirst := key == "" && isMapPut(request)
+		if isFirst {
+			key = request.Key
+		}
+		return isFirst
+	})
+	r.requestMapUpdate()
+	if !r.RunUntil(FailoverDeadline, func() bool { return key != "" }) {
+		return
+	}
+	// The failover overtakes the held update.
+	drawOne(r.random, r.listOtherNodes([]*Node{controller.Node})...).Restart()
+	_, version, _ := clustermap.ParseNumberedKey(key)
+	if !r.RunUntil(FailoverDeadline, func() bool { return r.checker.mapCommits.rootVersion > version }) {
+		return
+	}
+	reads := r.applyToRequests(Hold, func(request *BucketRequest) bool {
+		return request.Method == MethodGet && request.Key == key
+	})
+	loser.Release()
+	r.RunFor(2 * r.Settings.BucketLatency)
+	r.RemoveObject(key)
+	reads.Remove()
+	reads.Release()
+	r.RunFor(2 * time.Second)
 }
 
 // rollBackUncopiedRoot undoes the last swap of cluster version 4, which only its proposal has survived. The checkers
@@ -135,6 +182,15 @@ func (r *run) loseNumberOfLateCommit() {
 	if !r.RunUntil(FailoverDeadline, func() bool { return lateKey != "" }) {
 		return
 	}
+	// A poll then has the root from before the pause, and the number from after it.
+	reads := r.applyToRequests(Hold, func(request *BucketRequest) bool {
+		return request.Process == stalled && request.Method == MethodGet && request.Key == lateKey
+	})
+	if r.drawChance(0.5) {
+		r.RunUntil(minLateCommitTime/2, func() bool { return reads.CountHeld() > 0 })
+		r.RunFor(r.Settings.BucketLatency)
+	}
+	reads.Remove()
 	stalled.Pause()
 	partition := r.Isolate(stalled.Node)
 	r.RunFor(r.drawDuration(minLateCommitTime, FailoverDeadline))
@@ -146,6 +202,7 @@ func (r *run) loseNumberOfLateCommit() {
 	commits.Remove()
 	commits.Release()
 	r.RunFor(r.drawDuration(0, time.Second))
+	reads.Release()
 	stalled.Resume()
 	r.RunFor(r.drawDuration(0, 2*time.Second))
 	partition.Heal()

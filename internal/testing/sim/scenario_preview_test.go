@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -25,30 +24,10 @@ func TestScenarioSegmentAfterPreviewIsRecovered(t *testing.T) {
 	}
 }
 
-// The manifest is absent, and only the listing of the tables can show that it was lost.
 func TestScenarioPreviewAwaitsListingOfTables(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
-		listings := s.matchRequests(Hold, func(request *BucketRequest) bool {
-			return request.Method == MethodList && strings.HasPrefix(request.Key, "shards/")
-		})
-		s.restartReplicasOnceDown()
-		s.waitUntil("a loss report", func() bool { return len(s.GetMap().LossReports) > 0 })
-		s.RunFor(time.Second)
-		s.require(listings.hasMatched() && s.getStartedEpoch() <= 1, "no start before the listing")
+		s.require((&run{Cluster: s.Cluster}).delayTableListing(), "a loss report during the listing")
 	})
-}
-
-func (s *scenario) restartReplicasOnceDown() {
-	replicas := []*Process{s.owner, s.first, s.second}
-	for _, p := range replicas {
-		p.Crash()
-	}
-	for _, p := range replicas {
-		s.waitUntilDown(p)
-	}
-	for _, p := range replicas {
-		p.Node.Restart()
-	}
 }
 
 // The requests of an outage fail one after another for seconds after its end.

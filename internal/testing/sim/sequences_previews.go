@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // recordPreview notes the first GET of the free slot of a dead process. A recovery may choose its end from then on.
@@ -69,13 +70,7 @@ func (s faultSequence) outdatePreview(restartsNewOwner bool) (acknowledged []*Ca
 		})()
 		acknowledged = append(acknowledged, s.Wait(s.Send(owner, s.NewPut(s.getAccount(), "hedged", "value"))))
 	}
-	for _, p := range replicas {
-		p.Crash()
-	}
-	s.waitForState(clustermap.Down, replicas...)
-	for _, p := range replicas {
-		p.Node.Restart()
-	}
+	s.restartOnceDown(replicas)
 	if !s.RunUntil(sequenceTimeout, func() bool { return len(history.lossReports) > reportCount }) {
 		return nil
 	}
@@ -103,4 +98,33 @@ func (k *checker) checkLastLossReport(s *shardHistory) {
 		k.failf("P1", "epoch %d of shard %d starts after %v, but the last loss report names %v",
 			s.startedEpoch, s.id, tracePosition(base), tracePosition(report.LastPosition))
 	}
+}
+
+// restartOnceDown makes the shards of processes wait, so that their streams are listed early.
+func (s faultSequence) restartOnceDown(processes []*Process) {
+	for _, p := range processes {
+		p.Crash()
+	}
+	s.waitForState(clustermap.Down, processes...)
+	for _, p := range processes {
+		p.Node.Restart()
+	}
+}
+
+// delayTableListing requires that a shard without a manifest does not start from its streams before the listing of its
+// tables, which alone can show that the manifest was lost. It reports whether the recovery got as far as a loss report.
+func (r *run) delayTableListing() bool {
+	history := r.checker.shards[0]
+	if !r.waitUntilSettled() || history.manifest.Sequence > 0 {
+		return false
+	}
+	s, epoch := faultSequence{r}, r.GetConfig(0).Epoch
+	defer s.holdRequests(func(request *BucketRequest) bool {
+		return request.Method == MethodList && request.Key == table.GetKeyPrefix(0)
+	})()
+	s.restartOnceDown(s.getReplicas())
+	if r.RunFor(sequenceTimeout); history.startedEpoch > epoch {
+		r.failf("invariant", "epoch %d of shard 0 has started before the listing of its tables", history.startedEpoch)
+	}
+	return len(history.lossReports) > 0
 }
