@@ -122,6 +122,10 @@ func (r *run) stopOnlyProcessBeforeFirstSettings() {
 	r.RunFor(r.drawDuration(time.Second/2, 2*time.Second))
 	stopping.Stop()
 	r.RunFor(FailoverDeadline)
+	// Members that then join one by one would store the first one's flags, and not the safest.
+	if m := r.GetMap(); m.ClusterVersion > r.Settings.ClusterVersion && m.FindMember(stopping.Incarnation) == nil {
+		r.failf("upgrade", "%v has finalized the upgrade without the flags of any member", stopping)
+	}
 	seal.Remove()
 	r.restartAllNodes()
 	if !r.RunUntil(readyTimeout, func() bool { return r.GetMap().Settings.IsSet() }) {
