@@ -10,7 +10,8 @@ met its delays, which set the cluster's p99 for as long as the fault lasted. Sta
 **The measure** is the one-way delay of heartbeats, above the least recent one on that link. Each receiver reports the peers from which one took over 20 ms. That needs no load and no new frame, and
 it goes on after the shards have left. A lossy node shows in both directions. A starved one shows in its own report, since it reads late.
 
-**The rule.** The controller samples those links once a second. A member is degraded if it has delayed links to at least two peers, in five of the last six samples, and four times as many as the others have without it.
+**The rule.** The controller samples those links once a second. A member is degraded if it has delayed links to at least two peers, in five of the last six samples, and eight more than four times as many as the others' links would give it.
+The first version lacked those eight, and a simulated cluster with evenly spread delays degraded a random member about once a minute.
 Its shards then move to their successors, without waiting for a batch or a warm cache. It stays a follower, so no log is copied, and [hedges](commit-policy.md) hide its delays.
 
 | Bound | Reason |

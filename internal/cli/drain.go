@@ -59,7 +59,7 @@ func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
 		return fmt.Errorf("the drain continues, and 'qshard status' shows its progress: %w", err)
 	case node.State == status.NodeDrained:
 		return c.printReport(streams.Output, impact,
-			fmt.Sprintf("%s is drained: %d replicas moved. It is safe to stop. 'qshard undrain' lets it take shards again.",
+			fmt.Sprintf("%s is drained: %d replicas moved. It is safe to stop, and gets no shards until 'undrain'.",
 				name, impact.ShardCount))
 	case wasRunning:
 		return fmt.Errorf("%s became %s before it was drained; see 'qshard status'", c.Node, node.State)

@@ -31,8 +31,8 @@ func TestFormatStatus(t *testing.T) {
 		Shards: status.ShardCounts{Total: 16, Serving: 14, Waiting: 2, UnderReplicated: 5},
 		Nodes: []status.Node{
 			{
-				ID: "n0", State: status.NodeUp, Rack: "r0", Feed: "f0", Address: "h:1", Version: "v1", Weight: 1.41, OwnedShards: 14,
-				ReplicaCount: 16, Figures: figures,
+				ID: "n0", State: status.NodeUp, Rack: "r0", Feed: "f0", Address: "h:1", Version: "v1",
+				Weight: 1.41, OwnedShards: 14, ReplicaCount: 16, Figures: figures,
 			},
 			{
 				ID: "n\x1b1", State: status.NodeDown, Rack: "r1", Feed: "f1", Address: "h:2", Version: "v1",
@@ -44,8 +44,10 @@ func TestFormatStatus(t *testing.T) {
 	}
 	const expected = `NODE    STATE  RACK  FEED  ADDRESS  WEIGHT  OWNED  REPLICAS  UNFLUSHED  ` +
 		`AGE     COMMIT P99  READ P99  LOCAL  WARM      VERSION
-n0      up     r0    f0    h:1      1.41    14     16        1.5 MiB    420 ms  1.3 ms      2.5 ms    99%    100%/50%  v1
-n\x1b1  down   r1    f1    h:2      0       0      0         -          -       -           -         -      -         v1
+n0      up     r0    f0    h:1      1.41    14     16        1.5 MiB    ` +
+		`420 ms  1.3 ms      2.5 ms    99%    100%/50%  v1
+n\x1b1  down   r1    f1    h:2      0       0      0         -          ` +
+		`-       -           -         -      -         v1
 
 Cluster c1: version 3, controller n0, map version 7, commit policy in-sync
 Shards: 14 of 16 serving, 2 waiting, 5 under-replicated

@@ -91,7 +91,8 @@ func printNodeTable(text io.Writer, nodes []status.Node) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%g\t%d\t%d\t%s\t%s\t%s\n",
 			escapeText(node.ID), escapeText(node.State), escapeText(
 				node.Rack), escapeText(node.Feed), escapeText(node.Address),
-			node.Weight, node.OwnedShards, node.ReplicaCount, figures, formatReadFigures(reads), escapeText(node.Version))
+			node.Weight, node.OwnedShards, node.ReplicaCount, figures, formatReadFigures(reads),
+			escapeText(node.Version))
 	}
 	table.Flush()
 }

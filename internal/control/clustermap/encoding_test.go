@@ -47,7 +47,8 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 				Quorum{LastVersion: seed, Voters: []Incarnation{identity.Incarnation, 7}, Majority: 2})
 		}
 		m.Members = append(m.Members, Member{
-			identity, MemberState(random.IntN(3)), flip(), flip(), flip(), flip(), identity.KernelID != "" && index%3 == 1,
+			identity, MemberState(random.IntN(3)), flip(), flip(), flip(), flip(),
+			identity.KernelID != "" && index%3 == 1,
 		})
 		participants = append(participants, identity.Incarnation)
 		m.Target.Nodes = append(m.Target.Nodes, node)

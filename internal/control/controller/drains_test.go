@@ -28,7 +28,8 @@ func TestOnlyStoppedNodeOutsideTargetRetires(t *testing.T) {
 		}
 		u := &update{next: m}
 		u.updateDrains()
-		if m.Members[0].IsDecommissioned != test.isExpected || u.hasChanges != test.isExpected || len(m.DrainedIDs) > 0 {
+		if m.Members[0].IsDecommissioned != test.isExpected || u.hasChanges != test.isExpected ||
+			len(m.DrainedIDs) > 0 {
 			t.Errorf("%s: the member is %+v and the drained IDs are %q, expected a retirement of %t and none",
 				name, m.Members[0], m.DrainedIDs, test.isExpected)
 		}

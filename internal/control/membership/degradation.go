@@ -19,8 +19,10 @@ const (
 	// The delayed links are sampled once a second. A member is degraded if it has some in all but one of
 	// delaySampleCount samples, which a few stalls do not cause.
 	delaySampleCount = 6
-	// It must also have outlierFactor times as many as the mean of the others.
+	// It must also have outlierFactor times as many for each peer as the others, and outlierMargin more, which
+	// chance does not reach where the counts are low.
 	outlierFactor = 4
+	outlierMargin = 8
 	// One member in degradedBudgetDivisor may be degraded, since the others carry its load.
 	degradedBudgetDivisor = 10
 	// A member recovers after a probation without such delays. Its full load is then the last probe, so each
@@ -104,29 +106,58 @@ func (d *decider) maybeSampleDelays() bool {
 	return true
 }
 
-// delayCounts describes the delayed links of one member.
+// delayCounts describes the links of one member.
 type delayCounts struct {
-	linkCount int
-	samples   map[int]bool
-	peers     map[clustermap.Incarnation]bool
+	// delayCount sums the delayed links of all samples.
+	delayCount int
+	samples    map[int]bool
+	// peers has all of them, and says for each whether a link with it was delayed.
+	peers map[clustermap.Incarnation]bool
+}
+
+func (c *delayCounts) isLasting() bool {
+	peerCount := 0
+	for _, isDelayed := range c.peers {
+		if isDelayed {
+			peerCount++
+		}
+	}
+	// The two ends of a single link look alike.
+	return len(c.samples) >= delaySampleCount-1 && peerCount >= 2
+}
+
+// compareRates divides by the peers, since the controller has far more than others.
+func (c *delayCounts) compareRates(other *delayCounts) int {
+	return c.delayCount*len(other.peers) - other.delayCount*len(c.peers)
 }
 
 // countDelays omits the links of the excluded members, and of those that are not up.
 func (d *decider) countDelays(excluded []clustermap.Incarnation) map[clustermap.Incarnation]*delayCounts {
 	counts := map[clustermap.Incarnation]*delayCounts{}
-	isOmitted := func(member clustermap.Incarnation) bool { return !d.isUp(member) || slices.Contains(excluded, member) }
+	visitEnds := func(link [2]clustermap.Incarnation, visit func(c *delayCounts, peer clustermap.Incarnation)) {
+		if slices.ContainsFunc(link[:], func(member clustermap.Incarnation) bool {
+			return !d.isUp(member) || slices.Contains(excluded, member)
+		}) {
+			return
+		}
+		for end, member := range link {
+			if counts[member] == nil {
+				counts[member] = &delayCounts{samples: map[int]bool{}, peers: map[clustermap.Incarnation]bool{}}
+			}
+			visit(counts[member], link[1-end])
+		}
+	}
+	for _, report := range d.Supporters {
+		for _, reached := range report.Reachable {
+			visitEnds([2]clustermap.Incarnation{reached, report.Sender},
+				func(c *delayCounts, peer clustermap.Incarnation) { c.peers[peer] = false })
+		}
+	}
 	for index, sample := range d.delaySamples {
 		for _, link := range sample.links {
-			if slices.ContainsFunc(link[:], isOmitted) {
-				continue
-			}
-			for end, member := range link {
-				if counts[member] == nil {
-					counts[member] = &delayCounts{samples: map[int]bool{}, peers: map[clustermap.Incarnation]bool{}}
-				}
-				c := counts[member]
-				c.linkCount, c.samples[index], c.peers[link[1-end]] = c.linkCount+1, true, true
-			}
+			visitEnds(link, func(c *delayCounts, peer clustermap.Incarnation) {
+				c.delayCount, c.samples[index], c.peers[peer] = c.delayCount+1, true, true
+			})
 		}
 	}
 	return counts
@@ -134,30 +165,35 @@ func (d *decider) countDelays(excluded []clustermap.Incarnation) map[clustermap.
 
 // listDelayOutliers returns the few members, the worst first, without which the others have hardly any delays.
 func (d *decider) listDelayOutliers() []clustermap.Incarnation {
+	if !slices.ContainsFunc(d.delaySamples, func(sample delaySample) bool { return len(sample.links) > 0 }) {
+		return nil
+	}
 	upCount := d.countMembers(func(member *clustermap.Member) bool { return member.State == clustermap.Up })
 	var suspects []clustermap.Incarnation
-	var linkCounts []int
+	var suspectCounts []*delayCounts
 	counts := d.countDelays(nil)
 	// One beyond the budget keeps a further fault from ending a probation.
-	for len(counts) > 0 && len(suspects) <= max(upCount/degradedBudgetDivisor, 1) && 2*len(suspects) < upCount-1 {
-		worst := slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b clustermap.Incarnation) int {
-			return counts[a].linkCount - counts[b].linkCount
+	for len(suspects) <= max(upCount/degradedBudgetDivisor, 1) && 2*len(suspects) < upCount-1 {
+		lasting := slices.DeleteFunc(slices.Sorted(maps.Keys(counts)), func(member clustermap.Incarnation) bool {
+			return !counts[member].isLasting()
 		})
-		// The two ends of a single link look alike.
-		if c := counts[worst]; len(c.samples) < delaySampleCount-1 || len(c.peers) < 2 {
+		if len(lasting) == 0 {
 			break
 		}
-		suspects, linkCounts = append(suspects, worst), append(linkCounts, counts[worst].linkCount)
+		worst := slices.MaxFunc(lasting, func(a, b clustermap.Incarnation) int {
+			return counts[a].compareRates(counts[b])
+		})
+		suspects, suspectCounts = append(suspects, worst), append(suspectCounts, counts[worst])
 		counts = d.countDelays(suspects)
 	}
-	remainingCount := 0
+	otherDelayCount, otherPeerCount := 0, 0
 	for _, c := range counts {
-		remainingCount += c.linkCount
+		otherDelayCount, otherPeerCount = otherDelayCount+c.delayCount, otherPeerCount+len(c.peers)
 	}
 	var outliers []clustermap.Incarnation
-	for index, suspect := range suspects {
-		if linkCounts[index]*(upCount-len(suspects)) >= outlierFactor*remainingCount {
-			outliers = append(outliers, suspect)
+	for index, c := range suspectCounts {
+		if (c.delayCount-outlierMargin)*otherPeerCount > outlierFactor*otherDelayCount*len(c.peers) {
+			outliers = append(outliers, suspects[index])
 		}
 	}
 	return outliers

@@ -19,7 +19,12 @@ func (f *fixture) delayLinks(faulty processes, faultRatio, noiseRatio float64) {
 			if slices.Contains(faulty, receiver) || slices.Contains(faulty, member.Incarnation) {
 				ratio = faultRatio
 			}
-			if member.Incarnation != receiver && random.Float64() < ratio {
+			// Each member has links to the controller and to three on either side.
+			distance := max(member.Incarnation, receiver) - min(member.Incarnation, receiver)
+			if distance == 0 || distance > 3 && min(member.Incarnation, receiver) != f.Map.Controller {
+				continue
+			}
+			if report.Reachable = append(report.Reachable, member.Incarnation); random.Float64() < ratio {
 				report.DelayedFrom = append(report.DelayedFrom, member.Incarnation)
 			}
 		}
@@ -49,16 +54,18 @@ func TestOnlyOutliersAreDegraded(t *testing.T) {
 		faulty, expected       processes
 		faultRatio, noiseRatio float64
 	}{
-		"one of three":         {3, processes{2}, processes{2}, 0.5, 0},
-		"the controller":       {6, processes{1}, processes{1}, 0.3, 0.01},
-		"two of twenty":        {20, processes{4, 9}, processes{4, 9}, 0.3, 0.01},
+		"one of three":         {3, processes{2}, processes{2}, 0.7, 0},
+		"the controller":       {6, processes{1}, processes{1}, 0.5, 0.01},
+		"two of twenty":        {20, processes{5, 9}, processes{5, 9}, 0.5, 0.01},
 		"a noisy cluster":      {6, nil, nil, 0, 0.5},
+		"a slightly noisy one": {8, nil, nil, 0, 0.04},
+		"a large noisy one":    {60, nil, nil, 0, 0.1},
 		"a very noisy cluster": {3, nil, nil, 0, 1},
 		"half of the members":  {8, processes{1, 2, 3, 4}, nil, 0.9, 0},
 	} {
 		f := newFixture(t, test.memberCount)
 		f.delayLinks(test.faulty, test.faultRatio, test.noiseRatio)
-		for elapsed := reportInterval; elapsed < 5*time.Minute; elapsed += reportInterval {
+		for elapsed := reportInterval; elapsed < 30*time.Minute; elapsed += reportInterval {
 			if f.decide(); elapsed > 7*time.Second && !slices.Equal(f.listDegraded(), test.expected) {
 				t.Fatalf("%s: %v are degraded after %v, expected %v", name, f.listDegraded(), elapsed, test.expected)
 			}

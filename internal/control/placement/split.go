@@ -30,7 +30,8 @@ func (p *targetPlanner) splitCopysets(previousSets []nodeSet) {
 			}
 			getRank := func(other int) rank {
 				isWorse := p.getReplicaOverlap(replicas, slot, other) > p.getReplicaOverlap(replicas, slot, node)
-				isAsLoaded := (halfWeights[other]+p.weights[index])*p.weights[node] >= halfWeights[node]*p.weights[other]
+				isAsLoaded := (halfWeights[other]+p.weights[index])*p.weights[node] >=
+					halfWeights[node]*p.weights[other]
 				// The shards of a new copyset need a copy in any case.
 				return rank{
 					toPenalty(isWorse || isAsLoaded), p.scale(other, halfWeights[other], p.weights[index]),

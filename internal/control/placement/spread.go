@@ -3,11 +3,11 @@ package placement
 // spread says which failure domains a shard's replicas outlast. A third feed adds nothing to it.
 type spread struct{ rackCount, feedLevel int }
 
+// A shard on one feed has level 0.
 const (
-	levelOneFeed = iota
 	// levelTwoFeeds can still acknowledge a write on the owner's feed alone.
-	levelTwoFeeds
-	levelOwnerAlone
+	levelTwoFeeds   = 1
+	levelOwnerAlone = 2
 )
 
 var fullSpread = spread{len(emptySet), levelOwnerAlone}

@@ -33,7 +33,8 @@ func (c *cluster) requireShares(event string, maxOwned, maxReplicas float64) {
 	requireAtMost(c, event+": peak share of owners", ownedPeak, maxOwned)
 	requireAtMost(c, event+": peak share of replicas", replicaPeak, maxReplicas)
 	for index, assignment := range c.Map.Target.Shards {
-		if id := c.Map.FindMember(c.Map.Shards[index].Current().Owner()).ID; id != c.Map.Target.Nodes[assignment.Owner].ID {
+		id := c.Map.FindMember(c.Map.Shards[index].Current().Owner()).ID
+		if id != c.Map.Target.Nodes[assignment.Owner].ID {
 			c.Fatalf("%s: shard %d has the owner %s, expected that of the target", event, index, id)
 		}
 	}
@@ -83,7 +84,8 @@ func TestNewFeedTakesShardsAsItGrows(t *testing.T) {
 				misplacedCount := CountMisplaced(c.Map)
 				nodes = addNode(nodes, "added", clustermap.TypicalWeight)
 				c.setTargetNodes(nodes)
-				c.requireShares(fmt.Sprintf("%d nodes on %d feeds and %d more", nodeCount, feedCount, addedCount), 1.8, 1.8)
+				event := fmt.Sprintf("%d nodes on %d feeds and %d more", nodeCount, feedCount, addedCount)
+				c.requireShares(event, 1.8, 1.8)
 				requireAtMost(t, "misplaced shards", CountMisplaced(c.Map), misplacedCount)
 				requireAtMost(t, "overloaded nodes", len(ListOverloaded(c.Map.Target)), 0)
 			}
@@ -120,7 +122,8 @@ func TestAddedNodesAndNewWeightsReduceNoSpread(t *testing.T) {
 					return newTopology(target.Nodes).getSpread(replicas, replicas[0])
 				}
 				if getSpread(next).getShortfall(getSpread(target)) > 0 {
-					t.Fatalf("seed %d: shard %d has the spread %+v after %+v", seed, shard, getSpread(next), getSpread(target))
+					t.Fatalf("seed %d: shard %d has the spread %+v after %+v",
+						seed, shard, getSpread(next), getSpread(target))
 				}
 			}
 			target = next
@@ -134,12 +137,12 @@ func TestWeightFollowsScarcestResource(t *testing.T) {
 		capacity       clustermap.Capacity
 		expectedWeight int
 	}{
-		"unknown":           {clustermap.Capacity{}, 100},
-		"slightly less":     {clustermap.Capacity{ProcessorCount: 8, MemoryBytes: 31 << 30, DiskBytes: 870 << 30}, 100},
-		"quarter of a disk": {clustermap.Capacity{ProcessorCount: 16, MemoryBytes: 64 << 30, DiskBytes: 250 << 30}, 25},
-		"no disk":           {clustermap.Capacity{ProcessorCount: 8, MemoryBytes: 32 << 30}, 1},
-		"twice of each":     {clustermap.Capacity{ProcessorCount: 16, MemoryBytes: 64 << 30, DiskBytes: 2000 << 30}, 200},
-		"set":               {clustermap.Capacity{ProcessorCount: 1, MemoryBytes: 1 << 30, Weight: 150}, 150},
+		"unknown":       {clustermap.Capacity{}, 100},
+		"slightly less": {clustermap.Capacity{ProcessorCount: 8, MemoryBytes: 31 << 30, DiskBytes: 870 << 30}, 100},
+		"small disk":    {clustermap.Capacity{ProcessorCount: 16, MemoryBytes: 64 << 30, DiskBytes: 250 << 30}, 25},
+		"no disk":       {clustermap.Capacity{ProcessorCount: 8, MemoryBytes: 32 << 30}, 1},
+		"twice as much": {clustermap.Capacity{ProcessorCount: 16, MemoryBytes: 64 << 30, DiskBytes: 2000 << 30}, 200},
+		"set":           {clustermap.Capacity{ProcessorCount: 1, MemoryBytes: 1 << 30, Weight: 150}, 150},
 	} {
 		var members []*clustermap.Member
 		for _, capacity := range []clustermap.Capacity{typical, typical, test.capacity} {

@@ -83,7 +83,8 @@ func (q *Requests) SelectMembers(asked status.Request) ([]*clustermap.Member, *r
 			len(q.pending))
 	case asked.Action == status.ActionDrain:
 		return []*clustermap.Member{newest}, membership.CheckDrain(q.current, newest)
-	case asked.Action == status.ActionUndrain && q.isDrained(asked.Node) && q.current.ClusterVersion < clusterversion.V5:
+	case asked.Action == status.ActionUndrain && q.isDrained(asked.Node) &&
+		q.current.ClusterVersion < clusterversion.V5:
 		return nil, record.Errorf(record.CodeInvalidArgument,
 			"before 'qshard finalize-upgrade', only a restart ends the drain of %s", asked.Node)
 	case asked.Action == status.ActionUndrain:

@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
 
 const (
@@ -90,17 +93,30 @@ func (c *Cluster) RequireBalance() {
 		// Followers need two racks, or at least two nodes, off the owner's feed. So only one feed has owners.
 		return
 	}
-	limit := int(math.Ceil(maxOwnershipRatio * float64(c.Settings.ShardCount) / float64(len(c.Nodes))))
+	getWeight := func(n *Node) float64 { return float64(cmp.Or(n.getWeight(), clustermap.TypicalWeight)) }
+	var totalWeight float64
+	for _, n := range c.Nodes {
+		totalWeight += getWeight(n)
+	}
+	var limits []int
+	for _, n := range c.Nodes {
+		share := float64(c.Settings.ShardCount) * getWeight(n) / totalWeight
+		limit := math.Ceil(maxOwnershipRatio * share)
+		if c.Settings.hasUnequalWeights {
+			// A small node's replicas limit what its peers own, so only the bound for an overload holds.
+			limit = max(math.Floor(1.75*share), math.Ceil(share)) + 1
+		}
+		limits = append(limits, int(limit))
+	}
 	ownedCounts := make([]int, len(c.Nodes))
 	if !c.pollUntil(FailoverDeadline, func() bool {
 		clear(ownedCounts)
 		for _, shard := range c.listShards() {
 			ownedCounts[c.GetOwner(shard).Node.index]++
 		}
-		return slices.Max(ownedCounts) <= limit
+		return !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return ownedCounts[n.index] > limits[n.index] })
 	}) {
-		c.failf("balance", "the nodes own %v shards after %v, expected at most %d each",
-			ownedCounts, FailoverDeadline, limit)
+		c.failf("balance", "the nodes own %v shards after %v, expected at most %v", ownedCounts, FailoverDeadline, limits)
 	}
 }
 
