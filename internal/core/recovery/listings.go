@@ -130,7 +130,7 @@ func (r *Recovery) maybeCheckEmptiness(process clustermap.Incarnation) {
 			case r.assumesEmptiness && !isEmpty && !hasManifest:
 				r.discardPreviews()
 			default:
-				r.isCheckingEmptiness, r.wasEmpty = false, isEmpty
+				r.isCheckingEmptiness, r.areTablesChecked = false, r.areTablesChecked || isEmpty
 				r.Advance()
 			}
 		}

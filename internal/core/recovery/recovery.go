@@ -69,7 +69,9 @@ type attempt struct {
 	// The manifest must be read after the last stream, which may have been trimmed meanwhile.
 	needsManifest, isReadingManifest bool
 	// See maybeCheckEmptiness.
-	isEmptinessRequested, isCheckingEmptiness, assumesEmptiness, wasEmpty bool
+	isEmptinessRequested, isCheckingEmptiness, assumesEmptiness bool
+	// areTablesChecked says that a listing has found no table that contradicts the absence of the manifest.
+	areTablesChecked bool
 
 	// end and mayLose are the result of phaseQuerying.
 	end     record.Position
@@ -240,7 +242,7 @@ func (r *Recovery) isManifestCurrent() bool {
 	config, current := &r.manager.config, r.attempt
 	known := integrity.Constraint{
 		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
-		WasEmpty: r.wasEmpty || r.assumesEmptiness, AbsentBounds: maps.Clone(r.absentBounds),
+		WasEmpty: r.areTablesChecked || r.assumesEmptiness, AbsentBounds: maps.Clone(r.absentBounds),
 		LogEnd: r.findHighest(),
 		Floor: r.floor.Merge(record.Floor{
 			Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough()),
@@ -255,6 +257,7 @@ func (r *Recovery) isManifestCurrent() bool {
 				r.fail(err)
 			default:
 				r.isReadingManifest, r.checkpoint = false, record.MaxCheckpoint(r.checkpoint, checkpoint)
+				r.areTablesChecked = r.areTablesChecked || !known.WasEmpty && checkpoint.Position.IsZero()
 				r.Advance()
 			}
 		}

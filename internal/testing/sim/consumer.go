@@ -117,6 +117,9 @@ func (c *consumer) recordFailure(p *Process, failure *record.Error) {
 	c.lastFailure = failure
 	if code := failure.Code; code == record.CodeCursorExpired && c.mayExpireHistory() {
 		c.hasExpired = true
+	} else if code == record.CodeCursorExpired && p.Core != nil && c.checker.mayServeWhenDead(p) {
+		// This is a stale read, which P2 permits: the cursor can have a timeline that began after the death of p.
+		c.Coverage[PathServiceAfterFalseDeath]++
 	} else if code == record.CodeCursorExpired || code == record.CodeInvalidArgument ||
 		code == record.CodeDataCorrupt && !c.mayReportCorruption() {
 		c.failf("changes", "%v replied %v", p, failure)

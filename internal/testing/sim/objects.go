@@ -32,6 +32,8 @@ type streamHistory struct {
 	previewedAt time.Duration
 	// deletedCount is one more than the highest slot that has been deleted.
 	deletedCount logstream.Sequence
+	// collected has the slots whose deletion was checked. A late PUT can fill one again, without its redactions.
+	collected []logstream.Sequence
 	// relocated logs has the fragments of each relocated log that is stored, by key.
 	relocatedLogs map[string][]logstream.ShardFragment
 }
@@ -391,9 +393,10 @@ func (k *checker) checkSlotDeletion(p *Process, key string, stream *streamHistor
 	if !stream.isSealed && sequence >= stream.flushedCount || stream.isSealed && sequence == stream.flushedCount {
 		k.failf("P4", "%v deleted %s, which is a seal or beyond a gap", p, key)
 	}
-	if sequence >= stream.flushedCount {
+	if sequence >= stream.flushedCount || slices.Contains(stream.collected, sequence) {
 		return
 	}
+	stream.collected = append(stream.collected, sequence)
 	k.checkCheckpointed(p, key, slices.DeleteFunc(slices.Clone(stream.segments[sequence].Fragments),
 		func(fragment logstream.ShardFragment) bool { return k.hasCopy(stream, fragment) }))
 }
