@@ -18,7 +18,7 @@ rules for [the streams that it omitted](omitted-stream-keeps-erased-bytes.md) in
    It adopts a later version at once, and then probes the numbers after it, several at once, until one is absent. Only a tombstone at the end of the probes causes a LIST.
 5. **A cold start** compares the streams with the map before its first update, and so before any seal. It exits if a stream has an epoch that the map has not activated, or belongs to a process
    that the map lacks and was never collected. A mismatch counts only against a map that is read after the streams. A minority that was paused or could not read the map makes the same check
-   before it updates the map, but keeps its memory and waits.
+   before it updates the map, but keeps its memory and waits. The process that finds a rollback holds no lease from then on.
 6. **Each node records** the bucket, cluster ID, timeline, version and digest of the last map in which it is a member, in its cache directory. It refuses to start on an absent or older map, or on another
    history or cluster, unless `qshard restore` made that cluster and the node has never left it. No record is no evidence.
 
@@ -95,6 +95,7 @@ instead of one. On an idle cluster only the controller polls.
 | Any restored cluster is an explicit choice | An independent model review started the nodes of a second restore on the prefix of the first, and they served its old data | The record lists the clusters that the node has left. A staging copy stays accepted: nothing tells it from a replacement |
 | Each adopted map is worth recording | A node that a staging copy rejected for its ID was then refused by its own cluster | Only a member records |
 | A higher version continues the record | After a rollback, one node with an empty disk committed the missing number. The others, restarted by a supervisor, accepted it within 2 s, and a flushed write was lost | A start compares the digest of the recorded version, at the cost of one GET. The controller's incarnation did not suffice, because a challenge keeps it |
+| A commit that was refused may repeat its PUT if it finds no winner | Seeds 51013865 and 51017610 rolled the bucket back in between, and the loser gave that version a second content | It only repeats the GET |
 | The controller advances `map` in time | After each of 6 clean stops it was 1 to 3 versions behind, so one damaged object prevented a start | Each node advances it before it exits |
 
 **Tests.** `mapcommit_test.go` and `mapcheck_test.go` in the simulator, `store_numbered_test.go`, and `lastmap_test.go` with real processes.

@@ -55,3 +55,8 @@ In the failed trial, its peers twice suspected a new follower that had no inject
 
 A stream's bound and its last header could be read at once, which would save one of the five rounds. With every request at 500 ms, a newly
 added survivor can still take about 5 s.
+
+## Since witnesses store their overdue entries
+
+The step looked redundant, because no test failed without it. It still covers witnesses that end after the fetch and before their own PUT: the new owner then has the only copy, for as long as it reads the gap.
+`TestScenarioFetchedWriteIsFlushedWithoutWitnesses` shows that.

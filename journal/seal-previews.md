@@ -48,6 +48,17 @@ Three smaller changes are in those numbers:
 - The check of the map before a seal takes one round trip while `map` is up to three versions behind, not one. It was not measured alone.
 - A dead witness's stored answers are read at once, without the backoff of the polls before its death. That took the last row's median from 15.4 to 15.1 s.
 
+On six real processes and a busy machine, three replicas were writable again after these times, in three runs each:
+
+| PUTs | GETs | Seconds |
+|---|---|---|
+| 2 s | The stand-in's default | 8.5 to 10.2 |
+| 2 s | 50 to 500 ms | 9.9 to 10.2 |
+| 2.5 s | The same | 12.2 to 13.5 |
+| 2 s, and a build that reports a new boot ID at each start | The same | 12.5 to 14.3 |
+
+So the store's probe keeps its two rounds. Recording it in the map would save one, but a start could then commit to a store that it has not probed.
+
 **Cost.** Two more GETs for each dead stream and new owner.
 
 **Tests.** `scenario_preview_test.go` and `scenario_slowputs_test.go` in the simulator, and the fault sequence `outdatePreview`.

@@ -84,8 +84,8 @@ type configPlanner struct {
 
 	// blockedCount counts the moves that wait only for room on their next owner, unless isExchanging admits them.
 	// inactiveCount counts the shards that get their goal after a recovery.
-	blockedCount, inactiveCount              int
-	isExchanging, hasMajority, hasRecoveries bool
+	blockedCount, inactiveCount                       int
+	isExchanging, hasMajority, hasHalf, hasRecoveries bool
 }
 
 // PlanConfigs returns the next step of each shard toward the target, in shard order. A repair
@@ -112,6 +112,7 @@ func newConfigPlanner(input Input) *configPlanner {
 		Input: input, selector: newSelector(m, input.Loads), hasMajority: HasMajority(m, input.Reports),
 		handoffCounts: make([]int, len(m.Members)), actingCounts: make([]int, len(m.Members)),
 	}
+	p.hasHalf = 2*input.Reports.CountMembers(m) >= len(m.Target.Nodes)
 	p.hasRecoveries = input.Reports.HasRecoveries()
 	p.memberLoads = newMemberLoads(input.Loads, len(m.Members), p.nodeCount)
 	return p
@@ -367,10 +368,11 @@ func (p *configPlanner) replaceOverloadedOwner(s *shardState, replicas nodeSet) 
 }
 
 // mayStartEpoch keeps a controller on the small side of a partition from disturbing the shards that
-// it could not recover. On the large side, the new epoch makes cut-off replicas answer through the bucket.
-// So it does if they have seen this controller's map and left it in place, which a larger side would not.
+// it could not recover. With half of the nodes no side is larger, and the new epoch makes cut-off replicas answer
+// through the bucket. So it does if they have seen this controller's map and left it in place, which a larger side
+// would not.
 func (p *configPlanner) mayStartEpoch(s *shardState) bool {
-	return p.hasMajority || p.Reports.MayRecover(p.Map, s.LastActive(), p.Renewing...)
+	return p.hasHalf || p.Reports.MayRecover(p.Map, s.LastActive(), p.Renewing...)
 }
 
 // isPromotion implements Change.IsPromotion. A controller without a majority may be the one that is cut off.

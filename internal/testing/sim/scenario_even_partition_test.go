@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // Both sides reach the bucket, so no node is silent, and P5 applies.
@@ -37,11 +35,6 @@ func TestCutOffReplicasAreReplacedInTimeWithSlowPuts(t *testing.T) {
 		})
 		s.requireWritable(shards, stepTimeout)
 		outage := s.Now() - partitionedAt
-		s.require(outage < 2*FailoverDeadline, "a recovery within twice FailoverDeadline, but it took %v", outage)
-		var err error
-		if outage > FailoverDeadline {
-			err = fmt.Errorf("a shard was not writable for %v, expected at most %v", outage, FailoverDeadline)
-		}
-		knownbug.ExpectFailure(s.t, "slow-puts-even-partition", "not writable", err)
+		s.require(outage <= FailoverDeadline, "a recovery within %v, but it took %v", FailoverDeadline, outage)
 	})
 }
