@@ -56,6 +56,7 @@ type NodeCommand struct {
 	MemoryLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Memory for the whole process, such as 4GiB (default: 3/4 of the machine's or cgroup's memory)."`
 	CacheLimit  ByteSize      `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir (default: half of the free space)."`
 	BufferLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
+	LogLimit    ByteSize      `group:"Resources" placeholder:"SIZE" help:"Data outside tables at which checkpoints start. More saves PUTs, but slows the recovery of a shard that loses all replicas (default: 64MiB for each processor)."`
 	Processors  int           `group:"Resources" placeholder:"N" help:"Threads that run at once, at least 4. Lower it when nodes share a machine (default: the number of cores)."`
 	Weight      float64       `group:"Resources" placeholder:"RATIO" help:"Share of the shards, relative to the median node's, from 0.01 to 100 (default: that ratio of its scarcest of processors, memory and disk)."`
 	Preallocate bool          `group:"Resources" help:"Touch most of --memory-limit at the start, so that no write waits for a first page fault."`
@@ -153,7 +154,7 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		PathHeaderPolicy: httpapi.PathHeaderPolicy(c.HTTPPathHeader),
 		CacheDirectory:   c.findCacheDirectory(logger),
 		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit),
-		BufferLimitBytes: int64(c.BufferLimit), Weight: c.Weight,
+		BufferLimitBytes: int64(c.BufferLimit), LogLimitBytes: int64(c.LogLimit), Weight: c.Weight,
 		ProcessorCount: c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
 		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, SettingFlags: c.getAssignments(),
 		SilenceTimeout: c.SilenceTimeout, CheckpointAge: c.CheckpointAge,

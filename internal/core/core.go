@@ -7,6 +7,7 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -154,7 +155,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		GetExpiry: c.getExpiry, GetMap: c.permits.GetMap,
 		OnFatal: c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
 	}, executor)
-	config.Storage.MaxLogBytes = logWindowCount * config.Limits.StreamReadBytes
+	config.Storage.MaxLogBytes = cmp.Or(config.Storage.MaxLogBytes, logWindowCount*config.Limits.StreamReadBytes)
 	config.Storage.ClusterID = initial.ClusterID
 	c.engine = storage.NewEngine(config.Storage, executor, c.bucket)
 	c.host = replica.NewHost(replica.Config{

@@ -28,6 +28,10 @@ type Config struct {
 	// CacheDirectory is disposable. Empty disables the disk cache.
 	CacheDirectory                                      string
 	MemoryLimitBytes, CacheLimitBytes, BufferLimitBytes int64
+	// LogLimitBytes, unless 0, replaces the log limit. Twice the default about halves the PUTs of a node that reaches
+	// it. It is off because a shard can then miss the failover deadline if all its replicas die within seconds. Set it
+	// where the bill matters more than that. See journal/log-limit.md.
+	LogLimitBytes int64
 	// ProcessorCount bounds the threads that run at once. 0 is the Go runtime's default.
 	ProcessorCount int
 	// Weight, unless 0, is the share of the shards relative to the median node's. By default it follows the resources.

@@ -303,6 +303,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		Identity: n.identity, Limits: n.budget.limits,
 		Storage: storage.Config{
 			MemtableLimitBytes: n.budget.memtableBytes, MaxReadBytes: n.budget.tableBufferBytes,
+			MaxLogBytes:           config.LogLimitBytes,
 			GetWallTimeUs:         func() int64 { return time.Now().UnixMicro() },
 			BackgroundParallelism: max(taskProcessorCount/2, 1),
 			ReadParallelism:       max((taskProcessorCount-1)/2, 2),
