@@ -19,6 +19,10 @@ const (
 	// A connection that is maxUnsentReplyBytes behind gets no more reads of the accounts that have recently
 	// read as much. With far more, it would no longer be read, for any account.
 	maxUnsentReplyBytes = 1 << 20
+	// For backlogDuration after a takeover, the waiting requests of the moved shards share one flow, and so start in
+	// the order of their arrival. With turns, the busiest account's would wait until the whole backlog had drained.
+	// See journal/failover-backlog.md.
+	backlogDuration = admission.MaxDelay / 2
 )
 
 // admissionQueue holds the requests that cannot start on arrival: their shard is recovering, their account
@@ -41,13 +45,18 @@ type flowKey struct {
 	slowReader           wire.Sender
 }
 
+// backlogFlow is that of backlogDuration.
+var backlogFlow flowKey
+
 func isBehind(client wire.Sender) bool { return client.Backlog() >= maxUnsentReplyBytes }
 
 type waitingRequest struct {
 	Call
-	flow     flowKey
-	payload  []byte
-	queuedAt time.Duration
+	// flow is the request's own, also while it isInBacklog.
+	flow        flowKey
+	isInBacklog bool
+	payload     []byte
+	queuedAt    time.Duration
 }
 
 func newAdmissionQueue(h *Host) admissionQueue {
@@ -67,15 +76,20 @@ func (q *admissionQueue) admit(
 	}
 	// Copying a large write into the queue would take about as long as starting it.
 	hasBudget := q.iterationCost < maxIterationCost || len(payload) > turnCost
-	if call.isAdmitted ||
-		hasBudget && q.canStart(flow) && !q.waiting.HasFlow(flow) && (!needsLookup || q.host.batcher.admitLookup()) {
+	isAccountReady := !call.isAdmitted && q.isAccountReady(flow)
+	isInBacklog := isAccountReady && o.hasBacklog()
+	if call.isAdmitted || hasBudget && isAccountReady && !(isInBacklog && q.waiting.HasFlow(backlogFlow)) &&
+		(!needsLookup || q.host.batcher.admitLookup()) {
 		call.isAdmitted = true
 		q.iterationCost += admission.RequestCost
 		return true
 	}
+	if isInBacklog && q.enqueue(waitingRequest{Call: *call, flow: flow, isInBacklog: true}, payload) == limiter.NoExcess {
+		return false
+	}
 	excess := q.waiting.Check(flow, o.getNow())
 	if excess == limiter.NoExcess {
-		excess = q.enqueue(flow, *call, payload)
+		excess = q.enqueue(waitingRequest{Call: *call, flow: flow}, payload)
 	}
 	if excess != limiter.NoExcess {
 		q.host.responder.fail(*call, request.Refuse(describeExcess(flow, excess)))
@@ -83,23 +97,33 @@ func (q *admissionQueue) admit(
 	return false
 }
 
+// isAccountReady reports whether a request of flow has only the node's processors to wait for.
+func (q *admissionQueue) isAccountReady(flow flowKey) bool {
+	return q.canStart(flow) && !q.waiting.HasFlow(flow)
+}
+
+func (o *owner) hasBacklog() bool { return o.getNow() < o.backlogUntil }
+
 // awaitRecovery queues or refuses a request whose shard does not serve yet.
 func (q *admissionQueue) awaitRecovery(s *shard, call Call, payload []byte) {
-	if q.enqueue(flowKey{shard: s, isRecovering: true}, call, payload) != limiter.NoExcess {
+	if q.enqueue(waitingRequest{Call: call, flow: flowKey{shard: s, isRecovering: true}}, payload) != limiter.NoExcess {
 		q.host.responder.fail(call, admission.ErrRecovering)
 	}
 }
 
-func (q *admissionQueue) enqueue(flow flowKey, call Call, payload []byte) limiter.Excess {
-	limitBytes := q.host.Limits.RequestBytes - q.host.responder.lookupBytes
+func (q *admissionQueue) enqueue(request waitingRequest, payload []byte) limiter.Excess {
+	flow, limitBytes := request.flow, q.host.Limits.RequestBytes-q.host.responder.lookupBytes
+	if request.isInBacklog {
+		flow = backlogFlow
+	}
 	if flow.isRecovering {
 		// Hundreds of shards may recover at once, and together must leave room for those that serve.
 		limitBytes /= 2
 	}
 	excess := q.waiting.CheckSize(flow, limitBytes)
 	if excess == limiter.NoExcess {
-		now := q.host.Executor.Now()
-		q.waiting.Push(flow, waitingRequest{call, flow, bytes.Clone(payload), now}, countHeldBytes(payload), now)
+		request.payload, request.queuedAt = bytes.Clone(payload), q.host.Executor.Now()
+		q.waiting.Push(flow, request, countHeldBytes(payload), request.queuedAt)
 	}
 	return excess
 }
@@ -173,12 +197,16 @@ func (q *admissionQueue) maybeResume(request waitingRequest) (cost int, isTaken 
 		q.host.responder.fail(call, describeExcess(request.flow, excess))
 		return 0, true
 	}
-	if !q.canStart(request.flow) {
+	if !request.isInBacklog && !q.canStart(request.flow) {
 		return 0, false
 	}
 	// The end of a recovery admits no account beyond its share, and a reader that has fallen behind changes its flow.
 	hasFallenBehind := request.flow.isRead && request.flow.slowReader == nil && isBehind(call.Client)
 	call.isAdmitted = !request.flow.isRecovering && !hasFallenBehind
+	if o := request.flow.shard.owner; request.isInBacklog {
+		// A request that cannot start moves to its own flow, so that it delays no other account.
+		call.isAdmitted = call.isAdmitted && o != nil && o.hasBacklog() && q.isAccountReady(request.flow)
+	}
 	previousCost := q.iterationCost
 	q.host.HandleRequest(call, request.payload)
 	return max(q.iterationCost-previousCost, admission.RequestCost), true

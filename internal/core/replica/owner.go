@@ -55,7 +55,9 @@ type owner struct {
 	epochStartedAt     time.Duration
 	// recoveryStartedAt is nonzero until the first commit after a takeover.
 	recoveryStartedAt time.Duration
-	load              admission.Shard
+	// backlogUntil is backlogDuration after a takeover.
+	backlogUntil time.Duration
+	load         admission.Shard
 	// recipients has the followers, the witnesses and the learners, and nil in unused slots.
 	recipients [slotCount]*recipient
 }
@@ -72,7 +74,7 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 
 	o := &owner{shard: s, host: h, commitIndex: s.durable.Index, flushedIndex: s.durable.Index}
 	if s.config.Epoch > 1 {
-		o.recoveryStartedAt, o.isTakeover = s.recovery.StartedAt, true
+		o.recoveryStartedAt, o.isTakeover, o.backlogUntil = s.recovery.StartedAt, true, now+backlogDuration
 	}
 	s.owner, s.recovery = o, nil
 	h.indexer.standbys.openStore(o)
