@@ -66,7 +66,7 @@ The design passed the existing scenario, whose kills are 3 s apart. `TestScenari
 
 **Backfill is unchanged.** With backfill on and no bound on bandwidth, the worst figures of the last two columns stayed at 19 and 20 s. A faster one would therefore not permit the higher limit.
 
-Not tried, and still able to halve the PUTs: a takeover that serves before it has the whole log, and one object for the checkpoints of several shards.
+Not tried, and still able to halve the PUTs: a takeover that serves before it has the whole log, and one object for the checkpoints of several shards. [The log limit](log-limit.md) weighs both.
 
 ## Reads that waited for the bucket after a kill
 

@@ -57,7 +57,7 @@ type NodeCommand struct {
 	CacheLimit  ByteSize      `group:"Resources" placeholder:"SIZE" help:"Disk space for --cache-dir (default: half of the free space)."`
 	BufferLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
 	LogLimit    ByteSize      `group:"Resources" placeholder:"SIZE" help:"Data outside tables at which checkpoints start. More saves PUTs, but slows the recovery of a shard that loses all replicas (default: 64MiB for each processor)."`
-	Processors  int           `group:"Resources" placeholder:"N" help:"Threads that run at once, at least 4. Lower it when nodes share a machine (default: the number of cores)."`
+	Processors  int           `group:"Resources" placeholder:"N" help:"Cores that the node plans to use. Lower it when nodes share a machine (default: the number of cores)."`
 	Weight      float64       `group:"Resources" placeholder:"RATIO" help:"Share of the shards, relative to the median node's, from 0.01 to 100 (default: that ratio of its scarcest of processors, memory and disk)."`
 	Preallocate bool          `group:"Resources" help:"Touch most of --memory-limit at the start, so that no write waits for a first page fault."`
 	BatchDelay  time.Duration `group:"Resources" placeholder:"DURATION" help:"Collect messages for this long, at most 2ms, at any load (default: only while the node is busy)."`

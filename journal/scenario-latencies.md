@@ -1,0 +1,36 @@
+# Three missed latency bounds
+
+`follower-fault`, `processor-overload` and `bucket-flood` of `qshard-check run` missed their bounds for unknown causes. No bound has changed.
+
+## `processor-overload`: the windows grew with the iterations
+
+A temporary build divided one write in 61 by its timing frame. At three times the sustained rate, the median write waited 50 ms in the client, about 60 in sockets and **110 for its followers**.
+A commit takes two or three iterations of the event loop, so those were long.
+
+A connection's window was its input of the last 25 ms, plus a share of the pool. An iteration has one timestamp, so all the input of a long one fell into one interval. Each iteration could
+therefore read the last one's input and the pool, until the transport's limit ended that. Windows were about 550 KB, on nodes that served 300 KB in 25 ms.
+
+Single phases of 6 s at 117,000 writes a second, in this order, on one cluster and a shared machine:
+
+| Window, beside the pool | Served a second | Median, ms | p99 |
+|---|---|---|---|
+| The input of the last 25 ms | 66,700 | 132 | 329 |
+| 25 ms at the rate of the last 200 ms | 64,600 | 102 | 267 |
+| 10 ms at that rate, and a pool that grows only for iterations over 100 ms | 59,800 | 56 | 191 |
+| 15 ms, with that pool | 47,700 | 91 | 242 |
+| 5 ms, with that pool | 45,900 | 56 | 184 |
+| The first row, with that pool | 70,000 | 117 | 339 |
+
+The pool made no difference, and stays. **The window is 12.5 ms at the rate.** With 10 ms, a backlog that drains at 80% of the capacity got refusals, because a client tolerates a queue in proportion to its window.
+So did a rate that starts at 0 after a pause. A larger first burst, to make up for the smaller window, let a call wait 5.3 s in `TestNodeWithSlowIterationsGetsBoundedBacklog`, and was reverted.
+`TestIterationsOfOverloadedNodeStayShort` had iterations of 43 ms before.
+
+## `follower-fault`: the checker's collections
+
+A trial has about 3,000 writes, so its p99.9 is the third slowest. The checker collected its heap twice a second, for 4 to 10 ms on all its threads, and in a traced trial the p99 was 1.3 ms and the p99.9 7.9.
+In that run, no node's iteration took over 8 ms during a fault. The scenario now spaces the checker's collections, as `qshard bench` and `bucket-flood` do.
+
+## `bucket-flood`: the nodes' collections
+
+During the flood a node allocates 80 MB a second, and collects every 2 to 4 s, for 20 to 30 ms on a busy machine. An HTTP call involves four nodes and the checker, so by calculation 3% of them meet a collection, which decides the p99.
+The allocations are spread: the bodies of GETs have 24%, decoded blocks 24%, the gateway's copy of a reply 14%, the cache's overflow 10% and pages 7%. **That is not fixed.**
