@@ -24,16 +24,18 @@ func (e *Engine) CountExcessBufferBytes() int64 {
 	readBytes := min(e.reads.GetBufferBytes(), e.config.getReadLimit(), reservedBytes)
 	usedBytes := e.pipelines.CheckpointWindow.GetUsedBytes() + e.pipelines.CompactionWindow.GetUsedBytes() + readBytes +
 		e.warming.sumDownloadBytes() + e.warming.writeBytes + e.changelog.GetBufferBytes()
-	return max(usedBytes-reservedBytes, 0) + min(e.config.Cache.GetExcessBytes(), e.getMaxCatalogExcess())
+	return max(usedBytes-reservedBytes, 0)
 }
 
-// getMaxCatalogExcess bounds what the cache's catalog takes from the logs. No checkpoint frees it, so it must not stop
-// writes.
-func (e *Engine) getMaxCatalogExcess() int64 { return e.config.MemtableLimitBytes / 2 }
+// CountExcessCatalogBytes returns the memory of the cache's catalog for which the caller must make room. No checkpoint
+// frees it, so it must not stop writes.
+func (e *Engine) CountExcessCatalogBytes() int64 {
+	return min(e.config.Cache.GetExcessBytes(), e.config.MemtableLimitBytes/2)
+}
 
 // checkCatalogMemory returns an error if the node has more tables than its memory has room to describe.
 func (e *Engine) checkCatalogMemory() error {
-	excessBytes := e.config.Cache.GetExcessBytes() - e.getMaxCatalogExcess()
+	excessBytes := e.config.Cache.GetExcessBytes() - e.CountExcessCatalogBytes()
 	if excessBytes <= 0 {
 		return nil
 	}

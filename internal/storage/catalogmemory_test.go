@@ -26,7 +26,7 @@ func TestCatalogBeyondBlockCacheTakesFromLogsAndThenIsReported(t *testing.T) {
 			f.checkpoint()
 			f.advance(time.Minute)
 		}
-		return f.owner.engine.CountExcessBufferBytes(), f.hasFailure(status.JobDiskCache, "")
+		return f.owner.engine.CountExcessCatalogBytes(), f.hasFailure(status.JobDiskCache, "")
 	}
 	if excessBytes, isReported := growTo(100); excessBytes < 100*300 || isReported {
 		t.Errorf("100 tables take %d bytes from the logs, and are reported: %t", excessBytes, isReported)

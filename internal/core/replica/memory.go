@@ -152,6 +152,8 @@ func (m *logMemory) enforceLimit(recoveringBytes, awaitedBytes, flushingBytes in
 	cachedBytes, incomingBytes := m.sizes.cachedBytes, m.sizes.incomingBytes
 	m.witnessBytes, m.inheritedBytes = m.sizes.witnessBytes, m.sizes.inheritedBytes
 	m.pinnedBytes = m.sizes.pinnedBytes + m.sizes.witnessBytes + m.Engine.CountExcessBufferBytes()
+	// The catalog is never freed, so it leaves the third that writes may take, and one for recoveries.
+	m.pinnedBytes += min(m.Engine.CountExcessCatalogBytes(), m.Limits.FollowerLogBytes/3)
 	m.recoveryBytes = recoveringBytes + awaitedBytes
 	m.unmeasuredBytes -= m.sizes.arrivedBytes
 	limitBytes, spareBytes := m.Limits.FollowerLogBytes, m.getFreeMemtableBytes()-recoveringBytes

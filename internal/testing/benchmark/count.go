@@ -238,8 +238,9 @@ func compareFigures(r *verdict.Reporter, actual, baseline *countFigures) {
 	}{
 		{"read p99", actual.hold.ReadP99, baseline.hold.ReadP99},
 		{"write p99", actual.hold.WriteP99, baseline.hold.WriteP99},
-		{"failover of reads", actual.kill.LongestRead, baseline.kill.LongestRead},
-		{"failover of writes", actual.kill.LongestWrite, baseline.kill.LongestWrite},
+		// The longest read is only reported. It can wait for the bucket, while the baseline's disks hold everything.
+		{"read p99 through the kill", actual.kill.ReadP99, baseline.kill.ReadP99},
+		{"longest write", actual.kill.LongestWrite, baseline.kill.LongestWrite},
 	} {
 		ratio := figure.actual / figure.baseline
 		r.AddFigure(figure.name, "%.1f ms, %.2f times the baseline's", figure.actual, ratio)
