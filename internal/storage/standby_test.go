@@ -78,7 +78,8 @@ func TestOpenedStandbyKnowsItsDeletedAccounts(t *testing.T) {
 		standby.Apply([]record.Entry{entry})
 	}
 	// A read indexes the memtables.
-	shard.Read(&record.Query{Kind: record.QueryAccount, Account: []byte("bob")}, nil)
+	_, failure, _ := shard.Read(&record.Query{Kind: record.QueryAccount, Account: []byte("bob")}, nil)
+	expectCode(t, failure, record.CodeOK)
 	standby.Open(2, func(record.Checkpoint) {})
 	if actual, expected := prepared.FreeBytes(), replaying.FreeBytes(); actual != expected {
 		t.Errorf("FreeBytes is %d after the takeover, expected %d as after Apply", actual, expected)

@@ -78,13 +78,14 @@ func (q *admissionQueue) admit(
 	hasBudget := q.iterationCost < maxIterationCost || len(payload) > turnCost
 	isAccountReady := !call.isAdmitted && q.isAccountReady(flow)
 	isInBacklog := isAccountReady && o.hasBacklog()
-	if call.isAdmitted || hasBudget && isAccountReady && !(isInBacklog && q.waiting.HasFlow(backlogFlow)) &&
-		(!needsLookup || q.host.batcher.admitLookup()) {
+	isNext := isAccountReady && (!isInBacklog || !q.waiting.HasFlow(backlogFlow))
+	if call.isAdmitted || hasBudget && isNext && (!needsLookup || q.host.batcher.admitLookup()) {
 		call.isAdmitted = true
 		q.iterationCost += admission.RequestCost
 		return true
 	}
-	if isInBacklog && q.enqueue(waitingRequest{Call: *call, flow: flow, isInBacklog: true}, payload) == limiter.NoExcess {
+	if isInBacklog &&
+		q.enqueue(waitingRequest{Call: *call, flow: flow, isInBacklog: true}, payload) == limiter.NoExcess {
 		return false
 	}
 	excess := q.waiting.Check(flow, o.getNow())
