@@ -33,12 +33,13 @@ the wait, up to 32 minutes.
 ## Measurements
 
 Six nodes on one shared machine had 512 shards, 6,000 writes/s and as many reads. A firewall rule dropped packets to and from one node's sockets, or signals stopped it for 90 ms of each 100.
-The latency is the second highest of each second's ten p99s of 100 ms. There was one run of each fault.
+The latency is the second highest of each second's ten p99s of 100 ms.
 
-| Fault | Before the move | Moved after | From 7 s on |
-|---|---|---|---|
-| 5% loss | 290 to 690 ms | 5.6 s | 4 to 10 ms |
-| 15% loss | 1,000 to 1,300 ms | 5.8 s | 3 to 7 ms, and 23 ms in one second |
-| A tenth of the time | 94 to 230 ms | 5.4 s | 5 to 10 ms |
+| Fault | Runs | Before the move | Moved after | Afterwards |
+|---|---|---|---|---|
+| 5% loss | 2 | 190 to 960 ms | 5.6 and 6.2 s | 4 to 10 ms from 7 s on |
+| 15% loss | 3 | 770 to 2,000 ms | 5.5 to 8.8 s | 3 to 15 ms from 9 s on, and 27 ms in one second |
+| A tenth of the time | 2 | 94 to 230 ms | 5.2 and 5.4 s | 5 to 11 ms from 7 s on |
 
-At 15% the rule for slow links evicted the node later. Calls through the degraded node's own HTTP port stay slow.
+At 15% the node is also marked down at times. In an earlier run it regained its followers' roles each time, and lost them four times in 28 s. A degraded member that was down now stays in quarantine
+until its probation ends. In that run its own flushes were late too, so it refused 554 writes before the move. Calls through the degraded node's own HTTP port stay slow.

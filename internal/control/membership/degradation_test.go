@@ -115,3 +115,14 @@ func TestSaturatedMemberIsDegradedOnlyIfLoadIsNoCause(t *testing.T) {
 		}
 	}
 }
+
+func TestDegradedMemberReturnsIntoQuarantine(t *testing.T) {
+	f := newFixture(t, 6)
+	f.delayLinks(processes{2}, 1, 0)
+	f.runUntilDegradedCount(1, time.Minute)
+	f.Map.Members[1].State = clustermap.Down
+	f.runUntilDegradedCount(0, time.Minute)
+	if member := f.Map.Members[1]; member.State != clustermap.Up || !member.IsQuarantined {
+		t.Errorf("the member is %+v, expected it up and quarantined", member)
+	}
+}

@@ -284,13 +284,15 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 		h.silent.Update(d.Now, mayDeclare && !isReporting && wasDown)
 		h.healthy.Update(d.Now, wasDown && isReporting && !cutOff[id] && d.next.IsNewest(index))
 		h.quarantined.Update(d.Now, !isDown && member.IsQuarantined)
-		member.IsQuarantined = member.IsQuarantined && !h.quarantined.HasLasted(d.Now, quarantine)
+		// A degraded member that was down would soon be again, so it waits for the end of its probation.
+		member.IsQuarantined = member.IsQuarantined &&
+			(member.IsDegraded || !h.quarantined.HasLasted(d.Now, quarantine))
 		switch {
 		case !isDown:
 		case d.GetStream(id).IsSealed:
 			d.setState(id, clustermap.Dead, "its log stream is sealed")
 		case h.healthy.HasLasted(d.Now, minHealthyDuration):
-			member.IsQuarantined = member.IsQuarantined || d.isFlapping(member.ID)
+			member.IsQuarantined = member.IsQuarantined || member.IsDegraded || d.isFlapping(member.ID)
 			d.setState(id, clustermap.Up, "it is reachable again")
 		case d.isObsolete(index):
 			d.setState(id, clustermap.Dead, "it was replaced or drained, and no shard needs it")
