@@ -41,5 +41,5 @@ The latency is the second highest of each second's ten p99s of 100 ms.
 | 15% loss | 3 | 770 to 2,000 ms | 5.5 to 8.8 s | 3 to 15 ms from 9 s on, and 27 ms in one second |
 | A tenth of the time | 2 | 94 to 230 ms | 5.2 and 5.4 s | 5 to 11 ms from 7 s on |
 
-At 15% the node is also marked down at times. In an earlier run it regained its followers' roles each time, and lost them four times in 28 s. A degraded member that was down now stays in quarantine
+At 15% the node is also marked down at times. In an earlier run it regained its followers' roles each time, and lost them three times in 28 s. A degraded member that was down now stays in quarantine
 until its probation ends. In that run its own flushes were late too, so it refused 554 writes before the move. Calls through the degraded node's own HTTP port stay slow.
