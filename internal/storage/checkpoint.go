@@ -145,9 +145,12 @@ func (s *Shard) scheduleUrgentCheckpoint(now time.Duration) {
 }
 
 // IsWaitingForMerge reports whether no checkpoint will free the shard's memory until a merge has ended.
-func (s *Shard) IsWaitingForMerge() bool {
-	return s.compactions.runningCount > 0 && len(s.manifest.Runs) >= stallRunCount &&
-		!slices.ContainsFunc(s.manifest.Runs[:stallRunCount], s.isBeyondMerges)
+func (s *Shard) IsWaitingForMerge() bool { return s.hasMergeBacklog(stallRunCount) }
+
+// hasMergeBacklog reports whether a job is running, and merges can take the runCount newest runs.
+func (s *Shard) hasMergeBacklog(runCount int) bool {
+	return s.compactions.runningCount > 0 && len(s.manifest.Runs) >= runCount &&
+		!slices.ContainsFunc(s.manifest.Runs[:runCount], s.isBeyondMerges)
 }
 
 func (s *Shard) maybeStartCheckpoint(now time.Duration) {

@@ -165,6 +165,9 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.corruptBytes = min(e.countCorruptBytes(), e.config.MemtableLimitBytes/4)
 	e.deletionBytes = e.countDeletionBytes()
 	e.historyBytes = e.countHistoryBytes()
+	// Erasures have slack for a while, but a stall refuses writes.
+	e.pipelines.CompactionWindow.FavorsOrdinary = e.erasureCount > 0 &&
+		slices.ContainsFunc(e.shards, func(s *Shard) bool { return s.hasMergeBacklog(stallRunCount / 3) })
 	e.reclaimMemory(now)
 	e.runMerges.scheduleWaiters(now)
 	e.historyMerges.scheduleWaiters(now)

@@ -10,8 +10,8 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
-// checkCheckpointStall requests a small checkpoint every second, except while the shard waits for a merge.
-func checkCheckpointStall(t *testing.T, deletesAccount bool) error {
+// checkCheckpointStall requests a checkpoint of valueBytes every second, except while the shard waits for a merge.
+func checkCheckpointStall(t *testing.T, deletesAccount bool, valueBytes int) error {
 	const maxStallDuration = 15 * time.Second
 	f := newFixture(t, 1, storage.Config{
 		MemtableLimitBytes: 2 << 20, ErasureDelay: time.Minute, HistoryRetention: time.Hour,
@@ -30,7 +30,8 @@ func checkCheckpointStall(t *testing.T, deletesAccount bool) error {
 	for index := range 300 {
 		if stallDuration += time.Second; !f.shard.IsWaitingForMerge() {
 			stallDuration = 0
-			f.shard.RequestCheckpoint(f.write("carol", newPut(fmt.Sprint(index), nil)).Index)
+			operation := newPut(fmt.Sprint(index), generateBytes(f.random, valueBytes))
+			f.shard.RequestCheckpoint(f.write("carol", operation).Index)
 			f.markDurable()
 		}
 		if stallDuration > maxStallDuration {
@@ -42,11 +43,14 @@ func checkCheckpointStall(t *testing.T, deletesAccount bool) error {
 }
 
 func TestSlowErasureStallsNoCheckpoint(t *testing.T) {
-	if err := checkCheckpointStall(t, false); err != nil {
+	if err := checkCheckpointStall(t, false, 0); err != nil {
 		t.Fatal("without a deletion:", err)
 	}
-	if err := checkCheckpointStall(t, true); err != nil {
+	if err := checkCheckpointStall(t, true, 0); err != nil {
 		t.Fatal("with a deletion:", err)
+	}
+	if err := checkCheckpointStall(t, true, 120<<10); err != nil {
+		t.Fatal("with merges that need most of the window:", err)
 	}
 }
 

@@ -12,8 +12,8 @@ const (
 	maxStepCount         = 256
 	maxPipelineStepCount = 16
 	maxUrgentStepCount   = maxStepCount / 2
-	// While both kinds wait, urgent steps get urgentShareFactor times the bytes of the others.
-	urgentShareFactor = 3
+	// While both kinds wait, the favored one gets shareFactor times the bytes of the other.
+	shareFactor = 3
 	// A Window is large enough for a backlog once that takes debtRoundCount successive rounds of steps.
 	debtRoundCount = 4
 	// A step that takes over maxStepDuration has queued for a link or a processor. Alone it takes half as long.
@@ -28,6 +28,9 @@ const (
 // maxBytes: as large as the planned steps need, under a ceiling that follows the node's links and processors.
 // A larger step runs alone. See journal/rewrite-window.md.
 type Window struct {
+	// FavorsOrdinary takes the larger share from the urgent steps.
+	FavorsOrdinary bool
+
 	minBytes, maxBytes, ceilingBytes int64
 	nextYieldAt                      time.Duration
 	// debtBytes is the size of the planned steps that have not ended. peakDebtBytes is its maximum while any waits.
@@ -124,9 +127,13 @@ func (w *Window) release(sizeBytes int64) {
 func (w *Window) startWaiting() {
 	for len(w.urgent.steps)+len(w.ordinary.steps) > 0 {
 		isContended := len(w.urgent.steps) > 0 && len(w.ordinary.steps) > 0
-		queue, leadFactor := &w.urgent, int64(1)
-		if len(w.urgent.steps) == 0 || isContended && w.urgentLeadBytes > 0 {
-			queue, leadFactor = &w.ordinary, -urgentShareFactor
+		isUrgent := len(w.urgent.steps) > 0 && (!isContended || w.urgentLeadBytes <= 0)
+		queue, leadFactor := &w.ordinary, int64(-1)
+		if isUrgent {
+			queue, leadFactor = &w.urgent, 1
+		}
+		if isUrgent == w.FavorsOrdinary {
+			leadFactor *= shareFactor
 		}
 		hasRoom := w.stepCount < maxStepCount && w.usedBytes+queue.steps[0].sizeBytes <= w.getLimitBytes()
 		if w.stepCount > 0 && !hasRoom {

@@ -70,19 +70,22 @@ func TestWindowFollowsDebtMemoryAndCongestion(t *testing.T) {
 }
 
 func TestWindowIsSharedByBytes(t *testing.T) {
-	l := &windowLoad{Window: NewWindow(10*testStepBytes, 10*testStepBytes)}
-	small, large := l.addPipeline(1, false), l.addPipeline(testStepBytes, false)
-	var urgent []*int64
-	for range 50 {
-		urgent = append(urgent, l.addPipeline(testStepBytes, true))
-	}
-	l.runRounds(1000, time.Second)
-	for name, share := range map[string]float64{
-		"small steps, against large ones":  float64(*small) / float64(*large),
-		"urgent steps, against the others": float64(*urgent[49]) * 50 / urgentShareFactor / float64(*small+*large),
-	} {
-		if share < 0.95 || share > 1.05 {
-			t.Errorf("%s: got %.2f of their share", name, share)
+	for favorsOrdinary, urgentFactor := range map[bool]float64{false: shareFactor, true: 1.0 / shareFactor} {
+		l := &windowLoad{Window: NewWindow(10*testStepBytes, 10*testStepBytes)}
+		l.FavorsOrdinary = favorsOrdinary
+		small, large := l.addPipeline(1, false), l.addPipeline(testStepBytes, false)
+		var urgent []*int64
+		for range 50 {
+			urgent = append(urgent, l.addPipeline(testStepBytes, true))
+		}
+		l.runRounds(1000, time.Second)
+		for name, share := range map[string]float64{
+			"small steps, against large ones":  float64(*small) / float64(*large),
+			"urgent steps, against the others": float64(*urgent[49]) * 50 / urgentFactor / float64(*small+*large),
+		} {
+			if share < 0.95 || share > 1.05 {
+				t.Errorf("%s: got %.2f of their share, with FavorsOrdinary %t", name, share, favorsOrdinary)
+			}
 		}
 	}
 }
