@@ -1,6 +1,6 @@
 # A long erasure makes a small node refuse writes
 
-An independent model tester of the core saw the refusals, and a developer reproduced them on real processes. **It is open.**
+An independent model tester of the core saw the refusals, and a developer reproduced them on real processes. **It is fixed, up to the rate that the node can merge.**
 
 **Symptom.** 48 accounts wrote about 3 MB/s, in values of up to 40 KB, to four nodes of 96 MiB, and some were deleted. Bucket requests took 50 to 500 ms, and there was no fault.
 After 7 minutes single writes got `buffer_full` for 16 s. Once the erasures were due, 42 accounts were refused for a whole minute. Shards were still stalled 43 s after the load had been told to stop.
@@ -13,10 +13,20 @@ No timer paces them. At 96 runs a shard's checkpoints [wait for a merge](hot-sha
 
 With `--erasure-delay 60s`, the refusals began after 2 minutes, and the stalls ended within 30 s of the load although a node was killed then.
 
-| Option, none of which was built | Risk |
-|---|---|
-| Checkpoints go on during an erasure | Only the backlog bounds the runs, and the wait for their merges is longer afterwards |
-| A stalled shard's merges precede erasures | Erasures [miss their deadline](history-merges-starve-erasure.md) under a lasting overload |
-| Runs that are newer than an erasure's input are merged beside it | The likely fix, but the commit of an erasure assumes that it runs alone |
+**Fix.** Runs that are newer than an erasure's input are merged beside it, and only they count towards a stall. Its commit leaves their unfinished merges alone. Erasures have a limit of jobs of their own, and get
+three quarters of the [window](rewrite-window.md), or one while a shard has 32 runs to merge.
 
-**Test.** `TestSlowErasureStallsNoCheckpoint` is expected to fail. It shows the first of the two ways, and passes without the deletion.
+Four nodes of 96 MiB with 8 shards and `--erasure-delay 60s` took 45,000 writes of 48 accounts in five minutes, and about 60 deletions. These are the refused writes and the longest refusal, in one run each:
+
+| | 2.1 MB/s | 3 MB/s |
+|---|---|---|
+| `b8152a39` | 10,899; 86 s | 19,282; 113 s |
+| Merges beside erasures, with a quarter of the window | 4,414; 75 s | 9,815; 63 s |
+| **With three quarters before a stall** | none | 2,711; 20 s |
+| Without deletions | not run | 241; 1 s |
+
+**Wrong guess.** The second row passed the test, whose checkpoints were tiny. But such a node needs nearly all of its window for merges.
+
+**Cost.** While merges are behind, erasures get a quarter of the rate, and can be [late](history-merges-starve-erasure.md). These runs did not measure by how much. At 3 MB/s the merges alone exceed the nodes' capacity, so whatever an erasure takes is refused.
+
+**Tests.** `TestSlowErasureStallsNoCheckpoint`, `TestErasureStarvesNoMergeOfOtherShard`, `TestErasureKeepsMergeOfRecreatedAccount`.

@@ -44,17 +44,17 @@
 // --checkpoint-age with an overdue checkpoint.
 //
 // Merges and erasures share a pipeline.Window of 64 MiB, which a backlog widens to a third of
-// Config.MemtableLimitBytes. A new owner first waits a twentieth of --checkpoint-age. A
-// merge records its progress in the manifest after 64 tables of input or 30 s, and the next owner
-// continues from there. Reads use the input runs until the last key range, so the bucket holds both
-// meanwhile. A shard's checkpoints wait while it has 96 runs that merges can take, and one is running.
+// Config.MemtableLimitBytes. A new owner first waits a twentieth of --checkpoint-age. A merge records its
+// progress in the manifest after 64 tables of input or 30 s, and the next owner continues from there. Reads use
+// the input runs until the last key range, so the bucket holds both meanwhile. A shard's checkpoints wait while
+// it has 96 runs that merges can take, and one is running.
 //
-// An erasure ends the current key range of each merge. Later checkpoints are merged beside it, and merges
-// keep a quarter of the window. It rewrites runs, unfinished merges and history in one commit. It finds the tables by
-// their bounds, which cover every account row. It needs a working bucket and intact tables; merges go
-// on while a damaged one blocks it. It is listed as a failure once it is later than --erasure-delay. A
-// stale owner that writes a table after its successor's listing and then dies leaves an orphan until
-// the next listing.
+// An erasure ends the current key range of each merge. Later checkpoints are merged beside it, and merges keep
+// a quarter of the window, or three while a shard nears a stall. It rewrites runs, unfinished merges and
+// history in one commit. It finds the tables by their bounds, which cover every account row. It needs a working
+// bucket and intact tables; merges go on while a damaged one blocks it. It is listed as a failure once it is
+// later than --erasure-delay. A stale owner that writes a table after its successor's listing and then dies
+// leaves an orphan until the next listing.
 //
 // Before each swap, the manifest is decoded again and compared with its predecessor. An invalid one
 // fails its job, and is not stored.
@@ -71,8 +71,8 @@
 //   - An account at a past time: its current rows, and the versions that merges keep for the
 //     retention. Cost: about that of an export.
 //
-// History adds no PUT to a checkpoint or a merge of runs, except for an account that spans tables or has
-// over 4 MiB of replaced versions in one. It adds one compressed copy of the retention's writes to the
-// bucket, and rewrites that once. Erasing an account reads the metadata of every retained table, and
-// rewrites each that has one of its writes.
+// History adds no PUT to a checkpoint or a merge of runs, except for an account that spans tables or has over 4
+// MiB of replaced versions in one. It adds one compressed copy of the retention's writes to the bucket, and
+// rewrites that once. Erasing an account reads the metadata of every retained table, and rewrites each that has
+// one of its writes.
 package storage
