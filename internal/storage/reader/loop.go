@@ -26,7 +26,7 @@ type loopState struct {
 	hitCount       int
 	blocks         scratchParts[table.Block]
 	valueBlocks    scratchParts[table.ValueBlock]
-	// compressed has the stored bytes of the last compressed part.
+	// compressed has the stored bytes of the last part that no decoded one aliases.
 	compressed []byte
 	// recentParts has checksums, each at its remainder.
 	recentParts [recentPartCount]uint32

@@ -1,6 +1,8 @@
 package reader
 
 import (
+	"slices"
+
 	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -18,9 +20,13 @@ const expectedRunCount = 12
 type probe struct {
 	run  manifest.Run
 	info *table.Info
-	// partition is nil unless it and its root are in the memory cache. partitionOffset is -1 without the root.
+	// root and partition are nil unless they are in the memory cache, and partition also without root.
+	root            *table.Root
 	partition       *table.Partition
 	partitionOffset int64
+	// keyHash is meaningful if needsOnlyKey.
+	needsOnlyKey bool
+	keyHash      uint64
 }
 
 func (p *probe) getPartitionKey() cache.Key {
@@ -31,20 +37,20 @@ func (p *probe) getPartitionKey() cache.Key {
 func (s *Source) appendProbes(dst []probe, m *manifest.Manifest, key *row.Key) []probe {
 	for _, run := range m.Runs {
 		if info := run.FindTable(key); info != nil {
-			dst = append(dst, probe{run: run, info: info, partitionOffset: -1})
+			dst = append(dst, probe{run: run, info: info})
 		}
 	}
 	for index := range dst {
 		p := &dst[index]
 		if root, isCached := s.cache.Get(extent{p.info, p.info.GetRootLocation()}.getKey()).(*table.Root); isCached {
-			p.partitionOffset = root.GetOffset(root.FindPartition(key))
+			p.root, p.partitionOffset = root, root.GetOffset(root.FindPartition(key))
 			s.cache.Prefetch(p.getPartitionKey())
 		}
 	}
 	// A run that misses here is counted when it is loaded.
 	hitCount := 0
 	for index := range dst {
-		if p := &dst[index]; p.partitionOffset >= 0 {
+		if p := &dst[index]; p.root != nil {
 			if p.partition, _ = s.cache.Get(p.getPartitionKey()).(*table.Partition); p.partition != nil {
 				prefetch.Load(p.partition)
 				hitCount += 2
@@ -57,6 +63,8 @@ func (s *Source) appendProbes(dst []probe, m *manifest.Manifest, key *row.Key) [
 
 func prefetchFilters(probes []probe, keyHash uint64) {
 	for index := range probes {
+		// A filter says nothing about deletions.
+		probes[index].needsOnlyKey, probes[index].keyHash = probes[index].info.MaxDeletionIndex == 0, keyHash
 		if partition := probes[index].partition; partition != nil {
 			partition.PrefetchFilter(keyHash)
 		}
@@ -76,10 +84,39 @@ func prefetchAccounts(probes []probe, account []byte) {
 	}
 }
 
-// loadProbedPartition returns the partition of key for the first of probes. The others share a round of GETs.
+// isExcludedOnDisk reports whether the stored partition of key shows that its run has nothing for the read. So old
+// data, whose metadata far exceeds the memory, costs little for each such run, and evicts nothing. A partition that is
+// read again soon, or for which there is room, is loaded instead.
+func (s *Source) isExcludedOnDisk(p *probe, key *row.Key) bool {
+	if s.canBlock() || p.root == nil || s.cache.HasFreeMemory() {
+		return false
+	}
+	l, stored := s.loop, part{extent: extent{p.info, p.root.GetLocation(p.root.FindPartition(key))}}
+	if stored.StoredBytes > maxReusedBytes || l.remainingBytes < loopPartBytes || l.noteRead(&stored) {
+		return false
+	}
+	l.remainingBytes -= loopPartBytes
+	l.compressed = slices.Grow(l.compressed[:0], stored.StoredBytes)[:stored.StoredBytes]
+	if !s.cache.TryReadDisk(p.info, stored.Location, l.compressed) {
+		return false
+	}
+	partition := table.StoredPartition{Info: p.info, Location: stored.Location, Stored: l.compressed}
+	if p.needsOnlyKey && !partition.LacksKey(p.keyHash) || !p.needsOnlyKey && !partition.LacksAccount(key.Account) {
+		return false
+	}
+	s.hitCounter.CountMiss()
+	s.hasUsedDisk = true
+	return true
+}
+
+// loadProbedPartition returns the partition of key for the first of probes, or an empty one if the read needs nothing
+// of it. The others share a round of GETs.
 func (s *Source) loadProbedPartition(probes []probe, key *row.Key) (*table.Partition, error) {
 	if probes[0].partition != nil {
 		return probes[0].partition, nil
+	}
+	if s.isExcludedOnDisk(&probes[0], key) {
+		return table.EmptyPartition, nil
 	}
 	return s.loadKeyPartition(probes[0].info, key, func() (others []*table.Info) {
 		for index := 1; index < len(probes); index++ {

@@ -154,7 +154,8 @@ func (r *directory) findFromRestart(name []byte, dst *Account) bool {
 	for d := r.seek(name); d.Len() > 0; {
 		isFirst := d.Len() == len(r.restarts.data)
 		sharedLength, suffix := readAccount(&d, r.hasSummaries, dst)
-		candidate = append(candidate[:sharedLength], suffix...)
+		// StoredPartition has not checked the rows.
+		candidate = append(candidate[:min(sharedLength, uint64(len(candidate)))], suffix...)
 		if order := bytes.Compare(candidate, name); order >= 0 {
 			dst.IsConfined = !isFirst && d.Len() > 0
 			return order == 0

@@ -276,6 +276,9 @@ func FuzzMetadata(f *testing.F) {
 		if root.Parse(&changed, format.End(append(format.Begin(nil), payload...), 0)) == nil {
 			whole.Slice(object, root.GetLocation(root.FindPartition(key)))
 		}
+		stored := StoredPartition{info, Location{Checksum: info.ID.computeChecksum(0, payload)}, payload}
+		stored.LacksKey(key.Hash())
+		stored.LacksAccount(key.Account)
 		if partition.Parse(info, Location{Checksum: info.ID.computeChecksum(0, payload)}, payload) != nil {
 			return
 		}
