@@ -83,7 +83,7 @@ func (k *checker) observeReplacement(key string) {
 	if _, isDamaged := k.bucket.originals[key]; isDamaged && strings.HasSuffix(key, "/manifest") {
 		id, _ := manifest.ParseObjectKey(key)
 		stored, err := k.decodeManifest(id, k.GetObject(key))
-		if err == nil && stored.ClusterID != k.current.ClusterID {
+		if err == nil && k.GetObject(key) != nil && stored.ClusterID != k.current.ClusterID {
 			k.failf("P4", "a node has built on %s, which belongs to cluster %q", key, stored.ClusterID)
 		}
 		if older := k.shards[id].manifestsByETag[k.bucket.objects[key].etag]; older != nil {
