@@ -55,3 +55,6 @@ and polls that had hung during the outage went on failing for 3 s after its end.
 `TestScenarioHungPollRepeatsNoStreamCheck` covers that.
 
 [Previews](seal-previews.md) took the restart of all nodes with requests of 500 ms to 15.0 to 15.7 s. That is the two waits, 0.7 s without a process, and about 11 requests in sequence.
+
+Two later seeds, both with requests of up to 500 ms, repeated work after the declarations. In 51033048 at 71305847, a shard without a manifest listed its tables twice. In 1000000058 at d1bfb3b7, a peer that held an entry stopped,
+and the recovery began again from nothing, with five streams that it had already sealed. A recovery now lists the tables once, and keeps its sealed streams when it only needs new answers. Neither has a test besides the seeds.

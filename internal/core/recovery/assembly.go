@@ -90,7 +90,7 @@ func (r *Recovery) assembleChain() bool {
 		case r.maybeFetch():
 		case r.hasLostSource() && !r.hasDroppedSource:
 			r.hasDroppedSource = true
-			r.restart()
+			r.restartWithSealedStreams()
 		case !r.expectsAnswer() && r.areStreamsRead() && r.isManifestCurrent():
 			r.handleMissingEntry()
 		}

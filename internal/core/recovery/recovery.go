@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/protocol"
+	"github.com/wuhollow/qshard/internal/core/quorum"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
 )
@@ -131,6 +132,23 @@ func (r *Recovery) beginAttemptWithEntries() {
 func (r *Recovery) restart() {
 	r.dropAssembly()
 	r.beginAttempt()
+	r.Advance()
+}
+
+// restartWithSealedStreams asks for new answers, but keeps what the sealed streams have shown, which cannot change.
+func (r *Recovery) restartWithSealedStreams() {
+	earlier := r.attempt
+	r.dropAssembly()
+	r.beginAttempt()
+	for _, stream := range earlier.deadStreams {
+		if stream.status >= quorum.Sealed && stream.previewedEndKey == "" {
+			r.deadStreams, r.needsManifest = append(r.deadStreams, stream), true
+			r.endKeys[stream.process] = earlier.endKeys[stream.process]
+			r.durable = record.MaxPosition(r.durable, stream.durable)
+			r.addAbsentBound(&stream)
+		}
+	}
+	r.floor = earlier.floor
 	r.Advance()
 }
 

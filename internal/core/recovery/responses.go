@@ -28,9 +28,11 @@ type answer struct {
 type deadStream struct {
 	process clustermap.Incarnation
 	// status is Dead until the stream has been sealed and end has been read.
-	status quorum.Status
-	end    record.Position
-	layout *logstream.Layout
+	status       quorum.Status
+	end, durable record.Position
+	// absentBoundKey is Contents.AbsentBoundKey of a sealed stream.
+	absentBoundKey string
+	layout         *logstream.Layout
 	// previewedEndKey, unless empty, names the slot that the seal must take for the other fields to hold.
 	previewedEndKey string
 }
@@ -248,10 +250,8 @@ func (r *Recovery) sealDeadStreams() {
 func (r *Recovery) addDeadStream(process clustermap.Incarnation, contents logstream.Contents) {
 	stream := r.findDeadStream(process)
 	if contents.IsSealed {
-		stream.layout = contents.Layout
-	}
-	if contents.IsSealed && contents.AbsentBoundKey != "" {
-		r.absentBounds.AddStream(r.getShard(), process, contents.AbsentBoundKey)
+		stream.layout, stream.absentBoundKey = contents.Layout, contents.AbsentBoundKey
+		r.addAbsentBound(stream)
 	}
 	switch {
 	case contents.IsClean:
@@ -260,6 +260,12 @@ func (r *Recovery) addDeadStream(process clustermap.Incarnation, contents logstr
 		stream.status = quorum.Sealed
 	}
 	if log := contents.Logs[r.header.Shard]; log != nil {
-		stream.end, r.durable = log.End, record.MaxPosition(r.durable, log.Durable)
+		stream.end, stream.durable, r.durable = log.End, log.Durable, record.MaxPosition(r.durable, log.Durable)
+	}
+}
+
+func (r *Recovery) addAbsentBound(stream *deadStream) {
+	if stream.absentBoundKey != "" {
+		r.absentBounds.AddStream(r.getShard(), stream.process, stream.absentBoundKey)
 	}
 }
