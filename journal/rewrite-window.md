@@ -9,9 +9,9 @@ a whole node at 1/200 of its size, with the bucket's latency and bandwidth but w
 
 | | `b8152a39` | Now |
 |---|---|---|
-| Merges of 4.1 GB of random values, three alternating runs | 29.2, 28.6, 28.7 MB/s | 320, 295, 285 MB/s, and 329 at a high priority |
+| Merges of 4.1 GB of random values, three alternating runs | 29.2, 28.6, 28.7 MB/s | 320, 295, 285 MB/s, and 329 and 327 at a high priority |
 | Their CPU time; GETs and PUTs | 5.5 to 6.1 ns a byte; 1,270 and 84 | 3.6 to 4.6; 809 and 72 |
-| Merges of 4 GB of text, one run | 18 MB/s, 24 ns a byte | 99 MB/s, 13 ns a byte |
+| Merges of 4 GB of text, one run | 18 MB/s, 24 ns a byte | 99 MB/s, 13 ns a byte; 119 MB/s at a high priority |
 | 50 s of 67,000 writes/s in four shards: the most runs of a shard, random and text | 48 and 36 | 20 and 25 |
 | Two simulated hours of that in 137 shards | 102 runs a shard; 10.6 million writes met a stall or full memory | 7 runs a shard; none |
 | Their merges and requests | 39 MB/s; 10 PUTs and 30 GETs a second | 300 MB/s; 33 and 86 |
