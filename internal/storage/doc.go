@@ -56,6 +56,9 @@
 // later than --erasure-delay. A stale owner that writes a table after its successor's listing and then dies
 // leaves an orphan until the next listing.
 //
+// A commit first stores a new manifest.TableList if it has replaced a listed table, or the large runs have
+// Config.MinListedTableCount that are not listed. The old list is garbage like a replaced table.
+//
 // Before each swap, the manifest is decoded again and compared with its predecessor. An invalid one
 // fails its job, and is not stored.
 //
