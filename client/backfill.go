@@ -22,7 +22,7 @@ const (
 	minNamesPerPage      = 32
 	nameQueryConcurrency = 64
 	// maxChunkOperationCount leaves room for the marker.
-	maxChunkOperationCount = record.MaxOperationCount - 1
+	maxChunkOperationCount = record.MaxV4OperationCount - 1
 )
 
 // BackfillOptions configures a Backfill.

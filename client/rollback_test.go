@@ -26,7 +26,7 @@ func rollBackWithFullBuffer(
 		switch {
 		case request.Type == wire.FrameQuery:
 			query, _ := record.ParseQuery(request.Body)
-			request.ReplyWithPage(newDifferencePage(&query, record.MaxOperationCount+1, query.Limit))
+			request.ReplyWithPage(newDifferencePage(&query, record.MaxV4OperationCount+1, query.Limit))
 		case request.Type != wire.FrameWrite:
 			replyWithSection(request, change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 2}})
 		case applied.Load() > 0 && time.Now().Before(fullUntil):
@@ -45,7 +45,7 @@ func TestRollbackOfFailFastClientWaitsForFullBuffer(t *testing.T) {
 	runScripted(t, options, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 		result, appliedCount, err := rollBackWithFullBuffer(t.Context(), cluster, c, 3*time.Second)
 		expectError(t, err)
-		if result.Deleted.Count != record.MaxOperationCount+1 || appliedCount != 2 {
+		if result.Deleted.Count != record.MaxV4OperationCount+1 || appliedCount != 2 {
 			t.Errorf("%d writes made %d deletions; expected 2 and 1001", appliedCount, result.Deleted.Count)
 		}
 	})
@@ -56,7 +56,7 @@ func TestRollbackReportsAppliedPartIfBufferStaysFull(t *testing.T) {
 	runScripted(t, options, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 		result, appliedCount, err := rollBackWithFullBuffer(t.Context(), cluster, c, time.Hour)
 		expectError(t, err, client.ErrOutcomeUnknown)
-		if result.Deleted.Count != record.MaxOperationCount || appliedCount != 1 ||
+		if result.Deleted.Count != record.MaxV4OperationCount || appliedCount != 1 ||
 			!strings.Contains(err.Error(), "buffer_full") {
 			t.Errorf("%d writes made %d deletions before %v; expected 1, 1000 and the cause",
 				appliedCount, result.Deleted.Count, err)

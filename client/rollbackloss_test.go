@@ -19,7 +19,7 @@ func serveRollbackWithRestart(losses []change.Item) func(*wiretest.Request) {
 		switch request.Type {
 		case wire.FrameQuery:
 			query, _ := record.ParseQuery(request.Body)
-			request.ReplyWithPage(newDifferencePage(&query, record.MaxOperationCount+1, query.Limit))
+			request.ReplyWithPage(newDifferencePage(&query, record.MaxV4OperationCount+1, query.Limit))
 		case wire.FrameWrite:
 			lossEpoch.Store(3)
 			acknowledge(request)

@@ -86,7 +86,7 @@ func BenchmarkWrite(b *testing.B) {
 					}
 					start := time.Now()
 					for index, position := range positions {
-						if owners[index].Evaluate(&writes[index], nil).Kind == evaluation.VerdictAccept {
+						if owners[index].Evaluate(&writes[index], nil, record.Revision{}).Kind == evaluation.VerdictAccept {
 							owners[index].AppendWrite(position, &writes[index])
 						}
 					}

@@ -58,7 +58,7 @@ func TestDetachedConditionSeesWritesDuringItsLookup(t *testing.T) {
 				if isCheckpointed {
 					f.checkpoint()
 				}
-				verdict := f.shard.Evaluate(&lookup.Write, lookup.GetResult())
+				verdict := f.shard.Evaluate(&lookup.Write, lookup.GetResult(), record.Revision{})
 				if verdict.Kind == evaluation.VerdictPending && isCheckpointed {
 					verdict = f.evaluate(&lookup.Write)
 				}
@@ -81,7 +81,7 @@ func TestDetachedLookupHidesNoInheritedRequest(t *testing.T) {
 	expectCode(t, failure, record.CodeOK)
 	f.shard.DetachLookup(&lookup)
 	lookup.Run(f.owner.engine.NewSource())
-	verdict := f.shard.Evaluate(&lookup.Write, lookup.GetResult())
+	verdict := f.shard.Evaluate(&lookup.Write, lookup.GetResult(), record.Revision{})
 	isSearched := verdict.Kind == evaluation.VerdictDuplicate || verdict.Kind == evaluation.VerdictPending
 	if lookup.GetResult() == nil || !isSearched {
 		t.Errorf("the retry has the lookup %+v and the verdict %+v, expected a duplicate", lookup.GetResult(), verdict)

@@ -112,7 +112,7 @@ func TestDifferenceReportsProgressThroughRestoredKeys(t *testing.T) {
 func TestPastReadCopiesNoReplacedRows(t *testing.T) {
 	f, query := newDifferenceFixture(t, 1, nil)
 	var operations []record.Operation
-	for index := range record.MaxOperationCount {
+	for index := range record.MaxV4OperationCount {
 		operations = append(operations, newPut(fmt.Sprintf("%05d", index), []byte("bad")))
 	}
 	for range 100 {

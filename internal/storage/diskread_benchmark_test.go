@@ -134,9 +134,9 @@ func (f *agedFixture) measureConditions(b *testing.B, name string, queries []rec
 	}
 	f.measure(b, name, len(writes), func(index int) bool {
 		shard := f.shards[queries[index].Shard]
-		verdict := shard.Evaluate(writes[index], nil)
+		verdict := shard.Evaluate(writes[index], nil, record.Revision{})
 		if verdict.Kind == evaluation.VerdictPending {
-			shard.Prefetch(writes[index], func(*evaluation.Lookup, *record.Error) {})
+			shard.Prefetch(writes[index], record.Revision{}, func(*evaluation.Lookup, *record.Error) {})
 		} else if (verdict.Kind == evaluation.VerdictAccept) != (keySuffix != "") || verdict.Failure != nil {
 			b.Fatalf("the verdict is %+v", verdict)
 		}

@@ -194,6 +194,9 @@ func newRequestID(timeMs int64, random *rand.Rand) (id record.RequestID) {
 func encodeWrite(tb testing.TB, header record.WriteHeader, operations ...record.Operation) *record.Write {
 	tb.Helper()
 	header.OperationCount = len(operations)
+	for index := range operations {
+		header.HasComputedOperations = header.HasComputedOperations || operations[index].NeedsResolution()
+	}
 	encoded := record.AppendWriteHeader(nil, &header)
 	for index := range operations {
 		encoded = record.AppendOperation(encoded, &operations[index])
@@ -261,14 +264,14 @@ func (f *fixture) read(query record.Query) (page record.Page, failure *record.Er
 
 // startEvaluation calls done with the first verdict that is not pending. One Prefetch must suffice.
 func startEvaluation(tb testing.TB, shard *storage.Shard, write *record.Write, done func(evaluation.Verdict)) {
-	if verdict := shard.Evaluate(write, nil); verdict.Kind != evaluation.VerdictPending {
+	if verdict := shard.Evaluate(write, nil, record.Revision{}); verdict.Kind != evaluation.VerdictPending {
 		done(verdict)
 		return
 	}
-	shard.Prefetch(write, func(lookup *evaluation.Lookup, failure *record.Error) {
+	shard.Prefetch(write, record.Revision{}, func(lookup *evaluation.Lookup, failure *record.Error) {
 		verdict := evaluation.Verdict{Kind: evaluation.VerdictRefused, Failure: failure}
 		if failure == nil {
-			verdict = shard.Evaluate(write, lookup)
+			verdict = shard.Evaluate(write, lookup, record.Revision{})
 		}
 		if verdict.Kind == evaluation.VerdictPending {
 			tb.Fatal("the verdict is still pending after Prefetch")

@@ -14,9 +14,9 @@ import (
 const deletedRecordCount = 20_000
 
 func (f *fixture) writeKeys(start, end int, isDelete bool) {
-	for ; start < end; start += record.MaxOperationCount {
+	for ; start < end; start += record.MaxV4OperationCount {
 		var operations []record.Operation
-		for key := start; key < min(start+record.MaxOperationCount, end); key++ {
+		for key := start; key < min(start+record.MaxV4OperationCount, end); key++ {
 			operations = append(operations, record.Operation{
 				Collection: []byte("posts"), Key: fmt.Appendf(nil, "%07d", key), Delete: isDelete,
 			})

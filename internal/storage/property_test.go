@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -223,7 +224,7 @@ func (r *modelRun) submitWrite(write *record.Write) {
 			verdict.Failure = nil
 		}
 		switch expected := r.expectVerdict(write); {
-		case verdict != expected:
+		case !reflect.DeepEqual(verdict, expected):
 			r.tb.Fatalf("the verdict is %+v, expected %+v", verdict, expected)
 		case verdict.Kind == evaluation.VerdictAccept:
 			r.appendEntry(record.EntryWrite, write.Encoded)

@@ -59,10 +59,10 @@ func TestRetryMatchesRequestRowWithCRCDigest(t *testing.T) {
 	f.log = append(f.log, record.NewWriteEntry(nil, position, write.ID.TimeMs()*1000, write.Encoded))
 	f.shard.ApplyWithCRCDigest(f.log[len(f.log)-1])
 	f.checkpoint()
-	outcome, _, err := reader.FindRequest(reader.NewSource(t.Context(), f.getAuditClient(), nil, nil),
+	stored, err := reader.FindRequest(reader.NewSource(t.Context(), f.getAuditClient(), nil, nil),
 		f.loadManifest(), dedupe.NewKey(write.ID, record.HashAccount(write.Account)))
-	if err != nil || outcome.Digest != write.Digest() {
-		t.Fatalf("FindRequest returned %v and the digest %x, expected %x", err, outcome.Digest, write.Digest())
+	if err != nil || stored.Outcome.Digest != write.Digest() {
+		t.Fatalf("FindRequest returned %v and the digest %x, expected %x", err, stored.Outcome.Digest, write.Digest())
 	}
 	f.takeOver()
 	if verdict := f.evaluate(write); verdict.Kind != evaluation.VerdictDuplicate || verdict.Position != position {

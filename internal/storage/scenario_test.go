@@ -50,7 +50,7 @@ func TestWritesNeedNoBucketAfterTakeover(t *testing.T) {
 	f.checkpoint()
 	f.bucket.isDown = true
 	f.takeOver()
-	verdict := f.shard.Evaluate(f.newWrite("alice", newPut("new", nil)), nil)
+	verdict := f.shard.Evaluate(f.newWrite("alice", newPut("new", nil)), nil, record.Revision{})
 	if verdict.Kind != evaluation.VerdictAccept {
 		t.Errorf("the verdict is %+v, expected acceptance", verdict)
 	}
@@ -113,7 +113,7 @@ func TestStaleOwnerIsFenced(t *testing.T) {
 	if f.getObject(manifest.GetObjectKey(0)).ETag != expected.ETag {
 		t.Error("the stale owner replaced the manifest")
 	}
-	expectCode(t, stale.Evaluate(f.newWrite("alice"), nil).Failure, record.CodeNotOwner)
+	expectCode(t, stale.Evaluate(f.newWrite("alice"), nil, record.Revision{}).Failure, record.CodeNotOwner)
 	if used := f.nodes[0].engine.GetStats(); used.MemtableBytes != used.RequestBytes {
 		t.Errorf("the fenced shard still holds memtables: %+v", used)
 	}
@@ -127,7 +127,7 @@ func TestCloseEndsPendingCallsLater(t *testing.T) {
 	startRead(t, f.shard, newGet("alice", "0000001"), func(_ record.Page, failure *record.Error) {
 		failures = append(failures, failure)
 	})
-	f.shard.Prefetch(f.newWrite("alice"), func(_ *evaluation.Lookup, failure *record.Error) {
+	f.shard.Prefetch(f.newWrite("alice"), record.Revision{}, func(_ *evaluation.Lookup, failure *record.Error) {
 		failures = append(failures, failure)
 	})
 	f.shard.Close()

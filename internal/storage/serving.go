@@ -11,7 +11,7 @@ import (
 )
 
 // Evaluate checks a write against the end of the log. See evaluation.Evaluator.
-func (s *Shard) Evaluate(write *record.Write, lookup *evaluation.Lookup) evaluation.Verdict {
+func (s *Shard) Evaluate(write *record.Write, lookup *evaluation.Lookup, next record.Revision) evaluation.Verdict {
 	if s.failure != nil {
 		return evaluation.Verdict{Kind: evaluation.VerdictRefused, Failure: s.failure}
 	}
@@ -19,7 +19,7 @@ func (s *Shard) Evaluate(write *record.Write, lookup *evaluation.Lookup) evaluat
 	if s.active != nil {
 		s.active.Prefetch()
 	}
-	verdict := s.evaluator.Evaluate(write, lookup)
+	verdict := s.evaluator.Evaluate(write, lookup, next)
 	if write.DeleteAccount && verdict.Kind == evaluation.VerdictAccept && s.mustRefuseDeletions() {
 		return evaluation.Verdict{Kind: evaluation.VerdictRefused, Failure: errTooManyDeletions}
 	}
@@ -27,8 +27,8 @@ func (s *Shard) Evaluate(write *record.Write, lookup *evaluation.Lookup) evaluat
 }
 
 // Prefetch reads what Evaluate needs for write. See evaluation.Evaluator.
-func (s *Shard) Prefetch(write *record.Write, done func(*evaluation.Lookup, *record.Error)) {
-	s.evaluator.Prefetch(write, done)
+func (s *Shard) Prefetch(write *record.Write, next record.Revision, done func(*evaluation.Lookup, *record.Error)) {
+	s.evaluator.Prefetch(write, next, done)
 }
 
 // Read answers a valid query about the current state. See reads.Shard.

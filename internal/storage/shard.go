@@ -170,7 +170,7 @@ func (s *Shard) Apply(entry record.Entry) {
 		request := dedupe.DescribeWrite(position, &write)
 		s.addWrite(entry, position, &request, &write)
 		s.noteInheritedWrite(entry.TimeUs())
-	case record.EntryRejection:
+	case record.EntryRejection, record.EntryCheck:
 		request := dedupe.DescribeRejection(entry)
 		s.addEntry(entry, position, &request, 0)
 	default:

@@ -26,7 +26,7 @@ func (b *memtableBuilder) addEntry(entry record.Entry) {
 		write := entry.Write()
 		request := dedupe.DescribeWrite(entry.Position(), &write)
 		b.active.Add(entry, &request, write.OperationCount)
-	case record.EntryRejection:
+	case record.EntryRejection, record.EntryCheck:
 		b.active.Add(entry, new(dedupe.DescribeRejection(entry)), 0)
 	default:
 		b.active.Add(entry, nil, 0)

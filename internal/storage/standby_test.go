@@ -34,7 +34,7 @@ func TestOpenedStandbyRecognizesEveryRetry(t *testing.T) {
 	writes := f.log
 	f.takeOverFromStandby(time.Second)
 	lastWrite := writes[len(writes)-1].Write()
-	if verdict := f.shard.Evaluate(&lastWrite, nil); verdict.Kind != evaluation.VerdictDuplicate {
+	if verdict := f.shard.Evaluate(&lastWrite, nil, record.Revision{}); verdict.Kind != evaluation.VerdictDuplicate {
 		t.Errorf("the verdict on the retry of the last write is %+v, expected a duplicate without a lookup", verdict)
 	}
 	for _, location := range []string{"memtables", "tables"} {

@@ -72,7 +72,7 @@ func (f *fakeCluster) Write(_ context.Context, write client.Write) (client.Revis
 		}
 	}
 	if len(keys) != len(write.Operations) || write.DeleteAccount != (len(keys) == 0) ||
-		len(keys) > record.MaxOperationCount || valueBytes > record.MaxWriteValueBytes {
+		len(keys) > record.MaxV4OperationCount || valueBytes > record.MaxWriteValueBytes {
 		f.t.Errorf("invalid write: %d operations on %d keys with %d bytes",
 			len(write.Operations), len(keys), valueBytes)
 	}

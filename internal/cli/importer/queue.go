@@ -23,7 +23,7 @@ const (
 	changeOverheadBytes = 320
 )
 
-var _ = [record.MaxOperationCount - maxBatchLineCount]struct{}{} // A batch fits in a write.
+var _ = [record.MaxV4OperationCount - maxBatchLineCount]struct{}{} // A batch fits in a write.
 
 // batch is consecutive changes of one account, applied as one write.
 type batch struct {

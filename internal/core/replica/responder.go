@@ -61,8 +61,9 @@ type waiter struct {
 	grant        admission.Grant
 
 	revision record.Position
-	page     []byte
-	failure  *record.Error
+	// page is the result of a read, or the results that follow the revision of a write.
+	page    []byte
+	failure *record.Error
 	// read, unless nil, has the view from which a worker will take the result.
 	read *lookup
 }
@@ -149,7 +150,7 @@ func (r *responder) complete(w *waiter) {
 	var buffer [record.PositionBytes]byte
 	body := w.page
 	if w.IsWrite {
-		body = record.AppendPosition(buffer[:0], w.revision)
+		body = append(record.AppendPosition(buffer[:0], w.revision), w.page...)
 	}
 	w.Client.Commit(wire.AppendReply(r.beginReply(&w.Call, record.CodeOK), w.ID, body))
 }

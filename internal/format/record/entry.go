@@ -25,6 +25,9 @@ const (
 	// EntryMinTime has a commit time and no body. It only keeps later writes from getting an earlier
 	// time, and needs cluster version 4.
 	EntryMinTime
+	// EntryCheck records that a write of only checks has succeeded, so that its retries do too. It changes no
+	// account, has the body of a rejection, and needs cluster version 5.
+	EntryCheck
 )
 
 // EntryHeaderBytes is the size of an entry without a body.
@@ -37,7 +40,7 @@ const (
 	EntryTimeBytes = 8
 )
 
-// Rejection is the body of an EntryRejection.
+// Rejection is the body of an EntryRejection or an EntryCheck.
 type Rejection struct {
 	ID             RequestID
 	AccountHash    uint64
@@ -107,7 +110,16 @@ func (e Entry) getBody() []byte {
 // Write returns the body of an EntryWrite.
 func (e Entry) Write() Write { return ViewWrite(e.getBody()) }
 
-// Rejection returns the body of an EntryRejection.
+// GetResults returns Origin.Results, or nil if the entry is no resolved write.
+func (e Entry) GetResults() []byte {
+	if e.Kind() != EntryWrite || e.getBody()[len(RequestID{})]&flagResolved == 0 {
+		return nil
+	}
+	write := e.Write()
+	return write.GetOrigin().Results
+}
+
+// Rejection returns the body of an EntryRejection or an EntryCheck.
 func (e Entry) Rejection() Rejection {
 	d := codec.NewDecoder(e.getBody())
 	var rejection Rejection

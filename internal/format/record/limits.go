@@ -13,11 +13,15 @@ const (
 	MaxCollectionBytes = 512
 	MaxKeyBytes        = 512
 	MaxValueBytes      = 1 << 20
-	MaxOperationCount  = 1000
+	MaxOperationCount  = 10_000
 	MaxWriteValueBytes = 4 << 20
-	DefaultPageLimit   = 100
-	MaxPageLimit       = 1000
-	MaxPageBytes       = 4 << 20
+	// MaxWriteBytes bounds the values, collections and keys of a write together, so that it fits a frame.
+	MaxWriteBytes = 5 << 20
+	// MaxV4OperationCount is the limit before cluster version 5. Writes that must work at any version keep to it.
+	MaxV4OperationCount = 1000
+	DefaultPageLimit    = 100
+	MaxPageLimit        = 1000
+	MaxPageBytes        = 4 << 20
 
 	// RequestIDLifetime is how long after its timestamp a request ID is accepted.
 	RequestIDLifetime = 60 * time.Second

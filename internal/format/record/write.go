@@ -21,11 +21,12 @@ func (id RequestID) TimeMs() int64 { return int64(binary.BigEndian.Uint64(id[:])
 // IsValid reports whether id has the version and variant of a UUIDv7.
 func (id RequestID) IsValid() bool { return id[6]>>4 == 7 && id[8]>>6 == 2 }
 
-// Operation is one put or delete of a write.
+// Operation is one step of a write. In the log it is always a put or a delete.
 type Operation struct {
 	Collection, Key, Value []byte
+	Kind                   OperationKind
 	Delete                 bool
-	IfAbsent               bool
+	IfAbsent, IfExists     bool
 	HasIfRevision          bool
 	IfRevision             Position
 	// IfTimeline, unless 0, is the timeline that the epoch of IfRevision must have. It needs cluster version 5.
@@ -38,7 +39,12 @@ type WriteHeader struct {
 	Account []byte
 	// DeleteAccount removes every record of the account. Such a write has no operations, except that from cluster
 	// version 5 on it may have a backfill's marker.
-	DeleteAccount        bool
+	DeleteAccount bool
+	// IfAccountExists and HasComputedOperations need cluster version 5. The second is set exactly if an operation
+	// satisfies Operation.NeedsResolution, so that a plain write is recognized by its header.
+	IfAccountExists, HasComputedOperations bool
+	// IsResolved marks the result of EncodeResolved, which has an Origin. AppendWriteHeader ignores it.
+	IsResolved           bool
 	HasIfAccountRevision bool
 	IfAccountRevision    Position
 	// IfAccountTimeline is as Operation.IfTimeline.
@@ -51,7 +57,7 @@ type WriteHeader struct {
 }
 
 // Write is a view of an encoded write. The client encodes a write once, and the same bytes
-// travel to the owner, the followers and the log segment.
+// travel to the owner, the followers and the log segment, unless it satisfies NeedsResolution.
 type Write struct {
 	WriteHeader
 	// Encoded is the whole write. Account and all operations alias it.
@@ -65,6 +71,11 @@ const (
 	flagIfAbsent
 	flagIfUnchanged
 	flagIfTimeline
+	flagComputed
+	flagResolved
+	// These share the bit of a flag that only a write, or only an operation, can have.
+	flagIfAccountExists = flagIfAbsent
+	flagIfExists        = flagIfUnchanged
 )
 
 func encodeFlag(isSet bool, flag byte) byte {
@@ -105,7 +116,8 @@ func AppendWriteHeader(dst []byte, header *WriteHeader) []byte {
 	dst = append(dst, encodeFlag(header.DeleteAccount, flagDelete)|
 		encodeFlag(header.HasIfAccountRevision, flagIfRevision)|
 		encodeFlag(!header.IfUnchangedAfter.IsZero(), flagIfUnchanged)|
-		encodeFlag(header.IfAccountTimeline != 0, flagIfTimeline))
+		encodeFlag(header.IfAccountTimeline != 0, flagIfTimeline)|
+		encodeFlag(header.IfAccountExists, flagIfAccountExists)|encodeFlag(header.HasComputedOperations, flagComputed))
 	dst = codec.AppendBytes(dst, header.Account)
 	if header.HasIfAccountRevision {
 		dst = appendCondition(dst, header.IfAccountRevision, header.IfAccountTimeline)
@@ -119,7 +131,11 @@ func AppendWriteHeader(dst []byte, header *WriteHeader) []byte {
 // AppendOperation appends one operation of a write.
 func AppendOperation(dst []byte, operation *Operation) []byte {
 	dst = append(dst, encodeFlag(operation.Delete, flagDelete)|encodeFlag(operation.HasIfRevision, flagIfRevision)|
-		encodeFlag(operation.IfAbsent, flagIfAbsent)|encodeFlag(operation.IfTimeline != 0, flagIfTimeline))
+		encodeFlag(operation.IfAbsent, flagIfAbsent)|encodeFlag(operation.IfTimeline != 0, flagIfTimeline)|
+		encodeFlag(operation.IfExists, flagIfExists)|encodeFlag(operation.Kind != OperationPlain, flagComputed))
+	if operation.Kind != OperationPlain {
+		dst = append(dst, byte(operation.Kind))
+	}
 	dst = codec.AppendBytes(codec.AppendBytes(dst, operation.Collection), operation.Key)
 	if operation.HasIfRevision {
 		dst = appendCondition(dst, operation.IfRevision, operation.IfTimeline)
@@ -131,9 +147,15 @@ func AppendOperation(dst []byte, operation *Operation) []byte {
 }
 
 func readOperation(d *codec.Decoder) Operation {
-	flags := readFlags(d, flagDelete|flagIfRevision|flagIfAbsent|flagIfTimeline)
+	flags := readFlags(d, flagDelete|flagIfRevision|flagIfAbsent|flagIfTimeline|flagIfExists|flagComputed)
+	kind := OperationPlain
+	if flags&flagComputed != 0 {
+		if kind = OperationKind(d.ReadUint8()); kind == OperationPlain {
+			d.Fail()
+		}
+	}
 	operation := Operation{
-		Collection: d.ReadBytes(), Key: d.ReadBytes(),
+		Collection: d.ReadBytes(), Key: d.ReadBytes(), Kind: kind, IfExists: flags&flagIfExists != 0,
 		Delete: flags&flagDelete != 0, HasIfRevision: flags&flagIfRevision != 0, IfAbsent: flags&flagIfAbsent != 0,
 	}
 	if operation.HasIfRevision {
@@ -150,9 +172,14 @@ func ViewWrite(encoded []byte) Write {
 	d := codec.NewDecoder(encoded)
 	write := Write{Encoded: encoded}
 	copy(write.ID[:], d.ReadFixed(len(write.ID)))
-	flags := readFlags(&d, flagDelete|flagIfRevision|flagIfUnchanged|flagIfTimeline)
+	flags := readFlags(&d,
+		flagDelete|flagIfRevision|flagIfUnchanged|flagIfTimeline|flagIfAccountExists|flagComputed|flagResolved)
+	write.IfAccountExists, write.HasComputedOperations = flags&flagIfAccountExists != 0, flags&flagComputed != 0
 	write.DeleteAccount, write.HasIfAccountRevision = flags&flagDelete != 0, flags&flagIfRevision != 0
 	write.Account = d.ReadBytes()
+	if write.IsResolved = flags&flagResolved != 0; write.IsResolved {
+		readOrigin(&d)
+	}
 	if write.HasIfAccountRevision {
 		write.IfAccountRevision, write.IfAccountTimeline = readCondition(&d, flags)
 	}
@@ -196,7 +223,7 @@ func (w *Write) FindForeignCondition(timelines Timelines) (operationIndex int, i
 	return 0, false
 }
 
-// EncodeAsChange returns the write without IfUnchangedAfter and timelines, which earlier clients cannot decode.
+// EncodeAsChange returns the write without IfUnchangedAfter, timelines and Origin, which earlier clients cannot decode.
 // It also omits a backfill's marker. Only its name shows that, since tables keep neither conditions nor order.
 func (w *Write) EncodeAsChange() []byte {
 	// Every timeline is foreign to an empty ancestry.
@@ -207,7 +234,7 @@ func (w *Write) EncodeAsChange() []byte {
 		minCount = 0
 	}
 	mayHaveMarker := w.OperationCount > minCount && bytes.Contains(w.operations, []byte(BackfillMarkerCollection))
-	if !hasTimeline && !mayHaveMarker && w.IfUnchangedAfter.IsZero() {
+	if !hasTimeline && !mayHaveMarker && !w.IsResolved && w.IfUnchangedAfter.IsZero() {
 		return w.Encoded
 	}
 	header, operations := w.WriteHeader, make([]byte, 0, len(w.operations))
@@ -238,7 +265,7 @@ func (w *Write) MatchesDigest(digest uint32) bool {
 func ParseWrite(encoded []byte) (Write, error) {
 	write := ViewWrite(encoded)
 	switch {
-	case write.OperationCount < 0:
+	case write.OperationCount < 0 || write.IsResolved:
 		return write, Errorf(CodeInvalidArgument, "the write header is malformed")
 	case !write.ID.IsValid():
 		return write, Errorf(CodeInvalidArgument, "the request ID is not a UUIDv7")
@@ -258,44 +285,66 @@ func ParseWrite(encoded []byte) (Write, error) {
 
 func (w *Write) validateOperations() error {
 	d := codec.NewDecoder(w.operations)
-	valueBytes := 0
+	valueBytes, nameBytes, hasComputedOperations := 0, 0, false
 	for index := range w.OperationCount {
 		operation := readOperation(&d)
 		if d.Failed() {
 			break
 		}
-		if err := cmp.Or(ValidateCollection(operation.Collection), ValidateKey(operation.Key)); err != nil {
+		if err := operation.validate(index); err != nil {
 			return err
 		}
-		if len(operation.Value) > MaxValueBytes {
-			return Errorf(CodeTooLarge, "the value of operation %d has %d bytes, the limit is %d",
-				index, len(operation.Value), MaxValueBytes)
-		}
-		if operation.IfAbsent && operation.HasIfRevision {
-			return Errorf(CodeInvalidArgument, "operation %d has both if_absent and if_revision", index)
-		}
-		if !operation.Delete && operation.hasMarkerName() {
-			return Errorf(CodeInvalidArgument, "key %q of collection %q is reserved for backfills",
-				operation.Key, operation.Collection)
-		}
 		valueBytes += len(operation.Value)
+		nameBytes += len(operation.Collection) + len(operation.Key)
+		if operation.Kind == OperationAppend {
+			nameBytes += appendedSuffixBytes
+		}
+		hasComputedOperations = hasComputedOperations || operation.NeedsResolution()
 	}
-	if d.Finish() != nil {
+	switch {
+	case d.Finish() != nil || hasComputedOperations != w.HasComputedOperations:
 		return Errorf(CodeInvalidArgument, "the operations are malformed")
-	}
-	if valueBytes > MaxWriteValueBytes {
+	case valueBytes > MaxWriteValueBytes:
 		return Errorf(CodeTooLarge, "the write has %d bytes of values, the limit is %d", valueBytes, MaxWriteValueBytes)
-	}
-	if w.OperationCount > 1 {
+	case valueBytes+nameBytes > MaxWriteBytes:
+		return Errorf(CodeTooLarge, "the write has %d bytes of collections, keys and values, the limit is %d",
+			valueBytes+nameBytes, MaxWriteBytes)
+	case w.OperationCount > 1:
 		return w.validateDistinctKeys()
 	}
 	return nil
 }
 
+func (o *Operation) validate(index int) error {
+	err := ValidateCollection(o.Collection)
+	if o.Kind == OperationAppend {
+		err = cmp.Or(err, validateKeyPrefix(o.Key))
+	} else {
+		err = cmp.Or(err, ValidateKey(o.Key))
+	}
+	switch {
+	case err != nil:
+		return err
+	case len(o.Value) > MaxValueBytes:
+		return Errorf(CodeTooLarge, "the value of operation %d has %d bytes, the limit is %d",
+			index, len(o.Value), MaxValueBytes)
+	case o.IfAbsent && o.HasIfRevision:
+		return Errorf(CodeInvalidArgument, "operation %d has both if_absent and if_revision", index)
+	case !o.Delete && o.hasMarkerName():
+		return Errorf(CodeInvalidArgument, "key %q of collection %q is reserved for backfills", o.Key, o.Collection)
+	case o.NeedsResolution():
+		return o.validateComputed(index)
+	}
+	return nil
+}
+
+// validateDistinctKeys refuses two puts or deletes of one key, of which the first would have no effect.
 func (w *Write) validateDistinctKeys() error {
 	names := make([][2][]byte, 0, w.OperationCount)
 	for _, operation := range w.Operations() {
-		names = append(names, [2][]byte{operation.Collection, operation.Key})
+		if operation.Kind == OperationPlain {
+			names = append(names, [2][]byte{operation.Collection, operation.Key})
+		}
 	}
 	compareNames := func(a, b [2][]byte) int { return cmp.Or(bytes.Compare(a[0], b[0]), bytes.Compare(a[1], b[1])) }
 	slices.SortFunc(names, compareNames)

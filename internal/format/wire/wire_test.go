@@ -63,8 +63,9 @@ func TestPayloadLimit(t *testing.T) {
 		}
 	}
 	const operationOverheadBytes = 32
-	namesBytes := record.MaxOperationCount * (record.MaxCollectionBytes + record.MaxKeyBytes + operationOverheadBytes)
-	largest := record.MaxAccountBytes + namesBytes + record.MaxWriteValueBytes + record.MaxValueBytes
+	namesBytes := record.MaxPageLimit * (record.MaxCollectionBytes + record.MaxKeyBytes + operationOverheadBytes)
+	largest := record.MaxAccountBytes + max(namesBytes+record.MaxPageBytes+record.MaxValueBytes,
+		record.MaxWriteBytes+record.MaxOperationCount*operationOverheadBytes)
 	if largest > wire.MaxPayloadBytes {
 		t.Errorf("a write or page can have %d bytes, which is over MaxPayloadBytes", largest)
 	}

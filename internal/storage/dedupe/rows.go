@@ -6,14 +6,19 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
 // Rows is a set of requests on their way into a table.
-type Rows struct{ requests []Request }
+type Rows struct {
+	requests []Request
+	entries  []record.Entry
+}
 
-// NewRows sorts a copy of the requests that have a timestamp of at least horizonMs.
-func NewRows(requests []Request, horizonMs int64) *Rows {
+// NewRows sorts a copy of the requests that have a timestamp of at least horizonMs. entries are consecutive, and
+// have the requests' results.
+func NewRows(requests []Request, entries []record.Entry, horizonMs int64) *Rows {
 	requests = slices.DeleteFunc(slices.Clone(requests), func(request Request) bool {
 		return request.Key.TimeMs() < horizonMs
 	})
@@ -23,7 +28,7 @@ func NewRows(requests []Request, horizonMs int64) *Rows {
 		}
 		return cmp.Compare(a.Key.low, b.Key.low)
 	})
-	return &Rows{slices.CompactFunc(requests, func(a, b Request) bool { return a.Key == b.Key })}
+	return &Rows{slices.CompactFunc(requests, func(a, b Request) bool { return a.Key == b.Key }), entries}
 }
 
 // search returns the index of the first request at or after key.
@@ -37,11 +42,12 @@ func (r *Rows) search(key *row.Key) int {
 // Iterate returns the request rows within bounds.
 func (r *Rows) Iterate(bounds *row.Range) row.Iterator {
 	start := r.search(&bounds.Start)
-	return &rowIterator{requests: r.requests[start:max(start, r.search(&bounds.End))]}
+	return &rowIterator{requests: r.requests[start:max(start, r.search(&bounds.End))], entries: r.entries}
 }
 
 type rowIterator struct {
 	requests []Request
+	entries  []record.Entry
 	current  row.Row
 }
 
@@ -52,7 +58,8 @@ func (i *rowIterator) Next() (*row.Row, error) {
 	next := &i.requests[0]
 	i.requests = i.requests[1:]
 	i.current.Name = next.Key.appendTo(i.current.Name[:0])
-	i.current.Value = next.Outcome.appendValue(i.current.Value[:0])
+	results, _ := next.Outcome.FindResults(i.entries)
+	i.current.Value = append(next.Outcome.appendValue(i.current.Value[:0]), results...)
 	i.current.Revision = next.Outcome.Position()
 	return &i.current, nil
 }

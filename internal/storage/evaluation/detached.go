@@ -19,11 +19,12 @@ type DetachedLookup struct {
 	isFailed bool
 }
 
-// NeedsTables reports whether write has conditions that Evaluate would look up in tables on the loop.
+// NeedsTables reports whether write has conditions that Evaluate would look up in tables on the loop. It is false
+// for computed operations: a busy counter is in the memtables, and an appended key is not known in advance.
 func (e *Evaluator) NeedsTables(write *record.Write) bool {
 	tables := e.store.GetState().Manifest
 	return write.OperationCount <= maxInlineConditionCount && tables != nil && len(tables.Runs) > 0 &&
-		HasCondition(write)
+		!write.HasComputedOperations && HasCondition(write)
 }
 
 // DetachLookup prepares l for Run. l.Write must satisfy NeedsTables.
@@ -31,7 +32,7 @@ func (e *Evaluator) DetachLookup(l *DetachedLookup) {
 	state := e.store.GetState()
 	l.tables = state.Manifest
 	l.lookup = Lookup{
-		evaluator: e, coveredIndex: state.CoveredIndex, revisions: l.lookup.revisions[:0], lacksRequest: true,
+		evaluator: e, coveredIndex: state.CoveredIndex, records: l.lookup.records[:0], lacksRequest: true,
 	}
 }
 
@@ -40,16 +41,16 @@ func (l *DetachedLookup) Run(source *reader.Source) {
 	var err error
 	view, account := reader.View{Manifest: l.tables}, l.Write.Account
 	source.Begin()
-	if l.Write.HasIfAccountRevision {
+	if hasAccountCondition(&l.Write) {
 		l.lookup.accountRevision, err = view.FindRevision(source, account)
 	}
 	for _, operation := range l.Write.Operations() {
-		var revision record.Position
-		if err == nil && isConditional(&operation) {
+		var state recordState
+		if err == nil && operation.HasCondition() {
 			key := row.Key{Account: account, Collection: operation.Collection, Name: operation.Key}
-			revision, err = view.FindRecordRevision(source, &key)
+			state, err = readRecordState(source, &view, &key, operation.Kind)
 		}
-		l.lookup.revisions = append(l.lookup.revisions, revision)
+		l.lookup.records = append(l.lookup.records, state)
 	}
 	l.tables, l.isFailed = nil, err != nil
 }

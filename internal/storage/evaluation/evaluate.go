@@ -2,12 +2,9 @@ package evaluation
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
-	"github.com/wuhollow/qshard/internal/storage/manifest"
-	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
@@ -16,8 +13,10 @@ import (
 type VerdictKind uint8
 
 const (
-	// VerdictAccept says to append the write.
+	// VerdictAccept says to append the write, or Resolved if that is not nil.
 	VerdictAccept VerdictKind = iota
+	// VerdictChecked says to append an EntryCheck, because the write has only checks and they hold.
+	VerdictChecked
 	// VerdictConditionFailed says to append an EntryRejection for OperationIndex.
 	VerdictConditionFailed
 	// VerdictDuplicate says that the log has the request already, at Position.
@@ -38,10 +37,10 @@ type Verdict struct {
 	// OperationIndex is the failed condition of a rejection, or record.NoOperation for the account's.
 	OperationIndex int
 	Failure        *record.Error
+	Resolved       *record.Write
+	// Results follows the revision in the reply to an accepted or duplicate write.
+	Results []byte
 }
-
-// maxInlineConditionCount bounds the conditions of a write that are looked up in tables on the loop.
-const maxInlineConditionCount = 32
 
 var (
 	errRequestExpired = record.Errorf(record.CodeRequestExpired,
@@ -51,8 +50,9 @@ var (
 )
 
 // Evaluate checks a write against the end of an open shard's log: first for a duplicate, then its conditions.
-// lookup is nil, or the result of a Prefetch or a DetachedLookup of the same write.
-func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup) Verdict {
+// lookup is nil, or the result of a Prefetch or a DetachedLookup of the same write. next is the revision of the log's
+// next entry, and is used only if the write satisfies NeedsResolution.
+func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup, next record.Revision) Verdict {
 	if lookup != nil && lookup.evaluator != e {
 		lookup = nil
 	}
@@ -67,18 +67,28 @@ func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup) Verdict {
 	switch {
 	case err != nil:
 		return e.describeError(err)
-	case request.isFound && !write.MatchesDigest(request.outcome.Digest):
+	case request.IsFound && !write.MatchesDigest(request.Outcome.Digest):
 		return Verdict{Kind: VerdictRefused, Failure: errRequestReused}
-	case request.isFound:
-		operationIndex, isRejection := request.outcome.GetRejection()
-		return Verdict{
-			Kind: VerdictDuplicate, Position: request.outcome.Position(), IsRejection: isRejection,
-			OperationIndex: operationIndex,
-		}
+	case request.IsFound:
+		return e.describeDuplicate(write, key, request, requestLookup)
 	case !HasCondition(write):
 		return Verdict{Kind: VerdictAccept}
 	}
-	return e.checkConditions(write, lookup)
+	return e.checkConditions(write, lookup, next)
+}
+
+func (e *Evaluator) describeDuplicate(
+	write *record.Write, key dedupe.Key, request reader.StoredRequest, lookup *Lookup,
+) Verdict {
+	verdict := Verdict{Kind: VerdictDuplicate, Position: request.Outcome.Position(), Results: request.Results}
+	verdict.OperationIndex, verdict.IsRejection = request.Outcome.GetRejection()
+	if !verdict.IsRejection && len(verdict.Results) == 0 && write.HasResults() {
+		var err error
+		if verdict.Results, err = e.findResults(key, request.Outcome, lookup); err != nil {
+			return e.describeError(err)
+		}
+	}
+	return verdict
 }
 
 func (e *Evaluator) describeError(err error) Verdict {
@@ -88,78 +98,51 @@ func (e *Evaluator) describeError(err error) Verdict {
 	return Verdict{Kind: VerdictRefused, Failure: e.store.DescribeFailure(err)}
 }
 
-func isConditional(operation *record.Operation) bool {
-	return operation.IfAbsent || operation.HasIfRevision
+func readsRecord(operation *record.Operation) bool {
+	return operation.HasCondition() || operation.Kind != record.OperationPlain
+}
+
+func hasAccountCondition(write *record.Write) bool {
+	return write.HasIfAccountRevision || write.IfAccountExists
 }
 
 // HasCondition reports whether evaluating write reads its account.
 func HasCondition(write *record.Write) bool {
 	for _, operation := range write.Operations() {
-		if isConditional(&operation) {
+		if readsRecord(&operation) {
 			return true
 		}
 	}
-	return write.HasIfAccountRevision || !write.IfUnchangedAfter.IsZero()
+	return hasAccountCondition(write) || !write.IfUnchangedAfter.IsZero()
 }
 
-// matchesRevision reports whether an account or record exists with the expected revision.
-func matchesRevision(actual, expected record.Position) bool {
-	return !actual.IsZero() && actual == expected
-}
-
-func (e *Evaluator) checkConditions(write *record.Write, lookup *Lookup) Verdict {
-	source, view := e.reads.BeginSource(), e.reads.AcquireView(write.Account)
-	defer e.reads.ReleaseView(&view)
-	if !write.IfUnchangedAfter.IsZero() && !e.isUnchanged(write, view.Memtables) {
+func (e *Evaluator) checkConditions(write *record.Write, lookup *Lookup, next record.Revision) Verdict {
+	account := accountState{source: e.reads.BeginSource(), view: e.reads.AcquireView(write.Account)}
+	defer e.reads.ReleaseView(&account.view)
+	if !write.IfUnchangedAfter.IsZero() && !e.isUnchanged(write, account.view.Memtables) {
 		return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
 	}
-	hasLookup := lookup != nil && lookup.coveredIndex == e.store.GetState().CoveredIndex
-	if hasLookup {
-		// What the memtables do not decide has not changed since the lookup.
-		for _, retired := range slices.Backward(lookup.retired) {
-			view.AddMemtable(retired, memtable.NewAccountKey(write.Account))
-		}
-		view.Manifest = nil
+	if lookup != nil && lookup.coveredIndex == e.store.GetState().CoveredIndex {
+		account.useLookup(lookup, write.Account)
 	}
-	if write.HasIfAccountRevision {
-		revision, err := view.FindRevision(source, write.Account)
-		if err != nil && !hasLookup {
-			return e.describeError(err)
-		} else if err != nil {
-			revision = lookup.accountRevision
-		}
-		if !matchesRevision(revision, write.IfAccountRevision) {
-			return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
-		}
+	if isSatisfied, err := account.satisfiesAccountConditions(write); err != nil {
+		return e.describeError(err)
+	} else if !isSatisfied {
+		return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
 	}
-	conditionCount := 0
+	if write.NeedsResolution() {
+		return e.resolveOperations(write, &account, next)
+	}
 	for index, operation := range write.Operations() {
-		if !isConditional(&operation) {
+		if !operation.HasCondition() {
 			continue
 		}
-		conditionCount++
-		if conditionCount > maxInlineConditionCount {
-			view.Manifest = withoutTables(view.Manifest)
-		}
 		key := row.Key{Account: write.Account, Collection: operation.Collection, Name: operation.Key}
-		revision, err := view.FindRecordRevision(source, &key)
-		if err != nil && !hasLookup {
+		if state, err := account.findRecord(index, &key, operation.Kind); err != nil {
 			return e.describeError(err)
-		} else if err != nil {
-			revision = lookup.revisions[index]
-		}
-		if operation.IfAbsent && !revision.IsZero() ||
-			operation.HasIfRevision && !matchesRevision(revision, operation.IfRevision) {
+		} else if !state.satisfies(&operation) {
 			return Verdict{Kind: VerdictConditionFailed, OperationIndex: index}
 		}
 	}
 	return Verdict{Kind: VerdictAccept}
-}
-
-// withoutTables returns m if reading it costs nothing, and otherwise nil.
-func withoutTables(m *manifest.Manifest) *manifest.Manifest {
-	if m != nil && len(m.Runs) == 0 {
-		return m
-	}
-	return nil
 }

@@ -25,15 +25,22 @@ type Lookup struct {
 
 	evaluator *Evaluator
 	write     *record.Write
+	// next is the earliest revision that the write can get.
+	next record.Revision
 
 	// request is valid until the index evicts more than the evictedCount at the lookup's end.
-	request requestResult
+	request reader.StoredRequest
 	// lacksRequest says that the lookup has not searched for the request.
-	lacksRequest    bool
-	evictedCount    int64
-	accountRevision record.Position
-	// revisions has the record revision, or zero, of each conditional operation.
-	revisions []record.Position
+	lacksRequest bool
+	// isIndexedRequest says that the index had the request, so that the lookup has searched for its results.
+	isIndexedRequest bool
+	evictedCount     int64
+	accountRevision  record.Position
+	// records has the state of the record that each operation reads.
+	records []recordState
+	// The key of an append rises while the lookup runs. So nextKeys has the lowest name that exists from its key at
+	// next on, or nil, and records has the state of that.
+	nextKeys [][]byte
 
 	// retired has, in log order, the account's memtables from the lookup's instant to coveredIndex.
 	retired      []*memtable.Memtable
@@ -41,9 +48,9 @@ type Lookup struct {
 }
 
 // Prefetch reads what Evaluate needs for write, and calls done later, on the loop. write must stay
-// valid until then.
-func (e *Evaluator) Prefetch(write *record.Write, done func(*Lookup, *record.Error)) {
-	lookup := &Lookup{evaluator: e, write: write}
+// valid until then. next is as for Evaluate.
+func (e *Evaluator) Prefetch(write *record.Write, next record.Revision, done func(*Lookup, *record.Error)) {
+	lookup := &Lookup{evaluator: e, write: write, next: next}
 	e.lookups = append(e.lookups, lookup)
 	t := &reads.Task{Prepare: lookup.prepare}
 	t.Done = func(failure *record.Error) {
@@ -63,51 +70,62 @@ func (l *Lookup) prepare() (reads.TableRead, *record.Error) {
 	e, write := l.evaluator, l.write
 	l.retired, l.coveredIndex = nil, e.store.GetState().CoveredIndex
 	view, key := e.reads.GetDetachedView(write.Account), dedupe.NewKey(write.ID, record.HashAccount(write.Account))
-	needsRequest, recentRequests := e.mayPrecedeBase(key) || e.mayBeEvicted(key), e.listMemtableRequests()
+	_, l.isIndexedRequest = e.requests.Find(e.scope, key)
+	needsRequest := l.isIndexedRequest || e.mayPrecedeBase(key) || e.mayBeEvicted(key)
+	recentRequests := e.listMemtableRequests()
 	return func(source *reader.Source) (err error) {
 		if needsRequest {
-			l.request = recentRequests.findRequest(key)
+			l.request = searchMemtables(recentRequests, key)
 		}
-		if needsRequest && !l.request.isFound {
+		if needsRequest && !l.request.IsFound {
 			l.request, err = findStoredRequest(source, view.Manifest, key)
 		}
-		if err == nil && write.HasIfAccountRevision {
+		if err == nil && hasAccountCondition(write) {
 			l.accountRevision, err = view.FindRevision(source, write.Account)
 		}
 		if err == nil {
-			err = l.findRevisions(source, &view)
+			err = l.findRecords(source, &view)
 		}
 		return err
 	}, nil
 }
 
-func (l *Lookup) findRevisions(source *reader.Source, view *reader.View) error {
+func (l *Lookup) findRecords(source *reader.Source, view *reader.View) error {
 	type condition struct {
 		operationIndex int
+		kind           record.OperationKind
 		key            row.Key
 	}
 	var conditions []condition
 	for index, operation := range l.write.Operations() {
-		if isConditional(&operation) {
-			conditions = append(conditions, condition{
-				index, row.Key{Account: l.write.Account, Collection: operation.Collection, Name: operation.Key},
-			})
+		key := row.Key{Account: l.write.Account, Collection: operation.Collection, Name: operation.Key}
+		if operation.Kind == record.OperationAppend {
+			key.Name = record.FormatAppendedKey(key.Name, l.next, index)
+		}
+		if readsRecord(&operation) {
+			conditions = append(conditions, condition{index, operation.Kind, key})
 		}
 	}
 	if len(conditions) == 0 {
 		return nil
 	}
-	l.revisions = make([]record.Position, l.write.OperationCount)
+	l.records = make([]recordState, l.write.OperationCount)
+	if l.write.HasComputedOperations {
+		l.nextKeys = make([][]byte, l.write.OperationCount)
+	}
 	// Adjacent keys go to one task, since they tend to share blocks.
 	slices.SortFunc(conditions, func(a, b condition) int { return a.key.Compare(&b.key) })
 	groups := slices.Collect(slices.Chunk(conditions, (len(conditions)+maxLookupParallelism-1)/maxLookupParallelism))
-	return source.RunParallel(len(groups), func(source *reader.Source, groupIndex int) error {
+	return source.RunParallel(len(groups), func(source *reader.Source, groupIndex int) (err error) {
 		for _, next := range groups[groupIndex] {
-			revision, err := view.FindRecordRevision(source, &next.key)
+			if index := next.operationIndex; next.kind == record.OperationAppend {
+				l.nextKeys[index], l.records[index].revision, err = view.FindFirstKey(source, &next.key)
+			} else {
+				l.records[index], err = readRecordState(source, view, &next.key, next.kind)
+			}
 			if err != nil {
 				return err
 			}
-			l.revisions[next.operationIndex] = revision
 		}
 		return nil
 	})

@@ -1,8 +1,10 @@
 package evaluation
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -13,42 +15,65 @@ func (e *Evaluator) mayBeEvicted(key dedupe.Key) bool {
 	return key.TimeMs() <= e.maxRequestTimeMs && key.TimeMs() < max(e.requests.EvictedBeforeMs(), e.omittedBeforeMs)
 }
 
-// memtableRequests is the requests of a shard's memtables at one instant.
-type memtableRequests [][]dedupe.Request
+// memtableRequests is the requests of one memtable at one instant, with their entries.
+type memtableRequests struct {
+	requests []dedupe.Request
+	entries  []record.Entry
+}
 
-func (e *Evaluator) listMemtableRequests() (requests memtableRequests) {
+func (e *Evaluator) listMemtableRequests() (requests []memtableRequests) {
 	state := e.store.GetState()
 	for _, frozen := range state.Frozen {
-		requests = append(requests, frozen.Requests())
+		requests = append(requests, memtableRequests{frozen.Requests(), frozen.Entries()})
 	}
 	if state.Active != nil {
-		requests = append(requests, state.Active.Requests())
+		requests = append(requests, memtableRequests{state.Active.Requests(), state.Active.Entries()})
 	}
 	return requests
 }
 
-// findRequest passes over all requests, so it belongs in a task.
-func (m memtableRequests) findRequest(key dedupe.Key) requestResult {
-	for _, requests := range m {
-		index := slices.IndexFunc(requests, func(request dedupe.Request) bool { return request.Key == key })
+// searchMemtables passes over all requests, so it belongs in a task.
+func searchMemtables(memtables []memtableRequests, key dedupe.Key) reader.StoredRequest {
+	for _, m := range memtables {
+		index := slices.IndexFunc(m.requests, func(request dedupe.Request) bool { return request.Key == key })
 		if index >= 0 {
-			return requestResult{requests[index].Outcome, true}
+			outcome := m.requests[index].Outcome
+			results, _ := outcome.FindResults(m.entries)
+			return reader.StoredRequest{Outcome: outcome, Results: bytes.Clone(results), IsFound: true}
 		}
 	}
-	return requestResult{}
+	return reader.StoredRequest{}
 }
 
-// requestResult is the outcome of a request, if the log has one.
-type requestResult struct {
-	outcome dedupe.Outcome
-	isFound bool
+// findResults returns the results of an applied request: from its entry, or from its row once a checkpoint covers that.
+func (e *Evaluator) findResults(key dedupe.Key, outcome dedupe.Outcome, lookup *Lookup) ([]byte, error) {
+	for _, m := range e.listMemtableRequests() {
+		if results, isFound := outcome.FindResults(m.entries); isFound {
+			return bytes.Clone(results), nil
+		}
+	}
+	var stored reader.StoredRequest
+	var err error
+	switch m := e.store.GetState().Manifest; {
+	case lookup != nil && (lookup.request.IsFound || lookup.isIndexedRequest):
+		stored = lookup.request
+	case m == nil:
+		err = reader.ErrWouldBlock
+	default:
+		stored, err = findStoredRequest(e.reads.BeginSource(), m, key)
+	}
+	if err == nil && !stored.IsFound {
+		err = errRequestExpired
+	}
+	return stored.Results, err
 }
 
-func (e *Evaluator) findRequest(key dedupe.Key, lookup *Lookup) (result requestResult, err error) {
+// findRequest leaves out the results of a request that the index has.
+func (e *Evaluator) findRequest(key dedupe.Key, lookup *Lookup) (result reader.StoredRequest, err error) {
 	requests := e.requests
 	if key.TimeMs() <= e.maxRequestTimeMs {
-		result.outcome, result.isFound = requests.Find(e.scope, key)
-		if result.isFound {
+		result.Outcome, result.IsFound = requests.Find(e.scope, key)
+		if result.IsFound {
 			return result, nil
 		}
 		if key.TimeMs() < requests.ForgottenBeforeMs() {
@@ -79,10 +104,9 @@ func (e *Evaluator) mayPrecedeBase(key dedupe.Key) bool {
 	return key.TimeMs() <= e.baseRequestTimeMs
 }
 
-func findStoredRequest(source *reader.Source, m *manifest.Manifest, key dedupe.Key) (result requestResult, err error) {
+func findStoredRequest(source *reader.Source, m *manifest.Manifest, key dedupe.Key) (reader.StoredRequest, error) {
 	if key.TimeMs() < m.HorizonMs {
-		return result, errRequestExpired
+		return reader.StoredRequest{}, errRequestExpired
 	}
-	result.outcome, result.isFound, err = reader.FindRequest(source, m, key)
-	return result, err
+	return reader.FindRequest(source, m, key)
 }

@@ -213,10 +213,15 @@ func (s *Source) findRow(
 	return true, nil
 }
 
-// FindRequest returns the outcome of a request that the tables of m hold.
-func FindRequest(
-	s *Source, m *manifest.Manifest, request dedupe.Key,
-) (outcome dedupe.Outcome, isFound bool, err error) {
+// StoredRequest is the content of a request row, if IsFound.
+type StoredRequest struct {
+	Outcome dedupe.Outcome
+	Results []byte
+	IsFound bool
+}
+
+// FindRequest looks for a request in the tables of m.
+func FindRequest(s *Source, m *manifest.Manifest, request dedupe.Key) (stored StoredRequest, err error) {
 	key := request.GetRowKey()
 	var tables []*table.Info
 	for _, run := range m.Runs {
@@ -227,20 +232,20 @@ func FindRequest(
 	for index, info := range tables {
 		partition, err := s.loadKeyPartition(info, &key, func() []*table.Info { return tables[index+1:] })
 		if err != nil {
-			return outcome, false, err
+			return stored, err
 		}
 		if !partition.MayContain(key.Hash()) {
 			continue
 		}
 		var found row.Row
-		isFound, err = s.findRow(info, partition, &key, valueFilter{}, &found)
+		isFound, err := s.findRow(info, partition, &key, valueFilter{}, &found)
 		if err != nil {
-			return outcome, false, err
+			return stored, err
 		}
 		if isFound {
-			outcome, err = dedupe.ParseOutcome(&found)
-			return outcome, err == nil, extent{info: info}.describeCorruption(err)
+			outcome, results, err := dedupe.ParseOutcome(&found)
+			return StoredRequest{outcome, append([]byte(nil), results...), err == nil}, extent{info: info}.describeCorruption(err)
 		}
 	}
-	return outcome, false, nil
+	return stored, nil
 }

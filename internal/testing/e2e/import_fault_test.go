@@ -112,7 +112,7 @@ func TestBackfillOverwritesMoreThanAPageOfUnrecordedWrites(t *testing.T) {
 		requireSuccess(t, err)
 		expected[operations[index].Key] = "1"
 	}
-	operations = operations[:record.MaxOperationCount]
+	operations = operations[:record.MaxV4OperationCount]
 	for index := range operations {
 		operations[index].Value, expected[operations[index].Key] = []byte("2"), "2"
 	}

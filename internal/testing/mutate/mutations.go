@@ -40,7 +40,8 @@ func listMutations() []mutation {
 		controllerMutations, mapMutations, availabilityMutations,
 		backupMutations, erasureMutations, leaseMutations, guardMutations, promiseMutations,
 		previewMutations, tableListMutations,
-		jobMutations, httpMutations, settingsMutations, storeMutations, fleetMutations, batchMutations)
+		jobMutations, httpMutations, settingsMutations, storeMutations, fleetMutations, batchMutations,
+		operationMutations)
 }
 
 const (
@@ -115,7 +116,7 @@ var requestMutations = []mutation{
 		"reply.round = o.requestConfirmation()"),
 	replace("rejection_forgotten", "storage/shard.go", "s.addEntry(entry, position, &request, 0)",
 		"_ = request\ns.addEntry(entry, position, nil, 0)"),
-	replace("request_id_ignored", "storage/evaluation/evaluate.go", "case request.isFound:", "case false:"),
+	replace("request_id_ignored", "storage/evaluation/evaluate.go", "case request.IsFound:", "case false:"),
 	replace("request_id_not_read_from_tables",
 		"storage/evaluation/requests.go", "case !e.mayPrecedeBase(key):", "case true:"),
 	disable("request_id_never_expires", admissionFile, "age > record.RequestIDLifetime").

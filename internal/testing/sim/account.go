@@ -24,43 +24,6 @@ func searchRows(rows []record.Row, collection, key []byte) (index int, found boo
 	})
 }
 
-func (v accountVersion) listFailedConditions(
-	write *record.Write, timelines record.Timelines,
-) (operationIndexes []int) {
-	expected := record.Revision{Position: write.IfAccountRevision, Timeline: write.IfAccountTimeline}
-	if write.HasIfAccountRevision && (!v.exists || !expected.Matches(timelines.GetRevision(v.position))) {
-		operationIndexes = append(operationIndexes, record.NoOperation)
-	}
-	for operationIndex, operation := range write.Operations() {
-		index, found := searchRows(v.rows, operation.Collection, operation.Key)
-		expected = record.Revision{Position: operation.IfRevision, Timeline: operation.IfTimeline}
-		if operation.IfAbsent && found ||
-			operation.HasIfRevision && (!found || !expected.Matches(timelines.GetRevision(v.rows[index].Revision))) {
-			operationIndexes = append(operationIndexes, operationIndex)
-		}
-	}
-	return operationIndexes
-}
-
-func (v accountVersion) applyWrite(write *record.Write, revision record.Position) []record.Row {
-	if write.DeleteAccount {
-		return nil
-	}
-	rows := slices.Clone(v.rows)
-	for _, operation := range write.Operations() {
-		index, found := searchRows(rows, operation.Collection, operation.Key)
-		if found {
-			rows = slices.Delete(rows, index, index+1)
-		}
-		if !operation.Delete {
-			rows = slices.Insert(rows, index, record.Row{
-				Collection: operation.Collection, Key: operation.Key, Value: operation.Value, Revision: revision,
-			})
-		}
-	}
-	return rows
-}
-
 // executeQuery returns the page that query must give, or false for "not found".
 func (v accountVersion) executeQuery(query *record.Query) (page record.Page, isFound bool) {
 	switch query.Kind {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -45,6 +46,9 @@ func (c *Cluster) NewWrite(header record.WriteHeader, operations ...record.Opera
 		header.ID = c.newRequestID(0)
 	}
 	header.OperationCount = len(operations)
+	header.HasComputedOperations = slices.ContainsFunc(operations, func(o record.Operation) bool {
+		return o.NeedsResolution()
+	})
 	call := newCall(wire.FrameWrite)
 	start := len(call.payload)
 	call.payload = record.AppendWriteHeader(call.payload, &header)

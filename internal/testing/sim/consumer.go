@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -197,7 +198,7 @@ func (c *consumer) checkItem(s *shardHistory, item *change.Item) {
 	commit, isCommitted := s.findCommit(item.Revision, nil)
 	switch {
 	case entry == nil || entry.Kind() != record.EntryWrite ||
-		!haveSameEffect(entry.write.Write, record.ViewWrite(item.Write)):
+		!haveSameEffect(entry.Write(), record.ViewWrite(item.Write)):
 		fail("which differs from the log")
 	case !isCommitted || !s.isStored(item.Revision):
 		fail("which is not durable")
@@ -212,18 +213,21 @@ func (c *consumer) checkItem(s *shardHistory, item *change.Item) {
 	}
 }
 
-func haveSameEffect(expected, actual record.Write) bool {
-	listOperations := func(write record.Write) (operations []string) {
-		for _, operation := range write.Operations() {
-			operations = append(operations,
-				fmt.Sprintf("%q %q %q %t", operation.Collection, operation.Key, operation.Value, operation.Delete))
-		}
-		slices.Sort(operations)
-		return operations
+func listEffects(operations iter.Seq2[int, record.Operation]) (effects []string) {
+	for _, operation := range operations {
+		effects = append(effects,
+			fmt.Sprintf("%q %q %q %t", operation.Collection, operation.Key, operation.Value, operation.Delete))
 	}
-	return bytes.Equal(expected.Account, actual.Account) && expected.DeleteAccount == actual.DeleteAccount &&
+	slices.Sort(effects)
+	return effects
+}
+
+// haveSameEffect also requires that actual has no origin, which earlier clients cannot decode.
+func haveSameEffect(expected, actual record.Write) bool {
+	return !actual.IsResolved &&
+		bytes.Equal(expected.Account, actual.Account) && expected.DeleteAccount == actual.DeleteAccount &&
 		(expected.DeleteAccount && actual.OperationCount == 0 ||
-			!expected.DeleteAccount && slices.Equal(listOperations(expected), listOperations(actual)))
+			!expected.DeleteAccount && slices.Equal(listEffects(expected.Operations()), listEffects(actual.Operations())))
 }
 
 // isErased reports whether a later deletion of entry's account satisfies isEffective.

@@ -97,6 +97,7 @@ const (
 	PathDifferingFlags
 	PathChangingRetention
 	PathChangedKeys
+	PathResolvedWrite
 	PathUnsafeStore
 	PathFinalErasure
 	PathCount
@@ -187,6 +188,7 @@ var pathNames = [PathCount]string{
 	PathDifferingFlags:          "finalization with differing flags",
 	PathChangingRetention:       "the retention changes during checkpoints",
 	PathChangedKeys:             "checked query of a backfill's changed keys",
+	PathResolvedWrite:           "checked resolution of an add",
 	PathUnsafeStore:             "the store is reported as unsafe",
 	PathRolledBackMap:           "start on a rolled-back map",
 	PathFinalErasure:            "late PUTs and a stalled process follow a final erasure",

@@ -28,7 +28,7 @@ func (s *shardHistory) findPast(current accountVersion, query *record.Query) (pa
 			past.accountVersion = version
 			return past
 		}
-		for _, operation := range entry.write.Operations() {
+		for _, operation := range new(entry.Write()).Operations() {
 			if index, isFound := searchRows(past.changed, operation.Collection, operation.Key); !isFound {
 				past.changed = slices.Insert(past.changed, index, record.Row{
 					Collection: operation.Collection, Key: operation.Key, Revision: version.position,
@@ -159,6 +159,6 @@ func (w *workload) drawPastQuery(kind record.QueryKind) record.Query {
 	account := drawOne(w.random, w.accounts...)
 	return record.Query{
 		Kind: kind, Account: account, AtUs: w.drawPastTime(w.selectShard(account)),
-		Limit: drawOne(w.random, 1+len(w.keyNames)/3, record.MaxOperationCount),
+		Limit: drawOne(w.random, 1+len(w.keyNames)/3, record.MaxPageLimit),
 	}
 }

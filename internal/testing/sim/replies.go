@@ -53,8 +53,7 @@ func (k *checker) attributeEntry(entry *logEntry) {
 	} else {
 		entry.write = k.writes[entry.Rejection().ID]
 	}
-	if entry.write == nil || entry.Kind() == record.EntryWrite &&
-		!slices.Equal(entry.Write().Encoded, entry.write.Encoded) {
+	if entry.write == nil || entry.Kind() == record.EntryWrite && !isEntryOf(entry, &entry.write.Write) {
 		k.failf("P2", "entry %v holds a write that no client sent", tracePosition(entry.Position()))
 		return
 	}
@@ -157,8 +156,8 @@ func (s *shardHistory) findReplicatedEnd(p *Process) (newest record.Epoch, end r
 // findWriteResult returns the entry of the log through end that justifies reply.
 func (k *checker) findWriteResult(s *shardHistory, call *Call, end record.Position, reply *wire.Reply) record.Position {
 	for _, entry := range k.writes[call.write.ID].entries {
-		isMatch := reply.Failure == nil && entry.Kind() == record.EntryWrite &&
-			readRevision(reply.Body) == entry.Position() ||
+		isMatch := reply.Failure == nil && entry.Kind() != record.EntryRejection &&
+			slices.Equal(reply.Body, append(record.AppendPosition(nil, entry.Position()), entry.GetResults()...)) ||
 			reply.Failure != nil && entry.Kind() == record.EntryRejection &&
 				reply.Failure.OperationIndex == entry.Rejection().OperationIndex
 		if isMatch && s.contains(end, entry.Position()) {
@@ -224,15 +223,20 @@ func (k *checker) evaluateEntry(s *shardHistory, entry *logEntry) {
 		}
 	}
 	before := s.findVersion(write.Account, entry.previous)
-	failedIndexes := before.listFailedConditions(&write.Write, k.current.Timelines)
+	executed := before.executeWrite(&write.Write, entry.Position(), k.current.Timelines)
+	failedIndexes := executed.failedIndexes
 	switch {
 	case entry.Kind() == record.EntryRejection && !slices.Contains(failedIndexes, entry.Rejection().OperationIndex):
 		k.failf("P2", "entry %v of shard %d rejects a write for condition %d, which holds",
 			position, s.id, entry.Rejection().OperationIndex)
-	case entry.Kind() == record.EntryWrite && len(failedIndexes) > 0:
+	case entry.Kind() == record.EntryRejection:
+	case len(failedIndexes) > 0:
 		k.failf("P2", "entry %v of shard %d applies a write whose conditions %v fail", position, s.id, failedIndexes)
-	case entry.Kind() == record.EntryWrite:
-		entry.rows = before.applyWrite(&write.Write, entry.Position())
+	default:
+		entry.rows = executed.rows
+		if write.NeedsResolution() || entry.Kind() == record.EntryCheck {
+			k.checkResolution(s, entry, &executed)
+		}
 	}
 }
 

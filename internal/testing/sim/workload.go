@@ -42,6 +42,8 @@ type workload struct {
 	// maxRequestAge backdates request IDs, so that some expire while their copies are in flight.
 	maxRequestAge time.Duration
 	maxValueBytes int
+	// computedShare of the writes need resolution. They are sent at any cluster version.
+	computedShare float64
 	isPaused      bool
 	pendingCount  int
 }
@@ -54,6 +56,7 @@ func startWorkload(c *Cluster) *workload {
 		markersByETag: map[string][]int{}, meanInterval: drawMilliseconds(c.random, 25, 60, 60, 150, 1000),
 		maxRequestAge: drawOne(c.random, 0, 0, record.RequestIDLifetime), maxValueBytes: drawOne(c.random, 0, 20, 200),
 	}
+	w.computedShare = drawOne(c.random, 0, 0.1, 0.4)
 	if c.Settings.hasHeavyLoad {
 		w.meanInterval, w.maxValueBytes = 25*time.Millisecond, 400
 	}
@@ -121,7 +124,11 @@ func (w *workload) drawAccountCall(account []byte, maxValueBytes int) *Call {
 	if w.drawChance(0.4) {
 		return w.drawQuery(account)
 	}
-	call := w.drawWrite(account, maxValueBytes)
+	drawWrite := w.drawWrite
+	if w.drawChance(w.computedShare) {
+		drawWrite = w.drawComputedWrite
+	}
+	call := drawWrite(account, maxValueBytes)
 	if len(w.pastWrites) < maxLateCopyCount {
 		w.pastWrites = append(w.pastWrites, call)
 	} else {

@@ -116,7 +116,7 @@ func getRecord(valueBytes int) feature {
 
 func listRecords(limit int) feature {
 	return func(b *testing.B, s store) func() error {
-		write := generateWrite(rand.Text(), record.MaxOperationCount, 250)
+		write := generateWrite(rand.Text(), record.MaxV4OperationCount, 250)
 		_, err := s.Write(b.Context(), write)
 		check(b, err)
 		return func() error {

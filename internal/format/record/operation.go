@@ -1,0 +1,198 @@
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+)
+
+// OperationKind selects what an Operation does. All kinds but OperationPlain need cluster version 5, and exist only
+// in requests: the owner resolves them into puts before it logs the write.
+type OperationKind uint8
+
+const (
+	// OperationPlain is a put or a delete.
+	OperationPlain OperationKind = iota
+	// OperationAdd adds to an integer. Its Value is an encoded Addition.
+	OperationAdd
+	// OperationAppend is a put under the key of FormatAppendedKey. Its Key is the prefix, and may be empty.
+	OperationAppend
+	// OperationCheck only has a condition. Its Value is empty.
+	OperationCheck
+)
+
+// Addition is the argument of an OperationAdd. Min and Max are inclusive bounds of the sum.
+type Addition struct{ Delta, Min, Max int64 }
+
+const additionBytes = 24
+
+// Encode returns the Value of an OperationAdd.
+func (a Addition) Encode() []byte {
+	encoded := codec.AppendUint64(make([]byte, 0, additionBytes), uint64(a.Delta))
+	return codec.AppendUint64(codec.AppendUint64(encoded, uint64(a.Min)), uint64(a.Max))
+}
+
+// NewAddition returns an Addition without bounds.
+func NewAddition(delta int64) Addition { return Addition{delta, math.MinInt64, math.MaxInt64} }
+
+// GetAddition returns the argument of an OperationAdd.
+func (o *Operation) GetAddition() Addition {
+	d := codec.NewDecoder(o.Value)
+	return Addition{int64(d.ReadUint64()), int64(d.ReadUint64()), int64(d.ReadUint64())}
+}
+
+// ComputeSum returns value + Delta, unless that overflows or is out of bounds.
+func (a Addition) ComputeSum(value int64) (sum int64, isValid bool) {
+	sum = value + a.Delta
+	return sum, sum > value == (a.Delta > 0) && a.Min <= sum && sum <= a.Max
+}
+
+// maxIntegerBytes is the length of math.MinInt64 as text.
+const maxIntegerBytes = 20
+
+// ParseInteger decodes the value of a counter. It accepts only the text that strconv.FormatInt returns.
+func ParseInteger(value []byte) (integer int64, isValid bool) {
+	if len(value) > maxIntegerBytes {
+		return 0, false
+	}
+	var buffer [maxIntegerBytes]byte
+	integer, err := strconv.ParseInt(string(value), 10, 64)
+	return integer, err == nil && string(strconv.AppendInt(buffer[:0], integer, 10)) == string(value)
+}
+
+const (
+	// operationIndexBytes is the number of decimal digits of MaxOperationCount-1.
+	operationIndexBytes = 4
+	appendedSuffixBytes = MaxRevisionBytes + operationIndexBytes
+	// MaxKeyPrefixBytes bounds the Key of an OperationAppend.
+	MaxKeyPrefixBytes = MaxKeyBytes - appendedSuffixBytes
+)
+
+// FormatAppendedKey returns the key of the OperationAppend at operationIndex of the write with revision. The keys of
+// one prefix sort in commit order, because a revision begins with its position at a fixed width.
+func FormatAppendedKey(prefix []byte, revision Revision, operationIndex int) []byte {
+	key := AppendRevision(append(make([]byte, 0, len(prefix)+appendedSuffixBytes), prefix...), revision)
+	return fmt.Appendf(key, "%0*d", operationIndexBytes, operationIndex)
+}
+
+// AppendSum appends the result of an OperationAdd. The results of a write are those of its adds, in order.
+func AppendSum(results []byte, sum int64) []byte { return binary.AppendVarint(results, sum) }
+
+// ReadSum is the inverse of AppendSum.
+func ReadSum(d *codec.Decoder) int64 {
+	zigzag := d.ReadUvarint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// NeedsResolution reports whether the operation requires WriteHeader.HasComputedOperations.
+func (o *Operation) NeedsResolution() bool { return o.Kind != OperationPlain || o.IfExists }
+
+// HasCondition reports whether the request names a condition for the operation.
+func (o *Operation) HasCondition() bool { return o.IfAbsent || o.IfExists || o.HasIfRevision }
+
+// validateComputed checks an operation that satisfies NeedsResolution.
+func (o *Operation) validateComputed(index int) error {
+	var problem string
+	switch addition := o.GetAddition(); {
+	case o.IfExists && o.IfAbsent:
+		problem = "has both if_absent and if_exists"
+	case o.Kind > OperationCheck, o.Kind != OperationPlain && o.Delete:
+		problem = "has an unknown kind"
+	case o.Kind == OperationAdd && len(o.Value) != additionBytes:
+		problem = "is an add with malformed arguments"
+	case o.Kind == OperationAdd && addition.Min > addition.Max:
+		problem = fmt.Sprintf("has min %d, which exceeds max %d", addition.Min, addition.Max)
+	case o.Kind == OperationAppend && o.HasCondition():
+		problem = "is an append and has a condition, but its key is always new"
+	case o.Kind == OperationCheck && len(o.Value) > 0:
+		problem = "is a check and has a value"
+	case o.Kind == OperationCheck && !o.HasCondition():
+		problem = "is a check and has none of if_exists, if_absent and if_revision"
+	default:
+		return nil
+	}
+	return Errorf(CodeInvalidArgument, "operation %d %s", index, problem)
+}
+
+func validateKeyPrefix(prefix []byte) error {
+	if len(prefix) == 0 || string(prefix) == "." || string(prefix) == ".." {
+		return nil
+	}
+	return ValidateName("key prefix", prefix, MaxKeyPrefixBytes)
+}
+
+// DescribeRejection returns the error of a write whose operationIndex, or whose account for NoOperation, has failed.
+// It depends only on the request, so every retry gets the same.
+func (w *Write) DescribeRejection(operationIndex int) *Error {
+	failure := NewConditionError(operationIndex)
+	if operationIndex == NoOperation && w.IfAccountExists && !w.HasIfAccountRevision {
+		failure.Message = "the account does not exist, which if_account_exists requires"
+	}
+	if !w.HasComputedOperations {
+		return failure
+	}
+	for index, operation := range w.Operations() {
+		if index == operationIndex && operation.Kind == OperationAppend {
+			failure.Message = fmt.Sprintf("the key that operation %d would append exists already", index)
+		} else if index == operationIndex && operation.Kind == OperationAdd {
+			failure.Message = operation.describeFailedAdd(index)
+		}
+	}
+	return failure
+}
+
+func (o *Operation) describeFailedAdd(index int) string {
+	addition := o.GetAddition()
+	message := fmt.Sprintf("operation %d cannot add %d: the value is no decimal integer, or the sum is not from %d to %d",
+		index, addition.Delta, addition.Min, addition.Max)
+	if o.HasCondition() {
+		message += ", or the condition does not hold"
+	}
+	return message
+}
+
+// Origin is what a resolved write keeps of its request, so that any later owner answers a retry as the first did.
+type Origin struct {
+	// Digest is ComputeV4Digest of the request.
+	Digest uint32
+	// Results follows the revision in the reply. See AppendSum.
+	Results []byte
+}
+
+func readOrigin(d *codec.Decoder) Origin { return Origin{d.ReadUint32(), d.ReadBytes()} }
+
+// GetOrigin returns the Origin of a write with IsResolved. It aliases the write.
+func (w *Write) GetOrigin() Origin {
+	d := codec.NewDecoder(w.Encoded[len(w.ID)+1:])
+	d.ReadBytes()
+	return readOrigin(&d)
+}
+
+// EncodeResolved returns the write that the log holds for the request w. operations are puts and deletes of
+// distinct keys, without conditions.
+func (w *Write) EncodeResolved(operations []Operation, results []byte) []byte {
+	encoded := append(make([]byte, 0, len(w.Encoded)+len(results)+appendedSuffixBytes*len(operations)), w.ID[:]...)
+	encoded = codec.AppendBytes(append(encoded, flagResolved|encodeFlag(w.DeleteAccount, flagDelete)), w.Account)
+	encoded = codec.AppendBytes(codec.AppendUint32(encoded, w.ComputeV4Digest()), results)
+	encoded = codec.AppendUvarint(encoded, uint64(len(operations)))
+	for index := range operations {
+		encoded = AppendOperation(encoded, &operations[index])
+	}
+	return encoded
+}
+
+// NeedsResolution reports whether the owner logs another write than the request.
+func (h *WriteHeader) NeedsResolution() bool { return h.HasComputedOperations || h.IfAccountExists }
+
+// HasResults reports whether the reply to the request has more than a revision.
+func (w *Write) HasResults() bool {
+	for _, operation := range w.Operations() {
+		if operation.Kind == OperationAdd {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,83 @@
+package evaluation
+
+import (
+	"strconv"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// resolution turns the operations of one request into puts and deletes. See journal/resolved-operations.md.
+type resolution struct {
+	write    *record.Write
+	revision record.Revision
+	// operations has one element for each key that is written, and written has its index.
+	operations []record.Operation
+	written    map[recordName]int
+	results    []byte
+}
+
+type recordName struct{ collection, key string }
+
+// resolveOperations evaluates the operations in order, so that each sees the effects of those before it.
+func (e *Evaluator) resolveOperations(write *record.Write, account *accountState, next record.Revision) Verdict {
+	r := resolution{write: write, revision: next, operations: make([]record.Operation, 0, write.OperationCount)}
+	if write.OperationCount > 1 {
+		r.written = make(map[recordName]int, write.OperationCount)
+	}
+	for index, operation := range write.Operations() {
+		if isApplied, err := r.applyOperation(account, index, operation); err != nil {
+			return e.describeError(err)
+		} else if !isApplied {
+			return Verdict{Kind: VerdictConditionFailed, OperationIndex: index}
+		}
+	}
+	if len(r.operations) == 0 && !write.DeleteAccount {
+		return Verdict{Kind: VerdictChecked}
+	}
+	return Verdict{
+		Kind: VerdictAccept, Resolved: new(record.ViewWrite(write.EncodeResolved(r.operations, r.results))),
+		Results: r.results,
+	}
+}
+
+func (r *resolution) applyOperation(
+	account *accountState, index int, operation record.Operation,
+) (isApplied bool, err error) {
+	if operation.Kind == record.OperationAppend {
+		operation.Key, operation.IfAbsent = record.FormatAppendedKey(operation.Key, r.revision, index), true
+	}
+	var state recordState
+	slot, isWritten := r.written[recordName{string(operation.Collection), string(operation.Key)}]
+	switch {
+	case isWritten && !r.operations[slot].Delete:
+		state = newRecordState(r.revision.Position, r.operations[slot].Value)
+	case !isWritten && readsRecord(&operation):
+		key := row.Key{Account: r.write.Account, Collection: operation.Collection, Name: operation.Key}
+		state, err = account.findRecord(index, &key, operation.Kind)
+	}
+	if err != nil || !state.satisfies(&operation) {
+		return false, err
+	}
+	resolved := record.Operation{
+		Collection: operation.Collection, Key: operation.Key, Value: operation.Value, Delete: operation.Delete,
+	}
+	if operation.Kind == record.OperationAdd {
+		sum, isValid := operation.GetAddition().ComputeSum(state.integer)
+		if !isValid || state.isNotInteger {
+			return false, nil
+		}
+		resolved.Value, r.results = strconv.AppendInt(nil, sum, 10), record.AppendSum(r.results, sum)
+	}
+	switch {
+	case operation.Kind == record.OperationCheck:
+	case isWritten:
+		r.operations[slot] = resolved
+	default:
+		if r.written != nil {
+			r.written[recordName{string(operation.Collection), string(operation.Key)}] = len(r.operations)
+		}
+		r.operations = append(r.operations, resolved)
+	}
+	return true, nil
+}

@@ -1,0 +1,110 @@
+package evaluation
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// maxInlineConditionCount bounds the records of a write that are looked up in tables on the loop.
+const maxInlineConditionCount = 32
+
+// recordState is what an operation needs to know about its record.
+type recordState struct {
+	// revision is zero if the record is absent.
+	revision record.Position
+	// integer is read only for an add. It is 0 if the record is absent.
+	integer      int64
+	isNotInteger bool
+}
+
+func newRecordState(revision record.Position, value []byte) recordState {
+	integer, isInteger := record.ParseInteger(value)
+	return recordState{revision, integer, !isInteger && !revision.IsZero()}
+}
+
+// readRecordState reads the value only for an add.
+func readRecordState(
+	source *reader.Source, view *reader.View, key *row.Key, kind record.OperationKind,
+) (recordState, error) {
+	if kind == record.OperationAdd {
+		found, err := view.FindRecord(source, key)
+		return newRecordState(found.Revision, found.Value), err
+	}
+	revision, err := view.FindRecordRevision(source, key)
+	return recordState{revision: revision}, err
+}
+
+// satisfies reports whether the conditions that operation names hold.
+func (s recordState) satisfies(operation *record.Operation) bool {
+	if s.revision.IsZero() {
+		return !operation.IfExists && !operation.HasIfRevision
+	}
+	return !operation.IfAbsent && (!operation.HasIfRevision || s.revision == operation.IfRevision)
+}
+
+// accountState reads one account at the end of the log, on the loop. Its methods fail with reader.ErrWouldBlock if
+// they need a Prefetch.
+type accountState struct {
+	source *reader.Source
+	view   reader.View
+	// lookup, unless nil, stands for the tables, which view then lacks.
+	lookup    *Lookup
+	tables    *manifest.Manifest
+	readCount int
+}
+
+// useLookup reads lookup in place of the tables. What the memtables do not decide has not changed since it began.
+func (a *accountState) useLookup(lookup *Lookup, account []byte) {
+	for _, retired := range slices.Backward(lookup.retired) {
+		a.view.AddMemtable(retired, memtable.NewAccountKey(account))
+	}
+	a.lookup, a.tables, a.view.Manifest = lookup, a.view.Manifest, nil
+}
+
+func (a *accountState) satisfiesAccountConditions(write *record.Write) (bool, error) {
+	if !hasAccountCondition(write) {
+		return true, nil
+	}
+	revision, err := a.view.FindRevision(a.source, write.Account)
+	if err != nil && a.lookup != nil {
+		revision, err = a.lookup.accountRevision, nil
+	}
+	return !revision.IsZero() && (!write.HasIfAccountRevision || revision == write.IfAccountRevision), err
+}
+
+// findRecord returns the state of key, which the operation at index names.
+func (a *accountState) findRecord(index int, key *row.Key, kind record.OperationKind) (recordState, error) {
+	state, err := a.readRecord(key, kind)
+	switch {
+	case err == nil || a.lookup == nil:
+		return state, err
+	case kind != record.OperationAppend:
+		return a.lookup.records[index], nil
+	}
+	// The log has grown since the lookup, and key with it.
+	switch nextKey := a.lookup.nextKeys[index]; {
+	case nextKey == nil || bytes.Compare(key.Name, nextKey) < 0:
+		return recordState{}, nil
+	case bytes.Equal(key.Name, nextKey):
+		return a.lookup.records[index], nil
+	}
+	a.view.Manifest = a.tables
+	state, err = a.readRecord(key, kind)
+	a.view.Manifest = nil
+	return state, err
+}
+
+func (a *accountState) readRecord(key *row.Key, kind record.OperationKind) (recordState, error) {
+	a.readCount++
+	// Tables without runs cost nothing.
+	if m := a.view.Manifest; a.readCount > maxInlineConditionCount && m != nil && len(m.Runs) > 0 {
+		a.view.Manifest = nil
+	}
+	return readRecordState(a.source, &a.view, key, kind)
+}

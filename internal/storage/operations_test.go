@@ -1,0 +1,189 @@
+package storage_test
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
+)
+
+func newAdd(key string, addition record.Addition) record.Operation {
+	operation := newPut(key, addition.Encode())
+	operation.Kind = record.OperationAdd
+	return operation
+}
+
+func newAppend(prefix string) record.Operation {
+	operation := newPut(prefix, []byte("appended"))
+	operation.Kind = record.OperationAppend
+	return operation
+}
+
+func encodeSums(sums ...int64) (results []byte) {
+	for _, sum := range sums {
+		results = record.AppendSum(results, sum)
+	}
+	return results
+}
+
+func (f *fixture) getNextRevision() record.Revision {
+	return record.Revision{Position: record.Position{Epoch: f.epoch, Index: uint64(len(f.log)) + 1}}
+}
+
+// resolve evaluates write as an owner does, and appends it if it is accepted. duringLookup runs once, within the
+// first Prefetch, which must then be needed.
+func (f *fixture) resolve(write *record.Write, duringLookup func()) evaluation.Verdict {
+	f.tb.Helper()
+	verdict := f.shard.Evaluate(write, nil, f.getNextRevision())
+	for lookupCount := 0; verdict.Kind == evaluation.VerdictPending; lookupCount++ {
+		if lookupCount == 2 {
+			f.tb.Fatal("the verdict is still pending after two lookups")
+		}
+		var result *evaluation.Lookup
+		f.shard.Prefetch(write, f.getNextRevision(), func(lookup *evaluation.Lookup, failure *record.Error) {
+			expectCode(f.tb, failure, record.CodeOK)
+			result = lookup
+		})
+		if duringLookup != nil {
+			duringLookup()
+			duringLookup = nil
+		}
+		f.waitUntil("the lookup ends", func() bool { return result != nil })
+		verdict = f.shard.Evaluate(write, result, f.getNextRevision())
+	}
+	if duringLookup != nil {
+		f.tb.Fatalf("the verdict %+v needed no lookup", verdict)
+	}
+	if verdict.Kind == evaluation.VerdictAccept {
+		verdict.Position = f.appendEntry(record.EntryWrite, verdict.Resolved.Encoded)
+	}
+	return verdict
+}
+
+func TestAddChecksValueAndBounds(t *testing.T) {
+	for _, test := range []struct {
+		stored   string
+		addition record.Addition
+		expected []byte
+	}{
+		{"41", record.NewAddition(1), encodeSums(42)},
+		{"-1", record.NewAddition(math.MinInt64 + 1), encodeSums(math.MinInt64)},
+		{"1", record.Addition{Delta: -1, Min: 0, Max: 0}, encodeSums(0)},
+		{"0", record.Addition{Delta: -1, Min: 0, Max: 5}, nil},
+		{"5", record.Addition{Delta: 1, Min: 0, Max: 5}, nil},
+		{"1", record.NewAddition(math.MaxInt64), nil},
+		{"-1", record.NewAddition(math.MinInt64), nil},
+		{"9223372036854775808", record.NewAddition(-1), nil},
+		{"", record.NewAddition(1), nil},
+		{"+1", record.NewAddition(1), nil},
+		{"01", record.NewAddition(1), nil},
+		{"1.0", record.NewAddition(1), nil},
+	} {
+		f := newFixture(t, 1, storage.Config{})
+		for _, step := range []func(){f.markDurable, f.checkpoint, func() { f.checkpoint(); f.takeOver() }} {
+			f.write("alice", newPut("n", []byte(test.stored)))
+			step()
+			verdict := f.resolve(f.newWrite("alice", newAdd("n", test.addition)), nil)
+			if (verdict.Kind == evaluation.VerdictConditionFailed) != (test.expected == nil) ||
+				!bytes.Equal(verdict.Results, test.expected) {
+				t.Fatalf("%+v on %q gave %+v, expected the results %x", test.addition, test.stored, verdict, test.expected)
+			}
+		}
+	}
+}
+
+func TestAddSeesAddDuringItsLookup(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	f.write("alice", newPut("n", []byte("10")))
+	f.checkpoint()
+	f.takeOver()
+	verdict := f.resolve(f.newWrite("alice", newAdd("n", record.NewAddition(1))), func() {
+		f.resolve(f.newWrite("alice", newAdd("n", record.NewAddition(5))), nil)
+	})
+	if !bytes.Equal(verdict.Results, encodeSums(16)) {
+		t.Fatalf("the verdict is %+v, expected the sum 16", verdict)
+	}
+}
+
+func TestRetryGetsFirstResults(t *testing.T) {
+	for _, count := range []int{1, record.MaxOperationCount} {
+		f := newFixture(t, 1, storage.Config{})
+		var operations []record.Operation
+		var sums []int64
+		for index := range count {
+			operations = append(operations, newAdd(fmt.Sprint(index/2), record.NewAddition(1<<40)))
+			sums = append(sums, int64(1+index%2)<<40)
+		}
+		write := f.newWrite("alice", operations...)
+		first := f.resolve(write, nil)
+		f.resolve(f.newWrite("alice", operations...), nil)
+		for index, step := range []func(){f.markDurable, f.takeOver, f.checkpoint, f.takeOver} {
+			step()
+			verdict := f.resolve(write, nil)
+			if verdict.Kind != evaluation.VerdictDuplicate || verdict.Position != first.Position ||
+				!bytes.Equal(verdict.Results, encodeSums(sums...)) {
+				t.Fatalf("after step %d the retry of %d adds has the verdict %d at %v and %d bytes of results",
+					index, count, verdict.Kind, verdict.Position, len(verdict.Results))
+			}
+			other := encodeWrite(t, write.WriteHeader, newAdd("0", record.NewAddition(2)))
+			expectCode(t, f.resolve(other, nil).Failure, record.CodeInvalidArgument)
+		}
+		if report := f.verify(); len(report.Problems) > 0 {
+			t.Fatalf("the bucket has the problems %v", report.Problems)
+		}
+	}
+}
+
+func TestRetryGetsRejectionOfLastOperation(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	write := f.newWrite("alice", newPut("1", nil))
+	f.appendEntry(record.EntryRejection, record.EncodeRejection(write, record.MaxOperationCount-1))
+	for _, step := range []func(){f.checkpoint, f.takeOver} {
+		step()
+		if verdict := f.evaluate(write); !verdict.IsRejection || verdict.OperationIndex != record.MaxOperationCount-1 {
+			t.Fatalf("the verdict is %+v, expected a rejection of the last operation", verdict)
+		}
+	}
+}
+
+// An import from another cluster can hold keys that this log has yet to reach.
+func TestAppendNeverOverwritesRecord(t *testing.T) {
+	// The takeover begins epoch 2 at index 3. Then the log grows by passedCount entries during the lookup.
+	existingIndexes, deletedIndex := []uint64{4, 6, 7, 9}, uint64(7)
+	for passedCount := range uint64(8) {
+		f := newFixture(t, 1, storage.Config{})
+		formatKey := func(index uint64) string {
+			revision := record.Revision{Position: record.Position{Epoch: 2, Index: index}}
+			return string(record.FormatAppendedKey([]byte("m/"), revision, 0))
+		}
+		var puts []record.Operation
+		for _, index := range existingIndexes {
+			puts = append(puts, newPut(formatKey(index), []byte("imported")))
+		}
+		f.write("alice", puts...)
+		f.checkpoint()
+		tombstone := newPut(formatKey(deletedIndex), nil)
+		tombstone.Delete = true
+		f.write("alice", tombstone)
+		f.checkpoint()
+		f.takeOver()
+		verdict := f.resolve(f.newWrite("alice", newAppend("m/")), func() {
+			for range passedCount {
+				f.write("bob", newPut("1", nil))
+			}
+		})
+		index := 4 + passedCount
+		exists := slices.Contains(existingIndexes, index) && index != deletedIndex
+		page, failure := f.read(newGet("alice", formatKey(index)))
+		expectCode(t, failure, record.CodeOK)
+		if value := string(page.Rows[0].Value); exists != (value == "imported") ||
+			exists != (verdict.Kind == evaluation.VerdictConditionFailed) {
+			t.Errorf("the append at index %d has the verdict %+v, and left the value %q", index, verdict, value)
+		}
+	}
+}
