@@ -43,6 +43,7 @@ work, so the last column divides by it.
 So the loops take 26% less, about 6.5 µs, which is 2.6 times the roofline. The last step saves no processor time: its task takes 1.4 µs.
 The heap profile now has a sample for 4 MiB in place of 512 KiB, which was not timed.
 
+- The worker that searches the tables for a condition also searches the frozen memtables, which a shard under heavy writes nearly always has. The benchmark has none, and that gain was not timed.
 - Without the collection's prefix, each comparison across collections read an entry, which is two more misses. A row takes 16 bytes more, and an account about 48 fewer.
 - An [earlier measurement](loop-stalls.md#what-the-older-optimizations-gain) saw no gain from such slots. Its writes had no conditions, so their misses overlapped in batches.
 - A takeover waits for the running task, which has at most 1,000 entries, and indexes the rest itself. A memtable for each task would need no lock, but every later read would search them all.

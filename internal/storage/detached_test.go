@@ -14,13 +14,16 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
+// cachedTableBytes also bounds a memtable.
+const cachedTableBytes = 1 << 20
+
 // newCachedFixture returns a shard whose table, with alice's record "stored", is in the memory cache.
 func newCachedFixture(t *testing.T) *fixture {
 	memory, err := cache.New(cache.Config{MemoryLimitBytes: 1 << 24})
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := newFixture(t, 1, storage.Config{Cache: memory})
+	f := newFixture(t, 1, storage.Config{Cache: memory, TableBytes: cachedTableBytes})
 	f.write("alice", newPut("stored", []byte("value")))
 	f.checkpoint()
 	_, failure := f.read(newGet("alice", "stored"))
@@ -66,6 +69,34 @@ func TestDetachedConditionSeesWritesDuringItsLookup(t *testing.T) {
 					t.Errorf("the verdict is %+v, expected the kind %d", verdict, test.expected)
 				}
 			})
+		}
+	}
+}
+
+// The lookup searches the memtables that are frozen at its start, and Evaluate all later ones.
+func TestDetachedConditionSeesEveryMemtable(t *testing.T) {
+	steps := []string{"before the first freeze", "before the lookup", "during the lookup", "after the second freeze"}
+	for writtenAt, step := range steps {
+		f, create := newCachedFixture(t), newPut("new", nil)
+		create.IfAbsent = true
+		lookup := evaluation.DetachedLookup{Write: *f.newWrite("alice", create)}
+		for index := range steps {
+			key := "other"
+			if index == writtenAt {
+				key = "new"
+			}
+			f.write("alice", newPut(key, nil))
+			if index == 1 {
+				f.shard.DetachLookup(&lookup)
+				lookup.Run(f.owner.engine.NewSource())
+			} else if index < 3 {
+				// This fills the active memtable.
+				f.write("bob", newPut("large", make([]byte, cachedTableBytes)))
+			}
+		}
+		verdict := f.shard.Evaluate(&lookup.Write, lookup.GetResult(), record.Revision{})
+		if lookup.GetResult() == nil || verdict.Kind != evaluation.VerdictConditionFailed {
+			t.Errorf("the verdict is %+v for a key that was written %s, expected a failed condition", verdict, step)
 		}
 	}
 }

@@ -117,12 +117,17 @@ func HasCondition(write *record.Write) bool {
 }
 
 func (e *Evaluator) checkConditions(write *record.Write, lookup *Lookup, next record.Revision) Verdict {
-	account := accountState{source: e.reads.BeginSource(), view: e.reads.AcquireView(write.Account)}
+	hasLookup := lookup != nil && lookup.coveredIndex == e.store.GetState().CoveredIndex
+	var searchedIndex uint64
+	if hasLookup && write.IfUnchangedAfter.IsZero() {
+		searchedIndex = lookup.searchedIndex
+	}
+	account := accountState{source: e.reads.BeginSource(), view: e.reads.AcquireViewAfter(write.Account, searchedIndex)}
 	defer e.reads.ReleaseView(&account.view)
 	if !write.IfUnchangedAfter.IsZero() && !e.isUnchanged(write, account.view.Memtables) {
 		return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
 	}
-	if lookup != nil && lookup.coveredIndex == e.store.GetState().CoveredIndex {
+	if hasLookup {
 		account.useLookup(lookup, write.Account)
 	}
 	if isSatisfied, err := account.satisfiesAccountConditions(write); err != nil {

@@ -45,6 +45,8 @@ type Lookup struct {
 	// retired has, in log order, the account's memtables from the lookup's instant to coveredIndex.
 	retired      []*memtable.Memtable
 	coveredIndex uint64
+	// searchedIndex, unless 0, is the end of the frozen memtables that a DetachedLookup has searched.
+	searchedIndex uint64
 }
 
 // Prefetch reads what Evaluate needs for write, and calls done later, on the loop. write must stay

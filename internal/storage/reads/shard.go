@@ -93,14 +93,19 @@ func (s *Shard) BeginSource() *reader.Source { return s.node.cachedSource.Begin(
 
 // AcquireView returns the current state of an account, and aliases account. ReleaseView must follow before the
 // node's next view or write.
-func (s *Shard) AcquireView(account []byte) reader.View {
+func (s *Shard) AcquireView(account []byte) reader.View { return s.AcquireViewAfter(account, 0) }
+
+// AcquireViewAfter is AcquireView without the frozen memtables that end at or before logIndex.
+func (s *Shard) AcquireViewAfter(account []byte, logIndex uint64) reader.View {
 	view := reader.View{Memtables: s.node.viewScratch}
-	s.fillView(&view, account)
+	s.fillViewAfter(&view, account, logIndex)
 	return view
 }
 
 // fillView reuses the array of view.Memtables.
-func (s *Shard) fillView(view *reader.View, account []byte) {
+func (s *Shard) fillView(view *reader.View, account []byte) { s.fillViewAfter(view, account, 0) }
+
+func (s *Shard) fillViewAfter(view *reader.View, account []byte, logIndex uint64) {
 	s.store.IndexMemtables()
 	state, key := s.store.GetState(), memtable.NewAccountKey(account)
 	*view = reader.View{Memtables: view.Memtables[:0], Manifest: state.Manifest, EmptyRanges: s.getEmptyRanges(account)}
@@ -108,7 +113,9 @@ func (s *Shard) fillView(view *reader.View, account []byte) {
 		view.AddMemtable(state.Active, key)
 	}
 	for _, frozen := range slices.Backward(state.Frozen) {
-		view.AddMemtable(frozen, key)
+		if frozen.GetCheckpoint().Position.Index > logIndex {
+			view.AddMemtable(frozen, key)
+		}
 	}
 }
 

@@ -21,6 +21,12 @@ var batchMutations = []mutation{
 		"lookup.coveredIndex == e.store.GetState().CoveredIndex",
 		"(lookup.lacksRequest || lookup.coveredIndex == e.store.GetState().CoveredIndex)").
 		withTest("storage", "TestDetachedConditionSeesWritesDuringItsLookup"),
+	replace("batched_condition_skips_later_memtables", "storage/evaluation/evaluate.go",
+		"searchedIndex = lookup.searchedIndex", "searchedIndex = e.store.GetState().Applied.Index").
+		withTest("storage", "TestDetachedConditionSeesEveryMemtable"),
+	replace("batched_condition_skips_frozen_memtables", "storage/evaluation/detached.go",
+		"slices.Backward(l.frozen)", "slices.Backward(l.frozen[:0])").
+		withTest("storage", "TestDetachedConditionSeesEveryMemtable"),
 	replace("batched_condition_hides_request", "storage/evaluation/detached.go",
 		"lacksRequest: true", "lacksRequest: false").
 		withTest("storage", "TestDetachedLookupHidesNoInheritedRequest"),
