@@ -3,6 +3,59 @@
 **Problem.** With [batched lookups](batched-lookups.md), the event loop still took about 12 µs a request: 3.5 in system calls, 1.5 to 2.5 to copy a reply and compute its
 checksum, and 2 in the admission queue. A rate of 200,000 a second allows 5 µs.
 
+## Design
+
+**The loop holds a read's view, and not its result.** It waits until the log has committed through the view and a round that began after the request is confirmed.
+Only then does a worker get it, look it up, and reply. The rule is the one for results, and the same code applies it. A waiting read holds no page, the loop never touches one, and the worker
+sends a page while that is in its cache. A lookup that fails or needs the bucket returns to the loop, and is confirmed again. Since a reply's size is unknown at admission, a read
+is charged the mean of its account's recent ones.
+
+**Connections move.** They start on the loop, go to workers when it is busy, and return when it is quiet or they need much memory. So a lone request takes the path that it took before, and the
+rules for large frames and slow readers stay on one thread, which sees every client that they concern. A move takes two steps, so that no frame passes an earlier one of the loop.
+
+**Lookups are not tied to a connection's worker.** Eight clients on seven workers would give one of them a quarter of the load, and the HTTP API is one client. A batch goes to
+another worker once its own is 32 lookups behind, and its replies then pass through the connection's.
+
+| Option | Why not |
+|---|---|
+| The lookup during the confirmation, as before | Two more hand-offs, and each page is held for a round trip. At 133,000 reads a second, the batches' memory would last 4.5 ms |
+| Workers read memtables themselves | Every write would pay for a lock or for copy-on-write |
+| Connections always on workers | Two wake-ups more for a lone request, and turns for large frames across threads |
+| A lock on each connection, so that any worker can send | The loop could wait for a system call of another thread |
+| HTTP requests reach the workers without a socket | The socket is under 3% of such a request |
+
+None of these was built. The simulator runs a batch as a task, in its seeded order, on a third of the seeds. Mutations that release a view before its confirmation or its commit fail
+seeds 2 and 26. Sockets and moves are outside the simulator, and have a randomized test under the race detector.
+
+## Steps
+
+`qshard-check capacity` with the Zipf mix and 8 CPUs, on an otherwise idle machine of 32 vCPUs, in three alternating runs with steps of 3 or 4 s.
+
+The first version (`1b493e77`) against its parent, with merges running:
+
+| | Before | Workers |
+|---|---|---|
+| Requests a second, with 600 pending | 103,000, 132,000, 122,000 | 120,000, 137,000, 132,000 |
+| The owner's CPU, µs a request | 43, 36, 36 | 50, 44, 46 |
+| Neighbours' p99 beside 100,000 pages a second of one account from 800 clients, ms | 54, 47, 52 | 28, 26, 15 |
+
+**Wrong guess: that the loop would be left with 2 µs for a read.** It was still saturated, at 8 µs a request. Each wake-up of a worker cost it about 6 µs, the first access to a request missed its
+cache, and a window of 600 lookups sent most requests through the admission queue.
+
+The second version (`9e3b8388`) has batches of 32, prefetches what another processor has written, lets busy workers poll every 0.25 ms, and uses only as many as the load needs.
+Each row removes one part. These runs did not wait for the first merge, and the first row also lacks that hour's changes of storage.
+
+| | Requests a second, with 1,000 pending | The owner's CPU at 40,000, µs | Lone requests a second |
+|---|---|---|---|
+| Before workers | 122,000, 122,000, 112,000 | 48, 49, 49 | 2,867, 2,808, 2,666 |
+| The second version | 168,000, 173,000, 169,000 | 59, 58, 62 | 2,652, 2,822, 2,898 |
+| Workers wait for events and never poll | 150,000, 157,000, 147,000 | 65, 64, 59 | 2,621, 2,958, 2,806 |
+| All workers hold connections at any load | 164,000, 176,000, 170,000 | 75, 69, 74 | 2,528, 2,911, 2,701 |
+| Connections stay on the loop | 131,000, 120,000, 120,000 | 44, 44, 45 | 3,001, 2,952, 2,919 |
+
+The larger batches, the prefetches and the sharing of equal reads were not timed apart. The last row is cheapest at 40,000 a second, where the loop keeps up. So connections now
+move when the loop is 85% busy, and no longer when the node uses half of a processor.
+
 ## Three processes in place of one
 
 Three clusters ran at once, each with a third of the accounts, shards, memory and rate, and their owners shared the 8 CPUs. Three alternating runs with steps of 4 s,

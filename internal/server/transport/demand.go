@@ -2,15 +2,20 @@ package transport
 
 import "time"
 
-// Workers save the loop's time, but add two hand-offs to each request. So they get connections once the node uses half
-// of a processor and its iterations have several requests, which a caller that awaits each reply never causes. They
-// keep them down to half of either. Few busy workers have warmer caches and fewer wake-ups than many idle ones.
+// Workers save the loop's time, but add two hand-offs to each request, and processor time. So they get connections only
+// once the loop and the sockets take most of a processor, and iterations have several requests, which a caller that
+// awaits each reply never causes. Few busy workers have warmer caches and fewer wake-ups than many idle ones.
 const (
-	minFramesPerIteration = 2
-	maxWorkerBusyPercent  = 80
+	// The first of each pair moves connections to workers, and the second keeps them there.
+	startBusyPercent, keepBusyPercent               = 85, 60
+	startFramesPerIteration, keepFramesPerIteration = 2, 1
+	maxWorkerBusyPercent                            = 80
 	// The count of holders rises after each demandInterval, and falls after holderCountPeriod.
 	demandInterval, holderCountPeriod = 20 * time.Millisecond, 500 * time.Millisecond
 )
+
+// workerTimes are the workers' busy time, and the part of it in jobs.
+type workerTimes struct{ busy, jobs time.Duration }
 
 // demand decides how many workers hold connections.
 type demand struct {
@@ -21,8 +26,9 @@ type demand struct {
 	periodStartedAt time.Duration
 
 	// The others count from intervalStartedAt. frameCount counts clients' frames.
-	intervalStartedAt, loopBusyTime, earlierWorkerBusyTime time.Duration
-	frameCount, iterationCount                             int
+	intervalStartedAt, loopBusyTime time.Duration
+	earlier                         workerTimes
+	frameCount, iterationCount      int
 }
 
 // recordIteration takes the start and the end of an iteration of the event loop.
@@ -34,23 +40,33 @@ func (p *workerPool) recordIteration(from, to time.Duration) {
 	if to-d.intervalStartedAt < demandInterval || len(p.links) < 2 {
 		return
 	}
-	workerBusyTime := p.sumBusyTime()
-	neededCount := min(d.countNeededHolders(to-d.intervalStartedAt, workerBusyTime-d.earlierWorkerBusyTime), len(p.links))
+	times := p.sumTimes()
+	neededCount := min(d.countNeededHolders(to-d.intervalStartedAt, times), len(p.links))
 	d.holderCount, d.peakCount = max(d.holderCount, neededCount), max(d.peakCount, neededCount)
 	if to-d.periodStartedAt >= holderCountPeriod {
 		d.holderCount, d.peakCount, d.periodStartedAt = d.peakCount, 0, to
 	}
-	d.intervalStartedAt, d.earlierWorkerBusyTime = to, workerBusyTime
+	d.intervalStartedAt, d.earlier = to, times
 	d.loopBusyTime, d.frameCount, d.iterationCount = 0, 0, 0
 }
 
-func (d *demand) countNeededHolders(elapsed, workerBusyTime time.Duration) int {
-	busyTime, frameCount := d.loopBusyTime+workerBusyTime, d.frameCount
+func (d *demand) countNeededHolders(elapsed time.Duration, times workerTimes) int {
+	getPercent := func(part time.Duration) int { return int(100 * part / elapsed) }
+	minPercent, minFrameCount := startBusyPercent, startFramesPerIteration*d.iterationCount
 	if d.holderCount > 0 {
-		busyTime, frameCount = 2*busyTime, 2*frameCount
+		minPercent, minFrameCount = keepBusyPercent, keepFramesPerIteration*d.iterationCount
 	}
-	if busyTime <= elapsed/2 || frameCount < minFramesPerIteration*d.iterationCount {
+	workerTime, jobTime := times.busy-d.earlier.busy, times.jobs-d.earlier.jobs
+	if getPercent(d.loopBusyTime+workerTime-jobTime) < minPercent || d.frameCount < minFrameCount {
 		return 0
 	}
-	return 1 + int(100*workerBusyTime/elapsed)/maxWorkerBusyPercent
+	return 1 + getPercent(workerTime)/maxWorkerBusyPercent
+}
+
+func (p *workerPool) sumTimes() (times workerTimes) {
+	for _, link := range p.links {
+		times.busy += time.Duration(link.worker.busyTime.Load())
+		times.jobs += time.Duration(link.worker.jobTime.Load())
+	}
+	return times
 }

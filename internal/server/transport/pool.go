@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/worker"
@@ -188,13 +187,6 @@ func (p *workerPool) countHeldBytes() (totalBytes int) {
 		totalBytes += int(link.worker.heldBytes.Load())
 	}
 	return totalBytes
-}
-
-func (p *workerPool) sumBusyTime() (total time.Duration) {
-	for _, link := range p.links {
-		total += time.Duration(link.worker.busyTime.Load())
-	}
-	return total
 }
 
 // close lets the workers write what they have been sent, and then closes their connections.

@@ -42,7 +42,7 @@ type socketWorker struct {
 	spareOutput worker.Output
 
 	// The event loop reads these, and lowers unhandledBytes.
-	unhandledBytes, heldBytes, busyTime atomic.Int64
+	unhandledBytes, heldBytes, busyTime, jobTime atomic.Int64
 }
 
 // report is what a worker has for the event loop, which handles the fields in this order.
@@ -232,7 +232,9 @@ func (w *socketWorker) returnClient(c *Client, cause error) {
 
 func (w *socketWorker) runJob(j *job) {
 	w.undelivered = &j.output
+	startedAt := w.loop.readClock()
 	j.Run(w.index, w)
+	w.jobTime.Add(int64(w.loop.readClock() - startedAt))
 	if holder := j.holder; holder != nil && holder != w && j.output.Backlog() > 0 {
 		holder.loop.Post(func() { holder.sendReplies(j) })
 		return

@@ -259,20 +259,21 @@ func TestHolderCountFollowsTheLoad(t *testing.T) {
 	}
 	now := time.Duration(0)
 	for _, step := range []struct {
-		name                                                  string
-		duration                                              time.Duration
-		loopPercent, workerPercent, frameCount, expectedCount int
+		name                                   string
+		duration                               time.Duration
+		loopPercent, socketPercent, jobPercent int
+		frameCount, expectedCount              int
 	}{
-		{"one caller that awaits each reply", time.Second, 90, 0, 1, 0},
-		{"a quiet loop", time.Second, 40, 0, 20, 0},
-		{"a busy loop", demandInterval, 60, 0, 20, 1},
-		{"a worker has its load", time.Second, 10, 20, 20, 1},
-		{"a spike", demandInterval, 50, 200, 20, 3},
-		{"a short pause", holderCountPeriod / 2, 0, 0, 0, 3},
-		{"all workers are busy", time.Second, 50, 400, 20, 4},
-		{"the load has ended", time.Second, 10, 10, 20, 0},
-		{"lookups on workers", time.Second, 30, 30, 20, 1},
-		{"one caller again", time.Second, 30, 30, 1, 0},
+		{"one caller that awaits each reply", time.Second, 90, 0, 0, 1, 0},
+		{"a loop that keeps up", time.Second, 70, 0, 100, 20, 0},
+		{"a busy loop", demandInterval, 90, 0, 0, 20, 1},
+		{"a worker has its sockets", time.Second, 40, 30, 0, 20, 1},
+		{"a spike", demandInterval, 50, 50, 150, 20, 3},
+		{"a short pause", holderCountPeriod / 2, 0, 0, 0, 0, 3},
+		{"all workers are busy", time.Second, 50, 100, 300, 20, 4},
+		{"the load has fallen", time.Second, 30, 10, 100, 20, 0},
+		{"a busy loop again", time.Second, 90, 0, 0, 20, 1},
+		{"one caller again", time.Second, 60, 30, 0, 1, 0},
 	} {
 		// frameCount is that of two iterations.
 		const period = time.Millisecond
@@ -280,7 +281,9 @@ func TestHolderCountFollowsTheLoad(t *testing.T) {
 			pool.demand.frameCount += step.frameCount
 			for range 2 {
 				now += period
-				pool.links[0].worker.busyTime.Add(int64(period) * int64(step.workerPercent) / 100)
+				w := pool.links[0].worker
+				w.busyTime.Add(int64(period) * int64(step.socketPercent+step.jobPercent) / 100)
+				w.jobTime.Add(int64(period) * int64(step.jobPercent) / 100)
 				pool.recordIteration(now-period*time.Duration(step.loopPercent)/100, now)
 			}
 		}
