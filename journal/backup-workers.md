@@ -22,6 +22,7 @@ A worker stores its record and then lists the records, so at least one finds the
 | When did such a generation begin? | At the time that the first worker stored before any read. The minimum of the records would miss a killed worker's |
 | A backup ends between the starts of two restore workers | The second takes the marker's generation. Otherwise it would supersede parts that have exited with 0 |
 | A worker starts after its run has ended | It finishes an interrupted deletion of garbage, and otherwise fails. Success would suit a worker that was killed in its last second, but a schedule with a constant ID would then make no backups, silently |
+| A worker starts after a later run has begun | It fails, because each run leaves an object with its ID. At first it began its run again: in an independent model review, the workers A0, B0, A1 and B1 all exited with 0 and added no generation |
 | A paused worker stores the catalog's copy late | It never replaces a later stage of its own run |
 
 The catalog's format is unchanged: its nonce is the hash of the ID.

@@ -7,8 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -53,7 +51,7 @@ func (r *backupRun) claimOrJoin(ctx context.Context, clusterID string, shardCoun
 // whose run has the catalog joins it.
 func (r *backupRun) claimCatalog(ctx context.Context, clusterID string, shardCount int) (err error) {
 	if r.nonce = rand.Uint64(); r.Part.IsShared() {
-		r.nonce = xxhash.Sum64String(r.Part.RunID)
+		r.nonce = r.Part.hashRunID()
 	}
 	r.catalog, err = loadCatalog(ctx, r.destination.WithMaxAttempts(firstAttemptCount))
 	if errors.Is(err, bucket.ErrNotFound) {
@@ -84,10 +82,16 @@ func (r *backupRun) claimCatalog(ctx context.Context, clusterID string, shardCou
 		return err
 	}
 	if !isJoining {
+		if err := r.checkRunIsNew(ctx); err != nil {
+			return err
+		}
 		r.catalog.runCount, r.catalog.nonce = max(r.catalog.runCount, r.catalog.unlistedRun)+1, r.nonce
 		if err := r.storeCatalog(ctx); err != nil {
 			return err
 		}
+	}
+	if err := r.storeRunID(ctx); err != nil {
+		return err
 	}
 	return r.storeCatalogCopy(ctx)
 }

@@ -47,6 +47,8 @@
 //   - parts/RUN/PART-of-COUNT: QBPT. Payload: a catalog with the part's generation bytes, the map's version varint,
 //     list<key bytes> of garbage, the messages of the first damaged shard and of the map's damage bytes.
 //   - parts/NEW_ID/PART-of-COUNT, of a restore: QRPT. Payload: list<key bytes> of garbage.
+//   - runs/HASH: the run ID, without an envelope. Only its existence counts: no later claim may have that ID.
+//     A backup keeps these objects, and a restore deletes them when it ends.
 //
 // Two workers may run one part. The first snapshot of a shard counts, and the first record.
 //

@@ -104,6 +104,10 @@ func (r *restoreRun) claimDestination(ctx context.Context) (err error) {
 			"the destination holds an unfinished restore of another cluster; empty it, or use another prefix")
 	case r.runID != "" && found.runID == r.runID && !isResumed:
 		return r.newGenerationError()
+	case found.runID != r.runID:
+		if err := r.checkRunIsNew(ctx); err != nil {
+			return err
+		}
 	}
 	if err := r.maybeCheckDestination(ctx); err != nil {
 		return err

@@ -1,15 +1,23 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // partsPrefix has the objects through which the workers of a run learn of each other, by the run's number.
 const partsPrefix = "parts/"
+
+// runsPrefix has an object for each run ID whose workers have claimed the destination.
+const runsPrefix = "runs/"
 
 // Part is one worker's share of a command. The zero Part is all of it.
 type Part struct {
@@ -45,6 +53,34 @@ func (p Part) checkArguments(first, own string) error {
 		return fmt.Errorf("the run %q began with %s, but this worker has %s", p.RunID, first, own)
 	}
 	return nil
+}
+
+func (p Part) hashRunID() uint64 { return xxhash.Sum64String(p.RunID) }
+
+func (p Part) getRunIDKey() string { return fmt.Sprintf("%s%016x", runsPrefix, p.hashRunID()) }
+
+// storeRunID follows a worker's claim or join.
+func (t *Transfer) storeRunID(ctx context.Context) error {
+	if !t.Part.IsShared() {
+		return nil
+	}
+	if err := t.destination.Create(ctx, t.Part.getRunIDKey(), []byte(t.Part.RunID)); !isConflict(err) {
+		return err
+	}
+	return nil
+}
+
+// checkRunIsNew precedes a claim. A late worker must not begin its run again: that would supersede the later run, and
+// wait for parts whose workers have already succeeded.
+func (t *Transfer) checkRunIsNew(ctx context.Context) error {
+	if !t.Part.IsShared() {
+		return nil
+	}
+	_, err := t.destination.Get(ctx, t.Part.getRunIDKey(), bucket.Range{})
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	}
+	return cmp.Or(err, fmt.Errorf("a later run has followed the run %q; a new one needs another --run-id", t.Part.RunID))
 }
 
 func getRunPrefix(runNumber uint64) string { return fmt.Sprintf("%s%d/", partsPrefix, runNumber) }

@@ -241,6 +241,29 @@ func TestWorkerOfASupersededRunFails(t *testing.T) {
 	}
 }
 
+// If it began its run again, the workers of both runs could all succeed, and neither run be complete.
+func TestLateWorkerDoesNotSupersedeALaterRun(t *testing.T) {
+	old, current := newNumberedCluster(t, 1), newNumberedCluster(t, 2)
+	oldCopy, copied, restored := addGeneration(t, old, memstore.New()), memstore.New(), memstore.New()
+	for _, runs := range [][2]partedRun{
+		{{backUpOneGeneration, "a", old, copied}, {backUpOneGeneration, "b", current, copied}},
+		{{restoreNewestGeneration, "a", oldCopy, restored}, {restoreNewestGeneration, "b", copied, restored}},
+	} {
+		runs[0].runParts(t, 0, 1)
+		runs[1].runParts(t, 0, 1)
+		_, err := runs[0].runPart(t.Context(), 2)
+		expectErrorText(t, err, `a later run has followed the run "a"`)
+		if missing := runs[1].runParts(t, 2).MissingParts; len(missing) > 0 {
+			t.Fatalf("the missing parts are %v, expected none", missing)
+		}
+		if _, err := runs[0].runPart(t.Context(), 2); err == nil {
+			t.Fatal("the late worker succeeded after the later run had ended")
+		}
+	}
+	expectRestored(t, current, restored)
+	expectNoObjects(t, restored, runsPrefix)
+}
+
 func TestWorkerWithOtherArgumentsIsRefused(t *testing.T) {
 	pair, copied, restored := newBackupPair(t), memstore.New(), memstore.New()
 	run := partedRun{backUpOneGeneration, "a", pair.clusters[0], copied}

@@ -154,7 +154,11 @@ func (r *restoreRun) restoreGeneration(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.destination.Delete(ctx, slices.Concat(r.garbage, partKeys, []string{markerKey}))
+	runIDs, err := r.listDestination(ctx, runsPrefix)
+	if err != nil {
+		return err
+	}
+	return r.destination.Delete(ctx, slices.Concat(r.garbage, partKeys, runIDs.listKeys(), []string{markerKey}))
 }
 
 func (r *restoreRun) ownsShard(shard record.ShardID) bool {
@@ -205,6 +209,9 @@ func (r *restoreRun) visitSnapshots(
 
 // buildCluster writes the map last, because nodes can start as soon as it exists.
 func (r *restoreRun) buildCluster(ctx context.Context) error {
+	if err := r.storeRunID(ctx); err != nil {
+		return err
+	}
 	if err := r.visitSnapshots(ctx, r.restoreShard); err != nil {
 		return err
 	}

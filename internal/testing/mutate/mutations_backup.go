@@ -37,4 +37,7 @@ var backupMutations = []mutation{
 		withTest(backupPackage, replacementTest),
 	replace("backup_worker_reverts_catalog_copy", "cli/backup/claim.go",
 		"copied.getStage(r.nonce) >= r.catalog.getStage(r.nonce)", "false").withTest(backupPackage, replacementTest),
+	replace("late_worker_begins_its_run_again", "cli/backup/parts.go", "errors.Is(err, bucket.ErrNotFound)",
+		"err == nil || errors.Is(err, bucket.ErrNotFound)").
+		withTest(backupPackage, "TestLateWorkerDoesNotSupersedeALaterRun"),
 }
