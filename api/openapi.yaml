@@ -144,7 +144,7 @@ paths:
     post:
       operationId: applyBatch
       tags: [data]
-      summary: Apply puts and deletes atomically
+      summary: Apply operations atomically
       parameters:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -155,7 +155,11 @@ paths:
           application/json:
             schema: {$ref: "#/components/schemas/Batch"}
       responses:
-        "200": {$ref: "#/components/responses/Revision"}
+        "200":
+          description: The write is saved. A repeat with its Idempotency-Key gets the same reply.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/BatchResult"}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}:
     parameters:
@@ -805,25 +809,54 @@ components:
       required: [operations]
       properties:
         if_account_revision: {$ref: "#/components/schemas/Revision"}
+        if_account_exists: {type: boolean}
         operations:
           type: array
-          description: At most one operation for each key, and 4 MiB of values in all.
+          description: >-
+            Each sees the effects of those before it. At most one put or delete for each key, 4 MiB of values in
+            all, and 5 MiB with collections and keys.
           minItems: 1
-          maxItems: 1000
+          maxItems: 10000
           items: {$ref: "#/components/schemas/Operation"}
+    BatchResult:
+      type: object
+      additionalProperties: false
+      required: [revision, results]
+      properties:
+        revision: {$ref: "#/components/schemas/Revision"}
+        results:
+          type: array
+          description: One for each operation. It is empty for a put, a delete and a check.
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              value: {type: string, description: "The sum of an add, as decimal text."}
+              key: {type: string, description: The key of an append.}
+    Integer:
+      description: A signed 64-bit integer, as a number or as decimal text.
+      oneOf:
+        - {type: integer, format: int64}
+        - {type: string, pattern: "^-?[0-9]+$"}
     Operation:
       type: object
-      description: A put has exactly one of value and value_base64. A delete has neither.
+      description: >-
+        A put and an append have exactly one of value and value_base64. An add has delta, and may have min and max.
+        A check has a condition, and an append has none.
       additionalProperties: false
-      required: [op, collection, key]
+      required: [op, collection]
       properties:
-        op: {type: string, enum: [put, delete]}
+        op: {type: string, enum: [put, delete, add, append, check]}
         collection: {type: string}
-        key: {type: string}
+        key: {type: string, description: "Required, except for an append, whose new key begins with it."}
         value: {type: string}
         value_base64: {type: string, format: byte}
+        delta: {$ref: "#/components/schemas/Integer"}
+        min: {$ref: "#/components/schemas/Integer"}
+        max: {$ref: "#/components/schemas/Integer"}
         if_revision: {$ref: "#/components/schemas/Revision"}
         if_absent: {type: boolean}
+        if_exists: {type: boolean}
     Read:
       type: object
       description: A get has a key. A list has none, and takes the parameters of listRecords.

@@ -91,10 +91,11 @@ func (b *Backfill) CheckLosses(ctx context.Context) error { return b.writer.Chec
 // take several writes, so after any error they may be applied in part. Repeating the call completes it.
 func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResult, err error) {
 	hasCondition := slices.ContainsFunc(write.Operations, func(o Operation) bool {
-		return o.IfAbsent || o.IfRevision != ""
+		return o.IfAbsent || o.IfRevision != "" || o.needsResolution()
 	})
-	if hasCondition || write.IfAccountRevision != "" || write.ID != (RequestID{}) {
-		return result, record.Errorf(record.CodeInvalidArgument, "a write of a backfill takes no ID and no condition")
+	if hasCondition || write.IfAccountRevision != "" || write.IfAccountExists || write.ID != (RequestID{}) {
+		return result, record.Errorf(record.CodeInvalidArgument,
+			"a write of a backfill takes no ID and no condition, and only puts and deletes")
 	}
 	if write.DeleteAccount == (len(write.Operations) > 0) {
 		return result, record.Errorf(record.CodeInvalidArgument, "expected either operations or an account deletion")

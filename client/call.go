@@ -36,9 +36,12 @@ type call struct {
 	next *call
 	// isStep marks a part of a long operation, which must not fail fast.
 	isStep bool
+	// hasResults says that the reply to a write may continue after its revision.
+	hasResults bool
 
 	// An asynchronous call has exactly one callback, and a synchronous call has none.
 	onRevision      func(Revision, error)
+	onReply         func(nodeReply, error)
 	onRecord        func(Record, error)
 	onPage          func(Page, error)
 	collection, key string
@@ -94,7 +97,9 @@ func (c *Client) deliverResult(k *call) {
 	}
 	switch {
 	case k.onRevision != nil:
-		k.onRevision(decodeRevision(k.getReply(), k.err))
+		k.onRevision(decodeRevision(k.getReply(), k.err, k.hasResults))
+	case k.onReply != nil:
+		k.onReply(k.getReply(), k.err)
 	case k.onRecord != nil:
 		k.onRecord(decodeRecord(k.collection, k.key, k.getReply(), k.err))
 	case k.onPage != nil:

@@ -19,7 +19,7 @@ func FuzzDecodeReplies(f *testing.F) {
 		if _, err := decodeRecord("posts", "1", reply, nil); err != nil && !errors.Is(err, ErrUnavailable) {
 			t.Errorf("the error of a read is %v, expected unavailable", err)
 		}
-		if _, err := decodeRevision(reply, nil); err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+		if _, err := decodeRevision(reply, nil, false); err != nil && !errors.Is(err, ErrOutcomeUnknown) {
 			t.Errorf("the error of a write is %v, expected outcome_unknown", err)
 		}
 	})

@@ -19,17 +19,24 @@ func formatRevision(timelines record.Timelines, position record.Position) Revisi
 	return Revision(timelines.GetRevision(position).String())
 }
 
-// Operation is one put or delete of a Write.
+// Operation is one step of a Write, and sees the effects of those before it. It is a put unless it has one of Delete,
+// Add, Append and Check. The last three and IfExists need cluster version 5. A Change has only puts and deletes.
 type Operation struct {
 	Collection, Key string
-	// Value is what a put stores. It may be empty.
+	// Value is what a put or an append stores. It may be empty.
 	Value []byte
 	// Delete removes the record instead.
 	Delete bool
-	// IfAbsent requires that the record does not exist.
-	IfAbsent bool
+	// Append stores the record under a new key that begins with Key, which may be empty. See Client.Append.
+	Append bool
+	// Check writes nothing, and needs a condition.
+	Check bool
+	// IfAbsent requires that the record does not exist, and IfExists that it does.
+	IfAbsent, IfExists bool
 	// IfRevision, unless empty, requires that the record exists with this revision.
 	IfRevision Revision
+	// Add, unless nil, changes the record as a counter.
+	Add *Addition
 }
 
 // Write is an atomic change to one account.
@@ -40,6 +47,8 @@ type Write struct {
 	DeleteAccount bool
 	// IfAccountRevision, unless empty, requires that the account has this revision.
 	IfAccountRevision Revision
+	// IfAccountExists keeps a late write from creating a deleted account again. It needs cluster version 5.
+	IfAccountExists bool
 	// ID is generated if it is zero. Repeating a write with its ID returns the first result. An
 	// error describes only the attempts of the call that returns it, not earlier calls with the ID.
 	ID RequestID
@@ -70,13 +79,24 @@ func (c *Client) DeleteAccount(ctx context.Context, account string) (Revision, e
 	return c.Write(ctx, Write{Account: account, DeleteAccount: true})
 }
 
-// Write applies all operations of write, or none.
+func (w *Write) hasComputedOperations() bool {
+	for index := range w.Operations {
+		if w.Operations[index].needsResolution() {
+			return true
+		}
+	}
+	return false
+}
+
+// Write applies all operations of write, or none. Apply also returns the results of adds and appends.
 func (c *Client) Write(ctx context.Context, write Write) (Revision, error) {
 	k, err := newWriteCall(&write, time.Now())
 	if err != nil {
 		return "", err
 	}
-	return decodeRevision(c.fetchReply(ctx, k, nil))
+	hasResults := k.hasResults
+	reply, err := c.fetchReply(ctx, k, nil)
+	return decodeRevision(reply, err, hasResults)
 }
 
 // WriteAsync is the asynchronous form of Write.
@@ -112,6 +132,7 @@ func newWriteCall(write *Write, now time.Time) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
+	k.hasResults = parsed.HasComputedOperations
 	k.Frame, k.ShardHash = wire.EndFrame(frame, 0), record.HashAccount(parsed.Account)
 	return k, nil
 }
@@ -119,7 +140,7 @@ func newWriteCall(write *Write, now time.Time) (*call, error) {
 // estimateEncodedBytes returns an upper bound for a valid write, so that a frame is allocated once
 // and an oversized write is refused before it is copied.
 func estimateEncodedBytes(write *Write) int {
-	const headerBytes, operationBytes = 64, 32
+	const headerBytes, operationBytes = 64, 56
 	sizeBytes := headerBytes + len(write.Account)
 	for index := range write.Operations {
 		operation := &write.Operations[index]
@@ -138,11 +159,16 @@ func appendWrite(dst []byte, write *Write) ([]byte, error) {
 		HasIfAccountRevision: write.IfAccountRevision != "",
 		IfAccountRevision:    accountRevision.Position, IfAccountTimeline: accountRevision.Timeline,
 		IfUnchangedAfter: write.ifUnchangedAfter, OperationCount: len(write.Operations),
+		IfAccountExists: write.IfAccountExists, HasComputedOperations: write.hasComputedOperations(),
 	})
 	for index := range write.Operations {
 		operation := &write.Operations[index]
-		if operation.Delete && len(operation.Value) > 0 {
-			return nil, record.Errorf(record.CodeInvalidArgument, "operation %d is a delete and has a value", index)
+		if err := operation.validateKind(index); err != nil {
+			return nil, err
+		}
+		value := operation.Value
+		if operation.Add != nil {
+			value = operation.Add.encode()
 		}
 		revision, err := parseCondition(operation.IfRevision)
 		if err != nil {
@@ -150,7 +176,7 @@ func appendWrite(dst []byte, write *Write) ([]byte, error) {
 		}
 		dst = record.AppendOperation(dst, &record.Operation{
 			Collection: []byte(operation.Collection), Key: []byte(operation.Key),
-			Value: operation.Value, Delete: operation.Delete,
+			Value: value, Kind: operation.getKind(), Delete: operation.Delete, IfExists: operation.IfExists,
 			IfAbsent: operation.IfAbsent, HasIfRevision: operation.IfRevision != "",
 			IfRevision: revision.Position, IfTimeline: revision.Timeline,
 		})
@@ -165,14 +191,16 @@ func parseCondition(revision Revision) (record.Revision, error) {
 	return record.ParseRevision(string(revision))
 }
 
-func decodeRevision(reply nodeReply, err error) (Revision, error) {
+// decodeRevision ignores the results of adds, which only a write with hasResults may have.
+func decodeRevision(reply nodeReply, err error, hasResults bool) (Revision, error) {
 	if err != nil {
-		return "", err
+		return "", explainEarlierRelease(err)
 	}
 	d := codec.NewDecoder(reply.body)
 	position := record.ReadPosition(&d)
-	if err := d.Finish(); err != nil {
-		return "", record.Errorf(record.CodeOutcomeUnknown, "the revision in the node's reply is invalid: %v", err)
+	if d.Failed() || d.Len() > 0 && !hasResults {
+		return "", record.Errorf(record.CodeOutcomeUnknown, "the revision in the node's reply is invalid: %v",
+			codec.ErrMalformed)
 	}
 	return formatRevision(reply.timelines, position), nil
 }

@@ -34,6 +34,9 @@ type commands struct {
 	Put      PutCommand      `cmd:"" group:"Data" help:"Store a record and print its revision."`
 	Get      GetCommand      `cmd:"" group:"Data" help:"Print a record's value."`
 	Delete   DeleteCommand   `cmd:"" group:"Data" help:"Delete a record."`
+	Add      AddCommand      `cmd:"" group:"Data" help:"Add to a counter and print the sum."`
+	Append   AppendCommand   `cmd:"" group:"Data" help:"Store a record under a new key, in commit order, and print the key."`
+	Write    WriteCommand    `cmd:"" group:"Data" help:"Apply the operations in a JSON Lines file atomically."`
 	List     ListCommand     `cmd:"" group:"Data" help:"Print the records of a collection."`
 	Read     ReadCommand     `cmd:"" group:"Data" help:"Run the gets and lists in a JSON Lines file concurrently."`
 	Accounts AccountsCommand `cmd:"" group:"Data" help:"Print the names of all accounts."`

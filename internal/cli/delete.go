@@ -10,6 +10,8 @@ import (
 type DeleteCommand struct {
 	ClientFlags
 	IfRevision RevisionFlag `placeholder:"REVISION" help:"Fail unless the record has this revision."`
+	IfExists   bool         `help:"Fail if the record does not exist."`
+	AccountConditionFlags
 
 	RecordArguments
 }
@@ -17,5 +19,5 @@ type DeleteCommand struct {
 // Run implements the command.
 func (c *DeleteCommand) Run(ctx context.Context, streams *Streams) error {
 	return c.applyOperation(ctx, &c.ClientFlags, streams,
-		client.Operation{Delete: true, IfRevision: c.IfRevision.revision})
+		client.Operation{Delete: true, IfExists: c.IfExists, IfRevision: c.IfRevision.revision}, c.IfAccountExists)
 }

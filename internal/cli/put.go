@@ -18,12 +18,14 @@ type RecordArguments struct {
 
 // applyOperation applies operation to the named record, and prints the revision.
 func (a *RecordArguments) applyOperation(
-	ctx context.Context, flags *ClientFlags, streams *Streams, operation client.Operation,
+	ctx context.Context, flags *ClientFlags, streams *Streams, operation client.Operation, ifAccountExists bool,
 ) error {
 	operation.Collection, operation.Key = a.Collection, a.Key
 	revision, err := callCluster(ctx, flags,
 		func(ctx context.Context, cluster *client.Client) (client.Revision, error) {
-			return cluster.Write(ctx, client.Write{Account: a.Account, Operations: []client.Operation{operation}})
+			return cluster.Write(ctx, client.Write{
+				Account: a.Account, Operations: []client.Operation{operation}, IfAccountExists: ifAccountExists,
+			})
 		})
 	if err != nil {
 		return err
@@ -36,6 +38,8 @@ type PutCommand struct {
 	ClientFlags
 	IfRevision RevisionFlag `xor:"condition" placeholder:"REVISION" help:"Fail unless the record has this revision."`
 	IfAbsent   bool         `xor:"condition" help:"Fail if the record exists."`
+	IfExists   bool         `xor:"condition" help:"Fail if the record does not exist."`
+	AccountConditionFlags
 
 	RecordArguments
 	Value string `arg:"" help:"Value of the record, or - to read it from standard input."`
@@ -43,17 +47,19 @@ type PutCommand struct {
 
 // Run implements the command.
 func (c *PutCommand) Run(ctx context.Context, streams *Streams) error {
-	value, err := c.readValue(ctx, streams)
+	value, err := readValue(ctx, streams, c.Value)
 	if err != nil {
 		return err
 	}
-	operation := client.Operation{Value: value, IfAbsent: c.IfAbsent, IfRevision: c.IfRevision.revision}
-	return c.applyOperation(ctx, &c.ClientFlags, streams, operation)
+	operation := client.Operation{
+		Value: value, IfAbsent: c.IfAbsent, IfExists: c.IfExists, IfRevision: c.IfRevision.revision,
+	}
+	return c.applyOperation(ctx, &c.ClientFlags, streams, operation, c.IfAccountExists)
 }
 
-func (c *PutCommand) readValue(ctx context.Context, streams *Streams) ([]byte, error) {
-	if c.Value != standardInputName {
-		return []byte(c.Value), nil
+func readValue(ctx context.Context, streams *Streams, argument string) ([]byte, error) {
+	if argument != standardInputName {
+		return []byte(argument), nil
 	}
 	input := openStandardInput(ctx, streams)
 	defer input.Close()

@@ -86,7 +86,8 @@ func BenchmarkWrite(b *testing.B) {
 					}
 					start := time.Now()
 					for index, position := range positions {
-						if owners[index].Evaluate(&writes[index], nil, record.Revision{}).Kind == evaluation.VerdictAccept {
+						verdict := owners[index].Evaluate(&writes[index], nil, record.Revision{})
+						if verdict.Kind == evaluation.VerdictAccept {
 							owners[index].AppendWrite(position, &writes[index])
 						}
 					}

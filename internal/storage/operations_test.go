@@ -91,7 +91,8 @@ func TestAddChecksValueAndBounds(t *testing.T) {
 			verdict := f.resolve(f.newWrite("alice", newAdd("n", test.addition)), nil)
 			if (verdict.Kind == evaluation.VerdictConditionFailed) != (test.expected == nil) ||
 				!bytes.Equal(verdict.Results, test.expected) {
-				t.Fatalf("%+v on %q gave %+v, expected the results %x", test.addition, test.stored, verdict, test.expected)
+				t.Fatalf("%+v on %q gave %+v, expected the results %x",
+					test.addition, test.stored, verdict, test.expected)
 			}
 		}
 	}

@@ -146,7 +146,8 @@ func (w *Write) DescribeRejection(operationIndex int) *Error {
 
 func (o *Operation) describeFailedAdd(index int) string {
 	addition := o.GetAddition()
-	message := fmt.Sprintf("operation %d cannot add %d: the value is no decimal integer, or the sum is not from %d to %d",
+	message := fmt.Sprintf(
+		"operation %d cannot add %d: the value is no decimal integer, or the sum is not from %d to %d",
 		index, addition.Delta, addition.Min, addition.Max)
 	if o.HasCondition() {
 		message += ", or the condition does not hold"

@@ -72,7 +72,8 @@ func TestAppendedKeysSortInCommitOrder(t *testing.T) {
 		if a.Position == b.Position || rapid.Bool().Draw(t, "isSameWrite") {
 			b.Revision, isBefore = a.Revision, indexA < indexB
 		}
-		keyA, keyB := record.FormatAppendedKey(nil, a.Revision, indexA), record.FormatAppendedKey(nil, b.Revision, indexB)
+		keyA := record.FormatAppendedKey(nil, a.Revision, indexA)
+		keyB := record.FormatAppendedKey(nil, b.Revision, indexB)
 		if bytes.Compare(keyA, keyB) < 0 != isBefore {
 			t.Fatalf("the keys %s and %s are out of order", keyA, keyB)
 		}

@@ -57,7 +57,11 @@ func (s *server) applyBatch(x *exchange) error {
 			return err
 		}
 		write.Account, write.ID = x.account, headers.id
-		return x.replyWithRevision(s.Client.Write(x.startCall(), write))
+		result, err := s.Client.Apply(x.startCall(), write)
+		if err == nil {
+			x.reply(http.StatusOK, jsonType, append(jsonl.AppendWriteResult(nil, write.Operations, &result), '\n'))
+		}
+		return err
 	})
 }
 

@@ -244,7 +244,8 @@ func FindRequest(s *Source, m *manifest.Manifest, request dedupe.Key) (stored St
 		}
 		if isFound {
 			outcome, results, err := dedupe.ParseOutcome(&found)
-			return StoredRequest{outcome, append([]byte(nil), results...), err == nil}, extent{info: info}.describeCorruption(err)
+			stored = StoredRequest{outcome, append([]byte(nil), results...), err == nil}
+			return stored, extent{info: info}.describeCorruption(err)
 		}
 	}
 	return stored, nil

@@ -18,10 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/google/uuid"
 
 	"github.com/wuhollow/qshard/client"
@@ -194,29 +192,24 @@ func (c *Client) sendForRevision(ctx context.Context, call call) (client.Revisio
 	return reply.Revision, err
 }
 
-type jsonOperation struct {
-	Op          string          `json:"op"`
-	Collection  string          `json:"collection"`
-	Key         string          `json:"key"`
-	Value       *string         `json:"value,omitzero"`
-	ValueBase64 []byte          `json:"value_base64,omitempty"`
-	IfRevision  client.Revision `json:"if_revision,omitempty"`
-	IfAbsent    bool            `json:"if_absent,omitzero"`
-}
-
-// Write uses the single-record routes where they can express write, and the batch route otherwise.
-func (c *Client) Write(ctx context.Context, write client.Write) (client.Revision, error) {
+func newWriteCall(write *client.Write) call {
 	call := call{method: http.MethodDelete, segments: []string{write.Account}, header: http.Header{}}
 	if write.ID != (client.RequestID{}) {
 		// net/http replays a request that has the canonical spelling, and a replay's refusal would
 		// hide that the first attempt may have been applied.
 		call.header["idempotency-key"] = []string{uuid.UUID(write.ID).String()}
 	}
+	return call
+}
+
+// Write uses the single-record routes where they can express write, and the batch route otherwise.
+func (c *Client) Write(ctx context.Context, write client.Write) (client.Revision, error) {
+	call := newWriteCall(&write)
 	switch {
-	case write.DeleteAccount && write.IfAccountRevision != "":
+	case write.DeleteAccount && (write.IfAccountRevision != "" || write.IfAccountExists):
 		return "", errors.New("the HTTP API has no conditional account deletion")
 	case write.DeleteAccount:
-	case len(write.Operations) == 1 && write.IfAccountRevision == "":
+	case !needsBatch(&write):
 		encodeSingleWrite(&call, write.Operations[0])
 	default:
 		if err := encodeBatch(&call, write); err != nil {
@@ -237,32 +230,6 @@ func encodeSingleWrite(call *call, operation client.Operation) {
 	if operation.IfRevision != "" {
 		call.header.Set("If-Match", `"`+string(operation.IfRevision)+`"`)
 	}
-}
-
-func encodeBatch(call *call, write client.Write) (err error) {
-	batch := struct {
-		IfAccountRevision client.Revision `json:"if_account_revision,omitempty"`
-		Operations        []jsonOperation `json:"operations"`
-	}{IfAccountRevision: write.IfAccountRevision}
-	for _, operation := range write.Operations {
-		encoded := jsonOperation{
-			Op: "put", Collection: operation.Collection, Key: operation.Key, IfRevision: operation.IfRevision,
-			IfAbsent: operation.IfAbsent,
-		}
-		switch {
-		case operation.Delete:
-			encoded.Op = "delete"
-		case utf8.Valid(operation.Value):
-			encoded.Value = new(string(operation.Value))
-		default:
-			encoded.ValueBase64 = operation.Value
-		}
-		batch.Operations = append(batch.Operations, encoded)
-	}
-	call.method, call.segments = http.MethodPost, append(call.segments, "writes")
-	call.header.Set("Content-Type", "application/json")
-	call.body, err = json.Marshal(batch, jsontext.AllowInvalidUTF8(true))
-	return err
 }
 
 // Get reads one record.

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// AccountConditionFlags are the condition that every command which writes a record has.
+type AccountConditionFlags struct {
+	IfAccountExists bool `help:"Fail if the account does not exist."`
+}
+
+// applyWrite prints the result as JSON, or else what formatResult returns.
+func (f *ClientFlags) applyWrite(
+	ctx context.Context, streams *Streams, write client.Write, formatResult func(client.OperationResult) string,
+) error {
+	result, err := callCluster(ctx, f, func(ctx context.Context, cluster *client.Client) (client.WriteResult, error) {
+		return cluster.Apply(ctx, write)
+	})
+	if err != nil {
+		return err
+	}
+	text := string(jsonl.AppendWriteResult(nil, write.Operations, &result))
+	if !f.JSON && formatResult != nil {
+		text = formatResult(result.Results[0])
+	}
+	_, err = fmt.Fprintln(streams.Output, text)
+	return err
+}
+
+// AddCommand adds to a counter.
+type AddCommand struct {
+	ClientFlags
+	Min      *int64 `placeholder:"N" help:"Fail if the sum would be lower."`
+	Max      *int64 `placeholder:"N" help:"Fail if the sum would be higher."`
+	IfExists bool   `help:"Fail if the counter does not exist."`
+	AccountConditionFlags
+
+	RecordArguments
+	Delta int64 `arg:"" help:"Integer to add. Put -- before a negative one."`
+}
+
+// Run implements the command.
+func (c *AddCommand) Run(ctx context.Context, streams *Streams) error {
+	write := client.Write{Account: c.Account, IfAccountExists: c.IfAccountExists, Operations: []client.Operation{{
+		Collection: c.Collection, Key: c.Key, IfExists: c.IfExists,
+		Add: &client.Addition{Delta: c.Delta, Min: c.Min, Max: c.Max},
+	}}}
+	return c.applyWrite(ctx, streams, write, func(result client.OperationResult) string {
+		return strconv.FormatInt(result.Sum, 10)
+	})
+}
+
+// AppendCommand stores a record under a new key.
+type AppendCommand struct {
+	ClientFlags
+	Prefix string `help:"Start of the new key."`
+	AccountConditionFlags
+
+	Account    string `arg:"" help:"Name of the account."`
+	Collection string `arg:"" help:"Name of the collection."`
+	Value      string `arg:"" help:"Value of the record, or - to read it from standard input."`
+}
+
+// Run implements the command.
+func (c *AppendCommand) Run(ctx context.Context, streams *Streams) error {
+	value, err := readValue(ctx, streams, c.Value)
+	if err != nil {
+		return err
+	}
+	write := client.Write{Account: c.Account, IfAccountExists: c.IfAccountExists, Operations: []client.Operation{
+		{Collection: c.Collection, Key: c.Prefix, Value: value, Append: true},
+	}}
+	return c.applyWrite(ctx, streams, write, func(result client.OperationResult) string { return result.Key })
+}
+
+// WriteCommand applies the operations of a file atomically.
+type WriteCommand struct {
+	ClientFlags
+	IfAccountRevision RevisionFlag `placeholder:"REVISION" help:"Fail unless the account has this revision."`
+	AccountConditionFlags
+
+	Account string `arg:"" help:"Name of the account."`
+	File    string `arg:"" help:"JSON Lines file of operations, as in an HTTP batch, or - for standard input."`
+}
+
+// Run implements the command.
+func (c *WriteCommand) Run(ctx context.Context, streams *Streams) error {
+	write := client.Write{
+		Account: c.Account, IfAccountExists: c.IfAccountExists, IfAccountRevision: c.IfAccountRevision.revision,
+	}
+	err := readLines(ctx, streams, c.File, func(line string) error {
+		if len(write.Operations) == record.MaxOperationCount {
+			return record.Errorf(record.CodeTooLarge, "the write has more than %d operations, which is the limit",
+				record.MaxOperationCount)
+		}
+		var body jsonl.Operation
+		if err := json.Unmarshal([]byte(line), &body, json.RejectUnknownMembers(true)); err != nil {
+			return err
+		}
+		operation, err := body.Convert(len(write.Operations))
+		write.Operations = append(write.Operations, operation)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.applyWrite(ctx, streams, write, nil)
+}
