@@ -12,6 +12,8 @@ import { openSnapshot } from "./snapshot.js";
 import type {
   Account,
   AccountPage,
+  BatchOperation,
+  Bounds,
   CallOptions,
   ChangeOptions,
   ChangePage,
@@ -20,7 +22,6 @@ import type {
   Erasure,
   ExportOptions,
   ListOptions,
-  Operation,
   Page,
   PageOptions,
   Read,
@@ -32,19 +33,28 @@ import type {
   Snapshot,
   StoredRecord,
   Write,
+  WriteResult,
 } from "./types.js";
 
 const DEFAULT_FOLLOW_WAIT_MS = 1000;
 
-type WriteOptions = CallOptions & Pick<Write, "requestId" | "ifAccountRevision">;
+type WriteOptions = CallOptions & Pick<Write, "requestId" | "ifAccountRevision" | "ifAccountExists">;
+
+function hasCondition({ ifAbsent, ifExists, ifRevision }: Conditions): boolean {
+  return Boolean(ifAbsent || ifExists) || ifRevision !== undefined;
+}
 
 /** Refuses a condition that it cannot apply, since dropping one would make the write unconditional. */
 function mergeOptions(write: Write & Conditions, options: WriteOptions & Conditions): Write {
-  if (write.ifAbsent || options.ifAbsent || write.ifRevision !== undefined || options.ifRevision !== undefined) {
-    throw new QshardError("invalid_argument", "ifAbsent and ifRevision belong to an operation, not to a whole write");
+  if (hasCondition(write) || hasCondition(options)) {
+    throw new QshardError(
+      "invalid_argument",
+      "ifAbsent, ifExists and ifRevision belong to an operation, not to a whole write",
+    );
   }
   const { account, operations, deleteAccount } = write;
-  const merged: Write = { account, operations, deleteAccount };
+  const ifAccountExists = write.ifAccountExists || options.ifAccountExists;
+  const merged: Write = { account, operations, deleteAccount, ifAccountExists };
   for (const name of ["ifAccountRevision", "requestId"] as const) {
     merged[name] = write[name] === undefined ? options[name] : write[name];
     if (options[name] !== undefined && options[name] !== merged[name]) {
@@ -73,26 +83,57 @@ export class Client {
     this.#dispatcher.close();
   }
 
-  /** Applies all operations, or none. `ifAccountRevision` and `requestId` may be in either argument. */
+  /** Applies all operations, or none. The account's conditions and `requestId` may be in either argument. */
   async write(write: Write, options: WriteOptions = {}): Promise<Revision> {
+    return (await this.apply(write, options)).revision;
+  }
+
+  /** Like `write`, and also returns the results of adds and appends. */
+  async apply(write: Write, options: WriteOptions = {}): Promise<WriteResult> {
     return await sendWrite(this.#dispatcher, mergeOptions(write, options), this.#dispatcher.createLimits(options));
   }
 
-  put(
+  async put(
     account: string,
     collection: string,
     key: string,
     value: string | Uint8Array,
     options: WriteOptions & Conditions = {},
   ): Promise<Revision> {
-    const { ifAbsent, ifRevision } = options;
-    return this.#applyOperation(account, { collection, key, value, ifAbsent, ifRevision }, options);
+    return (await this.#applyOperation(account, { collection, key, value }, options)).revision;
   }
 
   /** Succeeds if the record is absent. */
-  delete(account: string, collection: string, key: string, options: WriteOptions & Conditions = {}): Promise<Revision> {
-    const { ifAbsent, ifRevision } = options;
-    return this.#applyOperation(account, { collection, key, delete: true, ifAbsent, ifRevision }, options);
+  async delete(
+    account: string,
+    collection: string,
+    key: string,
+    options: WriteOptions & Conditions = {},
+  ): Promise<Revision> {
+    return (await this.#applyOperation(account, { collection, key, delete: true }, options)).revision;
+  }
+
+  /** Adds to a counter, and returns the sum. Concurrent adds never conflict. See `AddOperation`. */
+  async add(
+    account: string,
+    collection: string,
+    key: string,
+    delta: number | bigint,
+    options: WriteOptions & Conditions & Bounds = {},
+  ): Promise<bigint> {
+    const operation = { collection, key, add: delta ?? Number.NaN, min: options.min, max: options.max };
+    return (await this.#applyOperation(account, operation, options)).results[0]?.sum as bigint;
+  }
+
+  /** Stores a new record, and returns its key. A reader that lists the keys after its last one misses none. */
+  async append(
+    account: string,
+    collection: string,
+    value: string | Uint8Array,
+    options: WriteOptions & { prefix?: string } = {},
+  ): Promise<string> {
+    const operation = { collection, key: options.prefix, append: value };
+    return (await this.#applyOperation(account, operation, options)).results[0]?.key as string;
   }
 
   deleteAccount(account: string, options: WriteOptions = {}): Promise<Revision> {
@@ -238,10 +279,16 @@ export class Client {
     return retryRead(this.#dispatcher, limits, () => askAboutErasure(this.#dispatcher, account, deletion, limits));
   }
 
-  async #applyOperation(account: string, operation: Operation, options: WriteOptions): Promise<Revision> {
-    const { ifAccountRevision, requestId } = options;
-    const write = { account, operations: [operation], ifAccountRevision, requestId };
-    return await sendWrite(this.#dispatcher, write, this.#dispatcher.createLimits(options));
+  /** Adds the conditions in options to operation. */
+  #applyOperation(
+    account: string,
+    operation: BatchOperation,
+    options: WriteOptions & Conditions,
+  ): Promise<WriteResult> {
+    const { ifAbsent, ifExists, ifRevision, ifAccountRevision, ifAccountExists, requestId } = options;
+    const operations = [Object.assign(operation, { ifAbsent, ifExists, ifRevision })];
+    const write = { account, operations, ifAccountRevision, ifAccountExists, requestId };
+    return sendWrite(this.#dispatcher, write, this.#dispatcher.createLimits(options));
   }
 
   async #getRecord(

@@ -143,6 +143,17 @@ export class Decoder {
     }
   }
 
+  /** Reads a zigzag varint of 64 bits. */
+  readSignedVarint(): bigint {
+    for (let zigzag = 0n, shift = 0n; ; shift += 7n) {
+      const byte = this.readUint8();
+      zigzag |= BigInt(byte & 0x7f) << shift;
+      if (byte < 0x80) {
+        return (zigzag >> 1n) ^ -(zigzag & 1n);
+      }
+    }
+  }
+
   readBytes(): Buffer {
     return this.#buffer.subarray(this.skip(this.readVarint()), this.#offset);
   }

@@ -1,31 +1,43 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { Call, type Limits, type Target, TIMEOUT } from "./call.js";
-import { Decoder } from "./codec.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { isTransient, QshardError } from "./errors.js";
 import { FrameType } from "./frames.js";
 import { decodePage, encodeQuery, type Query, QueryKind, type RowPage } from "./query.js";
 import type { Timelines } from "./revision.js";
-import type { Revision, Write } from "./types.js";
-import { encodeWrite } from "./write.js";
+import type { Revision, Write, WriteResult } from "./types.js";
+import { createResultDecoder, encodeWrite } from "./write.js";
 
 /** Separates the requests to a chosen node that has failed one. */
 export const RETRY_DELAY_MS = 50;
-const REVISION_BYTES = 12;
+/** What a node of cluster version 4 answers to a flag that it lacks. */
+const UNKNOWN_FLAG_MESSAGE = "the write header is malformed";
 
 export async function sendWrite(
   dispatcher: Dispatcher,
   write: Write,
   limits: Limits,
   ifUnchangedAfter?: Revision,
-): Promise<Revision> {
+): Promise<WriteResult> {
   const call = new Call({ type: FrameType.write, body: encodeWrite(write, ifUnchangedAfter) }, write.account, limits);
   call.hasGeneratedId = write.requestId === undefined;
-  const body = await dispatcher.submit(call);
-  if (body.length !== REVISION_BYTES) {
-    throw new QshardError("outcome_unknown", "the revision in the node's reply is malformed");
+  const decodeResult = createResultDecoder(write.operations ?? []);
+  try {
+    return decodeResult(await dispatcher.submit(call), call.timelines);
+  } catch (error) {
+    if (
+      error instanceof QshardError &&
+      error.code === "invalid_argument" &&
+      error.message.endsWith(UNKNOWN_FLAG_MESSAGE)
+    ) {
+      throw new QshardError(
+        "invalid_argument",
+        "the shard's owner runs an earlier release, and this write needs cluster version 5: " +
+          "upgrade all nodes and run qshard finalize-upgrade",
+      );
+    }
+    throw error;
   }
-  return new Decoder(body).readRevision(call.timelines);
 }
 
 function createQueryCall(query: Query, limits: Limits, target: Target = query.shard ?? query.account ?? ""): Call {

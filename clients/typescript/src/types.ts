@@ -42,6 +42,8 @@ export interface StoredRecord extends RecordName {
 export interface Conditions {
   /** Requires that the record does not exist. */
   ifAbsent?: boolean;
+  /** Requires that the record exists. */
+  ifExists?: boolean;
   /** Requires that the record exists with this revision. */
   ifRevision?: Revision;
 }
@@ -51,12 +53,44 @@ export type Operation<Value = string | Uint8Array> = RecordName &
   Conditions &
   ({ value: Value; delete?: false } | { value?: undefined; delete: true });
 
-/** An atomic change to one account: operations, or the deletion of the account. */
+/** Inclusive bounds of a counter after an add. */
+export interface Bounds {
+  min?: number | bigint;
+  max?: number | bigint;
+}
+
+/**
+ * Adds to a counter: a signed 64-bit integer that is stored as decimal text. An absent record counts as 0. Any other
+ * value, an overflow, or a sum out of bounds gives `condition_failed`.
+ */
+export type AddOperation = RecordName & Conditions & Bounds & { add: number | bigint };
+
+/** Stores a value under a new key: `key` as its prefix, and a suffix that sorts in commit order. */
+export interface AppendOperation {
+  collection: string;
+  key?: string;
+  append: string | Uint8Array;
+}
+
+/** Writes nothing, and needs a condition. */
+export type CheckOperation = RecordName & Conditions & { check: true };
+
+export type BatchOperation = Operation | AddOperation | AppendOperation | CheckOperation;
+
+export interface WriteResult {
+  revision: Revision;
+  /** One for each operation: `sum` for an add, `key` for an append, and otherwise neither. */
+  results: { sum?: bigint; key?: string }[];
+}
+
+/** An atomic change to one account: operations, each of which sees those before it, or the deletion of the account. */
 export interface Write {
   account: string;
-  operations?: readonly Operation[];
+  operations?: readonly BatchOperation[];
   deleteAccount?: boolean;
   ifAccountRevision?: Revision;
+  /** Keeps a late write from creating a deleted account again. */
+  ifAccountExists?: boolean;
   /** A UUIDv7 from `generateRequestId`. Repeating a write with it, within 60 s, returns the first result. */
   requestId?: string;
 }

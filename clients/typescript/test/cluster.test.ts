@@ -283,3 +283,33 @@ test("each write applies and appears once across the death of the only endpoint"
     );
   }
 });
+
+test("adds, appends and checks see earlier operations, and a repeat returns the first results", async () => {
+  const account = "operations";
+  const counter = { collection: "c", key: "n" };
+  const failed = { code: "condition_failed" };
+  await assert.rejects(client.add(account, "c", "n", 1, { ifAccountExists: true }), failed);
+  await assert.rejects(client.put(account, "c", "n", "1", { ifExists: true }), failed);
+  const operations = [
+    { ...counter, add: -(2n ** 63n) },
+    { ...counter, add: 2n ** 63n - 1n, max: -1 },
+    { ...counter, check: true, ifExists: true },
+    { collection: "log", key: "m/", append: "first" },
+  ] as const;
+  const write = { account, operations, requestId: generateRequestId() };
+  const result = await client.apply(write);
+  const key = `m/${result.revision}0003`;
+  assert.deepEqual(result.results, [{ sum: -(2n ** 63n) }, { sum: -1n }, {}, { key }]);
+  const sums = await Promise.all(listIndexes(100).map(() => client.add(account, "c", "n", 1)));
+  assert.equal(new Set(sums).size, 100);
+  assert.deepEqual(await client.apply(write), result);
+  await assert.rejects(client.add(account, "c", "n", -100, { min: 0 }), { ...failed, operationIndex: 0 });
+  const nextKey = await client.append(account, "log", "second", { prefix: "m/" });
+  assert.deepEqual(describeRecords((await client.list(account, "log")).records), [`${key}=first`, `${nextKey}=second`]);
+  for (const invalid of [{ add: 1.5 }, { add: 2n ** 63n }, { add: 1, value: "1" }, { value: "1", min: 0 }]) {
+    await assert.rejects(client.write({ account, operations: [{ ...counter, ...invalid }] }), {
+      code: "invalid_argument",
+    });
+  }
+  assert.equal(await client.add(account, "c", "n", 0), 99n);
+});
