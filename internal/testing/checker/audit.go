@@ -64,6 +64,7 @@ func (a *auditor) audit(ctx context.Context, recording *Recording) {
 		a.AddFigure("histories", "%s; %d accounts hit by a reported loss", summary, lossCount)
 	})
 	tasks.Go(func() { a.auditBackground(ctx, recording) })
+	tasks.Go(func() { a.auditComputed(ctx, recording.Computed) })
 	if recording.Changes != nil {
 		if !a.isQuick {
 			compareReplay := a.startReplay(ctx, recording)

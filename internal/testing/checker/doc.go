@@ -14,6 +14,7 @@
 //   - Linearizability, atomic batches, conditions, rising revisions: Porcupine, for each account. A
 //     search that times out is a violation.
 //   - Retries apply once: All definite replies under one request ID agree.
+//   - Adds, appends, checks and conditions on existence: Package computed replays 12 shared accounts in a model.
 //   - Refused writes never appear: No read returns one, and each refused background write is read back
 //     as absent (not with --keys).
 //   - Reads are not stale: Each background read is aimed at an acknowledged write.

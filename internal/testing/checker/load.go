@@ -18,6 +18,7 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/bench"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/testing/aged"
+	"github.com/wuhollow/qshard/internal/testing/checker/computed"
 	"github.com/wuhollow/qshard/internal/testing/checker/sequential"
 	"github.com/wuhollow/qshard/internal/testing/checker/workload"
 	"github.com/wuhollow/qshard/internal/testing/dataset"
@@ -66,6 +67,7 @@ type traffic struct {
 	routes         *workload.Routes
 	recorder       *workload.Recorder
 	stopSequential func() *sequential.Recording
+	stopComputed   func() []*computed.Account
 	probeClient    *client.Client
 	stopReadProbes func() []readOutage
 
@@ -160,6 +162,7 @@ func (t *traffic) startClients(ctx context.Context, load Load, options client.Op
 	}
 	if err == nil {
 		t.stopSequential = sequential.Start(ctx, t.Reporter, t.routes, load.Sequential, r.ShardCount, t.part)
+		t.stopComputed = computed.Start(ctx, t.routes, r.ShardCount, t.part.ListShards(r.ShardCount))
 		t.stopReadProbes = startReadProbes(ctx, t.probeClient, r.ShardCount, t.part.ListShards(r.ShardCount))
 	}
 	return err
@@ -226,7 +229,7 @@ func (t *traffic) finish() (*Recording, error) {
 		r.Changes.stopConsumers()
 	}
 	r.ReadOutages = t.stopReadProbes()
-	r.Sequential, r.Accounts = t.stopSequential(), t.recorder.Stop()
+	r.Computed, r.Sequential, r.Accounts = t.stopComputed(), t.stopSequential(), t.recorder.Stop()
 	<-t.finished
 	if err := errors.Join(t.err, t.routes.Close(), t.probeClient.Close()); err != nil {
 		return nil, fmt.Errorf("the load failed: %w", err)

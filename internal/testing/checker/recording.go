@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/bench"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/aged"
+	"github.com/wuhollow/qshard/internal/testing/checker/computed"
 	"github.com/wuhollow/qshard/internal/testing/checker/history"
 	"github.com/wuhollow/qshard/internal/testing/checker/sequential"
 	"github.com/wuhollow/qshard/internal/testing/dataset"
@@ -30,6 +31,7 @@ type Recording struct {
 
 	Accounts   []*history.Account
 	Sequential *sequential.Recording
+	Computed   []*computed.Account
 	// Changes is nil if the change stream was not followed.
 	Changes *changeMonitor
 

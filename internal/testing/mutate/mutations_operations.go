@@ -4,15 +4,23 @@ const resolveFile = "storage/evaluation/resolve.go"
 
 var operationMutations = []mutation{
 	replace("add_ignores_earlier_operations", resolveFile, "r.revision.Position, r.operations[slot].Value)",
-		`r.revision.Position, []byte("0"))`),
-	replace("add_overwrites_other_value", resolveFile, " || state.isNotInteger", ""),
-	replace("add_wraps_around", "format/record/operation.go", "sum > value == (a.Delta > 0) && ", ""),
-	replace("add_ignores_min", "format/record/operation.go", "a.Min <= sum && ", ""),
-	replace("if_exists_ignored", "storage/evaluation/state.go", "!operation.IfExists && ", ""),
-	replace("if_account_exists_ignored", "storage/evaluation/evaluate.go", " || write.IfAccountExists", ""),
+		`r.revision.Position, []byte("0"))`).
+		withTest("testing/sim", "TestComputedWritesMatchModel"),
+	replace("add_overwrites_other_value", resolveFile, " || state.isNotInteger", "").
+		withTest("testing/sim", "TestComputedWritesMatchModel"),
+	replace("add_wraps_around", "format/record/operation.go", "sum > value == (a.Delta > 0) && ", "").
+		withTest("testing/sim", "TestComputedWritesMatchModel"),
+	replace("add_ignores_min", "format/record/operation.go", "a.Min <= sum && ", "").
+		withTest("testing/sim", "TestComputedWritesMatchModel"),
+	replace("if_exists_ignored", "storage/evaluation/state.go", "!operation.IfExists && ", "").
+		withTest("testing/sim", "TestComputedWritesMatchModel"),
+	replace("if_account_exists_ignored", "storage/evaluation/evaluate.go", " || write.IfAccountExists", "").
+		withTest("testing/sim", "TestComputedWritesMatchModel"),
 	replace("passed_check_forgotten", "storage/shard.go", "record.EntryRejection, record.EntryCheck:",
-		"record.EntryRejection:"),
-	replace("retry_without_results", requestsFile, ", page: verdict.Results", ""),
+		"record.EntryRejection:").
+		withTest("testing/sim", "TestComputedWritesMatchModel"),
+	replace("retry_without_results", requestsFile, ", page: verdict.Results", "").
+		withTest("testing/sim", "TestComputedWritesMatchModel"),
 	replace("checkpoint_drops_results", "storage/dedupe/rows.go", "results...)", "results[:0]...)").
 		withTest("storage", "TestRetryGetsFirstResults"),
 	replace("resolved_write_has_own_digest", "storage/dedupe/dedupe.go", "if write.IsResolved {", "if false {").
@@ -22,7 +30,9 @@ var operationMutations = []mutation{
 	replace("append_trusts_outdated_lookup", "storage/evaluation/state.go",
 		"bytes.Compare(key.Name, nextKey) < 0", "!bytes.Equal(key.Name, nextKey)").
 		withTest("storage", "TestAppendNeverOverwritesRecord"),
-	replace("change_keeps_origin", "format/record/write.go", " && !w.IsResolved", ""),
+	replace("change_keeps_origin", "format/record/write.go", " && !w.IsResolved", "").
+		withTest("testing/sim", "TestComputedWritesMatchModel"),
 	replace("operations_before_finalization", "core/replica/operations_v4.go",
-		"case write.NeedsResolution():", "case false:"),
+		"case write.NeedsResolution():", "case false:").
+		withTest("testing/sim", "TestComputedWritesNeedFinalizedUpgrade"),
 }

@@ -227,7 +227,8 @@ func haveSameEffect(expected, actual record.Write) bool {
 	return !actual.IsResolved &&
 		bytes.Equal(expected.Account, actual.Account) && expected.DeleteAccount == actual.DeleteAccount &&
 		(expected.DeleteAccount && actual.OperationCount == 0 ||
-			!expected.DeleteAccount && slices.Equal(listEffects(expected.Operations()), listEffects(actual.Operations())))
+			!expected.DeleteAccount &&
+				slices.Equal(listEffects(expected.Operations()), listEffects(actual.Operations())))
 }
 
 // isErased reports whether a later deletion of entry's account satisfies isEffective.

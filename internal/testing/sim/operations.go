@@ -63,7 +63,8 @@ func (e *execution) executeOperation(
 			text = string(e.rows[index].Value)
 		}
 		sum, isInteger := new(big.Int).SetString(text, 10)
-		if !isInteger || sum.String() != text || !sum.IsInt64() || !sum.Add(sum, big.NewInt(addition.Delta)).IsInt64() ||
+		if !isInteger || sum.String() != text || !sum.IsInt64() ||
+			!sum.Add(sum, big.NewInt(addition.Delta)).IsInt64() ||
 			sum.Int64() < addition.Min || sum.Int64() > addition.Max {
 			return false
 		}

@@ -17,8 +17,8 @@ import (
 
 const auditParallelism = 64
 
-// exportAccount returns no records and no error for an absent account.
-func exportAccount(
+// ExportAccount returns no records and no error for an absent account.
+func ExportAccount(
 	ctx context.Context, cluster *client.Client, account string, at time.Time,
 ) (records []client.Record, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, testcluster.RecoveryTimeout)
@@ -41,7 +41,7 @@ func exportAccount(
 
 // exportLog returns the account's applied writes in revision order.
 func (r *session) exportLog(ctx context.Context, account *Account) (log []Entry, _ error) {
-	records, err := exportAccount(ctx, r.cluster, account.Name, time.Time{})
+	records, err := ExportAccount(ctx, r.cluster, account.Name, time.Time{})
 	if err != nil {
 		return nil, fmt.Errorf("export account %s of shard %d: %w", account.Name, account.Shard, err)
 	}

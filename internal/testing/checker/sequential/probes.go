@@ -56,7 +56,7 @@ func (r *session) compareExport(
 	ctx context.Context, p promise, subject, account string, at time.Time, expected map[string]string,
 ) {
 	const maxValueBytes = 16
-	records, err := exportAccount(ctx, r.cluster, account, at)
+	records, err := ExportAccount(ctx, r.cluster, account, at)
 	values := map[string]string{}
 	for _, found := range records {
 		values[found.Key] = string(found.Value[:min(len(found.Value), maxValueBytes)])

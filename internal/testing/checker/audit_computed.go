@@ -1,0 +1,27 @@
+package checker
+
+import (
+	"context"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/testing/checker/computed"
+	"github.com/wuhollow/qshard/internal/testing/checker/sequential"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
+)
+
+func (a *auditor) auditComputed(ctx context.Context, accounts []*computed.Account) {
+	sentCount, appliedCount := 0, 0
+	for _, account := range accounts {
+		exported, err := sequential.ExportAccount(ctx, a.cluster, account.Name, time.Time{})
+		count := 0
+		if err == nil {
+			count, err = account.Check(exported, a.losses.describeLoss(account.Shard))
+		}
+		if err != nil {
+			a.AddViolation(verdict.Safety, "adds and appends: account %s of shard %d: %v",
+				account.Name, account.Shard, err)
+		}
+		sentCount, appliedCount = sentCount+len(account.Batches), appliedCount+count
+	}
+	a.AddFigure("batches with adds and appends", "%d sent, %d applied", sentCount, appliedCount)
+}
