@@ -53,7 +53,6 @@ type call struct {
 	// reserve, unless nil, decides whether Body is kept.
 	reserve       func(sizeBytes int) bool
 	reservedBytes int
-	buffer        *PageBuffer
 	recorder      *TimingRecorder
 }
 
@@ -111,12 +110,7 @@ func (c *Client) deliverResult(k *call) {
 		}
 		// A longer body has its buffer to itself; see keepPartialFrame.
 		if !k.IsShared && len(k.Body) <= maxBufferBytes {
-			if k.buffer != nil && k.err == nil {
-				k.buffer.body = append(k.buffer.body[:0], k.Body...)
-				k.Body = k.buffer.body
-			} else {
-				k.Body = bytes.Clone(k.Body)
-			}
+			k.Body = bytes.Clone(k.Body)
 		}
 		k.finished <- struct{}{}
 		return

@@ -296,18 +296,3 @@ func decodePage(collection string, isKeysOnly bool, reply nodeReply, err error) 
 	}
 	return page, nil
 }
-
-type PageBuffer struct {
-	body []byte
-	rows [record.DefaultPageLimit]record.Row
-}
-
-func (c *Client) ListRows(ctx context.Context, account, collection string, options ListOptions, buffer *PageBuffer) (record.Page, error) {
-	k, err := newListCall(account, collection, options, getDeadline(ctx))
-	if err != nil {
-		return record.Page{}, err
-	}
-	k.buffer = buffer
-	reply, err := c.fetchReservedReply(ctx, k)
-	return decodeRows(buffer.rows[:], reply, err)
-}

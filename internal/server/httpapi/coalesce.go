@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
 )
 
 // minCoalescedBytes is the shortest body that may not fit into the 4 KiB buffer of net/http together with its header.
@@ -30,8 +28,7 @@ type coalescingListener struct{ net.Listener }
 func (l coalescingListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
-		raw, _ := tcp.SyscallConn()
-		return &coalescingConnection{TCPConn: tcp, reader: newRawTransfer(raw.Read, unix.SYS_RECVFROM, 0), writer: newRawTransfer(raw.Write, unix.SYS_SENDTO, unix.MSG_NOSIGNAL)}, err
+		return &coalescingConnection{TCPConn: tcp}, err
 	}
 	return connection, err
 }
@@ -39,7 +36,6 @@ func (l coalescingListener) Accept() (net.Conn, error) {
 // coalescingConnection holds back writes while more are certain to follow. Its writers, net/http or TLS, take turns.
 type coalescingConnection struct {
 	*net.TCPConn
-	reader, writer *rawTransfer
 	// expectedBytes is a lower bound on what will be written without a further request. It is atomic because TLS also
 	// writes from Read.
 	expectedBytes atomic.Int64
@@ -56,7 +52,7 @@ func (c *coalescingConnection) Write(data []byte) (int, error) {
 	}
 	pending := c.pending
 	if pending == nil {
-		return c.writeAll(data)
+		return c.TCPConn.Write(data)
 	}
 	c.pending = nil
 	defer releaseBuffer(pending)

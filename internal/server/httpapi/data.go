@@ -5,8 +5,6 @@ import (
 	"context"
 	"iter"
 	"net/http"
-	"os"
-	"sync"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/jsonl"
@@ -15,9 +13,6 @@ import (
 
 // recordOverheadBytes is about what a listed record has besides its key and value.
 const recordOverheadBytes = 64
-
-var isPooled = os.Getenv("QX_POOL") != ""
-var pageBuffers = sync.Pool{New: func() any { return new(client.PageBuffer) }}
 
 func (s *server) putRecord(x *exchange) error {
 	if header := x.request.Header; header["If-Match"] != nil || header["If-None-Match"] != nil {
@@ -121,37 +116,6 @@ func (s *server) listRecords(x *exchange) (err error) {
 	options.KeysOnly, err = x.parseBoolean("keys_only")
 	if err != nil {
 		return err
-	}
-	if isPooled {
-		pageBuffer := pageBuffers.Get().(*client.PageBuffer)
-		defer pageBuffers.Put(pageBuffer)
-		page, reservedBytes, err := readWithinBudget(x.startCall(), s, x, func(ctx context.Context, reserve func(int) bool) (record.Page, error) {
-			return s.Client.ListRows(client.WithReservation(ctx, reserve), x.account, x.collection, options, pageBuffer)
-		})
-		defer s.releaseResult(reservedBytes)
-		if err != nil {
-			return err
-		}
-		reply, buffer := chunkedReply{exchange: x, contentType: jsonType}, bufferPool.Get().(*bytes.Buffer)
-		defer releaseBuffer(buffer)
-		buffer.Grow(chunkBytes)
-		dst := append(buffer.AvailableBuffer(), `{"records":[`...)
-		for index := range page.Rows {
-			row := &page.Rows[index]
-			if index > 0 {
-				dst = append(dst, ',')
-			}
-			dst = jsonl.AppendString(append(dst, `{"key":`...), row.Key)
-			dst = record.AppendRevision(append(dst, `,"revision":"`...), page.Timelines.GetRevision(row.Revision))
-			dst = reply.drain(append(jsonl.AppendValue(append(dst, `",`...), row.Value), '}'))
-		}
-		dst = append(dst, ']')
-		if page.HasMore {
-			dst = jsonl.AppendString(append(dst, `,"cursor":`...), page.Rows[len(page.Rows)-1].Key)
-		}
-		reply.buffer = append(dst, '}', '\n')
-		reply.finish()
-		return nil
 	}
 	list := func(ctx context.Context, reserve func(int) bool) (client.Page, error) {
 		return s.Client.List(client.WithReservation(ctx, reserve), x.account, x.collection, options)
