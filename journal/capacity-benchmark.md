@@ -27,3 +27,30 @@ The fourth version, `b8152a39`, in single runs with holds of 15 s:
 | Uniform, with 8 GiB | 13,543 |
 
 After a kill at capacity, the longest write took about 660 ms. Over HTTP, the warm-up's 20,000 writes a second used every connection, so that `/metrics` was refused.
+
+## A cheaper generator
+
+Its profile was flat, and mostly cache misses: each call passes between three processors. These changes were measured together:
+
+| Change | Share of the profile before |
+|---|---|
+| A set of the hashes of verified records, in place of generating each value again | 16% |
+| Reused goroutines and contexts | 9% |
+| Histograms in batches | 5% |
+| Huge pages, touched in advance | 6% in page faults |
+| In the client: it prefetches a reply, and formats revisions a word at a time | 6% |
+
+Microseconds of the generator's CPU for a request, on an otherwise idle machine, in three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| 1,000 pending requests, about 120,000 a second | 44, 41, 49 | 24, 22, 25 |
+| 60,000 a second | 92, 95, 94 | 70, 65, 66 |
+
+An open loop adds about two CPUs at any rate, for its senders' sleeps and idle threads' wake-ups. By extrapolation 250,000 a second take 10 of its 16 CPUs.
+In those runs the nodes took 55 to 58 µs at 60,000 a second instead of 49. The cause, which may be smaller batches, was not isolated.
+With 800 clients and 100,000 pages a second, or over HTTP, it takes 90 to 150 µs, and is late by over 5 ms: those two loads are near its limit.
+
+**The stalls of 200 to 360 ms after the warm-up** did not occur on an idle machine, even with the old generator: its longest write was 20 ms. On a busy one the first step
+was late by 132 ms and the second by 9. The warm-up had only written, through another client, so the first step opened the connections, loaded the tables' indexes
+and touched 2 GiB of the generator's heap for the first time, which a virtual machine's host serves slowly. All three now precede it. Their shares were not separated.

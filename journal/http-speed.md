@@ -3,9 +3,10 @@
 ## Problem
 
 A node of 8 cores should serve the aged mix over HTTP at 90,000 requests/s, which leaves about 40 µs a request outside storage.
-**That target is missed.** The changes below make a page about 18% cheaper, and the whole mix 0 to 6%.
+**That target is missed.** The first changes below make a page about 18% cheaper, and the whole mix 0 to 6%. [A loop for each connection](#a-loop-for-each-connection)
+then saves a fifth, and the node saturates at 58,000 to 77,000 requests/s.
 
-All figures are from a shared virtual machine whose load was one to three times its 32 cores, so only comparisons mean much. The runs of
+The figures before that section are from a shared virtual machine whose load was one to three times its 32 cores, so only comparisons mean much. The runs of
 `qshard-check capacity --http --cores 4` used a build without its pinning, its filling of memtables and its early end of a slow step.
 
 ## Profile and roofline
@@ -66,6 +67,52 @@ Each share of the owner's profile is an upper bound on the gain.
 | Idea | Share | Why not |
 |---|---|---|
 | Calls in memory instead of the node's socket to itself | 3% in the client, and under 5% for all of the loop's writes | It needs a second kind of connection in the transport, and [a prototype](http-api.md#sending-to-the-owner) gained nothing |
-| Deadlines that move the runtime's timers only when they become earlier | 2 to 3% | Every read and write would have to resume after a false timeout |
 | JSON straight from the encoded page | 1 to 3% | The client would need a second form of `List`, and the page must still be parsed |
-| A deadline without a context | 1% | The client's calls take their cancellation from it |
+
+## A loop for each connection
+
+Outside the system calls, `net/http` took a fifth of the owner's time. The node's socket to itself took under 3%, so calls in memory were again not built.
+They would also need their own copy of the credits and retries.
+
+| Option | Verdict |
+|---|---|
+| `fasthttp` | Not tried. The handlers' limits rest on `net/http`'s deadlines, streamed bodies and cancellation, so all would be rewritten |
+| A whole HTTP/1.1 server | It would have to judge every malformed request, which is where smuggling comes from |
+| A loop within the connection's `Read` | It cannot know whether `net/http` has buffered the start of the next request |
+| **Hijack at an ordinary request, and give the connection back at any other** | One handler, and `net/http` keeps TLS and all refusals. A fuzzer compares each accepted head with `http.ReadRequest` |
+
+The loop applies a deadline only before a system call, and only if it has moved by a 64th. It has no goroutine that watches the socket: a timer polls it
+once a request has lasted 250 ms.
+
+`qshard-check capacity --http --quick --pending 600 --hold 5s` on an otherwise idle machine of 32 vCPUs, in three alternating runs:
+
+| | Requests a second | The owner's CPU, µs |
+|---|---|---|
+| Before, `d3d917a2` | 59,777; 57,146; 59,499 | 123, 128, 123 |
+| With the loop, calls without a timer, and the client's cheaper pages | 76,637; 70,515; 74,148 | 95, 103, 99 |
+
+The last two were not timed by themselves. Before them, a profile had 4% in the calls' timers and contexts, and 3.6% in decoding pages.
+Of the 99 µs, 32 are the node's own work, 22 the sockets' system calls and the loop, 6 JSON and 12 the client.
+
+A later comparison of the same kind, after the node had got its workers:
+
+| | Requests a second | The owner's CPU, µs |
+|---|---|---|
+| **As kept** | 58,113; 63,891; 65,701 | 110, 101, 101 |
+| System calls that bypass the scheduler | 59,908; 67,926; 61,479 | 110, 97, 107 |
+| Those, and JSON straight from a pooled copy of the reply | 64,897; 68,011; 67,118 | 102, 97, 100 |
+| As kept, with two thirds forwarded by the followers (one run) | 87,569 | 66, and 134 in all nodes |
+
+The two trials are in the commit "Try raw system calls and pooled pages for HTTP". With both, 70,000 requests/s had a p99 of 400 ms.
+**The first row is below the earlier result,** and leaves 1.5 of the 8 CPUs idle. A guess, not tested: the runtime now has a processor for each worker besides,
+so the event loop waits in the kernel behind the threads that serve HTTP.
+
+**Forwarding** takes the same path as a local request. In that run it cost the cluster about a quarter more CPU, and it was not reduced.
+
+**Quoting by blocks failed.** Marking the escapes of 64 bytes and copying between them avoids mispredictions, but took 423 ns for an aged value instead of 358.
+
+## Failed calls after a cold start
+
+On an overloaded machine, 12% of the main benchmark's calls over HTTP failed in its first 15 s, and none of the Go client's. Most were never sent:
+the generator had 256 connections to each node, which slow calls held, and gave up after 250 ms. It now opens up to 2,000, and queues like the Go client.
+Then no write failed, and 1.6% of the reads: each got the documented 429 for too many reads of the bucket, which the Go client retries.

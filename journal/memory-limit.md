@@ -81,3 +81,15 @@ set aside for downloads, so a busy shard waited for memory through several check
 
 That is still longer than in `423436e`, and writes are refused meanwhile. Nodes under 640 MiB also download up to half as much at once, which was not timed.
 Not tried: setting the room aside only while a stream is read.
+
+## Large pages over HTTP
+
+Two causes took a node of 96 MiB beyond its limit.
+
+| Cause | Peak, MiB | Change | Then |
+|---|---|---|---|
+| Equal reads share a reply, and each handler copied it before it asked for memory | 251, with 160 connections | The client reserves before it copies | 66 to 68, with 80 |
+| The client collected a reply that its caller then dropped. The live heap was 34 MB, but garbage came faster than it was collected | 102, 102, 106 | It reserves at the reply's header, and otherwise skips the bytes | 94, 94, 92 |
+
+The first row is `TestLongLargestPagesOverHTTPFitSmallestNodes`, and the second `qshard-check storage overload --overload 'HTTP, 4 MiB pages' --memory-limit 96MiB` on a busy machine.
+**Not fixed:** the owner still reads and sends each skipped page, so that flood of 256 connections got only 5 to 11 pages in 8 s.

@@ -1,4 +1,4 @@
-// Package keepalive serves the ordinary requests of a persistent HTTP/1.1 connection at a third of the cost of
+// Package keepalive serves the ordinary requests of a persistent HTTP/1.1 connection at a lower cost than
 // net/http, with the same handler.
 //
 // For each request net/http starts a goroutine that watches the socket, moves five timers and allocates both headers.

@@ -12,7 +12,7 @@ import (
 // contextLifetime is how much later than requestTimeout a call may end.
 const contextLifetime = time.Second
 
-// worker runs one request at a time. Reusing its goroutine, context and buffers halves the cost of a call.
+// worker runs one request at a time. Reusing its goroutine, context and buffers makes a call cheaper.
 type worker struct {
 	random *rand.Rand
 	timing client.TimingRecorder

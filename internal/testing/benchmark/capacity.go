@@ -93,11 +93,13 @@ func (m *Capacity) Measure(ctx context.Context, output io.Writer) (verdict.Resul
 }
 
 // PrepareHeap returns a ballast, and touches the heap that it leaves for garbage. Otherwise the first seconds of reads
-// would spend a third of the generator's time in page faults, and stall it.
+// would stall the generator with page faults.
 func PrepareHeap() (ballast []byte) {
 	const gcPercent = 100
 	ballast = make([]byte, 2*ballastBytes)
-	heapregion.Reserve(4*ballastBytes, true)
+	// A backlog takes gigabytes of stacks, which in small pages would stall the senders for seconds.
+	heapregion.Reserve(16*ballastBytes, false)
+	heapregion.Reserve(6*ballastBytes, true)
 	debug.SetGCPercent(gcPercent)
 	return ballast
 }
