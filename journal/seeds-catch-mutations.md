@@ -113,12 +113,43 @@ A sequence is closer to a script than a drawn fault is: it shows that the checks
 | The map cannot be updated for over 30 s | `operator_request_never_expires` 4 | Every request has a reply |
 | The results of tasks stall for longer than a checkpoint takes | `batched_condition_outlasts_checkpoint` 62 | P2 |
 
-The sequences found no bug. Three mutations remain:
-
-- `rule_12_tail_not_flushed`. Witnesses have stored their overdue entries since that rule was added, and recoveries read them. The rule's own scenario passes without it, so it is a candidate for deletion.
-- `batched_read_shares_older_view`. The two reads of one batch, and the write between them, arrive in one iteration. That write cannot have committed, so the older view is still linearizable.
-- `void_seal_accepted`. A listing precedes its read of the bound, and a second sealer's PUT has the same content, so neither takes a void seal. What remains is a read of a listed segment that was collected and then
-  replaced by a late seal. No sequence has that.
+The sequences found no bug.
 
 Two wrong guesses. A successor of the controller was expected to skip the maps that it had missed, but each refused PUT shows it the next one, so it skips only while its PUTs fail.
 And the check of rejections failed for former owners that had never sent their start entry, whose base the checker cannot know.
+
+## The last survivors
+
+| Fault | Mutation, and the first seed that failed |
+|---|---|
+| The witnesses end after a new owner has fetched their entries, and its read of the gap fails | `rule_12_tail_not_flushed` 58. It had looked [redundant](recovered-tail.md) |
+| In one seed of seven, a seal takes the slot of each collected segment of a sealed stream | `void_seal_accepted` 336 |
+| A voter of a cut-off majority never learns that its clean seal is stored | `sealing_process_confirms_map` 68, `sealing_process_counts_own_vote` 285 |
+| Only a process that stops before it has joined runs at the creation or the finalization | `record-settings-without-member` 12, `finalize-without-member` 65 |
+| A pause follows the listings of a check of the streams | `stream_check_covers_later_pause` 13, `rolled_back_map_keeps_lease` 13 |
+| The bucket loses a number during a poll, or after it has refused a commit | `late_map_read_is_trusted` 7, `refused_commit_is_repeated` 14 |
+| Streams are trimmed while DELETEs fail, and then damaged | `bad_segment_hides_bound` 5 |
+| All other nodes restart during a pause of the controller | `trust-report-before-pause` 15 |
+
+The pause in the check first caught nothing: with frequent checkpoints, a later bound showed the rollback even after an old listing. The first void seals also took slots beyond the real seal, which no recovery can.
+`batched_condition_outlasts_checkpoint` needed no change, and failed seed 332.
+
+## A review of the checks
+
+| Check | Finding |
+|---|---|
+| `mayServeWhenDead` | Any false statement, about any process, exempted a majority, even one whose voters had long ended. It now has to name a running voter of that majority |
+| `findUnerased` | Its exemption for a process that is not up matches `late_puts`, but outlasted a later PUT of that key. And a report at cluster version 5 counted as final only if the client had the newest map. Both are stricter now |
+| `RequireBalance` with unequal weights | Its limit of 1.75 shares and one shard is looser than the 1.3 for equal weights, and near the twice that the architecture states |
+
+New seeds also showed five checks to be wrong. Each now exempts only the case that it misjudged:
+
+| Seed | The check rejected |
+|---|---|
+| 51005377 | The death of a third process at a duplicated endpoint, which is as falsely stated as the first two |
+| 51023244 | Four random bytes of a table that equalled the magic number of a packed block |
+| 51028695 | An expired cursor from a falsely dead majority, which is one of the stale reads that P2 permits |
+| 51037912 | The second deletion of a collected slot, which a late PUT had filled without its redactions |
+| 197 | The creation of a first manifest after its rival was removed, as if the absent one were foreign |
+
+[Previews](seal-previews.md) moved two more. A witness's offer must now precede the preview, not the seal, and a loss report that a stored entry passes bars no witness.

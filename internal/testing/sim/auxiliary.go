@@ -44,6 +44,7 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"first settings without a member", configureAnyVersion, (*run).stopOnlyProcessBeforeFirstSettings},
 	{"pause in a check of the streams", configureLongLogs, (*run).pauseDuringStreamCheck},
 	{"lost winner of a refused commit", configureSpareNodes, (*run).loseWinnerOfRefusedCommit},
+	{"brief pause of the controller", keepSettings, (*run).replaceNodesDuringBriefPause},
 	{"delayed listing of tables", configureLongLogs, func(r *run) { r.delayTableListing() }},
 }
 

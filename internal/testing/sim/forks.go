@@ -7,8 +7,12 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
+
+// maxDiscardedEpochCount is how many epochs a discarded history may have used before any timeline.
+const maxDiscardedEpochCount = 1 << 12
 
 // forkHistory is maybeStartOnCopy for the copies and clocks with which only timelines keep two histories apart. It
 // compares their epochs, which must differ before any revision can.
@@ -52,8 +56,35 @@ func (r *run) forkHistory() {
 	}
 	r.Coverage[PathForkedHistory]++
 	r.requireDistinctEpochs(copied, twin.Cluster)
+	if timelines := r.GetMap().Timelines; len(copied.Timelines) == 0 && len(timelines) > 0 &&
+		timelines[0].FirstEpoch < copied.GetMaxEpoch()+maxDiscardedEpochCount {
+		r.failf("invariant", "the first timeline begins at epoch %d, which a discarded history can have used",
+			timelines[0].FirstEpoch)
+	}
 	if !hasSlowClocks && twin.GetMap().Version > copied.Version {
 		r.requireRefusedRecord(twin.GetMap())
+	}
+}
+
+// replaceNodesDuringBriefPause restarts all other nodes while the controller still has their reports. They had the
+// time for a discarded history, so a timeline must begin.
+func (r *run) replaceNodesDuringBriefPause() {
+	if !r.waitUntilSettled() {
+		return
+	}
+	controller, timeline := r.GetController(), r.GetMap().Timelines.GetCurrentID()
+	others := r.listOtherNodes([]*Node{controller.Node})
+	controller.Pause()
+	for _, n := range others {
+		n.Process.CrashSilently()
+	}
+	r.RunFor(r.drawDuration(peer.SilenceTimeout, peer.SilenceTimeout*5/4))
+	for _, n := range others {
+		n.Restart()
+	}
+	controller.Resume()
+	if r.RequireWritable(); r.GetMap().Timelines.GetCurrentID() == timeline {
+		r.failf("P2", "no timeline has begun, although only the paused %v is left of the earlier processes", controller)
 	}
 }
 
