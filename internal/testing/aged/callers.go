@@ -60,9 +60,9 @@ func (l *Load) openCaller(ctx context.Context) (Caller, error) {
 		return nil, err
 	}
 	if l.config.AnyNode {
-		return overHTTP, nil
+		return retryingCaller{overHTTP}, nil
 	}
-	return overHTTP, overHTTP.RouteToOwners(ctx)
+	return retryingCaller{overHTTP}, overHTTP.RouteToOwners(ctx)
 }
 
 // Close requires that no phase runs.
