@@ -97,3 +97,5 @@ is 17% of a read. System calls are 35%, for the request, the confirmation by bot
 
 **The uniform spike on 16 vCPUs**, with a checkpoint every 40 s and the other vCPUs busy, took 2.1 vCPUs a node and had a read p99 of 27 and 86 ms. Its profile is flat: zstd 11%, the attempt on the
 event loop 14%, lookups in the memory cache 9%, and opening and reading cache files 7%. A typed map with cache-line buckets (`xsync`) gained nothing measurable: 16 to 23 µs for a point read, against 15 to 20.
+
+Heads were replaced by a hot section in each table; see [working-set.md](working-set.md).

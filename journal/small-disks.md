@@ -91,3 +91,5 @@ A limit of 75% that applied to every disk was rejected: it also catches a third'
 **This is still worse than `423436e`.** The survivor made about 480 GETs a second, all that the 128 connections of such a node allow. The old release always has heads, which need 4% of the data,
 and its misses cost one GET for each run instead of two. Here heads are written only once the disk is found to be too small. Keeping them on every small disk cost half as many
 GETs again without a failure; see [keys-and-values.md](keys-and-values.md#heads).
+
+The overflow, the ranks and the demotion of keys were replaced; see [working-set.md](working-set.md).

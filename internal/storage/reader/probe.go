@@ -63,7 +63,7 @@ func (s *Source) appendProbes(dst []probe, m *manifest.Manifest, key *row.Key) [
 
 func prefetchFilters(probes []probe, keyHash uint64) {
 	for index := range probes {
-		// A filter says nothing about deletions.
+		// The filter is faster than the directory, but says nothing about deletions.
 		probes[index].needsOnlyKey, probes[index].keyHash = probes[index].info.MaxDeletionIndex == 0, keyHash
 		if partition := probes[index].partition; partition != nil {
 			partition.PrefetchFilter(keyHash)

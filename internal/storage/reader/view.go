@@ -68,8 +68,7 @@ func (v *View) visitLayers(
 		if err != nil {
 			return err
 		}
-		// The filter is faster than the directory, but says nothing about deletions.
-		isFiltered := keyHash != nil && l.info.MaxDeletionIndex == 0
+		isFiltered := probes[index].needsOnlyKey
 		if isFiltered && !l.partition.MayContain(*keyHash) {
 			continue
 		}
