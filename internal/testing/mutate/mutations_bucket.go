@@ -75,7 +75,8 @@ var storageMutations = []mutation{
 	replace("erasure_ignores_successor", "storage/cache/catalog.go", "shard.erasedIndex >= erasedIndex", "true").
 		andReplace("storage/cache/catalog.go", "indexes[shard.id] = shard.erasedIndex", "").
 		withTest("testing/sim", "TestScenarioErasurePurgesSuccessor"),
-	replace("erasure_keeps_unclaimed_files", "storage/cache/catalog.go", "!slices.Contains(uncommitted, t.id)", "false").
+	replace("erasure_keeps_unclaimed_files", "storage/cache/catalog.go",
+		"!slices.Contains(uncommitted, t.id)", "false").
 		withTest("testing/sim", "TestScenarioReportedErasureCoversCacheOfFormerOwner"),
 	replace("erasure_ignores_late_table", "storage/erased.go", "return known[id]", "return true").
 		withTest("testing/sim", "TestScenarioErasureIsNotReportedOverLatePut"),
