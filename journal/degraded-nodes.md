@@ -18,7 +18,7 @@ Its shards then move to their successors, without waiting for a batch or a warm 
 |---|---|
 | One member in ten, and at least one | The others carry the load |
 | Not a saturated member with 1.5 times the median's requests, or one that uses a quarter of its processors | Load is the cause, and would [delay its successors alike](slow-links.md) |
-| Without witnesses, not to an owner that shares its feed | A write could then be acknowledged on one feed |
+| Not to an owner that shares its feed, unless most witnesses are on another or the degraded owner is no safer | A write could then be acknowledged on one feed. The first rule only counted witnesses: in an independent model review, the last node of a feed handed all 64 shards to the other feed, and a cluster of three on one feed moved none |
 
 **The end.** The shards return after 30 s without such delays. A node with a small CPU quota may be on time as a follower and late as an owner, so the returned load is the last probe, and each relapse doubles
 the wait, up to 32 minutes.

@@ -262,10 +262,6 @@ func (p *configPlanner) isDraining(node int) bool {
 	return node != noNode && p.Map.Members[node].IsDraining
 }
 
-func (p *configPlanner) isDegraded(node int) bool {
-	return node != noNode && p.Map.Members[node].IsDegraded
-}
-
 func (p *configPlanner) holdsLog(s *shardState, node int) bool {
 	return node != noNode && s.LastActive().HasReplica(p.Map.Members[node].Incarnation)
 }

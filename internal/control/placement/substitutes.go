@@ -145,11 +145,9 @@ func (p *selector) chooseGoal(s *shardState) roles {
 	replicas = replicas.withFirst(chooseNode(replicas[:], emptySet, emptySet, func(node int) rank {
 		isTarget := node == s.target.replicas[0]
 		usage := p.ownedLimits[node].classify(p.ownedCounts[node] + p.returningCounts[node])
-		// The target lets an owner share its feed only if the other feeds lack room.
-		mayShareFeed := isTarget && p.sharesFeed(s.target.replicas, node)
 		return rank{
 			p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget),
-			p.rankExposure(node, p.sharesFeed(replicas, node) && !mayShareFeed), toPenalty(!isTarget),
+			p.rankExposure(s, replicas, node), toPenalty(!isTarget),
 			usage.excess, toPenalty(node != s.target.replicas[1]),
 			toPenalty(node != s.current.nextOwner), toPenalty(node != s.current.replicas[0]),
 			p.scale(node, p.ownedLoads[node], p.relativeLoads[s.id]),
@@ -158,13 +156,32 @@ func (p *selector) chooseGoal(s *shardState) roles {
 	return roles{replicas, p.chooseWitnesses(s, replicas), emptySet, noNode}
 }
 
-// rankExposure prefers an owner that shares its feed to a degraded one only if witnesses hold writes on another feed.
-func (p *selector) rankExposure(owner int, sharesFeed bool) int {
-	isDegraded := p.current.Members[owner].IsDegraded
-	if p.witnessCount > 0 {
-		return 2*toPenalty(isDegraded) + toPenalty(sharesFeed)
+// rankExposure prefers an owner that shares its feed to a degraded one, unless only the latter keeps every write on
+// two feeds.
+func (p *selector) rankExposure(s *shardState, replicas nodeSet, owner int) int {
+	// The target lets an owner share its feed only if the other feeds lack room.
+	mayShareFeed := owner == s.target.replicas[0] && p.sharesFeed(s.target.replicas, owner)
+	penalty := 2*toPenalty(p.isDegraded(owner)) + toPenalty(p.sharesFeed(replicas, owner) && !mayShareFeed)
+	if penalty > 0 && slices.ContainsFunc(replicas[:], p.isDegraded) {
+		penalty += 4 * toPenalty(p.canCommitOnOneFeed(s, replicas.withFirst(owner)))
 	}
-	return 2*toPenalty(sharesFeed) + toPenalty(isDegraded)
+	return penalty
+}
+
+// canCommitOnOneFeed reports whether the owner's feed would have both followers, or one and enough witnesses.
+func (p *selector) canCommitOnOneFeed(s *shardState, replicas nodeSet) bool {
+	owner := replicas[0]
+	switch followerCount := countSharing(p.feeds, replicas, owner); {
+	case followerCount == 0:
+		return false
+	case followerCount == replicas.countNodes()-1 || p.witnessCount == 0:
+		return true
+	}
+	return countSharing(p.feeds, p.chooseWitnesses(s, replicas), owner) > p.witnessCount/2
+}
+
+func (p *selector) isDegraded(node int) bool {
+	return node != noNode && p.current.Members[node].IsDegraded
 }
 
 // restoreGoal returns the goal for which the shard's learners and next owner were chosen.

@@ -54,4 +54,7 @@ var controllerMutations = []mutation{
 	replace("epoch_number_reused", updateFile, "shard.Current().Epoch + 1", "previous.Epoch + 1"),
 	replace("new_format_before_finalization", "control/clustermap/encoding.go",
 		"uint8(max(m.ClusterVersion, clusterversion.Oldest))", "uint8(clusterversion.Newest)"),
+	replace("degraded_owner_hands_off_to_one_feed", "control/placement/substitutes.go",
+		"p.chooseWitnesses(s, replicas), owner) > p.witnessCount/2", "emptySet, owner) > 0").
+		withTest("control/placement", "TestDegradedOwnerHandsOffOnlyIfWritesStayOnTwoFeeds"),
 }

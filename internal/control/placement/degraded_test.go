@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+)
+
+// countOneFeedShards counts the shards that can acknowledge a write on their owner's feed alone.
+func (c *cluster) countOneFeedShards() (count int) {
+	p := newSelector(c.Map, c.Loads)
+	for index := range c.Map.Shards {
+		r := toRoles(c.Map, c.Map.Shards[index].Current())
+		owner, witnessCount := r.replicas[0], r.witnesses.countNodes()
+		followerCount := countSharing(p.feeds, r.replicas.withSlot(0, noNode), owner)
+		canWitnessesShare := witnessCount == 0 || 2*countSharing(p.feeds, r.witnesses, owner) > witnessCount
+		count += toPenalty(followerCount == 2 || followerCount == 1 && canWitnessesShare)
+	}
+	return count
+}
+
+func (c *cluster) countOwnedShards(member *clustermap.Member) (count int) {
+	for index := range c.Map.Shards {
+		count += toPenalty(c.Map.Shards[index].Current().Owner() == member.Incarnation)
+	}
+	return count
+}
+
+func newClusterOnFeeds(t *testing.T, feeds string) *cluster {
+	var nodes []clustermap.Node
+	for _, feed := range feeds {
+		nodes = addNode(nodes, fmt.Sprintf("%c", feed), clustermap.TypicalWeight)
+	}
+	return newCluster(t, nodes, 64)
+}
+
+func TestDegradedOwnerHandsOffInAClusterOnOneFeed(t *testing.T) {
+	for _, feeds := range []string{"aaa", "aaaa", "aaaaaa"} {
+		c := newClusterOnFeeds(t, feeds)
+		c.getMember(0).IsDegraded = true
+		c.converge()
+		requireAtMost(c, feeds+": the degraded node's shard count", c.countOwnedShards(c.getMember(0)), 0)
+	}
+}
+
+func TestDegradedOwnerHandsOffOnlyIfWritesStayOnTwoFeeds(t *testing.T) {
+	for _, test := range []struct {
+		// feeds has the feed of each node. The first node is degraded.
+		feeds      string
+		mayHandOff bool
+	}{
+		{"abc", true}, {"abcab", true}, {"abcabc", true}, {"aabb", true}, {"aabbb", true}, {"aaabbb", true},
+		{"aaaabbbb", true}, {"abb", false}, {"abbb", false}, {"abbbb", false}, {"abbbbbb", false}, {"aabbbb", false},
+	} {
+		t.Run(test.feeds, func(t *testing.T) {
+			c := newClusterOnFeeds(t, test.feeds)
+			c.getMember(0).IsDegraded = true
+			c.converge(func() { requireAtMost(c, "the count of shards on one feed", c.countOneFeedShards(), 0) })
+			if test.mayHandOff {
+				requireAtMost(c, "the degraded node's shard count", c.countOwnedShards(c.getMember(0)), 0)
+			}
+			c.getMember(0).IsDegraded = false
+			c.converge()
+			c.requireTarget()
+		})
+	}
+}
