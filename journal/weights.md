@@ -52,5 +52,5 @@ A plan takes twice as long, 0.1 s for 60 nodes and 1.2 s for 600, in a task that
 
 ## Drains and retirement
 
-A drain was a flag of one process, and a drained member leaves the map. So the map now lists the drained IDs, and a process that joins with one is drained in the same update.
+A drain was a flag of one process, and a drained member leaves the map. So the map now lists the drained IDs, and a process that joins with one is drained in the same update. The finalization adds the running members that were drained before it.
 A member that stopped cleanly and has left the target is treated as drained without that entry, so it leaves status and may return.

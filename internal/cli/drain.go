@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
@@ -58,9 +59,8 @@ func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
 	case err != nil:
 		return fmt.Errorf("the drain continues, and 'qshard status' shows its progress: %w", err)
 	case node.State == status.NodeDrained:
-		return c.printReport(streams.Output, impact,
-			fmt.Sprintf("%s is drained: %d replicas moved. It is safe to stop, and gets no shards until 'undrain'.",
-				name, impact.ShardCount))
+		return c.printReport(streams.Output, impact, fmt.Sprintf(
+			"%s is drained: %d replicas moved. It is safe to stop%s.", name, impact.ShardCount, c.describeEnd(ctx)))
 	case wasRunning:
 		return fmt.Errorf("%s became %s before it was drained; see 'qshard status'", c.Node, node.State)
 	default:
@@ -68,4 +68,19 @@ func (c *DrainCommand) Run(ctx context.Context, streams *Streams) error {
 			fmt.Sprintf("%s is %s. It leaves the cluster once no shard waits for it and its log is checkpointed.",
 				name, node.State))
 	}
+}
+
+// describeEnd returns a clause that says what ends the drain, or nothing if the cluster version is unknown.
+func (c *DrainCommand) describeEnd(ctx context.Context) string {
+	cluster, err := callCluster(ctx, &c.ClientFlags,
+		func(ctx context.Context, cluster *client.Client) (status.Cluster, error) {
+			return cluster.GetStatus(ctx)
+		})
+	switch {
+	case err != nil:
+		return ""
+	case cluster.ClusterVersion < int(clusterversion.V5):
+		return ", and takes shards again if it restarts before 'finalize-upgrade'"
+	}
+	return ", and gets no shards until 'undrain'"
 }

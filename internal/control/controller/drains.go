@@ -15,6 +15,13 @@ func (u *update) updateDrains() {
 		return
 	}
 	drainedIDs := slices.Clone(m.DrainedIDs)
+	// A drain from before the finalization has no entry. A full list may have dropped that of a later one.
+	for member := range m.NewestMembers() {
+		if member.IsDecommissioned && member.State != clustermap.Dead &&
+			len(drainedIDs) < clustermap.MaxDrainedIDCount && !slices.Contains(drainedIDs, member.ID) {
+			drainedIDs = append(drainedIDs, member.ID)
+		}
+	}
 	for _, report := range u.reports {
 		for _, process := range report.Drain {
 			member := m.FindMember(process)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -33,5 +34,17 @@ func TestOnlyStoppedNodeOutsideTargetRetires(t *testing.T) {
 			t.Errorf("%s: the member is %+v and the drained IDs are %q, expected a retirement of %t and none",
 				name, m.Members[0], m.DrainedIDs, test.isExpected)
 		}
+	}
+}
+
+func TestDrainFromBeforeTheFinalizationOutlastsARestart(t *testing.T) {
+	m := &clustermap.Map{ClusterVersion: clusterversion.V5, Members: []clustermap.Member{
+		{Identity: clustermap.Identity{ID: "a"}, State: clustermap.Up, IsDraining: true, IsDecommissioned: true},
+		{Identity: clustermap.Identity{ID: "b"}, State: clustermap.Dead, IsDraining: true, IsDecommissioned: true},
+	}}
+	u := &update{next: m}
+	u.updateDrains()
+	if !slices.Equal(m.DrainedIDs, []string{"a"}) || !u.hasChanges {
+		t.Errorf("the drained IDs are %q, expected only that of the running node", m.DrainedIDs)
 	}
 }
