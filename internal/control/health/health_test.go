@@ -112,6 +112,13 @@ func TestProblemsAndReadiness(t *testing.T) {
 			v.silence(clustermap.Dead, 3, 4, 5)
 			v.Map.Shards[0].Configs[0].Replicas[2], v.Map.Shards[0].Configs[0].Witnesses = 6, processes{}
 		}, true, "node_stopped shards_exposed", "n3, n4, n5"},
+		"drained nodes and too few others": {func(v *View) {
+			v.Map.IsInSync = false
+			v.Map.Shards[0].Configs[0].Replicas, v.Map.Shards[0].Configs[0].Witnesses = processes{1, 6}, processes{}
+			for index := 1; index < 5; index++ {
+				v.Map.Members[index].IsDraining, v.Map.Members[index].IsDecommissioned = true, true
+			}
+		}, false, "shards_under_replicated", "`qshard undrain NODE`"},
 		"evicted node without the bucket": {func(v *View) {
 			v.Map.IsInSync, v.Map.Shards[0].Configs[0].Witnesses = false, processes{}
 			v.Map.Members[3].State, v.Reports[3].IsFlushOverdue = clustermap.Down, true

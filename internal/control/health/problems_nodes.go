@@ -127,8 +127,8 @@ func (d *diagnosis) checkDegradedNodes() {
 	})
 	if len(nodes) > 0 {
 		d.addProblem(status.KindNodeDegraded, warning,
-			fmt.Sprintf("Frames to and from %s are often delayed, so other replicas own the shards there.",
-				formatNames(nodes)),
+			fmt.Sprintf("Frames to and from %s are often delayed, so other replicas own the shards there, "+
+				"unless that would leave writes on one feed.", formatNames(nodes)),
 			"Check the machine for packet loss and a lack of processor time, or run `qshard drain NODE`. "+
 				"The shards return once the delays have ended.")
 	}
@@ -188,12 +188,9 @@ func (d *diagnosis) checkRedundancy() {
 		return
 	}
 	if s.UnderReplicated > 0 {
-		action := waitForRepair
-		if len(d.cluster.Nodes) < 3 {
-			action = "Start at least three nodes."
-		}
 		d.addProblem(status.KindShardsUnderReplicated, blockingWarning,
-			formatShards(s.UnderReplicated, "has", "have")+" fewer than three current replicas.", action)
+			formatShards(s.UnderReplicated, "has", "have")+" fewer than three current replicas.",
+			d.describeReplicaRepair())
 	}
 	if s.unsettledCount > 0 {
 		d.addProblem(status.KindShardsExposed, blockingWarning,
@@ -203,6 +200,19 @@ func (d *diagnosis) checkRedundancy() {
 	if d.Map.IsInSync && len(d.listNodesInState(status.NodeUnknown)) == 0 {
 		d.checkWitnesses()
 	}
+}
+
+func (d *diagnosis) describeReplicaRepair() string {
+	drained := slices.DeleteFunc(
+		slices.Concat(d.listNodesInState(status.NodeDraining), d.listNodesInState(status.NodeDrained)),
+		func(id string) bool { return !d.Map.FindNode(id).IsDecommissioned })
+	switch {
+	case len(drained) > 0 && len(d.listNodesInState(status.NodeUp)) < 3:
+		return fmt.Sprintf("Start more nodes, or run `qshard undrain NODE` for some of %s.", formatNames(drained))
+	case len(d.cluster.Nodes) < 3:
+		return "Start at least three nodes."
+	}
+	return waitForRepair
 }
 
 func (d *diagnosis) checkBalance() {
