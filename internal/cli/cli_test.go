@@ -101,6 +101,7 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 		{append(nodeArguments, "--commit-policy=all"), exitUsage, `"quorum"`},
 		{append(nodeArguments, "--shards=0"), exitUsage, "--shards is 0"},
 		{append(nodeArguments, "--processors=-1"), exitUsage, "--processors is -1"},
+		{append(nodeArguments, "--weight=0"), exitUsage, "must be from 0.01 to 100"},
 		{append(nodeArguments, "--declare-dead-after=-1s"), exitUsage, "must not be negative"},
 		{[]string{"verify", "--bucket-endpoint=http://"}, exitUsage, "--bucket"},
 		{[]string{"verify", "--bucket=a", "--part=2", "--part-count=2"}, exitUsage, "--part is 2, expected 0 to 1"},

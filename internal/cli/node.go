@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -58,7 +59,7 @@ type NodeCommand struct {
 	BufferLimit ByteSize      `group:"Resources" placeholder:"SIZE" help:"Unflushed data at which writes are refused (default: derived from --memory-limit)."`
 	LogLimit    ByteSize      `group:"Resources" placeholder:"SIZE" help:"Data outside tables at which checkpoints start. More saves PUTs, but slows the recovery of a shard that loses all replicas (default: 64MiB for each processor)."`
 	Processors  int           `group:"Resources" placeholder:"N" help:"Cores that the node plans to use. Lower it when nodes share a machine (default: the number of cores)."`
-	Weight      float64       `group:"Resources" placeholder:"RATIO" help:"Share of the shards, relative to the median node's, from 0.01 to 100 (default: that ratio of its scarcest of processors, memory and disk)."`
+	Weight      *float64      `group:"Resources" placeholder:"RATIO" help:"Share of the shards, relative to the median node's, from 0.01 to 100 (default: that ratio of its scarcest of processors, memory and disk)."`
 	Preallocate bool          `group:"Resources" help:"Touch most of --memory-limit at the start, so that no write waits for a first page fault."`
 	BatchDelay  time.Duration `group:"Resources" placeholder:"DURATION" help:"Collect messages for this long, at most 2ms, at any load (default: only while the node is busy)."`
 	LoopCPU     *int          `group:"Resources" name:"loop-cpu" placeholder:"CPU" help:"Run the event loop on this CPU, and the other threads elsewhere. Nothing else should use it."`
@@ -85,8 +86,8 @@ func (c *NodeCommand) Validate() error {
 		return fmt.Errorf("--batch-delay is %v, but must be from 0 to %v", c.BatchDelay, maxBatchDelay)
 	case c.Processors < 0:
 		return fmt.Errorf("--processors is %d, but must not be negative", c.Processors)
-	case c.Weight != 0 && !(c.Weight >= minWeight && c.Weight <= maxWeight):
-		return fmt.Errorf("--weight is %v, but must be from %v to %v", c.Weight, minWeight, maxWeight)
+	case c.Weight != nil && !(*c.Weight >= minWeight && *c.Weight <= maxWeight):
+		return fmt.Errorf("--weight is %v, but must be from %v to %v", *c.Weight, minWeight, maxWeight)
 	case c.BucketIdleTimeout < 0:
 		return fmt.Errorf("--bucket-idle-timeout is %v, but must not be negative", c.BucketIdleTimeout)
 	case c.ShutdownDelay < 0:
@@ -154,7 +155,7 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		PathHeaderPolicy: httpapi.PathHeaderPolicy(c.HTTPPathHeader),
 		CacheDirectory:   c.findCacheDirectory(logger),
 		MemoryLimitBytes: int64(c.MemoryLimit), CacheLimitBytes: int64(c.CacheLimit),
-		BufferLimitBytes: int64(c.BufferLimit), LogLimitBytes: int64(c.LogLimit), Weight: c.Weight,
+		BufferLimitBytes: int64(c.BufferLimit), LogLimitBytes: int64(c.LogLimit), Weight: *cmp.Or(c.Weight, new(0.0)),
 		ProcessorCount: c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
 		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, SettingFlags: c.getAssignments(),
 		SilenceTimeout: c.SilenceTimeout, CheckpointAge: c.CheckpointAge,
