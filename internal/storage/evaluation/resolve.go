@@ -9,7 +9,8 @@ import (
 
 // resolution turns the operations of one request into puts and deletes. See journal/resolved-operations.md.
 type resolution struct {
-	write    *record.Write
+	// account stands in for a pointer to the write, which would move every write to the heap.
+	account  []byte
 	revision record.Revision
 	// operations has one element for each key that is written, and written has its index.
 	operations []record.Operation
@@ -21,7 +22,8 @@ type recordName struct{ collection, key string }
 
 // resolveOperations evaluates the operations in order, so that each sees the effects of those before it.
 func (e *Evaluator) resolveOperations(write *record.Write, account *accountState, next record.Revision) Verdict {
-	r := resolution{write: write, revision: next, operations: make([]record.Operation, 0, write.OperationCount)}
+	r := resolution{account: write.Account, revision: next}
+	r.operations = make([]record.Operation, 0, write.OperationCount)
 	if write.OperationCount > 1 {
 		r.written = make(map[recordName]int, write.OperationCount)
 	}
@@ -53,7 +55,7 @@ func (r *resolution) applyOperation(
 	case isWritten && !r.operations[slot].Delete:
 		state = newRecordState(r.revision.Position, r.operations[slot].Value)
 	case !isWritten && readsRecord(&operation):
-		key := row.Key{Account: r.write.Account, Collection: operation.Collection, Name: operation.Key}
+		key := row.Key{Account: r.account, Collection: operation.Collection, Name: operation.Key}
 		state, err = account.findRecord(index, &key, operation.Kind)
 	}
 	if err != nil || !state.satisfies(&operation) {

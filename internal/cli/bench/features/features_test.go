@@ -99,6 +99,18 @@ func swapRecord(b *testing.B, s store) func() error {
 	}
 }
 
+// repeatOperation gives all its callers one account.
+func repeatOperation(operation client.Operation) feature {
+	operation.Collection = collection
+	write := client.Write{Account: rand.Text(), Operations: []client.Operation{operation}}
+	return func(b *testing.B, s store) func() error {
+		return func() error {
+			_, err := s.Write(b.Context(), write)
+			return err
+		}
+	}
+}
+
 func getRecord(valueBytes int) feature {
 	return func(b *testing.B, s store) func() error {
 		write := generateWrite(rand.Text(), 1, valueBytes)
@@ -162,6 +174,10 @@ func BenchmarkCalls(b *testing.B) {
 		{"put-250B", 1, putRecords(1, 250)}, {"put-5KB", 1, putRecords(1, 5000)},
 		{"put-1MiB", 1, putRecords(1, record.MaxValueBytes)},
 		{"conditional-250B", 1, swapRecord},
+		{"add", 1, repeatOperation(client.Operation{Key: "n", Add: &client.Addition{Delta: 1}})},
+		{"append-250B", 1, repeatOperation(client.Operation{Append: true, Value: generateValue(250)})},
+		{"check", 1, repeatOperation(client.Operation{Key: "n", Check: true, IfAbsent: true})},
+		{"batch-10000x250B", 10_000, putRecords(10_000, 250)},
 		{
 			"batch-10x250B", 10, putRecords(10, 250),
 		}, {"batch-1000x250B", 1000, putRecords(1000, 250)}, {"batch-100x5KB", 100, putRecords(100, 5000)},
@@ -206,6 +222,7 @@ func BenchmarkCommands(b *testing.B) {
 	account := rand.Text()
 	for _, arguments := range [][]string{
 		{"put", account, collection, "key", string(generateValue(250))}, {"get", account, collection, "key"},
+		{"add", account, collection, "n", "1"}, {"append", account, collection, string(generateValue(250))},
 	} {
 		b.Run(arguments[0], func(b *testing.B) {
 			for b.Loop() {
