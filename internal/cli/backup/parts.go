@@ -80,7 +80,8 @@ func (t *Transfer) checkRunIsNew(ctx context.Context) error {
 	if errors.Is(err, bucket.ErrNotFound) {
 		return nil
 	}
-	return cmp.Or(err, fmt.Errorf("a later run has followed the run %q; a new one needs another --run-id", t.Part.RunID))
+	return cmp.Or(err,
+		fmt.Errorf("a later run has followed the run %q; a new one needs another --run-id", t.Part.RunID))
 }
 
 func getRunPrefix(runNumber uint64) string { return fmt.Sprintf("%s%d/", partsPrefix, runNumber) }
