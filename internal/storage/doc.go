@@ -8,7 +8,7 @@
 //
 // Only this package changes a shard. The packages that serve requests see it through reads.Store:
 //
-//   - evaluation: whether a write is a duplicate, and whether its conditions hold.
+//   - evaluation: whether a write is a duplicate, whether its conditions hold, and what its adds and appends put.
 //   - reads: queries about the current state, and exports.
 //   - changelog: changes, and queries about the past.
 //
