@@ -24,7 +24,7 @@ Six real nodes of 1 GiB on two CPUs, with 4,096 shards, were killed and restarte
 | `bench` | **18.6**, 6.6, 9.2 | **23.0**, 10.6, 14.4 |
 | Separate probes | **15.1**, 3.9, 9.0 | **19.7**, 8.4, 12.7 |
 
-So twice the limit adds about 4 s where the default has no slack either.
+So twice the limit adds 4 to 5 s where the default has no slack either.
 
 ## Mechanisms that would not help
 

@@ -25,12 +25,26 @@ The pool made no difference, and stays. **The window is 12.5 ms at the rate.** W
 So did a rate that starts at 0 after a pause. A larger first burst, to make up for the smaller window, let a call wait 5.3 s in `TestNodeWithSlowIterationsGetsBoundedBacklog`, and was reverted.
 `TestIterationsOfOverloadedNodeStayShort` had iterations of 43 ms before.
 
+In three alternating runs on a new virtual machine, beside another scenario, the p99 was 1,042, 823 and 290 ms before, and 293, 318 and at most 250 after. None of the six passed. Calls failed at 80% of the
+highest rate in one run before and in all three after, so smaller windows may refuse more during stalls. Those runs were ended before their audit, and their other figures were lost.
+
+Later, alone on a quiet machine, in one run each, no call failed at 80%:
+
+| Nodes | Highest rate | Served at three times that | Median, ms | p99 | |
+|---|---|---|---|---|---|
+| The default, of 4 GiB | 58,208 | 63,141 | 71 | **315** | **It still fails** |
+| 1 GiB, with `--preallocate` | 90,949 | 96,329 | 67 | 200 | It passes |
+
+The rest is therefore probably the [first touch of memory](memory.md#memory-that-was-never-touched), which takes about 9 ms for each huge page on the nodes' four CPUs. The two settings were not varied apart.
+
 ## `follower-fault`: the checker's collections
 
 A trial has about 3,000 writes, so its p99.9 is the third slowest. The checker collected its heap twice a second, for 4 to 10 ms on all its threads, and in a traced trial the p99 was 1.3 ms and the p99.9 7.9.
 In that run, no node's iteration took over 8 ms during a fault. The scenario now spaces the checker's collections, as `qshard bench` and `bucket-flood` do.
+On a quiet machine, six trials then had a p99.9 of 2.1 to 3.2 ms. The scenario had [passed on quiet cores](strict-checks.md) before too, so the collections are not proved to have caused the miss of 25 ms.
 
-## `bucket-flood`: the nodes' collections
+## `bucket-flood`: probably the nodes' collections
 
-During the flood a node allocates 80 MB a second, and collects every 2 to 4 s, for 20 to 30 ms on a busy machine. An HTTP call involves four nodes and the checker, so by calculation 3% of them meet a collection, which decides the p99.
+During the flood a node allocates 80 MB a second, and collects every 2 to 4 s, for 20 to 30 ms on a busy machine. An HTTP call involves four nodes and the checker, so by calculation 3% of them meet a collection, which would decide the p99.
 The allocations are spread: the bodies of GETs have 24%, decoded blocks 24%, the gateway's copy of a reply 14%, the cache's overflow 10% and pages 7%. **That is not fixed.**
+On a quiet machine with six nodes, the p99 of local calls was 6.4 ms over HTTP, which misses 5. In the Go client it was 4.8, and beside conditions 2.5.
