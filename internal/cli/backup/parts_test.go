@@ -204,22 +204,40 @@ func forEachReplacement(t *testing.T, check func(_ *testing.T, replace func(run 
 	}
 }
 
-func TestPartsOfDifferentRunsDoNotCombine(t *testing.T) {
+// checkOverlappingRuns gives check two backups and then two restores, of which the second must become complete.
+func checkOverlappingRuns(t *testing.T, check func(earlier, later partedRun)) {
 	old, current := newNumberedCluster(t, 1), newNumberedCluster(t, 2)
 	oldCopy, copied, restored := addGeneration(t, old, memstore.New()), memstore.New(), memstore.New()
-	for _, runs := range [][2]partedRun{
-		{{backUpOneGeneration, "a", old, copied}, {backUpOneGeneration, "b", current, copied}},
-		{{restoreNewestGeneration, "a", oldCopy, restored}, {restoreNewestGeneration, "b", copied, restored}},
-	} {
-		runs[0].runParts(t, 0, 1)
-		if missing := runs[1].runParts(t, 2).MissingParts; !slices.Equal(missing, []int{0, 1}) {
-			t.Fatalf("the missing parts are %v, expected [0 1]", missing)
-		}
-		runs[1].runParts(t, 0, 1)
-	}
+	check(partedRun{backUpOneGeneration, "a", old, copied}, partedRun{backUpOneGeneration, "b", current, copied})
+	check(partedRun{restoreNewestGeneration, "a", oldCopy, restored},
+		partedRun{restoreNewestGeneration, "b", copied, restored})
 	expectRestored(t, current, restored)
 	expectNoObjects(t, copied, partsPrefix)
-	expectNoObjects(t, restored, partsPrefix)
+	expectNoObjects(t, restored, partsPrefix, runsPrefix)
+}
+
+func TestPartsOfDifferentRunsDoNotCombine(t *testing.T) {
+	checkOverlappingRuns(t, func(earlier, later partedRun) {
+		earlier.runParts(t, 0, 1)
+		if missing := later.runParts(t, 2).MissingParts; !slices.Equal(missing, []int{0, 1}) {
+			t.Fatalf("the missing parts are %v, expected [0 1]", missing)
+		}
+		later.runParts(t, 0, 1)
+	})
+}
+
+// If it began its run again, the workers of both runs could all succeed, and neither run be complete.
+func TestLateWorkerDoesNotSupersedeALaterRun(t *testing.T) {
+	checkOverlappingRuns(t, func(earlier, later partedRun) {
+		earlier.runParts(t, 0, 1)
+		later.runParts(t, 0, 1)
+		_, err := earlier.runPart(t.Context(), 2)
+		expectErrorText(t, err, `a later run has followed the run "a"`)
+		later.runParts(t, 2)
+		if _, err := earlier.runPart(t.Context(), 2); err == nil {
+			t.Fatal("the late worker succeeded after the later run had ended")
+		}
+	})
 }
 
 func TestWorkerOfASupersededRunFails(t *testing.T) {
@@ -239,29 +257,6 @@ func TestWorkerOfASupersededRunFails(t *testing.T) {
 		_, err := run.runPart(t.Context(), 0)
 		expectErrorText(t, err, "has begun, and continues this one")
 	}
-}
-
-// If it began its run again, the workers of both runs could all succeed, and neither run be complete.
-func TestLateWorkerDoesNotSupersedeALaterRun(t *testing.T) {
-	old, current := newNumberedCluster(t, 1), newNumberedCluster(t, 2)
-	oldCopy, copied, restored := addGeneration(t, old, memstore.New()), memstore.New(), memstore.New()
-	for _, runs := range [][2]partedRun{
-		{{backUpOneGeneration, "a", old, copied}, {backUpOneGeneration, "b", current, copied}},
-		{{restoreNewestGeneration, "a", oldCopy, restored}, {restoreNewestGeneration, "b", copied, restored}},
-	} {
-		runs[0].runParts(t, 0, 1)
-		runs[1].runParts(t, 0, 1)
-		_, err := runs[0].runPart(t.Context(), 2)
-		expectErrorText(t, err, `a later run has followed the run "a"`)
-		if missing := runs[1].runParts(t, 2).MissingParts; len(missing) > 0 {
-			t.Fatalf("the missing parts are %v, expected none", missing)
-		}
-		if _, err := runs[0].runPart(t.Context(), 2); err == nil {
-			t.Fatal("the late worker succeeded after the later run had ended")
-		}
-	}
-	expectRestored(t, current, restored)
-	expectNoObjects(t, restored, runsPrefix)
 }
 
 func TestWorkerWithOtherArgumentsIsRefused(t *testing.T) {
