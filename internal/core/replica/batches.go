@@ -27,6 +27,8 @@ const (
 	// A read that waits for followers counts as the workers' load for at most backlogInterval, which is about what they
 	// need for a full backlog. So a shard with late followers delays no other.
 	backlogInterval = 2 * time.Millisecond
+	// With fewer than minBusyLookupCount lookups, workers are mostly idle, and each hand-off wakes one.
+	minBusyLookupCount = 16
 	// maxBatchedWriteBytes keeps the copy of a write cheaper than its lookup.
 	maxBatchedWriteBytes = 16 << 10
 	// maxIdlePayloadBytes bounds the buffer that an unused lookup keeps.
@@ -113,7 +115,7 @@ func (b *lookupBatcher) shouldBatch(call *Call) bool {
 	if call.hasLeftBatch || limits.WorkerCount == 0 {
 		return false
 	}
-	if b.batchedCount+b.heldCount == 0 && b.inlineCount < limits.InlineLookupCount {
+	if b.batchedCount+b.heldCount < minBusyLookupCount && b.inlineCount < limits.InlineLookupCount {
 		b.inlineCount++
 		return false
 	}

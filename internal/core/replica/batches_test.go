@@ -117,8 +117,9 @@ func TestBatchedReadOfFormerOwnerGivesNoResult(t *testing.T) {
 func TestFewLookupsStayOnTheLoop(t *testing.T) {
 	f := newBatchingFixture(t, 10)
 	f.host.Limits.InlineLookupCount = 2
-	f.sendGets("alice", 2)
+	// The read that is left to a worker must not draw those of the next iteration after it.
 	f.sendGets("alice", 3)
+	f.sendGets("alice", 2)
 	f.confirm(2)
 	if count := len(f.takeReplies()); count != 4 {
 		t.Errorf("the loop has sent %d replies, expected 4", count)

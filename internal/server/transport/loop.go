@@ -221,7 +221,7 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		l.workers.recordIteration(l.now, idleSince)
 		hasWorkLeft := deadline <= l.now || l.hasPartialTransfer || count == maxEventCount
 		delay := cmp.Or(l.BatchDelay, l.batchPolicy.updateDelay(l.now))
-		l.workers.setPolling(delay >= minFullBatchDelay)
+		l.workers.setPolling(delay >= minFullBatchDelay && l.workers.demand.holderCount > 0)
 		if count > 0 && !hasWorkLeft {
 			l.collectBatch(delay)
 		}

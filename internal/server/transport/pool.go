@@ -23,7 +23,8 @@ type workerPool struct {
 	moving  []*Client
 	started []*job
 	running sync.WaitGroup
-	// isPolling tells the workers that the loop has its full batch delay. The padding keeps it in their caches.
+	// isPolling tells the workers that they hold connections, and that the loop has its full batch delay. The
+	// padding keeps it in their caches.
 	_         [64]byte
 	isPolling atomic.Bool
 	_         [64]byte
