@@ -179,7 +179,8 @@ func TestDetachedReadAllocatesNoPageBeyondItsBuffer(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		allocatedBytes := after.TotalAlloc - before.TotalAlloc
 		if !errors.Is(err, reader.ErrBufferTooSmall) || allocatedBytes >= valueBytes {
-			t.Errorf("a query of kind %d allocated %d bytes and gave %v, expected no page", query.Kind, allocatedBytes, err)
+			t.Errorf("a query of kind %d allocated %d bytes and gave %v, expected no page",
+				query.Kind, allocatedBytes, err)
 		}
 	}
 }

@@ -116,7 +116,7 @@ func (q *Requests) Update() { q.pending = slices.DeleteFunc(q.pending, q.maybeCo
 
 func (q *Requests) maybeComplete(r *request) bool {
 	var failure *record.Error
-	isComplete := false
+	var isComplete bool
 	switch r.action {
 	case status.ActionDrain:
 		failure = q.updateDrain(r)

@@ -158,7 +158,8 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 		CheckpointCount: uint64(s.Storage.CheckpointCount), CompactionCount: uint64(s.Storage.CompactionCount),
 		ColdReadCount: s.Storage.ColdReadCount, IndexBytes: s.Storage.IndexBytes,
 		WorkingSetBytes: s.Storage.WorkingSetBytes,
-		FillCount:       s.Storage.FillCount, FillBytes: s.Storage.FillBytes, ReadLatencies: s.Replication.ReadLatencies,
+		FillCount:       s.Storage.FillCount, FillBytes: s.Storage.FillBytes,
+		ReadLatencies: s.Replication.ReadLatencies,
 		CacheHitCount: uint64(s.Storage.CacheHits), CacheMissCount: uint64(s.Storage.CacheMisses),
 	}
 	// While the bucket is down, a controller's successor gets the reports but cannot take over.

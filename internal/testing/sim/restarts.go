@@ -116,7 +116,8 @@ func (c *Cluster) RequireBalance() {
 		}
 		return !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return ownedCounts[n.index] > limits[n.index] })
 	}) {
-		c.failf("balance", "the nodes own %v shards after %v, expected at most %v", ownedCounts, FailoverDeadline, limits)
+		c.failf("balance", "the nodes own %v shards after %v, expected at most %v",
+			ownedCounts, FailoverDeadline, limits)
 	}
 }
 
