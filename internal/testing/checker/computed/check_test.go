@@ -58,3 +58,16 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckAcceptsOnlyPermittedLoss(t *testing.T) {
+	for _, isPermitted := range []bool{true, false} {
+		account, exported := newValidHistory()
+		// The second batch is lost, and with it the state in which the third was rejected.
+		exported = []client.Record{exported[0], {Key: "total", Value: []byte("1")}, {Key: "stock", Value: []byte("3")}}
+		isAffected := func(attempt history.Attempt) bool { return isPermitted && attempt.Call.Unix() > 0 }
+		_, err := account.Check(exported, history.Loss{IsLost: isAffected, PrecedesRecovery: isAffected})
+		if (err == nil) != isPermitted {
+			t.Errorf("Check returned %v where the loss is permitted: %t", err, isPermitted)
+		}
+	}
+}
