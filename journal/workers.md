@@ -56,6 +56,20 @@ Each row removes one part. These runs did not wait for the first merge, and the 
 The larger batches, the prefetches and the sharing of equal reads were not timed apart. The last row is cheapest at 40,000 a second, where the loop keeps up. So connections now
 move when the loop is 85% busy, and no longer when the node uses half of a processor.
 
+## Light load
+
+**A mistake:** the loop did a lookup itself only while workers had none. A read that waits for followers counts, so one burst sent all later lookups to workers, which then polled.
+Now the loop does four in each iteration until 16 are pending, and workers poll only while they hold connections. In one pair of runs at 9,000 requests a second, the owner went from 112 to 98 µs a request.
+
+The owner's CPU time in µs a request, with 3,000 accounts. The versions of a series ran at once on a busy machine, three times.
+
+| Requests a second | `b8152a39` | With workers | With `--processors 1` | Next series: `b8152a39` | With workers | With 16 lookups an iteration on the loop |
+|---|---|---|---|---|---|---|
+| 3,000 | 144, 154, 133 | 146, 181, 166 | 117, 131, 131 | 145, 125, 154 | 185, 166, 155 | 155, 155, 172 |
+| 9,000 | 61, 69, 77 | 75, 81, 90 | 54, 63, 71 | 75, 79, 81 | 88, 92, 84 | 83, 86, 86 |
+
+So a lightly loaded node of 8 cores still takes about 15% more than the fourth version, which is 0.1 core. The last column is within the noise, and was not kept.
+
 ## Three processes in place of one
 
 Three clusters ran at once, each with a third of the accounts, shards, memory and rate, and their owners shared the 8 CPUs. Three alternating runs with steps of 4 s,
