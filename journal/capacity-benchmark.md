@@ -54,3 +54,21 @@ With 800 clients and 100,000 pages a second, or over HTTP, it takes 90 to 150 µ
 **The stalls of 200 to 360 ms after the warm-up** did not occur on an idle machine, even with the old generator: its longest write was 20 ms. On a busy one the first step
 was late by 132 ms and the second by 9. The warm-up had only written, through another client, so the first step opened the connections, loaded the tables' indexes
 and touched 2 GiB of the generator's heap for the first time, which a virtual machine's host serves slowly. All three now precede it. Their shares were not separated.
+
+## Against PostgreSQL
+
+The first comparison used another generator, which only counted rows. `tools/pgcapacity` uses this one, with its checks, and favours PostgreSQL 18.6 wherever the systems differ:
+pipelined prepared statements, many writes in one transaction, a table in key order, 16 GB of buffers that hold all data, no `fsync`, and no checkpoint during a run.
+A write waits for one of two standbys, with `remote_write`.
+
+Requests a second at `c4e9dad9`, with 2,000 pending, in alternating runs of 5 s on an otherwise idle machine. qshard ran with `--quick --pending 2000,2000`.
+
+| | Uniform | Zipf |
+|---|---|---|
+| PostgreSQL, 8 connections for reads and 8 for writes | 123,527; 168,824; 163,990 | 136,195; 126,392 |
+| Its next 5 s, with 16 of each | 99,695; 106,210; 109,482 | 121,497; 116,426 |
+| qshard, with checkpoints | 152,551; 157,156; 163,834 | 163,257; 184,968 |
+| Its next 5 s, also with merges | 135,846; 131,966; 130,446 | 140,829; 148,095 |
+
+**The target of twice PostgreSQL's rate is missed.** With merges, qshard has 0.8 times its better rate on the uniform mix, and 1.1 times by Zipf. Its write p99 was 24 to 42 ms,
+and PostgreSQL's 48 to 222. The owner kept only 5.4 to 6.5 of its 8 CPUs busy. Not measured: a transaction for each write, fewer connections, and longer runs.
