@@ -134,6 +134,9 @@ And the check of rejections failed for former owners that had never sent their s
 The pause in the check first caught nothing: with frequent checkpoints, a later bound showed the rollback even after an old listing. The first void seals also took slots beyond the real seal, which no recovery can.
 `batched_condition_outlasts_checkpoint` needed no change, and failed seed 332.
 
+One full run at f102a461, with 1,000 seeds, caught 238 of the 252 safety mutations of simulated code. Two of the others, both of timelines, have been caught since, and `successor_never_indexes` only costs time.
+`survivors.go` has the remaining 11. All but `activate_after_later_epoch` are rules of storage. `batched_read_shares_older_view` is no longer harmless, since reads now share a copy across iterations, but only of over 64 rows.
+
 ## A review of the checks
 
 | Check | Finding |

@@ -46,6 +46,7 @@ var livenessMutations = []string{
 	"rule_03_witness_memory_unbounded",
 	"rule_05_witnesses_never_sufficient",
 	"rule_08_answers_never_discarded",
+	"successor_never_indexes",
 }
 
 func (m mutation) getClass() ruleClass {
