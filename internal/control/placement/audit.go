@@ -22,11 +22,12 @@ func CountMisplaced(m *clustermap.Map) (count int) {
 }
 
 // CountPendingReturns counts the shards that nodes which have returned or joined will own, but do not own yet.
+// It omits degraded nodes, whose return has no deadline.
 func CountPendingReturns(m *clustermap.Map) (count int) {
 	available := make([]*clustermap.Member, len(m.Target.Nodes))
 	for member := range m.NewestMembers() {
 		switch node := m.Target.FindNode(member.ID); {
-		case !member.IsAvailable():
+		case !member.IsAvailable() || member.IsDegraded:
 		case node == noNode:
 			count += len(m.Target.Shards) / (len(m.Target.Nodes) + 1)
 		default:

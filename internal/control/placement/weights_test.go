@@ -153,3 +153,10 @@ func TestWeightFollowsScarcestResource(t *testing.T) {
 		}
 	}
 }
+
+func TestDegradedNodeInQuarantineHasNoPendingReturns(t *testing.T) {
+	c := newCluster(t, newNodes(6, 6, 3), 24)
+	c.getMember(0).IsDegraded, c.getMember(0).IsQuarantined = true, true
+	c.converge()
+	requireAtMost(t, "pending returns", CountPendingReturns(c.Map), 0)
+}
