@@ -27,5 +27,9 @@ What is loaded on demand is the object: a recovery reads only the manifest, and 
 **Costs.** A load without a known list takes two rounds of GETs. An erasure stores the list again. A lost list would lose a whole shard, and no backup has it, so its owner checks it with one GET after
 commits, and writes a damaged one again. If the PUT of a list fails, the commit stores the tables inline.
 
+**A planned move lost the last copy.** An independent model review deleted the lists of an idle cluster and restarted its nodes in turn. A shard moved to a restarted node before its owner's next check, and
+was corrupt for good. That node had seen the loss, but counted as warm, since owners report unreadable manifests. Now the owner checks the list when it opens the shard and whenever a node begins to follow it,
+at one GET each, and a node that finds it damaged is not warm for 50 s (`TestPlannedMoveWaitsUntilLostTableListIsReplaced`).
+
 **Tests.** Two thirds of the simulator's seeds list runs from 2 or 5 tables on, and the storage model from 2 or 16. On real processes, a shard of 1,687 tables was backed up, verified, restored and
 compared, and an account that its list named was erased after a cold start.

@@ -47,6 +47,9 @@ type followedShard struct {
 	pollAt               time.Duration
 	// unconfirmedAt, unless 0, is since when the manifest may have changed and no load has succeeded.
 	unconfirmedAt time.Duration
+	// listRepairDeadline, unless 0, says that the table list is damaged. A move waits until then for its replacement,
+	// because the owner's memory may have the last copy.
+	listRepairDeadline time.Duration
 	// heat is the owner's last hint that the cache has yet to get.
 	heat []byte
 
@@ -118,6 +121,8 @@ func (e *Engine) IsWarm(id record.ShardID) bool {
 	switch {
 	case f == nil:
 		return !e.config.Cache.HasDisk()
+	case e.executor.Now() < f.listRepairDeadline:
+		return false
 	case f.manifest == nil:
 		// The owner reports a manifest that is unreadable or foreign, so a move need not wait for one.
 		return f.hasLoaded || !f.isOutdated()
@@ -244,6 +249,9 @@ func (e *Engine) loadFollowedManifest(f *followedShard) {
 				e.adoptFollowedManifest(f, m)
 				e.observeRewrittenIndex(id, erasure.GetRewrittenIndex(m, totals))
 			}
+			if isTableListDamage(err) {
+				f.listRepairDeadline = cmp.Or(f.listRepairDeadline, e.executor.Now()+tableListRepairTimeout)
+			}
 			if awaitsChange {
 				f.pollAt = e.drawPollTime()
 			}
@@ -252,7 +260,7 @@ func (e *Engine) loadFollowedManifest(f *followedShard) {
 }
 
 func (e *Engine) adoptFollowedManifest(f *followedShard, m *manifest.Manifest) {
-	f.unconfirmedAt = 0
+	f.unconfirmedAt, f.listRepairDeadline = 0, 0
 	f.loaded.checkpoint = record.MaxPosition(f.loaded.checkpoint, m.Checkpoint.Position)
 	f.loaded.sequence = max(f.loaded.sequence, m.Sequence)
 	if f.manifest == nil || m.Sequence > f.manifest.Sequence {

@@ -51,9 +51,10 @@ type hintState struct {
 }
 
 // RequestCacheHint has the next call of SendCacheHints describe the shard, for a node that has begun to follow it.
+// That node needs the table list too.
 func (e *Engine) RequestCacheHint(id record.ShardID) {
 	if s := e.FindShard(id); s != nil {
-		s.hints.heatAt = 0
+		s.hints.heatAt, s.tableList.isCheckedForFollowers = 0, false
 	}
 }
 

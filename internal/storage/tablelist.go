@@ -23,6 +23,21 @@ type tableListState struct {
 	// The object was last checked at checkedAt, for the manifest of checkedSequence.
 	checkedAt       time.Duration
 	checkedSequence uint64
+	// isCheckedForFollowers says that a check has started since a node last began to follow the shard.
+	isCheckedForFollowers bool
+}
+
+// tableListRepairTimeout bounds the wait of a move for the owner to replace a list, which that may not have either.
+const tableListRepairTimeout = 2 * bucket.AuditInterval
+
+// isTableListDamage reports whether err names a table list that is missing or has changed.
+func isTableListDamage(err error) bool {
+	failure, isDescribed := errors.AsType[*record.Error](err)
+	if !isDescribed {
+		return false
+	}
+	id, isTable := table.ParseObjectKey(failure.ObjectKey)
+	return isTable && id.IsList()
 }
 
 // startCommit stores a new table list if next needs one, and then swaps the manifest.
@@ -76,17 +91,19 @@ func (s *Shard) endListUpload() {
 	}
 }
 
-// maybeCheckTableList follows each commit within an AuditInterval, because the next owner could not rebuild a list.
+// maybeCheckTableList follows each commit within an AuditInterval, and each new follower at once, because the next
+// owner could not rebuild a list.
 func (s *Shard) maybeCheckTableList(now time.Duration) {
 	state, list := &s.tableList, s.manifest.List
 	interval := maxListingInterval
 	if state.checkedSequence != s.manifest.Sequence {
 		interval = bucket.AuditInterval
 	}
-	if list == nil || now-state.checkedAt < interval || s.loads.isNeeded || s.engine.warming.isYielding {
+	isDue := now-state.checkedAt >= interval || !state.isCheckedForFollowers
+	if list == nil || !isDue || s.loads.isNeeded || s.engine.warming.isYielding {
 		return
 	}
-	state.checkedAt, state.checkedSequence = now, s.manifest.Sequence
+	state.checkedAt, state.checkedSequence, state.isCheckedForFollowers = now, s.manifest.Sequence, true
 	client := s.engine.client.WithMaxAttempts(maxAttemptCount)
 	s.engine.executor.Spawn(func(ctx context.Context) func() {
 		object, err := client.Get(bucket.WithPriority(ctx, bucket.PriorityBackground),

@@ -11,6 +11,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -124,6 +126,47 @@ func TestOwnerReplacesDamagedTableList(t *testing.T) {
 		f.markDurable()
 		f.advance(time.Hour)
 		f.expectIntactShard()
+	}
+}
+
+// followAsNextOwner returns the engine of a new node that shard 0 is about to move to.
+func (f *fixture) followAsNextOwner(t *testing.T) *storage.Engine {
+	f.config.Cache = newCache(t, cache.Config{FileSystem: new(cachetest.FileSystem)})
+	next := f.startNode().engine
+	next.FollowShards([]storage.FollowedShard{{Role: cache.RoleIncoming, IsReplica: true}})
+	return next
+}
+
+func TestPlannedMoveWaitsUntilLostTableListIsReplaced(t *testing.T) {
+	f, listKey := newListedFixture(t, clusterversion.V5)
+	f.deleteObject(listKey)
+	next := f.followAsNextOwner(t)
+	f.advance(time.Second)
+	f.owner.engine.RequestCacheHint(0)
+	// A clean stop waits for 15 s.
+	for deadline := f.now + 10*time.Second; !next.IsWarm(0); f.advance(tickInterval) {
+		if f.now > deadline {
+			t.Fatal("the next owner is not warm after 10 s")
+		}
+		f.owner.engine.SendCacheHints(func(hint *storage.CacheHint) {
+			if err := next.HandleCacheHint(hint.AppendTo(nil)); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+	f.takeOver()
+	f.markDurable()
+	f.advance(time.Hour)
+	f.expectIntactShard()
+}
+
+func TestPlannedMoveStopsWaitingForUnrecoverableTableList(t *testing.T) {
+	f, listKey := newListedFixture(t, clusterversion.V5)
+	f.deleteObject(listKey)
+	f.takeOver()
+	next := f.followAsNextOwner(t)
+	if f.advance(time.Minute); !next.IsWarm(0) {
+		t.Error("the next owner is not warm after a minute")
 	}
 }
 

@@ -24,4 +24,8 @@ var tableListMutations = []mutation{
 		"0}).ID.Shard != id.Shard").withTest("storage/manifest", "TestLoadFollowsReplacedListAndNamesDamagedOne"),
 	replace("table_list_is_not_repaired", "storage/shard.go", "s.maybeCheckTableList(now)", "").
 		withTest("storage", "TestOwnerReplacesDamagedTableList"),
+	replace("table_list_is_not_checked_for_move", tableListCommitFile, " || !state.isCheckedForFollowers", "").
+		withTest("storage", "TestPlannedMoveWaitsUntilLostTableListIsReplaced"),
+	disable("table_list_repair_is_not_awaited", "storage/following.go", "isTableListDamage(err)").
+		withTest("storage", "TestPlannedMoveWaitsUntilLostTableListIsReplaced"),
 }
