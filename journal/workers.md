@@ -83,3 +83,29 @@ before workers. The p99 is that of writes, in the worst of the three clusters.
 | 120,000 | 2,867, 152, 922 | 42 to 46 | 2,228, 791, 528 | 62 to 67 |
 
 So they hold no higher rate, and take half as much CPU again. They also triple the PUTs, members and connections, and leave a hot account on one loop.
+
+## Where it stands
+
+Single runs of `ce39810e`, of 3 to 8 s. Only the first three rows waited for a merge. The vCPU wait is the time for which all vCPUs together waited for the host during the run.
+
+| Load | Requests a second | Write p99, ms | Read p99, ms | All nodes' CPU, µs | vCPU wait, s |
+|---|---|---|---|---|---|
+| Zipf | 80,000 | 11.7 | 9.5 | 54 | 29 |
+| | 100,000 | 305 | 688 | 59 | |
+| | 120,000, of which 87,000 were sent | 3,654 | 4,424 | 54 | |
+| 20 reads a write | 126,000 | 22.9 | 23.8 | 44 | 11 |
+| The same through a kill, with no failure | 126,000 | 440 | 643 | | |
+| One account's page from 800 clients, with the generator 32 ms late | 100,000 | 58 | 79 | 40 | 29 |
+| Uniform, with 1,000 pending | 160,000 | 16.9 | 14.3 | 40 | 0.1 |
+| 2 cores, with 200 pending | 44,000 | 9.6 | 10.0 | 46 | 1.2 |
+
+**Missed: 200,000 a second, 20 µs, and 20 ms for a hot account's neighbours.** No run held 140,000 at a fixed rate, and none was held for 60 s.
+
+**Roofline.** At 140,000 a second the loop took 4 to 5 µs a request, over a third of it for writes, which allows about 200,000. The owner's 40 µs allow as much on 8 cores with no idle time, and about half of
+them are lookups. So the next gain must come from cheaper lookups and merges.
+
+We did not find why fixed rates stall well below the rate with 1,000 pending requests. A trace on a busy machine showed the collector holding workers for at most 13 ms. The untested guess is that
+bursts of checkpoints and merges take half of the cores.
+
+HTTP saturated at 58,000 to 66,000 requests a second with workers, and at 70,000 to 77,000 in an earlier run without. The two did not alternate. Each worker adds a processor of the Go runtime, so HTTP's goroutines can
+now occupy more threads than there are cores, which may be the cause.
