@@ -14,8 +14,8 @@ reading the old value anyway, and would have touched every reader. It was not bu
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | How a retry is recognized | The entry has an origin: the request's digest and its sums | The resolved write has another digest than its request |
-| Where the sums wait for a retry | In the entry, and after a checkpoint in the request's row. The index of request IDs gives the position, and stays at 32 bytes a request, without pointers. Memtables already charge the entry | A slice in the index costs every plain write 24 bytes and a pointer to scan, and needs a bound of its own, since one request can have 100 KB of sums. A retry after a checkpoint now costs a lookup instead |
-| Appended keys in the reply | The client derives them from the revision | 10,000 keys are up to 5 MB, and a request row would keep names that erasure must remove. A row has only the sums, with no name |
+| Where the sums wait for a retry | In the entry, and after a checkpoint in a results row of the account. The index of request IDs gives the position, and stays at 32 bytes a request, without pointers. Memtables already charge the entry | A slice in the index costs every plain write 24 bytes and a pointer to scan, and needs a bound of its own, since one request can have 100 KB of sums. A retry after a checkpoint now costs a lookup instead |
+| Appended keys in the reply | The client derives them from the revision | 10,000 keys are up to 5 MB, and the revision determines them |
 | A write of only checks | An entry of its own kind, which changes no account | A write without operations would create the account. No entry at all would let a retry fail after the first attempt succeeded |
 | Two operations on one key | Any number of adds and checks, but still one put or delete | Two puts were an error that programs rely on, and the first could have no effect |
 | The size of 10,000 operations | 5 MiB with their names, which is about the earlier maximum | The names alone could take 10 MiB, and a frame has 8 |
@@ -53,6 +53,12 @@ These are single runs, and their differences are within the machine's noise.
 
 ## Wrong guesses
 
+- The sums were first stored in the request's row. That belongs to no account, so an erasure left them until a merge, and in the history for up to 72 hours.
+  They now have a row in the account's key range, which every deletion rule already covers, and which merges drop at the request's horizon. It costs a checkpoint
+  a row for each write with adds, and a retry after a checkpoint a second lookup. The request's row stays, so a retry cannot create the account again.
+  Two options were not built. Stripping sums from request rows needs each merge to know its deletions before its first row, and each erasure to rewrite more tables.
+  Waiting for the requests to expire would break an `--erasure-delay` under two minutes.
+- `qshard add` used the flag parser's integers, so `010` added 8, where HTTP adds 10. An independent model review found it.
 - The first version cost every plain write an allocation of 144 bytes: the resolution kept a pointer to the write, which moved the write to the heap. `BenchmarkWritePath`
   showed 1,264,667 allocations in place of 1,104,599. It now has the earlier count.
 

@@ -102,7 +102,7 @@ type sampler struct {
 }
 
 func (s *sampler) appendSample(keys []sample, key *row.Key, sizeBytes int64) []sample {
-	if key.IsRequest() {
+	if key.IsRequest() || key.IsResults() {
 		return keys
 	}
 	s.pendingBytes += sizeBytes

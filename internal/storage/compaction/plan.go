@@ -105,7 +105,8 @@ func PlanCheckpoint(memtables []*memtable.Memtable, rules Rules, tableBytes int6
 	var totalBytes int64
 	for _, frozen := range memtables {
 		source.memtables = append(source.memtables, frozen.Sort())
-		source.requests = append(source.requests, dedupe.NewRows(frozen.Requests(), frozen.Entries(), rules.HorizonMs))
+		source.requests = append(source.requests, dedupe.NewRows(frozen.Requests(), rules.HorizonMs))
+		source.sortedRows = append(source.sortedRows, dedupe.ListResultsRows(frozen.Entries()))
 		totalBytes += frozen.SizeBytes()
 	}
 	if rules.KeepsVersions {
@@ -133,7 +134,7 @@ func PlanCheckpoint(memtables []*memtable.Memtable, rules Rules, tableBytes int6
 // PlanHistoryMerge returns the step that writes what one checkpoint of the entries of merge would have written,
 // but for the requests.
 func PlanHistoryMerge(merge history.Merge) *Step {
-	source := &input{rules: Rules{KeepsVersions: true}}
+	source := &input{rules: Rules{KeepsVersions: true, HorizonMs: math.MaxInt64}}
 	for _, interval := range merge.Inputs {
 		source.runs = append(source.runs, interval.Runs...)
 	}

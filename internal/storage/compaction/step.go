@@ -21,7 +21,7 @@ import (
 type Rules struct {
 	// CoveredIndex drops the rows up to this log index, because other tables hold them.
 	CoveredIndex uint64
-	// HorizonMs drops the requests before this timestamp.
+	// HorizonMs drops the requests before this timestamp, and their results.
 	HorizonMs int64
 	// IsOldest says that no older run exists, so tombstones and deletions have nothing to hide.
 	IsOldest bool
@@ -55,6 +55,8 @@ func (r *Rules) isInHistory(logIndex uint64) bool {
 // keepsRow decides about a row that no deletion hides. replacement is zero for the newest of its key.
 func (r *Rules) keepsRow(next *row.Row, replacement record.Position) bool {
 	switch {
+	case next.IsResults():
+		return replacement.IsZero() && dedupe.GetRowTimeMs(&next.Key) >= r.HorizonMs
 	case !replacement.IsZero():
 		return len(next.Collection) > 0 && !next.IsVersion() && r.isInHistory(replacement.Index)
 	case next.IsVersion():
@@ -81,7 +83,7 @@ type input struct {
 	rules     Rules
 	memtables []*memtable.Sorted
 	requests  []*dedupe.Rows
-	// sortedRows has the timelines and the replaced rows of the memtables.
+	// sortedRows has the timelines, the results and the replaced rows of the memtables.
 	sortedRows [][]row.Row
 	runs       []manifest.Run
 }

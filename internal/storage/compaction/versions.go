@@ -52,7 +52,7 @@ func (w *accountWriter) addAccount(account *row.Row, isContinued bool) {
 }
 
 func (w *accountWriter) addRow(next *row.Row) {
-	if next.IsVersion() {
+	if next.IsVersion() || next.IsResults() {
 		w.flushVersions(&next.Key)
 	}
 	w.main.addRow(&w.account, next)

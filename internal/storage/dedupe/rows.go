@@ -11,14 +11,10 @@ import (
 )
 
 // Rows is a set of requests on their way into a table.
-type Rows struct {
-	requests []Request
-	entries  []record.Entry
-}
+type Rows struct{ requests []Request }
 
-// NewRows sorts a copy of the requests that have a timestamp of at least horizonMs. entries are consecutive, and
-// have the requests' results.
-func NewRows(requests []Request, entries []record.Entry, horizonMs int64) *Rows {
+// NewRows sorts a copy of the requests that have a timestamp of at least horizonMs.
+func NewRows(requests []Request, horizonMs int64) *Rows {
 	requests = slices.DeleteFunc(slices.Clone(requests), func(request Request) bool {
 		return request.Key.TimeMs() < horizonMs
 	})
@@ -28,7 +24,20 @@ func NewRows(requests []Request, entries []record.Entry, horizonMs int64) *Rows 
 		}
 		return cmp.Compare(a.Key.low, b.Key.low)
 	})
-	return &Rows{slices.CompactFunc(requests, func(a, b Request) bool { return a.Key == b.Key }), entries}
+	return &Rows{slices.CompactFunc(requests, func(a, b Request) bool { return a.Key == b.Key })}
+}
+
+// ListResultsRows returns, in key order, a row for each of entries that has results. The rows alias entries.
+func ListResultsRows(entries []record.Entry) (rows []row.Row) {
+	for _, entry := range entries {
+		if results := entry.GetResults(); len(results) > 0 {
+			write := entry.Write()
+			key := NewKey(write.ID, record.HashAccount(write.Account)).GetResultsKey(write.Account)
+			rows = append(rows, row.Row{Key: key, Value: results, Revision: entry.Position()})
+		}
+	}
+	row.SortVersions(rows)
+	return rows
 }
 
 // search returns the index of the first request at or after key.
@@ -42,12 +51,11 @@ func (r *Rows) search(key *row.Key) int {
 // Iterate returns the request rows within bounds.
 func (r *Rows) Iterate(bounds *row.Range) row.Iterator {
 	start := r.search(&bounds.Start)
-	return &rowIterator{requests: r.requests[start:max(start, r.search(&bounds.End))], entries: r.entries}
+	return &rowIterator{requests: r.requests[start:max(start, r.search(&bounds.End))]}
 }
 
 type rowIterator struct {
 	requests []Request
-	entries  []record.Entry
 	current  row.Row
 }
 
@@ -58,8 +66,7 @@ func (i *rowIterator) Next() (*row.Row, error) {
 	next := &i.requests[0]
 	i.requests = i.requests[1:]
 	i.current.Name = next.Key.appendTo(i.current.Name[:0])
-	results, _ := next.Outcome.FindResults(i.entries)
-	i.current.Value = append(next.Outcome.appendValue(i.current.Value[:0]), results...)
+	i.current.Value = next.Outcome.appendValue(i.current.Value[:0])
 	i.current.Revision = next.Outcome.Position()
 	return &i.current, nil
 }

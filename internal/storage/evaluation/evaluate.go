@@ -45,6 +45,8 @@ type Verdict struct {
 var (
 	errRequestExpired = record.Errorf(record.CodeRequestExpired,
 		"the request ID is older than those that the shard remembers")
+	errResultsErased = record.Errorf(record.CodeRequestExpired,
+		"the write was applied earlier, and its sums were erased with the account")
 	errRequestReused = record.Errorf(record.CodeInvalidArgument,
 		"the request ID was already used for a different write to this account")
 )
@@ -63,7 +65,7 @@ func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup, next record.Re
 	if lookup != nil && lookup.lacksRequest {
 		requestLookup = nil
 	}
-	request, err := e.findRequest(key, requestLookup)
+	request, err := e.findRequest(write, key, requestLookup)
 	switch {
 	case err != nil:
 		return e.describeError(err)
@@ -84,7 +86,7 @@ func (e *Evaluator) describeDuplicate(
 	verdict.OperationIndex, verdict.IsRejection = request.Outcome.GetRejection()
 	if !verdict.IsRejection && len(verdict.Results) == 0 && write.HasResults() {
 		var err error
-		if verdict.Results, err = e.findResults(key, request.Outcome, lookup); err != nil {
+		if verdict.Results, err = e.findResults(write, key, request.Outcome, lookup); err != nil {
 			return e.describeError(err)
 		}
 	}

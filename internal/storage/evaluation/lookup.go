@@ -80,7 +80,7 @@ func (l *Lookup) prepare() (reads.TableRead, *record.Error) {
 			l.request = searchMemtables(recentRequests, key)
 		}
 		if needsRequest && !l.request.IsFound {
-			l.request, err = findStoredRequest(source, view.Manifest, key)
+			l.request, err = findStoredRequest(source, view.Manifest, write, key)
 		}
 		if err == nil && hasAccountCondition(write) {
 			l.accountRevision, err = view.FindRevision(source, write.Account)

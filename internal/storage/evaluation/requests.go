@@ -46,7 +46,9 @@ func searchMemtables(memtables []memtableRequests, key dedupe.Key) reader.Stored
 }
 
 // findResults returns the results of an applied request: from its entry, or from its row once a checkpoint covers that.
-func (e *Evaluator) findResults(key dedupe.Key, outcome dedupe.Outcome, lookup *Lookup) ([]byte, error) {
+func (e *Evaluator) findResults(
+	write *record.Write, key dedupe.Key, outcome dedupe.Outcome, lookup *Lookup,
+) ([]byte, error) {
 	for _, m := range e.listMemtableRequests() {
 		if results, isFound := outcome.FindResults(m.entries); isFound {
 			return bytes.Clone(results), nil
@@ -60,16 +62,20 @@ func (e *Evaluator) findResults(key dedupe.Key, outcome dedupe.Outcome, lookup *
 	case m == nil:
 		err = reader.ErrWouldBlock
 	default:
-		stored, err = findStoredRequest(e.reads.BeginSource(), m, key)
+		stored, err = findStoredRequest(e.reads.BeginSource(), m, write, key)
 	}
 	if err == nil && !stored.IsFound {
 		err = errRequestExpired
+	} else if err == nil && len(stored.Results) == 0 {
+		err = errResultsErased
 	}
 	return stored.Results, err
 }
 
 // findRequest leaves out the results of a request that the index has.
-func (e *Evaluator) findRequest(key dedupe.Key, lookup *Lookup) (result reader.StoredRequest, err error) {
+func (e *Evaluator) findRequest(
+	write *record.Write, key dedupe.Key, lookup *Lookup,
+) (result reader.StoredRequest, err error) {
 	requests := e.requests
 	if key.TimeMs() <= e.maxRequestTimeMs {
 		result.Outcome, result.IsFound = requests.Find(e.scope, key)
@@ -96,7 +102,7 @@ func (e *Evaluator) findRequest(key dedupe.Key, lookup *Lookup) (result reader.S
 	if m == nil {
 		return result, reader.ErrWouldBlock
 	}
-	return findStoredRequest(e.reads.BeginSource(), m, key)
+	return findStoredRequest(e.reads.BeginSource(), m, write, key)
 }
 
 // mayPrecedeBase reports whether the request may be among the entries that were never applied here.
@@ -104,9 +110,15 @@ func (e *Evaluator) mayPrecedeBase(key dedupe.Key) bool {
 	return key.TimeMs() <= e.baseRequestTimeMs
 }
 
-func findStoredRequest(source *reader.Source, m *manifest.Manifest, key dedupe.Key) (reader.StoredRequest, error) {
+func findStoredRequest(
+	source *reader.Source, m *manifest.Manifest, write *record.Write, key dedupe.Key,
+) (reader.StoredRequest, error) {
 	if key.TimeMs() < m.HorizonMs {
 		return reader.StoredRequest{}, errRequestExpired
 	}
-	return reader.FindRequest(source, m, key)
+	stored, err := reader.FindRequest(source, m, key)
+	if _, isRejection := stored.Outcome.GetRejection(); stored.IsFound && !isRejection && write.HasResults() {
+		stored.Results, err = reader.FindResults(source, m, key, write.Account)
+	}
+	return stored, err
 }

@@ -99,7 +99,7 @@ func (c *writeCollector) addRow(next *row.Row) error {
 		err := c.timeline.addRow(next)
 		c.writes = append(c.writes, make([]*partialWrite, len(c.timeline.timesUs)-len(c.writes))...)
 		return err
-	case next.IsRequest(), next.IsAccount() && next.DeletionIndex == 0:
+	case next.IsRequest(), next.IsResults(), next.IsAccount() && next.DeletionIndex == 0:
 		return nil
 	case next.IsAccount():
 		index = next.DeletionIndex

@@ -7,6 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
+	"slices"
 )
 
 // View is one account at one instant.
@@ -212,40 +213,63 @@ func (s *Source) findRow(
 	return true, nil
 }
 
-// StoredRequest is the content of a request row, if IsFound.
+// StoredRequest is the content of a request row, if IsFound, and of any results row.
 type StoredRequest struct {
 	Outcome dedupe.Outcome
 	Results []byte
 	IsFound bool
 }
 
-// FindRequest looks for a request in the tables of m.
+// FindRequest looks for a request in the tables of m. It leaves out the results.
 func FindRequest(s *Source, m *manifest.Manifest, request dedupe.Key) (stored StoredRequest, err error) {
 	key := request.GetRowKey()
-	var tables []*table.Info
+	tables := slices.DeleteFunc(listCoveringTables(m, &key), func(info *table.Info) bool {
+		return request.TimeMs() > info.MaxRequestTimeMs
+	})
+	var found row.Row
+	info, err := s.findFirstRow(tables, &key, &found)
+	if info == nil {
+		return stored, err
+	}
+	stored.Outcome, err = dedupe.ParseOutcome(&found)
+	stored.IsFound = err == nil
+	return stored, extent{info: info}.describeCorruption(err)
+}
+
+// FindResults returns the results of a request from the tables of m, or nil if they have none.
+func FindResults(s *Source, m *manifest.Manifest, request dedupe.Key, account []byte) ([]byte, error) {
+	key := request.GetResultsKey(account)
+	var found row.Row
+	if info, err := s.findFirstRow(listCoveringTables(m, &key), &key, &found); info == nil {
+		return nil, err
+	}
+	return slices.Clone(found.Value), nil
+}
+
+func listCoveringTables(m *manifest.Manifest, key *row.Key) (tables []*table.Info) {
 	for _, run := range m.Runs {
-		if info := run.FindTable(&key); info != nil && request.TimeMs() <= info.MaxRequestTimeMs {
+		if info := run.FindTable(key); info != nil {
 			tables = append(tables, info)
 		}
 	}
+	return tables
+}
+
+// findFirstRow returns the first of tables that has key, or nil, and reads its row into dst.
+func (s *Source) findFirstRow(tables []*table.Info, key *row.Key, dst *row.Row) (*table.Info, error) {
 	for index, info := range tables {
-		partition, err := s.loadKeyPartition(info, &key, func() []*table.Info { return tables[index+1:] })
+		partition, err := s.loadKeyPartition(info, key, func() []*table.Info { return tables[index+1:] })
 		if err != nil {
-			return stored, err
+			return nil, err
 		}
 		if !partition.MayContain(key.Hash()) {
 			continue
 		}
-		var found row.Row
-		isFound, err := s.findRow(info, partition, &key, valueFilter{}, &found)
-		if err != nil {
-			return stored, err
-		}
-		if isFound {
-			outcome, results, err := dedupe.ParseOutcome(&found)
-			stored = StoredRequest{outcome, append([]byte(nil), results...), err == nil}
-			return stored, extent{info: info}.describeCorruption(err)
+		if isFound, err := s.findRow(info, partition, key, valueFilter{}, dst); err != nil {
+			return nil, err
+		} else if isFound {
+			return info, nil
 		}
 	}
-	return stored, nil
+	return nil, nil
 }

@@ -1,10 +1,12 @@
 // Package row defines the sorted key space that memtables and tables share.
 //
-// It holds three kinds of row, told apart by which names are empty:
+// It holds these kinds of row, told apart by their names:
 //
 //	("", "", request key)        the outcome of a recent request; see package dedupe
 //	(account, "", "")            an account's revision and last deletion
 //	(account, collection, name)  a record or its tombstone
+//	(account, 0xff, ...)         a replaced version of a record; see IsVersion
+//	(account, 0xffff, request)   the results of a recent request; see IsResults
 //
 // Among rows with one key, the highest revision wins.
 package row
@@ -45,6 +47,13 @@ func (k *Key) IsRequest() bool { return len(k.Account) == 0 }
 
 // IsAccount reports whether k is the key of an account row.
 func (k *Key) IsAccount() bool { return len(k.Account) > 0 && len(k.Collection) == 0 }
+
+// ResultsCollection follows an account's records and versions, where no read meets it.
+var ResultsCollection = []byte{0xff, 0xff}
+
+// IsResults reports whether k is the key of a results row. It has the name of its request's row, and expires with that.
+// Results derive from the account's values, so the row belongs to the account, and its deletion removes it.
+func (k *Key) IsResults() bool { return bytes.Equal(k.Collection, ResultsCollection) }
 
 // Hash returns the hash that table filters hold. It is part of the stored format.
 func (k *Key) Hash() uint64 {

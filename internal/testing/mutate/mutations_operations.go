@@ -21,8 +21,11 @@ var operationMutations = []mutation{
 		withTest("testing/sim", "TestComputedWritesMatchModel"),
 	replace("retry_without_results", requestsFile, ", page: verdict.Results", "").
 		withTest("testing/sim", "TestComputedWritesMatchModel"),
-	replace("checkpoint_drops_results", "storage/dedupe/rows.go", "results...)", "results[:0]...)").
+	replace("checkpoint_drops_results", "storage/dedupe/rows.go", "len(results) > 0", "len(results) < 0").
 		withTest("storage", "TestRetryGetsFirstResults"),
+	replace("retry_without_erased_results", "storage/evaluation/requests.go", "err = errResultsErased",
+		"_ = errResultsErased").
+		withTest("storage", "TestErasureRemovesSumsOfItsAccountOnly"),
 	replace("resolved_write_has_own_digest", "storage/dedupe/dedupe.go", "if write.IsResolved {", "if false {").
 		withTest("storage", "TestRetryGetsFirstResults"),
 	replace("append_overwrites_record", resolveFile, "r.revision, index), true", "r.revision, index), false").
