@@ -35,23 +35,36 @@ func (f *ClientFlags) applyWrite(
 	return err
 }
 
+// DecimalInteger is parsed like the numbers of an HTTP batch. The parser's own integers would read 010 as 8.
+type DecimalInteger int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *DecimalInteger) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil {
+		return fmt.Errorf("%q is not a signed 64-bit decimal integer", text)
+	}
+	*d = DecimalInteger(value)
+	return nil
+}
+
 // AddCommand adds to a counter.
 type AddCommand struct {
 	ClientFlags
-	Min      *int64 `placeholder:"N" help:"Fail if the sum would be lower."`
-	Max      *int64 `placeholder:"N" help:"Fail if the sum would be higher."`
-	IfExists bool   `help:"Fail if the counter does not exist."`
+	Min      *DecimalInteger `placeholder:"N" help:"Fail if the sum would be lower."`
+	Max      *DecimalInteger `placeholder:"N" help:"Fail if the sum would be higher."`
+	IfExists bool            `help:"Fail if the counter does not exist."`
 	AccountConditionFlags
 
 	RecordArguments
-	Delta int64 `arg:"" help:"Integer to add. Put -- before a negative one."`
+	Delta DecimalInteger `arg:"" help:"Integer to add. Put -- before a negative one."`
 }
 
 // Run implements the command.
 func (c *AddCommand) Run(ctx context.Context, streams *Streams) error {
 	write := client.Write{Account: c.Account, IfAccountExists: c.IfAccountExists, Operations: []client.Operation{{
 		Collection: c.Collection, Key: c.Key, IfExists: c.IfExists,
-		Add: &client.Addition{Delta: c.Delta, Min: c.Min, Max: c.Max},
+		Add: &client.Addition{Delta: int64(c.Delta), Min: (*int64)(c.Min), Max: (*int64)(c.Max)},
 	}}}
 	return c.applyWrite(ctx, streams, write, func(result client.OperationResult) string {
 		return strconv.FormatInt(result.Sum, 10)

@@ -350,7 +350,8 @@ func (w *Write) validateDistinctKeys() error {
 	slices.SortFunc(names, compareNames)
 	for index := 1; index < len(names); index++ {
 		if compareNames(names[index-1], names[index]) == 0 {
-			return Errorf(CodeInvalidArgument, "the write has two operations on key %q of collection %q",
+			return Errorf(CodeInvalidArgument,
+				"the write has two operations on key %q of collection %q that are puts or deletes; the limit is one",
 				names[index][1], names[index][0])
 		}
 	}

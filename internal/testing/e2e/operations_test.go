@@ -57,6 +57,10 @@ func TestOperationsThroughHTTPAndCommands(t *testing.T) {
 	if expected := `"results":[{"value":"3"},{"value":"4"}]}`; !strings.Contains(output, expected) {
 		t.Errorf("write printed %s, expected %s", output, expected)
 	}
+	f.runCommand("", "add", "--min=014", "--max=014", "alice", "c", "n", "010").expectOutput("14\n")
+	if result := f.runCommand("", "add", "alice", "c", "n", "0x10"); result.exitCode != 2 {
+		t.Errorf("add of 0x10 exited with %d, expected 2", result.exitCode)
+	}
 }
 
 // newLargestWrite reaches the limit of operations, and nearly those of bytes.
