@@ -109,7 +109,7 @@ func readTarget(d *decoder, shardCount int) (target Target) {
 	target.Nodes, target.Copysets = slices.Grow(target.Nodes, capacity), slices.Grow(target.Copysets, capacity)
 	for len(target.Nodes) < nodeCount && !d.Failed() {
 		node := Node{ID: d.ReadString(), Rack: d.ReadString(), Feed: d.ReadString(), Weight: TypicalWeight}
-		if d.hasWeights {
+		if clusterversion.Version(d.version) >= clusterversion.V5 {
 			node.Weight = readWeight(&d.Decoder, 1)
 		}
 		target.Nodes, target.Copysets = append(target.Nodes, node), append(target.Copysets, readCopyset())
