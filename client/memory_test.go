@@ -42,7 +42,8 @@ func TestLargeRepliesTakeTurnsAndOutlastStalledNode(t *testing.T) {
 		})
 		stalled := cluster.Nodes[0].Receive()
 		stalled.SendRaw(wire.AppendReply(nil, 1, makeValue([]byte("s")))[:1000])
-		synctest.Wait()
+		// The network delivers in fake time, which synctest.Wait does not advance.
+		time.Sleep(20 * time.Millisecond)
 
 		var records []client.Record
 		for index, key := range []string{"a", "b", "c"} {
