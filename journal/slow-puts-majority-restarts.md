@@ -19,3 +19,7 @@ The first guess was the minority's wait of 3 s. It stays, because it lets the la
 **Tests.** `TestScenarioRestartedMajorityIsWritableInTimeWithSlowPuts`. `TestLargeRestartedMajorityIsWritableInTimeWithSlowPuts` is expected to fail.
 
 **Fixed** for large clusters too, by [previews](seal-previews.md): 24 seeds took at most 13.6 s, and that test now passes.
+
+**That fix was incomplete.** An independent model review ran 96 seeds, and four took 15.4 to 15.5 s. In the one that was traced, a shard with a surviving follower went to a node that was neither its replica nor its
+target owner. That node had no early listing, so it had no preview either, and the controller held the other activations for it. A recovery that must seal now starts the listing itself if a replica is up, which excludes cold starts.
+The 96 seeds then took 9.0, 11.5 and 13.6 s at least, in the median and at most, against 9.0, 13.5 and 15.5 s. The test runs 48.

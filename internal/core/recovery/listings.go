@@ -92,6 +92,17 @@ func (m *Manager) maybeListEarly(process clustermap.Incarnation) {
 	})
 }
 
+// maybeListBesideSurvivor gives a preview to an owner that did not expect the shard, because placement may choose any
+// node once a replica of config survives. The seal uses the same listing. A cold start has no survivor, and so saves
+// the GETs of the previews.
+func (m *Manager) maybeListBesideSurvivor(config *clustermap.Config, process clustermap.Incarnation) {
+	if slices.ContainsFunc(config.Replicas[:], func(replica clustermap.Incarnation) bool {
+		return replica != 0 && m.current.GetState(replica) == clustermap.Up
+	}) {
+		m.maybeListEarly(process)
+	}
+}
+
 func (m *Manager) findRecentListing(process clustermap.Incarnation) *earlyListing {
 	if listing := m.listings[process]; listing != nil && m.config.Executor.Now()-listing.startedAt < maxListingAge {
 		return listing

@@ -240,6 +240,7 @@ func (r *Recovery) sealDeadStreams() {
 				r.findDeadStream(process) != nil {
 				continue
 			}
+			r.manager.maybeListBesideSurvivor(&config, process)
 			r.maybeCheckEmptiness(process)
 			r.deadStreams = append(r.deadStreams, deadStream{process: process, status: quorum.Dead})
 			r.requestSeal(process)

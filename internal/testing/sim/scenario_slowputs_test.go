@@ -76,8 +76,8 @@ func TestScenarioRestartedMajorityIsWritableInTimeWithSlowPuts(t *testing.T) {
 
 func TestLargeRestartedMajorityIsWritableInTimeWithSlowPuts(t *testing.T) {
 	t.Parallel()
-	// Without previews, seed 10 took 15.7 s.
-	for seed := range 3 * *scenarioSeedCount {
+	// About one seed in 24 gives a shard to an owner that has not listed its streams early.
+	for seed := range 12 * *scenarioSeedCount {
 		if err := restartMajorityWithSlowPuts(t, seed, 24); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
@@ -86,7 +86,7 @@ func TestLargeRestartedMajorityIsWritableInTimeWithSlowPuts(t *testing.T) {
 
 func TestRestartedReplicasAreWritableInTimeWithSlowPutsAndGets(t *testing.T) {
 	t.Parallel()
-	for seed := range 3 * *scenarioSeedCount {
+	for seed := range 12 * *scenarioSeedCount {
 		if err := restartReplicasWithSlowPuts(t, seed, 500*time.Millisecond, 2500*time.Millisecond); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
