@@ -23,10 +23,11 @@ On any difference or error it starts again without previews.
 
 Only the map can have changed by then: the epoch is active, and has a loss report.
 
-- A report never changes, and an epoch starts only at the position that its report names. For another end the controller begins another epoch. The first report stays, and names a few writes as
+- A report never changes, and an epoch that may have lost writes starts only at the position that its report names. For another end the controller begins another epoch. The first report stays, and names a few writes as
   possibly lost that were recovered. The first draft raised the position instead. But a second attempt can also end lower, if a witness has died meanwhile, and a delayed request could then raise a report past lost writes.
 - A report no longer bars a witness's fragment if some log passes it. Otherwise a wrong preview would drop a hedged write that continues the late segment.
-- A clean seal that is still in flight at its process's death can leave a needless report. It could already lose its slot to the recovery's seal.
+- A clean seal that is still in flight at its process's death can leave a needless report. It could already lose its slot to the recovery's seal. The next attempt then waits for
+  silent witnesses, and can start beyond the report without another one.
 
 The controller of cluster version 4 begins no such epoch, so previews need version 5.
 

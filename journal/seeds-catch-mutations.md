@@ -135,7 +135,7 @@ The pause in the check first caught nothing: with frequent checkpoints, a later 
 `batched_condition_outlasts_checkpoint` needed no change, and failed seed 332.
 
 One full run at f102a461, with 1,000 seeds, caught 238 of the 252 safety mutations of simulated code. Two of the others, both of timelines, have been caught since, and `successor_never_indexes` only costs time.
-`survivors.go` has the remaining 11. All but `activate_after_later_epoch` are rules of storage. `batched_read_shares_older_view` is no longer harmless, since reads now share a copy across iterations, but only of over 64 rows.
+`survivors.go` has the remaining 11, and the later `preview_ignores_clean_seal`. Of the 11, all but `activate_after_later_epoch` are rules of storage. `batched_read_shares_older_view` is no longer harmless, since reads now share a copy across iterations, but only of over 64 rows.
 
 ## A review of the checks
 
@@ -156,3 +156,11 @@ New seeds also showed five checks to be wrong. Each now exempts only the case th
 | 197 | The creation of a first manifest after its rival was removed, as if the absent one were foreign |
 
 [Previews](seal-previews.md) moved two more. A witness's offer must now precede the preview, not the seal, and a loss report that a stored entry passes bars no witness.
+
+An independent model review then went through these changes:
+
+- Any process's preview had moved the deadline for offers, and had excused a report beside a clean seal. Now only that of the epoch's owner does.
+- `RequireBalance` now allows 1.75 shares, rounded up, without the further shard. At cluster version 4, which ignores weights, it requires the 1.3 of equal nodes.
+- That check can still fail. In 7 of 120 rolling kills with weights, all on four to six nodes with two or three feeds, the smallest node owned 4 to 7 times its share, and the largest nothing. The earlier limit rejects those too.
+  It is probably the placement's way to give small nodes fewer replicas. No random seed has shown it yet.
+- Two tests of slow PUTs had gone from up to 48 seeds to 12, which [hid a miss of P5](slow-puts-majority-restarts.md). They run 48 again.

@@ -7,6 +7,8 @@ var previewMutations = []mutation{
 		withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
 	replace("preview_ignores_later_segment", previewsFile, "contents.EndKey != stream.previewedEndKey || ", "").
 		withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
+	replace("preview_ignores_clean_seal", previewsFile, " || contents.IsClean", "").
+		withTest("testing/sim", "TestScenarioCleanSealAfterPreviewAwaitsWitnesses"),
 	replace("preview_needs_no_listing", previewsFile, "r.assumesEmptiness && r.isCheckingEmptiness ||", "false ||").
 		withTest("testing/sim", "TestScenarioPreviewAwaitsListingOfTables"),
 	replace("preview_keeps_wrong_loss_report", "control/clustermap/losses.go", "report.LastPosition == end", "true").

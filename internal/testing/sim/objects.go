@@ -28,8 +28,8 @@ type streamHistory struct {
 	stoppedAt time.Duration
 	// sealedAt, unless 0, is when another process first sealed it.
 	sealedAt time.Duration
-	// previewedAt, unless 0, precedes sealedAt. See recordPreview.
-	previewedAt time.Duration
+	// previewedAt has the first preview by each process, if that precedes sealedAt. See recordPreview.
+	previewedAt map[clustermap.Incarnation]time.Duration
 	// deletedCount is one more than the highest slot that has been deleted.
 	deletedCount logstream.Sequence
 	// collected has the slots whose deletion was checked. A late PUT can fill one again, without its redactions.
@@ -48,6 +48,7 @@ func (k *checker) getStream(id clustermap.Incarnation) *streamHistory {
 		k.streams[id] = &streamHistory{
 			segments: map[logstream.Sequence]*logstream.Segment{}, submitted: map[logstream.Sequence][]byte{},
 			relocatedLogs: map[string][]logstream.ShardFragment{},
+			previewedAt:   map[clustermap.Incarnation]time.Duration{},
 		}
 	}
 	return k.streams[id]
@@ -256,9 +257,10 @@ func (k *checker) observeMap(data []byte) error {
 func (k *checker) checkLossReport(s *shardHistory, report clustermap.LossReport) {
 	k.Coverage[PathLossReport]++
 	mayHaveLost := func(p *Process) bool {
-		// A clean seal that arrives after a preview might as well have lost the slot to the recovery's seal.
+		// A clean seal that arrives after the reporter's preview might as well have lost the slot to its seal.
 		stream := k.getStream(p.Incarnation)
-		return k.isDead(p) && (!stream.isClean || stream.previewedAt != 0 && stream.previewedAt < stream.stoppedAt)
+		previewedAt := stream.previewedAt[s.getEpoch(report.Epoch).config.Owner()]
+		return k.isDead(p) && (!stream.isClean || previewedAt != 0 && previewedAt < stream.stoppedAt)
 	}
 	if !slices.ContainsFunc(s.epochs[:s.countEpochsBefore(report.Epoch)], func(epoch *epochHistory) bool {
 		replicas := k.findProcesses(epoch.config.Replicas[:])

@@ -67,9 +67,9 @@ func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epoc
 			return
 		}
 	}
-	// The recovery chooses its end after the preview or the seal.
+	// The recovery chooses its end after its own preview or the seal.
 	stream := k.getStream(previous.Owner())
-	k.checkOffersTaken(s, started, cmp.Or(stream.previewedAt, stream.sealedAt))
+	k.checkOffersTaken(s, started, cmp.Or(stream.previewedAt[owner.Incarnation], stream.sealedAt))
 }
 
 // checkOffersTaken requires that a start with a loss report omits nothing that witnesses have offered before deadline.

@@ -1,12 +1,11 @@
 package sim
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
 const (
@@ -93,7 +92,13 @@ func (c *Cluster) RequireBalance() {
 		// Followers need two racks, or at least two nodes, off the owner's feed. So only one feed has owners.
 		return
 	}
-	getWeight := func(n *Node) float64 { return float64(cmp.Or(n.getWeight(), clustermap.TypicalWeight)) }
+	// Cluster version 4 ignores weights.
+	hasWeights := c.Settings.hasUnequalWeights && c.GetMap().ClusterVersion >= clusterversion.V5
+	ratio, getWeight := maxOwnershipRatio, func(*Node) float64 { return 1 }
+	if hasWeights {
+		// A small node's replicas limit what its peers own, so only the bound for an overload holds.
+		ratio, getWeight = 1.75, func(n *Node) float64 { return float64(n.getWeight()) }
+	}
 	var totalWeight float64
 	for _, n := range c.Nodes {
 		totalWeight += getWeight(n)
@@ -101,12 +106,7 @@ func (c *Cluster) RequireBalance() {
 	var limits []int
 	for _, n := range c.Nodes {
 		share := float64(c.Settings.ShardCount) * getWeight(n) / totalWeight
-		limit := math.Ceil(maxOwnershipRatio * share)
-		if c.Settings.hasUnequalWeights {
-			// A small node's replicas limit what its peers own, so only the bound for an overload holds.
-			limit = max(math.Floor(1.75*share), math.Ceil(share)) + 1
-		}
-		limits = append(limits, int(limit))
+		limits = append(limits, int(math.Ceil(ratio*share)))
 	}
 	ownedCounts := make([]int, len(c.Nodes))
 	if !c.pollUntil(FailoverDeadline, func() bool {

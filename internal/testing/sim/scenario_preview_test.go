@@ -24,6 +24,89 @@ func TestScenarioSegmentAfterPreviewIsRecovered(t *testing.T) {
 	}
 }
 
+// restartUntilLossReport restarts the replicas, and returns the new owner once its previews have led to a loss report.
+// The seals of that owner stay held.
+func (s *scenario) restartUntilLossReport() (recoverer *Process, seals *interception) {
+	s.t.Helper()
+	seals = s.matchRequests(Hold, func(request *BucketRequest) bool {
+		return isSealPut(request) && (recoverer == nil || request.Process == recoverer)
+	})
+	faultSequence{&run{Cluster: s.Cluster}}.restartOnceDown([]*Process{s.owner, s.first, s.second})
+	s.waitUntil("a loss report", func() bool { return len(s.checker.shards[0].lossReports) > 0 })
+	s.require(seals.hasMatched() && s.getStartedEpoch() <= 1, "a recovery that awaits its seals")
+	return s.GetOwner(0), seals
+}
+
+// A second recovery completes and checkpoints while the first is paused between its previews and its seals.
+func TestScenarioPausedRecoveryResumesAfterItsSuccessor(t *testing.T) {
+	t.Parallel()
+	for _, isSegmentStored := range []bool{false, true} {
+		t.Run(fmt.Sprint("isSegmentStored=", isSegmentStored), func(t *testing.T) {
+			runScenario(t, newCheckpointSettings(), func(s *scenario) {
+				s.matchFlushes(Drop, s.first, s.second)
+				segment := s.matchFlushes(Hold, s.owner)
+				s.putAt(s.owner, "late", "value")
+				s.waitUntil("a held segment", segment.hasMatched)
+				paused, seals := s.restartUntilLossReport()
+				pausedEpoch := s.GetConfig(0).Epoch
+				paused.Pause()
+				if isSegmentStored {
+					segment.removeAndRelease()
+				} else {
+					delete(s.acknowledged, "late")
+				}
+				s.waitForEpochStart(pausedEpoch + 1)
+				written := s.put("successor", "value")
+				s.RunFor(2 * FailoverDeadline)
+				s.require(!written.IsAfter(s.GetCheckpoint(0)), "a checkpoint of the successor")
+
+				hiddenMap := s.hideMapFrom(paused)
+				segment.removeAndRelease()
+				seals.removeAndRelease()
+				paused.Resume()
+				s.requireNoResult(s.Send(paused, s.newGet("successor")), s.Send(paused, s.newPut("stale", "value")))
+				s.RunFor(FailoverDeadline)
+				// Collection has freed the previewed slot again, so the paused recovery's seal takes it.
+				s.require(!isSegmentStored || s.Coverage[PathVoidSeal] > 0 &&
+					!s.checker.shards[0].getEpoch(pausedEpoch).isStarted, "a void seal that confirms no preview")
+				hiddenMap.Remove()
+				s.require(isSegmentStored == (len(s.Execute(s.newGet("late")).GetRows()) == 1),
+					"the late write exactly if its segment preceded the first seal")
+			})
+		})
+	}
+}
+
+// A follower crashes with its clean seal in flight, which then takes the previewed slot. P1 now covers a write that
+// only silent witnesses hold, so the recovery must wait for them despite its loss report.
+func TestScenarioCleanSealAfterPreviewAwaitsWitnesses(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		s.matchFlushes(Drop, s.owner, s.second)
+		s.dropEntriesTo(s.first)
+		s.putAt(s.owner, "hedged", "value")
+		frozen := s.freezeMap()
+		s.owner.Crash()
+		s.second.Crash()
+		for _, witness := range s.witnesses {
+			witness.Pause()
+		}
+		cleanSeal := s.matchRequests(Hold, func(request *BucketRequest) bool {
+			return isSealPut(request) && request.Process == s.first
+		})
+		s.first.Stop()
+		s.waitUntil("a held clean seal", cleanSeal.hasMatched)
+		s.first.Crash()
+		frozen.Remove()
+		_, seals := s.restartUntilLossReport()
+		cleanSeal.removeAndRelease()
+		s.RunFor(settleTime)
+		s.require(s.checker.getStream(s.first.Incarnation).isClean, "the clean seal in the previewed slot")
+		seals.removeAndRelease()
+		s.RunFor(FailoverDeadline)
+		s.require(s.getStartedEpoch() <= 1, "no start while the witnesses are paused")
+	})
+}
+
 func TestScenarioPreviewAwaitsListingOfTables(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
 		s.require((&run{Cluster: s.Cluster}).delayTableListing(), "a loss report during the listing")

@@ -11,13 +11,13 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// recordPreview notes the first GET of the free slot of a dead process. A recovery may choose its end from then on.
+// recordPreview notes a reader's first GET of the free slot of a dead process. It may choose its end from then on.
 func (k *checker) recordPreview(request *BucketRequest) {
 	if id, sequence, isSlot := parseSlotKey(request.Key); isSlot && request.Method == MethodGet {
-		stream := k.getStream(id)
-		if stream.previewedAt == 0 && stream.sealedAt == 0 && sequence == stream.flushedCount &&
+		stream, reader := k.getStream(id), request.Process.Incarnation
+		if stream.previewedAt[reader] == 0 && stream.sealedAt == 0 && sequence == stream.flushedCount &&
 			k.current.GetState(id) == clustermap.Dead {
-			stream.previewedAt = k.now
+			stream.previewedAt[reader] = k.now
 		}
 	}
 }
