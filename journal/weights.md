@@ -48,6 +48,9 @@ Copysets need a bound too, or all of them contain the new node. Three were tried
 | Twice its own share | Too few copysets avoid the new nodes, which reached 2.1 times their share |
 | 1.75 times the share of its rack and of its feed | Chosen. It passes both |
 
+With two feeds of very unequal weight, no plan fits the shares: the small feed must hold one replica of each shard as its owner, or two as its followers. The planner takes the fewer replicas,
+so the small nodes own everything, and status reports that. It happened in 200 of 1,800 plans for four to six nodes with random weights from 0.25 to 2. A mix of both would be better, and is not built.
+
 A plan takes twice as long, 0.1 s for 60 nodes and 1.2 s for 600, in a task that no failover waits for.
 
 ## Drains and retirement
