@@ -35,7 +35,8 @@ var (
 	ErrUnavailable error = record.Errorf(record.CodeUnavailable, "no node served the call")
 	// ErrOutcomeUnknown reports a write that may have been applied, or may still be.
 	ErrOutcomeUnknown error = record.Errorf(record.CodeOutcomeUnknown, "the write may have been applied")
-	// ErrRequestExpired reports a request ID that is older than 60 seconds.
+	// ErrRequestExpired reports a request ID that is older than 60 seconds, or the retry of an add whose account
+	// has since been erased.
 	ErrRequestExpired error = record.Errorf(record.CodeRequestExpired, "the request ID has expired")
 	// ErrDataCorrupt reports a missing or damaged bucket object.
 	ErrDataCorrupt error = record.Errorf(record.CodeDataCorrupt, "a stored object is damaged")
