@@ -103,7 +103,8 @@ func (e *Engine) replaceFollowedShards(shards []FollowedShard) {
 	for index, shard := range shards {
 		next[index] = e.findFollowedShard(shard.ID)
 		if next[index] == nil {
-			next[index] = &followedShard{pollAt: e.drawPollTime()}
+			// The search below needs the ID.
+			next[index] = &followedShard{FollowedShard: FollowedShard{ID: shard.ID}, pollAt: e.drawPollTime()}
 		}
 	}
 	e.warming.followed = next

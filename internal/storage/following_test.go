@@ -1,10 +1,12 @@
 package storage
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/task"
 )
@@ -15,6 +17,19 @@ type manualClock struct {
 }
 
 func (c *manualClock) Now() time.Duration { return c.now }
+
+func (*manualClock) Jitter(duration time.Duration) time.Duration { return duration }
+
+// A claim that is never released keeps deleted accounts on the disk.
+func TestShardZeroIsReleasedWhenAnotherReplacesIt(t *testing.T) {
+	t.Parallel()
+	e := &Engine{executor: &manualClock{}, config: Config{Cache: new(cache.Cache)}}
+	e.replaceFollowedShards([]FollowedShard{{ID: 0}})
+	e.replaceFollowedShards([]FollowedShard{{ID: 1}})
+	if !slices.Contains(e.warming.changed, 0) {
+		t.Errorf("the shards with new claims are %v, expected 0 among them", e.warming.changed)
+	}
+}
 
 func TestWarmingCountsNewMinimumOnlyAboveBacklogGrowth(t *testing.T) {
 	t.Parallel()
