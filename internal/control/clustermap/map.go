@@ -230,6 +230,8 @@ type Map struct {
 	// DrainedIDs has the last MaxDrainedIDCount nodes that an operator has drained with V5, oldest first. Their
 	// later processes get no shards either. It is shared between clones.
 	DrainedIDs []string
+	// StoppedFor is the ID of the standby for which the cluster has stopped, or "". Once set, it never changes.
+	StoppedFor string
 
 	memberIndexes map[Incarnation]int
 	// getEncoding is set only by WithSharedEncoding.

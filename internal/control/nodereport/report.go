@@ -60,6 +60,8 @@ type Report struct {
 	Drain, DeclareDead, DeclareFenced []clustermap.Incarnation `json:",omitzero"`
 	// Undrain relays the node IDs whose drain an operator ends.
 	Undrain []string `json:",omitzero"`
+	// StopFor is the standby for which the sender has stopped, or was asked to, unless its map has a stop.
+	StopFor string `json:",omitzero"`
 	// AcknowledgedLosses relays an operator's acknowledgement of loss reports.
 	AcknowledgedLosses []LossID `json:",omitzero"`
 	// SettingFlags are the flags of a sender whose map has no settings, or would refuse them at its next start.

@@ -11,6 +11,7 @@
 //	  kind 2, rejection:         request_id 16 bytes, account_xxh64 u64, digest u32, operation_index i32
 //	  kind 3, minimum time:      no body; it has a commit time, and needs cluster version 4
 //	  kind 4, passed checks:     as kind 2, with operation_index -1; it needs cluster version 5
+//	  kind 5, stop:              cluster_id bytes, standby_cluster_id bytes; it needs cluster version 5
 //	write     = request_id 16 bytes, flags u8, account bytes, [origin], [if_account_revision condition],
 //	            [if_unchanged_after position], list<operation>
 //	operation = flags u8, collection bytes, key bytes, [if_revision condition], [value bytes]

@@ -28,6 +28,8 @@ const (
 	// EntryCheck records that a write of only checks has succeeded, so that its retries do too. It changes no
 	// account, has the body of a rejection, and needs cluster version 5.
 	EntryCheck
+	// EntryStop holds a Stop. No write follows it, and it needs cluster version 5.
+	EntryStop
 )
 
 // EntryHeaderBytes is the size of an entry without a body.

@@ -59,6 +59,8 @@ const (
 	CauseShard
 	// CauseBucket says that the request needs GETs beyond its account's share. Other requests are served.
 	CauseBucket
+	// CauseNotPrimary is no overload. It says that the cluster is a standby, or has stopped for one.
+	CauseNotPrimary
 )
 
 // NoOperation is the OperationIndex of an error that concerns no single operation.

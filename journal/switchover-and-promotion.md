@@ -1,0 +1,58 @@
+# Switchover and promotion
+
+## Problem
+
+A standby must become the primary in two cases. In a **switchover** the source runs, and nothing may be lost. In a **promotion** it is gone. The hard case lies between:
+the source's bucket is down, so it can store neither its last second of writes nor the fact that it has stopped.
+
+## Design
+
+The standby's map holds the operator's request, so the command can end at any time. The request only rises: following, switchover, forced, promotion. Each standby owner passes it on in its pulls.
+
+| Request | The source | A standby shard is ready |
+|---|---|---|
+| Switchover | Stops once its map holds the **stop**, which names the standby's cluster ID. It hands over only flushed entries | When it has flushed all through the source's **end** |
+| Forced | Each owner stops at once, and hands over its committed entries, flushed or not | The same |
+| Promotion | As forced, as far as it can be reached | The same, or after 3 s without progress. It then pulls no more, and has a loss |
+
+A stopped process refuses every write, read and change request. Each of its owners appends a **stop entry**, and no write after it. The shard's end is that entry, once it has committed.
+A process stops when it finds a stop in its map, its cache directory, a forced pull, or the log of a shard that it follows or recovers. It reports the stop to the controller until the map has it.
+
+One update of the standby's map then ends its role. It begins a timeline above every epoch that the standby has had or heard of, gives each shard a new epoch, and records the losses.
+
+## Safety argument
+
+1. **An owner's end follows every acknowledged write so far.** It has committed in the owner's epoch, so no later epoch had started, and the log holds all that earlier ones committed.
+2. **With the stop in the owner's map, no later owner accepts a write.** A later epoch is in a later map, and no map drops a stop. A switchover takes only such ends. So it needs no statement, no disk and no clock.
+3. **Otherwise a later owner finds the stop entry,** since a recovery without a loss keeps every committed entry. It indexes its log before it serves. No checkpoint can hide the entry: an owner whose
+   map lacks the stop holds the durable point before it, and the successor of any other owner has a later map.
+4. **A recovery with a loss needs the old owner's death.** That owner gave its end only after writing the stop to its cache directory. A process that proves the death by taking its address reads the file, and the
+   report with that proof carries the stop, so one map gets both. What remains is an empty or failed disk, and a declaration of death. Forcing is the operator's statement that neither will resume the source.
+5. **No stale read.** An owner refuses the reads that arrive after its stop, which precedes its end, and so the promotion. An earlier owner cannot confirm a read once the stop entry's epoch has committed.
+6. **The standby has every write.** It is promoted once each shard has flushed an unbroken sequence of ranges through the end. That is a stable fact, so it does not matter which owner reported it.
+7. **A retry applies once.** An attempt that the source did not answer lies before the end, and so is in the standby with its request ID, or never commits. Rejections travel too, so a delayed copy of a refused write fails there as well.
+8. **One successor.** The map keeps the first stop, and an owner gives its end only to the cluster that its stop names. Of two forced standbys at most one gets every shard from the same owners.
+9. **A promotion leaves a prefix of each account.** An account is in one standby shard, whose ranges are unbroken. An owner that has given up pulls no more in its epoch, and the update takes only
+   reports of the current epochs. So a loss report names the shard's last entry.
+10. **Revisions stay unique.** The new timeline's random ID sets them apart from all of the source's, also from those that the standby never saw. Cursors name the source's cluster ID, and so expire.
+
+## Clients
+
+The handshake says whether a cluster is a standby, and which cluster it follows or followed. A client keeps to one cluster, with two exceptions: it leaves a standby for that standby's source, and a cluster for
+one that was promoted from it. A refusal by a stopped source makes it dial its other endpoints, and retry. Its pending writes keep their request IDs, and count as possibly applied.
+
+## What it does not cover
+
+| Case | Why it stays |
+|---|---|
+| A promotion whose source runs but cannot be reached | Both then accept writes. The command is the operator's statement that the source has ended |
+| The standby is lost between the stop and the promotion | The stop is permanent, since the source cannot know that no promotion happened. A backup of the source restores to a new cluster, which the stop does not name |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A frame that spreads the stop, and an end once a commit set has it | A new owner also takes answers from the bucket and from seals, which would each need the stop. An entry is in all of them already |
+| An end once every member has the stop | One node that is down would block, even if it holds no shard |
+| Every switchover hands over unflushed entries | The source could lose them and resume, and a later stop in its map would then pass for a clean end. Only the operator's statement excludes that |
+| The command drives the steps | It would need both clusters' endpoints and credentials, and an interrupt would leave no primary |
