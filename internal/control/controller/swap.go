@@ -48,6 +48,7 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 	c.maybeFinalize(u)
 	u.updateIdentities(base.Map)
 	c.updateSettings(u)
+	u.updateStop()
 	c.updateEarlierQuorums(u)
 	c.target.prepareUpdate(view.Now, u)
 	return u
