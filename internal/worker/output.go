@@ -6,7 +6,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// Output carries frames for several senders from one thread to another. It implements Replies, and the zero value
+// Output carries frames for several senders from one thread to another. It implements Senders, and the zero value
 // is empty.
 type Output struct {
 	data  []byte
@@ -21,7 +21,7 @@ type outputPart struct {
 	end    int
 }
 
-// GetSender implements Replies.
+// GetSender implements Senders.
 func (o *Output) GetSender(client wire.Sender) wire.Sender {
 	o.client = client
 	return o
@@ -38,13 +38,13 @@ func (o *Output) Commit(buffer []byte) {
 // Backlog implements wire.Sender. It counts the frames of all senders.
 func (o *Output) Backlog() int { return len(o.data) }
 
-// Flush commits the frames in their order, through replies unless that is nil, and leaves o empty.
-func (o *Output) Flush(replies Replies) {
+// Flush commits the frames in their order, through senders unless that is nil, and leaves o empty.
+func (o *Output) Flush(senders Senders) {
 	start := 0
 	for _, part := range o.parts {
 		sender := part.client
-		if replies != nil {
-			sender = replies.GetSender(sender)
+		if senders != nil {
+			sender = senders.GetSender(sender)
 		}
 		sender.Commit(append(sender.Buffer(), o.data[start:part.end]...))
 		start = part.end

@@ -5,6 +5,7 @@ package worker
 
 import (
 	"context"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/task"
@@ -20,6 +21,13 @@ type Job interface {
 
 // Replies lets a Job send frames. They follow all that the loop had committed before Pool.GetGroup.
 type Replies interface {
+	Senders
+	// ReadClock returns the present time on the clock of the loop's task.Executor.
+	ReadClock() time.Duration
+}
+
+// Senders maps the loop's senders to those of another thread.
+type Senders interface {
 	// GetSender returns what stands for one of the loop's senders, until the next call. Its Backlog has no meaning.
 	GetSender(client wire.Sender) wire.Sender
 }
@@ -35,6 +43,13 @@ type Pool interface {
 // Tasks is the Pool of an Executor that runs one task at a time, as the simulator's does.
 type Tasks struct{ Executor task.Executor }
 
+type taskReplies struct {
+	*Output
+	executor task.Executor
+}
+
+func (r taskReplies) ReadClock() time.Duration { return r.executor.Now() }
+
 // GetGroup implements Pool.
 func (Tasks) GetGroup(wire.Sender) int { return 0 }
 
@@ -42,7 +57,7 @@ func (Tasks) GetGroup(wire.Sender) int { return 0 }
 func (t Tasks) Start(job Job, _, _ int) {
 	t.Executor.Spawn(func(context.Context) func() {
 		var output Output
-		job.Run(0, &output)
+		job.Run(0, taskReplies{&output, t.Executor})
 		return func() {
 			output.Flush(nil)
 			job.Finish()

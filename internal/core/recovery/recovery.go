@@ -40,7 +40,8 @@ const (
 
 // Recovery is a new owner's progress toward starting its epoch.
 type Recovery struct {
-	StartedAt time.Duration
+	// AnsweredAt and AssembledAt are when the latest attempt left phaseQuerying and phaseAssembling.
+	StartedAt, AnsweredAt, AssembledAt time.Duration
 
 	manager       *Manager
 	local         Holder
@@ -155,13 +156,13 @@ func (r *Recovery) restartWithSealedStreams() {
 // Advance takes every step that the recovery's knowledge allows.
 func (r *Recovery) Advance() {
 	if r.phase == phaseQuerying && r.chooseEnd() {
-		r.phase = phaseQueued
+		r.phase, r.AnsweredAt = phaseQueued, r.getNow()
 	}
 	if r.phase == phaseQueued && r.beginAssembly() {
 		r.phase = phaseAssembling
 	}
 	if r.phase == phaseAssembling && r.assembleChain() {
-		r.phase, r.failure = phaseActivating, nil
+		r.phase, r.failure, r.AssembledAt = phaseActivating, nil, r.getNow()
 		if !r.isActivated() {
 			r.manager.config.OnChange()
 		}

@@ -63,6 +63,7 @@ func (x *indexer) applyBatch(executor task.Executor) bool {
 			break
 		}
 		o.store.SetDurable(o.durable)
+		o.maybeFinishTakeover()
 	}
 	return len(x.owners) > 0
 }

@@ -110,7 +110,10 @@ func (l *lookup) maybeReply(replies worker.Replies) {
 		return
 	}
 	client := replies.GetSender(l.call.Client)
-	buffer := wire.AppendTiming(client.Buffer(), l.call.ID, l.call.timing)
+	buffer := client.Buffer()
+	if l.call.ID&wire.TimedCallFlag != 0 {
+		buffer = wire.AppendTiming(buffer, l.call.ID, l.call.addWait(replies.ReadClock()-l.queuedAt, 0).timing)
+	}
 	if r.isReplied = true; failure != nil {
 		r.code = failure.Code
 		client.Commit(wire.AppendErrorReply(buffer, l.call.ID, failure))
@@ -124,8 +127,9 @@ func (batch *lookupBatch) Finish() {
 	batch.prefetchLookups()
 	b := batch.batcher
 	for _, l := range batch.lookups {
-		call := l.call.addWait(b.host.Executor.Now()-l.queuedAt, 0)
-		call.hasLeftBatch = true
+		elapsed := b.host.Executor.Now() - l.queuedAt
+		call := l.call.addWait(elapsed, 0)
+		call.hasLeftBatch, call.batchTime = true, elapsed
 		if call.IsWrite {
 			b.host.handleWrite(call, &l.conditions.Write, l.conditions.GetResult())
 		} else {

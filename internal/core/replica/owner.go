@@ -53,8 +53,8 @@ type owner struct {
 	isEnded            bool
 	requestCount       uint32
 	epochStartedAt     time.Duration
-	// recoveryStartedAt is nonzero until the first commit after a takeover.
-	recoveryStartedAt time.Duration
+	// takeover is nil once the shard serves, and in its first epoch.
+	takeover *takeover
 	// backlogUntil is backlogDuration after a takeover.
 	backlogUntil time.Duration
 	load         admission.Shard
@@ -74,7 +74,9 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 
 	o := &owner{shard: s, host: h, commitIndex: s.durable.Index, flushedIndex: s.durable.Index}
 	if s.config.Epoch > 1 {
-		o.recoveryStartedAt, o.isTakeover, o.backlogUntil = s.recovery.StartedAt, true, now+backlogDuration
+		r := s.recovery
+		o.takeover = &takeover{s.id, [...]time.Duration{r.StartedAt, r.AnsweredAt, r.AssembledAt, now, 0}}
+		o.isTakeover, o.backlogUntil = true, now+backlogDuration
 	}
 	s.owner, s.recovery = o, nil
 	h.indexer.standbys.openStore(o)
@@ -225,10 +227,7 @@ func (o *owner) advanceCommit() {
 	if index := o.applyCommitRule((*recipient).getMatchIndex); index >= o.startIndex && index > o.commitIndex {
 		o.commitIndex = index
 		o.advanceDurable()
-		if o.recoveryStartedAt != 0 {
-			o.host.Stats.RecoveryTime.Observe(o.getNow() - o.recoveryStartedAt)
-			o.recoveryStartedAt = 0
-		}
+		o.maybeFinishTakeover()
 	}
 	o.releaseWaiters()
 }

@@ -46,7 +46,7 @@ func (o *owner) describe(report *nodereport.Shard, entry *clustermap.Shard) bool
 	switch {
 	case !o.isIndexed():
 		report.IsRecovering, report.Cause = true, "indexes its log"
-	case o.commitIndex < o.startIndex && o.recoveryStartedAt != 0:
+	case o.commitIndex < o.startIndex && o.takeover != nil:
 		report.IsRecovering, report.Cause = true, "waits for its followers to accept the new epoch"
 	}
 	for slot, r := range o.recipients[:firstWitnessSlot] {

@@ -33,6 +33,8 @@ type Call struct {
 	// hasReadDisk says that a query took bytes from the disk cache.
 	hasReadDisk bool
 	timing      wire.Timing
+	// batchTime is the part of timing.Queued that a lookupBatch took.
+	batchTime time.Duration
 }
 
 // addWait returns c after a wait of elapsed, of which bucketWait was for the bucket.
@@ -80,6 +82,8 @@ type responder struct {
 	// freePages have a capacity of freePageBytes in all. Without them, pages would be most of a node's garbage.
 	freePages     [][]byte
 	freePageBytes int
+	// unsampledCount requests have ended since the last one that sampleStages has recorded.
+	unsampledCount int
 }
 
 // takePage returns an empty buffer for a page, which may be nil.
@@ -123,6 +127,7 @@ func (r *responder) getResultBytes() int64 { return r.resultBytes + r.Engine.Get
 func (r *responder) recordReadLatency(call *Call) {
 	timing := &call.timing
 	r.Stats.ReadLatencies[call.getReadSource()].Observe(timing.Queued + timing.Bucket + timing.Replicating)
+	r.sampleStages(call)
 }
 
 func (r *responder) complete(w *waiter) {
@@ -134,6 +139,7 @@ func (r *responder) complete(w *waiter) {
 		return
 	case w.IsWrite:
 		r.Stats.CommitLatency.Observe(w.timing.Replicating)
+		r.sampleStages(&w.Call)
 	default:
 		r.recordReadLatency(&w.Call)
 		defer r.releasePage(w)

@@ -10,6 +10,7 @@ const millisecondsPerSecond = 1000
 func (e exporter) exportSnapshot(s *Snapshot) {
 	e.exportNode(s)
 	e.exportRequests(s)
+	e.exportTiming(s)
 	e.exportDurability(s)
 	e.exportBucket(&s.Bucket)
 	e.exportStorage(s)

@@ -35,6 +35,9 @@ type Snapshot struct {
 	ChangeDelay Histogram
 	// RecoveryDuration is from the node learning that it owns a shard to the shard serving.
 	RecoveryDuration Histogram
+	RecoveryPhases   [status.RecoveryPhaseCount]Histogram
+	Stages           status.RequestStages
+	Threads          status.ThreadUsage
 
 	BufferLimitBytes, MemoryLimitBytes int64
 	// FollowerFlushCount counts the flushes that the node made because an owner did not.

@@ -126,10 +126,11 @@ func (n *node) addFigures(figures *status.Figures) {
 func (n *node) collectMetrics() (metrics.Snapshot, error) {
 	var s core.Snapshot
 	var connectionCount int
+	var threads status.ThreadUsage
 	isTaken := make(chan struct{})
 	n.loop.Post(func() {
 		n.core.AwaitConfirmation(scrapeConfirmationTimeout, func() {
-			s, connectionCount = n.core.GetSnapshot(), n.loop.CountConnections()
+			s, connectionCount, threads = n.core.GetSnapshot(), n.loop.CountConnections(), n.loop.GetUsage()
 			close(isTaken)
 		})
 	})
@@ -144,7 +145,8 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 		CertificateExpiry: n.guard.CertificateExpiry(), Figures: s.Figures, ChangeDelay: s.ChangeDelay,
 		WriteCounts: s.Replication.WriteResults, ReadCounts: s.Replication.ReadResults,
 		CommitLatency: s.Replication.CommitLatency, FlushLatency: s.FlushLatency,
-		RecoveryDuration: s.Replication.RecoveryTime,
+		RecoveryDuration: s.Replication.RecoveryTime, RecoveryPhases: s.Replication.RecoveryPhases,
+		Stages: s.Replication.Stages, Threads: threads,
 		BufferLimitBytes: n.budget.limits.BufferBytes, MemoryLimitBytes: n.budget.totalBytes,
 		FollowerFlushCount: s.Replication.FollowerFlushCount,
 		BackfillBytes:      s.Replication.BackfillBytes,

@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 // A request costs a node mostly system calls and wake-ups. So a busy loop starts an iteration only once in each
@@ -56,5 +58,6 @@ func (l *Loop) collectBatch(delay time.Duration) {
 		duration := unix.NsecToTimespec(int64(remaining))
 		// A signal only shortens the sleep.
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&duration)), 0, 0)
+		l.chargeTime(status.ActivityBatchDelay)
 	}
 }

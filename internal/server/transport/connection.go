@@ -289,6 +289,7 @@ func (c *Connection) writeOutput() (canWriteMore bool) {
 		c.fail(err)
 		return false
 	}
+	c.loop.usage.recordWrite(c.isClient, count)
 	c.writtenBytes, c.writtenAt = c.writtenBytes+count, c.loop.now
 	switch unwritten := c.output[c.writtenBytes:]; {
 	case len(unwritten) == 0:

@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/status"
+)
 
 // Workers save the loop's time, but add two hand-offs to each request, and processor time. So they get connections only
 // once the loop and the sockets take most of a processor, and iterations have several requests, which a caller that
@@ -65,8 +69,10 @@ func (d *demand) countNeededHolders(elapsed time.Duration, times workerTimes) in
 
 func (p *workerPool) sumTimes() (times workerTimes) {
 	for _, link := range p.links {
-		times.busy += time.Duration(link.worker.busyTime.Load())
-		times.jobs += time.Duration(link.worker.jobTime.Load())
+		usage := &link.worker.loop.usage
+		jobTime := usage.getTime(status.ActivityLookups)
+		times.busy += usage.getTime(status.ActivityInput) + jobTime + usage.getTime(status.ActivityOutput)
+		times.jobs += jobTime
 	}
 	return times
 }

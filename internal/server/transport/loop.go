@@ -18,6 +18,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/histogram"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -77,6 +79,9 @@ type Loop struct {
 	isWorker bool
 	// err is the result of Run.
 	err error
+
+	usage                      usageCounters
+	iterationTime, handoffTime histogram.Histogram
 }
 
 // NewLoop returns a Loop that lets all clients together hold maxClientBacklogBytes in unread
@@ -202,7 +207,9 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		if err != nil {
 			return fmt.Errorf("wait for events: %w", err)
 		}
-		l.now, l.readyClientCount, l.hasPartialTransfer = l.readClock(), l.countClients(events[:count]), false
+		l.now = l.chargeTime(status.ActivityIdle)
+		l.readyClientCount, l.hasPartialTransfer = l.countClients(events[:count]), false
+		startedAt := l.now
 		l.saturation.recordWait(idleSince, l.now)
 		l.renewTimeSlice()
 		for _, event := range events[:count] {
@@ -213,11 +220,14 @@ func (l *Loop) Run(advance func() (deadline time.Duration)) error {
 		}
 		l.readBackloggedClients()
 		l.readBackloggedPeers()
+		l.chargeTime(status.ActivityInput)
 		if !l.isStopping {
 			deadline = advance()
 		}
+		l.chargeTime(status.ActivityTimers)
 		l.writeDirty()
-		idleSince = l.readClock()
+		idleSince = l.chargeTime(status.ActivityOutput)
+		l.iterationTime.Observe(idleSince - startedAt)
 		l.workers.recordIteration(l.now, idleSince)
 		hasWorkLeft := deadline <= l.now || l.hasPartialTransfer || count == maxEventCount
 		delay := cmp.Or(l.BatchDelay, l.batchPolicy.updateDelay(l.now))

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/worker"
@@ -42,11 +43,12 @@ type socketWorker struct {
 	spareOutput worker.Output
 
 	// The event loop reads these, and lowers unhandledBytes.
-	unhandledBytes, heldBytes, busyTime, jobTime atomic.Int64
+	unhandledBytes, heldBytes atomic.Int64
 }
 
 // report is what a worker has for the event loop, which handles the fields in this order.
 type report struct {
+	sentAt   time.Duration
 	frames   []relayedFrame
 	payloads []byte
 	finished []*job
@@ -90,7 +92,7 @@ func (w *socketWorker) run() {
 			w.main.Post(func() { w.main.fail(fmt.Errorf("wait for the events of worker %d: %w", w.index, err)) })
 			return
 		}
-		l.now, l.hasPartialTransfer = l.readClock(), false
+		l.now, l.hasPartialTransfer = l.chargeTime(status.ActivityIdle), false
 		l.renewTimeSlice()
 		if len(w.readyEvents) > 0 {
 			w.activeUntil = l.now + processorHoldTime
@@ -102,9 +104,10 @@ func (w *socketWorker) run() {
 		w.sendReport()
 		l.runPosted()
 		w.sendReport()
+		l.chargeTime(status.ActivityInput)
 		w.writeDirty()
 		w.sendReport()
-		w.busyTime.Add(int64(l.readClock() - l.now))
+		l.chargeTime(status.ActivityOutput)
 	}
 }
 
@@ -232,9 +235,9 @@ func (w *socketWorker) returnClient(c *Client, cause error) {
 
 func (w *socketWorker) runJob(j *job) {
 	w.undelivered = &j.output
-	startedAt := w.loop.readClock()
+	w.loop.chargeTime(status.ActivityInput)
 	j.Run(w.index, w)
-	w.jobTime.Add(int64(w.loop.readClock() - startedAt))
+	w.loop.chargeTime(status.ActivityLookups)
 	if holder := j.holder; holder != nil && holder != w && j.output.Backlog() > 0 {
 		holder.loop.Post(func() { holder.sendReplies(j) })
 		return
@@ -260,6 +263,9 @@ func (w *socketWorker) GetSender(client wire.Sender) wire.Sender {
 	return w.undelivered.GetSender(client)
 }
 
+// ReadClock implements worker.Replies.
+func (w *socketWorker) ReadClock() time.Duration { return w.loop.readClock() }
+
 func (w *socketWorker) getReport() *report {
 	if w.report == nil {
 		w.report = reports.Get().(*report)
@@ -275,7 +281,7 @@ func (w *socketWorker) sendReport() {
 	for _, returned := range r.returned {
 		returned.client.connection.detach()
 	}
-	w.report = nil
+	w.report, r.sentAt = nil, w.loop.readClock()
 	w.unhandledBytes.Add(int64(r.countBytes()))
 	w.main.Post(func() { w.handleReport(r) })
 }
@@ -285,6 +291,9 @@ func (w *socketWorker) handleReport(r *report) {
 	// The report is in another processor's cache.
 	prefetch.LoadSlice(r.frames, maxUnhandledBytes)
 	prefetch.LoadBytes(r.payloads, maxUnhandledBytes)
+	if len(r.frames) > 0 {
+		w.main.handoffTime.Observe(w.main.readClock() - r.sentAt)
+	}
 	start := 0
 	for _, frame := range r.frames {
 		frame.client.handleRelayedFrame(frame.frameType, r.payloads[start:frame.end:frame.end])
@@ -306,7 +315,7 @@ func (w *socketWorker) handleReport(r *report) {
 	clear(r.finished)
 	clear(r.leaving)
 	clear(r.returned)
-	*r = report{r.frames[:0], r.payloads[:0], r.finished[:0], r.leaving[:0], r.returned[:0]}
+	*r = report{0, r.frames[:0], r.payloads[:0], r.finished[:0], r.leaving[:0], r.returned[:0]}
 	reports.Put(r)
 }
 

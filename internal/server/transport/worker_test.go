@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/worker"
 )
@@ -255,7 +256,7 @@ func TestJobsOfOneConnectionUseAllWorkers(t *testing.T) {
 func TestHolderCountFollowsTheLoad(t *testing.T) {
 	var pool workerPool
 	for range 4 {
-		pool.links = append(pool.links, &workerLink{worker: new(socketWorker)})
+		pool.links = append(pool.links, &workerLink{worker: &socketWorker{loop: new(Loop)}})
 	}
 	now := time.Duration(0)
 	for _, step := range []struct {
@@ -282,8 +283,8 @@ func TestHolderCountFollowsTheLoad(t *testing.T) {
 			for range 2 {
 				now += period
 				w := pool.links[0].worker
-				w.busyTime.Add(int64(period) * int64(step.socketPercent+step.jobPercent) / 100)
-				w.jobTime.Add(int64(period) * int64(step.jobPercent) / 100)
+				w.loop.usage.times[status.ActivityInput].Add(int64(period) * int64(step.socketPercent) / 100)
+				w.loop.usage.times[status.ActivityLookups].Add(int64(period) * int64(step.jobPercent) / 100)
 				pool.recordIteration(now-period*time.Duration(step.loopPercent)/100, now)
 			}
 		}

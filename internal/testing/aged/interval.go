@@ -40,9 +40,11 @@ var summaryGroups = []string{
 // interval is a line of the JSON output. It has either the requests that were scheduled from Time on,
 // or the stand-in's counts at Time.
 type interval struct {
-	Phase  string                `json:"phase,omitempty"`
-	Time   time.Time             `json:"time"`
-	Groups map[string]*latencies `json:"groups,omitempty"`
+	Phase       string                `json:"phase,omitempty"`
+	Time        time.Time             `json:"time"`
+	Groups      map[string]*latencies `json:"groups,omitempty"`
+	WriteStages breakdown             `json:"write_stages,omitempty"`
+	ReadStages  breakdown             `json:"read_stages,omitempty"`
 	// Failure is the error of one of the failed calls.
 	Failure string `json:"failure,omitempty"`
 	// FailureCounts is keyed by the kind of call and its error.
@@ -84,6 +86,8 @@ func (i *interval) addRequests(other *interval) {
 	for name, group := range other.Groups {
 		i.getGroup(name).add(group)
 	}
+	i.WriteStages.add(other.WriteStages)
+	i.ReadStages.add(other.ReadStages)
 	if i.Failure == "" {
 		i.Failure = other.Failure
 	}
@@ -104,6 +108,9 @@ func (i *interval) printSummary(w io.Writer) {
 			printLine(w, "%s", i.getGroup(name).formatRow("- "+name))
 		}
 	}
+	printLine(w, "%s", breakdownHeader)
+	i.WriteStages.printRows(w, groupWrites)
+	i.ReadStages.printRows(w, groupReads)
 	if i.Failure != "" {
 		printLine(w, "  first failure: %s", i.Failure)
 	}

@@ -72,6 +72,11 @@ func (p *intervalPart) recordSamples() {
 		sendDelays.record(outcome{latency: s.sendDelay})
 		queueWaits.record(outcome{latency: s.queueWait})
 		replicationWaits.record(outcome{latency: s.replicationWait})
+		if s.kind.isWrite() {
+			p.WriteStages.record(&s)
+		} else {
+			p.ReadStages.record(&s)
+		}
 	}
 	p.samples = p.samples[:0]
 }
