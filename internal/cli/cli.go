@@ -59,6 +59,7 @@ type commands struct {
 	Backup            BackupCommand            `cmd:"" group:"Operations" help:"Copy a cluster's bucket incrementally, while it runs."`
 	Restore           RestoreCommand           `cmd:"" group:"Operations" help:"Make a new cluster from a backup."`
 	Credentials       CredentialsCommand       `cmd:"" group:"Operations" help:"Generate certificates and tokens."`
+	Token             TokenCommand             `cmd:"" group:"Operations" help:"Make, list or revoke tokens with a scope."`
 	Bench             BenchCommand             `cmd:"" group:"Operations" help:"Generate open-loop load and check the answers."`
 	BenchChanges      BenchChangesCommand      `cmd:"" group:"Operations" help:"Measure the rate and the delay of the change stream."`
 	Version           VersionCommand           `cmd:"" group:"Operations" help:"Print the version."`

@@ -56,6 +56,9 @@ func (s *server) applyBatch(x *exchange) error {
 		if err != nil {
 			return err
 		}
+		if err := x.checkOperations(write.Operations); err != nil {
+			return err
+		}
 		write.Account, write.ID = x.account, headers.id
 		result, err := s.Client.Apply(x.startCall(), write)
 		if err == nil {
@@ -73,6 +76,7 @@ func (s *server) deleteAccount(x *exchange) error {
 	if headers.ifAbsent {
 		return newInvalidArgumentError("an account deletion takes If-Match, not If-None-Match")
 	}
+	x.grant.LogAccountDeletion(s.Logger, x.account)
 	return x.replyWithRevision(s.Client.Write(x.startCall(), client.Write{
 		Account: x.account, DeleteAccount: true, IfAccountRevision: headers.ifRevision, ID: headers.id,
 	}))

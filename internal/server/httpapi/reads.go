@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/jsonl"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/server/security"
 )
 
 const (
@@ -32,6 +33,7 @@ type readsBody struct {
 
 // readList has the valid reads, and the error of each invalid one by its index in the request.
 type readList struct {
+	scope    *security.Scope
 	reads    []client.Read
 	refusals map[int]error
 }
@@ -42,6 +44,8 @@ func (list *readList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	return decodeArray(decoder, "reads", maxReadCount, func(index int, body *jsonl.Read) error {
 		if read, err := body.Convert(); err != nil {
 			list.refusals[index] = err
+		} else if failure := list.scope.CheckCollection(read.Account, read.Collection); failure != nil {
+			list.refusals[index] = failure
 		} else {
 			list.reads = append(list.reads, read)
 		}
@@ -52,11 +56,11 @@ func (list *readList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 func (s *server) readMany(x *exchange) error {
 	x.isRead, x.mayNeedBucket = true, func([]byte) bool { return true }
 	return s.consumeBody(x, maxReadsBodyBytes, func(text []byte) error {
-		var body readsBody
+		body := readsBody{Reads: &readList{scope: &x.grant.Scope}}
 		if err := decodeBody(text, &body); err != nil {
 			return err
 		}
-		if body.Reads == nil {
+		if body.Reads == nil || body.Reads.refusals == nil {
 			return newInvalidArgumentError("reads is missing")
 		}
 		source := resultSource{server: s, exchange: x, reads: body.Reads.reads}

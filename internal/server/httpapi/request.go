@@ -13,12 +13,15 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/server/security"
 )
 
 // exchange is one request and its reply.
 type exchange struct {
 	writer  http.ResponseWriter
 	request *http.Request
+	// grant is nil until the request is authorized.
+	grant *security.Grant
 	// connection is nil unless a server has accepted the request.
 	connection net.Conn
 	// upload replaces request.Body.

@@ -24,6 +24,8 @@ type route struct {
 	// parameters are the query parameters that the route accepts besides `timeout`.
 	parameters []string
 	handle     func(*exchange) error
+	// isScopeInBody says that handle checks the token's scope for all that the path does not name.
+	isScopeInBody bool
 }
 
 // isForMonitoring reports whether the route changes nothing, and returns no account's data.
@@ -48,22 +50,26 @@ func (s *server) buildRoutes() []route {
 	var routes []route
 	add := func(
 		method, pattern string, permission security.Permission, handle func(*exchange) error, parameters ...string,
-	) {
-		routes = append(routes, route{method, strings.Split(pattern[1:], "/"), permission, parameters, handle})
+	) *route {
+		routes = append(routes, route{
+			method: method, segments: strings.Split(pattern[1:], "/"), permission: permission, parameters: parameters,
+			handle: handle,
+		})
+		return &routes[len(routes)-1]
 	}
 	add(http.MethodPut, recordPath, write, s.putRecord)
 	add(http.MethodGet, recordPath, read, s.getRecord)
 	add(http.MethodDelete, recordPath, write, s.withoutBody(s.deleteRecord))
 	add(http.MethodGet, accountPath+"/records/{collection}", read, s.listRecords,
 		"limit", "cursor", "reverse", "start", "end", "prefix", "keys_only")
-	add(http.MethodPost, "/v1/reads", read, s.readMany)
-	add(http.MethodPost, accountPath+"/writes", write, s.applyBatch)
-	add(http.MethodGet, accountPath, read, s.getAccount)
-	add(http.MethodDelete, accountPath, write, s.withoutBody(s.deleteAccount))
+	add(http.MethodPost, "/v1/reads", read, s.readMany).isScopeInBody = true
+	add(http.MethodPost, accountPath+"/writes", write, s.applyBatch).isScopeInBody = true
+	add(http.MethodGet, accountPath, read, s.getAccount).isScopeInBody = true
+	add(http.MethodDelete, accountPath, security.PermissionDeleteAccount, s.withoutBody(s.deleteAccount))
 	add(http.MethodGet, accountPath+"/collections", read, s.listCollections)
 	add(http.MethodGet, accountPath+"/export", read, s.exportAccount, "at")
-	add(http.MethodPost, "/v1/changes", read, s.readChanges)
-	add(http.MethodPost, accountPath+"/rollback", write,
+	add(http.MethodPost, "/v1/changes", security.PermissionChanges, s.readChanges)
+	add(http.MethodPost, accountPath+"/rollback", security.PermissionRollBack,
 		withoutIdempotencyKey(s.withoutBody(s.rollBackAccount)), "at", "start", "dry_run")
 	add(http.MethodGet, accountPath+"/erasure", read, s.getErasure, "revision")
 	add(http.MethodGet, "/v1/accounts", read, s.listAccounts, "limit", "cursor")
@@ -132,13 +138,17 @@ func (s *server) serveRoute(x *exchange, path string) error {
 	}
 	s.Guard.WatchRequest(x.request, route.permission, resetConnection)
 	defer s.Guard.UnwatchRequest(x.request)
-	if failure := s.Guard.AuthorizeRequest(x.request, route.permission); failure != nil {
+	var failure *record.Error
+	if x.grant, failure = s.Guard.AuthorizeRequest(x.request, route.permission); failure != nil {
+		return failure
+	}
+	if failure := x.checkScope(route); failure != nil {
 		return failure
 	}
 	if err := s.requirePathHeader(x.request, route); err != nil {
 		return err
 	}
-	if route.permission == security.PermissionRead || route.permission == security.PermissionWrite {
+	if route.permission&security.PermissionData != 0 {
 		if err := s.admitDataRequest(x); err != nil {
 			return err
 		}

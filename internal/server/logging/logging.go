@@ -46,6 +46,14 @@ func Flush(ctx context.Context, logger *slog.Logger) error {
 	return h.output.waitUntilEmpty(ctx)
 }
 
+// WithoutRateLimit returns a logger for an audit trail, which shares the output of logger.
+func WithoutRateLimit(logger *slog.Logger) *slog.Logger {
+	if h, ok := logger.Handler().(*handler); ok {
+		return slog.New(h.formatter)
+	}
+	return logger
+}
+
 // handler shares its limiter and output with the handlers derived from it.
 type handler struct {
 	formatter slog.Handler

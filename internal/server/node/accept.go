@@ -53,7 +53,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 		return err
 	}
 	var welcome wire.Welcome
-	failure := n.authorize(socket, &hello)
+	grant, failure := n.authorize(socket, &hello)
 	if failure == nil {
 		welcome = wire.Welcome{
 			ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation),
@@ -91,7 +91,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 		if peer := clustermap.Incarnation(hello.Incarnation); peer != 0 {
 			n.attachPeer(socket, peer, inbound)
 		} else {
-			n.attachClient(socket, hello.Token, &welcome)
+			n.attachClient(socket, hello.Token, grant, &welcome)
 		}
 	})
 	if !isAttached {
@@ -128,13 +128,13 @@ func (n *node) checkPeer(hello *wire.Hello, welcome *wire.Welcome) *record.Error
 		n.identity.ID, err)
 }
 
-func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) *record.Error {
-	permission, failure := n.guard.AuthorizeConnection(socket.GetTLSState(), hello.Token)
+func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) (*security.Grant, *record.Error) {
+	grant, failure := n.guard.AuthorizeConnection(socket.GetTLSState(), hello.Token)
 	isPeer := hello.Incarnation != 0
 	switch {
 	case failure != nil:
-	case isPeer && !permission.Has(security.PermissionPeer):
-		failure = permission.Require(security.PermissionPeer)
+	case isPeer && !grant.Permission.Has(security.PermissionPeer):
+		failure = grant.Permission.Require(security.PermissionPeer)
 	case hello.ProtocolVersion != wire.ProtocolVersion:
 		failure = record.Errorf(record.CodeInvalidArgument,
 			"the dialer speaks protocol version %d, but node %s speaks version %d",
@@ -144,5 +144,5 @@ func (n *node) authorize(socket *transport.Socket, hello *wire.Hello) *record.Er
 			"the dialer belongs to cluster %.32q, but node %s belongs to cluster %q",
 			hello.ClusterID, n.identity.ID, n.clusterID)
 	}
-	return failure
+	return grant, failure
 }

@@ -2,13 +2,11 @@ package node
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 
 	"github.com/wuhollow/qshard/internal/core/sessions"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/security"
 	"github.com/wuhollow/qshard/internal/server/transport"
@@ -24,16 +22,16 @@ type clientHandler struct {
 	node       *node
 	connection *transport.Client
 	// sender is connection, or its slowRequestLog.
-	sender     wire.Sender
-	session    *sessions.Session
-	permission security.Permission
-	// authorize returns the permission of the connection's token or certificate under the current credentials.
-	authorize func() security.Permission
+	sender  wire.Sender
+	session *sessions.Session
+	grant   *security.Grant
+	// authorize returns the grant of the connection's token or certificate under the current credentials, or nil.
+	authorize func() *security.Grant
 	activity  clientActivity
 }
 
 // attachClient takes over the slot of admitClient.
-func (n *node) attachClient(socket *transport.Socket, token string, welcome *wire.Welcome) {
+func (n *node) attachClient(socket *transport.Socket, token string, grant *security.Grant, welcome *wire.Welcome) {
 	tlsState := socket.GetTLSState()
 	connection, err := n.loop.AttachClient(socket, welcome.HasChecksums)
 	if err != nil {
@@ -42,17 +40,18 @@ func (n *node) attachClient(socket *transport.Socket, token string, welcome *wir
 		return
 	}
 	handler := &clientHandler{node: n, connection: connection,
-		sender: connection, authorize: func() security.Permission {
-			permission, _ := n.guard.AuthorizeConnection(tlsState, token)
-			return permission
+		sender: connection, grant: grant, authorize: func() *security.Grant {
+			current, _ := n.guard.AuthorizeConnection(tlsState, token)
+			return current
 		}}
-	handler.permission = handler.authorize()
 	if threshold := n.config.SlowRequestThreshold; threshold > 0 {
 		handler.sender = newSlowRequestLog(connection, threshold, n.loop, n.config.Logger)
 	}
 	n.clients.add(handler, n.loop.Now())
 	handler.session = n.core.HandleClientOpen(handler.sender, welcome.MinorVersion)
 	connection.Start(handler)
+	// A reload may have followed the handshake.
+	handler.closeIfRevoked()
 }
 
 // HandleFrame implements transport.Handler.
@@ -62,7 +61,7 @@ func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) er
 	}
 	h.node.clients.recordActivity(h, h.node.loop.Now())
 	h.session.RecordFrame(frameType, len(payload))
-	if failure := h.permission.Require(getRequiredPermission(frameType, payload[callIDBytes:])); failure != nil {
+	if failure := h.authorizeFrame(frameType, payload[callIDBytes:]); failure != nil {
 		h.connection.Commit(wire.AppendErrorReply(h.connection.Buffer(), binary.LittleEndian.Uint64(payload), failure))
 		return nil
 	}
@@ -78,6 +77,12 @@ func (h *clientHandler) RefuseFrame(frameType wire.FrameType, head []byte, paylo
 	h.connection.Commit(wire.AppendErrorReply(h.connection.Buffer(), binary.LittleEndian.Uint64(head), errNoTurn))
 }
 
+func (h *clientHandler) closeIfRevoked() {
+	if !h.grant.Equal(h.authorize()) {
+		h.close(errRevoked)
+	}
+}
+
 func (h *clientHandler) close(cause error) {
 	h.connection.Close()
 	h.HandleClose(cause)
@@ -91,28 +96,4 @@ func (h *clientHandler) HandleClose(cause error) {
 		h.node.config.Logger.Warn("a client's frame was damaged in transit", "error", cause)
 	}
 	h.node.config.Logger.Debug("a client connection ended", "cause", cause)
-}
-
-func getRequiredPermission(frameType wire.FrameType, body []byte) security.Permission {
-	switch frameType {
-	case wire.FrameWrite:
-		return security.PermissionWrite
-	case wire.FrameQuery, wire.FrameChanges:
-		return security.PermissionRead
-	case wire.FrameAdmin:
-		var request status.Request
-		switch {
-		case len(body) > status.MaxRequestBytes || json.Unmarshal(body, &request) != nil:
-			return security.PermissionAdmin
-		case request.Action == status.ActionCountFailures &&
-			max(request.Failed.RefusedCount, request.Failed.UnknownOutcomeCount) > 0:
-			return security.PermissionWrite
-		case request.Action == status.ActionCountFailures, request.Action == status.ActionTop:
-			return security.PermissionRead
-		case !request.Action.IsReadOnly():
-			return security.PermissionAdmin
-		}
-	default:
-	}
-	return security.PermissionMonitor
 }

@@ -6,10 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/wuhollow/qshard/internal/format/status"
-	"github.com/wuhollow/qshard/internal/format/wire"
-	"github.com/wuhollow/qshard/internal/server/security"
 )
 
 func TestInvalidConfigIsRefusedWithItsCause(t *testing.T) {
@@ -76,30 +72,6 @@ func TestEndpointIsHeldOrUnique(t *testing.T) {
 	for _, advertised := range []string{"", ":7", "0.0.0.0:7", "127.0.0.1"} {
 		if _, err := createIdentity(&Config{AdvertiseAddress: advertised}, wildcard); err == nil {
 			t.Errorf("the advertised address %q was accepted", advertised)
-		}
-	}
-}
-
-func TestRequiredPermission(t *testing.T) {
-	for _, test := range []struct {
-		frameType wire.FrameType
-		body      string
-		expected  security.Permission
-	}{
-		{wire.FrameWrite, "", security.PermissionWrite},
-		{wire.FrameQuery, "", security.PermissionRead},
-		{wire.FrameRoutes, "", security.PermissionMonitor},
-		{wire.FrameAdmin, `{"action":"status"}`, security.PermissionMonitor},
-		{wire.FrameAdmin, `{"action":"drain"}`, security.PermissionAdmin},
-		{wire.FrameAdmin, `{"action":"status","ACTION":"declare-dead"}`, security.PermissionAdmin},
-		{
-			wire.FrameAdmin, `{"action":"status"}` + strings.Repeat(" ", status.MaxRequestBytes),
-			security.PermissionAdmin,
-		},
-		{wire.FrameAdmin, `{`, security.PermissionAdmin},
-	} {
-		if actual := getRequiredPermission(test.frameType, []byte(test.body)); actual != test.expected {
-			t.Errorf("frame type %d, body %.50q: got %v, expected %v", test.frameType, test.body, actual, test.expected)
 		}
 	}
 }

@@ -40,12 +40,10 @@ func (n *node) waitForReload(ctx context.Context) bool {
 	return true
 }
 
-// closeRevokedClients ends the connections whose permission has changed, because a connection is
+// closeRevokedClients ends the connections whose grant has changed, because a connection is
 // authenticated only when it opens.
 func (n *node) closeRevokedClients() {
 	for _, handler := range n.clients.listHandlers() {
-		if handler.authorize() != handler.permission {
-			handler.close(errRevoked)
-		}
+		handler.closeIfRevoked()
 	}
 }

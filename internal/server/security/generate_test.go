@@ -142,13 +142,14 @@ func FuzzParseTokenHashes(f *testing.F) {
 	f.Add(formatTokenHash("peer", "a"))
 	f.Add("read qshard_read_PASTED")
 	f.Add("read 00")
+	f.Add("token " + strings.Repeat("00", 32) + ` {"name":"a","allow":["read"],"collections":["c"]}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		hashes, err := parseTokenHashes(text)
 		if (err == nil) != (len(hashes) > 0) || err != nil && strings.Contains(err.Error(), "qshard_") {
 			t.Fatalf("%d hashes, error %v", len(hashes), err)
 		}
 		for _, hash := range hashes {
-			if hash.permission.Has(PermissionPeer) {
+			if hash.Permission.Has(PermissionPeer) {
 				t.Fatal("a token has the peer permission")
 			}
 		}

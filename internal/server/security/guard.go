@@ -30,7 +30,7 @@ type Guard struct {
 // credentials are the immutable result of reading the directory once.
 type credentials struct {
 	serverTLS         *tls.Config
-	tokenHashes       []tokenHash
+	grants            map[tokenDigest]*Grant
 	certificateExpiry time.Time
 }
 
@@ -79,8 +79,7 @@ func (g *Guard) Reload() error {
 	g.reloadedDigest = digestDirectory(g.directory)
 	loaded, err := loadCredentials(g.directory)
 	if err == nil {
-		g.credentials.Store(loaded)
-		g.abortRevokedRequests()
+		g.abortRevokedRequests(g.credentials.Swap(loaded))
 	}
 	return err
 }
@@ -98,14 +97,9 @@ func loadCredentials(directory string) (*credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("peers would refuse %s: %w", filepath.Join(directory, nodeCertificateName), err)
 	}
-	hashesPath := filepath.Join(directory, tokenHashesName)
-	hashesText, err := os.ReadFile(hashesPath)
+	grants, err := loadTokenHashes(filepath.Join(directory, tokenHashesName))
 	if err != nil {
-		return nil, fmt.Errorf("read the token hashes: %w", err)
-	}
-	hashes, err := parseTokenHashes(string(hashesText))
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", hashesPath, err)
+		return nil, err
 	}
 	serverTLS := &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -113,7 +107,19 @@ func loadCredentials(directory string) (*credentials, error) {
 		ClientAuth:   tls.VerifyClientCertIfGiven,
 		ClientCAs:    peerTLS.RootCAs,
 	}
-	return &credentials{serverTLS: serverTLS, tokenHashes: hashes, certificateExpiry: findFirstExpiry(chains[0])}, nil
+	return &credentials{serverTLS: serverTLS, grants: grants, certificateExpiry: findFirstExpiry(chains[0])}, nil
+}
+
+func loadTokenHashes(path string) (map[tokenDigest]*Grant, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the token hashes: %w", err)
+	}
+	grants, err := parseTokenHashes(string(text))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return grants, nil
 }
 
 func loadNodeCertificate(directory string) (tls.Certificate, error) {
@@ -204,26 +210,26 @@ func (g *Guard) CheckURL(location string) error {
 	return g.getCertificate().Leaf.VerifyHostname(parsed.Hostname())
 }
 
-// AuthorizeConnection returns the permission of a connection that was accepted with ServerTLS and
+// AuthorizeConnection returns the grant of a connection that was accepted with ServerTLS and
 // presented token, under the current credentials. state is nil for a plaintext connection.
-func (g *Guard) AuthorizeConnection(state *tls.ConnectionState, token string) (Permission, *record.Error) {
+func (g *Guard) AuthorizeConnection(state *tls.ConnectionState, token string) (*Grant, *record.Error) {
 	if g.directory == "" {
-		return PermissionAll, nil
+		return fullGrant, nil
 	}
 	if state != nil && len(state.PeerCertificates) > 0 &&
 		g.verifyNode(state.PeerCertificates, x509.ExtKeyUsageClientAuth) == nil {
-		return PermissionAll, nil
+		return fullGrant, nil
 	}
 	return g.authenticateToken(token)
 }
 
-func (g *Guard) authenticateToken(token string) (Permission, *record.Error) {
+func (g *Guard) authenticateToken(token string) (*Grant, *record.Error) {
 	if token == "" {
-		return 0, record.Errorf(record.CodeUnauthenticated, "this cluster requires a bearer token")
+		return nil, record.Errorf(record.CodeUnauthenticated, "this cluster requires a bearer token")
 	}
-	permission := lookUpToken(g.credentials.Load().tokenHashes, token)
-	if permission == 0 {
-		return 0, record.Errorf(record.CodeUnauthenticated, "the token is not valid for this cluster")
+	grant := g.credentials.Load().grants[digestToken(token)]
+	if grant == nil {
+		return nil, record.Errorf(record.CodeUnauthenticated, "the token is not valid for this cluster")
 	}
-	return permission, nil
+	return grant, nil
 }

@@ -42,8 +42,10 @@ func authorizeClient(t *testing.T, server *Guard, clientTLS *tls.Config, token s
 	if err := errors.Join(connection.Handshake(), <-clientResult); err != nil {
 		return 0, err
 	}
-	permission, _ := server.AuthorizeConnection(new(connection.ConnectionState()), token)
-	return permission, nil
+	if grant, failure := server.AuthorizeConnection(new(connection.ConnectionState()), token); failure == nil {
+		return grant.Permission, nil
+	}
+	return 0, nil
 }
 
 func loadTestClientTLS(t testing.TB, layout Layout) *tls.Config {
@@ -60,7 +62,8 @@ func TestOnlyTheNodeCertificateGrantsPeerPermission(t *testing.T) {
 		t.Errorf("a peer has %v, error %v", permission, err)
 	}
 	for role, expected := range map[Role]string{
-		RoleRead: "read+monitor", RoleWrite: "read+write+monitor", RoleAdmin: "admin+monitor", RoleMonitor: "monitor",
+		RoleRead: "read+monitor+changes", RoleWrite: "read+write+monitor+changes+delete-account+rollback",
+		RoleAdmin: "admin+monitor", RoleMonitor: "monitor",
 	} {
 		permission, err := authorizeClient(t, guard, loadTestClientTLS(t, layout), readToken(t, layout, role))
 		if permission.String() != expected {
@@ -165,7 +168,7 @@ func TestRequestNeedsATokenWithThePermission(t *testing.T) {
 	} {
 		request := httptest.NewRequest(http.MethodGet, "/", nil)
 		request.Header.Set("Authorization", test.authorization)
-		err := guard.AuthorizeRequest(request, test.required)
+		_, err := guard.AuthorizeRequest(request, test.required)
 		if getCode(err) != test.expected || err != nil && strings.Contains(err.Message, token) {
 			t.Errorf("%q for %v: error %v, expected %v", test.authorization, test.required, err, test.expected)
 		}
@@ -199,7 +202,7 @@ func TestForeignPagesAreRefusedWithoutCredentials(t *testing.T) {
 		for guard, isAllowed := range map[*Guard]bool{
 			loopbackGuard: test.isAllowedOnLoopback, insecureGuard: test.isAllowedWhenInsecure,
 		} {
-			if err := guard.AuthorizeRequest(request, PermissionRead); (err == nil) != isAllowed {
+			if _, err := guard.AuthorizeRequest(request, PermissionRead); (err == nil) != isAllowed {
 				t.Errorf("%s, loopback only %v: error %v", test.name, guard.isLoopbackOnly, err)
 			}
 		}
@@ -213,7 +216,7 @@ func BenchmarkAuthorizeRequest(b *testing.B) {
 	request.Header.Set("Authorization", "Bearer "+readToken(b, layout, RoleWrite))
 	b.ReportAllocs()
 	for b.Loop() {
-		if err := guard.AuthorizeRequest(request, PermissionWrite); err != nil {
+		if _, err := guard.AuthorizeRequest(request, PermissionWrite); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -28,8 +28,11 @@ func (l Layout) AuthorityDirectory() string { return filepath.Join(l.Directory, 
 func (l Layout) CAFile() string { return filepath.Join(l.ClientDirectory(), caCertificateName) }
 
 // TokenFile holds the token of role.
-func (l Layout) TokenFile(role Role) string {
-	return filepath.Join(l.ClientDirectory(), string(role)+".token")
+func (l Layout) TokenFile(role Role) string { return l.NamedTokenFile(string(role)) }
+
+// NamedTokenFile holds a token from CreateToken.
+func (l Layout) NamedTokenFile(name string) string {
+	return filepath.Join(l.ClientDirectory(), name+".token")
 }
 
 func (l Layout) authorityFile() string { return filepath.Join(l.AuthorityDirectory(), "ca.pem") }

@@ -12,12 +12,12 @@ import (
 )
 
 // Permission is a set of operations.
-type Permission uint8
+type Permission uint16
 
 const (
 	// PermissionRead permits reading records and listing accounts.
 	PermissionRead Permission = 1 << iota
-	// PermissionWrite permits writing and deleting records and accounts.
+	// PermissionWrite permits writing and deleting records.
 	PermissionWrite
 	// PermissionAdmin permits draining a node and declaring one dead.
 	PermissionAdmin
@@ -25,13 +25,23 @@ const (
 	PermissionPeer
 	// PermissionMonitor permits reading status, placement and metrics. Every token has it.
 	PermissionMonitor
+	// PermissionChanges permits reading the change stream.
+	PermissionChanges
+	// PermissionDeleteAccount permits deleting accounts.
+	PermissionDeleteAccount
+	// PermissionRollBack permits returning accounts to a past state.
+	PermissionRollBack
 
+	// PermissionData has the permissions that a Scope restricts.
+	PermissionData = PermissionRead | PermissionWrite | PermissionChanges | PermissionDeleteAccount | PermissionRollBack
 	// PermissionAll is what a node has, and what everyone has in a cluster without credentials.
-	PermissionAll = PermissionRead | PermissionWrite | PermissionAdmin | PermissionPeer | PermissionMonitor
+	PermissionAll = PermissionData | PermissionAdmin | PermissionPeer | PermissionMonitor
 )
 
 // permissionNames is indexed by bit number.
-var permissionNames = [...]string{"read", "write", "admin", "peer", "monitor"}
+var permissionNames = [...]string{
+	"read", "write", "admin", "peer", "monitor", "changes", "delete-account", "rollback",
+}
 
 // Has reports whether p includes all of required.
 func (p Permission) Has(required Permission) bool { return p&required == required }
@@ -71,8 +81,8 @@ const (
 )
 
 var rolePermissions = map[Role]Permission{
-	RoleRead:    PermissionMonitor | PermissionRead,
-	RoleWrite:   PermissionMonitor | PermissionRead | PermissionWrite,
+	RoleRead:    PermissionMonitor | PermissionRead | PermissionChanges,
+	RoleWrite:   PermissionMonitor | PermissionData,
 	RoleAdmin:   PermissionMonitor | PermissionAdmin,
 	RoleMonitor: PermissionMonitor,
 }

@@ -20,13 +20,18 @@ import (
 func (c *securedCluster) reloadNodes(t *testing.T, expected string) {
 	t.Helper()
 	for index, node := range c.Nodes {
+		countLines := func() int {
+			log, err := os.ReadFile(node.LogFile)
+			requireNoError(t, err)
+			return strings.Count(string(log), expected)
+		}
+		previousCount := countLines()
 		requireNoError(t, c.Signal(index, syscall.SIGHUP))
 		clustertest.WaitUntil(t, func() error {
-			log, err := os.ReadFile(node.LogFile)
-			if !strings.Contains(string(log), expected) {
-				err = errors.Join(err, fmt.Errorf("%s has not logged %q", node.ID, expected))
+			if countLines() == previousCount {
+				return fmt.Errorf("%s has not logged %q", node.ID, expected)
 			}
-			return err
+			return nil
 		})
 	}
 }

@@ -8,28 +8,28 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// AuthorizeRequest returns nil if r may do what needs required. A required of 0 admits everyone,
-// and is for replies that hold no data: health checks and the status page's static files.
-func (g *Guard) AuthorizeRequest(r *http.Request, required Permission) *record.Error {
+// AuthorizeRequest returns the grant of r if it has required. The caller still checks its scope. A required of 0 admits
+// everyone, and is for replies that hold no data: health checks and the status page's static files.
+func (g *Guard) AuthorizeRequest(r *http.Request, required Permission) (*Grant, *record.Error) {
 	if required == 0 {
-		return nil
+		return emptyGrant, nil
 	}
 	if g.directory == "" {
-		return g.refuseForeignPage(r)
+		return fullGrant, g.refuseForeignPage(r)
 	}
 	// A browser never attaches a bearer token by itself, so a foreign page has no authority here.
-	permission, err := g.authenticateToken(parseBearerToken(r.Header.Get("Authorization")))
+	grant, err := g.authenticateToken(getBearerToken(r))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return permission.Require(required)
+	return grant, grant.Permission.Require(required)
 }
 
 // IsForDevelopment reports whether the node has no credentials and listens only on loopback.
 func (g *Guard) IsForDevelopment() bool { return g.directory == "" && g.isLoopbackOnly }
 
-func parseBearerToken(authorization string) string {
-	scheme, token, _ := strings.Cut(authorization, " ")
+func getBearerToken(r *http.Request) string {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return ""
 	}

@@ -16,9 +16,12 @@ type requestWatch struct {
 	abort    func(*http.Request)
 }
 
-// WatchRequest makes Reload call abort if r loses required, until UnwatchRequest returns. abort must not block.
-// The caller authorizes r afterwards, so that no reload can fall between the two.
+// WatchRequest makes Reload call abort if r loses required or its scope changes, until UnwatchRequest returns.
+// abort must not block. The caller authorizes r afterwards, so that no reload can fall between the two.
 func (g *Guard) WatchRequest(r *http.Request, required Permission, abort func(*http.Request)) {
+	if g.directory == "" {
+		return
+	}
 	g.requests.mutex.Lock()
 	defer g.requests.mutex.Unlock()
 	if g.requests.watches == nil {
@@ -29,16 +32,21 @@ func (g *Guard) WatchRequest(r *http.Request, required Permission, abort func(*h
 
 // UnwatchRequest ends WatchRequest.
 func (g *Guard) UnwatchRequest(r *http.Request) {
+	if g.directory == "" {
+		return
+	}
 	g.requests.mutex.Lock()
 	defer g.requests.mutex.Unlock()
 	delete(g.requests.watches, r)
 }
 
-func (g *Guard) abortRevokedRequests() {
+func (g *Guard) abortRevokedRequests(previous *credentials) {
 	g.requests.mutex.Lock()
 	defer g.requests.mutex.Unlock()
 	for r, watch := range g.requests.watches {
-		if g.AuthorizeRequest(r, watch.required) != nil {
+		grant, failure := g.AuthorizeRequest(r, watch.required)
+		previousGrant := previous.grants[digestToken(getBearerToken(r))]
+		if failure != nil || watch.required != 0 && previousGrant != nil && !grant.Scope.equal(&previousGrant.Scope) {
 			watch.abort(r)
 		}
 	}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/server/security"
+)
+
+func isDenied(grant *security.Grant, frameType wire.FrameType, body []byte) bool {
+	failure := (&clientHandler{grant: grant}).authorizeFrame(frameType, body)
+	return failure != nil && failure.Code == record.CodePermissionDenied
+}
+
+func TestFrameNeedsExactlyItsPermission(t *testing.T) {
+	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryAccount, Account: []byte("a")})
+	for _, test := range []struct {
+		frameType wire.FrameType
+		body      string
+		required  security.Permission
+	}{
+		{wire.FrameWrite, "", security.PermissionWrite},
+		{wire.FrameQuery, string(query), security.PermissionRead},
+		{wire.FrameChanges, "", security.PermissionChanges},
+		{wire.FrameAdmin, `{"action":"status"}`, security.PermissionMonitor},
+		{wire.FrameAdmin, `{"action":"drain"}`, security.PermissionAdmin},
+		{wire.FrameAdmin, `{"action":"status","ACTION":"declare-dead"}`, security.PermissionAdmin},
+		{
+			wire.FrameAdmin, `{"action":"status"}` + strings.Repeat(" ", status.MaxRequestBytes),
+			security.PermissionAdmin,
+		},
+		{wire.FrameAdmin, `{`, security.PermissionAdmin},
+		{wire.FrameAdmin, encodeFailureReport(t, status.FailedCalls{FailedReadCount: 1}), security.PermissionRead},
+		{wire.FrameAdmin, encodeFailureReport(t, status.FailedCalls{RefusedCount: 1}), security.PermissionWrite},
+		{wire.FrameAdmin, encodeFailureReport(t, status.FailedCalls{UnknownOutcomeCount: 1}), security.PermissionWrite},
+		{wire.FramePeerBase - 1, "", security.PermissionPeer},
+	} {
+		if isDenied(&security.Grant{Permission: test.required}, test.frameType, []byte(test.body)) {
+			t.Errorf("frame type %d, body %.50q: denied with %v", test.frameType, test.body, test.required)
+		}
+		others := security.PermissionAll &^ test.required
+		if !isDenied(&security.Grant{Permission: others}, test.frameType, []byte(test.body)) {
+			t.Errorf("frame type %d, body %.50q: permitted with %v", test.frameType, test.body, others)
+		}
+	}
+}
+
+func encodeFailureReport(t *testing.T, counts status.FailedCalls) string {
+	t.Helper()
+	body, err := json.Marshal(status.Request{Action: status.ActionCountFailures, Failed: counts})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(body)
+}
+
+// It covers the kinds that are added later too.
+func TestNoQueryKindLeavesTheScope(t *testing.T) {
+	for _, scope := range []security.Scope{{AccountPrefix: "own:"}, {Collections: []string{"own"}}} {
+		handler := &clientHandler{grant: &security.Grant{Permission: security.PermissionData, Scope: scope}}
+		for number := range 256 {
+			kind := record.QueryKind(number)
+			body := record.AppendQuery(nil, &record.Query{
+				Kind: kind, Account: []byte("other"), Collection: []byte("other"), Key: []byte("k"), Limit: 1,
+			})
+			isInScope := kind == record.QueryAccount && scope.AccountPrefix == ""
+			if failure := handler.authorizeFrame(wire.FrameQuery, body); (failure == nil) != isInScope {
+				t.Errorf("query kind %d in the scope %+v: error %v", kind, scope, failure)
+			}
+		}
+	}
+}
