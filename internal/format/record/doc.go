@@ -14,7 +14,7 @@
 //	  kind 5, stop:              cluster_id bytes, standby_cluster_id bytes; it needs cluster version 5
 //	write     = request_id 16 bytes, flags u8, account bytes, [origin], [if_account_revision condition],
 //	            [if_unchanged_after position], list<operation>
-//	operation = flags u8, collection bytes, key bytes, [if_revision condition], [value bytes]
+//	operation = flags u8, collection bytes, key bytes, [expires_at_ms i64], [if_revision condition], [value bytes]
 //	condition = position, [timeline u64]
 //	origin    = digest u32, results bytes
 //
@@ -26,8 +26,8 @@
 //   - 8: if_unchanged_after follows. It needs cluster version 3. In an operation: only in a request.
 //   - 16: the condition has a timeline, also in an operation. It needs cluster version 5.
 //   - 32: only in a request, also in an operation.
-//   - 64: origin is present. It needs cluster version 5. In an operation: unused.
-//   - 128: unused, also in an operation.
+//   - 64: origin is present. In an operation: expires_at_ms is present. Both need cluster version 5.
+//   - 128: unused. In an operation: only in a request.
 //
 // docs/protocol.md specifies the flags that only a request has. The owner resolves such a request into puts and
 // deletes without conditions. Their origin has the low half of the request's XXH64 after its ID, and the bytes

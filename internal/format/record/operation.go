@@ -88,15 +88,18 @@ func ReadSum(d *codec.Decoder) int64 {
 }
 
 // NeedsResolution reports whether the operation requires WriteHeader.HasComputedOperations.
-func (o *Operation) NeedsResolution() bool { return o.Kind != OperationPlain || o.IfExists }
+func (o *Operation) NeedsResolution() bool {
+	return o.Kind != OperationPlain || o.IfExists || o.HasExpiry()
+}
 
 // HasCondition reports whether the request names a condition for the operation.
 func (o *Operation) HasCondition() bool { return o.IfAbsent || o.IfExists || o.HasIfRevision }
 
 // validateComputed checks an operation that satisfies NeedsResolution.
 func (o *Operation) validateComputed(index int) error {
-	var problem string
+	problem := o.describeExpiryProblem()
 	switch addition := o.GetAddition(); {
+	case problem != "":
 	case o.IfExists && o.IfAbsent:
 		problem = "has both if_absent and if_exists"
 	case o.Kind > OperationCheck, o.Kind != OperationPlain && o.Delete:

@@ -47,6 +47,13 @@ const (
 	QueryChangedKeys
 	// QueryIntactAccounts is QueryAccounts without the accounts whose revision a damaged table may hold.
 	QueryIntactAccounts
+	// QueryAtomic runs the reads in Key, which AppendAtomicRead has encoded, on one state of Account. Each has a row,
+	// whose Value is its page, or empty for an absent record. Page.Revision is the account's, or zero.
+	QueryAtomic
+	// QueryWait is a QueryAccount that the owner holds, for about MaxQueryTimeout at most, while the revision is not
+	// after IfNotRevision. An absent account has the zero revision, and ends any wait for a later one than that.
+	// Snapshot is the timeline of IfNotRevision, or 0.
+	QueryWait
 )
 
 // ListsAccounts reports whether the rows of the result are accounts.
@@ -89,6 +96,11 @@ type Query struct {
 	// AcceptsClusterState says that the sender of a QueryErasure knows the states after ErasedByOwner. It is encoded in
 	// place of Reverse, which earlier releases ignore in that kind.
 	AcceptsClusterState bool
+	// AcceptsExpiry says that the sender can decode Row.ExpiresAtMs. It is encoded in place of Shard, which earlier
+	// releases ignore in the kinds that name an account.
+	AcceptsExpiry bool
+	// NowMs is not encoded. It is the owner's time at the arrival of the query, by which records are due.
+	NowMs int64
 
 	// The remaining fields are an optional trailer of the encoding, which older clients omit.
 
@@ -121,7 +133,12 @@ func AppendQuery(dst []byte, query *Query) []byte {
 	dst = codec.AppendBytes(append(dst, byte(query.Kind)), query.Account)
 	dst = codec.AppendBytes(codec.AppendBytes(dst, query.Collection), query.Key)
 	dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(query.Limit)), query.Reverse || query.AcceptsClusterState)
-	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(query.Shard)), query.Snapshot)
+	if query.AcceptsExpiry && !query.Kind.NamesShard() {
+		dst = append(dst, 1)
+	} else {
+		dst = codec.AppendUvarint(dst, uint64(query.Shard))
+	}
+	dst = codec.AppendUvarint(dst, query.Snapshot)
 	if query.Kind == QueryErasure {
 		dst = AppendPosition(codec.AppendUvarint(dst, query.MapVersion), query.Deletion)
 	}
@@ -150,11 +167,21 @@ func AppendQueryIdentity(dst []byte, query Query) []byte {
 }
 
 // ParseQuery decodes and validates untrusted bytes. The names alias encoded.
-func ParseQuery(encoded []byte) (Query, error) {
+func ParseQuery(encoded []byte) (query Query, err error) {
+	if query, err = decodeQuery(encoded); err == nil {
+		err = query.Validate()
+	}
+	return query, err
+}
+
+func decodeQuery(encoded []byte) (Query, error) {
 	d := codec.NewDecoder(encoded)
 	query := Query{
 		Kind: QueryKind(d.ReadUint8()), Account: d.ReadBytes(), Collection: d.ReadBytes(), Key: d.ReadBytes(),
 		Limit: int(d.ReadUvarint()), Reverse: d.ReadBool(), Shard: ShardID(d.ReadUvarint()), Snapshot: d.ReadUvarint(),
+	}
+	if query.Shard == 1 && !query.Kind.NamesShard() {
+		query.AcceptsExpiry, query.Shard = true, 0
 	}
 	if query.Kind == QueryErasure {
 		query.MapVersion, query.Deletion = d.ReadUvarint(), ReadPosition(&d)
@@ -171,7 +198,7 @@ func ParseQuery(encoded []byte) (Query, error) {
 	if d.Finish() != nil {
 		return query, Errorf(CodeInvalidArgument, "the query is malformed")
 	}
-	return query, query.Validate()
+	return query, nil
 }
 
 // Validate checks the fields that q.Kind uses.
@@ -182,8 +209,10 @@ func (q *Query) Validate() error {
 	case QueryRecords:
 		return cmp.Or(ValidateAccount(q.Account), ValidateCollection(q.Collection), validateCursor(q.Key, MaxKeyBytes),
 			validateBound("start", q.Start), validateBound("end", q.End), q.validateLimit())
-	case QueryAccount, QueryRelease, QueryErasure:
+	case QueryAccount, QueryRelease, QueryErasure, QueryWait:
 		return ValidateAccount(q.Account)
+	case QueryAtomic:
+		return cmp.Or(ValidateAccount(q.Account), q.validateAtomicReads())
 	case QueryHistoryRange:
 		return nil
 	case QueryCollections, QueryExport, QueryDifference, QueryChangedKeys:
@@ -220,7 +249,13 @@ func (q *Query) validateLimit() error {
 type Row struct {
 	Collection, Key, Value []byte
 	Revision               Position
+	// ExpiresAtMs is 0 unless the record expires and the query has AcceptsExpiry. In a QueryDifference it is that of
+	// the past value.
+	ExpiresAtMs int64
 }
+
+// rowHasExpiry, in the index of a row's revision, says that ExpiresAtMs follows it.
+const rowHasExpiry = 1 << 63
 
 // Page is the result of a query. It is encoded as its rows followed by a fixed-size trailer, so
 // that the producer appends rows before it knows HasMore.
@@ -242,7 +277,19 @@ const PageTrailerBytes = PositionBytes + 8 + 1
 // AppendRow appends one row of a page.
 func AppendRow(dst []byte, row *Row) []byte {
 	dst = codec.AppendBytes(codec.AppendBytes(dst, row.Collection), row.Key)
-	return codec.AppendBytes(AppendPosition(dst, row.Revision), row.Value)
+	revision := row.Revision
+	if row.ExpiresAtMs != 0 {
+		revision.Index |= rowHasExpiry
+	}
+	return codec.AppendBytes(appendNonzero(AppendPosition(dst, revision), row.ExpiresAtMs), row.Value)
+}
+
+func readRow(d *codec.Decoder, dst *Row) {
+	dst.Collection, dst.Key, dst.Revision = d.ReadBytes(), d.ReadBytes(), ReadPosition(d)
+	if dst.Revision.Index&rowHasExpiry != 0 {
+		dst.Revision.Index, dst.ExpiresAtMs = dst.Revision.Index&^rowHasExpiry, readNonzero(d)
+	}
+	dst.Value = d.ReadBytes()
 }
 
 // AppendPageTrailer ends a page.
@@ -261,9 +308,8 @@ func ParsePage(encoded []byte, scratch []Row) (Page, error) {
 	rows := codec.NewDecoder(d.ReadFixed(len(encoded) - PageTrailerBytes))
 	page := Page{Rows: scratch[:0], Revision: ReadPosition(&d), Snapshot: d.ReadUint64(), HasMore: d.ReadBool()}
 	for rows.Len() > 0 {
-		page.Rows = append(page.Rows, Row{
-			Collection: rows.ReadBytes(), Key: rows.ReadBytes(), Revision: ReadPosition(&rows), Value: rows.ReadBytes(),
-		})
+		page.Rows = append(page.Rows, Row{})
+		readRow(&rows, &page.Rows[len(page.Rows)-1])
 	}
 	return page, cmp.Or(d.Finish(), rows.Finish())
 }

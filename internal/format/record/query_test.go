@@ -24,6 +24,9 @@ func TestQueryRoundTrips(t *testing.T) {
 			AtUs:          rapid.Int64().Draw(t, "atUs"),
 			Timeout:       time.Duration(rapid.IntRange(0, 60_000).Draw(t, "timeoutMs")) * time.Millisecond,
 		}
+		if !query.Kind.NamesShard() {
+			query.Shard, query.AcceptsExpiry = 0, rapid.Bool().Draw(t, "acceptsExpiry")
+		}
 		if query.AtUs != 0 {
 			query.CursorRevision = rapid.Make[record.Position]().Draw(t, "cursorRevision")
 		}
@@ -44,7 +47,10 @@ func TestQueryWithoutTrailerParses(t *testing.T) {
 func TestInvalidQueriesAreRefused(t *testing.T) {
 	name := []byte("a")
 	for _, query := range []record.Query{
-		{Kind: record.QueryIntactAccounts + 1, Account: name, Limit: 1},
+		{Kind: 100, Account: name, Limit: 1},
+		{Kind: record.QueryAtomic, Account: name, Key: name},
+		{Kind: record.QueryAtomic, Account: name, Key: record.AppendAtomicRead(nil, record.Query{})},
+		{Kind: record.QueryAtomic, Account: name, Key: record.AppendAtomicRead(nil, record.Query{Kind: record.QueryAtomic})},
 		{Kind: record.QueryRecord, Account: name, Collection: name},
 		{Kind: record.QueryAccount},
 		{Kind: record.QueryRecords, Account: name, Collection: name},
@@ -71,6 +77,9 @@ func TestPageRoundTrips(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		page := rapid.Make[record.Page]().Draw(t, "page")
 		page.Timelines = nil // It is not encoded.
+		for index := range page.Rows {
+			page.Rows[index].Revision.Index >>= 1 // No log reaches the highest bit.
+		}
 		parsed, err := record.ParsePage(encodePage(page), nil)
 		expectSame(t, []any{parsed, err}, []any{page, nil})
 	})

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -31,6 +32,8 @@ type Operation struct {
 	IfRevision             Position
 	// IfTimeline, unless 0, is the timeline that the epoch of IfRevision must have. It needs cluster version 5.
 	IfTimeline TimelineID
+	// ExpiresAtMs, unless 0, is the Unix time from which the record is absent. Only a request has ExpiresInMs.
+	ExpiresAtMs, ExpiresInMs int64
 }
 
 // WriteHeader is the part of a write that precedes its operations.
@@ -73,9 +76,11 @@ const (
 	flagIfTimeline
 	flagComputed
 	flagResolved
+	flagExpiresIn
 	// These share the bit of a flag that only a write, or only an operation, can have.
 	flagIfAccountExists = flagIfAbsent
 	flagIfExists        = flagIfUnchanged
+	flagExpiresAt       = flagResolved
 )
 
 func encodeFlag(isSet bool, flag byte) byte {
@@ -132,11 +137,13 @@ func AppendWriteHeader(dst []byte, header *WriteHeader) []byte {
 func AppendOperation(dst []byte, operation *Operation) []byte {
 	dst = append(dst, encodeFlag(operation.Delete, flagDelete)|encodeFlag(operation.HasIfRevision, flagIfRevision)|
 		encodeFlag(operation.IfAbsent, flagIfAbsent)|encodeFlag(operation.IfTimeline != 0, flagIfTimeline)|
-		encodeFlag(operation.IfExists, flagIfExists)|encodeFlag(operation.Kind != OperationPlain, flagComputed))
+		encodeFlag(operation.IfExists, flagIfExists)|encodeFlag(operation.Kind != OperationPlain, flagComputed)|
+		encodeFlag(operation.ExpiresAtMs != 0, flagExpiresAt)|encodeFlag(operation.ExpiresInMs != 0, flagExpiresIn))
 	if operation.Kind != OperationPlain {
 		dst = append(dst, byte(operation.Kind))
 	}
 	dst = codec.AppendBytes(codec.AppendBytes(dst, operation.Collection), operation.Key)
+	dst = appendNonzero(appendNonzero(dst, operation.ExpiresAtMs), operation.ExpiresInMs)
 	if operation.HasIfRevision {
 		dst = appendCondition(dst, operation.IfRevision, operation.IfTimeline)
 	}
@@ -147,7 +154,7 @@ func AppendOperation(dst []byte, operation *Operation) []byte {
 }
 
 func readOperation(d *codec.Decoder) Operation {
-	flags := readFlags(d, flagDelete|flagIfRevision|flagIfAbsent|flagIfTimeline|flagIfExists|flagComputed)
+	flags := readFlags(d, math.MaxUint8)
 	kind := OperationPlain
 	if flags&flagComputed != 0 {
 		if kind = OperationKind(d.ReadUint8()); kind == OperationPlain {
@@ -157,6 +164,9 @@ func readOperation(d *codec.Decoder) Operation {
 	operation := Operation{
 		Collection: d.ReadBytes(), Key: d.ReadBytes(), Kind: kind, IfExists: flags&flagIfExists != 0,
 		Delete: flags&flagDelete != 0, HasIfRevision: flags&flagIfRevision != 0, IfAbsent: flags&flagIfAbsent != 0,
+	}
+	if flags&(flagExpiresAt|flagExpiresIn) != 0 {
+		operation.readExpiry(d, flags)
 	}
 	if operation.HasIfRevision {
 		operation.IfRevision, operation.IfTimeline = readCondition(d, flags)

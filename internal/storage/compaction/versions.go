@@ -59,7 +59,10 @@ func (w *accountWriter) addRow(next *row.Row) {
 }
 
 func (w *accountWriter) addReplacedRow(next *row.Row, replacement record.Position) {
-	version := row.Row{Key: next.GetVersionKey(replacement), Value: bytes.Clone(next.Value), Revision: next.Revision}
+	version := row.Row{
+		Key: next.GetVersionKey(replacement), Value: bytes.Clone(next.Value), Revision: next.Revision,
+		ExpiresAtMs: next.ExpiresAtMs,
+	}
 	version.Account = w.account.Account
 	w.versions = append(w.versions, version)
 	w.versionBytes += estimateRowBytes(&version)

@@ -122,6 +122,7 @@ func (c *writeCollector) addRow(next *row.Row) error {
 		write.header.OperationCount++
 		write.operations = record.AppendOperation(write.operations, &record.Operation{
 			Collection: next.Collection, Key: next.Name, Value: next.Value, Delete: next.IsTombstone,
+			ExpiresAtMs: next.ExpiresAtMs,
 		})
 	}
 	return nil

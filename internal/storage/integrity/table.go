@@ -101,6 +101,9 @@ func describeRowProblem(
 		return "is missing from the filter"
 	case next.IsRequest():
 		return ""
+	case !next.IsVersion() &&
+		table.SelectFirstExpiry(metadata.Info.FirstExpiryMs, next.ExpiresAtMs) != metadata.Info.FirstExpiryMs:
+		return "expires before the manifest's first expiry"
 	case !bytes.Equal(next.Account, previous.Account) && !metadata.FindAccount(next.Account, account):
 		return "has no account in the directory"
 	case next.Revision.IsAfter(account.Revision) || next.Revision.Index < account.DeletionIndex:

@@ -2,6 +2,7 @@ package memtable
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -61,7 +62,7 @@ func (r *sortedRows) prefetchEntry(location *rowLocation) {
 	entry := r.entries[location.entry]
 	prefetch.Load(&entry[0])
 	prefetch.LoadBytes(entry[location.collectionOffset:],
-		min(int(location.valueLength)+entryNamesBytes, prefetchRowBytes))
+		min(int(max(0, location.valueLength)&^hasExpiryBit)+entryNamesBytes, prefetchRowBytes))
 }
 
 // prefetchAhead takes one step of the loads for each of three rows after index, so a pass that calls
@@ -106,7 +107,11 @@ func (a *Account) readRow(index int, dst *row.Row) {
 	dst.Account = a.Name
 	dst.Collection = entry[location.collectionOffset:][:location.collectionLength]
 	dst.Name = entry[location.nameOffset:][:location.nameLength]
-	dst.Value = entry[location.valueOffset:][:max(0, location.valueLength)]
+	valueLength := max(0, location.valueLength)
+	dst.Value, dst.ExpiresAtMs = entry[location.valueOffset:][:valueLength&^hasExpiryBit], 0
+	if valueLength&hasExpiryBit != 0 {
+		dst.ExpiresAtMs = int64(binary.LittleEndian.Uint64(entry[location.nameOffset+uint32(location.nameLength):]))
+	}
 	dst.Revision, dst.DeletionIndex, dst.IsTombstone = entry.Position(), 0, location.valueLength < 0
 }
 

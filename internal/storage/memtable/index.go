@@ -20,10 +20,13 @@ type rowLocation struct {
 	summary                                   keySummary
 	entry                                     uint32
 	collectionOffset, nameOffset, valueOffset uint32
-	// valueLength is negative for a tombstone.
+	// valueLength is negative for a tombstone, and may include hasExpiryBit.
 	valueLength                  int32
 	collectionLength, nameLength uint16
 }
+
+// hasExpiryBit says that the time of the record's expiry follows its name.
+const hasExpiryBit = 1 << 30
 
 // getOffset returns the offset of part, which is empty or aliases entry.
 func getOffset(entry record.Entry, part []byte) uint32 {
@@ -82,6 +85,8 @@ func (m *Memtable) locateRows(entryNumber uint32) pendingWrite {
 		}
 		if operation.Delete {
 			location.valueLength = -1
+		} else if operation.ExpiresAtMs != 0 {
+			location.valueLength |= hasExpiryBit
 		}
 		m.rows = append(m.rows, location)
 	}

@@ -118,7 +118,9 @@ type Row struct {
 	// DeletionIndex, in an account row, is the log index of the account's last deletion, or 0. It
 	// hides the account's rows with a lower index.
 	DeletionIndex uint64
-	IsTombstone   bool
+	// ExpiresAtMs, unless 0, is the Unix time from which the record is due for deletion.
+	ExpiresAtMs int64
+	IsTombstone bool
 	// Loader, unless nil, has yet to set Value. Only an iterator that was asked to defer values sets it.
 	Loader ValueLoader
 	// Origin, unless nil, lets a rewrite copy the compressed block of Value. It is valid as long as the row.
@@ -138,6 +140,9 @@ type ValueLoader interface {
 	// LoadValue sets the Value of the row that Next has returned last.
 	LoadValue() error
 }
+
+// IsDue reports whether the record has an expiry that nowMs has reached.
+func (r *Row) IsDue(nowMs int64) bool { return r.ExpiresAtMs != 0 && r.ExpiresAtMs <= nowMs }
 
 // IsDeletedAccount reports whether the last write of an account row's account deleted it.
 func (r *Row) IsDeletedAccount() bool { return r.DeletionIndex == r.Revision.Index }

@@ -56,7 +56,8 @@ func (k *Key) ParseVersionKey() (original Key, replacement record.Position) {
 func (r *Row) GetOriginal() (original Row, replacement record.Position) {
 	key, replacement := r.ParseVersionKey()
 	return Row{
-		Key: key, Value: r.Value, Revision: r.Revision, IsTombstone: bytes.HasSuffix(r.Name, []byte{1}),
+		Key: key, Value: r.Value, Revision: r.Revision, ExpiresAtMs: r.ExpiresAtMs,
+		IsTombstone: bytes.HasSuffix(r.Name, []byte{1}),
 	}, replacement
 }
 

@@ -133,6 +133,9 @@ func (b *Builder) appendToBlock(next *row.Row) {
 	if next.IsTombstone {
 		b.tombstoneBytes += rowBytes
 	}
+	if next.ExpiresAtMs != 0 && !next.IsVersion() {
+		b.info.FirstExpiryMs = SelectFirstExpiry(b.info.FirstExpiryMs, next.ExpiresAtMs)
+	}
 	if b.separatesKeys() {
 		b.maybeFinishValueBlock()
 	}

@@ -54,10 +54,11 @@
 // All else of the rows of whole value blocks. It ends with the value block in which it reaches 2.7 KiB
 // in memory, or its values 64 KiB. Its offset counts from the first key block of its stripe, or in version 3
 // of its table, where it is inverted bitwise for its checksum.
-// A group is consecutive rows with one account and collection.
+// A group is consecutive rows with one account and collection. A row's state is 1 for a tombstone, 1 plus the Unix
+// milliseconds of its expiry if it has one, and otherwise 0. An expiry requires cluster version 5.
 //
 //	key block = row count, group count, value block count: varint each
-//	            for the rows: epoch, index, is tombstone, value length: column each
+//	            for the rows: epoch, index, state, value length: column each
 //	            for the groups: row count column
 //	            for the value blocks: row count, stored size, checksum: column each
 //	            for the groups' accounts, their collections and the rows' names: names each

@@ -89,6 +89,8 @@ type Info struct {
 	// HasSections is true from format version 4 on. HotBytes is then the size of the hot section, which ends DataBytes.
 	HasSections bool
 	HotBytes    int64
+	// FirstExpiryMs is the lowest ExpiresAtMs of the records, or 0. It is stored from format version 4 on.
+	FirstExpiryMs int64
 
 	// RunMemo, which is not stored, may be set in the first table of a large run. See manifest.Run.Summarize.
 	RunMemo *RunMemo
@@ -206,6 +208,7 @@ func AppendInfoExtension(dst []byte, info *Info, manifestVersion uint8) []byte {
 	}
 	if manifestVersion >= 4 {
 		dst = codec.AppendUvarint(codec.AppendBool(dst, info.HasSections), uint64(info.HotBytes))
+		dst = codec.AppendUvarint(dst, uint64(info.FirstExpiryMs))
 	}
 	return dst
 }
@@ -218,7 +221,7 @@ func ReadInfoExtension(d *codec.Decoder, info *Info, manifestVersion uint8) {
 		info.KeyBytes = int64(d.ReadUvarint())
 	}
 	if manifestVersion >= 4 {
-		info.HasSections, info.HotBytes = d.ReadBool(), int64(d.ReadUvarint())
+		info.HasSections, info.HotBytes, info.FirstExpiryMs = d.ReadBool(), int64(d.ReadUvarint()), int64(d.ReadUvarint())
 	}
 	if info.KeyBytes != 0 && uint64(info.KeyBytes) >= uint64(info.DataBytes) || info.HasSections && info.KeyBytes == 0 {
 		d.Fail()

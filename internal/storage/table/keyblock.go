@@ -15,13 +15,16 @@ import (
 // keyRowOverheadBytes is the memory of a decoded row or group besides its names.
 const keyRowOverheadBytes = 8
 
+// A row's state is 0, tombstoneState, or that plus its expiry. So expiry costs nothing in a block without any.
+const tombstoneState = 1
+
 // keyBlockWriter encodes all of a block's rows but their values. A group is consecutive rows with the
 // same account and collection.
 type keyBlockWriter struct {
 	accounts, collections, names nameWriter
 	groupRowCounts               []uint64
 	// These have an element for each row.
-	epochs, indexes, tombstones, valueLengths []uint64
+	epochs, indexes, states, valueLengths []uint64
 	// These have an element for each value block.
 	valueRowCounts, valueSizes, valueChecksums []uint64
 
@@ -47,11 +50,13 @@ func (w *keyBlockWriter) add(next *row.Row) {
 	w.groupRowCounts[len(w.groupRowCounts)-1]++
 	w.names.add(next.Name)
 	w.epochs, w.indexes = append(w.epochs, uint64(next.Revision.Epoch)), append(w.indexes, next.Revision.Index)
+	state, valueLength := uint64(0), len(next.Value)
 	if next.IsTombstone {
-		w.tombstones, w.valueLengths = append(w.tombstones, 1), append(w.valueLengths, 0)
-	} else {
-		w.tombstones, w.valueLengths = append(w.tombstones, 0), append(w.valueLengths, uint64(len(next.Value)))
+		state, valueLength = tombstoneState, 0
+	} else if next.ExpiresAtMs != 0 {
+		state = tombstoneState + uint64(next.ExpiresAtMs)
 	}
+	w.states, w.valueLengths = append(w.states, state), append(w.valueLengths, uint64(valueLength))
 	w.decodedBytes += len(next.Name) + keyRowOverheadBytes
 }
 
@@ -67,7 +72,7 @@ func (w *keyBlockWriter) finish(dst []byte) []byte {
 		dst = codec.AppendUvarint(dst, uint64(count))
 	}
 	for _, numbers := range [...]*[]uint64{
-		&w.epochs, &w.indexes, &w.tombstones, &w.valueLengths, &w.groupRowCounts,
+		&w.epochs, &w.indexes, &w.states, &w.valueLengths, &w.groupRowCounts,
 		&w.valueRowCounts, &w.valueSizes, &w.valueChecksums,
 	} {
 		dst, *numbers = appendColumn(dst, *numbers), (*numbers)[:0]
@@ -82,7 +87,7 @@ func (w *keyBlockWriter) finish(dst []byte) []byte {
 // keyBlock is the decoded output of a keyBlockWriter.
 type keyBlock struct {
 	accounts, collections, names nameList
-	epochs, indexes, tombstones  column
+	epochs, indexes, states      column
 	// groupRows and valueBlockRows divide the rows. rowValues divides the decoded bytes of the values, and
 	// valueBlocks their stored bytes, which begin at valueOffset in the table.
 	groupRows, valueBlockRows, rowValues, valueBlocks bounds
@@ -99,7 +104,7 @@ func (b *keyBlock) decode(stored []byte, values Location) error {
 	if max(uint(rowCount), uint(groupCount), uint(valueBlockCount)) > maxBlockBytes/keyRowOverheadBytes {
 		return codec.ErrMalformed
 	}
-	b.epochs, b.indexes, b.tombstones = readColumn(&d, rowCount), readColumn(&d, rowCount), readColumn(&d, rowCount)
+	b.epochs, b.indexes, b.states = readColumn(&d, rowCount), readColumn(&d, rowCount), readColumn(&d, rowCount)
 	b.rowValues, b.groupRows = readBounds(&d, rowCount, b.rowValues), readBounds(&d, groupCount, b.groupRows)
 	b.valueBlockRows = readBounds(&d, valueBlockCount, b.valueBlockRows)
 	b.valueBlocks = readBounds(&d, valueBlockCount, b.valueBlocks)
@@ -130,7 +135,9 @@ func (b *keyBlock) readRow(index int, dst *row.Row) {
 	group := b.groupRows.findPart(index)
 	dst.Account, dst.Collection, dst.Name = b.accounts.get(group), b.collections.get(group), b.names.get(index)
 	dst.Revision = record.Position{Epoch: record.Epoch(b.epochs.get(index)), Index: b.indexes.get(index)}
-	dst.Value, dst.DeletionIndex, dst.IsTombstone = nil, 0, b.tombstones.get(index) != 0
+	state := b.states.get(index)
+	dst.Value, dst.DeletionIndex, dst.IsTombstone = nil, 0, state == tombstoneState
+	dst.ExpiresAtMs = int64(max(state, tombstoneState) - tombstoneState)
 }
 
 func (b *keyBlock) compareGroup(group int, key *row.Key) int {

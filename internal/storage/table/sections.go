@@ -36,6 +36,7 @@ type rowQueue struct {
 type queuedRow struct {
 	revision                record.Position
 	nameLength, valueLength int
+	expiresAtMs             int64
 	isTombstone             bool
 }
 
@@ -61,7 +62,7 @@ func (q *rowQueue) pushRow(next *row.Row) {
 		q.rows, q.data = append(q.rows[:0], q.rows[q.start:]...), append(q.data[:0], q.data[q.dataStart:]...)
 		q.start, q.dataStart = 0, 0
 	}
-	q.rows = append(q.rows, queuedRow{next.Revision, len(next.Name), len(next.Value), next.IsTombstone})
+	q.rows = append(q.rows, queuedRow{next.Revision, len(next.Name), len(next.Value), next.ExpiresAtMs, next.IsTombstone})
 	q.data = append(append(q.data, next.Name...), next.Value...)
 	if !next.IsTombstone {
 		q.recordCount++
@@ -77,7 +78,7 @@ func (q *rowQueue) popRow() *row.Row {
 	}
 	q.popped.Key = row.Key{Account: q.account, Collection: q.collection, Name: data[:first.nameLength]}
 	q.popped.Value = data[first.nameLength:][:first.valueLength]
-	q.popped.Revision, q.popped.IsTombstone = first.revision, first.isTombstone
+	q.popped.Revision, q.popped.ExpiresAtMs, q.popped.IsTombstone = first.revision, first.expiresAtMs, first.isTombstone
 	return &q.popped
 }
 

@@ -9,9 +9,9 @@ const infoOverheadBytes = 400
 type Totals struct {
 	TableCount, SizeBytes, RowCount int64
 	// MemoryBytes is the size of the Infos themselves.
-	MemoryBytes                int64
-	MaxIndex, MaxDeletionIndex uint64
-	MaxRequestTimeMs           int64
+	MemoryBytes                     int64
+	MaxIndex, MaxDeletionIndex      uint64
+	MaxRequestTimeMs, FirstExpiryMs int64
 	// outdatedVersions has bit v set if PrecedesVersion(v) holds for any table.
 	outdatedVersions uint8
 }
@@ -25,7 +25,16 @@ func (t *Totals) Add(other Totals) {
 	t.MaxIndex = max(t.MaxIndex, other.MaxIndex)
 	t.MaxDeletionIndex = max(t.MaxDeletionIndex, other.MaxDeletionIndex)
 	t.MaxRequestTimeMs = max(t.MaxRequestTimeMs, other.MaxRequestTimeMs)
+	t.FirstExpiryMs = SelectFirstExpiry(t.FirstExpiryMs, other.FirstExpiryMs)
 	t.outdatedVersions |= other.outdatedVersions
+}
+
+// SelectFirstExpiry returns the earlier of two times, of which 0 stands for never.
+func SelectFirstExpiry(aMs, bMs int64) int64 {
+	if aMs == 0 || bMs == 0 {
+		return aMs + bMs
+	}
+	return min(aMs, bMs)
 }
 
 // PrecedesVersion reports whether Info.PrecedesVersion holds for any table.
@@ -44,7 +53,7 @@ func (i *Info) GetTotals() Totals {
 	return Totals{
 		TableCount: 1, SizeBytes: i.SizeBytes(), RowCount: i.RowCount,
 		MemoryBytes: int64(memoryBytes), MaxIndex: i.MaxIndex, MaxDeletionIndex: i.MaxDeletionIndex,
-		MaxRequestTimeMs: i.MaxRequestTimeMs, outdatedVersions: outdatedVersions,
+		MaxRequestTimeMs: i.MaxRequestTimeMs, FirstExpiryMs: i.FirstExpiryMs, outdatedVersions: outdatedVersions,
 	}
 }
 
