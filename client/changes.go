@@ -51,6 +51,11 @@ type ChangeOptions struct {
 	// Partition, from 0, is one of PartitionCount disjoint sets of accounts. The Cursor remembers both.
 	// If both are zero, any Cursor is accepted, so set PartitionCount to require one of partition 0.
 	Partition, PartitionCount int
+	// Collections, unless empty, leaves each write only its operations in these, and omits one that has none. Account
+	// deletions and losses pass. AccountPrefix omits the accounts that do not begin with it. The owners apply both, and
+	// the Cursor remembers them. With a Cursor, each must be absent or the same.
+	Collections   []string
+	AccountPrefix string
 	// Limit is the most changes in the page: DefaultChangeLimit for zero. A page is also cut at 4 MiB.
 	Limit int
 	// Wait is how long to wait for a first change.
@@ -149,23 +154,30 @@ func (c *Client) resolveCursor(ctx context.Context, options *ChangeOptions) (*ch
 	if err != nil {
 		return nil, err
 	}
-	clusterID, partitionCount := c.GetClusterID(), cmp.Or(options.PartitionCount, 1)
+	filter, err := change.NewFilter(options.AccountPrefix, options.Collections)
+	if err != nil {
+		return nil, err
+	}
 	if options.Cursor == "" {
-		return change.NewCursor(clusterID, len(table.owners),
-			options.Partition, partitionCount, convertTime(options.Since))
+		cursor, err := change.NewCursor(c.GetClusterID(), len(table.owners),
+			options.Partition, cmp.Or(options.PartitionCount, 1), convertTime(options.Since))
+		if err == nil {
+			cursor.Filter = filter
+		}
+		return cursor, err
 	}
-	cursor, err := change.ParseCursor(options.Cursor, clusterID, len(table.owners))
-	if err == nil {
-		partitionCount = cmp.Or(options.PartitionCount, cursor.PartitionCount)
+	cursor, err := change.ParseCursor(options.Cursor, c.GetClusterID(), len(table.owners))
+	if err != nil {
+		return nil, err
 	}
+	partitionCount := cmp.Or(options.PartitionCount, cursor.PartitionCount)
 	isPartitionGiven := options.Partition != 0 || options.PartitionCount != 0
-	if err == nil && isPartitionGiven &&
-		(cursor.Partition != options.Partition || cursor.PartitionCount != partitionCount) {
+	if isPartitionGiven && (cursor.Partition != options.Partition || cursor.PartitionCount != partitionCount) {
 		return nil, record.Errorf(record.CodeInvalidArgument,
 			"the cursor belongs to partition %d of %d, not to partition %d of %d",
 			cursor.Partition, cursor.PartitionCount, options.Partition, partitionCount)
 	}
-	return cursor, err
+	return cursor, cursor.Filter.CheckRepeatedBy(filter, "the cursor")
 }
 
 // openPresent returns a cursor at the commit points of the shards of partition, as far as they answer.

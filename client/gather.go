@@ -25,6 +25,8 @@ const (
 	maxLoadDelay = 2 * time.Second
 	// operationBytes is the memory of an Operation, whose encoding can take as few as 5 bytes.
 	operationBytes = 96
+	// maxScanDelay bounds how long past its wait an empty page goes on passing the writes that its filter omits.
+	maxScanDelay = time.Second
 )
 
 var errSilentOwner = errors.New("the node has not answered a request for changes")
@@ -50,6 +52,8 @@ type gathering struct {
 	roomCount, roomBytes int
 	sources              []*changeSource
 	hasReply             bool
+	// hasPassedWrites is set once a filter has moved the cursor toward further writes.
+	hasPassedWrites bool
 	// failure is the last one of any source, except that damaged data is never replaced.
 	failure *Error
 }
@@ -159,7 +163,7 @@ func groupByOwner(cursor *change.Cursor, table *routeTable) (sources []*changeSo
 }
 
 // isPageDue lets a page with changes wait for no node that is silent, and only briefly for the bucket. An
-// empty page waits for both, so that it means that the consumer has caught up.
+// empty page waits for both, so that it means that the consumer has caught up, unless a filter has omitted much.
 func (g *gathering) isPageDue() bool {
 	now := time.Now()
 	if len(g.changes) > 0 {
@@ -168,6 +172,9 @@ func (g *gathering) isPageDue() bool {
 				isAwaited := s.state == change.Loading && now.Sub(g.firstChangeTime) < maxLoadDelay
 				return (s.state == change.HasMore || isAwaited) && !s.node.isSilent()
 			})
+	}
+	if g.hasPassedWrites && now.Sub(g.waitEnd) > maxScanDelay {
+		return true
 	}
 	return g.hasReply && !now.Before(g.waitEnd) &&
 		!slices.ContainsFunc(g.sources, func(s *changeSource) bool {
@@ -237,7 +244,7 @@ func (c *Client) fetchChanges(ctx context.Context, node *link, request *change.R
 		err = record.Errorf(record.CodeUnavailable, "%s: %v", node.Endpoint, errSilentOwner)
 	}
 	if err != nil {
-		return nil, err
+		return nil, explainRefusedFilter(err)
 	}
 	reply, err := change.ParseReply(encoded.body)
 	if err != nil {
@@ -309,6 +316,8 @@ func (g *gathering) consumeSection(section *change.Section, timelines record.Tim
 	if position == nil {
 		return false, errors.New("it has a shard that was not requested")
 	}
+	g.hasPassedWrites = g.hasPassedWrites ||
+		!g.cursor.Filter.IsZero() && section.State == change.HasMore && section.End.NextIndex > position.NextIndex
 	itemCount := 0
 	for ; itemCount < len(section.Items) && g.roomCount > 0 && g.roomBytes > 0; itemCount++ {
 		g.cursor.Consume(section, itemCount)

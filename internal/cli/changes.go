@@ -21,6 +21,8 @@ type ChangesCommand struct {
 	Follow         bool           `help:"Keep waiting for new changes."`
 	Partition      *int           `placeholder:"N" help:"Print only this one, from 0, of --partition-count disjoint sets of accounts."`
 	PartitionCount int            `placeholder:"N" help:"Number of parallel consumers (default: 1, or that of the cursor)."`
+	Collection     []string       `placeholder:"NAME" sep:"none" help:"Print only the operations in this collection, and all account deletions and losses. It may be repeated."`
+	AccountPrefix  string         `placeholder:"PREFIX" help:"Print only the accounts that begin with this, and all losses."`
 }
 
 // Run implements the command.
@@ -60,6 +62,7 @@ func (c *ChangesCommand) printPages(
 ) error {
 	options := client.ChangeOptions{
 		Cursor: cursor, Since: c.Since.time, Limit: client.MaxChangeLimit, PartitionCount: c.PartitionCount,
+		Collections: c.Collection, AccountPrefix: c.AccountPrefix,
 	}
 	if c.Partition != nil {
 		// Without a count, the client would take partition 0 for absent.

@@ -12,6 +12,9 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/changelog"
 )
 
+// maxOmittedCount bounds the time that one turn of a poll spends on writes that its filter omits.
+const maxOmittedCount = 16 << 10
+
 var (
 	errOnlyTime = record.Errorf(record.CodeCursorExpired,
 		"an earlier release opened the cursor without the shard's position, and no time shows which writes came later")
@@ -31,6 +34,7 @@ type poll struct {
 	sections      []change.Section
 	confirmations []confirmation
 	readAt        time.Duration
+	omittedCount  int
 	// hasConfirmed is set once an urgent section is confirmed.
 	hasConfirmed bool
 }
@@ -46,7 +50,14 @@ type confirmation struct {
 	round        uint64
 }
 
-func (p *poll) getWeight() int { return max(len(p.Positions), minPositionCount) }
+// getWeight counts a filter's names as the positions that would take their memory.
+func (p *poll) getWeight() int {
+	filterBytes := len(p.Filter.AccountPrefix)
+	for _, collection := range p.Filter.Collections {
+		filterBytes += len(collection)
+	}
+	return max(len(p.Positions)+filterBytes/overheadBytes, minPositionCount)
+}
 
 func (p *poll) refuse(failure *record.Error) {
 	p.client.Commit(wire.AppendErrorReply(p.client.Buffer(), p.callID, failure))
@@ -54,13 +65,16 @@ func (p *poll) refuse(failure *record.Error) {
 
 // readShards reports whether the consumer should hear of the result before its wait is over.
 func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
-	p.sections, p.confirmations = p.sections[:0], p.confirmations[:0]
-	room := changelog.Query{MaxCount: p.MaxCount, MaxBytes: p.MaxBytes, Demand: new(changelog.Demand)}
+	p.sections, p.confirmations, p.omittedCount = p.sections[:0], p.confirmations[:0], 0
+	room := changelog.Query{
+		MaxCount: p.MaxCount, MaxBytes: p.MaxBytes, Filter: &p.Filter, Demand: new(changelog.Demand),
+	}
 	current := config.GetMap()
 	for _, position := range p.Positions {
-		if room.MaxCount <= 0 || room.MaxBytes <= 0 {
+		room.MaxOmittedCount = maxOmittedCount - p.omittedCount
+		if room.MaxCount <= 0 || room.MaxBytes <= 0 || room.MaxOmittedCount <= 0 {
 			p.sections = append(p.sections, change.Section{End: position, State: change.HasMore})
-			return workBytes, true
+			return workBytes + overheadBytes*p.omittedCount, true
 		}
 		section := change.Section{End: position, State: change.Failed}
 		var source Source
@@ -77,7 +91,7 @@ func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 		isUrgent = p.addSection(&section, source, position) || isUrgent
 	}
 	room.Demand.Submit()
-	return workBytes, isUrgent || p.IsOpening()
+	return workBytes + overheadBytes*p.omittedCount, isUrgent || p.IsOpening()
 }
 
 func (p *poll) addSection(section *change.Section, source Source, requested change.Position) (isUrgent bool) {
@@ -145,6 +159,7 @@ func (p *poll) readShard(
 		query.SinceUs = p.SinceUs
 	}
 	page, failure := source.ReadChanges(query)
+	p.omittedCount += page.OmittedCount
 	switch {
 	case failure != nil:
 		section.State, section.Failure = change.Failed, failure
@@ -176,9 +191,11 @@ func (p *poll) fillSection(section *change.Section, page *changelog.Page, losses
 	for _, entry := range page.Entries {
 		if entry.Position().Index <= gapIndex && (p.IsPresent || entry.TimeUs() >= p.SinceUs) {
 			write := entry.Write()
-			section.Items = append(section.Items, change.Item{
-				Revision: entry.Position(), TimeUs: entry.TimeUs(), Write: write.EncodeAsChange(),
-			})
+			if encoded := p.Filter.EncodeSelection(&write); encoded != nil {
+				section.Items = append(section.Items, change.Item{
+					Revision: entry.Position(), TimeUs: entry.TimeUs(), Write: encoded,
+				})
+			}
 		}
 	}
 	// A new owner's durable point can be below that of its predecessor for a moment.

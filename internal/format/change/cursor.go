@@ -15,7 +15,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-const cursorVersion = 1
+// A cursor with a filter has a version of its own, so that an earlier client refuses it instead of dropping the filter.
+const cursorVersion, filteredCursorVersion = 1, 2
 
 // Position is how far a consumer has read one shard.
 type Position struct {
@@ -50,6 +51,7 @@ type Cursor struct {
 	ClusterHash               uint64
 	Partition, PartitionCount int
 	Origin
+	Filter Filter
 	// IssuedUs is the cluster's time at the last reply, or 0.
 	IssuedUs int64
 	// Positions is ordered by shard.
@@ -124,11 +126,15 @@ func (c *Cursor) MeasureDistance(end *Cursor) (distance uint64) {
 // String returns the public form. Most shards have had about as many writes as their neighbor, so
 // each index is stored as the difference, in about two bytes.
 func (c *Cursor) String() string {
-	encoded := codec.AppendUint64(append(make([]byte, 0, 64+4*len(c.Positions)), cursorVersion), c.ClusterHash)
+	version := byte(cursorVersion)
+	if !c.Filter.IsZero() {
+		version = filteredCursorVersion
+	}
+	encoded := codec.AppendUint64(append(make([]byte, 0, 64+4*len(c.Positions)), version), c.ClusterHash)
 	for _, value := range [...]int64{int64(c.Partition), int64(c.PartitionCount), c.SinceUs, c.IssuedUs} {
 		encoded = codec.AppendUvarint(encoded, uint64(value))
 	}
-	encoded = codec.AppendBool(encoded, c.IsPresent)
+	encoded = appendFilter(codec.AppendBool(encoded, c.IsPresent), &c.Filter)
 	encoded = appendColumn(encoded, c.Positions, func(position *Position) uint64 { return position.NextIndex })
 	encoded = appendColumn(encoded, c.Positions, func(position *Position) uint64 { return uint64(position.LossEpoch) })
 	return sealCursor(appendTimelineIDs(encoded, c.Positions, getPositionTimeline))
@@ -147,7 +153,9 @@ func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
 	envelope := codec.NewDecoder(encoded)
 	payload := envelope.ReadFixed(len(encoded) - checksumBytes)
 	d := codec.NewDecoder(payload)
-	if err != nil || envelope.ReadUint32() != codec.Checksum(payload) || d.ReadUint8() != cursorVersion {
+	version := d.ReadUint8()
+	if err != nil || envelope.ReadUint32() != codec.Checksum(payload) ||
+		version != cursorVersion && version != filteredCursorVersion {
 		return nil, malformed
 	}
 	if d.ReadUint64() != xxhash.Sum64String(clusterID) {
@@ -159,6 +167,9 @@ func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
 		return nil, malformed
 	}
 	c.IssuedUs, c.IsPresent = int64(d.ReadUvarint()), d.ReadBool()
+	if version == filteredCursorVersion {
+		c.Filter = readFilter(&d)
+	}
 	readColumn(&d, c.Positions, func(position *Position, value uint64) { position.NextIndex = value })
 	readColumn(&d, c.Positions, func(position *Position, value uint64) { position.LossEpoch = record.Epoch(value) })
 	readTimelineIDs(&d, c.Positions, getPositionTimeline)

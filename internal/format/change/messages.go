@@ -18,9 +18,19 @@ const (
 	MaxWait = 2 * time.Second
 )
 
+// The flags of a Request. A node of an earlier release takes a filter for trailing bytes, and refuses the request.
+const (
+	flagPresent = 1 << iota
+	flagFilter
+)
+
+// ErrMalformedRequest is also what a node of an earlier release answers to a filter.
+var ErrMalformedRequest = record.Errorf(record.CodeInvalidArgument, "the request for changes is malformed")
+
 // Request asks one node for the changes of the shards that it owns.
 type Request struct {
 	Origin
+	Filter   Filter
 	IssuedUs int64
 	// The reply ends with the item that reaches MaxCount or MaxBytes.
 	MaxCount, MaxBytes int
@@ -75,7 +85,7 @@ type Reply struct {
 // NewRequest returns a request for shards of the cursor's partition, with the highest limits and no wait.
 func (c *Cursor) NewRequest(shards []record.ShardID) *Request {
 	request := &Request{
-		Origin: c.Origin, IssuedUs: c.IssuedUs, MaxCount: MaxItemCount, MaxBytes: MaxReplyBytes,
+		Origin: c.Origin, Filter: c.Filter, IssuedUs: c.IssuedUs, MaxCount: MaxItemCount, MaxBytes: MaxReplyBytes,
 		Positions: make([]Position, len(shards)),
 	}
 	for index, shard := range shards {
@@ -152,6 +162,9 @@ func readPosition(d *codec.Decoder) Position {
 // AppendRequest appends the encoding of request.
 func AppendRequest(dst []byte, request *Request) []byte {
 	dst = codec.AppendBool(dst, request.IsPresent)
+	if !request.Filter.IsZero() {
+		dst[len(dst)-1] |= flagFilter
+	}
 	for _, value := range [...]int64{
 		request.SinceUs, request.IssuedUs, int64(request.MaxCount),
 		int64(request.MaxBytes), int64(request.Wait), int64(len(request.Positions)),
@@ -161,16 +174,17 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	for _, position := range request.Positions {
 		dst = appendPosition(dst, position)
 	}
-	return appendTimelineIDs(dst, request.Positions, getPositionTimeline)
+	return appendTimelineIDs(appendFilter(dst, &request.Filter), request.Positions, getPositionTimeline)
 }
 
 // ParseRequest decodes and validates untrusted bytes.
 func ParseRequest(encoded []byte, shardCount int) (*Request, error) {
 	const maxTimeUs = 1 << 62
 	d := codec.NewDecoder(encoded)
+	flags := d.ReadUint8()
 	request := &Request{
 		Origin: Origin{
-			IsPresent: d.ReadBool(), SinceUs: int64(min(d.ReadUvarint(), maxTimeUs)),
+			IsPresent: flags&flagPresent != 0, SinceUs: int64(min(d.ReadUvarint(), maxTimeUs)),
 		}, IssuedUs: int64(min(d.ReadUvarint(), maxTimeUs)),
 		MaxCount: int(min(d.ReadUvarint(), MaxItemCount)), MaxBytes: int(min(d.ReadUvarint(), MaxReplyBytes)),
 		Wait:      time.Duration(min(d.ReadUvarint(), uint64(MaxWait))),
@@ -182,9 +196,12 @@ func ParseRequest(encoded []byte, shardCount int) (*Request, error) {
 			d.Fail()
 		}
 	}
+	if flags&flagFilter != 0 {
+		request.Filter = readFilter(&d)
+	}
 	readTimelineIDs(&d, request.Positions, getPositionTimeline)
 	if d.Finish() != nil {
-		return nil, record.Errorf(record.CodeInvalidArgument, "the request for changes is malformed")
+		return nil, ErrMalformedRequest
 	}
 	return request, nil
 }

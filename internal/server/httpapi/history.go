@@ -28,12 +28,14 @@ const (
 
 // changesBody is the body of POST /v1/changes. A null member counts as absent.
 type changesBody struct {
-	Cursor         *string `json:"cursor"`
-	Since          *string `json:"since"`
-	Partition      *int    `json:"partition"`
-	PartitionCount *int    `json:"partition_count"`
-	Limit          *int    `json:"limit"`
-	Wait           *string `json:"wait"`
+	Cursor         *string  `json:"cursor"`
+	Since          *string  `json:"since"`
+	Partition      *int     `json:"partition"`
+	PartitionCount *int     `json:"partition_count"`
+	Collections    []string `json:"collections"`
+	AccountPrefix  string   `json:"account_prefix"`
+	Limit          *int     `json:"limit"`
+	Wait           *string  `json:"wait"`
 }
 
 // parseChangeOptions refuses the values that the client would take for absent ones.
@@ -44,6 +46,11 @@ func parseChangeOptions(text []byte) (options client.ChangeOptions, err error) {
 			return options, err
 		}
 	}
+	// An empty list would select nothing, but the client would take it for all collections.
+	if body.Collections != nil && len(body.Collections) == 0 {
+		return options, newInvalidArgumentError("collections is empty; leave it out to get all collections")
+	}
+	options.Collections, options.AccountPrefix = body.Collections, body.AccountPrefix
 	if body.Since != nil {
 		options.Since, err = record.ParseTime("since", *body.Since)
 		if err != nil {

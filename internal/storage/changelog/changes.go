@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reads"
@@ -27,6 +28,9 @@ type Query struct {
 	SinceUs    int64
 	// A page ends once it has reached either limit.
 	MaxCount, MaxBytes int
+	// Filter, unless nil, omits writes. A page also ends once its OmittedCount has reached MaxOmittedCount.
+	Filter          *change.Filter
+	MaxOmittedCount int
 	// Demand, unless nil, is shared by the queries of one request.
 	Demand *Demand
 }
@@ -42,6 +46,8 @@ type Page struct {
 	HasMore, IsLoading bool
 	// IsStalled says that writes in the bucket may follow EndIndex, but must wait for a flush.
 	IsStalled bool
+	// OmittedCount measures the work on the writes that the filter has omitted: one for each, and for each operation.
+	OmittedCount int
 }
 
 // tail is the last entries of a memtable that a checkpoint has retired.
@@ -144,11 +150,16 @@ func (s *Shard) selectChanges(query Query, entries []record.Entry, endIndex uint
 			break
 		}
 		isFull := len(page.Entries) >= query.MaxCount || sizeBytes >= query.MaxBytes
-		if isFull && len(page.Entries) > 0 || scannedCount == maxScannedEntryCount {
+		if isFull && len(page.Entries) > 0 || scannedCount == maxScannedEntryCount ||
+			page.OmittedCount >= max(query.MaxOmittedCount, 1) {
 			page.EndIndex, page.HasMore = index-1, true
 			break
 		}
 		if entry.Kind() != record.EntryWrite || entry.TimeUs() < query.SinceUs {
+			continue
+		}
+		if write := entry.Write(); query.Filter != nil && !query.Filter.SelectsWrite(&write) {
+			page.OmittedCount += 1 + write.OperationCount
 			continue
 		}
 		switch deletionIndex := s.findNextDeletion(entry); {
@@ -156,7 +167,7 @@ func (s *Shard) selectChanges(query Query, entries []record.Entry, endIndex uint
 			page.Entries, sizeBytes = append(page.Entries, entry), sizeBytes+len(entry)
 		case deletionIndex > state.Durable.Index:
 			// The deletion hides the write already, but may yet be lost.
-			return Page{Entries: page.Entries, EndIndex: index - 1, IsStalled: true}
+			return Page{Entries: page.Entries, EndIndex: index - 1, IsStalled: true, OmittedCount: page.OmittedCount}
 		}
 	}
 	return page

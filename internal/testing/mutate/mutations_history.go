@@ -3,6 +3,7 @@ package main
 const (
 	changesFile = "storage/changelog/changes.go"
 	pollFile    = "core/changefeed/poll.go"
+	filterFile  = "format/change/filter.go"
 )
 
 var changeMutations = []mutation{
@@ -20,4 +21,9 @@ var changeMutations = []mutation{
 	replace("announce-no-durable-point", "core/replica/host.go", "h.durablePoints.maybeAnnounce()", "").
 		withTest("testing/sim", "TestRestartedWitnessOpensCursorWhileReplicasArePaused"),
 	disable("emit-unconfirmed-changes", pollFile, "section.State != change.Failed"),
+	replace("ignore-account-prefix", filterFile, "string(write.Account[:prefixBytes]) != f.AccountPrefix", "false"),
+	replace("filter-omits-account-deletion", filterFile,
+		" || write.DeleteAccount {\n\t\treturn true", " {\n\t\treturn true"),
+	replace("filter-keeps-other-collections", filterFile,
+		"write.DeleteAccount {\n\t\treturn encoded", "true {\n\t\treturn encoded"),
 }

@@ -18,6 +18,7 @@ import (
 type consumer struct {
 	*workload
 	sinceUs int64
+	filter  change.Filter
 	// cursor is nil until the cluster exists.
 	cursor        *change.Cursor
 	progress      []shardProgress
@@ -45,6 +46,7 @@ func (w *workload) startConsumer(isPresent bool) {
 	if isPresent {
 		c.sinceUs = 0
 	}
+	c.filter = w.selectFilter()
 	w.consumers = append(w.consumers, c)
 	c.sendRequest()
 }
@@ -61,6 +63,7 @@ func (c *consumer) sendRequest() {
 	if c.cursor == nil && c.GetMap().ClusterID != "" {
 		// One partition is always valid.
 		c.cursor, _ = change.NewCursor(c.GetMap().ClusterID, c.Settings.ShardCount, 0, 1, c.sinceUs)
+		c.cursor.Filter = c.filter
 	}
 	first := record.ShardID(c.random.IntN(c.Settings.ShardCount))
 	if c.isCatchingUp {
@@ -198,8 +201,10 @@ func (c *consumer) checkItem(s *shardHistory, item *change.Item) {
 	commit, isCommitted := s.findCommit(item.Revision, nil)
 	switch {
 	case entry == nil || entry.Kind() != record.EntryWrite ||
-		!haveSameEffect(entry.Write(), record.ViewWrite(item.Write)):
+		!haveSameEffect(c.selectOperations(entry.Write()), record.ViewWrite(item.Write)):
 		fail("which differs from the log")
+	case !c.isSelected(entry.Write()):
+		fail("which the filter omits")
 	case !isCommitted || !s.isStored(item.Revision):
 		fail("which is not durable")
 	case !s.contains(entry.previous, progress.last):
@@ -254,10 +259,11 @@ func (c *consumer) checkSkipped(s *shardHistory, end record.Position) {
 	progress := &c.progress[s.id]
 	for entry := s.entries[end]; entry != nil &&
 		entry.Position().Index > max(progress.last.Index, progress.baseIndex); entry = s.entries[entry.previous] {
-		if entry.Kind() == record.EntryWrite && !s.isErased(entry, func(deletion *logEntry) bool {
-			_, isCommitted := s.findCommit(deletion.Position(), nil)
-			return isCommitted
-		}) {
+		if entry.Kind() == record.EntryWrite && c.isSelected(entry.Write()) &&
+			!s.isErased(entry, func(deletion *logEntry) bool {
+				_, isCommitted := s.findCommit(deletion.Position(), nil)
+				return isCommitted
+			}) {
 			c.failf("changes", "shard %d skipped the write %v of account %s",
 				s.id, tracePosition(entry.Position()), entry.write.Account)
 		}

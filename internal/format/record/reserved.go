@@ -1,0 +1,10 @@
+package record
+
+// ReservedAccountPrefix begins the accounts in which nodes keep records of their own. No user's name has a control
+// character, so none collides with them, and they sort before all others.
+const ReservedAccountPrefix = "\x01qshard."
+
+// IsReservedAccount reports whether name begins with ReservedAccountPrefix.
+func IsReservedAccount(name []byte) bool {
+	return len(name) > len(ReservedAccountPrefix) && string(name[:len(ReservedAccountPrefix)]) == ReservedAccountPrefix
+}
