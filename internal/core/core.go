@@ -84,7 +84,10 @@ type Config struct {
 	GetStoreViolation func() error
 	// IsSaturated, unless nil, reports whether the driver lacks the processor time to keep up.
 	IsSaturated func() bool
+	// SavedStop is the argument of the last SaveStop by any process of this node.
+	SavedStop record.Stop
 	// See replica.Config.
+	SaveStop      func(context.Context, record.Stop)
 	Workers       worker.Pool
 	CheckPastTime func(context.Context, time.Time) error
 	// AddFigures, unless nil, adds the driver's measurements to a report.
@@ -103,6 +106,8 @@ type Core struct {
 	current clustermap.Stored
 	// settings are those in force under current.
 	settings settings.Record
+	// requestedStop is the first standby that has asked for a stop in the map.
+	requestedStop string
 
 	guard      *bucketguard.Guard
 	peers      *peer.Table
@@ -162,6 +167,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		Self: c.self, Limits: config.Limits, Executor: executor, Bucket: c.bucket,
 		Peers: c.peers, Stream: c.stream, Engine: c.engine, IsSaturated: config.IsSaturated, Logger: logger,
 		NodeID: config.Identity.ID, CheckPastTime: config.CheckPastTime, Workers: config.Workers,
+		SaveStop: config.SaveStop,
 	}, shardCount)
 	c.history, c.erasures = c.newHistory(), c.newErasureChecker()
 	c.sessions = c.newSessions()
@@ -173,6 +179,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 	}, executor, initial)
 	c.requests = c.newOperatorRequests()
 	c.adoptMap(initial)
+	c.host.StopCluster(config.SavedStop)
 	c.tick()
 	return c
 }

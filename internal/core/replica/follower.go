@@ -39,6 +39,7 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *protocol.Append)
 		s.appendFragment(fragment, &h.memory.chunks, h.Executor.Now())
 		h.learnProgress(s, message)
 		s.isFollowing = true
+		h.noteFollowedEntries(fragment.Entries)
 		h.memory.unmeasuredBytes += shardlog.CountEntryBytes(fragment.Entries)
 		reply.IsAccepted, reply.End, reply.BaseIndex = true, fragment.End(), s.log.Base().Index
 		reply.NeedsCheckpoint = s.hasGap() && !h.memory.canBackfill(s)

@@ -62,7 +62,7 @@ func (x *indexer) applyBatch(executor task.Executor) bool {
 		if !o.isIndexed() {
 			break
 		}
-		o.store.SetDurable(o.durable)
+		o.store.SetDurable(o.getCheckpointLimit())
 		o.maybeFinishTakeover()
 	}
 	return len(x.owners) > 0

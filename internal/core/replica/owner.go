@@ -38,6 +38,8 @@ type owner struct {
 	appliedIndex uint64
 	// inheritedIndex is the end of the log at the takeover.
 	inheritedIndex uint64
+	// stopIndex is that of the log's first stop entry, or 0.
+	stopIndex uint64
 	// isTakeover is false for the shard's first owner.
 	isTakeover bool
 	// flushedIndex is the last index that is durable or in this process's gap-free stream prefix.
@@ -85,6 +87,7 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 	h.memory.addInherited(o)
 	h.indexer.enqueue(o, now)
 	o.startEpoch()
+	o.inheritStop()
 }
 
 // adoptRecoveredLog replaces the log with the recovered one. A durable prefix that both have stays in place, since
@@ -271,7 +274,7 @@ func (o *owner) advanceDurable() {
 	o.host.needsReport = o.host.needsReport || o.durable.Epoch < o.config.Epoch
 	o.raiseDurable(o.log.GetPosition(index))
 	if o.isIndexed() {
-		o.store.SetDurable(o.durable)
+		o.store.SetDurable(o.getCheckpointLimit())
 	}
 	o.announceProgress()
 	for ; o.heldRejections.Peek() != nil; o.popWaiter(&o.heldRejections) {

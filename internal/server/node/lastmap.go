@@ -3,20 +3,13 @@ package node
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
-
-// lastMapTimeout keeps a hung disk from blocking a start or an exit.
-const lastMapTimeout = 2 * time.Second
 
 // lastMapFile checks a start against the previous process's map, and records this one's. A disk that is absent, empty,
 // damaged or hung is no evidence.
@@ -44,24 +37,15 @@ func openLastMapFile(config *Config) *lastMapFile {
 	}()
 	select {
 	case f.previous = <-results:
-	case <-time.After(lastMapTimeout):
+	case <-time.After(diskTimeout):
 		config.Logger.Warn("reading the record of the last map failed", "error", context.DeadlineExceeded)
 	}
 	return f
 }
 
 func (f *lastMapFile) read() (last clustermap.LastMap) {
-	if f.config.CacheDirectory == "" {
-		return last
-	}
-	data, err := os.ReadFile(f.getPath())
-	if err == nil {
-		err = json.Unmarshal(data, &last)
-	}
-	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			f.config.Logger.Warn("reading the record of the last map failed", "error", err)
-		}
+	if err := readRecordFile(f.config.CacheDirectory, clustermap.LastMapFileName, &last); err != nil {
+		f.config.Logger.Warn("reading the record of the last map failed", "error", err)
 		return clustermap.LastMap{}
 	}
 	return last
@@ -107,32 +91,18 @@ func (f *lastMapFile) close() {
 	close(f.queue)
 	select {
 	case <-f.writerDone:
-	case <-time.After(lastMapTimeout):
+	case <-time.After(diskTimeout):
 	}
 }
 
 func (f *lastMapFile) writeQueued(previous clustermap.LastMap) {
 	var previousErr error
 	for current := range f.queue {
-		err := f.write(previous.BuildSuccessor(f.config.BucketURL, current))
+		last := previous.BuildSuccessor(f.config.BucketURL, current)
+		err := writeRecordFile(f.config.CacheDirectory, clustermap.LastMapFileName, last)
 		if err != nil && previousErr == nil {
 			f.config.Logger.Warn("recording the last map failed", "error", err)
 		}
 		previousErr = err
 	}
-}
-
-// write replaces the file atomically. A power cut leaves the earlier record or this one.
-func (f *lastMapFile) write(last clustermap.LastMap) error {
-	if err := os.MkdirAll(f.config.CacheDirectory, 0o700); err != nil {
-		return err
-	}
-	file, err := os.OpenFile(f.getPath()+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(json.NewEncoder(file).Encode(last), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), f.getPath())
 }

@@ -317,7 +317,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		},
 		GetBucketTimeMs: n.store.GetTimeMs, GetStoreViolation: n.store.GetViolation,
 		AddFigures: n.addFigures, IsSaturated: n.loop.IsSaturated, CheckPastTime: n.checkPastTime,
-		Logger: config.Logger,
+		SavedStop: n.loadStop(), SaveStop: n.saveStop, Logger: config.Logger,
 		OnExit: func(err error) {
 			n.exitErr = err
 			n.loop.Stop()
