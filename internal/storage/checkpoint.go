@@ -185,6 +185,10 @@ func advanceCheckpoint(
 			Position: last.Position, MaxRequestTimeMs: max(end.MaxRequestTimeMs, last.MaxRequestTimeMs),
 			TimeUs: max(end.TimeUs, findLastTimeUs(entries)),
 		}
+		if source := frozen.GetLastSource(); source != nil {
+			// The next owner then consults the manifest's horizon for such a request.
+			end.MaxRequestTimeMs = max(end.MaxRequestTimeMs, source.GetSource().HorizonMs-1)
+		}
 		if write := changelog.FindLastWrite(entries); write != nil {
 			interval = manifest.Interval{EndIndex: write.Position().Index, EndTimeUs: write.TimeUs()}
 		}
@@ -207,7 +211,7 @@ func findLastTimeUs(entries []record.Entry) int64 {
 func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, interval manifest.Interval) *job {
 	e, state, memtables := s.engine, &s.checkpoints, slices.Clone(s.frozen[:count])
 	hasWrite := interval.EndIndex > s.getCoveredIndex()
-	isRetained := hasWrite && e.config.HistoryRetention > 0
+	isRetained := hasWrite && e.config.HistoryRetention > 0 && !mayHoldCopy(s.manifest, memtables)
 	rules := compaction.Rules{
 		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0 &&
 			!isRetained, KeepsVersions: isRetained,
@@ -230,6 +234,7 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, interval mani
 			return false
 		}
 		next.Checkpoint, next.HorizonMs = end, max(next.HorizonMs, rules.HorizonMs)
+		advanceSource(next, memtables)
 		interval.Runs = j.GetOutput().ListRuns()
 		next.ReplaceRuns(0, 0, interval.Runs)
 		if hasWrite {

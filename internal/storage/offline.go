@@ -29,6 +29,7 @@ func (c *Checkpointer) AddEntries(entries []record.Entry) error {
 	previous, next, memtables := c.Manifest, *c.Manifest, indexEntries(entries)
 	end, interval := advanceCheckpoint(previous.Checkpoint, memtables)
 	next.Checkpoint, next.Epoch, next.Sequence = end, max(next.Epoch, end.Position.Epoch), next.Sequence+1
+	advanceSource(&next, memtables)
 
 	config := Config{MemtableLimitBytes: 1}.withDefaults()
 	hasWrite := interval.EndIndex > 0

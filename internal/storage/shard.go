@@ -48,6 +48,8 @@ type Shard struct {
 	epoch      record.Epoch
 	durable    record.Position
 	openTimeUs int64
+	// source is that of the last applied entry with one.
+	source record.SourcePosition
 	// frozen is in log order, and indexed.
 	frozen []*memtable.Memtable
 
@@ -143,12 +145,7 @@ func (s *Shard) addMemtableBytes(sizeBytes int64) {
 // AppendWrite adds write as the next entry of the log, at position, and returns that entry. It costs
 // less than Apply of a new entry.
 func (s *Shard) AppendWrite(position record.Position, write *record.Write) record.Entry {
-	var buffer []byte
-	if s.active != nil {
-		sizeBefore := s.active.SizeBytes()
-		buffer = s.active.Allocate(record.EntryHeaderBytes + len(write.Encoded) + record.EntryTimeBytes)
-		s.addMemtableBytes(s.active.SizeBytes() - sizeBefore)
-	}
+	buffer := s.allocateEntry(record.EntryHeaderBytes + len(write.Encoded) + record.EntryTimeBytes)
 	prefetch.LoadBytes(buffer[:cap(buffer)], maxPrefetchedEntryBytes)
 	request := dedupe.DescribeWrite(position, write)
 	s.timeUs = max(s.timeUs, s.engine.getTimeUs())
@@ -161,15 +158,32 @@ func (s *Shard) AppendWrite(position record.Position, write *record.Write) recor
 	return entry
 }
 
+// allocateEntry returns an empty slice with room for the next entry, or nil.
+func (s *Shard) allocateEntry(sizeBytes int) (buffer []byte) {
+	if s.active != nil {
+		sizeBefore := s.active.SizeBytes()
+		buffer = s.active.Allocate(sizeBytes)
+		s.addMemtableBytes(s.active.SizeBytes() - sizeBefore)
+	}
+	return buffer
+}
+
 // Apply adds the next entry of the log. The shard keeps a reference to it.
 func (s *Shard) Apply(entry record.Entry) {
+	s.applyEntry(entry)
+	if entry.Kind() == record.EntryWrite {
+		s.noteInheritedWrite(entry.TimeUs())
+	}
+}
+
+func (s *Shard) applyEntry(entry record.Entry) {
 	s.timeUs = max(s.timeUs, entry.TimeUs())
+	s.maybeNoteSource(entry)
 	switch position := entry.Position(); entry.Kind() {
 	case record.EntryWrite:
 		write := entry.Write()
 		request := dedupe.DescribeWrite(position, &write)
 		s.addWrite(entry, position, &request, &write)
-		s.noteInheritedWrite(entry.TimeUs())
 	case record.EntryRejection, record.EntryCheck:
 		request := dedupe.DescribeRejection(entry)
 		s.addEntry(entry, position, &request, 0)
@@ -286,6 +300,7 @@ func (s *Shard) schedule(now time.Duration) {
 	s.maybeCheckRepairs(now)
 	if s.getCorruption() == nil {
 		s.maybeCommit()
+		s.maybeCompleteSource()
 		s.maybeScheduleCheckpoint(now)
 		s.maybeStartCheckpoint(now)
 		s.maybeCompact(now)

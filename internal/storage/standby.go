@@ -132,6 +132,9 @@ func (b *Standby) Open(epoch record.Epoch, onCheckpoint func(record.Checkpoint))
 		s.noteDirty()
 		s.addMemtableBytes(indexed.SizeBytes())
 		s.evaluator.InheritRequests(indexed.Requests(), minTimeMs)
+		if last := indexed.GetLastSource(); last != nil {
+			s.maybeNoteSource(last)
+		}
 	}
 	for _, entry := range b.notableWrites {
 		s.applied, s.timeUs = entry.Position(), max(s.timeUs, entry.TimeUs())

@@ -232,6 +232,8 @@ type Map struct {
 	DrainedIDs []string
 	// StoppedFor is the ID of the standby for which the cluster has stopped, or "". Once set, it never changes.
 	StoppedFor string
+	// Source is zero unless the cluster was created as a standby, which needs V5.
+	Source Source `json:",omitzero"`
 
 	memberIndexes map[Incarnation]int
 	// getEncoding is set only by WithSharedEncoding.

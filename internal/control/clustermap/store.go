@@ -222,6 +222,14 @@ func LoadOrCreate(ctx context.Context, client bucket.Client, self Identity, shar
 func LoadOrCreateVersion(
 	ctx context.Context, client bucket.Client, self Identity, shardCount int, version clusterversion.Version,
 ) (Stored, error) {
+	return loadOrCreate(ctx, client, self, shardCount, version, func(*Map) error { return nil })
+}
+
+// loadOrCreate lets initialize change the first map of a new cluster.
+func loadOrCreate(
+	ctx context.Context, client bucket.Client, self Identity, shardCount int, version clusterversion.Version,
+	initialize func(*Map) error,
+) (Stored, error) {
 	if shardCount < 1 || shardCount > MaxShardCount {
 		return Stored{}, fmt.Errorf("the shard count is %d, expected 1 to %d", shardCount, MaxShardCount)
 	}
@@ -229,6 +237,9 @@ func LoadOrCreateVersion(
 	root, err := readRoot(ctx, client)
 	if IsMissing(err) {
 		first := newFirstMap(self, shardCount, version)
+		if err := initialize(first); err != nil {
+			return Stored{}, err
+		}
 		if root, err = create(ctx, client, first); err == nil && root.ClusterID == first.ClusterID {
 			// The creator is a member already, so a later version may show it as dead, on which no process can start.
 			if root.Version > first.Version {

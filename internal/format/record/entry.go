@@ -30,6 +30,8 @@ const (
 	EntryCheck
 	// EntryStop holds a Stop. No write follows it, and it needs cluster version 5.
 	EntryStop
+	// EntrySource has only a commit time and a SourcePosition. It needs cluster version 5.
+	EntrySource
 )
 
 // EntryHeaderBytes is the size of an entry without a body.
@@ -38,6 +40,8 @@ const EntryHeaderBytes = PositionBytes + 1
 const (
 	// flagHasTime, in the byte of the kind, says that the commit time precedes the body.
 	flagHasTime = 0x80
+	// flagHasSource says that a SourcePosition follows the commit time.
+	flagHasSource = 0x40
 	// EntryTimeBytes is the size of a commit time.
 	EntryTimeBytes = 8
 )
@@ -76,9 +80,15 @@ func NewMinTimeEntry(position Position, timeUs int64) Entry {
 
 // EncodeRejection returns the body of the entry that rejects write because of operationIndex.
 func EncodeRejection(write *Write, operationIndex int) []byte {
-	body := append(make([]byte, 0, 32), write.ID[:]...)
-	body = codec.AppendUint32(codec.AppendUint64(body, HashAccount(write.Account)), write.Digest())
-	return codec.AppendUint32(body, uint32(int32(operationIndex)))
+	return Rejection{write.ID, HashAccount(write.Account), write.Digest(), operationIndex}.Encode()
+}
+
+const rejectionBytes = 32
+
+// Encode returns the body of an entry.
+func (r Rejection) Encode() []byte {
+	body := codec.AppendUint64(append(make([]byte, 0, rejectionBytes), r.ID[:]...), r.AccountHash)
+	return codec.AppendUint32(codec.AppendUint32(body, r.Digest), uint32(int32(r.OperationIndex)))
 }
 
 // Position returns the entry's epoch and index.
@@ -87,14 +97,14 @@ func (e Entry) Position() Position {
 }
 
 // Kind returns the entry's kind.
-func (e Entry) Kind() EntryKind { return EntryKind(e[PositionBytes] &^ flagHasTime) }
+func (e Entry) Kind() EntryKind { return EntryKind(e[PositionBytes] &^ (flagHasTime | flagHasSource)) }
 
 func (e Entry) hasTime() bool {
 	return e[PositionBytes]&flagHasTime != 0 && len(e) >= EntryHeaderBytes+EntryTimeBytes
 }
 
 // TimeUs returns the commit time of an EntryWrite or EntryMinTime in Unix microseconds, which never falls
-// within a shard. It is 0 for other kinds, and for a write of format version 1.
+// within a shard. It is 0 for other kinds without a source, and for a write of format version 1.
 func (e Entry) TimeUs() int64 {
 	if !e.hasTime() {
 		return 0
@@ -103,10 +113,14 @@ func (e Entry) TimeUs() int64 {
 }
 
 func (e Entry) getBody() []byte {
-	if e.hasTime() {
+	switch {
+	case !e.hasTime():
+		return e[EntryHeaderBytes:]
+	case e[PositionBytes]&flagHasSource == 0:
 		return e[EntryHeaderBytes+EntryTimeBytes:]
 	}
-	return e[EntryHeaderBytes:]
+	_, body := e.splitSource()
+	return body
 }
 
 // Write returns the body of an EntryWrite.

@@ -70,6 +70,8 @@ const (
 	FramePing
 	// FrameTimelines carries the record.Timelines of all later replies on the connection, which begins with none.
 	FrameTimelines
+	// FramePull carries a call ID and a standby's pull.Request. The reply's body is a pull.Reply.
+	FramePull
 	// FramePeerBase is the first of the types that only peers may send.
 	FramePeerBase FrameType = 32
 )
@@ -113,6 +115,8 @@ func AppendReply(dst []byte, callID uint64, body []byte) []byte {
 const (
 	// CauseCallFlag in a call ID asks for the Cause and RetryAfter of a refusal.
 	CauseCallFlag uint64 = 1 << 62
+	// StaleCallFlag in a call ID lets a standby answer a query.
+	StaleCallFlag uint64 = 1 << 61
 	// causeCodeFlag in a reply's code says that those two replace the operation index.
 	causeCodeFlag = 0x80
 )

@@ -18,11 +18,13 @@ type Store interface {
 
 // Evaluator evaluates the writes to one Store.
 type Evaluator struct {
-	// A first attempt without conditions uses only the fields through baseRequestTimeMs.
+	// A first attempt without conditions uses only the fields through sourceHorizonMs.
 	requests *dedupe.Index
 	scope    dedupe.Scope
 	// maxRequestTimeMs covers the applied entries, and baseRequestTimeMs those before them.
 	maxRequestTimeMs, baseRequestTimeMs int64
+	// The applied entries may have writes of a source without their requests, if those precede sourceHorizonMs.
+	sourceHorizonMs int64
 
 	// Inherited requests before omittedBeforeMs may be only in the memtables, like evicted ones.
 	omittedBeforeMs int64
@@ -58,6 +60,9 @@ func (e *Evaluator) AddRequest(request *dedupe.Request) {
 	e.requests.Add(e.scope, request)
 	e.maxRequestTimeMs = max(e.maxRequestTimeMs, request.Key.TimeMs())
 }
+
+// SetSourceHorizon takes record.SourcePosition.HorizonMs of an entry that was applied.
+func (e *Evaluator) SetSourceHorizon(horizonMs int64) { e.sourceHorizonMs = horizonMs }
 
 // InheritRequests is AddRequest for many requests, before the first evaluation. Those before minTimeMs stay out of
 // the index, so that their retries cost a lookup.

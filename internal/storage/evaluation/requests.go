@@ -87,6 +87,8 @@ func (e *Evaluator) findRequest(
 		}
 	}
 	switch {
+	case key.TimeMs() < e.sourceHorizonMs:
+		return result, errRequestExpired
 	case e.mayBeEvicted(key) && (lookup == nil || lookup.evictedCount != requests.EvictedCount()):
 		return result, reader.ErrWouldBlock
 	case e.mayBeEvicted(key):

@@ -6,7 +6,8 @@
 // The manifest is an envelope (docs/formats.md).
 //
 //	manifest = shard u32, epoch u32, sequence u64, checkpoint, horizon_ms i64, erased_index u64, list<run>,
-//	           cluster_id bytes*, heads_index u64*, heads run*, list<merge>*, history*, [rewrite*]
+//	           cluster_id bytes*, heads_index u64*, heads run*, list<merge>*, history*,
+//	           [0 u64, source], [rewrite*]
 //	merge    = start varint, end varint, next_key key, output run, overflow run
 //	history  = start_index u64, start_time_us i64, list<end_index u64, end_time_us i64, list<run>>
 //	rewrite  = heads_index u64, next_key key, heads run
@@ -30,6 +31,7 @@
 //     for a table of version 1.
 //   - A merge is an unfinished one, of the runs from start up to end. Its two runs cover the keys
 //     before next_key. A rewrite is the same for unfinished heads, and absent without any.
+//   - Only a cluster that was created as a standby has a source, which is as in a log entry.
 //   - The history has the runs of each checkpoint after start_index that had a write, the oldest
 //     first. Consecutive checkpoints may be merged into one interval.
 //

@@ -40,6 +40,9 @@ func (m *Manifest) Encode() []byte {
 		data = appendRuns(data, interval.Runs, version)
 	}
 
+	if m.Source.Phase != record.SourceUnknown {
+		data = record.AppendSourcePosition(codec.AppendUint64(data, sourceMarker), &m.Source)
+	}
 	if next := &m.NextHeads; next.Index > 0 {
 		data = appendRun(row.AppendKey(codec.AppendUint64(data, next.Index), &next.NextKey), next.Run, version)
 	}
@@ -73,6 +76,7 @@ func Decode(shard record.ShardID, object bucket.Object) (*Manifest, error) {
 		m.ClusterID, m.HeadsIndex, m.Heads = d.ReadString(), d.ReadUint64(), readRun(&d, shard, version)
 		m.readMerges(&d, version)
 		m.readHistory(&d, version)
+		m.readSource(&d)
 		m.readNextHeads(&d, version)
 	}
 	err = d.Finish()
@@ -98,6 +102,18 @@ func (m *Manifest) readMerges(d *codec.Decoder, version uint8) {
 			int(start), int(end), copyKey(d), Output{readRun(d, m.Shard, version), readRun(d, m.Shard, version)},
 		})
 		previousEnd = end
+	}
+}
+
+// sourceMarker precedes a source position. No rewrite has that index.
+const sourceMarker = 0
+
+func (m *Manifest) readSource(d *codec.Decoder) {
+	if ahead := *d; ahead.ReadUint64() == sourceMarker && !ahead.Failed() {
+		*d = ahead
+		if m.Source = record.ReadSourcePosition(d); m.Source.Phase == record.SourceUnknown {
+			d.Fail()
+		}
 	}
 }
 

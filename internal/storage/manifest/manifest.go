@@ -34,6 +34,8 @@ type Manifest struct {
 	// Merges has the unfinished merges, in the order of their runs.
 	Merges  []Merge
 	History History
+	// Source is a standby's position as of Checkpoint.
+	Source record.SourcePosition `json:",omitzero"`
 	// List, unless nil, stores the first tables of the large runs, which are complete here nevertheless.
 	List *TableList
 	// ETag is that of the stored object. It is not encoded.

@@ -43,6 +43,9 @@ const (
 type Memtable struct {
 	appendState
 
+	// lastSource is the last entry that has a source position, or nil.
+	lastSource record.Entry
+
 	first    record.Position
 	rows     []rowLocation
 	accounts accountTable
@@ -109,6 +112,9 @@ func (m *Memtable) Add(entry record.Entry, request *dedupe.Request, rowCount int
 	if len(m.entries) == 0 {
 		m.first, m.sizeBytes = m.last, memtableOverheadBytes
 	}
+	if entry.HasSource() {
+		m.lastSource = entry
+	}
 	m.entries = append(grow(m.entries, 1), entry)
 	m.rowCount, m.pendingRowCount, m.pendingCount = m.rowCount+rowCount, m.pendingRowCount+rowCount, m.pendingCount+1
 	m.sizeBytes += int64(len(entry) + len(entry)/allocatorSlackDivisor + entryOverheadBytes + rowCount*rowOverheadBytes)
@@ -174,6 +180,9 @@ func (m *Memtable) SizeBytes() int64 { return m.sizeBytes + int64(len(m.slab)) }
 
 // Requests returns the requests of the entries.
 func (m *Memtable) Requests() []dedupe.Request { return m.requests }
+
+// GetLastSource returns the last entry that has a source position, or nil.
+func (m *Memtable) GetLastSource() record.Entry { return m.lastSource }
 
 // FirstIndex returns the log index of the first entry of a non-empty memtable.
 func (m *Memtable) FirstIndex() uint64 { return m.first.Index }

@@ -26,7 +26,7 @@ var operationMutations = []mutation{
 	replace("retry_without_erased_results", "storage/evaluation/requests.go", "err = errResultsErased",
 		"_ = errResultsErased").
 		withTest("storage", "TestErasureRemovesSumsOfItsAccountOnly"),
-	replace("resolved_write_has_own_digest", "storage/dedupe/dedupe.go", "if write.IsResolved {", "if false {").
+	replace("resolved_write_has_own_digest", "format/record/source.go", "if w.IsResolved {", "if false {").
 		withTest("storage", "TestRetryGetsFirstResults"),
 	replace("append_overwrites_record", resolveFile, "r.revision, index), true", "r.revision, index), false").
 		withTest("storage", "TestAppendNeverOverwritesRecord"),

@@ -1,0 +1,155 @@
+package record
+
+import "github.com/wuhollow/qshard/internal/format/codec"
+
+// SourcePhase says how far a standby's shard is through its start.
+type SourcePhase uint8
+
+const (
+	// SourceUnknown is the phase of a shard that has nothing from a source.
+	SourceUnknown SourcePhase = iota
+	// SourceCopying shards page through the source's tables, for the records before NextIndex.
+	SourceCopying
+	// SourceReplaying shards follow the log, but lack the records that changed during the copy, through ReliedIndex.
+	SourceReplaying
+	// SourceFollowing shards have a prefix of each account's writes.
+	SourceFollowing
+)
+
+// SourcePosition is how far a standby's shard has followed its source. Each entry that comes from the source has the
+// position after it, so the two are saved or lost together. See journal/standby-follows-source.md.
+type SourcePosition struct {
+	Phase SourcePhase
+	// NextIndex, LossEpoch and Timeline are as in change.Position.
+	NextIndex uint64
+	LossEpoch Epoch
+	Timeline  TimelineID
+	// MaxEpoch is the highest epoch whose owner has answered. It bounds every revision that the shard has seen.
+	MaxEpoch Epoch
+	// ReliedIndex is the highest log index whose effect the shard may have, unless that is below NextIndex.
+	ReliedIndex uint64
+	// HorizonMs is the timestamp before which the shard may lack the requests of writes that it has.
+	HorizonMs int64
+	// LossTimeMs is the time of the last loss report that the shard has passed, or 0.
+	LossTimeMs int64
+	// CopiedKey is where the copy continues. Only the source interprets it.
+	CopiedKey string
+}
+
+// AppendSourcePosition appends the encoding of p.
+func AppendSourcePosition(dst []byte, p *SourcePosition) []byte {
+	for _, value := range [...]uint64{
+		uint64(p.Phase), p.NextIndex, uint64(p.LossEpoch), uint64(p.Timeline), uint64(p.MaxEpoch), p.ReliedIndex,
+		uint64(p.HorizonMs), uint64(p.LossTimeMs),
+	} {
+		dst = codec.AppendUvarint(dst, value)
+	}
+	return codec.AppendBytes(dst, p.CopiedKey)
+}
+
+// ReadSourcePosition is the inverse of AppendSourcePosition.
+func ReadSourcePosition(d *codec.Decoder) SourcePosition {
+	phase := d.ReadUvarint()
+	if phase > uint64(SourceFollowing) {
+		d.Fail()
+	}
+	return SourcePosition{
+		Phase: SourcePhase(phase), NextIndex: d.ReadUvarint(), LossEpoch: Epoch(d.ReadUvarint()),
+		Timeline: TimelineID(d.ReadUvarint()), MaxEpoch: Epoch(d.ReadUvarint()), ReliedIndex: d.ReadUvarint(),
+		HorizonMs: int64(d.ReadUvarint()), LossTimeMs: int64(d.ReadUvarint()), CopiedKey: d.ReadString(),
+	}
+}
+
+// AppendSourceEntry appends an entry with a commit time and a source position. Its own position is zero until
+// CopyEntryTo sets it.
+func AppendSourceEntry(dst []byte, kind EntryKind, timeUs int64, source *SourcePosition, body []byte) []byte {
+	dst = append(AppendPosition(dst, Position{}), byte(kind)|flagHasTime|flagHasSource)
+	var buffer [96]byte
+	dst = codec.AppendBytes(codec.AppendUint64(dst, uint64(timeUs)), AppendSourcePosition(buffer[:0], source))
+	return append(dst, body...)
+}
+
+// CopyEntryTo returns entry at another position. It fills buffer, which must be empty, or allocates if that is nil.
+func CopyEntryTo(buffer []byte, position Position, entry Entry) Entry {
+	buffer = append(buffer, entry...)
+	AppendPosition(buffer[:0], position)
+	return buffer
+}
+
+// HasSource reports whether the entry has a SourcePosition.
+func (e Entry) HasSource() bool { return e[PositionBytes]&flagHasSource != 0 && e.hasTime() }
+
+// splitSource requires HasSource.
+func (e Entry) splitSource() (source, body []byte) {
+	d := codec.NewDecoder(e[EntryHeaderBytes+EntryTimeBytes:])
+	return d.ReadBytes(), d.ReadRest()
+}
+
+// GetSource returns the position after an entry that satisfies HasSource.
+func (e Entry) GetSource() SourcePosition {
+	encoded, _ := e.splitSource()
+	d := codec.NewDecoder(encoded)
+	return ReadSourcePosition(&d)
+}
+
+// ValidateSourceEntry checks untrusted bytes for all that the readers of a result of AppendSourceEntry assume.
+func ValidateSourceEntry(entry Entry) error {
+	if len(entry) < EntryHeaderBytes || !entry.HasSource() {
+		return codec.ErrMalformed
+	}
+	encoded, body := entry.splitSource()
+	d := codec.NewDecoder(encoded)
+	if source := ReadSourcePosition(&d); d.Finish() != nil || source.Phase == SourceUnknown {
+		return codec.ErrMalformed
+	}
+	switch kind := entry.Kind(); {
+	case kind == EntryWrite:
+		return validateLoggedWrite(body)
+	case kind == EntrySource && len(body) == 0:
+		return nil
+	case (kind == EntryRejection || kind == EntryCheck) && len(body) == rejectionBytes:
+		if index := entry.Rejection().OperationIndex; NoOperation <= index && index < MaxOperationCount {
+			return nil
+		}
+	}
+	return codec.ErrMalformed
+}
+
+// validateLoggedWrite omits the rules for names, which have changed between releases.
+func validateLoggedWrite(encoded []byte) error {
+	write := ViewWrite(encoded)
+	if write.OperationCount < 0 || write.OperationCount > MaxOperationCount || write.NeedsResolution() ||
+		len(write.Account) == 0 || len(write.Account) > MaxAccountBytes {
+		return codec.ErrMalformed
+	}
+	d := codec.NewDecoder(write.operations)
+	for range write.OperationCount {
+		operation := readOperation(&d)
+		if operation.Kind != OperationPlain || len(operation.Value) > MaxValueBytes ||
+			len(operation.Collection) == 0 || len(operation.Collection) > MaxCollectionBytes ||
+			len(operation.Key) == 0 || len(operation.Key) > MaxKeyBytes {
+			return codec.ErrMalformed
+		}
+	}
+	return d.Finish()
+}
+
+// GetRequestDigest returns the digest that recognizes a retry of a logged write.
+func (w *Write) GetRequestDigest() uint32 {
+	if w.IsResolved {
+		return w.GetOrigin().Digest
+	}
+	return w.ComputeV4Digest()
+}
+
+// EncodeAsDeletion returns a deletion of the logged write's account, which answers the write's retries.
+func (w *Write) EncodeAsDeletion() []byte {
+	encoded := append(append(make([]byte, 0, len(w.Account)+32), w.ID[:]...), flagResolved|flagDelete)
+	encoded = codec.AppendUint32(codec.AppendBytes(encoded, w.Account), w.GetRequestDigest())
+	return codec.AppendUvarint(codec.AppendBytes(encoded, ""), 0)
+}
+
+// EncodeAsCheck returns the body of an EntryCheck that answers the logged write's retries.
+func (w *Write) EncodeAsCheck() []byte {
+	return Rejection{w.ID, HashAccount(w.Account), w.GetRequestDigest(), NoOperation}.Encode()
+}

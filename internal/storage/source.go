@@ -1,0 +1,69 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
+)
+
+// A shard of a standby cluster has a position in its source's log: that of its last entry with one, or else that in its
+// manifest. See journal/standby-follows-source.md.
+
+// AppendFromSource adds a copy of a record.AppendSourceEntry as the next entry of the log, at position, and returns it.
+func (s *Shard) AppendFromSource(position record.Position, entry record.Entry) record.Entry {
+	entry = record.CopyEntryTo(s.allocateEntry(len(entry)), position, entry)
+	s.applyEntry(entry)
+	return entry
+}
+
+func (s *Shard) maybeNoteSource(entry record.Entry) {
+	if entry.HasSource() {
+		s.source = entry.GetSource()
+		s.evaluator.SetSourceHorizon(s.source.HorizonMs)
+	}
+}
+
+// GetSource returns the position after the applied entries, unless that needs a manifest which is not loaded.
+func (s *Shard) GetSource() (_ record.SourcePosition, isKnown bool) {
+	if s.source.Phase == record.SourceUnknown && s.manifest != nil {
+		return s.manifest.Source, s.failure == nil
+	}
+	return s.source, s.failure == nil && s.source.Phase != record.SourceUnknown
+}
+
+// IsSourceComplete reports whether the shard is known to have a prefix of each account's writes. The manifest says so,
+// and thus no loss takes it back.
+func (s *Shard) IsSourceComplete() bool {
+	m := s.getReadManifest()
+	return m != nil && m.Source.Phase == record.SourceFollowing
+}
+
+// maybeCompleteSource asks for the checkpoint that makes the shard complete.
+func (s *Shard) maybeCompleteSource() {
+	if s.source.Phase == record.SourceFollowing && s.manifest.Source.Phase != record.SourceFollowing &&
+		s.checkpoints.requestedIndex <= s.getCoveredIndex() {
+		s.RequestCheckpoint(s.applied.Index)
+	}
+}
+
+// GetLastTimeUs returns the last commit time, or 0.
+func (s *Shard) GetLastTimeUs() int64 { return s.timeUs }
+
+// mayHoldCopy reports whether memtables, which follow m, may have a source's records that are no writes at their commit
+// times. No history may show those.
+func mayHoldCopy(m *manifest.Manifest, memtables []*memtable.Memtable) bool {
+	return m.Source.Phase != record.SourceFollowing &&
+		slices.ContainsFunc(memtables, func(frozen *memtable.Memtable) bool { return frozen.GetLastSource() != nil })
+}
+
+// advanceSource moves the position in next past memtables.
+func advanceSource(next *manifest.Manifest, memtables []*memtable.Memtable) {
+	for _, frozen := range memtables {
+		if last := frozen.GetLastSource(); last != nil {
+			next.Source = last.GetSource()
+			next.HorizonMs = max(next.HorizonMs, next.Source.HorizonMs)
+		}
+	}
+}
