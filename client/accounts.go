@@ -20,6 +20,9 @@ const (
 	minShardRowLimit = 16
 )
 
+var errAccountOrderChanged = record.Errorf(record.CodeCursorExpired,
+	"the client has moved to a cluster with another shard count, and so another order of accounts; list them again")
+
 // Account is an existing account with the revision of its last write.
 type Account struct {
 	Name     string
@@ -52,15 +55,13 @@ func (c *Client) listAccounts(
 	if err := query.Validate(); err != nil {
 		return AccountPage{}, err
 	}
-	table, err := c.waitForRoutes(ctx)
-	if err != nil {
-		return AccountPage{}, err
-	}
-	if cursor != "" {
-		query.Shard = table.selectShard(record.HashAccount(after))
-	}
-	// One account beyond the page tells whether it is the last.
-	accounts, err := c.collectAccounts(ctx, query, query.Limit+1, len(table.owners), onCorrupt)
+	accounts, err := runOnPrimary(ctx, c, func(table *routeTable) ([]Account, error) {
+		if cursor != "" {
+			query.Shard = table.selectShard(record.HashAccount(after))
+		}
+		// One account beyond the page tells whether it is the last.
+		return c.collectAccounts(ctx, query, query.Limit+1, len(table.owners), onCorrupt)
+	})
 	if err != nil || len(accounts) <= query.Limit {
 		return AccountPage{Accounts: accounts}, err
 	}
@@ -75,8 +76,13 @@ func (c *Client) listAccounts(
 func (c *Client) Accounts(ctx context.Context) iter.Seq2[Account, error] {
 	return func(yield func(Account, error) bool) {
 		var corruption error
+		var shardCount int
 		fetchPage := func(ctx context.Context, cursor string) (cursorPage[Account], error) {
 			page, err := c.listAccounts(ctx, record.MaxPageLimit, cursor, func(err error) { corruption = err })
+			previousCount := shardCount
+			if shardCount = len(c.routes.Load().owners); err == nil && cursor != "" && shardCount != previousCount {
+				return cursorPage[Account]{}, errAccountOrderChanged
+			}
 			return cursorPage[Account]{page.Accounts, page.Cursor}, err
 		}
 		for account, err := range iteratePages(ctx, "", fetchPage) {

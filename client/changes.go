@@ -117,6 +117,14 @@ func (c *Client) ReadChangesWithin(ctx context.Context, options ChangeOptions, m
 			"wait is %v, but must not be negative", options.Wait)
 	}
 	waitEnd := time.Now().Add(options.Wait)
+	return runOnPrimary(ctx, c, func(*routeTable) (ChangePage, error) {
+		return c.readChangePage(ctx, options, maxBytes, waitEnd)
+	})
+}
+
+func (c *Client) readChangePage(
+	ctx context.Context, options ChangeOptions, maxBytes int, waitEnd time.Time,
+) (ChangePage, error) {
 	cursor, err := c.resolveCursor(ctx, &options)
 	if err != nil {
 		return ChangePage{}, err
@@ -159,14 +167,14 @@ func (c *Client) resolveCursor(ctx context.Context, options *ChangeOptions) (*ch
 		return nil, err
 	}
 	if options.Cursor == "" {
-		cursor, err := change.NewCursor(c.GetClusterID(), len(table.owners),
+		cursor, err := change.NewCursor(table.clusterID, len(table.owners),
 			options.Partition, cmp.Or(options.PartitionCount, 1), convertTime(options.Since))
 		if err == nil {
 			cursor.Filter = filter
 		}
 		return cursor, err
 	}
-	cursor, err := change.ParseCursor(options.Cursor, c.GetClusterID(), len(table.owners))
+	cursor, err := change.ParseCursor(options.Cursor, table.clusterID, len(table.owners))
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,8 @@ const DefaultMaxPendingBytes = 256 << 20
 // Options configures a Client.
 type Options struct {
 	// Endpoints name one or more nodes, each by its HTTP URL or by the host:port of its binary
-	// protocol. The Client learns the other nodes from them.
+	// protocol. The Client learns the other nodes from them. With those of a standby too, it follows a switchover
+	// or a promotion, and its pending writes apply once.
 	Endpoints []string
 	// Token is the bearer token, if the cluster requires one. It requires TLS.
 	Token string
@@ -79,8 +80,6 @@ type Client struct {
 	origin time.Time
 
 	routes atomic.Pointer[routeTable]
-	// clusterID is learned from the first node. No call is sent to a node of another cluster.
-	clusterID atomic.Pointer[string]
 	// discoveryURL is the endpoint that has last answered a discovery.
 	discoveryURL atomic.Pointer[string]
 	// prefersTunnel says that the last connection was made through discoveryURL.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -49,9 +50,6 @@ func validateEndpoint(endpoint string, hasTLS bool) error {
 	return nil
 }
 
-// errOtherCluster is the failure to connect to a node of another cluster than the Client's first.
-var errOtherCluster = errors.New("the node belongs to cluster")
-
 // dial returns a connection that has completed the handshake. The code of a failure is that of a refused
 // credential, CodeCursorExpired for another cluster, CodeInvalidArgument for another protocol, or CodeUnavailable.
 func (c *Client) dial(ctx context.Context, endpoint string) (*connection, *Error) {
@@ -64,7 +62,7 @@ func (c *Client) dial(ctx context.Context, endpoint string) (*connection, *Error
 		code, err = refusal.Code, errors.New(refusal.Message)
 	} else if errors.As(err, new(*tls.CertificateVerificationError)) {
 		code = record.CodeUnauthenticated
-	} else if errors.Is(err, errOtherCluster) {
+	} else if errors.Is(err, dispatch.ErrOtherCluster) {
 		code = record.CodeCursorExpired
 	}
 	return nil, record.Errorf(code, "connect to %s: %v", endpoint, err)
@@ -108,7 +106,7 @@ func (c *Client) greetNode(
 		return nil, fmt.Errorf("handshake: %w", ctx.Err())
 	}
 	if err == nil {
-		err = c.checkClusterID(welcome.ClusterID)
+		err = c.checkCluster(welcome.GetCluster())
 	}
 	if err == nil {
 		err = connection.socket.stopBlocking(c.options.ManualPolling)
@@ -139,18 +137,10 @@ func (c *Client) openSocket(ctx context.Context, dialed net.Conn, address string
 	return &connection{Conn: secured, socket: s}, nil
 }
 
-// checkClusterID binds the Client to the first cluster that it reaches. A node without a map has no ID.
-func (c *Client) checkClusterID(clusterID string) error {
-	if clusterID == "" || c.clusterID.CompareAndSwap(nil, &clusterID) || *c.clusterID.Load() == clusterID {
-		return nil
-	}
-	return fmt.Errorf("%w %q, expected %q", errOtherCluster, clusterID, *c.clusterID.Load())
-}
-
 // httpReply has the fields of a discovery, or of an error.
 type httpReply struct {
 	Address, Message string
-	ClusterID        string `json:"cluster_id"`
+	wire.Cluster
 }
 
 func readHTTPReply(response *http.Response) (reply httpReply, err error) {
@@ -174,7 +164,7 @@ func (c *Client) discoverAddress(ctx context.Context, baseURL string) (address s
 				return fmt.Errorf("GET /v1/discovery returned status %d and no node address", response.StatusCode)
 			}
 			address = reply.Address
-			return c.checkClusterID(reply.ClusterID)
+			return c.checkCluster(reply.Cluster)
 		})
 	return address, err
 }

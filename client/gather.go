@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -90,8 +92,12 @@ func (c *Client) gatherChanges(
 	}
 	g.replacement = c.replacement.Load()
 	for isFinished := false; !isFinished; {
+		table := c.routes.Load()
+		if cursor.ClusterHash != xxhash.Sum64String(table.clusterID) {
+			return ChangePage{}, errClusterLeft
+		}
 		var err error
-		isFinished, err = g.gatherFromOwners(ctx, c.routes.Load())
+		isFinished, err = g.gatherFromOwners(ctx, table)
 		if err != nil {
 			return ChangePage{}, err
 		}

@@ -42,12 +42,11 @@ func (l *link) runConnection(ctx context.Context, cancel context.CancelCauseFunc
 	connection, failure := l.client.dial(ctx, l.Endpoint)
 	if failure == nil {
 		connection.link, connection.disconnect, connection.writeSignal = l, cancel, newSignal()
-		l.httpURL.Store(&connection.welcome.HTTPURL)
-		l.client.lock()
-		l.connection.Store(connection)
-		l.HasChecksums = connection.welcome.HasChecksums
-		l.HandleConnected(connection.welcome.MinorVersion)
-		l.client.unlock()
+		if failure = l.adoptConnection(connection); failure != nil {
+			_ = connection.Close()
+		}
+	}
+	if failure == nil {
 		if l.client.options.ManualPolling {
 			connection.servePolled(ctx)
 		} else {
@@ -59,4 +58,17 @@ func (l *link) runConnection(ctx context.Context, cancel context.CancelCauseFunc
 	defer l.client.unlock()
 	l.connection.Store(nil)
 	l.HandleDisconnected(failure)
+}
+
+func (l *link) adoptConnection(connection *connection) *Error {
+	l.client.lock()
+	defer l.client.unlock()
+	if failure := l.HandleWelcome(connection.welcome.GetCluster()); failure != nil {
+		return failure
+	}
+	l.httpURL.Store(&connection.welcome.HTTPURL)
+	l.connection.Store(connection)
+	l.HasChecksums = connection.welcome.HasChecksums
+	l.HandleConnected(connection.welcome.MinorVersion)
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/resolver"
 )
 
@@ -28,13 +29,13 @@ func (c *Client) dialNode(ctx context.Context, address string) (*connection, err
 	return resolver.Dial(ctx, &c.resolver, address, "",
 		func(ctx context.Context, resolved []string, isCurrent bool) (*connection, error) {
 			if !isCurrent && c.GetClusterID() == "" {
-				return nil, errOtherCluster
+				return nil, dispatch.ErrOtherCluster
 			}
 			dial := func(ctx context.Context, _ string) (net.Conn, error) { return c.dialAnyAddress(ctx, resolved) }
 			greeted, err := c.greetNode(ctx, dial, address)
 			if err == nil && !isCurrent && greeted.welcome.ClusterID == "" {
 				_ = greeted.Close()
-				return nil, errOtherCluster
+				return nil, dispatch.ErrOtherCluster
 			}
 			return greeted, err
 		})

@@ -16,7 +16,8 @@ const promptReplyTimeout = time.Second
 
 // routeTable is an immutable view of one map version. Before the first one it has no shards.
 type routeTable struct {
-	version uint64
+	clusterID string
+	version   uint64
 	// owners has an index into nodes for each shard, or wire.NoNode.
 	owners     []int
 	nodes      []*link
@@ -27,7 +28,10 @@ type routeTable struct {
 
 // buildRouteTable requires the mutex.
 func (c *Client) buildRouteTable(routes *wire.Routes, nodes []*dispatch.Link) *routeTable {
-	table := &routeTable{version: routes.MapVersion, owners: routes.Owners, replaced: make(chan struct{})}
+	table := &routeTable{
+		clusterID: c.dispatcher.GetClusterID(), version: routes.MapVersion, owners: routes.Owners,
+		replaced: make(chan struct{}),
+	}
 	for _, node := range nodes {
 		table.nodes = append(table.nodes, c.getLink(node))
 	}

@@ -37,6 +37,8 @@ const (
 // connectionState is what a link knows about reaching its node.
 type connectionState struct {
 	phase phase
+	// clusterID is from the last welcome.
+	clusterID string
 	// isRetired is set when the node has left the routes.
 	isRetired bool
 	// failure is why the link is not connected, or nil. It occurred at failedAt.

@@ -64,6 +64,10 @@ type Dispatcher struct {
 	// lastSequence counts the submitted calls.
 	lastSequence uint64
 
+	// cluster is that of the routes and all connections. It last refused a call as not the primary at notPrimaryAt.
+	cluster      wire.Cluster
+	notPrimaryAt time.Duration
+
 	routes *wire.Routes
 	// links has each of seeds and nodes once. Nodes that advertise one address share a link.
 	links, seeds, nodes []*Link
@@ -82,7 +86,7 @@ type Dispatcher struct {
 
 // New returns a Dispatcher, which does nothing until its first call.
 func New(config Config) *Dispatcher {
-	d := &Dispatcher{config: config, driver: config.Driver, timerAt: Never, routes: &wire.Routes{}}
+	d := &Dispatcher{config: config, driver: config.Driver, timerAt: Never, notPrimaryAt: -Never, routes: &wire.Routes{}}
 	d.search = routeSearch{askAt: Never, startedAt: Never}
 	d.unrouted = d.newLink("")
 	d.sharedReads = sharedReads{leaderCounts: map[uint64]int{}, waiting: d.newLink("")}

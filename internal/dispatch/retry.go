@@ -77,6 +77,8 @@ func (l *Link) handleRefusal(call *Call, failure *record.Error) {
 		call.lastFailure = record.Errorf(record.CodeUnavailable,
 			"%s delayed the request until its ID expired", l.Endpoint)
 		l.enqueue(call)
+	case failure.Cause == record.CauseNotPrimary:
+		l.handleNotPrimary(call, failure)
 	case !IsTransient(failure):
 		d.fail(call, l, nil)
 	default:
@@ -188,7 +190,7 @@ func (call *Call) isExpiring(now time.Duration) bool {
 
 // refillAfterRetry takes the reply to a call that has been refused before.
 func (l *Link) refillAfterRetry(call *Call, failure *record.Error) {
-	budget, isRefused := call.budget, failure != nil && IsTransient(failure)
+	budget, isRefused := call.budget, failure != nil && (IsTransient(failure) || failure.Cause == record.CauseNotPrimary)
 	if isRefused && failure.Cause == budget.cause {
 		return
 	}

@@ -123,6 +123,10 @@ func (d *Dispatcher) maybeAskForRoutes() {
 		s.startedAt, s.askAt = Never, Never
 		return
 	}
+	if d.now-s.startedAt > SilenceTimeout {
+		// The cluster may be gone, and its standby promoted.
+		d.searchOtherCluster()
+	}
 	s.askAt = Never
 	d.scheduleAsk(d.now + min(suspicionDelay+d.now-s.startedAt, pingDelay))
 	l := slices.MinFunc(d.links, func(a, b *Link) int {
@@ -148,7 +152,7 @@ func (d *Dispatcher) rankSource(l *Link) int {
 	switch {
 	case l.routeRequest != nil:
 		return asked
-	case l.IsSuspect():
+	case l.IsSuspect() || l.isInOtherCluster():
 		return suspect
 	case l.announcedVersion > d.routes.MapVersion:
 		return announcer

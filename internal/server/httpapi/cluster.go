@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/api"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // readinessTimeout lets /readyz fall back from a silent controller, and still answer a probe promptly.
@@ -40,9 +41,12 @@ func (s *server) getTop(x *exchange) error {
 }
 
 func (s *server) getDiscovery(x *exchange) error {
-	reply := map[string]string{"address": s.AdvertiseAddress}
-	if s.GetClusterID != nil {
-		reply["cluster_id"] = s.GetClusterID()
+	reply := struct {
+		Address string `json:"address"`
+		wire.Cluster
+	}{Address: s.AdvertiseAddress}
+	if s.GetCluster != nil {
+		reply.Cluster = s.GetCluster()
 	}
 	return x.replyWithJSON(reply, nil)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/keepalive"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
@@ -49,8 +50,8 @@ type Config struct {
 	PathHeaderPolicy PathHeaderPolicy
 	// Metrics is mounted at /metrics, and StatusPage at / and below /ui/. Either may be nil.
 	Metrics, StatusPage http.Handler
-	// GetClusterID, unless nil, names the cluster in a discovery.
-	GetClusterID func() string
+	// GetCluster, unless nil, describes the cluster in a discovery.
+	GetCluster func() wire.Cluster
 	// IsNodeAddress, unless nil, permits tunnels to other addresses than AdvertiseAddress.
 	IsNodeAddress func(address string) bool
 	// CheckReady, unless nil, is the node's own part of /readyz.

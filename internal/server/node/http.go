@@ -17,6 +17,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/metrics"
 	"github.com/wuhollow/qshard/internal/server/statuspage"
@@ -59,7 +60,7 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 		Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes, PathHeaderPolicy: n.config.PathHeaderPolicy,
 		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(),
 		DescriptorLimit: n.connectionLimits.httpDescriptorCount,
-		GetClusterID:    func() string { return n.clusterID }, IsNodeAddress: n.isNodeAddress,
+		GetCluster:      func() wire.Cluster { return wire.Cluster{ID: n.clusterID} }, IsNodeAddress: n.isNodeAddress,
 		CheckReady: n.checkReady, OnRefusal: n.countRefusal,
 	})
 	open = httpapi.RefuseUntilOpened(apiServer)

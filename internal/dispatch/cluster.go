@@ -1,0 +1,101 @@
+package dispatch
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+// A Dispatcher keeps to the first cluster that it reaches, with two exceptions. It leaves a cluster for one that was
+// promoted from it, and a standby that refuses its calls for that standby's source. See
+// journal/switchover-and-promotion.md.
+
+// ErrOtherCluster is the failure to connect to a node of a cluster that has nothing to do with the Dispatcher's.
+var ErrOtherCluster = errors.New("the node belongs to cluster")
+
+var errClusterLeft = errors.New("the client has moved to another cluster")
+
+// GetClusterID returns the cluster to which calls go, or "" before the first handshake.
+func (d *Dispatcher) GetClusterID() string { return d.cluster.ID }
+
+// CheckCluster binds the Dispatcher to found if that is its first cluster. It refuses an unrelated one.
+func (d *Dispatcher) CheckCluster(found wire.Cluster) error {
+	switch {
+	case found.ID == "":
+	case d.cluster.ID == "" || d.cluster.ID == found.ID:
+		d.cluster = found
+	case found.SourceID != d.cluster.ID && found.ID != d.cluster.SourceID:
+		return fmt.Errorf("%w %q, expected %q", ErrOtherCluster, found.ID, d.cluster.ID)
+	}
+	return nil
+}
+
+// HandleWelcome precedes HandleConnected. After a failure the driver closes the connection instead, and passes that to
+// HandleDisconnected.
+func (l *Link) HandleWelcome(found wire.Cluster) *record.Error {
+	d := l.dispatcher
+	if l.phase == dialing && d.isSuperseded(found) {
+		d.moveToCluster(found, l)
+	}
+	if d.cluster.ID == "" || d.cluster.ID == found.ID {
+		d.cluster = found
+	}
+	l.clusterID = found.ID
+	if l.isInOtherCluster() {
+		return record.Errorf(record.CodeUnavailable, "%s belongs to cluster %s, which is not the primary in place of %s",
+			l.Endpoint, found.ID, d.cluster.ID)
+	}
+	return nil
+}
+
+func (l *Link) isInOtherCluster() bool {
+	return l.clusterID != "" && l.clusterID != l.dispatcher.cluster.ID
+}
+
+// isSuperseded needs a recent refusal to leave a standby, which may have been promoted since its last welcome.
+func (d *Dispatcher) isSuperseded(found wire.Cluster) bool {
+	isPromoted := !found.IsStandby && found.SourceID != "" && found.SourceID == d.cluster.ID
+	isSource := d.cluster.IsStandby && found.ID == d.cluster.SourceID && d.now-d.notPrimaryAt < SilenceTimeout
+	return isPromoted || isSource
+}
+
+// moveToCluster takes all calls from their links, and asks first for the routes of found.
+func (d *Dispatcher) moveToCluster(found wire.Cluster, first *Link) {
+	d.cluster, d.routes, d.nodes, d.mismatch = found, &wire.Routes{}, nil, nil
+	d.search = routeSearch{askAt: Never, startedAt: Never}
+	for _, l := range d.links {
+		l.announcedVersion, l.isOlderThanRoutes = 0, false
+		if l != first {
+			l.disconnect(errClusterLeft)
+		}
+		d.moveCalls(l)
+	}
+	first.askedAt, first.failedAt = -Never, -Never
+	d.requestRoutes(d.now)
+}
+
+// searchOtherCluster dials the endpoints that may belong to another cluster, and reports whether there are any.
+func (d *Dispatcher) searchOtherCluster() (isPossible bool) {
+	for _, seed := range d.seeds {
+		if seed.clusterID != d.cluster.ID {
+			isPossible = true
+			seed.Connect()
+		}
+	}
+	return isPossible
+}
+
+// handleNotPrimary lets a call wait for the primary, unless all endpoints belong to the cluster that has refused it.
+func (l *Link) handleNotPrimary(call *Call, refusal *record.Error) {
+	d := l.dispatcher
+	d.notPrimaryAt = d.now
+	if !d.searchOtherCluster() {
+		d.fail(call, l, nil)
+		return
+	}
+	// Like the calls of a failover, these are no overload.
+	l.addToBacklog(call)
+	l.retryOrFail(call, refusal)
+}
