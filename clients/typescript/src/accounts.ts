@@ -3,6 +3,7 @@ import type { Limits } from "./call.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { hasCode, QshardError, requireInteger } from "./errors.js";
 import { selectShard } from "./hash.js";
+import { runOnPrimary } from "./primary.js";
 import { DEFAULT_PAGE_LIMIT, MAX_PAGE_LIMIT, QueryKind, type RowPage } from "./query.js";
 import { readPage } from "./requests.js";
 import type { Account, AccountPage, CallOptions, PageOptions } from "./types.js";
@@ -26,7 +27,9 @@ export async function listAccounts(
   }
   const limits = dispatcher.createLimits(options);
   // One account beyond the page tells whether it is the last.
-  const accounts = await collectAccounts(dispatcher, after.toString(), limit + 1, limits, onCorrupt);
+  const accounts = await runOnPrimary(dispatcher, limits, () =>
+    collectAccounts(dispatcher, after.toString(), limit + 1, limits, onCorrupt),
+  );
   const last = accounts.length > limit ? accounts[limit - 1] : undefined;
   return { accounts: accounts.slice(0, limit), cursor: last && Buffer.from(last.name).toString("base64url") };
 }

@@ -217,10 +217,16 @@ export class Client {
   async *iterateAccounts(options: PageOptions & CallOptions = {}): AsyncGenerator<Account> {
     let { cursor } = options;
     let corruption: QshardError | undefined;
+    let shardCount: number | undefined;
     do {
       const page = await listAccounts(this.#dispatcher, { limit: MAX_PAGE_LIMIT, ...options, cursor }, (error) => {
         corruption = error;
       });
+      shardCount ??= this.#dispatcher.routes.owners.length;
+      if (shardCount !== this.#dispatcher.routes.owners.length) {
+        const message = "the client has moved to a cluster with another shard count, and so another order of accounts";
+        throw new QshardError("cursor_expired", `${message}; list them again`);
+      }
       yield* page.accounts;
       cursor = page.cursor;
     } while (cursor !== undefined);

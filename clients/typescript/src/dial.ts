@@ -5,6 +5,7 @@ import https from "node:https";
 import net from "node:net";
 import { json } from "node:stream/consumers";
 import tls from "node:tls";
+import type { Cluster } from "./cluster.js";
 import { Encoder } from "./codec.js";
 import { convertToError, decodeCode, describeError, type Failure, hasCode, QshardError } from "./errors.js";
 import { type Frame, FrameReader, FrameType } from "./frames.js";
@@ -25,7 +26,7 @@ const WRONG_PROTOCOL = "the other side does not speak the qshard protocol, or on
 export interface Session {
   socket: net.Socket;
   frames: FrameReader;
-  clusterId: string;
+  cluster: Cluster;
   /** Marks minor version 0, which has no credits, subscriptions or pings. */
   isLegacy: boolean;
   hasChecksums: boolean;
@@ -39,6 +40,8 @@ interface Welcome {
   code?: number;
   message?: string;
   cluster_id?: string;
+  source_cluster_id?: string;
+  standby?: boolean;
   minor_version?: number;
   checksums?: boolean;
 }
@@ -163,7 +166,8 @@ function parseWelcome(payload: Buffer): Omit<Session, "socket" | "frames"> {
   if (welcome.code) {
     throw convertToError({ code: decodeCode(welcome.code), message: welcome.message ?? "" });
   }
-  return { clusterId: welcome.cluster_id ?? "", isLegacy: !welcome.minor_version, hasChecksums: !!welcome.checksums };
+  const cluster = { id: welcome.cluster_id ?? "", sourceId: welcome.source_cluster_id, isStandby: welcome.standby };
+  return { cluster, isLegacy: !welcome.minor_version, hasChecksums: !!welcome.checksums };
 }
 
 async function discoverAddress(baseUrl: string, options: DialOptions, signal: AbortSignal): Promise<string> {

@@ -1,4 +1,5 @@
 import { Call, type Limits, TIMEOUT } from "./call.js";
+import { type Cluster, isRelated, isSuperseded } from "./cluster.js";
 import { EMPTY } from "./codec.js";
 import type { Connection } from "./connection.js";
 import { dial, type Session, validateEndpoints } from "./dial.js";
@@ -6,7 +7,7 @@ import { type Failure, QshardError, requireInteger } from "./errors.js";
 import { FailureReporter } from "./failure-report.js";
 import { FrameType, type Message } from "./frames.js";
 import { selectShard } from "./hash.js";
-import { Link, type LinkOwner } from "./link.js";
+import { Link, type LinkOwner, SILENCE_TIMEOUT_MS } from "./link.js";
 import { MIN_BACKOFF_MS } from "./retry.js";
 import { applyRouteUpdate, NO_ROUTES, type Routes } from "./routes.js";
 import { SharedReads } from "./sharing.js";
@@ -21,10 +22,13 @@ const ROUTE_WAIT: Message = { type: FrameType.routes, body: EMPTY };
 /** Holds the pending calls of a client, each on the link of its shard's owner, or on none while there is no owner. */
 export class Dispatcher implements LinkOwner {
   routes: Routes = NO_ROUTES;
-  /** That of the first node. Nodes of any other cluster are refused. */
-  clusterId = "";
   closeCause: Error | undefined;
 
+  /** That of the routes and all connections. It last refused a call as not the primary at notPrimaryAt. */
+  #cluster: Cluster = { id: "" };
+  #notPrimaryAt = Number.NEGATIVE_INFINITY;
+  /** The cluster ID of each endpoint's last welcome. */
+  readonly #endpointClusterIds = new Map<string, string>();
   readonly #options: ClientOptions;
   readonly #maxPendingBytes: number;
   readonly #links = new Map<string, Link>();
@@ -52,6 +56,15 @@ export class Dispatcher implements LinkOwner {
     this.#options = { ...options, token: options.token?.trim() };
     this.#maxPendingBytes = requireInteger("maxPendingBytes", maxPendingBytes, 1, Number.MAX_SAFE_INTEGER);
     this.#addLinks(options.endpoints);
+  }
+
+  get clusterId(): string {
+    return this.#cluster.id;
+  }
+
+  /** Whether any endpoint may belong to another cluster. */
+  get hasOtherEndpoints(): boolean {
+    return this.#listOtherEndpoints().length > 0;
   }
 
   /**
@@ -136,14 +149,39 @@ export class Dispatcher implements LinkOwner {
       }
       throw error;
     });
-    this.clusterId ||= session.clusterId;
-    if (session.clusterId !== this.clusterId) {
-      session.socket.destroy();
-      this.#recordMismatch(endpoint, session.clusterId);
-      throw new Error(`the node belongs to cluster ${session.clusterId}, expected ${this.clusterId}`);
+    const found = session.cluster;
+    if (this.#options.endpoints.includes(endpoint)) {
+      this.#endpointClusterIds.set(endpoint, found.id);
     }
+    if (isSuperseded(this.#cluster, found, performance.now() - this.#notPrimaryAt < SILENCE_TIMEOUT_MS)) {
+      this.#moveToCluster(found, endpoint);
+    } else if (this.clusterId && found.id !== this.clusterId) {
+      session.socket.destroy();
+      if (!isRelated(this.#cluster, found)) {
+        this.#recordMismatch(endpoint, found.id);
+      }
+      throw new Error(`the node belongs to cluster ${found.id}, expected ${this.clusterId}`);
+    }
+    this.#cluster = found;
     this.#mismatch = undefined;
     return session;
+  }
+
+  isInOtherCluster({ endpoint }: Link): boolean {
+    return (this.#endpointClusterIds.get(endpoint) || this.clusterId) !== this.clusterId;
+  }
+
+  /** Dials the endpoints that may belong to another cluster. */
+  searchOtherCluster(): void {
+    for (const endpoint of this.#listOtherEndpoints()) {
+      this.getLink(endpoint)?.maybeDial();
+    }
+  }
+
+  handleNotPrimary(): boolean {
+    this.#notPrimaryAt = performance.now();
+    this.searchOtherCluster();
+    return this.hasOtherEndpoints;
   }
 
   scheduleSweep(at: number): void {
@@ -197,6 +235,29 @@ export class Dispatcher implements LinkOwner {
     for (const link of this.#links.values()) {
       if (!routes.nodes.includes(link.endpoint) && !this.#options.endpoints.includes(link.endpoint)) {
         this.#retireLink(link);
+      }
+    }
+  }
+
+  #listOtherEndpoints(): string[] {
+    return this.#options.endpoints.filter((endpoint) => this.#endpointClusterIds.get(endpoint) !== this.clusterId);
+  }
+
+  /** Takes all routed calls from their links, and asks the endpoint first for the routes of found. */
+  #moveToCluster(found: Cluster, endpoint: string): void {
+    this.#cluster = found;
+    this.routes = NO_ROUTES;
+    for (const call of this.#calls) {
+      if (call.isRouted && call.link) {
+        this.#unassignCall(call);
+        this.#assignCall(call, undefined);
+      }
+    }
+    for (const link of this.#links.values()) {
+      if (link.endpoint === endpoint) {
+        this.#subscription.restartAt(link);
+      } else {
+        link.close("the client has moved to another cluster");
       }
     }
   }

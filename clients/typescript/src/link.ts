@@ -17,6 +17,7 @@ const PING_CALL_ID = 0;
 const MAX_CALL_ID = 2 ** 30 - 1;
 const CAUSE_NONE = 0;
 const CAUSE_SHARD = 3;
+const CAUSE_NOT_PRIMARY = 5;
 const NEVER = Number.POSITIVE_INFINITY;
 
 /** Tells shards apart, and each one's reads from its writes. */
@@ -30,6 +31,8 @@ export interface LinkOwner {
   listCalls(link: Link): Call[];
   scheduleSweep(at: number): void;
   revalidateRoutes(): void;
+  /** Follows a refusal by a standby or a stopped cluster, and returns whether an endpoint may lead to the primary. */
+  handleNotPrimary(): boolean;
   handleAnnouncement(link: Link, mapVersion: number): void;
   handleRouteUpdate(link: Link, update: Buffer): void;
 }
@@ -128,7 +131,7 @@ export class Link implements ConnectionListener {
   advance(now: number): void {
     this.#releaseRetries(now);
     if (this.#hasQueuedCalls) {
-      this.#maybeDial();
+      this.maybeDial();
     } else if (!this.connection) {
       this.#silentSince = NEVER;
     }
@@ -193,7 +196,7 @@ export class Link implements ConnectionListener {
       this.#transmit(this.connection, call);
     } else {
       (call.isRouted ? this.#queue : this.#pinnedQueue).add(call);
-      this.#maybeDial();
+      this.maybeDial();
     }
   }
 
@@ -261,11 +264,15 @@ export class Link implements ConnectionListener {
     }
     if (failure.code === "request_expired" && call.maybeRenewRequestId()) {
       this.#enqueue(call);
-    } else if (call.isRouted && isTransient(failure)) {
+    } else if (call.isRouted && (isTransient(failure) || this.#mayFindPrimary(failure))) {
       this.#scheduleRetry(call, failure);
     } else {
       call.fail(failure);
     }
+  }
+
+  #mayFindPrimary({ overloadCause }: Failure): boolean {
+    return overloadCause === CAUSE_NOT_PRIMARY && this.#owner.handleNotPrimary();
   }
 
   #scheduleRetry(call: Call, failure: Failure): void {
@@ -305,7 +312,7 @@ export class Link implements ConnectionListener {
     }
   }
 
-  #maybeDial(): void {
+  maybeDial(): void {
     if (!this.connection && performance.now() >= this.#dialAt) {
       this.dialNode();
     }

@@ -46,6 +46,13 @@ export class RouteSubscription {
     this.#needsRevalidation = true;
   }
 
+  /** Forgets the previous cluster, and asks link next. */
+  restartAt(link: Link): void {
+    this.#source = undefined;
+    this.#announcement = { link, mapVersion: 1, deadline: 0 };
+    this.#searchStartedAt = NEVER;
+  }
+
   handleAnnouncement(link: Link, mapVersion: number): void {
     if (mapVersion > Math.max(this.#dispatcher.routes.mapVersion, this.#announcement?.mapVersion ?? 0)) {
       const willBePushed = this.#source && this.#source.link !== link && !this.#source.connection.isLegacy;
@@ -60,6 +67,10 @@ export class RouteSubscription {
     }
     if (this.#searchStartedAt === NEVER || now < this.#askAt) {
       return;
+    }
+    if (now - this.#searchStartedAt > SILENCE_TIMEOUT_MS) {
+      // The cluster may be gone, and its standby promoted.
+      this.#dispatcher.searchOtherCluster();
     }
     this.#askAt = now + SUSPICION_DELAY_MS + Math.min(now - this.#searchStartedAt, PING_DELAY_MS - SUSPICION_DELAY_MS);
     const [best] = this.#dispatcher
@@ -88,7 +99,7 @@ export class RouteSubscription {
   }
 
   #rankLink(link: Link, now: number): number {
-    if (link.isSuspect(now, SUSPICION_DELAY_MS)) {
+    if (link.isSuspect(now, SUSPICION_DELAY_MS) || this.#dispatcher.isInOtherCluster(link)) {
       return Rank.suspect;
     }
     if (link === this.#announcement?.link) {

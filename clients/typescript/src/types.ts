@@ -2,7 +2,10 @@ import type { ConnectionOptions } from "node:tls";
 import type { QshardError } from "./errors.js";
 
 export interface ClientOptions {
-  /** One or more nodes, each by its HTTP URL or by the host:port of its binary protocol. */
+  /**
+   * One or more nodes, each by its HTTP URL or by the host:port of its binary protocol. With those of a standby too,
+   * the client follows a switchover or a promotion, and its pending writes apply once.
+   */
   endpoints: readonly string[];
   /** Secures all connections, as in `{ ca: readFileSync("ca.crt") }`. */
   tls?: ConnectionOptions;

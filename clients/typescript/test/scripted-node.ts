@@ -16,6 +16,7 @@ import { waitUntil } from "./support.js";
 
 export const Code = {
   invalidArgument: 1,
+  permissionDenied: 4,
   notFound: 5,
   conditionFailed: 6,
   bufferFull: 7,
@@ -75,6 +76,11 @@ export class Request {
     this.reply(Buffer.alloc(4, 0xff), code);
   }
 
+  refuseAsNotPrimary(): void {
+    const [causeFlag, notPrimaryCause] = [0x80, 5];
+    this.reply(new Encoder().addUint8(notPrimaryCause).addUint32(0).getBytes(), Code.permissionDenied | causeFlag);
+  }
+
   refuseForRecovery(): void {
     const [causeFlag, shardCause] = [0x80, 3];
     this.reply(new Encoder().addUint8(shardCause).addUint32(0).getBytes(), Code.unavailable | causeFlag);
@@ -85,6 +91,8 @@ export class Request {
 export class ScriptedNode {
   address = "";
   clusterId = "scripted";
+  sourceClusterId: string | undefined;
+  isStandby = false;
   minorVersion = 1;
   connectionCount = 0;
   /** A paused node ignores every frame. */
@@ -166,7 +174,8 @@ export class ScriptedNode {
     if (request.type === FrameType.hello) {
       const checksums = this.minorVersion > 0 && request.body.includes('"checksums":true');
       const identity = { cluster_id: this.clusterId, http_url: `http://${this.address}` };
-      const welcome = { ...identity, minor_version: this.minorVersion, checksums };
+      const role = { source_cluster_id: this.sourceClusterId, standby: this.isStandby };
+      const welcome = { ...identity, ...role, minor_version: this.minorVersion, checksums };
       request.socket.write(this.alterFrame(encodeFrame(request.socket, FrameType.welcome, encodeHandshake(welcome))));
       if (checksums) {
         socketsWithChecksums.add(request.socket);
