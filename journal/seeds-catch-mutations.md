@@ -135,7 +135,18 @@ The pause in the check first caught nothing: with frequent checkpoints, a later 
 `batched_condition_outlasts_checkpoint` needed no change, and failed seed 332.
 
 One full run at f102a461, with 1,000 seeds, caught 238 of the 252 safety mutations of simulated code. Two of the others, both of timelines, have been caught since, and `successor_never_indexes` only costs time.
-`survivors.go` has the remaining 11, and the later `preview_ignores_clean_seal`. Of the 11, all but `activate_after_later_epoch` are rules of storage. `batched_read_shares_older_view` is no longer harmless, since reads now share a copy across iterations, but only of over 64 rows.
+That left 11, and the later `preview_ignores_clean_seal`. All but two were rules of storage, which the workload's few short records never reach. Six more auxiliary runs give them the data.
+The counts are the failures in 12 runs.
+
+| Run | Mutations |
+|---|---|
+| An account of 400 documents of equal length, with deleted ranges of about a block, overlapping reads, and a new owner | `loop_caches_partly_decoded_block` 10, `task_caches_partly_decoded_block` 9, `copied_block_has_values_of_next_block` 5, `batched_read_shares_older_view` 4 |
+| An erasure is held while the account's later records merge | `erasure_rewinds_later_merge` 12 |
+| A start on a manifest with heads | `commit_keeps_heads` 12 |
+| A table list is replaced and lost, or has its predecessor's content | `table_list_is_never_deleted`, `table_list_is_not_repaired`, `table_list_is_not_verified`, 12 each |
+| A clean seal takes a previewed slot while the witnesses are paused | `preview_ignores_clean_seal` 12 |
+
+`erasure_rewinds_later_merge` at first survived its own run: the validation of manifests stopped the damage, and only logged it. Every seed now fails on that log line, and on a PUT of a table or list without an expiry.
 
 ## A review of the checks
 

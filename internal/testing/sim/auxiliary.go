@@ -46,6 +46,16 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"lost winner of a refused commit", configureSpareNodes, (*run).loseWinnerOfRefusedCommit},
 	{"brief pause of the controller", keepSettings, (*run).replaceNodesDuringBriefPause},
 	{"delayed listing of tables", configureLongLogs, func(r *run) { r.delayTableListing() }},
+	{"large accounts", configureLargeAccounts, (*run).rewriteLargeAccounts},
+	{"account recreated during its erasure", configureSlowErasure, (*run).recreateAccountDuringErasure},
+	{"heads of an earlier release", configureLargeAccounts, (*run).startOnStoredHeads},
+	{"lost table list", configureTableLists, (*run).loseTableList},
+	{"exchanged table lists", configureTableLists, (*run).exchangeTableLists},
+	{"clean seal after a preview", configureWitnesses, func(r *run) {
+		if r.waitUntilSettled() {
+			faultSequence{r}.cleanlySealPreviewedSlot()
+		}
+	}},
 }
 
 func keepSettings(*Settings, *rand.Rand) {}
@@ -59,6 +69,13 @@ func configureAnyVersion(s *Settings, random *rand.Rand) {
 // configureSpareNodes leaves a majority without the replicas of a shard.
 func configureSpareNodes(s *Settings, random *rand.Rand) {
 	s.NodeCount, s.InSyncRatio = max(s.NodeCount, 7+random.IntN(3)), 0
+}
+
+// configureWitnesses leaves a majority without the replicas and the witnesses of a shard, once the former restart.
+func configureWitnesses(s *Settings, random *rand.Rand) {
+	configureLongLogs(s, random)
+	s.NodeCount, s.InSyncRatio = 8+random.IntN(2), 1
+	s.InitialNodeCount = s.NodeCount
 }
 
 func (r *run) maybeStartAuxiliaryRun() {

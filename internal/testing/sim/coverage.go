@@ -96,6 +96,10 @@ const (
 	PathLostNumber
 	PathDifferingFlags
 	PathChangingRetention
+	PathLargeAccount
+	PathMergeDuringErasure
+	PathStoredHeads
+	PathReplacedTableList
 	PathChangedKeys
 	PathResolvedWrite
 	PathUnsafeStore
@@ -187,6 +191,10 @@ var pathNames = [PathCount]string{
 	PathLostNumber:              "a late commit finds its number lost",
 	PathDifferingFlags:          "finalization with differing flags",
 	PathChangingRetention:       "the retention changes during checkpoints",
+	PathLargeAccount:            "an account fills many blocks",
+	PathMergeDuringErasure:      "an account's later records merge during its erasure",
+	PathStoredHeads:             "a start on the heads of an earlier release",
+	PathReplacedTableList:       "a table list is replaced",
 	PathChangedKeys:             "checked query of a backfill's changed keys",
 	PathResolvedWrite:           "checked resolution of an add",
 	PathUnsafeStore:             "the store is reported as unsafe",

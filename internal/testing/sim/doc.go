@@ -60,8 +60,8 @@
 //   - Cold start: All processes are killed 5 s after the last write. They restart together or
 //     staggered, sometimes on each other's addresses. What must hold: P5. Every account and the change
 //     stream are read from the bucket alone.
-//   - Auxiliary run: About a quarter of the seeds end with a short run of another cluster, under one of the faults in
-//     auxiliaryRuns: forked histories, lost versions of the map, differing flags, a backfill, or an unsafe store.
+//   - Auxiliary run: About half of the seeds end with a short run of another cluster, under one of the faults in
+//     auxiliaryRuns, such as forked histories, lost versions of the map, differing flags, or large accounts.
 //
 // One seed of 25 has only the repair, the following phases, the cold start and any auxiliary run. It keeps its
 // cluster version, and may have an erasure delay of minutes.

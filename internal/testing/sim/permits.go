@@ -7,6 +7,8 @@ import (
 
 	"github.com/wuhollow/qshard/internal/core/erasure"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // These invariants judge the expiries of PUTs as the bucket sees them. See journal/expiring-puts.md.
@@ -31,6 +33,10 @@ func (w *workload) observePut(put sentPut) {
 	}
 	if put.expiryMs != 0 && w.bucket.lastDamageAt == 0 {
 		w.checkExpiry(put)
+	}
+	if _, isTable := table.ParseObjectKey(put.Key); isTable && put.expiryMs == 0 &&
+		w.Settings.ClusterVersion >= clusterversion.V5 {
+		w.failf("invariant", "%v sent a PUT of %s that never expires", put.Process, put.Key)
 	}
 	if w.Settings.favorsErasures && len(listMarkers(put.Data)) > 0 {
 		w.sentPuts = append(w.sentPuts, put)

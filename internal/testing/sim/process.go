@@ -187,7 +187,7 @@ func (n *Node) getWeight() int {
 
 func (p *Process) getCoreConfig() core.Config {
 	c, n, settings := p.cluster, p.Node, &p.cluster.Settings
-	logger, storageConfig, trimInterval := c.newLogger(p), settings.Storage, settings.TrimInterval
+	logger, storageConfig, trimInterval := c.newWatchedLogger(p), settings.Storage, settings.TrimInterval
 	storageConfig.Logger = logger
 	return core.Config{
 		Identity: clustermap.Identity{

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -127,4 +128,51 @@ func (r *run) delayTableListing() bool {
 		r.failf("invariant", "epoch %d of shard 0 has started before the listing of its tables", history.startedEpoch)
 	}
 	return len(history.lossReports) > 0
+}
+
+// cleanlySealPreviewedSlot lets a follower's clean seal arrive after a preview of its stream. That seal vouches for its
+// log, so the shard must then wait for the paused witnesses, which have an acknowledged write.
+func (s faultSequence) cleanlySealPreviewedSlot() {
+	replicas, witnesses, history := s.getReplicas(), s.GetWitnesses(0), s.checker.shards[0]
+	owner, lateFollower, reportCount := replicas[0], replicas[1], len(history.lossReports)
+	defer s.dropRequests(func(request *BucketRequest) bool {
+		return request.Priority == bucket.PriorityFlush && (request.Process == owner || request.Process == replicas[2])
+	})()
+	defer s.dropFrames(func(frame *Frame) bool {
+		return frame.Type == wire.FrameAppend && len(frame.Fragment.Entries) > 0 && frame.To == lateFollower
+	})()
+	s.Wait(s.Send(owner, s.NewPut(s.getAccount(), "hedged", "value")))
+	thawMap := s.freezeMap()
+	owner.Crash()
+	replicas[2].Crash()
+	for _, witness := range witnesses {
+		witness.Pause()
+		defer witness.Resume()
+	}
+	isSealHeld := false
+	releaseCleanSeal := s.holdRequests(func(request *BucketRequest) bool {
+		isHeld := isSealPut(request) && request.Process == lateFollower
+		isSealHeld = isSealHeld || isHeld
+		return isHeld
+	})
+	defer releaseCleanSeal()
+	lateFollower.Stop()
+	s.RunUntil(3*sequenceTimeout, func() bool { return isSealHeld })
+	lateFollower.Crash()
+	thawMap()
+	releaseSeals := s.holdRequests(isSealPut)
+	defer releaseSeals()
+	s.restartOnceDown(replicas)
+	if !s.RunUntil(sequenceTimeout, func() bool { return len(history.lossReports) > reportCount }) {
+		return
+	}
+	startedEpoch := history.startedEpoch
+	releaseCleanSeal()
+	s.RunFor(time.Second)
+	releaseSeals()
+	if s.RunFor(sequenceTimeout); s.checker.getStream(lateFollower.Incarnation).isClean &&
+		history.startedEpoch > startedEpoch {
+		s.failf("P1", "epoch %d of shard 0 has started without its paused witnesses, though %v has a clean seal",
+			history.startedEpoch, lateFollower)
+	}
 }
