@@ -65,7 +65,8 @@ func (c *TokenCreateCommand) Run(streams *Streams) error {
 	if err := layout.CreateToken(definition); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(streams.Output, "%s\n    Give this to the client. It works once every node has a copy of %s.\n",
+	_, err = fmt.Fprintf(streams.Output,
+		"%s\n    Give this to the client. It works once every node has a copy of %s.\n",
 		layout.NamedTokenFile(c.Name), layout.NodeDirectory())
 	return err
 }

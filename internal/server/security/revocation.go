@@ -46,7 +46,7 @@ func (g *Guard) abortRevokedRequests(previous *credentials) {
 	for r, watch := range g.requests.watches {
 		grant, failure := g.AuthorizeRequest(r, watch.required)
 		previousGrant := previous.grants[digestToken(getBearerToken(r))]
-		if failure != nil || watch.required != 0 && previousGrant != nil && !grant.Scope.equal(&previousGrant.Scope) {
+		if failure != nil || watch.required != 0 && previousGrant != nil && !grant.hasSameScope(previousGrant) {
 			watch.abort(r)
 		}
 	}

@@ -21,7 +21,11 @@ var fullGrant, emptyGrant = &Grant{Permission: PermissionAll}, &Grant{}
 // Equal reports whether both grants exist, and permit the same under the same name.
 func (g *Grant) Equal(other *Grant) bool {
 	return g != nil && other != nil && g.Name == other.Name && g.Permission == other.Permission &&
-		g.Scope.equal(&other.Scope)
+		g.hasSameScope(other)
+}
+
+func (g *Grant) hasSameScope(other *Grant) bool {
+	return g.AccountPrefix == other.AccountPrefix && slices.Equal(g.Collections, other.Collections)
 }
 
 // Scope is the data that a token reaches. The zero value is all data.
@@ -29,10 +33,6 @@ type Scope struct {
 	AccountPrefix string `json:"accounts,omitempty"`
 	// Collections, unless empty, are the only ones, in sorted order.
 	Collections []string `json:"collections,omitempty"`
-}
-
-func (s *Scope) equal(other *Scope) bool {
-	return s.AccountPrefix == other.AccountPrefix && slices.Equal(s.Collections, other.Collections)
 }
 
 // IsRestricted reports whether any data is outside the scope.

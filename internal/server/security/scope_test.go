@@ -114,7 +114,8 @@ func (c *securedCluster) checkMixedReads(t *testing.T) {
 		_, body := c.sendRequest(t, name, http.MethodPost, "/v1/reads", `{"reads":[
 			{"account":"other","collection":"c"},{"account":"seed","collection":"c","key":"k"},
 			{"account":"seed","collection":"d","key":"k"}]}`)
-		if strings.Count(body, "permission_denied") != deniedCount || strings.Contains(body, "secret") != (deniedCount < 3) {
+		hasValue := strings.Contains(body, "secret")
+		if strings.Count(body, "permission_denied") != deniedCount || hasValue != (deniedCount < 3) {
 			t.Errorf("the token %s got %s, expected %d refusals", name, body, deniedCount)
 		}
 	}
@@ -160,7 +161,8 @@ func TestNarrowedTokenLosesItsOpenConnectionsAndRequests(t *testing.T) {
 	requireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(text), `"a"`, `"b"`, 1)), 0o600))
 	c.reloadNodes(t, "reloaded the credentials")
 
-	if _, err := database.Get(ctx, "alice", "c", "k"); !errors.Is(err, client.ErrPermissionDenied) || finishPut() == nil {
+	_, err = database.Get(ctx, "alice", "c", "k")
+	if !errors.Is(err, client.ErrPermissionDenied) || finishPut() == nil {
 		t.Errorf("the read gave %v, or the open PUT got a reply", err)
 	}
 	c.runTokenCommand(t, "revoke", "app")

@@ -56,7 +56,7 @@ func parseTokenLine(text string) (tokenLine, error) {
 		return line, nil
 	}
 	permission, isRole := rolePermissions[Role(fields[0])]
-	if !(isRole && len(fields) == 2 || fields[0] == namedKind && len(fields) > 2) {
+	if isValid := isRole && len(fields) == 2 || fields[0] == namedKind && len(fields) > 2; !isValid {
 		return line, errors.New(
 			"expected a role (read, write, admin or monitor) and a digest, or a line from `qshard token create`")
 	}

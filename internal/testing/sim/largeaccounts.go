@@ -57,7 +57,8 @@ func (a largeAccount) newRangeWrite(first, count int, isDeletion bool) *Call {
 func (a largeAccount) drawRead() *Call {
 	return a.NewQuery(record.Query{
 		Kind:    drawOne(a.random, record.QueryRecord, record.QueryRecord, record.QueryRecords, record.QueryAccount),
-		Account: a.name, Collection: collectionNames[0], Key: formatLargeAccountKey(a.random.IntN(largeAccountKeyCount)),
+		Account: a.name, Collection: collectionNames[0],
+		Key:   formatLargeAccountKey(a.random.IntN(largeAccountKeyCount)),
 		Limit: 1 + a.random.IntN(maxRangeCount), Reverse: a.drawChance(0.5),
 	})
 }
@@ -84,12 +85,13 @@ func (a largeAccount) checkpoint(write *Call) record.Position {
 }
 
 func (a largeAccount) sendCalls(duration time.Duration, writeShare float64) {
-	for end := a.now + duration; a.now < end && a.violation == nil; a.RunFor(a.drawSkewedDuration(200 * time.Millisecond)) {
+	for end := a.now + duration; a.now < end && a.violation == nil; {
 		call := a.drawRead()
 		if count := 1 + a.random.IntN(maxRangeCount); a.drawChance(writeShare) {
 			call = a.newRangeWrite(a.random.IntN(largeAccountKeyCount-count), count, a.drawChance(0.3))
 		}
 		a.client.Start(call, readyTimeout)
+		a.RunFor(a.drawSkewedDuration(200 * time.Millisecond))
 	}
 }
 
