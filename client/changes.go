@@ -56,10 +56,24 @@ type ChangeOptions struct {
 	// the Cursor remembers them. With a Cursor, each must be absent or the same.
 	Collections   []string
 	AccountPrefix string
+	// LossesOnly replaces both filters by one that only losses pass. It needs no more than a token that reads.
+	LossesOnly bool
 	// Limit is the most changes in the page: DefaultChangeLimit for zero. A page is also cut at 4 MiB.
 	Limit int
 	// Wait is how long to wait for a first change.
 	Wait time.Duration
+}
+
+// GetFilter returns the filter that o names by itself, whatever its Cursor has.
+func (o *ChangeOptions) GetFilter() (change.Filter, error) {
+	if !o.LossesOnly {
+		return change.NewFilter(o.AccountPrefix, o.Collections)
+	}
+	if o.AccountPrefix != "" || len(o.Collections) > 0 {
+		return change.Filter{}, record.Errorf(record.CodeInvalidArgument,
+			"losses_only excludes collections and account_prefix")
+	}
+	return change.LossFilter, nil
 }
 
 // ChangePage is a part of the change stream. Each account's changes are in its write order, within a
@@ -162,7 +176,7 @@ func (c *Client) resolveCursor(ctx context.Context, options *ChangeOptions) (*ch
 	if err != nil {
 		return nil, err
 	}
-	filter, err := change.NewFilter(options.AccountPrefix, options.Collections)
+	filter, err := options.GetFilter()
 	if err != nil {
 		return nil, err
 	}

@@ -82,6 +82,8 @@ type Client struct {
 	routes atomic.Pointer[routeTable]
 	// discoveryURL is the endpoint that has last answered a discovery.
 	discoveryURL atomic.Pointer[string]
+	// embeddedNode runs the operations that the Client leaves to a node.
+	embeddedNode atomic.Pointer[link]
 	// prefersTunnel says that the last connection was made through discoveryURL.
 	prefersTunnel atomic.Bool
 	// replacement changes each time that an endpoint mismatches while no node of the cluster is reachable.

@@ -31,7 +31,7 @@ const (
 	maxScanDelay = time.Second
 )
 
-var errSilentOwner = errors.New("the node has not answered a request for changes")
+var errSilentNode = errors.New("the node has not answered in time")
 
 // gathering collects one page of changes from the owners of a cursor's shards.
 //
@@ -233,22 +233,30 @@ func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult
 	}
 }
 
-func (c *Client) fetchChanges(ctx context.Context, node *link, request *change.Request) (*change.Reply, error) {
+// pollNode makes one attempt of a request that node may hold for wait. It fails once the node is silent beyond that.
+func (c *Client) pollNode(
+	ctx context.Context, node *link, frameType wire.FrameType, payload []byte, wait time.Duration,
+) (nodeReply, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// The dispatcher does not watch a long poll. A reply may take any time for as long as bytes arrive.
-	defer time.AfterFunc(request.Wait+dispatch.SilenceTimeout, func() {
+	defer time.AfterFunc(wait+dispatch.SilenceTimeout, func() {
 		for ctx.Err() == nil && node.isReceiving() {
 			sleep(ctx, loadWait)
 		}
-		cancel(errSilentOwner)
+		cancel(errSilentNode)
 	}).Stop()
-	k := newPinnedCall(wire.FrameChanges, change.AppendRequest(nil, request), false)
-	k.IsCancelable, k.IsLongPoll = true, request.Wait > 0
-	encoded, err := c.fetchReply(ctx, k, node)
-	if err != nil && errors.Is(context.Cause(ctx), errSilentOwner) {
-		err = record.Errorf(record.CodeUnavailable, "%s: %v", node.Endpoint, errSilentOwner)
+	k := newPinnedCall(frameType, payload, false)
+	k.IsCancelable, k.IsLongPoll = true, wait > 0
+	reply, err := c.fetchReply(ctx, k, node)
+	if err != nil && errors.Is(context.Cause(ctx), errSilentNode) {
+		err = record.Errorf(record.CodeUnavailable, "%s: %v", node.Endpoint, errSilentNode)
 	}
+	return reply, err
+}
+
+func (c *Client) fetchChanges(ctx context.Context, node *link, request *change.Request) (*change.Reply, error) {
+	encoded, err := c.pollNode(ctx, node, wire.FrameChanges, change.AppendRequest(nil, request), request.Wait)
 	if err != nil {
 		return nil, explainRefusedFilter(err)
 	}

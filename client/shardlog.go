@@ -36,6 +36,9 @@ func (c *Client) findChange(ctx context.Context, account []byte, start change.Po
 // hasLossSince reports whether an account's shard may have lost writes since readPresent returned start.
 func (c *Client) hasLossSince(ctx context.Context, account []byte, start change.Position) (bool, error) {
 	present, err := c.readPresent(ctx, account)
+	if err == nil && present.Shard != start.Shard {
+		return true, nil // The client has moved to a cluster with more shards.
+	}
 	if err != nil || present.LossEpoch == start.LossEpoch {
 		return false, err
 	}
@@ -59,9 +62,14 @@ func (c *Client) hasUnreadLoss(ctx context.Context, account []byte, end change.P
 	if err != nil {
 		return false, err
 	}
-	cursor.SinceUs, cursor.Positions[0] = 1, end
+	// Any token that reads may ask for the losses alone.
+	cursor.SinceUs, cursor.Positions[0], cursor.Filter = 1, end, change.LossFilter
 	for {
 		page, err := c.gatherChanges(ctx, cursor, 1, record.MaxPageBytes, fetchRetryDelay)
+		if errors.Is(err, errEarlierOwner) {
+			cursor.Filter = change.Filter{}
+			continue
+		}
 		if len(page.Changes) > 0 {
 			return page.Changes[0].Kind == ChangeLoss, nil
 		}

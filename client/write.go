@@ -54,7 +54,8 @@ type Write struct {
 	ID RequestID
 
 	// isStep is that of the call.
-	isStep bool
+	isStep         bool
+	allowsReserved bool
 
 	// See record.WriteHeader.
 	ifUnchangedAfter record.Position
@@ -129,6 +130,9 @@ func newWriteCall(write *Write, now time.Time) (*call, error) {
 		return nil, err
 	}
 	parsed, err := record.ParseWrite(frame[dispatch.RequestHeaderBytes:])
+	if err == nil && record.IsReservedAccount(parsed.Account) && !write.allowsReserved {
+		err = record.ValidateAccount(parsed.Account)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -192,6 +192,9 @@ func (p *poll) fillSection(section *change.Section, page *changelog.Page, losses
 		if entry.Position().Index <= gapIndex && (p.IsPresent || entry.TimeUs() >= p.SinceUs) {
 			write := entry.Write()
 			if encoded := p.Filter.EncodeSelection(&write); encoded != nil {
+				if !p.hasTimelines {
+					encoded = record.RemoveExpiry(encoded) // Such a client is of an earlier release.
+				}
 				section.Items = append(section.Items, change.Item{
 					Revision: entry.Position(), TimeUs: entry.TimeUs(), Write: encoded,
 				})

@@ -153,23 +153,19 @@ func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
 	envelope := codec.NewDecoder(encoded)
 	payload := envelope.ReadFixed(len(encoded) - checksumBytes)
 	d := codec.NewDecoder(payload)
-	version := d.ReadUint8()
-	if err != nil || envelope.ReadUint32() != codec.Checksum(payload) ||
-		version != cursorVersion && version != filteredCursorVersion {
+	c := new(readCursorHeader(&d))
+	if err != nil || envelope.ReadUint32() != codec.Checksum(payload) || d.Failed() {
 		return nil, malformed
 	}
-	if d.ReadUint64() != xxhash.Sum64String(clusterID) {
+	if c.ClusterHash != xxhash.Sum64String(clusterID) {
 		return nil, record.Errorf(record.CodeCursorExpired,
 			"the cursor does not come from this cluster, which is %s", clusterID)
 	}
-	c, err := NewCursor(clusterID, shardCount, int(d.ReadUvarint()), int(d.ReadUvarint()), int64(d.ReadUvarint()))
+	unopened, err := NewCursor(clusterID, shardCount, c.Partition, c.PartitionCount, c.SinceUs)
 	if err != nil {
 		return nil, malformed
 	}
-	c.IssuedUs, c.IsPresent = int64(d.ReadUvarint()), d.ReadBool()
-	if version == filteredCursorVersion {
-		c.Filter = readFilter(&d)
-	}
+	c.Positions = unopened.Positions
 	readColumn(&d, c.Positions, func(position *Position, value uint64) { position.NextIndex = value })
 	readColumn(&d, c.Positions, func(position *Position, value uint64) { position.LossEpoch = record.Epoch(value) })
 	readTimelineIDs(&d, c.Positions, getPositionTimeline)
@@ -179,13 +175,27 @@ func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
 	return c, nil
 }
 
-// PeekPartitionCount returns the PartitionCount of a cursor's public form. The result is arbitrary if
-// ParseCursor refuses text, and 0 if that is empty.
-func PeekPartitionCount(text string) int {
+// PeekCursor returns the fields of a cursor's public form that precede its positions. The result is arbitrary if
+// ParseCursor refuses text, and zero if that is empty.
+func PeekCursor(text string) Cursor {
 	encoded, _ := base64.RawURLEncoding.DecodeString(text)
 	d := codec.NewDecoder(encoded)
-	_, _, _ = d.ReadUint8(), d.ReadUint64(), d.ReadUvarint() // The version, ClusterHash and Partition.
-	return int(d.ReadUvarint())
+	return readCursorHeader(&d)
+}
+
+// PeekPartitionCount is PeekCursor for that field.
+func PeekPartitionCount(text string) int { return PeekCursor(text).PartitionCount }
+
+func readCursorHeader(d *codec.Decoder) Cursor {
+	version := d.ReadUint8()
+	c := Cursor{ClusterHash: d.ReadUint64(), Partition: int(d.ReadUvarint()), PartitionCount: int(d.ReadUvarint())}
+	c.SinceUs, c.IssuedUs, c.IsPresent = int64(d.ReadUvarint()), int64(d.ReadUvarint()), d.ReadBool()
+	if version == filteredCursorVersion {
+		c.Filter = readFilter(d)
+	} else if version != cursorVersion {
+		d.Fail()
+	}
+	return c
 }
 
 // appendColumn appends each value's zigzag difference from the previous one. A zero is followed by

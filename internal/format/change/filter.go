@@ -19,6 +19,9 @@ type Filter struct {
 	Collections []string
 }
 
+// LossFilter passes only loss reports, since no reserved account passes a filter.
+var LossFilter = Filter{AccountPrefix: record.ReservedAccountPrefix}
+
 // NewFilter validates its arguments. It accepts collections in any order.
 func NewFilter(accountPrefix string, collections []string) (Filter, error) {
 	if len(collections) > MaxFilterCollectionCount {
@@ -26,7 +29,7 @@ func NewFilter(accountPrefix string, collections []string) (Filter, error) {
 			len(collections), MaxFilterCollectionCount)
 	}
 	// These are no names, but names can begin with them.
-	if accountPrefix != "" && accountPrefix != "." && accountPrefix != ".." {
+	if !slices.Contains([]string{"", ".", "..", LossFilter.AccountPrefix}, accountPrefix) {
 		if err := record.ValidateName("account_prefix", []byte(accountPrefix), record.MaxAccountBytes); err != nil {
 			return Filter{}, err
 		}
@@ -41,6 +44,9 @@ func NewFilter(accountPrefix string, collections []string) (Filter, error) {
 
 // IsZero reports whether f has neither a prefix nor collections.
 func (f *Filter) IsZero() bool { return f.AccountPrefix == "" && len(f.Collections) == 0 }
+
+// IsForLosses reports whether f omits every write.
+func (f *Filter) IsForLosses() bool { return f.AccountPrefix == LossFilter.AccountPrefix }
 
 // CheckRepeatedBy requires that each member of requested is absent or equals that of f, the filter of subject.
 func (f *Filter) CheckRepeatedBy(requested Filter, subject string) error {

@@ -3,6 +3,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -105,6 +106,14 @@ func NewCorruptionError(objectKey string, cause error) *Error {
 	failure := Errorf(CodeDataCorrupt, "object %s: %v", objectKey, cause)
 	failure.ObjectKey = objectKey
 	return failure
+}
+
+// ParseCode is the inverse of Code.String. The name of a later release promises nothing about a write.
+func ParseCode(name string) Code {
+	if index := slices.Index(codeNames[:], name); index > 0 {
+		return Code(index)
+	}
+	return CodeOutcomeUnknown
 }
 
 // ConvertError returns the Error in err, or else one with CodeUnavailable.

@@ -84,6 +84,9 @@ const MaxQueryTimeout = time.Minute
 
 // Query is a read of one shard. An empty cursor starts at the beginning.
 type Query struct {
+	// AllowsReserved lets a get or a list of a reserved account pass Validate. It is not encoded.
+	AllowsReserved bool
+
 	Kind                     QueryKind
 	Account, Collection, Key []byte
 	Limit                    int
@@ -169,6 +172,7 @@ func AppendQueryIdentity(dst []byte, query Query) []byte {
 // ParseQuery decodes and validates untrusted bytes. The names alias encoded.
 func ParseQuery(encoded []byte) (query Query, err error) {
 	if query, err = decodeQuery(encoded); err == nil {
+		query.AllowsReserved = IsReservedAccount(query.Account)
 		err = query.Validate()
 	}
 	return query, err
@@ -205,10 +209,11 @@ func decodeQuery(encoded []byte) (Query, error) {
 func (q *Query) Validate() error {
 	switch q.Kind {
 	case QueryRecord:
-		return cmp.Or(ValidateAccount(q.Account), ValidateCollection(q.Collection), ValidateKey(q.Key))
+		return cmp.Or(validateStoredAccount(q.Account, q.AllowsReserved), ValidateCollection(q.Collection),
+			ValidateKey(q.Key))
 	case QueryRecords:
-		return cmp.Or(ValidateAccount(q.Account), ValidateCollection(q.Collection), validateCursor(q.Key, MaxKeyBytes),
-			validateBound("start", q.Start), validateBound("end", q.End), q.validateLimit())
+		return cmp.Or(validateStoredAccount(q.Account, q.AllowsReserved), ValidateCollection(q.Collection),
+			validateCursor(q.Key, MaxKeyBytes), validateBound("start", q.Start), validateBound("end", q.End), q.validateLimit())
 	case QueryAccount, QueryRelease, QueryErasure, QueryWait:
 		return ValidateAccount(q.Account)
 	case QueryAtomic:

@@ -8,3 +8,14 @@ const ReservedAccountPrefix = "\x01qshard."
 func IsReservedAccount(name []byte) bool {
 	return len(name) > len(ReservedAccountPrefix) && string(name[:len(ReservedAccountPrefix)]) == ReservedAccountPrefix
 }
+
+// FirstUserAccountCursor is the cursor from which a list of accounts has none that is reserved.
+var FirstUserAccountCursor = []byte{ReservedAccountPrefix[0] + 1}
+
+// validateStoredAccount is ValidateAccount that also accepts a reserved name if allowsReserved.
+func validateStoredAccount(name []byte, allowsReserved bool) error {
+	if allowsReserved && IsReservedAccount(name) {
+		name = name[1:]
+	}
+	return ValidateAccount(name)
+}

@@ -271,7 +271,8 @@ func (w *Write) MatchesDigest(digest uint32) bool {
 	return digest == w.ComputeV4Digest() || digest == w.Digest()
 }
 
-// ParseWrite decodes untrusted bytes and checks every rule and limit of the data model.
+// ParseWrite decodes untrusted bytes and checks every rule and limit of the data model. The caller decides who
+// may write a reserved account.
 func ParseWrite(encoded []byte) (Write, error) {
 	write := ViewWrite(encoded)
 	switch {
@@ -287,7 +288,7 @@ func ParseWrite(encoded []byte) (Write, error) {
 	case !write.DeleteAccount && write.OperationCount == 0:
 		return write, Errorf(CodeInvalidArgument, "the write has no operations")
 	}
-	if err := ValidateAccount(write.Account); err != nil {
+	if err := validateStoredAccount(write.Account, true); err != nil {
 		return write, err
 	}
 	return write, write.validateOperations()

@@ -72,6 +72,8 @@ const (
 	FrameTimelines
 	// FramePull carries a call ID and a standby's pull.Request. The reply's body is a pull.Reply.
 	FramePull
+	// FrameHTTP carries a call ID and an HTTPRequest. The reply's body is an HTTPPart.
+	FrameHTTP
 	// FramePeerBase is the first of the types that only peers may send.
 	FramePeerBase FrameType = 32
 )

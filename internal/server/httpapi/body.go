@@ -22,6 +22,9 @@ func (s *server) consumeBody(x *exchange, maxBytes int64, consume func(body []by
 	if declaredBytes > maxBytes {
 		return record.Errorf(record.CodeTooLarge, "the body has %d bytes, the limit is %d", declaredBytes, maxBytes)
 	}
+	if x.embedded != nil {
+		return consume(x.embedded.body)
+	}
 	if mayHaveIgnoredBody(x.request) {
 		return newInvalidArgumentError("a body in HTTP/1.0 needs Content-Length")
 	}

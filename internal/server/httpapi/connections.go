@@ -70,6 +70,25 @@ func (t *connectionTable) admitData(connection net.Conn) bool {
 	return entry != nil && entry.isData
 }
 
+// reserveData takes the share of count data connections, or of all if the limit is lower, until releaseData.
+func (t *connectionTable) reserveData(count int) (isReserved bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for t.dataCount+min(count, t.dataLimit) > t.dataLimit {
+		if !t.closeLongestIdle(&t.idleData) {
+			return false
+		}
+	}
+	t.dataCount += count
+	return true
+}
+
+func (t *connectionTable) releaseData(count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.dataCount -= count
+}
+
 func (t *connectionTable) setIdle(connection net.Conn, isIdle bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

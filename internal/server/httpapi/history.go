@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/jsonl"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/server/security"
 )
 
 const (
@@ -34,6 +35,7 @@ type changesBody struct {
 	PartitionCount *int     `json:"partition_count"`
 	Collections    []string `json:"collections"`
 	AccountPrefix  string   `json:"account_prefix"`
+	LossesOnly     bool     `json:"losses_only"`
 	Limit          *int     `json:"limit"`
 	Wait           *string  `json:"wait"`
 }
@@ -50,7 +52,7 @@ func parseChangeOptions(text []byte) (options client.ChangeOptions, err error) {
 	if body.Collections != nil && len(body.Collections) == 0 {
 		return options, newInvalidArgumentError("collections is empty; leave it out to get all collections")
 	}
-	options.Collections, options.AccountPrefix = body.Collections, body.AccountPrefix
+	options.Collections, options.AccountPrefix, options.LossesOnly = body.Collections, body.AccountPrefix, body.LossesOnly
 	if body.Since != nil {
 		options.Since, err = record.ParseTime("since", *body.Since)
 		if err != nil {
@@ -101,6 +103,9 @@ func (s *server) readChanges(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if err := s.authorizeStream(x, &options); err != nil {
+		return err
+	}
 	x.timeout += options.Wait
 	poll := func(ctx context.Context) (client.ChangePage, int, error) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -124,6 +129,26 @@ func (s *server) readChanges(x *exchange) error {
 	reply.buffer = fmt.Appendf(reply.buffer, `],"cursor":"%s","has_more":%t,"stalled_shard_count":%d}`+"\n",
 		page.Cursor, page.HasMore, page.StalledShardCount)
 	reply.finish()
+	return nil
+}
+
+// authorizeStream checks the filter that applies, which is that of any cursor.
+func (s *server) authorizeStream(x *exchange, options *client.ChangeOptions) error {
+	filter, err := options.GetFilter()
+	if err != nil {
+		return err
+	}
+	if options.Cursor != "" {
+		filter = change.PeekCursor(options.Cursor).Filter
+	}
+	if failure := x.grant.CheckStream(&filter); failure != nil {
+		return failure
+	}
+	if !filter.IsForLosses() {
+		if failure := s.authorize(x, security.PermissionChanges); failure != nil {
+			return failure
+		}
+	}
 	return nil
 }
 
@@ -202,6 +227,16 @@ func (s *server) rollBackAccount(x *exchange) error {
 	options.DryRun, err = x.parseBoolean("dry_run")
 	if err != nil {
 		return err
+	}
+	required := security.PermissionRollBack
+	if options.DryRun {
+		required = security.PermissionRead
+	}
+	if failure := s.authorize(x, required); failure != nil {
+		return failure
+	}
+	if !options.DryRun {
+		x.grant.LogRollback(s.Logger, x.account)
 	}
 	result, err := s.Client.RollBackAccount(x.startTimeout(), x.account, options)
 	if err != nil && !options.DryRun && result.Restored.Count+result.Deleted.Count > 0 {

@@ -24,6 +24,8 @@ type exchange struct {
 	grant *security.Grant
 	// connection is nil unless a server has accepted the request.
 	connection net.Conn
+	// embedded is nil unless the request came in a frame of the binary port.
+	embedded *embeddedInput
 	// upload replaces request.Body.
 	upload upload
 	// resultShare is nil unless the reply holds part of the result budget.
@@ -31,9 +33,9 @@ type exchange struct {
 	// sentChunkCount shows the progress within a send to another goroutine.
 	sentChunkCount atomic.Int64
 	// These are the decoded variables of the path. The client validates them.
-	account, collection, key, node string
-	query                          url.Values
-	timeout                        time.Duration
+	account, collection, key, node, group string
+	query                                 url.Values
+	timeout                               time.Duration
 	// errorStatus, unless zero, replaces the status that an error's code implies.
 	errorStatus int
 	cancel      context.CancelFunc

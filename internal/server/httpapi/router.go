@@ -26,6 +26,8 @@ type route struct {
 	handle     func(*exchange) error
 	// isScopeInBody says that handle checks the token's scope for all that the path does not name.
 	isScopeInBody bool
+	// isPermissionInHandler says that some requests need less than permission, so that handle calls authorize.
+	isPermissionInHandler bool
 }
 
 // isForMonitoring reports whether the route changes nothing, and returns no account's data.
@@ -68,9 +70,10 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodDelete, accountPath, security.PermissionDeleteAccount, s.withoutBody(s.deleteAccount))
 	add(http.MethodGet, accountPath+"/collections", read, s.listCollections)
 	add(http.MethodGet, accountPath+"/export", read, s.exportAccount, "at")
-	add(http.MethodPost, "/v1/changes", security.PermissionChanges, s.readChanges)
+	changes := add(http.MethodPost, "/v1/changes", security.PermissionChanges, s.readChanges)
+	changes.isScopeInBody, changes.isPermissionInHandler = true, true
 	add(http.MethodPost, accountPath+"/rollback", security.PermissionRollBack,
-		withoutIdempotencyKey(s.withoutBody(s.rollBackAccount)), "at", "start", "dry_run")
+		withoutIdempotencyKey(s.withoutBody(s.rollBackAccount)), "at", "start", "dry_run").isPermissionInHandler = true
 	add(http.MethodGet, accountPath+"/erasure", read, s.getErasure, "revision")
 	add(http.MethodGet, "/v1/accounts", read, s.listAccounts, "limit", "cursor")
 	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
@@ -111,12 +114,7 @@ var (
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	x, header := s.newExchange(w, r), w.Header()
 	header["X-Content-Type-Options"], header["Cross-Origin-Resource-Policy"] = noSniff, sameOrigin
-	// EscapedPath alone would re-encode the decoded path, and so lose %2F, if any other byte was
-	// sent unescaped.
-	path := r.URL.RawPath
-	if path == "" {
-		path = r.URL.EscapedPath()
-	}
+	path := getEscapedPath(r)
 	err := verifyPathHeader(r, path)
 	if err == nil && s.StatusPage != nil && (path == "/" || path == "/ui" || strings.HasPrefix(path, "/ui/")) {
 		s.StatusPage.ServeHTTP(w, r)
@@ -131,15 +129,40 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// getEscapedPath does not rely on EscapedPath, which would re-encode the decoded path, and so lose %2F, if any other
+// byte was sent unescaped.
+func getEscapedPath(r *http.Request) string {
+	if r.URL.RawPath != "" {
+		return r.URL.RawPath
+	}
+	return r.URL.EscapedPath()
+}
+
+// authorize sets x.grant, and makes a reload end the request if its token loses required.
+func (s *server) authorize(x *exchange, required security.Permission) (failure *record.Error) {
+	if x.embedded != nil {
+		x.grant = x.embedded.grant
+		return x.grant.Permission.Require(required)
+	}
+	s.Guard.WatchRequest(x.request, required, resetConnection)
+	x.grant, failure = s.Guard.AuthorizeRequest(x.request, required)
+	return failure
+}
+
 func (s *server) serveRoute(x *exchange, path string) error {
 	route, err := s.findRoute(x, path)
 	if err != nil {
 		return err
 	}
-	s.Guard.WatchRequest(x.request, route.permission, resetConnection)
+	if x.embedded != nil && route.permission&security.PermissionData == 0 {
+		return newInvalidArgumentError("only the HTTP port serves the path %.200q", path)
+	}
 	defer s.Guard.UnwatchRequest(x.request)
-	var failure *record.Error
-	if x.grant, failure = s.Guard.AuthorizeRequest(x.request, route.permission); failure != nil {
+	required := route.permission
+	if route.isPermissionInHandler {
+		required = security.PermissionMonitor
+	}
+	if failure := s.authorize(x, required); failure != nil {
 		return failure
 	}
 	if failure := x.checkScope(route); failure != nil {
@@ -218,6 +241,8 @@ func (x *exchange) bindVariables(patterns, segments []string) error {
 			x.key = name
 		case "{node}":
 			x.node = name
+		case "{group}":
+			x.group = name
 		}
 	}
 	return nil

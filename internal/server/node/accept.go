@@ -91,7 +91,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 		if peer := clustermap.Incarnation(hello.Incarnation); peer != 0 {
 			n.attachPeer(socket, peer, inbound)
 		} else {
-			n.attachClient(socket, hello.Token, grant, &welcome)
+			n.attachClient(socket, &hello, grant, &welcome)
 		}
 	})
 	if !isAttached {

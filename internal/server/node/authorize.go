@@ -3,7 +3,9 @@ package node
 import (
 	"cmp"
 	"encoding/json"
+	"math"
 
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -14,6 +16,11 @@ import (
 // request that it does not list is refused to a token with a scope.
 func (h *clientHandler) authorizeFrame(frameType wire.FrameType, body []byte) *record.Error {
 	grant := h.grant
+	if frameType == wire.FrameWrite && !h.isGateway {
+		if account := record.ViewWrite(body).Account; record.IsReservedAccount(account) {
+			return record.ConvertError(record.ValidateAccount(account))
+		}
+	}
 	if grant.Permission == security.PermissionAll {
 		return nil
 	}
@@ -23,7 +30,9 @@ func (h *clientHandler) authorizeFrame(frameType wire.FrameType, body []byte) *r
 	case wire.FrameQuery:
 		return h.authorizeQuery(body)
 	case wire.FrameChanges:
-		return cmp.Or(grant.Permission.Require(security.PermissionChanges), grant.CheckAllData())
+		return authorizeChanges(grant, body)
+	case wire.FrameHTTP:
+		return nil // The route decides.
 	case wire.FrameAdmin:
 		return authorizeAction(grant, body)
 	case wire.FrameRoutes, wire.FrameSubscribe, wire.FrameCancel, wire.FramePing:
@@ -86,6 +95,22 @@ func (h *clientHandler) authorizeQuery(body []byte) *record.Error {
 		failure = grant.CheckAllData()
 	}
 	return cmp.Or(grant.Permission.Require(required), failure)
+}
+
+// authorizeChanges takes an opening, which returns only positions, for a request for losses.
+func authorizeChanges(grant *security.Grant, body []byte) *record.Error {
+	if grant.CheckStream(&change.Filter{}) == nil {
+		return nil
+	}
+	request, err := change.ParseRequest(body, math.MaxUint16)
+	switch {
+	case err != nil:
+		return cmp.Or(grant.Permission.Require(security.PermissionChanges), record.ConvertError(err))
+	case request.IsOpening() && request.Filter.IsZero():
+		return grant.CheckStream(&change.LossFilter)
+	default:
+		return grant.CheckStream(&request.Filter)
+	}
 }
 
 func authorizeAction(grant *security.Grant, body []byte) *record.Error {

@@ -28,10 +28,14 @@ type clientHandler struct {
 	// authorize returns the grant of the connection's token or certificate under the current credentials, or nil.
 	authorize func() *security.Grant
 	activity  clientActivity
+	// isGateway marks the client of a node's HTTP API, which alone writes reserved accounts.
+	isGateway bool
+	// embeddedCalls is indexed by continuation.
+	embeddedCalls map[uint64]*embeddedCall
 }
 
 // attachClient takes over the slot of admitClient.
-func (n *node) attachClient(socket *transport.Socket, token string, grant *security.Grant, welcome *wire.Welcome) {
+func (n *node) attachClient(socket *transport.Socket, hello *wire.Hello, grant *security.Grant, welcome *wire.Welcome) {
 	tlsState := socket.GetTLSState()
 	connection, err := n.loop.AttachClient(socket, welcome.HasChecksums)
 	if err != nil {
@@ -41,9 +45,10 @@ func (n *node) attachClient(socket *transport.Socket, token string, grant *secur
 	}
 	handler := &clientHandler{node: n, connection: connection,
 		sender: connection, grant: grant, authorize: func() *security.Grant {
-			current, _ := n.guard.AuthorizeConnection(tlsState, token)
+			current, _ := n.guard.AuthorizeConnection(tlsState, hello.Token)
 			return current
 		}}
+	handler.isGateway = hello.IsOperator && grant.Permission.Has(security.PermissionPeer)
 	if threshold := n.config.SlowRequestThreshold; threshold > 0 {
 		handler.sender = newSlowRequestLog(connection, threshold, n.loop, n.config.Logger)
 	}
@@ -64,6 +69,14 @@ func (h *clientHandler) HandleFrame(frameType wire.FrameType, payload []byte) er
 	if failure := h.authorizeFrame(frameType, payload[callIDBytes:]); failure != nil {
 		h.connection.Commit(wire.AppendErrorReply(h.connection.Buffer(), binary.LittleEndian.Uint64(payload), failure))
 		return nil
+	}
+	switch callID := binary.LittleEndian.Uint64(payload); frameType {
+	case wire.FrameHTTP:
+		h.handleHTTP(callID, payload[callIDBytes:])
+		return nil
+	case wire.FrameCancel:
+		h.endEmbedded(func(call *embeddedCall) bool { return call.callID == callID })
+	default:
 	}
 	if log, ok := h.sender.(*slowRequestLog); ok {
 		log.recordRequest(frameType, payload)
@@ -91,6 +104,7 @@ func (h *clientHandler) close(cause error) {
 // HandleClose implements transport.Handler.
 func (h *clientHandler) HandleClose(cause error) {
 	h.node.clients.remove(h)
+	h.endEmbedded(func(*embeddedCall) bool { return true })
 	h.node.core.HandleClientClose(h.sender)
 	if errors.Is(cause, transport.ErrDamagedFrame) {
 		h.node.config.Logger.Warn("a client's frame was damaged in transit", "error", cause)

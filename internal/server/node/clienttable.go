@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/server/httpapi"
 )
 
 const (
@@ -42,6 +43,9 @@ type clientTable struct {
 	count atomic.Int64
 	// byActivity holds *clientActivity, the longest idle first. It belongs to the event loop.
 	byActivity list.List
+	// embedded serves the HTTP requests of all clients, and lastContinuation numbers them.
+	embedded         httpapi.EmbeddedServer
+	lastContinuation uint64
 }
 
 // clientActivity is the entry of an attached client.

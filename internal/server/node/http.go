@@ -63,6 +63,7 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 		GetCluster:      func() wire.Cluster { return wire.Cluster{ID: n.clusterID} }, IsNodeAddress: n.isNodeAddress,
 		CheckReady: n.checkReady, OnRefusal: n.countRefusal,
 	})
+	n.clients.embedded = httpapi.NewEmbeddedServer(apiServer)
 	open = httpapi.RefuseUntilOpened(apiServer)
 	server := httpapi.AddKeepAlive(apiServer)
 	listener = httpapi.NewListener(listener)

@@ -32,8 +32,12 @@ func (r *PendingRead) prepareAccountList() TableRead {
 	if state.Active != nil {
 		memtables = append(memtables, state.Active.Snapshot())
 	}
+	query := r.query
+	if len(query.Account) == 0 {
+		query.Account = record.FirstUserAccountCursor
+	}
 	return func(source *reader.Source) (err error) {
-		r.page, err = reader.ListAccounts(source, memtables, m, &r.query, r.lostTables)
+		r.page, err = reader.ListAccounts(source, memtables, m, &query, r.lostTables)
 		return err
 	}
 }
