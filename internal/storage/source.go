@@ -2,10 +2,13 @@ package storage
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
+	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 // A shard of a standby cluster has a position in its source's log: that of its last entry with one, or else that in its
@@ -13,7 +16,7 @@ import (
 
 // AppendFromSource adds a copy of a record.AppendSourceEntry as the next entry of the log, at position, and returns it.
 func (s *Shard) AppendFromSource(position record.Position, entry record.Entry) record.Entry {
-	entry = record.CopyEntryTo(s.allocateEntry(len(entry)), position, entry)
+	entry = record.PlaceSourceEntry(s.allocateEntry(len(entry)), entry, position, s.timeUs)
 	s.applyEntry(entry)
 	return entry
 }
@@ -50,6 +53,27 @@ func (s *Shard) maybeCompleteSource() {
 
 // GetLastTimeUs returns the last commit time, or 0.
 func (s *Shard) GetLastTimeUs() int64 { return s.timeUs }
+
+// CheckDeletionRoom returns the refusal that the deletion of an account would get now, or nil.
+func (s *Shard) CheckDeletionRoom() *record.Error {
+	if s.mustRefuseDeletions() {
+		return errTooManyDeletions
+	}
+	return nil
+}
+
+// ReadTables runs read in a task, on the shard's own manifest, and again if a table was replaced meanwhile. It then
+// calls done. All such reads together get the GETs of one account.
+func (s *Shard) ReadTables(
+	caller reads.Caller, timeout time.Duration, read func(*reader.Source, *manifest.Manifest) error,
+	done func(*record.Error),
+) {
+	prepare := func() (reads.TableRead, *record.Error) {
+		m := s.manifest
+		return func(source *reader.Source) error { return read(source, m) }, nil
+	}
+	s.reads.StartTask(&reads.Task{Caller: caller, NeedsOwnManifest: true, Prepare: prepare, Done: done}, nil, timeout)
+}
 
 // mayHoldCopy reports whether memtables, which follow m, may have a source's records that are no writes at their commit
 // times. No history may show those.

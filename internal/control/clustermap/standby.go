@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -27,20 +28,6 @@ type Source struct {
 // IsStandby reports whether the cluster follows a source, and so refuses writes.
 func (m *Map) IsStandby() bool { return m.Source.ClusterID != "" && !m.Source.IsPromoted }
 
-// SourceDescription is what the creation of a standby needs to know about its source.
-type SourceDescription struct {
-	ClusterID  string `json:"cluster_id"`
-	ShardCount int    `json:"shard_count"`
-	// Epoch is the result of Map.EstimateEpoch.
-	Epoch record.Epoch `json:"epoch"`
-}
-
-// DescribeAsSource returns the description of m's cluster at now.
-func (m *Map) DescribeAsSource(now time.Time) SourceDescription {
-	epoch, _ := m.EstimateEpoch(now)
-	return SourceDescription{ClusterID: m.ClusterID, ShardCount: len(m.Shards), Epoch: epoch}
-}
-
 // CheckStandbyShardCount returns an error unless each shard of a standby has one source shard.
 func CheckStandbyShardCount(shardCount, sourceShardCount int) error {
 	if sourceShardCount < 1 || shardCount < 1 || shardCount%sourceShardCount != 0 {
@@ -53,7 +40,7 @@ func CheckStandbyShardCount(shardCount, sourceShardCount int) error {
 // LoadOrCreateStandby is LoadOrCreate for a standby. It calls describe only to create the cluster.
 func LoadOrCreateStandby(
 	ctx context.Context, client bucket.Client, self Identity, shardCount int, endpoints []string,
-	describe func() (_ SourceDescription, now time.Time, _ error),
+	describe func() (_ pull.Source, now time.Time, _ error),
 ) (Stored, error) {
 	stored, err := loadOrCreate(ctx, client, self, shardCount, self.GetSupportedVersion(), func(first *Map) error {
 		source, now, err := describe()
@@ -70,7 +57,7 @@ func LoadOrCreateStandby(
 }
 
 // initializeStandby begins a timeline, which keeps any revision of the source from satisfying a condition.
-func (m *Map) initializeStandby(source SourceDescription, endpoints []string, now time.Time) error {
+func (m *Map) initializeStandby(source pull.Source, endpoints []string, now time.Time) error {
 	if err := CheckStandbyShardCount(len(m.Shards), source.ShardCount); err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ type Health struct {
 	// PutLatency and GetLatency are those of the node's last urgent requests, if they were recent.
 	PutLatency, GetLatency time.Duration `json:",omitzero"`
 	Recent                 Calls         `json:",omitzero"`
+	// Standby is nil unless the sender's map is that of a standby.
+	Standby *Standby `json:",omitzero"`
 }
 
 // Calls counts calls by their outcome.

@@ -11,6 +11,12 @@ import (
 var errResultsFull = record.Errorf(record.CodeUnavailable, "too many results of reads wait for followers")
 
 func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []byte) {
+	if h.current.IsStandby() {
+		if failure := o.checkStaleQuery(&call, query); failure != nil {
+			h.responder.fail(call, failure)
+			return
+		}
+	}
 	o.countRequest(&call)
 	request := o.beginRequest(query.Account, record.HashAccount(query.Account))
 	if !h.queue.admit(o, &call, request, payload, true) {

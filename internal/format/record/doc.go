@@ -5,13 +5,16 @@
 //
 // # Entry
 //
-//	entry     = position, kind u8, [commit_time_us i64*], body
+//	entry     = position, kind u8, [commit_time_us i64*], [source bytes], body
 //	  kind 0, start of an epoch: no body
 //	  kind 1, write:             write
 //	  kind 2, rejection:         request_id 16 bytes, account_xxh64 u64, digest u32, operation_index i32
 //	  kind 3, minimum time:      no body; it has a commit time, and needs cluster version 4
 //	  kind 4, passed checks:     as kind 2, with operation_index -1; it needs cluster version 5
 //	  kind 5, stop:              cluster_id bytes, standby_cluster_id bytes; it needs cluster version 5
+//	  kind 6, source position:   no body; it needs cluster version 5
+//	source    = phase, next_index, loss_epoch, timeline, max_epoch, relied_index, horizon_ms, loss_time_ms: varints,
+//	            copied_key bytes
 //	write     = request_id 16 bytes, flags u8, account bytes, [origin], [if_account_revision condition],
 //	            [if_unchanged_after position], list<operation>
 //	operation = flags u8, collection bytes, key bytes, [expires_at_ms i64], [if_revision condition], [value bytes]
@@ -33,6 +36,7 @@
 // deletes without conditions. Their origin has the low half of the request's XXH64 after its ID, and the bytes
 // that follow the revision in its reply.
 //
+// The source is present if 64 is added to the kind. Only a standby logs one, and always with a commit time.
 // The commit time is present if 128 is added to the kind, as it is for every new write. A request ID
 // is a UUIDv7. A rejection records a failed condition, so that a delayed copy of the request cannot
 // apply. Its digest is the CRC-32C of the write after the request ID, and operation_index is -1 for

@@ -36,6 +36,15 @@ type SourcePosition struct {
 	CopiedKey string
 }
 
+// NewSourcePosition returns the position of a shard that has the source's log through a committed entry.
+func NewSourcePosition(last Position, timelines Timelines) SourcePosition {
+	// The loss reports through the entry's epoch precede it.
+	return SourcePosition{
+		Phase: SourceFollowing, NextIndex: last.Index + 1, LossEpoch: last.Epoch, MaxEpoch: last.Epoch,
+		Timeline: timelines.FindID(last.Epoch + 1),
+	}
+}
+
 // AppendSourcePosition appends the encoding of p.
 func AppendSourcePosition(dst []byte, p *SourcePosition) []byte {
 	for _, value := range [...]uint64{
@@ -61,7 +70,7 @@ func ReadSourcePosition(d *codec.Decoder) SourcePosition {
 }
 
 // AppendSourceEntry appends an entry with a commit time and a source position. Its own position is zero until
-// CopyEntryTo sets it.
+// PlaceSourceEntry sets it.
 func AppendSourceEntry(dst []byte, kind EntryKind, timeUs int64, source *SourcePosition, body []byte) []byte {
 	dst = append(AppendPosition(dst, Position{}), byte(kind)|flagHasTime|flagHasSource)
 	var buffer [96]byte
@@ -69,10 +78,12 @@ func AppendSourceEntry(dst []byte, kind EntryKind, timeUs int64, source *SourceP
 	return append(dst, body...)
 }
 
-// CopyEntryTo returns entry at another position. It fills buffer, which must be empty, or allocates if that is nil.
-func CopyEntryTo(buffer []byte, position Position, entry Entry) Entry {
+// PlaceSourceEntry returns a result of AppendSourceEntry at position, with a commit time of at least minTimeUs. It
+// fills buffer, which must be empty, or allocates if that is nil.
+func PlaceSourceEntry(buffer []byte, entry Entry, position Position, minTimeUs int64) Entry {
 	buffer = append(buffer, entry...)
-	AppendPosition(buffer[:0], position)
+	codec.AppendUint64(append(AppendPosition(buffer[:0], position), entry[PositionBytes]),
+		uint64(max(entry.TimeUs(), minTimeUs)))
 	return buffer
 }
 

@@ -31,6 +31,10 @@ type Query struct {
 	// Filter, unless nil, omits writes. A page also ends once its OmittedCount has reached MaxOmittedCount.
 	Filter          *change.Filter
 	MaxOmittedCount int
+	// IsForStandby selects the entries of all kinds, and also the writes that a deletion hides.
+	IsForStandby bool
+	// FinalIndex, unless 0, replaces the durable point as the page's limit. Its entry must be committed.
+	FinalIndex uint64
 	// Demand, unless nil, is shared by the queries of one request.
 	Demand *Demand
 }
@@ -48,6 +52,14 @@ type Page struct {
 	IsStalled bool
 	// OmittedCount measures the work on the writes that the filter has omitted: one for each, and for each operation.
 	OmittedCount int
+	// HiddenBy has, by the log index of each write that only a standby gets, the index of the deletion that hides it.
+	HiddenBy map[uint64]uint64
+	// RequestHorizonMs is above the timestamps of the page's requests that Entries lacks, or 0.
+	RequestHorizonMs int64
+}
+
+func (q *Query) getLimitIndex(state *reads.State) uint64 {
+	return max(q.FinalIndex, state.Durable.Index)
 }
 
 // tail is the last entries of a memtable that a checkpoint has retired.
@@ -74,7 +86,7 @@ func (s *Shard) ReadChanges(query Query) (Page, *record.Error) {
 		}
 		query.AfterIndex = min(s.findIndexBefore(query.SinceUs), state.Durable.Index)
 	}
-	if query.AfterIndex >= state.Durable.Index {
+	if query.AfterIndex >= query.getLimitIndex(&state) {
 		return Page{EndIndex: query.AfterIndex}, nil
 	}
 	for _, entries := range s.listEntriesInMemory() {
@@ -82,7 +94,11 @@ func (s *Shard) ReadChanges(query Query) (Page, *record.Error) {
 			return s.selectChanges(query, entries[offset:], entries[len(entries)-1].Position().Index), nil
 		}
 	}
-	return s.readStoredChanges(&state, query)
+	page, failure := s.readStoredChanges(&state, query)
+	if failure == nil && !page.IsLoading {
+		page.RequestHorizonMs = state.Manifest.Checkpoint.MaxRequestTimeMs + 1
+	}
+	return page, failure
 }
 
 // findIndexBefore returns a log index before the first write at sinceUs, and within one interval of it.
@@ -142,11 +158,12 @@ func (s *Shard) readStoredChanges(state *reads.State, query Query) (Page, *recor
 // selectChanges fills a page from entries, which have all writes from the query's start through endIndex.
 func (s *Shard) selectChanges(query Query, entries []record.Entry, endIndex uint64) Page {
 	state := s.store.GetState()
-	page, sizeBytes := Page{EndIndex: min(endIndex, state.Durable.Index)}, 0
-	page.HasMore = page.EndIndex < state.Durable.Index
+	limitIndex := query.getLimitIndex(&state)
+	page, sizeBytes := Page{EndIndex: min(endIndex, limitIndex)}, 0
+	page.HasMore = page.EndIndex < limitIndex
 	for scannedCount, entry := range entries {
 		index := entry.Position().Index
-		if index > state.Durable.Index {
+		if index > limitIndex {
 			break
 		}
 		isFull := len(page.Entries) >= query.MaxCount || sizeBytes >= query.MaxBytes
@@ -156,6 +173,9 @@ func (s *Shard) selectChanges(query Query, entries []record.Entry, endIndex uint
 			break
 		}
 		if entry.Kind() != record.EntryWrite || entry.TimeUs() < query.SinceUs {
+			if query.IsForStandby {
+				page.Entries, sizeBytes = append(page.Entries, entry), sizeBytes+len(entry)
+			}
 			continue
 		}
 		if write := entry.Write(); query.Filter != nil && !query.Filter.SelectsWrite(&write) {
@@ -165,9 +185,16 @@ func (s *Shard) selectChanges(query Query, entries []record.Entry, endIndex uint
 		switch deletionIndex := s.findNextDeletion(entry); {
 		case deletionIndex == 0:
 			page.Entries, sizeBytes = append(page.Entries, entry), sizeBytes+len(entry)
-		case deletionIndex > state.Durable.Index:
+		case deletionIndex > limitIndex:
 			// The deletion hides the write already, but may yet be lost.
-			return Page{Entries: page.Entries, EndIndex: index - 1, IsStalled: true, OmittedCount: page.OmittedCount}
+			page.EndIndex, page.HasMore, page.IsStalled = index-1, false, true
+			return page
+		case query.IsForStandby:
+			if page.HiddenBy == nil {
+				page.HiddenBy = map[uint64]uint64{}
+			}
+			page.HiddenBy[index] = deletionIndex
+			page.Entries, sizeBytes = append(page.Entries, entry), sizeBytes+len(entry)
 		}
 	}
 	return page

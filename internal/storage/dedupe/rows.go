@@ -15,6 +15,8 @@ type Rows struct{ requests []Request }
 
 // NewRows sorts a copy of the requests that have a timestamp of at least horizonMs.
 func NewRows(requests []Request, horizonMs int64) *Rows {
+	// A standby's writes without a request have the timestamp 0, whose keys belong to the history's commit times.
+	horizonMs = max(horizonMs, 1)
 	requests = slices.DeleteFunc(slices.Clone(requests), func(request Request) bool {
 		return request.Key.TimeMs() < horizonMs
 	})

@@ -13,7 +13,7 @@ var promiseMutations = []mutation{
 	disable("promise_restore_never_superseded", "cli/backup/marker.go",
 		"errors.Is(err, bucket.ErrNotFound) || err == nil && object.ETag != r.markerETag").
 		withTest("cli/backup", "TestRestoreWritesNoMapAfterItsMarkerIsReplaced"),
-	disable("promise_no_more_at_interval_end", changesFile, "page.EndIndex < state.Durable.Index").
+	disable("promise_no_more_at_interval_end", changesFile, "page.EndIndex < limitIndex").
 		withTest("storage", "TestChangesHaveMoreUntilLastInterval").
 		withTest("testing/checker", "TestLongErasureDeadline"),
 	replace("promise_old_client_treated_as_new", "server/node/accept.go",

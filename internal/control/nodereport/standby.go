@@ -1,0 +1,22 @@
+package nodereport
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// Standby describes how the ShardCount shards that a standby's node serves follow their source.
+type Standby struct {
+	ShardCount int `json:",omitzero"`
+	// Lag is the age of the oldest acknowledged write that a shard may lack.
+	Lag time.Duration `json:",omitzero"`
+	// IncompleteCount shards are in their initial copy. StoppedCount have a failure that no retry can overcome.
+	IncompleteCount, StoppedCount int `json:",omitzero"`
+	// Failure, unless empty, is that of FailedShard's last pull. That is a stopped shard if there is one.
+	Failure     string         `json:",omitzero"`
+	FailureCode record.Code    `json:",omitzero"`
+	FailedShard record.ShardID `json:",omitzero"`
+	// LossTimeMs is the time of the source's last loss report that a shard has passed, or 0.
+	LossTimeMs int64 `json:",omitzero"`
+}

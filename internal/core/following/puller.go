@@ -1,0 +1,318 @@
+package following
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/pull"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const (
+	// maxRequestCount is divided among the source's nodes, each of which gets at least one. A request in flight
+	// carries pull.MaxReplyBytes in a round trip.
+	maxRequestCount = 16
+	maxCopyCount    = 8
+	// A source flushes about once a second. A shard that has caught up asks again after busyInterval, or after
+	// idleInterval if the reply had no entry for any shard. One that has failed or waits asks after retryInterval.
+	busyInterval  = 200 * time.Millisecond
+	idleInterval  = 500 * time.Millisecond
+	retryInterval = 100 * time.Millisecond
+	// A request may take 1/roomDivisor of the memory that is free for writes.
+	roomDivisor = 4
+)
+
+// Link reaches the source's nodes. Its methods are task code, and fail once the source has been silent for seconds.
+type Link interface {
+	// FetchRoutes asks the source for its routes.
+	FetchRoutes(ctx context.Context) (*wire.Routes, error)
+	// Pull sends request to the node at an address from the routes, and returns the reply's body.
+	Pull(ctx context.Context, address string, request *pull.Request) ([]byte, error)
+}
+
+// Shard is one ownership of a standby's shard. It is comparable.
+type Shard interface {
+	GetID() record.ShardID
+	// GetSource returns the position at the end of the log, if the shard could append entries now.
+	GetSource() (_ record.SourcePosition, isReady bool)
+	// AppendFromSource appends as many of the first entries as there is room for.
+	AppendFromSource(entries []record.Entry) (count int)
+	IsComplete() bool
+	// GetLastTimeUs returns the last commit time, or 0.
+	GetLastTimeUs() int64
+}
+
+// PullerConfig configures a Puller.
+type PullerConfig struct {
+	Link     Link
+	Executor task.Executor
+	GetMap   func() *clustermap.Map
+	// AppendShards appends the shards that this node serves.
+	AppendShards func([]Shard) []Shard
+	// GetRoomBytes returns how much the node's shards may append.
+	GetRoomBytes     func() int64
+	GetClusterTimeMs func() int64
+}
+
+// follower is what the Puller knows of one Shard.
+type follower struct {
+	Shard
+	isPulling bool
+	dueAt     time.Duration
+	// The shard has every write that the source had acknowledged at syncedAt. Without isSynced, that is its takeover.
+	syncedAt time.Duration
+	isSynced bool
+	// failure is that of the last pull.
+	failure *record.Error
+}
+
+// Puller keeps the shards of a standby's node up to date.
+type Puller struct {
+	// EntryCount and ReceivedBytes count what the source has sent.
+	EntryCount, ReceivedBytes uint64
+
+	config    PullerConfig
+	followers []*follower
+	shards    []Shard
+
+	// routes is nil until the source has answered. routeFailure is that of the last attempt.
+	routes                        *wire.Routes
+	routeFailure                  *record.Error
+	needsRoutes, isFetchingRoutes bool
+	routesDueAt                   time.Duration
+
+	// requestCounts has the requests in flight to each address, without the copyCount copies.
+	requestCounts map[string]int
+	copyCount     int
+	// reservedBytes of the room for writes belong to those requests.
+	reservedBytes int64
+}
+
+// NewPuller returns a Puller, which does nothing unless the map is a standby's.
+func NewPuller(config PullerConfig) *Puller {
+	return &Puller{config: config, needsRoutes: true, requestCounts: map[string]int{}}
+}
+
+// Tick adopts the node's current shards, and sends the requests that are due.
+func (p *Puller) Tick() {
+	if !p.config.GetMap().IsStandby() {
+		p.followers, p.shards = nil, nil
+		return
+	}
+	p.updateFollowers()
+	p.maybeFetchRoutes()
+	p.sendRequests()
+}
+
+func (p *Puller) updateFollowers() {
+	p.shards = p.config.AppendShards(p.shards[:0])
+	if slices.EqualFunc(p.shards, p.followers, func(shard Shard, f *follower) bool { return shard == f.Shard }) {
+		return
+	}
+	known := map[Shard]*follower{}
+	for _, f := range p.followers {
+		known[f.Shard] = f
+	}
+	p.followers = nil
+	for _, shard := range p.shards {
+		p.followers = append(p.followers,
+			cmp.Or(known[shard], &follower{Shard: shard, syncedAt: p.config.Executor.Now()}))
+	}
+}
+
+func (p *Puller) maybeFetchRoutes() {
+	if !p.needsRoutes || p.isFetchingRoutes || p.config.Executor.Now() < p.routesDueAt {
+		return
+	}
+	p.needsRoutes, p.isFetchingRoutes = false, true
+	p.config.Executor.Spawn(func(ctx context.Context) func() {
+		routes, err := p.config.Link.FetchRoutes(ctx)
+		return func() {
+			p.isFetchingRoutes, p.routesDueAt = false, p.config.Executor.Now()+retryInterval
+			if p.routeFailure = nil; err != nil {
+				p.needsRoutes, p.routeFailure = true, record.ConvertError(err)
+			} else {
+				p.routes = routes
+			}
+		}
+	})
+}
+
+// findOwner returns an index into the routes' nodes, or wire.NoNode.
+func (p *Puller) findOwner(id record.ShardID) int {
+	if p.routes == nil {
+		return wire.NoNode
+	}
+	return p.routes.Owners[record.SelectShard(uint64(id), len(p.routes.Owners))]
+}
+
+var errNoOwner = record.Errorf(record.CodeUnavailable, "the source's shard has no owner")
+
+// cursorGroup is the shards that could be pulled from one node now, of shardCount that follow it.
+type cursorGroup struct {
+	due        []*follower
+	shardCount int
+}
+
+// sendRequests serves the shards that are furthest behind first.
+func (p *Puller) sendRequests() {
+	if p.routes == nil && p.routeFailure == nil {
+		return
+	}
+	now, groups := p.config.Executor.Now(), map[int]*cursorGroup{}
+	var nodes []int
+	for _, f := range p.followers {
+		node := p.findOwner(f.GetID())
+		if groups[node] == nil {
+			groups[node], nodes = new(cursorGroup), append(nodes, node)
+		}
+		groups[node].shardCount++
+		if f.isPulling || now < f.dueAt {
+			continue
+		}
+		switch position, isReady := f.GetSource(); {
+		case !isReady:
+		case node == wire.NoNode:
+			p.recordFailure(f, cmp.Or(p.routeFailure, errNoOwner))
+		case position.Phase != record.SourceCopying:
+			groups[node].due = append(groups[node].due, f)
+		case p.copyCount < maxCopyCount:
+			p.sendRequest(p.routes.Nodes[node].Address, []*follower{f})
+		}
+	}
+	limit := max(maxRequestCount/max(len(nodes), 1), 1)
+	nodes = slices.DeleteFunc(nodes, func(node int) bool { return len(groups[node].due) == 0 })
+	for _, node := range nodes {
+		slices.SortStableFunc(groups[node].due, compareSyncTimes)
+	}
+	slices.SortStableFunc(nodes, func(a, b int) int { return compareSyncTimes(groups[a].due[0], groups[b].due[0]) })
+	for _, node := range nodes {
+		group, address := groups[node], p.routes.Nodes[node].Address
+		for chunk := range slices.Chunk(group.due, min((group.shardCount+limit-1)/limit, pull.MaxCursorCount)) {
+			if p.requestCounts[address] < limit {
+				p.sendRequest(address, chunk)
+			}
+		}
+	}
+}
+
+func compareSyncTimes(a, b *follower) int { return cmp.Compare(a.syncedAt, b.syncedAt) }
+
+func (p *Puller) countRequest(address string, request *pull.Request, count int) {
+	p.reservedBytes += int64(count * request.MaxBytes)
+	if request.IsCopy() {
+		p.copyCount += count
+	} else if p.requestCounts[address] += count; p.requestCounts[address] == 0 {
+		delete(p.requestCounts, address)
+	}
+}
+
+// sendRequest does nothing while the node has no room for a reply.
+func (p *Puller) sendRequest(address string, followers []*follower) {
+	m, roomBytes := p.config.GetMap(), p.config.GetRoomBytes()-p.reservedBytes
+	if roomBytes <= p.reservedBytes/roomDivisor {
+		return
+	}
+	request := &pull.Request{
+		SourceID: m.Source.ClusterID, StandbyID: m.ClusterID, ShardCount: len(m.Shards),
+		MaxBytes: int(min(roomBytes/roomDivisor+1, pull.MaxReplyBytes)),
+	}
+	for _, f := range followers {
+		position, _ := f.GetSource()
+		request.Cursors, f.isPulling = append(request.Cursors, pull.Cursor{Shard: f.GetID(), Position: position}), true
+	}
+	p.countRequest(address, request, 1)
+	sentAt := p.config.Executor.Now()
+	p.config.Executor.Spawn(func(ctx context.Context) func() {
+		var reply *pull.Reply
+		encoded, err := p.config.Link.Pull(ctx, address, request)
+		if err == nil {
+			reply, err = pull.ParseReply(encoded, len(request.Cursors))
+		}
+		return func() {
+			p.countRequest(address, request, -1)
+			p.ReceivedBytes += uint64(len(encoded))
+			p.finishRequest(followers, request, reply, err, sentAt)
+		}
+	})
+}
+
+func (p *Puller) finishRequest(
+	followers []*follower, request *pull.Request, reply *pull.Reply, err error, sentAt time.Duration,
+) {
+	if !p.config.GetMap().IsStandby() {
+		return
+	}
+	interval := idleInterval
+	if err == nil && slices.ContainsFunc(reply.Sections, func(s pull.Section) bool { return len(s.Entries) > 0 }) {
+		interval = busyInterval
+	}
+	for index, f := range followers {
+		f.isPulling = false
+		if err != nil {
+			p.recordFailure(f, record.ConvertError(err))
+		} else {
+			p.applySection(f, request.Cursors[index].Position, &reply.Sections[index], sentAt, interval)
+		}
+	}
+	p.sendRequests()
+}
+
+// applySection appends the entries only directly after the position that they were requested for.
+func (p *Puller) applySection(
+	f *follower, requested record.SourcePosition, section *pull.Section, sentAt, interval time.Duration,
+) {
+	if section.State == change.Failed {
+		p.recordFailure(f, section.Failure)
+		return
+	}
+	now := p.config.Executor.Now()
+	f.failure, f.dueAt = nil, now+retryInterval
+	if position, isReady := f.GetSource(); !isReady || position != requested {
+		return
+	}
+	count := f.AppendFromSource(section.Entries)
+	if p.EntryCount += uint64(count); count < len(section.Entries) {
+		return
+	}
+	// The reply was built after sentAt, so no clocks are compared.
+	if syncedAt := sentAt - section.Age; section.HasAge && (!f.isSynced || syncedAt > f.syncedAt) {
+		f.syncedAt, f.isSynced = syncedAt, true
+	}
+	switch section.State {
+	case change.HasMore:
+		f.dueAt = now
+	case change.CaughtUp:
+		f.dueAt = now + interval
+	default:
+	}
+}
+
+func (p *Puller) recordFailure(f *follower, failure *record.Error) {
+	now := p.config.Executor.Now()
+	f.dueAt = now + retryInterval
+	if failure.Cause == record.CauseNode {
+		return
+	}
+	f.failure, p.needsRoutes = failure, true
+	if isPermanent(failure) {
+		f.dueAt = now + idleInterval
+	}
+	if !f.isSynced {
+		// An earlier owner knew more, but this one has only the last commit time.
+		lastTimeMs := max(f.GetLastTimeUs()/1000, p.config.GetMap().CreatedMs)
+		f.syncedAt, f.isSynced = now-time.Duration(max(p.config.GetClusterTimeMs()-lastTimeMs, 0))*time.Millisecond, true
+	}
+}
+
+// isPermanent reports whether only an operator can end a failure.
+func isPermanent(failure *record.Error) bool {
+	return failure.Code != record.CodeUnavailable && failure.Code != record.CodeNotOwner &&
+		failure.Code != record.CodeBufferFull
+}

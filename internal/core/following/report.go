@@ -1,0 +1,43 @@
+package following
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+)
+
+// Describe returns the state of the node's shards, or nil unless the cluster is a standby.
+func (p *Puller) Describe() *nodereport.Standby {
+	m := p.config.GetMap()
+	if !m.IsStandby() {
+		return nil
+	}
+	report, now := &nodereport.Standby{ShardCount: len(p.followers)}, p.config.Executor.Now()
+	var failed *follower
+	for _, f := range p.followers {
+		position, _ := f.GetSource()
+		report.LossTimeMs = max(report.LossTimeMs, position.LossTimeMs)
+		if f.IsComplete() {
+			report.Lag = max(report.Lag, now-f.syncedAt)
+		} else {
+			report.IncompleteCount++
+		}
+		if f.failure == nil {
+			continue
+		}
+		if isPermanent(f.failure) {
+			report.StoppedCount++
+		}
+		if failed == nil || isPermanent(f.failure) && !isPermanent(failed.failure) ||
+			isPermanent(f.failure) == isPermanent(failed.failure) && f.syncedAt < failed.syncedAt {
+			failed = f
+		}
+	}
+	if report.IncompleteCount > 0 && m.CreatedMs != 0 {
+		report.Lag = max(report.Lag, time.Duration(p.config.GetClusterTimeMs()-m.CreatedMs)*time.Millisecond)
+	}
+	if failed != nil {
+		report.FailedShard, report.FailureCode, report.Failure = failed.GetID(), failed.failure.Code, failed.failure.Message
+	}
+	return report
+}
