@@ -117,11 +117,18 @@ func GetRequester(ctx context.Context) *Requester {
 	return requester
 }
 
-// UploadMonitor tells the caller of a PUT early that the link is too slow for its body.
+// UploadMonitor gives a Store the time limits of a PUT, and tells the caller how it progresses.
 type UploadMonitor struct {
-	MaxDuration time.Duration
 	// IsLate is set by a Store that is still sending the first half of the body after half of MaxDuration.
-	IsLate atomic.Bool
+	MaxDuration time.Duration
+	IsLate      atomic.Bool
+	// Deadline, unless 0, lets the Store send parallel attempts if single ones often take longer. It then sets
+	// HedgedLatency to the highest recent latency of a single one.
+	Deadline      time.Duration
+	HedgedLatency atomic.Int64
+	// IsDelivered is set once the bucket has received the whole body, after BytesPerSecond.
+	IsDelivered    atomic.Bool
+	BytesPerSecond atomic.Int64
 }
 
 type uploadMonitorKey struct{}

@@ -7,7 +7,6 @@ import (
 	"github.com/wuhollow/qshard/internal/control/controller"
 	"github.com/wuhollow/qshard/internal/control/health"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
-	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -60,7 +59,7 @@ func (c *Core) addHealth(report *nodereport.Report) {
 	report.PutLatency, report.GetLatency = c.monitor.bucket.GetLatencies()
 	report.IsBucketUnconfirmed = !c.monitor.bucket.IsConfirmed()
 	report.IsFlushOverdue, report.IsFlushTooSlow =
-		figures.UnflushedAgeMs > logstream.MaxUnflushedAge.Milliseconds(), c.stream.IsTooSlow()
+		figures.UnflushedAgeMs > c.stream.GetMaxUnflushedAge().Milliseconds(), c.stream.IsTooSlow()
 	attemptCount, coldCount := c.countReads()
 	report.Recent = c.monitor.calls.GetRecent(nodereport.Calls{
 		ReadAttemptCount: attemptCount, ColdReadCount: coldCount,

@@ -91,6 +91,7 @@ type lane struct {
 	urgentInFlight, deferrableInFlight, backgroundInFlight int
 	tiers                                                  []tier
 	timer                                                  *time.Timer
+	lastThrottleTime                                       time.Time
 }
 
 func newWriteLane(deferrableLimit int) *lane {
@@ -184,6 +185,15 @@ func (l *lane) tryAcquire(needed demand) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.admitFirst(needed)
+}
+
+// tryAcquireSpare is tryAcquire for an urgent attempt that only adds load if the bucket throttles, and that must
+// leave slots for first attempts.
+func (l *lane) tryAcquireSpare(needed demand) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Since(l.lastThrottleTime) > admissionTimeout && 4*l.urgentInFlight < 3*maxUrgentInFlight &&
+		l.admitFirst(needed)
 }
 
 // admitFirst admits needed if no waiter is ahead of it.
@@ -284,6 +294,9 @@ func (l *lane) release(held demand, sendTime time.Time, throttledCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.addInFlight(held.priority, -1)
+	if throttledCount > 0 {
+		l.lastThrottleTime = time.Now()
+	}
 	for index := 0; throttledCount > 0 && index < len(l.tiers); index++ {
 		chargedCount := 0
 		if l.tiers[index].firstPriority <= held.priority {

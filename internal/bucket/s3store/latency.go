@@ -26,6 +26,7 @@ type latencyTracker struct {
 
 	mutex       sync.Mutex
 	samples     [latencySampleCount]time.Duration
+	sampleTimes [latencySampleCount]time.Time
 	sampleCount int
 	tail        time.Duration
 	// usedHedgeBudget is the part of maxHedgeBudget that is used.
@@ -38,6 +39,7 @@ func (t *latencyTracker) record(latency time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.samples[t.sampleCount%latencySampleCount] = latency
+	t.sampleTimes[t.sampleCount%latencySampleCount] = time.Now()
 	t.sampleCount++
 	t.usedHedgeBudget = max(0, t.usedHedgeBudget-hedgesPerRequest)
 	var slowest [tailRank]time.Duration // In ascending order.
@@ -57,6 +59,18 @@ func (t *latencyTracker) getTail() time.Duration {
 		return max(t.tail, t.minTail, initialTail)
 	}
 	return max(t.tail, t.minTail)
+}
+
+// listRecent returns up to count of the last samples, of at most maxAge.
+func (t *latencyTracker) listRecent(count int, maxAge time.Duration) (samples []time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := max(t.sampleCount-count, 0); index < t.sampleCount; index++ {
+		if time.Since(t.sampleTimes[index%latencySampleCount]) <= maxAge {
+			samples = append(samples, t.samples[index%latencySampleCount])
+		}
+	}
+	return samples
 }
 
 // spendHedge reports whether the budget allows one more hedge, and charges it.

@@ -14,6 +14,9 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 )
 
+// deliveryPollInterval is short beside the half second in which an owner must announce a delivery.
+const deliveryPollInterval = 20 * time.Millisecond
+
 type payloadKey struct{}
 
 // payload exposes the data of one PUT attempt to net/http, which may still be reading a body after
@@ -21,13 +24,15 @@ type payloadKey struct{}
 type payload struct {
 	progress *progress
 	upload   upload
-	// monitor is nil if there is none, or once its check is scheduled.
+	// monitor may be nil.
 	monitor *bucket.UploadMonitor
 
 	mutex     sync.Mutex
 	data      []byte
 	isRevoked bool
 	expiry    uploadExpiry
+	// hasStarted and isSent say that the connection has taken the first and the last bytes.
+	hasStarted, isSent bool
 }
 
 // revoke ends all access to data.
@@ -37,13 +42,41 @@ func (p *payload) revoke() {
 	p.isRevoked = true
 }
 
+// revokeIfSent calls revoke if the attempt needs no more data.
+func (p *payload) revokeIfSent() (isRevoked bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isRevoked = p.isRevoked || p.isSent
+	return p.isRevoked
+}
+
+// recordSent follows each part of the body, and needs the mutex.
+func (p *payload) recordSent(isLast bool) {
+	if p.monitor != nil && !p.hasStarted {
+		p.scheduleMonitorCheck()
+	}
+	if p.monitor != nil && isLast && !p.isSent {
+		pollDelivery(p.monitor, p.progress, len(p.data), p.upload.startTime)
+	}
+	p.hasStarted, p.isSent = true, p.isSent || isLast
+}
+
+// pollDelivery repeats until the peer's TCP has acknowledged the body, or the attempt has ended.
+func pollDelivery(monitor *bucket.UploadMonitor, observed *progress, sizeBytes int, startTime time.Time) {
+	time.AfterFunc(deliveryPollInterval, func() {
+		switch isDelivered, isAttached := observed.hasDelivered(uint64(sizeBytes)); {
+		case isDelivered:
+			monitor.BytesPerSecond.CompareAndSwap(0, int64(float64(sizeBytes)/time.Since(startTime).Seconds()))
+			monitor.IsDelivered.Store(true)
+		case isAttached:
+			pollDelivery(monitor, observed, sizeBytes, startTime)
+		}
+	})
+}
+
 // scheduleMonitorCheck follows the first bytes. A stalled attempt says nothing about the link, and is hedged.
 func (p *payload) scheduleMonitorCheck() {
 	monitor, observed, halfBytes := p.monitor, p.progress, uint64(len(p.data)/2)
-	if monitor == nil {
-		return
-	}
-	p.monitor = nil
 	delay := monitor.MaxDuration / 2
 	time.AfterFunc(delay, func() {
 		state := observed.pollState()
@@ -79,7 +112,7 @@ func (r *payloadReader) consumeUnread(consume func(unread []byte) (int, error)) 
 		r.offset += count
 		r.progress.advance()
 		r.upload.recordProgress()
-		r.scheduleMonitorCheck()
+		r.recordSent(r.countUnread() == 0)
 	}
 	return count, err
 }

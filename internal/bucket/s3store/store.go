@@ -154,6 +154,7 @@ func (s *Store) putObject(
 			monitor: bucket.GetUploadMonitor(ctx), expiry: expiry,
 		}
 		defer body.revoke()
+		progress.body.Store(body)
 		input := &s3.PutObjectInput{
 			Bucket: &s.bucketName, Key: new(s.prefix + key), Body: body.newReader(),
 			ContentLength: new(int64(len(data))), ChecksumCRC32: &checksum,
@@ -188,7 +189,7 @@ func (s *Store) putObject(
 		s.counters.bytesOut.Add(uint64(len(data)))
 		return quoteETag(output.ETag), nil
 	}
-	etag, err := run(ctx, s, call[string]{s.writeLane, 1, &s.counters.put, send})
+	etag, err := runPut(ctx, s, call[string]{s.writeLane, 1, &s.counters.put, send}, len(data))
 	if etag == "" && err == nil {
 		err = bucket.ErrPreconditionFailed
 	} else if err == nil && expectedETag == bucket.UnmatchedETag {

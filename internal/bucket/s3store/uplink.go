@@ -25,6 +25,12 @@ type uplink struct {
 	yieldEnd atomic.Pointer[time.Time]
 }
 
+// isFull reports whether a flush has just been late in sending its body.
+func (u *uplink) isFull() bool {
+	end := u.yieldEnd.Load()
+	return end != nil && !time.Now().After(*end)
+}
+
 // upload is the sending of one PUT's body.
 type upload struct {
 	uplink    *uplink
@@ -34,8 +40,7 @@ type upload struct {
 
 // waitForTurn returns how many of unsentBytes may be sent now.
 func (u *upload) waitForTurn(unsentBytes int) int {
-	end := u.uplink.yieldEnd.Load()
-	if u.priority < bucket.PriorityCheckpoint || unsentBytes <= yieldBytes || end == nil || time.Now().After(*end) {
+	if u.priority < bucket.PriorityCheckpoint || unsentBytes <= yieldBytes || !u.uplink.isFull() {
 		return unsentBytes
 	}
 	time.Sleep(yieldInterval)

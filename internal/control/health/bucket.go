@@ -131,6 +131,9 @@ func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key s
 			if priority == bucket.PriorityFlush {
 				m.gauges[method].postponeProbe(m.now)
 			}
+			if upload := bucket.GetUploadMonitor(ctx); upload != nil && upload.HedgedLatency.Load() != 0 {
+				m.gauges[method].recordHedge(time.Duration(upload.HedgedLatency.Load()), m.now)
+			}
 		} else {
 			m.errorGauges[method].recordFailure(m.now, key, err)
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	confirmationLifetime = 4 * time.Second
 	confirmationInterval = 2 * time.Second
 	latencyLifetime      = 10 * time.Second
+	// peakLifetime spans enough probes to include the tail of a latency that varies.
+	peakLifetime = time.Minute
 	// observationPeriod is how long a slow bucket is probed after someone has asked about it.
 	observationPeriod = 90 * time.Second
 
@@ -34,24 +37,47 @@ type latencyGauge struct {
 	// isWaiting says that none has ended since a probe was sent at waitingSince.
 	isWaiting    bool
 	waitingSince time.Duration
-	// The last slow answer counts until slowUntil. peak is the highest recent one, and came at peakAt.
-	slowUntil, peak, peakAt time.Duration
-	// Each of these says that the last request does not represent the bucket: it failed, or slow answers have
-	// returned after a fast one.
+	// The last slow answer counts until slowUntil. peaks has the highest since then in the current and the previous
+	// peakLifetime, the first of which began at peakAt.
+	slowUntil, peakAt time.Duration
+	peaks             [2]time.Duration
+	// Each of these says that the last request does not represent the bucket: it failed, or the latency has risen
+	// across a threshold of checkLatency while a slow answer counted.
 	hasFailed, isVarying bool
 }
 
+func (g *latencyGauge) getPeak() time.Duration { return max(g.peaks[0], g.peaks[1]) }
+
 func (g *latencyGauge) recordSlowAnswer(latency, now time.Duration) {
-	g.isVarying = now < g.slowUntil && (g.isVarying || g.latency <= slowLatency)
-	if latency >= g.peak || now-g.peakAt >= latencyLifetime {
-		g.peak, g.peakAt = latency, now
+	for _, threshold := range [...]time.Duration{slowLatency, logstream.PlannedDeadline} {
+		g.isVarying = g.isVarying || g.latency <= threshold && latency > threshold
 	}
+	if now >= g.slowUntil {
+		g.peaks, g.peakAt, g.isVarying = [2]time.Duration{}, now, false
+	}
+	g.raisePeak(latency, now)
 	g.slowUntil = now + latencyLifetime
 }
 
-// record ignores a request that a later one has overtaken, since it shows a state that has ended.
+func (g *latencyGauge) raisePeak(latency, now time.Duration) {
+	if now-g.peakAt >= peakLifetime {
+		g.peaks, g.peakAt = [2]time.Duration{0, g.peaks[0]}, now
+	}
+	g.peaks[0] = max(g.peaks[0], latency)
+}
+
+// recordHedge follows a flush that needed parallel attempts. The PUTs of a failover have none.
+func (g *latencyGauge) recordHedge(slowestAttempt, now time.Duration) {
+	g.recordSlowAnswer(slowestAttempt, now)
+	g.isVarying = true
+}
+
+// record counts a request that a later one has overtaken only for the peak, since it may show a state that has ended.
 func (g *latencyGauge) record(sentAt, now time.Duration, isAnswered bool) {
 	if sentAt < g.endedAt-g.latency {
+		if isAnswered {
+			g.raisePeak(now-sentAt, now)
+		}
 		return
 	}
 	if isAnswered && now-sentAt > slowLatency {
@@ -59,7 +85,7 @@ func (g *latencyGauge) record(sentAt, now time.Duration, isAnswered bool) {
 	}
 	g.latency, g.endedAt, g.isWaiting, g.hasFailed = now-sentAt, now, false, !isAnswered
 	if isAnswered {
-		g.confirmedUntil = now + confirmationLifetime + g.latency
+		g.confirmedUntil = now + confirmationLifetime + g.getLatency(now)
 		g.nextProbeAt = max(g.nextProbeAt, sentAt+confirmationInterval)
 	}
 }
@@ -75,7 +101,7 @@ func (g *latencyGauge) getLatency(now time.Duration) (latency time.Duration) {
 		latency = g.latency
 	}
 	if now < g.slowUntil && (g.hasFailed || g.isVarying) {
-		latency = max(latency, g.peak)
+		latency = max(latency, g.getPeak())
 	}
 	if g.isWaiting {
 		latency = max(latency, now-g.waitingSince)

@@ -15,7 +15,8 @@ import (
 
 const (
 	// When PUTs take about slowLatency, nodes flush more often.
-	slowLatency = 1700 * time.Millisecond
+	slowLatency        = 1700 * time.Millisecond
+	maxBriefOverdueAge = logstream.FlushDeadline + time.Second
 	// maxFailedPercent of reads, or of writes, may fail without being a problem.
 	maxFailedPercent = 1
 
@@ -72,11 +73,15 @@ func (d *diagnosis) checkObjects() {
 			"to find all such objects, and put back the newest version of each. Service then resumes by itself.")
 }
 
+// checkFlushes leaves to checkLatency the flushes that a slow bucket makes briefly overdue, so that the first problem
+// does not change with each of them.
 func (d *diagnosis) checkFlushes() {
 	var oldestMs int64
 	nodes := d.listReporters(func(report *nodereport.Report) bool {
 		oldestMs = max(oldestMs, report.Figures.UnflushedAgeMs)
-		return report.IsFlushOverdue
+		isExplained := report.PutLatency > logstream.PlannedDeadline &&
+			report.Figures.UnflushedAgeMs < maxBriefOverdueAge.Milliseconds()
+		return report.IsFlushOverdue && !isExplained
 	})
 	if len(nodes) > 0 {
 		d.addProblem(status.KindFlushOverdue, blockingCritical,

@@ -1,6 +1,7 @@
 package logstream
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -8,8 +9,10 @@ import (
 const (
 	// FlushDeadline is how long an acknowledged write may stay outside the bucket.
 	FlushDeadline = 5 * time.Second
-	// MaxUnflushedAge is the age of the oldest unflushed write beyond which writes are refused.
+	// MaxUnflushedAge is the age of the oldest unflushed write beyond which writes are refused, except in a brownout.
 	MaxUnflushedAge = 4 * time.Second
+	// MaxBrownoutAge leaves slack for timer granularity.
+	MaxBrownoutAge = FlushDeadline - 250*time.Millisecond
 
 	// PlannedDeadline leaves slack for the shortest delay and for timer granularity. A node whose
 	// last flush took longer refuses writes.
@@ -17,18 +20,53 @@ const (
 	maxOwnerDelay    = time.Second
 	maxFollowerDelay = 3 * time.Second
 	minDelay         = 550 * time.Millisecond
+	// brownoutLatency is the highest that leaves time for a follower's PUT after the owner's.
+	brownoutLatency = (MaxBrownoutAge - minDelay) / 2
+
+	// maxTransferTime is how long a segment should need on its connection.
+	maxTransferTime = 400 * time.Millisecond
 )
 
 // Policy decides when entries are flushed, from the latency of recent PUTs.
 type Policy struct {
 	latencies [8]time.Duration
 	count     int
+	// misses has a bit for each PUT, the newest lowest, which is set if it exceeded PlannedDeadline.
+	misses uint64
+	// minSplitBytes is the smallest upload that shows its speed. A part of a flush is larger, and so renews speeds.
+	minSplitBytes int64
+	// speeds has the bytes a second of the last large uploads.
+	speeds     [8]int64
+	speedCount int
 }
 
 // RecordLatency adds the time that a segment took to store, retries included.
 func (p *Policy) RecordLatency(latency time.Duration) {
 	p.latencies[p.count%len(p.latencies)] = latency
 	p.count++
+	p.misses <<= 1
+	if latency > PlannedDeadline {
+		p.misses |= 1
+	}
+}
+
+func (p *Policy) recordSpeed(sizeBytes, bytesPerSecond int64) {
+	if sizeBytes >= p.minSplitBytes && bytesPerSecond > 0 {
+		p.speeds[p.speedCount%len(p.speeds)] = bytesPerSecond
+		p.speedCount++
+	}
+}
+
+// countSegments returns how many segments should share sizeBytes, since each has one connection. It takes the median
+// speed, because a buffer on the path makes some uploads look fast, and a pause makes one look slow.
+func (p *Policy) countSegments(sizeBytes int64) int {
+	if p.speedCount == 0 {
+		return 1
+	}
+	speeds := p.speeds
+	slices.Sort(speeds[:min(p.speedCount, len(speeds))])
+	speed := speeds[min(p.speedCount, len(speeds))/2]
+	return int(1 + sizeBytes/max(int64(float64(speed)*maxTransferTime.Seconds()), 2*p.minSplitBytes, 1))
 }
 
 func (p *Policy) estimateLatency() time.Duration { return slices.Max(p.latencies[:]) }
@@ -41,10 +79,25 @@ func (p *Policy) GetOwnerDelay() time.Duration {
 
 // GetFollowerDelay returns how long a follower waits for the owner's flush before it starts its own.
 func (p *Policy) GetFollowerDelay() time.Duration {
-	return min(max(FlushDeadline-250*time.Millisecond-p.estimateLatency(), minDelay), maxFollowerDelay)
+	return min(max(MaxBrownoutAge-p.estimateLatency(), minDelay), maxFollowerDelay)
 }
 
-// IsTooSlow reports whether the last PUT took so long that a new write would miss the deadline.
+// IsBrownout reports whether PUTs are too slow for two in sequence. Followers would then flush every entry before the
+// owner's PUT can end. See journal/brownouts.md.
+func (p *Policy) IsBrownout() bool { return p.estimateLatency() > brownoutLatency }
+
+// GetMaxUnflushedAge returns the age of the oldest unflushed write beyond which writes are refused. In a brownout,
+// MaxUnflushedAge is no sign that the bucket has failed.
+func (p *Policy) GetMaxUnflushedAge() time.Duration {
+	if p.IsBrownout() {
+		return MaxBrownoutAge
+	}
+	return MaxUnflushedAge
+}
+
+// IsTooSlow reports whether a new write is likely to miss the deadline: the last PUT has, or two of the last four
+// have and the last does not show the end of the brownout.
 func (p *Policy) IsTooSlow() bool {
-	return p.count > 0 && p.latencies[(p.count-1)%len(p.latencies)] > PlannedDeadline
+	return p.misses&1 != 0 ||
+		bits.OnesCount64(p.misses&0b1111) > 1 && p.latencies[(p.count-1)%len(p.latencies)] > brownoutLatency
 }

@@ -20,6 +20,8 @@ import (
 const (
 	// maxPendingSegments bounds the PUTs in flight. A 4 s PUT at the shortest delay needs 9.
 	maxPendingSegments = 16
+	// The transfer time of a body under sampledUploadBytes is mostly round trips.
+	sampledUploadBytes = 256 << 10
 	// extentBytes estimates the encoding of an extent, of a fragment without its entries, or of two directory rows.
 	extentBytes = 40
 )
@@ -33,6 +35,8 @@ type WriterConfig struct {
 	Stream       Stream
 	ShardCount   int
 	TrimInterval time.Duration
+	// SegmentBytes is the size at which the caller flushes early.
+	SegmentBytes int64
 	// GetExpiry may be nil, and segments then never expire.
 	GetExpiry func() Expiry
 	// GetMap returns the adopted map, and tasks call it. It may be nil, and no entry is then obsolete.
@@ -53,14 +57,16 @@ type Batch struct {
 	SizeBytes     int64
 	// OnFlushed runs once the segment and all before it are stored.
 	OnFlushed func()
+	// OnDelivered, unless nil, may run earlier, once the bucket has received all of those. See ReportDeliveries.
+	OnDelivered func()
 }
 
 type pendingSegment struct {
-	submittedAt time.Duration
-	onFlushed   func()
-	isStored    bool
-	object      bucket.ObjectInfo
-	upload      bucket.UploadMonitor
+	submittedAt            time.Duration
+	onFlushed, onDelivered func()
+	isStored               bool
+	object                 bucket.ObjectInfo
+	upload                 bucket.UploadMonitor
 }
 
 type writtenFragment struct {
@@ -119,7 +125,10 @@ func NewWriter(config WriterConfig, executor task.Executor) *Writer {
 	if config.GetExpiry == nil {
 		config.GetExpiry = func() Expiry { return Expiry{} }
 	}
-	return &Writer{config: config, executor: executor, histories: make([]shardHistory, config.ShardCount)}
+	return &Writer{
+		Policy: Policy{minSplitBytes: min(config.SegmentBytes/16, sampledUploadBytes)},
+		config: config, executor: executor, histories: make([]shardHistory, config.ShardCount),
+	}
 }
 
 // CanSubmit reports whether another PUT may start. One that has expired from the start may not, since the map that
@@ -128,6 +137,26 @@ func (w *Writer) CanSubmit() bool {
 	ctx := bucket.WithPriority(context.Background(), bucket.PriorityFlush)
 	_, err := bucket.GetExpiry(w.config.Stream.Client.WithFixedExpiry(ctx))
 	return err == nil && len(w.pending) < maxPendingSegments
+}
+
+// CountSegments returns how many segments should share a flush of sizeBytes. It leaves slots for the next flushes.
+func (w *Writer) CountSegments(sizeBytes int64) int {
+	return max(min(w.countSegments(sizeBytes), (maxPendingSegments-len(w.pending))/2), 1)
+}
+
+// ReportDeliveries runs each OnDelivered that is due. After a recent PUT has missed its deadline, the bucket may fail
+// to store in time what it has received, so only a PUT with parallel attempts counts.
+func (w *Writer) ReportDeliveries() {
+	for _, segment := range w.pending {
+		isDependable := w.misses == 0 || segment.upload.HedgedLatency.Load() != 0
+		if !segment.isStored && (!isDependable || !segment.upload.IsDelivered.Load()) {
+			return
+		}
+		if onDelivered := segment.onDelivered; onDelivered != nil {
+			segment.onDelivered = nil
+			onDelivered()
+		}
+	}
 }
 
 // IsIdle reports whether every submitted segment is flushed.
@@ -141,7 +170,7 @@ func (w *Writer) GetPendingAge() time.Duration {
 	return w.executor.Now() - w.pending[0].submittedAt
 }
 
-// IsTooSlow reports whether a new write would miss the deadline, judging by the last PUT and by those in flight.
+// IsTooSlow reports whether a new write would miss the deadline, judging by the last PUTs and by those in flight.
 // Each write that a full link accepts before MaxUnflushedAge is reached must cross it up to three times.
 func (w *Writer) IsTooSlow() bool {
 	return w.Policy.IsTooSlow() || slices.ContainsFunc(w.pending,
@@ -183,8 +212,8 @@ func (w *Writer) Submit(batch Batch) {
 				Extent{record.ShardID(shard), first, last, history.end, history.durable})
 		}
 	}
-	pending := &pendingSegment{submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed}
-	pending.upload.MaxDuration = MaxUnflushedAge - maxOwnerDelay
+	pending := &pendingSegment{submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed, onDelivered: batch.OnDelivered}
+	pending.upload.MaxDuration, pending.upload.Deadline = MaxUnflushedAge-maxOwnerDelay, PlannedDeadline
 	w.pending, w.maintenance.bytesSinceTrim = append(w.pending, pending), w.maintenance.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		// The size of a batch counts more for each entry than its encoding takes.
@@ -225,6 +254,7 @@ func (w *Writer) completePut(segment *pendingSegment, object bucket.ObjectInfo, 
 	segment.isStored = true
 	latency := w.executor.Now() - segment.submittedAt
 	w.RecordLatency(latency)
+	w.recordSpeed(object.SizeBytes, segment.upload.BytesPerSecond.Load())
 	w.PutLatency.Observe(latency)
 	for len(w.pending) > 0 && w.pending[0].isStored {
 		flushed := w.pending[0]

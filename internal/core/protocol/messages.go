@@ -202,3 +202,17 @@ func (m DurablePoint) AppendTo(dst []byte) []byte {
 func ReadDurablePoint(d *codec.Decoder) DurablePoint {
 	return DurablePoint{Shard: record.ShardID(d.ReadUvarint()), Position: record.ReadPosition(d)}
 }
+
+// Delivery tells a follower that the bucket has received the owner's log through Last, in PUTs that have yet to end.
+type Delivery struct {
+	Header
+	Last record.Position
+}
+
+// AppendTo appends the payload of a FrameDelivery.
+func (m *Delivery) AppendTo(dst []byte) []byte {
+	return record.AppendPosition(m.Header.AppendTo(dst), m.Last)
+}
+
+// ReadDelivery decodes what follows the header of a Delivery.
+func ReadDelivery(d *codec.Decoder) Delivery { return Delivery{Last: record.ReadPosition(d)} }

@@ -95,9 +95,13 @@ func (f *flusher) getUnsubmittedAge(s *shard) time.Duration {
 // mustFlushAsFollower reports whether a replica must flush its entries itself within lookahead. It
 // needs no peer and no controller, so the last holder of a write always gets it into the bucket.
 func (f *flusher) mustFlushAsFollower(s *shard, lookahead time.Duration) bool {
-	return f.isStopped || f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() ||
+	return f.isStopped || f.isDueAsFollower(s, lookahead) ||
 		s.submittedIndex < s.reloadedIndex || f.hasLostOwner(s) ||
 		s.config.Owner() != f.Self && f.Peers.Get(s.config.Owner()).IsSuspected()
+}
+
+func (f *flusher) isDueAsFollower(s *shard, lookahead time.Duration) bool {
+	return f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() && !f.canAwaitOwner(s, lookahead)
 }
 
 // hasLostOwner reports whether an owner has failed, and no successor has sent its log yet. The map can
@@ -111,7 +115,7 @@ func (f *flusher) hasLostOwner(s *shard) bool {
 
 // isBucketSlow reports whether a new write would miss its flush deadline.
 func (f *flusher) isBucketSlow() bool {
-	return f.unflushedAge > logstream.MaxUnflushedAge || f.Stream.IsTooSlow()
+	return f.unflushedAge > f.Stream.GetMaxUnflushedAge() || f.Stream.IsTooSlow()
 }
 
 func (f *flusher) visitShards(shards []*shard) {
@@ -129,6 +133,7 @@ func (f *flusher) visitShards(shards []*shard) {
 
 // endSweep submits a segment if one is due.
 func (f *flusher) endSweep() {
+	f.Stream.ReportDeliveries()
 	// A follower's entries are old by design when it flushes them, so only their PUT's age counts.
 	f.unflushedAge, f.lookahead = max(f.ages.unflushed, f.Stream.GetPendingAge()), f.ages.lookahead
 	switch now := f.Executor.Now(); {
@@ -166,7 +171,7 @@ func (f *flusher) isFlushed() bool {
 // submitSegment flushes the new entries of all owned shards, committed or not, and of the
 // followed shards whose owner has not flushed them in time. A shard's entries enter the stream in
 // log order, so a start entry is never flushed before what it inherits. With onFlushed it writes a
-// segment even if that is empty.
+// segment even if that is empty. It writes several if one connection would be too slow.
 func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSubmitted bool) {
 	shards := f.owned
 	if lookahead > 0 {
@@ -175,40 +180,40 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 	if !f.Stream.CanSubmit() {
 		return false
 	}
-	var batch logstream.Batch
-	type flushedOwner struct {
-		*owner
-		index uint64
-	}
-	var owners []flushedOwner
-	var followedBytes int64
+	var due []*shard
+	var dueBytes int64
 	for _, s := range shards {
-		if !f.hasUnsubmitted(s) || s.owner == nil && !f.mustFlushAsFollower(s, lookahead) {
-			continue
-		}
-		endIndex := f.getEndIndex(s)
-		s.log.ShareEntries()
-		batch.Fragments = append(batch.Fragments, logstream.ShardFragment{
-			Shard: s.id, Fragment: s.log.GetFragment(s.submittedIndex, endIndex),
-		})
-		batch.DurablePoints = append(batch.DurablePoints, s.durable)
-		sizeBytes := s.log.CountBytes(s.submittedIndex, endIndex)
-		batch.SizeBytes, s.submittedIndex = batch.SizeBytes+sizeBytes, endIndex
-		if s.owner != nil {
-			owners = append(owners, flushedOwner{s.owner, s.submittedIndex})
-		} else {
-			followedBytes += sizeBytes
+		if f.hasUnsubmitted(s) && (s.owner != nil || f.mustFlushAsFollower(s, lookahead)) {
+			due, dueBytes = append(due, s), dueBytes+s.log.CountBytes(s.submittedIndex, f.getEndIndex(s))
 		}
 	}
-	f.flushingFollowedBytes += followedBytes
 	f.unsubmittedBytes, f.ages.unsubmitted, f.promptFlushAt = 0, 0, 0
-	if len(batch.Fragments) == 0 && onFlushed == nil {
+	if len(due) == 0 && onFlushed == nil {
 		return false
 	}
+	f.lastSubmittedAt = f.Executor.Now()
+	var segment segmentBuilder
+	segmentCount := int64(f.Stream.CountSegments(dueBytes))
+	for _, s := range due {
+		for endIndex := f.getEndIndex(s); s.submittedIndex < endIndex; {
+			if segmentCount > 1 && segment.SizeBytes >= dueBytes/segmentCount && len(segment.Fragments) > 0 {
+				f.submitBuilt(segment, nil)
+				segment, segmentCount, dueBytes = segmentBuilder{}, segmentCount-1, dueBytes-segment.SizeBytes
+			}
+			segment.addEntries(s, endIndex, dueBytes/segmentCount)
+		}
+	}
+	f.submitBuilt(segment, onFlushed)
+	return true
+}
+
+func (f *flusher) submitBuilt(segment segmentBuilder, onFlushed func()) {
+	batch, owners, followedBytes := segment.Batch, segment.owners, segment.followedBytes
+	f.flushingFollowedBytes += followedBytes
 	if len(owners) < len(batch.Fragments) {
 		f.Stats.FollowerFlushCount++
 	}
-	f.lastSubmittedAt = f.Executor.Now()
+	batch.OnDelivered = func() { f.announceDeliveries(owners) }
 	batch.OnFlushed = func() {
 		f.flushingFollowedBytes -= followedBytes
 		for _, flushed := range owners {
@@ -221,7 +226,6 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 		}
 	}
 	f.Stream.Submit(batch)
-	return true
 }
 
 // advanceDurable moves and announces the durable points of up to maxCount owners, and reports whether any is left.

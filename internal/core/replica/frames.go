@@ -64,6 +64,10 @@ func (h *Host) dispatchFrame(s *shard, from *peer.Link, frameType wire.FrameType
 		if message := protocol.ReadAppendReply(d); d.Finish() == nil && s.owner != nil {
 			s.owner.handleReply(from, frameType == wire.FrameHedgeReply, &message)
 		}
+	case wire.FrameDelivery:
+		if message := protocol.ReadDelivery(d); d.Finish() == nil {
+			s.handleDelivery(from, &message)
+		}
 	case wire.FrameLogQuery:
 		from.Send(wire.FrameLogAnswer, s.DescribeLog().AppendTo)
 	case wire.FrameLogAnswer:

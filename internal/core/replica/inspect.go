@@ -43,6 +43,8 @@ func InspectFrame(frameType wire.FrameType, payload []byte) (Message, error) {
 	case wire.FrameAppendReply, wire.FrameHedgeReply:
 		reply := protocol.ReadAppendReply(&d)
 		m.Round, m.IsAccepted, m.End, m.BaseIndex = reply.Round, reply.IsAccepted, reply.End, reply.BaseIndex
+	case wire.FrameDelivery:
+		m.End = protocol.ReadDelivery(&d).Last
 	case wire.FrameLogAnswer:
 		answer := protocol.ReadLogAnswer(&d, header)
 		m.End, m.Durable, m.BaseIndex = answer.End, answer.Durable, answer.Base.Index

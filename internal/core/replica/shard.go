@@ -26,6 +26,8 @@ type shard struct {
 	// reloadedIndex is the log's end at the last takeover. The arrival times through it are those of the takeover,
 	// so they say nothing about the flush deadline.
 	reloadedIndex uint64
+	// delivery is the owner's last announcement, and counts only in its epoch.
+	delivery protocol.Delivery
 	// isReplica says that config names this process as the owner or a follower.
 	isReplica bool
 

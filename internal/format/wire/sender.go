@@ -37,4 +37,6 @@ const (
 	FramePermit
 	FrameWatermarkQuery
 	FrameWatermarkReply
+	// FrameDelivery is a protocol.Delivery. It needs cluster version 5.
+	FrameDelivery
 )

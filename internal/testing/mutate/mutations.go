@@ -257,7 +257,7 @@ var flushMutations = []mutation{
 	replace("replaced_entries_not_flushed", followerFile,
 		"s.submittedIndex = min(s.submittedIndex, position.Index-1)", ""),
 	replace("follower_never_flushes", flushFile,
-		"f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() ||", "false &&"),
+		"f.isDueAsFollower(s, lookahead) ||", "false &&"),
 	disable("follower_flushes_only_on_suspicion", flushFile,
 		"f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay()"),
 	replace("clean_seal_before_flush", hostFile, "return h.flusher.isFlushed()", "return h.Stream.IsIdle()").

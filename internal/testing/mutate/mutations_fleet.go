@@ -1,6 +1,14 @@
 package main
 
 var fleetMutations = []mutation{
+	disable("fleet_follower_awaits_overdue_put", "core/replica/deliveries.go",
+		"f.getUnsubmittedAge(s)+lookahead >= maxAge").
+		withTest("core/replica", "TestFollowerLeavesDeliveredEntriesToOwner"),
+	replace("fleet_delivery_covers_later_entries", "core/replica/deliveries.go", "index >= s.log.End().Index", "true").
+		withTest("core/replica", "TestFollowerLeavesDeliveredEntriesToOwner"),
+	disable("fleet_delivery_announced_beyond_gap", "core/logstream/writer.go",
+		"!segment.upload.IsDelivered.Load()").
+		withTest("core/logstream", "TestDeliveriesAreReportedInOrderWhilePutsAreInTime"),
 	disable("fleet_sporadic_errors_limit_rate", "bucket/s3store/ratelimit.go",
 		"chargedCount > 0 && r.tolerance.recordError(now)").
 		withTest("bucket/s3store", "TestErrorsThatIgnoreTheRateDoNotLimitIt"),

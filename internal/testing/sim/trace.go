@@ -23,6 +23,7 @@ var frameNames = map[wire.FrameType]string{
 	wire.FrameConfirm: "confirm", wire.FrameConfirmReply: "confirm-reply",
 	wire.FrameCacheHint: "cache-hint", wire.FrameDurablePoints: "durable-points",
 	wire.FrameWatermarkQuery: "watermark-query", wire.FrameWatermarkReply: "watermark-reply",
+	wire.FrameDelivery: "delivery",
 }
 
 type trace struct {

@@ -1,0 +1,102 @@
+package s3store
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/task"
+)
+
+const testDeadline = 4400 * time.Millisecond
+
+// runFlushes sends a PUT every 0.55 s. It returns the attempts for each, and the share that missed the deadline,
+// without the first 20 s.
+func runFlushes(t *testing.T, drawLatency func(*rand.Rand) time.Duration, throttledRatio float64) (_, _ float64) {
+	const warmUpCount, flushCount = 40, 500
+	node, random := newModelNode(nil), rand.New(rand.NewPCG(1, 0))
+	var mutex sync.Mutex
+	send := func(ctx context.Context, observed *progress) (string, error) {
+		observed.body.Store(&payload{isSent: true})
+		mutex.Lock()
+		latency, isThrottled := drawLatency(random), random.Float64() < throttledRatio
+		mutex.Unlock()
+		if isThrottled {
+			return "", &throttledError{requestCount: 1}
+		}
+		return "etag", task.Goroutines{}.Sleep(ctx, latency)
+	}
+	var flushes sync.WaitGroup
+	var warmUpPutCount, missCount uint64
+	for index := range warmUpCount + flushCount {
+		if index == warmUpCount {
+			warmUpPutCount = node.GetCounts().Put
+		}
+		flushes.Go(func() {
+			ctx, start := bucket.WithPriority(t.Context(), bucket.PriorityFlush), time.Now()
+			_, err := runPut(bucket.WithUploadMonitor(ctx, &bucket.UploadMonitor{Deadline: testDeadline}),
+				&node.Store, call[string]{node.writeLane, 1, &node.counters.put, send}, 1<<20)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if index >= warmUpCount && (err != nil || time.Since(start) > testDeadline) {
+				missCount++
+			}
+		})
+		time.Sleep(550 * time.Millisecond)
+	}
+	flushes.Wait()
+	time.Sleep(2 * testDeadline)
+	return float64(node.GetCounts().Put-warmUpPutCount) / flushCount, float64(missCount) / flushCount
+}
+
+func TestFlushGetsParallelAttemptsOnlyIfTheyMeetItsDeadline(t *testing.T) {
+	drawUniform := func(minMs, maxMs int) func(*rand.Rand) time.Duration {
+		return func(random *rand.Rand) time.Duration {
+			return time.Duration(minMs+random.IntN(maxMs-minMs)) * time.Millisecond
+		}
+	}
+	for name, test := range map[string]struct {
+		drawLatency                               func(*rand.Rand) time.Duration
+		throttledRatio, maxAttempts, maxMissRatio float64
+	}{
+		"2 to 3 s":             {drawUniform(2000, 3000), 0, 1.01, 0},
+		"0.5 to 5 s":           {drawUniform(500, 5000), 0, 4.5, 0.02},
+		"3 to 6 s":             {drawUniform(3000, 6000), 0, maxAttemptCount, 0.03},
+		"always too slow":      {drawUniform(5000, 6000), 0, 1.01, 1},
+		"3 to 6 s, throttling": {drawUniform(3000, 6000), 0.3, 1.7, 1},
+		"a rare long one": {func(random *rand.Rand) time.Duration {
+			return []time.Duration{300 * time.Millisecond, 6 * time.Second}[random.IntN(20)/19]
+		}, 0, 1.2, 0.03},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			attempts, missRatio := runFlushes(t, test.drawLatency, test.throttledRatio)
+			if attempts > test.maxAttempts || missRatio > test.maxMissRatio {
+				t.Errorf("%s: a flush took %.2f attempts, and %.3f missed the deadline, expected at most %v and %v",
+					name, attempts, missRatio, test.maxAttempts, test.maxMissRatio)
+			}
+		})
+	}
+}
+
+func TestDeliveryIsReportedOnceThePeerHasAcknowledgedTheBody(t *testing.T) {
+	for socket, expected := range map[socketState]bool{
+		{transferredBytes: 1200}: true, {transferredBytes: 1100, hasPendingBytes: true}: false, {}: false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			monitor := new(bucket.UploadMonitor)
+			body := &payload{data: make([]byte, 1000), progress: newProgress(), monitor: monitor}
+			body.upload.uplink = new(uplink)
+			body.progress.readSocket = func() socketState { return socket }
+			_, _ = body.newReader().Read(make([]byte, 1000))
+			time.Sleep(time.Second)
+			if monitor.IsDelivered.Load() != expected || (monitor.BytesPerSecond.Load() > 0) != expected {
+				t.Errorf("with %+v, IsDelivered is %v at %d B/s",
+					socket, monitor.IsDelivered.Load(), monitor.BytesPerSecond.Load())
+			}
+		})
+	}
+}
