@@ -2,6 +2,7 @@ package logstream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ type WriterConfig struct {
 	Stream       Stream
 	ShardCount   int
 	TrimInterval time.Duration
-	// SegmentBytes is the size at which the caller flushes early.
+	// SegmentBytes, unless 0, is the size at which the caller flushes early.
 	SegmentBytes int64
 	// GetExpiry may be nil, and segments then never expire.
 	GetExpiry func() Expiry
@@ -126,7 +127,7 @@ func NewWriter(config WriterConfig, executor task.Executor) *Writer {
 		config.GetExpiry = func() Expiry { return Expiry{} }
 	}
 	return &Writer{
-		Policy: Policy{minSplitBytes: min(config.SegmentBytes/16, sampledUploadBytes)},
+		Policy: Policy{minSplitBytes: min(cmp.Or(config.SegmentBytes/16, sampledUploadBytes), sampledUploadBytes)},
 		config: config, executor: executor, histories: make([]shardHistory, config.ShardCount),
 	}
 }
