@@ -117,7 +117,7 @@ func (c *Config) validate() error {
 
 // divideResources sets the limits that are 0. The directory must exist.
 func (c *Config) divideResources() error {
-	freeBytes, err := sysinfo.GetFreeDiskBytes(c.Directory)
+	_, freeBytes, err := sysinfo.GetDiskBytes(c.Directory)
 	if err != nil {
 		return err
 	}

@@ -237,7 +237,7 @@ type Map struct {
 
 	memberIndexes map[Incarnation]int
 	// getEncoding is set only by WithSharedEncoding.
-	getEncoding func() []byte
+	getEncoding func() (Stored, error)
 }
 
 // IndexMembers must be called after a change to the length or order of Members.

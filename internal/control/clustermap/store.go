@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
@@ -42,8 +43,19 @@ func NewStored(object bucket.Object) (Stored, error) {
 	return Stored{Map: m, Encoded: object.Data, ETag: object.ETag}, nil
 }
 
+// WithSharedEncoding returns a copy of m that concurrent requests encode and check only once. Neither map may be
+// changed afterwards.
+func (m *Map) WithSharedEncoding() *Map {
+	shared := *m
+	shared.getEncoding = sync.OnceValues(func() (Stored, error) { return encodeChecked(m) })
+	return &shared
+}
+
 // encodeChecked returns next as a reader would find it. Once stored, a version that does not decode stops every node.
 func encodeChecked(next *Map) (Stored, error) {
+	if next.getEncoding != nil {
+		return next.getEncoding()
+	}
 	encoded := Encode(next)
 	decoded, err := Decode(encoded)
 	if err != nil {

@@ -94,7 +94,7 @@ func ListNodes(members []*clustermap.Member) (nodes []clustermap.Node) {
 	return nodes
 }
 
-// roundWeight rounds to a power of the square root of 2, so that the free disk space at a restart moves no shard.
+// roundWeight rounds to a power of the square root of 2, so that slightly different machines get equal shares.
 func roundWeight(ratio float64) int {
 	weight := math.Round(clustermap.TypicalWeight * math.Exp2(math.Round(2*math.Log2(ratio))/2))
 	return int(min(max(weight, 1), clustermap.MaxWeight))

@@ -19,7 +19,7 @@ func (n *node) measureCapacity(blockCache *cache.Cache) (clustermap.Capacity, er
 	if blockCache.GetStats().DiskLimitBytes == 0 {
 		return capacity, nil
 	}
-	sizeBytes, err := sysinfo.GetDiskBytes(n.config.CacheDirectory)
+	sizeBytes, _, err := sysinfo.GetDiskBytes(n.config.CacheDirectory)
 	capacity.DiskBytes = cmp.Or(n.config.CacheLimitBytes, sizeBytes/2)
 	return capacity, err
 }

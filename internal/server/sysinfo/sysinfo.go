@@ -27,20 +27,11 @@ func GetDescriptorLimit() int64 {
 	return int64(min(limit.Cur, math.MaxInt32))
 }
 
-// GetFreeDiskBytes returns the space available to an unprivileged user on the file system of path.
-func GetFreeDiskBytes(path string) (int64, error) {
+// GetDiskBytes returns the size of the file system of path, and the space that an unprivileged user has left.
+func GetDiskBytes(path string) (sizeBytes, freeBytes int64, _ error) {
 	var statistics unix.Statfs_t
 	if err := unix.Statfs(path, &statistics); err != nil {
-		return 0, fmt.Errorf("read the free space of %s: %w", path, err)
+		return 0, 0, fmt.Errorf("read the size of the file system of %s: %w", path, err)
 	}
-	return int64(statistics.Bavail) * statistics.Bsize, nil
-}
-
-// GetDiskBytes returns the size of the file system of path.
-func GetDiskBytes(path string) (int64, error) {
-	var statistics unix.Statfs_t
-	if err := unix.Statfs(path, &statistics); err != nil {
-		return 0, fmt.Errorf("read the size of the file system of %s: %w", path, err)
-	}
-	return int64(statistics.Blocks) * statistics.Bsize, nil
+	return int64(statistics.Blocks) * statistics.Bsize, int64(statistics.Bavail) * statistics.Bsize, nil
 }
