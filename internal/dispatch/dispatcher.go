@@ -54,6 +54,8 @@ type Config struct {
 	NewRequestID func() record.RequestID
 	// GetPollDelay, unless nil, returns the time that the driver itself adds to a round trip.
 	GetPollDelay func() time.Duration
+	// AllowsStale lets a standby answer queries.
+	AllowsStale bool
 }
 
 // Dispatcher holds the pending calls of one client. It is not safe for concurrent use.

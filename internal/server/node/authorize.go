@@ -33,6 +33,8 @@ func (h *clientHandler) authorizeFrame(frameType wire.FrameType, body []byte) *r
 		return authorizeChanges(grant, body)
 	case wire.FrameHTTP:
 		return nil // The route decides.
+	case wire.FramePull:
+		return cmp.Or(grant.Permission.Require(security.PermissionRead|security.PermissionChanges), grant.CheckAllData())
 	case wire.FrameAdmin:
 		return authorizeAction(grant, body)
 	case wire.FrameRoutes, wire.FrameSubscribe, wire.FrameCancel, wire.FramePing:

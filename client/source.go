@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/pull"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
+
+const (
+	// routesTimeout outlasts a dial of each kind.
+	routesTimeout = 4 * dialTimeout
+	// distanceWait allows for the round trip to another region.
+	distanceWait = time.Second
+)
+
+// SourceLink is how the nodes of a standby cluster use a Client of its source. Applications have no use for it.
+type SourceLink struct{ Client *Client }
+
+// FetchRoutes returns the source's routes, after it has asked a node for newer ones.
+func (s SourceLink) FetchRoutes(ctx context.Context) (*wire.Routes, error) {
+	ctx, cancel := context.WithTimeout(ctx, routesTimeout)
+	defer cancel()
+	if len(s.Client.routes.Load().owners) > 0 {
+		s.Client.waitForFetch(ctx)
+	}
+	table, err := s.Client.waitForRoutes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	routes := &wire.Routes{MapVersion: table.version, Owners: table.owners, Controller: wire.NoNode}
+	for _, node := range table.nodes {
+		routes.Nodes = append(routes.Nodes, wire.RouteNode{Address: node.Endpoint})
+	}
+	return routes, nil
+}
+
+// Pull makes one attempt on the node at an address from the routes.
+func (s SourceLink) Pull(ctx context.Context, address string, request *pull.Request) ([]byte, error) {
+	node, wait := s.Client.routes.Load().findNode(address), distanceWait
+	if node == nil {
+		return nil, record.Errorf(record.CodeNotOwner, "%s has left the source's routes", address)
+	}
+	if request.IsCopy() {
+		wait += pull.CopyTimeout
+	}
+	reply, err := s.Client.pollNode(ctx, node, wire.FramePull, pull.AppendRequest(nil, request), wait)
+	return reply.body, err
+}
