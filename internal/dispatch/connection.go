@@ -176,6 +176,7 @@ func (l *Link) watchConnection() {
 		l.preconnectAt = Never
 		l.Connect()
 	}
+	l.maybeProbeHolder()
 	if l.silentSince == Never || !d.isDue(l.silentSince+suspicionDelay) {
 		return
 	}
@@ -191,6 +192,20 @@ func (l *Link) watchConnection() {
 	if d.isDue(l.silentSince + d.getReplyTimeout() + uploadTime) {
 		l.disconnect(fmt.Errorf("no reply for %v", l.getSilence().Round(time.Millisecond)))
 	}
+}
+
+// maybeProbeHolder pings a quiet node that holds calls. If it is also the source of the routes, nothing else would
+// show that it has failed.
+func (l *Link) maybeProbeHolder() {
+	d := l.dispatcher
+	if l.heldCost == 0 || l.phase != connected {
+		return
+	}
+	if l.silentSince == Never && d.now >= l.receivingUntil-SilenceTimeout+pingDelay {
+		l.expectReply()
+		l.sendPing()
+	}
+	d.scheduleAdvance(d.now + pingDelay)
 }
 
 func (d *Dispatcher) getReplyTimeout() time.Duration {

@@ -28,6 +28,8 @@ type Link struct {
 	costs [finished]int64
 	// outstandingCount counts the calls that the node should take or answer promptly.
 	outstandingCount int
+	// heldCost is the part of costs[sent] that belongs to routed long polls.
+	heldCost int64
 
 	// queue has the routed calls that wait for credit or a connection.
 	queue   fairQueue
@@ -107,6 +109,8 @@ func (l *Link) setState(call *Call, state callState) {
 	}
 	if call.isOutstanding() {
 		l.outstandingCount--
+	} else if call.isHeld() {
+		l.heldCost -= call.cost
 	}
 	l.costs[call.state] -= call.cost
 	l.addRefusedCost(call, -call.cost)
@@ -116,8 +120,13 @@ func (l *Link) setState(call *Call, state callState) {
 	if call.isOutstanding() {
 		l.outstandingCount++
 		l.expectReply()
+	} else if call.isHeld() {
+		l.heldCost += call.cost
+		l.dispatcher.scheduleAdvance(l.dispatcher.now + pingDelay)
 	}
 }
+
+func (call *Call) isHeld() bool { return call.IsLongPoll && call.state == sent && call.isRouted() }
 
 func (call *Call) isOutstanding() bool {
 	return (call.state == queued || call.state == sent) && !call.IsLongPoll

@@ -122,11 +122,11 @@ func (l *Link) admit(call *Call) {
 
 // checkRoom returns why a new call may not wait on the link, or nil.
 func (l *Link) checkRoom(call *Call) *record.Error {
-	d, pendingCost := l.dispatcher, l.costs[queued]+l.costs[sent]
+	d, pendingCost := l.dispatcher, l.costs[queued]+l.costs[sent]-l.heldCost
 	// The backlog of some accounts leaves room for the first call of any other.
 	if limit := d.config.MaxPendingBytes; call.IsBounded && pendingCost >= limit {
 		isFirstOfAccount := !l.queue.isEmpty() && l.queue.getLaneCost(call.getLaneKey()) == 0
-		if !isFirstOfAccount || l.estimateCostAhead(call)+l.costs[sent] >= limit {
+		if !isFirstOfAccount || l.estimateCostAhead(call)+l.costs[sent]-l.heldCost >= limit {
 			return record.Errorf(record.CodeBufferFull, "the calls that wait for one node exceed MaxPendingBytes (%d)",
 				limit)
 		}

@@ -30,7 +30,7 @@ type Stats struct {
 	// The bytes are those of the tables written. Erasures count as compactions too.
 	CheckpointCount, CheckpointBytes int64
 	CompactionCount, CompactionBytes int64
-	ErasureCount                     int64
+	ErasureCount, ExpiredRecordCount int64
 	DeletedTableCount                int64
 	// FailureCount counts failed background tasks, and CorruptionCount damaged objects that any task met.
 	FailureCount, CorruptionCount int64
@@ -51,6 +51,8 @@ type Engine struct {
 	IsTimeUnconfirmed bool
 	// BucketTimeUs is the Unix time on the bucket's clock, or 0. History must have expired by that time too.
 	BucketTimeUs int64
+	// IsExpiryPaused says that another cluster decides when records expire.
+	IsExpiryPaused bool
 	// IsIsolated says that the node may count as down, so that erasures proceed without it.
 	IsIsolated bool
 	// SettlingTime is how long the bucket can apply a PUT of a table after the job or the ownership has ended.
@@ -95,6 +97,7 @@ type Engine struct {
 	pipelines                                      pipeline.Resources
 	inspections                                    limiter.Queue
 	garbage                                        garbage.Queue
+	expirySweeps                                   expirySweeps
 	// closed has the ended ownerships that may still store or delete a table.
 	closed []*Shard
 	// resumedAt is the end of the last pause. See detectPause.
@@ -110,6 +113,7 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 		pressure:    newPressure(executor.Now()),
 		inspections: limiter.Queue{MaxCount: maxInspectionCount},
 	}
+	e.expirySweeps.memtables.MaxCount = maxMemtableSweepCount
 	e.runMerges.hasRoom = func() bool { return e.compactionCount < maxCompactionCount }
 	e.historyMerges.hasRoom = func() bool { return e.historyInputBytes < e.getHistoryBudget() }
 	e.garbage = garbage.Queue{

@@ -7,10 +7,12 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/reads"
+	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// Evaluate checks a write against the end of the log. See evaluation.Evaluator.
+// Evaluate checks a write against the end of the log, after it has logged the deletes of any expired records that the
+// result depends on. See evaluation.Evaluator.
 func (s *Shard) Evaluate(write *record.Write, lookup *evaluation.Lookup, next record.Revision) evaluation.Verdict {
 	if s.failure != nil {
 		return evaluation.Verdict{Kind: evaluation.VerdictRefused, Failure: s.failure}
@@ -20,6 +22,12 @@ func (s *Shard) Evaluate(write *record.Write, lookup *evaluation.Lookup, next re
 		s.active.Prefetch()
 	}
 	verdict := s.evaluator.Evaluate(write, lookup, next)
+	for ; verdict.Kind == evaluation.VerdictExpired; verdict = s.evaluator.Evaluate(write, lookup, next) {
+		if failure := s.logExpiry(verdict.Expired); failure != nil {
+			return evaluation.Verdict{Kind: evaluation.VerdictRefused, Failure: failure}
+		}
+		next.Position.Index++
+	}
 	if write.DeleteAccount && verdict.Kind == evaluation.VerdictAccept && s.mustRefuseDeletions() {
 		return evaluation.Verdict{Kind: evaluation.VerdictRefused, Failure: errTooManyDeletions}
 	}
@@ -128,3 +136,9 @@ func (a store) DescribeFailure(err error) *record.Error { return a.shard.describ
 func (a store) SetReadError(err error) { a.shard.noteJobResult(status.JobRead, err) }
 
 func (a store) DeleteUnpinnedTables() { a.shard.deleteUnpinnedTables() }
+
+func (a store) GetExpiryClock() reads.ExpiryClock { return a.shard.getExpiryClock() }
+
+func (a store) DeleteExpired(keys []row.Key, done func(*record.Error)) {
+	a.shard.deleteExpired(keys, done)
+}

@@ -70,6 +70,8 @@ type Shard struct {
 	erasures    erasureState
 	failures    failureState
 	hints       hintState
+	expiryLog   ExpiryLog
+	expirySweep expirySweepState
 }
 
 // Open makes this node the owner of a shard. base is a checkpoint that is in the bucket, and the
@@ -305,6 +307,7 @@ func (s *Shard) schedule(now time.Duration) {
 		s.maybeStartCheckpoint(now)
 		s.maybeCompact(now)
 		s.maybeExpireHistory()
+		s.maybeSweepExpired(now)
 		s.maybeCheckTableList(now)
 	}
 	s.maybeCollectOrphans(now)

@@ -6,7 +6,7 @@ import (
 )
 
 var errOperationsNeedUpgrade = record.Errorf(record.CodeInvalidArgument,
-	"add, append, check, if_exists and if_account_exists need cluster version 5: run qshard finalize-upgrade")
+	"add, append, check, expiry, if_exists and if_account_exists need cluster version 5: run qshard finalize-upgrade")
 
 // checkOperationVersion refuses a write whose entry or request row a node of cluster version 4 could not read.
 func (h *Host) checkOperationVersion(write *record.Write) *record.Error {

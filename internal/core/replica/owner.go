@@ -82,6 +82,7 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 	}
 	s.owner, s.recovery = o, nil
 	h.indexer.standbys.openStore(o)
+	o.store.SetExpiryLog(o)
 	h.flusher.unflushedBytes += s.log.CountBytesAfter(s.durable.Index)
 	h.memory.unindexedBytes += s.log.CountBytesAfter(o.appliedIndex)
 	h.memory.addInherited(o)
@@ -212,6 +213,7 @@ func (o *owner) logEntry(entry record.Entry) {
 	flusher.unflushedBytes += sizeBytes
 	flusher.unsubmittedBytes += sizeBytes
 	o.host.transmitter.markDirty(o)
+	o.host.waits.wakeAccount(entry)
 	o.maybeHedgeAtOnce()
 }
 

@@ -48,7 +48,7 @@ func (l *slowRequestLog) recordRequest(frameType wire.FrameType, payload []byte)
 	case wire.FrameWrite:
 		l.pending[callID] = pendingRequest{l.executor.Now(), "write", string(record.ViewWrite(body).Account)}
 	case wire.FrameQuery:
-		if query, err := record.ParseQuery(body); err == nil {
+		if query, err := record.ParseQuery(body); err == nil && query.Kind != record.QueryWait {
 			l.pending[callID] = pendingRequest{
 				l.executor.Now(), cmp.Or(queryOperations[query.Kind], "query"), string(query.Account),
 			}

@@ -25,6 +25,8 @@ const (
 	VerdictRefused
 	// VerdictPending says to call Prefetch, and then Evaluate again with its Lookup.
 	VerdictPending
+	// VerdictExpired says to append the deletes of Expired, and then to Evaluate again.
+	VerdictExpired
 )
 
 // Verdict is the result of Evaluate.
@@ -38,6 +40,7 @@ type Verdict struct {
 	OperationIndex int
 	Failure        *record.Error
 	Resolved       *record.Write
+	Expired        *ExpiredRecords
 	// Results follows the revision in the reply to an accepted or duplicate write.
 	Results []byte
 }
@@ -73,10 +76,12 @@ func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup, next record.Re
 		return Verdict{Kind: VerdictRefused, Failure: errRequestReused}
 	case request.IsFound:
 		return e.describeDuplicate(write, key, request, requestLookup)
-	case !HasCondition(write):
+	case !write.HasComputedOperations && !HasCondition(write):
 		return Verdict{Kind: VerdictAccept}
 	}
-	return e.checkConditions(write, lookup, next)
+	account := e.beginAccount(write, lookup)
+	defer e.reads.ReleaseView(&account.view)
+	return account.describeExpired(e.checkConditions(write, &account, next))
 }
 
 func (e *Evaluator) describeDuplicate(
@@ -118,27 +123,33 @@ func HasCondition(write *record.Write) bool {
 	return hasAccountCondition(write) || !write.IfUnchangedAfter.IsZero()
 }
 
-func (e *Evaluator) checkConditions(write *record.Write, lookup *Lookup, next record.Revision) Verdict {
-	hasLookup := lookup != nil && lookup.coveredIndex == e.store.GetState().CoveredIndex
+// beginAccount leaves out a lookup that a checkpoint has made stale. The caller must release the view.
+func (e *Evaluator) beginAccount(write *record.Write, lookup *Lookup) accountState {
+	if lookup != nil && lookup.coveredIndex != e.store.GetState().CoveredIndex {
+		lookup = nil
+	}
 	var searchedIndex uint64
-	if hasLookup && write.IfUnchangedAfter.IsZero() {
+	if lookup != nil && write.IfUnchangedAfter.IsZero() {
 		searchedIndex = lookup.searchedIndex
 	}
-	account := accountState{source: e.reads.BeginSource(), view: e.reads.AcquireViewAfter(write.Account, searchedIndex)}
-	defer e.reads.ReleaseView(&account.view)
+	return accountState{
+		source: e.reads.BeginSource(), view: e.reads.AcquireViewAfter(write.Account, searchedIndex), lookup: lookup,
+		clock: e.reads.GetExpiryClock(),
+	}
+}
+
+func (e *Evaluator) checkConditions(write *record.Write, account *accountState, next record.Revision) Verdict {
 	if !write.IfUnchangedAfter.IsZero() && !e.isUnchanged(write, account.view.Memtables) {
 		return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
 	}
-	if hasLookup {
-		account.useLookup(lookup, write.Account)
-	}
+	account.maybeUseLookup(write.Account)
 	if isSatisfied, err := account.satisfiesAccountConditions(write); err != nil {
 		return e.describeError(err)
 	} else if !isSatisfied {
 		return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
 	}
 	if write.NeedsResolution() {
-		return e.resolveOperations(write, &account, next)
+		return e.resolveOperations(write, account, next)
 	}
 	for index, operation := range write.Operations() {
 		if !operation.HasCondition() {

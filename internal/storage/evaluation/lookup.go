@@ -73,7 +73,8 @@ func (l *Lookup) prepare() (reads.TableRead, *record.Error) {
 	l.retired, l.coveredIndex = nil, e.store.GetState().CoveredIndex
 	view, key := e.reads.GetDetachedView(write.Account), dedupe.NewKey(write.ID, record.HashAccount(write.Account))
 	_, l.isIndexedRequest = e.requests.Find(e.scope, key)
-	needsRequest := l.isIndexedRequest || e.mayPrecedeBase(key) || e.mayBeEvicted(key)
+	isProbe := write.ID == record.RequestID{}
+	needsRequest := !isProbe && (l.isIndexedRequest || e.mayPrecedeBase(key) || e.mayBeEvicted(key))
 	recentRequests := e.listMemtableRequests()
 	return func(source *reader.Source) (err error) {
 		if needsRequest {
@@ -121,7 +122,10 @@ func (l *Lookup) findRecords(source *reader.Source, view *reader.View) error {
 	return source.RunParallel(len(groups), func(source *reader.Source, groupIndex int) (err error) {
 		for _, next := range groups[groupIndex] {
 			if index := next.operationIndex; next.kind == record.OperationAppend {
-				l.nextKeys[index], l.records[index].revision, err = view.FindFirstKey(source, &next.key)
+				var found row.Row
+				found, err = view.FindFirstKey(source, &next.key)
+				l.nextKeys[index] = found.Name
+				l.records[index] = recordState{revision: found.Revision, expiresAtMs: found.ExpiresAtMs}
 			} else {
 				l.records[index], err = readRecordState(source, view, &next.key, next.kind)
 			}

@@ -53,7 +53,7 @@ func (r *resolution) applyOperation(
 	slot, isWritten := r.written[recordName{string(operation.Collection), string(operation.Key)}]
 	switch {
 	case isWritten && !r.operations[slot].Delete:
-		state = newRecordState(r.revision.Position, r.operations[slot].Value)
+		state = newRecordState(r.revision.Position, r.operations[slot].Value, r.operations[slot].ExpiresAtMs)
 	case !isWritten && readsRecord(&operation):
 		key := row.Key{Account: r.account, Collection: operation.Collection, Name: operation.Key}
 		state, err = account.findRecord(index, &key, operation.Kind)
@@ -70,6 +70,9 @@ func (r *resolution) applyOperation(
 			return false, nil
 		}
 		resolved.Value, r.results = strconv.AppendInt(nil, sum, 10), record.AppendSum(r.results, sum)
+	}
+	if err := resolveExpiry(&resolved, &operation, state, account.clock); err != nil {
+		return false, err
 	}
 	switch {
 	case operation.Kind == record.OperationCheck:

@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
@@ -17,15 +18,16 @@ const maxInlineConditionCount = 32
 // recordState is what an operation needs to know about its record.
 type recordState struct {
 	// revision is zero if the record is absent.
-	revision record.Position
+	revision    record.Position
+	expiresAtMs int64
 	// integer is read only for an add. It is 0 if the record is absent.
 	integer      int64
 	isNotInteger bool
 }
 
-func newRecordState(revision record.Position, value []byte) recordState {
+func newRecordState(revision record.Position, value []byte, expiresAtMs int64) recordState {
 	integer, isInteger := record.ParseInteger(value)
-	return recordState{revision, integer, !isInteger && !revision.IsZero()}
+	return recordState{revision, expiresAtMs, integer, !isInteger && !revision.IsZero()}
 }
 
 // readRecordState reads the value only for an add.
@@ -34,10 +36,10 @@ func readRecordState(
 ) (recordState, error) {
 	if kind == record.OperationAdd {
 		found, err := view.FindRecord(source, key)
-		return newRecordState(found.Revision, found.Value), err
+		return newRecordState(found.Revision, found.Value, found.ExpiresAtMs), err
 	}
-	revision, err := view.FindRecordRevision(source, key)
-	return recordState{revision: revision}, err
+	found, err := view.FindRecordWithoutValue(source, key)
+	return recordState{revision: found.Revision, expiresAtMs: found.ExpiresAtMs}, err
 }
 
 // satisfies reports whether the conditions that operation names hold.
@@ -57,14 +59,19 @@ type accountState struct {
 	lookup    *Lookup
 	tables    *manifest.Manifest
 	readCount int
+	clock     reads.ExpiryClock
+	expired   ExpiredRecords
 }
 
-// useLookup reads lookup in place of the tables. What the memtables do not decide has not changed since it began.
-func (a *accountState) useLookup(lookup *Lookup, account []byte) {
-	for _, retired := range slices.Backward(lookup.retired) {
+// maybeUseLookup reads lookup in place of the tables. What the memtables do not decide has not changed since it began.
+func (a *accountState) maybeUseLookup(account []byte) {
+	if a.lookup == nil {
+		return
+	}
+	for _, retired := range slices.Backward(a.lookup.retired) {
 		a.view.AddMemtable(retired, memtable.NewAccountKey(account))
 	}
-	a.lookup, a.tables, a.view.Manifest = lookup, a.view.Manifest, nil
+	a.tables, a.view.Manifest = a.view.Manifest, nil
 }
 
 func (a *accountState) satisfiesAccountConditions(write *record.Write) (bool, error) {
@@ -80,6 +87,11 @@ func (a *accountState) satisfiesAccountConditions(write *record.Write) (bool, er
 
 // findRecord returns the state of key, which the operation at index names.
 func (a *accountState) findRecord(index int, key *row.Key, kind record.OperationKind) (recordState, error) {
+	state, err := a.findStoredRecord(index, key, kind)
+	return a.skipExpired(key, state, a.clock.DueMs), err
+}
+
+func (a *accountState) findStoredRecord(index int, key *row.Key, kind record.OperationKind) (recordState, error) {
 	state, err := a.readRecord(key, kind)
 	switch {
 	case err == nil || a.lookup == nil:

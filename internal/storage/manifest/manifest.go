@@ -152,12 +152,17 @@ type Totals struct {
 	TableCount, SizeBytes, RowCount int64
 	// HasUnerasedDeletion is true if a table may hold bytes of a deleted account.
 	HasUnerasedDeletion bool
+	// FirstExpiryMs is as in table.Info.
+	FirstExpiryMs int64
 }
 
 // ComputeTotals returns the sums over all tables. The event loop may call it.
 func (m *Manifest) ComputeTotals() Totals {
 	totals := m.summarize()
-	return Totals{totals.TableCount, totals.SizeBytes, totals.RowCount, totals.MaxDeletionIndex > m.ErasedIndex}
+	return Totals{
+		totals.TableCount, totals.SizeBytes, totals.RowCount, totals.MaxDeletionIndex > m.ErasedIndex,
+		totals.FirstExpiryMs,
+	}
 }
 
 // summarize visits only the tables of the history, and of the runs that may share one with it.

@@ -87,6 +87,7 @@ func (m *Memtable) locateRows(entryNumber uint32) pendingWrite {
 			location.valueLength = -1
 		} else if operation.ExpiresAtMs != 0 {
 			location.valueLength |= hasExpiryBit
+			m.addExpiry(operation.ExpiresAtMs)
 		}
 		m.rows = append(m.rows, location)
 	}

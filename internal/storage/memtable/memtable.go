@@ -52,6 +52,10 @@ type Memtable struct {
 	// orders holds the sorted row numbers of every account. An array that outgrows its capacity
 	// moves to the end.
 	orders []uint32
+
+	// NextExpiryMs is the first expiry that TakeExpiredKeys has not passed, or 0. Only the owner's loop may use it.
+	NextExpiryMs int64
+	expiries     []rowExpiry
 }
 
 // appendState is the two cache lines that a write uses.

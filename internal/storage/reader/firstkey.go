@@ -1,32 +1,29 @@
 package reader
 
 import (
-	"bytes"
-
-	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// FindFirstKey returns the lowest name from start on that a record or a tombstone of its collection has, or nil.
-// The revision is zero for a tombstone.
-func (v *View) FindFirstKey(s *Source, start *row.Key) (name []byte, revision record.Position, err error) {
+// FindFirstKey returns the record or tombstone of start's collection with the lowest name from start on, without
+// its value. The name is nil if there is none, and the revision is zero for a tombstone.
+func (v *View) FindFirstKey(s *Source, start *row.Key) (found row.Row, _ error) {
 	bounds := getCollectionRange(start.Account, start.Collection)
 	bounds.Start.Name = start.Name
 	layers, err := v.appendLayers(nil, s, &bounds.Start)
 	if err != nil {
-		return nil, revision, err
+		return found, err
 	}
 	c := &scan{source: s, layers: layers, bounds: bounds, expectedRowCount: 1, isKeysOnly: true}
 	for rows := c.open(v.Memtables); ; {
 		switch next, err := rows.Next(); {
 		case next == nil:
-			return nil, revision, err
+			return found, err
 		case next.Revision.IsZero():
 			// A placeholder precedes a layer's rows.
 		case next.IsTombstone:
-			return bytes.Clone(next.Name), revision, nil
+			return row.Row{Key: next.Clone()}, nil
 		default:
-			return bytes.Clone(next.Name), next.Revision, nil
+			return row.Row{Key: next.Clone(), Revision: next.Revision, ExpiresAtMs: next.ExpiresAtMs}, nil
 		}
 	}
 }

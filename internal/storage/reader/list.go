@@ -149,9 +149,9 @@ func (w *pageWriter) writeCollections() error {
 		}
 		bounds.Start.Collection = bytes.Clone(first.Collection)
 		// An empty page has more exactly if the collection has a record.
-		probe := pageWriter{Request: w.Request, source: w.source, view: w.view, workRowCount: w.workRowCount}
+		probe := w.beginPart()
 		err = probe.writeRange(getCollectionRange(w.Query.Account, bounds.Start.Collection), true)
-		w.workRowCount = probe.workRowCount
+		w.endPart(&probe)
 		if err == nil && probe.hasMore {
 			err = w.add(&record.Row{Collection: bounds.Start.Collection})
 		}

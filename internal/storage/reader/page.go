@@ -34,6 +34,9 @@ type Request struct {
 	Recorder *EmptyRangeRecorder
 	// HasFixedBuffer ends the read with ErrBufferTooSmall before a row makes its buffer grow.
 	HasFixedBuffer bool
+	// DeletedDueCount is for a later page of a snapshot, which cannot see the deletes that follow a DueError. It
+	// counts the keys of the page's earlier ones.
+	DeletedDueCount int
 }
 
 // pageWriter appends rows to a page until it reaches its limits.
@@ -49,7 +52,16 @@ type pageWriter struct {
 	revision                 record.Position
 	// workRowCount counts since the read last yielded, and gapCost since its last record.
 	workRowCount, gapCost int
+	// due is nil until the read meets an expired record.
+	due *DueError
 }
+
+// beginPart returns the writer of a read within this one. endPart must follow.
+func (w *pageWriter) beginPart() pageWriter {
+	return pageWriter{Request: w.Request, source: w.source, view: w.view, workRowCount: w.workRowCount, due: w.due}
+}
+
+func (w *pageWriter) endPart(part *pageWriter) { w.workRowCount, w.due = part.workRowCount, part.due }
 
 // countWork ends a read on the loop that has done enough. A task yields, or ends with its context.
 func (w *pageWriter) countWork(rowCount int) error {
@@ -101,7 +113,13 @@ func (w *pageWriter) getValueFilter() valueFilter {
 }
 
 func (w *pageWriter) addRecord(next *row.Row) error {
+	if next.IsDue(w.Query.NowMs) {
+		return w.skipDueRecord(next)
+	}
 	result := record.Row{Collection: next.Collection, Key: next.Name, Revision: next.Revision}
+	if w.Query.AcceptsExpiry {
+		result.ExpiresAtMs = next.ExpiresAtMs
+	}
 	// The row after a full page only shows that there are more.
 	if w.rowCount < w.limit && w.getValueFilter().selects(next) {
 		if next.Loader != nil {
@@ -115,6 +133,9 @@ func (w *pageWriter) addRecord(next *row.Row) error {
 }
 
 func (w *pageWriter) finish(err error) ([]byte, error) {
+	if w.due != nil {
+		return nil, w.due
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -130,8 +151,10 @@ func (v *View) AppendPage(dst []byte, s *Source, request Request) (page []byte, 
 		err = w.writeRecord()
 	case record.QueryRecords:
 		err = w.writeRange(getListRange(query), query.Reverse)
-	case record.QueryAccount:
+	case record.QueryAccount, record.QueryWait:
 		err = w.writeRevision()
+	case record.QueryAtomic:
+		err = w.writeAtomicReads()
 	case record.QueryCollections:
 		err = w.writeCollections()
 	case record.QueryExport:

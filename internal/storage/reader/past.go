@@ -13,6 +13,8 @@ import (
 var (
 	errDeletedSince  = record.Errorf(record.CodeNotFound, "the account was deleted after that time")
 	errNoPastRecords = record.Errorf(record.CodeNotFound, "the account had no records then, or was deleted since")
+	errExpiryUnknown = record.Errorf(record.CodeInvalidArgument,
+		"the rollback would restore a record without its expiry, which this client does not support: upgrade it")
 )
 
 // keyHistory is what the rows and versions of one key say about a past log index.
@@ -27,16 +29,19 @@ type keyHistory struct {
 }
 
 type recordState struct {
-	revision record.Position
-	exists   bool
-	value    lazyValue
+	revision    record.Position
+	exists      bool
+	value       lazyValue
+	expiresAtMs int64
 }
 
 // pastScan joins an account's rows with its version rows. It reads no value.
 type pastScan struct {
 	index, deletionIndex uint64
-	rows                 *row.FullMerger
-	versions             row.Iterator
+	// A past record that has expired by expiredThroughMs counts as absent.
+	expiredThroughMs int64
+	rows             *row.FullMerger
+	versions         row.Iterator
 	// nextRow and nextVersion are nil at the end. nextVersion has the key of its record.
 	nextRow, nextVersion               *row.Row
 	rowReplacement, versionReplacement record.Position
@@ -82,9 +87,9 @@ func (p *pastScan) addRow(h *keyHistory, next *row.Row, replacement record.Posit
 	if next.Revision.Index <= p.index && next.Revision.IsAfter(h.past.revision) {
 		// A merge may have dropped the tombstone that replaced the row.
 		isDeleted := next.IsTombstone || !replacement.IsZero() && replacement.Index <= p.index
-		h.past = recordState{next.Revision, !isDeleted, locateValue(next)}
+		h.past = recordState{next.Revision, !isDeleted && !next.IsDue(p.expiredThroughMs), locateValue(next), next.ExpiresAtMs}
 	} else if replacement.IsZero() {
-		h.current = recordState{next.Revision, !next.IsTombstone, locateValue(next)}
+		h.current = recordState{next.Revision, !next.IsTombstone, locateValue(next), next.ExpiresAtMs}
 	}
 }
 
@@ -118,15 +123,19 @@ type pastWriter struct {
 
 // AppendPastPage appends the result of a query about the past as of the log index, which
 // must be within the manifest's history. An export's page names index+1 as its snapshot. An account has
-// no past before its last deletion, as if its next write had first created it.
+// no past before its last deletion, as if its next write had first created it. A difference restores no record
+// that has expired by expiredThroughMs.
 func (v *View) AppendPastPage(
-	dst []byte, s *Source, query *record.Query, index uint64, logEnd record.Position,
+	dst []byte, s *Source, query *record.Query, index uint64, logEnd record.Position, expiredThroughMs int64,
 ) ([]byte, error) {
 	w := pastWriter{
 		pageWriter: pageWriter{
 			Request: Request{Query: query, Snapshot: index + 1}, source: s, view: v, data: dst, limit: query.Limit,
 		},
-		scan: pastScan{index: index},
+		scan: pastScan{index: index, expiredThroughMs: query.AtUs / 1000},
+	}
+	if query.Kind == record.QueryDifference {
+		w.scan.expiredThroughMs = max(w.scan.expiredThroughMs, expiredThroughMs)
 	}
 	layers, err := w.listLayers()
 	switch {

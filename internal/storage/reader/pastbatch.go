@@ -21,7 +21,7 @@ const (
 	maxPageBatchCount = 16
 	maxScanRowCount   = 1 << 18
 	// maxRowOverheadBytes is what the encoding adds to the names and value of a row, or to a page.
-	maxRowOverheadBytes = 24
+	maxRowOverheadBytes = 32
 )
 
 // writeKeys writes the rest of the scan. It finds the past of a key in olderRuns if the scan has not.
@@ -124,14 +124,15 @@ func (w *pastWriter) findPastRecord(view *View, source *Source, h *keyHistory) e
 	var value lazyValue
 	found, err := view.findRecord(source, &h.key, valueFilter{isKeysOnly: true, skipped: &value})
 	value.data = bytes.Clone(found.Value)
-	h.past, h.isLookedUp = recordState{found.Revision, found.Revision.Index > w.scan.deletionIndex, value}, true
+	exists := found.Revision.Index > w.scan.deletionIndex && !found.IsDue(w.scan.expiredThroughMs)
+	h.past, h.isLookedUp = recordState{found.Revision, exists, value, found.ExpiresAtMs}, true
 	return err
 }
 
 // needsComparison reports whether only the values can tell if the key belongs in the page.
 func (w *pastWriter) needsComparison(h *keyHistory) bool {
 	return w.Query.Kind == record.QueryDifference && h.past.exists && h.current.exists &&
-		h.past.value.getSize() == h.current.value.getSize()
+		h.past.value.getSize() == h.current.value.getSize() && h.past.expiresAtMs == h.current.expiresAtMs
 }
 
 // fetchValues makes one round of GETs, and returns the prefix of keys that it covers.
@@ -182,12 +183,18 @@ func (w *pastWriter) addKey(h *keyHistory) (err error) {
 	}
 	h.hasRow = true
 	if w.Query.Kind != record.QueryDifference {
-		return w.addRecord(&row.Row{Key: h.key, Value: past, Revision: h.past.revision})
+		return w.addRecord(&row.Row{Key: h.key, Value: past, Revision: h.past.revision, ExpiresAtMs: h.past.expiresAtMs})
 	}
 	difference := record.Difference{ExistedThen: h.past.exists, ExistsNow: h.current.exists, PastValue: past}
 	w.encodedDifference = record.AppendDifference(w.encodedDifference[:0], difference)
-	return w.add(
-		&record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last, Value: w.encodedDifference})
+	result := record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last, Value: w.encodedDifference}
+	if h.past.exists {
+		result.ExpiresAtMs = h.past.expiresAtMs
+	}
+	if result.ExpiresAtMs != 0 && !w.Query.AcceptsExpiry {
+		return errExpiryUnknown
+	}
+	return w.add(&result)
 }
 
 // endPageAfter adds a row without a value, so that the next page does not compare the same keys again.

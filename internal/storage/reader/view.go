@@ -123,10 +123,9 @@ func (v *View) FindRecord(s *Source, key *row.Key) (row.Row, error) {
 	return v.findRecord(s, key, valueFilter{})
 }
 
-// FindRecordRevision returns the revision of FindRecord, and reads no value.
-func (v *View) FindRecordRevision(s *Source, key *row.Key) (record.Position, error) {
-	found, err := v.findRecord(s, key, valueFilter{isKeysOnly: true})
-	return found.Revision, err
+// FindRecordWithoutValue is FindRecord, and reads no value block.
+func (v *View) FindRecordWithoutValue(s *Source, key *row.Key) (row.Row, error) {
+	return v.findRecord(s, key, valueFilter{isKeysOnly: true})
 }
 
 // valueFilter selects the values that a read needs. The zero valueFilter selects all.

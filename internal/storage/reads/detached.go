@@ -59,6 +59,7 @@ func (c *orderCopies) release(released *orderCopy) {
 type DetachedRead struct {
 	view    reader.View
 	account []byte
+	nowMs   int64
 	// The view's newest part has its row order in smallOrder or in shared.
 	smallOrder []uint32
 	shared     *orderCopy
@@ -71,7 +72,7 @@ func CanDetach(query *record.Query) bool {
 
 // DetachRead fixes the instant of a read of account. ReleaseRead must follow.
 func (s *Shard) DetachRead(r *DetachedRead, account []byte) {
-	r.account = append(r.account[:0], account...)
+	r.account, r.nowMs = append(r.account[:0], account...), s.GetExpiryClock().DueMs
 	s.fillView(&r.view, r.account)
 	r.view.EmptyRanges = r.view.EmptyRanges.Clone()
 	if len(r.view.Memtables) == 0 {
@@ -110,6 +111,7 @@ func (r *DetachedRead) GetAccount() []byte { return r.account }
 // Run may be called on any thread, and never blocks. It puts the page of query, which names the account of DetachRead,
 // into the capacity of the empty buffer. If the page does not fit, the error is reader.ErrBufferTooSmall.
 func (r *DetachedRead) Run(source *reader.Source, query *record.Query, buffer []byte) (page []byte, err error) {
+	query.NowMs = r.nowMs
 	page, _, err = r.view.AppendPage(buffer, source.Begin(), reader.Request{Query: query, HasFixedBuffer: true})
 	if len(page) > cap(buffer) {
 		return nil, reader.ErrBufferTooSmall
@@ -119,6 +121,7 @@ func (r *DetachedRead) Run(source *reader.Source, query *record.Query, buffer []
 
 // FinishRead returns what Read would have returned for an error of DetachedRead.Run.
 func (s *Shard) FinishRead(query *record.Query, err error) (*record.Error, *PendingRead) {
+	query.NowMs = s.GetExpiryClock().DueMs
 	_, failure, pending := s.finishRead(query, nil, err)
 	return failure, pending
 }

@@ -22,6 +22,7 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 		s.node.releaseSnapshots(func(held *snapshot) bool { return held == released })
 		return record.AppendPageTrailer(dst, record.Position{}, 0, false), nil, nil
 	}
+	query.NowMs = s.GetExpiryClock().DueMs
 	if !CanDetach(query) {
 		return s.finishRead(query, nil, reader.ErrWouldBlock)
 	}
@@ -61,6 +62,8 @@ type PendingRead struct {
 	accountListBytes int64
 	// lostTables have failed earlier tasks of a QueryIntactAccounts.
 	lostTables []table.ID
+	// deletedDueCount is as in reader.Request.
+	deletedDueCount int
 
 	page    []byte
 	hasMore bool
@@ -75,7 +78,7 @@ func (r *PendingRead) Start(done func(page []byte, failure *record.Error)) {
 
 func (r *PendingRead) startTask(timeout time.Duration, done func(page []byte, failure *record.Error)) {
 	r.task = Task{
-		Caller: r.Caller, Prepare: r.prepare, Observe: r.observeAttempt,
+		Caller: r.Caller, Prepare: r.prepare, Observe: r.observeAttempt, Intercept: r.maybeDeleteDue,
 		NeedsOwnManifest: r.query.Kind == record.QueryExport,
 		Done: func(failure *record.Error) {
 			r.updateSnapshot(failure)
@@ -116,13 +119,13 @@ func (r *PendingRead) prepare() (TableRead, *record.Error) {
 		r.recorder = new(reader.EmptyRangeRecorder)
 	}
 	var view reader.View
-	request := reader.Request{Query: query, Recorder: r.recorder}
+	request := reader.Request{Query: query, Recorder: r.recorder, DeletedDueCount: r.deletedDueCount}
 	if query.Kind != record.QueryExport {
 		view = s.GetDetachedView(query.Account)
 	} else if failure := r.acquireSnapshot(); failure != nil {
 		return nil, failure
 	} else {
-		view, request.Snapshot = r.snapshot.view, r.snapshot.id
+		view, request.Snapshot, query.NowMs = r.snapshot.view, r.snapshot.id, r.snapshot.nowMs
 	}
 	return func(source *reader.Source) (err error) {
 		r.page, r.hasMore, err = view.AppendPage(nil, source, request)
@@ -150,6 +153,7 @@ func (r *PendingRead) acquireSnapshot() *record.Error {
 	if r.query.Snapshot == 0 {
 		r.releaseSnapshot()
 		r.snapshot = s.createSnapshot(r.query.Account)
+		r.snapshot.nowMs = r.query.NowMs
 	} else {
 		r.snapshot = s.findSnapshot(&r.query)
 		if r.snapshot == nil || isRestart && r.snapshot.isDetached {

@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -27,6 +28,10 @@ type Store interface {
 	SetReadError(error)
 	// DeleteUnpinnedTables follows the end of a snapshot.
 	DeleteUnpinnedTables()
+	GetExpiryClock() ExpiryClock
+	// DeleteExpired logs the deletes of those keys of one account whose present records have expired. It calls done,
+	// at once or later.
+	DeleteExpired(keys []row.Key, done func(*record.Error))
 }
 
 // State is the content of a shard. It is valid until the shard changes.

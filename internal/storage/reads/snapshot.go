@@ -32,6 +32,8 @@ type snapshot struct {
 	account []byte
 	index   uint64
 	view    reader.View
+	// nowMs is Query.NowMs of the first page, so that a record does not expire between two.
+	nowMs int64
 
 	isDetached bool
 	// isFinished says that the page that was read most recently is the last one.

@@ -65,6 +65,8 @@ type Task struct {
 	Prepare func() (TableRead, *record.Error)
 	// Observe, if set, gets the result of each attempt that prepare has returned.
 	Observe func(error) (shouldRepeat bool)
+	// Intercept, if set, follows Observe. If it returns true, it has called Attempt or will.
+	Intercept func(error) bool
 	// Done runs once, after start has returned.
 	Done func(*record.Error)
 
@@ -173,6 +175,7 @@ func (t *Task) endAttempt(err error) {
 	switch {
 	case t.Observe != nil && t.Observe(err):
 		t.Attempt(nil)
+	case t.Intercept != nil && t.Intercept(err):
 	case isMissing && s.store.GetState().Failure == nil:
 		// Each restart follows a new manifest, and the deadline bounds their number.
 		s.store.ResolveMissingTable(missing.ID, t.Attempt)

@@ -1,0 +1,22 @@
+package replica
+
+import (
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// GetExpiryPosition implements storage.ExpiryLog.
+func (o *owner) GetExpiryPosition() record.Position { return o.getNextPosition() }
+
+// AppendExpiry implements storage.ExpiryLog. The deletes are admitted like a client's write to their account.
+func (o *owner) AppendExpiry(write *record.Write) *record.Error {
+	// The store of an owner that indexes its log shows an earlier state.
+	if o.isEnded || !o.isIndexed() || !o.hasReachableFollower() {
+		return errNotServing
+	}
+	request := o.beginRequest(write.Account, record.HashAccount(write.Account))
+	if failure := o.host.admitWrite(o, len(write.Encoded), request); failure != nil {
+		return record.Errorf(record.CodeUnavailable, "the shard cannot delete an expired record: %s", failure.Message)
+	}
+	o.appendWrite(write)
+	return nil
+}

@@ -1,0 +1,95 @@
+package evaluation
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/reads"
+	"github.com/wuhollow/qshard/internal/storage/row"
+)
+
+// ExpiredRecords are records of one account that have expired, and are still the present ones of their keys at the end
+// of the log. Their deletes must be the next entry.
+type ExpiredRecords struct {
+	// Keys may have duplicates.
+	Keys         []row.Key
+	LastExpiryMs int64
+}
+
+// skipExpired returns the state of an absent record in place of an expired one, and collects that.
+func (a *accountState) skipExpired(key *row.Key, state recordState, dueMs int64) recordState {
+	if state.expiresAtMs == 0 || state.expiresAtMs > dueMs {
+		return state
+	}
+	a.expired.Keys = append(a.expired.Keys, key.Clone())
+	a.expired.LastExpiryMs = max(a.expired.LastExpiryMs, state.expiresAtMs)
+	return recordState{}
+}
+
+// describeExpired replaces any verdict that has depended on an expired record.
+func (a *accountState) describeExpired(verdict Verdict) Verdict {
+	switch {
+	case len(a.expired.Keys) == 0 || verdict.Kind == VerdictPending || verdict.Kind == VerdictRefused:
+		return verdict
+	case a.expired.LastExpiryMs > a.clock.DeletableMs:
+		return Verdict{Kind: VerdictRefused, Failure: reads.ErrClocksDisagree}
+	}
+	return Verdict{Kind: VerdictExpired, Expired: new(a.expired)}
+}
+
+// NewExpiryProbe returns the argument of FindExpired for keys of one account. Its request ID is zero.
+func NewExpiryProbe(keys []row.Key) *record.Write {
+	return encodeOperations(record.WriteHeader{HasComputedOperations: true}, keys,
+		record.Operation{Kind: record.OperationCheck, IfExists: true})
+}
+
+// EncodeDeletes returns the write that removes the records.
+func (r *ExpiredRecords) EncodeDeletes(id record.RequestID) *record.Write {
+	slices.SortFunc(r.Keys, func(a, b row.Key) int { return a.Compare(&b) })
+	keys := slices.CompactFunc(r.Keys, func(a, b row.Key) bool { return a.Compare(&b) == 0 })
+	return encodeOperations(record.WriteHeader{ID: id}, keys, record.Operation{Delete: true})
+}
+
+func encodeOperations(header record.WriteHeader, keys []row.Key, operation record.Operation) *record.Write {
+	header.Account, header.OperationCount = keys[0].Account, len(keys)
+	encoded := record.AppendWriteHeader(nil, &header)
+	for _, key := range keys {
+		operation.Collection, operation.Key = key.Collection, key.Name
+		encoded = record.AppendOperation(encoded, &operation)
+	}
+	return new(record.ViewWrite(encoded))
+}
+
+// FindExpired is Evaluate for a probe. It gives VerdictExpired if any of its records may be deleted, and otherwise
+// VerdictChecked, VerdictPending or VerdictRefused.
+func (e *Evaluator) FindExpired(probe *record.Write, lookup *Lookup) Verdict {
+	account := e.beginAccount(probe, lookup)
+	defer e.reads.ReleaseView(&account.view)
+	account.clock.DueMs = account.clock.DeletableMs
+	account.maybeUseLookup(probe.Account)
+	for index, operation := range probe.Operations() {
+		key := row.Key{Account: probe.Account, Collection: operation.Collection, Name: operation.Key}
+		if _, err := account.findRecord(index, &key, operation.Kind); err != nil {
+			return e.describeError(err)
+		}
+	}
+	return account.describeExpired(Verdict{Kind: VerdictChecked})
+}
+
+// resolveExpiry gives resolved the expiry that requested names. An add keeps that of an existing record. A record
+// whose expiry has passed is deleted instead, so that no rollback or import brings it back, whatever the clocks say.
+func resolveExpiry(resolved, requested *record.Operation, previous recordState, clock reads.ExpiryClock) error {
+	switch {
+	case requested.Kind == record.OperationAdd && !previous.revision.IsZero():
+		resolved.ExpiresAtMs = previous.expiresAtMs
+	case requested.ExpiresInMs != 0 && clock.NowMs == 0:
+		return reads.ErrClocksDisagree
+	case requested.ExpiresInMs != 0:
+		resolved.ExpiresAtMs = clock.NowMs + requested.ExpiresInMs
+	case requested.ExpiresAtMs != 0 && requested.ExpiresAtMs <= clock.GetPassedMs():
+		resolved.Delete, resolved.Value = true, nil
+	default:
+		resolved.ExpiresAtMs = requested.ExpiresAtMs
+	}
+	return nil
+}
