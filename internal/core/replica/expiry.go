@@ -9,6 +9,9 @@ func (o *owner) GetExpiryPosition() record.Position { return o.getNextPosition()
 
 // AppendExpiry implements storage.ExpiryLog. The deletes are admitted like a client's write to their account.
 func (o *owner) AppendExpiry(write *record.Write) *record.Error {
+	if o.host.stop.refusal != nil {
+		return o.host.stop.refusal
+	}
 	// The store of an owner that indexes its log shows an earlier state.
 	if o.isEnded || !o.isIndexed() || !o.hasReachableFollower() {
 		return errNotServing
