@@ -25,6 +25,10 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []b
 	if !call.hasLeftBatch {
 		request.ChargeRead()
 	}
+	if query.Kind == record.QueryWait {
+		h.handleWait(o, call, query, payload)
+		return
+	}
 	if h.maybeReadPast(o, call, query) || h.maybeReadOnWorker(o, &call, request, query, payload) {
 		return
 	}
