@@ -13,6 +13,8 @@ import (
 type Client struct {
 	// IsFailFast is the Go client's FailFastWhenFull.
 	IsFailFast bool
+	// AllowsStale is the Go client's AllowStale. It must be set before the first call.
+	AllowsStale bool
 	// MinorVersion is that of later connections.
 	MinorVersion int
 	// Delay is added to each direction of later connections.
@@ -37,7 +39,7 @@ func (client *Client) getDispatcher() *dispatch.Dispatcher {
 	c := client.cluster
 	if client.dispatcher == nil {
 		config := dispatch.Config{
-			Driver: clientDriver{client},
+			Driver: clientDriver{client}, AllowsStale: client.AllowsStale,
 			DrawDuration: func(limit time.Duration) time.Duration {
 				return time.Duration(c.random.Int64N(int64(limit)))
 			},

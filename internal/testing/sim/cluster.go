@@ -27,6 +27,11 @@ type Cluster struct {
 	Nodes         []*Node
 	Coverage      Coverage
 	ClientTraffic ClientTraffic
+	// Link is nil unless the cluster was created as a standby.
+	Link *SourceLink
+
+	// partner is the cluster's standby or source, or nil.
+	partner *Cluster
 
 	random *rand.Rand
 	now    time.Duration
@@ -60,6 +65,11 @@ type Cluster struct {
 
 // NewCluster starts the nodes of a new cluster. A readable trace goes to traceOutput unless it is nil.
 func NewCluster(settings Settings, traceOutput io.Writer) *Cluster {
+	return newCluster(settings, traceOutput, nil)
+}
+
+// newCluster creates a standby unless link is nil.
+func newCluster(settings Settings, traceOutput io.Writer, link *SourceLink) *Cluster {
 	c := &Cluster{
 		Settings: settings, random: rand.New(rand.NewPCG(settings.Seed, 1)),
 		trace:         trace{output: traceOutput, lastReports: map[*Process]string{}},
@@ -69,6 +79,10 @@ func NewCluster(settings Settings, traceOutput io.Writer) *Cluster {
 	}
 	c.checker = newChecker(c)
 	c.client = c.NewClient(nil)
+	if link != nil {
+		c.Link, c.now, c.partner, link.Source.partner = link, link.Source.now, link.Source, c
+		c.trace.prefix, c.client.AllowsStale = "standby: ", true
+	}
 	for index := range settings.NodeCount {
 		rack := index % settings.RackCount
 		node := &Node{
@@ -102,6 +116,9 @@ func (c *Cluster) failf(property, format string, arguments ...any) {
 	if c.violation == nil {
 		c.violation = &Violation{property, c.now, fmt.Sprintf(format, arguments...)}
 		c.tracef("VIOLATION %v", c.violation)
+		if c.partner != nil {
+			c.violation.Message, c.partner.violation = c.trace.prefix+c.violation.Message, c.violation
+		}
 	}
 }
 
@@ -123,13 +140,14 @@ func (c *Cluster) RunUntil(timeout time.Duration, condition func() bool) bool {
 		if condition() {
 			return true
 		}
-		if len(c.events.heap) == 0 || c.events.heap[0].at > deadline {
-			c.now = deadline
+		due := c.findNextCluster()
+		if due == nil || due.events.heap[0].at > deadline {
+			c.setTime(deadline)
 			break
 		}
-		next := c.events.pop()
-		c.countStep()
-		c.now = next.at
+		next := due.events.pop()
+		due.countStep()
+		c.setTime(next.at)
 		if next.process == nil {
 			next.action()
 		} else {

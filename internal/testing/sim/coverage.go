@@ -104,10 +104,20 @@ const (
 	PathResolvedWrite
 	PathUnsafeStore
 	PathFinalErasure
+	PathStandbyCopy
+	PathStandbyReplay
+	PathStandbyHorizon
+	PathStandbyEarlyDeletion
+	PathStandbySourceLoss
 	PathCount
 )
 
 var pathNames = [PathCount]string{
+	PathStandbyCopy:            "standby copies records",
+	PathStandbyReplay:          "standby replays writes from during its copy",
+	PathStandbyHorizon:         "standby gets a write without its request",
+	PathStandbyEarlyDeletion:   "standby deletes an account early",
+	PathStandbySourceLoss:      "standby passes a loss report of its source",
 	PathResult:                 "checked result",
 	PathBackpressure:           "write refused as buffer_full",
 	PathExpiredRequest:         "write refused as request_expired",

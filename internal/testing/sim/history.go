@@ -233,6 +233,13 @@ func (k *checker) addEntry(s *shardHistory, entry *logEntry) {
 	position := entry.Position()
 	s.entries[position], s.highestIndex = entry, max(s.highestIndex, position.Index)
 	k.entryBytes += int64(len(entry.Entry))
+	if entry.HasSource() {
+		k.attributeSourceEntry(s, entry)
+		return
+	}
+	if entry.Kind() != record.EntryStart && k.current.IsStandby() {
+		k.failf("standby", "entry %v of shard %d does not come from the source", tracePosition(position), s.id)
+	}
 	if entry.Kind() == record.EntryMinTime {
 		return
 	}

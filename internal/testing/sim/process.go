@@ -153,8 +153,7 @@ func (n *Node) startProcess() *Process {
 	config := p.getCoreConfig()
 	executor{p}.Spawn(func(ctx context.Context) func() {
 		client := bucket.Client{Store: config.Store, Runtime: config.Executor}
-		initial, err := clustermap.LoadOrCreateVersion(ctx, client,
-			config.Identity, c.Settings.ShardCount, c.Settings.ClusterVersion)
+		initial, err := p.loadOrCreateMap(ctx, client, config.Identity)
 		if err == nil {
 			err = n.lastMap.CheckHistory(ctx, client.WithMaxAttempts(3), initial.Map)
 		}

@@ -208,7 +208,9 @@ func (k *checker) evaluateLog(s *shardHistory, end record.Position) {
 	}
 	for _, entry := range slices.Backward(pending) {
 		entry.isEvaluated = true
-		if entry.write != nil {
+		if entry.HasSource() {
+			k.evaluateSourceEntry(s, entry)
+		} else if entry.write != nil {
 			k.evaluateEntry(s, entry)
 		}
 	}

@@ -28,6 +28,7 @@ var frameNames = map[wire.FrameType]string{
 
 type trace struct {
 	output io.Writer
+	prefix string
 	hash   uint64
 	// lastReports has each process's last traced report, so that only changes are traced.
 	lastReports map[*Process]string
@@ -45,7 +46,7 @@ func (c *Cluster) isTracing() bool { return c.trace.output != nil }
 
 func (c *Cluster) tracef(format string, arguments ...any) {
 	if c.isTracing() {
-		fmt.Fprintf(c.trace.output, "%10.6f %s\n", c.now.Seconds(), fmt.Sprintf(format, arguments...))
+		fmt.Fprintf(c.trace.output, "%10.6f %s%s\n", c.now.Seconds(), c.trace.prefix, fmt.Sprintf(format, arguments...))
 	}
 }
 
