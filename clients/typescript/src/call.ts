@@ -1,12 +1,10 @@
 import type { Attempt } from "./connection.js";
 import { convertToError, type Failure, type QshardError } from "./errors.js";
 import { FrameType, getCreditCost, type Message } from "./frames.js";
-import type { Link } from "./link.js";
 import type { Rotation } from "./queue.js";
 import { encodeRequestId } from "./request-id.js";
 import type { RetryBudget } from "./retry.js";
 import { NO_TIMELINES } from "./revision.js";
-import type { ReadBatch } from "./sharing.js";
 
 /** This leaves most of a request ID's 60 s for resolving an ambiguous attempt. */
 const REQUEST_ID_RENEWAL_AGE_MS = 10_000;
@@ -19,8 +17,23 @@ export interface Limits {
   signal?: AbortSignal;
 }
 
+/** The link to a node, as its calls and their dispatcher see it. */
+export interface CallHolder {
+  readonly endpoint: string;
+  readonly failure: Failure | undefined;
+  hasRoom(call: Call, maxPendingCost: number): boolean;
+  attach(call: Call): void;
+  detach(call: Call): void;
+}
+
+/** Equal reads that one request answers. It is created after all of them, and lasts while any is pending. */
+export interface ReadBatch {
+  reads: Set<Call>;
+  request?: Call;
+}
+
 /** An account or a shard, whose owner gets the call until it has a result, or a node that gets one attempt. */
-export type Target = string | number | Link;
+export type Target = string | number | CallHolder;
 
 /** One request with all its attempts. */
 export class Call {
@@ -43,9 +56,9 @@ export class Call {
 
   /** -1 unless routes have selected the link. */
   shard = -1;
-  link: Link | undefined;
+  link: CallHolder | undefined;
   attachedAt = 0;
-  rotation: Rotation | undefined;
+  rotation: Rotation<Call> | undefined;
   /** Set for a read that takes the result of a shared request, and so never has a link. */
   batch: ReadBatch | undefined;
   /** The unanswered transmission. The last one had callId. */
@@ -53,7 +66,7 @@ export class Call {
   callId = 0;
   lastFailure: Failure | undefined;
   /** That of the last refusal on this link. The first was at refusedSince. */
-  budget: RetryBudget | undefined;
+  budget: RetryBudget<Call> | undefined;
   refusedSince = 0;
   retryAt = Number.POSITIVE_INFINITY;
   onFinish: ((call: Call, error?: QshardError) => void) | undefined;

@@ -1,4 +1,4 @@
-import { Call, type Limits, TIMEOUT } from "./call.js";
+import { Call, type CallHolder, type Limits, TIMEOUT } from "./call.js";
 import { type Cluster, isRelated, isSuperseded } from "./cluster.js";
 import { EMPTY } from "./codec.js";
 import type { Connection } from "./connection.js";
@@ -11,7 +11,7 @@ import { Link, type LinkOwner, SILENCE_TIMEOUT_MS } from "./link.js";
 import { MIN_BACKOFF_MS } from "./retry.js";
 import { applyRouteUpdate, NO_ROUTES, type Routes } from "./routes.js";
 import { SharedReads } from "./sharing.js";
-import { RouteSubscription } from "./subscription.js";
+import { RouteSubscription, type SubscriptionOwner } from "./subscription.js";
 import type { CallOptions, ClientOptions } from "./types.js";
 
 const DEFAULT_TIMEOUT_MS = 20_000;
@@ -20,7 +20,7 @@ const DEFAULT_MAX_PENDING_BYTES = 256 << 20;
 const ROUTE_WAIT: Message = { type: FrameType.routes, body: EMPTY };
 
 /** Holds the pending calls of a client, each on the link of its shard's owner, or on none while there is no owner. */
-export class Dispatcher implements LinkOwner {
+export class Dispatcher implements LinkOwner, SubscriptionOwner {
   routes: Routes = NO_ROUTES;
   closeCause: Error | undefined;
 
@@ -289,7 +289,7 @@ export class Dispatcher implements LinkOwner {
     link.close(message);
   }
 
-  #hasRoom(call: Call, link: Link | undefined): boolean {
+  #hasRoom(call: Call, link: CallHolder | undefined): boolean {
     if (this.#sharedReads.mustWait(call)) {
       return this.#sharedReads.waitingCost < this.#maxPendingBytes;
     }
@@ -297,7 +297,7 @@ export class Dispatcher implements LinkOwner {
   }
 
   /** Sets the shard of a routed call, once there are routes. */
-  #resolveLink(call: Call): Link | undefined {
+  #resolveLink(call: Call): CallHolder | undefined {
     const { target } = call;
     const { owners } = this.routes;
     if (typeof target === "object") {
@@ -310,7 +310,7 @@ export class Dispatcher implements LinkOwner {
     return this.getLink(owners[call.shard]);
   }
 
-  #assignCall(call: Call, link: Link | undefined): void {
+  #assignCall(call: Call, link: CallHolder | undefined): void {
     if (link) {
       link.attach(call);
     } else {

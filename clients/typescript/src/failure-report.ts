@@ -1,20 +1,24 @@
 import { Call, TIMEOUT } from "./call.js";
-import type { Dispatcher } from "./dispatcher.js";
 import { isTransient, type QshardError } from "./errors.js";
 import { FrameType } from "./frames.js";
-import { SUSPICION_DELAY_MS } from "./link.js";
+import { type Link, SUSPICION_DELAY_MS } from "./link.js";
 
 const REPORT_INTERVAL_MS = 500;
 
 type Counter = "refused_count" | "unknown_outcome_count" | "failed_read_count";
 
+interface ReportSender {
+  listLinks(): Link[];
+  submit(call: Call): Promise<Buffer>;
+}
+
 /** Tells a node of the calls that the cluster failed to serve. Only a client can count them for the metrics. */
 export class FailureReporter {
-  readonly #dispatcher: Dispatcher;
+  readonly #dispatcher: ReportSender;
   #counts: Partial<Record<Counter, number>> = {};
   #timer: NodeJS.Timeout | undefined;
 
-  constructor(dispatcher: Dispatcher) {
+  constructor(dispatcher: ReportSender) {
     this.#dispatcher = dispatcher;
   }
 

@@ -1,4 +1,4 @@
-import type { Call } from "./call.js";
+import type { Call, CallHolder } from "./call.js";
 import { Decoder, EMPTY } from "./codec.js";
 import { Connection, type ConnectionListener } from "./connection.js";
 import { describeDialFailure, type Session } from "./dial.js";
@@ -41,7 +41,7 @@ export interface LinkOwner {
  * Holds the calls for one node, across any number of connections to it. A call waits in the queue for credit, and
  * is then sent. After a refusal it waits for its retryAt, then for its budget, and returns to the queue.
  */
-export class Link implements ConnectionListener {
+export class Link implements CallHolder, ConnectionListener {
   readonly endpoint: string;
   connection: Connection | undefined;
   /** When the node last sent a byte. */
@@ -50,11 +50,11 @@ export class Link implements ConnectionListener {
   failure: Failure | undefined;
 
   readonly #owner: LinkOwner;
-  readonly #queue = new FairQueue();
+  readonly #queue = new FairQueue<Call>();
   /** Calls that are not routed need no credit, only a connection. */
-  readonly #pinnedQueue = new FairQueue();
+  readonly #pinnedQueue = new FairQueue<Call>();
   readonly #sent = new Map<number, Call>();
-  readonly #budgets = new Map<number, RetryBudget>();
+  readonly #budgets = new Map<number, RetryBudget<Call>>();
   /** The numbers of pending calls, by getCountKey. */
   readonly #pendingCounts = new Map<number, number>();
   #pendingCost = 0;

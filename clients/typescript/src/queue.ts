@@ -1,11 +1,16 @@
-import type { Call, Target } from "./call.js";
-
 /** One in this many turns goes to an overtaken call, so that none starves. */
 const OVERTAKEN_INTERVAL = 8;
 const MAX_WEIGHT = 8;
 
 /** The property that the calls of a lane have in common. */
 export type LaneKey = "target" | "shard";
+
+/** What a queue needs of a call. */
+export interface Queueable<Call extends Queueable<Call>> extends Readonly<Record<LaneKey, unknown>> {
+  readonly attachedAt: number;
+  readonly isWrite: boolean;
+  rotation: Rotation<Call> | undefined;
+}
 
 /** A Set that yields its oldest element. A new iterator for each would rescan the slots of deleted ones. */
 class OrderedSet<Element> extends Set<Element> {
@@ -30,11 +35,11 @@ class OrderedSet<Element> extends Set<Element> {
 }
 
 /** Serves lanes in turn, and the calls of each in order, so that the backlog of one delays no other. */
-export class Rotation {
+export class Rotation<Call extends Queueable<Call>> {
   /** Calls with an earlier attachedAt yield to newer ones. */
   overtakenBefore = 0;
   readonly #laneKey: LaneKey;
-  readonly #lanes = new Map<Target, OrderedSet<Call>>();
+  readonly #lanes = new Map<unknown, OrderedSet<Call>>();
   readonly #turns = new OrderedSet<OrderedSet<Call>>();
 
   constructor(laneKey: LaneKey) {
@@ -45,7 +50,7 @@ export class Rotation {
     return Math.min(this.#lanes.size, MAX_WEIGHT);
   }
 
-  listLane(key: Target): Call[] {
+  listLane(key: unknown): Call[] {
     return [...(this.#lanes.get(key) ?? [])];
   }
 
@@ -84,10 +89,10 @@ export class Rotation {
  * Reads and writes share the turns by their numbers of lanes, which count up to MAX_WEIGHT. So many accounts' writes
  * get half of them, and an overload delays the more frequent reads first.
  */
-export class FairQueue {
-  readonly #reads: Rotation;
-  readonly #writes: Rotation;
-  readonly #overtaken: Rotation;
+export class FairQueue<Call extends Queueable<Call>> {
+  readonly #reads: Rotation<Call>;
+  readonly #writes: Rotation<Call>;
+  readonly #overtaken: Rotation<Call>;
   /** Positive if writes are due a turn. */
   #writeBalance = 0;
   #turnCount = 0;
@@ -102,7 +107,7 @@ export class FairQueue {
     return this.#reads.weight + this.#writes.weight + this.#overtaken.weight === 0;
   }
 
-  listLane(key: Target): Call[] {
+  listLane(key: unknown): Call[] {
     return [this.#overtaken, this.#writes, this.#reads].flatMap((rotation) => rotation.listLane(key));
   }
 
@@ -137,7 +142,7 @@ export class FairQueue {
     return this.#overtaken.takeTurn();
   }
 
-  #selectRotation(call: Call): Rotation {
+  #selectRotation(call: Call): Rotation<Call> {
     return call.isWrite ? this.#writes : this.#reads;
   }
 }

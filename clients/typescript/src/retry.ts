@@ -1,5 +1,4 @@
-import type { Call } from "./call.js";
-import { FairQueue, type LaneKey } from "./queue.js";
+import { FairQueue, type LaneKey, type Queueable } from "./queue.js";
 
 export const MIN_BACKOFF_MS = 4;
 export const MAX_BACKOFF_MS = 500;
@@ -16,9 +15,9 @@ export function drawBackoffMs(failingMs: number, retryAfterMs = 0): number {
  * Paces the retries that one node has refused for one cause. Thousands of waiting calls cost a node that refuses
  * them a few frames a second. Once it serves, their rate doubles in each round trip.
  */
-export class RetryBudget {
+export class RetryBudget<Call extends Queueable<Call>> {
   /** The calls whose backoff has ended. */
-  readonly calls: FairQueue;
+  readonly calls: FairQueue<Call>;
   /** When the budget had, or will have, exactly no token. */
   #emptyAt = Number.NEGATIVE_INFINITY;
 

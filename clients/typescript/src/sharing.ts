@@ -1,16 +1,10 @@
-import { Call } from "./call.js";
+import { Call, type ReadBatch } from "./call.js";
 import type { QshardError } from "./errors.js";
 
 /** With one request, a read that finds it in flight would wait half a round trip on average. */
 const MAX_REQUEST_COUNT = 2;
 /** Earlier requests may wait for the bucket although a new one would not, so a batch waits for them only this long. */
 const MAX_WAIT_MS = 250;
-
-/** Equal reads that one request answers. It is created after all of them, and lasts while any is pending. */
-export interface ReadBatch {
-  reads: Set<Call>;
-  request?: Call;
-}
 
 /** The pending calls with one identity. */
 interface Group {

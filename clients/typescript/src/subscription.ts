@@ -1,12 +1,11 @@
 import { Call } from "./call.js";
 import { EMPTY, Encoder } from "./codec.js";
 import type { Connection } from "./connection.js";
-import type { Dispatcher } from "./dispatcher.js";
 import { type Failure, isCredentialFailure, type QshardError } from "./errors.js";
 import { FrameType } from "./frames.js";
 import { type Link, PING_DELAY_MS, SILENCE_TIMEOUT_MS, SUSPICION_DELAY_MS } from "./link.js";
 import { drawBackoffMs } from "./retry.js";
-import { decodeRoutes } from "./routes.js";
+import { decodeRoutes, type Routes } from "./routes.js";
 
 // Searches thin out when their answers are slow, so that many clients add nothing to an overload.
 const LATENCY_FACTOR = 20;
@@ -16,6 +15,18 @@ const NEVER = Number.POSITIVE_INFINITY;
 /** From the best node to ask to the worst. Nodes of one rank take turns, so a search escapes those with an old map. */
 const Rank = { announcer: 0, fallback: 1, member: 2, endpoint: 3, suspect: 4 } as const;
 
+export interface SubscriptionOwner {
+  readonly routes: Routes;
+  readonly knownMapVersion: number;
+  listLinks(): Link[];
+  listCalls(link: undefined): Call[];
+  submit(call: Call): Promise<Buffer>;
+  adoptRoutes(routes: Routes): void;
+  handleRouteUpdate(link: Link, update: Buffer): void;
+  isInOtherCluster(link: Link): boolean;
+  searchOtherCluster(): void;
+}
+
 /**
  * Keeps the client subscribed to the routes of one node, the source. When that or the routes may be stale, a search
  * asks further nodes until one answers, which becomes the source.
@@ -23,7 +34,7 @@ const Rank = { announcer: 0, fallback: 1, member: 2, endpoint: 3, suspect: 4 } a
 export class RouteSubscription {
   /** Why the last request failed. */
   failure: Failure | undefined;
-  readonly #dispatcher: Dispatcher;
+  readonly #dispatcher: SubscriptionOwner;
   readonly #askedAt = new WeakMap<Link, number>();
   readonly #unanswered = new Set<Link>();
   #source: { link: Link; connection: Connection; callId: number } | undefined;
@@ -34,7 +45,7 @@ export class RouteSubscription {
   #askAt = 0;
   #nextSearchAt = 0;
 
-  constructor(dispatcher: Dispatcher) {
+  constructor(dispatcher: SubscriptionOwner) {
     this.#dispatcher = dispatcher;
   }
 
