@@ -95,7 +95,5 @@ func (l *Link) handleNotPrimary(call *Call, refusal *record.Error) {
 		d.fail(call, l, nil)
 		return
 	}
-	// Like the calls of a failover, these are no overload.
-	l.addToBacklog(call)
 	l.retryOrFail(call, refusal)
 }

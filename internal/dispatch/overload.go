@@ -263,7 +263,7 @@ func (l *Link) shouldFailFast(call *Call, refusal *record.Error, budget *retryBu
 	case refusal.Code == record.CodeBufferFull:
 		return true
 	case refusal.Cause == record.CauseNone || refusal.Cause == record.CauseShard ||
-		call.isBacklog || call.budget != nil:
+		refusal.Cause == record.CauseNotPrimary || call.isBacklog || call.budget != nil:
 		return false
 	case refusal.Cause == record.CauseBucket && l.hasLightAccount(call):
 		return false

@@ -114,7 +114,7 @@ func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
 		if call.budget == nil {
 			call.refusedSince = d.now
 		}
-		if refusal.Cause == record.CauseShard {
+		if refusal.Cause == record.CauseShard || refusal.Cause == record.CauseNotPrimary {
 			l.addToBacklog(call)
 		}
 		call.budget = budget

@@ -21,12 +21,16 @@ type Source struct {
 	ClusterID string
 	// Endpoints are those that the standby was created with. A node's flag overrides them. Clones share them.
 	Endpoints []string
-	// IsPromoted says that the standby has become a primary.
-	IsPromoted bool
+	// Handover is the highest that an operator has asked for.
+	Handover record.Handover
+	// PromotionEpoch is 0 until the standby becomes a primary, and then the first of that timeline. LossReportCount
+	// shards got a loss report for it.
+	PromotionEpoch  record.Epoch
+	LossReportCount int
 }
 
 // IsStandby reports whether the cluster follows a source, and so refuses writes.
-func (m *Map) IsStandby() bool { return m.Source.ClusterID != "" && !m.Source.IsPromoted }
+func (m *Map) IsStandby() bool { return m.Source.ClusterID != "" && m.Source.PromotionEpoch == 0 }
 
 // CheckStandbyShardCount returns an error unless each shard of a standby has one source shard.
 func CheckStandbyShardCount(shardCount, sourceShardCount int) error {
@@ -73,7 +77,8 @@ func (m *Map) initializeStandby(source pull.Source, endpoints []string, now time
 }
 
 func appendSource(dst []byte, source *Source) []byte {
-	dst = codec.AppendBool(codec.AppendBytes(dst, source.ClusterID), source.IsPromoted)
+	dst = append(codec.AppendBytes(dst, source.ClusterID), byte(source.Handover))
+	dst = codec.AppendUint32(codec.AppendUint32(dst, uint32(source.PromotionEpoch)), uint32(source.LossReportCount))
 	dst = codec.AppendUvarint(dst, uint64(len(source.Endpoints)))
 	for _, endpoint := range source.Endpoints {
 		dst = codec.AppendBytes(dst, endpoint)
@@ -82,7 +87,10 @@ func appendSource(dst []byte, source *Source) []byte {
 }
 
 func readSource(d *codec.Decoder) Source {
-	source := Source{ClusterID: d.ReadString(), IsPromoted: d.ReadBool()}
+	source := Source{
+		ClusterID: d.ReadString(), Handover: record.Handover(d.ReadUint8()),
+		PromotionEpoch: record.Epoch(d.ReadUint32()), LossReportCount: int(d.ReadUint32()),
+	}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		source.Endpoints = append(source.Endpoints, d.ReadString())
 	}

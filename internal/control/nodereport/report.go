@@ -62,6 +62,8 @@ type Report struct {
 	Undrain []string `json:",omitzero"`
 	// StopFor is the standby for which the sender has stopped, or was asked to, unless its map has a stop.
 	StopFor string `json:",omitzero"`
+	// Handover relays an operator's request to a standby.
+	Handover record.Handover `json:",omitzero"`
 	// AcknowledgedLosses relays an operator's acknowledgement of loss reports.
 	AcknowledgedLosses []LossID `json:",omitzero"`
 	// SettingFlags are the flags of a sender whose map has no settings, or would refuse them at its next start.
@@ -92,6 +94,15 @@ type Received struct {
 	*Report
 	Sender     clustermap.Incarnation
 	ReceivedAt time.Duration
+}
+
+// isFromOwner reports whether epoch is the shard's current one, and the sender its owner.
+func (r *Received) isFromOwner(m *clustermap.Map, shard record.ShardID, epoch record.Epoch) bool {
+	if int(shard) >= len(m.Shards) {
+		return false
+	}
+	config := m.Shards[shard].Current()
+	return config.Epoch == epoch && config.Owner() == r.Sender
 }
 
 // Set has at most one report of each sender, and is sorted by sender.
@@ -127,12 +138,7 @@ func (s Set) IndexShards(m *clustermap.Map) []*Shard {
 	indexed := make([]*Shard, len(m.Shards))
 	for _, received := range s {
 		for index := range received.Shards {
-			report := &received.Shards[index]
-			if int(report.Shard) >= len(m.Shards) {
-				continue
-			}
-			config := m.Shards[report.Shard].Current()
-			if config.Epoch == report.Epoch && config.Owner() == received.Sender {
+			if report := &received.Shards[index]; received.isFromOwner(m, report.Shard, report.Epoch) {
 				indexed[report.Shard] = report
 			}
 		}

@@ -11,6 +11,8 @@ type Standby struct {
 	ShardCount int `json:",omitzero"`
 	// Lag is the age of the oldest acknowledged write that a shard may lack.
 	Lag time.Duration `json:",omitzero"`
+	// BacklogAge is the Lag of the shards for which the source has more flushed entries than it has sent.
+	BacklogAge time.Duration `json:",omitzero"`
 	// IncompleteCount shards are in their initial copy. StoppedCount have a failure that no retry can overcome.
 	IncompleteCount, StoppedCount int `json:",omitzero"`
 	// Failure, unless empty, is that of FailedShard's last pull. That is a stopped shard if there is one.
@@ -19,4 +21,6 @@ type Standby struct {
 	FailedShard record.ShardID `json:",omitzero"`
 	// LossTimeMs is the time of the source's last loss report that a shard has passed, or 0.
 	LossTimeMs int64 `json:",omitzero"`
+	// Handovers has each of the shards once the map asks for a handover.
+	Handovers []Handover `json:",omitzero"`
 }

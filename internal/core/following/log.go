@@ -1,7 +1,6 @@
 package following
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -79,14 +78,13 @@ func (r *shardRead) begin() {
 	r.finish()
 }
 
-// readLog fills the section with about maxBytes of entries.
-func (r *shardRead) readLog(maxBytes int, demand *changelog.Demand) *record.Error {
+// readLog fills the section with about query.MaxBytes of entries.
+func (r *shardRead) readLog(query *changelog.Query) *record.Error {
 	if r.position.Phase == record.SourceUnknown {
 		r.begin()
 		return nil
 	}
-	moved, page := changefeed.ReadEntries(r.current, r.shard, r.getCursor(),
-		changelog.Query{MaxCount: math.MaxInt, MaxBytes: maxBytes, IsForStandby: true, Demand: demand})
+	moved, page := changefeed.ReadEntries(r.current, r.shard, r.getCursor(), *query)
 	if r.section.State = moved.State; moved.State == change.Failed || moved.State == change.Loading {
 		return moved.Failure
 	}

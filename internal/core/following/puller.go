@@ -46,6 +46,9 @@ type Shard interface {
 	IsComplete() bool
 	// GetLastTimeUs returns the last commit time, or 0.
 	GetLastTimeUs() int64
+	// GetLogEnd also says whether all of the log is committed and in the bucket.
+	GetLogEnd() (_ record.Position, isFlushed bool)
+	RequestFlush()
 }
 
 // PullerConfig configures a Puller.
@@ -70,6 +73,7 @@ type follower struct {
 	isSynced bool
 	// failure is that of the last pull.
 	failure *record.Error
+	handoverState
 }
 
 // Puller keeps the shards of a standby's node up to date.
@@ -92,6 +96,8 @@ type Puller struct {
 	copyCount     int
 	// reservedBytes of the room for writes belong to those requests.
 	reservedBytes int64
+	// readyCount shards were ready for the promotion at the last Tick.
+	readyCount int
 }
 
 // NewPuller returns a Puller, which does nothing unless the map is a standby's.
@@ -99,15 +105,18 @@ func NewPuller(config PullerConfig) *Puller {
 	return &Puller{config: config, needsRoutes: true, requestCounts: map[string]int{}}
 }
 
-// Tick adopts the node's current shards, and sends the requests that are due.
-func (p *Puller) Tick() {
+// Tick adopts the node's current shards, and sends the requests that are due. It reports whether the controller should
+// hear from the node at once.
+func (p *Puller) Tick() (needsReport bool) {
 	if !p.config.GetMap().IsStandby() {
 		p.followers, p.shards = nil, nil
-		return
+		return false
 	}
 	p.updateFollowers()
+	needsReport = p.advanceHandover()
 	p.maybeFetchRoutes()
 	p.sendRequests()
+	return needsReport
 }
 
 func (p *Puller) updateFollowers() {
@@ -173,7 +182,7 @@ func (p *Puller) sendRequests() {
 			groups[node], nodes = new(cursorGroup), append(nodes, node)
 		}
 		groups[node].shardCount++
-		if f.isPulling || now < f.dueAt {
+		if f.isPulling || f.isSealed || now < f.dueAt {
 			continue
 		}
 		switch position, isReady := f.GetSource(); {
@@ -221,7 +230,7 @@ func (p *Puller) sendRequest(address string, followers []*follower) {
 	}
 	request := &pull.Request{
 		SourceID: m.Source.ClusterID, StandbyID: m.ClusterID, ShardCount: len(m.Shards),
-		MaxBytes: int(min(roomBytes/roomDivisor+1, pull.MaxReplyBytes)),
+		Handover: m.Source.Handover, MaxBytes: int(min(roomBytes/roomDivisor+1, pull.MaxReplyBytes)),
 	}
 	for _, f := range followers {
 		position, _ := f.GetSource()
@@ -250,7 +259,9 @@ func (p *Puller) finishRequest(
 		return
 	}
 	interval := idleInterval
-	if err == nil && slices.ContainsFunc(reply.Sections, func(s pull.Section) bool { return len(s.Entries) > 0 }) {
+	if p.config.GetMap().Source.Handover != record.HandoverNone {
+		interval = retryInterval
+	} else if err == nil && slices.ContainsFunc(reply.Sections, func(s pull.Section) bool { return len(s.Entries) > 0 }) {
 		interval = busyInterval
 	}
 	for index, f := range followers {
@@ -274,13 +285,14 @@ func (p *Puller) applySection(
 	}
 	now := p.config.Executor.Now()
 	f.failure, f.dueAt = nil, now+retryInterval
-	if position, isReady := f.GetSource(); !isReady || position != requested {
+	if position, isReady := f.GetSource(); !isReady || position != requested || f.isSealed {
 		return
 	}
 	count := f.AppendFromSource(section.Entries)
 	if p.EntryCount += uint64(count); count < len(section.Entries) {
 		return
 	}
+	f.recordSection(section, now)
 	// The reply was built after sentAt, so no clocks are compared.
 	if syncedAt := sentAt - section.Age; section.HasAge && (!f.isSynced || syncedAt > f.syncedAt) {
 		f.syncedAt, f.isSynced = syncedAt, true

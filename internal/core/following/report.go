@@ -12,7 +12,8 @@ func (p *Puller) Describe() *nodereport.Standby {
 	if !m.IsStandby() {
 		return nil
 	}
-	report, now := &nodereport.Standby{ShardCount: len(p.followers)}, p.config.Executor.Now()
+	report, now := &nodereport.Standby{ShardCount: len(p.followers), Handovers: p.listHandovers()},
+		p.config.Executor.Now()
 	var failed *follower
 	for _, f := range p.followers {
 		position, _ := f.GetSource()
@@ -21,6 +22,9 @@ func (p *Puller) Describe() *nodereport.Standby {
 			report.Lag = max(report.Lag, now-f.syncedAt)
 		} else {
 			report.IncompleteCount++
+		}
+		if f.isBehind {
+			report.BacklogAge = max(report.BacklogAge, now-f.syncedAt)
 		}
 		if f.failure == nil {
 			continue

@@ -4,6 +4,7 @@
 package following
 
 import (
+	"math"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -39,6 +40,9 @@ type SourceShard interface {
 	GetCheckpoint() record.Checkpoint
 	// GetDelayAfter returns the age of the first entry after a durable index, or 0 if there is none.
 	GetDelayAfter(index uint64) time.Duration
+	// FindFinalIndex returns the index after which the shard will have no write, or 0 if standbyID may not rely on one
+	// yet. Unless isForced, that needs the stop in the map.
+	FindFinalIndex(standbyID string, isForced bool) uint64
 	// ReadTables runs read in a task, on the shard's manifest, and then calls done.
 	ReadTables(caller reads.Caller, timeout time.Duration,
 		read func(*reader.Source, *manifest.Manifest) error, done func(*record.Error))
@@ -51,6 +55,8 @@ type ServerConfig struct {
 	GetMap           func() *clustermap.Map
 	GetNow           func() time.Duration
 	GetClusterTimeMs func() int64
+	// RequestStop stops the cluster for a standby: at once if isForced, and otherwise through its map.
+	RequestStop func(standbyID string, isForced bool)
 }
 
 // Server answers the pulls of standbys.
@@ -74,6 +80,9 @@ func (s *Server) HandleRequest(client wire.Sender, callID uint64, body []byte) {
 	request, err := pull.ParseRequest(body)
 	if err == nil {
 		err = checkRequest(m, request)
+	}
+	if err == nil && request.Handover != record.HandoverNone && len(request.Cursors) > 0 {
+		s.config.RequestStop(request.StandbyID, request.Handover >= record.HandoverForced)
 	}
 	switch {
 	case err != nil:
@@ -137,7 +146,9 @@ func (s *Server) readShards(m *clustermap.Map, request *pull.Request) *pull.Repl
 		r, failure := s.beginRead(m, request, cursor)
 		if failure == nil {
 			r.encoded = s.encoded
-			failure = r.readLog(request.MaxBytes-workBytes, demand)
+			failure = r.readToEnd(request, &changelog.Query{
+				MaxCount: math.MaxInt, MaxBytes: request.MaxBytes - workBytes, IsForStandby: true, Demand: demand,
+			})
 			s.encoded, workBytes, reply.Sections[index] = r.encoded, workBytes+r.workBytes, r.section
 		}
 		if failure != nil {

@@ -94,13 +94,12 @@ func (o *owner) getCheckpointLimit() record.Position {
 	return o.durable
 }
 
-// FindFinalIndex returns the index after which the shard will have no write, or 0 if standbyID may not rely on one
-// yet. Unless isForced, that needs the stop in the map.
+// FindFinalIndex implements following.SourceShard. No write follows the stop entry.
 func (s changeSource) FindFinalIndex(standbyID string, isForced bool) uint64 {
 	stop := &s.host.stop
 	isLasting := s.host.current.StoppedFor == standbyID || isForced && stop.isSaved
-	if stop.StandbyID != standbyID || !isLasting || s.commitIndex < max(s.stopIndex, s.startIndex) {
+	if stop.StandbyID != standbyID || !isLasting || s.commitIndex < s.stopIndex {
 		return 0
 	}
-	return s.stopIndex
+	return s.commitIndex
 }

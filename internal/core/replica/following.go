@@ -94,6 +94,12 @@ func (o pullingOwner) IsComplete() bool { return o.store.IsSourceComplete() }
 
 func (o pullingOwner) GetLastTimeUs() int64 { return o.store.GetLastTimeUs() }
 
+func (o pullingOwner) GetLogEnd() (record.Position, bool) {
+	return o.log.End(), o.durable == o.log.End() && !o.isEnded
+}
+
+func (o pullingOwner) RequestFlush() { o.host.flusher.flushSoon() }
+
 func (o pullingOwner) GetSource() (record.SourcePosition, bool) {
 	if o.isEnded {
 		return record.SourcePosition{}, false

@@ -1,9 +1,10 @@
 // Package pull defines the protocol by which a standby cluster follows its source: an owner's request to one of the
 // source's nodes, and the reply. It performs no I/O. docs/formats.md defines the notation.
 //
-//	request = source_id bytes, standby_id bytes, shard_count varint, max_bytes varint, list<shard varint, source>
+//	request = handover u8, source_id bytes, standby_id bytes, shard_count varint, max_bytes varint,
+//	          list<shard varint, source>
 //	reply   = cluster_id bytes, shard_count varint, epoch varint, list<section>
-//	section = state u8, [code u8, message bytes], age_ms varint, list<entry bytes>
+//	section = state u8, [code u8, message bytes], is_final bool, age_ms varint, list<entry bytes>
 //
 // Package record defines source and entry. age_ms is 1 too high, and 0 if it is unknown.
 package pull
@@ -37,6 +38,8 @@ type Cursor struct {
 // Request asks one node for what follows the cursors. One without any asks only for Reply.Source.
 type Request struct {
 	SourceID, StandbyID string
+	// Handover, unless it is record.HandoverNone, stops the source for good.
+	Handover record.Handover
 	// ShardCount is the standby's.
 	ShardCount int
 	// The reply ends with the entry that reaches MaxBytes.
@@ -59,6 +62,8 @@ type Section struct {
 	// With HasAge, the shard then has every write that was acknowledged Age before the reply.
 	Age    time.Duration
 	HasAge bool
+	// IsFinal says that the source has stopped, and that the shard then has all of its writes.
+	IsFinal bool
 }
 
 // Source is what the creation of a standby needs to know about its source.
@@ -78,6 +83,7 @@ type Reply struct {
 
 // AppendRequest appends the encoding of request.
 func AppendRequest(dst []byte, request *Request) []byte {
+	dst = append(dst, byte(request.Handover))
 	dst = codec.AppendBytes(codec.AppendBytes(dst, request.SourceID), request.StandbyID)
 	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(request.ShardCount)), uint64(request.MaxBytes))
 	dst = codec.AppendUvarint(dst, uint64(len(request.Cursors)))
@@ -88,10 +94,16 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	return dst
 }
 
+// IsStopRequest reports whether an encoded request may stop the source.
+func IsStopRequest(encoded []byte) bool {
+	return len(encoded) > 0 && record.Handover(encoded[0]) != record.HandoverNone
+}
+
 // ParseRequest decodes and validates untrusted bytes.
 func ParseRequest(encoded []byte) (*Request, error) {
 	d := codec.NewDecoder(encoded)
 	request := &Request{
+		Handover: record.Handover(d.ReadUint8()),
 		SourceID: d.ReadString(), StandbyID: d.ReadString(), ShardCount: int(min(d.ReadUvarint(), maxShardCount)),
 		MaxBytes: int(min(d.ReadUvarint(), MaxReplyBytes)), Cursors: make([]Cursor, min(d.ReadCount(), MaxCursorCount)),
 	}
@@ -103,7 +115,7 @@ func ParseRequest(encoded []byte) (*Request, error) {
 			d.Fail()
 		}
 	}
-	if d.Finish() != nil {
+	if d.Finish() != nil || request.Handover > record.HandoverPromotion {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the standby's request is malformed")
 	}
 	return request, nil
@@ -118,6 +130,7 @@ func AppendReply(dst []byte, reply *Reply) []byte {
 		if dst = append(dst, byte(section.State)); section.State == change.Failed {
 			dst = codec.AppendBytes(append(dst, byte(section.Failure.Code)), section.Failure.Message)
 		}
+		dst = codec.AppendBool(dst, section.IsFinal)
 		var age uint64
 		if section.HasAge {
 			age = uint64(max(section.Age.Milliseconds(), 0)) + 1
@@ -156,6 +169,7 @@ func readSection(d *codec.Decoder) Section {
 	} else if section.State > change.Failed {
 		d.Fail()
 	}
+	section.IsFinal = d.ReadBool()
 	if age := min(d.ReadUvarint(), maxAgeMs); age > 0 {
 		section.Age, section.HasAge = time.Duration(age-1)*time.Millisecond, true
 	}

@@ -25,3 +25,18 @@ func (e Entry) Stop() Stop {
 	d := codec.NewDecoder(e.getBody())
 	return Stop{ClusterID: d.ReadString(), StandbyID: d.ReadString()}
 }
+
+// Handover is what an operator has asked of a standby. It only rises.
+type Handover uint8
+
+const (
+	// HandoverNone lets the standby follow.
+	HandoverNone Handover = iota
+	// HandoverSwitchover stops the source through its map, and waits for all of its writes.
+	HandoverSwitchover
+	// HandoverForced needs no update of the source's map, and so no bucket there. The operator states that no node
+	// without the stop will resume the source.
+	HandoverForced
+	// HandoverPromotion also gives up on the shards that make no progress. The operator states that the source has ended.
+	HandoverPromotion
+)

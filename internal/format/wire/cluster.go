@@ -11,5 +11,5 @@ type Cluster struct {
 
 // GetCluster returns the cluster of the node that sent w.
 func (w *Welcome) GetCluster() Cluster {
-	return Cluster{ID: w.ClusterID}
+	return Cluster{ID: w.ClusterID, SourceID: w.SourceClusterID, IsStandby: w.IsStandby}
 }

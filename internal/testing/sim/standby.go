@@ -39,7 +39,7 @@ func startStandbyRun(source *run) standbyRun {
 // callStandby keeps sending stale reads, and writes that it must refuse, until the cluster is promoted.
 func (r standbyRun) callStandby() {
 	c, load := r.standby.Cluster, r.source.load
-	if m := c.GetMap(); m.Source.IsPromoted {
+	if m := c.GetMap(); m.Source.PromotionEpoch != 0 {
 		return
 	}
 	c.After(c.drawDuration(0, 400*time.Millisecond), r.callStandby)

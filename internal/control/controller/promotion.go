@@ -1,0 +1,49 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// updateHandover records an operator's request to a standby, and promotes it once the current owner of each shard is
+// ready. See journal/switchover-and-promotion.md.
+func (u *update) updateHandover() {
+	if !u.next.IsStandby() {
+		return
+	}
+	for _, report := range u.reports {
+		if report.Handover > u.next.Source.Handover {
+			u.next.Source.Handover, u.hasChanges = report.Handover, true
+		}
+	}
+	if u.next.Source.Handover == record.HandoverNone {
+		return
+	}
+	handovers := u.reports.IndexHandovers(u.next)
+	if !slices.ContainsFunc(handovers, func(handover *nodereport.Handover) bool { return !handover.IsReady() }) {
+		u.promote(handovers)
+	}
+}
+
+func (u *update) promote(handovers []*nodereport.Handover) {
+	var sourceEpoch record.Epoch
+	for _, handover := range handovers {
+		sourceEpoch = max(sourceEpoch, handover.SourceEpoch)
+	}
+	u.beginTimeline(sourceEpoch)
+	u.next.Source.PromotionEpoch, u.hasChanges = u.next.GetMinNewEpoch(), true
+	for _, handover := range handovers {
+		shard := &u.next.Shards[handover.Shard]
+		u.beginEpoch(shard, *shard.Current())
+		if handover.LossAfter != nil {
+			u.next.Source.LossReportCount++
+			u.recordLoss(clustermap.LossReport{
+				Shard: handover.Shard, Epoch: shard.Current().Epoch, LastPosition: *handover.LossAfter,
+				TimeMs: u.clusterTimeMs,
+			})
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package following
+
+import (
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/pull"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
+)
+
+// This file has both ends of a switchover or a promotion. See journal/switchover-and-promotion.md.
+
+// progressTimeout is how long a promotion waits for a shard that gets nothing. It outlasts a failover in the source.
+const progressTimeout = 3 * time.Second
+
+// handoverState is a follower's part in a handover.
+type handoverState struct {
+	// progressAt is when the source last had entries for the shard, or when the map's request rose to handover.
+	handover   record.Handover
+	progressAt time.Duration
+	// isSealed ends the pulls of this ownership. isFinal says that the shard has every write of the source.
+	isSealed, isFinal bool
+	// isBehind says that the last section left flushed entries to pull.
+	isBehind bool
+}
+
+// findFinalIndex returns the index through which the standby has every write of a stopped source, or 0.
+func (r *shardRead) findFinalIndex(request *pull.Request) uint64 {
+	if request.Handover == record.HandoverNone {
+		return 0
+	}
+	return r.shard.FindFinalIndex(request.StandbyID, request.Handover >= record.HandoverForced)
+}
+
+// readToEnd is readLog, and tells the standby whether it has reached the shard's end. Only a forced handover gets
+// unflushed entries, which the source could otherwise lose and replace.
+func (r *shardRead) readToEnd(request *pull.Request, query *changelog.Query) *record.Error {
+	finalIndex := r.findFinalIndex(request)
+	if request.Handover >= record.HandoverForced {
+		query.FinalIndex = finalIndex
+	}
+	failure := r.readLog(query)
+	r.section.IsFinal = finalIndex != 0 && r.section.State == change.CaughtUp && r.position.NextIndex > finalIndex
+	return failure
+}
+
+// recordSection follows the appending of all of a section's entries.
+func (f *follower) recordSection(section *pull.Section, now time.Duration) {
+	if len(section.Entries) > 0 || section.State == change.HasMore {
+		f.progressAt = now
+	}
+	f.isBehind = section.State != change.CaughtUp
+	if section.IsFinal {
+		f.isFinal = true
+		f.seal()
+	}
+}
+
+func (f *follower) seal() {
+	f.isSealed = true
+	f.RequestFlush()
+}
+
+// advanceHandover gives up on the shards that make no progress in a promotion. It reports whether the number of those
+// that are ready has changed.
+func (p *Puller) advanceHandover() (hasChanged bool) {
+	handover, now, readyCount := p.config.GetMap().Source.Handover, p.config.Executor.Now(), 0
+	if handover == record.HandoverNone {
+		return false
+	}
+	for _, f := range p.followers {
+		switch {
+		case f.isSealed:
+			if _, isFlushed := f.GetLogEnd(); isFlushed {
+				readyCount++
+			}
+		case handover != f.handover:
+			f.handover, f.progressAt, f.dueAt = handover, now, now
+		case handover == record.HandoverPromotion && now-f.progressAt >= progressTimeout && f.IsComplete():
+			f.seal()
+		}
+	}
+	hasChanged, p.readyCount = readyCount != p.readyCount, readyCount
+	return hasChanged
+}
+
+// listHandovers returns nodereport.Standby.Handovers.
+func (p *Puller) listHandovers() (handovers []nodereport.Handover) {
+	m := p.config.GetMap()
+	if m.Source.Handover == record.HandoverNone {
+		return nil
+	}
+	for _, f := range p.followers {
+		end, isFlushed := f.GetLogEnd()
+		position, _ := f.GetSource()
+		handover := nodereport.Handover{Shard: f.GetID(), Epoch: end.Epoch, SourceEpoch: position.MaxEpoch}
+		switch {
+		case !f.isSealed:
+			handover.Blocker = f.describeWait(m.Source.Handover)
+		case !isFlushed || !f.IsComplete():
+			handover.Blocker = "it is storing its last entries in the standby's bucket"
+		case !f.isFinal:
+			handover.LossAfter = &end
+		}
+		handovers = append(handovers, handover)
+	}
+	return handovers
+}
+
+func (f *follower) describeWait(handover record.Handover) string {
+	switch {
+	case f.failure != nil:
+		return "its pull from the source fails: " + f.failure.Message
+	case f.isBehind:
+		return "it is catching up"
+	case handover == record.HandoverSwitchover:
+		return "the source has not stored its stop and last writes; if its bucket is down, see --force"
+	}
+	return "the source's owner has not committed a stop for this standby"
+}

@@ -1,0 +1,34 @@
+package status
+
+// The actions of a switchover or a promotion. See journal/switchover-and-promotion.md.
+const (
+	// ActionSwitchover stops a standby's source for good, and makes the standby the primary once it has all writes.
+	// Request.Force lets that happen while the source's map lacks the stop. It returns a Promotion, and fails with a
+	// transient error that names the waiting shards until the map has it.
+	ActionSwitchover Action = "switchover"
+	// ActionPromote is the same, but gives up on the shards that the source does not hand over. Without Request.Force it
+	// is refused while the source serves.
+	ActionPromote Action = "promote"
+	// ActionCheckStop returns a StopCheck. It changes nothing, but needs the permission to stop the cluster.
+	ActionCheckStop Action = "check-stop"
+)
+
+// Promotion describes how a standby has become the primary.
+type Promotion struct {
+	ClusterID       string `json:"cluster_id"`
+	SourceClusterID string `json:"source_cluster_id"`
+	ShardCount      int    `json:"shard_count"`
+	// LossReportCount counts the shards that may lack writes of the source.
+	LossReportCount int `json:"loss_report_count"`
+}
+
+// StopCheck says whether a cluster could stop for its standby, and hand all its writes over.
+type StopCheck struct {
+	ClusterID string `json:"cluster_id"`
+	// StoppedFor is the standby for which the cluster has stopped already, or "".
+	StoppedFor string `json:"stopped_for,omitempty"`
+	// UnavailableShards names those that do not serve, or is empty.
+	UnavailableShards string `json:"unavailable_shards,omitempty"`
+	// IsBucketUnconfirmed says that the bucket has not answered the controller's probes in time.
+	IsBucketUnconfirmed bool `json:"bucket_unconfirmed,omitempty"`
+}
