@@ -91,7 +91,7 @@ func (c *Client) deliverResult(k *call) {
 		k.err = newDroppedReplyError()
 	} else if k.Failure != nil {
 		k.err = attachCause(k.Failure, k.Cause)
-		if k.Node == nil && k.Frame != nil {
+		if k.Node == nil && k.Frame != nil && !k.IsLongPoll {
 			c.failures.countFailure(k.IsMutation, k.Failure.Code, k.Cause)
 		}
 	}

@@ -161,7 +161,7 @@ func (s *Snapshot) yieldRows(yield func(Record, error) bool) (isContinued bool) 
 		s.page.Rows, s.query.Collection, s.query.Key = s.page.Rows[1:], row.Collection, row.Key
 		isContinued = yield(Record{
 			Collection: string(row.Collection), Key: string(row.Key), Value: row.Value,
-			Revision: formatRevision(s.page.Timelines, row.Revision),
+			Revision: formatRevision(s.page.Timelines, row.Revision), ExpiresAt: decodeExpiry(row.ExpiresAtMs),
 		}, nil)
 	}
 	// The cursor must not keep the page's buffer alive.

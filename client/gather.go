@@ -26,7 +26,7 @@ const (
 	// before a consumer's next page, which would then get only recent writes again.
 	maxLoadDelay = 2 * time.Second
 	// operationBytes is the memory of an Operation, whose encoding can take as few as 5 bytes.
-	operationBytes = 96
+	operationBytes = 128
 	// maxScanDelay bounds how long past its wait an empty page goes on passing the writes that its filter omits.
 	maxScanDelay = time.Second
 )
@@ -365,7 +365,7 @@ func decodeChange(shard record.ShardID, item *change.Item, timelines record.Time
 	for index, operation := range write.Operations() {
 		decoded.Operations[index] = Operation{
 			Collection: string(operation.Collection), Key: string(operation.Key), Value: operation.Value,
-			Delete: operation.Delete,
+			Delete: operation.Delete, ExpiresAt: decodeExpiry(operation.ExpiresAtMs),
 		}
 	}
 	// Tables do not keep the order within a write, and a change must not depend on where it was read.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -120,6 +121,20 @@ func (o *Operation) getKind() record.OperationKind {
 }
 
 func (o *Operation) needsResolution() bool { return o.Add != nil || o.Append || o.Check || o.IfExists }
+
+func (o *Operation) hasExpiry() bool { return o.ExpiresIn != 0 || !o.ExpiresAt.IsZero() }
+
+// getExpiresInMs rounds away from 0, which is no expiry.
+func (o *Operation) getExpiresInMs() int64 {
+	return o.ExpiresIn.Milliseconds() + int64(cmp.Compare(o.ExpiresIn%time.Millisecond, 0))
+}
+
+func (o *Operation) getExpiresAtMs() int64 {
+	if o.ExpiresAt.IsZero() {
+		return 0
+	}
+	return max(o.ExpiresAt.UnixMilli(), 1)
+}
 
 // validateKind refuses what the encoding would hide from record.ParseWrite.
 func (o *Operation) validateKind(index int) error {

@@ -20,6 +20,15 @@ type Record struct {
 	Collection, Key string
 	Revision        Revision
 	Value           []byte
+	// ExpiresAt is zero unless the record expires.
+	ExpiresAt time.Time
+}
+
+func decodeExpiry(unixMs int64) time.Time {
+	if unixMs == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(unixMs).UTC()
 }
 
 // ListOptions selects a page of a collection.
@@ -185,16 +194,21 @@ func newGetQuery(account, collection, key string) record.Query {
 }
 
 func newListCall(account, collection string, options ListOptions, deadline time.Time) (*call, error) {
-	start, end, err := options.getBounds()
+	query, err := newListQuery(account, collection, options)
 	if err != nil {
 		return nil, err
 	}
-	return newQueryCall(&record.Query{
+	return newQueryCall(&query, deadline)
+}
+
+func newListQuery(account, collection string, options ListOptions) (record.Query, error) {
+	start, end, err := options.getBounds()
+	return record.Query{
 		Kind: record.QueryRecords, Account: []byte(account),
 		Collection: []byte(collection), Key: []byte(options.Cursor),
 		Limit: cmp.Or(options.Limit, record.DefaultPageLimit), Reverse: options.Reverse,
 		Start: []byte(start), End: []byte(end), KeysOnly: options.KeysOnly,
-	}, deadline)
+	}, err
 }
 
 func newQueryCall(query *record.Query, deadline time.Time) (*call, error) {
@@ -203,6 +217,7 @@ func newQueryCall(query *record.Query, deadline time.Time) (*call, error) {
 	if query.Timeout > record.DefaultQueryTimeout {
 		query.Timeout = 0
 	}
+	query.AcceptsExpiry = true
 	if err := query.Validate(); err != nil {
 		return nil, err
 	}
@@ -256,7 +271,7 @@ func decodeRecord(collection, key string, reply nodeReply, err error) (Record, e
 	}
 	return Record{
 		Collection: collection, Key: key, Value: page.Rows[0].Value,
-		Revision: formatRevision(page.Timelines, page.Rows[0].Revision),
+		Revision: formatRevision(page.Timelines, page.Rows[0].Revision), ExpiresAt: decodeExpiry(page.Rows[0].ExpiresAtMs),
 	}, nil
 }
 
@@ -287,7 +302,7 @@ func decodePage(collection string, isKeysOnly bool, reply nodeReply, err error) 
 			row.Value = nil
 		}
 		page.Records[index] = Record{
-			Collection: collection, Key: addText(row.Key), Value: row.Value,
+			Collection: collection, Key: addText(row.Key), Value: row.Value, ExpiresAt: decodeExpiry(row.ExpiresAtMs),
 			Revision: Revision(addText(record.AppendRevision(revision, rows.Timelines.GetRevision(row.Revision)))),
 		}
 	}

@@ -30,6 +30,8 @@ type ReadResult struct {
 	Record Record
 	Page   Page
 	Err    error
+	// AccountRevision is what a ReadAtomic has seen, also with ErrNotFound. It is empty for an absent account.
+	AccountRevision Revision
 }
 
 // ReadMany runs reads of any accounts concurrently, and returns their results in the same order.
@@ -42,7 +44,28 @@ func (c *Client) ReadMany(ctx context.Context, reads []Read) []ReadResult {
 // to reserve, which must not block. If that returns false, the result is dropped, no further read
 // is sent, and all of these fail with ErrNotReserved. reserve is not called after the return.
 func (c *Client) ReadManyWithin(ctx context.Context, reads []Read, reserve func(sizeBytes int) bool) []ReadResult {
-	b := &readBatch{client: c, reads: reads, results: make([]ReadResult, len(reads)), windowSize: firstReadWindowSize}
+	plan := newReadList(reads)
+	c.runReads(ctx, &plan, len(reads), reserve)
+	return plan.results
+}
+
+// readPlan gives a readBatch its calls, and takes their results.
+type readPlan interface {
+	getAccount(index int) string
+	newCall(index int, deadline time.Time) (*call, error)
+	setResult(index int, reply nodeReply, err error)
+}
+
+// readList is a readPlan with one call for each read.
+type readList struct {
+	reads   []Read
+	results []ReadResult
+}
+
+func newReadList(reads []Read) readList { return readList{reads, make([]ReadResult, len(reads))} }
+
+func (c *Client) runReads(ctx context.Context, plan readPlan, callCount int, reserve func(sizeBytes int) bool) {
+	b := &readBatch{client: c, plan: plan, windowSize: firstReadWindowSize}
 	if reserve != nil {
 		b.reserve = func(sizeBytes int) bool {
 			isReserved := reserve(sizeBytes)
@@ -52,7 +75,7 @@ func (c *Client) ReadManyWithin(ctx context.Context, reads []Read, reserve func(
 			return isReserved
 		}
 	}
-	for index := range reads {
+	for index := range callCount {
 		b.sendRead(ctx, index, false)
 	}
 	for b.drainWindow(ctx, 0); b.maybeRepeatRefused(ctx) || len(b.overdue) > 0; b.drainWindow(ctx, 0) {
@@ -61,7 +84,6 @@ func (c *Client) ReadManyWithin(ctx context.Context, reads []Read, reserve func(
 		}
 		b.overdue = nil
 	}
-	return b.results
 }
 
 type reservationKey struct{}
@@ -77,11 +99,10 @@ func (c *Client) fetchReservedReply(ctx context.Context, k *call) (nodeReply, er
 	return c.fetchReply(ctx, k, nil)
 }
 
-// readBatch is the state of one ReadManyWithin.
+// readBatch is the state of one runReads.
 type readBatch struct {
-	client  *Client
-	reads   []Read
-	results []ReadResult
+	client *Client
+	plan   readPlan
 	// reserve runs on the Client's goroutines, and sets isFull.
 	reserve func(sizeBytes int) bool
 	isFull  atomic.Bool
@@ -103,12 +124,12 @@ type pendingRead struct {
 func (b *readBatch) sendRead(ctx context.Context, index int, isRepeat bool) {
 	b.drainWindow(ctx, b.windowSize-1)
 	if b.isFull.Load() {
-		b.results[index].Err = newDroppedReplyError()
+		b.plan.setResult(index, nodeReply{}, newDroppedReplyError())
 		return
 	}
-	k, err := b.reads[index].newCall(getDeadline(ctx))
+	k, err := b.plan.newCall(index, getDeadline(ctx))
 	if err != nil {
-		b.results[index].Err = err
+		b.plan.setResult(index, nodeReply{}, err)
 		return
 	}
 	k.reserve, k.isStep = b.reserve, isRepeat
@@ -130,7 +151,7 @@ func (b *readBatch) drainWindow(ctx context.Context, maxCount int) {
 func (b *readBatch) finishRead(ctx context.Context, pending pendingRead) {
 	isFailFast := pending.call.IsFailFast
 	reply, err := b.client.waitForResult(ctx, pending.call)
-	b.results[pending.index] = b.reads[pending.index].decodeResult(reply, err)
+	b.plan.setResult(pending.index, reply, err)
 	if isFailFast && errors.Is(err, ErrBufferFull) && !errors.Is(err, ErrNotReserved) {
 		b.refusedIndexes = append(b.refusedIndexes, pending.index)
 	}
@@ -150,12 +171,12 @@ func (b *readBatch) maybeRepeatRefused(ctx context.Context) (isRepeated bool) {
 	}
 	hasAnswer := map[string]bool{}
 	for _, index := range b.answeredIndexes {
-		hasAnswer[b.reads[index].Account] = true
+		hasAnswer[b.plan.getAccount(index)] = true
 	}
 	indexes := b.refusedIndexes
 	b.refusedIndexes = nil
 	for _, index := range indexes {
-		if hasAnswer[b.reads[index].Account] {
+		if hasAnswer[b.plan.getAccount(index)] {
 			b.sendRead(ctx, index, true)
 			isRepeated = true
 		} else {
@@ -165,24 +186,35 @@ func (b *readBatch) maybeRepeatRefused(ctx context.Context) (isRepeated bool) {
 	return isRepeated
 }
 
-func (r *Read) newCall(deadline time.Time) (*call, error) {
+func (r *Read) newQuery() (record.Query, error) {
 	switch {
 	case r.Key == "":
-		return newListCall(r.Account, r.Collection, r.ListOptions, deadline)
+		return newListQuery(r.Account, r.Collection, r.ListOptions)
 	case r.ListOptions != ListOptions{}:
-		return nil, record.Errorf(record.CodeInvalidArgument, "the read has both a key and the options of a list")
+		return record.Query{},
+			record.Errorf(record.CodeInvalidArgument, "the read has both a key and the options of a list")
 	default:
-		return newQueryCall(new(newGetQuery(r.Account, r.Collection, r.Key)), deadline)
+		return newGetQuery(r.Account, r.Collection, r.Key), nil
 	}
 }
 
-func (r *Read) decodeResult(reply nodeReply, err error) (result ReadResult) {
+func (l *readList) getAccount(index int) string { return l.reads[index].Account }
+
+func (l *readList) newCall(index int, deadline time.Time) (*call, error) {
+	query, err := l.reads[index].newQuery()
+	if err != nil {
+		return nil, err
+	}
+	return newQueryCall(&query, deadline)
+}
+
+func (l *readList) setResult(index int, reply nodeReply, err error) {
+	r, result := &l.reads[index], &l.results[index]
 	if r.Key == "" {
 		result.Page, result.Err = decodePage(r.Collection, r.KeysOnly, reply, err)
 	} else {
 		result.Record, result.Err = decodeRecord(r.Collection, r.Key, reply, err)
 	}
-	return result
 }
 
 func newDroppedReplyError() error {

@@ -37,6 +37,11 @@ type Operation struct {
 	IfRevision Revision
 	// Add, unless nil, changes the record as a counter.
 	Add *Addition
+	// ExpiresIn, unless zero, is how long a put or an append lasts, by the cluster's clock. The record is then deleted.
+	// An add keeps the expiry of an existing record, and gives this one to a new record. It needs cluster version 5.
+	ExpiresIn time.Duration
+	// ExpiresAt is the alternative that a Change has. A put whose time has passed deletes the record.
+	ExpiresAt time.Time
 }
 
 // Write is an atomic change to one account.
@@ -82,7 +87,7 @@ func (c *Client) DeleteAccount(ctx context.Context, account string) (Revision, e
 
 func (w *Write) hasComputedOperations() bool {
 	for index := range w.Operations {
-		if w.Operations[index].needsResolution() {
+		if w.Operations[index].needsResolution() || w.Operations[index].hasExpiry() {
 			return true
 		}
 	}
@@ -144,7 +149,7 @@ func newWriteCall(write *Write, now time.Time) (*call, error) {
 // estimateEncodedBytes returns an upper bound for a valid write, so that a frame is allocated once
 // and an oversized write is refused before it is copied.
 func estimateEncodedBytes(write *Write) int {
-	const headerBytes, operationBytes = 64, 56
+	const headerBytes, operationBytes = 64, 72
 	sizeBytes := headerBytes + len(write.Account)
 	for index := range write.Operations {
 		operation := &write.Operations[index]
@@ -183,6 +188,7 @@ func appendWrite(dst []byte, write *Write) ([]byte, error) {
 			Value: value, Kind: operation.getKind(), Delete: operation.Delete, IfExists: operation.IfExists,
 			IfAbsent: operation.IfAbsent, HasIfRevision: operation.IfRevision != "",
 			IfRevision: revision.Position, IfTimeline: revision.Timeline,
+			ExpiresAtMs: operation.getExpiresAtMs(), ExpiresInMs: operation.getExpiresInMs(),
 		})
 	}
 	return dst, nil

@@ -39,6 +39,7 @@ type commands struct {
 	Write    WriteCommand    `cmd:"" group:"Data" help:"Apply the operations in a JSON Lines file atomically."`
 	List     ListCommand     `cmd:"" group:"Data" help:"Print the records of a collection."`
 	Read     ReadCommand     `cmd:"" group:"Data" help:"Run the gets and lists in a JSON Lines file concurrently."`
+	Revision RevisionCommand `cmd:"" group:"Data" help:"Print an account's revision, or wait for a later one."`
 	Accounts AccountsCommand `cmd:"" group:"Data" help:"Print the names of all accounts."`
 	Import   ImportCommand   `cmd:"" group:"Data" help:"Store the records in a JSON Lines file."`
 	Export   ExportCommand   `cmd:"" group:"Data" help:"Print accounts as JSON Lines, each at one revision."`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -40,6 +41,7 @@ type PutCommand struct {
 	IfAbsent   bool         `xor:"condition" help:"Fail if the record exists."`
 	IfExists   bool         `xor:"condition" help:"Fail if the record does not exist."`
 	AccountConditionFlags
+	ExpiryFlags
 
 	RecordArguments
 	Value string `arg:"" help:"Value of the record, or - to read it from standard input."`
@@ -53,6 +55,7 @@ func (c *PutCommand) Run(ctx context.Context, streams *Streams) error {
 	}
 	operation := client.Operation{
 		Value: value, IfAbsent: c.IfAbsent, IfExists: c.IfExists, IfRevision: c.IfRevision.revision,
+		ExpiresIn: time.Duration(c.ExpiresIn),
 	}
 	return c.applyOperation(ctx, &c.ClientFlags, streams, operation, c.IfAccountExists)
 }

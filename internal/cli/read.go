@@ -19,7 +19,8 @@ const readBatchSize = 256
 // ReadCommand runs the gets and lists of a file concurrently, and prints a line for each.
 type ReadCommand struct {
 	ClientFlags
-	File string `arg:"" help:"JSON Lines file of reads, as in POST /v1/reads, or - for standard input."`
+	Atomic bool   `help:"Let the reads of each account see one revision of it."`
+	File   string `arg:"" help:"JSON Lines file of reads, as in POST /v1/reads, or - for standard input."`
 }
 
 // Run implements the command.
@@ -39,9 +40,13 @@ func (c *ReadCommand) Run(ctx context.Context, streams *Streams) error {
 	}
 	return c.printWithClient(streams.Output, func(cluster *client.Client, output *bufio.Writer) error {
 		failureCount := 0
-		for batch := range slices.Chunk(reads, readBatchSize) {
+		read, batchSize := cluster.ReadMany, readBatchSize
+		if c.Atomic {
+			read, batchSize = cluster.ReadAtomic, max(len(reads), 1)
+		}
+		for batch := range slices.Chunk(reads, batchSize) {
 			batchContext, cancel := context.WithTimeout(ctx, c.Timeout)
-			results := cluster.ReadMany(batchContext, batch)
+			results := read(batchContext, batch)
 			cancel()
 			for _, result := range results {
 				if result.Err != nil && !errors.Is(result.Err, client.ErrNotFound) {

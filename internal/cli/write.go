@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -15,6 +16,21 @@ import (
 // AccountConditionFlags are the condition that every command which writes a record has.
 type AccountConditionFlags struct {
 	IfAccountExists bool `help:"Fail if the account does not exist."`
+}
+
+// ExpiryFlags belong to the commands that store a record.
+type ExpiryFlags struct {
+	ExpiresIn ExpiryDuration `placeholder:"DURATION" help:"Delete the record after this time. A counter that exists keeps its expiry."`
+}
+
+// ExpiryDuration refuses 0, which would mean no expiry.
+type ExpiryDuration time.Duration
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *ExpiryDuration) UnmarshalText(text []byte) error {
+	duration, err := record.ParseDuration("the value", string(text))
+	*d = ExpiryDuration(duration)
+	return err
 }
 
 // applyWrite prints the result as JSON, or else what formatResult returns.
@@ -55,6 +71,7 @@ type AddCommand struct {
 	Max      *DecimalInteger `placeholder:"N" help:"Fail if the sum would be higher."`
 	IfExists bool            `help:"Fail if the counter does not exist."`
 	AccountConditionFlags
+	ExpiryFlags
 
 	RecordArguments
 	Delta DecimalInteger `arg:"" help:"Integer to add. Put -- before a negative one."`
@@ -63,7 +80,7 @@ type AddCommand struct {
 // Run implements the command.
 func (c *AddCommand) Run(ctx context.Context, streams *Streams) error {
 	write := client.Write{Account: c.Account, IfAccountExists: c.IfAccountExists, Operations: []client.Operation{{
-		Collection: c.Collection, Key: c.Key, IfExists: c.IfExists,
+		Collection: c.Collection, Key: c.Key, IfExists: c.IfExists, ExpiresIn: time.Duration(c.ExpiresIn),
 		Add: &client.Addition{Delta: int64(c.Delta), Min: (*int64)(c.Min), Max: (*int64)(c.Max)},
 	}}}
 	return c.applyWrite(ctx, streams, write, func(result client.OperationResult) string {
@@ -76,6 +93,7 @@ type AppendCommand struct {
 	ClientFlags
 	Prefix string `help:"Start of the new key."`
 	AccountConditionFlags
+	ExpiryFlags
 
 	Account    string `arg:"" help:"Name of the account."`
 	Collection string `arg:"" help:"Name of the collection."`
@@ -89,7 +107,7 @@ func (c *AppendCommand) Run(ctx context.Context, streams *Streams) error {
 		return err
 	}
 	write := client.Write{Account: c.Account, IfAccountExists: c.IfAccountExists, Operations: []client.Operation{
-		{Collection: c.Collection, Key: c.Prefix, Value: value, Append: true},
+		{Collection: c.Collection, Key: c.Prefix, Value: value, Append: true, ExpiresIn: time.Duration(c.ExpiresIn)},
 	}}
 	return c.applyWrite(ctx, streams, write, func(result client.OperationResult) string { return result.Key })
 }

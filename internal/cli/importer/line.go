@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -27,7 +28,7 @@ var errNoCommit = errors.New("the event has no commit")
 
 // directiveName matches the members that ask for something other than a plain put of the value.
 var directiveName = regexp.MustCompile(
-	`^if[A-Z]|(?i:^(if[_-].*|op|operations?|delete|deleted|(value[_-]?|content[_-]?)?encoding)$)`)
+	`^if[A-Z]|(?i:^(if[_-].*|op|operations?|expires[_-]?(in|at)|delete|deleted|(value[_-]?|content[_-]?)?encoding)$)`)
 
 // inputLine is the union of both formats.
 type inputLine struct {
@@ -37,6 +38,7 @@ type inputLine struct {
 	Key         *string        `json:"key"`
 	Value       *string        `json:"value"`
 	ValueBase64 *string        `json:"value_base64"`
+	ExpiresAt   *string        `json:"expires_at"`
 
 	DID    *string          `json:"did"`
 	Commit *jetstreamCommit `json:"commit"`
@@ -74,6 +76,8 @@ func parseLine(text []byte) (change, error) {
 	switch {
 	case hasRecordMember && line.Commit != nil:
 		err = errors.New(`the line has both "commit" and the members of a record`)
+	case !hasRecordMember && line.ExpiresAt != nil:
+		err = errors.New(`the line has "expires_at", but no record`)
 	case hasRecordMember:
 		parsed, err = line.parseRecord()
 	case line.DID != nil:
@@ -113,7 +117,7 @@ func (l *inputLine) parseRecord() (change, error) {
 			err = fmt.Errorf(`"value_base64": %w`, err)
 		}
 	}
-	return parsed, err
+	return parsed, cmp.Or(err, jsonl.ParseExpiry(&parsed.operation, nil, l.ExpiresAt))
 }
 
 // refuseDirectives lets a line carry annotations, but no instruction that the import would ignore.

@@ -48,5 +48,5 @@ func appendOperation(dst []byte, operation *client.Operation) []byte {
 	if !operation.Delete {
 		dst = AppendValue(append(dst, ','), operation.Value)
 	}
-	return append(dst, '}')
+	return append(appendExpiry(dst, operation.ExpiresAt), '}')
 }

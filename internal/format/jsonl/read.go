@@ -48,7 +48,7 @@ func AppendListedRecord(dst []byte, r *client.Record) []byte {
 	if r.Value != nil {
 		dst = AppendValue(append(dst, ','), r.Value)
 	}
-	return append(dst, '}')
+	return append(appendExpiry(dst, r.ExpiresAt), '}')
 }
 
 // AppendPage appends a page. After each record it continues with the result of drain, which may
@@ -82,10 +82,15 @@ func AppendError(dst []byte, failure *record.Error) []byte {
 func AppendResult(dst []byte, result *client.ReadResult, drain func([]byte) []byte) []byte {
 	switch {
 	case result.Err != nil:
-		return AppendError(dst, record.ConvertError(result.Err))
+		dst = AppendError(dst, record.ConvertError(result.Err))
 	case result.Record.Key != "":
-		return AppendListedRecord(dst, &result.Record)
+		dst = AppendListedRecord(dst, &result.Record)
 	default:
-		return AppendPage(dst, &result.Page, drain)
+		dst = AppendPage(dst, &result.Page, drain)
 	}
+	if result.AccountRevision == "" {
+		return dst
+	}
+	// The member replaces the object's closing brace.
+	return append(AppendString(append(dst[:len(dst)-1], `,"account_revision":`...), result.AccountRevision), '}')
 }

@@ -1,6 +1,7 @@
 package jsonl
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
 
@@ -24,6 +25,8 @@ type Operation struct {
 	IfRevision  *string  `json:"if_revision,omitzero"`
 	IfAbsent    bool     `json:"if_absent,omitzero"`
 	IfExists    bool     `json:"if_exists,omitzero"`
+	ExpiresIn   *string  `json:"expires_in,omitzero"`
+	ExpiresAt   *string  `json:"expires_at,omitzero"`
 }
 
 // Integer is a JSON number or, for languages whose numbers have only 53 bits, a string.
@@ -64,7 +67,7 @@ func (o *Operation) Convert(index int) (operation client.Operation, err error) {
 		operation.Add = &client.Addition{Delta: int64(*o.Delta), Min: (*int64)(o.Min), Max: (*int64)(o.Max)}
 	}
 	operation.IfRevision, err = ConvertRevision(o.IfRevision)
-	return operation, err
+	return operation, cmp.Or(err, ParseExpiry(&operation, o.ExpiresIn, o.ExpiresAt))
 }
 
 var operationNames = map[string]string{

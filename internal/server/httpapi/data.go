@@ -18,8 +18,15 @@ func (s *server) putRecord(x *exchange) error {
 	if header := x.request.Header; header["If-Match"] != nil || header["If-None-Match"] != nil {
 		x.mayNeedBucket = func([]byte) bool { return true }
 	}
+	var operation client.Operation
+	if x.query.Has("expires_in") {
+		if err := jsonl.ParseExpiry(&operation, new(x.query.Get("expires_in")), nil); err != nil {
+			return err
+		}
+	}
 	return s.consumeBody(x, record.MaxValueBytes, func(value []byte) error {
-		return s.writeRecord(x, client.Operation{Value: value})
+		operation.Value = value
+		return s.writeRecord(x, operation)
 	})
 }
 
@@ -93,6 +100,9 @@ func (s *server) getRecord(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if !stored.ExpiresAt.IsZero() {
+		x.writer.Header().Set("Qshard-Expires-At", stored.ExpiresAt.Format(jsonl.ExpiryLayout))
+	}
 	if isAnswered, err := x.checkPreconditions(stored.Revision); isAnswered {
 		return err
 	}
@@ -101,6 +111,9 @@ func (s *server) getRecord(x *exchange) error {
 }
 
 func (s *server) getAccount(x *exchange) error {
+	if x.query.Has("after") || x.query.Has("wait") {
+		return s.waitForAccount(x)
+	}
 	return x.replyWithRevision(s.Client.GetAccountRevision(x.startCall(), x.account))
 }
 

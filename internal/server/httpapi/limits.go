@@ -56,7 +56,8 @@ func (b *bodyBudget) hasWaiters() bool { return !b.TryAcquire(0) || !b.lookupBud
 type limits struct {
 	// See connectionTable.
 	connectionLimit, reserveCount int64
-	tunnelSlots                   budget
+	// waitSlots keep waiting reads from taking the last quarter of the connections.
+	tunnelSlots, waitSlots budget
 	// bodyBudget and resultBudget count the bytes of large request bodies and of large results.
 	smallBodyBudget, bodyBudget bodyBudget
 	resultBudget                budget
@@ -80,6 +81,7 @@ func newLimits(memoryBytes, descriptorLimit int64) limits {
 	return limits{
 		connectionLimit: connectionCount, reserveCount: reserveCount,
 		tunnelSlots:      newBudget(max(reserveCount, minTunnelCount)),
+		waitSlots:        newBudget(connectionCount - connectionCount/4),
 		smallBodyBudget:  newBodyBudget(memoryBytes / smallBodyDivisor),
 		bodyBudget:       newBodyBudget(max(budgetBytes, wire.MaxPayloadBytes)),
 		resultBudget:     newBudget(max(budgetBytes, record.MaxPageBytes)),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,8 @@ const (
 
 // readsBody is the body of POST /v1/reads.
 type readsBody struct {
-	Reads *readList `json:"reads"`
+	Reads    *readList `json:"reads"`
+	IsAtomic bool      `json:"atomic"`
 }
 
 // readList has the valid reads, and the error of each invalid one by its index in the request.
@@ -63,7 +65,7 @@ func (s *server) readMany(x *exchange) error {
 		if body.Reads == nil || body.Reads.refusals == nil {
 			return newInvalidArgumentError("reads is missing")
 		}
-		source := resultSource{server: s, exchange: x, reads: body.Reads.reads}
+		source := resultSource{server: s, exchange: x, reads: body.Reads.reads, isAtomic: body.IsAtomic}
 		defer source.release()
 		reply := chunkedReply{exchange: x, contentType: jsonType, buffer: []byte(`{"results":[`)}
 		for index := range len(body.Reads.reads) + len(body.Reads.refusals) {
@@ -88,6 +90,9 @@ func (s *server) readMany(x *exchange) error {
 type resultSource struct {
 	server   *server
 	exchange *exchange
+	isAtomic bool
+	// groupCount of results belong to the group of the one that was taken last. See countGroupReads.
+	groupCount int
 	// reads are those whose results have not been taken, and results are those of the first of them.
 	reads   []client.Read
 	results []client.ReadResult
@@ -103,17 +108,47 @@ type resultSource struct {
 }
 
 func (r *resultSource) takeResult() client.ReadResult {
-	if len(r.results) == 0 || errors.Is(r.results[0].Err, client.ErrNotReserved) {
-		r.release()
-		batch := r.reads[:min(len(r.reads), cmp.Or(2*r.takenCount, maxReadCount))]
-		r.results, r.takenCount = r.readBatch(batch), 0
-		if errors.Is(r.results[0].Err, client.ErrNotReserved) {
-			r.results[0] = r.readAlone()
-		}
+	if r.groupCount == 0 {
+		r.groupCount = r.countGroupReads(1)
+		r.readGroup()
 	}
 	result := r.results[0]
-	r.reads, r.results, r.takenCount = r.reads[1:], r.results[1:], r.takenCount+1
+	r.reads, r.results, r.takenCount, r.groupCount = r.reads[1:], r.results[1:], r.takenCount+1, r.groupCount-1
 	return result
+}
+
+// countGroupReads returns the size of the shortest prefix of reads that has minCount, and can be read apart from the
+// rest. If they are atomic, it has all reads of its accounts.
+func (r *resultSource) countGroupReads(minCount int) int {
+	count := min(minCount, len(r.reads))
+	for index := 0; r.isAtomic && index < count; index++ {
+		for later := len(r.reads) - 1; later >= count; later-- {
+			if r.reads[later].Account == r.reads[index].Account {
+				count = later + 1
+			}
+		}
+	}
+	return count
+}
+
+func isDropped(result client.ReadResult) bool { return errors.Is(result.Err, client.ErrNotReserved) }
+
+// readGroup makes results begin with those of the first groupCount reads.
+func (r *resultSource) readGroup() {
+	if len(r.results) > 0 && !slices.ContainsFunc(r.results[:r.groupCount], isDropped) {
+		return
+	}
+	r.release()
+	batch := r.reads[:r.countGroupReads(cmp.Or(2*r.takenCount, maxReadCount))]
+	r.results, r.takenCount = r.readBatch(batch), 0
+	switch group := r.results[:r.groupCount]; {
+	case !slices.ContainsFunc(group, isDropped):
+	case r.isAtomic:
+		clear(group)
+		copy(group, r.readAtomicAlone())
+	default:
+		group[0] = r.readAlone()
+	}
 }
 
 // readBatch sends only the reads whose shard is not silent.
@@ -139,7 +174,11 @@ func (r *resultSource) readBatch(batch []client.Read) []client.ReadResult {
 
 func (r *resultSource) sendReads(reads []client.Read) []client.ReadResult {
 	ctx := r.exchange.startTimeout()
-	results := r.server.Client.ReadManyWithin(ctx, reads, r.reserve)
+	read := r.server.Client.ReadManyWithin
+	if r.isAtomic {
+		read = r.server.Client.ReadAtomicWithin
+	}
+	results := read(ctx, reads, r.reserve)
 	if r.maybeHalveTimeout(ctx) {
 		r.recordSuspectShards(ctx, reads, results)
 	}
@@ -230,6 +269,27 @@ func (r *resultSource) readAlone() client.ReadResult {
 		})
 	r.resultBytes, result.Err = reservedBytes, err
 	return result
+}
+
+// readAtomicAlone gives the first group the budget of the largest result, which fits any one account's.
+func (r *resultSource) readAtomicAlone() []client.ReadResult {
+	ctx := r.exchange.startTimeout()
+	defer r.maybeHalveTimeout(ctx)
+	if err := r.server.waitForLargestResult(ctx, r.exchange); err != nil {
+		return slices.Repeat([]client.ReadResult{{Err: err}}, r.groupCount)
+	}
+	r.resultBytes, r.exchange.resultShare = record.MaxPageBytes, r.server.newResultShare()
+	var usedBytes atomic.Int64
+	results := r.server.Client.ReadAtomicWithin(ctx, r.reads[:r.groupCount], func(sizeBytes int) bool {
+		return usedBytes.Add(int64(sizeBytes)) <= record.MaxPageBytes
+	})
+	for index := range results {
+		if isDropped(results[index]) {
+			results[index].Err = record.Errorf(record.CodeTooLarge, "interleaved atomic reads of several accounts "+
+				"return more than %d bytes: list each account's reads consecutively", record.MaxPageBytes)
+		}
+	}
+	return results
 }
 
 func (r *resultSource) release() {

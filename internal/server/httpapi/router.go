@@ -59,14 +59,14 @@ func (s *server) buildRoutes() []route {
 		})
 		return &routes[len(routes)-1]
 	}
-	add(http.MethodPut, recordPath, write, s.putRecord)
+	add(http.MethodPut, recordPath, write, s.putRecord, "expires_in")
 	add(http.MethodGet, recordPath, read, s.getRecord)
 	add(http.MethodDelete, recordPath, write, s.withoutBody(s.deleteRecord))
 	add(http.MethodGet, accountPath+"/records/{collection}", read, s.listRecords,
 		"limit", "cursor", "reverse", "start", "end", "prefix", "keys_only")
 	add(http.MethodPost, "/v1/reads", read, s.readMany).isScopeInBody = true
 	add(http.MethodPost, accountPath+"/writes", write, s.applyBatch).isScopeInBody = true
-	add(http.MethodGet, accountPath, read, s.getAccount).isScopeInBody = true
+	add(http.MethodGet, accountPath, read, s.getAccount, "after", "wait").isScopeInBody = true
 	add(http.MethodDelete, accountPath, security.PermissionDeleteAccount, s.withoutBody(s.deleteAccount))
 	add(http.MethodGet, accountPath+"/collections", read, s.listCollections)
 	add(http.MethodGet, accountPath+"/export", read, s.exportAccount, "at")

@@ -140,6 +140,7 @@ func (e exporter) exportStorage(s *Snapshot) {
 	e.sendGauge("stored_bytes", "Size of the owned shards' tables.", float64(s.Figures.StoredBytes))
 	e.sendCounter("checkpoints_total", "Completed checkpoints.", float64(s.CheckpointCount))
 	e.sendCounter("compactions_total", "Completed compactions.", float64(s.CompactionCount))
+	e.sendCounter("expired_records_total", "Records deleted for their expiry.", float64(s.ExpiredRecordCount))
 	e.sendCounter("cold_reads_total", "Attempts of reads and conditions that made a GET.", float64(s.ColdReadCount))
 	for result, count := range map[string]uint64{"hit": s.CacheHitCount, "miss": s.CacheMissCount} {
 		e.sendCounter("cache_lookups_total", "Lookups in the table cache, by result.", float64(count), "result", result)

@@ -62,10 +62,10 @@ type Snapshot struct {
 
 	Bucket BucketCounts
 
-	MemtableBytes                    int64
-	TableCount                       int
-	CheckpointCount, CompactionCount uint64
-	CacheHitCount, CacheMissCount    uint64
+	MemtableBytes                                        int64
+	TableCount                                           int
+	CheckpointCount, CompactionCount, ExpiredRecordCount uint64
+	CacheHitCount, CacheMissCount                        uint64
 	// See storage.Stats.
 	ColdReadCount, IndexBytes, WorkingSetBytes, FillCount, FillBytes int64
 }

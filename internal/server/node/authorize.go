@@ -86,8 +86,14 @@ func (h *clientHandler) authorizeQuery(body []byte) *record.Error {
 	switch query.Kind {
 	case record.QueryRecord, record.QueryRecords:
 		failure = grant.CheckCollection(account, string(query.Collection))
-	case record.QueryAccount:
+	case record.QueryAccount, record.QueryWait:
 		failure = grant.CheckAccount(account)
+	case record.QueryAtomic:
+		reads, _ := query.ListAtomicReads() // ParseQuery has accepted them.
+		failure = grant.CheckAccount(account)
+		for index := range reads {
+			failure = cmp.Or(failure, grant.CheckCollection(account, string(reads[index].Collection)))
+		}
 	case record.QueryCollections, record.QueryExport, record.QueryRelease, record.QueryChangedKeys,
 		record.QueryDifference, record.QueryErasure:
 		failure = grant.CheckAllCollections(account)

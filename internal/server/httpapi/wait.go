@@ -1,0 +1,50 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// defaultAccountWait is below the idle timeout of common proxies.
+const defaultAccountWait = 30 * time.Second
+
+func (x *exchange) parseWait() (after client.Revision, wait time.Duration, err error) {
+	if x.query.Has("after") {
+		if after, err = jsonl.ConvertRevision(new(x.query.Get("after"))); err != nil {
+			return "", 0, err
+		}
+	}
+	if !x.query.Has("wait") {
+		return after, defaultAccountWait, nil
+	}
+	if wait, err = time.ParseDuration(x.query.Get("wait")); err != nil || wait < 0 {
+		return "", 0, newInvalidArgumentError("wait is %.64q, expected a duration such as 500ms or 30s",
+			x.query.Get("wait"))
+	}
+	return after, min(wait, maxRequestTimeout), nil
+}
+
+// waitForAccount ends its wait when the shutdown begins.
+func (s *server) waitForAccount(x *exchange) error {
+	after, wait, err := x.parseWait()
+	if err != nil {
+		return err
+	}
+	if !s.waitSlots.TryAcquire(1) {
+		return x.newRefusal(record.CodeUnavailable,
+			"%d requests wait on this node, which is the limit for its --memory-limit and open files", s.waitSlots.size)
+	}
+	defer s.waitSlots.Release(1)
+	ctx, cancel := context.WithTimeout(x.getContext(), wait+x.timeout)
+	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
+	revision, err := s.Client.WaitForAccount(ctx, x.account, after, wait)
+	if err != nil && s.lifetime.Err() != nil {
+		revision, err = s.Client.GetAccountRevision(x.startCall(), x.account)
+	}
+	return x.replyWithRevision(revision, err)
+}

@@ -1,0 +1,53 @@
+# Expiry
+
+## Problem
+
+Sessions, reset codes and rate limits need records that end by themselves. An application that stores a time and filters on it must also run a job that deletes them,
+and gets no help from conditions. A rollback brought back whatever that job had removed.
+
+## Decision
+
+**A record is absent only once the log has its delete.** `expires_at` says when the owner must log that delete, and is never a reason to hide a row that is still there.
+
+1. The owner resolves `expires_in` into an absolute `expires_at`, by the median of the clocks that it hears. The entry, memtable, table, history and backup keep it.
+2. A read or a condition that meets a record whose time has passed gives no result. The owner logs the deletes and runs it again, by the time of its arrival, so that ends.
+3. A delete names only a record that is the present one of its key at the end of the log, and has expired. The check and the append are in one turn of the event loop.
+4. The entry's commit time is at least the highest `expires_at` in it. That is the **shard time**: it never falls, and checkpoints and restores keep it.
+5. A put whose `expires_at` the shard time has reached becomes a delete, and the difference of a rollback treats such a past record as absent.
+6. A sweep finds the records that nobody reads, and hands their keys to step 3.
+
+## Safety argument
+
+**Nothing revives.** Suppose a reply depends on the expiry of record r. By step 2 the log then has a delete of r, and every reply waits until the log has committed as far as it has read.
+Each later owner inherits that entry, and no clock is consulted to apply it. r could only return by a put. A client's own put is a new record. A rollback or an import carries r's `expires_at`,
+which by step 4 the shard time has reached, so by step 5 it stores nothing. Two events remove a committed entry: a reported loss, and a restore of an earlier backup. r then still has its `expires_at`, and step 2 applies again.
+That is the one case in which clocks matter a second time, and it needs a majority of slow ones.
+
+**One wrong clock destroys nothing.** Only the median decides that a record may be deleted, never the owner's own clock or the shard time. A node that has not heard a second clock has no median.
+It deletes nothing, resolves no `expires_in`, and refuses to answer for any expiring record. The median is also capped at 15 minutes ahead of the bucket's clock, for the day when all nodes share one bad time server.
+Between the two times, either answer could be wrong, so the reply is `unavailable`.
+
+**No live record is deleted.** Step 3 reads the present record, so a put that has renewed the key wins, whenever it arrived. That implies a condition on the revision, and needs no more than the key from whoever found it.
+So a stale scan, a repeat after a failover, or a row that a newer run hides costs only a lookup.
+
+**An export** reads a snapshot, which cannot see later deletes. Its first page follows step 2 with a new snapshot. A later page uses the time of the first, logs the deletes of the expired records that it meets,
+and only then omits them. The page is a function of the snapshot, so a count says which ones those are.
+
+| Known limit | Why it stays |
+|---|---|
+| A shard time that fast clocks of a majority have pushed ahead also drops imported or rolled-back records that expire before it | It cannot be told from slow clocks afterwards, where the same rule prevents a revival |
+| A bucket whose clock is over 15 minutes slow makes expired records `unavailable` for that long | S3 refuses ordinary signatures at that skew |
+| A shard that refuses writes cannot answer for an expired record | Any design that commits before it answers shares that |
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Filter rows by a logged shard time, and delete later. This was the plan | One small entry would serve any number of records. But a revision would no longer determine an account's content. Resumed exports, `if_account_revision`, atomic reads, waiting reads, ranges known to be empty and a standby all rely on that. The price of the choice is that a list over many expired records first deletes them |
+| Use the commit time to decide what is due | It is the owner's own clock within a second of the median, and anything while that is unconfirmed |
+| Drop expired rows in merges | Consumers and a standby would hear nothing, and a sealed run is never merged |
+| An index of rows by time | It doubles the rows of each put, and holds account names outside the range that an erasure rewrites |
+| A stored watermark, so that a new owner repeats no lookup | The repeat is bounded by the garbage that merges allow, and runs in the background |
+
+A table stores the time in the column that marked tombstones, so a block without expiry has no further byte. The manifest has each table's first expiry, and the owner remembers the next one after each scan.
+A memtable's row location was a full cache line already. The time therefore follows the key in the entry, and one bit of the value's length says so.
