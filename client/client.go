@@ -68,6 +68,9 @@ type Options struct {
 	// endpoint, such as a forwarded one, unless it has ManualPolling. It is off because a fleet would use up
 	// the reserve. See journal/connection-limits.md.
 	IsOperator bool
+	// AllowStale lets a standby cluster answer reads. They may then lack recent writes, and have the standby's own
+	// revisions. It changes nothing on any other cluster.
+	AllowStale bool
 }
 
 // Client is a handle on one cluster. It is safe for concurrent use, and is meant to be shared.

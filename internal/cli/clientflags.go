@@ -21,12 +21,13 @@ const (
 
 // ClientFlags are the flags of every command that calls a cluster.
 type ClientFlags struct {
-	Endpoint  []string      `group:"Connection" default:"${default_endpoint}" placeholder:"URL" help:"HTTP URL of a node, or several separated by commas (default: ${default})."`
-	TokenFile string        `group:"Connection" placeholder:"FILE" help:"File that holds the token. Without it, the token is the value of QSHARD_TOKEN."`
-	CAFile    string        `group:"Connection" name:"ca-file" placeholder:"FILE" help:"CA certificate of the cluster. Turns on TLS, without which no token is sent."`
-	Timeout   time.Duration `group:"Connection" default:"20s" help:"How long each request is retried. The default outlasts a failover."`
-	Timing    bool          `group:"Connection" help:"Print the longest time that a request was queued, replicating and waiting for the bucket, on standard error."`
-	JSON      bool          `name:"json" help:"Print JSON."`
+	Endpoint   []string      `group:"Connection" default:"${default_endpoint}" placeholder:"URL" help:"HTTP URL of a node, or several separated by commas (default: ${default})."`
+	TokenFile  string        `group:"Connection" placeholder:"FILE" help:"File that holds the token. Without it, the token is the value of QSHARD_TOKEN."`
+	CAFile     string        `group:"Connection" name:"ca-file" placeholder:"FILE" help:"CA certificate of the cluster. Turns on TLS, without which no token is sent."`
+	Timeout    time.Duration `group:"Connection" default:"20s" help:"How long each request is retried. The default outlasts a failover."`
+	Timing     bool          `group:"Connection" help:"Print the longest time that a request was queued, replicating and waiting for the bucket, on standard error."`
+	AllowStale bool          `group:"Connection" help:"Let a standby cluster answer reads, which may then lack recent writes."`
+	JSON       bool          `name:"json" help:"Print JSON."`
 
 	// interrupted ends the wait for TokenFile and CAFile, which may be pipes.
 	interrupted <-chan struct{}
@@ -50,7 +51,9 @@ func (f *ClientFlags) Options() (client.Options, error) {
 }
 
 func (f *ClientFlags) loadOptions() (client.Options, error) {
-	options := client.Options{Endpoints: f.Endpoint, Token: strings.TrimSpace(os.Getenv(tokenVariable))}
+	options := client.Options{
+		Endpoints: f.Endpoint, Token: strings.TrimSpace(os.Getenv(tokenVariable)), AllowStale: f.AllowStale,
+	}
 	if f.Timeout <= 0 {
 		return options, fmt.Errorf("--timeout is %v, but must be positive", f.Timeout)
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -69,6 +70,10 @@ type NodeCommand struct {
 	SilenceTimeout time.Duration `group:"Cluster" placeholder:"DURATION" help:"Least time for which no peer must hear a node before its shards fail over, from 600ms to 1s (default: 600ms). Measured stalls raise it."`
 	CheckpointAge  time.Duration `group:"Cluster" placeholder:"DURATION" help:"Longest time that a write stays in the log before it is written to a table; at most a third of --erasure-delay (default: 10m)."`
 
+	StandbyOf        []string `group:"Standby" placeholder:"URL" help:"Create the cluster as a standby of the one at these HTTP endpoints, separated by commas. --shards must be a multiple of its shards."`
+	StandbyCAFile    string   `group:"Standby" name:"standby-ca-file" placeholder:"FILE" help:"CA certificate of the source. Turns on TLS for the link to it."`
+	StandbyTokenFile string   `group:"Standby" placeholder:"FILE" help:"File that holds the standby's token for the source."`
+
 	SettingFlags `group:"Settings of a new cluster (later, use 'qshard settings')"`
 
 	LogLevel  slog.Level `group:"Logging" default:"info" help:"Lowest level to log: debug, info, warn or error."`
@@ -98,6 +103,8 @@ func (c *NodeCommand) Validate() error {
 		(c.SilenceTimeout < membership.MinSilenceTimeout || c.SilenceTimeout > peer.SilenceTimeout):
 		return fmt.Errorf("--silence-timeout is %v, but must be from %v to %v",
 			c.SilenceTimeout, membership.MinSilenceTimeout, peer.SilenceTimeout)
+	case c.StandbyTokenFile != "" && c.StandbyCAFile == "":
+		return errors.New("--standby-token-file needs --standby-ca-file, since the token would be sent in plaintext")
 	case c.InitialNodes < 0:
 		return fmt.Errorf("--initial-nodes is %d, but must not be negative", c.InitialNodes)
 	case c.CheckpointAge < 0:
@@ -160,6 +167,7 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, SettingFlags: c.getAssignments(),
 		SilenceTimeout: c.SilenceTimeout, CheckpointAge: c.CheckpointAge,
 		BucketIdleTimeout: c.BucketIdleTimeout, ShutdownDelay: c.ShutdownDelay,
+		Source:               node.SourceConfig{Endpoints: c.StandbyOf, CAFile: c.StandbyCAFile, TokenFile: c.StandbyTokenFile},
 		SlowRequestThreshold: c.SlowRequestThreshold, Version: getVersion(), Logger: logger,
 	}
 }

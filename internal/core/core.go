@@ -22,6 +22,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/bucketguard"
 	"github.com/wuhollow/qshard/internal/core/changefeed"
 	"github.com/wuhollow/qshard/internal/core/erasure"
+	"github.com/wuhollow/qshard/internal/core/following"
 	"github.com/wuhollow/qshard/internal/core/lease"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/operator"
@@ -90,6 +91,8 @@ type Config struct {
 	SaveStop      func(context.Context, record.Stop)
 	Workers       worker.Pool
 	CheckPastTime func(context.Context, time.Time) error
+	// SourceLink is used only while the map is a standby's.
+	SourceLink following.Link
 	// AddFigures, unless nil, adds the driver's measurements to a report.
 	AddFigures func(*status.Figures)
 	// OnExit is called once, when the process must end. Its argument is nil after a clean stop.
@@ -130,6 +133,7 @@ type Core struct {
 	monitor    monitor
 	stalls     stallDetector
 	shutdown   shutdown
+	standby    standbyLinks
 
 	nextTickAt     time.Duration
 	saturatedUntil time.Duration
@@ -170,7 +174,7 @@ func New(config Config, initial clustermap.Stored) *Core {
 		SaveStop: config.SaveStop,
 	}, shardCount)
 	c.history, c.erasures = c.newHistory(), c.newErasureChecker()
-	c.sessions = c.newSessions()
+	c.sessions, c.standby = c.newSessions(), c.newStandbyLinks()
 	c.controller = controller.New(controller.Config{
 		Self: c.self, InitialNodeCount: config.InitialNodeCount, DeclarationDelay: lease.DeclarationDelay,
 		SilenceTimeout: config.SilenceTimeout, GetExpiry: c.getExpiry,
@@ -317,6 +321,8 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 		}
 	case wire.FrameChanges:
 		c.handleChangesRequest(call, body)
+	case wire.FramePull:
+		c.handlePull(call, body)
 	case wire.FrameCancel:
 		c.sessions.HandleCancel(client, call.ID)
 		c.history.Cancel(client, call.ID)
@@ -375,6 +381,7 @@ func (c *Core) tick() {
 	c.engine.IsIsolated = c.lease.Check() != nil
 	c.paceRewrites()
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
+	c.standby.puller.Tick()
 	c.stream.Tick()
 	c.permits.Tick()
 	c.erasures.Tick()

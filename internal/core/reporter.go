@@ -62,6 +62,7 @@ func (c *Core) buildReport() *nodereport.Report {
 		Shards: c.host.ListShardReports(), RequestCounts: c.host.TakeRequestCounts(),
 	}
 	c.addHealth(report)
+	report.Standby = c.standby.puller.Describe()
 	report.SettingFlags, report.StopFor = c.getReportedFlags(), c.getReportedStop()
 	report.Reachable, report.Suspected = c.peers.ListWatched()
 	report.Late, report.Undialable = c.peers.ListLate(), c.peers.ListUndialable()

@@ -87,7 +87,7 @@ export class Connection {
 
   send(message: Message, callId: number): Attempt {
     this.#output ??= new Encoder(INITIAL_OUTPUT_BYTES);
-    addRequest(this.#output, message, callId, this.#session.hasChecksums);
+    addRequest(this.#output, message, callId, this.#session.hasChecksums, this.#session.allowsStale);
     this.#last = {
       totalCount: this.#last.totalCount + 1,
       totalCost: this.#last.totalCost + getCreditCost(message),

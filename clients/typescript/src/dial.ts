@@ -30,6 +30,8 @@ export interface Session {
   /** Marks minor version 0, which has no credits, subscriptions or pings. */
   isLegacy: boolean;
   hasChecksums: boolean;
+  /** ClientOptions.allowStale. */
+  allowsStale?: boolean | undefined;
 }
 
 interface DialOptions extends ClientOptions {
@@ -103,7 +105,7 @@ async function openSession(endpoint: string, options: DialOptions, signal: Abort
   // An error between the handshake and the next listener must not end the process. A close event follows it.
   socket.setNoDelay().on("error", () => {});
   try {
-    return await greet(socket, options.token, signal);
+    return { ...(await greet(socket, options.token, signal)), allowsStale: options.allowStale };
   } catch (error) {
     socket.destroy();
     throw error;

@@ -25,6 +25,8 @@ export const CALL_ID_BYTES = 8;
 export const MAX_PAYLOAD_BYTES = 8 << 20;
 /** In the upper half of a call ID, this asks for the cause of a refusal. */
 const CAUSE_CALL_FLAG = 1 << 30;
+/** In the upper half of a call ID, this lets a standby answer a query. */
+const STALE_CALL_FLAG = 1 << 29;
 const CAUSE_CODE_FLAG = 0x80;
 export const CHECKSUM_BYTES = 4;
 const CALL_COST_BYTES = 1024;
@@ -47,10 +49,17 @@ export interface Reply {
   failure: Failure | undefined;
 }
 
-export function addRequest(output: Encoder, { type, body }: Message, callId: number, hasChecksum = false): Encoder {
+export function addRequest(
+  output: Encoder,
+  { type, body }: Message,
+  callId: number,
+  hasChecksum = false,
+  allowsStale = false,
+): Encoder {
   const payloadBytes = CALL_ID_BYTES + body.length;
   output.addUint32(hasChecksum ? addHeaderCheck(payloadBytes + CHECKSUM_BYTES, type) : payloadBytes).addUint8(type);
-  output.addUint32(callId).addUint32(CAUSE_CALL_FLAG).addFixed(body);
+  const flags = CAUSE_CALL_FLAG | (allowsStale ? STALE_CALL_FLAG : 0);
+  output.addUint32(callId).addUint32(flags).addFixed(body);
   return hasChecksum ? output.addUint32(computeFrameChecksum(type, output.getBytes().subarray(-payloadBytes))) : output;
 }
 

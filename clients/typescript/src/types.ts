@@ -18,6 +18,8 @@ export interface ClientOptions {
    * that the only pending write or read of a shard has twice the bound.
    */
   maxPendingBytes?: number;
+  /** Lets a standby cluster answer reads. They may then lack recent writes, and have the standby's own revisions. */
+  allowStale?: boolean;
 }
 
 export interface CallOptions {

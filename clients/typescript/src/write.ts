@@ -150,12 +150,14 @@ export function createResultDecoder(
     const input = new Decoder(body);
     try {
       const revision = input.readRevision(timelines);
-      const results = kinds.map((kind, index) => {
-        if (kind === Kind.append) {
-          return { key: keys[index] + revision + String(index).padStart(OPERATION_INDEX_DIGITS, "0") };
-        }
-        return kind === Kind.add ? { sum: input.readSignedVarint() } : {};
-      });
+      const sums = kinds.map((kind) => (kind === Kind.add ? { sum: input.readSignedVarint() } : {}));
+      // A write that an earlier cluster has applied has the keys of its revision there.
+      const keyRevision = input.remainingBytes > 0 && kinds.includes(Kind.append) ? input.readString() : revision;
+      const results = sums.map((sum, index) =>
+        kinds[index] === Kind.append
+          ? { key: keys[index] + keyRevision + String(index).padStart(OPERATION_INDEX_DIGITS, "0") }
+          : sum,
+      );
       if (input.remainingBytes === 0) {
         return { revision, results };
       }

@@ -178,9 +178,8 @@ func (w *Write) GetOrigin() Origin {
 // EncodeResolved returns the write that the log holds for the request w. operations are puts and deletes of
 // distinct keys, without conditions.
 func (w *Write) EncodeResolved(operations []Operation, results []byte) []byte {
-	encoded := append(make([]byte, 0, len(w.Encoded)+len(results)+appendedSuffixBytes*len(operations)), w.ID[:]...)
-	encoded = codec.AppendBytes(append(encoded, flagResolved|encodeFlag(w.DeleteAccount, flagDelete)), w.Account)
-	encoded = codec.AppendBytes(codec.AppendUint32(encoded, w.ComputeV4Digest()), results)
+	encoded := make([]byte, 0, len(w.Encoded)+len(results)+appendedSuffixBytes*len(operations))
+	encoded = w.appendResolvedHeader(encoded, Origin{w.ComputeV4Digest(), results}, w.DeleteAccount)
 	encoded = codec.AppendUvarint(encoded, uint64(len(operations)))
 	for index := range operations {
 		encoded = AppendOperation(encoded, &operations[index])
@@ -188,13 +187,24 @@ func (w *Write) EncodeResolved(operations []Operation, results []byte) []byte {
 	return encoded
 }
 
+// appendResolvedHeader appends what precedes the operation count in a resolved write with the ID and account of w.
+func (w *Write) appendResolvedHeader(dst []byte, origin Origin, isDeletion bool) []byte {
+	dst = append(append(dst, w.ID[:]...), flagResolved|encodeFlag(isDeletion, flagDelete))
+	return codec.AppendBytes(codec.AppendUint32(codec.AppendBytes(dst, w.Account), origin.Digest), origin.Results)
+}
+
 // NeedsResolution reports whether the owner logs another write than the request.
 func (h *WriteHeader) NeedsResolution() bool { return h.HasComputedOperations || h.IfAccountExists }
 
-// HasResults reports whether the reply to the request has more than a revision.
+// HasResults reports whether the reply to the request can have more than a revision. See Write.EncodeForStandby.
 func (w *Write) HasResults() bool {
+	return w.HasOperation(OperationAdd) || w.HasOperation(OperationAppend)
+}
+
+// HasOperation reports whether the request has an operation of kind.
+func (w *Write) HasOperation(kind OperationKind) bool {
 	for _, operation := range w.Operations() {
-		if operation.Kind == OperationAdd {
+		if operation.Kind == kind {
 			return true
 		}
 	}

@@ -1,6 +1,11 @@
 package record
 
-import "github.com/wuhollow/qshard/internal/format/codec"
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/codec"
+)
 
 // SourcePhase says how far a standby's shard is through its start.
 type SourcePhase uint8
@@ -153,11 +158,27 @@ func (w *Write) GetRequestDigest() uint32 {
 	return w.ComputeV4Digest()
 }
 
+// EncodeForStandby returns the logged write with revision. A standby gives it another, so the results then end with the
+// one from which the client derives appended keys.
+func (w *Write) EncodeForStandby(revision Revision) []byte {
+	if !w.IsResolved {
+		return w.Encoded
+	}
+	for _, operation := range w.Operations() {
+		suffix := operation.Key[:max(len(operation.Key)-operationIndexBytes, 0)]
+		if len(suffix) >= 2*PositionBytes && bytes.HasSuffix(suffix, []byte(revision.String())) {
+			origin := w.GetOrigin()
+			origin.Results = codec.AppendBytes(slices.Clip(origin.Results), revision.String())
+			encoded := w.appendResolvedHeader(nil, origin, w.DeleteAccount)
+			return append(codec.AppendUvarint(encoded, uint64(w.OperationCount)), w.operations...)
+		}
+	}
+	return w.Encoded
+}
+
 // EncodeAsDeletion returns a deletion of the logged write's account, which answers the write's retries.
 func (w *Write) EncodeAsDeletion() []byte {
-	encoded := append(append(make([]byte, 0, len(w.Account)+32), w.ID[:]...), flagResolved|flagDelete)
-	encoded = codec.AppendUint32(codec.AppendBytes(encoded, w.Account), w.GetRequestDigest())
-	return codec.AppendUvarint(codec.AppendBytes(encoded, ""), 0)
+	return codec.AppendUvarint(w.appendResolvedHeader(nil, Origin{Digest: w.GetRequestDigest()}, true), 0)
 }
 
 // EncodeAsCheck returns the body of an EntryCheck that answers the logged write's retries.

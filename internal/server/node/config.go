@@ -53,6 +53,7 @@ type Config struct {
 	// InitialNodeCount is how many nodes a new cluster waits for before it places its shards.
 	// With 0 it waits until no node has joined for a moment.
 	InitialNodeCount int
+	Source           SourceConfig
 	// SettingFlags give a new cluster its settings. Run refuses a value that an existing cluster has never had.
 	SettingFlags settings.Assignments
 	// BucketIdleTimeout is the longest that the bucket keeps a silent upload open. 0 is that of S3.

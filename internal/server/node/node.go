@@ -61,6 +61,7 @@ type node struct {
 	clients clientTable
 
 	lastMap *lastMapFile
+	source  sourceLink
 
 	goroutines sync.WaitGroup
 	exitErr    error
@@ -132,6 +133,8 @@ func Run(ctx context.Context, config Config) error {
 	defer n.lastMap.close()
 	cacheExpiry := startCacheExpiry(&config)
 	defer cacheExpiry.stop()
+	n.source.config = config.Source
+	defer n.source.close()
 	initial, err := n.openCluster(ctx)
 	cacheExpiry.handOver()
 	if ctx.Err() != nil {
@@ -223,7 +226,7 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 	}
 	group.Go(func() error { return n.store.CheckPresignedPuts(groupContext) })
 	group.Go(func() (err error) {
-		initial, err = clustermap.LoadOrCreate(groupContext, client, n.identity, n.config.ShardCount)
+		initial, err = n.loadOrCreateMap(groupContext, client)
 		return err
 	})
 	if err = group.Wait(); err != nil {
@@ -318,6 +321,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		GetBucketTimeMs: n.store.GetTimeMs, GetStoreViolation: n.store.GetViolation,
 		AddFigures: n.addFigures, IsSaturated: n.loop.IsSaturated, CheckPastTime: n.checkPastTime,
 		SavedStop: n.loadStop(), SaveStop: n.saveStop, Logger: config.Logger,
+		SourceLink: &n.source,
 		OnExit: func(err error) {
 			n.exitErr = err
 			n.loop.Stop()

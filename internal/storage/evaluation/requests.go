@@ -51,7 +51,7 @@ func (e *Evaluator) findResults(
 ) ([]byte, error) {
 	for _, m := range e.listMemtableRequests() {
 		if results, isFound := outcome.FindResults(m.entries); isFound {
-			return bytes.Clone(results), nil
+			return bytes.Clone(results), checkSums(write, results)
 		}
 	}
 	var stored reader.StoredRequest
@@ -66,10 +66,18 @@ func (e *Evaluator) findResults(
 	}
 	if err == nil && !stored.IsFound {
 		err = errRequestExpired
-	} else if err == nil && len(stored.Results) == 0 {
-		err = errResultsErased
+	} else if err == nil {
+		err = checkSums(write, stored.Results)
 	}
 	return stored.Results, err
+}
+
+// checkSums detects the results of adds that went with their account: by its erasure, or on the way to a standby.
+func checkSums(write *record.Write, results []byte) error {
+	if len(results) == 0 && write.HasOperation(record.OperationAdd) {
+		return errResultsErased
+	}
+	return nil
 }
 
 // findRequest leaves out the results of a request that the index has.

@@ -51,6 +51,7 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"heads of an earlier release", configureLargeAccounts, (*run).startOnStoredHeads},
 	{"lost table list", configureTableLists, (*run).loseTableList},
 	{"exchanged table lists", configureTableLists, (*run).exchangeTableLists},
+	{"standby", keepSettings, (*run).followSource},
 	{"clean seal after a preview", configureWitnesses, func(r *run) {
 		if r.waitUntilSettled() {
 			faultSequence{r}.cleanlySealPreviewedSlot()

@@ -208,6 +208,7 @@ func (p *Process) getCoreConfig() core.Config {
 		},
 		GetStoreViolation: func() error { return c.storeViolation },
 		IsSaturated:       p.isSaturated,
+		SourceLink:        sourceDialer{p},
 		OnExit:            func(err error) { p.isExiting, p.ExitErr = true, err },
 	}
 }
