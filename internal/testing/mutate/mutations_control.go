@@ -49,7 +49,7 @@ var controllerMutations = []mutation{
 	replace("drop_configuration_early", updateFile,
 		"min(report.CheckpointEpoch, shard.DurableEpoch)", "shard.DurableEpoch"),
 	replace("activate_after_later_epoch", "control/nodereport/report.go",
-		"config.Epoch == report.Epoch && config.Owner() == received.Sender", "config.Epoch >= report.Epoch"),
+		"config.Epoch == epoch && config.Owner() == r.Sender", "config.Epoch >= epoch"),
 	replace("inactive_configuration_kept", updateFile, "return !earlier.IsActive", "return false"),
 	replace("epoch_number_reused", updateFile, "shard.Current().Epoch + 1", "previous.Epoch + 1"),
 	replace("new_format_before_finalization", "control/clustermap/encoding.go",
