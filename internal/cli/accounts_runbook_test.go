@@ -19,20 +19,6 @@ func findInRunbook(t *testing.T, pattern string) []byte {
 	return regexp.MustCompile(pattern).FindSubmatch(runbook)[1]
 }
 
-func TestRunbookRebuildCreatesNoDamagedAccountThatBackupLacks(t *testing.T) {
-	const script = `
-		qshard() { if [[ $1 == accounts ]]; then echo restored; else cat; fi; }
-		list_old_accounts() { printf 'intact\nrestored\nlost\n'; }
-		printf '\nrestored\nlost\n' > damaged.txt
-		create_accounts | cut -d '"' -f 4`
-	definition := findInRunbook(t, `(?s)(create_accounts\(\) \(.*?\n\))`)
-	command := exec.CommandContext(t.Context(), "bash", "-c", string(definition)+script)
-	command.Dir = t.TempDir()
-	if output, err := command.CombinedOutput(); err != nil || string(output) != "restored\nintact\n" {
-		t.Errorf("the created accounts are %q with error %v, expected restored and intact", output, err)
-	}
-}
-
 func TestRunbookListsEveryAccountOfBadDeploy(t *testing.T) {
 	script := findInRunbook(t, "(?s)### Undo a bad deploy.*?```sh\n(.*?)```")
 	// The names come from standard input. This sort models a locale in which different names collate equally.

@@ -59,6 +59,7 @@ type commands struct {
 	Verify            VerifyCommand            `cmd:"" group:"Operations" help:"Check the objects in a bucket, with or without a running cluster."`
 	Backup            BackupCommand            `cmd:"" group:"Operations" help:"Copy a cluster's bucket incrementally, while it runs."`
 	Restore           RestoreCommand           `cmd:"" group:"Operations" help:"Make a new cluster from a backup."`
+	Rebuild           RebuildCommand           `cmd:"" group:"Operations" help:"Bring a restored cluster up to date from the damaged one that it replaces."`
 	Credentials       CredentialsCommand       `cmd:"" group:"Operations" help:"Generate certificates and tokens."`
 	Token             TokenCommand             `cmd:"" group:"Operations" help:"Make, list or revoke tokens with a scope."`
 	Bench             BenchCommand             `cmd:"" group:"Operations" help:"Generate open-loop load and check the answers."`

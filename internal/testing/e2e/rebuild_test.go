@@ -1,16 +1,12 @@
 package e2e
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
@@ -18,23 +14,8 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
-func TestRunbookRebuildKeepsDeletionsOfIntactShards(t *testing.T) {
-	checkRunbookRebuild(t, "alice", "")
-}
-
-// The operator corrects the escaped name, which is first in its list and starts like a byte order mark.
-func TestRunbookRebuildKeepsNameWithByteOrderMark(t *testing.T) {
-	checkRunbookRebuild(t, "\ufeffalice", "sed -i 's/\\\\ufeff/\ufeff/' damaged.txt")
-}
-
-// checkRunbookRebuild runs correction before the runbook's last command.
-func checkRunbookRebuild(t *testing.T, damagedAccount, correction string) {
-	const backupURL, rebuiltURL = "s3://qshard/backup", "s3://qshard/rebuilt"
-	runbook, err := os.ReadFile("../../../docs/runbook.md")
-	requireSuccess(t, err)
-	script := regexp.MustCompile("(?s)### Rebuild a damaged cluster.*?```sh\n(.*?)```").FindSubmatch(runbook)[1]
-	script = bytes.Replace(script, []byte("\nfill_destination\n"), []byte("\n"+correction+"\nfill_destination\n"), 1)
-
+func TestRebuildKeepsAllThatDamagedClusterCanRead(t *testing.T) {
+	const backupURL, damagedAccount = "s3://qshard/backup", "\ufeffalice"
 	config := backupSourceConfig
 	config.NodeArguments = []string{"--checkpoint-age=1s"}
 	old := startFixture(t, config)
@@ -51,20 +32,22 @@ func checkRunbookRebuild(t *testing.T, damagedAccount, correction string) {
 		return name
 	}
 	emptyAccounts := []string{findName("empty", true), findName(`empty "\&`, false)}
+	recreated, unchanged, lost := findName("recreated", false), findName("unchanged", false), findName("lost", true)
+	old.runCommand(formatImportLine(recreated, "old", "h")+formatImportLine(unchanged, "1", "i"), "import", "-").
+		expectSuccess()
 	old.runCommand("", "delete", emptyAccounts[0], "c", "1").expectSuccess()
 	old.waitForFlush()
 	old.waitUntilStreamsAreTrimmed(store)
 	old.runCommand("", "backup", "--bucket", devcluster.DefaultBucketURL, "--bucket-endpoint", old.Bucket.URL,
 		"--to", backupURL).expectSuccess()
-	for _, url := range []string{restoredURL, rebuiltURL} {
-		old.runCommand("", "restore", "--from", backupURL, "--from-endpoint", old.Bucket.URL,
-			"--to", url).expectSuccess()
-	}
+	old.runCommand("", "restore", "--from", backupURL, "--from-endpoint", old.Bucket.URL,
+		"--to", restoredURL).expectSuccess()
+	old.runCommand("", "delete-account", recreated).expectSuccess()
+	old.runCommand(formatImportLine(recreated, "new", "f")+formatImportLine(lost, "1", "g"), "import", "-").
+		expectSuccess()
 	old.runCommand("", "delete-account", "carol").expectSuccess()
 	old.runCommand("", "delete", emptyAccounts[1], "c", "1").expectSuccess()
 	old.runCommand(formatImportLine("dave", "1", "e"), "import", "-").expectSuccess()
-	oldRecord, err := old.client.Get(ctx, "bob", "c", "2")
-	requireSuccess(t, err)
 	old.runCommand("", "delete", "bob", "c", "1").expectSuccess()
 	for index, node := range old.Nodes {
 		old.signalNode(node.ID, syscall.SIGTERM)
@@ -83,41 +66,29 @@ func checkRunbookRebuild(t *testing.T, damagedAccount, correction string) {
 		return nil
 	})
 
-	staging := old.startRestored(restoredURL)
-	rebuilt := old.startRestored(rebuiltURL)
-	// The commands whose arguments match the pattern FAILING print nothing, as in an outage.
-	const faultWrapper = `qshard() {
-		[[ $* != $FAILING ]] || { echo 'qshard: unavailable: injected' >&2; return 1; }
-		command qshard "$@"
-	}
-	`
-	runScript := func(destination *fixture, environment ...string) commandResult {
-		command := newCommand(t, "bash", "-c", faultWrapper+string(script))
-		command.Env = append(command.Env, environment...)
-		command.Dir = t.TempDir()
-		command.Env = append(command.Env, "PATH="+filepath.Dir(old.Nodes[0].Argv[0])+":"+os.Getenv("PATH"),
-			"OLD="+old.GetEndpoints()[0], "STAGING="+staging.GetEndpoints()[0], "NEW="+destination.GetEndpoints()[1])
-		return runToEnd(t, command)
+	rebuilt, backupTime := old.startRestored(restoredURL), time.Now()
+	runRebuild := func(source, destination *fixture) commandResult {
+		return destination.runCommand("", "rebuild", "--from", source.GetEndpoints()[0])
 	}
 	empty := newFixture(t, clustertest.Start(t, devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 1}))
 	empty.waitUntilHealthy()
-	runScript(empty).expectFailure("would reuse revisions")
+	runRebuild(old, empty).expectFailure("would reuse revisions")
 	empty.expectValues("bob", nil)
-	runScript(old).expectFailure("three different clusters")
-	runScript(staging).expectFailure("three different clusters")
-	for _, source := range []*fixture{old, staging} {
-		for _, format := range []string{
-			"export --endpoint %s *", "accounts --endpoint %s", "accounts --endpoint %s --json",
-		} {
-			pattern := fmt.Sprintf(format, source.GetEndpoints()[0])
-			runScript(rebuilt, "FAILING="+pattern).expectFailure("unavailable: injected")
-		}
-	}
-	runScript(rebuilt).expectSuccess()
-	staging.runCommand(formatImportLine("bob", "smoke", "x"), "import", "-").expectSuccess()
-	result := runScript(rebuilt)
+	runRebuild(old, old).expectFailure("would reuse revisions")
+	runRebuild(rebuilt, old).expectFailure("would reuse revisions")
+	foreign := findName("foreign", false)
+	rebuilt.runCommand("", "put", foreign, "c", "1", "x").expectSuccess()
+	runRebuild(old, rebuilt).expectFailure("no other writers")
+	rebuilt.expectValues("carol", map[string]string{"1": "d"})
+	rebuilt.runCommand("", "delete-account", foreign).expectSuccess()
+
+	runRebuild(old, rebuilt).expectSuccess()
+	result := runRebuild(old, rebuilt)
 	result.expectSuccess()
-	if expected := "created since the backup are lost"; !strings.Contains(result.errorOutput, expected) {
+	if !strings.Contains(result.errorOutput, `alice" keeps its state in the backup`) {
+		t.Errorf("the standard error is %q, which does not name the damaged account", result.errorOutput)
+	}
+	if expected := "created since the backup may be lost"; !strings.Contains(result.errorOutput, expected) {
 		t.Errorf("the standard error is %q, expected %q", result.errorOutput, expected)
 	}
 	rebuilt.expectValues(damagedAccount, map[string]string{"1": "a"})
@@ -125,14 +96,20 @@ func checkRunbookRebuild(t *testing.T, damagedAccount, correction string) {
 	rebuilt.expectValues("carol", map[string]string{})
 	rebuilt.expectValues("dave", map[string]string{"1": "e"})
 	names := strings.Split(strings.Trim(rebuilt.runCommand("", "accounts").expectSuccess(), "\n"), "\n")
-	expectedNames := slices.Concat(emptyAccounts, []string{damagedAccount, "bob", "dave"})
+	expectedNames := slices.Concat(emptyAccounts, []string{damagedAccount, "bob", "dave", recreated, unchanged})
 	slices.Sort(names)
 	slices.Sort(expectedNames)
 	if !slices.Equal(names, expectedNames) {
 		t.Errorf("the accounts are %q, expected %q", names, expectedNames)
 	}
-	rebuiltRecord, err := rebuilt.client.Get(ctx, "bob", "c", "2")
-	if err != nil || rebuiltRecord.Revision <= oldRecord.Revision {
-		t.Errorf("got revision %s and %v, expected one above %s", rebuiltRecord.Revision, err, oldRecord.Revision)
+	rebuilt.expectValues(recreated, map[string]string{"new": "f"})
+	rebuilt.runCommand("", "export", "--at", backupTime.Format(time.RFC3339Nano), recreated).expectFailure("not_found")
+	for _, account := range []string{"bob", "dave", recreated, unchanged} {
+		oldRevision, oldErr := old.client.GetAccountRevision(ctx, account)
+		revision, err := rebuilt.client.GetAccountRevision(ctx, account)
+		isKept := revision == oldRevision
+		if errors.Join(oldErr, err) != nil || revision < oldRevision || isKept != (account == unchanged) {
+			t.Errorf("%s had revision %s (%v), and has %s (%v)", account, oldRevision, oldErr, revision, err)
+		}
 	}
 }
