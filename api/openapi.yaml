@@ -58,6 +58,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/KnownRevisions"
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200":
           description: The value.
@@ -98,6 +99,7 @@ paths:
         - {name: prefix, in: query, description: List only the keys that begin with this., schema: {type: string}}
         - {name: keys_only, in: query, description: Leave out the values., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200":
           description: One page, cut at 4 MiB. An absent account or collection gives an empty page.
@@ -112,6 +114,7 @@ paths:
       summary: Run gets and lists of any accounts concurrently
       parameters:
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/AllowStale"
       requestBody:
         required: true
         content:
@@ -169,6 +172,8 @@ paths:
       operationId: getAccount
       tags: [data]
       summary: Read the revision of an account's last write
+      parameters:
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200": {$ref: "#/components/responses/Revision"}
         default: {$ref: "#/components/responses/Error"}
@@ -194,6 +199,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Account"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200":
           description: All names, in bytewise order.
@@ -222,6 +228,7 @@ paths:
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/KnownRevisions"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200":
           description: |
@@ -340,6 +347,7 @@ paths:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/AllowStale"
       responses:
         "200":
           description: One page.
@@ -696,6 +704,11 @@ components:
       in: query
       description: How long to wait for the cluster, as a Go duration. More than 1m counts as 1m.
       schema: {type: string, default: 5s}
+    AllowStale:
+      name: allow_stale
+      in: query
+      description: Lets a standby cluster answer. The result may then lack recent writes.
+      schema: {type: boolean, default: false}
     IdempotencyKey:
       name: Idempotency-Key
       in: header

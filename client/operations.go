@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -93,16 +94,22 @@ func newResultDecoder(operations []Operation) func(nodeReply, error) (WriteResul
 		d := codec.NewDecoder(reply.body)
 		revision := reply.timelines.GetRevision(record.ReadPosition(&d))
 		for index, kind := range kinds {
-			switch kind {
-			case record.OperationAdd:
+			if kind == record.OperationAdd {
 				results[index].Sum = record.ReadSum(&d)
-			case record.OperationAppend:
-				results[index].Key = string(record.FormatAppendedKey([]byte(results[index].Key), revision, index))
-			default:
 			}
 		}
-		if err := d.Finish(); err != nil {
+		keyRevision := revision
+		if d.Len() > 0 && slices.Contains(kinds, record.OperationAppend) {
+			// A write that an earlier cluster has applied has the keys of its revision there.
+			keyRevision, err = record.ParseRevision(d.ReadString())
+		}
+		if err := cmp.Or(d.Finish(), err); err != nil {
 			return WriteResult{}, record.Errorf(record.CodeOutcomeUnknown, "the node's reply is invalid: %v", err)
+		}
+		for index, kind := range kinds {
+			if kind == record.OperationAppend {
+				results[index].Key = string(record.FormatAppendedKey([]byte(results[index].Key), keyRevision, index))
+			}
 		}
 		return WriteResult{Revision(revision.String()), results}, nil
 	}

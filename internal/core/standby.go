@@ -34,3 +34,9 @@ func (c *Core) handlePull(call replica.Call, body []byte) {
 	}
 	c.standby.server.HandleRequest(call.Client, call.ID, body)
 }
+
+// DescribeCluster returns what a client learns of the cluster when it connects. Any goroutine may call it.
+func (c *Core) DescribeCluster() wire.Cluster {
+	m := c.permits.GetMap()
+	return wire.Cluster{ID: m.ClusterID, SourceID: m.Source.ClusterID, IsStandby: m.IsStandby()}
+}

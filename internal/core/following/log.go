@@ -128,7 +128,7 @@ func (r *shardRead) addEntries(page *changelog.Page) {
 		case record.EntryWrite:
 			if write := entry.Write(); r.hasAccount(record.HashAccount(write.Account)) {
 				r.moveTo(index + 1)
-				r.addWrite(&write, page.HiddenBy[index], deletions)
+				r.addWrite(&write, entry.Position(), page.HiddenBy[index], deletions)
 			}
 		default:
 		}
@@ -136,10 +136,12 @@ func (r *shardRead) addEntries(page *changelog.Page) {
 }
 
 // addWrite replaces a write that the deletion at deletionIndex hides, unless that is 0. It keeps the request.
-func (r *shardRead) addWrite(write *record.Write, deletionIndex uint64, deletions map[string]uint64) {
+func (r *shardRead) addWrite(
+	write *record.Write, position record.Position, deletionIndex uint64, deletions map[string]uint64,
+) {
 	switch {
 	case deletionIndex == 0:
-		r.addEntry(record.EntryWrite, write.Encoded)
+		r.addEntry(record.EntryWrite, write.EncodeForStandby(r.current.Timelines.GetRevision(position)))
 	case deletions[string(write.Account)] == deletionIndex:
 		r.addEntry(record.EntryCheck, write.EncodeAsCheck())
 	default:

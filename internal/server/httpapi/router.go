@@ -53,6 +53,9 @@ func (s *server) buildRoutes() []route {
 	add := func(
 		method, pattern string, permission security.Permission, handle func(*exchange) error, parameters ...string,
 	) *route {
+		if readsAccounts(pattern, permission) {
+			parameters = append(parameters, allowStaleParameter)
+		}
 		routes = append(routes, route{
 			method: method, segments: strings.Split(pattern[1:], "/"), permission: permission, parameters: parameters,
 			handle: handle,
@@ -182,6 +185,9 @@ func (s *server) serveRoute(x *exchange, path string) error {
 	}
 	// Probes and scrapers add parameters of their own, so only the versioned API is strict.
 	if err := x.parseQuery(route.parameters, route.segments[0] == "v1"); err != nil {
+		return err
+	}
+	if err := s.checkStandby(x, route); err != nil {
 		return err
 	}
 	defer x.stopTimeout()

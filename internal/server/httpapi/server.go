@@ -37,7 +37,7 @@ const (
 
 // Config configures the server.
 type Config struct {
-	// Client needs all permissions and Options.FailFastWhenFull.
+	// Client needs all permissions, Options.FailFastWhenFull and Options.AllowStale.
 	Client *client.Client
 	// MemoryLimitBytes is that of the whole node. It scales the limits on connections, bodies and replies.
 	MemoryLimitBytes int64

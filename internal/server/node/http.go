@@ -47,7 +47,7 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 	gateway, err := client.New(client.Options{
 		Endpoints: listGatewayEndpoints(n.identity.Address, bound), TLS: n.guard.PeerTLS(), FailFastWhenFull: true,
 		// Status, and so /readyz, passes through this client.
-		IsOperator: true,
+		IsOperator: true, AllowStale: true,
 		// A complete reply enters a budget of the HTTP API at once, or is garbage.
 		MaxReceiveBytes: int(n.budget.garbageBytes / 2),
 	})
@@ -60,7 +60,7 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 		Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes, PathHeaderPolicy: n.config.PathHeaderPolicy,
 		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(),
 		DescriptorLimit: n.connectionLimits.httpDescriptorCount,
-		GetCluster:      func() wire.Cluster { return wire.Cluster{ID: n.clusterID} }, IsNodeAddress: n.isNodeAddress,
+		GetCluster:      func() wire.Cluster { return n.core.DescribeCluster() }, IsNodeAddress: n.isNodeAddress,
 		CheckReady: n.checkReady, OnRefusal: n.countRefusal,
 	})
 	n.clients.embedded = httpapi.NewEmbeddedServer(apiServer)

@@ -23,7 +23,7 @@ var operationMutations = []mutation{
 		withTest("testing/sim", "TestComputedWritesMatchModel"),
 	replace("checkpoint_drops_results", "storage/dedupe/rows.go", "len(results) > 0", "len(results) < 0").
 		withTest("storage", "TestRetryGetsFirstResults"),
-	replace("retry_without_erased_results", "storage/evaluation/requests.go", "err = errResultsErased",
+	replace("retry_without_erased_results", "storage/evaluation/requests.go", "return errResultsErased",
 		"_ = errResultsErased").
 		withTest("storage", "TestErasureRemovesSumsOfItsAccountOnly"),
 	replace("resolved_write_has_own_digest", "format/record/source.go", "if w.IsResolved {", "if false {").
