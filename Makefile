@@ -1,5 +1,6 @@
 SEED ?=
 SEED_COUNT ?= 200
+FUZZ_TIME ?= 10s
 ARCH ?= $(shell go env GOARCH)
 # A package's version is that of the newest v* tag, or 0.0.0, followed by the commit's time and hash.
 VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match 'v[0-9]*' 2>/dev/null)),0.0.0)+$(shell \
@@ -8,7 +9,7 @@ VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match '
 # Each parallel test may run a cluster. With one for each core, they stall a machine whose memory is slow to map.
 TEST_FLAGS ?= -parallel 8 -timeout 30m
 
-.PHONY: build test race race-cluster race-storage test-long test-upgrade lint sim bench deb ci
+.PHONY: build test race race-cluster race-storage test-long test-upgrade fuzz lint sim bench deb ci
 
 # A static binary.
 build:
@@ -34,6 +35,9 @@ test-long:
 # Upgrades a cluster of each earlier release. It needs their commits in the git history.
 test-upgrade:
 	QSHARD_LONG_TESTS=1 go test ./internal/testing/upgrade -count 1 -v -run TestLong
+
+fuzz:
+	scripts/fuzz $(FUZZ_TIME)
 
 lint: bin/golangci-lint
 	go vet ./...

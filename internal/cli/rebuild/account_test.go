@@ -47,7 +47,10 @@ func TestDifferencesGiveCurrentValuesAndNoLowerRevision(t *testing.T) {
 	for range 1000 {
 		current, restored := drawRecords(random), drawRecords(random)
 		result := maps.Clone(restored)
-		for operation := range listDifferences(current.iterate(nil), restored.iterate(nil)) {
+		for operation, err := range listDifferences(current.iterate(nil), restored.iterate(nil)) {
+			if err != nil {
+				t.Fatal(err)
+			}
 			name := [2]string{operation.Collection, operation.Key}
 			if result[name] = (client.Record{Value: operation.Value, Revision: "9"}); operation.Delete {
 				delete(result, name)
@@ -58,8 +61,8 @@ func TestDifferencesGiveCurrentValuesAndNoLowerRevision(t *testing.T) {
 		}) {
 			t.Fatalf("%v became %v, expected %v", restored, result, current)
 		}
-		for operation := range listDifferences(current.iterate(nil), current.iterate(nil)) {
-			t.Fatalf("equal sets differ by %+v", operation)
+		for operation, err := range listDifferences(current.iterate(nil), current.iterate(nil)) {
+			t.Fatalf("equal sets differ by %+v, with error %v", operation, err)
 		}
 	}
 }

@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,11 +15,13 @@ import (
 	"strings"
 
 	"github.com/alecthomas/kong"
+	"github.com/cespare/xxhash/v2"
 )
 
 type command struct {
 	Pattern *regexp.Regexp `arg:"" default:"." help:"Select the mutations whose name matches this regular expression."`
 	Suites  int            `default:"1" enum:"1,2,3" help:"Go on until this many of the three suites have caught a mutation: scenarios, seeds, unit tests."`
+	Sample  int            `placeholder:"COUNT" help:"Take only this many of the selected mutations, by the hashes of their names."`
 	Binary  string         `placeholder:"FILE" help:"Run no test. Build qshard with the one selected mutation, for qshard-check --binary."`
 
 	Seeds     uint64 `placeholder:"COUNT" help:"Run no test. Run up to this many random seeds against each mutation of simulated code, and print the first that fails."`
@@ -37,6 +40,9 @@ func main() {
 
 func (c *command) execute(ctx context.Context) error {
 	selected := slices.DeleteFunc(listMutations(), func(m mutation) bool { return !c.Pattern.MatchString(m.name) })
+	if c.Sample > 0 {
+		selected = takeSample(selected, c.Sample)
+	}
 	if len(selected) == 0 || c.Binary != "" && len(selected) > 1 {
 		return fmt.Errorf("the pattern %q selects %d mutations, expected at least 1, and exactly 1 with --binary",
 			c.Pattern, len(selected))
@@ -55,6 +61,14 @@ func (c *command) execute(ctx context.Context) error {
 		err = w.testAll(ctx, selected)
 	}
 	return errors.Join(err, os.RemoveAll(directory))
+}
+
+// takeSample changes little when mutations are added, so that a run is repeatable.
+func takeSample(mutations []mutation, count int) []mutation {
+	slices.SortFunc(mutations, func(a, b mutation) int {
+		return cmp.Compare(xxhash.Sum64String(a.name), xxhash.Sum64String(b.name))
+	})
+	return mutations[:min(count, len(mutations))]
 }
 
 // testBaselines runs the tests of the mutations on unchanged code.
