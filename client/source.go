@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -14,6 +15,8 @@ const (
 	routesTimeout = 4 * dialTimeout
 	// distanceWait allows for the round trip to another region.
 	distanceWait = time.Second
+	// stopCheckTimeout allows for the source's probes of its bucket.
+	stopCheckTimeout = 2*time.Second + distanceWait
 )
 
 // SourceLink is how the nodes of a standby cluster use a Client of its source. Applications have no use for it.
@@ -48,4 +51,11 @@ func (s SourceLink) Pull(ctx context.Context, address string, request *pull.Requ
 	}
 	reply, err := s.Client.pollNode(ctx, node, wire.FramePull, pull.AppendRequest(nil, request), wait)
 	return reply.body, err
+}
+
+// CheckStop asks whether the source could stop for a switchover.
+func (s SourceLink) CheckStop(ctx context.Context) (status.StopCheck, error) {
+	ctx, cancel := context.WithTimeout(ctx, stopCheckTimeout)
+	defer cancel()
+	return administer[status.StopCheck](ctx, s.Client, status.Request{Action: status.ActionCheckStop}, false)
 }

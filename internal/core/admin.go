@@ -42,10 +42,17 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 		sendAdminReply(call, nil, failure)
 		return
 	}
-	if slices.Contains(
-		[]status.Action{status.ActionDrain, status.ActionUndrain, status.ActionDeclareDead}, request.Action) {
+	switch request.Action {
+	case status.ActionDrain, status.ActionUndrain, status.ActionDeclareDead:
 		c.handleOperatorRequest(call, request)
 		return
+	case status.ActionSwitchover, status.ActionPromote:
+		c.handleHandover(call, &request)
+		return
+	case status.ActionCheckStop:
+		c.handleStopCheck(call)
+		return
+	default:
 	}
 	c.admin.pendingCount++
 	if request.Action == status.ActionStatus {
@@ -166,8 +173,9 @@ func (c *Core) acceptAdmin(
 			top.Accounts[index].Node = c.config.Identity.ID
 		}
 		return func(health.View) any { return top }, nil
-	case status.ActionDrain, status.ActionUndrain, status.ActionDeclareDead:
-		return nil, nil // See handleOperatorRequest.
+	case status.ActionDrain, status.ActionUndrain, status.ActionDeclareDead,
+		status.ActionSwitchover, status.ActionPromote, status.ActionCheckStop:
+		return nil, nil // Each has its own handler.
 	case status.ActionAcknowledgeLosses:
 		acknowledgement := c.requests.AcknowledgeLosses(request.Through, request.DryRun)
 		return func(health.View) any { return acknowledgement }, nil

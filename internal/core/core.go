@@ -109,8 +109,6 @@ type Core struct {
 	current clustermap.Stored
 	// settings are those in force under current.
 	settings settings.Record
-	// requestedStop is the first standby that has asked for a stop in the map.
-	requestedStop string
 
 	guard      *bucketguard.Guard
 	peers      *peer.Table
@@ -134,6 +132,7 @@ type Core struct {
 	stalls     stallDetector
 	shutdown   shutdown
 	standby    standbyLinks
+	handovers  handoverRequests
 
 	nextTickAt     time.Duration
 	saturatedUntil time.Duration
@@ -381,7 +380,7 @@ func (c *Core) tick() {
 	c.engine.IsIsolated = c.lease.Check() != nil
 	c.paceRewrites()
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
-	c.standby.puller.Tick()
+	c.reporter.needsReport = c.standby.puller.Tick() || c.reporter.needsReport
 	c.stream.Tick()
 	c.permits.Tick()
 	c.erasures.Tick()

@@ -63,7 +63,8 @@ func (c *Core) buildReport() *nodereport.Report {
 	}
 	c.addHealth(report)
 	report.Standby = c.standby.puller.Describe()
-	report.SettingFlags, report.StopFor = c.getReportedFlags(), c.getReportedStop()
+	report.SettingFlags = c.getReportedFlags()
+	report.StopFor, report.Handover = c.getReportedStop(), c.getReportedHandover()
 	report.Reachable, report.Suspected = c.peers.ListWatched()
 	report.Late, report.Undialable = c.peers.ListLate(), c.peers.ListUndialable()
 	report.SlowFrom, report.SlowTo, report.BlockedFrom = c.peers.ListSlow(c.controller.GetReportInterval())

@@ -16,7 +16,7 @@ func (c *Core) newStandbyLinks() standbyLinks {
 	return standbyLinks{
 		server: following.NewServer(following.ServerConfig{
 			FindShard: c.host.FindSourceShard, GetMap: c.GetMap, GetNow: c.config.Executor.Now,
-			GetClusterTimeMs: c.peers.GetClusterTimeMs,
+			GetClusterTimeMs: c.peers.GetClusterTimeMs, RequestStop: c.requestStop,
 		}),
 		puller: following.NewPuller(following.PullerConfig{
 			Link: c.config.SourceLink, Executor: c.config.Executor, GetMap: c.GetMap,

@@ -25,11 +25,18 @@ func (d *Dispatcher) CheckCluster(found wire.Cluster) error {
 	switch {
 	case found.ID == "":
 	case d.cluster.ID == "" || d.cluster.ID == found.ID:
-		d.cluster = found
+		d.updateCluster(found)
 	case found.SourceID != d.cluster.ID && found.ID != d.cluster.SourceID:
 		return fmt.Errorf("%w %q, expected %q", ErrOtherCluster, found.ID, d.cluster.ID)
 	}
 	return nil
+}
+
+// updateCluster ignores a node that has yet to hear of the promotion.
+func (d *Dispatcher) updateCluster(found wire.Cluster) {
+	if d.cluster.SourceID == "" || d.cluster.IsStandby {
+		d.cluster = found
+	}
 }
 
 // HandleWelcome precedes HandleConnected. After a failure the driver closes the connection instead, and passes that to
@@ -40,7 +47,7 @@ func (l *Link) HandleWelcome(found wire.Cluster) *record.Error {
 		d.moveToCluster(found, l)
 	}
 	if d.cluster.ID == "" || d.cluster.ID == found.ID {
-		d.cluster = found
+		d.updateCluster(found)
 	}
 	l.clusterID = found.ID
 	if l.isInOtherCluster() {
@@ -87,11 +94,11 @@ func (d *Dispatcher) searchOtherCluster() (isPossible bool) {
 	return isPossible
 }
 
-// handleNotPrimary lets a call wait for the primary, unless all endpoints belong to the cluster that has refused it.
+// handleNotPrimary lets a call wait for the primary, unless all endpoints belong to a cluster that will not become it.
 func (l *Link) handleNotPrimary(call *Call, refusal *record.Error) {
 	d := l.dispatcher
 	d.notPrimaryAt = d.now
-	if !d.searchOtherCluster() {
+	if !d.searchOtherCluster() && !IsTransient(refusal) {
 		d.fail(call, l, nil)
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/task"
 )
@@ -34,6 +35,8 @@ type Link interface {
 	FetchRoutes(ctx context.Context) (*wire.Routes, error)
 	// Pull sends request to the node at an address from the routes, and returns the reply's body.
 	Pull(ctx context.Context, address string, request *pull.Request) ([]byte, error)
+	// CheckStop asks the source whether it could stop.
+	CheckStop(ctx context.Context) (status.StopCheck, error)
 }
 
 // Shard is one ownership of a standby's shard. It is comparable.

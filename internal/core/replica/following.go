@@ -22,8 +22,18 @@ var (
 		"this cluster is a standby, and serves a read only with allow_stale")
 	errStandbyHistory = record.NewRefusal(record.CodePermissionDenied, record.CauseNotPrimary, 0,
 		"this cluster is a standby, and serves no changes, no past states and no waiting reads")
+	errBeingPromoted = record.NewRefusal(record.CodeUnavailable, record.CauseNotPrimary, 0,
+		"this cluster is a standby, and is about to become the primary")
 	errIncompleteCopy = record.Errorf(record.CodeUnavailable, "the standby's shard has not finished its initial copy")
 )
+
+// selectStandbyRefusal lets clients retry during a handover, since other nodes may know of the promotion already.
+func (h *Host) selectStandbyRefusal(lasting *record.Error) *record.Error {
+	if h.current.Source.Handover != record.HandoverNone {
+		return errBeingPromoted
+	}
+	return lasting
+}
 
 // CheckChanges returns the refusal of a request for changes, or nil.
 func (h *Host) CheckChanges() *record.Error {
@@ -41,7 +51,7 @@ func (o *owner) checkStaleQuery(call *Call, query *record.Query) *record.Error {
 		query.Kind == record.QueryDifference || query.Kind == record.QueryChangedKeys:
 		return errStandbyHistory
 	case call.ID&wire.StaleCallFlag == 0:
-		return errStandbyRead
+		return o.host.selectStandbyRefusal(errStandbyRead)
 	case !o.store.IsSourceComplete():
 		return errIncompleteCopy
 	}

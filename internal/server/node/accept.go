@@ -55,9 +55,10 @@ func (n *node) welcome(socket *transport.Socket) error {
 	var welcome wire.Welcome
 	grant, failure := n.authorize(socket, &hello)
 	if failure == nil {
+		cluster := n.core.DescribeCluster()
 		welcome = wire.Welcome{
 			ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation),
-			HTTPURL: n.getPublicURL(),
+			HTTPURL: n.getPublicURL(), SourceClusterID: cluster.SourceID, IsStandby: cluster.IsStandby,
 		}
 		welcome.MinorVersion = min(hello.MinorVersion, wire.MinorVersion)
 		welcome.HasChecksums = hello.HasChecksums

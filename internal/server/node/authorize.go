@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -34,7 +35,11 @@ func (h *clientHandler) authorizeFrame(frameType wire.FrameType, body []byte) *r
 	case wire.FrameHTTP:
 		return nil // The route decides.
 	case wire.FramePull:
-		return cmp.Or(grant.Permission.Require(security.PermissionRead|security.PermissionChanges), grant.CheckAllData())
+		required := security.PermissionRead | security.PermissionChanges
+		if pull.IsStopRequest(body) {
+			required |= security.PermissionStop
+		}
+		return cmp.Or(grant.Permission.Require(required), grant.CheckAllData())
 	case wire.FrameAdmin:
 		return authorizeAction(grant, body)
 	case wire.FrameRoutes, wire.FrameSubscribe, wire.FrameCancel, wire.FramePing:
@@ -134,6 +139,8 @@ func authorizeAction(grant *security.Grant, body []byte) *record.Error {
 		required = security.PermissionRead
 	case request.Action == status.ActionTop:
 		return cmp.Or(grant.Permission.Require(security.PermissionRead), grant.CheckAllData())
+	case request.Action == status.ActionCheckStop:
+		required = security.PermissionStop
 	case !request.Action.IsReadOnly():
 		required = security.PermissionAdmin
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/security"
 	"github.com/wuhollow/qshard/internal/task"
@@ -88,6 +89,15 @@ func (l *sourceLink) Pull(ctx context.Context, address string, request *pull.Req
 	source := l.client
 	l.mutex.Unlock()
 	return client.SourceLink{Client: source}.Pull(ctx, address, request)
+}
+
+// CheckStop implements following.Link.
+func (l *sourceLink) CheckStop(ctx context.Context) (status.StopCheck, error) {
+	source, err := l.getClient()
+	if err != nil {
+		return status.StopCheck{}, err
+	}
+	return client.SourceLink{Client: source}.CheckStop(ctx)
 }
 
 func (l *sourceLink) close() {

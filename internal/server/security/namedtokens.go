@@ -21,6 +21,7 @@ var verbPermissions = map[string]Permission{
 	"changes":        PermissionChanges,
 	"delete-account": PermissionDeleteAccount,
 	"rollback":       PermissionRollBack | PermissionRead | PermissionWrite,
+	"stop":           PermissionStop,
 }
 
 // tokenNamePattern keeps a name usable in a file name and in a log.

@@ -31,16 +31,18 @@ const (
 	PermissionDeleteAccount
 	// PermissionRollBack permits returning accounts to a past state.
 	PermissionRollBack
+	// PermissionStop permits a standby to stop the cluster permanently, for a switchover.
+	PermissionStop
 
 	// PermissionData has the permissions that a Scope restricts.
 	PermissionData = PermissionRead | PermissionWrite | PermissionChanges | PermissionDeleteAccount | PermissionRollBack
 	// PermissionAll is what a node has, and what everyone has in a cluster without credentials.
-	PermissionAll = PermissionData | PermissionAdmin | PermissionPeer | PermissionMonitor
+	PermissionAll = PermissionData | PermissionStop | PermissionAdmin | PermissionPeer | PermissionMonitor
 )
 
 // permissionNames is indexed by bit number.
 var permissionNames = [...]string{
-	"read", "write", "admin", "peer", "monitor", "changes", "delete-account", "rollback",
+	"read", "write", "admin", "peer", "monitor", "changes", "delete-account", "rollback", "stop",
 }
 
 // Has reports whether p includes all of required.

@@ -2,17 +2,19 @@ package sim
 
 import (
 	"context"
+	"encoding/json"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// pullTimeout is when the Go client gives up on a silent node of the source.
-const pullTimeout = 2 * time.Second
+// These are when the Go client gives up on a silent node of the source.
+const pullTimeout, stopCheckTimeout = 2 * time.Second, 3 * time.Second
 
 var errSourceSilent = record.Errorf(record.CodeUnavailable, "the source has not answered")
 
@@ -88,6 +90,17 @@ func (d sourceDialer) Pull(_ context.Context, address string, request *pull.Requ
 	}
 	target := d.cluster.Link.Source.network.listeners[address]
 	return d.call(target, wire.FramePull, pull.AppendRequest(nil, request), timeout)
+}
+
+// CheckStop asks only the source's controller.
+func (d sourceDialer) CheckStop(context.Context) (check status.StopCheck, _ error) {
+	// A Request has only strings, numbers and booleans, which always encode.
+	request, _ := json.Marshal(status.Request{Action: status.ActionCheckStop})
+	body, err := d.call(d.cluster.Link.Source.GetController(), wire.FrameAdmin, request, stopCheckTimeout)
+	if err == nil {
+		err = json.Unmarshal(body, &check)
+	}
+	return check, err
 }
 
 // call makes one attempt on a process of the source, which may be nil, and suspends the running task meanwhile.

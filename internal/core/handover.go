@@ -1,0 +1,137 @@
+package core
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/control/health"
+	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+// This file has a node's part in a switchover or a promotion. See journal/switchover-and-promotion.md.
+
+const (
+	// handoverLifetime keeps a request that the map could not take from surprising anyone later.
+	handoverLifetime = 30 * time.Second
+	// A source waits stopCheckTimeout for its bucket. The standby waits longer for the source.
+	stopCheckTimeout = 2 * time.Second
+)
+
+// handoverRequests are those that this node relays to the controller.
+type handoverRequests struct {
+	// stopFor is the first standby that has asked this cluster for a stop in its map.
+	stopFor string
+	// handover is an operator's request to this standby, until expiresAt.
+	handover  record.Handover
+	expiresAt time.Duration
+}
+
+// requestStop is following.ServerConfig.RequestStop.
+func (c *Core) requestStop(standbyID string, isForced bool) {
+	if isForced {
+		c.host.StopCluster(record.Stop{ClusterID: c.current.ClusterID, StandbyID: standbyID})
+	} else if c.handovers.stopFor == "" {
+		c.handovers.stopFor, c.reporter.needsReport = standbyID, true
+	}
+}
+
+// getReportedStop returns nodereport.Report.StopFor.
+func (c *Core) getReportedStop() string {
+	if c.current.StoppedFor != "" {
+		return ""
+	}
+	stop, _ := c.host.GetClusterStop()
+	return cmp.Or(stop.StandbyID, c.handovers.stopFor)
+}
+
+// getReportedHandover returns nodereport.Report.Handover.
+func (c *Core) getReportedHandover() record.Handover {
+	if c.config.Executor.Now() >= c.handovers.expiresAt {
+		return record.HandoverNone
+	}
+	return c.handovers.handover
+}
+
+func selectHandover(request *status.Request) record.Handover {
+	switch {
+	case request.Action == status.ActionPromote:
+		return record.HandoverPromotion
+	case request.Force:
+		return record.HandoverForced
+	}
+	return record.HandoverSwitchover
+}
+
+// handleHandover succeeds once the map has the promotion, and the client repeats it until then. Only the first
+// request is checked, since the source may have stopped by any later one.
+func (c *Core) handleHandover(call replica.Call, request *status.Request) {
+	handover := selectHandover(request)
+	switch m := c.current.Map; {
+	case m.Source.ClusterID == "":
+		sendAdminReply(call, nil, record.Errorf(record.CodeInvalidArgument,
+			"cluster %s is no standby; use the standby's endpoint", m.ClusterID))
+	case !m.IsStandby():
+		encoded, failure := encodeAdminReply(status.Promotion{
+			ClusterID: m.ClusterID, SourceClusterID: m.Source.ClusterID, ShardCount: len(m.Shards),
+			LossReportCount: m.Source.LossReportCount,
+		})
+		sendAdminReply(call, encoded, failure)
+	case !c.controller.IsActing():
+		sendAdminReply(call, nil, record.Errorf(record.CodeUnavailable, "only the controller can begin a %s",
+			request.Action))
+	case max(m.Source.Handover, c.getReportedHandover()) != record.HandoverNone:
+		c.relayHandover(call, handover)
+	default:
+		c.checkHandover(call, handover, handover != record.HandoverPromotion || !request.Force)
+	}
+}
+
+func (c *Core) checkHandover(call replica.Call, handover record.Handover, asksSource bool) {
+	c.admin.pendingCount++
+	c.config.Executor.Spawn(func(ctx context.Context) func() {
+		var source *status.StopCheck
+		var err error
+		if asksSource {
+			var check status.StopCheck
+			if check, err = c.config.SourceLink.CheckStop(ctx); err == nil {
+				source = &check
+			}
+		}
+		return func() {
+			c.admin.pendingCount--
+			var refusal string
+			if max(c.current.Source.Handover, c.getReportedHandover()) == record.HandoverNone {
+				refusal = c.getView().CheckHandover(handover, source, err)
+			}
+			if refusal != "" {
+				sendAdminReply(call, nil, record.Errorf(record.CodeConditionFailed, "nothing was changed: %s", refusal))
+			} else {
+				c.relayHandover(call, handover)
+			}
+		}
+	})
+}
+
+func (c *Core) relayHandover(call replica.Call, handover record.Handover) {
+	if handover > max(c.current.Source.Handover, c.getReportedHandover()) {
+		c.handovers.handover, c.handovers.expiresAt = handover, c.config.Executor.Now()+handoverLifetime
+		c.reporter.needsReport = true
+	}
+	sendAdminReply(call, nil, record.Errorf(record.CodeOutcomeUnknown,
+		"the standby goes on by itself, and waits for %s", c.getView().DescribeHandover()))
+}
+
+// handleStopCheck first probes the bucket, which an idle cluster does not otherwise use.
+func (c *Core) handleStopCheck(call replica.Call) {
+	if !c.isCollector() {
+		sendAdminReply(call, nil, record.Errorf(record.CodeUnavailable, "only the controller can check a stop"))
+		return
+	}
+	c.admin.pendingCount++
+	c.AwaitConfirmation(stopCheckTimeout, func() {
+		c.replyToAdmin(call, func(view health.View) any { return view.CheckStop() }, func() {})
+	})
+}
