@@ -126,9 +126,8 @@ type UploadMonitor struct {
 	// HedgedLatency to the highest recent latency of a single one.
 	Deadline      time.Duration
 	HedgedLatency atomic.Int64
-	// IsDelivered is set once the bucket has received the whole body, after BytesPerSecond.
-	IsDelivered    atomic.Bool
-	BytesPerSecond atomic.Int64
+	// IsDelivered is set once the bucket has received the whole body.
+	IsDelivered atomic.Bool
 }
 
 type uploadMonitorKey struct{}

@@ -93,9 +93,8 @@ func TestDeliveryIsReportedOnceThePeerHasAcknowledgedTheBody(t *testing.T) {
 			body.progress.readSocket = func() socketState { return socket }
 			_, _ = body.newReader().Read(make([]byte, 1000))
 			time.Sleep(time.Second)
-			if monitor.IsDelivered.Load() != expected || (monitor.BytesPerSecond.Load() > 0) != expected {
-				t.Errorf("with %+v, IsDelivered is %v at %d B/s",
-					socket, monitor.IsDelivered.Load(), monitor.BytesPerSecond.Load())
+			if monitor.IsDelivered.Load() != expected {
+				t.Errorf("with %+v, IsDelivered is %v", socket, !expected)
 			}
 		})
 	}

@@ -56,20 +56,19 @@ func (p *payload) recordSent(isLast bool) {
 		p.scheduleMonitorCheck()
 	}
 	if p.monitor != nil && isLast && !p.isSent {
-		pollDelivery(p.monitor, p.progress, len(p.data), p.upload.startTime)
+		pollDelivery(p.monitor, p.progress, len(p.data))
 	}
 	p.hasStarted, p.isSent = true, p.isSent || isLast
 }
 
 // pollDelivery repeats until the peer's TCP has acknowledged the body, or the attempt has ended.
-func pollDelivery(monitor *bucket.UploadMonitor, observed *progress, sizeBytes int, startTime time.Time) {
+func pollDelivery(monitor *bucket.UploadMonitor, observed *progress, sizeBytes int) {
 	time.AfterFunc(deliveryPollInterval, func() {
 		switch isDelivered, isAttached := observed.hasDelivered(uint64(sizeBytes)); {
 		case isDelivered:
-			monitor.BytesPerSecond.CompareAndSwap(0, int64(float64(sizeBytes)/time.Since(startTime).Seconds()))
 			monitor.IsDelivered.Store(true)
 		case isAttached:
-			pollDelivery(monitor, observed, sizeBytes, startTime)
+			pollDelivery(monitor, observed, sizeBytes)
 		}
 	})
 }

@@ -20,11 +20,15 @@ const (
 	maxOwnerDelay    = time.Second
 	maxFollowerDelay = 3 * time.Second
 	minDelay         = 550 * time.Millisecond
+	// DeliveryDelay is the age by which an owner in a brownout has announced that the bucket has received an entry.
+	DeliveryDelay = minDelay + 250*time.Millisecond
 	// brownoutLatency is the highest that leaves time for a follower's PUT after the owner's.
 	brownoutLatency = (MaxBrownoutAge - minDelay) / 2
 
-	// maxTransferTime is how long a segment should need on its connection.
-	maxTransferTime = 400 * time.Millisecond
+	// maxTransferTime is how long a segment should need on its connection, unless it has under undividedBytes. Those
+	// are a flush at the spike, whose latency in a brownout says nothing about the speed of connections.
+	maxTransferTime = time.Second
+	undividedBytes  = 2 << 20
 )
 
 // Policy decides when entries are flushed, from the latency of recent PUTs.
@@ -33,11 +37,8 @@ type Policy struct {
 	count     int
 	// misses has a bit for each PUT, the newest lowest, which is set if it exceeded PlannedDeadline.
 	misses uint64
-	// minSplitBytes is the smallest upload that shows its speed. A part of a flush is larger, and so renews speeds.
-	minSplitBytes int64
-	// speeds has the bytes a second of the last large uploads.
-	speeds     [8]int64
-	speedCount int
+	// speeds has the size of each PUT over its latency, in bytes a second.
+	speeds [8]float64
 }
 
 // RecordLatency adds the time that a segment took to store, retries included.
@@ -50,23 +51,15 @@ func (p *Policy) RecordLatency(latency time.Duration) {
 	}
 }
 
-func (p *Policy) recordSpeed(sizeBytes, bytesPerSecond int64) {
-	if sizeBytes >= p.minSplitBytes && bytesPerSecond > 0 {
-		p.speeds[p.speedCount%len(p.speeds)] = bytesPerSecond
-		p.speedCount++
-	}
+func (p *Policy) recordPut(sizeBytes int64, latency time.Duration) {
+	p.speeds[p.count%len(p.speeds)] = float64(sizeBytes) / max(latency, time.Millisecond).Seconds()
+	p.RecordLatency(latency)
 }
 
-// countSegments returns how many segments should share sizeBytes, since each has one connection. It takes the median
-// speed, because a buffer on the path makes some uploads look fast, and a pause makes one look slow.
-func (p *Policy) countSegments(sizeBytes int64) int {
-	if p.speedCount == 0 {
-		return 1
-	}
-	speeds := p.speeds
-	slices.Sort(speeds[:min(p.speedCount, len(speeds))])
-	speed := speeds[min(p.speedCount, len(speeds))/2]
-	return int(1 + sizeBytes/max(int64(float64(speed)*maxTransferTime.Seconds()), 2*p.minSplitBytes, 1))
+// getTransferBytes returns what one connection is known to carry within maxTransferTime. TCP's acknowledgements
+// do not show that, because the receiver's buffer takes megabytes at once.
+func (p *Policy) getTransferBytes() int64 {
+	return int64(slices.Max(p.speeds[:]) * maxTransferTime.Seconds())
 }
 
 func (p *Policy) estimateLatency() time.Duration { return slices.Max(p.latencies[:]) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 )
@@ -51,21 +52,21 @@ func TestDeliveriesAreReportedInOrderWhilePutsAreInTime(t *testing.T) {
 	deliver(2, 0, 1)
 }
 
-func TestOnlySlowConnectionsDivideFlush(t *testing.T) {
+func TestFlushIsDividedUnlessOneConnectionIsKnownToCarryIt(t *testing.T) {
 	const mebibyte = 1 << 20
 	for _, test := range []struct {
-		sampleBytes, bytesPerSecond, flushBytes int64
-		expectedCount                           int
+		latency       time.Duration
+		flushBytes    int64
+		expectedCount int
 	}{
-		{mebibyte, 90 * mebibyte, 16 * mebibyte, 1},
-		{mebibyte, 2 * mebibyte, 3 * mebibyte, 4},
-		{mebibyte, 2 * mebibyte, 30 * mebibyte, maxPendingSegments / 2},
-		{mebibyte, 1000, mebibyte / 4, 1},
-		{1000, 1000, 16 * mebibyte, 1},
+		{100 * time.Millisecond, 16 * mebibyte, 1},
+		{time.Second, 7 * mebibyte, 4},
+		{time.Second, 30 * mebibyte, maxPendingSegments / 2},
+		{3 * time.Second, mebibyte * 3 / 2, 1},
 	} {
-		writer := NewWriter(WriterConfig{SegmentBytes: 16 * mebibyte}, nil)
-		writer.recordSpeed(test.sampleBytes, test.bytesPerSecond)
-		if count := writer.CountSegments(test.flushBytes); count != test.expectedCount {
+		writer := NewWriter(WriterConfig{}, nil)
+		writer.recordPut(2*mebibyte, test.latency)
+		if count := writer.CountSegments(test.flushBytes, 16*mebibyte); count != test.expectedCount {
 			t.Errorf("%+v: got %d segments", test, count)
 		}
 	}

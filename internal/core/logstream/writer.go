@@ -2,7 +2,6 @@ package logstream
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +20,6 @@ import (
 const (
 	// maxPendingSegments bounds the PUTs in flight. A 4 s PUT at the shortest delay needs 9.
 	maxPendingSegments = 16
-	// The transfer time of a body under sampledUploadBytes is mostly round trips.
-	sampledUploadBytes = 256 << 10
 	// extentBytes estimates the encoding of an extent, of a fragment without its entries, or of two directory rows.
 	extentBytes = 40
 )
@@ -36,8 +33,6 @@ type WriterConfig struct {
 	Stream       Stream
 	ShardCount   int
 	TrimInterval time.Duration
-	// SegmentBytes, unless 0, is the size at which the caller flushes early.
-	SegmentBytes int64
 	// GetExpiry may be nil, and segments then never expire.
 	GetExpiry func() Expiry
 	// GetMap returns the adopted map, and tasks call it. It may be nil, and no entry is then obsolete.
@@ -126,10 +121,7 @@ func NewWriter(config WriterConfig, executor task.Executor) *Writer {
 	if config.GetExpiry == nil {
 		config.GetExpiry = func() Expiry { return Expiry{} }
 	}
-	return &Writer{
-		Policy: Policy{minSplitBytes: min(cmp.Or(config.SegmentBytes/16, sampledUploadBytes), sampledUploadBytes)},
-		config: config, executor: executor, histories: make([]shardHistory, config.ShardCount),
-	}
+	return &Writer{config: config, executor: executor, histories: make([]shardHistory, config.ShardCount)}
 }
 
 // CanSubmit reports whether another PUT may start. One that has expired from the start may not, since the map that
@@ -140,9 +132,11 @@ func (w *Writer) CanSubmit() bool {
 	return err == nil && len(w.pending) < maxPendingSegments
 }
 
-// CountSegments returns how many segments should share a flush of sizeBytes. It leaves slots for the next flushes.
-func (w *Writer) CountSegments(sizeBytes int64) int {
-	return max(min(w.countSegments(sizeBytes), (maxPendingSegments-len(w.pending))/2), 1)
+// CountSegments returns how many segments should share a flush of sizeBytes, since each has only one connection.
+// It leaves slots for the next flushes. usualBytes is the size at which the caller flushes early.
+func (w *Writer) CountSegments(sizeBytes, usualBytes int64) int {
+	count := 1 + sizeBytes/max(w.getTransferBytes(), min(2*usualBytes, undividedBytes))
+	return max(min(int(count), (maxPendingSegments-len(w.pending))/2), 1)
 }
 
 // ReportDeliveries runs each OnDelivered that is due. After a recent PUT has missed its deadline, the bucket may fail
@@ -254,8 +248,7 @@ func (w *Writer) completePut(segment *pendingSegment, object bucket.ObjectInfo, 
 	segment.object = object
 	segment.isStored = true
 	latency := w.executor.Now() - segment.submittedAt
-	w.RecordLatency(latency)
-	w.recordSpeed(object.SizeBytes, segment.upload.BytesPerSecond.Load())
+	w.recordPut(object.SizeBytes, latency)
 	w.PutLatency.Observe(latency)
 	for len(w.pending) > 0 && w.pending[0].isStored {
 		flushed := w.pending[0]

@@ -16,7 +16,7 @@ import (
 
 // announceDeliveries follows the delivery of a segment with the entries of owners.
 func (f *flusher) announceDeliveries(owners []flushedOwner) {
-	if !f.Stream.IsBrownout() || f.current.ClusterVersion < clusterversion.V5 {
+	if !f.usesDeliveries() {
 		return
 	}
 	for _, o := range owners {
@@ -38,18 +38,24 @@ func (s *shard) handleDelivery(from *peer.Link, message *protocol.Delivery) {
 	}
 }
 
-// canAwaitOwner reports whether the owner has delivered all entries that are due within lookahead, in PUTs that are not
-// overdue. A follower whose own PUTs are fast does not wait, because its flush then adds little load.
+// canAwaitOwner reports whether the owner has delivered the entries that are due within lookahead, in PUTs that are not
+// overdue, or has had no time for that. A follower whose own PUTs are fast does not wait: its flush adds little load.
 func (f *flusher) canAwaitOwner(s *shard, lookahead time.Duration) bool {
-	index, maxAge := s.delivery.Last.Index, logstream.MaxUnflushedAge
+	index, maxAge := s.submittedIndex, logstream.MaxUnflushedAge
+	if s.delivery.Epoch == s.config.Epoch {
+		index = max(index, s.delivery.Last.Index)
+	}
 	if f.Stream.GetPendingAge() > logstream.FlushDeadline-maxAge {
 		// Its own flush from maxAge on would miss the deadline too.
 		maxAge = logstream.MaxBrownoutAge
 	}
-	if s.delivery.Epoch != s.config.Epoch || index <= s.submittedIndex || !f.Stream.IsBrownout() ||
-		f.getUnsubmittedAge(s)+lookahead >= maxAge {
+	if !f.usesDeliveries() || f.getUnsubmittedAge(s)+lookahead >= maxAge {
 		return false
 	}
-	return index >= s.log.End().Index ||
-		f.Executor.Now()-s.log.GetArrival(index+1)+lookahead < f.Stream.GetFollowerDelay()
+	return index >= s.log.End().Index || f.Executor.Now()-s.log.GetArrival(index+1) <
+		max(f.Stream.GetFollowerDelay()-lookahead, logstream.DeliveryDelay)
+}
+
+func (f *flusher) usesDeliveries() bool {
+	return f.Stream.IsBrownout() && f.current.ClusterVersion >= clusterversion.V5
 }

@@ -193,7 +193,7 @@ func (f *flusher) submitSegment(lookahead time.Duration, onFlushed func()) (isSu
 	}
 	f.lastSubmittedAt = f.Executor.Now()
 	var segment segmentBuilder
-	segmentCount := int64(f.Stream.CountSegments(dueBytes))
+	segmentCount := int64(f.Stream.CountSegments(dueBytes, f.Limits.SegmentBytes))
 	for _, s := range due {
 		for endIndex := f.getEndIndex(s); s.submittedIndex < endIndex; {
 			if segmentCount > 1 && segment.SizeBytes >= dueBytes/segmentCount && len(segment.Fragments) > 0 {

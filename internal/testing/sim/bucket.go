@@ -159,7 +159,6 @@ func exchange[T any](ctx context.Context, request *BucketRequest, apply func() (
 		})
 	}
 	if monitor := bucket.GetUploadMonitor(ctx); monitor != nil && request.Method == MethodPut && action != Drop {
-		monitor.BytesPerSecond.Store(getConnectionSpeed(p))
 		monitor.IsDelivered.Store(true)
 	}
 	err = errInjected
@@ -189,9 +188,6 @@ func exchange[T any](ctx context.Context, request *BucketRequest, apply func() (
 	request.hasReply = true
 	return result, err
 }
-
-// getConnectionSpeed makes half of the processes divide their larger flushes into several segments.
-func getConnectionSpeed(p *Process) (bytesPerSecond int64) { return 1000 << (p.Incarnation % 2 * 20) }
 
 func (c *Cluster) filterRequest(request *BucketRequest) (Action, *Rule) {
 	for _, rule := range c.rules {
