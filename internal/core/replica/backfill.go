@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -38,6 +39,7 @@ type transfer struct {
 // Otherwise thousands of short logs would take a round trip each.
 type backfiller struct {
 	*environment
+	queue     *sendQueue
 	memory    *logMemory
 	indexer   *indexer
 	transfers []*transfer
@@ -186,7 +188,7 @@ func (b *backfiller) handleRequest(s *shard, from *peer.Link, request *protocol.
 	}
 	maxBytes, backlogBytes := b.getReplyBytes(s), from.Backlog()
 	hasRoom := int64(backlogBytes-b.repliedBytes[from]) < maxBytes && int64(backlogBytes) < b.getMaxIterationBytes()
-	if hasRoom && len(b.indexer.owners) == 0 {
+	if hasRoom && len(b.indexer.owners) == 0 && len(b.queue.waiting) == 0 && b.queue.hasRoom(math.MaxInt64) {
 		reply.Fragment = s.log.FindFragment(request.Last, request.AfterIndex, maxBytes)
 		b.Stats.BackfillBytes += countWireBytes(&s.log, reply.Fragment)
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
-	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -76,7 +75,7 @@ func (h *Host) dispatchFrame(s *shard, from *peer.Link, frameType wire.FrameType
 		}
 	case wire.FrameFetch:
 		if message := protocol.ReadFetch(d); d.Finish() == nil {
-			h.handleFetch(s, from, &message)
+			h.transmitter.queue.handleFetch(s, from, &message)
 		}
 	case wire.FrameFetchReply:
 		if message := protocol.ReadFetch(d); d.Finish() == nil && s.recovery != nil {
@@ -94,15 +93,4 @@ func (h *Host) dispatchFrame(s *shard, from *peer.Link, frameType wire.FrameType
 		return fmt.Errorf("frame type %d is unknown", frameType)
 	}
 	return d.Finish()
-}
-
-func (h *Host) handleFetch(s *shard, from *peer.Link, message *protocol.Fetch) {
-	if !from.IsConnected() {
-		return
-	}
-	maxBytes := recovery.GetReplyBytes(h.Limits.TransferBytes, int64(from.Backlog()))
-	if maxBytes > 0 {
-		message.Header, message.Fragment = s.getHeader(), s.FindFragment(message.Last, message.AfterIndex, maxBytes)
-		from.Send(wire.FrameFetchReply, message.AppendTo)
-	}
 }

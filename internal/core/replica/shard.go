@@ -35,6 +35,8 @@ type shard struct {
 	// durable entries were dropped for lack of memory, and that no checkpoint has covered them yet.
 	isFollowing, isEvicted bool
 	transfer               *transfer
+	// fetch is nil unless its reply waits in the sendQueue.
+	fetch *waitingFetch
 	// witnessFragments is in epoch order.
 	witnessFragments []*witnessFragment
 

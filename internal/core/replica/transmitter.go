@@ -42,6 +42,7 @@ type transmitter struct {
 	dirty, watched []*owner
 	// congested channels have blocked recipients, and unconfirmed ones a confirmation to request.
 	congested, unconfirmed []*channel
+	queue                  sendQueue
 	// round is the next confirmation round. No request for it has been sent.
 	round uint64
 	// maxHedgeDelay bounds the hedge delay of every channel. It is 0 until a round trip was measured.
@@ -104,6 +105,7 @@ func (t *transmitter) handleConnected(link *peer.Link) {
 func (t *transmitter) advance(limit time.Duration) time.Duration {
 	limit = t.checkHedges(limit)
 	t.sendConfirmations()
+	t.serveWaiting()
 	t.congested = slices.DeleteFunc(t.congested, t.serveBlocked)
 	for _, o := range t.dirty {
 		o.isDirty = false
@@ -126,7 +128,7 @@ func (t *transmitter) isFull(c *channel) bool {
 func (t *transmitter) sendPending(r *recipient) {
 	for c := r.channel; !r.isBlocked && r.hasUnsent(); {
 		if !t.isFull(c) {
-			r.sendMessage()
+			t.queue.sendOrEnqueue(r)
 			continue
 		}
 		if !c.isCongested() {
@@ -141,26 +143,26 @@ func (t *transmitter) sendPending(r *recipient) {
 func (t *transmitter) serveBlocked(c *channel) (isEmpty bool) {
 	// A link that new entries keep full still resends one message in each iteration.
 	if c.resending.Len() > 0 && !t.isFull(c) {
-		c.serveNext(&c.resending)
+		t.serveNext(c, &c.resending)
 		if c.blocked.Len() > 0 {
-			c.serveNext(&c.blocked)
+			t.serveNext(c, &c.blocked)
 		}
 	}
 	for c.isCongested() && !t.isFull(c) {
 		if c.blocked.Len() > 0 {
-			c.serveNext(&c.blocked)
+			t.serveNext(c, &c.blocked)
 		} else {
-			c.serveNext(&c.resending)
+			t.serveNext(c, &c.resending)
 		}
 	}
 	return !c.isCongested()
 }
 
-func (c *channel) serveNext(queue *limiter.FIFO[*recipient]) {
+func (t *transmitter) serveNext(c *channel, queue *limiter.FIFO[*recipient]) {
 	r := *queue.Peek()
 	queue.Pop()
-	if r.isCurrent() && r.hasUnsent() {
-		r.sendMessage()
+	if r.isCurrent() && r.hasUnsent() && t.queue.sendOrEnqueue(r) {
+		return
 	}
 	r.isBlocked = false
 	if r.isCurrent() && r.hasUnsent() {

@@ -30,6 +30,10 @@ const (
 	followerLogPercent = 40
 	cachePercent       = 13
 
+	// minPeerBytes fits two writes of the largest values, so that one slow link blocks no other. They take the room of
+	// garbage and of unmanagedBytes. maxPeerBytes fills the links of several takeovers.
+	minPeerBytes, maxPeerBytes = 9 << 20, 512 << 20
+
 	// memoryPerBucketRequestBytes of the limit permit one bucket request of each class at a time.
 	// Its connection and stacks take up to 100 KiB.
 	memoryPerBucketRequestBytes = 2 << 20
@@ -48,6 +52,8 @@ type reservations struct {
 	// connectionBytes is for incomplete requests and unread replies, besides the frame in unmanagedBytes.
 	// requestBytes is for both kinds of replica.Limits.RequestBytes.
 	connectionBytes, requestBytes int64
+	// peerBytes is for the large frames from and to peers, besides minPeerBytes in each direction.
+	peerBytes int64
 	// garbageBytes is what the collector has when all others are used in full.
 	garbageBytes int64
 }
@@ -58,7 +64,8 @@ func divideHeap(heapBytes, httpBytes, bufferBytes int64) reservations {
 	const restPercent = 100 - followerLogPercent
 	shareBytes := (heapBytes - httpBytes) / clientDivisor
 	r := reservations{httpBytes: httpBytes, connectionBytes: shareBytes, requestBytes: 2 * shareBytes}
-	dataBytes := heapBytes - r.httpBytes - r.connectionBytes - r.requestBytes
+	r.peerBytes = min(max(shareBytes-minPeerBytes, 0), maxPeerBytes)
+	dataBytes := heapBytes - r.httpBytes - r.connectionBytes - r.requestBytes - r.peerBytes
 	maxBufferBytes := dataBytes / (restPercent + 3*memtablePercent) * memtablePercent
 	// The other logs must fit the unflushed entries that a node holds as both followers and as a witness.
 	r.followerLogBytes = max(dataBytes/100*followerLogPercent, 3*min(bufferBytes, maxBufferBytes))
@@ -71,6 +78,12 @@ func divideHeap(heapBytes, httpBytes, bufferBytes int64) reservations {
 
 // getConnectionLimit returns what all clients' connections may hold.
 func (r *reservations) getConnectionLimit() int { return int(r.connectionBytes) + wire.MaxPayloadBytes }
+
+// getPeerInputLimit returns what the peers' incomplete frames may hold.
+func (r *reservations) getPeerInputLimit() int { return int(r.peerBytes/4 + minPeerBytes) }
+
+// getPeerOutputLimit is the larger part, because the replies to fetches shorten a failover.
+func (r *reservations) getPeerOutputLimit() int64 { return r.peerBytes - r.peerBytes/4 + minPeerBytes }
 
 // memoryBudget divides the memory limit.
 type memoryBudget struct {
@@ -105,6 +118,7 @@ func divideMemory(config *Config) (memoryBudget, error) {
 		limits: replica.Limits{
 			BufferBytes: bufferBytes, FollowerLogBytes: r.followerLogBytes, RequestBytes: r.requestBytes / 2,
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), MaxResendBytes: 256 << 10, TransferBytes: 512 << 10,
+			SendBytes:       r.getPeerOutputLimit(),
 			StreamReadBytes: min(streamReadBytes, processorCount*maxSegmentBytes),
 			WorkerCount:     int(workerCount), InlineLookupCount: inlineLookupCount,
 		},

@@ -40,7 +40,7 @@ type Connection struct {
 	loop    *Loop
 	socket  *Socket
 	handler Handler
-	// A peer is never paused: two nodes that waited for each other to read would deadlock.
+	// A peer is never paused for its output: two nodes that waited for each other to read would deadlock.
 	isClient bool
 	// hasChecksums and client are set by AttachClient.
 	hasChecksums bool
@@ -161,6 +161,7 @@ func (c *Connection) Close() {
 	}
 	c.isClosed, c.partial, c.output, c.writtenBytes, c.postponed = true, nil, nil, 0, postponedReplies{}
 	c.dequeueLargeFrame()
+	c.endPeerTurn()
 	c.unregister()
 	c.socket.Close()
 }
@@ -186,7 +187,7 @@ func (c *Connection) read() (isFull bool) {
 		// epoll reports only the failure of a socket that is not polled for input.
 		c.fail(unix.ECONNRESET)
 	}
-	if c.isClosed || !c.prepareRead() {
+	if c.isClosed || c.isClient && !c.prepareRead() || !c.isClient && !c.preparePeerRead() {
 		return false
 	}
 	buffer, isShared := c.getInputBuffer()
@@ -222,6 +223,9 @@ func (c *Connection) read() (isFull bool) {
 		c.partial = buffer
 	default:
 		c.partial = slices.Clone(rest)
+	}
+	if len(rest) < len(buffer) {
+		c.endPeerTurn()
 	}
 	c.queueLargeFrame(len(rest) < len(buffer))
 	c.trackHeldBytes()
@@ -296,6 +300,9 @@ func (c *Connection) writeOutput() (canWriteMore bool) {
 		c.loop.recycleBuffer(c.output)
 		c.output, c.writtenBytes = c.postponed.popBatch(), 0
 		return c.output != nil && c.socket.countUnwritten() == 0
+	case cap(c.output) > max(4*len(unwritten), maxFreeBufferBytes):
+		// A busy link never empties its buffer, and would keep that of its largest frame.
+		c.output, c.writtenBytes = slices.Clone(unwritten), 0
 	case len(unwritten) <= c.writtenBytes:
 		c.output, c.writtenBytes = append(c.output[:0], unwritten...), 0
 	}
@@ -308,7 +315,7 @@ func (c *Connection) updateEvents() {
 	if c.isCongested {
 		events = unix.EPOLLOUT
 	}
-	if !c.isClient || c.Backlog() < pauseBacklogBytes && !c.isWaiting && !c.isLeaving {
+	if !c.isWaiting && (!c.isClient || c.Backlog() < pauseBacklogBytes && !c.isLeaving) {
 		events |= unix.EPOLLIN
 	}
 	if events == c.events {

@@ -39,6 +39,8 @@ type Loop struct {
 	task.Goroutines
 	// BatchDelay, unless 0, replaces that of the batchPolicy. It is set before Run.
 	BatchDelay time.Duration
+	// MaxPeerInputBytes bounds the peers' incomplete large frames. The default is the clients' limit.
+	MaxPeerInputBytes int
 
 	epollFD      int
 	ctx          context.Context
@@ -67,6 +69,7 @@ type Loop struct {
 	largeFrames      []*Connection
 	hasWaitingFrames bool
 	turnBytes        int
+	peerTurns        peerTurns
 	// The backlogged connections have filled their last read of this iteration.
 	backloggedPeers, backloggedClients []*Connection
 	// readyClientCount is the number of clients with an event in this iteration, which has read clientInputBytes.
@@ -111,6 +114,7 @@ func newPoller(maxClientBacklogBytes int) (*Loop, error) {
 	l := &Loop{
 		epollFD: epollFD, stopped: make(chan struct{}), connections: map[int32]*Connection{},
 		maxClientBacklogBytes: maxClientBacklogBytes, maxFreeBufferBytes: maxClientBacklogBytes / 4,
+		MaxPeerInputBytes: maxClientBacklogBytes,
 	}
 	if err := l.posted.open(); err != nil {
 		return nil, errors.Join(err, unix.Close(epollFD))
@@ -281,7 +285,7 @@ func (l *Loop) dispatch(event unix.EpollEvent) {
 func (l *Loop) pollPeers() {
 	l.runPosted()
 	for fd, connection := range l.connections {
-		if !connection.isClient {
+		if !connection.isClient && !connection.isWaiting {
 			l.dispatch(unix.EpollEvent{Fd: fd, Events: connection.events})
 		}
 	}
@@ -297,6 +301,7 @@ func (l *Loop) runPosted() {
 
 func (l *Loop) writeDirty() {
 	l.sendProgressNotices()
+	l.limitPeers()
 	l.workers.send()
 	// A failed write runs a handler, which may add connections to the list.
 	for index := 0; index < len(l.dirty); index++ {

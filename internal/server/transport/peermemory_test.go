@@ -1,37 +1,56 @@
 package transport
 
 import (
-	"fmt"
+	"errors"
 	"testing"
-
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
+const peerFrameBytes, peerLimitBytes = 4 << 20, 10 << 20
+
+// startPeerFrames lets six peers send all but the last byte of a frame, of which two fit.
+func (f *fixture) startPeerFrames() (sessions []*session, writes []<-chan error, lastByte []byte) {
+	frame := generateFrames(peerFrameBytes)
+	for index := range 6 {
+		s := f.connect(false, nil, func(*session, []byte) error { return nil })
+		sessions, writes = append(sessions, s), append(writes, f.writeAsync(s, frame[:len(frame)-1]))
+		f.waitUntil("the frame is read or waits", func() bool {
+			return index < 2 && len(s.connection.partial) == len(frame)-1 || index >= 2 && s.connection.isWaiting
+		})
+	}
+	return sessions, writes, frame[len(frame)-1:]
+}
+
 func TestPeersIncompleteFramesHaveBoundedMemory(t *testing.T) {
-	const peerCount, frameBytes, limitBytes = 6, 4 << 20, 10 << 20
-	runWithAndWithoutTLS(t, limitBytes, func(f *fixture) {
-		frame := generateFrames(frameBytes)
-		countHeldBytes := func() (sizeBytes int) {
-			for _, c := range f.loop.connections {
-				sizeBytes += len(c.partial)
-			}
-			return sizeBytes
-		}
-		for index := range peerCount {
-			s := f.connect(false, nil, func(*session, []byte) error { return nil })
-			written := f.writeAsync(s, frame[:len(frame)-1])
-			f.waitUntil("the loop has read the bytes", func() bool {
-				return countHeldBytes() == (index+1)*(len(frame)-1)
+	runWithAndWithoutTLS(t, peerLimitBytes, func(f *fixture) {
+		sessions, writes, lastByte := f.startPeerFrames()
+		for index, s := range sessions {
+			f.check(<-writes[index])
+			written := f.writeAsync(s, lastByte)
+			f.waitUntil("the frame is delivered", func() bool {
+				heldBytes := 0
+				for _, c := range f.loop.connections {
+					heldBytes += len(c.partial)
+				}
+				if heldBytes > peerLimitBytes {
+					f.Errorf("peers' frames hold %d bytes, expected at most %d", heldBytes, peerLimitBytes)
+				}
+				return s.frameCount == 1
 			})
 			f.check(<-written)
 		}
-		var err error
-		f.waitUntil("the loop has counted the bytes", func() bool {
-			if heldBytes := countHeldBytes(); heldBytes > limitBytes {
-				err = fmt.Errorf("peers' frames hold %d bytes, expected at most %d", heldBytes, limitBytes)
-			}
-			return true
-		})
-		knownbug.ExpectFailure(f, "peer-buffers-not-reserved", "peers' frames hold", err)
+	})
+}
+
+func TestPeerWhoseFrameWaitsIsHeardAndReplacesSilentOne(t *testing.T) {
+	runWithAndWithoutTLS(t, peerLimitBytes, func(f *fixture) {
+		sessions, writes, _ := f.startPeerFrames()
+		var readCount int
+		f.loop.Call(func() { readCount = sessions[5].partialReadCount })
+		f.waitUntil("the waiting peer is heard", func() bool { return sessions[5].partialReadCount > readCount })
+		f.loop.Call(func() { f.now += 2 * turnTimeout })
+		if cause := f.waitForClose(sessions[0]); !errors.Is(cause, errStalledPeer) {
+			f.Errorf("the silent peer's connection ended with %v, expected errStalledPeer", cause)
+		}
+		f.check(<-writes[2])
 	})
 }

@@ -92,6 +92,7 @@ func drawSettings(seed uint64) Settings {
 		MaxResendBytes:   drawOne[int64](random, 300, 3000, 1<<20),
 		TransferBytes:    drawOne[int64](random, 200, 1000, 1<<20),
 	}
+	s.Limits.SendBytes = 4 * s.Limits.TransferBytes
 	s.Storage = storage.Config{
 		MemtableLimitBytes: drawOne[int64](random, 30_000, 200_000, 1<<24),
 		CheckpointAge:      drawMilliseconds(random, 1000, 3000, 8000, 20_000),
