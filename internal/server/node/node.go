@@ -267,6 +267,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 		return err
 	}
 	n.clusterID, n.loop.BatchDelay = initial.ClusterID, config.BatchDelay
+	n.loop.MaxPeerInputBytes = n.budget.getPeerInputLimit()
 	if err := n.loop.AddWorkers(n.budget.limits.WorkerCount, int(n.budget.connectionBytes/2)); err != nil {
 		return err
 	}
