@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"context"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 )
@@ -50,5 +53,12 @@ func (i *injector) damageDisks(targets []*Process) {
 				}
 			}
 		}
+	}
+}
+
+// saveStop is core.Config.SaveStop. A process that ends meanwhile leaves nothing on the disk.
+func (p *Process) saveStop(ctx context.Context, stop record.Stop) {
+	if (executor{p}).Sleep(ctx, p.cluster.drawSkewedDuration(time.Second)) == nil {
+		p.Node.savedStop = stop
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 )
 
@@ -36,6 +37,8 @@ type Node struct {
 	Disk *cachetest.FileSystem
 	// lastMap is the node's record of its map. A script sets it, because many start on an earlier bucket on purpose.
 	lastMap clustermap.LastMap
+	// savedStop is the record of the cluster's stop on the node's disk.
+	savedStop record.Stop
 	// Process is the node's newest process, which may have ended.
 	Process *Process
 
@@ -207,9 +210,10 @@ func (p *Process) getCoreConfig() core.Config {
 			return originMs + (c.now + c.bucketClockOffset).Truncate(time.Second).Milliseconds()
 		},
 		GetStoreViolation: func() error { return c.storeViolation },
-		IsSaturated:       p.isSaturated,
-		SourceLink:        sourceDialer{p},
-		OnExit:            func(err error) { p.isExiting, p.ExitErr = true, err },
+		SavedStop:         n.savedStop, SaveStop: p.saveStop,
+		IsSaturated: p.isSaturated,
+		SourceLink:  sourceDialer{p},
+		OnExit:      func(err error) { p.isExiting, p.ExitErr = true, err },
 	}
 }
 

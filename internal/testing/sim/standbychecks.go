@@ -46,8 +46,8 @@ func (k *checker) evaluateSourceEntry(s *shardHistory, entry *logEntry) {
 	source, position := &k.Link.Source.checker, entry.GetSource()
 	sourceShard := source.shards[record.SelectShard(uint64(s.id), len(source.shards))]
 	last := sourceShard.findPosition(position.MaxEpoch, position.NextIndex-1)
-	if _, isCommitted := sourceShard.findCommit(last, nil); !last.IsZero() &&
-		(!isCommitted || !sourceShard.isStored(last)) {
+	isFlushed := sourceShard.isStored(last) || k.current.Source.Handover >= record.HandoverForced
+	if _, isCommitted := sourceShard.findCommit(last, nil); !last.IsZero() && (!isCommitted || !isFlushed) {
 		k.failf("standby", "entry %v of shard %d is at the source's %v, which is not committed and flushed",
 			tracePosition(entry.Position()), s.id, tracePosition(last))
 		return
