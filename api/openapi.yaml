@@ -1073,6 +1073,19 @@ components:
               method: {type: string, description: That of a failing bucket request.}
               message: {type: string}
               refuses_writes: {type: boolean}
+        standby:
+          description: Present only on a standby cluster.
+          type: object
+          required: [source_cluster_id, state, lag_ms, copying_shard_count, stopped_shard_count, unknown_shard_count]
+          properties:
+            source_cluster_id: {type: string}
+            state: {type: string, enum: [copying, following, stopped]}
+            lag_ms: {type: integer, description: Bounds the age of the oldest acknowledged write that the standby lacks.}
+            copying_shard_count: {type: integer}
+            stopped_shard_count: {type: integer}
+            unknown_shard_count: {type: integer, description: "Shards that no reporting owner serves, which lag_ms leaves out."}
+            failure: {type: string}
+            last_source_loss: {type: string, format: date-time}
         loss_report_count: {type: integer}
         loss_reports:
           description: Up to 16,384 reports, with the unacknowledged and the newest preferred.

@@ -218,6 +218,32 @@ groups:
           summary: "An upgrade has not been finalized for a day."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardupgradeunfinished
 
+      - alert: QshardStandbyStopped
+        expr: max by (job) (qshard_cluster_problem{kind="standby_stopped"})
+        keep_firing_for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Shards of a standby have stopped following its source."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardstandbystopped
+
+      - alert: QshardStandbyCopying
+        expr: max by (job) (qshard_cluster_problem{kind="standby_copying"})
+        for: 24h
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "A standby has not finished its initial copy within a day."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardstandbycopying
+
+      - alert: QshardStandbyBehind
+        expr: max by (job) (qshard_cluster_problem{kind="standby_behind"})
+        for: 2m
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "A standby is over 30 s behind its source."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardstandbybehind
+
       - alert: QshardLossReported
         expr: max by (job) (qshard_cluster_problem{kind="loss_reported"})
         keep_firing_for: 30s

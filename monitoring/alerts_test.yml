@@ -238,6 +238,48 @@ tests:
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardlossreported
       - { alertname: QshardLossReported, eval_time: 34m, exp_alerts: [] }
 
+  - name: QshardStandbyStopped
+    interval: 15s
+    input_series:
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="standby_stopped", severity="critical"}', values: _ 1 1 }
+    alert_rule_test:
+      - { alertname: QshardStandbyStopped, eval_time: 0s, exp_alerts: [] }
+      - alertname: QshardStandbyStopped
+        eval_time: 15s
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "Shards of a standby have stopped following its source."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardstandbystopped
+
+  - name: QshardStandbyCopying
+    interval: 1m
+    input_series:
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="standby_copying", severity="warning"}', values: 1x1450 }
+    alert_rule_test:
+      - { alertname: QshardStandbyCopying, eval_time: 23h55m, exp_alerts: [] }
+      - alertname: QshardStandbyCopying
+        eval_time: 24h5m
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "A standby has not finished its initial copy within a day."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardstandbycopying
+
+  - name: QshardStandbyBehind
+    interval: 15s
+    input_series:
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="standby_behind", severity="warning"}', values: 1x10 }
+    alert_rule_test:
+      - { alertname: QshardStandbyBehind, eval_time: 1m45s, exp_alerts: [] }
+      - alertname: QshardStandbyBehind
+        eval_time: 2m15s
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "A standby is over 30 s behind its source."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardstandbybehind
+
   - name: QshardFlushOverdue includes a node that does not report to the controller
     interval: 15s
     input_series:

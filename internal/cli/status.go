@@ -62,6 +62,7 @@ func formatStatus(report *status.Cluster) string {
 		}
 	}
 	text.WriteString("\n")
+	printStandby(&text, report.Standby)
 	printLossReports(&text, report.LossReports)
 	if omittedCount := report.LossReportCount - len(report.LossReports); omittedCount > 0 {
 		fmt.Fprintf(&text, "\nThe status omits %d older or acknowledged loss reports. "+
@@ -75,6 +76,17 @@ func formatStatus(report *status.Cluster) string {
 		return text.String() + "\nReady: it is safe to stop one node."
 	}
 	return text.String() + "\nNot ready: do not stop a node now."
+}
+
+func printStandby(text io.Writer, standby *status.Standby) {
+	if standby == nil {
+		return
+	}
+	fmt.Fprintf(text, "Standby of cluster %s: %s, lag %v\n",
+		escapeText(standby.SourceClusterID), escapeText(standby.State), time.Duration(standby.LagMs)*time.Millisecond)
+	if !standby.LastSourceLoss.IsZero() {
+		fmt.Fprintf(text, "The source last reported a loss at %s.\n", standby.LastSourceLoss.Format(time.RFC3339Nano))
+	}
 }
 
 func printNodeTable(text io.Writer, nodes []status.Node) {

@@ -189,6 +189,8 @@ type Snapshot struct {
 	Failures     []status.Failure
 	Failovers    controller.FailoverStats
 
+	StandbySentBytes, StandbyReceivedBytes uint64
+
 	OwnedShards, RecoveringShards, WaitingShards, SuspectedPeers int
 	MapVersion                                                   uint64
 	IsController                                                 bool
@@ -203,7 +205,8 @@ func (c *Core) GetSnapshot() Snapshot {
 		Storage: c.engine.GetStats(), FlushLatency: c.stream.PutLatency,
 		View: c.getView(), Failures: c.listFailures(), SuspectedPeers: len(suspected),
 		MapVersion: c.current.Version, IsController: c.controller.IsActing(),
-		Failovers: c.controller.GetFailoverStats(),
+		Failovers:        c.controller.GetFailoverStats(),
+		StandbySentBytes: c.standby.server.SentBytes, StandbyReceivedBytes: c.standby.puller.ReceivedBytes,
 	}
 	snapshot.ChangeDelay = c.history.Delay
 	snapshot.OwnedShards, snapshot.RecoveringShards, snapshot.WaitingShards = c.host.CountShards()

@@ -51,6 +51,7 @@ func listProblems(v View, cluster *status.Cluster, shards *shardSummary) []statu
 	d.checkAvailability()
 	d.checkRedundancy()
 	d.checkMoves()
+	d.checkStandby()
 	d.checkLosses()
 	d.checkRetention()
 	slices.SortStableFunc(d.problems, func(a, b status.Problem) int {

@@ -80,6 +80,7 @@ func (v View) GetCluster() status.Cluster {
 	if m.Settings.IsSet() {
 		cluster.Settings, cluster.SettingsRevision = m.Settings.Format(), m.Settings.Revision
 	}
+	cluster.Standby = v.describeStandby()
 	cluster.Failures, cluster.FailureCount = v.listFailures()
 	cluster.Problems = listProblems(v, &cluster, shards)
 	cluster.Ready = !slices.ContainsFunc(cluster.Problems, func(problem status.Problem) bool {

@@ -46,6 +46,9 @@ const (
 	KindShardsMoving          Kind = "shards_moving"
 	KindReadsCold             Kind = "reads_cold"
 	KindErasureOverdue        Kind = "erasure_overdue"
+	KindStandbyStopped        Kind = "standby_stopped"
+	KindStandbyCopying        Kind = "standby_copying"
+	KindStandbyBehind         Kind = "standby_behind"
 	KindLossReported          Kind = "loss_reported"
 	KindUpgradeUnfinished     Kind = "upgrade_unfinished"
 )
@@ -58,7 +61,8 @@ var Kinds = []Kind{
 	KindNodeSilent, KindNodeDown, KindLinksBroken, KindNodeDegraded, KindJobFailing, KindWritesRefused,
 	KindReadsCold, KindRequestsFailing, KindNodeStopped,
 	KindShardsRecovering, KindShardsUnderReplicated, KindShardsExposed,
-	KindShardsMisplaced, KindShardsUnbalanced, KindShardsMoving, KindErasureOverdue, KindLossReported,
+	KindShardsMisplaced, KindShardsUnbalanced, KindShardsMoving, KindErasureOverdue,
+	KindStandbyStopped, KindStandbyCopying, KindStandbyBehind, KindLossReported,
 	KindUpgradeUnfinished,
 }
 

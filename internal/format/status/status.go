@@ -141,6 +141,8 @@ type Cluster struct {
 	Settings         settings.Assignments `json:"settings,omitzero"`
 	SettingsRevision uint64               `json:"settings_revision,omitzero"`
 	Origin
+	// Standby is nil unless the cluster is one.
+	Standby *Standby `json:"standby,omitempty"`
 	// Health is the highest severity among Problems.
 	Health Severity `json:"health"`
 	// Ready is true when no problem blocks a stop: any one node can be killed, with no write lost and

@@ -17,6 +17,7 @@ func (e exporter) exportSnapshot(s *Snapshot) {
 	e.exportReads(s)
 	e.exportReplication(s)
 	e.exportFailures(s.Failures)
+	e.exportStandby(s)
 	if s.Cluster != nil {
 		e.exportCluster(s.Cluster)
 		e.exportProblems(s.Cluster.Problems)

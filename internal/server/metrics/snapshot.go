@@ -18,6 +18,8 @@ type Histogram = histogram.Histogram
 // Snapshot is a node's state at one moment. Counts are cumulative since the node started. It must
 // share no memory that the event loop changes later.
 type Snapshot struct {
+	StandbySentBytes, StandbyReceivedBytes uint64
+
 	NodeID, Rack, Feed, Version string
 	// CertificateExpiry is zero without credentials.
 	CertificateExpiry time.Time

@@ -156,6 +156,7 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 		OwnedShards: s.OwnedShards, RecoveringShards: s.RecoveringShards, WaitingShards: s.WaitingShards,
 		FailoverCount: s.Failovers.Count, StallDuration: s.Failovers.Stalls, SilenceTimeout: s.Failovers.SilenceTimeout,
 		SuspectedPeers: s.SuspectedPeers, ConnectionCount: connectionCount,
+		StandbySentBytes: s.StandbySentBytes, StandbyReceivedBytes: s.StandbyReceivedBytes,
 		MapVersion: s.MapVersion, IsController: s.IsController,
 		Bucket:        metrics.BucketCounts(n.store.GetCounts()),
 		MemtableBytes: s.Storage.MemtableBytes, TableCount: int(s.Storage.TableCount),

@@ -34,6 +34,7 @@
  * @typedef {{shard: number, epoch: number, last_revision: string, time: string, acknowledged: boolean}} LossReport
  * @typedef {{kind: string, severity: string, summary: string, action: string}} Problem
  * @typedef {{node: string, job: string, shard: number, message: string}} Failure
+ * @typedef {{source_cluster_id: string, state: string, lag_ms: number}} Standby
  *
  * @typedef {object} ClusterStatus
  * @property {string} cluster_id
@@ -49,6 +50,7 @@
  * @property {Failure[]} failures
  * @property {number} failure_count
  * @property {LossReport[]} loss_reports
+ * @property {Standby} [standby]
  *
  * @typedef {{account: string, node?: string} & Record<`${"writes" | "reads" | "written_bytes" | "read_bytes" | "refusals"}_per_s`, number>} AccountLoad
  *
@@ -189,6 +191,10 @@ export function groupNodes(nodes, field) {
   }
   return [...groups];
 }
+
+/** @type {(standby: Standby) => string} */
+export const describeStandby = ({ source_cluster_id: source, state, lag_ms: lagMs }) =>
+  `Standby of cluster ${source} · ${state} · lag ${(lagMs / 1000).toFixed(1)} s`;
 
 /** @type {(problem: Problem) => "warning" | "bad"} */
 export const getProblemStyle = (problem) => (problem.severity === "critical" ? "bad" : "warning");

@@ -4,7 +4,7 @@
 import {
   createElement, createHeading, createPartialMark, formatBytes, formatDollars, formatNumber, updateChildren,
 } from "./dom.js";
-import { countMissingNodes, getProblemStyle, groupNodes, selectHeaviest, summarizeHealth } from "./model.js";
+import { countMissingNodes, describeStandby, getProblemStyle, groupNodes, selectHeaviest, summarizeHealth } from "./model.js";
 
 /**
  * @typedef {import("./model.js").AccountLoad} AccountLoad
@@ -64,6 +64,10 @@ function renderProblems(status) {
   const notices = status.problems.map((problem) => createElement("div", `notice ${getProblemStyle(problem)}`,
     createElement("strong", "", problem.summary), createElement("div", "", ...formatCommands(problem.action)),
     ...(problem.kind === "loss_reported" ? createLossLines(status) : [])));
+  if (status.standby) {
+    notices.unshift(createElement("div", "notice neutral", createElement("strong", "", describeStandby(status.standby)),
+      createElement("div", "", ...formatCommands("It refuses writes, and serves reads only with `allow_stale`."))));
+  }
   if (status.failures.length > 0) {
     const lines = status.failures.map((failure) => `${failure.node}, ${failure.job}${failure.shard < 0 ? "" : ` of shard ${failure.shard}`}: ${failure.message}`);
     notices.push(createElement("div", "notice neutral", createElement("strong", "", "Failing jobs"), ...createLines(lines, status.failure_count)));

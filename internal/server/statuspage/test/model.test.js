@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import test from "node:test";
 
-import { groupNodes, History, summarizeHealth } from "../assets/model.js";
+import { describeStandby, groupNodes, History, summarizeHealth } from "../assets/model.js";
 import { createNode, createStatus } from "./fixtures.js";
 
 /**
@@ -66,4 +66,8 @@ test("the headline names the first problem, and only a cluster without any is he
     { severity: "warning", text: "Warning: loss reported · safe to stop one node" },
     { severity: "bad", text: "Critical: flush overdue · do not stop a node now" },
   ]);
+});
+
+test("a standby's lag is shown in seconds", () => {
+  assert.equal(describeStandby({ source_cluster_id: "a1", state: "following", lag_ms: 1260 }), "Standby of cluster a1 · following · lag 1.3 s");
 });
