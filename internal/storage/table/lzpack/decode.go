@@ -64,12 +64,18 @@ func getUint16(data []byte, offset int) int {
 	return int(binary.LittleEndian.Uint16(data[offset : offset+2]))
 }
 
-// decodeSequences fills at least neededBytes of content, and reports whether their encoding is valid.
+// progress is the state of a decoder between two sequences. end is in the content, and the offsets in sections.data.
+type progress struct{ end, distance, literalOffset, distanceOffset, headerOffset int }
+
+// decodeSequences fills at least neededBytes of content, and reports whether their encoding is valid. Its loop takes
+// over where decodeVectors ends, and so judges every invalid sequence.
 func (s *sections) decodeSequences(content []byte, neededBytes int) bool {
-	var end, distance, literalOffset int
 	var padded [copyBytes]byte
-	data, distanceOffset, headerStart := s.data, s.literalBytes, s.literalBytes+s.distanceBytes
-	headerOffset := headerStart
+	data, headerStart := s.data, s.literalBytes+s.distanceBytes
+	p := progress{distanceOffset: s.literalBytes, headerOffset: headerStart}
+	decodeVectors(&p, content, data, neededBytes)
+	end, distance := p.end, p.distance
+	literalOffset, distanceOffset, headerOffset := p.literalOffset, p.distanceOffset, p.headerOffset
 	for ; end < neededBytes; headerOffset += headerBytes {
 		// The sections are in this order, so a sequence that exceeds one reads only the next.
 		if headerOffset+headerBytes > len(data) || distanceOffset > headerOffset || literalOffset > headerOffset {

@@ -90,18 +90,38 @@ func TestRejectsTruncatedAndExtendedBlocks(t *testing.T) {
 	}
 }
 
-// FuzzDecode also checks that no content comes from the buffer, which has that of another block.
+// checkDecodersAgree also checks that no content comes from the buffer, which has that of another block.
+func checkDecodersAgree(t *testing.T, encoded []byte, neededBytes int) {
+	t.Helper()
+	first, firstErr := Decode(nil, encoded, neededBytes)
+	defer func(initial bool) { hasVectors = initial }(hasVectors)
+	hasVectors = false
+	second, secondErr := Decode(bytes.Repeat([]byte{0xaa}, len(first)+excessBytes), encoded, neededBytes)
+	validBytes := min(len(first), neededBytes)
+	if (firstErr == nil) != (secondErr == nil) || !bytes.Equal(first[:validBytes], second[:validBytes]) {
+		t.Fatalf("the decoders differ for %x, with the errors %v and %v", encoded, firstErr, secondErr)
+	}
+}
+
+func TestDecodersAgreeOnDamagedBlocks(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 500 {
+		encoded := Encode(nil, drawContent(random, random.IntN(1<<random.IntN(14))))
+		checkDecodersAgree(t, encoded, MaxContentBytes)
+		for range 10 {
+			// Most of a block is literals, which any damage leaves valid.
+			encoded[len(encoded)-1-random.IntN(1+random.IntN(len(encoded)))] ^= 1 << random.IntN(8)
+			checkDecodersAgree(t, encoded, random.IntN(1<<random.IntN(15)))
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	for seed := range uint64(8) {
 		f.Add(Encode(nil, drawContent(rand.New(rand.NewPCG(seed, 0)), 1<<seed+100)), uint16(1<<(2*seed)))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte, neededBytes uint16) {
-		first, err := Decode(nil, encoded, int(neededBytes))
-		second, _ := Decode(bytes.Repeat([]byte{0xaa}, len(first)+excessBytes), encoded, int(neededBytes))
-		validBytes := min(len(first), int(neededBytes))
-		if err == nil && !bytes.Equal(first[:validBytes], second[:validBytes]) {
-			t.Error("the content depends on the buffer")
-		}
+		checkDecodersAgree(t, encoded, int(neededBytes))
 	})
 }
 
