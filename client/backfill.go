@@ -57,14 +57,20 @@ type Backfill struct {
 	shardCount int
 	own        *ownWrites
 	writer     *LossTracker
+	// needsMarkers refuses the account deletions of cluster version 4, which only a lasting state would recognize.
+	needsMarkers bool
 }
 
 // BeginBackfill returns ErrCursorExpired for a time before the retention, and ErrInvalidArgument for one in the future.
 func (c *Client) BeginBackfill(ctx context.Context, options BackfillOptions) (*Backfill, error) {
+	return c.beginBackfill(ctx, options, ChangeOptions{})
+}
+
+func (c *Client) beginBackfill(ctx context.Context, options BackfillOptions, partition ChangeOptions) (*Backfill, error) {
 	if options.Since.IsZero() {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the time of a backfill must be given")
 	}
-	shards, err := c.resolveCursor(ctx, &ChangeOptions{})
+	shards, err := c.resolveCursor(ctx, &partition)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +83,7 @@ func (c *Client) BeginBackfill(ctx context.Context, options BackfillOptions) (*B
 		return nil, record.Errorf(record.CodeInvalidArgument, "the state of the backfill: %v", err)
 	}
 	return &Backfill{
-		client: c, sinceUs: sinceUs, shardCount: len(shards.Positions), own: own, writer: c.NewLossTracker(),
+		client: c, sinceUs: sinceUs, shardCount: len(c.routes.Load().owners), own: own, writer: c.NewLossTracker(),
 	}, nil
 }
 
@@ -124,7 +130,7 @@ func (b *Backfill) writeUnchanged(ctx context.Context, account string, operation
 func (b *Backfill) writeChunk(ctx context.Context, account string, operations []Operation) (BackfillResult, error) {
 	names := make([]RecordName, len(operations))
 	for index, operation := range operations {
-		names[index] = RecordName{operation.Collection, operation.Key}
+		names[index] = RecordName{Collection: operation.Collection, Key: operation.Key}
 	}
 	for {
 		changes, err := b.readChangesOf(ctx, account, slices.SortedFunc(slices.Values(names), compareNames))
@@ -208,7 +214,7 @@ func (b *Backfill) sendDeletion(ctx context.Context, account string, logEnd reco
 	marker := Operation{Collection: markerCollection, Key: record.FormatDeletionMarkerKey(b.sinceUs), Delete: true}
 	_, err := b.writer.Write(ctx,
 		Write{Account: account, DeleteAccount: true, Operations: []Operation{marker}, ifUnchangedAfter: logEnd})
-	if errors.Is(err, ErrInvalidArgument) {
+	if errors.Is(err, ErrInvalidArgument) && !b.needsMarkers {
 		return b.sendUnmarkedDeletion(ctx, account, logEnd)
 	}
 	return err
@@ -342,7 +348,7 @@ func (b *Backfill) readChangePage(
 	changes.logEnd = cmp.Or(changes.logEnd, page.Revision)
 	changes.isAccountDeleted = changes.isAccountDeleted || isAccountDeleted
 	for _, row := range page.Rows {
-		reached = RecordName{string(row.Collection), string(row.Key)}
+		reached = RecordName{Collection: string(row.Collection), Key: string(row.Key)}
 		if !b.own.contains(shard, row.Revision) {
 			changes.names[reached] = row.Revision
 		}

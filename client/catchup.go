@@ -78,7 +78,7 @@ func (u *catchUp) measureDistance(ctx context.Context, page *ChangePage) error {
 	}
 	u.hasLoss = u.hasLoss || slices.ContainsFunc(page.Changes, func(c Change) bool { return c.Kind == ChangeLoss })
 	if err == nil && u.hasLoss && cursor.MeasureDistance(u.end) == u.distance {
-		err = u.lowerEnd(ctx)
+		err = u.client.lowerEnd(ctx, u.end)
 	}
 	if err != nil {
 		return err
@@ -90,11 +90,11 @@ func (u *catchUp) measureDistance(ctx context.Context, page *ChangePage) error {
 }
 
 // lowerEnd follows the logs that a loss has made shorter than end, which an idle shard would never reach again.
-func (u *catchUp) lowerEnd(ctx context.Context) error {
-	present, err := u.client.openPresent(ctx, u.end, nil)
+func (c *Client) lowerEnd(ctx context.Context, end *change.Cursor) error {
+	present, err := c.openPresent(ctx, end, nil)
 	for index, position := range present.Positions {
-		if position.NextIndex != 0 && position.NextIndex < u.end.Positions[index].NextIndex {
-			u.end.Positions[index] = position
+		if position.NextIndex != 0 && position.NextIndex < end.Positions[index].NextIndex {
+			end.Positions[index] = position
 		}
 	}
 	return err

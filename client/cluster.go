@@ -52,5 +52,6 @@ func runOnPrimary[Result any](ctx context.Context, c *Client, run func(*routeTab
 
 func mayNeedOtherCluster(err error) bool {
 	failure, isFailure := errors.AsType[*Error](err)
-	return isFailure && (failure.Cause == record.CauseNotPrimary || failure.Code == record.CodeCursorExpired)
+	// A reply of the HTTP API has CauseNotPrimary only as its code.
+	return isFailure && (failure.Code == record.CodePermissionDenied || failure.Code == record.CodeCursorExpired)
 }

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -16,75 +18,65 @@ import (
 var errNoEmbedded = record.Errorf(record.CodeUnavailable,
 	"every reachable node runs an earlier release, which does not serve this call: upgrade the nodes")
 
-// embeddedReply is a complete reply of a node's HTTP API.
-type embeddedReply struct {
-	status int
-	body   []byte
+// embeddedCall is an idempotent request of the HTTP API, which a node serves on a client's connection.
+type embeddedCall struct {
+	wire.HTTPRequest
+	// node, unless nil, gets the first attempt.
+	node *link
+	// retryEnd, unless zero, is when a failure is final.
+	retryEnd time.Time
 }
 
-// decode returns the error that the reply has, if any. It sets the members that result has even then.
-func (r embeddedReply) decode(result any) error {
-	if err := json.Unmarshal(r.body, result); err != nil {
-		return newMalformedReplyError(err)
+// callNode repeats call until it has a result or a lasting error, or ctx ends. It decodes the reply's first line into
+// result, also with an error, and returns the rest.
+func (c *Client) callNode(ctx context.Context, call *embeddedCall, result any) (rest []byte, _ error) {
+	replacement := c.replacement.Load()
+	for node := call.node; ; node = nil {
+		table, err := c.waitForRoutes(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if node == nil || node.isSilent() {
+			node = c.selectEmbeddedNode(table)
+		}
+		status, body, err := c.sendToNode(ctx, node, call.HTTPRequest)
+		if err == nil {
+			body, rest, _ = bytes.Cut(body, []byte{'\n'})
+			err = decodeHTTPReply(status, body, result)
+		}
+		if err == nil || errors.Is(err, ErrClosed) || !isTransient(record.ConvertError(err)) {
+			return rest, err
+		}
+		if mismatch := c.replacement.Load(); mismatch != replacement {
+			return nil, new(*mismatch)
+		}
+		// A node that answers may still be cut off from the others.
+		c.embeddedNode.CompareAndSwap(node, nil)
+		c.revalidateRoutes()
+		if !call.retryEnd.IsZero() && time.Now().After(call.retryEnd) {
+			return nil, attachCause(record.ConvertError(err), context.DeadlineExceeded)
+		}
+		if !sleep(ctx, fetchRetryDelay) {
+			return nil, attachCause(record.ConvertError(err), ctx.Err())
+		}
 	}
-	if r.status == http.StatusOK {
-		return nil
-	}
+}
+
+func decodeHTTPReply(status int, body []byte, result any) error {
 	var failure struct {
 		Code    string `json:"code"`
 		Message string `json:"message"`
 	}
-	if err := json.Unmarshal(r.body, &failure); err != nil || failure.Code == "" {
-		return nil // The conflicts of a rollback have a status, and are no error.
-	}
-	return record.Errorf(record.ParseCode(failure.Code), "%s", failure.Message)
-}
-
-// callNode repeats an idempotent request of the HTTP API until it has a result or a lasting error, or ctx ends.
-// newRequest is called for each attempt.
-func (c *Client) callNode(ctx context.Context, result any, newRequest func() wire.HTTPRequest) error {
-	for {
-		reply, err := c.sendToAnyNode(ctx, newRequest)
-		if err != nil {
-			return err
-		}
-		failure, _ := errors.AsType[*Error](reply.decode(result))
-		switch {
-		case failure == nil:
-			return nil
-		case !isTransient(failure):
-			return failure
-		}
-		// The node may be cut off from the others.
-		c.embeddedNode.Store(nil)
-		if !sleep(ctx, adminRetryDelay) {
-			return attachCause(failure, ctx.Err())
+	err := json.Unmarshal(body, result)
+	if err == nil && status != http.StatusOK {
+		if err = json.Unmarshal(body, &failure); err == nil {
+			return record.Errorf(record.ParseCode(failure.Code), "%s", failure.Message)
 		}
 	}
-}
-
-// sendToAnyNode repeats a request until some node has replied to it, or ctx ends.
-func (c *Client) sendToAnyNode(ctx context.Context, newRequest func() wire.HTTPRequest) (embeddedReply, error) {
-	replacement := c.replacement.Load()
-	for {
-		table, err := c.waitForRoutes(ctx)
-		if err != nil {
-			return embeddedReply{}, err
-		}
-		node := c.selectEmbeddedNode(table)
-		reply, err := c.sendToNode(ctx, node, newRequest)
-		if err == nil || errors.Is(err, ErrClosed) || !isTransient(record.ConvertError(err)) {
-			return reply, err
-		}
-		if mismatch := c.replacement.Load(); mismatch != replacement {
-			return reply, new(*mismatch)
-		}
-		c.embeddedNode.CompareAndSwap(node, nil)
-		c.revalidateRoutes()
-		if !sleep(ctx, fetchRetryDelay) {
-			return reply, attachCause(record.ConvertError(err), ctx.Err())
-		}
+	if err != nil {
+		return newMalformedReplyError(err)
 	}
+	return nil
 }
 
 // selectEmbeddedNode keeps to one random node, so that clients spread over the cluster and each needs one connection.
@@ -102,31 +94,30 @@ func (c *Client) selectEmbeddedNode(table *routeTable) *link {
 	return node
 }
 
-func (c *Client) sendToNode(ctx context.Context, node *link, newRequest func() wire.HTTPRequest) (embeddedReply, error) {
+func (c *Client) sendToNode(ctx context.Context, node *link, request wire.HTTPRequest) (status int, body []byte, _ error) {
 	if node == nil {
-		return embeddedReply{}, record.Errorf(record.CodeUnavailable, "no node is up")
+		return 0, nil, record.Errorf(record.CodeUnavailable, "no node is up")
 	}
 	// A node of an earlier release would close the connection.
 	if node.connection.Load() == nil {
 		if _, err := c.pollNode(ctx, node, wire.FramePing, nil, 0); err != nil {
-			return embeddedReply{}, err
+			return 0, nil, err
 		}
 	}
 	if opened := node.connection.Load(); opened != nil && opened.welcome.MinorVersion < wire.HTTPMinorVersion {
-		return embeddedReply{}, errNoEmbedded
+		return 0, nil, errNoEmbedded
 	}
-	var body []byte
-	for request := newRequest(); ; {
+	for {
 		reply, err := c.pollNode(ctx, node, wire.FrameHTTP, wire.AppendHTTPRequest(nil, &request), wire.HTTPPartInterval)
 		if err != nil {
-			return embeddedReply{}, err
+			return 0, nil, err
 		}
 		part, err := wire.ParseHTTPPart(reply.body)
 		if err != nil {
-			return embeddedReply{}, newMalformedReplyError(err)
+			return 0, nil, newMalformedReplyError(err)
 		}
 		if body = append(body, part.Body...); part.Continuation == 0 {
-			return embeddedReply{part.Status, body}, nil
+			return part.Status, body, nil
 		}
 		request = wire.HTTPRequest{Continuation: part.Continuation}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/rollback"
 )
 
 // Error is a failed call, with a Code, a Message and, for a failed condition, an OperationIndex.
@@ -52,7 +53,7 @@ var ErrNotReserved = errors.New("the caller has reserved no memory for it")
 
 // ErrAccountRecreated is matched, in addition to ErrNotFound, by the rollback of an account that was deleted
 // after the rollback's time and then written again.
-var ErrAccountRecreated = errors.New("it was created again, and is left as it is")
+var ErrAccountRecreated = rollback.ErrAccountRecreated
 
 // interruptedError is the state in which a call was when cause ended it.
 type interruptedError struct {
@@ -69,6 +70,15 @@ func attachCause(failure *Error, cause error) error {
 		return failure
 	}
 	return &interruptedError{failure, cause}
+}
+
+// wrapFailure replaces the code and the message of err, and keeps what has interrupted its call.
+func wrapFailure(err error, code record.Code, format string, arguments ...any) error {
+	failure := record.Errorf(code, format, arguments...)
+	if interrupted, ok := errors.AsType[*interruptedError](err); ok {
+		return attachCause(failure, interrupted.cause)
+	}
+	return failure
 }
 
 // isTransient reports whether the same request may succeed later or on another node.

@@ -2,12 +2,16 @@ package client
 
 import (
 	"context"
+	"time"
 
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/rollback"
 )
 
-// Gateway has the calls from which a node builds the operations that it runs for clients. Their arguments are
-// internal to this module, so applications have no use for it.
+// Gateway has the calls from which a node builds the operations that it runs for clients. It is not for
+// applications, and may change in any release.
 type Gateway struct{ *Client }
 
 // Query also reads reserved accounts.
@@ -16,10 +20,10 @@ func (g Gateway) Query(ctx context.Context, query *record.Query) (record.Page, e
 	return g.query(ctx, query)
 }
 
-// WriteStep also writes reserved accounts, and waits for a full buffer. See record.WriteHeader for ifUnchangedAfter.
-func (g Gateway) WriteStep(ctx context.Context, write Write, ifUnchangedAfter record.Position) (Revision, error) {
-	write.isStep, write.ifUnchangedAfter = true, ifUnchangedAfter
-	write.allowsReserved = true
+// WriteReserved is Write for a reserved account, which an owner refuses unless the Client is a node's. It waits for a
+// full buffer.
+func (g Gateway) WriteReserved(ctx context.Context, write Write) (Revision, error) {
+	write.isStep, write.allowsReserved = true, true
 	return g.Write(ctx, write)
 }
 
@@ -30,4 +34,75 @@ func (g Gateway) GetShardCount(ctx context.Context) (int, error) {
 		return 0, err
 	}
 	return len(table.owners), nil
+}
+
+// BeginAccountRollback is BeginRollback for one account and a caller who began at startTime. Its Apply runs in this
+// process.
+func (g Gateway) BeginAccountRollback(
+	ctx context.Context, account string, options RollbackOptions, startTime time.Time,
+) (*Rollback, error) {
+	begun, err := g.beginAccountRollback(ctx, account, options, startTime)
+	if err == nil {
+		begun.isInProcess = true
+	}
+	return begun, err
+}
+
+// EncodeFirstState returns the rollback.State from which begun would start.
+func (g Gateway) EncodeFirstState(begun *Rollback, account string) ([]byte, error) {
+	return begun.encodeFirstState(account)
+}
+
+// AdvanceRollback is rollback.Advance, and also returns the encoding of the next state.
+func (g Gateway) AdvanceRollback(
+	ctx context.Context, account string, state *rollback.State,
+) (_ RollbackResult, next []byte, _ error) {
+	result, err := rollback.Advance(ctx, rollbackCluster(g), account, state)
+	if err == nil {
+		next, err = state.Encode()
+	}
+	return result, next, err
+}
+
+// rollbackCluster implements rollback.Cluster.
+type rollbackCluster struct{ *Client }
+
+func (c rollbackCluster) Query(ctx context.Context, query *record.Query) (record.Page, error) {
+	return c.query(ctx, query)
+}
+
+func (c rollbackCluster) WriteEncoded(ctx context.Context, write []byte) error {
+	k := newPinnedCall(wire.FrameWrite, write, true)
+	k.isStep, k.ShardHash = true, record.HashAccount(record.ViewWrite(write).Account)
+	_, err := c.execute(ctx, k, nil)
+	return explainEarlierRelease(err)
+}
+
+func (rollbackCluster) NewRequestID() record.RequestID { return record.RequestID(NewRequestID()) }
+
+func (c rollbackCluster) ReadPresent(ctx context.Context, account []byte) (change.Position, error) {
+	return c.readPresent(ctx, account)
+}
+
+func (c rollbackCluster) CheckLossSince(ctx context.Context, account []byte, start change.Position) error {
+	return c.checkLossSince(ctx, account, start)
+}
+
+// Backfill is BeginBackfill and one Backfill.Write, without a state. It checks the time only on the account's shard.
+func (g Gateway) Backfill(ctx context.Context, write Write, since time.Time) (BackfillResult, error) {
+	partition, err := g.selectPartition(ctx, []byte(write.Account))
+	if err != nil {
+		return BackfillResult{}, err
+	}
+	backfill, err := g.beginBackfill(ctx, BackfillOptions{Since: since}, partition)
+	if err != nil {
+		return BackfillResult{}, err
+	}
+	backfill.needsMarkers = true
+	result, err := backfill.Write(ctx, write)
+	if err != nil && isTransient(record.ConvertError(err)) {
+		err = wrapFailure(err, record.CodeOutcomeUnknown, "the backfill may be applied in part, and a repeat completes it: %v",
+			record.ConvertError(err))
+	}
+	return result, err
 }

@@ -103,8 +103,3 @@ func (c *Client) readPresent(ctx context.Context, account []byte) (change.Positi
 	}
 	return present.Positions[0], nil
 }
-
-// getCommitPoint returns the last log entry before a position that was opened at the present.
-func getCommitPoint(present change.Position) record.Position {
-	return record.Position{Epoch: present.OpeningEpoch, Index: present.NextIndex - 1}
-}

@@ -23,10 +23,26 @@ type ChangesCommand struct {
 	PartitionCount int            `placeholder:"N" help:"Number of parallel consumers (default: 1, or that of the cursor)."`
 	Collection     []string       `placeholder:"NAME" sep:"none" help:"Print only the operations in this collection, and all account deletions and losses. It may be repeated."`
 	AccountPrefix  string         `placeholder:"PREFIX" help:"Print only the accounts that begin with this, and all losses."`
+	Group          string         `placeholder:"NAME" help:"Share the stream with the other consumers of this group, whose position the cluster keeps. The first one sets its start, filters and --partition-count (default: 16)."`
+	LeaseDuration  time.Duration  `placeholder:"DURATION" help:"With --group, how long a page may take before another consumer gets it (default: 30s)."`
+}
+
+// Validate is called by the parser.
+func (c *ChangesCommand) Validate() error {
+	switch {
+	case c.Group != "" && (c.CursorFile.path != "" || c.Partition != nil):
+		return errors.New("--group excludes --cursor-file and --partition")
+	case c.Group == "" && c.LeaseDuration != 0:
+		return errors.New("--lease-duration needs --group")
+	}
+	return nil
 }
 
 // Run implements the command.
 func (c *ChangesCommand) Run(ctx context.Context, streams *Streams) error {
+	if c.Group != "" {
+		return c.printGroupPages(ctx, streams)
+	}
 	if c.CursorFile.path == "" {
 		return c.printPages(ctx, &changeWriter{output: streams.Output}, "", func(string) error { return nil })
 	}

@@ -37,6 +37,11 @@ type Position struct {
 // directly precedes its timeline, and no loss report does.
 func (p Position) GetTimelineEpoch() record.Epoch { return p.LossEpoch + 1 }
 
+// GetCommitPoint returns the last log entry before a position that was opened at the present.
+func (p Position) GetCommitPoint() record.Position {
+	return record.Position{Epoch: p.OpeningEpoch, Index: p.NextIndex - 1}
+}
+
 // Origin is where a consumer began.
 type Origin struct {
 	// SinceUs is a commit time in Unix microseconds. With IsPresent it is 0 until a node has replied.

@@ -2,10 +2,10 @@ package httpapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
@@ -23,52 +23,29 @@ const (
 	operationOverheadBytes = 96
 	// smallPageBytes is what a poll may collect without a slot.
 	smallPageBytes = 32 << 10
-	// rollbackStartHeader has the start parameter that resumes a rollback.
-	rollbackStartHeader = "Qshard-Rollback-Start"
 )
 
-// changesBody is the body of POST /v1/changes. A null member counts as absent.
-type changesBody struct {
-	Cursor         *string  `json:"cursor"`
+// streamBody has the members that a poll of a group shares with POST /v1/changes. A null member counts as absent.
+type streamBody struct {
 	Since          *string  `json:"since"`
-	Partition      *int     `json:"partition"`
 	PartitionCount *int     `json:"partition_count"`
 	Collections    []string `json:"collections"`
 	AccountPrefix  string   `json:"account_prefix"`
-	LossesOnly     bool     `json:"losses_only"`
 	Limit          *int     `json:"limit"`
 	Wait           *string  `json:"wait"`
 }
 
-// parseChangeOptions refuses the values that the client would take for absent ones.
-func parseChangeOptions(text []byte) (options client.ChangeOptions, err error) {
-	var body changesBody
-	if len(bytes.TrimSpace(text)) > 0 {
-		if err := decodeBody(text, &body); err != nil {
-			return options, err
-		}
-	}
-	// An empty list would select nothing, but the client would take it for all collections.
+// convert refuses the values that the client would take for absent ones.
+func (body *streamBody) convert() (options client.ChangeOptions, err error) {
 	if body.Collections != nil && len(body.Collections) == 0 {
 		return options, newInvalidArgumentError("collections is empty; leave it out to get all collections")
 	}
-	options.Collections, options.AccountPrefix, options.LossesOnly = body.Collections, body.AccountPrefix, body.LossesOnly
+	options.Collections, options.AccountPrefix = body.Collections, body.AccountPrefix
 	if body.Since != nil {
 		options.Since, err = record.ParseTime("since", *body.Since)
 		if err != nil {
 			return options, err
 		}
-	}
-	if body.Cursor != nil {
-		// A consumer that has lost its cursor would otherwise skip to the present unnoticed.
-		options.Cursor = *body.Cursor
-		if options.Cursor == "" && body.Since == nil {
-			return options, newInvalidArgumentError("cursor is empty; leave it out to start from now")
-		}
-	}
-	if body.Partition != nil {
-		// Without a count, the client would take partition 0 for absent.
-		options.Partition, options.PartitionCount = *body.Partition, change.PeekPartitionCount(options.Cursor)
 	}
 	if body.PartitionCount != nil {
 		options.PartitionCount = *body.PartitionCount
@@ -78,8 +55,8 @@ func parseChangeOptions(text []byte) (options client.ChangeOptions, err error) {
 	}
 	if body.Limit != nil {
 		options.Limit = *body.Limit
-		if options.Limit == 0 {
-			return options, newInvalidArgumentError("limit is 0, expected 1 to %d", client.MaxChangeLimit)
+		if options.Limit < 1 || options.Limit > client.MaxChangeLimit {
+			return options, newInvalidArgumentError("limit is %d, expected 1 to %d", options.Limit, client.MaxChangeLimit)
 		}
 	}
 	if body.Wait != nil {
@@ -90,6 +67,45 @@ func parseChangeOptions(text []byte) (options client.ChangeOptions, err error) {
 		}
 	}
 	options.Wait = min(options.Wait, maxRequestTimeout)
+	return options, nil
+}
+
+// changesBody is the body of POST /v1/changes.
+type changesBody struct {
+	streamBody `json:",inline"`
+	Cursor     *string `json:"cursor"`
+	Partition  *int    `json:"partition"`
+	LossesOnly bool    `json:"losses_only"`
+}
+
+func decodeOptionalBody(text []byte, body any) error {
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil
+	}
+	return decodeBody(text, body)
+}
+
+func parseChangeOptions(text []byte) (options client.ChangeOptions, err error) {
+	var body changesBody
+	if err = decodeOptionalBody(text, &body); err == nil {
+		options, err = body.convert()
+	}
+	if err != nil {
+		return options, err
+	}
+	options.LossesOnly = body.LossesOnly
+	if body.Cursor != nil {
+		// A consumer that has lost its cursor would otherwise skip to the present unnoticed.
+		options.Cursor = *body.Cursor
+		if options.Cursor == "" && body.Since == nil {
+			return options, newInvalidArgumentError("cursor is empty; leave it out to start from now")
+		}
+	}
+	if body.Partition != nil {
+		// Without a count, the client would take partition 0 for absent.
+		options.Partition = *body.Partition
+		options.PartitionCount = cmp.Or(options.PartitionCount, change.PeekPartitionCount(options.Cursor))
+	}
 	return options, nil
 }
 
@@ -108,9 +124,8 @@ func (s *server) readChanges(x *exchange) error {
 	}
 	x.timeout += options.Wait
 	poll := func(ctx context.Context) (client.ChangePage, int, error) {
-		ctx, cancel := context.WithCancel(ctx)
+		ctx, cancel := s.endAtShutdown(ctx)
 		defer cancel()
-		defer context.AfterFunc(s.lifetime, cancel)()
 		page, err := s.pollRepeatably(ctx, &options)
 		return page, measureChanges(page.Changes), err
 	}
@@ -119,6 +134,22 @@ func (s *server) readChanges(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	x.replyWithChanges(&page, fmt.Sprintf(`"cursor":"%s",`, page.Cursor))
+	return nil
+}
+
+// endAtShutdown keeps a long poll from delaying the node's stop.
+func (s *server) endAtShutdown(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stopWatching := context.AfterFunc(s.lifetime, cancel)
+	return ctx, func() {
+		stopWatching()
+		cancel()
+	}
+}
+
+// replyWithChanges takes any further members as JSON, each with its comma.
+func (x *exchange) replyWithChanges(page *client.ChangePage, members string) {
 	reply := chunkedReply{exchange: x, contentType: jsonType, buffer: []byte(`{"changes":[`)}
 	for index := range page.Changes {
 		if index > 0 {
@@ -126,10 +157,9 @@ func (s *server) readChanges(x *exchange) error {
 		}
 		reply.drain(jsonl.AppendChange(reply.buffer, &page.Changes[index]))
 	}
-	reply.buffer = fmt.Appendf(reply.buffer, `],"cursor":"%s","has_more":%t,"stalled_shard_count":%d}`+"\n",
-		page.Cursor, page.HasMore, page.StalledShardCount)
+	reply.buffer = fmt.Appendf(reply.buffer, `],%s"has_more":%t,"stalled_shard_count":%d}`+"\n",
+		members, page.HasMore, page.StalledShardCount)
 	reply.finish()
-	return nil
 }
 
 // authorizeStream checks the filter that applies, which is that of any cursor.
@@ -195,59 +225,6 @@ func measureChanges(changes []client.Change) (sizeBytes int) {
 		}
 	}
 	return sizeBytes
-}
-
-// partialRollback is an error with what was written before it.
-type partialRollback struct {
-	Code    string `json:"code"`
-	Message string `json:"message"`
-	client.RollbackResult
-}
-
-// rollBackAccount answers a conflict with 409, so that a caller who checks only the status notices it.
-func (s *server) rollBackAccount(x *exchange) error {
-	headers, err := parseWriteHeaders(x.request.Header)
-	if err != nil {
-		return err
-	}
-	if headers.ifAbsent || headers.ifRevision != "" {
-		return newInvalidArgumentError("a rollback takes neither If-Match nor If-None-Match")
-	}
-	options := client.RollbackOptions{Start: x.query.Get("start"), SaveStart: func(start string) error {
-		x.writer.Header().Set(rollbackStartHeader, start)
-		return nil
-	}}
-	if options.Start == "" && x.query.Has("start") {
-		return newInvalidArgumentError("start is empty; leave it out to begin a new rollback")
-	}
-	options.At, err = x.parseTime("at")
-	if err != nil {
-		return err
-	}
-	options.DryRun, err = x.parseBoolean("dry_run")
-	if err != nil {
-		return err
-	}
-	required := security.PermissionRollBack
-	if options.DryRun {
-		required = security.PermissionRead
-	}
-	if failure := s.authorize(x, required); failure != nil {
-		return failure
-	}
-	if !options.DryRun {
-		x.grant.LogRollback(s.Logger, x.account)
-	}
-	result, err := s.Client.RollBackAccount(x.startTimeout(), x.account, options)
-	if err != nil && !options.DryRun && result.Restored.Count+result.Deleted.Count > 0 {
-		failure := s.classifyError(err)
-		partial := partialRollback{Code: failure.Code.String(), Message: failure.Message, RollbackResult: result}
-		return x.replyWithStatusAndJSON(errorStatuses[failure.Code], partial)
-	}
-	if err != nil || result.Conflicts.Count == 0 {
-		return x.replyWithJSON(result, err)
-	}
-	return x.replyWithStatusAndJSON(http.StatusConflict, result)
 }
 
 func (s *server) getErasure(x *exchange) error {

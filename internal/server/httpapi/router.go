@@ -77,6 +77,11 @@ func (s *server) buildRoutes() []route {
 	changes.isScopeInBody, changes.isPermissionInHandler = true, true
 	add(http.MethodPost, accountPath+"/rollback", security.PermissionRollBack,
 		withoutIdempotencyKey(s.withoutBody(s.rollBackAccount)), "at", "start", "dry_run").isPermissionInHandler = true
+	add(http.MethodPost, accountPath+"/rollback/start", security.PermissionRollBack,
+		s.withoutBody(s.startRollback), "at", "start", "dry_run", "elapsed", "step_timeout").isPermissionInHandler = true
+	add(http.MethodPost, accountPath+"/rollback/step", security.PermissionRollBack,
+		s.advanceRollback).isPermissionInHandler = true
+	add(http.MethodPost, accountPath+"/backfill", backfillPermission, s.backfillAccount, "since")
 	add(http.MethodGet, accountPath+"/erasure", read, s.getErasure, "revision")
 	add(http.MethodGet, "/v1/accounts", read, s.listAccounts, "limit", "cursor")
 	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
@@ -103,7 +108,7 @@ func (s *server) buildRoutes() []route {
 	if s.Metrics != nil {
 		add(http.MethodGet, "/metrics", monitor, s.getMetrics)
 	}
-	return routes
+	return append(routes, s.buildGroupRoutes()...)
 }
 
 // Header values that all replies share.

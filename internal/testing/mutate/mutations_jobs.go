@@ -1,11 +1,11 @@
 package main
 
 const (
-	rollbackFile      = "../client/rollback.go"
-	rollbackStartFile = "../client/rollbackstart.go"
-	backfillFile      = "../client/backfill.go"
-	changedKeysFile   = "storage/reader/changed.go"
-	e2ePackage        = "testing/e2e"
+	rollbackFile     = "../client/rollback.go"
+	rollbackPlanFile = "rollback/plan.go"
+	backfillFile     = "../client/backfill.go"
+	changedKeysFile  = "storage/reader/changed.go"
+	e2ePackage       = "testing/e2e"
 )
 
 // jobMutations remove the rules by which a resumed rollback or backfill ends like an uninterrupted one.
@@ -18,7 +18,7 @@ var jobMutations = []mutation{
 		withTest(e2ePackage, "TestRollbackResumesAfterLoss"),
 	replace("resumed-rollback-waits-for-lost-index", rollbackFile, "min(position.NextIndex, ", "max(0, ").
 		withTest(e2ePackage, "TestRollbackResumesAfterLoss"),
-	replace("resumed-rollback-ignores-timeline", rollbackStartFile,
+	replace("resumed-rollback-ignores-timeline", rollbackPlanFile,
 		"if timelines.IsForeign(", "if false && timelines.IsForeign(").
 		withTest(e2ePackage, "TestSavedPositionsDoNotApplyToEarlierCopyOfBucket"),
 	disable("resumed-backfill-trusts-positions-of-timeline", backfillFile, "parsed.Timeline != 0").

@@ -1,0 +1,202 @@
+// Package groups lets consumers that come and go share the change stream.
+//
+// A group has a fixed number of partitions, and no list of members. A poll reads the next page of a free partition and
+// leases it, and a commit moves that partition's cursor and frees it. So one page of a partition is out at a time, which
+// keeps each account's order, and no consumer's arrival or death needs a rebalance.
+//
+// All state is in the records of one reserved account, and each change of it is a conditional write. So any node serves
+// any request, and retries and failovers are those of ordinary writes:
+//
+//   - A partition's record has its cursor, and the cursor after the leased page. Its revision names the lease, and
+//     is the condition of the commit. Only this decides which changes count as consumed.
+//   - A second record marks the partition as busy, and expires. It only keeps others from taking the same page, so no
+//     clock can make a group skip a change.
+//
+// See journal/consumer-groups.md.
+package groups
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+const (
+	// MaxPartitionCount lets one page list all records of a group.
+	MaxPartitionCount = 256
+	maxNameBytes      = 128
+
+	stateCollection = "state"
+	busySuffix      = ".busy"
+)
+
+// Cluster is the part of client.Gateway that groups use.
+type Cluster interface {
+	Query(context.Context, *record.Query) (record.Page, error)
+	WriteReserved(context.Context, client.Write) (client.Revision, error)
+	ReadChanges(context.Context, client.ChangeOptions) (client.ChangePage, error)
+	GetShardCount(context.Context) (int, error)
+}
+
+// Group is one request's handle on a group, which need not exist.
+type Group struct {
+	cluster       Cluster
+	name, account string
+	authorize     func(*change.Filter) *record.Error
+}
+
+// New returns a Group whose calls fail unless authorize admits its filter.
+func New(cluster Cluster, name string, authorize func(*change.Filter) *record.Error) (*Group, error) {
+	if err := record.ValidateName("group", []byte(name), maxNameBytes); err != nil {
+		return nil, err
+	}
+	return &Group{cluster, name, record.ReservedAccountPrefix + "group." + name, authorize}, nil
+}
+
+// partition is the record of one.
+type partition struct {
+	Cursor string `json:"cursor"`
+	// NextCursor follows the leased page. It is empty without a lease.
+	NextCursor string `json:"next_cursor,omitzero"`
+	// CommittedLease is the revision of the last one that was committed, so that a repeated commit succeeds.
+	CommittedLease client.Revision `json:"committed_lease,omitzero"`
+
+	index    int
+	revision client.Revision
+}
+
+func formatKey(index int) string { return fmt.Sprintf("%03d", index) }
+
+// newPut stores p on the condition that its record has not changed since it was read.
+func (p *partition) newPut() client.Operation {
+	value, _ := json.Marshal(p) // Its strings are ASCII.
+	return client.Operation{Collection: stateCollection, Key: formatKey(p.index), Value: value, IfRevision: p.revision}
+}
+
+func (g *Group) write(ctx context.Context, operations ...client.Operation) (client.Revision, error) {
+	return g.cluster.WriteReserved(ctx, client.Write{Account: g.account, Operations: operations})
+}
+
+func (g *Group) newNotFoundError() error {
+	return record.Errorf(record.CodeNotFound, "group %q does not exist", g.name)
+}
+
+// readPartition also authorizes the request, so no call can use a cursor without that.
+func (g *Group) readPartition(ctx context.Context, index int) (*partition, error) {
+	page, err := g.cluster.Query(ctx, &record.Query{
+		Kind: record.QueryRecord, Account: []byte(g.account), Collection: []byte(stateCollection),
+		Key: []byte(formatKey(index)),
+	})
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, g.newNotFoundError()
+	} else if err != nil {
+		return nil, explainEarlierRelease(err)
+	}
+	row := &page.Rows[0]
+	p := &partition{index: index, revision: client.Revision(page.Timelines.GetRevision(row.Revision).String())}
+	if err := json.Unmarshal(row.Value, p); err != nil {
+		return nil, record.Errorf(record.CodeDataCorrupt, "partition %d of group %q: %v", index, g.name, err)
+	}
+	if failure := g.authorize(new(change.PeekCursor(p.Cursor).Filter)); failure != nil {
+		return nil, failure
+	}
+	return p, nil
+}
+
+// listBusy has an element for each partition, and none if the group does not exist.
+func (g *Group) listBusy(ctx context.Context) (isBusy []bool, _ error) {
+	page, err := g.cluster.Query(ctx, &record.Query{
+		Kind: record.QueryRecords, Account: []byte(g.account), Collection: []byte(stateCollection),
+		Limit: record.MaxPageLimit, KeysOnly: true,
+	})
+	for _, row := range page.Rows {
+		// Each mark directly follows its partition.
+		if strings.HasSuffix(string(row.Key), busySuffix) {
+			isBusy[len(isBusy)-1] = true
+		} else {
+			isBusy = append(isBusy, false)
+		}
+	}
+	return isBusy, explainEarlierRelease(err)
+}
+
+// Commit counts the page of lease as consumed. It gives ErrConditionFailed once another poll has taken that page.
+// A repeat succeeds until the partition's next commit.
+func (g *Group) Commit(ctx context.Context, lease string) error {
+	indexText, revision, _ := strings.Cut(lease, "-")
+	index, err := strconv.ParseUint(indexText, 10, 8)
+	if _, revisionErr := record.ParseRevision(revision); err != nil || revisionErr != nil {
+		return record.Errorf(record.CodeInvalidArgument, "lease is %.64q, expected one from a poll", lease)
+	}
+	for {
+		p, err := g.readPartition(ctx, int(index))
+		switch {
+		case err != nil && !errors.Is(err, client.ErrNotFound):
+			return err
+		case err == nil && p.CommittedLease == client.Revision(revision):
+			return nil
+		case err != nil || p.revision != client.Revision(revision) || p.NextCursor == "":
+			return record.Errorf(record.CodeConditionFailed,
+				"the lease has ended, and group %q gives its changes to another poll", g.name)
+		}
+		p.Cursor, p.NextCursor, p.CommittedLease = p.NextCursor, "", p.revision
+		_, err = g.write(ctx, p.newPut(), newBusyDelete(p.index))
+		// An earlier attempt of this commit may have come between.
+		if !errors.Is(err, client.ErrConditionFailed) {
+			return err
+		}
+	}
+}
+
+func newBusyDelete(index int) client.Operation {
+	return client.Operation{Collection: stateCollection, Key: formatKey(index) + busySuffix, Delete: true}
+}
+
+// Describe returns the committed cursors.
+func (g *Group) Describe(ctx context.Context) (client.Group, error) {
+	isBusy, err := g.listBusy(ctx)
+	if err == nil && len(isBusy) == 0 {
+		err = g.newNotFoundError()
+	}
+	var described client.Group
+	for index := 0; err == nil && index < len(isBusy); index++ {
+		var p *partition
+		if p, err = g.readPartition(ctx, index); err == nil {
+			filter := change.PeekCursor(p.Cursor).Filter
+			described.AccountPrefix, described.Collections = filter.AccountPrefix, filter.Collections
+			described.Partitions = append(described.Partitions,
+				client.GroupPartition{Cursor: p.Cursor, IsLeased: isBusy[index]})
+		}
+	}
+	return described, err
+}
+
+// Delete removes the group, if it exists. It deletes records, since an account's deletion would start an erasure.
+func (g *Group) Delete(ctx context.Context) error {
+	for {
+		first, err := g.readPartition(ctx, 0)
+		if errors.Is(err, client.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		var deletes []client.Operation
+		for index := range change.PeekPartitionCount(first.Cursor) {
+			deletes = append(deletes,
+				client.Operation{Collection: stateCollection, Key: formatKey(index), Delete: true}, newBusyDelete(index))
+		}
+		// A group that has replaced this one may have other partitions, and another filter.
+		deletes[0].IfRevision = first.revision
+		if _, err := g.write(ctx, deletes...); !errors.Is(err, client.ErrConditionFailed) {
+			return err
+		}
+	}
+}

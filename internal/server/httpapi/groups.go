@@ -1,0 +1,129 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/server/groups"
+	"github.com/wuhollow/qshard/internal/server/security"
+)
+
+// A lease is as long as a dead consumer delays its partition.
+const minLeaseDuration, maxLeaseDuration = time.Second, time.Hour
+
+// pollBody is the body of POST /v1/groups/{group}/poll.
+type pollBody struct {
+	streamBody    `json:",inline"`
+	LeaseDuration *string `json:"lease_duration"`
+}
+
+// buildGroupRoutes leaves the scope to the handlers, which check it against the group's filter.
+func (s *server) buildGroupRoutes() []route {
+	newRoute := func(method string, handle func(*exchange, *groups.Group) error, suffix ...string) route {
+		return route{
+			method: method, segments: append([]string{"v1", "groups", "{group}"}, suffix...),
+			permission: security.PermissionChanges, isScopeInBody: true,
+			handle: func(x *exchange) error {
+				group, err := groups.New(client.Gateway{Client: s.Client}, x.group, x.grant.CheckStream)
+				if err != nil {
+					return err
+				}
+				return handle(x, group)
+			},
+		}
+	}
+	return []route{
+		newRoute(http.MethodPost, s.pollGroup, "poll"), newRoute(http.MethodPost, s.commitGroup, "commit"),
+		newRoute(http.MethodGet, describeGroup), newRoute(http.MethodDelete, s.deleteGroup),
+	}
+}
+
+func parsePoll(text []byte) (options client.ChangeOptions, leaseDuration time.Duration, err error) {
+	var body pollBody
+	if err = decodeOptionalBody(text, &body); err == nil {
+		options, err = body.convert()
+	}
+	if err != nil || body.LeaseDuration == nil {
+		return options, client.DefaultLeaseDuration, err
+	}
+	leaseDuration, err = time.ParseDuration(*body.LeaseDuration)
+	if err != nil || leaseDuration < minLeaseDuration || leaseDuration > maxLeaseDuration {
+		err = newInvalidArgumentError("lease_duration is %.64q, expected a duration from 1s to 1h", *body.LeaseDuration)
+	}
+	return options, leaseDuration, err
+}
+
+func (s *server) pollGroup(x *exchange, group *groups.Group) error {
+	var options client.ChangeOptions
+	var leaseDuration time.Duration
+	x.isRead = true
+	err := s.consumeBody(x, maxChangesBodyBytes, func(text []byte) (err error) {
+		options, leaseDuration, err = parsePoll(text)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	x.timeout += options.Wait
+	ctx, waitEnd := x.startTimeout(), time.Now().Add(options.Wait)
+	findOffer := reserveAfter(func(ctx context.Context) (groups.Offer, int, error) {
+		ctx, cancel := s.endAtShutdown(ctx)
+		defer cancel()
+		offer, err := group.FindOffer(ctx, options, waitEnd, s.pollWithSlot)
+		return offer, measureChanges(offer.Page.Changes), err
+	})
+	for isAnswered := false; !isAnswered && err == nil; {
+		isAnswered, err = s.replyWithOffer(ctx, x, findOffer, func(offer *groups.Offer) (string, error) {
+			return group.Lease(ctx, offer, leaseDuration)
+		})
+	}
+	return err
+}
+
+// replyWithOffer takes the lease only once the page has its memory. It sends nothing if another poll gets that lease.
+func (s *server) replyWithOffer(
+	ctx context.Context, x *exchange, findOffer reservingRead[groups.Offer], takeLease func(*groups.Offer) (string, error),
+) (isAnswered bool, _ error) {
+	offer, reservedBytes, err := readWithinBudget(ctx, s, x, findOffer)
+	defer s.releaseResult(reservedBytes)
+	if err != nil {
+		return false, err
+	}
+	if len(offer.Page.Changes) == 0 {
+		x.replyWithChanges(&offer.Page, "")
+		return true, nil
+	}
+	lease, err := takeLease(&offer)
+	if lease != "" {
+		x.replyWithChanges(&offer.Page, fmt.Sprintf(`"lease":"%s",`, lease))
+	}
+	return lease != "", err
+}
+
+func (s *server) commitGroup(x *exchange, group *groups.Group) error {
+	var body struct {
+		Lease string `json:"lease"`
+	}
+	err := s.consumeBody(x, smallBodyBytes, func(text []byte) error { return decodeBody(text, &body) })
+	if err == nil && body.Lease == "" {
+		err = record.Errorf(record.CodeInvalidArgument, "lease is absent; a poll without changes needs no commit")
+	}
+	if err != nil {
+		return err
+	}
+	return x.replyWithJSON(struct{}{}, group.Commit(x.startTimeout(), body.Lease))
+}
+
+func describeGroup(x *exchange, group *groups.Group) error {
+	return x.replyWithJSON(group.Describe(x.startTimeout()))
+}
+
+func (s *server) deleteGroup(x *exchange, group *groups.Group) error {
+	return withoutIdempotencyKey(s.withoutBody(func(x *exchange) error {
+		return x.replyWithJSON(struct{}{}, group.Delete(x.startTimeout()))
+	}))(x)
+}
