@@ -43,6 +43,7 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/IfNoneMatch"
+        - {name: expires_in, in: query, description: Delete the record after this duration., schema: {type: string, example: 24h}}
       requestBody:
         description: The value, from 0 bytes to 1 MiB. The Content-Type is ignored.
         content:
@@ -63,6 +64,7 @@ paths:
         "200":
           description: The value.
           headers:
+            Qshard-Expires-At: {description: Present if the record expires., schema: {type: string, format: date-time}}
             ETag: {$ref: "#/components/headers/ETag"}
           content:
             application/octet-stream:
@@ -125,6 +127,9 @@ paths:
               required: [reads]
               properties:
                 reads: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Read"}}
+                atomic:
+                  type: boolean
+                  description: The reads of each account see one revision, and fail together unless with not_found.
       responses:
         "200":
           description: A result for each read, in order. Each is linearizable by itself, and fails by itself.
@@ -171,7 +176,16 @@ paths:
     get:
       operationId: getAccount
       tags: [data]
-      summary: Read the revision of an account's last write
+      summary: Read the revision of an account's last write, or wait for a later one
+      parameters:
+        - name: after
+          in: query
+          description: First wait until the account has a later revision. If it has none in time, the reply has the present one.
+          schema: {$ref: "#/components/schemas/Revision"}
+        - name: wait
+          in: query
+          description: The longest wait, which is 30s with after and capped at 1m. Without after, wait until the account exists.
+          schema: {type: string, example: 30s}
       parameters:
         - $ref: "#/components/parameters/AllowStale"
       responses:
@@ -811,6 +825,7 @@ components:
             - data_corrupt
             - cursor_expired
         message: {type: string}
+        account_revision: {$ref: "#/components/schemas/AccountRevision"}
         operation_index:
           type: integer
           description: The zero-based operation whose condition failed. Absent if the account's condition failed.
@@ -872,6 +887,8 @@ components:
         if_revision: {$ref: "#/components/schemas/Revision"}
         if_absent: {type: boolean}
         if_exists: {type: boolean}
+        expires_in: {type: string, example: 24h, description: "For a put, an append, or an add that creates its counter."}
+        expires_at: {type: string, format: date-time, description: "Instead of expires_in. A time that has passed deletes the record."}
     Read:
       type: object
       description: A get has a key. A list has none, and takes the parameters of listRecords.
@@ -898,12 +915,18 @@ components:
         revision: {$ref: "#/components/schemas/Revision"}
         value: {type: string}
         value_base64: {type: string, format: byte}
+        expires_at: {type: string, format: date-time}
+        account_revision: {$ref: "#/components/schemas/AccountRevision"}
+    AccountRevision:
+      type: string
+      description: The revision of the account that an atomic read has seen. An absent account has none.
     RecordPage:
       type: object
       additionalProperties: false
       required: [records]
       properties:
         records: {type: array, items: {$ref: "#/components/schemas/Record"}}
+        account_revision: {$ref: "#/components/schemas/AccountRevision"}
         cursor: {type: string, description: Absent on the last page.}
     Change:
       type: object

@@ -86,11 +86,11 @@ func recordGoldenRequests(t *testing.T) map[string][]byte {
 func addGoldenQueriesAndReplies(messages map[string][]byte) {
 	account, collection, key := []byte("alice"), []byte("c"), []byte("k")
 	messages["difference_query"] = record.AppendQuery(nil, &record.Query{
-		Kind: record.QueryDifference, Account: account, Collection: collection, Key: key, Limit: 1000,
+		Kind: record.QueryDifference, AcceptsExpiry: true, Account: account, Collection: collection, Key: key, Limit: 1000,
 		Shard: 300, Snapshot: 1<<64 - 1, AtUs: goldenTime.UnixMicro(), CursorRevision: goldenPosition,
 	})
 	messages["erasure_query"] = record.AppendQuery(nil, &record.Query{
-		Kind: record.QueryErasure, Account: account, MapVersion: 200, Deletion: goldenPosition,
+		Kind: record.QueryErasure, AcceptsExpiry: true, Account: account, MapVersion: 200, Deletion: goldenPosition,
 	})
 	page := record.AppendRow(nil, &record.Row{
 		Collection: collection, Key: key, Revision: goldenPosition, Value: account,

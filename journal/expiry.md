@@ -13,7 +13,7 @@ and gets no help from conditions. A rollback brought back whatever that job had 
 2. A read or a condition that meets a record whose time has passed gives no result. The owner logs the deletes and runs it again, by the time of its arrival, so that ends.
 3. A delete names only a record that is the present one of its key at the end of the log, and has expired. The check and the append are in one turn of the event loop.
 4. The entry's commit time is at least the highest `expires_at` in it. That is the **shard time**: it never falls, and checkpoints and restores keep it.
-5. A put whose `expires_at` the shard time has reached becomes a delete, and the difference of a rollback treats such a past record as absent.
+5. A put whose `expires_at` has passed becomes a delete, and a rollback's difference omits such a record. If only the shard time has reached it, the put is refused.
 6. A sweep finds the records that nobody reads, and hands their keys to step 3.
 
 ## Safety argument
@@ -25,7 +25,7 @@ That is the one case in which clocks matter a second time, and it needs a majori
 
 **One wrong clock destroys nothing.** Only the median decides that a record may be deleted, never the owner's own clock or the shard time. A node that has not heard a second clock has no median.
 It deletes nothing, resolves no `expires_in`, and refuses to answer for any expiring record. The median is also capped at 15 minutes ahead of the bucket's clock, for the day when all nodes share one bad time server.
-Between the two times, either answer could be wrong, so the reply is `unavailable`.
+Of two middle clocks, the previous median or the bucket's clock selects one, and otherwise the slower wins. Between the two times, either answer could be wrong, so the reply is `unavailable`.
 
 **No live record is deleted.** Step 3 reads the present record, so a put that has renewed the key wins, whenever it arrived. That implies a condition on the revision, and needs no more than the key from whoever found it.
 So a stale scan, a repeat after a failover, or a row that a newer run hides costs only a lookup.
@@ -35,7 +35,7 @@ and only then omits them. The page is a function of the snapshot, so a count say
 
 | Known limit | Why it stays |
 |---|---|
-| A shard time that fast clocks of a majority have pushed ahead also drops imported or rolled-back records that expire before it | It cannot be told from slow clocks afterwards, where the same rule prevents a revival |
+| A shard time that fast clocks have pushed ahead refuses imports and rollbacks of records that expire before it. `expires_in` does not depend on it | It cannot be told from slow clocks afterwards, where the same rule prevents a revival |
 | A bucket whose clock is over 15 minutes slow makes expired records `unavailable` for that long | S3 refuses ordinary signatures at that skew |
 | A shard that refuses writes cannot answer for an expired record | Any design that commits before it answers shares that |
 
@@ -48,6 +48,8 @@ and only then omits them. The page is a function of the snapshot, so a count say
 | Drop expired rows in merges | Consumers and a standby would hear nothing, and a sealed run is never merged |
 | An index of rows by time | It doubles the rows of each put, and holds account names outside the range that an erasure rewrites |
 | A stored watermark, so that a new owner repeats no lookup | The repeat is bounded by the garbage that merges allow, and runs in the background |
+
+The first version turned a put into a delete as soon as the shard time had reached its expiry. A review noted that one fast clock can give a commit time before it is confirmed, and would then make imports drop live records for as long as it was ahead.
 
 A table stores the time in the column that marked tombstones, so a block without expiry has no further byte. The manifest has each table's first expiry, and the owner remembers the next one after each scan.
 A memtable's row location was a full cache line already. The time therefore follows the key in the entry, and one bit of the value's length says so.

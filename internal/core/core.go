@@ -325,6 +325,7 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	case wire.FrameCancel:
 		c.sessions.HandleCancel(client, call.ID)
 		c.history.Cancel(client, call.ID)
+		c.host.CancelWait(client, call.ID)
 		c.engine.CancelRead(reads.Caller{Connection: client, CallID: call.ID})
 	case wire.FrameRoutes, wire.FrameSubscribe:
 		c.handleRoutes(call, frameType, body)
@@ -341,6 +342,7 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 // HandleClientClose ends the reads of a connection that has closed.
 func (c *Core) HandleClientClose(client wire.Sender) {
 	c.engine.CancelReads(client)
+	c.host.CancelWaits(client)
 	c.history.CancelClient(client)
 	c.sessions.Close(client)
 }

@@ -1,10 +1,11 @@
 import { listAccounts } from "./accounts.js";
+import { readAtomic } from "./atomic.js";
 import type { Limits } from "./call.js";
 import { readChanges } from "./changes.js";
 import { Dispatcher } from "./dispatcher.js";
 import { askAboutErasure } from "./erasure.js";
 import { QshardError } from "./errors.js";
-import { createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
+import { convertToPage, createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
 import { readPage, retryRead, sendWrite } from "./requests.js";
 import { removeTimeline } from "./revision.js";
 import { Rollback } from "./rollback.js";
@@ -20,11 +21,13 @@ import type {
   ClientOptions,
   Conditions,
   Erasure,
+  Expiry,
   ExportOptions,
   ListOptions,
   Page,
   PageOptions,
   Read,
+  ReadOptions,
   ReadResult,
   RecordName,
   Revision,
@@ -32,9 +35,11 @@ import type {
   RollbackResult,
   Snapshot,
   StoredRecord,
+  WaitOptions,
   Write,
   WriteResult,
 } from "./types.js";
+import { waitForAccount } from "./wait.js";
 
 const DEFAULT_FOLLOW_WAIT_MS = 1000;
 
@@ -45,7 +50,10 @@ function hasCondition({ ifAbsent, ifExists, ifRevision }: Conditions): boolean {
 }
 
 /** Refuses a condition that it cannot apply, since dropping one would make the write unconditional. */
-function mergeOptions(write: Write & Conditions, options: WriteOptions & Conditions): Write {
+function mergeOptions(write: Write & Conditions & Expiry, options: WriteOptions & Conditions & Expiry): Write {
+  if ((write.expiresInMs ?? write.expiresAt ?? options.expiresInMs ?? options.expiresAt) !== undefined) {
+    throw new QshardError("invalid_argument", "expiresInMs and expiresAt belong to an operation, not to a whole write");
+  }
   if (hasCondition(write) || hasCondition(options)) {
     throw new QshardError(
       "invalid_argument",
@@ -98,7 +106,7 @@ export class Client {
     collection: string,
     key: string,
     value: string | Uint8Array,
-    options: WriteOptions & Conditions = {},
+    options: WriteOptions & Conditions & Expiry = {},
   ): Promise<Revision> {
     return (await this.#applyOperation(account, { collection, key, value }, options)).revision;
   }
@@ -119,7 +127,7 @@ export class Client {
     collection: string,
     key: string,
     delta: number | bigint,
-    options: WriteOptions & Conditions & Bounds = {},
+    options: WriteOptions & Conditions & Bounds & Expiry = {},
   ): Promise<bigint> {
     const operation = { collection, key, add: delta ?? Number.NaN, min: options.min, max: options.max };
     return (await this.#applyOperation(account, operation, options)).results[0]?.sum as bigint;
@@ -130,7 +138,7 @@ export class Client {
     account: string,
     collection: string,
     value: string | Uint8Array,
-    options: WriteOptions & { prefix?: string } = {},
+    options: WriteOptions & Expiry & { prefix?: string } = {},
   ): Promise<string> {
     const operation = { collection, key: options.prefix, append: value };
     return (await this.#applyOperation(account, operation, options)).results[0]?.key as string;
@@ -169,14 +177,25 @@ export class Client {
     return (await readPage(this.#dispatcher, { kind: QueryKind.account, account }, limits)).revision;
   }
 
+  /**
+   * Like `getAccountRevision`, once the account has a later revision than `after` or the wait has passed. With `after`,
+   * an absent account rejects at once. The wait goes on through failovers.
+   */
+  waitForAccount(account: string, options: WaitOptions = {}): Promise<Revision> {
+    return waitForAccount(this.#dispatcher, account, options);
+  }
+
   /** Returns one page in bytewise key order. An absent account or collection gives an empty page. */
   async list(account: string, collection: string, options: ListOptions & CallOptions = {}): Promise<Page> {
     return await this.#listRecords(account, collection, options, this.#dispatcher.createLimits(options));
   }
 
-  /** Runs reads of any accounts concurrently. Each succeeds or fails by itself. */
-  async readMany(reads: readonly Read[], options: CallOptions = {}): Promise<ReadResult[]> {
+  /** Runs reads of any accounts concurrently. Each succeeds or fails by itself, unless they are atomic. */
+  async readMany(reads: readonly Read[], options: ReadOptions = {}): Promise<ReadResult[]> {
     const limits = this.#dispatcher.createLimits(options);
+    if (options.atomic) {
+      return await readAtomic(this.#dispatcher, reads, limits);
+    }
     const runRead = async (read: Read): Promise<ReadResult> =>
       read.key === undefined
         ? { page: await this.#listRecords(read.account, read.collection, read, limits) }
@@ -285,14 +304,15 @@ export class Client {
     return retryRead(this.#dispatcher, limits, () => askAboutErasure(this.#dispatcher, account, deletion, limits));
   }
 
-  /** Adds the conditions in options to operation. */
+  /** Adds the conditions and the expiry in options to operation. */
   #applyOperation(
     account: string,
     operation: BatchOperation,
-    options: WriteOptions & Conditions,
+    options: WriteOptions & Conditions & Expiry,
   ): Promise<WriteResult> {
-    const { ifAbsent, ifExists, ifRevision, ifAccountRevision, ifAccountExists, requestId } = options;
-    const operations = [Object.assign(operation, { ifAbsent, ifExists, ifRevision })];
+    const { ifAbsent, ifExists, ifRevision, expiresInMs, expiresAt, ifAccountRevision, ifAccountExists, requestId } =
+      options;
+    const operations = [Object.assign(operation, { ifAbsent, ifExists, ifRevision, expiresInMs, expiresAt })];
     const write = { account, operations, ifAccountRevision, ifAccountExists, requestId };
     return sendWrite(this.#dispatcher, write, this.#dispatcher.createLimits(options));
   }
@@ -304,15 +324,11 @@ export class Client {
     ifNotRevision?: Revision,
   ): Promise<StoredRecord> {
     const query = { kind: QueryKind.record, account, collection, key, ifNotRevision };
-    const { revision, value } = getLastRow((await readPage(this.#dispatcher, query, limits)).rows);
-    return { collection, key, revision, value };
+    return Object.assign(getLastRow((await readPage(this.#dispatcher, query, limits)).rows), { collection, key });
   }
 
   async #listRecords(account: string, collection: string, options: ListOptions, limits: Limits): Promise<Page> {
     const page = await readPage(this.#dispatcher, createListQuery(account, collection, options), limits);
-    for (const row of page.rows) {
-      row.collection = collection;
-    }
-    return { records: page.rows, cursor: page.continuation?.key };
+    return convertToPage(page, collection);
   }
 }

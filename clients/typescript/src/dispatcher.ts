@@ -351,7 +351,7 @@ export class Dispatcher implements LinkOwner, SubscriptionOwner {
       signal.removeEventListener("abort", this.#handleAbort);
     }
     this.#sharedReads.remove(call);
-    if (error) {
+    if (error && !call.isLongPoll) {
       this.#failures.countFailure(call, error);
     }
   };

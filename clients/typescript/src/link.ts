@@ -135,6 +135,16 @@ export class Link implements CallHolder, ConnectionListener {
     } else if (!this.connection) {
       this.#silentSince = NEVER;
     }
+    if (
+      this.#longPollCount > 0 &&
+      this.#silentSince === NEVER &&
+      now - this.receivedAt > PING_DELAY_MS &&
+      this.connection
+    ) {
+      // If the node that holds the calls is also the source of the routes, nothing else would show that it has failed.
+      this.#silentSince = now;
+      this.#probeConnection(this.connection, now);
+    }
     const silenceMs = now - this.#silentSince;
     if (silenceMs > PING_DELAY_MS || (this.failure && this.#hasQueuedCalls)) {
       this.#owner.revalidateRoutes();

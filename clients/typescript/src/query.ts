@@ -1,8 +1,8 @@
 import { isDate } from "node:util/types";
 import { createMalformedError, Decoder, EMPTY, Encoder } from "./codec.js";
 import { QshardError, requireInteger, requireText } from "./errors.js";
-import { NO_TIMELINES, ZERO_REVISION } from "./revision.js";
-import type { ListOptions, Revision, StoredRecord, Time } from "./types.js";
+import { formatRevision, NO_TIMELINES, type Timelines, ZERO_REVISION } from "./revision.js";
+import type { ListOptions, Page, Revision, StoredRecord, Time } from "./types.js";
 
 export const QueryKind = {
   record: 0,
@@ -16,12 +16,18 @@ export const QueryKind = {
   erasure: 8,
   historyRange: 9,
   intactAccounts: 11,
+  atomic: 12,
+  wait: 13,
 } as const;
 
 export const DEFAULT_PAGE_LIMIT = 100;
 export const MAX_PAGE_LIMIT = 1000;
 export const MAX_PAGE_BYTES = 4 << 20;
 const PAGE_TRAILER_BYTES = 21;
+/** Takes the place of the shard in a query of an account. */
+const ACCEPTS_EXPIRY = 1;
+/** In the index of a row's revision, says that the time of its expiry follows. */
+const ROW_HAS_EXPIRY = 1n << 63n;
 /** Every valid query is far shorter. */
 const MAX_QUERY_BYTES = 64 << 10;
 
@@ -42,6 +48,8 @@ export interface Query {
   ifNotRevision?: Revision;
   atUs?: number;
   cursorRevision?: Revision;
+  /** The encoded reads of an atomic query, in place of the key. */
+  reads?: Buffer;
 }
 
 export interface RowPage {
@@ -54,9 +62,11 @@ export interface RowPage {
 
 export function encodeQuery(query: Query): Buffer {
   const output = new Encoder(128).addUint8(query.kind).addBytes(requireText("account", query.account ?? ""));
-  output.addBytes(requireText("collection", query.collection ?? "")).addBytes(requireText("key", query.key ?? ""));
+  output
+    .addBytes(requireText("collection", query.collection ?? ""))
+    .addBytes(query.reads ?? requireText("key", query.key ?? ""));
   output.addVarint(query.limit ?? 0).addBoolean(query.reverse);
-  output.addVarint(query.shard ?? 0).addBigVarint(query.snapshot ?? 0n);
+  output.addVarint(query.shard ?? ACCEPTS_EXPIRY).addBigVarint(query.snapshot ?? 0n);
   if (query.erasure) {
     output.addVarint(query.erasure.mapVersion).addRevision(query.erasure.deletion);
   }
@@ -73,7 +83,7 @@ export function encodeQuery(query: Query): Buffer {
     output.addVarint(0);
   }
   const encoded = output.getBytes();
-  if (encoded.length > MAX_QUERY_BYTES) {
+  if (encoded.length - (query.reads?.length ?? 0) > MAX_QUERY_BYTES) {
     throw new QshardError("too_large", `the names of the read have ${encoded.length} bytes`);
   }
   return encoded;
@@ -83,16 +93,32 @@ export function decodePage(body: Buffer, timelines = NO_TIMELINES): RowPage {
   const input = new Decoder(body);
   const rows: StoredRecord[] = [];
   while (input.remainingBytes > PAGE_TRAILER_BYTES) {
-    rows.push({
-      collection: input.readString(),
-      key: input.readString(),
-      revision: input.readRevision(timelines),
-      value: input.readBytes(),
-    });
+    rows.push(readRow(input, timelines));
   }
   const revision = input.readRevision(timelines);
   const snapshot = input.readUint64();
   return { rows, revision, snapshot, continuation: input.readBoolean() ? { ...getLastRow(rows) } : undefined };
+}
+
+function readRow(input: Decoder, timelines: Timelines): StoredRecord {
+  const collection = input.readString();
+  const key = input.readString();
+  const epoch = input.readUint32();
+  const index = input.readUint64();
+  if (index < ROW_HAS_EXPIRY) {
+    return { collection, key, revision: formatRevision(epoch, index, timelines), value: input.readBytes() };
+  }
+  const expiresAt = new Date(Number(input.readUint64()));
+  const revision = formatRevision(epoch, index - ROW_HAS_EXPIRY, timelines);
+  return { collection, key, revision, value: input.readBytes(), expiresAt };
+}
+
+/** Returns the records of a list. */
+export function convertToPage({ rows, continuation }: RowPage, collection: string): Page {
+  for (const row of rows) {
+    row.collection = collection;
+  }
+  return { records: rows, cursor: continuation?.key };
 }
 
 export function getLastRow(rows: StoredRecord[]): StoredRecord {

@@ -40,7 +40,11 @@ export async function sendWrite(
   }
 }
 
-function createQueryCall(query: Query, limits: Limits, target: Target = query.shard ?? query.account ?? ""): Call {
+export function createQueryCall(
+  query: Query,
+  limits: Limits,
+  target: Target = query.shard ?? query.account ?? "",
+): Call {
   const call = new Call({ type: FrameType.query, body: encodeQuery(query) }, target, limits);
   // The other kinds have state on the node, or are no ordinary reads of an account.
   call.identity = query.kind <= QueryKind.collections ? call.message.body.toString("latin1") : undefined;

@@ -196,11 +196,16 @@ function getCommitPoint({ openingEpoch, nextIndex }: ShardPosition): Revision {
   return formatRevision(openingEpoch, nextIndex - 1);
 }
 
-function planOperation({ collection, key, revision, value }: StoredRecord): Operation {
+function planOperation({ collection, key, revision, value, expiresAt }: StoredRecord): Operation {
   const difference = new Decoder(value);
   const existedThen = difference.readBoolean();
   const ifRevision = difference.readBoolean() ? revision : undefined;
-  return { collection, key, ifRevision, ...(existedThen ? { value: difference.readRest() } : { delete: true }) };
+  return {
+    collection,
+    key,
+    ifRevision,
+    ...(existedThen ? { value: difference.readRest(), expiresAt } : { delete: true }),
+  };
 }
 
 function addNames(names: RecordNames, added: RecordName[]): void {

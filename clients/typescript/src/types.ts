@@ -42,6 +42,16 @@ export interface RecordName {
 export interface StoredRecord extends RecordName {
   revision: Revision;
   value: Buffer;
+  /** Present only if the record expires. */
+  expiresAt?: Date;
+}
+
+/** An add keeps the expiry of an existing record, and gives this one to a new record. */
+export interface Expiry {
+  /** How long the record lasts, by the cluster's clock. It is then deleted. */
+  expiresInMs?: number;
+  /** The alternative that a change has. A put whose time has passed deletes the record. */
+  expiresAt?: Date;
 }
 
 export interface Conditions {
@@ -56,6 +66,7 @@ export interface Conditions {
 /** A put or a delete. A string is stored as UTF-8. */
 export type Operation<Value = string | Uint8Array> = RecordName &
   Conditions &
+  Expiry &
   ({ value: Value; delete?: false } | { value?: undefined; delete: true });
 
 /** Inclusive bounds of a counter after an add. */
@@ -68,10 +79,10 @@ export interface Bounds {
  * Adds to a counter: a signed 64-bit integer that is stored as decimal text. An absent record counts as 0. Any other
  * value, an overflow, or a sum out of bounds gives `condition_failed`.
  */
-export type AddOperation = RecordName & Conditions & Bounds & { add: number | bigint };
+export type AddOperation = RecordName & Conditions & Bounds & Expiry & { add: number | bigint };
 
 /** Stores a value under a new key: `key` as its prefix, and a suffix that sorts in commit order. */
-export interface AppendOperation {
+export interface AppendOperation extends Expiry {
   collection: string;
   key?: string;
   append: string | Uint8Array;
@@ -138,11 +149,25 @@ export interface AccountPage {
 /** A get if it has a key, and otherwise a list. */
 export type Read = { account: string; collection: string } & ({ key: string } | ({ key?: undefined } & ListOptions));
 
-/** Has exactly one of its members. */
+export interface ReadOptions extends CallOptions {
+  /** Lets the reads of each account see one revision. They may then be 1,000 with 5 MiB of results. */
+  atomic?: boolean;
+}
+
+export interface WaitOptions extends CallOptions {
+  /** Without it, the wait is for the account to exist. */
+  after?: Revision;
+  /** The longest wait: 30,000 by default. It is added to the timeout. */
+  waitMs?: number;
+}
+
+/** Has exactly one of record, page and error. */
 export interface ReadResult {
   record?: StoredRecord;
   page?: Page;
   error?: QshardError;
+  /** What an atomic read has seen, unless the account is absent. */
+  accountRevision?: Revision;
 }
 
 export interface ExportOptions extends CallOptions {

@@ -1,10 +1,10 @@
-import { isUint8Array } from "node:util/types";
+import { isDate, isUint8Array } from "node:util/types";
 import { Decoder, Encoder } from "./codec.js";
-import { QshardError, requireText } from "./errors.js";
+import { QshardError, requireInteger, requireText } from "./errors.js";
 import { CALL_ID_BYTES, CHECKSUM_BYTES, MAX_PAYLOAD_BYTES } from "./frames.js";
 import { encodeRequestId, REQUEST_ID_BYTES } from "./request-id.js";
 import { parseRevision, type Timelines } from "./revision.js";
-import type { BatchOperation, Bounds, Conditions, Operation, Revision, Write, WriteResult } from "./types.js";
+import type { BatchOperation, Bounds, Conditions, Expiry, Operation, Revision, Write, WriteResult } from "./types.js";
 
 const DELETE = 1;
 const IF_REVISION = 2;
@@ -14,6 +14,8 @@ const IF_TIMELINE = 16;
 const COMPUTED = 32;
 const IF_ACCOUNT_EXISTS = 4;
 const IF_EXISTS = 8;
+const EXPIRES_AT = 64;
+const EXPIRES_IN = 128;
 
 const Kind = { plain: 0, add: 1, append: 2, check: 3 } as const;
 const MIN_INTEGER = -(2n ** 63n);
@@ -21,7 +23,7 @@ const MAX_INTEGER = 2n ** 63n - 1n;
 const OPERATION_INDEX_DIGITS = 4;
 
 /** The members of all kinds of BatchOperation, since a caller without types can combine them. */
-interface AnyOperation extends Conditions, Bounds {
+interface AnyOperation extends Conditions, Bounds, Expiry {
   collection: string;
   key?: string;
   value?: string | Uint8Array;
@@ -47,7 +49,9 @@ export function encodeWrite(write: Write, ifUnchangedAfter?: Revision): Buffer {
   const operations: readonly AnyOperation[] = write.operations ?? [];
   const output = new Encoder(160 + (operations[0]?.value?.length ?? 0)).addFixed(encodeRequestId(write.requestId));
   const conditionFlags = getConditionFlags(ifAccountRevision) | (ifUnchangedAfter ? IF_UNCHANGED : 0);
-  const isComputed = operations.some((operation) => operation.ifExists || getKind(operation) !== Kind.plain);
+  const isComputed = operations.some(
+    (operation) => operation.ifExists || getKind(operation) !== Kind.plain || getExpiryFlags(operation) !== 0,
+  );
   const resolutionFlags = (isComputed ? COMPUTED : 0) | (write.ifAccountExists ? IF_ACCOUNT_EXISTS : 0);
   output.addUint8((write.deleteAccount ? DELETE : 0) | conditionFlags | resolutionFlags);
   output.addBytes(requireText("account", write.account));
@@ -80,19 +84,37 @@ function addCondition(output: Encoder, revision: Revision): void {
   }
 }
 
+function getExpiryFlags({ expiresAt, expiresInMs }: Expiry): number {
+  return (expiresAt === undefined ? 0 : EXPIRES_AT) | (expiresInMs === undefined ? 0 : EXPIRES_IN);
+}
+
+function addExpiry(output: Encoder, { expiresAt, expiresInMs }: Expiry): void {
+  if (expiresAt !== undefined) {
+    if (!isDate(expiresAt) || Number.isNaN(expiresAt.getTime())) {
+      throw new QshardError("invalid_argument", `expiresAt is ${expiresAt}, expected a Date`);
+    }
+    output.addUint64(BigInt(Math.max(expiresAt.getTime(), 1)));
+  }
+  if (expiresInMs !== undefined) {
+    output.addUint64(BigInt(requireInteger("expiresInMs", expiresInMs, 1, Number.MAX_SAFE_INTEGER)));
+  }
+}
+
 function addOperation(output: Encoder, operation: AnyOperation): void {
   const { value, ifRevision } = operation;
   const kind = getKind(operation);
   const key = kind === Kind.append ? (operation.key ?? "") : (operation.key as string);
   validateMembers(operation, kind);
   const existenceFlags = (operation.ifAbsent ? IF_ABSENT : 0) | (operation.ifExists ? IF_EXISTS : 0);
-  const flags = (operation.delete ? DELETE : 0) | getConditionFlags(ifRevision) | existenceFlags;
+  const flags =
+    (operation.delete ? DELETE : 0) | getConditionFlags(ifRevision) | existenceFlags | getExpiryFlags(operation);
   if (kind === Kind.plain) {
     output.addUint8(flags);
   } else {
     output.addUint8(flags | COMPUTED).addUint8(kind);
   }
   output.addBytes(requireText("collection", operation.collection)).addBytes(requireText("key", key));
+  addExpiry(output, operation);
   if (ifRevision !== undefined) {
     addCondition(output, ifRevision);
   }
@@ -186,8 +208,9 @@ function readOperation(input: Decoder): Operation<Buffer> {
   const flags = input.readUint8();
   const collection = input.readString();
   const key = input.readString();
+  const expiry = flags & EXPIRES_AT ? { expiresAt: new Date(Number(input.readUint64())) } : {};
   if (flags & IF_REVISION) {
     input.readRevision();
   }
-  return flags & DELETE ? { collection, key, delete: true } : { collection, key, value: input.readBytes() };
+  return flags & DELETE ? { collection, key, delete: true } : { collection, key, value: input.readBytes(), ...expiry };
 }

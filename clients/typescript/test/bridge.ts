@@ -1,13 +1,20 @@
 // Lets the black-box checker drive this client. Each line of standard input is a call, and gets a line of standard
 // output with the same id. Calls run concurrently.
 import { createInterface } from "node:readline";
-import { type CallOptions, type Operation, QshardError, type StoredRecord } from "../src/index.js";
+import {
+  type BatchOperation,
+  type CallOptions,
+  QshardError,
+  type Read,
+  type StoredRecord,
+  type WriteResult,
+} from "../src/index.js";
 import { collectElements, createClientFromEnvironment } from "./support.js";
 
 interface Request {
   id: number;
   timeout_ms?: number;
-  call: "write" | "get" | "list" | "export" | "account_revision";
+  call: "write" | "get" | "list" | "export" | "account_revision" | "read_atomic" | "wait";
   account: string;
   collection?: string;
   key?: string;
@@ -15,7 +22,11 @@ interface Request {
   request_id?: string;
   delete_account?: boolean;
   if_account_revision?: string;
+  if_account_exists?: boolean;
   operations?: RequestOperation[];
+  reads?: Read[];
+  after?: string;
+  wait_ms?: number;
 }
 
 interface RequestOperation {
@@ -24,18 +35,40 @@ interface RequestOperation {
   value?: string;
   delete?: boolean;
   if_absent?: boolean;
+  if_exists?: boolean;
   if_revision?: string;
+  append?: boolean;
+  check?: boolean;
+  expires_in_ms?: number;
+  add?: string;
+  min?: string;
+  max?: string;
+}
+
+interface Outcome extends Partial<WriteResult> {
+  records?: StoredRecord[];
+  reads?: Outcome[];
+  error?: QshardError;
 }
 
 const client = createClientFromEnvironment();
 
-function convertOperation(operation: RequestOperation): Operation {
-  const { collection, key, value = "" } = operation;
-  const conditions = { ifAbsent: operation.if_absent, ifRevision: operation.if_revision || undefined };
-  return { collection, key, ...conditions, ...(operation.delete ? { delete: true } : { value }) };
+function convertOperation(operation: RequestOperation): BatchOperation {
+  const { collection, key, value = "", add, min, max, expires_in_ms: expiresInMs } = operation;
+  const { if_absent: ifAbsent, if_exists: ifExists, if_revision: ifRevision } = operation;
+  const common = { collection, key, ifAbsent, ifExists, ifRevision, expiresInMs };
+  if (add !== undefined) {
+    return { ...common, add: BigInt(add), min: min ? BigInt(min) : undefined, max: max ? BigInt(max) : undefined };
+  }
+  if (operation.append) {
+    return { ...common, append: value };
+  }
+  return operation.check
+    ? { ...common, check: true }
+    : { ...common, ...(operation.delete ? { delete: true } : { value }) };
 }
 
-async function executeCall(request: Request): Promise<{ revision?: string; records?: StoredRecord[] }> {
+async function executeCall(request: Request): Promise<Outcome> {
   const { account, collection = "", key = "" } = request;
   const options: CallOptions = { timeoutMs: request.timeout_ms && Math.max(request.timeout_ms, Number.MIN_VALUE) };
   switch (request.call) {
@@ -45,9 +78,10 @@ async function executeCall(request: Request): Promise<{ revision?: string; recor
         operations: request.operations?.map(convertOperation),
         deleteAccount: request.delete_account,
         ifAccountRevision: request.if_account_revision || undefined,
+        ifAccountExists: request.if_account_exists,
         requestId: request.request_id || undefined,
       };
-      return { revision: await client.write(write, options) };
+      return await client.apply(write, options);
     }
     case "get":
       return { records: [await client.get(account, collection, key, options)] };
@@ -57,18 +91,41 @@ async function executeCall(request: Request): Promise<{ revision?: string; recor
       return { records: await collectElements(client.exportAccount(account, options)) };
     case "account_revision":
       return { revision: await client.getAccountRevision(account, options) };
+    case "read_atomic": {
+      const results = await client.readMany(request.reads ?? [], { ...options, atomic: true });
+      return {
+        reads: results.map(({ record, page, error, accountRevision }) => ({
+          records: record ? [record] : page?.records,
+          error,
+          revision: accountRevision,
+        })),
+      };
+    }
+    case "wait":
+      return {
+        revision: await client.waitForAccount(account, { ...options, after: request.after, waitMs: request.wait_ms }),
+      };
   }
+}
+
+function encodeOutcome({ revision, records, results, reads, error }: Outcome): object {
+  return {
+    revision,
+    records: records?.map((stored) => ({ ...stored, value: stored.value.toString() })),
+    results: results?.map(({ sum, key }) => ({ sum: sum?.toString(), key })),
+    reads: reads?.map(encodeOutcome),
+    error: error && { code: error.code, message: error.message, operation_index: error.operationIndex },
+  };
 }
 
 async function answerRequest(request: Request): Promise<object> {
   try {
-    const { revision, records } = await executeCall(request);
-    return { revision, records: records?.map((stored) => ({ ...stored, value: stored.value.toString() })) };
+    return encodeOutcome(await executeCall(request));
   } catch (error) {
     if (!(error instanceof QshardError)) {
       throw error;
     }
-    return { error: { code: error.code, message: error.message, operation_index: error.operationIndex } };
+    return encodeOutcome({ error });
   }
 }
 

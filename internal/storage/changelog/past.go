@@ -61,7 +61,7 @@ func (r *pastRead) prepare() (reads.TableRead, *record.Error) {
 		return nil, s.newExpiredError(state.Manifest)
 	}
 	view, logEnd := s.reads.GetDetachedView(query.Account), state.GetLogEnd()
-	expiredThroughMs := s.reads.GetExpiryClock().GetPassedMs()
+	expiredThroughMs := s.reads.GetExpiryClock().DeletableMs
 	return func(source *reader.Source) (err error) {
 		r.page, err = view.AppendPastPage(nil, source, query, index, logEnd, expiredThroughMs)
 		return err

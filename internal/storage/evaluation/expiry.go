@@ -77,7 +77,7 @@ func (e *Evaluator) FindExpired(probe *record.Write, lookup *Lookup) Verdict {
 }
 
 // resolveExpiry gives resolved the expiry that requested names. An add keeps that of an existing record. A record
-// whose expiry has passed is deleted instead, so that no rollback or import brings it back, whatever the clocks say.
+// whose expiry has passed is deleted instead, so that no rollback or import brings it back.
 func resolveExpiry(resolved, requested *record.Operation, previous recordState, clock reads.ExpiryClock) error {
 	switch {
 	case requested.Kind == record.OperationAdd && !previous.revision.IsZero():
@@ -86,8 +86,11 @@ func resolveExpiry(resolved, requested *record.Operation, previous recordState, 
 		return reads.ErrClocksDisagree
 	case requested.ExpiresInMs != 0:
 		resolved.ExpiresAtMs = clock.NowMs + requested.ExpiresInMs
-	case requested.ExpiresAtMs != 0 && requested.ExpiresAtMs <= clock.GetPassedMs():
+	case requested.ExpiresAtMs != 0 && requested.ExpiresAtMs <= clock.DeletableMs:
 		resolved.Delete, resolved.Value = true, nil
+	case requested.ExpiresAtMs != 0 && requested.ExpiresAtMs <= clock.ShardMs:
+		// The shard may have deleted this record. Either the clocks are slow now, or one was fast then.
+		return reads.ErrClocksDisagree
 	default:
 		resolved.ExpiresAtMs = requested.ExpiresAtMs
 	}

@@ -18,12 +18,9 @@ type ExpiryClock struct {
 	ShardMs int64
 }
 
-// GetPassedMs returns the expiry through which no write stores a record.
-func (c ExpiryClock) GetPassedMs() int64 { return max(c.DeletableMs, c.ShardMs) }
-
 // ErrClocksDisagree refuses a request whose result depends on which clock is right.
 var ErrClocksDisagree = record.Errorf(record.CodeUnavailable, "a record's expiry cannot be decided: "+
-	"no peer has confirmed the owner's clock, or the nodes' clocks are far ahead of the bucket's")
+	"the nodes' clocks are unconfirmed, far ahead of the bucket's, or behind the shard's last commit time")
 
 // GetExpiryClock returns that of the Store.
 func (s *Shard) GetExpiryClock() ExpiryClock { return s.store.GetExpiryClock() }

@@ -10,7 +10,7 @@ import (
 )
 
 func (a *auditor) auditComputed(ctx context.Context, accounts []*computed.Account) {
-	sentCount, appliedCount := 0, 0
+	sentCount, appliedCount, readCount, expiryCount := 0, 0, 0, 0
 	for _, account := range accounts {
 		exported, err := sequential.ExportAccount(ctx, a.cluster, account.Name, time.Time{})
 		count := 0
@@ -18,10 +18,12 @@ func (a *auditor) auditComputed(ctx context.Context, accounts []*computed.Accoun
 			count, err = account.Check(exported, a.losses.describeLoss(account.Shard))
 		}
 		if err != nil {
-			a.AddViolation(verdict.Safety, "adds and appends: account %s of shard %d: %v",
+			a.AddViolation(verdict.Safety, "adds, appends, atomic reads and expiry: account %s of shard %d: %v",
 				account.Name, account.Shard, err)
 		}
 		sentCount, appliedCount = sentCount+len(account.Batches), appliedCount+count
+		readCount, expiryCount = readCount+len(account.Reads), expiryCount+len(account.Expiry.Puts)
 	}
 	a.AddFigure("batches with adds and appends", "%d sent, %d applied", sentCount, appliedCount)
+	a.AddFigure("atomic and waiting reads; expiring records", "%d; %d", readCount, expiryCount)
 }

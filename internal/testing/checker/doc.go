@@ -15,6 +15,8 @@
 //     search that times out is a violation.
 //   - Retries apply once: All definite replies under one request ID agree.
 //   - Adds, appends, checks and conditions on existence: Package computed replays 12 shared accounts in a model.
+//     Each atomic read and each wait must match one of its states.
+//   - Expiry: A record is listed until its expires_at, not for long after it, and never again.
 //   - Refused writes never appear: No read returns one, and each refused background write is read back
 //     as absent (not with --keys).
 //   - Reads are not stale: Each background read is aimed at an acknowledged write.

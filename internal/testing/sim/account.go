@@ -33,7 +33,7 @@ func (v accountVersion) executeQuery(query *record.Query) (page record.Page, isF
 			page.Rows = v.rows[index : index+1]
 		}
 		return page, found
-	case record.QueryAccount:
+	case record.QueryAccount, record.QueryWait:
 		return record.Page{Revision: v.position}, v.exists
 	case record.QueryExport:
 		page = record.Page{Rows: v.rows, Revision: v.position}
@@ -61,17 +61,21 @@ func (v accountVersion) executeQuery(query *record.Query) (page record.Page, isF
 }
 
 func (v accountVersion) matchesReply(query *record.Query, reply *wire.Reply) bool {
+	if query.Kind == record.QueryAtomic {
+		return v.matchesAtomicReply(query, reply)
+	}
 	expected, isFound := v.executeQuery(query)
 	if !isFound || reply.Failure != nil {
 		return !isFound && reply.Failure != nil && reply.Failure.Code == record.CodeNotFound
 	}
 	page, err := record.ParsePage(reply.Body, nil)
-	hasRevision := query.Kind == record.QueryAccount || query.Kind == record.QueryExport
+	hasRevision := query.Kind == record.QueryAccount || query.Kind == record.QueryExport ||
+		query.Kind == record.QueryWait
 	return err == nil && (!hasRevision || page.Revision == expected.Revision) && page.HasMore == expected.HasMore &&
 		slices.EqualFunc(page.Rows, expected.Rows, areRowsEqual)
 }
 
 func areRowsEqual(a, b record.Row) bool {
 	return bytes.Equal(a.Collection, b.Collection) && bytes.Equal(a.Key, b.Key) &&
-		bytes.Equal(a.Value, b.Value) && a.Revision == b.Revision
+		bytes.Equal(a.Value, b.Value) && a.Revision == b.Revision && a.ExpiresAtMs == b.ExpiresAtMs
 }

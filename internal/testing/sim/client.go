@@ -62,6 +62,7 @@ func (c *Cluster) NewWrite(header record.WriteHeader, operations ...record.Opera
 // NewQuery returns a read of one account.
 func (c *Cluster) NewQuery(query record.Query) *Call {
 	call := newCall(wire.FrameQuery)
+	query.AcceptsExpiry = !query.Kind.NamesShard()
 	call.payload, call.query, call.shard = record.AppendQuery(call.payload, &query), query, c.selectShard(query.Account)
 	return call
 }

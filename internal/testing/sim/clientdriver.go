@@ -65,7 +65,7 @@ func (client *Client) Start(call *Call, timeout time.Duration) *Call {
 		ShardHash: call.getAccountHash(),
 		Deadline:  client.cluster.now + max(timeout, attemptTimeout), DriverState: call,
 		IsMutation: call.frameType == wire.FrameWrite, IsCancelable: call.frameType == wire.FrameQuery,
-		IsFailFast: client.IsFailFast,
+		IsFailFast: client.IsFailFast, IsLongPoll: call.query.Kind == record.QueryWait,
 	}})
 	return call
 }

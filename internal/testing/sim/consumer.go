@@ -221,7 +221,8 @@ func (c *consumer) checkItem(s *shardHistory, item *change.Item) {
 func listEffects(operations iter.Seq2[int, record.Operation]) (effects []string) {
 	for _, operation := range operations {
 		effects = append(effects,
-			fmt.Sprintf("%q %q %q %t", operation.Collection, operation.Key, operation.Value, operation.Delete))
+			fmt.Sprintf("%q %q %q %t %d", operation.Collection, operation.Key, operation.Value, operation.Delete,
+				operation.ExpiresAtMs))
 	}
 	slices.Sort(effects)
 	return effects

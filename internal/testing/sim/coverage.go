@@ -102,6 +102,9 @@ const (
 	PathReplacedTableList
 	PathChangedKeys
 	PathResolvedWrite
+	PathExpiry
+	PathAtomicRead
+	PathEndedWait
 	PathUnsafeStore
 	PathFinalErasure
 	PathStandbyCopy
@@ -207,6 +210,9 @@ var pathNames = [PathCount]string{
 	PathReplacedTableList:       "a table list is replaced",
 	PathChangedKeys:             "checked query of a backfill's changed keys",
 	PathResolvedWrite:           "checked resolution of an add",
+	PathExpiry:                  "checked expiry",
+	PathAtomicRead:              "checked atomic read",
+	PathEndedWait:               "wait that a write has ended",
 	PathUnsafeStore:             "the store is reported as unsafe",
 	PathRolledBackMap:           "start on a rolled-back map",
 	PathFinalErasure:            "late PUTs and a stalled process follow a final erasure",

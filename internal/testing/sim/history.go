@@ -33,6 +33,8 @@ type checker struct {
 	// storedByAbsentAt has the time of the last PUT of each key whose sender was not up.
 	storedByAbsentAt map[string]time.Duration
 
+	clocks clockRange
+
 	frameScratch Frame
 }
 
@@ -101,6 +103,7 @@ func newChecker(c *Cluster) checker {
 	k := checker{
 		Cluster: c, current: &clustermap.Map{Shards: make([]clustermap.Shard, c.Settings.ShardCount)},
 		streams: map[clustermap.Incarnation]*streamHistory{}, writes: map[record.RequestID]*writeHistory{},
+		clocks:           clockRange{tolerance: defaultClockTolerance},
 		orphanedAt:       map[string]time.Duration{},
 		storedByAbsentAt: map[string]time.Duration{}, requestedRevisions: map[uint64]bool{},
 	}

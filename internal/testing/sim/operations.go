@@ -13,6 +13,7 @@ import (
 
 // execution is what the model makes of a write. It shares no code with package evaluation.
 type execution struct {
+	clock writeClock
 	// failedIndexes has the operations for which the owner may reject the write.
 	failedIndexes []int
 	rows          []record.Row
@@ -23,9 +24,9 @@ type execution struct {
 
 // executeWrite runs the operations in order, as the write at position.
 func (v accountVersion) executeWrite(
-	write *record.Write, position record.Position, timelines record.Timelines,
+	write *record.Write, position record.Position, timelines record.Timelines, clock writeClock,
 ) execution {
-	e := execution{rows: slices.Clone(v.rows)}
+	e := execution{clock: clock, rows: slices.Clone(v.rows)}
 	expected := record.Revision{Position: write.IfAccountRevision, Timeline: write.IfAccountTimeline}
 	if write.IfAccountExists && !v.exists ||
 		write.HasIfAccountRevision && (!v.exists || !expected.Matches(timelines.GetRevision(v.position))) {
@@ -72,11 +73,15 @@ func (e *execution) executeOperation(
 	default:
 	}
 	if isFound {
+		operation = e.clock.resolveExpiry(operation, &e.rows[index])
 		e.rows = slices.Delete(e.rows, index, index+1)
+	} else {
+		operation = e.clock.resolveExpiry(operation, nil)
 	}
 	if !operation.Delete {
 		e.rows = slices.Insert(e.rows, index, record.Row{
 			Collection: operation.Collection, Key: operation.Key, Value: operation.Value, Revision: position,
+			ExpiresAtMs: operation.ExpiresAtMs,
 		})
 	}
 	e.effects = append(slices.DeleteFunc(e.effects, func(earlier record.Operation) bool {
@@ -135,6 +140,7 @@ func (w *workload) drawComputedWrite(account []byte, maxValueBytes int) *Call {
 			// No put may leave a counter without an integer for good.
 			operation.Delete, operation.Value = true, nil
 		}
+		w.maybeDrawExpiry(&operation, false)
 		operations = append(operations, operation)
 	}
 	return w.NewWrite(header, operations...)

@@ -43,12 +43,36 @@ func (s *shardHistory) findPast(current accountVersion, query *record.Query) (pa
 	return past
 }
 
-// matchesReply reports whether an owner may give reply while the account's version is current.
-func (s *shardHistory) matchesReply(current accountVersion, query *record.Query, reply *wire.Reply) bool {
+// matchesReply reports whether an owner may give reply while the account's version is current. Its time is at most
+// latestMs.
+func (s *shardHistory) matchesReply(
+	current accountVersion, query *record.Query, reply *wire.Reply, latestMs int64,
+) bool {
 	if query.AtUs == 0 {
 		return current.matchesReply(query, reply)
 	}
 	past := s.findPast(current, query)
+	if query.Kind != record.QueryDifference {
+		return s.matchesPast(current, past.removeExpired(query.AtUs/1000), query, reply)
+	}
+	// A difference also omits the records that have expired since.
+	atMs := query.AtUs / 1000
+	return s.matchesPast(current, past.removeExpired(atMs), query, reply) ||
+		slices.ContainsFunc(past.rows, func(row record.Row) bool {
+			return row.ExpiresAtMs > atMs && row.ExpiresAtMs <= latestMs &&
+				s.matchesPast(current, past.removeExpired(row.ExpiresAtMs), query, reply)
+		})
+}
+
+func (p *accountPast) removeExpired(nowMs int64) accountPast {
+	result := *p
+	result.rows = slices.DeleteFunc(slices.Clone(p.rows), func(row record.Row) bool { return hasExpired(row, nowMs) })
+	return result
+}
+
+func (s *shardHistory) matchesPast(
+	current accountVersion, past accountPast, query *record.Query, reply *wire.Reply,
+) bool {
 	if query.Kind == record.QueryChangedKeys {
 		return s.matchesChangedKeys(past, query, reply)
 	}
@@ -85,21 +109,22 @@ func isPageOf(page *record.Page, query *record.Query, rows []record.Row) bool {
 		(page.HasMore && end > start || !page.HasMore && end == len(rows))
 }
 
-func findValue(rows []record.Row, collection, key []byte) (value []byte, exists bool) {
+func findRow(rows []record.Row, collection, key []byte) (_ record.Row, exists bool) {
 	if index, isFound := searchRows(rows, collection, key); isFound {
-		return rows[index].Value, true
+		return rows[index], true
 	}
-	return nil, false
+	return record.Row{}, false
 }
 
 // listDifferences returns the rows of a QueryDifference.
 func (p *accountPast) listDifferences(current accountVersion) (rows []record.Row) {
 	for _, row := range p.changed {
-		pastValue, existedThen := findValue(p.rows, row.Collection, row.Key)
-		value, existsNow := findValue(current.rows, row.Collection, row.Key)
-		if existsNow != existedThen || !bytes.Equal(value, pastValue) {
+		then, existedThen := findRow(p.rows, row.Collection, row.Key)
+		now, existsNow := findRow(current.rows, row.Collection, row.Key)
+		if existsNow != existedThen || !bytes.Equal(now.Value, then.Value) || now.ExpiresAtMs != then.ExpiresAtMs {
+			row.ExpiresAtMs = then.ExpiresAtMs
 			row.Value = record.AppendDifference(nil, record.Difference{
-				ExistedThen: existedThen, ExistsNow: existsNow, PastValue: pastValue,
+				ExistedThen: existedThen, ExistsNow: existsNow, PastValue: then.Value,
 			})
 			rows = append(rows, row)
 		}

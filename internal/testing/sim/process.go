@@ -204,7 +204,12 @@ func (p *Process) getCoreConfig() core.Config {
 		InitialNodeCount:  settings.InitialNodeCount,
 		UploadIdleTimeout: uploadIdleTimeout,
 		Executor:          executor{p}, Store: bucketStore{p}, Network: dialer{p}, Logger: logger,
-		GetWallTimeMs: func() int64 { return originMs + (c.now + n.ClockOffset).Milliseconds() },
+		GetWallTimeMs: func() int64 {
+			if n.ClockOffset != 0 {
+				c.checker.observeClocks()
+			}
+			return originMs + (c.now + n.ClockOffset).Milliseconds()
+		},
 		// The bucket's dates have whole seconds.
 		GetBucketTimeMs: func() int64 {
 			return originMs + (c.now + c.bucketClockOffset).Truncate(time.Second).Milliseconds()

@@ -20,6 +20,8 @@ type writeHistory struct {
 	entries        []*logEntry
 	// arrivedAt is when the first attempt arrived.
 	arrivedAt time.Duration
+	// isExpiry marks the deletes of an owner, which no client has sent.
+	isExpiry bool
 }
 
 // arrival is what the checker knew when an attempt arrived.
@@ -50,6 +52,9 @@ func (k *checker) observeArrival(p *Process, call *Call) arrival {
 func (k *checker) attributeEntry(entry *logEntry) {
 	if entry.Kind() == record.EntryWrite {
 		entry.write = k.writes[entry.Write().ID]
+		if entry.write == nil && isExpiry(entry.Write()) {
+			entry.write = &writeHistory{Write: entry.Write(), unrefusedCount: 1, arrivedAt: k.now, isExpiry: true}
+		}
 	} else {
 		entry.write = k.writes[entry.Rejection().ID]
 	}
@@ -110,6 +115,7 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 		revealed = k.findWriteResult(s, call, end, reply)
 	} else {
 		revealed = k.findQueryResult(s, call, arrived.committed, end, reply)
+		k.checkPresentRows(call, arrived, reply)
 	}
 	position, isCommitted := s.findCommit(revealed, p)
 	if !isCommitted {
@@ -177,7 +183,7 @@ func (k *checker) findQueryResult(
 	isFound := false
 	for position := end; k.violation == nil; {
 		version := s.findVersion(call.query.Account, position)
-		if s.matchesReply(version, &call.query, reply) {
+		if s.matchesReply(version, &call.query, reply, k.clocks.getLatestMs(k.now)) {
 			revealed, isFound = version.position, true
 		}
 		if !version.position.IsAfter(committed) {
@@ -225,7 +231,11 @@ func (k *checker) evaluateEntry(s *shardHistory, entry *logEntry) {
 		}
 	}
 	before := s.findVersion(write.Account, entry.previous)
-	executed := before.executeWrite(&write.Write, entry.Position(), k.current.Timelines)
+	if write.isExpiry {
+		k.checkExpiry(s, entry, before)
+	}
+	clock := k.inferWriteClock(s, entry, before)
+	executed := before.executeWrite(&write.Write, entry.Position(), k.current.Timelines, clock)
 	failedIndexes := executed.failedIndexes
 	switch {
 	case entry.Kind() == record.EntryRejection && !slices.Contains(failedIndexes, entry.Rejection().OperationIndex):
@@ -236,6 +246,7 @@ func (k *checker) evaluateEntry(s *shardHistory, entry *logEntry) {
 		k.failf("P2", "entry %v of shard %d applies a write whose conditions %v fail", position, s.id, failedIndexes)
 	default:
 		entry.rows = executed.rows
+		k.checkUnexpired(position, before.listReadRows(&write.Write), write.arrivedAt)
 		if write.NeedsResolution() || entry.Kind() == record.EntryCheck {
 			k.checkResolution(s, entry, &executed)
 		}

@@ -44,6 +44,8 @@ type workload struct {
 	maxValueBytes int
 	// computedShare of the writes need resolution. They are sent at any cluster version.
 	computedShare float64
+	// expiringShare of the records that are written expire.
+	expiringShare float64
 	isPaused      bool
 	pendingCount  int
 }
@@ -57,6 +59,9 @@ func startWorkload(c *Cluster) *workload {
 		maxRequestAge: drawOne(c.random, 0, 0, record.RequestIDLifetime), maxValueBytes: drawOne(c.random, 0, 20, 200),
 	}
 	w.computedShare = drawOne(c.random, 0, 0.1, 0.4)
+	if c.Settings.ClusterVersion >= clusterversion.V5 {
+		w.expiringShare = drawOne(c.random, 0, 0, 0.1, 0.5)
+	}
 	if c.Settings.hasHeavyLoad {
 		w.meanInterval, w.maxValueBytes = 25*time.Millisecond, 400
 	}
@@ -100,6 +105,8 @@ func (w *workload) startCalls() {
 			w.startPastRead(w.drawPastQuery(record.QueryExport))
 		case choice == 5 && w.drawChance(0.4):
 			w.startPastRead(w.drawPastQuery(record.QueryDifference))
+		case choice == 6 && w.drawChance(0.3):
+			w.startWait()
 		default:
 			w.startCall(w.drawCall(), func() {})
 		}
@@ -162,11 +169,16 @@ func (w *workload) recordAcknowledgement(call *Call) {
 }
 
 func (w *workload) drawQuery(account []byte) *Call {
-	query := record.Query{
-		Kind: drawOne(w.random, record.QueryRecord, record.QueryRecord, record.QueryRecords,
-			record.QueryAccount, record.QueryCollections, record.QueryExport),
-		Account: account, Limit: record.MaxPageLimit,
+	kind := drawOne(w.random, record.QueryRecord, record.QueryRecord, record.QueryRecords,
+		record.QueryAccount, record.QueryCollections, record.QueryExport, record.QueryAtomic)
+	if kind == record.QueryAtomic {
+		return w.drawAtomicRead(account)
 	}
+	return w.NewQuery(w.drawRead(account, kind))
+}
+
+func (w *workload) drawRead(account []byte, kind record.QueryKind) record.Query {
+	query := record.Query{Kind: kind, Account: account, Limit: record.MaxPageLimit}
 	switch query.Kind {
 	case record.QueryRecord:
 		query.Collection, query.Key = drawOne(w.random, collectionNames...), drawOne(w.random, w.keyNames...)
@@ -180,7 +192,7 @@ func (w *workload) drawQuery(account []byte) *Call {
 		}
 	default:
 	}
-	return w.NewQuery(query)
+	return query
 }
 
 func (w *workload) drawWrite(account []byte, maxValueBytes int) *Call {
@@ -208,6 +220,7 @@ func (w *workload) drawWrite(account []byte, maxValueBytes int) *Call {
 		if !slices.ContainsFunc(operations, func(other record.Operation) bool {
 			return slices.Equal(other.Collection, operation.Collection) && slices.Equal(other.Key, operation.Key)
 		}) {
+			w.maybeDrawExpiry(&operation, true)
 			operations = append(operations, operation)
 		}
 	}

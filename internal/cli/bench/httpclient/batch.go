@@ -43,7 +43,8 @@ func needsBatch(write *client.Write) bool {
 		return true
 	}
 	operation := &write.Operations[0]
-	return operation.Add != nil || operation.Append || operation.Check || operation.IfExists
+	return operation.Add != nil || operation.Append || operation.Check || operation.IfExists ||
+		operation.ExpiresIn != 0
 }
 
 func encodeBatch(call *call, write client.Write) (err error) {
@@ -68,6 +69,9 @@ func encodeOperation(operation *client.Operation) jsonl.Operation {
 	}
 	if operation.IfRevision != "" {
 		encoded.IfRevision = (*string)(&operation.IfRevision)
+	}
+	if operation.ExpiresIn != 0 {
+		encoded.ExpiresIn = new(operation.ExpiresIn.String())
 	}
 	if operation.Append {
 		encoded.Op = "append"

@@ -256,11 +256,13 @@ type jsonRecord struct {
 	Value       string          `json:"value"`
 	ValueBase64 []byte          `json:"value_base64"`
 	Collection  string          `json:"collection"`
+	ExpiresAt   time.Time       `json:"expires_at"`
 }
 
 func (r jsonRecord) toRecord() client.Record {
 	return client.Record{
 		Collection: r.Collection, Key: r.Key, Revision: r.Revision, Value: append(r.ValueBase64, r.Value...),
+		ExpiresAt: r.ExpiresAt,
 	}
 }
 

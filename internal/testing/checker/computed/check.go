@@ -49,7 +49,12 @@ func (a *Account) Check(exported []client.Record, loss history.Loss) (appliedCou
 			}
 		}
 	}
-	return len(r.log), nil
+	for _, read := range a.Reads {
+		if problem := r.describeReadProblem(&read, loss); problem != "" {
+			return 0, fmt.Errorf("the read %+v %s", read, problem)
+		}
+	}
+	return len(r.log), a.Expiry.check(loss)
 }
 
 // applyRecord takes the records of the log in key order.
@@ -88,7 +93,7 @@ func (r *replay) describeProblem(batch *Batch, attempt *Attempt, loss history.Lo
 	case isRejected && isLogged:
 		return "but was applied"
 	case isRejected:
-		first, last := r.findWindow(batch, attempt)
+		first, last := r.findWindow(batch.Attempts[0].Call, attempt.Return)
 		for index := first; index <= last; index++ {
 			if _, failedIndex, isApplied := r.states[index].applyBatch(batch); !isApplied &&
 				failedIndex == attempt.OperationIndex {
@@ -102,7 +107,7 @@ func (r *replay) describeProblem(batch *Batch, attempt *Attempt, loss history.Lo
 		}
 		return "but the log lacks it at that revision"
 	}
-	if first, last := r.findWindow(batch, attempt); index < first || index > last {
+	if first, last := r.findWindow(batch.Attempts[0].Call, attempt.Return); index < first || index > last {
 		return fmt.Sprintf("but has the index %d in the log, expected %d through %d", index, first, last)
 	}
 	after := r.states[index+1]
@@ -113,13 +118,11 @@ func (r *replay) describeProblem(batch *Batch, attempt *Attempt, loss history.Lo
 	return ""
 }
 
-// findWindow returns the indexes of the states that batch can have seen: after all batches that were acknowledged
-// before it was first sent, and before those that were first sent after the reply to attempt.
-func (r *replay) findWindow(batch *Batch, attempt *Attempt) (first, last int) {
-	first = sort.Search(len(r.log), func(index int) bool {
-		return !r.firstAcknowledgements[index].Before(batch.Attempts[0].Call)
-	})
-	return first, sort.Search(len(r.log), func(index int) bool { return r.lastCalls[index].After(attempt.Return) })
+// findWindow returns the indexes of the states that a request can have seen: after all batches that were acknowledged
+// before it was first sent, and before those that were first sent after its reply.
+func (r *replay) findWindow(sentAt, repliedAt time.Time) (first, last int) {
+	first = sort.Search(len(r.log), func(index int) bool { return !r.firstAcknowledgements[index].Before(sentAt) })
+	return first, sort.Search(len(r.log), func(index int) bool { return r.lastCalls[index].After(repliedAt) })
 }
 
 func (r *replay) indexTimes() {

@@ -1,4 +1,5 @@
-// Package computed checks adds, appends, checks and the conditions on existence from the outside.
+// Package computed checks adds, appends, checks, conditions on existence, atomic and waiting reads and expiry from
+// the outside.
 //
 // Several clients share each account. Every batch also appends its own number to the account's log, so the final
 // export lists the applied batches in commit order. The check replays them in a model, and needs no search.
@@ -59,6 +60,9 @@ type Account struct {
 	Name    string
 	Shard   int
 	Batches []*Batch
+	Reads   []Read
+	// Expiry is from another account of the shard, since an expiry changes the revision.
+	Expiry ExpiryHistory
 }
 
 func (b *Batch) buildWrite(account string, number int, id client.RequestID) client.Write {

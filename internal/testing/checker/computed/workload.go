@@ -26,8 +26,16 @@ const (
 	repeatWindow = 50
 )
 
-type applier interface {
+// store is what each public interface offers.
+type store interface {
 	Apply(ctx context.Context, write client.Write) (client.WriteResult, error)
+	ReadAtomic(ctx context.Context, reads []client.Read) []client.ReadResult
+	WaitForAccount(ctx context.Context, account string, after client.Revision, maxWait time.Duration) (
+		client.Revision, error)
+}
+
+func drawRoute(routes *workload.Routes) workload.Route {
+	return routes.Get([]string{workload.RouteGo, workload.RouteBridge, workload.RouteHTTP}[rand.IntN(3)], attemptTimeout)
 }
 
 // Start runs the clients of a few of the shards, until stop.
@@ -42,6 +50,10 @@ func Start(ctx context.Context, routes *workload.Routes, shardCount int, shards 
 		for range clientsPerAccount {
 			clients.Go(func() { account.runClient(ctx, routes, mutex) })
 		}
+		clients.Go(func() { account.runReader(ctx, routes) })
+		clients.Go(func() {
+			account.Expiry.runClient(ctx, routes, workload.FindAccount(prefix+"e", account.Shard, shardCount))
+		})
 	}
 	return func() []*Account {
 		cancel()
@@ -73,13 +85,13 @@ func (a *Account) runClient(ctx context.Context, routes *workload.Routes, mutex 
 }
 
 func (b *Batch) sendAttempt(ctx context.Context, routes *workload.Routes, write client.Write) record.Code {
-	route := routes.Get([]string{workload.RouteGo, workload.RouteGo, workload.RouteHTTP}[rand.IntN(3)], attemptTimeout)
+	route := drawRoute(routes)
 	if rand.IntN(16) == 0 {
 		route.Timeout = shortTimeout
 	}
 	var result client.WriteResult
 	attempt := route.RecordAttempt(ctx, func(ctx context.Context) (_ client.Revision, err error) {
-		result, err = route.Store.(applier).Apply(ctx, write)
+		result, err = route.Store.(store).Apply(ctx, write)
 		return result.Revision, err
 	})
 	b.Attempts = append(b.Attempts, Attempt{attempt, result.Results})

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"iter"
 	"os/exec"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,15 +48,34 @@ type bridgeRequest struct {
 	DeleteAccount     bool              `json:"delete_account,omitempty"`
 	IfAccountRevision client.Revision   `json:"if_account_revision,omitempty"`
 	Operations        []bridgeOperation `json:"operations,omitempty"`
+	IfAccountExists   bool              `json:"if_account_exists,omitempty"`
+	Reads             []bridgeRead      `json:"reads,omitempty"`
+	After             client.Revision   `json:"after,omitempty"`
+	WaitMs            int64             `json:"wait_ms,omitempty"`
+}
+
+type bridgeRead struct {
+	Account    string `json:"account"`
+	Collection string `json:"collection"`
+	Key        string `json:"key,omitempty"`
+	Limit      int    `json:"limit,omitempty"`
+	Reverse    bool   `json:"reverse,omitempty"`
 }
 
 type bridgeOperation struct {
-	Collection string          `json:"collection"`
-	Key        string          `json:"key"`
-	Value      string          `json:"value,omitempty"`
-	Delete     bool            `json:"delete,omitempty"`
-	IfAbsent   bool            `json:"if_absent,omitempty"`
-	IfRevision client.Revision `json:"if_revision,omitempty"`
+	Collection  string          `json:"collection"`
+	Key         string          `json:"key"`
+	Value       string          `json:"value,omitempty"`
+	Delete      bool            `json:"delete,omitempty"`
+	IfAbsent    bool            `json:"if_absent,omitempty"`
+	IfRevision  client.Revision `json:"if_revision,omitempty"`
+	IfExists    bool            `json:"if_exists,omitempty"`
+	Append      bool            `json:"append,omitempty"`
+	Check       bool            `json:"check,omitempty"`
+	ExpiresInMs int64           `json:"expires_in_ms,omitempty"`
+	Add         *int64          `json:"add,omitempty,string"`
+	Min         *int64          `json:"min,omitempty,string"`
+	Max         *int64          `json:"max,omitempty,string"`
 }
 
 type bridgeReply struct {
@@ -63,7 +84,14 @@ type bridgeReply struct {
 	Records  []struct {
 		Collection, Key, Value string
 		Revision               client.Revision
+		ExpiresAt              time.Time
 	}
+	// Results are those of a write's operations, and Reads those of an atomic read, each with the account's revision.
+	Results []struct {
+		Sum int64 `json:"sum,string"`
+		Key string
+	}
+	Reads []bridgeReply
 	Error *struct {
 		Code, Message  string
 		OperationIndex *int `json:"operation_index"`
@@ -74,6 +102,7 @@ func (r *bridgeReply) getRecords() (records []client.Record) {
 	for _, found := range r.Records {
 		records = append(records, client.Record{
 			Collection: found.Collection, Key: found.Key, Revision: found.Revision, Value: []byte(found.Value),
+			ExpiresAt: found.ExpiresAt,
 		})
 	}
 	return records
@@ -152,15 +181,56 @@ func (b *bridge) call(ctx context.Context, request bridgeRequest) (bridgeReply, 
 }
 
 func (b *bridge) Write(ctx context.Context, write client.Write) (client.Revision, error) {
+	result, err := b.Apply(ctx, write)
+	return result.Revision, err
+}
+
+func (b *bridge) Apply(ctx context.Context, write client.Write) (client.WriteResult, error) {
 	request := bridgeRequest{
-		Call: "write", Account: write.Account, RequestID: write.ID.String(),
+		Call: "write", Account: write.Account, RequestID: write.ID.String(), IfAccountExists: write.IfAccountExists,
 		DeleteAccount: write.DeleteAccount, IfAccountRevision: write.IfAccountRevision,
 	}
 	for _, o := range write.Operations {
-		request.Operations = append(request.Operations,
-			bridgeOperation{o.Collection, o.Key, string(o.Value), o.Delete, o.IfAbsent, o.IfRevision})
+		operation := bridgeOperation{
+			Collection: o.Collection, Key: o.Key, Value: string(o.Value), Delete: o.Delete, Append: o.Append,
+			Check: o.Check, IfAbsent: o.IfAbsent, IfExists: o.IfExists, IfRevision: o.IfRevision,
+			ExpiresInMs: o.ExpiresIn.Milliseconds(),
+		}
+		if o.Add != nil {
+			operation.Add, operation.Min, operation.Max = &o.Add.Delta, o.Add.Min, o.Add.Max
+		}
+		request.Operations = append(request.Operations, operation)
 	}
 	reply, err := b.call(ctx, request)
+	result := client.WriteResult{Revision: reply.Revision}
+	for _, element := range reply.Results {
+		result.Results = append(result.Results, client.OperationResult(element))
+	}
+	return result, err
+}
+
+// ReadAtomic supports only the Limit and Reverse of a list.
+func (b *bridge) ReadAtomic(ctx context.Context, reads []client.Read) []client.ReadResult {
+	request := bridgeRequest{Call: "read_atomic"}
+	for _, r := range reads {
+		request.Reads = append(request.Reads, bridgeRead{r.Account, r.Collection, r.Key, r.Limit, r.Reverse})
+	}
+	reply, err := b.call(ctx, request)
+	results := slices.Repeat([]client.ReadResult{{Err: cmp.Or(err, errors.New("the bridge has omitted a result"))}},
+		len(reads))
+	for index, read := range reply.Reads[:min(len(reply.Reads), len(reads))] {
+		results[index] = client.ReadResult{
+			Record: append(read.getRecords(), client.Record{})[0], Page: client.Page{Records: read.getRecords()},
+			Err: read.getError(), AccountRevision: read.Revision,
+		}
+	}
+	return results
+}
+
+func (b *bridge) WaitForAccount(
+	ctx context.Context, account string, after client.Revision, maxWait time.Duration,
+) (client.Revision, error) {
+	reply, err := b.call(ctx, bridgeRequest{Call: "wait", Account: account, After: after, WaitMs: maxWait.Milliseconds()})
 	return reply.Revision, err
 }
 

@@ -1,0 +1,146 @@
+package storage_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
+)
+
+// expiryLog appends to the fixture's log, and counts the deletes.
+type expiryLog struct {
+	*fixture
+	deleteCount int
+	refusal     *record.Error
+}
+
+func (l *expiryLog) GetExpiryPosition() record.Position {
+	return record.Position{Epoch: l.epoch, Index: uint64(len(l.log)) + 1}
+}
+
+func (l *expiryLog) AppendExpiry(write *record.Write) *record.Error {
+	if l.refusal == nil {
+		l.appendEntry(record.EntryWrite, write.Encoded)
+		l.deleteCount += write.OperationCount
+	}
+	return l.refusal
+}
+
+func newExpiryLog(t *testing.T) *expiryLog {
+	l := &expiryLog{fixture: newFixture(t, 1, storage.Config{})}
+	l.shard.SetExpiryLog(l)
+	return l
+}
+
+// putExpiring writes count records, of which those that isExpiring selects expire after expiresIn.
+func (l *expiryLog) putExpiring(account string, count int, expiresIn time.Duration, isExpiring func(int) bool) {
+	var puts []record.Operation
+	for index := range count {
+		puts = append(puts, newPut(fmt.Sprintf("%05d", index), nil))
+		if isExpiring == nil || isExpiring(index) {
+			puts[index].ExpiresAtMs = l.getWallTimeMs() + expiresIn.Milliseconds()
+		}
+	}
+	header := record.WriteHeader{
+		ID: newRequestID(l.getWallTimeMs(), l.random), Account: []byte(account), OperationCount: count,
+	}
+	encoded := record.AppendWriteHeader(nil, &header)
+	for index := range puts {
+		encoded = record.AppendOperation(encoded, &puts[index])
+	}
+	l.appendEntry(record.EntryWrite, encoded)
+}
+
+// passExpiry lets time pass without a sweep's deletes.
+func (l *expiryLog) passExpiry(duration time.Duration) {
+	l.owner.engine.IsExpiryPaused = true
+	l.advance(duration)
+	l.owner.engine.IsExpiryPaused = false
+}
+
+func TestUnconfirmedOrPausedClockDeletesNothing(t *testing.T) {
+	l := newExpiryLog(t)
+	l.putExpiring("alice", 1, time.Second, nil)
+	l.write("alice", newPut("permanent", nil))
+	check := newPut("00000", nil)
+	check.IfAbsent = true
+	for _, test := range []struct {
+		flag     *bool
+		expected record.Code
+	}{{&l.owner.engine.IsTimeUnconfirmed, record.CodeUnavailable}, {&l.owner.engine.IsExpiryPaused, record.CodeOK}} {
+		*test.flag = true
+		l.advance(5 * time.Second)
+		_, failure := l.read(newGet("alice", "00000"))
+		expectCode(t, failure, test.expected)
+		_, failure = l.read(newGet("alice", "permanent"))
+		expectCode(t, failure, record.CodeOK)
+		if l.evaluate(l.newWrite("alice", check)).Kind == evaluation.VerdictAccept || l.deleteCount > 0 {
+			t.Errorf("the record has expired, with %d deletes", l.deleteCount)
+		}
+		*test.flag = false
+	}
+	if verdict := l.evaluate(l.newWrite("alice", check)); verdict.Kind != evaluation.VerdictAccept || l.deleteCount != 1 {
+		t.Errorf("if_absent gave %+v after %d deletes, expected a success after one", verdict, l.deleteCount)
+	}
+}
+
+func TestExportLogsDeletesOfAllRecordsThatItOmits(t *testing.T) {
+	l := newExpiryLog(t)
+	// The first page has none of them, and the second more than one error can name.
+	l.putExpiring("alice", 6000, time.Minute, func(index int) bool { return index > 1000 && index%4 != 0 })
+	l.checkpoint()
+	l.passExpiry(time.Minute)
+	// No sweep competes with the export.
+	l.shard.SetExpiryLog(&readOnlySweep{l})
+	query, rowCount := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1000}, 0
+	for hasMore := true; hasMore; {
+		page, failure := l.read(query)
+		expectCode(t, failure, record.CodeOK)
+		last := page.Rows[len(page.Rows)-1]
+		query.Collection, query.Key, query.Snapshot = last.Collection, last.Key, page.Snapshot
+		rowCount, hasMore = rowCount+len(page.Rows), page.HasMore
+	}
+	if rowCount != 2250 || l.deleteCount != 3750 {
+		t.Errorf("the export has %d records after %d deletes, expected 2250 and 3750", rowCount, l.deleteCount)
+	}
+}
+
+// readOnlySweep refuses the deletes of a sweep, whose steps are smaller than those of this test's reads.
+type readOnlySweep struct{ *expiryLog }
+
+func (r *readOnlySweep) AppendExpiry(write *record.Write) *record.Error {
+	if write.OperationCount <= 128 {
+		return record.Errorf(record.CodeUnavailable, "the test refuses the write")
+	}
+	return r.expiryLog.AppendExpiry(write)
+}
+
+func TestSweepOutlastsRefusalsAndTakeover(t *testing.T) {
+	l := newExpiryLog(t)
+	const accountCount, recordCount = 4, 5000
+	for account := range accountCount {
+		l.putExpiring(fmt.Sprint(account), recordCount, time.Duration(1+account/3)*time.Hour, nil)
+	}
+	l.checkpoint()
+	l.putExpiring("recent", 10, time.Second, nil)
+	l.refusal = record.Errorf(record.CodeUnavailable, "the buffer is full")
+	l.advance(3 * time.Second)
+	_, failure := l.read(newGet("recent", "00000"))
+	expectCode(t, failure, record.CodeUnavailable)
+	l.refusal = nil
+	l.advance(2 * time.Second)
+	if l.deleteCount != 10 {
+		t.Fatalf("the sweep has deleted %d records, expected the 10 recent ones", l.deleteCount)
+	}
+	for _, expected := range []int{10 + 3*recordCount, 10 + 4*recordCount} {
+		l.advance(time.Hour + time.Minute)
+		if l.deleteCount != expected {
+			t.Fatalf("the sweep has deleted %d records, expected %d", l.deleteCount, expected)
+		}
+		l.takeOver()
+		l.shard.SetExpiryLog(l)
+	}
+}

@@ -1,0 +1,45 @@
+package main
+
+const (
+	expiryFile           = "storage/expiry.go"
+	expiryEvaluationFile = "storage/evaluation/expiry.go"
+	expiryModelTest      = "TestExpiryMatchesModel"
+	expirySweepTest      = "TestUnreadRecordsExpireFromMemtablesAndTablesUnderAnyOwner"
+	revivalTest          = "TestSlowClocksAndRollbackReviveNoExpiredRecord"
+	waitTest             = "TestWaitEndsWithWriteAlsoAfterFailover"
+)
+
+var expiryMutations = []mutation{
+	replace("read_shows_expired_record", "storage/reader/page.go", "next.IsDue(w.Query.NowMs)", "false").
+		withTest("testing/sim", expiryModelTest),
+	replace("read_hides_record_without_delete", "storage/reader/page.go", "if w.due != nil {", "if false {").
+		withTest("testing/sim", expiryModelTest),
+	replace("condition_sees_expired_record", "storage/evaluation/evaluate.go", "clock: e.reads.GetExpiryClock(),",
+		"clock: func() (c struct{ NowMs, DueMs, DeletableMs, ShardMs int64 }) "+
+			"{ c = e.reads.GetExpiryClock(); c.DueMs = 0; return c }(),").
+		withTest("testing/sim", expiryModelTest),
+	replace("expiry_deletes_renewed_record", expiryEvaluationFile, " || state.expiresAtMs > dueMs", "").
+		withTest("testing/sim", expiryModelTest),
+	replace("add_drops_expiry", expiryEvaluationFile, "= previous.expiresAtMs", "= 0").
+		withTest("testing/sim", expiryModelTest),
+	replace("history_drops_expiry", "storage/compaction/versions.go", "ExpiresAtMs: next.ExpiresAtMs,", "").
+		withTest("testing/sim", expiryModelTest),
+	replace("expiry_keeps_shard_time", expiryFile, "expired.LastExpiryMs*1000", "0").
+		withTest("testing/sim", revivalTest),
+	replace("rollback_ignores_shard_time", expiryEvaluationFile, "<= clock.ShardMs", "< 0").
+		withTest("testing/sim", revivalTest),
+	replace("own_clock_expires_records", expiryFile, "clock.NowMs = e.getClusterTimeUs()",
+		"clock.NowMs = e.config.GetWallTimeUs()").
+		withTest("testing/sim", "TestFastClocksExpireNothing"),
+	replace("expiry_ignores_bucket_clock", expiryFile, "e.BucketTimeUs != 0", "false").
+		withTest("testing/sim", "TestFastClocksExpireNothing"),
+	replace("unconfirmed_clock_expires_records", expiryFile, "case e.IsTimeUnconfirmed:", "case false:").
+		withTest("storage", "TestUnconfirmedOrPausedClockDeletesNothing"),
+	replace("sweep_forgets_later_expiry", "storage/expirysweep.go",
+		"t.nextMs = table.SelectFirstExpiry(t.nextMs, next.ExpiresAtMs)", "").
+		withTest("testing/sim", expirySweepTest),
+	replace("write_wakes_no_wait", "core/replica/owner.go", "o.host.waits.wakeAccount(entry)", "").
+		withTest("testing/sim", waitTest),
+	replace("client_trusts_silent_holder", "dispatch/connection.go", "l.heldCost == 0 ||", "true ||").
+		withTest("testing/sim", waitTest),
+}

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// In the model a record ends only by a delete in the log, so the ordinary checks already forbid its return. The checks
+// here bound when that delete may and must come. They trust the true time, and any two clocks together.
+
+// defaultClockTolerance covers a heartbeat that is a second old, and the bucket's whole seconds.
+const defaultClockTolerance = 2100 * time.Millisecond
+
+// clockRange has the highest offsets, in either direction, that two nodes' clocks have had at once.
+type clockRange struct{ lead, lag, tolerance time.Duration }
+
+func (k *checker) observeClocks() {
+	var offsets []time.Duration
+	for _, n := range k.Nodes {
+		offsets = append(offsets, n.ClockOffset)
+	}
+	if slices.Sort(offsets); len(offsets) > 1 {
+		k.clocks.lead, k.clocks.lag = max(k.clocks.lead, offsets[len(offsets)-2]), max(k.clocks.lag, -offsets[1])
+	}
+}
+
+// getEarliestMs and getLatestMs bound the cluster's time at the simulation's time at.
+func (r clockRange) getEarliestMs(at time.Duration) int64 {
+	return originMs + (at - r.lag - r.tolerance).Milliseconds()
+}
+
+func (r clockRange) getLatestMs(at time.Duration) int64 {
+	return originMs + (at + r.lead).Milliseconds() + 1
+}
+
+func hasExpired(row record.Row, nowMs int64) bool {
+	return row.ExpiresAtMs != 0 && row.ExpiresAtMs <= nowMs
+}
+
+// isExpiry reports whether a write that no client has sent has the form of an owner's deletes.
+func isExpiry(write record.Write) bool {
+	for _, operation := range write.Operations() {
+		if !operation.Delete || operation.HasCondition() {
+			return false
+		}
+	}
+	return !write.DeleteAccount && !write.IsResolved && write.OperationCount > 0
+}
+
+// checkExpiry requires that an owner deletes only present records that have expired, at a commit time that says so.
+func (k *checker) checkExpiry(s *shardHistory, entry *logEntry, before accountVersion) {
+	nowMs := min(k.clocks.getLatestMs(entry.seenAt), entry.TimeUs()/1000)
+	for _, operation := range entry.write.Operations() {
+		index, isFound := searchRows(before.rows, operation.Collection, operation.Key)
+		if !isFound || !hasExpired(before.rows[index], nowMs) {
+			k.failf("P1", "entry %v of shard %d deletes %s/%s, which has not expired by %d",
+				tracePosition(entry.Position()), s.id, operation.Collection, operation.Key, nowMs)
+		}
+	}
+	k.Coverage[PathExpiry]++
+}
+
+// checkUnexpired requires that a result has no record that had expired when its request arrived.
+func (k *checker) checkUnexpired(request any, rows []record.Row, arrivedAt time.Duration) {
+	for _, row := range rows {
+		if hasExpired(row, k.clocks.getEarliestMs(arrivedAt)) {
+			k.failf("P2", "%v, which arrived at %v, has seen %s/%s after its expiry at %d",
+				request, arrivedAt, row.Collection, row.Key, row.ExpiresAtMs)
+		}
+	}
+}
+
+// listReadRows returns the records on which the operations of write depend.
+func (v accountVersion) listReadRows(write *record.Write) (rows []record.Row) {
+	var seen []int
+	for _, operation := range write.Operations() {
+		index, isFound := searchRows(v.rows, operation.Collection, operation.Key)
+		if !isFound || slices.Contains(seen, index) || operation.Kind == record.OperationAppend {
+			continue
+		}
+		if seen = append(seen, index); operation.HasCondition() || operation.Kind == record.OperationAdd {
+			rows = append(rows, v.rows[index])
+		}
+	}
+	return rows
+}
+
+// writeClock is the time by which the model resolves a write.
+type writeClock struct{ nowMs, passedMs int64 }
+
+// unknownNowMs is above any real expiry.
+const unknownNowMs = 1 << 50
+
+// inferWriteClock takes the owner's time from the entry, and checks that it is plausible.
+func (k *checker) inferWriteClock(s *shardHistory, entry *logEntry, before accountVersion) writeClock {
+	clock := writeClock{nowMs: unknownNowMs}
+	if entry.Kind() != record.EntryWrite || !entry.write.HasComputedOperations {
+		return clock
+	}
+	effects := before.executeWrite(&entry.write.Write, entry.Position(), k.current.Timelines, clock).effects
+	latestMs := k.clocks.getLatestMs(entry.seenAt)
+	for _, logged := range new(entry.Write()).Operations() {
+		index := slices.IndexFunc(effects, func(effect record.Operation) bool {
+			return bytes.Equal(effect.Collection, logged.Collection) && bytes.Equal(effect.Key, logged.Key)
+		})
+		switch {
+		case index < 0:
+		case effects[index].ExpiresAtMs > unknownNowMs:
+			clock.nowMs = logged.ExpiresAtMs - (effects[index].ExpiresAtMs - unknownNowMs)
+			if clock.nowMs > latestMs || clock.nowMs < k.clocks.getEarliestMs(entry.write.arrivedAt) {
+				k.failf("P2", "entry %v of shard %d counts expires_in from the wrong time %d",
+					tracePosition(entry.Position()), s.id, clock.nowMs)
+			}
+		case logged.Delete && effects[index].ExpiresAtMs <= latestMs:
+			clock.passedMs = max(clock.passedMs, effects[index].ExpiresAtMs)
+		case isImported(&entry.write.Write, logged) && logged.ExpiresAtMs <= s.findTimeUs(entry.previous)/1000:
+			k.failf("P2", "entry %v of shard %d stores a record whose expiry the log has passed",
+				tracePosition(entry.Position()), s.id)
+		}
+	}
+	return clock
+}
+
+// isImported reports whether request has named the expiry of logged.
+func isImported(request *record.Write, logged record.Operation) bool {
+	for _, operation := range request.Operations() {
+		if operation.ExpiresAtMs != 0 && operation.ExpiresAtMs == logged.ExpiresAtMs {
+			return true
+		}
+	}
+	return false
+}
+
+// findTimeUs returns the last commit time of the log that ends at end.
+func (s *shardHistory) findTimeUs(end record.Position) int64 {
+	for entry := s.entries[end]; entry != nil; entry = s.entries[entry.previous] {
+		if entry.TimeUs() != 0 {
+			return entry.TimeUs()
+		}
+	}
+	return 0
+}
+
+// resolveExpiry returns the effect of a put, an append or an add on previous, which is nil if absent.
+func (c writeClock) resolveExpiry(operation record.Operation, previous *record.Row) record.Operation {
+	switch {
+	case operation.Kind == record.OperationAdd && previous != nil:
+		operation.ExpiresAtMs = previous.ExpiresAtMs
+	case operation.ExpiresInMs != 0:
+		operation.ExpiresAtMs = c.nowMs + operation.ExpiresInMs
+	case operation.ExpiresAtMs != 0 && operation.ExpiresAtMs <= c.passedMs:
+		operation.Delete, operation.Value, operation.ExpiresAtMs = true, nil, 0
+	}
+	return operation
+}
+
+func (w *workload) drawExpiresInMs() int64 {
+	return 1 + w.drawSkewedDuration(drawOne(w.random, time.Second, time.Second, maxExpiresIn)).Milliseconds()
+}
+
+// maxExpiresIn lets a record expire from a table, and under another owner.
+const maxExpiresIn = 8 * time.Second
+
+// maybeDrawExpiry gives an absolute time only to a write with distinct keys, since its entry then shows what the owner
+// has made of that.
+func (w *workload) maybeDrawExpiry(operation *record.Operation, mayBeAbsolute bool) {
+	switch {
+	case operation.Delete || operation.Kind == record.OperationCheck || w.expiringShare == 0 ||
+		!w.drawChance(w.expiringShare):
+	case mayBeAbsolute && w.drawChance(0.2):
+		operation.ExpiresAtMs = originMs + w.now.Milliseconds() + w.drawExpiresInMs() - w.drawExpiresInMs()
+	default:
+		operation.ExpiresInMs = w.drawExpiresInMs()
+	}
+}
