@@ -186,7 +186,6 @@ paths:
           in: query
           description: The longest wait, which is 30s with after and capped at 1m. Without after, wait until the account exists.
           schema: {type: string, example: 30s}
-      parameters:
         - $ref: "#/components/parameters/AllowStale"
       responses:
         "200": {$ref: "#/components/responses/Revision"}

@@ -86,7 +86,7 @@ func recordGoldenRequests(t *testing.T) map[string][]byte {
 func addGoldenQueriesAndReplies(messages map[string][]byte) {
 	account, collection, key := []byte("alice"), []byte("c"), []byte("k")
 	messages["difference_query"] = record.AppendQuery(nil, &record.Query{
-		Kind: record.QueryDifference, AcceptsExpiry: true, Account: account, Collection: collection, Key: key, Limit: 1000,
+		Kind: record.QueryDifference, Account: account, Collection: collection, Key: key, Limit: 1000,
 		Shard: 300, Snapshot: 1<<64 - 1, AtUs: goldenTime.UnixMicro(), CursorRevision: goldenPosition,
 	})
 	messages["erasure_query"] = record.AppendQuery(nil, &record.Query{

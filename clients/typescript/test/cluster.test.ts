@@ -84,6 +84,30 @@ async function takeChanges(cursor: string, count: number, limit?: number): Promi
   return changes;
 }
 
+test("expiry, atomic reads and waits", async () => {
+  const [account, collection] = ["expiring", "c"];
+  await assert.rejects(client.waitForAccount(account, { waitMs: 10 }), { code: "not_found" });
+  const created = client.waitForAccount(account, { waitMs: TIMEOUT_MS });
+  const revision = await client.put(account, collection, "long", "v", { expiresInMs: 3_600_000 });
+  assert.equal(await created, revision);
+  assert.equal(await client.waitForAccount(account, { after: revision, waitMs: 10 }), revision);
+  const long = await client.get(account, collection, "long");
+  assert.ok(Math.abs(Number(long.expiresAt) - Date.now() - 3_600_000) < TIMEOUT_MS);
+
+  // Only the record's expiry ends this wait.
+  const after = await client.put(account, collection, "short", "v", { expiresInMs: 1 });
+  const accountRevision = await client.waitForAccount(account, { after, waitMs: TIMEOUT_MS });
+  assert.ok(accountRevision > after);
+  const reads = [{ key: "long" }, {}, { key: "short" }, { limit: 0 }].map((read) => ({ account, collection, ...read }));
+  const [record, page, absent, invalid] = await client.readMany(reads, { atomic: true });
+  assert.deepEqual(record, { record: long, accountRevision });
+  assert.deepEqual(page, { page: { records: [long], cursor: undefined }, accountRevision });
+  assert.deepEqual([absent?.error?.code, invalid?.error?.code], ["not_found", "invalid_argument"]);
+  for (const expiry of [{ expiresInMs: 0 }, { expiresInMs: 1.5 }, { expiresAt: new Date(Number.NaN) }]) {
+    await assert.rejects(client.put(account, collection, "k", "v", expiry), { code: "invalid_argument" });
+  }
+});
+
 test("records, conditions and request IDs", async () => {
   const [account, value, requestId] = ["did:web:é", Buffer.alloc(1 << 20, 0xfe), generateRequestId()];
   const revision = await client.put(account, "c", "😀", value, { ifAbsent: true, requestId });
