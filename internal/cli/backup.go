@@ -92,6 +92,8 @@ type RestoreCommand struct {
 
 	AllowSkippedShards bool `help:"Accept a generation that skipped damaged shards. They get their last earlier copy, or are empty."`
 
+	AsStandby bool `help:"Make the new cluster a standby of the one that was backed up, which must still have its history since then."`
+
 	AboveRevision RevisionFlag `placeholder:"REVISION" help:"Give only new revisions that sort above this one, whatever the clocks say. Name the highest that an application has seen."`
 }
 
@@ -112,11 +114,16 @@ func (c *RestoreCommand) Run(ctx context.Context, streams *Streams) error {
 		URL: c.From, Endpoint: c.FromEndpoint,
 	}, func(transfer *backup.Transfer) (backup.Result, string, error) {
 		transfer.AllowsSkippedShards, transfer.AboveRevision = c.AllowSkippedShards, c.AboveRevision.position
+		transfer.AsStandby = c.AsStandby
 		result, err := transfer.Restore(ctx, c.At)
+		standbyFlag := ""
+		if c.AsStandby {
+			standbyFlag = " --standby-of URL"
+		}
 		return result, fmt.Sprintf(
-			"The backup of %s is restored as cluster %s. Start its nodes with --bucket %s --shards %d.",
+			"The backup of %s is restored as cluster %s. Start its nodes with --bucket %s --shards %d%s.",
 			result.StartTime.Format(time.RFC3339Nano), result.ClusterID,
-			escapeText(c.To), result.ShardCount), err
+			escapeText(c.To), result.ShardCount, standbyFlag), err
 	})
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -32,6 +33,9 @@ type DevCommand struct {
 	BasePort int    `default:"7400" help:"First of up to 256 loopback ports: the stand-in has this one, and node i serves HTTP on this one + 1 + i."`
 	PinLoops bool   `help:"Give the event loop of node i CPU i. Start dev on the other CPUs, as in 'taskset -c 6-31 qshard dev'."`
 
+	Standby       bool `help:"Also start a standby of the cluster, with its own stand-in, in DIR/standby and on the next 256 ports."`
+	StandbyShards int  `placeholder:"N" help:"Number of the standby's shards, a multiple of --shards (default: --shards)."`
+
 	CredentialsDir string `placeholder:"DIR" help:"Directory made by 'qshard credentials'. Turns on TLS and tokens."`
 
 	Bucket         string   `group:"Bucket" default:"${default_bucket}" help:"Bucket and prefix of the cluster."`
@@ -47,6 +51,14 @@ func (c *DevCommand) Run(ctx context.Context, streams *Streams) error {
 	if c.BasePort < 1 {
 		return fmt.Errorf("--base-port is %d, but must be at least 1", c.BasePort)
 	}
+	if c.StandbyShards != 0 && (!c.Standby || c.StandbyShards < 0 || c.StandbyShards%max(c.Shards, 1) != 0) {
+		return fmt.Errorf("--standby-shards is %d, but needs --standby and must be a multiple of --shards", c.StandbyShards)
+	}
+	if c.Standby && c.CredentialsDir != "" {
+		if err := devcluster.EnsureStandbyToken(c.CredentialsDir); err != nil {
+			return err
+		}
+	}
 	// The children die with this process, so a closed terminal or output pipe must not end it
 	// before they have flushed.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
@@ -59,6 +71,12 @@ func (c *DevCommand) Run(ctx context.Context, streams *Streams) error {
 	fmt.Fprintf(streams.Error, "starting %d nodes with %d shards; logs are in %s\n",
 		c.Nodes, c.Shards, filepath.Join(c.Dir, "logs"))
 	cluster, err := devcluster.Start(ctx, c.buildConfig(streams))
+	var standby *devcluster.Cluster
+	if err == nil && c.Standby {
+		if standby, err = c.startStandby(ctx, streams, cluster); err != nil {
+			err = errors.Join(err, cluster.Stop())
+		}
+	}
 	if err != nil {
 		if ctx.Err() != nil {
 			fmt.Fprintf(streams.Error, "stopped before the cluster was ready: %v\n", err)
@@ -66,7 +84,7 @@ func (c *DevCommand) Run(ctx context.Context, streams *Streams) error {
 		}
 		return err
 	}
-	fmt.Fprintf(streams.Output, "ready\n%s", c.formatSuggestions(cluster))
+	fmt.Fprintf(streams.Output, "ready\n%s%s", c.formatSuggestions(cluster), c.formatStandbySuggestions(standby))
 
 	<-ctx.Done()
 	fmt.Fprintln(streams.Error, "flushing and stopping")
@@ -75,14 +93,21 @@ func (c *DevCommand) Run(ctx context.Context, streams *Streams) error {
 			`the nodes are still flushing; Ctrl-\ or SIGKILL ends them and loses their unflushed writes`)
 	})
 	defer timer.Stop()
-	return cluster.Stop()
+	if standby != nil {
+		err = standby.Stop()
+	}
+	return errors.Join(err, cluster.Stop())
 }
 
 func (c *DevCommand) buildConfig(streams *Streams) devcluster.Config {
+	otherNodeCount := 0
+	if c.Standby {
+		otherNodeCount = c.Nodes
+	}
 	return devcluster.Config{
 		Binary: "/proc/self/exe", CopyBinary: true, Directory: c.Dir,
 		NodeCount: c.Nodes, RackCount: c.Racks, FeedCount: c.Feeds, ShardCount: c.Shards,
-		MaxNodeCount: maxDevNodeCount, BasePort: c.BasePort,
+		MaxNodeCount: maxDevNodeCount, BasePort: c.BasePort, OtherNodeCount: otherNodeCount,
 		NodeArguments: c.NodeFlags, GetNodeArguments: c.getNodeArguments, CredentialsDirectory: c.CredentialsDir,
 		BucketURL: c.Bucket, BucketEndpoint: c.BucketEndpoint,
 		BucketInMemory: c.BucketInMemory, BucketArguments: c.BucketFlag,

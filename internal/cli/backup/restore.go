@@ -203,6 +203,9 @@ func (r *restoreRun) visitSnapshots(
 		if err != nil {
 			return err
 		}
+		if r.AsStandby {
+			s.convertForStandby(r.generation.timelines)
+		}
 		return visit(ctx, shard, s)
 	})
 }
@@ -471,6 +474,9 @@ func (r *restoreRun) buildMap(epoch record.Epoch, now time.Time) *clustermap.Map
 	// The founder is random.
 	m.Timelines = r.generation.timelines.Extend(record.Timeline{FirstEpoch: epoch, ID: record.TimelineID(r.founder)})
 	m.IsRestored, m.Settings = true, r.generation.settings
+	if r.AsStandby {
+		m.Source.ClusterID = r.sourceClusterID
+	}
 	replicas := [3]clustermap.Incarnation{r.founder, r.founder - 1}
 	for _, process := range replicas[:2] {
 		m.Members = append(m.Members, clustermap.Member{

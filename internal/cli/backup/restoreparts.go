@@ -30,6 +30,9 @@ func (r *restoreRun) joinGeneration(ctx context.Context, c *catalog, latestTime 
 	if r.AboveRevision != (record.Position{}) {
 		r.arguments += fmt.Sprintf(" --above-revision %v", r.AboveRevision)
 	}
+	if r.AsStandby {
+		r.arguments += " --as-standby"
+	}
 	found, _, err := r.loadMarker(ctx)
 	if errors.Is(err, bucket.ErrNotFound) || err == nil && found.runID != r.runID {
 		return latestTime, nil

@@ -181,6 +181,9 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 	var missingKey string
 	for {
 		m, err := integrity.ReadManifest(ctx, c.source, c.catalog.clusterID, c.log.Constraint)
+		if err == nil {
+			err = checkStandbyShard(c.log.current, m)
+		}
 		if err != nil {
 			return nil, err
 		}

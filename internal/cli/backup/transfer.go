@@ -50,6 +50,8 @@ type Transfer struct {
 	AllowsSkippedShards bool
 	// AboveRevision is exceeded by all new revisions of the cluster that Restore makes.
 	AboveRevision record.Position
+	// AsStandby makes that cluster a standby of the one that was backed up.
+	AsStandby bool
 	// CheckDestination, unless nil, precedes the first write. Only the store's conditions fence an overlapping run,
 	// which could otherwise replace the catalog with one whose objects are deleted.
 	CheckDestination func(context.Context) error

@@ -43,6 +43,8 @@ type Config struct {
 	// MemoryLimitBytes and CacheLimitBytes apply to each node. With 0, the nodes divide a share
 	// of the machine's memory and free disk space.
 	MemoryLimitBytes, CacheLimitBytes int64
+	// OtherNodeCount nodes of another cluster take part in that division.
+	OtherNodeCount int
 	// NodeArguments follow, and so override, the flags that each node is given.
 	NodeArguments []string
 	// GetNodeArguments, if set, returns one node's flags, which follow NodeArguments.
@@ -123,7 +125,7 @@ func (c *Config) divideResources() error {
 	}
 	divide := func(totalBytes, percent, maxBytes int64) int64 {
 		const mebibyte = 1 << 20
-		shareBytes := min(totalBytes/100*percent/int64(c.NodeCount), maxBytes)
+		shareBytes := min(totalBytes/100*percent/int64(c.NodeCount+c.OtherNodeCount), maxBytes)
 		return max(shareBytes/mebibyte, 1) * mebibyte
 	}
 	c.MemoryLimitBytes = cmp.Or(c.MemoryLimitBytes,

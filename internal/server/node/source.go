@@ -149,8 +149,12 @@ func (n *node) loadOrCreateMap(ctx context.Context, store bucket.Client) (cluste
 	endpoints := n.config.Source.Endpoints
 	if len(endpoints) == 0 {
 		stored, err := clustermap.LoadOrCreate(ctx, store, n.identity, n.config.ShardCount)
-		if err == nil {
-			n.source.config.Endpoints = stored.Source.Endpoints
+		if err != nil {
+			return stored, err
+		}
+		if n.source.config.Endpoints = stored.Source.Endpoints; stored.IsStandby() && len(stored.Source.Endpoints) == 0 {
+			err = fmt.Errorf("the bucket holds a restored standby of cluster %s; name its endpoints with --standby-of",
+				stored.Source.ClusterID)
 		}
 		return stored, err
 	}
