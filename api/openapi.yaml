@@ -349,7 +349,7 @@ paths:
                       If `erased` is true, the copies that the cluster cannot check. `late_puts` means that the bucket accepts expired
                       requests, or that the cluster version is 4.
                     type: array
-                    items: {type: string, enum: [absent_nodes, object_versions, backups, late_puts]}
+                    items: {type: string, enum: [absent_nodes, object_versions, backups, standbys, late_puts]}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts:
     get:

@@ -25,6 +25,8 @@ const (
 	// GapObjectVersions is what a bucket with versioning, soft deletion or replication keeps of deleted objects.
 	GapObjectVersions ErasureGap = "object_versions"
 	GapBackups        ErasureGap = "backups"
+	// GapStandbys is the standby clusters, each of which erases the account after it has got the deletion.
+	GapStandbys ErasureGap = "standbys"
 	// GapLatePuts says that a delayed PUT can store the bytes again, until a periodic listing finds it: the bucket
 	// accepts expired requests, or an upgrade to cluster version 5 is not finalized.
 	GapLatePuts ErasureGap = "late_puts"
@@ -34,7 +36,9 @@ func newErasure(state record.ErasureState) Erasure {
 	if state == record.ErasurePending {
 		return Erasure{}
 	}
-	erasure := Erasure{IsErased: true, NotCovered: []ErasureGap{GapAbsentNodes, GapObjectVersions, GapBackups}}
+	erasure := Erasure{IsErased: true, NotCovered: []ErasureGap{
+		GapAbsentNodes, GapObjectVersions, GapBackups, GapStandbys,
+	}}
 	if state != record.ErasedInCluster {
 		erasure.NotCovered = append(erasure.NotCovered, GapLatePuts)
 	}

@@ -15,7 +15,7 @@ function createErasure(state: number): Erasure {
   if (state === PENDING) {
     return { erased: false, notCovered: [] };
   }
-  const notCovered: Erasure["notCovered"] = ["absent_nodes", "object_versions", "backups"];
+  const notCovered: Erasure["notCovered"] = ["absent_nodes", "object_versions", "backups", "standbys"];
   return { erased: true, notCovered: state === ERASED_IN_CLUSTER ? notCovered : [...notCovered, "late_puts"] };
 }
 

@@ -238,5 +238,5 @@ export interface Erasure {
   /** The bucket and the caches of the nodes that are up hold none. */
   erased: boolean;
   /** What `erased`, if true, says nothing about. With `late_puts`, a delayed PUT can store the bytes again. */
-  notCovered: ("absent_nodes" | "object_versions" | "backups" | "late_puts")[];
+  notCovered: ("absent_nodes" | "object_versions" | "backups" | "standbys" | "late_puts")[];
 }

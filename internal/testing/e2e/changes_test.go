@@ -316,7 +316,7 @@ func TestWaitErasedOutlastsTheBytes(t *testing.T) {
 		t.Error("the bucket still has the record")
 	}
 	_, _, body := f.sendOverHTTP(http.MethodGet, "/v1/accounts/alice/erasure?revision="+revision, "")
-	if body != `{"erased":true,"not_covered":["absent_nodes","object_versions","backups"]}`+"\n" {
+	if body != `{"erased":true,"not_covered":["absent_nodes","object_versions","backups","standbys"]}`+"\n" {
 		t.Errorf("the erasure's state is %s", body)
 	}
 }
