@@ -98,8 +98,7 @@ type Client struct {
 	rangeQuerySlots *semaphore.Weighted
 	lastRange       atomic.Pointer[commonRange]
 
-	// The last Receive was receivedAtNs after origin. receiveIntervalNs is the longest recent time between two.
-	receivedAtNs, receiveIntervalNs, receiveIntervalExpiresAtNs atomic.Int64
+	flushInterval, receiveInterval pollInterval
 
 	// receiveBudget has Options.MaxReceiveBytes.
 	receiveBudget *semaphore.Weighted

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/dispatch"
@@ -12,9 +13,29 @@ import (
 // idleReadInterval is how often Receive reads a connection with no outstanding call, for changes of the routes.
 const idleReadInterval = 5 * time.Millisecond
 
+// pollInterval measures how often the application calls Flush, or Receive. Its times count from Client.origin.
+type pollInterval struct {
+	// longestNs is the longest recent time between two calls, and counts until expiresAtNs at least.
+	polledAtNs, longestNs, expiresAtNs atomic.Int64
+}
+
+func (p *pollInterval) recordPoll(now time.Duration) {
+	// A long interval briefly outlasts shorter ones, since one poll may make several calls.
+	interval := int64(now) - p.polledAtNs.Swap(int64(now))
+	if interval >= p.longestNs.Load() || int64(now) > p.expiresAtNs.Load() {
+		p.longestNs.Store(interval)
+		p.expiresAtNs.Store(int64(now + dispatch.SilenceTimeout))
+	}
+}
+
+func (p *pollInterval) estimate(now time.Duration) time.Duration {
+	return time.Duration(max(p.longestNs.Load(), int64(now)-p.polledAtNs.Load()))
+}
+
 // Flush writes the calls that have been queued, as far as the connections take them without
 // blocking. It does nothing without Options.ManualPolling.
 func (c *Client) Flush() {
+	c.flushInterval.recordPoll(time.Since(c.origin))
 	c.pollConnections((*dispatch.Link).HasOutput, (*connection).flush)
 }
 
@@ -22,13 +43,7 @@ func (c *Client) Flush() {
 // Options.ManualPolling.
 func (c *Client) Receive() {
 	now := time.Now()
-	elapsed := int64(now.Sub(c.origin))
-	// A long interval briefly outlasts shorter ones, since one poll may call Receive several times.
-	interval := elapsed - c.receivedAtNs.Swap(elapsed)
-	if interval >= c.receiveIntervalNs.Load() || elapsed > c.receiveIntervalExpiresAtNs.Load() {
-		c.receiveIntervalNs.Store(interval)
-		c.receiveIntervalExpiresAtNs.Store(elapsed + int64(dispatch.SilenceTimeout))
-	}
+	c.receiveInterval.recordPoll(now.Sub(c.origin))
 	c.pollConnections((*dispatch.Link).HasCalls, func(polled *connection, hasCalls bool) error {
 		if !hasCalls && now.Sub(polled.lastReadTime) < idleReadInterval {
 			return nil
@@ -38,13 +53,13 @@ func (c *Client) Receive() {
 	})
 }
 
-// getPollDelay is no silence of a node: a request waits for one poll, and its reply for the next.
+// getPollDelay is no silence of a node: a request waits for Flush, and its reply for Receive.
 func (c *Client) getPollDelay() time.Duration {
 	if !c.options.ManualPolling {
 		return 0
 	}
-	sinceReceive := time.Since(c.origin) - time.Duration(c.receivedAtNs.Load())
-	return 2 * max(time.Duration(c.receiveIntervalNs.Load()), sinceReceive)
+	now := time.Since(c.origin)
+	return c.flushInterval.estimate(now) + c.receiveInterval.estimate(now)
 }
 
 // pollConnections applies poll to each connection, with the result of isBusy for its link.

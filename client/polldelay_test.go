@@ -20,6 +20,7 @@ func TestPollDelayOutlastsRepeatedReceiveAndThenDecays(t *testing.T) {
 			for range step.receiveCount {
 				time.Sleep(step.interval)
 				c.Receive()
+				c.Flush()
 			}
 			if delay := c.getPollDelay(); delay != step.expected {
 				t.Errorf("the delay is %v after intervals of %v, expected %v", delay, step.interval, step.expected)

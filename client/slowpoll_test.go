@@ -6,7 +6,6 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func newUnpolledClient(t *testing.T, network *fakeNetwork) *client.Client {
@@ -50,6 +49,6 @@ func TestCallCompletesWithRareFlushes(t *testing.T) {
 				time.Sleep(5 * time.Second)
 			}
 		}
-		knownbug.ExpectFailure(t, "slow-polling-completes-no-call", "deadline exceeded", <-call.result)
+		call.expect()
 	})
 }

@@ -110,7 +110,10 @@ func (c *Checker) checkStreams(q *query, survey *logstream.Survey) {
 	c.Executor.Spawn(func(ctx context.Context) func() {
 		err := c.Bucket.Runtime.RunParallel(ctx, len(streams), checkParallelism,
 			func(ctx context.Context, index int) error {
-				return q.checkStream(ctx, logstream.Stream{Client: c.Bucket, ID: streams[index]}, survey)
+				member := q.checkedMap.FindMember(streams[index])
+				return q.checkStream(ctx, logstream.Stream{
+					Client: c.Bucket, ID: streams[index], IsPlanned: member != nil && member.IsRestore(),
+				}, survey)
 			})
 		var failure *record.Error
 		if err != nil && !errors.Is(err, errPending) {

@@ -87,9 +87,10 @@ func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, limit 
 		return false, nil
 	}
 	bound, _, err := s.readBound(ctx)
-	// Each shard with a fragment in a retained segment has a floor or a reference.
+	// Each shard with a fragment in a retained segment has a reference, or a floor if it shares that with another shard.
+	mayShareSegment := !s.IsPlanned && !bound.floors.Positions[shard].IsZero()
 	if err != nil || slices.ContainsFunc(sequences, bound.retainsSegment) &&
-		(!bound.floors.Positions[shard].IsZero() || holdsRelocatedLog(bound.relocatedLogs, shard, limit)) {
+		(mayShareSegment || holdsRelocatedLog(bound.relocatedLogs, shard, limit)) {
 		return true, err
 	}
 	// A late PUT can create a segment again that the writer has deleted and no longer counts.

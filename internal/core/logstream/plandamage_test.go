@@ -9,7 +9,6 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestDamagedSegmentOfRestoreDelaysNoOtherShardsErasure(t *testing.T) {
@@ -31,9 +30,13 @@ func TestDamagedSegmentOfRestoreDelaysNoOtherShardsErasure(t *testing.T) {
 	if !record.IsCorruption(damage) || !errors.Is(err, bucket.ErrNotFound) {
 		t.Fatalf("Collect gave %v, and the segment of shard 1 %v; expected damage and a deletion", damage, err)
 	}
-	mayHold, err := f.reader.MayHoldEntries(t.Context(), 1, newPosition(1))
-	if mayHold && err == nil {
-		err = errors.New("the stream may hold entries of shard 1")
+	for _, isPlanned := range []bool{true, false} {
+		f.reader.IsPlanned = isPlanned
+		for shard, expected := range []bool{true, !isPlanned} {
+			mayHold, err := f.reader.MayHoldEntries(t.Context(), record.ShardID(shard), newPosition(1))
+			if mayHold != expected || err != nil {
+				t.Errorf("with IsPlanned %v, MayHoldEntries of shard %d gave %v and %v", isPlanned, shard, mayHold, err)
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, "damaged-segment-blocks-erasure-queries", "may hold entries", err)
 }

@@ -21,6 +21,8 @@ type Stream struct {
 	OwnedShardCount int
 	// HasFlushed is the result of clustermap.Map.HasFlushed. A stream without segments and bound is then lost.
 	HasFlushed bool
+	// IsPlanned says that a Plan has written the stream, so each segment has entries of only one shard.
+	IsPlanned bool
 }
 
 // headerReadBytes holds the header of a node that writes to headerShardCount shards in every segment.
