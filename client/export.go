@@ -29,8 +29,16 @@ type Snapshot struct {
 	query record.Query
 	// page has the rows that have arrived and were not yet yielded.
 	page record.Page
+	// beforeLast precedes the record at which an iteration was stopped.
+	beforeLast snapshotCursor
 	// next reads the page after that one, or is nil. It outlives an iteration.
 	next *prefetch[record.Page]
+}
+
+// snapshotCursor has the unread rows of a page, and the record that precedes them.
+type snapshotCursor struct {
+	rows            []record.Row
+	collection, key []byte
 }
 
 // Export iterates over all records of an account at one revision, ordered by collection and key.
@@ -117,9 +125,19 @@ func (s *Snapshot) Records(ctx context.Context) iter.Seq2[Record, error] {
 	}
 }
 
+// UnreadRecord makes the next iteration begin with the record at which the caller has just stopped one. It does nothing
+// otherwise, or after DropPages.
+func (s *Snapshot) UnreadRecord() {
+	if last := &s.beforeLast; last.rows != nil {
+		s.page.Rows, last.rows = last.rows, nil
+		s.query.Collection, s.query.Key = bytes.Clone(last.collection), bytes.Clone(last.key)
+	}
+}
+
 // DropPages frees the pages that a stopped iteration has kept, and the next one reads them again. It keeps
 // an export of at most 32 KiB, for which the owner holds no snapshot.
 func (s *Snapshot) DropPages() {
+	s.beforeLast = snapshotCursor{}
 	if s.query.Snapshot == 0 && s.query.AtUs == 0 && !s.page.HasMore {
 		return
 	}
@@ -158,11 +176,15 @@ func (s *Snapshot) waitForPage(ctx context.Context) (record.Page, error) {
 func (s *Snapshot) yieldRows(yield func(Record, error) bool) (isContinued bool) {
 	for isContinued = true; isContinued && len(s.page.Rows) > 0; {
 		row := &s.page.Rows[0]
+		s.beforeLast = snapshotCursor{s.page.Rows, s.query.Collection, s.query.Key}
 		s.page.Rows, s.query.Collection, s.query.Key = s.page.Rows[1:], row.Collection, row.Key
 		isContinued = yield(Record{
 			Collection: string(row.Collection), Key: string(row.Key), Value: row.Value,
 			Revision: formatRevision(s.page.Timelines, row.Revision), ExpiresAt: decodeExpiry(row.ExpiresAtMs),
 		}, nil)
+	}
+	if isContinued {
+		s.beforeLast = snapshotCursor{}
 	}
 	// The cursor must not keep the page's buffer alive.
 	s.query.Collection, s.query.Key = bytes.Clone(s.query.Collection), bytes.Clone(s.query.Key)

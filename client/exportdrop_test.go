@@ -24,18 +24,21 @@ func TestSnapshotOutlastsWriteAfterItsLastPageIsDropped(t *testing.T) {
 		snapshot, err := c.OpenSnapshot(ctx, account, time.Time{})
 		expectError(t, err)
 		keys := ""
-		for range 3 {
+		for index := range 5 {
 			snapshot.Records(ctx)(func(stored client.Record, err error) bool {
 				expectError(t, err)
 				keys += stored.Key
 				return false
 			})
+			if index%2 == 0 && index < 4 {
+				snapshot.UnreadRecord()
+			}
 			snapshot.DropPages()
 			putRecord("3")
 		}
 		snapshot.Close()
-		if keys != "12" {
-			t.Errorf("the export of %s has the keys %q, expected 1 and 2", account, keys)
+		if keys != "1122" {
+			t.Errorf("the export of %s has the keys %q, expected 1 and 2 twice", account, keys)
 		}
 	}
 }

@@ -176,6 +176,10 @@ func (l *Link) maybeSweep() {
 	l.sweepAt = nextAt
 	for _, call := range dueCalls {
 		switch {
+		case call == l.routeRequest && call.Deadline <= d.now && d.now < l.askedAt+d.getReplyTimeout():
+			// The application has polled less often since the request began.
+			call.Deadline = l.askedAt + d.getReplyTimeout()
+			l.setDueTime(call, call.Deadline)
 		case call.Deadline <= d.now:
 			d.fail(call, l, errDeadline)
 		case call.state == sharing:

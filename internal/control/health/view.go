@@ -104,9 +104,8 @@ func (v View) listNodes() []status.Node {
 	}
 	nodes := []status.Node{}
 	for index := range v.Map.Members {
-		// A member without an address is no node: it only names the log stream that a restore wrote.
 		member := &v.Map.Members[index]
-		if !v.Map.IsNewest(index) || member.Address == "" && member.State == clustermap.Dead {
+		if !v.Map.IsNewest(index) || member.IsRestore() {
 			continue
 		}
 		node := status.Node{

@@ -1,20 +1,19 @@
 package httpapi
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/jsonl"
 )
 
-const (
-	// stallDelay is how long an export whose client is not reading may keep a slot that another waits for.
-	stallDelay = 100 * time.Millisecond
-	// stallTimeout without progress ends such an export if no memory is left for its buffer to wait in.
-	stallTimeout = 2 * time.Second
-)
+// stallDelay is how long an export whose client is not reading may keep a slot that another waits for.
+const stallDelay = 100 * time.Millisecond
 
 // errNoExportSlot ends an attempt that has sent nothing. The export starts again once it has a slot.
 var errNoExportSlot = errors.New("no export slot is free")
@@ -25,10 +24,16 @@ type export struct {
 	chunkedReply
 	server  *server
 	hasSlot bool
-	// stalledSend receives the result of the send that outlasted the slot, for which stalledBytes of
-	// the read-ahead budget are reserved.
+	// chunk is a copy of the part of the buffer that is being sent, so that a stalled send keeps no more alive.
+	chunk []byte
+	// stalledSend receives the result of the send that outlasted the slot. The rest of the buffer follows it, for
+	// which stalledBytes of the read-ahead budget are reserved.
 	stalledSend  chan error
 	stalledBytes int64
+	// droppedBytes at the end of the last record had no room in that budget, so the record is read again.
+	droppedBytes int
+	// droppedHash is that of the whole record.
+	droppedHash uint64
 }
 
 func (s *server) exportAccount(x *exchange) error {
@@ -67,10 +72,16 @@ func (e *export) sendSnapshot(at time.Time) error {
 			return err
 		}
 		if err == nil {
+			if e.droppedBytes > 0 {
+				snapshot.UnreadRecord()
+			}
 			snapshot.DropPages()
 			err = e.waitForSlot()
 		}
 		if err != nil {
+			if e.droppedBytes > 0 {
+				e.buffer = append(e.buffer, '\n') // The error gets a line of its own.
+			}
 			return s.failStream(&e.chunkedReply, err)
 		}
 	}
@@ -85,47 +96,68 @@ func (e *export) appendRecords(snapshot *client.Snapshot) (isComplete bool, _ er
 		if len(stored.Value) >= chunkBytes && !e.tryAcquireSlot() {
 			return false, errNoExportSlot
 		}
+		recordStart := len(e.buffer)
 		e.buffer = jsonl.AppendRecord(e.buffer, e.exchange.account, stored)
+		encoded := e.buffer[recordStart:]
+		if e.droppedBytes > 0 {
+			// A loss can change a past record, whose two versions must not be joined.
+			if xxhash.Sum64(encoded) != e.droppedHash {
+				panic(http.ErrAbortHandler)
+			}
+			e.buffer, e.droppedBytes = e.buffer[len(e.buffer)-e.droppedBytes:], 0
+		}
 		switch {
 		case len(e.buffer) < chunkBytes:
 		case !e.tryAcquireSlot():
 			return false, errNoExportSlot
 		case !e.sendUnlessStalled():
+			e.droppedHash = xxhash.Sum64(encoded)
 			return false, nil
 		}
 	}
 	return true, nil
 }
 
-// sendUnlessStalled returns false if it leaves the send running, so that another export gets the slot.
+// sendUnlessStalled returns false if it leaves the send of a chunk running, so that another export gets the slot.
+// The first chunk includes all of the buffer's earlier records.
 func (e *export) sendUnlessStalled() bool {
-	s, sizeBytes, sent := e.server, int64(cap(e.buffer)), make(chan error, 1)
-	go func() { sent <- e.sendBuffer() }()
+	s, sent := e.server, make(chan error, 1)
 	ticker := time.NewTicker(stallDelay)
 	defer ticker.Stop()
-	chunkCount, progressTime := e.exchange.sentChunkCount.Load(), time.Now()
+	e.beginBody()
+	for unsent := e.buffer; len(unsent) > 0; {
+		sizeBytes := chunkBytes
+		if len(unsent) < 2*chunkBytes {
+			sizeBytes = len(unsent)
+		}
+		e.chunk, unsent = append(e.chunk[:0], unsent[:sizeBytes]...), unsent[sizeBytes:]
+		go func(chunk []byte) { sent <- e.exchange.send(chunk) }(e.chunk)
+		if e.awaitChunk(sent, ticker) {
+			continue
+		}
+		e.stalledSend, e.buffer = sent, nil
+		if s.readAheadBudget.TryAcquire(int64(len(unsent))) {
+			e.buffer, e.stalledBytes = bytes.Clone(unsent), int64(len(unsent))
+		} else {
+			e.droppedBytes = len(unsent)
+		}
+		return false
+	}
+	e.buffer = e.buffer[:0]
+	return true
+}
+
+// awaitChunk returns false at a tick at which another export waits for a slot.
+func (e *export) awaitChunk(sent <-chan error, ticker *time.Ticker) (isSent bool) {
 	for {
 		select {
 		case err := <-sent:
 			abortOnError(err)
 			return true
 		case <-ticker.C:
-		}
-		if count := e.exchange.sentChunkCount.Load(); count != chunkCount {
-			chunkCount, progressTime = count, time.Now()
-		}
-		switch {
-		case s.exportSlots.TryAcquire(0):
-			// No other export waits for a slot.
-		case s.readAheadBudget.TryAcquire(sizeBytes):
-			e.stalledSend, e.stalledBytes = sent, sizeBytes
-			return false
-		case time.Since(progressTime) >= stallTimeout:
-			// This fails only on a connection that is lost already.
-			_ = http.NewResponseController(e.exchange.writer).SetWriteDeadline(time.Now())
-		default:
-			// The kernel may have room for the rest.
-			s.liftUnsentLimit(e.exchange)
+			if !e.server.exportSlots.TryAcquire(0) {
+				return false
+			}
 		}
 	}
 }
@@ -140,11 +172,14 @@ func (e *export) waitForSlot() (err error) {
 	e.releaseSlot()
 	if e.stalledSend != nil {
 		err := <-e.stalledSend
-		e.stalledSend = nil
+		if e.stalledSend = nil; err == nil && len(e.buffer) > 0 {
+			err = e.sendBuffer()
+		}
 		e.server.readAheadBudget.Release(e.stalledBytes)
+		e.stalledBytes = 0
 		abortOnError(err)
 	}
-	e.buffer = nil
+	e.buffer, e.chunk = nil, nil
 	if e.hasChunks {
 		// A reply that has begun cannot be refused. The queue is in order, and each holder progresses or is ended.
 		err = e.server.exportSlots.Acquire(e.exchange.getContext(), 1)

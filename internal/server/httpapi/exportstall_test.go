@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"bufio"
 	"bytes"
+	"crypto/rand"
 	"errors"
+	"io"
 	"net/http"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,7 +16,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestLoneStalledExportReadsEachPageOnce(t *testing.T) {
@@ -39,56 +40,6 @@ func TestLoneStalledExportReadsEachPageOnce(t *testing.T) {
 	}
 }
 
-// pacedWriter takes chunkDuration for each write, and then applies the write deadline.
-type pacedWriter struct {
-	http.ResponseWriter
-	chunkDuration time.Duration
-	deadline      atomic.Pointer[time.Time]
-}
-
-func (w *pacedWriter) SetWriteDeadline(deadline time.Time) error {
-	w.deadline.Store(&deadline)
-	return nil
-}
-
-func (w *pacedWriter) Write(data []byte) (int, error) {
-	time.Sleep(w.chunkDuration)
-	if !time.Now().Before(*w.deadline.Load()) {
-		return 0, os.ErrDeadlineExceeded
-	}
-	return len(data), nil
-}
-
-// sendWithoutMemoryToYield sends a large record while another export waits for the slot.
-func sendWithoutMemoryToYield(t *testing.T, chunkDuration time.Duration) (err error) {
-	synctest.Test(t, func(t *testing.T) {
-		s := &server{limits: limits{exportSlots: newBudget(1), readAheadBudget: newBudget(1)}}
-		e := &export{server: s, chunkedReply: chunkedReply{
-			exchange: &exchange{request: &http.Request{}, writer: &pacedWriter{chunkDuration: chunkDuration}},
-			buffer:   make([]byte, 10*chunkBytes), hasChunks: true,
-		}}
-		e.tryAcquireSlot()
-		go func() { _ = s.exportSlots.Acquire(t.Context(), 1) }()
-		defer func() { err, _ = recover().(error) }()
-		e.sendUnlessStalled()
-	})
-	return err
-}
-
-func TestExportWithoutMemoryToYieldEndsOnlyWithoutProgress(t *testing.T) {
-	for chunkDuration, expected := range map[time.Duration]error{
-		stallTimeout * 3 / 4: nil, transferTimeout - time.Second: http.ErrAbortHandler,
-	} {
-		if err := sendWithoutMemoryToYield(t, chunkDuration); !errors.Is(err, expected) {
-			t.Errorf("with %v for a chunk, the send ends with %v, expected %v", chunkDuration, err, expected)
-		}
-	}
-}
-
-func TestSlowExportOutlastsShortageOfMemory(t *testing.T) {
-	knownbug.ExpectFailure(t, "steady-exports-are-aborted", "abort", sendWithoutMemoryToYield(t, 2*stallTimeout))
-}
-
 func TestExportThatHasYieldedWaitsForSlotBeyondTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &server{limits: limits{exportSlots: newBudget(1)}}
@@ -107,22 +58,46 @@ func TestExportThatHasYieldedWaitsForSlotBeyondTimeout(t *testing.T) {
 	})
 }
 
-func TestExportWithoutMemoryToYieldUsesSendBuffer(t *testing.T) {
+func TestSlowExportOutlastsShortageOfMemory(t *testing.T) { checkSlowExport(t, false) }
+
+func TestSlowExportKeepsTheRestOfItsRecord(t *testing.T) { checkSlowExport(t, true) }
+
+func checkSlowExport(t *testing.T, hasMemory bool) {
 	e, node, s := startScripted(t)
+	// Each record exceeds the buffers of a socket, and has no two equal parts.
+	rows := []record.Row{{Key: []byte("a")}, {Key: []byte("b"), Value: []byte("small")}, {Key: []byte("c")}}
+	rows[0].Value, rows[2].Value = make([]byte, record.MaxValueBytes), make([]byte, record.MaxValueBytes)
+	rand.Read(rows[0].Value)
+	rand.Read(rows[2].Value)
 	node.SetHandler(func(request *wiretest.Request) {
-		row := record.Row{Collection: []byte("c"), Key: []byte("k"), Value: bytes.Repeat([]byte("v"), 700_000)}
-		request.ReplyWithPage(record.Page{Rows: []record.Row{row}, Snapshot: 1})
+		page := record.Page{Snapshot: 1}
+		for _, row := range rows {
+			if row.Collection = []byte("c"); bytes.Compare(row.Key, request.Query().Key) > 0 {
+				page.Rows = append(page.Rows, row)
+			}
+		}
+		request.ReplyWithPage(page)
 	})
 	s.exportSlots.TryAcquire(s.exportSlots.size - 1)
-	s.readAheadBudget.TryAcquire(s.readAheadBudget.size)
-	const path = exportPath + "?timeout=1m"
-	stalled := e.open(e.formatHead(http.MethodGet, path))
-	for s.exportSlots.TryAcquire(1) {
-		s.exportSlots.Release(1)
-		time.Sleep(time.Millisecond)
+	if !hasMemory {
+		s.readAheadBudget.TryAcquire(s.readAheadBudget.size)
 	}
-	expected := e.send(http.MethodGet, path, "").expectOK()
-	if actual := e.receive(stalled, http.MethodGet, path).expectOK(); actual != expected {
-		t.Errorf("the stalled export has %d bytes, expected %d", len(actual), len(expected))
+	const path = exportPath + "?timeout=1m"
+	slow := e.open(e.formatHead(http.MethodGet, path))
+	response := must(http.ReadResponse(bufio.NewReader(slow), nil))
+	defer response.Body.Close()
+	var actual bytes.Buffer
+	var expected string
+	// The slow export yields to another one at several offsets of both large records.
+	for isComplete := false; !isComplete; {
+		time.Sleep(stallDelay)
+		expected = e.send(http.MethodGet, path, "").expectOK()
+		_, err := io.CopyN(&actual, response.Body, 6*chunkBytes)
+		if isComplete = errors.Is(err, io.EOF); err != nil && !isComplete {
+			t.Fatalf("the slow export ended after %d bytes: %v", actual.Len(), err)
+		}
+	}
+	if actual.String() != expected {
+		t.Errorf("the slow export has %d bytes that differ from the expected %d", actual.Len(), len(expected))
 	}
 }

@@ -174,7 +174,6 @@ func (x *exchange) send(data []byte) error {
 		if _, err := x.writer.Write(data[:chunkBytes]); err != nil {
 			return err
 		}
-		x.sentChunkCount.Add(1)
 		data = data[chunkBytes:]
 	}
 }

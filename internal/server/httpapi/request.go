@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
@@ -30,8 +29,6 @@ type exchange struct {
 	upload upload
 	// resultShare is nil unless the reply holds part of the result budget.
 	resultShare *resultShare
-	// sentChunkCount shows the progress within a send to another goroutine.
-	sentChunkCount atomic.Int64
 	// These are the decoded variables of the path. The client validates them.
 	account, collection, key, node, group string
 	query                                 url.Values

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 func TestBlockedWriteContinuesAfterTheClientReadsAFewChunks(t *testing.T) {
@@ -59,31 +57,4 @@ func openSocketPair(t *testing.T) (sender, receiver net.Conn) {
 	}
 	t.Cleanup(func() { _ = sender.Close() })
 	return sender, receiver
-}
-
-func TestLiftedUnsentLimitShowsProgressAndEndsWithReply(t *testing.T) {
-	connection, peer := openSocketPair(t)
-	s := &server{}
-	x := &exchange{connection: connection}
-	s.liftUnsentLimit(x)
-
-	// The peer reads at most half of this write, so it does not return.
-	const chunkCount = 1000
-	go func() { _, _ = connection.Write(make([]byte, chunkCount*chunkBytes)) }()
-	for index := 0; x.sentChunkCount.Load() < 3; index++ {
-		if index == chunkCount/2 {
-			t.Fatalf("%d chunks that the peer has read count as no progress", index)
-		}
-		must(io.CopyN(io.Discard, peer, chunkBytes))
-		time.Sleep(stallDelay / 4)
-	}
-
-	s.limitConnections(connection, http.StateIdle)
-	limitBytes := 0
-	controlSocket(connection, func(fd int) {
-		limitBytes = must(unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT))
-	})
-	if limitBytes != chunkBytes {
-		t.Errorf("the idle connection may have %d unsent bytes, expected %d", limitBytes, chunkBytes)
-	}
 }

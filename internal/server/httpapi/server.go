@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -66,8 +65,6 @@ type server struct {
 	httpServer  *http.Server
 	routes      []route
 	connections connectionTable
-	// unlimitedConnections maps each net.Conn of liftUnsentLimit to the context.CancelFunc of its watcher.
-	unlimitedConnections sync.Map
 	// resultRefusalCount counts the requests that have waited for resultBudget without success.
 	resultRefusalCount atomic.Int64
 	// lifetime ends when the shutdown begins, which long polls must not delay.
@@ -121,11 +118,9 @@ func (s *server) limitConnections(connection net.Conn, state http.ConnState) {
 	case http.StateActive:
 		s.connections.setIdle(connection, false)
 	case http.StateIdle:
-		s.restoreUnsentLimit(connection)
 		s.connections.setIdle(connection, true)
 	case http.StateClosed, http.StateHijacked:
 		s.connections.remove(connection)
-		s.restoreUnsentLimit(connection)
 	}
 }
 

@@ -35,11 +35,15 @@ func (r *chunkedReply) drain(buffer []byte) []byte {
 
 func (r *chunkedReply) sendChunk() { abortOnError(r.sendBuffer()) }
 
-func (r *chunkedReply) sendBuffer() error {
+func (r *chunkedReply) beginBody() {
 	if !r.hasChunks {
 		r.exchange.writer.Header()["Content-Type"], r.hasChunks = r.contentType, true
 		r.exchange.writeHeader(http.StatusOK)
 	}
+}
+
+func (r *chunkedReply) sendBuffer() error {
+	r.beginBody()
 	err := r.exchange.send(r.buffer)
 	r.buffer = r.buffer[:0]
 	return err
