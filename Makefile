@@ -1,6 +1,6 @@
 SEED ?=
 SEED_COUNT ?= 200
-FUZZ_TIME ?= 10s
+FUZZ_COUNT ?= 100000
 ARCH ?= $(shell go env GOARCH)
 # A package's version is that of the newest v* tag, or 0.0.0, followed by the commit's time and hash.
 VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match 'v[0-9]*' 2>/dev/null)),0.0.0)+$(shell \
@@ -37,7 +37,7 @@ test-upgrade:
 	QSHARD_LONG_TESTS=1 go test ./internal/testing/upgrade -count 1 -v -run TestLong
 
 fuzz:
-	scripts/fuzz $(FUZZ_TIME)
+	scripts/fuzz $(FUZZ_COUNT)
 
 lint: bin/golangci-lint
 	go vet ./...

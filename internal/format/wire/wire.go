@@ -157,6 +157,9 @@ func ParseReply(payload []byte) (Reply, error) {
 		reply.Failure.Code &^= causeCodeFlag
 		reply.Failure.Cause = record.Cause(d.ReadUint8())
 		reply.Failure.RetryAfter = time.Duration(d.ReadUint32()) * time.Millisecond
+		if reply.Failure.Code == record.CodeOK || reply.Failure.Cause == record.CauseNone {
+			d.Fail()
+		}
 	} else {
 		reply.Failure.OperationIndex = int(int32(d.ReadUint32()))
 	}
