@@ -32,6 +32,7 @@ type commands struct {
 	Count      countCommand      `cmd:"" group:"local" help:"Measure that load with the table counts of old data."`
 	Shape      shapeCommand      `cmd:"" group:"local" help:"Measure that load with disks for a part of the data."`
 	Throughput throughputCommand `cmd:"" group:"local" help:"Measure high rates and failovers on a new cluster."`
+	Standby    standbyCommand    `cmd:"" group:"local" help:"Measure a distant standby's lag, and its cost to the source."`
 	Storage    storageCommand    `cmd:"" group:"local" help:"Measure memory, cold reads and space."`
 
 	Record   recordCommand           `cmd:"" group:"remote" help:"Record load while someone else injects faults."`
@@ -81,6 +82,7 @@ type (
 	countCommand      struct{ benchmark.Count }
 	shapeCommand      struct{ benchmark.Shape }
 	throughputCommand struct{ benchmark.Throughput }
+	standbyCommand    struct{ benchmark.Standby }
 	storageCommand    struct{ storagesteps.Options }
 	loadCommand       struct{ benchmark.Remote }
 	recordCommand     struct{ checker.RecordOptions }
@@ -100,6 +102,10 @@ func (c *benchmarkCommand) Run(ctx context.Context) error {
 
 func (c *capacityCommand) Run(ctx context.Context) error {
 	return measureLocally(ctx, "capacity", &c.Cluster, c.Measure)
+}
+
+func (c *standbyCommand) Run(ctx context.Context) error {
+	return measureLocally(ctx, "standby", &c.Cluster, c.Measure)
 }
 
 func (c *countCommand) Run(ctx context.Context) error {

@@ -1,0 +1,181 @@
+package benchmark
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/testcluster"
+	"github.com/wuhollow/qshard/internal/testing/testcluster/partition"
+	"github.com/wuhollow/qshard/internal/testing/verdict"
+)
+
+const lagProbeInterval = 20 * time.Millisecond
+
+// Standby measures what a distant standby lacks of a source under load, and what it costs the source.
+type Standby struct {
+	Cluster testcluster.Options `kong:"embed,group=Cluster,set='shards=4096',set='memory_limit=4GiB',set='bucket_memory=2GiB'"`
+
+	Rate        int           `default:"60000" help:"Writes a second."`
+	Duration    time.Duration `default:"20s" help:"Length of the load in each case."`
+	RoundTrip   time.Duration `default:"80ms" help:"Added to the standby's connections to the source."`
+	ShardFactor int           `default:"1" help:"The standby has this many shards for each of the source's."`
+	BenchFlag   []string      `sep:"none" placeholder:"FLAG" help:"A further flag of 'qshard bench'."`
+	Cases       []string      `arg:"" enum:"alone,following,catching-up" help:"Cases in order, each on new clusters: ${enum}. In the last, the standby starts after an earlier load."`
+}
+
+// Measure alternates as the arguments do, so that a comparison does not depend on the time of day.
+func (s *Standby) Measure(ctx context.Context, output io.Writer) (verdict.Result, error) {
+	if s.Cluster.TLS {
+		return verdict.Result{}, errors.New("its proxies must read the source's routes, so it cannot run with --tls")
+	}
+	all := verdict.NewReporter(io.Discard)
+	for _, name := range s.Cases {
+		result, err := testcluster.Run(ctx, &s.Cluster, testcluster.Setup{Name: name, Output: output},
+			func(source *testcluster.Cluster) error { return s.runCase(source, name, output) })
+		if all.AddResult(result); err != nil {
+			return all.GetResult(), fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return all.GetResult(), nil
+}
+
+func (s *Standby) runCase(source *testcluster.Cluster, name string, output io.Writer) error {
+	if name != "following" {
+		if err := s.sendLoad(source, 1); err != nil || name == "alone" {
+			return err
+		}
+	}
+	var addresses []string
+	for _, node := range source.Processes.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	distance, err := partition.AddDistance(addresses, s.RoundTrip)
+	if err != nil {
+		return err
+	}
+	defer distance.Close()
+	options := s.Cluster
+	options.ShardCount, options.BasePort, options.RunDir, options.PinLoops = s.ShardFactor*options.ShardCount, 0, "", false
+	options.NodeArguments = append(slices.Clone(options.NodeArguments),
+		"--standby-of="+strings.Join(distance.Endpoints, ","))
+	result, err := testcluster.Run(source.Context, &options, testcluster.Setup{Name: "standby", Output: output},
+		func(standby *testcluster.Cluster) error {
+			if name == "following" {
+				return s.measureLag(source, standby)
+			}
+			var load sync.WaitGroup
+			var loadErr error
+			load.Go(func() { loadErr = s.sendLoad(source, 2) })
+			waitUntilFollowing(standby)
+			load.Wait()
+			return loadErr
+		})
+	source.AddResult(result)
+	return err
+}
+
+// waitUntilFollowing reports the time until the lag is below the limit of a switchover.
+func waitUntilFollowing(standby *testcluster.Cluster) {
+	start := time.Now()
+	standby.WaitUntil("wait for the standby", func(ctx context.Context) error {
+		cluster, err := standby.Client.GetStatus(ctx)
+		if found := cluster.Standby; err == nil &&
+			(found.State != status.StandbyFollowing || found.UnknownShardCount > 0 || found.LagMs > 5000) {
+			err = fmt.Errorf("it is %+v", found)
+		}
+		return err
+	})
+	standby.AddFigure("following after", "%.1f s", time.Since(start).Seconds())
+}
+
+// sendLoad uses a process of its own, whose latencies the proxies cannot disturb.
+func (s *Standby) sendLoad(source *testcluster.Cluster, seed int) error {
+	encoded, err := source.NewCommand(append([]string{
+		"bench", "--json", fmt.Sprint("--rate=", s.Rate), fmt.Sprint("--duration=", s.Duration),
+		fmt.Sprint("--warmup=", warmUpTime), fmt.Sprint("--seed=", seed),
+	}, s.BenchFlag...)...).Output()
+	var report struct {
+		Rate  float64        `json:"writes_per_s"`
+		Write map[string]any `json:"write_ms"`
+		CPU   float64        `json:"cpu_us_per_write"`
+	}
+	if err = errors.Join(err, json.Unmarshal(encoded, &report)); err != nil {
+		return fmt.Errorf("qshard bench: %w", err)
+	}
+	source.AddFigure("source", "%.0f writes/s, p50 %v ms, p99 %v ms, p99.9 %v ms, %.1f µs of CPU a write",
+		report.Rate, report.Write["p50"], report.Write["p99"], report.Write["p999"], report.CPU)
+	return nil
+}
+
+// measureLag times how long after its acknowledgement each of a stream of writes can be read on the standby.
+func (s *Standby) measureLag(source, standby *testcluster.Cluster) error {
+	waitUntilFollowing(standby)
+	options := standby.GetClientOptions()
+	options.AllowStale = true
+	reader, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	var measured, reported []time.Duration
+	probeCount := 0
+	stopProbes := testcluster.StartPeriodic(lagProbeInterval, func() {
+		probeCount++
+		account := fmt.Sprint("lag-probe-", probeCount)
+		probes.Go(func() {
+			lag, err := probeLag(source, reader, account)
+			source.AbortOnError("probe the lag", err)
+			mutex.Lock()
+			defer mutex.Unlock()
+			measured = append(measured, lag)
+		})
+	})
+	stopPolls := testcluster.StartPeriodic(testcluster.PollInterval, func() {
+		if found := standby.GetStatus().Standby; found != nil {
+			reported = append(reported, time.Duration(found.LagMs)*time.Millisecond)
+		}
+	})
+	err = s.sendLoad(source, 1)
+	stopProbes()
+	stopPolls()
+	probes.Wait()
+	standby.AddFigure("lag of probes", "%s", describeDurations(measured))
+	standby.AddFigure("lag in status", "%s", describeDurations(reported))
+	return err
+}
+
+func probeLag(source *testcluster.Cluster, standby *client.Client, account string) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(source.Context, testcluster.RecoveryTimeout)
+	defer cancel()
+	_, err := source.Client.Put(ctx, account, "c", "k", nil)
+	acknowledgedAt := time.Now()
+	if err != nil {
+		return 0, err
+	}
+	for err = client.ErrNotFound; errors.Is(err, client.ErrNotFound); {
+		time.Sleep(lagProbeInterval)
+		_, err = standby.Get(ctx, account, "c", "k")
+	}
+	return time.Since(acknowledgedAt), err
+}
+
+func describeDurations(durations []time.Duration) string {
+	count := len(durations)
+	if count == 0 {
+		return "none"
+	}
+	slices.Sort(durations)
+	return fmt.Sprintf("p50 %.2f s, p99 %.2f s, at most %.2f s, of %d",
+		durations[count/2].Seconds(), durations[count*99/100].Seconds(), durations[count-1].Seconds(), count)
+}
