@@ -165,8 +165,11 @@ func TestAtomicReadsSeeOneRevisionOfBusyAccounts(t *testing.T) {
 		`"not_found"[^}]*"account_revision".*"invalid_argument".*"cursor":"0","account_revision".*{"records":\[]}`)
 }
 
+// largeMemoryArguments fit a few of the largest results at once, or thousands of waits.
+var largeMemoryArguments = []string{"--memory-limit=4GiB"}
+
 func TestLargeAtomicReads(t *testing.T) {
-	f := startFixture(t, devcluster.Config{NodeCount: 3, RackCount: 3})
+	f := startFixture(t, devcluster.Config{NodeCount: 3, RackCount: 3, NodeArguments: largeMemoryArguments})
 	newBody := func(accounts string) string {
 		var reads []string
 		for _, account := range accounts {
@@ -187,7 +190,7 @@ func TestLargeAtomicReads(t *testing.T) {
 }
 
 func TestWaitingReadsOutlastFailover(t *testing.T) {
-	f := startFixture(t, devcluster.Config{})
+	f := startFixture(t, devcluster.Config{NodeArguments: largeMemoryArguments})
 	ctx := clustertest.NewContext(t)
 	// The gateway must outlive the owner.
 	account := "alice"
