@@ -603,6 +603,42 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Settings"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/switchover:
+    post:
+      operationId: switchOver
+      tags: [cluster]
+      summary: Stop this standby's source, and become the primary with no loss
+      description: >-
+        Needs the admin role. condition_failed means that nothing was changed. After outcome_unknown the standby goes
+        on by itself, and the message names the shards that it waits for. Repeating it is harmless.
+      parameters:
+        - name: force
+          in: query
+          description: >-
+            Go on while the source's bucket is down. It states that none of the source's nodes will start with an empty
+            cache directory, or be declared dead, until its map has the stop.
+          schema: {type: boolean}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": {$ref: "#/components/responses/Promotion"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/promote:
+    post:
+      operationId: promote
+      tags: [cluster]
+      summary: Make this standby the primary, once its source has ended
+      description: >-
+        As /v1/switchover, but each shard that the source does not hand over gets a loss report.
+      parameters:
+        - name: force
+          in: query
+          description: >-
+            Go on although the source still serves, which stops it permanently.
+          schema: {type: boolean}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": {$ref: "#/components/responses/Promotion"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/upgrade/finalize:
     post:
       operationId: finalizeUpgrade
@@ -748,6 +784,18 @@ components:
       required: true
       schema: {type: string}
   responses:
+    Promotion:
+      description: The cluster is the primary.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [cluster_id, source_cluster_id, shard_count, loss_report_count]
+            properties:
+              cluster_id: {type: string}
+              source_cluster_id: {type: string}
+              shard_count: {type: integer}
+              loss_report_count: {type: integer, description: The shards that may lack writes of the source.}
     NotModified:
       description: The revision is one of those in If-None-Match.
       headers:

@@ -218,6 +218,24 @@ groups:
           summary: "An upgrade has not been finalized for a day."
           runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardupgradeunfinished
 
+      - alert: QshardHandoverUnfinished
+        expr: max by (job) (qshard_cluster_problem{kind="handover_unfinished"})
+        for: 30s
+        keep_firing_for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "A switchover or a promotion has begun, and has not finished."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardhandoverunfinished
+
+      - alert: QshardClusterStopped
+        expr: max by (job) (qshard_cluster_problem{kind="cluster_stopped"})
+        for: 1h
+        keep_firing_for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "A cluster that has stopped for a switchover is still running."
+          runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardclusterstopped
+
       - alert: QshardStandbyStopped
         expr: max by (job) (qshard_cluster_problem{kind="standby_stopped"})
         keep_firing_for: 30s

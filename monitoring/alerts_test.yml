@@ -238,6 +238,34 @@ tests:
               runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardlossreported
       - { alertname: QshardLossReported, eval_time: 34m, exp_alerts: [] }
 
+  - name: QshardHandoverUnfinished
+    interval: 15s
+    input_series:
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="handover_unfinished", severity="critical"}', values: 1x4 }
+    alert_rule_test:
+      - { alertname: QshardHandoverUnfinished, eval_time: 15s, exp_alerts: [] }
+      - alertname: QshardHandoverUnfinished
+        eval_time: 30s
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: critical }
+            exp_annotations:
+              summary: "A switchover or a promotion has begun, and has not finished."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardhandoverunfinished
+
+  - name: QshardClusterStopped
+    interval: 15s
+    input_series:
+      - { series: 'qshard_cluster_problem{job="qshard", instance="n0", kind="cluster_stopped", severity="warning"}', values: 1x244 }
+    alert_rule_test:
+      - { alertname: QshardClusterStopped, eval_time: 59m, exp_alerts: [] }
+      - alertname: QshardClusterStopped
+        eval_time: 1h
+        exp_alerts:
+          - exp_labels: { job: qshard, severity: warning }
+            exp_annotations:
+              summary: "A cluster that has stopped for a switchover is still running."
+              runbook_url: https://github.com/wuhollow/qshard/blob/main/docs/runbook.md#qshardclusterstopped
+
   - name: QshardStandbyStopped
     interval: 15s
     input_series:

@@ -57,6 +57,8 @@ type commands struct {
 	DeclareDead       DeclareDeadCommand       `cmd:"" group:"Operations" help:"Declare that a silent node's process has ended."`
 	AcknowledgeLosses AcknowledgeLossesCommand `cmd:"" group:"Operations" help:"Record that the loss reports have been dealt with."`
 	FinalizeUpgrade   FinalizeUpgradeCommand   `cmd:"" group:"Operations" help:"Turn on the formats of a new release."`
+	Switchover        SwitchoverCommand        `cmd:"" group:"Operations" help:"Stop a standby's source, and make the standby the primary with no loss."`
+	Promote           PromoteCommand           `cmd:"" group:"Operations" help:"Make a standby the primary, once its source has ended."`
 	Verify            VerifyCommand            `cmd:"" group:"Operations" help:"Check the objects in a bucket, with or without a running cluster."`
 	Backup            BackupCommand            `cmd:"" group:"Operations" help:"Copy a cluster's bucket incrementally, while it runs."`
 	Restore           RestoreCommand           `cmd:"" group:"Operations" help:"Make a new cluster from a backup."`

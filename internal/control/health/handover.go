@@ -21,11 +21,11 @@ const maxSwitchoverLag = 10 * time.Second
 // CheckStop describes the cluster as a source.
 func (v View) CheckStop() status.StopCheck {
 	check := status.StopCheck{
-		ClusterID: v.Map.ClusterID, StoppedFor: v.Map.StoppedFor,
+		ClusterID:         v.Map.ClusterID,
 		UnavailableShards: v.nameUnavailableShards(), IsBucketUnconfirmed: !v.IsBucketConfirmed,
 	}
-	for _, report := range v.Reports {
-		check.StoppedFor = cmp.Or(check.StoppedFor, report.StopFor)
+	if stop := v.describeStop(); stop != nil {
+		check.StoppedFor = stop.StandbyClusterID
 	}
 	return check
 }

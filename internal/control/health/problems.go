@@ -52,6 +52,7 @@ func listProblems(v View, cluster *status.Cluster, shards *shardSummary) []statu
 	d.checkRedundancy()
 	d.checkMoves()
 	d.checkStandby()
+	d.checkHandover()
 	d.checkLosses()
 	d.checkRetention()
 	slices.SortStableFunc(d.problems, func(a, b status.Problem) int {

@@ -81,6 +81,7 @@ func (v View) GetCluster() status.Cluster {
 		cluster.Settings, cluster.SettingsRevision = m.Settings.Format(), m.Settings.Revision
 	}
 	cluster.Standby = v.describeStandby()
+	cluster.Stop = v.describeStop()
 	cluster.Failures, cluster.FailureCount = v.listFailures()
 	cluster.Problems = listProblems(v, &cluster, shards)
 	cluster.Ready = !slices.ContainsFunc(cluster.Problems, func(problem status.Problem) bool {

@@ -32,3 +32,10 @@ type StopCheck struct {
 	// IsBucketUnconfirmed says that the bucket has not answered the controller's probes in time.
 	IsBucketUnconfirmed bool `json:"bucket_unconfirmed,omitempty"`
 }
+
+// Stop describes a cluster's permanent stop for a switchover.
+type Stop struct {
+	StandbyClusterID string `json:"standby_cluster_id"`
+	// IsInMap says that the stop no longer depends on the nodes' memory and disks.
+	IsInMap bool `json:"in_map"`
+}

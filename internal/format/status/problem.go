@@ -49,6 +49,8 @@ const (
 	KindStandbyStopped        Kind = "standby_stopped"
 	KindStandbyCopying        Kind = "standby_copying"
 	KindStandbyBehind         Kind = "standby_behind"
+	KindHandoverUnfinished    Kind = "handover_unfinished"
+	KindClusterStopped        Kind = "cluster_stopped"
 	KindLossReported          Kind = "loss_reported"
 	KindUpgradeUnfinished     Kind = "upgrade_unfinished"
 )
@@ -57,7 +59,7 @@ const (
 // problems of one severity.
 var Kinds = []Kind{
 	KindDataCorrupt, KindFlushOverdue, KindBucketErrors, KindBucketSlow,
-	KindDeclarationNeeded, KindShardsWaiting, KindNoController,
+	KindHandoverUnfinished, KindClusterStopped, KindDeclarationNeeded, KindShardsWaiting, KindNoController,
 	KindNodeSilent, KindNodeDown, KindLinksBroken, KindNodeDegraded, KindJobFailing, KindWritesRefused,
 	KindReadsCold, KindRequestsFailing, KindNodeStopped,
 	KindShardsRecovering, KindShardsUnderReplicated, KindShardsExposed,

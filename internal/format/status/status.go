@@ -153,6 +153,8 @@ type Cluster struct {
 	Problems    []Problem        `json:"problems"`
 	LossReports []LossReport     `json:"loss_reports"`
 	Awaited     []AwaitedProcess `json:"awaited_processes"`
+	// Stop is nil unless the cluster stops or has stopped for a switchover.
+	Stop *Stop `json:"stop,omitempty"`
 	// Failures has the first of each node's failures. FailureCount counts all.
 	Failures     []NodeFailure `json:"failures"`
 	FailureCount int           `json:"failure_count"`

@@ -246,6 +246,7 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 		switch {
 		case strings.HasPrefix(path, "/v1/nodes/") ||
 			strings.HasPrefix(path, "/v1/loss-reports/"), strings.HasPrefix(path, "/debug/"),
+			path == "/v1/switchover", path == "/v1/promote",
 			path == "/v1/upgrade/finalize", path == "/v1/settings" && method != http.MethodGet:
 			return "admin"
 		case path == "/v1/reads" || path == "/v1/changes" || path == "/v1/top":

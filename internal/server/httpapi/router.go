@@ -101,6 +101,8 @@ func (s *server) buildRoutes() []route {
 		withoutIdempotencyKey(s.withoutBody(s.acknowledgeLosses)), "through")
 	add(http.MethodGet, "/debug/pprof/{profile}", admin, getProfile)
 	add(http.MethodPost, "/v1/upgrade/finalize", admin, s.withoutBody(s.finalizeUpgrade))
+	add(http.MethodPost, "/v1/switchover", admin, withoutIdempotencyKey(s.withoutBody(s.switchOver)), "force")
+	add(http.MethodPost, "/v1/promote", admin, withoutIdempotencyKey(s.withoutBody(s.promote)), "force")
 	add(http.MethodGet, "/healthz", public, s.checkHealth)
 	add(http.MethodGet, "/readyz", public, s.checkReadiness)
 	add(http.MethodGet, "/readyz/node", public, s.checkNodeReadiness)

@@ -92,6 +92,9 @@
 //     twice the mean, nor 1.5 times in the end, and none exceeds its memory limit of 512 MiB.
 //   - saturated-kills: The same bounds, with one processor for three nodes. --rate must saturate them.
 //   - cold-start, swapped-addresses: All nodes stop or are killed. Further bounds: Writable in 30 s.
+//   - switchover, switchover-without-bucket, disturbed-switchover, promotion: A standby with twice the shards
+//     takes over. They have only the load and the checks of package handover. The source then restarts, and
+//     must stay stopped. Further bounds: Every account writes again within 15 s of the command.
 //   - random: Up to three overlapping process, link, bucket and disk faults; pair deaths; policy
 //     changes.
 //

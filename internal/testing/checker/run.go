@@ -67,6 +67,9 @@ func Run(ctx context.Context, config Config) (verdict.Result, error) {
 	if err := config.validate(); err != nil {
 		return verdict.Result{}, err
 	}
+	if scenario.runPair != nil {
+		return runWithStandby(ctx, &config, scenario)
+	}
 	setup := testcluster.Setup{
 		Name: scenario.Name, Output: config.Output, KeepsTrash: true, SpareNodeCount: config.countSpareNodes(),
 		CutsLinks: scenario.cutsLinks, FiltersFrames: scenario.filtersFrames,
@@ -148,7 +151,7 @@ func (h *harness) runAndAudit(ctx context.Context, scenario Scenario) error {
 	h.Sleep(2 * commitVisibilityDelay)
 	stopScanning()
 	h.flushes.checkAges(h.Reporter, &h.flushExempt, &h.losses)
-	h.restartFromBucket()
+	restartFromBucket(h.Cluster)
 	a := &auditor{
 		Reporter: h.Reporter, cluster: h.Client, allowances: &h.allowances, directory: h.Directory,
 		maxOutage: guarantee.FailoverDeadline, erasureDeadline: h.config.getErasureDeadline(),
@@ -180,15 +183,15 @@ func (h *harness) fillShards() {
 }
 
 // restartFromBucket starts the killed nodes with empty disks.
-func (h *harness) restartFromBucket() {
+func restartFromBucket(c *testcluster.Cluster) {
 	start := time.Now()
-	for index, node := range h.Processes.Nodes {
-		_ = h.Processes.WaitForExit(h.Context, index) // It reports the kill.
-		h.AbortOnError("empty a cache", os.RemoveAll(node.CacheDirectory))
+	for index, node := range c.Processes.Nodes {
+		_ = c.Processes.WaitForExit(c.Context, index) // It reports the kill.
+		c.AbortOnError("empty a cache", os.RemoveAll(node.CacheDirectory))
 	}
-	h.RestartNodes(h.ListNodes()...)
-	h.WaitUntilReady()
-	h.AddFigure("restart from the bucket alone", "%v", verdict.RoundDuration(time.Since(start)))
+	c.RestartNodes(c.ListNodes()...)
+	c.WaitUntilReady()
+	c.AddFigure("restart from the bucket alone", "%v", verdict.RoundDuration(time.Since(start)))
 	// The audit reads far more cold data than any user would, and does not measure the bucket.
-	h.ConfigureBucket(bucketserver.Settings{})
+	c.ConfigureBucket(bucketserver.Settings{})
 }

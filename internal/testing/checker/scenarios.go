@@ -19,6 +19,9 @@ type Scenario struct {
 	isPlanned bool
 	configure func(*Config)
 	run       func(*harness)
+	// runPair replaces run in a scenario with a standby.
+	runPair        func(*pair)
+	destroysSource bool
 }
 
 // Scenarios lists every scenario.
@@ -120,6 +123,19 @@ var Scenarios = []Scenario{
 	{
 		Name: "many-clients", Summary: "one node is paused under 2,000 Go clients, with few processors",
 		configure: lightenLoad, run: runManyClients,
+	},
+	{Name: "switchover", Summary: "a standby with twice the shards takes over under load", runPair: runSwitchover},
+	{
+		Name: "switchover-without-bucket", Summary: "the same, forced, while the source's bucket is down",
+		runPair: runSwitchoverWithoutBucket,
+	},
+	{
+		Name: "disturbed-switchover", Summary: "the command is killed, and a node of each cluster killed or paused",
+		runPair: runDisturbedSwitchover,
+	},
+	{
+		Name: "promotion", Summary: "the source and its bucket fall silent, and the standby is promoted",
+		runPair: runPromotion, destroysSource: true,
 	},
 	{Name: "no-fault", Summary: "only the load", isPlanned: true, run: func(h *harness) { h.Sleep(h.config.Duration) }},
 	{

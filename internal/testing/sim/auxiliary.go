@@ -52,6 +52,9 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"lost table list", configureTableLists, (*run).loseTableList},
 	{"exchanged table lists", configureTableLists, (*run).exchangeTableLists},
 	{"standby", keepSettings, (*run).followSource},
+	{"switchover", keepSettings, (*run).switchOver},
+	{"forced switchover", keepSettings, (*run).forceSwitchover},
+	{"promotion", keepSettings, (*run).promoteWithoutSource},
 	{"clean seal after a preview", configureWitnesses, func(r *run) {
 		if r.waitUntilSettled() {
 			faultSequence{r}.cleanlySealPreviewedSlot()

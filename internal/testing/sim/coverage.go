@@ -112,6 +112,9 @@ const (
 	PathStandbyHorizon
 	PathStandbyEarlyDeletion
 	PathStandbySourceLoss
+	PathHandedOver
+	PathPromotionWithLoss
+	PathRetryAfterPromotion
 	PathCount
 )
 
@@ -120,6 +123,9 @@ var pathNames = [PathCount]string{
 	PathStandbyReplay:          "standby replays writes from during its copy",
 	PathStandbyHorizon:         "standby gets a write without its request",
 	PathStandbyEarlyDeletion:   "standby deletes an account early",
+	PathHandedOver:             "shard promoted with all of its source's writes",
+	PathPromotionWithLoss:      "shard promoted with a loss report",
+	PathRetryAfterPromotion:    "source's write repeated after the promotion",
 	PathStandbySourceLoss:      "standby passes a loss report of its source",
 	PathResult:                 "checked result",
 	PathBackpressure:           "write refused as buffer_full",

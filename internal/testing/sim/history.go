@@ -243,7 +243,7 @@ func (k *checker) addEntry(s *shardHistory, entry *logEntry) {
 	if entry.Kind() != record.EntryStart && k.current.IsStandby() {
 		k.failf("standby", "entry %v of shard %d does not come from the source", tracePosition(position), s.id)
 	}
-	if entry.Kind() == record.EntryMinTime {
+	if entry.Kind() == record.EntryStop || entry.Kind() == record.EntryMinTime {
 		return
 	}
 	if entry.Kind() != record.EntryStart {

@@ -255,6 +255,9 @@ func (k *checker) observeMap(data []byte) error {
 
 // checkLossReport checks that some owner and follower have both died without a clean seal.
 func (k *checker) checkLossReport(s *shardHistory, report clustermap.LossReport) {
+	if report.Epoch == k.current.Source.PromotionEpoch {
+		return // See checkPromotion.
+	}
 	k.Coverage[PathLossReport]++
 	mayHaveLost := func(p *Process) bool {
 		// A clean seal that arrives after the reporter's preview might as well have lost the slot to its seal.

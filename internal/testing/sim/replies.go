@@ -30,6 +30,8 @@ type arrival struct {
 	startedEpoch       record.Epoch
 	at                 time.Duration
 	lacksLease         bool
+	// isHandedOver says that a promoted standby had the account, with no loss report.
+	isHandedOver bool
 }
 
 func (s *shardHistory) newArrival(now time.Duration) arrival {
@@ -44,7 +46,7 @@ func (k *checker) observeArrival(p *Process, call *Call) arrival {
 		k.writes[call.write.ID].unrefusedCount++
 	}
 	arrived := k.shards[call.shard].newArrival(k.now)
-	arrived.lacksLease = k.mustRefuse(p)
+	arrived.lacksLease, arrived.isHandedOver = k.mustRefuse(p), k.isHandedOver(call.getAccountHash())
 	return arrived
 }
 
@@ -86,6 +88,8 @@ func (k *checker) observeReply(p *Process, call *Call, arrived arrival, reply *w
 		k.failf("P4", "%v replied %v", p, reply.Failure)
 	case arrived.lacksLease && (isResult(reply) || code == record.CodeOutcomeUnknown):
 		k.failf("invariant", "%v accepted %v at %v without a lease", p, call, arrived.at)
+	case arrived.isHandedOver && isResult(reply) && !k.mayServeWhenDead(p):
+		k.failf("handover", "%v served %v, which arrived after the promotion of its standby", p, call)
 	case isResult(reply):
 		k.checkResult(p, call, arrived, reply)
 	case call.frameType == wire.FrameWrite && code == record.CodeOutcomeUnknown:

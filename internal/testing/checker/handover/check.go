@@ -27,6 +27,8 @@ type Attempt struct {
 	Code       record.Code
 	Sum        int64
 	Key        string
+	// IsOnStandby says that the client was bound to the standby by End.
+	IsOnStandby bool
 }
 
 // Write has the attempts of one request ID, and the read of the counter that followed them, if any.
@@ -142,10 +144,9 @@ func (c *checker) checkAccount(account *Account) {
 		write := &account.Writes[number]
 		successes := write.listSuccesses()
 		if len(successes) > 0 {
-			last := successes[len(successes)-1]
 			c.checkAcknowledged(account, number, successes, sums[number])
-			if lastSum = last.Sum; resumedAt.IsZero() && last.End.After(c.promotion.End) {
-				resumedAt = last.End
+			if lastSum = successes[len(successes)-1].Sum; resumedAt.IsZero() && successes[0].End.After(c.promotion.End) {
+				resumedAt = successes[0].End
 			}
 		} else if sums[number] != 0 && !slices.ContainsFunc(write.Attempts, isAmbiguous) {
 			c.addViolation(account, "write %d was refused, but has a row", number)
@@ -186,7 +187,7 @@ func (c *checker) checkAcknowledged(account *Account, number int, successes []At
 		c.addViolation(account, "write %d returned sum %d and key %s, but is row %d with key %s",
 			number, last.Sum, last.Key, sum, account.Rows[sum-1].Key)
 	case first.Sum == last.Sum && first.Key == last.Key:
-		if first.Route == RouteSource && last.Route != RouteSource && last.End.After(c.promotion.End) {
+		if !first.IsOnStandby && last.IsOnStandby {
 			c.RepeatedCount++
 		}
 	case !mayLose(first):

@@ -11,7 +11,10 @@ import (
 var promotion = Period{time.Unix(10, 0), time.Unix(12, 0)}
 
 func newSuccess(route Route, second, sum int64, key string) Attempt {
-	return Attempt{Route: route, Start: time.Unix(second, 0), End: time.Unix(second, 1), Sum: sum, Key: key}
+	start := time.Unix(second, 0)
+	return Attempt{
+		Route: route, Start: start, End: start.Add(1), Sum: sum, Key: key, IsOnStandby: start.After(promotion.End),
+	}
 }
 
 // newAccount has two writes to the source, of which one is repeated after the promotion, a refused one and a later one.

@@ -36,6 +36,8 @@ type Config struct {
 	Rate       float64
 	ValueBytes int
 	Seed       uint64
+	// IsLossless lets each account repeat its last write to the source once it has written to the new primary.
+	IsLossless bool
 }
 
 // Start runs a sequential client for each account, until stop lets each finish its write.
@@ -66,6 +68,9 @@ type writer struct {
 	Config
 	account *Account
 	random  *rand.Rand
+	// sourceWrite, unless nil, is the last that the source has acknowledged. It has the number sourceNumber.
+	sourceWrite  *client.Write
+	sourceNumber int
 }
 
 func (w *writer) drawRoute() Route {
@@ -87,13 +92,7 @@ func (w *writer) runWrite(ctx context.Context) (isSettled bool) {
 		if ctx.Err() != nil || time.Since(start) > maxWriteDuration {
 			return false
 		}
-		attempt := w.runAttempt(ctx, route, func(ctx context.Context, c *client.Client) (int64, string, error) {
-			result, err := c.Apply(ctx, request)
-			if err != nil {
-				return 0, "", err
-			}
-			return result.Results[0].Sum, result.Results[1].Key, nil
-		})
+		attempt := w.sendWrite(ctx, route, request)
 		write.Attempts = append(write.Attempts, attempt)
 		if attempt.Code == record.CodeOK {
 			successCount--
@@ -104,6 +103,12 @@ func (w *writer) runWrite(ctx context.Context) (isSettled bool) {
 			time.Sleep(retryDelay)
 		}
 	}
+	if !write.Attempts[len(write.Attempts)-1].IsOnStandby {
+		w.sourceWrite, w.sourceNumber = &request, len(w.account.Writes)-1
+	} else if w.sourceWrite != nil && w.IsLossless {
+		earlier := &w.account.Writes[w.sourceNumber]
+		earlier.Attempts, w.sourceWrite = append(earlier.Attempts, w.sendWrite(ctx, RouteBoth, *w.sourceWrite)), nil
+	}
 	if w.random.IntN(2) == 0 {
 		write.Read = new(w.runAttempt(ctx, w.drawRoute(), func(ctx context.Context, c *client.Client) (int64, string, error) {
 			sum, err := readCounter(ctx, c, w.account.Name)
@@ -111,6 +116,16 @@ func (w *writer) runWrite(ctx context.Context) (isSettled bool) {
 		}))
 	}
 	return true
+}
+
+func (w *writer) sendWrite(ctx context.Context, route Route, request client.Write) Attempt {
+	return w.runAttempt(ctx, route, func(ctx context.Context, c *client.Client) (int64, string, error) {
+		result, err := c.Apply(ctx, request)
+		if err != nil {
+			return 0, "", err
+		}
+		return result.Results[0].Sum, result.Results[1].Key, nil
+	})
 }
 
 func (w *writer) runAttempt(
@@ -128,6 +143,7 @@ func (w *writer) runAttempt(
 	if attempt.End = time.Now(); err != nil {
 		attempt.Code = record.ConvertError(err).Code
 	}
+	attempt.IsOnStandby = w.Clients[route].GetClusterID() == w.Clients[RouteStandby].GetClusterID()
 	return attempt
 }
 

@@ -1,0 +1,39 @@
+package health
+
+import (
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+// describeStop returns nil unless the cluster has stopped, or some of its nodes have or were asked to.
+func (v View) describeStop() *status.Stop {
+	if v.Map.StoppedFor != "" {
+		return &status.Stop{StandbyClusterID: v.Map.StoppedFor, IsInMap: true}
+	}
+	for _, report := range v.Reports {
+		if report.StopFor != "" {
+			return &status.Stop{StandbyClusterID: report.StopFor}
+		}
+	}
+	return nil
+}
+
+func (d *diagnosis) checkHandover() {
+	switch stop := d.cluster.Stop; {
+	case stop == nil:
+	case stop.IsInMap:
+		d.addProblem(status.KindClusterStopped, warning,
+			"The cluster has stopped permanently, for a switchover to cluster "+stop.StandbyClusterID+".",
+			"Move all clients there. Once that cluster is the primary, end these nodes and delete their data.")
+	default:
+		d.addProblem(status.KindHandoverUnfinished, blockingCritical,
+			"The cluster is stopping for a switchover to cluster "+stop.StandbyClusterID+", but its map lacks the stop.",
+			"Repair the bucket. Until then, start no node with an empty cache directory and declare none dead, "+
+				"or both clusters may accept writes.")
+	}
+	if d.Map.IsStandby() && d.Map.Source.Handover != record.HandoverNone {
+		d.addProblem(status.KindHandoverUnfinished, critical,
+			"The standby's promotion waits for "+d.DescribeHandover()+".",
+			"Repair those shards in either cluster. 'qshard promote' gives up on the source's, and can lose writes.")
+	}
+}
