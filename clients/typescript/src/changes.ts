@@ -1,119 +1,155 @@
 import type { Limits } from "./call.js";
-import { Decoder } from "./codec.js";
-import { type Cursor, createCursor, formatCursor, parseCursor, type ShardPosition } from "./cursor.js";
 import type { Dispatcher } from "./dispatcher.js";
-import { QshardError, requireInteger, requireText } from "./errors.js";
-import { Gathering } from "./gathering.js";
+import { callNode, type HttpRequest, markAmbiguous } from "./embedded.js";
+import { requireInteger, requireText } from "./errors.js";
 import { selectShard } from "./hash.js";
-import { resolveStalledShards } from "./lower-bounds.js";
-import { convertTime, QueryKind } from "./query.js";
-import { retryRead, sendQuery } from "./requests.js";
-import type { ChangeOptions, ChangePage } from "./types.js";
+import { runOnPrimary } from "./primary.js";
+import { formatTime } from "./query.js";
+import type {
+  CallOptions,
+  Change,
+  ChangeOptions,
+  ChangePage,
+  Group,
+  GroupOptions,
+  GroupPage,
+  StreamOptions,
+} from "./types.js";
 
-const DEFAULT_CHANGE_LIMIT = 1000;
-const MAX_CHANGE_LIMIT = 10_000;
-const MAX_TIME_LEAD_US = 2_000_000;
-/** This long after the last reply, a check of a time goes on without the shards that have not answered. */
-const STRAGGLER_TIMEOUT_MS = 1000;
+const MAX_INTEGER = Number.MAX_SAFE_INTEGER;
 
-export async function readChanges(dispatcher: Dispatcher, options: ChangeOptions): Promise<ChangePage> {
-  const limit = requireInteger("limit", options.limit ?? DEFAULT_CHANGE_LIMIT, 1, MAX_CHANGE_LIMIT);
-  const waitMs = requireInteger("waitMs", options.waitMs ?? 0, 0, Number.MAX_SAFE_INTEGER);
-  const limits = dispatcher.createLimits(options);
-  limits.deadline += waitMs;
-  const { owners } = await dispatcher.waitForRoutes(limits);
-  const cursor = resolveCursor(options, dispatcher.clusterId, owners.length);
-  if (cursor.sinceUs === 0) {
-    const opened = await new Gathering(dispatcher, cursor, limits).gatherPage();
-    await resolveStalledShards(dispatcher, cursor, limits);
-    if (waitMs === 0) {
-      return { ...opened, cursor: formatCursor(cursor, dispatcher.clusterId) };
-    }
-  } else if (cursor.issuedUs === 0) {
-    await checkSince(dispatcher, cursor, limits);
-    const page = await new Gathering(dispatcher, cursor, limits, limit, waitMs).gatherPage();
-    // The check may have had no answer. Owners refuse an expired time, but would skip the writes until a future one.
-    checkLead(cursor.sinceUs, cursor.issuedUs);
-    return page;
-  }
-  return new Gathering(dispatcher, cursor, limits, limit, waitMs).gatherPage();
+interface JsonOperation {
+  op: "put" | "delete";
+  collection: string;
+  key: string;
+  value?: string;
+  value_base64?: string;
+  expires_at?: string;
 }
 
-function resolveCursor(options: ChangeOptions, clusterId: string, shardCount: number): Cursor {
-  const { partition = 0, since } = options;
-  if (options.cursor === undefined) {
-    const sinceUs = since === undefined ? 0 : convertTime("since", since);
-    return createCursor(shardCount, partition, options.partitionCount ?? 1, sinceUs);
-  }
-  const cursor = parseCursor(options.cursor, clusterId, shardCount);
-  const { partitionCount = cursor.partitionCount } = options;
-  const isPartitionGiven = options.partition !== undefined || options.partitionCount !== undefined;
-  if (isPartitionGiven && (cursor.partition !== partition || cursor.partitionCount !== partitionCount)) {
-    const message = `the cursor belongs to partition ${cursor.partition} of ${cursor.partitionCount}`;
-    throw new QshardError("invalid_argument", `${message}, not to partition ${partition} of ${partitionCount}`);
-  }
-  return cursor;
+type JsonChange = { revision: string; time: string } & (
+  | { kind: "write"; account: string; operations: JsonOperation[] }
+  | { kind: "account_deleted"; account: string }
+  | { kind: "loss"; shard: number }
+);
+
+interface JsonPage {
+  changes: JsonChange[];
+  cursor: string;
+  lease?: string;
+  has_more: boolean;
+  stalled_shard_count: number;
 }
 
-/** Leaves out the shards that cannot answer. Each of them refuses an expired time itself when it is read. */
-async function checkSince(dispatcher: Dispatcher, cursor: Cursor, { deadline, signal }: Limits): Promise<void> {
-  const stragglers = new AbortController();
-  const limits = { deadline, signal: signal ? AbortSignal.any([signal, stragglers.signal]) : stragglers.signal };
-  let timer: NodeJS.Timeout | undefined;
-  const checkShard = async (shard: number): Promise<void> => {
-    const range = await sendQuery(dispatcher, { kind: QueryKind.historyRange, shard }, limits).catch(() => undefined);
-    if (range) {
-      timer = timer?.refresh() ?? setTimeout(() => stragglers.abort(), STRAGGLER_TIMEOUT_MS);
-      checkHistoryRange(range, cursor.sinceUs);
-    }
+export async function readChanges(
+  dispatcher: Dispatcher,
+  options: ChangeOptions,
+  limits = dispatcher.createLimits(options),
+): Promise<ChangePage> {
+  const body = {
+    ...encodeStreamOptions(options),
+    cursor: options.cursor,
+    partition: encodeInteger("partition", options.partition),
+    losses_only: options.lossesOnly,
   };
-  try {
-    await Promise.all([...cursor.positions.keys()].map(checkShard));
-  } finally {
-    clearTimeout(timer);
-    stragglers.abort();
-  }
-}
-
-export function decodeHistoryRange(range: Buffer): { completeAfterUs: number; nowUs: number } {
-  const input = new Decoder(range);
-  const completeAfterUs = Number(input.readUint64());
-  input.skip(16); // The retention and the cluster's creation bound only past states.
-  return { completeAfterUs, nowUs: Number(input.readUint64()) };
-}
-
-function formatTime(timeUs: number): string {
-  return new Date(timeUs / 1000).toISOString();
-}
-
-function checkLead(sinceUs: number, nowUs: number): void {
-  if (sinceUs > nowUs + MAX_TIME_LEAD_US) {
-    throw new QshardError("invalid_argument", `since is in the future: the cluster's time is ${formatTime(nowUs)}`);
-  }
-}
-
-function checkHistoryRange(range: Buffer, sinceUs: number): void {
-  const { completeAfterUs, nowUs } = decodeHistoryRange(range);
-  checkLead(sinceUs, nowUs);
-  if (sinceUs <= completeAfterUs) {
-    throw new QshardError(
-      "cursor_expired",
-      `since precedes the history, which starts at ${formatTime(completeAfterUs)}`,
-    );
-  }
-}
-
-/** Returns the commit point and the last loss report of an account's shard. */
-export async function readPresent(dispatcher: Dispatcher, account: string, limits: Limits): Promise<ShardPosition> {
-  const shardCount = (await dispatcher.waitForRoutes(limits)).owners.length;
-  const shard = selectShard(requireText("account", account), shardCount);
-  return retryRead(dispatcher, limits, async () => {
-    const cursor = createCursor(shardCount, shard, shardCount, 0);
-    await new Gathering(dispatcher, cursor, limits).gatherPage();
-    const position = cursor.positions.get(shard);
-    if (!position?.nextIndex) {
-      throw new QshardError("unavailable", `shard ${shard} is not serving`);
-    }
-    return position;
+  // A repeat of a request for now would start later, so that one does not wait.
+  const canWait = (): boolean => body.cursor !== undefined || body.since !== undefined;
+  const { cursor, ...page } = await waitForPage(dispatcher, options, limits, (waitMs, previous) => {
+    body.cursor = previous?.cursor ?? body.cursor;
+    return { path: ["changes"], body: { ...body, wait: `${canWait() ? waitMs : 0}ms` } };
   });
+  return { cursor, ...decodePage(dispatcher, page) };
+}
+
+export async function pollGroup(dispatcher: Dispatcher, group: string, options: GroupOptions): Promise<GroupPage> {
+  const leaseMs = encodeInteger("leaseMs", options.leaseMs);
+  const body = { ...encodeStreamOptions(options), lease_duration: leaseMs === undefined ? undefined : `${leaseMs}ms` };
+  const path = ["groups", requireText("group", group), "poll"];
+  const page = await waitForPage(dispatcher, options, dispatcher.createLimits(options), (waitMs) => ({
+    path,
+    body: { ...body, wait: `${waitMs}ms` },
+  }));
+  return { lease: page.lease, ...decodePage(dispatcher, page) };
+}
+
+/** Commits a lease, or deletes the group. */
+export async function changeGroup(dispatcher: Dispatcher, request: HttpRequest, options: CallOptions): Promise<void> {
+  await callPrimary(dispatcher, request, dispatcher.createLimits(options)).catch((error: unknown) => {
+    throw markAmbiguous(error, "the request");
+  });
+}
+
+export async function getGroup(dispatcher: Dispatcher, group: string, options: CallOptions): Promise<Group> {
+  type JsonGroup = Omit<Group, "accountPrefix"> & { account_prefix?: string };
+  const request: HttpRequest = { method: "GET", path: ["groups", requireText("group", group)] };
+  const described = await callPrimary<JsonGroup>(dispatcher, request, dispatcher.createLimits(options));
+  const { account_prefix: accountPrefix, collections, partitions } = described;
+  return { accountPrefix, collections, partitions };
+}
+
+function callPrimary<Result>(dispatcher: Dispatcher, request: HttpRequest, limits: Limits): Promise<Result> {
+  return runOnPrimary(dispatcher, limits, async () => (await callNode<Result>(dispatcher, request, limits)).result);
+}
+
+/** Takes several requests for a wait beyond a node's limit. */
+async function waitForPage(
+  dispatcher: Dispatcher,
+  { waitMs = 0 }: { waitMs?: number },
+  { deadline, signal }: Limits,
+  createRequest: (waitMs: number, previous: JsonPage | undefined) => HttpRequest,
+): Promise<JsonPage> {
+  const waitEnd = performance.now() + requireInteger("waitMs", waitMs, 0, MAX_INTEGER);
+  const limits = { deadline: deadline + waitMs, signal };
+  const getRemainingMs = (): number => Math.min(Math.max(Math.round(waitEnd - performance.now()), 0), 60_000);
+  let page: JsonPage | undefined;
+  do {
+    page = await callPrimary<JsonPage>(dispatcher, createRequest(getRemainingMs(), page), limits);
+  } while (page.changes.length === 0 && getRemainingMs() > 0);
+  return page;
+}
+
+/** JSON would turn NaN into null, which counts as absent. The node checks the range. */
+function encodeInteger(field: string, value: number | undefined): number | undefined {
+  return value === undefined ? undefined : requireInteger(field, value, 0, MAX_INTEGER);
+}
+
+function encodeStreamOptions(options: StreamOptions) {
+  return {
+    since: options.since === undefined ? undefined : formatTime("since", options.since),
+    partition_count: encodeInteger("partitionCount", options.partitionCount),
+    collections: options.collections,
+    account_prefix: options.accountPrefix,
+    limit: encodeInteger("limit", options.limit),
+  };
+}
+
+function decodePage(dispatcher: Dispatcher, page: Omit<JsonPage, "cursor">): Omit<ChangePage, "cursor"> {
+  const changes = page.changes.map((change) => decodeChange(change, dispatcher.routes.owners.length));
+  return { changes, hasMore: page.has_more, stalledShardCount: page.stalled_shard_count };
+}
+
+export function decodeChange(change: JsonChange, shardCount: number): Change {
+  const { revision, time } = change;
+  // A time has eight decimals, of which Date would keep three.
+  const timeUs = BigInt(Date.parse(`${time.slice(0, -10)}Z`) * 1000 + Number(time.slice(-9, -3)));
+  if (change.kind === "loss") {
+    return { kind: "loss", shard: change.shard, revision, timeUs };
+  }
+  const { account } = change;
+  const shard = selectShard(account, shardCount);
+  return change.kind === "write"
+    ? { kind: "write", shard, revision, timeUs, account, operations: change.operations.map(decodeOperation) }
+    : { kind: "account_deleted", shard, revision, timeUs, account };
+}
+
+function decodeOperation({ op, collection, key, value, value_base64 = "", expires_at }: JsonOperation) {
+  if (op === "delete") {
+    return { collection, key, delete: true as const };
+  }
+  const put = {
+    collection,
+    key,
+    value: value === undefined ? Buffer.from(value_base64, "base64") : Buffer.from(value),
+  };
+  return expires_at === undefined ? put : { ...put, expiresAt: new Date(expires_at) };
 }

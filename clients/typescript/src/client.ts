@@ -1,18 +1,22 @@
 import { listAccounts } from "./accounts.js";
 import { readAtomic } from "./atomic.js";
+import { backfill } from "./backfill.js";
 import type { Limits } from "./call.js";
-import { readChanges } from "./changes.js";
+import { changeGroup, getGroup, pollGroup, readChanges } from "./changes.js";
 import { Dispatcher } from "./dispatcher.js";
 import { askAboutErasure } from "./erasure.js";
-import { QshardError } from "./errors.js";
+import { QshardError, requireText } from "./errors.js";
 import { convertToPage, createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
 import { readPage, retryRead, sendWrite } from "./requests.js";
 import { removeTimeline } from "./revision.js";
-import { Rollback } from "./rollback.js";
+import { rollBackAccount } from "./rollback.js";
 import { openSnapshot } from "./snapshot.js";
 import type {
   Account,
   AccountPage,
+  BackfillOptions,
+  BackfillResult,
+  BackfillWrite,
   BatchOperation,
   Bounds,
   CallOptions,
@@ -23,6 +27,9 @@ import type {
   Erasure,
   Expiry,
   ExportOptions,
+  Group,
+  GroupOptions,
+  GroupPage,
   ListOptions,
   Page,
   PageOptions,
@@ -286,11 +293,48 @@ export class Client {
   }
 
   /**
+   * Leases the next changes that no consumer of the group has committed. The first poll creates the group. Consumers may
+   * come and go: each change goes to one of them at least once, in its account's order.
+   */
+  pollGroup(group: string, options: GroupOptions = {}): Promise<GroupPage> {
+    return pollGroup(this.#dispatcher, group, options);
+  }
+
+  /**
+   * Counts the page of a lease as consumed, and does nothing without one. Rejects with `condition_failed` if the lease
+   * has ended and another poll has taken the page. It may be repeated.
+   */
+  async commitGroup(group: string, lease: string | undefined, options: CallOptions = {}): Promise<void> {
+    const path = ["groups", requireText("group", group), "commit"];
+    if (lease !== undefined) {
+      await changeGroup(this.#dispatcher, { path, body: { lease } }, options);
+    }
+  }
+
+  /** Rejects with `not_found` before the group's first poll. */
+  getGroup(group: string, options: CallOptions = {}): Promise<Group> {
+    return getGroup(this.#dispatcher, group, options);
+  }
+
+  /** Forgets a group's position, so that its next poll creates it anew. Succeeds if the group is absent. */
+  async deleteGroup(group: string, options: CallOptions = {}): Promise<void> {
+    await changeGroup(this.#dispatcher, { method: "DELETE", path: ["groups", requireText("group", group)] }, options);
+  }
+
+  /**
+   * Writes old data beside live traffic, as if it had been written before all changes since a time. After
+   * `outcome_unknown` it may be applied in part, and a repeat completes it.
+   */
+  backfill(write: BackfillWrite, options: BackfillOptions): Promise<BackfillResult> {
+    return backfill(this.#dispatcher, write, options);
+  }
+
+  /**
    * Writes the difference from a past state, and keeps what others write meanwhile. An account that was deleted since
    * gives `not_found`, even if it exists again. A failure after the first write gives `outcome_unknown`.
    */
   rollBackAccount(account: string, options: RollbackOptions): Promise<RollbackResult> {
-    return new Rollback(this.#dispatcher, account, options).apply();
+    return rollBackAccount(this.#dispatcher, account, options);
   }
 
   /** Tells whether the cluster holds no more bytes from before a deletion, whose revision `deleteAccount` returned. */

@@ -30,6 +30,8 @@ export interface ConnectionListener {
 
 /** One socket with its credit. It writes the frames of a turn of the event loop together. */
 export class Connection {
+  readonly minorVersion: number;
+  /** Marks minor version 0, which has no credits, subscriptions or pings. */
   readonly isLegacy: boolean;
   readonly openedAt = performance.now();
   lastPing: Attempt | undefined;
@@ -52,8 +54,9 @@ export class Connection {
   constructor(session: Session, listener: ConnectionListener) {
     this.#session = session;
     this.#listener = listener;
-    this.isLegacy = session.isLegacy;
-    this.#creditLimit = session.isLegacy ? FIXED_WINDOW_BYTES : 0;
+    this.minorVersion = session.minorVersion;
+    this.isLegacy = session.minorVersion === 0;
+    this.#creditLimit = this.isLegacy ? FIXED_WINDOW_BYTES : 0;
   }
 
   get hasCredit(): boolean {

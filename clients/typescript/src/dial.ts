@@ -27,8 +27,7 @@ export interface Session {
   socket: net.Socket;
   frames: FrameReader;
   cluster: Cluster;
-  /** Marks minor version 0, which has no credits, subscriptions or pings. */
-  isLegacy: boolean;
+  minorVersion: number;
   hasChecksums: boolean;
   /** ClientOptions.allowStale. */
   allowsStale?: boolean | undefined;
@@ -169,7 +168,7 @@ function parseWelcome(payload: Buffer): Omit<Session, "socket" | "frames"> {
     throw convertToError({ code: decodeCode(welcome.code), message: welcome.message ?? "" });
   }
   const cluster = { id: welcome.cluster_id ?? "", sourceId: welcome.source_cluster_id, isStandby: welcome.standby };
-  return { cluster, isLegacy: !welcome.minor_version, hasChecksums: !!welcome.checksums };
+  return { cluster, minorVersion: welcome.minor_version ?? 0, hasChecksums: !!welcome.checksums };
 }
 
 async function discoverAddress(baseUrl: string, options: DialOptions, signal: AbortSignal): Promise<string> {

@@ -12,12 +12,12 @@ export const FrameType = {
   reply: 7,
   mapVersion: 8,
   cancel: 9,
-  changes: 10,
   credit: 12,
   subscribe: 13,
   routeUpdate: 14,
   ping: 15,
   timelines: 16,
+  http: 18,
 } as const;
 
 export const HEADER_BYTES = 5;

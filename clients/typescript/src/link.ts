@@ -79,11 +79,6 @@ export class Link implements CallHolder, ConnectionListener {
     return hasJustFailed || now - this.#silentSince >= maxSilenceMs;
   }
 
-  /** Unlike isSuspect, it remembers a failure until the next connection, so its caller must still send requests. */
-  isSilent(now: number): boolean {
-    return this.failure !== undefined || now - this.#silentSince >= PING_DELAY_MS;
-  }
-
   hasFailedSince(time: number): boolean {
     return this.#failedAt >= time;
   }

@@ -12,9 +12,7 @@ export const QueryKind = {
   accounts: 4,
   export: 5,
   release: 6,
-  difference: 7,
   erasure: 8,
-  historyRange: 9,
   intactAccounts: 11,
   atomic: 12,
   wait: 13,
@@ -22,7 +20,6 @@ export const QueryKind = {
 
 export const DEFAULT_PAGE_LIMIT = 100;
 export const MAX_PAGE_LIMIT = 1000;
-export const MAX_PAGE_BYTES = 4 << 20;
 const PAGE_TRAILER_BYTES = 21;
 /** Takes the place of the shard in a query of an account. */
 const ACCEPTS_EXPIRY = 1;
@@ -47,7 +44,6 @@ export interface Query {
   keysOnly?: boolean;
   ifNotRevision?: Revision;
   atUs?: number;
-  cursorRevision?: Revision;
   /** The encoded reads of an atomic query, in place of the key. */
   reads?: Buffer;
 }
@@ -77,7 +73,7 @@ export function encodeQuery(query: Query): Buffer {
       .addBoolean(query.keysOnly);
     output.addRevision(query.ifNotRevision ?? ZERO_REVISION).addVarint(query.atUs ?? 0);
     if (query.atUs) {
-      output.addRevision(query.cursorRevision ?? ZERO_REVISION);
+      output.addRevision(ZERO_REVISION);
     }
     // The owner's default timeout will do, since a call that is given up is canceled.
     output.addVarint(0);
@@ -156,4 +152,10 @@ export function convertTime(field: string, time: Time): number {
     throw new QshardError("invalid_argument", `${field} is ${time}, expected a Date or a bigint of Unix microseconds`);
   }
   return Math.min(Math.max(timeUs, 1), Number.MAX_SAFE_INTEGER);
+}
+
+/** Returns RFC 3339 with microseconds. */
+export function formatTime(field: string, time: Time): string {
+  const timeUs = convertTime(field, time);
+  return new Date(Math.floor(timeUs / 1000)).toISOString().replace("Z", `${String(timeUs % 1000).padStart(3, "0")}Z`);
 }

@@ -4,8 +4,7 @@ import type { Dispatcher } from "./dispatcher.js";
 import { isTransient, QshardError } from "./errors.js";
 import { FrameType } from "./frames.js";
 import { decodePage, encodeQuery, type Query, QueryKind, type RowPage } from "./query.js";
-import type { Timelines } from "./revision.js";
-import type { Revision, Write, WriteResult } from "./types.js";
+import type { Write, WriteResult } from "./types.js";
 import { createResultDecoder, encodeWrite } from "./write.js";
 
 /** Separates the requests to a chosen node that has failed one. */
@@ -13,13 +12,8 @@ export const RETRY_DELAY_MS = 50;
 /** What a node of cluster version 4 answers to a flag that it lacks. */
 const UNKNOWN_FLAG_MESSAGE = "the write header is malformed";
 
-export async function sendWrite(
-  dispatcher: Dispatcher,
-  write: Write,
-  limits: Limits,
-  ifUnchangedAfter?: Revision,
-): Promise<WriteResult> {
-  const call = new Call({ type: FrameType.write, body: encodeWrite(write, ifUnchangedAfter) }, write.account, limits);
+export async function sendWrite(dispatcher: Dispatcher, write: Write, limits: Limits): Promise<WriteResult> {
+  const call = new Call({ type: FrameType.write, body: encodeWrite(write) }, write.account, limits);
   call.hasGeneratedId = write.requestId === undefined;
   const decodeResult = createResultDecoder(write.operations ?? []);
   try {
@@ -58,13 +52,6 @@ export function sendQuery(dispatcher: Dispatcher, query: Query, limits: Limits, 
 export async function readPage(dispatcher: Dispatcher, query: Query, limits: Limits): Promise<RowPage> {
   const call = createQueryCall(query, limits);
   return decodePage(await dispatcher.submit(call), call.timelines);
-}
-
-/** Returns the timelines that a shard's owner knows. */
-export async function readTimelines(dispatcher: Dispatcher, shard: number, limits: Limits): Promise<Timelines> {
-  const call = createQueryCall({ kind: QueryKind.historyRange, shard }, limits);
-  await dispatcher.submit(call);
-  return call.timelines;
 }
 
 /** Returns what has ended a sequence of calls, if anything has. */

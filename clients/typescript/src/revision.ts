@@ -44,7 +44,3 @@ export function parseRevision(revision: Revision): { epoch: number; index: bigin
 export function removeTimeline(revision: Revision): Revision {
   return revision.slice(0, POSITION_DIGIT_COUNT);
 }
-
-export function getLogIndex(revision: Revision): number {
-  return Number.parseInt(revision.slice(EPOCH_DIGIT_COUNT, POSITION_DIGIT_COUNT), 16);
-}

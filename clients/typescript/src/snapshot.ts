@@ -1,9 +1,8 @@
 import type { Limits } from "./call.js";
-import { readPresent } from "./changes.js";
-import { createCursor, type ShardPosition } from "./cursor.js";
+import { readChanges } from "./changes.js";
 import type { Dispatcher } from "./dispatcher.js";
-import { hasCode, QshardError } from "./errors.js";
-import { Gathering } from "./gathering.js";
+import { hasCode, QshardError, requireText } from "./errors.js";
+import { selectShard } from "./hash.js";
 import { convertTime, MAX_PAGE_LIMIT, type Query, QueryKind, type RowPage } from "./query.js";
 import { RETRY_DELAY_MS, readPage } from "./requests.js";
 import { ZERO_REVISION } from "./revision.js";
@@ -16,7 +15,7 @@ export async function openSnapshot(dispatcher: Dispatcher, account: string, opti
   const query: Query = { kind: QueryKind.export, account, limit: MAX_PAGE_LIMIT, atUs };
   // The owner holds nothing for a past time, so a loss can change that past between two pages.
   const firstLimits = dispatcher.createLimits(options);
-  const start = atUs ? await readPresent(dispatcher, account, firstLimits) : undefined;
+  const start = atUs ? await openLosses(dispatcher, account, firstLimits) : undefined;
   let page = await readPage(dispatcher, query, firstLimits);
   const { revision } = page;
 
@@ -28,7 +27,7 @@ export async function openSnapshot(dispatcher: Dispatcher, account: string, opti
         const { collection, key } = page.continuation;
         page = await readLaterPage(dispatcher, { ...query, collection, key, snapshot: page.snapshot }, limits);
         const isTorn = start
-          ? !page.continuation && (await hasLossSince(dispatcher, account, start, limits))
+          ? !page.continuation && (await hasLossSince(dispatcher, start, limits))
           : page.revision !== revision;
         if (isTorn) {
           throw createLostError();
@@ -58,33 +57,23 @@ async function readLaterPage(dispatcher: Dispatcher, query: Query, limits: Limit
   }
 }
 
-/** A clean cold start raises the loss epoch too. Only the stream tells it from a loss or an earlier bucket copy. */
-export async function hasLossSince(
-  dispatcher: Dispatcher,
-  account: string,
-  start: ShardPosition,
-  limits: Limits,
-): Promise<boolean> {
-  const present = await readPresent(dispatcher, account, limits);
-  const position = {
-    ...start,
-    openingEpoch: present.openingEpoch,
-    nextIndex: Math.max(start.nextIndex, present.nextIndex),
-  };
-  const shardCount = dispatcher.routes.owners.length;
-  const cursor = createCursor(shardCount, start.shard, shardCount, Date.now() * 1000);
-  cursor.positions.set(start.shard, position);
+/** Takes a cursor that passes only losses. */
+async function hasLossSince(dispatcher: Dispatcher, start: string, limits: Limits): Promise<boolean> {
   try {
-    while (position.lossEpoch < present.lossEpoch) {
-      const { changes } = await new Gathering(dispatcher, cursor, limits, 1, RETRY_DELAY_MS).gatherPage();
-      if (changes.some(({ kind }) => kind === "loss")) {
-        return true;
-      }
+    let page = await readChanges(dispatcher, { cursor: start }, limits);
+    while (page.changes.length === 0 && (page.hasMore || page.stalledShardCount > 0)) {
+      page = await readChanges(dispatcher, { cursor: page.cursor, waitMs: RETRY_DELAY_MS }, limits);
     }
+    return page.changes.length > 0;
   } catch (error) {
     throw hasCode(error, "cursor_expired") ? createLostError() : error;
   }
-  return present.lossEpoch < start.lossEpoch;
+}
+
+async function openLosses(dispatcher: Dispatcher, account: string, limits: Limits): Promise<string> {
+  const partitionCount = (await dispatcher.waitForRoutes(limits)).owners.length;
+  const partition = selectShard(requireText("account", account), partitionCount);
+  return (await readChanges(dispatcher, { partition, partitionCount, lossesOnly: true }, limits)).cursor;
 }
 
 function createLostError(): QshardError {

@@ -188,18 +188,65 @@ export type Change = { shard: number; revision: Revision; timeUs: bigint } & (
   | { kind: "loss" }
 );
 
-export interface ChangeOptions extends CallOptions {
-  /** From an earlier page of any client of the cluster. */
-  cursor?: string;
-  /** The commit time to start from if there is no cursor. The default is now. */
+export interface StreamOptions extends CallOptions {
+  /** The commit time to start from if there is no cursor or group. The default is now. */
   since?: Time;
-  /** One of `partitionCount` disjoint sets of accounts, from 0. The cursor remembers both. */
-  partition?: number;
   partitionCount?: number;
+  /** Leaves each write only its operations in these, and omits one that has none. Account deletions and losses pass. */
+  collections?: readonly string[];
+  /** Omits the accounts that do not begin with it. A cursor or a group remembers both filters. */
+  accountPrefix?: string;
   /** The most changes in a page: 1,000 by default, and at most 10,000. */
   limit?: number;
   /** How long to wait for a first change. It is added to the timeout. */
   waitMs?: number;
+}
+
+export interface ChangeOptions extends StreamOptions {
+  /** From an earlier page of any client of the cluster. */
+  cursor?: string;
+  /** One of `partitionCount` disjoint sets of accounts, from 0. The cursor remembers both. */
+  partition?: number;
+  /** Replaces both filters by one that only losses pass. */
+  lossesOnly?: boolean;
+}
+
+/** A group keeps its `partitionCount`, which is the most consumers that work at once: 16 by default. */
+export interface GroupOptions extends StreamOptions {
+  /** How long the caller has to commit before another poll may get the page: 30,000 by default. */
+  leaseMs?: number;
+}
+
+/** The next changes of one partition. */
+export interface GroupPage extends Omit<ChangePage, "cursor"> {
+  /** For `commitGroup`. It is undefined without changes. */
+  lease: string | undefined;
+}
+
+export interface Group {
+  accountPrefix?: string;
+  collections?: string[];
+  /** Each cursor follows the committed changes, and works with `readChanges`. */
+  partitions: { cursor: string; leased: boolean }[];
+}
+
+/** Either puts and deletes without conditions, or the deletion of the account. */
+export interface BackfillWrite {
+  account: string;
+  operations?: readonly Operation[];
+  deleteAccount?: boolean;
+}
+
+export interface BackfillOptions extends CallOptions {
+  /** Other writers' changes after this time are kept. All calls of a backfill must have the same. */
+  since: Time;
+}
+
+export interface BackfillResult {
+  /** The operations that were not applied. */
+  keptIndexes: number[];
+  /** The account's deletion removed at most the records that have not changed. */
+  isAccountKept: boolean;
 }
 
 export interface ChangePage {

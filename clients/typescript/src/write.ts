@@ -2,14 +2,13 @@ import { isDate, isUint8Array } from "node:util/types";
 import { Decoder, Encoder } from "./codec.js";
 import { QshardError, requireInteger, requireText } from "./errors.js";
 import { CALL_ID_BYTES, CHECKSUM_BYTES, MAX_PAYLOAD_BYTES } from "./frames.js";
-import { encodeRequestId, REQUEST_ID_BYTES } from "./request-id.js";
+import { encodeRequestId } from "./request-id.js";
 import { parseRevision, type Timelines } from "./revision.js";
-import type { BatchOperation, Bounds, Conditions, Expiry, Operation, Revision, Write, WriteResult } from "./types.js";
+import type { BatchOperation, Bounds, Conditions, Expiry, Revision, Write, WriteResult } from "./types.js";
 
 const DELETE = 1;
 const IF_REVISION = 2;
 const IF_ABSENT = 4;
-const IF_UNCHANGED = 8;
 const IF_TIMELINE = 16;
 const COMPUTED = 32;
 const IF_ACCOUNT_EXISTS = 4;
@@ -44,11 +43,11 @@ function getKind({ add, append, check }: AnyOperation): number {
 }
 
 /** Leaves the data model's rules to the node, and checks what the encoding would hide from it. */
-export function encodeWrite(write: Write, ifUnchangedAfter?: Revision): Buffer {
+export function encodeWrite(write: Write): Buffer {
   const { ifAccountRevision } = write;
   const operations: readonly AnyOperation[] = write.operations ?? [];
   const output = new Encoder(160 + (operations[0]?.value?.length ?? 0)).addFixed(encodeRequestId(write.requestId));
-  const conditionFlags = getConditionFlags(ifAccountRevision) | (ifUnchangedAfter ? IF_UNCHANGED : 0);
+  const conditionFlags = getConditionFlags(ifAccountRevision);
   const isComputed = operations.some(
     (operation) => operation.ifExists || getKind(operation) !== Kind.plain || getExpiryFlags(operation) !== 0,
   );
@@ -57,9 +56,6 @@ export function encodeWrite(write: Write, ifUnchangedAfter?: Revision): Buffer {
   output.addBytes(requireText("account", write.account));
   if (ifAccountRevision !== undefined) {
     addCondition(output, ifAccountRevision);
-  }
-  if (ifUnchangedAfter) {
-    output.addRevision(ifUnchangedAfter);
   }
   output.addVarint(operations.length);
   for (const operation of operations) {
@@ -188,29 +184,4 @@ export function createResultDecoder(
     }
     throw new QshardError("outcome_unknown", "the revision or the results in the node's reply are malformed");
   };
-}
-
-/** Drops the request ID and the conditions. */
-export function decodeWrite(encoded: Buffer): { account: string; operations: Operation<Buffer>[] } {
-  const input = new Decoder(encoded);
-  input.skip(REQUEST_ID_BYTES);
-  const flags = input.readUint8();
-  const account = input.readString();
-  for (const flag of [IF_REVISION, IF_UNCHANGED]) {
-    if (flags & flag) {
-      input.readRevision();
-    }
-  }
-  return { account, operations: input.readList(() => readOperation(input)) };
-}
-
-function readOperation(input: Decoder): Operation<Buffer> {
-  const flags = input.readUint8();
-  const collection = input.readString();
-  const key = input.readString();
-  const expiry = flags & EXPIRES_AT ? { expiresAt: new Date(Number(input.readUint64())) } : {};
-  if (flags & IF_REVISION) {
-    input.readRevision();
-  }
-  return flags & DELETE ? { collection, key, delete: true } : { collection, key, value: input.readBytes(), ...expiry };
 }

@@ -6,7 +6,6 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { formatCursor, parseCursor } from "../src/cursor.js";
 import { type Change, Client, generateRequestId, type Operation, type StoredRecord } from "../src/index.js";
 import { collectElements, listIndexes, TIMEOUT_MS, waitUntil } from "./support.js";
 
@@ -261,16 +260,6 @@ test("a resumed rollback leaves the writes since its first start", async () => {
   for (const damaged of ["", start.slice(0, -2), `x${start}`, `1-1.${start}`]) {
     await assert.rejects(client.rollBackAccount("resumed", { at, start: damaged }), { code: "invalid_argument" });
   }
-  const flags = [`--ca-file=${credentials}/client/ca.crt`, `--token-file=${credentials}/client/admin.token`];
-  const status = execFileSync(binary, ["status", "--json", `--endpoint=${firstNode.http_url}`, ...flags]);
-  const clusterId: string = JSON.parse(status.toString()).cluster_id;
-  const [numbers, text = ""] = start.split(".");
-  const foreign = parseCursor(text, clusterId, 16);
-  for (const position of foreign.positions.values()) {
-    position.timeline = 1n;
-  }
-  const foreignStart = `${numbers}.${formatCursor(foreign, clusterId)}`;
-  await assert.rejects(client.rollBackAccount("resumed", { at, start: foreignStart }), { code: "cursor_expired" });
   assert.deepEqual(describeRecords(await collectElements(client.exportAccount("resumed"))), ["1=during", "3=good"]);
 });
 
@@ -282,6 +271,51 @@ test("a deletion appears in the stream, and is erased", async () => {
   assert.deepEqual(change, { ...change, kind: "account_deleted", account: "deleted", revision });
   assert.deepEqual((await client.readChanges({ since: change?.timeUs, waitMs: TIMEOUT_MS })).changes, [change]);
   await waitUntil(() => client.isErased("deleted", revision));
+});
+
+test("a cursor keeps its filters, and a page may exceed a frame", async () => {
+  const { cursor } = await client.readChanges({ accountPrefix: "filter/", collections: ["posts"] });
+  await client.put("other", "posts", "1", "v");
+  await client.put("filter/a", "likes", "1", "v");
+  // JSON has six bytes for each of these.
+  const posts = ["1", "2"].map((key) => ({ collection: "posts", key, value: Buffer.alloc(1 << 20) }));
+  await client.write({ account: "filter/a", operations: [{ collection: "likes", key: "2", value: "v" }, ...posts] });
+  const [change, ...others] = await takeChanges(cursor, 1);
+  assert.deepEqual([change, others], [{ ...change, account: "filter/a", operations: posts }, []]);
+  await assert.rejects(client.readChanges({ cursor, collections: ["likes"] }), { code: "invalid_argument" });
+  await assert.rejects(client.readChanges({ limit: Number.NaN }), { code: "invalid_argument" });
+});
+
+test("a group gives an uncommitted page to another consumer, and refuses the stale one", async () => {
+  const group = "search/1";
+  assert.equal((await client.pollGroup(group, { accountPrefix: "group", partitionCount: 2 })).lease, undefined);
+  const revision = await client.put("grouped", "c", "k", "v");
+  const stale = await client.pollGroup(group, { waitMs: TIMEOUT_MS, leaseMs: 1000 });
+  const current = await client.pollGroup(group, { waitMs: TIMEOUT_MS });
+  assert.deepEqual([current.changes.map((change) => change.revision), stale.changes], [[revision], current.changes]);
+  await assert.rejects(client.commitGroup(group, stale.lease), { code: "condition_failed" });
+  await client.commitGroup(group, current.lease);
+  assert.deepEqual((await client.pollGroup(group)).changes, []);
+  const { accountPrefix, partitions } = await client.getGroup(group);
+  assert.deepEqual([accountPrefix, partitions.map(({ leased }) => leased)], ["group", [false, false]]);
+  await assert.rejects(client.deleteAccount(`\x01qshard.group.${group}`), { code: "invalid_argument" });
+  await client.deleteGroup(group);
+  await assert.rejects(client.getGroup(group), { code: "not_found" });
+});
+
+test("a backfill keeps live changes", async () => {
+  const [account, since] = ["backfilled", new Date(Date.now() - 1)];
+  await client.put(account, "c", "1", "live");
+  const operations = ["1", "2"].map((key) => ({ collection: "c", key, value: "old" }));
+  assert.deepEqual(await client.backfill({ account, operations }, { since }), {
+    keptIndexes: [0],
+    isAccountKept: false,
+  });
+  assert.deepEqual(describeRecords((await client.list(account, "c")).records), ["1=live", "2=old"]);
+  const conditional = { account, operations: [{ collection: "c", key: "3", value: "", ifAbsent: true }] };
+  await assert.rejects(client.backfill(conditional, { since }), { code: "invalid_argument" });
+  assert.equal((await client.backfill({ account, deleteAccount: true }, { since })).isAccountKept, true);
+  assert.deepEqual(describeRecords((await client.list(account, "c")).records), ["1=live"]);
 });
 
 test("each write applies and appears once across the death of the only endpoint", async () => {

@@ -3,7 +3,6 @@ import { getEventListeners } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, type QshardError } from "../src/index.js";
-import { decodeWrite } from "../src/write.js";
 import { REVISION, SUCCESS, startFixture } from "./fixture.js";
 import { Code, type Request } from "./scripted-node.js";
 import { listIndexes, waitUntil } from "./support.js";
@@ -98,7 +97,7 @@ test("calls wait for credit, accounts take turns, and only a sent write has an u
   await owner.receiveRequest();
   owner.grantCredit(2500);
   for (const account of ["alice", "bob"]) {
-    assert.equal(decodeWrite((await owner.receiveRequest()).body).account, account);
+    assert.equal((await owner.receiveRequest()).decodeWrite().account, account);
   }
   controller.abort("reason");
   const codes = ["outcome_unknown", "outcome_unknown", "unavailable", "outcome_unknown"];
@@ -111,7 +110,7 @@ test("calls wait for credit, accounts take turns, and only a sent write has an u
   owner.grantCredit(1e6);
   const last = client.put("carol", "c", "k", "v");
   const request = await owner.receiveRequest();
-  assert.equal(decodeWrite(request.body).account, "carol");
+  assert.equal(request.decodeWrite().account, "carol");
   request.reply(SUCCESS);
   await last;
 });

@@ -46,3 +46,14 @@ export function encodeRecord(value: string): Buffer {
 export function ignoreResult(result: Promise<unknown>): void {
   result.catch(() => {});
 }
+
+export function formatChangePage(changes: object[] = [], stalledShardCount = 0): string {
+  return JSON.stringify({ changes, cursor: "next", has_more: false, stalled_shard_count: stalledShardCount });
+}
+
+/** Both nodes pass their HTTP requests to handle, since the client may choose either. */
+export async function startHttpFixture(context: TestContext, handle: ScriptedNode["onRequest"]): Promise<Fixture> {
+  const fixture = await startFixture(context, 2);
+  [fixture.owner.onRequest, fixture.other.onRequest] = [handle, handle];
+  return fixture;
+}

@@ -2,11 +2,8 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { decodeChangeReply, encodeChangeRequest } from "../src/change-messages.js";
-import { Decoder, Encoder } from "../src/codec.js";
-import { formatCursor, parseCursor } from "../src/cursor.js";
+import { Encoder } from "../src/codec.js";
 import { addRequest, decodeReply, FrameReader, type Reply } from "../src/frames.js";
-import { loadHasher } from "../src/hash.js";
 import { Client, type Operation, QshardError } from "../src/index.js";
 import { decodePage, encodeQuery, QueryKind } from "../src/query.js";
 import { applyRouteUpdate, decodeRoutes, NO_ROUTES, type Routes } from "../src/routes.js";
@@ -18,7 +15,6 @@ const getMessage = (name: string): Buffer => Buffer.from(messages[name] ?? asser
 const revision = "f00000020000010000000003";
 const timeline = "f102030405060708";
 const requestId = "01020304-0506-7708-990a-0b0c0d0e0f10";
-const timeUs = 1_800_000_000_123_456n;
 const [account, collection, key] = ["alice", "c", "k"];
 const put = { collection, key: "😀", value: Buffer.of(0, 0xff) };
 const deletion = { collection, key: "～", delete: true } as const;
@@ -58,10 +54,7 @@ test("requests", async (context) => {
   }
 });
 
-test("queries about the past", () => {
-  const cursor = { collection, key, cursorRevision: revision, snapshot: 2n ** 64n - 1n };
-  const difference = { kind: QueryKind.difference, account, limit: 1000, shard: 300, atUs: Number(timeUs), ...cursor };
-  assert.deepEqual(encodeQuery(difference), getMessage("difference_query"));
+test("a query about an erasure", () => {
   const erasure = { mapVersion: 200, deletion: revision };
   assert.deepEqual(encodeQuery({ kind: QueryKind.erasure, account, erasure }), getMessage("erasure_query"));
 });
@@ -97,61 +90,11 @@ test("routes", () => {
   assert.equal(applyRouteUpdate(second, getMessage("route_update")), 9);
 });
 
-test("cursors and changes", async () => {
-  await loadHasher();
-  const text = getMessage("cursor").toString();
-  const cursor = parseCursor(text, "golden", 12);
-  const positions = [...cursor.positions.values()];
-  assert.deepEqual(
-    positions.map(({ nextIndex }) => nextIndex),
-    [0, 2 ** 40, 5, 5, 5, 6],
-  );
-  assert.equal(formatCursor(cursor, "golden"), text);
-  assert.throws(() => parseCursor(text, "other", 12), { code: "cursor_expired" });
-  assert.throws(() => parseCursor(text.slice(1), "golden", 12), { code: "invalid_argument" });
-  const request = { ...cursor, maxCount: 10_000, maxBytes: 256 << 10, waitMs: 1000, positions: positions.slice(1, 2) };
-  assert.deepEqual(encodeChangeRequest(request), getMessage("change_request"));
-
-  const [served, failed] = decodeChangeReply(getMessage("change_reply")).sections;
-  const common = { shard: 3, revision, timeUs };
-  assert.deepEqual(served?.end, positions[1]);
-  assert.deepEqual(
-    served?.items.map(({ change }) => change),
-    [
-      // UTF-16 would order these keys the other way.
-      { kind: "write", ...common, account, operations: [deletion, put] },
-      { kind: "account_deleted", ...common, account },
-      { kind: "loss", ...common },
-    ],
-  );
-  assert.deepEqual(failed?.failure, { code: "cursor_expired", message: "gone" });
-});
-
-test("timelines", async () => {
-  await loadHasher();
-  const text = getMessage("timeline_cursor").toString();
-  const cursor = parseCursor(text, "golden", 12);
-  const positions = [...cursor.positions.values()];
-  const id = BigInt(`0x${timeline}`);
-  assert.deepEqual(
-    positions.map((position) => position.timeline),
-    [0n, id, id, id, 9n, id],
-  );
-  assert.equal(formatCursor(cursor, "golden"), text);
-  const request = { ...cursor, maxCount: 10_000, maxBytes: 256 << 10, waitMs: 0, positions: positions.slice(1, 2) };
-  assert.deepEqual(encodeChangeRequest(request), getMessage("timeline_change_request"));
-  const timelines = new Decoder(getMessage("timelines")).readTimelines();
-  const [section] = decodeChangeReply(getMessage("timeline_change_reply"), timelines).sections;
-  assert.deepEqual([section?.end, section?.items[0]?.change.revision], [positions[1], revision + timeline]);
-});
-
 test("a damaged message is decoded, or refused with a QshardError", () => {
   const decoders: Record<string, (encoded: Buffer) => unknown> = {
     page_reply: (frame) => decodePage(decodeReply(frame.subarray(5)).body),
     routes: decodeRoutes,
     whole_route_update: (update) => applyRouteUpdate(NO_ROUTES, update),
-    change_reply: decodeChangeReply,
-    timeline_change_reply: decodeChangeReply,
   };
   for (const [name, decode] of Object.entries(decoders)) {
     const intact = getMessage(name);

@@ -4,7 +4,7 @@ import { Decoder, Encoder } from "../src/codec.js";
 import { FrameType } from "../src/frames.js";
 import { selectShard } from "../src/hash.js";
 import { QueryKind } from "../src/query.js";
-import { connectToOwner, REVISION, startFixture } from "./fixture.js";
+import { formatChangePage, REVISION, startFixture, startHttpFixture } from "./fixture.js";
 import { Code, SHARD_COUNT } from "./scripted-node.js";
 import { collectElements } from "./support.js";
 
@@ -19,14 +19,6 @@ function decodeQueryShard(body: Buffer): number {
   query.readVarint();
   query.readBoolean();
   return query.readVarint();
-}
-
-function encodeChangeReply(shard: number, lossEpoch: number, hasReport: boolean): Buffer {
-  const openingEpoch = lossEpoch + 1;
-  const output = new Encoder().addUint64(10_000_000n).addVarint(1);
-  output.addVarint(shard).addVarint(8).addVarint(lossEpoch).addVarint(openingEpoch);
-  output.addUint8(0).addVarint(Number(hasReport));
-  return (hasReport ? output.addRevision(REVISION).addUint64(1n).addVarint(lossEpoch).addBytes("") : output).getBytes();
 }
 
 test("an iteration over accounts reports a corrupt shard after all others", async (context) => {
@@ -74,25 +66,23 @@ test("an iteration over accounts includes the intact ones of a damaged shard", a
   assert.equal(names.length, SHARD_COUNT - 2);
 });
 
-test("a past export fails after a loss report, but not after a clean cold start", async (context) => {
-  const { client, owner } = await startFixture(context);
-  await connectToOwner(client, owner);
-  const exportAcrossRestart = (hasReport: boolean): Promise<unknown[]> => {
-    let [pageCount, pollCount] = [0, 0];
-    owner.onRequest = (request) => {
-      if (request.type === FrameType.query) {
-        pageCount++;
-        return request.reply(encodePage(`${pageCount}`, pageCount === 1));
-      }
-      // The last byte is the opening epoch, and 1 is from before the cold start.
-      if (!hasReport && request.body.at(-1) === 1) {
-        return request.refuse(Code.cursorExpired);
-      }
-      pollCount += Number(pageCount > 0);
-      return request.reply(encodeChangeReply(selectShard("alice", SHARD_COUNT), pageCount, hasReport && pollCount > 1));
-    };
-    return collectElements(client.exportAccount("alice", { at: 1n }));
-  };
-  assert.equal((await exportAcrossRestart(false)).length, 2);
-  await assert.rejects(exportAcrossRestart(true), { code: "unavailable", message: /must start again/ });
+test("a past export fails after a loss report, which may wait behind a stalled shard", async (context) => {
+  let [pageCount, replies] = [0, [""]];
+  const { client } = await startHttpFixture(context, (request) => {
+    if (request.type === FrameType.query) {
+      return request.reply(encodePage(`${pageCount}`, pageCount++ % 2 === 0));
+    }
+    const { cursor, ...options } = JSON.parse(request.decodeHttp().body);
+    const opening = { partition: selectShard("alice", SHARD_COUNT), partition_count: SHARD_COUNT, losses_only: true };
+    assert.deepEqual(cursor ? {} : options, cursor ? {} : { ...opening, wait: "0ms" });
+    return request.replyWithPart(replies.shift() ?? formatChangePage());
+  });
+  replies = [];
+  assert.equal((await collectElements(client.exportAccount("alice", { at: 1n }))).length, 2);
+  const loss = { kind: "loss", shard: 1, revision: REVISION, time: "2027-01-08T12:00:00.00000000Z" };
+  replies = [formatChangePage(), formatChangePage([], 1), formatChangePage([loss])];
+  await assert.rejects(collectElements(client.exportAccount("alice", { at: 1n })), {
+    code: "unavailable",
+    message: /must start again/,
+  });
 });

@@ -3,7 +3,6 @@ import { test } from "node:test";
 import { FrameType } from "../src/frames.js";
 import { selectShard } from "../src/hash.js";
 import { Client } from "../src/index.js";
-import { decodeWrite } from "../src/write.js";
 import { connectToOwner, ignoreResult, SUCCESS, startFixture } from "./fixture.js";
 import { Code, type Request, type ScriptedNode, SHARD_COUNT } from "./scripted-node.js";
 import { freezeClock, listIndexes, waitUntil } from "./support.js";
@@ -11,7 +10,7 @@ import { freezeClock, listIndexes, waitUntil } from "./support.js";
 const FULL_TOKEN_COUNT = 100;
 
 function getAccount(request: Request): string {
-  return decodeWrite(request.body).account;
+  return request.decodeWrite().account;
 }
 
 function listAccountsOfShard(shard: number, count: number): string[] {
@@ -56,7 +55,7 @@ for (const accountCount of [1, 1000]) {
         return await writes[index]?.result;
       };
     };
-    const getIndex = (request: Request): number => Number(decodeWrite(request.body).operations[0]?.key);
+    const getIndex = (request: Request): number => Number(request.decodeWrite().firstKey);
 
     test(`after a retry has ended before its reply, the next token goes to a newer call: ${name}`, async (context) => {
       const clock = freezeClock(context);

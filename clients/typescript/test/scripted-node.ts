@@ -1,7 +1,7 @@
 import { once } from "node:events";
 import net from "node:net";
 import type { TestContext } from "node:test";
-import { EMPTY, Encoder } from "../src/codec.js";
+import { Decoder, EMPTY, Encoder } from "../src/codec.js";
 import { encodeHandshake } from "../src/dial.js";
 import {
   addHeaderCheck,
@@ -12,6 +12,7 @@ import {
   FrameType,
   getCreditCost,
 } from "../src/frames.js";
+import { REQUEST_ID_BYTES } from "../src/request-id.js";
 import { waitUntil } from "./support.js";
 
 export const Code = {
@@ -70,6 +71,24 @@ export class Request {
 
   reply(body: Buffer, code = 0): void {
     this.socket.write(this.encodeReplyFrame(body, code));
+  }
+
+  /** Decodes a write without conditions, up to its first key. */
+  decodeWrite(): { account: string; firstKey: string } {
+    const input = new Decoder(this.body.subarray(REQUEST_ID_BYTES + 1));
+    const [account] = [input.readString(), input.readVarint(), input.readUint8(), input.readString()];
+    return { account, firstKey: input.readString() };
+  }
+
+  /** Decodes the first frame of an HTTP request. */
+  decodeHttp(): { target: string; body: string } {
+    const input = new Decoder(this.body);
+    const [, , target] = [input.readVarint(), input.readString(), input.readString()];
+    return { target, body: input.readRest().toString() };
+  }
+
+  replyWithPart(text: string, status = 200, continuation = 0): void {
+    this.reply(new Encoder().addVarint(continuation).addVarint(status).addFixed(Buffer.from(text)).getBytes());
   }
 
   refuse(code: number): void {
@@ -184,7 +203,7 @@ export class ScriptedNode {
       if (this.minorVersion > 0) {
         this.grantCredit(this.#creditLimit);
       }
-    } else if (request.type > FrameType.changes && this.minorVersion === 0) {
+    } else if (request.type >= FrameType.credit && this.minorVersion === 0) {
       throw new Error(`a node with minor version 0 got frame type ${request.type}`);
     } else if (request.type === FrameType.routes || request.type === FrameType.subscribe) {
       request.socket.write(this.alterFrame(request.encodeReplyFrame(this.#routes)));
