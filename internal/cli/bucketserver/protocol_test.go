@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -139,6 +140,22 @@ func TestEmptyPutGetsContinue(t *testing.T) {
 		"PUT /qshard/key HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\nExpect: 100-continue\r\n\r\n")
 	statusLine, _ := bufio.NewReader(connection).ReadString('\n')
 	expectText(t, statusLine, "100 Continue")
+}
+
+func TestRedirectAndRefusalDoNotWaitForAnUnsentBody(t *testing.T) {
+	router := servertest.StartSpread(t, 1)
+	for path, expected := range map[string]string{"/qshard/key": "307", "/absent/key": "404"} {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(router.URL, "http://"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = connection.SetDeadline(time.Now().Add(10 * time.Second))
+		fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: localhost\r\nUser-Agent: qshard\r\n"+
+			"Content-Length: 1000000\r\nExpect: 100-continue\r\n\r\n", path)
+		statusLine, _ := bufio.NewReader(connection).ReadString('\n')
+		connection.Close()
+		expectText(t, statusLine, expected)
+	}
 }
 
 func TestMultipartUpload(t *testing.T) {

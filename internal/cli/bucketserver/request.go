@@ -54,7 +54,8 @@ type request struct {
 func newRequest(serverContext context.Context, r *http.Request) *request {
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	return &request{
-		Request: r, bucket: bucket, key: key, query: r.URL.Query(), arrivalTime: time.Now(),
+		// The copy's body may be replaced. net/http inspects the original's, or else awaits it before an early reply.
+		Request: new(*r), bucket: bucket, key: key, query: r.URL.Query(), arrivalTime: time.Now(),
 		serverContext: serverContext,
 	}
 }
