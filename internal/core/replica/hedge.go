@@ -131,7 +131,9 @@ func (t *transmitter) checkHedges(limit time.Duration) time.Duration {
 
 func (o *owner) canHedge() bool { return !o.isEnded && quorum.CountCommitWitnesses(&o.config) > 0 }
 
-func (c *channel) isKnownLate() bool { return c.isLate || !c.isUsable() }
+// isKnownLate includes a degraded peer. Many of its replies are on time, so isLate alone would let each burst of
+// slow ones delay commits by maxHedgeDelay. See journal/where-the-time-goes.md.
+func (c *channel) isKnownLate() bool { return c.isLate || c.isDegraded || !c.isUsable() }
 
 func (c *channel) isUsable() bool { return c.IsConnected() && !c.IsSuspected() }
 
@@ -208,7 +210,7 @@ func (o *owner) selectWitnesses(selected []*recipient, waited, limit time.Durati
 			continue
 		}
 		selected = append(selected, r)
-		if lateAt := r.getLateTime(); lateAt > now && !r.channel.isLate {
+		if lateAt := r.getLateTime(); lateAt > now && !r.channel.isKnownLate() {
 			neededCount, limit = neededCount-1, min(limit, lateAt)
 		}
 	}
@@ -273,7 +275,13 @@ func (r *recipient) sendHedge() {
 		Fragment: o.log.GetFragment(r.sentIndex, r.sentIndex),
 	}
 	if r.sentIndex < r.hedgedIndex {
-		message.Fragment = r.takeFragment(&o.host.Stats.HedgeBytes)
+		t := &o.host.transmitter
+		earlierBytes := t.Stats.HedgeBytes
+		message.Fragment = r.takeFragment(&t.Stats.HedgeBytes)
+		if o.recipients[0].channel.isDegraded || o.recipients[1].channel.isDegraded {
+			// These are no hedges for jitter, and would leave the other shards none.
+			t.expiredBudgetBytes -= int64(t.Stats.HedgeBytes - earlierBytes)
+		}
 	}
 	r.channel.Send(wire.FrameHedge, message.AppendTo)
 }

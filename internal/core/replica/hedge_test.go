@@ -295,3 +295,29 @@ func TestStoppedWitnessNeitherStoresNorConfirms(t *testing.T) {
 		t.Errorf("a stopped witness replied %+v", reply)
 	}
 }
+
+func TestDegradedFollowerIsHedgedAtOnceAndOutsideTheBudget(t *testing.T) {
+	f := newInSyncFixture(t)
+	setDegraded := func(isDegraded bool) {
+		f.changeMap(func(m *clustermap.Map) { m.FindMember(3).IsDegraded = isDegraded })
+		f.advance(0)
+	}
+	setDegraded(true)
+	// A reply that is on time does not end the hedges.
+	for range 2 {
+		budgetBytes := f.host.transmitter.getHedgeBudget()
+		f.sendWrite(f.encodeWrite("b", 1000))
+		f.executor.Time += testRoundTrip
+		f.acknowledge(2)
+		f.acknowledgeHedge(4)
+		f.acknowledgeHedge(5)
+		f.expectReplies(record.CodeOK)
+		f.acknowledge(3)
+		if remainingBytes := f.host.transmitter.getHedgeBudget(); remainingBytes < budgetBytes {
+			t.Errorf("the hedge budget has fallen from %d to %d bytes", budgetBytes, remainingBytes)
+		}
+	}
+	setDegraded(false)
+	f.sendWrite(f.encodeWrite("b", 1000))
+	f.expectNoHedge(4, 5, 6)
+}

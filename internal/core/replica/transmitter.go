@@ -15,6 +15,8 @@ type channel struct {
 	*peer.Link
 	roundTripEstimate
 	confirmations
+	// isDegraded is that of the peer in the current map.
+	isDegraded bool
 	// blocked lists the recipients that wait for the link's backlog to drain. Those that lack durable entries
 	// are in resending instead, because their shards can commit without them.
 	blocked, resending limiter.FIFO[*recipient]
@@ -68,11 +70,13 @@ func (t *transmitter) markDirty(o *owner) {
 
 func (t *transmitter) tick() {
 	t.channels = slices.DeleteFunc(t.channels, func(c *channel) bool {
-		isGone := t.current.FindMember(c.Incarnation) == nil
-		if isGone {
+		member := t.current.FindMember(c.Incarnation)
+		if member == nil {
 			delete(t.byProcess, c.Incarnation)
+			return true
 		}
-		return isGone
+		c.isDegraded = member.IsDegraded
+		return false
 	})
 	t.updateMaxHedgeDelay()
 	t.decayHedgeBudget()
