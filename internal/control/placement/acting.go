@@ -385,7 +385,8 @@ func HasMajority(m *clustermap.Map, reports nodereport.Set) bool {
 }
 
 // chooseSuccessor returns the owner if it has survived, and otherwise the follower that can serve
-// soonest. Among those with the whole log, that is the target's successor, whose cache is warm.
+// soonest. Among those with the whole log, that is the target's successor, whose cache is warm. Even a degraded one
+// is faster than a cold cache, and hands the shard on once the other follower is warm.
 func (p *configPlanner) chooseSuccessor(s *shardState, survivors nodeSet) int {
 	if survivors[0] != noNode {
 		return survivors[0]
@@ -393,10 +394,16 @@ func (p *configPlanner) chooseSuccessor(s *shardState, survivors nodeSet) int {
 	return chooseNode(survivors[:], emptySet, emptySet, func(node int) rank {
 		return rank{
 			toPenalty(!p.holdsLog(s, node)), p.getQuarantinePenalty(node),
-			toPenalty(p.isOverloaded(node)), p.rankDistance(s, node), toPenalty(p.isDegraded(node)),
-			toPenalty(node != s.target.replicas[0]), toPenalty(node != s.target.replicas[1]), p.getActingShare(node),
+			toPenalty(p.isOverloaded(node)), p.rankDistance(s, node), toPenalty(!s.keepsTablesOn(node)),
+			toPenalty(p.isDegraded(node)), toPenalty(node != s.target.replicas[0]),
+			toPenalty(node != s.target.replicas[1]), p.getActingShare(node),
 		}
 	})
+}
+
+// keepsTablesOn reports whether node has the shard's tables on its disk before any move names it.
+func (s *shardState) keepsTablesOn(node int) bool {
+	return node == s.target.replicas[0] || node == s.target.replicas[1]
 }
 
 // rankDistance is 0 for a follower that has the whole log, and rises with what it would have to fetch
@@ -447,15 +454,21 @@ func (p *configPlanner) isMoveDeferred(s *shardState, goal roles) bool {
 
 // isHandoffUrgent reports whether the shard is on one feed, or on an overloaded or degraded owner.
 func (p *configPlanner) isHandoffUrgent(s *shardState) bool {
-	owner := s.current.replicas[0]
-	return !p.mayOwn(s.current.replicas, owner) || p.isOverloaded(owner) || p.isDegraded(owner)
+	return p.isAtRisk(s) || p.isDegraded(s.current.replicas[0])
+}
+
+// isAtRisk reports whether the shard is on one feed, or on an overloaded owner.
+func (p *configPlanner) isAtRisk(s *shardState) bool {
+	return !p.mayOwn(s.current.replicas, s.current.replicas[0]) || p.isOverloaded(s.current.replicas[0])
 }
 
 // admitHandoff lets nextOwner take over once it has indexed the log and warmed its cache, or sooner if that is urgent.
 func (p *configPlanner) admitHandoff(s *shardState, nextOwner int) bool {
 	isWarm := slices.Contains(p.findReport(nextOwner).WarmShards, s.id)
 	maxHandoffCount := p.ownedLimits[nextOwner].excess / handoffRoundCount
-	if !isWarm && (!p.isHandoffUrgent(s) || p.handoffCounts[nextOwner] > maxHandoffCount) {
+	// A degraded owner delays requests by far less than a cold cache does.
+	maySkipWarming := p.isAtRisk(s) || p.isDegraded(s.current.replicas[0]) && s.keepsTablesOn(nextOwner)
+	if !isWarm && (!maySkipWarming || p.handoffCounts[nextOwner] > maxHandoffCount) {
 		return false
 	}
 	// Without witnesses, an owner that shares its feed with a follower is a greater risk than an overload.

@@ -66,3 +66,30 @@ func TestDegradedOwnerHandsOffOnlyIfWritesStayOnTwoFeeds(t *testing.T) {
 		})
 	}
 }
+
+func TestFailoverPrefersADegradedSuccessorUntilTheOtherFollowerIsWarm(t *testing.T) {
+	c := newCluster(t, newNodes(12, 6, 3), 1)
+	replicas := c.Map.Target.ListReplicas(0)
+	successor, follower := c.getMember(replicas[1]).Incarnation, c.getMember(replicas[2]).Incarnation
+	requireOwner := func(when string, expected clustermap.Incarnation) {
+		t.Helper()
+		if owner := c.Map.Shards[0].Current().Owner(); owner != expected {
+			t.Fatalf("the owner %s is process %d, expected %d", when, owner, expected)
+		}
+	}
+	c.getMember(replicas[1]).IsDegraded, c.getMember(replicas[0]).State = true, clustermap.Down
+	c.applyPlan()
+	requireOwner("after the failure", successor)
+	for range 3 {
+		c.catchUp()
+		for _, report := range c.Reports {
+			report.WarmShards = nil
+		}
+		c.applyPlan()
+		requireOwner("while the other caches are cold", successor)
+	}
+	c.converge()
+	if owner := c.Map.Shards[0].Current().Owner(); owner == successor {
+		t.Errorf("the degraded process %d stays the owner beside the warm process %d", owner, follower)
+	}
+}
