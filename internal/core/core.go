@@ -85,6 +85,8 @@ type Config struct {
 	GetStoreViolation func() error
 	// IsSaturated, unless nil, reports whether the driver lacks the processor time to keep up.
 	IsSaturated func() bool
+	// HasOwnProcessor, unless nil, reports whether the driver gets a processor whenever it needs one.
+	HasOwnProcessor func() bool
 	// SavedStop is the argument of the last SaveStop by any process of this node.
 	SavedStop record.Stop
 	// See replica.Config.

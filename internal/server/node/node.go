@@ -320,7 +320,8 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 			return time.Now().UnixMilli()
 		},
 		GetBucketTimeMs: n.store.GetTimeMs, GetStoreViolation: n.store.GetViolation,
-		AddFigures: n.addFigures, IsSaturated: n.loop.IsSaturated, CheckPastTime: n.checkPastTime,
+		AddFigures: n.addFigures, CheckPastTime: n.checkPastTime,
+		IsSaturated: n.loop.IsSaturated, HasOwnProcessor: n.loop.HasOwnProcessor,
 		SavedStop: n.loadStop(), SaveStop: n.saveStop, Logger: config.Logger,
 		SourceLink: &n.source,
 		OnExit: func(err error) {

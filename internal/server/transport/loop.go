@@ -100,7 +100,7 @@ func NewLoop(maxClientBacklogBytes int) (*Loop, error) {
 	}
 	startedAt := time.Now()
 	l.readClock = func() time.Duration { return time.Since(startedAt) }
-	l.saturation.takeRunnableTime = l.threadClock.takeRunnableTime
+	l.saturation.takeTimes = l.threadClock.takeTimes
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l, nil
 }

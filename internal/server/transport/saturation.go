@@ -7,13 +7,16 @@ import "time"
 const (
 	saturationInterval = 100 * time.Millisecond
 	idleDivisor        = 10
+	// A loop that waits for a CPU for under 1/queuedDivisor of the interval gains little if other work yields.
+	queuedDivisor = 5
 )
 
 type saturation struct {
 	intervalStartedAt, idleTime time.Duration
 	isSaturated                 bool
-	// takeRunnableTime returns how long the loop has run or waited for a CPU since the last call, or 0 if unknown.
-	takeRunnableTime func() time.Duration
+	hasOwnProcessor             bool
+	// takeTimes is threadClock.takeTimes.
+	takeTimes func() schedulerTimes
 }
 
 // recordWait takes the time from the end of one iteration to the start of the next.
@@ -28,9 +31,15 @@ func (s *saturation) recordWait(from, to time.Duration) {
 		maxIdleTime *= 2
 	}
 	// On a machine with too few CPUs, most of a wait passes after the event that ends it.
-	idleTime := min(s.idleTime, elapsed-s.takeRunnableTime())
+	times := s.takeTimes()
+	idleTime := min(s.idleTime, elapsed-times.running-times.queued)
+	s.hasOwnProcessor = times.running > 0 && times.queued < elapsed/queuedDivisor
 	s.intervalStartedAt, s.idleTime, s.isSaturated = to, 0, idleTime < maxIdleTime
 }
 
 // IsSaturated reports whether the loop has recently had almost no time to spare.
 func (l *Loop) IsSaturated() bool { return l.saturation.isSaturated }
+
+// HasOwnProcessor reports whether the loop has recently got a CPU whenever it needed one. A saturated loop is then
+// limited by its own work, and the machine has CPUs to spare.
+func (l *Loop) HasOwnProcessor() bool { return l.saturation.hasOwnProcessor }

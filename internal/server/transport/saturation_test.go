@@ -8,7 +8,7 @@ import (
 )
 
 func TestSaturationHasHysteresis(t *testing.T) {
-	s := saturation{takeRunnableTime: func() time.Duration { return 0 }}
+	s := saturation{takeTimes: func() schedulerTimes { return schedulerTimes{} }}
 	for index, step := range []struct {
 		idlePercent int
 		expected    bool
@@ -25,10 +25,22 @@ func TestWaitForCPUIsNotIdleTime(t *testing.T) {
 	for runnableTime, expected := range map[time.Duration]bool{
 		saturationInterval / 2: false, saturationInterval * 95 / 100: true,
 	} {
-		s := saturation{takeRunnableTime: func() time.Duration { return runnableTime }}
+		s := saturation{takeTimes: func() schedulerTimes { return schedulerTimes{queued: runnableTime} }}
 		s.recordWait(saturationInterval/10, saturationInterval)
 		if s.isSaturated != expected {
 			t.Errorf("isSaturated is %t for a loop that is runnable for %v", s.isSaturated, runnableTime)
+		}
+	}
+}
+
+func TestLoopHasItsOwnProcessorOnlyIfItHardlyWaitsForOne(t *testing.T) {
+	const percent = saturationInterval / 100
+	for times, expected := range map[schedulerTimes]bool{
+		{95 * percent, 3 * percent}: true, {33 * percent, 65 * percent}: false, {}: false,
+	} {
+		s := saturation{takeTimes: func() schedulerTimes { return times }}
+		if s.recordWait(saturationInterval, saturationInterval); !s.isSaturated || s.hasOwnProcessor != expected {
+			t.Errorf("with %+v, isSaturated is %t and hasOwnProcessor %t", times, s.isSaturated, s.hasOwnProcessor)
 		}
 	}
 }
@@ -41,14 +53,14 @@ func TestThreadClockAdvancesOnlyOnOneThread(t *testing.T) {
 	defer runtime.UnlockOSThread()
 	var clock threadClock
 	defer clock.close()
-	for startedAt := time.Now(); clock.takeRunnableTime() <= 0; {
+	for startedAt := time.Now(); clock.takeTimes().running <= 0; {
 		if time.Since(startedAt) > testTimeout {
 			t.Fatal("the clock of a running thread does not advance")
 		}
 	}
-	result := make(chan time.Duration)
-	go func() { result <- clock.takeRunnableTime() }()
-	if actual := <-result; actual != 0 {
+	result := make(chan schedulerTimes)
+	go func() { result <- clock.takeTimes() }()
+	if actual := <-result; actual != (schedulerTimes{}) {
 		t.Errorf("the first reading on another thread is %v, expected 0", actual)
 	}
 }

@@ -8,23 +8,26 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// schedulerTimes are how long a thread has run, and waited for a CPU.
+type schedulerTimes struct{ running, queued time.Duration }
+
 // threadClock reads the kernel's scheduler statistics of the calling thread. The zero value is ready for use.
 type threadClock struct {
 	// fd is open unless threadID is 0.
 	threadID, fd int
-	lastTotal    time.Duration
+	last         schedulerTimes
 }
 
-// takeRunnableTime returns how long the thread has run or waited for a CPU since the last call. It returns 0
+// takeTimes returns the thread's times since the last call. They are 0
 // if that call was on another thread, or if the kernel keeps no statistics.
-func (c *threadClock) takeRunnableTime() time.Duration {
+func (c *threadClock) takeTimes() schedulerTimes {
 	if threadID := unix.Gettid(); threadID != c.threadID {
 		c.open(threadID)
-		return 0
+		return schedulerTimes{}
 	}
-	previousTotal := c.lastTotal
+	previous := c.last
 	c.readTotal()
-	return c.lastTotal - previousTotal
+	return schedulerTimes{c.last.running - previous.running, c.last.queued - previous.queued}
 }
 
 func (c *threadClock) open(threadID int) {
@@ -36,7 +39,7 @@ func (c *threadClock) open(threadID int) {
 	}
 }
 
-// readTotal updates lastTotal or closes the clock. It uses a raw system call for the same reason as Loop.wait.
+// readTotal updates last or closes the clock. It uses a raw system call for the same reason as Loop.wait.
 func (c *threadClock) readTotal() {
 	var buffer [64]byte
 	count, _, errno := unix.RawSyscall6(unix.SYS_PREAD64,
@@ -44,12 +47,12 @@ func (c *threadClock) readTotal() {
 	if errno != 0 {
 		count = 0
 	}
-	var runningTime, queuedTime time.Duration
-	if _, err := fmt.Sscan(string(buffer[:count]), &runningTime, &queuedTime); err != nil {
+	var times schedulerTimes
+	if _, err := fmt.Sscan(string(buffer[:count]), &times.running, &times.queued); err != nil {
 		c.close()
 		return
 	}
-	c.lastTotal = runningTime + queuedTime
+	c.last = times
 }
 
 func (c *threadClock) close() {
