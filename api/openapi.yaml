@@ -279,6 +279,7 @@ paths:
                 partition_count: {type: integer, minimum: 1, description: At most the number of shards. The cursor remembers both.}
                 collections: {type: array, items: {type: string}, minItems: 1, maxItems: 64, description: "Keeps only the operations in these. Account deletions and losses pass. The cursor remembers it."}
                 account_prefix: {type: string, description: "Keeps only the accounts that begin with it. Losses pass. The cursor remembers it."}
+                losses_only: {type: boolean, description: "Replaces both filters by one that only losses pass. Any token that reads may use it."}
                 limit: {type: integer, minimum: 1, maximum: 10000, description: "The most changes in the reply: 1,000 by default."}
                 wait: {type: string, description: "How long to wait for a first change, as a Go duration. More than 1m counts as 1m."}
       responses:
@@ -295,6 +296,171 @@ paths:
                   cursor: {type: string}
                   has_more: {type: boolean, description: False once the consumer has caught up on all shards that are not stalled.}
                   stalled_shard_count: {type: integer, description: "The shards that could not be read, whose changes come later."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/groups/{group}/poll:
+    post:
+      operationId: pollGroup
+      tags: [data]
+      summary: Lease the next changes that no consumer of a group has committed
+      description: |
+        The first poll creates the group. It keeps `partition_count` and the filters, and later polls must leave each out or
+        repeat it. Each change goes to a consumer at least once, in its account's order.
+      parameters:
+        - $ref: "#/components/parameters/Group"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                since: {type: string, format: date-time, description: "The time at which a new group starts. The default is now."}
+                partition_count: {type: integer, minimum: 1, maximum: 256, description: "The most consumers that work at once: 16 by default, and at most the number of shards."}
+                collections: {type: array, items: {type: string}, minItems: 1, maxItems: 64, description: As for /v1/changes.}
+                account_prefix: {type: string, description: As for /v1/changes.}
+                limit: {type: integer, minimum: 1, maximum: 10000, description: As for /v1/changes.}
+                wait: {type: string, description: As for /v1/changes.}
+                lease_duration: {type: string, description: "How long the caller has to commit before another poll may get the page: 30s by default, and from 1s to 1h."}
+      responses:
+        "200":
+          description: The next page of one partition.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [changes, has_more, stalled_shard_count]
+                properties:
+                  changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+                  lease: {type: string, description: For the commit. It is absent without changes.}
+                  has_more: {type: boolean, description: "For the page's partition or, without changes, for all that are not leased."}
+                  stalled_shard_count: {type: integer, description: "The shards of those partitions that could not be read."}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/groups/{group}/commit:
+    post:
+      operationId: commitGroup
+      tags: [data]
+      summary: Count a leased page as consumed
+      description: It gives 412 if the lease has ended and another poll has taken the page. It may be repeated.
+      parameters:
+        - $ref: "#/components/parameters/Group"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [lease], properties: {lease: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/groups/{group}:
+    parameters:
+      - $ref: "#/components/parameters/Group"
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: getGroup
+      tags: [data]
+      summary: Read a group's filters and committed cursors
+      responses:
+        "200":
+          description: The group.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [partitions]
+                properties:
+                  account_prefix: {type: string}
+                  collections: {type: array, items: {type: string}}
+                  partitions:
+                    type: array
+                    items: {type: object, required: [cursor, leased], properties: {cursor: {type: string}, leased: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteGroup
+      tags: [data]
+      summary: Forget a group, so that its next poll creates it anew
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/backfill:
+    post:
+      operationId: backfillAccount
+      tags: [data]
+      summary: Write old data as if that had preceded all changes since a time
+      description: |
+        It takes puts and deletes without conditions, or the account's deletion, and leaves out what someone else has
+        changed since the time. After an error it may be applied in part, and a repeat completes it.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - {name: since, in: query, required: true, description: "A time within the history's retention, the same for all requests of a backfill.", schema: {type: string, format: date-time}}
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                operations: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Operation"}}
+                delete_account: {type: boolean}
+      responses:
+        "200":
+          description: What was left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [kept_indexes, account_kept]
+                properties:
+                  kept_indexes: {type: array, items: {type: integer}, description: The operations that were not applied.}
+                  account_kept: {type: boolean, description: The deletion removed at most the records that have not changed.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/rollback/start:
+    post:
+      operationId: startRollback
+      tags: [data]
+      summary: Begin a rollback that proceeds in steps, and so has no limit on its duration
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - {name: at, in: query, required: true, description: As for a rollback., schema: {type: string, format: date-time}}
+        - {name: start, in: query, description: As for a rollback., schema: {type: string}}
+        - {name: dry_run, in: query, description: As for a rollback., schema: {type: boolean, default: false}}
+        - {name: elapsed, in: query, description: "How long ago the caller began, as a Go duration. Writes since then are conflicts.", schema: {type: string}}
+        - {name: step_timeout, in: query, description: "The timeout of each later read and write: 20s by default.", schema: {type: string}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: 'A line with `{"start"}`, and then the first state. Nothing is written.'
+          content:
+            application/x-ndjson:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}/rollback/step:
+    post:
+      operationId: advanceRollback
+      tags: [data]
+      summary: Make one step of a rollback
+      description: Any node takes any step. A repeat within 60 s writes nothing more, and reports the same records.
+      parameters:
+        - $ref: "#/components/parameters/Account"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        description: The state from the previous reply, unchanged.
+        content:
+          application/octet-stream:
+            schema: {type: string, format: binary}
+      responses:
+        "200":
+          description: A line with the step's RollbackResult, and then the next state, unless the rollback is done.
+          content:
+            application/x-ndjson:
+              schema: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/accounts/{account}/rollback:
     post:
@@ -732,6 +898,8 @@ components:
   parameters:
     Account:
       {name: account, in: path, required: true, description: "Up to 2,048 bytes.", schema: {type: string}}
+    Group:
+      {name: group, in: path, required: true, description: Up to 128 bytes., schema: {type: string}}
     Collection:
       {name: collection, in: path, required: true, description: Up to 512 bytes., schema: {type: string}}
     Key:
@@ -796,6 +964,11 @@ components:
               source_cluster_id: {type: string}
               shard_count: {type: integer}
               loss_report_count: {type: integer, description: The shards that may lack writes of the source.}
+    Empty:
+      description: Done.
+      content:
+        application/json:
+          schema: {type: object, additionalProperties: false}
     NotModified:
       description: The revision is one of those in If-None-Match.
       headers:
@@ -876,6 +1049,7 @@ components:
         operation_index:
           type: integer
           description: The zero-based operation whose condition failed. Absent if the account's condition failed.
+        recreated: {type: boolean, description: "A step of a rollback has found that the account was deleted and written again."}
         account: {type: string, description: Only a partly applied rollback has this and the following members.}
         restored: {$ref: "#/components/schemas/RecordNames"}
         deleted: {$ref: "#/components/schemas/RecordNames"}

@@ -249,7 +249,8 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 			path == "/v1/switchover", path == "/v1/promote",
 			path == "/v1/upgrade/finalize", path == "/v1/settings" && method != http.MethodGet:
 			return "admin"
-		case path == "/v1/reads" || path == "/v1/changes" || path == "/v1/top":
+		case path == "/v1/reads" || path == "/v1/changes" || path == "/v1/top",
+			strings.HasPrefix(path, "/v1/groups/"), strings.HasSuffix(path, "/rollback/step"):
 			return "read write"
 		case method != http.MethodGet:
 			return "write"

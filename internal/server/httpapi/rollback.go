@@ -132,6 +132,9 @@ func encodeRollbackStep(result any, state []byte) ([]byte, error) {
 }
 
 func (s *server) advanceRollback(x *exchange) error {
+	if err := s.authorizeRollback(x, true); err != nil {
+		return err
+	}
 	// A step may be repeated, so it ends with its caller.
 	x.isRead = true
 	return s.consumeBody(x, wire.MaxPayloadBytes, func(encoded []byte) error {
