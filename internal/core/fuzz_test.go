@@ -34,13 +34,16 @@ func FuzzHandleClientFrame(f *testing.F) {
 		}
 		// The second copy meets the state that the first has left.
 		for range 2 {
-			if node.sendRequest(wire.FrameType(frameType), body) == nil {
+			if node.sendRequest(wire.FrameType(frameType), body) == nil && frameType != uint8(wire.FrameCancel) {
 				expectedCount++
 			}
 		}
 		node.advance(0)
-		node.executor.Time += time.Minute
-		node.advance(0)
+		// A read may wait for a later revision, and then for its confirmation.
+		for range 2 {
+			node.executor.Time += time.Minute
+			node.advance(0)
+		}
 		if codes := node.takeCodes(); len(codes) != expectedCount {
 			t.Fatalf("got replies %v, expected %d", codes, expectedCount)
 		}

@@ -94,5 +94,8 @@ func readSource(d *codec.Decoder) Source {
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		source.Endpoints = append(source.Endpoints, d.ReadString())
 	}
+	if source.ClusterID == "" {
+		d.Fail()
+	}
 	return source
 }
