@@ -39,6 +39,8 @@ func (k *checker) checkPresentRows(call *Call, arrived arrival, reply *wire.Repl
 	query := &call.query
 	page, _ := record.ParsePage(reply.Body, nil)
 	switch {
+	case arrived.isOnStandby:
+		// A record stays there until its source's delete arrives.
 	case query.Kind == record.QueryAtomic:
 		for _, row := range page.Rows {
 			part, _ := record.ParsePage(row.Value, nil)

@@ -30,6 +30,7 @@ type arrival struct {
 	startedEpoch       record.Epoch
 	at                 time.Duration
 	lacksLease         bool
+	isOnStandby        bool
 	// isHandedOver says that a promoted standby had the account, with no loss report.
 	isHandedOver bool
 }
@@ -47,6 +48,7 @@ func (k *checker) observeArrival(p *Process, call *Call) arrival {
 	}
 	arrived := k.shards[call.shard].newArrival(k.now)
 	arrived.lacksLease, arrived.isHandedOver = k.mustRefuse(p), k.isHandedOver(call.getAccountHash())
+	arrived.isOnStandby = p.Core.GetMap().IsStandby()
 	return arrived
 }
 

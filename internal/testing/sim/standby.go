@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 const (
@@ -46,6 +47,9 @@ func (r standbyRun) callStandby() {
 	for _, s := range c.checker.shards {
 		c.checker.evaluateLog(s, s.announcedDurable)
 	}
+	if c.drawChance(0.2) {
+		r.checkStatus()
+	}
 	query, p := r.standby.load.drawQuery(drawOne(c.random, load.accounts...)), c.drawServingProcess()
 	if p == nil || c.drawChance(0.8) {
 		c.client.Start(query, time.Second)
@@ -57,6 +61,23 @@ func (r standbyRun) callStandby() {
 			c.failf("standby", "%v has served %v", p, refused)
 		}
 	}
+}
+
+// checkStatus requires that no fault stops a shard, since none damages the source's bucket.
+func (r standbyRun) checkStatus() {
+	if found := r.standby.GetStatus().Standby; found != nil && found.State == status.StandbyStopped {
+		r.standby.failf("standby", "the status is %+v", found)
+	}
+}
+
+// findLag allows for a flush, a poll and a report.
+func (r standbyRun) findLag() error {
+	const maxIdleLagMs = 2000
+	found := r.standby.GetStatus().Standby
+	if found == nil || found.State != status.StandbyFollowing || found.UnknownShardCount > 0 || found.LagMs > maxIdleLagMs {
+		return fmt.Errorf("the standby of an idle source is %+v", found)
+	}
+	return nil
 }
 
 // injectFaults disturbs either cluster or both, and the link between them.
@@ -168,11 +189,12 @@ func (r standbyRun) requireWithin(timeout time.Duration, find func() error) {
 	}
 }
 
-// requireEquality ends the load. The standby must then equal its source, and append nothing more.
+// requireEquality ends the load. The standby must then equal its source, and say so.
 func (r standbyRun) requireEquality() {
 	r.source.waitForLastFlush()
 	r.requireWithin(catchUpTimeout, r.findDifference)
 	r.requireWithin(standbyErasureTimeout, r.findUnerased)
+	r.requireWithin(FailoverDeadline, r.findLag)
 }
 
 // close adds what the standby has covered to the source.
