@@ -850,6 +850,11 @@ paths:
       tags: [cluster]
       summary: Check that this node is an up member and is not stopping
       security: []
+      parameters:
+        - name: primary
+          in: query
+          description: Also require that the cluster is no standby, and has not stopped for one.
+          schema: {type: boolean}
       responses:
         "200": {$ref: "#/components/responses/Healthy"}
         default: {$ref: "#/components/responses/Error"}

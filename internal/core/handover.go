@@ -29,6 +29,12 @@ type handoverRequests struct {
 	expiresAt time.Duration
 }
 
+// IsPrimary reports whether the cluster is no standby, and has not stopped for one, as far as this process knows.
+func (c *Core) IsPrimary() bool {
+	_, refusal := c.host.GetClusterStop()
+	return refusal == nil && !c.current.IsStandby()
+}
+
 // requestStop is following.ServerConfig.RequestStop.
 func (c *Core) requestStop(standbyID string, isForced bool) {
 	if isForced {

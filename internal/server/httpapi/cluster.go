@@ -102,7 +102,7 @@ func (s *server) checkMembership() error {
 
 // checkNodeReadiness depends on no other node and not on the bucket, so it never fails on all nodes at once.
 func (s *server) checkNodeReadiness(x *exchange) error {
-	if err := s.checkMembership(); err != nil {
+	if err := cmp.Or(s.checkPrimary(x), s.checkMembership()); err != nil {
 		return err
 	}
 	return s.checkHealth(x)

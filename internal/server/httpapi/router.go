@@ -105,7 +105,7 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodPost, "/v1/promote", admin, withoutIdempotencyKey(s.withoutBody(s.promote)), "force")
 	add(http.MethodGet, "/healthz", public, s.checkHealth)
 	add(http.MethodGet, "/readyz", public, s.checkReadiness)
-	add(http.MethodGet, "/readyz/node", public, s.checkNodeReadiness)
+	add(http.MethodGet, "/readyz/node", public, s.checkNodeReadiness, "primary")
 	add(http.MethodGet, "/openapi.yaml", public, s.getOpenAPI)
 	if s.Metrics != nil {
 		add(http.MethodGet, "/metrics", monitor, s.getMetrics)

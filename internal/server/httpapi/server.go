@@ -49,6 +49,8 @@ type Config struct {
 	PathHeaderPolicy PathHeaderPolicy
 	// Metrics is mounted at /metrics, and StatusPage at / and below /ui/. Either may be nil.
 	Metrics, StatusPage http.Handler
+	// IsPrimary, unless nil, reports whether the cluster is no standby, and has not stopped for one.
+	IsPrimary func() bool
 	// GetCluster, unless nil, describes the cluster in a discovery.
 	GetCluster func() wire.Cluster
 	// IsNodeAddress, unless nil, permits tunnels to other addresses than AdvertiseAddress.

@@ -61,7 +61,7 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(),
 		DescriptorLimit: n.connectionLimits.httpDescriptorCount,
 		GetCluster:      func() wire.Cluster { return n.core.DescribeCluster() }, IsNodeAddress: n.isNodeAddress,
-		CheckReady: n.checkReady, OnRefusal: n.countRefusal,
+		CheckReady: n.checkReady, IsPrimary: n.isPrimary, OnRefusal: n.countRefusal,
 	})
 	n.clients.embedded = httpapi.NewEmbeddedServer(apiServer)
 	open = httpapi.RefuseUntilOpened(apiServer)
@@ -97,6 +97,11 @@ func (n *node) checkReady() (err error) {
 		return errStopped
 	}
 	return err
+}
+
+func (n *node) isPrimary() (isPrimary bool) {
+	n.loop.Call(func() { isPrimary = n.core.IsPrimary() })
+	return isPrimary
 }
 
 func (n *node) isNodeAddress(address string) (isFound bool) {
