@@ -81,8 +81,8 @@ type follower struct {
 
 // Puller keeps the shards of a standby's node up to date.
 type Puller struct {
-	// EntryCount and ReceivedBytes count what the source has sent.
-	EntryCount, ReceivedBytes uint64
+	// ReceivedBytes counts the bytes of all replies.
+	ReceivedBytes uint64
 
 	config    PullerConfig
 	followers []*follower
@@ -291,8 +291,7 @@ func (p *Puller) applySection(
 	if position, isReady := f.GetSource(); !isReady || position != requested || f.isSealed {
 		return
 	}
-	count := f.AppendFromSource(section.Entries)
-	if p.EntryCount += uint64(count); count < len(section.Entries) {
+	if f.AppendFromSource(section.Entries) < len(section.Entries) {
 		return
 	}
 	f.recordSection(section, now)

@@ -1,11 +1,13 @@
 package benchmark
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -30,12 +32,24 @@ type Standby struct {
 	ShardFactor int           `default:"1" help:"The standby has this many shards for each of the source's."`
 	BenchFlag   []string      `sep:"none" placeholder:"FLAG" help:"A further flag of 'qshard bench'."`
 	Cases       []string      `arg:"" enum:"alone,following,catching-up" help:"Cases in order, each on new clusters: ${enum}. In the last, the standby starts after an earlier load."`
+
+	// The source and its load have half of the CPUs in every case, since a real standby has other machines.
+	sourceCPUs, standbyCPUs []int
 }
 
 // Measure alternates as the arguments do, so that a comparison does not depend on the time of day.
 func (s *Standby) Measure(ctx context.Context, output io.Writer) (verdict.Result, error) {
 	if s.Cluster.TLS {
 		return verdict.Result{}, errors.New("its proxies must read the source's routes, so it cannot run with --tls")
+	}
+	cpus, err := listCPUs()
+	if err != nil || len(cpus) < 2 {
+		return verdict.Result{}, errors.Join(err, errors.New("each cluster needs a CPU of its own"))
+	}
+	// The proxies run in this process.
+	s.sourceCPUs, s.standbyCPUs = cpus[:len(cpus)/2], cpus[len(cpus)/2:]
+	if err := pinProcess(os.Getpid(), s.standbyCPUs); err != nil {
+		return verdict.Result{}, err
 	}
 	all := verdict.NewReporter(io.Discard)
 	for _, name := range s.Cases {
@@ -49,6 +63,9 @@ func (s *Standby) Measure(ctx context.Context, output io.Writer) (verdict.Result
 }
 
 func (s *Standby) runCase(source *testcluster.Cluster, name string, output io.Writer) error {
+	for _, processID := range source.Processes.ListPIDs() {
+		source.AbortOnError("pin the source", pinProcess(processID, s.sourceCPUs))
+	}
 	if name != "following" {
 		if err := s.sendLoad(source, 1); err != nil || name == "alone" {
 			return err
@@ -99,16 +116,22 @@ func waitUntilFollowing(standby *testcluster.Cluster) {
 
 // sendLoad uses a process of its own, whose latencies the proxies cannot disturb.
 func (s *Standby) sendLoad(source *testcluster.Cluster, seed int) error {
-	encoded, err := source.NewCommand(append([]string{
+	command := source.NewCommand(append([]string{
 		"bench", "--json", fmt.Sprint("--rate=", s.Rate), fmt.Sprint("--duration=", s.Duration),
 		fmt.Sprint("--warmup=", warmUpTime), fmt.Sprint("--seed=", seed),
-	}, s.BenchFlag...)...).Output()
+	}, s.BenchFlag...)...)
+	var encoded bytes.Buffer
+	command.Stdout = &encoded
+	err := command.Start()
+	if err == nil {
+		err = errors.Join(pinProcess(command.Process.Pid, s.sourceCPUs), command.Wait())
+	}
 	var report struct {
 		Rate  float64        `json:"writes_per_s"`
 		Write map[string]any `json:"write_ms"`
 		CPU   float64        `json:"cpu_us_per_write"`
 	}
-	if err = errors.Join(err, json.Unmarshal(encoded, &report)); err != nil {
+	if err = errors.Join(err, json.Unmarshal(encoded.Bytes(), &report)); err != nil {
 		return fmt.Errorf("qshard bench: %w", err)
 	}
 	source.AddFigure("source", "%.0f writes/s, p50 %v ms, p99 %v ms, p99.9 %v ms, %.1f µs of CPU a write",
