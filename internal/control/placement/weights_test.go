@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -159,4 +160,26 @@ func TestDegradedNodeInQuarantineHasNoPendingReturns(t *testing.T) {
 	c.getMember(0).IsDegraded, c.getMember(0).IsQuarantined = true, true
 	c.converge()
 	requireAtMost(t, "pending returns", CountPendingReturns(c.Map), 0)
+}
+
+func TestSmallFeedOwnsNoMoreThanItsShare(t *testing.T) {
+	for seed := range uint64(600) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		nodeCount, loads := 4+random.IntN(6), make([]float64, 1<<random.IntN(8))
+		nodes, target := newNodes(nodeCount, min(nodeCount, 6), 2+random.IntN(2)), clustermap.Target{}
+		for range 2 {
+			nodes = slices.Clone(nodes)
+			for index := range nodes {
+				nodes[index].Weight = clustermap.TypicalWeight / 4 << random.IntN(4)
+			}
+			target = planTarget(target, nodes, loads)
+			requireAtMost(t, "copysets", len(target.Copysets), 2*nodeCount)
+			owned, _, _ := countRoles(target)
+			for index, node := range nodes {
+				share := float64(len(loads)*node.Weight) / float64(newShares(nodes).totalWeight)
+				requireAtMost(t, fmt.Sprintf("seed %d: the shard count of %s", seed, node.ID),
+					owned[index], int(math.Ceil(1.75*share)))
+			}
+		}
+	}
 }
