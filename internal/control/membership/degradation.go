@@ -37,6 +37,7 @@ type delaySample struct {
 	// links has the sender and the receiver of each link that has delayed a heartbeat.
 	links   [][2]clustermap.Incarnation
 	reports nodereport.Set
+	current *clustermap.Map
 }
 
 // probation is what the controller remembers of a member that is or was degraded.
@@ -96,7 +97,7 @@ func (d *decider) maybeSampleDelays() bool {
 			d.delaySamples = nil
 		}
 	}
-	sample := delaySample{takenAt: d.Now, reports: d.Supporters}
+	sample := delaySample{takenAt: d.Now, reports: d.Supporters, current: d.Map}
 	for _, report := range d.Supporters {
 		for _, sender := range report.DelayedFrom {
 			sample.links = append(sample.links, [2]clustermap.Incarnation{sender, report.Sender})
@@ -131,12 +132,14 @@ func (c *delayCounts) compareRates(other *delayCounts) int {
 	return c.delayCount*len(other.peers) - other.delayCount*len(c.peers)
 }
 
-// countDelays omits the links of the excluded members, and of those that are not up.
+// countDelays omits the links of the excluded members, of those that are not up, and of those that have joined
+// since the first sample. Their links had less time to show delays, and would make the others look like outliers.
 func (d *decider) countDelays(excluded []clustermap.Incarnation) map[clustermap.Incarnation]*delayCounts {
 	counts := map[clustermap.Incarnation]*delayCounts{}
 	visitEnds := func(link [2]clustermap.Incarnation, visit func(c *delayCounts, peer clustermap.Incarnation)) {
 		if slices.ContainsFunc(link[:], func(member clustermap.Incarnation) bool {
-			return !d.isUp(member) || slices.Contains(excluded, member)
+			return !d.isUp(member) || slices.Contains(excluded, member) ||
+				d.delaySamples[0].current.FindMember(member) == nil
 		}) {
 			return
 		}

@@ -81,6 +81,27 @@ func TestOneOfTwoOutliersAmongSixIsDegraded(t *testing.T) {
 	}
 }
 
+// All links are alike, but those of the restarting node are too young to show delays.
+func TestRestartsOfThirdNodeDegradeNoMember(t *testing.T) {
+	f := newFixture(t, 3)
+	f.fillReport = func(receiver clustermap.Incarnation, report *nodereport.Report) {
+		third := f.Map.Members[2].Incarnation
+		if report.Reachable = (processes{1, 2}); receiver < third {
+			report.Reachable, report.DelayedFrom = processes{3 - receiver, third}, processes{3 - receiver}
+		} else if f.Now%(2*time.Second) < time.Second {
+			report.DelayedFrom = processes{2}
+		}
+	}
+	for range 20 {
+		f.Map = f.Map.Clone()
+		f.Map.Members[2].Incarnation++
+		f.Map.IndexMembers()
+		if f.runUntilDegradedCount(1, 2*time.Second); len(f.listDegraded()) > 0 {
+			t.Fatalf("%v are degraded, expected none", f.listDegraded())
+		}
+	}
+}
+
 func TestRelapseDoublesProbation(t *testing.T) {
 	f := newFixture(t, 6)
 	for _, expected := range []time.Duration{minProbation, 2 * minProbation, 4 * minProbation} {
