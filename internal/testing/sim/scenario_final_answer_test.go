@@ -10,7 +10,6 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/status"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // Only witnesses hold the write when they stop. The map is frozen meanwhile, so that no recovery asks them.
@@ -150,8 +149,9 @@ func TestScenarioDrainLeavesWitnessesToSilentPair(t *testing.T) {
 	}
 }
 
-// The pair falls silent after the drain has left it without witnesses, and may have committed alone.
-func TestShardIsWritableAfterWitnessesDrainBesideSilentPair(t *testing.T) {
+// The pair falls silent after the drain has left it without witnesses. It holds the only copies of an acknowledged
+// write, which the audit reads after its return.
+func TestShardWithoutWitnessesKeepsWriteOfSilentPair(t *testing.T) {
 	settings := NewSettings(6)
 	settings.Storage = newInSyncScenarioSettings().Storage
 	runScenario(t, settings, func(s *scenario) {
@@ -160,6 +160,12 @@ func TestShardIsWritableAfterWitnessesDrainBesideSilentPair(t *testing.T) {
 			p.Stop()
 		}
 		s.waitUntil("the next epoch", func() bool { return s.GetConfig(0).Epoch > 1 })
+		s.require(s.GetConfig(0).CountWitnesses() == 0, "no witness")
+		s.matchFrames(Drop, func(frame *Frame) bool {
+			return frame.From == s.owner && frame.To != s.first && len(frame.Fragment.Entries) > 0
+		})
+		s.matchFlushes(Drop, s.owner, s.first)
+		s.put("key", "unflushed")
 		for _, p := range []*Process{s.owner, s.first, s.witnesses[2]} {
 			p.Pause()
 		}
@@ -169,12 +175,7 @@ func TestShardIsWritableAfterWitnessesDrainBesideSilentPair(t *testing.T) {
 		for _, p := range stopped {
 			p.Node.Restart()
 		}
-		var err error
-		if write := s.Execute(s.newPut("later", "value")); !write.IsOK() {
-			err = fmt.Errorf("the shard waits with %d witnesses: %w",
-				s.GetMap().Shards[0].LastActive().CountWitnesses(), write.Failure)
-		}
-		knownbug.ExpectFailure(s.t, "drained-witnesses-block-recovery", "the shard waits with 0 witnesses", err)
+		s.require(!s.Execute(s.newPut("later", "value")).IsOK(), "the shard to wait")
 	})
 }
 
