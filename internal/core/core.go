@@ -135,6 +135,7 @@ type Core struct {
 	shutdown   shutdown
 	standby    standbyLinks
 	handovers  handoverRequests
+	heartbeats heartbeatWriter
 
 	nextTickAt     time.Duration
 	saturatedUntil time.Duration
@@ -372,7 +373,7 @@ func (c *Core) tick() {
 	c.tickGuard()
 	c.tickMonitor()
 	c.tickStallDetector()
-	c.peers.Tick()
+	c.peers.Tick(c.lease.GetTimeSinceTick())
 	if wasPaused := c.lease.Tick(); wasPaused {
 		c.controller.RecordPollGap()
 	}
@@ -392,6 +393,7 @@ func (c *Core) tick() {
 		c.history.Tick()
 	}
 	c.controller.Tick()
+	c.maybeStoreHeartbeat()
 	c.requests.Update()
 	c.maybePollMap()
 	c.tickShutdown()

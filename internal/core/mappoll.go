@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/control/controller"
 	"github.com/wuhollow/qshard/internal/core/lease"
 )
 
@@ -50,10 +49,11 @@ func (c *Core) maybePollMap() {
 			// Otherwise the controller's death would make every node read the map at the same moment.
 			s.nextPollAt = now + interval
 			s.hasPollFailed = false
+			c.controller.SetPollFailing(false)
 			return
 		}
 		// A process that the controller has never heard of can replace it from behind a partition.
-		interval = controller.PollInterval // A single process needs no jitter.
+		interval = pollInterval // A single process needs no jitter.
 	}
 	s.lastPollAt = now
 	c.startPoll(interval, c.guard.PollMap)
@@ -83,6 +83,8 @@ func (c *Core) startPoll(
 		s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
 		if s.hasPollFailed {
 			interval = c.config.Executor.Jitter(pollInterval)
+		} else {
+			c.controller.SetPollFailing(false)
 		}
 		s.nextPollAt = c.config.Executor.Now() + interval
 		if err == nil && isNewest {
@@ -112,6 +114,7 @@ func (c *Core) startPoll(
 func (c *Core) maybeRecordPollGap(startedAt time.Duration) {
 	if s := &c.poller; startedAt >= s.lastGapAt || startedAt >= c.lease.GetReadTime() {
 		s.lastGapAt = c.config.Executor.Now()
+		c.controller.SetPollFailing(true)
 		c.controller.RecordPollGap()
 	}
 }

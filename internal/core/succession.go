@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/control/election"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -62,7 +62,7 @@ func (c *Core) updateSuccession() {
 			}
 		}
 	}
-	s.order = membership.ListSuccession(m)
+	s.order = election.ListSuccession(m)
 	c.chooseTarget()
 }
 

@@ -21,7 +21,8 @@ var ErrUnregistered = errors.New("the process did not start on this bucket")
 
 var registrationFormat = codec.Format{Magic: "QREG", Version: 1}
 
-func getRegistrationKey(process Incarnation) string { return RegistrationKeyPrefix + process.String() }
+// GetRegistrationKey returns the key of the registration of process.
+func GetRegistrationKey(process Incarnation) string { return RegistrationKeyPrefix + process.String() }
 
 // encodeRegistration gives each renewal its own content, and so its own ETag.
 func encodeRegistration(renewalCount uint64) []byte {
@@ -30,7 +31,7 @@ func encodeRegistration(renewalCount uint64) []byte {
 }
 
 func register(ctx context.Context, client bucket.Client, self Incarnation) error {
-	return client.Create(ctx, getRegistrationKey(self), encodeRegistration(0))
+	return client.Create(ctx, GetRegistrationKey(self), encodeRegistration(0))
 }
 
 // RenewRegistration changes the ETag of the registration of self, and returns it. renewalCount must
@@ -41,7 +42,7 @@ func RenewRegistration(
 ) (string, error) {
 	for {
 		etag, err := client.Swap(bucket.WithPriority(ctx, bucket.PriorityMap),
-			getRegistrationKey(self), encodeRegistration(renewalCount), expectedETag)
+			GetRegistrationKey(self), encodeRegistration(renewalCount), expectedETag)
 		conflict, isConflict := errors.AsType[*bucket.ConflictError](err)
 		if !isConflict {
 			return etag, err
@@ -50,26 +51,20 @@ func RenewRegistration(
 	}
 }
 
-// Registration is one version of a process's registration.
-type Registration struct {
-	// ETag is "" if the bucket lacks the registration.
-	ETag string
-}
-
-// ReadRegistration returns the registration of process.
-func ReadRegistration(ctx context.Context, client bucket.Client, process Incarnation) (Registration, error) {
-	object, err := client.Get(bucket.WithPriority(ctx, bucket.PriorityMap), getRegistrationKey(process), bucket.Range{})
+// ReadETag returns the ETag of a registration or a heartbeat, or "" if the bucket lacks key.
+func ReadETag(ctx context.Context, client bucket.Client, key string) (string, error) {
+	object, err := client.Get(bucket.WithPriority(ctx, bucket.PriorityMap), key, bucket.Range{})
 	if errors.Is(err, bucket.ErrNotFound) {
-		return Registration{}, nil
+		return "", nil
 	}
-	return Registration{ETag: object.ETag}, err
+	return object.ETag, err
 }
 
 // CheckRegistration returns ErrUnregistered if the bucket lacks the registration of process.
 func CheckRegistration(ctx context.Context, client bucket.Client, process Incarnation) error {
-	registration, err := ReadRegistration(ctx, client, process)
-	if err == nil && registration.ETag == "" {
-		return fmt.Errorf("%w: object %s is missing", ErrUnregistered, getRegistrationKey(process))
+	etag, err := ReadETag(ctx, client, GetRegistrationKey(process))
+	if err == nil && etag == "" {
+		return fmt.Errorf("%w: object %s is missing", ErrUnregistered, GetRegistrationKey(process))
 	}
 	return err
 }
@@ -97,7 +92,7 @@ func SweepRegistrations(
 		unused[object.Key] = object.ETag
 	}
 	for index := range current.Members {
-		delete(unused, getRegistrationKey(current.Members[index].Incarnation))
+		delete(unused, GetRegistrationKey(current.Members[index].Incarnation))
 	}
 	var keys []string
 	for _, key := range slices.Sorted(maps.Keys(unused)) {

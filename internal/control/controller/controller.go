@@ -11,6 +11,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/election"
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/logstream"
@@ -68,6 +69,7 @@ type Controller struct {
 	current         clustermap.Stored
 	reports         nodereport.Set
 	members         *membership.Tracker
+	election        *election.Election
 	target          targetTracker
 	streams         map[clustermap.Incarnation]*streamCheck
 	streamTrimCount int
@@ -112,12 +114,13 @@ func New(config Config, executor task.Executor, current clustermap.Stored) *Cont
 	members.RaiseSilenceTimeout(config.SilenceTimeout)
 	return &Controller{
 		config: config, executor: executor, startedAt: executor.Now(), current: current, members: members,
+		election: election.New(config.Self),
 		target: targetTracker{
 			initialNodeCount: config.InitialNodeCount, lastArrivalAt: executor.Now(), lastJoinAt: executor.Now(),
 			departureTimes: map[string]time.Duration{},
 		},
 		streams: map[clustermap.Incarnation]*streamCheck{}, loads: make([]float64, len(current.Shards)),
-		liveness: liveness{registrations: map[clustermap.Incarnation]*registration{}},
+		liveness: liveness{counters: map[clustermap.Incarnation]*watchedCounter{}},
 	}
 }
 
@@ -153,10 +156,10 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	c.forgetStreams()
 	// A member may have been up in a skipped map, and then renewed no registration.
 	if c.IsActing() && current.Version > previous.Version+1 || current.Controller != previous.Controller {
-		clear(c.liveness.registrations)
+		clear(c.liveness.counters)
 	}
-	c.updateRegistrations()
-	c.observeChallenge(previous)
+	c.updateCounters()
+	c.observeUpdate(previous)
 	c.endPending()
 }
 
@@ -194,7 +197,7 @@ func (c *Controller) Tick() {
 	if now := c.executor.Now(); c.pending == nil && now-c.lastPlanAt > StallTimeout {
 		c.unstoredSwaps.Update(now, false)
 	}
-	c.updateRegistrations()
+	c.updateCounters()
 	c.maybeRenewRegistration()
 	c.isDue = true
 }
@@ -210,17 +213,27 @@ func (c *Controller) Advance(isCandidate bool) {
 		Now: c.executor.Now(), Map: c.current.Map, Supporters: c.ListReports(), IsHeard: c.config.Peers.IsRecentlyHeard,
 		GetStream: c.getStreamState, GetBucketSilence: c.getBucketSilence, LateTimeout: c.getLateTimeout(),
 		DeclarationDelay: c.config.DeclarationDelay, DeclareDeadAfter: c.config.DeclareDeadAfter,
-		IsBucketUnconfirmed: !c.mayEvictStalled, IsChallengeUnanswered: c.isChallengeUnanswered(),
+		IsBucketUnconfirmed: !c.mayEvictStalled,
 	}
-	if !isCandidate && (c.IsActing() || !view.HasMajority()) {
+	// A majority also succeeds a controller that this process still hears. A slow link can deliver the frames of a
+	// failed one for as long as they were queued.
+	if !isCandidate && (c.IsActing() || view.Supporters.CountVotes(view.Map).Lead <= 0) {
+		c.election.Reset()
 		c.members.ResetTimers()
 		c.swapError = nil
 		return
 	}
 	// The check runs while the election waits.
 	mayUpdate := c.advanceMapCheck(view.Supporters)
-	if !c.members.MayAct(view) {
-		c.maybeChallenge(mayUpdate)
+	c.members.UpdateSilences(view)
+	if !c.election.MayAct(election.View{
+		Now: view.Now, Map: view.Map, Supporters: view.Supporters, IsControllerSilent: c.isControllerSilent(),
+		Stalled: c.config.Peers.ListStalled(),
+	}) {
+		c.watchController(mayUpdate)
+		return
+	}
+	if c.members.IsOutageGrowing(view) {
 		return
 	}
 	decision := c.members.Decide(view)

@@ -6,67 +6,90 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/control/placement"
+	"github.com/wuhollow/qshard/internal/control/election"
+	"github.com/wuhollow/qshard/internal/control/heartbeat"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
-// A process that the map shows as down renews its registration in the bucket, which proves that it is
-// alive to a controller that cannot hear it. The controller renews its own before each read of the
-// others, and counts their silence in those renewals. A bucket that is slow or rejects PUTs therefore
-// delays a declaration as much as it delays the proof. See journal/automatic-declaration.md.
+// A process that the map shows as down renews its registration in the bucket, which proves that it is alive to a
+// controller that cannot hear it. The controller's heartbeat proves the same to a candidate. Each observer renews its
+// own registration before it reads those counters. See election.Counter and journal/automatic-declaration.md.
 const (
-	renewalInterval = time.Second
-	// A member counts as running until it has missed renewals for maxRenewalGap.
-	maxRenewalGap = 3 * renewalInterval
 	// A process that has not joined after joinerRenewalDelay renews too, so that no sweep deletes its registration.
 	joinerRenewalDelay = logstream.SweepInterval / 2
 	// MinDeclareDeadAfter is the least Config.DeclareDeadAfter other than 0.
 	MinDeclareDeadAfter = settings.MinDeclareDeadAfter
 )
 
-// liveness has this process's renewals, and what it has read of those of the members that are down.
+// liveness has this process's renewals, and what it has read of the counters of others.
 type liveness struct {
-	etag         string
-	renewalCount uint64
-	isRenewing   bool
-	// answersUntil ends the renewals that answer a challenge.
+	etag                  string
+	renewalCount          uint64
+	isRenewing, hasWarned bool
+	// answersUntil ends the renewals that answer a challenge of cluster version 4.
 	answersUntil  time.Duration
 	nextRenewalAt time.Duration
-	registrations map[clustermap.Incarnation]*registration
+	counters      map[clustermap.Incarnation]*watchedCounter
 	// unused is the result of the last sweep, which ended at sweptAt.
 	unused     clustermap.UnusedRegistrations
 	sweptAt    time.Duration
 	isSweeping bool
 }
 
-// registration is a version of a member's registration.
-type registration struct {
-	clustermap.Registration
-	isReading bool
-	// readStartedAt is the start of the last read, which may be running or have failed.
-	readStartedAt time.Duration
-	// wasActive says that the process showed a sign of life when this silence began, and isChallenged that
-	// a challenge preceded it.
-	wasActive, isChallenged bool
-	// readCount reads have found this version. The first ended at firstReadAt, and the last began at lastReadAt.
-	readCount               int
-	firstReadAt, lastReadAt time.Duration
-}
-
-func (r *registration) restartSilence(now time.Duration) { r.readCount, r.firstReadAt = 1, now }
-
-// getSilence returns for how long r, which may be nil, has not been renewed.
-func (r *registration) getSilence() time.Duration {
-	if r == nil || r.readCount < 2 {
-		return 0
-	}
-	return min(time.Duration(r.readCount-1)*renewalInterval, r.lastReadAt-r.firstReadAt)
+// watchedCounter is the registration of a member, or the controller's heartbeat.
+type watchedCounter struct {
+	election.Counter
+	isReading, hasReadFailed bool
+	// isChallenged says that a challenge preceded this silence.
+	isChallenged bool
 }
 
 // getBucketSilence implements membership.View.GetBucketSilence.
 func (c *Controller) getBucketSilence(member clustermap.Incarnation) time.Duration {
-	return c.liveness.registrations[member].getSilence()
+	if known := c.liveness.counters[member]; known != nil {
+		return known.GetSilence()
+	}
+	return 0
+}
+
+// getControllerTimeout returns the silence of its counter after which the controller counts as absent.
+func (c *Controller) getControllerTimeout() time.Duration {
+	if c.needsChallenge() {
+		return challengeTimeout
+	}
+	return election.Timeout
+}
+
+// isControllerSilent returns election.View.IsControllerSilent.
+func (c *Controller) isControllerSilent() bool {
+	known := c.liveness.counters[c.current.Controller]
+	return known != nil && known.GetSilence() >= c.getControllerTimeout() && (known.isChallenged || !c.needsChallenge())
+}
+
+// watchController starts the first and the last read of a silence, which wait for no renewal.
+func (c *Controller) watchController(mayUpdate bool) {
+	c.updateCounters()
+	known := c.liveness.counters[c.current.Controller]
+	switch {
+	case known == nil || !c.election.NeedsCounter():
+	case !known.hasReadFailed && (!known.IsRead() || known.IsLastReadDue(c.executor.Now(), c.getControllerTimeout())):
+		c.maybeReadCounter(c.current.Controller)
+	case c.needsChallenge() && mayUpdate:
+		c.maybeChallenge(known)
+	}
+}
+
+// observeUpdate takes the map after previous for a sign of its controller's life.
+func (c *Controller) observeUpdate(previous *clustermap.Map) {
+	c.MaybeAnswerChallenge(previous, c.current.Map)
+	if known := c.liveness.counters[c.current.Controller]; known != nil && known.IsRead() {
+		// Any process's challenge serves all that wait for an answer.
+		wasChallenged := known.isChallenged
+		if known.isChallenged = isChallenge(previous, c.current.Map); !known.isChallenged || !wasChallenged {
+			known.RestartSilence(c.executor.Now())
+		}
+	}
 }
 
 // IsFenced reports whether member is down, and can hold no lease even if it runs.
@@ -89,33 +112,33 @@ func (c *Controller) updateEarlierQuorums(u *update) {
 
 // listRenewing returns placement.Input.Renewing.
 func (c *Controller) listRenewing() (members []clustermap.Incarnation) {
-	for member, known := range c.liveness.registrations {
-		if known.wasActive && known.getSilence() < maxRenewalGap && c.current.GetState(member) == clustermap.Down {
+	for member, known := range c.liveness.counters {
+		if known.IsAdvancing() && c.current.GetState(member) == clustermap.Down {
 			members = append(members, member)
 		}
 	}
 	return members
 }
 
-// updateRegistrations chooses those to read: of the members that this process may come to declare dead, or may
-// need answers from without having a majority, or of the controller that it challenges.
-func (c *Controller) updateRegistrations() {
-	registrations := c.liveness.registrations
+// updateCounters chooses those to read: of the members that this process may come to declare dead, or may
+// need answers from without having a majority, or of the controller that it may replace.
+func (c *Controller) updateCounters() {
+	counters := c.liveness.counters
 	watchesDown := c.IsActing() &&
-		(c.config.DeclareDeadAfter > 0 || !placement.HasMajority(c.current.Map, c.ListReports()))
+		(c.config.DeclareDeadAfter > 0 || c.ListReports().GetNodeLead(c.current.Map) <= 0)
 	isWatched := func(member clustermap.Incarnation) bool {
 		return watchesDown && c.current.GetState(member) == clustermap.Down ||
-			c.members.NeedsChallenge() && member == c.current.Controller
+			c.election.NeedsCounter() && member == c.current.Controller
 	}
-	maps.DeleteFunc(registrations, func(member clustermap.Incarnation, _ *registration) bool {
+	maps.DeleteFunc(counters, func(member clustermap.Incarnation, _ *watchedCounter) bool {
 		return !isWatched(member)
 	})
-	if !watchesDown && !c.members.NeedsChallenge() {
+	if !watchesDown && !c.election.NeedsCounter() {
 		return
 	}
 	for index := range c.current.Members {
-		if member := c.current.Members[index].Incarnation; isWatched(member) && registrations[member] == nil {
-			registrations[member] = &registration{}
+		if member := c.current.Members[index].Incarnation; isWatched(member) && counters[member] == nil {
+			counters[member] = &watchedCounter{}
 		}
 	}
 }
@@ -123,13 +146,13 @@ func (c *Controller) updateRegistrations() {
 // maybeRenewRegistration also runs without Config.DeclareDeadAfter, which may differ on the controller.
 func (c *Controller) maybeRenewRegistration() {
 	l, now := &c.liveness, c.executor.Now()
-	isNeeded := len(l.registrations) > 0 || c.current.GetState(c.config.Self) == clustermap.Down ||
+	isNeeded := len(l.counters) > 0 || c.current.GetState(c.config.Self) == clustermap.Down ||
 		now < l.answersUntil ||
 		c.current.FindMember(c.config.Self) == nil && now-c.startedAt >= joinerRenewalDelay
 	if l.isRenewing || now < l.nextRenewalAt || !isNeeded {
 		return
 	}
-	l.isRenewing, l.nextRenewalAt = true, now.Truncate(renewalInterval)+renewalInterval
+	l.isRenewing, l.nextRenewalAt = true, now.Truncate(election.RenewalInterval)+election.RenewalInterval
 	l.renewalCount++
 	renewalCount, expectedETag := l.renewalCount, l.etag
 	c.executor.Spawn(func(ctx context.Context) func() {
@@ -143,33 +166,43 @@ func (c *Controller) maybeRenewRegistration() {
 			}
 			l.etag = etag
 			for index := range c.current.Members {
-				c.maybeReadRegistration(c.current.Members[index].Incarnation)
+				c.maybeReadCounter(c.current.Members[index].Incarnation)
 			}
 		}
 	})
 }
 
-func (c *Controller) maybeReadRegistration(member clustermap.Incarnation) {
-	known, startedAt := c.liveness.registrations[member], c.executor.Now()
+func (c *Controller) maybeReadCounter(member clustermap.Incarnation) {
+	known, startedAt := c.liveness.counters[member], c.executor.Now()
 	if known == nil || known.isReading {
 		return
 	}
-	known.isReading, known.readStartedAt = true, startedAt
+	known.isReading = true
+	key := clustermap.GetRegistrationKey(member)
+	if member == c.current.Controller && !c.needsChallenge() {
+		key = heartbeat.Key
+	}
 	c.executor.Spawn(func(ctx context.Context) func() {
-		found, err := clustermap.ReadRegistration(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), member)
+		etag, err := clustermap.ReadETag(ctx, c.config.Bucket.WithMaxAttempts(maxAttemptCount), key)
 		return func() {
-			known.isReading, c.isDue = false, true
-			switch {
-			case err != nil:
-				c.config.Logger.Warn("reading a registration failed", "incarnation", member, "error", err)
-			case known.readCount == 0 || found != known.Registration:
-				*known = registration{Registration: found, wasActive: known.readCount > 0}
-				known.restartSilence(c.executor.Now())
-			default:
-				known.readCount, known.lastReadAt = known.readCount+1, startedAt
+			known.isReading, known.hasReadFailed, c.isDue = false, err != nil, true
+			if err != nil {
+				c.config.Logger.Warn("reading the counter of a process failed", "object", key, "error", err)
+			} else if hasChanged := known.RecordRead(etag, startedAt, c.executor.Now()); hasChanged {
+				known.isChallenged = false
+				c.maybeWarnOfIsolation(member)
 			}
 		}
 	})
+}
+
+// maybeWarnOfIsolation follows a change of the counter of member.
+func (c *Controller) maybeWarnOfIsolation(member clustermap.Incarnation) {
+	if member == c.current.Controller && c.current.FindMember(c.config.Self) == nil && !c.liveness.hasWarned {
+		c.liveness.hasWarned = true
+		c.config.Logger.Warn("the cluster is running, but this node reaches none of its members; " +
+			"check the network, --credentials-dir and --id")
+	}
 }
 
 func (c *Controller) maybeSweepRegistrations() {

@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
-	"github.com/wuhollow/qshard/internal/control/placement"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -17,10 +18,41 @@ import (
 // supporter has seen them. It precedes the first update, and so any seal, of a cold start, and of a minority that may
 // have missed an update. See journal/map-commit-point.md.
 type mapCheck struct {
-	streamJob
+	// running is the check that may still count, or nil.
+	running *streamComparison
+	// endedAt and err are those of the last check.
+	endedAt time.Duration
+	err     error
+	// isPollFailing says that no read of the map has succeeded since the last gap's failed one.
+	isPollFailing bool
 	// hasStarted says that this process needs no check for a cold start. pollGapCount of its gaps need none either.
 	hasStarted   bool
 	pollGapCount uint64
+}
+
+// streamComparison is one run of logstream.CheckStreams, which began at mapVersion, after pollGapCount gaps.
+type streamComparison struct {
+	mapVersion, pollGapCount uint64
+	cancel                   atomic.Pointer[context.CancelFunc]
+}
+
+// SetPollFailing defers a check until the map can be read. One that began in an outage would wait for the timeouts
+// of its requests, and the next failed poll would void it.
+func (c *Controller) SetPollFailing(isFailing bool) {
+	c.isDue = c.isDue || isFailing != c.mapCheck.isPollFailing
+	c.mapCheck.isPollFailing = isFailing
+}
+
+// maybeCancelMapCheck ends a check that a gap has interrupted, because the gap may follow its reads. One
+// with an outdated map would take several more round trips than a new one.
+func (c *Controller) maybeCancelMapCheck() {
+	running := c.mapCheck.running
+	if running != nil && (running.pollGapCount != c.pollGapCount || running.mapVersion != c.current.Version) {
+		c.mapCheck.running = nil
+		if cancel := running.cancel.Load(); cancel != nil {
+			(*cancel)()
+		}
+	}
 }
 
 // isColdStart reports whether no supporter has created the cluster or takes part in an active epoch.
@@ -43,26 +75,34 @@ func (c *Controller) advanceMapCheck(supporters nodereport.Set) (mayUpdate bool)
 	// A member has joined through an update that followed a check.
 	isMember := current.FindMember(c.config.Self) != nil
 	check.hasStarted = check.hasStarted || isMember || !isColdStart(current, supporters)
-	if check.hasStarted && (check.pollGapCount == c.pollGapCount || placement.HasMajority(current, supporters)) {
+	if check.hasStarted && (check.pollGapCount == c.pollGapCount || supporters.GetNodeLead(current) > 0) {
 		check.pollGapCount, check.err = c.pollGapCount, nil
 		return true
 	}
-	if check.isRunning || check.err != nil && !check.isDue(c.executor.Now(), streamCheckInterval) {
+	c.maybeCancelMapCheck()
+	if check.running != nil || check.isPollFailing ||
+		check.err != nil && c.executor.Now()-check.endedAt < streamCheckInterval {
 		return false
 	}
-	check.isRunning = true
-	// A gap during the check may follow its reads, and so needs another check.
-	gapCount := c.pollGapCount
+	comparison := &streamComparison{mapVersion: current.Version, pollGapCount: c.pollGapCount}
+	check.running = comparison
 	c.executor.Spawn(func(ctx context.Context) func() {
+		ctx, cancel := context.WithCancel(bucket.WithPriority(ctx, bucket.PriorityRecovery))
+		defer cancel()
+		comparison.cancel.Store(&cancel)
 		// This client retries without a bound, so that the check waits for the end of an outage.
-		err := logstream.CheckStreams(bucket.WithPriority(ctx, bucket.PriorityRecovery), c.config.Bucket, current)
-		return func() { c.completeMapCheck(gapCount, err) }
+		err := logstream.CheckStreams(ctx, c.config.Bucket, current)
+		return func() {
+			if c.maybeCancelMapCheck(); check.running == comparison {
+				c.completeMapCheck(err)
+			}
+		}
 	})
 	return false
 }
 
 // completeMapCheck ends only a process that holds nothing. Any other keeps its memory, and checks again.
-func (c *Controller) completeMapCheck(gapCount uint64, err error) {
+func (c *Controller) completeMapCheck(err error) {
 	check := &c.mapCheck
 	if record.IsCorruption(err) {
 		err = fmt.Errorf("%w; put back the later objects under %s, or else run 'qshard backup' on this "+
@@ -71,9 +111,9 @@ func (c *Controller) completeMapCheck(gapCount uint64, err error) {
 			c.config.OnFatal(err)
 		}
 	}
-	check.streamJob, c.isDue = streamJob{endedAt: c.executor.Now(), err: err}, true
+	check.running, check.endedAt, check.err, c.isDue = nil, c.executor.Now(), err, true
 	if err == nil {
-		check.hasStarted, check.pollGapCount = true, max(check.pollGapCount, gapCount)
+		check.hasStarted, check.pollGapCount = true, c.pollGapCount
 	} else {
 		c.config.Logger.Error("comparing the cluster map with the log streams failed", "error", err)
 	}

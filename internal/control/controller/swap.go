@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/election"
 	"github.com/wuhollow/qshard/internal/control/membership"
 )
 
@@ -37,7 +38,7 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 	u.next.Version, u.next.Members, u.next.IsInSync = base.Version+1, decision.Members, c.config.IsInSync
 	u.next.IndexMembers()
 	u.updateDrains()
-	u.next.Controller = c.members.ChooseController(u.next, view)
+	u.next.Controller = election.ChooseController(c.config.Self, u.next, view.Supporters)
 	u.hasChanges = u.hasChanges || !slices.Equal(u.next.Members, base.Members) ||
 		u.next.Controller != base.Controller || u.next.IsInSync != base.IsInSync || u.next.Version == c.failedVersion
 	if hasNewDrain(base.Map, u.next) {

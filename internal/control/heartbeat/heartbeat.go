@@ -1,5 +1,6 @@
 // Package heartbeat lets a program that reaches only the bucket learn which processes run. The map cannot show that,
-// because a crash of all nodes leaves them up in it. See journal/backup-after-power-cut.md.
+// because a crash of all nodes leaves them up in it. See journal/backup-after-power-cut.md. The same object is the
+// counter of package election.
 //
 // The controller keeps replacing one object, an envelope with the magic QHBT and version 1. Its payload is a
 // nonce u64, and a list<incarnation u64> of the processes that the controller hears and whose flushes are not overdue.
@@ -12,6 +13,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/election"
 	"github.com/wuhollow/qshard/internal/format/codec"
 )
 
@@ -19,11 +21,11 @@ const (
 	// Key has the prefix that every release ignores.
 	Key = "probe/heartbeat"
 	// Interval separates the controller's PUTs.
-	Interval = 2 * time.Second
+	Interval = election.RenewalInterval
 	// Timeout is how long a reader waits for each of them. It spans a slow PUT, or an election.
-	Timeout = 5 * Interval
+	Timeout = 10 * Interval
 
-	pollInterval = Interval / 10
+	pollInterval = Interval / 5
 )
 
 var format = codec.Format{Magic: "QHBT", Version: 1}

@@ -88,7 +88,8 @@ func (d *decider) applyStatement(member clustermap.Incarnation, reason string) {
 // mayDeclareSilent reports whether View.DeclareDeadAfter applies. A single process could serve no shard, and a map of
 // version 4 lacks the earlier quorums.
 func (d *decider) mayDeclareSilent() bool {
-	return d.DeclareDeadAfter > 0 && d.Map.ClusterVersion >= clusterversion.V5 && len(d.listVoters()) >= 2
+	return d.DeclareDeadAfter > 0 && d.Map.ClusterVersion >= clusterversion.V5 &&
+		d.Supporters.CountVotes(d.Map).VoterCount >= 2
 }
 
 // isSilentForTooLong reports whether View.DeclareDeadAfter declares member dead.

@@ -40,21 +40,3 @@ func TestDecisionThatEvictsLastMemberReadmitsItsSupporters(t *testing.T) {
 		}
 	}
 }
-
-func TestChainOfThreeLeavesMapToPair(t *testing.T) {
-	for hasBrokenLink, expected := range map[bool]bool{false: true, true: false} {
-		f := newFixture(t, 5)
-		f.Map.Controller, f.IsHeard = 4, func(clustermap.Incarnation) bool { return true }
-		for index := range 3 {
-			f.Map.Members[index].State = clustermap.Down
-			f.Supporters = append(f.Supporters,
-				nodereport.Received{Report: &nodereport.Report{}, Sender: f.Map.Members[index].Incarnation})
-		}
-		if hasBrokenLink {
-			f.Supporters[1].Suspected = processes{3}
-		}
-		if actual := f.MayAct(f.View); actual != expected {
-			t.Errorf("with hasBrokenLink=%t, MayAct is %t", hasBrokenLink, actual)
-		}
-	}
-}

@@ -20,6 +20,8 @@ const (
 	maxStallDuration = 2 * time.Second
 	// A stall is recent for one to two stallWindows.
 	stallWindow = 10 * time.Minute
+	// maxOutageGrowthDelay spans the last part of the silence timeout and one heartbeat interval.
+	maxOutageGrowthDelay = 700 * time.Millisecond
 )
 
 // silences tracks the members that no peer hears.
@@ -55,7 +57,8 @@ func (t *Tracker) listSilent(view View) []clustermap.Incarnation {
 	})
 }
 
-func (t *Tracker) updateSilences(view View) {
+// UpdateSilences follows the members that no peer hears. A candidate calls it even while it may not act.
+func (t *Tracker) UpdateSilences(view View) {
 	s, silent := &t.silences, t.listSilent(view)
 	if view.Now-s.windowStartedAt >= stallWindow {
 		s.longestStalls, s.windowStartedAt = [2]time.Duration{0, s.longestStalls[0]}, view.Now
@@ -105,4 +108,18 @@ func (t *Tracker) isSilent(member clustermap.Incarnation) bool {
 func (t *Tracker) hasTimedOut(view View, member clustermap.Incarnation) bool {
 	return t.isSilent(member) && view.Now-t.silences.startTimes[member] >= t.GetSilenceTimeout() &&
 		!view.IsHeard(member)
+}
+
+// IsOutageGrowing delays updates briefly while a member is not heard, but would not yet be
+// marked down. Nodes that fail together are suspected up to a heartbeat interval apart, and an
+// update between them would give shards to nodes that have failed.
+func (t *Tracker) IsOutageGrowing(view View) bool {
+	votes := t.countSuspicions(view)
+	isGrowing := slices.ContainsFunc(view.Map.Members, func(member clustermap.Member) bool {
+		id := member.Incarnation
+		isFailing := member.State == clustermap.Up && id != t.self && (t.isSilent(id) || !view.IsHeard(id))
+		return isFailing && votes[id] <= 0 && !t.hasTimedOut(view, id)
+	})
+	t.growingOutage.Update(view.Now, isGrowing)
+	return isGrowing && !t.growingOutage.HasLasted(view.Now, maxOutageGrowthDelay)
 }

@@ -1,5 +1,5 @@
-// Package membership decides, from the nodes' reports, who acts as the controller and which
-// processes are up, down or dead. It performs no I/O and reads no clock.
+// Package membership decides, from the nodes' reports, which processes are up, down or dead.
+// It performs no I/O and reads no clock.
 package membership
 
 import (
@@ -63,8 +63,6 @@ type View struct {
 	GetBucketSilence func(clustermap.Incarnation) time.Duration
 	// IsBucketUnconfirmed says that the members' stalls may be the bucket's fault.
 	IsBucketUnconfirmed bool
-	// IsChallengeUnanswered says that the map's controller has not responded through the bucket, and has no successor.
-	IsChallengeUnanswered bool
 }
 
 // StreamState says whether a log stream ends in a seal, and whether its segments are deleted.
@@ -87,16 +85,12 @@ type Tracker struct {
 	// returnTimes has, by node ID, when a node that had failed or stopped last came up again.
 	returnTimes map[string]time.Duration
 	// downPeriods has the members that are down. Every process keeps them.
-	downPeriods               map[clustermap.Incarnation]*downPeriod
-	inMinority, growingOutage Timer
-	silences                  silences
-	stallsIgnoredUntil        time.Duration
-	needsChallenge            bool
+	downPeriods        map[clustermap.Incarnation]*downPeriod
+	growingOutage      Timer
+	silences           silences
+	stallsIgnoredUntil time.Duration
 	// delaySamples has the last ones, oldest first.
 	delaySamples []delaySample
-	// awaited runs while this process is down and a shard waits for its supporters, and unanswered while
-	// View.IsChallengeUnanswered holds.
-	awaited, unanswered Timer
 }
 
 // history is what a Tracker remembers of a member beyond the map.
@@ -117,8 +111,7 @@ func NewTracker(self clustermap.Incarnation) *Tracker {
 
 // ResetTimers is for a process that is no longer a candidate, and so stops observing.
 func (t *Tracker) ResetTimers() {
-	t.inMinority, t.growingOutage, t.needsChallenge = Timer{}, Timer{}, false
-	t.awaited, t.unanswered = Timer{}, Timer{}
+	t.growingOutage = Timer{}
 	clear(t.histories)
 	clear(t.silences.startTimes)
 }

@@ -20,20 +20,6 @@ func (s Set) MayRecover(m *clustermap.Map, config *clustermap.Config, others ...
 	return s.hasCoverage(m, config, others, quorum.Stopped)
 }
 
-// MayRecoverAlone is MayRecover if only the processes in s answer, although m may show others as up.
-func (s Set) MayRecoverAlone(m *clustermap.Map, config *clustermap.Config) bool {
-	return quorum.Insufficient != quorum.Assess(config,
-		func(process clustermap.Incarnation, _ record.Epoch) quorum.Status {
-			switch {
-			case m.GetState(process) == clustermap.Dead:
-				return quorum.Stopped
-			case s.Find(process) != nil:
-				return quorum.Answered
-			}
-			return quorum.ExpectStatus(clustermap.Down)
-		})
-}
-
 func (s Set) hasCoverage(
 	m *clustermap.Map, config *clustermap.Config, others []clustermap.Incarnation, deadStatus quorum.Status,
 ) bool {

@@ -84,8 +84,10 @@ type configPlanner struct {
 
 	// blockedCount counts the moves that wait only for room on their next owner, unless isExchanging admits them.
 	// inactiveCount counts the shards that get their goal after a recovery.
-	blockedCount, inactiveCount                       int
-	isExchanging, hasMajority, hasHalf, hasRecoveries bool
+	blockedCount, inactiveCount int
+	isExchanging, hasRecoveries bool
+	// nodeLead is the result of nodereport.Set.GetNodeLead.
+	nodeLead int
 }
 
 // PlanConfigs returns the next step of each shard toward the target, in shard order. A repair
@@ -109,10 +111,9 @@ func PlanConfigs(input Input) Plan {
 func newConfigPlanner(input Input) *configPlanner {
 	m := input.Map
 	p := &configPlanner{
-		Input: input, selector: newSelector(m, input.Loads), hasMajority: HasMajority(m, input.Reports),
+		Input: input, selector: newSelector(m, input.Loads), nodeLead: input.Reports.GetNodeLead(m),
 		handoffCounts: make([]int, len(m.Members)), actingCounts: make([]int, len(m.Members)),
 	}
-	p.hasHalf = 2*input.Reports.CountMembers(m) >= len(m.Target.Nodes)
 	p.hasRecoveries = input.Reports.HasRecoveries()
 	p.memberLoads = newMemberLoads(input.Loads, len(m.Members), p.nodeCount)
 	return p
@@ -368,7 +369,7 @@ func (p *configPlanner) replaceOverloadedOwner(s *shardState, replicas nodeSet) 
 // through the bucket. So it does if they have seen this controller's map and left it in place, which a larger side
 // would not.
 func (p *configPlanner) mayStartEpoch(s *shardState) bool {
-	return p.hasHalf || p.Reports.MayRecover(p.Map, s.LastActive(), p.Renewing...)
+	return p.nodeLead >= 0 || p.Reports.MayRecover(p.Map, s.LastActive(), p.Renewing...)
 }
 
 // isPromotion implements Change.IsPromotion. A controller without a majority may be the one that is cut off.
@@ -376,12 +377,7 @@ func (p *configPlanner) isPromotion(s *shardState, owner int) bool {
 	if p.isServing(s.current.replicas[0]) || !s.Current().IsActive || !p.holdsLog(s, owner) {
 		return false
 	}
-	return p.hasMajority && p.rankDistance(s, owner) == 0 && p.Reports.CanRecover(p.Map, s.Current())
-}
-
-// HasMajority reports whether the members in reports outnumber half of the target's nodes.
-func HasMajority(m *clustermap.Map, reports nodereport.Set) bool {
-	return 2*reports.CountMembers(m) > len(m.Target.Nodes)
+	return p.nodeLead > 0 && p.rankDistance(s, owner) == 0 && p.Reports.CanRecover(p.Map, s.Current())
 }
 
 // chooseSuccessor returns the owner if it has survived, and otherwise the follower that can serve

@@ -149,6 +149,11 @@ func (l *Lease) GetConfirmationAge() time.Duration {
 // GetReadTime returns the start of the last read of the bucket whose map is adopted, or 0.
 func (l *Lease) GetReadTime() time.Duration { return l.readAt }
 
+// GetTimeSinceTick returns the monotonic time since the last Tick, which is the node's one measure of its pauses.
+func (l *Lease) GetTimeSinceTick() time.Duration {
+	return l.config.ReadClocks().Monotonic - l.pauses.lastTick.Monotonic
+}
+
 // GetResumeTime returns when the machine's last suspension ended, or 0.
 func (l *Lease) GetResumeTime() time.Duration { return l.pauses.getResumeTime(l.config.ReadClocks()) }
 

@@ -31,29 +31,42 @@ func listNonMembers(streams []listedStream, m *clustermap.Map) (processes []clus
 func CheckNonMembers(
 	ctx context.Context, client bucket.Client, m *clustermap.Map, processes []clustermap.Incarnation,
 ) error {
-	for _, process := range processes {
-		stream := Stream{Client: client, ID: process}
-		isUncollected, err := stream.isUncollected(ctx, m)
-		if err != nil {
-			return err
-		} else if !isUncollected {
-			continue
-		}
-		// A process writes to its stream only as a member, so a later map has it, unless it has been collected since.
-		latest, err := clustermap.LoadDescendant(ctx, client, m)
-		if err != nil {
-			return err
-		} else if latest.FindMember(process) != nil {
-			continue
-		}
-		if isUncollected, err = stream.isUncollected(ctx, m); err != nil {
-			return err
-		} else if isUncollected {
-			return record.NewCorruptionError(clustermap.Key,
-				fmt.Errorf("it lacks the process that has written %s", getStreamPrefix(process)))
-		}
+	processes, err := filterUncollected(ctx, client, m, processes)
+	if err != nil || len(processes) == 0 {
+		return err
 	}
-	return nil
+	// A process writes to its stream only as a member, so a later map has it, unless it has been collected since.
+	latest, err := clustermap.LoadDescendant(ctx, client, m)
+	if err != nil {
+		return err
+	}
+	isMember := func(process clustermap.Incarnation) bool { return latest.FindMember(process) != nil }
+	processes, err = filterUncollected(ctx, client, m, slices.DeleteFunc(processes, isMember))
+	if err != nil || len(processes) == 0 {
+		return err
+	}
+	err = fmt.Errorf("it lacks the process that has written %s", getStreamPrefix(processes[0]))
+	if _, _, boundErr := (Stream{Client: client, ID: processes[0]}).readBound(ctx); record.IsCorruption(boundErr) {
+		err = fmt.Errorf("%w, or the damaged object %s hides that this stream was collected",
+			err, getBoundKey(processes[0]))
+	}
+	return record.NewCorruptionError(clustermap.Key, err)
+}
+
+// filterUncollected reads the streams at once, because a failover can wait for it.
+func filterUncollected(
+	ctx context.Context, client bucket.Client, m *clustermap.Map, processes []clustermap.Incarnation,
+) ([]clustermap.Incarnation, error) {
+	uncollected := make([]clustermap.Incarnation, len(processes))
+	err := client.Runtime.RunParallel(ctx, len(processes), summaryStreamCount,
+		func(ctx context.Context, index int) error {
+			isUncollected, err := Stream{Client: client, ID: processes[index]}.isUncollected(ctx, m)
+			if isUncollected {
+				uncollected[index] = processes[index]
+			}
+			return err
+		})
+	return slices.DeleteFunc(uncollected, func(process clustermap.Incarnation) bool { return process == 0 }), err
 }
 
 // isUncollected reports whether the stream of a process outside m has more than a late PUT or a superseded restore

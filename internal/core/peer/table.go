@@ -12,6 +12,9 @@ import (
 
 const (
 	heartbeatInterval = 200 * time.Millisecond
+	// One in phaseShiftCount heartbeats is a quarter of an interval early. A receiver with a CPU quota runs once in each
+	// 100 ms, so it would otherwise delay all alike, which looks like an offset of its clock.
+	phaseShiftCount = 4
 	// LateTimeout is how long a peer may be silent before the controller hears of it. Of that,
 	// IdleLateTimeout is unexpected on a link that carries only heartbeats.
 	LateTimeout     = 300 * time.Millisecond
@@ -65,8 +68,8 @@ type Table struct {
 	byIncarnation map[clustermap.Incarnation]*Link
 
 	hasChanged      bool
-	lastTickAt      time.Duration
 	nextHeartbeatAt time.Duration
+	heartbeatCount  int
 
 	// clusterOffsetMs is the cluster's time minus this node's monotonic clock.
 	clusterOffsetMs  int64
@@ -82,7 +85,7 @@ type Table struct {
 func NewTable(config Config, executor task.Executor, current clustermap.Stored) *Table {
 	return &Table{
 		config: config, executor: executor, current: current, quorum: current.GetQuorum(),
-		byIncarnation: map[clustermap.Incarnation]*Link{}, lastTickAt: executor.Now(),
+		byIncarnation: map[clustermap.Incarnation]*Link{},
 	}
 }
 
@@ -236,18 +239,20 @@ func (t *Table) updateSuspicion(link *Link) {
 	}
 }
 
-// Tick sends heartbeats, updates suspicion, and opens and closes connections.
-func (t *Table) Tick() {
+// Tick sends heartbeats, updates suspicion, and opens and closes connections. sinceLastTick shows a pause.
+func (t *Table) Tick(sinceLastTick time.Duration) {
 	now := t.executor.Now()
 	// Time in which this process did not run says nothing about its peers.
 	var ownPause time.Duration
-	if now-t.lastTickAt > heartbeatInterval {
-		ownPause = now - t.lastTickAt
+	if sinceLastTick > heartbeatInterval {
+		ownPause = sinceLastTick
 	}
-	t.lastTickAt = now
 	isHeartbeatDue := now >= t.nextHeartbeatAt
 	if isHeartbeatDue {
 		t.nextHeartbeatAt = now + heartbeatInterval - time.Millisecond
+		if t.heartbeatCount++; t.heartbeatCount%phaseShiftCount == 0 {
+			t.nextHeartbeatAt -= heartbeatInterval / 4
+		}
 	}
 	for _, link := range t.links {
 		link.lastHeardAt, link.echoedAt = min(link.lastHeardAt+ownPause, now), min(link.echoedAt+ownPause, now)

@@ -20,6 +20,7 @@ const (
 
 // fixture is a Table that watches testPeer, and its Network.
 type fixture struct {
+	lastTickAt time.Duration
 	*testing.T
 	executor        tasktest.Executor
 	table           *Table
@@ -48,7 +49,7 @@ func newFixture(t *testing.T) *fixture {
 		Network: f, GetWallTimeMs: func() int64 { return f.executor.Time.Milliseconds() },
 		GetConfirmationAge: func() time.Duration { return 0 }, Logger: slog.New(slog.DiscardHandler),
 	}
-	f.table = NewTable(config, &f.executor, newMap(1))
+	f.table, f.lastTickAt = NewTable(config, &f.executor, newMap(1)), f.executor.Time
 	f.link = f.table.Watch(testPeer, "address")
 	f.table.HandleConnected(testPeer, &f.sender)
 	f.table.HandleDialResult(testPeer, false, 0)
@@ -58,8 +59,13 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) advance(duration time.Duration) {
 	for range duration / tickInterval {
 		f.executor.Time += tickInterval
-		f.table.Tick()
+		f.tick()
 	}
+}
+
+func (f *fixture) tick() {
+	f.table.Tick(f.executor.Time - f.lastTickAt)
+	f.lastTickAt = f.executor.Time
 }
 
 func (f *fixture) receive(link *Link, message heartbeat) {
@@ -309,7 +315,7 @@ func TestHeartbeatsThatWaitedForOwnPauseLeaveClockAlone(t *testing.T) {
 	f.receive(other, message)
 
 	f.executor.Time += 3 * time.Second
-	f.table.Tick()
+	f.tick()
 	f.receive(f.link, message)
 	f.receive(other, message)
 	if actual, expected := f.table.GetClusterTimeMs(), f.executor.Time.Milliseconds(); actual != expected {

@@ -281,7 +281,6 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	n.goroutines.Go(func() { n.accept(listener) })
 	n.loop.Spawn(n.reloadCredentials)
 	n.loop.Spawn(n.heap.Prefault)
-	n.loop.Spawn(n.storeHeartbeats)
 	n.loop.Spawn(n.watchStore)
 	defer context.AfterFunc(ctx, func() { n.loop.Post(n.core.BeginStop) })()
 	err = n.loop.Run(n.advance)

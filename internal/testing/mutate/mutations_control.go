@@ -2,7 +2,7 @@ package main
 
 const (
 	updateFile   = "control/controller/update.go"
-	electionFile = "control/membership/election.go"
+	electionFile = "control/election/election.go"
 )
 
 var controllerMutations = []mutation{
@@ -17,10 +17,10 @@ var controllerMutations = []mutation{
 		withTest("testing/sim", "TestScenarioControllerThatCannotStoreMapIsReplaced").
 		withTest("testing/sim", "TestSeeds"),
 	replace("half_of_nodes_never_acts", electionFile,
-		"isElected := lead > 0 || ", "isElected := lead > 0 || lead < 0 && ").
+		"return tally.Lead == 0 || ", "return tally.Lead < 0 && ").
 		withTest("testing/sim", "TestSeeds"),
 	replace("joiner_takes_map_unchallenged", electionFile,
-		"isElected = view.IsChallengeUnanswered", "isElected = true").
+		"return e.needsCounter && view.IsControllerSilent", "return true").
 		withTest("testing/sim", "TestSeeds"),
 	replace("addresses_never_probed", "core/core.go", "c.peers.ProbeAddresses(c.isProbed)", "").
 		withTest("testing/sim", "TestScenarioUndialableNodeIsDownUntilItCanBeDialed"),

@@ -32,7 +32,7 @@ var mapMutations = []mutation{
 		withTest("testing/sim", "TestColdStartRefusesMapThatLacksFlushedEpoch"),
 	replace("survivor_ignores_streams", mapCheckFile, "check.pollGapCount == c.pollGapCount ||", "true ||").
 		withTest("testing/sim", "TestSurvivorDoesNotUpdateMapThatLacksFlushedEpoch"),
-	replace("stream_check_covers_later_pause", mapCheckFile, "max(check.pollGapCount, gapCount)", "c.pollGapCount").
+	disable("stream_check_covers_later_pause", mapCheckFile, "running.pollGapCount != c.pollGapCount").
 		withTest("testing/sim", "TestSurvivorRepeatsStreamCheckThatSpansPause"),
 	replace("cold_start_ignores_omitted_process", "core/logstream/mapcheck.go",
 		"CheckNonMembers(ctx, client, m, nonMembers)", "CheckNonMembers(ctx, client, m, nonMembers[:0])").

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/heartbeat"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
@@ -75,8 +76,8 @@ type objectStore struct {
 	lastDamageAt time.Duration
 	// repairDeadline is when every node must have noticed the last repair of an object.
 	repairDeadline time.Duration
-	// lastRequestAt leaves out the controller's polls of the map, unless two are within a second.
-	lastRequestAt, lastPollAt time.Duration
+	// lastRequestAt leaves out the controller's polls of the map and its heartbeats, unless two are within a second.
+	lastRequestAt, lastPollAt, lastHeartbeatAt time.Duration
 }
 
 func newObjectStore() objectStore {
@@ -89,6 +90,10 @@ func newObjectStore() objectStore {
 func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) {
 	if request.Method == MethodGet && strings.HasPrefix(request.Key, clustermap.NumberedKeyPrefix) {
 		return // It is part of a read of the map, which the GET of the root stands for.
+	}
+	if request.Method == MethodPut && request.Key == heartbeat.Key && now-s.lastHeartbeatAt >= heartbeat.Interval*9/10 {
+		s.lastHeartbeatAt = now
+		return
 	}
 	isPoll := request.Method == MethodGet && request.Key == clustermap.Key
 	lastPollAt := &s.lastPollAt

@@ -34,10 +34,3 @@ func TestShardWithSilentHoldersIsWritableInTime(t *testing.T) {
 		})
 	}
 }
-
-func TestRestartOnNewAddressesIsWritableInTimeWithSlowBucket(t *testing.T) {
-	runScenario(t, NewSettings(4), func(s *scenario) {
-		err := s.restartOnNewAddresses(500 * time.Millisecond)
-		knownbug.ExpectFailure(s.t, "new-addresses-delay-recovery", "not writable", err)
-	})
-}

@@ -184,7 +184,8 @@ func (r *run) isDiagnosed(key string) bool {
 	key = strings.TrimSuffix(key, "bound")
 	return strings.Contains(fmt.Sprint(r.GetStatus().Problems), key) ||
 		slices.ContainsFunc(r.processes, func(p *Process) bool {
-			return p.Core == nil && p.ExitErr != nil && strings.Contains(p.ExitErr.Error(), key)
+			hasJoined := p.Core != nil && p.Core.GetMap().FindMember(p.Incarnation) != nil
+			return !hasJoined && p.ExitErr != nil && strings.Contains(p.ExitErr.Error(), key)
 		})
 }
 

@@ -2,12 +2,11 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/heartbeat"
 	"github.com/wuhollow/qshard/internal/core/lease"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -191,9 +190,9 @@ func TestControllerNoticesTakeoverByIsolatedProcess(t *testing.T) {
 	c.DeclareDead(previous, time.Minute)
 	c.RunFor(10 * time.Second)
 	c.Isolate(isolated)
-	// The process takes the map only if its challenge gets no answer.
+	// The process takes the map only if the heartbeat stands still.
 	c.InterceptRequests(func(request *BucketRequest) Action {
-		if request.Process.Node != isolated && strings.HasPrefix(request.Key, clustermap.RegistrationKeyPrefix) {
+		if request.Process.Node != isolated && request.Key == heartbeat.Key {
 			return Drop
 		}
 		return Pass

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/control/election"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -168,7 +168,7 @@ func TestRestartedWitnessOpensCursorWhileReplicasArePaused(t *testing.T) {
 func TestLossReachesConsumerDespiteSlowClockOfController(t *testing.T) {
 	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
 		replicas := []*Process{s.owner, s.first, s.second}
-		for _, member := range membership.ListSuccession(s.GetMap()) {
+		for _, member := range election.ListSuccession(s.GetMap()) {
 			if p := s.byIncarnation[member.Incarnation]; !slices.Contains(replicas, p) {
 				p.Node.ClockOffset = slowClockOffset
 				break

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/heartbeat"
 	"github.com/wuhollow/qshard/internal/core/bucketguard"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -85,6 +86,13 @@ func (s *scenario) restartOnNewAddresses(requestLatency time.Duration) error {
 func TestRestartOnNewAddressesIsWritableInTime(t *testing.T) {
 	runScenario(t, NewSettings(4), func(s *scenario) {
 		err := s.restartOnNewAddresses(300 * time.Millisecond)
+		s.require(err == nil, "a recovery in time, but %v", err)
+	})
+}
+
+func TestRestartOnNewAddressesIsWritableInTimeWithSlowBucket(t *testing.T) {
+	runScenario(t, NewSettings(4), func(s *scenario) {
+		err := s.restartOnNewAddresses(500 * time.Millisecond)
 		s.require(err == nil, "a recovery in time, but %v", err)
 	})
 }
@@ -224,9 +232,11 @@ func TestScenarioCutOffReplicasLeaveMapToRunningController(t *testing.T) {
 		s.isolate(s.owner, s.first, s.second)
 		s.waitUntilDown(s.owner)
 		s.RunFor(FailoverDeadline / 2)
-		controller, version := s.GetController(), s.GetMap().Version
+		controller, reads := s.GetController(), s.matchRequests(Pass, func(request *BucketRequest) bool {
+			return request.Method == MethodGet && request.Key == heartbeat.Key
+		})
 		s.require(!s.RunUntil(2*time.Minute, func() bool { return s.GetController() != controller }), "no takeover")
-		s.require(answers.hasMatched() && s.GetMap().Version > version+5, "dropped answers, and repeated challenges")
+		s.require(answers.hasMatched() && reads.matchCount > 60, "dropped answers, and repeated reads of the heartbeat")
 		answers.Remove()
 	})
 }

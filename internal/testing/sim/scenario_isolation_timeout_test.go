@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/control/election"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -53,7 +53,7 @@ func TestReadsOutlastBucketOutageWithDeaths(t *testing.T) {
 				s.waitForFlush(s.owner)
 				s.injectBucketFault(bucketFault{action: Drop}, s.listUpProcesses()...)
 				victimCount := 0
-				for _, member := range membership.ListSuccession(s.GetMap()) {
+				for _, member := range election.ListSuccession(s.GetMap()) {
 					if !s.GetConfig(0).HasParticipant(member.Incarnation) && victimCount < 3 {
 						s.byIncarnation[member.Incarnation].Crash()
 						victimCount++

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/control/election"
 )
 
 // The three replicas, of which one stops, are a majority of five. The other nodes find its seal, and so
@@ -41,7 +41,7 @@ func TestScenarioSealingProcessesRelayConfirmationsInBucketOutage(t *testing.T) 
 	runScenario(t, newQuorumSettings(24), func(s *scenario) {
 		s.RunFor(FailoverDeadline)
 		var stopping []*Process
-		for _, member := range membership.ListSuccession(s.GetMap())[:3] {
+		for _, member := range election.ListSuccession(s.GetMap())[:3] {
 			stopping = append(stopping, s.checker.byIncarnation[member.Incarnation])
 		}
 		if slices.Contains(stopping, s.owner) {

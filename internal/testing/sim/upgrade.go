@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/heartbeat"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -78,9 +79,9 @@ func isProposalPut(request *BucketRequest) bool {
 }
 
 func (k *checker) checkObjectVersion(request *BucketRequest) {
-	// The proposal of a finalization precedes its map, and earlier releases read no proposal.
+	// The proposal of a finalization precedes its map, and earlier releases read no proposal and no heartbeat.
 	version := k.current.ClusterVersion
-	if f := formatsByVersion[version]; f != nil && !isProposalPut(request) &&
+	if f := formatsByVersion[version]; f != nil && !isProposalPut(request) && request.Key != heartbeat.Key &&
 		!f.allowsObject(request.Key, request.Data) {
 		k.failf("upgrade", "%v stored %s in a format that cluster version %d does not allow",
 			request.Process, request.Key, version)

@@ -1,17 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
-
-// returnDeadline is the limit of TestScenarioReturnedReplicasReplaceDeadController.
-const returnDeadline = 2 * FailoverDeadline
 
 func (s *scenario) pauseReplicasUntilDown() (replicas, others []*Process) {
 	replicas = []*Process{s.owner, s.first, s.second}
@@ -27,33 +22,33 @@ func (s *scenario) pauseReplicasUntilDown() (replicas, others []*Process) {
 	return replicas, others
 }
 
-// resumeAndExpectOutage accepts only an outage beyond returnDeadline in which all resumed replicas run but stay down.
-func (s *scenario) resumeAndExpectOutage(replicas ...*Process) {
+func (s *scenario) resumeAndRequireWritable(replicas ...*Process) {
 	s.t.Helper()
 	for _, p := range replicas {
 		p.Resume()
 	}
-	var writes []*Call
-	for range returnDeadline / time.Second {
-		writes = append(writes, s.client.Start(s.newProbe(0), time.Second))
-		s.RunFor(time.Second)
-	}
+	s.requireWritable([]record.ShardID{0}, FailoverDeadline)
 	s.require(!slices.ContainsFunc(replicas, (*Process).IsEnded), "the resumed replicas to run")
-	var err error
-	if !slices.ContainsFunc(writes, (*Call).IsOK) {
-		readmitted := slices.DeleteFunc(slices.Clone(replicas), func(p *Process) bool {
-			return s.GetMap().GetState(p.Incarnation) == clustermap.Down
-		})
-		err = fmt.Errorf("no write and %d readmissions within %v", len(readmitted), returnDeadline)
-	}
-	knownbug.ExpectFailure(s.t, "returned-nodes-behind-stalled-controller", "no write and 0 readmissions", err)
 }
 
 func TestReturnedReplicasReplaceControllerWithoutBucket(t *testing.T) {
 	runScenario(t, NewSettings(6), func(s *scenario) {
 		replicas, others := s.pauseReplicasUntilDown()
 		s.injectBucketFault(bucketFault{action: Drop}, others...)
-		s.resumeAndExpectOutage(replicas...)
+		s.resumeAndRequireWritable(replicas...)
+	})
+}
+
+// No shard waits for the pair.
+func TestReturnedPairReplacesControllerWithoutBucket(t *testing.T) {
+	runScenario(t, NewSettings(4), func(s *scenario) {
+		pair := []*Process{s.first, s.witnesses[0]}
+		for _, p := range pair {
+			p.Pause()
+		}
+		s.RunFor(FailoverDeadline)
+		s.injectBucketFault(bucketFault{action: Drop}, s.owner, s.second)
+		s.resumeAndRequireWritable(pair...)
 	})
 }
 
@@ -67,6 +62,6 @@ func TestReturnedOwnerReplacesDeadControllerWithNodesOnNewAddresses(t *testing.T
 				p.Node.RestartElsewhere()
 			}
 		}
-		s.resumeAndExpectOutage(s.owner)
+		s.resumeAndRequireWritable(s.owner)
 	})
 }
