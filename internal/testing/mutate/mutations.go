@@ -41,7 +41,7 @@ func listMutations() []mutation {
 		backupMutations, erasureMutations, leaseMutations, guardMutations, promiseMutations,
 		previewMutations, tableListMutations,
 		jobMutations, httpMutations, settingsMutations, storeMutations, fleetMutations, batchMutations,
-		operationMutations, expiryMutations)
+		operationMutations, expiryMutations, standbyMutations)
 }
 
 const (

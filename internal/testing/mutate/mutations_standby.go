@@ -1,0 +1,40 @@
+package main
+
+const (
+	pullerFile     = "core/following/puller.go"
+	sourceLogFile  = "core/following/log.go"
+	sourceCopyFile = "core/following/copy.go"
+	standbyFile    = "core/replica/following.go"
+	positionFile   = "storage/source.go"
+)
+
+// The numbers are those of the argument in journal/standby-follows-source.md.
+var standbyMutations = []mutation{
+	replace("standby_1_checkpoint_keeps_position", positionFile, "next.Source = last.GetSource()",
+		"if next.Source.Phase != record.SourceFollowing {\nnext.Source = last.GetSource()\n}"),
+	replace("standby_1_successor_forgets_position", "storage/standby.go", "s.maybeNoteSource(last)", ""),
+	replace("standby_2_reply_for_any_position", pullerFile, "position != requested", "position != position"),
+	replace("standby_3_sends_unflushed_entries", "storage/changelog/changes.go",
+		"return max(q.FinalIndex, state.Durable.Index)",
+		"if q.IsForStandby {\nreturn state.Applied.Index\n}\nreturn max(q.FinalIndex, state.Durable.Index)"),
+	disable("standby_3_ignores_lost_entries", sourceLogFile, "last.Index < reliedIndex"),
+	replace("standby_3_ignores_discarded_history", sourceLogFile, "return errDiscarded", ""),
+	replace("standby_4_omits_hidden_write", sourceLogFile, "case deletions[string(write.Account)] == deletionIndex:",
+		"case true:"),
+	replace("standby_4_earlier_owner_answers", sourceLogFile, "return errEarlierOwner", "return nil"),
+	replace("standby_4_incomplete_shard_is_read", standbyFile, "case !o.store.IsSourceComplete():", "case false:"),
+	replace("standby_5_complete_before_replay", sourceCopyFile, "max(c.position.ReliedIndex, endIndex)", "0"),
+	replace("standby_5_copies_later_records", sourceCopyFile, "next.Revision.Index < c.position.NextIndex", "true"),
+	replace("standby_5_copies_earlier_manifest", sourceCopyFile, "return errOldManifest", ""),
+	replace("standby_5_omits_empty_account", sourceCopyFile, " || mustCreate", ""),
+	replace("standby_6_omits_rejections", sourceLogFile, "r.addEntry(kind, rejection.Encode())", ""),
+	replace("standby_6_tables_keep_horizon", sourceLogFile, "max(position.HorizonMs, page.RequestHorizonMs)",
+		"position.HorizonMs"),
+	replace("standby_6_copy_keeps_horizon", sourceLogFile, "checkpoint.MaxRequestTimeMs+1", "0"),
+	replace("standby_6_retry_ignores_horizon", "storage/evaluation/requests.go", "key.TimeMs() < e.sourceHorizonMs",
+		"false"),
+	replace("standby_8_accepts_write", requestsFile, "if h.current.IsStandby() {", "if false {"),
+	replace("standby_8_reads_without_flag", standbyFile, "case call.ID&wire.StaleCallFlag == 0:",
+		"case false && call.ID&wire.StaleCallFlag == 0:"),
+	replace("standby_8_expires_records", hostFile, "IsExpiryPaused = current.IsStandby()", "IsExpiryPaused = false"),
+}
