@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/core/shardlog"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -188,8 +188,12 @@ func (b *backfiller) handleRequest(s *shard, from *peer.Link, request *protocol.
 	}
 	maxBytes, backlogBytes := b.getReplyBytes(s), from.Backlog()
 	hasRoom := int64(backlogBytes-b.repliedBytes[from]) < maxBytes && int64(backlogBytes) < b.getMaxIterationBytes()
-	if hasRoom && len(b.indexer.owners) == 0 && len(b.queue.waiting) == 0 && b.queue.hasRoom(math.MaxInt64) {
+	if hasRoom && len(b.indexer.owners) == 0 {
 		reply.Fragment = s.log.FindFragment(request.Last, request.AfterIndex, maxBytes)
+		if sizeBytes := countWireBytes(&s.log, reply.Fragment); int64(sizeBytes) > b.queue.getLinkShare() &&
+			!b.queue.hasRoom(int64(sizeBytes)) {
+			reply.Fragment = record.Fragment{}
+		}
 		b.Stats.BackfillBytes += countWireBytes(&s.log, reply.Fragment)
 	}
 	from.Send(wire.FrameBackfillReply, reply.AppendTo)

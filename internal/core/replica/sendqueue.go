@@ -6,7 +6,6 @@ import (
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/core/recovery"
-	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -31,10 +30,14 @@ type waitingFetch struct {
 	from *peer.Link
 }
 
-// hasRoom admits a message of any size while half of the limit is free.
+// getLinkShare returns the backlog that each link may have whatever the others hold.
+func (q *sendQueue) getLinkShare() int64 { return q.Limits.TransferBytes / 2 }
+
+// hasRoom counts a link or a message as at most half of the limit, so that one slow link blocks no other.
 func (q *sendQueue) hasRoom(sizeBytes int64) bool {
-	return q.Limits.SendBytes == 0 ||
-		q.Peers.CountBacklogBytes()+min(sizeBytes, q.Limits.SendBytes/2) <= q.Limits.SendBytes
+	halfBytes := q.Limits.SendBytes / 2
+	return halfBytes == 0 ||
+		q.Peers.CountBacklogBytes(q.getLinkShare(), halfBytes)+min(sizeBytes, halfBytes) <= q.Limits.SendBytes
 }
 
 // getNextEntryBytes returns the size of the entry with which the next message begins.
@@ -48,7 +51,7 @@ func (r *recipient) getNextEntryBytes() int64 {
 
 // sendOrEnqueue sends the next message of r, or queues r until there is room for it.
 func (q *sendQueue) sendOrEnqueue(r *recipient) (isQueued bool) {
-	o, largeBytes := r.owner, q.Limits.TransferBytes/2
+	o, largeBytes := r.owner, q.getLinkShare()
 	// The first test spares nearly all messages a look at the entry.
 	if o.log.CountBytesAfter(min(r.sentIndex, o.log.End().Index)) <= largeBytes || r.getNextEntryBytes() <= largeBytes ||
 		len(q.waiting) == 0 && q.hasRoom(r.getNextEntryBytes()) {
@@ -63,50 +66,40 @@ func (q *sendQueue) sendOrEnqueue(r *recipient) (isQueued bool) {
 func (q *sendQueue) handleFetch(s *shard, from *peer.Link, message *protocol.Fetch) {
 	wasWaiting := s.fetch != nil
 	s.fetch = &waitingFetch{protocol.Fetch{Header: s.getHeader(), Last: message.Last, AfterIndex: message.AfterIndex}, from}
-	if wasWaiting {
-		return
+	if !wasWaiting && !q.maybeReply(s) {
+		q.waiting = append(q.waiting, waitingMessage{shard: s})
 	}
-	if len(q.waiting) == 0 {
-		if isDone, _ := q.maybeReply(s); isDone {
-			return
-		}
-	}
-	q.waiting = append(q.waiting, waitingMessage{shard: s})
 }
 
-// maybeReply leaves half of the limit to the other links, because this one may be slow.
-func (q *sendQueue) maybeReply(s *shard) (isDone, lacksRoom bool) {
-	fetch := s.fetch
-	if fetch.Epoch == s.config.Epoch && fetch.from.IsConnected() {
+// maybeReply precedes appends, and needs no room beyond the link's share, because the shard is unavailable meanwhile.
+func (q *sendQueue) maybeReply(s *shard) (isDone bool) {
+	if fetch := s.fetch; fetch.Epoch == s.config.Epoch && fetch.from.IsConnected() {
 		backlogBytes := int64(fetch.from.Backlog())
-		if q.Limits.SendBytes > 0 && backlogBytes > q.Limits.SendBytes/2 {
-			return false, false
-		}
-		if maxBytes := recovery.GetReplyBytes(q.Limits.TransferBytes, backlogBytes); maxBytes > 0 {
-			reply := fetch.Fetch
-			reply.Fragment = s.FindFragment(reply.Last, reply.AfterIndex, maxBytes)
-			if !q.hasRoom(shardlog.CountEntryBytes(reply.Fragment.Entries)) {
-				return false, true
+		maxBytes := recovery.GetReplyBytes(q.Limits.TransferBytes, backlogBytes)
+		if q.Limits.SendBytes > 0 && (backlogBytes > q.Limits.SendBytes/2 || !q.hasRoom(maxBytes)) {
+			if backlogBytes > q.getLinkShare() {
+				return false
 			}
-			fetch.from.Send(wire.FrameFetchReply, reply.AppendTo)
+			maxBytes = q.getLinkShare()
+		}
+		if maxBytes > 0 {
+			fetch.Fragment = s.FindFragment(fetch.Last, fetch.AfterIndex, maxBytes)
+			fetch.from.Send(wire.FrameFetchReply, fetch.AppendTo)
 		}
 	}
 	s.fetch = nil
-	return true, false
+	return true
 }
 
-// serveWaiting sends the waiting messages up to the first that has no room. It passes those whose own link is full.
+// serveWaiting sends entries up to the first that has no room. It passes those whose own link is full.
 func (t *transmitter) serveWaiting() {
 	q, lacksRoom := &t.queue, false
 	q.waiting = slices.DeleteFunc(q.waiting, func(message waitingMessage) (isDone bool) {
 		switch r := message.recipient; {
-		case lacksRoom:
-			return false
 		case r == nil:
-			isDone, lacksRoom = q.maybeReply(message.shard)
-			return isDone
+			return q.maybeReply(message.shard)
 		case !r.isCurrent() || !r.hasUnsent():
-		case t.isFull(r.channel):
+		case lacksRoom, t.isFull(r.channel):
 			return false
 		case !q.hasRoom(r.getNextEntryBytes()):
 			lacksRoom = true

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -11,18 +12,26 @@ import (
 func TestLargeMessagesTakeTurnsForSendBuffers(t *testing.T) {
 	const valueBytes = 200_000
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	f.host.Limits.TransferBytes, f.host.Limits.SendBytes = valueBytes, valueBytes*3/2
-	f.sendWrite(f.encodeWrite("alice", valueBytes))
-	f.receive(4, wire.FrameFetch, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 1)})
-	for index, frameType := range []wire.FrameType{wire.FrameAppend, wire.FrameAppend, wire.FrameFetchReply} {
-		sender := &f.senders[2+index]
-		if queuedBytes := f.host.Peers.CountBacklogBytes(); sender.Backlog() < valueBytes || queuedBytes >= 2*valueBytes {
-			t.Fatalf("turn %d: its link has %d of %d queued bytes, expected one entry in all",
-				index, sender.Backlog(), queuedBytes)
-		}
-		if frames := sender.TakeFrames(); frames[len(frames)-1].Type != frameType {
-			t.Errorf("turn %d sent frame type %d, expected %d", index, frames[len(frames)-1].Type, frameType)
-		}
+	f.changeMap(func(m *clustermap.Map) { m.Shards[0].Current().Learners[0] = 4 })
+	f.host.Limits.TransferBytes, f.host.Limits.SendBytes = valueBytes/2, valueBytes
+	expectEntryCounts := func(step string, expected ...int) {
+		t.Helper()
 		f.host.Advance(time.Hour)
+		for index, count := range expected {
+			if backlog := f.senders[2+index].Backlog(); backlog/valueBytes != count {
+				t.Errorf("%s: process %d has a backlog of %d bytes, expected %d entries", step, 2+index, backlog, count)
+			}
+		}
 	}
+	f.sendWrite(f.encodeWrite("alice", valueBytes))
+	expectEntryCounts("one link that exceeds the limit blocks no second one", 1, 1, 0, 0)
+	for range 2 {
+		f.receive(5, wire.FrameFetch, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 1)})
+	}
+	expectEntryCounts("only a fetch on an empty link needs no room", 1, 1, 0, 1)
+	f.senders[2].TakeFrames()
+	f.senders[3].TakeFrames()
+	expectEntryCounts("the waiting entry has room", 0, 0, 1, 1)
+	f.senders[5].TakeFrames()
+	expectEntryCounts("the waiting fetch has an empty link", 0, 0, 1, 1)
 }
