@@ -10,6 +10,8 @@ import (
 
 func measureLiveBytes() int64 {
 	var stats runtime.MemStats
+	// A pooled compressor outlasts one collection.
+	runtime.GC()
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return int64(stats.HeapAlloc)
@@ -61,7 +63,7 @@ func TestMapsInFlightFitSmallestNode(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		// Measuring the release excludes the decompressor's buffers, whose number depends on the processor count.
+		// Measuring the release excludes the allocations of earlier steps.
 		liveBytes := measureLiveBytes()
 		runtime.KeepAlive(held)
 		clear(held)
