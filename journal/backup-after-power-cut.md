@@ -31,6 +31,6 @@ again. One that was open at its read, and is now sealed cleanly, was running the
 of 3 and 6 s. PUTs of 9 s did, but with those the backup does lack writes that are older than the flush window.
 
 The key is under `probe/`, which earlier releases ignore, so the controller writes it at cluster version 4 too. A controller of an earlier release
-writes none, and its backups restore with loss reports. An idle cluster now costs 43,200 PUTs a day.
+writes none, and its backups restore with loss reports. An idle cluster then cost 43,200 PUTs a day. [The election](one-election.md) has since halved the interval.
 
 **Tests.** `TestRestoreReportsLossUnlessReplicasRunOrStoppedCleanly`, and `TestRestoreReportsLossOnlyAfterCrashOfAllNodes` on real processes.

@@ -43,3 +43,12 @@ The latency is the second highest of each second's ten p99s of 100 ms.
 
 At 15% the node is also marked down at times. In an earlier run it regained its followers' roles each time, and lost them three times in 28 s. A degraded member that was down now stays in quarantine
 until its probation ends. In that run its own flushes were late too, so it refused 554 writes before the move. Calls through the degraded node's own HTTP port stay slow.
+
+## Two errors that the simulator found
+
+**A restarting peer made a healthy node an outlier.** In seeds 53015265 and 1060015119, all links of three nodes had the same random delays, and one node kept restarting. Its young links showed few delays, and were the only measure
+of the others'. A member that has joined since the first sample now counts on neither side. `TestRestartsOfThirdNodeDegradeNoMember` covers that.
+
+**A CPU quota could hide itself.** A node that runs once in each 100 ms delays heartbeats that come every 200 ms all alike, which the receiver takes for an offset of the clocks. In 12 seeds of
+`TestScenarioStarvedOwnerHandsOverUntilItRecovers`, two never degraded the node and six gave its shard back too early. Every fourth heartbeat is now 50 ms early, which costs 7% more of them, and all 12 were right.
+Before that, most of those seeds had evicted the node, because a simulated probe failed at once if its target was paused. It now waits, as a real one does.

@@ -19,4 +19,8 @@ The second version gave way to the repair of any failure. Another tester paused 
 **What remains.** A pair that falls silent after that report gets the epoch without witnesses, and [its shard waits](silent-replicas-block-shard.md) as in any cluster of three.
 Keeping the witnesses until they are dead was not built: each such stop would wait for its timeout, and the same window would follow it.
 
-**Tests.** `TestScenarioDrainLeavesWitnessesToSilentPair`, `TestScenarioDrainReplacesNoWitnessOfSilentPair` and `TestScenarioRepairKeepsDrainingWitnessOfSilentOwner`.
+**Why no fix exists.** A shard loses its witnesses only when three nodes remain. It must then commit while any one follower is silent, without an update of the map, or one slow node would stop its writes, and for the whole of
+an outage of the bucket. So the owner and one follower can hold the only copies of a write. If that pair falls silent, the run cannot be told from one in which it has died, as for [any silent holders](silent-replicas-block-shard.md).
+Waiting for both followers would buy little: the pair's silence leaves one running node, which can acknowledge nothing until another starts. The case is therefore a part of that known issue, and no longer one of its own.
+
+**Tests.** `TestShardWithoutWitnessesKeepsWriteOfSilentPair` is that run, and reads the write after the pair's return. `TestScenarioDrainLeavesWitnessesToSilentPair`, `TestScenarioDrainReplacesNoWitnessOfSilentPair` and `TestScenarioRepairKeepsDrainingWitnessOfSilentOwner`.

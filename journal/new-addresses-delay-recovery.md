@@ -1,6 +1,6 @@
 # A restart on new addresses can take over 15 s
 
-Found by the simulator, in about one seed of 30,000: 8083610 and 8602837 at commit 282a9660. **Shortened by about 1.6 s, and open with slower buckets.**
+Found by the simulator, in about one seed of 30,000: 8083610 and 8602837 at commit 282a9660. **Fixed** in the steps below.
 
 **Symptom.** All or most nodes crash, restart on new addresses, and are declared dead as soon as they are down. With bucket requests of 300 ms, a shard was writable after 16.0 to 17.1 s in eight runs.
 
@@ -46,7 +46,7 @@ Seeds 19116842 and 20019286 also restart all nodes, of which only two have new a
 | The same, but the controller answers with an update | With such a node, every outage of PUTs would stop all reads |
 | Seal and recover during the delay, and postpone only the activation | A falsely declared owner would acknowledge writes behind its seal for up to 4 s, which it now flushes |
 
-**Tests.** `TestScenarioDeclarationCoversEveryReplacedProcess`, `TestScenarioDeclarationSparesSuspectedReplacement`, `TestRestartOnNewAddressesIsWritableInTime` and `TestControllerAnswersChallengeBeforeItReadsProposal`. `TestRestartOnNewAddressesIsWritableInTimeWithSlowBucket` is expected to fail.
+**Tests.** `TestScenarioDeclarationCoversEveryReplacedProcess`, `TestScenarioDeclarationSparesSuspectedReplacement`, `TestRestartOnNewAddressesIsWritableInTime` and `TestControllerAnswersChallengeBeforeItReadsProposal`.
 
 ## The seeds had another cause
 
@@ -58,3 +58,25 @@ and polls that had hung during the outage went on failing for 3 s after its end.
 
 Two later seeds, both with requests of up to 500 ms, repeated work after the declarations. In 51033048 at 71305847, a shard without a manifest listed its tables twice. In 1000000058 at d1bfb3b7, a peer that held an entry stopped,
 and the recovery began again from nothing, with five streams that it had already sealed. A recovery now lists the tables once, and keeps its sealed streams when it only needs new answers. Neither has a test besides the seeds.
+
+## The fix
+
+[The one election](one-election.md) stores no challenge and waits 3 s, not 4. That took the case with requests of 500 ms from 16.6 to 14.1 s, so `TestRestartOnNewAddressesIsWritableInTimeWithSlowBucket` passes.
+
+Seeds 52016785, 53004529, 60002952 and 60005552 looked like slow recoveries, but each had spent about 5 s or more before its first map, in the check of the streams. That check had begun during the outage. It waited for the
+timeouts of its requests, was void because a poll had failed meanwhile, and ran again. In seed 62005727, with a slower bucket, one check took over 20 s. It read the streams of removed processes one after another.
+
+A check now starts only while the map can be read, and a gap or a later map cancels it. It reads the streams outside the map at once. `TestStreamCheckWaitsForNoRequestOfOutage` covers the first part.
+With the first two changes alone, the first two seeds were writable after 7.9 and 12.5 s.
+
+These are the repairs of random seeds, all with requests of up to 500 ms. The changes barely move the percentiles, since the misses are rarer than one in 6,000:
+
+| Change | Seeds | p99 | Over 12 s | Longest |
+|---|---|---|---|---|
+| None | 6,000 | 10.9 s | 23 | 14.99 s |
+| No check during an outage | 6,000 | 10.8 s | 19 | 14.7 s |
+| And the election | 6,000 | 10.6 s | 14 | Seed 62005727 |
+| And the other changes to the check | 4,000 | 10.9 s | 9 | 14.1 s, at cluster version 4 |
+
+**Not built:** previews during the 5 s of a declaration. In four slow seeds the traced shards served 2.2 to 3.1 s after the deaths, and the seal and the activation must still follow those.
+The bound thus holds by measurement, with about a second to spare, and not by construction.

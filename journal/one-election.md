@@ -30,6 +30,17 @@ The controller's PUTs overlap and expect the same ETag, so one that hangs does n
 | Skip those 6 s if the controller says that it is stalled | Returned replicas still missed 15 s in four of four seeds. Idle members probe the bucket only once the controller has stalled, so the replicas first reported to one of them for 6 s more |
 | **Stalled members are no opponents** | Chosen. The replicas act as soon as the last has said so |
 
+## Results
+
+In the simulator, before and after:
+
+| Case | Before | After |
+|---|---|---|
+| Four nodes restart on new addresses, with requests of 500 ms. The median and the longest outage in 24 seeds | 16.6 and 16.6 s | 14.1 and 14.6 s |
+| The same with 300 ms | 13.8 and 13.8 s | 12.1 and 12.4 s |
+| An unreachable new node takes the map of a healthy cluster within three minutes. Latencies are exponential, with means of 0.5 to 3 s | 44 of 160 runs | None. At cluster version 4 it is 14, after 17 |
+| Replicas that were down return beside a controller without the bucket, or beside nodes on new addresses | Not writable in 30 s | Within 15 s |
+
 **Cost.** An idle cluster sends 86,400 PUTs a day, not 43,200. A controller of the previous release stores no heartbeat, so the challenge stays until `finalize-upgrade`, in `challenge_v4.go`.
 If only the heartbeat's PUTs fail, as at a store's limit on versions, the controller logs that, and a cut-off candidate takes the map again and again.
 

@@ -44,5 +44,5 @@ Release 2025-01-20 passed the contract suite except for `If-Match` on an absent 
 | Documented | qshard |
 |---|---|
 | No key may be the directory of another; 255 bytes in a segment | Within them: `map` and `maps/` differ |
-| 10,000 versions of an object in some releases, and then its PUTs fail | The controller rewrites `probe/heartbeat` 43,200 times a day, so the lifecycle rule for S3 does not fit |
+| 10,000 versions of an object in some releases, and then its PUTs fail | The controller rewrites `probe/heartbeat` 86,400 times a day, so the lifecycle rule for S3 does not fit |
 | Conditions were [ignored without a read quorum](https://github.com/minio/minio/issues/21603), as reported in September 2025 | No probe sees that, so the deployment guide names it |

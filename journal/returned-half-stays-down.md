@@ -18,3 +18,5 @@ Case `returned-half-stays-down`, found by an independent model tester of the cor
 **Cost.** The shard resumes about 24 s after its replicas. While a shard waits that long for cut-off replicas, they keep challenging the running controller.
 
 **Tests.** `TestScenarioReturnedReplicasReplaceDeadController`. `TestScenarioCutOffReplicasLeaveMapToRunningController` checks that the sides do not contend.
+
+[The one election](one-election.md) has since replaced these conditions.

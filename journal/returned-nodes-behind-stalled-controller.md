@@ -1,6 +1,6 @@
 # Replicas that return can still stay down
 
-Case `returned-nodes-behind-stalled-controller`, found by an independent model tester of [the fix for returned replicas](returned-half-stays-down.md), which leaves three gaps. **It is open.** No fix was attempted.
+Case `returned-nodes-behind-stalled-controller`, found by an independent model tester of [the fix for returned replicas](returned-half-stays-down.md), which left three gaps. **Fixed** by [the one election](one-election.md).
 
 **Symptom.** Among six nodes, the three replicas of a shard pause and are marked down. After their return the shard takes no write, which breaks P5.
 
@@ -12,8 +12,6 @@ Case `returned-nodes-behind-stalled-controller`, found by an independent model t
 
 The first also shows among four nodes, of which two pause. No shard awaits those two, so they never challenge, and no shard took a write until the bucket returned after 60 s.
 
-**Tests.** These are expected to fail, in the table's order:
+**Fix.** Members without the bucket oppose no candidate, and are not given the role. A member that is down needs any other supporter, and no shard need wait for it. The second row ended with the cluster versions below 4.
 
-- `TestReturnedReplicasReplaceControllerWithoutBucket`
-- `TestReturnedReplicasReplaceDeadControllerBeforeFinalization`
-- `TestReturnedOwnerReplacesDeadControllerWithNodesOnNewAddresses`
+**Tests.** `TestReturnedReplicasReplaceControllerWithoutBucket`, `TestReturnedPairReplacesControllerWithoutBucket` and `TestReturnedOwnerReplacesDeadControllerWithNodesOnNewAddresses` require a write within 15 s.

@@ -173,16 +173,16 @@ An independent model review then went through these changes:
 - Any process's preview had moved the deadline for offers, and had excused a report beside a clean seal. Now only that of the epoch's owner does.
 - `RequireBalance` now allows 1.75 shares, rounded up, without the further shard. At cluster version 4, which ignores weights, it requires the 1.3 of equal nodes.
 - That check can still fail. In 7 of 120 rolling kills with weights, all on four to six nodes with two or three feeds, the smallest node owned 4 to 7 times its share, and the largest nothing. The earlier limit rejects those too.
-  It is probably the placement's way to give small nodes fewer replicas. No random seed has shown it yet.
+  That was the placement's way to give small nodes fewer replicas, and is [fixed](weights.md#spread-against-balance).
 - Two tests of slow PUTs had gone from up to 48 seeds to 12, which [hid a miss of P5](slow-puts-majority-restarts.md). They run 48 again.
 
 ## A further soak
 
 One failure in the later seeds was a leak, which the fourth version has too. In seed 53017912 a node stopped following shard 0 as it began to follow shard 1. The new entry had no ID yet, so the search for
-shard 0 found it, and the old claim was never released. `TestShardZeroIsReleasedWhenAnotherReplacesIt` covers the fix. These seeds are open:
+shard 0 found it, and the old claim was never released. `TestShardZeroIsReleasedWhenAnotherReplacesIt` covers the fix. These seeds had other causes:
 
-| Seed | Commit | Failure |
+| Seed | Commit | Cause |
 |---|---|---|
-| 52016785; 53004529 | `60b92e39`; `5e658c35` | P5 after restarts with a [declaration or a reboot](new-addresses-delay-recovery.md), with bucket requests of up to 500 ms |
-| 53015265 | `5e658c35` | One of three nodes is [degraded](degraded-nodes.md), and so owns nothing when the balance is checked. Whether it should have been is not known |
-| 53017622 | `5e658c35` | The check expects status to name a damaged bound, while the nodes exit and name its stream |
+| 52016785; 53004529 | `60b92e39`; `5e658c35` | A [check of the streams](new-addresses-delay-recovery.md#the-fix) that had begun in an outage delayed the first map. Fixed |
+| 53015265 | `5e658c35` | A healthy node of three was [degraded](degraded-nodes.md#two-errors-that-the-simulator-found) beside a restarting one. Fixed |
+| 53017622 | `5e658c35` | The check was wrong. It accepted the diagnosis of a process that could not start only before its core existed, but a cold start is refused later. It now does until the process has joined. That error now also names the damaged bound |

@@ -15,4 +15,4 @@ A lease would stop the paused processes from answering later, but not bring the 
 would, at 50 to 500 ms a write instead of under 20.
 
 **Test.** `TestShardWithSilentHoldersIsWritableInTime` in the simulator, expected to fail. It is the second run, and reads the write after the pause.
-`TestShardIsWritableAfterWitnessesDrainBesideSilentPair`, also expected to fail, pauses an owner and a follower after a drain has left them without witnesses.
+`TestShardWithoutWitnessesKeepsWriteOfSilentPair` does the same to an owner and a follower that [a drain has left without witnesses](drained-witnesses-block-recovery.md).

@@ -27,3 +27,5 @@ ended is not challenged. `TestScenarioColdStartWithoutMajorityTakesMapInTime` bo
 An unreachable node causes a map version about every 9 s, and logs a warning each time. A controller of an earlier release does not answer.
 
 **Test.** `TestScenarioUnreachableJoinersMarkNoMemberDown` in `internal/testing/sim`. It also covers a node that restarts behind a partition.
+
+From cluster version 5 on, [the one election](one-election.md) replaces the challenge.

@@ -48,8 +48,18 @@ Copysets need a bound too, or all of them contain the new node. Three were tried
 | Twice its own share | Too few copysets avoid the new nodes, which reached 2.1 times their share |
 | 1.75 times the share of its rack and of its feed | Chosen. It passes both |
 
-With two feeds of very unequal weight, no plan fits the shares: the small feed must hold one replica of each shard as its owner, or two as its followers. The planner takes the fewer replicas,
-so the small nodes own everything, and status reports that. It happened in 200 of 1,800 plans for four to six nodes with random weights from 0.25 to 2. A mix of both would be better, and is not built.
+With two feeds of very unequal weight, no plan fits the shares: the small feed must hold one replica of each shard as its owner, or two as its followers. The planner first took the fewer replicas,
+so the small nodes owned everything. That happened in 200 of 1,800 plans for four to six nodes with random weights from 0.25 to 2, and failed the simulator's check of the balance.
+
+An owner costs far more than two followers. So if a plan has an owner beyond 1.75 times its share, each node that may not own its copyset gets a variant in which it may, and the shards are planned again. An overloaded owner now also
+outweighs an overloaded follower. For three to nine nodes with such weights and 1,024 shards:
+
+| Feeds | Plans with an overloaded owner | Peak share of owners | Of replicas |
+|---|---|---|---|
+| Two | 172 of 640, then none | 13.0, then 1.8 | 6.6, then 9.2 |
+| Three | 24 of 704, then none | 6.9, then 1.8 | 5.7, as before |
+
+The price is the last column, which status reports.
 
 A plan takes twice as long, 0.1 s for 60 nodes and 1.2 s for 600, in a task that no failover waits for.
 
