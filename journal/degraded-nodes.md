@@ -50,5 +50,5 @@ until its probation ends. In that run its own flushes were late too, so it refus
 of the others'. A member that has joined since the first sample now counts on neither side. `TestRestartsOfThirdNodeDegradeNoMember` covers that.
 
 **A CPU quota could hide itself.** A node that runs once in each 100 ms delays heartbeats that come every 200 ms all alike, which the receiver takes for an offset of the clocks. In 12 seeds of
-`TestScenarioStarvedOwnerHandsOverUntilItRecovers`, two never degraded the node and six gave its shard back too early. Every fourth heartbeat is now 50 ms early, which costs 7% more of them, and all 12 were right.
+`TestScenarioStarvedOwnerHandsOverUntilItRecovers`, two did not degrade the node in 10 s, and six gave its shard back too early. Every fourth heartbeat is now 50 ms early, which costs 7% more of them, and all 12 were right.
 Before that, most of those seeds had evicted the node, because a simulated probe failed at once if its target was paused. It now waits, as a real one does.

@@ -67,7 +67,7 @@ Seeds 52016785, 53004529, 60002952 and 60005552 looked like slow recoveries, but
 timeouts of its requests, was void because a poll had failed meanwhile, and ran again. In seed 62005727, with a slower bucket, one check took over 20 s. It read the streams of removed processes one after another.
 
 A check now starts only while the map can be read, and a gap or a later map cancels it. It reads the streams outside the map at once. `TestStreamCheckWaitsForNoRequestOfOutage` covers the first part.
-With the first two changes alone, the first two seeds were writable after 7.9 and 12.5 s.
+With only the wait and the cancellation at a gap, the first two seeds were writable after 7.9 and 12.5 s.
 
 These are the repairs of random seeds, all with requests of up to 500 ms. The changes barely move the percentiles, since the misses are rarer than one in 6,000:
 

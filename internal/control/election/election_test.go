@@ -81,7 +81,8 @@ func TestDelayOfCandidateAmongSixMembers(t *testing.T) {
 			view := newView(6, test.down, test.supporters)
 			view.Supporters[0].Replaces, view.IsControllerSilent = test.ended, index == 1
 			if delay := measureDelay(view); delay != expected {
-				t.Errorf("%s: with IsControllerSilent=%t the delay is %v, expected %v", name, index == 1, delay, expected)
+				t.Errorf("%s: with IsControllerSilent=%t the delay is %v, expected %v",
+					name, index == 1, delay, expected)
 			}
 		}
 	}

@@ -12,8 +12,8 @@ import (
 
 const (
 	heartbeatInterval = 200 * time.Millisecond
-	// One in phaseShiftCount heartbeats is a quarter of an interval early. A receiver with a CPU quota runs once in each
-	// 100 ms, so it would otherwise delay all alike, which looks like an offset of its clock.
+	// One in phaseShiftCount heartbeats is a quarter of an interval early. A receiver with a CPU quota runs once in
+	// each 100 ms, so it would otherwise delay all alike, which looks like an offset of its clock.
 	phaseShiftCount = 4
 	// LateTimeout is how long a peer may be silent before the controller hears of it. Of that,
 	// IdleLateTimeout is unexpected on a link that carries only heartbeats.
