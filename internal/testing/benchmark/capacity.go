@@ -16,6 +16,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/heapregion"
+	"github.com/wuhollow/qshard/internal/server/sysinfo"
 	"github.com/wuhollow/qshard/internal/testing/aged"
 	"github.com/wuhollow/qshard/internal/testing/dataset"
 	"github.com/wuhollow/qshard/internal/testing/testcluster"
@@ -94,12 +95,16 @@ func (m *Capacity) Measure(ctx context.Context, output io.Writer) (verdict.Resul
 
 // PrepareHeap returns a ballast, and touches the heap that it leaves for garbage. Otherwise the first seconds of reads
 // would stall the generator with page faults.
+//
+// A collection delays all calls for 10 to 40 ms, and 100,000 requests a second leave 1 GB of garbage. So the ballast is
+// as large as the machine permits: with 1 GiB, the collections alone would reach over 1% of the calls.
 func PrepareHeap() (ballast []byte) {
-	const gcPercent = 100
-	ballast = make([]byte, 2*ballastBytes)
+	const gcPercent, memoryDivisor = 100, 12
+	sizeBytes := min(max(sysinfo.GetMemoryBytes()/memoryDivisor, 2*ballastBytes), 20*ballastBytes)
+	ballast = make([]byte, sizeBytes)
 	// A backlog takes gigabytes of stacks, which in small pages would stall the senders for seconds.
-	heapregion.Reserve(16*ballastBytes, false)
-	heapregion.Reserve(6*ballastBytes, true)
+	heapregion.Reserve(sizeBytes+14*ballastBytes, false)
+	heapregion.Reserve(sizeBytes+4*ballastBytes, true)
 	debug.SetGCPercent(gcPercent)
 	return ballast
 }
