@@ -16,8 +16,10 @@ const (
 	// The delay rises linearly between these rates of received frames. One caller that awaits each reply stays below
 	// the first, and a node's share of the spike is above the second.
 	minBusyFrameRate, maxBusyFrameRate = 10_000, 24_000
-	// The full delay is the network's round trip, within these bounds.
-	minFullBatchDelay, maxFullBatchDelay = 250 * time.Microsecond, 2 * time.Millisecond
+	// A request waits for about four iterations, so the full delay is a quarter of the network's round trip, within
+	// these bounds.
+	minFullBatchDelay, maxFullBatchDelay = 250 * time.Microsecond, time.Millisecond
+	roundTripDivisor                     = 4
 	rateWindow                           = 10 * time.Millisecond
 	// A sample moves an average by 1/smoothingDivisor of their difference.
 	smoothingDivisor = 4
@@ -45,7 +47,7 @@ func (p *batchPolicy) updateDelay(now time.Duration) time.Duration {
 		p.frameCount, p.windowStartedAt = 0, now
 	}
 	fraction := (p.framesPerSecond - minBusyFrameRate) / (maxBusyFrameRate - minBusyFrameRate)
-	fullDelay := min(max(p.roundTrip, minFullBatchDelay), maxFullBatchDelay)
+	fullDelay := min(max(p.roundTrip/roundTripDivisor, minFullBatchDelay), maxFullBatchDelay)
 	return time.Duration(min(max(fraction, 0), 1) * float64(fullDelay))
 }
 

@@ -16,8 +16,8 @@ func TestBatchDelayFollowsFrameRateAndRoundTrip(t *testing.T) {
 		{1_000_000, 50 * time.Microsecond, 250 * time.Microsecond},
 		{minBusyFrameRate, 0, 0},
 		{(minBusyFrameRate + maxBusyFrameRate) / 2, 0, 125 * time.Microsecond},
-		{maxBusyFrameRate, 1500 * time.Microsecond, 1500 * time.Microsecond},
-		{maxBusyFrameRate, 80 * time.Millisecond, 2 * time.Millisecond},
+		{maxBusyFrameRate, 2 * time.Millisecond, 500 * time.Microsecond},
+		{maxBusyFrameRate, 80 * time.Millisecond, time.Millisecond},
 	} {
 		for range time.Second / rateWindow {
 			now += rateWindow

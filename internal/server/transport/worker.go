@@ -22,6 +22,8 @@ const (
 	maxUnhandledBytes = readBytes / 2
 	// workerReadBytes is the most that a worker takes from a socket at once.
 	workerReadBytes = readBytes / 4
+	// earlyWriteBytes of replies are worth a system call of their own.
+	earlyWriteBytes = maxUnsentBytes / 2
 	// A worker that has been idle for processorHoldTime gives up its processor of the Go runtime. See Loop.wait.
 	processorHoldTime = 2 * time.Millisecond
 )
@@ -258,9 +260,21 @@ func (w *socketWorker) sendReplies(j *job) {
 // GetSender implements worker.Replies.
 func (w *socketWorker) GetSender(client wire.Sender) wire.Sender {
 	if c, ok := client.(*Client); ok && c.holder.Load() == w {
-		return c.connection
+		// A failed write returns the connection to the event loop.
+		if c.connection.maybeWriteEarly(); !c.connection.isClosed {
+			return c.connection
+		}
 	}
 	return w.undelivered.GetSender(client)
+}
+
+// maybeWriteEarly keeps the replies of a worker with many jobs from waiting for all of them. They would also leave the
+// processor's cache, and be postponed as if the client were behind.
+func (c *Connection) maybeWriteEarly() {
+	if !c.isCongested && len(c.output) >= earlyWriteBytes {
+		c.writeOutput()
+		c.isCongested = c.Backlog() > 0
+	}
 }
 
 // ReadClock implements worker.Replies.
