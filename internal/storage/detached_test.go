@@ -1,8 +1,10 @@
 package storage_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 
@@ -119,10 +121,13 @@ func TestDetachedLookupHidesNoInheritedRequest(t *testing.T) {
 	}
 }
 
-// listDetached returns the keys of alice's posts in the view of read.
+func newPostList(limit int) *record.Query {
+	return &record.Query{Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: limit}
+}
+
+// listDetached returns the keys of the first 3 posts in the view of read.
 func (f *fixture) listDetached(t *testing.T, read *reads.DetachedRead) (keys []string) {
-	query := record.Query{Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 3}
-	encoded, err := read.Run(f.owner.engine.NewSource(), &query, make([]byte, 0, 1000))
+	encoded, err := read.Run(f.owner.engine.NewSource(), newPostList(3), make([]byte, 0, 1000))
 	page, parseErr := record.ParsePage(encoded, nil)
 	if err != nil || parseErr != nil {
 		t.Fatal(err, parseErr)
@@ -133,10 +138,10 @@ func (f *fixture) listDetached(t *testing.T, read *reads.DetachedRead) (keys []s
 	return keys
 }
 
-// writeManyRows gives alice a row order that reads share.
+// writeManyRows gives alice a row order that a read narrows.
 func (f *fixture) writeManyRows() {
 	var puts []record.Operation
-	for index := range 100 {
+	for index := range 400 {
 		puts = append(puts, newPut(fmt.Sprint("x", index), nil))
 	}
 	f.write("alice", puts...)
@@ -150,12 +155,42 @@ func TestDetachedReadKeepsItsInstant(t *testing.T) {
 			f.writeManyRows()
 		}
 		var before, after reads.DetachedRead
-		f.shard.DetachRead(&before, []byte("alice"))
+		f.shard.DetachRead(&before, newPostList(3))
 		// This shifts the account's rows in place, once a read has indexed it.
 		f.write("alice", newPut("a", nil))
-		f.shard.DetachRead(&after, []byte("alice"))
+		f.shard.DetachRead(&after, newPostList(3))
 		if keys := fmt.Sprint(f.listDetached(t, &before), f.listDetached(t, &after)); keys != "[b d f] [a b d]" {
 			t.Errorf("with hasManyRows=%t, the reads before and after a write have the keys %s", hasManyRows, keys)
+		}
+	}
+}
+
+func TestDetachedReadsOfManyRowsEqualThoseOfTheLoop(t *testing.T) {
+	f, random := newCachedFixture(t), rand.New(rand.NewPCG(1, 0))
+	f.writeManyRows()
+	drawKey := func() []byte { return fmt.Append(nil, "x", random.IntN(500)) }
+	drawBound := func() []byte { return [...][]byte{drawKey(), nil, nil}[random.IntN(3)] }
+	source, buffer := f.owner.engine.NewSource(), make([]byte, 0, 1<<16)
+	for step := range 2000 {
+		if step%100 == 99 {
+			// These tombstones precede all records of one direction.
+			key := [...]string{fmt.Sprint("a", step), fmt.Sprint("z", step), string(drawKey())}[step/100%3]
+			f.write("alice", record.Operation{Collection: []byte("posts"), Key: []byte(key), Delete: true})
+		}
+		query := newPostList(1 + random.IntN(300))
+		query.Key, query.Start, query.End, query.Reverse = drawBound(), drawBound(), drawBound(), step%2 == 0
+		if random.IntN(4) == 0 {
+			query = &record.Query{Kind: record.QueryRecord, Account: query.Account, Collection: query.Collection}
+			query.Key = drawKey()
+		}
+		var read reads.DetachedRead
+		f.shard.DetachRead(&read, query)
+		actual, err := read.Run(source, query, buffer)
+		f.shard.ReleaseRead(&read)
+		expected, failure, pending := f.shard.Read(query, nil)
+		if pending != nil || (err == nil) != (failure == nil) || !bytes.Equal(actual, expected) {
+			t.Fatalf("%+v has %d bytes and the error %v, expected %d bytes and %v",
+				query, len(actual), err, len(expected), failure)
 		}
 	}
 }
@@ -172,7 +207,7 @@ func TestDetachedReadAllocatesNoPageBeyondItsBuffer(t *testing.T) {
 	} {
 		query.Account, query.Collection = []byte("alice"), []byte("posts")
 		read, buffer, source := new(reads.DetachedRead), make([]byte, 0, 1000), f.owner.engine.NewSource()
-		f.shard.DetachRead(read, query.Account)
+		f.shard.DetachRead(read, &query)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		_, err := read.Run(source, &query, buffer)
@@ -185,27 +220,18 @@ func TestDetachedReadAllocatesNoPageBeyondItsBuffer(t *testing.T) {
 	}
 }
 
-func TestDetachedReadsShareTheRowOrderUntilTheLastIsReleased(t *testing.T) {
+func TestLargeRowOrderIsChargedUntilItsRelease(t *testing.T) {
 	f := newCachedFixture(t)
-	f.write("alice", newPut("b", nil), newPut("d", nil), newPut("f", nil))
 	f.writeManyRows()
-	var first, second, later reads.DetachedRead
-	f.shard.DetachRead(&first, []byte("alice"))
-	firstBytes := f.owner.engine.GetDetachedBytes()
-	f.shard.DetachRead(&second, []byte("alice"))
-	if secondBytes := f.owner.engine.GetDetachedBytes(); firstBytes == 0 || secondBytes != firstBytes {
-		t.Errorf("the second read changed the shared memory from %d to %d bytes", firstBytes, secondBytes)
-	}
-	f.shard.ReleaseRead(&first)
-	f.shard.DetachRead(&first, []byte("other"))
-	f.write("alice", newPut("a", nil))
-	f.shard.DetachRead(&later, []byte("alice"))
-	if keys := fmt.Sprint(f.listDetached(t, &second)); keys != "[b d f]" {
-		t.Errorf("the second read has the keys %s, expected those before the last write", keys)
-	}
-	f.shard.ReleaseRead(&second)
-	f.shard.ReleaseRead(&later)
-	if sizeBytes := f.owner.engine.GetDetachedBytes(); sizeBytes != 0 {
-		t.Errorf("%d bytes are left after the last read", sizeBytes)
+	var short, long reads.DetachedRead
+	f.shard.DetachRead(&short, newPostList(3))
+	shortBytes := f.owner.engine.GetDetachedBytes()
+	f.shard.DetachRead(&long, newPostList(1000))
+	longBytes := f.owner.engine.GetDetachedBytes()
+	f.shard.ReleaseRead(&short)
+	f.shard.ReleaseRead(&long)
+	if leftBytes := f.owner.engine.GetDetachedBytes(); shortBytes != 0 || longBytes < 4*400 || leftBytes != 0 {
+		t.Errorf("the reads held %d and %d bytes, and left %d, expected 0, at least 1,600, and 0",
+			shortBytes, longBytes, leftBytes)
 	}
 }

@@ -51,7 +51,7 @@ func (s *Shard) Read(query *record.Query, dst []byte) ([]byte, *record.Error, *r
 func (s *Shard) IsOpen() bool { return s.failure == nil }
 
 // DetachRead fixes the instant of a read of an open shard. See reads.Shard.
-func (s *Shard) DetachRead(r *reads.DetachedRead, account []byte) { s.reads.DetachRead(r, account) }
+func (s *Shard) DetachRead(r *reads.DetachedRead, query *record.Query) { s.reads.DetachRead(r, query) }
 
 // ReleaseRead follows DetachRead. See reads.Shard.
 func (s *Shard) ReleaseRead(r *reads.DetachedRead) { s.reads.ReleaseRead(r) }
@@ -73,7 +73,7 @@ func (s *Shard) DetachLookup(l *evaluation.DetachedLookup) { s.evaluator.DetachL
 // NewSource lets a thread run detached reads and lookups. See reads.Node.
 func (e *Engine) NewSource() *reader.Source { return e.reads.NewSource() }
 
-// GetDetachedBytes returns the memory that detached reads share.
+// GetDetachedBytes returns the memory that detached reads hold.
 func (e *Engine) GetDetachedBytes() int64 { return e.reads.GetDetachedBytes() }
 
 // ReadPast answers a query as of query.AtUs. See changelog.Shard.

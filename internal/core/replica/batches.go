@@ -1,10 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/limiter"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
 	"github.com/wuhollow/qshard/internal/storage/reads"
 )
@@ -24,6 +24,9 @@ const (
 	minBatchCount     = 4
 	// A worker may have batchesPerWorker batches waiting, so that it outlasts an iteration of the loop.
 	batchesPerWorker = 6
+	// While a group has eagerBatchCount batches running, its next one starts only when it is full. A worker that is
+	// late would otherwise get a small batch in each iteration, until none were left for the others.
+	eagerBatchCount = 2
 	// A read that waits for followers counts as the workers' load for at most backlogInterval, which is about what they
 	// need for a full backlog. So a shard with late followers delays no other.
 	backlogInterval = 2 * time.Millisecond
@@ -60,9 +63,10 @@ type lookup struct {
 type lookupBatcher struct {
 	host *Host
 	// unstarted has the batches in the order of their first lookups. open has those with room, by their group.
-	unstarted    limiter.FIFO[*lookupBatch]
-	open         []*lookupBatch
-	runningCount int
+	unstarted, open []*lookupBatch
+	// runningCount is the sum of runningByGroup.
+	runningCount   int
+	runningByGroup []int
 	// batchedCount lookups are in a batch. heldCount reads have arrived in the backlogInterval that began at
 	// interval, and wait for followers.
 	batchedCount, heldCount int
@@ -86,7 +90,8 @@ func newLookupBatcher(h *Host) lookupBatcher {
 	pageBytes := max(min(limitBytes*2/3/minBatchCount, maxBatchPageBytes), 1)
 	return lookupBatcher{
 		host: h, pageBytes: pageBytes, maxRunningCount: min(limitBytes*2/3/pageBytes, batchesPerWorker*workerCount),
-		open: make([]*lookupBatch, workerCount+1), workspaces: make([]workspace, workerCount),
+		open: make([]*lookupBatch, workerCount+1), runningByGroup: make([]int, workerCount+1),
+		workspaces: make([]workspace, workerCount),
 	}
 }
 
@@ -166,7 +171,7 @@ func (b *lookupBatcher) maybeAddWrite(o *owner, call Call, write *record.Write) 
 // newRead fixes the view of an admitted query, whose encoding is payload. It ends with releaseRead or abandonRead.
 func (b *lookupBatcher) newRead(o *owner, call *Call, query *record.Query, payload []byte) *lookup {
 	l := b.newLookup(o, call, payload)
-	o.store.DetachRead(&l.read, query.Account)
+	o.store.DetachRead(&l.read, query)
 	b.advanceInterval()
 	l.index, l.interval = o.log.End().Index, b.interval
 	b.heldCount++
@@ -201,7 +206,7 @@ func (b *lookupBatcher) addToBatch(l *lookup) {
 			batch = &lookupBatch{batcher: b}
 		}
 		batch.group, b.open[group] = group, batch
-		b.unstarted.Push(batch)
+		b.unstarted = append(b.unstarted, batch)
 	}
 	l.queuedAt = b.host.Executor.Now()
 	batch.lookups, batch.estimatedBytes = append(batch.lookups, l), batch.estimatedBytes+l.estimatedBytes
@@ -213,14 +218,7 @@ func (b *lookupBatcher) addToBatch(l *lookup) {
 
 // endIteration follows the turns of the waiting requests. It lowers limit to when those can next go on.
 func (b *lookupBatcher) endIteration(limit time.Duration) time.Duration {
-	for ; b.unstarted.Len() > 0 && b.runningCount < b.maxRunningCount; b.unstarted.Pop() {
-		batch := *b.unstarted.Peek()
-		if b.open[batch.group] == batch {
-			b.open[batch.group] = nil
-		}
-		b.runningCount++
-		batch.start()
-	}
+	b.unstarted = slices.DeleteFunc(b.unstarted, b.maybeStartBatch)
 	isFull := !b.canStartLookup()
 	b.inlineCount, b.hasWaitingRequests = 0, b.hasWaitingRequests && isFull
 	if isFull && b.heldCount > 0 {
@@ -229,7 +227,22 @@ func (b *lookupBatcher) endIteration(limit time.Duration) time.Duration {
 	return limit
 }
 
+func (b *lookupBatcher) maybeStartBatch(batch *lookupBatch) (isStarted bool) {
+	isOpen := b.open[batch.group] == batch
+	if b.runningCount == b.maxRunningCount || isOpen && b.runningByGroup[batch.group] >= eagerBatchCount {
+		return false
+	}
+	if isOpen {
+		b.open[batch.group] = nil
+	}
+	b.runningCount++
+	b.runningByGroup[batch.group]++
+	batch.start()
+	return true
+}
+
 func (b *lookupBatcher) recycleBatch(batch *lookupBatch) {
+	b.runningByGroup[batch.group]--
 	b.runningCount, b.batchedCount = b.runningCount-1, b.batchedCount-len(batch.lookups)
 	clear(batch.lookups)
 	batch.lookups, batch.estimatedBytes = batch.lookups[:0], 0

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -157,6 +158,26 @@ func (c *Cache) TryPut(key Key, class Class, value any, sizeBytes int64) {
 	}
 }
 
+// GetShardKey returns the key of a value that derives from several tables of a shard. All such values leave with any
+// of those tables, so an erasure removes them too.
+func GetShardKey(shard record.ShardID, hash uint64) Key {
+	return Key{Table: getShardTableID(shard), Offset: int64(hash)}
+}
+
+// getShardTableID returns an ID that no table has.
+func getShardTableID(shard record.ShardID) table.ID { return table.ID{Shard: shard} }
+
+// TryReplace is TryPut for data whose key may have an outdated value.
+func (c *Cache) TryReplace(key Key, value any, sizeBytes int64) {
+	if c != nil && c.memory.mutex.TryLock() {
+		defer c.memory.mutex.Unlock()
+		if outdated := c.memory.elements[key.Table][key.Offset]; outdated != nil {
+			c.memory.remove(outdated)
+		}
+		c.memory.put(key, ClassData, value, sizeBytes)
+	}
+}
+
 func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
 	sizeBytes += memoryEntryOverheadBytes
 	if sizeBytes > m.getEntryLimit()/4 {
@@ -170,7 +191,10 @@ func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
 	link.Store(entry)
 	m.makeRoom(sizeBytes)
 	if m.elements[key.Table] == nil {
-		m.elements[key.Table], m.newTables[key.Table] = map[int64]*list.Element{}, true
+		m.elements[key.Table] = map[int64]*list.Element{}
+		if key.Table != getShardTableID(key.Table.Shard) {
+			m.newTables[key.Table] = true
+		}
 	}
 	m.elements[key.Table][key.Offset] = m.queues[class].PushBack(entry)
 	m.usedBytes[class] += sizeBytes
@@ -225,8 +249,10 @@ func (m *memoryCache) takeNewTables() []table.ID {
 func (m *memoryCache) removeTables(ids []table.ID) {
 	for _, id := range ids {
 		m.mutex.Lock()
-		for _, element := range m.elements[id] {
-			m.remove(element)
+		for _, removed := range [...]table.ID{id, getShardTableID(id.Shard)} {
+			for _, element := range m.elements[removed] {
+				m.remove(element)
+			}
 		}
 		m.publishRoom()
 		m.mutex.Unlock()

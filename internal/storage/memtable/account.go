@@ -86,6 +86,27 @@ type Account struct {
 	PinnedBytes int64
 	FirstIndex  uint64
 	rows        sortedRows
+	// tombstoneCount is at least the number of tombstones in rows.
+	tombstoneCount int
+}
+
+// CountRows returns the number of records and tombstones, which is how much Detach appends.
+func (a *Account) CountRows() int { return len(a.rows.order) }
+
+// Narrow drops the rows that a scan of bounds cannot reach before it has taken recordCount records.
+func (a *Account) Narrow(bounds *row.Range, isReverse bool, recordCount int) {
+	start, end := a.searchKey(&bounds.Start), a.searchKey(&bounds.End)
+	count := max(min(end-start, recordCount+a.tombstoneCount), 0)
+	if isReverse {
+		start = end - count
+	}
+	a.rows.order = a.rows.order[start : start+count]
+}
+
+// NarrowToKey drops all rows but the one at which FindRow would find key.
+func (a *Account) NarrowToKey(key *row.Key) {
+	index := a.searchKey(key)
+	a.rows.order = a.rows.order[index:min(index+1, len(a.rows.order))]
 }
 
 // Detach makes a safe for concurrent use and independent of later writes to its memtable. It appends what that takes

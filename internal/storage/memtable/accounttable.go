@@ -32,6 +32,8 @@ type accountState struct {
 	lastEntry, deletionEntryPlusOne        uint32
 	nameOffset, nameLength                 uint16
 	orderOffset, orderCount, orderCapacity uint32
+	// tombstoneCount includes those that later rows have replaced.
+	tombstoneCount uint32
 }
 
 // accountTable finds the state of an account. It holds no pointer, so the garbage collector skips it.

@@ -111,6 +111,9 @@ func (m *Memtable) insertWrite(write *pendingWrite, firstRowNumber uint32) {
 
 func (m *Memtable) insertRow(state *accountState, rowNumber uint32) {
 	location, rows := &m.rows[rowNumber], m.getRows(state)
+	if location.valueLength < 0 {
+		state.tombstoneCount++
+	}
 	index := len(rows.order)
 	if index > 0 {
 		key := location.getKey(m.entries)

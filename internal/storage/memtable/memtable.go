@@ -152,7 +152,7 @@ func (m *Memtable) FindAccount(key *AccountKey) (Account, bool) {
 func (m *Memtable) getAccount(name []byte, state *accountState) Account {
 	account := Account{
 		Name: name, Revision: m.getPosition(state.lastEntry), rows: m.getRows(state),
-		PinnedBytes: m.SizeBytes(), FirstIndex: m.first.Index,
+		PinnedBytes: m.SizeBytes(), FirstIndex: m.first.Index, tombstoneCount: int(state.tombstoneCount),
 	}
 	if state.deletionEntryPlusOne > 0 {
 		account.DeletionIndex = m.getPosition(state.deletionEntryPlusOne - 1).Index

@@ -40,6 +40,20 @@ func getListRange(query *record.Query) row.Range {
 	return bounds
 }
 
+// writeList appends the records of a QueryRecords.
+func (w *pageWriter) writeList() error {
+	bounds := getListRange(w.Query)
+	if w.merged = w.view.findMergedRows(w.source, w.Query); w.merged != nil {
+		covered, rest := w.merged.split(bounds)
+		err := w.writeLayers(nil, covered, true)
+		if w.merged, bounds = nil, rest; err != nil || w.hasMore {
+			w.closeEmptyRange()
+			return err
+		}
+	}
+	return w.writeRange(bounds, w.Query.Reverse)
+}
+
 // writeRange appends the records within bounds.
 func (w *pageWriter) writeRange(bounds row.Range, isReverse bool) error {
 	defer w.closeEmptyRange()
@@ -92,7 +106,7 @@ func (w *pageWriter) writeLoneRecord(bounds *row.Range, isReverse bool) (*row.Ra
 // writeScan ends early at an empty range that is worth a seek, and returns it.
 func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool) (*row.Range, error) {
 	c := &scan{
-		source: w.source, layers: layers, bounds: bounds,
+		source: w.source, layers: layers, merged: w.merged, bounds: bounds,
 		isReverse: isReverse, expectedRowCount: w.limit - w.rowCount + 1,
 		isSequential: len(w.Query.Key) > 0 && w.limit >= record.DefaultPageLimit, pageRowCount: w.limit,
 		defersValues: true, isKeysOnly: w.Query.KeysOnly || w.rowCount == w.limit,

@@ -16,20 +16,27 @@ const (
 	maxReusedBytes = 64 << 10
 	// recentPartCount is about a fifth of a second of parts at the spike.
 	recentPartCount = 4096
+	// A full cache admits one in blockAdmissionInterval of the blocks that are read twice in that time. A block that is
+	// read often gets in soon enough. With all, the cache would turn over several times a second, keep only what is read
+	// more often than that, and be most of the node's garbage. See journal/merged-rows.md.
+	blockAdmissionInterval = 17
+	// The disk cache hears of one in hitSampleInterval hits in memory.
+	hitSampleInterval = 7
 )
 
 // loopState lets reads on the event loop use the disk cache where the kernel holds it in memory. Blocks
-// are decoded into reused memory, and enter a full memory cache only when they are read twice in a short
+// are decoded into reused memory, and enter a full memory cache only when they are read repeatedly in a short
 // time. So a read of cold data then leaves no garbage, and evicts nothing.
 type loopState struct {
-	remainingBytes int
-	hitCount       int
-	blocks         scratchParts[table.Block]
-	valueBlocks    scratchParts[table.ValueBlock]
+	remainingBytes  int
+	hits, admission sampler
+	blocks          scratchParts[table.Block]
+	valueBlocks     scratchParts[table.ValueBlock]
 	// compressed has the stored bytes of the last part that no decoded one aliases.
 	compressed []byte
 	// recentParts has checksums, each at its remainder.
 	recentParts [recentPartCount]uint32
+	merging     mergingState
 }
 
 // arena allocates elements that are valid until the next read begins.
@@ -87,12 +94,13 @@ func (l *loopState) noteRead(p *part) (isRepeated bool) {
 	return isRepeated
 }
 
-// sampleHit selects the hits in memory that the disk cache hears of. The interval is prime, so that it does not keep
-// step with the blocks of a repeated read.
-func (l *loopState) sampleHit() (isSelected bool) {
-	const interval = 7
-	l.hitCount++
-	return l.hitCount%interval == 0
+// sampler selects events at a fixed interval. That should be prime, so that it does not keep step with the blocks of
+// a repeated read.
+type sampler struct{ count int }
+
+func (s *sampler) selectOne(interval int) (isSelected bool) {
+	s.count++
+	return s.count%interval == 0
 }
 
 // readOnLoop leaves damage to the task, which can fetch the part again.
@@ -101,7 +109,8 @@ func (t *partType[T]) readOnLoop(s *Source, p *part) (*T, error) {
 	if s.loop.remainingBytes < 0 || !s.cache.HasDisk() {
 		return nil, ErrWouldBlock
 	}
-	isCached := t.class == cache.ClassMetadata || s.loop.noteRead(p) || s.cache.HasFreeMemory()
+	isCached := t.class == cache.ClassMetadata || s.cache.HasFreeMemory() ||
+		s.loop.noteRead(p) && s.loop.admission.selectOne(blockAdmissionInterval)
 	var target *scratchPart[T]
 	if isCached || max(p.StoredBytes, p.DecodedBytes) > maxReusedBytes {
 		target, p.neededBytes = new(scratchPart[T]), 0

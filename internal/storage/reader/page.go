@@ -44,6 +44,8 @@ type pageWriter struct {
 	Request
 	source *Source
 	view   *View
+	// merged, unless nil, stands for the tables.
+	merged *mergedRows
 
 	data                     []byte
 	limit, rowCount          int
@@ -150,7 +152,7 @@ func (v *View) AppendPage(dst []byte, s *Source, request Request) (page []byte, 
 	case record.QueryRecord:
 		err = w.writeRecord()
 	case record.QueryRecords:
-		err = w.writeRange(getListRange(query), query.Reverse)
+		err = w.writeList()
 	case record.QueryAccount, record.QueryWait:
 		err = w.writeRevision()
 	case record.QueryAtomic:

@@ -110,7 +110,7 @@ func (t *partType[T]) find(s *Source, p *part) (*T, error) {
 		if block, isBlock := any(value).(*table.Block); isBlock {
 			block.Prefetch()
 		}
-		if t.class == cache.ClassData && s.loop != nil && s.loop.sampleHit() {
+		if t.class == cache.ClassData && s.loop != nil && s.loop.hits.selectOne(hitSampleInterval) {
 			s.cache.RecordMemoryHit(p.info, p.Location)
 		}
 		return value, nil

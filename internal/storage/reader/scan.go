@@ -18,8 +18,10 @@ const (
 // scan is a pass over a range of one account's rows. It loads a block when the merge reaches it. If
 // that takes a GET, it plans from the metadata which blocks follow, and fetches them in the same round.
 type scan struct {
-	source    *Source
-	layers    []layer
+	source *Source
+	layers []layer
+	// merged, unless nil, stands for layers in a reverse scan.
+	merged    *mergedRows
 	bounds    row.Range
 	isReverse bool
 	// expectedRowCount is how many more rows the caller will take, unless their bytes fill a page.
@@ -36,10 +38,13 @@ type scan struct {
 // open returns the records and tombstones within the bounds. Tombstones without a revision stand for
 // no row, and may be just outside the bounds.
 func (c *scan) open(memtables []memtable.Account) row.Iterator {
-	inputs := make([]row.Iterator, 0, len(memtables)+len(c.layers))
+	inputs := make([]row.Iterator, 0, len(memtables)+max(len(c.layers), 1))
 	// The newest part tends to fill the page. The last expected row only shows that there are more.
 	for index, expectedCount := 0, c.expectedRowCount-1; index < len(memtables); index, expectedCount = index+1, 0 {
 		inputs = append(inputs, memtables[index].IterateRows(&c.bounds, c.isReverse, expectedCount))
+	}
+	if c.merged != nil {
+		inputs = append(inputs, c.merged.iterate(&c.bounds))
 	}
 	iterators := c.source.iterators.allocate(len(c.layers))
 	for index := range iterators {

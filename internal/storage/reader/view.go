@@ -1,13 +1,14 @@
 package reader
 
 import (
+	"slices"
+
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
-	"slices"
 )
 
 // View is one account at one instant.
@@ -28,6 +29,20 @@ func (v *View) AddMemtable(source *memtable.Memtable, key *memtable.AccountKey) 
 	}
 	if part, isPresent := source.FindAccount(key); isPresent {
 		v.Memtables = append(v.Memtables, part)
+	}
+}
+
+// NarrowNewest drops the rows of the newest memtable that query cannot reach. v then serves only query, and only
+// with a Source that cannot block: any other would go on after an expired record.
+func (v *View) NarrowNewest(query *record.Query) {
+	switch part := &v.Memtables[0]; query.Kind {
+	case record.QueryRecord:
+		part.NarrowToKey(&row.Key{Account: query.Account, Collection: query.Collection, Name: query.Key})
+	case record.QueryRecords:
+		// No older row can hide one of these, and one more record shows whether the page is the last.
+		part.Narrow(new(getListRange(query)), query.Reverse, query.Limit+1)
+	case record.QueryAccount:
+		part.Narrow(new(row.Range), false, 0)
 	}
 }
 

@@ -2,57 +2,11 @@ package reads
 
 import (
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
-const (
-	// maxSmallOrderCount rows take less time to copy than to share.
-	maxSmallOrderCount = 64
-	// maxFreeOrderBytes of unused copies are kept, each of up to 64 KiB.
-	maxFreeOrderBytes = 1 << 20
-)
-
-// orderCopy is the part of an account in a shard's newest memtable, with its own row order. The DetachedReads
-// between two writes of the account share it.
-type orderCopy struct {
-	part           memtable.Account
-	order          []uint32
-	referenceCount int
-}
-
-func (c *orderCopy) getSizeBytes() int64 { return 4 * int64(cap(c.order)) }
-
-// orderCopies reuses the copies of a Node.
-type orderCopies struct {
-	free []*orderCopy
-	// usedBytes is the capacity of those that have a reference, and freeBytes that of the others.
-	usedBytes, freeBytes int64
-}
-
-func (c *orderCopies) create(part *memtable.Account) (created *orderCopy) {
-	if last := len(c.free) - 1; last >= 0 {
-		created, c.free = c.free[last], c.free[:last]
-		c.freeBytes -= created.getSizeBytes()
-	} else {
-		created = new(orderCopy)
-	}
-	created.part = *part
-	created.order = created.part.Detach(created.order[:0])
-	c.usedBytes += created.getSizeBytes()
-	return created
-}
-
-func (c *orderCopies) release(released *orderCopy) {
-	if released.referenceCount--; released.referenceCount > 0 {
-		return
-	}
-	c.usedBytes -= released.getSizeBytes()
-	released.part = memtable.Account{}
-	if c.freeBytes < maxFreeOrderBytes {
-		c.free, c.freeBytes = append(c.free, released), c.freeBytes+released.getSizeBytes()
-	}
-}
+// maxSmallOrderCount rows take less time to copy than to narrow to a query's. A DetachedRead keeps that much memory.
+const maxSmallOrderCount = 256
 
 // DetachedRead is the work that Shard.Read does on the loop, for another thread. It has the same bounds.
 // Its memory is reused after Shard.ReleaseRead.
@@ -60,9 +14,9 @@ type DetachedRead struct {
 	view    reader.View
 	account []byte
 	nowMs   int64
-	// The view's newest part has its row order in smallOrder or in shared.
-	smallOrder []uint32
-	shared     *orderCopy
+	// The view's newest part has its row order in smallOrder, or in largeOrderBytes of memory of its own.
+	smallOrder      []uint32
+	largeOrderBytes int64
 }
 
 // CanDetach reports whether a query may be a DetachedRead.
@@ -70,9 +24,9 @@ func CanDetach(query *record.Query) bool {
 	return !query.Kind.ListsAccounts() && query.Kind != record.QueryExport && query.Kind != record.QueryRelease
 }
 
-// DetachRead fixes the instant of a read of account. ReleaseRead must follow.
-func (s *Shard) DetachRead(r *DetachedRead, account []byte) {
-	r.account, r.nowMs = append(r.account[:0], account...), s.GetExpiryClock().DueMs
+// DetachRead fixes the instant of query. ReleaseRead must follow.
+func (s *Shard) DetachRead(r *DetachedRead, query *record.Query) {
+	r.account, r.nowMs = append(r.account[:0], query.Account...), s.GetExpiryClock().DueMs
 	s.fillView(&r.view, r.account)
 	r.view.EmptyRanges = r.view.EmptyRanges.Clone()
 	if len(r.view.Memtables) == 0 {
@@ -80,35 +34,28 @@ func (s *Shard) DetachRead(r *DetachedRead, account []byte) {
 	}
 	// Only the newest part can be in the active memtable.
 	part := &r.view.Memtables[0]
+	if part.CountRows() > maxSmallOrderCount {
+		r.view.NarrowNewest(query)
+	}
 	if part.CountRows() <= maxSmallOrderCount {
 		r.smallOrder = part.Detach(r.smallOrder[:0])
-		return
+	} else {
+		r.largeOrderBytes = 4 * int64(cap(part.Detach(nil)))
+		s.node.detachedBytes += r.largeOrderBytes
 	}
-	// An entry writes to one account, so a revision identifies that.
-	if s.lastCopy == nil || s.lastCopy.part.Revision != part.Revision {
-		s.lastCopy = s.node.orderCopies.create(part)
-	}
-	r.shared = s.lastCopy
-	r.shared.referenceCount++
-	*part = r.shared.part
-	part.Name = r.account
 }
 
 // ReleaseRead keeps r from pinning memtables and tables. The shard may have been closed.
 func (s *Shard) ReleaseRead(r *DetachedRead) {
-	if r.shared != nil {
-		if s.node.orderCopies.release(r.shared); r.shared == s.lastCopy && r.shared.referenceCount == 0 {
-			s.lastCopy = nil
-		}
-	}
+	s.node.detachedBytes -= r.largeOrderBytes
 	clear(r.view.Memtables)
-	r.view, r.shared = reader.View{Memtables: r.view.Memtables[:0]}, nil
+	r.view, r.largeOrderBytes = reader.View{Memtables: r.view.Memtables[:0]}, 0
 }
 
 // GetAccount returns the account of DetachRead.
 func (r *DetachedRead) GetAccount() []byte { return r.account }
 
-// Run may be called on any thread, and never blocks. It puts the page of query, which names the account of DetachRead,
+// Run may be called on any thread, and never blocks. It puts the page of query, which equals that of DetachRead,
 // into the capacity of the empty buffer. If the page does not fit, the error is reader.ErrBufferTooSmall.
 func (r *DetachedRead) Run(source *reader.Source, query *record.Query, buffer []byte) (page []byte, err error) {
 	query.NowMs = r.nowMs
@@ -129,5 +76,5 @@ func (s *Shard) FinishRead(query *record.Query, err error) (*record.Error, *Pend
 // NewSource returns a source that never blocks, for one thread's detached reads and lookups. Any thread may call it.
 func (n *Node) NewSource() *reader.Source { return reader.NewCachedSource(n.config.Cache) }
 
-// GetDetachedBytes returns the memory that the DetachedReads share.
-func (n *Node) GetDetachedBytes() int64 { return n.orderCopies.usedBytes }
+// GetDetachedBytes returns the memory of the DetachedReads' large row orders.
+func (n *Node) GetDetachedBytes() int64 { return n.detachedBytes }

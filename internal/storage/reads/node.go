@@ -34,7 +34,8 @@ type Node struct {
 	cachedSource *reader.Source
 	view         reader.View
 	viewScratch  []memtable.Account
-	orderCopies  orderCopies
+	// detachedBytes sums DetachedRead.largeOrderBytes.
+	detachedBytes int64
 
 	pool          *reader.Pool
 	pending       map[*Task]struct{}

@@ -66,8 +66,6 @@ type Shard struct {
 	node  *Node
 	id    record.ShardID
 	store Store
-	// lastCopy, unless nil, is the newest that a DetachedRead of this shard uses.
-	lastCopy *orderCopy
 	// readFailureEndsAt is 0 unless a failed read is being reported.
 	readFailureEndsAt time.Duration
 }

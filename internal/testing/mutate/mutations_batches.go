@@ -14,9 +14,13 @@ var batchMutations = []mutation{
 	replace("batched_read_shares_memtable_order", "storage/reads/detached.go",
 		"r.smallOrder = part.Detach(r.smallOrder[:0])", "").
 		withTest("storage", "TestDetachedReadKeepsItsInstant"),
-	replace("batched_read_shares_older_view", "storage/reads/detached.go",
-		" || s.lastCopy.part.Revision != part.Revision", "").
-		withTest("storage", "TestDetachedReadKeepsItsInstant"),
+	replace("batched_list_ignores_tombstone_count", "storage/memtable/account.go", "+a.tombstoneCount", "").
+		withTest("storage", "TestDetachedReadsOfManyRowsEqualThoseOfTheLoop"),
+	replace("merged_rows_outlast_checkpoint", "storage/reader/merged.go",
+		"found.version == getManifestVersion(m) && ", "").
+		withTest("storage/reader", "TestRepeatedListsEqualThoseOfTables"),
+	replace("merged_rows_outlast_account", "storage/reader/merged.go", " || v.hidesTables()", "").
+		withTest("storage/reader", "TestRepeatedListsEqualThoseOfTables"),
 	replace("batched_condition_outlasts_checkpoint", "storage/evaluation/evaluate.go",
 		"lookup.coveredIndex == e.store.GetState().CoveredIndex",
 		"(lookup.lacksRequest || lookup.coveredIndex == e.store.GetState().CoveredIndex)").
