@@ -162,7 +162,10 @@ export class Dispatcher implements LinkOwner, SubscriptionOwner {
       }
       throw new Error(`the node belongs to cluster ${found.id}, expected ${this.clusterId}`);
     }
-    this.#cluster = found;
+    // A node may have yet to hear of the promotion.
+    if (!this.#cluster.sourceId || this.#cluster.isStandby) {
+      this.#cluster = found;
+    }
     this.#mismatch = undefined;
     return session;
   }

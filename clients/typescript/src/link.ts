@@ -269,7 +269,7 @@ export class Link implements CallHolder, ConnectionListener {
     }
     if (failure.code === "request_expired" && call.maybeRenewRequestId()) {
       this.#enqueue(call);
-    } else if (call.isRouted && (isTransient(failure) || this.#mayFindPrimary(failure))) {
+    } else if (call.isRouted && (this.#mayFindPrimary(failure) || isTransient(failure))) {
       this.#scheduleRetry(call, failure);
     } else {
       call.fail(failure);

@@ -48,6 +48,16 @@ type Load struct {
 	Seed          uint64             `default:"1" help:"Seed of the faults and the load."`
 }
 
+// newBridge returns nil without --bridge.
+func (l *Load) newBridge(ctx context.Context, connection cli.ClientFlags) *exec.Cmd {
+	if l.Bridge == "" {
+		return nil
+	}
+	bridge := exec.CommandContext(ctx, "sh", "-c", "exec "+l.Bridge)
+	bridge.Env, bridge.Stderr = append(os.Environ(), testcluster.FormatEnvironment(connection)...), os.Stderr
+	return bridge
+}
+
 // trafficTarget is the cluster and the shards that one process loads.
 type trafficTarget struct {
 	connection cli.ClientFlags
@@ -135,12 +145,7 @@ func (t *traffic) startClients(ctx context.Context, load Load, options client.Op
 	if load.Sequential.StepInterval <= 0 {
 		return fmt.Errorf("--step-interval is %v, expected a positive duration", load.Sequential.StepInterval)
 	}
-	var bridge *exec.Cmd
-	if load.Bridge != "" {
-		bridge = exec.CommandContext(ctx, "sh", "-c", "exec "+load.Bridge)
-		bridge.Env, bridge.Stderr = append(os.Environ(), testcluster.FormatEnvironment(t.connection)...), os.Stderr
-	}
-	t.routes, err = workload.OpenRoutes(options, bridge)
+	t.routes, err = workload.OpenRoutes(options, load.newBridge(ctx, t.connection))
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/checker/handover"
+	"github.com/wuhollow/qshard/internal/testing/checker/workload"
 	"github.com/wuhollow/qshard/internal/testing/guarantee"
 	"github.com/wuhollow/qshard/internal/testing/testcluster"
 	"github.com/wuhollow/qshard/internal/testing/verdict"
@@ -65,17 +66,21 @@ func runWithStandby(ctx context.Context, config *Config, scenario Scenario) (ver
 }
 
 func (p *pair) runAndAudit(ctx context.Context, config *Config, run func(*pair)) error {
-	both, err := client.New(client.Options{
-		Endpoints: slices.Concat(p.source.Connection.Endpoint, p.standby.Connection.Endpoint),
-	})
+	connection := p.source.Connection
+	connection.Endpoint = slices.Concat(connection.Endpoint, p.standby.Connection.Endpoint)
+	both, err := workload.OpenRoutes(client.Options{Endpoints: connection.Endpoint},
+		config.Load.newBridge(ctx, connection))
 	if err != nil {
 		return err
 	}
-	defer both.Close()
+	defer func() { p.source.AbortOnError("close the clients", both.Close()) }()
+	bridge, _ := both.Get(workload.RouteBridge, 0).Store.(handover.Store)
 	stop := handover.Start(ctx, handover.Config{
 		Clients: map[handover.Route]*client.Client{
-			handover.RouteSource: p.source.Client, handover.RouteStandby: p.standby.Client, handover.RouteBoth: both,
+			handover.RouteSource: p.source.Client, handover.RouteStandby: p.standby.Client,
+			handover.RouteBoth: both.Go,
 		},
+		Bridge:       bridge,
 		AccountCount: max(int(config.Load.Rate/writesPerAccount), minHandoverAccountCount),
 		Rate:         config.Load.Rate, ValueBytes: config.Load.ValueBytes, Seed: config.Load.Seed,
 		IsLossless: !p.mayLose,

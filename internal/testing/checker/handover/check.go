@@ -27,7 +27,7 @@ type Attempt struct {
 	Code       record.Code
 	Sum        int64
 	Key        string
-	// IsOnStandby says that the client was bound to the standby by End.
+	// IsOnStandby says that the route's Go client was bound to the standby by End.
 	IsOnStandby bool
 }
 

@@ -28,9 +28,17 @@ const (
 	readConcurrency  = 32
 )
 
+// Store is a client in any language.
+type Store interface {
+	Apply(ctx context.Context, write client.Write) (client.WriteResult, error)
+	Get(ctx context.Context, account, collection, key string) (client.Record, error)
+}
+
 // Config describes a workload.
 type Config struct {
-	Clients      map[Route]*client.Client
+	Clients map[Route]*client.Client
+	// Bridge, unless nil, makes half of the attempts of RouteBoth.
+	Bridge       Store
 	AccountCount int
 	// Rate is that of all accounts' writes in a second, as far as each has only one pending.
 	Rate       float64
@@ -110,7 +118,7 @@ func (w *writer) runWrite(ctx context.Context) (isSettled bool) {
 		earlier.Attempts, w.sourceWrite = append(earlier.Attempts, w.sendWrite(ctx, RouteBoth, *w.sourceWrite)), nil
 	}
 	if w.random.IntN(2) == 0 {
-		write.Read = new(w.runAttempt(ctx, w.drawRoute(), func(ctx context.Context, c *client.Client) (int64, string, error) {
+		write.Read = new(w.runAttempt(ctx, w.drawRoute(), func(ctx context.Context, c Store) (int64, string, error) {
 			sum, err := readCounter(ctx, c, w.account.Name)
 			return sum, "", err
 		}))
@@ -119,7 +127,7 @@ func (w *writer) runWrite(ctx context.Context) (isSettled bool) {
 }
 
 func (w *writer) sendWrite(ctx context.Context, route Route, request client.Write) Attempt {
-	return w.runAttempt(ctx, route, func(ctx context.Context, c *client.Client) (int64, string, error) {
+	return w.runAttempt(ctx, route, func(ctx context.Context, c Store) (int64, string, error) {
 		result, err := c.Apply(ctx, request)
 		if err != nil {
 			return 0, "", err
@@ -129,17 +137,19 @@ func (w *writer) sendWrite(ctx context.Context, route Route, request client.Writ
 }
 
 func (w *writer) runAttempt(
-	ctx context.Context, route Route, call func(context.Context, *client.Client) (sum int64, key string, _ error),
+	ctx context.Context, route Route, call func(context.Context, Store) (sum int64, key string, _ error),
 ) Attempt {
-	timeout := probeTimeout
+	timeout, store := probeTimeout, Store(w.Clients[route])
 	if route == RouteBoth {
-		timeout = followerTimeout
+		if timeout = followerTimeout; w.Bridge != nil && w.random.IntN(2) == 0 {
+			store = w.Bridge
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	attempt := Attempt{Route: route, Start: time.Now()}
 	var err error
-	attempt.Sum, attempt.Key, err = call(ctx, w.Clients[route])
+	attempt.Sum, attempt.Key, err = call(ctx, store)
 	if attempt.End = time.Now(); err != nil {
 		attempt.Code = record.ConvertError(err).Code
 	}
@@ -147,7 +157,7 @@ func (w *writer) runAttempt(
 	return attempt
 }
 
-func readCounter(ctx context.Context, c *client.Client, account string) (int64, error) {
+func readCounter(ctx context.Context, c Store, account string) (int64, error) {
 	found, err := c.Get(ctx, account, counterCollection, counterKey)
 	if errors.Is(err, client.ErrNotFound) {
 		return 0, nil

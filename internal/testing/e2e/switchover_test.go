@@ -1,0 +1,172 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/server/security"
+)
+
+// startPair returns a source, and a standby with twice its shards that has its first record.
+func startPair(t *testing.T) (source, standby *fixture) {
+	t.Parallel()
+	source = &fixture{Cluster: clustertest.Start(t, followedConfig), t: t}
+	source.client = newClient(t, source.GetEndpoints())
+	source.runCommand("", "put", "first", "c", "k", "v").expectSuccess()
+	return source, source.startFollowingStandby(2 * followedConfig.ShardCount)
+}
+
+func (f *fixture) startFollowingStandby(shardCount int) *fixture {
+	config := followedConfig
+	config.ShardCount = shardCount
+	standby := f.startStandby(config)
+	standby.waitForStandbyState(status.StandbyFollowing)
+	f.waitUntilEqual(standby)
+	return standby
+}
+
+func (f *fixture) waitForPrimaryCheck(expectedCode int) {
+	f.t.Helper()
+	clustertest.WaitUntil(f.t, func() error {
+		response, err := http.Get(f.Nodes[0].HTTPURL + "/readyz/node?primary=true")
+		if err != nil {
+			return err
+		}
+		if code, body := readResponse(f.t, response); code != expectedCode {
+			return fmt.Errorf("the check gave %d and %s, expected %d", code, body, expectedCode)
+		}
+		return nil
+	})
+}
+
+func TestApplicationAcrossASwitchoverAndBack(t *testing.T) {
+	source, standby := startPair(t)
+	ctx, start := clustertest.NewContext(t), time.Now()
+	application := newClient(t, slices.Concat(standby.GetEndpoints(), source.GetEndpoints()))
+	changes, err := application.ReadChanges(ctx, client.ChangeOptions{})
+	requireSuccess(t, err)
+	_, err = application.PollGroup(ctx, "search", client.GroupOptions{})
+	requireSuccess(t, err)
+	deletion, err := application.DeleteAccount(ctx, "first")
+	requireSuccess(t, err)
+	write := client.Write{Account: "a", ID: client.NewRequestID(), Operations: []client.Operation{
+		{Collection: "c", Key: "count", Add: &client.Addition{Delta: 5}}, {Collection: "c", Append: true},
+	}}
+	first, err := application.Apply(ctx, write)
+	requireSuccess(t, err)
+	source.waitForPrimaryCheck(http.StatusOK)
+	standby.waitForPrimaryCheck(http.StatusServiceUnavailable)
+
+	source.runCommand("", "switchover").expectFailure("is no standby")
+	standby.runCommand("", "promote").expectFailure("the source is serving")
+	for range 2 {
+		if output := standby.runCommand("", "switchover").expectSuccess(); !strings.Contains(output, "has every write") {
+			t.Errorf("the command printed %q", output)
+		}
+	}
+
+	_, err = application.ReadChanges(ctx, client.ChangeOptions{Cursor: changes.Cursor})
+	requireError(t, err, client.ErrCursorExpired)
+	_, err = application.PollGroup(ctx, "search", client.GroupOptions{})
+	requireError(t, err, client.ErrCursorExpired)
+	_, err = application.IsErased(ctx, "first", deletion)
+	requireError(t, err, client.ErrNotFound)
+	_, err = application.Write(ctx, client.Write{
+		Account: "a", IfAccountRevision: first.Revision, Operations: write.Operations,
+	})
+	requireError(t, err, client.ErrConditionFailed)
+	if retried, err := application.Apply(ctx, write); err != nil || !slices.Equal(retried.Results, first.Results) {
+		t.Errorf("the retry gave %+v and %v, expected the results of %+v", retried, err, first)
+	}
+	printed := standby.runCommand("", "changes", "--since", start.UTC().Format(time.RFC3339Nano)).expectSuccess()
+	if !strings.Contains(printed, first.Results[1].Key) || !strings.Contains(printed, "account_deleted") {
+		t.Errorf("the new primary's changes lack the source's last ones: %s", printed)
+	}
+	source.runCommand("", "get", "a", "c", "count").expectFailure("stopped permanently")
+	source.runCommand("", "put", "a", "c", "count", "0").expectFailure("stopped permanently")
+	source.waitForPrimaryCheck(http.StatusServiceUnavailable)
+	standby.waitForPrimaryCheck(http.StatusOK)
+	standby.checkNoLossReport()
+
+	next := standby.startFollowingStandby(2 * followedConfig.ShardCount)
+	next.runCommand("", "switchover").expectSuccess()
+	next.runCommand("", "add", "a", "c", "count", "1").expectOutput("6\n")
+}
+
+func TestRestoreOfAStoppedClusterServes(t *testing.T) {
+	source, standby := startPair(t)
+	standby.runCommand("", "switchover").expectSuccess()
+	binary, endpoint := source.Nodes[0].Argv[0], source.Bucket.URL
+	runToEnd(t, newCommand(t, binary, "backup", "--bucket", source.Bucket.Location, "--bucket-endpoint", endpoint,
+		"--to", "s3://qshard/backup", "--to-endpoint", endpoint)).expectSuccess()
+	runToEnd(t, newCommand(t, binary, "restore", "--from", "s3://qshard/backup", "--from-endpoint", endpoint,
+		"--to", restoredURL, "--to-endpoint", endpoint)).expectSuccess()
+	config := followedConfig
+	config.BucketURL, config.BucketEndpoint, config.Environment = restoredURL, endpoint, devcluster.StandInEnvironment
+	restored := &fixture{Cluster: clustertest.Start(t, config), t: t}
+	restored.runCommand("", "get", "first", "c", "k").expectOutput("v")
+	restored.runCommand("", "put", "first", "c", "k", "w").expectSuccess()
+}
+
+func TestPromotionLosesOnlyTheShardsThatCannotHandOver(t *testing.T) {
+	source, standby := startPair(t)
+	requireSuccess(t, syscall.Kill(source.Bucket.PID, syscall.SIGSTOP))
+	owner := source.getPlacement("first").Owner
+	requireSuccess(t, source.Signal(source.FindNode(owner), syscall.SIGKILL))
+	clustertest.WaitUntil(t, func() error {
+		if counts := source.getStatus().Shards; counts.Serving == counts.Total || counts.Serving == 0 {
+			return fmt.Errorf("the source's shards are %+v", counts)
+		}
+		return nil
+	})
+	standby.runCommand("", "switchover", "--force").expectFailure("nothing was changed: the source does not serve shard")
+	standby.runCommand("", "promote").expectSuccess()
+	if count := len(standby.getStatus().LossReports); count == 0 || count >= 2*followedConfig.ShardCount ||
+		len(standby.getPlacement("first").LossReports) != 1 {
+		t.Errorf("%d shards have a loss report, expected those that followed %s", count, owner)
+	}
+	standby.runCommand("", "get", "first", "c", "k").expectOutput("v")
+	standby.runCommand("", "put", "first", "c", "k", "w").expectSuccess()
+}
+
+func TestOnlyATokenWithTheStopVerbStopsTheSource(t *testing.T) {
+	t.Parallel()
+	ports, err := devcluster.ReservePorts(512)
+	requireSuccess(t, err)
+	t.Cleanup(ports.Release)
+	s := &devSetup{t: t, workingDirectory: t.TempDir(), basePort: ports.First}
+	layout, binary := security.Layout{Directory: filepath.Join(s.workingDirectory, "credentials")}, clustertest.GetBinary(t)
+	runToEnd(t, newCommand(t, binary, "credentials", "--dir", layout.Directory)).expectSuccess()
+	requireSuccess(t, layout.CreateToken(&security.TokenDefinition{Name: "standby", Verbs: []string{"read", "changes"}}))
+	dev, _ := s.start("--nodes=3", "--credentials-dir=credentials", "--bucket-in-memory", "--standby")
+	sourcePort, standbyPort := s.basePort+1, s.basePort+257
+	runAt := func(port int, role security.Role, arguments ...string) commandResult {
+		return runToEnd(t, newCommand(t, append(append([]string{binary}, arguments...),
+			"--endpoint", fmt.Sprint("https://127.0.0.1:", port), "--ca-file", layout.CAFile(),
+			"--token-file", layout.TokenFile(role))...))
+	}
+	clustertest.WaitUntil(t, func() error {
+		if result := runAt(standbyPort, security.RoleAdmin, "switchover"); !strings.Contains(result.errorOutput,
+			"lacks the stop permission") {
+			return fmt.Errorf("the switchover printed %q and %q", result.output, result.errorOutput)
+		}
+		return nil
+	})
+	runAt(standbyPort, security.RoleWrite, "promote", "--force").expectFailure("lacks the admin permission")
+	if output := runAt(standbyPort, security.RoleAdmin, "promote", "--force").expectSuccess(); !strings.Contains(output,
+		"loss report") {
+		t.Errorf("the promotion printed %q", output)
+	}
+	runAt(sourcePort, security.RoleWrite, "put", "a", "c", "k", "v").expectSuccess()
+	stopWith(t, dev, syscall.SIGTERM)
+}
