@@ -85,6 +85,11 @@ func (r *shardRead) readLog(query *changelog.Query) *record.Error {
 		return nil
 	}
 	moved, page := changefeed.ReadEntries(r.current, r.shard, r.getCursor(), *query)
+	if moved.State == change.Failed && page.IsStalled {
+		// The next entry waits for a flush, as at the end of any log.
+		r.section.State = change.CaughtUp
+		return nil
+	}
 	if r.section.State = moved.State; moved.State == change.Failed || moved.State == change.Loading {
 		return moved.Failure
 	}

@@ -38,7 +38,8 @@ func listMutations() []mutation {
 	return slices.Concat(commitMutations, requestMutations, recoveryMutations, witnessMutations, flushMutations,
 		streamMutations, storageMutations, changeMutations, timelineMutations,
 		controllerMutations, mapMutations, availabilityMutations,
-		backupMutations, erasureMutations, leaseMutations, guardMutations, promiseMutations,
+		backupMutations, erasureMutations, handoverMutations,
+		leaseMutations, guardMutations, promiseMutations,
 		previewMutations, tableListMutations,
 		jobMutations, httpMutations, settingsMutations, storeMutations, fleetMutations, batchMutations,
 		operationMutations, expiryMutations, standbyMutations)

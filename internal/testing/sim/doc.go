@@ -121,6 +121,8 @@
 //     follows. A durable point is committed and stored; an answer has all that its sender acknowledged; an
 //     epoch starts on enough answers; a result follows a confirmation and a lease; a process that may
 //     hold a lease is not dead.
+//   - Handover: A promoted shard without a loss report has each request that its source has answered, and the
+//     source answers none that arrives later. No request of the source applies again.
 //   - Memory: The log entries that are reachable from a process's core fit the sum of its limits.
 //   - Other: No panic, livelock, malformed frame, second reply or unrequested exit.
 //

@@ -145,6 +145,7 @@ func (r *run) forceSwitchover() {
 	h := startHandoverRun(r)
 	defer h.close()
 	outage := r.applyToRequests(drawOne(r.random, Drop, Hang), func(*BucketRequest) bool { return true })
+	outage.drawHoldTime = func() time.Duration { return maxHangTime }
 	r.RunFor(r.drawSkewedDuration(20 * time.Second))
 	lag := r.delayOneFollower()
 	h.operate(status.Request{Action: status.ActionSwitchover, Force: true}, r.drawChance(0.5))
