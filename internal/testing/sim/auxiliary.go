@@ -52,6 +52,7 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"lost table list", configureTableLists, (*run).loseTableList},
 	{"exchanged table lists", configureTableLists, (*run).exchangeTableLists},
 	{"standby", keepSettings, (*run).followSource},
+	{"pull ahead of the owner", keepSettings, (*run).pullAheadOfOwner},
 	{"switchover", keepSettings, (*run).switchOver},
 	{"forced switchover", keepSettings, (*run).forceSwitchover},
 	{"promotion", keepSettings, (*run).promoteWithoutSource},

@@ -21,6 +21,8 @@ type discardedHistory struct {
 	revisions []record.Revision
 	// cursor, unless nil, has passed those writes.
 	cursor *change.Cursor
+	// position is that of a standby which has them.
+	position record.SourcePosition
 }
 
 // maybeStartOnCopy must be the first phase after the repair, which the second run repeats.
@@ -103,6 +105,7 @@ func (r *run) recordDiscardedHistory() (history discardedHistory) {
 	}
 	history.cursor, _ = change.NewCursor(r.GetMap().ClusterID, r.Settings.ShardCount, 0, 1, 1)
 	last := history.revisions[len(history.revisions)-1].Position
+	history.position = record.NewSourcePosition(last, r.GetMap().Timelines)
 	if !r.pollUntil(readyTimeout, func() bool {
 		r.consumeFirstShard(history.cursor)
 		return history.cursor.FindPosition(0).NextIndex > last.Index
@@ -174,5 +177,8 @@ func (r *run) requireDistinctHistory(discarded discardedHistory) {
 		return len(section.Items) > 0 || section.Failure != nil && section.Failure.Code == record.CodeCursorExpired
 	}) {
 		r.failf("changes", "a cursor of a discarded history has not expired after %v", readyTimeout)
+	}
+	if discarded.cursor != nil {
+		r.requireExpiredPosition(discarded.position)
 	}
 }

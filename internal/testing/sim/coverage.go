@@ -107,6 +107,7 @@ const (
 	PathEndedWait
 	PathUnsafeStore
 	PathFinalErasure
+	PathStandbyAhead
 	PathStandbyCopy
 	PathStandbyReplay
 	PathStandbyHorizon
@@ -119,6 +120,7 @@ const (
 )
 
 var pathNames = [PathCount]string{
+	PathStandbyAhead:           "source lacks a write that a pull relies on",
 	PathStandbyCopy:            "standby copies records",
 	PathStandbyReplay:          "standby replays writes from during its copy",
 	PathStandbyHorizon:         "standby gets a write without its request",
