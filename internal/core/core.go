@@ -324,7 +324,7 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	case wire.FrameChanges:
 		c.handleChangesRequest(call, body)
 	case wire.FramePull:
-		c.handlePull(call, body)
+		c.standby.server.HandleRequest(call.Client, call.ID, body)
 	case wire.FrameCancel:
 		c.sessions.HandleCancel(client, call.ID)
 		c.history.Cancel(client, call.ID)

@@ -2,7 +2,6 @@ package core
 
 import (
 	"github.com/wuhollow/qshard/internal/core/following"
-	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -15,7 +14,8 @@ type standbyLinks struct {
 func (c *Core) newStandbyLinks() standbyLinks {
 	return standbyLinks{
 		server: following.NewServer(following.ServerConfig{
-			FindShard: c.host.FindSourceShard, GetMap: c.GetMap, GetNow: c.config.Executor.Now,
+			FindShard: c.host.FindSourceShard, GetMap: c.GetMap, Executor: c.config.Executor,
+			CheckLease:       c.lease.Check,
 			GetClusterTimeMs: c.peers.GetClusterTimeMs, RequestStop: c.requestStop,
 		}),
 		puller: following.NewPuller(following.PullerConfig{
@@ -24,15 +24,6 @@ func (c *Core) newStandbyLinks() standbyLinks {
 			GetClusterTimeMs: c.peers.GetClusterTimeMs,
 		}),
 	}
-}
-
-// handlePull needs the lease, so that an owner which was replaced does not tell a standby that it has caught up.
-func (c *Core) handlePull(call replica.Call, body []byte) {
-	if failure := c.lease.Check(); failure != nil {
-		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, failure))
-		return
-	}
-	c.standby.server.HandleRequest(call.Client, call.ID, body)
 }
 
 // DescribeCluster returns what a client learns of the cluster when it connects. Any goroutine may call it.

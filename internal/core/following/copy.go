@@ -28,7 +28,7 @@ func (emptyLog) ReadChanges(query changelog.Query) (changelog.Page, *record.Erro
 }
 
 // startCopy replies with the next records of the request's only cursor.
-func (s *Server) startCopy(client wire.Sender, callID uint64, request *pull.Request) {
+func (s *Server) startCopy(client wire.Sender, callID uint64, request *pull.Request) (workBytes int) {
 	reply := func(section pull.Section, failure *record.Error) {
 		if failure != nil {
 			section = pull.Section{State: change.Failed, Failure: failure}
@@ -38,15 +38,14 @@ func (s *Server) startCopy(client wire.Sender, callID uint64, request *pull.Requ
 	r, failure := s.beginRead(s.config.GetMap(), request, request.Cursors[0])
 	if failure != nil {
 		reply(pull.Section{}, failure)
-		return
+		return 0
 	}
 	query := changelog.Query{Demand: new(changelog.Demand)}
 	checked, _ := changefeed.ReadEntries(r.current, emptyLog{r.shard}, r.getCursor(), query)
 	if query.Demand.Submit(); checked.State == change.Failed || checked.State == change.Loading {
 		reply(pull.Section{State: checked.State}, checked.Failure)
-		return
+		return 0
 	}
-	s.chargeWork(request.MaxBytes)
 	var page pageCopy
 	r.shard.ReadTables(reads.Caller{Connection: client, CallID: callID}, pull.CopyTimeout,
 		func(source *reader.Source, m *manifest.Manifest) error {
@@ -54,6 +53,7 @@ func (s *Server) startCopy(client wire.Sender, callID uint64, request *pull.Requ
 			return page.run()
 		},
 		func(failure *record.Error) { reply(page.section, failure) })
+	return request.MaxBytes
 }
 
 // pageCopy reads, in a task, the records of a manifest that precede the position's NextIndex.

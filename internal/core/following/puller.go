@@ -17,8 +17,8 @@ import (
 
 const (
 	// maxRequestCount is divided among the source's nodes, each of which gets at least one. A request in flight
-	// carries pull.MaxReplyBytes in a round trip.
-	maxRequestCount = 16
+	// carries up to pull.MaxReplyBytes in a round trip. Many small replies delay the source's clients less than few.
+	maxRequestCount = 96
 	maxCopyCount    = 8
 	// A source flushes about once a second. A shard that has caught up asks again after busyInterval, or after
 	// idleInterval if the reply had no entry for any shard. One that has failed or waits asks after retryInterval.

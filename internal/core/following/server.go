@@ -18,14 +18,12 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/reads"
+	"github.com/wuhollow/qshard/internal/task"
 )
 
 const (
-	// workBytesPerSecond is shared by all standbys, and takes about a tenth of the loop. A look at a shard and each
-	// entry count as overheadBytes. After an idle time, maxBurst of work may run at once.
-	workBytesPerSecond = 128 << 20
-	overheadBytes      = 64
-	maxBurst           = 10 * time.Millisecond
+	// A look at a shard and each entry count as overheadBytes of work. A waiting request takes jobBytes besides its body.
+	overheadBytes, jobBytes = 64, 256
 	// maxBacklogBytes of unread replies get a connection refusals.
 	maxBacklogBytes = 4 << 20
 )
@@ -51,9 +49,11 @@ type SourceShard interface {
 // ServerConfig configures a Server.
 type ServerConfig struct {
 	// FindShard returns a shard, or why this node does not serve it now.
-	FindShard        func(record.ShardID) (SourceShard, *record.Error)
-	GetMap           func() *clustermap.Map
-	GetNow           func() time.Duration
+	FindShard func(record.ShardID) (SourceShard, *record.Error)
+	GetMap    func() *clustermap.Map
+	Executor  task.Executor
+	// CheckLease keeps an owner that was replaced from telling a standby that it has caught up.
+	CheckLease       func() *record.Error
 	GetClusterTimeMs func() int64
 	// RequestStop stops the cluster for a standby: at once if isForced, and otherwise through its map.
 	RequestStop func(standbyID string, isForced bool)
@@ -65,42 +65,66 @@ type Server struct {
 	SentBytes uint64
 
 	config ServerConfig
-	// workDoneAt is when the work so far is within the shared rate.
-	workDoneAt time.Duration
+	pacer  pacer
 	// encoded holds the entries of a reply until it is sent.
 	encoded []byte
 }
 
 // NewServer returns a Server.
-func NewServer(config ServerConfig) *Server { return &Server{config: config} }
+func NewServer(config ServerConfig) *Server {
+	return &Server{config: config, pacer: pacer{executor: config.Executor}}
+}
 
-// HandleRequest takes the body of a FramePull. Only the reply with a page of a copy comes later.
+// HandleRequest takes the body of a FramePull. The reply may come later.
 func (s *Server) HandleRequest(client wire.Sender, callID uint64, body []byte) {
-	m, now := s.config.GetMap(), s.config.GetNow()
 	request, err := pull.ParseRequest(body)
 	if err == nil {
-		err = checkRequest(m, request)
-	}
-	if err == nil && request.Handover != record.HandoverNone && len(request.Cursors) > 0 {
-		s.config.RequestStop(request.StandbyID, request.Handover >= record.HandoverForced)
+		err = s.checkRequest(request)
 	}
 	switch {
 	case err != nil:
-		client.Commit(wire.AppendErrorReply(client.Buffer(), callID, record.ConvertError(err)))
+		sendFailure(client, callID, err)
 	case len(request.Cursors) == 0:
+		m := s.config.GetMap()
 		epoch, _ := m.EstimateEpoch(time.UnixMilli(s.config.GetClusterTimeMs()))
 		s.sendReply(client, callID,
 			&pull.Reply{Source: pull.Source{ClusterID: m.ClusterID, ShardCount: len(m.Shards), Epoch: epoch}})
-	case s.workDoneAt > now || client.Backlog() > maxBacklogBytes:
-		client.Commit(wire.AppendErrorReply(client.Buffer(), callID, errBusy))
-	case request.IsCopy():
-		s.startCopy(client, callID, request)
 	default:
-		s.sendReply(client, callID, s.readShards(m, request))
+		if request.Handover != record.HandoverNone {
+			s.config.RequestStop(request.StandbyID, request.Handover >= record.HandoverForced)
+		}
+		s.pacer.submit(pacedJob{
+			run:    func() int { return s.serveRequest(client, callID, request) },
+			refuse: func() { sendFailure(client, callID, errBusy) }, sizeBytes: jobBytes + len(body),
+		})
 	}
 }
 
-func checkRequest(m *clustermap.Map, request *pull.Request) error {
+func (s *Server) serveRequest(client wire.Sender, callID uint64, request *pull.Request) (workBytes int) {
+	switch err := s.checkRequest(request); {
+	case err != nil:
+		sendFailure(client, callID, err)
+	case client.Backlog() > maxBacklogBytes:
+		sendFailure(client, callID, errBusy)
+	case request.IsCopy():
+		workBytes = s.startCopy(client, callID, request)
+	default:
+		var reply *pull.Reply
+		reply, workBytes = s.readShards(s.config.GetMap(), request)
+		s.sendReply(client, callID, reply)
+	}
+	return workBytes + overheadBytes*len(request.Cursors)
+}
+
+func sendFailure(client wire.Sender, callID uint64, err error) {
+	client.Commit(wire.AppendErrorReply(client.Buffer(), callID, record.ConvertError(err)))
+}
+
+func (s *Server) checkRequest(request *pull.Request) error {
+	if failure := s.config.CheckLease(); failure != nil {
+		return failure
+	}
+	m := s.config.GetMap()
 	switch {
 	case m.ClusterVersion < clusterversion.V5:
 		return record.Errorf(record.CodeInvalidArgument,
@@ -122,11 +146,6 @@ func checkRequest(m *clustermap.Map, request *pull.Request) error {
 	return nil
 }
 
-func (s *Server) chargeWork(workBytes int) {
-	s.workDoneAt = max(s.workDoneAt, s.config.GetNow()-maxBurst) +
-		time.Duration(workBytes)*time.Second/workBytesPerSecond
-}
-
 func (s *Server) sendReply(client wire.Sender, callID uint64, reply *pull.Reply) {
 	buffer := client.Buffer()
 	frame := pull.AppendReply(append(wire.BeginRequest(buffer, wire.FrameReply, callID), byte(record.CodeOK)), reply)
@@ -134,9 +153,9 @@ func (s *Server) sendReply(client wire.Sender, callID uint64, reply *pull.Reply)
 	client.Commit(wire.EndFrame(frame, len(buffer)))
 }
 
-func (s *Server) readShards(m *clustermap.Map, request *pull.Request) *pull.Reply {
+func (s *Server) readShards(m *clustermap.Map, request *pull.Request) (_ *pull.Reply, workBytes int) {
 	reply := &pull.Reply{Sections: make([]pull.Section, len(request.Cursors))}
-	demand, workBytes := new(changelog.Demand), 0
+	demand := new(changelog.Demand)
 	s.encoded = s.encoded[:0]
 	for index, cursor := range request.Cursors {
 		if workBytes > request.MaxBytes {
@@ -156,11 +175,10 @@ func (s *Server) readShards(m *clustermap.Map, request *pull.Request) *pull.Repl
 		}
 	}
 	demand.Submit()
-	s.chargeWork(workBytes + overheadBytes*len(request.Cursors))
 	if cap(s.encoded) > 2*pull.MaxReplyBytes {
 		s.encoded = nil
 	}
-	return reply
+	return reply, workBytes
 }
 
 // beginRead finds the cursor's source shard, and checks that it still has all that the cursor relies on.

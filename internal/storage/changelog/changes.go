@@ -56,6 +56,8 @@ type Page struct {
 	HiddenBy map[uint64]uint64
 	// RequestHorizonMs is above the timestamps of the page's requests that Entries lacks, or 0.
 	RequestHorizonMs int64
+	// MaxErasureIndex bounds the log index of any deletion whose erasure has taken writes from the page.
+	MaxErasureIndex uint64
 }
 
 func (q *Query) getLimitIndex(state *reads.State) uint64 {
@@ -97,6 +99,7 @@ func (s *Shard) ReadChanges(query Query) (Page, *record.Error) {
 	page, failure := s.readStoredChanges(&state, query)
 	if failure == nil && !page.IsLoading {
 		page.RequestHorizonMs = state.Manifest.Checkpoint.MaxRequestTimeMs + 1
+		page.MaxErasureIndex = state.Manifest.Checkpoint.Position.Index
 	}
 	return page, failure
 }

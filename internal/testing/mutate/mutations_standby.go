@@ -1,7 +1,6 @@
 package main
 
 const (
-	pullerFile     = "core/following/puller.go"
 	sourceLogFile  = "core/following/log.go"
 	sourceCopyFile = "core/following/copy.go"
 	standbyFile    = "core/replica/following.go"
@@ -13,7 +12,8 @@ var standbyMutations = []mutation{
 	replace("standby_1_checkpoint_keeps_position", positionFile, "next.Source = last.GetSource()",
 		"if next.Source.Phase != record.SourceFollowing {\nnext.Source = last.GetSource()\n}"),
 	replace("standby_1_successor_forgets_position", "storage/standby.go", "s.maybeNoteSource(last)", ""),
-	replace("standby_2_reply_for_any_position", pullerFile, "position != requested", "position != position"),
+	replace("standby_2_write_precedes_position", sourceLogFile, "r.moveTo(index + 1)\n\t\t\t\tr.addWrite(",
+		"r.moveTo(index)\nr.addWrite("),
 	replace("standby_3_sends_unflushed_entries", "storage/changelog/changes.go",
 		"return max(q.FinalIndex, state.Durable.Index)",
 		"if q.IsForStandby {\nreturn state.Applied.Index\n}\nreturn max(q.FinalIndex, state.Durable.Index)"),
@@ -24,8 +24,6 @@ var standbyMutations = []mutation{
 	replace("standby_4_earlier_owner_answers", sourceLogFile, "return errEarlierOwner", "return nil"),
 	replace("standby_4_incomplete_shard_is_read", standbyFile, "case !o.store.IsSourceComplete():", "case false:"),
 	replace("standby_5_complete_before_replay", sourceCopyFile, "max(c.position.ReliedIndex, endIndex)", "0"),
-	replace("standby_5_copies_later_records", sourceCopyFile, "next.Revision.Index < c.position.NextIndex", "true"),
-	replace("standby_5_copies_earlier_manifest", sourceCopyFile, "return errOldManifest", ""),
 	replace("standby_5_omits_empty_account", sourceCopyFile, " || mustCreate", ""),
 	replace("standby_6_omits_rejections", sourceLogFile, "r.addEntry(kind, rejection.Encode())", ""),
 	replace("standby_6_tables_keep_horizon", sourceLogFile, "max(position.HorizonMs, page.RequestHorizonMs)",

@@ -122,6 +122,9 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	} else {
 		revealed = k.findQueryResult(s, call, arrived.committed, end, reply)
 		k.checkPresentRows(call, arrived, reply)
+		if arrived.isOnStandby && !k.Link.hasFollowed[s.id] {
+			k.failf("standby", "%v served %v during the shard's initial copy", p, call)
+		}
 	}
 	position, isCommitted := s.findCommit(revealed, p)
 	if !isCommitted {

@@ -25,6 +25,17 @@ func startStandbyRun(source *run) standbyRun {
 	source.load = startWorkload(source.Cluster)
 	source.RequireWritable()
 	source.RunFor(drawOne(source.random, 0, 5*time.Second, 25*time.Second))
+	r := startStandby(source)
+	if c, blocked := r.standby, &r.standby.Link.blockedUntil; c.drawChance(0.5) {
+		// The source changes and erases records between the steps of the start.
+		blocked[record.SourceCopying] = c.now + c.drawDuration(0, 10*time.Second)
+		blocked[record.SourceReplaying] = blocked[record.SourceCopying] + c.drawDuration(0, 20*time.Second)
+	}
+	r.callStandby()
+	return r
+}
+
+func startStandby(source *run) standbyRun {
 	settings := drawSettings(source.random.Uint64N(FirstBiasedSeed))
 	settings.ClusterVersion, settings.DeclareDeadAfter, settings.OutlivesDeclarations = clusterversion.Newest, 0, false
 	settings.BucketLatency = min(settings.BucketLatency, maxAuxiliaryLatency)
@@ -32,9 +43,7 @@ func startStandbyRun(source *run) standbyRun {
 	c := source.StartStandby(settings)
 	c.tracef("settings %+v", c.Settings)
 	c.WatchMemory(memoryCheckInterval)
-	r := standbyRun{source, &run{Cluster: c, load: &workload{Cluster: c, keyNames: source.load.keyNames}}}
-	r.callStandby()
-	return r
+	return standbyRun{source, &run{Cluster: c, load: &workload{Cluster: c, keyNames: source.load.keyNames}}}
 }
 
 // callStandby keeps sending stale reads, and writes that it must refuse, until the cluster is promoted.

@@ -9,12 +9,20 @@ import (
 )
 
 var (
-	firstStandbySeed = flag.Uint64("first-standby-seed", 0, "the first seed of TestStandbyFollowsSource")
-	standbySeedCount = flag.Uint64("standby-seeds", 12, "how many seeds TestStandbyFollowsSource runs")
-	tracesStandby    = flag.Bool("trace-standby", false, "print the trace of TestStandbyFollowsSource")
+	firstStandbySeed = flag.Uint64("first-standby-seed", 0, "the first seed of the tests of a standby")
+	standbySeedCount = flag.Uint64("standby-seeds", 12, "how many seeds each of them runs")
+	tracesStandby    = flag.Bool("trace-standby", false, "print their traces")
 )
 
 func TestStandbyFollowsSource(t *testing.T) {
+	runStandbySeeds(t, auxiliaryRun{configure: keepSettings, run: (*run).followSource})
+}
+
+func TestStandbyAheadOfSourceIsRefused(t *testing.T) {
+	runStandbySeeds(t, auxiliaryRun{configure: keepSettings, run: (*run).pullAheadOfOwner})
+}
+
+func runStandbySeeds(t *testing.T, auxiliary auxiliaryRun) {
 	var output io.Writer
 	if *tracesStandby {
 		output = os.Stdout
@@ -22,11 +30,9 @@ func TestStandbyFollowsSource(t *testing.T) {
 	for seed := *firstStandbySeed; seed < *firstStandbySeed+*standbySeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := auxiliaryRun{configure: keepSettings, run: (*run).followSource}.execute(seed, output)
-			if err := c.Err(); err != nil {
+			if err := auxiliary.execute(seed, output).Err(); err != nil {
 				t.Fatal(err)
 			}
-			t.Log(c.Coverage[PathStandbyCopy:PathStandbySourceLoss+1], c.now)
 		})
 	}
 }

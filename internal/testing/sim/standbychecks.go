@@ -12,6 +12,9 @@ import (
 // attributeSourceEntry makes a retry after a promotion find the entry. The entry's own write is the logged one, which
 // may have become a deletion, and has no condition that counts.
 func (k *checker) attributeSourceEntry(s *shardHistory, entry *logEntry) {
+	if entry.GetSource().Phase == record.SourceFollowing {
+		k.Link.hasFollowed[s.id] = true
+	}
 	var id record.RequestID
 	switch entry.Kind() {
 	case record.EntryWrite:

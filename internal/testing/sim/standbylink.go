@@ -25,12 +25,17 @@ type SourceLink struct {
 	Delay time.Duration
 	// IsLost, unless nil, decides for each request and each reply between two nodes.
 	IsLost func(standby, source *Node) bool
+	// blockedUntil has the time before which a pull is lost, for the phase of its first cursor.
+	blockedUntil [record.SourceFollowing + 1]time.Duration
+	// hasFollowed has the standby's shards that have had an entry in record.SourceFollowing.
+	hasFollowed map[record.ShardID]bool
 }
 
 // StartStandby starts a standby of c. From then on both clusters share their time and their violation, so either can
 // be run. The caller closes both.
 func (c *Cluster) StartStandby(settings Settings) *Cluster {
-	return newCluster(settings, c.trace.output, &SourceLink{Source: c, Delay: 40 * time.Millisecond})
+	return newCluster(settings, c.trace.output,
+		&SourceLink{Source: c, Delay: 40 * time.Millisecond, hasFollowed: map[record.ShardID]bool{}})
 }
 
 // findNextCluster returns the cluster with the earliest event, or nil.
@@ -89,6 +94,9 @@ func (d sourceDialer) Pull(_ context.Context, address string, request *pull.Requ
 		timeout += pull.CopyTimeout
 	}
 	target := d.cluster.Link.Source.network.listeners[address]
+	if d.cluster.now < d.cluster.Link.blockedUntil[request.Cursors[0].Position.Phase] {
+		target = nil
+	}
 	return d.call(target, wire.FramePull, pull.AppendRequest(nil, request), timeout)
 }
 
