@@ -23,9 +23,10 @@ const (
 type connectionTable struct {
 	dataLimit, reserveCount int
 
-	mutex     sync.Mutex
-	entries   map[net.Conn]*connectionEntry
-	dataCount int
+	mutex   sync.Mutex
+	entries map[net.Conn]*connectionEntry
+	// dataCount includes reservedCount.
+	dataCount, reservedCount int
 	// These hold *connectionEntry, the longest idle first.
 	idleData, idleOthers list.List
 }
@@ -70,23 +71,26 @@ func (t *connectionTable) admitData(connection net.Conn) bool {
 	return entry != nil && entry.isData
 }
 
-// reserveData takes the share of count data connections, or of all if the limit is lower, until releaseData.
+// reserveData takes the share of count data connections until releaseData. It leaves half of the limit to real ones.
 func (t *connectionTable) reserveData(count int) (isReserved bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for t.dataCount+min(count, t.dataLimit) > t.dataLimit {
+	if t.reservedCount+count > t.dataLimit/2 {
+		return false
+	}
+	for t.dataCount+count > t.dataLimit {
 		if !t.closeLongestIdle(&t.idleData) {
 			return false
 		}
 	}
-	t.dataCount += count
+	t.dataCount, t.reservedCount = t.dataCount+count, t.reservedCount+count
 	return true
 }
 
 func (t *connectionTable) releaseData(count int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.dataCount -= count
+	t.dataCount, t.reservedCount = t.dataCount-count, t.reservedCount-count
 }
 
 func (t *connectionTable) setIdle(connection net.Conn, isIdle bool) {

@@ -14,8 +14,9 @@ import (
 	"github.com/wuhollow/qshard/internal/server/security"
 )
 
-// embeddedConnectionCount is the data connections whose memory an embedded request takes, with its two parts.
-const embeddedConnectionCount = 2 * wire.HTTPPartBytes / typicalConnectionBytes
+// embeddedConnectionCount is the data connections as which an embedded request counts. It has no socket, but its parts
+// are larger than a connection's chunk. Only a reply with a share of the result budget fills them.
+const embeddedConnectionCount = 2
 
 // EmbeddedServer serves the requests for data that arrive in a wire.FrameHTTP. They share the handlers and the limits
 // of the HTTP port.

@@ -4,6 +4,7 @@ const (
 	changesFile = "storage/changelog/changes.go"
 	pollFile    = "core/changefeed/poll.go"
 	filterFile  = "format/change/filter.go"
+	groupFile   = "server/groups/group.go"
 )
 
 var changeMutations = []mutation{
@@ -26,4 +27,15 @@ var changeMutations = []mutation{
 		" || write.DeleteAccount {\n\t\treturn true", " {\n\t\treturn true"),
 	replace("filter-keeps-other-collections", filterFile,
 		"write.DeleteAccount {\n\t\treturn encoded", "true {\n\t\treturn encoded"),
+	replace("group-echoes-in-stream", filterFile, "record.IsReservedAccount(write.Account)", "false").
+		withTest(e2ePackage, "TestStaleMemberCannotCommitAndItsPageComesAgain"),
+	replace("stale-member-commits", groupFile, "p.revision != client.Revision(revision)", "false").
+		withTest("server/groups", "TestGroupMatchesModel"),
+	replace("group-writes-unconditionally", groupFile, ", IfRevision: p.revision}", "}").
+		withTest("server/groups", "TestGroupMatchesModel"),
+	replace("lease-moves-group-cursor", "server/groups/poll.go", "leased.NextCursor = offer.Page.Cursor",
+		"leased.Cursor, leased.NextCursor = offer.Page.Cursor, offer.Page.Cursor").
+		withTest("server/groups", "TestGroupMatchesModel"),
+	replace("group-ignores-scope", groupFile, "Filter)); failure != nil", "Filter)); false").
+		withTest("server/security", "TestStreamAndGroupsStayWithinScope"),
 }

@@ -21,6 +21,9 @@ var jobMutations = []mutation{
 	replace("resumed-rollback-ignores-timeline", rollbackPlanFile,
 		"if timelines.IsForeign(", "if false && timelines.IsForeign(").
 		withTest(e2ePackage, "TestSavedPositionsDoNotApplyToEarlierCopyOfBucket"),
+	replace("repeated-rollback-step-has-new-id", "rollback/rollback.go", "header.IfUnchangedAfter = r.BeforeRead",
+		"header.IfUnchangedAfter, header.ID = r.BeforeRead, r.cluster.NewRequestID()").
+		withTest(e2ePackage, "TestRepeatedRollbackStepReportsItsRecordsAndWritesOnce"),
 	disable("resumed-backfill-trusts-positions-of-timeline", backfillFile, "parsed.Timeline != 0").
 		withTest(e2ePackage, "TestSavedPositionsDoNotApplyToEarlierCopyOfBucket"),
 	disable("backfill-ignores-loss-of-kept-change", backfillFile, "isAccountDeleted || len(page.Rows) > 0").
