@@ -66,7 +66,9 @@ func (c *Client) BeginBackfill(ctx context.Context, options BackfillOptions) (*B
 	return c.beginBackfill(ctx, options, ChangeOptions{})
 }
 
-func (c *Client) beginBackfill(ctx context.Context, options BackfillOptions, partition ChangeOptions) (*Backfill, error) {
+func (c *Client) beginBackfill(
+	ctx context.Context, options BackfillOptions, partition ChangeOptions,
+) (*Backfill, error) {
 	if options.Since.IsZero() {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the time of a backfill must be given")
 	}

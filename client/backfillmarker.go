@@ -20,8 +20,9 @@ func (b *Backfill) newMarker() Operation {
 // removeMarkedWrites removes from changes the writes that have a marker of the backfill's time. It reads the
 // markers after the changes, so it also finds a write of an earlier run that has only just arrived.
 func (b *Backfill) removeMarkedWrites(ctx context.Context, changes *liveChanges, account string) error {
-	shard, first := b.selectShard(account), RecordName{Collection: markerCollection, Key: record.FormatMarkerKey(b.sinceUs, 0)}
-	end := formatRangeEnd(RecordName{Collection: markerCollection, Key: record.FormatMarkerKey(b.sinceUs, math.MaxUint64)})
+	first := RecordName{Collection: markerCollection, Key: record.FormatMarkerKey(b.sinceUs, 0)}
+	last := RecordName{Collection: markerCollection, Key: record.FormatMarkerKey(b.sinceUs, math.MaxUint64)}
+	shard, end := b.selectShard(account), formatRangeEnd(last)
 	for hasMore := !changes.isAccountDeleted; hasMore && len(changes.names) > 0; {
 		page, err := b.queryChangedKeys(ctx, account, first, end)
 		if err != nil {

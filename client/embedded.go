@@ -94,7 +94,9 @@ func (c *Client) selectEmbeddedNode(table *routeTable) *link {
 	return node
 }
 
-func (c *Client) sendToNode(ctx context.Context, node *link, request wire.HTTPRequest) (status int, body []byte, _ error) {
+func (c *Client) sendToNode(
+	ctx context.Context, node *link, request wire.HTTPRequest,
+) (status int, body []byte, _ error) {
 	if node == nil {
 		return 0, nil, record.Errorf(record.CodeUnavailable, "no node is up")
 	}
@@ -108,7 +110,8 @@ func (c *Client) sendToNode(ctx context.Context, node *link, request wire.HTTPRe
 		return 0, nil, errNoEmbedded
 	}
 	for {
-		reply, err := c.pollNode(ctx, node, wire.FrameHTTP, wire.AppendHTTPRequest(nil, &request), wire.HTTPPartInterval)
+		reply, err := c.pollNode(ctx, node, wire.FrameHTTP, wire.AppendHTTPRequest(nil, &request),
+			wire.HTTPPartInterval)
 		if err != nil {
 			return 0, nil, err
 		}

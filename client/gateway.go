@@ -101,7 +101,8 @@ func (g Gateway) Backfill(ctx context.Context, write Write, since time.Time) (Ba
 	backfill.needsMarkers = true
 	result, err := backfill.Write(ctx, write)
 	if err != nil && isTransient(record.ConvertError(err)) {
-		err = wrapFailure(err, record.CodeOutcomeUnknown, "the backfill may be applied in part, and a repeat completes it: %v",
+		err = wrapFailure(err, record.CodeOutcomeUnknown,
+			"the backfill may be applied in part, and a repeat completes it: %v",
 			record.ConvertError(err))
 	}
 	return result, err

@@ -13,9 +13,11 @@ import (
 // endCheckInterval separates the checks whether a busy group has passed the end of CatchUpGroup.
 const endCheckInterval = time.Second
 
-// ConsumeGroup polls until ctx ends or an error occurs, and commits each page with changes for which handle returns nil.
-// A page whose lease has ended meanwhile goes to another consumer too. It outlasts any outage.
-func (c *Client) ConsumeGroup(ctx context.Context, group string, options GroupOptions, handle func(GroupPage) error) error {
+// ConsumeGroup polls until ctx ends or an error occurs, and commits each page with changes for which handle returns
+// nil. A page whose lease has ended meanwhile goes to another consumer too. It outlasts any outage.
+func (c *Client) ConsumeGroup(
+	ctx context.Context, group string, options GroupOptions, handle func(GroupPage) error,
+) error {
 	options.Wait = cmp.Or(options.Wait, 10*time.Second)
 	for {
 		page, err := c.PollGroup(ctx, group, options)
@@ -29,7 +31,9 @@ func (c *Client) ConsumeGroup(ctx context.Context, group string, options GroupOp
 }
 
 // handleAndCommit commits also after ctx has ended, so that a clean stop repeats nothing.
-func (c *Client) handleAndCommit(ctx context.Context, group string, page *GroupPage, handle func(GroupPage) error) error {
+func (c *Client) handleAndCommit(
+	ctx context.Context, group string, page *GroupPage, handle func(GroupPage) error,
+) error {
 	if len(page.Changes) == 0 {
 		return nil
 	}

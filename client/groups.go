@@ -69,7 +69,8 @@ type pollRequest struct {
 }
 
 // PollGroup leases the next changes that no consumer of the group has committed. Consumers may come and go: each change
-// goes to one of them at least once, in its account's order. After a lease has ended uncommitted, its changes come again.
+// goes to one of them at least once, in its account's order. After a lease has ended uncommitted, its changes come
+// again.
 func (c *Client) PollGroup(ctx context.Context, group string, options GroupOptions) (GroupPage, error) {
 	request := pollRequest{
 		Since: options.Since, PartitionCount: options.PartitionCount, Collections: options.Collections,
@@ -154,7 +155,8 @@ func (j *jsonChange) convert(table *routeTable) Change {
 	}
 	for _, encoded := range j.Operations {
 		operation := Operation{
-			Collection: encoded.Collection, Key: encoded.Key, Value: encoded.ValueBase64, Delete: encoded.Op == "delete",
+			Collection: encoded.Collection, Key: encoded.Key, Value: encoded.ValueBase64,
+			Delete:    encoded.Op == "delete",
 			ExpiresAt: encoded.ExpiresAt,
 		}
 		if operation.Value == nil && !operation.Delete {

@@ -33,7 +33,9 @@ func (r *Rollback) advanceRollback(
 }
 
 // sendStep prefers the account's owner. StepTimeout bounds only its retries, since a node applies that to each read.
-func (r *Rollback) sendStep(ctx context.Context, account string, state []byte) (_ RollbackResult, next []byte, _ error) {
+func (r *Rollback) sendStep(
+	ctx context.Context, account string, state []byte,
+) (_ RollbackResult, next []byte, _ error) {
 	var reply struct {
 		RollbackResult `json:",inline"`
 		IsRecreated    bool `json:"recreated"`

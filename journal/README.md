@@ -11,7 +11,7 @@ figures are in [docs/](../docs).
 | Speed | [the baseline](baseline.md), [the data path](transport.md), [stalls of the event loop](loop-stalls.md), [failover time](failover-time.md), [indexed successors](indexed-successors.md), [the write path](write-path.md), [the backlog of a failover](failover-backlog.md), [the log limit](log-limit.md), [batched lookups and sends](batched-lookups.md), [workers](workers.md), [memory](memory.md), [coalescing](coalescing.md), [client batching](client-batching.md), [the load generator](load-generator.md), [the aged benchmark](aged-benchmark.md), [the capacity benchmark](capacity-benchmark.md), [separate machines](separate-machines.md), [where the time goes](where-the-time-goes.md), [slow storms](storms.md), [large shards and clusters](scale.md) |
 | Single runs | the [first](first-version-figures.md), [second](second-version-figures.md), [third](third-version-figures.md) and [fifth](fifth-version-figures.md) version |
 | Storage | [memtable](memtable.md), [table format](table-format.md), [compaction](compaction-policy.md), [sealed runs](sealed-runs.md), [the window of rewrites](rewrite-window.md), [history by key range](history-by-key-range.md), [heads](heads.md), [keys apart from values](keys-and-values.md), [the disk cache](disk-cache.md), [small disks](small-disks.md), [the working set](working-set.md), [read latency](read-latency.md), [manifest validation](manifest-validation.md), [verify](verify.md), [bounded reads](bounded-reads.md), [history](history.md), [expiring PUTs](expiring-puts.md), [absent objects](absent-objects.md), [erasure](erasure-invariants.md) and [its confirmation](erasure-confirmation.md), [its deadline](erasure-deadline.md), [the packages of storage](storage-packages.md), [storage targets](storage-targets.md), [the CPU of storage](storage-cpu.md), [cheap lookups](cheap-lookups.md), [merged rows](merged-rows.md), [bucket requests](bucket-scheduler.md), [sporadic 503s](sporadic-throttling.md), [Ceph, R2 and MinIO](other-stores.md), [the S3 stand-in](bucket-server.md), [the cost of many tables](table-count.md), [the cache's catalog](cache-catalog.md), [table lists](table-lists.md), [the whole bill](whole-bill.md) |
-| Interfaces | [client retries](client-retries.md), [adds, appends and checks](resolved-operations.md), [expiry](expiry.md), [atomic and waiting reads](waiting-reads.md), [the TypeScript client](typescript-client.md), [the change stream](change-stream.md), [gaps in a consumer](stream-gaps.md), [rollback and backfill](repair-tools.md), [resuming them](resumed-jobs.md), [HTTP](http-api.md), [its CPU time](http-speed.md), [proxies that change paths](proxy-paths.md), [the speed of each interface](interfaces.md), [import](import.md), [the dev cluster](dev-cluster.md), [credentials](credentials.md), [tokens with a scope](scoped-tokens.md), [Secrets, balancers and forwarded ports](orchestrators.md), [limits on connections](connection-limits.md), [metrics and logs](visibility.md), [health](health.md), [steady status and the proxy](steady-status.md), [backup](backup.md), [its rotating checks](backup-rotation.md), [copies on the server](backup-server-copy.md), [its workers](backup-workers.md), [the rebuild](rebuild-command.md) |
+| Interfaces | [client retries](client-retries.md), [adds, appends and checks](resolved-operations.md), [filters and consumer groups](consumer-groups.md), [rollback in the node](rollback-in-node.md), [expiry](expiry.md), [atomic and waiting reads](waiting-reads.md), [the TypeScript client](typescript-client.md), [the change stream](change-stream.md), [gaps in a consumer](stream-gaps.md), [rollback and backfill](repair-tools.md), [resuming them](resumed-jobs.md), [HTTP](http-api.md), [its CPU time](http-speed.md), [proxies that change paths](proxy-paths.md), [the speed of each interface](interfaces.md), [import](import.md), [the dev cluster](dev-cluster.md), [credentials](credentials.md), [tokens with a scope](scoped-tokens.md), [Secrets, balancers and forwarded ports](orchestrators.md), [limits on connections](connection-limits.md), [metrics and logs](visibility.md), [health](health.md), [steady status and the proxy](steady-status.md), [backup](backup.md), [its rotating checks](backup-rotation.md), [copies on the server](backup-server-copy.md), [its workers](backup-workers.md), [the rebuild](rebuild-command.md) |
 | Verification | [simulation](simulation.md), [mutation testing](mutation-testing.md), [seeds that catch mutations](seeds-catch-mutations.md), [the black-box checker](black-box-checker.md), [one harness](one-harness.md), [strict checks](strict-checks.md), the [first](review.md), [second](second-review.md) and [third](third-review.md) design review, [the promise check](promise-check.md) and [its tools](promise-check-tools.md), [the tests of each promise](promise-tests.md), [tests under stalls](tests-under-stalls.md) |
 
 ## Bugs

@@ -55,12 +55,13 @@ type GroupCommand struct {
 
 // Run implements the command.
 func (c *GroupCommand) Run(ctx context.Context, streams *Streams) error {
-	group, err := callCluster(ctx, &c.ClientFlags, func(ctx context.Context, cluster *client.Client) (client.Group, error) {
-		if c.Delete {
-			return client.Group{}, cluster.DeleteGroup(ctx, c.Name)
-		}
-		return cluster.GetGroup(ctx, c.Name)
-	})
+	group, err := callCluster(ctx, &c.ClientFlags,
+		func(ctx context.Context, cluster *client.Client) (client.Group, error) {
+			if c.Delete {
+				return client.Group{}, cluster.DeleteGroup(ctx, c.Name)
+			}
+			return cluster.GetGroup(ctx, c.Name)
+		})
 	if err != nil || c.Delete {
 		return err
 	}
@@ -70,6 +71,7 @@ func (c *GroupCommand) Run(ctx context.Context, streams *Streams) error {
 			leasedCount++
 		}
 	}
-	return c.printReport(streams.Output, group, fmt.Sprintf("%d partitions, %d leased; account prefix %q, collections %q",
-		len(group.Partitions), leasedCount, group.AccountPrefix, group.Collections))
+	return c.printReport(streams.Output, group,
+		fmt.Sprintf("%d partitions, %d leased; account prefix %q, collections %q",
+			len(group.Partitions), leasedCount, group.AccountPrefix, group.Collections))
 }

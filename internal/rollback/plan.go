@@ -50,7 +50,8 @@ func (r *run) resolveStartTime(ctx context.Context) error {
 func (r *run) readDifference(ctx context.Context, p *planner) error {
 	for {
 		page, err := r.query(ctx, &record.Query{
-			Kind: record.QueryDifference, Account: r.account, KeysOnly: true, AtUs: r.AtUs, Limit: p.estimateRoomCount(),
+			Kind: record.QueryDifference, Account: r.account, KeysOnly: true, AtUs: r.AtUs,
+			Limit:      p.estimateRoomCount(),
 			Collection: []byte(p.End.Collection), Key: []byte(p.End.Key), CursorRevision: p.End.Revision,
 		})
 		if err = cmp.Or(err, r.checkTimeline(page.Timelines)); err != nil {

@@ -117,7 +117,8 @@ func (r *run) sendWrite(ctx context.Context, write *record.Write) error {
 	}
 	header = write.WriteHeader
 	header.ID, header.HasIfAccountRevision = r.Plan.SecondID, true
-	header.IfAccountRevision, header.IfAccountTimeline = r.Plan.AccountRevision.Position, r.Plan.AccountRevision.Timeline
+	header.IfAccountRevision = r.Plan.AccountRevision.Position
+	header.IfAccountTimeline = r.Plan.AccountRevision.Timeline
 	return r.cluster.WriteEncoded(ctx, replaceHeader(write, &header))
 }
 

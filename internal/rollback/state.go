@@ -19,7 +19,8 @@ type State struct {
 	DryRun bool
 	// TimeoutMs bounds each read and write, and the retries of a write that others precede.
 	TimeoutMs int64
-	// Start separates the writes that are undone from conflicts. It is the shard's commit point when the first run began.
+	// Start separates the writes that are undone from conflicts. It is the shard's commit point when the first run
+	// began.
 	Start change.Position
 	// StartTimeUs, unless 0, is that moment as a commit time, because Start came late. The first plan converts it into
 	// StartIndex, the last log index before it.

@@ -16,8 +16,9 @@ type omittingShard struct {
 }
 
 func (s *omittingShard) ReadChanges(query changelog.Query) (changelog.Page, *record.Error) {
-	s.omittedCount += query.MaxOmittedCount
-	return changelog.Page{EndIndex: uint64(query.MaxOmittedCount), HasMore: true, OmittedCount: query.MaxOmittedCount}, nil
+	count := query.MaxOmittedCount
+	s.omittedCount += count
+	return changelog.Page{EndIndex: uint64(count), HasMore: true, OmittedCount: count}, nil
 }
 
 func TestOmittedWritesCountTowardTheRateOfWork(t *testing.T) {

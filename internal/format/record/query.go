@@ -213,7 +213,8 @@ func (q *Query) Validate() error {
 			ValidateKey(q.Key))
 	case QueryRecords:
 		return cmp.Or(validateStoredAccount(q.Account, q.AllowsReserved), ValidateCollection(q.Collection),
-			validateCursor(q.Key, MaxKeyBytes), validateBound("start", q.Start), validateBound("end", q.End), q.validateLimit())
+			validateCursor(q.Key, MaxKeyBytes), validateBound("start", q.Start), validateBound("end", q.End),
+			q.validateLimit())
 	case QueryAccount, QueryRelease, QueryErasure, QueryWait:
 		return ValidateAccount(q.Account)
 	case QueryAtomic:

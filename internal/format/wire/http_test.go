@@ -11,12 +11,14 @@ func FuzzHTTPFrames(f *testing.F) {
 	f.Add(AppendHTTPPart(nil, &HTTPPart{Status: 200, Body: []byte("{}")}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if request, err := ParseHTTPRequest(encoded); err == nil {
-			if repeated, err := ParseHTTPRequest(AppendHTTPRequest(nil, &request)); err != nil || fmt.Sprint(repeated) != fmt.Sprint(request) {
+			repeated, err := ParseHTTPRequest(AppendHTTPRequest(nil, &request))
+			if err != nil || fmt.Sprint(repeated) != fmt.Sprint(request) {
 				t.Errorf("%+v became %+v, with the error %v", request, repeated, err)
 			}
 		}
 		if part, err := ParseHTTPPart(encoded); err == nil {
-			if repeated, err := ParseHTTPPart(AppendHTTPPart(nil, &part)); err != nil || fmt.Sprint(repeated) != fmt.Sprint(part) {
+			repeated, err := ParseHTTPPart(AppendHTTPPart(nil, &part))
+			if err != nil || fmt.Sprint(repeated) != fmt.Sprint(part) {
 				t.Errorf("%+v became %+v, with the error %v", part, repeated, err)
 			}
 		}

@@ -1,8 +1,8 @@
 // Package groups lets consumers that come and go share the change stream.
 //
 // A group has a fixed number of partitions, and no list of members. A poll reads the next page of a free partition and
-// leases it, and a commit moves that partition's cursor and frees it. So one page of a partition is out at a time, which
-// keeps each account's order, and no consumer's arrival or death needs a rebalance.
+// leases it, and a commit moves that partition's cursor and frees it. So one page of a partition is out at a time,
+// which keeps each account's order, and no consumer's arrival or death needs a rebalance.
 //
 // All state is in the records of one reserved account, and each change of it is a conditional write. So any node serves
 // any request, and retries and failovers are those of ordinary writes:
@@ -191,7 +191,8 @@ func (g *Group) Delete(ctx context.Context) error {
 		var deletes []client.Operation
 		for index := range change.PeekPartitionCount(first.Cursor) {
 			deletes = append(deletes,
-				client.Operation{Collection: stateCollection, Key: formatKey(index), Delete: true}, newBusyDelete(index))
+				client.Operation{Collection: stateCollection, Key: formatKey(index), Delete: true},
+				newBusyDelete(index))
 		}
 		// A group that has replaced this one may have other partitions, and another filter.
 		deletes[0].IfRevision = first.revision

@@ -58,7 +58,8 @@ func (c *fakeCluster) WriteReserved(_ context.Context, write client.Write) (clie
 	defer c.mutex.Unlock()
 	for _, operation := range write.Operations {
 		row, exists := c.rows[operation.Key]
-		if operation.IfAbsent && exists || operation.IfRevision != "" && operation.IfRevision != formatRevision(row.Revision) {
+		if operation.IfAbsent && exists ||
+			operation.IfRevision != "" && operation.IfRevision != formatRevision(row.Revision) {
 			return "", client.ErrConditionFailed
 		}
 	}
@@ -204,7 +205,9 @@ func TestGroupMatchesModel(t *testing.T) {
 			return m.leases[len(m.leases)-1-rapid.IntRange(0, len(m.leases)-1).Draw(t, "lease")]
 		}
 		t.Repeat(map[string]func(*rapid.T){
-			"write":  func(*rapid.T) { m.cluster.logLength[rapid.IntRange(0, modelShardCount-1).Draw(t, "shard")] += 2 },
+			"write": func(*rapid.T) {
+				m.cluster.logLength[rapid.IntRange(0, modelShardCount-1).Draw(t, "shard")] += 2
+			},
 			"find":   func(*rapid.T) { m.findOffer() },
 			"poll":   func(*rapid.T) { m.poll() },
 			"expire": func(*rapid.T) { m.expireLeases() },

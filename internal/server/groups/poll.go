@@ -33,8 +33,8 @@ type Offer struct {
 // Reader is Cluster.ReadChanges within the caller's bounds on memory.
 type Reader func(context.Context, client.ChangeOptions) (client.ChangePage, error)
 
-// FindOffer returns the next page of a free partition, and waits for one until waitEnd. It creates the group from options
-// if that does not exist. It takes no lease, so the caller may drop the result.
+// FindOffer returns the next page of a free partition, and waits for one until waitEnd. It creates the group from
+// options if that does not exist. It takes no lease, so the caller may drop the result.
 func (g *Group) FindOffer(
 	ctx context.Context, options client.ChangeOptions, waitEnd time.Time, readPage Reader,
 ) (Offer, error) {
@@ -174,12 +174,13 @@ func (s *search) readOffer(ctx context.Context, index int, read Reader, limit in
 	if err != nil || len(page.Changes) > 0 {
 		return Offer{page, p}, err
 	}
-	age := time.Duration(change.PeekCursor(page.Cursor).IssuedUs-change.PeekCursor(p.Cursor).IssuedUs) * time.Microsecond
-	if page.HasMore || age >= refreshInterval {
+	ageUs := change.PeekCursor(page.Cursor).IssuedUs - change.PeekCursor(p.Cursor).IssuedUs
+	if page.HasMore || ageUs >= refreshInterval.Microseconds() {
 		p.Cursor, p.NextCursor = page.Cursor, ""
 		// The condition fails for a partition that has been leased since. After any failure, a later poll tries again.
-		_, _ = s.write(ctx, p.newPut(),
-			client.Operation{Collection: stateCollection, Key: formatKey(index) + busySuffix, Check: true, IfAbsent: true})
+		_, _ = s.write(ctx, p.newPut(), client.Operation{
+			Collection: stateCollection, Key: formatKey(index) + busySuffix, Check: true, IfAbsent: true,
+		})
 	}
 	return Offer{Page: client.ChangePage{HasMore: page.HasMore, StalledShardCount: page.StalledShardCount}}, nil
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -93,7 +94,8 @@ func (s *server) admitEmbedded(bodyBytes int) (release func(), _ *record.Error) 
 func (s *server) serveEmbedded(x *exchange, w *partWriter) {
 	defer close(w.parts)
 	defer func() {
-		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // It is never wrapped.
+		cause := recover()
+		if err, _ := cause.(error); cause != nil && !errors.Is(err, http.ErrAbortHandler) {
 			s.Logger.Error("HTTP handler panicked", "cause", cause, "stack", string(debug.Stack()))
 		}
 	}()

@@ -65,7 +65,8 @@ func TestEmbeddedRequestReachesOnlyDataThatItsGrantPermits(t *testing.T) {
 			t.Fatal(failure)
 		}
 		if part := <-call.Parts; part.Status != test.expected {
-			t.Errorf("%s %s gave %d and %s, expected %d", test.method, test.target, part.Status, part.Body, test.expected)
+			t.Errorf("%s %s gave %d and %s, expected %d", test.method, test.target, part.Status, part.Body,
+				test.expected)
 		}
 		call.Cancel()
 	}

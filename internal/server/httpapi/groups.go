@@ -86,7 +86,8 @@ func (s *server) pollGroup(x *exchange, group *groups.Group) error {
 
 // replyWithOffer takes the lease only once the page has its memory. It sends nothing if another poll gets that lease.
 func (s *server) replyWithOffer(
-	ctx context.Context, x *exchange, findOffer reservingRead[groups.Offer], takeLease func(*groups.Offer) (string, error),
+	ctx context.Context, x *exchange, findOffer reservingRead[groups.Offer],
+	takeLease func(*groups.Offer) (string, error),
 ) (isAnswered bool, _ error) {
 	offer, reservedBytes, err := readWithinBudget(ctx, s, x, findOffer)
 	defer s.releaseResult(reservedBytes)

@@ -56,7 +56,8 @@ func (body *streamBody) convert() (options client.ChangeOptions, err error) {
 	if body.Limit != nil {
 		options.Limit = *body.Limit
 		if options.Limit < 1 || options.Limit > client.MaxChangeLimit {
-			return options, newInvalidArgumentError("limit is %d, expected 1 to %d", options.Limit, client.MaxChangeLimit)
+			return options, newInvalidArgumentError("limit is %d, expected 1 to %d", options.Limit,
+				client.MaxChangeLimit)
 		}
 	}
 	if body.Wait != nil {

@@ -78,7 +78,8 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodPost, accountPath+"/rollback", security.PermissionRollBack,
 		withoutIdempotencyKey(s.withoutBody(s.rollBackAccount)), "at", "start", "dry_run").isPermissionInHandler = true
 	add(http.MethodPost, accountPath+"/rollback/start", security.PermissionRollBack,
-		s.withoutBody(s.startRollback), "at", "start", "dry_run", "elapsed", "step_timeout").isPermissionInHandler = true
+		s.withoutBody(s.startRollback), "at", "start", "dry_run", "elapsed",
+		"step_timeout").isPermissionInHandler = true
 	add(http.MethodPost, accountPath+"/rollback/step", security.PermissionRollBack,
 		s.advanceRollback).isPermissionInHandler = true
 	add(http.MethodPost, accountPath+"/backfill", backfillPermission, s.backfillAccount, "since")

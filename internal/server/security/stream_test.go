@@ -49,9 +49,11 @@ func TestStreamAndGroupsStayWithinScope(t *testing.T) {
 		options.Since = time.Time{}
 		page, err := unscoped.ReadChanges(ctx, options)
 		requireNoError(t, err)
-		expectDenial(t, subject+" in a cursor", getError(app.ReadChanges(ctx, client.ChangeOptions{Cursor: page.Cursor})),
+		expectDenial(t, subject+" in a cursor",
+			getError(app.ReadChanges(ctx, client.ChangeOptions{Cursor: page.Cursor})),
 			test.isDenied)
-		statusCode, body := c.sendRequest(t, "app", http.MethodPost, "/v1/changes", fmt.Sprintf(`{"cursor":%q}`, page.Cursor))
+		statusCode, body := c.sendRequest(t, "app", http.MethodPost, "/v1/changes",
+			fmt.Sprintf(`{"cursor":%q}`, page.Cursor))
 		if (statusCode == http.StatusForbidden) != test.isDenied || statusCode != http.StatusOK && !test.isDenied {
 			t.Errorf("%s over HTTP gave %d, %.200s", subject, statusCode, body)
 		}
@@ -59,13 +61,16 @@ func TestStreamAndGroupsStayWithinScope(t *testing.T) {
 		groupOptions := client.GroupOptions{
 			Since: since, AccountPrefix: test.prefix, Collections: test.collections, PartitionCount: 1,
 		}
-		expectDenial(t, subject+" in a new group", getError(app.PollGroup(ctx, "new"+group, groupOptions)), test.isDenied)
+		expectDenial(t, subject+" in a new group", getError(app.PollGroup(ctx, "new"+group, groupOptions)),
+			test.isDenied)
 		groupOptions.Wait = time.Minute
 		leased, err := unscoped.PollGroup(ctx, group, groupOptions)
 		requireNoError(t, err)
-		expectDenial(t, subject+" in a busy group", getError(app.PollGroup(ctx, group, client.GroupOptions{})), test.isDenied)
+		expectDenial(t, subject+" in a busy group", getError(app.PollGroup(ctx, group, client.GroupOptions{})),
+			test.isDenied)
 		expectDenial(t, subject+" in a commit", app.CommitGroup(ctx, group, leased.Lease), test.isDenied)
-		expectDenial(t, subject+" in a free group", getError(app.PollGroup(ctx, group, client.GroupOptions{})), test.isDenied)
+		expectDenial(t, subject+" in a free group", getError(app.PollGroup(ctx, group, client.GroupOptions{})),
+			test.isDenied)
 		expectDenial(t, subject+" in a description", getError(app.GetGroup(ctx, group)), test.isDenied)
 		expectDenial(t, subject+" in a deletion", app.DeleteGroup(ctx, group), test.isDenied)
 	}
@@ -98,7 +103,8 @@ func TestRollbackAndBackfillNeedTheirVerbsAndLogTheToken(t *testing.T) {
 			if slices.Contains(allowedNames, name) {
 				expected = http.StatusOK
 			}
-			if statusCode, reply := c.sendRequest(t, name, http.MethodPost, "/v1/accounts/"+path, body); statusCode != expected {
+			statusCode, reply := c.sendRequest(t, name, http.MethodPost, "/v1/accounts/"+path, body)
+			if statusCode != expected {
 				t.Errorf("%s with the token %s gave %d, %.200s", path, name, statusCode, reply)
 			}
 		}

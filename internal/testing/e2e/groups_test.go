@@ -51,7 +51,8 @@ func TestStaleMemberCannotCommitAndItsPageComesAgain(t *testing.T) {
 	direct, err := f.client.ReadChanges(ctx,
 		client.ChangeOptions{Since: time.Unix(1, 0), Collections: []string{"posts"}, Wait: time.Minute})
 	requireSuccess(t, err)
-	if expected := fmt.Sprint(direct.Changes); fmt.Sprint(stale.Changes) != expected || fmt.Sprint(current.Changes) != expected {
+	expected := fmt.Sprint(direct.Changes)
+	if fmt.Sprint(stale.Changes) != expected || fmt.Sprint(current.Changes) != expected {
 		t.Fatalf("the pages have %.300v and %.300v, expected %.300s", fmt.Sprint(stale), fmt.Sprint(current), expected)
 	}
 	if page := poll(client.GroupOptions{}); page.Lease != "" {
@@ -67,11 +68,13 @@ func TestStaleMemberCannotCommitAndItsPageComesAgain(t *testing.T) {
 	}
 	f.checkGroupIsHidden(start.Cursor)
 
-	f.runCommand("", "group", "a/b").expectOutput("1 partitions, 0 leased; account prefix \"\", collections [\"posts\"]\n")
+	f.runCommand("", "group", "a/b").
+		expectOutput("1 partitions, 0 leased; account prefix \"\", collections [\"posts\"]\n")
 	f.runCommand("", "group", "a/b", "--delete").expectOutput("")
 	f.runCommand("", "group", "a/b").expectFailure("not_found")
 	requireError(t, f.client.CommitGroup(ctx, "a/b", current.Lease), client.ErrConditionFailed)
-	output := f.runCommand("", "changes", "--group=a/b", "--since", beforeAllWrites, "--collection=likes").expectSuccess()
+	output := f.runCommand("", "changes", "--group=a/b", "--since", beforeAllWrites,
+		"--collection=likes").expectSuccess()
 	if strings.Count(output, "\n") != 1 || !strings.Contains(output, `"likes"`) {
 		t.Errorf("the new group printed %.300s, expected one like", output)
 	}
@@ -95,7 +98,8 @@ func (f *fixture) checkGroupIsHidden(cursor string) {
 	_, err = client.Gateway{Client: f.client}.WriteReserved(ctx, write)
 	requireError(f.t, err, client.ErrInvalidArgument)
 	for _, method := range []string{http.MethodGet, http.MethodDelete} {
-		if statusCode, _, text := f.sendOverHTTP(method, "/v1/accounts/%01qshard.group.a%2Fb/records/state/000", ""); statusCode != 400 {
+		statusCode, _, text := f.sendOverHTTP(method, "/v1/accounts/%01qshard.group.a%2Fb/records/state/000", "")
+		if statusCode != 400 {
 			f.t.Errorf("%s of the reserved account gave %d and %s", method, statusCode, text)
 		}
 	}
@@ -114,9 +118,11 @@ func TestGroupRefusesBadInput(t *testing.T) {
 		{strings.Repeat("g", 129) + "/poll", ``, 413}, {"g/commit", `{"lease":"0-` + revision + `"}`, 412},
 		{"g/poll", `{"partition_count":2,"account_prefix":"a"}`, 200}, {"g/poll", ``, 200},
 		{"g/poll", `{"partition_count":3}`, 400}, {"g/poll", `{"account_prefix":"b"}`, 400},
-		{"g/commit", `{}`, 400}, {"g/commit", `{"lease":"x"}`, 400}, {"g/commit", `{"lease":"9-` + revision + `"}`, 412},
+		{"g/commit", `{}`, 400}, {"g/commit", `{"lease":"x"}`, 400},
+		{"g/commit", `{"lease":"9-` + revision + `"}`, 412},
 	} {
-		if statusCode, _, text := f.sendOverHTTP(http.MethodPost, "/v1/groups/"+test.path, test.body); statusCode != test.expected {
+		statusCode, _, text := f.sendOverHTTP(http.MethodPost, "/v1/groups/"+test.path, test.body)
+		if statusCode != test.expected {
 			t.Errorf("%s with %s gave %d and %s, expected %d", test.path, test.body, statusCode, text, test.expected)
 		}
 	}

@@ -19,7 +19,8 @@ import (
 func (f *fixture) putMany(account string, count int, value []byte) {
 	write := client.Write{Account: account}
 	for index := range count {
-		write.Operations = append(write.Operations, client.Operation{Collection: "c", Key: fmt.Sprint(index), Value: value})
+		write.Operations = append(write.Operations,
+			client.Operation{Collection: "c", Key: fmt.Sprint(index), Value: value})
 	}
 	_, err := f.client.Write(clustertest.NewContext(f.t), write)
 	requireSuccess(f.t, err)
@@ -53,7 +54,8 @@ func TestRepeatedRollbackStepReportsItsRecordsAndWritesOnce(t *testing.T) {
 	var result client.RollbackResult
 	requireSuccess(t, json.Unmarshal([]byte(repeated), &result))
 	if repeated != first || next != "" || result.Restored.Count != 2 || result.Deleted.Count != 1 {
-		t.Errorf("the step gave %s, and its repeat %s and the state %q; expected 2 restored and 1 deleted", first, repeated, next)
+		t.Errorf("the step gave %s, and its repeat %s and the state %q; expected 2 restored and 1 deleted", first,
+			repeated, next)
 	}
 	f.runCommand("", "get", "alice", "c", "1").expectOutput("later")
 }
@@ -95,7 +97,8 @@ func TestRollbackCountsAreExactWhileItsNodesAreKilledAndPaused(t *testing.T) {
 			f.signalNode(owner, syscall.SIGCONT)
 		}
 		f.waitUntilReady()
-		if output := f.runCommand("", "export", "--all").expectSuccess(); strings.Count(output, `"good"`) != accountCount*recordCount {
+		output := f.runCommand("", "export", "--all").expectSuccess()
+		if strings.Count(output, `"good"`) != accountCount*recordCount {
 			t.Fatalf("after %v, %d records are good", signal, strings.Count(output, `"good"`))
 		}
 	}
@@ -106,8 +109,9 @@ func TestLargestRollbackStepFitsSmallNode(t *testing.T) {
 	write := client.Write{Account: "alice"}
 	for index := range record.MaxV4OperationCount {
 		write.Operations = append(write.Operations, client.Operation{
-			Collection: strings.Repeat(`"`, record.MaxCollectionBytes), Key: fmt.Sprintf("%s%03d", strings.Repeat(`"`, 509), index),
-			Value: make([]byte, record.MaxWriteValueBytes/record.MaxV4OperationCount),
+			Collection: strings.Repeat(`"`, record.MaxCollectionBytes),
+			Key:        fmt.Sprintf("%s%03d", strings.Repeat(`"`, 509), index),
+			Value:      make([]byte, record.MaxWriteValueBytes/record.MaxV4OperationCount),
 		})
 	}
 	ctx := clustertest.NewContext(t)
@@ -143,9 +147,11 @@ func TestBackfillOverHTTPKeepsLiveChangesAndRecognizesItsOwn(t *testing.T) {
 		{"bob/backfill?since=2200-01-01T00:00:00Z", newPuts("refused"), "invalid_argument"},
 		{"bob/backfill?since=" + beforeAllWrites, newPuts("refused"), "cursor_expired"},
 		{"bob/backfill?since=" + since, `{}`, "invalid_argument"},
-		{"bob/backfill?since=" + since, `{"operations":[{"op":"add","collection":"c","key":"n","delta":1}]}`, "invalid_argument"},
+		{"bob/backfill?since=" + since, `{"operations":[{"op":"add","collection":"c","key":"n","delta":1}]}`,
+			"invalid_argument"},
 	} {
-		if _, _, text := f.sendOverHTTP(http.MethodPost, "/v1/accounts/"+test.path, test.body); !strings.Contains(text, test.expected) {
+		_, _, text := f.sendOverHTTP(http.MethodPost, "/v1/accounts/"+test.path, test.body)
+		if !strings.Contains(text, test.expected) {
 			t.Errorf("%s with %s gave %s, expected %s", test.path, test.body, text, test.expected)
 		}
 	}
