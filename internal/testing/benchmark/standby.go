@@ -31,7 +31,7 @@ type Standby struct {
 	RoundTrip   time.Duration `default:"80ms" help:"Added to the standby's connections to the source."`
 	ShardFactor int           `default:"1" help:"The standby has this many shards for each of the source's."`
 	BenchFlag   []string      `sep:"none" placeholder:"FLAG" help:"A further flag of 'qshard bench'."`
-	Cases       []string      `arg:"" enum:"alone,following,catching-up" help:"Cases in order, each on new clusters: ${enum}. In the last, the standby starts after an earlier load."`
+	Cases       []string      `arg:"" enum:"alone,beside,following,catching-up" help:"Cases in order, each on new clusters: ${enum}. In the second, an unrelated cluster under load replaces the standby. In the last, the standby starts after an earlier load."`
 
 	// The source and its load have half of the CPUs in every case, since a real standby has other machines.
 	sourceCPUs, standbyCPUs []int
@@ -66,8 +66,17 @@ func (s *Standby) runCase(source *testcluster.Cluster, name string, output io.Wr
 	for _, processID := range source.Processes.ListPIDs() {
 		source.AbortOnError("pin the source", pinProcess(processID, s.sourceCPUs))
 	}
+	options := s.Cluster
+	options.BasePort, options.RunDir, options.PinLoops = 0, "", false
+	if name == "beside" {
+		return runSecondCluster(source, &options, output, func(other *testcluster.Cluster) error {
+			return s.sendLoadDuring(source, 1, func() {
+				other.AbortOnError("send the load", s.sendLoad(other, "unrelated", s.standbyCPUs, 1))
+			})
+		})
+	}
 	if name != "following" {
-		if err := s.sendLoad(source, 1); err != nil || name == "alone" {
+		if err := s.sendLoad(source, "source", s.sourceCPUs, 1); err != nil || name == "alone" {
 			return err
 		}
 	}
@@ -80,24 +89,30 @@ func (s *Standby) runCase(source *testcluster.Cluster, name string, output io.Wr
 		return err
 	}
 	defer distance.Close()
-	options := s.Cluster
-	options.ShardCount, options.BasePort, options.RunDir, options.PinLoops = s.ShardFactor*options.ShardCount, 0, "", false
+	options.ShardCount *= s.ShardFactor
 	options.NodeArguments = append(slices.Clone(options.NodeArguments),
 		"--standby-of="+strings.Join(distance.Endpoints, ","))
-	result, err := testcluster.Run(source.Context, &options, testcluster.Setup{Name: "standby", Output: output},
-		func(standby *testcluster.Cluster) error {
-			if name == "following" {
-				return s.measureLag(source, standby)
-			}
-			var load sync.WaitGroup
-			var loadErr error
-			load.Go(func() { loadErr = s.sendLoad(source, 2) })
-			waitUntilFollowing(standby)
-			load.Wait()
-			return loadErr
-		})
+	return runSecondCluster(source, &options, output, func(standby *testcluster.Cluster) error {
+		if name == "following" {
+			return s.measureLag(source, standby)
+		}
+		return s.sendLoadDuring(source, 2, func() { waitUntilFollowing(standby) })
+	})
+}
+
+func runSecondCluster(
+	source *testcluster.Cluster, options *testcluster.Options, output io.Writer, run func(*testcluster.Cluster) error,
+) error {
+	result, err := testcluster.Run(source.Context, options, testcluster.Setup{Name: "second", Output: output}, run)
 	source.AddResult(result)
 	return err
+}
+
+func (s *Standby) sendLoadDuring(source *testcluster.Cluster, seed int, action func()) error {
+	loadErr := make(chan error, 1)
+	go func() { loadErr <- s.sendLoad(source, "source", s.sourceCPUs, seed) }()
+	action()
+	return <-loadErr
 }
 
 // waitUntilFollowing reports the time until the lag is below the limit of a switchover.
@@ -115,8 +130,8 @@ func waitUntilFollowing(standby *testcluster.Cluster) {
 }
 
 // sendLoad uses a process of its own, whose latencies the proxies cannot disturb.
-func (s *Standby) sendLoad(source *testcluster.Cluster, seed int) error {
-	command := source.NewCommand(append([]string{
+func (s *Standby) sendLoad(cluster *testcluster.Cluster, name string, cpus []int, seed int) error {
+	command := cluster.NewCommand(append([]string{
 		"bench", "--json", fmt.Sprint("--rate=", s.Rate), fmt.Sprint("--duration=", s.Duration),
 		fmt.Sprint("--warmup=", warmUpTime), fmt.Sprint("--seed=", seed),
 	}, s.BenchFlag...)...)
@@ -124,7 +139,7 @@ func (s *Standby) sendLoad(source *testcluster.Cluster, seed int) error {
 	command.Stdout = &encoded
 	err := command.Start()
 	if err == nil {
-		err = errors.Join(pinProcess(command.Process.Pid, s.sourceCPUs), command.Wait())
+		err = errors.Join(pinProcess(command.Process.Pid, cpus), command.Wait())
 	}
 	var report struct {
 		Rate  float64        `json:"writes_per_s"`
@@ -134,7 +149,7 @@ func (s *Standby) sendLoad(source *testcluster.Cluster, seed int) error {
 	if err = errors.Join(err, json.Unmarshal(encoded.Bytes(), &report)); err != nil {
 		return fmt.Errorf("qshard bench: %w", err)
 	}
-	source.AddFigure("source", "%.0f writes/s, p50 %v ms, p99 %v ms, p99.9 %v ms, %.1f µs of CPU a write",
+	cluster.AddFigure(name, "%.0f writes/s, p50 %v ms, p99 %v ms, p99.9 %v ms, %.1f µs of CPU a write",
 		report.Rate, report.Write["p50"], report.Write["p99"], report.Write["p999"], report.CPU)
 	return nil
 }
@@ -169,7 +184,7 @@ func (s *Standby) measureLag(source, standby *testcluster.Cluster) error {
 			reported = append(reported, time.Duration(found.LagMs)*time.Millisecond)
 		}
 	})
-	err = s.sendLoad(source, 1)
+	err = s.sendLoad(source, "source", s.sourceCPUs, 1)
 	stopProbes()
 	stopPolls()
 	probes.Wait()
