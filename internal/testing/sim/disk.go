@@ -58,7 +58,7 @@ func (i *injector) damageDisks(targets []*Process) {
 
 // saveStop is core.Config.SaveStop. A process that ends meanwhile leaves nothing on the disk.
 func (p *Process) saveStop(ctx context.Context, stop record.Stop) {
-	if (executor{p}).Sleep(ctx, p.cluster.drawSkewedDuration(time.Second)) == nil {
+	if (executor{p}).Sleep(ctx, p.cluster.stopSaveDelay+p.cluster.drawSkewedDuration(time.Second)) == nil {
 		p.Node.savedStop = stop
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -71,12 +73,14 @@ func (r *handoverRun) operate(request status.Request, isInterrupted bool) {
 	}
 }
 
-func (r *handoverRun) requirePromotion(timeout time.Duration) {
+// requirePromotion calls onPromotion as soon as the map has it.
+func (r *handoverRun) requirePromotion(timeout time.Duration, onPromotion func()) {
 	c := r.standby.Cluster
 	start := c.now
-	if !c.pollUntil(timeout, r.isPromoted) {
+	if !c.RunUntil(timeout, r.isPromoted) {
 		c.failf("handover", "no promotion after %v; the last answer was %v", timeout, r.lastFailure)
 	}
+	onPromotion()
 	c.RequireWritable()
 	if elapsed := c.now - start; elapsed > timeout {
 		c.failf("handover", "the standby was writable after %v, the limit is %v", elapsed, timeout)
@@ -122,13 +126,13 @@ func (r *run) switchOver() {
 	defer h.close()
 	h.operate(status.Request{Action: status.ActionSwitchover}, r.drawChance(0.5))
 	if r.drawChance(0.2) {
-		h.requirePromotion(handoverDeadline)
+		h.requirePromotion(handoverDeadline, func() {})
 	} else {
 		r.RunFor(r.drawSkewedDuration(2 * time.Second))
 		repair := h.startFaults(drawOne(r.random, []*run{r}, []*run{h.standby}, []*run{r, h.standby})...)
 		r.RunFor(r.drawDuration(4*time.Second, 24*time.Second))
 		repair()
-		h.requirePromotion(catchUpTimeout)
+		h.requirePromotion(catchUpTimeout, func() {})
 	}
 	// The map alone must keep the source stopped.
 	r.crashAllProcesses()
@@ -139,18 +143,19 @@ func (r *run) switchOver() {
 	h.audit(false)
 }
 
-// forceSwitchover keeps the stop out of the source's map until the promotion. The source then gets every fault that
-// the operator's statement allows.
+// forceSwitchover keeps the stop out of the source's map until after the promotion. The source then gets the faults
+// that the operator's statement allows.
 func (r *run) forceSwitchover() {
 	h := startHandoverRun(r)
 	defer h.close()
 	outage := r.applyToRequests(drawOne(r.random, Drop, Hang), func(*BucketRequest) bool { return true })
 	outage.drawHoldTime = func() time.Duration { return maxHangTime }
-	r.RunFor(r.drawSkewedDuration(20 * time.Second))
-	lag := r.delayOneFollower()
+	r.RunFor(drawOne(r.random, 0, r.drawDuration(0, 20*time.Second)))
+	lag := r.delayFollowers()
+	r.stopSaveDelay = drawOne(r.random, 0, 2*time.Second)
 	h.operate(status.Request{Action: status.ActionSwitchover, Force: true}, r.drawChance(0.5))
 	timeout := handoverDeadline
-	if r.drawChance(0.3) {
+	if r.drawChance(0.2) {
 		repair := h.startFaults(h.standby)
 		r.RunFor(r.drawDuration(4*time.Second, 12*time.Second))
 		repair()
@@ -161,8 +166,24 @@ func (r *run) forceSwitchover() {
 		outage.Remove()
 		timeout = catchUpTimeout
 	}
-	h.requirePromotion(timeout)
-	h.resumeSource(outage, lag)
+	hasPowerCut := r.drawChance(0.4)
+	h.requirePromotion(timeout, func() {
+		if hasPowerCut {
+			r.crashAllProcesses()
+		}
+	})
+	h.pullAsOtherStandby()
+	lag.Remove()
+	outage.Remove()
+	if hasPowerCut {
+		r.restartAllNodes()
+	} else {
+		r.moveShardsWithoutStop()
+	}
+	r.beginRepair()
+	if !r.pollUntil(readyTimeout, func() bool { return r.GetMap().StoppedFor != "" }) {
+		r.failf("handover", "the source's map lacks the stop %v after its bucket has returned", readyTimeout)
+	}
 	h.audit(false)
 }
 
@@ -174,44 +195,57 @@ func (r *handoverRun) needsSourceTables() bool {
 	})
 }
 
-// delayOneFollower keeps the stop entry of shard 0 from a process that may become its owner.
-func (r *run) delayOneFollower() *Rule {
-	follower := drawOne(r.random, append(r.GetFollowers(0), nil)...)
-	return r.InterceptFrames(func(frame *Frame) Action {
-		entries := frame.Fragment.Entries
-		if frame.Type == wire.FrameAppend && frame.To == follower && len(entries) > 0 &&
-			entries[len(entries)-1].Kind() == record.EntryStop {
-			return Drop
+// delayFollowers may keep writes uncommitted when the stop arrives.
+func (r *run) delayFollowers() *Rule {
+	maxDelay := drawMilliseconds(r.random, 0, 0, 900)
+	rule := r.InterceptFrames(func(frame *Frame) Action {
+		if maxDelay > 0 && frame.Type == wire.FrameAppendReply {
+			return Hold
 		}
 		return Pass
 	})
+	rule.drawHoldTime = func() time.Duration { return r.drawDuration(maxDelay/2, maxDelay) }
+	return rule
 }
 
-// resumeSource returns the source's bucket after a power cut, or while the controller hears of no stop.
-func (r *handoverRun) resumeSource(rules ...*Rule) {
-	c := r.source.Cluster
-	hasPowerCut := c.drawChance(0.4)
-	if hasPowerCut {
-		c.crashAllProcesses()
-	} else {
-		hidden := c.InterceptFrames(func(frame *Frame) Action {
-			if frame.Type == wire.FrameReport && frame.From.Node.savedStop != (record.Stop{}) {
-				return Drop
-			}
-			return Pass
-		})
-		c.After(c.drawDuration(0, 20*time.Second), hidden.Remove)
-		(&injector{Cluster: c}).reconfigure(nil)
+// moveShardsWithoutStop acts as a controller that has not heard of the stop. After time for a checkpoint, it gives each
+// shard to a process that has not heard of it either, if there is one.
+func (r *run) moveShardsWithoutStop() {
+	commits := r.applyToRequests(Drop, func(request *BucketRequest) bool {
+		return request.Method == MethodPut && isMapKey(request.Key)
+	})
+	defer commits.Remove()
+	r.RunFor(drawOne(r.random, 0, r.drawDuration(0, 3*r.Settings.Storage.CheckpointAge)))
+	unaware := slices.DeleteFunc(slices.Clone(r.processes), func(p *Process) bool {
+		return !p.isServing() || !p.Core.IsPrimary() || r.GetMap().GetState(p.Incarnation) != clustermap.Up
+	})
+	for _, shard := range r.listShards() {
+		if len(unaware) == 0 {
+			break
+		}
+		config, isValid := (&injector{Cluster: r.Cluster}).drawConfig(shard, drawOne(r.random, unaware...), true)
+		if config.IsActive = true; isValid {
+			r.publishShardConfig(shard, config)
+		}
 	}
-	for _, rule := range rules {
-		rule.Remove()
-	}
-	if hasPowerCut {
-		r.source.restartAllNodes()
-	}
-	r.source.beginRepair()
-	if !c.pollUntil(readyTimeout, func() bool { return c.GetMap().StoppedFor != "" }) {
-		c.failf("handover", "the source's map lacks the stop %v after its bucket has returned", readyTimeout)
+	r.RunFor(5 * time.Second)
+}
+
+// pullAsOtherStandby requires that a stopped source gives no second standby the end of a shard.
+func (r *handoverRun) pullAsOtherStandby() {
+	c, s := r.source.Cluster, r.standby.checker.shards[0]
+	call := newCall(wire.FramePull)
+	call.payload = pull.AppendRequest(call.payload, &pull.Request{
+		Handover: record.HandoverForced, SourceID: c.GetMap().ClusterID, StandbyID: "other",
+		ShardCount: r.standby.Settings.ShardCount, MaxBytes: pull.MaxReplyBytes,
+		Cursors: []pull.Cursor{{Position: s.findSourceAt(s.announcedDurable)}},
+	})
+	if owner := c.GetOwner(0); owner != nil && owner.isServing() && !owner.Core.IsPrimary() {
+		call = c.Send(owner, call)
+		c.RunUntil(pullTimeout, func() bool { return call.IsDone })
+		if reply, err := pull.ParseReply(call.Body, 1); err == nil && reply.Sections[0].IsFinal {
+			c.failf("handover", "%v has given the end of shard 0 to a second standby", owner)
+		}
 	}
 }
 
@@ -219,6 +253,9 @@ func (r *handoverRun) resumeSource(rules ...*Rule) {
 func (r *run) promoteWithoutSource() {
 	h := startHandoverRun(r)
 	defer h.close()
+	if r.drawChance(0.3) {
+		r.overtakeStandbyEpochs()
+	}
 	repair, timeout := func() {}, handoverDeadline
 	if r.drawChance(0.6) {
 		repair, timeout = h.startFaults(h.standby), catchUpTimeout
@@ -236,6 +273,14 @@ func (r *run) promoteWithoutSource() {
 		r.RunFor(r.drawDuration(4*time.Second, 16*time.Second))
 	}
 	repair()
-	h.requirePromotion(timeout)
+	h.requirePromotion(timeout, func() {})
 	h.audit(true)
+}
+
+// overtakeStandbyEpochs gives shard 0 an epoch far beyond the standby's, as a cold start with fast clocks would.
+func (r *run) overtakeStandbyEpochs() {
+	config := *r.GetConfig(0)
+	config.Epoch, config.IsActive = r.partner.GetMap().GetMaxEpoch()+1<<20, true
+	r.publishShardConfig(0, config)
+	r.RunFor(5 * time.Second)
 }

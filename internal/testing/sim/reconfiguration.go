@@ -18,7 +18,7 @@ import (
 func (c *Cluster) publishShardConfig(shard record.ShardID, config clustermap.Config) {
 	next := c.GetMap().Clone()
 	next.Version++
-	config.Epoch = max(c.GetConfig(shard).Epoch+1, next.GetMinNewEpoch())
+	config.Epoch = max(config.Epoch, c.GetConfig(shard).Epoch+1, next.GetMinNewEpoch())
 	configs := slices.DeleteFunc(slices.Clone(next.Shards[shard].Configs),
 		func(earlier clustermap.Config) bool { return !earlier.IsActive })
 	for index := range configs {
