@@ -26,7 +26,7 @@ protocol: a change to a rule must change its invariant.
 
 ## Result
 
-Seeds caught 154 of the 210 safety mutations of simulated code. That is the union of runs with 250 to 1,000 seeds while the code was changing, and not one run. `survivors.go` named the other 56, and has those that remain, by cause.
+Seeds caught 154 of the 210 safety mutations of simulated code. That is the union of runs with 250 to 1,000 seeds while the code was changing, and not one run. The next sections deal with the other 56.
 Two of them were caught once, after 458 and 514 seeds, and then missed. 17 are rules of erasure. Most of those change many seeds without a failure, probably because its waits overlap and cover for each other.
 
 The new seeds found six bugs: [a dead follower counted as reachable](dead-follower-counts-as-reachable.md), [a brief ownership delayed a flush](brief-ownership-delays-flush.md),
@@ -135,7 +135,7 @@ The pause in the check first caught nothing: with frequent checkpoints, a later 
 `batched_condition_outlasts_checkpoint` needed no change, and failed seed 332.
 
 One full run at f102a461, with 1,000 seeds, caught 238 of the 252 safety mutations of simulated code. Two of the others, both of timelines, have been caught since, and `successor_never_indexes` only costs time.
-That left 11, and the later `preview_ignores_clean_seal`. All but two were rules of storage, which the workload's few short records never reach. Six more auxiliary runs give them the data.
+That left 11, and the later `preview_ignores_clean_seal`. All but two were rules of storage, which the workload's few short records never reach. Seven more auxiliary runs give them the data.
 The counts are the failures in 12 runs.
 
 | Run | Mutations |
@@ -145,6 +145,7 @@ The counts are the failures in 12 runs.
 | A start on a manifest with heads | `commit_keeps_heads` 12 |
 | A table list is replaced and lost, or has its predecessor's content | `table_list_is_never_deleted`, `table_list_is_not_repaired`, `table_list_is_not_verified`, 12 each |
 | A clean seal takes a previewed slot while the witnesses are paused | `preview_ignores_clean_seal` 12 |
+| An owner keeps asking for the activation of a replaced epoch, whose successor is paused | `activate_after_later_epoch` 12 |
 
 `erasure_rewinds_later_merge` at first survived its own run: the validation of manifests stopped the damage, and only logged it. Every seed now fails on that log line, and on a PUT of a table or list without an expiry.
 

@@ -29,7 +29,7 @@ type outcome struct {
 	Failure   string `json:"failure"`
 }
 
-// searchAll prints one line for each mutation. It fails for a survivor of classSafety that is not known.
+// searchAll prints one line for each mutation. It fails for a survivor of classSafety.
 func (s seedSearch) searchAll(ctx context.Context, mutations []mutation) error {
 	packages, err := exec.CommandContext(ctx, "go", "list", "-deps", simulatorCommand).Output()
 	if err != nil {
@@ -59,9 +59,8 @@ func (s seedSearch) searchAll(ctx context.Context, mutations []mutation) error {
 		fmt.Printf("%s: seeds caught %d of %d simulated mutations\n",
 			class, caught[class], caught[class]+len(survivors[class]))
 	}
-	isKnown := func(name string) bool { return slices.Contains(knownSurvivors, name) }
-	if unknown := slices.DeleteFunc(survivors[classSafety], isKnown); len(unknown) > 0 {
-		return fmt.Errorf("%d seeds pass without these safety rules: %v", s.seedCount, unknown)
+	if len(survivors[classSafety]) > 0 {
+		return fmt.Errorf("%d seeds pass without these safety rules: %v", s.seedCount, survivors[classSafety])
 	}
 	return nil
 }

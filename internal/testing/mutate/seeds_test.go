@@ -8,7 +8,7 @@ import (
 )
 
 func TestListedNamesAreMutations(t *testing.T) {
-	for _, name := range slices.Concat(livenessMutations, knownSurvivors) {
+	for _, name := range livenessMutations {
 		if !slices.ContainsFunc(listMutations(), func(m mutation) bool { return m.name == name }) {
 			t.Errorf("no mutation is named %s", name)
 		}

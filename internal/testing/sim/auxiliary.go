@@ -56,6 +56,11 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"switchover", keepSettings, (*run).switchOver},
 	{"forced switchover", keepSettings, (*run).forceSwitchover},
 	{"promotion", keepSettings, (*run).promoteWithoutSource},
+	{"outdated activation", configureSpareNodes, func(r *run) {
+		if r.waitUntilSettled() {
+			faultSequence{r}.outdateActivation()
+		}
+	}},
 	{"clean seal after a preview", configureWitnesses, func(r *run) {
 		if r.waitUntilSettled() {
 			faultSequence{r}.cleanlySealPreviewedSlot()

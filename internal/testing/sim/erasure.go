@@ -138,7 +138,7 @@ func isSparseCopy(file, data []byte) bool {
 
 func (w *workload) findUnerasedIn(deletions []*logEntry, name string, markers []int) error {
 	for _, number := range markers {
-		if number >= len(w.markedIDs) {
+		if number < 0 || number >= len(w.markedIDs) {
 			// A flipped bit has changed the marker.
 			continue
 		}

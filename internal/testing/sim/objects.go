@@ -304,7 +304,7 @@ func (k *checker) observeConfigs(s *shardHistory, previous, next *clustermap.Sha
 		k.failf("P4", "the epoch or durable epoch of shard %d went backward in map version %d", s.id, k.current.Version)
 	}
 	k.checkRetiredConfigs(s, previous, next)
-	k.checkActivation(s, previous.Current(), config)
+	k.checkActivation(s, previous.Current(), next)
 	epoch := s.getEpoch(config.Epoch)
 	if epoch.config.Epoch != 0 && epoch.config.Participants() != config.Participants() {
 		k.failf("P4", "epoch %d of shard %d changed its participants", config.Epoch, s.id)

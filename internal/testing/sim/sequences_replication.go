@@ -254,3 +254,26 @@ func (p *Process) drawTaskStall(startedAt time.Duration) time.Duration {
 	p.cluster.After(stall, p.endDisturbance)
 	return stall
 }
+
+// outdateActivation replaces an epoch whose owner has asked for its activation. The next owner is paused, so only that
+// outdated request could activate its epoch.
+func (s faultSequence) outdateActivation() {
+	permitUpdates, others := s.freezeMap(), s.drawOthers(s.GetController())
+	first, second, third := others[0].Incarnation, others[1].Incarnation, others[2].Incarnation
+	s.publishShardConfig(0, clustermap.Config{Replicas: [3]clustermap.Incarnation{first, second, third}})
+	s.RunFor(s.drawDuration(time.Second, 2*time.Second))
+	permitFrames := s.dropFrames(func(frame *Frame) bool {
+		return frame.Type == wire.FrameMap && frame.To == others[0]
+	})
+	permitReads := s.dropRequests(func(request *BucketRequest) bool {
+		return request.Process == others[0] && isMapKey(request.Key)
+	})
+	others[1].Pause()
+	s.publishShardConfig(0, clustermap.Config{Replicas: [3]clustermap.Incarnation{second, first, third}})
+	permitUpdates()
+	s.RunFor(s.drawDuration(time.Second, 3*time.Second))
+	permitFrames()
+	permitReads()
+	others[1].Resume()
+	s.RequireWritable()
+}

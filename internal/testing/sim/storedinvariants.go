@@ -108,12 +108,14 @@ func (k *checker) checkTableDeletion(p *Process, id table.ID) {
 }
 
 // checkActivation requires that only the recovery of a configuration activates it, which also names any loss.
-func (k *checker) checkActivation(s *shardHistory, previous, next *clustermap.Config) {
-	owner := k.byIncarnation[next.Owner()]
-	if previous.Epoch == next.Epoch && !previous.IsActive && next.IsActive &&
-		owner.Core.GetMap().Shards[s.id].Current().Epoch < next.Epoch {
+func (k *checker) checkActivation(s *shardHistory, previous *clustermap.Config, next *clustermap.Shard) {
+	owner := k.byIncarnation[previous.Owner()]
+	// The same update may begin a later epoch.
+	isActivated := func(config clustermap.Config) bool { return config.Epoch == previous.Epoch && config.IsActive }
+	if !previous.IsActive && slices.ContainsFunc(next.Configs, isActivated) &&
+		owner.Core.GetMap().Shards[s.id].Current().Epoch < previous.Epoch {
 		k.failf("invariant", "the map activates epoch %d of shard %d, of which %v has not heard",
-			next.Epoch, s.id, owner)
+			previous.Epoch, s.id, owner)
 	}
 }
 
