@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 const (
@@ -122,10 +123,11 @@ func (h *Host) removeWait(w *wait) {
 	h.responder.lookupBytes -= w.getSizeBytes()
 }
 
-// CancelWait forgets the wait with callID, if there is one. Its caller has left, and gets no reply.
+// CancelWait ends the wait with callID, if there is one.
 func (h *Host) CancelWait(client wire.Sender, callID uint64) {
 	if w := h.waits.byCaller[client][callID]; w != nil {
 		h.removeWait(w)
+		h.responder.fail(w.call, reads.ErrReadCancelled)
 	}
 }
 

@@ -22,8 +22,7 @@ var batchMutations = []mutation{
 	replace("merged_rows_outlast_account", "storage/reader/merged.go", " || v.hidesTables()", "").
 		withTest("storage/reader", "TestRepeatedListsEqualThoseOfTables"),
 	replace("batched_condition_outlasts_checkpoint", "storage/evaluation/evaluate.go",
-		"lookup.coveredIndex == e.store.GetState().CoveredIndex",
-		"(lookup.lacksRequest || lookup.coveredIndex == e.store.GetState().CoveredIndex)").
+		"lookup.coveredIndex != e.store", "!lookup.lacksRequest && lookup.coveredIndex != e.store").
 		withTest("storage", "TestDetachedConditionSeesWritesDuringItsLookup"),
 	replace("batched_condition_skips_later_memtables", "storage/evaluation/evaluate.go",
 		"searchedIndex = lookup.searchedIndex", "searchedIndex = e.store.GetState().Applied.Index").

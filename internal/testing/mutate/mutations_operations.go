@@ -3,8 +3,8 @@ package main
 const resolveFile = "storage/evaluation/resolve.go"
 
 var operationMutations = []mutation{
-	replace("add_ignores_earlier_operations", resolveFile, "r.revision.Position, r.operations[slot].Value)",
-		`r.revision.Position, []byte("0"))`).
+	replace("add_ignores_earlier_operations", resolveFile, "r.revision.Position, r.operations[slot].Value,",
+		`r.revision.Position, []byte("0"),`).
 		withTest("testing/sim", "TestComputedWritesMatchModel"),
 	replace("add_overwrites_other_value", resolveFile, " || state.isNotInteger", "").
 		withTest("testing/sim", "TestComputedWritesMatchModel"),
