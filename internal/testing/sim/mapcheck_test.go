@@ -214,11 +214,12 @@ func TestSurvivorRepeatsStreamCheckThatSpansPause(t *testing.T) {
 	s.RunFor(FailoverDeadline)
 	s.second.Pause()
 	s.RunFor(2 * time.Second)
+	// Only the listing of all streams is late. That of one stream would be followed by a read of its later bound.
 	listings := s.matchRequests(HoldReply, func(request *BucketRequest) bool {
-		return request.Process == s.second && request.Method == MethodList
+		return request.Process == s.second && request.Method == MethodList && request.Key == logstream.KeyPrefix
 	})
 	s.second.Resume()
-	s.waitUntil("a check of the streams", func() bool { return listings.CountHeld() > len(s.Nodes) })
+	s.waitUntil("a check of the streams", listings.hasMatched)
 	s.RunFor(time.Second / 2)
 	s.second.Pause()
 	listings.removeAndRelease()
