@@ -87,6 +87,7 @@ type Engine struct {
 	reads     *reads.Node
 	changelog *changelog.Node
 	warming   warmingState
+	cacheLoan cacheLoan
 	// historyBytes is the memory of the manifests' histories, and historyInputBytes the size of those being merged.
 	historyBytes, historyInputBytes int64
 	runMerges, historyMerges        mergeQueue

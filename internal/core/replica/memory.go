@@ -20,7 +20,8 @@ const marginDivisor = 8
 //  3. new writes, up to the memtables' limit and, while checkpoints are late, a third of FollowerLogBytes.
 //     The rest is there for takeovers. Inherited entries stay in that rest until their checkpoint;
 //  4. followers' durable entries, which only speed up a takeover, and are dropped when others need room;
-//  5. the indexes of standbys, which take whatever is unused in either limit.
+//  5. the indexes of standbys, which take whatever is unused in either limit;
+//  6. the block cache, which borrows half of what is then left of FollowerLogBytes.
 type logMemory struct {
 	*environment
 	chunks       shardlog.ChunkPool
@@ -168,6 +169,12 @@ func (m *logMemory) enforceLimit(recoveringBytes, awaitedBytes, flushingBytes in
 		excessBytes := m.evictEntries(-m.freeBytes, func(s *shard) bool { return s.config.NextOwner == m.Self })
 		m.evictEntries(excessBytes, func(*shard) bool { return m.hasRoomToOwn })
 	}
+}
+
+// lendToCache takes what the standbys leave of unusedBytes. The half that it keeps is for the growth of the logs until
+// the cache has shrunk, and for the collector.
+func (m *logMemory) lendToCache(unusedBytes int64) {
+	m.Engine.LendToCache(min(unusedBytes, m.freeBytes-m.recoveryBytes) / 2)
 }
 
 // evictEntries drops the durable entries of the largest logs that are not exempt, and returns the excess that is left.

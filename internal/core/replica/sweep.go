@@ -33,6 +33,7 @@ func (h *Host) advanceSweep(maxCount int) (isRunning bool) {
 		h.memory.enforceLimit(h.recoveries.CountLoadedBytes(), h.recoveries.CountAwaitedBytes(meanLogBytes),
 			h.flusher.flushingFollowedBytes)
 		h.indexer.standbys.enforceLimit(h.memory.unusedBytes)
+		h.memory.lendToCache(h.indexer.standbys.freeBytes)
 	}
 	for _, s := range batch {
 		if s.owner != nil {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"encoding/binary"
 	"strings"
 	"time"
 	"unicode"
@@ -50,7 +51,7 @@ func ValidateName(field string, name []byte, maxBytes int) error {
 	case string(name) == "." || string(name) == "..":
 		return Errorf(CodeInvalidArgument, "%s must not be %q", field, string(name))
 	}
-	for offset := 0; offset < len(name); {
+	for offset := skipPrintableWords(name); offset < len(name); {
 		if ' ' <= name[offset] && name[offset] <= '~' {
 			offset++
 			continue
@@ -65,6 +66,18 @@ func ValidateName(field string, name []byte, maxBytes int) error {
 		offset += size
 	}
 	return nil
+}
+
+// skipPrintableWords returns the length of a prefix of name that has only printable ASCII. It checks 8 bytes at once.
+func skipPrintableWords(name []byte) (offset int) {
+	const ones = 0x0101010101010101
+	for ; offset+8 <= len(name); offset += 8 {
+		// The lowest byte outside ' ' to '~' sets its high bit in one of the terms.
+		if word := binary.LittleEndian.Uint64(name[offset:]); (word|(word+ones)|(word-' '*ones))&(0x80*ones) != 0 {
+			break
+		}
+	}
+	return offset
 }
 
 // ParseTime parses the RFC 3339 time of the parameter field. It never returns the zero time, which stands for now.

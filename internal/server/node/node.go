@@ -252,9 +252,9 @@ func (n *node) waitForBucket(ctx context.Context, client bucket.Client) (hasMap 
 func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *net.TCPListener, openHTTP func()) error {
 	config := &n.config
 	blockCache, err := cache.New(cache.Config{
-		MemoryLimitBytes: n.budget.cacheBytes, DiskLimitBytes: config.CacheLimitBytes,
-		Directory: config.CacheDirectory, ClusterID: initial.ClusterID, Logger: config.Logger,
-		StartupDuration: time.Since(n.startTime),
+		MemoryLimitBytes: n.budget.cacheBytes, MaxLoanBytes: n.budget.followerLogBytes / 2,
+		DiskLimitBytes: config.CacheLimitBytes, Directory: config.CacheDirectory, ClusterID: initial.ClusterID,
+		Logger: config.Logger, StartupDuration: time.Since(n.startTime),
 	})
 	if err != nil {
 		return err

@@ -14,6 +14,8 @@ import (
 type Config struct {
 	// MemoryLimitBytes also covers the catalog and the manifests of its claims. See GetExcessBytes.
 	MemoryLimitBytes int64
+	// MaxLoanBytes bounds the memory that SetLoan may add.
+	MaxLoanBytes int64
 	// DiskLimitBytes defaults to half of the file system's free space.
 	DiskLimitBytes int64
 	// ChunkBytes is the unit in which the disk holds tables. The default follows the two limits.
@@ -38,7 +40,8 @@ type Key struct {
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	memory memoryCache
+	maxLoanBytes int64
+	memory       memoryCache
 	// disk tracks the tables even if it has no file system.
 	disk *diskCache
 	// catalogBytes is catalogTotals.memoryBytes as of the last Update.
@@ -57,7 +60,7 @@ func New(config Config) (*Cache, error) {
 			"the cache limits are %d bytes of memory and %d bytes of disk, expected neither to be negative",
 			config.MemoryLimitBytes, config.DiskLimitBytes)
 	}
-	c := &Cache{disk: newDiskCache(&config)}
+	c := &Cache{disk: newDiskCache(&config), maxLoanBytes: config.MaxLoanBytes}
 	c.memory.setLimit(config.MemoryLimitBytes)
 	if config.FileSystem == nil && config.Directory != "" {
 		c.disk.directory = newDirectory(config.Directory)

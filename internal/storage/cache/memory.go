@@ -53,9 +53,9 @@ type memoryCache struct {
 	elements  map[table.ID]map[int64]*list.Element
 	// newTables has the keys that were added to elements since the last takeNewTables.
 	newTables map[table.ID]bool
-	// reservedBytes is the part of limitBytes that the catalog has.
-	reservedBytes int64
-	_             cacheLinePadding
+	// reservedBytes is the part of limitBytes that the catalog has. loanBytes come on top.
+	reservedBytes, loanBytes int64
+	_                        cacheLinePadding
 }
 
 func (m *memoryCache) setLimit(limitBytes int64) {
@@ -65,7 +65,9 @@ func (m *memoryCache) setLimit(limitBytes int64) {
 }
 
 // getEntryLimit requires the mutex.
-func (m *memoryCache) getEntryLimit() int64 { return max(m.limitBytes-m.reservedBytes, 0) }
+func (m *memoryCache) getEntryLimit() int64 {
+	return max(m.limitBytes-m.reservedBytes, 0) + m.loanBytes
+}
 
 func (m *memoryCache) setReservedBytes(sizeBytes int64) {
 	m.mutex.Lock()

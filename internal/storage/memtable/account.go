@@ -165,6 +165,11 @@ func (a *Account) searchKey(key *row.Key) int {
 // IterateRows returns the records and tombstones within bounds. The caller is likely to read
 // expectedCount of them.
 func (a *Account) IterateRows(bounds *row.Range, isReverse bool, expectedCount int) row.Iterator {
+	return new(RowIterator).Start(a, bounds, isReverse, expectedCount)
+}
+
+// Start is Account.IterateRows in the memory of i.
+func (i *RowIterator) Start(a *Account, bounds *row.Range, isReverse bool, expectedCount int) row.Iterator {
 	start, end := a.searchKey(&bounds.Start), a.searchKey(&bounds.End)
 	switch count := min(end-start, expectedCount, prefetchRowCount); {
 	case count <= 1:
@@ -173,17 +178,20 @@ func (a *Account) IterateRows(bounds *row.Range, isReverse bool, expectedCount i
 	default:
 		a.rows.prefetch(start, start+count)
 	}
-	return &accountIterator{account: *a, start: start, end: end, isReverse: isReverse}
+	i.account, i.start, i.end, i.isReverse = *a, start, end, isReverse
+	return i
 }
 
-type accountIterator struct {
+// RowIterator visits the rows of an Account.
+type RowIterator struct {
 	account    Account
 	start, end int
 	isReverse  bool
 	current    row.Row
 }
 
-func (i *accountIterator) Next() (*row.Row, error) {
+// Next implements row.Iterator.
+func (i *RowIterator) Next() (*row.Row, error) {
 	switch {
 	case i.start >= i.end:
 		return nil, nil

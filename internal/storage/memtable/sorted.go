@@ -75,7 +75,7 @@ type sortedIterator struct {
 	accounts       []namedAccount
 	bounds         *row.Range
 	includeRecords bool
-	records        accountIterator
+	records        RowIterator
 	// orderOffset is that of the current account.
 	orderOffset int
 }

@@ -105,13 +105,16 @@ func (w *pageWriter) writeLoneRecord(bounds *row.Range, isReverse bool) (*row.Ra
 
 // writeScan ends early at an empty range that is worth a seek, and returns it.
 func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool) (*row.Range, error) {
-	c := &scan{
+	memory := w.source.getScanMemory()
+	defer memory.release()
+	c := &memory.scan
+	*c = scan{
 		source: w.source, layers: layers, merged: w.merged, bounds: bounds,
 		isReverse: isReverse, expectedRowCount: w.limit - w.rowCount + 1,
 		isSequential: len(w.Query.Key) > 0 && w.limit >= record.DefaultPageLimit, pageRowCount: w.limit,
 		defersValues: true, isKeysOnly: w.Query.KeysOnly || w.rowCount == w.limit,
 	}
-	rows, err := c.open(w.view.Memtables), w.countWork(scanCost)
+	rows, err := c.openIn(memory, w.view.Memtables), w.countWork(scanCost)
 	for tombstoneCount := 0; err == nil && !w.hasMore; {
 		var next *row.Row
 		next, err = rows.Next()

@@ -37,6 +37,7 @@ type loopState struct {
 	// recentParts has checksums, each at its remainder.
 	recentParts [recentPartCount]uint32
 	merging     mergingState
+	scanMemory  scanMemory
 }
 
 // arena allocates elements that are valid until the next read begins.
@@ -85,6 +86,14 @@ func (s *Source) Begin() *Source {
 	s.layers.reset()
 	s.iterators.reset()
 	return s
+}
+
+// getScanMemory returns memory that is valid until the next call.
+func (s *Source) getScanMemory() *scanMemory {
+	if s.loop == nil {
+		return new(scanMemory)
+	}
+	return &s.loop.scanMemory
 }
 
 // noteRead reports whether p was also read a short time ago.

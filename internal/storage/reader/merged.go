@@ -92,8 +92,8 @@ func (m *mergedRows) countRowsFrom(name []byte) int {
 }
 
 // iterate returns the rows within bounds, which are within the collection, in descending order.
-func (m *mergedRows) iterate(bounds *row.Range) row.Iterator {
-	return &mergedIterator{
+func (m *mergedRows) iterate(bounds *row.Range) mergedIterator {
+	return mergedIterator{
 		merged: m, current: row.Row{Key: row.Key{Account: m.account, Collection: m.collection}},
 		indexes: row.Interval{Start: m.countRowsFrom(bounds.End.Name), End: m.countRowsFrom(bounds.Start.Name)},
 	}

@@ -1,6 +1,9 @@
 package reader
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -35,23 +38,51 @@ type scan struct {
 	defersValues, isKeysOnly bool
 }
 
+// scanMemory is what a scan needs besides the iterators of its layers. The lists of a loopState reuse one.
+type scanMemory struct {
+	scan      scan
+	inputs    []row.Iterator
+	memtables []memtable.RowIterator
+	merged    mergedIterator
+	merger    row.Merger
+}
+
+// release keeps m from pinning memtables and blocks.
+func (m *scanMemory) release() {
+	clear(m.memtables)
+	m.scan, m.merged = scan{}, mergedIterator{}
+	m.merger.Release()
+}
+
 // open returns the records and tombstones within the bounds. Tombstones without a revision stand for
 // no row, and may be just outside the bounds.
 func (c *scan) open(memtables []memtable.Account) row.Iterator {
-	inputs := make([]row.Iterator, 0, len(memtables)+max(len(c.layers), 1))
+	return c.openIn(new(scanMemory), memtables)
+}
+
+func (c *scan) openIn(m *scanMemory, memtables []memtable.Account) row.Iterator {
+	m.inputs = slices.Grow(m.inputs[:0], len(memtables)+len(c.layers))
+	m.memtables = slices.Grow(m.memtables[:0], len(memtables))[:len(memtables)]
 	// The newest part tends to fill the page. The last expected row only shows that there are more.
 	for index, expectedCount := 0, c.expectedRowCount-1; index < len(memtables); index, expectedCount = index+1, 0 {
-		inputs = append(inputs, memtables[index].IterateRows(&c.bounds, c.isReverse, expectedCount))
+		m.inputs = append(m.inputs, m.memtables[index].Start(&memtables[index], &c.bounds, c.isReverse, expectedCount))
 	}
 	if c.merged != nil {
-		inputs = append(inputs, c.merged.iterate(&c.bounds))
+		m.merged = c.merged.iterate(&c.bounds)
+		m.inputs = append(m.inputs, &m.merged)
 	}
 	iterators := c.source.iterators.allocate(len(c.layers))
 	for index := range iterators {
 		iterators[index].scan, iterators[index].cursor = c, newBlockCursor(c, &c.layers[index], &c.bounds)
-		inputs = append(inputs, &iterators[index])
+		m.inputs = append(m.inputs, &iterators[index])
 	}
-	return row.Merge(inputs, c.isReverse)
+	return m.merger.Start(m.inputs, c.isReverse, c.isWithinCollection())
+}
+
+// isWithinCollection also holds for the placeholders, which are bounds or names of a summary.
+func (c *scan) isWithinCollection() bool {
+	start, end := &c.bounds.Start, &c.bounds.End
+	return bytes.Equal(start.Collection, end.Collection) && bytes.Equal(start.Account, end.Account)
 }
 
 type layerIterator struct {

@@ -1,5 +1,10 @@
 package row
 
+import (
+	"bytes"
+	"slices"
+)
+
 // Iterator yields rows with distinct keys, in ascending or descending order.
 type Iterator interface {
 	// Next returns nil after the last row. The row and its bytes are valid until the next call.
@@ -43,7 +48,22 @@ func Merge(inputs []Iterator, isReverse bool) Iterator {
 	if len(inputs) == 1 {
 		return inputs[0]
 	}
-	return &merger{unstarted: inputs, heap: make([]cursor, 0, len(inputs)), isReverse: isReverse}
+	return new(Merger).Start(inputs, isReverse, false)
+}
+
+// Start is Merge in the memory of m. isOneCollection promises that all rows have the same account and collection.
+func (m *Merger) Start(inputs []Iterator, isReverse, isOneCollection bool) Iterator {
+	if len(inputs) == 1 {
+		return inputs[0]
+	}
+	*m = Merger{inputs, slices.Grow(m.heap[:0], len(inputs)), isReverse, isOneCollection}
+	return m
+}
+
+// Release drops the references to the inputs.
+func (m *Merger) Release() {
+	clear(m.heap[:cap(m.heap)])
+	m.unstarted, m.heap = nil, m.heap[:0]
 }
 
 type cursor struct {
@@ -51,15 +71,16 @@ type cursor struct {
 	input Iterator
 }
 
-// merger is a binary heap whose root is the row returned last. An input advances only when the
+// Merger is a binary heap whose root is the row returned last. An input advances only when the
 // next row is requested, so a reader that stops never loads a block that it does not need.
-type merger struct {
-	unstarted []Iterator
-	heap      []cursor
-	isReverse bool
+type Merger struct {
+	unstarted                  []Iterator
+	heap                       []cursor
+	isReverse, isOneCollection bool
 }
 
-func (m *merger) Next() (*Row, error) {
+// Next implements Iterator.
+func (m *Merger) Next() (*Row, error) {
 	var err error
 	if m.unstarted != nil {
 		err = m.start()
@@ -71,7 +92,7 @@ func (m *merger) Next() (*Row, error) {
 	}
 	newest := m.heap[0].row
 	for child := min(2, len(m.heap)-1); child > 0; child-- {
-		for child < len(m.heap) && m.heap[child].row.Compare(&newest.Key) == 0 {
+		for child < len(m.heap) && m.compare(m.heap[child].row, newest) == 0 {
 			newest.DeletionIndex = max(newest.DeletionIndex, m.heap[child].row.DeletionIndex)
 			if err := m.advance(child); err != nil {
 				return nil, err
@@ -81,7 +102,7 @@ func (m *merger) Next() (*Row, error) {
 	return newest, nil
 }
 
-func (m *merger) start() error {
+func (m *Merger) start() error {
 	for _, input := range m.unstarted {
 		first, err := input.Next()
 		if err != nil {
@@ -99,7 +120,7 @@ func (m *merger) start() error {
 }
 
 // advance moves the input at index, which is the root or one of its children.
-func (m *merger) advance(index int) error {
+func (m *Merger) advance(index int) error {
 	next, err := m.heap[index].input.Next()
 	if err != nil {
 		return err
@@ -114,7 +135,7 @@ func (m *merger) advance(index int) error {
 	return nil
 }
 
-func (m *merger) siftDown(index int) {
+func (m *Merger) siftDown(index int) {
 	for child := 2*index + 1; child < len(m.heap); index, child = child, 2*child+1 {
 		if child+1 < len(m.heap) && m.isBefore(child+1, child) {
 			child++
@@ -126,9 +147,16 @@ func (m *merger) siftDown(index int) {
 	}
 }
 
-func (m *merger) isBefore(i, j int) bool {
+func (m *Merger) compare(a, b *Row) int {
+	if m.isOneCollection {
+		return bytes.Compare(a.Name, b.Name)
+	}
+	return a.Compare(&b.Key)
+}
+
+func (m *Merger) isBefore(i, j int) bool {
 	a, b := m.heap[i].row, m.heap[j].row
-	if order := a.Compare(&b.Key); order != 0 {
+	if order := m.compare(a, b); order != 0 {
 		return order < 0 != m.isReverse
 	}
 	return a.Revision.Index > b.Revision.Index

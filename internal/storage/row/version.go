@@ -64,7 +64,7 @@ func (r *Row) GetOriginal() (original Row, replacement record.Position) {
 // FullMerger is an ascending Merge that also returns the replaced rows of each key, the newest first.
 // An input may itself have several rows of a record, if another input has a newer one.
 type FullMerger struct {
-	merger merger
+	merger Merger
 	// replacement is the revision of the previous row if an older row of its key, previousKey, may follow.
 	replacement record.Position
 	previousKey Key
@@ -72,7 +72,7 @@ type FullMerger struct {
 
 // NewFullMerger returns the merger of inputs.
 func NewFullMerger(inputs []Iterator) *FullMerger {
-	return &FullMerger{merger: merger{unstarted: inputs, heap: make([]cursor, 0, len(inputs))}}
+	return &FullMerger{merger: Merger{unstarted: inputs, heap: make([]cursor, 0, len(inputs))}}
 }
 
 // Next returns a row like Iterator.Next, and the revision that has replaced it, or zero.

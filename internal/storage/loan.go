@@ -1,0 +1,24 @@
+package storage
+
+import "context"
+
+// cacheLoan is the memory that the cache has beyond its reservation. See journal/merged-rows.md.
+type cacheLoan struct {
+	sizeBytes  int64
+	isChanging bool
+}
+
+// LendToCache gives the cache up to unusedBytes of another reservation, until the next call. A task evicts what
+// exceeds a lower amount, so the caller must keep a margin for that time.
+func (e *Engine) LendToCache(unusedBytes int64) {
+	c, loan := e.config.Cache, &e.cacheLoan
+	sizeBytes := c.RoundLoan(unusedBytes)
+	if sizeBytes == loan.sizeBytes || loan.isChanging {
+		return
+	}
+	*loan = cacheLoan{sizeBytes: sizeBytes, isChanging: true}
+	e.executor.Spawn(func(context.Context) func() {
+		c.SetLoan(sizeBytes)
+		return func() { loan.isChanging = false }
+	})
+}
