@@ -22,6 +22,10 @@ func FuzzHandleClientFrame(f *testing.F) {
 		}
 		f.Add(uint8(wire.FrameQuery), record.AppendQuery(nil, &query))
 	}
+	read := record.Query{Kind: record.QueryRecords, Collection: []byte("c"), Limit: 10}
+	f.Add(uint8(wire.FrameQuery), record.AppendQuery(nil, &record.Query{
+		Kind: record.QueryAtomic, Account: findAccount(ownedShard), Key: record.AppendAtomicRead(nil, read),
+	}))
 	for _, action := range []string{"status", "shards", "placement", "drain", "declare-dead"} {
 		f.Add(uint8(wire.FrameAdmin), []byte(`{"action":"`+action+`","node":"n2","shard":1,"dry_run":false}`))
 	}

@@ -59,6 +59,20 @@ func encodeFailureReport(t *testing.T, counts status.FailedCalls) string {
 }
 
 // It covers the kinds that are added later too.
+func TestEachAtomicReadMustBeInTheScope(t *testing.T) {
+	scope := security.Scope{AccountPrefix: "own:", Collections: []string{"own"}}
+	handler := &clientHandler{grant: &security.Grant{Permission: security.PermissionData, Scope: scope}}
+	for names, isInScope := range map[[2]string]bool{{"own:a", "own"}: true, {"own:a", "c"}: false, {"a", "own"}: false} {
+		query := record.Query{Kind: record.QueryAtomic, Account: []byte(names[0])}
+		for _, collection := range []string{"own", names[1]} {
+			query.Key = record.AppendAtomicRead(query.Key, record.Query{Collection: []byte(collection), Key: []byte("k")})
+		}
+		if failure := handler.authorizeFrame(wire.FrameQuery, record.AppendQuery(nil, &query)); (failure == nil) != isInScope {
+			t.Errorf("the atomic reads of %v gave the error %v", names, failure)
+		}
+	}
+}
+
 func TestNoQueryKindLeavesTheScope(t *testing.T) {
 	for _, scope := range []security.Scope{{AccountPrefix: "own:"}, {Collections: []string{"own"}}} {
 		handler := &clientHandler{grant: &security.Grant{Permission: security.PermissionData, Scope: scope}}
@@ -67,7 +81,7 @@ func TestNoQueryKindLeavesTheScope(t *testing.T) {
 			body := record.AppendQuery(nil, &record.Query{
 				Kind: kind, Account: []byte("other"), Collection: []byte("other"), Key: []byte("k"), Limit: 1,
 			})
-			isInScope := kind == record.QueryAccount && scope.AccountPrefix == ""
+			isInScope := (kind == record.QueryAccount || kind == record.QueryWait) && scope.AccountPrefix == ""
 			if failure := handler.authorizeFrame(wire.FrameQuery, body); (failure == nil) != isInScope {
 				t.Errorf("query kind %d in the scope %+v: error %v", kind, scope, failure)
 			}

@@ -50,6 +50,13 @@ func isExpiry(write record.Write) bool {
 	return !write.DeleteAccount && !write.IsResolved && write.OperationCount > 0
 }
 
+// addExpiry takes the time of the append from the request ID, since a partition can hide an entry for long.
+func (k *checker) addExpiry(write record.Write) *writeHistory {
+	appendedAt := time.Duration(write.ID.TimeMs()-originMs)*time.Millisecond - k.clocks.lead
+	k.writes[write.ID] = &writeHistory{Write: write, unrefusedCount: 1, arrivedAt: min(appendedAt, k.now), isExpiry: true}
+	return k.writes[write.ID]
+}
+
 // checkExpiry requires that an owner deletes only present records that have expired, at a commit time that says so.
 func (k *checker) checkExpiry(s *shardHistory, entry *logEntry, before accountVersion) {
 	nowMs := min(k.clocks.getLatestMs(entry.seenAt), entry.TimeUs()/1000)

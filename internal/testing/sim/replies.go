@@ -57,7 +57,7 @@ func (k *checker) attributeEntry(entry *logEntry) {
 	if entry.Kind() == record.EntryWrite {
 		entry.write = k.writes[entry.Write().ID]
 		if entry.write == nil && isExpiry(entry.Write()) {
-			entry.write = &writeHistory{Write: entry.Write(), unrefusedCount: 1, arrivedAt: k.now, isExpiry: true}
+			entry.write = k.addExpiry(entry.Write())
 		}
 	} else {
 		entry.write = k.writes[entry.Rejection().ID]
