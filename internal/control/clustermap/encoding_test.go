@@ -30,6 +30,12 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	if seed%2 != 0 {
 		m.Timelines, m.IsRestored = record.Timelines{{FirstEpoch: 5, ID: record.TimelineID(seed)}}, seed%4 == 1
 	}
+	if seed%4 == 3 {
+		m.Source = Source{
+			ClusterID: "source", Endpoints: []string{"a", "b"}, Handover: record.HandoverForced,
+			PromotionEpoch: record.Epoch(seed % 3), LossReportCount: 2,
+		}
+	}
 	if seed%8 != 0 {
 		m.EpochSkips, m.EpochTimeMs = []EpochSkip{{1, 5, seed%3 == 0}, {7, record.Epoch(seed), false}}, int64(2*seed)
 	}

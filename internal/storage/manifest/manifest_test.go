@@ -47,6 +47,11 @@ func TestRoundTrip(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("Decode returned %+v and %v, expected %+v", actual, err, expected)
 	}
+	expected.Source = record.SourcePosition{Phase: record.SourceCopying, NextIndex: 3, HorizonMs: 4, CopiedKey: "k"}
+	actual, err = Decode(7, bucket.Object{Data: expected.Encode()})
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("Decode returned %+v and %v for a standby, expected %+v", actual, err, expected)
+	}
 	if _, err := Decode(8, bucket.Object{Data: expected.Encode()}); err == nil {
 		t.Error("the manifest of another shard was accepted")
 	}

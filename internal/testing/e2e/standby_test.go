@@ -288,6 +288,36 @@ func TestStandbyStopsWhenHistoryHasExpired(t *testing.T) {
 	}
 }
 
+func TestStandbyStopsWhenSourceStartsOnEarlierCopy(t *testing.T) {
+	t.Parallel()
+	ports, err := devcluster.ReservePorts(2*followedConfig.NodeCount + 1)
+	requireSuccess(t, err)
+	t.Cleanup(ports.Release)
+	config := followedConfig
+	config.Directory, config.BasePort, config.NodeArguments = t.TempDir(), ports.First, []string{"--ignore-last-map"}
+	bucketDirectory, copyDirectory := filepath.Join(config.Directory, "bucket"), filepath.Join(config.Directory, "copy")
+	requireSuccess(t, clustertest.Start(t, config).Stop())
+	requireSuccess(t, os.CopyFS(copyDirectory, os.DirFS(bucketDirectory)))
+
+	source := newFixture(t, clustertest.Start(t, config))
+	standby := source.startStandby(followedConfig)
+	source.runCommand("", "put", "a", "c", "k", "discarded").expectSuccess()
+	source.waitUntilEqual(standby)
+	requireSuccess(t, errors.Join(source.Stop(), os.RemoveAll(bucketDirectory), os.Rename(copyDirectory, bucketDirectory)))
+
+	source = newFixture(t, clustertest.Start(t, config))
+	for range 10 {
+		source.runCommand("", "put", "a", "c", "k", "at a reused index").expectSuccess()
+	}
+	clustertest.WaitUntil(t, func() error {
+		if found := standby.getStatus().Standby; found.StoppedShardCount < config.ShardCount {
+			return fmt.Errorf("the standby is %+v", found)
+		}
+		return nil
+	})
+	standby.runCommand("", "get", "a", "c", "k", "--allow-stale").expectOutput("discarded")
+}
+
 func TestNodeRefusesUnsuitableSource(t *testing.T) {
 	source := startFixture(t, followedConfig)
 	runNode := func(flags ...string) commandResult {
