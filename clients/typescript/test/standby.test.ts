@@ -20,6 +20,6 @@ test("an append that a promoted standby answers has the key that its source made
   const { client, owner } = await startFixture(context);
   const keyRevision = formatRevision(1, 3);
   const result = client.apply({ account: "alice", operations: [{ collection: "c", append: "v" }] });
-  (await owner.receiveRequest()).reply(new Encoder().addFixed(SUCCESS).addString(keyRevision).getBytes());
+  (await owner.receiveRequest()).reply(new Encoder().addFixed(SUCCESS).addBytes(keyRevision).getBytes());
   assert.deepEqual(await result, { revision: REVISION, results: [{ key: `${keyRevision}0000` }] });
 });

@@ -13,10 +13,10 @@ import (
 
 func TestStandbyStateAndProblems(t *testing.T) {
 	for name, scenario := range map[string]struct {
-		report      *nodereport.Standby
-		expected    status.Standby
-		kind status.Kind
-		cause string
+		report   *nodereport.Standby
+		expected status.Standby
+		kind     status.Kind
+		cause    string
 	}{
 		"no report": {expected: status.Standby{State: status.StandbyCopying, UnknownShardCount: 1}},
 		"following": {
@@ -56,7 +56,7 @@ func TestStandbyStateAndProblems(t *testing.T) {
 			t.Errorf("%s: the standby is %+v, expected %+v", name, cluster.Standby, scenario.expected)
 		}
 		hasProblem := slices.ContainsFunc(cluster.Problems, func(problem status.Problem) bool {
-			return problem.Kind == scenario.kind && strings.Contains(problem.Message, scenario.cause)
+			return problem.Kind == scenario.kind && strings.Contains(problem.Summary, scenario.cause)
 		})
 		if !hasProblem && (scenario.kind != "" || len(cluster.Problems) > 0) {
 			t.Errorf("%s: the problems are %+v, expected the kind %q", name, cluster.Problems, scenario.kind)

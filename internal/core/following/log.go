@@ -96,6 +96,10 @@ func (r *shardRead) readLog(query *changelog.Query) *record.Error {
 	position := &r.position
 	position.LossEpoch, position.Timeline = moved.End.LossEpoch, moved.End.Timeline
 	position.HorizonMs = max(position.HorizonMs, page.RequestHorizonMs)
+	if position.Phase == record.SourceReplaying {
+		// An account that the copy has left incomplete stays so until its deletion, if its writes are erased.
+		position.ReliedIndex = max(position.ReliedIndex, page.MaxErasureIndex)
+	}
 	if len(moved.Items) > 0 {
 		// The report follows the entries. See change.Cursor.Consume.
 		position.LossEpoch--

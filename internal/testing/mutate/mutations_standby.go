@@ -24,6 +24,7 @@ var standbyMutations = []mutation{
 	replace("standby_4_earlier_owner_answers", sourceLogFile, "return errEarlierOwner", "return nil"),
 	replace("standby_4_incomplete_shard_is_read", standbyFile, "case !o.store.IsSourceComplete():", "case false:"),
 	replace("standby_5_complete_before_replay", sourceCopyFile, "max(c.position.ReliedIndex, endIndex)", "0"),
+	replace("standby_5_complete_before_erased_deletion", sourceLogFile, ", page.MaxErasureIndex)", ", 0)"),
 	replace("standby_5_omits_empty_account", sourceCopyFile, " || mustCreate", ""),
 	replace("standby_6_omits_rejections", sourceLogFile, "r.addEntry(kind, rejection.Encode())", ""),
 	replace("standby_6_tables_keep_horizon", sourceLogFile, "max(position.HorizonMs, page.RequestHorizonMs)",

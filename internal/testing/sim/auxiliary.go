@@ -53,6 +53,7 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"exchanged table lists", configureTableLists, (*run).exchangeTableLists},
 	{"standby", keepSettings, (*run).followSource},
 	{"pull ahead of the owner", keepSettings, (*run).pullAheadOfOwner},
+	{"deletion during a standby's copy", configureQuickErasure, (*run).deleteAccountDuringCopy},
 	{"switchover", keepSettings, (*run).switchOver},
 	{"forced switchover", keepSettings, (*run).forceSwitchover},
 	{"promotion", keepSettings, (*run).promoteWithoutSource},

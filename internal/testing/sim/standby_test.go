@@ -18,6 +18,10 @@ func TestStandbyFollowsSource(t *testing.T) {
 	runStandbySeeds(t, auxiliaryRun{configure: keepSettings, run: (*run).followSource})
 }
 
+func TestStandbyHasPrefixOfAccountDeletedDuringCopy(t *testing.T) {
+	runStandbySeeds(t, auxiliaryRun{configure: configureQuickErasure, run: (*run).deleteAccountDuringCopy})
+}
+
 func TestStandbyAheadOfSourceIsRefused(t *testing.T) {
 	runStandbySeeds(t, auxiliaryRun{configure: keepSettings, run: (*run).pullAheadOfOwner})
 }

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+func configureQuickErasure(s *Settings, _ *rand.Rand) {
+	s.Storage.CheckpointAge, s.Storage.ErasureDelay = time.Second, s.getMinErasureDelay()
+}
+
+// deleteAccountDuringCopy has a standby copy a part of an account, whose other records have changed meanwhile. The
+// source deletes the account before the standby can replay those changes, which are then hidden or erased.
+func (r *run) deleteAccountDuringCopy() {
+	if !r.waitUntilSettled() {
+		return
+	}
+	const stepTime, forever = 2 * logstream.FlushDeadline, time.Hour
+	account := r.FindAccount(0, 0)
+	r.Execute(r.NewPut(account, "changed", "before the copy"))
+	r.Execute(r.NewPut(account, "kept", "before the copy"))
+	r.RunFor(stepTime)
+	pair := startStandby(r)
+	defer pair.close()
+	blocked := &pair.standby.Link.blockedUntil
+	blocked[record.SourceCopying], blocked[record.SourceReplaying] = forever, forever
+	pair.standby.RequireReady()
+	r.RunFor(stepTime)
+	r.Execute(r.NewPut(account, "changed", "during the copy"))
+	r.RunFor(stepTime)
+	blocked[record.SourceCopying] = 0
+	r.RunFor(stepTime)
+	for index := range 6 {
+		r.Execute(r.NewPut(r.FindAccount(0, 1+index), "later", "after the copy"))
+	}
+	r.Execute(r.NewWrite(record.WriteHeader{Account: []byte(account), DeleteAccount: true}))
+	r.RunFor(drawOne(r.random, 0, r.Settings.Storage.ErasureDelay+stepTime))
+	blocked[record.SourceReplaying] = 0
+	r.RunFor(logstream.FlushDeadline)
+	pair.requireWithin(catchUpTimeout, pair.findDifference)
+}
