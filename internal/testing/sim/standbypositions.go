@@ -58,7 +58,7 @@ func (r *run) pullAheadOfOwner() {
 	lost, relying := record.NewSourcePosition(last, r.GetMap().Timelines), kept
 	relying.MaxEpoch, relying.ReliedIndex = last.Epoch, last.Index
 	r.crashAllProcesses()
-	r.startAllNodes()
+	r.restartAllNodes()
 	r.RequireWritable()
 	for r.putProbedRecord(0).Position.Index <= last.Index && r.violation == nil {
 	}
