@@ -52,7 +52,8 @@ func (c *DevCommand) Run(ctx context.Context, streams *Streams) error {
 		return fmt.Errorf("--base-port is %d, but must be at least 1", c.BasePort)
 	}
 	if c.StandbyShards != 0 && (!c.Standby || c.StandbyShards < 0 || c.StandbyShards%max(c.Shards, 1) != 0) {
-		return fmt.Errorf("--standby-shards is %d, but needs --standby and must be a multiple of --shards", c.StandbyShards)
+		return fmt.Errorf("--standby-shards is %d, but needs --standby and must be a multiple of --shards",
+			c.StandbyShards)
 	}
 	if c.Standby && c.CredentialsDir != "" {
 		if err := devcluster.EnsureStandbyToken(c.CredentialsDir); err != nil {

@@ -167,7 +167,9 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, SettingFlags: c.getAssignments(),
 		SilenceTimeout: c.SilenceTimeout, CheckpointAge: c.CheckpointAge,
 		BucketIdleTimeout: c.BucketIdleTimeout, ShutdownDelay: c.ShutdownDelay,
-		Source:               node.SourceConfig{Endpoints: c.StandbyOf, CAFile: c.StandbyCAFile, TokenFile: c.StandbyTokenFile},
+		Source: node.SourceConfig{
+			Endpoints: c.StandbyOf, CAFile: c.StandbyCAFile, TokenFile: c.StandbyTokenFile,
+		},
 		SlowRequestThreshold: c.SlowRequestThreshold, Version: getVersion(), Logger: logger,
 	}
 }

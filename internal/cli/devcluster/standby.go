@@ -30,5 +30,6 @@ func EnsureStandbyToken(credentialsDirectory string) error {
 	if _, err := os.Stat(layout.NamedTokenFile(standbyTokenName)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return layout.CreateToken(&security.TokenDefinition{Name: standbyTokenName, Verbs: []string{"read", "changes", "stop"}})
+	return layout.CreateToken(
+		&security.TokenDefinition{Name: standbyTokenName, Verbs: []string{"read", "changes", "stop"}})
 }

@@ -20,8 +20,10 @@ func TestStandbyStateAndProblems(t *testing.T) {
 	}{
 		"no report": {expected: status.Standby{State: status.StandbyCopying, UnknownShardCount: 1}},
 		"following": {
-			report:   &nodereport.Standby{ShardCount: 1, Lag: time.Second, LossTimeMs: 5},
-			expected: status.Standby{State: status.StandbyFollowing, LagMs: 1000, LastSourceLoss: time.UnixMilli(5).UTC()},
+			report: &nodereport.Standby{ShardCount: 1, Lag: time.Second, LossTimeMs: 5},
+			expected: status.Standby{
+				State: status.StandbyFollowing, LagMs: 1000, LastSourceLoss: time.UnixMilli(5).UTC(),
+			},
 		},
 		"copying": {
 			report:   &nodereport.Standby{ShardCount: 1, Lag: time.Hour, IncompleteCount: 1},
@@ -39,7 +41,8 @@ func TestStandbyStateAndProblems(t *testing.T) {
 		},
 		"stopped in its copy": {
 			report: &nodereport.Standby{
-				ShardCount: 1, IncompleteCount: 1, StoppedCount: 1, Failure: "gone", FailureCode: record.CodeCursorExpired,
+				ShardCount: 1, IncompleteCount: 1, StoppedCount: 1,
+				Failure: "gone", FailureCode: record.CodeCursorExpired,
 			},
 			expected: status.Standby{
 				State: status.StandbyStopped, CopyingShardCount: 1, StoppedShardCount: 1,

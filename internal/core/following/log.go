@@ -60,7 +60,7 @@ func (r *shardRead) checkLosses() *record.Error {
 	for ; index < len(losses) && losses[index].Shard == r.id; index++ {
 		if last := losses[index].LastPosition; last.Index < reliedIndex {
 			return record.Errorf(record.CodeCursorExpired,
-				"shard %d of the source has lost its entries after revision %v, but the standby has them through index %d",
+				"shard %d of the source has lost its entries after revision %v; the standby has them through index %d",
 				r.id, r.current.Timelines.GetRevision(last), reliedIndex)
 		}
 	}

@@ -50,7 +50,8 @@ func TestPacerSpreadsJobsAndKeepsItsRateOnLateLoop(t *testing.T) {
 		for index, actual := range times {
 			expected := time.Duration(index) * time.Millisecond
 			if actual < expected || actual > expected+delay+time.Microsecond || len(times) != 100 {
-				t.Fatalf("with a delay of %v, job %d of %d ran at %v, expected %v", delay, index, len(times), actual, expected)
+				t.Fatalf("with a delay of %v, job %d of %d ran at %v, expected %v",
+					delay, index, len(times), actual, expected)
 			}
 		}
 	}

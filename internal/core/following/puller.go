@@ -261,10 +261,10 @@ func (p *Puller) finishRequest(
 	if !p.config.GetMap().IsStandby() {
 		return
 	}
-	interval := idleInterval
+	interval, hasEntries := idleInterval, func(section pull.Section) bool { return len(section.Entries) > 0 }
 	if p.config.GetMap().Source.Handover != record.HandoverNone {
 		interval = retryInterval
-	} else if err == nil && slices.ContainsFunc(reply.Sections, func(s pull.Section) bool { return len(s.Entries) > 0 }) {
+	} else if err == nil && slices.ContainsFunc(reply.Sections, hasEntries) {
 		interval = busyInterval
 	}
 	for index, f := range followers {
@@ -321,7 +321,8 @@ func (p *Puller) recordFailure(f *follower, failure *record.Error) {
 	if !f.isSynced {
 		// An earlier owner knew more, but this one has only the last commit time.
 		lastTimeMs := max(f.GetLastTimeUs()/1000, p.config.GetMap().CreatedMs)
-		f.syncedAt, f.isSynced = now-time.Duration(max(p.config.GetClusterTimeMs()-lastTimeMs, 0))*time.Millisecond, true
+		age := time.Duration(max(p.config.GetClusterTimeMs()-lastTimeMs, 0)) * time.Millisecond
+		f.syncedAt, f.isSynced = now-age, true
 	}
 }
 

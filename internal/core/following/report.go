@@ -41,7 +41,8 @@ func (p *Puller) Describe() *nodereport.Standby {
 		report.Lag = max(report.Lag, time.Duration(p.config.GetClusterTimeMs()-m.CreatedMs)*time.Millisecond)
 	}
 	if failed != nil {
-		report.FailedShard, report.FailureCode, report.Failure = failed.GetID(), failed.failure.Code, failed.failure.Message
+		report.FailedShard = failed.GetID()
+		report.FailureCode, report.Failure = failed.failure.Code, failed.failure.Message
 	}
 	return report
 }

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// A look at a shard and each entry count as overheadBytes of work. A waiting request takes jobBytes besides its body.
+	// A look at a shard and each entry count as overheadBytes of work. A waiting request takes jobBytes and its body.
 	overheadBytes, jobBytes = 64, 256
 	// maxBacklogBytes of unread replies get a connection refusals.
 	maxBacklogBytes = 4 << 20

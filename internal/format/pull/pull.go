@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// MaxReplyBytes bounds the time that a reply takes on the source's event loop. A node lowers Request.MaxBytes to it.
+	// MaxReplyBytes bounds a reply's time on the source's event loop. A node lowers Request.MaxBytes to it.
 	MaxReplyBytes = 1 << 20
 	// MaxCursorCount keeps a reply within a frame, also if each section has a failure.
 	MaxCursorCount = 4096

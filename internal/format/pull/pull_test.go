@@ -82,7 +82,8 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 		"no key":             newEntry(record.EntryWrite, encodeWrite("a", record.Operation{Collection: []byte("c")})),
 		"no position":        record.AppendSourceEntry(nil, record.EntrySource, 1, new(record.SourcePosition), nil),
 	} {
-		if _, err := ParseReply(AppendReply(nil, &Reply{Sections: []Section{{Entries: []record.Entry{entry}}}}), 1); err == nil {
+		reply := &Reply{Sections: []Section{{Entries: []record.Entry{entry}}}}
+		if _, err := ParseReply(AppendReply(nil, reply), 1); err == nil {
 			t.Errorf("%s: the reply was accepted", name)
 		}
 	}
@@ -93,7 +94,8 @@ func FuzzMessages(f *testing.F) {
 	f.Add(AppendReply(nil, newExampleReply()))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if request, err := ParseRequest(encoded); err == nil {
-			if again, err := ParseRequest(AppendRequest(nil, request)); err != nil || !reflect.DeepEqual(again, request) {
+			again, err := ParseRequest(AppendRequest(nil, request))
+			if err != nil || !reflect.DeepEqual(again, request) {
 				t.Errorf("request %+v became %+v with error %v", request, again, err)
 			}
 		}

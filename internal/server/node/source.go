@@ -152,7 +152,8 @@ func (n *node) loadOrCreateMap(ctx context.Context, store bucket.Client) (cluste
 		if err != nil {
 			return stored, err
 		}
-		if n.source.config.Endpoints = stored.Source.Endpoints; stored.IsStandby() && len(stored.Source.Endpoints) == 0 {
+		n.source.config.Endpoints = stored.Source.Endpoints
+		if stored.IsStandby() && len(stored.Source.Endpoints) == 0 {
 			err = fmt.Errorf("the bucket holds a restored standby of cluster %s; name its endpoints with --standby-of",
 				stored.Source.ClusterID)
 		}

@@ -24,7 +24,7 @@ const lagProbeInterval = 20 * time.Millisecond
 
 // Standby measures what a distant standby lacks of a source under load, and what it costs the source.
 type Standby struct {
-	Cluster testcluster.Options `kong:"embed,group=Cluster,set='shards=4096',set='memory_limit=4GiB',set='bucket_memory=2GiB'"`
+	Cluster testcluster.Options `kong:"embed,group=Cluster,set='shards=4096',set='memory_limit=4GiB',set='bucket_memory=2GiB'"` //nolint:lll // A tag.
 
 	Rate        int           `default:"60000" help:"Writes a second."`
 	Duration    time.Duration `default:"20s" help:"Length of the load in each case."`

@@ -267,7 +267,8 @@ func TestStandbyStopsWhenHistoryHasExpired(t *testing.T) {
 	_, err = source.client.Put(ctx, "a", "c", "missed", nil)
 	requireSuccess(t, err)
 	clustertest.WaitUntil(t, func() error {
-		if _, err := source.client.ReadChanges(ctx, client.ChangeOptions{Since: since}); errors.Is(err, client.ErrCursorExpired) {
+		_, err := source.client.ReadChanges(ctx, client.ChangeOptions{Since: since})
+		if errors.Is(err, client.ErrCursorExpired) {
 			return nil
 		}
 		return errors.New("the source still has the write in its history")
@@ -303,7 +304,8 @@ func TestStandbyStopsWhenSourceStartsOnEarlierCopy(t *testing.T) {
 	standby := source.startStandby(followedConfig)
 	source.runCommand("", "put", "a", "c", "k", "discarded").expectSuccess()
 	source.waitUntilEqual(standby)
-	requireSuccess(t, errors.Join(source.Stop(), os.RemoveAll(bucketDirectory), os.Rename(copyDirectory, bucketDirectory)))
+	requireSuccess(t, source.Stop())
+	requireSuccess(t, errors.Join(os.RemoveAll(bucketDirectory), os.Rename(copyDirectory, bucketDirectory)))
 
 	source = newFixture(t, clustertest.Start(t, config))
 	for range 10 {
@@ -340,7 +342,8 @@ func TestDevStartsStandbyThatAdoptsNewToken(t *testing.T) {
 	layout := security.Layout{Directory: filepath.Join(s.workingDirectory, "credentials")}
 	binary := clustertest.GetBinary(t)
 	runToEnd(t, newCommand(t, binary, "credentials", "--dir", layout.Directory)).expectSuccess()
-	dev, _ := s.start("--nodes=3", "--credentials-dir=credentials", "--bucket-in-memory", "--standby", "--standby-shards=32")
+	dev, _ := s.start("--nodes=3", "--credentials-dir=credentials", "--bucket-in-memory",
+		"--standby", "--standby-shards=32")
 	sourcePort, standbyPort := s.basePort+1, s.basePort+257
 	runAt := func(port int, arguments ...string) commandResult {
 		return runToEnd(t, newCommand(t, append(append([]string{binary}, arguments...),

@@ -83,7 +83,8 @@ func (r standbyRun) checkStatus() {
 func (r standbyRun) findLag() error {
 	const maxIdleLagMs = 2000
 	found := r.standby.GetStatus().Standby
-	if found == nil || found.State != status.StandbyFollowing || found.UnknownShardCount > 0 || found.LagMs > maxIdleLagMs {
+	if found == nil || found.State != status.StandbyFollowing || found.UnknownShardCount > 0 ||
+		found.LagMs > maxIdleLagMs {
 		return fmt.Errorf("the standby of an idle source is %+v", found)
 	}
 	return nil

@@ -71,7 +71,8 @@ func (p *Process) loadOrCreateMap(
 				encoded, err := sourceDialer{p}.call(c.Link.Source.drawServingProcess(), wire.FramePull,
 					pull.AppendRequest(nil, new(pull.Request)), pullTimeout)
 				if reply, parseErr := pull.ParseReply(encoded, 0); err == nil {
-					return reply.Source, time.UnixMilli(originMs + (c.now + p.Node.ClockOffset).Milliseconds()), parseErr
+					now := time.UnixMilli(originMs + (c.now + p.Node.ClockOffset).Milliseconds())
+					return reply.Source, now, parseErr
 				}
 			}
 		})

@@ -26,7 +26,8 @@ func (r *run) pullFirstShard(position record.SourcePosition, transient ...record
 			return false
 		}
 		section = reply.Sections[0]
-		return section.State != change.Loading && (section.Failure == nil || !slices.Contains(transient, section.Failure.Code))
+		return section.State != change.Loading &&
+			(section.Failure == nil || !slices.Contains(transient, section.Failure.Code))
 	}) {
 		r.failf("standby", "a pull from %+v gives %+v after %v", position, section, readyTimeout)
 	}
