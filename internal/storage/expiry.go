@@ -24,6 +24,8 @@ type ExpiryLog interface {
 	GetExpiryPosition() record.Position
 	// AppendExpiry passes write to Shard.AppendWrite and replicates it, unless the shard accepts no write now.
 	AppendExpiry(write *record.Write) *record.Error
+	// HasRoomForSweep is false while clients may need the memory that deletes would take.
+	HasRoomForSweep() bool
 }
 
 // SetExpiryLog lets the shard delete expired records. It must precede any request.

@@ -8,14 +8,18 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 // expiryLog appends to the fixture's log, and counts the deletes.
 type expiryLog struct {
 	*fixture
-	deleteCount int
-	refusal     *record.Error
+	deleteCount    int
+	refusal        *record.Error
+	isSweepBlocked bool
 }
+
+func (l *expiryLog) HasRoomForSweep() bool { return !l.isSweepBlocked }
 
 func (l *expiryLog) GetExpiryPosition() record.Position {
 	return record.Position{Epoch: l.epoch, Index: uint64(len(l.log)) + 1}
@@ -54,13 +58,6 @@ func (l *expiryLog) putExpiring(account string, count int, expiresIn time.Durati
 	l.appendEntry(record.EntryWrite, encoded)
 }
 
-// passExpiry lets time pass without a sweep's deletes.
-func (l *expiryLog) passExpiry(duration time.Duration) {
-	l.owner.engine.IsExpiryPaused = true
-	l.advance(duration)
-	l.owner.engine.IsExpiryPaused = false
-}
-
 func TestUnconfirmedOrPausedClockDeletesNothing(t *testing.T) {
 	l := newExpiryLog(t)
 	l.putExpiring("alice", 1, time.Second, nil)
@@ -92,9 +89,8 @@ func TestExportLogsDeletesOfAllRecordsThatItOmits(t *testing.T) {
 	// The first page has none of them, and the second more than one error can name.
 	l.putExpiring("alice", 6000, time.Minute, func(index int) bool { return index > 1000 && index%4 != 0 })
 	l.checkpoint()
-	l.passExpiry(time.Minute)
-	// No sweep competes with the export.
-	l.shard.SetExpiryLog(&readOnlySweep{l})
+	l.isSweepBlocked = true
+	l.advance(time.Minute)
 	query, rowCount := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1000}, 0
 	for hasMore := true; hasMore; {
 		page, failure := l.read(query)
@@ -108,14 +104,21 @@ func TestExportLogsDeletesOfAllRecordsThatItOmits(t *testing.T) {
 	}
 }
 
-// readOnlySweep refuses the deletes of a sweep, whose steps are smaller than those of this test's reads.
-type readOnlySweep struct{ *expiryLog }
-
-func (r *readOnlySweep) AppendExpiry(write *record.Write) *record.Error {
-	if write.OperationCount <= 128 {
-		return record.Errorf(record.CodeUnavailable, "the test refuses the write")
+// A worker gives a page to equal reads of the same log only until then.
+func TestDetachedReadKnowsWhenItsPageExpires(t *testing.T) {
+	l := newExpiryLog(t)
+	l.isSweepBlocked = true
+	l.putExpiring("alice", 3, time.Second, func(index int) bool { return index == 1 })
+	var early, late reads.DetachedRead
+	query := record.Query{Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 3}
+	l.shard.DetachRead(&early, &query)
+	l.advance(time.Second)
+	l.shard.DetachRead(&late, &query)
+	source := l.owner.engine.NewSource()
+	_, err := early.Run(source, &query, make([]byte, 0, 1<<10))
+	if expiryMs := source.GetFirstExpiryMs(); err != nil || early.HasReached(expiryMs) || !late.HasReached(expiryMs) {
+		t.Errorf("the read gave the error %v and the expiry %d, which only the later one must reach", err, expiryMs)
 	}
-	return r.expiryLog.AppendExpiry(write)
 }
 
 func TestSweepOutlastsRefusalsAndTakeover(t *testing.T) {

@@ -155,7 +155,7 @@ func (state *expirySweepState) prune(m *manifest.Manifest) {
 // maybeSweepTable goes on until no table has a record that expires by nowMs.
 func (s *Shard) maybeSweepTable(nowMs int64) {
 	e, state := s.engine, &s.expirySweep
-	if state.isSweepingTable || s.selectTableScan(nowMs) == nil {
+	if state.isSweepingTable || s.selectTableScan(nowMs) == nil || !s.expiryLog.HasRoomForSweep() {
 		return
 	}
 	state.isSweepingTable = true
@@ -253,8 +253,8 @@ func (s *Shard) deleteSwept(keys []row.Key, nowMs int64, done func(isComplete bo
 		}
 	}
 	startStep = func() {
-		if len(keys) == 0 || s.failure != nil {
-			done(isComplete && s.failure == nil)
+		if len(keys) == 0 || s.failure != nil || !s.expiryLog.HasRoomForSweep() {
+			done(isComplete && len(keys) == 0 && s.failure == nil)
 			return
 		}
 		step := keys[:min(len(keys), sweepStepKeyCount)]

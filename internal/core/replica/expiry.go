@@ -7,6 +7,12 @@ import (
 // GetExpiryPosition implements storage.ExpiryLog.
 func (o *owner) GetExpiryPosition() record.Position { return o.getNextPosition() }
 
+// HasRoomForSweep implements storage.ExpiryLog. A mass expiry, above all while the bucket is down, leaves half of the
+// buffer to clients.
+func (o *owner) HasRoomForSweep() bool {
+	return o.host.flusher.unflushedBytes < o.host.Limits.BufferBytes/2
+}
+
 // AppendExpiry implements storage.ExpiryLog. The deletes are admitted like a client's write to their account.
 func (o *owner) AppendExpiry(write *record.Write) *record.Error {
 	if o.host.stop.refusal != nil {

@@ -27,6 +27,8 @@ type readResult struct {
 	code                   record.Code
 	// page is valid only within Run.
 	page []byte
+	// firstExpiryMs, unless 0, ends the time for which page is right.
+	firstExpiryMs int64
 }
 
 // workspace is the memory that a worker reuses for each batch, and so finds in its processor's cache.
@@ -89,8 +91,10 @@ func (batch *lookupBatch) readPage(index int, w *workspace, buffer []byte) (resu
 	for _, earlier := range batch.lookups[:index] {
 		if earlier.accountHash == l.accountHash && earlier.owner == l.owner && earlier.index == l.index &&
 			earlier.result.isReplied && bytes.Equal(earlier.payload, l.payload) &&
-			len(earlier.result.page) <= cap(buffer) {
-			return readResult{page: earlier.result.page, err: earlier.result.err}
+			len(earlier.result.page) <= cap(buffer) && !l.read.HasReached(earlier.result.firstExpiryMs) {
+			return readResult{
+				page: earlier.result.page, err: earlier.result.err, firstExpiryMs: earlier.result.firstExpiryMs,
+			}
 		}
 	}
 	if cap(buffer) == 0 {
@@ -98,7 +102,7 @@ func (batch *lookupBatch) readPage(index int, w *workspace, buffer []byte) (resu
 	}
 	w.query, _ = record.ParseQuery(l.payload) // The loop has accepted it.
 	result.page, result.err = l.read.Run(w.source, &w.query, buffer)
-	result.hasUsedDisk = w.source.HasUsedDisk()
+	result.hasUsedDisk, result.firstExpiryMs = w.source.HasUsedDisk(), w.source.GetFirstExpiryMs()
 	return result
 }
 

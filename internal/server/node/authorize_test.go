@@ -58,7 +58,6 @@ func encodeFailureReport(t *testing.T, counts status.FailedCalls) string {
 	return string(body)
 }
 
-// It covers the kinds that are added later too.
 func TestEachAtomicReadMustBeInTheScope(t *testing.T) {
 	scope := security.Scope{AccountPrefix: "own:", Collections: []string{"own"}}
 	handler := &clientHandler{grant: &security.Grant{Permission: security.PermissionData, Scope: scope}}
@@ -73,6 +72,7 @@ func TestEachAtomicReadMustBeInTheScope(t *testing.T) {
 	}
 }
 
+// It covers the kinds that are added later too.
 func TestNoQueryKindLeavesTheScope(t *testing.T) {
 	for _, scope := range []security.Scope{{AccountPrefix: "own:"}, {Collections: []string{"own"}}} {
 		handler := &clientHandler{grant: &security.Grant{Permission: security.PermissionData, Scope: scope}}

@@ -19,6 +19,9 @@ type DueError struct {
 
 func (e *DueError) Error() string { return fmt.Sprintf("%d records have expired", len(e.Keys)) }
 
+// GetFirstExpiryMs returns the time at which the page of the last View.AppendPage becomes wrong without a write, or 0.
+func (s *Source) GetFirstExpiryMs() int64 { return s.firstExpiryMs }
+
 // skipDueRecord collects the record for one DueError. A read that cannot block leaves that to a task.
 func (w *pageWriter) skipDueRecord(next *row.Row) error {
 	switch {

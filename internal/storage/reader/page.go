@@ -5,6 +5,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // The work that one read may do on the event loop, and in a task before it yields its processor.
@@ -118,6 +119,9 @@ func (w *pageWriter) addRecord(next *row.Row) error {
 	if next.IsDue(w.Query.NowMs) {
 		return w.skipDueRecord(next)
 	}
+	if next.ExpiresAtMs != 0 {
+		w.source.firstExpiryMs = table.SelectFirstExpiry(w.source.firstExpiryMs, next.ExpiresAtMs)
+	}
 	result := record.Row{Collection: next.Collection, Key: next.Name, Revision: next.Revision}
 	if w.Query.AcceptsExpiry {
 		result.ExpiresAtMs = next.ExpiresAtMs
@@ -147,6 +151,7 @@ func (w *pageWriter) finish(err error) ([]byte, error) {
 // AppendPage appends the result of a query of one account, and reports its HasMore.
 func (v *View) AppendPage(dst []byte, s *Source, request Request) (page []byte, hasMore bool, err error) {
 	query := request.Query
+	s.firstExpiryMs = 0
 	w := pageWriter{Request: request, source: s, view: v, data: dst, limit: query.Limit}
 	switch query.Kind {
 	case record.QueryRecord:

@@ -58,6 +58,8 @@ type Source struct {
 	hasUsedDisk, hasUsedBucket bool
 	// roundCount is the number of successive waits for the bucket.
 	roundCount int
+	// firstExpiryMs is the earliest expiry of the records that the last page depends on, or 0.
+	firstExpiryMs int64
 }
 
 // NewCachedSource returns a Source for the event loop. It may serve any number of reads; see Begin.

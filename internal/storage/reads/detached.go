@@ -55,6 +55,9 @@ func (s *Shard) ReleaseRead(r *DetachedRead) {
 // GetAccount returns the account of DetachRead.
 func (r *DetachedRead) GetAccount() []byte { return r.account }
 
+// HasReached reports whether the read arrived at or after expiryMs, of which 0 stands for never.
+func (r *DetachedRead) HasReached(expiryMs int64) bool { return expiryMs != 0 && expiryMs <= r.nowMs }
+
 // Run may be called on any thread, and never blocks. It puts the page of query, which equals that of DetachRead,
 // into the capacity of the empty buffer. If the page does not fit, the error is reader.ErrBufferTooSmall.
 func (r *DetachedRead) Run(source *reader.Source, query *record.Query, buffer []byte) (page []byte, err error) {

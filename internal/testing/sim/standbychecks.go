@@ -101,7 +101,7 @@ func (k *checker) checkSourceRange(s *shardHistory, entry *logEntry, source *sha
 		fail("that is no progress")
 	}
 	for covered := source.entries[last]; covered != nil && covered.Position().Index >= before.NextIndex; {
-		if write := covered.write; write != nil && !write.isExpiry && k.selectShard(write.Account) == s.id {
+		if write := covered.write; write != nil && k.selectShard(write.Account) == s.id {
 			isKept := k.writes[write.ID] != nil && slices.Contains(k.writes[write.ID].entries, entry)
 			if !isKept && write.ID.TimeMs() >= after.HorizonMs {
 				fail("lacks request %x at %v", write.ID, tracePosition(covered.Position()))
