@@ -40,8 +40,6 @@ type owner struct {
 	inheritedIndex uint64
 	// stopIndex is that of the log's first stop entry, or 0.
 	stopIndex uint64
-	// shortenedIndex is the end of the last checkpoint that maybeShortenLog has requested.
-	shortenedIndex uint64
 	// isTakeover is false for the shard's first owner.
 	isTakeover bool
 	// flushedIndex is the last index that is durable or in this process's gap-free stream prefix.
@@ -176,7 +174,6 @@ func (o *owner) abandonWaiters(limit time.Duration) {
 func (o *owner) tick() {
 	o.load.Tick(o.getNow())
 	o.probeRecipients()
-	o.maybeShortenLog()
 	o.abandonWaiters(o.getNow() - waiterTimeout)
 	if len(o.host.current.Shards[o.id].Configs) > maxKeptConfigCount {
 		o.store.RequestCheckpoint(o.startIndex)
