@@ -43,6 +43,8 @@ func planHedges(samples []time.Duration, deadline time.Duration) hedgePlan {
 	if missCount == 0 || missRatio > maxMissRatio {
 		return hedgePlan{}
 	}
+	// Too few attempts cost more than too many, and a few samples can understate the ratio.
+	missRatio = float64(missCount+1) / float64(len(samples)+1)
 	attemptCount := min(math.Ceil(math.Log(targetMissRatio)/math.Log(missRatio)), maxAttemptCount)
 	// If the attempts that are in time are fast, most PUTs end before their spares are due.
 	return hedgePlan{int(attemptCount) - 1, max(deadline-2*slowestInTime, 0), slices.Max(samples)}

@@ -77,11 +77,12 @@ func (d *diagnosis) checkObjects() {
 // does not change with each of them.
 func (d *diagnosis) checkFlushes() {
 	var oldestMs int64
+	isBucketSlow := slices.ContainsFunc(d.Reports,
+		func(report nodereport.Received) bool { return report.PutLatency > logstream.PlannedDeadline })
 	nodes := d.listReporters(func(report *nodereport.Report) bool {
 		oldestMs = max(oldestMs, report.Figures.UnflushedAgeMs)
-		isExplained := report.PutLatency > logstream.PlannedDeadline &&
-			report.Figures.UnflushedAgeMs < maxBriefOverdueAge.Milliseconds()
-		return report.IsFlushOverdue && !isExplained
+		isBrief := report.Figures.UnflushedAgeMs < maxBriefOverdueAge.Milliseconds()
+		return report.IsFlushOverdue && (!isBrief || !isBucketSlow)
 	})
 	if len(nodes) > 0 {
 		d.addProblem(status.KindFlushOverdue, blockingCritical,
