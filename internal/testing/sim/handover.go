@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -34,6 +35,12 @@ func startHandoverRun(source *run) *handoverRun {
 		source.failf("standby", "the standby is %+v after %v", r.standby.GetStatus().Standby, catchUpTimeout)
 	}
 	r.callBothClusters()
+	if source.drawChance(0.4) {
+		flushes := r.standby.applyToRequests(Hold, func(request *BucketRequest) bool {
+			return request.Priority == bucket.PriorityFlush && !r.isPromoted()
+		})
+		flushes.drawHoldTime = func() time.Duration { return time.Second }
+	}
 	return r
 }
 
@@ -80,6 +87,7 @@ func (r *handoverRun) requirePromotion(timeout time.Duration, onPromotion func()
 	if !c.RunUntil(timeout, r.isPromoted) {
 		c.failf("handover", "no promotion after %v; the last answer was %v", timeout, r.lastFailure)
 	}
+	c.checker.checkPromotedLogsAreStored()
 	onPromotion()
 	c.RequireWritable()
 	if elapsed := c.now - start; elapsed > timeout {
@@ -150,9 +158,18 @@ func (r *run) forceSwitchover() {
 	defer h.close()
 	outage := r.applyToRequests(drawOne(r.random, Drop, Hang), func(*BucketRequest) bool { return true })
 	outage.drawHoldTime = func() time.Duration { return maxHangTime }
-	r.RunFor(drawOne(r.random, 0, r.drawDuration(0, 20*time.Second)))
-	lag := r.delayFollowers()
-	r.stopSaveDelay = drawOne(r.random, 0, 2*time.Second)
+	var maxReplyDelay time.Duration
+	hasPowerCut := r.drawChance(0.4)
+	switch {
+	case hasPowerCut:
+		r.stopSaveDelay = 3 * time.Second
+	case r.drawChance(0.5):
+		maxReplyDelay, r.load.meanInterval = 900*time.Millisecond, min(r.load.meanInterval, 60*time.Millisecond)
+	}
+	if maxReplyDelay == 0 {
+		r.RunFor(r.drawDuration(0, 20*time.Second))
+	}
+	lag := r.delayFollowers(maxReplyDelay)
 	h.operate(status.Request{Action: status.ActionSwitchover, Force: true}, r.drawChance(0.5))
 	timeout := handoverDeadline
 	if r.drawChance(0.2) {
@@ -166,7 +183,6 @@ func (r *run) forceSwitchover() {
 		outage.Remove()
 		timeout = catchUpTimeout
 	}
-	hasPowerCut := r.drawChance(0.4)
 	h.requirePromotion(timeout, func() {
 		if hasPowerCut {
 			r.crashAllProcesses()
@@ -195,9 +211,8 @@ func (r *handoverRun) needsSourceTables() bool {
 	})
 }
 
-// delayFollowers may keep writes uncommitted when the stop arrives.
-func (r *run) delayFollowers() *Rule {
-	maxDelay := drawMilliseconds(r.random, 0, 0, 900)
+// delayFollowers keeps writes uncommitted when the stop arrives, unless maxDelay is 0.
+func (r *run) delayFollowers(maxDelay time.Duration) *Rule {
 	rule := r.InterceptFrames(func(frame *Frame) Action {
 		if maxDelay > 0 && frame.Type == wire.FrameAppendReply {
 			return Hold
@@ -262,11 +277,14 @@ func (r *run) promoteWithoutSource() {
 	}
 	r.RunFor(r.drawDuration(0, 5*time.Second))
 	r.applyToRequests(Hang, func(*BucketRequest) bool { return true })
-	survivorRatio := drawOne(r.random, 0, 0, 0.7)
+	survivorRatio := drawOne(r.random, 0, 0.7, 1)
 	for _, p := range slices.Clone(r.processes) {
 		if !r.drawChance(survivorRatio) {
 			p.CrashSilently()
 		}
+	}
+	if survivorRatio > 0 && timeout == handoverDeadline {
+		h.cutLinkUntilShardsGiveUp()
 	}
 	h.operate(status.Request{Action: status.ActionPromote, Force: r.drawChance(0.5)}, r.drawChance(0.5))
 	if timeout == catchUpTimeout {
@@ -275,6 +293,25 @@ func (r *run) promoteWithoutSource() {
 	repair()
 	h.requirePromotion(timeout, func() {})
 	h.audit(true)
+}
+
+// cutLinkUntilShardsGiveUp lets the source answer again between an owner's report of a loss and the promotion.
+func (r *handoverRun) cutLinkUntilShardsGiveUp() {
+	c := r.standby.Cluster
+	isCut := true
+	c.Link.IsLost = func(_, _ *Node) bool { return isCut }
+	c.Link.Delay = c.Settings.NetworkDelay
+	commits := c.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Method != MethodPut || !isMapKey(request.Key) || !isCut {
+			return Pass
+		}
+		if m, err := clustermap.Decode(request.Data); err != nil || m.IsStandby() {
+			return Pass
+		}
+		isCut = false
+		return Hold
+	})
+	commits.drawHoldTime = func() time.Duration { return maxHangTime }
 }
 
 // overtakeStandbyEpochs gives shard 0 an epoch far beyond the standby's, as a cold start with fast clocks would.

@@ -29,6 +29,17 @@ func (s *shardHistory) findSourceAt(position record.Position) record.SourcePosit
 	return s.findSourceBefore(&logEntry{previous: position})
 }
 
+// checkPromotedLogsAreStored follows the commit of the promotion. A power cut then must not take the source's writes.
+func (k *checker) checkPromotedLogsAreStored() {
+	for _, s := range k.shards {
+		epoch := s.epochs[s.countEpochsBefore(k.current.Source.PromotionEpoch)-1]
+		if next := (record.Position{Epoch: epoch.number, Index: max(epoch.storedIndex, epoch.base.Index) + 1}); epoch.isStarted &&
+			s.entries[next] != nil && k.violation == nil {
+			k.failf("handover", "shard %d was promoted before the flush of %v", s.id, tracePosition(next))
+		}
+	}
+}
+
 // checkPromotion requires that each shard has a durable point in the new timeline.
 func (k *checker) checkPromotion(mayLose bool) {
 	m, source := k.current, &k.Link.Source.checker
