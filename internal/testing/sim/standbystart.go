@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/core/logstream"
@@ -36,8 +37,15 @@ func (r *run) deleteAccountDuringCopy() {
 	for index := range 6 {
 		r.Execute(r.NewPut(r.FindAccount(0, 1+index), "later", "after the copy"))
 	}
+	isErased := r.drawChance(0.5)
+	r.InterceptRequests(func(request *BucketRequest) Action {
+		if !isErased && request.Method == MethodPut && strings.Contains(request.Key, "tables/") {
+			return Drop // The deletion stays beyond the checkpoint.
+		}
+		return Pass
+	})
 	r.Execute(r.NewWrite(record.WriteHeader{Account: []byte(account), DeleteAccount: true}))
-	r.RunFor(drawOne(r.random, 0, r.Settings.Storage.ErasureDelay+stepTime))
+	r.RunFor(r.Settings.Storage.ErasureDelay + stepTime)
 	blocked[record.SourceReplaying] = 0
 	r.RunFor(logstream.FlushDeadline)
 	pair.requireWithin(catchUpTimeout, pair.findDifference)
