@@ -32,6 +32,8 @@ var standbyMutations = []mutation{
 	replace("standby_6_copy_keeps_horizon", sourceLogFile, "checkpoint.MaxRequestTimeMs+1", "0"),
 	replace("standby_6_retry_ignores_horizon", "storage/evaluation/requests.go", "key.TimeMs() < e.sourceHorizonMs",
 		"false"),
+	replace("standby_6_checkpoint_keeps_horizon", positionFile, "max(next.HorizonMs, next.Source.HorizonMs)",
+		"next.HorizonMs"),
 	replace("standby_8_accepts_write", requestsFile, "if h.current.IsStandby() {", "if false {"),
 	replace("standby_8_reads_without_flag", standbyFile, "case call.ID&wire.StaleCallFlag == 0:",
 		"case false && call.ID&wire.StaleCallFlag == 0:"),

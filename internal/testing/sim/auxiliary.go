@@ -54,6 +54,7 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"standby", keepSettings, (*run).followSource},
 	{"pull ahead of the owner", keepSettings, (*run).pullAheadOfOwner},
 	{"deletion during a standby's copy", configureQuickErasure, (*run).deleteAccountDuringCopy},
+	{"retry after a catch-up from tables", configureQuickErasure, (*run).retryWriteFromTables},
 	{"switchover", keepSettings, (*run).switchOver},
 	{"forced switchover", keepSettings, (*run).forceSwitchover},
 	{"promotion", keepSettings, (*run).promoteWithoutSource},

@@ -181,4 +181,11 @@ func (r *run) requireDistinctHistory(discarded discardedHistory) {
 	if discarded.cursor != nil {
 		r.requireExpiredPosition(discarded.position)
 	}
+	if discarded.cursor != nil && r.GetMap().IsDiscarded(last.Epoch) {
+		// A standby's copy has the write, and its replay has not left the history that both have in common.
+		r.requireExpiredPosition(record.SourcePosition{
+			Phase: record.SourceReplaying, NextIndex: 1, Timeline: r.GetMap().Timelines.FindID(1),
+			MaxEpoch: last.Epoch, ReliedIndex: last.Index,
+		})
+	}
 }

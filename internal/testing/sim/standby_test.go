@@ -22,6 +22,10 @@ func TestStandbyHasPrefixOfAccountDeletedDuringCopy(t *testing.T) {
 	runStandbySeeds(t, auxiliaryRun{configure: configureQuickErasure, run: (*run).deleteAccountDuringCopy})
 }
 
+func TestStandbyAppliesNoRetryOfWriteFromTables(t *testing.T) {
+	runStandbySeeds(t, auxiliaryRun{configure: configureQuickErasure, run: (*run).retryWriteFromTables})
+}
+
 func TestStandbyAheadOfSourceIsRefused(t *testing.T) {
 	runStandbySeeds(t, auxiliaryRun{configure: keepSettings, run: (*run).pullAheadOfOwner})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 func configureQuickErasure(s *Settings, _ *rand.Rand) {
@@ -49,4 +50,35 @@ func (r *run) deleteAccountDuringCopy() {
 	blocked[record.SourceReplaying] = 0
 	r.RunFor(logstream.FlushDeadline)
 	pair.requireWithin(catchUpTimeout, pair.findDifference)
+}
+
+// retryWriteFromTables has a standby get a write without its request ID, and repeats it there after a switchover.
+func (r *run) retryWriteFromTables() {
+	if !r.waitUntilSettled() {
+		return
+	}
+	h := &handoverRun{standbyRun: startStandby(r)}
+	defer h.close()
+	c := h.standby.Cluster
+	r.pollUntil(catchUpTimeout, h.isFollowing)
+	c.Link.blockedUntil[record.SourceFollowing] = time.Hour
+	r.RunFor(time.Second)
+	write := r.Execute(r.NewPut(r.FindAccount(0, 0), "k", "v"))
+	r.RunFor(2 * logstream.FlushDeadline)
+	// The next owner has no entry in memory.
+	r.GetOwner(0).Node.Restart()
+	r.RequireWritable()
+	c.Link.blockedUntil[record.SourceFollowing] = 0
+	h.operate(status.Request{Action: status.ActionSwitchover}, false)
+	h.requirePromotion(catchUpTimeout, func() {})
+	if r.drawChance(0.5) {
+		// After a checkpoint, the next owner has no entry with a source position.
+		r.RunFor(2 * logstream.FlushDeadline)
+		c.GetOwner(0).Node.Restart()
+		c.RequireWritable()
+	}
+	retry := c.Execute(c.decodeCall(write.frameType, write.payload))
+	if write.IsOK() && retry.IsOK() && retry.GetRevision().Epoch >= c.GetMap().Source.PromotionEpoch {
+		c.failf("standby", "%v has applied again, at %v", retry, tracePosition(retry.GetRevision()))
+	}
 }
