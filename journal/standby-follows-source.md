@@ -48,11 +48,18 @@ begins its own timeline, far above the source's epochs, as a restore does. So a 
    owner from that epoch on has `d`, and an earlier one refuses the position. The account is deleted at the first omission, which is its state at `d`. If the source has already erased the write, it cannot name the
    account. That then keeps its earlier prefix until `d` arrives.
 5. **A copy converges.** Each copied record has its value at `P`, and each record at `P` that was not copied was changed in `(P, C]`. Replaying that range gives the source's state. Pages may repeat.
+   An erasure can take a write of that range, so a replay that reads tables is complete only beyond their checkpoint, and so beyond the deletion.
 6. **No retry applies twice.** Each request through the position has its entry in the standby's log, or an ID below the horizon, and then gets `request_expired`. The horizon is part of the position.
 7. **Erasure.** A deletion is an ordinary entry there, and the source's history keeps it for the retention. A shard that is later than that stops.
 8. **Nothing else writes.** An owner whose map says standby refuses clients' writes and reads of the past, which would log a time, and expires no record.
 
 A reply needs no confirmation of the owner: by 3 and 4, a stale one can only be behind. Its lease bounds how long it can understate the lag.
+
+The first argument missed the last sentence of 5, since it considered the copy and erasures separately. In 6 of 800 seeds a complete shard had a part of an account, until its deletion arrived.
+`deleteAccountDuringCopy` now provokes that.
+
+**Not covered.** A position has the timeline of its cursor, not that of its highest epoch. Suppose that the source starts on an earlier copy of its bucket, during a replay or an early deletion, and
+that wrong clocks repeat an epoch. If only the index that the shard relies on is beyond the copy, the shard does not notice.
 
 ## Options
 
