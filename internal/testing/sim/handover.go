@@ -86,6 +86,7 @@ func (r *handoverRun) requirePromotion(timeout time.Duration, onPromotion func()
 	start := c.now
 	if !c.RunUntil(timeout, r.isPromoted) {
 		c.failf("handover", "no promotion after %v; the last answer was %v", timeout, r.lastFailure)
+		return
 	}
 	c.checker.checkPromotedLogsAreStored()
 	onPromotion()
@@ -272,7 +273,7 @@ func (r *run) promoteWithoutSource() {
 		r.overtakeStandbyEpochs()
 	}
 	repair, timeout := func() {}, handoverDeadline
-	if r.drawChance(0.6) {
+	if r.drawChance(0.4) {
 		repair, timeout = h.startFaults(h.standby), catchUpTimeout
 	}
 	r.RunFor(r.drawDuration(0, 5*time.Second))

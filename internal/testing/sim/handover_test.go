@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-var handoverSeedCount = flag.Uint64("handover-seeds", 8, "how many seeds of each kind TestHandover runs")
+var handoverSeedCount = flag.Uint64("handover-seeds", 12, "how many seeds of each kind TestHandover runs")
 
 // TestHandover takes the flags of TestStandbyFollowsSource for its first seed and its trace.
 func TestHandover(t *testing.T) {
