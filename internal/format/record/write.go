@@ -219,11 +219,32 @@ func (w *Write) Operations() iter.Seq2[int, Operation] {
 	}
 }
 
+// hasOperationFlag reports whether any operation has one of flags. The usual write of one needs no decoding.
+func (w *Write) hasOperationFlag(flags byte) bool {
+	d := codec.NewDecoder(w.operations)
+	for remainingCount := w.OperationCount; remainingCount > 0 && d.Len() > 0; remainingCount-- {
+		if w.operations[len(w.operations)-d.Len()]&flags != 0 {
+			return true
+		} else if remainingCount > 1 {
+			readOperation(&d)
+		}
+	}
+	return false
+}
+
+// ReadsRecords reports whether any operation has a condition, or is no put or delete.
+func (w *Write) ReadsRecords() bool {
+	return w.hasOperationFlag(flagIfRevision | flagIfAbsent | flagIfExists | flagComputed)
+}
+
 // FindForeignCondition returns the first operation whose condition has a revision of another history than that of
 // timelines, or NoOperation for the account's condition.
 func (w *Write) FindForeignCondition(timelines Timelines) (operationIndex int, isFound bool) {
 	if timelines.IsForeign(w.IfAccountRevision.Epoch, w.IfAccountTimeline) {
 		return NoOperation, true
+	}
+	if !w.hasOperationFlag(flagIfTimeline) {
+		return 0, false
 	}
 	for index, operation := range w.Operations() {
 		if timelines.IsForeign(operation.IfRevision.Epoch, operation.IfTimeline) {

@@ -79,9 +79,12 @@ func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup, next record.Re
 	case !write.HasComputedOperations && !HasCondition(write):
 		return Verdict{Kind: VerdictAccept}
 	}
-	account := e.beginAccount(write, lookup)
-	defer e.reads.ReleaseView(&account.view)
-	return account.describeExpired(e.checkConditions(write, &account, next))
+	var account accountState
+	e.beginAccount(&account, write, lookup)
+	verdict := e.checkConditions(write, &account, next)
+	e.reads.ReleaseView(&account.view)
+	account.replaceIfExpired(&verdict)
+	return verdict
 }
 
 func (e *Evaluator) describeDuplicate(
@@ -115,16 +118,11 @@ func hasAccountCondition(write *record.Write) bool {
 
 // HasCondition reports whether evaluating write reads its account.
 func HasCondition(write *record.Write) bool {
-	for _, operation := range write.Operations() {
-		if readsRecord(&operation) {
-			return true
-		}
-	}
-	return hasAccountCondition(write) || !write.IfUnchangedAfter.IsZero()
+	return write.ReadsRecords() || hasAccountCondition(write) || !write.IfUnchangedAfter.IsZero()
 }
 
 // beginAccount leaves out a lookup that a checkpoint has made stale. The caller must release the view.
-func (e *Evaluator) beginAccount(write *record.Write, lookup *Lookup) accountState {
+func (e *Evaluator) beginAccount(account *accountState, write *record.Write, lookup *Lookup) {
 	if lookup != nil && lookup.coveredIndex != e.store.GetState().CoveredIndex {
 		lookup = nil
 	}
@@ -132,10 +130,8 @@ func (e *Evaluator) beginAccount(write *record.Write, lookup *Lookup) accountSta
 	if lookup != nil && write.IfUnchangedAfter.IsZero() {
 		searchedIndex = lookup.searchedIndex
 	}
-	return accountState{
-		source: e.reads.BeginSource(), view: e.reads.AcquireViewAfter(write.Account, searchedIndex), lookup: lookup,
-		clock: e.reads.GetExpiryClock(),
-	}
+	account.source, account.lookup, account.clock = e.reads.BeginSource(), lookup, e.reads.GetExpiryClock()
+	account.view = e.reads.AcquireViewAfter(write.Account, searchedIndex)
 }
 
 func (e *Evaluator) checkConditions(write *record.Write, account *accountState, next record.Revision) Verdict {

@@ -16,25 +16,20 @@ type ExpiredRecords struct {
 	LastExpiryMs int64
 }
 
-// skipExpired returns the state of an absent record in place of an expired one, and collects that.
-func (a *accountState) skipExpired(key *row.Key, state recordState, dueMs int64) recordState {
-	if state.expiresAtMs == 0 || state.expiresAtMs > dueMs {
-		return state
-	}
+func (a *accountState) addExpired(key *row.Key, expiresAtMs int64) {
 	a.expired.Keys = append(a.expired.Keys, key.Clone())
-	a.expired.LastExpiryMs = max(a.expired.LastExpiryMs, state.expiresAtMs)
-	return recordState{}
+	a.expired.LastExpiryMs = max(a.expired.LastExpiryMs, expiresAtMs)
 }
 
-// describeExpired replaces any verdict that has depended on an expired record.
-func (a *accountState) describeExpired(verdict Verdict) Verdict {
+// replaceIfExpired replaces any verdict that has depended on an expired record.
+func (a *accountState) replaceIfExpired(verdict *Verdict) {
 	switch {
 	case len(a.expired.Keys) == 0 || verdict.Kind == VerdictPending || verdict.Kind == VerdictRefused:
-		return verdict
 	case a.expired.LastExpiryMs > a.clock.DeletableMs:
-		return Verdict{Kind: VerdictRefused, Failure: reads.ErrClocksDisagree}
+		*verdict = Verdict{Kind: VerdictRefused, Failure: reads.ErrClocksDisagree}
+	default:
+		*verdict = Verdict{Kind: VerdictExpired, Expired: new(a.expired)}
 	}
-	return Verdict{Kind: VerdictExpired, Expired: new(a.expired)}
 }
 
 // NewExpiryProbe returns the argument of FindExpired for keys of one account. Its request ID is zero.
@@ -63,7 +58,8 @@ func encodeOperations(header record.WriteHeader, keys []row.Key, operation recor
 // FindExpired is Evaluate for a probe. It gives VerdictExpired if any of its records may be deleted, and otherwise
 // VerdictChecked, VerdictPending or VerdictRefused.
 func (e *Evaluator) FindExpired(probe *record.Write, lookup *Lookup) Verdict {
-	account := e.beginAccount(probe, lookup)
+	var account accountState
+	e.beginAccount(&account, probe, lookup)
 	defer e.reads.ReleaseView(&account.view)
 	account.clock.DueMs = account.clock.DeletableMs
 	account.maybeUseLookup(probe.Account)
@@ -73,7 +69,9 @@ func (e *Evaluator) FindExpired(probe *record.Write, lookup *Lookup) Verdict {
 			return e.describeError(err)
 		}
 	}
-	return account.describeExpired(Verdict{Kind: VerdictChecked})
+	verdict := Verdict{Kind: VerdictChecked}
+	account.replaceIfExpired(&verdict)
+	return verdict
 }
 
 // resolveExpiry gives resolved the expiry that requested names. An add keeps that of an existing record. A record

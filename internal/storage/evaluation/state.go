@@ -38,8 +38,8 @@ func readRecordState(
 		found, err := view.FindRecord(source, key)
 		return newRecordState(found.Revision, found.Value, found.ExpiresAtMs), err
 	}
-	found, err := view.FindRecordWithoutValue(source, key)
-	return recordState{revision: found.Revision, expiresAtMs: found.ExpiresAtMs}, err
+	revision, expiresAtMs, err := view.FindRecordRevision(source, key)
+	return recordState{revision: revision, expiresAtMs: expiresAtMs}, err
 }
 
 // satisfies reports whether the conditions that operation names hold.
@@ -85,18 +85,22 @@ func (a *accountState) satisfiesAccountConditions(write *record.Write) (bool, er
 	return !revision.IsZero() && (!write.HasIfAccountRevision || revision == write.IfAccountRevision), err
 }
 
-// findRecord returns the state of key, which the operation at index names.
+// findRecord returns the state of key, which the operation at index names. An expired record counts as absent.
 func (a *accountState) findRecord(index int, key *row.Key, kind record.OperationKind) (recordState, error) {
-	state, err := a.findStoredRecord(index, key, kind)
-	return a.skipExpired(key, state, a.clock.DueMs), err
+	state, err := a.readRecord(key, kind)
+	if err != nil && a.lookup != nil {
+		state, err = a.findInLookup(index, key, kind)
+	}
+	if state.expiresAtMs != 0 && state.expiresAtMs <= a.clock.DueMs {
+		a.addExpired(key, state.expiresAtMs)
+		return recordState{}, err
+	}
+	return state, err
 }
 
-func (a *accountState) findStoredRecord(index int, key *row.Key, kind record.OperationKind) (recordState, error) {
-	state, err := a.readRecord(key, kind)
-	switch {
-	case err == nil || a.lookup == nil:
-		return state, err
-	case kind != record.OperationAppend:
+// findInLookup is for a key that the memtables lack.
+func (a *accountState) findInLookup(index int, key *row.Key, kind record.OperationKind) (recordState, error) {
+	if kind != record.OperationAppend {
 		return a.lookup.records[index], nil
 	}
 	// The log has grown since the lookup, and key with it.
@@ -107,7 +111,7 @@ func (a *accountState) findStoredRecord(index int, key *row.Key, kind record.Ope
 		return a.lookup.records[index], nil
 	}
 	a.view.Manifest = a.tables
-	state, err = a.readRecord(key, kind)
+	state, err := a.readRecord(key, kind)
 	a.view.Manifest = nil
 	return state, err
 }

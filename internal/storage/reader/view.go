@@ -138,9 +138,10 @@ func (v *View) FindRecord(s *Source, key *row.Key) (row.Row, error) {
 	return v.findRecord(s, key, valueFilter{})
 }
 
-// FindRecordWithoutValue is FindRecord, and reads no value block.
-func (v *View) FindRecordWithoutValue(s *Source, key *row.Key) (row.Row, error) {
-	return v.findRecord(s, key, valueFilter{isKeysOnly: true})
+// FindRecordRevision returns the revision and the expiry of FindRecord, and reads no value.
+func (v *View) FindRecordRevision(s *Source, key *row.Key) (_ record.Position, expiresAtMs int64, _ error) {
+	found, err := v.findRecord(s, key, valueFilter{isKeysOnly: true})
+	return found.Revision, found.ExpiresAtMs, err
 }
 
 // valueFilter selects the values that a read needs. The zero valueFilter selects all.

@@ -108,9 +108,9 @@ func (l *lookup) appendExpected(dst []byte, revisions Revisions) []byte {
 func (l *lookup) appendActual(dst []byte, view *reader.View, source *reader.Source) ([]byte, error) {
 	if l.isCondition {
 		key := row.Key{Account: l.query.Account, Collection: l.query.Collection, Name: l.query.Key}
-		found, err := view.FindRecordWithoutValue(source, &key)
-		if !found.Revision.IsZero() {
-			dst = record.AppendPosition(dst, found.Revision)
+		revision, _, err := view.FindRecordRevision(source, &key)
+		if !revision.IsZero() {
+			dst = record.AppendPosition(dst, revision)
 		}
 		return dst, err
 	}

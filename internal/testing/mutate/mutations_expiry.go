@@ -14,11 +14,12 @@ var expiryMutations = []mutation{
 		withTest("testing/sim", expiryModelTest),
 	replace("read_hides_record_without_delete", "storage/reader/page.go", "if w.due != nil {", "if false {").
 		withTest("testing/sim", expiryModelTest),
-	replace("condition_sees_expired_record", "storage/evaluation/evaluate.go", "clock: e.reads.GetExpiryClock(),",
-		"clock: func() (c struct{ NowMs, DueMs, DeletableMs, ShardMs int64 }) "+
-			"{ c = e.reads.GetExpiryClock(); c.DueMs = 0; return c }(),").
+	replace("condition_sees_expired_record", "storage/evaluation/evaluate.go", "	account.view = ",
+		"	account.clock.DueMs = 0\n	account.view = ").
 		withTest("testing/sim", expiryModelTest),
-	replace("expiry_deletes_renewed_record", expiryEvaluationFile, " || state.expiresAtMs > dueMs", "").
+	replace("expiry_deletes_renewed_record", "storage/evaluation/state.go",
+		" && state.expiresAtMs <= a.clock.DueMs {\n		a.addExpired(key, state.expiresAtMs)",
+		" {\n		a.addExpired(key, min(state.expiresAtMs, a.clock.DueMs))").
 		withTest("testing/sim", expiryModelTest),
 	replace("add_drops_expiry", expiryEvaluationFile, "= previous.expiresAtMs", "= 0").
 		withTest("testing/sim", expiryModelTest),
