@@ -33,3 +33,9 @@ at one GET each, and a node that finds it damaged is not warm for 50 s (`TestPla
 
 **Tests.** Two thirds of the simulator's seeds list runs from 2 or 5 tables on, and the storage model from 2 or 16. On real processes, a shard of 1,687 tables was backed up, verified, restored and
 compared, and an account that its list named was erased after a cold start.
+
+## A successor that named a lost list
+
+Seed 1061001991 at `8c00c726` rolled a manifest back to a version whose list had been deleted. The next owner had that list in its cache, and committed a manifest that named it. Its own check of the list waits
+while a failover runs, so a second failover would have left the shard corrupt. The listing that precedes an owner's first commit now notices a missing list, and that commit stores a new one.
+`TestSuccessorCommitsNoManifestThatNamesLostTableList` covers it.

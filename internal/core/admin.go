@@ -93,13 +93,13 @@ func (c *Core) handleOperatorRequest(call replica.Call, request status.Request) 
 		}
 		sendAdminReply(call, encoded, failure)
 	}
-	view := c.getView()
+	view, receivedAt := c.getView(), c.config.Executor.Now()
 	c.admin.pendingCount++
 	c.config.Executor.Spawn(func(context.Context) func() {
 		impact := view.GetImpact(request.Node, members)
 		return func() {
 			c.admin.pendingCount--
-			c.requests.Start(request, members, impact, reply)
+			c.requests.Start(request, receivedAt, members, impact, reply)
 			c.chooseTarget()
 		}
 	})

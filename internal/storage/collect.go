@@ -187,6 +187,10 @@ func (s *Shard) finishAudit(audit *integrity.TableAudit, isConclusive bool) {
 		s.setCorruption(&s.failures.auditDamage, audit.CheckManifest())
 		state.needsAudit = s.failures.auditDamage != nil
 	}
+	if audit.MissingList != nil {
+		// A successor has the list from its cache, and its first commit must not name the lost object.
+		s.replaceTableList(audit.MissingList, s.getCorruption())
+	}
 	switch {
 	case s.getCorruption() != nil:
 		state.isNeeded, state.retryAt = true, s.engine.executor.Now()+corruptionDelay

@@ -160,6 +160,25 @@ func TestPlannedMoveWaitsUntilLostTableListIsReplaced(t *testing.T) {
 	f.expectIntactShard()
 }
 
+func TestSuccessorCommitsNoManifestThatNamesLostTableList(t *testing.T) {
+	f, listKey := newListedFixture(t, clusterversion.V5)
+	f.followAsNextOwner(t)
+	f.advance(5 * time.Second)
+	f.owner.isDead = true
+	f.deleteObject(listKey)
+	// A node that takes over shards postpones its other checks of the list.
+	successor := f.nodes[len(f.nodes)-1]
+	successor.engine.YieldToFailover(true)
+	f.open(successor, f.checkpoints[len(f.checkpoints)-1])
+	f.markDurable()
+	f.fill("bob", 0, 1)
+	f.checkpoint()
+	f.takeOver()
+	f.markDurable()
+	f.advance(time.Hour)
+	f.expectIntactShard()
+}
+
 func TestPlannedMoveStopsWaitingForUnrecoverableTableList(t *testing.T) {
 	f, listKey := newListedFixture(t, clusterversion.V5)
 	f.deleteObject(listKey)

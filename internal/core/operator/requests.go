@@ -95,8 +95,10 @@ func (q *Requests) SelectMembers(asked status.Request) ([]*clustermap.Member, *r
 }
 
 // Start applies asked to members, which SelectMembers has returned. It leads to exactly one call of reply.
-func (q *Requests) Start(asked status.Request, members []*clustermap.Member, impact status.Impact, reply Reply) {
-	r := &request{action: asked.Action, isForced: asked.Force, reply: reply, expiresAt: q.config.Now() + lifetime}
+func (q *Requests) Start(
+	asked status.Request, receivedAt time.Duration, members []*clustermap.Member, impact status.Impact, reply Reply,
+) {
+	r := &request{action: asked.Action, isForced: asked.Force, reply: reply, expiresAt: receivedAt + lifetime}
 	r.outcome.Impact = impact
 	for _, member := range members {
 		if asked.DryRun {

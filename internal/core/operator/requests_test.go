@@ -63,9 +63,8 @@ func (f *fixture) silenceMajority() {
 func (f *fixture) ask(asked status.Request) {
 	var members []*clustermap.Member
 	if members, f.failure = f.SelectMembers(asked); f.failure == nil {
-		f.Start(asked, members, status.Impact{}, func(outcome status.Declaration, failure *record.Error) {
-			f.outcome, f.failure = &outcome, failure
-		})
+		reply := func(outcome status.Declaration, failure *record.Error) { f.outcome, f.failure = &outcome, failure }
+		f.Start(asked, f.config.Now(), members, status.Impact{}, reply)
 	}
 }
 

@@ -186,6 +186,8 @@ type TableAudit struct {
 	Damage       []*record.Error
 	hasWrongSize bool
 	Unreferenced []table.ID
+	// MissingList is the manifest's table list, if the listing lacks it. Its holder can store it again.
+	MissingList *manifest.TableList
 	// listing has the unreferenced tables, and those of another size.
 	listing bucket.Listing
 }
@@ -193,7 +195,8 @@ type TableAudit struct {
 // AuditTables ignores unreferenced tables above maxEpoch. Its damage counts only if the manifest is
 // unchanged afterwards, because another owner may have replaced the tables.
 func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch record.Epoch) *TableAudit {
-	audit, unconfirmed := &TableAudit{manifest: m, listing: bucket.Listing{}}, map[table.ID]*table.Info{}
+	audit := &TableAudit{manifest: m, listing: bucket.Listing{}, MissingList: m.List}
+	unconfirmed := map[table.ID]*table.Info{}
 	for info := range m.AllTables() {
 		unconfirmed[info.ID] = info
 	}
@@ -201,7 +204,9 @@ func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch rec
 		id, isTable := table.ParseObjectKey(object.Key)
 		info := unconfirmed[id]
 		switch {
-		case !isTable || m.List != nil && id == m.List.ID:
+		case !isTable:
+		case m.List != nil && id == m.List.ID:
+			audit.MissingList = nil
 		case info != nil && info.SizeBytes() == object.SizeBytes:
 			delete(unconfirmed, id)
 		default:
