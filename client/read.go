@@ -271,7 +271,8 @@ func decodeRecord(collection, key string, reply nodeReply, err error) (Record, e
 	}
 	return Record{
 		Collection: collection, Key: key, Value: page.Rows[0].Value,
-		Revision: formatRevision(page.Timelines, page.Rows[0].Revision), ExpiresAt: decodeExpiry(page.Rows[0].ExpiresAtMs),
+		Revision:  formatRevision(page.Timelines, page.Rows[0].Revision),
+		ExpiresAt: decodeExpiry(page.Rows[0].ExpiresAtMs),
 	}, nil
 }
 

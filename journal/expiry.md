@@ -37,6 +37,7 @@ and only then omits them. The page is a function of the snapshot, so a count say
 |---|---|
 | A shard time that fast clocks have pushed ahead refuses imports and rollbacks of records that expire before it. `expires_in` does not depend on it | It cannot be told from slow clocks afterwards, where the same rule prevents a revival |
 | A bucket whose clock is over 15 minutes slow makes expired records `unavailable` for that long | S3 refuses ordinary signatures at that skew |
+| A later page of an export reads its expired records again for each thousand, so very many in a row can exceed its timeout | A new export no longer has them |
 | A shard that refuses writes cannot answer for an expired record | Any design that commits before it answers shares that |
 
 ## Options
@@ -53,3 +54,23 @@ The first version turned a put into a delete as soon as the shard time had reach
 
 A table stores the time in the column that marked tombstones, so a block without expiry has no further byte. The manifest has each table's first expiry, and the owner remembers the next one after each scan.
 A memtable's row location was a full cache line already. The time therefore follows the key in the entry, and one bit of the value's length says so.
+
+## Numbers
+
+Six nodes on one 32-core machine with a load average of about 50 from other work, in single runs. Checkpoints came every 5 s.
+
+| Case | Result |
+|---|---|
+| One caller's put of 250 B, without and with `expires_in`, p50 | Go 0.19 and 0.21 ms; HTTP 0.25 and 0.25 ms |
+| 200,000 unread records of as many accounts, in tables, expire in one millisecond | All deleted within 2.7 s, none early. Another caller's puts had a p99 of 1.9 ms, and 1.3 ms before |
+| A list over 100,000 records that have just expired | 0.5 s |
+
+The storage benchmarks ran four times before and after, alternately, on builds that differ only by this change and the reads that wait. Writes took 1,920 to 2,770 ns before, and 1,940 to 2,480 after.
+Lists from memtables took 3,880 to 5,600 ns before, and 4,240 to 5,150 after.
+
+## Wrong guesses
+
+- Two more fields in an operation looked free. In `BenchmarkWritePath`, a conditional write cost its owner 5.23 times the follower's time before, and 5.39 times after, as medians of ten alternating runs.
+  Fewer copies of the evaluation's state changed nothing. A write's operations were decoded seven times, four of them only to test a flag. Reading that flag in place gave 5.27, against 5.34 for the old build in the same runs.
+- A worker gave one page to all equal reads of the same log position. With expiry a page also has a last time, and a read that had waited for late followers could pass it to one that arrived after that.
+- The simulator dated an expiry by the first frame that showed it. After a partition that made it look admitted too late. It now takes the time from the request ID.

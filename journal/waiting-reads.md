@@ -13,7 +13,7 @@ All reads of an account travel as one query, and run on one view. So they use th
 | Read the revision before and after, and repeat on a change | It never ends on a busy account |
 | The snapshots of exports | A node holds 256, and they take a second round trip |
 
-One reply must fit a frame, hence the limit of 5 MiB for an account. The HTTP API streams its results in order, within a budget. It therefore cuts the list only where no account continues.
+Lists that need the bucket still take their GETs one after the other. One reply must fit a frame, hence the limit of 5 MiB for an account. The HTTP API streams its results in order, within a budget. It therefore cuts the list only where no account continues.
 
 ## Waiting reads
 
@@ -28,4 +28,19 @@ as if it had just arrived. So admission, commit and confirmation are those of an
 | Who times the wait | The client. A duration in the request would start again at each new owner |
 | A silent owner that is also the client's source of routes | The client pings a node that holds its calls after each quiet second |
 
-Answering straight from the write would save a read of about 2 µs for each waiter. It would need its own rules for admission, deletions and moves, and was not built.
+Answering straight from the write would save a read for each waiter. It would need its own rules for admission, deletions and moves, and was not built.
+
+## Numbers
+
+Six nodes on one 32-core machine with a load average of about 50 from other work, in single runs.
+
+| Gets of one account, p50 | Go | Go, atomic | HTTP | HTTP, atomic |
+|---|---|---|---|---|
+| 3 | 0.15 ms | 0.23 ms | 0.43 ms | 0.31 ms |
+| 1,000 | 6.8 ms | 5.2 ms | 9.8 ms | 9.9 ms |
+
+| Waits of one Go client on one account | From the start of a put until the last has its reply |
+|---|---|
+| 1 | 0.4 and 2.3 ms |
+| 1,000 | 9.6 ms |
+| 20,000 | 86 ms. While they waited, that client's other puts had a p50 of 0.13 ms |

@@ -33,6 +33,7 @@
 //     and repeatedly while the histories in the node's manifests take over an eighth of Config.MemtableLimitBytes.
 //   - Erasure: the tables with a deleted account are rewritten without it: a quarter of
 //     --erasure-delay after the deletion; at once when idle or after a takeover.
+//   - Expired records are deleted: when a request meets one, and by a sweep each second; see expirysweep.go.
 //   - History expires: with the first commit after --history-retention, and at most a sixteenth of
 //     that later.
 //   - Replaced tables are deleted: within 30 s, in one request for the node; an export keeps those

@@ -79,7 +79,8 @@ func TestUnconfirmedOrPausedClockDeletesNothing(t *testing.T) {
 		}
 		*test.flag = false
 	}
-	if verdict := l.evaluate(l.newWrite("alice", check)); verdict.Kind != evaluation.VerdictAccept || l.deleteCount != 1 {
+	verdict := l.evaluate(l.newWrite("alice", check))
+	if verdict.Kind != evaluation.VerdictAccept || l.deleteCount != 1 {
 		t.Errorf("if_absent gave %+v after %d deletes, expected a success after one", verdict, l.deleteCount)
 	}
 }

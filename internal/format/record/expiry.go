@@ -79,7 +79,8 @@ func RemoveExpiry(encoded []byte) []byte {
 func ParseDuration(field, text string) (time.Duration, error) {
 	duration, err := time.ParseDuration(text)
 	if err != nil || duration <= 0 {
-		return 0, Errorf(CodeInvalidArgument, "%s is %.64q, expected a positive duration such as 30s or 24h", field, text)
+		return 0, Errorf(CodeInvalidArgument,
+			"%s is %.64q, expected a positive duration such as 30s or 24h", field, text)
 	}
 	return duration, nil
 }

@@ -50,7 +50,10 @@ func TestInvalidQueriesAreRefused(t *testing.T) {
 		{Kind: 100, Account: name, Limit: 1},
 		{Kind: record.QueryAtomic, Account: name, Key: name},
 		{Kind: record.QueryAtomic, Account: name, Key: record.AppendAtomicRead(nil, record.Query{})},
-		{Kind: record.QueryAtomic, Account: name, Key: record.AppendAtomicRead(nil, record.Query{Kind: record.QueryAtomic})},
+		{
+			Kind: record.QueryAtomic, Account: name,
+			Key: record.AppendAtomicRead(nil, record.Query{Kind: record.QueryAtomic}),
+		},
 		{Kind: record.QueryRecord, Account: name, Collection: name},
 		{Kind: record.QueryAccount},
 		{Kind: record.QueryRecords, Account: name, Collection: name},

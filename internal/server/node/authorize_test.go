@@ -61,12 +61,16 @@ func encodeFailureReport(t *testing.T, counts status.FailedCalls) string {
 func TestEachAtomicReadMustBeInTheScope(t *testing.T) {
 	scope := security.Scope{AccountPrefix: "own:", Collections: []string{"own"}}
 	handler := &clientHandler{grant: &security.Grant{Permission: security.PermissionData, Scope: scope}}
-	for names, isInScope := range map[[2]string]bool{{"own:a", "own"}: true, {"own:a", "c"}: false, {"a", "own"}: false} {
+	for names, isInScope := range map[[2]string]bool{
+		{"own:a", "own"}: true, {"own:a", "c"}: false, {"a", "own"}: false,
+	} {
 		query := record.Query{Kind: record.QueryAtomic, Account: []byte(names[0])}
 		for _, collection := range []string{"own", names[1]} {
-			query.Key = record.AppendAtomicRead(query.Key, record.Query{Collection: []byte(collection), Key: []byte("k")})
+			query.Key = record.AppendAtomicRead(query.Key,
+				record.Query{Collection: []byte(collection), Key: []byte("k")})
 		}
-		if failure := handler.authorizeFrame(wire.FrameQuery, record.AppendQuery(nil, &query)); (failure == nil) != isInScope {
+		failure := handler.authorizeFrame(wire.FrameQuery, record.AppendQuery(nil, &query))
+		if (failure == nil) != isInScope {
 			t.Errorf("the atomic reads of %v gave the error %v", names, failure)
 		}
 	}

@@ -16,7 +16,7 @@
 //	           tombstone_size varint, request_size varint, max_request_time_ms varint, max_deletion_index varint,
 //	           metadata_checksum u32, first key, last key, root_size varint*, max_index varint*,
 //	           head_row_count varint*,
-//	           key_size varint**, has_sections u8***, hot_size varint***
+//	           key_size varint**, has_sections u8***, hot_size varint***, first_expiry_ms varint***
 //	key      = account bytes, collection bytes, name bytes
 //
 // Fields with * exist from version 2 on, those with ** from version 3 and those with *** from version 4. A manifest

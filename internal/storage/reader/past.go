@@ -87,7 +87,8 @@ func (p *pastScan) addRow(h *keyHistory, next *row.Row, replacement record.Posit
 	if next.Revision.Index <= p.index && next.Revision.IsAfter(h.past.revision) {
 		// A merge may have dropped the tombstone that replaced the row.
 		isDeleted := next.IsTombstone || !replacement.IsZero() && replacement.Index <= p.index
-		h.past = recordState{next.Revision, !isDeleted && !next.IsDue(p.expiredThroughMs), locateValue(next), next.ExpiresAtMs}
+		exists := !isDeleted && !next.IsDue(p.expiredThroughMs)
+		h.past = recordState{next.Revision, exists, locateValue(next), next.ExpiresAtMs}
 	} else if replacement.IsZero() {
 		h.current = recordState{next.Revision, !next.IsTombstone, locateValue(next), next.ExpiresAtMs}
 	}

@@ -183,7 +183,8 @@ func (w *pastWriter) addKey(h *keyHistory) (err error) {
 	}
 	h.hasRow = true
 	if w.Query.Kind != record.QueryDifference {
-		return w.addRecord(&row.Row{Key: h.key, Value: past, Revision: h.past.revision, ExpiresAtMs: h.past.expiresAtMs})
+		return w.addRecord(
+			&row.Row{Key: h.key, Value: past, Revision: h.past.revision, ExpiresAtMs: h.past.expiresAtMs})
 	}
 	difference := record.Difference{ExistedThen: h.past.exists, ExistsNow: h.current.exists, PastValue: past}
 	w.encodedDifference = record.AppendDifference(w.encodedDifference[:0], difference)

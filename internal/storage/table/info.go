@@ -221,7 +221,8 @@ func ReadInfoExtension(d *codec.Decoder, info *Info, manifestVersion uint8) {
 		info.KeyBytes = int64(d.ReadUvarint())
 	}
 	if manifestVersion >= 4 {
-		info.HasSections, info.HotBytes, info.FirstExpiryMs = d.ReadBool(), int64(d.ReadUvarint()), int64(d.ReadUvarint())
+		info.HasSections, info.HotBytes = d.ReadBool(), int64(d.ReadUvarint())
+		info.FirstExpiryMs = int64(d.ReadUvarint())
 	}
 	if info.KeyBytes != 0 && uint64(info.KeyBytes) >= uint64(info.DataBytes) || info.HasSections && info.KeyBytes == 0 {
 		d.Fail()

@@ -62,7 +62,8 @@ func (q *rowQueue) pushRow(next *row.Row) {
 		q.rows, q.data = append(q.rows[:0], q.rows[q.start:]...), append(q.data[:0], q.data[q.dataStart:]...)
 		q.start, q.dataStart = 0, 0
 	}
-	q.rows = append(q.rows, queuedRow{next.Revision, len(next.Name), len(next.Value), next.ExpiresAtMs, next.IsTombstone})
+	q.rows = append(q.rows,
+		queuedRow{next.Revision, len(next.Name), len(next.Value), next.ExpiresAtMs, next.IsTombstone})
 	q.data = append(append(q.data, next.Name...), next.Value...)
 	if !next.IsTombstone {
 		q.recordCount++

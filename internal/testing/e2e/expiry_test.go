@@ -156,12 +156,14 @@ func TestAtomicReadsSeeOneRevisionOfBusyAccounts(t *testing.T) {
 		}
 	}
 	for range 100 {
-		expectAtomic(f.expectReply("POST", "/v1/reads", `{"atomic":true,"reads":[`+strings.Join(lines, ",")+"]}", "^200"))
+		expectAtomic(f.expectReply("POST", "/v1/reads",
+			`{"atomic":true,"reads":[`+strings.Join(lines, ",")+"]}", "^200"))
 	}
 	output := f.runCommand(strings.Join(lines, "\n"), "read", "--atomic", "-").expectSuccess()
 	expectAtomic(`{"results":[` + strings.ReplaceAll(strings.TrimSpace(output), "\n", ",") + "]}")
 	f.expectReply("POST", "/v1/reads", `{"atomic":true,"reads":[{"account":"bob","collection":"c","key":"absent"},
-		{"account":"bob","collection":""},{"account":"bob","collection":"c","limit":1},{"account":"x","collection":"c"}]}`,
+		{"account":"bob","collection":""},{"account":"bob","collection":"c","limit":1},
+		{"account":"x","collection":"c"}]}`,
 		`"not_found"[^}]*"account_revision".*"invalid_argument".*"cursor":"0","account_revision".*{"records":\[]}`)
 }
 

@@ -26,12 +26,13 @@ func (v accountVersion) matchesAtomicReply(query *record.Query, reply *wire.Repl
 	reads, _ := query.ListAtomicReads()
 	page, err := record.ParsePage(reply.Body, nil)
 	hasRevision := v.exists && page.Revision == v.position || !v.exists && page.Revision.IsZero()
-	return err == nil && hasRevision && slices.EqualFunc(reads, page.Rows, func(read record.Query, row record.Row) bool {
-		if len(row.Value) == 0 {
-			return v.matchesReply(&read, &wire.Reply{Failure: &record.Error{Code: record.CodeNotFound}})
-		}
-		return v.matchesReply(&read, &wire.Reply{Body: row.Value})
-	})
+	return err == nil && hasRevision &&
+		slices.EqualFunc(reads, page.Rows, func(read record.Query, row record.Row) bool {
+			if len(row.Value) == 0 {
+				return v.matchesReply(&read, &wire.Reply{Failure: &record.Error{Code: record.CodeNotFound}})
+			}
+			return v.matchesReply(&read, &wire.Reply{Body: row.Value})
+		})
 }
 
 // checkPresentRows follows the comparison of a reply with the model.
@@ -48,7 +49,8 @@ func (k *checker) checkPresentRows(call *Call, arrived arrival, reply *wire.Repl
 		}
 		k.Coverage[PathAtomicRead]++
 	case query.Kind == record.QueryWait:
-		k.Coverage.countIf(PathEndedWait, page.Revision.IsAfter(record.MaxPosition(query.IfNotRevision, arrived.committed)))
+		k.Coverage.countIf(PathEndedWait,
+			page.Revision.IsAfter(record.MaxPosition(query.IfNotRevision, arrived.committed)))
 	case query.AtUs == 0 && query.Snapshot == 0:
 		k.checkUnexpired(call, page.Rows, arrived.at)
 	}

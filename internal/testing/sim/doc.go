@@ -114,6 +114,8 @@
 //     was acknowledged. Times never fall, and loss reports appear once.
 //   - Past states: Each page of an export at a past time, and of the differences that a rollback
 //     reads, matches the model.
+//   - Expiry: An owner deletes only a present record that has expired, by the true time or two clocks. No result
+//     or condition depends on one that has, and no import stores one whose expiry the log has passed.
 //   - Erasure: Once the nodes report an erasure, no table or segment has an earlier value of the
 //     account, and no later PUT stores one. That last part needs cluster version 5, and a bucket that
 //     refuses expired PUTs. No PUT expires over a lifetime after a map that its sender lacks.

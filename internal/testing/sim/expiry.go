@@ -53,7 +53,9 @@ func isExpiry(write record.Write) bool {
 // addExpiry takes the time of the append from the request ID, since a partition can hide an entry for long.
 func (k *checker) addExpiry(write record.Write) *writeHistory {
 	appendedAt := time.Duration(write.ID.TimeMs()-originMs)*time.Millisecond - k.clocks.lead
-	k.writes[write.ID] = &writeHistory{Write: write, unrefusedCount: 1, arrivedAt: min(appendedAt, k.now), isExpiry: true}
+	k.writes[write.ID] = &writeHistory{
+		Write: write, unrefusedCount: 1, arrivedAt: min(appendedAt, k.now), isExpiry: true,
+	}
 	return k.writes[write.ID]
 }
 

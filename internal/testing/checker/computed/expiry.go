@@ -45,13 +45,15 @@ func (h *ExpiryHistory) runClient(ctx context.Context, routes *workload.Routes, 
 		write := client.Write{Account: account, ID: client.NewRequestID(), Operations: []client.Operation{
 			{Collection: expiryCollection, Key: strconv.Itoa(len(h.Puts)), ExpiresIn: expiresIn},
 		}}
-		h.Puts = append(h.Puts, ExpiringPut{route.RecordAttempt(ctx, func(ctx context.Context) (client.Revision, error) {
+		attempt := route.RecordAttempt(ctx, func(ctx context.Context) (client.Revision, error) {
 			return route.Store.Write(ctx, write)
-		}), expiresIn})
+		})
+		h.Puts = append(h.Puts, ExpiringPut{attempt, expiresIn})
 
 		route, list := drawRoute(routes), ExpiryList{ExpiresAt: map[string]time.Time{}}
 		list.Attempt = route.RecordAttempt(ctx, func(ctx context.Context) (client.Revision, error) {
-			page, err := route.Store.List(ctx, account, expiryCollection, client.ListOptions{Limit: record.MaxPageLimit})
+			page, err := route.Store.List(ctx, account, expiryCollection,
+				client.ListOptions{Limit: record.MaxPageLimit})
 			for _, found := range page.Records {
 				list.ExpiresAt[found.Key] = found.ExpiresAt
 			}
@@ -79,7 +81,8 @@ func (h *ExpiryHistory) describeProblem(key string, put *ExpiringPut, loss histo
 	for _, list := range h.Lists {
 		switch expiresAt, isListed := list.ExpiresAt[key]; {
 		case list.Call.Before(put.Call):
-		case !isListed && isAcknowledged && list.Return.Before(earliest.Add(-maxClockLead)) && !loss.IsLost(put.Attempt):
+		case !isListed && isAcknowledged && list.Return.Before(earliest.Add(-maxClockLead)) &&
+			!loss.IsLost(put.Attempt):
 			return fmt.Sprintf("was absent too early, at %v", list.Return)
 		case !isListed:
 			hasEnded = isStored

@@ -73,9 +73,10 @@ func (r *Read) readState(ctx context.Context, target store, account string) (cli
 func (r *replay) describeReadProblem(read *Read, loss history.Loss) string {
 	count, lastKey := 0, ""
 	if !read.Revision.IsZero() {
-		index, isLogged := slices.BinarySearchFunc(r.log, read.Revision, func(found client.Record, p record.Position) int {
-			return workload.ParseRevision(found.Revision).Compare(p)
-		})
+		index, isLogged := slices.BinarySearchFunc(r.log, read.Revision,
+			func(found client.Record, p record.Position) int {
+				return workload.ParseRevision(found.Revision).Compare(p)
+			})
 		if !isLogged && loss.IsLost(read.Attempt) {
 			return ""
 		} else if !isLogged {

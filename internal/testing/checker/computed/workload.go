@@ -35,7 +35,8 @@ type store interface {
 }
 
 func drawRoute(routes *workload.Routes) workload.Route {
-	return routes.Get([]string{workload.RouteGo, workload.RouteBridge, workload.RouteHTTP}[rand.IntN(3)], attemptTimeout)
+	names := []string{workload.RouteGo, workload.RouteBridge, workload.RouteHTTP}
+	return routes.Get(names[rand.IntN(len(names))], attemptTimeout)
 }
 
 // Start runs the clients of a few of the shards, until stop.

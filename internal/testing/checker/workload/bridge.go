@@ -230,7 +230,8 @@ func (b *bridge) ReadAtomic(ctx context.Context, reads []client.Read) []client.R
 func (b *bridge) WaitForAccount(
 	ctx context.Context, account string, after client.Revision, maxWait time.Duration,
 ) (client.Revision, error) {
-	reply, err := b.call(ctx, bridgeRequest{Call: "wait", Account: account, After: after, WaitMs: maxWait.Milliseconds()})
+	reply, err := b.call(ctx,
+		bridgeRequest{Call: "wait", Account: account, After: after, WaitMs: maxWait.Milliseconds()})
 	return reply.Revision, err
 }
 
