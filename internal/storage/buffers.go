@@ -33,6 +33,11 @@ func (e *Engine) CountExcessCatalogBytes() int64 {
 	return min(e.config.Cache.GetExcessBytes(), e.config.MemtableLimitBytes/2)
 }
 
+// BorrowCacheMemory is cache.Cache.YieldMemory.
+func (e *Engine) BorrowCacheMemory(sizeBytes int64) int64 {
+	return e.config.Cache.YieldMemory(sizeBytes)
+}
+
 // checkCatalogMemory returns an error if the node has more tables than its memory has room to describe.
 func (e *Engine) checkCatalogMemory() error {
 	excessBytes := e.config.Cache.GetExcessBytes() - e.CountExcessCatalogBytes()

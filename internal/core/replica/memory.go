@@ -12,11 +12,13 @@ import (
 // leaves as much for their growth.
 const marginDivisor = 8
 
+const maxBorrowStepBytes = 4 << 20
+
 // logMemory is the one budget of log entries: the memtables' limit plus Limits.FollowerLogBytes. It goes,
 // in this order, to:
 //
 //  1. what cannot be dropped: memtables, unflushed entries, witness fragments and the engine's buffers;
-//  2. recoveries, including those that still wait for it;
+//  2. recoveries, including those that still wait for it. They borrow what they lack from the block cache;
 //  3. new writes, up to the memtables' limit and, while checkpoints are late, a third of FollowerLogBytes.
 //     The rest is there for takeovers. Inherited entries stay in that rest until their checkpoint;
 //  4. followers' durable entries, which only speed up a takeover, and are dropped when others need room;
@@ -36,6 +38,8 @@ type logMemory struct {
 	// The remaining fields are as of that sweep. pinnedBytes are outside the memtables and cannot be dropped.
 	// Recoveries hold or await recoveryBytes. freeBytes is what all leave.
 	pinnedBytes, recoveryBytes, freeBytes int64
+	// borrowedBytes of the block cache are for recoveries, and then for their logs until a checkpoint.
+	borrowedBytes int64
 	// unusedBytes also has what the memtables leave of their limit, but not what recoveries await.
 	unusedBytes int64
 	// hasRoomToOwn says that the memtables could also take the shards that are moving here.
@@ -85,7 +89,21 @@ func (m *logMemory) getFreeMemtableBytes() int64 { return m.Engine.FreeBytes() -
 func (m *logMemory) getRecoveryLimit() (limitBytes int64, willRise bool) {
 	freeBytes := m.getFreeMemtableBytes()
 	willRise = freeBytes < 0 && (m.unindexedBytes > 0 || m.Engine.CanCheckpointsFreeMemory())
-	return m.Limits.FollowerLogBytes - m.getDownloadBytes() - m.pinnedBytes + freeBytes, willRise
+	return m.Limits.FollowerLogBytes + m.borrowedBytes - m.getDownloadBytes() - m.pinnedBytes + freeBytes, willRise
+}
+
+// borrowForRecoveries spares recoveries a wait for checkpoints, which take seconds on a slow bucket.
+func (m *logMemory) borrowForRecoveries() {
+	lackingBytes := m.pinnedBytes + m.recoveryBytes - m.getFreeMemtableBytes() - m.Limits.FollowerLogBytes
+	if m.recoveryBytes > 0 {
+		// Each call evicts on the event loop, so it borrows a bounded step.
+		lackingBytes = min(lackingBytes+m.getDownloadBytes(), m.borrowedBytes+maxBorrowStepBytes)
+	} else {
+		lackingBytes = min(lackingBytes, m.borrowedBytes)
+	}
+	if lackingBytes > 0 || m.borrowedBytes > 0 {
+		m.borrowedBytes = m.Engine.BorrowCacheMemory(max(lackingBytes, 0))
+	}
 }
 
 // isBufferFull reports whether s must refuse new entries. A follower does not count those that it has flushed
@@ -157,6 +175,7 @@ func (m *logMemory) enforceLimit(recoveringBytes, awaitedBytes, flushingBytes in
 	m.pinnedBytes += min(m.Engine.CountExcessCatalogBytes(), m.Limits.FollowerLogBytes/3)
 	m.recoveryBytes = recoveringBytes + awaitedBytes
 	m.unmeasuredBytes -= m.sizes.arrivedBytes
+	m.borrowForRecoveries()
 	limitBytes, spareBytes := m.Limits.FollowerLogBytes, m.getFreeMemtableBytes()-recoveringBytes
 	m.isLearnerBufferFull, m.hasRoomToOwn = m.sizes.unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
 	m.isFollowerBufferFull = m.isLearnerBufferFull && m.sizes.unsubmittedBytes+flushingBytes > 2*m.Limits.BufferBytes

@@ -12,6 +12,8 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/cache"
 )
 
 // listCountingStore counts the listings of streams.
@@ -88,5 +90,35 @@ func TestWritesLeaveMemoryForLogThatIsNotMeasuredYet(t *testing.T) {
 	}
 	if reservedBytes := f.host.memory.recoveryBytes; reservedBytes < valueBytes/2 {
 		t.Errorf("writes leave %d bytes for the recovery, expected at least %d", reservedBytes, valueBytes/2)
+	}
+}
+
+func TestRecoveryBorrowsBlockCacheUntilItsLogFitsWithout(t *testing.T) {
+	const entryCount, cacheBytes = 10, 1 << 20
+	f := newFixture(t, processes{2, 3, 4}, processes{})
+	blockCache, err := cache.New(cache.Config{MemoryLimitBytes: cacheBytes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := f.host.Config
+	config.Engine = storage.NewEngine(storage.Config{Cache: blockCache}, &f.executor, config.Bucket)
+	f.host = NewHost(config, 1)
+	f.writeStream(2, entryCount, 1000)
+	// No memory is free, and the checkpoints that would free some never end.
+	f.setRecoveryLimit(0)
+	f.host.memory.unindexedBytes++
+	f.setStates(clustermap.Down, 2)
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	f.answerWithoutEntries(3, entryCount)
+	f.answerWithoutEntries(4, entryCount)
+	f.runFor(2 * time.Second)
+	f.expectLogEnd(at(2, entryCount+1))
+	if lentBytes := cacheBytes - blockCache.GetDataCapacity(); lentBytes < entryCount*1000 {
+		t.Errorf("the cache has lent %d bytes, expected the size of the log", lentBytes)
+	}
+	f.setRecoveryLimit(cacheBytes)
+	f.runFor(time.Second)
+	if f.host.memory.borrowedBytes != 0 {
+		t.Errorf("%d bytes are still borrowed", f.host.memory.borrowedBytes)
 	}
 }

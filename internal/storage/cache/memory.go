@@ -55,7 +55,9 @@ type memoryCache struct {
 	newTables map[table.ID]bool
 	// reservedBytes is the part of limitBytes that the catalog has. loanBytes come on top.
 	reservedBytes, loanBytes int64
-	_                        cacheLinePadding
+	// yieldedBytes is the last result of YieldMemory.
+	yieldedBytes int64
+	_            cacheLinePadding
 }
 
 func (m *memoryCache) setLimit(limitBytes int64) {
@@ -66,7 +68,7 @@ func (m *memoryCache) setLimit(limitBytes int64) {
 
 // getEntryLimit requires the mutex.
 func (m *memoryCache) getEntryLimit() int64 {
-	return max(m.limitBytes-m.reservedBytes, 0) + m.loanBytes
+	return max(m.limitBytes-m.reservedBytes-m.yieldedBytes, 0) + m.loanBytes
 }
 
 func (m *memoryCache) setReservedBytes(sizeBytes int64) {
@@ -75,6 +77,21 @@ func (m *memoryCache) setReservedBytes(sizeBytes int64) {
 	m.reservedBytes = sizeBytes
 	m.makeRoom(0)
 	m.publishRoom()
+}
+
+// YieldMemory evicts blocks to leave up to sizeBytes unused until the next call, and returns how many. Together with
+// the catalog, that leaves blocks a quarter of the memory.
+func (c *Cache) YieldMemory(sizeBytes int64) (yieldedBytes int64) {
+	if c == nil {
+		return 0
+	}
+	m := &c.memory
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.yieldedBytes = min(sizeBytes, c.getCatalogLimit()-m.reservedBytes)
+	m.makeRoom(0)
+	m.publishRoom()
+	return m.yieldedBytes
 }
 
 // publishRoom requires the mutex.
