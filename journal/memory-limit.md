@@ -26,7 +26,7 @@ Wrong guess: fragmentation, bucket connections, or the flood that was running. H
 \* With `--duration 4s`.
 
 **Not fixed.** In one run the disk of the stand-in and the caches filled up. The write floods then reached 109 of 96 MiB and 284 of 256, and `423436e` 263 of 256. We have no profile of that. Pausing the stand-in for 10 s under 4 MiB writes, with 512 shards, did not reproduce it: 77 and 224 MiB.
-Each peer's incomplete frame and send buffer have no reservation. By the code, the replies to fetches can fill one to 20 MiB.
+Peers' incomplete frames and send buffers were [bounded later](peer-buffers-not-reserved.md).
 The kernel's 2 MiB for each peer is outside the process, but within a cgroup.
 
 ## A larger buffer

@@ -25,5 +25,12 @@ A lower limit for a shard's log would pass the test and bound nothing, since a l
 
 The binary's pages, the idle heap and the log itself take about 80 MiB, and neither change would bound a longer log. Neither was kept.
 
+| Later attempt | Result |
+|---|---|
+| A large fragment keeps the buffer of its GET, in place of a copy | 100 to 103 MiB in eight runs, against 95 to 106. Not kept |
+| An owner checkpoints a log at a twelfth of its smallest replica's memory | No gain: with a running owner of 4 GiB, the small followers peaked at 62 to 68 MiB without it. A follower that drops entries already asks for a checkpoint |
+
+So the excess needs a start on smaller nodes, or a checkpoint that is late. A recovery in parts would take one checkpoint for each part in sequence, and so trade the excess for a longer outage.
+
 **Tests.** `TestLongRestoredLogFitsSmallestNodes`, `TestLongLogIsRestoredAsTables` and `TestCheckpointsWithoutOwnerMatchModel`.
 `TestLongInheritedLogFitsSmallestNodes` is expected to fail.

@@ -1,6 +1,6 @@
 # A second failover exceeds the memory limit
 
-Case `second-failover-exceeds-memory`, found by an independent model tester of the storage fixes. **Its largest cause is fixed, and a small excess is open.**
+Case `second-failover-exceeds-memory`, found by an independent model tester of the storage fixes. **It is fixed.**
 
 **Symptom.** Of four nodes of 96 MiB with 4,096 shards, one was killed and another paused for 6 s. Under contention for processors, a survivor exceeded its limit in 8 of 13 runs, by up to 16 MiB.
 
@@ -23,7 +23,13 @@ Four such clusters and eight busy loops shared four processors, and heap profile
 
 **Cost.** Decoding takes a hash look-up for each shard. No format changes.
 
-**Open.** One of those 21 runs still exceeded the limit, on a node that owned 2,561 shards. The state of each shard and the nodes' reports have no reservation, and no item in the profiles of a run with 93 MiB exceeded 3.5 MB.
-A reservation for each shard would leave such a node little for data, and was not tried. A map whose shards all have different epochs shares nothing.
+**The remaining excess.** One of those 21 runs still exceeded the limit, and later builds reached 102 MiB. We blamed the state of each shard, which has no reservation.
+The heap profiles sample every 4 MiB, and hid the largest item. With samples of 64 KiB, the map's shared zstd encoder and decoder held 18 MB: the library keeps one state
+for each processor of the machine, here 32, and uses them in turn. They now come from pools. The state of the shards and the reports took about 9 MB each.
 
-**Tests.** `TestMapsInFlightFitSmallestNode` and `TestRequestsOfFailoverShareOneEncoding`. `TestLongSecondFailoverFitsSmallestNodes` is expected to fail now and then; its first four runs peaked at 96, 93, 93 and 92 MiB, within the limit.
+| Two such clusters on two processors | Highest peak of each run, MiB |
+|---|---|
+| Before | 100, 93 |
+| **With pools** | 86, 87, 88, 87, 85, 83, 88, 86 |
+
+**Tests.** `TestMapsInFlightFitSmallestNode`, `TestRequestsOfFailoverShareOneEncoding` and `TestLongSecondFailoverFitsSmallestNodes`.

@@ -43,6 +43,8 @@ All but the last count bytes or entries. Our promise is about age: at 1 MB/s a n
 - An account may use as much of the buffer as is still free (the dynamic threshold of shared-memory switches). One
   flooder settles at half the buffer. It needs one array of counters, no sorting and no list of heavy hitters.
 
+[Brownouts](brownouts.md) has the later rules for PUTs of over 2.1 s.
+
 ## What the fault checker corrected
 
 - Admission first counted the age of every entry in a pending segment. A follower submits at about 3 s, so with 2 s PUTs its
