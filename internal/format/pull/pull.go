@@ -10,6 +10,8 @@
 package pull
 
 import (
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/change"
@@ -123,6 +125,14 @@ func ParseRequest(encoded []byte) (*Request, error) {
 
 // AppendReply appends the encoding of reply.
 func AppendReply(dst []byte, reply *Reply) []byte {
+	// Growth in steps would allocate a large reply several times.
+	sizeBytes := 0
+	for index := range reply.Sections {
+		for _, entry := range reply.Sections[index].Entries {
+			sizeBytes += len(entry) + binary.MaxVarintLen64
+		}
+	}
+	dst = slices.Grow(dst, sizeBytes+len(reply.Sections)*binary.MaxVarintLen64)
 	dst = codec.AppendUvarint(codec.AppendBytes(dst, reply.Source.ClusterID), uint64(reply.Source.ShardCount))
 	dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(reply.Source.Epoch)), uint64(len(reply.Sections)))
 	for index := range reply.Sections {
