@@ -61,7 +61,8 @@
 //     staggered, sometimes on each other's addresses. What must hold: P5. Every account and the change
 //     stream are read from the bucket alone.
 //   - Auxiliary run: About half of the seeds end with a short run of another cluster, under one of the faults in
-//     auxiliaryRuns, such as forked histories, lost versions of the map, differing flags, or large accounts.
+//     auxiliaryRuns, such as forked histories, lost versions of the map, differing flags, or large accounts. Some add a
+//     standby, whose every entry is compared with its source's history, and end with a switchover or a promotion.
 //
 // One seed of 25 has only the repair, the following phases, the cold start and any auxiliary run. It keeps its
 // cluster version, and may have an erasure delay of minutes.
