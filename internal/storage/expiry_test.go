@@ -126,7 +126,7 @@ func TestSweepOutlastsRefusalsAndTakeover(t *testing.T) {
 	l := newExpiryLog(t)
 	const accountCount, recordCount = 4, 5000
 	for account := range accountCount {
-		l.putExpiring(fmt.Sprint(account), recordCount, time.Duration(1+account/3)*time.Hour, nil)
+		l.putExpiring(fmt.Sprint(account), recordCount, time.Duration(max(1, account))*time.Hour, nil)
 	}
 	l.checkpoint()
 	l.putExpiring("recent", 10, time.Second, nil)
@@ -139,12 +139,40 @@ func TestSweepOutlastsRefusalsAndTakeover(t *testing.T) {
 	if l.deleteCount != 10 {
 		t.Fatalf("the sweep has deleted %d records, expected the 10 recent ones", l.deleteCount)
 	}
-	for _, expected := range []int{10 + 3*recordCount, 10 + 4*recordCount} {
+	for step, expected := range []int{10 + 2*recordCount, 10 + 3*recordCount, 10 + 4*recordCount} {
+		if step == 2 {
+			l.takeOver()
+			l.shard.SetExpiryLog(l)
+		}
 		l.advance(time.Hour + time.Minute)
 		if l.deleteCount != expected {
 			t.Fatalf("the sweep has deleted %d records, expected %d", l.deleteCount, expected)
 		}
-		l.takeOver()
-		l.shard.SetExpiryLog(l)
+	}
+}
+
+// Commit times follow the owner's own clock while that is within a second of the cluster's.
+func TestOwnClockDecidesNoExpiry(t *testing.T) {
+	l := &expiryLog{}
+	offset := 900 * time.Millisecond
+	l.fixture = newFixture(t, 1, storage.Config{GetWallTimeUs: func() int64 {
+		if l.fixture == nil {
+			return startTimeMs * 1000
+		}
+		return l.getWallTimeMs()*1000 + offset.Microseconds()
+	}})
+	l.shard.SetExpiryLog(l)
+	expiresAtMs := l.getWallTimeMs() + 5000
+	l.putExpiring("alice", 1, 5*time.Second, nil)
+	l.advance(4500 * time.Millisecond)
+	_, failure := l.read(newGet("alice", "00000"))
+	expectCode(t, failure, record.CodeOK)
+
+	offset = -offset
+	l.advance(500 * time.Millisecond)
+	_, failure = l.read(newGet("alice", "00000"))
+	expectCode(t, failure, record.CodeNotFound)
+	if timeMs := l.log[len(l.log)-1].TimeUs() / 1000; timeMs < expiresAtMs {
+		t.Errorf("the delete has the commit time %d, expected at least the expiry %d", timeMs, expiresAtMs)
 	}
 }

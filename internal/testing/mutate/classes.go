@@ -20,6 +20,7 @@ var livenessMutations = []string{
 	"announce-no-durable-point",
 	"availability_every_second_write_refused",
 	"availability_hung_poll_is_gap",
+	"client_trusts_silent_holder",
 	"controller_never_stalls",
 	"declaration_watches_nobody",
 	"down_members_vote",
@@ -47,6 +48,8 @@ var livenessMutations = []string{
 	"rule_05_witnesses_never_sufficient",
 	"rule_08_answers_never_discarded",
 	"successor_never_indexes",
+	"sweep_forgets_later_expiry",
+	"write_wakes_no_wait",
 }
 
 func (m mutation) getClass() ruleClass {

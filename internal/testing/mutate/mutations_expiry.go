@@ -4,7 +4,6 @@ const (
 	expiryFile           = "storage/expiry.go"
 	expiryEvaluationFile = "storage/evaluation/expiry.go"
 	expiryModelTest      = "TestExpiryMatchesModel"
-	expirySweepTest      = "TestUnreadRecordsExpireFromMemtablesAndTablesUnderAnyOwner"
 	revivalTest          = "TestSlowClocksAndRollbackReviveNoExpiredRecord"
 	waitTest             = "TestWaitEndsWithWriteAlsoAfterFailover"
 )
@@ -23,22 +22,21 @@ var expiryMutations = []mutation{
 		withTest("testing/sim", expiryModelTest),
 	replace("add_drops_expiry", expiryEvaluationFile, "= previous.expiresAtMs", "= 0").
 		withTest("testing/sim", expiryModelTest),
-	replace("history_drops_expiry", "storage/compaction/versions.go", "ExpiresAtMs: next.ExpiresAtMs,", "").
-		withTest("testing/sim", expiryModelTest),
+	replace("history_drops_expiry", "storage/compaction/versions.go", "ExpiresAtMs: next.ExpiresAtMs,", ""),
 	replace("expiry_keeps_shard_time", expiryFile, "expired.LastExpiryMs*1000", "0").
-		withTest("testing/sim", revivalTest),
+		withTest("storage", "TestOwnClockDecidesNoExpiry"),
 	replace("rollback_ignores_shard_time", expiryEvaluationFile, "<= clock.ShardMs", "< 0").
 		withTest("testing/sim", revivalTest),
 	replace("own_clock_expires_records", expiryFile, "clock.NowMs = e.getClusterTimeUs()",
-		"clock.NowMs = e.config.GetWallTimeUs()").
-		withTest("testing/sim", "TestFastClocksExpireNothing"),
+		"clock.NowMs = e.getTimeUs()").
+		withTest("storage", "TestOwnClockDecidesNoExpiry"),
 	replace("expiry_ignores_bucket_clock", expiryFile, "e.BucketTimeUs != 0", "false").
 		withTest("testing/sim", "TestFastClocksExpireNothing"),
 	replace("unconfirmed_clock_expires_records", expiryFile, "case e.IsTimeUnconfirmed:", "case false:").
 		withTest("storage", "TestUnconfirmedOrPausedClockDeletesNothing"),
 	replace("sweep_forgets_later_expiry", "storage/expirysweep.go",
 		"t.nextMs = table.SelectFirstExpiry(t.nextMs, next.ExpiresAtMs)", "").
-		withTest("testing/sim", expirySweepTest),
+		withTest("storage", "TestSweepOutlastsRefusalsAndTakeover"),
 	replace("write_wakes_no_wait", "core/replica/owner.go", "o.host.waits.wakeAccount(entry)", "").
 		withTest("testing/sim", waitTest),
 	replace("client_trusts_silent_holder", "dispatch/connection.go", "l.heldCost == 0 ||", "true ||").

@@ -45,14 +45,14 @@ func (k *checker) checkPresentRows(call *Call, arrived arrival, reply *wire.Repl
 	case query.Kind == record.QueryAtomic:
 		for _, row := range page.Rows {
 			part, _ := record.ParsePage(row.Value, nil)
-			k.checkUnexpired(call, part.Rows, arrived.at)
+			k.checkUnexpired(call, part.Rows, k.clocks.getEarliestMs(arrived.at))
 		}
 		k.Coverage[PathAtomicRead]++
 	case query.Kind == record.QueryWait:
 		k.Coverage.countIf(PathEndedWait,
 			page.Revision.IsAfter(record.MaxPosition(query.IfNotRevision, arrived.committed)))
 	case query.AtUs == 0 && query.Snapshot == 0:
-		k.checkUnexpired(call, page.Rows, arrived.at)
+		k.checkUnexpired(call, page.Rows, k.clocks.getEarliestMs(arrived.at))
 	}
 }
 

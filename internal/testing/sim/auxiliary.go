@@ -68,6 +68,7 @@ var auxiliaryRuns = []auxiliaryRun{
 			faultSequence{r}.cleanlySealPreviewedSlot()
 		}
 	}},
+	{"expiry under wrong clocks", keepSettings, (*run).expireUnderWrongClocks},
 }
 
 func keepSettings(*Settings, *rand.Rand) {}

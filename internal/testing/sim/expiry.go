@@ -72,14 +72,22 @@ func (k *checker) checkExpiry(s *shardHistory, entry *logEntry, before accountVe
 	k.Coverage[PathExpiry]++
 }
 
-// checkUnexpired requires that a result has no record that had expired when its request arrived.
-func (k *checker) checkUnexpired(request any, rows []record.Row, arrivedAt time.Duration) {
+// checkUnexpired requires that the owner, whose time had reached nowMs, has used no expired record.
+func (k *checker) checkUnexpired(request any, rows []record.Row, nowMs int64) {
 	for _, row := range rows {
-		if hasExpired(row, k.clocks.getEarliestMs(arrivedAt)) {
-			k.failf("P2", "%v, which arrived at %v, has seen %s/%s after its expiry at %d",
-				request, arrivedAt, row.Collection, row.Key, row.ExpiresAtMs)
+		if hasExpired(row, nowMs) {
+			k.failf("P2", "%v has seen %s/%s at %d, after its expiry at %d",
+				request, row.Collection, row.Key, nowMs, row.ExpiresAtMs)
 		}
 	}
+}
+
+// findEvaluationTimeMs returns a lower bound of the owner's time for a write. A commit time that has risen is exact.
+func (k *checker) findEvaluationTimeMs(s *shardHistory, entry *logEntry) int64 {
+	if entry.TimeUs() > s.findTimeUs(entry.previous) {
+		return entry.TimeUs() / 1000
+	}
+	return k.clocks.getEarliestMs(entry.write.arrivedAt)
 }
 
 // listReadRows returns the records on which the operations of write depend.

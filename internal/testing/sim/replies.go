@@ -255,7 +255,7 @@ func (k *checker) evaluateEntry(s *shardHistory, entry *logEntry) {
 		k.failf("P2", "entry %v of shard %d applies a write whose conditions %v fail", position, s.id, failedIndexes)
 	default:
 		entry.rows = executed.rows
-		k.checkUnexpired(position, before.listReadRows(&write.Write), write.arrivedAt)
+		k.checkUnexpired(position, before.listReadRows(&write.Write), k.findEvaluationTimeMs(s, entry))
 		if write.NeedsResolution() || entry.Kind() == record.EntryCheck {
 			k.checkResolution(s, entry, &executed)
 		}
