@@ -63,8 +63,8 @@ func runPut(ctx context.Context, s *Store, c call[string], sizeBytes int) (etag 
 		return run(ctx, s, c)
 	}
 	outcomes := make(chan outcome[string], 1+plan.spareCount)
-	first := startAttempt(ctx, outcomes, func(ctx context.Context, _ *progress) (string, error) { return run(ctx, s, c) })
-	defer first.end()
+	runFirst := func(ctx context.Context, _ *progress) (string, error) { return run(ctx, s, c) }
+	defer startAttempt(ctx, outcomes, runFirst).end()
 	timer := time.NewTimer(plan.delay)
 	defer timer.Stop()
 	select {
@@ -74,14 +74,15 @@ func runPut(ctx context.Context, s *Store, c call[string], sizeBytes int) (etag 
 	}
 	monitor.HedgedLatency.Store(int64(plan.slowest))
 	needed, pendingCount := demand{priority: bucket.GetPriority(ctx), requestCount: 1}, 1
+	sendSpare := func(ctx context.Context, observed *progress) (string, error) {
+		ctx, cancel := context.WithTimeout(ctx, 2*monitor.Deadline)
+		defer cancel()
+		return sendAttempt(ctx, s, c, needed, observed)
+	}
 	for ; pendingCount <= plan.spareCount && c.lane.breaker.allow(needed.priority) &&
 		c.lane.tryAcquireSpare(needed); pendingCount++ {
 		s.counters.hedged.Add(1)
-		defer startAttempt(context.WithoutCancel(ctx), outcomes, func(ctx context.Context, p *progress) (string, error) {
-			ctx, cancel := context.WithTimeout(ctx, 2*monitor.Deadline)
-			defer cancel()
-			return sendAttempt(ctx, s, c, needed, p)
-		}).end()
+		defer startAttempt(context.WithoutCancel(ctx), outcomes, sendSpare).end()
 	}
 	return awaitOutcome(ctx, outcomes, pendingCount)
 }

@@ -87,7 +87,7 @@ func (s Stream) MayHoldEntries(ctx context.Context, shard record.ShardID, limit 
 		return false, nil
 	}
 	bound, _, err := s.readBound(ctx)
-	// Each shard with a fragment in a retained segment has a reference, or a floor if it shares that with another shard.
+	// Each shard with a fragment in a retained segment has a reference, or a floor if the segment is shared.
 	mayShareSegment := !s.IsPlanned && !bound.floors.Positions[shard].IsZero()
 	if err != nil || slices.ContainsFunc(sequences, bound.retainsSegment) &&
 		(mayShareSegment || holdsRelocatedLog(bound.relocatedLogs, shard, limit)) {

@@ -207,7 +207,9 @@ func (w *Writer) Submit(batch Batch) {
 				Extent{record.ShardID(shard), first, last, history.end, history.durable})
 		}
 	}
-	pending := &pendingSegment{submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed, onDelivered: batch.OnDelivered}
+	pending := &pendingSegment{
+		submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed, onDelivered: batch.OnDelivered,
+	}
 	pending.upload.MaxDuration, pending.upload.Deadline = MaxUnflushedAge-maxOwnerDelay, PlannedDeadline
 	w.pending, w.maintenance.bytesSinceTrim = append(w.pending, pending), w.maintenance.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {

@@ -53,8 +53,8 @@ func (r *recipient) getNextEntryBytes() int64 {
 func (q *sendQueue) sendOrEnqueue(r *recipient) (isQueued bool) {
 	o, largeBytes := r.owner, q.getLinkShare()
 	// The first test spares nearly all messages a look at the entry.
-	if o.log.CountBytesAfter(min(r.sentIndex, o.log.End().Index)) <= largeBytes || r.getNextEntryBytes() <= largeBytes ||
-		len(q.waiting) == 0 && q.hasRoom(r.getNextEntryBytes()) {
+	if o.log.CountBytesAfter(min(r.sentIndex, o.log.End().Index)) <= largeBytes ||
+		r.getNextEntryBytes() <= largeBytes || len(q.waiting) == 0 && q.hasRoom(r.getNextEntryBytes()) {
 		r.sendMessage()
 		return false
 	}
@@ -65,7 +65,8 @@ func (q *sendQueue) sendOrEnqueue(r *recipient) (isQueued bool) {
 // handleFetch replaces an earlier fetch of the shard that still waits.
 func (q *sendQueue) handleFetch(s *shard, from *peer.Link, message *protocol.Fetch) {
 	wasWaiting := s.fetch != nil
-	s.fetch = &waitingFetch{protocol.Fetch{Header: s.getHeader(), Last: message.Last, AfterIndex: message.AfterIndex}, from}
+	reply := protocol.Fetch{Header: s.getHeader(), Last: message.Last, AfterIndex: message.AfterIndex}
+	s.fetch = &waitingFetch{reply, from}
 	if !wasWaiting && !q.maybeReply(s) {
 		q.waiting = append(q.waiting, waitingMessage{shard: s})
 	}

@@ -84,7 +84,10 @@ func checkSlowExport(t *testing.T, hasMemory bool) {
 	}
 	const path = exportPath + "?timeout=1m"
 	slow := e.open(e.formatHead(http.MethodGet, path))
-	response := must(http.ReadResponse(bufio.NewReader(slow), nil))
+	response, err := http.ReadResponse(bufio.NewReader(slow), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer response.Body.Close()
 	var actual bytes.Buffer
 	var expected string

@@ -43,7 +43,8 @@ func checkMemoryBudget(t *testing.T, config *Config) {
 	liveBytes := fixedBytes + httpapi.GetMemoryBytes(budget.totalBytes) +
 		int64(budget.getConnectionLimit()-wire.MaxPayloadBytes) + 2*limits.RequestBytes +
 		budget.memtableBytes + storage.GetBufferReservation(budget.memtableBytes) +
-		limits.FollowerLogBytes + budget.cacheBytes + int64(budget.getPeerInputLimit()) + limits.SendBytes - 2*minPeerBytes
+		limits.FollowerLogBytes + budget.cacheBytes +
+		int64(budget.getPeerInputLimit()) + limits.SendBytes - 2*minPeerBytes
 	switch {
 	case budget.runtimeBytes+unmanagedBytes > config.MemoryLimitBytes:
 		t.Fatalf("budget %+v exceeds its limit", budget)

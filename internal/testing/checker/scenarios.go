@@ -30,6 +30,7 @@ var Scenarios = []Scenario{
 		Name: "backlog", Summary: "2 s PUTs, a bucket outage, and one flooding account", configure: limitBuffers,
 		run: runBacklog,
 	},
+	{Name: "brownout", Summary: "PUTs take 2 to 3 s, and an owner dies meanwhile", run: runBrownout},
 	{Name: "correlated-loss", Summary: "two racks on one feed die silently", run: runCorrelatedLoss},
 	{
 		Name: "correlated-loss-two-feeds", Summary: "the same with two feeds",
