@@ -32,11 +32,12 @@ async function sendRequest<Result>(path: string, body?: string): Promise<Result>
 /** An author posts, and a follower must see each post at once. */
 async function simulateUsers(isRunning: () => boolean): Promise<void> {
   const [author, follower] = [generateRequestId(), generateRequestId()];
-  await sendRequest(`${follower}/follows`, author);
+  await Promise.all([sendRequest(`${follower}/follows`, author), sendRequest(`${follower}/follows`, author)]);
+  assert.deepEqual(await sendRequest<Profile>(`${follower}/profile`), { postCount: 0, followCount: 1 });
   for (let postCount = 1; isRunning(); postCount++) {
     const post = await sendRequest<Post>(`${author}/posts`, `post ${postCount}`);
     assert.deepEqual((await sendRequest<Post[]>(`${follower}/timeline`))[0], post);
-    assert.deepEqual(await sendRequest<Profile>(`${author}/profile`), { postCount });
+    assert.deepEqual(await sendRequest<Profile>(`${author}/profile`), { postCount, followCount: 0 });
     await sleep(POST_INTERVAL_MS);
   }
 }

@@ -1,7 +1,6 @@
-import { type Client, generateRequestId, hasCode, type Read, type StoredRecord } from "@wuhollow/qshard";
+import { type Client, generateRequestId, hasCode, type Read } from "@wuhollow/qshard";
 
 const TIMELINE_LENGTH = 20;
-const PROFILE = { collection: "profile", key: "self" };
 
 export interface Post {
   author: string;
@@ -11,6 +10,7 @@ export interface Post {
 
 export interface Profile {
   postCount: number;
+  followCount: number;
 }
 
 /** A social network's data, with one qshard account for each user. The client does all routing and retries. */
@@ -21,34 +21,37 @@ export class Store {
     this.#client = client;
   }
 
-  /** Saves a post and counts it in one write, which starts again if another has changed the profile. */
+  /** Saves a post and counts it in one write. Concurrent posts never conflict, and a retry counts once. */
   async addPost(author: string, text: string, signal: AbortSignal): Promise<Post> {
-    // A UUIDv7 sorts by time.
+    // A UUIDv7 sorts by time, also across accounts.
     const key = generateRequestId();
-    for (;;) {
-      const stored = await this.#findProfile(author, signal);
-      const value = JSON.stringify({ postCount: parseProfile(stored).postCount + 1 });
-      const operations = [
-        { ...PROFILE, value, ifRevision: stored?.revision, ifAbsent: !stored },
-        { collection: "post", key, value: text },
-      ];
-      try {
-        await this.#client.write({ account: author, operations }, { signal });
-        return { author, key, text };
-      } catch (error) {
-        if (!hasCode(error, "condition_failed")) {
-          throw error;
-        }
+    const operations = [
+      { collection: "post", key, value: text },
+      { collection: "count", key: "post", add: 1 },
+    ];
+    await this.#client.write({ account: author, operations }, { signal });
+    return { author, key, text };
+  }
+
+  /** Changes nothing if the user follows the subject already. */
+  async addFollow(user: string, subject: string, signal: AbortSignal): Promise<void> {
+    const operations = [
+      { collection: "follow", key: subject, value: "", ifAbsent: true },
+      { collection: "count", key: "follow", add: 1 },
+    ];
+    try {
+      await this.#client.write({ account: user, operations }, { signal });
+    } catch (error) {
+      if (!hasCode(error, "condition_failed")) {
+        throw error;
       }
     }
   }
 
   async getProfile(user: string, signal: AbortSignal): Promise<Profile> {
-    return parseProfile(await this.#findProfile(user, signal));
-  }
-
-  async addFollow(user: string, subject: string, signal: AbortSignal): Promise<void> {
-    await this.#client.put(user, "follow", subject, "", { signal });
+    const { records } = await this.#client.list(user, "count", { signal });
+    const counts = new Map(records.map(({ key, value }) => [key, Number(value.toString())]));
+    return { postCount: counts.get("post") ?? 0, followCount: counts.get("follow") ?? 0 };
   }
 
   /** Returns the newest posts of everyone whom a user follows, in two round trips. */
@@ -65,19 +68,4 @@ export class Store {
     });
     return posts.sort((a, b) => (a.key < b.key ? 1 : -1)).slice(0, TIMELINE_LENGTH);
   }
-
-  async #findProfile(user: string, signal: AbortSignal): Promise<StoredRecord | undefined> {
-    try {
-      return await this.#client.get(user, PROFILE.collection, PROFILE.key, { signal });
-    } catch (error) {
-      if (hasCode(error, "not_found")) {
-        return undefined;
-      }
-      throw error;
-    }
-  }
-}
-
-function parseProfile(stored: StoredRecord | undefined): Profile {
-  return stored ? JSON.parse(stored.value.toString()) : { postCount: 0 };
 }
