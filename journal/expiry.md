@@ -61,16 +61,19 @@ Six nodes on one 32-core machine with a load average of about 50 from other work
 
 | Case | Result |
 |---|---|
-| One caller's put of 250 B, without and with `expires_in`, p50 | Go 0.19 and 0.21 ms; HTTP 0.25 and 0.25 ms |
+| One caller's put of 250 B, without and with `expires_in`, p50 | Go 0.19 and 0.21 ms; TypeScript 0.29 and 0.23 ms; HTTP 0.25 and 0.25 ms |
 | 200,000 unread records of as many accounts, in tables, expire in one millisecond | All deleted within 2.7 s, none early. Another caller's puts had a p99 of 1.9 ms, and 1.3 ms before |
 | A list over 100,000 records that have just expired | 0.5 s |
 
 The storage benchmarks ran four times before and after, alternately, on builds that differ only by this change and the reads that wait. Writes took 1,920 to 2,770 ns before, and 1,940 to 2,480 after.
-Lists from memtables took 3,880 to 5,600 ns before, and 4,240 to 5,150 after.
+Lists from memtables took 3,880 to 5,600 ns before, and 4,240 to 5,150 after. Lists from tables took 8.1 to 13.3 µs before and 8.6 to 13.2 after, in twelve runs, with medians of 10.8 and 11.1.
+Checkpoints and merges also stayed within their noise of about 20%.
 
 ## Wrong guesses
 
 - Two more fields in an operation looked free. In `BenchmarkWritePath`, a conditional write cost its owner 5.23 times the follower's time before, and 5.39 times after, as medians of ten alternating runs.
   Fewer copies of the evaluation's state changed nothing. A write's operations were decoded seven times, four of them only to test a flag. Reading that flag in place gave 5.27, against 5.34 for the old build in the same runs.
 - A worker gave one page to all equal reads of the same log position. With expiry a page also has a last time, and a read that had waited for late followers could pass it to one that arrived after that.
+- Four of fourteen mutations survived the first tests. The simulator gives no commit time from a node's own clock, a merge or a takeover restarts a scan and so hid a forgotten expiry, and the one waiting client
+  took its routes from another node. Storage tests now cover the first three, and 24 clients the last.
 - The simulator dated an expiry by the first frame that showed it. After a partition that made it look admitted too late. It now takes the time from the request ID.

@@ -34,13 +34,13 @@ Answering straight from the write would save a read for each waiter. It would ne
 
 Six nodes on one 32-core machine with a load average of about 50 from other work, in single runs.
 
-| Gets of one account, p50 | Go | Go, atomic | HTTP | HTTP, atomic |
-|---|---|---|---|---|
-| 3 | 0.15 ms | 0.23 ms | 0.43 ms | 0.31 ms |
-| 1,000 | 6.8 ms | 5.2 ms | 9.8 ms | 9.9 ms |
+| Gets of one account, p50 | Go | Go, atomic | HTTP | HTTP, atomic | TypeScript | TypeScript, atomic |
+|---|---|---|---|---|---|---|
+| 3 | 0.15 ms | 0.23 ms | 0.43 ms | 0.31 ms | 0.28 ms | 0.26 ms |
+| 1,000 | 6.8 ms | 5.2 ms | 9.8 ms | 9.9 ms | 17 ms | 11 ms |
 
-| Waits of one Go client on one account | From the start of a put until the last has its reply |
+| Waits of one client, in Go, on one account | From the start of a put until the last has its reply |
 |---|---|
 | 1 | 0.4 and 2.3 ms |
-| 1,000 | 9.6 ms |
+| 1,000 | 9.6 ms; 22 ms in TypeScript |
 | 20,000 | 86 ms. While they waited, that client's other puts had a p50 of 0.13 ms |
