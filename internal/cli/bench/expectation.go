@@ -26,6 +26,21 @@ type Mismatch struct {
 	Cause     string
 	// Code is that of an error which was the wrong answer.
 	Code record.Code
+	// hasExpectedValue says that only the revision differs.
+	hasExpectedValue bool
+}
+
+// getClusterID returns "" for a target that keeps to one cluster's endpoints.
+func getClusterID(getter Getter) string {
+	if binary, isBinary := getter.(*client.Client); isBinary {
+		return binary.GetClusterID()
+	}
+	return ""
+}
+
+// isWrongFor accepts nil. A client that has left the cluster of the write, in a switchover, reads other revisions.
+func (m *Mismatch) isWrongFor(getter Getter, clusterID string) bool {
+	return m != nil && (!m.hasExpectedValue || clusterID == "" || getClusterID(getter) == clusterID)
 }
 
 func (m Mismatch) String() string {
@@ -85,7 +100,9 @@ func (e *expectation) checkGet(found client.Record, isFound bool) *Mismatch {
 	case position == e.Position && !isSameValue:
 		return e.newMismatch(false, "the revision holds the value of another write")
 	case position != e.Position && (!e.HasFixedKeys || version == e.Version && e.ValueBytes >= minVersionedValueBytes):
-		return e.newMismatch(false, "the write was applied again at revision %s", position)
+		mismatch := e.newMismatch(false, "the write was applied again at revision %s", position)
+		mismatch.hasExpectedValue = isSameValue
+		return mismatch
 	}
 	return nil
 }

@@ -259,7 +259,7 @@ func (g *generator) completeList(q *request, page client.Page, err error) {
 func (g *generator) completeRead(q *request, mismatch *Mismatch, err error) {
 	defer g.releaseRequest(q)
 	latency := time.Since(g.start) - q.offset
-	if mismatch != nil {
+	if mismatch.isWrongFor(g.target, g.clusterID) {
 		g.reportMismatch(mismatch)
 	}
 	if q.offset < g.config.Warmup {

@@ -25,6 +25,8 @@ const (
 type Ledger struct {
 	Shape
 	Chunks [][]Receipt
+	// clusterID, unless empty, is the cluster to which the load began.
+	clusterID string
 }
 
 // receiptStore selects the receipts of one generator. It is not synchronized.
@@ -141,11 +143,12 @@ func (l *Ledger) ReadBack(ctx context.Context, getter Getter, timeout time.Durat
 					return
 				}
 				mismatch := expected.checkGet(found, err == nil)
+				isWrong := mismatch.isWrongFor(getter, l.clusterID)
 				mutex.Lock()
 				defer mutex.Unlock()
 				counts.Unverified--
 				lastAnswer = time.Now()
-				if mismatch != nil {
+				if isWrong {
 					counts.Wrong++
 					onMismatch(*mismatch)
 				} else if !expected.Position.IsZero() {

@@ -33,6 +33,8 @@ type statusSource interface {
 
 // runner is the state that the generators share. It does not change while they run.
 type runner struct {
+	// clusterID is that of getClusterID when the load begins.
+	clusterID    string
 	config       *Config
 	cluster      statusSource
 	shape        Shape
@@ -92,6 +94,7 @@ func runAgainst(
 	}
 	defer context.AfterFunc(ctx, closeTargets)()
 	pollDuring(func() { r.warmConnections(shards) }, r.generators...)
+	r.clusterID = getClusterID(r.generators[0].target)
 	measurements, err := r.measureLoad(ctx)
 	if err != nil {
 		return Report{}, err
@@ -291,7 +294,7 @@ func (r *runner) measureUsage(ctx context.Context, loadEnded <-chan struct{}) *C
 }
 
 func (r *runner) readBack(ctx context.Context, measurements *Measurements) *Ledger {
-	ledger := &Ledger{Shape: r.shape}
+	ledger := &Ledger{Shape: r.shape, clusterID: r.clusterID}
 	for _, g := range r.generators {
 		ledger.Chunks = append(ledger.Chunks, g.receipts.takeChunks()...)
 	}

@@ -103,6 +103,26 @@ func TestApplicationAcrossASwitchoverAndBack(t *testing.T) {
 	next.runCommand("", "add", "a", "c", "count", "1").expectOutput("6\n")
 }
 
+func TestBenchWithBothClustersEndpointsOutlastsASwitchover(t *testing.T) {
+	source, standby := startPair(t)
+	var output strings.Builder
+	bench := source.newClientCommand("bench", "--rate=200", "--duration=8s", "--warmup=0s", "--read-ratio=1", "--verify-all",
+		"--endpoint", strings.Join(slices.Concat(source.GetEndpoints(), standby.GetEndpoints()), ","))
+	bench.Stdout, bench.Stderr = &output, &output
+	requireSuccess(t, bench.Start())
+	clustertest.WaitUntil(t, func() error {
+		page, err := source.client.ListAccounts(t.Context(), 0, "")
+		if err == nil && len(page.Accounts) < 20 {
+			err = fmt.Errorf("the source has %d accounts", len(page.Accounts))
+		}
+		return err
+	})
+	standby.runCommand("", "switchover").expectSuccess()
+	if exitCode := waitForExitCode(t, bench); exitCode != 0 {
+		t.Errorf("the benchmark exited with %d: %s", exitCode, output.String())
+	}
+}
+
 func TestRestoreOfAStoppedClusterServes(t *testing.T) {
 	source, standby := startPair(t)
 	standby.runCommand("", "switchover").expectSuccess()
