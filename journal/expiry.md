@@ -75,5 +75,5 @@ Checkpoints and merges also stayed within their noise of about 20%.
   Fewer copies of the evaluation's state changed nothing. A write's operations were decoded seven times, four of them only to test a flag. Reading that flag in place gave 5.27, against 5.34 for the old build in the same runs.
 - A worker gave one page to all equal reads of the same log position. With expiry a page also has a last time, and a read that had waited for late followers could pass it to one that arrived after that.
 - Four of fourteen mutations survived the first tests. The simulator gives no commit time from a node's own clock, a merge or a takeover restarts a scan and so hid a forgotten expiry, and the one waiting client
-  took its routes from another node. Storage tests now cover the first three, and 24 clients the last.
+  took its routes from another node. Storage tests now cover the first three, and 24 clients the last. An auxiliary run gives the owner a wrong clock of its own, so that seeds catch the rules of clocks too.
 - The simulator dated an expiry by the first frame that showed it. After a partition that made it look admitted too late. It now takes the time from the request ID.

@@ -58,6 +58,7 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"switchover", keepSettings, (*run).switchOver},
 	{"forced switchover", keepSettings, (*run).forceSwitchover},
 	{"promotion", keepSettings, (*run).promoteWithoutSource},
+	{"one wrong clock", configureOwnClocks, (*run).expireUnderOneWrongClock},
 	{"outdated activation", configureSpareNodes, func(r *run) {
 		if r.waitUntilSettled() {
 			faultSequence{r}.outdateActivation()

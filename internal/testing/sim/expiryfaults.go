@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 func (r *run) offsetAllClocks(offset time.Duration) {
@@ -43,5 +45,42 @@ func (r *run) expireUnderWrongClocks() {
 	r.Execute(r.NewWrite(header, imported))
 	if failure := readRecord("long").Failure; failure != nil && failure.Code == record.CodeNotFound {
 		r.failf("P1", "the nodes' fast clocks have expired a record, although the bucket's was right")
+	}
+}
+
+func configureOwnClocks(s *Settings, _ *rand.Rand) { s.usesOwnClocks = true }
+
+// expireUnderOneWrongClock gives only the owner a wrong clock: first by less than the error at which commit times
+// ignore it, and then by minutes, while it hears no other.
+func (r *run) expireUnderOneWrongClock() {
+	if !r.waitUntilSettled() {
+		return
+	}
+	account, owner := r.FindAccount(0, 0), r.GetOwner(0).Node
+	putExpiring := func(expiresIn time.Duration) {
+		r.Execute(r.NewWrite(record.WriteHeader{Account: []byte(account)}, record.Operation{
+			Collection: []byte(defaultCollection), Key: []byte("key"), ExpiresInMs: expiresIn.Milliseconds(),
+		}))
+	}
+	pollRecord := func(duration time.Duration) {
+		for end := r.now + duration; r.now < end && r.violation == nil; r.RunFor(pollInterval) {
+			r.Send(owner.Process, r.NewGet(account, "key"))
+		}
+	}
+	putExpiring(2 * time.Second)
+	owner.ClockOffset = drawOne[time.Duration](r.random, -1, 1) * r.drawDuration(time.Second/2, time.Second)
+	pollRecord(3 * time.Second)
+
+	putExpiring(5 * time.Minute)
+	r.stopAllNodes()
+	owner.ClockOffset = r.drawDuration(6*time.Minute, 14*time.Minute)
+	permitHeartbeats := faultSequence{r}.dropFrames(func(frame *Frame) bool {
+		return frame.Type == wire.FrameHeartbeat && frame.To.Node == owner
+	})
+	r.restartAllNodes()
+	pollRecord(sequenceTimeout)
+	permitHeartbeats()
+	if call := r.Execute(r.NewGet(account, "key")); call.Failure != nil && call.Failure.Code == record.CodeNotFound {
+		r.failf("P1", "the clock of %v alone has expired a record", owner)
 	}
 }

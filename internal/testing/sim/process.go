@@ -191,6 +191,9 @@ func (p *Process) getCoreConfig() core.Config {
 	c, n, settings := p.cluster, p.Node, &p.cluster.Settings
 	logger, storageConfig, trimInterval := c.newWatchedLogger(p), settings.Storage, settings.TrimInterval
 	storageConfig.Logger = logger
+	if settings.usesOwnClocks {
+		storageConfig.GetWallTimeUs = func() int64 { return originMs*1000 + (c.now + n.ClockOffset).Microseconds() }
+	}
 	return core.Config{
 		Identity: clustermap.Identity{
 			Incarnation: p.Incarnation, ID: n.ID, Rack: n.Rack, Feed: n.Feed, Address: p.address, Endpoint: p.address,

@@ -51,6 +51,8 @@ type Settings struct {
 
 	measuresCPU, hasHeavyLoad, favorsRecoveries, favorsErasures bool
 	hasUnequalWeights                                           bool
+	// usesOwnClocks takes commit times from the nodes' clocks, as real nodes do, and not only from their median.
+	usesOwnClocks bool
 }
 
 // NewSettings returns settings for scripts: in-sync nodes on their own racks, one shard, a fast
