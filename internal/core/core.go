@@ -87,6 +87,8 @@ type Config struct {
 	IsSaturated func() bool
 	// HasOwnProcessor, unless nil, reports whether the driver gets a processor whenever it needs one.
 	HasOwnProcessor func() bool
+	// GetRoundTrip, unless nil, returns that of the idle network.
+	GetRoundTrip func() time.Duration
 	// SavedStop is the argument of the last SaveStop by any process of this node.
 	SavedStop record.Stop
 	// See replica.Config.

@@ -17,6 +17,10 @@ import (
 // decide the latency of accepted calls. See journal/scenario-latencies.md.
 const (
 	windowDuration = creditInterval / 2
+	// A client adds what it sends in its least round trip. The slowest ones of a loaded network are loadedRoundTripFactor
+	// times that, and would starve a node that is only busy. See journal/where-the-time-goes.md.
+	loadedRoundTripFactor = 16
+	maxLoadedRoundTrip    = 3 * windowDuration
 	// ratePeriod is the time constant of a connection's rate. It spans several iterations of a slow loop, or each
 	// window would exceed the last iteration's input by the pool.
 	ratePeriod = 200 * time.Millisecond
@@ -71,8 +75,8 @@ func (r *readRate) addCost(cost int64, now time.Duration) {
 	r.cost, r.duration, r.readAt = r.cost*weight+float64(cost), r.duration*weight+elapsed, now
 }
 
-func (r *readRate) getWindowCost() int64 {
-	return int64(r.cost * float64(windowDuration) / max(r.duration, float64(windowDuration)))
+func (r *readRate) getWindowCost(loadedRoundTrip time.Duration) int64 {
+	return int64(r.cost * float64(windowDuration+loadedRoundTrip) / max(r.duration, float64(windowDuration)))
 }
 
 func (s *Session) chargeCost(cost int64) {
@@ -96,7 +100,7 @@ func (s *Session) maybeGrantCredit() {
 	factor := t.config.GetCreditFactor()
 	pool := t.pool.getSize()
 	share := min(pool/max(t.activeCount.getLarger(now), 1), wire.FullWindowBytes)
-	window := int64(float64(max(share+s.rate.getWindowCost(), minWindowBytes)) * factor)
+	window := int64(float64(max(share+s.rate.getWindowCost(t.loadedRoundTrip), minWindowBytes)) * factor)
 	// A grant from a quiet time is withdrawn, or many clients together could fill the sockets for seconds.
 	limit := s.readCost + window
 	if limit > s.creditLimit+min(window/2, grantBytes) || limit < s.creditLimit-window {
@@ -151,6 +155,9 @@ func (t *Table) updatePool() {
 // node can take calls again.
 func (t *Table) Advance() {
 	t.updatePool()
+	if t.config.GetRoundTrip != nil {
+		t.loadedRoundTrip = min(loadedRoundTripFactor*t.config.GetRoundTrip(), maxLoadedRoundTrip)
+	}
 	if len(t.outOfCredit) == 0 || t.config.GetCreditFactor() == 0 {
 		return
 	}

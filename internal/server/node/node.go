@@ -320,7 +320,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		},
 		GetBucketTimeMs: n.store.GetTimeMs, GetStoreViolation: n.store.GetViolation,
 		AddFigures: n.addFigures, CheckPastTime: n.checkPastTime,
-		IsSaturated: n.loop.IsSaturated, HasOwnProcessor: n.loop.HasOwnProcessor,
+		IsSaturated: n.loop.IsSaturated, HasOwnProcessor: n.loop.HasOwnProcessor, GetRoundTrip: n.loop.GetRoundTrip,
 		SavedStop: n.loadStop(), SaveStop: n.saveStop, Logger: config.Logger,
 		SourceLink: &n.source,
 		OnExit: func(err error) {

@@ -39,6 +39,9 @@ func (p *batchPolicy) recordRoundTrip(sample time.Duration) {
 	p.roundTrip += (sample - p.roundTrip) / smoothingDivisor
 }
 
+// GetRoundTrip returns that of the idle network to the peers, or 0 before the first has connected.
+func (l *Loop) GetRoundTrip() time.Duration { return l.batchPolicy.roundTrip }
+
 // updateDelay returns the batch delay for the iteration that began at now.
 func (p *batchPolicy) updateDelay(now time.Duration) time.Duration {
 	if elapsed := now - p.windowStartedAt; elapsed >= rateWindow {

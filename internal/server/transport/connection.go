@@ -74,6 +74,7 @@ func (l *Loop) Attach(socket *Socket, isClient bool) (*Connection, error) {
 	c := &Connection{loop: l, socket: socket, isClient: isClient, events: unix.EPOLLIN}
 	if !isClient {
 		l.batchPolicy.recordRoundTrip(socket.getMinRoundTrip())
+		l.workers.setRoundTrip(l.GetRoundTrip())
 		socket.growBuffers(maxPeerReadCount * readBytes)
 	}
 	if err := c.register(); err != nil {

@@ -27,7 +27,9 @@ type workerPool struct {
 	// padding keeps it in their caches.
 	_         [64]byte
 	isPolling atomic.Bool
-	_         [64]byte
+	// replyInterval is the least time between two writes of a worker to one connection.
+	replyInterval atomic.Int64
+	_             [64]byte
 }
 
 // workerLink is the event loop's state of one worker.

@@ -38,7 +38,7 @@ type socketWorker struct {
 	report *report
 	// readyEvents are those that the last wait has returned and that have not been served.
 	events, readyEvents []unix.EpollEvent
-	// activeUntil is processorHoldTime after the last event.
+	// activeUntil is processorHoldTime after the last event or paced reply.
 	activeUntil time.Duration
 	// undelivered takes the output for clients that the worker does not hold.
 	undelivered *worker.Output
@@ -96,7 +96,7 @@ func (w *socketWorker) run() {
 		}
 		l.now, l.hasPartialTransfer = l.chargeTime(status.ActivityIdle), false
 		l.renewTimeSlice()
-		if len(w.readyEvents) > 0 {
+		if len(w.readyEvents)+len(l.dirty) > 0 {
 			w.activeUntil = l.now + processorHoldTime
 		} else if len(l.holding) == 0 {
 			continue
@@ -129,7 +129,7 @@ func (w *socketWorker) wait() (err error) {
 		return err
 	case l.now >= w.activeUntil:
 		count, err = unix.EpollWait(l.epollFD, w.events, timeoutMs)
-	case !w.main.workers.isPolling.Load() || l.hasPartialTransfer:
+	case !w.main.workers.isPolling.Load() && len(l.dirty) == 0 || l.hasPartialTransfer:
 		count, err = l.wait(w.events, processorHoldTime)
 	default:
 		l.collectBatch(minFullBatchDelay)
@@ -164,12 +164,7 @@ func (w *socketWorker) readSockets() {
 func (w *socketWorker) writeDirty() {
 	l := w.loop
 	l.sendProgressNotices()
-	for _, c := range l.dirty {
-		c.write()
-		c.client.publishBacklog()
-	}
-	clear(l.dirty)
-	l.dirty = l.dirty[:0]
+	w.writePaced()
 	l.pruneHolding()
 	totalBytes := 0
 	for _, c := range l.holding {
