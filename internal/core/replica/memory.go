@@ -53,6 +53,8 @@ type logSizes struct {
 	witnessBytes, pinnedBytes, unflushedBytes, cachedBytes, incomingBytes, inheritedBytes, ownedBytes int64
 	// unsubmittedBytes is the part of unflushedBytes that this process will flush unless the owner does.
 	unsubmittedBytes int64
+	// ownerlessCount followed shards have a suspected owner and a gap, which their next owner will have to load.
+	ownerlessCount int64
 	// arrivedBytes is the part of unmeasuredBytes that preceded the sweep.
 	arrivedBytes int64
 }
@@ -150,6 +152,10 @@ func (m *logMemory) visitShards(shards []*shard) {
 			// The segments in flight are a second copy.
 			sizes.pinnedBytes += s.log.CountBytes(s.owner.flushedIndex, s.submittedIndex)
 			continue
+		}
+		if s.isReplica && s.recovery == nil && s.hasGap() && s.config.Owner() != m.Self &&
+			m.Peers.Get(s.config.Owner()).IsSuspected() {
+			sizes.ownerlessCount++
 		}
 		cachedBytes := s.countCachedBytes()
 		sizes.pinnedBytes += s.log.SizeBytes() - cachedBytes

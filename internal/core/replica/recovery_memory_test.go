@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -120,5 +121,27 @@ func TestRecoveryBorrowsBlockCacheUntilItsLogFitsWithout(t *testing.T) {
 	f.runFor(time.Second)
 	if f.host.memory.borrowedBytes != 0 {
 		t.Errorf("%d bytes are still borrowed", f.host.memory.borrowedBytes)
+	}
+}
+
+func TestWritesLeaveMemoryForLogOfSuspectedOwner(t *testing.T) {
+	const valueBytes = 100_000
+	f := newShardedFixture(t, 2, processes{1, 3, 4}, processes{})
+	for _, account := range []string{"a", "b", "c", "d", "e", "f"} {
+		f.sendWrite(f.encodeWrite(account, valueBytes))
+	}
+	f.changeMap(func(m *clustermap.Map) {
+		m.Shards[0].Configs = append(slices.Clone(m.Shards[0].Configs),
+			clustermap.Config{Epoch: 2, Replicas: processes{2, 1, 3}, IsActive: true})
+	})
+	f.receiveAppend(2, newFragment(at(2, 100)), at(2, 100))
+	if f.advance(0); f.host.memory.recoveryBytes != 0 {
+		t.Errorf("writes leave %d bytes while the owner is heard, expected none", f.host.memory.recoveryBytes)
+	}
+	f.host.Peers.Watch(2, "")
+	f.executor.Time += peer.SilenceTimeout + time.Millisecond
+	f.host.Peers.Tick(0)
+	if f.advance(0); f.host.memory.recoveryBytes < valueBytes/2 {
+		t.Errorf("writes leave %d bytes, expected at least %d", f.host.memory.recoveryBytes, valueBytes/2)
 	}
 }

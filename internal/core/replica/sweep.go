@@ -30,8 +30,9 @@ func (h *Host) advanceSweep(maxCount int) (isRunning bool) {
 	h.memory.visitShards(batch)
 	if !h.sweep.isRunning {
 		meanLogBytes := h.memory.sizes.ownedBytes / int64(max(len(h.owned), 1))
-		h.memory.enforceLimit(h.recoveries.CountLoadedBytes(), h.recoveries.CountAwaitedBytes(meanLogBytes),
-			h.flusher.flushingFollowedBytes)
+		// Writes leave room from the suspicion on, which can precede the map by seconds. Either follower may take over.
+		awaitedBytes := h.recoveries.CountAwaitedBytes(meanLogBytes) + h.memory.sizes.ownerlessCount*meanLogBytes/2
+		h.memory.enforceLimit(h.recoveries.CountLoadedBytes(), awaitedBytes, h.flusher.flushingFollowedBytes)
 		h.indexer.standbys.enforceLimit(h.memory.unusedBytes)
 		h.memory.lendToCache(h.indexer.standbys.freeBytes)
 	}
