@@ -2,6 +2,8 @@ package bufferpool
 
 import (
 	"math/rand/v2"
+	"runtime/debug"
+	"sync"
 	"testing"
 )
 
@@ -15,5 +17,17 @@ func TestBuffersFitTheirRequests(t *testing.T) {
 		}
 		// A shorter capacity stands for a buffer that came from elsewhere.
 		Put(buffer[: 0 : cap(buffer)-random.IntN(2)*random.IntN(cap(buffer))])
+	}
+}
+
+func TestBufferServesAnotherGoroutineOnce(t *testing.T) {
+	const sizeBytes = 24 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	first := Get(sizeBytes)
+	var other sync.WaitGroup
+	other.Go(func() { Put(first) })
+	other.Wait()
+	if second, third := Get(sizeBytes), Get(sizeBytes); &second[0] != &first[0] || &third[0] == &first[0] {
+		t.Errorf("after a Put of %p, Get returned %p and %p, expected that and then another", first, second, third)
 	}
 }
