@@ -151,7 +151,7 @@ func (r *capacityRun) warmUp() {
 
 func (r *capacityRun) fillMemtables() {
 	_, err := r.load.RunWrites(r.Context, fillWriteRate, func() {
-		for start := time.Now(); r.IsRunning() && r.countJobs().merges == 0; r.Sleep(time.Second) {
+		for start := time.Now(); r.IsRunning() && r.getOwnerCounts().merges == 0; r.Sleep(time.Second) {
 			if time.Since(start) > maxFillDuration {
 				r.LogEvent("the owner has not merged within %v", maxFillDuration)
 				return
@@ -161,11 +161,21 @@ func (r *capacityRun) fillMemtables() {
 	r.AbortOnError("fill the memtables", err)
 }
 
-type jobCounts struct{ checkpoints, merges float64 }
+// ownerCounts are cumulative. The fourth version does not report the times.
+type ownerCounts struct{ checkpoints, merges, loopSeconds, workerSeconds float64 }
 
-func (r *capacityRun) countJobs() jobCounts {
+func (r *capacityRun) getOwnerCounts() ownerCounts {
 	counters := r.GetCounters(ownerIndex)
-	return jobCounts{counters["qshard_checkpoints_total"], counters["qshard_compactions_total"]}
+	sumBusySeconds := func(thread string) (seconds float64) {
+		for _, activity := range []string{"input", "timers", "lookups", "output"} {
+			seconds += counters["qshard_thread_seconds_total{"+activity+","+thread+"}"]
+		}
+		return seconds
+	}
+	return ownerCounts{
+		counters["qshard_checkpoints_total"], counters["qshard_compactions_total"],
+		sumBusySeconds("loop"), sumBusySeconds("worker"),
+	}
 }
 
 // runStep returns nil after an abort. With mayEndEarly it ends once 2% of its calls are slow, since no later ones
@@ -192,20 +202,22 @@ func (r *capacityRun) probeRate(rate float64) bool {
 
 // holdStep reports whether step met the target. A step that was chosen by a flag is reported even if it did not.
 func (r *capacityRun) holdStep(step aged.Step, isChosen bool) bool {
-	before, stopProfiles := r.countJobs(), r.startProfiles()
+	before, stopProfiles := r.getOwnerCounts(), r.startProfiles()
 	result := r.runStep(step, r.options.Hold, !isChosen)
 	stopProfiles()
 	if result == nil {
 		return false
 	}
-	after, ownedCount := r.countJobs(), len(r.GetShards().SelectOwnedBy(r.GetNodeIDs([]int{ownerIndex})))
+	after, ownedCount := r.getOwnerCounts(), len(r.GetShards().SelectOwnedBy(r.GetNodeIDs([]int{ownerIndex})))
 	if ownedCount < r.Options.ShardCount {
 		r.AddViolation(verdict.Timing, "the measured node owns only %d of %d shards", ownedCount, r.Options.ShardCount)
 	}
 	if result.MeetsTarget() || isChosen {
 		result.PrintSummary(r.output)
-		r.AddFigure("hold", "%v; %.0f checkpoints and %.0f merges",
-			result, after.checkpoints-before.checkpoints, after.merges-before.merges)
+		r.AddFigure("hold", "%v; %.0f checkpoints and %.0f merges; busy a request: loop %.1f µs, workers %.1f µs",
+			result, after.checkpoints-before.checkpoints, after.merges-before.merges,
+			(after.loopSeconds-before.loopSeconds)*1e6/float64(result.CountRequests()),
+			(after.workerSeconds-before.workerSeconds)*1e6/float64(result.CountRequests()))
 	}
 	// A closed loop has no target for its latency.
 	return result.MeetsTarget() || step.PendingCount > 0 && result.CountFailures() == 0

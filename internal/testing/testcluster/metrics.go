@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 )
 
-// GetCounters returns the counters in the metrics of a node by name, each summed over its labels.
+// GetCounters returns the counters in the metrics of a node by name, each summed over its labels. A key such as
+// "name{a,b}" has the one with those values of its labels, in the order of their names.
 func (c *Cluster) GetCounters(node int) map[string]float64 {
 	counters := map[string]float64{}
 	c.WaitUntil("get the metrics", func(ctx context.Context) error {
@@ -26,6 +28,11 @@ func (c *Cluster) GetCounters(node int) map[string]float64 {
 		for name, family := range families {
 			for _, metric := range family.GetMetric() {
 				counters[name] += metric.GetCounter().GetValue()
+				var values []string
+				for _, label := range metric.GetLabel() {
+					values = append(values, label.GetValue())
+				}
+				counters[name+"{"+strings.Join(values, ",")+"}"] = metric.GetCounter().GetValue()
 			}
 		}
 		return err
