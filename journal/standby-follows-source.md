@@ -71,3 +71,26 @@ that wrong clocks repeat an epoch. If only the index that the shard relies on is
 | One position after each reply | A lost suffix would repeat part of a reply, and take accounts backward meanwhile |
 | Replaying a young source's whole history in place of a copy | A second way to start, and slower |
 | Copying from memtables too | A record could be skipped for a write that the source then loses |
+
+## Measurements
+
+`qshard-check standby` sent 60,000 writes of 1 KiB a second for 10 or 12 s, to six nodes with 4,096 shards. Proxies added a round trip of 80 ms. Each cluster had 16 of 32 vCPUs, which also ran other
+work at a lower priority. The aims were a lag with a p99 under 5 s, and a rise of the source's p99 by under 10%.
+
+| Each run | The source's write p99, ms | The lag's p99, s |
+|---|---|---|
+| No second cluster | 5.6, 4.8, 5.7, 5.6, 6.2 | |
+| An unrelated cluster under the same load | 5.8, 6.5, 6.3, 7.9, 7.1 | |
+| 16 requests in flight for each node, answered at once or refused | 8.1, 9.1 | 2.3, 2.2 |
+| 96 requests, which wait in a paced queue | 7.8, 6.5, 8.2, 7.0 | 2.1, 2.1, 2.1 |
+| The same, with one allocation for a reply | 8.2, 8.3, 5.9 | 2.0, 2.1, 2.1 |
+| The same, with twice the shards on the standby | 6.4 | 2.1 |
+
+The lag meets its aim. The p99 does not: the medians of the paced runs and of those beside an unrelated cluster are 7.8 and 6.5 ms. The runs of either kind differ by more than that, so only separate
+machines can settle it.
+
+The first guess was that replies of 1 MiB caused all of the rise, since a flush makes a second of writes available at once. Pacing smaller ones removed only a part. In a profile of a source's node,
+pulls then took 6% of the CPU, and the loop had 419 iterations over 0.5 ms in 7 s, against 262. Encoding replies on a worker was not tried.
+
+A standby that started after 14 s of that load, which then continued, was following with a lag under 5 s after 9.4 s. With 408 shards and `--checkpoint-age=10s`, so that it began with a copy, that took 8.8 s. An empty one needs 8 s, and
+15 s with 8,192 shards. A copy of more than about 1 GB was not measured.
