@@ -25,7 +25,7 @@ Four such clusters and eight busy loops shared four processors, and heap profile
 
 **The remaining excess.** One of those 21 runs still exceeded the limit, and later builds reached 102 MiB. We blamed the state of each shard, which has no reservation.
 The heap profiles sample every 4 MiB, and hid the largest item. With samples of 64 KiB, the map's shared zstd encoder and decoder held 18 MB: the library keeps one state
-for each processor of the machine, here 32, and uses them in turn. They now come from pools. The state of the shards and the reports took about 9 MB each.
+for each processor of the machine, here 32, and uses them in turn. They now have two each. Pools, which the table measures, moved their channels between the fake clocks of tests. The state of the shards and the reports took about 9 MB each.
 
 | Two such clusters on two processors | Highest peak of each run, MiB |
 |---|---|

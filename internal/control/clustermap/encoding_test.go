@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/klauspost/compress/zstd"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -151,7 +150,7 @@ func TestShardHistory(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	for seed := range uint64(4) {
 		compressed, _ := format.Open(Encode(generateMap(seed, 3, 3)))
-		body, _ := decompressors.Get().(*zstd.Decoder).DecodeAll(compressed, nil)
+		body, _ := decompressor.DecodeAll(compressed, nil)
 		f.Add(body, uint8(1))
 		f.Add(compressed, uint8(0))
 	}

@@ -63,7 +63,8 @@ func (c *Cluster) RestoreObjects() {
 func (c *Cluster) precedesDamage(request *BucketRequest) bool {
 	_, isManifest := manifest.ParseObjectKey(request.Key)
 	isAwaited := !request.hasReply && !request.Process.isEnded
-	return request.sentAt < c.bucket.lastDamageAt && (!isManifest || !isAwaited || c.GetObject(request.Key) == nil)
+	isEmptied := c.GetObject(request.Key) == nil && c.GetObject(clustermap.Key) == nil
+	return request.sentAt < c.bucket.lastDamageAt && (!isManifest || !isAwaited || isEmptied)
 }
 
 // fillsEmptiedSlot reports whether request seals a stream, or retries a commit that has lost, in a bucket that was
