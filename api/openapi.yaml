@@ -279,7 +279,7 @@ paths:
                 partition_count: {type: integer, minimum: 1, description: At most the number of shards. The cursor remembers both.}
                 collections: {type: array, items: {type: string}, minItems: 1, maxItems: 64, description: "Keeps only the operations in these. Account deletions and losses pass. The cursor remembers it."}
                 account_prefix: {type: string, description: "Keeps only the accounts that begin with it. Losses pass. The cursor remembers it."}
-                losses_only: {type: boolean, description: "Replaces both filters by one that only losses pass. Any token that reads may use it."}
+                losses_only: {type: boolean, description: "Replaces both filters by one that only losses pass. Any token that reads or writes may use it."}
                 limit: {type: integer, minimum: 1, maximum: 10000, description: "The most changes in the reply: 1,000 by default."}
                 wait: {type: string, description: "How long to wait for a first change, as a Go duration. More than 1m counts as 1m."}
       responses:

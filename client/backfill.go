@@ -96,7 +96,8 @@ func (b *Backfill) CheckLosses(ctx context.Context) error { return b.writer.Chec
 // Write applies the operations whose record no one else has put or deleted since the time, unless someone else
 // has deleted the account since. The write must have no ID and no condition. Once the time has left the
 // history, Write gives ErrCursorExpired. More than 999 operations, or an account deletion that must keep records,
-// take several writes, so after any error they may be applied in part. Repeating the call completes it.
+// take several writes, so they may be applied in part, except after an invalid operation. Repeating the call
+// completes it.
 func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResult, err error) {
 	hasCondition := slices.ContainsFunc(write.Operations, func(o Operation) bool {
 		return o.IfAbsent || o.IfRevision != "" || o.needsResolution()
@@ -111,7 +112,22 @@ func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResul
 	if write.DeleteAccount {
 		return b.deleteAccount(ctx, write.Account)
 	}
+	if err := b.validateChunks(write.Account, write.Operations); err != nil {
+		return result, err
+	}
 	return b.writeUnchanged(ctx, write.Account, write.Operations)
+}
+
+// validateChunks keeps a bad operation from failing the call after earlier chunks have applied, and from being skipped
+// unnoticed for a change.
+func (b *Backfill) validateChunks(account string, operations []Operation) error {
+	for chunk := range slices.Chunk(operations, maxChunkOperationCount) {
+		write := Write{Account: account, Operations: append(chunk, b.newMarker())}
+		if _, err := newWriteCall(&write, time.Now()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (b *Backfill) writeUnchanged(ctx context.Context, account string, operations []Operation) (BackfillResult, error) {

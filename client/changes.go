@@ -56,7 +56,7 @@ type ChangeOptions struct {
 	// the Cursor remembers them. With a Cursor, each must be absent or the same.
 	Collections   []string
 	AccountPrefix string
-	// LossesOnly replaces both filters by one that only losses pass. It needs no more than a token that reads.
+	// LossesOnly replaces both filters by one that only losses pass. Any token that reads or writes may use it.
 	LossesOnly bool
 	// Limit is the most changes in the page: DefaultChangeLimit for zero. A page is also cut at 4 MiB.
 	Limit int

@@ -11,7 +11,7 @@ figures are in [docs/](../docs).
 | Speed | [the baseline](baseline.md), [the data path](transport.md), [stalls of the event loop](loop-stalls.md), [failover time](failover-time.md), [indexed successors](indexed-successors.md), [the write path](write-path.md), [the backlog of a failover](failover-backlog.md), [the log limit](log-limit.md), [batched lookups and sends](batched-lookups.md), [workers](workers.md), [memory](memory.md), [coalescing](coalescing.md), [client batching](client-batching.md), [the load generator](load-generator.md), [the aged benchmark](aged-benchmark.md), [the capacity benchmark](capacity-benchmark.md), [separate machines](separate-machines.md), [where the time goes](where-the-time-goes.md), [slow storms](storms.md), [large shards and clusters](scale.md) |
 | Single runs | the [first](first-version-figures.md), [second](second-version-figures.md), [third](third-version-figures.md) and [fifth](fifth-version-figures.md) version |
 | Storage | [memtable](memtable.md), [table format](table-format.md), [compaction](compaction-policy.md), [sealed runs](sealed-runs.md), [the window of rewrites](rewrite-window.md), [history by key range](history-by-key-range.md), [heads](heads.md), [keys apart from values](keys-and-values.md), [the disk cache](disk-cache.md), [small disks](small-disks.md), [the working set](working-set.md), [read latency](read-latency.md), [manifest validation](manifest-validation.md), [verify](verify.md), [bounded reads](bounded-reads.md), [history](history.md), [expiring PUTs](expiring-puts.md), [absent objects](absent-objects.md), [erasure](erasure-invariants.md) and [its confirmation](erasure-confirmation.md), [its deadline](erasure-deadline.md), [the packages of storage](storage-packages.md), [storage targets](storage-targets.md), [the CPU of storage](storage-cpu.md), [cheap lookups](cheap-lookups.md), [merged rows](merged-rows.md), [bucket requests](bucket-scheduler.md), [sporadic 503s](sporadic-throttling.md), [Ceph, R2 and MinIO](other-stores.md), [the S3 stand-in](bucket-server.md), [the cost of many tables](table-count.md), [the cache's catalog](cache-catalog.md), [table lists](table-lists.md), [the whole bill](whole-bill.md) |
-| Interfaces | [client retries](client-retries.md), [adds, appends and checks](resolved-operations.md), [filters and consumer groups](consumer-groups.md), [rollback in the node](rollback-in-node.md), [expiry](expiry.md), [atomic and waiting reads](waiting-reads.md), [the TypeScript client](typescript-client.md), [the change stream](change-stream.md), [gaps in a consumer](stream-gaps.md), [rollback and backfill](repair-tools.md), [resuming them](resumed-jobs.md), [HTTP](http-api.md), [its CPU time](http-speed.md), [proxies that change paths](proxy-paths.md), [the speed of each interface](interfaces.md), [import](import.md), [the dev cluster](dev-cluster.md), [credentials](credentials.md), [tokens with a scope](scoped-tokens.md), [Secrets, balancers and forwarded ports](orchestrators.md), [limits on connections](connection-limits.md), [metrics and logs](visibility.md), [health](health.md), [steady status and the proxy](steady-status.md), [backup](backup.md), [its rotating checks](backup-rotation.md), [copies on the server](backup-server-copy.md), [its workers](backup-workers.md), [the rebuild](rebuild-command.md) |
+| Interfaces | [client retries](client-retries.md), [adds, appends and checks](resolved-operations.md), [filters and consumer groups](consumer-groups.md), [rollback in the node](rollback-in-node.md), [expiry](expiry.md), [atomic and waiting reads](waiting-reads.md), [the TypeScript client](typescript-client.md), [the change stream](change-stream.md), [gaps in a consumer](stream-gaps.md), [rollback and backfill](repair-tools.md), [resuming them](resumed-jobs.md), [HTTP](http-api.md), [its CPU time](http-speed.md), [proxies that change paths](proxy-paths.md), [the speed of each interface](interfaces.md), [import](import.md), [the dev cluster](dev-cluster.md), [credentials](credentials.md), [tokens with a scope](scoped-tokens.md), [Secrets, balancers and forwarded ports](orchestrators.md), [limits on connections](connection-limits.md), [metrics and logs](visibility.md), [health](health.md), [steady status and the proxy](steady-status.md), [backup](backup.md), [its rotating checks](backup-rotation.md), [copies on the server](backup-server-copy.md), [its workers](backup-workers.md), [the rebuild](rebuild-command.md), [the examples](examples.md) |
 | Verification | [simulation](simulation.md), [mutation testing](mutation-testing.md), [seeds that catch mutations](seeds-catch-mutations.md), [the black-box checker](black-box-checker.md), [one harness](one-harness.md), [strict checks](strict-checks.md), the [first](review.md), [second](second-review.md) and [third](third-review.md) design review, [the promise check](promise-check.md) and [its tools](promise-check-tools.md), [the tests of each promise](promise-tests.md), [tests under stalls](tests-under-stalls.md) |
 
 ## Bugs
@@ -23,6 +23,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [account-lists-exceed-memory](account-lists-exceed-memory.md)
 - [acknowledge-through](acknowledge-through.md)
 - [audit-test-cuts-power-early](audit-test-cuts-power-early.md)
+- [backfill-applies-before-bad-operation](backfill-applies-before-bad-operation.md)
 - [backup-cleanup-restarts-at-first-batch](backup-cleanup-restarts-at-first-batch.md)
 - [backup-forgets-after-loss-report](backup-forgets-after-loss-report.md)
 - [backup-goes-backward](backup-goes-backward.md)
@@ -251,6 +252,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [revoked-token-open-http-requests](revoked-token-open-http-requests.md)
 - [rollback-all-ignores-timeout](rollback-all-ignores-timeout.md)
 - [rollback-cannot-resume](rollback-cannot-resume.md)
+- [rollback-conflicts-with-own-expiry](rollback-conflicts-with-own-expiry.md)
 - [rollback-exceeds-memory](rollback-exceeds-memory.md)
 - [rollback-not-atomic](rollback-not-atomic.md)
 - [rollback-starves-behind-checkpoints](rollback-starves-behind-checkpoints.md)
@@ -314,6 +316,7 @@ Each says who found the bug, how it showed, its cause, the fix with its cost, an
 - [stored-heads-revive-deleted-record](stored-heads-revive-deleted-record.md)
 - [superseded-restore-deletes](superseded-restore-deletes.md)
 - [suspected-nodes-stay-up](suspected-nodes-stay-up.md)
+- [token-cannot-check-own-work](token-cannot-check-own-work.md)
 - [translated-host-breaks-welcome](translated-host-breaks-welcome.md)
 - [trim-stops-at-lost-segment](trim-stops-at-lost-segment.md)
 - [truncated-frames-block-gateway](truncated-frames-block-gateway.md)

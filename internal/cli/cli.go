@@ -169,7 +169,7 @@ func decodeVerbatim(decoder *kong.DecodeContext, target reflect.Value) error {
 // getCommandPath names the subcommand, as far as it was parsed.
 func getCommandPath(command *kong.Context) string {
 	if command != nil && command.Selected() != nil {
-		return "qshard " + command.Selected().Name
+		return command.Selected().FullPath()
 	}
 	return "qshard"
 }

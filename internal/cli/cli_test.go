@@ -110,6 +110,11 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 		{[]string{"backup", "--bucket=a", "--to=b", "--part=0", "--part-count=2"}, exitUsage, "--run-id"},
 		{[]string{"restore", "--from=a", "--to=b", "--run-id=c"}, exitUsage, "--part"},
 		{[]string{"get", "a", "c"}, exitUsage, "qshard get --help"},
+		{[]string{"token", "create", "a"}, exitUsage, "qshard token create --help"},
+		{[]string{"token", "create", "a", "--allow=read", "--accounts=a", "--accounts=b"}, exitUsage, "repeated"},
+		{[]string{"token", "create", "a", "--allow=read", "--accounts=a*"}, exitUsage, "without a final *"},
+		{[]string{"token", "create", "a", "--allow=read", "--accounts="}, exitUsage, "--accounts"},
+		{[]string{"token", "create", "a", "--allow=read", "--collections=", "--collections=a"}, exitUsage, "empty"},
 		{[]string{"put", "a", "c", "k", "v", "--if-revision", ""}, exitUsage, "--if-revision"},
 		{[]string{"put", "a", "c", "k", "v", "--if-revision=null"}, exitUsage, "--if-revision"},
 		{[]string{"put", "a", "c", "k", "v", "--if-absent="}, exitUsage, "--if-absent"},
@@ -203,15 +208,15 @@ func TestVersion(t *testing.T) {
 }
 
 func TestEachCommandSelectsOnlyItsOwnGrammar(t *testing.T) {
-	all := newParser(t.Context(), selectGrammar("--help"), &Streams{}).Model.Leaves(false)
+	all := newParser(t.Context(), selectGrammar("--help"), &Streams{}).Model.Children
 	for _, command := range all {
-		selected := newParser(t.Context(), selectGrammar(command.Name), &Streams{}).Model.Leaves(false)
+		selected := newParser(t.Context(), selectGrammar(command.Name), &Streams{}).Model.Children
 		if len(selected) != 1 || selected[0].Name != command.Name {
 			t.Errorf("%s selects %d commands, expected itself alone", command.Name, len(selected))
 		}
 	}
 	for _, name := range []string{"", "Get", "get-", "deleteaccount", "\xff"} {
-		count := len(newParser(t.Context(), selectGrammar(name), &Streams{}).Model.Leaves(false))
+		count := len(newParser(t.Context(), selectGrammar(name), &Streams{}).Model.Children)
 		if count != len(all) || count < 2 {
 			t.Errorf("%q selects %d commands, expected all", name, count)
 		}

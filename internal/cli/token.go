@@ -28,21 +28,26 @@ func (f *TokenFlags) getLayout() security.Layout { return security.Layout{Direct
 type TokenCreateCommand struct {
 	TokenFlags
 	Name        string   `arg:"" help:"Name of the token, which the logs show."`
-	Allow       []string `required:"" placeholder:"VERB" help:"Any of read, write, changes, delete-account and rollback, separated by commas."`
-	Accounts    *string  `placeholder:"PREFIX" help:"Only the accounts whose names begin with this (default: all)."`
-	Collections *string  `placeholder:"LIST" help:"Only these collections, separated by commas (default: all)."`
+	Allow       []string `required:"" placeholder:"VERB" help:"Any of read, write, changes, delete-account, rollback and stop, separated by commas."`
+	Accounts    []string `sep:"none" placeholder:"PREFIX" help:"Only the accounts whose names begin with this (default: all)."`
+	Collections []string `sep:"none" placeholder:"LIST" help:"Only these collections, separated by commas (default: all)."`
 }
 
 // buildDefinition refuses an empty flag, since an unset shell variable would otherwise lift the restriction.
 func (c *TokenCreateCommand) buildDefinition() (*security.TokenDefinition, error) {
 	definition := &security.TokenDefinition{Name: c.Name, Verbs: c.Allow}
-	if c.Accounts != nil {
-		if definition.AccountPrefix = *c.Accounts; definition.AccountPrefix == "" {
+	for index, prefix := range c.Accounts {
+		switch definition.AccountPrefix = prefix; {
+		case index > 0:
+			return nil, errors.New("--accounts is repeated, and a token has one prefix")
+		case prefix == "":
 			return nil, errors.New("--accounts is empty; leave it out to permit all accounts")
+		case strings.HasSuffix(prefix, "*"):
+			return nil, fmt.Errorf("--accounts is %.80q, expected a prefix without a final *", prefix)
 		}
 	}
-	if c.Collections != nil {
-		for collection := range strings.SplitSeq(*c.Collections, ",") {
+	for _, list := range c.Collections {
+		for collection := range strings.SplitSeq(list, ",") {
 			definition.Collections = append(definition.Collections, strings.TrimSpace(collection))
 		}
 	}

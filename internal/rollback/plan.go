@@ -113,11 +113,12 @@ func (p *planner) addRow(row *record.Row, timelines record.Timelines, isConflict
 		Collection: row.Collection, Key: row.Key, Value: difference.PastValue, Delete: !difference.ExistedThen,
 		ExpiresAtMs: row.ExpiresAtMs,
 	}
-	if difference.ExistsNow {
+	// A condition on an expired record would log its delete, which the next plan would take for a conflict.
+	if difference.ExistsNow && !difference.HasExpiryNow {
 		revision := timelines.GetRevision(row.Revision)
 		operation.HasIfRevision, operation.IfRevision, operation.IfTimeline = true, revision.Position, revision.Timeline
 	} else {
-		p.HasAbsentKey = true
+		p.HasKeyWithoutCondition = true
 	}
 	p.header.OperationCount++
 	p.header.HasComputedOperations = p.header.HasComputedOperations || operation.NeedsResolution()

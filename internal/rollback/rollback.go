@@ -101,12 +101,12 @@ func (r *run) applyPlan(ctx context.Context) error {
 }
 
 // sendWrite fails if a key of the plan was written after its page was read. A record's revision shows that, but an
-// absent key has none. The revision of the whole account protects one where IfUnchangedAfter cannot: if a
-// checkpoint has passed BeforeRead.
+// key that is absent or expires has no such condition. The revision of the whole account protects one where
+// IfUnchangedAfter cannot: if a checkpoint has passed BeforeRead.
 func (r *run) sendWrite(ctx context.Context, write *record.Write) error {
 	ctx, cancel := context.WithTimeout(ctx, r.getTimeout())
 	defer cancel()
-	if !r.Plan.HasAbsentKey {
+	if !r.Plan.HasKeyWithoutCondition {
 		return r.cluster.WriteEncoded(ctx, write.Encoded)
 	}
 	header := write.WriteHeader

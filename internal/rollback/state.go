@@ -56,10 +56,10 @@ type Plan struct {
 	Conflicts []RecordName
 	// AccountRevision is that of the first page.
 	AccountRevision record.Revision
-	// HasAbsentKey says that Write restores a record that does not exist now.
-	HasAbsentKey bool
-	End          Cursor
-	HasMore      bool
+	// HasKeyWithoutCondition says that Write has a key whose record is absent now, or has an expiry.
+	HasKeyWithoutCondition bool
+	End                    Cursor
+	HasMore                bool
 }
 
 func (s *State) getTimeout() time.Duration { return time.Duration(s.TimeoutMs) * time.Millisecond }

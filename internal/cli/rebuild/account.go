@@ -156,7 +156,8 @@ func listDifferences(current, restored iter.Seq2[*client.Record, error]) iter.Se
 				if !yield(client.Operation{Collection: older.Collection, Key: older.Key, Delete: true}, nil) {
 					return
 				}
-			case order < 0 || older.Revision < newer.Revision || !bytes.Equal(older.Value, newer.Value):
+			case order < 0 || older.Revision < newer.Revision || !bytes.Equal(older.Value, newer.Value) ||
+				!older.ExpiresAt.Equal(newer.ExpiresAt):
 				if !yield(client.Operation{
 					Collection: newer.Collection, Key: newer.Key, Value: newer.Value, ExpiresAt: newer.ExpiresAt,
 				}, nil) {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/client"
 )
@@ -20,7 +21,7 @@ func drawRecords(random *rand.Rand) recordSet {
 		name := [2]string{[]string{"a", "a-", "b"}[random.IntN(3)], fmt.Sprint(random.IntN(4))}
 		records[name] = client.Record{
 			Collection: name[0], Key: name[1], Value: fmt.Append(nil, random.IntN(2)),
-			Revision: client.Revision(fmt.Sprint(random.IntN(2))),
+			Revision: client.Revision(fmt.Sprint(random.IntN(2))), ExpiresAt: time.UnixMilli(random.Int64N(2)),
 		}
 	}
 	return records
@@ -52,12 +53,14 @@ func TestDifferencesGiveCurrentValuesAndNoLowerRevision(t *testing.T) {
 				t.Fatal(err)
 			}
 			name := [2]string{operation.Collection, operation.Key}
-			if result[name] = (client.Record{Value: operation.Value, Revision: "9"}); operation.Delete {
+			result[name] = client.Record{Value: operation.Value, Revision: "9", ExpiresAt: operation.ExpiresAt}
+			if operation.Delete {
 				delete(result, name)
 			}
 		}
 		if !maps.EqualFunc(result, current, func(actual, expected client.Record) bool {
-			return string(actual.Value) == string(expected.Value) && actual.Revision >= expected.Revision
+			return string(actual.Value) == string(expected.Value) && actual.Revision >= expected.Revision &&
+				actual.ExpiresAt.Equal(expected.ExpiresAt)
 		}) {
 			t.Fatalf("%v became %v, expected %v", restored, result, current)
 		}

@@ -229,6 +229,9 @@ func measureChanges(changes []client.Change) (sizeBytes int) {
 }
 
 func (s *server) getErasure(x *exchange) error {
+	if failure := s.authorize(x, x.grant.Permission.SelectForErasure()); failure != nil {
+		return failure
+	}
 	erasure, err := s.Client.GetErasure(x.startTimeout(), x.account, client.Revision(x.query.Get("revision")))
 	return x.replyWithJSON(erasure, err)
 }

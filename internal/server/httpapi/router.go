@@ -83,7 +83,7 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodPost, accountPath+"/rollback/step", security.PermissionRollBack,
 		s.advanceRollback).isPermissionInHandler = true
 	add(http.MethodPost, accountPath+"/backfill", backfillPermission, s.backfillAccount, "since")
-	add(http.MethodGet, accountPath+"/erasure", read, s.getErasure, "revision")
+	add(http.MethodGet, accountPath+"/erasure", read, s.getErasure, "revision").isPermissionInHandler = true
 	add(http.MethodGet, "/v1/accounts", read, s.listAccounts, "limit", "cursor")
 	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
 	add(http.MethodGet, "/v1/shards", monitor, s.listShards)

@@ -100,8 +100,10 @@ func (h *clientHandler) authorizeQuery(body []byte) *record.Error {
 			failure = cmp.Or(failure, grant.CheckCollection(account, string(reads[index].Collection)))
 		}
 	case record.QueryCollections, record.QueryExport, record.QueryRelease, record.QueryChangedKeys,
-		record.QueryDifference, record.QueryErasure:
+		record.QueryDifference:
 		failure = grant.CheckAllCollections(account)
+	case record.QueryErasure:
+		required, failure = grant.Permission.SelectForErasure(), grant.CheckAllCollections(account)
 	case record.QueryHistoryRange:
 		required = security.PermissionMonitor
 	default:

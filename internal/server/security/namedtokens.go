@@ -54,6 +54,9 @@ func (d *TokenDefinition) Validate() error {
 		if permission&(PermissionDeleteAccount|PermissionRollBack) != 0 && len(d.Collections) > 0 {
 			return fmt.Errorf("%s covers a whole account, so it cannot be limited to collections", verb)
 		}
+		if permission == PermissionStop && d.IsRestricted() {
+			return errors.New("stop covers the whole cluster, so it cannot be limited to accounts or collections")
+		}
 	}
 	if d.AccountPrefix != "" {
 		if err := record.ValidateName("the prefix of accounts", []byte(d.AccountPrefix),

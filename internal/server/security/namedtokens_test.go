@@ -21,6 +21,7 @@ func TestInvalidTokenDefinitionChangesNothing(t *testing.T) {
 		"expected one of":      {Name: "a", Verbs: []string{"admin"}},
 		"control character":    {Name: "a", Verbs: read, Scope: Scope{AccountPrefix: "a\nwrite"}},
 		"collection is empty":  {Name: "a", Verbs: read, Scope: Scope{Collections: []string{""}}},
+		"the whole cluster":    {Name: "a", Verbs: []string{"stop"}, Scope: Scope{AccountPrefix: "a"}},
 		"covers a whole accou": {Name: "a", Verbs: []string{"rollback"}, Scope: Scope{Collections: []string{"c"}}},
 	} {
 		if err := layout.CreateToken(&definition); err == nil || !strings.Contains(err.Error(), expected) {

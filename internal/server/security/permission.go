@@ -56,6 +56,14 @@ func (p Permission) Require(required Permission) *record.Error {
 	return record.Errorf(record.CodePermissionDenied, "the token lacks the %s permission", required&^p)
 }
 
+// SelectForErasure returns what p needs to ask about an erasure. Whoever may delete an account may wait for that.
+func (p Permission) SelectForErasure() Permission {
+	if p.Has(PermissionDeleteAccount) {
+		return PermissionDeleteAccount
+	}
+	return PermissionRead
+}
+
 // String returns the names of the permissions, joined by "+".
 func (p Permission) String() string {
 	var names []string

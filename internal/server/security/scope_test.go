@@ -121,6 +121,32 @@ func (c *securedCluster) checkMixedReads(t *testing.T) {
 	}
 }
 
+func TestTokenWithOneVerbCanCheckItsOwnWork(t *testing.T) {
+	t.Parallel()
+	c, ctx := startSecuredCluster(t), clustertest.NewContext(t)
+	c.createTokens(t, map[string]string{
+		"writer": "--accounts own --allow write", "eraser": "--accounts own --allow delete-account",
+	})
+	// An import ends with this check.
+	tracker := c.newClient(t, "writer").NewLossTracker()
+	write := client.Write{Account: "own", Operations: []client.Operation{{Collection: "c", Key: "k"}}}
+	requireNoError(t, errors.Join(getError(tracker.Write(ctx, write)), tracker.CheckLosses(ctx)))
+
+	deletion, err := c.newClient(t, "eraser").DeleteAccount(ctx, "own")
+	requireNoError(t, err)
+	for names, isAllowed := range map[[2]string]bool{
+		{"eraser", "own"}: true, {"eraser", "other"}: false, {"writer", "own"}: false,
+	} {
+		_, err := c.newClient(t, names[0]).GetErasure(ctx, names[1], deletion)
+		statusCode, _ := c.sendRequest(t, names[0], http.MethodGet,
+			fmt.Sprintf("/v1/accounts/%s/erasure?revision=%s", names[1], deletion), "")
+		if isAllowed && (err != nil || statusCode != http.StatusOK) ||
+			!isAllowed && (!errors.Is(err, client.ErrPermissionDenied) || statusCode != http.StatusForbidden) {
+			t.Errorf("the erasure for the token and account %q: error %v and status %d", names, err, statusCode)
+		}
+	}
+}
+
 func TestEveryAccountDeletionLogsItsToken(t *testing.T) {
 	t.Parallel()
 	const accountCount = 100 // above the rate limit of other messages

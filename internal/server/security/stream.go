@@ -8,10 +8,10 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// CheckStream admits a request for the changes that pass filter. Losses name no account, and an export of the past
-// must check for them, so any token that reads may have those.
+// CheckStream admits a request for the changes that pass filter. Losses name no account, and an import or an export
+// of the past must check for them, so any token that reads or writes may have those.
 func (g *Grant) CheckStream(filter *change.Filter) *record.Error {
-	if filter.IsForLosses() && g.Permission.Has(PermissionRead) {
+	if filter.IsForLosses() && g.Permission&(PermissionRead|PermissionWrite) != 0 {
 		return nil
 	}
 	if failure := g.Permission.Require(PermissionChanges); failure != nil || filter.IsForLosses() {

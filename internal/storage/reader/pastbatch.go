@@ -186,7 +186,10 @@ func (w *pastWriter) addKey(h *keyHistory) (err error) {
 		return w.addRecord(
 			&row.Row{Key: h.key, Value: past, Revision: h.past.revision, ExpiresAtMs: h.past.expiresAtMs})
 	}
-	difference := record.Difference{ExistedThen: h.past.exists, ExistsNow: h.current.exists, PastValue: past}
+	difference := record.Difference{
+		ExistedThen: h.past.exists, ExistsNow: h.current.exists, PastValue: past,
+		HasExpiryNow: h.current.exists && h.current.expiresAtMs != 0,
+	}
 	w.encodedDifference = record.AppendDifference(w.encodedDifference[:0], difference)
 	result := record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last, Value: w.encodedDifference}
 	if h.past.exists {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -40,6 +41,17 @@ func (f *fixture) expectValues(account string, expected map[string]string) {
 			f.t.Errorf("key %s of account %s has %q, expected %q", key, account, actual[key], expected[key])
 		}
 	}
+}
+
+func TestBackfillWithAnInvalidLastOperationAppliesNothing(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2})
+	var body strings.Builder
+	for index := range 2500 {
+		fmt.Fprintf(&body, `{"op":"put","collection":"c","key":"%d","value":"v"},`, index)
+	}
+	f.expectReply("POST", "/v1/accounts/alice/backfill?timeout=1m&since="+time.Now().UTC().Format(time.RFC3339),
+		`{"operations":[`+body.String()+`{"op":"put","collection":"c","key":"","value":""}]}`, "^400 .*key is empty")
+	f.expectReply("GET", "/v1/accounts/alice?timeout=1m", "", "^404")
 }
 
 func TestImportKeepsChangesSince(t *testing.T) {

@@ -114,6 +114,34 @@ func TestRollbackAndRestoreKeepExpiryAndReviveNothing(t *testing.T) {
 	}
 }
 
+// The background sweep may delete the records first, which spoils only that attempt.
+func TestRollbackReplacesExpiredRecordsThatAwaitTheirDelete(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2})
+	ctx := clustertest.NewContext(t)
+	const maxAttemptCount = 50
+	var result client.RollbackResult
+	for attempt := range maxAttemptCount {
+		account := fmt.Sprint("alice", attempt)
+		_, err := f.client.Put(ctx, account, "c", "old", []byte("good"))
+		requireSuccess(t, err)
+		at := time.Now()
+		time.Sleep(10 * time.Millisecond)
+		_, err = f.client.Write(ctx, client.Write{Account: account, Operations: []client.Operation{
+			{Collection: "c", Key: "old", ExpiresIn: time.Millisecond},
+			{Collection: "c", Key: "new", ExpiresIn: time.Millisecond},
+		}})
+		requireSuccess(t, err)
+		time.Sleep(50 * time.Millisecond)
+		result, err = f.client.RollBackAccount(ctx, account, client.RollbackOptions{At: at})
+		requireSuccess(t, err)
+		if result.Restored.Count == 1 && result.Deleted.Count == 1 {
+			f.expectValues(account, map[string]string{"old": "good"})
+			return
+		}
+	}
+	t.Errorf("the last of %d rollbacks gave %+v, expected one restored and one deleted record", maxAttemptCount, result)
+}
+
 func TestAtomicReadsSeeOneRevisionOfBusyAccounts(t *testing.T) {
 	f := startFixture(t, devcluster.Config{NodeCount: 3, RackCount: 3, NodeArguments: []string{"--checkpoint-age=1s"}})
 	ctx, stop := context.WithCancel(clustertest.NewContext(t))
