@@ -18,6 +18,7 @@ func (w *workload) selectFilter() change.Filter {
 // isSelected restates the rules of change.Filter.
 func (c *consumer) isSelected(write record.Write) bool {
 	return strings.HasPrefix(string(write.Account), c.filter.AccountPrefix) &&
+		!strings.HasPrefix(string(write.Account), record.ReservedAccountPrefix) &&
 		(write.DeleteAccount || len(c.filter.Collections) == 0 || c.selectOperations(write).OperationCount > 0)
 }
 

@@ -78,6 +78,10 @@ func startWorkload(c *Cluster) *workload {
 		w.keyNames = append(w.keyNames, fmt.Append(nil, "k", index))
 	}
 	c.bucket.onSent = w.observePut
+	if c.Settings.ClusterVersion >= clusterversion.V5 && c.Settings.Seed%7 == 3 {
+		// As the state of a group, this must be in no consumer's changes.
+		w.clients[0].Start(c.NewPut(record.ReservedAccountPrefix+"group", "key", "value"), readyTimeout)
+	}
 	w.startCalls()
 	if c.drawChance(0.15) {
 		w.startHotReads()
