@@ -13,6 +13,9 @@ import (
 
 const lossCheckConcurrency = 64
 
+var errTrackedClusterLeft = record.Errorf(record.CodeOutcomeUnknown,
+	"a switchover or a promotion has followed writes of this run, so their cluster's loss reports cannot be checked")
+
 // LossTracker sends the writes of a long job, and can tell afterwards whether a shard may have lost any of them.
 // It is safe for concurrent use.
 type LossTracker struct {
@@ -23,8 +26,8 @@ type LossTracker struct {
 }
 
 type trackedWrite struct {
-	account string
-	epoch   record.Epoch
+	account, clusterID string
+	epoch              record.Epoch
 }
 
 // NewLossTracker returns a LossTracker without writes.
@@ -45,11 +48,12 @@ func (t *LossTracker) Write(ctx context.Context, write Write) (Revision, error) 
 
 // trackEpoch makes CheckLosses cover what an account's shard has acknowledged in epoch.
 func (t *LossTracker) trackEpoch(account string, epoch record.Epoch) {
-	shard := t.client.routes.Load().selectShard(record.HashAccount([]byte(account)))
+	table := t.client.routes.Load()
+	shard := table.selectShard(record.HashAccount([]byte(account)))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if first, exists := t.firstWrites[shard]; !exists || epoch < first.epoch {
-		t.firstWrites[shard] = trackedWrite{account, epoch}
+		t.firstWrites[shard] = trackedWrite{account, table.clusterID, epoch}
 	}
 }
 
@@ -64,6 +68,9 @@ func (t *LossTracker) CheckLosses(ctx context.Context) error {
 		checks.Go(func() error {
 			// A report that concerns the write has a later epoch.
 			present, err := t.client.readPresent(ctx, []byte(first.account))
+			if t.client.GetClusterID() != first.clusterID {
+				return errTrackedClusterLeft
+			}
 			if err != nil || present.LossEpoch <= first.epoch {
 				return err
 			}
