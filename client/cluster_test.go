@@ -121,7 +121,7 @@ func TestClientLeavesASilentSourceAndNeverReturns(t *testing.T) {
 }
 
 func TestClientOfOneClusterGetsTheRefusalAtOnce(t *testing.T) {
-	runScriptedWith(t, []int{1, 1, 1}, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+	runScriptedWith(t, []int{1}, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 		pending := startWrite(t, c, newPut(findAccount(0)))
 		refuseAsNotPrimary(cluster.Nodes[0].Receive())
 		pending.expect(client.ErrPermissionDenied)

@@ -45,5 +45,6 @@ func runPromotion(
 			"Keep that cluster from serving again.",
 			result.LossReportCount, result.ShardCount, escapeText(result.SourceClusterID))
 	}
-	return flags.printReport(streams.Output, result, "Cluster "+escapeText(result.ClusterID)+" is the primary. "+outcome)
+	text := "Cluster " + escapeText(result.ClusterID) + " is the primary. " + outcome
+	return flags.printReport(streams.Output, result, text)
 }

@@ -51,7 +51,7 @@ func (l *Link) HandleWelcome(found wire.Cluster) *record.Error {
 	}
 	l.clusterID = found.ID
 	if l.isInOtherCluster() {
-		return record.Errorf(record.CodeUnavailable, "%s belongs to cluster %s, which is not the primary in place of %s",
+		return record.Errorf(record.CodeUnavailable, "%s belongs to cluster %s, which has not replaced cluster %s",
 			l.Endpoint, found.ID, d.cluster.ID)
 	}
 	return nil

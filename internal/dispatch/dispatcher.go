@@ -88,8 +88,8 @@ type Dispatcher struct {
 
 // New returns a Dispatcher, which does nothing until its first call.
 func New(config Config) *Dispatcher {
-	d := &Dispatcher{config: config, driver: config.Driver, timerAt: Never, notPrimaryAt: -Never, routes: &wire.Routes{}}
-	d.search = routeSearch{askAt: Never, startedAt: Never}
+	d := &Dispatcher{config: config, driver: config.Driver, timerAt: Never, routes: &wire.Routes{}}
+	d.search, d.notPrimaryAt = routeSearch{askAt: Never, startedAt: Never}, -Never
 	d.unrouted = d.newLink("")
 	d.sharedReads = sharedReads{leaderCounts: map[uint64]int{}, waiting: d.newLink("")}
 	for _, endpoint := range config.Endpoints {

@@ -190,7 +190,8 @@ func (call *Call) isExpiring(now time.Duration) bool {
 
 // refillAfterRetry takes the reply to a call that has been refused before.
 func (l *Link) refillAfterRetry(call *Call, failure *record.Error) {
-	budget, isRefused := call.budget, failure != nil && (IsTransient(failure) || failure.Cause == record.CauseNotPrimary)
+	budget := call.budget
+	isRefused := failure != nil && (IsTransient(failure) || failure.Cause == record.CauseNotPrimary)
 	if isRefused && failure.Cause == budget.cause {
 		return
 	}

@@ -27,7 +27,7 @@ func (d *diagnosis) checkHandover() {
 			"Move all clients there. Once that cluster is the primary, end these nodes and delete their data.")
 	default:
 		d.addProblem(status.KindHandoverUnfinished, blockingCritical,
-			"The cluster is stopping for a switchover to cluster "+stop.StandbyClusterID+", but its map lacks the stop.",
+			"The cluster stops for a switchover to cluster "+stop.StandbyClusterID+", but its map lacks the stop.",
 			"Repair the bucket. Until then, start no node with an empty cache directory and declare none dead, "+
 				"or both clusters may accept writes.")
 	}

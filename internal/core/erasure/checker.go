@@ -119,7 +119,8 @@ func (c *Checker) HandleQuery(client wire.Sender, callID uint64, body []byte) {
 	if m := c.current; m.IsStandby() || parsed.Deletion.Epoch < m.Source.PromotionEpoch {
 		// Its index may be one of the source's log.
 		q.fail(record.Errorf(record.CodeNotFound,
-			"revision %s is not from this cluster's time as the primary; delete the account again there", parsed.Deletion))
+			"revision %s is not from this cluster's time as the primary; delete the account again there",
+			parsed.Deletion))
 		return
 	}
 	q.shard = record.SelectShard(record.HashAccount(parsed.Account), len(c.current.Shards))

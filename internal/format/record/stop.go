@@ -37,6 +37,6 @@ const (
 	// HandoverForced needs no update of the source's map, and so no bucket there. The operator states that no node
 	// without the stop will resume the source.
 	HandoverForced
-	// HandoverPromotion also gives up on the shards that make no progress. The operator states that the source has ended.
+	// HandoverPromotion also gives up on shards without progress. The operator states that the source has ended.
 	HandoverPromotion
 )

@@ -6,8 +6,8 @@ const (
 	// Request.Force lets that happen while the source's map lacks the stop. It returns a Promotion, and fails with a
 	// transient error that names the waiting shards until the map has it.
 	ActionSwitchover Action = "switchover"
-	// ActionPromote is the same, but gives up on the shards that the source does not hand over. Without Request.Force it
-	// is refused while the source serves.
+	// ActionPromote is the same, but gives up on the shards that the source does not hand over. Without
+	// Request.Force it is refused while the source serves.
 	ActionPromote Action = "promote"
 	// ActionCheckStop returns a StopCheck. It changes nothing, but needs the permission to stop the cluster.
 	ActionCheckStop Action = "check-stop"

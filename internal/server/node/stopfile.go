@@ -6,7 +6,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// stopFileName holds a record.Stop in the cache directory. It keeps a cluster stopped whose bucket was down at the time.
+// stopFileName holds a record.Stop in the cache directory. It keeps a cluster stopped whose map lacks the stop.
 const stopFileName = "qshard-stop.json"
 
 // loadStop returns the zero Stop if the disk has none, or fails.

@@ -112,7 +112,8 @@ func (p *pair) runAndAudit(ctx context.Context, config *Config, run func(*pair))
 func (p *pair) waitUntilFollowing() {
 	p.standby.WaitUntil("follow the source", func(ctx context.Context) error {
 		cluster, err := p.standby.Client.GetStatus(ctx)
-		if err == nil && (cluster.Standby == nil || cluster.Standby.State != status.StandbyFollowing || !cluster.Ready) {
+		isFollowing := cluster.Standby != nil && cluster.Standby.State == status.StandbyFollowing
+		if err == nil && (!isFollowing || !cluster.Ready) {
 			err = fmt.Errorf("the standby is %+v, with the problems %+v", cluster.Standby, cluster.Problems)
 		}
 		return err
@@ -183,7 +184,8 @@ func (p *pair) requireRefusal(expected string, arguments ...string) {
 func (p *pair) requireStoppedSource() {
 	p.source.WaitUntil("record the stop", func(ctx context.Context) error {
 		cluster, err := p.source.Client.GetStatus(ctx)
-		if err == nil && (cluster.Stop == nil || !cluster.Stop.IsInMap || cluster.Shards.Serving < cluster.Shards.Total) {
+		isStopped := cluster.Stop != nil && cluster.Stop.IsInMap
+		if err == nil && (!isStopped || cluster.Shards.Serving < cluster.Shards.Total) {
 			err = fmt.Errorf("the stop is %+v, and the shards are %+v", cluster.Stop, cluster.Shards)
 		}
 		return err

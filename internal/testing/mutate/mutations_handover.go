@@ -11,12 +11,14 @@ func newHandoverMutation(name, file, old, replacement string) mutation {
 }
 
 var handoverMutations = []mutation{
-	newHandoverMutation("stopped_source_serves", "core/replica/requests.go", "case h.stop.refusal != nil:", "case false:"),
+	newHandoverMutation("stopped_source_serves", "core/replica/requests.go",
+		"case h.stop.refusal != nil:", "case false:"),
 	newHandoverMutation("stop_in_map_ignored", clusterStopFile, "StandbyID: h.current.StoppedFor}", `StandbyID: ""}`),
 	newHandoverMutation("stop_on_disk_ignored", "core/core.go", "c.host.StopCluster(config.SavedStop)", ""),
 	newHandoverMutation("stop_in_log_ignored", clusterStopFile, "o.stopIndex, stop = index, entry.Stop()", ""),
 	newHandoverMutation("checkpoint_hides_stop", clusterStopFile, "return o.log.GetPosition(o.stopIndex - 1)", ""),
-	newHandoverMutation("stop_never_reported", "core/handover.go", "cmp.Or(stop.StandbyID, ", "cmp.Or(stop.StandbyID[:0], "),
+	newHandoverMutation("stop_never_reported", "core/handover.go",
+		"cmp.Or(stop.StandbyID, ", "cmp.Or(stop.StandbyID[:0], "),
 	newHandoverMutation("end_precedes_saved_stop", clusterStopFile, "isForced && stop.isSaved", "isForced"),
 	newHandoverMutation("end_precedes_commit", clusterStopFile, " || s.commitIndex < s.stopIndex", ""),
 	newHandoverMutation("end_for_any_standby", clusterStopFile, "stop.StandbyID != standbyID || ", ""),

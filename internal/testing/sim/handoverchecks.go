@@ -15,7 +15,8 @@ func (k *checker) isHandedOver(accountHash uint64) bool {
 		return false
 	}
 	m := k.partner.checker.current
-	return m.Source.PromotionEpoch != 0 && !m.HasLossReport(record.SelectShard(accountHash, len(m.Shards)), m.Source.PromotionEpoch)
+	epoch := m.Source.PromotionEpoch
+	return epoch != 0 && !m.HasLossReport(record.SelectShard(accountHash, len(m.Shards)), epoch)
 }
 
 // findPromotedLog returns the last entry that a shard has inherited from its time as a standby's.
@@ -33,8 +34,8 @@ func (s *shardHistory) findSourceAt(position record.Position) record.SourcePosit
 func (k *checker) checkPromotedLogsAreStored() {
 	for _, s := range k.shards {
 		epoch := s.epochs[s.countEpochsBefore(k.current.Source.PromotionEpoch)-1]
-		if next := (record.Position{Epoch: epoch.number, Index: max(epoch.storedIndex, epoch.base.Index) + 1}); epoch.isStarted &&
-			s.entries[next] != nil && k.violation == nil {
+		next := record.Position{Epoch: epoch.number, Index: max(epoch.storedIndex, epoch.base.Index) + 1}
+		if epoch.isStarted && s.entries[next] != nil && k.violation == nil {
 			k.failf("handover", "shard %d was promoted before the flush of %v", s.id, tracePosition(next))
 		}
 	}

@@ -108,7 +108,7 @@ func visitSuccesses(accounts []*Account, route Route, visit func(*Account, Attem
 	}
 }
 
-// checkExclusion requires that the standby serves only after the command, and the source nothing that begins after that.
+// checkExclusion requires that the standby serves only after the command, and the source nothing from then on.
 func (c *checker) checkExclusion(accounts []*Account) {
 	firstTime := c.promotion.End
 	visitSuccesses(accounts, RouteStandby, func(account *Account, attempt Attempt) {
@@ -145,7 +145,8 @@ func (c *checker) checkAccount(account *Account) {
 		successes := write.listSuccesses()
 		if len(successes) > 0 {
 			c.checkAcknowledged(account, number, successes, sums[number])
-			if lastSum = successes[len(successes)-1].Sum; resumedAt.IsZero() && successes[0].End.After(c.promotion.End) {
+			lastSum = successes[len(successes)-1].Sum
+			if resumedAt.IsZero() && successes[0].End.After(c.promotion.End) {
 				resumedAt = successes[0].End
 			}
 		} else if sums[number] != 0 && !slices.ContainsFunc(write.Attempts, isAmbiguous) {

@@ -1,6 +1,7 @@
 package handover
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,7 +41,7 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		"is missing":              loseSecondWrite,
 		"the counter is 4":        func(a *Account) { a.Counter++ },
 		"is repeated":             func(a *Account) { a.Counter, a.Rows = 4, append(a.Rows, Row{"d", 3}) },
-		"was refused":             func(a *Account) { a.Counter, a.Rows = 4, []Row{{"a", 0}, {"b", 1}, {"x", 2}, {"c", 3}} },
+		"was refused":             func(a *Account) { a.Rows = slices.Insert(a.Rows, 2, Row{"x", 2}) },
 		"and its retry":           func(a *Account) { a.Writes[1].Attempts[0].Key = "x" },
 		"returned 0, expected 1":  func(a *Account) { a.Writes[0].Read.Sum = 0 },
 		"the source served":       func(a *Account) { a.Writes[3].Read = new(newSuccess(RouteSource, 15, 3, "")) },
@@ -51,7 +52,8 @@ func TestCheckFindsEachViolation(t *testing.T) {
 	} {
 		account := newAccount()
 		change(account)
-		if found := Check([]*Account{account}, promotion).Violations; !strings.Contains(strings.Join(found, ";"), expected) {
+		found := Check([]*Account{account}, promotion).Violations
+		if !strings.Contains(strings.Join(found, ";"), expected) {
 			t.Errorf("the violations are %q, expected one with %q", found, expected)
 		}
 	}

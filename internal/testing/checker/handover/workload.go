@@ -55,7 +55,8 @@ func Start(ctx context.Context, config Config) (stop func() []*Account) {
 	var writers sync.WaitGroup
 	for index := range accounts {
 		accounts[index] = &Account{Name: fmt.Sprint("handover.", index)}
-		w := &writer{Config: config, account: accounts[index], random: rand.New(rand.NewPCG(config.Seed, uint64(index)))}
+		random := rand.New(rand.NewPCG(config.Seed, uint64(index)))
+		w := &writer{Config: config, account: accounts[index], random: random}
 		writers.Go(func() {
 			meanInterval := float64(config.AccountCount) * float64(time.Second) / config.Rate
 			for isSettled := true; isSettled && running.Err() == nil; {
