@@ -29,6 +29,8 @@ const (
 	// relapse doubles the probation.
 	minProbation = 30 * time.Second
 	maxProbation = 32 * time.Minute
+	// After 1/earlyProbationDivisor of that, it yields its share of the budget to a member that has delays now.
+	earlyProbationDivisor = 4
 )
 
 // delaySample describes one second.
@@ -70,7 +72,8 @@ func (d *decider) reviewDegradations() {
 		degradedCount := d.countMembers(func(other *clustermap.Member) bool {
 			return other.IsDegraded && other.IsAvailable()
 		})
-		if member.IsDegraded || degradedCount >= max(upCount/degradedBudgetDivisor, 1) || d.isDelayedByLoad(member) {
+		isBudgetUsed := degradedCount >= max(upCount/degradedBudgetDivisor, 1)
+		if member.IsDegraded || d.isDelayedByLoad(member) || isBudgetUsed && !d.maybeEndProbationEarly() {
 			continue
 		}
 		// An update that was not stored is no relapse, and neither is one after a long time.
@@ -84,6 +87,23 @@ func (d *decider) reviewDegradations() {
 		member.IsDegraded, p.lastDelayedAt = true, d.Now
 		d.reasons[outlier] = "it is degraded: its frames are delayed far more often than those of others"
 	}
+}
+
+// maybeEndProbationEarly makes room in the budget for a member that has delays now, at the expense of one that may have
+// none. A relapse still doubles that one's probation, so two members that are slow only as owners trade ever less often.
+func (d *decider) maybeEndProbationEarly() (isEnded bool) {
+	for index := range d.next.Members {
+		member := &d.next.Members[index]
+		if !member.IsDegraded || !member.IsAvailable() {
+			continue
+		}
+		if p := &d.getHistory(member.Incarnation).probation; d.Now-p.lastDelayedAt >= p.duration/earlyProbationDivisor {
+			member.IsDegraded, p.lastDelayedAt = false, d.Now-p.duration
+			d.reasons[member.Incarnation] = cmp.Or(d.reasons[member.Incarnation], "another member delays its frames more")
+			return true
+		}
+	}
+	return false
 }
 
 // maybeSampleDelays reports whether it has taken a sample. A controller that has paused starts again.

@@ -102,6 +102,26 @@ func TestRestartsOfThirdNodeDegradeNoMember(t *testing.T) {
 	}
 }
 
+func TestMemberOnProbationYieldsTheBudgetEverMoreSlowly(t *testing.T) {
+	f := newFixture(t, 6)
+	f.delayLinks(processes{2}, 1, 0)
+	f.runUntilDegradedCount(1, time.Minute)
+	// Each of two members has delays only while it is not degraded.
+	for turn, displacedProbation := range []time.Duration{minProbation, minProbation, 2 * minProbation, 2 * minProbation} {
+		faulty, startedAt := processes{3 - clustermap.Incarnation(turn%2)}, f.Now
+		f.delayLinks(faulty, 1, 0)
+		for ; !slices.Equal(f.listDegraded(), faulty) && f.Now-startedAt < time.Hour; f.decide() {
+			if len(f.listDegraded()) != 1 {
+				t.Fatalf("%v are degraded in turn %d, expected one member", f.listDegraded(), turn)
+			}
+		}
+		expected := displacedProbation / earlyProbationDivisor
+		if elapsed := f.Now - startedAt; elapsed < expected || elapsed > expected+3*time.Second {
+			t.Errorf("turn %d took %v, expected about %v", turn, elapsed, expected)
+		}
+	}
+}
+
 func TestRelapseDoublesProbation(t *testing.T) {
 	f := newFixture(t, 6)
 	for _, expected := range []time.Duration{minProbation, 2 * minProbation, 4 * minProbation} {
