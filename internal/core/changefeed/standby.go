@@ -14,8 +14,10 @@ type pageRecorder struct {
 }
 
 func (r *pageRecorder) ReadChanges(query changelog.Query) (page changelog.Page, failure *record.Error) {
-	r.page, failure = r.Source.ReadChanges(query)
-	page = r.page
+	// The page of a failed read means nothing, and its IsStalled would hide the failure.
+	if page, failure = r.Source.ReadChanges(query); failure == nil {
+		r.page = page
+	}
 	page.Entries = nil
 	return page, failure
 }
