@@ -34,6 +34,7 @@ var standbyMutations = []mutation{
 		"false"),
 	replace("standby_6_checkpoint_keeps_horizon", positionFile, "max(next.HorizonMs, next.Source.HorizonMs)",
 		"next.HorizonMs"),
+	replace("standby_7_stall_hides_expiry", "core/changefeed/standby.go", "failure == nil {", "true {"),
 	replace("standby_8_accepts_write", requestsFile, "if h.current.IsStandby() {", "if false {"),
 	replace("standby_8_reads_without_flag", standbyFile, "case call.ID&wire.StaleCallFlag == 0:",
 		"case false && call.ID&wire.StaleCallFlag == 0:"),

@@ -55,6 +55,7 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"pull ahead of the owner", keepSettings, (*run).pullAheadOfOwner},
 	{"deletion during a standby's copy", configureQuickErasure, (*run).deleteAccountDuringCopy},
 	{"retry after a catch-up from tables", configureQuickErasure, (*run).retryWriteFromTables},
+	{"pull beyond the retention", configureShortRetention, (*run).pullBeyondRetention},
 	{"switchover", keepSettings, (*run).switchOver},
 	{"forced switchover", keepSettings, (*run).forceSwitchover},
 	{"promotion", keepSettings, (*run).promoteWithoutSource},

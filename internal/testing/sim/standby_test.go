@@ -26,6 +26,10 @@ func TestStandbyAppliesNoRetryOfWriteFromTables(t *testing.T) {
 	runStandbySeeds(t, auxiliaryRun{configure: configureQuickErasure, run: (*run).retryWriteFromTables})
 }
 
+func TestStandbyBeyondRetentionIsRefused(t *testing.T) {
+	runStandbySeeds(t, auxiliaryRun{configure: configureShortRetention, run: (*run).pullBeyondRetention})
+}
+
 func TestStandbyAheadOfSourceIsRefused(t *testing.T) {
 	runStandbySeeds(t, auxiliaryRun{configure: keepSettings, run: (*run).pullAheadOfOwner})
 }

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/change"
@@ -72,4 +74,21 @@ func (r *run) pullAheadOfOwner() {
 		r.requireExpiredPosition(lost)
 		r.requireExpiredPosition(relying)
 	}
+}
+
+func configureShortRetention(s *Settings, _ *rand.Rand) {
+	s.Storage.CheckpointAge, s.Storage.HistoryRetention = time.Second, 5*time.Second
+}
+
+// pullBeyondRetention asks a new owner for a write that has left the history.
+func (r *run) pullBeyondRetention() {
+	if !r.waitUntilSettled() {
+		return
+	}
+	position := record.NewSourcePosition(r.putProbedRecord(0).Position, r.GetMap().Timelines)
+	r.putProbedRecord(0)
+	r.RunFor(time.Minute)
+	r.GetOwner(0).Node.Restart()
+	r.RequireWritable()
+	r.requireExpiredPosition(position)
 }
