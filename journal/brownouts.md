@@ -50,6 +50,24 @@ No number of attempts gives certainty while a single PUT can take over 5 s. Writ
 **Wrong guesses.** The first build uploaded 25 times the load with PUTs of 3 to 6 s: one miss stopped the announcements, and the followers' copies each got eight attempts too.
 Counting a PUT with spares as dependable gave 16 times. The rest came from the followers' lookahead, which took entries before their owner could have announced them.
 
+## Slow PUTs that also fail
+
+Found by an independent model tester, who compared each acknowledgement with the time of its segment in the bucket. A PUT of 2 to 3 s that fails after its body has arrived leaves no time for another, and the followers had waited
+for it. The 64 PUTs without announcements were about the distance to the next failure. These are single runs of six nodes and 500 writes/s, for 120 or 150 s after the fault has lasted 15 s:
+
+| 2% of the PUTs | Build | Writes over 5 s | Upload | Refused | Changes of status |
+|---|---|---|---|---|---|
+| Get 500 | The fourth version | 0.07% | 2.8 times | 8.5% | 74 |
+| Get 500 | With announcements | 0.87% | 2.2 times | 4.5% | 61 |
+| Get 500 | **And a spare attempt** | 0.37% | 1.9 times | 0.7% | 20 |
+| Hang | The same | 0.42% | 1.9 times | 1.8% | 6 |
+
+The plan of attempts had seen only the latencies of answers. Now any failed or hung request of the PUT class gives each flush a spare for the next 500 answers, if two attempts do not fit in sequence. Losses that are
+rarer than that cost at most 0.07% of the flushes, by calculation. What remains is each node's first loss, unless another request has warned it: with the errors, status showed only one late flush after the first minute.
+Passing that warning between nodes would leave one for the cluster, and is not built.
+
+A single error that took 2 s had also counted as "requests keep failing". That now takes a second one, or 4.4 s.
+
 ## Segments that one connection cannot carry
 
 With connections of 2 MB/s and pauses, the unflushed age was once seen at 10.7 s. With 9 MB/s of writes and a pause of 3 s every 11 s we got 18 s, and 21% of the writes were refused.
@@ -78,5 +96,5 @@ With PUTs of 0.5 to 5 s, the advice on stopping a node reversed 14 times in 120 
 In 209 s under load, the advice, the health and the first problem now did not change. On an idle cluster they changed two and four times in the first 16 s of polling, until a probe
 had exceeded 4.4 s, and then no more.
 
-**Tests.** `TestFlushGetsParallelAttemptsOnlyIfTheyMeetItsDeadline`, `TestFollowerLeavesDeliveredEntriesToOwner`, `TestDividedFlushIsDurableInLogOrder` and
+**Tests.** `TestFlushGetsParallelAttemptsOnlyIfTheyMeetItsDeadline`, `TestFlushGetsSpareAttemptIfRetryOfLostOneWouldBeLate`, `TestFollowerLeavesDeliveredEntriesToOwner`, `TestDividedFlushIsDurableInLogOrder` and
 `TestScenarioAdviceIsSteadyWhilePutsCrossBothThresholds`. The simulator models deliveries and divided flushes, but not the S3 client's attempts.

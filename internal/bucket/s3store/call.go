@@ -282,6 +282,9 @@ func sendAttempt[Result any](
 		s.counters.failed.Add(1)
 		s.logger.Warn("bucket request failed", "error", err)
 		c.lane.breaker.recordFailure(held.priority, err)
+		c.lane.latency.recordLoss()
+	} else if monitor := bucket.GetUploadMonitor(ctx); monitor != nil && latency > monitor.Deadline {
+		c.lane.latency.recordLoss()
 	}
 	if ctx.Err() == nil || errors.Is(context.Cause(ctx), errNoResponse) {
 		s.updateCredentials(ctx, client, err)

@@ -31,6 +31,8 @@ type latencyTracker struct {
 	tail        time.Duration
 	// usedHedgeBudget is the part of maxHedgeBudget that is used.
 	usedHedgeBudget float64
+	// lossyUntilCount is the sampleCount at which the last lost attempt is forgotten.
+	lossyUntilCount int
 }
 
 // record takes the latency of an attempt that was answered. An attempt that hangs leaves no sample,
@@ -71,6 +73,20 @@ func (t *latencyTracker) listRecent(count int, maxAge time.Duration) (samples []
 		}
 	}
 	return samples
+}
+
+// recordLoss follows an attempt that has failed or hung. It counts for so many samples that losses which are mostly
+// forgotten before the next are rarer than targetMissRatio.
+func (t *latencyTracker) recordLoss() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.lossyUntilCount = t.sampleCount + 1/targetMissRatio
+}
+
+func (t *latencyTracker) hasRecentLoss() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.sampleCount < t.lossyUntilCount
 }
 
 // spendHedge reports whether the budget allows one more hedge, and charges it.

@@ -30,7 +30,7 @@ type hedgePlan struct {
 }
 
 // planHedges assumes that attempts are independent. The caller sees whether they are, in the latency of the PUT.
-func planHedges(samples []time.Duration, deadline time.Duration) hedgePlan {
+func planHedges(samples []time.Duration, deadline time.Duration, hasRecentLoss bool) hedgePlan {
 	missCount, slowestInTime := 0, time.Duration(0)
 	for _, latency := range samples {
 		if latency > deadline {
@@ -38,6 +38,10 @@ func planHedges(samples []time.Duration, deadline time.Duration) hedgePlan {
 		} else {
 			slowestInTime = max(slowestInTime, latency)
 		}
+	}
+	if missCount == 0 && hasRecentLoss && 2*slowestInTime > deadline {
+		// An attempt that follows a lost one would be late.
+		return hedgePlan{spareCount: 1, slowest: slowestInTime}
 	}
 	missRatio := float64(missCount) / float64(max(len(samples), 1))
 	if missCount == 0 || missRatio > maxMissRatio {
@@ -57,7 +61,8 @@ func runPut(ctx context.Context, s *Store, c call[string], sizeBytes int) (etag 
 	if monitor == nil || monitor.Deadline == 0 || s.uplink.isFull() {
 		return run(ctx, s, c)
 	}
-	plan := planHedges(c.lane.latency.listRecent(planSampleCount, maxPlanSampleAge), monitor.Deadline)
+	samples := c.lane.latency.listRecent(planSampleCount, maxPlanSampleAge)
+	plan := planHedges(samples, monitor.Deadline, c.lane.latency.hasRecentLoss())
 	plan.spareCount = min(plan.spareCount, maxParallelBytes/max(sizeBytes, 1)-1)
 	if plan.spareCount <= 0 {
 		return run(ctx, s, c)

@@ -1,7 +1,9 @@
 package s3store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -16,19 +18,21 @@ const testDeadline = 4400 * time.Millisecond
 
 // runFlushes sends a PUT every 0.55 s. It returns the attempts for each, and the share that missed the deadline,
 // without the first 20 s.
-func runFlushes(t *testing.T, drawLatency func(*rand.Rand) time.Duration, throttledRatio float64) (_, _ float64) {
+func runFlushes(t *testing.T, drawLatency func(*rand.Rand) time.Duration, drawError func(*rand.Rand) error) (
+	_, _ float64,
+) {
 	const warmUpCount, flushCount = 40, 500
 	node, random := newModelNode(nil), rand.New(rand.NewPCG(1, 0))
 	var mutex sync.Mutex
 	send := func(ctx context.Context, observed *progress) (string, error) {
 		observed.body.Store(&payload{isSent: true})
 		mutex.Lock()
-		latency, isThrottled := drawLatency(random), random.Float64() < throttledRatio
+		latency, err := drawLatency(random), drawError(random)
 		mutex.Unlock()
-		if isThrottled {
-			return "", &throttledError{requestCount: 1}
+		if _, isThrottled := errors.AsType[*throttledError](err); isThrottled {
+			return "", err
 		}
-		return "etag", task.Goroutines{}.Sleep(ctx, latency)
+		return "etag", cmp.Or(task.Goroutines{}.Sleep(ctx, latency), err)
 	}
 	var flushes sync.WaitGroup
 	var warmUpPutCount, missCount uint64
@@ -53,12 +57,22 @@ func runFlushes(t *testing.T, drawLatency func(*rand.Rand) time.Duration, thrott
 	return float64(node.GetCounts().Put-warmUpPutCount) / flushCount, float64(missCount) / flushCount
 }
 
-func TestFlushGetsParallelAttemptsOnlyIfTheyMeetItsDeadline(t *testing.T) {
-	drawUniform := func(minMs, maxMs int) func(*rand.Rand) time.Duration {
-		return func(random *rand.Rand) time.Duration {
-			return time.Duration(minMs+random.IntN(maxMs-minMs)) * time.Millisecond
-		}
+func drawUniform(minMs, maxMs int) func(*rand.Rand) time.Duration {
+	return func(random *rand.Rand) time.Duration {
+		return time.Duration(minMs+random.IntN(maxMs-minMs)) * time.Millisecond
 	}
+}
+
+func drawErrorAtRatio(err error, ratio float64) func(*rand.Rand) error {
+	return func(random *rand.Rand) error {
+		if random.Float64() < ratio {
+			return err
+		}
+		return nil
+	}
+}
+
+func TestFlushGetsParallelAttemptsOnlyIfTheyMeetItsDeadline(t *testing.T) {
 	for name, test := range map[string]struct {
 		drawLatency                               func(*rand.Rand) time.Duration
 		throttledRatio, maxAttempts, maxMissRatio float64
@@ -73,7 +87,37 @@ func TestFlushGetsParallelAttemptsOnlyIfTheyMeetItsDeadline(t *testing.T) {
 		}, 0, 1.2, 0.03},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			attempts, missRatio := runFlushes(t, test.drawLatency, test.throttledRatio)
+			attempts, missRatio := runFlushes(t, test.drawLatency,
+				drawErrorAtRatio(&throttledError{requestCount: 1}, test.throttledRatio))
+			if attempts > test.maxAttempts || missRatio > test.maxMissRatio {
+				t.Errorf("%s: a flush took %.2f attempts, and %.3f missed the deadline, expected at most %v and %v",
+					name, attempts, missRatio, test.maxAttempts, test.maxMissRatio)
+			}
+		})
+	}
+}
+
+func TestFlushGetsSpareAttemptIfRetryOfLostOneWouldBeLate(t *testing.T) {
+	const lossRatio = 0.04
+	drawFailure := drawErrorAtRatio(errors.New("status 500"), lossRatio)
+	drawHang := func(random *rand.Rand) time.Duration {
+		if random.Float64() < lossRatio {
+			return time.Hour
+		}
+		return drawUniform(2000, 3000)(random)
+	}
+	for name, test := range map[string]struct {
+		drawLatency               func(*rand.Rand) time.Duration
+		drawError                 func(*rand.Rand) error
+		maxAttempts, maxMissRatio float64
+	}{
+		"slow, with failures": {drawUniform(2000, 3000), drawFailure, 2.1, lossRatio / 4},
+		"slow, with hangs":    {drawHang, drawErrorAtRatio(nil, 0), 2.1, lossRatio / 4},
+		// The caller repeats these in time.
+		"fast, with failures": {drawUniform(50, 2000), drawFailure, 1.01, 2 * lossRatio},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			attempts, missRatio := runFlushes(t, test.drawLatency, test.drawError)
 			if attempts > test.maxAttempts || missRatio > test.maxMissRatio {
 				t.Errorf("%s: a flush took %.2f attempts, and %.3f missed the deadline, expected at most %v and %v",
 					name, attempts, missRatio, test.maxAttempts, test.maxMissRatio)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/task"
 )
@@ -49,7 +50,14 @@ type failingRequest struct {
 	key                       string
 	err                       error
 	firstSentAt, lastFailedAt time.Duration
-	isRetrying                bool
+	isRetrying, isRepeated    bool
+}
+
+// isLasting needs a second failure, unless the first took too long for any flush: a slow bucket can take
+// minFailureDuration for a single error.
+func (f *failingRequest) isLasting() bool {
+	duration := f.lastFailedAt - f.firstSentAt
+	return f.isRepeated && duration >= minFailureDuration || duration > logstream.PlannedDeadline
 }
 
 // BucketMonitor is a bucket.Store that observes another. It sees the failures that no job can report,
@@ -152,7 +160,7 @@ func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key s
 	case failing == nil:
 		m.failing[method][priority] = &failingRequest{key: key, err: err, firstSentAt: sentAt, lastFailedAt: m.now}
 	case failing.key == key:
-		failing.err, failing.lastFailedAt = err, m.now
+		failing.err, failing.lastFailedAt, failing.isRepeated = err, m.now, true
 	}
 }
 
@@ -208,7 +216,7 @@ func (m *BucketMonitor) ListFailures() (failures []status.Failure) {
 		}
 		isExplained := false
 		for priority, failing := range m.failing[method] {
-			if failing != nil && failing.lastFailedAt-failing.firstSentAt >= minFailureDuration {
+			if failing != nil && failing.isLasting() {
 				addFailure(jobs[priority], failing.key, failing.err)
 				isExplained = isExplained || bucket.Priority(priority) <= bucket.PriorityFlush
 			}

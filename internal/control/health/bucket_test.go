@@ -70,6 +70,17 @@ func TestAbandonedRequestIsListedForAsLongAsItWouldFail(t *testing.T) {
 	}
 }
 
+func TestOneSlowErrorIsListedOnlyIfNoFlushCouldWaitForIt(t *testing.T) {
+	for latency, expected := range map[time.Duration]bool{3 * time.Second: false, 8 * time.Second: true} {
+		f := newMonitorFixture("log/")
+		f.flushLatency = latency
+		_, err := f.monitor.Put(bucket.WithPriority(t.Context(), bucket.PriorityFlush), "log/0", nil, "")
+		if failures := f.monitor.ListFailures(); err == nil || (len(failures) > 0) != expected {
+			t.Errorf("a PUT that took %v gave %v and the failures %+v", latency, err, failures)
+		}
+	}
+}
+
 func TestBucketIsProbedOnlyOnDemand(t *testing.T) {
 	f := newMonitorFixture("none")
 	f.advance(time.Minute)
