@@ -13,6 +13,17 @@ The [first policy](unflushed-window.md) was built for PUTs of up to 2 s, and for
 
 "Before" is one run each. The age is the highest of four samples a second in status. It leaves out followers' copies, which made some of those writes durable sooner.
 
+The checker measures each write's age in the bucket itself, across all streams:
+
+| PUTs | Build | Writes | p99 | p99.9 | Highest |
+|---|---|---|---|---|---|
+| 2 to 3 s, with a killed owner (`qshard-check run brownout`, three runs) | Now | 116,000 each | 3.5 s | 3.9 s | 4.0 s |
+| 3 to 6 s, for a minute from the 35th second on | Before | 27,000 | 5.7 s | 6.1 s | 6.1 s |
+| | Now, two runs | 125,000 each | 4.7, 4.8 s | 5.2, 5.3 s | 5.5, 5.6 s |
+| The same with its onset | Before; now | 88,000; 205,000 | 5.9; 5.6 s | 6.2; 6.4 s | 6.3; 6.9 s |
+
+So with PUTs of up to 6 s, between 0.1% and 1% of the writes still **miss the 5 s**, and more at the onset. Only refusing all writes would prevent the former.
+
 ## Followers wait for a delivered PUT
 
 With PUTs of 3 s a follower must begin at an age of 1.75 s, and no PUT of the owner can have ended by then. So no rule that waits for a result can save

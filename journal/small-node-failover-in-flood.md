@@ -14,8 +14,17 @@ still waits for checkpoints, so the margin is a few seconds.
 
 **Cost.** A full successor refuses the writes of its other shards about 3 s earlier.
 
-**Open.** The margin is thin. Beside other fault tests on the same processors, one of 13 trials took 16.6 s, and the others 9.2 to 15.0 s. No test in the repository shows that.
+**More margin.** Beside other fault tests on the same processors, one of 13 trials still took 16.6 s. A successor inherited about 35 MB, and its followers' unflushed entries left so little room
+that the last recoveries waited for the checkpoints of the first. Each cluster below had four processors of a busy machine, and the builds partly ran in parallel.
+
+| Build | Trials | Longest outage, s | Peak memory, MiB |
+|---|---|---|---|
+| Before | 9 | 11.3 to 17.3, with a median of 12.9 | 223 |
+| Recoveries borrow what they lack from the block cache | 36 | 8.3 to 12.9, with a median of about 10.3, and once **16.4** | 223 |
+| **Also, writes leave room from the suspicion of an owner on** | 19 | 7.4 to 11.1, with a median of 9.3 | 223 |
+
+**Open.** We have no trace of the trial of 16.4 s, and 19 trials do not rule out its cause.
 
 **Not built.** A permanent reserve for takeovers would let one node's flood stop the writes of its followers' own shards.
 
-**Tests.** `TestQueuedRecoveryListsItsStreamAgainOnlyIfEntriesAreMissing` and `TestWritesLeaveMemoryForLogThatIsNotMeasuredYet`.
+**Tests.** `TestRecoveryBorrowsBlockCacheUntilItsLogFitsWithout`, `TestWritesLeaveMemoryForLogOfSuspectedOwner`, `TestQueuedRecoveryListsItsStreamAgainOnlyIfEntriesAreMissing` and `TestWritesLeaveMemoryForLogThatIsNotMeasuredYet`.
