@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -13,6 +14,16 @@ func explainEarlierRelease(err error) error {
 		failure.Message == "the write header is malformed" {
 		return record.Errorf(record.CodeInvalidArgument, "the shard's owner runs an earlier release, and this write "+
 			"needs cluster version 5: upgrade all nodes and run qshard finalize-upgrade")
+	}
+	return err
+}
+
+// explainUnknownQuery is explainEarlierRelease for an atomic or a waiting read.
+func explainUnknownQuery(err error) error {
+	if failure, ok := errors.AsType[*Error](err); ok && failure.Code == record.CodeInvalidArgument &&
+		strings.HasPrefix(failure.Message, "query kind ") {
+		return record.Errorf(record.CodeInvalidArgument,
+			"the shard's owner runs an earlier release, which does not serve this read: upgrade all nodes")
 	}
 	return err
 }

@@ -247,7 +247,7 @@ func (c *Client) query(ctx context.Context, query *record.Query) (record.Page, e
 // decodeRows returns the zero page with any error, and at least one row with HasMore.
 func decodeRows(scratch []record.Row, reply nodeReply, err error) (record.Page, error) {
 	if err != nil {
-		return record.Page{}, err
+		return record.Page{}, explainUnknownQuery(err)
 	}
 	page, err := record.ParsePage(reply.body, scratch)
 	page.Timelines = reply.timelines

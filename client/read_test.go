@@ -300,3 +300,20 @@ func BenchmarkListAccountsOfEmptyShards(b *testing.B) {
 		}
 	}
 }
+
+func TestNewReadsNameAnOwnerOfAnEarlierRelease(t *testing.T) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		for _, node := range cluster.Nodes {
+			node.SetHandler(func(request *wiretest.Request) {
+				request.Fail(record.Errorf(record.CodeInvalidArgument, "query kind %d is unknown", request.Query().Kind))
+			})
+		}
+		_, waitErr := c.WaitForAccount(t.Context(), "alice", "", time.Minute)
+		results := c.ReadAtomic(t.Context(), []client.Read{{Account: "alice", Collection: "posts"}})
+		for _, err := range []error{waitErr, results[0].Err} {
+			if expectError(t, err, client.ErrInvalidArgument); !strings.Contains(err.Error(), "earlier release") {
+				t.Errorf("the error is %v, expected one that names the earlier release", err)
+			}
+		}
+	})
+}

@@ -27,3 +27,19 @@ every write checks, and the consumer deletes the account after it has passed all
 | Timelines | Merged when they are read, as in the TypeScript example | Copies for each follower, which show nothing that the follower lists do not |
 
 The example no longer repeats writes itself. The client does that under one request ID until the context ends.
+
+## The features through each interface
+
+Medians in milliseconds, for one operation and for 10,000 with values of 200 B, or 1,000 atomic reads. One run, with four nodes on a 32-core machine whose load average was 127 from other work.
+The large cases have five samples. The command's times include its start.
+
+| | Go | TypeScript | HTTP | Command |
+|---|---|---|---|---|
+| Put | 0.1; 31 | 0.3; 53 | 0.5; 78 | 22; 114 |
+| Put with an expiry | 0.2; 42 | 0.3; 48 | 0.6; 93 | 16; 137 |
+| Add | 0.2; 27 | 0.2; 61 | 0.5; 45 | 18; 90 |
+| Append | 0.2; 111 | 0.3; 117 | 0.6; 123 | 16; 214 |
+| Check | 0.2; 19 | 0.2; 23 | 0.5; 64 | 15; 113 |
+| Atomic read | 0.2; 9 | 0.2; 16 | 0.6; 19 | 17; 60 |
+| Backfill | 0.9; 50 | 1.8; 128 | 1.5; 76 | 24; 178 |
+| Rollback | 2.5; 106 | 3.4; 135 | 1.4; 106 | 25; 164 |

@@ -4,7 +4,7 @@ import type { Dispatcher } from "./dispatcher.js";
 import { QshardError } from "./errors.js";
 import { MAX_PAYLOAD_BYTES } from "./frames.js";
 import { convertToPage, createListQuery, decodePage, encodeQuery, getLastRow, QueryKind } from "./query.js";
-import { createQueryCall } from "./requests.js";
+import { createQueryCall, explainUnknownQuery } from "./requests.js";
 import { type Timelines, ZERO_REVISION } from "./revision.js";
 import type { Read, ReadResult } from "./types.js";
 
@@ -58,7 +58,7 @@ async function readGroup(dispatcher: Dispatcher, account: string, group: Group, 
     throw new QshardError("too_large", `the names of an account's atomic reads have ${reads.length} bytes`);
   }
   const call = createQueryCall({ kind: QueryKind.atomic, account, reads }, limits);
-  const { rows, revision } = decodePage(await dispatcher.submit(call), call.timelines);
+  const { rows, revision } = decodePage(await dispatcher.submit(call).catch(explainUnknownQuery), call.timelines);
   const seen = revision === ZERO_REVISION ? {} : { accountRevision: revision };
   return group.members.map(({ read }, offset) => {
     const row = rows[offset];

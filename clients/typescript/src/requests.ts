@@ -34,6 +34,17 @@ export async function sendWrite(dispatcher: Dispatcher, write: Write, limits: Li
   }
 }
 
+/** Names the cause of a node's refusal of an atomic or a waiting read, whose kind it lacks. */
+export function explainUnknownQuery(error: unknown): never {
+  if (error instanceof QshardError && error.code === "invalid_argument" && /query kind \d+ is/.test(error.message)) {
+    throw new QshardError(
+      "invalid_argument",
+      "the shard's owner runs an earlier release, which does not serve this read: upgrade all nodes",
+    );
+  }
+  throw error;
+}
+
 export function createQueryCall(
   query: Query,
   limits: Limits,

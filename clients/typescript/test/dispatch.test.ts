@@ -205,3 +205,13 @@ test("unsafe and malformed options are refused", () => {
     assert.throws(() => new Client(options), { code: "invalid_argument" });
   }
 });
+
+test("an atomic or a waiting read names an owner of an earlier release", async (context) => {
+  const { client, owner } = await startFixture(context);
+  const failure = Buffer.concat([Buffer.alloc(4, 0xff), Buffer.from("query kind 12 is unknown")]);
+  owner.onRequest = (request) => request.reply(failure, Code.invalidArgument);
+  await assert.rejects(client.waitForAccount("alice"), { code: "invalid_argument", message: /earlier release/ });
+  const [result] = await client.readMany([{ account: "alice", collection: "c" }], { atomic: true });
+  assert.match(String(result?.error), /earlier release/);
+  await assert.rejects(client.waitForAccount("alice", { after: 5 as unknown as string }), { code: "invalid_argument" });
+});
