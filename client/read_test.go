@@ -305,7 +305,8 @@ func TestNewReadsNameAnOwnerOfAnEarlierRelease(t *testing.T) {
 	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 		for _, node := range cluster.Nodes {
 			node.SetHandler(func(request *wiretest.Request) {
-				request.Fail(record.Errorf(record.CodeInvalidArgument, "query kind %d is unknown", request.Query().Kind))
+				kind := request.Query().Kind
+				request.Fail(record.Errorf(record.CodeInvalidArgument, "query kind %d is unknown", kind))
 			})
 		}
 		_, waitErr := c.WaitForAccount(t.Context(), "alice", "", time.Minute)

@@ -111,7 +111,8 @@ func (w *workload) actAsUser(index, round int) error {
 	}
 	w.follows[index][subject] = !w.follows[index][subject]
 	w.sentCounts[index]++
-	return errors.Join(update(w.ctx, user, w.users[subject]), w.SendMessage(w.ctx, user, w.users[0], strconv.Itoa(round)))
+	return errors.Join(update(w.ctx, user, w.users[subject]),
+		w.SendMessage(w.ctx, user, w.users[0], strconv.Itoa(round)))
 }
 
 // receiveMessages requires each sender's messages in order, with no gap and no repeat.

@@ -100,7 +100,8 @@ func (s Store) applyOnce(
 ) error {
 	for {
 		applied, err := s.client.Get(ctx, target, appliedCollection, change.Account)
-		if err := ignoreError(err, client.ErrNotFound); err != nil || client.Revision(applied.Value) >= change.Revision {
+		err = ignoreError(err, client.ErrNotFound)
+		if err != nil || client.Revision(applied.Value) >= change.Revision {
 			return err
 		}
 		update := client.Operation{

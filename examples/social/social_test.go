@@ -87,6 +87,8 @@ func TestRollbackOfAUserRestoresNoSession(t *testing.T) {
 	alice := f.registerUser("alice")
 	token, err := f.CreateSession(f.ctx, alice, time.Hour)
 	at := time.Now()
+	// After a round trip to the owner, a write has a later commit time.
+	f.getProfile(alice)
 	_, postErr := f.AddPost(f.ctx, alice, "spam")
 	f.requireSuccess(err, postErr, f.RevokeSession(f.ctx, token))
 	_, err = f.client.RollBackAccount(f.ctx, alice, client.RollbackOptions{At: at})

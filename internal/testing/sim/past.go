@@ -124,7 +124,8 @@ func (p *accountPast) listDifferences(current accountVersion) (rows []record.Row
 		if existsNow != existedThen || !bytes.Equal(now.Value, then.Value) || now.ExpiresAtMs != then.ExpiresAtMs {
 			row.ExpiresAtMs = then.ExpiresAtMs
 			row.Value = record.AppendDifference(nil, record.Difference{
-				ExistedThen: existedThen, ExistsNow: existsNow, HasExpiryNow: now.ExpiresAtMs != 0, PastValue: then.Value,
+				ExistedThen: existedThen, ExistsNow: existsNow, PastValue: then.Value,
+				HasExpiryNow: now.ExpiresAtMs != 0,
 			})
 			rows = append(rows, row)
 		}
