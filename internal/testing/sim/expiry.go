@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,16 +15,34 @@ import (
 // defaultClockTolerance covers a heartbeat that is a second old, and the bucket's whole seconds.
 const defaultClockTolerance = 2100 * time.Millisecond
 
-// clockRange has the highest offsets, in either direction, that two nodes' clocks have had at once.
-type clockRange struct{ lead, lag, tolerance time.Duration }
+// clockRange has the highest offsets, in either direction, that two nodes' clocks have had within a heartbeat's age of
+// each other.
+type clockRange struct {
+	lead, lag, tolerance time.Duration
+	// readAt has the last time at which a node had an offset.
+	readAt map[nodeOffset]time.Duration
+}
+
+type nodeOffset struct {
+	node   *Node
+	offset time.Duration
+}
 
 func (k *checker) observeClocks() {
-	var offsets []time.Duration
-	for _, n := range k.Nodes {
-		offsets = append(offsets, n.ClockOffset)
+	r := &k.clocks
+	if r.readAt == nil {
+		r.readAt = map[nodeOffset]time.Duration{}
 	}
-	if slices.Sort(offsets); len(offsets) > 1 {
-		k.clocks.lead, k.clocks.lag = max(k.clocks.lead, offsets[len(offsets)-2]), max(k.clocks.lag, -offsets[1])
+	for _, n := range k.Nodes {
+		r.readAt[nodeOffset{n, n.ClockOffset}] = k.now
+	}
+	maps.DeleteFunc(r.readAt, func(_ nodeOffset, at time.Duration) bool { return k.now-at > time.Second })
+	for a := range r.readAt {
+		for b := range r.readAt {
+			if a.node != b.node {
+				r.lead, r.lag = max(r.lead, min(a.offset, b.offset)), max(r.lag, -max(a.offset, b.offset))
+			}
+		}
 	}
 }
 
