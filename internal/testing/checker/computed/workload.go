@@ -53,7 +53,7 @@ func Start(ctx context.Context, routes *workload.Routes, shardCount int, shards 
 		}
 		clients.Go(func() { account.runReader(ctx, routes) })
 		clients.Go(func() {
-			account.Expiry.runClient(ctx, routes, workload.FindAccount(prefix+"e", account.Shard, shardCount))
+			account.Expiry.runClient(ctx, routes, workload.FindAccount(prefix+"e.", account.Shard, shardCount))
 		})
 	}
 	return func() []*Account {
