@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -13,6 +15,9 @@ const probeAccount = "qshard"
 
 var errClusterLeft = record.Errorf(record.CodeCursorExpired,
 	"the cursor is from before a switchover or a promotion")
+
+// hasClusterHash compares with a change.Cursor's.
+func (t *routeTable) hasClusterHash(hash uint64) bool { return xxhash.Sum64String(t.clusterID) == hash }
 
 // GetClusterID returns the ID of the client's cluster, or "" until it has connected. It changes when the client
 // follows a switchover or a promotion. A restore makes a new one.

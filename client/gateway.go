@@ -57,6 +57,13 @@ func (g Gateway) EncodeFirstState(begun *Rollback, account string) ([]byte, erro
 func (g Gateway) AdvanceRollback(
 	ctx context.Context, account string, state *rollback.State,
 ) (_ RollbackResult, next []byte, _ error) {
+	table, err := g.waitForRoutes(ctx)
+	if err != nil {
+		return RollbackResult{}, nil, err
+	}
+	if !table.hasClusterHash(state.ClusterHash) {
+		return RollbackResult{}, nil, errClusterLeft
+	}
 	result, err := rollback.Advance(ctx, rollbackCluster(g), account, state)
 	if err == nil {
 		next, err = state.Encode()

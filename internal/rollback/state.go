@@ -15,8 +15,10 @@ var errMalformedState = record.Errorf(record.CodeInvalidArgument,
 // State is the progress of one account's rollback. A forged one can do no more than its sender's own reads and writes
 // of that account.
 type State struct {
-	AtUs   int64
-	DryRun bool
+	// ClusterHash names the cluster whose log the positions are of, as in a change.Cursor.
+	ClusterHash uint64
+	AtUs        int64
+	DryRun      bool
 	// TimeoutMs bounds each read and write, and the retries of a write that others precede.
 	TimeoutMs int64
 	// Start separates the writes that are undone from conflicts. It is the shard's commit point when the first run
