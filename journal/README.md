@@ -5,7 +5,7 @@ figures are in [docs/](../docs).
 
 | Area | Entries |
 |---|---|
-| Protocol | [the unflushed window](unflushed-window.md), [brownouts](brownouts.md), [fencing](fencing.md), [recovery](recovery.md), [flushing a recovered tail](recovered-tail.md), [the stream span](stream-span.md), [directories in segments](segment-directories.md), [the commit policy](commit-policy.md), [the hedge budget](hedge-budget.md), [linked witness fragments](linked-witness-fragments.md), [fewer hops](fewer-hops.md), [the bucket's identity](bucket-identity.md), [the store's requirements](store-requirements.md), [a backup after a power cut](backup-after-power-cut.md), [one commit point for the map](map-commit-point.md), [epochs after a cold start](cold-start-epochs.md), [timelines](timelines.md), [a standby follows its source](standby-follows-source.md), [switchover and promotion](switchover-and-promotion.md) |
+| Protocol | [the unflushed window](unflushed-window.md), [brownouts](brownouts.md), [fencing](fencing.md), [recovery](recovery.md), [flushing a recovered tail](recovered-tail.md), [the stream span](stream-span.md), [directories in segments](segment-directories.md), [the commit policy](commit-policy.md), [the hedge budget](hedge-budget.md), [linked witness fragments](linked-witness-fragments.md), [fewer hops](fewer-hops.md), [the bucket's identity](bucket-identity.md), [the store's requirements](store-requirements.md), [a backup after a power cut](backup-after-power-cut.md), [one commit point for the map](map-commit-point.md), [epochs after a cold start](cold-start-epochs.md), [timelines](timelines.md), [a standby follows its source](standby-follows-source.md), [switchover and promotion](switchover-and-promotion.md), [drills of a standby](standby-drills.md) |
 | Control | [the controller](controller.md), [placement](placement.md), [weights](weights.md), [degraded nodes](degraded-nodes.md), [one resolver](one-resolver.md), [hot nodes](hot-nodes.md), [slow links](slow-links.md), [restarts](restarts.md), [settings in the map](cluster-settings.md), [rolling upgrades](rolling-upgrade.md), [automatic declarations of death](automatic-declaration.md), [one lease](one-lease.md), [one election](one-election.md) |
 | Overload | [the first design](overload.md), [admission](admission.md), [overload in the client](client-overload.md), [one flow control](flow-control.md), [staying within the memory limit](memory-limit.md), [credits and pushed routes](thin-client.md), [the tails of overload](overload-tails.md), [three missed bounds](scenario-latencies.md), [failovers with saturated processors](saturated-failovers.md), [false overload and shared reads](shared-reads.md) |
 | Speed | [the baseline](baseline.md), [the data path](transport.md), [stalls of the event loop](loop-stalls.md), [failover time](failover-time.md), [indexed successors](indexed-successors.md), [the write path](write-path.md), [the backlog of a failover](failover-backlog.md), [the log limit](log-limit.md), [batched lookups and sends](batched-lookups.md), [workers](workers.md), [memory](memory.md), [coalescing](coalescing.md), [client batching](client-batching.md), [the load generator](load-generator.md), [the aged benchmark](aged-benchmark.md), [the capacity benchmark](capacity-benchmark.md), [separate machines](separate-machines.md), [where the time goes](where-the-time-goes.md), [slow storms](storms.md), [large shards and clusters](scale.md) |

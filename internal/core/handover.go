@@ -61,6 +61,11 @@ func (c *Core) getReportedHandover() record.Handover {
 	return c.handovers.handover
 }
 
+// getBegunHandover returns the highest request that the map has, or is about to get from this node.
+func (c *Core) getBegunHandover() record.Handover {
+	return max(c.current.Source.Handover, c.getReportedHandover())
+}
+
 func selectHandover(request *status.Request) record.Handover {
 	switch {
 	case request.Action == status.ActionPromote:
@@ -71,11 +76,12 @@ func selectHandover(request *status.Request) record.Handover {
 	return record.HandoverSwitchover
 }
 
-// handleHandover succeeds once the map has the promotion, and the client repeats it until then. Only the first
-// request is checked, since the source may have stopped by any later one.
+// handleHandover succeeds once the map has the promotion, and the client repeats it until then. The first
+// request is checked, and so is a promotion that replaces it, which would go on without the source's stop.
 func (c *Core) handleHandover(call replica.Call, request *status.Request) {
 	handover := selectHandover(request)
-	switch m := c.current.Map; {
+	asksSource := handover != record.HandoverPromotion || !request.Force
+	switch m, begun := c.current.Map, c.getBegunHandover(); {
 	case m.Source.ClusterID == "":
 		sendAdminReply(call, nil, record.Errorf(record.CodeInvalidArgument,
 			"cluster %s is no standby; use the standby's endpoint", m.ClusterID))
@@ -88,10 +94,10 @@ func (c *Core) handleHandover(call replica.Call, request *status.Request) {
 	case !c.controller.IsActing():
 		sendAdminReply(call, nil, record.Errorf(record.CodeUnavailable, "only the controller can begin a %s",
 			request.Action))
-	case max(m.Source.Handover, c.getReportedHandover()) != record.HandoverNone:
-		c.relayHandover(call, handover)
+	case begun == record.HandoverNone, begun < handover && handover == record.HandoverPromotion:
+		c.checkHandover(call, handover, asksSource)
 	default:
-		c.checkHandover(call, handover, handover != record.HandoverPromotion || !request.Force)
+		c.relayHandover(call, handover)
 	}
 }
 
@@ -109,8 +115,10 @@ func (c *Core) checkHandover(call replica.Call, handover record.Handover, asksSo
 		return func() {
 			c.admin.pendingCount--
 			var refusal string
-			if max(c.current.Source.Handover, c.getReportedHandover()) == record.HandoverNone {
+			if begun := c.getBegunHandover(); begun == record.HandoverNone {
 				refusal = c.getView().CheckHandover(handover, source, err)
+			} else if begun < handover && handover == record.HandoverPromotion {
+				refusal = c.getView().CheckOtherPrimary(source, err)
 			}
 			if refusal != "" {
 				sendAdminReply(call, nil, record.Errorf(record.CodeConditionFailed, "nothing was changed: %s", refusal))
@@ -122,7 +130,7 @@ func (c *Core) checkHandover(call replica.Call, handover record.Handover, asksSo
 }
 
 func (c *Core) relayHandover(call replica.Call, handover record.Handover) {
-	if handover > max(c.current.Source.Handover, c.getReportedHandover()) {
+	if handover > c.getBegunHandover() {
 		c.handovers.handover, c.handovers.expiresAt = handover, c.config.Executor.Now()+handoverLifetime
 		c.reporter.needsReport = true
 	}

@@ -71,13 +71,37 @@ func (v View) CheckHandover(handover record.Handover, source *status.StopCheck, 
 		case standby.StoppedCount > 0:
 			return fmt.Sprintf("shard %d of the standby cannot follow: %s", standby.FailedShard, standby.Failure)
 		case lag > maxSwitchoverLag:
-			return fmt.Sprintf("the standby is %v behind, and the limit is %v", lag.Round(time.Second), maxSwitchoverLag)
+			return fmt.Sprintf("the standby is %v behind, and the limit is %v",
+				lag.Round(time.Second), maxSwitchoverLag)
 		}
 	}
 	if handover == record.HandoverPromotion {
-		return v.checkSourceHasEnded(source)
+		return cmp.Or(v.CheckOtherPrimary(source, sourceErr), v.checkSourceHasEnded(source))
 	}
 	return v.checkSourceCanStop(handover, source, sourceErr)
+}
+
+// isCredentialRefusal reports whether the source runs, and will refuse a stop as it has refused the check.
+func isCredentialRefusal(sourceErr error) bool {
+	if sourceErr == nil {
+		return false
+	}
+	code := record.ConvertError(sourceErr).Code
+	return code == record.CodeUnauthenticated || code == record.CodePermissionDenied
+}
+
+// CheckOtherPrimary says why a promotion would leave two clusters that accept writes, or returns "".
+func (v View) CheckOtherPrimary(source *status.StopCheck, sourceErr error) string {
+	switch {
+	case isCredentialRefusal(sourceErr):
+		return fmt.Sprintf("the source runs, and would go on accepting writes: %v; "+
+			"correct the standby's credentials, or end the source's nodes", sourceErr)
+	case source == nil || source.ClusterID != v.Map.Source.ClusterID:
+	case source.StoppedFor != "" && source.StoppedFor != v.Map.ClusterID:
+		return "the source has stopped for another standby, cluster " + source.StoppedFor +
+			"; use --force only if that will never accept writes"
+	}
+	return ""
 }
 
 func (v View) checkSourceHasEnded(source *status.StopCheck) string {
@@ -90,6 +114,8 @@ func (v View) checkSourceHasEnded(source *status.StopCheck) string {
 
 func (v View) checkSourceCanStop(handover record.Handover, source *status.StopCheck, sourceErr error) string {
 	switch {
+	case isCredentialRefusal(sourceErr):
+		return fmt.Sprintf("the source refuses to stop: %v; correct the standby's credentials", sourceErr)
 	case source == nil:
 		return fmt.Sprintf("the source cannot be asked to stop: %v; if it has ended, use 'qshard promote'", sourceErr)
 	case source.ClusterID != v.Map.Source.ClusterID:

@@ -38,7 +38,7 @@ func TestHandoverIsCheckedBeforeAnythingStops(t *testing.T) {
 		"own stop":  {source: &status.StopCheck{ClusterID: "source", StoppedFor: "standby"}},
 		"other stop": {
 			source:   &status.StopCheck{ClusterID: "source", StoppedFor: "x"},
-			refusals: [3]string{"another", "another", ""},
+			refusals: [3]string{"another", "another", "another"},
 		},
 		"dead owner": {
 			source:   &status.StopCheck{ClusterID: "source", UnavailableShards: "shard 7"},

@@ -67,9 +67,13 @@ func (d *diagnosis) checkStandby() {
 	switch lag := time.Duration(standby.LagMs) * time.Millisecond; {
 	case standby.StoppedShardCount > 0:
 		action := "Correct the cause in the source, or in --standby-of and its credentials. The standby then resumes."
-		if d.findStandbyFailure().FailureCode == record.CodeCursorExpired {
+		switch d.findStandbyFailure().FailureCode {
+		case record.CodeConditionFailed:
+			action = "Create a new standby of that cluster, and delete this one once that is following."
+		case record.CodeCursorExpired:
 			action = "If the source has lost data, keep this cluster, and consider `qshard promote`. " +
 				"Otherwise create a new standby in an empty bucket, and delete this one once that is following."
+		default:
 		}
 		d.addProblem(status.KindStandbyStopped, critical,
 			formatShards(standby.StoppedShardCount, "has", "have")+" stopped following the source."+cause, action)

@@ -1,6 +1,7 @@
 package following
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/nodereport"
@@ -43,7 +44,19 @@ func (r *shardRead) readToEnd(request *pull.Request, query *changelog.Query) *re
 	}
 	failure := r.readLog(query)
 	r.section.IsFinal = finalIndex != 0 && r.section.State == change.CaughtUp && r.position.NextIndex > finalIndex
-	return failure
+	return cmp.Or(failure, r.checkSuccessor(request))
+}
+
+// checkSuccessor fails once a standby has every entry of a shard that has stopped for another standby. It would
+// otherwise report no lag, although it gets none of the new primary's writes.
+func (r *shardRead) checkSuccessor(request *pull.Request) *record.Error {
+	successor, section := r.current.StoppedFor, &r.section
+	hasAllEntries := section.State == change.CaughtUp && len(section.Entries) == 0 && section.HasAge && section.Age == 0
+	if successor == "" || successor == request.StandbyID || !hasAllEntries {
+		return nil
+	}
+	return record.Errorf(record.CodeConditionFailed,
+		"the source has stopped for another standby, cluster %s", successor)
 }
 
 // recordSection follows the appending of all of a section's entries.

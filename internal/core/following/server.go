@@ -79,6 +79,7 @@ func NewServer(config ServerConfig) *Server {
 func (s *Server) HandleRequest(client wire.Sender, callID uint64, body []byte) {
 	request, err := pull.ParseRequest(body)
 	if err == nil {
+		s.applyForcedStop(request)
 		err = s.checkRequest(request)
 	}
 	switch {
@@ -90,13 +91,22 @@ func (s *Server) HandleRequest(client wire.Sender, callID uint64, body []byte) {
 		s.sendReply(client, callID,
 			&pull.Reply{Source: pull.Source{ClusterID: m.ClusterID, ShardCount: len(m.Shards), Epoch: epoch}})
 	default:
-		if request.Handover != record.HandoverNone {
-			s.config.RequestStop(request.StandbyID, request.Handover >= record.HandoverForced)
+		if request.Handover == record.HandoverSwitchover {
+			s.config.RequestStop(request.StandbyID, false)
 		}
 		s.pacer.submit(pacedJob{
 			run:    func() int { return s.serveRequest(client, callID, request) },
 			refuse: func() { sendFailure(client, callID, errBusy) }, sizeBytes: jobBytes + len(body),
 		})
+	}
+}
+
+// applyForcedStop does not depend on whether this process can answer, since a promotion goes on without an answer.
+func (s *Server) applyForcedStop(request *pull.Request) {
+	m := s.config.GetMap()
+	if request.Handover >= record.HandoverForced && request.SourceID == m.ClusterID &&
+		m.ClusterVersion >= clusterversion.V5 && !m.IsStandby() {
+		s.config.RequestStop(request.StandbyID, true)
 	}
 }
 

@@ -117,8 +117,12 @@ func (l *sourceLink) describeSource(ctx context.Context) (pull.Source, error) {
 		return pull.Source{}, record.Errorf(record.CodeUnavailable, "no node of the source is up")
 	}
 	encoded, err := l.Pull(ctx, routes.Nodes[rand.IntN(len(routes.Nodes))].Address, new(pull.Request))
+	if errors.Is(err, client.ErrUnavailable) {
+		// A node of an earlier release closes the connection.
+		err = fmt.Errorf("%w; the source must have cluster version 5", err)
+	}
 	if err != nil {
-		return pull.Source{}, fmt.Errorf("%w; the source must have cluster version 5", err)
+		return pull.Source{}, err
 	}
 	reply, err := pull.ParseReply(encoded, 0)
 	if err != nil {

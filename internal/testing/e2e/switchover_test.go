@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -70,7 +71,8 @@ func TestApplicationAcrossASwitchoverAndBack(t *testing.T) {
 	source.runCommand("", "switchover").expectFailure("is no standby")
 	standby.runCommand("", "promote").expectFailure("the source is serving")
 	for range 2 {
-		if output := standby.runCommand("", "switchover").expectSuccess(); !strings.Contains(output, "has every write") {
+		output := standby.runCommand("", "switchover").expectSuccess()
+		if !strings.Contains(output, "has every write") {
 			t.Errorf("the command printed %q", output)
 		}
 	}
@@ -106,7 +108,7 @@ func TestApplicationAcrossASwitchoverAndBack(t *testing.T) {
 func TestBenchWithBothClustersEndpointsOutlastsASwitchover(t *testing.T) {
 	source, standby := startPair(t)
 	var output strings.Builder
-	bench := source.newClientCommand("bench", "--rate=200", "--duration=8s", "--warmup=0s", "--read-ratio=1", "--verify-all",
+	bench := source.newClientCommand("bench", "--rate=200", "--duration=8s", "--read-ratio=1", "--verify-all",
 		"--endpoint", strings.Join(slices.Concat(source.GetEndpoints(), standby.GetEndpoints()), ","))
 	bench.Stdout, bench.Stderr = &output, &output
 	requireSuccess(t, bench.Start())
@@ -149,7 +151,7 @@ func TestPromotionLosesOnlyTheShardsThatCannotHandOver(t *testing.T) {
 		}
 		return nil
 	})
-	standby.runCommand("", "switchover", "--force").expectFailure("nothing was changed: the source does not serve shard")
+	standby.runCommand("", "switchover", "--force").expectFailure("the source does not serve shard")
 	standby.runCommand("", "promote").expectSuccess()
 	if count := len(standby.getStatus().LossReports); count == 0 || count >= 2*followedConfig.ShardCount ||
 		len(standby.getPlacement("first").LossReports) != 1 {
@@ -159,15 +161,80 @@ func TestPromotionLosesOnlyTheShardsThatCannotHandOver(t *testing.T) {
 	standby.runCommand("", "put", "first", "c", "k", "w").expectSuccess()
 }
 
+func TestPromotionStopsASourceThatRefusesPulls(t *testing.T) {
+	source, standby := startPair(t)
+	source.runCommand("", "settings", "history-retention=0").expectSuccess()
+	standby.waitForStandbyState(status.StandbyStopped)
+	standby.runCommand("", "promote", "--force").expectSuccess()
+	source.runCommand("", "put", "first", "c", "k", "w").expectFailure("has stopped permanently")
+}
+
+func TestSecondStandbyStopsAfterASwitchoverToTheFirst(t *testing.T) {
+	source, first := startPair(t)
+	second := source.startFollowingStandby(followedConfig.ShardCount)
+	source.runCommand("", "put", "first", "c", "k", "last").expectSuccess()
+	first.runCommand("", "switchover").expectSuccess()
+	clustertest.WaitUntil(t, func() error {
+		if standby := second.getStatus().Standby; standby.StoppedShardCount != followedConfig.ShardCount {
+			return fmt.Errorf("the second standby is %+v, expected only stopped shards", standby)
+		}
+		return nil
+	})
+	second.runCommand("", "get", "first", "c", "k", "--allow-stale").expectOutput("last")
+	second.runCommand("", "promote").expectFailure("nothing was changed: the source has stopped for another standby")
+}
+
+func TestRollbackEndsAtASwitchoverIntoMoreShards(t *testing.T) {
+	source, standby := startPair(t)
+	ctx := clustertest.NewContext(t)
+	application := newClient(t, slices.Concat(source.GetEndpoints(), standby.GetEndpoints()))
+	putAll := func(writer *client.Client, value string) {
+		for index := range 16 {
+			_, err := writer.Put(ctx, fmt.Sprint("a", index), "c", "k", []byte(value))
+			requireSuccess(t, err)
+		}
+	}
+	putAll(application, "old")
+	time.Sleep(50 * time.Millisecond)
+	at := time.Now()
+	time.Sleep(50 * time.Millisecond)
+	putAll(application, "bad")
+	rollback, err := application.BeginRollback(ctx, client.RollbackOptions{At: at})
+	requireSuccess(t, err)
+	for index := range 15 {
+		_, err := rollback.Apply(ctx, fmt.Sprint("a", index))
+		requireSuccess(t, err)
+	}
+	state, err := client.Gateway{Client: application}.EncodeFirstState(rollback, "a15")
+	requireSuccess(t, err)
+
+	standby.runCommand("", "switchover").expectSuccess()
+	putAll(standby.client, "new")
+	// A client repeats an unanswered step on whichever cluster it has moved to.
+	response, err := http.Post(standby.Nodes[0].HTTPURL+"/v1/accounts/a15/rollback/step", "", bytes.NewReader(state))
+	requireSuccess(t, err)
+	if _, body := readResponse(t, response); !strings.Contains(body, "cursor_expired") {
+		t.Errorf("the new primary has answered a step of the source's rollback with %s", body)
+	}
+	if result, err := rollback.Apply(ctx, "a15"); err == nil {
+		t.Errorf("the rollback went on, with %+v", result)
+	}
+	standby.runCommand("", "get", "a15", "c", "k").expectOutput("new")
+	putAll(application, "new")
+	requireError(t, rollback.CheckLosses(ctx), client.ErrOutcomeUnknown)
+}
+
 func TestOnlyATokenWithTheStopVerbStopsTheSource(t *testing.T) {
 	t.Parallel()
 	ports, err := devcluster.ReservePorts(512)
 	requireSuccess(t, err)
 	t.Cleanup(ports.Release)
 	s := &devSetup{t: t, workingDirectory: t.TempDir(), basePort: ports.First}
-	layout, binary := security.Layout{Directory: filepath.Join(s.workingDirectory, "credentials")}, clustertest.GetBinary(t)
+	layout := security.Layout{Directory: filepath.Join(s.workingDirectory, "credentials")}
+	binary := clustertest.GetBinary(t)
 	runToEnd(t, newCommand(t, binary, "credentials", "--dir", layout.Directory)).expectSuccess()
-	requireSuccess(t, layout.CreateToken(&security.TokenDefinition{Name: "standby", Verbs: []string{"read", "changes"}}))
+	token := security.TokenDefinition{Name: "standby", Verbs: []string{"read", "changes"}}
+	requireSuccess(t, layout.CreateToken(&token))
 	dev, _ := s.start("--nodes=3", "--credentials-dir=credentials", "--bucket-in-memory", "--standby")
 	sourcePort, standbyPort := s.basePort+1, s.basePort+257
 	runAt := func(port int, role security.Role, arguments ...string) commandResult {
@@ -182,6 +249,7 @@ func TestOnlyATokenWithTheStopVerbStopsTheSource(t *testing.T) {
 		}
 		return nil
 	})
+	runAt(standbyPort, security.RoleAdmin, "promote").expectFailure("nothing was changed: the source runs")
 	runAt(standbyPort, security.RoleWrite, "promote", "--force").expectFailure("lacks the admin permission")
 	if output := runAt(standbyPort, security.RoleAdmin, "promote", "--force").expectSuccess(); !strings.Contains(output,
 		"loss report") {

@@ -29,6 +29,10 @@ var handoverMutations = []mutation{
 	newHandoverMutation("ready_before_flush", handoverFile, "case !isFlushed || ", "case !isFlushed && false || "),
 	newHandoverMutation("sealed_shard_appends", "core/following/puller.go", " || f.isSealed {", " {").
 		andReplace("core/following/puller.go", "f.isPulling || f.isSealed", "f.isPulling"),
+	newHandoverMutation("stop_needs_lease", "core/following/server.go", "request.Handover >= record.HandoverForced && ",
+		"request.Handover >= record.HandoverForced && s.config.CheckLease() == nil &&\n"),
+	newHandoverMutation("later_promotion_unchecked", "core/handover.go",
+		"c.getView().CheckOtherPrimary(source, err)", `""`),
 	newHandoverMutation("loss_not_reported", promotionFile, "handover.LossAfter != nil", "false"),
 	newHandoverMutation("timeline_ignores_source", promotionFile, "u.beginTimeline(sourceEpoch)", "u.beginTimeline(0)"),
 }

@@ -18,6 +18,7 @@ func TestHandover(t *testing.T) {
 	}
 	for name, run := range map[string]func(*run){
 		"switchover": (*run).switchOver, "forced": (*run).forceSwitchover, "promotion": (*run).promoteWithoutSource,
+		"race": (*run).loseRaceToOtherStandby, "no-lease": (*run).promoteWhileLeasesAreExpired,
 	} {
 		for seed := *firstStandbySeed; seed < *firstStandbySeed+*handoverSeedCount; seed++ {
 			t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {
