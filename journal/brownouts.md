@@ -108,4 +108,4 @@ In 209 s under load, the advice, the health and the first problem now did not ch
 had exceeded 4.4 s, and then no more.
 
 **Tests.** `TestFlushGetsParallelAttemptsOnlyIfTheyMeetItsDeadline`, `TestFlushGetsSpareAttemptIfRetryOfLostOneWouldBeLate`, `TestFollowerLeavesDeliveredEntriesToOwner`, `TestDividedFlushIsDurableInLogOrder` and
-`TestScenarioAdviceIsSteadyWhilePutsCrossBothThresholds`. The simulator models deliveries and divided flushes, but not the S3 client's attempts.
+`TestScenarioAdviceIsSteadyWhilePutsCrossBothThresholds`. The simulator models deliveries and divided flushes, but not the S3 client's attempts. An auxiliary run fails only the owner's PUTs, so that seeds catch both mutations of deliveries.

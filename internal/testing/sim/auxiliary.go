@@ -60,6 +60,7 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"forced switchover", keepSettings, (*run).forceSwitchover},
 	{"promotion", keepSettings, (*run).promoteWithoutSource},
 	{"one wrong clock", configureOwnClocks, (*run).expireUnderOneWrongClock},
+	{"failing owner in a brownout", configureBrownout, (*run).failOwnerPutsInBrownout},
 	{"outdated activation", configureSpareNodes, func(r *run) {
 		if r.waitUntilSettled() {
 			faultSequence{r}.outdateActivation()

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
@@ -26,4 +28,42 @@ func (r *run) maybeSlowDownBucket() {
 	rule.Remove()
 	r.endSilence()
 	r.RequireReady()
+}
+
+// configureBrownout gives each of three nodes a shard, and so PUTs of its own.
+func configureBrownout(s *Settings, _ *rand.Rand) {
+	seed, networkDelay := s.Seed, s.NetworkDelay
+	*s = NewSettings(3)
+	s.Seed, s.NetworkDelay, s.ShardCount = seed, networkDelay, 3
+}
+
+// failOwnerPutsInBrownout requires that followers, who leave to the owner what the bucket has received, still flush in
+// time what it has not.
+func (r *run) failOwnerPutsInBrownout() {
+	if !r.waitUntilSettled() {
+		return
+	}
+	owner, isFailing := r.GetOwner(0), false
+	r.InterceptRequests(func(request *BucketRequest) Action {
+		switch {
+		case request.Priority != bucket.PriorityFlush:
+			return Pass
+		case isFailing && request.Process == owner:
+			return Drop
+		}
+		return Hold
+	}).drawHoldTime = func() time.Duration { return r.drawDuration(2200*time.Millisecond, 2300*time.Millisecond) }
+	// A follower learns of the brownout from its own PUTs.
+	for end := r.now + 2*logstream.FlushDeadline; r.now < end; r.RunFor(r.drawDuration(0, flushInterval/2)) {
+		for _, shard := range r.listShards() {
+			r.Send(r.GetOwner(shard), r.newProbe(shard))
+		}
+	}
+	r.RunFor(logstream.FlushDeadline)
+	isFailing = true
+	call := r.Wait(r.Send(owner, r.newProbe(0)))
+	if r.RunFor(logstream.FlushDeadline); call.IsOK() && !r.checker.shards[0].isStored(call.GetRevision()) {
+		r.failf("P1", "entry %v of shard 0 is not in the bucket %v after its commit, although its followers' PUTs work",
+			tracePosition(call.GetRevision()), logstream.FlushDeadline)
+	}
 }
