@@ -1,6 +1,6 @@
 # A second failover exceeds the memory limit
 
-Case `second-failover-exceeds-memory`, found by an independent model tester of the storage fixes. **It is fixed.**
+Case `second-failover-exceeds-memory`, found by an independent model tester of the storage fixes. **Its largest causes are fixed, and a rare excess is open.**
 
 **Symptom.** Of four nodes of 96 MiB with 4,096 shards, one was killed and another paused for 6 s. Under contention for processors, a survivor exceeded its limit in 8 of 13 runs, by up to 16 MiB.
 
@@ -32,4 +32,7 @@ for each processor of the machine, here 32, and uses them in turn. They now have
 | Before | 100, 93 |
 | **With pools** | 86, 87, 88, 87, 85, 83, 88, 86 |
 
-**Tests.** `TestMapsInFlightFitSmallestNode`, `TestRequestsOfFailoverShareOneEncoding` and `TestLongSecondFailoverFitsSmallestNodes`.
+**Open.** Three later runs on a far busier machine peaked at 89, 89 and **104** MiB. The collector then gets too little time, and the shards' state still has no reservation.
+The largest items left were the slices of the reports, which grew by appending. They are now sized in advance: four runs then peaked at 84 to 88 MiB, which is too few to show a gain.
+
+**Tests.** `TestMapsInFlightFitSmallestNode` and `TestRequestsOfFailoverShareOneEncoding`. `TestLongSecondFailoverFitsSmallestNodes` is expected to fail now and then.

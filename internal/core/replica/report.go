@@ -29,6 +29,10 @@ func (h *Host) ListShardReports() []nodereport.Shard {
 		} else if s.owner == nil || !s.owner.describe(&report, &h.current.Shards[s.id]) {
 			continue
 		}
+		if len(reports) == cap(reports) {
+			// append grows by a quarter, and would leave five times a long report as garbage.
+			reports = slices.Grow(reports, min(max(7*len(reports), 8), len(h.owned)-len(reports)))
+		}
 		reports = append(reports, report)
 	}
 	return reports
