@@ -18,5 +18,7 @@ Replication and the switchover gave no wrong result. The bugs were in what surro
 | That second standby stayed `following`, with a lag of 0.5 s and no problem | It did have all of its source's writes | Once a shard has them it stops, which raises the alert. It can still replace a successor that is lost |
 | `Rollback.CheckLosses` panicked after a switchover into more shards | It looked up the new cluster's shard among the source's positions | A rollback keeps its shard count, and its check fails once the client has moved |
 | The new primary accepted a step of a rollback that began on the source | The state had log positions, but no cluster. The two attempts gave conflicts, and overwrote nothing | The state names its cluster |
+| After a switchover, every new write got `request_expired` | A client's clock was 55 s ahead just before the copy, and the horizon lies above the newest ID that tables hide | The check refuses a horizon over 10 s ahead. A promotion cannot wait, and keeps this outage |
+| With the source's bucket emptied, `switchover` passed its check and then waited | The bucket answered the probes, but no map could be stored | A map fault counts as an outage of the bucket |
 
 `promote --force` with a token that lacks `stop` still leaves the source running. That is what the missing verb is for, so the operator's statement now covers it.

@@ -22,12 +22,22 @@ const maxSwitchoverLag = 10 * time.Second
 func (v View) CheckStop() status.StopCheck {
 	check := status.StopCheck{
 		ClusterID:         v.Map.ClusterID,
-		UnavailableShards: v.nameUnavailableShards(), IsBucketUnconfirmed: !v.IsBucketConfirmed,
+		UnavailableShards: v.nameUnavailableShards(), IsBucketUnconfirmed: !v.IsBucketConfirmed || v.hasMapFault(),
 	}
 	if stop := v.describeStop(); stop != nil {
 		check.StoppedFor = stop.StandbyClusterID
 	}
 	return check
+}
+
+func (v View) hasMapFault() bool {
+	isMapFault := func(failure status.Failure) bool { return failure.Job == status.JobMap && failure.RefusesWrites }
+	for _, report := range v.Reports {
+		if slices.ContainsFunc(report.Failures, isMapFault) {
+			return true
+		}
+	}
+	return false
 }
 
 func nameShards(shards []int) string {
@@ -73,6 +83,9 @@ func (v View) CheckHandover(handover record.Handover, source *status.StopCheck, 
 		case lag > maxSwitchoverLag:
 			return fmt.Sprintf("the standby is %v behind, and the limit is %v",
 				lag.Round(time.Second), maxSwitchoverLag)
+		case standby.HorizonLead > maxSwitchoverLag:
+			return fmt.Sprintf("the standby would refuse new writes for %v, since it has read the source's tables "+
+				"and a client's clock is ahead; repeat the command then", standby.HorizonLead.Round(time.Second))
 		}
 	}
 	if handover == record.HandoverPromotion {
@@ -126,7 +139,7 @@ func (v View) checkSourceCanStop(handover record.Handover, source *status.StopCh
 	case source.UnavailableShards != "":
 		return "the source does not serve " + source.UnavailableShards + ", and so cannot hand over"
 	case source.IsBucketUnconfirmed && handover == record.HandoverSwitchover:
-		return "the source's bucket does not answer, so its map cannot record the stop; see --force"
+		return "the source's bucket does not answer or has lost the map, which must record the stop; see --force"
 	}
 	return ""
 }

@@ -13,6 +13,8 @@ type Standby struct {
 	Lag time.Duration `json:",omitzero"`
 	// BacklogAge is the Lag of the shards for which the source has more flushed entries than it has sent.
 	BacklogAge time.Duration `json:",omitzero"`
+	// HorizonLead is for how long a shard would refuse new request IDs, since it lacks some from a clock that is ahead.
+	HorizonLead time.Duration `json:",omitzero"`
 	// IncompleteCount shards are in their initial copy. StoppedCount have a failure that no retry can overcome.
 	IncompleteCount, StoppedCount int `json:",omitzero"`
 	// Failure, unless empty, is that of FailedShard's last pull. That is a stopped shard if there is one.

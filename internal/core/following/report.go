@@ -14,10 +14,12 @@ func (p *Puller) Describe() *nodereport.Standby {
 	}
 	report, now := &nodereport.Standby{ShardCount: len(p.followers), Handovers: p.listHandovers()},
 		p.config.Executor.Now()
+	nowMs := p.config.GetClusterTimeMs()
 	var failed *follower
 	for _, f := range p.followers {
 		position, _ := f.GetSource()
 		report.LossTimeMs = max(report.LossTimeMs, position.LossTimeMs)
+		report.HorizonLead = max(report.HorizonLead, time.Duration(position.HorizonMs-nowMs)*time.Millisecond)
 		if f.IsComplete() {
 			report.Lag = max(report.Lag, now-f.syncedAt)
 		} else {
@@ -38,7 +40,7 @@ func (p *Puller) Describe() *nodereport.Standby {
 		}
 	}
 	if report.IncompleteCount > 0 && m.CreatedMs != 0 {
-		report.Lag = max(report.Lag, time.Duration(p.config.GetClusterTimeMs()-m.CreatedMs)*time.Millisecond)
+		report.Lag = max(report.Lag, time.Duration(nowMs-m.CreatedMs)*time.Millisecond)
 	}
 	if failed != nil {
 		report.FailedShard = failed.GetID()

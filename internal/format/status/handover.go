@@ -29,7 +29,7 @@ type StopCheck struct {
 	StoppedFor string `json:"stopped_for,omitempty"`
 	// UnavailableShards names those that do not serve, or is empty.
 	UnavailableShards string `json:"unavailable_shards,omitempty"`
-	// IsBucketUnconfirmed says that the bucket has not answered the controller's probes in time.
+	// IsBucketUnconfirmed says that the bucket has not answered the controller's probes in time, or has lost the map.
 	IsBucketUnconfirmed bool `json:"bucket_unconfirmed,omitempty"`
 }
 

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -14,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
@@ -222,6 +225,39 @@ func TestRollbackEndsAtASwitchoverIntoMoreShards(t *testing.T) {
 	standby.runCommand("", "get", "a15", "c", "k").expectOutput("new")
 	putAll(application, "new")
 	requireError(t, rollback.CheckLosses(ctx), client.ErrOutcomeUnknown)
+}
+
+func TestSwitchoverIsRefusedWhileNewRequestIDsWouldBe(t *testing.T) {
+	source := startFixture(t, followedConfig)
+	// The ID is that of a client whose clock is ahead. The standby copies the write from a table, without its ID.
+	id := client.NewRequestID()
+	copy(id[:6], binary.BigEndian.AppendUint64(nil, uint64(time.Now().Add(59*time.Second).UnixMilli()))[2:])
+	_, err := source.client.Write(clustertest.NewContext(t), client.Write{
+		Account: "a", ID: id, Operations: []client.Operation{{Collection: "c", Key: "k"}},
+	})
+	requireSuccess(t, err)
+	clustertest.WaitUntil(t, func() error {
+		if !slices.ContainsFunc(source.getStatus().Nodes, func(node status.Node) bool { return node.StoredBytes > 0 }) {
+			return errors.New("the source has no table")
+		}
+		return nil
+	})
+	standby := source.startFollowingStandby(followedConfig.ShardCount)
+	standby.runCommand("", "switchover").expectFailure("nothing was changed: the standby would refuse new writes")
+}
+
+func TestSwitchoverNeedsForceIfTheSourceHasLostItsMap(t *testing.T) {
+	source, standby := startPair(t)
+	requireSuccess(t, source.openStoreAt(source.Bucket.URL).Delete(clustertest.NewContext(t), []string{clustermap.Key}))
+	clustertest.WaitUntil(t, func() error {
+		if problems := fmt.Sprint(source.getStatus().Problems); !strings.Contains(problems, "until it is restored") {
+			return fmt.Errorf("the problems are %s, expected the missing map", problems)
+		}
+		return nil
+	})
+	standby.runCommand("", "switchover").expectFailure("nothing was changed: the source's bucket")
+	standby.runCommand("", "switchover", "--force").expectSuccess()
+	standby.checkNoLossReport()
 }
 
 func TestOnlyATokenWithTheStopVerbStopsTheSource(t *testing.T) {
