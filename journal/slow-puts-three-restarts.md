@@ -47,3 +47,18 @@ With GETs of 5 to 20 ms, six runs took 10.4 to 13.1 s. So the rest is the five r
 `TestRestartedReplicasAreWritableInTimeWithSlowPutsAndGets` is expected to fail.
 
 **Fixed** for PUTs of 2.5 s and for reboots: [the loss reports no longer wait for the seal](seal-previews.md). Both tests of those now pass.
+
+## Restarts long after the crash
+
+An independent model tester restarted the nodes 15 s after their crash, as a reboot would. With PUTs of 2 s, the waiting shards resumed 16 to 20 s later. Every test had restarted them within a second.
+
+| Change, each added to those before | Simulator, PUTs of 2.5 s: three restarts; four | Real nodes, PUTs of 2 s: four restarts |
+|---|---|---|
+| None | Up to 25.3 s; not run | 16.4 s |
+| The holds also follow a death, not only the failure 15 s before it | Up to 11.3 s; 23.1 s | 17.2 and 17.6 s |
+| An early listing that has expired is repeated at the death | 11.4 s; 16.8 s | 14.1 and 14.3 s |
+| **It is repeated when a new process answers at the address** | 11.5 s; 13.0 s | 10.9 to 11.1 s in three runs |
+
+**Rejected.** Keeping an old listing if one GET finds its next slot free. The bucket may have lost exactly that slot, which only a listing of the later ones shows.
+
+**Test.** `TestLateRestartOfReplicasIsWritableInTimeWithSlowPuts`.

@@ -249,6 +249,9 @@ func (c *Core) HandleDisconnected(from clustermap.Incarnation) {
 
 // HandleDialResult ends a peer.Network.Dial. See peer.Table.HandleDialResult.
 func (c *Core) HandleDialResult(to clustermap.Incarnation, isRefused bool, successor clustermap.Incarnation) {
+	if successor != 0 && successor != c.peers.Get(to).Successor {
+		c.host.HandleRestart(to)
+	}
 	c.peers.HandleDialResult(to, isRefused, successor)
 }
 

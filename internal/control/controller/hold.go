@@ -26,16 +26,16 @@ const (
 type hold struct {
 	// swapDuration is that of this process's last update.
 	swapDuration time.Duration
-	// failedAt is when a map last showed a member fail, or 0. All holds end failoverDeadline later.
+	// failedAt is when a map last showed a member fail, or 0.
 	failedAt time.Duration
 	// urgent runs while the current map needs an urgent update.
 	urgent membership.Timer
 }
 
-func (c *Controller) isSlowFailover() bool {
-	return c.hold.swapDuration >= minSlowSwapDuration &&
-		c.hold.failedAt != 0 && c.executor.Now()-c.hold.failedAt < failoverDeadline
-}
+func (c *Controller) hasSlowSwaps() bool { return c.hold.swapDuration >= minSlowSwapDuration }
+
+// isSlowFailover also follows a death long after the failure, since the shards that waited recover only then.
+func (c *Controller) isSlowFailover() bool { return c.hasSlowSwaps() && c.HasRecentFailure() }
 
 func (c *Controller) hasUnavailableShard(reports nodereport.Set) bool {
 	return reports.HasRecoveries() || hasWaitingShard(c.current.Map)
@@ -50,7 +50,7 @@ func hasWaitingShard(m *clustermap.Map) bool {
 func (c *Controller) maybeHoldUrgentUpdate(view membership.View, decision membership.Decision, isUrgent bool) bool {
 	h := &c.hold
 	h.urgent.Update(view.Now, isUrgent)
-	if !isUrgent || !c.IsActing() || !c.isSlowFailover() {
+	if !isUrgent || !c.IsActing() || !c.hasSlowSwaps() || !c.HasRecentFailure() && len(decision.Reasons) == 0 {
 		return false
 	}
 	for process := range decision.Reasons {

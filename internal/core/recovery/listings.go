@@ -53,8 +53,11 @@ func (m *Manager) updateListings(previous *clustermap.Map) {
 	})
 	downCount := 0
 	for index := range current.Members {
-		if current.Members[index].State == clustermap.Down {
+		switch member := &current.Members[index]; {
+		case member.State == clustermap.Down:
 			downCount++
+		case previous != nil && previous.GetState(member.Incarnation) == clustermap.Down:
+			m.MaybeRenewListing(member.Incarnation)
 		}
 	}
 	if downCount == 0 {
@@ -90,6 +93,15 @@ func (m *Manager) maybeListEarly(process clustermap.Incarnation) {
 		result, _ := stream.List(bucket.WithPriority(ctx, bucket.PriorityRecovery))
 		return func() { listing.isRunning, listing.result = false, result }
 	})
+}
+
+// MaybeRenewListing follows the death of process, or a restart that will prove it, which can come long after its
+// early listing.
+func (m *Manager) MaybeRenewListing(process clustermap.Incarnation) {
+	if m.listings[process] != nil && m.findRecentListing(process) == nil {
+		delete(m.listings, process)
+		m.maybeListEarly(process)
+	}
 }
 
 // maybeListBesideSurvivor gives a preview to an owner that did not expect the shard, because placement may choose any

@@ -110,3 +110,23 @@ func TestRebootedReplicasAreWritableInTimeWithSlowPuts(t *testing.T) {
 		}
 	}
 }
+
+// The shards wait while their replicas are silent, so the deadline begins with the restarts. With a fourth restart,
+// processes that have run throughout own some of them.
+func TestLateRestartOfReplicasIsWritableInTimeWithSlowPuts(t *testing.T) {
+	t.Parallel()
+	settings := NewSettings(6)
+	settings.ShardCount, settings.BucketLatency = 64, 500*time.Millisecond
+	for settings.Seed = range 4 * *scenarioSeedCount {
+		if err := restartWithSlowPuts(t, settings, 2500*time.Millisecond, func(c *Cluster) []*Process {
+			crashed := slices.Concat(c.GetFollowers(0), []*Process{c.GetOwner(0)}, c.GetWitnesses(0)[:settings.Seed%2])
+			for _, p := range crashed {
+				p.Crash()
+			}
+			c.RunFor(2 * FailoverDeadline)
+			return crashed
+		}); err != nil {
+			t.Errorf("seed %d: %v", settings.Seed, err)
+		}
+	}
+}
