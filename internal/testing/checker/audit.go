@@ -65,6 +65,9 @@ func (a *auditor) audit(ctx context.Context, recording *Recording) {
 	})
 	tasks.Go(func() { a.auditBackground(ctx, recording) })
 	tasks.Go(func() { a.auditComputed(ctx, recording.Computed) })
+	if recording.Group != nil {
+		tasks.Go(func() { a.auditGroup(ctx, recording.Group) })
+	}
 	if recording.Changes != nil {
 		if !a.isQuick {
 			compareReplay := a.startReplay(ctx, recording)

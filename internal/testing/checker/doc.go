@@ -27,6 +27,9 @@
 //     resumed after the final restart, and then read again from the start. Each acknowledged write
 //     appears once, whole and in order, unless its account was deleted later; no refused or lost one
 //     does. Each loss report appears once.
+//   - A consumer group, unless the load has several parts: Three members abandon some pages, and commit others
+//     late. Each acknowledged background write is in a committed page, in order, or follows the group's cursors
+//     after the final restart. A commit fails once another poll has its partition.
 //   - The run proves something: The background load has an acknowledged write, and the histories a
 //     successful write and read through each client.
 //   - No crash: Only a node that was declared dead may exit by itself.

@@ -19,6 +19,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/testing/aged"
 	"github.com/wuhollow/qshard/internal/testing/checker/computed"
+	"github.com/wuhollow/qshard/internal/testing/checker/consumergroup"
 	"github.com/wuhollow/qshard/internal/testing/checker/sequential"
 	"github.com/wuhollow/qshard/internal/testing/checker/workload"
 	"github.com/wuhollow/qshard/internal/testing/dataset"
@@ -74,10 +75,12 @@ type traffic struct {
 	observer
 	*verdict.Reporter
 	trafficTarget
+	clusterVersion int
 	routes         *workload.Routes
 	recorder       *workload.Recorder
 	stopSequential func() *sequential.Recording
 	stopComputed   func() []*computed.Account
+	stopGroup      func()
 	probeClient    *client.Client
 	stopReadProbes func() []readOutage
 
@@ -134,6 +137,7 @@ func (t *traffic) beginRecording(ctx context.Context) error {
 	if cluster.Shards.Total == 0 {
 		return errors.New("the cluster has no shards yet")
 	}
+	t.clusterVersion = cluster.ClusterVersion
 	t.recording = Recording{
 		ShardCount: cluster.Shards.Total, Part: t.part, EarlierReports: cluster.LossReports, Placements: placementLog{},
 	}
@@ -153,6 +157,13 @@ func (t *traffic) startClients(ctx context.Context, load Load, options client.Op
 	r.Routes = t.routes.ListNames()
 	if load.ConsumerCount > 0 {
 		r.Changes, err = startChangeMonitor(ctx, t.Reporter, options, r, load)
+		if err != nil {
+			return err
+		}
+	}
+	// A group reads all shards, which one of several processes could not keep up with.
+	if load.ConsumerCount > 0 && t.part.PartCount == 1 && t.clusterVersion >= consumergroup.MinClusterVersion {
+		r.Group, t.stopGroup, err = consumergroup.Start(ctx, t.Reporter, options, r.ShardCount)
 		if err != nil {
 			return err
 		}
@@ -216,6 +227,9 @@ func (t *traffic) recordWrite(outcome bench.WriteOutcome) {
 	if t.recording.Changes != nil && t.part.Contains(outcome.Shard) {
 		t.recording.Changes.Live.recordAcknowledgement(outcome.Shard, outcome.Position, outcome.Scheduled)
 	}
+	if t.recording.Group != nil {
+		t.recording.Group.AddAcknowledgement(outcome.Shard, outcome.Position, outcome.Scheduled)
+	}
 }
 
 func (t *traffic) recordMismatch(mismatch bench.Mismatch) {
@@ -232,6 +246,9 @@ func (t *traffic) finish() (*Recording, error) {
 	close(t.stop)
 	if r.Changes != nil {
 		r.Changes.stopConsumers()
+	}
+	if r.Group != nil {
+		t.stopGroup()
 	}
 	r.ReadOutages = t.stopReadProbes()
 	r.Computed, r.Sequential, r.Accounts = t.stopComputed(), t.stopSequential(), t.recorder.Stop()

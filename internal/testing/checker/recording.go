@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/testing/aged"
 	"github.com/wuhollow/qshard/internal/testing/checker/computed"
+	"github.com/wuhollow/qshard/internal/testing/checker/consumergroup"
 	"github.com/wuhollow/qshard/internal/testing/checker/history"
 	"github.com/wuhollow/qshard/internal/testing/checker/sequential"
 	"github.com/wuhollow/qshard/internal/testing/dataset"
@@ -34,6 +35,8 @@ type Recording struct {
 	Computed   []*computed.Account
 	// Changes is nil if the change stream was not followed.
 	Changes *changeMonitor
+	// Group is nil if no consumer group ran.
+	Group *consumergroup.Recording
 
 	// Ledger or AgedWrites has the background's writes. Mismatches are the wrong answers that it got.
 	Ledger     bench.Ledger
