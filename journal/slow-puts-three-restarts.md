@@ -61,4 +61,8 @@ An independent model tester restarted the nodes 15 s after their crash, as a reb
 
 **Rejected.** Keeping an old listing if one GET finds its next slot free. The bucket may have lost exactly that slot, which only a listing of the later ones shows.
 
+**Open.** A second such restart within a minute or two took 12.2, 14.3, 17.4 and 19.3 s on real nodes with PUTs of 2 s. The simulator stays within 15 s at 2.5 s, and at 3 s took about 32 s in four of 24 seeds.
+In the one that was traced, the recovery discarded its previews when the listing of a shard's tables returned, presumably because the crash had cut its first checkpoint short. It then listed every stream again, and the tables twice.
+Listing the streams of the earlier deaths early too gave 11.3 to 14.3 s in three real runs, but no gain in the simulator, and was not kept.
+
 **Test.** `TestLateRestartOfReplicasIsWritableInTimeWithSlowPuts`.

@@ -91,7 +91,9 @@ func (s *objectStore) recordActivity(request *BucketRequest, now time.Duration) 
 	if request.Method == MethodGet && strings.HasPrefix(request.Key, clustermap.NumberedKeyPrefix) {
 		return // It is part of a read of the map, which the GET of the root stands for.
 	}
-	if request.Method == MethodPut && request.Key == heartbeat.Key && now-s.lastHeartbeatAt >= heartbeat.Interval*9/10 {
+	isHeartbeat := request.Method == MethodPut && request.Key == heartbeat.Key &&
+		request.Process.Core.GetMap().Controller == request.Process.Incarnation
+	if isHeartbeat && now-s.lastHeartbeatAt >= heartbeat.Interval*9/10 {
 		s.lastHeartbeatAt = now
 		return
 	}
