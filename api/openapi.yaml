@@ -969,6 +969,7 @@ components:
               source_cluster_id: {type: string}
               shard_count: {type: integer}
               loss_report_count: {type: integer, description: The shards that may lack writes of the source.}
+              last_source_loss: {type: string, format: date-time, description: The newest of the source's own loss reports.}
     Empty:
       description: Done.
       content:

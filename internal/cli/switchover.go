@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/wuhollow/qshard/client"
 )
@@ -44,6 +45,10 @@ func runPromotion(
 		outcome = fmt.Sprintf("%d of its %d shards may lack the last writes of cluster %s, and have a loss report. "+
 			"Keep that cluster from serving again.",
 			result.LossReportCount, result.ShardCount, escapeText(result.SourceClusterID))
+	}
+	if !result.LastSourceLoss.IsZero() {
+		outcome += " That cluster had itself reported a loss, last at " + result.LastSourceLoss.Format(time.RFC3339) +
+			". Only its own status has those reports."
 	}
 	text := "Cluster " + escapeText(result.ClusterID) + " is the primary. " + outcome
 	return flags.printReport(streams.Output, result, text)

@@ -86,10 +86,14 @@ func (c *Core) handleHandover(call replica.Call, request *status.Request) {
 		sendAdminReply(call, nil, record.Errorf(record.CodeInvalidArgument,
 			"cluster %s is no standby; use the standby's endpoint", m.ClusterID))
 	case !m.IsStandby():
-		encoded, failure := encodeAdminReply(status.Promotion{
+		promotion := status.Promotion{
 			ClusterID: m.ClusterID, SourceClusterID: m.Source.ClusterID, ShardCount: len(m.Shards),
 			LossReportCount: m.Source.LossReportCount,
-		})
+		}
+		if m.Source.LossTimeMs != 0 {
+			promotion.LastSourceLoss = time.UnixMilli(m.Source.LossTimeMs).UTC()
+		}
+		encoded, failure := encodeAdminReply(promotion)
 		sendAdminReply(call, encoded, failure)
 	case !c.controller.IsActing():
 		sendAdminReply(call, nil, record.Errorf(record.CodeUnavailable, "only the controller can begin a %s",

@@ -32,7 +32,7 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	if seed%4 == 3 {
 		m.Source = Source{
 			ClusterID: "source", Endpoints: []string{"a", "b"}, Handover: record.HandoverForced,
-			PromotionEpoch: record.Epoch(seed % 3), LossReportCount: 2,
+			PromotionEpoch: record.Epoch(seed % 3), LossReportCount: 2, LossTimeMs: 3,
 		}
 	}
 	if seed%8 != 0 {

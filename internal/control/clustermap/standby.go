@@ -27,6 +27,8 @@ type Source struct {
 	// shards got a loss report for it.
 	PromotionEpoch  record.Epoch
 	LossReportCount int
+	// LossTimeMs is that of the source's newest loss report that the standby had passed by then, or 0.
+	LossTimeMs int64
 }
 
 // IsStandby reports whether the cluster follows a source, and so refuses writes.
@@ -79,6 +81,7 @@ func (m *Map) initializeStandby(source pull.Source, endpoints []string, now time
 func appendSource(dst []byte, source *Source) []byte {
 	dst = append(codec.AppendBytes(dst, source.ClusterID), byte(source.Handover))
 	dst = codec.AppendUint32(codec.AppendUint32(dst, uint32(source.PromotionEpoch)), uint32(source.LossReportCount))
+	dst = codec.AppendUint64(dst, uint64(source.LossTimeMs))
 	dst = codec.AppendUvarint(dst, uint64(len(source.Endpoints)))
 	for _, endpoint := range source.Endpoints {
 		dst = codec.AppendBytes(dst, endpoint)
@@ -90,6 +93,7 @@ func readSource(d *codec.Decoder) Source {
 	source := Source{
 		ClusterID: d.ReadString(), Handover: record.Handover(d.ReadUint8()),
 		PromotionEpoch: record.Epoch(d.ReadUint32()), LossReportCount: int(d.ReadUint32()),
+		LossTimeMs: int64(d.ReadUint64()),
 	}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		source.Endpoints = append(source.Endpoints, d.ReadString())

@@ -33,6 +33,11 @@ func (u *update) promote(handovers []*nodereport.Handover) {
 	for _, handover := range handovers {
 		sourceEpoch = max(sourceEpoch, handover.SourceEpoch)
 	}
+	for _, report := range u.reports {
+		if report.Standby != nil {
+			u.next.Source.LossTimeMs = max(u.next.Source.LossTimeMs, report.Standby.LossTimeMs)
+		}
+	}
 	u.beginTimeline(sourceEpoch)
 	u.next.Source.PromotionEpoch, u.hasChanges = u.next.GetMinNewEpoch(), true
 	for _, handover := range handovers {

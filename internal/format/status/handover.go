@@ -1,5 +1,7 @@
 package status
 
+import "time"
+
 // The actions of a switchover or a promotion. See journal/switchover-and-promotion.md.
 const (
 	// ActionSwitchover stops a standby's source for good, and makes the standby the primary once it has all writes.
@@ -20,6 +22,8 @@ type Promotion struct {
 	ShardCount      int    `json:"shard_count"`
 	// LossReportCount counts the shards that may lack writes of the source.
 	LossReportCount int `json:"loss_report_count"`
+	// LastSourceLoss is the last Standby.LastSourceLoss. The reports themselves stay in the source.
+	LastSourceLoss time.Time `json:"last_source_loss,omitzero"`
 }
 
 // StopCheck says whether a cluster could stop for its standby, and hand all its writes over.

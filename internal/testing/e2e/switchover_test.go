@@ -260,6 +260,15 @@ func TestSwitchoverNeedsForceIfTheSourceHasLostItsMap(t *testing.T) {
 	standby.checkNoLossReport()
 }
 
+func TestSwitchoverNamesALossOfTheSource(t *testing.T) {
+	source, standby := startPair(t)
+	source.cutPowerAndRestart()
+	source.waitUntilEqual(standby)
+	if output := standby.runCommand("", "switchover").expectSuccess(); !strings.Contains(output, "reported a loss") {
+		t.Errorf("the command printed %q", output)
+	}
+}
+
 func TestOnlyATokenWithTheStopVerbStopsTheSource(t *testing.T) {
 	t.Parallel()
 	ports, err := devcluster.ReservePorts(512)
