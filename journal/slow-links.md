@@ -183,3 +183,8 @@ over 5 s. Now they were merely slow, and exceeded the budget of one member in 20
 | Evict for blocked links if at most half of the members cover all slow ones | 7 s in 80 runs. Chosen |
 
 A link is blocked while it has delivered only parts of one frame for a second. The rule thus evicts only members that suspicion used to evict. The overload test passes 100 of 100 seeds.
+
+## A sample that never expired
+
+In seed 1060051688 at `05d5e7ae`, a node's links were throttled just after it had taken over 16 shards. Those takeovers made it count as saturated, and its next report waited 8 s on the same links, so it was
+spared until then and missed P5. A sample now counts for 4 s. `TestSaturatedMemberIsNotSparedOnceItsReportsCease` covers it.

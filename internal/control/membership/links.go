@@ -37,6 +37,11 @@ type linkHistory struct {
 	sampledAt       time.Duration
 }
 
+// isSaturatedAt lets a sample expire, because a slow link also delays the report that would replace it.
+func (h *linkHistory) isSaturatedAt(now time.Duration) bool {
+	return h.isSaturated && now-h.sampledAt < evictionDelay
+}
+
 func (h *linkHistory) sampleWriteRate(report nodereport.Received) {
 	elapsed := report.ReceivedAt - h.sampledAt
 	if elapsed < time.Second {
@@ -166,7 +171,7 @@ func (d *decider) isSlowFromLoad(member clustermap.Incarnation) bool {
 	}
 	hasFaultyLinks := report != nil && report.SlowShardWriteRate != nil &&
 		*report.SlowShardWriteRate < saturatedWritesPerSecond
-	return d.getHistory(member).links.isSaturated && !hasFaultyLinks
+	return d.getHistory(member).links.isSaturatedAt(d.Now) && !hasFaultyLinks
 }
 
 // mayEvictStalled needs two members that can replace the stalled ones. If most members are slow, the bucket is
@@ -199,7 +204,7 @@ func (d *decider) listUndialable() (undialable []clustermap.Incarnation) {
 	}
 	// Clients do reach a saturated member, which may be slow to accept a connection.
 	return slices.DeleteFunc(undialable, func(member clustermap.Incarnation) bool {
-		return d.getHistory(member).links.isSaturated
+		return d.getHistory(member).links.isSaturatedAt(d.Now)
 	})
 }
 

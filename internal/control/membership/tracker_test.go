@@ -186,6 +186,22 @@ func TestSaturatedMemberIsSparedUntilItStalls(t *testing.T) {
 	}
 }
 
+func TestSaturatedMemberIsNotSparedOnceItsReportsCease(t *testing.T) {
+	f := newFixture(t, 7)
+	f.slowDown(2, 10*saturatedWritesPerSecond)
+	f.expectEviction()
+	f.silent = processes{2}
+	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+		if report.Reachable = (processes{2}); sender >= 6 {
+			report.SlowFrom = processes{2}
+		}
+	}
+	down, elapsed := f.runUntilEviction()
+	if !slices.Equal(down, processes{2}) || elapsed > 2*evictionDelay+time.Second {
+		t.Errorf("members %v were down after %v, expected member 2 after %v", down, elapsed, 2*evictionDelay)
+	}
+}
+
 func TestSaturatedMemberIsSparedOnlyForLoadOfItsSlowShards(t *testing.T) {
 	for slowRate, expected := range map[float64]processes{saturatedWritesPerSecond: nil, 100: {2}} {
 		f := newFixture(t, 7)

@@ -28,7 +28,8 @@ func (r *run) expireUnderWrongClocks() {
 		}
 	}
 	readRecord := func(key string) *Call { return r.Execute(r.NewGet(string(header.Account), key)) }
-	r.Execute(r.NewWrite(header, newPut("long", time.Hour), newPut("short", r.drawDuration(time.Second, 3*time.Second))))
+	r.Execute(r.NewWrite(header, newPut("long", time.Hour),
+		newPut("short", r.drawDuration(time.Second, 3*time.Second))))
 	imported := newPut("short", 0)
 	for _, row := range readRecord("short").GetRows() {
 		imported.ExpiresAtMs = row.ExpiresAtMs
@@ -68,7 +69,8 @@ func (r *run) expireUnderOneWrongClock() {
 		}
 	}
 	putExpiring(2 * time.Second)
-	owner.ClockOffset = drawOne[time.Duration](r.random, -1, 1) * r.drawDuration(time.Second/2, time.Second)
+	offset := r.drawDuration(time.Second/2, time.Second)
+	owner.ClockOffset = drawOne(r.random, offset, -offset)
 	pollRecord(3 * time.Second)
 
 	putExpiring(5 * time.Minute)
