@@ -1,6 +1,6 @@
 package lzpack
 
-import "golang.org/x/sys/cpu"
+import "golang.org/x/sys/cpu" //nolint:depguard // It makes no system call, and both decoders have the same results.
 
 // hasVectors is a variable so that tests can compare both decoders.
 var hasVectors = cpu.X86.HasAVX2
