@@ -17,8 +17,8 @@ import (
 // decide the latency of accepted calls. See journal/scenario-latencies.md.
 const (
 	windowDuration = creditInterval / 2
-	// A client adds what it sends in its least round trip. The slowest ones of a loaded network are loadedRoundTripFactor
-	// times that, and would starve a node that is only busy. See journal/where-the-time-goes.md.
+	// A client adds what it sends in its least round trip. The slowest ones of a loaded network are
+	// loadedRoundTripFactor times that, and would starve a node that is only busy. See journal/where-the-time-goes.md.
 	loadedRoundTripFactor = 16
 	maxLoadedRoundTrip    = 3 * windowDuration
 	// ratePeriod is the time constant of a connection's rate. It spans several iterations of a slow loop, or each
@@ -151,13 +151,24 @@ func (t *Table) updatePool() {
 	p.updatedAt = now
 }
 
+// updateLoadedRoundTrip omits it for poolGrowthInterval after the admission queue has had a backlog. More calls would
+// only wait there, and get the busiest accounts refused.
+func (t *Table) updateLoadedRoundTrip() {
+	now := t.config.GetNow()
+	if t.config.GetCreditFactor() < 1 {
+		t.backloggedUntil = now + poolGrowthInterval
+	}
+	t.loadedRoundTrip = 0
+	if t.config.GetRoundTrip != nil && now >= t.backloggedUntil {
+		t.loadedRoundTrip = min(loadedRoundTripFactor*t.config.GetRoundTrip(), maxLoadedRoundTrip)
+	}
+}
+
 // Advance must end each iteration of the event loop. It grants credit to the sessions that have none, once the
 // node can take calls again.
 func (t *Table) Advance() {
 	t.updatePool()
-	if t.config.GetRoundTrip != nil {
-		t.loadedRoundTrip = min(loadedRoundTripFactor*t.config.GetRoundTrip(), maxLoadedRoundTrip)
-	}
+	t.updateLoadedRoundTrip()
 	if len(t.outOfCredit) == 0 || t.config.GetCreditFactor() == 0 {
 		return
 	}

@@ -9,16 +9,18 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
 
-// measureServedPercent sends a node that counts as overloaded 100 calls a millisecond from 50 clients, whose grants take
-// grantDelay to have an effect.
-func measureServedPercent(idleRoundTrip, grantDelay time.Duration) int {
-	const clientCount, callsPerMs, duration = 50, 2, 3 * time.Second
+// measureServedPercent sends a saturated node 100 calls a millisecond from 50 clients, whose grants take 20 ms to
+// have an effect.
+func measureServedPercent(idleRoundTrip time.Duration, creditFactor float64) int {
+	const clientCount, callsPerMs, grantDelay, duration = 50, 2, 20 * time.Millisecond, 3 * time.Second
 	var now time.Duration
 	table := sessions.NewTable(sessions.Config{
-		GetNow: func() time.Duration { return now }, GetCreditFactor: func() float64 { return 0.99 },
-		GetRoundTrip: func() time.Duration { return idleRoundTrip },
+		GetNow: func() time.Duration { return now }, GetCreditFactor: func() float64 { return creditFactor },
+		GetRoundTrip: func() time.Duration { return idleRoundTrip }, IsSaturated: func() bool { return true },
 	})
 	table.SetRoutes(newRoutes(1, 0, 0), true)
+	// This one keeps the iterations large, and so the pool small.
+	bulk := table.Open(new(wiretest.Recorder), 0)
 	type client struct {
 		wiretest.Recorder
 		session         *sessions.Session
@@ -49,18 +51,25 @@ func measureServedPercent(idleRoundTrip, grantDelay time.Duration) int {
 				}
 			}
 		}
+		bulk.RecordFrame(wire.FrameWrite, 256<<10)
 		table.Advance()
 	}
 	return 100 * servedCount / (clientCount * callsPerMs * int(duration.Milliseconds()))
 }
 
 func TestWindowsCoverTheRoundTripOfALoadedNetwork(t *testing.T) {
-	const grantDelay = 20 * time.Millisecond
-	if percent := measureServedPercent(2*time.Millisecond, grantDelay); percent < 99 {
-		t.Errorf("a network of 2 ms carries %d%% of the calls while it takes %v, expected all", percent, grantDelay)
-	}
-	if percent := measureServedPercent(20*time.Microsecond, grantDelay); percent > 50 {
-		t.Errorf("a fast network carries %d%% of the calls that wait %v in sockets, expected at most half",
-			percent, grantDelay)
+	for name, test := range map[string]struct {
+		idleRoundTrip          time.Duration
+		creditFactor           float64
+		minPercent, maxPercent int
+	}{
+		"a slow network":                    {2 * time.Millisecond, 1, 99, 100},
+		"a fast one, with calls in sockets": {20 * time.Microsecond, 1, 0, 50},
+		"a backlog in the admission queue":  {2 * time.Millisecond, 0.99, 0, 50},
+	} {
+		percent := measureServedPercent(test.idleRoundTrip, test.creditFactor)
+		if percent < test.minPercent || percent > test.maxPercent {
+			t.Errorf("%s: %d%% of the calls are served, expected %d to %d", name, percent, test.minPercent, test.maxPercent)
+		}
 	}
 }
