@@ -60,7 +60,7 @@ A load machine there has 60 connections of 450 calls a second each. Four alterna
 | 4 ms | 45, 42, 40, 41 | 50, 41, 38, 37 | 20 |
 | 8 ms | 43, 37, 35, 41 | 41, 38, 36, 38 | 19 |
 
-So the [client's batch](client-batching.md) follows the latency of its calls, and nodes have no interval for replies.
+So the [client's batch](client-batching.md) follows the latency of its calls, and nodes had no interval for replies. [At ten times the load](where-the-time-goes.md), workers gain from one.
 
 ## Wrong guesses
 

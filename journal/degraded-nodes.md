@@ -30,6 +30,8 @@ the wait, up to 32 minutes.
 | The owners' commit latency | It omits the way from and to the clients, and ends with the last shard |
 | A probe that spins on all processors | It would fail wherever nodes share a machine, and delay the followers' work |
 
+[Runs on 30 machines](where-the-time-goes.md) changed three rules: a node with a cold cache warms it first, owners hedge for a degraded follower at once, and a member on probation yields the budget to a worse one.
+
 ## Measurements
 
 Six nodes on one shared machine had 512 shards, 6,000 writes/s and as many reads. A firewall rule dropped packets to and from one node's sockets, or signals stopped it for 90 ms of each 100.

@@ -53,7 +53,7 @@ Its log names three of the six as peers. That it also followed the other three i
 |---|---|---|
 | The stand-in replaced a request's body, so `net/http` awaited that body before a redirect or a refusal, while the client awaited `100 Continue` for 1 s. Merges also yielded to those late flushes | It copies the request | A flush takes under 0.5 s at the median instead of 1.35 s on average. Earlier figures through a router may include that second |
 | The backlog of a failover saturated an event loop for a moment, so the fill yielded for 15 s, with five cores idle | It yields only to a loop that waits for a processor | Not measured apart from the next row |
-| A failover avoided a degraded successor, and a degraded owner handed shards to followers with cold caches | Both prefer the node that has the tables. Other handoffs wait for the cache | After a feed's loss, reads were refused for 2 s instead of 7, and none waited for the bucket, in two runs. **The cost:** a degraded node carried its successor's share for 8 s |
+| A failover avoided a degraded successor, and a degraded owner handed shards to followers with cold caches | Both prefer the node that has the tables. Other handoffs wait for the cache | After a feed's loss, reads were refused for 2 s instead of 7, and none waited for the bucket, in two runs. In two later ones up to 0.2% did. **The cost:** a degraded node carried its successor's share for 8 s |
 | Owners hedged for a degraded follower only once it was 3 times as late as the median peer | They hedge at once, outside the budget | **Not shown.** With it and without, 2.4 and 13% against 7.2 and 7.9% of the commits took over 20 ms, and on other machines the p99 was 54 and 48 ms against 42 and 69. The hosts' noise is larger. Beside one very slow machine it gave a p99 of 38 ms, and the probe 217 |
 | The batch delay was a whole round trip, and a request waits for about four iterations | A quarter of it | The median fell from 17.9 to 13.2 ms, with the same p99 and 0.2 core more |
 | The replies to one batch of calls left in three packets | A worker writes to a connection at most once in two round trips | The next table |
@@ -88,7 +88,7 @@ took until the load's end. Twelve nodes with 75 clients, at 1.25 times the targe
 | A client's batch of at most 2 ms instead of 8 | With the short batch delay, 12.2 ms instead of 13.3, for half as many packets again |
 | CUBIC instead of BBR, on six nodes | 18.9 ms instead of 16.8 |
 
-**Wrong guesses:** that 29 peers would multiply heartbeats and confirmations. A node writes to its peers 3,000 to 7,000 times a second at any size of the cluster, since it shares shards with few of them.
+**Wrong guesses:** that 29 peers would multiply heartbeats and confirmations. A node wrote to its peers 5,700, 6,800 and 6,300 times a second in clusters of 6, 12 and 30, since it shares shards with few of them.
 And that thousands of connections would slow a failover. With 5,000 clients in 37 processes, 60,000 writes/s and two aged reads each, the median was 11 ms against the probe's 8.6, and the longest call after `kill -9` took 0.6 s.
 Each reply was then a packet of its own, so this network cannot carry the target's rate from 5,000 clients, and we did not try.
 
@@ -125,7 +125,7 @@ It follows the packets, which follow the clients: the probe slows down as much a
 | Flush at 180,000 writes/s: a segment's PUT | 0.35: the mean latency, and 7 MB at 90 MB/s | Under 0.5; mean 0.39 | Under 1 | Under 1 for 99.9% | The bucket's latency |
 | `kill -9` at that rate: 170 shards serve | 0.14: that run's map PUT, and three round trips | 0.24 | 0.43 | 0.44 | A slower machine took 0.23 s to index and commit. The longest write took 0.52 s |
 | A feed is cut off, with two aged reads a write: 1,281 shards serve | 0.8: 0.6 s of silence, and that run's PUT | 1.4 | 1.5 | 1.8 | Counted from the order to cut, which takes up to 0.7 s. The last had a slower machine |
-| Those shards' calls have all ended | The same | | 2.4 for 99% | 4.4 | A backlog of 1.5 s on nodes with up to twice their share, of which one had half of its vCPUs. No call failed |
+| Those shards' calls have all ended | The same | | | 4.4 | A backlog of 1.5 s, on nodes with up to twice their share or half of their vCPUs. The p99 was back near its level after 4 s, and no call failed |
 
 | Request, ms | Probe: median; p99 | Median | p99 | Where the median one waits | Where those from p98 to p99 wait |
 |---|---|---|---|---|---|
