@@ -107,7 +107,7 @@ func TestMemberOnProbationYieldsTheBudgetEverMoreSlowly(t *testing.T) {
 	f.delayLinks(processes{2}, 1, 0)
 	f.runUntilDegradedCount(1, time.Minute)
 	// Each of two members has delays only while it is not degraded.
-	for turn, displacedProbation := range []time.Duration{minProbation, minProbation, 2 * minProbation, 2 * minProbation} {
+	for turn, probationFactor := range []int{1, 1, 2, 2} {
 		faulty, startedAt := processes{3 - clustermap.Incarnation(turn%2)}, f.Now
 		f.delayLinks(faulty, 1, 0)
 		for ; !slices.Equal(f.listDegraded(), faulty) && f.Now-startedAt < time.Hour; f.decide() {
@@ -115,7 +115,7 @@ func TestMemberOnProbationYieldsTheBudgetEverMoreSlowly(t *testing.T) {
 				t.Fatalf("%v are degraded in turn %d, expected one member", f.listDegraded(), turn)
 			}
 		}
-		expected := displacedProbation / earlyProbationDivisor
+		expected := time.Duration(probationFactor) * minProbation / earlyProbationDivisor
 		if elapsed := f.Now - startedAt; elapsed < expected || elapsed > expected+3*time.Second {
 			t.Errorf("turn %d took %v, expected about %v", turn, elapsed, expected)
 		}

@@ -45,7 +45,8 @@ func (h *Host) maybeLogTakeovers() {
 		return
 	}
 	h.finishedTakeovers = nil
-	startedAt := slices.MinFunc(finished, func(a, b *takeover) int { return cmp.Compare(a.times[0], b.times[0]) }).times[0]
+	first := slices.MinFunc(finished, func(a, b *takeover) int { return cmp.Compare(a.times[0], b.times[0]) })
+	startedAt := first.times[0]
 	getElapsed := func(percent int) time.Duration {
 		return (finished[(len(finished)*percent-1)/100].getEnd() - startedAt).Round(time.Millisecond)
 	}

@@ -45,7 +45,8 @@ func TestTakeoverEndsOnceItsLogIsCommittedAndIndexed(t *testing.T) {
 		}
 		f.advance(10 * time.Millisecond)
 	}
-	f.expectSingleDuration(status.PhaseStart, &f.host.Stats.RecoveryPhases[status.PhaseStart], f.executor.Time-startedAt)
+	phases := &f.host.Stats.RecoveryPhases
+	f.expectSingleDuration(status.PhaseStart, &phases[status.PhaseStart], f.executor.Time-startedAt)
 	f.advance(time.Millisecond)
 	f.advance(time.Millisecond)
 	if count := strings.Count(log.String(), `msg="took over shards" shard_count=1`); count != 1 {

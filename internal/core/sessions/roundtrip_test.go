@@ -69,7 +69,8 @@ func TestWindowsCoverTheRoundTripOfALoadedNetwork(t *testing.T) {
 	} {
 		percent := measureServedPercent(test.idleRoundTrip, test.creditFactor)
 		if percent < test.minPercent || percent > test.maxPercent {
-			t.Errorf("%s: %d%% of the calls are served, expected %d to %d", name, percent, test.minPercent, test.maxPercent)
+			t.Errorf("%s: %d%% of the calls are served, expected %d to %d",
+				name, percent, test.minPercent, test.maxPercent)
 		}
 	}
 }
