@@ -33,13 +33,31 @@ const (
 	earlyProbationDivisor = 4
 )
 
-// delaySample describes one second.
+// delaySample describes one second. It refers to no report and no map, which grow with the shard count.
 type delaySample struct {
 	takenAt time.Duration
 	// links has the sender and the receiver of each link that has delayed a heartbeat.
-	links   [][2]clustermap.Incarnation
-	reports nodereport.Set
-	current *clustermap.Map
+	links [][2]clustermap.Incarnation
+	// usages has every member, and is zero for one without a report.
+	usages map[clustermap.Incarnation]usage
+}
+
+// usage has the cumulative counters of one report.
+type usage struct {
+	isReported   bool
+	receivedAt   time.Duration
+	requestCount uint64
+	cpuSeconds   float64
+}
+
+func newUsage(report *nodereport.Received) usage {
+	figures := &report.Figures
+	return usage{true, report.ReceivedAt, figures.WriteCount + figures.ReadCount, figures.ProcessCPUSeconds}
+}
+
+func (s *delaySample) hasMember(member clustermap.Incarnation) bool {
+	_, isMember := s.usages[member]
+	return isMember
 }
 
 // probation is what the controller remembers of a member that is or was degraded.
@@ -90,7 +108,7 @@ func (d *decider) reviewDegradations() {
 }
 
 // maybeEndProbationEarly makes room in the budget for a member that has delays now, at the expense of one that may have
-// none. A relapse still doubles that one's probation, so two members that are slow only as owners trade ever less often.
+// none. A relapse still doubles that one's probation, so members that are slow only as owners trade ever less often.
 func (d *decider) maybeEndProbationEarly() (isEnded bool) {
 	for index := range d.next.Members {
 		member := &d.next.Members[index]
@@ -99,7 +117,8 @@ func (d *decider) maybeEndProbationEarly() (isEnded bool) {
 		}
 		if p := &d.getHistory(member.Incarnation).probation; d.Now-p.lastDelayedAt >= p.duration/earlyProbationDivisor {
 			member.IsDegraded, p.lastDelayedAt = false, d.Now-p.duration
-			d.reasons[member.Incarnation] = cmp.Or(d.reasons[member.Incarnation], "another member delays its frames more")
+			const reason = "another member delays its frames more"
+			d.reasons[member.Incarnation] = cmp.Or(d.reasons[member.Incarnation], reason)
 			return true
 		}
 	}
@@ -117,7 +136,14 @@ func (d *decider) maybeSampleDelays() bool {
 			d.delaySamples = nil
 		}
 	}
-	sample := delaySample{takenAt: d.Now, reports: d.Supporters, current: d.Map}
+	sample := delaySample{takenAt: d.Now, usages: map[clustermap.Incarnation]usage{}}
+	for index := range d.Map.Members {
+		member := d.Map.Members[index].Incarnation
+		sample.usages[member] = usage{}
+		if report := d.Supporters.Find(member); report != nil {
+			sample.usages[member] = newUsage(report)
+		}
+	}
 	for _, report := range d.Supporters {
 		for _, sender := range report.DelayedFrom {
 			sample.links = append(sample.links, [2]clustermap.Incarnation{sender, report.Sender})
@@ -159,7 +185,7 @@ func (d *decider) countDelays(excluded []clustermap.Incarnation) map[clustermap.
 	visitEnds := func(link [2]clustermap.Incarnation, visit func(c *delayCounts, peer clustermap.Incarnation)) {
 		if slices.ContainsFunc(link[:], func(member clustermap.Incarnation) bool {
 			return !d.isUp(member) || slices.Contains(excluded, member) ||
-				d.delaySamples[0].current.FindMember(member) == nil
+				!d.delaySamples[0].hasMember(member)
 		}) {
 			return
 		}
@@ -225,23 +251,22 @@ func (d *decider) listDelayOutliers() []clustermap.Incarnation {
 // isDelayedByLoad reports whether a saturated member has far more requests than the median one, or does get its
 // processors. Its load would then delay its successors alike.
 func (d *decider) isDelayedByLoad(member *clustermap.Member) bool {
-	first := d.delaySamples[0].reports
+	first := d.delaySamples[0].usages
 	var requestCounts []uint64
-	countRequests := func(report, earlier *nodereport.Received) uint64 {
-		before := earlier.Figures.WriteCount + earlier.Figures.ReadCount
-		return max(report.Figures.WriteCount+report.Figures.ReadCount, before) - before
+	countRequests := func(report *nodereport.Received, earlier usage) uint64 {
+		return max(newUsage(report).requestCount, earlier.requestCount) - earlier.requestCount
 	}
 	for _, report := range d.Supporters {
-		if earlier := first.Find(report.Sender); earlier != nil {
+		if earlier := first[report.Sender]; earlier.isReported {
 			requestCounts = append(requestCounts, countRequests(&report, earlier))
 		}
 	}
-	report, earlier := d.Supporters.Find(member.Incarnation), first.Find(member.Incarnation)
-	if report == nil || earlier == nil || !report.IsSaturated {
+	report, earlier := d.Supporters.Find(member.Incarnation), first[member.Incarnation]
+	if report == nil || !earlier.isReported || !report.IsSaturated {
 		return false
 	}
 	slices.Sort(requestCounts)
-	usedSeconds := report.Figures.ProcessCPUSeconds - earlier.Figures.ProcessCPUSeconds
-	totalSeconds := float64(member.Capacity.ProcessorCount) * (report.ReceivedAt - earlier.ReceivedAt).Seconds()
+	usedSeconds := report.Figures.ProcessCPUSeconds - earlier.cpuSeconds
+	totalSeconds := float64(member.Capacity.ProcessorCount) * (report.ReceivedAt - earlier.receivedAt).Seconds()
 	return 2*countRequests(report, earlier) > 3*requestCounts[len(requestCounts)/2] || 4*usedSeconds > totalSeconds
 }
