@@ -44,17 +44,8 @@ func (f *fixture) resolve(write *record.Write, duringLookup func()) evaluation.V
 		if lookupCount == 2 {
 			f.tb.Fatal("the verdict is still pending after two lookups")
 		}
-		var result *evaluation.Lookup
-		f.shard.Prefetch(write, f.getNextRevision(), func(lookup *evaluation.Lookup, failure *record.Error) {
-			expectCode(f.tb, failure, record.CodeOK)
-			result = lookup
-		})
-		if duringLookup != nil {
-			duringLookup()
-			duringLookup = nil
-		}
-		f.waitUntil("the lookup ends", func() bool { return result != nil })
-		verdict = f.shard.Evaluate(write, result, f.getNextRevision())
+		lookup := f.runLookup(write, duringLookup)
+		verdict, duringLookup = f.shard.Evaluate(write, lookup, f.getNextRevision()), nil
 	}
 	if duringLookup != nil {
 		f.tb.Fatalf("the verdict %+v needed no lookup", verdict)
@@ -63,6 +54,19 @@ func (f *fixture) resolve(write *record.Write, duringLookup func()) evaluation.V
 		verdict.Position = f.appendEntry(record.EntryWrite, verdict.Resolved.Encoded)
 	}
 	return verdict
+}
+
+// runLookup calls duringLookup, unless that is nil, between the lookup's start and its end.
+func (f *fixture) runLookup(write *record.Write, duringLookup func()) (result *evaluation.Lookup) {
+	f.shard.Prefetch(write, f.getNextRevision(), func(lookup *evaluation.Lookup, failure *record.Error) {
+		expectCode(f.tb, failure, record.CodeOK)
+		result = lookup
+	})
+	if duringLookup != nil {
+		duringLookup()
+	}
+	f.waitUntil("the lookup ends", func() bool { return result != nil })
+	return result
 }
 
 func TestAddChecksValueAndBounds(t *testing.T) {
@@ -185,6 +189,37 @@ func TestAppendNeverOverwritesRecord(t *testing.T) {
 		if value := string(page.Rows[0].Value); exists != (value == "imported") ||
 			exists != (verdict.Kind == evaluation.VerdictConditionFailed) {
 			t.Errorf("the append at index %d has the verdict %+v, and left the value %q", index, verdict, value)
+		}
+	}
+}
+
+// A lookup searches once for all appends that precede the same record.
+func TestEachOfManyAppendsFindsItsExistingKey(t *testing.T) {
+	const appendCount = 100
+	for existingIndex := range appendCount {
+		f := newFixture(t, 1, storage.Config{})
+		// The takeover begins epoch 2 at index 3.
+		revision := record.Revision{Position: record.Position{Epoch: 2, Index: 4}}
+		appends := make([]record.Operation, appendCount)
+		for index := range appends {
+			appends[index] = newAppend(fmt.Sprint(index % 2))
+			appends[index].Collection = fmt.Append(nil, index%3)
+		}
+		newCollidingPut := func(index int) record.Operation {
+			put := newPut(string(record.FormatAppendedKey(appends[index].Key, revision, index)), nil)
+			put.Collection = appends[index].Collection
+			return put
+		}
+		tombstone := newCollidingPut((existingIndex + appendCount - 6) % appendCount)
+		f.write("alice", newCollidingPut(existingIndex), tombstone)
+		f.checkpoint()
+		tombstone.Delete = true
+		f.write("alice", tombstone)
+		f.checkpoint()
+		f.takeOver()
+		verdict := f.resolve(f.newWrite("alice", appends...), func() {})
+		if verdict.Kind != evaluation.VerdictConditionFailed || verdict.OperationIndex != existingIndex {
+			t.Fatalf("the verdict is %+v, expected a rejection of operation %d", verdict, existingIndex)
 		}
 	}
 }

@@ -75,7 +75,10 @@ const (
 // one prefix sort in commit order, because a revision begins with its position at a fixed width.
 func FormatAppendedKey(prefix []byte, revision Revision, operationIndex int) []byte {
 	key := AppendRevision(append(make([]byte, 0, len(prefix)+appendedSuffixBytes), prefix...), revision)
-	return fmt.Appendf(key, "%0*d", operationIndexBytes, operationIndex)
+	for divisor := MaxOperationCount / 10; divisor > 0; divisor /= 10 {
+		key = append(key, '0'+byte(operationIndex/divisor%10))
+	}
+	return key
 }
 
 // AppendSum appends the result of an OperationAdd. The results of a write are those of its adds, in order.

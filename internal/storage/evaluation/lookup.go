@@ -1,6 +1,7 @@
 package evaluation
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -120,10 +121,16 @@ func (l *Lookup) findRecords(source *reader.Source, view *reader.View) error {
 	slices.SortFunc(conditions, func(a, b condition) int { return a.key.Compare(&b.key) })
 	groups := slices.Collect(slices.Chunk(conditions, (len(conditions)+maxLookupParallelism-1)/maxLookupParallelism))
 	return source.RunParallel(len(groups), func(source *reader.Source, groupIndex int) (err error) {
+		// found is the first row from searched on. It serves the later keys up to it, as most appends of a write are.
+		var searched *row.Key
+		var found row.Row
 		for _, next := range groups[groupIndex] {
 			if index := next.operationIndex; next.kind == record.OperationAppend {
-				var found row.Row
-				found, err = view.FindFirstKey(source, &next.key)
+				if searched == nil || !bytes.Equal(searched.Collection, next.key.Collection) ||
+					found.Name != nil && bytes.Compare(found.Name, next.key.Name) < 0 {
+					searched = new(next.key)
+					found, err = view.FindFirstKey(source, searched)
+				}
 				l.nextKeys[index] = found.Name
 				l.records[index] = recordState{revision: found.Revision, expiresAtMs: found.ExpiresAtMs}
 			} else {

@@ -12,7 +12,7 @@ type resolution struct {
 	// account stands in for a pointer to the write, which would move every write to the heap.
 	account  []byte
 	revision record.Revision
-	// operations has one element for each key that is written, and written has its index.
+	// operations has one element for each key that is written. written has its index, or is nil if no key can repeat.
 	operations []record.Operation
 	written    map[recordName]int
 	results    []byte
@@ -24,7 +24,7 @@ type recordName struct{ collection, key string }
 func (e *Evaluator) resolveOperations(write *record.Write, account *accountState, next record.Revision) Verdict {
 	r := resolution{account: write.Account, revision: next}
 	r.operations = make([]record.Operation, 0, write.OperationCount)
-	if write.OperationCount > 1 {
+	if write.OperationCount > 1 && !hasOnlyAppends(write) {
 		r.written = make(map[recordName]int, write.OperationCount)
 	}
 	for index, operation := range write.Operations() {
@@ -41,6 +41,16 @@ func (e *Evaluator) resolveOperations(write *record.Write, account *accountState
 		Kind: VerdictAccept, Resolved: new(record.ViewWrite(write.EncodeResolved(r.operations, r.results))),
 		Results: r.results,
 	}
+}
+
+// hasOnlyAppends implies that all keys differ, since each ends in its operation's index.
+func hasOnlyAppends(write *record.Write) bool {
+	for _, operation := range write.Operations() {
+		if operation.Kind != record.OperationAppend {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *resolution) applyOperation(

@@ -33,6 +33,9 @@ var operationMutations = []mutation{
 	replace("append_trusts_outdated_lookup", "storage/evaluation/state.go",
 		"bytes.Compare(key.Name, nextKey) < 0", "!bytes.Equal(key.Name, nextKey)").
 		withTest("storage", "TestAppendNeverOverwritesRecord"),
+	disable("append_lookup_passes_found_key", "storage/evaluation/lookup.go",
+		"bytes.Compare(found.Name, next.key.Name) < 0").
+		withTest("storage", "TestEachOfManyAppendsFindsItsExistingKey"),
 	replace("change_keeps_origin", "format/record/write.go", " && !w.IsResolved", "").
 		withTest("testing/sim", "TestComputedWritesMatchModel"),
 	replace("operations_before_finalization", "core/replica/operations_v4.go",
