@@ -128,10 +128,21 @@ function decodePage(dispatcher: Dispatcher, page: Omit<JsonPage, "cursor">): Omi
   return { changes, hasMore: page.has_more, stalledShardCount: page.stalled_shard_count };
 }
 
+/** Neighboring changes mostly share their second, and Date.parse is the slowest part of decoding one. */
+let lastSecond = { text: "", timeUs: 0 };
+
+/** A time has eight decimals, of which Date would keep three. */
+function parseTimeUs(time: string): bigint {
+  const text = time.slice(0, -10);
+  if (text !== lastSecond.text) {
+    lastSecond = { text, timeUs: Date.parse(`${text}Z`) * 1000 };
+  }
+  return BigInt(lastSecond.timeUs + Number(time.slice(-9, -3)));
+}
+
 export function decodeChange(change: JsonChange, shardCount: number): Change {
-  const { revision, time } = change;
-  // A time has eight decimals, of which Date would keep three.
-  const timeUs = BigInt(Date.parse(`${time.slice(0, -10)}Z`) * 1000 + Number(time.slice(-9, -3)));
+  const { revision } = change;
+  const timeUs = parseTimeUs(change.time);
   if (change.kind === "loss") {
     return { kind: "loss", shard: change.shard, revision, timeUs };
   }
