@@ -81,6 +81,14 @@ func wrapFailure(err error, code record.Code, format string, arguments ...any) e
 	return failure
 }
 
+// markAmbiguous turns an error that leaves a request's effect open into ErrOutcomeUnknown.
+func markAmbiguous(err error, explanation string) error {
+	if err == nil || !isTransient(record.ConvertError(err)) {
+		return err
+	}
+	return wrapFailure(err, record.CodeOutcomeUnknown, "%s: %v", explanation, record.ConvertError(err))
+}
+
 // isTransient reports whether the same request may succeed later or on another node.
 var isTransient = dispatch.IsTransient
 

@@ -66,7 +66,7 @@ func (g Gateway) AdvanceRollback(
 	}
 	result, err := rollback.Advance(ctx, rollbackCluster(g), account, state)
 	if err == nil {
-		next, err = state.Encode()
+		next = state.Encode()
 	}
 	return result, next, err
 }
@@ -107,10 +107,5 @@ func (g Gateway) Backfill(ctx context.Context, write Write, since time.Time) (Ba
 	}
 	backfill.needsMarkers = true
 	result, err := backfill.Write(ctx, write)
-	if err != nil && isTransient(record.ConvertError(err)) {
-		err = wrapFailure(err, record.CodeOutcomeUnknown,
-			"the backfill may be applied in part, and a repeat completes it: %v",
-			record.ConvertError(err))
-	}
-	return result, err
+	return result, markAmbiguous(err, "the backfill may be applied in part, and a repeat completes it")
 }

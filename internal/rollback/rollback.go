@@ -92,15 +92,15 @@ func (r *run) applyPlan(ctx context.Context) error {
 	if code := record.ConvertError(err).Code; code != record.CodeConditionFailed && code != record.CodeRequestExpired {
 		return err
 	}
-	r.Plan, r.RetryDeadline = nil, cmp.Or(r.RetryDeadline, time.Now().Add(r.getTimeout()))
-	ctx, cancel := context.WithDeadline(ctx, r.RetryDeadline)
+	r.Plan, r.RetryDeadlineUs = nil, cmp.Or(r.RetryDeadlineUs, time.Now().Add(r.getTimeout()).UnixMicro())
+	ctx, cancel := context.WithDeadline(ctx, time.UnixMicro(r.RetryDeadlineUs))
 	defer cancel()
 	present, err := r.cluster.ReadPresent(ctx, r.account)
 	r.BeforeRead = present.GetCommitPoint()
 	return err
 }
 
-// sendWrite fails if a key of the plan was written after its page was read. A record's revision shows that, but an
+// sendWrite fails if a key of the plan was written after its page was read. A record's revision shows that, but a
 // key that is absent or expires has no such condition. The revision of the whole account protects one where
 // IfUnchangedAfter cannot: if a checkpoint has passed BeforeRead.
 func (r *run) sendWrite(ctx context.Context, write *record.Write) error {
@@ -148,5 +148,5 @@ func (r *run) finishPlan(plan *Plan) {
 	r.IsDone = !plan.HasMore && !r.NeedsLossCheck
 	r.MayHaveWritten = r.MayHaveWritten || !r.DryRun && write.OperationCount > 0
 	r.Cursor, r.Plan, r.HasFinishedPlan = plan.End, nil, true
-	r.BeforeRead, r.RetryDeadline = r.Present.GetCommitPoint(), time.Time{}
+	r.BeforeRead, r.RetryDeadlineUs = r.Present.GetCommitPoint(), 0
 }

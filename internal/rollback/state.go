@@ -3,8 +3,6 @@ package rollback
 import (
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -39,8 +37,8 @@ type State struct {
 	BeforeRead record.Position
 	// Plan, unless nil, is what the next call writes.
 	Plan *Plan
-	// RetryDeadline is set once a plan for the records after Cursor has failed.
-	RetryDeadline                           time.Time
+	// RetryDeadlineUs is set once a plan for the records after Cursor has failed.
+	RetryDeadlineUs                         int64
 	HasFinishedPlan, NeedsLossCheck, IsDone bool
 }
 
@@ -65,21 +63,3 @@ type Plan struct {
 }
 
 func (s *State) getTimeout() time.Duration { return time.Duration(s.TimeoutMs) * time.Millisecond }
-
-// Encode returns one line of text without its newline, which fits a frame. It is empty once the rollback is done.
-func (s *State) Encode() ([]byte, error) {
-	if s.IsDone {
-		return nil, nil
-	}
-	return json.Marshal(s, json.OmitZeroStructFields(true))
-}
-
-// ParseState is the inverse of State.Encode, for untrusted bytes.
-func ParseState(encoded []byte) (*State, error) {
-	var s State
-	err := json.Unmarshal(encoded, &s, json.RejectUnknownMembers(true))
-	if err != nil || s.AtUs <= 0 || s.TimeoutMs <= 0 || s.Start.NextIndex == 0 || s.DryRun && s.Plan != nil {
-		return nil, errMalformedState
-	}
-	return &s, nil
-}

@@ -28,10 +28,10 @@ func BenchmarkLargestWrite(b *testing.B) {
 							operations[index].Key = fmt.Appendf(nil, "m/%016d%04d", round, index)
 						}
 					}
-					loop, lookup := f.timeWrite(f.newWrite("alice", operations...))
-					if round == 0 {
+					switch loop, lookup := f.timeWrite(f.newWrite("alice", operations...)); round {
+					case 0:
 						f.checkpoint()
-					} else if round == 2 {
+					case 2:
 						loopTime, lookupTime = loopTime+loop, lookupTime+lookup
 					}
 				}

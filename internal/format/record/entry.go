@@ -126,6 +126,13 @@ func (e Entry) getBody() []byte {
 // Write returns the body of an EntryWrite.
 func (e Entry) Write() Write { return ViewWrite(e.getBody()) }
 
+// GetAccount returns that of an EntryWrite, and decodes nothing else.
+func (e Entry) GetAccount() []byte {
+	const flagsBytes = 1
+	d := codec.NewDecoder(e.getBody()[len(RequestID{})+flagsBytes:])
+	return d.ReadBytes()
+}
+
 // GetResults returns Origin.Results, or nil if the entry is no resolved write.
 func (e Entry) GetResults() []byte {
 	if e.Kind() != EntryWrite || e.getBody()[len(RequestID{})]&flagResolved == 0 {

@@ -44,7 +44,7 @@ func (a *Account) SelectReplacedRows(logIndex uint64) *Account {
 		location := &r.locations[number]
 		entry := r.entries[location.entry]
 		if number == 0 || location.entry != r.locations[number-1].entry {
-			isVisible = entry.Position().Index > a.DeletionIndex && bytes.Equal(entry.Write().Account, a.Name)
+			isVisible = entry.Position().Index > a.DeletionIndex && bytes.Equal(entry.GetAccount(), a.Name)
 		}
 		if !isVisible {
 			continue
