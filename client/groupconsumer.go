@@ -10,8 +10,12 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// endCheckInterval separates the checks whether a busy group has passed the end of CatchUpGroup.
-const endCheckInterval = time.Second
+const (
+	// endCheckInterval separates the checks whether a busy group has passed the end of CatchUpGroup.
+	endCheckInterval = time.Second
+	// groupCommitTimeout outlasts a failover.
+	groupCommitTimeout = 20 * time.Second
+)
 
 // ConsumeGroup polls until ctx ends or an error occurs, and commits each page with changes for which handle returns
 // nil. A page whose lease has ended meanwhile goes to another consumer too. It outlasts any outage.
@@ -40,7 +44,7 @@ func (c *Client) handleAndCommit(
 	if err := handle(*page); err != nil {
 		return err
 	}
-	commitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), DefaultRollbackStepTimeout)
+	commitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), groupCommitTimeout)
 	defer cancel()
 	err := c.CommitGroup(commitContext, group, page.Lease)
 	if errors.Is(err, ErrConditionFailed) || errors.Is(err, ErrOutcomeUnknown) {

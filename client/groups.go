@@ -96,12 +96,14 @@ func (c *Client) PollGroup(ctx context.Context, group string, options GroupOptio
 }
 
 // CommitGroup counts the page of lease as consumed. It gives ErrConditionFailed if the lease has ended and another poll
-// has taken the page. After ErrOutcomeUnknown it may be repeated. It does nothing for an empty lease.
+// has taken the page. After ErrOutcomeUnknown it may be repeated, and a repeat of an applied commit succeeds until the
+// partition's next commit. It does nothing for an empty lease.
 func (c *Client) CommitGroup(ctx context.Context, group, lease string) error {
 	if lease == "" {
 		return nil
 	}
-	return c.callGroup(ctx, http.MethodPost, group, "/commit", map[string]string{"lease": lease}, new(struct{}))
+	err := c.callGroup(ctx, http.MethodPost, group, "/commit", map[string]string{"lease": lease}, new(struct{}))
+	return markAmbiguous(err, "the commit may have been applied")
 }
 
 // GetGroup gives ErrNotFound before a group's first poll.
@@ -112,7 +114,8 @@ func (c *Client) GetGroup(ctx context.Context, group string) (described Group, e
 
 // DeleteGroup forgets a group's position, so that its next poll creates it anew. It succeeds if the group is absent.
 func (c *Client) DeleteGroup(ctx context.Context, group string) error {
-	return c.callGroup(ctx, http.MethodDelete, group, "", struct{}{}, new(struct{}))
+	err := c.callGroup(ctx, http.MethodDelete, group, "", struct{}{}, new(struct{}))
+	return markAmbiguous(err, "the deletion may have been applied")
 }
 
 func (c *Client) callGroup(ctx context.Context, method, group, suffix string, body, result any) error {
@@ -124,10 +127,6 @@ func (c *Client) callGroup(ctx context.Context, method, group, suffix string, bo
 	_, err = runOnPrimary(ctx, c, func(*routeTable) ([]byte, error) {
 		return c.callNode(ctx, &embeddedCall{HTTPRequest: request}, result)
 	})
-	if err != nil && isTransient(record.ConvertError(err)) && suffix != "/poll" && method != http.MethodGet {
-		return wrapFailure(err, record.CodeOutcomeUnknown, "the request may have been applied: %s",
-			record.ConvertError(err).Message)
-	}
 	return err
 }
 

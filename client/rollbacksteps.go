@@ -25,9 +25,9 @@ func (r *Rollback) advanceRollback(
 		return Gateway{r.client}.AdvanceRollback(ctx, account, parsed)
 	}
 	result, next, err := r.sendStep(ctx, account, state)
-	if err != nil && !isFirst && !r.options.DryRun && isTransient(record.ConvertError(err)) {
-		err = wrapFailure(err, record.CodeOutcomeUnknown, "a write of the rollback may have been applied: %v",
-			record.ConvertError(err))
+	// The first step only reads.
+	if !isFirst && !r.options.DryRun {
+		err = markAmbiguous(err, "a write of the rollback may have been applied")
 	}
 	return result, next, err
 }

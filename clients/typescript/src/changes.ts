@@ -1,20 +1,11 @@
 import type { Limits } from "./call.js";
 import type { Dispatcher } from "./dispatcher.js";
-import { callNode, type HttpRequest, markAmbiguous } from "./embedded.js";
-import { requireInteger, requireText } from "./errors.js";
+import { callNode, type HttpRequest } from "./embedded.js";
+import { requireInteger } from "./errors.js";
 import { selectShard } from "./hash.js";
 import { runOnPrimary } from "./primary.js";
 import { formatTime } from "./query.js";
-import type {
-  CallOptions,
-  Change,
-  ChangeOptions,
-  ChangePage,
-  Group,
-  GroupOptions,
-  GroupPage,
-  StreamOptions,
-} from "./types.js";
+import type { Change, ChangeOptions, ChangePage, StreamOptions } from "./types.js";
 
 const MAX_INTEGER = Number.MAX_SAFE_INTEGER;
 
@@ -61,38 +52,12 @@ export async function readChanges(
   return { cursor, ...decodePage(dispatcher, page) };
 }
 
-export async function pollGroup(dispatcher: Dispatcher, group: string, options: GroupOptions): Promise<GroupPage> {
-  const leaseMs = encodeInteger("leaseMs", options.leaseMs);
-  const body = { ...encodeStreamOptions(options), lease_duration: leaseMs === undefined ? undefined : `${leaseMs}ms` };
-  const path = ["groups", requireText("group", group), "poll"];
-  const page = await waitForPage(dispatcher, options, dispatcher.createLimits(options), (waitMs) => ({
-    path,
-    body: { ...body, wait: `${waitMs}ms` },
-  }));
-  return { lease: page.lease, ...decodePage(dispatcher, page) };
-}
-
-/** Commits a lease, or deletes the group. */
-export async function changeGroup(dispatcher: Dispatcher, request: HttpRequest, options: CallOptions): Promise<void> {
-  await callPrimary(dispatcher, request, dispatcher.createLimits(options)).catch((error: unknown) => {
-    throw markAmbiguous(error, "the request");
-  });
-}
-
-export async function getGroup(dispatcher: Dispatcher, group: string, options: CallOptions): Promise<Group> {
-  type JsonGroup = Omit<Group, "accountPrefix"> & { account_prefix?: string };
-  const request: HttpRequest = { method: "GET", path: ["groups", requireText("group", group)] };
-  const described = await callPrimary<JsonGroup>(dispatcher, request, dispatcher.createLimits(options));
-  const { account_prefix: accountPrefix, collections, partitions } = described;
-  return { accountPrefix, collections, partitions };
-}
-
-function callPrimary<Result>(dispatcher: Dispatcher, request: HttpRequest, limits: Limits): Promise<Result> {
+export function callPrimary<Result>(dispatcher: Dispatcher, request: HttpRequest, limits: Limits): Promise<Result> {
   return runOnPrimary(dispatcher, limits, async () => (await callNode<Result>(dispatcher, request, limits)).result);
 }
 
 /** Takes several requests for a wait beyond a node's limit. */
-async function waitForPage(
+export async function waitForPage(
   dispatcher: Dispatcher,
   { waitMs = 0 }: { waitMs?: number },
   { deadline, signal }: Limits,
@@ -109,11 +74,11 @@ async function waitForPage(
 }
 
 /** JSON would turn NaN into null, which counts as absent. The node checks the range. */
-function encodeInteger(field: string, value: number | undefined): number | undefined {
+export function encodeInteger(field: string, value: number | undefined): number | undefined {
   return value === undefined ? undefined : requireInteger(field, value, 0, MAX_INTEGER);
 }
 
-function encodeStreamOptions(options: StreamOptions) {
+export function encodeStreamOptions(options: StreamOptions) {
   return {
     since: options.since === undefined ? undefined : formatTime("since", options.since),
     partition_count: encodeInteger("partitionCount", options.partitionCount),
@@ -123,7 +88,7 @@ function encodeStreamOptions(options: StreamOptions) {
   };
 }
 
-function decodePage(dispatcher: Dispatcher, page: Omit<JsonPage, "cursor">): Omit<ChangePage, "cursor"> {
+export function decodePage(dispatcher: Dispatcher, page: Omit<JsonPage, "cursor">): Omit<ChangePage, "cursor"> {
   const changes = page.changes.map((change) => decodeChange(change, dispatcher.routes.owners.length));
   return { changes, hasMore: page.has_more, stalledShardCount: page.stalled_shard_count };
 }

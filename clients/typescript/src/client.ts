@@ -2,10 +2,11 @@ import { listAccounts } from "./accounts.js";
 import { readAtomic } from "./atomic.js";
 import { backfill } from "./backfill.js";
 import type { Limits } from "./call.js";
-import { changeGroup, getGroup, pollGroup, readChanges } from "./changes.js";
+import { readChanges } from "./changes.js";
 import { Dispatcher } from "./dispatcher.js";
 import { askAboutErasure } from "./erasure.js";
-import { QshardError, requireText } from "./errors.js";
+import { QshardError } from "./errors.js";
+import { commitGroup, deleteGroup, getGroup, pollGroup } from "./groups.js";
 import { convertToPage, createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
 import { readPage, retryRead, sendWrite } from "./requests.js";
 import { removeTimeline } from "./revision.js";
@@ -304,11 +305,8 @@ export class Client {
    * Counts the page of a lease as consumed, and does nothing without one. Rejects with `condition_failed` if the lease
    * has ended and another poll has taken the page. It may be repeated.
    */
-  async commitGroup(group: string, lease: string | undefined, options: CallOptions = {}): Promise<void> {
-    const path = ["groups", requireText("group", group), "commit"];
-    if (lease !== undefined) {
-      await changeGroup(this.#dispatcher, { path, body: { lease } }, options);
-    }
+  commitGroup(group: string, lease: string | undefined, options: CallOptions = {}): Promise<void> {
+    return commitGroup(this.#dispatcher, group, lease, options);
   }
 
   /** Rejects with `not_found` before the group's first poll. */
@@ -317,8 +315,8 @@ export class Client {
   }
 
   /** Forgets a group's position, so that its next poll creates it anew. Succeeds if the group is absent. */
-  async deleteGroup(group: string, options: CallOptions = {}): Promise<void> {
-    await changeGroup(this.#dispatcher, { method: "DELETE", path: ["groups", requireText("group", group)] }, options);
+  deleteGroup(group: string, options: CallOptions = {}): Promise<void> {
+    return deleteGroup(this.#dispatcher, group, options);
   }
 
   /**

@@ -61,7 +61,7 @@ func New(cluster Cluster, name string, authorize func(*change.Filter) *record.Er
 	return &Group{cluster, name, record.ReservedAccountPrefix + "group." + name, authorize}, nil
 }
 
-// partition is the record of one.
+// partition is the stored state of one of a group's partitions.
 type partition struct {
 	Cursor string `json:"cursor"`
 	// NextCursor follows the leased page. It is empty without a lease.
@@ -111,8 +111,8 @@ func (g *Group) readPartition(ctx context.Context, index int) (*partition, error
 	return p, nil
 }
 
-// listBusy has an element for each partition, and none if the group does not exist.
-func (g *Group) listBusy(ctx context.Context) (isBusy []bool, _ error) {
+// readBusyFlags returns an element for each partition, and none if the group does not exist.
+func (g *Group) readBusyFlags(ctx context.Context) (isBusy []bool, _ error) {
 	page, err := g.cluster.Query(ctx, &record.Query{
 		Kind: record.QueryRecords, Account: []byte(g.account), Collection: []byte(stateCollection),
 		Limit: record.MaxPageLimit, KeysOnly: true,
@@ -162,7 +162,7 @@ func newBusyDelete(index int) client.Operation {
 
 // Describe returns the committed cursors.
 func (g *Group) Describe(ctx context.Context) (client.Group, error) {
-	isBusy, err := g.listBusy(ctx)
+	isBusy, err := g.readBusyFlags(ctx)
 	if err == nil && len(isBusy) == 0 {
 		err = g.newNotFoundError()
 	}

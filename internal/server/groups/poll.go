@@ -39,7 +39,7 @@ func (g *Group) FindOffer(
 	ctx context.Context, options client.ChangeOptions, waitEnd time.Time, readPage Reader,
 ) (Offer, error) {
 	for {
-		isBusy, err := g.listBusy(ctx)
+		isBusy, err := g.readBusyFlags(ctx)
 		if err == nil && len(isBusy) == 0 {
 			if err = g.create(ctx, options); err == nil {
 				continue

@@ -89,6 +89,14 @@ func (s *server) deleteAccount(x *exchange) error {
 	}))
 }
 
+func (s *server) getErasure(x *exchange) error {
+	if failure := s.authorize(x, x.grant.Permission.SelectForErasure()); failure != nil {
+		return failure
+	}
+	erasure, err := s.Client.GetErasure(x.startTimeout(), x.account, client.Revision(x.query.Get("revision")))
+	return x.replyWithJSON(erasure, err)
+}
+
 func (s *server) getRecord(x *exchange) error {
 	get := func(ctx context.Context, reserve func(int) bool) (client.Record, error) {
 		ctx = client.WithReservation(ctx, reserve)

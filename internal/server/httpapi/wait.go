@@ -21,11 +21,27 @@ func (x *exchange) parseWait() (after client.Revision, wait time.Duration, err e
 	if !x.query.Has("wait") {
 		return after, defaultAccountWait, nil
 	}
-	if wait, err = time.ParseDuration(x.query.Get("wait")); err != nil || wait < 0 {
-		return "", 0, newInvalidArgumentError("wait is %.64q, expected a duration such as 500ms or 30s",
-			x.query.Get("wait"))
+	wait, err = parseWaitDuration(x.query.Get("wait"))
+	return after, wait, err
+}
+
+// parseWaitDuration limits its result to maxRequestTimeout.
+func parseWaitDuration(text string) (time.Duration, error) {
+	wait, err := time.ParseDuration(text)
+	if err != nil || wait < 0 {
+		return 0, newInvalidArgumentError("wait is %.64q, expected a duration such as 500ms or 10s", text)
 	}
-	return after, min(wait, maxRequestTimeout), nil
+	return min(wait, maxRequestTimeout), nil
+}
+
+// endAtShutdown keeps a long poll from delaying the node's stop.
+func (s *server) endAtShutdown(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stopWatching := context.AfterFunc(s.lifetime, cancel)
+	return ctx, func() {
+		stopWatching()
+		cancel()
+	}
 }
 
 // waitForAccount ends its wait when the shutdown begins.

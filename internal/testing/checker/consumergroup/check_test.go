@@ -37,7 +37,8 @@ func TestCheckFindsEachViolation(t *testing.T) {
 		expected                 string
 	}{
 		"all committed":        {pages: []Page{newPage(1, 2, ok, 1, 2), newPage(3, 4, ok, 3)}},
-		"rest after cursor":    {pages: []Page{newPage(1, 2, ok, 1), newPage(3, 0, ok, 2)}, uncommitted: []uint64{2, 3}},
+		"rest after cursor":    {pages: []Page{newPage(1, 2, ok, 1)}, uncommitted: []uint64{2, 3}},
+		"abandoned repeats":    {pages: []Page{newPage(1, 0, ok, 1), newPage(3, 4, ok, 1, 2, 3)}},
 		"stale commit fails":   {pages: []Page{newPage(1, 5, failed, 1, 2), newPage(3, 4, ok, 1, 2, 3)}},
 		"repeated commit":      {pages: []Page{newPage(1, 2, failed, 1, 2), newPage(3, 4, ok, 3)}},
 		"lost lease":           {pages: staleSuccess, isLeaseLost: true},

@@ -61,14 +61,9 @@ func (body *streamBody) convert() (options client.ChangeOptions, err error) {
 		}
 	}
 	if body.Wait != nil {
-		options.Wait, err = time.ParseDuration(*body.Wait)
-		if err != nil || options.Wait < 0 {
-			return options, newInvalidArgumentError("wait is %.64q, expected a duration such as 500ms or 10s",
-				*body.Wait)
-		}
+		options.Wait, err = parseWaitDuration(*body.Wait)
 	}
-	options.Wait = min(options.Wait, maxRequestTimeout)
-	return options, nil
+	return options, err
 }
 
 // changesBody is the body of POST /v1/changes.
@@ -137,16 +132,6 @@ func (s *server) readChanges(x *exchange) error {
 	}
 	x.replyWithChanges(&page, fmt.Sprintf(`"cursor":"%s",`, page.Cursor))
 	return nil
-}
-
-// endAtShutdown keeps a long poll from delaying the node's stop.
-func (s *server) endAtShutdown(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	stopWatching := context.AfterFunc(s.lifetime, cancel)
-	return ctx, func() {
-		stopWatching()
-		cancel()
-	}
 }
 
 // replyWithChanges takes any further members as JSON, each with its comma.
@@ -226,12 +211,4 @@ func measureChanges(changes []client.Change) (sizeBytes int) {
 		}
 	}
 	return sizeBytes
-}
-
-func (s *server) getErasure(x *exchange) error {
-	if failure := s.authorize(x, x.grant.Permission.SelectForErasure()); failure != nil {
-		return failure
-	}
-	erasure, err := s.Client.GetErasure(x.startTimeout(), x.account, client.Revision(x.query.Get("revision")))
-	return x.replyWithJSON(erasure, err)
 }
