@@ -63,15 +63,16 @@ func (a largeAccount) drawRead() *Call {
 	})
 }
 
-// readAcrossWrites always has a read on a worker while several writes commit.
+// readAcrossWrites always has a read on a worker while the first records of a large memtable come and go.
 func (a largeAccount) readAcrossWrites() {
 	const readCount = 30
+	a.Execute(a.newRangeWrite(0, largeAccountKeyCount, false))
 	for index := range 3 * readCount {
 		a.Send(a.GetOwner(0), a.NewQuery(record.Query{
 			Kind: record.QueryRecords, Account: a.name, Collection: collectionNames[0], Limit: 1,
 		}))
 		if index%readCount == readCount/4 {
-			a.Send(a.GetOwner(0), a.newRangeWrite(0, largeAccountKeyCount/4, false))
+			a.Send(a.GetOwner(0), a.newRangeWrite(0, maxRangeCount, index/readCount%2 == 0))
 		}
 		a.RunFor(a.Settings.TaskDelay / 4)
 	}

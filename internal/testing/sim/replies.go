@@ -96,6 +96,9 @@ func (k *checker) observeReply(p *Process, call *Call, arrived arrival, reply *w
 		k.checkResult(p, call, arrived, reply)
 	case call.frameType == wire.FrameWrite && code == record.CodeOutcomeUnknown:
 		k.checkUnknownOutcome(p, call, arrived)
+	case call.frameType == wire.FrameWrite && code == record.CodeInvalidArgument &&
+		len(k.writes[call.write.ID].entries) > 0:
+		k.failf("P2", "%v has refused the retry of %v, which is in a log: %v", p, call, reply.Failure)
 	case call.frameType == wire.FrameWrite:
 		k.writes[call.write.ID].unrefusedCount--
 		k.checkRefusals(k.writes[call.write.ID])
