@@ -27,7 +27,7 @@ The second row has 1 GB/s, which no real processor limits. One real erasure with
 where it loaded about 9 MB. So it advances fewer shards at a time, and a much smaller node that inherits such an interval exceeds its share of memory for it.
 
 **On real processes.** Six nodes of 2 GiB had 408 shards and 4.3 GB of objects, with `--erasure-delay 4m`. One account of each shard, with records in ten checkpoints, was deleted at once under 6,000 writes/s.
-A string of theirs was in 417 objects before, and in none at the first search, after 2 minutes. No write was refused in two runs.
+A string of theirs was in 417 objects before, and in none at the first search, after 2 minutes. An equal run, which searched only at its end, refused none of 1.4 million writes.
 
 **Limit.** With 400 million accounts on 30 nodes, 0.01% is ten in each shard. By calculation they touch 1.6 GB of its history and 3.3 GB of its runs, or 670 GB a node. That keeps the default delay only from about 550 MB/s on,
 which takes a memory limit of over 20 GiB. Smaller tables of runs would help, at the cost of more tables.
