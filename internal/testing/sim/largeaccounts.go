@@ -40,13 +40,14 @@ type largeAccount struct {
 
 func formatLargeAccountKey(index int) []byte { return fmt.Appendf(nil, "%04d", index) }
 
-func (a largeAccount) newRangeWrite(first, count int, isDeletion bool) *Call {
+// newRangeWrite deletes deletedCount of the keys, and puts the later ones.
+func (a largeAccount) newRangeWrite(first, count, deletedCount int) *Call {
 	operations := make([]record.Operation, count)
 	for index := range operations {
 		operations[index] = record.Operation{
-			Collection: collectionNames[0], Key: formatLargeAccountKey(first + index), Delete: isDeletion,
+			Collection: collectionNames[0], Key: formatLargeAccountKey(first + index), Delete: index < deletedCount,
 		}
-		if !isDeletion {
+		if index >= deletedCount {
 			operations[index].Value = fmt.Appendf(nil, `{"type":"reference","target":"%016x%016x%016x"}`,
 				a.random.Uint64(), a.random.Uint64(), a.random.Uint64())
 		}
@@ -66,13 +67,12 @@ func (a largeAccount) drawRead() *Call {
 // readAcrossWrites always has a read on a worker while the first records of a large memtable come and go.
 func (a largeAccount) readAcrossWrites() {
 	const readCount = 30
-	a.Execute(a.newRangeWrite(0, largeAccountKeyCount, false))
 	for index := range 3 * readCount {
 		a.Send(a.GetOwner(0), a.NewQuery(record.Query{
 			Kind: record.QueryRecords, Account: a.name, Collection: collectionNames[0], Limit: 1,
 		}))
 		if index%readCount == readCount/4 {
-			a.Send(a.GetOwner(0), a.newRangeWrite(0, maxRangeCount, index/readCount%2 == 0))
+			a.Send(a.GetOwner(0), a.newRangeWrite(0, largeAccountKeyCount, a.random.IntN(maxRangeCount)))
 		}
 		a.RunFor(a.Settings.TaskDelay / 4)
 	}
@@ -89,7 +89,7 @@ func (a largeAccount) sendCalls(duration time.Duration, writeShare float64) {
 	for end := a.now + duration; a.now < end && a.violation == nil; {
 		call := a.drawRead()
 		if count := 1 + a.random.IntN(maxRangeCount); a.drawChance(writeShare) {
-			call = a.newRangeWrite(a.random.IntN(largeAccountKeyCount-count), count, a.drawChance(0.3))
+			call = a.newRangeWrite(a.random.IntN(largeAccountKeyCount-count), count, drawOne(a.random, 0, 0, count))
 		}
 		a.client.Start(call, readyTimeout)
 		a.RunFor(a.drawSkewedDuration(200 * time.Millisecond))
@@ -106,10 +106,10 @@ func (r *run) rewriteLargeAccounts() {
 	}
 	r.Coverage[PathLargeAccount]++
 	account := largeAccount{r, []byte(r.FindAccount(0, 0))}
-	account.checkpoint(account.newRangeWrite(0, largeAccountKeyCount, false))
+	account.checkpoint(account.newRangeWrite(0, largeAccountKeyCount, 0))
 	// One of these ranges has as many values as a block, so the merge continues the next block at the same offset.
 	for count := maxRangeCount / 3; count < maxRangeCount*3/4; count++ {
-		r.Execute(account.newRangeWrite((count-maxRangeCount/3)*(maxRangeCount+count/2)+r.random.IntN(8), count, true))
+		r.Execute(account.newRangeWrite((count-maxRangeCount/3)*(maxRangeCount+count/2)+r.random.IntN(8), count, count))
 	}
 	r.RunFor(r.Settings.Storage.CheckpointAge + r.Settings.Storage.IdleDelay + 3*time.Second)
 	account.export()
@@ -139,7 +139,7 @@ func (r *run) recreateAccountDuringErasure() {
 	// Only the erasure writes this value again. It does not compress, and is too large for a merge with later runs.
 	neighborValue := make([]byte, 32<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(neighborValue)
-	r.Execute(account.newRangeWrite(0, 1, false))
+	r.Execute(account.newRangeWrite(0, 1, 0))
 	account.checkpoint(r.NewPut("neighbor", "key", string(neighborValue)))
 	hasMerge, isErasing := func() bool { return len(history.manifest.Merges) > 0 }, false
 	erasurePuts := r.applyToRequests(Hold, func(request *BucketRequest) bool {
@@ -152,7 +152,7 @@ func (r *run) recreateAccountDuringErasure() {
 	const rangeCount = 4
 	for index := 0; index < 2*rangeCount && !hasMerge(); index++ {
 		const count = largeAccountKeyCount / rangeCount
-		account.checkpoint(account.newRangeWrite(index%rangeCount*count, count, false))
+		account.checkpoint(account.newRangeWrite(index%rangeCount*count, count, 0))
 		r.RunUntil(time.Second, hasMerge)
 	}
 	r.Coverage.countIf(PathMergeDuringErasure, isErasing && hasMerge())
@@ -177,7 +177,7 @@ func (r *run) startOnStoredHeads() {
 		return
 	}
 	history, account := r.checker.shards[0], largeAccount{r, []byte(r.FindAccount(0, 0))}
-	revision := account.checkpoint(account.newRangeWrite(0, maxRangeCount, false))
+	revision := account.checkpoint(account.newRangeWrite(0, maxRangeCount, 0))
 	r.stopAllNodes()
 	stored := *history.manifest
 	builder := table.NewBuilder(table.ID{Epoch: stored.Epoch, Number: 1 << 20}, r.Settings.Storage.BlockBytes, 0)

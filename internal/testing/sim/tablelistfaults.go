@@ -28,7 +28,7 @@ func (a largeAccount) replaceTableList() (previousKey, nextKey string) {
 	previousKey = getKey()
 	isReplaced := func() bool { return getKey() != previousKey && getKey() != "" }
 	for end := a.now + readyTimeout; a.now < end && a.violation == nil; {
-		a.Execute(a.newRangeWrite(0, largeAccountKeyCount/2, false))
+		a.Execute(a.newRangeWrite(0, largeAccountKeyCount/2, 0))
 		if a.RunUntil(2*a.Settings.Storage.CheckpointAge, isReplaced) {
 			return previousKey, getKey()
 		}
@@ -64,7 +64,7 @@ func (r *run) loseTableList() {
 		return
 	}
 	r.RemoveObject(list.ID.ObjectKey())
-	r.Execute(account.newRangeWrite(0, 1, false))
+	r.Execute(account.newRangeWrite(0, 1, 0))
 	r.RunFor(2 * bucket.AuditInterval)
 	r.crashAllProcesses()
 	r.restartAllNodes()
