@@ -8,7 +8,7 @@ figures are in [docs/](../docs).
 | Protocol | [the unflushed window](unflushed-window.md), [brownouts](brownouts.md), [fencing](fencing.md), [recovery](recovery.md), [flushing a recovered tail](recovered-tail.md), [the stream span](stream-span.md), [directories in segments](segment-directories.md), [the commit policy](commit-policy.md), [the hedge budget](hedge-budget.md), [linked witness fragments](linked-witness-fragments.md), [fewer hops](fewer-hops.md), [the bucket's identity](bucket-identity.md), [the store's requirements](store-requirements.md), [a backup after a power cut](backup-after-power-cut.md), [one commit point for the map](map-commit-point.md), [epochs after a cold start](cold-start-epochs.md), [timelines](timelines.md), [a standby follows its source](standby-follows-source.md), [switchover and promotion](switchover-and-promotion.md), [drills of a standby](standby-drills.md) |
 | Control | [the controller](controller.md), [placement](placement.md), [weights](weights.md), [degraded nodes](degraded-nodes.md), [one resolver](one-resolver.md), [hot nodes](hot-nodes.md), [slow links](slow-links.md), [restarts](restarts.md), [settings in the map](cluster-settings.md), [rolling upgrades](rolling-upgrade.md), [automatic declarations of death](automatic-declaration.md), [one lease](one-lease.md), [one election](one-election.md) |
 | Overload | [the first design](overload.md), [admission](admission.md), [overload in the client](client-overload.md), [one flow control](flow-control.md), [staying within the memory limit](memory-limit.md), [credits and pushed routes](thin-client.md), [the tails of overload](overload-tails.md), [three missed bounds](scenario-latencies.md), [failovers with saturated processors](saturated-failovers.md), [false overload and shared reads](shared-reads.md) |
-| Speed | [the baseline](baseline.md), [the data path](transport.md), [stalls of the event loop](loop-stalls.md), [failover time](failover-time.md), [indexed successors](indexed-successors.md), [the write path](write-path.md), [the backlog of a failover](failover-backlog.md), [the log limit](log-limit.md), [batched lookups and sends](batched-lookups.md), [workers](workers.md), [memory](memory.md), [coalescing](coalescing.md), [client batching](client-batching.md), [the load generator](load-generator.md), [the aged benchmark](aged-benchmark.md), [the capacity benchmark](capacity-benchmark.md), [separate machines](separate-machines.md), [where the time goes](where-the-time-goes.md), [slow storms](storms.md), [large shards and clusters](scale.md) |
+| Speed | [the baseline](baseline.md), [the data path](transport.md), [stalls of the event loop](loop-stalls.md), [failover time](failover-time.md), [indexed successors](indexed-successors.md), [the write path](write-path.md), [the backlog of a failover](failover-backlog.md), [the log limit](log-limit.md), [batched lookups and sends](batched-lookups.md), [workers](workers.md), [fixed rates](fixed-rates.md), [memory](memory.md), [coalescing](coalescing.md), [client batching](client-batching.md), [the load generator](load-generator.md), [the aged benchmark](aged-benchmark.md), [the capacity benchmark](capacity-benchmark.md), [separate machines](separate-machines.md), [where the time goes](where-the-time-goes.md), [slow storms](storms.md), [large shards and clusters](scale.md) |
 | Single runs | the [first](first-version-figures.md), [second](second-version-figures.md), [third](third-version-figures.md) and [fifth](fifth-version-figures.md) version |
 | Storage | [memtable](memtable.md), [table format](table-format.md), [compaction](compaction-policy.md), [sealed runs](sealed-runs.md), [the window of rewrites](rewrite-window.md), [history by key range](history-by-key-range.md), [heads](heads.md), [keys apart from values](keys-and-values.md), [the disk cache](disk-cache.md), [small disks](small-disks.md), [the working set](working-set.md), [read latency](read-latency.md), [manifest validation](manifest-validation.md), [verify](verify.md), [bounded reads](bounded-reads.md), [history](history.md), [expiring PUTs](expiring-puts.md), [absent objects](absent-objects.md), [erasure](erasure-invariants.md) and [its confirmation](erasure-confirmation.md), [its deadline](erasure-deadline.md), [the packages of storage](storage-packages.md), [storage targets](storage-targets.md), [the CPU of storage](storage-cpu.md), [cheap lookups](cheap-lookups.md), [merged rows](merged-rows.md), [bucket requests](bucket-scheduler.md), [sporadic 503s](sporadic-throttling.md), [Ceph, R2 and MinIO](other-stores.md), [the S3 stand-in](bucket-server.md), [the cost of many tables](table-count.md), [the cache's catalog](cache-catalog.md), [table lists](table-lists.md), [the whole bill](whole-bill.md) |
 | Interfaces | [client retries](client-retries.md), [adds, appends and checks](resolved-operations.md), [filters and consumer groups](consumer-groups.md), [rollback in the node](rollback-in-node.md), [expiry](expiry.md), [atomic and waiting reads](waiting-reads.md), [the TypeScript client](typescript-client.md), [the change stream](change-stream.md), [gaps in a consumer](stream-gaps.md), [rollback and backfill](repair-tools.md), [resuming them](resumed-jobs.md), [HTTP](http-api.md), [its CPU time](http-speed.md), [proxies that change paths](proxy-paths.md), [the speed of each interface](interfaces.md), [import](import.md), [the dev cluster](dev-cluster.md), [credentials](credentials.md), [tokens with a scope](scoped-tokens.md), [Secrets, balancers and forwarded ports](orchestrators.md), [limits on connections](connection-limits.md), [metrics and logs](visibility.md), [health](health.md), [steady status and the proxy](steady-status.md), [backup](backup.md), [its rotating checks](backup-rotation.md), [copies on the server](backup-server-copy.md), [its workers](backup-workers.md), [the rebuild](rebuild-command.md), [the examples](examples.md) |

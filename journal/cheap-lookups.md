@@ -92,6 +92,11 @@ A block entered the memory cache at its second read within 4,096, so a large cac
 | Uniform | 1.71 | 1.77 | 2.00 | 1.72 | 1.97 | 1.76 |
 | Zipf | 0.67 | 0.67 | 0.83 | 0.65 | 0.73 | 0.65 |
 
+## 6. Vector instructions
+
+With AVX2, one sequence of instructions unpacks 32 literals of any width, so the decoder has no branch on the alphabet. It stops at anything unusual, and the portable loop then judges that.
+In one pair of simultaneous runs, the uniform mix went from 25.1 to 20.6 µs, and Zipf from 16.1 to 14.0.
+
 ## Not built
 
 - **One system call for a page's adjacent value blocks.** We estimate 2% of the mix.

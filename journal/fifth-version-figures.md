@@ -67,3 +67,38 @@ The timeout ended the fifth version's first run and the fourth's third during th
   [saturated rates](workers.md#where-it-stands) come from steps of a few seconds. The load adds data throughout a run, but that was not isolated as the cause.
 
 Uniform load and 20 reads for each write were not measured.
+
+## Fixed rates
+
+The fifth version has the changes of [fixed rates](fixed-rates.md), at `3d5fe695` or, with an asterisk, shortly before `2f9b3d7a`. Both versions ran in turn under its checker, with `--rate` or `--pending`.
+Only the fifth version's Zipf rows waited for a merge. **The host withheld processors in two of the runs,** whose rows have the vCPU wait of the whole run. Times are in ms, and CPU in µs a request.
+
+| Load | Version | Requests a second | Seconds | Write p99 | Read p99 | Failed | CPU | Loop; workers | vCPU wait, s |
+|---|---|---|---|---|---|---|---|---|---|
+| Zipf | Fourth | 13,000 | 30 | 2.8 | 2.9 | 0 | 78 | | 4 |
+| | Fifth | 100,000 | 60 | 20,054 | 20,054 | 3,064,220 | | | **1,868** |
+| | Fourth | 13,000 | 30 | 14.3 | 14.5 | 0 | 81 | | 40 |
+| | Fifth | 90,000 | 60 | 2,261 | 20,054 | 85,212 | 50 | 9.7; 33 | **430** |
+| | Fourth | 13,000 | 30 | 3.2 | 3.2 | 0 | 77 | | 0.1 |
+| | Fifth | 80,000 | 60 | 16.8 | 14.0 | 0 | 51 | 7.9; 29 | 7 |
+| | Fifth\* | 95,000 | 60 | 19.1 | 16.8 | 0 | 46 | 6.7; 26 | 2 |
+| Uniform | Fifth | 70,000 | 60 | 15.2 | 12.0 | 0 | 58 | 7.5; 35 | **430** |
+| Uniform, saturated | Fifth | 130,121, and 113,298 with merges | 5 | 30; 37 | 24; 30 | 0 | 40; 50 | 7.6; 26 | **430** |
+| 20 reads a write | Fifth | 126,000 | 60 | 3,506 | 20,054 | 1,621,112 | | | **1,868** |
+| The same through a kill | Fifth | 126,000 | 60 | 999 | 20,054 | 1,127,438 | | | **1,868** |
+| | Fourth | 13,000 | 8 | 6.6 | 6.9 | 0 | 86 | | 4 |
+| 20 reads a write | Fifth\* | 126,000 | 60 | 15.0 | 16.5 | 0 | 32 | 5.2; 21 | 2 |
+| HTTP, saturated | Fourth | 22,284 | 8 | 46 | 51 | 0 | 145 | | 4 |
+| | Fifth | 64,314 | 8 | 22 | 22 | 0 | 101 | 10; 18 | **1,868** |
+| Light load | Fourth | 9,000 | 10 | 5.4 | 5.5 | 0 | 125 | | 4 |
+| | Fifth | 9,000 | 10 | 4.8 | 4.4 | 0 | 141 | 54; 30 | **1,868** |
+
+One account's page from 800 clients, for 10 s:
+
+| Version | Pages a second | Neighbours' p99 | Generator's delay, p99 | vCPU wait, s |
+|---|---|---|---|---|
+| Fourth | 26,000 | 11,600 | 5.8 | 40 |
+| Fifth | 100,000 | 37 | 12.5 | **430** |
+| Fifth | 75,000 | 10 | 1.6 | 7 |
+
+Three holds of 110,000 a second by Zipf, in which [variants](fixed-rates.md#placing-threads-did-not-help) took turns, had a write p99 of 28, 32 and 22 ms and no failure.

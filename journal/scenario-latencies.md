@@ -48,3 +48,15 @@ On a quiet machine, six trials then had a p99.9 of 2.1 to 3.2 ms. The scenario h
 During the flood a node allocates 80 MB a second, and collects every 2 to 4 s, for 20 to 30 ms on a busy machine. An HTTP call involves four nodes and the checker, so by calculation 3% of them meet a collection, which would decide the p99.
 The allocations are spread: the bodies of GETs have 24%, decoded blocks 24%, the gateway's copy of a reply 14%, the cache's overflow 10% and pages 7%. **That is not fixed.**
 On a quiet machine with six nodes, the p99 of local calls was 6.4 ms over HTTP, which misses 5. In the Go client it was 4.8, and beside conditions 2.5.
+
+## All scenarios, with the fifth version
+
+On a machine with a load average of 65 to 90, with `--memory-limit 1GiB --discount-stalls`, 47 of the 51 scenarios passed. Seven of them first failed from a collision of two of the checker's accounts.
+Each of the others had these single runs, and none is fixed:
+
+| Scenario | Result |
+|---|---|
+| `processor-overload` | On a quiet machine the p99 was 224 ms. But the highest rate was measured as 113,687, of which the overload got 54%, and calls failed at 80% of it |
+| `bucket-flood` | Local calls over HTTP had a p99 of 1,299 ms on a quiet machine. On the busy one they had 1,351 ms at `97a9fa24`, and 3,473 later. The cause is unknown |
+| `follower-fault` | A p99.9 of 24 to 56 ms on the busy machine |
+| `many-clients` | The checker ran out of its 20,000 open files |

@@ -105,7 +105,7 @@ Single runs of `ce39810e`, of 3 to 8 s. Only the first three rows waited for a m
 them are lookups. So the next gain must come from cheaper lookups and merges.
 
 We did not find why fixed rates stall well below the rate with 1,000 pending requests. A trace on a busy machine showed the collector holding workers for at most 13 ms. The untested guess is that
-bursts of checkpoints and merges take half of the cores.
+bursts of checkpoints and merges take half of the cores. [It was wrong](fixed-rates.md).
 
 HTTP saturated at 58,000 to 66,000 requests a second with workers, and at 70,000 to 77,000 in an earlier run without. The two did not alternate. Each worker adds a processor of the Go runtime, so HTTP's goroutines can
 now occupy more threads than there are cores, which may be the cause.
