@@ -1,6 +1,6 @@
 # A second failover exceeds the memory limit
 
-Case `second-failover-exceeds-memory`, found by an independent model tester of the storage fixes. **Its largest causes are fixed, and a rare excess is open.**
+Case `second-failover-exceeds-memory`, found by an independent model tester of the storage fixes.
 
 **Symptom.** Of four nodes of 96 MiB with 4,096 shards, one was killed and another paused for 6 s. Under contention for processors, a survivor exceeded its limit in 8 of 13 runs, by up to 16 MiB.
 
@@ -32,7 +32,26 @@ for each processor of the machine, here 32, and uses them in turn. They now have
 | Before | 100, 93 |
 | **With pools** | 86, 87, 88, 87, 85, 83, 88, 86 |
 
-**Open.** Three later runs on a far busier machine peaked at 89, 89 and **104** MiB. The collector then gets too little time, and the shards' state still has no reservation.
+**Still over the limit.** Three later runs on a far busier machine peaked at 89, 89 and **104** MiB. The collector then got too little time, and the shards' state still had no reservation.
 The largest items left were the slices of the reports, which grew by appending. They are now sized in advance: four runs then peaked at 84 to 88 MiB, which is too few to show a gain.
 
-**Tests.** `TestMapsInFlightFitSmallestNode` and `TestRequestsOfFailoverShareOneEncoding`. `TestLongSecondFailoverFitsSmallestNodes` is expected to fail now and then.
+**Two causes that grow with the shard count.** The peak was nearly always the controller's. We added goroutine profiles and the runtime's memory classes to the heap profiles:
+
+- Urgent checkpoints had no limit on their number, and their window counts only the bytes of the rows. 541 goroutines waited to swap a manifest, each with its plan, and stacks took 9 to 11 MB. On another node, 176 waited to load one.
+  Both now take turns: 64 at once, or one for each 128 KiB of the memtables' limit.
+- The samples by which the controller finds [degraded nodes](degraded-nodes.md) held all reports and the map, for six seconds. One profile had eight reports of 408 KB from the controller itself. A sample now has three numbers for each member.
+
+| Version | Highest peak of each run, MiB |
+|---|---|
+| Before, with a profiler | 100, 96, 95 |
+| Checkpoints and loads take turns, with a profiler | 93 |
+| **That, and small samples**, with a profiler | 83 |
+| Before, and **both**, as two clusters that shared two processors | 88, 92, 86, and **82, 81, 87** |
+
+These are few runs, on a busy machine.
+
+**Wrong guess.** We expected to charge every shard's state to the budget. It is about 4 KiB, but the fixed 16 MiB already cover an idle node with 4,096 shards, and the smallest node has only about 9 MB for data.
+So only further shards are charged, up to a third of the memory for data. Beyond that the node warns at its start. It does not refuse to start, since a node of a large cluster holds few of the shards, and one that ran before an upgrade must run after it.
+That reservation follows from the profiles at 4,096 shards, and no larger count was measured.
+
+**Tests.** `TestMapsInFlightFitSmallestNode`, `TestRequestsOfFailoverShareOneEncoding`, `TestUrgentCheckpointsOfManyShardsTakeTurns` and `TestLongSecondFailoverFitsSmallestNodes`.

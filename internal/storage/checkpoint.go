@@ -32,6 +32,7 @@ type checkpointState struct {
 	// isScheduled is true until a checkpoint through target starts. An urgent one is not paced.
 	isScheduled, isUrgent, isRunning bool
 	retryAt                          time.Duration
+	waiter                           jobWaiter
 }
 
 // RequestCheckpoint asks for a checkpoint through the given log index soon.
@@ -161,7 +162,8 @@ func (s *Shard) maybeStartCheckpoint(now time.Duration) {
 	}
 	isPaced := !state.isUrgent &&
 		(e.checkpointCount >= maxPacedCheckpointCount || e.pacedCheckpointBytes >= maxPacedCheckpointBytes)
-	if isPaced || s.IsWaitingForMerge() {
+	state.waiter.shard = s
+	if isPaced || s.IsWaitingForMerge() || state.isUrgent && !e.urgentCheckpoints.admitWaiter(&state.waiter) {
 		return
 	}
 	count := 0

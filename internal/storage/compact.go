@@ -52,7 +52,7 @@ type compactionState struct {
 
 	history historyMergeState
 	backlog backlogState
-	waiter  mergeWaiter
+	waiter  jobWaiter
 }
 
 type estimateInput struct {

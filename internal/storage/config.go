@@ -156,3 +156,11 @@ const (
 	// sweepShardCount is the number of shards whose timers one Tick checks.
 	sweepShardCount = 128
 )
+
+// getMaxJobCount bounds the running checkpoints, and the loads of manifests for which no request waits. Each holds
+// a stack and its plan while it waits for the bucket, however small its shard is, and a node can own thousands of
+// shards. See journal/second-failover-exceeds-memory.md.
+func (c Config) getMaxJobCount() int {
+	const memtableBytesPerJob, minJobCount = 128 << 10, 2 * maxPacedCheckpointCount
+	return max(int(c.MemtableLimitBytes/memtableBytesPerJob), minJobCount)
+}

@@ -89,8 +89,8 @@ type Engine struct {
 	warming   warmingState
 	cacheLoan cacheLoan
 	// historyBytes is the memory of the manifests' histories, and historyInputBytes the size of those being merged.
-	historyBytes, historyInputBytes int64
-	runMerges, historyMerges        mergeQueue
+	historyBytes, historyInputBytes             int64
+	runMerges, historyMerges, urgentCheckpoints jobQueue
 
 	checkpointCount, compactionCount, erasureCount int
 	listingCount, manifestLoadCount                int
@@ -115,6 +115,7 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 		inspections: limiter.Queue{MaxCount: maxInspectionCount},
 	}
 	e.expirySweeps.memtables.MaxCount = maxMemtableSweepCount
+	e.urgentCheckpoints.hasRoom = func() bool { return e.checkpointCount < config.getMaxJobCount() }
 	e.runMerges.hasRoom = func() bool { return e.compactionCount < maxCompactionCount }
 	e.historyMerges.hasRoom = func() bool { return e.historyInputBytes < e.getHistoryBudget() }
 	e.garbage = garbage.Queue{
@@ -173,6 +174,7 @@ func (e *Engine) Tick(horizonMs int64) {
 	// Erasures have slack for a while, but a stall refuses writes.
 	e.pipelines.CompactionWindow.FavorsOrdinary = e.erasureCount > 0 &&
 		slices.ContainsFunc(e.shards, func(s *Shard) bool { return s.hasMergeBacklog(stallRunCount / 3) })
+	e.urgentCheckpoints.scheduleWaiters(now)
 	e.reclaimMemory(now)
 	e.runMerges.scheduleWaiters(now)
 	e.historyMerges.scheduleWaiters(now)

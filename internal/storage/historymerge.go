@@ -40,7 +40,7 @@ type historyMergeState struct {
 	// merge by key range, and nor do any in the manifest of idleSequence.
 	finalIndex, splitIndex, idleSequence uint64
 	isRunning                            bool
-	waiter                               mergeWaiter
+	waiter                               jobWaiter
 }
 
 func (e *Engine) countHistoryBytes() (sizeBytes int64) {

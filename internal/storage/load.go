@@ -78,6 +78,9 @@ func (s *Shard) maybeCheckManifest(now time.Duration) {
 // journal/saturated-failovers.md.
 func (s *Shard) canDeferLoad() bool {
 	e, maxCount := s.engine, maxInspectionCount
+	if s.loads.isNeeded && e.manifestLoadCount >= e.config.getMaxJobCount() {
+		return true
+	}
 	if e.warming.isYielding && !s.loads.hasConsumer {
 		maxCount = 1
 	}

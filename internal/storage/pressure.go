@@ -74,7 +74,7 @@ func (e *Engine) reclaimMemory(now time.Duration) {
 	for _, s := range e.shards {
 		state := &s.checkpoints
 		isStalled := s.getCorruption() != nil || now < state.retryAt ||
-			!state.isRunning && now-state.scheduledAt >= stallTimeout
+			!state.isRunning && !state.waiter.isQueued && now-state.scheduledAt >= stallTimeout
 		if !isStalled && (state.isUrgent || !state.isScheduled) {
 			excessBytes -= state.scheduledBytes
 		}

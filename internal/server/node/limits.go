@@ -20,8 +20,11 @@ const (
 	unmanagedBytes = 40 << 20
 	// runtimePercent of the rest is the Go runtime's limit, which is a soft one.
 	runtimePercent = 94
-	// fixedBytes covers the heap of an idle node.
-	fixedBytes = 16 << 20
+	// fixedBytes covers the heap of an idle node, in a cluster of up to fixedShardCount shards.
+	fixedBytes, fixedShardCount = 16 << 20, 4096
+	// Each further shard reserves bytesPerShard, for its part of the maps, the reports and the catalog, and for the
+	// state of its replica. Together they take at most 1/shardDivisor of the heap that the HTTP API leaves.
+	bytesPerShard, shardDivisor = 4 << 10, 3
 
 	// clientDivisor gives connections, waiting requests and waiting results each a share of the heap that the
 	// HTTP API leaves. The percentages divide what those three leave.
@@ -88,6 +91,8 @@ func (r *reservations) getPeerOutputLimit() int64 { return r.peerBytes - r.peerB
 // memoryBudget divides the memory limit.
 type memoryBudget struct {
 	totalBytes, runtimeBytes, processorCount int64
+	// shardBytes is for the shards beyond fixedShardCount, and is outside the reservations.
+	shardBytes int64
 	reservations
 	limits replica.Limits
 }
@@ -98,23 +103,38 @@ func divideMemory(config *Config) (memoryBudget, error) {
 		return memoryBudget{}, fmt.Errorf("the memory limit is %d bytes, expected at least %d",
 			totalBytes, minMemoryLimitBytes)
 	}
-	runtimeBytes := (totalBytes - unmanagedBytes) / 100 * runtimePercent
-	r := divideHeap(runtimeBytes-fixedBytes, httpapi.GetMemoryBytes(totalBytes), config.BufferLimitBytes)
-	maxBufferBytes := r.followerLogBytes / 3
-	bufferBytes := cmp.Or(config.BufferLimitBytes, maxBufferBytes)
-	if bufferBytes < minBufferLimitBytes || bufferBytes > totalBytes {
+	bufferBytes := config.BufferLimitBytes
+	if bufferBytes != 0 && (bufferBytes < minBufferLimitBytes || bufferBytes > totalBytes) {
 		return memoryBudget{}, fmt.Errorf("the buffer limit is %d bytes, expected %d to the memory limit of %d",
 			bufferBytes, minBufferLimitBytes, totalBytes)
 	}
-	bufferBytes = min(bufferBytes, maxBufferBytes)
 	// tuneRuntime has yet to raise GOMAXPROCS, which therefore reflects a CPU quota.
 	processorCount := int64(cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0)))
+	return newMemoryBudget(totalBytes, bufferBytes, processorCount, 0), nil
+}
+
+// reserveShards divides the budget again, once the map has given shardCount. isSufficient is false if the shards'
+// state needs more than its largest share.
+func (b *memoryBudget) reserveShards(shardCount int, bufferLimitBytes int64) (isSufficient bool) {
+	neededBytes := int64(max(shardCount-fixedShardCount, 0)) * bytesPerShard
+	shardBytes := min(neededBytes, (b.runtimeBytes-fixedBytes-b.httpBytes)/shardDivisor)
+	*b = newMemoryBudget(b.totalBytes, bufferLimitBytes, b.processorCount, shardBytes)
+	return shardBytes == neededBytes
+}
+
+// newMemoryBudget takes 0 for the default bufferBytes.
+func newMemoryBudget(totalBytes, bufferBytes, processorCount, shardBytes int64) memoryBudget {
+	runtimeBytes := (totalBytes - unmanagedBytes) / 100 * runtimePercent
+	r := divideHeap(runtimeBytes-fixedBytes-shardBytes, httpapi.GetMemoryBytes(totalBytes), bufferBytes)
+	maxBufferBytes := r.followerLogBytes / 3
+	bufferBytes = min(cmp.Or(bufferBytes, maxBufferBytes), maxBufferBytes)
 	// Even with a small buffer, a node reads in parallel the segments that a larger one has written. With
 	// over a quarter of the other logs, a small node would have too little left to recover a busy shard.
 	streamReadBytes := max(bufferBytes/2, min(2*maxSegmentBytes, r.followerLogBytes/4))
 	workerCount := min(processorCount-1, max(r.connectionBytes/memoryPerWorkerBytes, 1), maxWorkerCount)
 	return memoryBudget{
-		totalBytes: totalBytes, runtimeBytes: runtimeBytes, processorCount: processorCount, reservations: r,
+		totalBytes: totalBytes, runtimeBytes: runtimeBytes, processorCount: processorCount, shardBytes: shardBytes,
+		reservations: r,
 		limits: replica.Limits{
 			BufferBytes: bufferBytes, FollowerLogBytes: r.followerLogBytes, RequestBytes: r.requestBytes / 2,
 			SegmentBytes: min(bufferBytes/4, maxSegmentBytes), MaxResendBytes: 256 << 10, TransferBytes: 512 << 10,
@@ -122,5 +142,5 @@ func divideMemory(config *Config) (memoryBudget, error) {
 			StreamReadBytes: min(streamReadBytes, processorCount*maxSegmentBytes),
 			WorkerCount:     int(workerCount), InlineLookupCount: inlineLookupCount,
 		},
-	}, nil
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -15,9 +16,11 @@ func TestLimitsSumToMemoryLimitAtEverySize(t *testing.T) {
 		totalBytes := minMemoryLimitBytes + random.Int64N(1<<random.IntN(42))
 		drawnBufferBytes := minBufferLimitBytes + random.Int64N(totalBytes/4)
 		for _, bufferBytes := range []int64{0, minBufferLimitBytes, drawnBufferBytes, totalBytes} {
-			checkMemoryBudget(t, &Config{
+			config := &Config{
 				MemoryLimitBytes: totalBytes, BufferLimitBytes: bufferBytes, ProcessorCount: 1 + random.IntN(128),
-			})
+			}
+			checkMemoryBudget(t, config, fixedShardCount)
+			checkMemoryBudget(t, config, 1+random.IntN(clustermap.MaxShardCount))
 		}
 	}
 }
@@ -34,13 +37,18 @@ func TestBufferLimitOfSecondVersionIsNotLowered(t *testing.T) {
 }
 
 // checkMemoryBudget sums the limits that the node's parts are given, and not their reservations.
-func checkMemoryBudget(t *testing.T, config *Config) {
+func checkMemoryBudget(t *testing.T, config *Config, shardCount int) {
 	budget, err := divideMemory(config)
 	if err != nil {
 		t.Fatal(err)
 	}
+	isSufficient := budget.reserveShards(shardCount, config.BufferLimitBytes)
+	if isSufficient != (budget.shardBytes >= int64(shardCount-fixedShardCount)*bytesPerShard) ||
+		!isSufficient && config.MemoryLimitBytes >= 2<<30 {
+		t.Fatalf("budget %+v for %d shards has isSufficient = %t", budget, shardCount, isSufficient)
+	}
 	limits := budget.limits
-	liveBytes := fixedBytes + httpapi.GetMemoryBytes(budget.totalBytes) +
+	liveBytes := fixedBytes + budget.shardBytes + httpapi.GetMemoryBytes(budget.totalBytes) +
 		int64(budget.getConnectionLimit()-wire.MaxPayloadBytes) + 2*limits.RequestBytes +
 		budget.memtableBytes + storage.GetBufferReservation(budget.memtableBytes) +
 		limits.FollowerLogBytes + budget.cacheBytes +

@@ -82,10 +82,6 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if bufferBytes := n.budget.limits.BufferBytes; bufferBytes < config.BufferLimitBytes {
-		config.Logger.Warn("the buffer limit is lowered to fit the memory limit",
-			"requested_bytes", config.BufferLimitBytes, "buffer_limit_bytes", bufferBytes)
-	}
 	n.connectionLimits = divideDescriptors(sysinfo.GetDescriptorLimit(), n.budget.totalBytes)
 	n.guard, err = security.NewGuard(config.CredentialsDirectory,
 		config.Insecure, config.ListenAddress, config.HTTPListenAddress)
@@ -251,6 +247,14 @@ func (n *node) waitForBucket(ctx context.Context, client bucket.Client) (hasMap 
 
 func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *net.TCPListener, openHTTP func()) error {
 	config := &n.config
+	if !n.budget.reserveShards(len(initial.Shards), config.BufferLimitBytes) {
+		config.Logger.Warn("the node may exceed its memory limit, which is too small for the cluster's shard count",
+			"shard_count", len(initial.Shards), "memory_limit_bytes", n.budget.totalBytes)
+	}
+	if bufferBytes := n.budget.limits.BufferBytes; bufferBytes < config.BufferLimitBytes {
+		config.Logger.Warn("the buffer limit is lowered to fit the memory limit",
+			"requested_bytes", config.BufferLimitBytes, "buffer_limit_bytes", bufferBytes)
+	}
 	blockCache, err := cache.New(cache.Config{
 		MemoryLimitBytes: n.budget.cacheBytes, MaxLoanBytes: n.budget.followerLogBytes / 2,
 		DiskLimitBytes: config.CacheLimitBytes, Directory: config.CacheDirectory, ClusterID: initial.ClusterID,

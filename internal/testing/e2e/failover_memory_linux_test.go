@@ -9,7 +9,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 	"github.com/wuhollow/qshard/internal/testing/longtest"
 )
 
@@ -35,6 +34,5 @@ func TestLongSecondFailoverFitsSmallestNodes(t *testing.T) {
 	time.Sleep(6 * time.Second)
 	requireSuccess(t, cluster.Signal(pausedIndex, syscall.SIGCONT))
 	time.Sleep(15 * time.Second)
-	knownbug.ExpectIntermittentFailure(t, "second-failover-exceeds-memory", "exceeds its memory limit",
-		checkPeakMemory(t, cluster.Nodes[:killedIndex]))
+	requireSuccess(t, checkPeakMemory(t, cluster.Nodes[:killedIndex]))
 }

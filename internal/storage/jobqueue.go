@@ -6,22 +6,22 @@ import (
 	"github.com/wuhollow/qshard/internal/limiter"
 )
 
-// mergeQueue orders the shards that wait for one of the node's limits on merges. In the order of a sweep, the same
+// jobQueue orders the shards that wait for one of the node's limits on jobs. In the order of a sweep, the same
 // shards would always come last.
-type mergeQueue struct {
+type jobQueue struct {
 	hasRoom func() bool
-	waiters limiter.FIFO[*mergeWaiter]
+	waiters limiter.FIFO[*jobWaiter]
 	// current is the waiter that scheduleWaiters has just removed.
-	current *mergeWaiter
+	current *jobWaiter
 }
 
-type mergeWaiter struct {
+type jobWaiter struct {
 	shard    *Shard
 	isQueued bool
 }
 
-// admitWaiter reports whether the shard of waiter may start merges now, and otherwise queues it.
-func (q *mergeQueue) admitWaiter(waiter *mergeWaiter) bool {
+// admitWaiter reports whether the shard of waiter may start jobs now, and otherwise queues it.
+func (q *jobQueue) admitWaiter(waiter *jobWaiter) bool {
 	if q.hasRoom() && (q.waiters.Len() == 0 || q.current == waiter) {
 		return true
 	}
@@ -32,7 +32,7 @@ func (q *mergeQueue) admitWaiter(waiter *mergeWaiter) bool {
 	return false
 }
 
-func (q *mergeQueue) scheduleWaiters(now time.Duration) {
+func (q *jobQueue) scheduleWaiters(now time.Duration) {
 	for q.waiters.Len() > 0 && q.hasRoom() {
 		q.current = *q.waiters.Peek()
 		q.waiters.Pop()
