@@ -82,6 +82,7 @@ func (d *download) readSelections(ctx context.Context) error {
 		return !slices.ContainsFunc(d.selections, func(selected *selection) bool { return selected.contains(sequence) })
 	})
 	err := d.loadDirectories(ctx, d.directories, sequences, d.request)
+	d.applyLimits(d.found.bound.relocatedLogs, sequences)
 	for bound := d.found.bound; err == nil; sequences, d.hasMetTrim = nil, false {
 		err = d.readParts(ctx, d.planParts(bound.relocatedLogs, sequences))
 		if err != nil || !d.hasMetTrim {
@@ -92,12 +93,16 @@ func (d *download) readSelections(ctx context.Context) error {
 	return err
 }
 
-// findSelection returns nil unless a fragment of shard that ends at endIndex is needed.
-func (d *download) findSelection(shard record.ShardID, endIndex uint64) *selection {
-	if selected := d.byShard[shard]; selected != nil && endIndex > d.request.HeldIndexes[shard] {
-		return selected
+// findSelection returns nil unless a fragment of shard from firstIndex through endIndex is needed.
+func (d *download) findSelection(shard record.ShardID, firstIndex, endIndex uint64) *selection {
+	selected := d.byShard[shard]
+	if selected == nil || endIndex <= max(d.request.HeldIndexes[shard], selected.log.OmittedIndex) {
+		return nil
 	}
-	return nil
+	if limit := d.request.Limits[shard]; limit != nil && firstIndex > limit.LastIndex {
+		return nil
+	}
+	return selected
 }
 
 // visitNeededFragments calls visit with each needed fragment in the directory of a segment. It reports false
@@ -114,7 +119,7 @@ func (d *download) visitNeededFragments(sequence Sequence, visit func(*selection
 		return false
 	}
 	for _, info := range listed.fragments {
-		selected := d.findSelection(info.shard, info.first.Index-1+info.entryCount)
+		selected := d.findSelection(info.shard, info.first.Index, info.first.Index-1+info.entryCount)
 		if selected != nil && selected.contains(sequence) {
 			visit(selected, info, locatedFragment{info.shard, offset, offset + info.sizeBytes, info.entryCount})
 		}
@@ -126,7 +131,8 @@ func (d *download) visitNeededFragments(sequence Sequence, visit func(*selection
 // planParts asks for the memory of the needed fragments, and returns the GETs of the shards that get it.
 func (d *download) planParts(relocatedLogs []relocatedLog, sequences []Sequence) (parts []*part) {
 	for _, kept := range relocatedLogs {
-		if selected := d.findSelection(kept.shard, kept.end.Index); selected != nil && !d.relocatedLogs[kept] {
+		selected := d.findSelection(kept.shard, kept.firstIndex, kept.end.Index)
+		if selected != nil && !d.relocatedLogs[kept] {
 			selected.plannedBytes += countFragmentMemory(kept.countEntries(), kept.sizeBytes)
 			parts, d.relocatedLogs[kept] = append(parts, &part{relocatedLog: &kept, sizeBytes: kept.sizeBytes}), true
 		}
@@ -225,7 +231,7 @@ func (d *download) maybeKeepFragment(p *part, fragment ShardFragment, err error)
 		d.byShard[fragment.Shard].log.addDamage(p, record.ConvertError(err))
 		return
 	}
-	selected := d.findSelection(fragment.Shard, fragment.End().Index)
+	selected := d.findSelection(fragment.Shard, fragment.First().Index, fragment.End().Index)
 	if selected == nil || p.isWholeSegment() && !selected.contains(p.sequence) {
 		return
 	}

@@ -14,6 +14,8 @@ type Request struct {
 	// HeldIndexes has, for some shards, an index through which the reader holds the committed log. The
 	// read omits the fragments that end at or before it.
 	HeldIndexes map[record.ShardID]uint64
+	// Limits bounds the fragments of some shards.
+	Limits map[record.ShardID]*ReadLimit
 	// Admit, unless nil, is asked for the memory of each fragment, from any task: before the download if a
 	// directory gives its size, and then again for 0 bytes. If it refuses, the read returns no fragment of the
 	// shard, but still reports every size. OnDrop, unless nil, then gets the size that was admitted.
@@ -37,6 +39,8 @@ type ShardLog struct {
 	// Fragments is in the order written.
 	Fragments    []record.Fragment
 	End, Durable record.Position
+	// OmittedIndex, unless 0, says that the fragments which end at or before it exceed the shard's ReadLimit.
+	OmittedIndex uint64
 	// Damage, unless nil, names a missing or damaged object that may have held fragments of the shard.
 	// End is exact even then, so a reader can tell whether it lacks an entry.
 	Damage *record.Error

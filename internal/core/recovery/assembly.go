@@ -15,6 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage"
 )
 
 const (
@@ -44,6 +45,10 @@ type assembly struct {
 	// fragments are the entries found in streams. damage names a segment that may have held more.
 	fragments []record.Fragment
 	damage    *record.Error
+	// omittedIndex is the highest ShardLog.OmittedIndex.
+	omittedIndex uint64
+	// writer is set in phaseCheckpointing.
+	writer *storage.PrefixWriter
 }
 
 func (r *Recovery) beginAssembly() bool {
@@ -54,7 +59,7 @@ func (r *Recovery) beginAssembly() bool {
 	r.manager.refreshMemoryLimit()
 	memory := r.manager.memory.reserve(r.neededBytes)
 	if memory != nil {
-		r.assembly = &assembly{chain: shardlog.NewChain(r.end), memory: memory}
+		r.assembly = &assembly{chain: shardlog.NewChain(r.getAssemblyEnd()), memory: memory}
 	}
 	return memory != nil
 }
@@ -62,6 +67,9 @@ func (r *Recovery) beginAssembly() bool {
 // dropAssembly frees the loaded entries, and returns how much memory they had asked for.
 func (r *Recovery) dropAssembly() (requestedBytes int64) {
 	if r.assembly != nil {
+		if r.assembly.writer != nil {
+			r.assembly.writer.Close()
+		}
 		requestedBytes, r.assembly = r.assembly.memory.release(), nil
 	}
 	return requestedBytes
@@ -86,8 +94,11 @@ func (r *Recovery) assembleChain() bool {
 			if a.pendingStreamCount == 0 {
 				r.requeue(0)
 			}
-		case r.maybeReadStreamsEarly():
+		case r.shouldSplit():
+			r.maybeSplit()
+		case !r.isSplit() && r.maybeReadStreamsEarly():
 		case r.maybeFetch():
+		case r.maybeReadPartStream():
 		case r.hasLostSource() && !r.hasDroppedSource:
 			r.hasDroppedSource = true
 			r.restartWithSealedStreams()
@@ -305,6 +316,7 @@ func (r *Recovery) requestEntries(process clustermap.Incarnation) {
 	a.streams, a.pendingStreamCount = append(a.streams, process), a.pendingStreamCount+1
 	reader := streamReader{
 		recovery: r, memory: a.memory, heldIndex: r.checkpoint.Position.Index, onRead: r.addEntries,
+		limit: r.newReadLimit(),
 		// The read outlasts phaseAssembling, because a later epoch may inherit pendingStreamCount.
 		isCurrent: func() bool { return r.assembly == a },
 	}
@@ -318,7 +330,7 @@ func (r *Recovery) addEntries(contents logstream.Contents) {
 	a := r.assembly
 	a.pendingStreamCount--
 	if log := contents.Logs[r.header.Shard]; log != nil {
-		a.fragments = append(a.fragments, log.Fragments...)
+		a.fragments, a.omittedIndex = append(a.fragments, log.Fragments...), max(a.omittedIndex, log.OmittedIndex)
 		r.durable = record.MaxPosition(r.durable, log.Durable)
 		if log.Damage != nil {
 			r.manager.config.Logger.Error("a log segment is missing or damaged",

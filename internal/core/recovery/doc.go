@@ -12,14 +12,16 @@
 //     wait up to 1 s.
 //   - Activating: waits for the map to activate its epoch, and to record a possible loss, and for the
 //     seals of the streams that it has only previewed. Requests: wait up to 1 s.
+//   - Checkpointing: writes the oldest part of a log that exceeds the node's memory as tables, and queues again for
+//     the next. Requests: wait up to 1 s.
 //   - Failed: has met a missing, damaged or outdated object, and tries again every 2 s. Requests: are
 //     refused with the cause.
 //
 // Recoveries share the memory that memtables, followers' unflushed entries and the downloads in flight
 // leave. One that runs out drops what it has, and queues for the size that it measured. A stream's
 // directories give that size before the download; a stream of format version 1 may be downloaded
-// several times after --memory-limit is lowered. A single shard's log is always loaded whole, even if it alone
-// exceeds that memory. Checkpoints keep it to about 48 MiB. A follower accepts the unflushed entries
+// several times after --memory-limit is lowered. A log that alone exceeds that memory is
+// recovered in parts of whole fragments; see split.go. A follower accepts the unflushed entries
 // that a new owner has inherited even beyond its own buffer, because nothing can drain before the new
 // epoch commits.
 //

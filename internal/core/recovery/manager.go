@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/task"
 )
@@ -30,6 +31,10 @@ type Config struct {
 	TransferBytes int64
 	// StreamReadBytes bounds what recoveries download from streams at once.
 	StreamReadBytes int64
+	// MaxAssemblyBytes bounds the durable entries that one recovery holds. A longer log is recovered in parts.
+	MaxAssemblyBytes int64
+	// NewPrefixWriter is storage.Engine.NewPrefixWriter.
+	NewPrefixWriter func(record.ShardID, record.Epoch, record.Checkpoint, []record.Entry) *storage.PrefixWriter
 	// GetMemoryLimit returns how much all recoveries together may load now, and whether that will
 	// rise once the logs that were already recovered are checkpointed.
 	GetMemoryLimit func() (limitBytes int64, willRise bool)

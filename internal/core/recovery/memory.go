@@ -27,8 +27,8 @@ func (p *memoryPool) setLimit(limitBytes int64, willRise bool) {
 	p.limitBytes, p.willLimitRise = limitBytes, willRise
 }
 
-// hasRoom reports whether a claim on heldBytes may grow by extraBytes. A log that exceeds the whole
-// limit is admitted alone, because nothing but its recovery can shorten it.
+// hasRoom reports whether a claim on heldBytes may grow by extraBytes. An assembly that exceeds the
+// current limit is admitted alone, because nothing but its recovery can shorten it. See Config.MaxAssemblyBytes.
 func (p *memoryPool) hasRoom(heldBytes, extraBytes int64) bool {
 	return extraBytes == 0 || p.reservedBytes+extraBytes <= p.limitBytes ||
 		p.reservedBytes == heldBytes && !p.willLimitRise
@@ -80,6 +80,12 @@ func (c *claim) getReservedBytes() int64 {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
 	return c.reservedBytes
+}
+
+func (c *claim) getRequestedBytes() int64 {
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	return c.requestedBytes
 }
 
 func (c *claim) isExceeded() bool { return !c.take(0) }

@@ -33,6 +33,8 @@ const (
 	phaseAssembling
 	// phaseActivating waits for the map to activate the epoch and to record any possible loss.
 	phaseActivating
+	// phaseCheckpointing writes one part of a log that exceeds the memory. The next part is then queued.
+	phaseCheckpointing
 	// phaseFailed waits for the next attempt.
 	phaseFailed
 	phaseEnded
@@ -66,6 +68,7 @@ type Recovery struct {
 // attempt is all that a recovery has learned. A new attempt starts from nothing.
 type attempt struct {
 	responses
+	split
 	phase              phase
 	queriedAt, timerAt time.Duration
 	// The manifest must be read after the last stream, which may have been trimmed meanwhile.
@@ -78,7 +81,7 @@ type attempt struct {
 	// end and mayLose are the result of phaseQuerying.
 	end     record.Position
 	mayLose bool
-	// assembly is set in phaseAssembling and phaseActivating, and earlier if it is inherited.
+	// assembly is set from phaseAssembling through phaseCheckpointing, and earlier if it is inherited.
 	assembly *assembly
 }
 
@@ -122,6 +125,10 @@ func (r *Recovery) hasInterveningOwner() bool {
 // beginAttemptWithEntries asks for new answers, but keeps the loaded entries and the stream reads: a position
 // names the same entry in every epoch.
 func (r *Recovery) beginAttemptWithEntries() {
+	if r.isSplit() || r.finishedIndex > 0 {
+		// The reads of a part depend on the attempt's end and checkpoint.
+		r.dropAssembly()
+	}
 	loaded := r.assembly
 	r.beginAttempt()
 	if loaded != nil {
@@ -194,12 +201,20 @@ func (r *Recovery) complete() {
 	if !r.checkEnd() {
 		return
 	}
-	fragment := r.assembly.chain.GetFragment()
-	entries := fragment.Entries[r.checkpoint.Position.Index-fragment.Previous.Index:]
-	r.onComplete(Result{r.checkpoint, entries, r.durable})
+	if r.isSplit() {
+		r.beginCheckpoint()
+		return
+	}
+	r.onComplete(Result{r.checkpoint, r.listEntries(), r.durable})
 	// The entries now count against the limit, so it falls before their claim is released.
 	r.manager.refreshMemoryLimit()
 	r.Cancel()
+}
+
+// listEntries returns those of the assembled chain that follow the checkpoint.
+func (r *Recovery) listEntries() []record.Entry {
+	fragment := r.assembly.chain.GetFragment()
+	return fragment.Entries[r.checkpoint.Position.Index-fragment.Previous.Index:]
 }
 
 // checkEnd fails the attempt if a later epoch has made progress. That epoch's map then ends the
@@ -240,6 +255,8 @@ func (r *Recovery) tick() {
 	switch {
 	case isDue && r.phase == phaseFailed:
 		r.restart()
+	case r.phase == phaseCheckpointing:
+		r.advanceCheckpoint()
 	case isDue:
 		r.timerAt = r.getNow() + protocol.ResendInterval
 		r.sendQueries(nil)
@@ -322,6 +339,8 @@ func (r *Recovery) describePhase() string {
 		return "waits to retry a failed recovery"
 	case r.phase == phaseQueued:
 		return fmt.Sprintf("waits for %d bytes of memory to recover", r.neededBytes)
+	case r.phase == phaseCheckpointing:
+		return "checkpoints a part of a log that exceeds this node's memory"
 	case r.phase == phaseActivating && !r.isActivated():
 		return "waits for the controller to activate its epoch"
 	case len(r.waitingFor) > 0:

@@ -28,6 +28,7 @@ type streamReader struct {
 	// stream is sealed if its process is dead.
 	memory    *claim
 	heldIndex uint64
+	limit     *logstream.ReadLimit
 	// isPreview reads only the end, without a seal.
 	isPreview bool
 	isCurrent func() bool
@@ -137,7 +138,8 @@ func (m *Manager) shouldSeal(read *streamRead) bool {
 func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 	claims := map[record.ShardID]*claim{}
 	request := &logstream.Request{
-		HeldIndexes: map[record.ShardID]uint64{}, Window: &m.streamWindow,
+		HeldIndexes: map[record.ShardID]uint64{}, Limits: map[record.ShardID]*logstream.ReadLimit{},
+		Window:     &m.streamWindow,
 		ShouldSeal: m.shouldSeal(read),
 		Admit:      func(shard record.ShardID, sizeBytes int64) bool { return claims[shard].take(sizeBytes) },
 		OnDrop:     func(shard record.ShardID, sizeBytes int64) { claims[shard].shrink(sizeBytes) },
@@ -148,6 +150,7 @@ func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 		}
 		shard := reader.recovery.header.Shard
 		request.Shards, claims[shard] = append(request.Shards, shard), reader.memory
+		request.Limits[shard] = reader.limit
 		if dead := reader.recovery.findDeadStream(read.stream); dead != nil && dead.layout != nil &&
 			dead.previewedEndKey == "" {
 			request.Layout = dead.layout

@@ -15,7 +15,7 @@ import (
 // keeps every committed entry, and it still starts at a durable point. See journal/recovered-tail.md.
 func (r *Recovery) maybeAdoptTail() {
 	a, own := r.assembly, r.getOwnAnswer()
-	if a.pendingStreamCount == 0 || own.End == r.end ||
+	if a.pendingStreamCount == 0 || r.isSplit() || own.End == r.end ||
 		r.end == r.durable || a.chain.Missing().Index > r.durable.Index {
 		return
 	}

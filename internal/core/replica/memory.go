@@ -87,6 +87,11 @@ func (m *logMemory) getDownloadBytes() int64 {
 // getFreeMemtableBytes is negative while the memtables hold more than their own limit, or are about to.
 func (m *logMemory) getFreeMemtableBytes() int64 { return m.Engine.FreeBytes() - m.unindexedBytes }
 
+// getMaxRecoveryBytes returns what getRecoveryLimit gives on a node that holds nothing else.
+func (m *logMemory) getMaxRecoveryBytes() int64 {
+	return m.Engine.GetMemtableLimit() + m.Limits.FollowerLogBytes - m.getDownloadBytes()
+}
+
 // getRecoveryLimit includes the memtables' limit, because recovered logs become memtables.
 func (m *logMemory) getRecoveryLimit() (limitBytes int64, willRise bool) {
 	freeBytes := m.getFreeMemtableBytes()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 	"github.com/wuhollow/qshard/internal/testing/longtest"
 	"github.com/wuhollow/qshard/internal/testing/testcluster"
 )
@@ -87,7 +86,5 @@ func TestLongInheritedLogFitsSmallestNodes(t *testing.T) {
 	for index := range f.Nodes {
 		requireSuccess(t, f.WaitForExit(clustertest.NewContext(t), index))
 	}
-	// A checkpoint before the stop shortens the log.
-	knownbug.ExpectIntermittentFailure(t, "restore-exceeds-small-nodes", "exceeds its memory limit",
-		f.checkSmallestNodes(f.Bucket.Location))
+	requireSuccess(t, f.checkSmallestNodes(f.Bucket.Location))
 }

@@ -38,6 +38,8 @@ var livenessMutations = []string{
 	"joiner_takes_map_unchallenged",
 	"late_confirmation_reads_no_map",
 	"lost_source_of_durable_entry_restarts",
+	"memory_checkpoints_unbounded",
+	"memory_log_loaded_whole",
 	"promise_lists_refused_while_node_down",
 	"promise_memory_budget_inflated",
 	"promise_reads_of_one_shard_refused",

@@ -42,7 +42,7 @@ func listMutations() []mutation {
 		leaseMutations, guardMutations, promiseMutations,
 		previewMutations, tableListMutations,
 		jobMutations, httpMutations, settingsMutations, storeMutations, fleetMutations, batchMutations,
-		operationMutations, expiryMutations, standbyMutations)
+		operationMutations, expiryMutations, standbyMutations, memoryMutations)
 }
 
 const (
