@@ -51,3 +51,21 @@ Six nodes on one busy machine, 200,000 writes of 200 bytes, one consumer, three 
 Over HTTP, an idle poll took 6 to 15 ms, a poll of 100 changes 5 to 6 ms, and a commit 1.5 to 4.4 ms.
 
 The simulator checks filters. It does not run the HTTP API, so groups have a model test of their own, with stale offers, lost replies and a pause within a commit.
+
+## The check on real processes
+
+Each run of `qshard-check` has a group of three members and four partitions. Of twelve pages, a member abandons one, and commits one a second after its lease has ended.
+The record is checked against the acknowledged writes, so it needs nothing of the group's state but its cursors after the final restart.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Which commit must fail | One that is sent after a later poll has received its partition | One after the lease's end: that succeeds if no one has taken the page |
+| Which page counts as committed | Any other whose commit was sent | Only those that succeeded: the client's own repeat of an applied commit fails after the partition's next |
+| The writes that are left at the end | The audit reads them from the group's cursors | Consuming them would change the group, and a second audit of the recording would miss them |
+
+| Mutation, in `correlated-loss` on six nodes | Violation |
+|---|---|
+| `stale-member-commits` | A commit succeeded after another poll had leased its partition |
+| `lease-moves-group-cursor` | A page followed an acknowledged write that was in no committed page |
+
+A recording in several parts has no group, because each process would have to read every shard.

@@ -51,6 +51,17 @@ Six nodes on one 32-core machine with a load average of about 65 from other work
 
 These are single runs, and their differences are within the machine's noise.
 
+## A write of 10,000 appends
+
+`BenchmarkLargestWrite` in `internal/storage`, three alternating runs. As many puts take 6.4 to 8.2 ms on the loop, and no lookup.
+
+| ms | Before | Now | Change |
+|---|---|---|---|
+| On the event loop | 17.3 to 21.6 | 14.4 to 15.7 | Keys are formatted without `fmt`, which took about 2 ms. A write of only appends needs no map of its keys |
+| The lookup, in tasks | 32 to 37 | 3.9 to 5.6 | The first existing name from one key on also serves the later keys up to it, so there are 16 searches in place of 10,000 |
+
+What remains on the loop is a search of the memtable for each key, and a second encoding of the write.
+
 ## Wrong guesses
 
 - The sums were first stored in the request's row. That belongs to no account, so an erasure left them until a merge, and in the history for up to 72 hours.

@@ -11,5 +11,6 @@ The condition then failed, and the next plan found a delete after the rollback's
 
 **Left.** A delete that the sweep or a reader logs after the start is still a conflict, and a new rollback restores that record. Tables do not tell an expiry from a user's delete.
 Comparing the delete's commit time with `expires_at` would nearly do so, but would overwrite a user's delete of a record that awaits its sweep. A reported conflict is the safer error.
+An exact rule needs a mark on the delete in the log, in memtables, in tables and in their history, which was not built.
 
 **Test.** `TestRollbackReplacesExpiredRecordsThatAwaitTheirDelete`.
