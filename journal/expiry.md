@@ -76,4 +76,5 @@ Checkpoints and merges also stayed within their noise of about 20%.
 - A worker gave one page to all equal reads of the same log position. With expiry a page also has a last time, and a read that had waited for late followers could pass it to one that arrived after that.
 - Four of fourteen mutations survived the first tests. The simulator gives no commit time from a node's own clock, a merge or a takeover restarts a scan and so hid a forgotten expiry, and the one waiting client
   took its routes from another node. Storage tests now cover the first three, and 24 clients the last. An auxiliary run gives the owner a wrong clock of its own, so that seeds catch the rules of clocks too.
+- A read that found expired records in the bucket counted as a failure of the bucket, so status could report a failing job (seed 1000001479 at `1967b6a0`).
 - The simulator dated an expiry by the first frame that showed it. After a partition that made it look admitted too late. It now takes the time from the request ID.

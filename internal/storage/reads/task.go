@@ -151,8 +151,9 @@ func (t *Task) noteBucketResult(err error) {
 	s.node.coldReadCount++
 	_, isMissing := errors.AsType[*reader.MissingTableError](err)
 	_, isDescribed := errors.AsType[*record.Error](err)
+	_, isDue := errors.AsType[*reader.DueError](err)
 	switch {
-	case err == nil || isMissing || isDescribed || errors.Is(err, reader.ErrUnknownEmptyRange):
+	case err == nil || isMissing || isDescribed || isDue || errors.Is(err, reader.ErrUnknownEmptyRange):
 		s.clearReadFailure()
 	case t.ctx.Err() == nil && !errors.Is(err, reader.ErrOverloaded) && !errors.Is(err, bucket.ErrOverloaded):
 		if s.readFailureEndsAt == 0 {
