@@ -60,3 +60,13 @@ Each of the others had these single runs, and none is fixed:
 | `bucket-flood` | Local calls over HTTP had a p99 of 1,299 ms on a quiet machine. On the busy one they had 1,351 ms at `97a9fa24`, and 3,473 later. The cause is unknown |
 | `follower-fault` | A p99.9 of 24 to 56 ms on the busy machine |
 | `many-clients` | The checker ran out of its 20,000 open files |
+
+Three more runs of `processor-overload` followed each other on one quiet machine:
+
+| Commit | Highest rate | Result |
+|---|---|---|
+| `a95139e9`, on a new virtual machine | 58,208 | It passed |
+| `1b4f8c1f` | 90,949 | It failed: 55,032 were served, with a p99 of 263 ms |
+| `a95139e9` | 90,949 | It failed with no violation of a time bound in the kept output, so probably from the collision of accounts |
+
+So a regression between those commits is possible, and was not isolated.
