@@ -216,7 +216,7 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, interval mani
 	isRetained := hasWrite && e.config.HistoryRetention > 0 && !mayHoldCopy(s.manifest, memtables)
 	rules := compaction.Rules{
 		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0 &&
-			!isRetained, KeepsVersions: isRetained,
+			!isRetained, KeepsVersions: isRetained, HasSeekableVersions: e.writesSeekableVersions(),
 		HorizonMs: min(e.requests.ForgottenBeforeMs(), end.MaxRequestTimeMs+1),
 	}
 	scheduledAt, isUrgent := state.scheduledAt, state.isUrgent

@@ -187,7 +187,8 @@ func (s *Shard) startMerge(merge manifest.Merge) {
 	rules := compaction.Rules{
 		HorizonMs: s.selectHorizon(runs), IsOldest: merge.End == len(s.manifest.Runs),
 		KeepsVersions: true, HistoryStartIndex: s.manifest.History.StartIndex,
-		Range: compaction.MergeRange{Start: merge.NextKey, SizeBytes: e.config.MergeRangeBytes},
+		HasSeekableVersions: e.writesSeekableVersions(),
+		Range:               compaction.MergeRange{Start: merge.NextKey, SizeBytes: e.config.MergeRangeBytes},
 	}
 	for _, run := range runs {
 		state.busyRuns = append(state.busyRuns, run[0].ID)

@@ -116,7 +116,7 @@ func (s *Shard) startHistoryMerge(candidates []manifest.Interval, isMemoryShort 
 		if len(merge.Inputs) == 0 {
 			return nil, err
 		}
-		return []*compaction.Step{compaction.PlanHistoryMerge(merge)}, nil
+		return []*compaction.Step{compaction.PlanHistoryMerge(merge, e.writesSeekableVersions())}, nil
 	}
 	j.edit = func(next *manifest.Manifest) bool {
 		return len(merge.Inputs) > 0 && next.History.MergeIntervals(merge.Inputs, j.GetOutput().ListRuns())

@@ -80,13 +80,13 @@ func (r *pastRead) resolveTime(interval *manifest.Interval) reads.TableRead {
 		s.timeWaiters = map[int64][]*reads.Task{}
 	}
 	s.timeWaiters[timeUs] = nil
-	var timeline *history.Timeline
+	var index uint64
 	r.task.Observe = func(err error) (shouldRepeat bool) {
 		waiters := s.timeWaiters[timeUs]
 		delete(s.timeWaiters, timeUs)
 		r.task.Observe = nil
 		if err == nil {
-			s.resolved = resolvedTime{timeUs, timeline.FindIndex(timeUs)}
+			s.resolved = resolvedTime{timeUs, index}
 		}
 		for _, waiter := range waiters {
 			waiter.Attempt(nil)
@@ -94,7 +94,7 @@ func (r *pastRead) resolveTime(interval *manifest.Interval) reads.TableRead {
 		return err == nil
 	}
 	return func(source *reader.Source) (err error) {
-		timeline, err = history.ReadTimeline(source, interval)
+		index, err = history.FindIndexAtTime(source, interval, timeUs)
 		return err
 	}
 }

@@ -133,8 +133,10 @@ func PlanCheckpoint(memtables []*memtable.Memtable, rules Rules, tableBytes int6
 
 // PlanHistoryMerge returns the step that writes what one checkpoint of the entries of merge would have written,
 // but for the requests.
-func PlanHistoryMerge(merge history.Merge) *Step {
-	source := &input{rules: Rules{KeepsVersions: true, HorizonMs: math.MaxInt64}}
+func PlanHistoryMerge(merge history.Merge, hasSeekableVersions bool) *Step {
+	source := &input{rules: Rules{
+		KeepsVersions: true, HasSeekableVersions: hasSeekableVersions, HorizonMs: math.MaxInt64,
+	}}
 	for _, interval := range merge.Inputs {
 		source.runs = append(source.runs, interval.Runs...)
 	}

@@ -28,6 +28,8 @@ type Rules struct {
 	// KeepsVersions keeps, as version rows, those that were replaced after the log index HistoryStartIndex.
 	KeepsVersions     bool
 	HistoryStartIndex uint64
+	// HasSeekableVersions selects the keys of new version rows. It requires cluster version 5.
+	HasSeekableVersions bool
 	// Range limits a merge. The zero value has all keys.
 	Range MergeRange
 	// deletions maps an account to the log index through which all of it is dropped. keepsDeletions exempts
@@ -186,7 +188,10 @@ func (s *Step) shouldStopBefore(next *row.Row) bool {
 func (s *Step) Merge(output Output) (hasMore bool, err error) {
 	rules, rows := &s.input.rules, s.mergeInputs()
 	defer s.releaseSpans()
-	writer := accountWriter{main: accountOutput{Output: output}, overflow: accountOutput{Output: s.Overflow}}
+	writer := accountWriter{
+		main: accountOutput{Output: output}, overflow: accountOutput{Output: s.Overflow},
+		isSeekable: rules.HasSeekableVersions,
+	}
 	for index := range s.timeline {
 		output.Add(&s.timeline[index])
 	}

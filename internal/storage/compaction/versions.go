@@ -24,6 +24,7 @@ type accountWriter struct {
 	account        row.Row
 	versions       []row.Row
 	versionBytes   int64
+	isSeekable     bool
 }
 
 // accountOutput knows whether its table has the row of the current account.
@@ -60,7 +61,7 @@ func (w *accountWriter) addRow(next *row.Row) {
 
 func (w *accountWriter) addReplacedRow(next *row.Row, replacement record.Position) {
 	version := row.Row{
-		Key: next.GetVersionKey(replacement), Value: bytes.Clone(next.Value), Revision: next.Revision,
+		Key: next.GetVersionKey(replacement, w.isSeekable), Value: bytes.Clone(next.Value), Revision: next.Revision,
 		ExpiresAtMs: next.ExpiresAtMs,
 	}
 	version.Account = w.account.Account

@@ -68,14 +68,31 @@ func visitTableRows(info *table.Info, inputs []row.Iterator, visit func(*row.Row
 	return nil
 }
 
-// ReadTimeline returns the commit times of interval.
-func ReadTimeline(source *reader.Source, interval *manifest.Interval) (*Timeline, error) {
+func visitTimelineRows(source *reader.Source, interval *manifest.Interval, visit func(*row.Row) error) error {
 	var tables []*table.Info
 	for _, run := range interval.Runs {
 		tables = append(tables, run.FindTables(&timelineRange)...)
 	}
+	return visitRows(source, tables, &timelineRange, math.MaxInt64, visit)
+}
+
+// ReadTimeline returns the commit times of interval.
+func ReadTimeline(source *reader.Source, interval *manifest.Interval) (*Timeline, error) {
 	timeline := new(Timeline)
-	return timeline, visitRows(source, tables, &timelineRange, math.MaxInt64, timeline.addRow)
+	return timeline, visitTimelineRows(source, interval, timeline.addRow)
+}
+
+// FindIndexAtTime is Timeline.FindIndex for interval. It holds the commit times of one timeline row at a time.
+func FindIndexAtTime(source *reader.Source, interval *manifest.Interval, timeUs int64) (uint64, error) {
+	var window Timeline
+	err := visitTimelineRows(source, interval, func(next *row.Row) error {
+		if window.FindIndex(timeUs)+1 < window.getEndIndex() {
+			return nil
+		}
+		window.keepLastEntry()
+		return window.addRow(next)
+	})
+	return window.FindIndex(timeUs), err
 }
 
 // partialWrite collects the rows of one log index.

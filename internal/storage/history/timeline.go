@@ -4,6 +4,7 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -82,6 +83,13 @@ func (t *Timeline) extend(next *Timeline) {
 		}
 		t.epochs, t.timesUs = append(t.epochs, source.epochs[offset]), append(t.timesUs, source.timesUs[offset])
 	}
+}
+
+// keepLastEntry drops the other entries. With the last one, addRow still detects a gap.
+func (t *Timeline) keepLastEntry() {
+	count := max(len(t.timesUs)-1, 0)
+	t.firstIndex += uint64(count)
+	t.epochs, t.timesUs = slices.Delete(t.epochs, 0, count), slices.Delete(t.timesUs, 0, count)
 }
 
 // getEndIndex returns the log index after the last entry.

@@ -46,8 +46,9 @@
 // History adds two kinds of row to those of a table. The numbers in their names are big-endian.
 //
 //   - a replaced record or tombstone: (account, 0xff, name). The name is the collection, 0, the key,
-//     0, the replacing write's inverted index (8 bytes) and epoch (4), the row's own inverted index
-//     (8), and 1 for a tombstone or else 0. Revision and value: those of the replaced row.
+//     0, 0, the row's own inverted index (8 bytes), a replacing write's inverted index (8) and epoch (4),
+//     and 1 for a tombstone or else 0. A row that was replaced in a table before cluster version 5 has
+//     a single 0 after the key, and its own index after the epoch. Revision and value: those of the replaced row.
 //   - commit times, only in a checkpoint's tables: ("", "", 8 zero bytes and the first log index).
 //     Revision and value: the last position; a varint for each entry, the difference from the previous
 //     time.

@@ -10,6 +10,10 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
+// minSeekVersionCount versions of a key are read before the first seek, which decodes a block of each layer.
+// It must be at least 2, so that keyHistory.first differs from last whenever the key has two writes.
+const minSeekVersionCount = 1024
+
 var (
 	errDeletedSince  = record.Errorf(record.CodeNotFound, "the account was deleted after that time")
 	errNoPastRecords = record.Errorf(record.CodeNotFound, "the account had no records then, or was deleted since")
@@ -20,7 +24,7 @@ var (
 // keyHistory is what the rows and versions of one key say about a past log index.
 type keyHistory struct {
 	key row.Key
-	// first and last are the key's oldest and newest put or delete in the scanned layers.
+	// first and last are the key's oldest and newest put or delete that the scan has read.
 	first, last record.Position
 	// The revision of past is zero if no row is that old.
 	past, current recordState
@@ -38,14 +42,18 @@ type recordState struct {
 // pastScan joins an account's rows with its version rows. It reads no value.
 type pastScan struct {
 	index, deletionIndex uint64
+	// cursorIndex is that of the revision which skipCursor looks for, or 0.
+	cursorIndex uint64
 	// A past record that has expired by expiredThroughMs counts as absent.
 	expiredThroughMs int64
 	rows             *row.FullMerger
+	versionScan      *scan
 	versions         row.Iterator
 	// nextRow and nextVersion are nil at the end. nextVersion has the key of its record.
 	nextRow, nextVersion               *row.Row
 	rowReplacement, versionReplacement record.Position
-	// rowCount counts the rows and versions that were read.
+	isNextVersionSeekable              bool
+	// rowCount counts the rows and versions that were read, and the equivalent of the seeks.
 	rowCount int
 }
 
@@ -69,9 +77,30 @@ func (p *pastScan) advanceVersions() error {
 			original, replacement := next.GetOriginal()
 			original.Loader = next.Loader
 			p.nextVersion, p.versionReplacement = &original, replacement
+			p.isNextVersionSeekable = next.IsSeekableVersion()
 			return nil
 		}
 	}
+}
+
+// seekVersions skips the seekable versions of key that follow nextVersion, but for the last one through index
+// and the last one through cursorIndex.
+func (p *pastScan) seekVersions(key *row.Key) error {
+	var targetIndex uint64
+	for _, index := range []uint64{p.index, p.cursorIndex} {
+		if index < p.nextVersion.Revision.Index {
+			targetIndex = max(targetIndex, index)
+		}
+	}
+	c := p.versionScan
+	c.bounds.Start = key.GetVersionSeekKey(targetIndex)
+	// The next round reads ahead by the page's work so far, so one seek fetches little, and many share their GETs.
+	c.plannedRowCount, c.isSequential = min(p.rowCount, maxScanRowCount)/roundGrowthFactor, false
+	p.versions = c.open(nil)
+	startRoundCount := c.source.roundCount
+	err := p.advanceVersions()
+	p.rowCount += (c.source.roundCount - startRoundCount) * maxScanRowCount / maxPageRoundCount
+	return err
 }
 
 // addRow takes a row of h.key, which is the current one if replacement is zero.
@@ -108,9 +137,14 @@ func (p *pastScan) readNextKey(countWork func(rowCount int) error) (h *keyHistor
 		p.addRow(h, p.nextRow, p.rowReplacement)
 		err = cmp.Or(p.advanceRows(), countWork(1))
 	}
-	for err == nil && p.nextVersion != nil && p.nextVersion.Compare(&h.key) == 0 {
+	for count := 1; err == nil && p.nextVersion != nil && p.nextVersion.Compare(&h.key) == 0; count++ {
 		p.addRow(h, p.nextVersion, p.versionReplacement)
-		err = cmp.Or(p.advanceVersions(), countWork(1))
+		if count >= minSeekVersionCount && p.isNextVersionSeekable {
+			err = p.seekVersions(&h.key)
+		} else {
+			err = p.advanceVersions()
+		}
+		err = cmp.Or(err, countWork(1))
 	}
 	return h, err
 }
@@ -133,7 +167,7 @@ func (v *View) AppendPastPage(
 		pageWriter: pageWriter{
 			Request: Request{Query: query, Snapshot: index + 1}, source: s, view: v, data: dst, limit: query.Limit,
 		},
-		scan: pastScan{index: index, expiredThroughMs: query.AtUs / 1000},
+		scan: pastScan{index: index, cursorIndex: query.CursorRevision.Index, expiredThroughMs: query.AtUs / 1000},
 	}
 	if query.Kind == record.QueryDifference {
 		w.scan.expiredThroughMs = max(w.scan.expiredThroughMs, expiredThroughMs)
@@ -215,9 +249,10 @@ func (w *pastWriter) openScan(layers []layer) error {
 		})
 	}
 	w.scan.rows = row.NewFullMerger(inputs)
-	w.scan.versions = newScan(row.Range{
+	w.scan.versionScan = newScan(row.Range{
 		Start: firstVersion, End: row.Key{Account: query.Account, Collection: row.MaxName, Name: row.MaxName},
-	}).open(nil)
+	})
+	w.scan.versions = w.scan.versionScan.open(nil)
 	if err := w.scan.advanceRows(); err != nil {
 		return err
 	}

@@ -13,43 +13,90 @@ import (
 
 // A version row keeps a record or tombstone that a later write has replaced. Its key is
 //
-//	(account, MaxName, collection 0 name 0 ^replacement's index, replacement's epoch, ^own index, is tombstone)
+//	(account, MaxName, collection 0 name 0 suffix)
 //
-// so an account's versions follow its records, where no list or export meets them. They are in the
-// order of the records, and the newest first. The version of a tombstone is no tombstone itself, since
-// it is not garbage.
+// so an account's versions follow its records, where no list or export meets them, and are in the order of
+// the records. The version of a tombstone is no tombstone itself, since it is not garbage.
+//
+// From cluster version 5 on, new versions are seekable. The suffix of one is
+//
+//	0, ^own index, ^replacement's index, replacement's epoch, is tombstone
+//
+// The others follow those of their record, and merges leave them as they are. Their suffix is
+//
+//	^replacement's index, replacement's epoch, ^own index, is tombstone
+//
+// That order allows no seek: a merge takes the replacement from the next run's last row of the record, so it
+// is only an upper bound.
 
-// versionSuffixBytes is the size of what follows the names in a version row's name.
-const versionSuffixBytes = 8 + 4 + 8 + 1
+const (
+	unseekableSuffixBytes = 8 + 4 + 8 + 1
+	seekableSuffixBytes   = 1 + unseekableSuffixBytes
+)
 
 // IsVersion reports whether k is the key of a version row.
 func (k *Key) IsVersion() bool { return len(k.Collection) == 1 && k.Collection[0] == MaxName[0] }
 
 // GetFirstVersionKey returns a key just before the versions of the record k.
 func (k *Key) GetFirstVersionKey() Key {
-	name := make([]byte, 0, len(k.Collection)+len(k.Name)+2+versionSuffixBytes)
+	name := make([]byte, 0, len(k.Collection)+len(k.Name)+2+seekableSuffixBytes)
 	return Key{k.Account, MaxName, append(append(append(append(name, k.Collection...), 0), k.Name...), 0)}
 }
 
-// GetVersionKey returns the key of the version row for r, which the write at replacement has replaced.
-func (r *Row) GetVersionKey(replacement record.Position) Key {
-	key := r.GetFirstVersionKey()
-	key.Name = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(key.Name, ^replacement.Index),
-		uint32(replacement.Epoch))
-	key.Name = codec.AppendBool(binary.BigEndian.AppendUint64(key.Name, ^r.Revision.Index), r.IsTombstone)
+// GetVersionSeekKey returns a key of the record k that follows its seekable versions after logIndex, and precedes
+// all its other versions.
+func (k *Key) GetVersionSeekKey(logIndex uint64) Key {
+	key := k.GetFirstVersionKey()
+	key.Name = binary.BigEndian.AppendUint64(append(key.Name, 0), ^logIndex)
 	return key
+}
+
+// GetVersionKey returns the key of the version row for r, which the write at replacement has replaced.
+func (r *Row) GetVersionKey(replacement record.Position, isSeekable bool) (key Key) {
+	if isSeekable {
+		key = r.GetVersionSeekKey(r.Revision.Index)
+		key.Name = appendReplacement(key.Name, replacement)
+	} else {
+		key = r.GetFirstVersionKey()
+		key.Name = binary.BigEndian.AppendUint64(appendReplacement(key.Name, replacement), ^r.Revision.Index)
+	}
+	key.Name = codec.AppendBool(key.Name, r.IsTombstone)
+	return key
+}
+
+func appendReplacement(dst []byte, replacement record.Position) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(dst, ^replacement.Index),
+		uint32(replacement.Epoch))
+}
+
+func readReplacement(data []byte) record.Position {
+	return record.Position{
+		Epoch: record.Epoch(binary.BigEndian.Uint32(data[8:])), Index: ^binary.BigEndian.Uint64(data),
+	}
+}
+
+func (k *Key) splitVersionKey() (original Key, suffix []byte) {
+	collection, rest, _ := bytes.Cut(k.Name, []byte{0})
+	name, suffix, _ := bytes.Cut(rest, []byte{0})
+	return Key{k.Account, collection, name}, suffix
+}
+
+// IsSeekableVersion reports whether the key k of a version row sorts by the version's own log index.
+func (k *Key) IsSeekableVersion() bool {
+	_, suffix := k.splitVersionKey()
+	return len(suffix) == seekableSuffixBytes
 }
 
 // ParseVersionKey is the inverse of GetVersionKey. The result aliases k. A malformed name has no replacement.
 func (k *Key) ParseVersionKey() (original Key, replacement record.Position) {
-	collection, rest, _ := bytes.Cut(k.Name, []byte{0})
-	name, suffix, _ := bytes.Cut(rest, []byte{0})
-	if len(suffix) == versionSuffixBytes {
-		replacement = record.Position{
-			Epoch: record.Epoch(binary.BigEndian.Uint32(suffix[8:])), Index: ^binary.BigEndian.Uint64(suffix),
-		}
+	original, suffix := k.splitVersionKey()
+	switch len(suffix) {
+	case seekableSuffixBytes:
+		replacement = readReplacement(suffix[1+8:])
+	case unseekableSuffixBytes:
+		replacement = readReplacement(suffix)
 	}
-	return Key{k.Account, collection, name}, replacement
+	return original, replacement
 }
 
 // GetOriginal returns the row that the version row r keeps, and the revision that replaced it.

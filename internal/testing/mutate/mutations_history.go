@@ -5,6 +5,7 @@ const (
 	pollFile    = "core/changefeed/poll.go"
 	filterFile  = "format/change/filter.go"
 	groupFile   = "server/groups/group.go"
+	pastFile    = "storage/reader/past.go"
 )
 
 var changeMutations = []mutation{
@@ -22,6 +23,18 @@ var changeMutations = []mutation{
 	replace("announce-no-durable-point", "core/replica/host.go", "h.durablePoints.maybeAnnounce()", "").
 		withTest("testing/sim", "TestRestartedWitnessOpensCursorWhileReplicasArePaused"),
 	disable("emit-unconfirmed-changes", pollFile, "section.State != change.Failed"),
+	replace("seek-skips-unseekable-versions", pastFile, "key.GetVersionSeekKey(targetIndex)",
+		"key.GetVersionSeekKey(targetIndex)\n"+
+			"if targetIndex == 0 { c.bounds.Start.Name[len(c.bounds.Start.Name)-10]++ }").
+		withTest("storage", "TestPastExportMatchesLogAmongManyVersions"),
+	replace("seekable-versions-before-upgrade", "storage/job.go",
+		"bool { return e.GetClusterVersion() >= clusterversion.V5 }", "bool { return true }").
+		withTest("storage", "TestPastExportMatchesLogAmongManyVersions"),
+	replace("seek-beyond-past-version", pastFile, "[]uint64{p.index, p.cursorIndex}",
+		"[]uint64{p.index - 1, p.cursorIndex}").
+		withTest("storage", "TestPastExportMatchesLogAmongManyVersions"),
+	replace("seek-beyond-cursor-version", pastFile, "[]uint64{p.index, p.cursorIndex}", "[]uint64{p.index}").
+		withTest("storage", "TestDifferenceContinuesAfterManyOverwritesOfItsCursor"),
 	replace("ignore-account-prefix", filterFile, "string(write.Account[:prefixBytes]) != f.AccountPrefix", "false"),
 	replace("filter-omits-account-deletion", filterFile,
 		" || write.DeleteAccount {\n\t\treturn true", " {\n\t\treturn true"),
