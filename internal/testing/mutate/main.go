@@ -21,7 +21,7 @@ import (
 type command struct {
 	Pattern *regexp.Regexp `arg:"" default:"." help:"Select the mutations whose name matches this regular expression."`
 	Suites  int            `default:"1" enum:"1,2,3" help:"Go on until this many of the three suites have caught a mutation: scenarios, seeds, unit tests."`
-	Sample  int            `placeholder:"COUNT" help:"Take only this many of the selected mutations, by the hashes of their names."`
+	Sample  int            `placeholder:"COUNT" help:"Take only this many of the selected mutations that name their tests, by the hashes of their names."`
 	Binary  string         `placeholder:"FILE" help:"Run no test. Build qshard with the one selected mutation, for qshard-check --binary."`
 
 	Seeds     uint64 `placeholder:"COUNT" help:"Run no test. Run up to this many random seeds against each mutation of simulated code, and print the first that fails."`
@@ -63,8 +63,10 @@ func (c *command) execute(ctx context.Context) error {
 	return errors.Join(err, os.RemoveAll(directory))
 }
 
-// takeSample changes little when mutations are added, so that a run is repeatable.
+// takeSample changes little when mutations are added, so that a run is repeatable. It omits those that need whole
+// suites, whose baseline alone takes minutes.
 func takeSample(mutations []mutation, count int) []mutation {
+	mutations = slices.DeleteFunc(mutations, func(m mutation) bool { return m.tests == nil })
 	slices.SortFunc(mutations, func(a, b mutation) int {
 		return cmp.Compare(xxhash.Sum64String(a.name), xxhash.Sum64String(b.name))
 	})
