@@ -700,6 +700,7 @@ paths:
       description: >-
         A false declaration can lose acknowledged writes. With 200, the cluster map shows the process as dead. A node
         that is visibly alive, or returns first, is refused. Without `force`, so is any node while a majority is silent.
+        The wait for the end of the process's lease, up to 5 s, is added to `timeout`.
       parameters:
         - $ref: "#/components/parameters/Node"
         - name: dry_run

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/api"
+	"github.com/wuhollow/qshard/internal/core/lease"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -67,6 +68,9 @@ func (s *server) declareNodeDead(x *exchange) error {
 	force, err := x.parseBoolean("force")
 	if err != nil {
 		return err
+	}
+	if !dryRun {
+		x.timeout += lease.DeclarationDelay // A healthy cluster, too, waits for the end of the process's lease.
 	}
 	declareDead := s.Client.DeclareDead
 	if force {
