@@ -61,8 +61,28 @@ An independent model tester restarted the nodes 15 s after their crash, as a reb
 
 **Rejected.** Keeping an old listing if one GET finds its next slot free. The bucket may have lost exactly that slot, which only a listing of the later ones shows.
 
-**Open.** A second such restart within a minute or two took 12.2, 14.3, 17.4 and 19.3 s on real nodes with PUTs of 2 s. The simulator stays within 15 s at 2.5 s, and at 3 s took about 32 s in four of 24 seeds.
+**Test.** `TestLateRestartOfReplicasIsWritableInTimeWithSlowPuts`.
+
+## A second restart
+
+A second such restart within a minute or two took 12.2, 14.3, 17.4 and 19.3 s on real nodes with PUTs of 2 s. The simulator stays within 15 s at 2.5 s, and at 3 s took about 32 s in four of 24 seeds.
 In the one that was traced, the recovery discarded its previews when the listing of a shard's tables returned, presumably because the crash had cut its first checkpoint short. It then listed every stream again, and the tables twice.
 Listing the streams of the earlier deaths early too gave 11.3 to 14.3 s in three real runs, but no gain in the simulator, and was not kept.
 
-**Test.** `TestLateRestartOfReplicasIsWritableInTimeWithSlowPuts`.
+The cause was no hold of the controller, but LISTs in sequence, each as slow as a PUT. These are 240 seeds with PUTs of 2, 2.5 and 3 s, GETs of up to 0.5 s, and up to 30 s between the first recovery and the second crash:
+
+| Change, each added to those before | Seeds over 15 s | Longest, s |
+|---|---|---|
+| None | At least 6 of the first 48, also with PUTs of 2 s | 25.1 or more |
+| A preview stands if the log covers the tables of an interrupted first checkpoint. That is the check that the later listing made | 5 | 17.5 |
+| A pass over a sealed stream takes the layout of the pass for which it has waited | 3 | 15.1 |
+| The streams of superseded epochs are listed early too, since no checkpoint covers them yet | 2 | 15.3 |
+| **A pass for entries uses the early listing if the stream's preview has not ended** | 1 | 15.1 |
+
+Either reuse can only leave an entry missing, and the recovery then starts again. On six real nodes with PUTs of 2 s, the second restart took 17.3 s in one run before, and 11.0, 13.9 and 13.9 s in three after.
+The first took 11.0 to 11.4 s in all four. In the two slower runs, clients that pause for 2 s between writes saw outages of up to 16.9 s. Those runs were not traced.
+
+**Open.** In the last seed PUTs take 3 s, and the controller began a routine update 0.1 s before the first restarted node had registered. The deaths had to follow it. That needs no earlier crash.
+Holding routine updates for as long as any shard waits would prevent it, but that wait has no bound. Real nodes were not measured with PUTs of 3 s, and their start takes one PUT more.
+
+**Tests.** `TestSecondRestartOfReplicasIsWritableInTimeWithSlowPuts`. `TestRestartBehindRoutineUpdateIsWritableInTime` is expected to fail.

@@ -33,6 +33,8 @@ type assembly struct {
 	isInherited bool
 	// hasEarlierLayout says the same of a listing from before a wait for memory, or a later durable point.
 	hasEarlierLayout bool
+	// hasEarlyListing says that a stream was opened from an early listing, which a lost segment cuts short.
+	hasEarlyListing bool
 
 	// source is the peer that was last asked, at fetchedAt for requestedCount entries, or nil once it has replied.
 	source         *peer.Link
@@ -122,6 +124,10 @@ func (r *Recovery) extendChain() bool {
 // handleMissingEntry starts again if the streams may have grown since they were read, and otherwise fails.
 func (r *Recovery) handleMissingEntry() {
 	a := r.assembly
+	if a.hasEarlyListing {
+		r.discardPreviews()
+		return
+	}
 	if a.isInherited || a.hasEarlierLayout {
 		r.restart()
 		return

@@ -73,7 +73,8 @@ func (m *Manager) updateListings(previous *clustermap.Map) {
 		if !isLikelyOwner || shard.Current().IsActive && !IsWaiting(current, shard) {
 			continue
 		}
-		for _, config := range shard.Unsuperseded() {
+		// A recovery also reads the streams of superseded epochs that no checkpoint covers.
+		for _, config := range shard.Configs {
 			for _, process := range config.Replicas {
 				m.maybeListEarly(process)
 			}
@@ -135,9 +136,22 @@ func (m *Manager) takeListing(read *streamRead) (result *logstream.Listing) {
 	return result
 }
 
+// maybeReuseListing spares a pass for entries its LIST if the recovery has chosen its end before the stream's preview.
+func (m *Manager) maybeReuseListing(read *streamRead) *logstream.Listing {
+	listing, readers := m.findRecentListing(read.stream), read.listCurrentReaders()
+	needsListing := func(reader streamReader) bool { return !reader.recovery.mayPreview(read.stream) }
+	if listing == nil || listing.result == nil || slices.ContainsFunc(readers, needsListing) {
+		return nil
+	}
+	for _, reader := range readers {
+		reader.recovery.assembly.hasEarlyListing = true
+	}
+	return listing.result
+}
+
 // maybeCheckEmptiness lists the tables of a shard without a manifest while the stream of process is sealed, instead
 // of afterwards. It takes one more GET, which a cold start, having no early listing, does not spend on every shard.
-// An attempt that rests on a preview assumes that the listing finds nothing.
+// An attempt that rests on a preview assumes that the log covers the tables that the listing finds.
 func (r *Recovery) maybeCheckEmptiness(process clustermap.Incarnation) {
 	if r.isEmptinessRequested || r.isReadingManifest || r.manager.findRecentListing(process) == nil {
 		return
@@ -146,14 +160,14 @@ func (r *Recovery) maybeCheckEmptiness(process clustermap.Incarnation) {
 	config, current, shard := &r.manager.config, r.attempt, r.header.Shard
 	config.Executor.Spawn(func(ctx context.Context) func() {
 		ctx = bucket.WithPriority(ctx, bucket.PriorityRecovery)
-		isEmpty, hasManifest := integrity.IsShardEmpty(ctx, config.Bucket, shard)
+		orphans, hasManifest := integrity.ListOrphans(ctx, config.Bucket, shard)
 		return func() {
 			switch {
 			case r.attempt != current:
-			case r.assumesEmptiness && !isEmpty && !hasManifest:
+			case r.assumesEmptiness && !orphans.AreCoveredBy(r.assumedLogEnd) && !hasManifest:
 				r.discardPreviews()
 			default:
-				r.isCheckingEmptiness, r.areTablesChecked = false, r.areTablesChecked || isEmpty
+				r.isCheckingEmptiness, r.orphans = false, orphans
 				r.Advance()
 			}
 		}

@@ -75,6 +75,9 @@ type attempt struct {
 	needsManifest, isReadingManifest bool
 	// See maybeCheckEmptiness.
 	isEmptinessRequested, isCheckingEmptiness, assumesEmptiness bool
+	// assumedLogEnd is the end of the log at the last read of the manifest.
+	assumedLogEnd record.Position
+	orphans       integrity.Orphans
 	// areTablesChecked says that a listing has found no table that contradicts the absence of the manifest.
 	areTablesChecked bool
 
@@ -276,10 +279,11 @@ func (r *Recovery) isManifestCurrent() bool {
 	}
 	r.needsManifest, r.isReadingManifest, r.assumesEmptiness = false, true, r.isCheckingEmptiness
 	config, current := &r.manager.config, r.attempt
+	r.assumedLogEnd = r.findHighest()
 	known := integrity.Constraint{
 		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
-		WasEmpty: r.areTablesChecked || r.assumesEmptiness, AbsentBounds: maps.Clone(r.absentBounds),
-		LogEnd: r.findHighest(),
+		AreOrphansCovered: r.areTablesChecked || r.assumesEmptiness || r.orphans.AreCoveredBy(r.assumedLogEnd),
+		AbsentBounds:      maps.Clone(r.absentBounds), LogEnd: r.assumedLogEnd,
 		Floor: r.floor.Merge(record.Floor{
 			Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough()),
 		}),
@@ -293,7 +297,8 @@ func (r *Recovery) isManifestCurrent() bool {
 				r.fail(err)
 			default:
 				r.isReadingManifest, r.checkpoint = false, record.MaxCheckpoint(r.checkpoint, checkpoint)
-				r.areTablesChecked = r.areTablesChecked || !known.WasEmpty && checkpoint.Position.IsZero()
+				r.areTablesChecked = r.areTablesChecked ||
+					!known.AreOrphansCovered && checkpoint.Position.IsZero()
 				r.Advance()
 			}
 		}

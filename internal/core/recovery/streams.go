@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -47,8 +48,14 @@ type streamRead struct {
 	readers []streamReader
 	// requestedAt is the time of the first request.
 	requestedAt, startAt time.Duration
+	// previousLayout is that of the pass for which this one has waited, if the stream is sealed.
+	previousLayout *logstream.Layout
 	// request is nil until the read starts.
 	request *logstream.Request
+}
+
+func (read *streamRead) listCurrentReaders() []streamReader {
+	return slices.DeleteFunc(slices.Clone(read.readers), func(reader streamReader) bool { return !reader.isCurrent() })
 }
 
 func (m *Manager) findPendingRead(kind readKind) *streamRead {
@@ -117,6 +124,8 @@ func (m *Manager) startStreamReads() {
 		read.request = m.newStreamRequest(read)
 		if read.isPreview || read.request.ShouldSeal {
 			read.request.Listing = m.takeListing(read)
+		} else if !read.isEndOnly && read.request.Layout == nil {
+			read.request.Listing = m.maybeReuseListing(read)
 		}
 		// A node owns at most about twice its share.
 		ownedShardCount := 2 * len(m.current.Shards) / max(len(m.current.Target.Nodes), 2)
@@ -168,13 +177,12 @@ func (m *Manager) newStreamRequest(read *streamRead) *logstream.Request {
 }
 
 // maybeReuseLayout spares a pass the LIST, which is as slow as a PUT, if all its recoveries have a preview, or have
-// measured their logs in an earlier one.
+// measured their logs in an earlier one, or if it has waited for another pass.
 // Their ends are fixed, so a segment that the layout lacks can only leave an entry missing.
 func (read *streamRead) maybeReuseLayout() (longest *logstream.Layout) {
-	readers := slices.DeleteFunc(slices.Clone(read.readers),
-		func(other streamReader) bool { return !other.isCurrent() })
+	readers := read.listCurrentReaders()
 	for _, reader := range readers {
-		layout := reader.recovery.layouts[read.stream]
+		layout := cmp.Or(reader.recovery.layouts[read.stream], read.previousLayout)
 		if layout == nil {
 			return nil
 		}
@@ -190,6 +198,9 @@ func (read *streamRead) maybeReuseLayout() (longest *logstream.Layout) {
 
 func (m *Manager) completeStreamRead(read *streamRead, contents logstream.Contents, err error) {
 	m.streamReads = slices.DeleteFunc(m.streamReads, func(other *streamRead) bool { return other == read })
+	if next := m.findPendingRead(read.readKind); next != nil && !read.isEndOnly && contents.IsSealed {
+		next.previousLayout = contents.Layout
+	}
 	for _, reader := range read.readers {
 		switch r := reader.recovery; {
 		case !reader.isCurrent():

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -37,8 +38,8 @@ type Constraint struct {
 	// LogEnd is the highest position among the answers and streams.
 	LogEnd       record.Position
 	AbsentBounds AbsentBounds
-	// WasEmpty is the result of IsShardEmpty during this recovery.
-	WasEmpty bool
+	// AreOrphansCovered is the result of Orphans.AreCoveredBy during this recovery.
+	AreOrphansCovered bool
 }
 
 // AbsentBounds has, for each epoch whose owner's stream shows no flush, the key of that stream's bound.
@@ -66,14 +67,32 @@ func (a *AbsentBounds) checkManifest(m *manifest.Manifest) error {
 	return nil
 }
 
-// IsShardEmpty reports whether a shard is known to have neither a manifest nor a table. That replaces the listing of a
-// later ReadManifest, because the log of a later table is either still in the streams or below their floor.
-func IsShardEmpty(ctx context.Context, client bucket.Client, shard record.ShardID) (isEmpty, hasManifest bool) {
-	if m, err := manifest.LoadHeader(ctx, client, shard); err != nil || m.Sequence > 0 {
-		return false, err == nil
+// Orphans describes the tables of a shard without a manifest, which an interrupted first checkpoint leaves.
+type Orphans struct {
+	// isListed is false if the shard has a manifest, or a request has failed.
+	isListed bool
+	// revision is a lower bound on their highest revision, and zero without tables.
+	revision record.Position
+}
+
+// AreCoveredBy reports whether the orphans are known, and agree with a log that ends at logEnd. That replaces the
+// listing of a later ReadManifest, because the log of a later table is still in the streams, or below their floor.
+func (o Orphans) AreCoveredBy(logEnd record.Position) bool {
+	return o.isListed && !o.revision.IsAfter(logEnd)
+}
+
+// ListOrphans lists the tables of shard, unless it has a manifest.
+func ListOrphans(ctx context.Context, client bucket.Client, shard record.ShardID) (orphans Orphans, hasManifest bool) {
+	m, err := manifest.LoadHeader(ctx, client, shard)
+	if err != nil || m.Sequence > 0 {
+		return Orphans{}, err == nil
 	}
 	objects, err := client.List(ctx, table.GetKeyPrefix(shard))
-	return err == nil && len(objects) == 0, false
+	if err != nil {
+		return Orphans{}, false
+	}
+	revision, _, err := AuditTables(m, objects, math.MaxUint32).findHighestRevision(ctx, client)
+	return Orphans{err == nil, revision}, false
 }
 
 // ReadManifest reads a shard's manifest and checks it against constraint.
@@ -130,7 +149,8 @@ func checkConstraint(
 ) error {
 	err := cmp.Or(CheckOrigin(ctx, client, m, clusterID, constraint.Epoch), CheckFloor(m, constraint.Floor.Position),
 		constraint.AbsentBounds.checkManifest(m))
-	if err != nil || !constraint.Floor.IsPartial && (m.ClusterID != "" || m.Sequence == 0 && constraint.WasEmpty) {
+	if err != nil ||
+		!constraint.Floor.IsPartial && (m.ClusterID != "" || m.Sequence == 0 && constraint.AreOrphansCovered) {
 		return err
 	}
 	objects, err := listTables()
@@ -252,19 +272,36 @@ func (a *TableAudit) mayReplaceTables(id table.ID) bool {
 // checkLogEnd stands in for a floor. A table holds only durable entries, so the manifest or the log
 // must have those of every unreferenced one.
 func (a *TableAudit) checkLogEnd(ctx context.Context, client bucket.Client, logEnd record.Position) error {
-	end := record.MaxPosition(logEnd, a.manifest.Checkpoint.Position)
-	return client.Runtime.RunParallel(ctx, len(a.Unreferenced),
+	revision, key, err := a.findHighestRevision(ctx, client)
+	if revision.IsAfter(record.MaxPosition(logEnd, a.manifest.Checkpoint.Position)) {
+		return NewManifestError(a.manifest, "%s holds entries beyond the end of the log", key)
+	}
+	return err
+}
+
+// findHighestRevision returns the highest readRevisionBound of the unreferenced tables that it could read, and its key.
+func (a *TableAudit) findHighestRevision(
+	ctx context.Context, client bucket.Client,
+) (highest record.Position, highestKey string, err error) {
+	revisions := make([]record.Position, len(a.Unreferenced))
+	err = client.Runtime.RunParallel(ctx, len(a.Unreferenced),
 		maxParallelGetCount, func(ctx context.Context, index int) error {
 			if a.Unreferenced[index].IsList() {
 				return nil
 			}
 			key := a.Unreferenced[index].ObjectKey()
 			revision, err := readRevisionBound(ctx, client, key, a.listing[key])
-			if err == nil && revision.IsAfter(end) {
-				return NewManifestError(a.manifest, "%s holds entries beyond the end of the log", key)
+			if err == nil {
+				revisions[index] = revision
 			}
 			return err
 		})
+	for index, revision := range revisions {
+		if revision.IsAfter(highest) {
+			highest, highestKey = revision, a.Unreferenced[index].ObjectKey()
+		}
+	}
+	return highest, highestKey, err
 }
 
 // readRevisionBound returns a lower bound on the highest revision in a table that no manifest describes.

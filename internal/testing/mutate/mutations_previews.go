@@ -11,6 +11,9 @@ var previewMutations = []mutation{
 		withTest("testing/sim", "TestScenarioCleanSealAfterPreviewAwaitsWitnesses"),
 	replace("preview_needs_no_listing", previewsFile, "r.assumesEmptiness && r.isCheckingEmptiness ||", "false ||").
 		withTest("testing/sim", "TestScenarioPreviewAwaitsListingOfTables"),
+	replace("preview_ignores_table_beyond_log", "storage/integrity/constraint.go",
+		" && !o.revision.IsAfter(logEnd)", "").
+		withTest("storage/integrity", "TestOrphansAreCoveredOnlyByLogWithEntries"),
 	replace("preview_keeps_wrong_loss_report", "control/clustermap/losses.go", "report.LastPosition == end", "true").
 		withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
 	replace("preview_report_bars_witness", logEndFile, "!highestLogEnd.IsAfter(report.LastPosition)",

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func restartReplicasWithSlowPuts(t *testing.T, seed uint64, bucketLatency, putLatency time.Duration) error {
@@ -119,14 +121,50 @@ func TestLateRestartOfReplicasIsWritableInTimeWithSlowPuts(t *testing.T) {
 	settings.ShardCount, settings.BucketLatency = 64, 500*time.Millisecond
 	for settings.Seed = range 4 * *scenarioSeedCount {
 		if err := restartWithSlowPuts(t, settings, 2500*time.Millisecond, func(c *Cluster) []*Process {
-			crashed := slices.Concat(c.GetFollowers(0), []*Process{c.GetOwner(0)}, c.GetWitnesses(0)[:settings.Seed%2])
-			for _, p := range crashed {
-				p.Crash()
-			}
-			c.RunFor(2 * FailoverDeadline)
-			return crashed
+			return crashReplicasUntilDown(c, settings.Seed%2)
 		}); err != nil {
 			t.Errorf("seed %d: %v", settings.Seed, err)
 		}
 	}
+}
+
+// The second crash can interrupt the first checkpoints of the recovered shards. That leaves tables without a manifest,
+// and entries that only the streams of the first crash hold.
+func restartTwiceWithSlowPuts(t *testing.T, seed uint64) error {
+	settings := NewSettings(6)
+	settings.Seed, settings.ShardCount, settings.BucketLatency = seed, 64, 500*time.Millisecond
+	putLatency := 2*time.Second + time.Duration(seed/2%3)*500*time.Millisecond
+	return restartWithSlowPuts(t, settings, putLatency, func(c *Cluster) []*Process {
+		for _, p := range crashReplicasUntilDown(c, seed%2) {
+			p.Node.Restart()
+		}
+		c.RequireWritable()
+		c.RunFor(c.drawDuration(0, 2*FailoverDeadline))
+		return crashReplicasUntilDown(c, seed%2)
+	})
+}
+
+func TestSecondRestartOfReplicasIsWritableInTimeWithSlowPuts(t *testing.T) {
+	t.Parallel()
+	for seed := range 6 * *scenarioSeedCount {
+		if err := restartTwiceWithSlowPuts(t, seed); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// With PUTs of 3 s, the controller begins a routine update of the map just before the restarted nodes report.
+func TestRestartBehindRoutineUpdateIsWritableInTime(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectIntermittentFailure(t, "slow-puts-three-restarts", "a shard was not writable",
+		restartTwiceWithSlowPuts(t, 100))
+}
+
+func crashReplicasUntilDown(c *Cluster, witnessCount uint64) []*Process {
+	crashed := slices.Concat(c.GetFollowers(0), []*Process{c.GetOwner(0)}, c.GetWitnesses(0)[:witnessCount])
+	for _, p := range crashed {
+		p.Crash()
+	}
+	c.RunFor(2 * FailoverDeadline)
+	return crashed
 }
