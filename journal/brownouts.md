@@ -75,7 +75,29 @@ for it. The 64 PUTs without announcements were about the distance to the next fa
 
 The plan of attempts had seen only the latencies of answers. Now any failed or hung request of the PUT class gives each flush a spare for the next 500 answers, if two attempts do not fit in sequence. Losses that are
 rarer than that cost at most 0.07% of the flushes, by calculation. What remains is each node's first loss, unless another request has warned it: with the errors, status showed only one late flush after the first minute.
-Passing that warning between nodes would leave one for the cluster, and is not built.
+That was still worse than the fourth version, so three rules followed:
+
+| Rule | Why |
+|---|---|
+| A brownout begins with spares, until its first slow sample is among the 16 oldest of the last 128. Their number follows from one assumed miss among the samples since its onset | No node has seen a loss yet. Samples from before the onset had also diluted the share of misses |
+| An announcement says whether its sender has just lost a request, and the followers then count that loss too | Six nodes find a loss six times sooner. A node passes on only its own, or the warning would never expire |
+| A loss gives each flush two spares, not one | Both of two attempts fail in 0.04% of the flushes. The fourth version had three PUTs of each entry |
+
+These are the writes over 5 s of about 94,000, in 180 s from the onset on, with the same nodes and load. In brackets are the upload over the usual one, and the refused writes:
+
+| PUTs of 2 to 3 s | The fourth version | With one spare | With the first rule, and a warning by overdue PUTs | **With all three** |
+|---|---|---|---|---|
+| No errors | Not run | 0 (1.03; 0) | 0 (1.28; 0) | 0 (1.27; 0) |
+| 2% get 500 | 3 (2.7; 5,252) | 185 (1.9; 386) | 58 (2.0; 121) | 0 in two runs (2.9; 0) |
+| 2% hang | 108 (2.7; 10,226) | 877 (1.8; 2,153) | 245 (2.1; 361) | 0 in two runs (2.8 and 2.9; 0) |
+| 2% get 500 from the 60th second on | 4 (2.7; 5,761) | 331 (1.6; 489) | 199 (1.9; 276) | 85 (2.4; 198) |
+
+The other cells are single runs. In the last row, the cluster's first loss after a clean minute **still misses the 5 s**. Only permanent spares would prevent that, at twice the upload.
+
+**Wrong guess.** A follower can infer a loss from an announced PUT that is overdue, with no new field. But that warns only once a write is late. A loss that a spare had covered warned nobody,
+so a node that had seen none of its own dropped its spares.
+
+**The onset of PUTs of 3 to 6 s** gains little. In its first 15 s, 13 to 16% of the acknowledged writes were late in three runs, against 17% before and 32% in the fourth version. No sample can show the brownout until its first PUT has ended.
 
 A single error that took 2 s had also counted as "requests keep failing". That now takes a second one, or 4.4 s.
 
@@ -107,5 +129,6 @@ With PUTs of 0.5 to 5 s, the advice on stopping a node reversed 14 times in 120 
 In 209 s under load, the advice, the health and the first problem now did not change. On an idle cluster they changed two and four times in the first 16 s of polling, until a probe
 had exceeded 4.4 s, and then no more.
 
-**Tests.** `TestFlushGetsParallelAttemptsOnlyIfTheyMeetItsDeadline`, `TestFlushGetsSpareAttemptIfRetryOfLostOneWouldBeLate`, `TestFollowerLeavesDeliveredEntriesToOwner`, `TestDividedFlushIsDurableInLogOrder` and
+**Tests.** `TestFlushGetsParallelAttemptsOnlyIfTheyMeetItsDeadline`, `TestFlushGetsSpareAttemptIfRetryOfLostOneWouldBeLate`, `TestBrownoutBeginsWithSpareAttempts`,
+`TestLossOfPeerGivesFlushSpareAttempt`, `TestFollowerLeavesDeliveredEntriesToOwner`, `TestDividedFlushIsDurableInLogOrder` and
 `TestScenarioAdviceIsSteadyWhilePutsCrossBothThresholds`. The simulator models deliveries and divided flushes, but not the S3 client's attempts. An auxiliary run fails only the owner's PUTs, so that seeds catch both mutations of deliveries.

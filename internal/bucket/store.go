@@ -126,6 +126,10 @@ type UploadMonitor struct {
 	// HedgedLatency to the highest recent latency of a single one.
 	Deadline      time.Duration
 	HedgedLatency atomic.Int64
+	// FollowsPeerLoss tells the Store that the bucket has just lost a request of another node. The Store sets
+	// FollowsOwnLoss for the first PUT after a lost request of its own.
+	FollowsPeerLoss bool
+	FollowsOwnLoss  atomic.Bool
 	// IsDelivered is set once the bucket has received the whole body.
 	IsDelivered atomic.Bool
 }

@@ -3,6 +3,7 @@ package s3store
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,6 +34,8 @@ type latencyTracker struct {
 	usedHedgeBudget float64
 	// lossyUntilCount is the sampleCount at which the last lost attempt is forgotten.
 	lossyUntilCount int
+	// hasUnreportedLoss is set until a flush tells the other nodes of the loss.
+	hasUnreportedLoss atomic.Bool
 }
 
 // record takes the latency of an attempt that was answered. An attempt that hangs leaves no sample,
@@ -75,9 +78,25 @@ func (t *latencyTracker) listRecent(count int, maxAge time.Duration) (samples []
 	return samples
 }
 
-// recordLoss follows an attempt that has failed or hung. It counts for so many samples that losses which are mostly
-// forgotten before the next are rarer than targetMissRatio.
+// listOldest returns the count oldest of the last latencySampleCount samples. Those that were not taken yet are 0.
+func (t *latencyTracker) listOldest(count int) (samples []time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range count {
+		samples = append(samples, t.samples[(t.sampleCount+index)%latencySampleCount])
+	}
+	return samples
+}
+
+// recordLoss follows an attempt that has failed or hung.
 func (t *latencyTracker) recordLoss() {
+	t.hasUnreportedLoss.Store(true)
+	t.expectLosses()
+}
+
+// expectLosses follows a loss of any node. It counts for so many samples that losses which are mostly forgotten before
+// the next are rarer than targetMissRatio.
+func (t *latencyTracker) expectLosses() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.lossyUntilCount = t.sampleCount + 1/targetMissRatio

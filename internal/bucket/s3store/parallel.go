@@ -14,6 +14,10 @@ const (
 	// These follow a change of the latency within a few flushes.
 	planSampleCount  = 32
 	maxPlanSampleAge = 15 * time.Second
+	// A brownout is new, and so may lose requests, until a slow sample is among this many oldest ones of the lane.
+	onsetSampleCount = 16
+	// lossSpareCount gives a flush as many PUTs as its three replicas would send, while the bucket loses requests.
+	lossSpareCount = 2
 	// targetMissRatio is the share of PUTs that may miss their deadline.
 	targetMissRatio = 0.002
 	// Above maxMissRatio, even maxAttemptCount attempts would all miss the deadline in a quarter of the PUTs.
@@ -30,7 +34,20 @@ type hedgePlan struct {
 }
 
 // planHedges assumes that attempts are independent. The caller sees whether they are, in the latency of the PUT.
-func planHedges(samples []time.Duration, deadline time.Duration, hasRecentLoss bool) hedgePlan {
+func planHedges(tracker *latencyTracker, deadline time.Duration) hedgePlan {
+	// An attempt that follows a lost one of this latency would be late.
+	isSlow := func(latency time.Duration) bool { return 2*latency > deadline }
+	samples := tracker.listRecent(planSampleCount, maxPlanSampleAge)
+	onsetIndex := slices.IndexFunc(samples, isSlow)
+	if onsetIndex < 0 {
+		return hedgePlan{}
+	}
+	// Samples from before a brownout say nothing about it. A rare slow one is no brownout.
+	isNew := !slices.ContainsFunc(tracker.listOldest(onsetSampleCount), isSlow) &&
+		isSlow(2*getMedian(samples[onsetIndex:]))
+	if isNew {
+		samples = samples[onsetIndex:]
+	}
 	missCount, slowestInTime := 0, time.Duration(0)
 	for _, latency := range samples {
 		if latency > deadline {
@@ -39,19 +56,25 @@ func planHedges(samples []time.Duration, deadline time.Duration, hasRecentLoss b
 			slowestInTime = max(slowestInTime, latency)
 		}
 	}
-	if missCount == 0 && hasRecentLoss && 2*slowestInTime > deadline {
-		// An attempt that follows a lost one would be late.
-		return hedgePlan{spareCount: 1, slowest: slowestInTime}
+	missRatio, minSpareCount := float64(missCount)/float64(len(samples)), 0
+	if tracker.hasRecentLoss() && isSlow(slowestInTime) {
+		minSpareCount = lossSpareCount
 	}
-	missRatio := float64(missCount) / float64(max(len(samples), 1))
-	if missCount == 0 || missRatio > maxMissRatio {
+	if missCount == 0 && !isNew {
+		return hedgePlan{spareCount: minSpareCount, slowest: slowestInTime}
+	}
+	if missRatio > maxMissRatio {
 		return hedgePlan{}
 	}
 	// Too few attempts cost more than too many, and a few samples can understate the ratio.
 	missRatio = float64(missCount+1) / float64(len(samples)+1)
 	attemptCount := min(math.Ceil(math.Log(targetMissRatio)/math.Log(missRatio)), maxAttemptCount)
 	// If the attempts that are in time are fast, most PUTs end before their spares are due.
-	return hedgePlan{int(attemptCount) - 1, max(deadline-2*slowestInTime, 0), slices.Max(samples)}
+	return hedgePlan{max(int(attemptCount)-1, minSpareCount), max(deadline-2*slowestInTime, 0), slices.Max(samples)}
+}
+
+func getMedian(samples []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(samples))[(len(samples)-1)/2]
 }
 
 // runPut is run with the spare attempts that the deadline of ctx's UploadMonitor needs.
@@ -61,8 +84,13 @@ func runPut(ctx context.Context, s *Store, c call[string], sizeBytes int) (etag 
 	if monitor == nil || monitor.Deadline == 0 || s.uplink.isFull() {
 		return run(ctx, s, c)
 	}
-	samples := c.lane.latency.listRecent(planSampleCount, maxPlanSampleAge)
-	plan := planHedges(samples, monitor.Deadline, c.lane.latency.hasRecentLoss())
+	if monitor.FollowsPeerLoss {
+		c.lane.latency.expectLosses()
+	}
+	if c.lane.latency.hasUnreportedLoss.Swap(false) {
+		monitor.FollowsOwnLoss.Store(true)
+	}
+	plan := planHedges(&c.lane.latency, monitor.Deadline)
 	plan.spareCount = min(plan.spareCount, maxParallelBytes/max(sizeBytes, 1)-1)
 	if plan.spareCount <= 0 {
 		return run(ctx, s, c)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,11 +18,11 @@ import (
 const testDeadline = 4400 * time.Millisecond
 
 // runFlushes sends a PUT every 0.55 s. It returns the attempts for each, and the share that missed the deadline,
-// without the first 20 s.
+// without the first 55 s.
 func runFlushes(t *testing.T, drawLatency func(*rand.Rand) time.Duration, drawError func(*rand.Rand) error) (
 	_, _ float64,
 ) {
-	const warmUpCount, flushCount = 40, 500
+	const warmUpCount, flushCount = 100, 500
 	node, random := newModelNode(nil), rand.New(rand.NewPCG(1, 0))
 	var mutex sync.Mutex
 	send := func(ctx context.Context, observed *progress) (string, error) {
@@ -111,8 +112,8 @@ func TestFlushGetsSpareAttemptIfRetryOfLostOneWouldBeLate(t *testing.T) {
 		drawError                 func(*rand.Rand) error
 		maxAttempts, maxMissRatio float64
 	}{
-		"slow, with failures": {drawUniform(2000, 3000), drawFailure, 2.1, lossRatio / 4},
-		"slow, with hangs":    {drawHang, drawErrorAtRatio(nil, 0), 2.1, lossRatio / 4},
+		"slow, with failures": {drawUniform(2000, 3000), drawFailure, 3.1, lossRatio / 10},
+		"slow, with hangs":    {drawHang, drawErrorAtRatio(nil, 0), 3.1, lossRatio / 10},
 		// The caller repeats these in time.
 		"fast, with failures": {drawUniform(50, 2000), drawFailure, 1.01, 2 * lossRatio},
 	} {
@@ -121,6 +122,63 @@ func TestFlushGetsSpareAttemptIfRetryOfLostOneWouldBeLate(t *testing.T) {
 			if attempts > test.maxAttempts || missRatio > test.maxMissRatio {
 				t.Errorf("%s: a flush took %.2f attempts, and %.3f missed the deadline, expected at most %v and %v",
 					name, attempts, missRatio, test.maxAttempts, test.maxMissRatio)
+			}
+		})
+	}
+}
+
+func TestBrownoutBeginsWithSpareAttempts(t *testing.T) {
+	const fast, slow, late = 300 * time.Millisecond, 2500 * time.Millisecond, 5 * time.Second
+	repeat := func(latency time.Duration, count int) []time.Duration {
+		return slices.Repeat([]time.Duration{latency}, count)
+	}
+	for name, test := range map[string]struct {
+		samples            []time.Duration
+		expectedSpareCount int
+	}{
+		"no slow sample":     {nil, 0},
+		"the first":          {repeat(slow, 1), maxAttemptCount - 1},
+		"100 without a loss": {repeat(slow, 100), 1},
+		"120 without a loss": {repeat(slow, 120), 0},
+		"the first misses":   {slices.Concat(repeat(slow, 2), repeat(late, 2)), maxAttemptCount - 1},
+		"a rare slow one":    {[]time.Duration{slow, fast}, 0},
+	} {
+		var tracker latencyTracker
+		for _, latency := range slices.Concat(repeat(fast, latencySampleCount), test.samples) {
+			tracker.record(latency)
+		}
+		if plan := planHedges(&tracker, testDeadline); plan.spareCount != test.expectedSpareCount || plan.delay != 0 {
+			t.Errorf("%s: the plan is %+v, expected %d spares at once", name, plan, test.expectedSpareCount)
+		}
+	}
+}
+
+func TestLossOfPeerGivesFlushSpareAttempt(t *testing.T) {
+	for followsLoss, expectedCount := range map[bool]uint64{false: 1, true: 1 + lossSpareCount} {
+		synctest.Test(t, func(t *testing.T) {
+			const latency = 2500 * time.Millisecond
+			node := newModelNode(nil)
+			for range latencySampleCount {
+				node.writeLane.latency.record(latency)
+			}
+			send := func(ctx context.Context, _ *progress) (string, error) {
+				return "etag", task.Goroutines{}.Sleep(ctx, latency)
+			}
+			monitor := &bucket.UploadMonitor{Deadline: testDeadline, FollowsPeerLoss: followsLoss}
+			ctx := bucket.WithUploadMonitor(bucket.WithPriority(t.Context(), bucket.PriorityFlush), monitor)
+			_, err := runPut(ctx, &node.Store, call[string]{node.writeLane, 1, &node.counters.put, send}, 1<<20)
+			if count := node.GetCounts().Put; err != nil || count != expectedCount {
+				t.Errorf("peer loss %v: %d attempts and error %v, expected %d", followsLoss, count, err, expectedCount)
+			}
+			// A warning that was passed on would never expire.
+			for _, isOwnLoss := range []bool{false, true} {
+				if isOwnLoss {
+					node.writeLane.latency.recordLoss()
+				}
+				_, _ = runPut(ctx, &node.Store, call[string]{node.writeLane, 1, &node.counters.put, send}, 1<<20)
+				if monitor.FollowsOwnLoss.Load() != isOwnLoss {
+					t.Errorf("FollowsOwnLoss is %v, expected %v", !isOwnLoss, isOwnLoss)
+				}
 			}
 		})
 	}

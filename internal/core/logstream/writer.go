@@ -114,6 +114,8 @@ type Writer struct {
 	// directories describes the submitted segments of the current group.
 	directories []directory
 	maintenance maintenance
+	// hasPeerLoss is set from RecordPeerLoss until the next segment.
+	hasPeerLoss bool
 }
 
 // NewWriter returns the Writer of an empty stream.
@@ -153,6 +155,15 @@ func (w *Writer) ReportDeliveries() {
 		}
 	}
 }
+
+// HasOwnLoss reports whether the bucket has lost a request of this node shortly before a PUT that is in flight.
+func (w *Writer) HasOwnLoss() bool {
+	return slices.ContainsFunc(w.pending,
+		func(segment *pendingSegment) bool { return segment.upload.FollowsOwnLoss.Load() })
+}
+
+// RecordPeerLoss notes that the bucket has lost a request of another node, so that the next PUTs get spare attempts.
+func (w *Writer) RecordPeerLoss() { w.hasPeerLoss = true }
 
 // IsIdle reports whether every submitted segment is flushed.
 func (w *Writer) IsIdle() bool { return len(w.pending) == 0 }
@@ -211,6 +222,7 @@ func (w *Writer) Submit(batch Batch) {
 		submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed, onDelivered: batch.OnDelivered,
 	}
 	pending.upload.MaxDuration, pending.upload.Deadline = MaxUnflushedAge-maxOwnerDelay, PlannedDeadline
+	pending.upload.FollowsPeerLoss, w.hasPeerLoss = w.hasPeerLoss, false
 	w.pending, w.maintenance.bytesSinceTrim = append(w.pending, pending), w.maintenance.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		// The size of a batch counts more for each entry than its encoding takes.

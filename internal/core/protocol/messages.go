@@ -207,12 +207,16 @@ func ReadDurablePoint(d *codec.Decoder) DurablePoint {
 type Delivery struct {
 	Header
 	Last record.Position
+	// HasLoss warns that the bucket has just lost a request of the owner.
+	HasLoss bool
 }
 
 // AppendTo appends the payload of a FrameDelivery.
 func (m *Delivery) AppendTo(dst []byte) []byte {
-	return record.AppendPosition(m.Header.AppendTo(dst), m.Last)
+	return codec.AppendBool(record.AppendPosition(m.Header.AppendTo(dst), m.Last), m.HasLoss)
 }
 
 // ReadDelivery decodes what follows the header of a Delivery.
-func ReadDelivery(d *codec.Decoder) Delivery { return Delivery{Last: record.ReadPosition(d)} }
+func ReadDelivery(d *codec.Decoder) Delivery {
+	return Delivery{Last: record.ReadPosition(d), HasLoss: d.ReadBool()}
+}

@@ -23,7 +23,9 @@ func (f *flusher) announceDeliveries(owners []flushedOwner) {
 		if o.isEnded || o.index <= o.durable.Index {
 			continue
 		}
-		message := protocol.Delivery{Header: o.getHeader(), Last: o.log.GetPosition(o.index)}
+		message := protocol.Delivery{
+			Header: o.getHeader(), Last: o.log.GetPosition(o.index), HasLoss: f.Stream.HasOwnLoss(),
+		}
 		for _, follower := range o.recipients[:firstWitnessSlot] {
 			if follower != nil {
 				follower.channel.Send(wire.FrameDelivery, message.AppendTo)

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/protocol"
@@ -43,5 +46,33 @@ func TestFollowerLeavesDeliveredEntriesToOwner(t *testing.T) {
 				t.Errorf("the follower flushed after %v, expected %v", age, test.expectedAge)
 			}
 		})
+	}
+}
+
+// lossRecorder has UploadMonitor.FollowsPeerLoss of the last segment.
+type lossRecorder struct {
+	bucket.Store
+	followsPeerLoss bool
+}
+
+func (s *lossRecorder) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+	if monitor := bucket.GetUploadMonitor(ctx); monitor != nil {
+		s.followsPeerLoss = monitor.FollowsPeerLoss
+	}
+	return s.Store.Put(ctx, key, data, expectedETag)
+}
+
+func TestLossOfOwnerIsReportedToStoreOfFollower(t *testing.T) {
+	f, store := newFixture(t, processes{2, 1, 3}, processes{}), &lossRecorder{Store: memstore.New()}
+	*f.host.Stream = *logstream.NewWriter(logstream.WriterConfig{
+		Stream:     logstream.Stream{Client: bucket.Client{Store: store, Runtime: &f.executor}, ID: self},
+		ShardCount: 1, OnFatal: func(err error) { t.Error(err) }, Logger: f.host.Logger,
+	}, &f.executor)
+	for _, hasLoss := range []bool{true, false} {
+		f.receive(2, wire.FrameDelivery, &protocol.Delivery{Header: f.getHeader(), HasLoss: hasLoss})
+		f.host.Stream.Submit(logstream.Batch{OnFlushed: func() {}})
+		if f.executor.RunTask(f.executor.CountTasks() - 1); store.followsPeerLoss != hasLoss {
+			t.Errorf("FollowsPeerLoss is %v, expected %v", store.followsPeerLoss, hasLoss)
+		}
 	}
 }

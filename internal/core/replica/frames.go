@@ -66,6 +66,9 @@ func (h *Host) dispatchFrame(s *shard, from *peer.Link, frameType wire.FrameType
 	case wire.FrameDelivery:
 		if message := protocol.ReadDelivery(d); d.Finish() == nil {
 			s.handleDelivery(from, &message)
+			if message.HasLoss {
+				h.Stream.RecordPeerLoss()
+			}
 		}
 	case wire.FrameLogQuery:
 		from.Send(wire.FrameLogAnswer, s.DescribeLog().AppendTo)

@@ -9,16 +9,19 @@ import (
 	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
-const maxBrownoutUploadFactor = 1.5
+const (
+	maxBrownoutUploadFactor = 1.5
+	// brownoutDuration includes the spare attempts with which a brownout begins.
+	brownoutDuration = 3 * time.Minute
+)
 
 // runBrownout leaves the unflushed age to the check that covers the whole run.
 func runBrownout(h *harness) {
 	h.WaitUntilSettled()
-	normalRate := h.measureUploadRate()
+	normalRate := h.measureUploadRate(backlogPhaseDuration)
 	h.ImpairBucket("PUTs of 2 to 3 s", func(s *bucketserver.Settings) { s.PutLatencyMs = []float64{2000, 3000} })
-	h.Sleep(2 * guarantee.FlushDeadline)
 	closeWindow := h.traffic.openWindow(nil)
-	slowRate := h.measureUploadRate()
+	slowRate := h.measureUploadRate(brownoutDuration)
 	failureCount := closeWindow().failureCount
 	h.AddFigure("brownout", "%.0f B/s to the bucket against %.0f; %d writes failed", slowRate, normalRate, failureCount)
 	if slowRate > maxBrownoutUploadFactor*normalRate || failureCount > 0 {
@@ -34,8 +37,8 @@ func runBrownout(h *harness) {
 	h.WaitUntilReady()
 }
 
-func (h *harness) measureUploadRate() (bytesPerSecond float64) {
+func (h *harness) measureUploadRate(duration time.Duration) (bytesPerSecond float64) {
 	startBytes, start := h.GetBucketStats().BytesIn, time.Now()
-	h.Sleep(backlogPhaseDuration)
+	h.Sleep(duration)
 	return float64(h.GetBucketStats().BytesIn-startBytes) / time.Since(start).Seconds()
 }
