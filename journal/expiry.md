@@ -78,3 +78,5 @@ Checkpoints and merges also stayed within their noise of about 20%.
   took its routes from another node. Storage tests now cover the first three, and 24 clients the last. An auxiliary run gives the owner a wrong clock of its own, so that seeds catch the rules of clocks too.
 - A read that found expired records in the bucket counted as a failure of the bucket, so status could report a failing job (seed 1000001479 at `1967b6a0`).
 - The simulator dated an expiry by the first frame that showed it. After a partition that made it look admitted too late. It now takes the time from the request ID.
+- The first heartbeat of a connection counted as fresh. But its sender can have connected seconds earlier, and on links of 300 B/s the cluster's time fell 2.6 s behind, so records expired that much early (seed 60058672 at `fa8951f0`).
+  Once a node has a confirmed time, it now reads a clock only from a heartbeat with an echo.

@@ -164,7 +164,9 @@ func (t *Table) HandleConnected(peer clustermap.Incarnation, sender wire.Sender)
 	link.sender, link.isRefused, link.dialDelay, link.remote = sender, false, 0, heartbeat{}
 	link.connectedAt, link.lastWatchedAt = t.executor.Now(), t.executor.Now()
 	t.RecordFrame(link)
-	link.echoedAt, link.hasClock, t.hasChanged = t.executor.Now(), false, true
+	link.echoedAt, t.hasChanged = t.executor.Now(), true
+	// Until its clock is read again, the peer counts for the previous result, as while it was silent.
+	link.clockOffsetMs, link.hasClock = t.clusterOffsetMs, link.hasClock && t.hasConfirmedTime
 	t.updateSuspicion(link)
 	t.resendMaps(link, link.maps.confirmedVersion)
 	t.sendHeartbeat(link)

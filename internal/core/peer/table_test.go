@@ -243,6 +243,22 @@ func TestClusterTimeIgnoresMinorityWhileOthersAreSilent(t *testing.T) {
 	}
 }
 
+func TestClusterTimeIgnoresFirstHeartbeatsAfterReconnection(t *testing.T) {
+	f := newFixture(t)
+	connectPeers := func(age time.Duration) {
+		for index := range 2 {
+			f.receive(f.table.HandleConnected(clustermap.Incarnation(10+index), &f.sender),
+				heartbeat{mapVersion: 1, clockMs: (f.executor.Time - age).Milliseconds()})
+		}
+		if actual, expected := f.table.GetClusterTimeMs(), f.executor.Time.Milliseconds(); actual != expected {
+			t.Errorf("after heartbeats of age %v the cluster time is %d, expected %d", age, actual, expected)
+		}
+	}
+	connectPeers(0)
+	f.advance(4 * slowRoundTrip)
+	connectPeers(3 * slowRoundTrip)
+}
+
 func TestLateEchoesMakeLinkSlowAndLeaveClockAlone(t *testing.T) {
 	f := newFixture(t)
 	receiveDelayed := func(delay time.Duration) {
