@@ -187,3 +187,14 @@ shard 0 found it, and the old claim was never released. `TestShardZeroIsReleased
 | 52016785; 53004529 | `60b92e39`; `5e658c35` | A [check of the streams](new-addresses-delay-recovery.md#the-fix) that had begun in an outage delayed the first map. Fixed |
 | 53015265 | `5e658c35` | A healthy node of three was [degraded](degraded-nodes.md#two-errors-that-the-simulator-found) beside a restarting one. Fixed |
 | 53017622 | `5e658c35` | The check was wrong. It accepted the diagnosis of a process that could not start only before its core existed, but a cold start is refused later. It now does until the process has joined. That error now also names the damaged bound |
+
+## Open seeds
+
+9,000 new seeds at `fa8951f0` had five failures. One was a [slow clock](expiry.md#wrong-guesses), and is fixed. These are open, and replay at that commit:
+
+| Seed | Failure | What the trace shows |
+|---|---|---|
+| 1060055386 | P5, with a slow bucket | One update of the map took 6.4 s, and the fetch of the log 5.4 s. The shard served after 12.4 s, but its buffer of 3,000 bytes was still full at 15 s |
+| 1060059321 | P5, with a slow bucket | The fetch of the log took 7.5 s. At 15 s, memtables of 30,000 bytes still waited for their checkpoint |
+| 1060055714 | A consumer missed the 60 s of the check | It advanced throughout, to index 455 of 512, on a bucket that takes up to 500 ms |
+| 1060055028 | Balance after restarts | Not traced |
