@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/health"
+	"github.com/wuhollow/qshard/internal/core/operator"
 	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -13,12 +14,8 @@ import (
 
 // This file has a node's part in a switchover or a promotion. See journal/switchover-and-promotion.md.
 
-const (
-	// handoverLifetime keeps a request that the map could not take from surprising anyone later.
-	handoverLifetime = 30 * time.Second
-	// A source waits stopCheckTimeout for its bucket. The standby waits longer for the source.
-	stopCheckTimeout = 2 * time.Second
-)
+// A source waits stopCheckTimeout for its bucket. The standby waits longer for the source.
+const stopCheckTimeout = 2 * time.Second
 
 // handoverRequests are those that this node relays to the controller.
 type handoverRequests struct {
@@ -135,7 +132,7 @@ func (c *Core) checkHandover(call replica.Call, handover record.Handover, asksSo
 
 func (c *Core) relayHandover(call replica.Call, handover record.Handover) {
 	if handover > c.getBegunHandover() {
-		c.handovers.handover, c.handovers.expiresAt = handover, c.config.Executor.Now()+handoverLifetime
+		c.handovers.handover, c.handovers.expiresAt = handover, c.config.Executor.Now()+operator.RequestLifetime
 		c.reporter.needsReport = true
 	}
 	sendAdminReply(call, nil, record.Errorf(record.CodeOutcomeUnknown,

@@ -19,7 +19,7 @@ type lossAcknowledgement struct {
 
 // AcknowledgeLosses acknowledges the loss reports up to the time through, or all if that is zero.
 func (q *Requests) AcknowledgeLosses(through time.Time, dryRun bool) (result status.Acknowledgement) {
-	pending := lossAcknowledgement{expiresAt: q.config.Now() + lifetime}
+	pending := lossAcknowledgement{expiresAt: q.config.Now() + RequestLifetime}
 	for _, loss := range q.current.LossReports {
 		lossTime := time.UnixMilli(loss.TimeMs).UTC()
 		if loss.IsAcknowledged || !through.IsZero() && lossTime.After(through) {

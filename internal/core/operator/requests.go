@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// lifetime keeps a request that could not be applied from surprising anyone later.
-	lifetime        = 30 * time.Second
+	// RequestLifetime keeps a request that could not be applied from surprising anyone later.
+	RequestLifetime = 30 * time.Second
 	maxPendingCount = 256
 )
 
@@ -98,7 +98,7 @@ func (q *Requests) SelectMembers(asked status.Request) ([]*clustermap.Member, *r
 func (q *Requests) Start(
 	asked status.Request, receivedAt time.Duration, members []*clustermap.Member, impact status.Impact, reply Reply,
 ) {
-	r := &request{action: asked.Action, isForced: asked.Force, reply: reply, expiresAt: receivedAt + lifetime}
+	r := &request{action: asked.Action, isForced: asked.Force, reply: reply, expiresAt: receivedAt + RequestLifetime}
 	r.outcome.Impact = impact
 	for _, member := range members {
 		if asked.DryRun {
@@ -135,7 +135,7 @@ func (q *Requests) maybeComplete(r *request) bool {
 		r.outcome.IsDropped = r.outcome.IsDropped || len(r.returned) > 0
 	case q.config.Now() > r.expiresAt:
 		failure = record.Errorf(record.CodeOutcomeUnknown, "the request %q for %s is not in the cluster map after %v",
-			r.action, r.outcome.Node, lifetime)
+			r.action, r.outcome.Node, RequestLifetime)
 	default:
 		return false
 	}

@@ -123,7 +123,7 @@ func TestRelayedDeclarationIsNeverRefusedAndExpires(t *testing.T) {
 	f.ask(declaration)
 	f.isFenced = false
 	f.silenceMajority()
-	f.now += lifetime + 1
+	f.now += RequestLifetime + 1
 	f.expectFailure(record.CodeOutcomeUnknown, "not in the cluster map")
 	f.expectRelayed(nil, nil)
 }

@@ -36,6 +36,16 @@ func (f *fixture) answerWithoutEntries(from clustermap.Incarnation, index uint64
 	f.receive(from, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), Base: end, End: end, Durable: end})
 }
 
+// beginRecoveryWithoutMemory takes over from process 2, whose stream alone has the entries.
+func (f *fixture) beginRecoveryWithoutMemory(entryCount uint64) {
+	f.setRecoveryLimit(0)
+	f.host.memory.unindexedBytes++
+	f.setStates(clustermap.Down, 2)
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	f.answerWithoutEntries(3, entryCount)
+	f.answerWithoutEntries(4, entryCount)
+}
+
 func TestQueuedRecoveryListsItsStreamAgainOnlyIfEntriesAreMissing(t *testing.T) {
 	const entryCount = 10
 	for _, listedCount := range []uint64{entryCount, entryCount / 2} {
@@ -45,12 +55,7 @@ func TestQueuedRecoveryListsItsStreamAgainOnlyIfEntriesAreMissing(t *testing.T) 
 		f.host = NewHost(config, 1)
 		f.writeStream(2, listedCount, 1000)
 		// No memory is free, but checkpoints will free some.
-		f.setRecoveryLimit(0)
-		f.host.memory.unindexedBytes++
-		f.setStates(clustermap.Down, 2)
-		f.beginEpoch(processes{1, 3, 4}, processes{})
-		f.answerWithoutEntries(3, entryCount)
-		f.answerWithoutEntries(4, entryCount)
+		f.beginRecoveryWithoutMemory(entryCount)
 		f.runFor(time.Second)
 		if report := f.host.ListShardReports()[0]; !report.IsQueued || store.listCount != 1 {
 			t.Fatalf("got %+v after %d listings, expected a queued recovery", report, store.listCount)
@@ -106,12 +111,7 @@ func TestRecoveryBorrowsBlockCacheUntilItsLogFitsWithout(t *testing.T) {
 	f.host = NewHost(config, 1)
 	f.writeStream(2, entryCount, 1000)
 	// No memory is free, and the checkpoints that would free some never end.
-	f.setRecoveryLimit(0)
-	f.host.memory.unindexedBytes++
-	f.setStates(clustermap.Down, 2)
-	f.beginEpoch(processes{1, 3, 4}, processes{})
-	f.answerWithoutEntries(3, entryCount)
-	f.answerWithoutEntries(4, entryCount)
+	f.beginRecoveryWithoutMemory(entryCount)
 	f.runFor(2 * time.Second)
 	f.expectLogEnd(at(2, entryCount+1))
 	if lentBytes := cacheBytes - blockCache.GetDataCapacity(); lentBytes < entryCount*1000 {
