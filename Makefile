@@ -7,7 +7,8 @@ VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match '
 	TZ=UTC git log -1 --date=format-local:%Y%m%d%H%M%S --format=%cd.%h)
 
 # Each parallel test may run a cluster. With one for each core, they stall a machine whose memory is slow to map.
-TEST_FLAGS ?= -parallel 8 -timeout 30m
+# The simulator's tests take over half an hour of CPU time, which the timeout must allow on 2 cores.
+TEST_FLAGS ?= -parallel 8 -timeout 60m
 
 .PHONY: build test race race-cluster race-storage test-long test-upgrade fuzz lint sim bench deb ci
 

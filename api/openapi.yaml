@@ -925,8 +925,8 @@ components:
     Timeout:
       name: timeout
       in: query
-      description: How long to wait for the cluster, as a Go duration. More than 1m counts as 1m.
-      schema: {type: string, default: 5s}
+      description: How long to wait for the cluster, as a Go duration. The default is 5s, and 10s for a write, a rollback, and a group's poll, commit or deletion. More than 1m counts as 1m.
+      schema: {type: string}
     AllowStale:
       name: allow_stale
       in: query

@@ -34,7 +34,7 @@ type (
 )
 
 // GetStatus returns the controller's report. If the controller does not answer it returns that of
-// its successor or, failing that, of another node, which knows only its own state.
+// the next controller or, failing that, of another node, which knows only its own state.
 func (c *Client) GetStatus(ctx context.Context) (ClusterStatus, error) {
 	cluster, err := administer[ClusterStatus](ctx, c, status.Request{Action: status.ActionStatus}, false)
 	if err == nil {
@@ -167,7 +167,7 @@ func administer[Report any](
 }
 
 // followRedirect returns the report of the node that body's status.Origin names, or body if there is
-// none or it does not answer in time. Routes cannot name a controller's successor while the bucket is down.
+// none or it does not answer in time. Routes cannot name the next controller while the bucket is down.
 func (c *Client) followRedirect(ctx context.Context, table *routeTable, payload, body []byte) []byte {
 	var origin status.Origin
 	if json.Unmarshal(body, &origin) != nil || table.findNode(origin.Redirect) == nil {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -55,4 +57,53 @@ func (b *Backfill) hasForeignDeletion(ctx context.Context, account string, page 
 		b.own.addAlias(shard, current)
 	}
 	return !isOwn, nil
+}
+
+// findChange returns the first change of an account's shard from start up to the present, or else
+// the zero value. It waits for the flush of writes that precede the present.
+func (c *Client) findChange(ctx context.Context, account []byte, start change.Position) (Change, error) {
+	partition, err := c.selectPartition(ctx, account)
+	if err != nil {
+		return Change{}, err
+	}
+	cursor, err := c.waitForPresent(ctx, partition, noDeadline)
+	if err != nil {
+		return Change{}, err
+	}
+	cursor.Positions[0] = start
+	options := ChangeOptions{Cursor: cursor.String(), Limit: 1}
+	for page, err := range c.CatchUpChanges(ctx, options, time.Until(noDeadline)) {
+		if err != nil {
+			return Change{}, err
+		}
+		if len(page.Changes) > 0 {
+			return page.Changes[0], nil
+		}
+	}
+	return Change{}, nil
+}
+
+// openDeletion syncs the state if that is a file. A deletion whose mark a power cut has lost would count as a user's.
+func (o *ownWrites) openDeletion(account string) error {
+	err := o.addMark(deletionOpened, account)
+	if file, canSync := o.state.(interface{ Sync() error }); canSync && err == nil {
+		return file.Sync()
+	}
+	return err
+}
+
+func (o *ownWrites) hasOpenDeletion(account string) bool {
+	o.mutex.RLock()
+	defer o.mutex.RUnlock()
+	return o.openDeletionCounts[record.HashAccount([]byte(account))] > 0
+}
+
+// listEpochs returns the epochs of the writes that have a log index.
+func (o *ownWrites) listEpochs(shard record.ShardID, index uint64) []record.Epoch {
+	o.mutex.RLock()
+	epochs := slices.Clone(o.epochs[shard])
+	o.mutex.RUnlock()
+	return slices.DeleteFunc(epochs, func(epoch record.Epoch) bool {
+		return !o.contains(shard, record.Position{Epoch: epoch, Index: index})
+	})
 }

@@ -69,7 +69,8 @@ func (r *writeResults) startWrite(t *testing.T, c *client.Client, account string
 	})
 }
 
-// The rates and the longer outage are those of one of 16 clients in a recorded failover. See journal/storms.md.
+// The rates and the longer outage are those of one of 16 clients in a recorded failover.
+// See journal/decisions/storms.md.
 func TestBacklogOfHotAccountBoundsEveryWait(t *testing.T) {
 	const hotWritesPerSecond, hotWritesPerOther, detectionTime = 570, 10, 1400 * time.Millisecond
 	for _, test := range []struct {
@@ -93,14 +94,14 @@ func TestBacklogOfHotAccountBoundsEveryWait(t *testing.T) {
 			runScriptedWith(t, versions, client.Options{FailFastWhenFull: true},
 				func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 					loadRoutes(t, c, hotAccount, cluster.Nodes[0])
-					successor := &pacedNode{
+					newOwner := &pacedNode{
 						readyTime: time.Now().Add(test.outage),
 						interval:  time.Second / time.Duration(test.answersPerSecond),
 					}
-					successor.cause = test.cause
+					newOwner.cause = test.cause
 					cluster.Nodes[0].SetHandler(func(*wiretest.Request) {})
 					cluster.Nodes[0].SetPaused(true)
-					cluster.Nodes[1].SetHandler(successor.handleRequest)
+					cluster.Nodes[1].SetHandler(newOwner.handleRequest)
 					time.AfterFunc(detectionTime, func() { cluster.Announce(cluster.AssignShards(1)) })
 					var hot, others writeResults
 					for index := range 15 * hotWritesPerSecond {

@@ -61,12 +61,12 @@ type Options struct {
 	// ManualPolling leaves all reading and writing of established connections to the application's
 	// calls of Flush and Receive. No call completes without them. An event loop with a Client of its
 	// own spends less than half the CPU on a write, since no call moves between threads; see
-	// journal/client-batching.md. It is off because the application must poll. It requires Unix.
+	// journal/decisions/client-batching.md. It is off because the application must poll. It requires Unix.
 	ManualPolling bool
 	// IsOperator is for tools that must work when applications cannot. The Client may then take the few connections
 	// that a node reserves beyond its limit. It also reaches a node that it cannot dial through the HTTP port of an
 	// endpoint, such as a forwarded one, unless it has ManualPolling. It is off because a fleet would use up
-	// the reserve. See journal/connection-limits.md.
+	// the reserve. See journal/decisions/connection-limits.md.
 	IsOperator bool
 	// AllowStale lets a standby cluster answer reads. They may then lack recent writes, and have the standby's own
 	// revisions. It changes nothing on any other cluster.

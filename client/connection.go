@@ -164,7 +164,7 @@ func (c *connection) receive() (isFull bool, _ error) {
 	return isFull, readErr
 }
 
-// keepPartialFrame retains the unparsed end of received, with room for its whole frame. A frame over
+// keepPartialFrame retains the unparsed end of received, with space for its whole frame. A frame over
 // maxBufferBytes gets a buffer that is never reused.
 func (c *connection) keepPartialFrame(rest []byte, shouldGrow bool) {
 	if shouldGrow && cap(c.receiveBuffer) < maxBufferBytes {

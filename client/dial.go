@@ -83,8 +83,8 @@ func (c *Client) openConnection(ctx context.Context, address string) (*connectio
 	return c.dialNode(ctx, address)
 }
 
-// greetNode dials address, and completes the handshake.
-func (c *Client) greetNode(
+// connectToNode dials address, and completes the handshake.
+func (c *Client) connectToNode(
 	ctx context.Context, dial func(context.Context, string) (net.Conn, error), address string,
 ) (*connection, error) {
 	dialed, err := dial(ctx, address)
@@ -98,7 +98,7 @@ func (c *Client) greetNode(
 		return nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	welcome, err := wire.Greet(connection, wire.Hello{
+	welcome, err := wire.PerformHandshake(connection, wire.Hello{
 		Token: c.options.Token, MinorVersion: wire.MinorVersion, HasChecksums: c.options.TLS == nil,
 		IsOperator: c.options.IsOperator,
 	})

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
@@ -20,7 +22,7 @@ func serveLossEpoch(lossEpoch record.Epoch, hasReport bool) func(*wiretest.Reque
 		section := change.Section{End: change.Position{Shard: start.Shard, NextIndex: 9, LossEpoch: lossEpoch}}
 		section.End.OpeningEpoch = lossEpoch + 1
 		if !hasReport && !parsed.IsOpening() && start.OpeningEpoch <= lossEpoch {
-			section.State, section.Failure = change.Failed, record.Errorf(record.CodeCursorExpired, "no generation")
+			section.State, section.Failure = change.Failed, record.Errorf(record.CodeCursorExpired, "no branch epoch")
 		}
 		if hasReport && !parsed.IsOpening() && start.LossEpoch < lossEpoch {
 			section.Items = []change.Item{{Revision: record.Position{Epoch: 1, Index: 8}, LossEpoch: lossEpoch}}
@@ -78,4 +80,38 @@ func TestPastExportOutlastsCleanColdStart(t *testing.T) {
 		last.ReplyWithPage(newExportPage(false, "2"))
 		pending.expect()
 	})
+}
+
+// The gateway makes these calls when a stalled export yields its slot to a waiting one.
+func TestSnapshotOutlastsWriteAfterItsLastPageIsDropped(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
+	c, ctx := newClient(t, client.Options{Endpoints: cluster.GetEndpoints()}), clustertest.NewContext(t)
+	// The owner keeps no snapshot of the small page, and must keep that of the large one.
+	for account, valueBytes := range map[string]int{"small": 0, "large": 100_000} {
+		putRecord := func(key string) {
+			_, err := c.Put(ctx, account, "posts", key, make([]byte, valueBytes))
+			expectError(t, err)
+		}
+		putRecord("1")
+		putRecord("2")
+		snapshot, err := c.OpenSnapshot(ctx, account, time.Time{})
+		expectError(t, err)
+		keys := ""
+		for index := range 5 {
+			snapshot.Records(ctx)(func(stored client.Record, err error) bool {
+				expectError(t, err)
+				keys += stored.Key
+				return false
+			})
+			if index%2 == 0 && index < 4 {
+				snapshot.UnreadRecord()
+			}
+			snapshot.DropPages()
+			putRecord("3")
+		}
+		snapshot.Close()
+		if keys != "1122" {
+			t.Errorf("the export of %s has the keys %q, expected 1 and 2 twice", account, keys)
+		}
+	}
 }

@@ -49,11 +49,11 @@ type gathering struct {
 	// waitEnd is when an empty page is due. firstChangeTime is zero while it is empty.
 	waitEnd, firstChangeTime time.Time
 
-	changes              []Change
-	earlierPositions     []change.Position
-	roomCount, roomBytes int
-	sources              []*changeSource
-	hasReply             bool
+	changes                        []Change
+	earlierPositions               []change.Position
+	remainingCount, remainingBytes int
+	sources                        []*changeSource
+	hasReply                       bool
 	// hasPassedWrites is set once a filter has moved the cursor toward further writes.
 	hasPassedWrites bool
 	// failure is the last one of any source, except that damaged data is never replaced.
@@ -87,8 +87,8 @@ func (c *Client) gatherChanges(
 	ctx context.Context, cursor *change.Cursor, limit, maxBytes int, wait time.Duration,
 ) (ChangePage, error) {
 	g := &gathering{
-		client: c, cursor: cursor, origin: cursor.Origin, waitEnd: time.Now().Add(wait), roomCount: limit,
-		roomBytes: maxBytes,
+		client: c, cursor: cursor, origin: cursor.Origin, waitEnd: time.Now().Add(wait), remainingCount: limit,
+		remainingBytes: maxBytes,
 	}
 	g.replacement = c.replacement.Load()
 	for isFinished := false; !isFinished; {
@@ -173,7 +173,7 @@ func groupByOwner(cursor *change.Cursor, table *routeTable) (sources []*changeSo
 func (g *gathering) isPageDue() bool {
 	now := time.Now()
 	if len(g.changes) > 0 {
-		return g.roomCount <= 0 || g.roomBytes <= 0 ||
+		return g.remainingCount <= 0 || g.remainingBytes <= 0 ||
 			!slices.ContainsFunc(g.sources, func(s *changeSource) bool {
 				isAwaited := s.state == change.Loading && now.Sub(g.firstChangeTime) < maxLoadDelay
 				return (s.state == change.HasMore || isAwaited) && !s.node.isSilent()
@@ -219,7 +219,8 @@ func (g *gathering) startFetches(ctx context.Context, results chan<- fetchResult
 		}
 		first := rand.IntN(len(source.shards))
 		request := g.cursor.NewRequest(slices.Concat(source.shards[first:], source.shards[:first]))
-		request.MaxCount, request.MaxBytes = g.roomCount/max(readyCount, 1)+1, g.roomBytes/max(readyCount, 1)+1
+		request.MaxCount, request.MaxBytes =
+			g.remainingCount/max(readyCount, 1)+1, g.remainingBytes/max(readyCount, 1)+1
 		request.Origin, request.Wait = g.origin, wait
 		isRetry := source.state == change.Failed
 		source.isFetching = true
@@ -324,7 +325,7 @@ func (g *gathering) recordFailure(err error) error {
 	return nil
 }
 
-// consumeSection takes the items for which the page has room, and reports whether those are all.
+// consumeSection takes the items for which the page has capacity, and reports whether those are all.
 func (g *gathering) consumeSection(section *change.Section, timelines record.Timelines) (isComplete bool, _ error) {
 	position := g.cursor.FindPosition(section.End.Shard)
 	if position == nil {
@@ -333,13 +334,13 @@ func (g *gathering) consumeSection(section *change.Section, timelines record.Tim
 	g.hasPassedWrites = g.hasPassedWrites ||
 		!g.cursor.Filter.IsZero() && section.State == change.HasMore && section.End.NextIndex > position.NextIndex
 	itemCount := 0
-	for ; itemCount < len(section.Items) && g.roomCount > 0 && g.roomBytes > 0; itemCount++ {
+	for ; itemCount < len(section.Items) && g.remainingCount > 0 && g.remainingBytes > 0; itemCount++ {
 		g.cursor.Consume(section, itemCount)
 		g.earlierPositions = append(g.earlierPositions, *position)
 		item := &section.Items[itemCount]
 		decoded := decodeChange(section.End.Shard, item, timelines)
-		g.changes, g.roomCount = append(g.changes, decoded), g.roomCount-1
-		g.roomBytes -= max(len(item.Write), len(decoded.Operations)*operationBytes)
+		g.changes, g.remainingCount = append(g.changes, decoded), g.remainingCount-1
+		g.remainingBytes -= max(len(item.Write), len(decoded.Operations)*operationBytes)
 	}
 	if itemCount > 0 && g.firstChangeTime.IsZero() {
 		g.firstChangeTime = time.Now()

@@ -221,10 +221,10 @@ func (o *flakyOwner) handle(request *wiretest.Request) {
 }
 
 func TestResultsAreTruthfulUnderRandomFaults(t *testing.T) {
-	runInBothPollingModes(t, checkResultsAreTruthfulUnderRandomFaults)
+	runInBothPollingModes(t, checkOutcomesUnderRandomFaults)
 }
 
-func checkResultsAreTruthfulUnderRandomFaults(t *testing.T, options client.Options) {
+func checkOutcomesUnderRandomFaults(t *testing.T, options client.Options) {
 	const workerCount, roundCount = 32, 30
 	runScripted(t, options, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
 		owner := &flakyOwner{random: rand.New(rand.NewPCG(1, 1)), applied: map[string]record.RequestID{}, t: t}

@@ -16,7 +16,7 @@ const (
 	// A backfill's state has entries of stateEntryBytes. The first is the cluster's hash and the backfill's
 	// time, and each other is the shard and the position of a write, or a mark.
 	stateEntryBytes = 16
-	// A mark has one of these in place of the shard, and the account's hash as the log index.
+	// A mark has one of these instead of the shard, and the account's hash as the log index.
 	deletionOpened = 0x7f7f7f01
 	deletionClosed = 0x7f7f7f02
 	// blockIndexCount consecutive log indexes share a bitmap.
@@ -121,27 +121,12 @@ func (o *ownWrites) addMark(mark uint32, account string) error {
 	return o.appendEntry(mark, record.Position{Index: record.HashAccount([]byte(account))})
 }
 
-// openDeletion syncs the state if that is a file. A deletion whose mark a power cut has lost would count as a user's.
-func (o *ownWrites) openDeletion(account string) error {
-	err := o.addMark(deletionOpened, account)
-	if file, canSync := o.state.(interface{ Sync() error }); canSync && err == nil {
-		return file.Sync()
-	}
-	return err
-}
-
 func (o *ownWrites) appendEntry(shardOrMark uint32, position record.Position) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.applyEntry(shardOrMark, position)
 	_, err := o.state.Write(record.AppendPosition(codec.AppendUint32(nil, shardOrMark), position))
 	return err
-}
-
-func (o *ownWrites) hasOpenDeletion(account string) bool {
-	o.mutex.RLock()
-	defer o.mutex.RUnlock()
-	return o.openDeletionCounts[record.HashAccount([]byte(account))] > 0
 }
 
 func (o *ownWrites) contains(shard record.ShardID, position record.Position) bool {
@@ -157,14 +142,4 @@ func (o *ownWrites) addAlias(shard record.ShardID, position record.Position) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.setBit(shard, position)
-}
-
-// listEpochs returns the epochs of the writes that have a log index.
-func (o *ownWrites) listEpochs(shard record.ShardID, index uint64) []record.Epoch {
-	o.mutex.RLock()
-	epochs := slices.Clone(o.epochs[shard])
-	o.mutex.RUnlock()
-	return slices.DeleteFunc(epochs, func(epoch record.Epoch) bool {
-		return !o.contains(shard, record.Position{Epoch: epoch, Index: index})
-	})
 }

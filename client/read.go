@@ -62,9 +62,9 @@ func (o *ListOptions) getBounds() (start, end string, err error) {
 		return o.Start, o.End, nil
 	}
 	// UTF-8 has no byte 0xff, so this cannot overflow.
-	successor := []byte(o.Prefix)
-	successor[len(successor)-1]++
-	return max(o.Start, o.Prefix), min(cmp.Or(o.End, string(successor)), string(successor)), nil
+	prefixEnd := []byte(o.Prefix)
+	prefixEnd[len(prefixEnd)-1]++
+	return max(o.Start, o.Prefix), min(cmp.Or(o.End, string(prefixEnd)), string(prefixEnd)), nil
 }
 
 // Page is a part of a collection in bytewise key order.

@@ -120,7 +120,7 @@ type pendingRead struct {
 	sentAt time.Time
 }
 
-// sendRead first waits for room in the window.
+// sendRead first waits for capacity in the window.
 func (b *readBatch) sendRead(ctx context.Context, index int, isRepeat bool) {
 	b.drainWindow(ctx, b.windowSize-1)
 	if b.isFull.Load() {

@@ -32,12 +32,12 @@ func (c *Client) dialNode(ctx context.Context, address string) (*connection, err
 				return nil, dispatch.ErrOtherCluster
 			}
 			dial := func(ctx context.Context, _ string) (net.Conn, error) { return c.dialAnyAddress(ctx, resolved) }
-			greeted, err := c.greetNode(ctx, dial, address)
-			if err == nil && !isCurrent && greeted.welcome.ClusterID == "" {
-				_ = greeted.Close()
+			connected, err := c.connectToNode(ctx, dial, address)
+			if err == nil && !isCurrent && connected.welcome.ClusterID == "" {
+				_ = connected.Close()
 				return nil, dispatch.ErrOtherCluster
 			}
-			return greeted, err
+			return connected, err
 		})
 }
 

@@ -3,35 +3,10 @@ package client
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
-
-// findChange returns the first change of an account's shard from start up to the present, or else
-// the zero value. It waits for the flush of writes that precede the present.
-func (c *Client) findChange(ctx context.Context, account []byte, start change.Position) (Change, error) {
-	partition, err := c.selectPartition(ctx, account)
-	if err != nil {
-		return Change{}, err
-	}
-	cursor, err := c.waitForPresent(ctx, partition, noDeadline)
-	if err != nil {
-		return Change{}, err
-	}
-	cursor.Positions[0] = start
-	options := ChangeOptions{Cursor: cursor.String(), Limit: 1}
-	for page, err := range c.CatchUpChanges(ctx, options, time.Until(noDeadline)) {
-		if err != nil {
-			return Change{}, err
-		}
-		if len(page.Changes) > 0 {
-			return page.Changes[0], nil
-		}
-	}
-	return Change{}, nil
-}
 
 // hasLossSince reports whether an account's shard may have lost writes since readPresent returned start.
 func (c *Client) hasLossSince(ctx context.Context, account []byte, start change.Position) (bool, error) {

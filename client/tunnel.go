@@ -25,7 +25,7 @@ func (c *Client) openDirectlyOrTunneled(ctx context.Context, baseURL, address st
 				return c.dialTunnel(ctx, baseURL, address)
 			}
 		}
-		connection, err := c.greetNode(ctx, dial, address)
+		connection, err := c.connectToNode(ctx, dial, address)
 		if err == nil {
 			c.prefersTunnel.Store(isTunneled)
 			return connection, nil

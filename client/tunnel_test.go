@@ -58,9 +58,9 @@ func expectEveryNodeServes(t *testing.T, c *client.Client) {
 func TestOperatorNeedsOnlyOneHTTPSPort(t *testing.T) {
 	layout := security.Layout{Directory: t.TempDir()}
 	expectError(t, security.Generate(layout.Directory, nil))
-	clientTLS, err := security.LoadClientTLS(layout.CAFile())
+	clientTLS, err := security.LoadClientTLS(layout.GetCAFile())
 	expectError(t, err)
-	token, err := security.ReadTokenFile(layout.TokenFile(security.RoleWrite))
+	token, err := security.ReadTokenFile(layout.GetTokenFile(security.RoleWrite))
 	expectError(t, err)
 	cluster := clustertest.Start(t, devcluster.Config{CredentialsDirectory: layout.Directory})
 	expectEveryNodeServes(t, newForwardedClient(t, cluster, client.Options{Token: token, TLS: clientTLS}, ""))

@@ -1,354 +1,572 @@
 # Journal
 
-One file for each key decision or bug: the problem, the options tried with their numbers, and the wrong guesses. Today's behaviour and
-figures are in [docs/](../docs).
+The journal is the project's history: each problem, the options that were tried with their numbers, and the wrong guesses.
+An entry describes the code of its day. Present behaviour and figures are in the [manual](../README.md#documentation).
 
-| Area | Entries |
+| Directory | Has a file for each |
 |---|---|
-| Protocol | [the unflushed window](unflushed-window.md), [brownouts](brownouts.md), [fencing](fencing.md), [recovery](recovery.md), [flushing a recovered tail](recovered-tail.md), [the stream span](stream-span.md), [directories in segments](segment-directories.md), [the commit policy](commit-policy.md), [the hedge budget](hedge-budget.md), [linked witness fragments](linked-witness-fragments.md), [fewer hops](fewer-hops.md), [the bucket's identity](bucket-identity.md), [the store's requirements](store-requirements.md), [a backup after a power cut](backup-after-power-cut.md), [one commit point for the map](map-commit-point.md), [epochs after a cold start](cold-start-epochs.md), [timelines](timelines.md), [a standby follows its source](standby-follows-source.md), [switchover and promotion](switchover-and-promotion.md), [drills of a standby](standby-drills.md) |
-| Control | [the controller](controller.md), [placement](placement.md), [weights](weights.md), [degraded nodes](degraded-nodes.md), [one resolver](one-resolver.md), [hot nodes](hot-nodes.md), [slow links](slow-links.md), [restarts](restarts.md), [settings in the map](cluster-settings.md), [rolling upgrades](rolling-upgrade.md), [automatic declarations of death](automatic-declaration.md), [one lease](one-lease.md), [one election](one-election.md) |
-| Overload | [the first design](overload.md), [admission](admission.md), [overload in the client](client-overload.md), [one flow control](flow-control.md), [staying within the memory limit](memory-limit.md), [credits and pushed routes](thin-client.md), [the tails of overload](overload-tails.md), [three missed bounds](scenario-latencies.md), [failovers with saturated processors](saturated-failovers.md), [false overload and shared reads](shared-reads.md) |
-| Speed | [the baseline](baseline.md), [the data path](transport.md), [stalls of the event loop](loop-stalls.md), [failover time](failover-time.md), [indexed successors](indexed-successors.md), [the write path](write-path.md), [the backlog of a failover](failover-backlog.md), [the log limit](log-limit.md), [batched lookups and sends](batched-lookups.md), [workers](workers.md), [fixed rates](fixed-rates.md), [memory](memory.md), [coalescing](coalescing.md), [client batching](client-batching.md), [the load generator](load-generator.md), [the aged benchmark](aged-benchmark.md), [the capacity benchmark](capacity-benchmark.md), [separate machines](separate-machines.md), [where the time goes](where-the-time-goes.md), [slow storms](storms.md), [large shards and clusters](scale.md) |
-| Single runs | the [first](first-version-figures.md), [second](second-version-figures.md), [third](third-version-figures.md) and [fifth](fifth-version-figures.md) version |
-| Storage | [memtable](memtable.md), [table format](table-format.md), [compaction](compaction-policy.md), [sealed runs](sealed-runs.md), [the window of rewrites](rewrite-window.md), [history by key range](history-by-key-range.md), [heads](heads.md), [keys apart from values](keys-and-values.md), [the disk cache](disk-cache.md), [small disks](small-disks.md), [the working set](working-set.md), [read latency](read-latency.md), [manifest validation](manifest-validation.md), [verify](verify.md), [bounded reads](bounded-reads.md), [history](history.md), [expiring PUTs](expiring-puts.md), [absent objects](absent-objects.md), [erasure](erasure-invariants.md) and [its confirmation](erasure-confirmation.md), [its deadline](erasure-deadline.md), [the packages of storage](storage-packages.md), [storage targets](storage-targets.md), [the CPU of storage](storage-cpu.md), [cheap lookups](cheap-lookups.md), [merged rows](merged-rows.md), [bucket requests](bucket-scheduler.md), [sporadic 503s](sporadic-throttling.md), [Ceph, R2 and MinIO](other-stores.md), [the S3 stand-in](bucket-server.md), [the cost of many tables](table-count.md), [the cache's catalog](cache-catalog.md), [table lists](table-lists.md), [the whole bill](whole-bill.md) |
-| Interfaces | [client retries](client-retries.md), [adds, appends and checks](resolved-operations.md), [filters and consumer groups](consumer-groups.md), [rollback in the node](rollback-in-node.md), [expiry](expiry.md), [atomic and waiting reads](waiting-reads.md), [the TypeScript client](typescript-client.md), [the change stream](change-stream.md), [gaps in a consumer](stream-gaps.md), [rollback and backfill](repair-tools.md), [resuming them](resumed-jobs.md), [HTTP](http-api.md), [its CPU time](http-speed.md), [proxies that change paths](proxy-paths.md), [the speed of each interface](interfaces.md), [import](import.md), [the dev cluster](dev-cluster.md), [credentials](credentials.md), [tokens with a scope](scoped-tokens.md), [Secrets, balancers and forwarded ports](orchestrators.md), [limits on connections](connection-limits.md), [metrics and logs](visibility.md), [health](health.md), [steady status and the proxy](steady-status.md), [backup](backup.md), [its rotating checks](backup-rotation.md), [copies on the server](backup-server-copy.md), [its workers](backup-workers.md), [the rebuild](rebuild-command.md), [the examples](examples.md) |
-| Verification | [simulation](simulation.md), [mutation testing](mutation-testing.md), [seeds that catch mutations](seeds-catch-mutations.md), [the black-box checker](black-box-checker.md), [one harness](one-harness.md), [strict checks](strict-checks.md), the [first](review.md), [second](second-review.md) and [third](third-review.md) design review, [the promise check](promise-check.md) and [its tools](promise-check-tools.md), [the tests of each promise](promise-tests.md), [tests under stalls](tests-under-stalls.md) |
+| [`decisions/`](#decisions) | Key design decision |
+| [`measurements/`](#measurements) | Series of runs, with every result |
+| [`bugs/`](#bugs) | Bug, with its symptom, its cause, the fix with its cost, and the test |
+
+## Decisions
+
+To understand the design, start with [the unflushed window](decisions/unflushed-window.md), [fencing](decisions/fencing.md),
+[the commit policy](decisions/commit-policy.md) and [recovery](decisions/recovery.md).
+
+**Replication and recovery:**
+[the unflushed window](decisions/unflushed-window.md),
+[brownouts](decisions/brownouts.md),
+[fencing](decisions/fencing.md),
+[recovery](decisions/recovery.md),
+[flushing a recovered tail](decisions/recovered-tail.md),
+[the stream span](decisions/stream-span.md),
+[directories in segments](decisions/segment-directories.md),
+[the commit policy](decisions/commit-policy.md),
+[the hedge budget](decisions/hedge-budget.md),
+[linked witness fragments](decisions/linked-witness-fragments.md),
+[fewer hops](decisions/fewer-hops.md)
+
+**The cluster map and failure detection:**
+[the controller](decisions/controller.md),
+[one commit point for the map](decisions/map-commit-point.md),
+[one election](decisions/one-election.md),
+[one lease](decisions/one-lease.md),
+[automatic declarations of death](decisions/automatic-declaration.md),
+[slow links](decisions/slow-links.md),
+[degraded nodes](decisions/degraded-nodes.md),
+[restarts](decisions/restarts.md),
+[one resolver](decisions/one-resolver.md),
+[settings in the map](decisions/cluster-settings.md),
+[rolling upgrades](decisions/rolling-upgrade.md)
+
+**Placement:**
+[placement](decisions/placement.md),
+[weights](decisions/weights.md),
+[hot nodes](decisions/hot-nodes.md)
+
+**Overload and memory:**
+[the first design for overload](decisions/overload.md),
+[admission](decisions/admission.md),
+[overload in the client](decisions/client-overload.md),
+[one flow control](decisions/flow-control.md),
+[staying within the memory limit](decisions/memory-limit.md),
+[memory](decisions/memory.md),
+[credits and pushed routes](decisions/thin-client.md),
+[the tails of overload](decisions/overload-tails.md),
+[failovers with saturated processors](decisions/saturated-failovers.md),
+[false overload and shared reads](decisions/shared-reads.md),
+[limits on connections](decisions/connection-limits.md)
+
+**Speed of requests and failovers:**
+[the data path](decisions/transport.md),
+[the write path](decisions/write-path.md),
+[stalls of the event loop](decisions/loop-stalls.md),
+[coalescing](decisions/coalescing.md),
+[client batching](decisions/client-batching.md),
+[batched lookups and sends](decisions/batched-lookups.md),
+[workers](decisions/workers.md),
+[fixed rates](decisions/fixed-rates.md),
+[the CPU time of HTTP](decisions/http-speed.md),
+[failover time](decisions/failover-time.md),
+[indexed successors](decisions/indexed-successors.md),
+[the backlog of a failover](decisions/failover-backlog.md),
+[the log limit](decisions/log-limit.md),
+[slow storms](decisions/storms.md)
+
+**Tables and merges:**
+[memtable](decisions/memtable.md),
+[table format](decisions/table-format.md),
+[keys apart from values](decisions/keys-and-values.md),
+[table lists](decisions/table-lists.md),
+[compaction](decisions/compaction-policy.md),
+[sealed runs](decisions/sealed-runs.md),
+[the window of rewrites](decisions/rewrite-window.md),
+[history](decisions/history.md),
+[history by key range](decisions/history-by-key-range.md),
+[manifest validation](decisions/manifest-validation.md),
+[absent objects](decisions/absent-objects.md),
+[the packages of storage](decisions/storage-packages.md),
+[the CPU of storage](decisions/storage-cpu.md)
+
+**Reads and caches:**
+[the disk cache](decisions/disk-cache.md),
+[the cache's catalog](decisions/cache-catalog.md),
+[heads](decisions/heads.md),
+[small disks](decisions/small-disks.md),
+[the working set](decisions/working-set.md),
+[read latency](decisions/read-latency.md),
+[bounded reads](decisions/bounded-reads.md),
+[cheap lookups](decisions/cheap-lookups.md),
+[merged rows](decisions/merged-rows.md)
+
+**Erasure:**
+[erasure](decisions/erasure-invariants.md),
+[the completion of an erasure](decisions/erasure-confirmation.md),
+[the erasure deadline](decisions/erasure-deadline.md),
+[expiring PUTs](decisions/expiring-puts.md)
+
+**The bucket:**
+[the store's requirements](decisions/store-requirements.md),
+[Ceph, R2 and MinIO](decisions/other-stores.md),
+[the bucket's identity](decisions/bucket-identity.md),
+[bucket requests](decisions/bucket-scheduler.md),
+[sporadic 503s](decisions/sporadic-throttling.md),
+[the S3 stand-in](decisions/bucket-server.md)
+
+**Backups, copies and standby clusters:**
+[backup](decisions/backup.md),
+[a backup after a power cut](decisions/backup-after-power-cut.md),
+[rotating checks of a backup](decisions/backup-rotation.md),
+[copies on the server](decisions/backup-server-copy.md),
+[several backup workers](decisions/backup-workers.md),
+[verify](decisions/verify.md),
+[the rebuild](decisions/rebuild-command.md),
+[epochs after a cold start](decisions/cold-start-epochs.md),
+[timelines](decisions/timelines.md),
+[a standby follows its source](decisions/standby-follows-source.md),
+[switchover and promotion](decisions/switchover-and-promotion.md)
+
+**Interfaces for applications:**
+[HTTP](decisions/http-api.md),
+[proxies that change paths](decisions/proxy-paths.md),
+[client retries](decisions/client-retries.md),
+[the TypeScript client](decisions/typescript-client.md),
+[adds, appends and checks](decisions/resolved-operations.md),
+[expiry](decisions/expiry.md),
+[atomic and waiting reads](decisions/waiting-reads.md),
+[the change stream](decisions/change-stream.md),
+[gaps in a consumer](decisions/stream-gaps.md),
+[filters and consumer groups](decisions/consumer-groups.md),
+[rollback and backfill](decisions/repair-tools.md),
+[rollback in the node](decisions/rollback-in-node.md),
+[resuming a rollback or backfill](decisions/resumed-jobs.md),
+[import](decisions/import.md),
+[the examples](decisions/examples.md)
+
+**Interfaces for operators:**
+[the dev cluster](decisions/dev-cluster.md),
+[credentials](decisions/credentials.md),
+[tokens with a scope](decisions/scoped-tokens.md),
+[Secrets, balancers and forwarded ports](decisions/orchestrators.md),
+[metrics and logs](decisions/visibility.md),
+[health](decisions/health.md),
+[steady status and the proxy](decisions/steady-status.md)
+
+**Tests and benchmarks:**
+[simulation](decisions/simulation.md),
+[mutation testing](decisions/mutation-testing.md),
+[seeds that catch mutations](decisions/seeds-catch-mutations.md),
+[the black-box checker](decisions/black-box-checker.md),
+[one harness](decisions/one-harness.md),
+[strict checks](decisions/strict-checks.md),
+[the promise check's tools](decisions/promise-check-tools.md),
+[the tests of each promise](decisions/promise-tests.md),
+[tests under stalls](decisions/tests-under-stalls.md),
+[the load generator](decisions/load-generator.md),
+[the aged benchmark](decisions/aged-benchmark.md),
+[the capacity benchmark](decisions/capacity-benchmark.md),
+[the first design review](decisions/review.md),
+[the second review](decisions/second-review.md),
+[the third review](decisions/third-review.md)
+
+## Measurements
+
+| Question | Entries |
+|---|---|
+| How fast was each version? | [The baseline](measurements/baseline.md), and the [first](measurements/first-version-figures.md), [second](measurements/second-version-figures.md), [third](measurements/third-version-figures.md) and [fifth](measurements/fifth-version-figures.md) version |
+| Do the promises hold under faults? | [The promise check](measurements/promise-check.md), [missed latency bounds](measurements/scenario-latencies.md), [drills of a standby](measurements/standby-drills.md), [soaks of the simulator](measurements/soaks.md) |
+| What happens on many machines? | [60 machines](measurements/separate-machines.md), [where the time goes](measurements/where-the-time-goes.md) |
+| What happens with much data? | [Large shards, accounts and clusters](measurements/scale.md), [many tables](measurements/table-count.md), [the storage targets](measurements/storage-targets.md) |
+| How fast is each interface? | [The slowest features](measurements/interfaces.md) |
+| What does it cost? | [The whole bill](measurements/whole-bill.md) |
 
 ## Bugs
 
-Each says who found the bug, how it showed, its cause, the fix with its cost, and the test. The README lists the [open ones](../README.md#known-issues).
+Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the open ones.
 
-- [account-deletions-exceed-memory](account-deletions-exceed-memory.md)
-- [account-list-drops-bom](account-list-drops-bom.md)
-- [account-lists-exceed-memory](account-lists-exceed-memory.md)
-- [acknowledge-through](acknowledge-through.md)
-- [audit-test-cuts-power-early](audit-test-cuts-power-early.md)
-- [backfill-applies-before-bad-operation](backfill-applies-before-bad-operation.md)
-- [backup-cleanup-restarts-at-first-batch](backup-cleanup-restarts-at-first-batch.md)
-- [backup-forgets-after-loss-report](backup-forgets-after-loss-report.md)
-- [backup-goes-backward](backup-goes-backward.md)
-- [backup-hides-later-version](backup-hides-later-version.md)
-- [backup-ignores-proposal](backup-ignores-proposal.md)
-- [backup-omits-running-witness-write](backup-omits-running-witness-write.md)
-- [backup-omits-witness-write](backup-omits-witness-write.md)
-- [backup-reused-keys](backup-reused-keys.md)
-- [backup-reuses-damaged-object](backup-reuses-damaged-object.md)
-- [backup-trusts-old-map](backup-trusts-old-map.md)
-- [backup-trusts-reused-key](backup-trusts-reused-key.md)
-- [bad-segment-keeps-later-ones](bad-segment-keeps-later-ones.md)
-- [blank-account-name-skipped](blank-account-name-skipped.md)
-- [blocked-inbound-port](blocked-inbound-port.md)
-- [brief-ownership-delays-flush](brief-ownership-delays-flush.md)
-- [bucket-copy-epochs-go-back](bucket-copy-epochs-go-back.md)
-- [bucket-copy-with-wrong-clocks](bucket-copy-with-wrong-clocks.md)
-- [bucket-fault-without-eviction](bucket-fault-without-eviction.md)
-- [buffered-entry-restores-erased-bytes](buffered-entry-restores-erased-bytes.md)
-- [busy-slow-owner-stays](busy-slow-owner-stays.md)
-- [busy-successor-keeps-deleted-account](busy-successor-keeps-deleted-account.md)
-- [canceled-poll-gives-not-owner](canceled-poll-gives-not-owner.md)
-- [catch-up-after-loss](catch-up-after-loss.md)
-- [change-consumer-slow-link](change-consumer-slow-link.md)
-- [change-polls-exceed-memory](change-polls-exceed-memory.md)
-- [checkpoints-starve-merges](checkpoints-starve-merges.md)
-- [clean-stop-cuts-requests](clean-stop-cuts-requests.md)
-- [client-frames-lack-checksum](client-frames-lack-checksum.md)
-- [client-keeps-old-routes](client-keeps-old-routes.md)
-- [clock-step-expires-new-cursor](clock-step-expires-new-cursor.md)
-- [clocks-set-back-change-past](clocks-set-back-change-past.md)
-- [cold-reads-block-warm-read](cold-reads-block-warm-read.md)
-- [cold-reads-fail-warm-reads](cold-reads-fail-warm-reads.md)
-- [cold-reads-starve-local-page](cold-reads-starve-local-page.md)
-- [cold-start-refuses-reads](cold-start-refuses-reads.md)
-- [commands-ignore-signals](commands-ignore-signals.md)
-- [commit-time-before-request](commit-time-before-request.md)
-- [concurrent-erasure-queries-say-false](concurrent-erasure-queries-say-false.md)
-- [conditional-batch-refused-forever](conditional-batch-refused-forever.md)
-- [continual-erasures-starve-merges](continual-erasures-starve-merges.md)
-- [copy-cursor-skips-after-power-cut](copy-cursor-skips-after-power-cut.md)
-- [copy-nodes-keep-running](copy-nodes-keep-running.md)
-- [corrupt-shard-stops-other-checkpoints](corrupt-shard-stops-other-checkpoints.md)
-- [crash-loop-delays-cold-start](crash-loop-delays-cold-start.md)
-- [credentials-file-never-reread](credentials-file-never-reread.md)
-- [cursor-partition-count](cursor-partition-count.md)
-- [cut-off-owner-keeps-deleted-account](cut-off-owner-keeps-deleted-account.md)
-- [cut-off-owner-retries-erased-table](cut-off-owner-retries-erased-table.md)
-- [damaged-bound-stops-erasures](damaged-bound-stops-erasures.md)
-- [damaged-frame-length-hangs](damaged-frame-length-hangs.md)
-- [damaged-header-hides-lost-segment](damaged-header-hides-lost-segment.md)
-- [damaged-routes-never-heal](damaged-routes-never-heal.md)
-- [damaged-segment-blocks-erasure-queries](damaged-segment-blocks-erasure-queries.md)
-- [damaged-segment-stops-other-shards](damaged-segment-stops-other-shards.md)
-- [dead-follower-counts-as-reachable](dead-follower-counts-as-reachable.md)
-- [death-during-rolling-restart-waits](death-during-rolling-restart-waits.md)
-- [declaration-kills-later-process](declaration-kills-later-process.md)
-- [declaration-of-replaced-node-times-out](declaration-of-replaced-node-times-out.md)
-- [digest-misses-checksummed-values](digest-misses-checksummed-values.md)
-- [disconnected-successor-keeps-deleted-account](disconnected-successor-keeps-deleted-account.md)
-- [down-nodes-contend-for-map](down-nodes-contend-for-map.md)
-- [down-peers-escape-isolation-timeout](down-peers-escape-isolation-timeout.md)
-- [drain-of-down-node-skips-minimum](drain-of-down-node-skips-minimum.md)
-- [drain-silently-dropped](drain-silently-dropped.md)
-- [drained-node-returns-to-status](drained-node-returns-to-status.md)
-- [drained-witnesses-block-recovery](drained-witnesses-block-recovery.md)
-- [drains-leave-two-replicas](drains-leave-two-replicas.md)
-- [dropped-declaration-applies-later](dropped-declaration-applies-later.md)
-- [dropped-declaration-ends-node](dropped-declaration-ends-node.md)
-- [dropped-result-marks-shard-silent](dropped-result-marks-shard-silent.md)
-- [dry-run-omits-silent-witnesses](dry-run-omits-silent-witnesses.md)
-- [duplicate-id-ends-running-node](duplicate-id-ends-running-node.md)
-- [earlier-backup-wins](earlier-backup-wins.md)
-- [earlier-release-lifts-fence-after-pause](earlier-release-lifts-fence-after-pause.md)
-- [empty-delete-reply-counts-as-erased](empty-delete-reply-counts-as-erased.md)
-- [empty-ranges-exceed-memory](empty-ranges-exceed-memory.md)
-- [empty-variable-counts-as-absent](empty-variable-counts-as-absent.md)
-- [erased-bytes-return](erased-bytes-return.md)
-- [erasure-check-scans-new-data](erasure-check-scans-new-data.md)
-- [erasure-overdue-with-long-history](erasure-overdue-with-long-history.md)
-- [erasure-queries-livelock](erasure-queries-livelock.md)
-- [expired-lease-keeps-shards](expired-lease-keeps-shards.md)
-- [export-all-stops-at-corrupt-shard](export-all-stops-at-corrupt-shard.md)
-- [export-false-loss](export-false-loss.md)
-- [export-keeps-erased-tables](export-keeps-erased-tables.md)
-- [exports-evicted-by-double-count](exports-evicted-by-double-count.md)
-- [exports-postpone-is-erased](exports-postpone-is-erased.md)
-- [fast-bucket-clock-outruns-restore](fast-bucket-clock-outruns-restore.md)
-- [fence-escapes](fence-escapes.md)
-- [first-poll-skips-writes](first-poll-skips-writes.md)
-- [fluctuating-backlog-delays-move](fluctuating-backlog-delays-move.md)
-- [folder-marker](folder-marker.md)
-- [follow-hangs-after-restart](follow-hangs-after-restart.md)
-- [foreign-map-lifts-fence](foreign-map-lifts-fence.md)
-- [former-owner-checkpoints-erased-bytes](former-owner-checkpoints-erased-bytes.md)
-- [full-buffers-deadlock](full-buffers-deadlock.md)
-- [future-time-omits-writes](future-time-omits-writes.md)
-- [half-down-slow-gets](half-down-slow-gets.md)
-- [half-ignores-clean-stops](half-ignores-clean-stops.md)
-- [half-without-bucket-not-evicted](half-without-bucket-not-evicted.md)
-- [has-more-false-before-deletion](has-more-false-before-deletion.md)
-- [heads-rewrite-invalid-manifest](heads-rewrite-invalid-manifest.md)
-- [history-manifests-exceed-memory](history-manifests-exceed-memory.md)
-- [history-merges-starve-erasure](history-merges-starve-erasure.md)
-- [history-read-refuses-all-writes](history-read-refuses-all-writes.md)
-- [hot-shard-merges-stop-writes](hot-shard-merges-stop-writes.md)
-- [hung-gets-delay-overdue-flush](hung-gets-delay-overdue-flush.md)
-- [idle-controller-without-bucket](idle-controller-without-bucket.md)
-- [idle-shard-keeps-expired-versions](idle-shard-keeps-expired-versions.md)
-- [idle-tls-clients-exceed-memory](idle-tls-clients-exceed-memory.md)
-- [import-interrupt-late-write](import-interrupt-late-write.md)
-- [import-rate](import-rate.md)
-- [import-revives-deleted-account](import-revives-deleted-account.md)
-- [import-state-not-synced](import-state-not-synced.md)
-- [import-succeeds-after-loss](import-succeeds-after-loss.md)
-- [is-erased-never-ends](is-erased-never-ends.md)
-- [joiners-take-map-without-joining](joiners-take-map-without-joining.md)
-- [keep-going-long-line](keep-going-long-line.md)
-- [killed-consumer-torn-line](killed-consumer-torn-line.md)
-- [lagging-consumers-delay-live-consumer](lagging-consumers-delay-live-consumer.md)
-- [large-batch-blocks-conditions](large-batch-blocks-conditions.md)
-- [large-reply-starves](large-reply-starves.md)
-- [large-value-refills-exceed-memory](large-value-refills-exceed-memory.md)
-- [large-values-drain](large-values-drain.md)
-- [late-durable-point-false-corruption](late-durable-point-false-corruption.md)
-- [late-segment-of-up-node-counts-as-erased](late-segment-of-up-node-counts-as-erased.md)
-- [late-table-outlives-erasure](late-table-outlives-erasure.md)
-- [learner-end-blocks-recovery](learner-end-blocks-recovery.md)
-- [light-account-not-retried](light-account-not-retried.md)
-- [list-restarts](list-restarts.md)
-- [live-copy-never-starts](live-copy-never-starts.md)
-- [loading-shard-blocks-follow](loading-shard-blocks-follow.md)
-- [long-cursor-file-unreadable](long-cursor-file-unreadable.md)
-- [long-erasure-refuses-writes](long-erasure-refuses-writes.md)
-- [longest-reads](longest-reads.md)
-- [longest-retention-rewrites-manifests](longest-retention-rewrites-manifests.md)
-- [loss-reports-break-status](loss-reports-break-status.md)
-- [lost-bound-hides-old-manifest](lost-bound-hides-old-manifest.md)
-- [lost-deletion-reported-erased](lost-deletion-reported-erased.md)
-- [lost-deletion-wait-never-ends](lost-deletion-wait-never-ends.md)
-- [lost-last-segment](lost-last-segment.md)
-- [lost-map-blocks-witness-stop](lost-map-blocks-witness-stop.md)
-- [lost-table-beside-orphan](lost-table-beside-orphan.md)
-- [manifest-copy-not-stored-again](manifest-copy-not-stored-again.md)
-- [many-reads-exceed-timeout](many-reads-exceed-timeout.md)
-- [many-reads-fail-together](many-reads-fail-together.md)
-- [many-reads-fail-when-healthy](many-reads-fail-when-healthy.md)
-- [many-reads-halve-timeout](many-reads-halve-timeout.md)
-- [many-reads-halve-to-zero](many-reads-halve-to-zero.md)
-- [many-shards-cache-keeps-deleted-account](many-shards-cache-keeps-deleted-account.md)
-- [many-shards-restart-exceeds-memory](many-shards-restart-exceeds-memory.md)
-- [many-versions-time-out-past-read](many-versions-time-out-past-read.md)
-- [map-repair-backs-up-nothing](map-repair-backs-up-nothing.md)
-- [map-repair-empties-shard](map-repair-empties-shard.md)
-- [map-rolled-back-to-copy](map-rolled-back-to-copy.md)
-- [marker-collection-drops-delete](marker-collection-drops-delete.md)
-- [merge-output-explodes](merge-output-explodes.md)
-- [merge-over-table-limit](merge-over-table-limit.md)
-- [migration-rollout-loses-edits](migration-rollout-loses-edits.md)
-- [name-server-outage-stops-flushes](name-server-outage-stops-flushes.md)
-- [new-addresses-delay-recovery](new-addresses-delay-recovery.md)
-- [old-backup-stale-catalog-copy](old-backup-stale-catalog-copy.md)
-- [old-client-empty-changes](old-client-empty-changes.md)
-- [old-restore-repeat-fails](old-restore-repeat-fails.md)
-- [omitted-stream-keeps-erased-bytes](omitted-stream-keeps-erased-bytes.md)
-- [one-failed-get-lifts-fence](one-failed-get-lifts-fence.md)
-- [one-fast-clock-drops-history](one-fast-clock-drops-history.md)
-- [overloaded-small-nodes-refuse-all](overloaded-small-nodes-refuse-all.md)
-- [partition-without-majority](partition-without-majority.md)
-- [partition-zero-accepts-any-cursor](partition-zero-accepts-any-cursor.md)
-- [past-export-of-empty-account-changes](past-export-of-empty-account-changes.md)
-- [past-read-blocks-reads](past-read-blocks-reads.md)
-- [past-read-copies-memtable](past-read-copies-memtable.md)
-- [past-read-never-ends](past-read-never-ends.md)
-- [paused-page-says-safe](paused-page-says-safe.md)
-- [paused-replicas-declared-dead](paused-replicas-declared-dead.md)
-- [peer-buffers-not-reserved](peer-buffers-not-reserved.md)
-- [periodic-consumer-starves](periodic-consumer-starves.md)
-- [ping-restarts-reply-timer](ping-restarts-reply-timer.md)
-- [planted-faults](planted-faults.md)
-- [preupgrade-copy-reuses-revisions](preupgrade-copy-reuses-revisions.md)
-- [probes-burden-slow-bucket](probes-burden-slow-bucket.md)
-- [proposal-read-expires-lease](proposal-read-expires-lease.md)
-- [proxy-drops-misspelt-condition](proxy-drops-misspelt-condition.md)
-- [proxy-refused-write-applies-later](proxy-refused-write-applies-later.md)
-- [proxy-refuses-applied-write](proxy-refuses-applied-write.md)
-- [proxy-rejects-dotted-name](proxy-rejects-dotted-name.md)
-- [queued-heartbeats-set-time-back](queued-heartbeats-set-time-back.md)
-- [queued-reports-delay-eviction](queued-reports-delay-eviction.md)
-- [random-key-queue-slows-lists](random-key-queue-slows-lists.md)
-- [read-fails-after-merges](read-fails-after-merges.md)
-- [read-token-reports-failures](read-token-reports-failures.md)
-- [read-waits-behind-equal-reads](read-waits-behind-equal-reads.md)
-- [reads-after-refusal](reads-after-refusal.md)
-- [ready-while-node-lacks-bucket](ready-while-node-lacks-bucket.md)
-- [rebuild-drops-bom-account](rebuild-drops-bom-account.md)
-- [rebuild-drops-empty-accounts](rebuild-drops-empty-accounts.md)
-- [rebuild-drops-intact-accounts](rebuild-drops-intact-accounts.md)
-- [rebuild-reuses-revisions](rebuild-reuses-revisions.md)
-- [refills-exceed-memory](refills-exceed-memory.md)
-- [refusal-trusts-damaged-call-id](refusal-trusts-damaged-call-id.md)
-- [refused-node-overwrites-map](refused-node-overwrites-map.md)
-- [refused-start-misleads-status](refused-start-misleads-status.md)
-- [rejected-write-returns-after-loss](rejected-write-returns-after-loss.md)
-- [rejection-blocks-shard](rejection-blocks-shard.md)
-- [reload-accepts-damaged-ca](reload-accepts-damaged-ca.md)
-- [repeated-poll-blocks-others](repeated-poll-blocks-others.md)
-- [restart-drops-upgraded-history](restart-drops-upgraded-history.md)
-- [restore-deletes-nested-cluster](restore-deletes-nested-cluster.md)
-- [restore-exceeds-small-nodes](restore-exceeds-small-nodes.md)
-- [restore-expiry-delays-erasure](restore-expiry-delays-erasure.md)
-- [restore-resumes-other-backup](restore-resumes-other-backup.md)
-- [restored-copy-skips-changes](restored-copy-skips-changes.md)
-- [restored-segments-never-expire](restored-segments-never-expire.md)
-- [restored-shard-loss-is-silent](restored-shard-loss-is-silent.md)
-- [restored-stream-loss-passes-verify](restored-stream-loss-passes-verify.md)
-- [restores-reuse-revisions](restores-reuse-revisions.md)
-- [resumed-import-fails-although-right](resumed-import-fails-although-right.md)
-- [resumed-import-keeps-deleted-account](resumed-import-keeps-deleted-account.md)
-- [resumed-import-skips-account](resumed-import-skips-account.md)
-- [resumed-import-times-out](resumed-import-times-out.md)
-- [resumed-node-rejects-new-id](resumed-node-rejects-new-id.md)
-- [returned-half-stays-down](returned-half-stays-down.md)
-- [returned-nodes-behind-stalled-controller](returned-nodes-behind-stalled-controller.md)
-- [reverse-list-revives-deleted-record](reverse-list-revives-deleted-record.md)
-- [revoked-token-open-http-requests](revoked-token-open-http-requests.md)
-- [rollback-all-ignores-timeout](rollback-all-ignores-timeout.md)
-- [rollback-cannot-resume](rollback-cannot-resume.md)
-- [rollback-conflicts-with-own-expiry](rollback-conflicts-with-own-expiry.md)
-- [rollback-exceeds-memory](rollback-exceeds-memory.md)
-- [rollback-not-atomic](rollback-not-atomic.md)
-- [rollback-starves-behind-checkpoints](rollback-starves-behind-checkpoints.md)
-- [rollback-succeeds-after-loss](rollback-succeeds-after-loss.md)
-- [rollback-undoes-later-write](rollback-undoes-later-write.md)
-- [rolled-back-catalog-unnoticed](rolled-back-catalog-unnoticed.md)
-- [rolled-back-map-empties-shard](rolled-back-map-empties-shard.md)
-- [rolling-kills-restart-recovery](rolling-kills-restart-recovery.md)
-- [route-update-before-routes](route-update-before-routes.md)
-- [runbook-repair-revives-deletions](runbook-repair-revives-deletions.md)
-- [running-nodes-shown-silent](running-nodes-shown-silent.md)
-- [saturated-rolling-kills](saturated-rolling-kills.md)
-- [seal-previews](seal-previews.md)
-- [second-failover-exceeds-memory](second-failover-exceeds-memory.md)
-- [send-buffer-hides-export-progress](send-buffer-hides-export-progress.md)
-- [short-pauses-skip-fence](short-pauses-skip-fence.md)
-- [silent-name-server-blocks-clients](silent-name-server-blocks-clients.md)
-- [silent-replicas-block-shard](silent-replicas-block-shard.md)
-- [single-rack](single-rack.md)
-- [slow-bucket-link-recovery-never-ends](slow-bucket-link-recovery-never-ends.md)
-- [slow-bucket-majority-escapes-fence](slow-bucket-majority-escapes-fence.md)
-- [slow-clock-cursor-skips-writes](slow-clock-cursor-skips-writes.md)
-- [slow-connection-never-hedged](slow-connection-never-hedged.md)
-- [slow-consumer-blocks-others](slow-consumer-blocks-others.md)
-- [slow-controller-clock-hides-loss](slow-controller-clock-hides-loss.md)
-- [slow-downloads-hold-result-budget](slow-downloads-hold-result-budget.md)
-- [slow-get-probes-never-cancelled](slow-get-probes-never-cancelled.md)
-- [slow-gets-expire-lease](slow-gets-expire-lease.md)
-- [slow-gets-keep-fence](slow-gets-keep-fence.md)
-- [slow-link-backup-copies-nothing](slow-link-backup-copies-nothing.md)
-- [slow-link-write-never-ends](slow-link-write-never-ends.md)
-- [slow-lookup-marks-peers-down](slow-lookup-marks-peers-down.md)
-- [slow-map-read-restores-erased-bytes](slow-map-read-restores-erased-bytes.md)
-- [slow-polling-completes-no-call](slow-polling-completes-no-call.md)
-- [slow-puts-even-partition](slow-puts-even-partition.md)
-- [slow-puts-majority-restarts](slow-puts-majority-restarts.md)
-- [slow-puts-three-restarts](slow-puts-three-restarts.md)
-- [slow-reader-fails-catch-up](slow-reader-fails-catch-up.md)
-- [slow-upload-blocks-writes](slow-upload-blocks-writes.md)
-- [small-node-failover-in-flood](small-node-failover-in-flood.md)
-- [snapshot-resume-fails](snapshot-resume-fails.md)
-- [social-deletion-breaks-timelines](social-deletion-breaks-timelines.md)
-- [social-long-follower](social-long-follower.md)
-- [sparse-readyz-false-503](sparse-readyz-false-503.md)
-- [staging-write-refuses-rebuild](staging-write-refuses-rebuild.md)
-- [stale-lower-bound-expires-cursor](stale-lower-bound-expires-cursor.md)
-- [stale-map-deletes-answers](stale-map-deletes-answers.md)
-- [stale-owner-says-caught-up](stale-owner-says-caught-up.md)
-- [stalled-cache-disk-blocks-exit](stalled-cache-disk-blocks-exit.md)
-- [stalled-cache-disk-blocks-reads](stalled-cache-disk-blocks-reads.md)
-- [stalled-consumer-repeats-page](stalled-consumer-repeats-page.md)
-- [stalled-export-loses-snapshot](stalled-export-loses-snapshot.md)
-- [stalled-partition-blocks-time-checks](stalled-partition-blocks-time-checks.md)
-- [stalled-upload-runs-body](stalled-upload-runs-body.md)
-- [status-flaps-with-bucket](status-flaps-with-bucket.md)
-- [steady-download-is-aborted](steady-download-is-aborted.md)
-- [steady-exports-are-aborted](steady-exports-are-aborted.md)
-- [stopped-restore-blocks-erasure](stopped-restore-blocks-erasure.md)
-- [stopped-witnesses-block-recovery](stopped-witnesses-block-recovery.md)
-- [stored-answers-outlive-erasure](stored-answers-outlive-erasure.md)
-- [stored-heads-revive-deleted-record](stored-heads-revive-deleted-record.md)
-- [superseded-restore-deletes](superseded-restore-deletes.md)
-- [suspected-nodes-stay-up](suspected-nodes-stay-up.md)
-- [token-cannot-check-own-work](token-cannot-check-own-work.md)
-- [translated-host-breaks-welcome](translated-host-breaks-welcome.md)
-- [trim-stops-at-lost-segment](trim-stops-at-lost-segment.md)
-- [truncated-frames-block-gateway](truncated-frames-block-gateway.md)
-- [ts-aborted-rollback-cause](ts-aborted-rollback-cause.md)
-- [ts-account-page-fails-on-later-shard](ts-account-page-fails-on-later-shard.md)
-- [ts-checksum-exceeds-frame](ts-checksum-exceeds-frame.md)
-- [ts-export-aliased-cursor](ts-export-aliased-cursor.md)
-- [ts-false-cursor-expired](ts-false-cursor-expired.md)
-- [ts-follow-outage](ts-follow-outage.md)
-- [ts-future-since-unchecked](ts-future-since-unchecked.md)
-- [ts-rollback-before-history](ts-rollback-before-history.md)
-- [ts-rollback-deletion-code](ts-rollback-deletion-code.md)
-- [ts-silent-node-delays-changes](ts-silent-node-delays-changes.md)
-- [ts-tls-node-name](ts-tls-node-name.md)
-- [ts-write-ignores-options](ts-write-ignores-options.md)
-- [two-deaths-stop-all-reads](two-deaths-stop-all-reads.md)
-- [two-fast-clocks-drop-history](two-fast-clocks-drop-history.md)
-- [two-stalled-frames-block-gateway](two-stalled-frames-block-gateway.md)
-- [unapplied-proposal-blocks-shards](unapplied-proposal-blocks-shards.md)
-- [undo-deploy-drops-accounts](undo-deploy-drops-accounts.md)
-- [unfinalized-backup-omits-witness-write](unfinalized-backup-omits-witness-write.md)
-- [unfinalized-copy-skips-changes](unfinalized-copy-skips-changes.md)
-- [unplaced-timelines-do-not-rise](unplaced-timelines-do-not-rise.md)
-- [unreachable-new-nodes-evict-cluster](unreachable-new-nodes-evict-cluster.md)
-- [unreadable-seal-blocks-cold-start](unreadable-seal-blocks-cold-start.md)
-- [unresolvable-node-regains-shards](unresolvable-node-regains-shards.md)
-- [verify-misses-damaged-proposal](verify-misses-damaged-proposal.md)
-- [verify-misses-objects](verify-misses-objects.md)
-- [verify-repeats-retained-segment](verify-repeats-retained-segment.md)
-- [waiting-body-gets-400](waiting-body-gets-400.md)
-- [witness-clean-stop-drops-write](witness-clean-stop-drops-write.md)
-- [write-burst-stops-flushes](write-burst-stops-flushes.md)
-- [wrong-advertise](wrong-advertise.md)
-- [yielding-stalls-consumers](yielding-stalls-consumers.md)
-- [young-cursor-expires](young-cursor-expires.md)
+### Replication, failover and elections
+
+- [Blocked inbound port](bugs/blocked-inbound-port.md)
+- [An owner with slow links stayed while it acknowledged 1,000 writes a second](bugs/busy-slow-owner-stays.md)
+- [A catch-up failed on an idle shard after a loss](bugs/catch-up-after-loss.md)
+- [Failed starts delayed the next cold start](bugs/crash-loop-delays-cold-start.md)
+- [An owner accepts writes beside a dead follower](bugs/dead-follower-counts-as-reachable.md)
+- [Death during rolling restart waits](bugs/death-during-rolling-restart-waits.md)
+- [A different write passes for a retry](bugs/digest-misses-checksummed-values.md)
+- [Nodes that were all down contended for the map](bugs/down-nodes-contend-for-map.md)
+- [Without a majority, clean stops did not count](bugs/half-ignores-clean-stops.md)
+- [New processes take the map from each other without joining](bugs/joiners-take-map-without-joining.md)
+- [A restart on new addresses can take over 15 s](bugs/new-addresses-delay-recovery.md)
+- [Partition without majority](bugs/partition-without-majority.md)
+- [Heartbeats that waited for a pause set the time back](bugs/queued-heartbeats-set-time-back.md)
+- [A slow owner's queued reports delayed its eviction](bugs/queued-reports-delay-eviction.md)
+- [A rejected write appears after a loss](bugs/rejected-write-returns-after-loss.md)
+- [A held rejection delayed its shard](bugs/rejection-blocks-shard.md)
+- [A resumed node refused a new request ID for good](bugs/resumed-node-rejects-new-id.md)
+- [Replicas that returned stayed down behind a dead controller](bugs/returned-half-stays-down.md)
+- [Replicas that return can still stay down](bugs/returned-nodes-behind-stalled-controller.md)
+- [Rolling kills restart a recovery until P5 is missed](bugs/rolling-kills-restart-recovery.md)
+- [A saturated successor with slow links stayed for 19 s](bugs/saturated-slow-owner-stays.md)
+- [Recovering beside the seal](bugs/seal-previews.md)
+- [A shard waits without bound for silent holders](bugs/silent-replicas-block-shard.md)
+- [Slow look-ups marked healthy members down](bugs/slow-lookup-marks-peers-down.md)
+- [Nodes that suspected each other all stayed up](bugs/suspected-nodes-stay-up.md)
+- [Two deaths in an outage of the bucket stopped all reads](bugs/two-deaths-stop-all-reads.md)
+- [Unreachable new nodes evict cluster](bugs/unreachable-new-nodes-evict-cluster.md)
+- [A node that no client can dial gets its shards back](bugs/unresolvable-node-regains-shards.md)
+- [Wrong advertise](bugs/wrong-advertise.md)
+
+### Declarations of death and leases
+
+- [A retry of a declaration covered a later process](bugs/declaration-kills-later-process.md)
+- [The declaration of a replaced process times out if it returns](bugs/declaration-of-replaced-node-times-out.md)
+- [Peers that were marked down let a group escape its fence](bugs/down-peers-escape-isolation-timeout.md)
+- [A declaration took effect after it was reported as dropped](bugs/dropped-declaration-applies-later.md)
+- [Dropped declaration ends node](bugs/dropped-declaration-ends-node.md)
+- [Duplicate id ends running node](bugs/duplicate-id-ends-running-node.md)
+- [A node of an earlier release lifted the fence of a paused owner](bugs/earlier-release-lifts-fence-after-pause.md)
+- [An owner without a lease keeps its shards](bugs/expired-lease-keeps-shards.md)
+- [Three groups escaped the fence for false declarations](bugs/fence-escapes.md)
+- [An old or foreign map lifted the fence](bugs/foreign-map-lifts-fence.md)
+- [One failed GET lifted the fence of a paused majority](bugs/one-failed-get-lifts-fence.md)
+- [Paused replicas declared dead](bugs/paused-replicas-declared-dead.md)
+- [The GET of a proposal fenced and evicted healthy nodes](bugs/proposal-read-expires-lease.md)
+- [Short pauses let a declared majority serve stale reads](bugs/short-pauses-skip-fence.md)
+- [A falsely declared majority with a slow bucket escaped the fence](bugs/slow-bucket-majority-escapes-fence.md)
+- [Probes of a slow GET were never cancelled](bugs/slow-get-probes-never-cancelled.md)
+- [Owners without a lease still kept their shards](bugs/slow-gets-expire-lease.md)
+- [Slow GETs kept a healthy cluster fenced](bugs/slow-gets-keep-fence.md)
+
+### Placement, drains and stops
+
+- [The drain of a node that is down skipped the minimum of three nodes](bugs/drain-of-down-node-skips-minimum.md)
+- [Drain silently dropped](bugs/drain-silently-dropped.md)
+- [A drain takes the witnesses from a shard whose owner has just fallen silent](bugs/drained-witnesses-block-recovery.md)
+- [Drains leave two replicas](bugs/drains-leave-two-replicas.md)
+- [A move waited for a fill that only followed new tables](bugs/fluctuating-backlog-delays-move.md)
+- [A learner's flush blocked a recovery for good](bugs/learner-end-blocks-recovery.md)
+- [Witnesses that had stopped cleanly counted as unanswered](bugs/stopped-witnesses-block-recovery.md)
+- [A witness stops cleanly with the only copy of a write](bugs/witness-clean-stop-drops-write.md)
+
+### A slow or failing bucket
+
+- [A failed page restarted a listing](bugs/list-restarts.md)
+- [A brief ownership restarts the flush timer](bugs/brief-ownership-delays-flush.md)
+- [Bucket fault without eviction](bugs/bucket-fault-without-eviction.md)
+- [Full nodes with slow GETs miss 15 s after one death](bugs/full-node-slow-gets.md)
+- [With half of the nodes down, slow GETs stopped the others](bugs/half-down-slow-gets.md)
+- [Half without bucket not evicted](bugs/half-without-bucket-not-evicted.md)
+- [Hanging GETs delayed an overdue flush](bugs/hung-gets-delay-overdue-flush.md)
+- [Idle controller without bucket](bugs/idle-controller-without-bucket.md)
+- [A name server outage stops flushes to a healthy bucket](bugs/name-server-outage-stops-flushes.md)
+- [Recoveries never ended on a slow link](bugs/slow-bucket-link-recovery-never-ends.md)
+- [One slow connection held up a recovery](bugs/slow-connection-never-hedged.md)
+- [Slow PUTs delay the replacement of cut-off replicas](bugs/slow-puts-even-partition.md)
+- [A restarted majority missed 15 s on a slow bucket](bugs/slow-puts-majority-restarts.md)
+- [Three restarted replicas missed 15 s on a slow bucket](bugs/slow-puts-three-restarts.md)
+- [A slow upload blocked other large writes](bugs/slow-upload-blocks-writes.md)
+
+### Damaged objects and copies of the bucket
+
+- [Bucket copy epochs go back](bugs/bucket-copy-epochs-go-back.md)
+- [On an earlier copy of the bucket, slow clocks or rapid moves lowered revisions](bugs/bucket-copy-with-wrong-clocks.md)
+- [Copy nodes keep running](bugs/copy-nodes-keep-running.md)
+- [A corrupt shard stops its owner's other checkpoints](bugs/corrupt-shard-stops-other-checkpoints.md)
+- [A damaged header hid a lost segment](bugs/damaged-header-hides-lost-segment.md)
+- [A damaged segment stopped shards that had no entry in it](bugs/damaged-segment-stops-other-shards.md)
+- [One corrupt shard prevented the export of all others](bugs/export-all-stops-at-corrupt-shard.md)
+- [A late answer made an intact stream look damaged](bugs/late-durable-point-false-corruption.md)
+- [A plain copy of a live bucket never started](bugs/live-copy-never-starts.md)
+- [A lost bound hides a rolled-back manifest](bugs/lost-bound-hides-old-manifest.md)
+- [The bucket loses a dead owner's last segment](bugs/lost-last-segment.md)
+- [A lost map blocks a witness's clean stop](bugs/lost-map-blocks-witness-stop.md)
+- [A lost table beside an orphan stops a shard's writes](bugs/lost-table-beside-orphan.md)
+- [Status names a manifest copy that does not exist](bugs/manifest-copy-not-stored-again.md)
+- [The repair of a rolled-back map emptied shards](bugs/map-repair-empties-shard.md)
+- [A map that is rolled back to its newest copy goes unnoticed](bugs/map-rolled-back-to-copy.md)
+- [A copy from before the upgrade reused revisions](bugs/preupgrade-copy-reuses-revisions.md)
+- [A node that refused to start rolled the map back](bugs/refused-node-overwrites-map.md)
+- [Shards never started on a map that lacked two restarts](bugs/rolled-back-map-empties-shard.md)
+- [A trim spreads one lost segment to all shards of its stream](bugs/trim-stops-at-lost-segment.md)
+- [A proposal that was never applied blocks shards](bugs/unapplied-proposal-blocks-shards.md)
+- [Two cold starts before the first placement commit an unreadable map](bugs/unplaced-timelines-do-not-rise.md)
+- [An unreadable seal that no shard needed blocked a cold start](bugs/unreadable-seal-blocks-cold-start.md)
+
+### Memory and overload
+
+- [Account deletions exceed the memory limit](bugs/account-deletions-exceed-memory.md)
+- [Concurrent lists of accounts exceed the memory limit](bugs/account-lists-exceed-memory.md)
+- [Remembered empty ranges exceed the memory limit](bugs/empty-ranges-exceed-memory.md)
+- [Full buffers that wait for each other](bugs/full-buffers-deadlock.md)
+- [Manifests with a long history exceed the memory limit](bugs/history-manifests-exceed-memory.md)
+- [Batches of 1,000 cold conditions on a 96 MiB node](bugs/large-batch-blocks-conditions.md)
+- [Refills of heads loaded large values only to discard them](bugs/large-value-refills-exceed-memory.md)
+- [A light account's refusal was not retried in another's flood](bugs/light-account-not-retried.md)
+- [A restart with many shards exceeds the memory limit](bugs/many-shards-restart-exceeds-memory.md)
+- [Overloaded small nodes refuse light accounts](bugs/overloaded-small-nodes-refuse-all.md)
+- [Peers' buffers have no reservation](bugs/peer-buffers-not-reserved.md)
+- [Refills of heads exceeded the memory limit](bugs/refills-exceed-memory.md)
+- [Rolling kills on saturated processors can miss 15 s](bugs/saturated-rolling-kills.md)
+- [A second failover exceeds the memory limit](bugs/second-failover-exceeds-memory.md)
+- [Slow HTTP readers blocked all large results](bugs/slow-downloads-hold-result-budget.md)
+- [A small node's takeover waited for memory and for repeated listings](bugs/small-node-failover-in-flood.md)
+- [Incomplete frames stopped other clients](bugs/truncated-frames-block-gateway.md)
+- [Two stalled frames delayed small reads](bugs/two-stalled-frames-block-gateway.md)
+- [A burst of writes stopped the flushes](bugs/write-burst-stops-flushes.md)
+
+### Storage and caches
+
+- [Checkpoints starve merges](bugs/checkpoints-starve-merges.md)
+- [Failing bucket reads blocked a read from memory](bugs/cold-reads-block-warm-read.md)
+- [Reads that waited for the bucket made their shard count as silent](bugs/cold-reads-fail-warm-reads.md)
+- [Small reads from the bucket fail a large local page](bugs/cold-reads-starve-local-page.md)
+- [Reads of old records are refused after a cold start](bugs/cold-start-refuses-reads.md)
+- [A rewrite of the heads fails on every retry](bugs/heads-rewrite-invalid-manifest.md)
+- [One shard's merges stop all writes of its node](bugs/hot-shard-merges-stop-writes.md)
+- [A merge builds a table of 25 times its input](bugs/merge-output-explodes.md)
+- [A merge exceeds the largest table](bugs/merge-over-table-limit.md)
+- [A queue with random keys made lists slow](bugs/random-key-queue-slows-lists.md)
+- [A read fails after four restarts by merges](bugs/read-fails-after-merges.md)
+- [A reverse list returns deleted records](bugs/reverse-list-revives-deleted-record.md)
+- [A hung cache disk prevents an exit](bugs/stalled-cache-disk-blocks-exit.md)
+- [A hung cache disk fails reads](bugs/stalled-cache-disk-blocks-reads.md)
+- [Wrong heads outlast an upgrade](bugs/stored-heads-revive-deleted-record.md)
+
+### Erasure
+
+- [A damaged or missing segment keeps later ones](bugs/bad-segment-keeps-later-ones.md)
+- [An entry that waited in a socket restores an erased value](bugs/buffered-entry-restores-erased-bytes.md)
+- [A busy successor's cache keeps a deleted account](bugs/busy-successor-keeps-deleted-account.md)
+- [Concurrent erasure queries answer false](bugs/concurrent-erasure-queries-say-false.md)
+- [Continual erasures starve merges](bugs/continual-erasures-starve-merges.md)
+- [An owner without a network kept a deleted account](bugs/cut-off-owner-keeps-deleted-account.md)
+- [A cut-off owner retries a table of an erased account](bugs/cut-off-owner-retries-erased-table.md)
+- [The expiry of history restarted an erasure](bugs/expiry-restarts-erasure.md)
+- [A damaged stream bound stopped all erasures](bugs/damaged-bound-stops-erasures.md)
+- [A damaged segment keeps other shards' erasures unconfirmed](bugs/damaged-segment-blocks-erasure-queries.md)
+- [A successor without the bucket kept a deleted account](bugs/disconnected-successor-keeps-deleted-account.md)
+- [A batch delete without results counted as a success](bugs/empty-delete-reply-counts-as-erased.md)
+- [A resumed replica stores an erased value](bugs/erased-bytes-return.md)
+- [An erased account is written again beyond the cache, and its deletion has left the history](bugs/erasure-check-scans-new-data.md)
+- [An erasure takes longer with each retained checkpoint](bugs/erasure-overdue-with-long-history.md)
+- [Concurrent erasure queries never finished under a rate limit](bugs/erasure-queries-livelock.md)
+- [An export keeps another account's erased values](bugs/export-keeps-erased-tables.md)
+- [Exports postpone the confirmation of an erasure](bugs/exports-postpone-is-erased.md)
+- [A former owner checkpoints an erased account](bugs/former-owner-checkpoints-erased-bytes.md)
+- [Merges of history kept erasures waiting](bugs/history-merges-starve-erasure.md)
+- [An idle shard kept expired versions](bugs/idle-shard-keeps-expired-versions.md)
+- [`IsErased` retried against another cluster](bugs/is-erased-never-ends.md)
+- [An erasure was confirmed over a healthy node's late segment](bugs/late-segment-of-up-node-counts-as-erased.md)
+- [A late table outlives an erasure](bugs/late-table-outlives-erasure.md)
+- [A long erasure makes a small node refuse writes](bugs/long-erasure-refuses-writes.md)
+- [A lost deletion is reported as erased](bugs/lost-deletion-reported-erased.md)
+- [The wait for a lost deletion's erasure never ended](bugs/lost-deletion-wait-never-ends.md)
+- [With thousands of shards, caches kept deleted accounts](bugs/many-shards-cache-keeps-deleted-account.md)
+- [A stream that the map omits kept erased bytes](bugs/omitted-stream-keeps-erased-bytes.md)
+- [The expiry of a restore's stream delayed erasures](bugs/restore-expiry-delays-erasure.md)
+- [The segments of a restore never expired](bugs/restored-segments-never-expire.md)
+- [A resumed replica without the map stores an erased value](bugs/slow-map-read-restores-erased-bytes.md)
+- [A controller with a stale map deleted stored answers](bugs/stale-map-deletes-answers.md)
+- [A stopped, superseded restore blocked erasures](bugs/stopped-restore-blocks-erasure.md)
+- [Stored answers outlive an erasure](bugs/stored-answers-outlive-erasure.md)
+
+### Change stream and past reads
+
+- [A canceled poll for changes gave an internal code](bugs/canceled-poll-gives-not-owner.md)
+- [On a slow link, a consumer never passed a large write](bugs/change-consumer-slow-link.md)
+- [Polls for changes took a node far beyond its memory limit](bugs/change-polls-exceed-memory.md)
+- [After clocks were set back, a new cursor started too early](bugs/clock-step-expires-new-cursor.md)
+- [The state at a time changed if clocks were set back and the owner failed](bugs/clocks-set-back-change-past.md)
+- [After a pause, a commit time preceded its request](bugs/commit-time-before-request.md)
+- [A loss report hid a cursor from a discarded history](bugs/copy-cursor-skips-after-power-cut.md)
+- [`--partition` with a cursor needed `--partition-count` again](bugs/cursor-partition-count.md)
+- [A repeated first poll skipped writes](bugs/first-poll-skips-writes.md)
+- [A consumer hung after a restart of all nodes](bugs/follow-hangs-after-restart.md)
+- [The state at a time changed after it was read](bugs/future-time-omits-writes.md)
+- [`has_more` was false before a flushed backlog](bugs/has-more-false-before-deletion.md)
+- [A consumer made an idle node refuse writes](bugs/history-read-refuses-all-writes.md)
+- [After `kill -9`, a change was joined to half a line](bugs/killed-consumer-torn-line.md)
+- [Many HTTP consumers catch up through one small node](bugs/lagging-consumers-delay-live-consumer.md)
+- [Consumers of large values catch up slowly on small nodes](bugs/large-values-drain.md)
+- [A shard that waited for the bucket stopped a follower on all other nodes' shards](bugs/loading-shard-blocks-follow.md)
+- [A long cursor file was unreadable](bugs/long-cursor-file-unreadable.md)
+- [The longest retention made idle shards rewrite their manifests](bugs/longest-retention-rewrites-manifests.md)
+- [Many versions made a past read time out](bugs/many-versions-time-out-past-read.md)
+- [A consumer of the second release got empty changes](bugs/old-client-empty-changes.md)
+- [One fast clock dropped a shard's history](bugs/one-fast-clock-drops-history.md)
+- [Partition 0 accepted the cursor of any partition](bugs/partition-zero-accepts-any-cursor.md)
+- [A past export of an empty account changed from 200 to 404](bugs/past-export-of-empty-account-changes.md)
+- [One past export stopped a shard's reads while the bucket was down](bugs/past-read-blocks-reads.md)
+- [A past read copied every replaced row of a memtable](bugs/past-read-copies-memtable.md)
+- [A small past state could not be read after many later writes](bugs/past-read-never-ends.md)
+- [A consumer that polled every 12 s never got older changes](bugs/periodic-consumer-starves.md)
+- [A repeated request blocked other consumers without bound](bugs/repeated-poll-blocks-others.md)
+- [After an upgrade from the first release, a restart expired new history](bugs/restart-drops-upgraded-history.md)
+- [With a slow clock, a cursor for now skipped later writes](bugs/slow-clock-cursor-skips-writes.md)
+- [One lagging consumer blocked all others](bugs/slow-consumer-blocks-others.md)
+- [A consumer's own time counted as a stall](bugs/slow-reader-fails-catch-up.md)
+- [Before finalization, a new cursor was expired, or could not be opened](bugs/stale-lower-bound-expires-cursor.md)
+- [A replaced owner told consumers that they had caught up](bugs/stale-owner-says-caught-up.md)
+- [A signal repeated changes if the consumer's reader had stalled](bugs/stalled-consumer-repeats-page.md)
+- [A poll with `since` waits for a shard that does not serve](bugs/stalled-partition-blocks-time-checks.md)
+- [Two fast clocks dropped history](bugs/two-fast-clocks-drop-history.md)
+- [On a copy from before finalization, a cursor skips writes](bugs/unfinalized-copy-skips-changes.md)
+- [A node that yielded to failovers stalled consumers](bugs/yielding-stalls-consumers.md)
+- [A cursor expired within the retention](bugs/young-cursor-expires.md)
+
+### Import, backfill and rollback
+
+- [A backfill applied in part, and then reported bad input](bugs/backfill-applies-before-bad-operation.md)
+- [Writes of an interrupted import applied after the resumed one](bugs/import-interrupt-late-write.md)
+- [A low `--rate` did not slow a short import](bugs/import-rate.md)
+- [After a loss, an import refilled accounts that users had deleted](bugs/import-revives-deleted-account.md)
+- [A power cut made a backfill skip lines](bugs/import-state-not-synced.md)
+- [An import succeeds after a loss](bugs/import-succeeds-after-loss.md)
+- [`import --keep-going` stopped at a long line](bugs/keep-going-long-line.md)
+- [The change stream took a user's delete for a backfill's marker](bugs/marker-collection-drops-delete.md)
+- [The documented migration lost edits](bugs/migration-rollout-loses-edits.md)
+- [A resumed backfill failed although every record was right](bugs/resumed-import-fails-although-right.md)
+- [A resumed backfill silently kept deleted accounts](bugs/resumed-import-keeps-deleted-account.md)
+- [A resumed backfill skips an account](bugs/resumed-import-skips-account.md)
+- [A resumed backfill timed out](bugs/resumed-import-times-out.md)
+- [`rollback --all` outlasted its timeout](bugs/rollback-all-ignores-timeout.md)
+- [A large interrupted rollback could not be resumed](bugs/rollback-cannot-resume.md)
+- [A rollback was in conflict with a delete that it had caused](bugs/rollback-conflicts-with-own-expiry.md)
+- [A rollback of deleted large records exceeded the memory limit](bugs/rollback-exceeds-memory.md)
+- [A small rollback took eight writes](bugs/rollback-not-atomic.md)
+- [A rollback starved behind checkpoints](bugs/rollback-starves-behind-checkpoints.md)
+- [A rollback reported success after its writes were lost](bugs/rollback-succeeds-after-loss.md)
+- [A rollback that began during a failover deleted a later post](bugs/rollback-undoes-later-write.md)
+- [The runbook's list of accounts to roll back was wrong](bugs/undo-deploy-drops-accounts.md)
+
+### Backup, restore and rebuild
+
+- [A directory marker made a destination non-empty](bugs/folder-marker.md)
+- [A backup's cleanup restarted at its first batch](bugs/backup-cleanup-restarts-at-first-batch.md)
+- [A recovery hid the source's loss from the backup](bugs/backup-forgets-after-loss-report.md)
+- [A backup followed its source's loss](bugs/backup-goes-backward.md)
+- [A backup of a later version was reported as malformed](bugs/backup-hides-later-version.md)
+- [`backup` and `verify` ignored the proposal of a rolled-back map](bugs/backup-ignores-proposal.md)
+- [A backup silently omitted a write that only a running witness held](bugs/backup-omits-running-witness-write.md)
+- [A backup omits a write that only a witness has stored](bugs/backup-omits-witness-write.md)
+- [A backup trusted other content under one key](bugs/backup-reused-keys.md)
+- [A backup reuses an object whose damage keeps its size and ETag](bugs/backup-reuses-damaged-object.md)
+- [A backup trusted a map that was rolled back](bugs/backup-trusts-old-map.md)
+- [A backup takes two histories under one key for the same](bugs/backup-trusts-reused-key.md)
+- [The earlier of two backups became the newest generation](bugs/earlier-backup-wins.md)
+- [A clock that is weeks ahead outruns a later restore](bugs/fast-bucket-clock-outruns-restore.md)
+- [The backup of a rolled-back map skipped shards that had checkpointed](bugs/map-repair-backs-up-nothing.md)
+- [An earlier release leaves the catalog's copy stale](bugs/old-backup-stale-catalog-copy.md)
+- [A restore of the third version is killed just after it wrote the map](bugs/old-restore-repeat-fails.md)
+- [The runbook's rebuild dropped an account that starts with U+FEFF](bugs/rebuild-drops-bom-account.md)
+- [The runbook's rebuild dropped accounts without records](bugs/rebuild-drops-empty-accounts.md)
+- [A rebuild drops the intact accounts of a damaged shard](bugs/rebuild-drops-intact-accounts.md)
+- [A rebuild reuses revisions](bugs/rebuild-reuses-revisions.md)
+- [A restore deleted objects that it had not written](bugs/restore-deletes-nested-cluster.md)
+- [One restored log exceeds the smallest nodes](bugs/restore-exceeds-small-nodes.md)
+- [A restore resumed that of another backup](bugs/restore-resumes-other-backup.md)
+- [On a copy of a restored cluster of version 2, revisions were reused](bugs/restored-copy-skips-changes.md)
+- [A restored cluster took a lost shard for an empty one](bugs/restored-shard-loss-is-silent.md)
+- [The loss of a restore's stream passes verify](bugs/restored-stream-loss-passes-verify.md)
+- [A later restore reused the revisions of an earlier one](bugs/restores-reuse-revisions.md)
+- [A rolled-back catalog hides a backup's newer generations](bugs/rolled-back-catalog-unnoticed.md)
+- [The runbook's last repair brought back deleted data](bugs/runbook-repair-revives-deletions.md)
+- [A backup copied nothing over a slow link](bugs/slow-link-backup-copies-nothing.md)
+- [The rebuild refused a correct copy, and accepted a partial one](bugs/staging-write-refuses-rebuild.md)
+- [A paused restore deleted a finished cluster's manifests](bugs/superseded-restore-deletes.md)
+- [Before `finalize-upgrade`, a backup omits a write that only a running witness holds](bugs/unfinalized-backup-omits-witness-write.md)
+- [`verify` missed a damaged proposal that stops every start](bugs/verify-misses-damaged-proposal.md)
+- [`verify` missed objects](bugs/verify-misses-objects.md)
+- [`verify` repeated the error of a retained segment](bugs/verify-repeats-retained-segment.md)
+
+### Clients, HTTP and commands
+
+- [An idle small node refused parts of the largest request for many reads](bugs/longest-reads.md)
+- [A list of accounts lost U+FEFF from its first name](bugs/account-list-drops-bom.md)
+- [Bulk commands skipped names of only white space](bugs/blank-account-name-skipped.md)
+- [A clean stop cut off slow requests](bugs/clean-stop-cuts-requests.md)
+- [Without TLS, a write that is damaged in transit was stored](bugs/client-frames-lack-checksum.md)
+- [Running clients ignored the routes of an earlier bucket copy](bugs/client-keeps-old-routes.md)
+- [Commands that waited for a pipe survived SIGINT and SIGTERM](bugs/commands-ignore-signals.md)
+- [An idle cluster refuses a write with many conditions](bugs/conditional-batch-refused-forever.md)
+- [A damaged size hung a client's connection](bugs/damaged-frame-length-hangs.md)
+- [A client kept damaged routes, or a damaged cluster ID](bugs/damaged-routes-never-heal.md)
+- [An empty environment variable counted as absent](bugs/empty-variable-counts-as-absent.md)
+- [An export of a past time reported a loss after a clean restart](bugs/export-false-loss.md)
+- [Exports fail far below their memory limit](bugs/exports-evicted-by-double-count.md)
+- [Small replies starved a large one](bugs/large-reply-starves.md)
+- [Many reads outlasted their timeout](bugs/many-reads-exceed-timeout.md)
+- [One unavailable shard failed the other reads of a request](bugs/many-reads-fail-together.md)
+- [Many reads of a healthy shard time out](bugs/many-reads-fail-when-healthy.md)
+- [One of many reads fails at half of its timeout](bugs/many-reads-halve-timeout.md)
+- [Reads that waited for the bucket made reads from memory fail](bugs/many-reads-halve-to-zero.md)
+- [A ping kept a client that read no reply](bugs/ping-restarts-reply-timer.md)
+- [A read waited for two equal reads of the bucket](bugs/read-waits-behind-equal-reads.md)
+- [`ReadManyWithin` sent reads after `reserve` had refused one](bugs/reads-after-refusal.md)
+- [The refusal of a large frame trusted an unverified call ID](bugs/refusal-trusts-damaged-call-id.md)
+- [A pushed update before the first routes](bugs/route-update-before-routes.md)
+- [A full send buffer hid an export's progress](bugs/send-buffer-hides-export-progress.md)
+- [A silent name server kept clients from ever connecting](bugs/silent-name-server-blocks-clients.md)
+- [A large write over a slow link never ended](bugs/slow-link-write-never-ends.md)
+- [Rare polls counted as a node's silence](bugs/slow-polling-completes-no-call.md)
+- [A write during an export made it fail](bugs/snapshot-resume-fails.md)
+- [Deleting a user broke the example's timelines](bugs/social-deletion-breaks-timelines.md)
+- [A long name stopped the example's consumer](bugs/social-long-follower.md)
+- [A stalled HTTP export that yielded its slot could fail](bugs/stalled-export-loses-snapshot.md)
+- [An idle node aborted a steady HTTP download](bugs/steady-download-is-aborted.md)
+- [Steady exports of large values were aborted](bugs/steady-exports-are-aborted.md)
+- [A body that waited for memory got 400](bugs/waiting-body-gets-400.md)
+
+### TypeScript client
+
+- [An aborted TypeScript rollback had the wrong `cause`](bugs/ts-aborted-rollback-cause.md)
+- [In TypeScript, a page of accounts failed on a shard beyond it](bugs/ts-account-page-fails-on-later-shard.md)
+- [A checksum made a TypeScript write exceed its frame](bugs/ts-checksum-exceeds-frame.md)
+- [Modifying an exported record ended a TypeScript export](bugs/ts-export-aliased-cursor.md)
+- [A TypeScript timeout was reported as `cursor_expired`](bugs/ts-false-cursor-expired.md)
+- [`followChanges` threw in a long outage](bugs/ts-follow-outage.md)
+- [The TypeScript client could accept a future `since`](bugs/ts-future-since-unchecked.md)
+- [A TypeScript rollback to a time before the history deleted the account](bugs/ts-rollback-before-history.md)
+- [A TypeScript rollback gave the wrong code for a deletion](bugs/ts-rollback-deletion-code.md)
+- [A silent node delayed many pages of a TypeScript consumer](bugs/ts-silent-node-delays-changes.md)
+- [The TypeScript client rejected the documented Kubernetes certificates](bugs/ts-tls-node-name.md)
+- [The TypeScript `write` dropped conditions in its options](bugs/ts-write-ignores-options.md)
+
+### Proxies and security
+
+- [A corrected credentials file was never read](bugs/credentials-file-never-reread.md)
+- [Idle TLS clients exceeded the memory limit](bugs/idle-tls-clients-exceed-memory.md)
+- [The proxy dropped a misspelled condition](bugs/proxy-drops-misspelt-condition.md)
+- [A write that the proxy refused applied later](bugs/proxy-refused-write-applies-later.md)
+- [The proxy refused a write that had applied](bugs/proxy-refuses-applied-write.md)
+- [The proxy refuses a key with many dot segments](bugs/proxy-rejects-dotted-name.md)
+- [A read token could report failed writes](bugs/read-token-reports-failures.md)
+- [A reload accepted a damaged `ca.crt`](bugs/reload-accepts-damaged-ca.md)
+- [A revoked token's open requests went on](bugs/revoked-token-open-http-requests.md)
+- [The rest of an upload ran as requests](bugs/stalled-upload-runs-body.md)
+- [A token with one verb could not finish its command](bugs/token-cannot-check-own-work.md)
+- [A proxy that translated the nodes' host blocked every client](bugs/translated-host-breaks-welcome.md)
+
+### Status and loss reports
+
+- [Acknowledging losses through a time](bugs/acknowledge-through.md)
+- [Drained node returns to status](bugs/drained-node-returns-to-status.md)
+- [A dropped result made its shard count as silent](bugs/dropped-result-marks-shard-silent.md)
+- [Status and the dry run omitted the witnesses that a shard waited for](bugs/dry-run-omits-silent-witnesses.md)
+- [Loss reports break status](bugs/loss-reports-break-status.md)
+- [Paused page says safe](bugs/paused-page-says-safe.md)
+- [Probes added to the PUTs of a slow bucket](bugs/probes-burden-slow-bucket.md)
+- [Ready while node lacks bucket](bugs/ready-while-node-lacks-bucket.md)
+- [Status misled after a refused cold start](bugs/refused-start-misleads-status.md)
+- [Running nodes shown silent](bugs/running-nodes-shown-silent.md)
+- [A cluster on one rack](bugs/single-rack.md)
+- [A controller's slow clock hid a loss from a consumer](bugs/slow-controller-clock-hides-loss.md)
+- [`/readyz` of an idle cluster is polled every 6.5 s](bugs/sparse-readyz-false-503.md)
+- [Status flaps with bucket](bugs/status-flaps-with-bucket.md)
+
+### The project's tests
+
+- [The audit's test cut the power under its probes](bugs/audit-test-cuts-power-early.md)
+- [The checker probed nodes that it had not yet paused](bugs/pause-returned-early.md)
+- [Faults that the tests missed](bugs/planted-faults.md)

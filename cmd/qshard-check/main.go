@@ -1,4 +1,4 @@
-// Command qshard-check checks and measures clusters of real processes. See docs/testing.md.
+// Command qshard-check checks and measures clusters of real processes. See docs/internals/testing.md.
 package main
 
 import (
@@ -44,6 +44,7 @@ type commands struct {
 	Compare  dataset.CompareCommand  `cmd:"" group:"remote" help:"Compare an idle restored cluster with its source."`
 
 	RecordSegments checker.SegmentRecorder `cmd:"" group:"remote" help:"Record when a stand-in stores each log entry."`
+	LightClients   checker.LightClients    `cmd:"" hidden:"" help:"Run a part of the clients of many-clients."`
 }
 
 type runCommand struct {

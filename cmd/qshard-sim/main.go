@@ -1,4 +1,4 @@
-// Command qshard-sim runs seeds of the deterministic simulator. See docs/testing.md.
+// Command qshard-sim runs seeds of the deterministic simulator. See docs/internals/testing.md.
 package main
 
 import (

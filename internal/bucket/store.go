@@ -117,21 +117,11 @@ func GetRequester(ctx context.Context) *Requester {
 	return requester
 }
 
-// UploadMonitor gives a Store the time limits of a PUT, and tells the caller how it progresses.
+// UploadMonitor tells the caller of a PUT early that the link is too slow for its body.
 type UploadMonitor struct {
-	// IsLate is set by a Store that is still sending the first half of the body after half of MaxDuration.
 	MaxDuration time.Duration
-	IsLate      atomic.Bool
-	// Deadline, unless 0, lets the Store send parallel attempts if single ones often take longer. It then sets
-	// HedgedLatency to the highest recent latency of a single one.
-	Deadline      time.Duration
-	HedgedLatency atomic.Int64
-	// FollowsPeerLoss tells the Store that the bucket has just lost a request of another node. The Store sets
-	// FollowsOwnLoss for the first PUT after a lost request of its own.
-	FollowsPeerLoss bool
-	FollowsOwnLoss  atomic.Bool
-	// IsDelivered is set once the bucket has received the whole body.
-	IsDelivered atomic.Bool
+	// IsLate is set by a Store that is still sending the first half of the body after half of MaxDuration.
+	IsLate atomic.Bool
 }
 
 type uploadMonitorKey struct{}

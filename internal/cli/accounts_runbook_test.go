@@ -11,16 +11,16 @@ import (
 	"testing"
 )
 
-func findInRunbook(t *testing.T, pattern string) []byte {
-	runbook, err := os.ReadFile("../../docs/runbook.md")
+func findInRepairGuide(t *testing.T, pattern string) []byte {
+	guide, err := os.ReadFile("../../docs/operations/repair.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	return regexp.MustCompile(pattern).FindSubmatch(runbook)[1]
+	return regexp.MustCompile(pattern).FindSubmatch(guide)[1]
 }
 
 func TestRunbookListsEveryAccountOfBadDeploy(t *testing.T) {
-	script := findInRunbook(t, "(?s)### Undo a bad deploy.*?```sh\n(.*?)```")
+	script := findInRepairGuide(t, "(?s)## Undo a bad deploy.*?```sh\n(.*?)```")
 	// The names come from standard input. This sort models a locale in which different names collate equally.
 	const wrappers = `qshard() { cat; }; jq() { cat; }
 		sort() { if [[ $LC_ALL == C ]]; then command sort "$@"; else command sort -f "$@"; fi; }

@@ -87,7 +87,7 @@ func (c *BenchCommand) collectMeasurements(ctx context.Context, streams *Streams
 				p.Elapsed.Round(time.Second), c.Duration, p.Acknowledged, p.Failed, p.Wrong, p.InFlight))
 		}
 	}
-	defer bench.SpaceCollections()()
+	defer bench.ReduceGarbageCollection()()
 	report, err := bench.Run(ctx, config)
 	return report.Measurements, err
 }

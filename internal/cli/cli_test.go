@@ -95,6 +95,7 @@ func TestBadArgumentsNameTheCause(t *testing.T) {
 		cause     string
 	}{
 		{[]string{"node"}, exitUsage, "--id"},
+		{append(nodeArguments, "--brownout-latency=4s"), exitUsage, "from 2.25s to 3.4s"},
 		{append(nodeArguments, "--memory-limit=1,5GiB"), exitUsage, `"1,5GiB"`},
 		{append(nodeArguments, "--memory-limit=9EiB"), exitUsage, `"9EiB"`},
 		{append(nodeArguments, "--buffer-limit=-1"), exitUsage, `"-1"`},
@@ -188,8 +189,8 @@ func TestTokenIsSentOnlyWithTLS(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Setenv(tokenVariable, "secret")
-	for _, tokenFile := range []string{"", layout.TokenFile(security.RoleRead)} {
-		for _, caFile := range []string{"", layout.CAFile()} {
+	for _, tokenFile := range []string{"", layout.GetTokenFile(security.RoleRead)} {
+		for _, caFile := range []string{"", layout.GetCAFile()} {
 			options, err := (&ClientFlags{TokenFile: tokenFile, CAFile: caFile, Timeout: time.Second}).Options()
 			if hasToken := options.Token != ""; err != nil || hasToken != (caFile != "") {
 				t.Errorf("token file %q, CA file %q: a token is sent: %t, error %v", tokenFile, caFile, hasToken, err)

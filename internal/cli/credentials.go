@@ -22,7 +22,7 @@ func (c *CredentialsCommand) Run(streams *Streams) error {
 		}
 		_, err := fmt.Fprintf(streams.Output,
 			"Renewed the node certificate. Copy %s to every node, then restart the nodes one at a time.\n",
-			layout.NodeDirectory())
+			layout.GetNodeDirectory())
 		return err
 	}
 	if err := security.Generate(c.Directory, c.Hosts); err != nil {
@@ -34,6 +34,6 @@ func (c *CredentialsCommand) Run(streams *Streams) error {
     Give each client ca.crt and one token: read, write, admin or monitor.
 %s
     The CA's key. Keep it off the nodes; only --renew needs it.
-`, layout.NodeDirectory(), layout.ClientDirectory(), layout.AuthorityDirectory())
+`, layout.GetNodeDirectory(), layout.GetClientDirectory(), layout.GetAuthorityDirectory())
 	return err
 }

@@ -135,7 +135,7 @@ func (c *DevCommand) formatSuggestions(cluster *devcluster.Cluster) string {
 	if c.CredentialsDir != "" {
 		layout := security.Layout{Directory: c.CredentialsDir}
 		setup += fmt.Sprintf("  export QSHARD_CA_FILE=%s QSHARD_TOKEN_FILE=%s\n",
-			quoteForShell(layout.CAFile()), quoteForShell(layout.TokenFile(security.RoleWrite)))
+			quoteForShell(layout.GetCAFile()), quoteForShell(layout.GetTokenFile(security.RoleWrite)))
 		curlFlags = `--cacert "$QSHARD_CA_FILE" -H @<(sed 's/^/Authorization: Bearer /' "$QSHARD_TOKEN_FILE") `
 	}
 	return fmt.Sprintf(`

@@ -40,10 +40,10 @@ func (c *ListCommand) Run(ctx context.Context, streams *Streams) error {
 		Limit: min(cmp.Or(c.Limit, record.MaxPageLimit), record.MaxPageLimit), Cursor: c.Cursor, Reverse: c.Reverse,
 		Start: c.Start, End: c.End, Prefix: c.Prefix, KeysOnly: c.KeysOnly,
 	}
-	source := func(cluster *client.Client, ctx context.Context) iter.Seq2[client.Record, error] {
+	readSource := func(cluster *client.Client, ctx context.Context) iter.Seq2[client.Record, error] {
 		return cluster.Records(ctx, c.Account, c.Collection, options)
 	}
-	return printElements(ctx, &c.ClientFlags, streams.Output, c.Limit, source, c.appendLine)
+	return printElements(ctx, &c.ClientFlags, streams.Output, c.Limit, readSource, c.appendLine)
 }
 
 func (c *ListCommand) appendLine(line []byte, found client.Record) []byte {

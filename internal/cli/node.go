@@ -16,6 +16,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/peer"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/logging"
@@ -65,10 +66,11 @@ type NodeCommand struct {
 	BatchDelay  time.Duration `group:"Resources" placeholder:"DURATION" help:"Collect messages for this long, at most 2ms, at any load (default: only while the node is busy)."`
 	LoopCPU     *int          `group:"Resources" name:"loop-cpu" placeholder:"CPU" help:"Run the event loop on this CPU, and the other threads elsewhere. Nothing else should use it."`
 
-	Shards         int           `group:"Cluster" default:"4096" help:"Number of shards. It is fixed when the cluster is created, and every node must agree."`
-	InitialNodes   int           `group:"Cluster" placeholder:"N" help:"Nodes that a new cluster waits for before it places shards (default: until joins pause)."`
-	SilenceTimeout time.Duration `group:"Cluster" placeholder:"DURATION" help:"Least time for which no peer must hear a node before its shards fail over, from 600ms to 1s (default: 600ms). Measured stalls raise it."`
-	CheckpointAge  time.Duration `group:"Cluster" placeholder:"DURATION" help:"Longest time that a write stays in the log before it is written to a table; at most a third of --erasure-delay (default: 10m)."`
+	Shards          int           `group:"Cluster" default:"4096" help:"Number of shards. It is fixed when the cluster is created, and every node must agree."`
+	InitialNodes    int           `group:"Cluster" placeholder:"N" help:"Nodes that a new cluster waits for before it places shards (default: until joins pause)."`
+	SilenceTimeout  time.Duration `group:"Cluster" placeholder:"DURATION" help:"Least time for which no peer must hear a node before its shards fail over, from 600ms to 1s (default: 600ms). Measured stalls raise it."`
+	BrownoutLatency time.Duration `group:"Cluster" placeholder:"DURATION" help:"PUT latency above which a write is acknowledged only after its flush, from 2.25s to 3.4s (default: 2.25s). Below it, writes stay fast and followers can triple the upload."`
+	CheckpointAge   time.Duration `group:"Cluster" placeholder:"DURATION" help:"Longest time that a write stays in the log before it is written to a table; at most a third of --erasure-delay (default: 10m)."`
 
 	StandbyOf        []string `group:"Standby" placeholder:"URL" help:"Create the cluster as a standby of the one at these HTTP endpoints, separated by commas. --shards must be a multiple of its shards."`
 	StandbyCAFile    string   `group:"Standby" name:"standby-ca-file" placeholder:"FILE" help:"CA certificate of the source. Turns on TLS for the link to it."`
@@ -89,6 +91,10 @@ func (c *NodeCommand) Validate() error {
 		return fmt.Errorf("--shards is %d, but must be at least 1", c.Shards)
 	case c.BatchDelay < 0 || c.BatchDelay > maxBatchDelay:
 		return fmt.Errorf("--batch-delay is %v, but must be from 0 to %v", c.BatchDelay, maxBatchDelay)
+	case c.BrownoutLatency != 0 &&
+		(c.BrownoutLatency < logstream.DefaultBrownoutLatency || c.BrownoutLatency > logstream.MaxBrownoutLatency):
+		return fmt.Errorf("--brownout-latency is %v, but must be from %v to %v",
+			c.BrownoutLatency, logstream.DefaultBrownoutLatency, logstream.MaxBrownoutLatency)
 	case c.Processors < 0:
 		return fmt.Errorf("--processors is %d, but must not be negative", c.Processors)
 	case c.Weight != nil && !(*c.Weight >= minWeight && *c.Weight <= maxWeight):
@@ -165,7 +171,7 @@ func (c *NodeCommand) buildConfig(logger *slog.Logger) node.Config {
 		BufferLimitBytes: int64(c.BufferLimit), LogLimitBytes: int64(c.LogLimit), Weight: *cmp.Or(c.Weight, new(0.0)),
 		ProcessorCount: c.Processors, Preallocate: c.Preallocate, BatchDelay: c.BatchDelay, LoopCPU: c.LoopCPU,
 		ShardCount: c.Shards, InitialNodeCount: c.InitialNodes, SettingFlags: c.getAssignments(),
-		SilenceTimeout: c.SilenceTimeout, CheckpointAge: c.CheckpointAge,
+		SilenceTimeout: c.SilenceTimeout, CheckpointAge: c.CheckpointAge, BrownoutLatency: c.BrownoutLatency,
 		BucketIdleTimeout: c.BucketIdleTimeout, ShutdownDelay: c.ShutdownDelay,
 		Source: node.SourceConfig{
 			Endpoints: c.StandbyOf, CAFile: c.StandbyCAFile, TokenFile: c.StandbyTokenFile,

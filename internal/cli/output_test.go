@@ -23,8 +23,8 @@ func TestEscapeText(t *testing.T) {
 }
 
 func TestFormatStatus(t *testing.T) {
-	figures := status.Figures{UnflushedBytes: 3 << 19, UnflushedAgeMs: 420,
-		ReadFigures: status.ReadFigures{ReadP99Ms: 2.5, LocalReadRatio: 0.999, OwnedWarmth: 1, SuccessorWarmth: 0.5},
+	stats := status.NodeStats{UnflushedBytes: 3 << 19, UnflushedAgeMs: 420,
+		ReadFigures: status.ReadStats{ReadP99Ms: 2.5, LocalReadRatio: 0.999, OwnedWarmth: 1, SuccessorWarmth: 0.5},
 		CommitP99Ms: 1.26}
 	report := status.Cluster{
 		ClusterID: "c1", ClusterVersion: 3, Controller: "n0", MapVersion: 7, CommitPolicy: "in-sync",
@@ -32,11 +32,11 @@ func TestFormatStatus(t *testing.T) {
 		Nodes: []status.Node{
 			{
 				ID: "n0", State: status.NodeUp, Rack: "r0", Feed: "f0", Address: "h:1", Version: "v1",
-				Weight: 1.41, OwnedShards: 14, ReplicaCount: 16, Figures: figures,
+				Weight: 1.41, OwnedShards: 14, ReplicaCount: 16, Figures: stats,
 			},
 			{
 				ID: "n\x1b1", State: status.NodeDown, Rack: "r1", Feed: "f1", Address: "h:2", Version: "v1",
-				Figures: figures,
+				Figures: stats,
 			},
 		},
 		Problems:    []status.Problem{{Summary: "n1 is down", Action: "restart it"}},

@@ -94,28 +94,28 @@ func printNodeTable(text io.Writer, nodes []status.Node) {
 	fmt.Fprintln(table, "NODE\tSTATE\tRACK\tFEED\tADDRESS\tWEIGHT\tOWNED\tREPLICAS\tUNFLUSHED\tAGE\tCOMMIT "+
 		"P99\tREAD P99\tLOCAL\tWARM\tVERSION")
 	for _, node := range nodes {
-		figures, reads := "-\t-\t-", status.ReadFigures{}
+		stats, reads := "-\t-\t-", status.ReadStats{}
 		if !node.IsSilent && node.State != status.NodeDown {
-			figures = fmt.Sprintf("%s\t%d ms\t%.1f ms",
+			stats = fmt.Sprintf("%s\t%d ms\t%.1f ms",
 				humanize.IBytes(uint64(node.UnflushedBytes)), node.UnflushedAgeMs, node.CommitP99Ms)
 			reads = node.ReadFigures
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%g\t%d\t%d\t%s\t%s\t%s\n",
 			escapeText(node.ID), escapeText(node.State), escapeText(
 				node.Rack), escapeText(node.Feed), escapeText(node.Address),
-			node.Weight, node.OwnedShards, node.ReplicaCount, figures, formatReadFigures(reads),
+			node.Weight, node.OwnedShards, node.ReplicaCount, stats, formatReadStats(reads),
 			escapeText(node.Version))
 	}
 	table.Flush()
 }
 
-// formatReadFigures rounds down, so that 100% means all.
-func formatReadFigures(figures status.ReadFigures) string {
-	if figures == (status.ReadFigures{}) {
+// formatReadStats rounds down, so that 100% means all.
+func formatReadStats(stats status.ReadStats) string {
+	if stats == (status.ReadStats{}) {
 		return "-\t-\t-"
 	}
-	return fmt.Sprintf("%.1f ms\t%d%%\t%d%%/%d%%", figures.ReadP99Ms,
-		int(100*figures.LocalReadRatio), int(100*figures.OwnedWarmth), int(100*figures.SuccessorWarmth))
+	return fmt.Sprintf("%.1f ms\t%d%%\t%d%%/%d%%", stats.ReadP99Ms,
+		int(100*stats.LocalReadRatio), int(100*stats.OwnedWarmth), int(100*stats.SuccessorWarmth))
 }
 
 func printFailures(text io.Writer, report *status.Cluster) {

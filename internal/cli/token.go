@@ -72,7 +72,7 @@ func (c *TokenCreateCommand) Run(streams *Streams) error {
 	}
 	_, err = fmt.Fprintf(streams.Output,
 		"%s\n    Give this to the client. It works once every node has a copy of %s.\n",
-		layout.NamedTokenFile(c.Name), layout.NodeDirectory())
+		layout.GetNamedTokenFile(c.Name), layout.GetNodeDirectory())
 	return err
 }
 
@@ -107,6 +107,6 @@ func (c *TokenRevokeCommand) Run(streams *Streams) error {
 		return err
 	}
 	_, err := fmt.Fprintf(streams.Output, "Removed %s. A node refuses it once it has a copy of %s.\n",
-		c.Name, layout.NodeDirectory())
+		c.Name, layout.GetNodeDirectory())
 	return err
 }

@@ -222,8 +222,8 @@ func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integr
 	c.checkRestoredStream(current.Map)
 	for index, shard := range current.Shards {
 		known := integrity.Constraint{
-			Shard: record.ShardID(index), Epoch: shard.LastActive().Epoch,
-			Floor: record.Floor{Position: shard.CheckpointedThrough()},
+			Shard: record.ShardID(index), Epoch: shard.GetLastActive().Epoch,
+			Floor: record.Floor{Position: shard.GetCheckpointedPosition()},
 		}
 		for _, stream := range c.streams.Streams {
 			// The map's floor covers the stream of a member that it has dropped.
@@ -247,12 +247,12 @@ func (c *bucketCheck) readConstraints(ctx context.Context) (constraints []integr
 
 // checkRestoredStream requires the stream that a restore wrote before m. A damaged one has a problem already.
 func (c *bucketCheck) checkRestoredStream(m *clustermap.Map) {
-	founder := m.FindRestoreFounder()
-	isFounder := func(stream logstream.Summary) bool { return stream.ID == founder.Incarnation }
-	if founder != nil && !founder.IsCollected && len(c.streams.Problems) == 0 &&
-		!slices.ContainsFunc(c.streams.Streams, isFounder) {
+	initialOwner := m.FindRestoreOwner()
+	isInitialOwner := func(stream logstream.Summary) bool { return stream.ID == initialOwner.Incarnation }
+	if initialOwner != nil && !initialOwner.IsCollected && len(c.streams.Problems) == 0 &&
+		!slices.ContainsFunc(c.streams.Streams, isInitialOwner) {
 		c.streams.Problems = append(c.streams.Problems,
-			record.NewCorruptionError(logstream.KeyPrefix+founder.Incarnation.String()+"/", bucket.ErrNotFound))
+			record.NewCorruptionError(logstream.KeyPrefix+initialOwner.Incarnation.String()+"/", bucket.ErrNotFound))
 	}
 }
 

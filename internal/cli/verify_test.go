@@ -54,25 +54,25 @@ func TestVerifyNamesAShardWhoseFlushedLogIsMissing(t *testing.T) {
 }
 
 func TestVerifyNamesTheMissingStreamOfARestore(t *testing.T) {
-	const founder clustermap.Incarnation = 3
+	const initialOwner clustermap.Incarnation = 3
 	store := memstore.New()
 	check := bucketCheck{backup: backup.NewTransfer(store, nil)}
 	check.Client = bucket.Client{Store: store, Runtime: task.Goroutines{}}
-	identity := clustermap.Identity{Incarnation: founder, ID: "restore-" + founder.String()}
+	identity := clustermap.Identity{Incarnation: initialOwner, ID: "restore-" + initialOwner.String()}
 	m := &clustermap.Map{
-		ClusterID: founder.String(), Version: 1, Shards: make([]clustermap.Shard, 1),
+		ClusterID: initialOwner.String(), Version: 1, Shards: make([]clustermap.Shard, 1),
 		Members: []clustermap.Member{{Identity: identity, State: clustermap.Dead}},
 	}
 	m.IndexMembers()
-	if !m.HasFlushed(founder) {
-		t.Error("HasFlushed is false for the founder, so a recovery would accept the absence of its stream")
+	if !m.HasFlushed(initialOwner) {
+		t.Error("HasFlushed is false for the initial owner, so a recovery would accept the absence of its stream")
 	}
 	if _, err := clustermap.Swap(t.Context(), check.Client, m, ""); err != nil {
 		t.Fatal(err)
 	}
 	report, err := check.buildReport(t.Context())
-	if err != nil || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], founder.String()) {
-		t.Errorf("the report is %+v, %v; expected one problem about stream %v", report, err, founder)
+	if err != nil || len(report.Problems) != 1 || !strings.Contains(report.Problems[0], initialOwner.String()) {
+		t.Errorf("the report is %+v, %v; expected one problem about stream %v", report, err, initialOwner)
 	}
 }
 

@@ -27,7 +27,7 @@ type adminCalls struct {
 func (c *Core) newOperatorRequests() *operator.Requests {
 	return operator.New(operator.Config{
 		Self: c.config.Identity, Now: c.config.Executor.Now, ListReports: c.controller.ListReports,
-		IsHeard:        c.peers.IsRecentlyHeard,
+		IsResponsive:   c.peers.IsResponsive,
 		IsSuspected:    func(process clustermap.Incarnation) bool { return c.peers.Get(process).IsSuspected() },
 		IsFenced:       c.controller.IsFenced,
 		GetMapReadTime: c.lease.GetReadTime, RequestReport: func() { c.reporter.needsReport = true },
@@ -56,7 +56,7 @@ func (c *Core) handleAdmin(call replica.Call, body []byte) {
 	}
 	c.admin.pendingCount++
 	if request.Action == status.ActionStatus {
-		c.AwaitConfirmation(c.monitor.recordStatusRequest(c.config.Executor.Now()), func() {
+		c.AwaitBucketProbes(c.monitor.recordStatusRequest(c.config.Executor.Now()), func() {
 			c.replyToAdmin(call, describe, func() {})
 		})
 		return

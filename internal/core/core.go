@@ -42,10 +42,10 @@ import (
 
 const (
 	tickInterval = 50 * time.Millisecond
-	// A failover has time for failoverWindowCount rounds of GETs. See journal/segment-directories.md.
+	// A failover has time for failoverWindowCount rounds of GETs. See journal/decisions/segment-directories.md.
 	failoverWindowCount = 16
 	// After failures in quick succession, a node's logs are also in the streams of their earlier owners, between
-	// entries that its successor cannot skip. See journal/saturated-rolling-kills.md.
+	// entries that the next owner cannot skip. See journal/bugs/saturated-rolling-kills.md.
 	failoverStreamCount = 4
 	logWindowCount      = failoverWindowCount / failoverStreamCount
 )
@@ -66,6 +66,8 @@ type Config struct {
 	// GetLogTiming returns Storage.CheckpointAge, and the least time between two deletions of this node's log
 	// segments. See SelectLogTiming.
 	GetLogTiming func(erasureDelay time.Duration) (checkpointAge, trimInterval time.Duration)
+	// BrownoutLatency is logstream.WriterConfig.BrownoutLatency.
+	BrownoutLatency time.Duration
 	// UploadIdleTimeout is erasure.PermitsConfig.UploadIdleTimeout.
 	UploadIdleTimeout time.Duration
 	// ShutdownDelay is the least time for which a stopping node is unready and still serves, so that a load balancer
@@ -97,8 +99,8 @@ type Config struct {
 	CheckPastTime func(context.Context, time.Time) error
 	// SourceLink is used only while the map is a standby's.
 	SourceLink following.Link
-	// AddFigures, unless nil, adds the driver's measurements to a report.
-	AddFigures func(*status.Figures)
+	// AddStats, unless nil, adds the driver's measurements to a report.
+	AddStats func(*status.Figures)
 	// OnExit is called once, when the process must end. Its argument is nil after a clean stop.
 	// The driver must then deliver no more events.
 	OnExit func(error)
@@ -160,12 +162,12 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.peers = peer.NewTable(peer.Config{
 		Network: guardedNetwork{config.Network, c}, GetWallTimeMs: config.GetWallTimeMs, Logger: logger,
 		GetBucketTimeMs:    config.GetBucketTimeMs,
-		GetConfirmationAge: func() time.Duration { return c.lease.GetConfirmationAge() },
+		GetRevalidationAge: func() time.Duration { return c.lease.GetRevalidationAge() },
 	}, executor, initial)
 	c.lease = lease.New(lease.Config{Self: c.self, ReadClocks: c.readClocks, Peers: c.peers})
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount,
-		GetExpiry: c.getExpiry, GetMap: c.permits.GetMap,
+		GetExpiry: c.getExpiry, GetMap: c.permits.GetMap, BrownoutLatency: config.BrownoutLatency,
 		OnFatal: c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
 	}, executor)
 	config.Storage.MaxLogBytes = cmp.Or(config.Storage.MaxLogBytes, logWindowCount*config.Limits.StreamReadBytes)
@@ -247,12 +249,15 @@ func (c *Core) HandleDisconnected(from clustermap.Incarnation) {
 	c.permits.RemovePeer(from)
 }
 
+// HandleDialAccepted reports that the address of a peer.Network.Dial has accepted the connection.
+func (c *Core) HandleDialAccepted(to clustermap.Incarnation) { c.peers.HandleDialAccepted(to) }
+
 // HandleDialResult ends a peer.Network.Dial. See peer.Table.HandleDialResult.
-func (c *Core) HandleDialResult(to clustermap.Incarnation, isRefused bool, successor clustermap.Incarnation) {
-	if successor != 0 && successor != c.peers.Get(to).Successor {
+func (c *Core) HandleDialResult(to clustermap.Incarnation, isRefused bool, replacement clustermap.Incarnation) {
+	if replacement != 0 && replacement != c.peers.Get(to).Replacement {
 		c.host.HandleRestart(to)
 	}
-	c.peers.HandleDialResult(to, isRefused, successor)
+	c.peers.HandleDialResult(to, isRefused, replacement)
 }
 
 // HandleProbeResult ends a peer.Network.Probe.
@@ -275,7 +280,7 @@ func (c *Core) HandlePeerFrame(from clustermap.Incarnation, frameType wire.Frame
 	case wire.FrameHeartbeat:
 		err := c.peers.HandleHeartbeat(link, payload)
 		if link.RequestsBucketProbes() {
-			c.confirmForCollector()
+			c.probeForCollector()
 		}
 		return err
 	case wire.FrameMap:

@@ -84,7 +84,7 @@ func TestOwnerRefusesErasureQueriesThatItDoesNotCheck(t *testing.T) {
 	f.expectErasureReplies(erasure.MaxCheckCount, record.ErasedByOwner)
 }
 
-func TestOwnerSharesSurveysThatBeginAfterItsQueries(t *testing.T) {
+func TestOwnerSharesInventoriesThatBeginAfterItsQueries(t *testing.T) {
 	const queryCount = 10
 	f := newErasureFixture(t)
 	f.sendErasureQueries(ownedShard, 1)
@@ -93,7 +93,7 @@ func TestOwnerSharesSurveysThatBeginAfterItsQueries(t *testing.T) {
 	f.runOnlyTask()
 	for range queryCount {
 		f.sendErasureQueries(ownedShard, 1)
-		// Task 0 is the first query's survey.
+		// Task 0 is the first query's inventory.
 		for f.executor.CountTasks() > 1 {
 			f.executor.RunTask(1)
 		}

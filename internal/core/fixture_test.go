@@ -124,7 +124,7 @@ func (f *fixture) takeCodes() (codes []record.Code) {
 	return codes
 }
 
-// encodeMapFrame returns the payload of a FrameMap with the successor of newMap.
+// encodeMapFrame returns the payload of a FrameMap with the version after newMap.
 func encodeMapFrame(change func(*clustermap.Map)) []byte {
 	m := newMap()
 	m.Version++

@@ -60,8 +60,10 @@ func encodeStep(from byte, frameType wire.FrameType, payloadParts ...[]byte) []b
 }
 
 func listPeerSeeds() [][]byte {
-	header := func(shard, epoch uint32) []byte { return codec.AppendUint32(codec.AppendUint32(nil, shard), epoch) }
-	fragment := func(shard record.ShardID) []byte {
+	encodeHeader := func(shard, epoch uint32) []byte {
+		return codec.AppendUint32(codec.AppendUint32(nil, shard), epoch)
+	}
+	encodeFragment := func(shard record.ShardID) []byte {
 		return record.AppendFragment(nil, record.Fragment{
 			Entries: []record.Entry{
 				record.NewEntry(record.Position{Epoch: 1, Index: 1}, record.EntryWrite, encodeWrite(shard)),
@@ -73,10 +75,10 @@ func listPeerSeeds() [][]byte {
 	round := codec.AppendUint64(nil, 1)
 	index := codec.AppendUint64(nil, 0)
 	checkpoint := record.AppendCheckpoint(nil, record.Checkpoint{})
-	accepted := encodeStep(2, wire.FrameAppendReply, header(ownedShard, 1), round, []byte{1, 0}, first, index)
-	appended := encodeStep(2, wire.FrameAppend, header(followedShard, 1),
-		round, first, checkpoint, fragment(followedShard))
-	hedgeReply := slices.Concat(header(ownedShard, 1), round, []byte{1, 0}, first, index)
+	accepted := encodeStep(2, wire.FrameAppendReply, encodeHeader(ownedShard, 1), round, []byte{1, 0}, first, index)
+	appended := encodeStep(2, wire.FrameAppend, encodeHeader(followedShard, 1),
+		round, first, checkpoint, encodeFragment(followedShard))
+	hedgeReply := slices.Concat(encodeHeader(ownedShard, 1), round, []byte{1, 0}, first, index)
 	return [][]byte{
 		encodeStep(2, wire.FrameHeartbeat, round, codec.AppendUint64(nil, testTimeMs), round, round,
 			[]byte{1, 0, 0, 0}, round, []byte{0}),
@@ -85,20 +87,22 @@ func listPeerSeeds() [][]byte {
 			`{"MapController":1,"Replaces":[3],"Suspected":[4],"Drain":[5],"DeclareDead":[4],"RequestCounts":[[1,9]],`+
 				`"Join":{"Incarnation":2,"ID":"n2"},"Shards":[{"Shard":1,"Epoch":1,"DurableEpoch":1,`+
 				`"CheckpointEpoch":1,"CanStart":true,"LossAfter":{"Index":1}}]}`)),
-		slices.Concat(appended, appended, encodeStep(3, wire.FrameLogQuery, header(followedShard, 1)),
-			encodeStep(3, wire.FrameFetch, header(followedShard, 1), first, index, zero, []byte{0})),
+		slices.Concat(appended, appended, encodeStep(3, wire.FrameLogQuery, encodeHeader(followedShard, 1)),
+			encodeStep(3, wire.FrameFetch, encodeHeader(followedShard, 1), first, index, zero, []byte{0})),
 		slices.Concat(accepted, encodeStep(4, wire.FrameHedgeReply, hedgeReply),
 			encodeStep(5, wire.FrameHedgeReply, hedgeReply)),
 		slices.Concat(encodeStep(2, wire.FrameLogAnswer,
-			header(recoveringShard, 2), zero, first, first, checkpoint, []byte{0}),
-			encodeStep(2, wire.FrameFetchReply, header(recoveringShard, 2), first, index, fragment(recoveringShard))),
-		slices.Concat(encodeStep(2, wire.FrameHedge, header(witnessedShard, 1),
-			round, zero, zero, fragment(witnessedShard)),
-			encodeStep(3, wire.FrameFetch, header(witnessedShard, 1), first, index, zero, []byte{0})),
-		slices.Concat(encodeStep(2, wire.FrameAppend, header(followedShard, 1),
+			encodeHeader(recoveringShard, 2), zero, first, first, checkpoint, []byte{0}),
+			encodeStep(2, wire.FrameFetchReply, encodeHeader(recoveringShard, 2), first, index,
+				encodeFragment(recoveringShard))),
+		slices.Concat(encodeStep(2, wire.FrameHedge, encodeHeader(witnessedShard, 1),
+			round, zero, zero, encodeFragment(witnessedShard)),
+			encodeStep(3, wire.FrameFetch, encodeHeader(witnessedShard, 1), first, index, zero, []byte{0})),
+		slices.Concat(encodeStep(2, wire.FrameAppend, encodeHeader(followedShard, 1),
 			round, first, checkpoint, first, []byte{0}),
-			encodeStep(2, wire.FrameBackfillReply, header(followedShard, 1), first, index, fragment(followedShard)),
-			encodeStep(2, wire.FrameBackfill, header(ownedShard, 1), first, index, zero, []byte{0})),
+			encodeStep(2, wire.FrameGapFillReply, encodeHeader(followedShard, 1), first, index,
+				encodeFragment(followedShard)),
+			encodeStep(2, wire.FrameGapFill, encodeHeader(ownedShard, 1), first, index, zero, []byte{0})),
 		slices.Concat(encodeStep(2, wire.FrameConfirm, round, index, index),
 			encodeStep(2, wire.FrameConfirmReply, round, index, round)),
 	}

@@ -36,7 +36,7 @@ func (n guardedNetwork) Dial(to clustermap.Incarnation, address string) {
 			isUnregistered := errors.Is(err, clustermap.ErrUnregistered)
 			n.core.HandleDialResult(to, isUnregistered, 0)
 			if isUnregistered {
-				n.core.handleUnregisteredSuccessor(address)
+				n.core.handleUnregisteredReplacement(address)
 			}
 			return
 		}
@@ -44,9 +44,9 @@ func (n guardedNetwork) Dial(to clustermap.Incarnation, address string) {
 	})
 }
 
-// handleUnregisteredSuccessor follows the discovery that a process of this cluster, but of another bucket, runs at
+// handleUnregisteredReplacement follows the discovery that a process of this cluster, but of another bucket, runs at
 // a member's address. Only a process that reaches no member looks there, so its bucket is an earlier copy.
-func (c *Core) handleUnregisteredSuccessor(address string) {
+func (c *Core) handleUnregisteredReplacement(address string) {
 	for index := range c.current.Members {
 		if member := &c.current.Members[index]; member.Address == address && !c.isAdmitted {
 			c.HandleIncompatiblePeer(member.Incarnation, bucketguard.ErrOtherBucket)

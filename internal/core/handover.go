@@ -12,7 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
-// This file has a node's part in a switchover or a promotion. See journal/switchover-and-promotion.md.
+// This file has a node's part in a switchover or a promotion. See journal/decisions/switchover-and-promotion.md.
 
 // A source waits stopCheckTimeout for its bucket. The standby waits longer for the source.
 const stopCheckTimeout = 2 * time.Second
@@ -146,7 +146,7 @@ func (c *Core) handleStopCheck(call replica.Call) {
 		return
 	}
 	c.admin.pendingCount++
-	c.AwaitConfirmation(stopCheckTimeout, func() {
+	c.AwaitBucketProbes(stopCheckTimeout, func() {
 		c.replyToAdmin(call, func(view health.View) any { return view.CheckStop() }, func() {})
 	})
 }

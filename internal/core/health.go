@@ -15,18 +15,18 @@ import (
 )
 
 const (
-	// Requests at most maxPollInterval apart keep the confirmation fresh, so only the first waits.
+	// Requests at most maxPollInterval apart keep the probes fresh, so only the first waits.
 	maxPollInterval = 1500 * time.Millisecond
 )
 
 // monitor measures this process for status.
 type monitor struct {
 	bucket *health.BucketMonitor
-	// observers wait for the bucket's confirmation.
+	// observers wait for the bucket probes.
 	observers         []observer
-	needsConfirmation bool
-	// wasConfirmed says that at the last tick the collector requested a confirmation, and this node had one.
-	wasConfirmed bool
+	needsBucketProbes bool
+	// wasReachable says that at the last tick the collector requested bucket probes, and the bucket was reachable.
+	wasReachable bool
 	// Status has been polled since pollingSince, and counts as polled until pollingUntil.
 	pollingSince, pollingUntil time.Duration
 
@@ -54,24 +54,24 @@ func (c *Core) listFailures() []status.Failure {
 }
 
 func (c *Core) addHealth(report *nodereport.Report) {
-	figures := c.getFigures()
-	report.Figures = figures
+	nodeStats := c.getStats()
+	report.Stats = nodeStats
 	report.PutLatency, report.GetLatency = c.monitor.bucket.GetLatencies()
-	report.IsBucketUnconfirmed = !c.monitor.bucket.IsConfirmed()
+	report.IsBucketUnconfirmed = !c.monitor.bucket.IsReachable()
 	report.IsFlushOverdue, report.IsFlushTooSlow =
-		figures.UnflushedAgeMs > c.stream.GetMaxUnflushedAge().Milliseconds(), c.stream.IsTooSlow()
+		nodeStats.UnflushedAgeMs > c.stream.GetMaxUnflushedAge().Milliseconds(), c.stream.IsTooSlow()
 	attemptCount, coldCount := c.countReads()
 	report.Recent = c.monitor.calls.GetRecent(nodereport.Calls{
 		ReadAttemptCount: attemptCount, ColdReadCount: coldCount,
-		WriteCount: figures.WriteCount, FailedWriteCount: figures.RefusedCount + figures.UnknownOutcomeCount,
-		ReadCount: figures.ReadCount, FailedReadCount: figures.FailedReadCount,
+		WriteCount: nodeStats.WriteCount, FailedWriteCount: nodeStats.RefusedCount + nodeStats.UnknownOutcomeCount,
+		ReadCount: nodeStats.ReadCount, FailedReadCount: nodeStats.FailedReadCount,
 		BufferFullCount: c.host.Stats.WriteResults[record.CodeBufferFull],
 	}, c.config.Executor.Now())
 	health.SetFailures(&report.Health, c.listFailures())
 	report.AcknowledgedLosses = c.requests.ListAcknowledgedLosses()
 }
 
-func (c *Core) getFigures() status.Figures {
+func (c *Core) getStats() status.NodeStats {
 	m, stats := &c.reporter.latencies, &c.host.Stats
 	if now := c.config.Executor.Now(); now-m.latenciesTakenAt >= time.Second {
 		m.latenciesTakenAt, m.commitP50Ms, m.commitP99Ms = now, 0, 0
@@ -83,81 +83,81 @@ func (c *Core) getFigures() status.Figures {
 		}
 	}
 	unflushedBytes, unflushedAge := c.host.GetUnflushed()
-	figures := status.Figures{
+	nodeStats := status.NodeStats{
 		UnflushedBytes: unflushedBytes, UnflushedAgeMs: unflushedAge.Milliseconds(), FailedCalls: c.monitor.failedCalls,
 		WriteCount:  stats.WriteResults[record.CodeOK],
 		ReadCount:   stats.ReadResults[record.CodeOK] + stats.ReadResults[record.CodeNotFound],
 		CommitP50Ms: m.commitP50Ms, CommitP99Ms: m.commitP99Ms, StoredBytes: c.engine.GetStats().StoredBytes,
 		HedgeCount: stats.HedgeCount, HedgeBytes: stats.HedgeBytes, AppendBytes: stats.AppendBytes,
-		ReadFigures: c.getReadFigures(),
+		ReadFigures: c.getReadStats(),
 	}
-	if c.config.AddFigures != nil {
-		c.config.AddFigures(&figures)
+	if c.config.AddStats != nil {
+		c.config.AddStats(&nodeStats)
 	}
-	return figures
+	return nodeStats
 }
 
-// CountFailedCalls adds counts to this node's figures.
+// CountFailedCalls adds counts to this node's measurements.
 func (c *Core) CountFailedCalls(counts status.FailedCalls) { c.monitor.failedCalls.Add(counts) }
 
 // isCollector reports whether the other nodes should be sending their reports to this one.
 func (c *Core) isCollector() bool { return c.succession.target == c.self }
 
-// AwaitConfirmation calls observe once a view would know whether the bucket answers each node, or after
+// AwaitBucketProbes calls observe once a view would know whether the bucket answers each node, or after
 // timeout. The bucket is probed only while someone asks, so an unobserved idle node sends no probe.
-func (c *Core) AwaitConfirmation(timeout time.Duration, observe func()) {
+func (c *Core) AwaitBucketProbes(timeout time.Duration, observe func()) {
 	if !c.isCollector() {
 		observe()
 		return
 	}
-	c.renewConfirmations()
+	c.refreshReachability()
 	c.monitor.observers = append(c.monitor.observers, observer{observe, c.config.Executor.Now() + timeout})
 	c.releaseObservers()
 }
 
-// renewConfirmations involves every node, because any of them may have to take over shards.
-func (c *Core) renewConfirmations() {
+// refreshReachability involves every node, because any of them may have to take over shards.
+func (c *Core) refreshReachability() {
 	c.peers.RequestBucketProbes(maxPollInterval)
-	c.monitor.bucket.RenewConfirmation(c.releaseObservers)
+	c.monitor.bucket.RefreshReachability(c.releaseObservers)
 }
 
-// recordStatusRequest returns how long the request may wait for a confirmation.
+// recordStatusRequest returns how long the request may wait for bucket probes.
 func (m *monitor) recordStatusRequest(now time.Duration) (timeout time.Duration) {
 	if now >= m.pollingUntil {
 		m.pollingSince = now
 	}
 	m.pollingUntil = now + maxPollInterval
-	return m.pollingSince + health.ConfirmationTimeout - now
+	return m.pollingSince + health.StatusProbeTimeout - now
 }
 
 func (c *Core) tickMonitor() {
 	c.monitor.bucket.Tick()
-	if c.monitor.needsConfirmation {
-		c.monitor.needsConfirmation = false
-		c.renewConfirmations()
+	if c.monitor.needsBucketProbes {
+		c.monitor.needsBucketProbes = false
+		c.refreshReachability()
 	}
-	c.confirmForCollector()
+	c.probeForCollector()
 	c.releaseObservers()
 }
 
-// confirmForCollector runs as soon as a request or a probe's answer arrives, because a status request waits for the
-// slowest node, and health.ConfirmationTimeout leaves no time for ticks.
-func (c *Core) confirmForCollector() {
+// probeForCollector runs as soon as a request or a probe's answer arrives, because a status request waits for the
+// slowest node, and health.StatusProbeTimeout leaves no time for ticks.
+func (c *Core) probeForCollector() {
 	isRequested := !c.isCollector() && c.peers.Get(c.succession.target).RequestsBucketProbes()
 	if isRequested {
-		c.monitor.bucket.RenewConfirmation(c.confirmForCollector)
+		c.monitor.bucket.RefreshReachability(c.probeForCollector)
 	}
-	if isConfirmed := isRequested && c.monitor.bucket.IsConfirmed(); isConfirmed != c.monitor.wasConfirmed {
-		c.monitor.wasConfirmed, c.reporter.needsReport = isConfirmed, true
+	if isReachable := isRequested && c.monitor.bucket.IsReachable(); isReachable != c.monitor.wasReachable {
+		c.monitor.wasReachable, c.reporter.needsReport = isReachable, true
 	}
 }
 
 func (c *Core) releaseObservers() {
 	waiting := c.monitor.observers
 	c.monitor.observers = nil
-	isConfirmed := len(waiting) > 0 && len(c.getView().ListUnconfirmedNodes()) == 0
+	isReachable := len(waiting) > 0 && len(c.getView().ListNodesAwaitingProbe()) == 0
 	for _, o := range waiting {
-		if isConfirmed || c.config.Executor.Now() >= o.deadline {
+		if isReachable || c.config.Executor.Now() >= o.deadline {
 			o.observe()
 		} else {
 			c.monitor.observers = append(c.monitor.observers, o)
@@ -174,13 +174,13 @@ func (c *Core) getView() health.View {
 	}
 	return health.View{
 		Map: c.current.Map, Reports: reports, Self: c.config.Identity,
-		Collector: c.succession.target, IsBucketConfirmed: c.monitor.bucket.IsConfirmed(),
+		Collector: c.succession.target, IsBucketReachable: c.monitor.bucket.IsReachable(),
 	}
 }
 
 // Snapshot is a copy of the core's measurements.
 type Snapshot struct {
-	Figures      status.Figures
+	NodeStats    status.NodeStats
 	Replication  replica.Stats
 	Storage      storage.Stats
 	FlushLatency histogram.Histogram
@@ -196,12 +196,12 @@ type Snapshot struct {
 	IsController                                                 bool
 }
 
-// GetSnapshot returns the current measurements. A caller that does not poll should use AwaitConfirmation.
+// GetSnapshot returns the current measurements. A caller that does not poll should use AwaitBucketProbes.
 func (c *Core) GetSnapshot() Snapshot {
-	c.monitor.needsConfirmation = c.isCollector()
+	c.monitor.needsBucketProbes = c.isCollector()
 	_, suspected := c.peers.ListWatched()
 	snapshot := Snapshot{
-		Figures: c.getFigures(), Replication: c.host.Stats,
+		NodeStats: c.getStats(), Replication: c.host.Stats,
 		Storage: c.engine.GetStats(), FlushLatency: c.stream.PutLatency,
 		View: c.getView(), Failures: c.listFailures(), SuspectedPeers: len(suspected),
 		MapVersion: c.current.Version, IsController: c.controller.IsActing(),

@@ -15,7 +15,7 @@ const MinSafeErasureDelay = 25 * time.Second
 // in under half of erasureDelay. The rest is slack for faults. Zero arguments select the defaults.
 //
 // A segment has entries of all shards of its node, so a deleted account stays in it until each of them has a
-// checkpoint, or for 9/8 of the age, and then until the next trim. See journal/erasure-deadline.md.
+// checkpoint, or for 9/8 of the age, and then until the next trim. See journal/decisions/erasure-deadline.md.
 func SelectLogTiming(maxCheckpointAge, erasureDelay time.Duration) (checkpointAge, trimInterval time.Duration) {
 	delay := max(cmp.Or(erasureDelay, storage.DefaultErasureDelay), MinSafeErasureDelay)
 	checkpointAge = min(cmp.Or(maxCheckpointAge, storage.DefaultCheckpointAge), delay/3)

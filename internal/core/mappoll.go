@@ -37,9 +37,9 @@ func (c *Core) maybePollMap() {
 	needsLease := !isRolledBack && c.lease.Check() != nil && c.current.GetState(c.self) == clustermap.Up
 	isDue := s.pollCount == 0 && (now >= s.nextPollAt || needsLease && !s.hasPollFailed && s.adoptionCount == 0)
 	isLate := c.isAdmitted && c.lease.NeedsRead() || c.permits.NeedsRead()
-	// A confirmation counts from the start of its poll, so slow ones must overlap.
-	needsConfirmation := isLate && now-s.lastPollAt >= pollInterval && s.pollCount < maxPollCount
-	if !isDue && !needsConfirmation {
+	// A revalidation counts from the start of its poll, so slow ones must overlap.
+	needsRevalidation := isLate && now-s.lastPollAt >= pollInterval && s.pollCount < maxPollCount
+	if !isDue && !needsRevalidation {
 		return
 	}
 	interval := c.config.Executor.Jitter(pollInterval)
@@ -52,7 +52,7 @@ func (c *Core) maybePollMap() {
 			c.controller.SetPollFailing(false)
 			return
 		}
-		// A process that the controller has never heard of can replace it from behind a partition.
+		// A process that the controller has never learned of can replace it from behind a partition.
 		interval = pollInterval // A single process needs no jitter.
 	}
 	s.lastPollAt = now
@@ -95,11 +95,11 @@ func (c *Core) startPoll(
 			c.lease.RecordFailedRead(readStart, stored.Map)
 			c.maybeRecordPollGap(readStart.Monotonic)
 			c.config.Logger.Warn("reading the cluster map failed", "error", err)
-		case stored.Version > c.current.Version && !c.current.HasNumberedSuccessor() && isNewest:
+		case stored.Version > c.current.Version && !c.current.HasNumberedNextVersion() && isNewest:
 			c.startAdoption(stored, readStart)
 		case !isNewest:
 			// A later version may exist, so this read renews no lease.
-			if c.current.HasNumberedSuccessor() {
+			if c.current.HasNumberedNextVersion() {
 				c.adoptMap(stored)
 			}
 			c.startPoll(interval, c.loadNewestMap)
@@ -117,28 +117,6 @@ func (c *Core) maybeRecordPollGap(startedAt time.Duration) {
 		c.controller.SetPollFailing(true)
 		c.controller.RecordPollGap()
 	}
-}
-
-// startAdoption completes a poll that has found a newer map with cluster version 4, once a proposal or a copy has it.
-// Until then the poll confirms nothing to peers, and lifts this process's fence only if the map shows it as up.
-func (c *Core) startAdoption(stored clustermap.Stored, readStart lease.Instant) {
-	s, known := &c.poller, c.current.Map
-	c.lease.RecordUnadoptedRead(readStart, stored.Map)
-	c.controller.MaybeAnswerChallenge(known, stored.Map)
-	s.adoptionCount++
-	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		err := clustermap.EnsureRedundancy(ctx, c.bucket.WithMaxAttempts(1), known, stored)
-		return func() {
-			s.adoptionCount--
-			if err != nil && stored.Version > c.current.Version {
-				s.hasPollFailed = true
-				c.controller.RecordPollGap()
-				c.config.Logger.Warn("reading the cluster map failed", "error", err)
-				return
-			}
-			c.completePoll(stored, readStart)
-		}
-	})
 }
 
 func (c *Core) completePoll(stored clustermap.Stored, readStart lease.Instant) {

@@ -79,7 +79,8 @@ func (c *Core) buildReport() *nodereport.Report {
 	if !c.isAdmitted && c.sealCheckCount == 0 {
 		report.Join = &c.config.Identity
 	}
-	if c.current.ClusterVersion < clusterversion.V5 {
+	if member := c.current.FindMember(c.self); c.current.ClusterVersion < clusterversion.V5 ||
+		member != nil && member.Identity != c.config.Identity {
 		report.Identity = &c.config.Identity
 	}
 	c.addPredecessors(report)

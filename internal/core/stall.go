@@ -6,7 +6,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 )
 
-// stallDetector judges this node's link to the bucket. A stalled node loses its roles only to one that has
+// stallDetector checks this node's link to the bucket. A stalled node loses its roles only to one that has
 // seen the bucket work, since an idle node does not notice an outage.
 type stallDetector struct {
 	// slowFlushes must last for a second slow flush, because any short outage causes one.
@@ -25,13 +25,13 @@ func (c *Core) tickStallDetector() {
 	s, now := &c.stalls, c.config.Executor.Now()
 	s.slowFlushes.Update(now, c.stream.IsTooSlow())
 	s.missingPermit.Update(now, c.permits.CheckWritable() != nil)
-	isStalled := c.stream.GetPendingAge() > controller.StallTimeout || c.isBucketUnreachable() ||
-		s.slowFlushes.HasLasted(now, logstream.PlannedDeadline) ||
+	isStalled := c.stream.GetPendingAge() > max(controller.StallTimeout, c.stream.GetMaxUnflushedAge()) ||
+		c.isBucketUnreachable() || s.slowFlushes.HasLasted(now, logstream.PlannedDeadline) ||
 		s.missingPermit.HasLasted(now, controller.StallTimeout) ||
 		c.controller.IsStalled() || c.guard.GetMapFault() != nil
 	hasStalledPeer := c.peers.HasStalledPeer()
 	if hasStalledPeer && !isStalled {
-		c.monitor.bucket.RenewConfirmation(nil)
+		c.monitor.bucket.RefreshReachability(nil)
 	}
 	mayReplaceStalled := hasStalledPeer && !isStalled && c.monitor.bucket.IsWorking()
 	if isStalled != c.peers.IsBucketStalled || mayReplaceStalled != s.mayReplaceStalled {

@@ -20,7 +20,7 @@ func (c *Core) newStandbyLinks() standbyLinks {
 		}),
 		puller: following.NewPuller(following.PullerConfig{
 			Link: c.config.SourceLink, Executor: c.config.Executor, GetMap: c.GetMap,
-			AppendShards: c.host.AppendPullingShards, GetRoomBytes: c.host.GetPullRoomBytes,
+			AppendShards: c.host.AppendPullingShards, GetBudgetBytes: c.host.GetPullBudgetBytes,
 			GetClusterTimeMs: c.peers.GetClusterTimeMs,
 		}),
 	}

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// standbyCount members after the controller are watched in advance, so that reports can go to
-	// the next one without a dial. Each one found unreachable adds standbyGrowth more, so even a
+	// candidateCount members after the controller are watched in advance, so that reports can go to
+	// the next one without a dial. Each one found unreachable adds candidateGrowth more, so even a
 	// cluster that has lost half its nodes finds a live one within a few timeouts.
-	standbyCount  = 2
-	standbyGrowth = 4
+	candidateCount  = 2
+	candidateGrowth = 4
 )
 
 // succession decides whom this node watches, and to whom it reports.
@@ -48,7 +48,7 @@ func (c *Core) updateSuccession() {
 			owner != c.self && node != clustermap.NoNode && m.Target.Shards[index].Owner == node {
 			s.incoming = append(s.incoming, record.ShardID(index))
 		}
-		for _, config := range shard.Unsuperseded() {
+		for _, config := range shard.ListUnsuperseded() {
 			// The next owner connects in advance, so that a planned move waits for no dial.
 			if owner == c.self || config.NextOwner == c.self {
 				for _, participant := range config.Participants() {
@@ -99,7 +99,7 @@ type watchFunc func(process clustermap.Incarnation, address string) *peer.Link
 
 // findLiveMember returns the first member in the order that can act as the controller, or 0.
 func (c *Core) findLiveMember(watch watchFunc) (found clustermap.Incarnation) {
-	remainingCount := 1 + standbyCount
+	remainingCount := 1 + candidateCount
 	for _, member := range c.succession.order {
 		if remainingCount == 0 && found != 0 || member.State == clustermap.Dead {
 			break
@@ -115,7 +115,7 @@ func (c *Core) findLiveMember(watch watchFunc) (found clustermap.Incarnation) {
 		case isEligible:
 			found = member.Incarnation
 		default:
-			remainingCount += standbyGrowth
+			remainingCount += candidateGrowth
 		}
 	}
 	return found
@@ -133,11 +133,11 @@ func (c *Core) findRestartedMember(watch watchFunc) clustermap.Incarnation {
 			continue // A restored cluster's first member never ran.
 		}
 		link := watch(member.Incarnation, member.Address)
-		for hopCount := 0; link.Successor != 0 && hopCount < len(c.succession.order); hopCount++ {
-			if link.Successor == c.self {
+		for hopCount := 0; link.Replacement != 0 && hopCount < len(c.succession.order); hopCount++ {
+			if link.Replacement == c.self {
 				return c.self
 			}
-			link = watch(link.Successor, member.Address)
+			link = watch(link.Replacement, member.Address)
 			if !link.IsSuspected() && c.current.FindMember(link.Incarnation) == nil {
 				return link.Incarnation
 			}
@@ -146,11 +146,11 @@ func (c *Core) findRestartedMember(watch watchFunc) clustermap.Incarnation {
 	return c.self
 }
 
-// isProbed has the controller probe the address of every member, and its standbys that of the controller.
+// isProbed has the controller probe the address of every member, and the controller candidates probe its own.
 func (c *Core) isProbed(process clustermap.Incarnation) bool {
 	s := &c.succession
 	return s.target == c.self || process == s.target &&
-		slices.ContainsFunc(s.order[:min(len(s.order), 1+standbyCount)], func(member *clustermap.Member) bool {
+		slices.ContainsFunc(s.order[:min(len(s.order), 1+candidateCount)], func(member *clustermap.Member) bool {
 			return member.Incarnation == c.self
 		})
 }

@@ -8,7 +8,7 @@ const (
 	minBatchInterval, maxBatchInterval = time.Millisecond, 8 * time.Millisecond
 	samplePeriod                       = 100 * time.Millisecond
 	// A batch lasts minBatchInterval less than that, since so much of a call is spent in busy nodes and not on the
-	// network, but at least minHoldTime. See journal/read-latency.md.
+	// network, but at least minHoldTime. See journal/decisions/read-latency.md.
 	minHoldTime = 250 * time.Microsecond
 	// Up to fewCallsCount outstanding calls, a batch takes only half of them, since more would save little.
 	fewCallsCount = 8

@@ -10,7 +10,7 @@ import (
 
 // A Dispatcher keeps to the first cluster that it reaches, with two exceptions. It leaves a cluster for one that was
 // promoted from it, and a standby that refuses its calls for that standby's source. See
-// journal/switchover-and-promotion.md.
+// journal/decisions/switchover-and-promotion.md.
 
 // ErrOtherCluster is the failure to connect to a node of a cluster that has nothing to do with the Dispatcher's.
 var ErrOtherCluster = errors.New("the node belongs to cluster")
@@ -32,7 +32,7 @@ func (d *Dispatcher) CheckCluster(found wire.Cluster) error {
 	return nil
 }
 
-// updateCluster ignores a node that has yet to hear of the promotion.
+// updateCluster ignores a node that has yet to learn of the promotion.
 func (d *Dispatcher) updateCluster(found wire.Cluster) {
 	if d.cluster.SourceID == "" || d.cluster.IsStandby {
 		d.cluster = found

@@ -1,6 +1,6 @@
 // Package dispatch is the client's routing, flow control and retries as a deterministic state machine. It
 // performs no I/O. Package client drives it with sockets and goroutines, and package sim with a seeded
-// scheduler. Package sessions is the node's half. See journal/thin-client.md.
+// scheduler. Package sessions is the node's half. See journal/decisions/thin-client.md.
 //
 // A pending call belongs to the Link of its shard's owner, and is in one of these states there:
 //

@@ -34,6 +34,8 @@ type model struct {
 	delayedReplies     map[int][]byte
 	step, attemptCount int
 	lastRequestID      record.RequestID
+	// valueBytes pad each write.
+	valueBytes int
 }
 
 func newModel(t *testing.T) *model {
@@ -85,6 +87,7 @@ func (m *model) submitWriteUntil(
 ) *Call {
 	id := m.newRequestID()
 	frame := binary.LittleEndian.AppendUint64(append(wire.BeginRequest(nil, wire.FrameWrite, 0), id[:]...), accountHash)
+	frame = append(frame, make([]byte, m.valueBytes)...)
 	call := &Call{Request: Request{
 		Frame: wire.EndFrame(frame, 0), ShardHash: accountHash<<16 | accountHash&1,
 		Deadline: deadline, DriverState: onFinish,

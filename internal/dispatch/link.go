@@ -47,7 +47,7 @@ type Link struct {
 
 type slot struct {
 	call *Call
-	// dueAt is the call's deadline, or the end of its backoff or maxSharingDelay if that is earlier.
+	// dueAt is the call's deadline, or the end of its backoff, maxOverloadWait or maxSharingDelay if that is earlier.
 	dueAt time.Duration
 }
 
@@ -184,6 +184,8 @@ func (l *Link) maybeSweep() {
 			d.fail(call, l, errDeadline)
 		case call.state == sharing:
 			d.endSharingDelay(call)
+		case call.getRetryDeadline() <= d.now:
+			l.failAsFull(call)
 		default:
 			l.endBackoff(call)
 		}

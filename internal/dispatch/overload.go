@@ -15,7 +15,7 @@ const (
 	// Refusals, a slow network and the backlog of a failover to an overloaded node count as overload after
 	// maxBacklogAge.
 	maxBacklogAge = 2 * time.Second
-	// Calls that the bucket has no room for wait for seconds, and each may hold an HTTP connection.
+	// Calls that the bucket has no capacity for wait for seconds, and each may hold an HTTP connection.
 	maxBucketBacklogCost = 32 << 10
 	// maxLightAccountCost is about four calls. That many of an account are retried during the flood of others,
 	// unless maxRetryingAccountCount accounts wait.
@@ -69,7 +69,7 @@ func (l *Link) pauseAccount(call *Call, refusal *record.Error) {
 
 // findPause returns the refusal that still applies to the call's account, or nil.
 func (l *Link) findPause(call *Call) *record.Error {
-	// New calls would otherwise take all the room that the account's retries wait for.
+	// New calls would otherwise take all the capacity that the account's retries wait for.
 	if retries := l.findRetries(call); retries != nil {
 		return retries.getFirstCall().lastFailure
 	}
@@ -106,7 +106,7 @@ func (l *Link) admit(call *Call) {
 	d := l.dispatcher
 	var refusal *record.Error
 	if call.isRouted() {
-		refusal, call.lastFailure = l.findPause(call), l.checkRoom(call)
+		refusal, call.lastFailure = l.findPause(call), l.checkCapacity(call)
 	}
 	switch {
 	case call.lastFailure != nil:
@@ -120,10 +120,10 @@ func (l *Link) admit(call *Call) {
 	}
 }
 
-// checkRoom returns why a new call may not wait on the link, or nil.
-func (l *Link) checkRoom(call *Call) *record.Error {
+// checkCapacity returns why a new call may not wait on the link, or nil.
+func (l *Link) checkCapacity(call *Call) *record.Error {
 	d, pendingCost := l.dispatcher, l.costs[queued]+l.costs[sent]-l.heldCost
-	// The backlog of some accounts leaves room for the first call of any other.
+	// The backlog of some accounts leaves capacity for the first call of any other.
 	if limit := d.config.MaxPendingBytes; call.IsBounded && pendingCost >= limit {
 		isFirstOfAccount := !l.queue.isEmpty() && l.queue.getLaneCost(call.getLaneKey()) == 0
 		if !isFirstOfAccount || l.estimateCostAhead(call)+l.costs[sent]-l.heldCost >= limit {
@@ -203,9 +203,14 @@ func (l *Link) maybeShed(call *Call) bool {
 	return true
 }
 
-// estimateCostAhead returns what the queue sends before a new call, if all lanes are as long as the call's.
+// estimateCostAhead returns what the queue sends before a new call, if all lanes are as long as the call's. The queue
+// must not be empty.
 func (l *Link) estimateCostAhead(call *Call) int64 {
-	return (l.queue.getLaneCost(call.getLaneKey()) + call.cost) * int64(len(l.queue.lanes))
+	// The other lanes' turns have calls of the mean cost. By its own cost, a read would pass where a write is refused.
+	// The upper bound keeps a flood of large values from counting against small calls.
+	const maxCostFactor = 4
+	turnCost := min(max(l.costs[queued]/l.queue.callCount, call.cost), maxCostFactor*call.cost)
+	return (l.queue.getLaneCost(call.getLaneKey()) + turnCost) * int64(len(l.queue.lanes))
 }
 
 // isShedding reports whether the overload that last made the queue refuse a call goes on. It gets no
@@ -216,7 +221,7 @@ func (l *Link) isShedding() bool {
 }
 
 // hasStandingQueue reports whether the queue outlasts a burst although the node answers. The calls of a
-// silent node wait for its successor.
+// silent node wait for the next owner.
 func (l *Link) hasStandingQueue() bool {
 	now, silence := l.dispatcher.now, l.getSilence()
 	// A saturated node can be silent for burstDuration in each iteration of its loop.

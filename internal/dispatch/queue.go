@@ -19,6 +19,7 @@ const overtakenInterval = 8
 // writes get half of them, and an overload delays the more frequent reads first.
 type fairQueue struct {
 	lanes         map[uint64]*lane
+	callCount     int64
 	reads, writes rotation
 	// writeBalance is positive if writes are due a turn.
 	writeBalance int
@@ -69,6 +70,7 @@ func (q *fairQueue) push(call *Call, key uint64, now time.Duration) {
 		l.moveTo(&l.rotation.turns, now)
 	}
 	l.cost += call.cost
+	q.callCount++
 	call.lane = l
 	heap.Push(&l.calls, call)
 }
@@ -145,6 +147,7 @@ func (l *lane) moveTo(target *list.List, now time.Duration) {
 func (l *lane) remove(call *Call) {
 	heap.Remove(&l.calls, call.laneIndex)
 	l.cost -= call.cost
+	l.queue.callCount--
 	call.lane = nil
 	if l.calls.Len() == 0 {
 		l.list.Remove(l.element)

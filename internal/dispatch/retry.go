@@ -21,6 +21,8 @@ const (
 	retryTokenInterval     = 25 * time.Millisecond
 	tokensPerAcceptedRetry = 2
 	maxRetryTokenCount     = 100
+	// A node that stays overloaded never refills the budget, so a fail-fast call ends after maxOverloadWait.
+	maxOverloadWait = 2 * maxBacklogAge
 )
 
 // drawBackoff returns the delay before the next attempt of a call, a dial or a request for routes.
@@ -103,9 +105,7 @@ func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
 	budget.refusedAt = d.now
 	switch limit := d.config.MaxPendingBytes; {
 	case l.shouldFailFast(call, refusal, budget), l.isBacklogClosed(call, budget):
-		call.lastFailure = new(*refusal)
-		call.lastFailure.Code = record.CodeBufferFull
-		d.fail(call, l, nil)
+		l.failAsFull(call)
 	case call.IsBounded && l.getRefusedCost() >= limit:
 		call.lastFailure = record.Errorf(record.CodeBufferFull,
 			"the calls that wait for a retry exceed MaxPendingBytes (%d): %s", limit, refusal.Message)
@@ -113,6 +113,9 @@ func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
 	default:
 		if call.budget == nil {
 			call.refusedSince = d.now
+		}
+		if call.budget != budget {
+			call.budgetSince = d.now
 		}
 		if refusal.Cause == record.CauseShard || refusal.Cause == record.CauseNotPrimary {
 			l.addToBacklog(call)
@@ -124,8 +127,23 @@ func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
 			return
 		}
 		l.setState(call, backingOff)
-		l.setDueTime(call, min(d.now+d.drawBackoff(call.refusedSince, refusal.RetryAfter), call.Deadline))
+		l.setDueTime(call, min(d.now+d.drawBackoff(call.refusedSince, refusal.RetryAfter), call.getRetryDeadline()))
 	}
+}
+
+func (l *Link) failAsFull(call *Call) {
+	call.lastFailure = new(*call.lastFailure)
+	call.lastFailure.Code = record.CodeBufferFull
+	l.dispatcher.fail(call, l, nil)
+}
+
+// getRetryDeadline returns until when a refused call waits for its budget.
+func (call *Call) getRetryDeadline() time.Duration {
+	isOverload := call.budget.cause == record.CauseNode || call.budget.cause == record.CauseAccount
+	if call.IsFailFast && !call.isAmbiguous && isOverload {
+		return min(call.budgetSince+maxOverloadWait, call.Deadline)
+	}
+	return call.Deadline
 }
 
 func (l *Link) addToBacklog(call *Call) {
@@ -142,8 +160,8 @@ func (l *Link) isBacklogClosed(call *Call, budget *retryBudget) bool {
 }
 
 // drainBacklog lowers what may wait, after the success of call. A backlog that has delayed it for long leaves no
-// room to new calls. They would keep it standing on a node without spare capacity, and a busy account would get one
-// turn for each time that the whole queue is served. See journal/saturated-failovers.md.
+// capacity to new calls. They would keep it standing on a node without spare capacity, and a busy account would get one
+// turn for each time that the whole queue is served. See journal/decisions/saturated-failovers.md.
 func (l *Link) drainBacklog(call *Call) {
 	drainedCost := call.cost / backlogDrainDivisor
 	if l.isNodeOverloaded && l.dispatcher.now-call.submittedAt > maxBacklogAge {
@@ -161,7 +179,7 @@ func (l *Link) getRetryKey(call *Call) uint64 {
 
 func (l *Link) endBackoff(call *Call) {
 	l.setState(call, due)
-	l.setDueTime(call, call.Deadline)
+	l.setDueTime(call, call.getRetryDeadline())
 	call.budget.calls.push(call, l.getRetryKey(call), l.dispatcher.now)
 }
 
@@ -178,6 +196,7 @@ func (l *Link) releaseRetries() {
 				continue
 			}
 			budget.emptyAt += retryTokenInterval
+			l.setDueTime(call, call.Deadline)
 			l.enqueue(call)
 		}
 	}

@@ -170,3 +170,50 @@ func TestAccountRecoversFromRefusalsThatOutlastItsDeadlines(t *testing.T) {
 		}
 	}
 }
+
+// The first refused calls of an overload wait for the retry budget, which further refusals never refill.
+func TestFailFastCallWaitsBoundedTimeForOverloadedNode(t *testing.T) {
+	const overloadDuration = 30 * time.Second
+	for _, cause := range []record.Cause{record.CauseNode, record.CauseAccount} {
+		m, longestWait := newModel(t), time.Duration(0)
+		m.decide = func(uint64) (int, *record.Error) {
+			if m.attemptCount%4 == 0 {
+				return 1, nil
+			}
+			return 1, record.NewRefusal(record.CodeUnavailable, cause, 5*stepDuration, "refused")
+		}
+		recordWait := func(call *Call) {
+			if call.Failure != nil && call.Failure.Code != record.CodeBufferFull {
+				t.Fatalf("a call failed with %v, expected buffer_full", call.Failure)
+			}
+			longestWait = max(longestWait, m.now-call.submittedAt)
+		}
+		for m.now < overloadDuration || m.link.HasCalls() {
+			for index := 0; index < 20 && m.now < overloadDuration; index++ {
+				m.submitWrite(100+m.lastSequence, true, recordWait)
+			}
+			m.runSteps(1)
+		}
+		if limit := 2*maxBacklogAge + maxBackoff; longestWait > limit {
+			t.Errorf("with cause %d a call waited %v, expected at most %v", cause, longestWait, limit)
+		}
+	}
+}
+
+func TestAmbiguousCallOutlastsOverload(t *testing.T) {
+	m := newModel(t)
+	m.decide = func(uint64) (int, *record.Error) {
+		if m.attemptCount == 1 {
+			return 0, record.Errorf(record.CodeOutcomeUnknown, "moved")
+		}
+		return 0, record.NewRefusal(record.CodeUnavailable, record.CauseNode, 0, "refused")
+	}
+	var results outcomes
+	m.submitWrites(1, hotAccount, true, &results)
+	m.runSteps(1000)
+	m.decide = nil
+	m.runSteps(100)
+	if results.successCount != 1 {
+		t.Errorf("the call gave %+v, expected a success", results)
+	}
+}

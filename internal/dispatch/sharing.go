@@ -18,7 +18,7 @@ const (
 // sharedReads lets equal reads share a request, so that a popular page costs its node and the network at most
 // maxLeaderCount replies in each round trip. A leader is an ordinary call. A read that finds no free role as one
 // waits, and takes only the reply to an attempt that was sent after its own submission. It therefore sees every
-// write that it would have seen alone. See journal/shared-reads.md.
+// write that it would have seen alone. See journal/decisions/shared-reads.md.
 type sharedReads struct {
 	// leaderCounts and the lanes of waiting have the hash of Request.Identity as their key.
 	leaderCounts map[uint64]int

@@ -28,7 +28,7 @@ const (
 
 // Region has the address of each hugePageBytes of the heap, in ascending order. The runtime has no
 // setting for huge or prefaulted pages, but it never unmaps its heap, and it reuses low addresses first.
-// All advice to the kernel is only a hint, so its errors do not matter. See journal/memory.md.
+// All advice to the kernel is only a hint, so its errors do not matter. See journal/decisions/memory.md.
 type Region []uintptr
 
 // Reserve maps sizeBytes of heap, with huge pages. It returns the part that is not yet touched, and leaves

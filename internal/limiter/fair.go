@@ -9,8 +9,8 @@ type FairQueue[Key comparable, Request any] struct {
 	// Quantum is the cost that a flow may start in each turn.
 	Quantum                    int
 	TargetDelay, BurstDuration time.Duration
-	// CanServe, unless nil, reports whether a resource that all flows share has room. Otherwise Serve ends as it does
-	// with its budget.
+	// CanServe, unless nil, reports whether a resource that all flows share has capacity. Otherwise Serve ends as it
+	// does with its budget.
 	CanServe func() bool
 
 	flows map[Key]*flow[Key, Request]

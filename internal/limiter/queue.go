@@ -21,7 +21,7 @@ type request struct {
 	start     func()
 }
 
-// Acquire calls start, possibly at once, when there is room. The holder must call Release.
+// Acquire calls start, possibly at once, when there is capacity. The holder must call Release.
 func (q *Queue) Acquire(sizeBytes int64, start func()) {
 	q.waiting = append(q.waiting, request{sizeBytes, start})
 	q.startWaiting()

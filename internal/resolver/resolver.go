@@ -1,7 +1,8 @@
 // Package resolver resolves the addresses of nodes, and outlasts slow or failed name servers.
 //
 // It keeps the last answer for each host. Another machine may have taken such an IP address since, so that serves only
-// for connections whose handshake proves who is there. The bucket has no such handshake. See journal/one-resolver.md.
+// for connections whose handshake proves who is there. The bucket has no such handshake.
+// See journal/decisions/one-resolver.md.
 package resolver
 
 import (

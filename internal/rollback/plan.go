@@ -51,7 +51,7 @@ func (r *run) readDifference(ctx context.Context, p *planner) error {
 	for {
 		page, err := r.query(ctx, &record.Query{
 			Kind: record.QueryDifference, Account: r.account, KeysOnly: true, AtUs: r.AtUs,
-			Limit:      p.estimateRoomCount(),
+			Limit:      p.estimateRemainingCount(),
 			Collection: []byte(p.End.Collection), Key: []byte(p.End.Key), CursorRevision: p.End.Revision,
 		})
 		if err = cmp.Or(err, r.checkTimeline(page.Timelines)); err != nil {
@@ -87,8 +87,8 @@ func (s *State) isAfterStart(revision record.Position) bool {
 
 func (p *planner) countRecords() int { return p.header.OperationCount + len(p.Conflicts) }
 
-// estimateRoomCount keeps a write that is nearly full of large values from reading a whole page in vain.
-func (p *planner) estimateRoomCount() int {
+// estimateRemainingCount keeps a write that is nearly full of large values from reading a whole page in vain.
+func (p *planner) estimateRemainingCount() int {
 	meanBytes := p.valueBytes/max(p.header.OperationCount, 1) + 1
 	return min(record.MaxV4OperationCount-p.countRecords(), (record.MaxWriteValueBytes-p.valueBytes)/meanBytes+1)
 }

@@ -3,7 +3,7 @@
 // A rollback is a sequence of calls of Advance, each of which plans one write, applies it, or checks for a loss. All
 // progress is in a State that the client carries from one call to the next, so any node can make the next call. A plan
 // has its request IDs, so a call whose node has died can be repeated, and still tells exactly what was written.
-// See journal/rollback-in-node.md.
+// See journal/decisions/rollback-in-node.md.
 package rollback
 
 import (

@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -254,4 +255,116 @@ func BenchmarkRewrite(b *testing.B) {
 			return steps
 		})
 	}
+}
+
+// A cluster of 60 nodes. billScale divides a node's rate, accounts, memory and table size.
+const (
+	billNodeCount, billShardCount          = 60, 68
+	billWritesPerSecond, billShardAccounts = 1000, 10_000
+	billScale                              = 100
+)
+
+// billedNode is one node of a cluster of 60 nodes, with equally loaded shards.
+type billedNode struct {
+	*fixture
+	workload      *workload
+	shards        [billShardCount]*storage.Shard
+	positions     [billShardCount]record.Position
+	manifestCount int
+}
+
+func newBilledNode(tb testing.TB, memtableBytes int64) *billedNode {
+	n := &billedNode{workload: newWorkload(0), fixture: newFixture(tb, 1, storage.Config{
+		MemtableLimitBytes: memtableBytes / billScale,
+		TableBytes:         int(min(memtableBytes/12, 64<<20) / billScale), BlockBytes: 4 << 10,
+	})}
+	n.bucket.maxLatency = 180 * time.Millisecond
+	for id := range n.shards {
+		n.shards[id] = n.owner.engine.Open(record.ShardID(id+1), 1, record.Checkpoint{}, func(record.Checkpoint) {})
+	}
+	n.bucket.checkWrite = func(key string, _ []byte, _ string) {
+		if _, isManifest := manifest.ParseObjectKey(key); isManifest {
+			n.manifestCount++
+		}
+	}
+	return n
+}
+
+// runLoad writes 1 KB records to uniformly drawn accounts, and returns the cumulative counts by their metric's name.
+func (n *billedNode) runLoad(duration time.Duration) map[string]int {
+	for range duration / time.Second {
+		for range billWritesPerSecond / billScale {
+			id, account := n.random.IntN(billShardCount), fmt.Append(nil, n.random.IntN(billShardAccounts/billScale))
+			n.positions[id] = record.Position{Epoch: 1, Index: n.positions[id].Index + 1}
+			n.shards[id].AppendWrite(n.positions[id], n.workload.generateWrite(n.tb, account, n.getWallTimeMs()))
+			n.shards[id].SetDurable(n.positions[id])
+		}
+		n.advance(time.Second)
+	}
+	return map[string]int{
+		"write-class/s": n.bucket.putCount + n.bucket.otherCount,
+		"DELETE/s":      n.bucket.otherCount, "manifest-PUT/s": n.manifestCount,
+		"checkpoints/s": int(n.owner.engine.GetStats().CheckpointCount),
+	}
+}
+
+// BenchmarkBill reports the requests of 60 nodes, without those for the log, after four hours.
+func BenchmarkBill(b *testing.B) {
+	const warmUp, duration = 4 * time.Hour, 6 * time.Hour
+	for _, memtableMiB := range []int64{200, 800, 2500} {
+		b.Run(fmt.Sprint(memtableMiB, "MiB"), func(b *testing.B) {
+			n := newBilledNode(b, memtableMiB<<20)
+			before := n.runLoad(warmUp)
+			for name, count := range n.runLoad(duration) {
+				b.ReportMetric(float64(count-before[name])*billNodeCount/duration.Seconds(), name)
+			}
+		})
+	}
+}
+
+// BenchmarkLargestWrite measures the event loop's time for a write of the most operations, and its lookup's time. The
+// account has an earlier such write in a table, and one in its memtable.
+func BenchmarkLargestWrite(b *testing.B) {
+	kinds := map[string]record.OperationKind{"puts": record.OperationPlain, "appends": record.OperationAppend}
+	for name, kind := range kinds {
+		b.Run(name, func(b *testing.B) {
+			var loopTime, lookupTime time.Duration
+			for b.Loop() {
+				f := newFixture(b, 1, storage.Config{MemtableLimitBytes: 1 << 30})
+				for round := range 3 {
+					operations := make([]record.Operation, record.MaxOperationCount)
+					for index := range operations {
+						operations[index] = newPut("m/", make([]byte, 100))
+						if operations[index].Kind = kind; kind == record.OperationPlain {
+							operations[index].Key = fmt.Appendf(nil, "m/%016d%04d", round, index)
+						}
+					}
+					switch loop, lookup := f.timeWrite(f.newWrite("alice", operations...)); round {
+					case 0:
+						f.checkpoint()
+					case 2:
+						loopTime, lookupTime = loopTime+loop, lookupTime+lookup
+					}
+				}
+			}
+			b.ReportMetric(loopTime.Seconds()*1e3/float64(b.N), "loop-ms")
+			b.ReportMetric(lookupTime.Seconds()*1e3/float64(b.N), "lookup-ms")
+		})
+	}
+}
+
+func (f *fixture) timeWrite(write *record.Write) (loopTime, lookupTime time.Duration) {
+	start := time.Now()
+	verdict := f.shard.Evaluate(write, nil, f.getNextRevision())
+	if verdict.Kind == evaluation.VerdictPending {
+		lookupStart := time.Now()
+		lookup := f.runLookup(write, nil)
+		lookupTime = time.Since(lookupStart)
+		verdict = f.shard.Evaluate(write, lookup, f.getNextRevision())
+	}
+	if verdict.Kind != evaluation.VerdictAccept {
+		f.tb.Fatalf("the verdict is %+v, expected an acceptance", verdict)
+	}
+	f.appendEntry(record.EntryWrite, cmp.Or(verdict.Resolved, write).Encoded)
+	return time.Since(start) - lookupTime, lookupTime
 }

@@ -16,7 +16,7 @@ func (c *Config) getReadLimit() int64 {
 }
 
 // CountExcessBufferBytes returns by how much the buffers exceed their reservation. Each kind has its own
-// limit, so that none waits for another. When many are near theirs, the caller must make room.
+// limit, so that none waits for another. When many are near theirs, the caller must free capacity.
 func (e *Engine) CountExcessBufferBytes() int64 {
 	// A lone read may exceed its share. It may wait for the bucket, and no checkpoint frees its memory, so it
 	// must not stop writes.
@@ -27,8 +27,8 @@ func (e *Engine) CountExcessBufferBytes() int64 {
 	return max(usedBytes-reservedBytes, 0)
 }
 
-// CountExcessCatalogBytes returns the memory of the cache's catalog for which the caller must make room. No checkpoint
-// frees it, so it must not stop writes.
+// CountExcessCatalogBytes returns the memory of the cache's catalog for which the caller must free capacity. No
+// checkpoint frees it, so it must not stop writes.
 func (e *Engine) CountExcessCatalogBytes() int64 {
 	return min(e.config.Cache.GetExcessBytes(), e.config.MemtableLimitBytes/2)
 }
@@ -38,7 +38,7 @@ func (e *Engine) BorrowCacheMemory(sizeBytes int64) int64 {
 	return e.config.Cache.YieldMemory(sizeBytes)
 }
 
-// checkCatalogMemory returns an error if the node has more tables than its memory has room to describe.
+// checkCatalogMemory returns an error if the node has more tables than its memory has capacity to describe.
 func (e *Engine) checkCatalogMemory() error {
 	excessBytes := e.config.Cache.GetExcessBytes() - e.CountExcessCatalogBytes()
 	if excessBytes <= 0 {

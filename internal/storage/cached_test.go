@@ -25,7 +25,7 @@ func newCache(tb testing.TB, config cache.Config) *cache.Cache {
 }
 
 // newWarmFixture returns a new owner of three runs, each with records of 50 accounts, with
-// room on its disk only for their metadata.
+// space on its disk only for their metadata.
 func newWarmFixture(tb testing.TB) (f *fixture, revisions map[string]record.Position) {
 	f, revisions = newFixture(tb, 1, storage.Config{IdleDelay: time.Hour}), map[string]record.Position{}
 	for run := range 3 {

@@ -26,19 +26,34 @@ func listReplacedTables(jobs []*job, previous, next *manifest.Manifest) (ids []t
 	return append(next.ListDropped(previous), next.SelectUnnamed(ids)...)
 }
 
-// pinnedTable is garbage that an export still reads.
+// pinnedTable is garbage that an export or the running erasure still reads.
 type pinnedTable struct {
 	id table.ID
 	// rewrittenIndex is a log index through which the table has no bytes of a deleted account. It is 0 for an orphan.
 	rewrittenIndex uint64
 }
 
-// deleteTables queues garbage, or holds it as a pinnedTable while an export reads it.
+// collectPinnedTables includes the history that the running erasure rewrites. That can expire meanwhile, and an erasure
+// which started again for each missing table might never end.
+func (s *Shard) collectPinnedTables() map[table.ID]bool {
+	pinned := s.reads.CollectPinnedTables()
+	if rewrite := s.erasures.running; rewrite != nil {
+		if pinned == nil {
+			pinned = map[table.ID]bool{}
+		}
+		for _, info := range rewrite.Input.History.ListTables() {
+			pinned[info.ID] = true
+		}
+	}
+	return pinned
+}
+
+// deleteTables queues garbage, or holds it as a pinnedTable.
 func (s *Shard) deleteTables(ids []table.ID, rewrittenIndex uint64) {
 	if len(ids) == 0 {
 		return
 	}
-	e, pinned := s.engine, s.reads.CollectPinnedTables()
+	e, pinned := s.engine, s.collectPinnedTables()
 	for _, id := range ids {
 		if !pinned[id] {
 			e.garbage.AddTable(&s.garbage, id)
@@ -48,12 +63,12 @@ func (s *Shard) deleteTables(ids []table.ID, rewrittenIndex uint64) {
 	}
 }
 
-// deleteUnpinnedTables reconsiders the held garbage after an export has ended or moved on.
+// deleteUnpinnedTables reconsiders the held garbage after an export or an erasure has ended or moved on.
 func (s *Shard) deleteUnpinnedTables() {
 	if len(s.collection.pinned) == 0 {
 		return
 	}
-	pinned := s.reads.CollectPinnedTables()
+	pinned := s.collectPinnedTables()
 	s.collection.pinned = slices.DeleteFunc(s.collection.pinned, func(held pinnedTable) bool {
 		if pinned[held.id] {
 			return false
@@ -188,7 +203,7 @@ func (s *Shard) finishAudit(audit *integrity.TableAudit, isConclusive bool) {
 		state.needsAudit = s.failures.auditDamage != nil
 	}
 	if audit.MissingList != nil {
-		// A successor has the list from its cache, and its first commit must not name the lost object.
+		// A later owner has the list from its cache, and its first commit must not name the lost object.
 		s.replaceTableList(audit.MissingList, s.getCorruption())
 	}
 	switch {

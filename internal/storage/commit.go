@@ -207,7 +207,7 @@ func (s *Shard) resolveConflict(jobs []*job, previous, current *manifest.Manifes
 	}
 	for _, j := range s.appendListUpload(jobs) {
 		ids := s.listTablesOf(j)
-		j.mayBeCommitted = !current.IsSuccessorOf(previous) || len(current.SelectUnnamed(ids)) < len(ids)
+		j.mayBeCommitted = !current.IsDescendantOf(previous) || len(current.SelectUnnamed(ids)) < len(ids)
 	}
 }
 

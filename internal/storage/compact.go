@@ -90,7 +90,8 @@ func (s *Shard) maybeCompact(now time.Duration) {
 
 func (s *Shard) maybeMergeRuns(now time.Duration) {
 	state := &s.compactions
-	if now < state.mergeAt && (s.engine.FreeBytes() > 0 || !s.isCheckpointPostponed()) {
+	canWait := s.engine.FreeBytes() > 0 || !s.isCheckpointPostponed()
+	if now < state.mergeAt && canWait {
 		return
 	}
 	for _, merge := range s.manifest.Merges {
@@ -105,6 +106,10 @@ func (s *Shard) maybeMergeRuns(now time.Duration) {
 	if state.needsFullMerge && state.runningCount == 0 {
 		state.needsFullMerge = false
 		s.startMerge(manifest.Merge{End: len(s.manifest.Runs)})
+	}
+	// Under an even load all shards need a merge at once, which would take a third of an overloaded node's processors.
+	if canWait && s.engine.IsStarved && len(s.manifest.Runs) <= s.engine.config.CompactionPolicy.MaxRunCount {
+		return
 	}
 	if version := s.engine.GetClusterVersion(); state.needsReview || version != state.reviewedVersion {
 		start, end := s.selectRuns()
@@ -153,7 +158,7 @@ func (s *Shard) selectRuns() (start, end int) {
 	for start = 0; start < len(m.Runs) && !needsRewrite(start); {
 		start++
 	}
-	// A merge needs room for its input twice, and a sealed run gains nothing from others.
+	// A merge needs space for its input twice, and a sealed run gains nothing from others.
 	for end = start; end < len(m.Runs) && needsRewrite(end); end++ {
 		if policy.IsSealed(runBytes[end]) {
 			return start, max(end, start+1)
@@ -294,7 +299,7 @@ func (s *Shard) maybeEstimateGarbage(now time.Duration) {
 	})
 }
 
-// inspect runs a low-priority task when the node has room for it. If the task succeeds and the
+// inspect runs a low-priority task when the node has space for it. If the task succeeds and the
 // shard is still open, its result runs on the loop. finish runs after that in any case.
 func (s *Shard) inspect(work func(context.Context) (result func(), err error), finish func(error)) {
 	e := s.engine

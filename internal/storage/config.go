@@ -159,7 +159,7 @@ const (
 
 // getMaxJobCount bounds the running checkpoints, and the loads of manifests for which no request waits. Each holds
 // a stack and its plan while it waits for the bucket, however small its shard is, and a node can own thousands of
-// shards. See journal/second-failover-exceeds-memory.md.
+// shards. See journal/bugs/second-failover-exceeds-memory.md.
 func (c Config) getMaxJobCount() int {
 	const memtableBytesPerJob, minJobCount = 128 << 10, 2 * maxPacedCheckpointCount
 	return max(int(c.MemtableLimitBytes/memtableBytesPerJob), minJobCount)

@@ -1,14 +1,19 @@
 package storage_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -195,4 +200,94 @@ func (f *fixture) damageTablePart(info *table.Info, location table.Location) {
 	data := slices.Clone(f.getObject(info.ID.ObjectKey()).Data)
 	data[location.Offset+int64(location.StoredBytes)/2] ^= 1
 	f.replaceObject(info.ID.ObjectKey(), data)
+}
+
+func TestCorruptShardDelaysNoOtherCheckpoint(t *testing.T) {
+	const checkpointAge = 10 * time.Second
+	f := newFixture(t, 1, storage.Config{CheckpointAge: checkpointAge})
+	f.fill("alice", 0, 1)
+	f.checkpoint()
+	for range 17 {
+		f.write("alice", newPut("photo", make([]byte, 1<<20)))
+	}
+	f.deleteObject(manifest.GetObjectKey(0))
+	f.markDurable()
+	f.shard.RequestCheckpoint(uint64(len(f.log)))
+	f.advance(checkpointAge)
+	expectCode(t, f.shard.CheckWritable(), record.CodeDataCorrupt)
+
+	isCheckpointed, position := false, record.Position{Epoch: 1, Index: 1}
+	other := f.owner.engine.Open(1, 1, record.Checkpoint{}, func(record.Checkpoint) { isCheckpointed = true })
+	other.AppendWrite(position, f.newWrite("bob", newPut("1", nil)))
+	other.SetDurable(position)
+	f.advance(checkpointAge + time.Second)
+	if !isCheckpointed {
+		t.Errorf("the other shard has no checkpoint after %v", checkpointAge)
+	}
+}
+
+func TestOwnerSavesManifestAgainAfterItsCopyWasMoved(t *testing.T) {
+	f, key := newFixture(t, 1, storage.Config{IdleDelay: time.Hour, CheckpointAge: time.Hour}), manifest.GetObjectKey(0)
+	f.fill("alice", 0, 1)
+	f.checkpoint()
+	for round := range 2 {
+		f.deleteObject(key)
+		f.fill("alice", 0, 1)
+		f.advance(time.Minute)
+		saved := f.getObject(key + ".1-1").Data
+		if saved == nil {
+			t.Fatalf("the bucket has no copy of the manifest in round %d", round)
+		}
+		f.replaceObject(key, saved)
+		f.deleteObject(key + ".1-1")
+		f.advance(5 * time.Second)
+		f.expectNoFailure()
+	}
+}
+
+// staleManifestStore answers the first staleCount GETs of shard 0's manifest with an earlier version.
+type staleManifestStore struct {
+	bucket.Store
+	stale      bucket.Object
+	staleCount atomic.Int64
+}
+
+func (s *staleManifestStore) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	if key == manifest.GetObjectKey(0) && s.staleCount.Add(-1) >= 0 {
+		return s.stale, nil
+	}
+	return s.Store.Get(ctx, key, byteRange)
+}
+
+func TestVerifierReportsOnlyManifestsThatStayBelowTheirFloor(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	f.write("alice", newPut("1", nil))
+	f.checkpoint()
+	stale := f.getObject(manifest.GetObjectKey(0))
+	floor := record.Floor{Position: f.write("alice", newPut("2", nil))}
+	f.checkpoint()
+	for name, test := range map[string]struct {
+		staleCount    int64
+		shards        []record.ShardID
+		expectedCount int
+	}{
+		"checkpoint during the check": {1, []record.ShardID{0}, 0},
+		"old manifest":                {2, []record.ShardID{0}, 1},
+		"shard without objects":       {0, nil, 1},
+		"two batches":                 {2, []record.ShardID{0, 1}, 2},
+	} {
+		objects := &staleManifestStore{Store: f.bucket.objects, stale: stale}
+		objects.staleCount.Store(test.staleCount)
+		verifier := integrity.Verifier{
+			Client: f.getAuditClient(), Shards: test.shards, BatchObjectCount: 1,
+			Map: &clustermap.Map{ClusterID: f.config.ClusterID},
+		}
+		verifier.Client.Store = objects
+		verifier.ReadConstraints = func(context.Context) ([]integrity.Constraint, error) {
+			return []integrity.Constraint{{Epoch: f.epoch, Floor: floor}, {Shard: 1, Epoch: f.epoch, Floor: floor}}, nil
+		}
+		if report, err := verifier.Run(t.Context()); err != nil || len(report.Problems) != test.expectedCount {
+			t.Errorf("%s: Run returned %+v and %v, expected %d problems", name, report, err, test.expectedCount)
+		}
+	}
 }

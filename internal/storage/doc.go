@@ -54,7 +54,7 @@
 // a quarter of the window, or three while a shard nears a stall. It rewrites runs, unfinished merges and
 // history in one commit. It finds the tables by their bounds, which cover every account row. It needs a working
 // bucket and intact tables; merges go on while a damaged one blocks it. It is listed as a failure once it is
-// later than --erasure-delay. A stale owner that writes a table after its successor's listing and then dies
+// later than --erasure-delay. A stale owner that writes a table after the next owner's listing and then dies
 // leaves an orphan until the next listing.
 //
 // A commit first stores a new manifest.TableList if it has replaced a listed table, or the large runs have

@@ -53,6 +53,8 @@ type Engine struct {
 	BucketTimeUs int64
 	// IsExpiryPaused says that another cluster decides when records expire.
 	IsExpiryPaused bool
+	// IsStarved says that the event loop has recently lacked a processor.
+	IsStarved bool
 	// IsIsolated says that the node may count as down, so that erasures proceed without it.
 	IsIsolated bool
 	// SettlingTime is how long the bucket can apply a PUT of a table after the job or the ownership has ended.
@@ -115,9 +117,9 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 		inspections: limiter.Queue{MaxCount: maxInspectionCount},
 	}
 	e.expirySweeps.memtables.MaxCount = maxMemtableSweepCount
-	e.urgentCheckpoints.hasRoom = func() bool { return e.checkpointCount < config.getMaxJobCount() }
-	e.runMerges.hasRoom = func() bool { return e.compactionCount < maxCompactionCount }
-	e.historyMerges.hasRoom = func() bool { return e.historyInputBytes < e.getHistoryBudget() }
+	e.urgentCheckpoints.hasCapacity = func() bool { return e.checkpointCount < config.getMaxJobCount() }
+	e.runMerges.hasCapacity = func() bool { return e.compactionCount < maxCompactionCount }
+	e.historyMerges.hasCapacity = func() bool { return e.historyInputBytes < e.getHistoryBudget() }
 	e.garbage = garbage.Queue{
 		Executor: executor, Client: client, Logger: config.Logger, Delay: config.getCollectionDelay(),
 	}
@@ -193,7 +195,7 @@ func (e *Engine) Tick(horizonMs int64) {
 func (e *Engine) YieldRewrites() { e.pipelines.CompactionWindow.Yield(e.executor.Now()) }
 
 // getUsedBytes leaves out up to a quarter of the limit for corrupt shards, so that the others
-// have room even if one of them had filled the memory.
+// have capacity even if one of them had filled the memory.
 func (e *Engine) getUsedBytes() int64 {
 	return e.memtableBytes - min(e.corruptBytes, e.memtableBytes) + e.requests.SizeBytes() +
 		e.reads.GetPinnedBytes() + min(e.deletionBytes, e.getDeletionBudget())

@@ -17,7 +17,7 @@ import (
 func (s *Shard) GetErasedIndex() uint64 { return s.erasures.progress.GetErasedIndex() }
 
 // GetSettledIndex returns the log index through which the manifests of a shard have had no deleted account for a
-// SettlingTime, so that every PUT of a table with one has expired. A successor's observations count too.
+// SettlingTime, so that every PUT of a table with one has expired. A later owner's observations count too.
 func (e *Engine) GetSettledIndex(shard record.ShardID) uint64 {
 	e.observeRewrittenIndex(shard, 0)
 	return e.settlings[shard].GetIndex()

@@ -114,6 +114,7 @@ func (s *Shard) startErasure() {
 	j.release = func() { e.erasureCount-- }
 	s.startCompaction(j, func(err error) {
 		state.running = nil
+		s.deleteUnpinnedTables()
 		switch now := e.executor.Now(); {
 		case err == nil:
 			e.stats.ErasureCount++

@@ -12,7 +12,8 @@ import (
 )
 
 // A record expires by an ordinary delete in the log, and no result shows it as absent before that has committed. So a
-// revision still determines an account's content, and no clock can bring a record back. See journal/expiry.md.
+// revision still determines an account's content, and no clock can bring a record back.
+// See journal/decisions/expiry.md.
 
 // maxBucketClockLag is how far the nodes' clocks may be ahead of the bucket's and still expire records. It is the
 // skew that S3 tolerates in a signature.
@@ -24,8 +25,8 @@ type ExpiryLog interface {
 	GetExpiryPosition() record.Position
 	// AppendExpiry passes write to Shard.AppendWrite and replicates it, unless the shard accepts no write now.
 	AppendExpiry(write *record.Write) *record.Error
-	// HasRoomForSweep is false while clients may need the memory that deletes would take.
-	HasRoomForSweep() bool
+	// HasCapacityForSweep is false while clients may need the memory that deletes would take.
+	HasCapacityForSweep() bool
 }
 
 // SetExpiryLog lets the shard delete expired records. It must precede any request.

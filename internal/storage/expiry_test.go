@@ -19,7 +19,7 @@ type expiryLog struct {
 	isSweepBlocked bool
 }
 
-func (l *expiryLog) HasRoomForSweep() bool { return !l.isSweepBlocked }
+func (l *expiryLog) HasCapacityForSweep() bool { return !l.isSweepBlocked }
 
 func (l *expiryLog) GetExpiryPosition() record.Position {
 	return record.Position{Epoch: l.epoch, Index: uint64(len(l.log)) + 1}

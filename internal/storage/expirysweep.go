@@ -20,7 +20,7 @@ import (
 
 // A sweep deletes the expired records that nobody reads. Each memtable and each table has the time of its next expiry,
 // and is visited only once that has passed. A visit yields keys, whose present records decide; so a replaced row, or
-// a repeat by the next owner, costs only a lookup. See journal/expiry.md.
+// a repeat by the next owner, costs only a lookup. See journal/decisions/expiry.md.
 const (
 	expirySweepInterval = time.Second
 	// maxMemtableSweepCount sweeps of memtables run on a node, and one of a table.
@@ -155,7 +155,7 @@ func (state *expirySweepState) prune(m *manifest.Manifest) {
 // maybeSweepTable goes on until no table has a record that expires by nowMs.
 func (s *Shard) maybeSweepTable(nowMs int64) {
 	e, state := s.engine, &s.expirySweep
-	if state.isSweepingTable || s.selectTableScan(nowMs) == nil || !s.expiryLog.HasRoomForSweep() {
+	if state.isSweepingTable || s.selectTableScan(nowMs) == nil || !s.expiryLog.HasCapacityForSweep() {
 		return
 	}
 	state.isSweepingTable = true
@@ -253,7 +253,7 @@ func (s *Shard) deleteSwept(keys []row.Key, nowMs int64, done func(isComplete bo
 		}
 	}
 	startStep = func() {
-		if len(keys) == 0 || s.failure != nil || !s.expiryLog.HasRoomForSweep() {
+		if len(keys) == 0 || s.failure != nil || !s.expiryLog.HasCapacityForSweep() {
 			done(isComplete && len(keys) == 0 && s.failure == nil)
 			return
 		}

@@ -105,7 +105,7 @@ func (s *Shard) updateRefusal() {
 }
 
 // CheckWritable returns why the shard must refuse a new write, or nil. A shard whose checkpoints fail
-// may use only as much memory as is still free, so that it leaves room for the others.
+// may use only as much memory as is still free, so that it leaves capacity for the others.
 func (s *Shard) CheckWritable() *record.Error {
 	switch {
 	case !s.mayRefuseWrites:

@@ -19,7 +19,7 @@ const (
 	pollInterval = 20 * time.Second
 	never        = time.Duration(math.MaxInt64)
 	// fillStallTimeout ends the wait of moves for a fill whose backlog has stopped shrinking, because tables change
-	// faster than it stores them. See journal/disk-cache.md.
+	// faster than it stores them. See journal/decisions/disk-cache.md.
 	fillStallTimeout = 10 * time.Second
 )
 
@@ -30,7 +30,7 @@ type FollowedShard struct {
 	Role cache.Role
 	// Checkpoint is the latest that the caller knows.
 	Checkpoint record.Position
-	// IsReplica says that the caller hears of each checkpoint, and IsEmpty that there has been none.
+	// IsReplica says that the caller learns of each checkpoint, and IsEmpty that there has been none.
 	IsReplica, IsEmpty bool
 }
 
@@ -87,7 +87,7 @@ func (e *Engine) FollowShards(shards []FollowedShard) {
 		}
 		f.FollowedShard = shard
 		if shard.IsEmpty && !f.hasLoaded {
-			// A load would find nothing. That stays true in later epochs, until the caller hears of a checkpoint.
+			// A load would find nothing. That stays true in later epochs, until the caller learns of a checkpoint.
 			e.adoptFollowedManifest(f, &manifest.Manifest{Shard: f.ID})
 			f.pollAt = never
 		}
@@ -115,7 +115,7 @@ func (e *Engine) replaceFollowedShards(shards []FollowedShard) {
 	}
 }
 
-// IsWarm reports whether a followed shard's working set is on this node's disk, as far as that has room,
+// IsWarm reports whether a followed shard's working set is on this node's disk, as far as that has space,
 // or the fill has stopped gaining on its tables.
 func (e *Engine) IsWarm(id record.ShardID) bool {
 	f := e.findFollowedShard(id)
@@ -166,14 +166,14 @@ func (e *Engine) findFollowedShard(id record.ShardID) *followedShard {
 	return e.warming.followed[index]
 }
 
-// drawPollTime keeps a node that hears of no erasure from holding its bytes for long.
+// drawPollTime keeps a node that learns of no erasure from holding its bytes for long.
 func (e *Engine) drawPollTime() time.Duration {
 	return e.executor.Now() + e.executor.Jitter(min(pollInterval, e.config.ErasureDelay/8))
 }
 
 // loadFollowedManifests starts the loads that are due. Manifests can change faster than they load, and an outdated one
 // keeps deleted accounts in the cache. So the shards take turns, and those that are moving to this node come first
-// in every second call that has room.
+// in every second call that has space.
 func (e *Engine) loadFollowedManifests(now time.Duration) {
 	state, maxCount := &e.warming, e.getFillRequestLimit(cache.LaneBackground)
 	if state.loadCount >= maxCount {
@@ -197,7 +197,7 @@ func (f *followedShard) isLoadDue(now time.Duration) bool {
 	return !f.isLoading && (now >= f.pollAt || f.isOutdated() && f.Role != cache.RoleOwner)
 }
 
-// dropOverdueManifests takes the tables of a shard off the disk once its manifest has been in doubt for a quarter of
+// dropOverdueManifests takes the tables of a shard off the disk once its manifest has been unverified for a quarter of
 // the erasure delay: because the load waits for its turn, hangs or fails, or because the node is isolated.
 func (e *Engine) dropOverdueManifests(now time.Duration) {
 	for _, f := range e.warming.followed {
@@ -206,7 +206,7 @@ func (e *Engine) dropOverdueManifests(now time.Duration) {
 			f.unconfirmedAt = 0
 		case f.unconfirmedAt == 0:
 			if f.isLoadDue(now) || e.IsIsolated {
-				// Only a load ends the doubt.
+				// Only a load verifies it.
 				f.unconfirmedAt, f.pollAt = now, min(f.pollAt, e.drawPollTime())
 			}
 		case now-f.unconfirmedAt > e.config.ErasureDelay/4 && e.FindShard(f.ID) == nil:

@@ -70,7 +70,7 @@ func (e *Engine) SendCacheHints(send func(*CacheHint)) {
 		hint := &CacheHint{Shard: s.id, Sequence: s.manifest.Sequence}
 		isHeatDue := now >= s.hints.heatAt
 		if hint.Sequence != s.hints.sequence {
-			// A successor cannot tell what a merge's output has inherited. The cache gets the manifest meanwhile.
+			// A later owner cannot tell what a merge's output has inherited. The cache gets the manifest meanwhile.
 			s.hints.heatAt = min(s.hints.heatAt, now+2*cacheUpdateInterval)
 		}
 		s.hints.sequence = hint.Sequence

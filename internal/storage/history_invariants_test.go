@@ -116,7 +116,7 @@ func (a *historyAuditor) checkKeyIsNotErased(key row.Key, erased map[string]uint
 	for _, entry := range listWrites(a.log[erasedIndex-1:], key.Account) {
 		write := entry.Write()
 		for _, operation := range write.Operations() {
-			// A cutoff row and the end of a range are named by the successor of a key.
+			// A cutoff row and the end of a range are named by the next name after a key.
 			if bytes.Equal(operation.Collection, key.Collection) &&
 				bytes.Equal(operation.Key, bytes.TrimRight(key.Name, "\x00")) {
 				return

@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/changelog"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
@@ -203,4 +205,87 @@ func TestConcurrentPastReadsResolveTheirTimeOnce(t *testing.T) {
 	if single, concurrent := countRequests(1), countRequests(50); single == 0 || concurrent != single {
 		t.Errorf("50 reads made %d requests, expected the %d of one read", concurrent, single)
 	}
+}
+
+func TestHasReachedEpochMatchesLog(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})
+	for count := range 40 {
+		f.write("alice", newPut("key", nil))
+		if count%4 == 0 {
+			f.takeOver()
+		}
+		if count%11 == 0 {
+			f.checkpoint()
+		}
+	}
+	var writeEpoch record.Epoch
+	for _, entry := range f.log {
+		if entry.Kind() == record.EntryWrite {
+			writeEpoch = entry.Position().Epoch
+		}
+		for epoch, expected := range map[record.Epoch]bool{writeEpoch: true, entry.Position().Epoch + 1: false} {
+			limit := record.Position{Epoch: epoch, Index: entry.Position().Index}
+			f.waitUntil("the intervals are loaded", func() bool {
+				hasReached, isLoading, failure := f.shard.HasReachedEpoch(limit, nil)
+				if failure != nil || !isLoading && hasReached != expected {
+					t.Fatalf("HasReachedEpoch(%v) = %t, %v; expected %t", limit, hasReached, failure, expected)
+				}
+				return !isLoading
+			})
+		}
+	}
+}
+
+// Each of 96 checkpoints has every account, and twelve share a slot of the retention.
+func TestErasureRewritesLittleOfOldHistory(t *testing.T) {
+	const accountCount, checkpointInterval = 50, 5 * time.Second
+	f := newFixture(t, 1, storage.Config{TableBytes: 400 << 10, HistoryRetention: 32 * 12 * checkpointInterval})
+	marker := generateBytes(f.random, 100)
+	var expected []record.Entry
+	for index := range 96 {
+		for account := range accountCount {
+			value := generateBytes(f.random, 1000)
+			if account == 7 {
+				copy(value, marker)
+			}
+			// The merged intervals need replaced versions too.
+			f.write(fmt.Sprint(account), newPut(fmt.Sprint(index%5), value))
+			if account != 7 {
+				expected = append(expected, f.log[len(f.log)-1])
+			}
+		}
+		f.checkpoint()
+		f.advance(checkpointInterval - f.now%checkpointInterval)
+	}
+	before := f.loadManifest().History
+	f.write("7")
+	expected = append(expected, f.log[len(f.log)-1])
+	f.checkpoint()
+	f.waitUntil("the account is erased", func() bool { return f.shard.GetErasedIndex() == uint64(len(f.log)) })
+	var rewrittenBytes int64
+	isKept := f.loadManifest().CollectTableIDs()
+	for _, info := range before.ListTables() {
+		if !isKept[info.ID] {
+			rewrittenBytes += info.SizeBytes()
+		}
+	}
+	totalBytes := manifest.Run(before.ListTables()).SizeBytes()
+	if rewrittenBytes > totalBytes/4 || f.hasStoredBytes(marker) {
+		t.Errorf("the erasure rewrote %d of the history's %d bytes, expected at most a quarter and no marker left",
+			rewrittenBytes, totalBytes)
+	}
+	f.takeOver()
+	f.markDurable()
+	query := changelog.Query{MaxCount: 1000, MaxBytes: 1 << 20}
+	f.waitUntil("all changes are read", func() bool {
+		page, _ := f.shard.ReadChanges(query)
+		query.AfterIndex = max(query.AfterIndex, page.EndIndex)
+		for _, entry := range page.Entries {
+			if describeChange(entry) != describeChange(expected[0]) {
+				t.Fatalf("the change is %.100s, expected %.100s", describeChange(entry), describeChange(expected[0]))
+			}
+			expected = expected[1:]
+		}
+		return len(expected) == 0
+	})
 }

@@ -14,7 +14,7 @@ import (
 // Consecutive intervals are merged for two reasons. An erasure rewrites each table that has its account, and an active
 // account is in most checkpoints. So intervals that no further one can join are merged once, into small tables of one
 // key range each. And a manifest describes each retained checkpoint, however small. So a node that is short of memory
-// merges them repeatedly, into few tables. See journal/history-by-key-range.md.
+// merges them repeatedly, into few tables. See journal/decisions/history-by-key-range.md.
 const (
 	// historyBudgetDivisor of MemtableLimitBytes is the size of all histories from which memory is short. It also
 	// bounds the input of the running merges.

@@ -9,8 +9,8 @@ import (
 // jobQueue orders the shards that wait for one of the node's limits on jobs. In the order of a sweep, the same
 // shards would always come last.
 type jobQueue struct {
-	hasRoom func() bool
-	waiters limiter.FIFO[*jobWaiter]
+	hasCapacity func() bool
+	waiters     limiter.FIFO[*jobWaiter]
 	// current is the waiter that scheduleWaiters has just removed.
 	current *jobWaiter
 }
@@ -22,7 +22,7 @@ type jobWaiter struct {
 
 // admitWaiter reports whether the shard of waiter may start jobs now, and otherwise queues it.
 func (q *jobQueue) admitWaiter(waiter *jobWaiter) bool {
-	if q.hasRoom() && (q.waiters.Len() == 0 || q.current == waiter) {
+	if q.hasCapacity() && (q.waiters.Len() == 0 || q.current == waiter) {
 		return true
 	}
 	if !waiter.isQueued {
@@ -33,7 +33,7 @@ func (q *jobQueue) admitWaiter(waiter *jobWaiter) bool {
 }
 
 func (q *jobQueue) scheduleWaiters(now time.Duration) {
-	for q.waiters.Len() > 0 && q.hasRoom() {
+	for q.waiters.Len() > 0 && q.hasCapacity() {
 		q.current = *q.waiters.Peek()
 		q.waiters.Pop()
 		q.current.isQueued = false

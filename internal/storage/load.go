@@ -75,7 +75,7 @@ func (s *Shard) maybeCheckManifest(now time.Duration) {
 
 // canDeferLoad paces the first loads that reads will not need, and on a saturated node all for which no read or
 // checkpoint waits. A thousand at once would take a fifth of its processor time during the takeover. See
-// journal/saturated-failovers.md.
+// journal/decisions/saturated-failovers.md.
 func (s *Shard) canDeferLoad() bool {
 	e, maxCount := s.engine, maxInspectionCount
 	if s.loads.isNeeded && e.manifestLoadCount >= e.config.getMaxJobCount() {
@@ -162,7 +162,7 @@ func (s *Shard) adoptManifest(loaded, known *manifest.Manifest) error {
 			s.id, loaded.Epoch, s.epoch))
 		return nil
 	}
-	if known != nil && !loaded.IsSuccessorOf(known) {
+	if known != nil && !loaded.IsDescendantOf(known) {
 		return integrity.NewManifestError(loaded, "version %d at revision %s was stored before",
 			known.Sequence, known.Checkpoint.Position)
 	}

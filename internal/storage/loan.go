@@ -2,7 +2,7 @@ package storage
 
 import "context"
 
-// cacheLoan is the memory that the cache has beyond its reservation. See journal/merged-rows.md.
+// cacheLoan is the memory that the cache has beyond its reservation. See journal/decisions/merged-rows.md.
 type cacheLoan struct {
 	sizeBytes  int64
 	isChanging bool

@@ -271,12 +271,12 @@ func (r *modelRun) submitRead(query record.Query, snapshot model) {
 // owner closes, crashes, pauses or carries on. Node 0 never crashes.
 func (r *modelRun) moveShard() {
 	previous, previousShard, next := r.owner, r.shard, r.nodes[0]
-	switch fate := r.random.IntN(4); {
-	case fate == 0 && previous != r.nodes[0]:
+	switch outcome := r.random.IntN(4); {
+	case outcome == 0 && previous != r.nodes[0]:
 		previous.isDead = true
-	case fate == 1:
+	case outcome == 1:
 		previous.pausedUntil = r.now + pick(r.random, 300*time.Millisecond, 3*time.Second)
-	case fate == 2:
+	case outcome == 2:
 		previousShard.Close()
 	}
 	r.runAfter(pick(r.random, 4*time.Second, 8*time.Second), previousShard.Close)
@@ -328,7 +328,7 @@ func (r *modelRun) takeStep() {
 func (r *modelRun) checkQuiescence() {
 	r.bucket.failureRatio = 0
 	r.advance(15 * time.Second)
-	// Only a takeover collects what a stale owner wrote after its successor had looked.
+	// Only a takeover collects what a stale owner wrote after the next owner had looked.
 	r.markDurable()
 	r.shard.Close()
 	r.open(r.nodes[0], r.checkpoints[len(r.checkpoints)-1])

@@ -32,7 +32,7 @@ func (e *Engine) getTimeUs() int64 {
 
 func (e *Engine) getClusterTimeUs() int64 { return e.clockOffsetUs + e.executor.Now().Microseconds() }
 
-// GetDelayUntilPast returns for how long this owner or a successor may still give a write a commit time up to
+// GetDelayUntilPast returns for how long this owner or a later owner may still give a write a commit time up to
 // timeUs, which GetHistoryRange must admit. The delay is bounded even if the clocks were set back.
 func (s *Shard) GetDelayUntilPast(timeUs int64) time.Duration {
 	if s.HasPassed(timeUs) {
@@ -46,7 +46,7 @@ func (s *Shard) GetDelayUntilPast(timeUs int64) time.Duration {
 func (s *Shard) HasPassed(timeUs int64) bool { return timeUs < s.timeUs }
 
 // AdvanceCommitTime gives all further writes of this owner a commit time after timeUs. It returns the time
-// that an EntryMinTime needs to bind successors too, or 0 if the shard had passed timeUs already.
+// that an EntryMinTime needs to bind later owners too, or 0 if the shard had passed timeUs already.
 func (s *Shard) AdvanceCommitTime(timeUs int64) (minTimeUs int64) {
 	if s.HasPassed(timeUs) {
 		return 0

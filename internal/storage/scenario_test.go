@@ -260,7 +260,10 @@ func TestLimitsRefuseReads(t *testing.T) {
 		refusedCount := 0
 		for range 4097 {
 			startRead(t, f.shard, query, func(_ record.Page, failure *record.Error) {
-				if failure != nil {
+				if failure != nil && failure.Cause == record.CauseBucket {
+					expectCode(t, failure, record.CodeBufferFull)
+					refusedCount++
+				} else if failure != nil {
 					expectCode(t, failure, record.CodeUnavailable)
 					refusedCount++
 				}

@@ -160,7 +160,7 @@ func (s *Shard) AppendWrite(position record.Position, write *record.Write) recor
 	return entry
 }
 
-// allocateEntry returns an empty slice with room for the next entry, or nil.
+// allocateEntry returns an empty slice with space for the next entry, or nil.
 func (s *Shard) allocateEntry(sizeBytes int) (buffer []byte) {
 	if s.active != nil {
 		sizeBefore := s.active.SizeBytes()

@@ -12,11 +12,11 @@ import (
 )
 
 // A shard of a standby cluster has a position in its source's log: that of its last entry with one, or else that in its
-// manifest. See journal/standby-follows-source.md.
+// manifest. See journal/decisions/standby-follows-source.md.
 
 // AppendFromSource adds a copy of a record.AppendSourceEntry as the next entry of the log, at position, and returns it.
 func (s *Shard) AppendFromSource(position record.Position, entry record.Entry) record.Entry {
-	entry = record.PlaceSourceEntry(s.allocateEntry(len(entry)), entry, position, s.timeUs)
+	entry = record.SetSourceEntryPosition(s.allocateEntry(len(entry)), entry, position, s.timeUs)
 	s.applyEntry(entry)
 	return entry
 }
@@ -54,8 +54,8 @@ func (s *Shard) maybeCompleteSource() {
 // GetLastTimeUs returns the last commit time, or 0.
 func (s *Shard) GetLastTimeUs() int64 { return s.timeUs }
 
-// CheckDeletionRoom returns the refusal that the deletion of an account would get now, or nil.
-func (s *Shard) CheckDeletionRoom() *record.Error {
+// CheckDeletionCapacity returns the refusal that the deletion of an account would get now, or nil.
+func (s *Shard) CheckDeletionCapacity() *record.Error {
 	if s.mustRefuseDeletions() {
 		return errTooManyDeletions
 	}

@@ -142,7 +142,7 @@ func (e *Engine) getFillRequestLimit(lane cache.Lane) int {
 }
 
 // ThrottleFill slows the fill while the node's processors are saturated. The urgent lane saves more time
-// than it takes, so it yields only to recoveries. See journal/saturated-failovers.md.
+// than it takes, so it yields only to recoveries. See journal/decisions/saturated-failovers.md.
 func (e *Engine) ThrottleFill(isSaturated, hasRecoveries bool) {
 	e.warming.isThrottled = [cache.LaneCount]bool{
 		cache.LaneUrgent: isSaturated && hasRecoveries, cache.LaneBackground: isSaturated,
@@ -150,7 +150,7 @@ func (e *Engine) ThrottleFill(isSaturated, hasRecoveries bool) {
 }
 
 // YieldToFailover slows the fill further than ThrottleFill, while a failover needs the processors. Erasures need
-// its manifests, so it never stops. See journal/saturated-rolling-kills.md.
+// its manifests, so it never stops. See journal/bugs/saturated-rolling-kills.md.
 func (e *Engine) YieldToFailover(isYielding bool) { e.warming.isYielding = isYielding }
 
 // cacheUpdate is all that one task tells the cache.
@@ -250,7 +250,7 @@ func (e *Engine) startDownloads() {
 }
 
 // reserveDownloads runs in a task. The background gets a turn only while the urgent lane has nothing to start, and
-// leaves it the room for one download.
+// leaves it the capacity for one download.
 func (e *Engine) reserveDownloads(
 	lanes [cache.LaneCount]fillLane, maxCounts [cache.LaneCount]int, maxBytes int64,
 ) (downloads [cache.LaneCount][]*cache.Download) {

@@ -1,6 +1,6 @@
 // Package worker is the boundary between a node's event loop and the threads that do its lookups and send their
 // replies. Package transport implements it with threads that own sockets, and Tasks with the loop's tasks.
-// See journal/workers.md.
+// See journal/decisions/workers.md.
 package worker
 
 import (

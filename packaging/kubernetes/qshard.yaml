@@ -1,4 +1,4 @@
-# An example for six nodes in three zones. docs/deployment.md says how to make the two Secrets.
+# An example for six nodes in three zones. docs/operations/deployment.md says how to make the two Secrets.
 #
 # A replacement pod gets a new IP address, so it cannot prove that its predecessor has ended. A pod
 # that ended without its last flush (a failed machine, a forced deletion) is only `down` until

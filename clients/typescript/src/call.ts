@@ -21,7 +21,7 @@ export interface Limits {
 export interface CallHolder {
   readonly endpoint: string;
   readonly failure: Failure | undefined;
-  hasRoom(call: Call, maxPendingCost: number): boolean;
+  hasCapacity(call: Call, maxPendingCost: number): boolean;
   attach(call: Call): void;
   detach(call: Call): void;
 }

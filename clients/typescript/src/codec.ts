@@ -1,4 +1,4 @@
-// The primitives of docs/protocol.md. Counters are numbers, since none reaches 2^53. Opaque values are bigints.
+// The primitives of docs/internals/protocol.md. Counters are numbers, since none reaches 2^53. Opaque values are bigints.
 import { QshardError } from "./errors.js";
 import { formatRevision, formatUint64, NO_TIMELINES, parseRevision, type Timelines } from "./revision.js";
 import type { Revision } from "./types.js";

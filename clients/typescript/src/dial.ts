@@ -104,7 +104,7 @@ async function openSession(endpoint: string, options: DialOptions, signal: Abort
   // An error between the handshake and the next listener must not end the process. A close event follows it.
   socket.setNoDelay().on("error", () => {});
   try {
-    return { ...(await greet(socket, options.token, signal)), allowsStale: options.allowStale };
+    return { ...(await performHandshake(socket, options.token, signal)), allowsStale: options.allowStale };
   } catch (error) {
     socket.destroy();
     throw error;
@@ -120,7 +120,7 @@ export function encodeHandshake(message: object): Buffer {
   return addChecksumMember(Buffer.from(JSON.stringify(message).slice(0, -1)));
 }
 
-async function greet(socket: net.Socket, token: string | undefined, signal: AbortSignal): Promise<Session> {
+async function performHandshake(socket: net.Socket, token: string | undefined, signal: AbortSignal): Promise<Session> {
   // The token is written only once the certificate is verified.
   const hasTls = socket instanceof tls.TLSSocket;
   await once(socket, hasTls ? "secureConnect" : "connect", { signal });

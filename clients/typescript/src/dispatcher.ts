@@ -98,7 +98,7 @@ export class Dispatcher implements LinkOwner, SubscriptionOwner {
     const link = this.#resolveLink(call);
     if (this.closeCause || signal?.aborted) {
       call.fail({ code: "unavailable", message: "the call was not sent" }, this.closeCause ?? signal?.reason);
-    } else if (call.isRouted && !this.#hasRoom(call, link)) {
+    } else if (call.isRouted && !this.#hasCapacity(call, link)) {
       const message = `the calls that wait for one node exceed maxPendingBytes (${this.#maxPendingBytes})`;
       call.onFinish = this.#forgetCall;
       call.fail({ code: "buffer_full", message });
@@ -162,7 +162,7 @@ export class Dispatcher implements LinkOwner, SubscriptionOwner {
       }
       throw new Error(`the node belongs to cluster ${found.id}, expected ${this.clusterId}`);
     }
-    // A node may have yet to hear of the promotion.
+    // A node may have yet to learn of the promotion.
     if (!this.#cluster.sourceId || this.#cluster.isStandby) {
       this.#cluster = found;
     }
@@ -292,11 +292,11 @@ export class Dispatcher implements LinkOwner, SubscriptionOwner {
     link.close(message);
   }
 
-  #hasRoom(call: Call, link: CallHolder | undefined): boolean {
+  #hasCapacity(call: Call, link: CallHolder | undefined): boolean {
     if (this.#sharedReads.mustWait(call)) {
       return this.#sharedReads.waitingCost < this.#maxPendingBytes;
     }
-    return link ? link.hasRoom(call, this.#maxPendingBytes) : this.#unroutedCost < this.#maxPendingBytes;
+    return link ? link.hasCapacity(call, this.#maxPendingBytes) : this.#unroutedCost < this.#maxPendingBytes;
   }
 
   /** Sets the shard of a routed call, once there are routes. */

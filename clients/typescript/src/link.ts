@@ -91,8 +91,8 @@ export class Link implements CallHolder, ConnectionListener {
     }
   }
 
-  /** A shard's only write and only read get extra room, so that the backlog of others cannot starve it. */
-  hasRoom(call: Call, maxPendingCost: number): boolean {
+  /** A shard's only write and only read get extra capacity, so that the backlog of others cannot starve it. */
+  hasCapacity(call: Call, maxPendingCost: number): boolean {
     return this.#pendingCost < (this.#pendingCounts.get(getCountKey(call)) ? 1 : 2) * maxPendingCost;
   }
 

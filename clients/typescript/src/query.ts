@@ -21,7 +21,7 @@ export const QueryKind = {
 export const DEFAULT_PAGE_LIMIT = 100;
 export const MAX_PAGE_LIMIT = 1000;
 const PAGE_TRAILER_BYTES = 21;
-/** Takes the place of the shard in a query of an account. */
+/** Replaces the shard in a query of an account. */
 const ACCEPTS_EXPIRY = 1;
 /** In the index of a row's revision, says that the time of its expiry follows. */
 const ROW_HAS_EXPIRY = 1n << 63n;
@@ -44,7 +44,7 @@ export interface Query {
   keysOnly?: boolean;
   ifNotRevision?: Revision;
   atUs?: number;
-  /** The encoded reads of an atomic query, in place of the key. */
+  /** The encoded reads of an atomic query, instead of the key. */
   reads?: Buffer;
 }
 

@@ -41,14 +41,14 @@ async function startRollback(dispatcher: Dispatcher, path: string[], options: Ro
   const [startedAt, limits] = [performance.now(), dispatcher.createLimits(options)];
   const timeout = `${Math.min(Math.ceil(limits.deadline - startedAt), 2 ** 40)}ms`;
   const fixed = { at: formatTime("at", options.at), start: options.start, step_timeout: timeout, timeout };
-  const query = () => ({
+  const buildQuery = () => ({
     ...fixed,
     dry_run: String(Boolean(options.dryRun)),
     // A write since the call is a conflict, however long the connection has taken.
     elapsed: `${Math.ceil((performance.now() - startedAt) * 1000) + 1}us`,
   });
   const { result, rest } = await runOnPrimary(dispatcher, limits, () =>
-    callNode<{ start: string }>(dispatcher, { path: [...path, "start"], query }, limits),
+    callNode<{ start: string }>(dispatcher, { path: [...path, "start"], query: buildQuery }, limits),
   );
   await options.saveStart?.(result.start);
   return rest;

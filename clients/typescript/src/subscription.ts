@@ -119,7 +119,7 @@ export class RouteSubscription {
     if (this.#dispatcher.routes.nodes.includes(link.endpoint)) {
       return Rank.member;
     }
-    // Once the known nodes have kept failing, an endpoint may lead to their successors.
+    // Once the known nodes have kept failing, an endpoint may lead to their replacements.
     const unaskedMs = now - Math.max(this.#searchStartedAt, this.#askedAt.get(link) ?? 0);
     return unaskedMs > PING_DELAY_MS ? Rank.fallback : Rank.endpoint;
   }

@@ -27,7 +27,7 @@ for (const [name, text, replacement] of [
   });
 }
 
-test("the largest write leaves room for a checksum", () => {
+test("the largest write leaves space for a checksum", () => {
   const encodeSample = (accountBytes: number) => encodeWrite({ account: "a".repeat(accountBytes) });
   const sampleBytes = MAX_PAYLOAD_BYTES / 2;
   const overheadBytes = CALL_ID_BYTES + encodeSample(sampleBytes).length - sampleBytes;

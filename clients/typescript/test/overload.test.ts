@@ -150,7 +150,7 @@ test("a distant client adds to a grant what the node answers in a round trip", a
   }
 });
 
-test("a backlog at maxPendingBytes leaves room for each shard's only write and only read", async (context) => {
+test("a backlog at maxPendingBytes leaves capacity for each shard's only write and only read", async (context) => {
   const { client, owner } = await startFixture(context, 1, { maxPendingBytes: 10_000 });
   await connectToOwner(client, owner);
   const [hot = "", cold = "", third = ""] = [0, 1, 2].flatMap((shard) => listAccountsOfShard(shard, 1));

@@ -238,7 +238,7 @@ func (h *hedger) decide() (isAdmitted bool, wait time.Duration, err error) {
 		return false, minHedgeDelay, nil
 	case longest >= limits.timeout:
 		return false, 0, fmt.Errorf("%w for %v", errNoResponse, longest.Round(time.Millisecond))
-	case shortest >= limits.forcedHedge || len(h.attempts) == 1 && h.lane.latency.spendHedge():
+	case shortest >= limits.forcedHedge || len(h.attempts) == 1 && h.lane.latency.consumeHedgeToken():
 		return h.lane.breaker.allow(h.needed.priority) && h.lane.tryAcquire(h.needed), limits.hedge, nil
 	}
 	return false, min(limits.forcedHedge-shortest, limits.timeout-longest), nil
@@ -282,9 +282,6 @@ func sendAttempt[Result any](
 		s.counters.failed.Add(1)
 		s.logger.Warn("bucket request failed", "error", err)
 		c.lane.breaker.recordFailure(held.priority, err)
-		c.lane.latency.recordLoss()
-	} else if monitor := bucket.GetUploadMonitor(ctx); monitor != nil && latency > monitor.Deadline {
-		c.lane.latency.recordLoss()
 	}
 	if ctx.Err() == nil || errors.Is(context.Cause(ctx), errNoResponse) {
 		s.updateCredentials(ctx, client, err)

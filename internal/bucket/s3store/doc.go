@@ -21,7 +21,6 @@
 //     second is refused at once.
 //   - Map, flush, recovery and user read requests get a second attempt above the measured tail. The
 //     first three also get one every 2 s, or 1.25 times the tail.
-//   - While single attempts often miss its deadline, a flush gets up to eight at once, unless the bucket throttles.
 //
 // Attempts above the measured tail are limited to 3% of requests. A call fails as transient after 10 s
 // of queueing and throttling, or after 8 s (or three times the tail) in which no data moved. Data moves

@@ -91,7 +91,6 @@ type lane struct {
 	urgentInFlight, deferrableInFlight, backgroundInFlight int
 	tiers                                                  []tier
 	timer                                                  *time.Timer
-	lastThrottleTime                                       time.Time
 }
 
 func newWriteLane(deferrableLimit int) *lane {
@@ -187,15 +186,6 @@ func (l *lane) tryAcquire(needed demand) bool {
 	return l.admitFirst(needed)
 }
 
-// tryAcquireSpare is tryAcquire for an urgent attempt that only adds load if the bucket throttles, and that must
-// leave slots for first attempts.
-func (l *lane) tryAcquireSpare(needed demand) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return time.Since(l.lastThrottleTime) > admissionTimeout && 4*l.urgentInFlight < 3*maxUrgentInFlight &&
-		l.admitFirst(needed)
-}
-
 // admitFirst admits needed if no waiter is ahead of it.
 func (l *lane) admitFirst(needed demand) bool {
 	for priority := range needed.priority + 1 {
@@ -203,15 +193,15 @@ func (l *lane) admitFirst(needed demand) bool {
 			return false
 		}
 	}
-	hasRoom, _ := l.checkRoom(needed.priority)
-	if hasRoom {
+	hasCapacity, _ := l.checkCapacity(needed.priority)
+	if hasCapacity {
 		l.admit(needed)
 	}
-	return hasRoom
+	return hasCapacity
 }
 
-// checkRoom reports whether a request may start. If the rate limit prevents that, it returns the time to wait.
-func (l *lane) checkRoom(priority bucket.Priority) (hasRoom bool, wait time.Duration) {
+// checkCapacity reports whether a request may start. If the rate limit prevents that, it returns the time to wait.
+func (l *lane) checkCapacity(priority bucket.Priority) (hasCapacity bool, wait time.Duration) {
 	switch {
 	case isUrgent(priority):
 		return l.urgentInFlight < maxUrgentInFlight, 0
@@ -229,7 +219,7 @@ func (l *lane) checkRoom(priority bucket.Priority) (hasRoom bool, wait time.Dura
 	return true, 0
 }
 
-// admit follows a checkRoom that has found room.
+// admit follows a checkCapacity that has found capacity.
 func (l *lane) admit(needed demand) {
 	tiers := l.getTiers(needed.priority)
 	for index := range tiers {
@@ -262,11 +252,11 @@ func (l *lane) getTiers(priority bucket.Priority) []tier {
 func (l *lane) dispatch() {
 	for priority := range bucket.PriorityCount {
 		for queue := &l.queues[priority]; queue.GetSize() > 0; {
-			hasRoom, wait := l.checkRoom(priority)
+			hasCapacity, wait := l.checkCapacity(priority)
 			if wait > 0 {
 				l.timer.Reset(min(wait, maxDispatchDelay))
 			}
-			if !hasRoom {
+			if !hasCapacity {
 				return
 			}
 			queue.Serve(time.Since(l.createdAt), 1, l.admitWaiter)
@@ -294,9 +284,6 @@ func (l *lane) release(held demand, sendTime time.Time, throttledCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.addInFlight(held.priority, -1)
-	if throttledCount > 0 {
-		l.lastThrottleTime = time.Now()
-	}
 	for index := 0; throttledCount > 0 && index < len(l.tiers); index++ {
 		chargedCount := 0
 		if l.tiers[index].firstPriority <= held.priority {

@@ -17,7 +17,7 @@ import (
 
 // The SDK takes 14 µs and dozens of allocations for each listed object, and a takeover lists all of its shards'
 // tables. So the entries of a page in the plain form that stores send are cut out before the SDK sees it. It parses
-// the rest, and all of any other page. See journal/table-count.md.
+// the rest, and all of any other page. See journal/measurements/table-count.md.
 
 // listPage is a response of ListObjectsV2. The keys of its objects still have the Store's prefix.
 type listPage struct {

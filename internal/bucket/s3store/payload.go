@@ -14,9 +14,6 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 )
 
-// deliveryPollInterval is short beside the half second in which an owner must announce a delivery.
-const deliveryPollInterval = 20 * time.Millisecond
-
 type payloadKey struct{}
 
 // payload exposes the data of one PUT attempt to net/http, which may still be reading a body after
@@ -31,8 +28,8 @@ type payload struct {
 	data      []byte
 	isRevoked bool
 	expiry    uploadExpiry
-	// hasStarted and isSent say that the connection has taken the first and the last bytes.
-	hasStarted, isSent bool
+	// hasStarted says that the connection has taken the first bytes.
+	hasStarted bool
 }
 
 // revoke ends all access to data.
@@ -40,37 +37,6 @@ func (p *payload) revoke() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isRevoked = true
-}
-
-// revokeIfSent calls revoke if the attempt needs no more data.
-func (p *payload) revokeIfSent() (isRevoked bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.isRevoked = p.isRevoked || p.isSent
-	return p.isRevoked
-}
-
-// recordSent follows each part of the body, and needs the mutex.
-func (p *payload) recordSent(isLast bool) {
-	if p.monitor != nil && !p.hasStarted {
-		p.scheduleMonitorCheck()
-	}
-	if p.monitor != nil && isLast && !p.isSent {
-		pollDelivery(p.monitor, p.progress, len(p.data))
-	}
-	p.hasStarted, p.isSent = true, p.isSent || isLast
-}
-
-// pollDelivery repeats until the peer's TCP has acknowledged the body, or the attempt has ended.
-func pollDelivery(monitor *bucket.UploadMonitor, observed *progress, sizeBytes int) {
-	time.AfterFunc(deliveryPollInterval, func() {
-		switch isDelivered, isAttached := observed.hasDelivered(uint64(sizeBytes)); {
-		case isDelivered:
-			monitor.IsDelivered.Store(true)
-		case isAttached:
-			pollDelivery(monitor, observed, sizeBytes)
-		}
-	})
 }
 
 // scheduleMonitorCheck follows the first bytes. A stalled attempt says nothing about the link, and is hedged.
@@ -111,7 +77,10 @@ func (r *payloadReader) consumeUnread(consume func(unread []byte) (int, error)) 
 		r.offset += count
 		r.progress.advance()
 		r.upload.recordProgress()
-		r.recordSent(r.countUnread() == 0)
+		if r.monitor != nil && !r.hasStarted {
+			r.scheduleMonitorCheck()
+		}
+		r.hasStarted = true
 	}
 	return count, err
 }

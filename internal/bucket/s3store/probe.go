@@ -101,7 +101,7 @@ func (s *Store) probeRequirements(ctx context.Context, createdKeys []string, abs
 func (s *Store) expectMismatchesRefused(ctx context.Context, createdKey, absentKey string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for key, description := range map[string]string{
-		createdKey: "If-Match with another ETag", absentKey: "If-Match on an absent key",
+		createdKey: "an If-Match of another ETag", absentKey: "an If-Match on an absent key",
 	} {
 		group.Go(func() error { return s.expectRefused(ctx, key, bucket.UnmatchedETag, description) })
 	}

@@ -2,7 +2,6 @@ package s3store
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -30,8 +29,6 @@ type progress struct {
 	// readSocket is nil while the attempt has no connection. The counts are values of its transferredBytes.
 	readSocket                func() socketState
 	initialBytes, polledBytes uint64
-	// body is nil unless the attempt is a PUT that has begun.
-	body atomic.Pointer[payload]
 }
 
 func newProgress() *progress {
@@ -54,17 +51,6 @@ func (p *progress) attachSocket(readSocket func() socketState) {
 	defer p.mutex.Unlock()
 	p.readSocket, p.initialBytes = readSocket, readSocket().transferredBytes
 	p.polledBytes = p.initialBytes
-}
-
-// hasDelivered reports whether the peer has acknowledged all written bytes, and at least sizeBytes.
-func (p *progress) hasDelivered(sizeBytes uint64) (isDelivered, isAttached bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.readSocket == nil {
-		return false, false
-	}
-	socket := p.readSocket()
-	return !socket.hasPendingBytes && socket.transferredBytes >= p.initialBytes+sizeBytes, true
 }
 
 // finish releases the connection, which other requests reuse, and returns the longest stall.

@@ -23,7 +23,7 @@ const (
 // There is no limit until the first 503. Each one that is not tolerated sets the limit to a fraction of the rate
 // that the bucket has recently accepted. The limit then grows as 2^(t³), for t in doubling times. That is
 // nearly flat at first, so a node gets few 503s however many nodes share the bucket, and steep
-// later, so an outage leaves no trace. journal/bucket-scheduler.md has the alternatives.
+// later, so an outage leaves no trace. journal/decisions/bucket-scheduler.md has the alternatives.
 //
 // It reads no clock and takes no lock.
 type rateLimit struct {

@@ -154,7 +154,6 @@ func (s *Store) putObject(
 			monitor: bucket.GetUploadMonitor(ctx), expiry: expiry,
 		}
 		defer body.revoke()
-		progress.body.Store(body)
 		input := &s3.PutObjectInput{
 			Bucket: &s.bucketName, Key: new(s.prefix + key), Body: body.newReader(),
 			ContentLength: new(int64(len(data))), ChecksumCRC32: &checksum,
@@ -171,8 +170,8 @@ func (s *Store) putObject(
 			s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 		switch {
 		case getStatus(err) == http.StatusPreconditionFailed, getCode(err) == "NoSuchKey":
-			if expectedETag == bucket.UnmatchedETag {
-				// No other attempt can succeed, so runHedged must not wait for one.
+			if expectedETag == bucket.UnmatchedETag || expectedETag == "" && strings.HasPrefix(key, probePrefix) {
+				// No other attempt can succeed, or a probe needs only the refusal. So runHedged must not wait for one.
 				return "", nil
 			}
 			return "", bucket.ErrPreconditionFailed
@@ -189,7 +188,7 @@ func (s *Store) putObject(
 		s.counters.bytesOut.Add(uint64(len(data)))
 		return quoteETag(output.ETag), nil
 	}
-	etag, err := runPut(ctx, s, call[string]{s.writeLane, 1, &s.counters.put, send}, len(data))
+	etag, err := run(ctx, s, call[string]{s.writeLane, 1, &s.counters.put, send})
 	if etag == "" && err == nil {
 		err = bucket.ErrPreconditionFailed
 	} else if err == nil && expectedETag == bucket.UnmatchedETag {

@@ -11,9 +11,11 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
@@ -118,7 +120,7 @@ func TestGetRefusesAWrongBody(t *testing.T) {
 }
 
 func TestListFollowsEveryPage(t *testing.T) {
-	page := func(nextToken string, keys ...string) string {
+	formatPage := func(nextToken string, keys ...string) string {
 		text := fmt.Sprintf("<IsTruncated>%v</IsTruncated><NextContinuationToken>%s</NextContinuationToken>",
 			nextToken != "", nextToken)
 		for _, key := range keys {
@@ -131,15 +133,16 @@ func TestListFollowsEveryPage(t *testing.T) {
 			_, _ = io.WriteString(w, pages[r.URL.Query().Get("continuation-token")])
 		}).List(t.Context(), "")
 	}
-	if objects, err := list(map[string]string{"": page("1", "a"), "1": page("2"), "2": page("", "b")}); err != nil ||
+	if objects, err := list(map[string]string{"": formatPage("1", "a"), "1": formatPage("2"),
+		"2": formatPage("", "b")}); err != nil ||
 		len(objects) != 2 {
 		t.Errorf("List = %v, %v; expected both keys around the empty page", objects, err)
 	}
 	for expectedText, secondPage := range map[string]string{
-		"no IsTruncated": "", "no new continuation token": page("1"),
-		"out of order": page("", "a"), "deserialization failed": page("", "c", "d")[:150],
+		"no IsTruncated": "", "no new continuation token": formatPage("1"),
+		"out of order": formatPage("", "a"), "deserialization failed": formatPage("", "c", "d")[:150],
 	} {
-		_, err := list(map[string]string{"": page("1", "b"), "1": secondPage})
+		_, err := list(map[string]string{"": formatPage("1", "b"), "1": secondPage})
 		expectTransient(t, err, expectedText)
 	}
 }
@@ -219,12 +222,12 @@ func TestCheckRequirementsRefusesAnUnsafeBucket(t *testing.T) {
 		"accepted a PUT with If-None-Match: * on an existing key": func(r *http.Request) {
 			r.Header.Del("If-None-Match")
 		},
-		"accepted a PUT with If-Match with another ETag": func(r *http.Request) {
+		"accepted a PUT with an If-Match of another ETag": func(r *http.Request) {
 			if strings.HasSuffix(r.URL.Path, "-refusing") {
 				r.Header.Del("If-Match")
 			}
 		},
-		"accepted a PUT with If-Match on an absent key": func(r *http.Request) {
+		"accepted a PUT with an If-Match on an absent key": func(r *http.Request) {
 			if strings.HasSuffix(r.URL.Path, "-absent") {
 				r.Header.Del("If-Match")
 			}
@@ -301,5 +304,47 @@ func TestOpenRefusesBadConfigurations(t *testing.T) {
 		if _, err := s3store.Open(t.Context(), config); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("Open(%+v): %v, expected an error without the secret", config, err)
 		}
+	}
+}
+
+func TestListResumesAtThePageThatFailed(t *testing.T) {
+	const pageCount = 5
+	var requestCount atomic.Int64
+	store := openMock(t, func(w http.ResponseWriter, r *http.Request) {
+		if requestCount.Add(1)%2 == 0 {
+			writeError(w, http.StatusInternalServerError, "InternalError")
+			return
+		}
+		index, _ := strconv.Atoi(r.URL.Query().Get("continuation-token"))
+		fmt.Fprintf(w, "<ListBucketResult><IsTruncated>%v</IsTruncated><Contents><Key>%d</Key></Contents>"+
+			"<NextContinuationToken>%d</NextContinuationToken></ListBucketResult>", index+1 < pageCount, index, index+1)
+	})
+	if objects, err := store.List(t.Context(), ""); err != nil || len(objects) != pageCount {
+		t.Errorf("List = %v, %v; expected %d objects", objects, err, pageCount)
+	}
+}
+
+// A status request waits for such a PUT of every node.
+func TestHedgedPutThatCannotMatchEndsAtFirstRefusal(t *testing.T) {
+	var requestCount atomic.Int64
+	refusalTimes := make(chan time.Time, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		if requestCount.Add(1) != 2 {
+			<-r.Context().Done()
+			return
+		}
+		refusalTimes <- time.Now()
+		writeError(w, http.StatusPreconditionFailed, "PreconditionFailed")
+	}))
+	t.Cleanup(server.Close)
+	const tail = 2 * time.Second
+	store := servertest.OpenStore(t, s3store.Config{URL: "s3://qshard", Endpoint: server.URL, MinTailLatency: tail})
+	_, err := store.Put(bucket.WithPriority(t.Context(), bucket.PriorityMap), "key", []byte("v"), bucket.UnmatchedETag)
+	if !errors.Is(err, bucket.ErrPreconditionFailed) {
+		t.Fatalf("the error is %v, expected bucket.ErrPreconditionFailed", err)
+	}
+	if delay := time.Since(<-refusalTimes); delay >= tail {
+		t.Errorf("the PUT ended %v after the refusal of its hedge", delay)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // TCP divides a full link by connections, so tables would take most of it from the log, and the node would
 // refuse every account to keep its flush deadline. Delayed tables fill the memtables instead, which
-// refuses the heaviest accounts. See journal/admission.md.
+// refuses the heaviest accounts. See journal/decisions/admission.md.
 const (
 	// A flush that is still sending after lateFlushDelay makes tables yield for yieldDuration.
 	lateFlushDelay = 750 * time.Millisecond

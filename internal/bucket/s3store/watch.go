@@ -3,6 +3,7 @@ package s3store
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 )
 
 // GetViolation returns why the store is unsafe, or nil. A proxy or an upgrade can make it so at any time.
-// See journal/store-requirements.md.
+// See journal/decisions/store-requirements.md.
 func (s *Store) GetViolation() error {
 	if violation := s.violation.Load(); violation != nil {
 		return *violation
@@ -65,3 +66,13 @@ func (s *Store) checkRefusal(ctx context.Context, expectedETag string) {
 		_ = s.expectRefused(ctx, existingKey, "", existingKeyDescription) // Status shows other errors.
 	}
 }
+
+// RefusesDuplicateCreation reports whether one PUT shows that the store enforces If-None-Match. The first call on a
+// bucket creates the object for that, and so returns false.
+func (s *Store) RefusesDuplicateCreation(ctx context.Context) bool {
+	_, err := s.Put(bucket.WithPriority(ctx, bucket.PriorityMap), existingKey, []byte(rand.Text()), "")
+	return errors.Is(err, bucket.ErrPreconditionFailed)
+}
+
+// IsMisconfigured reports whether err needs an operator, and not another attempt.
+func IsMisconfigured(err error) bool { return errors.Is(err, errMisconfigured) }

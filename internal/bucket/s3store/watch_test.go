@@ -112,3 +112,30 @@ func TestWatchRequirementsSendsNothingWhileIdle(t *testing.T) {
 		t.Errorf("the counts are %+v, expected no request", counts)
 	}
 }
+
+// A start would otherwise wait for the hedged attempt, which a slow store answers seconds later.
+func TestFirstRefusalOfProbeEndsItsHedgedAttempt(t *testing.T) {
+	var attemptCount atomic.Int32
+	isHedged := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		if attemptCount.Add(1) == 1 {
+			<-isHedged
+			writeError(w, http.StatusPreconditionFailed, "PreconditionFailed")
+			return
+		}
+		close(isHedged)
+		select {
+		case <-r.Context().Done():
+		case <-time.After(700 * time.Millisecond):
+			w.Header().Set("ETag", `"accepted"`)
+		}
+	}))
+	t.Cleanup(server.Close)
+	store := servertest.OpenStore(t, s3store.Config{
+		URL: "s3://qshard", Endpoint: server.URL, MinTailLatency: time.Second,
+	})
+	if !store.RefusesDuplicateCreation(t.Context()) {
+		t.Error("the PUT has waited for its second attempt")
+	}
+}

@@ -42,7 +42,7 @@ func newFailedCluster(t *testing.T) failedCluster {
 	return c
 }
 
-// Get acts as a controller that hears every member that is up.
+// Get acts as a controller that receives messages from every member that is up.
 func (c failedCluster) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
 	if key == heartbeat.Key {
 		m, err := clustermap.Load(ctx, newClient(c.Store))

@@ -10,9 +10,11 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // The tests on running clusters are in internal/testing/e2e.
@@ -111,7 +113,7 @@ func newFragment(previousEpoch record.Epoch, previousIndex uint64, epochs ...rec
 func TestTailIsTheHighestChainAndNeverALowerOne(t *testing.T) {
 	stale, current := newFragment(1, 1, 1, 1, 1, 1, 1), newFragment(1, 3, 2, 2)
 	log := flushedLog{fragments: []record.Fragment{current, stale}}
-	log.holdings.LogEnds = []record.Position{stale.End(), current.End()}
+	log.heldPositions.LogEnds = []record.Position{stale.End(), current.End()}
 	tail, err := log.assembleTail(record.Position{Epoch: 1, Index: 2})
 	if err != nil || len(tail.Entries) != 3 || tail.Entries[1].Position().Epoch != 2 {
 		t.Errorf("the tail is %v, %v; expected the entry 3 of epoch 1, then two of epoch 2", tail, err)
@@ -188,4 +190,48 @@ func FuzzDecoders(f *testing.F) {
 			t.Errorf("the snapshot %+v ends before its checkpoint", s)
 		}
 	})
+}
+
+func TestBackupReadsTheProposalOfARolledBackMap(t *testing.T) {
+	cluster := newStoppedCluster(t, shardContent{1, "table", "log"})
+	stored, err := clustermap.Load(t.Context(), newClient(cluster))
+	requireSuccess(t, err)
+	stored.ClusterVersion = clusterversion.V4
+	next := stored.Clone()
+	next.Version++
+	requireSuccess(t, clustermap.StoreProposal(t.Context(), newClient(cluster), next))
+	for _, member := range stored.Members {
+		replaceObject(t, cluster, clustermap.RegistrationKeyPrefix+member.Incarnation.String(), []byte{1})
+	}
+	expected := describeContent(t, cluster)
+	stored.Shards = []clustermap.Shard{{}}
+	replaceObject(t, cluster, clustermap.Key, clustermap.Encode(stored.Map))
+
+	restored := memstore.New()
+	requireSuccess(t, restoreNewest(t.Context(), addGeneration(t, cluster, memstore.New()), restored))
+	if actual := describeContent(t, restored); actual != expected {
+		t.Errorf("the restored cluster has %q, expected %q", actual, expected)
+	}
+}
+
+func TestBackupHoldsTheTablesOfATableListAndNeedsNoList(t *testing.T) {
+	cluster := newClusterWithTables(t, 1)
+	m, err := manifest.Load(t.Context(), newClient(cluster), 0)
+	requireSuccess(t, err)
+	next := *m
+	next.Sequence++
+	list, data, err := next.BuildTableList(table.ID{Epoch: 1, Number: table.FirstListNumber + 1}, 1)
+	requireSuccess(t, err)
+	next.List = list
+	root, err := next.EncodeValidated(manifest.Change{Previous: m})
+	requireSuccess(t, err)
+	replaceObject(t, cluster, manifest.GetObjectKey(0), root)
+	runWithFakeClock(t, func(t *testing.T) {
+		_, err := NewTransfer(cluster, memstore.New()).Backup(t.Context(), 1)
+		expectErrorText(t, err, list.ID.ObjectKey())
+	})
+	replaceObject(t, cluster, list.ID.ObjectKey(), data)
+	copied := addGeneration(t, cluster, memstore.New())
+	expectNoObjects(t, copied, list.ID.ObjectKey())
+	expectBackupOf(t, newClusterWithTables(t, 1), copied)
 }

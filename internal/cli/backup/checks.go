@@ -13,7 +13,7 @@ import (
 var checksFormat = codec.Format{Magic: "QBCK", Version: 1}
 
 // shardChecks records which objects of a shard were found intact, and when. It only saves reads: without it, a run
-// reads all that it reuses. See journal/backup-rotation.md.
+// reads all that it reuses. See journal/decisions/backup-rotation.md.
 type shardChecks struct {
 	// runNumber is that of the run that wrote it, from which the objects' ages count.
 	runNumber uint64

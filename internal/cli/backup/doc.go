@@ -7,8 +7,8 @@
 //
 // # Formats
 //
-// Each object but the tables is an envelope (docs/formats.md) of version 1, or 2 for a catalog with timelines or
-// settings. The keys and magics are:
+// Each object but the tables is an envelope (docs/internals/formats.md) of version 1, or 2 for a catalog with timelines
+// or settings. The keys and magics are:
 //
 //   - backup, the catalog: QBAK. Payload: cluster ID bytes, run count varint, nonce u64,
 //     list<generation>, and to its end, for each shard that a generation skipped: the generation's index

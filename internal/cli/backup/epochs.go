@@ -12,7 +12,7 @@ import (
 // Only the order of revisions depends on this file: the timeline of a restore makes them unique.
 //
 // A cluster's epochs stay below the clock's epoch plus a lead, which is 0 unless a restore has made the cluster. A
-// restore adds leadStep to the lead of its source. See journal/restores-reuse-revisions.md.
+// restore adds leadStep to the lead of its source. See journal/bugs/restores-reuse-revisions.md.
 const (
 	// minEpochSkip is the least by which chooseEpoch raises the epochs.
 	minEpochSkip = 1 << 20

@@ -74,7 +74,7 @@ func (c *shardCopy) assessLoss() error {
 // isComplete reports whether the log has all acknowledged writes, except those that are too recent for the backup.
 // That is what a running process holds only in memory: for a witness, only while a replica runs too.
 func (l *flushedLog) isComplete(isRunning func(clustermap.Incarnation) bool) bool {
-	configs := slices.DeleteFunc(slices.Clone(l.current.Shards[l.Shard].Unsuperseded()),
+	configs := slices.DeleteFunc(slices.Clone(l.current.Shards[l.Shard].ListUnsuperseded()),
 		func(config clustermap.Config) bool { return !config.IsActive })
 	coverage, _ := quorum.AssessEarlier(configs, l.LogEnd.Epoch,
 		func(process clustermap.Incarnation, epoch record.Epoch) quorum.Status {

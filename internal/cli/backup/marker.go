@@ -25,12 +25,12 @@ var (
 	errRestoreSuperseded = errors.New("another restore to this destination has begun, and continues this one")
 )
 
-// marker lets an interrupted restore continue with the same new identity. All runs with one founder write
+// marker lets an interrupted restore continue with the same new identity. All runs with one initial owner write
 // the same objects.
 type marker struct {
 	sourceClusterID string
 	runNumber       uint64
-	founder         clustermap.Incarnation
+	initialOwner    clustermap.Incarnation
 	// digest identifies the generation. runNumber does not, because each backup numbers its runs from 1.
 	digest string
 	// isTakeover says that the restore of another generation has written to the destination, and may still run.
@@ -41,7 +41,7 @@ type marker struct {
 
 func (m *marker) encode() []byte {
 	data := codec.AppendUvarint(codec.AppendBytes(markerFormat.Begin(nil), m.sourceClusterID), m.runNumber)
-	data = codec.AppendBytes(codec.AppendUint64(data, uint64(m.founder)), m.digest)
+	data = codec.AppendBytes(codec.AppendUint64(data, uint64(m.initialOwner)), m.digest)
 	data = codec.AppendBool(data, m.isTakeover)
 	if m.runID != "" {
 		data = codec.AppendBytes(codec.AppendBytes(data, m.runID), m.arguments)
@@ -51,7 +51,8 @@ func (m *marker) encode() []byte {
 
 func decodeMarker(d *codec.Decoder) marker {
 	m := marker{
-		sourceClusterID: d.ReadString(), runNumber: d.ReadUvarint(), founder: clustermap.Incarnation(d.ReadUint64()),
+		sourceClusterID: d.ReadString(), runNumber: d.ReadUvarint(),
+		initialOwner: clustermap.Incarnation(d.ReadUint64()),
 	}
 	if d.Len() > 0 {
 		m.digest, m.isTakeover = d.ReadString(), d.ReadBool()
@@ -94,7 +95,7 @@ func (r *restoreRun) claimDestination(ctx context.Context) (err error) {
 	}
 	isResumed := found.digest == r.digest
 	if err == nil && hasMarker && found.digest == "" && found.runNumber == r.runNumber {
-		isResumed, err = r.isRestoredBy(ctx, found.founder)
+		isResumed, err = r.isRestoredBy(ctx, found.initialOwner)
 	}
 	switch {
 	case err != nil:
@@ -114,7 +115,7 @@ func (r *restoreRun) claimDestination(ctx context.Context) (err error) {
 	}
 	switch {
 	case !isResumed:
-		r.founder, r.isTakeover = clustermap.Incarnation(rand.Uint64()|3), hasMarker
+		r.initialOwner, r.isTakeover = clustermap.Incarnation(rand.Uint64()|3), hasMarker
 	case r.runID == "":
 		r.marker, r.markerETag = found, etag
 		return nil
@@ -123,7 +124,7 @@ func (r *restoreRun) claimDestination(ctx context.Context) (err error) {
 		r.marker, r.markerETag = found, etag
 		return r.Part.checkArguments(found.arguments, ownArguments)
 	default:
-		r.founder, r.isTakeover = found.founder, found.isTakeover
+		r.initialOwner, r.isTakeover = found.initialOwner, found.isTakeover
 	}
 	r.markerETag, err = r.destination.Swap(ctx, markerKey, r.encode(), etag)
 	if isConflict(err) {
@@ -132,11 +133,11 @@ func (r *restoreRun) claimDestination(ctx context.Context) (err error) {
 	return err
 }
 
-// isRestoredBy reports whether founder has written a map, and each of its shards ends where that of r.generation
+// isRestoredBy reports whether initialOwner has written a map, and each of its shards ends where that of r.generation
 // does. That identifies the generation for the markers of earlier releases, which have no digest.
-func (r *restoreRun) isRestoredBy(ctx context.Context, founder clustermap.Incarnation) (bool, error) {
+func (r *restoreRun) isRestoredBy(ctx context.Context, initialOwner clustermap.Incarnation) (bool, error) {
 	state, err := r.loadMapState(ctx)
-	if err != nil || !state.isMap || state.clusterID != founder.String() {
+	if err != nil || !state.isMap || state.clusterID != initialOwner.String() {
 		return false, err
 	}
 	report, err := logstream.Verify(ctx, r.destination, nil)
@@ -146,7 +147,7 @@ func (r *restoreRun) isRestoredBy(ctx context.Context, founder clustermap.Incarn
 	logEnds := map[record.ShardID]record.Position{}
 	for _, stream := range report.Streams {
 		for _, extent := range stream.Extents {
-			if stream.ID == founder {
+			if stream.ID == initialOwner {
 				logEnds[extent.Shard] = extent.End
 			}
 		}
@@ -163,7 +164,7 @@ func (r *restoreRun) isRestoredBy(ctx context.Context, founder clustermap.Incarn
 }
 
 // checkMarker fails if another restore has replaced or deleted the marker. Otherwise, nothing that was
-// read or listed before the call belongs to a later founder.
+// read or listed before the call belongs to a later initial owner.
 func (r *restoreRun) checkMarker(ctx context.Context) error {
 	object, err := r.destination.Get(ctx, markerKey, bucket.Range{})
 	if errors.Is(err, bucket.ErrNotFound) || err == nil && object.ETag != r.markerETag {
@@ -187,7 +188,7 @@ func (r *restoreRun) loadMapState(ctx context.Context) (mapState, error) {
 		return mapState{}, err
 	case bytes.HasPrefix(object.Data, []byte(markerFormat.Magic)):
 		fence, err := decodeObject(clustermap.Key, object.Data, markerFormat, decodeMarker)
-		return mapState{clusterID: fence.founder.String(), etag: object.ETag}, err
+		return mapState{clusterID: fence.initialOwner.String(), etag: object.ETag}, err
 	}
 	stored, err := clustermap.NewStored(object)
 	if err != nil {
@@ -204,7 +205,7 @@ func (r *restoreRun) fenceMap(ctx context.Context) (mapState, error) {
 		if err != nil || state.isMap {
 			return state, err
 		}
-		if err := r.checkMarker(ctx); err != nil || !r.isTakeover || state.clusterID == r.founder.String() {
+		if err := r.checkMarker(ctx); err != nil || !r.isTakeover || state.clusterID == r.initialOwner.String() {
 			return state, err
 		}
 		if _, err := r.destination.Swap(ctx, clustermap.Key, r.encode(), state.etag); err != nil && !isConflict(err) {

@@ -30,11 +30,8 @@ func (r *backupRun) addMissingEpochs(ctx context.Context, logs []flushedLog) err
 			continue
 		}
 		slices.Sort(request.Shards)
-		contents, err := logstream.Stream{Client: r.source, ID: stream.ID}.Read(ctx, request)
-		if !admit(0, 0) {
-			return errLogsTooLarge
-		}
-		if err != nil && !record.IsCorruption(err) {
+		contents, _, err := readAdmitted(ctx, logstream.Stream{Client: r.source, ID: stream.ID}, request)
+		if err != nil {
 			return err
 		}
 		for _, shard := range request.Shards {

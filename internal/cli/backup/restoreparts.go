@@ -51,8 +51,8 @@ func (r *restoreRun) newGenerationError() error {
 
 // finishPart records that r.ownShards are restored. It returns a missingPartsError unless all others are too.
 func (r *restoreRun) finishPart(ctx context.Context) error {
-	// The records are the founder's, so they are of one generation, and no takeover has followed them.
-	runNumber := uint64(r.founder)
+	// The records are the initial owner's, so they are of one generation, and no takeover has followed them.
+	runNumber := uint64(r.initialOwner)
 	data := restorePartFormat.End(appendKeys(restorePartFormat.Begin(nil), r.garbage), 0)
 	if err := r.storePart(ctx, runNumber, data); err != nil {
 		return err

@@ -12,8 +12,8 @@ const (
 	ballastBytes = 32 << 20
 )
 
-// SpaceCollections makes this process collect garbage rarely, until restore is called.
-func SpaceCollections() (restore func()) {
+// ReduceGarbageCollection makes this process collect garbage rarely, until restore is called.
+func ReduceGarbageCollection() (restore func()) {
 	ballast, previousPercent := make([]byte, ballastBytes), debug.SetGCPercent(gcPercent)
 	return func() {
 		runtime.KeepAlive(ballast)

@@ -48,7 +48,7 @@ func RunConsumers(ctx context.Context, config ConsumerConfig) (ConsumerReport, e
 			err := config.consumePartition(groupContext, index%config.PartitionCount, own)
 			mutex.Lock()
 			defer mutex.Unlock()
-			delays.merge(own)
+			delays.Merge(own)
 			return err
 		})
 	}

@@ -43,7 +43,8 @@ func (h *Histogram) Record(latency time.Duration, isFailed bool) {
 	_ = h.microseconds.RecordValue(microseconds) // It fails only outside the range.
 }
 
-func (h *Histogram) merge(other *Histogram) {
+// Merge adds the requests of other.
+func (h *Histogram) Merge(other *Histogram) {
 	h.microseconds.Merge(other.microseconds)
 	h.maxMicroseconds = max(h.maxMicroseconds, other.maxMicroseconds)
 	h.maxFailedMicroseconds = max(h.maxFailedMicroseconds, other.maxFailedMicroseconds)

@@ -119,14 +119,14 @@ func (m *Measurements) Merge(other *Measurements) {
 	m.extendPeriod(other)
 	m.MaxOutage = max(m.MaxOutage, other.MaxOutage)
 	m.GeneratorCPU += other.GeneratorCPU
-	m.Writes.merge(other.Writes)
-	m.Reads.merge(other.Reads)
-	m.SendDelay.merge(other.SendDelay)
+	m.Writes.Merge(other.Writes)
+	m.Reads.Merge(other.Reads)
+	m.SendDelay.Merge(other.SendDelay)
 	for group, histogram := range other.Groups {
-		getHistogram(m.Groups, group, reportDigits).merge(histogram)
+		getHistogram(m.Groups, group, reportDigits).Merge(histogram)
 	}
 	for interval, histogram := range other.Timeline {
-		getHistogram(m.Timeline, interval, timelineDigits).merge(histogram)
+		getHistogram(m.Timeline, interval, timelineDigits).Merge(histogram)
 	}
 	for interval, wait := range other.OrdinaryWaits {
 		m.OrdinaryWaits[interval] = max(m.OrdinaryWaits[interval], wait)

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// See journal/load-generator.md for the measurements behind these.
+// See journal/decisions/load-generator.md for the measurements behind these.
 const (
 	// minWakeInterval bounds a generator's wake-ups. Requests and replies wait for the next one, and
 	// the wait counts in their latency.

@@ -35,23 +35,23 @@ type Report struct {
 	Ledger       *Ledger       `json:"-"`
 }
 
-// ClusterUsage is what the nodes spent during a run, on all their clients, by their own figures.
+// ClusterUsage is what the nodes spent during a run, on all their clients, by their own measurements.
 type ClusterUsage struct {
 	CPUMicrosecondsPerWrite float64 `json:"cpu_us_per_write"`
 	BucketWritesPerSecond   float64 `json:"bucket_writes_per_s"`
 	BucketReadsPerSecond    float64 `json:"bucket_reads_per_s"`
 }
 
-// ComputeUsage subtracts cumulative figures. An incarnation that started meanwhile counts from 0.
+// ComputeUsage subtracts cumulative measurements. An incarnation that started meanwhile counts from 0.
 func ComputeUsage(before, after []status.Node, elapsed time.Duration) *ClusterUsage {
-	initial := map[string]status.Figures{}
+	initial := map[string]status.NodeStats{}
 	for _, node := range before {
 		initial[node.Incarnation] = node.Figures
 	}
 	var cpuSeconds, writeCount, bucketWriteCount, bucketReadCount float64
 	for _, node := range after {
 		first := initial[node.Incarnation]
-		// A new controller has no figures for a node that is down.
+		// A new controller has no measurements for a node that is down.
 		if node.ProcessCPUSeconds <= first.ProcessCPUSeconds {
 			continue
 		}

@@ -2,15 +2,19 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"math"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 func newTestConfig() Config {
@@ -198,4 +202,43 @@ func FuzzReadMeasurements(f *testing.F) {
 			t.Error(err)
 		}
 	})
+}
+
+type silentCluster struct{ statusSource }
+
+func (silentCluster) GetShards(ctx context.Context) ([]status.Shard, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestFirstRequestGetsConfiguredTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		_, err := runAgainst(t.Context(), &Config{Timeout: DefaultTimeout}, silentCluster{}, nil)
+		if elapsed := time.Since(startTime); err == nil || elapsed != DefaultTimeout {
+			t.Errorf("got the error %v after %v, expected one after %v", err, elapsed, DefaultTimeout)
+		}
+	})
+}
+
+// scriptedGetter fails each read with the next of its errors.
+type scriptedGetter []error
+
+func (g *scriptedGetter) GetAsync(_, _, _ string, _ time.Time, done func(client.Record, error)) {
+	err := (*g)[0]
+	*g = (*g)[1:]
+	done(client.Record{}, err)
+}
+
+func TestRefusedReadBackIsRetriedUntilItsDeadline(t *testing.T) {
+	for timeout, expected := range map[time.Duration]error{time.Hour: client.ErrNotFound, 0: client.ErrBufferFull} {
+		getter := &scriptedGetter{client.ErrBufferFull, client.ErrBufferFull, client.ErrNotFound}
+		results := make(chan error, 1)
+		getWithRetries(getter, "a", "c", "k", time.Now().Add(timeout), func(_ client.Record, err error) {
+			results <- err
+		})
+		if err := <-results; !errors.Is(err, expected) {
+			t.Errorf("a timeout of %v gave %v, expected %v", timeout, err, expected)
+		}
+	}
 }

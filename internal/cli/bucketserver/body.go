@@ -129,7 +129,7 @@ func (r *bodyReader) verify() error {
 }
 
 // getETag returns a digest of the data that was read. It is not MD5, which would cost more than the
-// rest of a PUT (journal/bucket-server.md). The suffix of a multipart ETag tells clients so.
+// rest of a PUT (journal/decisions/bucket-server.md). The suffix of a multipart ETag tells clients so.
 func (r *bodyReader) getETag() string {
 	return fmt.Sprintf(`"%016x%x%08x-1"`, r.digest.Sum64(), r.checksums[crc32Header].Sum(nil), uint32(r.sizeBytes))
 }

@@ -104,7 +104,7 @@ func (r *request) isExpectingContinue() bool {
 }
 
 // discardBody reads the rest of the body. A client that is still sending when the connection closes
-// would see a reset in place of the response.
+// would see a reset instead of the response.
 func (r *request) discardBody() {
 	_, _ = io.CopyN(io.Discard, r.Body, maxObjectBytes)
 }

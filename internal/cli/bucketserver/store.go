@@ -44,8 +44,8 @@ type metadata struct {
 	SizeBytes  int64
 	ETag       string
 	CommitTime time.Time
-	// Generation is higher than that of the version that this one replaced.
-	Generation uint64
+	// Sequence is higher than that of the version that this one replaced.
+	Sequence uint64 `json:"Generation"`
 	// Headers are the Content-Type and user metadata.
 	Headers map[string]string `json:",omitempty"`
 }
@@ -138,7 +138,7 @@ func (s *store) commit(next *object, required condition) error {
 	}
 	next.CommitTime = time.Now().UTC()
 	if previous != nil {
-		next.Generation = previous.Generation + 1
+		next.Sequence = previous.Sequence + 1
 	}
 	if err := next.blob.commit(next.metadata); err != nil {
 		return errors.Join(err, next.blob.remove())
@@ -154,7 +154,7 @@ func (s *store) commit(next *object, required condition) error {
 // two versions, and the older one is removed.
 func (s *store) restore(restored *object) error {
 	other := s.find(restored.Name)
-	if other != nil && other.Generation > restored.Generation {
+	if other != nil && other.Sequence > restored.Sequence {
 		return restored.blob.remove()
 	}
 	s.replaceEntry(restored.Name, other, restored)

@@ -16,7 +16,7 @@ const (
 	DefaultBucketURL = "s3://qshard/dev"
 
 	minNodeCount = 3
-	// memoryPercent leaves room for the stand-in, a load generator and the page cache.
+	// memoryPercent leaves capacity for the stand-in, a load generator and the page cache.
 	memoryPercent = 60
 	// diskPercent leaves most of the disk to the stand-in, which holds the only durable copy.
 	diskPercent         = 20

@@ -104,7 +104,7 @@ func (c *Config) describeNode(index int) NodeDescription {
 	if c.CredentialsDirectory != "" {
 		node.HTTPURL = "https://" + httpAddress
 		node.Argv = append(node.Argv,
-			"--credentials-dir", security.Layout{Directory: c.CredentialsDirectory}.NodeDirectory())
+			"--credentials-dir", security.Layout{Directory: c.CredentialsDirectory}.GetNodeDirectory())
 	}
 	node.Argv = append(node.Argv, c.NodeArguments...)
 	if c.GetNodeArguments != nil {

@@ -103,11 +103,11 @@ func newProber(credentialsDirectory string) (*prober, error) {
 	}
 	layout := security.Layout{Directory: credentialsDirectory}
 	var err error
-	transport.TLSClientConfig, err = security.LoadClientTLS(layout.CAFile())
+	transport.TLSClientConfig, err = security.LoadClientTLS(layout.GetCAFile())
 	if err != nil {
 		return nil, err
 	}
-	p.token, err = security.ReadTokenFile(layout.TokenFile(security.RoleMonitor))
+	p.token, err = security.ReadTokenFile(layout.GetTokenFile(security.RoleMonitor))
 	return p, err
 }
 

@@ -19,15 +19,15 @@ func (c *Cluster) GetStandbyArguments() []string {
 		return arguments
 	}
 	layout := security.Layout{Directory: c.config.CredentialsDirectory}
-	return append(arguments, "--standby-ca-file", layout.CAFile(),
-		"--standby-token-file", layout.NamedTokenFile(standbyTokenName))
+	return append(arguments, "--standby-ca-file", layout.GetCAFile(),
+		"--standby-token-file", layout.GetNamedTokenFile(standbyTokenName))
 }
 
 // EnsureStandbyToken must precede the start of a source with credentials, whose nodes would refuse a new token for a
 // second.
 func EnsureStandbyToken(credentialsDirectory string) error {
 	layout := security.Layout{Directory: credentialsDirectory}
-	if _, err := os.Stat(layout.NamedTokenFile(standbyTokenName)); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(layout.GetNamedTokenFile(standbyTokenName)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return layout.CreateToken(

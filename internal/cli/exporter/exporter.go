@@ -26,7 +26,7 @@ const (
 	firstWindowSize = 32
 )
 
-var errNoRoom = errors.New("the read-ahead buffer is full")
+var errReadAheadFull = errors.New("the read-ahead buffer is full")
 
 // Exporter runs one export.
 type Exporter struct {
@@ -83,7 +83,7 @@ type readAhead struct {
 // Write implements io.Writer.
 func (r *readAhead) Write(line []byte) (int, error) {
 	if r.lines.Len() >= maxAccountReadAheadBytes || r.exporter.readAheadBytes.Load() >= maxReadAheadBytes {
-		return 0, errNoRoom
+		return 0, errReadAheadFull
 	}
 	r.exporter.readAheadBytes.Add(int64(len(line)))
 	return r.lines.Write(line)
@@ -123,7 +123,7 @@ func (e *Exporter) ExportAccounts(ctx context.Context, accounts iter.Seq2[string
 			if err := e.writeInTurn(ctx, window[0], output); err != nil {
 				return err
 			}
-			if errors.Is(window[0].err, errNoRoom) || e.readAheadBytes.Load() > maxReadAheadBytes/2 {
+			if errors.Is(window[0].err, errReadAheadFull) || e.readAheadBytes.Load() > maxReadAheadBytes/2 {
 				windowSize = max(windowSize/2, 1)
 			} else {
 				windowSize = min(windowSize+firstWindowSize/4, e.Concurrency)
@@ -144,7 +144,7 @@ func (e *Exporter) writeInTurn(ctx context.Context, next *readAhead, output io.W
 	err := next.err
 	if err == nil {
 		_, err = output.Write(next.lines.Bytes())
-	} else if errors.Is(err, errNoRoom) || errors.Is(err, client.ErrUnavailable) {
+	} else if errors.Is(err, errReadAheadFull) || errors.Is(err, client.ErrUnavailable) {
 		err = e.ExportAccount(ctx, next.account, output)
 	}
 	switch {

@@ -111,7 +111,7 @@ type Importer struct {
 	lineNumber int64
 	// unknownOutcome is the error of a write that may still apply, or nil.
 	unknownOutcome atomic.Pointer[error]
-	doubtful       doubtfulAccounts
+	ambiguous      ambiguousAccounts
 
 	putCount, deleteCount, accountDeletionCount, skipCount, keptCount, badCount atomic.Int64
 }
@@ -146,9 +146,9 @@ func (i *Importer) Run(ctx context.Context, input io.ReadCloser) error {
 		incomplete.AreLossesUnknown = true
 		incomplete.Cause = cmp.Or(err, fmt.Errorf("check for losses: %w", lossErr))
 	case err == nil:
-		return i.doubtful.checkEmpty()
+		return i.ambiguous.checkEmpty()
 	}
-	return joinInLine(i.doubtful.checkEmpty(), incomplete)
+	return joinInLine(i.ambiguous.checkEmpty(), incomplete)
 }
 
 // joinInLine is errors.Join without the line break. Only first may be nil.
@@ -249,7 +249,7 @@ func (i *Importer) writeBatches(ctx context.Context) error {
 }
 
 // writeBatch repeats only a write that was refused. One with an unknown outcome could still apply
-// after its successor, so it ends the import.
+// after the account's next batch, so it ends the import.
 func (i *Importer) writeBatch(ctx context.Context, b *batch) error {
 	if err := i.limiter.WaitN(ctx, int(b.lineCount)); err != nil {
 		return err
@@ -284,7 +284,7 @@ func (i *Importer) attemptWrite(ctx context.Context, b *batch) (client.BackfillR
 }
 
 func (i *Importer) countBatch(b *batch, result client.BackfillResult) {
-	i.doubtful.applyResult(b, result)
+	i.ambiguous.applyResult(b, result)
 	var applied Counts
 	if b.isAccountDeletion && !result.IsAccountKept {
 		applied.AccountsDeleted = 1

@@ -68,7 +68,7 @@ func (b *batch) add(c change, memoryBytes int64) {
 	}
 }
 
-func (b *batch) hasRoom(memoryBytes, maxLineCount int64) bool {
+func (b *batch) hasCapacity(memoryBytes, maxLineCount int64) bool {
 	return !b.isTaken && !b.isAccountDeletion && b.lineCount < maxLineCount &&
 		b.memoryBytes+memoryBytes <= maxBatchBytes
 }
@@ -79,7 +79,7 @@ type queue struct {
 	// batchLineCount is the most lines in a batch.
 	batchLineCount int64
 	capacity       *semaphore.Weighted
-	// ready has room for as many batches as capacity admits, so sending never blocks.
+	// ready has capacity for as many batches as capacity admits, so sending never blocks.
 	ready chan *batch
 
 	// mutex guards pending and the batches in it that are not taken.
@@ -107,7 +107,7 @@ func (q *queue) push(ctx context.Context, c change, lineNumber int64) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	batches := q.pending[c.account]
-	if len(batches) == 0 || c.isAccountDeletion || !batches[len(batches)-1].hasRoom(memoryBytes, q.batchLineCount) {
+	if len(batches) == 0 || c.isAccountDeletion || !batches[len(batches)-1].hasCapacity(memoryBytes, q.batchLineCount) {
 		batches = append(batches, &batch{account: c.account, firstLine: lineNumber})
 		q.pending[c.account] = batches
 		if len(batches) == 1 {
@@ -131,7 +131,7 @@ func (q *queue) take(ctx context.Context) *batch {
 	}
 }
 
-// complete removes an acknowledged batch and makes its successor ready.
+// complete removes an acknowledged batch and makes the account's next batch ready.
 func (q *queue) complete(b *batch) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -13,7 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// maxBatchBytes leaves room in a write for one more value of the largest size.
+// maxBatchBytes leaves space in a write for one more value of the largest size.
 const maxBatchBytes = record.MaxWriteValueBytes - 2*record.MaxValueBytes
 
 // touchOperation deletes an absent record, which creates the account and raises its revision.

@@ -10,9 +10,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/codec"
 )
 
-// generateSuccessor adds, removes and changes members, and changes changeCount shards. The result
+// generateNextMap adds, removes and changes members, and changes changeCount shards. The result
 // is decoded, as every map that a node holds is.
-func generateSuccessor(tb testing.TB, base *Map, seed uint64, changeCount int) *Map {
+func generateNextMap(tb testing.TB, base *Map, seed uint64, changeCount int) *Map {
 	random, other := rand.New(rand.NewPCG(seed, 1)), generateMap(seed+1000, 1, len(base.Shards))
 	next := base.Clone()
 	next.Version++
@@ -40,7 +40,7 @@ func TestChainOfDeltasGivesStoredMap(t *testing.T) {
 		expected := generateMap(seed, int(1+seed*10), int(1+seed*20))
 		actual := expected
 		for step := range 10 {
-			next := generateSuccessor(t, expected, 10*seed+uint64(step), step)
+			next := generateNextMap(t, expected, 10*seed+uint64(step), step)
 			var err error
 			actual, err = ApplyDelta(actual, EncodeDelta(expected, next))
 			if err != nil || !reflect.DeepEqual(actual, next) {
@@ -92,7 +92,7 @@ func TestDigestCoversEveryField(t *testing.T) {
 
 func TestDeltaRejectsDifferentBase(t *testing.T) {
 	base := generateMap(1, 6, 8)
-	delta := EncodeDelta(base, generateSuccessor(t, base, 2, 0))
+	delta := EncodeDelta(base, generateNextMap(t, base, 2, 0))
 	base.Shards[3].DurableEpoch++
 	if _, err := ApplyDelta(base, delta); !errors.Is(err, errDigestMismatch) {
 		t.Errorf("the error is %v, expected %v", err, errDigestMismatch)
@@ -101,7 +101,7 @@ func TestDeltaRejectsDifferentBase(t *testing.T) {
 
 func TestDeltaSizeDoesNotDependOnMapSize(t *testing.T) {
 	base := generateMap(1, 600, 4096)
-	if size := len(EncodeDelta(base, generateSuccessor(t, base, 2, 5))); size > 600 {
+	if size := len(EncodeDelta(base, generateNextMap(t, base, 2, 5))); size > 600 {
 		t.Errorf("the delta of 2 members and 5 shards has %d bytes, expected at most 600", size)
 	}
 }
@@ -110,7 +110,7 @@ func TestDeltaSizeDoesNotDependOnMapSize(t *testing.T) {
 func FuzzApplyDelta(f *testing.F) {
 	base := generateMap(1, 3, 3)
 	for seed := range uint64(4) {
-		d, _ := decompressBody(deltaFormat, EncodeDelta(base, generateSuccessor(f, base, seed, 2)))
+		d, _ := decompressBody(deltaFormat, EncodeDelta(base, generateNextMap(f, base, seed, 2)))
 		f.Add(d.ReadRest())
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -130,7 +130,7 @@ func FuzzApplyDelta(f *testing.F) {
 // BenchmarkSpread times what an event loop does for a version that changes a tenth of the shards.
 func BenchmarkSpread(b *testing.B) {
 	base := generateMap(1, 60, 4096)
-	next := generateSuccessor(b, base, 2, 410)
+	next := generateNextMap(b, base, 2, 410)
 	whole, delta := Encode(next), EncodeDelta(base, next)
 	for name, run := range map[string]func(){
 		"Encode": func() { Encode(next) }, "Decode": func() { _, _ = Decode(whole) },

@@ -3,7 +3,7 @@
 //
 // # Stored format
 //
-// The map is an envelope (docs/formats.md) around a zstd frame of at most 64 MiB when decoded.
+// The map is an envelope (docs/internals/formats.md) around a zstd frame of at most 64 MiB when decoded.
 //
 //	map     = cluster_id bytes, version u64, controller u64, flags u8, created_ms i64**, epoch_time_ms i64**,
 //	          [list<skip>**], [list<timeline>***],

@@ -134,15 +134,15 @@ func TestShardHistory(t *testing.T) {
 	shard := Shard{
 		Configs: []Config{{Epoch: 2, IsActive: true}, {Epoch: 4, IsActive: true}, {Epoch: 5}}, DurableEpoch: 4,
 	}
-	if shard.Current().Epoch != 5 || shard.LastActive().Epoch != 4 ||
-		!slices.Equal(shard.Unsuperseded(), shard.Configs[1:]) {
+	if shard.Current().Epoch != 5 || shard.GetLastActive().Epoch != 4 ||
+		!slices.Equal(shard.ListUnsuperseded(), shard.Configs[1:]) {
 		t.Errorf("current %v, last active %v, unsuperseded %v",
-			shard.Current(), shard.LastActive(), shard.Unsuperseded())
+			shard.Current(), shard.GetLastActive(), shard.ListUnsuperseded())
 	}
-	through := shard.CheckpointedThrough()
+	through := shard.GetCheckpointedPosition()
 	if !through.IsAfter(record.Position{Epoch: 1, Index: 1 << 60}) ||
 		!(record.Position{Epoch: 2, Index: 1}).IsAfter(through) {
-		t.Errorf("CheckpointedThrough = %v, expected it to cover epoch 1 and nothing of epoch 2", through)
+		t.Errorf("GetCheckpointedPosition = %v, expected it to cover epoch 1 and nothing of epoch 2", through)
 	}
 }
 

@@ -1,7 +1,6 @@
 package clustermap
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -81,118 +80,6 @@ type Member struct {
 
 // IsAvailable reports whether the member may be given shards.
 func (m *Member) IsAvailable() bool { return m.State == Up && !m.IsDraining }
-
-// Config is the membership of one epoch of a shard. Unused slots are 0.
-type Config struct {
-	Epoch record.Epoch
-	// Replicas holds the owner, then the followers.
-	Replicas [3]Incarnation
-	// Witnesses has one or three entries under the in-sync commit policy, and none under quorum.
-	Witnesses [3]Incarnation
-	// Learners and NextOwner prepare a planned move. They count for no commit, read or recovery, so
-	// they change without a new epoch, and only the current Config has them. The owner sends Learners
-	// the log. NextOwner, which is a learner or a follower, warms its cache.
-	Learners  [3]Incarnation
-	NextOwner Incarnation
-	// IsActive is set before the owner appends anything, so recovery may skip an inactive Config.
-	IsActive bool
-}
-
-// Owner returns the replica that orders the shard's writes.
-func (c *Config) Owner() Incarnation { return c.Replicas[0] }
-
-// Followers returns the other two replicas.
-func (c *Config) Followers() [2]Incarnation { return [2]Incarnation(c.Replicas[1:]) }
-
-// IsInSync reports whether the commit policy is in-sync rather than quorum.
-func (c *Config) IsInSync() bool { return c.Witnesses[0] != 0 }
-
-// HasReplica reports whether incarnation is the owner or a follower.
-func (c *Config) HasReplica(incarnation Incarnation) bool {
-	return slices.Contains(c.Replicas[:], incarnation)
-}
-
-// HasParticipant reports whether incarnation is a replica or a witness.
-func (c *Config) HasParticipant(incarnation Incarnation) bool {
-	return c.HasReplica(incarnation) || slices.Contains(c.Witnesses[:], incarnation)
-}
-
-// CountWitnesses returns 0, 1 or 3.
-func (c *Config) CountWitnesses() int {
-	if index := slices.Index(c.Witnesses[:], 0); index >= 0 {
-		return index
-	}
-	return len(c.Witnesses)
-}
-
-// Participants returns the replicas, then the witnesses.
-func (c *Config) Participants() (participants [6]Incarnation) {
-	copy(participants[:], c.Replicas[:])
-	copy(participants[3:], c.Witnesses[:])
-	return participants
-}
-
-// Shard is the configuration history of a shard.
-type Shard struct {
-	// Configs is in epoch order, and empty until the shard is first placed. A Config is kept until
-	// a checkpoint ends in a later epoch, because its replicas' streams hold the log until then.
-	// A superseded one also stands for any missing epochs after it, which had the same owner. Only
-	// the last may be inactive. Other shards and maps can share the slice, so it is never changed in place.
-	Configs []Config
-	// DurableEpoch is the highest epoch known to have a durable point. Earlier epochs are
-	// superseded: nothing in their replicas' or witnesses' memory is needed any more.
-	DurableEpoch record.Epoch
-}
-
-var unplaced Config
-
-// Current returns the newest Config, which is the zero Config before the shard is placed.
-func (s *Shard) Current() *Config {
-	if len(s.Configs) == 0 {
-		return &unplaced
-	}
-	return &s.Configs[len(s.Configs)-1]
-}
-
-// LastActive returns the newest active Config, or the zero Config.
-func (s *Shard) LastActive() *Config {
-	for index := len(s.Configs) - 1; index >= 0; index-- {
-		if s.Configs[index].IsActive {
-			return &s.Configs[index]
-		}
-	}
-	return &unplaced
-}
-
-// Unsuperseded returns the configurations whose participants' memory may still be needed.
-func (s *Shard) Unsuperseded() []Config {
-	configs := s.Configs
-	for len(configs) > 0 && configs[0].Epoch < s.DurableEpoch {
-		configs = configs[1:]
-	}
-	return configs
-}
-
-// CheckpointedThrough returns a position at or below which the tables make every entry redundant.
-func (s *Shard) CheckpointedThrough() record.Position {
-	if len(s.Configs) == 0 {
-		return record.Position{}
-	}
-	return record.Position{Epoch: s.Configs[0].Epoch}
-}
-
-// LossReport records that Epoch began after both holders of a commit pair had died, so
-// acknowledged writes after LastPosition may be missing.
-type LossReport struct {
-	Shard        record.ShardID
-	Epoch        record.Epoch
-	LastPosition record.Position
-	TimeMs       int64
-	// IsAcknowledged is set once an operator has dealt with the report.
-	IsAcknowledged bool
-	// FollowsDropped is set once the shard's previous report is no longer in the map.
-	FollowsDropped bool
-}
 
 // MaxDrainedIDCount bounds Map.DrainedIDs.
 const MaxDrainedIDCount = 1024
@@ -319,54 +206,6 @@ func (m *Map) GetNodeIDs(incarnations ...Incarnation) []string {
 		}
 	}
 	return ids
-}
-
-// HasLossReport reports whether a loss is recorded for the start of epoch.
-func (m *Map) HasLossReport(shard record.ShardID, epoch record.Epoch) bool {
-	return m.FindLossReport(shard, epoch) != nil
-}
-
-// FindLossReport returns the loss that is recorded for the start of epoch, or nil.
-func (m *Map) FindLossReport(shard record.ShardID, epoch record.Epoch) *LossReport {
-	index, isFound := slices.BinarySearchFunc(m.LossReports, LossReport{Shard: shard, Epoch: epoch}, CompareLossReports)
-	if isFound {
-		return &m.LossReports[index]
-	}
-	return nil
-}
-
-// TrimLossReports drops the oldest reports beyond maxCount. It keeps the last one of each shard, which a
-// recovery may be waiting for, and whose FollowsDropped is the only evidence of the others.
-func (m *Map) TrimLossReports(maxCount int) {
-	reports := m.LossReports
-	if len(reports) <= maxCount {
-		return
-	}
-	var candidates []int
-	for index := range len(reports) - 1 {
-		if reports[index].Shard == reports[index+1].Shard {
-			candidates = append(candidates, index)
-		}
-	}
-	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(reports[a].TimeMs, reports[b].TimeMs) })
-	isDropped := make([]bool, len(reports))
-	for _, index := range candidates[:min(len(reports)-maxCount, len(candidates))] {
-		isDropped[index], reports[index+1].FollowsDropped = true, true
-	}
-	m.LossReports = reports[:0]
-	for index, report := range reports {
-		if !isDropped[index] {
-			m.LossReports = append(m.LossReports, report)
-		}
-	}
-}
-
-// CompareLossReports is the order of Map.LossReports: by shard, then epoch.
-func CompareLossReports(a, b LossReport) int {
-	if a.Shard != b.Shard {
-		return int(a.Shard) - int(b.Shard)
-	}
-	return int(a.Epoch) - int(b.Epoch)
 }
 
 // Clone returns a copy whose slices may be changed, except that Target and each Shard.Configs are

@@ -7,14 +7,14 @@ import (
 	"github.com/wuhollow/qshard/internal/format/codec"
 )
 
-// Quorum has the processes whose echoes confirm a map without the bucket, and so renew leases. A map keeps the
-// quorums of earlier maps until they can have no majority any more. See journal/one-lease.md.
+// Quorum has the processes whose echoes revalidate a map without the bucket, and so renew leases. A map keeps the
+// quorums of earlier maps until they can have no majority any more. See journal/decisions/one-lease.md.
 type Quorum struct {
 	// LastVersion is the newest version of the map that has this quorum.
 	LastVersion uint64
 	// Voters of an earlier quorum omits those that are dead, or are known to have adopted a later version.
 	Voters []Incarnation
-	// Majority is the number of voters that confirm a map.
+	// Majority is the number of voters that revalidate a map.
 	Majority int
 }
 

@@ -93,11 +93,11 @@ func TestFinalizationKeepsLastQuorumOfVersion4(t *testing.T) {
 	}
 }
 
-// findConfirmable returns an earlier map that shows process as up, and that a majority may not have left.
-func (h *quorumHistory) findConfirmable(process Incarnation) error {
+// findRevalidatable returns an earlier map that shows process as up, and that a majority may not have left.
+func (h *quorumHistory) findRevalidatable(process Incarnation) error {
 	current, wasUp := h.getCurrent(), false
 	for _, m := range slices.Backward(h.maps) {
-		// A process also takes confirmations of maps from before it joined.
+		// A process also takes revalidations of maps from before it joined.
 		wasUp = wasUp || m.GetState(process) == Up
 		quorum, echoCount := m.GetQuorum(), 0
 		for _, voter := range quorum.Voters {
@@ -106,13 +106,13 @@ func (h *quorumHistory) findConfirmable(process Incarnation) error {
 			}
 		}
 		if wasUp && echoCount >= quorum.Majority {
-			return fmt.Errorf("%d of %d voters can confirm version %d", echoCount, len(quorum.Voters), m.Version)
+			return fmt.Errorf("%d of %d voters can revalidate version %d", echoCount, len(quorum.Voters), m.Version)
 		}
 	}
 	return nil
 }
 
-func TestNoMapConfirmsFencedMemberInRandomHistories(t *testing.T) {
+func TestNoMapRevalidatesFencedMemberInRandomHistories(t *testing.T) {
 	fencedCount := 0
 	for seed := range uint64(300) {
 		random, h := rand.New(rand.NewPCG(seed, 0)), newQuorumHistory(clusterversion.V5, 3)
@@ -132,7 +132,7 @@ func TestNoMapConfirmsFencedMemberInRandomHistories(t *testing.T) {
 			for _, member := range h.getCurrent().Members {
 				if member.State == Down && h.getCurrent().FencesDownMembers() {
 					fencedCount++
-					if err := h.findConfirmable(member.Incarnation); err != nil {
+					if err := h.findRevalidatable(member.Incarnation); err != nil {
 						t.Fatalf("seed %d: member %v counts as fenced, but %v", seed, member.Incarnation, err)
 					}
 				}

@@ -13,7 +13,7 @@ import (
 )
 
 // standbyEpochLead separates a standby's epochs from those that its source reaches by failovers. It is that of a
-// restore. See journal/standby-follows-source.md.
+// restore. See journal/decisions/standby-follows-source.md.
 const standbyEpochLead = 1 << 21
 
 // Source is the cluster that a standby follows.

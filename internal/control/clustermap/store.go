@@ -139,7 +139,7 @@ func checkListing(m *Map, listed []bucket.ObjectInfo) (err error) {
 	return err
 }
 
-// Swap commits next in the root, over the version expectedETag: a cluster's first map, or the successor of one with
+// Swap commits next in the root, over the version expectedETag: a cluster's first map, or the next version of one with
 // cluster version 4. It returns the version that the root then holds, which is another writer's if that one won.
 func Swap(ctx context.Context, client bucket.Client, next *Map, expectedETag string) (Stored, error) {
 	own, err := encodeChecked(next)
@@ -206,13 +206,13 @@ func Check(ctx context.Context, client bucket.Client, known *Map) error {
 	err := client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
 			found, err = readRoot(ctx, client)
-		} else if known.HasNumberedSuccessor() {
+		} else if known.HasNumberedNextVersion() {
 			numbered, err = readNumbered(ctx, client, known.ClusterID, known.Version, bucket.Range{Length: 1})
 		}
 		return err
 	})
 	if err == nil && found.Version < known.Version {
-		if numbered != nil && found.HasNumberedSuccessor() && known.Version-found.Version < minProbeCount {
+		if numbered != nil && found.HasNumberedNextVersion() && known.Version-found.Version < minProbeCount {
 			return checkVersion(known.ClusterID, 0, found.Map)
 		}
 		found, _, err = search(ctx, client, found)

@@ -10,7 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// LastMapFileName holds a LastMap in a node's cache directory. See journal/map-commit-point.md.
+// LastMapFileName holds a LastMap in a node's cache directory. See journal/decisions/map-commit-point.md.
 const LastMapFileName = "qshard-last-map.json"
 
 // LastMap identifies the last map that a node has adopted. Kept outside the bucket, it is the only evidence that
@@ -33,10 +33,10 @@ type LastMap struct {
 const maxFormerClusterCount = 64
 
 // NewLastMap describes m, which must be committed.
-func NewLastMap(bucketURL string, m *Map) LastMap { return LastMap{}.BuildSuccessor(bucketURL, m) }
+func NewLastMap(bucketURL string, m *Map) LastMap { return LastMap{}.BuildNext(bucketURL, m) }
 
-// BuildSuccessor returns the record that replaces l once the node has adopted m, which must be committed.
-func (l LastMap) BuildSuccessor(bucketURL string, m *Map) LastMap {
+// BuildNext returns the record that replaces l once the node has adopted m, which must be committed.
+func (l LastMap) BuildNext(bucketURL string, m *Map) LastMap {
 	formerIDs := slices.DeleteFunc(slices.Concat(l.FormerClusterIDs, []string{l.ClusterID}),
 		func(id string) bool { return id == "" || id == m.ClusterID })
 	return LastMap{

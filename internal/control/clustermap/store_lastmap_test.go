@@ -12,7 +12,7 @@ import (
 func TestLastMapRefusesRestoredClusterThatNodeHasLeft(t *testing.T) {
 	var last LastMap
 	for _, id := range []string{"a", "b", "b", "a", "c"} {
-		last = last.BuildSuccessor("s3://name/"+id, &Map{ClusterID: id, Version: 1, IsRestored: true})
+		last = last.BuildNext("s3://name/"+id, &Map{ClusterID: id, Version: 1, IsRestored: true})
 	}
 	if expected := []string{"b", "a"}; !slices.Equal(last.FormerClusterIDs, expected) {
 		t.Errorf("the former clusters are %v, expected %v", last.FormerClusterIDs, expected)

@@ -12,8 +12,8 @@ import (
 // number, and for a late PUT to create it again. Only the root then has the committed content.
 const LateReplyDelay = 6 * time.Second
 
-// SpawnRead runs read in a task, and passes its result to onResult on the event loop. If that is a successor of known
-// and took LateReplyDelay, it first compares it with the root, which read may have fetched before the commit.
+// SpawnRead runs read in a task, and passes its result to onResult on the event loop. If that is a later version than
+// known and took LateReplyDelay, it first compares it with the root, which read may have fetched before the commit.
 func SpawnRead(
 	executor task.Executor, client bucket.Client, known *Map,
 	read func(context.Context) (Stored, error), onResult func(Stored, error),
@@ -23,7 +23,7 @@ func SpawnRead(
 		found, err := read(ctx)
 		return func() {
 			isLate := executor.Now()-startedAt >= LateReplyDelay
-			if err != nil || !isLate || found.Version <= known.Version || !found.HasNumberedSuccessor() {
+			if err != nil || !isLate || found.Version <= known.Version || !found.HasNumberedNextVersion() {
 				onResult(found, err)
 				return
 			}

@@ -30,8 +30,8 @@ func TestReadThatSpansPauseReturnsNoRecreatedNumber(t *testing.T) {
 			known := f.getNewest()
 			client := bucket.Client{Runtime: executor, Store: &pausingStore{f, func() {
 				f.commit(1)
-				f.runUpkeep()
-				f.replace(GetNumberedKey(f.getNewest()), Encode(newSuccessor(known, 2)))
+				f.runMaintenance()
+				f.replace(GetNumberedKey(f.getNewest()), Encode(newNextMap(known, 2)))
 				executor.Time += LateReplyDelay
 			}}}
 			var found Stored

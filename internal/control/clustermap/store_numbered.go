@@ -17,7 +17,7 @@ import (
 
 // The creation of a numbered object commits that version. Such a key goes from absent to a map to a tombstone, and
 // never back. So a version has one content however late a PUT arrives, and an absent number has never been committed.
-// See journal/map-commit-point.md.
+// See journal/decisions/map-commit-point.md.
 
 // NumberedKeyPrefix starts the keys of the numbered objects.
 const NumberedKeyPrefix = "maps/"
@@ -37,8 +37,8 @@ var (
 // IsTombstone reports whether data has replaced an old version.
 func IsTombstone(data []byte) bool { return bytes.Equal(data, tombstone) }
 
-// HasNumberedSuccessor reports whether a numbered object commits the version after m.
-func (m *Map) HasNumberedSuccessor() bool { return m.ClusterVersion >= clusterversion.V5 }
+// HasNumberedNextVersion reports whether a numbered object commits the version after m.
+func (m *Map) HasNumberedNextVersion() bool { return m.ClusterVersion >= clusterversion.V5 }
 
 // GetNumberedKey returns the key of the numbered object of m. The keys of one cluster sort by version.
 func GetNumberedKey(m *Map) string { return getNumberedKey(m.ClusterID, m.Version) }
@@ -67,8 +67,9 @@ func decodeNumbered(key string, object bucket.Object) (Stored, error) {
 	return Stored{Map: m, Encoded: object.Data, ETag: object.ETag}, nil
 }
 
-// Commit tries to make next the successor of base, which must have a numbered successor. It returns a committed version
-// after base, which is another writer's if that one won. After an error, next may still be committed at any later time.
+// Commit tries to make next the version after base, for which HasNumberedNextVersion must hold. It returns a committed
+// version after base, which is another writer's if that one won. After an error, next may still be committed at any
+// later time.
 // client must bound its attempts.
 func Commit(ctx context.Context, client bucket.Client, base, next *Map) (Stored, error) {
 	own, err := encodeChecked(next)
@@ -112,7 +113,7 @@ func (s *refusalStore) Put(ctx context.Context, key string, data []byte, expecte
 // search returns the newest version, from a committed one such as the root's. isNumbered is false if the bucket has
 // no numbered object from that version on.
 func search(ctx context.Context, client bucket.Client, root Stored) (newest Stored, isNumbered bool, _ error) {
-	if !root.HasNumberedSuccessor() {
+	if !root.HasNumberedNextVersion() {
 		return root, false, nil
 	}
 	newest = root

@@ -51,7 +51,7 @@ func (f *historyFixture) requireSuccess(err error) {
 
 func (f *historyFixture) getNewest() *Map { return f.versions[len(f.versions)-1] }
 
-func newSuccessor(base *Map, controller Incarnation) *Map {
+func newNextMap(base *Map, controller Incarnation) *Map {
 	next := base.Clone()
 	next.Version, next.Controller = base.Version+1, controller
 	return next
@@ -59,13 +59,13 @@ func newSuccessor(base *Map, controller Incarnation) *Map {
 
 func (f *historyFixture) commit(count int) {
 	for range count {
-		stored, err := Commit(f.t.Context(), f.client, f.getNewest(), newSuccessor(f.getNewest(), 1))
+		stored, err := Commit(f.t.Context(), f.client, f.getNewest(), newNextMap(f.getNewest(), 1))
 		f.requireSuccess(err)
 		f.versions = append(f.versions, stored.Map)
 	}
 }
 
-func (f *historyFixture) runUpkeep() {
+func (f *historyFixture) runMaintenance() {
 	f.requireSuccess(AdvanceRoot(f.t.Context(), f.client, f.getNewest()))
 	f.requireSuccess(StoreTombstones(f.t.Context(), f.client, f.getNewest()))
 }
@@ -86,7 +86,7 @@ func TestReadsFindNewestVersionAndStaleCommitsLose(t *testing.T) {
 			earlier := f.versions[random.IntN(len(f.versions))]
 			switch random.IntN(4) {
 			case 0:
-				f.runUpkeep()
+				f.runMaintenance()
 			case 1:
 				f.replace(Key, Encode(earlier))
 			default:
@@ -105,7 +105,7 @@ func TestReadsFindNewestVersionAndStaleCommitsLose(t *testing.T) {
 					seed, newest, earlier.Version, loaded.Version, descendant.Version, polled.Version, isNewest)
 			}
 			if earlier.Version < newest {
-				stored, err := Commit(t.Context(), f.client, earlier, newSuccessor(earlier, 2))
+				stored, err := Commit(t.Context(), f.client, earlier, newNextMap(earlier, 2))
 				if err != nil || stored.Controller != 1 || stored.Version <= earlier.Version {
 					t.Fatalf("seed %d: a commit over version %d of %d gives %+v, %v",
 						seed, earlier.Version, newest, stored.Map, err)
@@ -118,7 +118,7 @@ func TestReadsFindNewestVersionAndStaleCommitsLose(t *testing.T) {
 func TestPollOfUnchangedMapTakesTwoGets(t *testing.T) {
 	f := newHistoryFixture(t)
 	f.commit(40)
-	f.runUpkeep()
+	f.runMaintenance()
 	var poller Poller
 	for _, expectedCount := range []int{3, 2, 2} {
 		f.getCount, f.listCount = 0, 0
@@ -137,7 +137,7 @@ func TestLossOfOneNumberOrItsDamageUndoesNothing(t *testing.T) {
 			f.commit(2)
 			damaged := f.versions[1]
 			if isRooted {
-				f.runUpkeep()
+				f.runMaintenance()
 				damaged = f.getNewest()
 			}
 			f.replace(GetNumberedKey(damaged), data)
@@ -170,7 +170,7 @@ func TestRolledBackBucketIsAFaultEvenAfterACommit(t *testing.T) {
 func TestSearchThatEndsAtTombstoneFails(t *testing.T) {
 	f := newHistoryFixture(t)
 	f.commit(30)
-	f.runUpkeep()
+	f.runMaintenance()
 	f.replace(Key, Encode(f.versions[0]))
 	for _, m := range f.versions[2*TombstonePeriod-1:] {
 		f.replace(GetNumberedKey(m), nil)
@@ -236,7 +236,7 @@ func TestCreatorStartsOnItsFirstMap(t *testing.T) {
 func TestMapThatDoesNotDecodeIsNotStored(t *testing.T) {
 	f := newHistoryFixture(t)
 	base := f.getNewest()
-	invalid := newSuccessor(base, 1)
+	invalid := newNextMap(base, 1)
 	invalid.Shards = nil
 	root, err := readRoot(t.Context(), f.client)
 	f.requireSuccess(err)
@@ -267,7 +267,7 @@ func (s losingStore) Put(ctx context.Context, key string, data []byte, expectedE
 func TestRefusedCommitDoesNotCreateLostNumber(t *testing.T) {
 	f := newHistoryFixture(t)
 	f.commit(1)
-	loser := newSuccessor(f.versions[0], 2)
+	loser := newNextMap(f.versions[0], 2)
 	client := bucket.Client{Store: losingStore{f}, Runtime: &tasktest.Executor{}, MaxAttempts: 3}
 	_, err := Commit(t.Context(), client, f.versions[0], loser)
 	if _, getErr := f.Get(t.Context(), GetNumberedKey(loser), bucket.Range{}); err == nil || getErr == nil {

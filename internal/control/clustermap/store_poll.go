@@ -39,7 +39,7 @@ func (p *Poller) Poll(ctx context.Context, client bucket.Client, known *Map) (fo
 	// The next number is also absent from a bucket that was emptied or rolled back, so known must be present.
 	isPresent := root.Version == known.Version || hasKnown
 	switch {
-	case !root.HasNumberedSuccessor() || root.ClusterID != known.ClusterID:
+	case !root.HasNumberedNextVersion() || root.ClusterID != known.ClusterID:
 		found, isNewest = root, true
 	case root.Version > known.Version:
 		found = root
@@ -69,7 +69,7 @@ func (p *Poller) readNeighbors(
 	ctx context.Context, client bucket.Client, known *Map,
 ) (root Stored, next *bucket.Object, hasKnown bool, _ error) {
 	count := 3
-	if !known.HasNumberedSuccessor() {
+	if !known.HasNumberedNextVersion() {
 		count = 1
 	} else if p.IsRooted(known) {
 		count = 2

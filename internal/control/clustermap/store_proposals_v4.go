@@ -16,9 +16,9 @@ import (
 // With cluster version 4, no process uses a map until a second object has it, so a rollback of the root alone undoes
 // nothing. A copy must follow the swap, which may lose. A proposal is stored beside the swap, and so saves that
 // wait. The first proposal of a version stays. If another update wins the swap, its copy overrides that proposal.
-// See journal/map-rolled-back-to-copy.md.
+// See journal/bugs/map-rolled-back-to-copy.md.
 
-// ProposalKeySuffix follows the key of a version's copy in the key of its proposed successor. A proposal therefore
+// ProposalKeySuffix follows the key of a version's copy in the key of its proposed next version. A proposal therefore
 // sorts before the copy that overrides it, and earlier releases ignore it.
 const ProposalKeySuffix = ".next"
 
@@ -40,7 +40,7 @@ func StoreProposal(ctx context.Context, client bucket.Client, next *Map) error {
 // a process adopts a map that it did not get from a peer. It ignores a map that cannot follow known, because
 // no process adopts that, and its copy would make it pass checkListing.
 func EnsureRedundancy(ctx context.Context, client bucket.Client, known *Map, stored Stored) error {
-	if !known.HasNumberedSuccessor() && stored.Version > known.Version && CheckLineage(known, stored.Map) == nil {
+	if !known.HasNumberedNextVersion() && stored.Version > known.Version && CheckLineage(known, stored.Map) == nil {
 		return maybeStoreCopy(ctx, client, stored)
 	}
 	return nil
@@ -70,7 +70,8 @@ func maybeApplyProposal(
 	}
 	isCopy := func(object bucket.ObjectInfo) bool { return object.Key == GetNumberedKey(stored.Map) }
 	// An empty listing means that the search has met a numbered object.
-	if stored.Version == 1 || stored.HasNumberedSuccessor() && len(copies) == 0 || slices.ContainsFunc(copies, isCopy) {
+	if stored.Version == 1 || stored.HasNumberedNextVersion() && len(copies) == 0 ||
+		slices.ContainsFunc(copies, isCopy) {
 		return stored, nil
 	}
 	return stored, maybeStoreCopy(ctx, client, stored)
@@ -89,7 +90,7 @@ func applyProposal(ctx context.Context, client bucket.Client, stored Stored, key
 
 // LoadMissed returns known, unless a proposal or a copy is newer. It then returns the map that a start would adopt.
 func LoadMissed(ctx context.Context, client bucket.Client, known Stored) (Stored, error) {
-	if known.HasNumberedSuccessor() {
+	if known.HasNumberedNextVersion() {
 		return LoadDescendant(ctx, client, known.Map)
 	}
 	ctx = bucket.WithPriority(ctx, bucket.PriorityMap)
@@ -109,7 +110,7 @@ func LoadMissed(ctx context.Context, client bucket.Client, known Stored) (Stored
 
 // LoadProposed returns the proposal with which a start would replace stored, or else stored. It writes nothing.
 func LoadProposed(ctx context.Context, client bucket.Client, stored *Map) (*Map, error) {
-	if stored.HasNumberedSuccessor() {
+	if stored.HasNumberedNextVersion() {
 		return stored, nil
 	}
 	copies, err := client.List(ctx, NumberedKeyPrefix)

@@ -8,7 +8,7 @@ import (
 )
 
 // Shards become ready for their moves one by one. Every node and client adopts every map, and a node
-// that still copies logs serves slowly, so the moves share one update. See journal/restarts.md.
+// that still copies logs serves slowly, so the moves share one update. See journal/decisions/restarts.md.
 const (
 	// A batch ends once it has not grown for batchIdleIntervals report intervals, or after maxBatchDelay.
 	batchIdleIntervals = 2

@@ -10,7 +10,7 @@ import (
 
 // A controller of the previous release stores no heartbeat. It renews its registration only for a few seconds after
 // a challenge, which is a new version of the map without any change.
-// See journal/unreachable-new-nodes-evict-cluster.md.
+// See journal/bugs/unreachable-new-nodes-evict-cluster.md.
 
 // challengeTimeout also covers the controller's next read of the map.
 const challengeTimeout = election.Timeout + election.RenewalInterval

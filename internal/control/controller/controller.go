@@ -36,11 +36,11 @@ type Config struct {
 	InitialNodeCount int
 	// SilenceTimeout raises membership.MinSilenceTimeout. That slows each failover from a silent node by
 	// the difference. Set it where nodes pause for 0.6 to 1 s too rarely for the controller to learn
-	// of it. See journal/failover-time.md.
+	// of it. See journal/decisions/failover-time.md.
 	SilenceTimeout time.Duration
 	// DeclareDeadAfter, unless 0, declares a fenced node dead once it has reached neither the controller nor
 	// the bucket for that long, and for at least MinDeclareDeadAfter. It trades the unflushed writes of paused
-	// replicas for availability on the shards that wait. See journal/one-lease.md.
+	// replicas for availability on the shards that wait. See journal/decisions/one-lease.md.
 	DeclareDeadAfter time.Duration
 	// See membership.View.
 	DeclarationDelay time.Duration
@@ -92,7 +92,7 @@ type Controller struct {
 	// pending is the newest update of the current map that has not ended, or nil.
 	pending *update
 	// failedVersion is that of the last swap that failed. It may still be applied, with nobody
-	// hearing of it, until another swap takes that version.
+	// learning of it, until another swap takes that version.
 	failedVersion uint64
 	swapError     error
 	// unstoredSwaps runs from the first swap of the current map, until this process has long stopped trying.
@@ -108,7 +108,7 @@ type Controller struct {
 	pollGapCount, checkedPollGapCount uint64
 }
 
-// New returns a Controller that has heard from no node.
+// New returns a Controller that has received reports from no node.
 func New(config Config, executor task.Executor, current clustermap.Stored) *Controller {
 	members := membership.NewTracker(config.Self)
 	members.RaiseSilenceTimeout(config.SilenceTimeout)
@@ -210,13 +210,14 @@ func (c *Controller) Advance(isCandidate bool) {
 	}
 	c.isDue = false
 	view := membership.View{
-		Now: c.executor.Now(), Map: c.current.Map, Supporters: c.ListReports(), IsHeard: c.config.Peers.IsRecentlyHeard,
-		GetStream: c.getStreamState, GetBucketSilence: c.getBucketSilence, LateTimeout: c.getLateTimeout(),
+		Now: c.executor.Now(), Map: c.current.Map, Supporters: c.ListReports(),
+		IsResponsive: c.config.Peers.IsResponsive,
+		GetStream:    c.getStreamState, GetBucketSilence: c.getBucketSilence, LateTimeout: c.getLateTimeout(),
 		DeclarationDelay: c.config.DeclarationDelay, DeclareDeadAfter: c.config.DeclareDeadAfter,
 		IsBucketUnconfirmed: !c.mayEvictStalled,
 	}
-	// A majority also succeeds a controller that this process still hears. A slow link can deliver the frames of a
-	// failed one for as long as they were queued.
+	// A majority also succeeds a controller that this process still receives messages from. A slow link can deliver the
+	// frames of a failed one for as long as they were queued.
 	if !isCandidate && (c.IsActing() || view.Supporters.CountVotes(view.Map).Lead <= 0) {
 		c.election.Reset()
 		c.members.ResetTimers()
@@ -243,6 +244,7 @@ func (c *Controller) Advance(isCandidate bool) {
 	if c.IsActing() {
 		c.checkStreams()
 	}
+	c.maybePostponeCleanup(view.Supporters, &decision)
 	// Shards may be unavailable until an urgent update is stored.
 	isUrgent := !c.IsActing() || !slices.Equal(decision.Members, c.current.Members) ||
 		slices.ContainsFunc(view.Supporters, c.hasPendingActivation)

@@ -74,7 +74,7 @@ func newSwapFixture(t *testing.T) *swapFixture {
 		Self:          1, Bucket: bucket.Client{Store: &f.store, Runtime: &f.tasks}, Logger: logger,
 		GetBucketTimeMs: getTime, GetExpiry: func() logstream.Expiry { return logstream.Expiry{} },
 		Peers: peer.NewTable(peer.Config{
-			GetWallTimeMs: getTime, GetConfirmationAge: func() time.Duration { return 0 }, Logger: logger,
+			GetWallTimeMs: getTime, GetRevalidationAge: func() time.Duration { return 0 }, Logger: logger,
 		}, &f.tasks, stored),
 		OnMap: func(next clustermap.Stored) {
 			if next.Version > f.current.Version {

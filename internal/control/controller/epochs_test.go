@@ -78,7 +78,7 @@ func TestColdStartOnEarlierCopyExceedsDiscardedEpochs(t *testing.T) {
 		discarded.Shards[0].Current().Epoch += 50
 		discardedEpoch := startCluster(discarded, time.Minute)
 		epoch := startCluster(copied, time.Minute+time.Second)
-		if epoch <= discardedEpoch || !copied.IsDiscarded(discarded.FindGeneration(discardedEpoch)) {
+		if epoch <= discardedEpoch || !copied.IsDiscarded(discarded.FindBranchEpoch(discardedEpoch)) {
 			t.Errorf("the copy of epoch %d starts with epoch %d and the skips %v, expected it to skip epoch %d",
 				copiedEpoch, epoch, copied.EpochSkips, discardedEpoch)
 		}

@@ -8,19 +8,22 @@ import (
 	"github.com/wuhollow/qshard/internal/control/membership"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/recovery"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // A swap in flight delays the next one, and a failover has time for only seven that take 2 s. While swaps are slow
 // and shards recover, routine updates therefore wait, and the steps of those recoveries share their updates.
-// See journal/slow-puts-three-restarts.md.
+// See journal/bugs/slow-puts-three-restarts.md.
 const (
 	failoverDeadline = 15 * time.Second
 	// With swaps under minSlowSwapDuration, a failover has time for all the updates that can precede its own.
 	minSlowSwapDuration = time.Second
 	// maxSwapDuration bounds the holds after a swap that an outage of the bucket has prolonged.
-	maxSwapDuration = 2 * time.Second
-	// A restarted node reports after restartPutCount PUTs in sequence.
-	restartPutCount = 2
+	maxSwapDuration = 3 * time.Second
+	// A restarted node reports after one PUT, and up to maxStartDelay for its GETs and dials.
+	maxStartDelay = 2 * time.Second
+	// Nodes that crash together are suspected within failureBatchDelay, and would otherwise need two updates.
+	failureBatchDelay = 100 * time.Millisecond
 )
 
 type hold struct {
@@ -35,10 +38,38 @@ type hold struct {
 func (c *Controller) hasSlowSwaps() bool { return c.hold.swapDuration >= minSlowSwapDuration }
 
 // isSlowFailover also follows a death long after the failure, since the shards that waited recover only then.
-func (c *Controller) isSlowFailover() bool { return c.hasSlowSwaps() && c.HasRecentFailure() }
+func (c *Controller) isSlowFailover() bool {
+	return c.hasSlowSwaps() && (c.HasRecentFailure() || c.hasRestartingMember(c.current.Map, failoverDeadline))
+}
+
+// hasRestartingMember reports whether a process that has started in the last duration may be about to prove the death
+// of a member of m. It registers first, which gives the update in flight time to end.
+func (c *Controller) hasRestartingMember(m *clustermap.Map, duration time.Duration) bool {
+	return slices.ContainsFunc(m.Members, func(member clustermap.Member) bool {
+		return member.State == clustermap.Down && c.config.Peers.HasListenerStarted(member.Incarnation, duration)
+	})
+}
+
+// maybePostponeCleanup keeps the current members while routine updates are held, if decision only ends quarantines or
+// records collections.
+func (c *Controller) maybePostponeCleanup(reports nodereport.Set, decision *membership.Decision) {
+	if !c.isSlowFailover() || len(decision.Reasons) > 0 || !c.hasUnavailableShard(reports) {
+		return
+	}
+	if !slices.ContainsFunc(decision.Members, func(member clustermap.Member) bool {
+		earlier := c.current.FindMember(member.Incarnation)
+		if earlier != nil {
+			member.IsCollected = earlier.IsCollected
+			member.IsQuarantined = member.IsQuarantined || earlier.IsQuarantined
+		}
+		return earlier == nil || member != *earlier
+	}) {
+		decision.Members = slices.Clone(c.current.Members)
+	}
+}
 
 func (c *Controller) hasUnavailableShard(reports nodereport.Set) bool {
-	return reports.HasRecoveries() || hasWaitingShard(c.current.Map)
+	return reports.HasRecoveries() || hasWaitingShard(c.current.Map) || c.expectsActivation(reports)
 }
 
 func hasWaitingShard(m *clustermap.Map) bool {
@@ -46,7 +77,7 @@ func hasWaitingShard(m *clustermap.Map) bool {
 }
 
 // maybeHoldUrgentUpdate reports whether the update should wait for a step that would otherwise need the next one.
-// It never delays the failover of a member.
+// It delays the failover of a member by at most failureBatchDelay.
 func (c *Controller) maybeHoldUrgentUpdate(view membership.View, decision membership.Decision, isUrgent bool) bool {
 	h := &c.hold
 	h.urgent.Update(view.Now, isUrgent)
@@ -55,15 +86,17 @@ func (c *Controller) maybeHoldUrgentUpdate(view membership.View, decision member
 	}
 	for process := range decision.Reasons {
 		if c.current.GetState(process) == clustermap.Up {
-			return false
+			return !h.urgent.HasLasted(view.Now, failureBatchDelay)
 		}
 	}
 	next := *c.current.Map
 	next.Members = decision.Members
 	next.IndexMembers()
 	swapDuration, isWaiting := min(h.swapDuration, maxSwapDuration), hasWaitingShard(&next)
+	restartDuration := swapDuration + maxStartDelay
 	switch {
-	case isWaiting && view.Now-h.failedAt < restartPutCount*swapDuration:
+	case (len(decision.Reasons) > 0 || view.Now-h.failedAt < restartDuration) &&
+		hasWaitingShard(c.current.Map) && c.hasRestartingMember(&next, restartDuration):
 		return true
 	case isWaiting && decision.NextDeathAt != 0 && decision.NextDeathAt-view.Now < swapDuration:
 		return true
@@ -73,8 +106,23 @@ func (c *Controller) maybeHoldUrgentUpdate(view membership.View, decision member
 		// Nodes that restart together prove their predecessors dead one after another.
 		return isWaiting
 	}
-	return view.Supporters.HasShard(func(shard nodereport.Shard) bool {
-		return shard.IsRecovering && !shard.CanStart && !shard.IsQueued && shard.Failure == "" &&
-			len(shard.WaitingFor) == 0
-	})
+	return c.expectsActivation(view.Supporters)
+}
+
+// expectsActivation reports whether a recovery is about to ask for an update. The map decides which ones wait for
+// silent members, because the reports lag it.
+func (c *Controller) expectsActivation(reports nodereport.Set) bool {
+	m := c.current.Map
+	for id, report := range reports.IndexShards(m) {
+		shard := &m.Shards[id]
+		isProgressing := report == nil || !report.CanStart && !report.IsQueued && report.Failure == ""
+		if len(shard.Configs) == 0 || !isProgressing || recovery.IsWaiting(m, shard) {
+			continue
+		}
+		if config := shard.Current(); !config.IsActive || (report == nil || report.IsRecovering) &&
+			recovery.MayLose(m, shard) && m.FindLossReport(record.ShardID(id), config.Epoch) == nil {
+			return true
+		}
+	}
+	return false
 }

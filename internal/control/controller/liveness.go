@@ -13,8 +13,9 @@ import (
 )
 
 // A process that the map shows as down renews its registration in the bucket, which proves that it is alive to a
-// controller that cannot hear it. The controller's heartbeat proves the same to a candidate. Each observer renews its
-// own registration before it reads those counters. See election.Counter and journal/automatic-declaration.md.
+// controller that cannot receive messages from it. The controller's heartbeat proves the same to a candidate. Each
+// observer renews its own registration before it reads those counters. See election.Counter and
+// journal/decisions/automatic-declaration.md.
 const (
 	// A process that has not joined after joinerRenewalDelay renews too, so that no sweep deletes its registration.
 	joinerRenewalDelay = logstream.SweepInterval / 2

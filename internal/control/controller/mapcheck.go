@@ -16,7 +16,7 @@ import (
 
 // mapCheck compares the map with the log streams, which alone show that the bucket has lost its last versions if no
 // supporter has seen them. It precedes the first update, and so any seal, of a cold start, and of a minority that may
-// have missed an update. See journal/map-commit-point.md.
+// have missed an update. See journal/decisions/map-commit-point.md.
 type mapCheck struct {
 	// running is the check that may still count, or nil.
 	running *streamComparison

@@ -9,7 +9,7 @@ import (
 )
 
 // updateHandover records an operator's request to a standby, and promotes it once the current owner of each shard is
-// ready. See journal/switchover-and-promotion.md.
+// ready. See journal/decisions/switchover-and-promotion.md.
 func (u *update) updateHandover() {
 	if !u.next.IsStandby() {
 		return

@@ -10,7 +10,7 @@ import (
 
 const (
 	// Between these bounds, the interval grows by minReportInterval for each reportBatchCount members.
-	// The upper one bounds the age of the figures in status, and of the measured load.
+	// The upper one bounds the age of the measurements in status, and of the measured load.
 	minReportInterval = 500 * time.Millisecond
 	maxReportInterval = 2 * time.Second
 	reportBatchCount  = 75
@@ -33,8 +33,9 @@ func (c *Controller) getLoadWindow() time.Duration {
 // ListReports returns the reports of the nodes that now rely on this process as the controller.
 func (c *Controller) ListReports() nodereport.Set {
 	return slices.DeleteFunc(slices.Clone(c.reports), func(report nodereport.Received) bool {
-		isHeard := report.Sender == c.config.Self || report.IsStopped || c.config.Peers.IsRecentlyHeard(report.Sender)
-		return !isHeard || !c.IsActing() && report.MapController != c.current.Controller
+		isResponsive := report.Sender == c.config.Self || report.IsStopped ||
+			c.config.Peers.IsResponsive(report.Sender)
+		return !isResponsive || !c.IsActing() && report.MapController != c.current.Controller
 	})
 }
 

@@ -119,7 +119,7 @@ func (c *Controller) checkStreams() {
 	}
 }
 
-// maybeCheckSeal looks for the clean seal of a member that stopped without the controller hearing. It seals
+// maybeCheckSeal looks for the clean seal of a member that stopped without the controller noticing. It seals
 // the stream of a dead one, so that a false declaration stops the process even if no shard can recover yet.
 func (c *Controller) maybeCheckSeal(member *clustermap.Member, check *streamCheck) {
 	now := c.executor.Now()

@@ -47,7 +47,7 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 	u.drainStartedAt = c.drainStartedAt
 	u.maybeRecordUnplacedStart(base.Map)
 	c.maybeFinalize(u)
-	u.updateIdentities(base.Map)
+	u.updateIdentities()
 	c.updateSettings(u)
 	u.updateStop()
 	c.updateEarlierQuorums(u)
@@ -135,7 +135,7 @@ func (c *Controller) startCommits(u *update) {
 	if u.isUrgent {
 		count = urgentCommitCount
 	}
-	if !base.HasNumberedSuccessor() {
+	if !base.HasNumberedNextVersion() {
 		c.startSwaps(u, client, next, count)
 		return
 	}

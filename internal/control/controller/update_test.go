@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"context"
 	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -105,7 +107,7 @@ func TestOnlyCurrentOwnerReportsOnShard(t *testing.T) {
 	}
 }
 
-// planLosses returns the successor of m in which each of the first shardCount shards reports a loss.
+// planLosses returns the version after m in which each of the first shardCount shards reports a loss.
 func planLosses(m *clustermap.Map, shardCount int) *clustermap.Map {
 	u := &update{next: m.Clone(), reports: nodereport.Set{{Report: new(nodereport.Report), Sender: 1}}}
 	u.running = runningProcesses
@@ -132,7 +134,7 @@ func TestRepeatedLossesOfOneShardAreAllKept(t *testing.T) {
 	}
 }
 
-func TestDroppedLossReportIsOldestAndMarksItsSuccessor(t *testing.T) {
+func TestDroppedLossReportIsOldestAndMarksTheNext(t *testing.T) {
 	const shardCount = 4096
 	m := planLosses(&clustermap.Map{
 		Shards: slices.Repeat([]clustermap.Shard{newShard(processes{1, 2, 3})}, shardCount+1),
@@ -149,5 +151,31 @@ func TestDroppedLossReportIsOldestAndMarksItsSuccessor(t *testing.T) {
 		if report.FollowsDropped != expected {
 			t.Fatalf("got %+v, expected FollowsDropped %t", report, expected)
 		}
+	}
+}
+
+// bufferRecordingStore records the address of each PUT's data.
+type bufferRecordingStore struct {
+	bucket.Store
+	buffers map[*byte]bool
+}
+
+func (s bufferRecordingStore) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+	s.buffers[&data[0]] = true
+	return s.Store.Put(ctx, key, data, expectedETag)
+}
+
+func TestRequestsOfFailoverShareOneEncoding(t *testing.T) {
+	f := newSwapFixture(t)
+	store := bufferRecordingStore{&f.store, map[*byte]bool{}}
+	f.config.Bucket.Store = store
+	f.deliverReports(ownerSuspected, 2)
+	f.tasks.RunTask(0)
+	for range urgentCommitCount {
+		f.runSwap(0)
+	}
+	f.expectFailover(2)
+	if len(store.buffers) != 1 {
+		t.Errorf("the swaps and proposals wrote %d buffers, expected 1", len(store.buffers))
 	}
 }

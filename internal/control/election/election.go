@@ -9,7 +9,7 @@
 //     Timeout. So does any candidate whose controller has ended.
 //   - Any other acts only once the controller's counter in the bucket has stood still.
 //
-// See journal/one-election.md.
+// See journal/decisions/one-election.md.
 package election
 
 import (
@@ -28,8 +28,8 @@ type View struct {
 	Supporters nodereport.Set
 	// IsControllerSilent says that the map and its controller's Counter have stood still.
 	IsControllerSilent bool
-	// Stalled has the peers that are heard, and say that they cannot use the bucket. They oppose no candidate, because
-	// they can store no map, and will report to the one that does.
+	// Stalled has the peers that are responsive, and say that they cannot use the bucket. They oppose no candidate,
+	// because they can store no map, and will report to the one that does.
 	Stalled []clustermap.Incarnation
 }
 
@@ -51,23 +51,23 @@ func (e *Election) NeedsCounter() bool { return e.needsCounter }
 
 // MayAct reports whether this candidate may update the map.
 func (e *Election) MayAct(view View) bool {
-	m, tally := view.Map, view.Supporters.CountVotes(view.Map, view.Stalled...)
-	e.inMinority.Update(view.Now, tally.Lead <= 0)
+	m, votes := view.Map, view.Supporters.CountVotes(view.Map, view.Stalled...)
+	e.inMinority.Update(view.Now, votes.Lead <= 0)
 	e.controllerSilence.Update(view.Now, view.IsControllerSilent)
 	isMember := m.FindMember(e.self) != nil
-	// No controller can mark down a process that it has never heard, or one that is down already.
-	mayHaveRival := (!isMember || m.GetState(e.self) == clustermap.Down) && tally.OpponentCount > 0 &&
+	// No controller can mark down a process that it has never received messages from, or one that is down already.
+	mayHaveCompetitor := (!isMember || m.GetState(e.self) == clustermap.Down) && votes.NonVoterCount > 0 &&
 		m.Controller != e.self && !view.Supporters.HasEnded(m, m.Controller)
 	// A single process can serve no shard. A new one still takes the map, in which others then find its address.
-	e.needsCounter = tally.Lead <= 0 && mayHaveRival && (!isMember || len(view.Supporters) > 1)
+	e.needsCounter = votes.Lead <= 0 && mayHaveCompetitor && (!isMember || len(view.Supporters) > 1)
 	switch {
 	case e.isJoinDeferred(view):
 		return false
-	case tally.Lead > 0:
+	case votes.Lead > 0:
 		return true
-	case !mayHaveRival:
-		return tally.Lead == 0 || e.inMinority.HasLasted(view.Now, Timeout)
-	case isMember && len(view.Supporters) <= tally.OpponentCount:
+	case !mayHaveCompetitor:
+		return votes.Lead == 0 || e.inMinority.HasLasted(view.Now, Timeout)
+	case isMember && len(view.Supporters) <= votes.NonVoterCount:
 		// The members that are up may be the larger side. They leave a controller without the bucket in that time.
 		return e.needsCounter && e.controllerSilence.HasLasted(view.Now, 2*Timeout)
 	}

@@ -27,7 +27,8 @@ func ListSuccession(m *clustermap.Map) []*clustermap.Member {
 	slices.SortFunc(order, func(a, b *clustermap.Member) int {
 		return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a.Incarnation, b.Incarnation))
 	})
-	// The standbys must not fail with the controller, because each further round of dials costs a silence timeout.
+	// The controller candidates must not fail with the controller, because each further round of dials costs a silence
+	// timeout.
 	interleaveDomains(order, func(member *clustermap.Member) string { return member.Rack })
 	interleaveDomains(order, func(member *clustermap.Member) string { return member.Feed })
 	sortByKey(order, getRank)

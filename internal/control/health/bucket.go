@@ -75,7 +75,7 @@ type BucketMonitor struct {
 	gauges      [methodGet + 1]latencyGauge
 	outages     [methodGet + 1]outageGauge
 	errorGauges [methodGet + 1]errorGauge
-	// observedUntil is observationPeriod after the last RenewConfirmation.
+	// observedUntil is observationPeriod after the last RefreshReachability.
 	observedUntil time.Duration
 }
 
@@ -138,9 +138,6 @@ func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key s
 			m.errorGauges[method].recordAnswer(m.now)
 			if priority == bucket.PriorityFlush {
 				m.gauges[method].postponeProbe(m.now)
-			}
-			if upload := bucket.GetUploadMonitor(ctx); upload != nil && upload.HedgedLatency.Load() != 0 {
-				m.gauges[method].recordHedge(time.Duration(upload.HedgedLatency.Load()), m.now)
 			}
 		} else {
 			m.errorGauges[method].recordFailure(m.now, key, err)

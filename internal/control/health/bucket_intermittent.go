@@ -42,7 +42,7 @@ func (g *errorGauge) recordFailure(now time.Duration, key string, err error) {
 		bits.OnesCount16(g.outcomes) >= minIntermittentFailureCount && g.countRuns() >= minIntermittentRunCount
 }
 
-// probeIntermittentMethods gives an idle node enough requests to judge failures that recur. After a failure,
+// probeIntermittentMethods gives an idle node enough requests to check failures that recur. After a failure,
 // Tick repeats that request instead. It needs the mutex.
 func (m *BucketMonitor) probeIntermittentMethods() {
 	for method := range method(len(m.errorGauges)) {
@@ -50,7 +50,7 @@ func (m *BucketMonitor) probeIntermittentMethods() {
 		isDue := !g.isProbing && g.outcomes&1 == 0 && m.now-g.lastEndedAt >= intermittentProbeDelay
 		if isDue && (g.isIntermittent || g.countRuns() > 1) {
 			g.isProbing = true
-			m.startProbe(method, bucket.PriorityMap, confirmationKey, func() { g.isProbing = false })
+			m.startProbe(method, bucket.PriorityMap, reachabilityProbeKey, func() { g.isProbing = false })
 		}
 	}
 }

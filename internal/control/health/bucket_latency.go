@@ -8,20 +8,20 @@ import (
 )
 
 const (
-	// ConfirmationTimeout bounds the wait of a status request for a probe of the bucket. It leaves /readyz
+	// StatusProbeTimeout bounds the wait of a status request for a probe of the bucket. It leaves /readyz
 	// time to answer within a second.
-	ConfirmationTimeout = 650 * time.Millisecond
-	// An answer confirms the bucket for confirmationLifetime plus its own latency, which the next probe will
-	// need too. That one is due after confirmationInterval.
-	confirmationLifetime = 4 * time.Second
-	confirmationInterval = 2 * time.Second
-	latencyLifetime      = 10 * time.Second
+	StatusProbeTimeout = 650 * time.Millisecond
+	// An answer shows the bucket as reachable for reachabilityLifetime plus its own latency, which the next probe will
+	// need too. That one is due after reachabilityProbeInterval.
+	reachabilityLifetime      = 4 * time.Second
+	reachabilityProbeInterval = 2 * time.Second
+	latencyLifetime           = 10 * time.Second
 	// peakLifetime spans enough probes to include the tail of a latency that varies.
 	peakLifetime = time.Minute
 	// observationPeriod is how long a slow bucket is probed after someone has asked about it.
 	observationPeriod = 90 * time.Second
 
-	confirmationKey = "probe/health"
+	reachabilityProbeKey = "probe/health"
 )
 
 // isMeasured selects the requests that wait behind no others in this node, and so show the bucket's own latency.
@@ -33,7 +33,7 @@ func isMeasured(method method, priority bucket.Priority) bool {
 type latencyGauge struct {
 	// The last one took latency, and ended at endedAt.
 	latency, endedAt            time.Duration
-	confirmedUntil, nextProbeAt time.Duration
+	reachableUntil, nextProbeAt time.Duration
 	// isWaiting says that none has ended since a probe was sent at waitingSince.
 	isWaiting    bool
 	waitingSince time.Duration
@@ -66,12 +66,6 @@ func (g *latencyGauge) raisePeak(latency, now time.Duration) {
 	g.peaks[0] = max(g.peaks[0], latency)
 }
 
-// recordHedge follows a flush that needed parallel attempts. The PUTs of a failover have none.
-func (g *latencyGauge) recordHedge(slowestAttempt, now time.Duration) {
-	g.recordSlowAnswer(slowestAttempt, now)
-	g.isVarying = true
-}
-
 // record counts a request that a later one has overtaken only for the peak, since it may show a state that has ended.
 func (g *latencyGauge) record(sentAt, now time.Duration, isAnswered bool) {
 	if sentAt < g.endedAt-g.latency {
@@ -85,14 +79,14 @@ func (g *latencyGauge) record(sentAt, now time.Duration, isAnswered bool) {
 	}
 	g.latency, g.endedAt, g.isWaiting, g.hasFailed = now-sentAt, now, false, !isAnswered
 	if isAnswered {
-		g.confirmedUntil = now + confirmationLifetime + g.getLatency(now)
-		g.nextProbeAt = max(g.nextProbeAt, sentAt+confirmationInterval)
+		g.reachableUntil = now + reachabilityLifetime + g.getLatency(now)
+		g.nextProbeAt = max(g.nextProbeAt, sentAt+reachabilityProbeInterval)
 	}
 }
 
 // postponeProbe follows a flush. The next one is likely in flight, so a probe would only burden a slow bucket.
 func (g *latencyGauge) postponeProbe(now time.Duration) {
-	g.nextProbeAt = max(g.nextProbeAt, now+confirmationInterval)
+	g.nextProbeAt = max(g.nextProbeAt, now+reachabilityProbeInterval)
 }
 
 // getLatency counts the time that a probe has waited so far, so a slowdown shows before its first answer.
@@ -109,42 +103,42 @@ func (g *latencyGauge) getLatency(now time.Duration) (latency time.Duration) {
 	return latency
 }
 
-// RenewConfirmation probes the bucket, unless other requests have recently shown that it answers. done runs
+// RefreshReachability probes the bucket, unless other requests have recently shown that it answers. done runs
 // after each probe.
-func (m *BucketMonitor) RenewConfirmation(done func()) {
+func (m *BucketMonitor) RefreshReachability(done func()) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.observedUntil = m.now + observationPeriod
 	for method := range method(len(m.gauges)) {
-		m.maybeConfirm(method, done)
+		m.maybeProbeReachability(method, done)
 	}
 }
 
-// probeSlowMethods renews in advance the confirmations that a status request could not wait for. The
+// probeSlowMethods sends in advance the probes that a status request could not wait for. The
 // answer would otherwise depend on the time since the previous request. It needs the mutex.
 func (m *BucketMonitor) probeSlowMethods() {
 	for method := range method(len(m.gauges)) {
-		if m.now < m.observedUntil && m.gauges[method].latency > ConfirmationTimeout/2 {
-			m.maybeConfirm(method, nil)
+		if m.now < m.observedUntil && m.gauges[method].latency > StatusProbeTimeout/2 {
+			m.maybeProbeReachability(method, nil)
 		}
 	}
 }
 
-func (m *BucketMonitor) maybeConfirm(method method, done func()) {
+func (m *BucketMonitor) maybeProbeReachability(method method, done func()) {
 	if gauge := &m.gauges[method]; m.now >= gauge.nextProbeAt {
-		gauge.nextProbeAt = m.now + confirmationInterval
+		gauge.nextProbeAt = m.now + reachabilityProbeInterval
 		if !gauge.isWaiting {
 			gauge.isWaiting, gauge.waitingSince = true, m.now
 		}
-		m.startProbe(method, bucket.PriorityMap, confirmationKey, done)
+		m.startProbe(method, bucket.PriorityMap, reachabilityProbeKey, done)
 	}
 }
 
-// IsConfirmed returns View.IsBucketConfirmed.
-func (m *BucketMonitor) IsConfirmed() bool {
+// IsReachable returns View.IsBucketReachable.
+func (m *BucketMonitor) IsReachable() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.executor.Now() < min(m.gauges[methodPut].confirmedUntil, m.gauges[methodGet].confirmedUntil)
+	return m.executor.Now() < min(m.gauges[methodPut].reachableUntil, m.gauges[methodGet].reachableUntil)
 }
 
 // GetLatencies returns PutLatency and GetLatency of nodereport.Health.

@@ -50,7 +50,7 @@ func (g *outageGauge) getDuration(now time.Duration) time.Duration {
 func (m *BucketMonitor) probeFailingMethods() {
 	for method := range method(len(m.outages)) {
 		if m.outages[method].getDuration(m.now) >= minFailureDuration {
-			m.maybeConfirm(method, nil)
+			m.maybeProbeReachability(method, nil)
 		}
 	}
 }
@@ -63,10 +63,10 @@ func (m *BucketMonitor) GetOutageDuration() time.Duration {
 }
 
 // IsWorking reports whether the bucket is known to work for this node, so that another node's lasting fault is
-// that node's own. It needs calls of RenewConfirmation.
+// that node's own. It needs calls of RefreshReachability.
 func (m *BucketMonitor) IsWorking() bool {
 	putLatency, getLatency := m.GetLatencies()
-	if !m.IsConfirmed() || max(putLatency, getLatency) > maxWorkingLatency {
+	if !m.IsReachable() || max(putLatency, getLatency) > maxWorkingLatency {
 		return false
 	}
 	m.mutex.Lock()

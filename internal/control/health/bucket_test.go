@@ -84,37 +84,37 @@ func TestOneSlowErrorIsListedOnlyIfNoFlushCouldWaitForIt(t *testing.T) {
 func TestBucketIsProbedOnlyOnDemand(t *testing.T) {
 	f := newMonitorFixture("none")
 	f.advance(time.Minute)
-	if f.putCount > 0 || f.monitor.IsConfirmed() {
-		t.Fatalf("an idle monitor has sent %d PUTs, or confirms the bucket", f.putCount)
+	if f.putCount > 0 || f.monitor.IsReachable() {
+		t.Fatalf("an idle monitor has sent %d PUTs, or reports the bucket as reachable", f.putCount)
 	}
 	pollFor := func(duration time.Duration) bool {
 		for range duration / (100 * time.Millisecond) {
-			f.monitor.RenewConfirmation(nil)
+			f.monitor.RefreshReachability(nil)
 			f.advance(100 * time.Millisecond)
 		}
-		return f.monitor.IsConfirmed()
+		return f.monitor.IsReachable()
 	}
-	if isConfirmed := pollFor(5 * confirmationInterval); !isConfirmed || f.putCount != 5 {
-		t.Errorf("confirmed is %v after %d PUTs, expected true after 5", isConfirmed, f.putCount)
+	if isReachable := pollFor(5 * reachabilityProbeInterval); !isReachable || f.putCount != 5 {
+		t.Errorf("reachable is %v after %d PUTs, expected true after 5", isReachable, f.putCount)
 	}
 	f.deniedPrefix = ""
-	if pollFor(confirmationLifetime) {
-		t.Error("a bucket that denies PUTs is confirmed")
+	if pollFor(reachabilityLifetime) {
+		t.Error("a bucket that denies PUTs is reachable")
 	}
 }
 
 func TestSlowFlushesReplaceProbes(t *testing.T) {
 	const flushCount = 10
 	f, ctx := newMonitorFixture("none"), bucket.WithPriority(t.Context(), bucket.PriorityFlush)
-	f.flushLatency = confirmationInterval - 100*time.Millisecond
+	f.flushLatency = reachabilityProbeInterval - 100*time.Millisecond
 	for index := range flushCount {
 		if _, err := f.monitor.Put(ctx, strings.Repeat("k", index+1), nil, ""); err != nil {
 			t.Fatal(err)
 		}
-		f.monitor.RenewConfirmation(nil)
+		f.monitor.RefreshReachability(nil)
 	}
-	if f.putCount != flushCount || !f.monitor.IsConfirmed() {
-		t.Errorf("confirmed is %v after %d PUTs, expected true after %d",
-			f.monitor.IsConfirmed(), f.putCount, flushCount)
+	if f.putCount != flushCount || !f.monitor.IsReachable() {
+		t.Errorf("reachable is %v after %d PUTs, expected true after %d",
+			f.monitor.IsReachable(), f.putCount, flushCount)
 	}
 }

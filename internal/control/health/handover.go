@@ -22,7 +22,7 @@ const maxSwitchoverLag = 10 * time.Second
 func (v View) CheckStop() status.StopCheck {
 	check := status.StopCheck{
 		ClusterID:         v.Map.ClusterID,
-		UnavailableShards: v.nameUnavailableShards(), IsBucketUnconfirmed: !v.IsBucketConfirmed || v.hasMapFault(),
+		UnavailableShards: v.nameUnavailableShards(), IsBucketUnconfirmed: !v.IsBucketReachable || v.hasMapFault(),
 	}
 	if stop := v.describeStop(); stop != nil {
 		check.StoppedFor = stop.StandbyClusterID

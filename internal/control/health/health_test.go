@@ -26,7 +26,7 @@ func newView() *View {
 			{Epoch: 1, Replicas: processes{1, 2, 3}, Witnesses: processes{4, 5, 6}, IsActive: true},
 		},
 	}}}
-	v := &View{Map: m, Collector: 6, IsBucketConfirmed: true}
+	v := &View{Map: m, Collector: 6, IsBucketReachable: true}
 	for process := clustermap.Incarnation(1); process <= 6; process++ {
 		v.Self = newIdentity(process, fmt.Sprint("n", int(process)), fmt.Sprint("host:", int(process)))
 		m.Members = append(m.Members, clustermap.Member{Identity: v.Self})
@@ -129,7 +129,7 @@ func TestProblemsAndReadiness(t *testing.T) {
 			func(v *View) { v.Reports[2].Suspected = []clustermap.Incarnation{2} }, false, "links_broken", "n2 and n3",
 		},
 		"stopping node":      {func(v *View) { v.Reports[1].IsStopping = true }, false, "shards_moving", "off n2"},
-		"unconfirmed bucket": {func(v *View) { v.IsBucketConfirmed = false }, false, "bucket_slow", "unknown"},
+		"unconfirmed bucket": {func(v *View) { v.IsBucketReachable = false }, false, "bucket_slow", "unknown"},
 		"2 s PUTs": {
 			func(v *View) { v.Reports[0].PutLatency = 2 * time.Second }, true, "bucket_slow", "2.0 s on n1",
 		},
@@ -219,5 +219,5 @@ func TestCallWindowForgetsOldCalls(t *testing.T) {
 
 func (v *View) addColdReads(coldCount uint64, limitBytes int64) {
 	v.Reports[0].Recent.ColdReadCount, v.Reports[0].Recent.ReadAttemptCount = coldCount, 1000
-	v.Reports[0].Figures.ReadFigures = status.ReadFigures{CacheLimitBytes: limitBytes, CacheNeededBytes: 3 << 30}
+	v.Reports[0].Stats.ReadFigures = status.ReadStats{CacheLimitBytes: limitBytes, CacheNeededBytes: 3 << 30}
 }

@@ -29,14 +29,14 @@ func (d *diagnosis) checkColdReads() {
 	var neededBytes int64
 	var isFilling, isTooSmall bool
 	nodes := d.listReporters(func(report *nodereport.Report) bool {
-		figures := &report.Figures
-		if !hasColdReads(report) || figures.OwnedWarmth == 1 {
+		stats := &report.Stats
+		if !hasColdReads(report) || stats.OwnedWarmth == 1 {
 			return false
 		}
 		coldCount, attemptCount = coldCount+report.Recent.ColdReadCount, attemptCount+report.Recent.ReadAttemptCount
-		worstP99Ms, neededBytes = max(worstP99Ms, figures.ReadP99Ms), max(neededBytes, figures.CacheNeededBytes)
-		isFilling = isFilling || figures.IsCacheFilling
-		isTooSmall = isTooSmall || figures.CacheLimitBytes < figures.CacheNeededBytes
+		worstP99Ms, neededBytes = max(worstP99Ms, stats.ReadP99Ms), max(neededBytes, stats.CacheNeededBytes)
+		isFilling = isFilling || stats.IsCacheFilling
+		isTooSmall = isTooSmall || stats.CacheLimitBytes < stats.CacheNeededBytes
 		return true
 	})
 	if len(nodes) == 0 {

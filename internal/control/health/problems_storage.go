@@ -50,7 +50,7 @@ func rateFailure(failure *status.Failure) rating {
 		job == status.JobRecovery, job == status.JobRead:
 		return blockingCritical
 	case job == status.JobCheckpoint:
-		// The logs grow meanwhile, and a successor may have no memory for those that it inherits.
+		// The logs grow meanwhile, and a later owner may have no memory for those that it inherits.
 		return blockingWarning
 	}
 	return warning
@@ -80,8 +80,8 @@ func (d *diagnosis) checkFlushes() {
 	isBucketSlow := slices.ContainsFunc(d.Reports,
 		func(report nodereport.Received) bool { return report.PutLatency > logstream.PlannedDeadline })
 	nodes := d.listReporters(func(report *nodereport.Report) bool {
-		oldestMs = max(oldestMs, report.Figures.UnflushedAgeMs)
-		isBrief := report.Figures.UnflushedAgeMs < maxBriefOverdueAge.Milliseconds()
+		oldestMs = max(oldestMs, report.Stats.UnflushedAgeMs)
+		isBrief := report.Stats.UnflushedAgeMs < maxBriefOverdueAge.Milliseconds()
 		return report.IsFlushOverdue && (!isBrief || !isBucketSlow)
 	})
 	if len(nodes) > 0 {
@@ -135,7 +135,7 @@ func (d *diagnosis) checkBucketLatency() {
 	d.checkLatency(methodPut, func(report *nodereport.Report) time.Duration { return report.PutLatency })
 	d.checkLatency(methodGet, func(report *nodereport.Report) time.Duration { return report.GetLatency })
 	isExplained := slices.ContainsFunc(d.problems, func(problem status.Problem) bool { return problem.BlocksStop })
-	if nodes := d.ListUnconfirmedNodes(); d.Collector == d.Self.Incarnation && len(nodes) > 0 && !isExplained {
+	if nodes := d.ListNodesAwaitingProbe(); d.Collector == d.Self.Incarnation && len(nodes) > 0 && !isExplained {
 		d.addProblem(status.KindBucketSlow, blockingUnknown,
 			fmt.Sprintf("The bucket has yet to answer a probe by %s, so it is unknown whether shards can fail over.",
 				formatNames(nodes)), slowBucketAction)

@@ -40,12 +40,12 @@ func (v View) classifyShard(
 	switch {
 	case config.Epoch == 0:
 	case v.Map.GetState(config.Owner()) != clustermap.Up:
-		if v.Reports.CanRecover(v.Map, shard.LastActive()) {
+		if v.Reports.CanRecover(v.Map, shard.GetLastActive()) {
 			return conditionRecovering, nil
 		}
-		awaited = v.filterMembers(shard.LastActive().Replicas[:], clustermap.Down)
-		witnesses := v.filterMembers(shard.LastActive().Witnesses[:], clustermap.Down)
-		if len(awaited) == 0 || v.Reports.CanRecover(v.Map, shard.LastActive(), witnesses...) {
+		awaited = v.filterMembers(shard.GetLastActive().Replicas[:], clustermap.Down)
+		witnesses := v.filterMembers(shard.GetLastActive().Witnesses[:], clustermap.Down)
+		if len(awaited) == 0 || v.Reports.CanRecover(v.Map, shard.GetLastActive(), witnesses...) {
 			awaited = append(awaited, witnesses...)
 		}
 	case !v.IsReporting(config.Owner()):
@@ -131,7 +131,7 @@ func (v View) countRedundancy(s *shardSummary, shard *clustermap.Shard, report *
 	isReplicated := v.countHealthy(config.Replicas[:]) == len(config.Replicas) &&
 		(report == nil || !report.HasLaggingFollower)
 	witnessCount, isSettled := v.countHealthy(config.Witnesses[:]), true
-	for _, earlier := range shard.Unsuperseded() {
+	for _, earlier := range shard.ListUnsuperseded() {
 		participants := earlier.Participants()
 		isSettled = isSettled && (earlier.Epoch == config.Epoch ||
 			v.countHealthy(participants[:]) == len(earlier.Replicas)+earlier.CountWitnesses())
@@ -232,7 +232,7 @@ func (v View) GetImpact(node string, members []*clustermap.Member) status.Impact
 		condition, awaited := v.classifyShard(shard, report)
 		mayWait := shardStates[condition] == status.ShardWaiting || condition == conditionOwnerSilent
 		if hasMember(awaited) || mayWait &&
-			slices.ContainsFunc(shard.Unsuperseded(), func(config clustermap.Config) bool {
+			slices.ContainsFunc(shard.ListUnsuperseded(), func(config clustermap.Config) bool {
 				participants := config.Participants()
 				return hasMember(slices.DeleteFunc(participants[:], func(process clustermap.Incarnation) bool {
 					return process == 0 || v.isHealthy(process) || v.Map.GetState(process) == clustermap.Dead

@@ -20,8 +20,8 @@ type View struct {
 	Self    clustermap.Identity
 	// Collector is the process to which Self reports: the controller, or the one that should succeed it.
 	Collector clustermap.Incarnation
-	// IsBucketConfirmed says that the bucket has just answered a PUT and a GET, as a failover requires.
-	IsBucketConfirmed bool
+	// IsBucketReachable says that the bucket has just answered a PUT and a GET, as a failover requires.
+	IsBucketReachable bool
 }
 
 // IsReporting reports whether the view has a report of process.
@@ -31,9 +31,9 @@ func (v View) isHealthy(process clustermap.Incarnation) bool {
 	return v.Map.GetState(process) == clustermap.Up && v.IsReporting(process)
 }
 
-// ListUnconfirmedNodes returns the nodes that could be given shards, but are not known to reach the bucket.
-func (v View) ListUnconfirmedNodes() (ids []string) {
-	if !v.IsBucketConfirmed {
+// ListNodesAwaitingProbe returns the nodes that could be given shards, but are not known to reach the bucket.
+func (v View) ListNodesAwaitingProbe() (ids []string) {
+	if !v.IsBucketReachable {
 		ids = append(ids, v.Self.ID)
 	}
 	for _, report := range v.Reports {
@@ -118,7 +118,7 @@ func (v View) listNodes() []status.Node {
 			node.Weight = float64(v.Map.Target.Nodes[targetNode].Weight) / clustermap.TypicalWeight
 		}
 		if report := v.Reports.Find(member.Incarnation); report != nil {
-			node.Figures, node.IsSilent = report.Figures, false
+			node.Figures, node.IsSilent = report.Stats, false
 		}
 		nodes = append(nodes, node)
 	}

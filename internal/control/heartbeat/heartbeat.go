@@ -1,9 +1,10 @@
 // Package heartbeat lets a program that reaches only the bucket learn which processes run. The map cannot show that,
-// because a crash of all nodes leaves them up in it. See journal/backup-after-power-cut.md. The same object is the
-// counter of package election.
+// because a crash of all nodes leaves them up in it. See journal/decisions/backup-after-power-cut.md. The same object
+// is the counter of package election.
 //
 // The controller keeps replacing one object, an envelope with the magic QHBT and version 1. Its payload is a
-// nonce u64, and a list<incarnation u64> of the processes that the controller hears and whose flushes are not overdue.
+// nonce u64, and a list<incarnation u64> of the processes that the controller receives messages from and whose flushes
+// are not overdue.
 package heartbeat
 
 import (
@@ -49,8 +50,9 @@ func Store(
 	return next, nil
 }
 
-// AwaitRunning returns the processes that the controller has heard since the call, or none if no controller runs. It
-// takes the second change of the object, because the first can be the late PUT of a controller that has crashed.
+// AwaitRunning returns the processes that the controller has received messages from since the call, or none if no
+// controller runs. It takes the second change of the object, because the first can be the late PUT of a controller that
+// has crashed.
 func AwaitRunning(ctx context.Context, client bucket.Client) ([]clustermap.Incarnation, error) {
 	etag, changeCount := "", -1
 	for waited := time.Duration(0); waited <= Timeout; waited += pollInterval {

@@ -9,7 +9,7 @@ import (
 )
 
 // A member that may be running counts as dead only once its lease has ended. Only a map that shows it as up renews
-// that lease, after a read of the bucket or with the echoes of that map's majority. See journal/one-lease.md.
+// that lease, after a read of the bucket or with the echoes of that map's majority. See journal/decisions/one-lease.md.
 
 // downPeriod describes the unbroken run of maps that show a member as down.
 type downPeriod struct {

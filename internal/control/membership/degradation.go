@@ -11,9 +11,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
-// A member that loses packets or lacks processor time stays heard, but delays every request of the shards that it owns.
-// Its successors take those over. It remains a follower, where witnesses hide its delays and heartbeats keep measuring
-// them. See journal/degraded-nodes.md.
+// A member that loses packets or lacks processor time stays responsive, but delays every request of the shards that it
+// owns. Its successors take those over. It remains a follower, where witnesses hide its delays and heartbeats keep
+// measuring them. See journal/decisions/degraded-nodes.md.
 
 const (
 	// The delayed links are sampled once a second. A member is degraded if it has some in all but one of
@@ -26,7 +26,7 @@ const (
 	// One member in degradedBudgetDivisor may be degraded, since the others carry its load.
 	degradedBudgetDivisor = 10
 	// A member recovers after a probation without such delays. Its full load is then the last probe, so each
-	// relapse doubles the probation.
+	// recurrence doubles the probation.
 	minProbation = 30 * time.Second
 	maxProbation = 32 * time.Minute
 	// After 1/earlyProbationDivisor of that, it yields its share of the budget to a member that has delays now.
@@ -51,8 +51,8 @@ type usage struct {
 }
 
 func newUsage(report *nodereport.Received) usage {
-	figures := &report.Figures
-	return usage{true, report.ReceivedAt, figures.WriteCount + figures.ReadCount, figures.ProcessCPUSeconds}
+	stats := &report.Stats
+	return usage{true, report.ReceivedAt, stats.WriteCount + stats.ReadCount, stats.ProcessCPUSeconds}
 }
 
 func (s *delaySample) hasMember(member clustermap.Incarnation) bool {
@@ -94,11 +94,11 @@ func (d *decider) reviewDegradations() {
 		if member.IsDegraded || d.isDelayedByLoad(member) || isBudgetUsed && !d.maybeEndProbationEarly() {
 			continue
 		}
-		// An update that was not stored is no relapse, and neither is one after a long time.
+		// An update that was not stored is no recurrence, and neither is one after a long time.
 		if idleTime := d.Now - p.lastDelayedAt; idleTime >= p.duration {
-			isRelapse := idleTime < p.duration+maxProbation
+			isRecurrence := idleTime < p.duration+maxProbation
 			p.duration = min(2*p.duration, maxProbation)
-			if !isRelapse || p.duration == 0 {
+			if !isRecurrence || p.duration == 0 {
 				p.duration = minProbation
 			}
 		}
@@ -107,8 +107,9 @@ func (d *decider) reviewDegradations() {
 	}
 }
 
-// maybeEndProbationEarly makes room in the budget for a member that has delays now, at the expense of one that may have
-// none. A relapse still doubles that one's probation, so members that are slow only as owners trade ever less often.
+// maybeEndProbationEarly frees capacity in the budget for a member that has delays now, at the expense of one that may
+// have none. A recurrence still doubles that one's probation, so members that are slow only as owners trade ever less
+// often.
 func (d *decider) maybeEndProbationEarly() (isEnded bool) {
 	for index := range d.next.Members {
 		member := &d.next.Members[index]
@@ -266,7 +267,7 @@ func (d *decider) isDelayedByLoad(member *clustermap.Member) bool {
 		return false
 	}
 	slices.Sort(requestCounts)
-	usedSeconds := report.Figures.ProcessCPUSeconds - earlier.cpuSeconds
+	usedSeconds := report.Stats.ProcessCPUSeconds - earlier.cpuSeconds
 	totalSeconds := float64(member.Capacity.ProcessorCount) * (report.ReceivedAt - earlier.receivedAt).Seconds()
 	return 2*countRequests(report, earlier) > 3*requestCounts[len(requestCounts)/2] || 4*usedSeconds > totalSeconds
 }

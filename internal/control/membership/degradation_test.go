@@ -146,9 +146,9 @@ func TestSaturatedMemberIsDegradedOnlyIfLoadIsNoCause(t *testing.T) {
 		addDelays := f.fillReport
 		f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
 			addDelays(sender, report)
-			if report.Figures.ReadCount = uint64(f.Now.Milliseconds()); sender == 2 {
-				report.IsSaturated, report.Figures.ProcessCPUSeconds = true, test.usedCoreCount*f.Now.Seconds()
-				report.Figures.ReadCount *= test.requestFactor
+			if report.Stats.ReadCount = uint64(f.Now.Milliseconds()); sender == 2 {
+				report.IsSaturated, report.Stats.ProcessCPUSeconds = true, test.usedCoreCount*f.Now.Seconds()
+				report.Stats.ReadCount *= test.requestFactor
 			}
 		}
 		if f.runUntilDegradedCount(1, time.Minute); len(f.listDegraded()) != test.expectedCount {

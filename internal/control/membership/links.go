@@ -55,9 +55,9 @@ func (h *linkHistory) sampleWriteRate(report nodereport.Received) {
 	}
 	takeoverCount := max(recoveringCount-h.recoveringCount, h.recoveringCount-recoveringCount)
 	// The count of writes can fall, because reports are reordered across reconnections.
-	writeCount := float64(report.Figures.WriteCount) - float64(h.writeCount) + float64(takeoverWriteCount*takeoverCount)
+	writeCount := float64(report.Stats.WriteCount) - float64(h.writeCount) + float64(takeoverWriteCount*takeoverCount)
 	h.isSaturated = h.sampledAt != 0 && writeCount/elapsed.Seconds() >= saturatedWritesPerSecond
-	h.writeCount, h.recoveringCount, h.sampledAt = report.Figures.WriteCount, recoveringCount, report.ReceivedAt
+	h.writeCount, h.recoveringCount, h.sampledAt = report.Stats.WriteCount, recoveringCount, report.ReceivedAt
 }
 
 // linkGraph has the peers to which each member has a bad link. The value says whether the member's own frames
@@ -87,7 +87,7 @@ func (g linkGraph) removeMember(member clustermap.Incarnation) {
 // off from just its followers. It finds few members without which no link is broken and no member
 // has two slow ones, and marks down each that stays among them for evictionDelay, even this process.
 // It returns the members with a broken link to the bucket or to a member that is up or returning.
-// See journal/slow-links.md.
+// See journal/decisions/slow-links.md.
 func (d *decider) evictForBadLinks() (cutOff map[clustermap.Incarnation]bool) {
 	broken, slow, stalled := d.buildLinkGraphs()
 	undialable := d.listUndialable()
@@ -163,15 +163,16 @@ func (d *decider) listSlowMembers(slow linkGraph) []clustermap.Incarnation {
 	})
 }
 
-// isSlowFromLoad judges a busy member by the shards that its slow links delay, since no others load those links.
+// isSlowFromLoad rates a busy member by the shards that its slow links delay, since no others load those links.
 func (d *decider) isSlowFromLoad(member clustermap.Incarnation) bool {
-	report := d.Supporters.Find(member)
-	if report != nil && report.IsSaturatedInFailover {
+	report, links := d.Supporters.Find(member), &d.getHistory(member).links
+	// An eviction would repeat the recoveries. Without any, this exemption alone would outlast the failover deadline.
+	if report != nil && report.IsSaturatedInFailover && links.recoveringCount > 0 {
 		return true
 	}
 	hasFaultyLinks := report != nil && report.SlowShardWriteRate != nil &&
 		*report.SlowShardWriteRate < saturatedWritesPerSecond
-	return d.getHistory(member).links.isSaturatedAt(d.Now) && !hasFaultyLinks
+	return links.isSaturatedAt(d.Now) && !hasFaultyLinks
 }
 
 // mayEvictStalled needs two members that can replace the stalled ones. If most members are slow, the bucket is

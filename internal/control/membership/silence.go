@@ -10,8 +10,8 @@ import (
 )
 
 // One link is suspected only after a second, because a few lost packets silence it for most of that.
-// A member that none of its peers hears has stalled or failed as a whole. It is marked down once that
-// has lasted stallFactor times as long as any recent stall. See journal/failover-time.md.
+// A member that none of its peers receives messages from has stalled or failed as a whole. It is marked down once that
+// has lasted stallFactor times as long as any recent stall. See journal/decisions/failover-time.md.
 const (
 	// MinSilenceTimeout applies while no node has stalled.
 	MinSilenceTimeout = 600 * time.Millisecond
@@ -24,10 +24,10 @@ const (
 	maxOutageGrowthDelay = 700 * time.Millisecond
 )
 
-// silences tracks the members that no peer hears.
+// silences tracks the members that no peer receives messages from.
 type silences struct {
 	minTimeout time.Duration
-	// startTimes has, for each of them, the latest time at which a peer can have heard it.
+	// startTimes has, for each of them, the latest time at which a peer can have received messages from it.
 	startTimes map[clustermap.Incarnation]time.Duration
 	// stalls has the silences that ended by themselves. longestStalls has the longest one in the window
 	// that began at windowStartedAt, and in the one before.
@@ -36,7 +36,8 @@ type silences struct {
 	windowStartedAt time.Duration
 }
 
-// listSilent returns the members that are late at this process, and at each of their other peers that it hears.
+// listSilent returns the members that are late at this process, and at each of their other peers that it receives
+// messages from.
 func (t *Tracker) listSilent(view View) []clustermap.Incarnation {
 	own := view.Supporters.Find(t.self)
 	if own == nil {
@@ -57,7 +58,8 @@ func (t *Tracker) listSilent(view View) []clustermap.Incarnation {
 	})
 }
 
-// UpdateSilences follows the members that no peer hears. A candidate calls it even while it may not act.
+// UpdateSilences follows the members that no peer receives messages from. A candidate calls it even while it may not
+// act.
 func (t *Tracker) UpdateSilences(view View) {
 	s, silent := &t.silences, t.listSilent(view)
 	if view.Now-s.windowStartedAt >= stallWindow {
@@ -65,7 +67,8 @@ func (t *Tracker) UpdateSilences(view View) {
 	}
 	maps.DeleteFunc(s.startTimes, func(member clustermap.Incarnation, startedAt time.Duration) bool {
 		hasEnded := !slices.Contains(silent, member)
-		if duration := view.Now - startedAt; hasEnded && duration <= maxStallDuration && view.isHeardByAny(member) {
+		if duration := view.Now - startedAt; hasEnded && duration <= maxStallDuration &&
+			view.isResponsiveToAny(member) {
 			s.stalls.Observe(duration)
 			s.longestStalls[0] = max(s.longestStalls[0], duration)
 		}
@@ -78,7 +81,7 @@ func (t *Tracker) UpdateSilences(view View) {
 	}
 }
 
-func (v View) isHeardByAny(member clustermap.Incarnation) bool {
+func (v View) isResponsiveToAny(member clustermap.Incarnation) bool {
 	for _, report := range v.Supporters {
 		if slices.Contains(report.Reachable, member) && !slices.Contains(report.Late, member) {
 			return true
@@ -87,7 +90,7 @@ func (v View) isHeardByAny(member clustermap.Incarnation) bool {
 	return false
 }
 
-// GetSilenceTimeout returns for how long no peer must have heard a member before it is marked down.
+// GetSilenceTimeout returns for how long no peer must have received messages from a member before it is marked down.
 // Most peers' suspicion marks it down in any case.
 func (t *Tracker) GetSilenceTimeout() time.Duration {
 	return max(stallFactor*slices.Max(t.silences.longestStalls[:]), t.silences.minTimeout, MinSilenceTimeout)
@@ -104,20 +107,20 @@ func (t *Tracker) isSilent(member clustermap.Incarnation) bool {
 	return isSilent
 }
 
-// hasTimedOut also consults View.IsHeard, which discounts the time in which this process did not run.
+// hasTimedOut also consults View.IsResponsive, which discounts the time in which this process did not run.
 func (t *Tracker) hasTimedOut(view View, member clustermap.Incarnation) bool {
 	return t.isSilent(member) && view.Now-t.silences.startTimes[member] >= t.GetSilenceTimeout() &&
-		!view.IsHeard(member)
+		!view.IsResponsive(member)
 }
 
-// IsOutageGrowing delays updates briefly while a member is not heard, but would not yet be
+// IsOutageGrowing delays updates briefly while a member is not responsive, but would not yet be
 // marked down. Nodes that fail together are suspected up to a heartbeat interval apart, and an
 // update between them would give shards to nodes that have failed.
 func (t *Tracker) IsOutageGrowing(view View) bool {
 	votes := t.countSuspicions(view)
 	isGrowing := slices.ContainsFunc(view.Map.Members, func(member clustermap.Member) bool {
 		id := member.Incarnation
-		isFailing := member.State == clustermap.Up && id != t.self && (t.isSilent(id) || !view.IsHeard(id))
+		isFailing := member.State == clustermap.Up && id != t.self && (t.isSilent(id) || !view.IsResponsive(id))
 		return isFailing && votes[id] <= 0 && !t.hasTimedOut(view, id)
 	})
 	t.growingOutage.Update(view.Now, isGrowing)

@@ -47,8 +47,8 @@ type View struct {
 	Map *clustermap.Map
 	// Supporters has the reports of the nodes that rely on this process as the controller.
 	Supporters nodereport.Set
-	// IsHeard reports whether a process is well within the silence timeout.
-	IsHeard func(clustermap.Incarnation) bool
+	// IsResponsive reports whether a process is well within the silence timeout.
+	IsResponsive func(clustermap.Incarnation) bool
 	// LateTimeout is for how long, at least, a member has failed to send once all its peers report it as late.
 	LateTimeout time.Duration
 	// DeclarationDelay outlasts a lease.

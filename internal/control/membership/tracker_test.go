@@ -170,7 +170,7 @@ func (f *fixture) slowDown(slow clustermap.Incarnation, writesPerSecond float64)
 	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
 		if sender == slow {
 			writeCount += writesPerSecond * reportInterval.Seconds()
-			report.SlowTo, report.Figures.WriteCount = processes{6, 7}, uint64(writeCount)
+			report.SlowTo, report.Stats.WriteCount = processes{6, 7}, uint64(writeCount)
 		}
 	}
 }
@@ -216,15 +216,19 @@ func TestSaturatedMemberIsSparedOnlyForLoadOfItsSlowShards(t *testing.T) {
 }
 
 func TestMemberIsSparedWhileFailoverSaturatesIt(t *testing.T) {
-	f, isSaturated := newFixture(t, 7), true
-	f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
-		if sender == 2 {
-			report.SlowTo, report.IsSaturatedInFailover = processes{6, 7}, isSaturated
+	for _, remainsSaturated := range []bool{false, true} {
+		f, isSaturated, isRecovering := newFixture(t, 7), true, true
+		f.fillReport = func(sender clustermap.Incarnation, report *nodereport.Report) {
+			if sender == 2 {
+				report.SlowTo, report.IsSaturatedInFailover = processes{6, 7}, isSaturated
+				report.Shards = []nodereport.Shard{{IsRecovering: isRecovering}}
+			}
 		}
+		f.expectEviction()
+		// The exemption ends with either the saturation or the recovery.
+		isSaturated, isRecovering = remainsSaturated, !remainsSaturated
+		f.expectEviction(2)
 	}
-	f.expectEviction()
-	isSaturated = false
-	f.expectEviction(2)
 }
 
 func TestMemberIsSparedWhileItCompletesTakeovers(t *testing.T) {
@@ -381,5 +385,20 @@ func TestDrainedNodeLeavesMapWithItsEarlierProcesses(t *testing.T) {
 	}
 	if member := f.Map.FindNode("n04"); member != nil {
 		t.Errorf("the map keeps %+v", member)
+	}
+}
+
+func TestDrainOfDownMemberLeavesThreeNodes(t *testing.T) {
+	for _, test := range []struct {
+		memberCount int
+		state       clustermap.MemberState
+		isRefused   bool
+	}{{3, clustermap.Down, true}, {4, clustermap.Down, false}, {3, clustermap.Dead, false}} {
+		m := newFixture(t, test.memberCount).Map
+		member := m.FindMember(2)
+		member.State = test.state
+		if failure := CheckDrain(m, member); (failure != nil) != test.isRefused {
+			t.Errorf("%+v: CheckDrain returned %v", test, failure)
+		}
 	}
 }

@@ -1,13 +1,17 @@
 package nodereport
 
 import (
+	"math"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 func encodeAndDecode(t *testing.T, report *Report) *Report {
@@ -31,8 +35,8 @@ func TestReportRoundTrips(t *testing.T) {
 		Shards: []Shard{
 			{Shard: 1, Epoch: 2, CanStart: true, LossAfter: &record.Position{}}, {GapBytes: [2]int64{0, 5}},
 		},
-		Figures: status.Figures{WriteCount: 7, CommitP99Ms: 0.25},
-		Health:  Health{PutLatency: time.Second, Failures: []status.Failure{{Message: "timeout"}}},
+		Stats:  status.NodeStats{WriteCount: 7, CommitP99Ms: 0.25},
+		Health: Health{PutLatency: time.Second, Failures: []status.Failure{{Message: "timeout"}}},
 	}
 	if actual := encodeAndDecode(t, expected); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("decoded %+v, expected %+v", actual, expected)
@@ -43,5 +47,26 @@ func TestEncodeReplacesInvalidUTF8(t *testing.T) {
 	actual := encodeAndDecode(t, &Report{Shards: []Shard{{Failure: "a\xff"}}}).Shards[0].Failure
 	if actual != "a\uFFFD" {
 		t.Errorf("Failure is %q, expected a replacement character", actual)
+	}
+}
+
+func TestReportOfMostWaitingShardsFitsInFrame(t *testing.T) {
+	report := &Report{Shards: make([]Shard, 65536)}
+	for index := range report.Shards {
+		report.Shards[index] = Shard{
+			Shard: record.ShardID(index), Epoch: 1000, IsRecovering: true, Cause: strings.Repeat("c", 40),
+			WaitingFor: slices.Repeat([]clustermap.Incarnation{math.MaxUint64}, 5), CanStart: index == 65535,
+		}
+	}
+	encoded, err := Encode(report)
+	if err != nil || len(encoded) > wire.MaxPayloadBytes {
+		t.Fatalf("the report has %d bytes, with the error %v", len(encoded), err)
+	}
+	decoded, err := Decode(encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first, last := decoded.Shards[0], decoded.Shards[len(decoded.Shards)-1]; first.Cause == "" || !last.CanStart {
+		t.Errorf("the shards are %+v to %+v, expected the first cause and the shard that can start", first, last)
 	}
 }

@@ -6,47 +6,48 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 )
 
-// Tally compares the senders of a Set with the members that are up, which are the quorum of the map.
-type Tally struct {
+// VoteCount compares the senders of a Set with the members that are up, which are the quorum of the map.
+type VoteCount struct {
 	// VoterCount counts the senders that stand for a node of the map: its members, and the new processes of nodes
 	// whose last one has ended or is down.
 	VoterCount int
-	// OpponentCount counts the members that are up, and that have neither sent a report nor ended.
-	OpponentCount int
+	// NonVoterCount counts the members that are up, and that have neither sent a report nor ended.
+	NonVoterCount int
 	// Lead is positive for a majority, and 0 for half. It omits a voter that is down and has a broken link to another
 	// such voter, since only one of them would be readmitted. Otherwise each of two sides could outvote the members
 	// that the other leaves up.
 	Lead int
 }
 
-// CountVotes returns the tally of s under m, in which the abstaining members are no opponents.
-func (s Set) CountVotes(m *clustermap.Map, abstaining ...clustermap.Incarnation) (tally Tally) {
+// CountVotes returns the votes of s under m, in which the abstaining members are not in NonVoterCount.
+func (s Set) CountVotes(m *clustermap.Map, abstaining ...clustermap.Incarnation) (votes VoteCount) {
 	ended := s.listEnded()
-	isOpposing := func(member *clustermap.Member) bool {
+	isLiveMember := func(member *clustermap.Member) bool {
 		return member.State == clustermap.Up && !slices.Contains(ended, member.Incarnation)
 	}
 	for index := range m.Members {
 		member := &m.Members[index]
-		if isOpposing(member) && s.Find(member.Incarnation) == nil && !slices.Contains(abstaining, member.Incarnation) {
-			tally.OpponentCount++
+		if isLiveMember(member) && s.Find(member.Incarnation) == nil &&
+			!slices.Contains(abstaining, member.Incarnation) {
+			votes.NonVoterCount++
 		}
 	}
-	tally.Lead = -tally.OpponentCount
+	votes.Lead = -votes.NonVoterCount
 	var returning []Received
 	for _, report := range s {
 		member := m.FindMember(report.Sender)
 		if member == nil && (report.Join == nil || m.FindNode(report.Join.ID) == nil ||
-			isOpposing(m.FindNode(report.Join.ID))) {
+			isLiveMember(m.FindNode(report.Join.ID))) {
 			continue
 		}
-		tally.VoterCount++
+		votes.VoterCount++
 		if member == nil || member.State != clustermap.Down {
-			tally.Lead++
+			votes.Lead++
 		} else if !slices.ContainsFunc(returning, report.hasBrokenLink) {
-			tally.Lead, returning = tally.Lead+1, append(returning, report)
+			votes.Lead, returning = votes.Lead+1, append(returning, report)
 		}
 	}
-	return tally
+	return votes
 }
 
 func (r Received) hasBrokenLink(other Received) bool {
@@ -66,5 +67,5 @@ func (s Set) listEnded() (ended []clustermap.Incarnation) {
 }
 
 // GetNodeLead compares the members in s with all other nodes of the target: it is positive for a majority, and 0 for
-// half. Unlike Tally.Lead, it does not rise when the small side of a partition marks the large one down.
+// half. Unlike VoteCount.Lead, it does not rise when the small side of a partition marks the large one down.
 func (s Set) GetNodeLead(m *clustermap.Map) int { return 2*s.CountMembers(m) - len(m.Target.Nodes) }

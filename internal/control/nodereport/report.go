@@ -18,7 +18,7 @@ import (
 type Report struct {
 	// Join is set until the node finds itself in the map.
 	Join *clustermap.Identity `json:",omitzero"`
-	// Identity is set while the map has version 4, which cannot store all of it. The finalization adds the rest.
+	// Identity is set while the map lacks a part of it, which version 4 cannot store.
 	Identity *clustermap.Identity `json:",omitzero"`
 	// Replaces and Displaces name the members with the sender's node ID and endpoint, in a map that the sender held
 	// while it held that endpoint. The first have its KernelID too, and so are provably dead. The others may
@@ -79,7 +79,8 @@ type Report struct {
 	Loads [][2]uint32 `json:",omitzero"`
 	// Watermark, if one is due, says what the sender may still have of deleted accounts. Package erasure encodes it.
 	Watermark []byte `json:",omitzero"`
-	Figures   status.Figures
+	// Stats keeps the JSON name that nodes of cluster version 4 send.
+	Stats status.NodeStats `json:"Figures"`
 	Health
 }
 

@@ -174,7 +174,7 @@ func (c *cluster) checkEpoch(shard *clustermap.Shard, next *clustermap.Config) (
 		}
 	}
 	isLost := func(replica clustermap.Incarnation) bool {
-		return c.Map.GetState(replica) == clustermap.Up && shard.LastActive().HasReplica(replica) &&
+		return c.Map.GetState(replica) == clustermap.Up && shard.GetLastActive().HasReplica(replica) &&
 			!next.HasReplica(replica) && !c.Reports.Find(replica).IsHandoffOverdue
 	}
 	switch {

@@ -2,7 +2,7 @@ package placement
 
 // The replicas of a hot shard hand their other shards to the successors, which need neither a copy of
 // the log nor time to warm their caches. The target stays, so the shards return when the load ends.
-// See journal/hot-nodes.md.
+// See journal/decisions/hot-nodes.md.
 const (
 	// A replica that costs offloadShare of a node's mean requests starts the offloading, and half of that sustains it.
 	offloadShare = 0.5
@@ -67,8 +67,8 @@ func (p *configPlanner) maybeOffload(s *shardState) {
 		shiftedLoad := (1 - followerCost) * load
 		weightRatio := float64(p.weights[successor]) / float64(p.weights[owner])
 		isGain := r.nodeLoads[successor]+shiftedLoad < maxOffloadRatio*weightRatio*r.nodeLoads[owner]
-		hasRoom := p.ownedCounts[successor]+1 < p.ownedLimits[successor].overload
-		if futureOwner != owner || !r.isStarting[owner] || load < 1 || !isGain || !hasRoom {
+		hasCapacity := p.ownedCounts[successor]+1 < p.ownedLimits[successor].overload
+		if futureOwner != owner || !r.isStarting[owner] || load < 1 || !isGain || !hasCapacity {
 			return
 		}
 		r.nodeLoads[owner] -= shiftedLoad

@@ -8,7 +8,7 @@ import (
 
 // A shard's owner is alone on its feed. Copysets spare a small feed its replicas, and so leave it alone in each, where
 // it must own every shard. An owner costs more than two followers, so the other nodes then get copysets in which they
-// are alone. See journal/weights.md.
+// are alone. See journal/decisions/weights.md.
 
 // getOwnedLimit returns overloadPercent of the node's share of shardCount, rounded up.
 func (s shares) getOwnedLimit(node, shardCount int) int {
@@ -26,7 +26,7 @@ func (p *targetPlanner) hasOverloadedOwner() bool {
 func (p *targetPlanner) addOwnerCopysets() (hasAdded bool) {
 	for owner, copyset := range p.Copysets[:len(p.Nodes)] {
 		replicas, witnesses := nodeSet(copyset.Replicas), nodeSet(copyset.Witnesses)
-		// The map has room for as many variants as nodes.
+		// The map has space for as many variants as nodes.
 		if p.mayOwn(replicas, owner) || len(p.Copysets) == 2*len(p.Nodes) {
 			continue
 		}

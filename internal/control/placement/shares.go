@@ -66,7 +66,7 @@ func (l roleLimits) classify(count int) usagePenalties {
 func getExcess(count, limit int) int { return max(count+1-limit, 0) }
 
 // ListNodes returns the nodes of members with their weights. Unless an operator has set it, a weight follows the
-// node's scarcest resource, relative to the median node's. See journal/weights.md.
+// node's scarcest resource, relative to the median node's. See journal/decisions/weights.md.
 func ListNodes(members []*clustermap.Member) (nodes []clustermap.Node) {
 	var sorted [clustermap.ResourceCount][]int64
 	for resource := range sorted {

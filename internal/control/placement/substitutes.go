@@ -67,7 +67,7 @@ func newSelector(m *clustermap.Map, loads []float64) selector {
 	}
 	p.topology, p.relativeLoads = newTopology(nodes), getRelativeLoads(loads, p.nodeCount)
 	p.ownedLimits, p.replicaLimits = p.listLimits(len(m.Shards)), p.listLimits(len(emptySet)*len(m.Shards))
-	// Absent nodes count toward this share while the others have room, since they are often back within seconds.
+	// Absent nodes count toward this share while the others have capacity, since they are often back within seconds.
 	targetWeight := newShares(m.Target.Nodes).totalWeight
 	for node, weight := range p.weights {
 		limits := &p.ownedLimits[node]
@@ -159,7 +159,7 @@ func (p *selector) chooseGoal(s *shardState) roles {
 // rankExposure prefers an owner that shares its feed to a degraded one, unless only the latter keeps every write on
 // two feeds.
 func (p *selector) rankExposure(s *shardState, replicas nodeSet, owner int) int {
-	// The target lets an owner share its feed only if the other feeds lack room.
+	// The target lets an owner share its feed only if the other feeds lack capacity.
 	mayShareFeed := owner == s.target.replicas[0] && p.sharesFeed(s.target.replicas, owner)
 	penalty := 2*toPenalty(p.isDegraded(owner)) + toPenalty(p.sharesFeed(replicas, owner) && !mayShareFeed)
 	if penalty > 0 && slices.ContainsFunc(replicas[:], p.isDegraded) {

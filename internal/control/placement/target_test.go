@@ -68,7 +68,7 @@ func countRoles(target clustermap.Target) (owned, replicas, witnessed []int) {
 	return owned, replicas, witnessed
 }
 
-// requireBalance checks the target, and logs the figures of journal/placement.md.
+// requireBalance checks the target, and logs the measurements of journal/decisions/placement.md.
 func (c *cluster) requireBalance(event string) {
 	c.Helper()
 	c.converge()

@@ -2,7 +2,8 @@
 // resource an account gets. The requests that must wait are in package replica's admission queue.
 //
 // There is one rule of fairness: an account may hold only as much of a resource as is still free. The
-// heaviest accounts therefore stop first, and always leave room for the others. See journal/flow-control.md.
+// heaviest accounts therefore stop first, and always leave capacity for the others.
+// See journal/decisions/flow-control.md.
 package admission
 
 import (

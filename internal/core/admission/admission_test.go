@@ -34,13 +34,13 @@ func beginTestRequest(c *Controller, shard *Shard, account string, now time.Dura
 	return c.BeginRequest(shard, []byte(account), record.HashAccount([]byte(account)), now)
 }
 
-func TestAccountsLeaveRoomInTheirShard(t *testing.T) {
+func TestAccountsLeaveCapacityInTheirShard(t *testing.T) {
 	var c Controller
 	var shard Shard
 	var grants []Grant
 	for _, account := range []string{"a", "b", "c"} {
 		request, freeCost := beginTestRequest(&c, &shard, account, 0), minShardCost-shard.pendingCost
-		for shard.HasRoom(request.GetAccountHash()) {
+		for shard.HasCapacity(request.GetAccountHash()) {
 			grants = append(grants, request.Start(1000, 0))
 		}
 		if left := float64(minShardCost-shard.pendingCost) / float64(freeCost); left < 0.45 || left > 0.5 {
@@ -87,5 +87,31 @@ func TestImportsLeaveMemoryForOtherAccounts(t *testing.T) {
 	}
 	if expected := int64(len(writtenBytes)) / checkpointMs * limitBytes * 3 / 4; importedBytes < expected {
 		t.Errorf("%d bytes were imported, expected at least %d", importedBytes, expected)
+	}
+}
+
+func TestFloodOfStalledShardLeavesMemoryForLightAccount(t *testing.T) {
+	for _, floodBytes := range []int{100, 32 << 10, 500_000} {
+		var c Controller
+		var shard Shard
+		load := Load{
+			Buffer: Memory{FreeBytes: 1 << 30}, Memtables: Memory{FreeBytes: 2 << 20, ReserveBytes: 1 << 20},
+			IsStalled: true,
+		}
+		for now := time.Duration(0); now < 90*time.Second; now += 50 * time.Millisecond {
+			admitWrite := func(account string, sizeBytes int) bool {
+				isAdmitted := beginTestRequest(&c, &shard, account, now).AdmitWrite(sizeBytes, &load) == nil
+				if isAdmitted {
+					load.Memtables.FreeBytes -= int64(sizeBytes)
+				}
+				return isAdmitted
+			}
+			for index := range 50 {
+				admitWrite(fmt.Sprint("flood", index), floodBytes)
+			}
+			if now%time.Second == 0 && !admitWrite("light", 100) {
+				t.Fatalf("beside writes of %d bytes, the light account was refused after %v", floodBytes, now)
+			}
+		}
 	}
 }

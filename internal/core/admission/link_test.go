@@ -33,7 +33,7 @@ type queueModel struct {
 func (m *queueModel) write(account string, sizeBytes int) {
 	accountHash := beginTestRequest(&m.controller, &m.shard, account, m.now).GetAccountHash()
 	w := modelWrite{account: account, accountHash: accountHash, sizeBytes: sizeBytes, arrivedAt: m.now}
-	if len(m.queued) > 0 && m.queued[0].account == account || !m.shard.HasRoom(accountHash) {
+	if len(m.queued) > 0 && m.queued[0].account == account || !m.shard.HasCapacity(accountHash) {
 		m.queued = append(m.queued, w)
 	} else {
 		m.startWrite(w)
@@ -65,7 +65,7 @@ func (m *queueModel) runFor(duration time.Duration, onMillisecond func()) {
 		if m.now%(50*time.Millisecond) == 0 {
 			m.shard.Tick(m.now)
 		}
-		for ; len(m.queued) > 0 && m.shard.HasRoom(m.queued[0].accountHash); m.queued = m.queued[1:] {
+		for ; len(m.queued) > 0 && m.shard.HasCapacity(m.queued[0].accountHash); m.queued = m.queued[1:] {
 			m.startWrite(m.queued[0])
 		}
 		onMillisecond()

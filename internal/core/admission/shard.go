@@ -60,8 +60,8 @@ func (s *Shard) Tick(now time.Duration) {
 // GetRates returns the shard's recent traffic.
 func (s *Shard) GetRates(now time.Duration) status.Rates { return s.usage.getRates(now) }
 
-// HasRoom reports whether a request of the account may start. A drain delays only the heavy accounts.
-func (s *Shard) HasRoom(accountHash uint64) bool {
+// HasCapacity reports whether a request of the account may start. A drain delays only the heavy accounts.
+func (s *Shard) HasCapacity(accountHash uint64) bool {
 	heldCost := s.pendingByAccount[accountHash]
 	return heldCost < s.getLimit()-s.pendingCost && (!s.isDraining || heldCost < idleCost/2)
 }

@@ -4,7 +4,7 @@
 // While the bucket's map is missing, damaged, older than the node's or another cluster's, the node
 // has a map fault. It then refuses writes, and changes nothing in the bucket but its own log stream.
 // It keeps its memory and serves reads, so that nothing is lost if the objects come back.
-// See journal/bucket-identity.md.
+// See journal/decisions/bucket-identity.md.
 package bucketguard
 
 import (
@@ -48,16 +48,16 @@ type Guard struct {
 	current              atomic.Pointer[clustermap.Stored]
 	mapFault, storeFault atomic.Pointer[record.Error]
 	// needsCheck is set by every request, so an idle node makes no checks. isConfirmed is set by a poll
-	// that serves as one, and isDoubted by a poll that found a fault.
-	needsCheck, isConfirmed, isDoubted atomic.Bool
-	poller                             clustermap.Poller
+	// that serves as one, and isSuspected by a poll that found a fault.
+	needsCheck, isConfirmed, isSuspected atomic.Bool
+	poller                               clustermap.Poller
 	// jobPutCount counts the PUTs in flight, other than those of the map and of flushes.
 	jobPutCount atomic.Int64
 	isStopping  atomic.Bool
 
-	check  job
-	upkeep upkeep
-	peers  peers
+	check       job
+	maintenance maintenance
+	peers       peers
 }
 
 // job is a task that runs once at a time.
@@ -103,7 +103,7 @@ func (g *Guard) PollMap(ctx context.Context, known *clustermap.Map) (_ clusterma
 	client.Store = g.GetStore()
 	stored, isNewest, err := g.poller.Poll(ctx, client, known)
 	if record.IsCorruption(err) {
-		g.isDoubted.Store(true)
+		g.isSuspected.Store(true)
 	} else if err == nil && g.poller.IsRooted(g.current.Load().Map) {
 		g.isConfirmed.Store(true)
 	}
@@ -119,13 +119,13 @@ func (g *Guard) Tick() {
 		g.check.nextRunAt = g.config.Executor.Now() + checkInterval
 	}
 	// The creation of a number succeeds in any bucket, so only a map fault stops the commits.
-	if g.isDoubted.Swap(false) && g.check.err == nil {
+	if g.isSuspected.Swap(false) && g.check.err == nil {
 		g.check.nextRunAt = 0
 	}
 	if g.isDue(&g.check) && (g.needsCheck.Swap(false) || g.check.err != nil) {
 		g.startCheck()
 	}
-	g.tickUpkeep()
+	g.tickMaintenance()
 }
 
 func (g *Guard) isDue(j *job) bool { return !j.isRunning && g.config.Executor.Now() >= j.nextRunAt }

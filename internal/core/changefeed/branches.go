@@ -11,14 +11,14 @@ import (
 )
 
 // A start on a copy of the bucket reuses the log indexes of the history that it discards. So a position records the
-// last cold start before it: as a generation in its LossEpoch, which every client keeps, and as that start's timeline,
-// which tells equal generations apart. See journal/timelines.md.
+// last cold start before it: as a branch epoch in its LossEpoch, which every client keeps, and as that start's
+// timeline, which tells equal branch epochs apart. See journal/decisions/timelines.md.
 
 var errDiscardedCursor = record.Errorf(record.CodeCursorExpired,
 	"the cursor is not from this shard's history, as after the bucket was replaced by an earlier copy")
 
 // readInHistory is readShard for a position that may come from a discarded history. It raises LossEpoch to the
-// generation, past no report.
+// branch epoch, past no report.
 func (p *poll) readInHistory(
 	m *clustermap.Map, source Source, position change.Position, query changelog.Query,
 ) change.Section {
@@ -27,7 +27,7 @@ func (p *poll) readInHistory(
 		mayBeFromVersion2(m, position) {
 		return change.Section{End: position, State: change.Failed, Failure: errDiscardedCursor}
 	}
-	if missing := findMissingGeneration(m, position); missing != 0 && !p.IsOpening() {
+	if missing := findMissingBranchEpoch(m, position); missing != 0 && !p.IsOpening() {
 		// A loss report accounts only for the indexes after its last position.
 		consumed := record.Position{Epoch: missing, Index: min(position.NextIndex-1, findGapIndex(losses))}
 		switch hasReached, isLoading, failure := source.HasReachedEpoch(consumed, query.Demand); {
@@ -47,7 +47,7 @@ func (p *poll) readInHistory(
 		if pending := findLossReports(m.LossReports, section.End); len(pending) > 0 {
 			limit = pending[0].Epoch
 		}
-		section.End.LossEpoch = max(section.End.LossEpoch, m.FindGeneration(limit))
+		section.End.LossEpoch = max(section.End.LossEpoch, m.FindBranchEpoch(limit))
 	}
 	p.setTimeline(m, &section.End)
 	return section
@@ -60,22 +60,22 @@ func (p *poll) setTimeline(m *clustermap.Map, end *change.Position) {
 	}
 }
 
-// findMissingGeneration returns a generation that position would have had with any entry of a later epoch, or 0.
-func findMissingGeneration(m *clustermap.Map, position change.Position) record.Epoch {
-	generation := m.FindNextGeneration(max(position.LossEpoch, position.OpeningEpoch))
-	if position.NextIndex == 0 || generation > m.Shards[position.Shard].Current().Epoch {
+// findMissingBranchEpoch returns a branch epoch that position would have had with any entry of a later epoch, or 0.
+func findMissingBranchEpoch(m *clustermap.Map, position change.Position) record.Epoch {
+	branchEpoch := m.FindNextBranchEpoch(max(position.LossEpoch, position.OpeningEpoch))
+	if position.NextIndex == 0 || branchEpoch > m.Shards[position.Shard].Current().Epoch {
 		return 0
 	}
-	return generation
+	return branchEpoch
 }
 
 // mayBeFromVersion2 detects a position of a cluster version that recorded no cold starts, whose history is unknown.
-// A later position gets the generation once it has passed that version's loss reports.
+// A later position gets the branch epoch once it has passed that version's loss reports.
 func mayBeFromVersion2(m *clustermap.Map, position change.Position) bool {
-	generation := m.FindRequiredGeneration()
-	return position.NextIndex > 0 && max(position.LossEpoch, position.OpeningEpoch) < generation &&
+	branchEpoch := m.FindRequiredBranchEpoch()
+	return position.NextIndex > 0 && max(position.LossEpoch, position.OpeningEpoch) < branchEpoch &&
 		!slices.ContainsFunc(m.LossReports, func(loss clustermap.LossReport) bool {
-			return loss.Shard == position.Shard && position.LossEpoch <= loss.Epoch && loss.Epoch < generation &&
+			return loss.Shard == position.Shard && position.LossEpoch <= loss.Epoch && loss.Epoch < branchEpoch &&
 				position.NextIndex <= loss.LastPosition.Index+1
 		})
 }

@@ -36,9 +36,9 @@ func TestPositionOfAnotherTimelineExpires(t *testing.T) {
 		{NextIndex: 2, LossEpoch: 8, Timeline: 90}:   false,
 		{NextIndex: 2, LossEpoch: 19, Timeline: 200}: false,
 		{NextIndex: 2, LossEpoch: 19}:                false,
-		// A sibling has the same generation.
+		// A sibling has the same branch epoch.
 		{NextIndex: 2, LossEpoch: 19, Timeline: 201}: true,
-		// The ancestor went on to a loss report in an epoch that belongs to its successor here.
+		// The ancestor went on to a loss report in an epoch that belongs to its descendant here.
 		{NextIndex: 2, LossEpoch: 20, Timeline: 90}: true,
 	} {
 		f := newFixture(t, 1)
@@ -60,7 +60,7 @@ func TestUnconfirmedOwnerExpiresNoPositionOfUnknownTimeline(t *testing.T) {
 	}
 }
 
-func TestClientWithoutTimelinesGetsOnlyTheGeneration(t *testing.T) {
+func TestClientWithoutTimelinesGetsOnlyTheBranchEpoch(t *testing.T) {
 	f := newFixture(t, 1)
 	f.startCold(9, 90)
 	f.lacksTimelines = true
@@ -70,14 +70,14 @@ func TestClientWithoutTimelinesGetsOnlyTheGeneration(t *testing.T) {
 	}
 }
 
-func TestOnlyPositionsFromVersion2NeedItsGeneration(t *testing.T) {
+func TestOnlyPositionsFromVersion2NeedItsBranchEpoch(t *testing.T) {
 	for position, isOld := range map[change.Position]bool{
 		{}: false, {NextIndex: 2}: false, {NextIndex: 2, LossEpoch: 4}: false, {NextIndex: 3, LossEpoch: 8}: false,
 		{NextIndex: 3}: true, {NextIndex: 3, LossEpoch: 4}: true, {NextIndex: 2, LossEpoch: 5}: true,
 	} {
 		f := newFixture(t, 1)
 		f.startCold(9, 0)
-		f.current.EpochSkips[0].After, f.current.EpochSkips[0].RequiresGeneration = 7, true
+		f.current.EpochSkips[0].After, f.current.EpochSkips[0].RequiresBranchEpoch = 7, true
 		f.current.LossReports = []clustermap.LossReport{{Epoch: 4, LastPosition: record.Position{Epoch: 1, Index: 1}}}
 		if section := f.readFirstShard(position); isExpired(section) != isOld {
 			t.Errorf("the position %+v gives %+v", position, section)

@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -173,9 +174,9 @@ func TestDroppedLossReportExpiresOnlyCursorsThatMayNeedIt(t *testing.T) {
 		isExpired bool
 	}{
 		"position before the dropped report": {1, change.Position{NextIndex: 4}, true},
-		"position after its successor":       {1, change.Position{NextIndex: 6, LossEpoch: 3}, false},
+		"position after the next one":        {1, change.Position{NextIndex: 6, LossEpoch: 3}, false},
 		"time before the dropped report":     {1000, change.Position{}, true},
-		"time after its successor":           {6000, change.Position{}, false},
+		"time after the next one":            {6000, change.Position{}, false},
 		"present":                            {0, change.Position{}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -292,7 +293,7 @@ func TestReplacedOwnerDoesNotExpireCursorOfLaterEpoch(t *testing.T) {
 	}
 }
 
-func TestPositionBeyondInheritedLogNeedsGeneration(t *testing.T) {
+func TestPositionBeyondInheritedLogNeedsBranchEpoch(t *testing.T) {
 	for position, isExpired := range map[change.Position]bool{
 		{NextIndex: 3}: false, {NextIndex: 4}: true, {NextIndex: 4, OpeningEpoch: 5}: true,
 		{NextIndex: 4, LossEpoch: 8}: false, {NextIndex: 4, OpeningEpoch: 9}: false,
@@ -304,5 +305,52 @@ func TestPositionBeyondInheritedLogNeedsGeneration(t *testing.T) {
 		if failure := f.expectReply(time.Second).Sections[0].Failure; (failure != nil) != isExpired {
 			t.Errorf("the position %+v gives the failure %v", position, failure)
 		}
+	}
+}
+
+func TestChangeLacksFlagThatOlderConsumersCannotDecode(t *testing.T) {
+	encodeWrite := func(condition record.Position) []byte {
+		header := record.WriteHeader{Account: []byte("alice"), OperationCount: 1, IfUnchangedAfter: condition}
+		return record.AppendOperation(record.AppendWriteHeader(nil, &header),
+			&record.Operation{Collection: []byte("posts"), Key: []byte("1"), Value: []byte("hello")})
+	}
+	condition := record.Position{Epoch: 1, Index: 1}
+	entry := record.NewWriteEntry(nil, record.Position{Epoch: 1, Index: 2}, 1, encodeWrite(condition))
+	var section change.Section
+	p := poll{Request: &change.Request{}}
+	p.fillSection(&section, &changelog.Page{Entries: []record.Entry{entry}, EndIndex: 2}, nil)
+	if actual, expected := section.Items[0].Write, encodeWrite(record.Position{}); !bytes.Equal(actual, expected) {
+		t.Errorf("the change is %x, expected %x", actual, expected)
+	}
+	if entry.Write().IfUnchangedAfter != condition {
+		t.Error("the log entry has lost its condition")
+	}
+}
+
+// omittingShard omits as many writes as a query permits.
+type omittingShard struct {
+	fakeShard
+	omittedCount int
+}
+
+func (s *omittingShard) ReadChanges(query changelog.Query) (changelog.Page, *record.Error) {
+	count := query.MaxOmittedCount
+	s.omittedCount += count
+	return changelog.Page{EndIndex: uint64(count), HasMore: true, OmittedCount: count}, nil
+}
+
+func TestOmittedWritesCountTowardTheRateOfWork(t *testing.T) {
+	const pollCount, duration = 1000, 100 * time.Millisecond
+	f, shard := newFixture(t, 1), new(omittingShard)
+	f.config.FindSource = func(record.ShardID) (Source, *record.Error) { return shard, nil }
+	f.cursor.Filter = change.Filter{AccountPrefix: "other"}
+	for callID := range uint64(pollCount) {
+		f.sendRequest(callID, change.MaxItemCount, 0)
+	}
+	replyCount := len(f.runFor(duration))
+	limit := int((duration+maxBurst)*workBytesPerSecond/time.Second)/overheadBytes + maxOmittedCount
+	if replyCount == 0 || shard.omittedCount > limit || shard.omittedCount > (replyCount+1)*maxOmittedCount {
+		t.Errorf("%d replies have passed %d writes, expected at most %d each and %d in all",
+			replyCount, shard.omittedCount, maxOmittedCount, limit)
 	}
 }

@@ -63,16 +63,16 @@ func (p *poll) refuse(failure *record.Error) {
 	p.client.Commit(wire.AppendErrorReply(p.client.Buffer(), p.callID, failure))
 }
 
-// readShards reports whether the consumer should hear of the result before its wait is over.
+// readShards reports whether the consumer should learn of the result before its wait is over.
 func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 	p.sections, p.confirmations, p.omittedCount = p.sections[:0], p.confirmations[:0], 0
-	room := changelog.Query{
+	budget := changelog.Query{
 		MaxCount: p.MaxCount, MaxBytes: p.MaxBytes, Filter: &p.Filter, Demand: new(changelog.Demand),
 	}
 	current := config.GetMap()
 	for _, position := range p.Positions {
-		room.MaxOmittedCount = maxOmittedCount - p.omittedCount
-		if room.MaxCount <= 0 || room.MaxBytes <= 0 || room.MaxOmittedCount <= 0 {
+		budget.MaxOmittedCount = maxOmittedCount - p.omittedCount
+		if budget.MaxCount <= 0 || budget.MaxBytes <= 0 || budget.MaxOmittedCount <= 0 {
 			p.sections = append(p.sections, change.Section{End: position, State: change.HasMore})
 			return workBytes + overheadBytes*p.omittedCount, true
 		}
@@ -80,17 +80,17 @@ func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 		var source Source
 		source, section.Failure = config.FindSource(position.Shard)
 		if section.Failure == nil {
-			section = p.readInHistory(current, source, position, room)
+			section = p.readInHistory(current, source, position, budget)
 		}
 		workBytes += overheadBytes
 		for _, item := range section.Items {
-			room.MaxCount--
-			room.MaxBytes -= len(item.Write)
+			budget.MaxCount--
+			budget.MaxBytes -= len(item.Write)
 			workBytes += overheadBytes + len(item.Write)
 		}
 		isUrgent = p.addSection(&section, source, position) || isUrgent
 	}
-	room.Demand.Submit()
+	budget.Demand.Submit()
 	return workBytes + overheadBytes*p.omittedCount, isUrgent || p.IsOpening()
 }
 

@@ -49,12 +49,12 @@ type Config struct {
 type Checker struct {
 	Config
 	current *clustermap.Map
-	// confirmedIndexes has, for each shard, the highest deletion that this process has reported as erased.
-	confirmedIndexes map[record.ShardID]uint64
+	// completedIndexes has, for each shard, the highest deletion that this process has reported as erased.
+	completedIndexes map[record.ShardID]uint64
 	departures       departures
 	checkCount       int
 	members          members
-	surveys          surveys
+	inventories      inventories
 	fanOut           fanOut
 }
 
@@ -89,7 +89,7 @@ func (q *query) refuse(cause string) {
 func NewChecker(config Config) *Checker {
 	config.Bucket = config.Bucket.WithMaxAttempts(checkAttemptCount)
 	return &Checker{
-		Config: config, confirmedIndexes: map[record.ShardID]uint64{},
+		Config: config, completedIndexes: map[record.ShardID]uint64{},
 		members: members{received: map[clustermap.Incarnation]*watermark{}},
 	}
 }
@@ -142,7 +142,7 @@ func (c *Checker) HandleQuery(client wire.Sender, callID uint64, body []byte) {
 
 // replyPending says false, unless the erasure may have been reported before a change that restarted a wait.
 func (c *Checker) replyPending(q *query, cause string) {
-	if q.isInherited || q.deletion.Index <= c.confirmedIndexes[q.shard] {
+	if q.isInherited || q.deletion.Index <= c.completedIndexes[q.shard] {
 		q.refuse(cause)
 	} else {
 		q.reply(record.ErasurePending)
@@ -174,7 +174,7 @@ func (c *Checker) checkAsOwner(q *query, store *storage.Shard, account []byte) {
 			case q.checkedMap.ClusterVersion >= clusterversion.V5:
 				c.checkWatermarks(q)
 			default:
-				c.enqueueSurvey(q)
+				c.enqueueInventory(q)
 			}
 		})
 	}
@@ -211,13 +211,13 @@ func (c *Checker) purgeCache(q *query, next func(*query)) {
 	})
 }
 
-// confirmErasure ends the owner's check.
-func (c *Checker) confirmErasure(q *query) {
-	c.confirmedIndexes[q.shard] = max(c.confirmedIndexes[q.shard], q.deletion.Index)
+// completeErasure ends the owner's check.
+func (c *Checker) completeErasure(q *query) {
+	c.completedIndexes[q.shard] = max(c.completedIndexes[q.shard], q.deletion.Index)
 	switch {
 	case !q.acceptsClusterState || q.checkedMap.ClusterVersion < clusterversion.V5:
 		q.reply(record.ErasedByOwner)
-	case c.surveys.isExpiryEnforced:
+	case c.inventories.isExpiryEnforced:
 		q.reply(record.ErasedInCluster)
 	default:
 		q.reply(record.ErasedUnlessLatePut)

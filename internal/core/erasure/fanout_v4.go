@@ -63,14 +63,14 @@ func (c *Checker) startOwnListing() {
 	f, stream := &c.fanOut, logstream.Stream{Client: c.Bucket, ID: c.Self}
 	queryCount := len(f.queries)
 	c.Executor.Spawn(func(ctx context.Context) func() {
-		survey, err := stream.Survey(ctx)
+		inventory, err := stream.StreamInventory(ctx)
 		var answers recovery.StoredAnswers
-		if err == nil && len(survey.UpWithAnswers) > 0 {
+		if err == nil && len(inventory.UpWithAnswers) > 0 {
 			answers, err = recovery.LoadAnswers(ctx, stream.Client, stream.ID)
 		}
 		return func() {
 			f.finish(queryCount, err, func(q *query) {
-				if survey.HoldsRelocatedLog(q.shard, q.deletion) || answers.HoldsEntries(q.shard, q.deletion) {
+				if inventory.HoldsRelocatedLog(q.shard, q.deletion) || answers.HoldsEntries(q.shard, q.deletion) {
 					q.reply(record.ErasurePending)
 				} else {
 					q.reply(record.ErasedFromStream)

@@ -156,7 +156,7 @@ func (c *Checker) HandleWatermarkReply(payload []byte) error {
 func (c *Checker) completeWatermarkQuery(q *query, holder clustermap.Incarnation, held holding) {
 	switch held {
 	case holdsNothing:
-		c.enqueueSurvey(q)
+		c.enqueueInventory(q)
 	case holdsUnknown:
 		q.refuse(describeProcess(q.checkedMap, holder) + " " + holdingDescriptions[held])
 	default:

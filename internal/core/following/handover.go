@@ -11,7 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/changelog"
 )
 
-// This file has both ends of a switchover or a promotion. See journal/switchover-and-promotion.md.
+// This file has both ends of a switchover or a promotion. See journal/decisions/switchover-and-promotion.md.
 
 // progressTimeout is how long a promotion waits for a shard that gets nothing. It outlasts a failover in the source.
 const progressTimeout = 3 * time.Second
@@ -44,19 +44,19 @@ func (r *shardRead) readToEnd(request *pull.Request, query *changelog.Query) *re
 	}
 	failure := r.readLog(query)
 	r.section.IsFinal = finalIndex != 0 && r.section.State == change.CaughtUp && r.position.NextIndex > finalIndex
-	return cmp.Or(failure, r.checkSuccessor(request))
+	return cmp.Or(failure, r.checkNewPrimary(request))
 }
 
-// checkSuccessor fails once a standby has every entry of a shard that has stopped for another standby. It would
+// checkNewPrimary fails once a standby has every entry of a shard that has stopped for another standby. It would
 // otherwise report no lag, although it gets none of the new primary's writes.
-func (r *shardRead) checkSuccessor(request *pull.Request) *record.Error {
-	successor, section := r.current.StoppedFor, &r.section
+func (r *shardRead) checkNewPrimary(request *pull.Request) *record.Error {
+	newPrimaryID, section := r.current.StoppedFor, &r.section
 	hasAllEntries := section.State == change.CaughtUp && len(section.Entries) == 0 && section.HasAge && section.Age == 0
-	if successor == "" || successor == request.StandbyID || !hasAllEntries {
+	if newPrimaryID == "" || newPrimaryID == request.StandbyID || !hasAllEntries {
 		return nil
 	}
 	return record.Errorf(record.CodeConditionFailed,
-		"the source has stopped for another standby, cluster %s", successor)
+		"the source has stopped for another standby, cluster %s", newPrimaryID)
 }
 
 // recordSection follows the appending of all of a section's entries.

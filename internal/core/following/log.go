@@ -41,7 +41,7 @@ func (r *shardRead) adoptEpoch() *record.Error {
 	case m.IsDiscarded(position.MaxEpoch), m.Timelines.IsForeign(r.getCursor().GetTimelineEpoch(), position.Timeline):
 		return errDiscarded
 	case position.MaxEpoch > epoch:
-		// It may not know of a deletion that its successor has applied early.
+		// It may not know of a deletion that the next owner has applied early.
 		return errEarlierOwner
 	default:
 		if failure := r.checkLosses(); failure != nil {

@@ -27,7 +27,7 @@ type pacedJob struct {
 }
 
 // pacer spreads jobs over the iterations of the loop. A flush makes a second of writes available at once, and clients'
-// calls would otherwise wait while all of that is sent. See journal/standby-follows-source.md.
+// calls would otherwise wait while all of that is sent. See journal/decisions/standby-follows-source.md.
 type pacer struct {
 	executor task.Executor
 	// jobs wait for a sleeping task, of which there is one exactly while they are not empty.

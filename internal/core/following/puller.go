@@ -25,8 +25,8 @@ const (
 	busyInterval  = 200 * time.Millisecond
 	idleInterval  = 500 * time.Millisecond
 	retryInterval = 100 * time.Millisecond
-	// A request may take 1/roomDivisor of the memory that is free for writes.
-	roomDivisor = 4
+	// A request may take 1/budgetDivisor of the memory that is free for writes.
+	budgetDivisor = 4
 )
 
 // Link reaches the source's nodes. Its methods are task code, and fail once the source has been silent for seconds.
@@ -44,7 +44,7 @@ type Shard interface {
 	GetID() record.ShardID
 	// GetSource returns the position at the end of the log, if the shard could append entries now.
 	GetSource() (_ record.SourcePosition, isReady bool)
-	// AppendFromSource appends as many of the first entries as there is room for.
+	// AppendFromSource appends as many of the first entries as there is capacity for.
 	AppendFromSource(entries []record.Entry) (count int)
 	IsComplete() bool
 	// GetLastTimeUs returns the last commit time, or 0.
@@ -61,8 +61,8 @@ type PullerConfig struct {
 	GetMap   func() *clustermap.Map
 	// AppendShards appends the shards that this node serves.
 	AppendShards func([]Shard) []Shard
-	// GetRoomBytes returns how much the node's shards may append.
-	GetRoomBytes     func() int64
+	// GetBudgetBytes returns how much the node's shards may append.
+	GetBudgetBytes   func() int64
 	GetClusterTimeMs func() int64
 }
 
@@ -97,7 +97,7 @@ type Puller struct {
 	// requestCounts has the requests in flight to each address, without the copyCount copies.
 	requestCounts map[string]int
 	copyCount     int
-	// reservedBytes of the room for writes belong to those requests.
+	// reservedBytes of the capacity for writes belong to those requests.
 	reservedBytes int64
 	// readyCount shards were ready for the promotion at the last Tick.
 	readyCount int
@@ -109,7 +109,7 @@ func NewPuller(config PullerConfig) *Puller {
 }
 
 // Tick adopts the node's current shards, and sends the requests that are due. It reports whether the controller should
-// hear from the node at once.
+// get a report from the node at once.
 func (p *Puller) Tick() (needsReport bool) {
 	if !p.config.GetMap().IsStandby() {
 		p.followers, p.shards = nil, nil
@@ -225,15 +225,15 @@ func (p *Puller) countRequest(address string, request *pull.Request, count int) 
 	}
 }
 
-// sendRequest does nothing while the node has no room for a reply.
+// sendRequest does nothing while the node has no capacity for a reply.
 func (p *Puller) sendRequest(address string, followers []*follower) {
-	m, roomBytes := p.config.GetMap(), p.config.GetRoomBytes()-p.reservedBytes
-	if roomBytes <= p.reservedBytes/roomDivisor {
+	m, budgetBytes := p.config.GetMap(), p.config.GetBudgetBytes()-p.reservedBytes
+	if budgetBytes <= p.reservedBytes/budgetDivisor {
 		return
 	}
 	request := &pull.Request{
 		SourceID: m.Source.ClusterID, StandbyID: m.ClusterID, ShardCount: len(m.Shards),
-		Handover: m.Source.Handover, MaxBytes: int(min(roomBytes/roomDivisor+1, pull.MaxReplyBytes)),
+		Handover: m.Source.Handover, MaxBytes: int(min(budgetBytes/budgetDivisor+1, pull.MaxReplyBytes)),
 	}
 	for _, f := range followers {
 		position, _ := f.GetSource()

@@ -1,6 +1,6 @@
 // Package following has both ends of the link between a standby cluster and its source. A Server answers pulls for the
 // shards that a source's node owns, and keeps no state for them. A Puller sends them for the shards that a standby's
-// node owns, and appends the replies. Both belong to the event loop. See journal/standby-follows-source.md.
+// node owns, and appends the replies. Both belong to the event loop. See journal/decisions/standby-follows-source.md.
 package following
 
 import (

@@ -1,9 +1,9 @@
 // Package lease decides whether a process may give results. A recovery needs no answer from replicas that are dead,
-// so their confirmations no longer fence an owner. The owner must therefore have stopped before it can count as dead.
+// so their revalidations no longer fence an owner. The owner must therefore have stopped before it can count as dead.
 //
-// A map is confirmed at a time when the bucket, or a majority of its quorum, had no later one. Either suffices, so
-// that reads outlast an outage of the bucket. A process that is up gives results for Duration after a confirmation.
-// Package membership has the other half of the argument. See journal/one-lease.md.
+// A map is revalidated at a time when the bucket, or a majority of its quorum, had no later one. Either suffices, so
+// that reads outlast an outage of the bucket. A process that is up gives results for Duration after a revalidation.
+// Package membership has the other half of the argument. See journal/decisions/one-lease.md.
 package lease
 
 import (
@@ -15,13 +15,13 @@ import (
 )
 
 const (
-	// Duration is for how long a process gives results after a confirmation.
+	// Duration is for how long a process gives results after a revalidation.
 	Duration = 4 * time.Second
 	// DeclarationDelay is for how long a process must have been unable to renew its lease to count as dead. The last
 	// second covers the drift between clocks and, after a statement, the spread of the map.
 	DeclarationDelay = Duration + time.Second
-	// lateConfirmationAge exceeds the 1 s that a confirmation can take through a peer's heartbeats.
-	lateConfirmationAge = 1500 * time.Millisecond
+	// lateRevalidationAge exceeds the 1 s that a revalidation can take through a peer's heartbeats.
+	lateRevalidationAge = 1500 * time.Millisecond
 )
 
 var errExpired = record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0,
@@ -30,8 +30,8 @@ var errExpired = record.NewRefusal(record.CodeUnavailable, record.CauseShard, 0,
 // Peers is the evidence in heartbeats. The times are on this process's monotonic clock, and rest only on echoes of
 // heartbeats that were sent after minEcho.
 type Peers interface {
-	FindRelayedConfirmation(minEcho time.Duration) time.Duration
-	FindMajorityConfirmation(self clustermap.Incarnation, minEcho time.Duration) time.Duration
+	FindRelayedRevalidation(minEcho time.Duration) time.Duration
+	FindMajorityRevalidation(self clustermap.Incarnation, minEcho time.Duration) time.Duration
 	SuspectsUpMember() bool
 }
 
@@ -49,9 +49,9 @@ type Lease struct {
 	// isAdmitted is set once a map has had this process. isDown says that the current one does not show it as up.
 	isAdmitted, isDown bool
 
-	// confirmedAt is the last confirmation of the current map or an earlier one. renewedAt also covers reads of maps
-	// that are not adopted yet, which peers must not hear of.
-	confirmedAt, renewedAt Instant
+	// revalidatedAt is the last revalidation of the current map or an earlier one. renewedAt also covers reads of maps
+	// that are not adopted yet, which peers must not learn of.
+	revalidatedAt, renewedAt Instant
 	// readAt is the start of the last read whose map is adopted.
 	readAt time.Duration
 	// downVersion is the newest version that was read, and does not show this process as up.
@@ -70,7 +70,7 @@ type Lease struct {
 func New(config Config) *Lease {
 	now := config.ReadClocks()
 	expired := now.subtract(Duration)
-	return &Lease{config: config, confirmedAt: expired, renewedAt: expired, pauses: pauseGuard{lastTick: now}}
+	return &Lease{config: config, revalidatedAt: expired, renewedAt: expired, pauses: pauseGuard{lastTick: now}}
 }
 
 // SetMap follows the node's map.
@@ -99,16 +99,7 @@ func (l *Lease) SetRolledBack(isRolledBack bool) { l.isRolledBack = isRolledBack
 func (l *Lease) RecordRead(start Instant) {
 	l.pauses.recordRead(start)
 	l.readAt = max(l.readAt, start.Monotonic)
-	l.confirm(start)
-}
-
-// RecordUnadoptedRead follows a read of a descendant of the current map, which cannot be adopted yet.
-func (l *Lease) RecordUnadoptedRead(start Instant, found *clustermap.Map) {
-	if l.isEvictedBy(found) {
-		l.downVersion = max(l.downVersion, found.Version)
-	} else {
-		l.renewedAt.advanceTo(start)
-	}
+	l.revalidate(start)
 }
 
 // RecordFailedRead follows a read that found no map, or one that does not descend from the current map.
@@ -123,27 +114,27 @@ func (l *Lease) RecordFailedRead(start Instant, found *clustermap.Map) {
 // next read of a descendant does.
 func (l *Lease) IsDivergent() bool { return l.readAt < l.divergedAt }
 
-func (l *Lease) confirm(at Instant) {
-	l.confirmedAt.advanceTo(at)
+func (l *Lease) revalidate(at Instant) {
+	l.revalidatedAt.advanceTo(at)
 	l.renewedAt.advanceTo(at)
 }
 
-// Tick takes the peers' confirmations. It reports whether this process was paused since the last call.
+// Tick takes the peers' revalidations. It reports whether this process was paused since the last call.
 func (l *Lease) Tick() (wasPaused bool) {
 	now, peers := l.config.ReadClocks(), l.config.Peers
-	wasPaused, acceptsMajority := l.pauses.tick(now, l.confirmedAt)
+	wasPaused, acceptsMajority := l.pauses.tick(now, l.revalidatedAt)
 	l.suspicion.Update(now.Monotonic, peers.SuspectsUpMember())
-	at := max(l.confirmedAt.Monotonic, peers.FindRelayedConfirmation(l.pauses.resumedAt))
+	at := max(l.revalidatedAt.Monotonic, peers.FindRelayedRevalidation(l.pauses.resumedAt))
 	if acceptsMajority {
-		at = max(at, peers.FindMajorityConfirmation(l.config.Self, l.pauses.resumedAt))
+		at = max(at, peers.FindMajorityRevalidation(l.config.Self, l.pauses.resumedAt))
 	}
-	l.confirm(now.subtract(now.Monotonic - at))
+	l.revalidate(now.subtract(now.Monotonic - at))
 	return wasPaused
 }
 
-// GetConfirmationAge returns how long ago the bucket or a majority confirmed the current map or an earlier one.
-func (l *Lease) GetConfirmationAge() time.Duration {
-	return l.config.ReadClocks().getElapsed(l.confirmedAt)
+// GetRevalidationAge returns how long ago the bucket or a majority revalidated the current map or an earlier one.
+func (l *Lease) GetRevalidationAge() time.Duration {
+	return l.config.ReadClocks().getElapsed(l.revalidatedAt)
 }
 
 // GetReadTime returns the start of the last read of the bucket whose map is adopted, or 0.
@@ -159,6 +150,6 @@ func (l *Lease) GetResumeTime() time.Duration { return l.pauses.getResumeTime(l.
 
 // NeedsRead reports whether this process must read the map to go on giving results, or to stop in time.
 func (l *Lease) NeedsRead() bool {
-	return l.GetConfirmationAge() >= lateConfirmationAge ||
-		l.suspicion.HasLasted(l.config.ReadClocks().Monotonic, lateConfirmationAge)
+	return l.GetRevalidationAge() >= lateRevalidationAge ||
+		l.suspicion.HasLasted(l.config.ReadClocks().Monotonic, lateRevalidationAge)
 }

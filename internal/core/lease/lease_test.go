@@ -29,11 +29,11 @@ func (f *fixture) getEvidence(isPresent bool) time.Duration {
 	return math.MinInt64
 }
 
-func (f *fixture) FindRelayedConfirmation(time.Duration) time.Duration {
+func (f *fixture) FindRelayedRevalidation(time.Duration) time.Duration {
 	return f.getEvidence(f.hasRelay)
 }
 
-func (f *fixture) FindMajorityConfirmation(clustermap.Incarnation, time.Duration) time.Duration {
+func (f *fixture) FindMajorityRevalidation(clustermap.Incarnation, time.Duration) time.Duration {
 	return f.getEvidence(f.hasMajority)
 }
 
@@ -50,7 +50,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, now: Instant{Monotonic: time.Hour, WallMs: 1_800_000_000_000}}
 	f.Lease = New(Config{Self: self, ReadClocks: func() Instant { return f.now }, Peers: f})
 	f.SetMap(newMap(1, clustermap.Up))
-	f.expectValidity(false, "before any confirmation")
+	f.expectValidity(false, "before any revalidation")
 	f.RecordRead(f.now)
 	return f
 }
@@ -64,10 +64,10 @@ func (f *fixture) run(duration time.Duration) {
 	}
 }
 
-func (f *fixture) expectValidity(expected bool, situation string) {
+func (f *fixture) expectValidity(expected bool, testCase string) {
 	f.t.Helper()
 	if err := f.Check(); (err == nil) != expected {
-		f.t.Errorf("%s, Check returns %v; expected a valid lease: %t", situation, err, expected)
+		f.t.Errorf("%s, Check returns %v; expected a valid lease: %t", testCase, err, expected)
 	}
 }
 
@@ -87,20 +87,20 @@ func TestPeersRenewLeaseWithoutBucket(t *testing.T) {
 		f := newFixture(t)
 		f.hasMajority, f.hasRelay = isDirect, !isDirect
 		f.run(time.Minute)
-		f.expectValidity(true, "with confirmations")
+		f.expectValidity(true, "with revalidations")
 		if f.NeedsRead() {
-			t.Errorf("a read is needed at a confirmation age of %v", f.GetConfirmationAge())
+			t.Errorf("a read is needed at a revalidation age of %v", f.GetRevalidationAge())
 		}
 		f.hasMajority, f.hasRelay = false, false
 		f.run(Duration)
-		f.expectValidity(false, "after the last confirmation")
+		f.expectValidity(false, "after the last revalidation")
 	}
 }
 
 func TestLastingSuspicionNeedsRead(t *testing.T) {
 	f := newFixture(t)
 	f.hasMajority, f.suspectsMember = true, true
-	f.run(lateConfirmationAge + tickInterval)
+	f.run(lateRevalidationAge + tickInterval)
 	if !f.NeedsRead() {
 		t.Error("no read is needed while a suspected member stays up")
 	}
@@ -130,8 +130,8 @@ func TestUnadoptedMapRenewsLeaseButIsNotPassedOn(t *testing.T) {
 	f.run(Duration)
 	f.RecordUnadoptedRead(f.now, newMap(2, clustermap.Up))
 	f.expectValidity(true, "after the read")
-	if age := f.GetConfirmationAge(); age != Duration {
-		t.Errorf("the confirmation's age is %v, expected %v", age, Duration)
+	if age := f.GetRevalidationAge(); age != Duration {
+		t.Errorf("the revalidation's age is %v, expected %v", age, Duration)
 	}
 }
 

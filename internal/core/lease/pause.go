@@ -11,7 +11,7 @@ const (
 	outageReadCount = 3
 )
 
-// pauseGuard makes a majority that was paused try the bucket before it confirms itself. Its processes may have been
+// pauseGuard makes a majority that was paused try the bucket before it revalidates itself. Its processes may have been
 // counted as dead without a quorum: after a false statement, or by a controller of cluster version 4.
 type pauseGuard struct {
 	lastTick Instant
@@ -19,8 +19,8 @@ type pauseGuard struct {
 	pauseEndedAt time.Duration
 	// resumedAt ends the last suspension. The monotonic clock understates the age of earlier heartbeats.
 	resumedAt time.Duration
-	// readCount counts the reads that began after expiredAt, and confirmed nothing in time.
-	// expiredAt is when the confirmation expired, or when a later pause ended.
+	// readCount counts the reads that began after expiredAt, and revalidated nothing in time.
+	// expiredAt is when the revalidation expired, or when a later pause ended.
 	readCount int
 	expiredAt time.Duration
 }
@@ -39,16 +39,16 @@ func (g *pauseGuard) getResumeTime(now Instant) time.Duration {
 	return g.resumedAt
 }
 
-// tick reports whether a pause has just ended, and whether a majority may confirm the map.
-func (g *pauseGuard) tick(now, confirmedAt Instant) (wasPaused, acceptsMajority bool) {
+// tick reports whether a pause has just ended, and whether a majority may revalidate the map.
+func (g *pauseGuard) tick(now, revalidatedAt Instant) (wasPaused, acceptsMajority bool) {
 	g.resumedAt, wasPaused = g.getResumeTime(now), now.getElapsed(g.lastTick) >= minPause
 	g.lastTick = now
 	if wasPaused {
 		g.pauseEndedAt = now.Monotonic
 	}
-	isConfirmed := now.getElapsed(confirmedAt) < Duration && confirmedAt.Monotonic >= g.pauseEndedAt
-	if isConfirmed || wasPaused {
+	isRevalidated := now.getElapsed(revalidatedAt) < Duration && revalidatedAt.Monotonic >= g.pauseEndedAt
+	if isRevalidated || wasPaused {
 		g.expiredAt, g.readCount = now.Monotonic, 0
 	}
-	return wasPaused, isConfirmed || g.readCount >= outageReadCount
+	return wasPaused, isRevalidated || g.readCount >= outageReadCount
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // No trim can raise a damaged bound, so it would keep its stream's deleted accounts for ever. It is replaced where
-// its content is known or not needed. See journal/damaged-bound-stops-erasures.md.
+// its content is known or not needed. See journal/bugs/damaged-bound-stops-erasures.md.
 
 func (s Stream) isBoundDamage(err error) bool {
 	return record.IsCorruption(err) && record.ConvertError(err).ObjectKey == getBoundKey(s.ID)

@@ -108,7 +108,7 @@ func (l *layout) isBeyondSeal(key string) bool {
 }
 
 func (e *Extent) isCheckpointedIn(m *clustermap.Map) bool {
-	return int(e.Shard) < len(m.Shards) && !e.End.IsAfter(m.Shards[e.Shard].CheckpointedThrough())
+	return int(e.Shard) < len(m.Shards) && !e.End.IsAfter(m.Shards[e.Shard].GetCheckpointedPosition())
 }
 
 // selectBound returns the highest bound that the checkpoints in m permit.

@@ -11,7 +11,7 @@ import (
 )
 
 // groupSegmentCount consecutive segments form a group. Each repeats the directories of the earlier
-// ones in its group, so one GET locates the fragments of all. See journal/segment-directories.md.
+// ones in its group, so one GET locates the fragments of all. See journal/decisions/segment-directories.md.
 const groupSegmentCount = 16
 
 // fragmentInfo describes a stored fragment.

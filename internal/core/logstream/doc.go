@@ -6,7 +6,7 @@
 // stream for good, and a lower bound records which segments may have been deleted. Whatever drops
 // entries, from the extents or from the bucket, records their floor.
 //
-// A header, seal, bound or relocated log is an envelope; docs/formats.md defines it and the notation.
+// A header, seal, bound or relocated log is an envelope; docs/internals/formats.md defines it and the notation.
 //
 // # Segment
 //
@@ -68,5 +68,5 @@
 // bound's floor covers its end.
 //
 // From cluster version 4, a reference with first_index 0 stands for a fragment that could not be read. It has the
-// segment's sequence in place of the hash, and keeps that segment, although it is below the bound.
+// segment's sequence instead of the hash, and keeps that segment, although it is below the bound.
 package logstream

@@ -9,8 +9,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// Survey is what an erasure must check in a listing of streams, apart from the segments of members that are up.
-type Survey struct {
+// StreamInventory is what an erasure must check in a listing of streams, apart from the segments of members that are
+// up.
+type StreamInventory struct {
 	// Absent has the members that may have entries which no writer knows, and NonMembers the other such processes.
 	Absent, NonMembers []clustermap.Incarnation
 	// UpWithAnswers has the members that are up and have the object of GetAnswersKey.
@@ -21,54 +22,55 @@ type Survey struct {
 }
 
 // HoldsRelocatedLog reports whether a relocated log has an entry of shard that is not after limit.
-func (s *Survey) HoldsRelocatedLog(shard record.ShardID, limit record.Position) bool {
+func (s *StreamInventory) HoldsRelocatedLog(shard record.ShardID, limit record.Position) bool {
 	return holdsRelocatedLog(s.relocatedLogs, shard, limit)
 }
 
-func (s *Survey) addUpStream(stream *listedStream) {
+func (s *StreamInventory) addUpStream(stream *listedStream) {
 	s.relocatedLogs = append(s.relocatedLogs, listRelocatedLogs(stream.objects)...)
 	if stream.hasAnswers() {
 		s.UpWithAnswers = append(s.UpWithAnswers, stream.ID)
 	}
 }
 
-// Survey lists the stream of a process that is up.
-func (s Stream) Survey(ctx context.Context) (survey Survey, _ error) {
+// StreamInventory lists the stream of a process that is up.
+func (s Stream) StreamInventory(ctx context.Context) (inventory StreamInventory, _ error) {
 	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
-	survey.addUpStream(&listedStream{s, objects})
-	return survey, err
+	inventory.addUpStream(&listedStream{s, objects})
+	return inventory, err
 }
 
-// SurveyStreams lists all streams, and sweeps those that nobody trims: of collected members, and of the processes
-// that are not in m. Those stay in the result, because only a later listing shows that the deletions were applied.
-// Unless isExpiryEnforced, a writer cannot know what its stream holds, and the members that are up count as collected.
-func SurveyStreams(
+// BuildStreamInventory lists all streams, and sweeps those that nobody trims: of collected members, and of the
+// processes that are not in m. Those stay in the result, because only a later listing shows that the deletions were
+// applied. Unless isExpiryEnforced, a writer cannot know what its stream holds, and the members that are up count as
+// collected.
+func BuildStreamInventory(
 	ctx context.Context, client bucket.Client, m *clustermap.Map, expectedObjectCount int, isExpiryEnforced bool,
-) (survey Survey, _ error) {
+) (inventory StreamInventory, _ error) {
 	const parallelism = 16
 	streams, err := listStreamsInParallel(ctx, client, expectedObjectCount)
 	if err != nil {
-		return Survey{ObjectCount: expectedObjectCount}, err
+		return StreamInventory{ObjectCount: expectedObjectCount}, err
 	}
-	var departed []listedStream
+	var removed []listedStream
 	for _, stream := range streams {
-		survey.ObjectCount += len(stream.objects)
+		inventory.ObjectCount += len(stream.objects)
 		switch member := m.FindMember(stream.ID); {
 		case !stream.hasContent():
 		case member == nil:
-			departed = append(departed, stream)
+			removed = append(removed, stream)
 		case member.State == clustermap.Up && isExpiryEnforced:
-			survey.addUpStream(&stream)
+			inventory.addUpStream(&stream)
 		case member.IsCollected, member.State == clustermap.Up:
-			departed = append(departed, stream)
+			removed = append(removed, stream)
 			fallthrough
 		default:
-			survey.Absent = append(survey.Absent, stream.ID)
+			inventory.Absent = append(inventory.Absent, stream.ID)
 		}
 	}
-	survey.NonMembers = listNonMembers(departed, m)
-	return survey, client.Runtime.RunParallel(ctx, len(departed), parallelism,
-		func(ctx context.Context, index int) error { return departed[index].sweep(ctx, m) })
+	inventory.NonMembers = listNonMembers(removed, m)
+	return inventory, client.Runtime.RunParallel(ctx, len(removed), parallelism,
+		func(ctx context.Context, index int) error { return removed[index].sweep(ctx, m) })
 }
 
 // MayHoldEntries is Writer.HoldsEntries for a process that cannot be asked. It reads only headers.

@@ -11,7 +11,7 @@ import (
 )
 
 // newExpiringFixture has two segments with all shards, of which only shard 1 is checkpointed. The
-// writer has not heard of that.
+// writer has not learned of that.
 func newExpiringFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.checkpointAge = time.Minute

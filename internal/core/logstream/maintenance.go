@@ -39,8 +39,8 @@ type maintenance struct {
 	damage *record.Error
 }
 
-// hasLeftovers reports whether a trim is needed even if the bound stays.
-func (m *maintenance) hasLeftovers(now time.Duration) bool {
+// hasGarbage reports whether a trim is needed even if the bound stays.
+func (m *maintenance) hasGarbage(now time.Duration) bool {
 	return m.damage != nil || len(m.relocatedLogs) > 0 || m.trimErr != nil || m.settling.isListingDue(m.bound, now)
 }
 
@@ -55,11 +55,11 @@ func (w *Writer) Tick() {
 	m, now := &w.maintenance, w.executor.Now()
 	switch {
 	case m.isRunning:
-	case m.bound == w.flushedCount && !m.hasLeftovers(now):
+	case m.bound == w.flushedCount && !m.hasGarbage(now):
 		m.nextAuditAt = now + bucket.AuditInterval
 	case now >= m.nextTrimAt || m.bytesSinceTrim >= earlyTrimBytes:
 		m.nextTrimAt, m.bytesSinceTrim = now+w.executor.Jitter(w.config.TrimInterval), 0
-		if bound := w.selectBound(); max(bound.sequence, w.findUnexpired()) > m.bound || m.hasLeftovers(now) {
+		if bound := w.selectBound(); max(bound.sequence, w.findUnexpired()) > m.bound || m.hasGarbage(now) {
 			w.startMaintenance(&bound)
 		}
 	case now >= m.nextAuditAt:
@@ -225,10 +225,10 @@ func (w *Writer) finishTrim(bound lowerBound) {
 
 // ListFailures describes a late flush, a damaged object of the stream, and a failed trim.
 func (w *Writer) ListFailures() (failures []status.Failure) {
-	if w.GetPendingAge() > FlushDeadline {
+	if deadline := max(FlushDeadline, w.GetMaxUnflushedAge()); w.GetPendingAge() > deadline {
 		key := getSlotKey(w.config.Stream.ID, w.flushedCount)
 		failures = append(failures, status.NewFailure(status.JobFlush, status.NoShard,
-			fmt.Errorf("PUT %s has not succeeded within %v", key, FlushDeadline), true))
+			fmt.Errorf("PUT %s has not succeeded within %v", key, deadline), true))
 	}
 	if damage := w.maintenance.damage; damage != nil {
 		failures = append(failures, status.NewFailure(status.JobFlush, status.NoShard, damage, false))

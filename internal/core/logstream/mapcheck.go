@@ -24,7 +24,7 @@ const (
 func FindMissingEpochs(m *clustermap.Map, streams ...Summary) map[record.ShardID]record.Epoch {
 	epochs := map[record.ShardID]record.Epoch{}
 	addEpoch := func(shard record.ShardID, epoch record.Epoch) {
-		if int(shard) >= len(m.Shards) || epoch > m.Shards[shard].LastActive().Epoch {
+		if int(shard) >= len(m.Shards) || epoch > m.Shards[shard].GetLastActive().Epoch {
 			epochs[shard] = max(epochs[shard], epoch)
 		}
 	}

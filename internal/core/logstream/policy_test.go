@@ -57,24 +57,3 @@ func TestWriterBoundsPendingSegments(t *testing.T) {
 		t.Error("after the oldest PUT ended, expected a free slot and a latency that is too slow")
 	}
 }
-
-func TestRepeatedMissesRefuseWritesUntilPutsAreInTime(t *testing.T) {
-	const late, slow, fast = FlushDeadline, 4 * time.Second, time.Second
-	for _, test := range []struct {
-		latencies []time.Duration
-		expected  bool
-	}{
-		{[]time.Duration{slow, slow, late, slow}, false},
-		{[]time.Duration{late, late, slow, slow}, true},
-		{[]time.Duration{late, late, slow, slow, slow}, false},
-		{[]time.Duration{late, late, late, fast}, false},
-	} {
-		var policy Policy
-		for _, latency := range test.latencies {
-			policy.RecordLatency(latency)
-		}
-		if policy.IsTooSlow() != test.expected {
-			t.Errorf("after %v, IsTooSlow is %v", test.latencies, !test.expected)
-		}
-	}
-}

@@ -28,6 +28,8 @@ type Request struct {
 	Layout *Layout
 	// Listing, unless nil, saves the read its LIST.
 	Listing *Listing
+	// IgnoresLaterSegments ends a read without ShouldSeal where Listing ends.
+	IgnoresLaterSegments bool
 	// Window is required unless Shards is empty.
 	Window *Window
 	// IsCancelled ends the read with context.Canceled once it is set. It does not interrupt sealing.
@@ -74,6 +76,8 @@ func (s Stream) openForRequest(ctx context.Context, request *Request) (layout, e
 		found, findEnd := request.Listing.found.clone(), s.findFreeSlot
 		if request.ShouldSeal {
 			findEnd = s.seal
+		} else if request.IgnoresLaterSegments {
+			findEnd = nil
 		}
 		if err := s.readEnd(ctx, &found, findEnd); !errors.Is(err, errCollected) {
 			return found, err

@@ -13,7 +13,7 @@ import (
 
 // rebuildLastHeader derives the damaged last header of found from the previous header and the last segment's
 // fragments. It returns damage unless those are intact and complete. The result may have older durable points, and
-// extents in place of the floors that replaced them, as if the writer had learned nothing since the previous segment.
+// extents instead of the floors that replaced them, as if the writer had learned nothing since the previous segment.
 func (s Stream) rebuildLastHeader(ctx context.Context, found *layout, damage error) (*Segment, error) {
 	sequence := found.end - 1
 	data, err := s.readSlot(ctx, sequence, bucket.Range{})

@@ -12,16 +12,16 @@ import (
 // again, and a store can confirm a deletion that it has not applied. A segment is gone once a listing that began
 // after its expiry lacks it.
 type settling struct {
-	// goneCount is the length of the prefix of the stream that is gone, apart from retained segments.
-	goneCount Sequence
-	// expiryTimes has, for each flushed segment from goneCount on, when its last PUT can no longer be applied.
+	// removedCount is the length of the prefix of the stream that is gone, apart from retained segments.
+	removedCount Sequence
+	// expiryTimes has, for each flushed segment from removedCount on, when its last PUT can no longer be applied.
 	expiryTimes []time.Duration
 }
 
 // countExpired returns the length of the prefix below bound whose PUTs have all expired.
 func (s *settling) countExpired(bound Sequence, now time.Duration) Sequence {
-	count := s.goneCount
-	for count < bound && s.expiryTimes[count-s.goneCount] <= now {
+	count := s.removedCount
+	for count < bound && s.expiryTimes[count-s.removedCount] <= now {
 		count++
 	}
 	return count
@@ -29,7 +29,7 @@ func (s *settling) countExpired(bound Sequence, now time.Duration) Sequence {
 
 // isListingDue waits for all deleted segments to expire. On a busy stream, each trim lists anyway.
 func (s *settling) isListingDue(bound Sequence, now time.Duration) bool {
-	return s.goneCount < bound && s.countExpired(bound, now) == bound
+	return s.removedCount < bound && s.countExpired(bound, now) == bound
 }
 
 // recordListing takes a listing that began when the PUTs below expiredCount had expired, and the trim's stored bound.
@@ -38,10 +38,10 @@ func (w *Writer) recordListing(objects []bucket.ObjectInfo, expiredCount Sequenc
 	for _, object := range objects {
 		_, sequence, isSlot := ParseSlotKey(object.Key)
 		if isSlot && !IsSeal(int(object.SizeBytes)) && !bound.retainsSegment(sequence) {
-			expiredCount = max(min(expiredCount, sequence), s.goneCount)
+			expiredCount = max(min(expiredCount, sequence), s.removedCount)
 		}
 	}
-	s.expiryTimes, s.goneCount = s.expiryTimes[expiredCount-s.goneCount:], expiredCount
+	s.expiryTimes, s.removedCount = s.expiryTimes[expiredCount-s.removedCount:], expiredCount
 	for shard := range w.histories {
 		if history := &w.histories[shard]; len(history.released) > 0 {
 			history.forgetFragments(expiredCount)

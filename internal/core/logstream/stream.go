@@ -261,8 +261,24 @@ func (s Stream) seal(ctx context.Context, found *layout) error {
 	return nil
 }
 
-// findFreeSlot passes the segments that were stored after the listing, as seal would, and changes nothing.
+// findFreeSlot passes the segments that were stored after the listing, as seal would, and changes nothing. A collected
+// slot looks free, so it also reads the bound. It need not do that last, since the seal notices a later collection.
 func (s Stream) findFreeSlot(ctx context.Context, found *layout) error {
+	var bound lowerBound
+	err := s.Client.Runtime.RunParallel(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			return s.passStoredSlots(ctx, found)
+		}
+		bound, _, err = s.readBound(ctx)
+		return err
+	})
+	if err == nil && found.end < bound.sequence {
+		return errCollected
+	}
+	return err
+}
+
+func (s Stream) passStoredSlots(ctx context.Context, found *layout) error {
 	for {
 		object, err := s.Client.Get(ctx, getSlotKey(s.ID, found.end), bucket.Range{})
 		switch {

@@ -105,6 +105,23 @@ func TestSealBelowBoundIsVoid(t *testing.T) {
 	f.expectIndexes(f.mustRead(true), 0, 4)
 }
 
+// After an empty listing, no missing header shows the collection.
+func TestPreviewDoesNotEndAtCollectedSlot(t *testing.T) {
+	f := newFixture(t)
+	listing, err := f.reader.List(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.flush(0, 0, 0, 0)
+	f.release(0, 3)
+	f.executor.RunTasks()
+	f.sealCleanly()
+	contents, err := f.reader.Read(t.Context(), &Request{Listing: listing})
+	if err != nil || !contents.IsClean {
+		t.Errorf("the preview ends at %s, expected the clean seal; the error is %v", contents.EndKey, err)
+	}
+}
+
 // The writer submits, stores out of order, trims and expires segments between any two requests of the reader.
 func TestReadReturnsEveryFlushedEntryUnderRaces(t *testing.T) {
 	for seed := range uint64(1000) {

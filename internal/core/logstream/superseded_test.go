@@ -21,7 +21,7 @@ func TestSweepDeletesOnlyStreamOfSupersededRestore(t *testing.T) {
 		"unfinished":    {storeUnfinished, other, other, other, true},
 		"finished":      {storeFinished, other, other, other, true},
 		"lost manifest": {storeFinished, other, other, other, true},
-		"founder":       {storeUnfinished, own, own, own, false},
+		"initial owner": {storeUnfinished, own, own, own, false},
 		"stale map":     {storeFinished, other, own, other, false},
 		"foreign map":   {storeFinished, other, other, own, false},
 		"writer":        {func(f *fixture) { f.flush(0, 1, 2) }, other, other, other, false},

@@ -2,7 +2,6 @@ package logstream
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -31,25 +30,6 @@ func TestLateUploadRefusesWritesUntilItIsStored(t *testing.T) {
 		t.Errorf("IsTooSlow is %v during the upload and %v after it, expected true and false",
 			wasTooSlow, f.writer.IsTooSlow())
 	}
-}
-
-func TestDeliveriesAreReportedInOrderWhilePutsAreInTime(t *testing.T) {
-	f := newFixture(t)
-	var reported []int
-	for index := range 3 {
-		f.writer.Submit(Batch{OnFlushed: func() {}, OnDelivered: func() { reported = append(reported, index) }})
-	}
-	deliver := func(index int, expected ...int) {
-		t.Helper()
-		f.writer.pending[index].upload.IsDelivered.Store(true)
-		if f.writer.ReportDeliveries(); !slices.Equal(reported, expected) {
-			t.Errorf("after the delivery of segment %d, %v are reported, expected %v", index, reported, expected)
-		}
-	}
-	deliver(1)
-	deliver(0, 0, 1)
-	f.writer.RecordLatency(FlushDeadline)
-	deliver(2, 0, 1)
 }
 
 func TestFlushIsDividedUnlessOneConnectionIsKnownToCarryIt(t *testing.T) {

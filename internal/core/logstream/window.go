@@ -15,13 +15,13 @@ import (
 const (
 	// windowPollInterval is short beside a GET. A task may wait only by sleeping.
 	windowPollInterval = 20 * time.Millisecond
-	// A window has room for at least minParallelReads ranged GETs, and one read makes up to maxParallelReads.
+	// A window has capacity for at least minParallelReads ranged GETs, and one read makes up to maxParallelReads.
 	minParallelReads, maxParallelReads = 16, 128
 )
 
 // Window bounds the bytes that all reads of a node download at once. Without it they
 // take the node's whole network and CPU, its peers suspect it, and its successors download in turn.
-// See journal/overload.md.
+// See journal/decisions/overload.md.
 type Window struct {
 	LimitBytes int64
 

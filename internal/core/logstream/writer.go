@@ -2,6 +2,7 @@ package logstream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type WriterConfig struct {
 	Stream       Stream
 	ShardCount   int
 	TrimInterval time.Duration
+	// BrownoutLatency is the PUT latency above which a brownout begins. 0 is DefaultBrownoutLatency.
+	BrownoutLatency time.Duration
 	// GetExpiry may be nil, and segments then never expire.
 	GetExpiry func() Expiry
 	// GetMap returns the adopted map, and tasks call it. It may be nil, and no entry is then obsolete.
@@ -53,16 +56,14 @@ type Batch struct {
 	SizeBytes     int64
 	// OnFlushed runs once the segment and all before it are stored.
 	OnFlushed func()
-	// OnDelivered, unless nil, may run earlier, once the bucket has received all of those. See ReportDeliveries.
-	OnDelivered func()
 }
 
 type pendingSegment struct {
-	submittedAt            time.Duration
-	onFlushed, onDelivered func()
-	isStored               bool
-	object                 bucket.ObjectInfo
-	upload                 bucket.UploadMonitor
+	submittedAt time.Duration
+	onFlushed   func()
+	isStored    bool
+	object      bucket.ObjectInfo
+	upload      bucket.UploadMonitor
 }
 
 type writtenFragment struct {
@@ -114,8 +115,7 @@ type Writer struct {
 	// directories describes the submitted segments of the current group.
 	directories []directory
 	maintenance maintenance
-	// hasPeerLoss is set from RecordPeerLoss until the next segment.
-	hasPeerLoss bool
+	brownout    brownout
 }
 
 // NewWriter returns the Writer of an empty stream.
@@ -123,7 +123,10 @@ func NewWriter(config WriterConfig, executor task.Executor) *Writer {
 	if config.GetExpiry == nil {
 		config.GetExpiry = func() Expiry { return Expiry{} }
 	}
-	return &Writer{config: config, executor: executor, histories: make([]shardHistory, config.ShardCount)}
+	return &Writer{
+		config: config, executor: executor, histories: make([]shardHistory, config.ShardCount),
+		brownout: brownout{latency: cmp.Or(config.BrownoutLatency, DefaultBrownoutLatency)},
+	}
 }
 
 // CanSubmit reports whether another PUT may start. One that has expired from the start may not, since the map that
@@ -135,35 +138,11 @@ func (w *Writer) CanSubmit() bool {
 }
 
 // CountSegments returns how many segments should share a flush of sizeBytes, since each has only one connection.
-// It leaves slots for the next flushes. usualBytes is the size at which the caller flushes early.
-func (w *Writer) CountSegments(sizeBytes, usualBytes int64) int {
-	count := 1 + sizeBytes/max(w.getTransferBytes(), min(2*usualBytes, undividedBytes))
+// It leaves slots for the next flushes. flushBytes is the size at which the caller flushes early.
+func (w *Writer) CountSegments(sizeBytes, flushBytes int64) int {
+	count := 1 + sizeBytes/max(w.getTransferBytes(), min(2*flushBytes, undividedBytes))
 	return max(min(int(count), (maxPendingSegments-len(w.pending))/2), 1)
 }
-
-// ReportDeliveries runs each OnDelivered that is due. After a recent PUT has missed its deadline, the bucket may fail
-// to store in time what it has received, so only a PUT with parallel attempts counts.
-func (w *Writer) ReportDeliveries() {
-	for _, segment := range w.pending {
-		isDependable := w.misses == 0 || segment.upload.HedgedLatency.Load() != 0
-		if !segment.isStored && (!isDependable || !segment.upload.IsDelivered.Load()) {
-			return
-		}
-		if onDelivered := segment.onDelivered; onDelivered != nil {
-			segment.onDelivered = nil
-			onDelivered()
-		}
-	}
-}
-
-// HasOwnLoss reports whether the bucket has lost a request of this node shortly before a PUT that is in flight.
-func (w *Writer) HasOwnLoss() bool {
-	return slices.ContainsFunc(w.pending,
-		func(segment *pendingSegment) bool { return segment.upload.FollowsOwnLoss.Load() })
-}
-
-// RecordPeerLoss notes that the bucket has lost a request of another node, so that the next PUTs get spare attempts.
-func (w *Writer) RecordPeerLoss() { w.hasPeerLoss = true }
 
 // IsIdle reports whether every submitted segment is flushed.
 func (w *Writer) IsIdle() bool { return len(w.pending) == 0 }
@@ -176,10 +155,14 @@ func (w *Writer) GetPendingAge() time.Duration {
 	return w.executor.Now() - w.pending[0].submittedAt
 }
 
-// IsTooSlow reports whether a new write would miss the deadline, judging by the last PUTs and by those in flight.
+// IsTooSlow reports whether a new write would miss its deadline, estimated from the last PUT and those in flight.
 // Each write that a full link accepts before MaxUnflushedAge is reached must cross it up to three times.
 func (w *Writer) IsTooSlow() bool {
-	return w.Policy.IsTooSlow() || slices.ContainsFunc(w.pending,
+	if w.HoldsAcknowledgements() && w.getLastLatency() > maxHeldLatency ||
+		!w.HoldsAcknowledgements() && w.Policy.IsTooSlow() {
+		return true
+	}
+	return slices.ContainsFunc(w.pending,
 		func(segment *pendingSegment) bool { return !segment.isStored && segment.upload.IsLate.Load() })
 }
 
@@ -218,11 +201,8 @@ func (w *Writer) Submit(batch Batch) {
 				Extent{record.ShardID(shard), first, last, history.end, history.durable})
 		}
 	}
-	pending := &pendingSegment{
-		submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed, onDelivered: batch.OnDelivered,
-	}
-	pending.upload.MaxDuration, pending.upload.Deadline = MaxUnflushedAge-maxOwnerDelay, PlannedDeadline
-	pending.upload.FollowsPeerLoss, w.hasPeerLoss = w.hasPeerLoss, false
+	pending := &pendingSegment{submittedAt: w.executor.Now(), onFlushed: batch.OnFlushed}
+	pending.upload.MaxDuration = MaxUnflushedAge - maxOwnerDelay
 	w.pending, w.maintenance.bytesSinceTrim = append(w.pending, pending), w.maintenance.bytesSinceTrim+batch.SizeBytes
 	w.executor.Spawn(func(ctx context.Context) func() {
 		// The size of a batch counts more for each entry than its encoding takes.
@@ -263,6 +243,7 @@ func (w *Writer) completePut(segment *pendingSegment, object bucket.ObjectInfo, 
 	segment.isStored = true
 	latency := w.executor.Now() - segment.submittedAt
 	w.recordPut(object.SizeBytes, latency)
+	w.brownout.recordPut(segment.submittedAt, latency)
 	w.PutLatency.Observe(latency)
 	for len(w.pending) > 0 && w.pending[0].isStored {
 		flushed := w.pending[0]

@@ -23,10 +23,10 @@ func (q *Requests) listDeclarable(
 		id := member.Incarnation
 		if member.ID != newest.ID || member.State == clustermap.Dead || id == q.config.Self.Incarnation ||
 			len(selected) > 0 && !slices.Contains(selected, uint64(id)) ||
-			reports.Find(id) != nil || q.config.IsHeard(id) {
+			reports.Find(id) != nil || q.config.IsResponsive(id) {
 			continue
 		}
-		// The operator may mean only the earlier processes, unless this one has a successor too.
+		// The operator may mean only the earlier processes, unless this one has a replacement too.
 		mayBeReplacement := len(members) > 0 && !q.hasJoiner(member.ID, reports)
 		if mayBeReplacement && member == newest && len(selected) == 0 && !asked.DryRun {
 			// This may be a retry by an earlier release's client, whose call began while the process ran.
@@ -73,7 +73,7 @@ func (q *Requests) updateDeclaration(r *request) *record.Error {
 	isDead := func(id clustermap.Incarnation) bool { return q.current.GetState(id) == clustermap.Dead }
 	r.returned = slices.DeleteFunc(r.returned, isDead)
 	r.pending = slices.DeleteFunc(slices.DeleteFunc(r.pending, isDead), func(id clustermap.Incarnation) bool {
-		hasReturned := q.config.IsHeard(id) || q.current.GetState(id) == clustermap.Up && !q.config.IsSuspected(id)
+		hasReturned := q.config.IsResponsive(id) || q.current.GetState(id) == clustermap.Up && !q.config.IsSuspected(id)
 		if hasReturned && slices.Contains(r.relayed, id) {
 			r.returned, r.returnedAt = append(r.returned, id), q.config.Now()
 			q.config.RequestReport()

@@ -27,8 +27,8 @@ type Config struct {
 	Now  func() time.Duration
 	// ListReports returns the reports that this process receives.
 	ListReports func() nodereport.Set
-	// IsHeard and IsSuspected describe the link to a process. Both are false for one that is not watched.
-	IsHeard, IsSuspected func(clustermap.Incarnation) bool
+	// IsResponsive and IsSuspected describe the link to a process. Both are false for one that is not watched.
+	IsResponsive, IsSuspected func(clustermap.Incarnation) bool
 	// IsFenced reports whether a member can hold no lease, even if it runs.
 	IsFenced func(clustermap.Incarnation) bool
 	// GetMapReadTime returns the start of the last read of the bucket whose map is adopted.

@@ -21,10 +21,10 @@ type fixture struct {
 	t           *testing.T
 	m           *clustermap.Map
 	now, readAt time.Duration
-	// isHeard and isFenced describe all other processes.
-	isHeard, isFenced bool
-	outcome           *status.Declaration
-	failure           *record.Error
+	// isResponsive and isFenced describe all other processes.
+	isResponsive, isFenced bool
+	outcome                *status.Declaration
+	failure                *record.Error
 }
 
 var declaration = status.Request{Action: status.ActionDeclareDead, Node: "n5"}
@@ -39,8 +39,8 @@ func newFixture(t *testing.T) *fixture {
 	f.Requests = New(Config{
 		Self: f.m.Members[0].Identity, Now: func() time.Duration { return f.now },
 		ListReports:    func() nodereport.Set { return nil },
-		IsHeard:        func(clustermap.Incarnation) bool { return f.isHeard },
-		IsSuspected:    func(clustermap.Incarnation) bool { return !f.isHeard },
+		IsResponsive:   func(clustermap.Incarnation) bool { return f.isResponsive },
+		IsSuspected:    func(clustermap.Incarnation) bool { return !f.isResponsive },
 		IsFenced:       func(clustermap.Incarnation) bool { return f.isFenced },
 		GetMapReadTime: func() time.Duration { return f.readAt }, RequestReport: func() {},
 	})
@@ -134,7 +134,7 @@ func TestReturnDropsUnrelayedDeclarationAtOnce(t *testing.T) {
 	if !f.IsDeclaring(5) || f.IsDeclaring(4) {
 		t.Error("IsDeclaring must hold for process 5 alone")
 	}
-	f.isHeard = true
+	f.isResponsive = true
 	f.expectOutcome(true)
 }
 
@@ -142,7 +142,7 @@ func TestReturnDropsRelayedDeclarationAfterReadThatShowsProcessUp(t *testing.T) 
 	f := newFixture(t)
 	f.isFenced = true
 	f.ask(declaration)
-	f.isHeard = true
+	f.isResponsive = true
 	f.expectRelayed(nil, nil)
 	f.setState(clustermap.Up, 5)
 	if f.outcome != nil || !f.NeedsMapRead() {

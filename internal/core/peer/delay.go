@@ -13,8 +13,9 @@ const (
 	slowRoundTrip = time.Second
 	// slowHold is how long a link counts as slow after its last late frame.
 	slowHold = time.Second
-	// A heartbeat is delayed if it takes maxUsualDelay longer than the fastest recent one. That is the aim for a write.
-	maxUsualDelay = 20 * time.Millisecond
+	// A heartbeat is delayed if it takes maxNormalDelay longer than the fastest recent one. That is the aim for a
+	// write.
+	maxNormalDelay = 20 * time.Millisecond
 	// clockDriftDivisor bounds the drift between two monotonic clocks to 0.1%.
 	clockDriftDivisor = 1000
 )
@@ -40,7 +41,7 @@ func (d *linkDelay) recordHeartbeat(message *heartbeat, now time.Duration) {
 	}
 	d.minOffset = min(d.minOffset+(now-d.measuredAt)/clockDriftDivisor, offset)
 	d.inboundDelay, d.measuredAt = offset-d.minOffset, now
-	if d.inboundDelay > maxUsualDelay {
+	if d.inboundDelay > maxNormalDelay {
 		d.delayedUntil = now + slowHold
 	}
 }
@@ -52,9 +53,9 @@ func (t *Table) RecordLateEntries(link *Link) { link.outboundSlowUntil = t.execu
 // RecordPartialFrame notes that a part of a frame has arrived on link. The link is then not silent, but it is blocked
 // if it has completed no frame for SilenceTimeout.
 func (t *Table) RecordPartialFrame(link *Link) {
-	link.lastHeardAt = t.executor.Now()
-	if link.lastHeardAt-link.lastFrameAt > SilenceTimeout {
-		link.blockedUntil = link.lastHeardAt + slowHold
+	link.lastReceivedAt = t.executor.Now()
+	if link.lastReceivedAt-link.lastFrameAt > SilenceTimeout {
+		link.blockedUntil = link.lastReceivedAt + slowHold
 	}
 }
 

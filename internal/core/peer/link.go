@@ -13,23 +13,26 @@ import (
 // reordered across reconnections, and every protocol over links tolerates that.
 type Link struct {
 	Incarnation clustermap.Incarnation
-	// Successor is the other process that last answered at this one's address.
-	Successor clustermap.Incarnation
+	// Replacement is the other process that last answered at this one's address.
+	Replacement clustermap.Incarnation
 
 	address string
 	sender  wire.Sender
 
-	isWatched     bool
-	isDialing     bool
-	isRefused     bool
-	isSuspected   bool
-	isLate        bool
-	connectedAt   time.Duration
-	lastHeardAt   time.Duration
-	lastWatchedAt time.Duration
-	nextDialAt    time.Duration
-	dialDelay     time.Duration
-	probe         addressProbe
+	isWatched      bool
+	isDialing      bool
+	isRefused      bool
+	isSuspected    bool
+	isLate         bool
+	connectedAt    time.Duration
+	lastReceivedAt time.Duration
+	lastWatchedAt  time.Duration
+	nextDialAt     time.Duration
+	dialDelay      time.Duration
+	probe          addressProbe
+	// isListening holds from listeningSince, until a dial ends without isDialAccepted.
+	isListening, isDialAccepted bool
+	listeningSince              time.Duration
 	linkDelay
 
 	// remote is the peer's last heartbeat.

@@ -16,8 +16,8 @@ const maxDeltaCount = 8
 
 // mapProgress is what a link knows of its peer's map.
 type mapProgress struct {
-	// confirmedVersion is the newest version that the peer has announced. It holds across connections.
-	confirmedVersion uint64
+	// announcedVersion is the newest version that the peer has announced. It holds across connections.
+	announcedVersion uint64
 	// expectedVersion is one that the peer has once it has read all that was sent on this connection.
 	expectedVersion uint64
 	nextRequestAt   time.Duration
@@ -89,7 +89,7 @@ func (t *Table) HandleMap(link *Link, payload []byte) (newer clustermap.Stored, 
 	if err := d.Finish(); err != nil {
 		return clustermap.Stored{}, err
 	}
-	link.maps.confirm(message.version)
+	link.maps.recordAnnouncement(message.version)
 	switch {
 	case len(message.body) == 0:
 		t.resendMaps(link, message.version)
@@ -113,14 +113,14 @@ func (t *Table) applyDelta(link *Link, delta mapMessage) clustermap.Stored {
 	return clustermap.Stored{Map: next, Delta: bytes.Clone(delta.body), ETag: delta.etag}
 }
 
-func (p *mapProgress) confirm(version uint64) {
-	p.confirmedVersion, p.expectedVersion = max(p.confirmedVersion, version), max(p.expectedVersion, version)
+func (p *mapProgress) recordAnnouncement(version uint64) {
+	p.announcedVersion, p.expectedVersion = max(p.announcedVersion, version), max(p.expectedVersion, version)
 }
 
 // handleMapVersion processes the map version in a heartbeat. That map was sent before the heartbeat,
 // so only its receiver can tell a lost frame from a slow link, and only a request causes a repeat.
 func (t *Table) handleMapVersion(link *Link, version uint64) {
-	link.maps.confirm(version)
+	link.maps.recordAnnouncement(version)
 	if now := t.executor.Now(); version > t.current.Version && now >= link.maps.nextRequestAt {
 		link.maps.nextRequestAt = now + SilenceTimeout
 		link.Send(wire.FrameMap, mapMessage{version: t.current.Version}.appendTo)

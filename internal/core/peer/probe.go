@@ -7,7 +7,7 @@ import (
 )
 
 // A link works over a connection that either end has dialed, but clients must dial a node's own address.
-// Probes test that address. See journal/blocked-inbound-port.md.
+// Probes test that address. See journal/bugs/blocked-inbound-port.md.
 const (
 	probeInterval = 4 * time.Second
 	// probeRetryDelay follows a failed probe, and a new connection.
@@ -36,12 +36,13 @@ func (t *Table) ProbeAddresses(isProbed func(clustermap.Incarnation) bool) {
 	}
 }
 
-// HandleProbeResult ends a Network.Probe. A failure counts only while the peer is heard, and so could have answered.
+// HandleProbeResult ends a Network.Probe. A failure counts only while the peer is responsive, and so could have
+// answered.
 func (t *Table) HandleProbeResult(peer clustermap.Incarnation, isReached bool) {
 	probe, delay := &t.Get(peer).probe, probeRetryDelay
 	if isReached {
 		probe.failedCount, delay = 0, probeInterval
-	} else if t.IsRecentlyHeard(peer) {
+	} else if t.IsResponsive(peer) {
 		probe.failedCount++
 		if probe.failedCount == minFailedProbeCount {
 			t.config.Logger.Warn("a peer runs, but cannot be dialed; check its --advertise and the firewalls",

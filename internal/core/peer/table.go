@@ -15,7 +15,7 @@ const (
 	// One in phaseShiftCount heartbeats is a quarter of an interval early. A receiver with a CPU quota runs once in
 	// each 100 ms, so it would otherwise delay all alike, which looks like an offset of its clock.
 	phaseShiftCount = 4
-	// LateTimeout is how long a peer may be silent before the controller hears of it. Of that,
+	// LateTimeout is how long a peer may be silent before the controller learns of it. Of that,
 	// IdleLateTimeout is unexpected on a link that carries only heartbeats.
 	LateTimeout     = 300 * time.Millisecond
 	IdleLateTimeout = LateTimeout - heartbeatInterval
@@ -33,7 +33,7 @@ const (
 // never from inside these calls.
 type Network interface {
 	// Dial leads, within a bounded time, to exactly one HandleDialResult, which a
-	// HandleConnected precedes if the dial succeeded.
+	// HandleConnected precedes if the dial succeeded. HandleDialAccepted precedes the handshake.
 	Dial(peer clustermap.Incarnation, address string)
 	// Probe tests whether peer answers a new connection to address, and closes that. It leads, within a
 	// bounded time, to exactly one HandleProbeResult.
@@ -48,8 +48,8 @@ type Config struct {
 	GetWallTimeMs func() int64
 	// GetBucketTimeMs is optional, and returns 0 while the bucket's time is unknown.
 	GetBucketTimeMs func() int64
-	// GetConfirmationAge returns how long ago this node's map was last confirmed. See FindRelayedConfirmation.
-	GetConfirmationAge func() time.Duration
+	// GetRevalidationAge returns how long ago this node's map was last revalidated. See FindRelayedRevalidation.
+	GetRevalidationAge func() time.Duration
 	Logger             *slog.Logger
 }
 
@@ -107,7 +107,7 @@ func (t *Table) Watch(peer clustermap.Incarnation, address string) *Link {
 	if !link.isWatched {
 		link.isWatched = true
 		if !link.IsConnected() {
-			link.lastHeardAt = t.executor.Now()
+			link.lastReceivedAt = t.executor.Now()
 			t.maybeDial(link)
 		}
 	}
@@ -123,7 +123,7 @@ func (t *Table) Unwatch(isUnneeded func(*Link) bool) {
 	}
 }
 
-// ListWatched returns the watched peers that are heard, and those that are suspected.
+// ListWatched returns the watched peers that are responsive, and those that are suspected.
 func (t *Table) ListWatched() (reachable, suspected []clustermap.Incarnation) {
 	for _, link := range t.links {
 		switch {
@@ -168,7 +168,7 @@ func (t *Table) HandleConnected(peer clustermap.Incarnation, sender wire.Sender)
 	// Until its clock is read again, the peer counts for the previous result, as while it was silent.
 	link.clockOffsetMs, link.hasClock = t.clusterOffsetMs, link.hasClock && t.hasConfirmedTime
 	t.updateSuspicion(link)
-	t.resendMaps(link, link.maps.confirmedVersion)
+	t.resendMaps(link, link.maps.announcedVersion)
 	t.sendHeartbeat(link)
 	return link
 }
@@ -176,39 +176,55 @@ func (t *Table) HandleConnected(peer clustermap.Incarnation, sender wire.Sender)
 // HandleDisconnected redials at once: a refusal then exposes a crashed process within a round trip.
 func (t *Table) HandleDisconnected(peer clustermap.Incarnation) {
 	link := t.Get(peer)
-	link.sender = nil
+	link.sender, link.isListening = nil, false
 	t.maybeDial(link)
 }
 
-// HandleDialResult ends a Dial. isRefused says that the address actively rejected the dial, and
-// successor, unless 0, that another process answered there.
-func (t *Table) HandleDialResult(peer clustermap.Incarnation, isRefused bool, successor clustermap.Incarnation) {
+// HandleDialAccepted notes that some process holds the address of peer, whether or not it will answer.
+func (t *Table) HandleDialAccepted(peer clustermap.Incarnation) {
 	link := t.Get(peer)
-	link.isDialing = false
+	if !link.isListening {
+		link.listeningSince = t.executor.Now()
+	}
+	link.isListening, link.isDialAccepted = true, link.isDialing
+}
+
+// HasListenerStarted reports whether the address of peer has begun to accept connections in the last duration, and
+// still does. A restarted node listens from its first moment, but answers only after its first PUTs.
+func (t *Table) HasListenerStarted(peer clustermap.Incarnation, duration time.Duration) bool {
+	link := t.byIncarnation[peer]
+	return link != nil && link.isListening && !link.IsConnected() && t.executor.Now()-link.listeningSince < duration
+}
+
+// HandleDialResult ends a Dial. isRefused says that the address actively rejected the dial, and
+// replacement, unless 0, that another process answered there.
+func (t *Table) HandleDialResult(peer clustermap.Incarnation, isRefused bool, replacement clustermap.Incarnation) {
+	link := t.Get(peer)
+	link.isDialing, link.isListening, link.isDialAccepted = false, link.isDialAccepted, false
 	if link.IsConnected() {
 		return
 	}
-	if successor != 0 && successor != link.Successor {
-		link.Successor, t.hasChanged = successor, true
+	if replacement != 0 && replacement != link.Replacement {
+		link.Replacement, t.hasChanged = replacement, true
 	}
-	link.isRefused = link.isRefused || isRefused || successor != 0
+	link.isRefused = link.isRefused || isRefused || replacement != 0
 	link.nextDialAt = t.executor.Now() + t.executor.Jitter(link.dialDelay)
 	link.dialDelay = min(max(2*link.dialDelay, initialDialDelay), maxDialDelay)
 	t.updateSuspicion(link)
 	t.maybeDial(link)
 }
 
-// IsRecentlyHeard reports whether peer is well within the silence timeout. When a partition
+// IsResponsive reports whether peer is well within the silence timeout. When a partition
 // begins, this turns false for all peers behind it before the first of them is suspected.
-func (t *Table) IsRecentlyHeard(peer clustermap.Incarnation) bool {
+func (t *Table) IsResponsive(peer clustermap.Incarnation) bool {
 	link := t.byIncarnation[peer]
 	return link != nil && link.IsConnected() && !link.isSuspected &&
-		t.executor.Now()-link.lastHeardAt < SilenceTimeout*6/10
+		t.executor.Now()-link.lastReceivedAt < SilenceTimeout*6/10
 }
 
 // RecordFrame notes that a frame has arrived on link.
 func (t *Table) RecordFrame(link *Link) {
-	link.lastHeardAt, link.lastFrameAt = t.executor.Now(), t.executor.Now()
+	link.lastReceivedAt, link.lastFrameAt = t.executor.Now(), t.executor.Now()
 }
 
 func (t *Table) maybeDial(link *Link) {
@@ -219,18 +235,18 @@ func (t *Table) maybeDial(link *Link) {
 }
 
 func (t *Table) isSilent(link *Link) bool {
-	return t.executor.Now()-link.lastHeardAt > SilenceTimeout
+	return t.executor.Now()-link.lastReceivedAt > SilenceTimeout
 }
 
 // isBroken reports whether either direction has been silent for reconnectTimeout. The peer may be
-// heard on a new connection while this node still sends on one that the peer has closed.
+// responsive on a new connection while this node still sends on one that the peer has closed.
 func (t *Table) isBroken(link *Link) bool {
 	now := t.executor.Now()
-	return now-link.lastHeardAt > reconnectTimeout || link.remote.isSilent && now-link.echoedAt > reconnectTimeout
+	return now-link.lastReceivedAt > reconnectTimeout || link.remote.isSilent && now-link.echoedAt > reconnectTimeout
 }
 
 func (t *Table) updateSuspicion(link *Link) {
-	if isLate := link.isWatched && t.executor.Now()-link.lastHeardAt > LateTimeout; isLate != link.isLate {
+	if isLate := link.isWatched && t.executor.Now()-link.lastReceivedAt > LateTimeout; isLate != link.isLate {
 		link.isLate, t.hasChanged = isLate, true
 	}
 	isSuspected := link.isWatched && (link.isRefused || link.remote.isSilent || t.isSilent(link))
@@ -257,7 +273,7 @@ func (t *Table) Tick(sinceLastTick time.Duration) {
 		}
 	}
 	for _, link := range t.links {
-		link.lastHeardAt, link.echoedAt = min(link.lastHeardAt+ownPause, now), min(link.echoedAt+ownPause, now)
+		link.lastReceivedAt, link.echoedAt = min(link.lastReceivedAt+ownPause, now), min(link.echoedAt+ownPause, now)
 		link.lastFrameAt = min(link.lastFrameAt+ownPause, now)
 		if link.isWatched {
 			link.lastWatchedAt = now

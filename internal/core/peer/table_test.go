@@ -47,7 +47,7 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t}
 	config := Config{
 		Network: f, GetWallTimeMs: func() int64 { return f.executor.Time.Milliseconds() },
-		GetConfirmationAge: func() time.Duration { return 0 }, Logger: slog.New(slog.DiscardHandler),
+		GetRevalidationAge: func() time.Duration { return 0 }, Logger: slog.New(slog.DiscardHandler),
 	}
 	f.table, f.lastTickAt = NewTable(config, &f.executor, newMap(1)), f.executor.Time
 	f.link = f.table.Watch(testPeer, "address")
@@ -96,8 +96,8 @@ func TestSilenceCausesSuspicionThenReconnection(t *testing.T) {
 	f.advance(SilenceTimeout)
 	f.expectSuspected(false)
 	f.table.TakeChange()
-	if f.table.IsRecentlyHeard(testPeer) {
-		t.Error("a peer at the silence timeout counts as recently heard")
+	if f.table.IsResponsive(testPeer) {
+		t.Error("a peer at the silence timeout counts as recently responsive")
 	}
 	f.advance(tickInterval)
 	f.expectSuspected(true)
@@ -150,13 +150,13 @@ func TestRefusalIsSuspectedAtOnceAndRedialsBackOff(t *testing.T) {
 	f.expectSuspected(false)
 }
 
-func TestSuccessorIsRecorded(t *testing.T) {
+func TestReplacementIsRecorded(t *testing.T) {
 	f := newFixture(t)
 	f.table.HandleDisconnected(testPeer)
 	f.table.HandleDialResult(testPeer, false, 9)
 	f.expectSuspected(true)
-	if f.link.Successor != 9 {
-		t.Errorf("the successor is %v, expected 9", f.link.Successor)
+	if f.link.Replacement != 9 {
+		t.Errorf("the replacement is %v, expected 9", f.link.Replacement)
 	}
 }
 
@@ -295,7 +295,7 @@ func TestLateOutboundFramesAreNotAttributedToPeer(t *testing.T) {
 	}
 }
 
-func TestConnectionThatPeerDoesNotHearIsReplaced(t *testing.T) {
+func TestConnectionThatDeliversNothingToPeerIsReplaced(t *testing.T) {
 	f := newFixture(t)
 	for range reconnectTimeout/heartbeatInterval + 1 {
 		f.receive(f.link, heartbeat{mapVersion: 1, sentAt: f.executor.Time, isSilent: true})

@@ -38,20 +38,31 @@ type Append struct {
 	Durable    record.Position
 	Checkpoint record.Checkpoint
 	Fragment   record.Fragment
+	// FirstHeldIndex, unless 0, says that the owner acknowledges no entry from that index to its log's present end
+	// before it is durable. It is encoded only then, which needs cluster version 5.
+	FirstHeldIndex uint64
 }
 
 // AppendTo appends the payload of a FrameAppend.
 func (m *Append) AppendTo(dst []byte) []byte {
 	dst = record.AppendPosition(codec.AppendUint64(m.Header.AppendTo(dst), m.Round), m.Durable)
-	return record.AppendFragment(record.AppendCheckpoint(dst, m.Checkpoint), m.Fragment)
+	dst = record.AppendFragment(record.AppendCheckpoint(dst, m.Checkpoint), m.Fragment)
+	if m.FirstHeldIndex != 0 {
+		dst = codec.AppendUint64(dst, m.FirstHeldIndex)
+	}
+	return dst
 }
 
 // ReadAppend decodes an Append whose fragment reuses scratch.
 func ReadAppend(d *codec.Decoder, scratch []record.Entry) Append {
-	return Append{
+	m := Append{
 		Round: d.ReadUint64(), Durable: record.ReadPosition(d), Checkpoint: record.ReadCheckpoint(d),
 		Fragment: record.ReadFragment(d, scratch),
 	}
+	if d.Len() > 0 {
+		m.FirstHeldIndex = d.ReadUint64()
+	}
+	return m
 }
 
 // Hedge carries entries to a witness.
@@ -176,7 +187,7 @@ type Fetch struct {
 	Fragment   record.Fragment
 }
 
-// AppendTo appends the payload of a FrameFetch, a FrameBackfill, or the reply to either.
+// AppendTo appends the payload of a FrameFetch, a FrameGapFill, or the reply to either.
 func (m *Fetch) AppendTo(dst []byte) []byte {
 	dst = codec.AppendUint64(record.AppendPosition(m.Header.AppendTo(dst), m.Last), m.AfterIndex)
 	return record.AppendFragment(dst, m.Fragment)
@@ -201,22 +212,4 @@ func (m DurablePoint) AppendTo(dst []byte) []byte {
 // ReadDurablePoint is the inverse of DurablePoint.AppendTo.
 func ReadDurablePoint(d *codec.Decoder) DurablePoint {
 	return DurablePoint{Shard: record.ShardID(d.ReadUvarint()), Position: record.ReadPosition(d)}
-}
-
-// Delivery tells a follower that the bucket has received the owner's log through Last, in PUTs that have yet to end.
-type Delivery struct {
-	Header
-	Last record.Position
-	// HasLoss warns that the bucket has just lost a request of the owner.
-	HasLoss bool
-}
-
-// AppendTo appends the payload of a FrameDelivery.
-func (m *Delivery) AppendTo(dst []byte) []byte {
-	return codec.AppendBool(record.AppendPosition(m.Header.AppendTo(dst), m.Last), m.HasLoss)
-}
-
-// ReadDelivery decodes what follows the header of a Delivery.
-func ReadDelivery(d *codec.Decoder) Delivery {
-	return Delivery{Last: record.ReadPosition(d), HasLoss: d.ReadBool()}
 }

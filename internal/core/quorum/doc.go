@@ -10,14 +10,14 @@
 // F1 and F2 are the indexes that the followers have acknowledged in the current epoch.
 // internal/testing/mutate removes each rule in turn, and fails unless a test notices.
 //
-//  1. An entry commits on the sets in docs/architecture.md. Nothing commits before the epoch's start
+//  1. An entry commits on the sets in docs/internals/architecture.md. Nothing commits before the epoch's start
 //     entry does. The same sets confirm a read.
 //  2. A witness's fragment starts after max(durable point, min(F1, F2, commit index)), its base.
 //  3. A witness keeps one contiguous fragment for each epoch, apart from any log of its own, until that
 //     epoch is superseded. It refuses a gap and drops entries through the base, but an emptied fragment
 //     still reports its end. A full witness refuses.
 //  4. A process that has adopted a later epoch stores and confirms nothing for an earlier one.
-//  5. A new owner needs the answers in docs/architecture.md.
+//  5. A new owner needs the answers in docs/internals/architecture.md.
 //  6. One follower's answer or clean seal, and the sealed streams of a dead pair, suffice only once every witness
 //     has answered or is dead, or if one of the pair stopped cleanly. Three crashed replicas need no witness.
 //  7. A witness's fragment counts as a log end if it links: a durable point, a known log or another linked fragment

@@ -8,8 +8,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// Holdings has the positions that answers and streams show of one shard.
-type Holdings struct {
+// HeldPositions has the positions that answers and streams show of one shard.
+type HeldPositions struct {
 	// Durable is the highest durable point or checkpoint.
 	Durable record.Position
 	// LogEnds end logs that lead back to a durable point.
@@ -18,12 +18,12 @@ type Holdings struct {
 }
 
 // AddDurable adds a durable point or the position of a checkpoint.
-func (h *Holdings) AddDurable(position record.Position) {
+func (h *HeldPositions) AddDurable(position record.Position) {
 	h.Durable = record.MaxPosition(h.Durable, position)
 }
 
 // AddAnswer adds what a process holds as a replica and as a witness.
-func (h *Holdings) AddAnswer(answer *protocol.LogAnswer) {
+func (h *HeldPositions) AddAnswer(answer *protocol.LogAnswer) {
 	h.LogEnds, h.Fragments = append(h.LogEnds, answer.End), append(h.Fragments, answer.WitnessFragments...)
 	h.AddDurable(answer.Durable)
 	for _, fragment := range answer.WitnessFragments {
@@ -31,15 +31,15 @@ func (h *Holdings) AddAnswer(answer *protocol.LogAnswer) {
 	}
 }
 
-// ChooseEnd returns where a recovery or a backup ends the log of shard: the highest position whose chain the holdings
-// contain. See journal/linked-witness-fragments.md.
+// ChooseEnd returns where a recovery or a backup ends the log of shard: the highest position whose chain the held
+// positions contain. See journal/decisions/linked-witness-fragments.md.
 func ChooseEnd(
-	holdings Holdings, current *clustermap.Map, shard record.ShardID, getStatus StatusFunc,
+	heldPositions HeldPositions, current *clustermap.Map, shard record.ShardID, getStatus StatusFunc,
 ) record.Position {
-	ends, unlinked := slices.Clone(holdings.LogEnds), slices.Clone(holdings.Fragments)
-	highestLogEnd := findHighest(holdings.Durable, ends)
+	ends, unlinked := slices.Clone(heldPositions.LogEnds), slices.Clone(heldPositions.Fragments)
+	highestLogEnd := findHighest(heldPositions.Durable, ends)
 	isLinked := func(fragment protocol.WitnessFragment) bool {
-		for _, config := range current.Shards[shard].Unsuperseded() {
+		for _, config := range current.Shards[shard].ListUnsuperseded() {
 			// P1 rests on this case. The follower has acknowledged the base, so unless the bucket has lost a
 			// segment, its log leads there, even if its end does not show that.
 			if config.Epoch == fragment.Epoch && HasFollowerLog(&config, getStatus) {
@@ -52,14 +52,14 @@ func ChooseEnd(
 				return false
 			}
 		}
-		return fragment.Base.Index <= holdings.Durable.Index ||
+		return fragment.Base.Index <= heldPositions.Durable.Index ||
 			slices.ContainsFunc(ends, func(end record.Position) bool { return containsBase(end, fragment) })
 	}
 	for index := slices.IndexFunc(unlinked, isLinked); index >= 0; index = slices.IndexFunc(unlinked, isLinked) {
 		ends = append(ends, unlinked[index].End)
 		unlinked = slices.Delete(unlinked, index, index+1)
 	}
-	return findHighest(holdings.Durable, ends)
+	return findHighest(heldPositions.Durable, ends)
 }
 
 func findHighest(end record.Position, ends []record.Position) record.Position {

@@ -80,17 +80,32 @@ func TestChooseEndTakesEveryFragmentThatLinks(t *testing.T) {
 			}
 			return Sealed
 		}
-		holdings := Holdings{Durable: newPosition(3, 4), LogEnds: test.logEnds}
+		heldPositions := HeldPositions{Durable: newPosition(3, 4), LogEnds: test.logEnds}
 		for _, span := range test.spans {
-			holdings.Fragments = append(holdings.Fragments,
+			heldPositions.Fragments = append(heldPositions.Fragments,
 				protocol.WitnessFragment{Epoch: 5, Base: span[0], End: span[1]})
 		}
 		for range 2 {
-			if end := ChooseEnd(holdings, current, 0, getStatus); end != test.expectedPosition {
+			if end := ChooseEnd(heldPositions, current, 0, getStatus); end != test.expectedPosition {
 				t.Errorf("%s: the end is %v, expected %v", name, end, test.expectedPosition)
 			}
-			slices.Reverse(holdings.LogEnds)
-			slices.Reverse(holdings.Fragments)
+			slices.Reverse(heldPositions.LogEnds)
+			slices.Reverse(heldPositions.Fragments)
+		}
+	}
+}
+
+func TestCleanSealOfFollowerCountsOnlyWithOwnersStream(t *testing.T) {
+	config := &clustermap.Config{
+		Replicas: [3]clustermap.Incarnation{1, 2, 3}, Witnesses: [3]clustermap.Incarnation{4, 5, 6},
+	}
+	for owner, expected := range map[Status]Coverage{Silent: Insufficient, Dead: Insufficient, Sealed: Complete} {
+		statuses := []Status{1: owner, SealedCleanly, Silent, Answered, Answered, Answered}
+		actual := Assess(config, func(process clustermap.Incarnation, _ record.Epoch) Status {
+			return statuses[process]
+		})
+		if actual != expected {
+			t.Errorf("with the owner's status %d the coverage is %d, expected %d", owner, actual, expected)
 		}
 	}
 }

@@ -178,7 +178,7 @@ func (r *Recovery) hasLostSource() bool {
 
 // maybeReadStreamsEarly requests the owners' streams once it is certain that no memory has the log's start, and
 // reports whether the rest of the chain is to come from them. Recoveries that first waited for their fetches would
-// ask one after another, and each pass downloads most of a stream. See journal/saturated-failovers.md.
+// ask one after another, and each pass downloads most of a stream. See journal/decisions/saturated-failovers.md.
 func (r *Recovery) maybeReadStreamsEarly() bool {
 	baseIndex := r.checkpoint.Position.Index
 	spansStart := func(base, end record.Position) bool { return base.Index <= baseIndex && baseIndex < end.Index }

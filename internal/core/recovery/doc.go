@@ -25,7 +25,7 @@
 // that a new owner has inherited even beyond its own buffer, because nothing can drain before the new
 // epoch commits.
 //
-// While a stream read measures a log, new writes already leave room for one of the mean size. The pass that
+// While a stream read measures a log, new writes already leave capacity for one of the mean size. The pass that
 // follows the wait reuses the listing of the first.
 //
 // # Answers through the bucket

@@ -9,7 +9,7 @@ import (
 // FetchWindowCount bounds the fetches that await one peer, unless their replies are expected to fit in as many times
 // Config.TransferBytes. The peer encodes each reply at once, so those of a thousand recoveries could stall its event
 // loop and fill its link until it is suspected. But a round trip between saturated nodes takes half a second, so
-// short logs must share one. See journal/saturated-failovers.md.
+// short logs must share one. See journal/decisions/saturated-failovers.md.
 const FetchWindowCount = 32
 
 // GetReplyBytes returns the size of the reply to a fetch on a link with backlogBytes. One long log can take an eighth
@@ -31,8 +31,8 @@ type fetchQueue struct {
 	fetchedCount, fetchedBytes int64
 }
 
-// hasRoom first drops the fetches that were answered, have timed out, or whose recovery has moved on.
-func (q *fetchQueue) hasRoom() bool {
+// hasCapacity first drops the fetches that were answered, have timed out, or whose recovery has moved on.
+func (q *fetchQueue) hasCapacity() bool {
 	q.running = slices.DeleteFunc(q.running, func(r *Recovery) bool {
 		return r.phase != phaseAssembling || r.assembly.source != q.source ||
 			r.getNow()-r.assembly.fetchedAt >= FetchTimeout
@@ -58,10 +58,10 @@ func (m *Manager) findOrAddFetchQueue(source *peer.Link) *fetchQueue {
 	return m.fetchQueues[index]
 }
 
-// admitFetch reports whether r may send a fetch to source now. If not, r is advanced when there is room.
+// admitFetch reports whether r may send a fetch to source now. If not, r is advanced when there is capacity.
 func (m *Manager) admitFetch(r *Recovery, source *peer.Link) bool {
 	queue := m.findOrAddFetchQueue(source)
-	if queue.hasRoom() {
+	if queue.hasCapacity() {
 		queue.running = append(queue.running, r)
 		return true
 	}
@@ -84,7 +84,7 @@ func (m *Manager) HasWaitingFetches() bool {
 
 func (m *Manager) startWaitingFetches() {
 	for _, queue := range m.fetchQueues {
-		for queue.hasRoom() && len(queue.waiting) > 0 {
+		for queue.hasCapacity() && len(queue.waiting) > 0 {
 			r := queue.waiting[0]
 			queue.waiting = queue.waiting[1:]
 			if r.awaitedQueue == queue {

@@ -38,7 +38,7 @@ type Config struct {
 	// GetMemoryLimit returns how much all recoveries together may load now, and whether that will
 	// rise once the logs that were already recovered are checkpointed.
 	GetMemoryLimit func() (limitBytes int64, willRise bool)
-	// OnChange says that the controller should hear of a recovery's state at once.
+	// OnChange says that the controller should learn of a recovery's state at once.
 	OnChange func()
 	// IsObsolete is logstream.Writer.IsObsolete.
 	IsObsolete func(record.ShardID, record.Position) bool
@@ -79,14 +79,16 @@ type Manager struct {
 	streamReads  []*streamRead
 	streamWindow logstream.Window
 	answerReads  map[clustermap.Incarnation]answerRead
-	listings     map[clustermap.Incarnation]*earlyListing
+	// listings has the streams of absent processes. prefixListings serves no seal and no preview, because its
+	// processes may have flushed since. The durable entries that a recovery needs from them were stored before.
+	listings, prefixListings listingTable
 }
 
 // NewManager returns a Manager. The caller then passes it the map with SetMap.
 func NewManager(config Config) *Manager {
 	return &Manager{
 		config: config, streamWindow: logstream.Window{LimitBytes: config.StreamReadBytes},
-		answerReads: map[clustermap.Incarnation]answerRead{}, listings: map[clustermap.Incarnation]*earlyListing{},
+		answerReads: map[clustermap.Incarnation]answerRead{}, listings: listingTable{}, prefixListings: listingTable{},
 	}
 }
 

@@ -27,9 +27,9 @@ func (p *memoryPool) setLimit(limitBytes int64, willRise bool) {
 	p.limitBytes, p.willLimitRise = limitBytes, willRise
 }
 
-// hasRoom reports whether a claim on heldBytes may grow by extraBytes. An assembly that exceeds the
+// hasCapacity reports whether a claim on heldBytes may grow by extraBytes. An assembly that exceeds the
 // current limit is admitted alone, because nothing but its recovery can shorten it. See Config.MaxAssemblyBytes.
-func (p *memoryPool) hasRoom(heldBytes, extraBytes int64) bool {
+func (p *memoryPool) hasCapacity(heldBytes, extraBytes int64) bool {
 	return extraBytes == 0 || p.reservedBytes+extraBytes <= p.limitBytes ||
 		p.reservedBytes == heldBytes && !p.willLimitRise
 }
@@ -38,7 +38,7 @@ func (p *memoryPool) hasRoom(heldBytes, extraBytes int64) bool {
 func (p *memoryPool) reserve(sizeBytes int64) *claim {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.hasRoom(0, sizeBytes) {
+	if !p.hasCapacity(0, sizeBytes) {
 		return nil
 	}
 	p.reservedBytes += sizeBytes
@@ -52,7 +52,7 @@ func (c *claim) take(sizeBytes int64) bool {
 	defer p.mutex.Unlock()
 	c.requestedBytes += sizeBytes
 	if extraBytes := c.requestedBytes - c.reservedBytes; extraBytes > 0 && !c.isRefused {
-		c.isRefused = !p.hasRoom(c.reservedBytes, extraBytes)
+		c.isRefused = !p.hasCapacity(c.reservedBytes, extraBytes)
 		if !c.isRefused {
 			p.reservedBytes, c.reservedBytes = p.reservedBytes+extraBytes, c.requestedBytes
 		}

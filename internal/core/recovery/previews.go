@@ -11,7 +11,7 @@ import (
 // The stream of a dead process seldom grows. A recovery that has an early listing therefore goes on from a preview of
 // the stream's end, so that its GETs and its update of the map overlap the seal. It completes only once each seal has
 // taken the slot that its preview found free, and otherwise starts again without previews.
-// See journal/seal-previews.md.
+// See journal/bugs/seal-previews.md.
 
 // mayPreview excludes cluster version 4, whose controller cannot replace a wrong loss report.
 func (r *Recovery) mayPreview(process clustermap.Incarnation) bool {
@@ -62,8 +62,8 @@ func (r *Recovery) getPreviewedEndKey(process clustermap.Incarnation) string {
 	return ""
 }
 
-// restsOnPreview reports whether the attempt has assumed something that the bucket has yet to confirm.
-func (r *Recovery) restsOnPreview() bool {
+// dependsOnPreview reports whether the attempt has assumed something that the bucket has yet to confirm.
+func (r *Recovery) dependsOnPreview() bool {
 	return r.assumesEmptiness && r.isCheckingEmptiness ||
 		slices.ContainsFunc(r.deadStreams, func(stream deadStream) bool { return stream.previewedEndKey != "" })
 }

@@ -72,7 +72,7 @@ func filterAnswers(
 
 // HasFailedOwner reports whether m neither supersedes epoch of shard nor shows its owner as up.
 func HasFailedOwner(m *clustermap.Map, shard record.ShardID, epoch record.Epoch) bool {
-	return slices.ContainsFunc(m.Shards[shard].Unsuperseded(), func(config clustermap.Config) bool {
+	return slices.ContainsFunc(m.Shards[shard].ListUnsuperseded(), func(config clustermap.Config) bool {
 		return config.Epoch == epoch && m.GetState(config.Owner()) != clustermap.Up
 	})
 }

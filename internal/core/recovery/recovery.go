@@ -84,6 +84,8 @@ type attempt struct {
 	// end and mayLose are the result of phaseQuerying.
 	end     record.Position
 	mayLose bool
+	// activatesEarly lets the update of the map overlap phaseAssembling. See canStart.
+	activatesEarly bool
 	// assembly is set from phaseAssembling through phaseCheckpointing, and earlier if it is inherited.
 	assembly *assembly
 }
@@ -101,7 +103,7 @@ func (r *Recovery) beginAttempt() {
 
 // BeginNextEpoch turns this into the recovery of the shard's current epoch, which has the same owner.
 // The attempt concerns only the epochs before firstEpoch, so it continues unless another owner may have
-// committed entries since. See journal/rolling-kills-restart-recovery.md.
+// committed entries since. See journal/bugs/rolling-kills-restart-recovery.md.
 func (r *Recovery) BeginNextEpoch() {
 	r.header, r.hasDroppedSource = r.local.DescribeLog().Header, false
 	if r.assembly != nil {
@@ -167,9 +169,13 @@ func (r *Recovery) restartWithSealedStreams() {
 func (r *Recovery) Advance() {
 	if r.phase == phaseQuerying && r.chooseEnd() {
 		r.phase, r.AnsweredAt = phaseQueued, r.getNow()
+		r.activatesEarly = r.mayLose && r.hasSlowListing()
 	}
 	if r.phase == phaseQueued && r.beginAssembly() {
 		r.phase = phaseAssembling
+		if r.canStart() && !r.isActivated() {
+			r.manager.config.OnChange()
+		}
 	}
 	if r.phase == phaseAssembling && r.assembleChain() {
 		r.phase, r.failure, r.AssembledAt = phaseActivating, nil, r.getNow()
@@ -177,12 +183,18 @@ func (r *Recovery) Advance() {
 			r.manager.config.OnChange()
 		}
 	}
-	if r.phase == phaseAssembling && !r.restsOnPreview() {
+	if r.phase == phaseAssembling && !r.dependsOnPreview() {
 		r.maybeAdoptTail()
 	}
-	if r.phase == phaseActivating && r.isActivated() && !r.restsOnPreview() {
+	if r.phase == phaseActivating && r.isActivated() && !r.dependsOnPreview() {
 		r.complete()
 	}
+}
+
+// canStart reports whether the controller should activate the epoch. It cannot move an active recovery that then queues
+// for memory, so only a loss report on a slow bucket is requested before the log is loaded.
+func (r *Recovery) canStart() bool {
+	return r.phase == phaseActivating || r.phase == phaseAssembling && r.activatesEarly
 }
 
 func (r *Recovery) isActivated() bool {
@@ -241,7 +253,7 @@ func (r *Recovery) Cancel() {
 
 // fail discards the attempt, and refuses requests with err until another succeeds.
 func (r *Recovery) fail(err error) {
-	if r.restsOnPreview() {
+	if r.dependsOnPreview() {
 		r.discardPreviews()
 		return
 	}
@@ -274,18 +286,18 @@ func (r *Recovery) isManifestCurrent() bool {
 	if !r.needsManifest || r.isReadingManifest {
 		return !r.isReadingManifest
 	}
-	if r.isCheckingEmptiness && !r.restsOnPreview() {
+	if r.isCheckingEmptiness && !r.dependsOnPreview() {
 		return false
 	}
 	r.needsManifest, r.isReadingManifest, r.assumesEmptiness = false, true, r.isCheckingEmptiness
 	config, current := &r.manager.config, r.attempt
 	r.assumedLogEnd = r.findHighest()
 	known := integrity.Constraint{
-		Shard: r.header.Shard, Epoch: r.getShard().LastActive().Epoch,
+		Shard: r.header.Shard, Epoch: r.getShard().GetLastActive().Epoch,
 		AreOrphansCovered: r.areTablesChecked || r.assumesEmptiness || r.orphans.AreCoveredBy(r.assumedLogEnd),
 		AbsentBounds:      maps.Clone(r.absentBounds), LogEnd: r.assumedLogEnd,
 		Floor: r.floor.Merge(record.Floor{
-			Position: record.MaxPosition(r.checkpoint.Position, r.getShard().CheckpointedThrough()),
+			Position: record.MaxPosition(r.checkpoint.Position, r.getShard().GetCheckpointedPosition()),
 		}),
 	}
 	config.Executor.Spawn(func(ctx context.Context) func() {
@@ -324,7 +336,7 @@ func (r *Recovery) GetRefusal() *record.Error {
 // Describe fills report.
 func (r *Recovery) Describe(report *nodereport.Shard) {
 	report.IsRecovering, report.WaitingFor, report.Cause = true, r.waitingFor, r.describePhase()
-	report.IsQueued, report.CanStart = r.phase == phaseQueued, r.phase == phaseActivating
+	report.IsQueued, report.CanStart = r.phase == phaseQueued, r.canStart()
 	if r.failure != nil {
 		report.Failure = r.failure.Message
 	}

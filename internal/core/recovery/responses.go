@@ -96,15 +96,15 @@ func (r *responses) hasAnswered(process clustermap.Incarnation, epoch record.Epo
 
 // findHighest returns the end of the log, if the responses so far suffice.
 func (r *Recovery) findHighest() record.Position {
-	holdings := quorum.Holdings{Durable: r.durable, LogEnds: slices.Clone(r.cleanStops.ownerEnds)}
-	holdings.AddDurable(r.checkpoint.Position)
+	heldPositions := quorum.HeldPositions{Durable: r.durable, LogEnds: slices.Clone(r.cleanStops.ownerEnds)}
+	heldPositions.AddDurable(r.checkpoint.Position)
 	for _, stream := range r.deadStreams {
-		holdings.LogEnds = append(holdings.LogEnds, stream.end)
+		heldPositions.LogEnds = append(heldPositions.LogEnds, stream.end)
 	}
 	for _, source := range r.answers {
-		holdings.AddAnswer(source.LogAnswer)
+		heldPositions.AddAnswer(source.LogAnswer)
 	}
-	return quorum.ChooseEnd(holdings, r.manager.current, r.header.Shard, r.getStatus)
+	return quorum.ChooseEnd(heldPositions, r.manager.current, r.header.Shard, r.getStatus)
 }
 
 // getStatus implements quorum.StatusFunc.
@@ -129,12 +129,12 @@ func (r *Recovery) getExpectedStatus(process clustermap.Incarnation, epoch recor
 
 // listEarlierConfigs returns the configurations that may have committed entries which are not durable.
 func listEarlierConfigs(shard *clustermap.Shard) []clustermap.Config {
-	configs := shard.Unsuperseded()
+	configs := shard.ListUnsuperseded()
 	return configs[:max(len(configs), 1)-1]
 }
 
 func (r *Recovery) listQueriedConfigs() []clustermap.Config {
-	return r.trimUnstarted(r.getShard().Unsuperseded())
+	return r.trimUnstarted(r.getShard().ListUnsuperseded())
 }
 
 // trimUnstarted omits the configurations from firstEpoch on, which have no entries.
@@ -240,7 +240,7 @@ func (r *Recovery) sealDeadStreams() {
 				r.findDeadStream(process) != nil {
 				continue
 			}
-			r.manager.maybeListBesideSurvivor(&config, process)
+			r.manager.maybeListConcurrentlyWithSurvivor(&config, process)
 			r.maybeCheckEmptiness(process)
 			r.deadStreams = append(r.deadStreams, deadStream{process: process, status: quorum.Dead})
 			r.requestSeal(process)

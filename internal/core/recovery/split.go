@@ -10,7 +10,7 @@ import (
 // A log of over Config.MaxAssemblyBytes is recovered in parts. The chain is followed backward as always, but a full
 // assembly is dropped, and only the position that it has reached is kept as the end of the next part. Each such end
 // is on the chain and durable, so the parts can be checkpointed, oldest first, until the rest fits.
-// See journal/restore-exceeds-small-nodes.md.
+// See journal/bugs/restore-exceeds-small-nodes.md.
 
 // split is the progress of a recovery in parts.
 type split struct {

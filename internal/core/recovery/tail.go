@@ -12,7 +12,7 @@ import (
 // witnesses, which do not flush, and the read can outlast the flush deadline.
 //
 // The epoch need not be active, because the step acknowledges nothing: the log's end rises, the log
-// keeps every committed entry, and it still starts at a durable point. See journal/recovered-tail.md.
+// keeps every committed entry, and it still starts at a durable point. See journal/decisions/recovered-tail.md.
 func (r *Recovery) maybeAdoptTail() {
 	a, own := r.assembly, r.getOwnAnswer()
 	if a.pendingStreamCount == 0 || r.isSplit() || own.End == r.end ||

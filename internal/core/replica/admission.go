@@ -21,14 +21,14 @@ const (
 	maxUnsentReplyBytes = 1 << 20
 	// For backlogDuration after a takeover, the waiting requests of the moved shards share one flow, and so start in
 	// the order of their arrival. With turns, the busiest account's would wait until the whole backlog had drained.
-	// See journal/failover-backlog.md.
+	// See journal/decisions/failover-backlog.md.
 	backlogDuration = admission.MaxDelay / 2
 )
 
 // admissionQueue holds the requests that cannot start on arrival: their shard is recovering, their account
 // has its share in flight, their connection is behind, the workers have enough lookups, or the iteration has done
 // enough. Flows take turns, and one that waits delays no other. A node that keeps up leaves it empty.
-// See journal/flow-control.md.
+// See journal/decisions/flow-control.md.
 type admissionQueue struct {
 	host    *Host
 	waiting limiter.FairQueue[flowKey, waitingRequest]
@@ -118,7 +118,7 @@ func (q *admissionQueue) enqueue(request waitingRequest, payload []byte) limiter
 		flow = backlogFlow
 	}
 	if flow.isRecovering {
-		// Hundreds of shards may recover at once, and together must leave room for those that serve.
+		// Hundreds of shards may recover at once, and together must leave capacity for those that serve.
 		limitBytes /= 2
 	}
 	excess := q.waiting.CheckSize(flow, limitBytes)
@@ -145,15 +145,15 @@ func (q *admissionQueue) canStart(flow flowKey) bool {
 		return true
 	case flow.isRecovering:
 		return s.owner.isIndexed()
-	case flow.isRead && !q.hasRoomForReply(flow):
+	case flow.isRead && !q.hasCapacityForReply(flow):
 		return false
 	default:
-		return s.owner.load.HasRoom(flow.accountHash)
+		return s.owner.load.HasCapacity(flow.accountHash)
 	}
 }
 
-// hasRoomForReply judges an account by what it has read recently, since a reply's size is not yet known.
-func (q *admissionQueue) hasRoomForReply(flow flowKey) bool {
+// hasCapacityForReply rates an account by what it has read recently, since a reply's size is not yet known.
+func (q *admissionQueue) hasCapacityForReply(flow flowKey) bool {
 	h := q.host
 	resultBytes := h.responder.getResultBytes()
 	freeBytes := h.Limits.RequestBytes/2 - resultBytes
@@ -202,8 +202,8 @@ func (q *admissionQueue) maybeResume(request waitingRequest) (cost int, isTaken 
 		return 0, false
 	}
 	// The end of a recovery admits no account beyond its share, and a reader that has fallen behind changes its flow.
-	hasFallenBehind := request.flow.isRead && request.flow.slowReader == nil && isBehind(call.Client)
-	call.isAdmitted = !request.flow.isRecovering && !hasFallenBehind
+	isLagging := request.flow.isRead && request.flow.slowReader == nil && isBehind(call.Client)
+	call.isAdmitted = !request.flow.isRecovering && !isLagging
 	if o := request.flow.shard.owner; request.isInBacklog {
 		// A request that cannot start moves to its own flow, so that it delays no other account.
 		call.isAdmitted = call.isAdmitted && o != nil && o.hasBacklog() && q.isAccountReady(request.flow)

@@ -25,7 +25,7 @@ func (f *fixture) fillBuffer(getAccount func(index int) string) float64 {
 	return float64(unflushedBytes) / testBufferBytes
 }
 
-func (f *fixture) liftMemoryLimits() {
+func (f *fixture) removeMemoryLimits() {
 	limits := &f.host.Limits
 	limits.BufferBytes, limits.RequestBytes, limits.TransferBytes = 1<<30, 1<<30, 1<<30
 }
@@ -102,7 +102,7 @@ func TestQueriesBeyondMemoryForResultsWaitUnread(t *testing.T) {
 func TestCongestedShardDelaysAndRefusesOnlyHeavyAccount(t *testing.T) {
 	const valueBytes, startedCount, queuedCount = 512 << 10, 2, 5
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	f.liftMemoryLimits()
+	f.removeMemoryLimits()
 	for range startedCount + queuedCount {
 		f.sendWrite(f.encodeWrite("heavy", valueBytes))
 		f.advance(admission.MaxDelay/2/queuedCount + time.Millisecond)
@@ -126,7 +126,7 @@ func TestCongestedShardDelaysAndRefusesOnlyHeavyAccount(t *testing.T) {
 func TestQueuedRequestIsRefusedAfterMaxDelay(t *testing.T) {
 	const valueBytes = 1 << 20
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	f.liftMemoryLimits()
+	f.removeMemoryLimits()
 	f.sendWrite(f.encodeWrite("heavy", valueBytes))
 	f.sendWrite(f.encodeWrite("heavy", valueBytes))
 	f.advance(admission.MaxDelay + time.Millisecond)
@@ -136,10 +136,10 @@ func TestQueuedRequestIsRefusedAfterMaxDelay(t *testing.T) {
 	f.expectEmptyQueue()
 }
 
-func TestBurstOfLargeReadsLeavesRoomForOtherAccounts(t *testing.T) {
+func TestBurstOfLargeReadsLeavesCapacityForOtherAccounts(t *testing.T) {
 	const queryCount, valueBytes = 200, 512 << 10
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	f.liftMemoryLimits()
+	f.removeMemoryLimits()
 	f.sendWrite(f.encodeWrite("flood", valueBytes))
 	f.acknowledge(2)
 	f.takeReplies()
@@ -169,7 +169,7 @@ func TestBurstOfLargeReadsLeavesRoomForOtherAccounts(t *testing.T) {
 func TestSlowReaderOfHeavyAccountDelaysNoOtherConnection(t *testing.T) {
 	const queryCount, valueBytes = 20, 512 << 10
 	f := newFixture(t, processes{1, 2, 3}, processes{})
-	f.liftMemoryLimits()
+	f.removeMemoryLimits()
 	f.sendWrite(f.encodeWrite("heavy", valueBytes))
 	f.acknowledge(2)
 	f.takeReplies()
@@ -214,7 +214,7 @@ func TestRecoveringShardQueuesBoundedBytes(t *testing.T) {
 func TestClientThatIgnoresCreditsIsRefusedAtOnce(t *testing.T) {
 	const startedCount = 3 * maxIterationCost / admission.RequestCost
 	f := newShardedFixture(t, 8, processes{1, 2, 3}, processes{})
-	f.liftMemoryLimits()
+	f.removeMemoryLimits()
 	var refusedCount, servedCount int
 	for step := range 200 {
 		if step == 150 {

@@ -16,10 +16,10 @@ import (
 // once. The conditions of a write come back to the loop.
 //
 // While the workers have enough, requests wait in the admission queue, where accounts take turns. If the loop did their
-// lookups itself, its iterations would grow until the workers were mostly idle. See journal/workers.md.
+// lookups itself, its iterations would grow until the workers were mostly idle. See journal/decisions/workers.md.
 const (
 	maxBatchLookupCount = 32
-	// A batch's replies have up to maxBatchPageBytes. The least memory has room for minBatchCount batches.
+	// A batch's replies have up to maxBatchPageBytes. The least memory has capacity for minBatchCount batches.
 	maxBatchPageBytes = 256 << 10
 	minBatchCount     = 4
 	// A worker may have batchesPerWorker batches waiting, so that it outlasts an iteration of the loop.
@@ -62,7 +62,7 @@ type lookup struct {
 // lookupBatcher forms the batches, and bounds their count and so their memory.
 type lookupBatcher struct {
 	host *Host
-	// unstarted has the batches in the order of their first lookups. open has those with room, by their group.
+	// unstarted has the batches in the order of their first lookups. open has those with capacity, by their group.
 	unstarted, open []*lookupBatch
 	// runningCount is the sum of runningByGroup.
 	runningCount   int

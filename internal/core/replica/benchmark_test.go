@@ -83,7 +83,7 @@ func (l *successorLoad) sendWrites(count int, maxLogCount uint64) {
 		l.ends[id]++
 		if number%writesPerTick == 0 {
 			l.senders[2].TakeFrames()
-			l.advance(standbyInterval)
+			l.advance(takeoverIndexInterval)
 			l.executor.RunTasks()
 		}
 	}

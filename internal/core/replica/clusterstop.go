@@ -6,7 +6,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// clusterStop is what this process knows of the cluster's permanent stop. See journal/switchover-and-promotion.md.
+// clusterStop is what this process knows of the cluster's permanent stop.
+// See journal/decisions/switchover-and-promotion.md.
 type clusterStop struct {
 	record.Stop
 	// refusal is nil until the process has stopped.

@@ -25,7 +25,7 @@
 // A dead follower so doubles the traffic of its shards until the next epoch. Hedges take turns with
 // appends on a full link, and a witness holds at most --buffer-limit for all its shards, apart from
 // what new epochs inherit.
-// qshard_replication_bytes_total counts the bytes of appends, hedges and backfill.
+// qshard_replication_bytes_total counts the bytes of appends, hedges and gap fills.
 //
 // # Reads
 //

@@ -7,9 +7,9 @@ import (
 // GetExpiryPosition implements storage.ExpiryLog.
 func (o *owner) GetExpiryPosition() record.Position { return o.getNextPosition() }
 
-// HasRoomForSweep implements storage.ExpiryLog. A mass expiry, above all while the bucket is down, leaves half of the
-// buffer to clients.
-func (o *owner) HasRoomForSweep() bool {
+// HasCapacityForSweep implements storage.ExpiryLog. A mass expiry, above all while the bucket is down, leaves half of
+// the buffer to clients.
+func (o *owner) HasCapacityForSweep() bool {
 	return o.host.flusher.unflushedBytes < o.host.Limits.BufferBytes/2
 }
 

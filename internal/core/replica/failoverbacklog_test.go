@@ -14,7 +14,7 @@ import (
 // newTakeoverFixture returns an owner that has just taken its shard over.
 func newTakeoverFixture(t *testing.T) *fixture {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
-	f.liftMemoryLimits()
+	f.removeMemoryLimits()
 	f.beginEpoch(processes{1, 3, 4}, processes{})
 	f.receive(3, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader()})
 	f.acknowledge(3)

@@ -57,7 +57,7 @@ func newShardedFixture(t testing.TB, shardCount int, replicas, witnesses process
 	logger, client := slog.New(slog.DiscardHandler), bucket.Client{Store: memstore.New(), Runtime: &f.executor}
 	peers := peer.NewTable(peer.Config{
 		GetWallTimeMs: func() int64 { return testTimeMs }, Logger: logger,
-		GetConfirmationAge: func() time.Duration { return 0 },
+		GetRevalidationAge: func() time.Duration { return 0 },
 	}, &f.executor, clustermap.Stored{Map: f.current})
 	for process := self; process <= processCount; process++ {
 		f.current.Members = append(f.current.Members, clustermap.Member{

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
-	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/limiter"
 )
 
@@ -20,6 +19,9 @@ const memoryProbeInterval = 2 * time.Second
 // followerLookahead lets a follower's segment also take the entries that would be due this soon.
 // Otherwise a slow bucket would cause a PUT for each of its owners.
 const followerLookahead = 400 * time.Millisecond
+
+// unlimitedLookahead exceeds every delay of a follower, so that a segment takes all entries.
+const unlimitedLookahead = time.Hour
 
 // durableBatchCount bounds the owners that announce a flush in one iteration of the event loop. A tick
 // takes all that are left.
@@ -39,6 +41,8 @@ type flusher struct {
 	// promptFlushAt, unless 0, is when the next segment is due whatever its entries' age.
 	promptFlushAt   time.Duration
 	lastSubmittedAt time.Duration
+	// nextAnnouncementAt is when a brownout may be announced again.
+	nextAnnouncementAt time.Duration
 	// lookahead is followerLookahead while a follower's flush is due, and otherwise 0.
 	lookahead time.Duration
 	ages      flushAges
@@ -57,7 +61,7 @@ func (f *flusher) flushSoon() {
 }
 
 // getFlushEndIndex returns the last index that this process may have to flush. A learner leaves out the
-// current epoch, where no commit counts on it. If its move is cancelled, it hears of no checkpoint of
+// current epoch, where no commit counts on it. If its move is cancelled, it learns of no checkpoint of
 // that epoch, and could never trim its stream past those entries.
 func (s *shard) getFlushEndIndex() uint64 {
 	if s.isReplica {
@@ -101,14 +105,15 @@ func (f *flusher) mustFlushAsFollower(s *shard, lookahead time.Duration) bool {
 }
 
 func (f *flusher) isDueAsFollower(s *shard, lookahead time.Duration) bool {
-	return f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() && !f.canAwaitOwner(s, lookahead)
+	return s.hasExposedEntries() ||
+		f.getUnsubmittedAge(s)+lookahead >= f.Stream.GetFollowerDelay() && !f.canAwaitOwner(s, lookahead)
 }
 
-// hasLostOwner reports whether an owner has failed, and no successor has sent its log yet. The map can
+// hasLostOwner reports whether an owner has failed, and no later owner has sent its log yet. The map can
 // say so before this process suspects that owner, or after it has stopped watching it.
 func (f *flusher) hasLostOwner(s *shard) bool {
 	return !s.isFollowing &&
-		slices.ContainsFunc(f.current.Shards[s.id].Unsuperseded(), func(config clustermap.Config) bool {
+		slices.ContainsFunc(f.current.Shards[s.id].ListUnsuperseded(), func(config clustermap.Config) bool {
 			return f.current.GetState(config.Owner()) != clustermap.Up
 		})
 }
@@ -133,7 +138,8 @@ func (f *flusher) visitShards(shards []*shard) {
 
 // endSweep submits a segment if one is due.
 func (f *flusher) endSweep() {
-	f.Stream.ReportDeliveries()
+	f.Stream.UpdateBrownout()
+	f.maybeAnnounceBrownout()
 	// A follower's entries are old by design when it flushes them, so only their PUT's age counts.
 	f.unflushedAge, f.lookahead = max(f.ages.unflushed, f.Stream.GetPendingAge()), f.ages.lookahead
 	switch now := f.Executor.Now(); {
@@ -142,8 +148,9 @@ func (f *flusher) endSweep() {
 		f.lookahead > 0 && now-f.lastSubmittedAt >= promptFlushDelay:
 		f.submitSegment(f.lookahead, nil)
 	case !f.Stream.IsIdle() || f.isStopped:
-	case f.Stream.IsTooSlow(), f.Engine.FreeBytes() <= 0 && now-f.lastSubmittedAt >= memoryProbeInterval:
-		// Writes are refused, so only an empty segment can show that the bucket has recovered, or is lost.
+	case f.Stream.IsTooSlow(), f.Stream.IsBrownout(),
+		f.Engine.FreeBytes() <= 0 && now-f.lastSubmittedAt >= memoryProbeInterval:
+		// A write would be refused or held, so an empty segment shows whether the bucket has recovered, or is lost.
 		f.submitSegment(f.lookahead, func() {})
 	}
 }
@@ -161,7 +168,7 @@ func (f *flusher) flushAll(onFlushed func()) bool {
 		onFlushed()
 		return true
 	}
-	return f.submitSegment(logstream.FlushDeadline, onFlushed)
+	return f.submitSegment(unlimitedLookahead, onFlushed)
 }
 
 func (f *flusher) isFlushed() bool {
@@ -213,7 +220,6 @@ func (f *flusher) submitBuilt(segment segmentBuilder, onFlushed func()) {
 	if len(owners) < len(batch.Fragments) {
 		f.Stats.FollowerFlushCount++
 	}
-	batch.OnDelivered = func() { f.announceDeliveries(owners) }
 	batch.OnFlushed = func() {
 		f.flushingFollowedBytes -= followedBytes
 		for _, flushed := range owners {
@@ -235,6 +241,7 @@ func (f *flusher) advanceDurable(maxCount int) (hasMore bool) {
 		f.flushed.Pop()
 		if !o.isEnded {
 			o.advanceDurable()
+			o.releaseHeldReplies()
 		}
 	}
 	return f.flushed.Peek() != nil

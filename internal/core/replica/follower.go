@@ -38,11 +38,12 @@ func (h *Host) handleAppend(s *shard, from *peer.Link, message *protocol.Append)
 	if fragment.Previous.Index < s.log.Base().Index || s.log.Contains(fragment.Previous) {
 		s.appendFragment(fragment, &h.memory.chunks, h.Executor.Now())
 		h.learnProgress(s, message)
+		s.learnUnheldIndex(message)
 		s.isFollowing = true
 		h.noteFollowedEntries(fragment.Entries)
 		h.memory.unmeasuredBytes += shardlog.CountEntryBytes(fragment.Entries)
 		reply.IsAccepted, reply.End, reply.BaseIndex = true, fragment.End(), s.log.Base().Index
-		reply.NeedsCheckpoint = s.hasGap() && !h.memory.canBackfill(s)
+		reply.NeedsCheckpoint = s.hasGap() && !h.memory.canFillGap(s)
 	}
 	from.Send(wire.FrameAppendReply, reply.AppendTo)
 }

@@ -90,8 +90,8 @@ func (h *Host) AppendPullingShards(shards []following.Shard) []following.Shard {
 	return shards
 }
 
-// GetPullRoomBytes returns how much the owners may append from a source: as much as of clients' writes.
-func (h *Host) GetPullRoomBytes() int64 {
+// GetPullBudgetBytes returns how much the owners may append from a source: as much as of clients' writes.
+func (h *Host) GetPullBudgetBytes() int64 {
 	if h.writeRefusal != nil || h.flusher.isBucketSlow() {
 		return 0
 	}
@@ -116,11 +116,11 @@ func (o pullingOwner) GetSource() (record.SourcePosition, bool) {
 	}
 	position, isKnown := o.store.GetSource()
 	return position, isKnown && o.hasReachableFollower() && o.getDelayAfter(o.commitIndex) <= admission.TargetDelay &&
-		!o.store.IsWaitingForMerge() && cmp.Or(o.store.CheckWritable(), o.store.CheckDeletionRoom()) == nil
+		!o.store.IsWaitingForMerge() && cmp.Or(o.store.CheckWritable(), o.store.CheckDeletionCapacity()) == nil
 }
 
 func (o pullingOwner) AppendFromSource(entries []record.Entry) (count int) {
-	for ; count < len(entries) && o.host.GetPullRoomBytes() > 0; count++ {
+	for ; count < len(entries) && o.host.GetPullBudgetBytes() > 0; count++ {
 		o.appliedIndex++
 		o.logEntry(o.store.AppendFromSource(o.getNextPosition(), entries[count]))
 	}

@@ -21,6 +21,9 @@ func (h *Host) HandleFrame(from *peer.Link, frameType wire.FrameType, payload []
 			from.Send(wire.FrameConfirmReply, message.AppendTo)
 		}
 		return d.Finish()
+	case wire.FrameBrownout:
+		h.Stream.RecordFollowerBrownout()
+		return d.Finish()
 	case wire.FrameConfirmReply:
 		if message := protocol.ReadConfirmation(&d); d.Finish() == nil {
 			h.transmitter.handleConfirmation(from, &message)
@@ -40,7 +43,7 @@ func (h *Host) HandleFrame(from *peer.Link, frameType wire.FrameType, payload []
 	clear(h.entryBuffer)
 	h.entryBuffer = h.entryBuffer[:0]
 	if h.memory.isStale() {
-		// The appends or backfill of one iteration can bring many whole logs, so the eviction cannot wait for its end.
+		// The appends or gap fills of one iteration can bring many whole logs, so the eviction cannot wait for its end.
 		h.beginSweep()
 		h.finishSweep()
 	}
@@ -63,13 +66,6 @@ func (h *Host) dispatchFrame(s *shard, from *peer.Link, frameType wire.FrameType
 		if message := protocol.ReadAppendReply(d); d.Finish() == nil && s.owner != nil {
 			s.owner.handleReply(from, frameType == wire.FrameHedgeReply, &message)
 		}
-	case wire.FrameDelivery:
-		if message := protocol.ReadDelivery(d); d.Finish() == nil {
-			s.handleDelivery(from, &message)
-			if message.HasLoss {
-				h.Stream.RecordPeerLoss()
-			}
-		}
 	case wire.FrameLogQuery:
 		from.Send(wire.FrameLogAnswer, s.DescribeLog().AppendTo)
 	case wire.FrameLogAnswer:
@@ -84,13 +80,13 @@ func (h *Host) dispatchFrame(s *shard, from *peer.Link, frameType wire.FrameType
 		if message := protocol.ReadFetch(d); d.Finish() == nil && s.recovery != nil {
 			s.recovery.HandleFetchReply(from, &message)
 		}
-	case wire.FrameBackfill:
+	case wire.FrameGapFill:
 		if message := protocol.ReadFetch(d); d.Finish() == nil {
-			h.backfiller.handleRequest(s, from, &message)
+			h.gapFiller.handleRequest(s, from, &message)
 		}
-	case wire.FrameBackfillReply:
+	case wire.FrameGapFillReply:
 		if message := protocol.ReadFetch(d); d.Finish() == nil {
-			h.backfiller.handleReply(s, &message)
+			h.gapFiller.handleReply(s, &message)
 		}
 	default:
 		return fmt.Errorf("frame type %d is unknown", frameType)

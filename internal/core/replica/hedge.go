@@ -12,11 +12,11 @@ import (
 
 // Under the in-sync policy an entry commits on three nodes: the owner and both followers or, if one
 // follower is late, the other follower and a majority of the witnesses. When the owner turns to the
-// witnesses, and to which, affects only speed. See journal/commit-policy.md.
+// witnesses, and to which, affects only speed. See journal/decisions/commit-policy.md.
 
 const (
-	// A peer is late after the time that all but one in lateOdds of its round trips take.
-	lateOdds = 32
+	// A peer is late after the time that all but one in lateDivisor of its round trips take.
+	lateDivisor = 32
 	// A round trip above that estimate raises it by 1/estimateStepDivisor.
 	estimateStepDivisor = 8
 	// A peer that is always slow is late after outlierFactor times the estimate of the median peer,
@@ -51,7 +51,7 @@ func (t *transmitter) recordRoundTrip(c *channel, roundTrip time.Duration) {
 	case roundTrip > c.quantile:
 		c.quantile += c.quantile / estimateStepDivisor
 	default:
-		c.quantile -= c.quantile / (estimateStepDivisor * lateOdds)
+		c.quantile -= c.quantile / (estimateStepDivisor * lateDivisor)
 	}
 	c.lastSample, c.sampledAt, c.isLate = roundTrip, now, c.isLate && roundTrip > t.maxHedgeDelay
 }
@@ -77,7 +77,7 @@ func (t *transmitter) updateMaxHedgeDelay() {
 	}
 }
 
-// getHedgeBudget returns the bytes that hedges for jitter may still use. lateOdds does not bound
+// getHedgeBudget returns the bytes that hedges for jitter may still use. lateDivisor does not bound
 // them: a peer's pause is one slow sample, but it delays every entry that is sent meanwhile.
 func (t *transmitter) getHedgeBudget() int64 {
 	return int64(t.Stats.AppendBytes/appendBytesPerHedgeByte) - int64(t.Stats.HedgeBytes) - t.expiredBudgetBytes
@@ -93,10 +93,10 @@ func (t *transmitter) getHedgeDelay(c *channel) time.Duration {
 	if t.getHedgeBudget() < 0 {
 		return t.maxHedgeDelay
 	}
-	return t.getUsualRoundTrip(c)
+	return t.getTypicalRoundTrip(c)
 }
 
-func (t *transmitter) getUsualRoundTrip(c *channel) time.Duration {
+func (t *transmitter) getTypicalRoundTrip(c *channel) time.Duration {
 	return min(cmp.Or(c.quantile, t.maxHedgeDelay), t.maxHedgeDelay)
 }
 
@@ -107,7 +107,7 @@ func (t *transmitter) getHedgeTime(slower, other *channel, askedAt time.Duration
 		// The slower follower keeps pace with the other follower, so it is late only once its replies stop.
 		askedAt = max(askedAt, slower.sampledAt)
 	}
-	if other.lastSample > t.getUsualRoundTrip(other) {
+	if other.lastSample > t.getTypicalRoundTrip(other) {
 		return askedAt + outlierFactor*other.lastSample
 	}
 	return askedAt + t.getHedgeDelay(slower)
@@ -132,7 +132,7 @@ func (t *transmitter) checkHedges(limit time.Duration) time.Duration {
 func (o *owner) canHedge() bool { return !o.isEnded && quorum.CountCommitWitnesses(&o.config) > 0 }
 
 // isKnownLate includes a degraded peer. Many of its replies are on time, so isLate alone would let each burst of
-// slow ones delay commits by maxHedgeDelay. See journal/where-the-time-goes.md.
+// slow ones delay commits by maxHedgeDelay. See journal/measurements/where-the-time-goes.md.
 func (c *channel) isKnownLate() bool { return c.isLate || c.isDegraded || !c.isUsable() }
 
 func (c *channel) isUsable() bool { return c.IsConnected() && !c.IsSuspected() }

@@ -9,8 +9,8 @@ import (
 
 // A new owner applies the inherited entries to its memtable in batches, one for each iteration of the
 // event loop, so that its other shards go on. A batch grows with the previous iteration's duration.
-// A fixed one would leave an overloaded loop almost no time for takeovers. See journal/overload.md.
-// The largest takes about 200 ms on a fifth of a processor, so that the node is still heard.
+// A fixed one would leave an overloaded loop almost no time for takeovers. See journal/decisions/overload.md.
+// The largest takes about 200 ms on a fifth of a processor, so that the node is still responsive.
 const (
 	indexedEntriesPerMs                    = 500
 	minIndexBatchCount, maxIndexBatchCount = 1000, 10_000
@@ -18,9 +18,9 @@ const (
 
 // indexer holds the owners that have inherited entries to apply, the one with the fewest first.
 type indexer struct {
-	owners      []*owner
-	lastBatchAt time.Duration
-	standbys    standbySet
+	owners          []*owner
+	lastBatchAt     time.Duration
+	takeoverIndexes takeoverIndexSet
 }
 
 func (o *owner) countUnindexed() uint64 { return o.log.End().Index - o.appliedIndex }
@@ -39,14 +39,14 @@ func (x *indexer) enqueue(o *owner, now time.Duration) {
 	x.owners = slices.Insert(x.owners, index, o)
 }
 
-// applyBatch applies one batch, and reports whether entries remain. Owners precede standbys.
+// applyBatch applies one batch, and reports whether entries remain. Owners precede takeover indexes.
 func (x *indexer) applyBatch(executor task.Executor) bool {
 	now := executor.Now()
 	budget := uint64(
 		min(max((now-x.lastBatchAt).Milliseconds()*indexedEntriesPerMs, minIndexBatchCount), maxIndexBatchCount))
 	x.lastBatchAt = now
 	if len(x.owners) == 0 {
-		x.standbys.maybeStartBatch(executor)
+		x.takeoverIndexes.maybeStartBatch(executor)
 	}
 	for ; budget > 0 && len(x.owners) > 0; x.owners = slices.Delete(x.owners, 0, 1) {
 		o := x.owners[0]

@@ -19,11 +19,13 @@ type Message struct {
 	// BaseIndex is where the sender's log starts, the base of a hedge, or where a fetch stops.
 	BaseIndex  uint64
 	IsAccepted bool
+	// FirstHeldIndex is that of a protocol.Append.
+	FirstHeldIndex uint64
 }
 
 // InspectFrame decodes a frame that Host.HandleFrame accepts, for traces and checkers.
 func InspectFrame(frameType wire.FrameType, payload []byte) (Message, error) {
-	if frameType >= wire.FrameCacheHint && frameType <= wire.FrameWatermarkReply {
+	if frameType >= wire.FrameCacheHint && frameType <= wire.FrameBrownout {
 		return Message{}, nil
 	}
 	d := codec.NewDecoder(payload)
@@ -36,6 +38,7 @@ func InspectFrame(frameType wire.FrameType, payload []byte) (Message, error) {
 	case wire.FrameAppend:
 		message := protocol.ReadAppend(&d, nil)
 		m.Round, m.Durable, m.Fragment, m.End = message.Round, message.Durable, message.Fragment, message.Fragment.End()
+		m.FirstHeldIndex = message.FirstHeldIndex
 	case wire.FrameHedge:
 		message := protocol.ReadHedge(&d, nil)
 		m.Round, m.BaseIndex, m.Fragment, m.End = message.Round,
@@ -43,12 +46,10 @@ func InspectFrame(frameType wire.FrameType, payload []byte) (Message, error) {
 	case wire.FrameAppendReply, wire.FrameHedgeReply:
 		reply := protocol.ReadAppendReply(&d)
 		m.Round, m.IsAccepted, m.End, m.BaseIndex = reply.Round, reply.IsAccepted, reply.End, reply.BaseIndex
-	case wire.FrameDelivery:
-		m.End = protocol.ReadDelivery(&d).Last
 	case wire.FrameLogAnswer:
 		answer := protocol.ReadLogAnswer(&d, header)
 		m.End, m.Durable, m.BaseIndex = answer.End, answer.Durable, answer.Base.Index
-	case wire.FrameFetch, wire.FrameFetchReply, wire.FrameBackfill, wire.FrameBackfillReply:
+	case wire.FrameFetch, wire.FrameFetchReply, wire.FrameGapFill, wire.FrameGapFillReply:
 		message := protocol.ReadFetch(&d)
 		m.End, m.BaseIndex, m.Fragment = message.Last, message.AfterIndex, message.Fragment
 	}

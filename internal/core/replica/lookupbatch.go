@@ -21,7 +21,8 @@ type lookupBatch struct {
 
 // readResult is what became of a read on a worker.
 type readResult struct {
-	// Unless isReplied, err is that of reads.DetachedRead.Run, or reader.ErrBufferTooSmall if the reply had no room.
+	// Unless isReplied, err is that of reads.DetachedRead.Run, or reader.ErrBufferTooSmall if the reply had no
+	// capacity.
 	isReplied, hasUsedDisk bool
 	err                    error
 	code                   record.Code
@@ -43,7 +44,7 @@ type workspace struct {
 func (batch *lookupBatch) start() {
 	h := batch.batcher.host
 	for _, l := range batch.lookups {
-		// The other half leaves room for the replies of all running batches.
+		// The other half leaves capacity for the replies of all running batches.
 		if !l.call.IsWrite && int64(l.call.Client.Backlog()) > h.responder.getMaxBacklogBytes()/2 {
 			l.result.err = reader.ErrBufferTooSmall
 		}
@@ -85,7 +86,8 @@ func (batch *lookupBatch) Run(workerIndex int, replies worker.Replies) {
 	}
 }
 
-// readPage puts a page into buffer. An equal query of the same state gets the earlier one's, and takes as much room.
+// readPage puts a page into buffer. An equal query of the same state gets the earlier one's, and takes as much
+// capacity.
 func (batch *lookupBatch) readPage(index int, w *workspace, buffer []byte) (result readResult) {
 	l := batch.lookups[index]
 	for _, earlier := range batch.lookups[:index] {
@@ -154,7 +156,7 @@ func (h *Host) finishBatchedRead(l *lookup, call *Call) {
 		h.responder.recordReadLatency(call)
 		o.beginRequest(l.read.GetAccount(), l.accountHash).ChargeReply(len(result.page))
 	case o.isEnded || errors.Is(result.err, reader.ErrBufferTooSmall):
-		// Large pages need the room that admission waits for.
+		// Large pages need the capacity that admission waits for.
 		call.isAdmitted = false
 		h.HandleRequest(*call, l.payload)
 	default:

@@ -5,10 +5,11 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/core/admission"
+	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/core/shardlog"
 )
 
-// marginDivisor of Limits.FollowerLogBytes may arrive before the logs are measured again, and backfill
+// marginDivisor of Limits.FollowerLogBytes may arrive before the logs are measured again, and gap fills
 // leaves as much for their growth.
 const marginDivisor = 8
 
@@ -21,11 +22,12 @@ const maxBorrowStepBytes = 4 << 20
 //  2. recoveries, including those that still wait for it. They borrow what they lack from the block cache;
 //  3. new writes, up to the memtables' limit and, while checkpoints are late, a third of FollowerLogBytes.
 //     The rest is there for takeovers. Inherited entries stay in that rest until their checkpoint;
-//  4. followers' durable entries, which only speed up a takeover, and are dropped when others need room;
-//  5. the indexes of standbys, which take whatever is unused in either limit;
+//  4. followers' durable entries, which only speed up a takeover, and are dropped when others need capacity;
+//  5. the takeover indexes, which take whatever is unused in either limit;
 //  6. the block cache, which borrows half of what is then left of FollowerLogBytes.
 type logMemory struct {
 	*environment
+	recoveries   *recovery.Manager
 	chunks       shardlog.ChunkPool
 	retained     retainedLogs
 	witnessBytes int64
@@ -42,8 +44,8 @@ type logMemory struct {
 	borrowedBytes int64
 	// unusedBytes also has what the memtables leave of their limit, but not what recoveries await.
 	unusedBytes int64
-	// hasRoomToOwn says that the memtables could also take the shards that are moving here.
-	hasRoomToOwn bool
+	// hasMemoryToOwn says that the memtables could also take the shards that are moving here.
+	hasMemoryToOwn bool
 	// See isBufferFull.
 	isFollowerBufferFull, isLearnerBufferFull bool
 }
@@ -79,7 +81,7 @@ func (m *logMemory) getWriteMemory() admission.Memory {
 	return admission.Memory{FreeBytes: freeBytes, ReserveBytes: burstBytes / 2}
 }
 
-// getDownloadBytes returns the room that recoveries leave for their segments in flight.
+// getDownloadBytes returns the capacity that recoveries leave for their segments in flight.
 func (m *logMemory) getDownloadBytes() int64 {
 	return min(m.Limits.StreamReadBytes, m.Limits.FollowerLogBytes/2)
 }
@@ -120,8 +122,8 @@ func (m *logMemory) isBufferFull(s *shard) bool {
 	return m.isFollowerBufferFull || m.isLearnerBufferFull && !s.isReplica
 }
 
-func (m *logMemory) canBackfill(s *shard) bool {
-	return s.config.NextOwner == m.Self && m.hasRoomToOwn ||
+func (m *logMemory) canFillGap(s *shard) bool {
+	return s.config.NextOwner == m.Self && m.hasMemoryToOwn ||
 		!s.isEvicted && m.freeBytes > m.Limits.FollowerLogBytes/marginDivisor
 }
 
@@ -161,6 +163,7 @@ func (m *logMemory) visitShards(shards []*shard) {
 		if s.isReplica && s.recovery == nil && s.hasGap() && s.config.Owner() != m.Self &&
 			m.Peers.Get(s.config.Owner()).IsSuspected() {
 			sizes.ownerlessCount++
+			m.recoveries.HandleSuspectedOwner(s.config.Owner())
 		}
 		cachedBytes := s.countCachedBytes()
 		sizes.pinnedBytes += s.log.SizeBytes() - cachedBytes
@@ -188,7 +191,8 @@ func (m *logMemory) enforceLimit(recoveringBytes, awaitedBytes, flushingBytes in
 	m.unmeasuredBytes -= m.sizes.arrivedBytes
 	m.borrowForRecoveries()
 	limitBytes, spareBytes := m.Limits.FollowerLogBytes, m.getFreeMemtableBytes()-recoveringBytes
-	m.isLearnerBufferFull, m.hasRoomToOwn = m.sizes.unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
+	m.isLearnerBufferFull, m.hasMemoryToOwn =
+		m.sizes.unflushedBytes > 2*m.Limits.BufferBytes, incomingBytes < spareBytes
 	m.isFollowerBufferFull = m.isLearnerBufferFull && m.sizes.unsubmittedBytes+flushingBytes > 2*m.Limits.BufferBytes
 	// The logs of the shards that are moving here count against the memtables' limit, as far as they fit.
 	m.freeBytes = limitBytes - m.pinnedBytes - cachedBytes + min(spareBytes, incomingBytes)
@@ -197,12 +201,12 @@ func (m *logMemory) enforceLimit(recoveringBytes, awaitedBytes, flushingBytes in
 	m.unusedBytes = m.freeBytes + max(spareBytes-incomingBytes, 0) - awaitedBytes
 	if m.freeBytes < 0 && cachedBytes > 0 {
 		excessBytes := m.evictEntries(-m.freeBytes, func(s *shard) bool { return s.config.NextOwner == m.Self })
-		m.evictEntries(excessBytes, func(*shard) bool { return m.hasRoomToOwn })
+		m.evictEntries(excessBytes, func(*shard) bool { return m.hasMemoryToOwn })
 	}
 }
 
-// lendToCache takes what the standbys leave of unusedBytes. The half that it keeps is for the growth of the logs until
-// the cache has shrunk, and for the collector.
+// lendToCache takes what the takeover indexes leave of unusedBytes. The half that it keeps is for the growth of the
+// logs until the cache has shrunk, and for the collector.
 func (m *logMemory) lendToCache(unusedBytes int64) {
 	m.Engine.LendToCache(min(unusedBytes, m.freeBytes-m.recoveryBytes) / 2)
 }

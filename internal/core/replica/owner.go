@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/admission"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/quorum"
 	"github.com/wuhollow/qshard/internal/core/recovery"
 	"github.com/wuhollow/qshard/internal/core/shardlog"
@@ -47,8 +48,10 @@ type owner struct {
 	// awaitedRound is the last confirmation round that a reply waits for.
 	awaitedRound, confirmedRound uint64
 	waiters                      limiter.FIFO[waiter]
-	// heldRejections are committed, and have left waiters so that they delay no other reply. See awaitsDurableStart.
-	heldRejections limiter.FIFO[waiter]
+	// heldIndex is the last entry that was appended while acknowledgements were held.
+	heldIndex uint64
+	// heldReplies are in the order of their createdAt.
+	heldReplies []waiter
 
 	// isDirty and isWatched say that the transmitter lists this owner.
 	isDirty, isWatched bool
@@ -72,6 +75,7 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 	now := h.Executor.Now()
 	s.adoptRecoveredLog(recovered, now)
 	s.checkpoint, s.isEvicted, s.reloadedIndex = recovered.Checkpoint, false, s.log.End().Index
+	s.unheldIndex = s.log.End().Index
 	h.Stream.Release(s.id, s.checkpoint.Position)
 
 	o := &owner{shard: s, host: h, commitIndex: s.durable.Index, flushedIndex: s.durable.Index}
@@ -81,7 +85,7 @@ func (h *Host) beginOwnership(s *shard, recovered recovery.Result) {
 		o.isTakeover, o.backlogUntil = true, now+backlogDuration
 	}
 	s.owner, s.recovery = o, nil
-	h.indexer.standbys.openStore(o)
+	h.indexer.takeoverIndexes.openStore(o)
 	o.store.SetExpiryLog(o)
 	h.flusher.unflushedBytes += s.log.CountBytesAfter(s.durable.Index)
 	h.memory.unindexedBytes += s.log.CountBytesAfter(o.appliedIndex)
@@ -159,21 +163,21 @@ func (o *owner) end() {
 	h.flusher.unflushedBytes -= o.log.CountBytesAfter(o.durable.Index)
 	h.memory.unindexedBytes -= o.log.CountBytesAfter(o.appliedIndex)
 	h.memory.trimLog(o.shard, o.checkpoint.Position.Index)
+	o.abandonHeldReplies(math.MaxInt64)
 	o.abandonWaiters(math.MaxInt64)
 }
 
 // abandonWaiters answers the requests that began to wait before limit.
 func (o *owner) abandonWaiters(limit time.Duration) {
-	for _, queue := range [...]*limiter.FIFO[waiter]{&o.heldRejections, &o.waiters} {
-		for ; queue.Peek() != nil && queue.Peek().createdAt < limit; o.popWaiter(queue) {
-			o.host.responder.abandon(o, queue.Peek())
-		}
+	for ; o.waiters.Peek() != nil && o.waiters.Peek().createdAt < limit; o.popWaiter() {
+		o.host.responder.abandon(o, o.waiters.Peek())
 	}
 }
 
 func (o *owner) tick() {
 	o.load.Tick(o.getNow())
 	o.probeRecipients()
+	o.abandonHeldReplies(o.getNow() - logstream.MaxHeldAge)
 	o.abandonWaiters(o.getNow() - waiterTimeout)
 	if len(o.host.current.Shards[o.id].Configs) > maxKeptConfigCount {
 		o.store.RequestCheckpoint(o.startIndex)
@@ -209,6 +213,7 @@ func (o *owner) getNextPosition() record.Position {
 
 func (o *owner) logEntry(entry record.Entry) {
 	o.log.Append(entry, o.getNow())
+	o.markLastEntry()
 	flusher, sizeBytes := &o.host.flusher, int64(len(entry))+shardlog.EntryOverheadBytes
 	flusher.unflushedBytes += sizeBytes
 	flusher.unsubmittedBytes += sizeBytes
@@ -237,33 +242,26 @@ func (o *owner) advanceCommit() {
 	o.releaseWaiters()
 }
 
-func (o *owner) popWaiter(queue *limiter.FIFO[waiter]) {
-	w := queue.Peek()
+func (o *owner) popWaiter() {
+	w := o.waiters.Peek()
 	o.load.Release(w.grant, o.getNow()-w.createdAt)
-	queue.Pop()
+	o.waiters.Pop()
 }
 
 // releaseWaiters sends the replies that are committed and confirmed.
 func (o *owner) releaseWaiters() {
 	for w := o.waiters.Peek(); w != nil && w.index <= o.commitIndex &&
 		w.round <= o.confirmedRound; w = o.waiters.Peek() {
-		if o.awaitsDurableStart(w) {
-			o.heldRejections.Push(*w)
-			o.waiters.Pop()
-			continue
+		if o.mustHold(w) {
+			o.holdReply(w)
+		} else {
+			o.host.responder.complete(w)
 		}
-		o.host.responder.complete(w)
-		o.popWaiter(&o.waiters)
+		o.popWaiter()
 	}
 	if o.commitIndex < o.log.End().Index || o.confirmedRound < o.awaitedRound {
 		o.host.transmitter.watch(o)
 	}
-}
-
-// awaitsDurableStart reports whether w rejects a write before the takeover is in the bucket. An earlier owner may
-// have flushed an uncommitted attempt of that write. If this ownership were lost, the next would continue that log.
-func (o *owner) awaitsDurableStart(w *waiter) bool {
-	return w.IsWrite && w.failure != nil && o.isTakeover && o.durable.Index <= o.inheritedIndex
 }
 
 // advanceDurable moves the durable point to the last entry of this epoch that is both committed
@@ -279,9 +277,7 @@ func (o *owner) advanceDurable() {
 		o.store.SetDurable(o.getCheckpointLimit())
 	}
 	o.announceProgress()
-	for ; o.heldRejections.Peek() != nil; o.popWaiter(&o.heldRejections) {
-		o.host.responder.complete(o.heldRejections.Peek())
-	}
+	o.releaseHeldReplies()
 }
 
 func (o *owner) raiseDurable(durable record.Position) {
@@ -301,6 +297,7 @@ func (o *owner) handleCheckpoint(checkpoint record.Checkpoint) {
 	o.host.memory.trimLog(o.shard, checkpoint.Position.Index)
 	o.host.Stream.Release(o.id, checkpoint.Position)
 	o.announceProgress()
+	o.releaseHeldReplies()
 }
 
 // getDelayAfter returns the age of the first entry of this epoch after index, or 0 if there is none.

@@ -136,7 +136,7 @@ func TestWritesLeaveMemoryForLogOfSuspectedOwner(t *testing.T) {
 	})
 	f.receiveAppend(2, newFragment(at(2, 100)), at(2, 100))
 	if f.advance(0); f.host.memory.recoveryBytes != 0 {
-		t.Errorf("writes leave %d bytes while the owner is heard, expected none", f.host.memory.recoveryBytes)
+		t.Errorf("writes leave %d bytes while the owner is responsive, expected none", f.host.memory.recoveryBytes)
 	}
 	f.host.Peers.Watch(2, "")
 	f.executor.Time += peer.SilenceTimeout + time.Millisecond

@@ -35,7 +35,7 @@ type recipient struct {
 	rewoundAt                time.Duration
 	// progressAt is when the recipient last replied or was probed, or when it last had no pending reply.
 	progressAt time.Duration
-	// awaitedRound is the confirmation round that the owner wants from this recipient.
+	// awaitedRound is the confirmation round that the owner awaits from this recipient.
 	awaitedRound uint64
 	hasAccepted  bool
 	// needsMessage asks for a message even if there are no entries to send.
@@ -124,7 +124,7 @@ func countWireBytes(log *shardlog.Log, fragment record.Fragment) uint64 {
 		count*shardlog.EntryOverheadBytes
 }
 
-// shouldSkipDurableLog reports whether the recipient is to get the durable entries that it lacks by backfill, which
+// shouldSkipDurableLog reports whether the recipient is to get the durable entries that it lacks by a gap fill, which
 // is slow but delays no commit. Hundreds of recipients start at once, so even their short logs can fill a link. A
 // follower still gets them in order on such a link if the shard can commit without it.
 func (r *recipient) shouldSkipDurableLog() bool {
@@ -147,7 +147,7 @@ func (r *recipient) sendAppend() {
 	}
 	message := protocol.Append{
 		Header: o.getHeader(), Round: r.sentRound, Durable: o.durable, Checkpoint: o.checkpoint,
-		Fragment: r.takeFragment(&o.host.Stats.AppendBytes),
+		Fragment: r.takeFragment(&o.host.Stats.AppendBytes), FirstHeldIndex: o.getFirstHeldIndex(),
 	}
 	r.channel.Send(wire.FrameAppend, message.AppendTo)
 }
@@ -214,7 +214,7 @@ func (r *recipient) probe() {
 	r.requestMessage()
 }
 
-// probeRecipients probes those that are overdue, and those whose backfill may have ended.
+// probeRecipients probes those that are overdue, and those whose gap fill may have ended.
 func (o *owner) probeRecipients() {
 	isCommitLate := o.getDelayAfter(o.commitIndex) > admission.MaxDelay
 	for slot, r := range o.recipients {

@@ -12,7 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
-// TakeReportRequest reports whether the controller should hear from this node at once.
+// TakeReportRequest reports whether the controller should get a report from this node at once.
 func (h *Host) TakeReportRequest() bool {
 	needsReport := h.needsReport
 	h.needsReport = false

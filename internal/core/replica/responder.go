@@ -62,10 +62,13 @@ type waiter struct {
 	createdAt    time.Duration
 	grant        admission.Grant
 
+	// revision is that of a write's entry, also if that is a rejection.
 	revision record.Position
 	// page is the result of a read, or the results that follow the revision of a write.
 	page    []byte
 	failure *record.Error
+	// needsUpgrade says that failure is a refusal of checkOperationVersion.
+	needsUpgrade bool
 	// read, unless nil, has the view from which a worker will take the result.
 	read *lookup
 }
@@ -76,6 +79,8 @@ type responder struct {
 	batcher *lookupBatcher
 	// resultBytes of reads wait for followers, and lookupBytes of writes for tables.
 	resultBytes, lookupBytes int64
+	// heldReplyBytes of replies wait for the bucket, and are charged to Limits.BufferBytes.
+	heldReplyBytes int64
 	// These are parts of lookupBytes; see chargeLookup.
 	lookupBytesByAccount   map[uint64]int64
 	usedLookupReserveBytes int64
@@ -97,8 +102,8 @@ func (r *responder) takePage() (buffer []byte) {
 
 // recyclePage keeps page in the memory that the waiting results leave unused.
 func (r *responder) recyclePage(page []byte) {
-	hasRoom := r.resultBytes+int64(r.freePageBytes+cap(page)) <= r.Limits.RequestBytes
-	if page != nil && cap(page) <= maxPooledPageBytes && hasRoom {
+	hasCapacity := r.resultBytes+int64(r.freePageBytes+cap(page)) <= r.Limits.RequestBytes
+	if page != nil && cap(page) <= maxPooledPageBytes && hasCapacity {
 		r.freePages, r.freePageBytes = append(r.freePages, page), r.freePageBytes+cap(page)
 	}
 }
@@ -145,6 +150,7 @@ func (r *responder) complete(w *waiter) {
 		defer r.releasePage(w)
 	}
 	if w.failure != nil {
+		r.maybeWithdrawRefusal(w)
 		r.fail(w.Call, w.failure)
 		return
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 // retainedLogs has the durable entries of the shards that this process lost while it was paused or cut
-// off. When they return, backfill then fetches only what was written meanwhile. The entries count for
-// nothing else, and are the first to be dropped for memory. See journal/restarts.md.
+// off. When they return, a gap fill then fetches only what was written meanwhile. The entries count for
+// nothing else, and are the first to be dropped for memory. See journal/decisions/restarts.md.
 type retainedLogs struct {
 	fragments map[record.ShardID]retainedFragment
 	sizeBytes int64

@@ -11,7 +11,7 @@ import (
 
 // sendQueue holds the large messages that would take the send buffers of all links beyond Limits.SendBytes. They are
 // encoded only at their turn, so they hold no memory. Other messages are bounded by each link's Limits.TransferBytes.
-// See journal/peer-buffers-not-reserved.md.
+// See journal/bugs/peer-buffers-not-reserved.md.
 type sendQueue struct {
 	*environment
 	// waiting is in the order of arrival.
@@ -33,8 +33,8 @@ type waitingFetch struct {
 // getLinkShare returns the backlog that each link may have whatever the others hold.
 func (q *sendQueue) getLinkShare() int64 { return q.Limits.TransferBytes / 2 }
 
-// hasRoom counts a link or a message as at most half of the limit, so that one slow link blocks no other.
-func (q *sendQueue) hasRoom(sizeBytes int64) bool {
+// hasCapacity counts a link or a message as at most half of the limit, so that one slow link blocks no other.
+func (q *sendQueue) hasCapacity(sizeBytes int64) bool {
 	halfBytes := q.Limits.SendBytes / 2
 	return halfBytes == 0 ||
 		q.Peers.CountBacklogBytes(q.getLinkShare(), halfBytes)+min(sizeBytes, halfBytes) <= q.Limits.SendBytes
@@ -49,12 +49,12 @@ func (r *recipient) getNextEntryBytes() int64 {
 	return o.log.CountBytes(r.sentIndex, r.sentIndex+1)
 }
 
-// sendOrEnqueue sends the next message of r, or queues r until there is room for it.
+// sendOrEnqueue sends the next message of r, or queues r until there is capacity for it.
 func (q *sendQueue) sendOrEnqueue(r *recipient) (isQueued bool) {
 	o, largeBytes := r.owner, q.getLinkShare()
 	// The first test spares nearly all messages a look at the entry.
 	if o.log.CountBytesAfter(min(r.sentIndex, o.log.End().Index)) <= largeBytes ||
-		r.getNextEntryBytes() <= largeBytes || len(q.waiting) == 0 && q.hasRoom(r.getNextEntryBytes()) {
+		r.getNextEntryBytes() <= largeBytes || len(q.waiting) == 0 && q.hasCapacity(r.getNextEntryBytes()) {
 		r.sendMessage()
 		return false
 	}
@@ -72,12 +72,13 @@ func (q *sendQueue) handleFetch(s *shard, from *peer.Link, message *protocol.Fet
 	}
 }
 
-// maybeReply precedes appends, and needs no room beyond the link's share, because the shard is unavailable meanwhile.
+// maybeReply precedes appends, and needs no capacity beyond the link's share, because the shard is unavailable
+// meanwhile.
 func (q *sendQueue) maybeReply(s *shard) (isDone bool) {
 	if fetch := s.fetch; fetch.Epoch == s.config.Epoch && fetch.from.IsConnected() {
 		backlogBytes := int64(fetch.from.Backlog())
 		maxBytes := recovery.GetReplyBytes(q.Limits.TransferBytes, backlogBytes)
-		if q.Limits.SendBytes > 0 && (backlogBytes > q.Limits.SendBytes/2 || !q.hasRoom(maxBytes)) {
+		if q.Limits.SendBytes > 0 && (backlogBytes > q.Limits.SendBytes/2 || !q.hasCapacity(maxBytes)) {
 			if backlogBytes > q.getLinkShare() {
 				return false
 			}
@@ -92,18 +93,18 @@ func (q *sendQueue) maybeReply(s *shard) (isDone bool) {
 	return true
 }
 
-// serveWaiting sends entries up to the first that has no room. It passes those whose own link is full.
+// serveWaiting sends entries up to the first that has no capacity. It passes those whose own link is full.
 func (t *transmitter) serveWaiting() {
-	q, lacksRoom := &t.queue, false
+	q, isQueueFull := &t.queue, false
 	q.waiting = slices.DeleteFunc(q.waiting, func(message waitingMessage) (isDone bool) {
 		switch r := message.recipient; {
 		case r == nil:
 			return q.maybeReply(message.shard)
 		case !r.isCurrent() || !r.hasUnsent():
-		case lacksRoom, t.isFull(r.channel):
+		case isQueueFull, t.isFull(r.channel):
 			return false
-		case !q.hasRoom(r.getNextEntryBytes()):
-			lacksRoom = true
+		case !q.hasCapacity(r.getNextEntryBytes()):
+			isQueueFull = true
 			return false
 		default:
 			r.sendMessage()

@@ -28,10 +28,10 @@ func TestLargeMessagesTakeTurnsForSendBuffers(t *testing.T) {
 	for range 2 {
 		f.receive(5, wire.FrameFetch, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 1)})
 	}
-	expectEntryCounts("only a fetch on an empty link needs no room", 1, 1, 0, 1)
+	expectEntryCounts("only a fetch on an empty link needs no capacity", 1, 1, 0, 1)
 	f.senders[2].TakeFrames()
 	f.senders[3].TakeFrames()
-	expectEntryCounts("the waiting entry has room", 0, 0, 1, 1)
+	expectEntryCounts("the waiting entry has capacity", 0, 0, 1, 1)
 	f.senders[5].TakeFrames()
 	expectEntryCounts("the waiting fetch has an empty link", 0, 0, 1, 1)
 }

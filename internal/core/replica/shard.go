@@ -26,8 +26,9 @@ type shard struct {
 	// reloadedIndex is the log's end at the last takeover. The arrival times through it are those of the takeover,
 	// so they say nothing about the flush deadline.
 	reloadedIndex uint64
-	// delivery is the owner's last announcement, and counts only in its epoch.
-	delivery protocol.Delivery
+	// unheldIndex is the last entry that the owner may acknowledge before it is durable. A follower knows it
+	// only while it isFollowing.
+	unheldIndex uint64
 	// isReplica says that config names this process as the owner or a follower.
 	isReplica bool
 
@@ -81,7 +82,7 @@ func (s *shard) dropSuperseded(entry *clustermap.Shard, self clustermap.Incarnat
 	if s.config.Owner() == self || s.receivesAppends(self) {
 		return
 	}
-	wasReplica := slices.ContainsFunc(entry.Unsuperseded(), func(config clustermap.Config) bool {
+	wasReplica := slices.ContainsFunc(entry.ListUnsuperseded(), func(config clustermap.Config) bool {
 		return config.HasReplica(self)
 	})
 	if !wasReplica || s.log.End().Epoch < entry.DurableEpoch {

@@ -34,7 +34,7 @@ type wait struct {
 
 // waitSet holds the waits of a node. It never answers one: whatever may have changed the answer wakes the wait, which
 // is then handled as a new request. So its result is admitted, committed and confirmed like that of any read, and a
-// client repeats it at the next owner. See journal/waiting-reads.md.
+// client repeats it at the next owner. See journal/decisions/waiting-reads.md.
 type waitSet struct {
 	// held is in the order of heldAt, and byAccount has the same waits.
 	held, woken list.List

@@ -14,11 +14,12 @@ import (
 // An overloaded node has a small one. The excess stays in the clients, where it costs the node nothing.
 //
 // An overloaded loop reads all windows in each iteration, and a commit takes several iterations. So the windows
-// decide the latency of accepted calls. See journal/scenario-latencies.md.
+// decide the latency of accepted calls. See journal/measurements/scenario-latencies.md.
 const (
 	windowDuration = creditInterval / 2
 	// A client adds what it sends in its least round trip. The slowest ones of a loaded network are
-	// loadedRoundTripFactor times that, and would starve a node that is only busy. See journal/where-the-time-goes.md.
+	// loadedRoundTripFactor times that, and would starve a node that is only busy.
+	// See journal/measurements/where-the-time-goes.md.
 	loadedRoundTripFactor = 16
 	maxLoadedRoundTrip    = 3 * windowDuration
 	// ratePeriod is the time constant of a connection's rate. It spans several iterations of a slow loop, or each

@@ -2,7 +2,7 @@
 // node for the shards that the node owns, and the reply. It performs no I/O.
 //
 // The cursor is the only state. A consumer builds requests from it, and applies as much of each reply
-// as it wants to; whatever it drops, it gets again.
+// as it needs; whatever it drops, it gets again.
 package change
 
 import (
@@ -23,8 +23,8 @@ type Position struct {
 	Shard record.ShardID
 	// NextIndex is the first log index that is not consumed, or 0 while only Origin says where to start.
 	NextIndex uint64
-	// LossEpoch is the epoch of the last loss report that is consumed or, if that is higher, the generation of
-	// the cluster that it was read from. See clustermap.Map.FindGeneration.
+	// LossEpoch is the epoch of the last loss report that is consumed or, if that is higher, the branch epoch of
+	// the cluster that it was read from. See clustermap.Map.FindBranchEpoch.
 	LossEpoch record.Epoch
 	// OpeningEpoch is that of the entry before NextIndex, right after a cursor for the present is opened. A
 	// loss reuses indexes, so it takes both to tell which writes came later. The public form omits it.
@@ -33,8 +33,8 @@ type Position struct {
 	Timeline record.TimelineID
 }
 
-// GetTimelineEpoch returns an epoch of the last timeline whose entries or loss reports p may have passed. A generation
-// directly precedes its timeline, and no loss report does.
+// GetTimelineEpoch returns an epoch of the last timeline whose entries or loss reports p may have passed. A branch
+// epoch directly precedes its timeline, and no loss report does.
 func (p Position) GetTimelineEpoch() record.Epoch { return p.LossEpoch + 1 }
 
 // GetCommitPoint returns the last log entry before a position that was opened at the present.

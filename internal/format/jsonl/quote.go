@@ -47,7 +47,7 @@ func AppendString[Text ~string | ~[]byte](dst []byte, text Text) []byte {
 	return dst
 }
 
-// appendValidString is jsontext.AppendQuote for valid UTF-8, a word at a time. See journal/http-speed.md.
+// appendValidString is jsontext.AppendQuote for valid UTF-8, a word at a time. See journal/decisions/http-speed.md.
 func appendValidString(dst, text []byte) []byte {
 	dst = append(slices.Grow(dst, len(text)+len(`""`)), '"')
 	for len(text) >= wordBytes {

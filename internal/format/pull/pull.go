@@ -1,5 +1,5 @@
 // Package pull defines the protocol by which a standby cluster follows its source: an owner's request to one of the
-// source's nodes, and the reply. It performs no I/O. docs/formats.md defines the notation.
+// source's nodes, and the reply. It performs no I/O. docs/internals/formats.md defines the notation.
 //
 //	request = handover u8, source_id bytes, standby_id bytes, shard_count varint, max_bytes varint,
 //	          list<shard varint, source>

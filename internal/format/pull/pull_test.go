@@ -117,7 +117,7 @@ func FuzzSourceEntry(f *testing.F) {
 		if record.ValidateSourceEntry(entry) != nil {
 			return
 		}
-		placed := record.PlaceSourceEntry(nil, entry, position, 5)
+		placed := record.SetSourceEntryPosition(nil, entry, position, 5)
 		if placed.Position() != position || placed.GetSource() != entry.GetSource() ||
 			placed.TimeUs() != max(entry.TimeUs(), 5) {
 			t.Errorf("entry %x became %x at %v", entry, placed, position)

@@ -1,7 +1,7 @@
 // Package record defines the data model and its encodings: positions, writes, log entries,
 // queries, result pages, limits and errors. It performs no I/O.
 //
-// docs/formats.md defines the notation.
+// docs/internals/formats.md defines the notation.
 //
 // # Entry
 //
@@ -32,8 +32,8 @@
 //   - 64: origin is present. In an operation: expires_at_ms is present. Both need cluster version 5.
 //   - 128: unused. In an operation: only in a request.
 //
-// docs/protocol.md specifies the flags that only a request has. The owner resolves such a request into puts and
-// deletes without conditions. Their origin has the low half of the request's XXH64 after its ID, and the bytes
+// docs/internals/protocol.md specifies the flags that only a request has. The owner resolves such a request into puts
+// and deletes without conditions. Their origin has the low half of the request's XXH64 after its ID, and the bytes
 // that follow the revision in its reply.
 //
 // The source is present if 64 is added to the kind. Only a standby logs one, and always with a commit time.

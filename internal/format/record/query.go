@@ -99,7 +99,7 @@ type Query struct {
 	// AcceptsClusterState says that the sender of a QueryErasure knows the states after ErasedByOwner. It is encoded in
 	// place of Reverse, which earlier releases ignore in that kind.
 	AcceptsClusterState bool
-	// AcceptsExpiry says that the sender can decode Row.ExpiresAtMs. It is encoded in place of Shard, which earlier
+	// AcceptsExpiry says that the sender can decode Row.ExpiresAtMs. It is encoded instead of Shard, which earlier
 	// releases ignore in the kinds that name an account.
 	AcceptsExpiry bool
 	// NowMs is not encoded. It is the owner's time at the arrival of the query, by which records are due.

@@ -22,7 +22,7 @@ const (
 )
 
 // SourcePosition is how far a standby's shard has followed its source. Each entry that comes from the source has the
-// position after it, so the two are saved or lost together. See journal/standby-follows-source.md.
+// position after it, so the two are saved or lost together. See journal/decisions/standby-follows-source.md.
 type SourcePosition struct {
 	Phase SourcePhase
 	// NextIndex, LossEpoch and Timeline are as in change.Position.
@@ -75,7 +75,7 @@ func ReadSourcePosition(d *codec.Decoder) SourcePosition {
 }
 
 // AppendSourceEntry appends an entry with a commit time and a source position. Its own position is zero until
-// PlaceSourceEntry sets it.
+// SetSourceEntryPosition sets it.
 func AppendSourceEntry(dst []byte, kind EntryKind, timeUs int64, source *SourcePosition, body []byte) []byte {
 	dst = append(AppendPosition(dst, Position{}), byte(kind)|flagHasTime|flagHasSource)
 	var buffer [96]byte
@@ -83,9 +83,9 @@ func AppendSourceEntry(dst []byte, kind EntryKind, timeUs int64, source *SourceP
 	return append(dst, body...)
 }
 
-// PlaceSourceEntry returns a result of AppendSourceEntry at position, with a commit time of at least minTimeUs. It
-// fills buffer, which must be empty, or allocates if that is nil.
-func PlaceSourceEntry(buffer []byte, entry Entry, position Position, minTimeUs int64) Entry {
+// SetSourceEntryPosition returns a result of AppendSourceEntry at position, with a commit time of at least minTimeUs.
+// It fills buffer, which must be empty, or allocates if that is nil.
+func SetSourceEntryPosition(buffer []byte, entry Entry, position Position, minTimeUs int64) Entry {
 	buffer = append(buffer, entry...)
 	codec.AppendUint64(append(AppendPosition(buffer[:0], position), entry[PositionBytes]),
 		uint64(max(entry.TimeUs(), minTimeUs)))

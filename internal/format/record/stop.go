@@ -3,7 +3,7 @@ package record
 import "github.com/wuhollow/qshard/internal/format/codec"
 
 // Stop says that a cluster has stopped for good, so that its standby can become the primary. It names its own cluster
-// too, because a restore copies logs into another one. See journal/switchover-and-promotion.md.
+// too, because a restore copies logs into another one. See journal/decisions/switchover-and-promotion.md.
 type Stop struct {
 	ClusterID string `json:"cluster_id"`
 	StandbyID string `json:"standby_cluster_id"`

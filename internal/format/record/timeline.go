@@ -9,7 +9,7 @@ import (
 )
 
 // TimelineID is drawn at random by a cold start or a restore. It tells apart the histories that continue one
-// copy of a bucket, whose epochs can be equal. 0 is no timeline. See journal/timelines.md.
+// copy of a bucket, whose epochs can be equal. 0 is no timeline. See journal/decisions/timelines.md.
 type TimelineID uint64
 
 func (id TimelineID) String() string { return fmt.Sprintf("%016x", uint64(id)) }

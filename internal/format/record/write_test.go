@@ -1,6 +1,7 @@
 package record_test
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -212,4 +213,18 @@ func FuzzParseWrite(f *testing.F) {
 		expectSame(t, []any{again.WriteHeader, collectOperations(&again), err},
 			[]any{write.WriteHeader, collectOperations(&write), nil})
 	})
+}
+
+func TestValidateNameChecksEachByteAtEachOffset(t *testing.T) {
+	for _, filler := range []string{" ", "~"} {
+		for offset := range 17 {
+			for value := range 256 {
+				name := bytes.Repeat([]byte(filler), 17)
+				name[offset] = byte(value)
+				if err := record.ValidateName("name", name, len(name)); (err == nil) != (' ' <= value && value <= '~') {
+					t.Errorf("%q has the error %v", name, err)
+				}
+			}
+		}
+	}
 }

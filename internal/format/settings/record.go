@@ -12,7 +12,7 @@ import (
 const maxAcceptedCount = 32
 
 // Record is the settings in a cluster map. In the zero Record, which maps before cluster version 5 have, each node's
-// own flags apply. A Record is immutable. See journal/cluster-settings.md.
+// own flags apply. A Record is immutable. See journal/decisions/cluster-settings.md.
 type Record struct {
 	Values
 	// Revision is 1 in the first Record, and rises with each Change.

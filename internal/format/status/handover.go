@@ -2,7 +2,7 @@ package status
 
 import "time"
 
-// The actions of a switchover or a promotion. See journal/switchover-and-promotion.md.
+// The actions of a switchover or a promotion. See journal/decisions/switchover-and-promotion.md.
 const (
 	// ActionSwitchover stops a standby's source for good, and makes the standby the primary once it has all writes.
 	// Request.Force lets that happen while the source's map lacks the stop. It returns a Promotion, and fails with a

@@ -1,6 +1,6 @@
 package status
 
-// ReadSource is the slowest place from which a read took bytes.
+// ReadSource is the slowest source from which a read took bytes.
 type ReadSource uint8
 
 // The sources of reads.
@@ -13,8 +13,8 @@ const (
 
 func (s ReadSource) String() string { return [ReadSourceCount]string{"memory", "disk", "bucket"}[s] }
 
-// ReadFigures describes a node's reads and its disk cache. Other nodes see zeros until an upgrade is finalized.
-type ReadFigures struct {
+// ReadStats describes a node's reads and its disk cache. Other nodes see zeros until an upgrade is finalized.
+type ReadStats struct {
 	// ReadP99Ms and LocalReadRatio cover the last whole second. The ratio is 1 without reads.
 	ReadP99Ms      float64 `json:"read_p99_ms"`
 	LocalReadRatio float64 `json:"local_read_ratio"`

@@ -37,7 +37,7 @@ const (
 	// ActionChangeSettings applies Request.Settings to Request.SettingsRevision, and returns all settings. It fails
 	// with a transient error until the map has them.
 	ActionChangeSettings Action = "change-settings"
-	// ActionCountFailures adds Request.Failed to the node's Figures.
+	// ActionCountFailures adds Request.Failed to the node's NodeStats.
 	ActionCountFailures Action = "count-failures"
 )
 
@@ -93,7 +93,7 @@ type Acknowledgement struct {
 }
 
 // Origin says which node built a report. Only the controller, or the node that is about to succeed
-// it, hears from all others.
+// it, receives reports from all others.
 type Origin struct {
 	ReportedBy string `json:"reported_by"`
 	// Redirect, unless empty, is the address of a node that knows more.
@@ -158,7 +158,7 @@ type Cluster struct {
 	// Failures has the first of each node's failures. FailureCount counts all.
 	Failures     []NodeFailure `json:"failures"`
 	FailureCount int           `json:"failure_count"`
-	// LossReportCount also counts the reports for which LossReports has no room. See Shard.LossReports.
+	// LossReportCount also counts the reports for which LossReports has no space. See Shard.LossReports.
 	LossReportCount int `json:"loss_report_count"`
 }
 
@@ -193,14 +193,20 @@ type Node struct {
 	ReplicaCount int    `json:"replica_count"`
 	// Weight is proportional to the node's share of the shards, and 1 for the median node. It is 0 outside the target.
 	Weight float64 `json:"weight"`
-	// IsSilent says that the node does not report. Its Figures are then unknown, and all 0.
+	// IsSilent says that the node does not report. Its NodeStats are then unknown, and all 0.
 	IsSilent bool `json:"silent"`
 	Figures
 }
 
-// Figures are the measurements that a node reports to the controller. Counts are cumulative since
+// These aliases name the embedded fields, which the Go client has released in its NodeStatus.
+type (
+	Figures     = NodeStats
+	ReadFigures = ReadStats
+)
+
+// NodeStats are the measurements that a node reports to the controller. Counts are cumulative since
 // the node started.
-type Figures struct {
+type NodeStats struct {
 	UnflushedBytes int64  `json:"unflushed_bytes"`
 	UnflushedAgeMs int64  `json:"unflushed_age_ms"`
 	WriteCount     uint64 `json:"write_count"`

@@ -1,6 +1,6 @@
 // Package wire defines the frames that clients and peers exchange with a node over TCP.
 //
-// docs/formats.md defines the notation.
+// docs/internals/formats.md defines the notation.
 //
 // Clients and peers use one TCP port, with optional TLS.
 //
@@ -19,11 +19,11 @@
 //     message for a refusal.
 //
 // The dialer sends hello and waits for welcome. The node closes the connection after a refusal, or if
-// it is not target. Both messages end with the member crc32c, which docs/protocol.md specifies.
+// it is not target. Both messages end with the member crc32c, which docs/internals/protocol.md specifies.
 //
 // # Client frames
 //
-// docs/protocol.md specifies them.
+// docs/internals/protocol.md specifies them.
 //
 // # Peer frames
 //
@@ -39,7 +39,7 @@
 //   - 32: heartbeat. Payload: map version u64, Unix milliseconds i64, monotonic nanoseconds i64, the
 //     last such value received i64, is watching bool, receiver is silent bool, bucket is stalled bool.
 //     For a receiver that supports cluster version 4 also: requests probes bool, the age of the map's
-//     confirmation in nanoseconds u64, frames to the receiver are late bool.
+//     revalidation in nanoseconds u64, frames to the receiver are late bool.
 //   - 33: map. Payload: version u64, ETag bytes; then the stored object, a delta, or nothing.
 //   - 34: report. Payload: nodereport.Report as JSON, with the fields of the cluster version.
 //   - 35: append. Payload: round u64, durable position, checkpoint, run.
@@ -52,7 +52,7 @@
 //   - 40: fetch reply. Payload: as fetch, with a run that ends at last, or has no entries.
 //   - 41: hedge. Payload: round u64, base position, durable position, run.
 //   - 42: hedge reply. Payload: as append reply.
-//   - 43, 44: backfill and its reply. Payload: as fetch and its reply.
+//   - 43, 44: gap fill and its reply. Payload: as fetch and its reply.
 //   - 45, 46: confirm and its reply. Payload: round u64, monotonic nanoseconds i64, map version u64.
 //   - 47: cache hint, from cluster version 3 on. Payload: shard u32, the sequence of the owner's manifest
 //     u64; then nothing, or the blocks in use (EncodeHeat in internal/storage/cache).

@@ -25,8 +25,8 @@ const (
 	FrameFetchReply
 	FrameHedge
 	FrameHedgeReply
-	FrameBackfill
-	FrameBackfillReply
+	FrameGapFill
+	FrameGapFillReply
 	FrameConfirm
 	FrameConfirmReply
 	// FrameCacheHint is a storage.CacheHint. It needs cluster version 3.
@@ -37,6 +37,6 @@ const (
 	FramePermit
 	FrameWatermarkQuery
 	FrameWatermarkReply
-	// FrameDelivery is a protocol.Delivery. It needs cluster version 5.
-	FrameDelivery
+	// FrameBrownout is empty, and tells an owner that its follower's flushes are slow. It needs cluster version 5.
+	FrameBrownout
 )

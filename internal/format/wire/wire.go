@@ -25,7 +25,7 @@ const (
 	HeaderBytes = 5
 	// MaxPayloadBytes fits the largest write or page, with all its names.
 	MaxPayloadBytes = 8 << 20
-	// MaxReplyBodyBytes leaves room for a reply's call ID, code and checksum.
+	// MaxReplyBodyBytes leaves space for a reply's call ID, code and checksum.
 	MaxReplyBodyBytes = MaxPayloadBytes - 8 - 1 - ChecksumBytes
 	// MaxHandshakeBytes bounds what an unauthenticated connection can make a node buffer.
 	MaxHandshakeBytes = 8 << 10
@@ -243,8 +243,8 @@ func ReadHandshake(r io.Reader, expectedType FrameType, message any) error {
 	return json.Unmarshal(payload, message)
 }
 
-// Greet performs the dialer's half of the handshake. A refusal is a *record.Error.
-func Greet(connection io.ReadWriter, hello Hello) (Welcome, error) {
+// PerformHandshake performs the dialer's half of the handshake. A refusal is a *record.Error.
+func PerformHandshake(connection io.ReadWriter, hello Hello) (Welcome, error) {
 	hello.ProtocolVersion = ProtocolVersion
 	if err := WriteHandshake(connection, FrameHello, hello); err != nil {
 		return Welcome{}, err

@@ -72,9 +72,11 @@ func TestPayloadLimit(t *testing.T) {
 }
 
 func TestGreet(t *testing.T) {
-	greet := func(received string) (sent *bytes.Buffer, unread *strings.Reader, welcome wire.Welcome, err error) {
+	performHandshake := func(
+		received string,
+	) (sent *bytes.Buffer, unread *strings.Reader, welcome wire.Welcome, err error) {
 		sent, unread = new(bytes.Buffer), strings.NewReader(received)
-		welcome, err = wire.Greet(struct {
+		welcome, err = wire.PerformHandshake(struct {
 			io.Reader
 			io.Writer
 		}{unread, sent}, wire.Hello{Token: "secret"})
@@ -88,7 +90,7 @@ func TestGreet(t *testing.T) {
 		return frame.String()
 	}
 
-	sent, unread, welcome, err := greet(encode(wire.Welcome{NodeID: "n1"}) + "next")
+	sent, unread, welcome, err := performHandshake(encode(wire.Welcome{NodeID: "n1"}) + "next")
 	if err != nil || welcome.NodeID != "n1" || unread.Len() != len("next") {
 		t.Errorf("welcome is %+v with error %v and %d unread bytes", welcome, err, unread.Len())
 	}
@@ -97,14 +99,14 @@ func TestGreet(t *testing.T) {
 		hello != (wire.Hello{ProtocolVersion: wire.ProtocolVersion, Token: "secret"}) {
 		t.Errorf("hello is %+v with error %v", hello, err)
 	}
-	if _, _, _, err := greet(encode(wire.Welcome{Code: record.CodeUnauthenticated})); !errors.Is(err,
+	if _, _, _, err := performHandshake(encode(wire.Welcome{Code: record.CodeUnauthenticated})); !errors.Is(err,
 		record.Errorf(record.CodeUnauthenticated, "")) {
 		t.Errorf("a refusal gave error %v", err)
 	}
 	for _, received := range []string{
 		"HTTP/1.1 400 Bad Request\r\n", encode(wire.Welcome{Message: strings.Repeat("a", wire.MaxHandshakeBytes)}),
 	} {
-		if _, _, _, err := greet(received); err == nil || !strings.Contains(err.Error(), "qshard protocol") {
+		if _, _, _, err := performHandshake(received); err == nil || !strings.Contains(err.Error(), "qshard protocol") {
 			t.Errorf("%.20q gave error %v", received, err)
 		}
 	}

@@ -12,7 +12,7 @@
 //   - A second record marks the partition as busy, and expires. It only keeps others from taking the same page, so no
 //     clock can make a group skip a change.
 //
-// See journal/consumer-groups.md.
+// See journal/decisions/consumer-groups.md.
 package groups
 
 import (

@@ -21,6 +21,9 @@ const (
 	// refreshInterval is how old the cursor of a partition without changes may get. A cursor that stood still would
 	// expire, and each poll would pass the same omitted writes again.
 	refreshInterval = 10 * time.Second
+	// refreshTimeout bounds a poll's wait for such a cursor's write. Reads show the write once it has committed, but
+	// in a brownout its acknowledgement takes seconds, and one poll can make several in sequence.
+	refreshTimeout = time.Second
 )
 
 // Offer is a page that no consumer has leased yet.
@@ -177,6 +180,8 @@ func (s *search) readOffer(ctx context.Context, index int, read Reader, limit in
 	ageUs := change.PeekCursor(page.Cursor).IssuedUs - change.PeekCursor(p.Cursor).IssuedUs
 	if page.HasMore || ageUs >= refreshInterval.Microseconds() {
 		p.Cursor, p.NextCursor = page.Cursor, ""
+		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
 		// The condition fails for a partition that has been leased since. After any failure, a later poll tries again.
 		_, _ = s.write(ctx, p.newPut(), client.Operation{
 			Collection: stateCollection, Key: formatKey(index) + busySuffix, Check: true, IfAbsent: true,

@@ -137,7 +137,7 @@ func TestRequestsThatWaitForBucketDelayNoPlainWrite(t *testing.T) {
 				for range fittingCount + 2 {
 					e.open(head + body)
 				}
-				// Each write is larger than any room that the other requests can leave in a full budget.
+				// Each write is larger than any capacity that the other requests can leave in a full budget.
 				for count := 0; count < 20 && !t.Failed(); count++ {
 					e.send(http.MethodPut, recordPath+"?timeout=20s", "plain"+body).expectOK()
 				}

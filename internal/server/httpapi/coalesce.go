@@ -20,7 +20,8 @@ func releaseBuffer(buffer *bytes.Buffer) {
 }
 
 // NewListener lets a server send a reply of up to chunkBytes with one system call. Otherwise net/http makes one for the
-// first 4 KiB, and TLS one for each record. A listener for TLS must wrap the result. See journal/http-speed.md.
+// first 4 KiB, and TLS one for each record. A listener for TLS must wrap the result.
+// See journal/decisions/http-speed.md.
 func NewListener(listener net.Listener) net.Listener { return coalescingListener{listener} }
 
 type coalescingListener struct{ net.Listener }

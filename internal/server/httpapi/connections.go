@@ -11,7 +11,7 @@ import (
 const (
 	// minIdleTime protects a connection whose first request, or next one, is probably on its way.
 	minIdleTime = 500 * time.Millisecond
-	// admissionRetryDelay separates the attempts to make room for a new connection.
+	// admissionRetryDelay separates the attempts to free capacity for a new connection.
 	admissionRetryDelay = 2 * time.Millisecond
 )
 
@@ -45,7 +45,8 @@ func newConnectionTable(dataLimit, reserveCount int64) connectionTable {
 	}
 }
 
-// add waits for room until ctx ends. That delays the next accept, so further connections wait in the listener's queue.
+// add waits for capacity until ctx ends. That delays the next accept, so further connections wait in the listener's
+// queue.
 func (t *connectionTable) add(ctx context.Context, connection net.Conn) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -44,7 +44,7 @@ func TestActiveDataConnectionsLockOutNoProbe(t *testing.T) {
 	}
 }
 
-func TestLongestIdleConnectionMakesRoom(t *testing.T) {
+func TestLongestIdleConnectionIsEvicted(t *testing.T) {
 	e, node, s := startWithFewConnections(t)
 	node.SetHandler(func(request *wiretest.Request) { request.Acknowledge(scriptedRevision) })
 	put := e.formatHead(http.MethodPut, recordPath, "Content-Length: 1") + "v"

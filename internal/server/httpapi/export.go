@@ -30,7 +30,7 @@ type export struct {
 	// which stalledBytes of the read-ahead budget are reserved.
 	stalledSend  chan error
 	stalledBytes int64
-	// droppedBytes at the end of the last record had no room in that budget, so the record is read again.
+	// droppedBytes at the end of the last record had no capacity in that budget, so the record is read again.
 	droppedBytes int
 	// droppedHash is that of the whole record.
 	droppedHash uint64

@@ -51,7 +51,7 @@ func decodeArray[Element any](
 	return err
 }
 
-// describeJSONError names the place in the body, instead of the Go types that the library names.
+// describeJSONError names the location in the body, instead of the Go types that the library names.
 func describeJSONError(err error) error {
 	if failure, ok := errors.AsType[*record.Error](err); ok {
 		return failure

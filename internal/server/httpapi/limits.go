@@ -105,7 +105,7 @@ func CountDescriptors(memoryLimitBytes, descriptorLimit int64) int64 {
 	return l.connectionLimit + l.reserveCount + 2*l.tunnelSlots.size
 }
 
-// newRefusal counts and returns the error of a request for which a budget has no room.
+// newRefusal counts and returns the error of a request for which a budget has no capacity.
 func (x *exchange) newRefusal(code record.Code, format string, arguments ...any) error {
 	if x.onRefusal != nil {
 		x.onRefusal(x.request.ContentLength != 0 && !x.isRead)

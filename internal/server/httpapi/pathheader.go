@@ -8,7 +8,8 @@ import (
 )
 
 // PathHeader repeats the path as its author wrote it. A proxy that decodes and normalizes paths turns the deletion of
-// the key ../../../bob into that of the account bob, and only this header can show that. See journal/proxy-paths.md.
+// the key ../../../bob into that of the account bob, and only this header can show that.
+// See journal/decisions/proxy-paths.md.
 const PathHeader = "Qshard-Path"
 
 // PathHeaderPolicy selects the requests for accounts' data, and of administrators, that must have a PathHeader.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -156,4 +157,111 @@ func TestShutdownEndsLongPoll(t *testing.T) {
 	node.Receive()
 	go func() { _ = httpServer.Shutdown(t.Context()) }()
 	e.receive(poll, http.MethodPost, "/v1/changes").expectError(http.StatusServiceUnavailable, "unavailable")
+}
+
+// sendBatchedReads needs 20 batches: 0.9 s for the first, and 2.5 s in all. The account "silent" gets no reply.
+func sendBatchedReads(t *testing.T, firstAccount string, timeout time.Duration) (body string, elapsed time.Duration) {
+	const valueBytes = 1000
+	e, node, s := startScripted(t)
+	s.readAheadBudget.TryAcquire(s.readAheadBudget.size - 6*valueBytes)
+	node.SetHandler(func(request *wiretest.Request) {
+		if string(request.Query().Account) != "silent" {
+			time.Sleep(9 * time.Millisecond)
+			request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: make([]byte, valueBytes)}}})
+		}
+	})
+	const readFormat = `{"account":%q,"collection":"c","key":"%d"}`
+	reads := fmt.Sprintf(readFormat, firstAccount, 0)
+	for index := 1; index < 100; index++ {
+		reads += "," + fmt.Sprintf(readFormat, "healthy", index)
+	}
+	startTime := time.Now()
+	body = e.send(http.MethodPost, fmt.Sprint("/v1/reads?timeout=", timeout), `{"reads":[`+reads+`]}`).expectOK()
+	return body, time.Since(startTime)
+}
+
+func TestReadsThatProgressDoNotTimeOut(t *testing.T) {
+	body, _ := sendBatchedReads(t, "healthy", 2*time.Second)
+	if failureCount := strings.Count(body, `"unavailable"`); failureCount > 0 {
+		t.Errorf("%d reads of a healthy shard are unavailable", failureCount)
+	}
+}
+
+func TestUnansweredReadGetsWholeTimeout(t *testing.T) {
+	const timeout = 16 * time.Second
+	body, elapsed := sendBatchedReads(t, "silent", timeout)
+	if elapsed < timeout && strings.Contains(body, `"unavailable"`) {
+		t.Errorf("a read failed within %v, before its timeout of %v", elapsed, timeout)
+	}
+}
+
+func TestBatchesThatTimeOutLeaveTimeForReadsFromMemory(t *testing.T) {
+	expired, cancel := context.WithDeadline(t.Context(), time.Now())
+	defer cancel()
+	for timeout, expected := range map[time.Duration]time.Duration{
+		5 * time.Second: 500 * time.Millisecond, 100 * time.Millisecond: 100 * time.Millisecond,
+	} {
+		source := resultSource{exchange: &exchange{timeout: timeout}}
+		for range 20 {
+			source.maybeHalveTimeout(expired)
+		}
+		if source.exchange.timeout != expected {
+			t.Errorf("a timeout of %v has become %v, expected %v", timeout, source.exchange.timeout, expected)
+		}
+	}
+}
+
+func TestAllBatchesOfReadsShareOneTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout, shardCount, readCount, valueBytes = 8 * time.Second, 2, 100, 1000
+	isStalled := func(account []byte) bool { return record.SelectShard(record.HashAccount(account), shardCount) == 0 }
+	node := wiretest.Start(t, 1, shardCount).Nodes[0]
+	node.SetHandler(func(request *wiretest.Request) {
+		if request.Type == wire.FrameQuery && !isStalled(request.Query().Account) {
+			request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: make([]byte, valueBytes)}}})
+		}
+	})
+	httpServer := NewServer(newConfig(node.Address))
+	httpServer.Handler.(*server).readAheadBudget = newBudget(5 * valueBytes)
+	e := serve(t, httpServer)
+	var reads []string
+	for index := range readCount {
+		reads = append(reads, fmt.Sprintf(`{"account":"%d","collection":"c","key":"k"}`, index))
+	}
+
+	startTime := time.Now()
+	text := e.send(http.MethodPost, fmt.Sprint("/v1/reads?timeout=", timeout),
+		`{"reads":[`+strings.Join(reads, ",")+`]}`).expectOK()
+	if elapsed := time.Since(startTime); elapsed > 2*timeout {
+		t.Errorf("the request took %v with a timeout of %v", elapsed, timeout)
+	}
+	var body struct{ Results []struct{ Code string } }
+	if err := json.Unmarshal([]byte(text), &body); err != nil || len(body.Results) != readCount {
+		t.Fatalf("the reply has %d results and error %v", len(body.Results), err)
+	}
+	for index, result := range body.Results {
+		expected := ""
+		if isStalled(fmt.Append(nil, index)) {
+			expected = "unavailable"
+		}
+		if result.Code != expected {
+			t.Errorf("read %d has code %q, expected %q", index, result.Code, expected)
+		}
+	}
+}
+
+func TestColdReadDoesNotFailLaterWarmReadOfItsShard(t *testing.T) {
+	e, node, s := startScripted(t)
+	node.SetHandler(func(request *wiretest.Request) {
+		if string(request.Query().Key) != "cold" {
+			request.ReplyWithPage(record.Page{Rows: []record.Row{{Value: []byte("text")}}})
+		}
+	})
+	// Without this budget, no result of the first batch is kept.
+	s.readAheadBudget.TryAcquire(s.readAheadBudget.size)
+	body := e.send(http.MethodPost, "/v1/reads?timeout=2s", `{"reads":[{"account":"a","collection":"c","key":"cold"},`+
+		`{"account":"a","collection":"c","key":"warm"}]}`).expectOK()
+	if strings.Count(body, `"unavailable"`) != 1 || !strings.Contains(body, `"text"`) {
+		t.Errorf("got %s, expected that only the first read fails", body)
+	}
 }

@@ -122,6 +122,31 @@ func TestMalformedParametersAreRefused(t *testing.T) {
 	}
 }
 
+func TestWriteOutlastsHeldAcknowledgement(t *testing.T) {
+	e, node, _ := startScripted(t)
+	acknowledgeAt := time.Now().Add(defaultRequestTimeout + time.Second)
+	node.SetHandler(func(request *wiretest.Request) {
+		held := request.Clone()
+		time.AfterFunc(time.Until(acknowledgeAt), func() { held.Acknowledge(scriptedRevision) })
+	})
+	e.send(http.MethodPut, recordPath, "text").expectOK()
+}
+
+func TestRollbacksAndGroupChangesHaveWriteTimeout(t *testing.T) {
+	s := &server{}
+	s.routes = s.buildRoutes()
+	for request, expected := range map[string]bool{
+		"POST /v1/accounts/alice/rollback": true, "POST /v1/groups/g/poll": true, "POST /v1/groups/g/commit": true,
+		"DELETE /v1/groups/g": true, "GET /v1/groups/g": false, "POST /v1/changes": false, "POST /v1/reads": false,
+	} {
+		method, path, _ := strings.Cut(request, " ")
+		route, err := s.findRoute(&exchange{request: &http.Request{Method: method}}, path)
+		if err != nil || route.isWrite() != expected {
+			t.Errorf("%s: error %v, expected a route whose isWrite is %t", request, err, expected)
+		}
+	}
+}
+
 func TestWriteHeaders(t *testing.T) {
 	e, node, _ := startScripted(t)
 	writes := recordWrites(node)
@@ -239,7 +264,7 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 		t.Fatal(err)
 	}
 	e, node, s := startScripted(t, func(config *Config) {
-		config.Guard = must(security.NewGuard(layout.NodeDirectory(), false))
+		config.Guard = must(security.NewGuard(layout.GetNodeDirectory(), false))
 	})
 	node.SetHandler(func(request *wiretest.Request) { request.Refuse(record.CodeNotFound) })
 	getAllowedRoles := func(method, path string) string {
@@ -273,7 +298,7 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 			security.RoleRead, security.RoleWrite, security.RoleAdmin, security.RoleMonitor,
 		} {
 			r := e.send(route.method, path,
-				"", "Authorization: Bearer "+must(security.ReadTokenFile(layout.TokenFile(role))))
+				"", "Authorization: Bearer "+must(security.ReadTokenFile(layout.GetTokenFile(role))))
 			if r.status == http.StatusUnauthorized ||
 				(r.status == http.StatusForbidden) == strings.Contains(
 					getAllowedRoles(route.method, path), string(role)) {

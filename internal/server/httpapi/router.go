@@ -35,6 +35,12 @@ func (r *route) isForMonitoring() bool {
 	return r.permission == 0 || r.permission == security.PermissionMonitor
 }
 
+// isWrite reports whether the route waits for a write's acknowledgement. A group's state is stored by writes too.
+func (r *route) isWrite() bool {
+	const writePermissions = security.PermissionWrite | security.PermissionDeleteAccount | security.PermissionRollBack
+	return r.permission&writePermissions != 0 || r.method != http.MethodGet && slices.Contains(r.segments, "{group}")
+}
+
 func (r *route) isAccountDeletion() bool {
 	return r.method == http.MethodDelete && r.segments[len(r.segments)-1] == "{account}"
 }
@@ -194,6 +200,9 @@ func (s *server) serveRoute(x *exchange, path string) error {
 	// Probes and scrapers add parameters of their own, so only the versioned API is strict.
 	if err := x.parseQuery(route.parameters, route.segments[0] == "v1"); err != nil {
 		return err
+	}
+	if route.isWrite() && x.query.Get("timeout") == "" {
+		x.timeout = defaultWriteTimeout
 	}
 	if err := s.checkStandby(x, route); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/keepalive"
@@ -23,6 +24,8 @@ const (
 	// expires after the maximum, so a write could not be retried for longer.
 	defaultRequestTimeout = 5 * time.Second
 	maxRequestTimeout     = time.Minute
+	// defaultWriteTimeout outlasts the wait of an acknowledgement in a brownout.
+	defaultWriteTimeout = logstream.MaxHeldAge
 
 	headerTimeout = 10 * time.Second
 	// transferTimeout is how long a client may take to send progressBytes of a body, or to receive one chunk of
@@ -30,7 +33,7 @@ const (
 	transferTimeout = 30 * time.Second
 	idleTimeout     = 2 * time.Minute
 
-	// maxHeaderBytes leaves room for the longest names with every byte percent-encoded.
+	// maxHeaderBytes leaves space for the longest names with every byte percent-encoded.
 	maxHeaderBytes = 32 << 10
 )
 

@@ -22,5 +22,5 @@ func TestTunnelReachesOnlyNodesOfTheCluster(t *testing.T) {
 	if r := e.receive(connection, http.MethodGet, target); r.status != http.StatusSwitchingProtocols {
 		t.Fatalf("a tunnel to the node gave %d %s, expected 101", r.status, r.body)
 	}
-	must(wire.Greet(connection, wire.Hello{}))
+	must(wire.PerformHandshake(connection, wire.Hello{}))
 }

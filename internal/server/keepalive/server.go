@@ -4,8 +4,8 @@
 // For each request net/http starts a goroutine that watches the socket, moves five timers and allocates both headers.
 // A Server instead takes the connection over at its first eligible request, and serves the following ones in a loop.
 // That loop accepts only a strict subset of the syntax, and refuses nothing: at any other input it returns the
-// connection, with the unread bytes. So net/http still does TLS, and judges whatever is unusual or malformed.
-// See journal/http-speed.md.
+// connection, with the unread bytes. So net/http still does TLS, and checks whatever is unusual or malformed.
+// See journal/decisions/http-speed.md.
 package keepalive
 
 import (

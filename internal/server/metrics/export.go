@@ -62,8 +62,8 @@ func (e exporter) exportRequests(s *Snapshot) {
 			float64(s.ReadCounts[code]), "code", code.String())
 	}
 	for outcome, count := range map[string]uint64{
-		"write_refused": s.Figures.RefusedCount, "write_unknown": s.Figures.UnknownOutcomeCount,
-		"read_failed": s.Figures.FailedReadCount,
+		"write_refused": s.NodeStats.RefusedCount, "write_unknown": s.NodeStats.UnknownOutcomeCount,
+		"read_failed": s.NodeStats.FailedReadCount,
 	} {
 		e.sendCounter("failed_calls_total",
 			"Calls that failed after all retries, as clients reported them to this node.",
@@ -75,9 +75,9 @@ func (e exporter) exportRequests(s *Snapshot) {
 
 func (e exporter) exportDurability(s *Snapshot) {
 	e.sendGauge("unflushed_bytes", "Size of the entries that are held in memory only.",
-		float64(s.Figures.UnflushedBytes))
+		float64(s.NodeStats.UnflushedBytes))
 	e.sendGauge("unflushed_age_seconds", "Age of the oldest unflushed entry.",
-		float64(s.Figures.UnflushedAgeMs)/millisecondsPerSecond)
+		float64(s.NodeStats.UnflushedAgeMs)/millisecondsPerSecond)
 	e.sendGauge("buffer_limit_bytes", "Limit of the unflushed entries.", float64(s.BufferLimitBytes))
 	e.sendHistogram("flush_duration_seconds", "Duration of a log segment's PUT.", &s.FlushLatency)
 	e.sendHistogram("change_delay_seconds", "Age of a shard's oldest change in a reply to a consumer.", &s.ChangeDelay)
@@ -87,9 +87,9 @@ func (e exporter) exportDurability(s *Snapshot) {
 
 func (e exporter) exportReplication(s *Snapshot) {
 	e.sendCounter("replication_hedges_total",
-		"Times that an owner turned to its witnesses because a follower was late.", float64(s.Figures.HedgeCount))
+		"Times that an owner turned to its witnesses because a follower was late.", float64(s.NodeStats.HedgeCount))
 	for kind, count := range map[string]uint64{
-		"append": s.Figures.AppendBytes, "hedge": s.Figures.HedgeBytes, "backfill": s.BackfillBytes,
+		"append": s.NodeStats.AppendBytes, "hedge": s.NodeStats.HedgeBytes, "backfill": s.GapFillBytes,
 	} {
 		e.sendCounter("replication_bytes_total",
 			"Size of the entries sent to followers, to witnesses, and to close followers' gaps.",
@@ -138,7 +138,7 @@ func (e exporter) exportBucket(b *BucketCounts) {
 func (e exporter) exportStorage(s *Snapshot) {
 	e.sendGauge("memtable_bytes", "Size of the records that are not yet in tables.", float64(s.MemtableBytes))
 	e.sendGauge("tables", "Tables of the owned shards.", float64(s.TableCount))
-	e.sendGauge("stored_bytes", "Size of the owned shards' tables.", float64(s.Figures.StoredBytes))
+	e.sendGauge("stored_bytes", "Size of the owned shards' tables.", float64(s.NodeStats.StoredBytes))
 	e.sendCounter("checkpoints_total", "Completed checkpoints.", float64(s.CheckpointCount))
 	e.sendCounter("compactions_total", "Completed compactions.", float64(s.CompactionCount))
 	e.sendCounter("expired_records_total", "Records deleted for their expiry.", float64(s.ExpiredRecordCount))
@@ -154,7 +154,7 @@ func (e exporter) exportReads(s *Snapshot) {
 			"Time from a read's arrival at its owner to its reply, by its slowest source.",
 			&s.ReadLatencies[source], "source", source.String())
 	}
-	f := &s.Figures
+	f := &s.NodeStats
 	for role, warmth := range map[string]float64{"owner": f.OwnedWarmth, "successor": f.SuccessorWarmth} {
 		e.sendGauge("disk_cache_warmth",
 			"Share of the tables that is on disk, by the node's role.", warmth, "role", role)

@@ -18,7 +18,7 @@ import (
 func newControllerSnapshot() Snapshot {
 	snapshot := Snapshot{
 		NodeID: "n\"0\n\xff", Rack: "r0", Feed: "f0", Version: "v1", CertificateExpiry: time.Unix(2000, 0),
-		Figures:     status.Figures{UnflushedAgeMs: 1500},
+		NodeStats:   status.NodeStats{UnflushedAgeMs: 1500},
 		OwnedShards: 10, RecoveringShards: 3, WaitingShards: 2,
 		Bucket:       BucketCounts{Put: 5, List: 6, BytesOut: 7},
 		IsController: true,
@@ -163,10 +163,10 @@ func TestEveryAlertHasATestAndARunbookSection(t *testing.T) {
 }
 
 func TestEveryMetricIsDocumented(t *testing.T) {
-	manual := readRepositoryFile(t, "docs/monitoring.md")
+	manual := readRepositoryFile(t, "docs/operations/metrics.md")
 	for _, match := range findAll(t, `# TYPE (qshard_\w+)`, scrape(t, newControllerSnapshot())) {
 		if !regexp.MustCompile("`" + match[1] + "[`{]").MatchString(manual) {
-			t.Errorf("docs/monitoring.md does not list %s", match[1])
+			t.Errorf("docs/operations/metrics.md does not list %s", match[1])
 		}
 	}
 }

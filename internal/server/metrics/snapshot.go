@@ -23,7 +23,7 @@ type Snapshot struct {
 	NodeID, Rack, Feed, Version string
 	// CertificateExpiry is zero without credentials.
 	CertificateExpiry time.Time
-	Figures           status.Figures
+	NodeStats         status.NodeStats
 
 	// WriteCounts and ReadCounts count the node's replies by their code.
 	WriteCounts, ReadCounts [record.CodeCount]uint64
@@ -43,9 +43,9 @@ type Snapshot struct {
 
 	BufferLimitBytes, MemoryLimitBytes int64
 	// FollowerFlushCount counts the flushes that the node made because an owner did not.
-	FollowerFlushCount               uint64
-	BackfillBytes, BucketAnswerCount uint64
-	Failures                         []status.Failure
+	FollowerFlushCount              uint64
+	GapFillBytes, BucketAnswerCount uint64
+	Failures                        []status.Failure
 
 	// OwnedShards includes RecoveringShards and WaitingShards.
 	OwnedShards, RecoveringShards, WaitingShards int
@@ -59,7 +59,7 @@ type Snapshot struct {
 	SilenceTimeout time.Duration
 
 	IsController bool
-	// Cluster is set only on the node that collects the reports, so that each figure has one source.
+	// Cluster is set only on the node that collects the reports, so that each measurement has one source.
 	Cluster *status.Cluster
 
 	Bucket BucketCounts

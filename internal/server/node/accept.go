@@ -107,7 +107,7 @@ func (n *node) checkPeer(hello *wire.Hello, welcome *wire.Welcome) *record.Error
 	if !wire.IsPeerProtocolSupported(hello.PeerProtocolVersion) {
 		return record.Errorf(record.CodeInvalidArgument,
 			"the dialer speaks peer protocol version %d, but node %s speaks version %d; %s",
-			hello.PeerProtocolVersion, n.identity.ID, welcome.PeerProtocolVersion, upgradeAdvice)
+			hello.PeerProtocolVersion, n.identity.ID, welcome.PeerProtocolVersion, upgradeHint)
 	}
 	if hello.Target != 0 && hello.Target != welcome.Incarnation {
 		return nil

@@ -67,7 +67,7 @@ func (t *clientTable) acquireSlot(limit int64) bool {
 
 func (t *clientTable) releaseSlot() { t.count.Add(-1) }
 
-// acquireSlotByEviction calls evict, which must remove the client, until there is room or no client is idle.
+// acquireSlotByEviction calls evict, which must remove the client, until there is capacity or no client is idle.
 func (t *clientTable) acquireSlotByEviction(limit int64, now time.Duration, evict func(*clientHandler)) bool {
 	for !t.acquireSlot(limit) {
 		oldest := t.byActivity.Front()

@@ -30,23 +30,27 @@ type Config struct {
 	MemoryLimitBytes, CacheLimitBytes, BufferLimitBytes int64
 	// LogLimitBytes, unless 0, replaces the log limit. Twice the default about halves the PUTs of a node that reaches
 	// it. It is off because a shard can then miss the failover deadline if all its replicas die within seconds. Set it
-	// where the bill matters more than that. See journal/log-limit.md.
+	// where the bill matters more than that. See journal/decisions/log-limit.md.
 	LogLimitBytes int64
+	// BrownoutLatency, unless 0, is the PUT latency above which acknowledgements wait for the flush. The maximum keeps
+	// writes fast with PUTs of 2 to 3 s. It is off because followers then triple the upload, and a lost PUT refuses
+	// writes. Set it if clients cannot wait seconds for a write. See journal/decisions/brownouts.md.
+	BrownoutLatency time.Duration
 	// ProcessorCount bounds the threads that run at once. 0 is the Go runtime's default.
 	ProcessorCount int
 	// Weight, unless 0, is the share of the shards relative to the median node's. By default it follows the resources.
 	Weight float64
 	// Preallocate touches the heap at the start, which removes the stalls of first touches under
 	// load. It is off because the node then starts slowly and always uses most of its memory limit.
-	// Turn it on for dedicated virtual machines and benchmarks. See journal/memory.md.
+	// Turn it on for dedicated virtual machines and benchmarks. See journal/decisions/memory.md.
 	Preallocate bool
 	// BatchDelay, unless 0, replaces the delay that the event loop derives from its load. It is off because it
 	// also delays an idle node. 1 ms saves a further third of the CPU when nodes compete for cores, and 1 µs gives
-	// the lowest latency for twice the CPU or more. See journal/coalescing.md.
+	// the lowest latency for twice the CPU or more. See journal/decisions/coalescing.md.
 	BatchDelay time.Duration
 	// LoopCPU, unless nil, reserves a CPU for the event loop, which halves the latency at the highest
 	// rates. It is off because two nodes on one CPU would halve each other's throughput. Turn it on
-	// when nothing else uses that CPU. See journal/transport.md.
+	// when nothing else uses that CPU. See journal/decisions/transport.md.
 	LoopCPU *int
 	// ShardCount is fixed when the first node creates the cluster.
 	ShardCount int

@@ -17,7 +17,7 @@ const exitRootTimeout = 5 * time.Second
 // map a second time, and damage to the newest would then prevent a start and a backup.
 func (n *node) advanceRootAtExit(ctx context.Context) {
 	current := n.core.GetMap()
-	if !current.HasNumberedSuccessor() || current.FindMember(n.identity.Incarnation) == nil {
+	if !current.HasNumberedNextVersion() || current.FindMember(n.identity.Incarnation) == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), exitRootTimeout)

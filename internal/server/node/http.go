@@ -28,7 +28,7 @@ import (
 const httpStopTimeout, httpShutdownTimeout = 25 * time.Second, 5 * time.Second
 
 // Scrapes are seconds apart, so on an idle cluster each waits for a probe of the bucket.
-const scrapeConfirmationTimeout, snapshotTimeout = 2500 * time.Millisecond, 4 * time.Second
+const scrapeProbeTimeout, snapshotTimeout = 2500 * time.Millisecond, 4 * time.Second
 
 var errStopped = errors.New("this node has stopped")
 
@@ -121,12 +121,12 @@ func (n *node) countRefusal(isWrite bool) {
 	n.loop.Post(func() { n.core.CountFailedCalls(counts) })
 }
 
-func (n *node) addFigures(figures *status.Figures) {
+func (n *node) addStats(stats *status.NodeStats) {
 	counts := n.store.GetCounts()
-	figures.BucketWriteCount, figures.BucketReadCount = counts.Put+counts.List, counts.Get
+	stats.BucketWriteCount, stats.BucketReadCount = counts.Put+counts.List, counts.Get
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		figures.ProcessCPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+		stats.ProcessCPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 	}
 }
 
@@ -136,7 +136,7 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 	var threads status.ThreadUsage
 	isTaken := make(chan struct{})
 	n.loop.Post(func() {
-		n.core.AwaitConfirmation(scrapeConfirmationTimeout, func() {
+		n.core.AwaitBucketProbes(scrapeProbeTimeout, func() {
 			s, connectionCount, threads = n.core.GetSnapshot(), n.loop.CountConnections(), n.loop.GetUsage()
 			close(isTaken)
 		})
@@ -149,14 +149,14 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 	}
 	snapshot := metrics.Snapshot{
 		NodeID: n.identity.ID, Rack: n.identity.Rack, Feed: n.identity.Feed, Version: n.identity.Version,
-		CertificateExpiry: n.guard.CertificateExpiry(), Figures: s.Figures, ChangeDelay: s.ChangeDelay,
+		CertificateExpiry: n.guard.CertificateExpiry(), NodeStats: s.NodeStats, ChangeDelay: s.ChangeDelay,
 		WriteCounts: s.Replication.WriteResults, ReadCounts: s.Replication.ReadResults,
 		CommitLatency: s.Replication.CommitLatency, FlushLatency: s.FlushLatency,
 		RecoveryDuration: s.Replication.RecoveryTime, RecoveryPhases: s.Replication.RecoveryPhases,
 		Stages: s.Replication.Stages, Threads: threads,
 		BufferLimitBytes: n.budget.limits.BufferBytes, MemoryLimitBytes: n.budget.totalBytes,
 		FollowerFlushCount: s.Replication.FollowerFlushCount,
-		BackfillBytes:      s.Replication.BackfillBytes,
+		GapFillBytes:       s.Replication.GapFillBytes,
 		BucketAnswerCount:  s.Replication.BucketAnswerCount, Failures: s.Failures,
 		OwnedShards: s.OwnedShards, RecoveringShards: s.RecoveringShards, WaitingShards: s.WaitingShards,
 		FailoverCount: s.Failovers.Count, StallDuration: s.Failovers.Stalls, SilenceTimeout: s.Failovers.SilenceTimeout,
@@ -173,7 +173,7 @@ func (n *node) collectMetrics() (metrics.Snapshot, error) {
 		ReadLatencies: s.Replication.ReadLatencies,
 		CacheHitCount: uint64(s.Storage.CacheHits), CacheMissCount: uint64(s.Storage.CacheMisses),
 	}
-	// While the bucket is down, a controller's successor gets the reports but cannot take over.
+	// While the bucket is down, the next controller gets the reports but cannot take over.
 	if s.IsController || s.View.Collector == n.identity.Incarnation && len(s.View.Reports) > 1 {
 		snapshot.Cluster = new(s.View.GetCluster())
 	}

@@ -98,7 +98,7 @@ func (f *lastMapFile) close() {
 func (f *lastMapFile) writeQueued(previous clustermap.LastMap) {
 	var previousErr error
 	for current := range f.queue {
-		last := previous.BuildSuccessor(f.config.BucketURL, current)
+		last := previous.BuildNext(f.config.BucketURL, current)
 		err := writeRecordFile(f.config.CacheDirectory, clustermap.LastMapFileName, last)
 		if err != nil && previousErr == nil {
 			f.config.Logger.Warn("recording the last map failed", "error", err)

@@ -33,8 +33,8 @@ const (
 	followerLogPercent = 40
 	cachePercent       = 13
 
-	// minPeerBytes fits two writes of the largest values, so that one slow link blocks no other. They take the room of
-	// garbage and of unmanagedBytes. maxPeerBytes fills the links of several takeovers.
+	// minPeerBytes fits two writes of the largest values, so that one slow link blocks no other. They take the capacity
+	// of garbage and of unmanagedBytes. maxPeerBytes fills the links of several takeovers.
 	minPeerBytes, maxPeerBytes = 9 << 20, 512 << 20
 
 	// memoryPerBucketRequestBytes of the limit permit one bucket request of each class at a time.
@@ -49,7 +49,7 @@ const (
 )
 
 // reservations divide the heap, and sum to it. Every limit of the node is within one of them.
-// See journal/flow-control.md.
+// See journal/decisions/flow-control.md.
 type reservations struct {
 	httpBytes, memtableBytes, tableBufferBytes, followerLogBytes, cacheBytes int64
 	// connectionBytes is for incomplete requests and unread replies, besides the frame in unmanagedBytes.

@@ -59,14 +59,14 @@ func checkMemoryBudget(t *testing.T, config *Config, shardCount int) {
 	case liveBytes+budget.garbageBytes != budget.runtimeBytes:
 		t.Fatalf("budget %+v has limits that sum to %d", budget, liveBytes)
 	case budget.garbageBytes < max(budget.memtableBytes/4, (budget.memtableBytes+limits.FollowerLogBytes)/14):
-		t.Fatalf("budget %+v has no room for garbage", budget)
+		t.Fatalf("budget %+v has no capacity for garbage", budget)
 	case limits.BufferBytes > budget.memtableBytes || 3*limits.BufferBytes > limits.FollowerLogBytes:
-		t.Fatalf("budget %+v has no room for a full buffer", budget)
+		t.Fatalf("budget %+v has no capacity for a full buffer", budget)
 	case limits.SegmentBytes <= 0 || limits.SegmentBytes >= limits.BufferBytes:
 		t.Fatalf("budget %+v fills its buffer before it flushes", budget)
 	case limits.StreamReadBytes <= 0 || limits.StreamReadBytes > limits.FollowerLogBytes/4:
-		t.Fatalf("budget %+v has no room for its downloads", budget)
+		t.Fatalf("budget %+v has no capacity for its downloads", budget)
 	case limits.RequestBytes <= 0 || budget.getConnectionLimit() <= wire.MaxPayloadBytes:
-		t.Fatalf("budget %+v has no room for the largest request", budget)
+		t.Fatalf("budget %+v has no capacity for the largest request", budget)
 	}
 }

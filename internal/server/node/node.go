@@ -48,6 +48,7 @@ type node struct {
 	heap             heapregion.Region
 	guard            *security.Guard
 	store            *s3store.Store
+	probe            *storeProbe
 	threads          threadPinner
 	resolver         *resolver.Resolver
 	// prefetchedVersion is that of the last map given to prefetchAddresses.
@@ -133,6 +134,9 @@ func Run(ctx context.Context, config Config) error {
 	defer n.source.close()
 	initial, err := n.openCluster(ctx)
 	cacheExpiry.handOver()
+	if n.probe != nil {
+		defer n.probe.stop()
+	}
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -206,29 +210,32 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 	if err != nil {
 		return initial, err
 	}
+	n.probe = startStoreProbe(n.store)
+	client.Store = n.probe.store
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.probe.failure, cancel)()
 	group, groupContext := errgroup.WithContext(ctx)
-	if hasMap {
-		probePassed := make(chan struct{})
-		client.Store = probedStore{n.store, probePassed}
-		group.Go(func() error {
-			err := n.store.CheckRequirementsWithCleanup(groupContext, n.goroutines.Go)
-			if err == nil {
-				close(probePassed)
-			}
-			return err
-		})
-	} else if err := n.store.CheckRequirements(ctx); err != nil {
-		return initial, err
-	}
+	group.Go(func() error {
+		if n.store.RefusesDuplicateCreation(groupContext) {
+			return nil
+		}
+		return n.probe.wait(groupContext)
+	})
 	group.Go(func() error { return n.store.CheckPresignedPuts(groupContext) })
 	group.Go(func() (err error) {
-		initial, err = n.loadOrCreateMap(groupContext, client)
+		if !hasMap {
+			err = n.probe.wait(groupContext)
+		}
+		if err == nil {
+			initial, err = n.loadOrCreateMap(groupContext, client)
+		}
 		return err
 	})
-	if err = group.Wait(); err != nil {
-		return initial, err
+	if err = group.Wait(); err == nil {
+		err = n.lastMap.check(ctx, client, initial.Map)
 	}
-	return initial, n.lastMap.check(ctx, client, initial.Map)
+	return initial, cmp.Or(context.Cause(n.probe.failure), err)
 }
 
 func (n *node) waitForBucket(ctx context.Context, client bucket.Client) (hasMap bool, err error) {
@@ -317,19 +324,22 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 			Cache:                 blockCache, Logger: config.Logger,
 		},
 		SettingFlags: config.SettingFlags, GetLogTiming: config.selectLogTiming,
+		BrownoutLatency:   config.BrownoutLatency,
 		UploadIdleTimeout: config.BucketIdleTimeout, ShutdownDelay: config.ShutdownDelay,
 		InitialNodeCount: config.InitialNodeCount, SilenceTimeout: config.SilenceTimeout,
-		Executor: n.loop, Workers: n.loop, Store: n.store, Network: n, GetWallTimeMs: func() int64 {
+		Executor: n.loop, Workers: n.loop, Store: n.probe.store, Network: n, GetWallTimeMs: func() int64 {
 			return time.Now().UnixMilli()
 		},
 		GetBucketTimeMs: n.store.GetTimeMs, GetStoreViolation: n.store.GetViolation,
-		AddFigures: n.addFigures, CheckPastTime: n.checkPastTime,
+		AddStats: n.addStats, CheckPastTime: n.checkPastTime,
 		IsSaturated: n.loop.IsSaturated, HasOwnProcessor: n.loop.HasOwnProcessor, GetRoundTrip: n.loop.GetRoundTrip,
 		SavedStop: n.loadStop(), SaveStop: n.saveStop, Logger: config.Logger,
 		SourceLink: &n.source,
-		OnExit: func(err error) {
-			n.exitErr = err
-			n.loop.Stop()
-		},
+		OnExit:     n.exit,
 	}
+}
+
+func (n *node) exit(err error) {
+	n.exitErr = err
+	n.loop.Stop()
 }

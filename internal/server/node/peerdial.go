@@ -14,10 +14,10 @@ import (
 var errOtherProcess = errors.New("the target did not answer")
 
 // dialMember is dialPeer, but also tries earlier IP addresses and endpoint, the target's clustermap.Identity.Endpoint,
-// while no name server has answered. Only the target's own welcome counts there: refusals and successors come from
+// while no name server has answered. Only the target's own welcome counts there: refusals and replacements come from
 // a current answer alone.
 func (n *node) dialMember(
-	ctx context.Context, hello wire.Hello, address, endpoint string,
+	ctx context.Context, hello wire.Hello, address, endpoint string, onAccepted func(),
 ) (*transport.Socket, wire.Welcome, error) {
 	if _, err := netip.ParseAddrPort(endpoint); err != nil {
 		endpoint = ""
@@ -25,7 +25,7 @@ func (n *node) dialMember(
 	var accepted wire.Welcome
 	socket, err := resolver.Dial(ctx, n.resolver, address, endpoint,
 		func(ctx context.Context, addresses []string, isCurrent bool) (*transport.Socket, error) {
-			socket, welcome, err := n.dialPeer(ctx, hello, addresses...)
+			socket, welcome, err := n.dialPeer(ctx, hello, onAccepted, addresses...)
 			if isCurrent || err == nil && welcome.Incarnation == hello.Target {
 				accepted = welcome
 				return socket, err

@@ -45,7 +45,7 @@ func TestMemberIsDialedAtItsEndpointDuringSlowLookup(t *testing.T) {
 		"silent name server":            {resolveTimeout, target, 0, target},
 		"other process at the endpoint": {3 * resolver.FallbackDelay, other, target, target},
 		"silent endpoint":               {3 * resolver.FallbackDelay, 0, target, target},
-		"successor at the name":         {3 * resolver.FallbackDelay, other, other, other},
+		"replacement at the name":       {3 * resolver.FallbackDelay, other, other, other},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), dialTimeout)
@@ -53,7 +53,7 @@ func TestMemberIsDialedAtItsEndpointDuringSlowLookup(t *testing.T) {
 			address := strings.Replace(startMockPeer(t, test.atName), "127.0.0.1", "peer.test.", 1)
 			endpoint := startMockPeer(t, test.atEndpoint)
 			n := newDialingNode(t, test.lookupDelay)
-			socket, welcome, err := n.dialMember(ctx, wire.Hello{Target: target}, address, endpoint)
+			socket, welcome, err := n.dialMember(ctx, wire.Hello{Target: target}, address, endpoint, func() {})
 			if socket != nil {
 				socket.Close()
 			}
@@ -68,7 +68,7 @@ func TestMemberIsDialedAtItsEndpointDuringSlowLookup(t *testing.T) {
 func TestSlowNameServerLeavesTheDialItsTimeout(t *testing.T) {
 	n := newDialingNode(t, dialTimeout)
 	address := strings.Replace(startMockPeer(t, 7), "127.0.0.1", "peer.test.", 1)
-	socket, _, err := n.dialMember(t.Context(), wire.Hello{Target: 7}, address, "")
+	socket, _, err := n.dialMember(t.Context(), wire.Hello{Target: 7}, address, "", func() {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -94,7 +94,7 @@ func TestMemberWithoutEndpointIsDialedDuringSlowLookup(t *testing.T) {
 	time.Sleep(2 * lookupDelay)
 	ctx, cancel := context.WithTimeout(t.Context(), suspicionDelay)
 	defer cancel()
-	socket, _, err := n.dialMember(ctx, wire.Hello{Target: target}, address, "")
+	socket, _, err := n.dialMember(ctx, wire.Hello{Target: target}, address, "", func() {})
 	if err != nil {
 		t.Fatal(err)
 	}

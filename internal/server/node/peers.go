@@ -25,7 +25,7 @@ const (
 	// resolveTimeout lets the resolver pass over two name servers that do not answer.
 	resolveTimeout = 15 * time.Second
 
-	upgradeAdvice = "only adjacent cluster versions run together, so upgrade one release at a time and run " +
+	upgradeHint = "only adjacent cluster versions run together, so upgrade one release at a time and run " +
 		"'qshard finalize-upgrade' after each, or stop all nodes before starting any of the new release"
 )
 
@@ -63,7 +63,7 @@ func (n *node) Probe(peer clustermap.Incarnation, address string) {
 	n.loop.Spawn(func(ctx context.Context) func() {
 		// A new client has no earlier answer. An error leaves no address, and so no welcome.
 		resolved, _ := n.resolver.Resolve(ctx, address)
-		socket, welcome, _ := n.dialPeer(ctx, hello, resolved...)
+		socket, welcome, _ := n.dialPeer(ctx, hello, func() {}, resolved...)
 		if socket != nil {
 			socket.Close()
 		}
@@ -84,7 +84,9 @@ func (n *node) startDial(peer clustermap.Incarnation, address string) {
 		endpoint = member.Endpoint
 	}
 	n.loop.Spawn(func(ctx context.Context) func() {
-		socket, welcome, err := n.dialMember(ctx, hello, address, endpoint)
+		socket, welcome, err := n.dialMember(ctx, hello, address, endpoint, func() {
+			n.loop.Post(func() { n.core.HandleDialAccepted(peer) })
+		})
 		found, incompatibility := clustermap.Incarnation(welcome.Incarnation), n.findIncompatibility(&welcome)
 		err = cmp.Or(incompatibility, err)
 		if err != nil {
@@ -120,7 +122,7 @@ func (n *node) findIncompatibility(welcome *wire.Welcome) error {
 	switch {
 	case welcome.ClusterID != n.clusterID:
 	case !wire.IsPeerProtocolSupported(welcome.PeerProtocolVersion):
-		return fmt.Errorf("its peer protocol version %d is unsupported; %s", welcome.PeerProtocolVersion, upgradeAdvice)
+		return fmt.Errorf("its peer protocol version %d is unsupported; %s", welcome.PeerProtocolVersion, upgradeHint)
 	case welcome.IsUnregistered:
 		return bucketguard.ErrOtherBucket
 	}
@@ -128,9 +130,9 @@ func (n *node) findIncompatibility(welcome *wire.Welcome) error {
 }
 
 // dialPeer returns a detached socket to the first of the resolved addresses that accepts one, and the answer to hello.
-// Both may be set even after an error.
+// Both may be set even after an error. It calls onAccepted before the handshake.
 func (n *node) dialPeer(
-	ctx context.Context, hello wire.Hello, addresses ...string,
+	ctx context.Context, hello wire.Hello, onAccepted func(), addresses ...string,
 ) (*transport.Socket, wire.Welcome, error) {
 	var firstErr error
 	for _, address := range addresses {
@@ -138,21 +140,22 @@ func (n *node) dialPeer(
 		dialer := net.Dialer{Deadline: time.Now().Add(dialTimeout)}
 		connection, err := dialer.DialContext(ctx, "tcp", address)
 		if err == nil {
+			onAccepted()
 			_ = connection.SetDeadline(dialer.Deadline) // It fails only on a closed connection.
-			return n.greetPeer(ctx, hello, connection.(*net.TCPConn))
+			return n.performPeerHandshake(ctx, hello, connection.(*net.TCPConn))
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return nil, wire.Welcome{}, firstErr
 }
 
-// greetPeer performs the dialer's half of the handshake, unless ctx ends first.
-func (n *node) greetPeer(
+// performPeerHandshake performs the dialer's half of the handshake, unless ctx ends first.
+func (n *node) performPeerHandshake(
 	ctx context.Context, hello wire.Hello, connection *net.TCPConn,
 ) (*transport.Socket, wire.Welcome, error) {
 	defer context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })()
 	socket := transport.NewSocket(connection, n.guard.PeerTLS(), tls.Client)
-	welcome, err := wire.Greet(socket, hello)
+	welcome, err := wire.PerformHandshake(socket, hello)
 	if err != nil {
 		return socket, welcome, err
 	}

@@ -21,6 +21,12 @@ func TestStartReplacesNoObjectBeforeProbeHasPassed(t *testing.T) {
 	if _, err := store.Put(ctx, "map", []byte{2}, etag); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("the PUT before the probe gave %v, expected a timeout", err)
 	}
+	if _, err := store.List(ctx, ""); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the LIST before the probe gave %v, expected a timeout", err)
+	}
+	if err := store.Delete(ctx, []string{"map"}); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("the DELETE before the probe gave %v, expected a timeout", err)
+	}
 	close(probePassed)
 	if _, err := store.Put(t.Context(), "map", []byte{2}, etag); err != nil {
 		t.Fatal(err)

@@ -7,6 +7,7 @@ import (
 	"runtime/metrics"
 
 	"github.com/wuhollow/qshard/internal/heapregion"
+	"github.com/wuhollow/qshard/internal/server/sysinfo"
 )
 
 const (
@@ -22,8 +23,9 @@ const (
 	minHugePageHeapBytes = 512 << 20
 )
 
-// tuneRuntime fits the Go runtime to a heap of long-lived entries. See journal/memory.md.
+// tuneRuntime fits the Go runtime to a heap of long-lived entries. See journal/decisions/memory.md.
 func tuneRuntime(budget memoryBudget, config *Config) heapregion.Region {
+	sysinfo.GrowDescriptorTable()
 	// A worker keeps its processor while it waits for events, so each has its own. The kernel shares the CPUs.
 	runtime.GOMAXPROCS(max(cmp.Or(config.ProcessorCount, runtime.GOMAXPROCS(0)), minProcessorCount) +
 		budget.limits.WorkerCount)

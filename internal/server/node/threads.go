@@ -14,7 +14,7 @@ const threadSweepInterval = 500 * time.Millisecond
 
 // threadPinner keeps the event loop on a CPU of its own. It follows the loop from thread to thread, because a
 // locked thread would wait for two others to be scheduled at every preemption. That affects only speed, so
-// later errors are ignored. See journal/loop-stalls.md.
+// later errors are ignored. See journal/decisions/loop-stalls.md.
 type threadPinner struct {
 	// If isPinned, the loop runs on loopCPUs and all other threads on otherCPUs.
 	isPinned            bool

@@ -9,10 +9,10 @@ import (
 
 func TestReloadRefusesDamagedAuthority(t *testing.T) {
 	layout := generateLayout(t)
-	guard, path := loadTestGuard(t, layout), filepath.Join(layout.NodeDirectory(), caCertificateName)
+	guard, path := loadTestGuard(t, layout), filepath.Join(layout.GetNodeDirectory(), caCertificateName)
 	own, err := os.ReadFile(path)
 	requireNoError(t, err)
-	content, err := os.ReadFile(generateLayout(t).CAFile())
+	content, err := os.ReadFile(generateLayout(t).GetCAFile())
 	requireNoError(t, err)
 	next := string(content)
 	reloadWith := func(text string) error {

@@ -12,9 +12,9 @@ import (
 func TestChangeIsReportedOnceItIsStable(t *testing.T) {
 	layout := security.Layout{Directory: t.TempDir()}
 	requireNoError(t, security.Generate(layout.Directory, nil))
-	guard, err := security.NewGuard(layout.NodeDirectory(), false)
+	guard, err := security.NewGuard(layout.GetNodeDirectory(), false)
 	requireNoError(t, err)
-	path := filepath.Join(layout.NodeDirectory(), "token-hashes")
+	path := filepath.Join(layout.GetNodeDirectory(), "token-hashes")
 	original, err := os.ReadFile(path)
 	requireNoError(t, err)
 	firstLine, _, _ := strings.Cut(string(original), "\n")

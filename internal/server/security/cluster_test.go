@@ -48,14 +48,14 @@ func startSecuredCluster(t *testing.T, nodeArguments ...string) *securedCluster 
 	for _, role := range []security.Role{
 		security.RoleRead, security.RoleWrite, security.RoleAdmin, security.RoleMonitor,
 	} {
-		c.tokens[string(role)], err = security.ReadTokenFile(c.layout.TokenFile(role))
+		c.tokens[string(role)], err = security.ReadTokenFile(c.layout.GetTokenFile(role))
 		requireNoError(t, err)
 	}
 	foreignLayout := security.Layout{Directory: t.TempDir()}
 	requireNoError(t, security.Generate(foreignLayout.Directory, nil))
-	c.tokens["foreign"], err = security.ReadTokenFile(foreignLayout.TokenFile(security.RoleWrite))
+	c.tokens["foreign"], err = security.ReadTokenFile(foreignLayout.GetTokenFile(security.RoleWrite))
 	requireNoError(t, err)
-	c.clientTLS, err = security.LoadClientTLS(c.layout.CAFile())
+	c.clientTLS, err = security.LoadClientTLS(c.layout.GetCAFile())
 	requireNoError(t, err)
 	c.Cluster = clustertest.Start(t, devcluster.Config{
 		CredentialsDirectory: c.layout.Directory, NodeArguments: append(nodeArguments, "--log-level=debug"),

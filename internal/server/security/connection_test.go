@@ -39,14 +39,14 @@ func dial(t *testing.T, address string, clientTLS *tls.Config) (connection net.C
 	return connection
 }
 
-// greet repeats the handshake until the node accepts or refuses hello.
-func (c *securedCluster) greet(
+// performHandshake repeats the handshake until the node accepts or refuses hello.
+func (c *securedCluster) performHandshake(
 	t *testing.T, nodeIndex int, hello wire.Hello,
 ) (connection net.Conn, welcome wire.Welcome) {
 	t.Helper()
 	clustertest.WaitUntil(t, func() (err error) {
 		connection = dial(t, c.Nodes[nodeIndex].Address, c.clientTLS)
-		welcome, err = wire.Greet(connection, hello)
+		welcome, err = wire.PerformHandshake(connection, hello)
 		if welcome.Code != record.CodeOK {
 			return nil
 		}
@@ -57,7 +57,7 @@ func (c *securedCluster) greet(
 
 func (c *securedCluster) dialAsClient(t *testing.T, nodeIndex int, credential string) (net.Conn, wire.Welcome) {
 	t.Helper()
-	connection, welcome := c.greet(t, nodeIndex, wire.Hello{Token: c.tokens[credential]})
+	connection, welcome := c.performHandshake(t, nodeIndex, wire.Hello{Token: c.tokens[credential]})
 	if welcome.Code != record.CodeOK {
 		t.Fatalf("the %s token got %+v", credential, welcome)
 	}
@@ -88,7 +88,7 @@ func (c *securedCluster) checkPeerHandshake(t *testing.T) {
 		t.Fatal("the Welcome has no incarnation to claim")
 	}
 	for credential, token := range c.tokens {
-		connection, welcome := c.greet(t, 0, wire.Hello{
+		connection, welcome := c.performHandshake(t, 0, wire.Hello{
 			Token: token, ClusterID: identity.ClusterID, Incarnation: identity.Incarnation,
 		})
 		if welcome.Code != record.CodePermissionDenied && welcome.Code != record.CodeUnauthenticated {
@@ -109,7 +109,8 @@ func (c *securedCluster) checkPeerFrames(t *testing.T) {
 }
 
 func (c *securedCluster) checkPlaintext(t *testing.T) {
-	if _, err := wire.Greet(dial(t, c.Nodes[0].Address, nil), wire.Hello{Token: c.tokens["read"]}); err == nil {
+	if _, err := wire.PerformHandshake(dial(t, c.Nodes[0].Address, nil),
+		wire.Hello{Token: c.tokens["read"]}); err == nil {
 		t.Error("the binary port accepted a plaintext Hello")
 	}
 	request, err := http.NewRequestWithContext(t.Context(),

@@ -30,7 +30,7 @@ func Generate(directory string, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	subdirectories := []string{layout.AuthorityDirectory(), layout.NodeDirectory(), layout.ClientDirectory()}
+	subdirectories := []string{layout.GetAuthorityDirectory(), layout.GetNodeDirectory(), layout.GetClientDirectory()}
 	for _, subdirectory := range subdirectories {
 		if _, err := os.Lstat(subdirectory); err == nil {
 			return fmt.Errorf("%s: %w; credentials are never overwritten, so choose another directory",
@@ -72,40 +72,40 @@ func generateFiles(layout Layout, hosts []string, now time.Time) ([]outputFile, 
 		return nil, err
 	}
 	files := []outputFile{
-		{layout.authorityFile(), slices.Concat(authority.certificate, authority.key), secretFileMode},
-		{layout.CAFile(), authority.certificate, publicFileMode},
-		{layout.nodeFile(caCertificateName), authority.certificate, publicFileMode},
-		{layout.nodeFile(nodeCertificateName), node.certificate, publicFileMode},
-		{layout.nodeFile(nodeKeyName), node.key, secretFileMode},
+		{layout.getAuthorityFile(), slices.Concat(authority.certificate, authority.key), secretFileMode},
+		{layout.GetCAFile(), authority.certificate, publicFileMode},
+		{layout.getNodeFile(caCertificateName), authority.certificate, publicFileMode},
+		{layout.getNodeFile(nodeCertificateName), node.certificate, publicFileMode},
+		{layout.getNodeFile(nodeKeyName), node.key, secretFileMode},
 	}
 	var hashes []byte
 	for _, role := range []Role{RoleRead, RoleWrite, RoleAdmin, RoleMonitor} {
 		token := generateToken(role)
 		hashes = append(hashes, formatTokenHash(role, token)...)
-		files = append(files, outputFile{layout.TokenFile(role), []byte(token + "\n"), secretFileMode})
+		files = append(files, outputFile{layout.GetTokenFile(role), []byte(token + "\n"), secretFileMode})
 	}
-	return append(files, outputFile{layout.nodeFile(tokenHashesName), hashes, secretFileMode}), nil
+	return append(files, outputFile{layout.getNodeFile(tokenHashesName), hashes, secretFileMode}), nil
 }
 
 // Renew replaces the node certificate under directory by one with a new expiry time, for its
 // present names and additionalHosts. The keys and tokens stay, so clients need no change.
 func Renew(directory string, additionalHosts []string) error {
 	layout := Layout{directory}
-	issuer, err := tls.LoadX509KeyPair(layout.authorityFile(), layout.authorityFile())
+	issuer, err := tls.LoadX509KeyPair(layout.getAuthorityFile(), layout.getAuthorityFile())
 	if err != nil {
 		return fmt.Errorf("load the CA: %w", err)
 	}
-	current, err := loadNodeCertificate(layout.NodeDirectory())
+	current, err := loadNodeCertificate(layout.GetNodeDirectory())
 	if err != nil {
 		return err
 	}
 	if err := current.Leaf.CheckSignatureFrom(issuer.Leaf); err != nil {
 		return fmt.Errorf("%s did not issue %s, so clients would refuse the renewal: %w",
-			layout.authorityFile(), layout.nodeFile(nodeCertificateName), err)
+			layout.getAuthorityFile(), layout.getNodeFile(nodeCertificateName), err)
 	}
 	if expiry := issuer.Leaf.NotAfter; time.Now().After(expiry) {
 		return fmt.Errorf("the CA in %s expired on %s; generate new credentials",
-			layout.authorityFile(), expiry.Format(time.DateOnly))
+			layout.getAuthorityFile(), expiry.Format(time.DateOnly))
 	}
 	hosts := slices.Concat(current.Leaf.DNSNames, additionalHosts)
 	for _, address := range current.Leaf.IPAddresses {
@@ -119,7 +119,7 @@ func Renew(directory string, additionalHosts []string) error {
 	if err != nil {
 		return err
 	}
-	path := layout.nodeFile(nodeCertificateName)
+	path := layout.getNodeFile(nodeCertificateName)
 	if err := os.WriteFile(path+".new", certificate, publicFileMode); err != nil {
 		return err
 	}

@@ -30,14 +30,14 @@ func generateLayout(t testing.TB, hosts ...string) Layout {
 
 func loadTestGuard(t testing.TB, layout Layout) *Guard {
 	t.Helper()
-	guard, err := NewGuard(layout.NodeDirectory(), false)
+	guard, err := NewGuard(layout.GetNodeDirectory(), false)
 	requireNoError(t, err)
 	return guard
 }
 
 func readToken(t testing.TB, layout Layout, role Role) string {
 	t.Helper()
-	token, err := ReadTokenFile(layout.TokenFile(role))
+	token, err := ReadTokenFile(layout.GetTokenFile(role))
 	requireNoError(t, err)
 	return token
 }
@@ -51,7 +51,7 @@ func readFile(t testing.TB, path string) []byte {
 
 func TestSecretsArePrivateAndAbsentFromTheNodeDirectory(t *testing.T) {
 	layout := generateLayout(t)
-	_, authorityKey, _ := bytes.Cut(readFile(t, layout.authorityFile()), []byte("BEGIN PRIVATE KEY"))
+	_, authorityKey, _ := bytes.Cut(readFile(t, layout.getAuthorityFile()), []byte("BEGIN PRIVATE KEY"))
 	secrets := [][]byte{authorityKey}
 	for _, role := range allRoles {
 		secrets = append(secrets, []byte(readToken(t, layout, role)))
@@ -62,7 +62,7 @@ func TestSecretsArePrivateAndAbsentFromTheNodeDirectory(t *testing.T) {
 			t.Errorf("%s has mode %v", path, info.Mode())
 		}
 		for _, secret := range secrets {
-			if filepath.Dir(path) == layout.NodeDirectory() && bytes.Contains(readFile(t, path), secret) {
+			if filepath.Dir(path) == layout.GetNodeDirectory() && bytes.Contains(readFile(t, path), secret) {
 				t.Errorf("%s holds a token or the CA's key", path)
 			}
 		}
@@ -73,11 +73,11 @@ func TestSecretsArePrivateAndAbsentFromTheNodeDirectory(t *testing.T) {
 func TestGenerateNeverOverwrites(t *testing.T) {
 	layout := generateLayout(t)
 	token := readToken(t, layout, RoleAdmin)
-	requireNoError(t, os.RemoveAll(layout.AuthorityDirectory()))
+	requireNoError(t, os.RemoveAll(layout.GetAuthorityDirectory()))
 	if err := Generate(layout.Directory, nil); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("Generate returned %v, expected ErrExist", err)
 	}
-	if _, err := os.Stat(layout.AuthorityDirectory()); err == nil || readToken(t, layout, RoleAdmin) != token {
+	if _, err := os.Stat(layout.GetAuthorityDirectory()); err == nil || readToken(t, layout, RoleAdmin) != token {
 		t.Error("a refused Generate changed the directory")
 	}
 }
@@ -98,7 +98,8 @@ func TestRenewExtendsAnExpiredCertificateAndAddsHosts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		layout := generateLayout(t, "*.db.example", "192.0.2.7")
 		time.Sleep(nodeLifetime + time.Hour)
-		if _, err := NewGuard(layout.NodeDirectory(), false); err == nil || !strings.Contains(err.Error(), "expired") {
+		if _, err := NewGuard(layout.GetNodeDirectory(), false); err == nil ||
+			!strings.Contains(err.Error(), "expired") {
 			t.Fatalf("NewGuard returned %v for an expired certificate", err)
 		}
 		requireNoError(t, Renew(layout.Directory, []string{"new.example"}))
@@ -115,7 +116,8 @@ func TestRenewExtendsAnExpiredCertificateAndAddsHosts(t *testing.T) {
 func TestRenewRefusesAForeignOrExpiredAuthority(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		layout, other := generateLayout(t), generateLayout(t)
-		requireNoError(t, os.WriteFile(other.authorityFile(), readFile(t, layout.authorityFile()), secretFileMode))
+		requireNoError(t, os.WriteFile(other.getAuthorityFile(), readFile(t, layout.getAuthorityFile()),
+			secretFileMode))
 		if err := Renew(other.Directory, nil); err == nil || !strings.Contains(err.Error(), "did not issue") {
 			t.Errorf("Renew returned %v for another cluster's CA", err)
 		}

@@ -34,7 +34,7 @@ type credentials struct {
 	certificateExpiry time.Time
 }
 
-// NewGuard loads credentialsDirectory, a copy of Layout.NodeDirectory. With an empty
+// NewGuard loads credentialsDirectory, a copy of Layout.GetNodeDirectory. With an empty
 // credentialsDirectory every caller has PermissionAll, which is refused unless all of
 // listenAddresses are on loopback or insecure is set.
 func NewGuard(credentialsDirectory string, insecure bool, listenAddresses ...string) (*Guard, error) {

@@ -50,7 +50,7 @@ func authorizeClient(t *testing.T, server *Guard, clientTLS *tls.Config, token s
 
 func loadTestClientTLS(t testing.TB, layout Layout) *tls.Config {
 	t.Helper()
-	clientTLS, err := LoadClientTLS(layout.CAFile())
+	clientTLS, err := LoadClientTLS(layout.GetCAFile())
 	requireNoError(t, err)
 	return clientTLS
 }
@@ -92,7 +92,7 @@ func TestOtherCertificatesGrantNothing(t *testing.T) {
 		t.Error("a node accepted another cluster's certificate")
 	}
 
-	issuer, err := tls.LoadX509KeyPair(layout.authorityFile(), layout.authorityFile())
+	issuer, err := tls.LoadX509KeyPair(layout.getAuthorityFile(), layout.getAuthorityFile())
 	requireNoError(t, err)
 	template, err := newNodeTemplate(time.Now(), nil)
 	requireNoError(t, err)
@@ -108,17 +108,17 @@ func TestOtherCertificatesGrantNothing(t *testing.T) {
 	}
 }
 
-func TestRotationOverlapsTwoGenerations(t *testing.T) {
+func TestRotationOverlapsOldAndNewCredentials(t *testing.T) {
 	oldLayout, newLayout := generateLayout(t), generateLayout(t)
 	for _, name := range []string{caCertificateName, tokenHashesName} {
-		both := slices.Concat(readFile(t, oldLayout.nodeFile(name)), readFile(t, newLayout.nodeFile(name)))
-		requireNoError(t, os.WriteFile(oldLayout.nodeFile(name), both, secretFileMode))
-		requireNoError(t, os.WriteFile(newLayout.nodeFile(name), both, secretFileMode))
+		both := slices.Concat(readFile(t, oldLayout.getNodeFile(name)), readFile(t, newLayout.getNodeFile(name)))
+		requireNoError(t, os.WriteFile(oldLayout.getNodeFile(name), both, secretFileMode))
+		requireNoError(t, os.WriteFile(newLayout.getNodeFile(name), both, secretFileMode))
 	}
 	oldGuard, newGuard := loadTestGuard(t, oldLayout), loadTestGuard(t, newLayout)
 	for server, peer := range map[*Guard]*Guard{oldGuard: newGuard, newGuard: oldGuard} {
 		if permission, err := authorizeClient(t, server, peer.PeerTLS(), ""); permission != PermissionAll {
-			t.Errorf("a peer of the other generation has %v, error %v", permission, err)
+			t.Errorf("a peer with the other credentials has %v, error %v", permission, err)
 		}
 		for _, layout := range []Layout{oldLayout, newLayout} {
 			if _, err := server.AuthorizeConnection(nil, readToken(t, layout, RoleRead)); err != nil {
@@ -129,7 +129,7 @@ func TestRotationOverlapsTwoGenerations(t *testing.T) {
 }
 
 func TestListeningOffLoopbackNeedsCredentialsOrInsecure(t *testing.T) {
-	nodeDirectory := generateLayout(t).NodeDirectory()
+	nodeDirectory := generateLayout(t).GetNodeDirectory()
 	for address, isLocal := range map[string]bool{
 		"127.0.0.1:1": true, "127.8.9.1:1": true, "[::1]:1": true, "localhost:1": true,
 		":1": false, "0.0.0.0:1": false, "[::]:1": false, "192.0.2.7:1": false, "localhost.example:1": false,

@@ -15,26 +15,26 @@ type Layout struct {
 	Directory string
 }
 
-// NodeDirectory is the credentialsDirectory of NewGuard, which every node gets a copy of.
-func (l Layout) NodeDirectory() string { return filepath.Join(l.Directory, "node") }
+// GetNodeDirectory returns the credentialsDirectory of NewGuard, which every node gets a copy of.
+func (l Layout) GetNodeDirectory() string { return filepath.Join(l.Directory, "node") }
 
-// ClientDirectory holds the CA's certificate and the tokens.
-func (l Layout) ClientDirectory() string { return filepath.Join(l.Directory, "client") }
+// GetClientDirectory returns the directory of the CA's certificate and the tokens.
+func (l Layout) GetClientDirectory() string { return filepath.Join(l.Directory, "client") }
 
-// AuthorityDirectory holds the CA's key, which only Renew reads.
-func (l Layout) AuthorityDirectory() string { return filepath.Join(l.Directory, "authority") }
+// GetAuthorityDirectory returns the directory of the CA's key, which only Renew reads.
+func (l Layout) GetAuthorityDirectory() string { return filepath.Join(l.Directory, "authority") }
 
-// CAFile is the certificate that clients trust.
-func (l Layout) CAFile() string { return filepath.Join(l.ClientDirectory(), caCertificateName) }
+// GetCAFile returns the path of the certificate that clients trust.
+func (l Layout) GetCAFile() string { return filepath.Join(l.GetClientDirectory(), caCertificateName) }
 
-// TokenFile holds the token of role.
-func (l Layout) TokenFile(role Role) string { return l.NamedTokenFile(string(role)) }
+// GetTokenFile returns the path of the token of role.
+func (l Layout) GetTokenFile(role Role) string { return l.GetNamedTokenFile(string(role)) }
 
-// NamedTokenFile holds a token from CreateToken.
-func (l Layout) NamedTokenFile(name string) string {
-	return filepath.Join(l.ClientDirectory(), name+".token")
+// GetNamedTokenFile returns the path of a token from CreateToken.
+func (l Layout) GetNamedTokenFile(name string) string {
+	return filepath.Join(l.GetClientDirectory(), name+".token")
 }
 
-func (l Layout) authorityFile() string { return filepath.Join(l.AuthorityDirectory(), "ca.pem") }
+func (l Layout) getAuthorityFile() string { return filepath.Join(l.GetAuthorityDirectory(), "ca.pem") }
 
-func (l Layout) nodeFile(name string) string { return filepath.Join(l.NodeDirectory(), name) }
+func (l Layout) getNodeFile(name string) string { return filepath.Join(l.GetNodeDirectory(), name) }

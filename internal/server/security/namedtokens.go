@@ -82,7 +82,7 @@ func (d *TokenDefinition) buildGrant() *Grant {
 	return grant
 }
 
-// CreateToken writes a new token to NamedTokenFile, and adds its hash to the node directory.
+// CreateToken writes a new token to GetNamedTokenFile, and adds its hash to the node directory.
 func (l Layout) CreateToken(definition *TokenDefinition) error {
 	if err := definition.Validate(); err != nil {
 		return err
@@ -96,10 +96,11 @@ func (l Layout) CreateToken(definition *TokenDefinition) error {
 		if slices.ContainsFunc(lines, func(line tokenLine) bool { return line.hasName(definition.Name) }) {
 			return nil, fmt.Errorf("a token named %s exists; revoke it, or choose another name", definition.Name)
 		}
-		if err := os.MkdirAll(l.ClientDirectory(), directoryMode); err != nil {
+		if err := os.MkdirAll(l.GetClientDirectory(), directoryMode); err != nil {
 			return nil, err
 		}
-		file, err := os.OpenFile(l.NamedTokenFile(definition.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, secretFileMode)
+		file, err :=
+			os.OpenFile(l.GetNamedTokenFile(definition.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, secretFileMode)
 		if err != nil {
 			return nil, fmt.Errorf("%w; a token's file is never overwritten", err)
 		}
@@ -122,7 +123,7 @@ func (l Layout) RevokeToken(name string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.Remove(l.NamedTokenFile(name)); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(l.GetNamedTokenFile(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -130,7 +131,7 @@ func (l Layout) RevokeToken(name string) error {
 
 // ListTokens returns the grants of the node directory's tokens, sorted by name.
 func (l Layout) ListTokens() ([]*Grant, error) {
-	grants, err := loadTokenHashes(l.nodeFile(tokenHashesName))
+	grants, err := loadTokenHashes(l.getNodeFile(tokenHashesName))
 	return slices.SortedFunc(maps.Values(grants), func(a, b *Grant) int { return strings.Compare(a.Name, b.Name) }), err
 }
 
@@ -139,7 +140,7 @@ func (line *tokenLine) hasName(name string) bool { return line.grant != nil && l
 // updateTokenHashes replaces the file atomically, since nodes may be reading it. It excludes other updates, because
 // a lost one could undo a revocation.
 func (l Layout) updateTokenHashes(update func([]tokenLine) ([]tokenLine, error)) error {
-	directory, err := os.Open(l.NodeDirectory())
+	directory, err := os.Open(l.GetNodeDirectory())
 	if err != nil {
 		return fmt.Errorf("%w; expected the directory that `qshard credentials` has written", err)
 	}
@@ -147,7 +148,7 @@ func (l Layout) updateTokenHashes(update func([]tokenLine) ([]tokenLine, error))
 	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
 		return fmt.Errorf("lock %s: %w", directory.Name(), err)
 	}
-	path := l.nodeFile(tokenHashesName)
+	path := l.getNodeFile(tokenHashesName)
 	previousText, err := os.ReadFile(path)
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 func TestInvalidTokenDefinitionChangesNothing(t *testing.T) {
 	layout := generateLayout(t)
 	requireNoError(t, layout.CreateToken(&TokenDefinition{Name: "used", Verbs: []string{"read"}}))
-	before := digestDirectory(layout.NodeDirectory())
+	before := digestDirectory(layout.GetNodeDirectory())
 	read := []string{"read"}
 	for expected, definition := range map[string]TokenDefinition{
 		"expected 1 to 64":     {Name: "../x", Verbs: read},
@@ -28,7 +28,7 @@ func TestInvalidTokenDefinitionChangesNothing(t *testing.T) {
 			t.Errorf("%+v: error %v, expected %q", definition, err, expected)
 		}
 	}
-	if digestDirectory(layout.NodeDirectory()) != before {
+	if digestDirectory(layout.GetNodeDirectory()) != before {
 		t.Error("the node directory has changed")
 	}
 }
@@ -36,7 +36,7 @@ func TestInvalidTokenDefinitionChangesNothing(t *testing.T) {
 func TestConcurrentTokenUpdatesAllApply(t *testing.T) {
 	const tokenCount = 20
 	layout := generateLayout(t)
-	path := layout.nodeFile(tokenHashesName)
+	path := layout.getNodeFile(tokenHashesName)
 	text, err := os.ReadFile(path)
 	requireNoError(t, err)
 	// As an editor on Windows saves it.

@@ -24,7 +24,7 @@ import (
 func TestChangedCredentialsApplyWithoutSignal(t *testing.T) {
 	t.Parallel()
 	c := startSecuredCluster(t)
-	path := filepath.Join(c.layout.NodeDirectory(), "token-hashes")
+	path := filepath.Join(c.layout.GetNodeDirectory(), "token-hashes")
 	content, err := os.ReadFile(path)
 	requireNoError(t, err)
 	lines := slices.DeleteFunc(strings.Split(string(content), "\n"),
@@ -66,12 +66,12 @@ func TestStoppingNodeIsUnreadyAndServesForShutdownDelay(t *testing.T) {
 	}
 }
 
-// greetNode returns a connection that has completed the handshake of an application.
-func (c *securedCluster) greetNode(t *testing.T) (net.Conn, error) {
+// connectToNode returns a connection that has completed the handshake of an application.
+func (c *securedCluster) connectToNode(t *testing.T) (net.Conn, error) {
 	connection, err := tls.Dial("tcp", c.Nodes[0].Address, c.clientTLS)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	_, err = wire.Greet(connection, wire.Hello{Token: c.tokens["read"], MinorVersion: wire.MinorVersion})
+	_, err = wire.PerformHandshake(connection, wire.Hello{Token: c.tokens["read"], MinorVersion: wire.MinorVersion})
 	return connection, err
 }
 
@@ -83,7 +83,7 @@ func TestFullNodeAdmitsOperatorsAndReplacesIdleClients(t *testing.T) {
 	defer stopPings()
 	ping := wire.AppendNumberFrame(nil, wire.FramePing, 0)
 	for count := 0; ; count++ {
-		connection, err := c.greetNode(t)
+		connection, err := c.connectToNode(t)
 		if err != nil {
 			if !strings.Contains(err.Error(), "which is the limit") || count < limit-len(c.Nodes) {
 				t.Fatalf("client %d got %v", count, err)

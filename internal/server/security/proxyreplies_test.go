@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
@@ -26,13 +27,19 @@ type scriptedProxy struct {
 	transport *http.Transport
 }
 
+// No server hangs, so a timeout could only come from a stall of this machine.
 func startScriptedProxy(t *testing.T, handler http.HandlerFunc) scriptedProxy {
+	return startScriptedProxyWith(t, handler, "timeout 1s;", "timeout 1m;", "timeout 6s;", "timeout 1m;",
+		"timeout 11s;", "timeout 1m;")
+}
+
+func startScriptedProxyWith(t *testing.T, handler http.HandlerFunc, replacements ...string) scriptedProxy {
 	skipWithoutNginx(t)
 	c := &securedCluster{Cluster: &devcluster.Cluster{}, layout: security.Layout{Directory: t.TempDir()}}
 	requireNoError(t, security.Generate(c.layout.Directory, nil))
-	guard, err := security.NewGuard(c.layout.NodeDirectory(), false)
+	guard, err := security.NewGuard(c.layout.GetNodeDirectory(), false)
 	requireNoError(t, err)
-	clientTLS, err := security.LoadClientTLS(c.layout.CAFile())
+	clientTLS, err := security.LoadClientTLS(c.layout.GetCAFile())
 	requireNoError(t, err)
 	for range upstreamCount {
 		server := httptest.NewUnstartedServer(handler)
@@ -41,8 +48,7 @@ func startScriptedProxy(t *testing.T, handler http.HandlerFunc) scriptedProxy {
 		t.Cleanup(server.Close)
 		c.Nodes = append(c.Nodes, devcluster.NodeDescription{HTTPURL: "https://" + server.Listener.Addr().String()})
 	}
-	// No server hangs, so a timeout could only come from a stall of this machine.
-	location := c.startProxy(t, "timeout 1s;", "timeout 1m;", "timeout 6s;", "timeout 1m;")
+	location := c.startProxy(t, replacements...)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: clientTLS.RootCAs}, DisableKeepAlives: true}
 	return scriptedProxy{t, location, transport}
 }
@@ -59,6 +65,16 @@ func (p scriptedProxy) putRecord(key, value string, header http.Header) (statusC
 	content, err := io.ReadAll(response.Body)
 	requireNoError(p.t, err)
 	return response.StatusCode, string(content)
+}
+
+func TestPackagedProxyWaitsForHeldAcknowledgement(t *testing.T) {
+	t.Parallel()
+	const holdDuration = 6500 * time.Millisecond // PUTs of 6 s hold a write for this long.
+	proxy := startScriptedProxyWith(t, func(http.ResponseWriter, *http.Request) { time.Sleep(holdDuration) },
+		"timeout 1s;", "timeout 1m;")
+	if statusCode, body := proxy.putRecord("held", "", http.Header{}); statusCode != http.StatusOK {
+		t.Fatalf("the proxy gave status %d, expected 200: %s", statusCode, body)
+	}
 }
 
 func TestPackagedProxyReportsRefusedRepeatAsUnknownOutcome(t *testing.T) {

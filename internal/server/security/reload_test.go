@@ -42,7 +42,8 @@ func TestSIGHUPReplacesTokensAndCertificates(t *testing.T) {
 	oldClient := c.newClient(t, "write")
 	requireNoError(t, getError(oldClient.Put(ctx, "alice", "posts", "1", []byte("before"))))
 
-	requireNoError(t, os.WriteFile(filepath.Join(c.layout.NodeDirectory(), "token-hashes"), []byte("malformed"), 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(c.layout.GetNodeDirectory(), "token-hashes"), []byte("malformed"),
+		0o600))
 	c.reloadNodes(t, "reloading the credentials failed")
 	if statusCode, body := c.sendRequest(t, "write", http.MethodGet, path, ""); body != "before" {
 		t.Fatalf("got %d %q after a failed reload", statusCode, body)
@@ -50,11 +51,11 @@ func TestSIGHUPReplacesTokensAndCertificates(t *testing.T) {
 
 	next := security.Layout{Directory: t.TempDir()}
 	requireNoError(t, security.Generate(next.Directory, nil))
-	requireNoError(t, errors.Join(os.RemoveAll(c.layout.NodeDirectory()),
-		os.Rename(next.NodeDirectory(), c.layout.NodeDirectory())))
+	requireNoError(t, errors.Join(os.RemoveAll(c.layout.GetNodeDirectory()),
+		os.Rename(next.GetNodeDirectory(), c.layout.GetNodeDirectory())))
 	var tokenErr, tlsErr error
-	c.tokens["next"], tokenErr = security.ReadTokenFile(next.TokenFile(security.RoleWrite))
-	c.clientTLS, tlsErr = security.LoadClientTLS(next.CAFile())
+	c.tokens["next"], tokenErr = security.ReadTokenFile(next.GetTokenFile(security.RoleWrite))
+	c.clientTLS, tlsErr = security.LoadClientTLS(next.GetCAFile())
 	requireNoError(t, errors.Join(tokenErr, tlsErr))
 	c.reloadNodes(t, "reloaded the credentials")
 

@@ -48,7 +48,7 @@ func TestReloadEndsOnlyTheOpenRequestsOfRevokedToken(t *testing.T) {
 	finishPoll := c.openRequest(t, "write", http.MethodPost, "/v1/changes")
 	finishValidPoll := c.openRequest(t, "read", http.MethodPost, "/v1/changes")
 
-	path := filepath.Join(c.layout.NodeDirectory(), "token-hashes")
+	path := filepath.Join(c.layout.GetNodeDirectory(), "token-hashes")
 	hashes, err := os.ReadFile(path)
 	requireNoError(t, err)
 	line := fmt.Sprintf("write %x\n", sha256.Sum256([]byte(c.tokens["write"])))

@@ -30,7 +30,7 @@ func (c *securedCluster) createTokens(t *testing.T, flagsByName map[string]strin
 	t.Helper()
 	for name, flags := range flagsByName {
 		c.runTokenCommand(t, append([]string{"create", name}, strings.Fields(flags)...)...)
-		token, err := security.ReadTokenFile(c.layout.NamedTokenFile(name))
+		token, err := security.ReadTokenFile(c.layout.GetNamedTokenFile(name))
 		requireNoError(t, err)
 		c.tokens[name] = token
 	}
@@ -181,7 +181,7 @@ func TestNarrowedTokenLosesItsOpenConnectionsAndRequests(t *testing.T) {
 	requireNoError(t, getError(database.Put(ctx, "alice", "c", "k", nil)))
 	finishPut := c.openRequest(t, "app", http.MethodPut, "/v1/accounts/alice/records/c/k")
 
-	path := c.layout.NodeDirectory() + "/token-hashes"
+	path := c.layout.GetNodeDirectory() + "/token-hashes"
 	text, err := os.ReadFile(path)
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(text), `"a"`, `"b"`, 1)), 0o600))

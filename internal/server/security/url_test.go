@@ -24,7 +24,7 @@ func TestNodePublishesOnlyURLThatItsCertificateNames(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			welcome, err := wire.Greet(connection, wire.Hello{Token: c.tokens["read"]})
+			welcome, err := wire.PerformHandshake(connection, wire.Hello{Token: c.tokens["read"]})
 			if err == nil && welcome.HTTPURL != expected {
 				err = fmt.Errorf("the node publishes %q, expected %q", welcome.HTTPURL, expected)
 			}

@@ -27,6 +27,23 @@ func GetDescriptorLimit() int64 {
 	return int64(min(limit.Cur, math.MaxInt32))
 }
 
+// maxReservedDescriptorCount takes 512 KiB in the kernel.
+const maxReservedDescriptorCount = 1 << 16
+
+// GrowDescriptorTable makes the kernel allocate the process's table of descriptors now. Each later doubling would stop
+// all calls that open one for tens of milliseconds, just when many clients connect. A failure affects only speed.
+func GrowDescriptorTable() {
+	original, err := unix.Open("/", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(original)
+	lastNumber := int(min(GetDescriptorLimit(), maxReservedDescriptorCount)) - 1
+	if duplicate, err := unix.FcntlInt(uintptr(original), unix.F_DUPFD_CLOEXEC, lastNumber); err == nil {
+		_ = unix.Close(duplicate)
+	}
+}
+
 // GetDiskBytes returns the size of the file system of path, and the space that an unprivileged user has left.
 func GetDiskBytes(path string) (sizeBytes, freeBytes int64, _ error) {
 	var statistics unix.Statfs_t

@@ -11,7 +11,7 @@ import (
 
 // A request costs a node mostly system calls and wake-ups. So a busy loop starts an iteration only once in each
 // batch delay: senders then wake nobody, and one send to each peer carries the appends, acknowledgements and
-// confirmations of that time. An idle loop never waits. See journal/coalescing.md.
+// confirmations of that time. An idle loop never waits. See journal/decisions/coalescing.md.
 const (
 	// The delay rises linearly between these rates of received frames. One caller that awaits each reply stays below
 	// the first, and a node's share of the spike is above the second.

@@ -11,7 +11,7 @@ import (
 
 // A connection starts on the event loop, where a request crosses no thread. On a busy node it moves to a worker.
 // It returns when the node is quiet again, or when it needs much memory. So the rules for large frames and slow
-// readers run on one thread, and see all clients to which they apply. See journal/workers.md.
+// readers run on one thread, and see all clients to which they apply. See journal/decisions/workers.md.
 const (
 	// maxRelayedFrameBytes keeps the loop from sending the largest replies through a further buffer.
 	maxRelayedFrameBytes = readBytes
@@ -215,7 +215,7 @@ func (h loopHandler) RefuseFrame(frameType wire.FrameType, head []byte, payloadB
 	}
 }
 
-// needsLoop reports whether the connection has a large frame, or a stall that the loop must judge.
+// needsLoop reports whether the connection has a large frame, or a stall that the loop must check.
 func (c *Connection) needsLoop() bool {
 	return len(c.partial) >= minReadBytes || c.measureStall() > turnTimeout
 }

@@ -127,10 +127,10 @@ func (l *Loop) takeFreeBuffer() (buffer []byte) {
 	return buffer
 }
 
-// recycleBuffer keeps a written buffer if there is room.
+// recycleBuffer keeps a written buffer if there is space.
 func (l *Loop) recycleBuffer(buffer []byte) {
-	hasRoom := len(l.freeBuffers) < maxFreeBufferCount && l.freeBufferBytes+cap(buffer) <= l.maxFreeBufferBytes
-	if buffer != nil && cap(buffer) <= maxFreeBufferBytes && hasRoom {
+	hasCapacity := len(l.freeBuffers) < maxFreeBufferCount && l.freeBufferBytes+cap(buffer) <= l.maxFreeBufferBytes
+	if buffer != nil && cap(buffer) <= maxFreeBufferBytes && hasCapacity {
 		l.freeBuffers = append(l.freeBuffers, buffer[:0])
 		l.freeBufferBytes += cap(buffer)
 	}
@@ -233,7 +233,7 @@ func (c *Connection) read() (isFull bool) {
 	return isFull
 }
 
-// getInputBuffer returns partial, with room for a read.
+// getInputBuffer returns partial, with space for a read.
 func (c *Connection) getInputBuffer() (buffer []byte, isShared bool) {
 	if len(c.partial) < readBytes/4 {
 		return append(c.loop.readBuffer[:0], c.partial...), true

@@ -52,7 +52,7 @@ func runWithAndWithoutTLS(t *testing.T, maxClientBytes int, test func(*fixture))
 		f := newFixture(t, maxClientBytes)
 		layout := security.Layout{Directory: filepath.Join(t.TempDir(), "credentials")}
 		f.check(security.Generate(layout.Directory, []string{"127.0.0.1"}))
-		guard, err := security.NewGuard(layout.NodeDirectory(), false)
+		guard, err := security.NewGuard(layout.GetNodeDirectory(), false)
 		f.check(err)
 		f.serverTLS, f.clientTLS = guard.ServerTLS(), guard.PeerTLS()
 		test(f)

@@ -62,7 +62,7 @@ func (c *Connection) trackHeldBytes() {
 
 // getReadBytes divides readBytes among the ready clients, down to minReadBytes each. Otherwise an
 // overloaded node would accept more in an iteration than its peers' connections carry in one, and its
-// timers and takeovers would run a few times a second. See journal/overload.md.
+// timers and takeovers would run a few times a second. See journal/decisions/overload.md.
 func (c *Connection) getReadBytes() int {
 	switch {
 	case !c.isClient || c.hasTurn():

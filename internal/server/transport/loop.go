@@ -2,10 +2,10 @@
 //
 // One goroutine waits on epoll, reads every ready socket, runs the state machine, and then writes
 // each connection's output once. Batches therefore form by themselves under load, across shards
-// and clients, and a request crosses no goroutine or lock. See journal/transport.md.
+// and clients, and a request crosses no goroutine or lock. See journal/decisions/transport.md.
 //
 // A busy loop gives its clients' connections to workers: threads that do the same for their sockets, exchange batches
-// of frames with the loop, and run its lookups. See journal/workers.md.
+// of frames with the loop, and run its lookups. See journal/decisions/workers.md.
 package transport
 
 import (
@@ -149,7 +149,7 @@ func (l *Loop) allocateBuffers() {
 func (l *Loop) Now() time.Duration { return l.now }
 
 // detectStall must follow each read of a socket. A process that is paused within an iteration would otherwise
-// stamp and judge the frames that were sent meanwhile by the time at which the pause began.
+// stamp and time out the frames that were sent meanwhile by the time at which the pause began.
 func (l *Loop) detectStall() {
 	if now := l.readClock(); now-l.now > maxClockLag {
 		l.now = now

@@ -5,7 +5,8 @@ import "time"
 // A client sends its calls in batches, but their replies become ready over several iterations, as each follower
 // confirms. Each part would take a packet and its acknowledgement, so packets would grow with the number of clients.
 // A worker therefore writes to a connection at most once in each reply interval. One that has had no reply for that
-// long never waits. On the event loop, whose load is lower, that gained nothing. See journal/where-the-time-goes.md.
+// long never waits. On the event loop, whose load is lower, that gained nothing.
+// See journal/measurements/where-the-time-goes.md.
 const (
 	// A call takes at least two round trips, so a caller that awaits each reply is not delayed.
 	replyIntervalRoundTrips = 2

@@ -41,12 +41,12 @@ func TestPeersIncompleteFramesHaveBoundedMemory(t *testing.T) {
 	})
 }
 
-func TestPeerWhoseFrameWaitsIsHeardAndReplacesSilentOne(t *testing.T) {
+func TestPeerWhoseFrameWaitsIsResponsiveAndReplacesSilentOne(t *testing.T) {
 	runWithAndWithoutTLS(t, peerLimitBytes, func(f *fixture) {
 		sessions, writes, _ := f.startPeerFrames()
 		var readCount int
 		f.loop.Call(func() { readCount = sessions[5].partialReadCount })
-		f.waitUntil("the waiting peer is heard", func() bool { return sessions[5].partialReadCount > readCount })
+		f.waitUntil("the waiting peer is responsive", func() bool { return sessions[5].partialReadCount > readCount })
 		f.loop.Call(func() { f.now += 2 * turnTimeout })
 		if cause := f.waitForClose(sessions[0]); !errors.Is(cause, errStalledPeer) {
 			f.Errorf("the silent peer's connection ended with %v, expected errStalledPeer", cause)

@@ -8,7 +8,7 @@ import (
 // A peer's frame of over readBytes reserves its buffer before the rest of it is read, and until then waits in the
 // kernel. That cannot deadlock, because a frame with a reservation is complete in its sender's memory, and needs
 // nothing but its connection. On a full link it delays nothing either: the frames would have shared the bandwidth.
-// See journal/peer-buffers-not-reserved.md.
+// See journal/bugs/peer-buffers-not-reserved.md.
 
 // minPeerTurnCount frames are admitted at any size, so that one slow sender blocks no other.
 const minPeerTurnCount = 2

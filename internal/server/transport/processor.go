@@ -10,7 +10,7 @@ import (
 
 // The loop keeps one processor of the Go runtime to itself. Once preempted, it would wait for all goroutines
 // in that processor's run queue, or move to a thread that the kernel lets share a busy CPU. So it yields
-// before a preemption is due, and keeps the queue empty. See journal/loop-stalls.md.
+// before a preemption is due, and keeps the queue empty. See journal/decisions/loop-stalls.md.
 
 // yieldInterval is well below the 10 ms after which the runtime preempts a goroutine.
 const yieldInterval = 3 * time.Millisecond

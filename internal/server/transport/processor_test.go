@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// Each task launches its successor, so a single lost wake-up would end a chain.
+// Each task launches the next one, so a single lost wake-up would end a chain.
 func TestLauncherRunsEveryTaskBeforeCloseReturns(t *testing.T) {
 	const chainLength = 500
 	for _, chainCount := range []int64{1, 8} {

@@ -6,7 +6,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// refusedHeadBytes has room for a call ID.
+// refusedHeadBytes has space for a call ID.
 const refusedHeadBytes = 8
 
 // FrameRefuser is a Handler that can answer a request for which the node has no memory.

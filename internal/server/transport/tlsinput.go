@@ -12,7 +12,7 @@ const tlsInputBytes = 64 << 10
 
 // tlsInput points to the input buffers of a tls.Conn. They grow to 40 KiB, and crypto/tls has no way to free them,
 // so a detached socket reads through one buffer of the loop and keeps only an incomplete record.
-// See journal/idle-tls-clients-exceed-memory.md.
+// See journal/bugs/idle-tls-clients-exceed-memory.md.
 type tlsInput struct {
 	records, handshake *bytes.Buffer
 	// plaintext reads a part of the array of records.

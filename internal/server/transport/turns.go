@@ -9,9 +9,9 @@ import (
 
 // A client's large frame gets its memory in turns, each for at most twice what has arrived, so a size in a header
 // reserves nothing. A turn requires that the whole frame fits beside the other turns. The frame with the last turn
-// can therefore always finish, and after it the one before. See journal/truncated-frames-block-gateway.md.
+// can therefore always finish, and after it the one before. See journal/bugs/truncated-frames-block-gateway.md.
 const (
-	// turnSlackBytes is room for one read, and for what TLS adds to it.
+	// turnSlackBytes is space for one read, and for what TLS adds to it.
 	turnSlackBytes = readBytes + readBytes/4
 	// turnTimeout ends a client that has a turn and makes no progress, while another waits for one.
 	turnTimeout = time.Second
@@ -23,7 +23,7 @@ const (
 type largeFrame struct {
 	// isQueued is set while the connection is in Loop.largeFrames.
 	isQueued bool
-	// isWaiting is set while the frame has input but no room for it.
+	// isWaiting is set while the frame has input but no space for it.
 	isWaiting    bool
 	waitingSince time.Duration
 	// isPassing says that the frame got its first turn while an older one waited.
@@ -110,26 +110,26 @@ func (l *Loop) admitLargeFrames() {
 	}
 }
 
-// grantTurns serves the oldest frame first. New frames may pass one that does not fit, as far as they leave it room.
+// grantTurns serves the oldest frame first. New frames may pass one that does not fit, as far as they leave it space.
 func (l *Loop) grantTurns() {
-	roomBytes := l.getTurnLimit()
+	remainingBytes := l.getTurnLimit()
 	for _, c := range l.largeFrames {
 		if c.isPassing {
-			roomBytes -= c.getLastTurnBytes()
+			remainingBytes -= c.getLastTurnBytes()
 		}
 	}
 	l.hasWaitingFrames = false
 	for _, c := range l.largeFrames {
 		wouldPass := l.hasWaitingFrames && c.turnBytes == 0
 		switch {
-		case !c.isWaiting, wouldPass && c.getLastTurnBytes() > roomBytes:
+		case !c.isWaiting, wouldPass && c.getLastTurnBytes() > remainingBytes:
 		case c.tryTakeTurn():
 			l.hasPartialTransfer = true
 			if wouldPass {
-				c.isPassing, roomBytes = true, roomBytes-c.getLastTurnBytes()
+				c.isPassing, remainingBytes = true, remainingBytes-c.getLastTurnBytes()
 			}
 		case !l.hasWaitingFrames:
-			l.hasWaitingFrames, roomBytes = true, roomBytes-c.getLastTurnBytes()
+			l.hasWaitingFrames, remainingBytes = true, remainingBytes-c.getLastTurnBytes()
 		}
 	}
 }

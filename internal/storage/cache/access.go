@@ -93,7 +93,7 @@ func (c *Cache) CanStoreMetadata(info *table.Info) bool {
 	if t := d.findTable(info); t != nil {
 		claimed.rank, isKnown = t.rank, true
 	}
-	return isKnown && info.MetadataBytes <= d.getFillRoom(claimed.getPriority(classMetadata))
+	return isKnown && info.MetadataBytes <= d.getFillBudget(claimed.getPriority(classMetadata))
 }
 
 // AlignFetch widens part to whole chunks, so that WriteDisk can keep all of it. The event loop may call it.
@@ -116,14 +116,14 @@ func (c *Cache) WriteDisk(info *table.Info, part table.Location, data []byte) {
 	if _, isValid := d.findChunks(t, part); isValid {
 		chunks := d.getContainedChunks(t, part)
 		d.raiseHeat(t, chunks, nearHeat)
-		reserved = d.reserve(t, chunks, d.getReplacementRoom)
+		reserved = d.reserve(t, chunks, d.getReplacementBudget)
 	}
 	d.unlock()
 	d.write(reserved, part, data)
 }
 
 // RecordMiss counts the read of a part that came from the bucket, within the bytes of fetched. That may
-// earn it the room that WriteDisk has not given it.
+// earn it the space that WriteDisk has not given it.
 func (c *Cache) RecordMiss(info *table.Info, part, fetched table.Location, data []byte) {
 	if !c.HasDisk() {
 		return
@@ -160,7 +160,7 @@ func (c *Cache) AddTable(ctx context.Context, added NewTable) {
 	if !t.isClaimed {
 		d.changeTable(t, func() { t.rank = rank{role: RoleOwner, isRecent: len(added.Inputs) == 0} })
 	}
-	needsInspection := d.isScarce && t.isUninspected
+	needsInspection := d.isSpaceLow && t.isUninspected
 	d.mutex.Unlock()
 	if needsInspection || len(added.Inputs) > 0 {
 		metadata, err := table.ParseMetadata(info, whole.Slice(added.Object, info.GetMetadataLocation()))
@@ -175,7 +175,7 @@ func (c *Cache) AddTable(ctx context.Context, added NewTable) {
 	var reserved []reservation
 	if parts := d.divideChunks(info); d.findTable(info) == t {
 		for _, predicted := range slices.Backward(parts[:]) {
-			reserved = append(reserved, d.reserve(t, predicted.chunkRange, d.getReplacementRoom))
+			reserved = append(reserved, d.reserve(t, predicted.chunkRange, d.getReplacementBudget))
 		}
 	}
 	d.unlock()

@@ -88,7 +88,8 @@ func read(t *testing.T, c *cache.Cache, info *table.Info, part table.Location) b
 
 func expectStored(t *testing.T, c *cache.Cache, info *table.Info, hasData, hasMetadata bool) {
 	t.Helper()
-	actual := [...]bool{c.HasOnDisk(info, info.GetDataLocation()), c.HasOnDisk(info, info.GetMetadataLocation())}
+	dataLocation := table.Location{StoredBytes: int(info.DataBytes)}
+	actual := [...]bool{c.HasOnDisk(info, dataLocation), c.HasOnDisk(info, info.GetMetadataLocation())}
 	if expected := [...]bool{hasData, hasMetadata}; actual != expected {
 		t.Errorf("the disk has the data and metadata of table %v: %v, expected %v", info.ID, actual, expected)
 	}
@@ -240,7 +241,7 @@ type sharedDisk struct {
 
 func (d *sharedDisk) GetFreeBytes() (int64, error) { return d.getFreeBytes(), nil }
 
-func TestDefaultLimitLeavesRoomOnSharedDisk(t *testing.T) {
+func TestDefaultLimitLeavesSpaceOnSharedDisk(t *testing.T) {
 	const diskBytes = 512 * chunkBytes
 	for cacheCount, expectedFreeBytes := range map[int]int64{1: diskBytes / 2, 2: diskBytes / 3, 8: diskBytes / 4} {
 		var caches []*cache.Cache
@@ -273,10 +274,10 @@ func TestRestartKeepsOnlyFilesOfSameClusterAndTable(t *testing.T) {
 		}
 	}
 	fill(newCache(t, config), 0, newClaim(cache.RoleOwner, info))
-	restarted, twin := newCache(t, config), *info
-	twin.MetadataChecksum++
+	restarted, duplicate := newCache(t, config), *info
+	duplicate.MetadataChecksum++
 	expectStored(t, restarted, info, true, true)
-	expectStored(t, restarted, &twin, false, false)
+	expectStored(t, restarted, &duplicate, false, false)
 	config.ClusterID = "b"
 	expectStored(t, newCache(t, config), info, false, false)
 	if entries, _ := os.ReadDir(config.Directory); len(entries) != 1 || entries[0].Name() != "notes.txt" {

@@ -76,7 +76,7 @@ func appendRange(ranges []chunkRange, chunks chunkRange) []chunkRange {
 // extent has the index of a chunk above that chunk's bits. All chunks up to the next extent equal it.
 type extent uint32
 
-// maxChunkCount bounds the chunks of a table, so that an extent has room for their indexes.
+// maxChunkCount bounds the chunks of a table, so that an extent has space for their indexes.
 const maxChunkCount = 1 << (32 - chunkBits)
 
 func (e extent) getStart() int   { return int(e >> chunkBits) }

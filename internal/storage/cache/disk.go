@@ -183,7 +183,7 @@ func (d *diskCache) canHold(fileBytes int64) bool {
 func (d *diskCache) clearFile(t *cachedTable) {
 	d.changeTable(t, func() {
 		d.setState(t, d.getAllChunks(t), chunkAbsent)
-		t.generation++
+		t.clearCount++
 		if !t.hasFile || t.needsRemoval {
 			return
 		}
@@ -274,11 +274,11 @@ func (d *diskCache) punchHoles(evicted reservation) {
 // reservation is chunks of a table that only their holder may change.
 type reservation struct {
 	table      *cachedTable
-	generation int32
+	clearCount int32
 	ranges     []chunkRange
 }
 
-func (r reservation) isValid() bool { return len(r.ranges) > 0 && r.table.generation == r.generation }
+func (r reservation) isValid() bool { return len(r.ranges) > 0 && r.table.clearCount == r.clearCount }
 
 // changeChunks calls change for each range of r without the mutex, and then sets their state. After an
 // error it clears the file instead.

@@ -63,8 +63,8 @@ type cachedTable struct {
 	failureCount                 uint8
 	// evictionIndex is the chunk at which the next eviction begins.
 	evictionIndex int32
-	// generation counts the times that the file was cleared, which voids its reservations.
-	generation int32
+	// clearCount counts the times that the file was cleared, which voids its reservations.
+	clearCount int32
 	// userCount counts the changes of the file in progress. A write would create a removed file again.
 	userCount               int32
 	retryAt, removalRetryAt time.Duration

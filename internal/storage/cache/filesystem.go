@@ -192,7 +192,7 @@ func (d *directory) openFile(name string, flags int) (*os.File, error) {
 	return file, nil
 }
 
-// useFile repeats use if the file was closed to make room for another.
+// useFile repeats use if the file was closed to free a descriptor for another.
 func (d *directory) useFile(name string, flags int, use func(*os.File) error) error {
 	for {
 		file, err := d.openFile(name, flags)

@@ -34,7 +34,7 @@ const (
 	LaneCount
 )
 
-// Download is a range of a table for which the disk has reserved room. Its holder must call Finish.
+// Download is a range of a table for which the disk has reserved space. Its holder must call Finish.
 type Download struct {
 	Table table.ID
 	Range table.Location
@@ -82,7 +82,7 @@ func (d *diskCache) endDelays() {
 // fillKey is all that the fill needs to know of a table to decide whether, and when, it downloads from it.
 type fillKey struct {
 	rank
-	// class is the most important of which the table lacks chunks. The disk must have room at priority for them.
+	// class is the most important of which the table lacks chunks. The disk must have space at priority for them.
 	class    chunkClass
 	priority priority
 	// isUninspected is false in the working set, which does not depend on the inspection.
@@ -105,10 +105,10 @@ func (d *diskCache) findFillKey(t *cachedTable) (key fillKey, isMissing bool) {
 		}
 		next := fillKey{rank: t.rank, class: chunkClass(class), priority: t.getPriority(chunkClass(class))}
 		// A miss costs a GET only if it happens, so an owner's GET in advance must prevent many, as after a failover.
-		isWorthGet := next.class > classRead &&
+		shouldDownload := next.class > classRead &&
 			int64(missingBytes) >= max(t.sizeBytes/minYieldDivisor, minYieldCount*d.chunkBytes)
 		next.isInWorkingSet = t.isInWorkingSet(next.class)
-		if t.role == RoleOwner && next.class.isChosenByReads() && !isWorthGet {
+		if t.role == RoleOwner && next.class.isChosenByReads() && !shouldDownload {
 			next.priority = t.getPriority(classCold)
 		}
 		if next.priority >= key.priority {
@@ -153,24 +153,24 @@ func (d *diskCache) queueForFill(t *cachedTable, q *fillQueue) {
 	}
 }
 
-// fillRoom is getFillRoom for each priority.
-type fillRoom [priorityCount]int64
+// fillBudget is getFillBudget for each priority.
+type fillBudget [priorityCount]int64
 
-func (d *diskCache) measureFillRoom() (room fillRoom) {
+func (d *diskCache) measureFillBudget() (budget fillBudget) {
 	for needed := range priorityCount {
-		room[needed] = d.getFillRoom(needed)
+		budget[needed] = d.getFillBudget(needed)
 	}
-	return room
+	return budget
 }
 
 // canFill reports whether the fill would store chunks of the tables of q.
-func (d *diskCache) canFill(q *fillQueue, room *fillRoom) bool {
-	return q.backlogBytes > 0 && room[q.priority] >= d.chunkBytes && (!q.isUninspected || !d.isScarce)
+func (d *diskCache) canFill(q *fillQueue, budget *fillBudget) bool {
+	return q.backlogBytes > 0 && budget[q.priority] >= d.chunkBytes && (!q.isUninspected || !d.isSpaceLow)
 }
 
-// isPaced reports whether q is for the chunks that a successor's owner has read, and there is no room for the others.
-func (d *diskCache) isPaced(q *fillQueue, room *fillRoom) bool {
-	return q.role == RoleSuccessor && q.class.isChosenByReads() && room[q.getPriority(classCold)] < d.chunkBytes
+// isPaced reports whether q is for the chunks that a successor's owner has read, and there is no space for the others.
+func (d *diskCache) isPaced(q *fillQueue, budget *fillBudget) bool {
+	return q.role == RoleSuccessor && q.class.isChosenByReads() && budget[q.getPriority(classCold)] < d.chunkBytes
 }
 
 // getFirstKey orders queues of equal priority. Bare tables come last.
@@ -181,10 +181,10 @@ func (q *fillQueue) getFirstKey() int64 {
 	return q.items[0].key
 }
 
-func (d *diskCache) selectFillQueue(lane Lane, room *fillRoom) (best *fillQueue) {
+func (d *diskCache) selectFillQueue(lane Lane, budget *fillBudget) (best *fillQueue) {
 	for _, q := range d.fillQueues {
 		isInLane := lane == LaneBackground || q.role == RoleOwner && q.isInWorkingSet
-		if !d.canFill(q, room) || !isInLane || d.now < d.nextScatteredAt && d.isPaced(q, room) {
+		if !d.canFill(q, budget) || !isInLane || d.now < d.nextScatteredAt && d.isPaced(q, budget) {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(q.priority, best.priority),
@@ -214,8 +214,8 @@ func (c *Cache) ReserveDownload(maxBytes int64, lane Lane) *Download {
 	d := c.disk
 	d.mutex.Lock()
 	defer d.unlock()
-	room := d.measureFillRoom()
-	q := d.selectFillQueue(lane, &room)
+	budget := d.measureFillBudget()
+	q := d.selectFillQueue(lane, &budget)
 	if q == nil {
 		return nil
 	}
@@ -226,10 +226,10 @@ func (c *Cache) ReserveDownload(maxBytes int64, lane Lane) *Download {
 	if t == nil {
 		return nil
 	}
-	if d.isPaced(q, &room) {
+	if d.isPaced(q, &budget) {
 		d.nextScatteredAt = d.now + scatteredInterval
 	}
-	reserved := d.reserve(t, d.selectWindow(t, q.class, maxBytes, &room), d.getFillRoom)
+	reserved := d.reserve(t, d.selectWindow(t, q.class, maxBytes, &budget), d.getFillBudget)
 	if len(reserved.ranges) == 0 {
 		return nil
 	}
@@ -244,11 +244,11 @@ func (c *Cache) ReserveDownload(maxBytes int64, lane Lane) *Download {
 
 // selectWindowClass returns the lowest class of the chunks for which a download for class extends its range. The
 // working set comes without the rest, and large metadata by itself, so that neither waits for other bytes.
-func (d *diskCache) selectWindowClass(t *cachedTable, class chunkClass, maxBytes int64, room *fillRoom) chunkClass {
-	hasRoom := room[t.getPriority(classCold)] >= min(maxBytes, t.sizeBytes+pageBytes)
+func (d *diskCache) selectWindowClass(t *cachedTable, class chunkClass, maxBytes int64, budget *fillBudget) chunkClass {
+	hasCapacity := budget[t.getPriority(classCold)] >= min(maxBytes, t.sizeBytes+pageBytes)
 	wholeBytes := min(maxBytes, maxWholeDownloadBytes)
 	switch {
-	case hasRoom && (class < classHotSection || t.sizeBytes <= wholeBytes):
+	case hasCapacity && (class < classHotSection || t.sizeBytes <= wholeBytes):
 		return classCold
 	case class == classMetadata && t.sizeBytes-t.info.GetHotLocation().Offset > wholeBytes:
 		return classMetadata
@@ -259,8 +259,10 @@ func (d *diskCache) selectWindowClass(t *cachedTable, class chunkClass, maxBytes
 }
 
 // selectWindow returns the chunks that share a GET with a table's first absent one of class.
-func (d *diskCache) selectWindow(t *cachedTable, class chunkClass, maxBytes int64, room *fillRoom) (window chunkRange) {
-	minClass, hasClass := d.selectWindowClass(t, class, maxBytes, room), false
+func (d *diskCache) selectWindow(
+	t *cachedTable, class chunkClass, maxBytes int64, budget *fillBudget,
+) (window chunkRange) {
+	minClass, hasClass := d.selectWindowClass(t, class, maxBytes, budget), false
 	maxCount, maxGapCount := int(max(maxBytes/d.chunkBytes, 1)), int(maxGapBytes/d.chunkBytes)
 	for equal, c := range t.chunks.iterate(d.getAllChunks(t)) {
 		for c.getState() == chunkAbsent && c.getClass() >= minClass && !equal.isEmpty() {
@@ -283,11 +285,11 @@ func (c *Cache) MeasureBacklogs() (backlogs map[record.ShardID]int64, hasWork bo
 	d := c.disk
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	backlogs, room := map[record.ShardID]int64{}, d.measureFillRoom()
+	backlogs, budget := map[record.ShardID]int64{}, d.measureFillBudget()
 	for _, shard := range d.shards {
 		backlogBytes := shard.downloadingBytes
 		for q, sizeBytes := range shard.backlogs {
-			if q.isInWorkingSet && d.canFill(q, &room) {
+			if q.isInWorkingSet && d.canFill(q, &budget) {
 				backlogBytes += sizeBytes
 			}
 		}
@@ -295,9 +297,9 @@ func (c *Cache) MeasureBacklogs() (backlogs map[record.ShardID]int64, hasWork bo
 			backlogs[shard.id] = backlogBytes
 		}
 	}
-	return backlogs, d.isFilling(&room) || d.isScarce && d.uninspected.Len() > 0
+	return backlogs, d.isFilling(&budget) || d.isSpaceLow && d.uninspected.Len() > 0
 }
 
-func (d *diskCache) isFilling(room *fillRoom) bool {
-	return slices.ContainsFunc(d.fillQueues, func(q *fillQueue) bool { return d.canFill(q, room) })
+func (d *diskCache) isFilling(budget *fillBudget) bool {
+	return slices.ContainsFunc(d.fillQueues, func(q *fillQueue) bool { return d.canFill(q, budget) })
 }

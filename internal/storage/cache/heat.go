@@ -69,7 +69,7 @@ func (d *diskCache) recordUnlockedReads() {
 
 func (d *diskCache) decayHeat() {
 	// Chunks with the highest heat cannot be told apart, so they must not fill the disk.
-	isSaturated := d.isScarce && d.usedBytes[priorityOwnedMostFrequent] > d.limitBytes/4
+	isSaturated := d.isSpaceLow && d.usedBytes[priorityOwnedMostFrequent] > d.limitBytes/4
 	isDue := isSaturated || d.missedBytes > decayTurnoverCount*d.limitBytes || d.now-d.decayedAt > maxDecayInterval
 	if isDue && d.decayingCount == 0 {
 		d.missedBytes, d.decayedAt, d.decayingCount = 0, d.now, len(d.entries)

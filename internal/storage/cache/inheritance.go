@@ -8,9 +8,9 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// maxHeirCount bounds the blocks of a merge's output that inherit from one of its input. A block of a far smaller run
+// maxTargetCount bounds the blocks of a merge's output that inherit from one of its input. A block of a far smaller run
 // spans many accounts, and does not tell which was read. That account has heat in the larger runs too.
-const maxHeirCount = 8
+const maxTargetCount = 8
 
 // inheritHeat gives each block of output, and its values, the heat of the blocks of inputs whose keys overlap it.
 func (c *Cache) inheritHeat(ctx context.Context, output *table.Metadata, inputs []*table.Info) {
@@ -65,17 +65,17 @@ func (d *diskCache) addInputHeat(heats []uint8, output, input *table.Metadata, c
 		keys := row.Range{Start: input.Info.First, End: input.GetLastKey(index)}
 		if index > 0 {
 			keys.Start = input.GetLastKey(index - 1)
-			keys.Start.Name = row.GetSuccessor(keys.Start.Name)
+			keys.Start.Name = row.GetNextName(keys.Start.Name)
 		}
-		first, heirEnd := output.FindBlocks(&keys)
-		for heirIndex := first; heirIndex < heirEnd && heirEnd-first <= maxHeirCount; heirIndex++ {
-			heir := output.GetEntry(heirIndex)
+		first, targetEnd := output.FindBlocks(&keys)
+		for targetIndex := first; targetIndex < targetEnd && targetEnd-first <= maxTargetCount; targetIndex++ {
+			target := output.GetEntry(targetIndex)
 			// Rows that have left the first page are no longer read with it.
-			if input.Info.HasSections && input.Info.IsHot(entry.Values) && !output.Info.IsHot(heir.Values) {
+			if input.Info.HasSections && input.Info.IsHot(entry.Values) && !output.Info.IsHot(target.Values) {
 				continue
 			}
-			raiseHeat(heir.Location, blockHeat)
-			raiseHeat(heir.Values, valueHeat)
+			raiseHeat(target.Location, blockHeat)
+			raiseHeat(target.Values, valueHeat)
 		}
 	}
 }

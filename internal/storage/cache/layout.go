@@ -50,8 +50,8 @@ func (c *Cache) InspectLayouts(ctx context.Context, maxBytes int64) (hasInspecte
 	d := c.disk
 	var tables []*table.Info
 	d.mutex.Lock()
-	// Only a scarce disk has to choose among the cold chunks of a table.
-	for index := 0; d.isScarce && maxBytes > 0 && index < d.uninspected.Len(); index++ {
+	// Only a disk with little free space has to choose among the cold chunks of a table.
+	for index := 0; d.isSpaceLow && maxBytes > 0 && index < d.uninspected.Len(); index++ {
 		info := d.uninspected.items[index].table.info
 		tables, maxBytes = append(tables, info), maxBytes-info.MetadataBytes
 	}

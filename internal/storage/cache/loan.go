@@ -22,8 +22,8 @@ func (c *Cache) SetLoan(sizeBytes int64) {
 		m.mutex.Lock()
 		m.loanBytes = max(sizeBytes, m.loanBytes-maxRepaidBytes)
 		isDone = m.loanBytes == sizeBytes
-		m.makeRoom(0)
-		m.publishRoom()
+		m.evictToFit(0)
+		m.publishCapacity()
 		m.mutex.Unlock()
 	}
 }

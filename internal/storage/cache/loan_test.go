@@ -27,7 +27,7 @@ func TestLoanEnlargesMemoryUntilItEnds(t *testing.T) {
 			c.Put(getKey(number), cache.ClassData, number, entryBytes)
 		}
 		if count := countEntries(); leftCount > step.expectedCount || count != step.expectedCount {
-			t.Errorf("an offer of %d bytes left %d entries and has room for %d, expected %d",
+			t.Errorf("an offer of %d bytes left %d entries and has space for %d, expected %d",
 				step.offeredBytes, leftCount, count, step.expectedCount)
 		}
 	}

@@ -42,9 +42,9 @@ type memoryCache struct {
 	// chains is a hash table of fixed size. A lookup takes no lock, so no task can delay the event loop,
 	// and misses the processor's caches twice, where one in a sync.Map does so at each level of a trie.
 	chains []atomic.Pointer[memoryEntry]
-	// hasRoom says that an entry would evict no other. It rarely changes.
-	hasRoom atomic.Bool
-	_       cacheLinePadding
+	// hasCapacity says that an entry would evict no other. It rarely changes.
+	hasCapacity atomic.Bool
+	_           cacheLinePadding
 
 	// mutex serializes changes. The front of a queue is its oldest entry.
 	mutex     sync.Mutex
@@ -63,7 +63,7 @@ type memoryCache struct {
 func (m *memoryCache) setLimit(limitBytes int64) {
 	m.elements, m.newTables = map[table.ID]map[int64]*list.Element{}, map[table.ID]bool{}
 	m.limitBytes, m.chains = limitBytes, make([]atomic.Pointer[memoryEntry], limitBytes/bytesPerSlot+1)
-	m.publishRoom()
+	m.publishCapacity()
 }
 
 // getEntryLimit requires the mutex.
@@ -75,8 +75,8 @@ func (m *memoryCache) setReservedBytes(sizeBytes int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.reservedBytes = sizeBytes
-	m.makeRoom(0)
-	m.publishRoom()
+	m.evictToFit(0)
+	m.publishCapacity()
 }
 
 // YieldMemory evicts blocks to leave up to sizeBytes unused until the next call, and returns how many. Together with
@@ -89,25 +89,25 @@ func (c *Cache) YieldMemory(sizeBytes int64) (yieldedBytes int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.yieldedBytes = min(sizeBytes, c.getCatalogLimit()-m.reservedBytes)
-	m.makeRoom(0)
-	m.publishRoom()
+	m.evictToFit(0)
+	m.publishCapacity()
 	return m.yieldedBytes
 }
 
-// publishRoom requires the mutex.
-func (m *memoryCache) publishRoom() {
+// publishCapacity requires the mutex.
+func (m *memoryCache) publishCapacity() {
 	const reserveDivisor = 16
 	limitBytes := m.getEntryLimit()
-	hasRoom := m.usedBytes[ClassData]+m.usedBytes[ClassMetadata] < limitBytes-limitBytes/reserveDivisor
-	if m.hasRoom.Load() != hasRoom {
-		m.hasRoom.Store(hasRoom)
+	hasCapacity := m.usedBytes[ClassData]+m.usedBytes[ClassMetadata] < limitBytes-limitBytes/reserveDivisor
+	if m.hasCapacity.Load() != hasCapacity {
+		m.hasCapacity.Store(hasCapacity)
 	}
 }
 
 // HasFreeMemory reports whether a small entry would evict no other. The event loop may call it.
-func (c *Cache) HasFreeMemory() bool { return c != nil && c.memory.hasRoom.Load() }
+func (c *Cache) HasFreeMemory() bool { return c != nil && c.memory.hasCapacity.Load() }
 
-func (m *memoryCache) makeRoom(sizeBytes int64) {
+func (m *memoryCache) evictToFit(sizeBytes int64) {
 	for m.usedBytes[ClassData]+m.usedBytes[ClassMetadata]+sizeBytes > m.getEntryLimit() {
 		m.advanceClock()
 	}
@@ -208,7 +208,7 @@ func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
 		return
 	}
 	link.Store(entry)
-	m.makeRoom(sizeBytes)
+	m.evictToFit(sizeBytes)
 	if m.elements[key.Table] == nil {
 		m.elements[key.Table] = map[int64]*list.Element{}
 		if key.Table != getShardTableID(key.Table.Shard) {
@@ -217,7 +217,7 @@ func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
 	}
 	m.elements[key.Table][key.Offset] = m.queues[class].PushBack(entry)
 	m.usedBytes[class] += sizeBytes
-	m.publishRoom()
+	m.publishCapacity()
 }
 
 // GetDataCapacity returns the bytes of memory that metadata leaves for ClassData.
@@ -273,7 +273,7 @@ func (m *memoryCache) removeTables(ids []table.ID) {
 				m.remove(element)
 			}
 		}
-		m.publishRoom()
+		m.publishCapacity()
 		m.mutex.Unlock()
 	}
 }

@@ -30,13 +30,13 @@ const (
 	chunkClassCount
 )
 
-// maxHeatBonus is the highest of heatBonuses.
-const maxHeatBonus = 2
+// maxHeatBoost is the highest of heatBoosts.
+const maxHeatBoost = 2
 
-// heatBonuses counts a read as more where the layout predicts further ones.
-var heatBonuses = [chunkClassCount]uint8{classDeepKeys: 1, classShallowKeys: 1, classHotSection: maxHeatBonus}
+// heatBoosts counts a read as more where the layout predicts further ones.
+var heatBoosts = [chunkClassCount]uint8{classDeepKeys: 1, classShallowKeys: 1, classHotSection: maxHeatBoost}
 
-var classesByHeat = [maxHeat + maxHeatBonus + 1]chunkClass{
+var classesByHeat = [maxHeat + maxHeatBoost + 1]chunkClass{
 	classCold, classNear, classRead, classReread, classFrequent, classFrequent, classFrequent2, classFrequent2,
 	classFrequent2, classFrequent3, classFrequent3, classFrequent3, classFrequent3, classMostFrequent,
 	classMostFrequent, classMostFrequent, classMostFrequent, classMostFrequent,
@@ -47,7 +47,7 @@ func (c chunk) getClass() chunkClass {
 	if c.getHeat() == 0 {
 		return predicted
 	}
-	return max(predicted, classesByHeat[c.getHeat()+heatBonuses[predicted]])
+	return max(predicted, classesByHeat[c.getHeat()+heatBoosts[predicted]])
 }
 
 // isChosenByReads reports whether only heat gives a chunk the class.
@@ -55,7 +55,8 @@ func (class chunkClass) isChosenByReads() bool {
 	return class == classNear || class >= classRead && class != classHotSection && class != classMetadata
 }
 
-// priority orders all chunks, from the first to be evicted. journal/working-set.md has the hit rates behind it.
+// priority orders all chunks, from the first to be evicted. journal/decisions/working-set.md has the hit rates behind
+// it.
 type priority uint8
 
 // The owner's working set comes first, then the successor's, and then the rest of each. So no read of an old record

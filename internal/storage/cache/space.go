@@ -23,8 +23,8 @@ type space struct {
 	limitBytes           int64
 	// initialSpaceBytes is what the cache could have taken when it was opened.
 	initialSpaceBytes int64
-	// isScarce says that the claimed tables fill most of the limit, or exceed it.
-	isScarce bool
+	// isSpaceLow says that the claimed tables fill most of the limit, or exceed it.
+	isSpaceLow bool
 	// Until growsAt, which follows a failed write, the cache is limited to loweredLimitBytes.
 	growsAt           time.Duration
 	loweredLimitBytes int64
@@ -55,8 +55,8 @@ func (d *diskCache) updateLimit() {
 		return
 	}
 	d.limitBytes = d.computeLimit(freeBytes + d.sumUsedBytes(0))
-	d.makeRoom(priorityCount)
-	d.isScarce = d.owned.TotalBytes+d.followed.TotalBytes > d.limitBytes/8*7
+	d.evictToFit(priorityCount)
+	d.isSpaceLow = d.owned.TotalBytes+d.followed.TotalBytes > d.limitBytes/8*7
 	d.publishStats()
 }
 
@@ -74,23 +74,23 @@ func (d *diskCache) getLimitBytes() int64 {
 	return d.limitBytes
 }
 
-// getFillRoom returns the bytes that the fill may add at a priority. It displaces only lower ones.
-func (d *diskCache) getFillRoom(needed priority) int64 {
+// getFillBudget returns the bytes that the fill may add at a priority. It displaces only lower ones.
+func (d *diskCache) getFillBudget(needed priority) int64 {
 	return d.getLimitBytes() - d.getLimitBytes()/fillMarginDivisor - d.sumUsedBytes(needed)
 }
 
-// getReplacementRoom is getFillRoom for bytes that cost no further GET. Those of owned shards also displace older
+// getReplacementBudget is getFillBudget for bytes that cost no further GET. Those of owned shards also displace older
 // chunks of their own priority, unless they are cold.
-func (d *diskCache) getReplacementRoom(needed priority) int64 {
+func (d *diskCache) getReplacementBudget(needed priority) int64 {
 	if needed >= priorityOwnedNear {
 		needed++
 	}
 	return d.getLimitBytes() - d.sumUsedBytes(needed)
 }
 
-// reserve takes the absent chunks of candidates for which getRoom has space, and evicts others for them.
-func (d *diskCache) reserve(t *cachedTable, candidates chunkRange, getRoom func(priority) int64) reservation {
-	r := reservation{table: t, generation: t.generation}
+// reserve takes the absent chunks of candidates for which getBudget has space, and evicts others for them.
+func (d *diskCache) reserve(t *cachedTable, candidates chunkRange, getBudget func(priority) int64) reservation {
+	r := reservation{table: t, clearCount: t.clearCount}
 	if d.timedFiles.isStalled() || t.needsRemoval {
 		return r
 	}
@@ -99,12 +99,12 @@ func (d *diskCache) reserve(t *cachedTable, candidates chunkRange, getRoom func(
 			continue
 		}
 		needed := t.getPriority(c.getClass())
-		if chunks = d.limitChunks(t, chunks, getRoom(needed)); chunks.isEmpty() {
+		if chunks = d.limitChunks(t, chunks, getBudget(needed)); chunks.isEmpty() {
 			continue
 		}
 		d.setState(t, chunks, chunkReserved)
-		d.makeRoom(needed + 1)
-		// Other reservations may hold the room.
+		d.evictToFit(needed + 1)
+		// Other reservations may hold the space.
 		kept := d.limitChunks(t, chunks, d.getAllocatedBytes(t, chunks)+d.getLimitBytes()-d.sumUsedBytes(0))
 		d.setState(t, chunkRange{kept.end, chunks.end}, chunkAbsent)
 		if !kept.isEmpty() {
@@ -145,8 +145,8 @@ func (d *diskCache) endTurn(t *cachedTable, q *tableQueue) {
 	t.setQueue(kindEviction, q, d.turnCount)
 }
 
-// makeRoom evicts chunks below the priority kept, the lowest first, until the cache is within its limit.
-func (d *diskCache) makeRoom(kept priority) {
+// evictToFit evicts chunks below the priority kept, the lowest first, until the cache is within its limit.
+func (d *diskCache) evictToFit(kept priority) {
 	limitBytes := d.getLimitBytes()
 	for victim := range kept {
 		excessBytes := d.sumUsedBytes(0) - limitBytes
@@ -170,7 +170,7 @@ func (d *diskCache) makeRoom(kept priority) {
 // most the table's end. It returns their size.
 func (d *diskCache) evictChunks(t *cachedTable, victim priority, maxBytes int64) (evictedBytes int64) {
 	rest := chunkRange{int(t.evictionIndex), d.getAllChunks(t).end}
-	evicted := reservation{table: t, generation: t.generation}
+	evicted := reservation{table: t, clearCount: t.clearCount}
 	t.evictionIndex = 0
 	d.changeTable(t, func() {
 		for chunks, c := range t.chunks.iterate(rest) {

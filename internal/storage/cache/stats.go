@@ -50,10 +50,10 @@ func (c *Cache) GetStats() Stats {
 
 // publishStats requires the mutex.
 func (d *diskCache) publishStats() {
-	room := d.measureFillRoom()
+	budget := d.measureFillBudget()
 	d.stats.Store(&DiskStats{
 		DiskBytes: d.sumUsedBytes(0), DiskLimitBytes: d.limitBytes, Owned: d.owned.Warmth, Successor: d.followed,
 		IndexBytes: d.owned.indexBytes, WorkingSetBytes: d.owned.workingSetBytes,
-		IsFilling: d.isFilling(&room),
+		IsFilling: d.isFilling(&budget),
 	})
 }

@@ -57,7 +57,7 @@ func planTableErasures(source *reader.Source, tables []*table.Info, rules Rules)
 	names := slices.Sorted(maps.Keys(rules.deletions))
 	selectCovered := func(info *table.Info) []string {
 		start, _ := slices.BinarySearch(names, string(info.First.Account))
-		end, _ := slices.BinarySearch(names, string(row.GetSuccessor(info.Last.Account)))
+		end, _ := slices.BinarySearch(names, string(row.GetNextName(info.Last.Account)))
 		return names[start:end]
 	}
 	tables = slices.DeleteFunc(tables, func(info *table.Info) bool { return len(selectCovered(info)) == 0 })

@@ -5,8 +5,8 @@ import "slices"
 // Policy is size-tiered compaction without fixed tiers. It merges adjacent runs only if the result
 // is GrowthFactor times larger than the largest of them, so a byte is rewritten at most
 // log(shard size / checkpoint size) / log(GrowthFactor) times, however irregular the checkpoints
-// are. A sealed run is no input, which ends that growth with age. journal/compaction-policy.md and
-// journal/sealed-runs.md have the measurements behind the defaults.
+// are. A sealed run is no input, which ends that growth with age. journal/decisions/compaction-policy.md and
+// journal/decisions/sealed-runs.md have the measurements behind the defaults.
 type Policy struct {
 	GrowthFactor float64
 	// MaxRunCount is the number of idle runs between two sealed ones above which the best merge happens regardless.

@@ -32,7 +32,7 @@ func simulatePolicy(
 	return 1 + float64(writtenBytes)/float64(addedBytes), mergeRatio, meanRunCount, maxRunCount
 }
 
-// TestPolicyBoundsRunsAndRewrites logs, with -v, the table in journal/compaction-policy.md.
+// TestPolicyBoundsRunsAndRewrites logs, with -v, the table in journal/decisions/compaction-policy.md.
 func TestPolicyBoundsRunsAndRewrites(t *testing.T) {
 	for _, p := range []Policy{
 		{1.1, 64, 0}, {1.5, 64, 0}, {2.5, 64, 0}, {3.5, 64, 0}, {5, 64, 0}, {8, 64, 0}, {3.5, 12, 0}, DefaultPolicy,

@@ -79,7 +79,7 @@ func (r RowSearch) searchKeys(source *reader.Source, info *table.Info, chunkByte
 	if err != nil {
 		return false, err
 	}
-	bounds := row.Range{Start: row.Key{Account: r.Account}, End: row.Key{Account: row.GetSuccessor(r.Account)}}
+	bounds := row.Range{Start: row.Key{Account: r.Account}, End: row.Key{Account: row.GetNextName(r.Account)}}
 	for rows := source.StreamKeys(loaded[0], &bounds, chunkBytes); ; {
 		if next, err := rows.Next(); next == nil || !next.Revision.IsAfter(r.Deletion) {
 			return next != nil, err

@@ -7,7 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// resolution turns the operations of one request into puts and deletes. See journal/resolved-operations.md.
+// resolution turns the operations of one request into puts and deletes. See journal/decisions/resolved-operations.md.
 type resolution struct {
 	// account stands in for a pointer to the write, which would move every write to the heap.
 	account  []byte

@@ -63,7 +63,7 @@ type accountState struct {
 	expired   ExpiredRecords
 }
 
-// maybeUseLookup reads lookup in place of the tables. What the memtables do not decide has not changed since it began.
+// maybeUseLookup reads lookup instead of the tables. What the memtables do not decide has not changed since it began.
 func (a *accountState) maybeUseLookup(account []byte) {
 	if a.lookup == nil {
 		return

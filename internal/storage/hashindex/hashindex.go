@@ -1,7 +1,7 @@
 // Package hashindex is the slots of a hash table whose elements are in an array of the caller.
 //
 // A slot has 4 bytes and no pointer. So a search for an absent key reads one cache line of a small array, where
-// Go's map follows three pointers to one that also holds the keys. See journal/write-path.md.
+// Go's map follows three pointers to one that also holds the keys. See journal/decisions/write-path.md.
 package hashindex
 
 import (

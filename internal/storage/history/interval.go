@@ -17,7 +17,7 @@ import (
 
 var errOutsideTimeline = errors.New("a row has no commit time")
 
-// TooLargeError reports that tables would decode to more than the caller has room for.
+// TooLargeError reports that tables would decode to more than the caller has capacity for.
 type TooLargeError struct{ DecodedBytes int64 }
 
 func (e *TooLargeError) Error() string {

@@ -21,7 +21,7 @@ type Merge struct {
 
 // SelectMerge returns the first two or more of candidates whose writes take at most maxBytes together, or else no
 // inputs. Stored sizes do not bound that, and ReadWrites holds a whole interval. None of the first skippedCount
-// candidates fits with its successor.
+// candidates fits with the next one.
 func SelectMerge(
 	source *reader.Source, candidates []manifest.Interval, maxBytes int64,
 ) (merge Merge, skippedCount int, err error) {

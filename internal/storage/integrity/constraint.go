@@ -8,7 +8,7 @@
 //  4. no later version has replaced its tables.
 //
 // Such a manifest loses nothing, even if it is not the newest. Recoveries, owners, backups and
-// Verify share these checks. All of it is task code.
+// a Verifier share these checks. All of it is task code.
 package integrity
 
 import (
@@ -182,9 +182,9 @@ func CheckOrigin(
 	current, err := clustermap.Load(ctx, client)
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
-		// That is a fault of the map, and no reason to doubt the manifest's fence.
+		// That is a fault of the map, and no reason to suspect the manifest's fence.
 		return nil
-	case err == nil && int(m.Shard) < len(current.Shards) && m.Epoch > current.Shards[m.Shard].LastActive().Epoch:
+	case err == nil && int(m.Shard) < len(current.Shards) && m.Epoch > current.Shards[m.Shard].GetLastActive().Epoch:
 		return NewManifestError(m, "its epoch %d is newer than the shard's in object %s", m.Epoch, clustermap.Key)
 	}
 	return err
@@ -205,7 +205,9 @@ type TableAudit struct {
 	// Damage names the manifest's tables that are missing or have another size.
 	Damage       []*record.Error
 	hasWrongSize bool
-	Unreferenced []table.ID
+	// hasEndedMerge says that the damage includes all that the end of one of the manifest's merges would delete.
+	hasEndedMerge bool
+	Unreferenced  []table.ID
 	// MissingList is the manifest's table list, if the listing lacks it. Its holder can store it again.
 	MissingList *manifest.TableList
 	// listing has the unreferenced tables, and those of another size.
@@ -246,7 +248,23 @@ func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch rec
 			audit.hasWrongSize = audit.hasWrongSize || !errors.Is(err, bucket.ErrNotFound)
 		}
 	}
+	audit.hasEndedMerge = slices.ContainsFunc(m.Merges, func(merge manifest.Merge) bool {
+		return lacksAllInputs(m, merge, unconfirmed)
+	})
 	return audit
+}
+
+// lacksAllInputs is the only sign of a later version if the last range of merge had no output. One missing table is
+// more likely lost.
+func lacksAllInputs(m *manifest.Manifest, merge manifest.Merge, missing map[table.ID]*table.Info) bool {
+	retained := map[table.ID]bool{}
+	for _, info := range m.History.ListTables() {
+		retained[info.ID] = true
+	}
+	inputs := slices.DeleteFunc(slices.Concat(m.Runs[merge.Start:merge.End]...),
+		func(info *table.Info) bool { return retained[info.ID] })
+	isStored := func(info *table.Info) bool { return missing[info.ID] == nil }
+	return len(inputs) > 1 && !slices.ContainsFunc(inputs, isStored)
 }
 
 // CheckManifest applies rule 4. A manifest of format version 1 names no cluster, so a table of
@@ -257,13 +275,17 @@ func (a *TableAudit) CheckManifest() *record.Error {
 		return NewManifestError(a.manifest,
 			"it may be an old version: it needs %s, which is missing or damaged, and does not name %s",
 			a.Damage[0].ObjectKey, a.Unreferenced[index].ObjectKey())
+	case a.hasEndedMerge:
+		return NewManifestError(a.manifest,
+			"it may be an old version: all inputs of an unfinished merge are missing or damaged, among %d such tables",
+			len(a.Damage))
 	case a.hasWrongSize && a.manifest.ClusterID == "":
 		return NewManifestError(a.manifest, "it does not match %s", a.Damage[0].Message)
 	}
 	return nil
 }
 
-// mayReplaceTables reports whether a later version can have put id in the place of the manifest's tables. Such a
+// mayReplaceTables reports whether a later version can have put id instead of the manifest's tables. Such a
 // version adds no table of an earlier epoch, and a checkpoint replaces none.
 func (a *TableAudit) mayReplaceTables(id table.ID) bool {
 	return a.manifest.ClusterID == "" || id.Epoch >= a.manifest.Epoch && id.Number < table.FirstCheckpointNumber

@@ -56,11 +56,6 @@ type Verifier struct {
 	CheckedBytes, TotalBytes atomic.Int64
 }
 
-// Verify checks the manifests and tables of all shards against each other.
-func Verify(ctx context.Context, client bucket.Client) (Report, error) {
-	return (&Verifier{Client: client}).Run(ctx)
-}
-
 type shardCheck struct {
 	// constraint has only the shard until hasConstraint.
 	constraint    Constraint

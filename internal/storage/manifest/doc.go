@@ -3,7 +3,7 @@
 //
 // # Stored format
 //
-// The manifest is an envelope (docs/formats.md).
+// The manifest is an envelope (docs/internals/formats.md).
 //
 //	manifest = shard u32, epoch u32, sequence u64, checkpoint, horizon_ms i64, erased_index u64, list<run>,
 //	           cluster_id bytes*, heads_index u64*, heads run*, list<merge>*, history*,

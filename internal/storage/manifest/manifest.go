@@ -51,8 +51,8 @@ func ParseObjectKey(key string) (shard record.ShardID, isManifest bool) {
 	return shard, err == nil && GetObjectKey(shard) == key
 }
 
-// IsSuccessorOf reports whether m is the same version as earlier, or can have replaced it.
-func (m *Manifest) IsSuccessorOf(earlier *Manifest) bool {
+// IsDescendantOf reports whether m is the same version as earlier, or can have replaced it.
+func (m *Manifest) IsDescendantOf(earlier *Manifest) bool {
 	if m.Sequence == earlier.Sequence {
 		// Some stores give the same content a new ETag when it is restored.
 		return m.ETag == earlier.ETag || bytes.Equal(m.Encode(), earlier.Encode())

@@ -94,7 +94,7 @@ func (m *Manifest) ReplaceRuns(start, end int, runs []Run) {
 	m.Merges = slices.DeleteFunc(m.Merges, func(merge Merge) bool { return merge.Start == merge.End })
 }
 
-// Replacements maps a table to those that take its place, which may be none.
+// Replacements maps a table to those that replace it, which may be none.
 type Replacements map[table.ID]Run
 
 // ReplaceTables applies replacements to the runs and the unfinished merges.

@@ -22,7 +22,8 @@ var (
 const listedRunDivisor = 8
 
 // TableList is an immutable object with the tables of a shard's large runs, so that the versions of the manifest do
-// not repeat them. It is stored and collected like a table, since it has users' keys. See journal/table-lists.md.
+// not repeat them. It is stored and collected like a table, since it has users' keys.
+// See journal/decisions/table-lists.md.
 //
 // Each of its runs begins a run of every manifest that names it. So it never outlives one of its tables.
 type TableList struct {
@@ -180,7 +181,7 @@ func (m *Manifest) getRoot() *Manifest {
 	return root
 }
 
-// encodeStored is Encode with a reference in the place of List.
+// encodeStored is Encode with a reference instead of List.
 func (m *Manifest) encodeStored() []byte {
 	if m.List == nil {
 		return m.Encode()

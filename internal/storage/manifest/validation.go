@@ -84,7 +84,7 @@ func (m *Manifest) checkIndexes() error {
 
 // checkProgress checks that no counter of m is below that of previous.
 func (m *Manifest) checkProgress(previous *Manifest) error {
-	if m.Sequence != previous.Sequence+1 || !m.IsSuccessorOf(previous) {
+	if m.Sequence != previous.Sequence+1 || !m.IsDescendantOf(previous) {
 		return fmt.Errorf("epoch %d and revision %s do not follow epoch %d and revision %s of version %d",
 			m.Epoch, m.Checkpoint.Position, previous.Epoch, previous.Checkpoint.Position, previous.Sequence)
 	}
@@ -103,7 +103,7 @@ func checkMonotonic[T int64 | uint64](name string, value, previous T) error {
 	return nil
 }
 
-// checkTables checks that m names only stored tables, each in one place besides the history, and that a
+// checkTables checks that m names only stored tables, each once besides the history, and that a
 // table leaves the runs only as the input of a job. Collection would delete any other for good.
 func (m *Manifest) checkTables(change Change) error {
 	isStored := change.Previous.CollectTableIDs()

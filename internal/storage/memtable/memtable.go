@@ -72,7 +72,7 @@ type appendState struct {
 	rowCount, pendingRowCount, pendingCount int
 }
 
-// grow makes room for count more elements. It grows by half, because the quarter that append adds
+// grow allocates space for count more elements. It grows by half, because the quarter that append adds
 // to a large slice would copy each element five times.
 func grow[T any](elements []T, count int) []T {
 	if len(elements)+count <= cap(elements) {
@@ -91,7 +91,7 @@ func prefetchNext[T any](elements []T) {
 // Prefetch loads what Allocate and Add read.
 func (m *Memtable) Prefetch() { prefetch.Load(&m.appendState) }
 
-// Allocate returns an empty slice with room for the next entry, or nil if that should be an object of
+// Allocate returns an empty slice with space for the next entry, or nil if that should be an object of
 // its own. Entries that share a slab cost the garbage collector one cache miss and not one each.
 func (m *Memtable) Allocate(sizeBytes int) []byte {
 	// These arrive while the caller fills the entry.

@@ -18,21 +18,21 @@ const (
 	debtRoundCount = 4
 	// A step that takes over maxStepDuration has queued for a link or a processor. Alone it takes half as long.
 	maxStepDuration = 5 * time.Second
-	// initialCeilingFactor times minBytes is the ceiling before any step has ended.
-	initialCeilingFactor = 8
+	// initialUpperLimitFactor times minBytes is the ceiling before any step has ended.
+	initialUpperLimitFactor = 8
 	// yieldInterval separates two reductions by Yield.
 	yieldInterval = time.Second
 )
 
 // Window bounds the bytes of the steps in flight, and so their memory and their rate. It is between minBytes and
 // maxBytes: as large as the planned steps need, under a ceiling that follows the node's links and processors.
-// A larger step runs alone. See journal/rewrite-window.md.
+// A larger step runs alone. See journal/decisions/rewrite-window.md.
 type Window struct {
 	// FavorsOrdinary takes the larger share from the urgent steps.
 	FavorsOrdinary bool
 
-	minBytes, maxBytes, ceilingBytes int64
-	nextYieldAt                      time.Duration
+	minBytes, maxBytes, upperLimitBytes int64
+	nextYieldAt                         time.Duration
 	// debtBytes is the size of the planned steps that have not ended. peakDebtBytes is its maximum while any waits.
 	debtBytes, peakDebtBytes int64
 
@@ -46,7 +46,9 @@ type Window struct {
 
 // NewWindow returns a Window of minBytes to maxBytes.
 func NewWindow(minBytes, maxBytes int64) Window {
-	return Window{minBytes: minBytes, maxBytes: maxBytes, ceilingBytes: min(initialCeilingFactor*minBytes, maxBytes)}
+	return Window{
+		minBytes: minBytes, maxBytes: maxBytes, upperLimitBytes: min(initialUpperLimitFactor*minBytes, maxBytes),
+	}
 }
 
 // fairQueue has the next step of each pipeline, and gives all pipelines equal bytes, by self-clocked fair queueing.
@@ -80,13 +82,13 @@ func (q *fairQueue) pop() waitingStep {
 func (w *Window) GetUsedBytes() int64 { return w.usedBytes }
 
 func (w *Window) getLimitBytes() int64 {
-	return max(min(w.peakDebtBytes/debtRoundCount, w.ceilingBytes), w.minBytes)
+	return max(min(w.peakDebtBytes/debtRoundCount, w.upperLimitBytes), w.minBytes)
 }
 
 // Yield halves the ceiling, because more important work is late.
 func (w *Window) Yield(now time.Duration) {
 	if now >= w.nextYieldAt {
-		w.ceilingBytes, w.nextYieldAt = max(w.ceilingBytes/2, w.minBytes), now+yieldInterval
+		w.upperLimitBytes, w.nextYieldAt = max(w.upperLimitBytes/2, w.minBytes), now+yieldInterval
 	}
 }
 
@@ -94,9 +96,9 @@ func (w *Window) Yield(now time.Duration) {
 func (w *Window) observeStep(sizeBytes int64, duration, now time.Duration) {
 	switch {
 	case duration > maxStepDuration:
-		w.ceilingBytes = max(w.ceilingBytes-sizeBytes/2, w.minBytes)
-	case now >= w.nextYieldAt && w.peakDebtBytes/debtRoundCount > w.ceilingBytes:
-		w.ceilingBytes = min(w.ceilingBytes+sizeBytes, w.maxBytes)
+		w.upperLimitBytes = max(w.upperLimitBytes-sizeBytes/2, w.minBytes)
+	case now >= w.nextYieldAt && w.peakDebtBytes/debtRoundCount > w.upperLimitBytes:
+		w.upperLimitBytes = min(w.upperLimitBytes+sizeBytes, w.maxBytes)
 	}
 }
 
@@ -105,7 +107,8 @@ func (w *Window) addDebt(sizeBytes int64) {
 	w.peakDebtBytes = max(w.peakDebtBytes, w.debtBytes)
 }
 
-// acquire calls start, possibly at once, when it is the step's turn and there is room. The holder must call release.
+// acquire calls start, possibly at once, when it is the step's turn and there is capacity. The holder must call
+// release.
 func (w *Window) acquire(sizeBytes int64, isUrgent bool, start func()) {
 	if isUrgent {
 		w.urgent.push(sizeBytes, start)
@@ -135,8 +138,8 @@ func (w *Window) startWaiting() {
 		if isUrgent == w.FavorsOrdinary {
 			leadFactor *= shareFactor
 		}
-		hasRoom := w.stepCount < maxStepCount && w.usedBytes+queue.steps[0].sizeBytes <= w.getLimitBytes()
-		if w.stepCount > 0 && !hasRoom {
+		hasCapacity := w.stepCount < maxStepCount && w.usedBytes+queue.steps[0].sizeBytes <= w.getLimitBytes()
+		if w.stepCount > 0 && !hasCapacity {
 			return
 		}
 		step := queue.pop()

@@ -38,10 +38,10 @@ func (l *windowLoad) runRounds(count int, stepDuration time.Duration) {
 	}
 }
 
-func (l *windowLoad) expectUsedBytes(t *testing.T, situation string, expected int64) {
+func (l *windowLoad) expectUsedBytes(t *testing.T, testCase string, expected int64) {
 	t.Helper()
 	if l.GetUsedBytes() != expected {
-		t.Errorf("%s: %d bytes are in flight, expected %d", situation, l.GetUsedBytes(), expected)
+		t.Errorf("%s: %d bytes are in flight, expected %d", testCase, l.GetUsedBytes(), expected)
 	}
 }
 

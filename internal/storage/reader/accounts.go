@@ -17,7 +17,7 @@ import (
 func ListAccounts(
 	s *Source, memtables []*memtable.Memtable, m *manifest.Manifest, query *record.Query, lostTables []table.ID,
 ) ([]byte, error) {
-	bounds := &row.Range{Start: row.Key{Account: row.GetSuccessor(query.Account)}, End: row.Everything.End}
+	bounds := &row.Range{Start: row.Key{Account: row.GetNextName(query.Account)}, End: row.Everything.End}
 	s.lostTables = lostTables
 	skipsDamage := query.Kind == record.QueryIntactAccounts
 	var inputs []row.Iterator
@@ -69,7 +69,7 @@ func iterateAccounts(s *Source, tables manifest.Run, bounds *row.Range, damage *
 	return row.Concatenate(len(tables), func(index int) (row.Iterator, error) {
 		info, rest := tables[index], *bounds
 		if index > 0 {
-			rest.Start.Account = row.GetSuccessor(tables[index-1].Last.Account)
+			rest.Start.Account = row.GetNextName(tables[index-1].Last.Account)
 		}
 		if bytes.Compare(info.Last.Account, rest.Start.Account) < 0 {
 			return nil, nil

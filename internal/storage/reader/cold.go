@@ -6,7 +6,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 )
 
-// coldReads divides the room for reads that use the bucket among accounts. A read holds its memory while
+// coldReads divides the capacity for reads that use the bucket among accounts. A read holds its memory while
 // its GETs wait for their turn, so a flood could otherwise keep other accounts from getting that far.
 type coldReads struct {
 	mutex          sync.Mutex

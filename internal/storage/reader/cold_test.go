@@ -6,7 +6,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 )
 
-func TestFloodingAccountsLeaveRoomForColdReads(t *testing.T) {
+func TestFloodingAccountsLeaveCapacityForColdReads(t *testing.T) {
 	// Small reads are bounded by their count, and large ones by their memory.
 	for fetchedBytes, expectedCounts := range map[int64][]int{0: {32, 16, 8}, 3 << 20: {9, 4, 2}} {
 		pool := NewPool(Limits{MemoryBytes: 64 << 20, ColdCount: 64})

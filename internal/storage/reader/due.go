@@ -10,7 +10,7 @@ import (
 const maxDueCount = 1000
 
 // DueError reports that a read has met records whose expiry has passed. A record is absent only once the log has its
-// delete, so the caller deletes them and reads again. See journal/expiry.md.
+// delete, so the caller deletes them and reads again. See journal/decisions/expiry.md.
 type DueError struct {
 	Keys []row.Key
 	// LastExpiryMs is the highest expiry among them.

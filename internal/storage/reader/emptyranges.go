@@ -82,9 +82,9 @@ func (g EmptyRanges) findContaining(key *row.Key) (_ *row.Range, index int) {
 	return g.ranges[index], index
 }
 
-// findLoneKey returns the key that alone separates the empty range which ends at key, in the direction isReverse, from
-// the next one, and that next one. It returns nil otherwise.
-func (g EmptyRanges) findLoneKey(key *row.Key, isReverse bool) (lone *row.Key, next *row.Range) {
+// findIsolatedKey returns the key that alone separates the empty range which ends at key, in the direction isReverse,
+// from the next one, and that next one. It returns nil otherwise.
+func (g EmptyRanges) findIsolatedKey(key *row.Key, isReverse bool) (isolated *row.Key, next *row.Range) {
 	lowerIndex := g.findTouching(&row.Range{Start: *key, End: *key}).Start
 	if isReverse {
 		lowerIndex--
@@ -93,8 +93,8 @@ func (g EmptyRanges) findLoneKey(key *row.Key, isReverse bool) (lone *row.Key, n
 		return nil, nil
 	}
 	lower, upper := g.ranges[lowerIndex], g.ranges[lowerIndex+1]
-	name, isSuccessor := bytes.CutSuffix(upper.Start.Name, []byte{0})
-	if !isSuccessor || lower.End.Compare(&row.Key{
+	name, isNextName := bytes.CutSuffix(upper.Start.Name, []byte{0})
+	if !isNextName || lower.End.Compare(&row.Key{
 		Account: upper.Start.Account, Collection: upper.Start.Collection, Name: name,
 	}) != 0 {
 		return nil, nil
@@ -175,7 +175,7 @@ func getKeyRange(key *row.Key) row.Range {
 	start := key.Clone()
 	return row.Range{
 		Start: start,
-		End:   row.Key{Account: start.Account, Collection: start.Collection, Name: row.GetSuccessor(key.Name)},
+		End:   row.Key{Account: start.Account, Collection: start.Collection, Name: row.GetNextName(key.Name)},
 	}
 }
 

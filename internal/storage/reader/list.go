@@ -35,7 +35,7 @@ func getListRange(query *record.Query) row.Range {
 	case query.Reverse && bytes.Compare(query.Key, bounds.End.Name) < 0:
 		bounds.End.Name = query.Key
 	case !query.Reverse && bytes.Compare(query.Key, query.Start) >= 0:
-		bounds.Start.Name = row.GetSuccessor(query.Key)
+		bounds.Start.Name = row.GetNextName(query.Key)
 	}
 	return bounds
 }
@@ -78,7 +78,7 @@ func (w *pageWriter) writeLayers(layers []layer, bounds row.Range, isReverse boo
 		for emptyRange != nil && !w.hasMore && err == nil {
 			*bounds.GetOrigin(isReverse) = *emptyRange.GetOrigin(!isReverse)
 			w.Recorder.extend(&emptyRange.Start, &emptyRange.End, false, isReverse)
-			emptyRange, err = w.writeLoneRecord(&bounds, isReverse)
+			emptyRange, err = w.writeIsolatedRecord(&bounds, isReverse)
 		}
 		if err != nil {
 			return err
@@ -87,10 +87,10 @@ func (w *pageWriter) writeLayers(layers []layer, bounds row.Range, isReverse boo
 	return nil
 }
 
-// writeLoneRecord saves a seek in every layer if bounds begin with a record that lies alone between two empty ranges,
-// and is in a memtable, like a new job of a queue. It then appends that record, and returns the second range.
-func (w *pageWriter) writeLoneRecord(bounds *row.Range, isReverse bool) (*row.Range, error) {
-	key, nextRange := w.view.EmptyRanges.findLoneKey(bounds.GetOrigin(isReverse), isReverse)
+// writeIsolatedRecord saves a seek in every layer if bounds begin with a record that lies alone between two empty
+// ranges, and is in a memtable, like a new job of a queue. It then appends that record, and returns the second range.
+func (w *pageWriter) writeIsolatedRecord(bounds *row.Range, isReverse bool) (*row.Range, error) {
+	key, nextRange := w.view.EmptyRanges.findIsolatedKey(bounds.GetOrigin(isReverse), isReverse)
 	if key == nil || key.Compare(&bounds.Start) < 0 || key.Compare(&bounds.End) >= 0 {
 		return nil, nil
 	}
@@ -100,7 +100,7 @@ func (w *pageWriter) writeLoneRecord(bounds *row.Range, isReverse bool) (*row.Ra
 	}
 	w.Recorder.passRecord(key, w.gapCost, isReverse)
 	w.gapCost = 0
-	return nextRange, cmp.Or(w.countWork(loneRecordCost), w.addRecord(&found))
+	return nextRange, cmp.Or(w.countWork(isolatedRecordCost), w.addRecord(&found))
 }
 
 // writeScan ends early at an empty range that is worth a seek, and returns it.

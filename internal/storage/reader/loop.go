@@ -18,9 +18,9 @@ const (
 	recentPartCount = 4096
 	// A full cache admits one in blockAdmissionInterval of the blocks that are read twice in that time. A block that
 	// is read often gets in soon enough. With all, the cache would turn over several times a second, keep only what is
-	// read more often than that, and be most of the node's garbage. See journal/merged-rows.md.
+	// read more often than that, and be most of the node's garbage. See journal/decisions/merged-rows.md.
 	blockAdmissionInterval = 17
-	// The disk cache hears of one in hitSampleInterval hits in memory.
+	// The disk cache learns of one in hitSampleInterval hits in memory.
 	hitSampleInterval = 7
 )
 

@@ -18,7 +18,7 @@ import (
 // A first page with random keys takes a few records from every run, and so two blocks of each. For a collection that is
 // listed often, the memory cache therefore keeps the highest records of all runs together. That takes a fraction of the
 // blocks' memory, and a list then searches no table. Writes change nothing, since a list adds the memtables.
-// See journal/merged-rows.md.
+// See journal/decisions/merged-rows.md.
 const (
 	// mergedRows have the records of a hot section, up to maxMergedBytes.
 	maxMergedBytes = 48 << 10

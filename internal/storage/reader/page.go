@@ -9,13 +9,13 @@ import (
 )
 
 // The work that one read may do on the event loop, and in a task before it yields its processor.
-// Opening a scan counts as scanCost rows, a search in the memtables as loneRecordCost, and a row as one more for each
-// bytesPerRow.
+// Opening a scan counts as scanCost rows, a search in the memtables as isolatedRecordCost, and a row as one more for
+// each bytesPerRow.
 const (
-	maxWorkRowCount = 2048
-	scanCost        = 32
-	loneRecordCost  = 4
-	bytesPerRow     = 1 << 10
+	maxWorkRowCount    = 2048
+	scanCost           = 32
+	isolatedRecordCost = 4
+	bytesPerRow        = 1 << 10
 )
 
 var (
@@ -167,7 +167,7 @@ func (v *View) AppendPage(dst []byte, s *Source, request Request) (page []byte, 
 	case record.QueryExport:
 		err = w.writeRevision()
 		if err == nil {
-			err = w.writeRange(getAccountRange(query.Account, query.Collection, row.GetSuccessor(query.Key)), false)
+			err = w.writeRange(getAccountRange(query.Account, query.Collection, row.GetNextName(query.Key)), false)
 		}
 	default:
 		err = record.Errorf(record.CodeInvalidArgument, "query kind %d does not read one account", query.Kind)

@@ -11,7 +11,7 @@ import (
 )
 
 // A lookup in one run is a chain of dependent loads, most of which miss the processor's caches. So a read takes
-// each step for all runs before the next, and the misses of the runs overlap. See journal/cheap-lookups.md.
+// each step for all runs before the next, and the misses of the runs overlap. See journal/decisions/cheap-lookups.md.
 
 // expectedRunCount is above the number of runs of most shards.
 const expectedRunCount = 12
@@ -86,7 +86,7 @@ func prefetchAccounts(probes []probe, account []byte) {
 
 // isExcludedOnDisk reports whether the stored partition of key shows that its run has nothing for the read. So old
 // data, whose metadata far exceeds the memory, costs little for each such run, and evicts nothing. A partition that is
-// read again soon, or for which there is room, is loaded instead.
+// read again soon, or for which there is capacity, is loaded instead.
 func (s *Source) isExcludedOnDisk(p *probe, key *row.Key) bool {
 	if s.canBlock() || p.root == nil || s.cache.HasFreeMemory() {
 		return false

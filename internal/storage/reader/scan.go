@@ -163,7 +163,7 @@ func (i *layerIterator) LoadValue() (err error) {
 			rest := c.bounds
 			*rest.GetOrigin(c.isReverse) = i.current.Key
 			if c.isReverse {
-				rest.End.Name = row.GetSuccessor(rest.End.Name)
+				rest.End.Name = row.GetNextName(rest.End.Name)
 			}
 			return c.fetchRound(values.extent, i.cursor.partition, &rest)
 		})

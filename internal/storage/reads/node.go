@@ -44,13 +44,15 @@ type Node struct {
 	snapshots     snapshotSet
 	accountLists  limiter.Queue
 	emptyRanges   emptyRangeSet
+	// taskCountByAccount divides pending by Task.accountHash.
+	taskCountByAccount map[uint64]int
 }
 
 // NewNode returns a Node without shards.
 func NewNode(config Config) *Node {
 	return &Node{
 		config: config, cachedSource: reader.NewCachedSource(config.Cache), pool: reader.NewPool(config.Limits),
-		pending: map[*Task]struct{}{}, callers: map[Caller]*Task{},
+		pending: map[*Task]struct{}{}, callers: map[Caller]*Task{}, taskCountByAccount: map[uint64]int{},
 		accountLists: limiter.Queue{MaxCount: math.MaxInt, MaxBytes: config.Limits.MemoryBytes / accountListDivisor},
 	}
 }

@@ -159,7 +159,7 @@ func (s *Shard) CollectPinnedTables() (pinned map[table.ID]bool) {
 		if pinned == nil {
 			pinned = map[table.ID]bool{}
 		}
-		end := row.Key{Account: row.GetSuccessor(held.account)}
+		end := row.Key{Account: row.GetNextName(held.account)}
 		bounds := row.Range{Start: row.Key{Account: held.account}, End: end}
 		for _, run := range held.view.Manifest.Runs {
 			for _, info := range run.FindTables(&bounds) {

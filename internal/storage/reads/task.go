@@ -10,8 +10,12 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
-// readFailureLifetime is how long a failed read is reported if no other uses the bucket.
-const readFailureLifetime = 15 * time.Second
+const (
+	// readFailureLifetime is how long a failed read is reported if no other uses the bucket.
+	readFailureLifetime = 15 * time.Second
+	// While the bucket is overloaded, an account with more than maxLightTaskCount tasks exceeds its share.
+	maxLightTaskCount = 4
+)
 
 var errReadEnded = record.Errorf(record.CodeUnavailable, "the read was cancelled or has passed its timeout")
 
@@ -27,7 +31,7 @@ type Caller struct {
 // CancelRead ends the pending read of caller, if there is one. Its callback still runs, later.
 func (n *Node) CancelRead(caller Caller) {
 	if t := n.callers[caller]; t != nil {
-		t.isCallerGone = true
+		t.isCallerDisconnected = true
 		t.cancel()
 	}
 }
@@ -36,7 +40,7 @@ func (n *Node) CancelRead(caller Caller) {
 func (n *Node) CancelReads(connection any) {
 	for t := range n.pending {
 		if t.Caller.Connection == connection {
-			t.isCallerGone = true
+			t.isCallerDisconnected = true
 			t.cancel()
 		}
 	}
@@ -74,7 +78,9 @@ type Task struct {
 	ctx                  context.Context // The loop cancels it, and the task's context exists only in the task.
 	cancel               context.CancelFunc
 	deadline, bucketWait time.Duration
-	isCallerGone         bool
+	accountHash          uint64
+	hasAccount           bool
+	isCallerDisconnected bool
 	hasUsedDisk          bool
 }
 
@@ -84,8 +90,9 @@ func (t *Task) GetBucketWait() time.Duration { return t.bucketWait }
 // StartTask runs t, and charges its GETs to account.
 func (s *Shard) StartTask(t *Task, account []byte, timeout time.Duration) {
 	n, state := s.node, s.store.GetState()
-	t.shard = s
-	t.ctx, t.cancel = context.WithCancel(bucket.WithRequester(context.Background(), record.HashAccount(account)))
+	t.shard, t.accountHash, t.hasAccount = s, record.HashAccount(account), len(account) > 0
+	t.ctx, t.cancel = context.WithCancel(bucket.WithRequester(context.Background(), t.accountHash))
+	n.taskCountByAccount[t.accountHash]++
 	t.deadline, n.pending[t] = n.config.Executor.Now()+timeout, struct{}{}
 	if t.Caller.Connection != nil {
 		n.callers[t.Caller] = t
@@ -183,22 +190,35 @@ func (t *Task) endAttempt(err error) {
 	case err != nil && t.ctx.Err() != nil && !record.IsCorruption(err):
 		t.finish(errReadEnded)
 	case errors.Is(err, bucket.ErrOverloaded):
-		t.finish(record.NewRefusal(record.CodeUnavailable, record.CauseBucket, bucket.RequesterTimeout/2, err.Error()))
+		t.finish(t.newBucketRefusal(err))
 	default:
 		t.finish(s.store.DescribeFailure(err))
 	}
+}
+
+// newBucketRefusal uses CodeBufferFull, which a fail-fast client does not retry, for an account that exceeds its share.
+// Only the owner can tell: each of many gateways sees a few calls of a flood, and each retry holds an HTTP connection.
+func (t *Task) newBucketRefusal(err error) *record.Error {
+	code := record.CodeUnavailable
+	if t.hasAccount && t.shard.node.taskCountByAccount[t.accountHash] > maxLightTaskCount {
+		code = record.CodeBufferFull
+	}
+	return record.NewRefusal(code, record.CauseBucket, bucket.RequesterTimeout/2, err.Error())
 }
 
 func (t *Task) finish(failure *record.Error) {
 	n := t.shard.node
 	t.cancel()
 	delete(n.pending, t)
+	if n.taskCountByAccount[t.accountHash]--; n.taskCountByAccount[t.accountHash] == 0 {
+		delete(n.taskCountByAccount, t.accountHash)
+	}
 	if n.callers[t.Caller] == t {
 		delete(n.callers, t.Caller)
 	}
 	if closed := t.shard.store.GetState().Failure; closed != nil {
 		failure = closed
-	} else if failure == errReadEnded && t.isCallerGone {
+	} else if failure == errReadEnded && t.isCallerDisconnected {
 		failure = ErrReadCancelled
 	}
 	t.Done(failure)

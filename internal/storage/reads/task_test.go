@@ -1,9 +1,11 @@
 package reads_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/reads"
@@ -54,6 +56,33 @@ func TestReadRestartsAfterMergesUntilItsTimeout(t *testing.T) {
 		if attemptCount != expectedAttemptCount || hasSucceeded != (attemptCount > mergeCount) {
 			t.Errorf("with %d merges, the read made %d attempts, expected %d; hasSucceeded is %t",
 				mergeCount, attemptCount, expectedAttemptCount, hasSucceeded)
+		}
+	}
+}
+
+func TestOverloadedBucketRefusesOnlyExcessOfAccountWithBufferFull(t *testing.T) {
+	executor := new(tasktest.Executor)
+	node := reads.NewNode(reads.Config{Executor: executor, Limits: reader.Limits{ColdCount: 100}})
+	shard := node.NewShard(0, mergingStore{executor: executor, node: node})
+	read := func(*reader.Source) error { return bucket.ErrOverloaded }
+	// The second round shows that finished tasks no longer count.
+	for round := range 2 {
+		bufferFullCounts := map[string]int{}
+		for account, taskCount := range map[string]int{"flooding": 20, "light": 4, "": 20} {
+			for range taskCount {
+				shard.StartTask(&reads.Task{
+					Prepare: func() (reads.TableRead, *record.Error) { return read, nil },
+					Done: func(failure *record.Error) {
+						if failure.Code == record.CodeBufferFull && failure.Cause == record.CauseBucket {
+							bufferFullCounts[account]++
+						}
+					},
+				}, []byte(account), time.Second)
+			}
+		}
+		executor.RunTasks()
+		if expected := map[string]int{"flooding": 16}; !maps.Equal(bufferFullCounts, expected) {
+			t.Errorf("round %d: the counts of CodeBufferFull are %v, expected %v", round, bufferFullCounts, expected)
 		}
 	}
 }

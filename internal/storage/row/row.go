@@ -25,8 +25,8 @@ import (
 // MaxName sorts after every valid name, because 0xff never occurs in UTF-8.
 var MaxName = []byte{0xff}
 
-// GetSuccessor returns the lowest byte string that sorts after name.
-func GetSuccessor(name []byte) []byte { return slices.Concat(name, []byte{0}) }
+// GetNextName returns the lowest byte string that sorts after name.
+func GetNextName(name []byte) []byte { return slices.Concat(name, []byte{0}) }
 
 // Key identifies a row. The zero Key precedes every row.
 type Key struct{ Account, Collection, Name []byte }

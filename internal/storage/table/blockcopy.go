@@ -7,7 +7,7 @@ import (
 
 // Compression is most of the cost of a rewrite. An erasure keeps nearly all value blocks whole, and so does a merge of
 // runs that have many records of each collection. A Builder that gets all values of a compressed block in succession
-// therefore stores the block as it was. See journal/rewrite-window.md.
+// therefore stores the block as it was. See journal/decisions/rewrite-window.md.
 
 const (
 	// A block below minCopiedDivisor of the usual size is not copied, so that it can join its neighbors.

@@ -15,12 +15,12 @@ const (
 	MaxBlockTargetBytes = 1 << 20
 	// partitionDivisor of the block size is the size of a partition.
 	partitionDivisor = 4
-	// expectedHotDivisor of a table is the room with which its hot section starts.
+	// expectedHotDivisor of a table is the space with which its hot section starts.
 	expectedHotDivisor = 4
 
 	// From format version 3 on, a value block ends at valueBlockDivisor of the block size. A key block ends with
 	// the value block in which it reaches keyBlockDivisor of that size, or its values reach maxValuesFactor
-	// times it. At twice its size it ends the value block. See journal/keys-and-values.md.
+	// times it. At twice its size it ends the value block. See journal/decisions/keys-and-values.md.
 	valueBlockDivisor = 4
 	keyBlockDivisor   = 12
 	maxValuesFactor   = 2
@@ -53,7 +53,7 @@ type Builder struct {
 // builders keeps the small buffers of released builders.
 var builders = sync.Pool{New: func() any { return new(Builder) }}
 
-// NewBuilder returns a builder that ends a block once it has blockBytes, with room for expectedBytes.
+// NewBuilder returns a builder that ends a block once it has blockBytes, with space for expectedBytes.
 func NewBuilder(id ID, blockBytes int, expectedBytes int64) *Builder {
 	b, _ := builders.Get().(*Builder)
 	blockBytes = min(blockBytes, MaxBlockTargetBytes)
@@ -160,7 +160,7 @@ func (b *Builder) appendRow(next *row.Row) int {
 	return b.blocks.getSizeBytes() + b.keys.decodedBytes - sizeBefore
 }
 
-// reserveBytes gives a full hot section the room of the whole table in one step, where append would copy it often.
+// reserveBytes gives a full hot section the space of the whole table in one step, where append would copy it often.
 func (b *Builder) reserveBytes(sizeBytes int) {
 	data, tableBytes := b.blocks.data, cap(b.otherSection.blocks.data)
 	if b.isHot && cap(data)-len(data) < sizeBytes+b.blockBytes && cap(data) < tableBytes/2 {

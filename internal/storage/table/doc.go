@@ -4,7 +4,7 @@
 // the partitions. The manifest has the root's checksum, the root those of the partitions, they those of
 // the key blocks, and these those of the value blocks, so every byte that is read is tied to the
 // manifest. The package performs no I/O.
-// docs/formats.md defines the notation below.
+// docs/internals/formats.md defines the notation below.
 //
 // # Rows
 //
@@ -69,7 +69,7 @@
 //
 // # Row block
 //
-// Versions 1 and 2 have these in place of both, and end one at 32 KiB. The content is its rows, a u32
+// Versions 1 and 2 have these instead of both, and end one at 32 KiB. The content is its rows, a u32
 // offset for each, and their count as a u32. A row is:
 //
 //   - offset of the account, and of the collection: varint each; a field earlier in the block, shared

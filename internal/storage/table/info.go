@@ -131,9 +131,6 @@ func (i *Info) PrecedesVersion(version int) bool {
 // SizeBytes returns the size of the object.
 func (i *Info) SizeBytes() int64 { return i.DataBytes + i.MetadataBytes + footerBytes }
 
-// GetDataLocation returns the location of all blocks.
-func (i *Info) GetDataLocation() Location { return Location{StoredBytes: int(i.DataBytes)} }
-
 // GetColdLocation returns the location of the blocks before GetHotLocation.
 func (i *Info) GetColdLocation() Location {
 	return Location{StoredBytes: int(i.GetHotLocation().Offset)}
@@ -182,7 +179,7 @@ func (i *Info) CoversAccount(account []byte) bool {
 // GetRange returns the lowest range that contains the table's keys.
 func (i *Info) GetRange() row.Range {
 	end := i.Last
-	end.Name = row.GetSuccessor(end.Name)
+	end.Name = row.GetNextName(end.Name)
 	return row.Range{Start: i.First, End: end}
 }
 

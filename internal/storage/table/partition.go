@@ -177,7 +177,7 @@ func (r *Root) IterateAccounts(bounds *row.Range, loadPartition func(index int) 
 		}
 		rest := *bounds
 		if distance > 0 {
-			rest.Start.Account = row.GetSuccessor(r.GetLastKey(start + distance - 1).Account)
+			rest.Start.Account = row.GetNextName(r.GetLastKey(start + distance - 1).Account)
 		}
 		return &directoryIterator{
 			decoder: p.directory.seek(rest.Start.Account), bounds: &rest, hasSummaries: p.directory.hasSummaries,

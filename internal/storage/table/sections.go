@@ -10,7 +10,7 @@ import (
 
 // Most reads take the highest keys of a collection, which are a small and scattered part of a table. Format version 4
 // stores them together in a hot section, so that a cache can fetch them with one GET and keep them without their
-// neighbours. See journal/working-set.md.
+// neighbours. See journal/decisions/working-set.md.
 const (
 	// MaxHotRecordCount covers a page of the default limit, and the row that shows whether there are more.
 	MaxHotRecordCount = record.DefaultPageLimit + 1

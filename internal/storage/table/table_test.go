@@ -146,12 +146,12 @@ func parseTestMetadata(info *Info, object []byte) *Metadata {
 func TestDetectsBlockOfTableWithSameID(t *testing.T) {
 	forEachVersion(t, func(t *testing.T, version int) {
 		info, object := buildSmallTable(version, "value")
-		twinInfo, twin := buildSmallTable(version, "other")
-		if twinInfo.DataBytes != info.DataBytes {
+		duplicateInfo, duplicate := buildSmallTable(version, "other")
+		if duplicateInfo.DataBytes != info.DataBytes {
 			t.Fatal("the tables differ in layout, so the test proves nothing")
 		}
 		values := parseTestMetadata(info, object).GetEntry(0).Values
-		copy(object, twin[:cmp.Or(values.End(), info.DataBytes)])
+		copy(object, duplicate[:cmp.Or(values.End(), info.DataBytes)])
 		_, err := readTable(info, object)
 		if err == nil || !strings.Contains(err.Error(), "belongs to another table") {
 			t.Errorf("a block of another cluster's table gave %v", err)
@@ -294,7 +294,7 @@ func FuzzMetadata(f *testing.F) {
 	})
 }
 
-// FuzzBlock decodes a block of rows or of keys in place of a table's first, and reads the values that it names.
+// FuzzBlock decodes a block of rows or of keys instead of a table's first, and reads the values that it names.
 func FuzzBlock(f *testing.F) {
 	var infos []*Info
 	var objects [][]byte
@@ -316,6 +316,31 @@ func FuzzBlock(f *testing.F) {
 			block.Decode(new(parseTestMetadata(info, object).GetEntry(0)), stored) == nil {
 			block.SearchRange(&row.Everything)
 			_, _ = appendRows(nil, info, object, &block)
+		}
+	})
+}
+
+// A checkpoint of account deletions has partitions before it is known whether any block follows.
+func TestTableOfOnlyAccountsHasSeveralPartitions(t *testing.T) {
+	forEachVersion(t, func(t *testing.T, version int) {
+		const accountCount = 1000
+		builder := newTestBuilder(1200, version)
+		for index := range accountCount {
+			builder.Add(&row.Row{
+				Key: row.Key{Account: fmt.Appendf(nil, "%05d", index)}, Revision: record.Position{Epoch: 1, Index: 1},
+			})
+		}
+		info, object := builder.Finish()
+		metadata, err := ParseMetadata(info, object[info.DataBytes:][:info.MetadataBytes])
+		if err != nil {
+			t.Fatal(err)
+		}
+		accounts, count := metadata.IterateAccounts(&row.Everything), 0
+		for next, _ := accounts.Next(); next != nil; next, _ = accounts.Next() {
+			count++
+		}
+		if count != accountCount {
+			t.Errorf("the table has %d accounts, expected %d", count, accountCount)
 		}
 	})
 }

@@ -1,6 +1,6 @@
 package aged
 
-// Latencies has the figures by which two phases are compared, in milliseconds.
+// Latencies has the measurements by which two phases are compared, in milliseconds.
 type Latencies struct{ ReadP99, WriteP99, LongestRead, LongestWrite, RecentReadP99 float64 }
 
 // GetLatencies covers all calls of the phase.

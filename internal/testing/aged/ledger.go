@@ -274,7 +274,7 @@ func (l *ledger) checkRange(c *dataset.Collection, read span, lowest, highest da
 	return nil
 }
 
-// checkUnacknowledged judges a found record that is neither aged nor acknowledged. It requires l.mutex.
+// checkUnacknowledged checks a found record that is neither aged nor acknowledged. It requires l.mutex.
 func (l *ledger) checkUnacknowledged(c *dataset.Collection, read span, found observation) error {
 	e, isSent := l.unacknowledged[recordID{found.key, c.GetID()}]
 	switch {

@@ -52,7 +52,7 @@ func (o *Options) getRateFactor(at time.Time) float64 {
 type Config struct {
 	Options
 	Client client.Options
-	// OtherSystem, unless nil, gets the calls in place of a cluster.
+	// OtherSystem, unless nil, gets the calls instead of a cluster.
 	OtherSystem Caller
 	Shape       dataset.Shape
 	Part        dataset.Part
@@ -60,9 +60,9 @@ type Config struct {
 	HotClientCount uint
 	// Rate is the whole cluster's writes a second, outside a spike.
 	Rate float64
-	// StandInURL, unless empty, adds the bucket's requests to the figures.
+	// StandInURL, unless empty, adds the bucket's requests to the measurements.
 	StandInURL string
-	// Summaries receives each phase's figures.
+	// Summaries receives each phase's measurements.
 	Summaries io.Writer
 	// OnWrite, which may be nil, and OnMismatch are called concurrently.
 	OnWrite    func(bench.WriteOutcome)
@@ -121,7 +121,7 @@ func (l *Load) getTraffic(phaseName string) traffic {
 	return t
 }
 
-// RunPhase sends load until run returns, waits for the replies and prints the figures.
+// RunPhase sends load until run returns, waits for the replies and prints the measurements.
 func (l *Load) RunPhase(ctx context.Context, name string, run func()) error {
 	result, err := l.runTraffic(ctx, name, run, l.getTraffic(name))
 	if result != nil {

@@ -20,7 +20,7 @@ const (
 // neighbourRate is a node's share of the requests at the spike.
 const neighbourRate = 9000
 
-// PhaseResult has the figures of one phase.
+// PhaseResult has the measurements of one phase.
 type PhaseResult struct {
 	recorder  *recorder
 	bucket    bucketUsage

@@ -17,7 +17,7 @@ type verifiedRecords struct {
 	hashes []atomic.Uint64
 }
 
-// newVerifiedRecords has room for several times the first pages of all accounts.
+// newVerifiedRecords has space for several times the first pages of all accounts.
 func newVerifiedRecords(accountCount int) *verifiedRecords {
 	const slotsPerAccount, maxSlotCount = 512, 1 << 24
 	return &verifiedRecords{maphash.MakeSeed(), make([]atomic.Uint64, min(accountCount*slotsPerAccount, maxSlotCount))}

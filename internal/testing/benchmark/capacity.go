@@ -214,7 +214,7 @@ func (r *capacityRun) holdStep(step aged.Step, isChosen bool) bool {
 	}
 	if result.MeetsTarget() || isChosen {
 		result.PrintSummary(r.output)
-		r.AddFigure("hold", "%v; %.0f checkpoints and %.0f merges; busy a request: loop %.1f µs, workers %.1f µs",
+		r.AddMeasurement("hold", "%v; %.0f checkpoints and %.0f merges; busy a request: loop %.1f µs, workers %.1f µs",
 			result, after.checkpoints-before.checkpoints, after.merges-before.merges,
 			(after.loopSeconds-before.loopSeconds)*1e6/float64(result.CountRequests()),
 			(after.workerSeconds-before.workerSeconds)*1e6/float64(result.CountRequests()))
@@ -247,7 +247,7 @@ func (r *capacityRun) measure() {
 func (r *capacityRun) findCapacity() float64 {
 	hold := func(rate float64) bool { return r.holdStep(aged.Step{Rate: rate}, false) }
 	rate := findHighestRate(r.options.FirstRate, minRequestRate, r.probeRate, hold)
-	r.AddFigure("capacity", "%.0f requests/s", rate)
+	r.AddMeasurement("capacity", "%.0f requests/s", rate)
 	if rate == 0 {
 		r.AddViolation(verdict.Timing, "not even %d requests/s were held", minRequestRate)
 	} else if r.lastMiss.IsGeneratorLimited() {
@@ -267,7 +267,7 @@ func (r *capacityRun) measureKill(step aged.Step) {
 		return
 	}
 	result.PrintSummary(r.output)
-	r.AddFigure("through a kill", "%v", result)
+	r.AddMeasurement("through a kill", "%v", result)
 	if count := result.CountFailures(); count > 0 {
 		r.AddViolation(verdict.Timing, "%d calls failed through the kill", count)
 	}

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// maxSlowdown bounds each figure by that of the first table count.
+	// maxSlowdown bounds each measurement by that of the first table count.
 	maxSlowdown = 1.5
 	// countCheckpointAge gives every shard a commit within the warm-up, and about twice the commits of the spike.
 	countCheckpointAge = 30 * time.Second
@@ -53,8 +53,8 @@ type Count struct {
 	Profile string        `placeholder:"DIR" help:"Write CPU profiles of the last hold and takeover to this directory."`
 }
 
-// countFigures are those of one table count.
-type countFigures struct{ hold, kill aged.Latencies }
+// countLatencies are those of one table count.
+type countLatencies struct{ hold, kill aged.Latencies }
 
 // Measure builds the data set unless it exists.
 func (m *Count) Measure(ctx context.Context, output io.Writer) (total verdict.Result, _ error) {
@@ -65,14 +65,14 @@ func (m *Count) Measure(ctx context.Context, output io.Writer) (total verdict.Re
 		return total, err
 	}
 	defer removeStandIn()
-	var baseline *countFigures
+	var baseline *countLatencies
 	for _, tableCount := range m.Tables {
 		result, err := m.runCluster(ctx, output, standIn.Binary, tableCount, func(r *capacityRun) {
-			figures := m.measureCluster(r)
+			latencies := m.measureCluster(r)
 			if baseline == nil {
-				baseline = figures
-			} else if figures != nil {
-				compareFigures(r.Reporter, figures, baseline)
+				baseline = latencies
+			} else if latencies != nil {
+				compareLatencies(r.Reporter, latencies, baseline)
 			}
 		})
 		if total.ViolationCount += result.ViolationCount; err != nil {
@@ -156,7 +156,7 @@ func installPlaceholders(c *testcluster.Cluster, tableCount int) {
 }
 
 // measureCluster returns nil after an abort.
-func (m *Count) measureCluster(r *capacityRun) *countFigures {
+func (m *Count) measureCluster(r *capacityRun) *countLatencies {
 	step := aged.Step{Rate: m.Rate}
 	// An idle node would estimate its garbage, and so read placeholders.
 	_, err := r.load.RunWrites(r.Context, m.Rate/3, func() {
@@ -195,10 +195,10 @@ func (m *Count) measureCluster(r *capacityRun) *countFigures {
 	if count := hold.CountFailures() + kill.CountFailures(); count > 0 {
 		r.AddViolation(verdict.Timing, "%d calls failed", count)
 	}
-	figures := &countFigures{hold.GetLatencies(), kill.GetLatencies()}
-	r.AddFigure("hold", "%+v ms", figures.hold)
-	r.AddFigure("through a kill", "%+v ms", figures.kill)
-	return figures
+	latencies := &countLatencies{hold.GetLatencies(), kill.GetLatencies()}
+	r.AddMeasurement("hold", "%+v ms", latencies.hold)
+	r.AddMeasurement("through a kill", "%+v ms", latencies.kill)
+	return latencies
 }
 
 // startSuccessorProfile covers the first seconds of a takeover, if --profile asks for that.
@@ -228,11 +228,11 @@ func checkNodes(r *capacityRun, phase string, nodes []int) {
 	if problems := fmt.Sprintf("%+v", r.GetStatus().Problems); strings.Contains(problems, "/tables/") {
 		r.AddViolation(verdict.Safety, "%s: status names a table: %s", phase, problems)
 	}
-	r.AddFigure(phase+": peak memory", "%v", peaks)
+	r.AddMeasurement(phase+": peak memory", "%v", peaks)
 }
 
-func compareFigures(r *verdict.Reporter, actual, baseline *countFigures) {
-	for _, figure := range []struct {
+func compareLatencies(r *verdict.Reporter, actual, baseline *countLatencies) {
+	for _, measurement := range []struct {
 		name             string
 		actual, baseline float64
 	}{
@@ -242,10 +242,10 @@ func compareFigures(r *verdict.Reporter, actual, baseline *countFigures) {
 		{"read p99 through the kill", actual.kill.ReadP99, baseline.kill.ReadP99},
 		{"longest write", actual.kill.LongestWrite, baseline.kill.LongestWrite},
 	} {
-		ratio := figure.actual / figure.baseline
-		r.AddFigure(figure.name, "%.1f ms, %.2f times the baseline's", figure.actual, ratio)
+		ratio := measurement.actual / measurement.baseline
+		r.AddMeasurement(measurement.name, "%.1f ms, %.2f times the baseline's", measurement.actual, ratio)
 		if ratio > maxSlowdown {
-			r.AddViolation(verdict.Timing, "the %s is over %.1f times the baseline's", figure.name, maxSlowdown)
+			r.AddViolation(verdict.Timing, "the %s is over %.1f times the baseline's", measurement.name, maxSlowdown)
 		}
 	}
 }

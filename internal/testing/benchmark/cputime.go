@@ -14,7 +14,7 @@ import (
 	"github.com/wuhollow/qshard/internal/testing/aged"
 )
 
-// stepResult adds the CPU time of each role to the figures of a step.
+// stepResult adds the CPU time of each role to the measurements of a step.
 type stepResult struct {
 	*aged.PhaseResult
 	ownerTime, followerTime, generatorTime time.Duration

@@ -54,7 +54,7 @@ func watchFill(c *testcluster.Cluster, directory string) (report func()) {
 			return slices.IndexFunc(samples, func(s sample) bool { return s.megabytes >= ratio*final })
 		}
 		first, last := samples[max(findSample(0.05)-1, 0)], samples[findSample(0.95)]
-		c.AddFigure("fill of "+filepath.Base(directory),
+		c.AddMeasurement("fill of "+filepath.Base(directory),
 			"95%% of its final %.0f MB after %.1f s, at %.0f MB/s from 5%% on",
 			final, last.seconds, (last.megabytes-first.megabytes)/(last.seconds-first.seconds))
 	}

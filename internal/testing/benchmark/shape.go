@@ -120,7 +120,7 @@ func measureMoves(c *testcluster.Cluster, phaseName string, nodes []int) {
 	for _, node := range nodes {
 		fillBytes += c.GetCounters(node)["qshard_disk_cache_fill_bytes_total"]
 	}
-	c.AddFigure(phaseName, "the new nodes owned %d shards after %.1f s, and each had downloaded %.0f MB",
+	c.AddMeasurement(phaseName, "the new nodes owned %d shards after %.1f s, and each had downloaded %.0f MB",
 		expectedCount, elapsed.Seconds(), fillBytes/float64(len(nodes))/1e6)
 }
 

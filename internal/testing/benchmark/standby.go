@@ -126,7 +126,7 @@ func waitUntilFollowing(standby *testcluster.Cluster) {
 		}
 		return err
 	})
-	standby.AddFigure("following after", "%.1f s", time.Since(start).Seconds())
+	standby.AddMeasurement("following after", "%.1f s", time.Since(start).Seconds())
 }
 
 // sendLoad uses a process of its own, whose latencies the proxies cannot disturb.
@@ -149,7 +149,7 @@ func (s *Standby) sendLoad(cluster *testcluster.Cluster, name string, cpus []int
 	if err = errors.Join(err, json.Unmarshal(encoded.Bytes(), &report)); err != nil {
 		return fmt.Errorf("qshard bench: %w", err)
 	}
-	cluster.AddFigure(name, "%.0f writes/s, p50 %v ms, p99 %v ms, p99.9 %v ms, %.1f µs of CPU a write",
+	cluster.AddMeasurement(name, "%.0f writes/s, p50 %v ms, p99 %v ms, p99.9 %v ms, %.1f µs of CPU a write",
 		report.Rate, report.Write["p50"], report.Write["p99"], report.Write["p999"], report.CPU)
 	return nil
 }
@@ -188,8 +188,8 @@ func (s *Standby) measureLag(source, standby *testcluster.Cluster) error {
 	stopProbes()
 	stopPolls()
 	probes.Wait()
-	standby.AddFigure("lag of probes", "%s", describeDurations(measured))
-	standby.AddFigure("lag in status", "%s", describeDurations(reported))
+	standby.AddMeasurement("lag of probes", "%s", describeDurations(measured))
+	standby.AddMeasurement("lag in status", "%s", describeDurations(reported))
 	return err
 }
 

@@ -164,7 +164,7 @@ func (t *Throughput) runCase(c *testcluster.Cluster, argument caseArgument, outp
 	}
 	err = command.Run(c.Context, &cli.Streams{Output: output, Error: io.Discard})
 	fault.Wait()
-	c.AddFigure("hedged bytes", "%.2f%%", 100*computeHedgeRatio(before, c.GetStatus()))
+	c.AddMeasurement("hedged bytes", "%.2f%%", 100*computeHedgeRatio(before, c.GetStatus()))
 	return err
 }
 
@@ -185,7 +185,7 @@ func (t throughputCase) chooseNodes(cluster status.Cluster) (ids []string) {
 
 // computeHedgeRatio leaves out the nodes that have stopped reporting.
 func computeHedgeRatio(before, after status.Cluster) float64 {
-	initial := map[string]status.Figures{}
+	initial := map[string]status.NodeStats{}
 	for _, node := range before.Nodes {
 		initial[node.Incarnation] = node.Figures
 	}

@@ -49,7 +49,7 @@ type auditor struct {
 }
 
 func (a *auditor) audit(ctx context.Context, recording *Recording) {
-	a.AddFigure("loss reports", "%d", len(a.losses.reports))
+	a.AddMeasurement("loss reports", "%d", len(a.losses.reports))
 	a.checkRoutes(recording.Accounts, recording.Routes)
 	a.checkRefusals(recording)
 	a.checkBackgroundOutages(recording)
@@ -61,7 +61,7 @@ func (a *auditor) audit(ctx context.Context, recording *Recording) {
 	defer tasks.Wait()
 	tasks.Go(func() {
 		lossCount := a.checkHistories(recording.Accounts)
-		a.AddFigure("histories", "%s; %d accounts hit by a reported loss", summary, lossCount)
+		a.AddMeasurement("histories", "%s; %d accounts hit by a reported loss", summary, lossCount)
 	})
 	tasks.Go(func() { a.auditBackground(ctx, recording) })
 	tasks.Go(func() { a.auditComputed(ctx, recording.Computed) })
@@ -124,7 +124,7 @@ func (a *auditor) auditBackground(ctx context.Context, recording *Recording) {
 	if len(agedWrites.Entries) > 0 {
 		counts = agedWrites.ReadBack(ctx, a.cluster, testcluster.RecoveryTimeout, onMismatch)
 	}
-	a.AddFigure("background audit", "%d writes present, %d wrong, %d lost outside the promise and reported",
+	a.AddMeasurement("background audit", "%d writes present, %d wrong, %d lost outside the promise and reported",
 		counts.Verified, counts.Wrong-lossCount, lossCount)
 	if counts.Unverified > 0 {
 		a.AddViolation(verdict.Safety, "%d background writes could not be read back", counts.Unverified)
@@ -135,8 +135,8 @@ func sampleWrites[T any](writes []T) []T {
 	return slices.DeleteFunc(writes, func(T) bool { return rand.IntN(quickStride) > 0 })
 }
 
-// excuseDamage turns each permitted data_corrupt into a plain refusal.
-func (a *auditor) excuseDamage(account *history.Account) {
+// exemptDamage turns each permitted data_corrupt into a plain refusal.
+func (a *auditor) exemptDamage(account *history.Account) {
 	for _, operation := range account.Operations {
 		for index, attempt := range operation.Attempts {
 			if attempt.Code == record.CodeDataCorrupt && a.isDamaged(account.Shard, attempt.Return) {
@@ -186,7 +186,7 @@ func (a *auditor) completeHistories(ctx context.Context, accounts []*history.Acc
 		a.AddViolation(verdict.Safety, "the final reads failed: %v", err)
 	}
 	for _, account := range accounts {
-		a.excuseDamage(account)
+		a.exemptDamage(account)
 	}
 }
 

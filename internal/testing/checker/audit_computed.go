@@ -24,6 +24,6 @@ func (a *auditor) auditComputed(ctx context.Context, accounts []*computed.Accoun
 		sentCount, appliedCount = sentCount+len(account.Batches), appliedCount+count
 		readCount, expiryCount = readCount+len(account.Reads), expiryCount+len(account.Expiry.Puts)
 	}
-	a.AddFigure("batches with adds and appends", "%d sent, %d applied", sentCount, appliedCount)
-	a.AddFigure("atomic and waiting reads; expiring records", "%d; %d", readCount, expiryCount)
+	a.AddMeasurement("batches with adds and appends", "%d sent, %d applied", sentCount, appliedCount)
+	a.AddMeasurement("atomic and waiting reads; expiring records", "%d; %d", readCount, expiryCount)
 }

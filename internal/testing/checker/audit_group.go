@@ -25,6 +25,6 @@ func (a *auditor) auditGroup(ctx context.Context, group *consumergroup.Recording
 		a.AddViolation(verdict.Safety, "consumer group: %v", err)
 		return
 	}
-	a.AddFigure("consumer group", "%d pages committed, %d abandoned, %d stale commits refused; %d writes left",
+	a.AddMeasurement("consumer group", "%d pages committed, %d abandoned, %d stale commits refused; %d writes left",
 		counts.CommittedPages, counts.AbandonedPages, counts.StaleCommits, len(uncommitted))
 }

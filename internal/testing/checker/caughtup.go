@@ -13,15 +13,15 @@ import (
 	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
-// caughtUpJudge checks HasMore and StalledShardCount for one consumer. A page with neither must have passed
+// caughtUpChecker checks HasMore and StalledShardCount for one consumer. A page with neither must have passed
 // every write that was known to be durable before it was requested.
-type caughtUpJudge struct {
+type caughtUpChecker struct {
 	// durable has the last emitted position of each shard. passed is its value at the last such page.
 	durable, passed []record.Position
 }
 
-func newCaughtUpJudge(durable []record.Position) *caughtUpJudge {
-	return &caughtUpJudge{durable: slices.Clone(durable), passed: make([]record.Position, len(durable))}
+func newCaughtUpChecker(durable []record.Position) *caughtUpChecker {
+	return &caughtUpChecker{durable: slices.Clone(durable), passed: make([]record.Position, len(durable))}
 }
 
 func (l changeLog) listLastPositions() []record.Position {
@@ -35,7 +35,7 @@ func (l changeLog) listLastPositions() []record.Position {
 }
 
 // checkPage takes every page. isKept says that the consumer continues from its cursor.
-func (j *caughtUpJudge) checkPage(r *verdict.Reporter, page *client.ChangePage, isKept bool) {
+func (j *caughtUpChecker) checkPage(r *verdict.Reporter, page *client.ChangePage, isKept bool) {
 	for index := range page.Changes {
 		change := &page.Changes[index]
 		position := workload.ParseRevision(change.Revision)

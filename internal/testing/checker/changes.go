@@ -143,7 +143,7 @@ func startChangeMonitor(
 func (m *changeMonitor) consumePartition(
 	ctx context.Context, r *verdict.Reporter, cluster *client.Client, index int, random *rand.Rand,
 ) {
-	cursor, judge := &m.Cursors[index], newCaughtUpJudge(m.Live.listLastPositions())
+	cursor, judge := &m.Cursors[index], newCaughtUpChecker(m.Live.listLastPositions())
 	drawPause := func() time.Duration { return time.Duration(random.Int64N(int64(maxConsumerPause))) }
 	for pauseAt := time.Now().Add(2 * drawPause()); ctx.Err() == nil; {
 		page, err := cluster.ReadChanges(ctx, client.ChangeOptions{
@@ -193,7 +193,7 @@ func (l changeLog) catchUp(
 	for _, cursor := range cursors {
 		consumers.Go(func() {
 			options := client.ChangeOptions{Cursor: cursor, Limit: client.MaxChangeLimit}
-			judge := newCaughtUpJudge(durable)
+			judge := newCaughtUpChecker(durable)
 			for page, err := range a.cluster.CatchUpChanges(ctx, options, testcluster.RecoveryTimeout) {
 				l.recordPage(a.Reporter, &page)
 				judge.checkPage(a.Reporter, &page, err == nil)
@@ -259,7 +259,7 @@ func (a *auditor) startReplay(ctx context.Context, recording *Recording) (compar
 					shard, first.Count, second.Count)
 			}
 		}
-		a.AddFigure("change stream", "%d writes, read again in %v", totalCount, verdict.RoundDuration(duration))
+		a.AddMeasurement("change stream", "%d writes, read again in %v", totalCount, verdict.RoundDuration(duration))
 	}
 }
 

@@ -260,10 +260,10 @@ func TestLongestOutageListsItsRequests(t *testing.T) {
 	f := newFixture()
 	f.addOutage(10)
 	expected := "; requests: 08:00:30.001 read via : ok)"
-	figures := f.check(t).Figures
-	if !slices.ContainsFunc(figures, func(figure verdict.Figure) bool {
-		return strings.HasPrefix(figure.Value, "10s") && strings.HasSuffix(figure.Value, expected)
+	stats := f.check(t).Measurements
+	if !slices.ContainsFunc(stats, func(measurement verdict.Measurement) bool {
+		return strings.HasPrefix(measurement.Value, "10s") && strings.HasSuffix(measurement.Value, expected)
 	}) {
-		t.Errorf("the figures are %q, expected an outage of 10 s that ends with %q", figures, expected)
+		t.Errorf("the measurements are %q, expected an outage of 10 s that ends with %q", stats, expected)
 	}
 }

@@ -163,7 +163,7 @@ func (m *flushMonitor) listUnflushed(losses *lossPolicy) map[int][]acknowledgeme
 // checkAges requires that scans and acknowledgements have ended.
 func (m *flushMonitor) checkAges(r *verdict.Reporter, exempt *exemptions, losses *lossPolicy) {
 	ages := m.ages.Summarize()
-	r.AddFigure("unflushed age", "%v, of %d writes", ages, ages.Count)
+	r.AddMeasurement("unflushed age", "%v, of %d writes", ages, ages.Count)
 	if slowest, age := findLongest(maps.Values(m.slowest), exempt); age > guarantee.FlushDeadline {
 		r.AddViolation(verdict.Timing, "a write stayed unflushed for %v outside any exemption, the limit is %v: %v",
 			verdict.RoundDuration(age), guarantee.FlushDeadline, slowest)

@@ -195,12 +195,13 @@ func (t *traffic) runBench(ctx context.Context, load Load, options client.Option
 		return err
 	}
 	t.recording.Ledger, t.failedCallCount = *report.Ledger, report.Refused+report.Unknown+report.FailedReads
-	t.AddFigure("background writes", "%.0f/s: %d acknowledged, %d refused, %d unknown; %v",
+	t.AddMeasurement("background writes", "%.0f/s: %d acknowledged, %d refused, %d unknown; %v",
 		report.WritesPerSecond, report.Acknowledged, report.Refused, report.Unknown, report.Write)
-	t.AddFigure("background reads", "%.0f/s, %d failed; %v", report.ReadsPerSecond, report.FailedReads, report.Read)
-	t.AddFigure("longest outage", "%.1f ms", report.MaxOutage)
+	t.AddMeasurement("background reads", "%.0f/s, %d failed; %v", report.ReadsPerSecond, report.FailedReads,
+		report.Read)
+	t.AddMeasurement("longest outage", "%.1f ms", report.MaxOutage)
 	for _, cause := range slices.Sorted(maps.Keys(report.FailureCounts)) {
-		t.AddFigure("background failures", "%d × %s", report.FailureCounts[cause], cause)
+		t.AddMeasurement("background failures", "%d × %s", report.FailureCounts[cause], cause)
 	}
 	return nil
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
-// outageJudge bounds the outages that one kind of client has seen, and reports the longest after each fault.
-type outageJudge struct {
+// outageChecker bounds the outages that one kind of client has seen, and reports the longest after each fault.
+type outageChecker struct {
 	*auditor
 	placements placementLog
 	source     string
@@ -27,8 +27,8 @@ type describedOutage struct {
 	description string
 }
 
-func (a *auditor) newOutageJudge(recording *Recording, source string) *outageJudge {
-	return &outageJudge{
+func (a *auditor) newOutageChecker(recording *Recording, source string) *outageChecker {
+	return &outageChecker{
 		auditor: a, placements: recording.Placements, source: source, longest: map[string]describedOutage{},
 		violationCounts: map[string]map[string]int{},
 	}
@@ -36,7 +36,7 @@ func (a *auditor) newOutageJudge(recording *Recording, source string) *outageJud
 
 // checkOutage takes the account of a sequential client, whose requests tell an unwritable shard from a client
 // that was reading or pausing, or nil.
-func (j *outageJudge) checkOutage(outage shardInterval, account *sequential.Account) {
+func (j *outageChecker) checkOutage(outage shardInterval, account *sequential.Account) {
 	name := j.source
 	for _, f := range slices.Backward(j.faults) {
 		if f.Start.Before(outage.Start.Add(outage.getDuration() / 2)) {
@@ -66,36 +66,36 @@ func (j *outageJudge) checkOutage(outage shardInterval, account *sequential.Acco
 	}
 }
 
-func (j *outageJudge) addFigures() {
+func (j *outageChecker) addMeasurements() {
 	for _, name := range slices.Sorted(maps.Keys(j.longest)) {
-		j.AddFigure("longest outage of "+name, "%v outside exemptions (%.400s)",
+		j.AddMeasurement("longest outage of "+name, "%v outside exemptions (%.400s)",
 			verdict.RoundDuration(j.longest[name].duration), j.longest[name].description)
 		if counts := j.violationCounts[name]; counts != nil {
-			j.AddFigure("outages over the limit, by owner, of "+name, "%v", counts)
+			j.AddMeasurement("outages over the limit, by owner, of "+name, "%v", counts)
 		}
 	}
 	if j.exemptCount > 0 {
-		j.AddFigure("exempt outages of "+j.source, "%d", j.exemptCount)
+		j.AddMeasurement("exempt outages of "+j.source, "%d", j.exemptCount)
 	}
 }
 
 func (a *auditor) checkBackgroundOutages(recording *Recording) {
-	judge := a.newOutageJudge(recording, "the background")
+	checker := a.newOutageChecker(recording, "the background")
 	for _, outage := range recording.Outages {
-		judge.checkOutage(outage, nil)
+		checker.checkOutage(outage, nil)
 	}
-	judge.addFigures()
+	checker.addMeasurements()
 }
 
 // checkSequential requires an audited recording.
 func (a *auditor) checkSequential(recording *Recording) {
-	judge := a.newOutageJudge(recording, "a sequential client")
+	checker := a.newOutageChecker(recording, "a sequential client")
 	recording.Sequential.Check(a.Reporter, sequential.Policy{
 		Routes: recording.Routes, HasChanges: recording.Changes != nil, ErasureDeadline: a.erasureDeadline,
 		DescribeLoss: a.losses.describeLoss, IsDamaged: a.isDamaged,
 		CheckOutage: func(account *sequential.Account, start, end time.Time) {
-			judge.checkOutage(shardInterval{account.Shard, start, end}, account)
+			checker.checkOutage(shardInterval{account.Shard, start, end}, account)
 		},
 	})
-	judge.addFigures()
+	checker.addMeasurements()
 }

@@ -20,16 +20,16 @@ var readKindNames = [...]string{
 
 func (a *auditor) checkReadOutages(recording *Recording) {
 	for kind := history.KindGet; int(kind) < len(readKindNames); kind++ {
-		judge := a.newOutageJudge(recording, readKindNames[kind])
+		checker := a.newOutageChecker(recording, readKindNames[kind])
 		for _, outage := range findReadOutages(recording.Accounts, kind) {
-			judge.checkOutage(outage, nil)
+			checker.checkOutage(outage, nil)
 		}
 		for _, outage := range recording.ReadOutages {
 			if outage.Kind == kind {
-				judge.checkOutage(outage.Interval, nil)
+				checker.checkOutage(outage.Interval, nil)
 			}
 		}
-		judge.addFigures()
+		checker.addMeasurements()
 	}
 }
 

@@ -28,7 +28,7 @@ func TestUnreadDurableChangeNeedsHasMoreOrStalledShard(t *testing.T) {
 	position := record.Position{Epoch: 1, Index: 5}
 	withChange := client.ChangePage{Changes: []client.Change{{Revision: client.Revision(position.String())}}}
 	for index, empty := range []client.ChangePage{{}, {HasMore: true}, {StalledShardCount: 1}} {
-		r, judge := verdict.NewReporter(io.Discard), newCaughtUpJudge(make([]record.Position, 1))
+		r, judge := verdict.NewReporter(io.Discard), newCaughtUpChecker(make([]record.Position, 1))
 		judge.checkPage(r, &withChange, false)
 		judge.checkPage(r, &empty, true)
 		judge.checkPage(r, &withChange, true)

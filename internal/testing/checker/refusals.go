@@ -34,7 +34,7 @@ func (a *auditor) checkLastAcknowledgement(outage fault, accounts []*sequential.
 			}
 		}
 	}
-	a.AddFigure("last acknowledgement in "+outage.Name, "%v", verdict.RoundDuration(latest))
+	a.AddMeasurement("last acknowledgement in "+outage.Name, "%v", verdict.RoundDuration(latest))
 	if latest > guarantee.FlushDeadline {
 		a.AddViolation(verdict.Timing, "refusals: a write was acknowledged %v after the start of %s, the limit is %v",
 			verdict.RoundDuration(latest), outage.Name, guarantee.FlushDeadline)
@@ -62,5 +62,5 @@ func (a *auditor) checkIsolatedNodes(f fault, accounts []*history.Account) {
 			}
 		}
 	}
-	a.AddFigure("replies of the isolated nodes in "+f.Name, "%v", counts)
+	a.AddMeasurement("replies of the isolated nodes in "+f.Name, "%v", counts)
 }

@@ -97,7 +97,7 @@ func (o *AuditOptions) Audit(ctx context.Context, output io.Writer) (verdict.Res
 	a := &auditor{
 		Reporter: verdict.NewReporter(output), allowances: &allowances{}, cluster: cluster,
 		directory: filepath.Dir(o.File), maxOutage: o.MaxOutage, isQuick: o.Quick,
-		erasureDeadline: guarantee.GetConfirmationDeadline(o.ErasureDeadline),
+		erasureDeadline: guarantee.GetErasureCompletionDeadline(o.ErasureDeadline),
 	}
 	if len(o.Segments) > 0 {
 		a.storedLog, err = loadSegments(o.Segments, recording.Part)

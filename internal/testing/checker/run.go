@@ -36,7 +36,7 @@ type Config struct {
 	DiscountsStalls bool          `name:"discount-stalls" help:"Leave the machine's stalls out of time bounds."`
 
 	Scenario string `kong:"-"`
-	// Output receives events and figures as they occur.
+	// Output receives events and measurements as they occur.
 	Output io.Writer `kong:"-"`
 }
 
@@ -191,7 +191,7 @@ func restartFromBucket(c *testcluster.Cluster) {
 	}
 	c.RestartNodes(c.ListNodes()...)
 	c.WaitUntilReady()
-	c.AddFigure("restart from the bucket alone", "%v", verdict.RoundDuration(time.Since(start)))
+	c.AddMeasurement("restart from the bucket alone", "%v", verdict.RoundDuration(time.Since(start)))
 	// The audit reads far more cold data than any user would, and does not measure the bucket.
 	c.ConfigureBucket(bucketserver.Settings{})
 }

@@ -60,11 +60,21 @@ func TestScenariosOnRealProcesses(t *testing.T) {
 	}
 }
 
-// Two recorders share aged data behind TLS. All nodes are killed under their load, while the bucket takes no flush.
+// Only the aged background keeps to its recorder's part of the shards.
 func TestAuditAcceptsALossOnlyWithItsFault(t *testing.T) {
 	t.Parallel()
+	for name, isAged := range map[string]bool{"aged data": true, "new accounts": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkAuditOfPowerCut(t, isAged)
+		})
+	}
+}
+
+// Two recorders share a cluster behind TLS. All nodes are killed under their load, while the bucket takes no flush.
+func checkAuditOfPowerCut(t *testing.T, isAged bool) {
 	options, load := newTestOptions(t, 6), testLoad
-	options.TLS, load.IsAged, load.Aged = true, true, aged.Options{Mix: "social", Interval: time.Second}
+	options.TLS, load.IsAged, load.Aged = true, isAged, aged.Options{Mix: "social", Interval: time.Second}
 	load.Sequential.ProbeCount, load.Sequential.RollBackAfter = 2, time.Second
 	data := &dataset.Source{
 		Accounts: dataset.Accounts{AccountsPerNode: 50, Records: 100}, DataDir: t.TempDir(),

@@ -44,7 +44,7 @@ func (h *harness) checkSlowBucket() {
 	slowRate := h.measurePutRate()
 	w := closeWindow()
 	h.HealLinksAndBucket()
-	h.AddFigure("2 s PUTs", "%.1f PUT/s against %.1f; %d writes failed; %v",
+	h.AddMeasurement("2 s PUTs", "%.1f PUT/s against %.1f; %d writes failed; %v",
 		slowRate, normalRate, w.failureCount, w.latency.Summarize())
 	if w.failureCount > 0 {
 		h.AddViolation(verdict.Timing,
@@ -77,7 +77,7 @@ func (h *harness) checkBucketOutage(name string, inject func() time.Time) {
 	}
 	h.CheckBound(name+": last acknowledgement", max(0, closeWindow().lastAcknowledgement.Sub(faultTime)),
 		guarantee.FlushDeadline)
-	h.AddFigure(name+": cached reads", "%d of %d failed", failedReadCount, readCount)
+	h.AddMeasurement(name+": cached reads", "%d of %d failed", failedReadCount, readCount)
 	if failedReadCount > 0 {
 		h.AddViolation(verdict.Timing, "%s: %d of %d cached reads failed", name, failedReadCount, readCount)
 	}
@@ -125,7 +125,7 @@ func (h *harness) checkFlood() {
 	writers.Wait()
 	w := closeWindow()
 	h.HealLinksAndBucket()
-	h.AddFigure("flood", "%d writes of 256 KiB acknowledged and %d refused; %d writes of other accounts failed",
+	h.AddMeasurement("flood", "%d writes of 256 KiB acknowledged and %d refused; %d writes of other accounts failed",
 		acknowledgedCount.Load(), refusedCount.Load(), w.failureCount)
 	if h.IsRunning() && (refusedCount.Load() == 0 ||
 		w.failureCount > 0 && w.firstFailure.Completed.Before(getFirstRefusal())) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/bench/httpclient"
 	"github.com/wuhollow/qshard/internal/cli/bucketserver"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/server/sysinfo"
 	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
@@ -31,6 +33,7 @@ const (
 	longKeyCount        = 80_000
 	floodCheckpointAge  = 10 * time.Second
 	bucketFloodDuration = 16 * time.Second
+	floodBallastBytes   = 1 << 30
 )
 
 // recordClient is the Go client or the HTTP API.
@@ -40,7 +43,7 @@ type recordClient interface {
 }
 
 func shrinkCaches(c *Config) {
-	lightenLoad(c)
+	reduceLoad(c)
 	c.MemoryLimit, c.CacheLimit = cmp.Or(c.MemoryLimit, 512<<20), cmp.Or(c.CacheLimit, 16<<20)
 	c.prependArguments(fmt.Sprint("--checkpoint-age=", floodCheckpointAge))
 }
@@ -48,7 +51,10 @@ func shrinkCaches(c *Config) {
 // runBucketFlood asks for four times the GETs that the bucket allows, through the client of other calls.
 func runBucketFlood(h *harness) {
 	const getsPerNode = 92
-	defer bench.SpaceCollections()()
+	// This process receives 80 MB/s of values and opens thousands of connections. Its pauses would count as latency.
+	defer bench.ReduceGarbageCollection()()
+	defer runtime.KeepAlive(make([]byte, floodBallastBytes))
+	sysinfo.GrowDescriptorTable()
 	h.WaitUntilSettled()
 	h.fillOldAccounts(h.writeLargeValues)
 	getRate := float64(getsPerNode * h.config.NodeCount)
@@ -154,13 +160,13 @@ func (h *harness) checkBucketFlood(name string, c recordClient, floodRate float6
 	loads.Go(func() { other = offer(readOldRecord, drawOther, otherRate, bucketFloodDuration) })
 	loads.Wait()
 	after := h.GetBucketStats()
-	h.AddFigure(name+": flood", "%d of %d calls served; %d GETs, %d throttled",
+	h.AddMeasurement(name+": flood", "%d of %d calls served; %d GETs, %d throttled",
 		flood.Count-flood.FailedCount, flood.Count, after.Get-before.Get, after.Throttled-before.Throttled)
 	if flood.FailedCount == 0 || after.Throttled == before.Throttled {
 		h.AbortOnError(name, errors.New("the flood did not exceed the bucket's GET limit"))
 	}
 	h.checkUnaffected(name+": the same accounts' local calls", local, normal)
-	h.AddFigure(name+": other accounts' old records", "%d of %d failed; %v", other.FailedCount, other.Count, other)
+	h.AddMeasurement(name+": other accounts' old records", "%d of %d failed; %v", other.FailedCount, other.Count, other)
 	if other.FailedCount > 0 {
 		h.AddViolation(verdict.Timing, "%s: %d reads within their accounts' share failed", name, other.FailedCount)
 	}

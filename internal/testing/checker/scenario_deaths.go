@@ -74,10 +74,10 @@ func (t *deathTrial) checkTakeover(limit time.Duration) {
 	if len(late) > 0 {
 		slowest, _ = t.probeShards(t.faultTime, limit+guarantee.FailoverDeadline, late)
 	}
-	t.AddFigure(t.name, "writable after %v (limit %v); %d shards late, %d waiting",
+	t.AddMeasurement(t.name, "writable after %v (limit %v); %d shards late, %d waiting",
 		verdict.RoundDuration(slowest), limit, len(late), len(t.waiting))
 	for _, reason := range slices.Sorted(maps.Keys(reasonCounts)) {
-		t.AddFigure(t.name+": waiting", "%d shards %s", reasonCounts[reason], reason)
+		t.AddMeasurement(t.name+": waiting", "%d shards %s", reasonCounts[reason], reason)
 	}
 	if outage := t.closeWindow().getLongestOutage(unwritable); outage > limit {
 		t.AddViolation(verdict.Timing, "%s: a shard that took a write was then unwritable for %v, the limit is %v",

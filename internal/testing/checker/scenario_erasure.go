@@ -13,7 +13,7 @@ func (c *Config) getErasureDeadline() time.Duration {
 	words := strings.Fields(strings.ReplaceAll(strings.Join(c.NodeArguments, " "), "=", " "))
 	for index, word := range slices.Backward(words) {
 		if delay, err := time.ParseDuration(word); err == nil && index > 0 && words[index-1] == "--erasure-delay" {
-			return guarantee.GetConfirmationDeadline(delay)
+			return guarantee.GetErasureCompletionDeadline(delay)
 		}
 	}
 	return guarantee.DefaultErasureDeadline

@@ -144,11 +144,11 @@ func (p *pair) report(summary handover.Summary) {
 	if summary.RepeatedCount == 0 && !p.mayLose {
 		p.source.AddViolation(verdict.Safety, "the run proves nothing about retries: no write was repeated")
 	}
-	p.source.AddFigure("acknowledged writes", "%d, of which %d were repeated on the new primary",
+	p.source.AddMeasurement("acknowledged writes", "%d, of which %d were repeated on the new primary",
 		summary.AcknowledgedCount, summary.RepeatedCount)
-	p.source.AddFigure("lost writes", "%d, acknowledged within %v",
+	p.source.AddMeasurement("lost writes", "%d, acknowledged within %v",
 		summary.LostCount, verdict.RoundDuration(summary.LongestLoss))
-	p.source.AddFigure("the command took", "%v", verdict.RoundDuration(p.period.End.Sub(p.period.Start)))
+	p.source.AddMeasurement("the command took", "%v", verdict.RoundDuration(p.period.End.Sub(p.period.Start)))
 	p.source.CheckBound("from the command until every account has written again",
 		summary.LastResumption.Sub(p.period.Start), handoverDeadline)
 }

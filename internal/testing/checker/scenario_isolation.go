@@ -90,7 +90,7 @@ func runCacheFaults(h *harness) {
 		fileCount += h.CorruptCache(node)
 		h.RestartNodes(node)
 	}, func() {})
-	h.AddFigure("corrupt cache: damaged files", "%d", fileCount)
+	h.AddMeasurement("corrupt cache: damaged files", "%d", fileCount)
 
 	node, _ = h.chooseOwner()
 	var restore func()
@@ -145,7 +145,7 @@ func runPairReturn(h *harness) {
 
 func runFollowerFault(h *harness) {
 	// The p99.9 is the third slowest write of a trial, so one collection of this process would decide it.
-	defer bench.SpaceCollections()()
+	defer bench.ReduceGarbageCollection()()
 	h.repeatTrials(func(name string, index int) {
 		_, replicas := h.chooseShard()
 		follower, signal := replicas[1], []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL}[index%2]
@@ -159,7 +159,7 @@ func runFollowerFault(h *harness) {
 		h.waitUntilWritable(time.Now(), followed)
 		w := closeWindow()
 		latency := w.latency.Summarize()
-		h.AddFigure(fmt.Sprintf("%s: shards of a follower that is %v", name, signal), "%v, of %d writes",
+		h.AddMeasurement(fmt.Sprintf("%s: shards of a follower that is %v", name, signal), "%v, of %d writes",
 			latency, latency.Count)
 		if latency.P999 > maxFollowerFaultMs {
 			slowest := slices.MaxFunc(followed, func(a, b int) int { return cmp.Compare(w.outages[a], w.outages[b]) })
@@ -195,7 +195,7 @@ func runPolicyChange(h *harness) {
 		policy := h.switchCommitPolicy()
 		h.RestartEachNode()
 		w := closeWindow()
-		h.AddFigure("rolling restart to "+policy, "%d writes failed; %v", w.failureCount, w.latency.Summarize())
+		h.AddMeasurement("rolling restart to "+policy, "%d writes failed; %v", w.failureCount, w.latency.Summarize())
 		if actual := h.GetStatus().CommitPolicy; actual != policy && h.IsRunning() {
 			h.AddViolation(verdict.Safety, "the commit policy is %q after a change to %q and a rolling restart",
 				actual, policy)

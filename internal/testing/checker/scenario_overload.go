@@ -36,21 +36,21 @@ func (r *latencyRecorder) record(latency time.Duration, err error) {
 // checkUnaffected allows twice the normal p99, and the noise of a scheduler's time slice.
 func (h *harness) checkUnaffected(name string, measured, normal bench.Latency) {
 	const timeSliceMs = 5
-	h.AddFigure(name, "p99 %.1f ms, against %.1f; %d failed", measured.P99, normal.P99, measured.FailedCount)
+	h.AddMeasurement(name, "p99 %.1f ms, against %.1f; %d failed", measured.P99, normal.P99, measured.FailedCount)
 	if measured.FailedCount > 0 || measured.P99 > max(2*normal.P99, timeSliceMs) {
 		h.AddViolation(verdict.Timing, "%s: %v, expected no failure and twice the p99 of %v", name, measured, normal)
 	}
 }
 
-// lightenLoad leaves the nodes' capacity to the scenario's own load.
-func lightenLoad(c *Config) {
+// reduceLoad leaves the nodes' capacity to the scenario's own load.
+func reduceLoad(c *Config) {
 	c.Load.Rate, c.Load.ConsumerCount = min(c.Load.Rate, 100), 0
 	c.Load.HistoryRate = min(c.Load.HistoryRate, 100)
 	c.Load.Sequential.StepInterval = max(c.Load.Sequential.StepInterval, 2*time.Second)
 }
 
 func limitProcessors(c *Config) {
-	lightenLoad(c)
+	reduceLoad(c)
 	c.prependArguments("--processors=1")
 }
 
@@ -72,7 +72,7 @@ func runProcessorOverload(h *harness) {
 		h.AddViolation(verdict.Timing, "the nodes do not sustain the lowest rate")
 		return
 	}
-	h.AddFigure("highest sustained rate", "%.0f writes/s", highestRate)
+	h.AddMeasurement("highest sustained rate", "%.0f writes/s", highestRate)
 	h.Sleep(overloadRecoveryDeadline)
 	normal, _ := h.offerLoad(0.8*highestRate, 0)
 	if count := countFailures(&normal); count > 0 {
@@ -108,13 +108,14 @@ func (h *harness) offerLoad(rate float64, warmUp time.Duration) (bench.Report, b
 	})
 	h.AbortOnError("offer load", err)
 	accepted := recorder.histogram.Summarize()
-	h.AddFigure(fmt.Sprintf("%.0f writes/s", rate), "%.0f served; accepted %v; generator p99 %.0f ms; failures %v",
+	h.AddMeasurement(fmt.Sprintf("%.0f writes/s", rate), "%.0f served; accepted %v; generator p99 %.0f ms; failures %v",
 		report.WritesPerSecond, accepted, report.SendDelay.P99, report.FailureCounts)
 	return report, accepted
 }
 
-// confineNodes gives the nodes processorCount of this process's processors, and the load and the bucket the others.
-func (h *harness) confineNodes(processorCount int) (restore func()) {
+// confineNodes gives the nodes processorCount of this process's processors. This process, the bucket and
+// loadProcessIDs get the others.
+func (h *harness) confineNodes(processorCount int, loadProcessIDs ...int) (restore func()) {
 	var allowed, confined unix.CPUSet
 	h.AbortOnError("list the processors", unix.SchedGetaffinity(0, &allowed))
 	others := allowed
@@ -127,8 +128,9 @@ func (h *harness) confineNodes(processorCount int) (restore func()) {
 	for _, node := range h.Processes.Nodes {
 		h.setAffinity(node.PID, &confined)
 	}
-	h.setAffinity(h.Processes.Bucket.PID, &others)
-	h.setAffinity(os.Getpid(), &others)
+	for _, processID := range append(loadProcessIDs, h.Processes.Bucket.PID, os.Getpid()) {
+		h.setAffinity(processID, &others)
+	}
 	h.LogEvent("the nodes share %d processors", confined.Count())
 	return func() { h.setAffinity(os.Getpid(), &allowed) }
 }

@@ -84,13 +84,13 @@ var linkFaults = []randomFault{
 		return nil
 	}},
 	{inject: func(h *harness, node int) func() {
-		h.CutLinks("nodes do not hear "+h.Processes.Nodes[node].ID, func(from, to int) bool {
+		h.CutLinks("nodes do not receive messages from "+h.Processes.Nodes[node].ID, func(from, to int) bool {
 			return from == node && to != partition.Clients
 		})
 		return nil
 	}},
 	{inject: func(h *harness, node int) func() {
-		h.CutLinks(h.Processes.Nodes[node].ID+" hears no node", func(from, to int) bool {
+		h.CutLinks(h.Processes.Nodes[node].ID+" receives messages from no node", func(from, to int) bool {
 			return to == node && from != partition.Clients
 		})
 		return nil
@@ -166,7 +166,7 @@ func runRandom(h *harness) {
 		}
 		h.WaitUntilReady()
 	}
-	h.AddFigure("rounds", "%d", roundCount)
+	h.AddMeasurement("rounds", "%d", roundCount)
 }
 
 // runRandomRound aims up to three overlapping faults at the replicas of one shard.

@@ -53,7 +53,7 @@ func (s restartSchedule) check(h *harness) {
 	start := time.Now()
 	s.run(h)
 	h.WaitUntilReady()
-	h.AddFigure("ready after the schedule's start", "%v", verdict.RoundDuration(time.Since(start)))
+	h.AddMeasurement("ready after the schedule's start", "%v", verdict.RoundDuration(time.Since(start)))
 	h.WaitUntil("balance the shards", func(ctx context.Context) error {
 		cluster, err := h.Client.GetStatus(ctx)
 		if share := computeLargestShare(cluster); share > maxFinalShare {
@@ -64,7 +64,7 @@ func (s restartSchedule) check(h *harness) {
 	stopStatusPolls()
 	stopMapPolls()
 	h.CheckMemory("schedule")
-	h.AddFigure("peaks", "%+v", peaks)
+	h.AddMeasurement("peaks", "%+v", peaks)
 	if peaks.ownedShare > maxPeakShare && !s.stopsAll {
 		h.AddViolation(verdict.Timing, "a node owned %.2f times the mean, the limit is %v",
 			peaks.ownedShare, maxPeakShare)

@@ -37,8 +37,8 @@ func runSlowLinks(h *harness) {
 	shard, replicas := h.chooseShard()
 	h.holdSlowLinks("slow links after a takeover", func() (int, partition.Rule) {
 		h.SignalNodes(syscall.SIGSTOP, replicas[0])
-		successor := max(h.Processes.FindNode(h.waitForNewOwner(shard.Shard, shard.Owner)), 0)
-		return successor, partition.Isolate(successor)
+		newOwner := max(h.Processes.FindNode(h.waitForNewOwner(shard.Shard, shard.Owner)), 0)
+		return newOwner, partition.Isolate(newOwner)
 	})
 	h.RestartNodes(replicas[0])
 	h.WaitUntilReady()

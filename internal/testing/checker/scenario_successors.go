@@ -45,7 +45,7 @@ func (h *harness) createMarkedRecord(account string) *markedRecord {
 
 func (r *markedRecord) checkDamagedSuccessor() {
 	successor := r.waitForCachedValue(r.getShard().Followers...)
-	r.AddFigure(r.account+": damaged files", "%d", r.CorruptCache(successor))
+	r.AddMeasurement(r.account+": damaged files", "%d", r.CorruptCache(successor))
 	r.checkFailoverTo(successor)
 }
 
@@ -98,7 +98,7 @@ func (r *markedRecord) checkFailoverTo(successor int) {
 	if !bytes.Equal(found.Value, r.value) && r.IsRunning() {
 		r.AddViolation(verdict.Safety, "a read of %s returned another value than the last one written", r.account)
 	}
-	r.AddFigure(r.account+": the successor took over", "%t", r.getShard().Owner == r.Processes.Nodes[successor].ID)
+	r.AddMeasurement(r.account+": the successor took over", "%t", r.getShard().Owner == r.Processes.Nodes[successor].ID)
 	r.waitForCachedValue(r.Processes.Nodes[successor].ID)
 	t.resolve(0, func() { r.RestartNodes(owner...) })
 }

@@ -48,7 +48,7 @@ func runLaggingSurvivor(h *harness) {
 	})
 }
 
-// replaceSurvivor kills the follower in that role, and gives the role to its successor.
+// replaceSurvivor kills the follower in that role, and gives the role to its replacement.
 func (t *target) replaceSurvivor() {
 	previous := t.GetNodeIDs(t.selectNodes(rolePartner, roleSurvivor))
 	for start := t.SignalNodes(syscall.SIGKILL,

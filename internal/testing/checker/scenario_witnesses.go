@@ -223,7 +223,7 @@ func (s hedgeSequence) run(h *harness) {
 		trial.checkTakeover(takeoverDeadline)
 		h.SignalNodes(syscall.SIGCONT, t.selectNodes(s.pausedWitnesses...)...)
 		isReadable := t.checkRead(h.Client, targetTimeout)
-		h.AddFigure(t.name+": target", "writes acknowledged in each step: %v; readable without the pair: %v",
+		h.AddMeasurement(t.name+": target", "writes acknowledged in each step: %v; readable without the pair: %v",
 			acknowledgements, isReadable)
 		t.resolveWithoutLoss(trial)
 	})
@@ -251,7 +251,7 @@ func (t *target) runStep(step linkStep) bool {
 		t.SleepUntil(start.Add(stepDuration))
 	}
 	if step.replaysHedges {
-		t.AddFigure(t.name+": replayed hedges", "%d", t.Frames.Replay())
+		t.AddMeasurement(t.name+": replayed hedges", "%d", t.Frames.Replay())
 	}
 	return isAcknowledged
 }
@@ -318,7 +318,8 @@ func (h *harness) runStalePairTrials(addFault func(pair []int)) {
 			})
 		write.Wait()
 		isRead = t.checkRead(t.owner, targetTimeout) || isRead
-		h.AddFigure(t.name+": target", "a new owner took a write: %v; the old one answered a read: %v, a write: %v",
+		h.AddMeasurement(t.name+": target",
+			"a new owner took a write: %v; the old one answered a read: %v, a write: %v",
 			isReplaced, isRead, isWritten)
 		t.resolveWithoutLoss(trial)
 	})

@@ -30,7 +30,10 @@ var Scenarios = []Scenario{
 		Name: "backlog", Summary: "2 s PUTs, a bucket outage, and one flooding account", configure: limitBuffers,
 		run: runBacklog,
 	},
-	{Name: "brownout", Summary: "PUTs take 2 to 3 s, and an owner dies meanwhile", run: runBrownout},
+	{
+		Name: "brownout", Summary: "PUTs take 2 to 3 s, an owner dies, and then PUTs fail and take 3 to 6 s",
+		configure: expectHeldWrites, run: runBrownout,
+	},
 	{Name: "correlated-loss", Summary: "two racks on one feed die silently", run: runCorrelatedLoss},
 	{
 		Name: "correlated-loss-two-feeds", Summary: "the same with two feeds",
@@ -123,7 +126,7 @@ var Scenarios = []Scenario{
 	},
 	{
 		Name: "many-clients", Summary: "one node is paused under 2,000 Go clients, with few processors",
-		configure: lightenLoad, run: runManyClients,
+		configure: reduceLoad, run: runManyClients,
 	},
 	{Name: "switchover", Summary: "a standby with twice the shards takes over under load", runPair: runSwitchover},
 	{
@@ -171,7 +174,7 @@ func (c *Config) prependArguments(arguments ...string) {
 // checkpointOften makes checkpoints, cached tables and garbage collection part of a short run.
 func checkpointOften(c *Config) { c.prependArguments("--checkpoint-age=10s") }
 
-// limitBuffers leaves room for four times the data of one flush deadline, which one account can fill.
+// limitBuffers leaves capacity for four times the data of one flush deadline, which one account can fill.
 func limitBuffers(c *Config) {
 	const replicaCount, minBufferBytes = 3, 32 << 20
 	nodeBytesPerSecond := c.Load.Rate * float64(c.Load.ValueBytes*replicaCount) / float64(max(c.NodeCount, 1))

@@ -92,7 +92,7 @@ func (h *harness) startStallProbes() (stop func()) {
 	return func() {
 		stopProbes()
 		end := time.Now()
-		h.AddFigure("discounted stalls", "%v",
+		h.AddMeasurement("discounted stalls", "%v",
 			verdict.RoundDuration(end.Sub(start)-stalls.measureRunningTime(start, end)))
 	}
 }

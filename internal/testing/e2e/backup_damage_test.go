@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
 	"github.com/wuhollow/qshard/internal/cli/backup"
+	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 )
 
@@ -226,5 +228,44 @@ func TestDestinationInsideAClusterOrBackupIsRefused(t *testing.T) {
 	for _, destination := range []string{sibling + "/restored", f.Bucket.Location + "/restored"} {
 		f.runCommand("", "restore", "--from", sibling, "--from-endpoint", f.Bucket.URL,
 			"--to", destination).expectFailure("is inside")
+	}
+}
+
+func TestRestoreReportsLossOnlyAfterCrashOfAllNodes(t *testing.T) {
+	for name, test := range map[string]struct {
+		signal        syscall.Signal
+		expectedCount int
+	}{
+		"idle cluster": {},
+		"clean stop":   {signal: syscall.SIGTERM},
+		"crash":        {signal: syscall.SIGKILL, expectedCount: backupSourceConfig.ShardCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, backupSourceConfig)
+			var written appendLog
+			f.appendRecords(&written, 1)
+			f.waitForFlush()
+			if test.signal != 0 {
+				f.refusals.BeginFault()
+				for index := range backupSourceConfig.NodeCount {
+					requireSuccess(t, f.Signal(index, test.signal))
+				}
+				for index := range backupSourceConfig.NodeCount {
+					_ = f.WaitForExit(clustertest.NewContext(t), index) // It reports SIGKILL as an error.
+				}
+			}
+			f.runCommand("", "backup", "--bucket", f.Bucket.Location, "--bucket-endpoint", f.Bucket.URL,
+				"--to", "s3://qshard/backup").expectSuccess()
+			f.runCommand("", "restore", "--from", "s3://qshard/backup", "--from-endpoint", f.Bucket.URL,
+				"--to", restoredURL).expectSuccess()
+			restored := newFixture(t, clustertest.Start(t, devcluster.Config{
+				NodeCount: 3, RackCount: 3, ShardCount: backupSourceConfig.ShardCount,
+				NodeArguments: []string{"--bucket", restoredURL, "--bucket-endpoint", f.Bucket.URL},
+			}))
+			restored.checkPrefixes(&written, &written)
+			if reports := restored.getStatus().LossReports; len(reports) != test.expectedCount {
+				t.Errorf("the loss reports are %+v, expected %d", reports, test.expectedCount)
+			}
+		})
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -91,4 +93,104 @@ func TestLostManifestStopsOnlyItsShardUntilRestored(t *testing.T) {
 	f.runCommand("", "get", "alice", "posts", "1").expectOutput("saved")
 	runVerify().expectSuccess()
 	f.checkNoLossReport()
+}
+
+func TestRebuildKeepsAllThatDamagedClusterCanRead(t *testing.T) {
+	const backupURL, damagedAccount = "s3://qshard/backup", "\ufeffalice"
+	config := backupSourceConfig
+	config.NodeArguments = []string{"--checkpoint-age=1s"}
+	old := startFixture(t, config)
+	ctx, store := clustertest.NewContext(t), old.openStore(devcluster.DefaultBucketURL)
+	input := formatImportLine(damagedAccount, "1", "a") +
+		formatImportLine("bob", "1", "b") + formatImportLine("bob", "2", "c")
+	old.runCommand(input+formatImportLine("carol", "1", "d"), "import", "-").expectSuccess()
+	// These accounts exist without records. Only the backup has the first, and only the old cluster the second.
+	shard := record.SelectShard(record.HashAccount([]byte(damagedAccount)), config.ShardCount)
+	findName := func(name string, isDamaged bool) string {
+		for (record.SelectShard(record.HashAccount([]byte(name)), config.ShardCount) == shard) != isDamaged {
+			name += "x"
+		}
+		return name
+	}
+	emptyAccounts := []string{findName("empty", true), findName(`empty "\&`, false)}
+	recreated, unchanged, lost := findName("recreated", false), findName("unchanged", false), findName("lost", true)
+	old.runCommand(formatImportLine(recreated, "old", "h")+formatImportLine(unchanged, "1", "i"), "import", "-").
+		expectSuccess()
+	old.runCommand("", "delete", emptyAccounts[0], "c", "1").expectSuccess()
+	old.waitForFlush()
+	old.waitUntilStreamsAreTrimmed(store)
+	old.runCommand("", "backup", "--bucket", devcluster.DefaultBucketURL, "--bucket-endpoint", old.Bucket.URL,
+		"--to", backupURL).expectSuccess()
+	old.runCommand("", "restore", "--from", backupURL, "--from-endpoint", old.Bucket.URL,
+		"--to", restoredURL).expectSuccess()
+	old.runCommand("", "delete-account", recreated).expectSuccess()
+	old.runCommand(formatImportLine(recreated, "new", "f")+formatImportLine(lost, "1", "g"), "import", "-").
+		expectSuccess()
+	old.runCommand("", "delete-account", "carol").expectSuccess()
+	old.runCommand("", "delete", emptyAccounts[1], "c", "1").expectSuccess()
+	old.runCommand(formatImportLine("dave", "1", "e"), "import", "-").expectSuccess()
+	old.runCommand("", "delete", "bob", "c", "1").expectSuccess()
+	for index, node := range old.Nodes {
+		old.signalNode(node.ID, syscall.SIGTERM)
+		requireSuccess(t, old.WaitForExit(ctx, index))
+	}
+	old.refusals.BeginFault() // The shard's reads fail until the end of the test.
+	requireSuccess(t, store.Delete(ctx, []string{manifest.GetObjectKey(shard)}))
+	for index := range old.Nodes {
+		requireSuccess(t, old.Restart(index))
+	}
+	clustertest.WaitUntil(t, func() error {
+		report, err := old.client.GetStatus(ctx)
+		if len(report.Failures) == 0 {
+			return errors.Join(err, errors.New("status names no damage"))
+		}
+		return nil
+	})
+
+	rebuilt, backupTime := old.startRestored(restoredURL), time.Now()
+	runRebuild := func(source, destination *fixture) commandResult {
+		return destination.runCommand("", "rebuild", "--from", source.GetEndpoints()[0])
+	}
+	empty := newFixture(t, clustertest.Start(t, devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 1}))
+	empty.waitUntilHealthy()
+	runRebuild(old, empty).expectFailure("would reuse revisions")
+	empty.expectValues("bob", nil)
+	runRebuild(old, old).expectFailure("would reuse revisions")
+	runRebuild(rebuilt, old).expectFailure("would reuse revisions")
+	foreign := findName("foreign", false)
+	rebuilt.runCommand("", "put", foreign, "c", "1", "x").expectSuccess()
+	runRebuild(old, rebuilt).expectFailure("no other writers")
+	rebuilt.expectValues("carol", map[string]string{"1": "d"})
+	rebuilt.runCommand("", "delete-account", foreign).expectSuccess()
+
+	runRebuild(old, rebuilt).expectSuccess()
+	result := runRebuild(old, rebuilt)
+	result.expectSuccess()
+	if !strings.Contains(result.errorOutput, `alice" keeps its state in the backup`) {
+		t.Errorf("the standard error is %q, which does not name the damaged account", result.errorOutput)
+	}
+	if expected := "created since the backup may be lost"; !strings.Contains(result.errorOutput, expected) {
+		t.Errorf("the standard error is %q, expected %q", result.errorOutput, expected)
+	}
+	rebuilt.expectValues(damagedAccount, map[string]string{"1": "a"})
+	rebuilt.expectValues("bob", map[string]string{"2": "c"})
+	rebuilt.expectValues("carol", map[string]string{})
+	rebuilt.expectValues("dave", map[string]string{"1": "e"})
+	names := strings.Split(strings.Trim(rebuilt.runCommand("", "accounts").expectSuccess(), "\n"), "\n")
+	expectedNames := slices.Concat(emptyAccounts, []string{damagedAccount, "bob", "dave", recreated, unchanged})
+	slices.Sort(names)
+	slices.Sort(expectedNames)
+	if !slices.Equal(names, expectedNames) {
+		t.Errorf("the accounts are %q, expected %q", names, expectedNames)
+	}
+	rebuilt.expectValues(recreated, map[string]string{"new": "f"})
+	rebuilt.runCommand("", "export", "--at", backupTime.Format(time.RFC3339Nano), recreated).expectFailure("not_found")
+	for _, account := range []string{"bob", "dave", recreated, unchanged} {
+		oldRevision, oldErr := old.client.GetAccountRevision(ctx, account)
+		revision, err := rebuilt.client.GetAccountRevision(ctx, account)
+		isKept := revision == oldRevision
+		if errors.Join(oldErr, err) != nil || revision < oldRevision || isKept != (account == unchanged) {
+			t.Errorf("%s had revision %s (%v), and has %s (%v)", account, oldRevision, oldErr, revision, err)
+		}
+	}
 }

@@ -180,15 +180,15 @@ func TestDevWithCredentials(t *testing.T) {
 	dev, description := s.start("--credentials-dir=credentials", "--bucket-in-memory")
 	runWith := func(variable string, arguments ...string) commandResult {
 		command := newCommand(t, slices.Concat([]string{binary}, arguments, []string{
-			"--endpoint", description.Nodes[0].HTTPURL, "--ca-file", layout.CAFile(),
+			"--endpoint", description.Nodes[0].HTTPURL, "--ca-file", layout.GetCAFile(),
 		})...)
 		command.Env = append(command.Env, variable)
 		return runToEnd(t, command)
 	}
-	readToken, err := security.ReadTokenFile(layout.TokenFile(security.RoleRead))
+	readToken, err := security.ReadTokenFile(layout.GetTokenFile(security.RoleRead))
 	requireSuccess(t, err)
 
-	runWith("QSHARD_TOKEN_FILE="+layout.TokenFile(security.RoleWrite), "put", "a", "c", "k", "v").expectSuccess()
+	runWith("QSHARD_TOKEN_FILE="+layout.GetTokenFile(security.RoleWrite), "put", "a", "c", "k", "v").expectSuccess()
 	runWith("QSHARD_TOKEN="+readToken, "get", "a", "c", "k").expectOutput("v")
 	runWith("QSHARD_TOKEN="+readToken, "put", "a", "c", "k", "w").expectFailure("permission_denied")
 	runWith("QSHARD_TOKEN=", "get", "a", "c", "k").expectFailure("unauthenticated")

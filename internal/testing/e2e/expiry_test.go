@@ -53,7 +53,7 @@ func TestExpiryThroughHTTPAndCommands(t *testing.T) {
 	} {
 		f.expectReply("POST", writes, `{"operations":[{"collection":"c","key":"k",`+operation+`}]}`, pattern)
 	}
-	// The sweep deletes the record that nobody reads, and consumers hear of it.
+	// The sweep deletes the record that nobody reads, and consumers learn of it.
 	ctx := clustertest.NewContext(t)
 	options := client.ChangeOptions{Since: start.Add(-time.Second), Wait: time.Second}
 	for isDeleted := false; !isDeleted; {

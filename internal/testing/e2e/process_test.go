@@ -140,15 +140,15 @@ func TestEmptiedBucketRefusesWritesUntilItIsRestored(t *testing.T) {
 
 func TestNodeDoesNotReplaceMemberOfOlderPeerProtocol(t *testing.T) {
 	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 3})
-	greet := func(hello wire.Hello) (wire.Welcome, error) {
+	performHandshake := func(hello wire.Hello) (wire.Welcome, error) {
 		connection, err := net.Dial("tcp", f.Nodes[0].Address)
 		requireSuccess(t, err)
 		defer connection.Close()
-		return wire.Greet(connection, hello)
+		return wire.PerformHandshake(connection, hello)
 	}
-	oldWelcome, err := greet(wire.Hello{})
+	oldWelcome, err := performHandshake(wire.Hello{})
 	requireSuccess(t, err)
-	if _, err := greet(wire.Hello{ClusterID: oldWelcome.ClusterID, Incarnation: 1}); err == nil ||
+	if _, err := performHandshake(wire.Hello{ClusterID: oldWelcome.ClusterID, Incarnation: 1}); err == nil ||
 		!strings.Contains(err.Error(), "peer protocol version 0") {
 		t.Errorf("an old peer got %v", err)
 	}

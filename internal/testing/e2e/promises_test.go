@@ -36,7 +36,7 @@ func TestNodeAgreesToOlderMinorVersionOfClient(t *testing.T) {
 		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", f.Nodes[0].Address)
 		requireSuccess(t, err)
 		requireSuccess(t, connection.SetDeadline(time.Now().Add(clustertest.Timeout)))
-		welcome, err := wire.Greet(connection, wire.Hello{MinorVersion: offered})
+		welcome, err := wire.PerformHandshake(connection, wire.Hello{MinorVersion: offered})
 		if expected := min(offered, wire.MinorVersion); err != nil || welcome.MinorVersion != expected {
 			t.Errorf("minor version %d gave %d with the error %v, expected %d",
 				offered, welcome.MinorVersion, err, expected)

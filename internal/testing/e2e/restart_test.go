@@ -122,14 +122,14 @@ func TestNodesOnEachOthersAddressesRecoverOnceDeclaredDead(t *testing.T) {
 				requireSuccess(t, f.Restart(index))
 			}
 			// The earlier processes are a majority, which only a statement can declare dead.
-			f.followAdviceToDeclareDead()
+			f.runSuggestedDeclaration()
 			f.checkOwnersOnceReady(owners)
 			f.runCommand("", "get", "alice", "posts", "1").expectOutput("hello")
 		})
 	}
 }
 
-func (f *fixture) followAdviceToDeclareDead() {
+func (f *fixture) runSuggestedDeclaration() {
 	f.t.Helper()
 	clustertest.WaitUntil(f.t, func() error {
 		cluster, err := f.client.GetStatus(clustertest.NewContext(f.t))

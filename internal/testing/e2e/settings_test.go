@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
 func (f *fixture) expectSettings(expected client.Settings) {
@@ -94,10 +96,26 @@ func TestRestoreKeepsTheSettingsOfItsGeneration(t *testing.T) {
 			"--to", "s3://qshard/backup", "--keep=2").expectSuccess()
 	}
 	backUp()
-	beforeMistake := time.Now().UTC().Format(time.RFC3339Nano)
+	beforeWrongChange := time.Now().UTC().Format(time.RFC3339Nano)
 	f.runCommand("", "settings", "history-retention=0").expectSuccess()
 	backUp()
 	f.runCommand("", "restore", "--from", "s3://qshard/backup", "--from-endpoint", f.Bucket.URL,
-		"--to", "s3://qshard/restored", "--at", beforeMistake).expectSuccess()
+		"--to", "s3://qshard/restored", "--at", beforeWrongChange).expectSuccess()
 	f.startRestored("s3://qshard/restored").expectSettings(expected)
+}
+
+func TestNewClusterHasNewestVersionAndFinalizingIsHarmless(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 3, RackCount: 3})
+	if version := f.getStatus().ClusterVersion; version != int(clusterversion.Newest) {
+		t.Errorf("the cluster version is %d, expected %d", version, clusterversion.Newest)
+	}
+	response, err := http.Post(f.Nodes[0].HTTPURL+"/v1/upgrade/finalize?timeout=1m", "", nil)
+	requireSuccess(t, err)
+	_, body := readResponse(t, response)
+	expected := fmt.Sprintf(`{"cluster_version":%d}`, clusterversion.Newest)
+	for _, actual := range []string{body, f.runCommand("", "finalize-upgrade", "--json").expectSuccess()} {
+		if strings.Join(strings.Fields(actual), "") != expected {
+			t.Errorf("finalizing gave %s, expected %s", actual, expected)
+		}
+	}
 }

@@ -347,8 +347,8 @@ func TestDevStartsStandbyThatAdoptsNewToken(t *testing.T) {
 	sourcePort, standbyPort := s.basePort+1, s.basePort+257
 	runAt := func(port int, arguments ...string) commandResult {
 		return runToEnd(t, newCommand(t, append(append([]string{binary}, arguments...),
-			"--endpoint", fmt.Sprint("https://127.0.0.1:", port), "--ca-file", layout.CAFile(),
-			"--token-file", layout.TokenFile(security.RoleWrite))...))
+			"--endpoint", fmt.Sprint("https://127.0.0.1:", port), "--ca-file", layout.GetCAFile(),
+			"--token-file", layout.GetTokenFile(security.RoleWrite))...))
 	}
 	waitForOutput := func(expected string, arguments ...string) {
 		clustertest.WaitUntil(t, func() error {

@@ -284,8 +284,8 @@ func TestOnlyATokenWithTheStopVerbStopsTheSource(t *testing.T) {
 	sourcePort, standbyPort := s.basePort+1, s.basePort+257
 	runAt := func(port int, role security.Role, arguments ...string) commandResult {
 		return runToEnd(t, newCommand(t, append(append([]string{binary}, arguments...),
-			"--endpoint", fmt.Sprint("https://127.0.0.1:", port), "--ca-file", layout.CAFile(),
-			"--token-file", layout.TokenFile(role))...))
+			"--endpoint", fmt.Sprint("https://127.0.0.1:", port), "--ca-file", layout.GetCAFile(),
+			"--token-file", layout.GetTokenFile(role))...))
 	}
 	clustertest.WaitUntil(t, func() error {
 		if result := runAt(standbyPort, security.RoleAdmin, "switchover"); !strings.Contains(result.errorOutput,

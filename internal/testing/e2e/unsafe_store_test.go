@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -59,10 +62,7 @@ func TestWritesAreRefusedWhileStoreIgnoresConditions(t *testing.T) {
 	standIn := servertest.Start(t, bucketserver.Config{InMemory: true})
 	var ignoresConditions atomic.Bool
 	endpoint := startConditionDroppingProxy(t, standIn.URL, &ignoresConditions)
-	f := startFixture(t, devcluster.Config{
-		NodeCount: 3, ShardCount: 3, BucketEndpoint: endpoint,
-		Environment: []string{"AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test", "AWS_EC2_METADATA_DISABLED=true"},
-	})
+	f := startFixtureBehindProxy(t, endpoint, nil)
 	_, err := f.client.Put(clustertest.NewContext(t), "alice", "posts", "1", []byte("saved"))
 	requireSuccess(t, err)
 
@@ -90,4 +90,88 @@ func TestWritesAreRefusedWhileStoreIgnoresConditions(t *testing.T) {
 	f.runCommand("", "get", "alice", "posts", "2").expectFailure("not_found")
 	_, err = f.client.Put(clustertest.NewContext(t), "alice", "posts", "3", nil)
 	requireSuccess(t, err)
+}
+
+func TestNodeExitsIfBucketDeniesPresignedPuts(t *testing.T) {
+	t.Parallel()
+	target, err := url.Parse(servertest.Start(t, bucketserver.Config{InMemory: true}).URL)
+	requireSuccess(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("X-Amz-Signature") {
+			w.WriteHeader(http.StatusForbidden)
+			fmt.Fprint(w, "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>")
+			return
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	node := newCommand(t, clustertest.GetBinary(t), "node", "--id=n0", "--rack=r0", "--feed=f0", "--shards=1",
+		"--bucket=s3://qshard/cluster", "--bucket-endpoint="+proxy.URL, "--cache-dir="+t.TempDir(),
+		"--listen=127.0.0.1:0", "--http-listen=127.0.0.1:0")
+	// A node that passes its checks would run for ever.
+	stop := context.AfterFunc(clustertest.NewContext(t), func() { _ = node.Process.Kill() })
+	defer stop()
+	runToEnd(t, node).expectFailure("must also allow presigned PUTs")
+}
+
+func ignoreExit(*devcluster.ExitError) {}
+
+func startFixtureBehindProxy(t *testing.T, endpoint string, onExit func(*devcluster.ExitError)) *fixture {
+	return startFixture(t, devcluster.Config{
+		NodeCount: 3, ShardCount: 3, BucketEndpoint: endpoint, OnExit: onExit,
+		Environment: []string{"AWS_ACCESS_KEY_ID=test", "AWS_SECRET_ACCESS_KEY=test", "AWS_EC2_METADATA_DISABLED=true"},
+	})
+}
+
+func (f *fixture) countInLog(nodeIndex int, text string) int {
+	log, err := os.ReadFile(f.Nodes[nodeIndex].LogFile)
+	requireSuccess(f.t, err)
+	return strings.Count(string(log), text)
+}
+
+func TestRestartOnStoreThatIgnoresConditionsNeverJoins(t *testing.T) {
+	var ignoresConditions atomic.Bool
+	standIn := servertest.Start(t, bucketserver.Config{InMemory: true})
+	f := startFixtureBehindProxy(t, startConditionDroppingProxy(t, standIn.URL, &ignoresConditions), ignoreExit)
+	defer f.refusals.BeginFault()()
+	ignoresConditions.Store(true)
+	requireSuccess(t, f.Restart(0))
+	err := f.WaitForExit(clustertest.NewContext(t), 0)
+	if err == nil || f.countInLog(0, "accepted a PUT") == 0 || f.countInLog(0, "node started") != 1 {
+		t.Errorf("the node ended with %v after %d starts, expected a refused second start",
+			err, f.countInLog(0, "node started"))
+	}
+}
+
+func TestRestartOverlapsSecondRoundOfProbeAndEndsWithItsFailure(t *testing.T) {
+	target, err := url.Parse(servertest.Start(t, bucketserver.Config{InMemory: true}).URL)
+	requireSuccess(t, err)
+	var holdsProbeListing atomic.Bool
+	release := make(chan struct{})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !holdsProbeListing.Load() || !strings.HasSuffix(r.URL.Query().Get("prefix"), "probe/") {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+			return
+		}
+		select {
+		case <-release:
+			_, _ = io.WriteString(w, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
+		case <-r.Context().Done():
+		}
+	}))
+	t.Cleanup(proxy.Close)
+	f := startFixtureBehindProxy(t, proxy.URL, ignoreExit)
+	defer f.refusals.BeginFault()()
+	holdsProbeListing.Store(true)
+	requireSuccess(t, f.Restart(0))
+	clustertest.WaitUntil(t, func() error {
+		if count := f.countInLog(0, "node started"); count != 2 {
+			return fmt.Errorf("the node has started %d times, expected 2", count)
+		}
+		return nil
+	})
+	close(release)
+	if err := f.WaitForExit(clustertest.NewContext(t), 0); err == nil || f.countInLog(0, "does not list key") == 0 {
+		t.Errorf("the node ended with %v, expected the failure of its probe", err)
+	}
 }

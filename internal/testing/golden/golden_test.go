@@ -78,7 +78,7 @@ func (f *fixture) load(directory string) (accounts []expectedAccount) {
 func (f *fixture) checkIntegrity() {
 	streams, err := logstream.Verify(f.ctx, f.bucket, nil)
 	f.check(errors.Join(append(streams.Problems, err)...))
-	report, err := integrity.Verify(f.ctx, f.bucket)
+	report, err := (&integrity.Verifier{Client: f.bucket}).Run(f.ctx)
 	f.check(err)
 	if len(report.Problems) > 0 {
 		f.Fatal(report.Problems)

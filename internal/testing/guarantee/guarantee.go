@@ -40,9 +40,9 @@ const (
 // DefaultErasureDeadline is the default of the nodes' --erasure-delay.
 const DefaultErasureDeadline = 30 * time.Minute
 
-// GetConfirmationDeadline returns the time within which an erasure is confirmed. A delay of under 3 minutes leaves no
-// room for the expiry of earlier PUTs, with the default of --bucket-idle-timeout.
-func GetConfirmationDeadline(erasureDelay time.Duration) time.Duration {
+// GetErasureCompletionDeadline returns the time within which an erasure is complete. A delay of under 3 minutes leaves
+// no time for the expiry of earlier PUTs, with the default of --bucket-idle-timeout.
+func GetErasureCompletionDeadline(erasureDelay time.Duration) time.Duration {
 	if erasureDelay >= 3*time.Minute {
 		return erasureDelay
 	}

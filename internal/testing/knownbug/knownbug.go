@@ -3,7 +3,7 @@
 //
 //	knownbug.ExpectFailure(t, "large-reply-starves", "no reply within", waitForLargeReply())
 //
-// The name is that of the bug's file in journal/, and the README lists it under "Known issues".
+// The name is that of the bug's file in journal/bugs/, and docs/known-issues.md lists the bug.
 package knownbug
 
 import (
@@ -16,7 +16,7 @@ import (
 func ExpectFailure(t testing.TB, name, symptom string, err error) {
 	t.Helper()
 	if err == nil {
-		t.Errorf("known bug %s did not show; if it is fixed, assert that and remove it from the README", name)
+		t.Errorf("known bug %s did not show; if it is fixed, assert that and remove it from docs/known-issues.md", name)
 		return
 	}
 	ExpectIntermittentFailure(t, name, symptom, err)

@@ -36,7 +36,7 @@ var livenessMutations = []string{
 	"inactive_configuration_kept",
 	"inherited_stream_read_is_final",
 	"joiner_takes_map_unchallenged",
-	"late_confirmation_reads_no_map",
+	"late_revalidation_reads_no_map",
 	"lost_source_of_durable_entry_restarts",
 	"memory_checkpoints_unbounded",
 	"memory_log_loaded_whole",

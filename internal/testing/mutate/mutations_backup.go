@@ -25,7 +25,7 @@ var backupMutations = []mutation{
 		withTest(backupPackage, serverCopyTest),
 	replace("backup_trusts_server_etag", serverCopyFile, "return copied.ETag == sourceETag", "return true").
 		withTest(backupPackage, serverCopyTest),
-	replace("restore_trusts_unconfirmed_copy", "cli/backup/restore.go",
+	replace("restore_trusts_unconfirmed_copy", "cli/backup/restoreshard.go",
 		"(isStored || isVerified", "(true || isVerified").
 		withTest(backupPackage, "TestRestoreOnServerRefusesADamagedTableAndResumesAfterItsRepair"),
 	replace("restore_waits_for_no_part", "cli/backup/restore.go", "err = r.finishPart(ctx)", "").

@@ -17,7 +17,7 @@ var controllerMutations = []mutation{
 		withTest("testing/sim", "TestScenarioControllerThatCannotStoreMapIsReplaced").
 		withTest("testing/sim", "TestSeeds"),
 	replace("half_of_nodes_never_acts", electionFile,
-		"return tally.Lead == 0 || ", "return tally.Lead < 0 && ").
+		"return votes.Lead == 0 || ", "return votes.Lead < 0 && ").
 		withTest("testing/sim", "TestSeeds"),
 	replace("joiner_takes_map_unchallenged", electionFile,
 		"return e.needsCounter && view.IsControllerSilent", "return true").
@@ -26,15 +26,16 @@ var controllerMutations = []mutation{
 		withTest("testing/sim", "TestScenarioUndialableNodeIsDownUntilItCanBeDialed"),
 	replace("clean_stop_without_owner_stream", "core/recovery/stopped.go", "(config.Owner(),", "(process,").
 		withTest("testing/sim", "TestScenarioCleanStopsAnswerForSilentReplica"),
-	replace("standby_keeps_replaced_entries",
-		"core/replica/standby.go", "!b.log.Contains(b.end)", "b.end.Index > b.log.End().Index"),
-	replace("standby_indexes_after_takeover", "storage/standby.go", "b.isOpen = true", "").
-		withTest("core/replica", "TestTakeoverOvertakesTaskOfStandby"),
-	replace("standby_forgets_deletions", "storage/standby.go", "s.maybeNoteDeletion(new(entry.Write()))", "").
-		withTest("storage", "TestOpenedStandbyKnowsItsDeletedAccounts"),
-	replace("standby_forgets_omitted_requests", "storage/evaluation/requests.go",
+	replace("takeover_index_keeps_replaced_entries",
+		"core/replica/takeoverindex.go", "!b.log.Contains(b.end)", "b.end.Index > b.log.End().Index"),
+	replace("takeover_index_indexes_after_takeover", "storage/takeoverindex.go", "b.isOpen = true", "").
+		withTest("core/replica", "TestTakeoverOvertakesIndexingTask"),
+	replace("takeover_index_forgets_deletions", "storage/takeoverindex.go", "s.maybeNoteDeletion(new(entry.Write()))",
+		"").
+		withTest("storage", "TestOpenedTakeoverIndexKnowsItsDeletedAccounts"),
+	replace("takeover_index_forgets_omitted_requests", "storage/evaluation/requests.go",
 		"max(e.requests.EvictedBeforeMs(), e.omittedBeforeMs)", "e.requests.EvictedBeforeMs()").
-		withTest("storage", "TestOpenedStandbyRecognizesEveryRetry"),
+		withTest("storage", "TestOpenedTakeoverIndexRecognizesEveryRetry"),
 	replace("successor_never_indexes", "core/warming.go", "c.succession.succeeded", "nil").
 		withTest("testing/sim", "TestScenarioSuccessorTakesOverWithIndexedLog"),
 	replace("start_ignores_proposal", "control/clustermap/store_proposals_v4.go",

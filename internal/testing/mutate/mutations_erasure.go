@@ -32,16 +32,16 @@ var erasureMutations = []mutation{
 		withTest("core/erasure", "TestHolderWithoutWatermarkDelaysErasureUntilItsPutsExpire"),
 	disable("erasure_ignores_departed_holder", departuresFile, "slices.ContainsFunc(d.recent, isUnsettled)").
 		withTest("core/erasure", "TestHolderWithoutWatermarkDelaysErasureUntilItsPutsExpire"),
-	replace("erasure_ignores_watermarks", checkerFile, "c.checkWatermarks(q)", "c.enqueueSurvey(q)").
+	replace("erasure_ignores_watermarks", checkerFile, "c.checkWatermarks(q)", "c.enqueueInventory(q)").
 		withTest("testing/sim", "TestScenarioErasurePurgesSuccessor"),
-	replace("erasure_precedes_expiry_of_segment", settlingFile, " && s.expiryTimes[count-s.goneCount] <= now", "").
+	replace("erasure_precedes_expiry_of_segment", settlingFile, " && s.expiryTimes[count-s.removedCount] <= now", "").
 		withTest("core/logstream", "TestDeletedSegmentCountsUntilListingAfterItsExpiryLacksIt"),
 	disable("erasure_trusts_deletion", settlingFile, "isSlot && !IsSeal(int(object.SizeBytes))").
 		withTest("core/logstream", "TestDeletedSegmentCountsUntilListingAfterItsExpiryLacksIt"),
 	replace("erasure_watermark_omits_unclaimed_files", "storage/cache/catalog.go",
 		"shard.unclaimed.Len() > 0 || ", "").
 		withTest("testing/sim", "TestScenarioReportedErasureCoversCacheOfFormerOwner"),
-	replace("erasure_trusts_any_bucket", "core/erasure/survey.go", "isEnforced, err = c.probeExpiry(ctx)",
+	replace("erasure_trusts_any_bucket", "core/erasure/inventory.go", "isEnforced, err = c.probeExpiry(ctx)",
 		"isEnforced = true").withTest("testing/sim", "TestScenarioOwnerAloneReportsErasureAndNamesIgnoredExpiry"),
 	replace("erasure_failed_load_confirms_cache", "storage/following.go", "\t\t\te.warming.loadCount--\n",
 		"\t\t\te.warming.loadCount, f.unconfirmedAt = e.warming.loadCount-1, 0\n").
@@ -52,7 +52,7 @@ var erasureMutations = []mutation{
 	replace("erasure_refusal_corrects_no_clock", "bucket/s3store/signing.go",
 		"s.httpClient.clock.recordRefusal(expiry.signedMs)", "").
 		withTest("bucket/s3store", "TestRenewedPutSucceedsBehindProxyWithLateClock"),
-	replace("erasure_denial_counts_as_expiry", "core/erasure/survey.go", "err = put(maxPutLifetime)",
+	replace("erasure_denial_counts_as_expiry", "core/erasure/inventory.go", "err = put(maxPutLifetime)",
 		"return true, nil").withTest("core/erasure", "TestExpiryCountsAsEnforcedOnlyIfValidPutIsAdmitted"),
 	replace("erasure_ignores_puts_of_previous_release", "storage/collect.go", "s.expectLateTablesV4(now)", "").
 		withTest("storage", "TestLateTableWithoutExpiryIsCollected"),

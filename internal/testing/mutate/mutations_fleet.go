@@ -1,14 +1,17 @@
 package main
 
+const brownoutFile, heldRepliesFile = "core/replica/brownout.go", "core/replica/heldreplies.go"
+
 var fleetMutations = []mutation{
-	disable("fleet_follower_awaits_overdue_put", "core/replica/deliveries.go",
-		"f.getUnsubmittedAge(s)+lookahead >= maxAge").
-		withTest("core/replica", "TestFollowerLeavesDeliveredEntriesToOwner"),
-	replace("fleet_delivery_covers_later_entries", "core/replica/deliveries.go", "index >= s.log.End().Index", "true").
-		withTest("core/replica", "TestFollowerLeavesDeliveredEntriesToOwner"),
-	disable("fleet_delivery_announced_beyond_gap", "core/logstream/writer.go",
-		"!segment.upload.IsDelivered.Load()").
-		withTest("core/logstream", "TestDeliveriesAreReportedInOrderWhilePutsAreInTime"),
+	disable("fleet_held_write_acknowledged_at_commit", heldRepliesFile, "w.revision.Index <= o.heldIndex").
+		withTest("core/replica", "TestBrownoutHoldsAcknowledgementsButNoReads"),
+	disable("fleet_brownout_holds_nothing", "core/logstream/brownout.go", "now < b.followerUntil").
+		withTest("testing/sim", "TestScenarioBrownoutKeepsFlushDeadline"),
+	replace("fleet_follower_awaits_unheld_entries", brownoutFile, "s.unheldIndex <= s.submittedIndex", "true").
+		withTest("core/replica", "TestFollowerLeavesOnlyHeldEntriesToOwner"),
+	replace("fleet_follower_awaits_overdue_entries", brownoutFile,
+		"f.getUnsubmittedAge(s)+lookahead < f.Stream.GetOverdueAge()", "true").
+		withTest("core/replica", "TestFollowerLeavesOnlyHeldEntriesToOwner"),
 	disable("fleet_sporadic_errors_limit_rate", "bucket/s3store/ratelimit.go",
 		"chargedCount > 0 && r.tolerance.recordError(now)").
 		withTest("bucket/s3store", "TestErrorsThatIgnoreTheRateDoNotLimitIt"),

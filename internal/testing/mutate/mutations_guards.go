@@ -10,6 +10,6 @@ var guardMutations = []mutation{
 		withTest("testing/sim", "TestDivergentMapFencesOwnerUntilMapIsRestored"),
 	replace("witness_stores_no_overdue_entries", hostFile, "h.answerWriter.Tick(h.listOverdueShards())",
 		"h.answerWriter.Tick(nil)").withTest("core/replica", "TestRunningWitnessStoresOverdueEntriesOfFailedOwner"),
-	disable("rejection_precedes_durable_start", ownerFile, "o.durable.Index <= o.inheritedIndex").
+	disable("rejection_precedes_durable_start", heldRepliesFile, "w.failure != nil && o.isTakeover").
 		withTest("testing/sim", "TestScenarioRejectedWriteDoesNotReturnAfterLoss"),
 }

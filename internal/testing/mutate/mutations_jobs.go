@@ -26,7 +26,8 @@ var jobMutations = []mutation{
 		withTest(e2ePackage, "TestRepeatedRollbackStepReportsItsRecordsAndWritesOnce"),
 	disable("resumed-backfill-trusts-positions-of-timeline", backfillFile, "parsed.Timeline != 0").
 		withTest(e2ePackage, "TestSavedPositionsDoNotApplyToEarlierCopyOfBucket"),
-	disable("backfill-ignores-loss-of-kept-change", backfillFile, "isAccountDeleted || len(page.Rows) > 0").
+	disable("backfill-ignores-loss-of-kept-change", "../client/backfillchanges.go",
+		"isAccountDeleted || len(page.Rows) > 0").
 		withTest(e2ePackage, "TestBackfillFailsAfterLossOfKeptChange"),
 	replace("deletion-marker-ignored", changedKeysFile,
 		"deletionIndex; isMarked {", "deletionIndex; false && isMarked {").
@@ -40,6 +41,7 @@ var jobMutations = []mutation{
 		"return max(r.CoveredIndex, account.DeletionIndex) + 1",
 		"return max(r.CoveredIndex+1, account.DeletionIndex)").
 		withTest("storage", "TestMatchesModel"),
-	disable("deletion-marker-accepted-at-version-4", "core/replica/marker_v4.go", "write.OperationCount > 0").
+	disable("deletion-marker-accepted-at-version-4", "core/replica/operations_v4.go",
+		"write.DeleteAccount && write.OperationCount > 0").
 		withTest("testing/sim", "TestDeletionWithMarkerNeedsFinalizedUpgrade"),
 }

@@ -11,7 +11,7 @@ var leaseMutations = []mutation{
 		withTest("testing/sim", "TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult"),
 	replace("down_map_renews_lease", leaseFile, "isEvicted := l.isDown || ", "isEvicted := ").
 		withTest("core/lease", "TestOnlyMapThatShowsProcessUpRenewsLease"),
-	replace("paused_majority_confirms_itself", leaseFile, "if acceptsMajority {", "if acceptsMajority || true {").
+	replace("paused_majority_revalidates_itself", leaseFile, "if acceptsMajority {", "if acceptsMajority || true {").
 		withTest("testing/sim", "TestFalselyDeclaredMajorityReadsMapFirstAfterPause"),
 	replace("minority_renews_lease", mapQuorumFile, "len(quorum.Voters)/2 + 1", "min(len(quorum.Voters)/2+1, 2)").
 		withTest("control/clustermap", "TestDownMembersAreFencedOnceNoMajorityCanLackTheirMap"),
@@ -20,7 +20,7 @@ var leaseMutations = []mutation{
 	replace("earlier_quorums_forgotten", mapQuorumFile, "slices.Clone(previous.EarlierQuorums)", "[]Quorum(nil)").
 		withTest("testing/sim", "TestFalselyDeclaredMajorityServesNoStaleRead"),
 	replace("voter_retires_at_own_version", mapQuorumFile, "> quorum.LastVersion", ">= quorum.LastVersion").
-		withTest("control/clustermap", "TestNoMapConfirmsFencedMemberInRandomHistories"),
+		withTest("control/clustermap", "TestNoMapRevalidatesFencedMemberInRandomHistories"),
 	replace("declaration_ignores_quorums", deathsFile, "if isFencing {", "if isFencing || true {").
 		withTest("testing/sim", "TestFalselyDeclaredMajorityServesNoStaleRead"),
 	replace("controller_trusts_relayed_fence", deathsFile, "== nil && d.IsFenced(member, d.Now, d.DeclarationDelay)",
@@ -29,9 +29,9 @@ var leaseMutations = []mutation{
 		withTest("control/membership", "TestSkippedVersionRestartsDelay"),
 	replace("statement_applies_at_once", deathsFile, "d.Now >= dueAt", "dueAt > 0").
 		withTest("testing/sim", "TestDuplicateEndpointsCauseNoStaleRead"),
-	replace("sealing_process_confirms_map", "core/shutdown.go", "c.peers.WithdrawVote()", "").
+	replace("sealing_process_revalidates_map", "core/shutdown.go", "c.peers.WithdrawVote()", "").
 		withTest("testing/sim", "TestScenarioProcessWithUnansweredSealRenewsNoLease"),
-	replace("sealing_process_counts_own_vote", "core/peer/confirmation.go", " && !t.isVoteWithdrawn {", " {").
+	replace("sealing_process_counts_own_vote", "core/peer/revalidation.go", " && !t.isVoteWithdrawn {", " {").
 		withTest("testing/sim", "TestScenarioProcessWithUnansweredSealRenewsNoLease"),
 	replace("address_proves_death", "core/reporter.go", " && member.KernelID == kernelID", "").
 		withTest("testing/sim", "TestDuplicateEndpointsCauseNoStaleRead"),
@@ -41,7 +41,7 @@ var leaseMutations = []mutation{
 		"DeadAfter").withTest("testing/sim", "TestScenarioMinorityDeclaresNobodyDead"),
 	replace("obsolete_voter_counts_as_dead", deathsFile, " && !d.Map.IsEarlierVoter(member.Incarnation)", "").
 		withTest("control/membership", "TestDrainedMemberStaysDownWhileItMayVote"),
-	replace("late_confirmation_reads_no_map", "core/mappoll.go", "c.isAdmitted && c.lease.NeedsRead()", "false").
+	replace("late_revalidation_reads_no_map", "core/mappoll.go", "c.isAdmitted && c.lease.NeedsRead()", "false").
 		withTest("testing/sim", "TestHalfOfNodesServeWithSlowGets"),
 	replace("declaration_watches_nobody", "core/succession.go", "c.requests.IsDeclaring(member.Incarnation)", "false").
 		withTest("testing/sim", "TestDeclarationOfReplacedProcessIsDroppedAtItsReturn"),

@@ -3,7 +3,7 @@ package main
 const previewsFile = "core/recovery/previews.go"
 
 var previewMutations = []mutation{
-	replace("preview_needs_no_seal", recoveryFile, "r.isActivated() && !r.restsOnPreview()", "r.isActivated()").
+	replace("preview_needs_no_seal", recoveryFile, "r.isActivated() && !r.dependsOnPreview()", "r.isActivated()").
 		withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
 	replace("preview_ignores_later_segment", previewsFile, "contents.EndKey != stream.previewedEndKey || ", "").
 		withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),

@@ -41,9 +41,9 @@ var promiseMutations = []mutation{
 		withTest("testing/e2e", "TestStalledShardCountEqualsWaitingShards"),
 	replace("promise_own_stall_discounted", "testing/checker/stalls.go", "Add(busyTime)", "Add(0)").
 		withTest("testing/checker", "TestStallThatClusterCausesIsNotDiscounted"),
-	replace("promise_erasure_overlooks_late_segment", "core/erasure/survey.go",
-		"slices.Concat(survey.Absent, survey.NonMembers, survey.UpWithAnswers)", "survey.UpWithAnswers").
-		andReplace("core/logstream/erasure.go", "return departed[index].sweep(ctx, m)", "return nil").
+	replace("promise_erasure_overlooks_late_segment", "core/erasure/inventory.go",
+		"slices.Concat(inventory.Absent, inventory.NonMembers, inventory.UpWithAnswers)", "inventory.UpWithAnswers").
+		andReplace("core/logstream/erasure.go", "return removed[index].sweep(ctx, m)", "return nil").
 		withTest("testing/sim", "TestScenarioErasureIsNotReportedOverLatePut"),
 	replace("promise_erasure_misses_deadline", "storage/erasure.go",
 		"e.executor.Now() + erasure.GetPhase(e.config.ErasureDelay)", "e.executor.Now() + 2*e.config.ErasureDelay").

@@ -7,11 +7,11 @@ const (
 	positionFile   = "storage/source.go"
 )
 
-// The numbers are those of the argument in journal/standby-follows-source.md.
+// The numbers are those of the argument in journal/decisions/standby-follows-source.md.
 var standbyMutations = []mutation{
 	replace("standby_1_checkpoint_keeps_position", positionFile, "next.Source = last.GetSource()",
 		"if next.Source.Phase != record.SourceFollowing {\nnext.Source = last.GetSource()\n}"),
-	replace("standby_1_successor_forgets_position", "storage/standby.go", "s.maybeNoteSource(last)", ""),
+	replace("standby_1_successor_forgets_position", "storage/takeoverindex.go", "s.maybeNoteSource(last)", ""),
 	replace("standby_2_write_precedes_position", sourceLogFile, "r.moveTo(index + 1)\n\t\t\t\tr.addWrite(",
 		"r.moveTo(index)\nr.addWrite("),
 	replace("standby_3_sends_unflushed_entries", "storage/changelog/changes.go",

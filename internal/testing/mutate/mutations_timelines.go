@@ -15,8 +15,8 @@ var timelineMutations = []mutation{
 	disable("ignore-timeline-of-cursor", branchesFile,
 		"m.Timelines.IsForeign(position.GetTimelineEpoch(), position.Timeline)").
 		withTest("testing/sim", "TestCursorOfSiblingStartExpires"),
-	disable("accept-cursor-without-generation", branchesFile, "missing != 0").
-		withTest("testing/sim", "TestCursorWithoutGenerationBeyondCopyExpires"),
+	disable("accept-cursor-without-branch-epoch", branchesFile, "missing != 0").
+		withTest("testing/sim", "TestCursorWithoutBranchEpochBeyondCopyExpires"),
 	disable("accept-cursor-of-version-2", branchesFile, "position.NextIndex > 0").
 		withTest("testing/sim", "TestCursorOfVersion2ExpiresWhenTheVersionIsRaised"),
 	disable("start-cursor-for-now-at-time", pollFile, "p.IsPresent && position.NextIndex == 0").

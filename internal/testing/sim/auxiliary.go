@@ -61,17 +61,36 @@ var auxiliaryRuns = []auxiliaryRun{
 	{"promotion", keepSettings, (*run).promoteWithoutSource},
 	{"one wrong clock", configureOwnClocks, (*run).expireUnderOneWrongClock},
 	{"failing owner in a brownout", configureBrownout, (*run).failOwnerPutsInBrownout},
-	{"outdated activation", configureSpareNodes, func(r *run) {
-		if r.waitUntilSettled() {
-			faultSequence{r}.outdateActivation()
-		}
-	}},
-	{"clean seal after a preview", configureWitnesses, func(r *run) {
-		if r.waitUntilSettled() {
-			faultSequence{r}.cleanlySealPreviewedSlot()
-		}
-	}},
+	{"outdated activation", configureSpareNodes, runWhenSettled(faultSequence.outdateActivation)},
+	{"clean seal after a preview", configureWitnesses, runWhenSettled(faultSequence.sealPreviewedSlotCleanly)},
 	{"expiry under wrong clocks", keepSettings, (*run).expireUnderWrongClocks},
+	{"many versions", configureManyVersions, (*run).readAmongManyVersions},
+	{"appends to imported keys", configureUncachedTables, (*run).appendToImportedKeys},
+	{"retry of checkpointed adds", configureErasedSums, (*run).retryCheckpointedAdds},
+	{"uncommitted long log", configureShortSegments, (*run).recoverUncommittedLongLog},
+	{"stopped long log", configureUncheckpointedLog, (*run).recoverStoppedLongLog},
+	{"starved owner of a lone feed", configureLoneFeed, (*run).starveLoneOwner},
+	{"move without a table list", configureTableLists, (*run).moveShardWithoutTableList},
+	{"lost manifest and streams", configureEarlyCheckpoint, (*run).loseManifestAndStreams},
+	{"divergent log", configureWitnesses, runWhenSettled(faultSequence.divergeLog)},
+	{"fetch from cut-off replicas", configureSpareNodes, runWhenSettled(faultSequence.cutOffFetchSources)},
+	{"collected stream", configureQuickCollection, runWhenSettled(faultSequence.collectStreamDuringRecovery)},
+	{"isolated owner with a bucket", configureDeclarations, runWhenSettled(faultSequence.isolateOwnerFromPeers)},
+	{"promotion after a skip of epochs", keepSettings, (*run).promoteOvertakenStandby},
+	{"late heartbeat", keepSettings, (*run).awaitHeartbeatAfterPowerCut},
+	{"race of two standbys", keepSettings, (*run).loseRaceToOtherStandby},
+	{"promotion without leases", keepSettings, (*run).promoteWhileLeasesAreExpired},
+	{"lasting brownout", configureBrownout, (*run).runLastingBrownout},
+	{"failing owner beside slow followers", configureBrownout, (*run).failOwnerPutsBesideSlowFollowers},
+}
+
+// runWhenSettled gives a sequence a cluster of its own, where no load or small limit changes its course.
+func runWhenSettled(sequence func(faultSequence)) func(*run) {
+	return func(r *run) {
+		if r.waitUntilSettled() {
+			sequence(faultSequence{r})
+		}
+	}
 }
 
 func keepSettings(*Settings, *rand.Rand) {}

@@ -72,7 +72,9 @@ type objectStore struct {
 	// deleted has the last content of each object that a node has deleted.
 	deleted map[string][]byte
 	// originals has the content that each damaged object should have, or nil if it should not exist.
-	originals    map[string][]byte
+	originals map[string][]byte
+	// damagedAt has the start of each key's last damage, and lastDamageAt the latest of those.
+	damagedAt    map[string]time.Duration
 	lastDamageAt time.Duration
 	// repairDeadline is when every node must have noticed the last repair of an object.
 	repairDeadline time.Duration
@@ -83,7 +85,7 @@ type objectStore struct {
 func newObjectStore() objectStore {
 	return objectStore{
 		objects: map[string]storedObject{}, olderVersions: map[string][][]byte{}, deleted: map[string][]byte{},
-		originals: map[string][]byte{},
+		originals: map[string][]byte{}, damagedAt: map[string]time.Duration{},
 	}
 }
 
@@ -164,9 +166,6 @@ func exchange[T any](ctx context.Context, request *BucketRequest, apply func() (
 				step()
 			}
 		})
-	}
-	if monitor := bucket.GetUploadMonitor(ctx); monitor != nil && request.Method == MethodPut && action != Drop {
-		monitor.IsDelivered.Store(true)
 	}
 	err = errInjected
 	switch action {

@@ -58,6 +58,8 @@ type Cluster struct {
 	accountNames [][]string
 	accountCount int
 
+	// slowBucket is the last result of slowDownMethods.
+	slowBucket *Rule
 	// stopSaveDelay is the least time that a disk takes to record a stop.
 	stopSaveDelay time.Duration
 	// bucketClockOffset is added to the bucket's clock. storeViolation is what the nodes' probes of the store report.

@@ -31,19 +31,19 @@ func (r *run) maybeStartOnCopy() {
 		return
 	}
 	r.Coverage[PathStartOnCopy]++
-	twin := startRun(r.Settings.Seed, nil)
-	defer twin.Close()
-	twin.injectFaults()
-	twin.recover()
-	if !twin.prepareCopy() || twin.GetTraceHash() != r.GetTraceHash() {
+	duplicate := startRun(r.Settings.Seed, nil)
+	defer duplicate.Close()
+	duplicate.injectFaults()
+	duplicate.recover()
+	if !duplicate.prepareCopy() || duplicate.GetTraceHash() != r.GetTraceHash() {
 		r.failf("determinism", "a second run of the seed differs")
 		return
 	}
-	twin.random, twin.trace.output = rand.New(rand.NewPCG(r.Settings.Seed, 2)), r.trace.output
+	duplicate.random, duplicate.trace.output = rand.New(rand.NewPCG(r.Settings.Seed, 2)), r.trace.output
 	r.tracef("the discarded history begins")
-	discarded := twin.recordDiscardedHistory()
+	discarded := duplicate.recordDiscardedHistory()
 	r.tracef("the discarded history ends, with the revisions %v", discarded.revisions)
-	if r.violation = twin.violation; r.violation != nil {
+	if r.violation = duplicate.violation; r.violation != nil {
 		return
 	}
 	r.crashAllProcesses()
@@ -106,17 +106,28 @@ func (r *run) recordDiscardedHistory() (history discardedHistory) {
 	history.cursor, _ = change.NewCursor(r.GetMap().ClusterID, r.Settings.ShardCount, 0, 1, 1)
 	last := history.revisions[len(history.revisions)-1].Position
 	history.position = record.NewSourcePosition(last, r.GetMap().Timelines)
-	if !r.pollUntil(readyTimeout, func() bool {
-		r.consumeFirstShard(history.cursor)
-		return history.cursor.FindPosition(0).NextIndex > last.Index
-	}) {
-		r.failf("changes", "a consumer has not reached %v after %v", tracePosition(last), readyTimeout)
-	}
+	r.requireConsumerProgress(history.cursor, last)
 	if position := history.cursor.FindPosition(0); r.drawChance(0.3) {
-		// A cursor of an earlier release has neither a generation nor a timeline.
+		// A cursor of an earlier release has neither a branch epoch nor a timeline.
 		*position = change.Position{NextIndex: position.NextIndex}
 	}
 	return history
+}
+
+// requireConsumerProgress moves cursor past last. The history can have any length, so each step has a deadline.
+func (r *run) requireConsumerProgress(cursor *change.Cursor, last record.Position) {
+	nextIndex, advancedAt := uint64(0), r.now
+	r.pollUntil(time.Duration(last.Index+1)*FailoverDeadline, func() bool {
+		r.consumeFirstShard(cursor)
+		if index := cursor.FindPosition(0).NextIndex; index > nextIndex {
+			nextIndex, advancedAt = index, r.now
+		}
+		return nextIndex > last.Index || r.now-advancedAt > FailoverDeadline
+	})
+	if nextIndex <= last.Index {
+		r.failf("changes", "a consumer has been at index %d for %v, before %v",
+			nextIndex, r.now-advancedAt, tracePosition(last))
+	}
 }
 
 // newProbedWrite takes its request ID from a clock that is ahead by offset.
@@ -180,9 +191,14 @@ func (r *run) requireDistinctHistory(discarded discardedHistory) {
 	}
 	if discarded.cursor != nil {
 		r.requireExpiredPosition(discarded.position)
+		r.requireExpiredReplay(last)
 	}
-	if discarded.cursor != nil && r.GetMap().IsDiscarded(last.Epoch) {
-		// A standby's copy has the write, and its replay has not left the history that both have in common.
+}
+
+// requireExpiredReplay plays a standby whose copy has the discarded write at last, and whose replay has not left the
+// history that both have in common.
+func (r *run) requireExpiredReplay(last record.Position) {
+	if r.GetMap().IsDiscarded(last.Epoch) {
 		r.requireExpiredPosition(record.SourcePosition{
 			Phase: record.SourceReplaying, NextIndex: 1, Timeline: r.GetMap().Timelines.FindID(1),
 			MaxEpoch: last.Epoch, ReliedIndex: last.Index,

@@ -20,10 +20,10 @@ const (
 	PathPolicyChange
 	PathHedgedCommit
 	PathStoredAnswer
-	PathBackfill
+	PathGapFill
 	PathWitnessRecovery
 	PathTruncation
-	PathBackfillSkip
+	PathGapFillSkip
 	PathFollowerLogTrim
 	PathFetch
 	PathChunkedFetch
@@ -100,6 +100,14 @@ const (
 	PathMergeDuringErasure
 	PathStoredHeads
 	PathReplacedTableList
+	PathManyVersions
+	PathAppendToExistingKey
+	PathErasedSum
+	PathRecoveryInParts
+	PathStopBesidePart
+	PathDegradedLoneNode
+	PathMoveWithoutTableList
+	PathOnlyTablesRemain
 	PathChangedKeys
 	PathResolvedWrite
 	PathExpiry
@@ -136,10 +144,10 @@ var pathNames = [PathCount]string{
 	PathPolicyChange:           "change of commit policy",
 	PathHedgedCommit:           "commit on witnesses",
 	PathStoredAnswer:           "answer through the bucket",
-	PathBackfill:               "backfill",
+	PathGapFill:                "backfill",
 	PathWitnessRecovery:        "recovery from one follower and witnesses",
 	PathTruncation:             "truncation of a follower's log",
-	PathBackfillSkip:           "follower skips to the durable point",
+	PathGapFillSkip:            "follower skips to the durable point",
 	PathFollowerLogTrim:        "follower drops durable entries",
 	PathFetch:                  "fetch",
 	PathChunkedFetch:           "fetch in several chunks",
@@ -216,6 +224,14 @@ var pathNames = [PathCount]string{
 	PathMergeDuringErasure:      "an account's later records merge during its erasure",
 	PathStoredHeads:             "a start on the heads of an earlier release",
 	PathReplacedTableList:       "a table list is replaced",
+	PathManyVersions:            "checked past state of a record with many versions",
+	PathAppendToExistingKey:     "an append finds its key taken",
+	PathErasedSum:               "a retry finds its sum erased",
+	PathRecoveryInParts:         "a log is recovered in parts",
+	PathStopBesidePart:          "a stopped log is recovered in parts",
+	PathDegradedLoneNode:        "the only node of a feed is degraded",
+	PathMoveWithoutTableList:    "a move follows the loss of a table list",
+	PathOnlyTablesRemain:        "a recovery finds only tables",
 	PathChangedKeys:             "checked query of a backfill's changed keys",
 	PathResolvedWrite:           "checked resolution of an add",
 	PathExpiry:                  "checked expiry",
@@ -256,8 +272,8 @@ func (k *checker) coverFrame(s *shardHistory, frame *Frame) {
 		k.Coverage[PathFetch]++
 		k.Coverage.countIf(PathChunkedFetch,
 			frame.Fragment.Previous.Index > max(frame.BaseIndex, s.manifest.Checkpoint.Position.Index))
-	case frame.Type == wire.FrameBackfillReply && len(frame.Fragment.Entries) > 0:
-		k.Coverage[PathBackfill]++
+	case frame.Type == wire.FrameGapFillReply && len(frame.Fragment.Entries) > 0:
+		k.Coverage[PathGapFill]++
 	case frame.Type == wire.FrameAppend, frame.Type == wire.FrameLogAnswer:
 		s.logEnds[frame.From] = frame.End
 	case frame.Type == wire.FrameAppendReply && frame.IsAccepted:
@@ -266,7 +282,7 @@ func (k *checker) coverFrame(s *shardHistory, frame *Frame) {
 		hasGap := frame.BaseIndex > s.manifest.Checkpoint.Position.Index
 		k.Coverage.countIf(PathTruncation, frame.End.Epoch > previous.Epoch &&
 			!s.contains(frame.End, previous) && frame.BaseIndex < previous.Index)
-		k.Coverage.countIf(PathBackfillSkip, hasGap && frame.BaseIndex > previous.Index)
+		k.Coverage.countIf(PathGapFillSkip, hasGap && frame.BaseIndex > previous.Index)
 		k.Coverage.countIf(PathFollowerLogTrim, hasGap && s.getEpoch(frame.Epoch).config.Epoch == 1)
 	}
 }

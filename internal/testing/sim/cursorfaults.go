@@ -82,7 +82,7 @@ func (c *Cluster) storeMapAsVersion2() {
 	c.SetObject(clustermap.Key, envelope.End(encoded, 0))
 }
 
-// delayMapsOfOneProcess lets a process hear all but the maps while the replicas of the first shard end.
+// delayMapsOfOneProcess lets a process receive all but the maps while the replicas of the first shard end.
 func (r *run) delayMapsOfOneProcess() {
 	if !r.waitUntilSettled() {
 		return
@@ -120,7 +120,7 @@ func (r *run) checkLowerBounds(p *Process) {
 	reply, _ := change.ParseReply(r.Wait(r.Send(p, call)).Body) // A refusal has no sections.
 	for _, section := range reply.Sections {
 		end := section.End
-		expected := r.GetMap().FindGeneration(end.OpeningEpoch)
+		expected := r.GetMap().FindBranchEpoch(end.OpeningEpoch)
 		for _, report := range r.checker.shards[end.Shard].lossReports {
 			if report.Epoch <= end.OpeningEpoch {
 				expected = max(expected, report.Epoch)

@@ -30,7 +30,7 @@ func (c *Cluster) SetObject(key string, data []byte) {
 	c.checker.recordMapRollback()
 	original, isDamaged := c.bucket.originals[key]
 	if !isDamaged {
-		original, c.bucket.lastDamageAt = c.GetObject(key), c.now
+		original, c.bucket.damagedAt[key], c.bucket.lastDamageAt = c.GetObject(key), c.now, c.now
 	}
 	c.bucket.originals[key] = original
 	if stream, _, isSlot := parseSlotKey(key); isSlot && logstream.IsSeal(len(original)) {
@@ -58,13 +58,14 @@ func (c *Cluster) RestoreObjects() {
 	}
 }
 
-// precedesDamage reports whether request was sent before the last damage. It excludes the swap of a manifest
-// whose sender still waits: that owner builds on its commit, so undoing it would be a second rollback.
+// precedesDamage reports whether request was sent before its object was damaged. It excludes the swap of a manifest
+// whose sender still waits: that owner builds on its commit, so undoing it would be a second rollback. In an emptied
+// bucket no owner can go on.
 func (c *Cluster) precedesDamage(request *BucketRequest) bool {
 	_, isManifest := manifest.ParseObjectKey(request.Key)
 	isAwaited := !request.hasReply && !request.Process.isEnded
 	isEmptied := c.GetObject(request.Key) == nil && c.GetObject(clustermap.Key) == nil
-	return request.sentAt < c.bucket.lastDamageAt && (!isManifest || !isAwaited || isEmptied)
+	return request.sentAt < c.bucket.damagedAt[request.Key] && (!isManifest || !isAwaited || isEmptied)
 }
 
 // fillsEmptiedSlot reports whether request seals a stream, or retries a commit that has lost, in a bucket that was

@@ -46,9 +46,9 @@ func (c *Cluster) recordDeclaration(request status.Request) {
 	}
 }
 
-// maybeForgeConfirmation makes a heartbeat say that its sender's map was just confirmed, as if the sender were in a
+// maybeForgeRevalidation makes a heartbeat say that its sender's map was just revalidated, as if the sender were in a
 // majority. Any process with a peer can thus outlive a false statement, and test the seals.
-func (c *Cluster) maybeForgeConfirmation(frame *Frame) {
+func (c *Cluster) maybeForgeRevalidation(frame *Frame) {
 	const ageOffset, ageBytes = 4*8 + 4, 8
 	if c.Settings.OutlivesDeclarations && frame.To.isFalselyStated && frame.Type == wire.FrameHeartbeat {
 		clear(frame.Payload[ageOffset : ageOffset+ageBytes])
@@ -66,7 +66,7 @@ func (n *Node) getKernelID() string { return fmt.Sprint("boot ", n.bootCount) }
 // mayServeWhenDead reports whether P2 exempts p. It must be in a majority that has missed its death, and either a false
 // statement has named a process of that majority, or its map is of cluster version 4.
 func (k *checker) mayServeWhenDead(p *Process) bool {
-	// A forged confirmation is passed on like any other.
+	// A forged revalidation is passed on like any other.
 	if !k.isDead(p) || k.Settings.OutlivesDeclarations && k.hasFalseStatement() {
 		return k.isDead(p)
 	}

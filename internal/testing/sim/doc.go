@@ -2,7 +2,7 @@
 // simulated network and bucket. A seed determines everything, so any failure can be replayed.
 //
 // The checkers see only what crosses a process's boundary: frames, replies and bucket requests.
-// They run in every Cluster, whether RunSeed or a test's script drives it. See docs/testing.md.
+// They run in every Cluster, whether RunSeed or a test's script drives it. See docs/internals/testing.md.
 //
 // # What a seed does
 //
@@ -60,8 +60,8 @@
 //   - Cold start: All processes are killed 5 s after the last write. They restart together or
 //     staggered, sometimes on each other's addresses. What must hold: P5. Every account and the change
 //     stream are read from the bucket alone.
-//   - Auxiliary run: About half of the seeds end with a short run of another cluster, under one of the faults in
-//     auxiliaryRuns, such as forked histories, lost versions of the map, differing flags, or large accounts. Some add a
+//   - Auxiliary run: Most seeds end with a short run of another cluster, under one of the faults in auxiliaryRuns,
+//     such as forked histories, lost versions of the map, large accounts, or a log that exceeds the memory. Some add a
 //     standby, whose every entry is compared with its source's history, and end with a switchover or a promotion.
 //
 // One seed of 25 has only the repair, the following phases, the cold start and any auxiliary run. It keeps its
@@ -74,7 +74,8 @@
 //   - Expired permits: No node can read the map. What must hold: Each acknowledged write is flushed.
 //   - Late table: A PUT without an expiry follows the erasure by far. What must hold: A listing collects it.
 //
-// P5 means that each shard acknowledges a new write within 15 s.
+// P5 means that each shard acknowledges a new write within 15 s. See availabilityProbe.checkDeadline for a node
+// that is full on a slow bucket.
 //
 // # Faults
 //
@@ -101,6 +102,7 @@
 //     so are its witnesses or the third replica, and a loss report covers it. A running process is
 //     dead only by declaration. A holder that is neither paused nor sees a bucket fault has the entry
 //     in the bucket within 5 s. No loss report appears unless two holders died without a clean seal.
+//     An entry that its owner has called held is stored before its acknowledgement.
 //   - P2: A read matches a version of its account that is no older than the last one revealed before
 //     it arrived. Conditions and batches match the model. A request ID is in a log once, and a
 //     position never names two entries. No owner answers a request that arrived after a later epoch
@@ -131,8 +133,7 @@
 //
 // # Scripts
 //
-// A test can drive a cluster itself, with all checks running. internal/testing/sim/regression_test.go
-// has examples.
+// A test can drive a cluster itself, with all checks running. controller_test.go has examples.
 //
 //	c := sim.NewCluster(sim.NewSettings(6), nil) // pass os.Stdout for a trace
 //	defer c.Close()
@@ -151,7 +152,7 @@
 //   - Calls: NewPut, NewGet, NewWrite, NewQuery, FindAccount; Execute (routes and retries), Send (one
 //     attempt to one process), Wait, NewClient.
 //   - Processes: Crash, CrashSilently, Pause, Resume, Stop, ResetConnections; Node.Restart,
-//     Node.Reboot, Node.RestartElsewhere, Node.ClockOffset.
+//     Node.Reboot, Node.RestartAtNewAddress, Node.ClockOffset.
 //   - Operator: DeclareDead, ForceDead, Drain, SendAdmin.
 //   - Objects: GetObject, SetObject, RemoveObject, RestoreObjects, SnapshotBucket.
 //   - Partitions: Partition, PartitionOneWay, Isolate, then Heal.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -27,6 +26,8 @@ import (
 const (
 	markerPrefix     = "<w"
 	markerDigitCount = 6
+	// markerDigits occur in no key or value. Decimal digits can follow a request ID that ends like markerPrefix.
+	markerDigits = "GHIJKLMNOP"
 	// erasureRequestCount bounds the sequential bucket requests of an erasure, at the highest latency.
 	erasureRequestCount = 40
 	// stoppedStreamTrimInterval is the controller's, which a seed's shorter TrimInterval does not lower.
@@ -36,14 +37,26 @@ const (
 // newMarker returns the marker of the write with the given ID.
 func (w *workload) newMarker(id record.RequestID) string {
 	w.markedIDs = append(w.markedIDs, id)
-	return fmt.Sprintf("%s%0*d", markerPrefix, markerDigitCount, len(w.markedIDs)-1)
+	return formatMarker(len(w.markedIDs) - 1)
+}
+
+func formatMarker(number int) string {
+	return markerPrefix + strings.Map(func(digit rune) rune { return rune(markerDigits[digit-'0']) },
+		fmt.Sprintf("%0*d", markerDigitCount, number))
 }
 
 // appendMarkers appends the numbers of the markers in data.
 func appendMarkers(numbers []int, data []byte) []int {
 	for _, rest := range bytes.Split(data, []byte(markerPrefix))[1:] {
-		number, err := strconv.Atoi(string(rest[:min(len(rest), markerDigitCount)]))
-		if err == nil && len(rest) >= markerDigitCount {
+		number, digitCount := 0, 0
+		for ; digitCount < min(len(rest), markerDigitCount); digitCount++ {
+			digit := strings.IndexByte(markerDigits, rest[digitCount])
+			if digit < 0 {
+				break
+			}
+			number = 10*number + digit
+		}
+		if digitCount == markerDigitCount {
 			numbers = append(numbers, number)
 		}
 	}
@@ -239,7 +252,7 @@ func (r *run) maybeRequireErasure() {
 }
 
 // eraseDuringPause pauses an owner with failed PUTs of an account's values. They arrive, and it repeats them, once
-// the account's erasure is reported. checkErasuresAreFinal judges the result.
+// the account's erasure is reported. checkErasuresAreFinal checks the result.
 func (r *run) eraseDuringPause() {
 	account := drawOne(r.random, r.load.accounts...)
 	shard, prefix := r.load.selectShard(account), drawOne(r.random, logstream.KeyPrefix, "shards/")
@@ -268,6 +281,8 @@ func (r *run) eraseDuringPause() {
 	late.Release()
 	owner.Resume()
 	r.RunFor(logstream.FlushDeadline)
+	// The shards move back once their tables, which long erasures have let grow, are in the returning node's cache.
+	r.pollUntil(r.getRewriteAllowance(), func() bool { return r.GetStatus().Ready })
 	r.RequireReady()
 }
 

@@ -43,7 +43,7 @@ func (p *erasureProbe) start(delay time.Duration) {
 		}
 		p.client.Start(call, 50*time.Second)
 	}
-	value := fmt.Sprintf("%s%0*d", markerPrefix, markerDigitCount, p.marker)
+	value := formatMarker(p.marker)
 	write(p.NewPut(account, "old", value), func() {})
 	p.After(delay, func() {
 		write(p.NewPut(account, "new", value), func() {
@@ -90,7 +90,7 @@ func (p *erasureProbe) poll() {
 		for _, target := range targets {
 			calls = append(calls, p.Send(target, p.NewQuery(query)))
 		}
-		p.afterReplies(calls, targets, func() {
+		p.runAfterReplies(calls, targets, func() {
 			if isErasureReported(calls) && slices.Equal(members, p.listUpProcesses()) {
 				onErased()
 			} else {
@@ -108,20 +108,20 @@ func (p *erasureProbe) poll() {
 	})
 }
 
-// afterReplies runs action once all calls are done, or one of their targets has left the routes.
-func (c *Cluster) afterReplies(calls []*Call, targets []*Process, action func()) {
+// runAfterReplies runs action once all calls are done, or one of their targets has left the routes.
+func (c *Cluster) runAfterReplies(calls []*Call, targets []*Process, action func()) {
 	isAbsent := func(p *Process) bool { return p == nil || c.GetMap().GetState(p.Incarnation) != clustermap.Up }
 	isPending := func(call *Call) bool { return !call.IsDone }
 	if slices.ContainsFunc(calls, isPending) && !slices.ContainsFunc(targets, isAbsent) {
-		c.After(50*time.Millisecond, func() { c.afterReplies(calls, targets, action) })
+		c.After(50*time.Millisecond, func() { c.runAfterReplies(calls, targets, action) })
 	} else {
 		action()
 	}
 }
 
-// schedulePromiseFaults follows the schedule in journal/promise-check.md, without the spike.
+// schedulePromiseFaults follows the schedule in journal/measurements/promise-check.md, without the spike.
 func schedulePromiseFaults(c *Cluster) {
-	at := func(second int, action func()) { c.After(time.Duration(second)*time.Second, action) }
+	schedule := func(second int, action func()) { c.After(time.Duration(second)*time.Second, action) }
 	listRacks := func(racks ...int) (nodes []*Node) {
 		for index, node := range c.Nodes {
 			if slices.Contains(racks, index%c.Settings.RackCount) {
@@ -133,23 +133,23 @@ func schedulePromiseFaults(c *Cluster) {
 	cutPower := func(nodes ...*Node) {
 		for _, node := range nodes {
 			node.Process.CrashSilently()
-			at(20, func() { node.Restart() })
+			schedule(20, func() { node.Restart() })
 		}
 	}
 	disturbBucket := func(start, end int, holdTime time.Duration, decide func(*BucketRequest) Action) {
-		at(start, func() {
+		schedule(start, func() {
 			rule := c.InterceptRequests(decide)
 			rule.drawHoldTime = func() time.Duration { return holdTime }
-			at(end-start, rule.Remove)
+			schedule(end-start, rule.Remove)
 		})
 	}
 	for rack := range c.Settings.RackCount {
 		for _, node := range listRacks(rack) {
-			at(30+50*rack, func() { node.Process.Stop() })
-			at(50+50*rack, func() { node.Restart() })
+			schedule(30+50*rack, func() { node.Process.Stop() })
+			schedule(50+50*rack, func() { node.Restart() })
 		}
 	}
-	at(445, func() { cutPower(c.GetController().Node) })
+	schedule(445, func() { cutPower(c.GetController().Node) })
 	disturbBucket(490, 510, 2*time.Second, func(request *BucketRequest) Action {
 		if request.Method == MethodPut {
 			return HoldReply
@@ -157,9 +157,9 @@ func schedulePromiseFaults(c *Cluster) {
 		return Pass
 	})
 	disturbBucket(515, 530, 5*time.Second, func(*BucketRequest) Action { return Hang })
-	at(555, func() { c.Nodes[5].Process.Pause() })
-	at(567, func() { c.Nodes[5].Process.Resume() })
-	at(565, func() { cutPower(c.Nodes[6:11]...) })
+	schedule(555, func() { c.Nodes[5].Process.Pause() })
+	schedule(567, func() { c.Nodes[5].Process.Resume() })
+	schedule(565, func() { cutPower(c.Nodes[6:11]...) })
 	// A throttled bucket refuses some requests, and a node then gives its lowest priorities almost nothing.
 	disturbBucket(565, 590, 5*time.Second, func(request *BucketRequest) Action {
 		switch {
@@ -170,12 +170,12 @@ func schedulePromiseFaults(c *Cluster) {
 		}
 		return Pass
 	})
-	at(635, func() { cutPower(listRacks(2, 3)...) })
-	at(715, func() {
-		at(20, c.Partition(listRacks(0, 1), listRacks(2, 3, 4, 5)).Heal)
-		at(20, c.Isolate(c.Nodes[11]).Heal)
+	schedule(635, func() { cutPower(listRacks(2, 3)...) })
+	schedule(715, func() {
+		schedule(20, c.Partition(listRacks(0, 1), listRacks(2, 3, 4, 5)).Heal)
+		schedule(20, c.Isolate(c.Nodes[11]).Heal)
 	})
-	at(750, func() { at(20, c.Partition(listRacks(0), listRacks(4)).Heal) })
+	schedule(750, func() { schedule(20, c.Partition(listRacks(0), listRacks(4)).Heal) })
 }
 
 func TestErasureHasSlackUnderFaults(t *testing.T) {
@@ -215,7 +215,7 @@ func TestErasureHasSlackUnderFaults(t *testing.T) {
 	for _, p := range probes {
 		inTables, inLog = append(inTables, p.inTables), append(inLog, p.inLog)
 		untilConfirmed = append(untilConfirmed, p.untilConfirmed)
-		// The confirmation also waits for the PUTs of failed processes to expire.
+		// The completion also waits for the PUTs of failed processes to expire.
 		if p.untilConfirmed == 0 || p.untilConfirmed > erasureDelay || max(p.inTables, p.inLog) > erasureDelay*2/3 {
 			t.Errorf("the deletion at %v was in tables for %v and in the log for %v, expected %v, and was confirmed "+
 				"after %v, expected %v", p.deletedAt-startedAt, p.inTables, p.inLog, erasureDelay*2/3, p.untilConfirmed,
@@ -230,4 +230,29 @@ func formatQuantiles(durations []time.Duration) string {
 	slices.Sort(durations)
 	getSeconds := func(percent int) float64 { return durations[(len(durations)-1)*percent/100].Seconds() }
 	return fmt.Sprintf("median %.0f s, p90 %.0f s, maximum %.0f s", getSeconds(50), getSeconds(90), getSeconds(100))
+}
+
+// deleteRepeatedly deletes an account more often than its shard can flush.
+func deleteRepeatedly(c *Cluster) {
+	c.client.Start(c.NewWrite(record.WriteHeader{Account: []byte("other"), DeleteAccount: true}), time.Second)
+	c.After(50*time.Millisecond, func() { deleteRepeatedly(c) })
+}
+
+// The load keeps the nodes from erasing early because they are idle, and no other checkpoint is due.
+func TestErasureKeepsItsDeadlineUnderLoad(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{4 * time.Second, 30 * time.Second} {
+		for seed := range uint64(8) {
+			settings := NewSettings(3)
+			settings.Seed, settings.Storage.ErasureDelay, settings.Storage.CheckpointAge = seed, delay, 2*delay
+			settings.Storage.HistoryRetention = time.Hour
+			c := startCluster(t, settings)
+			r := &run{Cluster: c, load: startWorkload(c)}
+			c.RunFor(3 * delay)
+			if seed%2 == 1 {
+				deleteRepeatedly(c)
+			}
+			r.requireErasure(false, false)
+		}
+	}
 }

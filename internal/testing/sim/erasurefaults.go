@@ -114,7 +114,7 @@ func (f *erasureFaults) failOverdueFlush() {
 func (f *erasureFaults) delaySupersession() {
 	f.failOverdueFlush()
 	f.failPuts(f.drawDelay(3), func(request *BucketRequest) bool {
-		return isSlotKey(request.Key) && len(f.GetMap().Shards[0].Unsuperseded()) > 1
+		return isSlotKey(request.Key) && len(f.GetMap().Shards[0].ListUnsuperseded()) > 1
 	})
 }
 

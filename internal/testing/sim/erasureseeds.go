@@ -31,7 +31,7 @@ var erasurePhases = []phase{
 	{"disturbed erasure", (*run).disturbErasure},
 	{"expired permits", (*run).maybeOutlastPermits},
 	{"late table", (*run).maybeStoreLateTable},
-	{"cold start", (*run).coldStart},
+	{"cold start", (*run).runColdStart},
 	{"auxiliary run", (*run).maybeStartAuxiliaryRun},
 }
 
@@ -89,7 +89,7 @@ func (r *run) deleteAccount(account []byte) *logEntry {
 	return r.checker.shards[call.shard].entries[call.GetRevision()]
 }
 
-// disturbErasure deletes an account under the faults of erasurefaults.go, and judges each report of its erasure:
+// disturbErasure deletes an account under the faults of erasurefaults.go, and checks each report of its erasure:
 // the first, at which the remaining faults end, and those that follow while the cluster recovers.
 func (r *run) disturbErasure() {
 	r.load.isPaused = false

@@ -52,7 +52,7 @@ func (r *run) expireUnderWrongClocks() {
 func configureOwnClocks(s *Settings, _ *rand.Rand) { s.usesOwnClocks = true }
 
 // expireUnderOneWrongClock gives only the owner a wrong clock: first by less than the error at which commit times
-// ignore it, and then by minutes, while it hears no other.
+// ignore it, and then by minutes, while it receives messages from no other.
 func (r *run) expireUnderOneWrongClock() {
 	if !r.waitUntilSettled() {
 		return

@@ -162,7 +162,7 @@ func (i *injector) armTrigger() {
 	}
 	if i.drawChance(0.5) {
 		frameType := drawOne(i.random, wire.FrameLogQuery, wire.FrameLogAnswer, wire.FrameFetch,
-			wire.FrameBackfill, wire.FrameHedge, wire.FrameHedgeReply, wire.FrameAppend)
+			wire.FrameGapFill, wire.FrameHedge, wire.FrameHedgeReply, wire.FrameAppend)
 		rule = i.InterceptFrames(func(frame *Frame) Action {
 			entries := frame.Fragment.Entries
 			isStart := len(entries) > 0 && entries[len(entries)-1].Kind() == record.EntryStart
@@ -184,17 +184,17 @@ func (c *Cluster) drawTargets() []*Process {
 	shard := record.ShardID(c.random.IntN(c.Settings.ShardCount))
 	replicas := c.findProcesses(c.GetConfig(shard).Replicas[:])
 	witnesses := c.GetWitnesses(shard)
-	anyone := drawOne(c.random, c.Nodes...).Process
+	anyProcess := drawOne(c.random, c.Nodes...).Process
 	if len(replicas) < 2 {
-		return []*Process{anyone}
+		return []*Process{anyProcess}
 	}
-	owner, follower, witness := replicas[0], drawOne(c.random, replicas[1:]...), anyone
+	owner, follower, witness := replicas[0], drawOne(c.random, replicas[1:]...), anyProcess
 	if len(witnesses) > 0 {
 		witness = drawOne(c.random, witnesses...)
 	}
 	var feed []*Process
 	for _, n := range c.Nodes {
-		if n.Feed == anyone.Node.Feed {
+		if n.Feed == anyProcess.Node.Feed {
 			feed = append(feed, n.Process)
 		}
 	}
@@ -202,7 +202,7 @@ func (c *Cluster) drawTargets() []*Process {
 		{owner}, {owner}, {owner}, {follower}, {follower}, {owner, follower},
 		{owner, follower}, {owner, follower}, replicas[1:], replicas,
 		{witness}, {owner, witness}, {follower, witness}, {owner, follower, witness}, append(witnesses, follower),
-		{c.GetController()}, {c.GetController(), owner}, {anyone}, feed,
+		{c.GetController()}, {c.GetController(), owner}, {anyProcess}, feed,
 	}...)
 }
 
@@ -235,7 +235,7 @@ func (i *injector) scheduleReplacement(p *Process) {
 		}
 		p.Node.IsInSync = i.drawChance(i.Settings.InSyncRatio)
 		if choice%5 == 0 {
-			p.Node.RestartElsewhere()
+			p.Node.RestartAtNewAddress()
 		} else {
 			p.Node.Restart()
 		}
@@ -308,7 +308,7 @@ func (i *injector) moveWhileRunning(targets []*Process) {
 	i.pause(targets[:1])
 	i.schedule(i.drawSkewedDuration(maxFaultDuration), func() {
 		if p.Node.Process == p {
-			p.Node.RestartElsewhere()
+			p.Node.RestartAtNewAddress()
 		}
 	})
 }
@@ -350,7 +350,7 @@ func (i *injector) disturbFrames(targets []*Process) {
 func (i *injector) disturbFrameType(targets []*Process) {
 	frameType := drawOne(i.random, wire.FrameAppend, wire.FrameAppend,
 		wire.FrameAppendReply, wire.FrameMap, wire.FrameReport,
-		wire.FrameLogAnswer, wire.FrameFetchReply, wire.FrameBackfillReply,
+		wire.FrameLogAnswer, wire.FrameFetchReply, wire.FrameGapFillReply,
 		wire.FrameHedge, wire.FrameHedgeReply, wire.FrameConfirmReply)
 	i.interceptFrames(targets, func(frame *Frame) bool { return frame.Type == frameType })
 }
@@ -366,7 +366,7 @@ func (i *injector) interceptFrames(targets []*Process, isAffected func(*Frame) b
 	})
 	rule.drawHoldTime = func() time.Duration { return i.drawSkewedDuration(holdTime) }
 	i.scheduleRepair(func() {
-		// TCP loses frames only with their connection, so a process may rely on hearing of it.
+		// TCP loses frames only with their connection, so a process may rely on learning of it.
 		if slices.Contains(i.rules, rule) {
 			rule.Remove()
 			for _, p := range targets {

@@ -22,9 +22,9 @@ const (
 func (r *run) maybeFloodAccount() {
 	// With a table for each value, one page of an export would take dozens of sequential GETs.
 	config := &r.Settings.Storage
-	hasRoom := min(r.Settings.Limits.BufferBytes, config.MemtableLimitBytes) >= minFloodLimitBytes &&
+	hasCapacity := min(r.Settings.Limits.BufferBytes, config.MemtableLimitBytes) >= minFloodLimitBytes &&
 		config.TableBytes > floodMaxValueBytes
-	if !hasRoom || !r.drawPhase(0.4) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
+	if !hasCapacity || !r.drawPhase(0.4) || !r.pollUntil(settleTimeout, r.areAllNodesSettled) {
 		return
 	}
 	account := drawOne(r.random, r.load.accounts...)

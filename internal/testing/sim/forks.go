@@ -17,17 +17,17 @@ const maxDiscardedEpochCount = 1 << 12
 // forkHistory is maybeStartOnCopy for the copies and clocks with which only timelines keep two histories apart. It
 // compares their epochs, which must differ before any revision can.
 func (r *run) forkHistory() {
-	twin := newIdleRun(r.Settings, nil)
-	defer twin.Close()
-	twin.prepareFork()
+	duplicate := newIdleRun(r.Settings, nil)
+	defer duplicate.Close()
+	duplicate.prepareFork()
 	paused := r.prepareFork()
 	copied := r.GetMap()
 	// Equal random sources would give both histories the same incarnations, and so the same timeline.
-	twin.random, twin.trace.output = rand.New(rand.NewPCG(r.Settings.Seed, 2)), r.trace.output
+	duplicate.random, duplicate.trace.output = rand.New(rand.NewPCG(r.Settings.Seed, 2)), r.trace.output
 	r.tracef("the discarded history begins")
-	twin.extendDiscardedHistory()
+	duplicate.extendDiscardedHistory()
 	r.tracef("the discarded history ends")
-	if r.violation = twin.violation; r.violation != nil {
+	if r.violation = duplicate.violation; r.violation != nil {
 		return
 	}
 	for _, p := range r.processes {
@@ -35,7 +35,7 @@ func (r *run) forkHistory() {
 			p.Crash()
 		}
 	}
-	if r.RunFor(twin.now - r.now); r.GetMap() != copied {
+	if r.RunFor(duplicate.now - r.now); r.GetMap() != copied {
 		return // A PUT in flight has reached both buckets, which no copy allows.
 	}
 	hasSlowClocks := paused == nil && r.drawChance(0.4)
@@ -55,14 +55,15 @@ func (r *run) forkHistory() {
 		return
 	}
 	r.Coverage[PathForkedHistory]++
-	r.requireDistinctEpochs(copied, twin.Cluster)
+	r.requireDistinctEpochs(copied, duplicate.Cluster)
+	r.requireExpiredReplay(duplicate.checker.shards[0].committed)
 	if timelines := r.GetMap().Timelines; len(copied.Timelines) == 0 && len(timelines) > 0 &&
 		timelines[0].FirstEpoch < copied.GetMaxEpoch()+maxDiscardedEpochCount {
 		r.failf("invariant", "the first timeline begins at epoch %d, which a discarded history can have used",
 			timelines[0].FirstEpoch)
 	}
-	if !hasSlowClocks && twin.GetMap().Version > copied.Version {
-		r.requireRefusedRecord(twin.GetMap())
+	if !hasSlowClocks && duplicate.GetMap().Version > copied.Version {
+		r.requireRefusedRecord(duplicate.GetMap())
 	}
 }
 
@@ -173,7 +174,7 @@ func (r *run) startWithForeignRecords() {
 		for range 1 + r.random.IntN(3) {
 			m := own.Clone()
 			m.ClusterID = drawOne(r.random, own.ClusterID, "first", "second")
-			last, visited = last.BuildSuccessor("bucket", m), append(visited, m.ClusterID)
+			last, visited = last.BuildNext("bucket", m), append(visited, m.ClusterID)
 		}
 		r.Coverage[PathForeignRecord]++
 		isExpected := last.ClusterID == own.ClusterID || own.IsRestored && !slices.Contains(visited, own.ClusterID)

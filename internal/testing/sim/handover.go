@@ -12,8 +12,12 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// handoverDeadline bounds a switchover or a promotion without further faults.
-const handoverDeadline = 15 * time.Second
+const (
+	// handoverDeadline bounds a switchover or a promotion without further faults.
+	handoverDeadline = 15 * time.Second
+	// The source's load is halved for each loadReductionInterval in which the standby does not catch up.
+	loadReductionInterval = 30 * time.Second
+)
 
 // handoverRun is a standbyRun that ends with a promotion.
 type handoverRun struct {
@@ -27,7 +31,7 @@ func startHandoverRun(source *run) *handoverRun {
 	r := &handoverRun{standbyRun: startStandbyRun(source)}
 	// The smallest standbys cannot keep up with the heaviest load.
 	for start := source.now; !r.isFollowing() && source.now-start < catchUpTimeout && source.violation == nil; {
-		if !source.pollUntil(30*time.Second, r.isFollowing) {
+		if !source.pollUntil(loadReductionInterval, r.isFollowing) {
 			source.load.meanInterval *= 2
 		}
 	}
@@ -36,12 +40,17 @@ func startHandoverRun(source *run) *handoverRun {
 	}
 	r.callBothClusters()
 	if source.drawChance(0.4) {
-		flushes := r.standby.applyToRequests(Hold, func(request *BucketRequest) bool {
-			return request.Priority == bucket.PriorityFlush && !r.isPromoted()
-		})
-		flushes.drawHoldTime = func() time.Duration { return time.Second }
+		r.delayFlushes(r.standby)
 	}
 	return r
+}
+
+// delayFlushes keeps the last committed entries of side out of its bucket for a second, until the promotion.
+func (r *handoverRun) delayFlushes(side *run) {
+	flushes := side.applyToRequests(Hold, func(request *BucketRequest) bool {
+		return request.Priority == bucket.PriorityFlush && !r.isPromoted()
+	})
+	flushes.drawHoldTime = func() time.Duration { return time.Second }
 }
 
 func (r *handoverRun) isFollowing() bool {
@@ -84,7 +93,14 @@ func (r *handoverRun) operate(request status.Request, isInterrupted bool) {
 func (r *handoverRun) requirePromotion(timeout time.Duration, onPromotion func()) {
 	c := r.standby.Cluster
 	start := c.now
-	if !c.RunUntil(timeout, r.isPromoted) {
+	for c.now-start < timeout && c.violation == nil &&
+		!c.RunUntil(min(loadReductionInterval, start+timeout-c.now), r.isPromoted) {
+		if r.lastFailure != nil && r.lastFailure.Code == record.CodeConditionFailed && !r.isFollowing() {
+			// A switchover is refused while the standby lags, which the held flushes can make permanent.
+			r.source.load.meanInterval *= 2
+		}
+	}
+	if !r.isPromoted() {
 		c.failf("handover", "no promotion after %v; the last answer was %v", timeout, r.lastFailure)
 		return
 	}
@@ -133,6 +149,9 @@ func (r *handoverRun) startFaults(sides ...*run) (repair func()) {
 func (r *run) switchOver() {
 	h := startHandoverRun(r)
 	defer h.close()
+	if r.drawChance(0.5) {
+		h.delayFlushes(r)
+	}
 	h.operate(status.Request{Action: status.ActionSwitchover}, r.drawChance(0.5))
 	if r.drawChance(0.2) {
 		h.requirePromotion(handoverDeadline, func() {})
@@ -224,8 +243,8 @@ func (r *run) delayFollowers(maxDelay time.Duration) *Rule {
 	return rule
 }
 
-// moveShardsWithoutStop acts as a controller that has not heard of the stop. After time for a checkpoint, it gives each
-// shard to a process that has not heard of it either, if there is one.
+// moveShardsWithoutStop acts as a controller that has not learned of the stop. After time for a checkpoint, it gives
+// each shard to a process that has not learned of it either, if there is one.
 func (r *run) moveShardsWithoutStop() {
 	commits := r.applyToRequests(Drop, func(request *BucketRequest) bool {
 		return request.Method == MethodPut && isMapKey(request.Key)
@@ -250,8 +269,7 @@ func (r *run) moveShardsWithoutStop() {
 // pullAsOtherStandby requires that a stopped source gives no second standby the end of a shard.
 func (r *handoverRun) pullAsOtherStandby() {
 	c, s := r.source.Cluster, r.standby.checker.shards[0]
-	call := newCall(wire.FramePull)
-	call.payload = pull.AppendRequest(call.payload, &pull.Request{
+	call := newPull(&pull.Request{
 		Handover: record.HandoverForced, SourceID: c.GetMap().ClusterID, StandbyID: "other",
 		ShardCount: r.standby.Settings.ShardCount, MaxBytes: pull.MaxReplyBytes,
 		Cursors: []pull.Cursor{{Position: s.findSourceAt(s.announcedDurable)}},

@@ -7,7 +7,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// These checks compare a promoted standby with its source. See journal/switchover-and-promotion.md.
+// These checks compare a promoted standby with its source. See journal/decisions/switchover-and-promotion.md.
 
 // isHandedOver reports whether the source's standby serves an account without a loss report.
 func (k *checker) isHandedOver(accountHash uint64) bool {

@@ -6,7 +6,6 @@ import (
 	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
-	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // This file has the handovers whose source answers, but does not hand over.
@@ -25,8 +24,7 @@ func (r *run) loseRaceToOtherStandby() {
 		return
 	}
 	hasStopped := r.pollUntil(readyTimeout, func() bool {
-		call := newCall(wire.FramePull)
-		call.payload = pull.AppendRequest(call.payload, &pull.Request{
+		call := newPull(&pull.Request{
 			Handover: record.HandoverSwitchover, SourceID: r.GetMap().ClusterID, StandbyID: "other",
 			ShardCount: r.Settings.ShardCount, MaxBytes: pull.MaxReplyBytes, Cursors: make([]pull.Cursor, 1),
 		})

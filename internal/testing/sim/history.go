@@ -27,6 +27,8 @@ type checker struct {
 	shards     []*shardHistory
 	streams    map[clustermap.Incarnation]*streamHistory
 	writes     map[record.RequestID]*writeHistory
+	// acceptedAt has the arrival of the last write of each acceptance.
+	acceptedAt map[acceptance]time.Duration
 
 	// orphanedAt has the time of the last PUT of each key for which isOrphan held.
 	orphanedAt map[string]time.Duration
@@ -71,7 +73,7 @@ type epochHistory struct {
 	// base precedes the epoch's first entry. It is known once isStarted is set.
 	base                 record.Position
 	isStarted, hasAppend bool
-	// acceptedIndexes and hedgedIndexes have what the owner has heard each follower and witness accept.
+	// acceptedIndexes and hedgedIndexes have what each follower and witness has acknowledged to the owner.
 	acceptedIndexes [2]uint64
 	hedgedIndexes   [3]uint64
 	// quorumIndex is what the commit rule lets the owner commit, and committedIndex what replies rely on.
@@ -103,6 +105,7 @@ func newChecker(c *Cluster) checker {
 	k := checker{
 		Cluster: c, current: &clustermap.Map{Shards: make([]clustermap.Shard, c.Settings.ShardCount)},
 		streams: map[clustermap.Incarnation]*streamHistory{}, writes: map[record.RequestID]*writeHistory{},
+		acceptedAt:       map[acceptance]time.Duration{},
 		clocks:           clockRange{tolerance: defaultClockTolerance},
 		orphanedAt:       map[string]time.Duration{},
 		storedByAbsentAt: map[string]time.Duration{}, requestedRevisions: map[uint64]bool{},
@@ -172,7 +175,7 @@ func (k *checker) observeSent(frame *Frame) {
 	case wire.FrameAppend:
 		s.getEpoch(frame.Epoch).hasAppend = true
 		k.observeFragment(s, frame.Fragment)
-	case wire.FrameHedge, wire.FrameFetchReply, wire.FrameBackfillReply:
+	case wire.FrameHedge, wire.FrameFetchReply, wire.FrameGapFillReply:
 		k.observeFragment(s, frame.Fragment)
 	}
 	k.coverFrame(s, frame)
@@ -369,7 +372,7 @@ func (k *checker) checkLoss(s *shardHistory, entry *logEntry, epoch record.Epoch
 }
 
 // isLost reports whether the newest epoch lacks entry. That includes an entry which only the start of a
-// later epoch committed: checkLoss judges the loss of that start, and does not mark the entry.
+// later epoch committed: checkLoss checks the loss of that start, and does not mark the entry.
 func (s *shardHistory) isLost(entry *logEntry) bool {
 	position := entry.Position()
 	if entry.isLossPermitted || position.Epoch >= s.startedEpoch {

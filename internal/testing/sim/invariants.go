@@ -13,9 +13,9 @@ import (
 
 // A broken rule of the protocol gives a wrong answer only if several further faults follow it at the right
 // moments. The invariants are the steps of the safety argument, so they fail when the rule is broken. They
-// restate the rules, and share no code with them. See journal/seeds-catch-mutations.md.
+// restate the rules, and share no code with them. See journal/decisions/seeds-catch-mutations.md.
 
-// processHistory is what one process has claimed and heard.
+// processHistory is what one process has claimed and received.
 type processHistory struct {
 	// previousMap is the process's map at the end of its last iteration.
 	previousMap     *clustermap.Map
@@ -29,7 +29,9 @@ type processHistory struct {
 	// has confirmed.
 	roundSentAt map[uint64]time.Duration
 	confirmedAt map[clustermap.Incarnation]time.Duration
-	heardAt     map[clustermap.Incarnation]time.Duration
+	receivedAt  map[clustermap.Incarnation]time.Duration
+	// brownoutReceivedAt is when it last received a FrameBrownout, or 0.
+	brownoutReceivedAt time.Duration
 }
 
 // holding is the part of a processHistory that concerns one shard.
@@ -37,6 +39,8 @@ type holding struct {
 	// acknowledged is the end of what the process has accepted as a follower, and flushed that of its stream.
 	acknowledged, flushed record.Position
 	acknowledgedEpoch     record.Epoch
+	// unheldIndex is the last entry that it has sent as an owner without saying that it holds the acknowledgement.
+	unheldIndex uint64
 	// hasAudited says that it has listed the tables, or has written the first manifest.
 	hasAudited bool
 	// epochAdoptedAt is when the process adopted its current epoch.
@@ -64,7 +68,7 @@ type witnessedEnd struct {
 func newProcessHistory(shardCount int) processHistory {
 	history := processHistory{
 		shards: make([]holding, shardCount), roundSentAt: map[uint64]time.Duration{},
-		confirmedAt: map[clustermap.Incarnation]time.Duration{}, heardAt: map[clustermap.Incarnation]time.Duration{},
+		confirmedAt: map[clustermap.Incarnation]time.Duration{}, receivedAt: map[clustermap.Incarnation]time.Duration{},
 	}
 	for id := range history.shards {
 		history.shards[id].receivedRounds = map[record.Epoch]uint64{}
@@ -107,6 +111,7 @@ func (k *checker) checkSentFrame(frame *Frame) {
 		s := k.shards[frame.Shard]
 		k.checkDurable(p, s, frame.Durable)
 		s.announcedDurable = record.MaxPosition(s.announcedDurable, frame.Durable)
+		k.recordUnheldIndex(frame)
 	case wire.FrameHedge:
 		k.checkEpochHeld(frame)
 		protocol.ReadHeader(&d)
@@ -128,8 +133,10 @@ func (k *checker) checkSentFrame(frame *Frame) {
 
 func (k *checker) recordReceivedFrame(frame *Frame) {
 	history, sender := &frame.To.history, frame.From.Incarnation
-	history.heardAt[sender] = k.now
+	history.receivedAt[sender] = k.now
 	switch frame.Type {
+	case wire.FrameBrownout:
+		history.brownoutReceivedAt = k.now
 	case wire.FrameConfirmReply:
 		d := codec.NewDecoder(frame.Payload)
 		if protocol.ReadConfirmation(&d).MapVersion <= frame.To.Core.GetMap().Version {

@@ -9,8 +9,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
-// These invariants are the two halves of journal/one-lease.md: a process takes no request without a lease, and
-// counts as dead only once it can have none. They use the true times at which processes adopted maps.
+// These invariants are the two halves of journal/decisions/one-lease.md: a process takes no request without a lease,
+// and counts as dead only once it can have none. They use the true times at which processes adopted maps.
 
 const leaseDuration = 4 * time.Second
 
@@ -26,12 +26,12 @@ func (k *checker) checkAdoptedMap(p *Process, adopted *clustermap.Map) {
 		return m.Version == adopted.Version && m.Controller == adopted.Controller &&
 			slices.Equal(m.Members, adopted.Members)
 	}
-	if adopted.HasNumberedSuccessor() && !p.usesCopiedBucket() && !slices.ContainsFunc(k.committedMaps, isAdopted) {
+	if adopted.HasNumberedNextVersion() && !p.usesCopiedBucket() && !slices.ContainsFunc(k.committedMaps, isAdopted) {
 		k.failf("P4", "%v has adopted a map of version %d that was not committed", p, adopted.Version)
 	}
 }
 
-// findEchoEnd returns until when p can have confirmed version to its peers.
+// findEchoEnd returns until when p can have revalidated version to its peers.
 func (k *checker) findEchoEnd(p *Process, version uint64) time.Duration {
 	end := time.Duration(math.MaxInt64)
 	if p.isEnded {
@@ -48,7 +48,7 @@ func (k *checker) findEchoEnd(p *Process, version uint64) time.Duration {
 	return end
 }
 
-// findMajorityEnd returns until when most of the members that m shows as up can have confirmed it.
+// findMajorityEnd returns until when most of the members that m shows as up can have revalidated it.
 func (k *checker) findMajorityEnd(m *clustermap.Map) time.Duration {
 	var ends []time.Duration
 	for _, member := range m.Members {
@@ -91,7 +91,7 @@ func (k *checker) mayHaveReadRolledBackMap(p *Process) bool {
 		k.now-k.mapCommits.rolledBackUntil < leaseDuration
 }
 
-// hasLeases is false if the cluster has had version 4, whose quorums are others, or if confirmations are forged.
+// hasLeases is false if the cluster has had version 4, whose quorums are others, or if revalidations are forged.
 func (k *checker) hasLeases() bool {
 	return k.Settings.ClusterVersion >= clusterversion.V5 && !k.Settings.OutlivesDeclarations
 }
@@ -103,7 +103,7 @@ func (k *checker) mustRefuse(p *Process) bool {
 }
 
 // checkFenced runs when the map counts a running process as dead. A statement needs no quorum, and a false one
-// lets dead processes confirm maps.
+// lets dead processes revalidate maps.
 func (k *checker) checkFenced(p *Process) {
 	if !k.hasLeases() {
 		return

@@ -16,7 +16,7 @@ import (
 // rollBackRoot undoes the changes of run to the object that commits with cluster version 4. run must end all
 // processes that have seen them.
 func (s *scenario) rollBackRoot(run func()) {
-	if !s.GetMap().HasNumberedSuccessor() {
+	if !s.GetMap().HasNumberedNextVersion() {
 		s.rollBackUncopiedUpdates(run)
 		return
 	}
@@ -179,11 +179,11 @@ func TestLateSwapOfVersion4FailsAfterFinalization(t *testing.T) {
 		s.waitUntil("a swap in flight", swaps.hasMatched)
 		late.Pause()
 		s.FinalizeUpgrade()
-		s.waitUntil("the finalization", func() bool { return s.GetMap().HasNumberedSuccessor() })
+		s.waitUntil("the finalization", func() bool { return s.GetMap().HasNumberedNextVersion() })
 		swaps.removeAndRelease()
 		reads.removeAndRelease()
 		late.Resume()
-		s.waitUntil("the adoption", func() bool { return late.Core.GetMap().HasNumberedSuccessor() })
+		s.waitUntil("the adoption", func() bool { return late.Core.GetMap().HasNumberedNextVersion() })
 		s.require(len(listDivergent()) == 0, "one content of each version, but %v have two", listDivergent())
 	})
 }

@@ -30,7 +30,7 @@ func isMapPut(request *BucketRequest) bool {
 // mapCommits is the checker's record of the committed versions.
 type mapCommits struct {
 	contents map[uint64][]byte
-	// firstNumberedBase is the first version whose successor a numbered object commits, or 0.
+	// firstNumberedBase is the first version whose next version a numbered object commits, or 0.
 	firstNumberedBase uint64
 	rootVersion       uint64
 	newestNumberedKey string
@@ -44,7 +44,7 @@ func (m *mapCommits) record(committed *clustermap.Map, data []byte) {
 		m.contents = map[uint64][]byte{}
 	}
 	m.contents[committed.Version] = data
-	if m.firstNumberedBase == 0 && committed.HasNumberedSuccessor() {
+	if m.firstNumberedBase == 0 && committed.HasNumberedNextVersion() {
 		m.firstNumberedBase = committed.Version
 	}
 }
@@ -72,7 +72,7 @@ func (k *checker) observeMapObject(request *BucketRequest) error {
 		m.rootVersion = max(m.rootVersion, stored.Version)
 	}
 	// A copy of cluster version 4 may be of a map that an earlier release has encoded.
-	isEarlierCopy := isNumbered && !stored.HasNumberedSuccessor()
+	isEarlierCopy := isNumbered && !stored.HasNumberedNextVersion()
 	if stored.Version <= k.current.Version && (isEarlierCopy || bytes.Equal(request.Data, m.contents[stored.Version])) {
 		return nil
 	} else if !isMapPut(request) {

@@ -12,7 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
-// These auxiliary runs draw the rows of "If the assumption fails" in journal/map-commit-point.md.
+// These auxiliary runs draw the rows of "If the assumption fails" in journal/decisions/map-commit-point.md.
 
 const (
 	// rollbackNoticeTime covers the controller's next poll and the check after it. A rollback is open to further

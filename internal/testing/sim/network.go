@@ -171,13 +171,18 @@ type dialer struct{ *Process }
 func (d dialer) Dial(peer clustermap.Incarnation, address string) {
 	c := d.cluster
 	deadline := c.now + dialTimeout
-	finish := func(isRefused bool, successor clustermap.Incarnation) {
-		d.post(c.drawNetworkDelay(), func() { d.Core.HandleDialResult(peer, isRefused, successor) })
+	finish := func(isRefused bool, replacement clustermap.Incarnation) {
+		d.post(c.drawNetworkDelay(), func() { d.Core.HandleDialResult(peer, isRefused, replacement) })
 	}
 	var attempt func()
+	isAccepted := false
 	attempt = func() {
 		target := c.network.listeners[address]
 		isReachable := d.Node.canDial(target.Node)
+		if isReachable && !target.isEnded && !isAccepted {
+			isAccepted = true
+			d.post(0, func() { d.Core.HandleDialAccepted(peer) })
+		}
 		switch {
 		case d.isEnded:
 		case isReachable && target.isEnded && !target.isSilent:
@@ -285,7 +290,7 @@ func (p *Process) selectSocket(other *Process) {
 		p.Core.HandleDisconnected(other.Incarnation)
 	case pair.active:
 	default:
-		pair.active, p.history.heardAt[other.Incarnation] = selected, p.cluster.now
+		pair.active, p.history.receivedAt[other.Incarnation] = selected, p.cluster.now
 		p.Core.HandleConnected(other.Incarnation, selected)
 	}
 }

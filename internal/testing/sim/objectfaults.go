@@ -145,9 +145,9 @@ func (r *run) drawDamagedContent(key string) []byte {
 	}
 	if kind == "manifest" {
 		newer := *r.checker.shards[r.listAffectedShards(key)[0]].manifest
-		twin := newer
-		newer.Epoch, twin.ClusterID = newer.Epoch+1000, "twin"
-		candidates = append(candidates, newer.Encode(), twin.Encode())
+		duplicate := newer
+		newer.Epoch, duplicate.ClusterID = newer.Epoch+1000, "twin"
+		candidates = append(candidates, newer.Encode(), duplicate.Encode())
 	}
 	return drawOne(r.random, candidates...)
 }
@@ -165,13 +165,22 @@ func (r *run) listAffectedShards(key string) []record.ShardID {
 // requireServiceOrDiagnosis requires that every shard serves, or that an operator is told the key.
 func (r *run) requireServiceOrDiagnosis(key string) {
 	var failure error
-	if !r.pollUntil(damageDeadline, func() bool {
+	isServingOrDiagnosed := func() bool {
 		failure = nil
 		if !r.isDiagnosed(key) {
 			failure = r.checkService()
 		}
 		return failure == nil
-	}) && !r.isDiagnosed(key) && !slices.ContainsFunc(slices.Collect(maps.Keys(r.bucket.originals)), r.isDiagnosed) {
+	}
+	isSatisfied := r.pollUntil(damageDeadline, isServingOrDiagnosed)
+	if !isSatisfied && !r.load.isPaused && record.ConvertError(failure).Code == record.CodeBufferFull {
+		// The workload can take all that the smallest memtables free. Damage would keep them full without it.
+		r.load.isPaused = true
+		isSatisfied = r.pollUntil(damageDeadline, isServingOrDiagnosed)
+		r.load.isPaused = false
+	}
+	if !isSatisfied && !r.isDiagnosed(key) &&
+		!slices.ContainsFunc(slices.Collect(maps.Keys(r.bucket.originals)), r.isDiagnosed) {
 		r.failf("damage", "status does not name %s after %v, although %v; problems %+v",
 			key, damageDeadline, failure, r.GetStatus().Problems)
 	}

@@ -335,6 +335,7 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 			next.Epoch, tracePosition(position))
 	}
 	k.checkTableList(request, previous, next)
+	k.checkVersionRows(request, next)
 	for info := range next.Tables() {
 		if key := info.ID.ObjectKey(); k.GetObject(key) == nil && k.bucket.originals[key] == nil {
 			k.failf("P4", "%v stored a manifest that names the missing table %s", request.Process, key)

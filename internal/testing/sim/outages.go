@@ -185,7 +185,7 @@ func (r *run) maybeCutOffOwner() {
 }
 
 // requireWritableUntilRepair probes twice, because a faulty owner may accept writes at first, and
-// the cluster must not relapse later.
+// the cluster must not fail again later.
 func (r *run) requireWritableUntilRepair(repair func()) {
 	for range 2 {
 		r.RunFor(r.drawDuration(0, logstream.FlushDeadline))

@@ -11,7 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// These invariants judge the expiries of PUTs as the bucket sees them. See journal/expiring-puts.md.
+// These invariants check the expiries of PUTs as the bucket sees them. See journal/decisions/expiring-puts.md.
 
 // sentPut is a PUT that a network can deliver again for as long as the bucket accepts it.
 type sentPut struct {

@@ -64,11 +64,11 @@ func TestSuccessorsTakeOver(t *testing.T) {
 	}
 }
 
-// No backfill completes, so the oldest process always has the most complete logs.
+// No gap fill completes, so the oldest process always has the most complete logs.
 func TestRollingKillsGiveNoNodeTwiceItsShare(t *testing.T) {
 	c := startClusterWithLogs(t, 6, 120)
-	backfill := c.InterceptFrames(func(frame *Frame) Action {
-		if frame.Type == wire.FrameBackfillReply {
+	gapFill := c.InterceptFrames(func(frame *Frame) Action {
+		if frame.Type == wire.FrameGapFillReply {
 			return Drop
 		}
 		return Pass
@@ -86,7 +86,7 @@ func TestRollingKillsGiveNoNodeTwiceItsShare(t *testing.T) {
 		}
 	}
 	c.RequireWritable()
-	backfill.Remove()
+	gapFill.Remove()
 	c.RequireReady()
 	c.RequireBalance()
 }
@@ -181,7 +181,7 @@ func TestShortLogsShareRoundTrips(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	isCopied := map[record.ShardID]bool{}
 	c.InterceptFrames(func(frame *Frame) Action {
-		if frame.Type == wire.FrameBackfillReply && len(frame.Fragment.Entries) > 0 {
+		if frame.Type == wire.FrameGapFillReply && len(frame.Fragment.Entries) > 0 {
 			isCopied[frame.Shard] = true
 		}
 		return Pass

@@ -129,8 +129,8 @@ func (n *Node) Restart() *Process {
 	return n.startProcess()
 }
 
-// RestartElsewhere starts a process at a new endpoint, and leaves the previous one as it is.
-func (n *Node) RestartElsewhere() *Process {
+// RestartAtNewAddress starts a process at a new endpoint, and leaves the previous one as it is.
+func (n *Node) RestartAtNewAddress() *Process {
 	// The new machine has a copy of the disk, as one from a snapshot would.
 	n.Disk = n.Disk.Clone()
 	n.moveCount++
@@ -284,7 +284,7 @@ func (p *Process) exit() {
 		// Whoever has set the record decides whether the refusal was legitimate.
 		isExpected = true
 	case p.ExitErr != nil:
-		// A process refuses to take the node ID of a live one, or of one that it has just heard.
+		// A process refuses to take the node ID of a live one, or of one that it has just received messages from.
 		isExpected = errors.Is(p.ExitErr, core.ErrNodeIDInUse) && p.Node.moveCount > 0 || c.mayReportCorruption()
 	}
 	if !isExpected {

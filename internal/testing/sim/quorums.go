@@ -12,7 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// These invariants say whom an owner must have heard before it starts an epoch or gives a result.
+// These invariants say whom an owner must have received messages from before it starts an epoch or gives a result.
 
 // hasCommitSet reports whether the participants that isIncluded selects can commit with the owner.
 func hasCommitSet(config *clustermap.Config, isIncluded func(clustermap.Incarnation) bool) bool {
@@ -171,7 +171,7 @@ func (k *checker) checkSubmittedAnswers(p *Process, data []byte) {
 // checkAnswersDeletion requires that a process that is down keeps the answers which a recovery may wait for.
 func (k *checker) checkAnswersDeletion(p *Process) {
 	for id, shard := range p.Core.GetMap().Shards {
-		for _, config := range shard.Unsuperseded() {
+		for _, config := range shard.ListUnsuperseded() {
 			if p.history.isDownSinceAnswers && config.HasParticipant(p.Incarnation) &&
 				config.Epoch < p.history.shards[id].storedAnswerEpoch {
 				k.failf("invariant", "%v deletes its answer for epoch %d of shard %d", p, config.Epoch, id)

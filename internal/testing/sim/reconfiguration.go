@@ -78,7 +78,7 @@ func (i *injector) drawConfig(
 		}
 	}
 	// Only a cold start may give an epoch to a shard of which no participant runs, since it draws the timeline.
-	if len(members) < len(config.Replicas) || !m.HasNumberedSuccessor() || !slices.ContainsFunc(members,
+	if len(members) < len(config.Replicas) || !m.HasNumberedNextVersion() || !slices.ContainsFunc(members,
 		func(id clustermap.Incarnation) bool { return present.HasReplica(id) && !i.byIncarnation[id].isEnded }) {
 		return config, false
 	}

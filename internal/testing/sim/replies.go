@@ -8,7 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// The checker judges each attempt from its arrival at a process to its reply there. That is the
+// The checker follows each attempt from its arrival at a process to its reply there. That is the
 // narrowest interval that any client could observe, and revisions give the order, so
 // linearizability needs no search.
 
@@ -22,6 +22,11 @@ type writeHistory struct {
 	arrivedAt time.Duration
 	// isExpiry marks the deletes of an owner, which no client has sent.
 	isExpiry bool
+}
+
+// wasLoggedBy omits the entry of a later attempt, which can overtake a refusal that waits for its confirmation.
+func (write *writeHistory) wasLoggedBy(at time.Duration) bool {
+	return slices.ContainsFunc(write.entries, func(entry *logEntry) bool { return entry.seenAt <= at })
 }
 
 // arrival is what the checker knew when an attempt arrived.
@@ -97,7 +102,7 @@ func (k *checker) observeReply(p *Process, call *Call, arrived arrival, reply *w
 	case call.frameType == wire.FrameWrite && code == record.CodeOutcomeUnknown:
 		k.checkUnknownOutcome(p, call, arrived)
 	case call.frameType == wire.FrameWrite && code == record.CodeInvalidArgument &&
-		len(k.writes[call.write.ID].entries) > 0:
+		k.writes[call.write.ID].wasLoggedBy(arrived.at):
 		k.failf("P2", "%v has refused the retry of %v, which is in a log: %v", p, call, reply.Failure)
 	case call.frameType == wire.FrameWrite:
 		k.writes[call.write.ID].unrefusedCount--
@@ -138,9 +143,14 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 		return
 	}
 	k.commit(s, position)
+	if call.frameType == wire.FrameWrite {
+		k.checkAcknowledged(p, s, revealed)
+	}
 	// The commit of an entry that follows the request's arrival is a confirmation.
 	if call.frameType != wire.FrameWrite || s.entries[revealed].seenAt < arrived.at {
 		k.checkConfirmed(p, s, arrived)
+	} else {
+		k.acceptedAt[acceptance{p, s.id}] = arrived.at
 	}
 	if call.frameType == wire.FrameWrite && reply.Failure != nil {
 		k.checkRejection(p, s, call, newest)

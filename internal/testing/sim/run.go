@@ -69,7 +69,7 @@ var phases = []phase{
 	{"emptied bucket", (*run).maybeEmptyBucket},
 	{"damaged object", (*run).maybeDamageObject},
 	{"rolled-back map", (*run).maybeRollBackMap},
-	{"cold start", (*run).coldStart},
+	{"cold start", (*run).runColdStart},
 	{"auxiliary run", (*run).maybeStartAuxiliaryRun},
 }
 
@@ -196,7 +196,7 @@ func (r *run) operate() {
 // replace gives the node of an ended process a running one.
 func (r *run) replace(p *Process) {
 	if p == p.Node.Process {
-		drawOne(r.random, p.Node.Restart, p.Node.Restart, p.Node.Reboot, p.Node.RestartElsewhere)()
+		drawOne(r.random, p.Node.Restart, p.Node.Restart, p.Node.Reboot, p.Node.RestartAtNewAddress)()
 	}
 }
 
@@ -206,8 +206,10 @@ func (r *run) maybeQuiesce() {
 		return
 	}
 	r.load.isPaused = true
-	if !r.pollUntil(quietTimeout, func() bool { return r.now-r.bucket.lastRequestAt > quietPeriod }) {
-		r.failf("P5", "the cluster still uses the bucket %v after the last write", quietTimeout)
+	// A long run of the smallest node leaves a backlog of merges.
+	timeout := quietTimeout + r.getRewriteAllowance()
+	if !r.pollUntil(timeout, func() bool { return r.now-r.bucket.lastRequestAt > quietPeriod }) {
+		r.failf("P5", "the cluster still uses the bucket %v after the last write", timeout)
 	}
 	for index, shard := range r.GetMap().Shards {
 		if len(shard.Configs) > 1 {
@@ -247,8 +249,8 @@ func (r *run) waitForLastFlush() {
 	})
 }
 
-// coldStart audits from the bucket alone.
-func (r *run) coldStart() {
+// runColdStart audits from the bucket alone.
+func (r *run) runColdStart() {
 	r.killAllNodesAfterFlush()
 	lossCount := r.Coverage[PathPermittedLoss]
 	r.startAllNodes()

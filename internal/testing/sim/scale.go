@@ -39,7 +39,7 @@ func (u *usage) addTimeSince(start time.Time) { u.cpuTime += time.Since(start) }
 // reports and maps that it sends and receives.
 type UsageRate struct{ ControlFrames, ControlBytes, CPUSeconds float64 }
 
-// Usage compares the controller with the median of each figure over all running processes.
+// Usage compares the controller with the median of each measurement over all running processes.
 type Usage struct{ Median, Controller UsageRate }
 
 // Failover is the effect of one death. Its Usage covers the ten seconds after it.
@@ -60,7 +60,7 @@ type ScaleReport struct {
 }
 
 // MeasureScale runs a large in-sync cluster, with all checks, a bucket that takes 50 to 500 ms,
-// and a write to each shard every second. Only the CPU figures vary between runs of a seed.
+// and a write to each shard every second. Only the CPU measurements vary between runs of a seed.
 func MeasureScale(seed uint64, nodeCount, shardCount int) (ScaleReport, error) {
 	if nodeCount < minScaleNodeCount || shardCount < nodeCount || shardCount > clustermap.MaxShardCount {
 		return ScaleReport{}, fmt.Errorf("expected at least %d nodes, and between one shard a node and %d shards",
@@ -117,15 +117,15 @@ func (c *Cluster) measureUsage(begin func()) Usage {
 			float64(u.controlFrameCount) / seconds, float64(u.controlBytes) / seconds, u.cpuTime.Seconds() / seconds,
 		}
 	}
-	getMedian := func(getFigure func(*Process) int64) int64 {
-		var figures []int64
+	getMedian := func(getValue func(*Process) int64) int64 {
+		var values []int64
 		for _, p := range c.processes {
 			if !p.isEnded {
-				figures = append(figures, getFigure(p))
+				values = append(values, getValue(p))
 			}
 		}
-		slices.Sort(figures)
-		return figures[len(figures)/2]
+		slices.Sort(values)
+		return values[len(values)/2]
 	}
 	median := usage{
 		controlFrameCount: getMedian(func(p *Process) int64 { return p.usage.controlFrameCount }),

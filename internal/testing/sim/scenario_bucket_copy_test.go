@@ -124,26 +124,26 @@ func TestCursorBeyondUnfinalizedCopyExpires(t *testing.T) {
 	}
 }
 
-// A position gets no generation in a history without a cold start, nor from a release of cluster version 2.
-func TestCursorWithoutGenerationBeyondCopyExpires(t *testing.T) {
+// A position gets no branch epoch in a history without a cold start, nor from a release of cluster version 2.
+func TestCursorWithoutBranchEpochBeyondCopyExpires(t *testing.T) {
 	t.Parallel()
 	for _, version := range []clusterversion.Version{clusterversion.V2, clusterversion.Newest} {
 		section := pollWithDiscardedCursor(t, version,
-			func(_ *scenario, cursor *change.Cursor) { removeGeneration(cursor) })
+			func(_ *scenario, cursor *change.Cursor) { removeBranchEpoch(cursor) })
 		if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
 			t.Errorf("cluster version %d gives %+v, expected cursor_expired", version, section)
 		}
 	}
 }
 
-func removeGeneration(cursor *change.Cursor) {
+func removeBranchEpoch(cursor *change.Cursor) {
 	cursor.Positions[0] = change.Position{NextIndex: cursor.Positions[0].NextIndex}
 }
 
 // A release of cluster version 2 may have served a copy up to the index of a cursor from the discarded history.
 func TestCursorOfVersion2ExpiresWhenTheVersionIsRaised(t *testing.T) {
 	t.Parallel()
-	s, cursor := startWithCursorWithoutGeneration(t, clusterversion.Oldest)
+	s, cursor := startWithCursorWithoutBranchEpoch(t, clusterversion.Oldest)
 	s.put("key", "beyond the cursor")
 	s.stopCleanly()
 	s.storeMapAsVersion2()
@@ -153,4 +153,99 @@ func TestCursorOfVersion2ExpiresWhenTheVersionIsRaised(t *testing.T) {
 	cursor, _ = change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, 1)
 	s.requireLaterWrite(cursor)
 	s.requireLaterWrite(cursor)
+}
+
+// ownerChanges give the shard an owner that has inherited all writes.
+var ownerChanges = map[string]func(*scenario){
+	"failover":   func(s *scenario) { s.restartAndAwaitDeath(s.GetOwner(0)) },
+	"cold start": (*scenario).restartFromTables,
+	"finalization and cold start": func(s *scenario) {
+		s.FinalizeUpgrade()
+		s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion == clusterversion.Newest })
+		s.restartFromTables()
+	},
+}
+
+func (s *scenario) restartFromTables() {
+	revision := s.put("another key", "checkpointed")
+	s.waitUntil("a checkpoint", func() bool { return !revision.IsAfter(s.GetCheckpoint(0)) })
+	s.restartCleanly()
+}
+
+func (s *scenario) stopCleanly() {
+	for _, n := range s.Nodes {
+		n.Process.Stop()
+	}
+	s.RunFor(time.Minute)
+}
+
+func (s *scenario) restartCleanly() {
+	s.stopCleanly()
+	s.restartFromBucket()
+	s.requireNoLoss()
+}
+
+func TestCursorWithoutBranchEpochBeyondCopyExpiresAfterFailover(t *testing.T) {
+	t.Parallel()
+	for name, changeOwner := range ownerChanges {
+		section := pollWithDiscardedCursor(t, clusterversion.Oldest, func(copied *scenario, cursor *change.Cursor) {
+			removeBranchEpoch(cursor)
+			changeOwner(copied)
+		})
+		if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
+			t.Errorf("after a %s, the section is %+v, expected cursor_expired", name, section)
+		}
+	}
+}
+
+// startWithCursorWithoutBranchEpoch returns a cluster that has had no cold start, and a cursor for its present.
+func startWithCursorWithoutBranchEpoch(t *testing.T, version clusterversion.Version) (*scenario, *change.Cursor) {
+	t.Helper()
+	settings := NewSettings(3)
+	settings.ClusterVersion, settings.Storage.HistoryRetention = version, 24*time.Hour
+	s := startScenario(t, settings)
+	s.put("key", "consumed")
+	cursor, err := change.NewCursor(s.GetMap().ClusterID, 1, 0, 1, 0)
+	s.require(err == nil && s.consumeChanges(cursor).Failure == nil, "a cursor for the present")
+	removeBranchEpoch(cursor)
+	return s, cursor
+}
+
+func TestCursorWithoutBranchEpochWithinCopyContinuesAfterFailover(t *testing.T) {
+	t.Parallel()
+	for _, changeOwner := range ownerChanges {
+		s, cursor := startWithCursorWithoutBranchEpoch(t, clusterversion.Oldest)
+		s.restartCleanly()
+		revision := s.put("key", "after the cold start")
+		changeOwner(s)
+		items := s.listChanges(cursor)
+		s.require(len(items) > 0 && items[0].Revision == revision, "the write at %v, but got %v", revision, items)
+	}
+}
+
+func TestCursorWithoutBranchEpochBeyondCopyExpiresAfterPowerCut(t *testing.T) {
+	t.Parallel()
+	section := pollWithDiscardedCursor(t, clusterversion.Oldest, func(copied *scenario, cursor *change.Cursor) {
+		removeBranchEpoch(cursor)
+		copied.restartWithLossReport()
+	})
+	if section.Failure == nil || section.Failure.Code != record.CodeCursorExpired {
+		t.Errorf("the section is %+v, expected cursor_expired", section)
+	}
+}
+
+func TestCursorWithoutBranchEpochWithinCopyContinuesAfterPowerCut(t *testing.T) {
+	t.Parallel()
+	s, cursor := startWithCursorWithoutBranchEpoch(t, clusterversion.Oldest)
+	s.restartCleanly()
+	revision := s.put("key", "after the cold start")
+	s.restartWithLossReport()
+	items := s.listChanges(cursor)
+	s.require(len(items) > 0 && items[0].Revision == revision, "the write at %v, but got %v", revision, items)
+}
+
+func (s *scenario) restartWithLossReport() {
+	s.restartFromBucket()
+	s.put("another key", "after the power cut")
+	s.require(len(s.GetMap().LossReports) > 0, "a loss report")
 }

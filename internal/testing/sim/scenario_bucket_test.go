@@ -288,7 +288,7 @@ func TestScenarioBacklogStaysBoundedAndDrains(t *testing.T) {
 			settings.Limits.BufferBytes = bufferBytes
 			runScenario(t, settings, func(s *scenario) {
 				flushes := s.matchRequests(Hang, isSegmentPut)
-				getUnflushedBytes := func() int64 { return s.GetOwner(0).Core.GetSnapshot().Figures.UnflushedBytes }
+				getUnflushedBytes := func() int64 { return s.GetOwner(0).Core.GetSnapshot().NodeStats.UnflushedBytes }
 				var last *Call
 				for startedAt, index := s.Now(), 0; s.Now() < startedAt+logstream.FlushDeadline; index++ {
 					last = s.Wait(
@@ -326,7 +326,7 @@ func TestScenarioStaleCheckpointMeetsNewerManifest(t *testing.T) {
 		checkpoint := s.GetCheckpoint(0)
 		s.put("key", "value")
 		s.waitUntil("a checkpoint in flight", swap.hasMatched)
-		s.deposeOwner()
+		s.replaceActiveOwner()
 		s.waitUntil("the successor's manifest", func() bool { return s.checker.shards[0].manifest.Epoch == 2 })
 		swap.removeAndRelease()
 		s.RunFor(settleTime)
@@ -345,7 +345,7 @@ func TestScenarioTableOfAppliedThenReplacedManifestIsKept(t *testing.T) {
 		})
 		revision := s.put("key", "value")
 		s.waitUntil("a checkpoint", func() bool { return s.GetCheckpoint(0) == revision })
-		s.deposeOwner()
+		s.replaceActiveOwner()
 		s.waitUntil("the successor's manifest", func() bool { return s.checker.shards[0].manifest.Epoch == 2 })
 		swaps.Remove()
 		readBack := s.matchRequests(Pass, func(request *BucketRequest) bool {

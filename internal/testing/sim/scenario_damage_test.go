@@ -13,15 +13,16 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // damageReportDeadline is how long a missing, old or foreign object may go unreported.
 const damageReportDeadline = 30 * time.Second
 
-// storedShard is a shard with two generations of checkpoints and trims, and three later segments.
+// storedShard is a shard with two rounds of checkpoints and trims, and three later segments.
 type storedShard struct {
 	*scenario
-	// older is the bucket after the first generation.
+	// older is the bucket after the first round.
 	older map[string][]byte
 }
 
@@ -254,9 +255,9 @@ func TestLostStreamOfDurableEpochIsNoticed(t *testing.T) {
 	})
 }
 
-// loseTableBesideOrphan kills all nodes before the swap of the manifest that isOrphan selects, removes the
+// loseTableWithOrphan kills all nodes before the swap of the manifest that isOrphan selects, removes the
 // oldest table, and returns the failure of a later write.
-func (s *scenario) loseTableBesideOrphan(isOrphan func(table.ID) bool) (err error) {
+func (s *scenario) loseTableWithOrphan(isOrphan func(table.ID) bool) (err error) {
 	s.putAndWaitForTrim("first", "stored")
 	lostKey := s.ListKeys(table.GetKeyPrefix(0))[0]
 	swaps := s.matchRequests(Drop, func(request *BucketRequest) bool {
@@ -285,7 +286,60 @@ func (s *scenario) loseTableBesideOrphan(isOrphan func(table.ID) bool) (err erro
 
 func TestLostTableBesideOrphanStopsNoWrite(t *testing.T) {
 	runScenario(t, newDamageSettings(), func(s *scenario) {
-		err := s.loseTableBesideOrphan(func(table.ID) bool { return true })
+		err := s.loseTableWithOrphan(func(table.ID) bool { return true })
 		s.require(err == nil, "a write, but got %v", err)
+	})
+}
+
+// startScenario returns a ready cluster with one write. Unlike runScenario, it ends with no audit.
+func startScenario(t *testing.T, settings Settings) *scenario {
+	t.Helper()
+	s := &scenario{Cluster: startCluster(t, settings), t: t, acknowledged: map[string]string{}}
+	s.owner, s.first, s.second = s.GetOwner(0), s.GetFollowers(0)[0], s.GetFollowers(0)[1]
+	s.put("initial", "flushed")
+	return s
+}
+
+func TestLostTableBesideOrphanOfMergeStopsNoWrite(t *testing.T) {
+	runScenario(t, newDamageSettings(), func(s *scenario) {
+		err := s.loseTableWithOrphan(func(id table.ID) bool { return id.Number < table.FirstCheckpointNumber })
+		knownbug.ExpectFailure(s.t, "lost-table-beside-orphan", "it may be an old version", err)
+	})
+}
+
+// loseLastSegment flushes a write, ends its owner, and removes the segment. It returns that segment.
+func (s *scenario) loseLastSegment() (key string, data []byte) {
+	s.put("key", "value")
+	s.RunFor(logstream.FlushDeadline)
+	keys := s.ListKeys(getStreamPrefix(s.owner) + "log/")
+	key = keys[len(keys)-1]
+	data = s.GetObject(key)
+	s.owner.Crash()
+	s.RemoveObject(key)
+	s.owner.Node.Restart()
+	return key, data
+}
+
+func TestScenarioSurvivorsStoreLostLastSegmentAgain(t *testing.T) {
+	settings := newInSyncScenarioSettings()
+	settings.Storage.InheritedLogDelay = 0
+	runScenario(t, settings, func(s *scenario) {
+		s.loseLastSegment()
+		s.RunFor(bucket.AuditInterval)
+		s.restartFromBucket()
+		s.requireValue(s.Execute(s.newGet("key")), "value")
+	})
+}
+
+func TestScenarioLostLastSegmentIsNamed(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		key, data := s.loseLastSegment()
+		s.put("later", "value")
+		s.restartFromBucket()
+		call := s.Execute(s.newGet("key"))
+		s.requireCode(call, record.CodeDataCorrupt)
+		s.require(strings.Contains(call.Failure.Message, key),
+			"the error to name %s, but got %v", key, call.Failure)
+		s.SetObject(key, data)
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/lease"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 // These scenarios run with --declare-dead-after.
@@ -81,4 +83,21 @@ func TestScenarioSupporterOfStaleControllerIsNotDeclaredDead(t *testing.T) {
 		s.require(s.checker.isDead(stale) && !s.checker.isDead(supporter),
 			"only the process without a bucket to be declared dead")
 	})
+}
+
+func TestDeclarationReachesEverySilentIncarnation(t *testing.T) {
+	c := startCluster(t, newQuorumSettings(5))
+	first := c.GetFollowers(0)[0]
+	n := first.Node
+	first.Pause()
+	c.RunFor(3 * time.Second)
+	second := n.RestartAtNewAddress()
+	waitUntil(t, c, "the second process in the map", func() bool { return !c.checker.isDead(second) })
+	second.CrashSilently()
+	first.Resume()
+	c.RunFor(2 * time.Second)
+	c.SendAdmin(c.GetController(), status.Request{Action: status.ActionDeclareDead, Node: n.ID})
+	if !c.RunUntil(lease.DeclarationDelay+time.Second, func() bool { return c.checker.isDead(second) }) {
+		t.Errorf("%v is not dead after one declaration, while the older %v runs", second, first)
+	}
 }

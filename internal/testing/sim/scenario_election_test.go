@@ -70,7 +70,7 @@ func (s *scenario) restartOnNewAddresses(requestLatency time.Duration) error {
 	crashedAt, crashed := s.Now(), s.listUpProcesses()
 	s.crashAllNodes()
 	for _, n := range s.Nodes {
-		n.RestartElsewhere()
+		n.RestartAtNewAddress()
 	}
 	for _, p := range crashed {
 		s.waitUntilDown(p)
@@ -103,7 +103,7 @@ func TestScenarioDeclarationCoversEveryReplacedProcess(t *testing.T) {
 		replacement := s.replaceOwnerElsewhere()
 		frozen := s.freezeMap()
 		replacement.CrashSilently()
-		joiner := replacement.Node.RestartElsewhere()
+		joiner := replacement.Node.RestartAtNewAddress()
 		s.RunFor(3 * time.Second)
 		call := s.SendAdmin(joiner, status.Request{Action: status.ActionDeclareDead, Node: joiner.Node.ID})
 		s.RunFor(settleTime)
@@ -132,7 +132,7 @@ func TestScenarioDeclarationSparesSuspectedReplacement(t *testing.T) {
 // replaceOwnerElsewhere leaves s.owner down, and returns the member that replaces it.
 func (s *scenario) replaceOwnerElsewhere() *Process {
 	s.owner.CrashSilently()
-	p := s.owner.Node.RestartElsewhere()
+	p := s.owner.Node.RestartAtNewAddress()
 	s.waitUntil("the join", func() bool { return s.GetMap().FindMember(p.Incarnation) != nil })
 	s.RunFor(settleTime)
 	s.require(!s.checker.isDead(s.owner), "the first process to be down")
@@ -147,7 +147,7 @@ func TestScenarioColdStartWithoutMajorityTakesMapInTime(t *testing.T) {
 		timeout time.Duration
 	}{
 		"at the controller's address": {(*Node).Restart, 4 * time.Second},
-		"at a new address":            {(*Node).RestartElsewhere, 7 * time.Second},
+		"at a new address":            {(*Node).RestartAtNewAddress, 7 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, NewSettings(4), func(s *scenario) {

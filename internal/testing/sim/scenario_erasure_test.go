@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-const erasedValue = markerPrefix + "000000"
+var erasedValue = formatMarker(0)
 
 func newErasureSettings() Settings {
 	settings := newCheckpointSettings()
@@ -177,5 +178,27 @@ func TestScenarioErasureOfDeletionBeyondTheLogIsNotFound(t *testing.T) {
 		s.waitUntil("the exit", s.owner.IsEnded)
 		s.RunFor(stepTimeout)
 		s.requireCode(query(), record.CodeNotFound)
+	})
+}
+
+func TestErasureCheckDoesNotReadLaterValues(t *testing.T) {
+	runScenario(t, newCheckpointSettings(), func(s *scenario) {
+		isErased := s.deleteAccount()
+		s.waitUntilErased(isErased)
+		value, random := make([]byte, 1<<19), rand.NewChaCha8([32]byte{})
+		countGets := func(recordCount int) int {
+			for index := range recordCount {
+				_, _ = random.Read(value)
+				s.put(fmt.Sprint("key", index), string(value))
+			}
+			s.RunFor(stepTimeout)
+			gets := s.matchRequests(Pass, isGetOfTable)
+			s.require(isErased(), "the erasure to stay confirmed")
+			return gets.matchCount
+		}
+		s.RunFor(stepTimeout)
+		if small, large := countGets(1), countGets(24); large > 2*small {
+			s.t.Errorf("the check grew from %d to %d GETs", small, large)
+		}
 	})
 }

@@ -184,7 +184,7 @@ func TestWaitsAreBoundedAndEnd(t *testing.T) {
 		created := s.Send(s.owner, s.NewWait([]byte("absent"), record.Position{}))
 		deleted := s.Send(s.owner, s.NewWait(account, revision))
 		s.requireCode(s.Wait(absent), record.CodeNotFound)
-		s.require(!created.IsDone && !deleted.IsDone, "room for further waits")
+		s.require(!created.IsDone && !deleted.IsDone, "capacity for further waits")
 		s.Execute(s.NewPut("absent", "key", "value"))
 		s.Execute(s.NewWrite(record.WriteHeader{Account: account, DeleteAccount: true}))
 		clear(s.acknowledged)

@@ -25,8 +25,8 @@ func (s *scenario) putOnPair(key string) record.Position {
 	return revision
 }
 
-// deposeOwner starts an epoch on the followers that the owner never hears of.
-func (s *scenario) deposeOwner() {
+// replaceActiveOwner starts an epoch on the followers that the owner never learns of.
+func (s *scenario) replaceActiveOwner() {
 	s.t.Helper()
 	s.freezeMap()
 	s.hideMapFrom(s.owner)
@@ -54,7 +54,7 @@ func TestScenarioEmptyAndLaggingReplicasCannotTakeOver(t *testing.T) {
 // https://github.com/apache/bookkeeper/blob/master/site3/website/src/pages/bps/BP-46-run-without-journal.md
 func TestScenarioRestartedFollowerDoesNotAcknowledgeStaleOwner(t *testing.T) {
 	runWithBothPolicies(t, func(s *scenario) {
-		s.deposeOwner()
+		s.replaceActiveOwner()
 		restarted := s.second.Node.Restart()
 		s.waitUntil("the restart", restarted.isServing)
 		s.RunFor(settleTime)
@@ -144,7 +144,7 @@ func TestScenarioOwnerIsPausedDuringRead(t *testing.T) {
 		earlier := s.Send(s.owner, s.newGet("key"))
 		s.waitUntil("both confirmations in flight", func() bool { return confirmations.CountHeld() == 2 })
 		s.owner.Pause()
-		s.deposeOwner()
+		s.replaceActiveOwner()
 		s.putAt(s.first, "key", "new")
 		s.owner.Resume()
 		later := s.Send(s.owner, s.newGet("key"))
@@ -162,7 +162,7 @@ func TestScenarioReadWaitsForInheritedEntriesToCommit(t *testing.T) {
 		s.putOnPair("key")
 		s.owner.CrashSilently()
 		lost := s.dropEntriesTo(s.second, s.spares[0])
-		s.deposeOwner()
+		s.replaceActiveOwner()
 		confirmations := s.matchFramesTo(Pass, wire.FrameConfirmReply, s.first)
 		read := s.Send(s.first, s.newGet("key"))
 		s.RunFor(settleTime)
@@ -213,20 +213,20 @@ func TestScenarioOwnerWithShortLogDoesNotEraseFollowers(t *testing.T) {
 				s.matchRequests(Drop, isSegmentPut)
 				s.putOnPair("key")
 				s.owner.CrashSilently()
-				successor, follower := s.second, s.spares[0]
+				newOwner, follower := s.second, s.spares[0]
 				if isEmpty {
-					successor, follower = follower, successor
+					newOwner, follower = follower, newOwner
 				}
 				answers := s.matchFrames(Hold, func(frame *Frame) bool {
 					return frame.Type == wire.FrameLogAnswer && frame.From == s.first
 				})
-				s.publishEpoch(successor, s.first, follower)
+				s.publishEpoch(newOwner, s.first, follower)
 				s.RunFor(settleTime)
 				s.require(answers.hasMatched() && s.getStartedEpoch() < 2,
 					"the recovery to wait for the only good copy")
 				answers.removeAndRelease()
 				s.requireAcknowledgedValues()
-				s.require(s.GetOwner(0) == successor && s.Coverage[PathFetch] > 0,
+				s.require(s.GetOwner(0) == newOwner && s.Coverage[PathFetch] > 0,
 					"the new owner to fetch what it lacks")
 			})
 		})
@@ -276,19 +276,19 @@ func TestScenarioRepliesWaitForUncommittedWrite(t *testing.T) {
 func TestScenarioUncommittedFlushIsNotAnnounced(t *testing.T) {
 	runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
 		s.freezeMap()
-		revision, successor := s.putOnPair("key"), s.spares[0]
+		revision, newOwner := s.putOnPair("key"), s.spares[0]
 		s.owner.CrashSilently()
-		replies := s.matchFramesTo(Drop, wire.FrameAppendReply, successor)
+		replies := s.matchFramesTo(Drop, wire.FrameAppendReply, newOwner)
 		announcements := s.matchFrames(Pass, func(frame *Frame) bool {
-			return frame.From == successor && frame.Durable.Index >= revision.Index
+			return frame.From == newOwner && frame.Durable.Index >= revision.Index
 		})
-		s.publishEpoch(successor, s.first, s.spares[1])
-		s.waitForFlush(successor)
+		s.publishEpoch(newOwner, s.first, s.spares[1])
+		s.waitForFlush(newOwner)
 		s.RunFor(logstream.FlushDeadline)
 		s.require(replies.hasMatched() && !announcements.hasMatched(),
 			"no durable point before the start entry commits")
 		s.require(s.countSegments(s.first) > 0, "the follower to flush by itself")
-		successor.CrashSilently()
+		newOwner.CrashSilently()
 		s.first.CrashSilently()
 	})
 }
@@ -300,15 +300,15 @@ func TestScenarioInheritedEntryIsNotCheckpointedEarly(t *testing.T) {
 		s.dropEntriesTo(s.first, s.second)
 		s.Send(s.owner, s.newPut("uncommitted", "value"))
 		s.waitForFlush(s.owner)
-		checkpoint, successor := s.GetCheckpoint(0), s.spares[0]
+		checkpoint, newOwner := s.GetCheckpoint(0), s.spares[0]
 		s.hideMapFrom(s.first, s.second)
 		s.matchFlushes(Drop, s.spares...)
-		s.publishEpoch(successor, s.spares[1], s.spares[2])
+		s.publishEpoch(newOwner, s.spares[1], s.spares[2])
 		s.waitForEpochStart(2)
-		s.requireValue(s.Wait(s.Send(successor, s.newGet("uncommitted"))), "value")
+		s.requireValue(s.Wait(s.Send(newOwner, s.newGet("uncommitted"))), "value")
 		s.RunFor(logstream.FlushDeadline)
 		s.require(s.GetCheckpoint(0) == checkpoint, "no checkpoint before the start entry is flushed")
-		successor.CrashSilently()
+		newOwner.CrashSilently()
 		s.spares[1].CrashSilently()
 	})
 }
@@ -447,7 +447,7 @@ func TestScenarioFollowerReplacesDivergentEntries(t *testing.T) {
 func TestScenarioOwnerReturnsAfterEpochThatItMissed(t *testing.T) {
 	runWithBothPolicies(t, func(s *scenario) {
 		s.matchRequests(Drop, isSegmentPut)
-		s.deposeOwner()
+		s.replaceActiveOwner()
 		revision := s.putAt(s.first, "key", "value")
 		for range revision.Index {
 			s.Send(s.owner, s.newPut("key", "stale"))
@@ -478,16 +478,16 @@ func TestScenarioEpochWithoutDurablePointSupersedesNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newQuorumScenarioSettings(), func(s *scenario) {
-				successor := s.spares[0]
+				newOwner := s.spares[0]
 				s.matchFlushes(Drop, s.owner, s.first)
 				s.putOnPair("key")
 				var blocked *interception
 				if isCommitted {
 					blocked = s.matchFlushes(Drop, s.spares[:3]...)
 				} else {
-					blocked = s.matchFramesTo(Drop, wire.FrameAppendReply, successor)
+					blocked = s.matchFramesTo(Drop, wire.FrameAppendReply, newOwner)
 				}
-				s.publishEpoch(successor, s.spares[1], s.spares[2])
+				s.publishEpoch(newOwner, s.spares[1], s.spares[2])
 				s.waitForEpochStart(2)
 				s.RunFor(2 * settleTime)
 				s.require(blocked.hasMatched() && s.GetMap().Shards[0].DurableEpoch == 1,

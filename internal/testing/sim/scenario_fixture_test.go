@@ -198,7 +198,7 @@ func (s *scenario) audit() {
 	}
 	s.onExit = func(p *Process) { s.After(restartDelay, func() { p.Node.Restart() }) }
 	for _, n := range s.Nodes {
-		// TCP loses frames only with their connection, so a process may rely on hearing of it.
+		// TCP loses frames only with their connection, so a process may rely on learning of it.
 		n.Process.ResetConnections()
 		n.Process.Resume()
 		if n.Process.IsEnded() {
@@ -285,8 +285,6 @@ func isManifestPut(request *BucketRequest) bool {
 	return request.Method == MethodPut && strings.HasSuffix(request.Key, "/manifest")
 }
 
-func getStreamPrefix(p *Process) string { return logstream.KeyPrefix + p.Incarnation.String() + "/" }
-
 func (s *scenario) countSegments(p *Process) (count int) {
 	for _, key := range s.ListKeys(getStreamPrefix(p) + "log/") {
 		if !logstream.IsSeal(len(s.bucket.objects[key].data)) {
@@ -339,4 +337,40 @@ func (s *scenario) declarePairFalsely() {
 	s.DeclareDead(s.owner, FailoverDeadline)
 	s.DeclareDead(s.first, FailoverDeadline)
 	s.waitUntil("both declarations", func() bool { return s.checker.isDead(s.owner) && s.checker.isDead(s.first) })
+}
+
+func isGetOfTable(request *BucketRequest) bool {
+	return request.Method == MethodGet && strings.Contains(request.Key, "/tables/")
+}
+
+func newQuorumSettings(nodeCount int) Settings {
+	settings := NewSettings(nodeCount)
+	settings.InSyncRatio = 0
+	return settings
+}
+
+func interceptMapWrites(c *Cluster, action Action) *Rule {
+	return c.InterceptRequests(func(request *BucketRequest) Action {
+		if isMapPut(request) {
+			return action
+		}
+		return Pass
+	})
+}
+
+// waitUntil fails a script that does not reach its expected state, and would otherwise pass untested.
+func waitUntil(t *testing.T, c *Cluster, expected string, condition func() bool) {
+	t.Helper()
+	if !c.RunUntil(time.Minute, condition) {
+		t.Fatalf("at %v: expected %s within a minute", c.Now(), expected)
+	}
+}
+
+func requireExit(t *testing.T, c *Cluster, processes ...*Process) {
+	t.Helper()
+	for _, p := range processes {
+		if !c.RunUntil(FailoverDeadline, p.IsEnded) {
+			t.Fatalf("%v is still running, although the map counts it as %v", p, c.GetMap().GetState(p.Incarnation))
+		}
+	}
 }

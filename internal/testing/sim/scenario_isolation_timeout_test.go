@@ -43,7 +43,7 @@ func TestFalselyDeclaredOwnerServesNoStaleReadAfterPause(t *testing.T) {
 	})
 }
 
-// Among 40 nodes an owner has no links to a majority, so its peers must pass their confirmations on.
+// Among 40 nodes an owner has no links to a majority, so its peers must pass their revalidations on.
 func TestReadsOutlastBucketOutageWithDeaths(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{9, 40} {

@@ -34,7 +34,7 @@ func TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult(t *testing.T) {
 	}
 }
 
-// Paused holders look like destroyed ones, so only waiting saves their write. See journal/one-lease.md.
+// Paused holders look like destroyed ones, so only waiting saves their write. See journal/decisions/one-lease.md.
 func TestWriteOfPausedReplicasIsKeptOrReportedAsLost(t *testing.T) {
 	t.Parallel()
 	for name, settings := range map[string]Settings{

@@ -38,7 +38,7 @@ func (s *scenario) restartUntilLossReport() (recoverer *Process, seals *intercep
 }
 
 // A second recovery completes and checkpoints while the first is paused between its previews and its seals.
-func TestScenarioPausedRecoveryResumesAfterItsSuccessor(t *testing.T) {
+func TestScenarioPausedRecoveryResumesAfterNextOwner(t *testing.T) {
 	t.Parallel()
 	for _, isSegmentStored := range []bool{false, true} {
 		t.Run(fmt.Sprint("isSegmentStored=", isSegmentStored), func(t *testing.T) {
@@ -58,7 +58,7 @@ func TestScenarioPausedRecoveryResumesAfterItsSuccessor(t *testing.T) {
 				s.waitForEpochStart(pausedEpoch + 1)
 				written := s.put("successor", "value")
 				s.RunFor(2 * FailoverDeadline)
-				s.require(!written.IsAfter(s.GetCheckpoint(0)), "a checkpoint of the successor")
+				s.require(!written.IsAfter(s.GetCheckpoint(0)), "a checkpoint of the next owner")
 
 				hiddenMap := s.hideMapFrom(paused)
 				segment.removeAndRelease()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -94,7 +95,8 @@ func TestScenarioSlowOwnerIsReplacedWhileItsOnlyPeerIsHeldDown(t *testing.T) {
 }
 
 func TestScenarioQueuedFramesDoNotHideFailedController(t *testing.T) {
-	// Each of the other nodes hears the controller in turn, so one of them is its first standby.
+	// Each of the other nodes receives messages from the controller in turn, so one of them is the first controller
+	// candidate.
 	for index := range 4 {
 		c := startCluster(t, NewSettings(5))
 		controller := c.GetController()
@@ -133,6 +135,52 @@ func TestBusyOwnerWithSlowLinksIsReplaced(t *testing.T) {
 	}
 }
 
+// measureSlowSuccessorOutage pauses an owner and throttles its successor, whose event loop is busy for stallDuration
+// in every 3 s. The successor is the controller, so its reports do not queue on those links. The outage lasts from
+// the pause until a third owner has accepted a write.
+func measureSlowSuccessorOutage(t *testing.T, stallDuration time.Duration) time.Duration {
+	t.Helper()
+	settings := NewSettings(7)
+	// All links have delays, as on an overloaded machine. Otherwise the successor would hand over as degraded.
+	settings.ShardCount, settings.NetworkDelay = 28, 100*time.Millisecond
+	c := startCluster(t, settings)
+	c.ClientTraffic.FrameTime = time.Microsecond
+	successor, shards := c.GetController(), c.listShards()
+	index := slices.IndexFunc(shards, func(shard record.ShardID) bool {
+		return c.GetMap().Target.GetSuccessorID(shard) == c.GetMap().FindMember(successor.Incarnation).ID
+	})
+	if index < 0 {
+		t.Fatalf("the controller %v is the successor of no shard", successor)
+	}
+	shard, pausedAt := shards[index], c.Now()
+	c.GetOwner(shard).Pause()
+	waitUntil(t, c, "the successor's takeover", func() bool { return c.GetOwner(shard) == successor })
+	c.RequireWritable()
+	var stall func()
+	stall = func() {
+		successor.addWork(stallDuration)
+		c.After(3*time.Second, stall)
+	}
+	stall()
+	c.Throttle([]*Node{successor.Node}, c.Nodes, throttledBytesPerSecond)
+	startBusyShard(c, shard)
+	if !c.RunUntil(2*FailoverDeadline, func() bool { return c.GetOwner(shard) != successor }) {
+		t.Fatalf("%v is still the owner after %v", successor, 2*FailoverDeadline)
+	}
+	c.RequireWritable()
+	return c.Now() - pausedAt
+}
+
+func TestScenarioSlowSuccessorIsReplacedInTime(t *testing.T) {
+	t.Parallel()
+	for _, stallDuration := range []time.Duration{0, 300 * time.Millisecond} {
+		if outage := measureSlowSuccessorOutage(t, stallDuration); outage > FailoverDeadline {
+			t.Errorf("with stalls of %v the outage lasted %v, expected at most %v",
+				stallDuration, outage, FailoverDeadline)
+		}
+	}
+}
+
 func findShardsWithOnlyOwnerInCommon(t *testing.T, c *Cluster) (_, _ record.ShardID) {
 	t.Helper()
 	for _, shard := range c.listShards() {
@@ -164,4 +212,81 @@ func TestSlowOwnerIsReplacedWhileItsReportsAreQueued(t *testing.T) {
 		s.Send(owner, s.newProbe(shard))
 		s.require(s.RunUntil(FailoverDeadline/2, func() bool { return s.GetOwner(shard) != owner }), "another owner")
 	})
+}
+
+func TestScenarioStarvedOwnerHandsOverUntilItRecovers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, NewSettings(6))
+	owner := c.GetOwner(0)
+	repair := c.starve(owner)
+	startBusyShard(c, 0)
+	if !c.RunUntil(10*time.Second, func() bool { return c.GetOwner(0) != owner }) {
+		t.Fatalf("%v is still the owner after 10 s with a tenth of its processor time", owner)
+	}
+	if c.RunUntil(time.Minute, func() bool { return c.GetOwner(0) == owner }) ||
+		!c.GetMap().Shards[0].Current().HasReplica(owner.Incarnation) {
+		t.Fatalf("%v is not a follower while it is starved", owner)
+	}
+	repair()
+	if !c.RunUntil(time.Minute, func() bool { return c.GetOwner(0) == owner }) {
+		t.Errorf("%v is not the owner again a minute after its recovery", owner)
+	}
+}
+
+// In a cluster of three a quarantined member is a follower, so its link is one of the owner's two slow ones.
+func TestScenarioSlowOwnerWithQuarantinedFollowerIsReplacedInTime(t *testing.T) {
+	c := startClusterWithHeldNode(t)
+	waitUntil(t, c, "a quarantined follower", func() bool {
+		return slices.ContainsFunc(c.GetMap().Members, func(member clustermap.Member) bool {
+			return member.IsQuarantined && c.GetConfig(0).HasReplica(member.Incarnation)
+		})
+	})
+	owner := c.GetOwner(0)
+	c.Throttle([]*Node{owner.Node}, c.Nodes, throttledBytesPerSecond)
+	if !c.RunUntil(FailoverDeadline/2, func() bool { return c.GetOwner(0) != owner }) {
+		t.Errorf("%v is still the owner after %v", owner, FailoverDeadline/2)
+	}
+}
+
+// Each frame takes seconds, so no link is silent, and the owners exceed the budget of evictions for slow links.
+func TestOwnersWithBlockedLinksAreReplacedInTime(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		ownerCount, bytesPerSecond int
+		throttlesInbound           bool
+	}{{2, 300, false}, {2, 5000, true}, {2, 15_000, true}, {3, 9000, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			settings := NewSettings(7)
+			settings.Seed, settings.ShardCount = 1, 14
+			c := startCluster(t, settings)
+			nodes := c.listOtherNodes([]*Node{c.GetController().Node})[:test.ownerCount]
+			c.Throttle(nodes, c.Nodes, test.bytesPerSecond)
+			if test.throttlesInbound {
+				c.Throttle(c.Nodes, nodes, test.bytesPerSecond)
+			}
+			// The evicted owners return within this time.
+			if outage := measureLargeWriteOutage(c, 3*FailoverDeadline); outage > FailoverDeadline {
+				t.Errorf("a shard acknowledged no write for %v, expected at most %v", outage, FailoverDeadline)
+			}
+		})
+	}
+}
+
+// measureLargeWriteOutage writes 30 KB a second to each shard, and returns the longest time without an acknowledgement.
+func measureLargeWriteOutage(c *Cluster, duration time.Duration) (outage time.Duration) {
+	startedAt, acknowledgedAt := c.Now(), map[record.ShardID]time.Duration{}
+	for ; c.Now() < startedAt+duration && c.Err() == nil; c.RunFor(time.Second) {
+		for _, shard := range c.listShards() {
+			outage = max(outage, c.Now()-max(startedAt, acknowledgedAt[shard]))
+			call := c.NewPut(c.FindAccount(shard, 1), "key", strings.Repeat("v", 30_000))
+			call.onDone = func() {
+				if call.IsOK() {
+					acknowledgedAt[shard] = c.Now()
+				}
+			}
+			c.client.Start(call, 5*time.Second)
+		}
+	}
+	return outage
 }

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
@@ -18,22 +21,30 @@ func restartReplicasWithSlowPuts(t *testing.T, seed uint64, bucketLatency, putLa
 }
 
 // As in the S3 stand-in, a LIST or DELETE is as slow as a PUT.
-func restartWithSlowPuts(
-	t *testing.T, settings Settings, putLatency time.Duration, selectProcesses func(*Cluster) []*Process,
-) error {
-	c := startCluster(t, settings)
+func slowDownPuts(c *Cluster, putLatency time.Duration) {
 	c.InterceptRequests(func(request *BucketRequest) Action {
 		if request.Method == MethodGet {
 			return Pass
 		}
 		return Hold
 	}).drawHoldTime = func() time.Duration { return putLatency }
+}
+
+func restartWithSlowPuts(
+	t *testing.T, settings Settings, putLatency time.Duration, selectProcesses func(*Cluster) []*Process,
+) error {
+	c := startCluster(t, settings)
+	slowDownPuts(c, putLatency)
 	c.RequireWritable()
 	c.RunFor(FailoverDeadline)
 	if err := c.Err(); err != nil {
 		t.Fatal(err)
 	}
-	for _, p := range selectProcesses(c) {
+	return restartAndAwaitWrites(c, selectProcesses(c))
+}
+
+func restartAndAwaitWrites(c *Cluster, processes []*Process) error {
+	for _, p := range processes {
 		p.Crash()
 		c.After(c.drawDuration(0, time.Second), func() { p.Node.Restart() })
 	}
@@ -153,11 +164,106 @@ func TestSecondRestartOfReplicasIsWritableInTimeWithSlowPuts(t *testing.T) {
 	}
 }
 
-// With PUTs of 3 s, the controller begins a routine update of the map just before the restarted nodes report.
+// With PUTs of 3 s, a routine update of the map falls due just before the restarted nodes report.
 func TestRestartBehindRoutineUpdateIsWritableInTime(t *testing.T) {
 	t.Parallel()
+	if err := restartTwiceWithSlowPuts(t, 100); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRoutineUpdateWaitsForRestartingNodes(t *testing.T) {
+	t.Parallel()
+	const putLatency = 3 * time.Second
+	settings := NewSettings(9)
+	settings.ShardCount = 64
+	c := startCluster(t, settings)
+	slowDownPuts(c, putLatency)
+	crashed := slices.Concat(c.GetFollowers(0), []*Process{c.GetOwner(0)})
+	for _, p := range crashed {
+		p.Crash()
+	}
+	// The failure holds routine updates for FailoverDeadline. Those that have gathered by then follow one another.
+	c.RunUntil(FailoverDeadline, func() bool { return c.GetMap().GetState(crashed[0].Incarnation) == clustermap.Down })
+	c.RunFor(FailoverDeadline - 2*time.Second)
+	for _, p := range crashed {
+		p.Node.Restart()
+	}
+	version := c.GetMap().Version
+	c.RunUntil(FailoverDeadline, func() bool { return c.GetMap().Version > version })
+	if state := c.GetMap().GetState(crashed[0].Incarnation); state != clustermap.Dead {
+		t.Errorf("the first update after the restarts shows a predecessor as %v, expected dead", state)
+	}
+}
+
+// Under load, the logs also lie in the streams of earlier owners that still run, and checkpoints cover few epochs.
+func restartUnderLoadWithSlowPuts(t *testing.T, seed uint64, putLatency time.Duration) error {
+	const restartCount, writeInterval = 3, 30 * time.Millisecond
+	settings := NewSettings(6)
+	settings.Seed, settings.ShardCount, settings.BucketLatency = seed, 64, 500*time.Millisecond
+	c := startCluster(t, settings)
+	slowDownPuts(c, putLatency)
+	c.RequireWritable()
+	var write func()
+	write = func() {
+		c.client.Start(c.newProbe(record.ShardID(c.random.IntN(settings.ShardCount))), time.Second)
+		c.After(writeInterval, write)
+	}
+	write()
+	c.RunFor(c.drawDuration(5*time.Second, FailoverDeadline))
+	for range restartCount {
+		crashed := append(c.GetFollowers(0), c.GetOwner(0))
+		for _, p := range crashed {
+			p.Crash()
+			c.RunFor(c.drawDuration(0, 5*time.Millisecond))
+		}
+		if seed%2 == 1 {
+			c.RunFor(c.drawDuration(0, 2*FailoverDeadline))
+		}
+		if err := restartAndAwaitWrites(c, crashed); err != nil {
+			return err
+		}
+		c.RunFor(c.drawDuration(0, 2*FailoverDeadline))
+	}
+	return c.Err()
+}
+
+func TestRepeatedRestartsUnderLoadAreWritableInTimeWithSlowPuts(t *testing.T) {
+	t.Parallel()
+	for seed := range 3 * *scenarioSeedCount {
+		if err := restartUnderLoadWithSlowPuts(t, seed, 2500*time.Millisecond); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// An update that is in flight at the crash makes four PUTs in sequence, which leave under 3 s for all GETs.
+func TestCrashDuringUpdateIsWritableInTimeWithSlowPuts(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectIntermittentFailure(t, "slow-puts-three-restarts", "a shard was not writable",
-		restartTwiceWithSlowPuts(t, 100))
+		restartUnderLoadWithSlowPuts(t, 72, 3*time.Second))
+}
+
+func TestFollowerWithGapListsStreamDuringUpdateOfMap(t *testing.T) {
+	const putLatency = 2 * time.Second
+	c := startClusterWithLogs(t, 6, 1)
+	c.InterceptFrames(func(frame *Frame) Action {
+		if frame.Type == wire.FrameGapFillReply {
+			return Drop
+		}
+		return Pass
+	})
+	for _, follower := range c.GetFollowers(0) {
+		follower.Crash()
+		c.RunFor(5 * time.Second)
+		c.Execute(c.NewPut(c.FindAccount(0, 0), "key", "value"))
+		c.RunFor(5 * time.Second)
+	}
+	slowDownPuts(c, putLatency)
+	c.GetOwner(0).Crash()
+	if outage := c.requireWritable(c.listShards(), stepTimeout); outage >= 2*putLatency || c.Err() != nil {
+		t.Errorf("the failover took %v with error %v, expected less than two PUTs of %v", outage, c.Err(), putLatency)
+	}
 }
 
 func crashReplicasUntilDown(c *Cluster, witnessCount uint64) []*Process {

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // bucketFault is a lasting fault of the requests with method, or of all.
@@ -129,4 +132,100 @@ func TestScenarioTwoNodesWithBucketReplaceAllOthers(t *testing.T) {
 			"four evictions")
 		s.RequireWritable()
 	})
+}
+
+func TestScenarioPairServesAfterBridgeOfChainLosesBucket(t *testing.T) {
+	runScenario(t, NewSettings(7), func(s *scenario) {
+		// The first five nodes form a chain, and the others are alone.
+		for second := range s.Nodes {
+			for first := range second {
+				if first+1 != second || second > 4 {
+					s.partitions = append(s.partitions, s.Partition(s.Nodes[first:first+1], s.Nodes[second:second+1]))
+				}
+			}
+		}
+		s.RunFor(30 * time.Second)
+		outage := s.injectBucketFault(bucketFault{action: Drop}, s.Nodes[2].Process)
+		// Writes succeed until the bridge is evicted.
+		const evictionDuration = 9 * time.Second
+		s.RunFor(evictionDuration)
+		s.requireWritable(s.listShards(), FailoverDeadline-evictionDuration)
+		outage.Remove()
+	})
+}
+
+func (s *scenario) pauseReplicasUntilDown() (replicas, others []*Process) {
+	replicas = []*Process{s.owner, s.first, s.second}
+	for _, p := range replicas {
+		p.Pause()
+	}
+	s.RunFor(FailoverDeadline)
+	for _, p := range replicas {
+		s.require(s.GetMap().GetState(p.Incarnation) == clustermap.Down, "%v to be down", p)
+	}
+	others = s.listUpProcesses()
+	s.require(len(others) == len(s.Nodes)-len(replicas), "all other processes to be up")
+	return replicas, others
+}
+
+func (s *scenario) resumeAndRequireWritable(replicas ...*Process) {
+	s.t.Helper()
+	for _, p := range replicas {
+		p.Resume()
+	}
+	s.requireWritable([]record.ShardID{0}, FailoverDeadline)
+	s.require(!slices.ContainsFunc(replicas, (*Process).IsEnded), "the resumed replicas to run")
+}
+
+func TestReturnedReplicasReplaceControllerWithoutBucket(t *testing.T) {
+	runScenario(t, NewSettings(6), func(s *scenario) {
+		replicas, others := s.pauseReplicasUntilDown()
+		s.injectBucketFault(bucketFault{action: Drop}, others...)
+		s.resumeAndRequireWritable(replicas...)
+	})
+}
+
+// No shard waits for the pair.
+func TestReturnedPairReplacesControllerWithoutBucket(t *testing.T) {
+	runScenario(t, NewSettings(4), func(s *scenario) {
+		pair := []*Process{s.first, s.witnesses[0]}
+		for _, p := range pair {
+			p.Pause()
+		}
+		s.RunFor(FailoverDeadline)
+		s.injectBucketFault(bucketFault{action: Drop}, s.owner, s.second)
+		s.resumeAndRequireWritable(pair...)
+	})
+}
+
+func TestReturnedOwnerReplacesDeadControllerWithNodesOnNewAddresses(t *testing.T) {
+	runScenario(t, NewSettings(6), func(s *scenario) {
+		_, others := s.pauseReplicasUntilDown()
+		controller := s.GetController()
+		for _, p := range others {
+			p.Crash()
+			if p != controller {
+				p.Node.RestartAtNewAddress()
+			}
+		}
+		s.resumeAndRequireWritable(s.owner)
+	})
+}
+
+func TestOwnerWithFullMemoryAndNoBucketIsReplaced(t *testing.T) {
+	settings := newQuorumSettings(4)
+	settings.Storage.MemtableLimitBytes = 30_000
+	c := startCluster(t, settings)
+	owner, isCutOff := c.GetOwner(0), false
+	c.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Process == owner &&
+			(isCutOff || request.Priority != bucket.PriorityFlush && request.Priority != bucket.PriorityMap) {
+			return Drop
+		}
+		return Pass
+	})
+	requirePut(t, c, "key", string(make([]byte, 40_000)))
+	c.RunFor(logstream.FlushDeadline)
+	isCutOff = true
+	c.RequireWritable()
 }

@@ -58,7 +58,7 @@ func TestCursorOfSiblingStartExpires(t *testing.T) {
 	cursor := discarded.openCursorAfterWrite()
 	own := current.openCursorAfterWrite()
 	current.require(own.Positions[0].LossEpoch == cursor.Positions[0].LossEpoch,
-		"equal generations, but got %+v and %+v", own, cursor)
+		"equal branch epochs, but got %+v and %+v", own, cursor)
 	current.requireExpiry(current.consumeChanges(cursor))
 	current.requireLaterWrite(own)
 }
@@ -89,7 +89,7 @@ func TestDiscardedStartIsRefusedWithAnyClockOffset(t *testing.T) {
 
 func TestRevisionAndCursorOutlastColdStarts(t *testing.T) {
 	t.Parallel()
-	s, cursor := startWithCursorWithoutGeneration(t, clusterversion.Newest)
+	s, cursor := startWithCursorWithoutBranchEpoch(t, clusterversion.Newest)
 	for _, restart := range []func(){s.restartCleanly, s.restartCleanly, s.restartFromBucket} {
 		revision, timeline := s.putForRevision("stored"), s.GetMap().Timelines.GetCurrentID()
 		restart()
@@ -170,4 +170,29 @@ func TestStartOnCopyBesideBrieflyPausedControllerBeginsTimeline(t *testing.T) {
 	controller.Resume()
 	s.RequireWritable()
 	s.require(s.GetMap().Timelines.GetCurrentID() != 0, "a timeline")
+}
+
+// Each start of the only running node begins a timeline. A map whose timelines do not rise cannot be decoded.
+func TestColdStartsBeforeFirstPlacementRaiseTimelinesWithAnyClock(t *testing.T) {
+	t.Parallel()
+	c := NewCluster(NewSettings(3), nil)
+	defer c.Close()
+	for _, n := range c.Nodes[1:] {
+		n.Process.Crash()
+	}
+	for _, offset := range []time.Duration{time.Hour, 0} {
+		c.RunFor(FailoverDeadline)
+		c.Nodes[0].ClockOffset = offset
+		c.Nodes[0].Restart()
+	}
+	c.RunFor(FailoverDeadline)
+	if timelines := c.GetMap().Timelines; c.Err() != nil || len(timelines) != 2 {
+		t.Fatalf("got the timelines %v and the violation %v, expected two timelines", timelines, c.Err())
+	}
+	for _, n := range c.Nodes[1:] {
+		n.Restart()
+	}
+	if c.RequireWritable(); c.Err() != nil {
+		t.Fatal(c.Err())
+	}
 }

@@ -301,7 +301,7 @@ func TestScenarioReadSpansEpochsOfOneOwner(t *testing.T) {
 	})
 }
 
-// The owner and a follower reach each other and the witnesses, but have not heard of the takeover.
+// The owner and a follower reach each other and the witnesses, but have not learned of the takeover.
 func TestScenarioReplacedPairCannotCommitOnWitnesses(t *testing.T) {
 	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
 		s.freezeMap()

@@ -11,7 +11,7 @@ import (
 
 // Some rules matter only after several faults in a certain order, which independent draws almost never give. A fault
 // sequence fixes that order, and draws the targets, the delays and the variant. The random faults then begin in the
-// state that it has left. See journal/seeds-catch-mutations.md.
+// state that it has left. See journal/decisions/seeds-catch-mutations.md.
 
 const (
 	// sequenceStream selects the random numbers that choose a sequence, so that other seeds keep their traces.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -51,6 +53,19 @@ func (s faultSequence) flapMember() {
 	}
 	declare(p, leaseDuration)
 	s.RunFor(leaseDuration)
+}
+
+func configureDeclarations(s *Settings, random *rand.Rand) {
+	configureSpareNodes(s, random)
+	s.DeclareDeadAfter = settings.MinDeclareDeadAfter
+}
+
+// isolateOwnerFromPeers outlasts DeclareDeadAfter. The checker requires that a process which still reaches the bucket
+// is not declared dead.
+func (s faultSequence) isolateOwnerFromPeers() {
+	isolated := s.getReplicas()[:1+s.random.IntN(2)]
+	defer s.Isolate(listNodes(isolated)...).Heal()
+	s.RunFor(3 * s.Settings.DeclareDeadAfter)
 }
 
 // loseDrainedVoter cuts off a majority with a drained process, which no shard needs.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -130,9 +132,9 @@ func (r *run) delayTableListing() bool {
 	return len(history.lossReports) > 0
 }
 
-// cleanlySealPreviewedSlot lets a follower's clean seal arrive after a preview of its stream. That seal vouches for its
+// sealPreviewedSlotCleanly lets a follower's clean seal arrive after a preview of its stream. That seal vouches for its
 // log, so the shard must then wait for the paused witnesses, which have an acknowledged write.
-func (s faultSequence) cleanlySealPreviewedSlot() {
+func (s faultSequence) sealPreviewedSlotCleanly() {
 	replicas, witnesses, history := s.getReplicas(), s.GetWitnesses(0), s.checker.shards[0]
 	owner, lateFollower, reportCount := replicas[0], replicas[1], len(history.lossReports)
 	defer s.dropRequests(func(request *BucketRequest) bool {
@@ -142,7 +144,7 @@ func (s faultSequence) cleanlySealPreviewedSlot() {
 		return frame.Type == wire.FrameAppend && len(frame.Fragment.Entries) > 0 && frame.To == lateFollower
 	})()
 	s.Wait(s.Send(owner, s.NewPut(s.getAccount(), "hedged", "value")))
-	thawMap := s.freezeMap()
+	unfreezeMap := s.freezeMap()
 	owner.Crash()
 	replicas[2].Crash()
 	for _, witness := range witnesses {
@@ -159,7 +161,7 @@ func (s faultSequence) cleanlySealPreviewedSlot() {
 	lateFollower.Stop()
 	s.RunUntil(3*sequenceTimeout, func() bool { return isSealHeld })
 	lateFollower.Crash()
-	thawMap()
+	unfreezeMap()
 	releaseSeals := s.holdRequests(isSealPut)
 	defer releaseSeals()
 	s.restartOnceDown(replicas)
@@ -174,5 +176,36 @@ func (s faultSequence) cleanlySealPreviewedSlot() {
 		history.startedEpoch > startedEpoch {
 		s.failf("P1", "epoch %d of shard 0 has started without its paused witnesses, though %v has a clean seal",
 			history.startedEpoch, lateFollower)
+	}
+}
+
+func configureEarlyCheckpoint(s *Settings, random *rand.Rand) {
+	configureSpareNodes(s, random)
+	s.InitialNodeCount, s.ShardCount, s.Storage.CheckpointAge = s.NodeCount, 1, time.Second
+}
+
+// loseManifestAndStreams leaves tables as the only evidence of a shard's writes. A recovery that lists them beside a
+// preview must find that no log covers them.
+func (r *run) loseManifestAndStreams() {
+	if !r.waitUntilSettled() {
+		return
+	}
+	s, history := faultSequence{r}, r.checker.shards[0]
+	largeAccount{r, nil}.checkpoint(r.newProbe(0))
+	replicas, startedEpoch := s.getReplicas(), history.startedEpoch
+	for _, p := range replicas {
+		p.Crash()
+	}
+	r.RunFor(time.Second)
+	r.RemoveObject(manifest.GetObjectKey(0))
+	for _, p := range replicas {
+		for _, key := range r.ListKeys(getStreamPrefix(p)) {
+			r.RemoveObject(key)
+		}
+	}
+	s.restartOnceDown(replicas)
+	r.Coverage[PathOnlyTablesRemain]++
+	if r.RunFor(sequenceTimeout); history.startedEpoch > startedEpoch {
+		r.failf("P1", "epoch %d of shard 0 has started without the writes of its tables", history.startedEpoch)
 	}
 }

@@ -19,7 +19,7 @@ import (
 // maxTaskStall is the longest that a starved thread delays the result of a task.
 const maxTaskStall = 5 * time.Second
 
-// divergeLog leaves one replica with uncommitted entries, which an epoch that it does not hear replaces. That replica
+// divergeLog leaves one replica with uncommitted entries, which an epoch that it misses replaces. That replica
 // then follows again, or becomes the owner.
 func (s faultSequence) divergeLog() {
 	defer s.freezeMap()()
@@ -49,6 +49,32 @@ func (s faultSequence) divergeLog() {
 	s.Execute(s.NewQuery(record.Query{
 		Kind: record.QueryExport, Account: []byte(s.getAccount()), Limit: record.MaxPageLimit,
 	}))
+}
+
+// cutOffFetchSources separates a new owner from the replicas once they have answered. Only their memory has the last
+// acknowledged write, so the epoch must not start before the repair.
+func (s faultSequence) cutOffFetchSources() {
+	replicas := s.getReplicas()
+	others, isFetching := s.drawOthers(replicas...), false
+	permitUpdates := s.freezeMap()
+	permitFlushes := s.dropRequests(func(request *BucketRequest) bool {
+		return request.Priority == bucket.PriorityFlush
+	})
+	permitFrames := s.dropFrames(func(frame *Frame) bool {
+		isFetching = isFetching || frame.Type == wire.FrameFetch
+		return frame.Type == wire.FrameFetch
+	})
+	s.Wait(s.Send(replicas[0], s.NewPut(s.getAccount(), "key", "unflushed")))
+	s.publishParticipants(others[:3]...)
+	s.RunUntil(sequenceTimeout, func() bool { return isFetching })
+	partition := s.Partition([]*Node{others[0].Node}, []*Node{replicas[0].Node, replicas[1].Node, replicas[2].Node})
+	s.RunFor(s.drawDuration(0, sequenceTimeout))
+	partition.Heal()
+	permitFrames()
+	permitFlushes()
+	permitUpdates()
+	s.RequireWritable()
+	s.Execute(s.NewGet(s.getAccount(), "key"))
 }
 
 // sendPuts sends p a burst of writes of new records.

@@ -20,7 +20,7 @@ func configureFinalization(s *Settings, _ *rand.Rand) {
 }
 
 // finalizeWithDifferingFlags restarts a cluster of version 4 after days, with flags that some nodes omit, and finalizes
-// it while nodes fail. It checks the promises of docs/configuration.md.
+// it while nodes fail. It checks the promises of docs/operations/configuration.md.
 func (r *run) finalizeWithDifferingFlags() {
 	if !r.waitUntilSettled() {
 		return
@@ -59,7 +59,8 @@ func (r *run) finalizeWithDifferingFlags() {
 	r.checkFirstSettings()
 }
 
-// dropReports hides the flags of p from the controller for a while, during which its peers still hear it.
+// dropReports hides the flags of p from the controller for a while, during which its peers still receive messages from
+// it.
 func (r *run) dropReports(p *Process) {
 	r.After(r.drawDuration(0, 8*time.Second), r.InterceptFrames(func(frame *Frame) Action {
 		if frame.From == p && frame.Type == wire.FrameReport {

@@ -65,7 +65,7 @@ func TestStallsRaiseTheSilenceTimeout(t *testing.T) {
 	}
 }
 
-func TestNodeThatOnePeerHearsGetsTheWholeTimeout(t *testing.T) {
+func TestNodeThatReachesOnePeerGetsTheWholeTimeout(t *testing.T) {
 	c := startBusyCluster(t)
 	owner := c.findPlainOwner()
 	follower := c.GetFollowers(c.listOwnedShards(owner)[0])[0]

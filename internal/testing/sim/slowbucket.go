@@ -37,8 +37,8 @@ func configureBrownout(s *Settings, _ *rand.Rand) {
 	s.Seed, s.NetworkDelay, s.ShardCount = seed, networkDelay, 3
 }
 
-// failOwnerPutsInBrownout requires that followers, who leave to the owner what the bucket has received, still flush in
-// time what it has not.
+// failOwnerPutsInBrownout requires that followers flush in time what an owner without working PUTs acknowledges. The
+// latency is at the threshold of a brownout, so some owners hold acknowledgements and some do not.
 func (r *run) failOwnerPutsInBrownout() {
 	if !r.waitUntilSettled() {
 		return

@@ -181,7 +181,7 @@ func (s *socket) deliverChunk() {
 	case receiver.isPaused || !s.process.Node.canReach(receiver.Node):
 		c.network.stalled = append(c.network.stalled, s.pump)
 	case s.queue[0].readyAt > c.now:
-		receiver.history.heardAt[s.process.Incarnation] = c.now
+		receiver.history.receivedAt[s.process.Incarnation] = c.now
 		receiver.handle(func() { receiver.Core.HandlePeerInput(s.process.Incarnation) })
 		s.isPumping = false
 		s.schedulePump()
@@ -216,7 +216,7 @@ func (s *socket) receiveChunk() {
 func (c *Cluster) receiveFrame(frame *Frame) {
 	frame.To.usage.addFrame(frame)
 	c.checker.observeReceived(frame)
-	c.maybeForgeConfirmation(frame)
+	c.maybeForgeRevalidation(frame)
 	if err := frame.To.Core.HandlePeerFrame(frame.From.Incarnation, frame.Type, frame.Payload); err != nil {
 		c.failf("protocol", "%v rejected a frame of type %d from %v: %v", frame.To, frame.Type, frame.From, err)
 	}

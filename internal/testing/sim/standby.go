@@ -74,7 +74,8 @@ func (r standbyRun) callStandby() {
 
 // checkStatus requires that no fault stops a shard, since none damages the source's bucket.
 func (r standbyRun) checkStatus() {
-	if successor := r.source.GetMap().StoppedFor; successor != "" && successor != r.standby.GetMap().ClusterID {
+	if newPrimaryID := r.source.GetMap().StoppedFor; newPrimaryID != "" &&
+		newPrimaryID != r.standby.GetMap().ClusterID {
 		return
 	}
 	if found := r.standby.GetStatus().Standby; found != nil && found.State == status.StandbyStopped {

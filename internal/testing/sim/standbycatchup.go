@@ -82,3 +82,20 @@ func (r *run) retryWriteFromTables() {
 		c.failf("standby", "%v has applied again, at %v", retry, tracePosition(retry.GetRevision()))
 	}
 }
+
+// promoteOvertakenStandby ends the source once the standby has followed it into epochs beyond its own.
+func (r *run) promoteOvertakenStandby() {
+	if !r.waitUntilSettled() {
+		return
+	}
+	h := &handoverRun{standbyRun: startStandby(r)}
+	defer h.close()
+	r.pollUntil(catchUpTimeout, h.isFollowing)
+	r.overtakeStandbyEpochs()
+	r.putProbedRecord(0)
+	r.RunFor(2 * logstream.FlushDeadline)
+	r.crashAllProcesses()
+	h.operate(status.Request{Action: status.ActionPromote}, false)
+	h.requirePromotion(handoverDeadline, func() {})
+	h.standby.checker.checkPromotion(true)
+}

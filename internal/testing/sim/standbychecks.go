@@ -107,7 +107,7 @@ func (k *checker) checkSourceRange(s *shardHistory, entry *logEntry, source *sha
 				fail("lacks request %x at %v", write.ID, tracePosition(covered.Position()))
 			}
 			if isKept && covered.Kind() == record.EntryWrite && entry.TimeUs() != covered.TimeUs() {
-				fail("has the time %d in place of %d", entry.TimeUs(), covered.TimeUs())
+				fail("has the time %d instead of %d", entry.TimeUs(), covered.TimeUs())
 			}
 			k.Coverage.countIf(PathStandbyHorizon, !isKept && before.Phase != record.SourceUnknown)
 			k.Coverage.countIf(PathStandbyEarlyDeletion,

@@ -124,14 +124,14 @@ func (d sourceDialer) call(
 			call.finish(reply)
 		}
 	}
-	cross := func(arrive func()) {
+	forward := func(arrive func()) {
 		if target != nil && (link.IsLost == nil || !link.IsLost(d.Node, target.Node)) {
 			c.After(c.drawDuration(link.Delay/2, link.Delay), arrive)
 		}
 	}
 	c.After(timeout, func() { finish(wire.Reply{Failure: errSourceSilent}) })
-	cross((&attempt{call: call, process: target, onReply: func(reply wire.Reply) {
-		cross(func() { finish(reply) })
+	forward((&attempt{call: call, process: target, onReply: func(reply wire.Reply) {
+		forward(func() { finish(reply) })
 	}}).send)
 	c.tasks.suspend()
 	if call.Failure != nil {

@@ -15,11 +15,16 @@ import (
 // The checkers cannot follow a standby of a source that loses flushed writes. So these checks play the standby, and
 // send the positions that it would have.
 
+func newPull(request *pull.Request) *Call {
+	call := newCall(wire.FramePull)
+	call.payload = pull.AppendRequest(call.payload, request)
+	return call
+}
+
 // pullFirstShard returns the first result for position that is not transient.
 func (r *run) pullFirstShard(position record.SourcePosition, transient ...record.Code) (section pull.Section) {
 	if !r.pollUntil(readyTimeout, func() bool {
-		call := newCall(wire.FramePull)
-		call.payload = pull.AppendRequest(call.payload, &pull.Request{
+		call := newPull(&pull.Request{
 			SourceID: r.GetMap().ClusterID, ShardCount: r.Settings.ShardCount, MaxBytes: pull.MaxReplyBytes,
 			Cursors: []pull.Cursor{{Position: position}},
 		})

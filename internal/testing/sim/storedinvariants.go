@@ -114,7 +114,7 @@ func (k *checker) checkActivation(s *shardHistory, previous *clustermap.Config, 
 	isActivated := func(config clustermap.Config) bool { return config.Epoch == previous.Epoch && config.IsActive }
 	if !previous.IsActive && slices.ContainsFunc(next.Configs, isActivated) &&
 		owner.Core.GetMap().Shards[s.id].Current().Epoch < previous.Epoch {
-		k.failf("invariant", "the map activates epoch %d of shard %d, of which %v has not heard",
+		k.failf("invariant", "the map activates epoch %d of shard %d, of which %v has not learned",
 			previous.Epoch, s.id, owner)
 	}
 }

@@ -21,8 +21,8 @@ func (i *injector) startConditions() {
 		probability float64
 		start       func()
 	}{
-		{0.15, i.slowDownBucket}, {0.3, i.filterEpochs}, {0.3, i.pursueOwners}, {0.2, i.delayFlushes},
-		{0.15, i.delayMaps}, {0.2, i.pursueSources}, {0.15, i.withholdRoot},
+		{0.15, i.slowDownBucket}, {0.3, i.filterEpochs}, {0.3, i.disturbSuccessiveOwners}, {0.2, i.delayFlushes},
+		{0.15, i.delayMaps}, {0.2, i.disturbFetchSources}, {0.15, i.withholdRoot},
 		{0.2, i.obscurePuts},
 	} {
 		if i.drawChance(condition.probability) || i.Settings.favorsRecoveries && i.drawChance(condition.probability) {
@@ -48,8 +48,9 @@ func (c *Cluster) slowDownMethods(latency time.Duration) *Rule {
 	writes, reads := []Method{MethodPut, MethodDelete}, []Method{MethodGet, MethodList}
 	methods := drawOne(c.random, writes, writes, reads, slices.Concat(writes, reads))
 	c.tracef("%v take up to %v longer", methods, latency)
-	return c.slowRequests(latency,
+	c.slowBucket = c.slowRequests(latency,
 		func(request *BucketRequest) bool { return slices.Contains(methods, request.Method) })
+	return c.slowBucket
 }
 
 func (i *injector) slowDownBucket() {
@@ -81,7 +82,7 @@ func (i *injector) holdFrames(maxDelay time.Duration, isAffected func(*Frame) bo
 }
 
 // filterEpochs gives each epoch its own partial network, while the heartbeats pass. Entries then reach only some
-// participants, a start entry only some of those, and a recovery hears different ones.
+// participants, a start entry only some of those, and a recovery gets answers from different ones.
 func (i *injector) filterEpochs() {
 	type route struct {
 		record.Epoch
@@ -133,9 +134,9 @@ func (i *injector) withholdRoot() {
 	i.repairs = append(i.repairs, rule.Remove)
 }
 
-// pursueOwners disturbs one shard's owner soon after each change of its epoch, so that several epochs are unfinished
-// at once, and former owners return with entries that nobody else has.
-func (i *injector) pursueOwners() {
+// disturbSuccessiveOwners disturbs one shard's owner soon after each change of its epoch, so that several epochs are
+// unfinished at once, and former owners return with entries that nobody else has.
+func (i *injector) disturbSuccessiveOwners() {
 	shard := record.ShardID(i.random.IntN(i.Settings.ShardCount))
 	disturb, burstCount := i.drawBriefFault(), drawOne(i.random, 0, 3, 20)
 	var lastEpoch record.Epoch
@@ -157,8 +158,8 @@ func (i *injector) pursueOwners() {
 	poll()
 }
 
-// pursueSources disturbs the processes that a recovery has chosen to fetch from, before they reply.
-func (i *injector) pursueSources() {
+// disturbFetchSources disturbs the processes that a recovery has chosen to fetch from, before they reply.
+func (i *injector) disturbFetchSources() {
 	disturb := drawOne(i.random, i.drawBriefFault(), i.crash, i.pause)
 	rule := i.InterceptFrames(func(frame *Frame) Action {
 		if source := frame.To; frame.Type == wire.FrameFetch && i.drawChance(0.7) {

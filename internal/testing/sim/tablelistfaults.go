@@ -36,7 +36,7 @@ func (a largeAccount) replaceTableList() (previousKey, nextKey string) {
 	return "", ""
 }
 
-// storeTwoTableLists returns the key of a list that was just replaced, and that of its successor.
+// storeTwoTableLists returns the key of a list that was just replaced, and that of the next one.
 func (r *run) storeTwoTableLists() (account largeAccount, previousKey, nextKey string) {
 	account = largeAccount{r, []byte(r.FindAccount(0, 0))}
 	if r.waitUntilSettled() {
@@ -48,7 +48,7 @@ func (r *run) storeTwoTableLists() (account largeAccount, previousKey, nextKey s
 }
 
 // loseTableList requires that a replaced list, which has users' keys, goes with the replaced tables, and that the owner
-// replaces a lost one before a successor needs it.
+// replaces a lost one before a later owner needs it.
 func (r *run) loseTableList() {
 	account, previousKey, _ := r.storeTwoTableLists()
 	if previousKey == "" {

@@ -19,11 +19,11 @@ var frameNames = map[wire.FrameType]string{
 	wire.FrameLogQuery: "log-query", wire.FrameLogAnswer: "log-answer",
 	wire.FrameFetch: "fetch", wire.FrameFetchReply: "fetch-reply",
 	wire.FrameHedge: "hedge", wire.FrameHedgeReply: "hedge-reply",
-	wire.FrameBackfill: "backfill", wire.FrameBackfillReply: "backfill-reply",
+	wire.FrameGapFill: "gap-fill", wire.FrameGapFillReply: "gap-fill-reply",
 	wire.FrameConfirm: "confirm", wire.FrameConfirmReply: "confirm-reply",
 	wire.FrameCacheHint: "cache-hint", wire.FrameDurablePoints: "durable-points",
 	wire.FrameWatermarkQuery: "watermark-query", wire.FrameWatermarkReply: "watermark-reply",
-	wire.FrameDelivery: "delivery",
+	wire.FrameBrownout: "brownout",
 }
 
 type trace struct {

@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 	"github.com/wuhollow/qshard/internal/storage/table/lzpack"
 )
@@ -85,6 +86,19 @@ func (k *checker) checkObjectVersion(request *BucketRequest) {
 		!f.allowsObject(request.Key, request.Data) {
 		k.failf("upgrade", "%v stored %s in a format that cluster version %d does not allow",
 			request.Process, request.Key, version)
+	}
+}
+
+// checkVersionRows looks at each table's last key, since the versions of an account follow its records.
+func (k *checker) checkVersionRows(request *BucketRequest, next *manifest.Manifest) {
+	if k.current.ClusterVersion >= clusterversion.V5 {
+		return
+	}
+	for info := range next.AllTables() {
+		if info.Last.IsVersion() && info.Last.IsSeekableVersion() {
+			k.failf("upgrade", "%v stored a seekable version in %s, which cluster version %d does not allow",
+				request.Process, info.ID.ObjectKey(), k.current.ClusterVersion)
+		}
 	}
 }
 

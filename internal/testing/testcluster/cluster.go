@@ -27,14 +27,14 @@ import (
 // RecoveryTimeout detects a cluster that will never recover. It is no measure of speed.
 const RecoveryTimeout = 90 * time.Second
 
-// FullCacheShare has room for a node's own shards, those that it is the successor of, and its share of an
+// FullCacheShare has space for a node's own shards, those that it is the successor of, and its share of an
 // absent node's.
 const FullCacheShare = 3
 
 // Setup is what a scenario needs of its cluster.
 type Setup struct {
 	Name string
-	// Output receives events and figures as they occur.
+	// Output receives events and measurements as they occur.
 	Output io.Writer
 	// CutsLinks routes all traffic to nodes through proxies, which with FiltersFrames can drop and replay frames.
 	CutsLinks, FiltersFrames bool
@@ -91,7 +91,7 @@ func Run(ctx context.Context, options *Options, setup Setup, scenario func(*Clus
 		return verdict.Result{}, err
 	}
 	if options.TLS && setup.CutsLinks {
-		return verdict.Result{}, errors.New("its proxies must read the nodes' greetings, so it cannot run with --tls")
+		return verdict.Result{}, errors.New("its proxies must read the nodes' handshakes, so it cannot run with --tls")
 	}
 	if err := c.createDirectory(setup); err != nil {
 		return verdict.Result{}, err
@@ -170,8 +170,8 @@ func (c *Cluster) startProcesses(setup Setup) (err error) {
 	if o.TLS {
 		layout := security.Layout{Directory: filepath.Join(c.Directory, "credentials")}
 		config.CredentialsDirectory = layout.Directory
-		c.Connection.CAFile, c.Connection.TokenFile = layout.CAFile(), layout.TokenFile(security.RoleWrite)
-		c.adminTokenFile = layout.TokenFile(security.RoleAdmin)
+		c.Connection.CAFile, c.Connection.TokenFile = layout.GetCAFile(), layout.GetTokenFile(security.RoleWrite)
+		c.adminTokenFile = layout.GetTokenFile(security.RoleAdmin)
 		if err := errors.Join(os.RemoveAll(layout.Directory), security.Generate(layout.Directory, nil)); err != nil {
 			return err
 		}

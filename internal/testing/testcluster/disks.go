@@ -54,7 +54,7 @@ func (c *Cluster) FillDisk(node int) (restore func()) {
 	}
 }
 
-// BlockCache puts a read-only file in the place of the cache directory, so that nothing can be
+// BlockCache puts a read-only file instead of the cache directory, so that nothing can be
 // created there. Permissions alone would not bind a node that runs as root.
 func (c *Cluster) BlockCache(node int) (restore func()) {
 	directory := c.Processes.Nodes[node].CacheDirectory

@@ -3,6 +3,10 @@ package testcluster
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"syscall"
 	"time"
 
@@ -12,16 +16,38 @@ import (
 	"github.com/wuhollow/qshard/internal/testing/verdict"
 )
 
+// runningStatePattern matches the status of a thread that is not stopped, a zombie or dead.
+var runningStatePattern = regexp.MustCompile(`(?m)^State:\t[^TtZX]`)
+
 // SignalNodes returns the time of the fault. SIGSTOP is also a silent death: peers see no reset,
-// and restartNodes later destroys the process's memory.
+// and RestartNodes later destroys the process's memory. Threads run on until the one that takes a SIGSTOP gets a
+// processor, so the call waits for all of them to stop. That wait counts toward the time bounds.
 func (c *Cluster) SignalNodes(signal syscall.Signal, nodes ...int) time.Time {
-	if c.IsRunning() && len(nodes) > 0 {
-		c.LogEvent("%s %v", unix.SignalName(signal), c.GetNodeIDs(nodes))
-		for _, node := range nodes {
-			c.AbortOnError("send a signal", c.Processes.Signal(node, signal))
+	if !c.IsRunning() || len(nodes) == 0 {
+		return time.Now()
+	}
+	c.LogEvent("%s %v", unix.SignalName(signal), c.GetNodeIDs(nodes))
+	for _, node := range nodes {
+		c.AbortOnError("send a signal", c.Processes.Signal(node, signal))
+	}
+	faultTime := time.Now()
+	for _, node := range nodes {
+		for signal == syscall.SIGSTOP && c.IsRunning() && hasRunningThread(c.Processes.Nodes[node].PID) {
+			if c.Sleep(time.Millisecond); time.Since(faultTime) > RecoveryTimeout {
+				c.AbortOnError("pause a node", fmt.Errorf("node %d still runs after %v", node, RecoveryTimeout))
+			}
 		}
 	}
-	return time.Now()
+	return faultTime
+}
+
+// hasRunningThread reports whether any thread of a process has neither stopped nor ended.
+func hasRunningThread(pid int) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // The pattern is valid.
+	return slices.ContainsFunc(paths, func(path string) bool {
+		content, _ := os.ReadFile(path) // A thread that has ended has no file.
+		return runningStatePattern.Match(content)
+	})
 }
 
 // RestartNodes kills the nodes that still run and starts new processes.

@@ -33,16 +33,16 @@ func (c *Cluster) ThrottleLinks(description string, rule partition.Rule, bytesPe
 
 // IdentifyNodes tells the proxies the incarnation of any node that dials but was never dialed.
 func (c *Cluster) IdentifyNodes() {
-	var greetings sync.WaitGroup
+	var hellos sync.WaitGroup
 	for index, node := range c.Processes.Nodes {
-		greetings.Go(func() {
-			if connection, welcome, err := Greet(c.Context, node.Address, c.clientOptions); err == nil {
+		hellos.Go(func() {
+			if connection, welcome, err := PerformHandshake(c.Context, node.Address, c.clientOptions); err == nil {
 				c.Network.Identify(welcome.Incarnation, index)
 				connection.Close()
 			}
 		})
 	}
-	greetings.Wait()
+	hellos.Wait()
 }
 
 // HealLinksAndBucket ends all faults of both, and returns the time.
@@ -61,8 +61,8 @@ func (c *Cluster) HealLinksAndBucket() time.Time {
 	return time.Now()
 }
 
-// Greet connects to a node as a client.
-func Greet(ctx context.Context, address string, options client.Options) (net.Conn, wire.Welcome, error) {
+// PerformHandshake connects to a node as a client.
+func PerformHandshake(ctx context.Context, address string, options client.Options) (net.Conn, wire.Welcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	dial := (&net.Dialer{}).DialContext
@@ -75,7 +75,7 @@ func Greet(ctx context.Context, address string, options client.Options) (net.Con
 	}
 	deadline, _ := ctx.Deadline()
 	_ = connection.SetDeadline(deadline) // A closed connection fails the handshake too.
-	welcome, err := wire.Greet(connection, wire.Hello{Token: options.Token})
+	welcome, err := wire.PerformHandshake(connection, wire.Hello{Token: options.Token})
 	err = errors.Join(err, connection.SetDeadline(time.Time{}))
 	if err != nil {
 		return nil, welcome, errors.Join(err, connection.Close())

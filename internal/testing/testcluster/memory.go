@@ -26,7 +26,7 @@ func (c *Cluster) CheckMemory(name string) {
 				name, node.ID, humanize.IBytes(peakBytes), humanize.IBytes(limitBytes))
 		}
 	}
-	c.AddFigure(name+": peak memory of a node", "%s (limit %s)",
+	c.AddMeasurement(name+": peak memory of a node", "%s (limit %s)",
 		humanize.IBytes(highestBytes), humanize.IBytes(limitBytes))
 }
 

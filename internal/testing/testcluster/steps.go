@@ -27,7 +27,7 @@ func (c *Cluster) AbortOnError(action string, err error) {
 // IsRunning reports whether the scenario has not been aborted.
 func (c *Cluster) IsRunning() bool { return c.Context.Err() == nil }
 
-// CheckBound ignores a step that an abort has skipped or cut short, whose figure would look like a pass.
+// CheckBound ignores a step that an abort has skipped or cut short, whose measurement would look like a pass.
 func (c *Cluster) CheckBound(name string, measured, limit time.Duration) {
 	if c.IsRunning() {
 		c.Reporter.CheckBound(name, measured, limit)

@@ -38,7 +38,8 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 // releasedNames restores the field names from which the golden frames were derived.
-var releasedNames = strings.NewReplacer("BaseIndex", "FloorIndex", "WitnessFragments", "WitnessRuns")
+var releasedNames = strings.NewReplacer("BaseIndex", "FloorIndex", "WitnessFragments", "WitnessRuns",
+	"RequiresBranchEpoch", "RequiresGeneration", ".Stats.", ".Figures.")
 
 // fillValue derives every exported field from its name, so a new field changes no other, and shows in any
 // encoding that has it.
@@ -109,7 +110,7 @@ func newFragment() record.Fragment {
 func newMap(version clusterversion.Version) *clustermap.Map {
 	m := newFilled[clustermap.Map]()
 	m.ClusterVersion = version
-	m.EpochSkips[0].RequiresGeneration = false
+	m.EpochSkips[0].RequiresBranchEpoch = false
 	m.Members = slices.Repeat(m.Members, 9)
 	for index := range m.Members {
 		m.Members[index].Incarnation = clustermap.Incarnation(index + 1)
@@ -131,7 +132,7 @@ func listPeerFrames(t *testing.T, version clusterversion.Version) []wiretest.Fra
 	first.LossReports, first.Target = nil, clustermap.Target{}
 	first.IndexMembers()
 	config := peer.Config{GetWallTimeMs: func() int64 { return 1234 }, Logger: slog.New(slog.DiscardHandler)}
-	config.GetConfirmationAge = func() time.Duration { return time.Millisecond }
+	config.GetRevalidationAge = func() time.Duration { return time.Millisecond }
 	table := peer.NewTable(config, &tasktest.Executor{Time: time.Second}, clustermap.Stored{Map: first, ETag: "first"})
 
 	var recorder wiretest.Recorder
@@ -145,7 +146,10 @@ func listPeerFrames(t *testing.T, version clusterversion.Version) []wiretest.Fra
 
 	link = table.HandleConnected(4, &wire.ChecksumSender{Sender: &recorder})
 	frames := recorder.TakeFrames()
-	link.Send(wire.FrameAppend, newFilled[protocol.Append]().AppendTo)
+	unheld := newFilled[protocol.Append]()
+	// An owner holds entries only after a FrameBrownout, which needs cluster version 5.
+	unheld.FirstHeldIndex = 0
+	link.Send(wire.FrameAppend, unheld.AppendTo)
 	link.Send(wire.FrameHedge, newFilled[protocol.Hedge]().AppendTo)
 	link.Send(wire.FrameAppendReply, newFilled[protocol.AppendReply]().AppendTo)
 	link.Send(wire.FrameHedgeReply, (&protocol.AppendReply{IsAccepted: true}).AppendTo)
@@ -153,8 +157,8 @@ func listPeerFrames(t *testing.T, version clusterversion.Version) []wiretest.Fra
 	link.Send(wire.FrameLogAnswer, newFilled[protocol.LogAnswer]().AppendTo)
 	link.Send(wire.FrameFetch, new(protocol.Fetch).AppendTo)
 	link.Send(wire.FrameFetchReply, newFilled[protocol.Fetch]().AppendTo)
-	link.Send(wire.FrameBackfill, new(protocol.Fetch).AppendTo)
-	link.Send(wire.FrameBackfillReply, new(protocol.Fetch).AppendTo)
+	link.Send(wire.FrameGapFill, new(protocol.Fetch).AppendTo)
+	link.Send(wire.FrameGapFillReply, new(protocol.Fetch).AppendTo)
 	link.Send(wire.FrameConfirm, new(protocol.Confirmation).AppendTo)
 	link.Send(wire.FrameConfirmReply, newFilled[protocol.Confirmation]().AppendTo)
 	link.Send(wire.FrameCacheHint, newFilled[storage.CacheHint]().AppendTo)

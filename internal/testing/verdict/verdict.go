@@ -1,4 +1,4 @@
-// Package verdict collects the events, figures and violations of a run.
+// Package verdict collects the events, measurements and violations of a run.
 package verdict
 
 import (
@@ -27,15 +27,15 @@ type Violation struct {
 	Text  string `json:"text"`
 }
 
-// Figure is a measurement.
-type Figure struct {
+// Measurement is a measurement.
+type Measurement struct {
 	Name  string `json:"name"`
 	Value string `json:"value"`
 }
 
 // Result is the verdict on a run, which passed if ViolationCount is 0.
 type Result struct {
-	Figures []Figure `json:"figures"`
+	Measurements []Measurement `json:"figures"`
 	// Violations holds the first few of each kind.
 	Violations     []Violation `json:"violations"`
 	ViolationCount int         `json:"violation_count"`
@@ -67,13 +67,13 @@ func (r *Reporter) LogEvent(format string, arguments ...any) {
 	r.printLine(fmt.Sprintf(format, arguments...))
 }
 
-// AddFigure records a measurement.
-func (r *Reporter) AddFigure(name, format string, arguments ...any) {
+// AddMeasurement records a measurement.
+func (r *Reporter) AddMeasurement(name, format string, arguments ...any) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	figure := Figure{name, fmt.Sprintf(format, arguments...)}
-	r.result.Figures = append(r.result.Figures, figure)
-	r.printLine("  " + name + ": " + figure.Value)
+	measurement := Measurement{name, fmt.Sprintf(format, arguments...)}
+	r.result.Measurements = append(r.result.Measurements, measurement)
+	r.printLine("  " + name + ": " + measurement.Value)
 }
 
 // AddViolation fails the run.
@@ -95,7 +95,7 @@ func (r *Reporter) keepViolation(violation Violation) {
 
 // CheckBound reports a measured duration, and a violation if it exceeds limit.
 func (r *Reporter) CheckBound(name string, measured, limit time.Duration) {
-	r.AddFigure(name, "%v (limit %v)", RoundDuration(measured), limit)
+	r.AddMeasurement(name, "%v (limit %v)", RoundDuration(measured), limit)
 	if measured > limit {
 		r.AddViolation(Timing, "%s is %v, the limit is %v", name, RoundDuration(measured), limit)
 	}
@@ -105,7 +105,7 @@ func (r *Reporter) CheckBound(name string, measured, limit time.Duration) {
 func (r *Reporter) AddResult(earlier Result) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.result.Figures = append(r.result.Figures, earlier.Figures...)
+	r.result.Measurements = append(r.result.Measurements, earlier.Measurements...)
 	r.result.ViolationCount += earlier.ViolationCount
 	for _, violation := range earlier.Violations {
 		r.keepViolation(violation)

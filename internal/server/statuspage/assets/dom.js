@@ -52,7 +52,7 @@ export const createHeading = (title, detail) =>
   createElement("div", "heading", createElement("h2", "", title), createElement("span", "muted", detail));
 
 /**
- * Says that the figures beside it lack those of missingCount nodes, unless that is 0.
+ * Says that the stats beside it lack those of missingCount nodes, unless that is 0.
  * @type {(missingCount: number) => HTMLElement[]}
  */
 export function createPartialMark(missingCount) {

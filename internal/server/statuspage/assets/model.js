@@ -63,7 +63,7 @@
  * @property {number} commitP50Ms The median over the nodes.
  * @property {number} commitP99Ms The maximum over the nodes.
  * @property {number} unflushedAgeMs The maximum over the nodes.
- * @property {number} missingCount The nodes whose figures are unknown, and so missing from the others.
+ * @property {number} missingCount The nodes whose stats are unknown, and so missing from the others.
  *
  * @typedef {{label: string, quantity: number, unit: string, dollars: number}} BillItem
  */
@@ -88,7 +88,7 @@ const computeRates = (earlier, timeMs, totals) =>
   buildCounters((name) => (1000 * (totals[name] - earlier.totals[name])) / (timeMs - earlier.timeMs));
 
 /** @type {(node: NodeStatus) => boolean} */
-const hasFigures = (node) => !node.silent;
+const hasStats = (node) => !node.silent;
 
 /**
  * Counts the silent nodes that may still run and hold writes.
@@ -117,7 +117,7 @@ export function selectHeaviest(loads, count) {
 export class History {
   /** @type {Sample[]} */
   samples = [];
-  /** @type {Map<string, NodeStatus>} The last report with figures, by node ID. */
+  /** @type {Map<string, NodeStatus>} The last report with stats, by node ID. */
   #reports = new Map();
 
   /**
@@ -125,8 +125,8 @@ export class History {
    * @param {number} timeMs A monotonic time, later than that of the last call.
    */
   addSample(status, timeMs) {
-    const nodes = status.nodes.filter(hasFigures);
-    // Between controllers no figures are known, which must not be plotted as an idle cluster.
+    const nodes = status.nodes.filter(hasStats);
+    // Between controllers no stats are known, which must not be plotted as an idle cluster.
     if (nodes.length === 0) return;
     const totals = buildCounters((name) => this.samples.at(-1)?.totals[name] ?? 0);
     for (const node of nodes) {
@@ -161,7 +161,7 @@ export class History {
     const first = this.samples[0];
     const last = this.samples[this.samples.length - 1];
     const { bucket_write_count: writeRate, bucket_read_count: readRate } = computeRates(first, last.timeMs, last.totals);
-    const storedGiB = status.nodes.filter(hasFigures).reduce((sum, node) => sum + node.stored_bytes, 0) / 2 ** 30;
+    const storedGiB = status.nodes.filter(hasStats).reduce((sum, node) => sum + node.stored_bytes, 0) / 2 ** 30;
     return {
       observedSeconds: (last.timeMs - first.timeMs) / 1000,
       items: [

@@ -216,7 +216,7 @@ function createDetailedTile(node, isController, style) {
 }
 
 /**
- * A compact tile omits the figures that change every second, so that its tooltip stays open.
+ * A compact tile omits the stats that change every second, so that its tooltip stays open.
  * @param {NodeStatus} node
  * @param {boolean} isController
  * @param {string} style

@@ -30,12 +30,12 @@ test("a restart resets a node's counts without a negative rate or a spike", () =
   assert.deepEqual(getWriteTotals(history), [0, 100, 100, 120]);
 });
 
-test("a new controller's missing figures add no sample and cause no spike", () => {
+test("a new controller's missing stats add no sample and cause no spike", () => {
   const history = recordReports([{ silent: true }, { write_count: 9000 }, { silent: true }, { write_count: 9200 }]);
   assert.deepEqual(getWriteTotals(history), [0, 200]);
 });
 
-test("a silent node's last figures are not plotted", () => {
+test("a silent node's last stats are not plotted", () => {
   const history = new History();
   const nodes = [createNode({ unflushed_age_ms: 200 }), createNode({ id: "n1", silent: true, unflushed_age_ms: 900 })];
   history.addSample(createStatus({ nodes }), 0);

@@ -68,7 +68,7 @@ func getUint16(data []byte, offset int) int {
 type progress struct{ end, distance, literalOffset, distanceOffset, headerOffset int }
 
 // decodeSequences fills at least neededBytes of content, and reports whether their encoding is valid. Its loop takes
-// over where decodeVectors ends, and so judges every invalid sequence.
+// over where decodeVectors ends, and so checks every invalid sequence.
 func (s *sections) decodeSequences(content []byte, neededBytes int) bool {
 	var padded [copyBytes]byte
 	data, headerStart := s.data, s.literalBytes+s.distanceBytes

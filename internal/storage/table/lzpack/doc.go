@@ -3,7 +3,7 @@
 // An entropy coder builds its tables for each block, which for a few kilobytes takes about as long as decoding them.
 // This format has only constant tables. Each run of literals names one of a few alphabets, which cover what is left
 // of structured text after its repetitions: numbers, times, hashes, identifiers and words. Other content compresses
-// better with zstd, so a caller should compare. See journal/cheap-lookups.md.
+// better with zstd, so a caller should compare. See journal/decisions/cheap-lookups.md.
 //
 // # Format
 //

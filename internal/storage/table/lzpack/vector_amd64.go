@@ -13,7 +13,7 @@ type vectorAlphabet struct {
 	multipliers [16]uint16
 	// symbols repeats a small alphabet, so that the bits of the next literal do not matter.
 	symbols [1 << maxPackedWidth]byte
-	// rawMask selects the unpacked bytes in place of their symbols.
+	// rawMask selects the unpacked bytes instead of their symbols.
 	rawMask [32]byte
 	width   uint64
 	_       [56]byte

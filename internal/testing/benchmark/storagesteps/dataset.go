@@ -107,8 +107,8 @@ func (r *runner) fill(ctx context.Context) error {
 	return r.saveRevisions(revisions)
 }
 
-// measureDormantWrites must follow fill with no other step that writes.
-func (r *runner) measureDormantWrites(ctx context.Context) error {
+// measureColdAccountWrites must follow fill with no other step that writes.
+func (r *runner) measureColdAccountWrites(ctx context.Context) error {
 	const rate = 1000
 	encoded, err := os.ReadFile(r.getRevisionsPath())
 	if err != nil {

@@ -94,7 +94,7 @@ func encodeBatch(member, value string) []byte {
 	return []byte(`{"operations":[` + strings.Join(operations, ",") + `]}`)
 }
 
-// measureOverload runs each overload in turn. Refusals are expected, and only memory is judged.
+// measureOverload runs each overload in turn. Refusals are expected, and only memory is checked.
 func (r *runner) measureOverload(ctx context.Context) error {
 	var largest []client.Operation
 	var value []byte

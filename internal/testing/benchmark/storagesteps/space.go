@@ -99,7 +99,7 @@ func (r *runner) openBucket(ctx context.Context) (*s3store.Store, error) {
 	})
 }
 
-// countObjectsWith also counts an object that is replaced during the search, since its successor is not listed.
+// countObjectsWith also counts an object that is replaced during the search, since its replacement is not listed.
 func countObjectsWith(ctx context.Context, store bucket.Store, marker []byte) (int64, error) {
 	const searchRate = 500
 	objects, err := store.List(ctx, "")

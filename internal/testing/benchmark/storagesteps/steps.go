@@ -1,5 +1,5 @@
 // Package storagesteps measures memory, reads and space, through the Go client and the HTTP API. It checks every
-// answer and each node's memory limit, and judges no other figure.
+// answer and each node's memory limit, and checks no other measurement.
 package storagesteps
 
 import (
@@ -38,7 +38,7 @@ var steps = map[string]func(*runner, context.Context) error{
 	"fill":              (*runner).fill,
 	"settle":            (*runner).settle,
 	"idle":              (*runner).measureIdle,
-	"dormant":           (*runner).measureDormantWrites,
+	"dormant":           (*runner).measureColdAccountWrites,
 	"reads":             (*runner).measureReads,
 	"takeover-reads":    (*runner).measureTakeoverReads,
 	"failover":          (*runner).measureFailover,

@@ -12,7 +12,7 @@ type Loss struct {
 	// IsLost reports whether the write that attempt acknowledged is in such a suffix.
 	IsLost func(attempt Attempt) bool
 	// PrecedesRecovery reports whether the owner of such a suffix may have answered attempt before its
-	// successor started.
+	// next owner started.
 	PrecedesRecovery func(attempt Attempt) bool
 }
 

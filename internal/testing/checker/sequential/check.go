@@ -75,10 +75,10 @@ func (r *Recording) Check(reporter *verdict.Reporter, policy Policy) {
 			c.addViolation(promiseErrors, nil, "the count %q is 0, so the recording proves nothing", name)
 		}
 	}
-	reporter.AddFigure("sequential clients", "%s", c.formatCounts())
+	reporter.AddMeasurement("sequential clients", "%s", c.formatCounts())
 	if len(r.Erasures) > 0 {
-		reporter.AddFigure("longest erasure", "%v", slices.Max(erasureTimes))
-		reporter.AddFigure("erasure times", "%v", erasureTimes)
+		reporter.AddMeasurement("longest erasure", "%v", slices.Max(erasureTimes))
+		reporter.AddMeasurement("erasure times", "%v", erasureTimes)
 	}
 }
 
@@ -88,7 +88,7 @@ func (r *Recording) CheckRestored(reporter *verdict.Reporter, backupStart time.T
 	for _, account := range r.Accounts {
 		c.checkRestored(account, backupStart)
 	}
-	reporter.AddFigure("restored cluster", "%s", c.formatCounts())
+	reporter.AddMeasurement("restored cluster", "%s", c.formatCounts())
 }
 
 func (c *checker) formatCounts() string {
@@ -155,6 +155,10 @@ func (c *checker) checkSteps(account *Account) (results []history.Attempt) {
 			replies, acknowledgedAt = append(replies, reply{result, true}), append(acknowledgedAt, result.Return)
 		case isApplied && result.Code != record.CodeOutcomeUnknown:
 			c.addViolation(promiseRefusals, account, "write %d is stored, but was refused: %v", sequence, s.Attempts)
+		}
+		if first := s.Attempts[0]; first.Code == record.CodeConditionFailed {
+			// The rejection is a new entry, which is admitted, committed and held like a write.
+			acknowledgedAt = append(acknowledgedAt, first.Return)
 		}
 		if !s.Condition.IsZero() {
 			c.checkCondition(account, sequence, result, storedIndex, isApplied)

@@ -27,6 +27,8 @@ type Options struct {
 	ProbeCount    int           `name:"probes" default:"${probes=0}" help:"Accounts to delete, and to roll back."`
 	DeleteAfter   time.Duration `default:"10s" help:"Time from writing those accounts until their deletion."`
 	RollBackAfter time.Duration `default:"20s" help:"Time from writing the others until their rollback."`
+	// ExpectedWriteDelay is added to the timeout of each attempt.
+	ExpectedWriteDelay time.Duration `kong:"-"`
 	// OnProbesDone, unless nil, is called once the probes have made their last write and comparison.
 	OnProbesDone func() `kong:"-"`
 }
@@ -54,7 +56,8 @@ func Start(
 	var tasks, probes sync.WaitGroup
 	for index, account := range s.Accounts {
 		tasks.Go(func() {
-			(&accountClient{Account: account, routes: routes}).runSteps(loadContext, options.StepInterval)
+			c := &accountClient{Account: account, routes: routes, timeout: attemptTimeout + options.ExpectedWriteDelay}
+			c.runSteps(loadContext, options.StepInterval)
 		})
 		if index < options.ProbeCount {
 			probes.Go(func() {

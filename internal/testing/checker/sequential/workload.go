@@ -85,7 +85,8 @@ func ParseChange(change *client.Change) Entry {
 // accountClient is the only client of one account.
 type accountClient struct {
 	*Account
-	routes *workload.Routes
+	routes  *workload.Routes
+	timeout time.Duration
 	// requestIDs has an element for each step.
 	requestIDs []client.RequestID
 	// latest is the highest revision that a reply has shown, and previous the one before it.
@@ -100,7 +101,7 @@ func (c *accountClient) drawRoute() workload.Route {
 	case 1, 2:
 		name = workload.RouteBridge
 	}
-	return c.routes.Get(name, attemptTimeout)
+	return c.routes.Get(name, c.timeout)
 }
 
 func (c *accountClient) runSteps(ctx context.Context, interval time.Duration) {

@@ -55,7 +55,7 @@ func (d *DirectClient) connect(ctx context.Context) error {
 			return nil
 		}
 	}
-	socket, _, err := testcluster.Greet(ctx, d.address, d.options)
+	socket, _, err := testcluster.PerformHandshake(ctx, d.address, d.options)
 	if err != nil {
 		return err
 	}

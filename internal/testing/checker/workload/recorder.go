@@ -50,7 +50,8 @@ type Config struct {
 	DirectAddresses map[string]string
 	// OnAcknowledged, unless nil, is called concurrently, once for each acknowledged write.
 	OnAcknowledged func(shard int, position record.Position, acknowledgedAt time.Time)
-	// OnShardStatus is called on one goroutine, about once a second for each of Shards.
+	// OnShardStatus is called on one goroutine, about once a second for each shard of the cluster. That includes
+	// those outside Shards, since the caller's other load may write to them.
 	OnShardStatus func(client.ShardStatus)
 }
 
@@ -236,8 +237,7 @@ func (r *Recorder) updateOwners(ctx context.Context) {
 	if len(shards) != len(r.owners) {
 		return
 	}
-	for _, index := range r.config.Shards {
-		shard := shards[index]
+	for index, shard := range shards {
 		r.config.OnShardStatus(shard)
 		if owners := &r.owners[index]; shard.Owner != "" && shard.Owner != owners[0] {
 			*owners = [2]string{shard.Owner, owners[0]}

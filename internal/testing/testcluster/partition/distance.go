@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A distant client learns farHost in place of nearHost, with the same ports. Equal lengths keep the frames valid.
+	// A distant client learns farHost instead of nearHost, with the same ports. Equal lengths keep the frames valid.
 	nearHost, farHost = "127.0.0.1:", "127.0.0.2:"
 	// maxDelayedFrameCount is in flight in each direction of a connection.
 	maxDelayedFrameCount = 4096
