@@ -19,7 +19,7 @@ import (
 // maybeAnnounceBrownout tells the owners of the shards that this process follows.
 func (f *flusher) maybeAnnounceBrownout() {
 	now := f.Executor.Now()
-	if !f.Stream.IsBrownout() || now < f.nextAnnouncementAt || f.current.ClusterVersion < clusterversion.V5 {
+	if !f.Stream.IsBrownout() || now < f.nextAnnouncementAt || f.current.ClusterVersion < clusterversion.V6 {
 		return
 	}
 	f.nextAnnouncementAt = now + logstream.BrownoutAnnouncementInterval

@@ -152,8 +152,8 @@ func TestFlushBeforeStoredAnswerIncludesHeldEntries(t *testing.T) {
 	}
 }
 
-func TestFollowerAnnouncesBrownoutFromClusterVersion5(t *testing.T) {
-	for version, expected := range map[clusterversion.Version]bool{clusterversion.V4: false, clusterversion.V5: true} {
+func TestFollowerAnnouncesBrownoutFromClusterVersion6(t *testing.T) {
+	for version, expected := range map[clusterversion.Version]bool{clusterversion.V5: false, clusterversion.V6: true} {
 		f := newFixture(t, processes{2, 1, 3}, processes{})
 		f.changeMap(func(m *clustermap.Map) { m.ClusterVersion = version })
 		f.flushEmptySegment(slowPutLatency)
@@ -161,5 +161,15 @@ func TestFollowerAnnouncesBrownoutFromClusterVersion5(t *testing.T) {
 		if isAnnounced := f.takeLast(2, wire.FrameBrownout) != nil; isAnnounced != expected {
 			t.Errorf("at cluster version %d, the brownout is announced: %v", version, isAnnounced)
 		}
+	}
+}
+
+// The frame has the number and the layout that an owner of cluster version 5 sends.
+func TestDeliveryOfClusterVersion5IsIgnored(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	header := f.getHeader()
+	payload := append(record.AppendPosition(header.AppendTo(nil), at(1, 1)), 0)
+	if err := f.host.HandleFrame(f.host.Peers.Get(2), 52, payload); err != nil {
+		t.Error(err)
 	}
 }

@@ -21,6 +21,8 @@ func (h *Host) HandleFrame(from *peer.Link, frameType wire.FrameType, payload []
 			from.Send(wire.FrameConfirmReply, message.AppendTo)
 		}
 		return d.Finish()
+	case wire.FrameDelivery:
+		return nil
 	case wire.FrameBrownout:
 		h.Stream.RecordFollowerBrownout()
 		return d.Finish()

@@ -20,14 +20,15 @@ const (
 	// V2 and V3 are versions of earlier releases. This build opens their buckets, and runs beside none of their nodes.
 	V2 Version = 2
 	V3 Version = 3
-	// V4 is the version of the previous release.
+	// V4 and V5 are the versions of the two previous releases.
 	V4 Version = 4
-	// V5 is the version of this release.
 	V5 Version = 5
+	// V6 is the version of this release.
+	V6 Version = 6
 	// Oldest is the lowest version that this build runs. It reads an older map as one of this version.
 	Oldest = V4
 	// Newest is the highest version that this build supports. New clusters start with it.
-	Newest = V5
+	Newest = V6
 )
 
 const tagSeparator = "/cluster-v"

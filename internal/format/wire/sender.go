@@ -37,6 +37,8 @@ const (
 	FramePermit
 	FrameWatermarkQuery
 	FrameWatermarkReply
-	// FrameBrownout is empty, and tells an owner that its follower's flushes are slow. It needs cluster version 5.
+	// FrameDelivery lets a follower postpone its flush. Only the release of cluster version 5 sends or heeds it.
+	FrameDelivery
+	// FrameBrownout is empty, and tells an owner that its follower's flushes are slow. It needs cluster version 6.
 	FrameBrownout
 )

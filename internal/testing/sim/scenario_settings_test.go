@@ -117,7 +117,7 @@ func TestFinalizationTakesTheSafestFlags(t *testing.T) {
 	s.require(!s.GetMap().Settings.IsSet(), "no settings at version 4")
 
 	s.FinalizeUpgrade()
-	s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion == clusterversion.V5 })
+	s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion >= clusterversion.V5 })
 	expected := settings.Values{
 		HistoryRetention: 72 * time.Hour, ErasureDelay: 5 * time.Minute, CommitPolicy: settings.InSync,
 	}
@@ -166,7 +166,7 @@ func TestFinalizationWithoutTheOnlyRetentionFlagDeletesNoHistory(t *testing.T) {
 	}
 	s.RunFor(time.Minute)
 	s.FinalizeUpgrade()
-	s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion == clusterversion.V5 })
+	s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion >= clusterversion.V5 })
 	s.RunFor(2 * time.Minute)
 	s.requireValue(s.Execute(s.NewQuery(query)), "flushed")
 }
@@ -196,7 +196,7 @@ func TestScenarioFirstSettingsNeedMemberFlags(t *testing.T) {
 		for _, node := range s.Nodes {
 			node.Restart()
 		}
-		s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion == clusterversion.V5 })
+		s.waitUntil("the finalization", func() bool { return s.GetMap().ClusterVersion >= clusterversion.V5 })
 		stored := s.GetMap().Settings
 		s.require(stored.ErasureDelay == initial.Storage.ErasureDelay,
 			"the nodes' erasure delay, but got %v", stored.Format())

@@ -138,6 +138,9 @@ func drawSettings(seed uint64) Settings {
 	s.BatchRatio, s.ListSplitRatio, s.SocketBufferBytes = drawOne(random, 0, 0, 0.3),
 		drawOne(random, 0, 0.7), drawOne(random, 100, 2000, 1<<20)
 	s.ClusterVersion = drawOne(random, clusterversion.Oldest, clusterversion.Newest, clusterversion.Newest)
+	if s.ClusterVersion == clusterversion.Oldest && seed/6%2 == 1 {
+		s.ClusterVersion = clusterversion.V5
+	}
 	return s
 }
 

@@ -25,6 +25,8 @@ type releasedFormats struct {
 	writeFlags byte
 	tableRoots []string
 	envelopes  []string
+
+	hasDeletionMarkers, hasPackedBlocks bool
 }
 
 var formatsByVersion = map[clusterversion.Version]*releasedFormats{
@@ -34,6 +36,14 @@ var formatsByVersion = map[clusterversion.Version]*releasedFormats{
 			"QMAP\x04", "QREG\x01", "QMAN\x02", "QMAN\x03", "QSEL\x02", "QSEG\x02", "QBND\x02", "QRMN\x02",
 			"QANS\x01",
 		},
+	},
+	clusterversion.V5: {
+		lastFrame: 52, lastKind: 6, writeFlags: 0b101_1011, tableRoots: []string{"QTBL\x02", "QTBL\x03", "QTBL\x04"},
+		envelopes: []string{
+			"QMAP\x05", "QOLD\x01", "QREG\x01", "QMAN\x02", "QMAN\x03", "QMAN\x04", "QLST\x01", "QMRT\x01",
+			"QSEL\x02", "QSEG\x02", "QBND\x02", "QRMN\x02", "QANS\x01",
+		},
+		hasDeletionMarkers: true, hasPackedBlocks: true,
 	},
 }
 
@@ -71,8 +81,8 @@ func (f *releasedFormats) isNewerEntry(entry record.Entry) bool {
 		return entry.Kind() > f.lastKind
 	}
 	write := entry.Write()
-	// No released version stores the marker in a backfill's deletion.
-	return write.Encoded[len(record.RequestID{})]&^f.writeFlags != 0 || write.DeleteAccount && write.OperationCount > 0
+	return write.Encoded[len(record.RequestID{})]&^f.writeFlags != 0 ||
+		write.DeleteAccount && write.OperationCount > 0 && !f.hasDeletionMarkers
 }
 
 func isProposalPut(request *BucketRequest) bool {
@@ -103,15 +113,16 @@ func (k *checker) checkVersionRows(request *BucketRequest, next *manifest.Manife
 }
 
 func (f *releasedFormats) allowsObject(key string, data []byte) bool {
-	if _, isTable := table.ParseObjectKey(key); isTable {
-		return !hasPackedBlock(data) &&
-			slices.ContainsFunc(f.tableRoots, func(root string) bool { return bytes.Contains(data, []byte(root)) })
+	// A table list has the key of a table.
+	if slices.ContainsFunc(f.envelopes, func(envelope string) bool { return bytes.HasPrefix(data, []byte(envelope)) }) {
+		return true
 	}
-	hasEnvelope := func(envelope string) bool { return bytes.HasPrefix(data, []byte(envelope)) }
-	return slices.ContainsFunc(f.envelopes, hasEnvelope)
+	_, isTable := table.ParseObjectKey(key)
+	return isTable && (f.hasPackedBlocks || !hasPackedBlock(data)) &&
+		slices.ContainsFunc(f.tableRoots, func(root string) bool { return bytes.Contains(data, []byte(root)) })
 }
 
-// hasPackedBlock reports whether a table has a block in an encoding that no released version reads.
+// hasPackedBlock reports whether a table has a block in an encoding that cluster version 4 lacks.
 func hasPackedBlock(data []byte) bool {
 	for {
 		start := bytes.Index(data, []byte(lzpack.Magic))

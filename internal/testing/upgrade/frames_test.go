@@ -147,7 +147,7 @@ func listPeerFrames(t *testing.T, version clusterversion.Version) []wiretest.Fra
 	link = table.HandleConnected(4, &wire.ChecksumSender{Sender: &recorder})
 	frames := recorder.TakeFrames()
 	unheld := newFilled[protocol.Append]()
-	// An owner holds entries only after a FrameBrownout, which needs cluster version 5.
+	// An owner holds entries only after a FrameBrownout, which needs cluster version 6.
 	unheld.FirstHeldIndex = 0
 	link.Send(wire.FrameAppend, unheld.AppendTo)
 	link.Send(wire.FrameHedge, newFilled[protocol.Hedge]().AppendTo)
@@ -228,7 +228,12 @@ func TestPeerFramesMatchGolden(t *testing.T) {
 		}
 		requireSuccess(t, os.WriteFile(getGoldenPath(clusterversion.Newest), content, 0o644))
 	}
-	path, frames := getGoldenPath(clusterversion.Oldest), listPeerFrames(t, clusterversion.Oldest)
+	for version := clusterversion.Oldest; version < clusterversion.Newest; version++ {
+		compareWithGolden(t, getGoldenPath(version), listPeerFrames(t, version))
+	}
+}
+
+func compareWithGolden(t *testing.T, path string, frames []wiretest.Frame) {
 	content, err := os.ReadFile(path)
 	requireSuccess(t, err)
 	expected := slices.Collect(strings.Lines(strings.ReplaceAll(string(content), "\r", "")))

@@ -22,6 +22,7 @@ import (
 
 var releaseCommits = map[clusterversion.Version]string{
 	clusterversion.V2: "423436e", clusterversion.V3: "bfcf4f5", clusterversion.V4: "b8152a39",
+	clusterversion.V5: "82685606",
 }
 
 const (
@@ -245,7 +246,16 @@ func (f *fixture) finalizeUpgrade() {
 func TestLongRollingUpgrade(t *testing.T) {
 	longtest.Require(t)
 	t.Parallel()
-	f := startFixture(t, clusterversion.Oldest)
+	for version := clusterversion.Oldest; version < clusterversion.Newest; version++ {
+		t.Run(releaseCommits[version], func(t *testing.T) {
+			t.Parallel()
+			checkRollingUpgrade(t, version)
+		})
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, previousVersion clusterversion.Version) {
+	f := startFixture(t, previousVersion)
 	defer f.startLoad(f.previous)()
 	defer f.startLoad(f.current)()
 	f.runStep(f.previousVersion, 0)
