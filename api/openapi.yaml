@@ -1330,7 +1330,7 @@ components:
           required: [source_cluster_id, state, lag_ms, copying_shard_count, stopped_shard_count, unknown_shard_count]
           properties:
             source_cluster_id: {type: string}
-            state: {type: string, enum: [copying, following, stopped]}
+            state: {type: string, enum: [copying, following, stopped, unknown]}
             lag_ms: {type: integer, description: Bounds the age of the oldest acknowledged write that the standby lacks.}
             copying_shard_count: {type: integer}
             stopped_shard_count: {type: integer}

@@ -67,6 +67,10 @@ func (v View) CheckHandover(handover record.Handover, source *status.StopCheck, 
 	if shards := v.nameUnavailableShards(); shards != "" {
 		return "the standby does not serve " + shards
 	}
+	// An owner whose shards all serve has reported since it took the last of them, so its count is of those shards.
+	if count := v.countUndescribedShards(); count > 0 {
+		return "the standby has no report yet on the copy of " + english.Plural(count, "shard", "")
+	}
 	for _, report := range v.Reports {
 		standby := cmp.Or(report.Standby, new(nodereport.Standby))
 		lag := standby.Lag

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -14,6 +15,7 @@ import (
 
 func newStandbyView(report nodereport.Standby) *View {
 	v := newView()
+	report.ShardCount = len(v.Map.Shards)
 	v.Map.ClusterID, v.Map.Source.ClusterID, v.Reports[0].Standby = "standby", "source", &report
 	return v
 }
@@ -50,6 +52,31 @@ func TestHandoverIsCheckedBeforeAnythingStops(t *testing.T) {
 			actual := newStandbyView(c.standby).CheckHandover(handover, c.source, errors.New("no route"))
 			if !strings.Contains(actual, expected) || (actual == "") != (expected == "") {
 				t.Errorf("%s: handover %d is refused with %q, expected %q", name, handover, actual, expected)
+			}
+		}
+	}
+}
+
+// Shard 0 belongs to process 1, and shard 1 to process 2.
+func TestHandoverNeedsAReportOnEveryShard(t *testing.T) {
+	reports := []*nodereport.Standby{nil, {}, {ShardCount: 1}, {ShardCount: 2}}
+	for _, first := range reports {
+		for _, second := range reports {
+			v := newStandbyView(nodereport.Standby{})
+			v.Map.Shards = append(v.Map.Shards, clustermap.Shard{DurableEpoch: 1, Configs: []clustermap.Config{
+				{Epoch: 1, Replicas: processes{2, 3, 1}, Witnesses: processes{4, 5, 6}, IsActive: true},
+			}})
+			// Process 3 still counts a shard that it has lost.
+			v.Reports[0].Standby, v.Reports[1].Standby, v.Reports[2].Standby = first, second, reports[2]
+			isKnown := first != nil && first.ShardCount > 0 && second != nil && second.ShardCount > 0
+			if standby := v.GetCluster().Standby; (standby.State == status.StandbyFollowing) != isKnown {
+				t.Errorf("with the reports %+v and %+v the standby is %+v", first, second, standby)
+			}
+			source := &status.StopCheck{ClusterID: "source", StoppedFor: "standby"}
+			for handover := record.HandoverSwitchover; handover <= record.HandoverPromotion; handover++ {
+				if refusal := v.CheckHandover(handover, source, nil); (refusal == "") != isKnown {
+					t.Errorf("with the reports %+v and %+v handover %d gets %q", first, second, handover, refusal)
+				}
 			}
 		}
 	}

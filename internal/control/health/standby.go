@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -24,33 +25,51 @@ func (v View) findStandbyFailure() (worst *nodereport.Standby) {
 	return worst
 }
 
+// countUndescribedShards counts the shards that their owner's nodereport.Standby leaves out. Each owner is compared
+// with the map by itself, since another one may still count a shard that it has lost.
+func (v View) countUndescribedShards() (count int) {
+	missingCounts := map[clustermap.Incarnation]int{}
+	for index := range v.Map.Shards {
+		missingCounts[v.Map.Shards[index].Current().Owner()]++
+	}
+	for owner, missingCount := range missingCounts {
+		if report := v.Reports.Find(owner); v.isHealthy(owner) && report.Standby != nil {
+			missingCount -= report.Standby.ShardCount
+		}
+		count += max(missingCount, 0)
+	}
+	return count
+}
+
 // describeStandby returns nil unless the cluster is a standby.
 func (v View) describeStandby() *status.Standby {
 	if !v.Map.IsStandby() {
 		return nil
 	}
 	standby := &status.Standby{SourceClusterID: v.Map.Source.ClusterID, State: status.StandbyFollowing}
-	var shardCount int
 	var lossTimeMs int64
 	for _, report := range v.Reports {
 		if next := report.Standby; next != nil && v.isHealthy(report.Sender) {
-			shardCount, lossTimeMs = shardCount+next.ShardCount, max(lossTimeMs, next.LossTimeMs)
+			lossTimeMs = max(lossTimeMs, next.LossTimeMs)
 			standby.LagMs = max(standby.LagMs, next.Lag.Milliseconds())
 			standby.CopyingShardCount += next.IncompleteCount
 			standby.StoppedShardCount += next.StoppedCount
 		}
 	}
-	standby.UnknownShardCount = max(len(v.Map.Shards)-shardCount, 0)
+	standby.UnknownShardCount = v.countUndescribedShards()
 	if lossTimeMs != 0 {
 		standby.LastSourceLoss = time.UnixMilli(lossTimeMs).UTC()
 	}
 	if failed := v.findStandbyFailure(); failed != nil {
 		standby.Failure = fmt.Sprintf("shard %d: %s: %s", failed.FailedShard, failed.FailureCode, failed.Failure)
 	}
-	if standby.StoppedShardCount > 0 {
+	switch {
+	case standby.StoppedShardCount > 0:
 		standby.State = status.StandbyStopped
-	} else if standby.CopyingShardCount > 0 || shardCount == 0 && !v.Map.IsRestored {
+	case standby.CopyingShardCount > 0:
 		standby.State = status.StandbyCopying
+	case standby.UnknownShardCount > 0:
+		standby.State = status.StandbyUnknown
 	}
 	return standby
 }

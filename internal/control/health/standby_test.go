@@ -18,7 +18,7 @@ func TestStandbyStateAndProblems(t *testing.T) {
 		kind     status.Kind
 		cause    string
 	}{
-		"no report": {expected: status.Standby{State: status.StandbyCopying, UnknownShardCount: 1}},
+		"no report": {expected: status.Standby{State: status.StandbyUnknown, UnknownShardCount: 1}},
 		"following": {
 			report: &nodereport.Standby{ShardCount: 1, Lag: time.Second, LossTimeMs: 5},
 			expected: status.Standby{

@@ -12,6 +12,8 @@ func (p *Puller) Describe() *nodereport.Standby {
 	if !m.IsStandby() {
 		return nil
 	}
+	// The same report calls a shard serving as soon as it is indexed, which may be since the last Tick.
+	p.updateFollowers()
 	report, now := &nodereport.Standby{ShardCount: len(p.followers), Handovers: p.listHandovers()},
 		p.config.Executor.Now()
 	nowMs := p.config.GetClusterTimeMs()

@@ -10,6 +10,8 @@ const (
 	StandbyFollowing = "following"
 	// StandbyStopped has shards that cannot follow until an operator acts.
 	StandbyStopped = "stopped"
+	// StandbyUnknown has shards that no report describes, which may be in any state. The others are following.
+	StandbyUnknown = "unknown"
 )
 
 // Standby describes how a cluster follows its source.
