@@ -80,7 +80,7 @@ func appendShortPosition(dst []byte, position record.Position) []byte {
 }
 
 func readShortPosition(d *codec.Decoder) record.Position {
-	return record.Position{Epoch: record.Epoch(d.ReadUvarint()), Index: d.ReadUvarint()}
+	return record.Position{Epoch: record.ReadEpoch(d), Index: d.ReadUvarint()}
 }
 
 func (w *watermark) encode() []byte {
@@ -98,7 +98,7 @@ func decodeWatermark(data []byte) (*watermark, error) {
 	w := &watermark{expiryMs: int64(d.ReadUvarint())}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		w.marks = append(w.marks, shardMark{
-			record.ShardID(d.ReadUvarint()), readShortPosition(&d), readShortPosition(&d), d.ReadUvarint() - 1,
+			record.ReadShardID(&d), readShortPosition(&d), readShortPosition(&d), d.ReadUvarint() - 1,
 		})
 	}
 	return w, d.Finish()

@@ -59,7 +59,7 @@ func readFloors(d *codec.Decoder, version uint8) Floors {
 	}
 	floors := Floors{IsPartial: d.ReadBool()}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-		floors.raise(record.ShardID(d.ReadUvarint()), record.ReadPosition(d))
+		floors.raise(record.ReadShardID(d), record.ReadPosition(d))
 	}
 	return floors
 }

@@ -78,8 +78,8 @@ func readDirectories(d *codec.Decoder, sequence Sequence) []directory {
 		listed := &directories[index]
 		listed.timeMs, listed.fragments = int64(d.ReadUvarint()), make([]fragmentInfo, d.ReadCount())
 		for fragmentIndex := range listed.fragments {
-			shard := record.ShardID(d.ReadUvarint())
-			first := record.Position{Epoch: record.Epoch(d.ReadUvarint()), Index: d.ReadUvarint()}
+			shard := record.ReadShardID(d)
+			first := record.Position{Epoch: record.ReadEpoch(d), Index: d.ReadUvarint()}
 			entryCount, sizeBytes := d.ReadUvarint(), d.ReadUvarint()
 			if sizeBytes <= fragmentOverheadBytes || sizeBytes > math.MaxUint32 || entryCount > sizeBytes {
 				d.Fail()

@@ -100,7 +100,7 @@ func appendRelocatedLogs(dst []byte, relocatedLogs []relocatedLog) []byte {
 
 func readRelocatedLogs(d *codec.Decoder) (relocatedLogs []relocatedLog) {
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-		shard, firstEpoch := record.ShardID(d.ReadUvarint()), record.Epoch(d.ReadUvarint())
+		shard, firstEpoch := record.ReadShardID(d), record.ReadEpoch(d)
 		relocatedLogs = append(relocatedLogs, relocatedLog{
 			shard, firstEpoch, d.ReadUvarint(), record.ReadPosition(d), d.ReadUint64(), int64(d.ReadUint32()),
 		})

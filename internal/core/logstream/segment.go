@@ -175,7 +175,7 @@ func decodeHeader(data []byte) (segment *Segment, rest []byte, err error) {
 	}
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
 		extent := Extent{
-			Shard: record.ShardID(d.ReadUvarint()), First: Sequence(d.ReadUvarint()), Last: Sequence(d.ReadUvarint()),
+			Shard: record.ReadShardID(&d), First: Sequence(d.ReadUvarint()), Last: Sequence(d.ReadUvarint()),
 			End: record.ReadPosition(&d), Durable: record.ReadPosition(&d),
 		}
 		if extent.First > extent.Last || extent.Last > segment.Sequence {
@@ -185,7 +185,7 @@ func decodeHeader(data []byte) (segment *Segment, rest []byte, err error) {
 	}
 	segment.Floors = readFloors(&d, version)
 	for remaining := d.ReadCount(); remaining > 0 && !d.Failed(); remaining-- {
-		if shard := record.ShardID(d.ReadUvarint()); version == 1 {
+		if shard := record.ReadShardID(&d); version == 1 {
 			segment.Fragments = append(segment.Fragments, ShardFragment{shard, record.ReadFragment(&d, nil)})
 		} else {
 			segment.LowestPositions = append(segment.LowestPositions, LowestPosition{shard, record.ReadPosition(&d)})

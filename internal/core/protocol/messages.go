@@ -211,5 +211,5 @@ func (m DurablePoint) AppendTo(dst []byte) []byte {
 
 // ReadDurablePoint is the inverse of DurablePoint.AppendTo.
 func ReadDurablePoint(d *codec.Decoder) DurablePoint {
-	return DurablePoint{Shard: record.ShardID(d.ReadUvarint()), Position: record.ReadPosition(d)}
+	return DurablePoint{Shard: record.ReadShardID(d), Position: record.ReadPosition(d)}
 }

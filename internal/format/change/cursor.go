@@ -226,7 +226,7 @@ func readColumn[T any](d *codec.Decoder, positions []T, setValue func(*T, uint64
 		if repeatCount > 0 {
 			repeatCount--
 		} else if zigzag := d.ReadUvarint(); zigzag == 0 {
-			repeatCount = d.ReadUvarint()
+			repeatCount = d.ReadUvarintUpTo(uint64(len(positions) - index - 1))
 		} else {
 			value += zigzag>>1 ^ -(zigzag & 1)
 		}

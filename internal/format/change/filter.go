@@ -116,7 +116,7 @@ func appendFilter(dst []byte, filter *Filter) []byte {
 }
 
 func readFilter(d *codec.Decoder) Filter {
-	prefix, collections := d.ReadString(), make([]string, min(d.ReadCount(), MaxFilterCollectionCount+1))
+	prefix, collections := d.ReadString(), make([]string, d.ReadCountUpTo(MaxFilterCollectionCount))
 	for index := range collections {
 		collections[index] = d.ReadString()
 	}

@@ -154,8 +154,8 @@ func appendPosition(dst []byte, position Position) []byte {
 
 func readPosition(d *codec.Decoder) Position {
 	return Position{
-		Shard: record.ShardID(d.ReadUvarint()), NextIndex: d.ReadUvarint(),
-		LossEpoch: record.Epoch(d.ReadUvarint()), OpeningEpoch: record.Epoch(d.ReadUvarint()),
+		Shard: record.ReadShardID(d), NextIndex: d.ReadUvarint(),
+		LossEpoch: record.ReadEpoch(d), OpeningEpoch: record.ReadEpoch(d),
 	}
 }
 
@@ -177,18 +177,18 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	return appendTimelineIDs(appendFilter(dst, &request.Filter), request.Positions, getPositionTimeline)
 }
 
-// ParseRequest decodes and validates untrusted bytes.
+// ParseRequest decodes and validates untrusted bytes. shardCount decides only whether they are refused, never what
+// they mean, since the authorization parses them without knowing it.
 func ParseRequest(encoded []byte, shardCount int) (*Request, error) {
-	const maxTimeUs = 1 << 62
 	d := codec.NewDecoder(encoded)
 	flags := d.ReadUint8()
 	request := &Request{
 		Origin: Origin{
-			IsPresent: flags&flagPresent != 0, SinceUs: int64(min(d.ReadUvarint(), maxTimeUs)),
-		}, IssuedUs: int64(min(d.ReadUvarint(), maxTimeUs)),
+			IsPresent: flags&flagPresent != 0, SinceUs: int64(d.ReadUvarintUpTo(record.MaxTimeUs)),
+		}, IssuedUs: int64(d.ReadUvarintUpTo(record.MaxTimeUs)),
 		MaxCount: int(min(d.ReadUvarint(), MaxItemCount)), MaxBytes: int(min(d.ReadUvarint(), MaxReplyBytes)),
 		Wait:      time.Duration(min(d.ReadUvarint(), uint64(MaxWait))),
-		Positions: make([]Position, min(d.ReadCount(), shardCount)),
+		Positions: make([]Position, d.ReadCountUpTo(shardCount)),
 	}
 	for index := range request.Positions {
 		request.Positions[index] = readPosition(&d)
@@ -234,11 +234,11 @@ func ParseReply(encoded []byte) (*Reply, error) {
 		if section.State == Failed {
 			section.Failure = record.Errorf(record.Code(d.ReadUint8()), "%s", d.ReadBytes())
 		}
-		section.Items = make([]Item, min(d.ReadCount(), MaxItemCount))
+		section.Items = make([]Item, d.ReadCountUpTo(MaxItemCount+1)) // A loss report can follow the last write.
 		for index := range section.Items {
 			section.Items[index] = Item{
 				Revision: record.ReadPosition(&d), TimeUs: int64(d.ReadUint64()),
-				LossEpoch: record.Epoch(d.ReadUvarint()), Write: d.ReadBytes(),
+				LossEpoch: record.ReadEpoch(&d), Write: d.ReadBytes(),
 			}
 		}
 	}

@@ -131,6 +131,27 @@ func (d *Decoder) ReadUvarint() uint64 {
 	return value
 }
 
+// ReadUvarintUpTo fails on a value above limit. A decoder must never lower or truncate one that selects data or
+// says how many elements follow, or two decoders could give the same bytes different meanings.
+func (d *Decoder) ReadUvarintUpTo(limit uint64) uint64 {
+	value := d.ReadUvarint()
+	if value > limit {
+		d.Fail()
+		return 0
+	}
+	return value
+}
+
+// ReadCountUpTo is ReadCount, but also fails on a count above limit.
+func (d *Decoder) ReadCountUpTo(limit int) int {
+	count := d.ReadCount()
+	if count > limit {
+		d.Fail()
+		return 0
+	}
+	return count
+}
+
 // ReadCount reads the length of a sequence whose elements take at least 1 byte each. A count
 // above the unread size fails, which bounds allocations by the size of the input.
 func (d *Decoder) ReadCount() int {

@@ -106,8 +106,8 @@ func ParseRequest(encoded []byte) (*Request, error) {
 	d := codec.NewDecoder(encoded)
 	request := &Request{
 		Handover: record.Handover(d.ReadUint8()),
-		SourceID: d.ReadString(), StandbyID: d.ReadString(), ShardCount: int(min(d.ReadUvarint(), maxShardCount)),
-		MaxBytes: int(min(d.ReadUvarint(), MaxReplyBytes)), Cursors: make([]Cursor, min(d.ReadCount(), MaxCursorCount)),
+		SourceID: d.ReadString(), StandbyID: d.ReadString(), ShardCount: int(d.ReadUvarintUpTo(maxShardCount)),
+		MaxBytes: int(min(d.ReadUvarint(), MaxReplyBytes)), Cursors: make([]Cursor, d.ReadCountUpTo(MaxCursorCount)),
 	}
 	for index := range request.Cursors {
 		shard, position := d.ReadUvarint(), record.ReadSourcePosition(&d)
@@ -157,8 +157,8 @@ func AppendReply(dst []byte, reply *Reply) []byte {
 func ParseReply(encoded []byte, cursorCount int) (*Reply, error) {
 	d := codec.NewDecoder(encoded)
 	reply := &Reply{Sections: make([]Section, cursorCount), Source: Source{
-		ClusterID: d.ReadString(), ShardCount: int(min(d.ReadUvarint(), maxShardCount)),
-		Epoch: record.Epoch(d.ReadUvarint()),
+		ClusterID: d.ReadString(), ShardCount: int(d.ReadUvarintUpTo(maxShardCount)),
+		Epoch: record.ReadEpoch(&d),
 	}}
 	if d.ReadCount() != cursorCount {
 		d.Fail()

@@ -80,6 +80,23 @@ func skipPrintableWords(name []byte) (offset int) {
 	return offset
 }
 
+// MaxTimeUs is later than every commit time, and than every valid expiry.
+const MaxTimeUs = 1 << 62
+
+// ConvertTime returns Unix microseconds, and 0 only for the zero time. A time beyond 1 to MaxTimeUs gives the nearer
+// bound, which compares alike with every stored time, where time.Time.UnixMicro would overflow.
+func ConvertTime(t time.Time) (unixUs int64) {
+	switch {
+	case t.IsZero():
+		return 0
+	case t.Before(time.UnixMicro(1)):
+		return 1
+	case t.After(time.UnixMicro(MaxTimeUs)):
+		return MaxTimeUs
+	}
+	return t.UnixMicro()
+}
+
 // ParseTime parses the RFC 3339 time of the parameter field. It never returns the zero time, which stands for now.
 func ParseTime(field, text string) (time.Time, error) {
 	parsed, err := time.Parse(time.RFC3339, strings.ToUpper(text))

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,6 +14,12 @@ type ShardID uint32
 
 // Epoch numbers the configurations of one shard, from 1.
 type Epoch uint32
+
+// ReadShardID reads a varint.
+func ReadShardID(d *codec.Decoder) ShardID { return ShardID(d.ReadUvarintUpTo(math.MaxUint32)) }
+
+// ReadEpoch reads a varint.
+func ReadEpoch(d *codec.Decoder) Epoch { return Epoch(d.ReadUvarintUpTo(math.MaxUint32)) }
 
 // HashAccount returns the hash that selects an account's shard. It is part of the stored format.
 func HashAccount(account []byte) uint64 { return xxhash.Sum64(account) }

@@ -182,7 +182,7 @@ func decodeQuery(encoded []byte) (Query, error) {
 	d := codec.NewDecoder(encoded)
 	query := Query{
 		Kind: QueryKind(d.ReadUint8()), Account: d.ReadBytes(), Collection: d.ReadBytes(), Key: d.ReadBytes(),
-		Limit: int(d.ReadUvarint()), Reverse: d.ReadBool(), Shard: ShardID(d.ReadUvarint()), Snapshot: d.ReadUvarint(),
+		Limit: int(d.ReadUvarint()), Reverse: d.ReadBool(), Shard: ReadShardID(&d), Snapshot: d.ReadUvarint(),
 	}
 	if query.Shard == 1 && !query.Kind.NamesShard() {
 		query.AcceptsExpiry, query.Shard = true, 0

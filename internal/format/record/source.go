@@ -63,13 +63,10 @@ func AppendSourcePosition(dst []byte, p *SourcePosition) []byte {
 
 // ReadSourcePosition is the inverse of AppendSourcePosition.
 func ReadSourcePosition(d *codec.Decoder) SourcePosition {
-	phase := d.ReadUvarint()
-	if phase > uint64(SourceFollowing) {
-		d.Fail()
-	}
+	phase := d.ReadUvarintUpTo(uint64(SourceFollowing))
 	return SourcePosition{
-		Phase: SourcePhase(phase), NextIndex: d.ReadUvarint(), LossEpoch: Epoch(d.ReadUvarint()),
-		Timeline: TimelineID(d.ReadUvarint()), MaxEpoch: Epoch(d.ReadUvarint()), ReliedIndex: d.ReadUvarint(),
+		Phase: SourcePhase(phase), NextIndex: d.ReadUvarint(), LossEpoch: ReadEpoch(d),
+		Timeline: TimelineID(d.ReadUvarint()), MaxEpoch: ReadEpoch(d), ReliedIndex: d.ReadUvarint(),
 		HorizonMs: int64(d.ReadUvarint()), LossTimeMs: int64(d.ReadUvarint()), CopiedKey: d.ReadString(),
 	}
 }

@@ -3,8 +3,8 @@ package node
 import (
 	"cmp"
 	"encoding/json"
-	"math"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -117,7 +117,7 @@ func authorizeChanges(grant *security.Grant, body []byte) *record.Error {
 	if grant.CheckStream(&change.Filter{}) == nil {
 		return nil
 	}
-	request, err := change.ParseRequest(body, math.MaxUint16)
+	request, err := change.ParseRequest(body, clustermap.MaxShardCount)
 	switch {
 	case err != nil:
 		return cmp.Or(grant.Permission.Require(security.PermissionChanges), record.ConvertError(err))

@@ -130,7 +130,7 @@ func (c *Cache) ApplyHeat(shard record.ShardID, encoded []byte) {
 	decoder := codec.NewDecoder(encoded)
 	chunkBytes := decoder.ReadUvarint()
 	for !decoder.Failed() && chunkBytes <= maxChunkBytes {
-		id := table.ID{Shard: shard, Epoch: record.Epoch(decoder.ReadUvarint()), Number: decoder.ReadUvarint()}
+		id := table.ID{Shard: shard, Epoch: record.ReadEpoch(&decoder), Number: decoder.ReadUvarint()}
 		c.disk.applyTableHeat(id, chunkBytes, &decoder)
 	}
 }

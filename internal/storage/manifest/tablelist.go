@@ -121,7 +121,7 @@ func appendID(dst []byte, id table.ID) []byte {
 }
 
 func readID(d *codec.Decoder, shard record.ShardID) table.ID {
-	return table.ID{Shard: shard, Epoch: record.Epoch(d.ReadUvarint()), Number: d.ReadUvarint()}
+	return table.ID{Shard: shard, Epoch: record.ReadEpoch(d), Number: d.ReadUvarint()}
 }
 
 // computeListChecksum leaves out the envelope's own checksum, with which every CRC would be the same.

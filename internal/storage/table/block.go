@@ -14,7 +14,7 @@ func appendRevision(dst []byte, revision record.Position) []byte {
 }
 
 func readRevision(d *codec.Decoder) record.Position {
-	return record.Position{Epoch: record.Epoch(d.ReadUvarint()), Index: d.ReadUvarint()}
+	return record.Position{Epoch: record.ReadEpoch(d), Index: d.ReadUvarint()}
 }
 
 // blockWriter appends a block to a buffer. Rows refer to their account and collection by offset,

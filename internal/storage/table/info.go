@@ -242,7 +242,7 @@ func ReadInfo(d *codec.Decoder, shard record.ShardID) *Info {
 		return int64(size)
 	}
 	info := &Info{
-		ID:        ID{shard, record.Epoch(d.ReadUvarint()), d.ReadUvarint()},
+		ID:        ID{shard, record.ReadEpoch(d), d.ReadUvarint()},
 		DataBytes: readSize(), MetadataBytes: readSize(), RowCount: readSize(),
 		TombstoneBytes: readSize(), RequestBytes: readSize(),
 		MaxRequestTimeMs: int64(d.ReadUvarint()), MaxDeletionIndex: d.ReadUvarint(),

@@ -128,7 +128,7 @@ func (x *Index) locateStripes(info *Info, d *codec.Decoder) (cold, hot stripe) {
 
 // divideSection reads the offset within section of a partition's key blocks, which follow any values.
 func divideSection(section Location, d *codec.Decoder) stripe {
-	valueBytes := int(min(d.ReadUvarint(), uint64(section.StoredBytes)))
+	valueBytes := int(d.ReadUvarintUpTo(uint64(section.StoredBytes)))
 	values := Location{Offset: section.Offset, StoredBytes: valueBytes}
 	return stripe{Location{Offset: values.End(), StoredBytes: section.StoredBytes - valueBytes}, values}
 }
