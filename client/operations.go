@@ -136,12 +136,7 @@ func (o *Operation) getExpiresInMs() int64 {
 	return o.ExpiresIn.Milliseconds() + int64(cmp.Compare(o.ExpiresIn%time.Millisecond, 0))
 }
 
-func (o *Operation) getExpiresAtMs() int64 {
-	if o.ExpiresAt.IsZero() {
-		return 0
-	}
-	return max(o.ExpiresAt.UnixMilli(), 1)
-}
+func (o *Operation) getExpiresAtMs() int64 { return record.ConvertExpiry(o.ExpiresAt) }
 
 // validateKind refuses what the encoding would hide from record.ParseWrite.
 func (o *Operation) validateKind(index int) error {

@@ -51,6 +51,7 @@ func TestInvalidCallsAreNotSent(t *testing.T) {
 			getError(c.Write(ctx, client.Write{Account: "alice", DeleteAccount: true, ID: client.RequestID{1}})),
 			getError(c.Write(ctx, client.Write{Account: "alice", DeleteAccount: true, IfAccountRevision: "1"})),
 			write(client.Operation{IfRevision: "1"}),
+			write(client.Operation{ExpiresAt: time.Unix(1<<63-62135596801, 0)}), // UnixMilli overflows.
 			write(client.Operation{Delete: true, Value: []byte("text")}),
 			getError(c.Get(ctx, "alice", "posts", "..")),
 			getError(c.List(ctx, "alice", "posts", client.ListOptions{Limit: -1})),

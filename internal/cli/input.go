@@ -3,19 +3,18 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 
 	"github.com/wuhollow/qshard/internal/cli/importer"
+	"github.com/wuhollow/qshard/internal/format/jsonl"
 )
 
 // standardInputName stands for standard input where a file name or a value is expected.
 const standardInputName = "-"
-
-// maxLineBytes fits the change cursor of a cluster with the most shards.
-const maxLineBytes = 4 << 20
 
 // openInterruptible returns a reader of what copyInput writes. Its Read is interrupted by Close or by the end of ctx,
 // which a read of a terminal or a pipe is not. The copying goroutine ends with the input.
@@ -72,13 +71,15 @@ func readAllLines(ctx context.Context, streams *Streams, path string, consume fu
 	}
 	defer input.Close()
 	scanner, lineNumber := bufio.NewScanner(importer.DecodeText(input)), 1
-	scanner.Buffer(nil, maxLineBytes)
+	scanner.Buffer(nil, jsonl.MaxLineBytes+len("\r\n")) // That also fits the change cursor of the most shards.
 	for ; scanner.Scan(); lineNumber++ {
 		if err := consume(scanner.Text()); err != nil {
 			return fmt.Errorf("%s: line %d: %w", path, lineNumber, err)
 		}
 	}
-	if err := scanner.Err(); err != nil {
+	if err := scanner.Err(); errors.Is(err, bufio.ErrTooLong) {
+		return fmt.Errorf("%s: line %d is longer than the limit of %d bytes", path, lineNumber, jsonl.MaxLineBytes)
+	} else if err != nil {
 		return fmt.Errorf("%s: line %d: %w", path, lineNumber, err)
 	}
 	return nil

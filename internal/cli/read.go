@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/jsonl"
 )
@@ -28,7 +26,7 @@ func (c *ReadCommand) Run(ctx context.Context, streams *Streams) error {
 	var reads []client.Read
 	err := readLines(ctx, streams, c.File, func(line string) error {
 		var body jsonl.Read
-		if err := json.Unmarshal([]byte(line), &body, json.RejectUnknownMembers(true)); err != nil {
+		if err := jsonl.Decode("the line", []byte(line), &body); err != nil {
 			return err
 		}
 		read, err := body.Convert()

@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/jsonl"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -127,17 +125,24 @@ func (c *WriteCommand) Run(ctx context.Context, streams *Streams) error {
 	write := client.Write{
 		Account: c.Account, IfAccountExists: c.IfAccountExists, IfAccountRevision: c.IfAccountRevision.revision,
 	}
+	sizeBytes := 0
 	err := readLines(ctx, streams, c.File, func(line string) error {
 		if len(write.Operations) == record.MaxOperationCount {
 			return record.Errorf(record.CodeTooLarge, "the write has more than %d operations, which is the limit",
 				record.MaxOperationCount)
 		}
 		var body jsonl.Operation
-		if err := json.Unmarshal([]byte(line), &body, json.RejectUnknownMembers(true)); err != nil {
+		if err := jsonl.Decode("the line", []byte(line), &body); err != nil {
 			return err
 		}
 		operation, err := body.Convert(len(write.Operations))
 		write.Operations = append(write.Operations, operation)
+		sizeBytes += len(operation.Collection) + len(operation.Key) + len(operation.Value)
+		if sizeBytes > record.MaxWriteBytes {
+			return record.Errorf(record.CodeTooLarge,
+				"the write has more than %d bytes of collections, keys and values, which is the limit",
+				record.MaxWriteBytes)
+		}
 		return err
 	})
 	if err != nil {

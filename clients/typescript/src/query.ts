@@ -145,17 +145,28 @@ function encodeBound(field: string, bound: string | undefined): Buffer | undefin
   return bound ? Buffer.from(requireText(field, bound)) : undefined;
 }
 
-/** Returns Unix microseconds, and never 0, which stands for now. */
-export function convertTime(field: string, time: Time): number {
-  const timeUs = isDate(time) ? time.getTime() * 1000 : typeof time === "bigint" ? Number(time) : Number.NaN;
-  if (Number.isNaN(timeUs)) {
+/** The last microsecond that RFC 3339 can express. */
+const MAX_TIME_US = 253_402_300_799_999_999n;
+
+/** Returns Unix microseconds, and never 0, which stands for now. Every stored time is later than 1. */
+function convertExactTime(field: string, time: Time): bigint {
+  const timeUs = isDate(time) && !Number.isNaN(time.getTime()) ? BigInt(time.getTime()) * 1000n : time;
+  if (typeof timeUs !== "bigint") {
     throw new QshardError("invalid_argument", `${field} is ${time}, expected a Date or a bigint of Unix microseconds`);
   }
-  return Math.min(Math.max(timeUs, 1), Number.MAX_SAFE_INTEGER);
+  if (timeUs > MAX_TIME_US) {
+    throw new QshardError("invalid_argument", `${field} is after the year 9999`);
+  }
+  return timeUs < 1n ? 1n : timeUs;
+}
+
+/** Returns the Unix microseconds of a read of the past. The owner refuses every time that a number cannot hold. */
+export function convertTime(field: string, time: Time): number {
+  return Math.min(Number(convertExactTime(field, time)), Number.MAX_SAFE_INTEGER);
 }
 
 /** Returns RFC 3339 with microseconds. */
 export function formatTime(field: string, time: Time): string {
-  const timeUs = convertTime(field, time);
-  return new Date(Math.floor(timeUs / 1000)).toISOString().replace("Z", `${String(timeUs % 1000).padStart(3, "0")}Z`);
+  const timeUs = convertExactTime(field, time);
+  return new Date(Number(timeUs / 1000n)).toISOString().replace("Z", `${String(timeUs % 1000n).padStart(3, "0")}Z`);
 }

@@ -12,11 +12,12 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/wuhollow/qshard/internal/format/jsonl"
 )
 
 const (
-	// maxLineBytes admits the largest value with every byte written as a six-byte escape.
-	maxLineBytes   = 8 << 20
+	maxLineBytes   = jsonl.MaxLineBytes
 	maxBufferBytes = maxLineBytes + len("\r\n")
 	// A block has at most blockBytes, or is one line. maxBlockLineCount bounds its parsed form.
 	blockBytes        = 128 << 10

@@ -198,10 +198,11 @@ func (c *change) validate() error {
 		return record.Errorf(record.CodeTooLarge, "value has %d bytes, the limit is %d",
 			len(c.operation.Value), record.MaxValueBytes)
 	}
-	return cmp.Or(
-		record.ValidateAccount([]byte(c.account)),
-		record.ValidateCollection([]byte(c.operation.Collection)),
-		record.ValidateKey([]byte(c.operation.Key)))
+	operation := record.Operation{
+		Collection: []byte(c.operation.Collection), Key: []byte(c.operation.Key), Value: c.operation.Value,
+		Delete: c.operation.Delete, ExpiresAtMs: record.ConvertExpiry(c.operation.ExpiresAt),
+	}
+	return cmp.Or(record.ValidateAccount([]byte(c.account)), operation.Validate(0))
 }
 
 // describeJSONError words err in terms of the input, not of Go types.

@@ -125,3 +125,17 @@ func BenchmarkParseLine(b *testing.B) {
 		}
 	}
 }
+
+// An owner would refuse the whole write that has such a line.
+func TestParseLineMakesTheOwnersChecks(t *testing.T) {
+	const marker = `"account":"a","collection":"$qshard.import","key":"1234567890123456-0123456789abcdef"`
+	for members, expected := range map[string]string{
+		names + `,"expires_at":"9999-12-31T23:59:59-05:00"`: "after the year 9999",
+		marker: "reserved for backfills",
+	} {
+		_, err := parseLine([]byte(`{"value":"v",` + members + `}`))
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("a line with %s gave %v, expected an error with %q", members, err, expected)
+		}
+	}
+}

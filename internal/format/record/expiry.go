@@ -14,6 +14,14 @@ const (
 	MaxExpiresAtMs = 253_402_300_799_999
 )
 
+// ConvertExpiry returns the Operation.ExpiresAtMs of t, which is 0 only for the zero time.
+func ConvertExpiry(t time.Time) (unixMs int64) {
+	if t.IsZero() {
+		return 0
+	}
+	return max(ConvertTime(t)/1000, 1)
+}
+
 // HasExpiry reports whether the operation gives its record an expiry, which needs cluster version 5.
 func (o *Operation) HasExpiry() bool { return o.ExpiresAtMs|o.ExpiresInMs != 0 }
 

@@ -39,7 +39,7 @@ func (w *Write) validateOperations() error {
 		if d.Failed() {
 			break
 		}
-		if err := operation.validate(index); err != nil {
+		if err := operation.Validate(index); err != nil {
 			return err
 		}
 		valueBytes += len(operation.Value)
@@ -63,7 +63,8 @@ func (w *Write) validateOperations() error {
 	return nil
 }
 
-func (o *Operation) validate(index int) error {
+// Validate makes the checks of ParseWrite that concern only this operation, which errors name by index.
+func (o *Operation) Validate(index int) error {
 	err := ValidateCollection(o.Collection)
 	if o.Kind == OperationAppend {
 		err = cmp.Or(err, validateKeyPrefix(o.Key))

@@ -2,24 +2,18 @@ package httpapi
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/wuhollow/qshard/internal/format/jsonl"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const byteOrderMark = "\xef\xbb\xbf"
 
-// decodeBody uses the json v2 package, because encoding/json accepts duplicate and wrongly cased
-// names, and replaces invalid UTF-8 and lone surrogates without an error.
 func decodeBody(text []byte, body any) error {
-	err := json.Unmarshal(bytes.TrimPrefix(text, []byte(byteOrderMark)), body, json.RejectUnknownMembers(true))
-	if err != nil {
-		return describeJSONError(err)
-	}
-	return nil
+	return jsonl.Decode("the body", bytes.TrimPrefix(text, []byte(byteOrderMark)), body)
 }
 
 // decodeArray passes each element of the member name to consume. It stops at maxCount, so that a long
@@ -49,23 +43,4 @@ func decodeArray[Element any](
 	}
 	_, err = decoder.ReadToken()
 	return err
-}
-
-// describeJSONError names the location in the body, instead of the Go types that the library names.
-func describeJSONError(err error) error {
-	if failure, ok := errors.AsType[*record.Error](err); ok {
-		return failure
-	}
-	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return newInvalidArgumentError("the body is not valid JSON at byte %d: %.200v", syntax.ByteOffset, syntax.Err)
-	}
-	semantic, ok := errors.AsType[*json.SemanticError](err)
-	switch {
-	case !ok:
-		return newInvalidArgumentError("the body is not valid JSON: %.200v", err)
-	case semantic.Err != nil:
-		return newInvalidArgumentError("the body is invalid at %.200q: %.200v", semantic.JSONPointer, semantic.Err)
-	default:
-		return newInvalidArgumentError("the body has a value of the wrong JSON type at %.200q", semantic.JSONPointer)
-	}
 }
