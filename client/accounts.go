@@ -39,12 +39,13 @@ type AccountPage struct {
 // ListAccounts returns up to limit accounts (100 for zero, at most 1,000) after cursor. A listing
 // returns exactly once each account that exists throughout it.
 func (c *Client) ListAccounts(ctx context.Context, limit int, cursor string) (AccountPage, error) {
-	return c.listAccounts(ctx, limit, cursor, nil)
+	return c.listAccounts(ctx, limit, cursor, new(int), nil)
 }
 
-// listAccounts skips the damaged accounts if onCorrupt is not nil, and gives it the error.
+// listAccounts skips the damaged accounts if onCorrupt is not nil, and gives it the error. shardCount is that of
+// the cluster which gave cursor, or 0 if that is unknown, and is set for the next page.
 func (c *Client) listAccounts(
-	ctx context.Context, limit int, cursor string, onCorrupt func(error),
+	ctx context.Context, limit int, cursor string, shardCount *int, onCorrupt func(error),
 ) (AccountPage, error) {
 	after, err := base64.RawURLEncoding.DecodeString(cursor)
 	if err != nil || cursor != "" && record.ValidateAccount(after) != nil {
@@ -55,8 +56,11 @@ func (c *Client) listAccounts(
 	if err := query.Validate(); err != nil {
 		return AccountPage{}, err
 	}
-	accounts, err := runOnPrimary(ctx, c, func(table *routeTable) ([]Account, error) {
-		if cursor != "" {
+	accounts, err := runOnPrimary(ctx, c, func(ctx context.Context, table *routeTable) ([]Account, error) {
+		if cursor != "" && *shardCount != 0 && *shardCount != len(table.owners) {
+			return nil, errAccountOrderChanged
+		}
+		if *shardCount = len(table.owners); cursor != "" {
 			query.Shard = table.selectShard(record.HashAccount(after))
 		}
 		// One account beyond the page tells whether it is the last.
@@ -78,11 +82,8 @@ func (c *Client) Accounts(ctx context.Context) iter.Seq2[Account, error] {
 		var corruption error
 		var shardCount int
 		fetchPage := func(ctx context.Context, cursor string) (cursorPage[Account], error) {
-			page, err := c.listAccounts(ctx, record.MaxPageLimit, cursor, func(err error) { corruption = err })
-			previousCount := shardCount
-			if shardCount = len(c.routes.Load().owners); err == nil && cursor != "" && shardCount != previousCount {
-				return cursorPage[Account]{}, errAccountOrderChanged
-			}
+			page, err := c.listAccounts(ctx, record.MaxPageLimit, cursor, &shardCount,
+				func(err error) { corruption = err })
 			return cursorPage[Account]{page.Accounts, page.Cursor}, err
 		}
 		for account, err := range iteratePages(ctx, "", fetchPage) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -25,7 +26,8 @@ type BackfillOptions struct {
 	Since time.Time
 	// State, unless nil, records the writes, which spares a later Backfill with the same time some queries. It is read
 	// to its end, and then gets 16 bytes for each write. At cluster version 4 an account deletion takes 48, and without
-	// them the later Backfill takes the deletion for a change that it must keep.
+	// them the later Backfill takes the deletion for a change that it must keep. After a switchover, the source's
+	// state is accepted and left as it is.
 	State io.ReadWriter
 }
 
@@ -46,41 +48,63 @@ type BackfillResult struct {
 // Backfill with the same time recognizes it.
 // It is safe for concurrent use, with one Write at a time for each account.
 type Backfill struct {
-	client     *Client
-	sinceUs    int64
+	client  *Client
+	sinceUs int64
+	// own has the writes in the cluster with clusterID, which has shardCount.
+	clusterID  string
 	shardCount int
 	own        *ownWrites
-	writer     *LossTracker
+	// successor continues the backfill in the cluster that has replaced that one, and is nil before.
+	successor atomic.Pointer[Backfill]
+	writer    *LossTracker
 	// needsMarkers refuses the account deletions of cluster version 4, which only a lasting state would recognize.
 	needsMarkers bool
 }
 
 // BeginBackfill returns ErrCursorExpired for a time before the retention, and ErrInvalidArgument for one in the future.
 func (c *Client) BeginBackfill(ctx context.Context, options BackfillOptions) (*Backfill, error) {
-	return c.beginBackfill(ctx, options, ChangeOptions{})
+	return c.beginBackfill(ctx, options, nil)
 }
 
-func (c *Client) beginBackfill(
-	ctx context.Context, options BackfillOptions, partition ChangeOptions,
-) (*Backfill, error) {
+// beginBackfill checks the time on the shard of account, or on all shards if that is nil.
+func (c *Client) beginBackfill(ctx context.Context, options BackfillOptions, account []byte) (*Backfill, error) {
 	if options.Since.IsZero() {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the time of a backfill must be given")
 	}
-	shards, err := c.resolveCursor(ctx, &partition)
+	sinceUs := convertTime(options.Since)
+	table, err := runOnPrimary(ctx, c, func(ctx context.Context, table *routeTable) (*routeTable, error) {
+		shards, err := c.resolveCursor(ctx, new(table.selectPartition(account)))
+		if err != nil {
+			return nil, err
+		}
+		return table, c.checkTime(ctx, shards, sinceUs, record.HistoryRange.CheckRetention)
+	})
 	if err != nil {
 		return nil, err
 	}
-	sinceUs := convertTime(options.Since)
-	if err := c.checkTime(ctx, shards, sinceUs, record.HistoryRange.CheckRetention); err != nil {
-		return nil, err
-	}
-	own, err := loadOwnWrites(options.State, shards.ClusterHash, sinceUs)
+	own, err := loadOwnWrites(options.State, table.clusterID, table.sourceID, sinceUs)
 	if err != nil {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the state of the backfill: %v", err)
 	}
 	return &Backfill{
-		client: c, sinceUs: sinceUs, shardCount: len(c.routes.Load().owners), own: own, writer: c.NewLossTracker(),
+		client: c, sinceUs: sinceUs, clusterID: table.clusterID, shardCount: len(table.owners), own: own,
+		writer: c.NewLossTracker(),
 	}, nil
+}
+
+// selectForCluster returns the Backfill for the cluster of table. Shards and positions mean nothing in another cluster,
+// so there it starts like a later run, which recognizes the earlier writes by their markers.
+func (b *Backfill) selectForCluster(table *routeTable) *Backfill {
+	if b.clusterID == table.clusterID {
+		return b
+	}
+	if b.successor.Load() == nil {
+		b.successor.CompareAndSwap(nil, &Backfill{
+			client: b.client, sinceUs: b.sinceUs, clusterID: table.clusterID, shardCount: len(table.owners),
+			own: newOwnWrites(), writer: b.writer, needsMarkers: b.needsMarkers,
+		})
+	}
+	return b.successor.Load().selectForCluster(table)
 }
 
 // CheckLosses is LossTracker.CheckLosses for the writes of the backfill and the changes that it has kept. A backfill
@@ -103,13 +127,15 @@ func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResul
 	if write.DeleteAccount == (len(write.Operations) > 0) {
 		return result, record.Errorf(record.CodeInvalidArgument, "expected either operations or an account deletion")
 	}
-	if write.DeleteAccount {
-		return b.deleteAccount(ctx, write.Account)
-	}
 	if err := b.validateChunks(write.Account, write.Operations); err != nil {
 		return result, err
 	}
-	return b.writeUnchanged(ctx, write.Account, write.Operations)
+	return runOnPrimary(ctx, b.client, func(ctx context.Context, table *routeTable) (BackfillResult, error) {
+		if write.DeleteAccount {
+			return b.selectForCluster(table).deleteAccount(ctx, write.Account)
+		}
+		return b.selectForCluster(table).writeUnchanged(ctx, write.Account, write.Operations)
+	})
 }
 
 // validateChunks keeps a bad operation from failing the call after earlier chunks have applied, and from being skipped

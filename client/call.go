@@ -139,7 +139,7 @@ func (c *Client) submit(ctx context.Context, k *call) {
 		k.finished = make(chan struct{}, 1)
 	}
 	k.recorder, _ = ctx.Value(timingKey{}).(*TimingRecorder)
-	k.IsTimed = k.recorder != nil
+	k.IsTimed, k.ClusterID = k.recorder != nil, getBoundCluster(ctx)
 	c.prepare(k, getDeadline(ctx))
 	if err := ctx.Err(); err != nil {
 		c.cancelCall(k, err)

@@ -54,7 +54,9 @@ func (c *Client) readChangesUntil(
 			// The consumer's own time is no stall.
 			state.progressTime = state.progressTime.Add(time.Since(yieldTime))
 			pageContext, cancel := context.WithTimeout(ctx, pageTimeout)
-			err = state.measureDistance(pageContext, &page)
+			err = c.runWithoutResult(pageContext, func(ctx context.Context) error {
+				return state.measureDistance(ctx, &page)
+			})
 			cancel()
 			if err == nil && state.distance > 0 && time.Since(state.progressTime) > stallTimeout {
 				err = record.Errorf(record.CodeUnavailable, "the remaining changes have not arrived in %v: "+

@@ -131,7 +131,7 @@ func (c *Client) ReadChangesWithin(ctx context.Context, options ChangeOptions, m
 			"wait is %v, but must not be negative", options.Wait)
 	}
 	waitEnd := time.Now().Add(options.Wait)
-	return runOnPrimary(ctx, c, func(*routeTable) (ChangePage, error) {
+	return runOnPrimary(ctx, c, func(ctx context.Context, _ *routeTable) (ChangePage, error) {
 		return c.readChangePage(ctx, options, maxBytes, waitEnd)
 	})
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -10,8 +11,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
-// probeAccount need not exist.
-const probeAccount = "qshard"
+// A single routed call follows a switchover in the dispatcher. Any other operation has state of one cluster: a shard
+// count, a position or a node. Its calls are bound to that cluster, and runOnPrimary repeats it in the other one.
+// See journal/bugs/clients-mix-state-of-two-clusters.md.
 
 var errClusterLeft = record.Errorf(record.CodeCursorExpired,
 	"the cursor is from before a switchover or a promotion")
@@ -33,30 +35,103 @@ func (c *Client) checkCluster(found wire.Cluster) error {
 	return c.dispatcher.CheckCluster(found)
 }
 
-// runOnPrimary is for an operation whose steps depend on one cluster's shards or positions, and so cannot follow a
-// switchover as single calls do. It repeats the operation whenever the client has moved to another cluster.
-func runOnPrimary[Result any](ctx context.Context, c *Client, run func(*routeTable) (Result, error)) (Result, error) {
-	for {
-		table, err := c.waitForRoutes(ctx)
-		if err != nil {
-			return *new(Result), err
-		}
-		result, err := run(table)
-		if len(c.options.Endpoints) > 1 && mayNeedOtherCluster(err) {
-			// Only a routed call makes the dispatcher look for the primary, and wait for it.
-			_, _ = c.query(ctx, &record.Query{Kind: record.QueryAccount, Account: []byte(probeAccount)})
-		}
-		if c.GetClusterID() == table.clusterID {
-			return result, err
-		}
-		if _, err := c.execute(ctx, new(call), nil); err != nil { // This waits for the other cluster's routes.
-			return *new(Result), err
-		}
-	}
+func (c *Client) hasOtherEndpoints() bool {
+	c.lock()
+	defer c.unlock()
+	return c.dispatcher.HasOtherEndpoints()
 }
 
-func mayNeedOtherCluster(err error) bool {
+// hasLeftCluster is false for an empty clusterID.
+func (c *Client) hasLeftCluster(clusterID string) bool {
+	return clusterID != "" && clusterID != c.GetClusterID()
+}
+
+type boundClusterKey struct{}
+
+// bindToCluster returns a context whose calls never reach another cluster. See dispatch.Request.ClusterID.
+func bindToCluster(ctx context.Context, clusterID string) context.Context {
+	return context.WithValue(ctx, boundClusterKey{}, clusterID)
+}
+
+// getBoundCluster returns "" if the calls of ctx may go to any cluster.
+func getBoundCluster(ctx context.Context) string {
+	clusterID, _ := ctx.Value(boundClusterKey{}).(string)
+	return clusterID
+}
+
+// runOnPrimary runs an operation with its calls bound to the client's cluster, and returns a failure only if that is
+// the primary's. Otherwise it waits for the primary, and repeats the operation there. If ctx is bound already, it
+// gives errClusterLeft instead of running in another cluster.
+func runOnPrimary[Result any](
+	ctx context.Context, c *Client, run func(context.Context, *routeTable) (Result, error),
+) (result Result, err error) {
+	var unknownOutcome error
+	for isRepeated := true; isRepeated; {
+		var table *routeTable
+		if table, err = c.waitForRoutes(ctx); err != nil {
+			break
+		}
+		boundContext := bindToCluster(ctx, table.clusterID)
+		if result, err = run(boundContext, table); err == nil {
+			return result, nil
+		}
+		if errors.Is(err, ErrOutcomeUnknown) {
+			unknownOutcome = err
+		}
+		isRepeated, err = c.followPrimary(boundContext, table, err)
+	}
+	if unknownOutcome != nil && !errors.Is(err, ErrOutcomeUnknown) {
+		err = wrapFailure(err, record.CodeOutcomeUnknown, "%s; then came %v",
+			record.ConvertError(unknownOutcome).Message, record.ConvertError(err))
+	}
+	return result, err
+}
+
+// runWithoutResult is runOnPrimary for an operation that returns only an error.
+func (c *Client) runWithoutResult(ctx context.Context, run func(context.Context) error) error {
+	_, err := runOnPrimary(ctx, c, func(ctx context.Context, _ *routeTable) (any, error) { return nil, run(ctx) })
+	return err
+}
+
+// followPrimary takes the error of an operation in the cluster of table. Unless the operation must be repeated, it
+// returns the error for its caller.
+func (c *Client) followPrimary(ctx context.Context, table *routeTable, err error) (isRepeated bool, _ error) {
+	// A node of an earlier release does not mark CauseNotPrimary in a reply of the HTTP API.
+	isRefused := (isNotPrimary(err) || errors.Is(err, ErrPermissionDenied)) && c.hasOtherEndpoints()
+	// No primary is left to find if an unrelated cluster has replaced the client's.
+	mismatch := c.replacement.Load()
+	isReplaced := mismatch != nil && *mismatch == *record.ConvertError(err)
+	if isReplaced || !isRefused && !errors.Is(err, ErrCursorExpired) {
+		return ctx.Err() == nil && c.hasLeftCluster(table.clusterID), err
+	}
+	switch probeErr := c.probePrimary(ctx, table); {
+	case c.hasLeftCluster(table.clusterID):
+		return true, err
+	case probeErr != nil:
+		return false, probeErr
+	}
+	// The nodes of a cluster learn of its stop or its promotion at different times.
+	return isRefused && isNotPrimary(err) && sleep(ctx, fetchRetryDelay), err
+}
+
+// probePrimary sends a routed query that every token may send, and that only a primary answers, even with AllowStale.
+// The dispatcher holds it while another endpoint may lead to the primary. Without such an endpoint, only a prompt
+// refusal is an error.
+func (c *Client) probePrimary(ctx context.Context, table *routeTable) error {
+	hasOtherEndpoints := c.hasOtherEndpoints()
+	if !hasOtherEndpoints {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, promptReplyTimeout)
+		defer cancel()
+	}
+	_, err := c.readHistoryRange(ctx, record.ShardID(rand.IntN(len(table.owners))))
+	if err != nil && (isNotPrimary(err) || hasOtherEndpoints && isTransient(record.ConvertError(err))) {
+		return err
+	}
+	return nil
+}
+
+func isNotPrimary(err error) bool {
 	failure, isFailure := errors.AsType[*Error](err)
-	// A reply of the HTTP API has CauseNotPrimary only as its code.
-	return isFailure && (failure.Code == record.CodePermissionDenied || failure.Code == record.CodeCursorExpired)
+	return isFailure && failure.Cause == record.CauseNotPrimary
 }

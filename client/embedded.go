@@ -27,16 +27,22 @@ type embeddedCall struct {
 	retryEnd time.Time
 }
 
-// callNode repeats call until it has a result or a lasting error, or ctx ends. It decodes the reply's first line into
-// result, also with an error, and returns the rest.
+// callNode repeats call until the primary has a result or a lasting error, or ctx ends. It decodes the reply's first
+// line into result, also with an error, and returns the rest.
 func (c *Client) callNode(ctx context.Context, call *embeddedCall, result any) (rest []byte, _ error) {
+	return runOnPrimary(ctx, c, func(ctx context.Context, _ *routeTable) ([]byte, error) {
+		return c.callNodeInCluster(ctx, call, result)
+	})
+}
+
+func (c *Client) callNodeInCluster(ctx context.Context, call *embeddedCall, result any) (rest []byte, _ error) {
 	replacement := c.replacement.Load()
 	for node := call.node; ; node = nil {
 		table, err := c.waitForRoutes(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if node == nil || node.isSilent() {
+		if !slices.Contains(table.nodes, node) || node.isSilent() {
 			node = c.selectEmbeddedNode(table)
 		}
 		status, body, err := c.sendToNode(ctx, node, call.HTTPRequest)
@@ -64,13 +70,18 @@ func (c *Client) callNode(ctx context.Context, call *embeddedCall, result any) (
 
 func decodeHTTPReply(status int, body []byte, result any) error {
 	var failure struct {
-		Code    string `json:"code"`
-		Message string `json:"message"`
+		Code         string `json:"code"`
+		Message      string `json:"message"`
+		IsNotPrimary bool   `json:"not_primary"`
 	}
 	err := json.Unmarshal(body, result)
 	if err == nil && status != http.StatusOK {
 		if err = json.Unmarshal(body, &failure); err == nil {
-			return record.Errorf(record.ParseCode(failure.Code), "%s", failure.Message)
+			decoded := record.Errorf(record.ParseCode(failure.Code), "%s", failure.Message)
+			if failure.IsNotPrimary {
+				decoded.Cause = record.CauseNotPrimary
+			}
+			return decoded
 		}
 	}
 	if err != nil {

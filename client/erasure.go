@@ -61,9 +61,16 @@ func (c *Client) GetErasure(ctx context.Context, account string, deletion Revisi
 	query := record.Query{
 		Kind: record.QueryErasure, Account: []byte(account), Deletion: position, AcceptsClusterState: true,
 	}
+	return runOnPrimary(ctx, c, func(ctx context.Context, _ *routeTable) (Erasure, error) {
+		return c.readErasure(ctx, &query)
+	})
+}
+
+// readErasure repeats query until it has an answer or a lasting error, or ctx ends.
+func (c *Client) readErasure(ctx context.Context, query *record.Query) (Erasure, error) {
 	replacement := c.replacement.Load()
 	for {
-		state, err := c.askClusterAboutErasure(ctx, &query)
+		state, err := c.askClusterAboutErasure(ctx, query)
 		if err == nil || errors.Is(err, ErrClosed) {
 			return newErasure(state), err
 		}

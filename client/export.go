@@ -21,8 +21,10 @@ type Snapshot struct {
 	// unknown, and is then empty.
 	Revision Revision
 
-	client   *Client
-	revision record.Revision
+	client *Client
+	// clusterID is that of the first page. The next three fields mean nothing in another cluster.
+	clusterID string
+	revision  record.Revision
 	// start is the shard's position before the first page of a past time.
 	start change.Position
 	// query continues after the last record that was yielded.
@@ -59,18 +61,25 @@ func (c *Client) Export(ctx context.Context, account string) iter.Seq2[Record, e
 // that had no records then, or was deleted since, gives ErrNotFound. A time outside the history
 // gives the errors of CheckPastTime.
 func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time) (*Snapshot, error) {
+	if err := record.ValidateAccount([]byte(account)); err != nil {
+		return nil, err
+	}
+	return runOnPrimary(ctx, c, func(ctx context.Context, _ *routeTable) (*Snapshot, error) {
+		return c.openSnapshot(ctx, account, at)
+	})
+}
+
+func (c *Client) openSnapshot(ctx context.Context, account string, at time.Time) (_ *Snapshot, err error) {
 	s := &Snapshot{
-		client: c,
+		client: c, clusterID: getBoundCluster(ctx),
 		query: record.Query{
 			Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtUs: convertTime(at),
 		},
 	}
-	err := record.ValidateAccount(s.query.Account)
-	if err == nil && s.query.AtUs != 0 {
-		s.start, err = c.readPresent(ctx, s.query.Account)
-	}
-	if err != nil {
-		return nil, err
+	if s.query.AtUs != 0 {
+		if s.start, err = c.readPresent(ctx, s.query.Account); err != nil {
+			return nil, err
+		}
 	}
 	page, err := c.query(ctx, new(s.query))
 	if errors.Is(err, ErrNotFound) && s.query.AtUs != 0 {
@@ -89,12 +98,7 @@ func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time)
 }
 
 // convertTime returns 0 only for the zero time, which stands for now.
-func convertTime(t time.Time) (unixUs int64) {
-	if t.IsZero() {
-		return 0
-	}
-	return max(t.UnixMicro(), 1)
-}
+func convertTime(t time.Time) (unixUs int64) { return record.ConvertTime(t) }
 
 func (s *Snapshot) setPage(page record.Page) {
 	s.page, s.query.Snapshot = page, page.Snapshot
@@ -102,8 +106,8 @@ func (s *Snapshot) setPage(page record.Page) {
 
 // Records iterates over the records that earlier iterations have not reached, ordered by collection
 // and key. It reads one page ahead, and keeps both pages when the caller stops it. If the owner loses
-// the snapshot and the account has changed since, or if the shard reports a loss during the export of a
-// past time, the iteration ends with ErrUnavailable, and the records so far are incomplete.
+// the snapshot and the account has changed since, if the shard reports a loss during the export of a
+// past time, or after a switchover, the iteration ends with ErrUnavailable, and the records so far are incomplete.
 func (s *Snapshot) Records(ctx context.Context) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for {
@@ -156,8 +160,18 @@ func (s *Snapshot) maybeReadAhead(ctx context.Context) {
 		query.Collection, query.Key = rows[len(rows)-1].Collection, rows[len(rows)-1].Key
 	}
 	s.next = startPrefetch(context.WithoutCancel(ctx), func(ctx context.Context) (record.Page, error) {
-		return s.readPage(ctx, &query)
+		return s.readPageInCluster(ctx, &query)
 	})
+}
+
+func (s *Snapshot) readPageInCluster(ctx context.Context, query *record.Query) (record.Page, error) {
+	page, err := runOnPrimary(bindToCluster(ctx, s.clusterID), s.client,
+		func(ctx context.Context, _ *routeTable) (record.Page, error) { return s.readPage(ctx, query) })
+	if err != nil && s.client.hasLeftCluster(s.clusterID) {
+		err = wrapFailure(err, record.CodeUnavailable,
+			"the snapshot is from before a switchover or a promotion, so the export must start again")
+	}
+	return page, err
 }
 
 func (s *Snapshot) waitForPage(ctx context.Context) (record.Page, error) {
@@ -230,7 +244,7 @@ func (s *Snapshot) Close() {
 	now := time.Now()
 	release := record.Query{Kind: record.QueryRelease, Account: s.query.Account, Snapshot: s.query.Snapshot}
 	if k, err := newQueryCall(&release, now.Add(releaseTimeout)); err == nil {
-		k.onPage = func(Page, error) {}
+		k.ClusterID, k.onPage = s.clusterID, func(Page, error) {}
 		s.client.start(k, now, now.Add(releaseTimeout))
 	}
 	s.query.Snapshot = 0

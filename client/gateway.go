@@ -41,7 +41,7 @@ func (g Gateway) GetShardCount(ctx context.Context) (int, error) {
 func (g Gateway) BeginAccountRollback(
 	ctx context.Context, account string, options RollbackOptions, startTime time.Time,
 ) (*Rollback, error) {
-	begun, err := g.beginAccountRollback(ctx, account, options, startTime)
+	begun, err := g.beginRollback(ctx, options, []byte(account), startTime)
 	if err == nil {
 		begun.isInProcess = true
 	}
@@ -64,7 +64,7 @@ func (g Gateway) AdvanceRollback(
 	if !table.hasClusterHash(state.ClusterHash) {
 		return RollbackResult{}, nil, errClusterLeft
 	}
-	result, err := rollback.Advance(ctx, rollbackCluster(g), account, state)
+	result, err := rollback.Advance(bindToCluster(ctx, table.clusterID), rollbackCluster(g), account, state)
 	if err == nil {
 		next = state.Encode()
 	}
@@ -97,11 +97,7 @@ func (c rollbackCluster) CheckLossSince(ctx context.Context, account []byte, sta
 
 // Backfill is BeginBackfill and one Backfill.Write, without a state. It checks the time only on the account's shard.
 func (g Gateway) Backfill(ctx context.Context, write Write, since time.Time) (BackfillResult, error) {
-	partition, err := g.selectPartition(ctx, []byte(write.Account))
-	if err != nil {
-		return BackfillResult{}, err
-	}
-	backfill, err := g.beginBackfill(ctx, BackfillOptions{Since: since}, partition)
+	backfill, err := g.beginBackfill(ctx, BackfillOptions{Since: since}, []byte(write.Account))
 	if err != nil {
 		return BackfillResult{}, err
 	}

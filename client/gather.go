@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/wuhollow/qshard/internal/dispatch"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -91,9 +89,9 @@ func (c *Client) gatherChanges(
 		remainingBytes: maxBytes,
 	}
 	g.replacement = c.replacement.Load()
+	var table *routeTable
 	for isFinished := false; !isFinished; {
-		table := c.routes.Load()
-		if cursor.ClusterHash != xxhash.Sum64String(table.clusterID) {
+		if table = c.routes.Load(); !table.hasClusterHash(cursor.ClusterHash) {
 			return ChangePage{}, errClusterLeft
 		}
 		var err error
@@ -108,7 +106,7 @@ func (c *Client) gatherChanges(
 	}
 	page := ChangePage{
 		Changes: g.changes, Cursor: cursor.String(), earlierPositions: g.earlierPositions,
-		clusterID: c.GetClusterID(), shardCount: len(c.routes.Load().owners),
+		clusterID: table.clusterID, shardCount: len(table.owners),
 	}
 	for _, source := range g.sources {
 		page.HasMore = page.HasMore || source.state == change.HasMore || source.state == change.Loading

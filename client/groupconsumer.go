@@ -75,7 +75,11 @@ func (c *Client) CatchUpGroup(
 			continue
 		}
 		stepContext, cancel = context.WithTimeout(ctx, stallTimeout)
-		isAtEnd, isLeased, err := u.checkEnd(stepContext)
+		var isAtEnd, isLeased bool
+		err = c.runWithoutResult(stepContext, func(ctx context.Context) (err error) {
+			isAtEnd, isLeased, err = u.checkEnd(ctx)
+			return err
+		})
 		cancel()
 		switch checkTime = time.Now(); {
 		case err != nil || isAtEnd:
@@ -107,6 +111,10 @@ func (u *groupCatchUp) checkEnd(ctx context.Context) (isAtEnd, isLeased bool, _ 
 	}
 	all, err := c.resolveCursor(ctx, &ChangeOptions{})
 	if err == nil {
+		if u.end != nil && u.end.ClusterHash != all.ClusterHash {
+			// The group has been created again after a switchover, whose new primary has all earlier writes.
+			u.end, u.doneCount = nil, 0
+		}
 		u.end, err = c.openPresent(ctx, all, u.end)
 	}
 	for ; err == nil && u.doneCount < len(described.Partitions); u.doneCount++ {

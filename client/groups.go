@@ -124,9 +124,7 @@ func (c *Client) callGroup(ctx context.Context, method, group, suffix string, bo
 		return record.Errorf(record.CodeInvalidArgument, "the options are invalid: %v", err)
 	}
 	request := wire.HTTPRequest{Method: method, Target: "/v1/groups/" + url.PathEscape(group) + suffix, Body: encoded}
-	_, err = runOnPrimary(ctx, c, func(*routeTable) ([]byte, error) {
-		return c.callNode(ctx, &embeddedCall{HTTPRequest: request}, result)
-	})
+	_, err = c.callNode(ctx, &embeddedCall{HTTPRequest: request}, result)
 	return err
 }
 

@@ -12,11 +12,13 @@ import (
 // precedes the retained history or the cluster's creation, and ErrInvalidArgument for one over 2 s in the future.
 // It waits for a time that is less far ahead.
 func (c *Client) CheckPastTime(ctx context.Context, at time.Time) error {
-	shards, err := c.resolveCursor(ctx, &ChangeOptions{})
-	if err != nil {
-		return err
-	}
-	return c.checkState(ctx, shards, at)
+	return c.runWithoutResult(ctx, func(ctx context.Context) error {
+		shards, err := c.resolveCursor(ctx, &ChangeOptions{})
+		if err != nil {
+			return err
+		}
+		return c.checkState(ctx, shards, at)
+	})
 }
 
 // checkState is CheckPastTime for the shards of a cursor.
@@ -56,7 +58,11 @@ func (c *Client) checkTime(
 	ctx context.Context, shards *change.Cursor, timeUs int64, check func(record.HistoryRange, int64) *Error,
 ) error {
 	common := c.readCommonRange(ctx, shards.Positions)
-	if common.NowUs == 0 {
+	switch {
+	case c.hasLeftCluster(getBoundCluster(ctx)):
+		// The other shards' queries have failed for that.
+		return errClusterLeft
+	case common.NowUs == 0:
 		return nil
 	}
 	if failure := check(common, timeUs); failure != nil {
@@ -71,8 +77,15 @@ func (c *Client) selectPartition(ctx context.Context, account []byte) (ChangeOpt
 	if err != nil {
 		return ChangeOptions{}, err
 	}
-	shard := table.selectShard(record.HashAccount(account))
-	return ChangeOptions{Partition: int(shard), PartitionCount: len(table.owners)}, nil
+	return table.selectPartition(account), nil
+}
+
+// selectPartition returns the options for all shards if account is nil.
+func (t *routeTable) selectPartition(account []byte) ChangeOptions {
+	if account == nil {
+		return ChangeOptions{}
+	}
+	return ChangeOptions{Partition: int(t.selectShard(record.HashAccount(account))), PartitionCount: len(t.owners)}
 }
 
 // waitForPresent returns the commit points of a partition. After partialTime it stops asking the shards that

@@ -24,6 +24,7 @@ const (
 
 // partitionID identifies evenly spaced shards.
 type partitionID struct {
+	clusterID   string
 	first, last record.ShardID
 	shardCount  int
 }
@@ -65,7 +66,7 @@ func (c *Client) queryPartition(
 		return commonRange{}
 	}
 	defer c.rangeQuerySlots.Release(slotCount)
-	partition := partitionID{shards[0].Shard, shards[len(shards)-1].Shard, len(shards)}
+	partition := partitionID{getBoundCluster(ctx), shards[0].Shard, shards[len(shards)-1].Shard, len(shards)}
 	if last := c.lastRange.Load(); last != nil && last.partition == partition && last.startTime.After(callTime) {
 		return *last
 	}

@@ -66,17 +66,25 @@ func (t *LossTracker) CheckLosses(ctx context.Context) error {
 	checks.SetLimit(lossCheckConcurrency)
 	for shard, first := range firstWrites {
 		checks.Go(func() error {
-			// A report that concerns the write has a later epoch.
-			present, err := t.client.readPresent(ctx, []byte(first.account))
-			if t.client.GetClusterID() != first.clusterID {
-				return errTrackedClusterLeft
-			}
-			if err != nil || present.LossEpoch <= first.epoch {
-				return err
-			}
-			start := change.Position{Shard: shard, LossEpoch: first.epoch}
-			return t.client.checkLossSince(ctx, []byte(first.account), start)
+			return t.client.runLossCheck(ctx, first.clusterID, func(ctx context.Context) error {
+				// A report that concerns the write has a later epoch.
+				present, err := t.client.readPresent(ctx, []byte(first.account))
+				if err != nil || present.LossEpoch <= first.epoch {
+					return err
+				}
+				start := change.Position{Shard: shard, LossEpoch: first.epoch}
+				return t.client.checkLossSince(ctx, []byte(first.account), start)
+			})
 		})
 	}
 	return checks.Wait()
+}
+
+// runLossCheck runs check in the cluster that has acknowledged the writes.
+func (c *Client) runLossCheck(ctx context.Context, clusterID string, check func(context.Context) error) error {
+	err := c.runWithoutResult(bindToCluster(ctx, clusterID), check)
+	if c.hasLeftCluster(clusterID) || isNotPrimary(err) {
+		return errTrackedClusterLeft
+	}
+	return err
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
@@ -46,23 +48,34 @@ func findBit(shard record.ShardID, position record.Position) (block logBlock, of
 	return block, position.Index % blockIndexCount / 8, 1 << (position.Index % 8)
 }
 
-// loadOwnWrites continues state, which may be empty or nil.
-func loadOwnWrites(state io.ReadWriter, clusterHash uint64, sinceUs int64) (*ownWrites, error) {
-	own := &ownWrites{
+func newOwnWrites() *ownWrites {
+	return &ownWrites{
 		bitmaps: map[logBlock]*[blockIndexCount / 8]byte{}, epochs: map[record.ShardID][]record.Epoch{},
 		openDeletionCounts: map[uint64]int{}, state: io.Discard,
 	}
+}
+
+func encodeStateHeader(clusterID string, sinceUs int64) []byte {
+	return codec.AppendUint64(codec.AppendUint64(nil, xxhash.Sum64String(clusterID)), uint64(sinceUs))
+}
+
+// loadOwnWrites continues state, which may be empty or nil. It ignores a state of the cluster with sourceID, whose
+// positions mean nothing in the one with clusterID that has replaced it.
+func loadOwnWrites(state io.ReadWriter, clusterID, sourceID string, sinceUs int64) (*ownWrites, error) {
+	own := newOwnWrites()
 	if state == nil {
 		return own, nil
 	}
 	own.state = state
-	header := codec.AppendUint64(codec.AppendUint64(nil, clusterHash), uint64(sinceUs))
+	header := encodeStateHeader(clusterID, sinceUs)
 	input, entry := bufio.NewReader(state), make([]byte, stateEntryBytes)
 	_, err := io.ReadFull(input, entry)
 	switch {
 	case errors.Is(err, io.EOF):
 		_, err = state.Write(header)
 		return own, err
+	case err == nil && sourceID != "" && bytes.Equal(entry, encodeStateHeader(sourceID, sinceUs)):
+		return newOwnWrites(), nil
 	case errors.Is(err, io.ErrUnexpectedEOF) || err == nil && !bytes.Equal(entry, header):
 		return nil, errors.New("it does not come from a backfill of this cluster with this time")
 	case err != nil:

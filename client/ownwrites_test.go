@@ -25,14 +25,14 @@ func (s *volatileState) Sync() error {
 
 func TestMarkOfAccountDeletionIsSyncedBeforeItIsSent(t *testing.T) {
 	state := &volatileState{}
-	own, err := loadOwnWrites(state, 1, 2)
+	own, err := loadOwnWrites(state, "cluster", "", 2)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if err := own.openDeletion("alice"); err != nil {
 		t.Fatal(err)
 	}
-	resumed, err := loadOwnWrites(bytes.NewBuffer(state.synced), 1, 2)
+	resumed, err := loadOwnWrites(bytes.NewBuffer(state.synced), "cluster", "", 2)
 	if err != nil || !resumed.hasOpenDeletion("alice") {
 		t.Fatalf("the synced state lacks the open deletion, with error %v", err)
 	}

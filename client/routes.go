@@ -16,8 +16,9 @@ const promptReplyTimeout = time.Second
 
 // routeTable is an immutable view of one map version. Before the first one it has no shards.
 type routeTable struct {
-	clusterID string
-	version   uint64
+	// sourceID is the cluster that the one with clusterID follows or has replaced, or "".
+	clusterID, sourceID string
+	version             uint64
 	// owners has an index into nodes for each shard, or wire.NoNode.
 	owners     []int
 	nodes      []*link
@@ -29,8 +30,8 @@ type routeTable struct {
 // buildRouteTable requires the mutex.
 func (c *Client) buildRouteTable(routes *wire.Routes, nodes []*dispatch.Link) *routeTable {
 	table := &routeTable{
-		clusterID: c.dispatcher.GetClusterID(), version: routes.MapVersion, owners: routes.Owners,
-		replaced: make(chan struct{}),
+		clusterID: c.dispatcher.GetClusterID(), sourceID: c.dispatcher.GetSourceID(), version: routes.MapVersion,
+		owners: routes.Owners, replaced: make(chan struct{}),
 	}
 	for _, node := range nodes {
 		table.nodes = append(table.nodes, c.getLink(node))
@@ -61,14 +62,20 @@ func (t *routeTable) getOwner(shardHash uint64) *link {
 	return t.getNode(t.owners[t.selectShard(shardHash)])
 }
 
-// waitForRoutes returns a table that has shards.
+// waitForRoutes returns a table of the client's cluster that has shards, or errClusterLeft if ctx is bound to another.
 func (c *Client) waitForRoutes(ctx context.Context) (*routeTable, error) {
-	if len(c.routes.Load().owners) == 0 {
+	for {
+		table := c.routes.Load()
+		switch {
+		case c.hasLeftCluster(getBoundCluster(ctx)):
+			return nil, errClusterLeft
+		case len(table.owners) > 0 && !c.hasLeftCluster(table.clusterID):
+			return table, nil
+		}
 		if _, err := c.execute(ctx, new(call), nil); err != nil {
 			return nil, err
 		}
 	}
-	return c.routes.Load(), nil
 }
 
 // waitForFetch returns after a node has answered a new request for routes, or none has done so promptly.

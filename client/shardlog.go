@@ -8,12 +8,10 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// hasLossSince reports whether an account's shard may have lost writes since readPresent returned start.
+// hasLossSince reports whether an account's shard may have lost writes since readPresent returned start. ctx must be
+// bound to the cluster of start.
 func (c *Client) hasLossSince(ctx context.Context, account []byte, start change.Position) (bool, error) {
 	present, err := c.readPresent(ctx, account)
-	if err == nil && present.Shard != start.Shard {
-		return true, nil // The client has moved to a cluster with more shards.
-	}
 	if err != nil || present.LossEpoch == start.LossEpoch {
 		return false, err
 	}

@@ -325,7 +325,7 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	switch frameType {
 	case wire.FrameWrite, wire.FrameQuery:
 		if erasure.IsQuery(frameType, body) {
-			c.erasures.HandleQuery(client, call.ID, body)
+			c.handleErasureQuery(call, body)
 		} else if failure := c.lease.Check(); failure != nil && c.succession.isOwner {
 			client.Commit(wire.AppendErrorReply(client.Buffer(), call.ID, failure))
 		} else {

@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/erasure"
+	"github.com/wuhollow/qshard/internal/core/replica"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
@@ -22,6 +23,15 @@ func (c *Core) newErasureChecker() *erasure.Checker {
 		Self: c.self, Executor: c.config.Executor, Bucket: c.bucket, UnmonitoredStore: c.config.Store,
 		Permits: c.permits, Stream: c.stream, Engine: c.engine, Host: c.host, Send: c.sendFrame,
 	})
+}
+
+// handleErasureQuery lets only the primary answer, since the revision of a deletion names an entry of its log.
+func (c *Core) handleErasureQuery(call replica.Call, body []byte) {
+	if refusal := c.host.CheckChanges(); refusal != nil {
+		call.Client.Commit(wire.AppendErrorReply(call.Client.Buffer(), call.ID, refusal))
+		return
+	}
+	c.erasures.HandleQuery(call.Client, call.ID, body)
 }
 
 // updateErasure ends the adoption of a map.

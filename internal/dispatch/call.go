@@ -30,6 +30,8 @@ type Request struct {
 	// Node, unless nil, gets one attempt of the call whatever the routes say. Such a call waits for no credit.
 	Node     *Link
 	Deadline time.Duration
+	// ClusterID, unless empty, is the only cluster that may get the call. It fails once the Dispatcher has left that.
+	ClusterID string
 	// DriverState belongs to the Driver.
 	DriverState any
 

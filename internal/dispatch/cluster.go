@@ -3,6 +3,7 @@ package dispatch
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -17,8 +18,14 @@ var ErrOtherCluster = errors.New("the node belongs to cluster")
 
 var errClusterLeft = errors.New("the client has moved to another cluster")
 
+var errBoundClusterLeft = record.Errorf(record.CodeCursorExpired,
+	"the call depends on the cluster from before a switchover or a promotion")
+
 // GetClusterID returns the cluster to which calls go, or "" before the first handshake.
 func (d *Dispatcher) GetClusterID() string { return d.cluster.ID }
+
+// GetSourceID returns the cluster that the Dispatcher's follows or has replaced, or "".
+func (d *Dispatcher) GetSourceID() string { return d.cluster.SourceID }
 
 // CheckCluster binds the Dispatcher to found if that is its first cluster. It refuses an unrelated one.
 func (d *Dispatcher) CheckCluster(found wire.Cluster) error {
@@ -68,9 +75,20 @@ func (d *Dispatcher) isSuperseded(found wire.Cluster) bool {
 	return isPromoted || isSource
 }
 
+func (d *Dispatcher) hasLeftClusterOf(call *Call) bool {
+	return call.ClusterID != "" && call.ClusterID != d.cluster.ID
+}
+
 // moveToCluster takes all calls from their links, and asks first for the routes of found.
 func (d *Dispatcher) moveToCluster(found wire.Cluster, first *Link) {
-	d.cluster, d.routes, d.nodes, d.mismatch = found, &wire.Routes{}, nil, nil
+	d.cluster = found
+	for _, l := range d.listHolders() {
+		for _, call := range l.listCalls(func(s slot) bool { return d.hasLeftClusterOf(s.call) }) {
+			call.lastFailure = errBoundClusterLeft
+			d.fail(call, l, nil)
+		}
+	}
+	d.routes, d.nodes, d.mismatch = &wire.Routes{}, nil, nil
 	d.search = routeSearch{askAt: Never, startedAt: Never}
 	for _, l := range d.links {
 		l.announcedVersion, l.isOlderThanRoutes = 0, false
@@ -83,22 +101,28 @@ func (d *Dispatcher) moveToCluster(found wire.Cluster, first *Link) {
 	d.requestRoutes(d.now)
 }
 
-// searchOtherCluster dials the endpoints that may belong to another cluster, and reports whether there are any.
-func (d *Dispatcher) searchOtherCluster() (isPossible bool) {
+// HasOtherEndpoints reports whether any endpoint may belong to another cluster.
+func (d *Dispatcher) HasOtherEndpoints() bool {
+	return slices.ContainsFunc(d.seeds, (*Link).mayBeInOtherCluster)
+}
+
+func (l *Link) mayBeInOtherCluster() bool { return l.clusterID != l.dispatcher.cluster.ID }
+
+// searchOtherCluster dials the endpoints that may belong to another cluster.
+func (d *Dispatcher) searchOtherCluster() {
 	for _, seed := range d.seeds {
-		if seed.clusterID != d.cluster.ID {
-			isPossible = true
+		if seed.mayBeInOtherCluster() {
 			seed.Connect()
 		}
 	}
-	return isPossible
 }
 
 // handleNotPrimary lets a call wait for the primary, unless all endpoints belong to a cluster that will not become it.
 func (l *Link) handleNotPrimary(call *Call, refusal *record.Error) {
 	d := l.dispatcher
 	d.notPrimaryAt = d.now
-	if !d.searchOtherCluster() && !IsTransient(refusal) {
+	d.searchOtherCluster()
+	if !d.HasOtherEndpoints() && !IsTransient(refusal) {
 		d.fail(call, l, nil)
 		return
 	}

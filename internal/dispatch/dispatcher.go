@@ -117,6 +117,9 @@ func (d *Dispatcher) Submit(call *Call) {
 		d.fail(call, link, d.closeCause)
 	case call.Deadline <= d.now:
 		d.fail(call, link, errDeadline)
+	case d.hasLeftClusterOf(call):
+		call.lastFailure = errBoundClusterLeft
+		d.fail(call, link, nil)
 	case link.isRetired:
 		d.fail(call, link, nil)
 	case len(call.Identity) > 0:
@@ -140,11 +143,14 @@ func (d *Dispatcher) Close(cause error) {
 }
 
 func (d *Dispatcher) failAll(reason *record.Error, cause error) {
-	d.sharedReads.waiting.failCalls(reason, cause)
-	d.unrouted.failCalls(reason, cause)
-	for _, link := range d.links {
+	for _, link := range d.listHolders() {
 		link.failCalls(reason, cause)
 	}
+}
+
+// listHolders returns all links that can hold calls. The waiting reads come first, since a failed read promotes one.
+func (d *Dispatcher) listHolders() []*Link {
+	return append([]*Link{d.sharedReads.waiting, d.unrouted}, d.links...)
 }
 
 // Advance does what has fallen due.

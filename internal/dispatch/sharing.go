@@ -112,7 +112,7 @@ func (d *Dispatcher) appointLeader(call *Call) {
 // answers reports whether the result of a finished leader is also right for a waiting read.
 func (call *Call) answers(waiting *Call) bool {
 	switch failure := call.Failure; {
-	case call.Cause != nil || !bytes.Equal(call.Identity, waiting.Identity):
+	case call.Cause != nil || call.lastFailure == errBoundClusterLeft || !bytes.Equal(call.Identity, waiting.Identity):
 		return false
 	case failure != nil && IsTransient(failure):
 		return waiting.IsFailFast

@@ -13,11 +13,17 @@ import type { Account, AccountPage, CallOptions, PageOptions } from "./types.js"
 const WINDOW_GROWTH_FACTOR = 8;
 const MAX_WINDOW_SHARD_COUNT = 512;
 
-/** With `onCorrupt`, it skips the damaged accounts. */
+/** The state of an iteration over several pages, which skips the damaged accounts. */
+export interface Listing {
+  /** That of the cluster which gave the last page. */
+  shardCount?: number;
+  corruption?: QshardError;
+}
+
 export async function listAccounts(
   dispatcher: Dispatcher,
   options: PageOptions & CallOptions,
-  onCorrupt?: (error: QshardError) => void,
+  listing?: Listing,
 ): Promise<AccountPage> {
   const limit = requireInteger("limit", options.limit ?? DEFAULT_PAGE_LIMIT, 1, MAX_PAGE_LIMIT);
   const { cursor = "" } = options;
@@ -27,9 +33,17 @@ export async function listAccounts(
   }
   const limits = dispatcher.createLimits(options);
   // One account beyond the page tells whether it is the last.
-  const accounts = await runOnPrimary(dispatcher, limits, () =>
-    collectAccounts(dispatcher, after.toString(), limit + 1, limits, onCorrupt),
-  );
+  const accounts = await runOnPrimary(dispatcher, limits, async (bound, { owners }) => {
+    if ((listing?.shardCount ?? owners.length) !== owners.length) {
+      const message = "the client has moved to a cluster with another shard count, and so another order of accounts";
+      throw new QshardError("cursor_expired", `${message}; list them again`);
+    }
+    const collected = await collectAccounts(dispatcher, after.toString(), limit + 1, bound, listing);
+    if (listing) {
+      listing.shardCount = owners.length;
+    }
+    return collected;
+  });
   const last = accounts.length > limit ? accounts[limit - 1] : undefined;
   return { accounts: accounts.slice(0, limit), cursor: last && Buffer.from(last.name).toString("base64url") };
 }
@@ -49,14 +63,14 @@ async function collectAccounts(
   after: string,
   count: number,
   limits: Limits,
-  onCorrupt?: (error: QshardError) => void,
+  listing?: Listing,
 ): Promise<Account[]> {
   const readShard = (query: { shard: number; account: string; limit: number }): Promise<ShardPage> =>
     readPage(dispatcher, { ...query, kind: QueryKind.accounts }, limits).catch((error: unknown) => {
-      if (!onCorrupt || !hasCode(error, "data_corrupt")) {
+      if (!listing || !hasCode(error, "data_corrupt")) {
         throw error;
       }
-      onCorrupt(error);
+      listing.corruption = error;
       return readPage(dispatcher, { ...query, kind: QueryKind.intactAccounts }, limits).catch(skipUnlistableShard);
     });
   const shardCount = (await dispatcher.waitForRoutes(limits)).owners.length;

@@ -15,6 +15,8 @@ export const TIMEOUT: Error = new DOMException("the call's timeout has passed", 
 export interface Limits {
   deadline: number;
   signal?: AbortSignal;
+  /** The only cluster that may get the call. It fails once the client has left that. */
+  clusterId?: string;
 }
 
 /** The link to a node, as its calls and their dispatcher see it. */

@@ -3,7 +3,6 @@ import type { Dispatcher } from "./dispatcher.js";
 import { callNode, type HttpRequest } from "./embedded.js";
 import { requireInteger } from "./errors.js";
 import { selectShard } from "./hash.js";
-import { runOnPrimary } from "./primary.js";
 import { formatTime } from "./query.js";
 import type { Change, ChangeOptions, ChangePage, StreamOptions } from "./types.js";
 
@@ -45,30 +44,34 @@ export async function readChanges(
   };
   // A repeat of a request for now would start later, so that one does not wait.
   const canWait = (): boolean => body.cursor !== undefined || body.since !== undefined;
-  const { cursor, ...page } = await waitForPage(dispatcher, options, limits, (waitMs, previous) => {
+  const { cursor, ...page } = await waitForPage(dispatcher, options, limits, (getWaitMs, previous) => {
     body.cursor = previous?.cursor ?? body.cursor;
-    return { path: ["changes"], body: { ...body, wait: `${canWait() ? waitMs : 0}ms` } };
+    return { path: ["changes"], body: { toJSON: () => ({ ...body, wait: `${canWait() ? getWaitMs() : 0}ms` }) } };
   });
   return { cursor, ...decodePage(dispatcher, page) };
 }
 
-export function callPrimary<Result>(dispatcher: Dispatcher, request: HttpRequest, limits: Limits): Promise<Result> {
-  return runOnPrimary(dispatcher, limits, async () => (await callNode<Result>(dispatcher, request, limits)).result);
+export async function callPrimary<Result>(
+  dispatcher: Dispatcher,
+  request: HttpRequest,
+  limits: Limits,
+): Promise<Result> {
+  return (await callNode<Result>(dispatcher, request, limits)).result;
 }
 
-/** Takes several requests for a wait beyond a node's limit. */
+/** Takes several requests for a wait beyond a node's limit. Each attempt must ask for the wait that then remains. */
 export async function waitForPage(
   dispatcher: Dispatcher,
   { waitMs = 0 }: { waitMs?: number },
-  { deadline, signal }: Limits,
-  createRequest: (waitMs: number, previous: JsonPage | undefined) => HttpRequest,
+  callLimits: Limits,
+  createRequest: (getWaitMs: () => number, previous: JsonPage | undefined) => HttpRequest,
 ): Promise<JsonPage> {
   const waitEnd = performance.now() + requireInteger("waitMs", waitMs, 0, MAX_INTEGER);
-  const limits = { deadline: deadline + waitMs, signal };
+  const limits = { ...callLimits, deadline: callLimits.deadline + waitMs };
   const getRemainingMs = (): number => Math.min(Math.max(Math.round(waitEnd - performance.now()), 0), 60_000);
   let page: JsonPage | undefined;
   do {
-    page = await callPrimary<JsonPage>(dispatcher, createRequest(getRemainingMs(), page), limits);
+    page = await callPrimary<JsonPage>(dispatcher, createRequest(getRemainingMs, page), limits);
   } while (page.changes.length === 0 && getRemainingMs() > 0);
   return page;
 }

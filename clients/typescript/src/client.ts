@@ -1,4 +1,4 @@
-import { listAccounts } from "./accounts.js";
+import { type Listing, listAccounts } from "./accounts.js";
 import { readAtomic } from "./atomic.js";
 import { backfill } from "./backfill.js";
 import type { Limits } from "./call.js";
@@ -7,6 +7,7 @@ import { Dispatcher } from "./dispatcher.js";
 import { askAboutErasure } from "./erasure.js";
 import { QshardError } from "./errors.js";
 import { commitGroup, deleteGroup, getGroup, pollGroup } from "./groups.js";
+import { runOnPrimary } from "./primary.js";
 import { convertToPage, createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
 import { readPage, retryRead, sendWrite } from "./requests.js";
 import { removeTimeline } from "./revision.js";
@@ -243,22 +244,14 @@ export class Client {
   /** Yields exactly once each account that exists throughout the iteration. `data_corrupt` comes only at the end. */
   async *iterateAccounts(options: PageOptions & CallOptions = {}): AsyncGenerator<Account> {
     let { cursor } = options;
-    let corruption: QshardError | undefined;
-    let shardCount: number | undefined;
+    const listing: Listing = {};
     do {
-      const page = await listAccounts(this.#dispatcher, { limit: MAX_PAGE_LIMIT, ...options, cursor }, (error) => {
-        corruption = error;
-      });
-      shardCount ??= this.#dispatcher.routes.owners.length;
-      if (shardCount !== this.#dispatcher.routes.owners.length) {
-        const message = "the client has moved to a cluster with another shard count, and so another order of accounts";
-        throw new QshardError("cursor_expired", `${message}; list them again`);
-      }
+      const page = await listAccounts(this.#dispatcher, { limit: MAX_PAGE_LIMIT, ...options, cursor }, listing);
       yield* page.accounts;
       cursor = page.cursor;
     } while (cursor !== undefined);
-    if (corruption) {
-      throw corruption;
+    if (listing.corruption) {
+      throw listing.corruption;
     }
   }
 
@@ -342,8 +335,9 @@ export class Client {
 
   /** Like `isErased`, and names the copies that the cluster cannot check. */
   async getErasure(account: string, deletion: Revision, options: CallOptions = {}): Promise<Erasure> {
-    const limits = this.#dispatcher.createLimits(options);
-    return retryRead(this.#dispatcher, limits, () => askAboutErasure(this.#dispatcher, account, deletion, limits));
+    return await runOnPrimary(this.#dispatcher, this.#dispatcher.createLimits(options), (limits) =>
+      retryRead(this.#dispatcher, limits, () => askAboutErasure(this.#dispatcher, account, deletion, limits)),
+    );
   }
 
   /** Adds the conditions and the expiry in options to operation. */

@@ -18,6 +18,10 @@ const DEFAULT_TIMEOUT_MS = 20_000;
 const DEFAULT_MAX_PENDING_BYTES = 256 << 20;
 /** A call with this message is never sent. It succeeds as soon as it could be routed. */
 const ROUTE_WAIT: Message = { type: FrameType.routes, body: EMPTY };
+const CLUSTER_LEFT: Failure = {
+  code: "cursor_expired",
+  message: "the call depends on the cluster from before a switchover or a promotion",
+};
 
 /** Holds the pending calls of a client, each on the link of its shard's owner, or on none while there is no owner. */
 export class Dispatcher implements LinkOwner, SubscriptionOwner {
@@ -86,6 +90,10 @@ export class Dispatcher implements LinkOwner, SubscriptionOwner {
     return isCurrent ? this.routes.mapVersion : 0;
   }
 
+  hasLeftCluster({ clusterId }: Limits): boolean {
+    return Boolean(clusterId) && clusterId !== this.clusterId;
+  }
+
   createLimits({ signal, timeoutMs = this.#options.timeoutMs ?? DEFAULT_TIMEOUT_MS }: CallOptions): Limits {
     if (typeof timeoutMs !== "number" || !(timeoutMs > 0)) {
       throw new QshardError("invalid_argument", `timeoutMs is ${timeoutMs}, expected a positive number`);
@@ -98,6 +106,8 @@ export class Dispatcher implements LinkOwner, SubscriptionOwner {
     const link = this.#resolveLink(call);
     if (this.closeCause || signal?.aborted) {
       call.fail({ code: "unavailable", message: "the call was not sent" }, this.closeCause ?? signal?.reason);
+    } else if (this.hasLeftCluster(call.limits)) {
+      call.fail(CLUSTER_LEFT);
     } else if (call.isRouted && !this.#hasCapacity(call, link)) {
       const message = `the calls that wait for one node exceed maxPendingBytes (${this.#maxPendingBytes})`;
       call.onFinish = this.#forgetCall;
@@ -113,7 +123,8 @@ export class Dispatcher implements LinkOwner, SubscriptionOwner {
   }
 
   async waitForRoutes(limits: Limits): Promise<Routes> {
-    if (this.routes === NO_ROUTES) {
+    // The call fails if the limits name another cluster.
+    while (this.routes === NO_ROUTES || this.hasLeftCluster(limits)) {
       await this.submit(new Call(ROUTE_WAIT, 0, limits));
     }
     return this.routes;
@@ -251,7 +262,9 @@ export class Dispatcher implements LinkOwner, SubscriptionOwner {
     this.#cluster = found;
     this.routes = NO_ROUTES;
     for (const call of this.#calls) {
-      if (call.isRouted && call.link) {
+      if (this.hasLeftCluster(call.limits)) {
+        call.fail(CLUSTER_LEFT);
+      } else if (call.isRouted && call.link) {
         this.#unassignCall(call);
         this.#assignCall(call, undefined);
       }

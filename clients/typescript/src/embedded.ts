@@ -3,9 +3,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Call, type Limits, TIMEOUT } from "./call.js";
 import { createMalformedError, Decoder, EMPTY, Encoder } from "./codec.js";
 import type { Dispatcher } from "./dispatcher.js";
-import { type ErrorCode, isTransient, QshardError } from "./errors.js";
+import { CAUSE_NOT_PRIMARY, convertToError, type ErrorCode, isTransient, QshardError } from "./errors.js";
 import { CALL_ID_BYTES, CHECKSUM_BYTES, FrameType, MAX_PAYLOAD_BYTES, type Message } from "./frames.js";
 import { type Link, SILENCE_TIMEOUT_MS } from "./link.js";
+import { runOnPrimary } from "./primary.js";
 import { findInterruption, RETRY_DELAY_MS } from "./requests.js";
 
 const HTTP_MINOR_VERSION = 2;
@@ -18,7 +19,7 @@ export interface HttpRequest {
   path: string[];
   /** A function is called for each attempt. Undefined values are left out. */
   query?: () => Record<string, string | undefined>;
-  /** Anything but a Buffer is sent as JSON. */
+  /** Anything but a Buffer is sent as JSON. Each attempt calls its `toJSON` again. */
   body?: Buffer | object;
 }
 
@@ -31,12 +32,22 @@ export interface HttpReply<Result> {
 /** Each client keeps to one random node, so that clients spread over the cluster and each needs one connection. */
 const selectedLinks = new WeakMap<Dispatcher, Link>();
 
-/** Repeats a request on any node until it has a result or a lasting error. After retryEnd, every error is one. */
-export async function callNode<Result>(
+/** Repeats a request until the primary has a result or a lasting error. After retryEnd, every error is one. */
+export function callNode<Result>(
   dispatcher: Dispatcher,
   request: HttpRequest,
   limits: Limits,
   retryEnd = limits.deadline,
+): Promise<HttpReply<Result>> {
+  const run = (bound: Limits) => callNodeInCluster<Result>(dispatcher, request, bound, retryEnd);
+  return runOnPrimary(dispatcher, limits, run, retryEnd);
+}
+
+async function callNodeInCluster<Result>(
+  dispatcher: Dispatcher,
+  request: HttpRequest,
+  limits: Limits,
+  retryEnd: number,
 ): Promise<HttpReply<Result>> {
   for (;;) {
     await dispatcher.waitForRoutes({ ...limits, deadline: retryEnd });
@@ -124,14 +135,15 @@ function encodeRequest({ method = "POST", path, query, body = EMPTY }: HttpReque
 
 function decodeReply<Result>(status: number, body: Buffer): HttpReply<Result> {
   const lineEnd = body.includes("\n") ? body.indexOf("\n") : body.length;
-  let result: Result & { code: ErrorCode; message: string };
+  let result: Result & { code: ErrorCode; message: string; not_primary?: boolean };
   try {
     result = JSON.parse(body.toString("utf8", 0, lineEnd));
   } catch {
     throw createMalformedError();
   }
   if (status !== STATUS_OK) {
-    throw new QshardError(result.code, result.message);
+    const { code, message, not_primary } = result;
+    throw convertToError({ code, message, overloadCause: not_primary ? CAUSE_NOT_PRIMARY : undefined });
   }
   return { result, rest: body.subarray(lineEnd + 1) };
 }

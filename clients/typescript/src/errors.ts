@@ -40,6 +40,15 @@ export function hasCode(error: unknown, ...codes: ErrorCode[]): error is QshardE
   return error instanceof QshardError && codes.includes(error.code);
 }
 
+/** The refusals of a standby or a stopped cluster. */
+const notPrimaryErrors = new WeakSet<object>();
+
+export function isNotPrimary(error: unknown): boolean {
+  return error instanceof QshardError && notPrimaryErrors.has(error);
+}
+
+export const CAUSE_NOT_PRIMARY = 5;
+
 /** The failure of one attempt. It is no Error, so that a refusal that is retried costs no stack trace. */
 export interface Failure {
   code: WireCode;
@@ -57,7 +66,11 @@ export function decodeCode(number: number): WireCode {
 
 export function convertToError(failure: Failure, cause?: unknown): QshardError {
   const code = failure.code === "not_owner" ? "unavailable" : failure.code;
-  return new QshardError(code, failure.message, { cause, operationIndex: failure.operationIndex });
+  const error = new QshardError(code, failure.message, { cause, operationIndex: failure.operationIndex });
+  if (failure.overloadCause === CAUSE_NOT_PRIMARY) {
+    notPrimaryErrors.add(error);
+  }
+  return error;
 }
 
 export function isTransient({ code }: Failure): boolean {

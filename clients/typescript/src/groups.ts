@@ -8,9 +8,9 @@ export async function pollGroup(dispatcher: Dispatcher, group: string, options: 
   const leaseMs = encodeInteger("leaseMs", options.leaseMs);
   const body = { ...encodeStreamOptions(options), lease_duration: leaseMs === undefined ? undefined : `${leaseMs}ms` };
   const path = [...getGroupPath(group), "poll"];
-  const page = await waitForPage(dispatcher, options, dispatcher.createLimits(options), (waitMs) => ({
+  const page = await waitForPage(dispatcher, options, dispatcher.createLimits(options), (getWaitMs) => ({
     path,
-    body: { ...body, wait: `${waitMs}ms` },
+    body: { toJSON: () => ({ ...body, wait: `${getWaitMs()}ms` }) },
   }));
   return { lease: page.lease, ...decodePage(dispatcher, page) };
 }

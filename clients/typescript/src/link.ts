@@ -2,7 +2,7 @@ import type { Call, CallHolder } from "./call.js";
 import { Decoder, EMPTY } from "./codec.js";
 import { Connection, type ConnectionListener } from "./connection.js";
 import { describeDialFailure, type Session } from "./dial.js";
-import { type Failure, isCredentialFailure, isTransient } from "./errors.js";
+import { CAUSE_NOT_PRIMARY, type Failure, isCredentialFailure, isTransient } from "./errors.js";
 import { decodeReply, type Frame, FrameType, type Reply } from "./frames.js";
 import { FairQueue } from "./queue.js";
 import { drawBackoffMs, RetryBudget } from "./retry.js";
@@ -17,7 +17,6 @@ const PING_CALL_ID = 0;
 const MAX_CALL_ID = 2 ** 30 - 1;
 const CAUSE_NONE = 0;
 const CAUSE_SHARD = 3;
-const CAUSE_NOT_PRIMARY = 5;
 const NEVER = Number.POSITIVE_INFINITY;
 
 /** Tells shards apart, and each one's reads from its writes. */

@@ -13,6 +13,7 @@ export const QueryKind = {
   export: 5,
   release: 6,
   erasure: 8,
+  historyRange: 9,
   intactAccounts: 11,
   atomic: 12,
   wait: 13,

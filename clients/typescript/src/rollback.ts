@@ -1,7 +1,6 @@
 import type { Dispatcher } from "./dispatcher.js";
 import { callNode, markAmbiguous } from "./embedded.js";
 import { describeError, hasCode, QshardError, requireText } from "./errors.js";
-import { runOnPrimary } from "./primary.js";
 import { formatTime } from "./query.js";
 import type { RollbackOptions, RollbackResult } from "./types.js";
 
@@ -47,8 +46,10 @@ async function startRollback(dispatcher: Dispatcher, path: string[], options: Ro
     // A write since the call is a conflict, however long the connection has taken.
     elapsed: `${Math.ceil((performance.now() - startedAt) * 1000) + 1}us`,
   });
-  const { result, rest } = await runOnPrimary(dispatcher, limits, () =>
-    callNode<{ start: string }>(dispatcher, { path: [...path, "start"], query: buildQuery }, limits),
+  const { result, rest } = await callNode<{ start: string }>(
+    dispatcher,
+    { path: [...path, "start"], query: buildQuery },
+    limits,
   );
   await options.saveStart?.(result.start);
   return rest;

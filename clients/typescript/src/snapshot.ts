@@ -3,6 +3,7 @@ import { readChanges } from "./changes.js";
 import type { Dispatcher } from "./dispatcher.js";
 import { hasCode, QshardError, requireText } from "./errors.js";
 import { selectShard } from "./hash.js";
+import { runOnPrimary } from "./primary.js";
 import { convertTime, MAX_PAGE_LIMIT, type Query, QueryKind, type RowPage } from "./query.js";
 import { RETRY_DELAY_MS, readPage } from "./requests.js";
 import { ZERO_REVISION } from "./revision.js";
@@ -13,17 +14,20 @@ const RELEASE_TIMEOUT_MS = 1000;
 export async function openSnapshot(dispatcher: Dispatcher, account: string, options: ExportOptions): Promise<Snapshot> {
   const atUs = options.at === undefined ? 0 : convertTime("at", options.at);
   const query: Query = { kind: QueryKind.export, account, limit: MAX_PAGE_LIMIT, atUs };
-  // The owner holds nothing for a past time, so a loss can change that past between two pages.
-  const firstLimits = dispatcher.createLimits(options);
-  const start = atUs ? await openLosses(dispatcher, account, firstLimits) : undefined;
-  let page = await readPage(dispatcher, query, firstLimits);
+  // The snapshot, its revision and start mean nothing in another cluster.
+  let { clusterId, start, page } = await runOnPrimary(dispatcher, dispatcher.createLimits(options), async (limits) => ({
+    clusterId: limits.clusterId,
+    // The owner holds nothing for a past time, so a loss can change that past between two pages.
+    start: atUs ? await openLosses(dispatcher, account, limits) : undefined,
+    page: await readPage(dispatcher, query, limits),
+  }));
   const { revision } = page;
 
   async function* iterateRecords(): AsyncGenerator<StoredRecord> {
     try {
       yield* page.rows;
       while (page.continuation) {
-        const limits = dispatcher.createLimits(options);
+        const limits = { ...dispatcher.createLimits(options), clusterId };
         const { collection, key } = page.continuation;
         page = await readLaterPage(dispatcher, { ...query, collection, key, snapshot: page.snapshot }, limits);
         const isTorn = start
@@ -38,7 +42,8 @@ export async function openSnapshot(dispatcher: Dispatcher, account: string, opti
       if (page.snapshot && !atUs) {
         const release = { kind: QueryKind.release, account, snapshot: page.snapshot };
         // A snapshot that is not released expires on its owner.
-        readPage(dispatcher, release, dispatcher.createLimits({ timeoutMs: RELEASE_TIMEOUT_MS })).catch(() => {});
+        const limits = { ...dispatcher.createLimits({ timeoutMs: RELEASE_TIMEOUT_MS }), clusterId };
+        readPage(dispatcher, release, limits).catch(() => {});
       }
     }
   }
@@ -53,7 +58,9 @@ async function readLaterPage(dispatcher: Dispatcher, query: Query, limits: Limit
     if (hasCode(error, "request_expired") && query.snapshot) {
       return readLaterPage(dispatcher, { ...query, snapshot: 0n }, limits);
     }
-    throw hasCode(error, "not_found", "request_expired") ? createLostError() : error;
+    throw hasCode(error, "not_found", "request_expired") || dispatcher.hasLeftCluster(limits)
+      ? createLostError()
+      : error;
   }
 }
 

@@ -108,7 +108,7 @@ func IsQuery(frameType wire.FrameType, body []byte) bool {
 	return frameType == wire.FrameQuery && len(body) > 0 && record.QueryKind(body[0]) == record.QueryErasure
 }
 
-// HandleQuery answers a record.QueryErasure, now or later. body is valid only during the call.
+// HandleQuery answers a primary's record.QueryErasure, now or later. body is valid only during the call.
 func (c *Checker) HandleQuery(client wire.Sender, callID uint64, body []byte) {
 	q := &query{client: client, callID: callID}
 	parsed, err := record.ParseQuery(body)
@@ -116,7 +116,7 @@ func (c *Checker) HandleQuery(client wire.Sender, callID uint64, body []byte) {
 		q.fail(record.ConvertError(err))
 		return
 	}
-	if m := c.current; m.IsStandby() || parsed.Deletion.Epoch < m.Source.PromotionEpoch {
+	if parsed.Deletion.Epoch < c.current.Source.PromotionEpoch {
 		// Its index may be one of the source's log.
 		q.fail(record.Errorf(record.CodeNotFound,
 			"revision %s is not from this cluster's time as the primary; delete the account again there",

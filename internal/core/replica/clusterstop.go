@@ -25,6 +25,8 @@ func (h *Host) StopCluster(stop record.Stop) {
 	h.stop, h.needsReport = clusterStop{Stop: stop, refusal: stop.GetRefusal(), isSaved: h.SaveStop == nil}, true
 	h.Logger.Warn("the cluster has stopped permanently for a switchover", "standby_cluster_id", stop.StandbyID)
 	h.applyStop()
+	// The refusal makes their clients look for the primary.
+	h.waits.wakeIf(func(*wait) bool { return true })
 	if h.SaveStop != nil {
 		h.Executor.Spawn(func(ctx context.Context) func() {
 			h.SaveStop(ctx, stop)

@@ -21,7 +21,7 @@ var (
 	errStandbyRead = record.NewRefusal(record.CodePermissionDenied, record.CauseNotPrimary, 0,
 		"this cluster is a standby, and serves a read only with allow_stale")
 	errStandbyHistory = record.NewRefusal(record.CodePermissionDenied, record.CauseNotPrimary, 0,
-		"this cluster is a standby, and serves no changes, no past states and no waiting reads")
+		"this cluster is a standby, and serves no changes, past states, waiting reads or checks of an erasure")
 	errBeingPromoted = record.NewRefusal(record.CodeUnavailable, record.CauseNotPrimary, 0,
 		"this cluster is a standby, and is about to become the primary")
 	errIncompleteCopy = record.Errorf(record.CodeUnavailable, "the standby's shard has not finished its initial copy")
@@ -35,7 +35,7 @@ func (h *Host) selectStandbyRefusal(lasting *record.Error) *record.Error {
 	return lasting
 }
 
-// CheckChanges returns the refusal of a request for changes, or nil.
+// CheckChanges returns the refusal of a request for changes or for the state of an erasure, or nil.
 func (h *Host) CheckChanges() *record.Error {
 	if h.current.IsStandby() {
 		return errStandbyHistory

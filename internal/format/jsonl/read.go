@@ -68,12 +68,16 @@ func AppendPage(dst []byte, page *client.Page, drain func([]byte) []byte) []byte
 	return append(dst, '}')
 }
 
-// AppendError appends an error's code, its message and, for a failed condition, its operation's index.
+// AppendError appends an error's code, its message and, for a failed condition, its operation's index. It marks the
+// refusal of a cluster that is not the primary.
 func AppendError(dst []byte, failure *record.Error) []byte {
 	dst = AppendString(append(dst, `{"code":`...), failure.Code.String())
 	dst = AppendString(append(dst, `,"message":`...), failure.Message)
 	if failure.Code == record.CodeConditionFailed && failure.OperationIndex != record.NoOperation {
 		dst = strconv.AppendInt(append(dst, `,"operation_index":`...), int64(failure.OperationIndex), 10)
+	}
+	if failure.Cause == record.CauseNotPrimary {
+		dst = append(dst, `,"not_primary":true`...)
 	}
 	return append(dst, '}')
 }
