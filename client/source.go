@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -40,8 +43,11 @@ func (s SourceLink) FetchRoutes(ctx context.Context) (*wire.Routes, error) {
 	return routes, nil
 }
 
-// Pull makes one attempt on the node at an address from the routes.
+// Pull makes one attempt on the node at an address from the routes, or on each of pull.AllEndpoints.
 func (s SourceLink) Pull(ctx context.Context, address string, request *pull.Request) ([]byte, error) {
+	if address == pull.AllEndpoints {
+		return nil, s.sendToEndpoints(ctx, request)
+	}
 	node, wait := s.Client.routes.Load().findNode(address), distanceWait
 	if node == nil {
 		return nil, record.Errorf(record.CodeNotOwner, "%s has left the source's routes", address)
@@ -51,6 +57,20 @@ func (s SourceLink) Pull(ctx context.Context, address string, request *pull.Requ
 	}
 	reply, err := s.Client.pollNode(ctx, node, wire.FramePull, pull.AppendRequest(nil, request), wait)
 	return reply.body, err
+}
+
+func (s SourceLink) sendToEndpoints(ctx context.Context, request *pull.Request) error {
+	var attempts errgroup.Group
+	table := s.Client.routes.Load()
+	for _, node := range s.Client.rankNodes(table) {
+		if !slices.Contains(table.nodes, node) {
+			attempts.Go(func() error {
+				_, err := s.Client.pollNode(ctx, node, wire.FramePull, pull.AppendRequest(nil, request), distanceWait)
+				return err
+			})
+		}
+	}
+	return attempts.Wait()
 }
 
 // CheckStop asks whether the source could stop for a switchover.

@@ -22,7 +22,7 @@ func (c *SwitchoverCommand) Run(ctx context.Context, streams *Streams) error {
 // PromoteCommand makes a standby the primary, without its source.
 type PromoteCommand struct {
 	ClientFlags
-	Force bool `help:"Go on although the source still serves, which stops it permanently."`
+	Force bool `help:"Go on although the source still serves, which stops it permanently. The source must accept the standby's credentials, or be out of reach."`
 }
 
 // Run implements the command.

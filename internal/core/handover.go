@@ -14,8 +14,13 @@ import (
 
 // This file has a node's part in a switchover or a promotion. See journal/decisions/switchover-and-promotion.md.
 
-// A source waits stopCheckTimeout for its bucket. The standby waits longer for the source.
-const stopCheckTimeout = 2 * time.Second
+const (
+	// A source waits stopCheckTimeout for its bucket. The standby waits longer for the source.
+	stopCheckTimeout = 2 * time.Second
+	// minSourceFailureTime outlasts a failover in the source, which is asked again after sourceCheckInterval.
+	minSourceFailureTime = 3 * time.Second
+	sourceCheckInterval  = 100 * time.Millisecond
+)
 
 // handoverRequests are those that this node relays to the controller.
 type handoverRequests struct {
@@ -77,11 +82,15 @@ func selectHandover(request *status.Request) record.Handover {
 // request is checked, and so is a promotion that replaces it, which would go on without the source's stop.
 func (c *Core) handleHandover(call replica.Call, request *status.Request) {
 	handover := selectHandover(request)
-	asksSource := handover != record.HandoverPromotion || !request.Force
 	switch m, begun := c.current.Map, c.getBegunHandover(); {
 	case m.Source.ClusterID == "":
 		sendAdminReply(call, nil, record.Errorf(record.CodeInvalidArgument,
 			"cluster %s is no standby; use the standby's endpoint", m.ClusterID))
+	case !m.IsStandby() && !c.IsPrimary():
+		stop, _ := c.host.GetClusterStop()
+		sendAdminReply(call, nil, record.Errorf(record.CodeConditionFailed,
+			"nothing was changed: cluster %s was promoted earlier, and has since stopped for cluster %s",
+			m.ClusterID, stop.StandbyID))
 	case !m.IsStandby():
 		promotion := status.Promotion{
 			ClusterID: m.ClusterID, SourceClusterID: m.Source.ClusterID, ShardCount: len(m.Shards),
@@ -96,38 +105,60 @@ func (c *Core) handleHandover(call replica.Call, request *status.Request) {
 		sendAdminReply(call, nil, record.Errorf(record.CodeUnavailable, "only the controller can begin a %s",
 			request.Action))
 	case begun == record.HandoverNone, begun < handover && handover == record.HandoverPromotion:
-		c.checkHandover(call, handover, asksSource)
+		c.askSource(&handoverCheck{
+			HandoverAttempt: health.HandoverAttempt{Handover: handover, IsForced: request.Force},
+			call:            call, startedAt: c.config.Executor.Now(),
+		}, 0)
 	default:
 		c.relayHandover(call, handover)
 	}
 }
 
-func (c *Core) checkHandover(call replica.Call, handover record.Handover, asksSource bool) {
+// handoverCheck is the check of one request, which may ask the source several times.
+type handoverCheck struct {
+	health.HandoverAttempt
+	call        replica.Call
+	startedAt   time.Duration
+	answerCount int
+}
+
+func (c *Core) askSource(check *handoverCheck, delay time.Duration) {
 	c.admin.pendingCount++
 	c.config.Executor.Spawn(func(ctx context.Context) func() {
-		var source *status.StopCheck
-		var err error
-		if asksSource {
-			var check status.StopCheck
-			if check, err = c.config.SourceLink.CheckStop(ctx); err == nil {
-				source = &check
-			}
+		if delay > 0 && c.config.Executor.Sleep(ctx, delay) != nil {
+			return nil
 		}
+		source, err := c.config.SourceLink.CheckStop(ctx)
 		return func() {
 			c.admin.pendingCount--
-			var refusal string
-			if begun := c.getBegunHandover(); begun == record.HandoverNone {
-				refusal = c.getView().CheckHandover(handover, source, err)
-			} else if begun < handover && handover == record.HandoverPromotion {
-				refusal = c.getView().CheckOtherPrimary(source, err)
+			check.Source, check.SourceFailure = &source, nil
+			if check.answerCount++; err != nil {
+				check.Source, check.SourceFailure = nil, record.ConvertError(err)
 			}
-			if refusal != "" {
-				sendAdminReply(call, nil, record.Errorf(record.CodeConditionFailed, "nothing was changed: %s", refusal))
-			} else {
-				c.relayHandover(call, handover)
-			}
+			c.checkHandover(check)
 		}
 	})
+}
+
+// checkHandover follows each answer of the source. A promotion without force needs a failure of the source that lasts,
+// since a single answer may fall into a failover, a restart or a change of the controller.
+func (c *Core) checkHandover(check *handoverCheck) {
+	isPromotion, begun := check.Handover == record.HandoverPromotion, c.getBegunHandover()
+	var refusal string
+	if begun == record.HandoverNone {
+		refusal = c.getView().CheckHandover(check.HandoverAttempt)
+	} else if begun < check.Handover && isPromotion {
+		refusal = c.getView().CheckOtherPrimary(check.HandoverAttempt)
+	}
+	hasLasted := check.answerCount > 1 && c.config.Executor.Now()-check.startedAt >= minSourceFailureTime
+	switch {
+	case refusal != "":
+		sendAdminReply(check.call, nil, record.Errorf(record.CodeConditionFailed, "nothing was changed: %s", refusal))
+	case begun == record.HandoverNone && isPromotion && !check.IsForced && !hasLasted:
+		c.askSource(check, sourceCheckInterval)
+	default:
+		c.relayHandover(check.call, check.Handover)
+	}
 }
 
 func (c *Core) relayHandover(call replica.Call, handover record.Handover) {

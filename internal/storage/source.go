@@ -82,8 +82,12 @@ func mayHoldCopy(m *manifest.Manifest, memtables []*memtable.Memtable) bool {
 		slices.ContainsFunc(memtables, func(frozen *memtable.Memtable) bool { return frozen.GetLastSource() != nil })
 }
 
-// advanceSource moves the position in next past memtables.
+// advanceSource moves the position in next past memtables, with which next.Checkpoint ends.
 func advanceSource(next *manifest.Manifest, memtables []*memtable.Memtable) {
+	if mayHoldCopy(next, memtables) {
+		// A copy has no deletions, so even one without any record replaces a part of the source's history.
+		next.History.StartTimeUs = max(next.History.StartTimeUs, next.Checkpoint.TimeUs)
+	}
 	for _, frozen := range memtables {
 		if last := frozen.GetLastSource(); last != nil {
 			next.Source = last.GetSource()

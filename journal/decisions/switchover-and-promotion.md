@@ -13,7 +13,7 @@ The standby's map holds the operator's request, so the command can end at any ti
 |---|---|---|
 | Switchover | Stops once its map holds the **stop**, which names the standby's cluster ID. It hands over only flushed entries | When it has flushed all through the source's **end** |
 | Forced | Each owner stops at once, and hands over its committed entries, flushed or not | The same |
-| Promotion | As forced, as far as it can be reached | The same, or after 3 s without progress. It then pulls no more, and has a loss |
+| Promotion | As forced, as far as it can be reached. Each node of the standby also sends every node of the source a stop without cursors | The same, or once the source was asked for 3 s and gave nothing. It then pulls no more, and has a loss |
 
 A stopped process refuses every write, read and change request. Each of its owners appends a **stop entry**, and no write after it. The shard's end is that entry, once it has committed.
 A process stops when it finds a stop in its map, its cache directory, a forced pull, or the log of a shard that it follows or recovers. It reports the stop to the controller until the map has it.
@@ -97,5 +97,5 @@ Six nodes on each side and twice the shards, on one machine of 32 vCPUs with a l
 | The command killed, and a node of each cluster killed or paused | 6.0, 6.6 s; with 256 shards 4.7, 5.2, 5.9 and 6.3 s | |
 | Promotion, with a node of the standby killed | 9.0, 10.1 s | 10.6 s |
 
-No switchover lost a write, and the promotions lost the last 1.3 to 1.4 s. A promotion spends 3 s asking the source, which `--force` skips, and 3 s waiting for progress. A forced switchover spends 2 s on the source's probe of its
+No switchover lost a write, and the promotions lost the last 1.3 to 1.4 s. A promotion then spent 3 s asking the source, which `--force` skipped, and 3 s waiting for progress. [It now asks for longer](../bugs/promotion-stops-draining-source.md). A forced switchover spends 2 s on the source's probe of its
 bucket, and took 3.5 s after an outage of 3 minutes too. With a bucket that answers at once, the longest write in a switchover took 0.9 s. 700 seeds of each of the three kinds passed.

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
@@ -20,9 +21,10 @@ const maxSwitchoverLag = 10 * time.Second
 
 // CheckStop describes the cluster as a source.
 func (v View) CheckStop() status.StopCheck {
+	shards, areRecovering := v.listUnavailableShards()
 	check := status.StopCheck{
-		ClusterID:         v.Map.ClusterID,
-		UnavailableShards: v.nameUnavailableShards(), IsBucketUnconfirmed: !v.IsBucketReachable || v.hasMapFault(),
+		ClusterID: v.Map.ClusterID, UnavailableShards: nameShards(shards), IsRecovering: areRecovering,
+		IsBucketUnconfirmed: !v.IsBucketReachable || v.hasMapFault(),
 	}
 	if stop := v.describeStop(); stop != nil {
 		check.StoppedFor = stop.StandbyClusterID
@@ -51,21 +53,32 @@ func nameShards(shards []int) string {
 	return english.PluralWord(len(shards), "shard", "") + " " + formatNames(names)
 }
 
-func (v View) nameUnavailableShards() string {
-	var shards []int
+// listUnavailableShards also reports whether there are some, and all of them are in a recovery that can end by itself.
+func (v View) listUnavailableShards() (shards []int, areRecovering bool) {
+	hasFailure := false
 	for index, report := range v.Reports.IndexShards(v.Map) {
 		if condition, _ := v.classifyShard(&v.Map.Shards[index], report); condition != conditionServing {
-			shards = append(shards, index)
+			shards, hasFailure = append(shards, index), hasFailure || condition != conditionRecovering
 		}
 	}
-	return nameShards(shards)
+	return shards, len(shards) > 0 && !hasFailure
+}
+
+// HandoverAttempt is an operator's request to a standby, with one answer of its source.
+type HandoverAttempt struct {
+	Handover record.Handover
+	// IsForced says that a promotion may stop a source that serves.
+	IsForced bool
+	// Source is nil if the source has failed with SourceFailure.
+	Source        *status.StopCheck
+	SourceFailure *record.Error
 }
 
 // CheckHandover says why a standby should not begin a handover, whose stop cannot be undone. It returns "" if it may.
-// source is nil if the source was not asked, or has failed with sourceErr.
-func (v View) CheckHandover(handover record.Handover, source *status.StopCheck, sourceErr error) string {
-	if shards := v.nameUnavailableShards(); shards != "" {
-		return "the standby does not serve " + shards
+func (v View) CheckHandover(attempt HandoverAttempt) string {
+	handover, source := attempt.Handover, attempt.Source
+	if shards, _ := v.listUnavailableShards(); len(shards) > 0 {
+		return "the standby does not serve " + nameShards(shards)
 	}
 	// An owner whose shards all serve has reported since it took the last of them, so its count is of those shards.
 	if count := v.countUndescribedShards(); count > 0 {
@@ -84,6 +97,8 @@ func (v View) CheckHandover(handover record.Handover, source *status.StopCheck, 
 		case handover == record.HandoverPromotion:
 		case standby.StoppedCount > 0:
 			return fmt.Sprintf("shard %d of the standby cannot follow: %s", standby.FailedShard, standby.Failure)
+		case standby.UnsyncedCount > 0:
+			return "the standby does not know yet the lag of " + english.Plural(standby.UnsyncedCount, "shard", "")
 		case lag > maxSwitchoverLag:
 			return fmt.Sprintf("the standby is %v behind, and the limit is %v",
 				lag.Round(time.Second), maxSwitchoverLag)
@@ -93,26 +108,22 @@ func (v View) CheckHandover(handover record.Handover, source *status.StopCheck, 
 		}
 	}
 	if handover == record.HandoverPromotion {
-		return cmp.Or(v.CheckOtherPrimary(source, sourceErr), v.checkSourceHasEnded(source))
+		return cmp.Or(v.CheckOtherPrimary(attempt), v.checkSourceHasEnded(attempt))
 	}
-	return v.checkSourceCanStop(handover, source, sourceErr)
-}
-
-// isCredentialRefusal reports whether the source runs, and will refuse a stop as it has refused the check.
-func isCredentialRefusal(sourceErr error) bool {
-	if sourceErr == nil {
-		return false
-	}
-	code := record.ConvertError(sourceErr).Code
-	return code == record.CodeUnauthenticated || code == record.CodePermissionDenied
+	return v.checkSourceCanStop(handover, source, attempt.SourceFailure)
 }
 
 // CheckOtherPrimary says why a promotion would leave two clusters that accept writes, or returns "".
-func (v View) CheckOtherPrimary(source *status.StopCheck, sourceErr error) string {
-	switch {
-	case isCredentialRefusal(sourceErr):
+func (v View) CheckOtherPrimary(attempt HandoverAttempt) string {
+	switch source, failure := attempt.Source, attempt.SourceFailure; {
+	case pull.IsCredentialRefusal(failure):
 		return fmt.Sprintf("the source runs, and would go on accepting writes: %v; "+
-			"correct the standby's credentials, or end the source's nodes", sourceErr)
+			"correct the standby's credentials, or end the source's nodes", failure)
+	case attempt.IsForced:
+	case failure != nil && failure.Code != record.CodeUnavailable && failure.Code != record.CodeCursorExpired:
+		// Only silence, or another cluster at its endpoints, suggests that the source has ended.
+		return fmt.Sprintf("the source may be serving, but the standby cannot ask it: %v; "+
+			"correct the standby's flags, or use --force once the source has ended", failure)
 	case source == nil || source.ClusterID != v.Map.Source.ClusterID:
 	case source.StoppedFor != "" && source.StoppedFor != v.Map.ClusterID:
 		return "the source has stopped for another standby, cluster " + source.StoppedFor +
@@ -121,17 +132,18 @@ func (v View) CheckOtherPrimary(source *status.StopCheck, sourceErr error) strin
 	return ""
 }
 
-func (v View) checkSourceHasEnded(source *status.StopCheck) string {
-	if source != nil && source.ClusterID == v.Map.Source.ClusterID && source.StoppedFor == "" &&
-		source.UnavailableShards == "" && !source.IsBucketUnconfirmed {
+func (v View) checkSourceHasEnded(attempt HandoverAttempt) string {
+	source := attempt.Source
+	if !attempt.IsForced && source != nil && source.ClusterID == v.Map.Source.ClusterID && source.StoppedFor == "" &&
+		(source.UnavailableShards == "" || source.IsRecovering) && !source.IsBucketUnconfirmed {
 		return "the source is serving, and a promotion would stop it permanently; use 'qshard switchover', or --force"
 	}
 	return ""
 }
 
-func (v View) checkSourceCanStop(handover record.Handover, source *status.StopCheck, sourceErr error) string {
+func (v View) checkSourceCanStop(handover record.Handover, source *status.StopCheck, sourceErr *record.Error) string {
 	switch {
-	case isCredentialRefusal(sourceErr):
+	case pull.IsCredentialRefusal(sourceErr):
 		return fmt.Sprintf("the source refuses to stop: %v; correct the standby's credentials", sourceErr)
 	case source == nil:
 		return fmt.Sprintf("the source cannot be asked to stop: %v; if it has ended, use 'qshard promote'", sourceErr)

@@ -1,7 +1,6 @@
 package health
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -42,6 +41,11 @@ func TestHandoverIsCheckedBeforeAnythingStops(t *testing.T) {
 			source:   &status.StopCheck{ClusterID: "source", StoppedFor: "x"},
 			refusals: [3]string{"another", "another", "another"},
 		},
+		"unknown lag": {nodereport.Standby{UnsyncedCount: 1}, outage, [3]string{"the lag of", "the lag of", ""}},
+		"moving shard": {
+			source:   &status.StopCheck{ClusterID: "source", UnavailableShards: "shard 7", IsRecovering: true},
+			refusals: [3]string{"shard 7", "shard 7", "is serving"},
+		},
 		"dead owner": {
 			source:   &status.StopCheck{ClusterID: "source", UnavailableShards: "shard 7"},
 			refusals: [3]string{"shard 7", "shard 7", ""},
@@ -49,9 +53,32 @@ func TestHandoverIsCheckedBeforeAnythingStops(t *testing.T) {
 	} {
 		for index, expected := range c.refusals {
 			handover := record.HandoverSwitchover + record.Handover(index)
-			actual := newStandbyView(c.standby).CheckHandover(handover, c.source, errors.New("no route"))
+			attempt := HandoverAttempt{Handover: handover, Source: c.source}
+			if c.source == nil {
+				attempt.SourceFailure = record.Errorf(record.CodeUnavailable, "no route")
+			}
+			actual := newStandbyView(c.standby).CheckHandover(attempt)
 			if !strings.Contains(actual, expected) || (actual == "") != (expected == "") {
 				t.Errorf("%s: handover %d is refused with %q, expected %q", name, handover, actual, expected)
+			}
+		}
+	}
+}
+
+func TestOnlySilenceShowsThatASourceHasEnded(t *testing.T) {
+	// refusals are those of a promotion without and with force.
+	for code, refusals := range map[record.Code][2]string{
+		record.CodeUnavailable: {}, record.CodeCursorExpired: {},
+		record.CodeInvalidArgument:  {"cannot ask", ""},
+		record.CodeUnauthenticated:  {"the source runs", "the source runs"},
+		record.CodePermissionDenied: {"the source runs", "the source runs"},
+	} {
+		for index, expected := range refusals {
+			actual := newStandbyView(nodereport.Standby{}).CheckHandover(HandoverAttempt{
+				Handover: record.HandoverPromotion, IsForced: index == 1, SourceFailure: record.Errorf(code, "failure"),
+			})
+			if !strings.Contains(actual, expected) || (actual == "") != (expected == "") {
+				t.Errorf("%v: promotion %d is refused with %q, expected %q", code, index, actual, expected)
 			}
 		}
 	}
@@ -74,7 +101,8 @@ func TestHandoverNeedsAReportOnEveryShard(t *testing.T) {
 			}
 			source := &status.StopCheck{ClusterID: "source", StoppedFor: "standby"}
 			for handover := record.HandoverSwitchover; handover <= record.HandoverPromotion; handover++ {
-				if refusal := v.CheckHandover(handover, source, nil); (refusal == "") != isKnown {
+				refusal := v.CheckHandover(HandoverAttempt{Handover: handover, Source: source})
+				if (refusal == "") != isKnown {
 					t.Errorf("with the reports %+v and %+v handover %d gets %q", first, second, handover, refusal)
 				}
 			}

@@ -54,9 +54,10 @@ func (v View) describeStandby() *status.Standby {
 			standby.LagMs = max(standby.LagMs, next.Lag.Milliseconds())
 			standby.CopyingShardCount += next.IncompleteCount
 			standby.StoppedShardCount += next.StoppedCount
+			standby.UnknownShardCount += next.UnsyncedCount
 		}
 	}
-	standby.UnknownShardCount = v.countUndescribedShards()
+	standby.UnknownShardCount += v.countUndescribedShards()
 	if lossTimeMs != 0 {
 		standby.LastSourceLoss = time.UnixMilli(lossTimeMs).UTC()
 	}

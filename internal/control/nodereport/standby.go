@@ -11,8 +11,10 @@ type Standby struct {
 	ShardCount int `json:",omitzero"`
 	// Lag is the age of the oldest acknowledged write that a shard may lack.
 	Lag time.Duration `json:",omitzero"`
-	// BacklogAge is the Lag of the shards for which the source has more flushed entries than it has sent.
+	// BacklogAge is the Lag without the writes that the source has not flushed.
 	BacklogAge time.Duration `json:",omitzero"`
+	// UnsyncedCount complete shards have not ended a pull yet, so that Lag and BacklogAge leave them out.
+	UnsyncedCount int `json:",omitzero"`
 	// HorizonLead is for how long a shard would refuse new request IDs, since it lacks some from a clock that is ahead.
 	HorizonLead time.Duration `json:",omitzero"`
 	// IncompleteCount shards are in their initial copy. StoppedCount have a failure that no retry can overcome.

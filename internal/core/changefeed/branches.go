@@ -22,7 +22,7 @@ var errDiscardedCursor = record.Errorf(record.CodeCursorExpired,
 func (p *poll) readInHistory(
 	m *clustermap.Map, source Source, position change.Position, query changelog.Query,
 ) change.Section {
-	losses := findLossReports(m.LossReports, position)
+	losses := findLossReports(m, position)
 	if m.Timelines.IsForeign(position.GetTimelineEpoch(), position.Timeline) || m.IsDiscarded(position.LossEpoch) ||
 		mayBeFromVersion2(m, position) {
 		return change.Section{End: position, State: change.Failed, Failure: errDiscardedCursor}
@@ -44,7 +44,7 @@ func (p *poll) readInHistory(
 	last := len(section.Items) - 1
 	if endsWithLoss := last >= 0 && section.Items[last].LossEpoch != 0; section.End.NextIndex != 0 && !endsWithLoss {
 		limit := m.Shards[position.Shard].Current().Epoch
-		if pending := findLossReports(m.LossReports, section.End); len(pending) > 0 {
+		if pending := findLossReports(m, section.End); len(pending) > 0 {
 			limit = pending[0].Epoch
 		}
 		section.End.LossEpoch = max(section.End.LossEpoch, m.FindBranchEpoch(limit))

@@ -113,10 +113,12 @@ func (p *poll) requestConfirmations() {
 	}
 }
 
-// findLossReports returns the shard's reports that the consumer has not had.
-func findLossReports(all []clustermap.LossReport, position change.Position) []clustermap.LossReport {
+// findLossReports returns the shard's reports that the consumer has not had. It omits those from before a promotion:
+// the standby has pulled such entries again, or else the promotion's own report covers them.
+func findLossReports(m *clustermap.Map, position change.Position) []clustermap.LossReport {
+	all := m.LossReports
 	first, _ := slices.BinarySearchFunc(all, clustermap.LossReport{
-		Shard: position.Shard, Epoch: position.LossEpoch + 1,
+		Shard: position.Shard, Epoch: max(position.LossEpoch+1, m.Source.PromotionEpoch),
 	}, clustermap.CompareLossReports)
 	end := first
 	for end < len(all) && all[end].Shard == position.Shard {

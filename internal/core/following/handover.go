@@ -21,6 +21,9 @@ type handoverState struct {
 	// progressAt is when the source last had entries for the shard, or when the map's request rose to handover.
 	handover   record.Handover
 	progressAt time.Duration
+	// stallTime has since gone into pulls that gave nothing, the last of which ended at stalledAt. It leaves out the
+	// time in which the standby could not pull.
+	stallTime, stalledAt time.Duration
 	// isSealed ends the pulls of this ownership. isFinal says that the shard has every write of the source.
 	isSealed, isFinal bool
 	// isBehind says that the last section left flushed entries to pull.
@@ -59,11 +62,18 @@ func (r *shardRead) checkNewPrimary(request *pull.Request) *record.Error {
 		"the source has stopped for another standby, cluster %s", newPrimaryID)
 }
 
+func (f *follower) recordProgress(now time.Duration) {
+	f.progressAt, f.stallTime, f.stalledAt = now, 0, now
+}
+
+// recordStall counts a pull that was sent at sentAt and gave nothing, with the usual interval before it.
+func (f *follower) recordStall(sentAt, now time.Duration) {
+	f.stallTime += min(now-max(sentAt-2*retryInterval, f.stalledAt), maxCountedInterval)
+	f.stalledAt = now
+}
+
 // recordSection follows the appending of all of a section's entries.
-func (f *follower) recordSection(section *pull.Section, now time.Duration) {
-	if len(section.Entries) > 0 || section.State == change.HasMore {
-		f.progressAt = now
-	}
+func (f *follower) recordSection(section *pull.Section) {
 	f.isBehind = section.State != change.CaughtUp
 	if section.IsFinal {
 		f.isFinal = true
@@ -83,6 +93,9 @@ func (p *Puller) advanceHandover() (hasChanged bool) {
 	if handover == record.HandoverNone {
 		return false
 	}
+	if handover == record.HandoverPromotion {
+		p.sendStops()
+	}
 	for _, f := range p.followers {
 		switch {
 		case f.isSealed:
@@ -90,13 +103,19 @@ func (p *Puller) advanceHandover() (hasChanged bool) {
 				readyCount++
 			}
 		case handover != f.handover:
-			f.handover, f.progressAt, f.dueAt = handover, now, now
-		case handover == record.HandoverPromotion && now-f.progressAt >= progressTimeout && f.IsComplete():
+			f.handover, f.dueAt = handover, now
+			f.recordProgress(now)
+		case handover == record.HandoverPromotion && p.hasSourceFailed(f, now) && f.IsComplete():
 			f.seal()
 		}
 	}
 	hasChanged, p.readyCount = readyCount != p.readyCount, readyCount
 	return hasChanged
+}
+
+// hasSourceFailed reports whether the source was asked for progressTimeout, and has given the shard nothing.
+func (p *Puller) hasSourceFailed(f *follower, now time.Duration) bool {
+	return f.stallTime >= progressTimeout || now-f.progressAt >= progressTimeout && p.isOwnerSilent(f.GetID())
 }
 
 // listHandovers returns nodereport.Standby.Handovers.
@@ -111,7 +130,7 @@ func (p *Puller) listHandovers() (handovers []nodereport.Handover) {
 		handover := nodereport.Handover{Shard: f.GetID(), Epoch: end.Epoch, SourceEpoch: position.MaxEpoch}
 		switch {
 		case !f.isSealed:
-			handover.Blocker = f.describeWait(m.Source.Handover)
+			handover.Blocker = p.describeWait(f, m.Source.Handover)
 		case !isFlushed || !f.IsComplete():
 			handover.Blocker = "it is storing its last entries in the standby's bucket"
 		case !f.isFinal:
@@ -122,8 +141,10 @@ func (p *Puller) listHandovers() (handovers []nodereport.Handover) {
 	return handovers
 }
 
-func (f *follower) describeWait(handover record.Handover) string {
+func (p *Puller) describeWait(f *follower, handover record.Handover) string {
 	switch {
+	case p.config.GetBudgetBytes() <= 0:
+		return "the standby's node has no capacity for entries, since its bucket is slow or its memory is full"
 	case f.failure != nil:
 		return "its pull from the source fails: " + f.failure.Message
 	case f.isBehind:

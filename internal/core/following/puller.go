@@ -33,7 +33,7 @@ const (
 type Link interface {
 	// FetchRoutes asks the source for its routes.
 	FetchRoutes(ctx context.Context) (*wire.Routes, error)
-	// Pull sends request to the node at an address from the routes, and returns the reply's body.
+	// Pull sends request to pull.AllEndpoints or the node at an address from the routes, and returns the reply's body.
 	Pull(ctx context.Context, address string, request *pull.Request) ([]byte, error)
 	// CheckStop asks the source whether it could stop.
 	CheckStop(ctx context.Context) (status.StopCheck, error)
@@ -71,9 +71,10 @@ type follower struct {
 	Shard
 	isPulling bool
 	dueAt     time.Duration
-	// The shard has every write that the source had acknowledged at syncedAt. Without isSynced, that is its takeover.
-	syncedAt time.Duration
-	isSynced bool
+	// With isSynced, the shard has every write that the source had acknowledged at syncedAt, and every one that the
+	// source had flushed at caughtUpAt. Without, no pull has ended, and both are its takeover.
+	syncedAt, caughtUpAt time.Duration
+	isSynced             bool
 	// failure is that of the last pull.
 	failure *record.Error
 	handoverState
@@ -100,12 +101,15 @@ type Puller struct {
 	// reservedBytes of the capacity for writes belong to those requests.
 	reservedBytes int64
 	// readyCount shards were ready for the promotion at the last Tick.
-	readyCount int
+	readyCount  int
+	stopTargets map[string]*stopTarget
 }
 
 // NewPuller returns a Puller, which does nothing unless the map is a standby's.
 func NewPuller(config PullerConfig) *Puller {
-	return &Puller{config: config, needsRoutes: true, requestCounts: map[string]int{}}
+	return &Puller{
+		config: config, needsRoutes: true, requestCounts: map[string]int{}, stopTargets: map[string]*stopTarget{},
+	}
 }
 
 // Tick adopts the node's current shards, and sends the requests that are due. It reports whether the controller should
@@ -132,9 +136,9 @@ func (p *Puller) updateFollowers() {
 		known[f.Shard] = f
 	}
 	p.followers = nil
+	now := p.config.Executor.Now()
 	for _, shard := range p.shards {
-		p.followers = append(p.followers,
-			cmp.Or(known[shard], &follower{Shard: shard, syncedAt: p.config.Executor.Now()}))
+		p.followers = append(p.followers, cmp.Or(known[shard], &follower{Shard: shard, syncedAt: now, caughtUpAt: now}))
 	}
 }
 
@@ -189,9 +193,9 @@ func (p *Puller) sendRequests() {
 			continue
 		}
 		switch position, isReady := f.GetSource(); {
-		case !isReady:
 		case node == wire.NoNode:
-			p.recordFailure(f, cmp.Or(p.routeFailure, errNoOwner))
+			p.recordFailure(f, cmp.Or(p.routeFailure, errNoOwner), now)
+		case !isReady:
 		case position.Phase != record.SourceCopying:
 			groups[node].due = append(groups[node].due, f)
 		case p.copyCount < maxCopyCount:
@@ -270,7 +274,7 @@ func (p *Puller) finishRequest(
 	for index, f := range followers {
 		f.isPulling = false
 		if err != nil {
-			p.recordFailure(f, record.ConvertError(err))
+			p.recordFailure(f, record.ConvertError(err), sentAt)
 		} else {
 			p.applySection(f, request.Cursors[index].Position, &reply.Sections[index], sentAt, interval)
 		}
@@ -283,34 +287,44 @@ func (p *Puller) applySection(
 	f *follower, requested record.SourcePosition, section *pull.Section, sentAt, interval time.Duration,
 ) {
 	if section.State == change.Failed {
-		p.recordFailure(f, section.Failure)
+		p.recordFailure(f, section.Failure, sentAt)
 		return
 	}
 	now := p.config.Executor.Now()
 	f.failure, f.dueAt = nil, now+retryInterval
+	p.maybeEstimateSyncTime(f)
+	if len(section.Entries) > 0 || section.State == change.HasMore || section.IsFinal {
+		f.recordProgress(now)
+	} else {
+		f.recordStall(sentAt, now)
+	}
 	if position, isReady := f.GetSource(); !isReady || position != requested || f.isSealed {
 		return
 	}
 	if f.AppendFromSource(section.Entries) < len(section.Entries) {
 		return
 	}
-	f.recordSection(section, now)
+	f.recordSection(section)
 	// The reply was built after sentAt, so no clocks are compared.
-	if syncedAt := sentAt - section.Age; section.HasAge && (!f.isSynced || syncedAt > f.syncedAt) {
-		f.syncedAt, f.isSynced = syncedAt, true
+	if section.HasAge {
+		f.syncedAt = max(f.syncedAt, sentAt-section.Age)
 	}
 	switch section.State {
 	case change.HasMore:
 		f.dueAt = now
 	case change.CaughtUp:
-		f.dueAt = now + interval
+		f.dueAt, f.caughtUpAt = now+interval, sentAt
 	default:
 	}
 }
 
-func (p *Puller) recordFailure(f *follower, failure *record.Error) {
+func (p *Puller) recordFailure(f *follower, failure *record.Error, sentAt time.Duration) {
 	now := p.config.Executor.Now()
 	f.dueAt = now + retryInterval
+	p.maybeEstimateSyncTime(f)
+	if !isFromRunningSource(failure) {
+		f.recordStall(sentAt, now)
+	}
 	if failure.Cause == record.CauseNode {
 		return
 	}
@@ -318,12 +332,17 @@ func (p *Puller) recordFailure(f *follower, failure *record.Error) {
 	if isPermanent(failure) {
 		f.dueAt = now + idleInterval
 	}
-	if !f.isSynced {
-		// An earlier owner knew more, but this one has only the last commit time.
-		lastTimeMs := max(f.GetLastTimeUs()/1000, p.config.GetMap().CreatedMs)
-		age := time.Duration(max(p.config.GetClusterTimeMs()-lastTimeMs, 0)) * time.Millisecond
-		f.syncedAt, f.isSynced = now-age, true
+}
+
+// maybeEstimateSyncTime follows the first pull of an ownership. An earlier owner knew more, but this one has only the
+// last commit time, until a reply has an age.
+func (p *Puller) maybeEstimateSyncTime(f *follower) {
+	if f.isSynced {
+		return
 	}
+	lastTimeMs := cmp.Or(f.GetLastTimeUs()/1000, p.config.GetMap().CreatedMs)
+	syncedAt := p.config.Executor.Now() - time.Duration(max(p.config.GetClusterTimeMs()-lastTimeMs, 0))*time.Millisecond
+	f.syncedAt, f.caughtUpAt, f.isSynced = syncedAt, syncedAt, true
 }
 
 // isPermanent reports whether only an operator can end a failure.

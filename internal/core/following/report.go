@@ -22,13 +22,14 @@ func (p *Puller) Describe() *nodereport.Standby {
 		position, _ := f.GetSource()
 		report.LossTimeMs = max(report.LossTimeMs, position.LossTimeMs)
 		report.HorizonLead = max(report.HorizonLead, time.Duration(position.HorizonMs-nowMs)*time.Millisecond)
-		if f.IsComplete() {
-			report.Lag = max(report.Lag, now-f.syncedAt)
-		} else {
+		switch {
+		case !f.IsComplete():
 			report.IncompleteCount++
-		}
-		if f.isBehind {
-			report.BacklogAge = max(report.BacklogAge, now-f.syncedAt)
+		case !f.isSynced:
+			report.UnsyncedCount++
+		default:
+			report.Lag = max(report.Lag, now-f.syncedAt)
+			report.BacklogAge = max(report.BacklogAge, now-max(f.syncedAt, f.caughtUpAt))
 		}
 		if f.failure == nil {
 			continue

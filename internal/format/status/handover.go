@@ -33,6 +33,8 @@ type StopCheck struct {
 	StoppedFor string `json:"stopped_for,omitempty"`
 	// UnavailableShards names those that do not serve, or is empty.
 	UnavailableShards string `json:"unavailable_shards,omitempty"`
+	// IsRecovering says that there are such shards, and that all of them will serve again without an operator.
+	IsRecovering bool `json:"recovering,omitempty"`
 	// IsBucketUnconfirmed says that the bucket has not answered the controller's probes in time, or has lost the map.
 	IsBucketUnconfirmed bool `json:"bucket_unconfirmed,omitempty"`
 }

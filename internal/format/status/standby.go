@@ -10,7 +10,7 @@ const (
 	StandbyFollowing = "following"
 	// StandbyStopped has shards that cannot follow until an operator acts.
 	StandbyStopped = "stopped"
-	// StandbyUnknown has shards that no report describes, which may be in any state. The others are following.
+	// StandbyUnknown has shards whose state or lag no report gives. The others are following.
 	StandbyUnknown = "unknown"
 )
 
@@ -19,7 +19,7 @@ type Standby struct {
 	SourceClusterID string `json:"source_cluster_id"`
 	State           string `json:"state"`
 	// LagMs bounds the age of the oldest acknowledged write that the standby lacks. It leaves out UnknownShardCount
-	// shards, which no reporting owner serves.
+	// shards, which no reporting owner serves, or whose owner has not heard from the source yet.
 	LagMs             int64 `json:"lag_ms"`
 	CopyingShardCount int   `json:"copying_shard_count"`
 	StoppedShardCount int   `json:"stopped_shard_count"`

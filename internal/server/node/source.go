@@ -83,11 +83,14 @@ func (l *sourceLink) FetchRoutes(ctx context.Context) (*wire.Routes, error) {
 	return client.SourceLink{Client: source}.FetchRoutes(ctx)
 }
 
-// Pull requires an earlier FetchRoutes that has succeeded.
+// Pull uses the client of the last FetchRoutes.
 func (l *sourceLink) Pull(ctx context.Context, address string, request *pull.Request) ([]byte, error) {
 	l.mutex.Lock()
 	source := l.client
 	l.mutex.Unlock()
+	if source == nil {
+		return nil, record.Errorf(record.CodeUnavailable, "the standby has no client of its source")
+	}
 	return client.SourceLink{Client: source}.Pull(ctx, address, request)
 }
 

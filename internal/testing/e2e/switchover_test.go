@@ -17,6 +17,8 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/format/pull"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
@@ -106,6 +108,7 @@ func TestApplicationAcrossASwitchoverAndBack(t *testing.T) {
 	next := standby.startFollowingStandby(2 * followedConfig.ShardCount)
 	next.runCommand("", "switchover").expectSuccess()
 	next.runCommand("", "add", "a", "c", "count", "1").expectOutput("6\n")
+	standby.runCommand("", "switchover").expectFailure("has since stopped")
 }
 
 func TestBenchWithBothClustersEndpointsOutlastsASwitchover(t *testing.T) {
@@ -269,6 +272,25 @@ func TestSwitchoverNamesALossOfTheSource(t *testing.T) {
 	}
 }
 
+// sendForcedStop sends a promotion's request with the standby's token, without the check that precedes it.
+func sendForcedStop(t *testing.T, endpoint string, layout security.Layout) error {
+	t.Helper()
+	tlsConfig, err := security.LoadClientTLS(layout.GetCAFile())
+	requireSuccess(t, err)
+	token, err := security.ReadTokenFile(layout.GetNamedTokenFile("standby"))
+	requireSuccess(t, err)
+	source, err := client.New(client.Options{Endpoints: []string{endpoint}, TLS: tlsConfig, Token: token})
+	requireSuccess(t, err)
+	defer source.Close()
+	ctx, link := clustertest.NewContext(t), client.SourceLink{Client: source}
+	routes, err := link.FetchRoutes(ctx)
+	requireSuccess(t, err)
+	_, err = link.Pull(ctx, routes.Nodes[0].Address, &pull.Request{
+		SourceID: source.GetClusterID(), StandbyID: "standby", Handover: record.HandoverPromotion,
+	})
+	return err
+}
+
 func TestOnlyATokenWithTheStopVerbStopsTheSource(t *testing.T) {
 	t.Parallel()
 	ports, err := devcluster.ReservePorts(512)
@@ -296,10 +318,8 @@ func TestOnlyATokenWithTheStopVerbStopsTheSource(t *testing.T) {
 	})
 	runAt(standbyPort, security.RoleAdmin, "promote").expectFailure("nothing was changed: the source runs")
 	runAt(standbyPort, security.RoleWrite, "promote", "--force").expectFailure("lacks the admin permission")
-	if output := runAt(standbyPort, security.RoleAdmin, "promote", "--force").expectSuccess(); !strings.Contains(output,
-		"loss report") {
-		t.Errorf("the promotion printed %q", output)
-	}
+	runAt(standbyPort, security.RoleAdmin, "promote", "--force").expectFailure("nothing was changed: the source runs")
+	requireError(t, sendForcedStop(t, fmt.Sprint("https://127.0.0.1:", sourcePort), layout), client.ErrPermissionDenied)
 	runAt(sourcePort, security.RoleWrite, "put", "a", "c", "k", "v").expectSuccess()
 	stopWith(t, dev, syscall.SIGTERM)
 }

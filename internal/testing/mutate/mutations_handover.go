@@ -25,14 +25,15 @@ var handoverMutations = []mutation{
 	newHandoverMutation("final_before_end", handoverFile, " && r.position.NextIndex > finalIndex", ""),
 	newHandoverMutation("unforced_takes_unflushed", handoverFile, "if request.Handover >= record.HandoverForced {",
 		"if true {"),
-	newHandoverMutation("switchover_gives_up", handoverFile, "handover == record.HandoverPromotion && ", ""),
+	newHandoverMutation("switchover_gives_up", handoverFile,
+		"handover == record.HandoverPromotion && p.hasSourceFailed(f, now)", "f.stallTime >= progressTimeout"),
 	newHandoverMutation("ready_before_flush", handoverFile, "case !isFlushed || ", "case !isFlushed && false || "),
 	newHandoverMutation("sealed_shard_appends", "core/following/puller.go", " || f.isSealed {", " {").
 		andReplace("core/following/puller.go", "f.isPulling || f.isSealed", "f.isPulling"),
 	newHandoverMutation("stop_needs_lease", "core/following/server.go", "request.Handover >= record.HandoverForced && ",
 		"request.Handover >= record.HandoverForced && s.config.CheckLease() == nil &&\n"),
 	newHandoverMutation("later_promotion_unchecked", "core/handover.go",
-		"c.getView().CheckOtherPrimary(source, err)", `""`),
+		"c.getView().CheckOtherPrimary(check.HandoverAttempt)", `""`),
 	newHandoverMutation("loss_not_reported", promotionFile, "handover.LossAfter != nil", "false"),
 	newHandoverMutation("timeline_ignores_source", promotionFile, "u.beginTimeline(sourceEpoch)", "u.beginTimeline(0)"),
 }

@@ -19,6 +19,8 @@ func TestHandover(t *testing.T) {
 	for name, run := range map[string]func(*run){
 		"switchover": (*run).switchOver, "forced": (*run).forceSwitchover, "promotion": (*run).promoteWithoutSource,
 		"race": (*run).loseRaceToOtherStandby, "no-lease": (*run).promoteWhileLeasesAreExpired,
+		"interrupted": (*run).interruptEachStep, "no-capacity": (*run).promoteWithoutCapacity,
+		"drill": (*run).drillDuringRestarts, "restart": (*run).restartBehindSource,
 	} {
 		for seed := *firstStandbySeed; seed < *firstStandbySeed+*handoverSeedCount; seed++ {
 			t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {

@@ -67,6 +67,19 @@ func (k *checker) checkPromotion(mayLose bool) {
 		k.Coverage.countIf(PathPromotionWithLoss, loss != nil)
 		k.Coverage.countIf(PathHandedOver, loss == nil)
 		k.checkSourceRequests(s, sourceShard, position, loss != nil)
+		k.checkHistoryFollowsCopy(s, end)
+	}
+}
+
+// checkHistoryFollowsCopy requires that the history of s claims none of the source's writes that its copy replaced. The
+// first entry of a copy has the time of the last of them.
+func (k *checker) checkHistoryFollowsCopy(s *shardHistory, end record.Position) {
+	for entry := s.entries[end]; entry != nil && k.violation == nil; entry = s.entries[entry.previous] {
+		if entry.HasSource() && entry.GetSource().Phase == record.SourceCopying &&
+			s.manifest.History.StartTimeUs < entry.TimeUs() {
+			k.failf("handover", "the history of shard %d starts at %d, but its copy replaces the writes through %d",
+				s.id, s.manifest.History.StartTimeUs, entry.TimeUs())
+		}
 	}
 }
 

@@ -16,10 +16,9 @@ func (r *run) loseRaceToOtherStandby() {
 	h := startHandoverRun(r)
 	defer h.close()
 	c := h.standby.Cluster
-	hasBegun := func() bool { return c.GetMap().Source.Handover != record.HandoverNone }
-	c.Link.IsLost = func(_, _ *Node) bool { return hasBegun() }
+	c.Link.IsLost = func(_, _ *Node) bool { return h.hasBegun() }
 	h.operate(status.Request{Action: status.ActionSwitchover}, true)
-	if !c.RunUntil(catchUpTimeout, hasBegun) {
+	if !c.RunUntil(catchUpTimeout, h.hasBegun) {
 		r.failf("handover", "no switchover has begun; the last answer was %v", h.lastFailure)
 		return
 	}
@@ -51,7 +50,5 @@ func (r *run) promoteWhileLeasesAreExpired() {
 	outage.Remove()
 	partition.Remove()
 	r.beginRepair()
-	if !r.pollUntil(readyTimeout, func() bool { return r.GetMap().StoppedFor != "" }) {
-		r.failf("handover", "the source has not stopped, although the promotion has reached all of its nodes")
-	}
+	h.requireSourceStop()
 }

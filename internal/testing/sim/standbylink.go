@@ -94,8 +94,11 @@ func (d sourceDialer) Pull(_ context.Context, address string, request *pull.Requ
 	if request.IsCopy() {
 		timeout += pull.CopyTimeout
 	}
-	target := d.cluster.Link.Source.network.listeners[address]
-	if d.cluster.now < d.cluster.Link.blockedUntil[request.Cursors[0].Position.Phase] {
+	link := d.cluster.Link
+	target := link.Source.network.listeners[address]
+	if address == pull.AllEndpoints {
+		target = link.Source.drawServingProcess()
+	} else if len(request.Cursors) > 0 && d.cluster.now < link.blockedUntil[request.Cursors[0].Position.Phase] {
 		target = nil
 	}
 	return d.call(target, wire.FramePull, pull.AppendRequest(nil, request), timeout)
