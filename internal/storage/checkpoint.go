@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/changelog"
@@ -217,7 +218,8 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, interval mani
 	rules := compaction.Rules{
 		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0 &&
 			!isRetained, KeepsVersions: isRetained, HasSeekableVersions: e.writesSeekableVersions(),
-		HorizonMs: min(e.requests.ForgottenBeforeMs(), end.MaxRequestTimeMs+1),
+		HorizonMs:        min(e.requests.ForgottenBeforeMs(), end.MaxRequestTimeMs+1),
+		OmitsExpiryMarks: e.GetClusterVersion() < clusterversion.V6,
 	}
 	scheduledAt, isUrgent := state.scheduledAt, state.isUrgent
 	var pacedBytes int64

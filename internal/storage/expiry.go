@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"encoding/binary"
 	"math"
 	"time"
 
@@ -78,7 +77,7 @@ func (s *Shard) probeExpiry(probe *record.Write, lookup *evaluation.Lookup, done
 func (s *Shard) logExpiry(expired *evaluation.ExpiredRecords) *record.Error {
 	previousTimeUs := s.timeUs
 	s.timeUs = max(s.timeUs, expired.LastExpiryMs*1000)
-	id := newExpiryRequestID(s.engine.getClusterTimeUs()/1000, s.id, s.expiryLog.GetExpiryPosition())
+	id := record.NewExpiryRequestID(s.engine.getClusterTimeUs()/1000, s.id, s.expiryLog.GetExpiryPosition())
 	if failure := s.expiryLog.AppendExpiry(expired.EncodeDeletes(id)); failure != nil {
 		// The shard's time moves only through the log.
 		s.timeUs = previousTimeUs
@@ -86,11 +85,4 @@ func (s *Shard) logExpiry(expired *evaluation.ExpiredRecords) *record.Error {
 	}
 	s.engine.stats.ExpiredRecordCount += int64(len(expired.Keys))
 	return nil
-}
-
-// newExpiryRequestID returns a UUIDv7 that no other entry has.
-func newExpiryRequestID(timeMs int64, shard record.ShardID, position record.Position) (id record.RequestID) {
-	binary.BigEndian.PutUint64(id[:], uint64(timeMs)<<16|0x7000|uint64(position.Epoch)&0xfff)
-	binary.BigEndian.PutUint64(id[8:], 1<<63|uint64(shard)<<40|position.Index&(1<<40-1))
-	return id
 }

@@ -85,6 +85,20 @@ func TestUnconfirmedOrPausedClockDeletesNothing(t *testing.T) {
 	}
 }
 
+// countExportedRows exports "alice", and calls afterPage after each page.
+func (l *expiryLog) countExportedRows(afterPage func()) (rowCount int) {
+	l.tb.Helper()
+	query := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1000}
+	for hasMore := true; hasMore; afterPage() {
+		page, failure := l.read(query)
+		expectCode(l.tb, failure, record.CodeOK)
+		last := page.Rows[len(page.Rows)-1]
+		query.Collection, query.Key, query.Snapshot = last.Collection, last.Key, page.Snapshot
+		rowCount, hasMore = rowCount+len(page.Rows), page.HasMore
+	}
+	return rowCount
+}
+
 func TestExportLogsDeletesOfAllRecordsThatItOmits(t *testing.T) {
 	l := newExpiryLog(t)
 	// The first page has none of them, and the second more than one error can name.
@@ -92,15 +106,7 @@ func TestExportLogsDeletesOfAllRecordsThatItOmits(t *testing.T) {
 	l.checkpoint()
 	l.isSweepBlocked = true
 	l.advance(time.Minute)
-	query, rowCount := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1000}, 0
-	for hasMore := true; hasMore; {
-		page, failure := l.read(query)
-		expectCode(t, failure, record.CodeOK)
-		last := page.Rows[len(page.Rows)-1]
-		query.Collection, query.Key, query.Snapshot = last.Collection, last.Key, page.Snapshot
-		rowCount, hasMore = rowCount+len(page.Rows), page.HasMore
-	}
-	if rowCount != 2250 || l.deleteCount != 3750 {
+	if rowCount := l.countExportedRows(func() {}); rowCount != 2250 || l.deleteCount != 3750 {
 		t.Errorf("the export has %d records after %d deletes, expected 2250 and 3750", rowCount, l.deleteCount)
 	}
 }

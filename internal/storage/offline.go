@@ -33,7 +33,9 @@ func (c *Checkpointer) AddEntries(entries []record.Entry) error {
 
 	config := Config{MemtableLimitBytes: 1}.withDefaults()
 	hasWrite := interval.EndIndex > 0
-	rules := compaction.Rules{CoveredIndex: previous.Checkpoint.Position.Index, KeepsVersions: hasWrite}
+	rules := compaction.Rules{
+		CoveredIndex: previous.Checkpoint.Position.Index, KeepsVersions: hasWrite, OmitsExpiryMarks: true,
+	}
 	steps := compaction.PlanCheckpoint(memtables, rules, int64(config.TableBytes))
 	output, err := pipeline.EncodeCheckpoint(steps, func() pipeline.TableOptions {
 		c.LastTableNumber++

@@ -9,8 +9,7 @@ The condition then failed, and the next plan found a delete after the rollback's
 
 **Fix.** A difference says whether the present record has an expiry. The plan then protects it like an absent key, by a position of the log, which needs no lookup of the record. No clock takes part.
 
-**Left.** A delete that the sweep or a reader logs after the start is still a conflict, and a new rollback restores that record. Tables do not tell an expiry from a user's delete.
-Comparing the delete's commit time with `expires_at` would nearly do so, but would overwrite a user's delete of a record that awaits its sweep. A reported conflict is the safer error.
-An exact rule needs a mark on the delete in the log, in memtables, in tables and in their history, which was not built.
+**Left at first.** A delete that the sweep or a reader logged after the start was still a conflict, because tables did not tell an expiry from a user's delete.
+[expiry-counts-as-edit](expiry-counts-as-edit.md) added the mark that an exact rule needs.
 
 **Test.** `TestRollbackReplacesExpiredRecordsThatAwaitTheirDelete`.

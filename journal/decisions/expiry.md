@@ -31,13 +31,14 @@ Of two middle clocks, the previous median or the bucket's clock selects one, and
 So a stale scan, a repeat after a failover, or a row that a newer run hides costs only a lookup.
 
 **An export** reads a snapshot, which cannot see later deletes. Its first page follows step 2 with a new snapshot. A later page uses the time of the first, logs the deletes of the expired records that it meets,
-and only then omits them. The page is a function of the snapshot, so a count says which ones those are.
+and only then omits them. The page is a function of the snapshot, so the last of their keys says which ones those are.
+
+**A revision** depends on every record of its account, so step 2 applies to all of them. See [the bug](../bugs/revision-precedes-expiry.md).
 
 | Known limit | Why it stays |
 |---|---|
 | A shard time that fast clocks have pushed ahead refuses imports and rollbacks of records that expire before it. `expires_in` does not depend on it | It cannot be told from slow clocks afterwards, where the same rule prevents a revival |
 | A bucket whose clock is over 15 minutes slow makes expired records `unavailable` for that long | S3 refuses ordinary signatures at that skew |
-| A later page of an export reads its expired records again for each thousand, so very many in a row can exceed its timeout | A new export no longer has them |
 | A shard that refuses writes cannot answer for an expired record | Any design that commits before it answers shares that |
 
 ## Options

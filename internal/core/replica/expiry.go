@@ -24,7 +24,12 @@ func (o *owner) AppendExpiry(write *record.Write) *record.Error {
 	}
 	request := o.beginRequest(write.Account, record.HashAccount(write.Account))
 	if failure := o.host.admitWrite(o, len(write.Encoded), request); failure != nil {
-		return record.Errorf(record.CodeUnavailable, "the shard cannot delete an expired record: %s", failure.Message)
+		// Only damage outlasts a retry.
+		code := record.CodeUnavailable
+		if failure.Code == record.CodeDataCorrupt {
+			code = failure.Code
+		}
+		return record.Errorf(code, "the shard cannot delete an expired record: %s", failure.Message)
 	}
 	o.appendWrite(write)
 	return nil

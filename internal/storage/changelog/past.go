@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"cmp"
+	"errors"
 	"sort"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -22,20 +23,34 @@ type pastRead struct {
 	task  reads.Task
 	query record.Query
 	page  []byte
+	// hasMetDue says that an attempt has met expired records.
+	hasMetDue bool
 }
 
 // ReadPast answers a QueryExport, QueryDifference or QueryChangedKeys as of query.AtUs, and calls done later.
 // It holds nothing between pages, so another owner can continue an export.
 func (s *Shard) ReadPast(query *record.Query, caller reads.Caller, done func(page []byte, failure *record.Error)) {
 	r := &pastRead{shard: s, query: query.Clone()}
-	r.task = reads.Task{Caller: caller, NeedsOwnManifest: true, Prepare: r.prepare}
+	if query.Kind != record.QueryExport {
+		r.query.NowMs = s.reads.GetExpiryClock().DueMs
+	}
+	r.task = reads.Task{Caller: caller, NeedsOwnManifest: true, Prepare: r.prepare, Intercept: r.maybeDeleteDue}
 	r.task.Done = func(failure *record.Error) {
 		if failure != nil {
 			r.page = nil
 		}
 		done(r.page, failure)
 	}
-	s.reads.StartTask(&r.task, query.Account, cmp.Or(query.Timeout, record.DefaultQueryTimeout))
+	s.reads.StartTask(&r.task, r.query.Account, cmp.Or(query.Timeout, record.DefaultQueryTimeout))
+}
+
+func (r *pastRead) maybeDeleteDue(err error) bool {
+	due, hasDue := errors.AsType[*reader.DueError](err)
+	if hasDue {
+		r.hasMetDue = true
+		r.task.DeleteDue(due)
+	}
+	return hasDue
 }
 
 func (r *pastRead) prepare() (reads.TableRead, *record.Error) {
@@ -62,8 +77,9 @@ func (r *pastRead) prepare() (reads.TableRead, *record.Error) {
 	}
 	view, logEnd := s.reads.GetDetachedView(query.Account), state.GetLogEnd()
 	expiredThroughMs := s.reads.GetExpiryClock().DeletableMs
+	request := reader.Request{Query: query, SkipsAccountExpiry: r.hasMetDue}
 	return func(source *reader.Source) (err error) {
-		r.page, err = view.AppendPastPage(nil, source, query, index, logEnd, expiredThroughMs)
+		r.page, err = view.AppendPastPage(nil, source, request, index, logEnd, expiredThroughMs)
 		return err
 	}, nil
 }

@@ -30,6 +30,8 @@ type Rules struct {
 	HistoryStartIndex uint64
 	// HasSeekableVersions selects the keys of new version rows. It requires cluster version 5.
 	HasSeekableVersions bool
+	// OmitsExpiryMarks clears row.Row.IsExpiry, which requires cluster version 6.
+	OmitsExpiryMarks bool
 	// Range limits a merge. The zero value has all keys.
 	Range MergeRange
 	// deletions maps an account to the log index through which all of it is dropped. keepsDeletions exempts
@@ -212,6 +214,7 @@ func (s *Step) Merge(output Output) (hasMore bool, err error) {
 		if next.IsAccount() && replacement.IsZero() {
 			minIndex = rules.getMinIndex(next)
 		}
+		next.IsExpiry = next.IsExpiry && !rules.OmitsExpiryMarks
 		if rules.IsOldest && next.IsTombstone && replacement.IsZero() {
 			// The tombstone hides nothing, but the history needs the key's last write.
 			replacement = next.Revision

@@ -62,7 +62,7 @@ func (w *accountWriter) addRow(next *row.Row) {
 func (w *accountWriter) addReplacedRow(next *row.Row, replacement record.Position) {
 	version := row.Row{
 		Key: next.GetVersionKey(replacement, w.isSeekable), Value: bytes.Clone(next.Value), Revision: next.Revision,
-		ExpiresAtMs: next.ExpiresAtMs,
+		ExpiresAtMs: next.ExpiresAtMs, IsExpiry: next.IsExpiry,
 	}
 	version.Account = w.account.Account
 	w.versions = append(w.versions, version)

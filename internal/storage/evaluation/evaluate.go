@@ -83,6 +83,11 @@ func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup, next record.Re
 	e.beginAccount(&account, write, lookup)
 	verdict := e.checkConditions(write, &account, next)
 	e.reads.ReleaseView(&account.view)
+	if account.hasExpectedRevision && verdict.Kind != VerdictPending && verdict.Kind != VerdictRefused {
+		if err := e.findExpiredInAccount(write, &account); err != nil {
+			return e.describeError(err)
+		}
+	}
 	account.replaceIfExpired(&verdict)
 	return verdict
 }
@@ -144,6 +149,7 @@ func (e *Evaluator) checkConditions(write *record.Write, account *accountState, 
 	} else if !isSatisfied {
 		return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
 	}
+	account.hasExpectedRevision = write.HasIfAccountRevision
 	if write.NeedsResolution() {
 		return e.resolveOperations(write, account, next)
 	}

@@ -1,9 +1,11 @@
 package evaluation
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/reads"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
@@ -30,6 +32,49 @@ func (a *accountState) replaceIfExpired(verdict *Verdict) {
 	default:
 		*verdict = Verdict{Kind: VerdictExpired, Expired: new(a.expired)}
 	}
+}
+
+// accountExpiry is the result of a search for the expired records of an account.
+type accountExpiry struct {
+	// revision is that of the account, or zero without a search.
+	revision record.Position
+	// Unless due has records, none expires before firstMs, of which 0 stands for never.
+	due     *reader.DueError
+	firstMs int64
+}
+
+// search is task code. It does nothing unless the condition of write holds for revision.
+func (a *accountExpiry) search(
+	source *reader.Source, view *reader.View, write *record.Write, revision record.Position, nowMs int64,
+) error {
+	if *a = (accountExpiry{}); !write.HasIfAccountRevision || revision != write.IfAccountRevision {
+		return nil
+	}
+	err := view.CheckUnexpired(source, write.Account, revision, nowMs)
+	if a.due, _ = errors.AsType[*reader.DueError](err); err != nil && a.due == nil {
+		return err
+	}
+	a.revision, a.firstMs = revision, source.GetFirstExpiryMs()
+	return nil
+}
+
+// findExpiredInAccount is for a write whose IfAccountRevision holds at the end of the log. The delete of any expired
+// record would make it fail.
+func (e *Evaluator) findExpiredInAccount(write *record.Write, account *accountState) error {
+	if account.lookup != nil && account.lookup.expiry.revision == write.IfAccountRevision {
+		switch found := &account.lookup.expiry; {
+		case found.due != nil && found.due.LastExpiryMs <= account.clock.DueMs:
+			for index := range found.due.Keys {
+				account.addExpired(&found.due.Keys[index], found.due.LastExpiryMs)
+			}
+			return nil
+		case found.due == nil && (found.firstMs == 0 || found.firstMs > account.clock.DueMs):
+			return nil
+		}
+	}
+	view := e.reads.AcquireView(write.Account)
+	defer e.reads.ReleaseView(&view)
+	return view.CheckUnexpired(account.source, write.Account, write.IfAccountRevision, account.clock.DueMs)
 }
 
 // NewExpiryProbe returns the argument of FindExpired for keys of one account. Its request ID is zero.

@@ -37,6 +37,7 @@ type Lookup struct {
 	isIndexedRequest bool
 	evictedCount     int64
 	accountRevision  record.Position
+	expiry           accountExpiry
 	// records has the state of the record that each operation reads.
 	records []recordState
 	// The key of an append rises while the lookup runs. So nextKeys has the lowest name that exists from its key at
@@ -76,7 +77,7 @@ func (l *Lookup) prepare() (reads.TableRead, *record.Error) {
 	_, l.isIndexedRequest = e.requests.Find(e.scope, key)
 	isProbe := write.ID == record.RequestID{}
 	needsRequest := !isProbe && (l.isIndexedRequest || e.mayPrecedeBase(key) || e.mayBeEvicted(key))
-	recentRequests := e.listMemtableRequests()
+	recentRequests, nowMs := e.listMemtableRequests(), e.reads.GetExpiryClock().DueMs
 	return func(source *reader.Source) (err error) {
 		if needsRequest {
 			l.request = searchMemtables(recentRequests, key)
@@ -86,6 +87,9 @@ func (l *Lookup) prepare() (reads.TableRead, *record.Error) {
 		}
 		if err == nil && hasAccountCondition(write) {
 			l.accountRevision, err = view.FindRevision(source, write.Account)
+		}
+		if err == nil {
+			err = l.expiry.search(source, &view, write, l.accountRevision, nowMs)
 		}
 		if err == nil {
 			err = l.findRecords(source, &view)

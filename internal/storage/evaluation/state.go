@@ -61,6 +61,8 @@ type accountState struct {
 	readCount int
 	clock     reads.ExpiryClock
 	expired   ExpiredRecords
+	// hasExpectedRevision says that the write has IfAccountRevision, and that the log satisfies it.
+	hasExpectedRevision bool
 }
 
 // maybeUseLookup reads lookup instead of the tables. What the memtables do not decide has not changed since it began.

@@ -85,7 +85,9 @@ type Account struct {
 	// FirstIndex share it.
 	PinnedBytes int64
 	FirstIndex  uint64
-	rows        sortedRows
+	// FirstExpiryMs is at most the expiry of any row, replaced ones too, or 0 if none has one.
+	FirstExpiryMs int64
+	rows          sortedRows
 	// tombstoneCount is at least the number of tombstones in rows.
 	tombstoneCount int
 }
@@ -134,6 +136,7 @@ func (a *Account) readRow(index int, dst *row.Row) {
 		dst.ExpiresAtMs = int64(binary.LittleEndian.Uint64(entry[location.nameOffset+uint32(location.nameLength):]))
 	}
 	dst.Revision, dst.DeletionIndex, dst.IsTombstone = entry.Position(), 0, location.valueLength < 0
+	dst.IsExpiry = location.valueLength == expiryDeleteLength
 }
 
 // FindRow stores the record or tombstone of key in dst, if there is one.

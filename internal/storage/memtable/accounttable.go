@@ -10,30 +10,35 @@ import (
 // hashSeed is secret, so that no client can choose names that collide. No result depends on it.
 var hashSeed = maphash.MakeSeed()
 
-// accountID stands for an account's name: two independent 64-bit hashes, one of them keyed.
-type accountID struct{ keyedHash, accountHash uint64 }
+// AccountID stands for an account's name: two independent 64-bit hashes, one of them keyed.
+type AccountID struct{ keyedHash, accountHash uint64 }
 
-func newAccountID(name []byte) accountID {
-	return accountID{maphash.Bytes(hashSeed, name), record.HashAccount(name)}
+func newAccountID(name []byte) AccountID {
+	return AccountID{maphash.Bytes(hashSeed, name), record.HashAccount(name)}
 }
 
 // AccountKey finds an account in any number of memtables.
 type AccountKey struct {
-	id   accountID
+	id   AccountID
 	name []byte
 }
 
 // NewAccountKey returns a key that aliases name.
 func NewAccountKey(name []byte) *AccountKey { return &AccountKey{newAccountID(name), name} }
 
+// GetID returns an identifier that does not retain the name.
+func (k *AccountKey) GetID() AccountID { return k.id }
+
 type accountState struct {
-	id accountID
+	id AccountID
 	// lastEntry has the account's revision, and its name at nameOffset.
 	lastEntry, deletionEntryPlusOne        uint32
 	nameOffset, nameLength                 uint16
 	orderOffset, orderCount, orderCapacity uint32
 	// tombstoneCount includes those that later rows have replaced.
 	tombstoneCount uint32
+	// firstExpirySeconds is Account.FirstExpiryMs in the struct's padding.
+	firstExpirySeconds uint32
 }
 
 // accountTable finds the state of an account. It holds no pointer, so the garbage collector skips it.
@@ -42,7 +47,7 @@ type accountTable struct {
 	states []accountState
 }
 
-func (t *accountTable) find(id accountID) *accountState {
+func (t *accountTable) find(id AccountID) *accountState {
 	number, isPresent := t.slots.Find(uint32(id.keyedHash), func(number int) bool { return t.states[number].id == id })
 	if !isPresent {
 		return nil
@@ -50,7 +55,7 @@ func (t *accountTable) find(id accountID) *accountState {
 	return &t.states[number]
 }
 
-func (t *accountTable) findOrAdd(id accountID) *accountState {
+func (t *accountTable) findOrAdd(id AccountID) *accountState {
 	if state := t.find(id); state != nil {
 		return state
 	}

@@ -1,6 +1,9 @@
 package memtable
 
 import (
+	"math"
+	"slices"
+
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -17,6 +20,19 @@ type rowExpiry struct {
 func (m *Memtable) addExpiry(timeMs int64) {
 	m.expiries = append(grow(m.expiries, 1), rowExpiry{timeMs, uint32(len(m.rows))})
 	m.NextExpiryMs, m.sizeBytes = table.SelectFirstExpiry(m.NextExpiryMs, timeMs), m.sizeBytes+expiryOverheadBytes
+}
+
+// lowerFirstExpiry rounds down, which keeps a lower bound.
+func (s *accountState) lowerFirstExpiry(timeMs int64) {
+	seconds := min(max(timeMs/1000, 1), math.MaxUint32)
+	s.firstExpirySeconds = uint32(table.SelectFirstExpiry(int64(s.firstExpirySeconds), seconds))
+}
+
+// HasExpiryDelete reports whether any row of IterateRows has IsExpiry.
+func (a *Account) HasExpiryDelete() bool {
+	return slices.ContainsFunc(a.rows.order, func(number uint32) bool {
+		return a.rows.locations[number].valueLength == expiryDeleteLength
+	})
 }
 
 // TakeExpiredKeys returns the keys of the indexed rows, replaced ones too, that expire from NextExpiryMs through

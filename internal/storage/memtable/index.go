@@ -5,6 +5,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/prefetch"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 const (
@@ -25,8 +26,12 @@ type rowLocation struct {
 	collectionLength, nameLength uint16
 }
 
-// hasExpiryBit says that the time of the record's expiry follows its name.
-const hasExpiryBit = 1 << 30
+const (
+	// hasExpiryBit says that the time of the record's expiry follows its name.
+	hasExpiryBit = 1 << 30
+	// expiryDeleteLength is the valueLength of a tombstone that an owner has logged for an expired record.
+	expiryDeleteLength = -2
+)
 
 // getOffset returns the offset of part, which is empty or aliases entry.
 func getOffset(entry record.Entry, part []byte) uint32 {
@@ -42,8 +47,9 @@ func (m *Memtable) IsIndexed() bool { return m.pendingCount == 0 }
 
 // pendingWrite is an entry whose rows are located, but not yet in its account's order.
 type pendingWrite struct {
-	id                    accountID
+	id                    AccountID
 	entry, rowCount       uint32
+	firstExpiryMs         int64
 	nameOffset, nameBytes uint16
 	isDeletion            bool
 }
@@ -75,6 +81,7 @@ func (m *Memtable) Index() {
 func (m *Memtable) locateRows(entryNumber uint32) pendingWrite {
 	entry := m.entries[entryNumber]
 	write, firstRowNumber := entry.Write(), len(m.rows)
+	var firstExpiryMs int64
 	for _, operation := range write.Operations() {
 		location := rowLocation{
 			summary: summarizeKey(operation.Collection, operation.Key), entry: entryNumber,
@@ -83,18 +90,21 @@ func (m *Memtable) locateRows(entryNumber uint32) pendingWrite {
 			nameOffset:       getOffset(entry, operation.Key), nameLength: uint16(len(operation.Key)),
 			valueOffset: getOffset(entry, operation.Value), valueLength: int32(len(operation.Value)),
 		}
-		if operation.Delete {
+		if operation.Delete && write.ID.IsExpiryAt(entry.Position()) {
+			location.valueLength = expiryDeleteLength
+		} else if operation.Delete {
 			location.valueLength = -1
 		} else if operation.ExpiresAtMs != 0 {
 			location.valueLength |= hasExpiryBit
 			m.addExpiry(operation.ExpiresAtMs)
+			firstExpiryMs = table.SelectFirstExpiry(firstExpiryMs, operation.ExpiresAtMs)
 		}
 		m.rows = append(m.rows, location)
 	}
 	return pendingWrite{
 		id: newAccountID(write.Account), entry: entryNumber, rowCount: uint32(len(m.rows) - firstRowNumber),
 		nameOffset: uint16(getOffset(entry, write.Account)),
-		nameBytes:  uint16(len(write.Account)), isDeletion: write.DeleteAccount,
+		nameBytes:  uint16(len(write.Account)), isDeletion: write.DeleteAccount, firstExpiryMs: firstExpiryMs,
 	}
 }
 
@@ -103,6 +113,9 @@ func (m *Memtable) insertWrite(write *pendingWrite, firstRowNumber uint32) {
 	state.lastEntry, state.nameOffset, state.nameLength = write.entry, write.nameOffset, write.nameBytes
 	if write.isDeletion {
 		state.deletionEntryPlusOne, state.orderCount = write.entry+1, 0
+	}
+	if write.firstExpiryMs != 0 {
+		state.lowerFirstExpiry(write.firstExpiryMs)
 	}
 	for offset := range write.rowCount {
 		m.insertRow(state, firstRowNumber+offset)

@@ -153,6 +153,7 @@ func (m *Memtable) getAccount(name []byte, state *accountState) Account {
 	account := Account{
 		Name: name, Revision: m.getPosition(state.lastEntry), rows: m.getRows(state),
 		PinnedBytes: m.SizeBytes(), FirstIndex: m.first.Index, tombstoneCount: int(state.tombstoneCount),
+		FirstExpiryMs: int64(state.firstExpirySeconds) * 1000,
 	}
 	if state.deletionEntryPlusOne > 0 {
 		account.DeletionIndex = m.getPosition(state.deletionEntryPlusOne - 1).Index

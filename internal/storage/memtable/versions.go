@@ -33,12 +33,12 @@ func (s *Sorted) ListReplacedRows() []row.Row {
 	return rows
 }
 
-// SelectReplacedRows returns the account with up to two of the rows that IterateRows leaves out of each key: the
-// last through logIndex, and then the first. It passes over all rows of the memtable, so it belongs in a task.
+// SelectReplacedRows returns the account with up to three of the rows that IterateRows leaves out of each key: the
+// last, the last through logIndex, and the first. It passes over all rows of the memtable, so it belongs in a task.
 func (a *Account) SelectReplacedRows(logIndex uint64) *Account {
 	r, selected := &a.rows, *a
 	// These are row numbers plus 1, by the index of their key in r.order.
-	numbers := make([]struct{ past, first uint32 }, len(r.order))
+	numbers := make([]struct{ last, past, first uint32 }, len(r.order))
 	isVisible := false
 	for number := range uint32(len(r.locations)) {
 		location := &r.locations[number]
@@ -51,7 +51,7 @@ func (a *Account) SelectReplacedRows(logIndex uint64) *Account {
 		}
 		key := location.getKey(r.entries)
 		if index := r.search(&key); index < len(r.order) && r.order[index] != number {
-			numbers[index].first = cmp.Or(numbers[index].first, number+1)
+			numbers[index].first, numbers[index].last = cmp.Or(numbers[index].first, number+1), number+1
 			if entry.Position().Index <= logIndex {
 				numbers[index].past = number + 1
 			}
@@ -59,6 +59,9 @@ func (a *Account) SelectReplacedRows(logIndex uint64) *Account {
 	}
 	selected.rows.order = nil
 	for _, found := range numbers {
+		if found.last > max(found.past, found.first) {
+			selected.rows.order = append(selected.rows.order, found.last-1)
+		}
 		if found.past > found.first {
 			selected.rows.order = append(selected.rows.order, found.past-1)
 		}

@@ -18,6 +18,9 @@ func (w *pageWriter) writeAtomicReads() error {
 	if err == nil {
 		w.revision, err = w.view.FindRevision(w.source, w.Query.Account)
 	}
+	if err == nil {
+		err = w.checkAccountUnexpired()
+	}
 	if err == nil && w.source.canBlock() {
 		err = w.view.fetchRecords(w.source, reads)
 	}

@@ -86,25 +86,67 @@ func (w *pastWriter) writeChangedKeys(layers []layer) error {
 	if len(w.Query.End) > 0 {
 		last.Collection, last.Name, _ = bytes.Cut(w.Query.End, []byte{0})
 	}
-	err = w.openScan(layers[:w.countChangedLayers(layers)])
-	for err == nil && !w.hasMore {
+	if err := w.checkRangeUnexpired(&last); err != nil {
+		return err
+	}
+	changed, olderRuns := w.splitLayers(layers)
+	older := &View{Manifest: &manifest.Manifest{Runs: olderRuns}}
+	for err = w.openScan(changed); err == nil && !w.hasMore; {
 		var h *keyHistory
 		h, err = w.readNextKey()
 		if h == nil || h.key.Compare(&last) > 0 {
 			break
 		}
 		if h.last.Index > max(w.scan.index, deletionIndex) {
-			err = w.add(&record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last})
+			err = w.addChangedKey(h, older)
 		}
 	}
 	return err
 }
 
-// countChangedLayers returns how many of the newest layers hold all writes after the scan's index.
-func (w *pastWriter) countChangedLayers(layers []layer) int {
+// checkRangeUnexpired covers the unchanged records from the query's cursor through last, whose expiry is a change. It
+// tries the whole account first, because only that result spares later queries the scan.
+func (w *pastWriter) checkRangeUnexpired(last *row.Key) error {
+	if !w.SkipsAccountExpiry {
+		return w.checkAccountUnexpired()
+	}
+	bounds := getAccountRange(w.Query.Account, w.Query.Collection, w.Query.Key)
+	if len(w.Query.End) > 0 {
+		bounds.End.Collection, bounds.End.Name = last.Collection, row.GetNextName(last.Name)
+	}
+	if bounds.IsEmpty() {
+		return nil
+	}
+	_, err := w.checkUnexpired(bounds)
+	return err
+}
+
+// addChangedKey omits a record that had expired at the query's time, however late its delete was logged.
+func (w *pastWriter) addChangedKey(h *keyHistory, older *View) error {
+	if h.hasExpired() && h.lastEdit.Index <= w.scan.index {
+		if h.past.revision.IsZero() {
+			if err := w.findPastRecord(older, w.source, h); err != nil {
+				return err
+			}
+		}
+		if h.past.expiresAtMs != 0 && !h.past.exists {
+			return nil
+		}
+	}
+	return w.add(&record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.getEditRevision(w.scan.index)})
+}
+
+// splitLayers returns the newest layers that hold all writes after the scan's index, and the runs of the others.
+func (w *pastWriter) splitLayers(layers []layer) (changed []layer, olderRuns []manifest.Run) {
 	count := len(layers)
 	for count > 0 && layers[count-1].account.Revision.Index <= w.scan.index {
 		count--
 	}
-	return count
+	switch count {
+	case len(layers):
+		return layers, nil
+	case 0:
+		return nil, w.view.Manifest.Runs
+	}
+	return layers[:count], w.listRunsAfter(layers[count-1])
 }

@@ -95,7 +95,7 @@ func (w *pageWriter) writeIsolatedRecord(bounds *row.Range, isReverse bool) (*ro
 		return nil, nil
 	}
 	var found row.Row
-	if !w.view.findMemtableRow(key, &found) || found.IsTombstone {
+	if !w.view.findMemtableRow(key, &found) || found.IsTombstone || w.isOmitted(&found) {
 		return nil, nil
 	}
 	w.Recorder.passRecord(key, w.gapCost, isReverse)
@@ -124,7 +124,7 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 		err = w.countWork(1)
 		switch {
 		case err != nil || next.Revision.IsZero():
-		case next.IsTombstone:
+		case next.IsTombstone || w.isOmitted(next):
 			w.gapCost++
 			w.Recorder.extend(&next.Key, &next.Key, true, isReverse)
 			if tombstoneCount++; tombstoneCount >= minSkippingRowCount {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
-	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // The work that one read may do on the event loop, and in a task before it yields its processor.
@@ -35,9 +34,12 @@ type Request struct {
 	Recorder *EmptyRangeRecorder
 	// HasFixedBuffer ends the read with ErrBufferTooSmall before a row makes its buffer grow.
 	HasFixedBuffer bool
-	// DeletedDueCount is for a later page of a snapshot, which cannot see the deletes that follow a DueError. It
-	// counts the keys of the page's earlier ones.
-	DeletedDueCount int
+	// SkipsAccountExpiry returns the account's revision even if records have expired. After the deletes of one
+	// DueError it is newer than any that preceded an expiry, so a mass expiry delays no read of a revision.
+	SkipsAccountExpiry bool
+	// OmittedThrough, unless nil, makes an export omit the expired records through that key. A later page of a
+	// snapshot cannot see the deletes that follow a DueError.
+	OmittedThrough *row.Key
 }
 
 // pageWriter appends rows to a page until it reaches its limits.
@@ -116,11 +118,8 @@ func (w *pageWriter) getValueFilter() valueFilter {
 }
 
 func (w *pageWriter) addRecord(next *row.Row) error {
-	if next.IsDue(w.Query.NowMs) {
-		return w.skipDueRecord(next)
-	}
-	if next.ExpiresAtMs != 0 {
-		w.source.firstExpiryMs = table.SelectFirstExpiry(w.source.firstExpiryMs, next.ExpiresAtMs)
+	if next.ExpiresAtMs != 0 && w.noteExpiry(next.ExpiresAtMs) {
+		return w.addDueRecord(&next.Key, next.ExpiresAtMs)
 	}
 	result := record.Row{Collection: next.Collection, Key: next.Name, Revision: next.Revision}
 	if w.Query.AcceptsExpiry {
@@ -191,8 +190,10 @@ func (w *pageWriter) writeRecord() error {
 
 func (w *pageWriter) writeRevision() (err error) {
 	w.revision, err = w.view.FindRevision(w.source, w.Query.Account)
-	if err == nil && w.revision.IsZero() {
+	if err != nil {
+		return err
+	} else if w.revision.IsZero() {
 		return errAccountNotFound
 	}
-	return err
+	return w.checkAccountUnexpired()
 }

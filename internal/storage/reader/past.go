@@ -26,10 +26,24 @@ type keyHistory struct {
 	key row.Key
 	// first and last are the key's oldest and newest put or delete that the scan has read.
 	first, last record.Position
+	// lastExpiry is the newest delete for an expiry, and lastEdit the newest of the other writes.
+	lastEdit, lastExpiry record.Position
 	// The revision of past is zero if no row is that old.
 	past, current recordState
 	// isLookedUp says that past reflects the runs that the scan leaves out. hasRow says that the page has the key.
 	isLookedUp, hasRow bool
+}
+
+// hasExpired reports whether the key's last write is the delete for an expiry.
+func (h *keyHistory) hasExpired() bool { return !h.last.IsZero() && h.last == h.lastExpiry }
+
+// getEditRevision returns the key's last write, unless that is the expiry of a put after logIndex. The put has asked
+// for its expiry, so that counts as no edit of another writer.
+func (h *keyHistory) getEditRevision(logIndex uint64) record.Position {
+	if h.hasExpired() && h.lastEdit.Index > logIndex {
+		return h.lastEdit
+	}
+	return h.last
 }
 
 type recordState struct {
@@ -113,6 +127,11 @@ func (p *pastScan) addRow(h *keyHistory, next *row.Row, replacement record.Posit
 		h.first = next.Revision
 	}
 	h.last = record.MaxPosition(h.last, record.MaxPosition(next.Revision, replacement))
+	if next.IsExpiry {
+		h.lastExpiry = record.MaxPosition(h.lastExpiry, next.Revision)
+	} else {
+		h.lastEdit = record.MaxPosition(h.lastEdit, next.Revision)
+	}
 	if next.Revision.Index <= p.index && next.Revision.IsAfter(h.past.revision) {
 		// A merge may have dropped the tombstone that replaced the row.
 		isDeleted := next.IsTombstone || !replacement.IsZero() && replacement.Index <= p.index
@@ -161,13 +180,15 @@ type pastWriter struct {
 // no past before its last deletion, as if its next write had first created it. A difference restores no record
 // that has expired by expiredThroughMs.
 func (v *View) AppendPastPage(
-	dst []byte, s *Source, query *record.Query, index uint64, logEnd record.Position, expiredThroughMs int64,
+	dst []byte, s *Source, request Request, index uint64, logEnd record.Position, expiredThroughMs int64,
 ) ([]byte, error) {
+	query := request.Query
+	request.Snapshot = index + 1
 	w := pastWriter{
-		pageWriter: pageWriter{
-			Request: Request{Query: query, Snapshot: index + 1}, source: s, view: v, data: dst, limit: query.Limit,
+		pageWriter: pageWriter{Request: request, source: s, view: v, data: dst, limit: query.Limit},
+		scan: pastScan{
+			index: index, cursorIndex: query.CursorRevision.Index, expiredThroughMs: query.AtUs / 1000,
 		},
-		scan: pastScan{index: index, cursorIndex: query.CursorRevision.Index, expiredThroughMs: query.AtUs / 1000},
 	}
 	if query.Kind == record.QueryDifference {
 		w.scan.expiredThroughMs = max(w.scan.expiredThroughMs, expiredThroughMs)
@@ -176,8 +197,8 @@ func (v *View) AppendPastPage(
 	switch {
 	case err != nil:
 	case query.Kind == record.QueryChangedKeys:
-		w.revision = logEnd
 		err = w.writeChangedKeys(layers)
+		w.revision = logEnd
 	case w.scan.deletionIndex == w.revision.Index:
 		err = errAccountNotFound
 	case query.Kind == record.QueryDifference:
@@ -239,7 +260,7 @@ func (w *pastWriter) openScan(layers []layer) error {
 	for index := range w.view.Memtables {
 		part := &w.view.Memtables[index]
 		inputs = append(inputs, part.IterateRows(&rows.bounds, false, 0))
-		if query.Kind != record.QueryChangedKeys {
+		if query.Kind != record.QueryChangedKeys || part.HasExpiryDelete() {
 			inputs = append(inputs, part.SelectReplacedRows(w.scan.index).IterateRows(&rows.bounds, false, 0))
 		}
 	}
@@ -311,13 +332,8 @@ func (w *pastWriter) writeDifferences(layers []layer) error {
 	} else if deletionIndex != 0 {
 		return errDeletedSince
 	}
-	olderRuns, count := w.view.Manifest.Runs, w.countChangedLayers(layers)
-	if count == len(layers) {
-		olderRuns = nil
-	} else if count > 0 {
-		olderRuns = w.listRunsAfter(layers[count-1])
-	}
-	if err := w.openScanAfterCursor(layers[:count]); err != nil {
+	changed, olderRuns := w.splitLayers(layers)
+	if err := w.openScanAfterCursor(changed); err != nil {
 		return err
 	}
 	return w.writeKeys(olderRuns, func(h *keyHistory) bool { return h.last.Index > w.scan.index })

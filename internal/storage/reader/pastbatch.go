@@ -169,6 +169,9 @@ func (w *pastWriter) fetchValues(keys []*keyHistory) ([]*keyHistory, error) {
 
 // addKey adds a record of an export, or a key of a difference unless its state is the same as in the past.
 func (w *pastWriter) addKey(h *keyHistory) (err error) {
+	if w.Query.Kind == record.QueryDifference && w.noteExpiry(h.current.expiresAtMs) {
+		return w.addDueRecord(&h.key, h.current.expiresAtMs)
+	}
 	var past []byte
 	if h.past.exists {
 		past, err = h.past.value.loadData(w.source)
@@ -191,7 +194,10 @@ func (w *pastWriter) addKey(h *keyHistory) (err error) {
 		HasExpiryNow: h.current.exists && h.current.expiresAtMs != 0,
 	}
 	w.encodedDifference = record.AppendDifference(w.encodedDifference[:0], difference)
-	result := record.Row{Collection: h.key.Collection, Key: h.key.Name, Revision: h.last, Value: w.encodedDifference}
+	result := record.Row{
+		Collection: h.key.Collection, Key: h.key.Name, Revision: h.getEditRevision(w.scan.index),
+		Value: w.encodedDifference,
+	}
 	if h.past.exists {
 		result.ExpiresAtMs = h.past.expiresAtMs
 	}

@@ -20,6 +20,8 @@ type View struct {
 	Manifest *manifest.Manifest
 	// EmptyRanges are known to hold no record.
 	EmptyRanges EmptyRanges
+	// ExpiryBound is from an earlier read of the account, or zero.
+	ExpiryBound ExpiryBound
 }
 
 // AddMemtable appends the account's part of a memtable that is older than those added before.
@@ -42,7 +44,9 @@ func (v *View) NarrowNewest(query *record.Query) {
 		// No older row can hide one of these, and one more record shows whether the page is the last.
 		part.Narrow(new(getListRange(query)), query.Reverse, query.Limit+1)
 	case record.QueryAccount:
-		part.Narrow(new(row.Range), false, 0)
+		if part.FirstExpiryMs == 0 {
+			part.Narrow(new(row.Range), false, 0)
+		}
 	}
 }
 

@@ -4,8 +4,13 @@ import (
 	"errors"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
 )
+
+// maxExpiryBoundCount bounds Node.expiryBounds, at about 64 bytes each.
+const maxExpiryBoundCount = 4096
 
 // ExpiryClock is what an owner knows about the present, in Unix milliseconds. The zero ExpiryClock expires nothing.
 type ExpiryClock struct {
@@ -25,19 +30,64 @@ var ErrClocksDisagree = record.Errorf(record.CodeUnavailable, "a record's expiry
 // GetExpiryClock returns that of the Store.
 func (s *Shard) GetExpiryClock() ExpiryClock { return s.store.GetExpiryClock() }
 
-// maybeDeleteDue reports whether an attempt has met expired records. It then deletes them, and repeats the attempt.
-// That ends, because the time of a read stays that of its arrival.
+// expiryBoundKey has the epoch because a later owner can reuse the log indexes of lost writes.
+type expiryBoundKey struct {
+	account memtable.AccountID
+	epoch   record.Epoch
+}
+
+// saveExpiryBound spares the later reads of a large or cold account their scan for expired records.
+func (s *Shard) saveExpiryBound(account []byte, bound reader.ExpiryBound) {
+	if bound.Index == 0 {
+		return
+	}
+	if n := s.node; n.expiryBounds == nil || len(n.expiryBounds) == maxExpiryBoundCount {
+		n.expiryBounds = map[expiryBoundKey]reader.ExpiryBound{}
+	}
+	s.node.expiryBounds[expiryBoundKey{memtable.NewAccountKey(account).GetID(), s.store.GetState().Epoch}] = bound
+}
+
+// DeleteDue logs the deletes of the expired records that an attempt of t has met, and repeats the attempt. That ends
+// if the time of the read stays that of its arrival.
+func (t *Task) DeleteDue(due *reader.DueError) {
+	if due.LastExpiryMs > t.shard.GetExpiryClock().DeletableMs {
+		t.Attempt(ErrClocksDisagree)
+	} else {
+		t.shard.store.DeleteExpired(due.Keys, t.Attempt)
+	}
+}
+
+// maybeDeleteDue reports whether an attempt has met expired records, and is therefore repeated.
 func (r *PendingRead) maybeDeleteDue(err error) bool {
 	due, hasDue := errors.AsType[*reader.DueError](err)
-	switch {
-	case !hasDue:
-	case due.LastExpiryMs > r.shard.GetExpiryClock().DeletableMs:
-		r.task.Attempt(ErrClocksDisagree)
-	default:
-		if r.continuesExport() {
-			r.deletedDueCount += len(due.Keys)
-		}
-		r.shard.store.DeleteExpired(due.Keys, r.task.Attempt)
+	if !hasDue {
+		return false
 	}
-	return hasDue
+	s, isFirst := r.shard, !r.hasMetDue
+	r.hasMetDue = true
+	if isFirst && r.canIgnoreDue() && s.store.GetState().Corruption != nil &&
+		due.LastExpiryMs <= s.GetExpiryClock().DeletableMs {
+		r.omittedThrough = &row.Everything.End
+		r.task.Attempt(nil)
+		return true
+	}
+	if r.continuesExport() {
+		r.omittedThrough = &due.Keys[len(due.Keys)-1]
+	}
+	r.task.DeleteDue(due)
+	return true
+}
+
+// canIgnoreDue reports whether the read has a result on a shard that is marked corrupt. That logs no delete, and its
+// exports are the only way to save its other records. An export that has lost its snapshot could not tell which
+// records its earlier pages have omitted.
+func (r *PendingRead) canIgnoreDue() bool {
+	switch r.query.Kind {
+	case record.QueryExport:
+		return r.continuesExport() || len(r.query.Collection) == 0
+	case record.QueryAccount, record.QueryWait, record.QueryAtomic:
+		return true
+	default:
+		return false
+	}
 }

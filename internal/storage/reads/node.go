@@ -44,6 +44,7 @@ type Node struct {
 	snapshots     snapshotSet
 	accountLists  limiter.Queue
 	emptyRanges   emptyRangeSet
+	expiryBounds  map[expiryBoundKey]reader.ExpiryBound
 	// taskCountByAccount divides pending by Task.accountHash.
 	taskCountByAccount map[uint64]int
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -62,8 +63,10 @@ type PendingRead struct {
 	accountListBytes int64
 	// lostTables have failed earlier tasks of a QueryIntactAccounts.
 	lostTables []table.ID
-	// deletedDueCount is as in reader.Request.
-	deletedDueCount int
+	// hasMissedTable says that the last attempt has got a 404, and hasMetDue that any has met expired records.
+	hasMissedTable, hasMetDue bool
+	// omittedThrough is as in reader.Request.
+	omittedThrough *row.Key
 
 	page    []byte
 	hasMore bool
@@ -119,13 +122,15 @@ func (r *PendingRead) prepare() (TableRead, *record.Error) {
 		r.recorder = new(reader.EmptyRangeRecorder)
 	}
 	var view reader.View
-	request := reader.Request{Query: query, Recorder: r.recorder, DeletedDueCount: r.deletedDueCount}
+	request := reader.Request{Query: query, Recorder: r.recorder}
+	request.SkipsAccountExpiry = r.hasMetDue || r.continuesExport()
 	if query.Kind != record.QueryExport {
 		view = s.GetDetachedView(query.Account)
 	} else if failure := r.acquireSnapshot(); failure != nil {
 		return nil, failure
 	} else {
 		view, request.Snapshot, query.NowMs = r.snapshot.view, r.snapshot.id, r.snapshot.nowMs
+		request.OmittedThrough = r.omittedThrough
 	}
 	return func(source *reader.Source) (err error) {
 		r.page, r.hasMore, err = view.AppendPage(nil, source, request)
@@ -144,20 +149,21 @@ func (r *PendingRead) observeAttempt(err error) (shouldRepeat bool) {
 	} else if r.continuesExport() {
 		r.snapshot.view.EmptyRanges = r.snapshot.view.EmptyRanges.Join(r.recorder.ListEmptyRanges())
 	}
+	_, r.hasMissedTable = errors.AsType[*reader.MissingTableError](err)
 	r.hasMetEmptyRange = errors.Is(err, reader.ErrUnknownEmptyRange)
 	return r.hasMetEmptyRange
 }
 
 func (r *PendingRead) acquireSnapshot() *record.Error {
-	s, isRestart := r.shard, r.snapshot != nil
+	s := r.shard
 	if r.query.Snapshot == 0 {
 		r.releaseSnapshot()
 		r.snapshot = s.createSnapshot(r.query.Account)
 		r.snapshot.nowMs = r.query.NowMs
 	} else {
 		r.snapshot = s.findSnapshot(&r.query)
-		if r.snapshot == nil || isRestart && r.snapshot.isDetached {
-			// On a restart, another owner has deleted a table that the snapshot cannot do without.
+		if r.snapshot == nil || r.hasMissedTable && r.snapshot.isDetached {
+			// Another owner has deleted a table that the snapshot cannot do without.
 			return errSnapshotExpired
 		}
 	}

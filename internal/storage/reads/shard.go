@@ -112,6 +112,7 @@ func (s *Shard) fillViewAfter(view *reader.View, account []byte, logIndex uint64
 	s.store.IndexMemtables()
 	state, key := s.store.GetState(), memtable.NewAccountKey(account)
 	*view = reader.View{Memtables: view.Memtables[:0], Manifest: state.Manifest, EmptyRanges: s.getEmptyRanges(account)}
+	view.ExpiryBound = s.node.expiryBounds[expiryBoundKey{key.GetID(), state.Epoch}]
 	if state.Active != nil {
 		view.AddMemtable(state.Active, key)
 	}

@@ -79,7 +79,7 @@ type Task struct {
 	cancel               context.CancelFunc
 	deadline, bucketWait time.Duration
 	accountHash          uint64
-	hasAccount           bool
+	account              []byte
 	isCallerDisconnected bool
 	hasUsedDisk          bool
 }
@@ -87,10 +87,10 @@ type Task struct {
 // GetBucketWait returns the duration of the attempts that made GETs.
 func (t *Task) GetBucketWait() time.Duration { return t.bucketWait }
 
-// StartTask runs t, and charges its GETs to account.
+// StartTask runs t, and charges its GETs to account, which must stay valid until Done.
 func (s *Shard) StartTask(t *Task, account []byte, timeout time.Duration) {
 	n, state := s.node, s.store.GetState()
-	t.shard, t.accountHash, t.hasAccount = s, record.HashAccount(account), len(account) > 0
+	t.shard, t.accountHash, t.account = s, record.HashAccount(account), account
 	t.ctx, t.cancel = context.WithCancel(bucket.WithRequester(context.Background(), t.accountHash))
 	n.taskCountByAccount[t.accountHash]++
 	t.deadline, n.pending[t] = n.config.Executor.Now()+timeout, struct{}{}
@@ -147,6 +147,7 @@ func (t *Task) Attempt(failure *record.Error) {
 				t.noteBucketResult(err)
 			}
 			t.hasUsedDisk = t.hasUsedDisk || source.HasUsedDisk()
+			t.shard.saveExpiryBound(t.account, source.GetExpiryBound())
 			t.endAttempt(err)
 		}
 	})
@@ -200,7 +201,7 @@ func (t *Task) endAttempt(err error) {
 // Only the owner can tell: each of many gateways sees a few calls of a flood, and each retry holds an HTTP connection.
 func (t *Task) newBucketRefusal(err error) *record.Error {
 	code := record.CodeUnavailable
-	if t.hasAccount && t.shard.node.taskCountByAccount[t.accountHash] > maxLightTaskCount {
+	if len(t.account) > 0 && t.shard.node.taskCountByAccount[t.accountHash] > maxLightTaskCount {
 		code = record.CodeBufferFull
 	}
 	return record.NewRefusal(code, record.CauseBucket, bucket.RequesterTimeout/2, err.Error())

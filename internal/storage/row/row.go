@@ -121,6 +121,9 @@ type Row struct {
 	// ExpiresAtMs, unless 0, is the Unix time from which the record is due for deletion.
 	ExpiresAtMs int64
 	IsTombstone bool
+	// IsExpiry marks a tombstone, or the version of one, that an owner has logged for an expired record. Tables keep
+	// it from cluster version 6 on.
+	IsExpiry bool
 	// Loader, unless nil, has yet to set Value. Only an iterator that was asked to defer values sets it.
 	Loader ValueLoader
 	// Origin, unless nil, lets a rewrite copy the compressed block of Value. It is valid as long as the row.

@@ -104,7 +104,7 @@ func (r *Row) GetOriginal() (original Row, replacement record.Position) {
 	key, replacement := r.ParseVersionKey()
 	return Row{
 		Key: key, Value: r.Value, Revision: r.Revision, ExpiresAtMs: r.ExpiresAtMs,
-		IsTombstone: bytes.HasSuffix(r.Name, []byte{1}),
+		IsTombstone: bytes.HasSuffix(r.Name, []byte{1}), IsExpiry: r.IsExpiry,
 	}, replacement
 }
 

@@ -126,7 +126,7 @@ func (b *Block) readRow(index int, dst *row.Row) (isValid bool) {
 	d := b.readKey(index, &dst.Key)
 	dst.Revision = readRevision(&d)
 	dst.Value, dst.IsTombstone = readRowValue(&d)
-	dst.DeletionIndex, dst.ExpiresAtMs = 0, 0
+	dst.DeletionIndex, dst.ExpiresAtMs, dst.IsExpiry = 0, 0, false
 	return !d.Failed()
 }
 

@@ -55,7 +55,8 @@
 // in memory, or its values 64 KiB. Its offset counts from the first key block of its stripe, or in version 3
 // of its table, where it is inverted bitwise for its checksum.
 // A group is consecutive rows with one account and collection. A row's state is 1 for a tombstone, 1 plus the Unix
-// milliseconds of its expiry if it has one, and otherwise 0. An expiry requires cluster version 5.
+// milliseconds of its expiry if it has one, and otherwise 0. An expiry requires cluster version 5. From version 6 on,
+// the tombstone of an expired record, and its version row, have the state 2.
 //
 //	key block = row count, group count, value block count: varint each
 //	            for the rows: epoch, index, state, value length: column each

@@ -16,7 +16,11 @@ import (
 const keyRowOverheadBytes = 8
 
 // A row's state is 0, tombstoneState, or that plus its expiry. So expiry costs nothing in a block without any.
-const tombstoneState = 1
+// expiryState stands for row.Row.IsExpiry. No record has it, since a put whose expiry has passed is logged as a delete.
+const (
+	tombstoneState = 1
+	expiryState    = 2
+)
 
 // keyBlockWriter encodes all of a block's rows but their values. A group is consecutive rows with the
 // same account and collection.
@@ -55,6 +59,9 @@ func (w *keyBlockWriter) add(next *row.Row) {
 		state, valueLength = tombstoneState, 0
 	} else if next.ExpiresAtMs != 0 {
 		state = tombstoneState + uint64(next.ExpiresAtMs)
+	}
+	if next.IsExpiry {
+		state = expiryState
 	}
 	w.states, w.valueLengths = append(w.states, state), append(w.valueLengths, uint64(valueLength))
 	w.decodedBytes += len(next.Name) + keyRowOverheadBytes
@@ -138,6 +145,9 @@ func (b *keyBlock) readRow(index int, dst *row.Row) {
 	state := b.states.get(index)
 	dst.Value, dst.DeletionIndex, dst.IsTombstone = nil, 0, state == tombstoneState
 	dst.ExpiresAtMs = int64(max(state, tombstoneState) - tombstoneState)
+	if dst.IsExpiry = state == expiryState; dst.IsExpiry {
+		dst.IsTombstone, dst.ExpiresAtMs = !dst.IsVersion(), 0
+	}
 }
 
 func (b *keyBlock) compareGroup(group int, key *row.Key) int {

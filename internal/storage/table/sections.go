@@ -37,7 +37,7 @@ type queuedRow struct {
 	revision                record.Position
 	nameLength, valueLength int
 	expiresAtMs             int64
-	isTombstone             bool
+	isTombstone, isExpiry   bool
 }
 
 func (q *rowQueue) isEmpty() bool { return q.start == len(q.rows) }
@@ -63,7 +63,7 @@ func (q *rowQueue) pushRow(next *row.Row) {
 		q.start, q.dataStart = 0, 0
 	}
 	q.rows = append(q.rows,
-		queuedRow{next.Revision, len(next.Name), len(next.Value), next.ExpiresAtMs, next.IsTombstone})
+		queuedRow{next.Revision, len(next.Name), len(next.Value), next.ExpiresAtMs, next.IsTombstone, next.IsExpiry})
 	q.data = append(append(q.data, next.Name...), next.Value...)
 	if !next.IsTombstone {
 		q.recordCount++
@@ -80,6 +80,7 @@ func (q *rowQueue) popRow() *row.Row {
 	q.popped.Key = row.Key{Account: q.account, Collection: q.collection, Name: data[:first.nameLength]}
 	q.popped.Value = data[first.nameLength:][:first.valueLength]
 	q.popped.Revision, q.popped.ExpiresAtMs, q.popped.IsTombstone = first.revision, first.expiresAtMs, first.isTombstone
+	q.popped.IsExpiry = first.isExpiry
 	return &q.popped
 }
 

@@ -114,32 +114,39 @@ func TestRollbackAndRestoreKeepExpiryAndReviveNothing(t *testing.T) {
 	}
 }
 
-// The background sweep may delete the records first, which spoils only that attempt.
+// writeExpired returns once the records that it has put are due. Their deletes may or may not be logged then.
+func (f *fixture) writeExpired(ctx context.Context, account string, keys ...string) {
+	f.t.Helper()
+	write := client.Write{Account: account}
+	for _, key := range keys {
+		write.Operations = append(write.Operations,
+			client.Operation{Collection: "c", Key: key, ExpiresIn: time.Millisecond})
+	}
+	_, err := f.client.Write(ctx, write)
+	requireSuccess(f.t, err)
+	// The first key shows the owner's time, and its expiry logs no delete of the others.
+	for err == nil {
+		_, err = f.client.Get(ctx, account, "c", keys[0])
+	}
+	if !errors.Is(err, client.ErrNotFound) {
+		f.t.Fatal(err)
+	}
+}
+
 func TestRollbackReplacesExpiredRecordsThatAwaitTheirDelete(t *testing.T) {
 	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2})
 	ctx := clustertest.NewContext(t)
-	const maxAttemptCount = 50
-	var result client.RollbackResult
-	for attempt := range maxAttemptCount {
-		account := fmt.Sprint("alice", attempt)
-		_, err := f.client.Put(ctx, account, "c", "old", []byte("good"))
-		requireSuccess(t, err)
-		at := time.Now()
-		time.Sleep(10 * time.Millisecond)
-		_, err = f.client.Write(ctx, client.Write{Account: account, Operations: []client.Operation{
-			{Collection: "c", Key: "old", ExpiresIn: time.Millisecond},
-			{Collection: "c", Key: "new", ExpiresIn: time.Millisecond},
-		}})
-		requireSuccess(t, err)
-		time.Sleep(50 * time.Millisecond)
-		result, err = f.client.RollBackAccount(ctx, account, client.RollbackOptions{At: at})
-		requireSuccess(t, err)
-		if result.Restored.Count == 1 && result.Deleted.Count == 1 {
-			f.expectValues(account, map[string]string{"old": "good"})
-			return
-		}
+	_, err := f.client.Put(ctx, "alice", "c", "old", []byte("good"))
+	requireSuccess(t, err)
+	at := time.Now()
+	time.Sleep(10 * time.Millisecond)
+	f.writeExpired(ctx, "alice", "clock", "old", "new")
+	result, err := f.client.RollBackAccount(ctx, "alice", client.RollbackOptions{At: at})
+	requireSuccess(t, err)
+	if result.Restored.Count != 1 || result.Deleted.Count+result.Conflicts.Count != 0 {
+		t.Errorf("the rollback gave %+v, expected only one restored record", result)
 	}
-	t.Errorf("the last of %d rollbacks gave %+v, expected one restored and one deleted record", maxAttemptCount, result)
+	f.expectValues("alice", map[string]string{"old": "good"})
 }
 
 func TestAtomicReadsSeeOneRevisionOfBusyAccounts(t *testing.T) {

@@ -5,11 +5,12 @@ const (
 	expiryEvaluationFile = "storage/evaluation/expiry.go"
 	expiryModelTest      = "TestExpiryMatchesModel"
 	revivalTest          = "TestSlowClocksAndRollbackReviveNoExpiredRecord"
+	expiryTimingTest     = "TestResultDoesNotDependOnWhenExpiryIsLogged"
 	waitTest             = "TestWaitEndsWithWriteAlsoAfterFailover"
 )
 
 var expiryMutations = []mutation{
-	replace("read_shows_expired_record", "storage/reader/page.go", "next.IsDue(w.Query.NowMs)", "false").
+	replace("read_shows_expired_record", "storage/reader/page.go", "w.noteExpiry(next.ExpiresAtMs)", "false").
 		withTest("testing/sim", expiryModelTest),
 	replace("read_hides_record_without_delete", "storage/reader/page.go", "if w.due != nil {", "if false {").
 		withTest("testing/sim", expiryModelTest),
@@ -37,6 +38,18 @@ var expiryMutations = []mutation{
 	replace("sweep_forgets_later_expiry", "storage/expirysweep.go",
 		"t.nextMs = table.SelectFirstExpiry(t.nextMs, next.ExpiresAtMs)", "").
 		withTest("storage", "TestSweepOutlastsRefusalsAndTakeover"),
+	replace("revision_precedes_expiry", "storage/reader/due.go", "w.SkipsAccountExpiry ||", "true ||").
+		withTest("storage", expiryTimingTest),
+	replace("account_condition_ignores_expiry", "storage/evaluation/evaluate.go",
+		"account.hasExpectedRevision = write.HasIfAccountRevision", "").withTest("storage", expiryTimingTest),
+	replace("expiry_counts_as_edit", "storage/reader/past.go", "return h.lastEdit", "return h.last").
+		withTest("storage", expiryTimingTest),
+	replace("difference_shows_expired_record", "storage/reader/pastbatch.go", "w.noteExpiry(h.current.expiresAtMs)",
+		"false").withTest("storage", expiryTimingTest),
+	replace("expiry_ends_detached_snapshot", "storage/reads/read.go", "r.hasMissedTable &&", "r.hasMetDue &&").
+		withTest("storage", "TestExportOutlastsCheckpointsWhileRecordsExpire"),
+	replace("expiry_ends_export_of_corrupt_shard", "storage/reads/expiry.go", "r.canIgnoreDue() &&", "false &&").
+		withTest("storage", "TestCorruptShardExportsItsUnexpiredRecords"),
 	replace("write_wakes_no_wait", "core/replica/owner.go", "o.host.waits.wakeAccount(entry)", "").
 		withTest("testing/sim", waitTest),
 	replace("client_trusts_silent_holder", "dispatch/connection.go", "l.heldCost == 0 ||", "true ||").

@@ -40,8 +40,16 @@ func (r *run) queryChangedKeys() {
 }
 
 // matchesChangedKeys reports whether reply has the keys of past, and names its deletion unless the querying backfill
-// made that.
-func (s *shardHistory) matchesChangedKeys(past accountPast, query *record.Query, reply *wire.Reply) bool {
+// made that. A record that had expired by the query's time is unchanged, unless its delete is among unmarked.
+func (s *shardHistory) matchesChangedKeys(
+	past accountPast, unmarked []record.Row, query *record.Query, reply *wire.Reply,
+) bool {
+	changed := slices.DeleteFunc(past.changed, func(change record.Row) bool {
+		then, _ := findRow(past.rows, change.Collection, change.Key)
+		expiry, _ := findRow(past.expiries, change.Collection, change.Key)
+		_, isUnmarked := findRow(unmarked, change.Collection, change.Key)
+		return change.Revision == expiry.Revision && hasExpired(then, query.AtUs/1000) && !isUnmarked
+	})
 	deletionIndex := past.deletion.Index
 	if deletion := s.entries[past.deletion]; deletion != nil {
 		for _, operation := range deletion.write.Operations() {
@@ -52,5 +60,5 @@ func (s *shardHistory) matchesChangedKeys(past accountPast, query *record.Query,
 	}
 	page, err := record.ParsePage(reply.Body, nil)
 	return reply.Failure == nil && err == nil && page.Snapshot == deletionIndex &&
-		slices.EqualFunc(page.Rows, past.changed, areRowsEqual)
+		slices.EqualFunc(page.Rows, changed, areRowsEqual)
 }

@@ -101,6 +101,15 @@ func (k *checker) checkUnexpired(request any, rows []record.Row, nowMs int64) {
 	}
 }
 
+// checkRevisionUnexpired requires that a reply with an account's revision follows the deletes of its expired records.
+func (k *checker) checkRevisionUnexpired(call *Call, arrived arrival, version accountVersion) {
+	kind := call.query.Kind
+	if (kind == record.QueryAccount || kind == record.QueryWait || kind == record.QueryAtomic) &&
+		!arrived.isOnStandby && !k.mayReportCorruption() {
+		k.checkUnexpired(call, version.rows, k.clocks.getEarliestMs(arrived.at))
+	}
+}
+
 // findEvaluationTimeMs returns a lower bound of the owner's time for a write. A commit time that has risen is exact.
 func (k *checker) findEvaluationTimeMs(s *shardHistory, entry *logEntry) int64 {
 	if entry.TimeUs() > s.findTimeUs(entry.previous) {
@@ -109,8 +118,11 @@ func (k *checker) findEvaluationTimeMs(s *shardHistory, entry *logEntry) int64 {
 	return k.clocks.getEarliestMs(entry.write.arrivedAt)
 }
 
-// listReadRows returns the records on which the operations of write depend.
+// listReadRows returns the records on which the conditions and operations of write depend.
 func (v accountVersion) listReadRows(write *record.Write) (rows []record.Row) {
+	if write.HasIfAccountRevision {
+		return v.rows
+	}
 	var seen []int
 	for _, operation := range write.Operations() {
 		index, isFound := searchRows(v.rows, operation.Collection, operation.Key)

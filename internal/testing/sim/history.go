@@ -8,6 +8,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
@@ -41,8 +42,10 @@ type checker struct {
 }
 
 type shardHistory struct {
-	id      record.ShardID
-	entries map[record.Position]*logEntry
+	// mayLackExpiryMarks says that a checkpoint may have preceded cluster version 6.
+	mayLackExpiryMarks bool
+	id                 record.ShardID
+	entries            map[record.Position]*logEntry
 	// epochs is sorted by number. A cold start skips numbers.
 	epochs []*epochHistory
 	// committed is the highest position that a reply has relied on.
@@ -112,7 +115,8 @@ func newChecker(c *Cluster) checker {
 	}
 	for id := range record.ShardID(c.Settings.ShardCount) {
 		k.shards = append(k.shards, &shardHistory{
-			id: id, entries: map[record.Position]*logEntry{},
+			mayLackExpiryMarks: c.Settings.ClusterVersion < clusterversion.V6,
+			id:                 id, entries: map[record.Position]*logEntry{},
 			manifest: &manifest.Manifest{}, logEnds: map[*Process]record.Position{},
 			epochs:          []*epochHistory{{isStarted: true}, {number: 1, isStarted: true}},
 			manifestsByETag: map[string]*manifest.Manifest{},

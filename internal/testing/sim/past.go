@@ -13,8 +13,11 @@ import (
 // accountPast is the model of an account at a past time, and of what has happened to it since.
 type accountPast struct {
 	accountVersion
-	// changed is sorted, and has the last put or delete of each key that was written since.
+	// changed is sorted, and has the last put or delete of each key that was written since. A put since then stands
+	// for its own expiry.
 	changed []record.Row
+	// expiries has the keys whose last write is an expiry, with the revision of that.
+	expiries []record.Row
 	// deletion is the position of the last deletion of the account since, or zero.
 	deletion record.Position
 }
@@ -29,11 +32,9 @@ func (s *shardHistory) findPast(current accountVersion, query *record.Query) (pa
 			return past
 		}
 		for _, operation := range new(entry.Write()).Operations() {
-			if index, isFound := searchRows(past.changed, operation.Collection, operation.Key); !isFound {
-				past.changed = slices.Insert(past.changed, index, record.Row{
-					Collection: operation.Collection, Key: operation.Key, Revision: version.position,
-				})
-			}
+			past.addEarlierChange(
+				record.Row{Collection: operation.Collection, Key: operation.Key, Revision: version.position},
+				entry.Write().ID.IsExpiryAt(version.position))
 		}
 		version = s.findVersion(query.Account, entry.previous)
 	}
@@ -41,6 +42,31 @@ func (s *shardHistory) findPast(current accountVersion, query *record.Query) (pa
 		past.deletion = version.position
 	}
 	return past
+}
+
+func (p *accountPast) addEarlierChange(change record.Row, isExpiry bool) {
+	index, isFound := searchRows(p.changed, change.Collection, change.Key)
+	expiryIndex, hasExpired := searchRows(p.expiries, change.Collection, change.Key)
+	switch {
+	case !isFound:
+		if p.changed = slices.Insert(p.changed, index, change); isExpiry {
+			p.expiries = slices.Insert(p.expiries, expiryIndex, change)
+		}
+	case hasExpired && p.changed[index].Revision == p.expiries[expiryIndex].Revision:
+		p.changed[index] = change
+	}
+}
+
+// listUnmarkedExpiries returns the rows of reply that name an expiry's own revision, if tables may lack their marks.
+func (s *shardHistory) listUnmarkedExpiries(past *accountPast, reply *wire.Reply) []record.Row {
+	if !s.mayLackExpiryMarks {
+		return nil
+	}
+	page, _ := record.ParsePage(reply.Body, nil)
+	return slices.DeleteFunc(slices.Clone(past.expiries), func(expiry record.Row) bool {
+		replied, _ := findRow(page.Rows, expiry.Collection, expiry.Key)
+		return replied.Revision != expiry.Revision
+	})
 }
 
 // matchesReply reports whether an owner may give reply while the account's version is current. Its time is at most
@@ -52,6 +78,14 @@ func (s *shardHistory) matchesReply(
 		return current.matchesReply(query, reply)
 	}
 	past := s.findPast(current, query)
+	unmarked := s.listUnmarkedExpiries(&past, reply)
+	for _, expiry := range unmarked {
+		index, _ := searchRows(past.changed, expiry.Collection, expiry.Key)
+		past.changed[index] = expiry
+	}
+	if query.Kind == record.QueryChangedKeys {
+		return s.matchesChangedKeys(past, unmarked, query, reply)
+	}
 	if query.Kind != record.QueryDifference {
 		return s.matchesPast(current, past.removeExpired(query.AtUs/1000), query, reply)
 	}
@@ -73,9 +107,6 @@ func (p *accountPast) removeExpired(nowMs int64) accountPast {
 func (s *shardHistory) matchesPast(
 	current accountVersion, past accountPast, query *record.Query, reply *wire.Reply,
 ) bool {
-	if query.Kind == record.QueryChangedKeys {
-		return s.matchesChangedKeys(past, query, reply)
-	}
 	isCursorLost := !query.CursorRevision.IsZero() && !s.contains(current.position, query.CursorRevision)
 	isDeleted := !current.exists || !past.deletion.IsZero()
 	if _, hasCursorRow := searchRows(past.rows, query.Collection, query.Key); query.Snapshot != 0 && !hasCursorRow {

@@ -130,6 +130,7 @@ func (k *checker) checkResult(p *Process, call *Call, arrived arrival, reply *wi
 	} else {
 		revealed = k.findQueryResult(s, call, arrived.committed, end, reply)
 		k.checkPresentRows(call, arrived, reply)
+		k.checkRevisionUnexpired(call, arrived, s.findVersion(call.query.Account, revealed))
 		if arrived.isOnStandby && !k.Link.hasFollowed[s.id] {
 			k.failf("standby", "%v served %v during the shard's initial copy", p, call)
 		}

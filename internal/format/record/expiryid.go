@@ -1,0 +1,16 @@
+package record
+
+import "encoding/binary"
+
+// NewExpiryRequestID returns the ID of the entry at position by which an owner deletes expired records. It is a UUIDv7
+// that no other entry has.
+func NewExpiryRequestID(timeMs int64, shard ShardID, position Position) (id RequestID) {
+	binary.BigEndian.PutUint64(id[:], uint64(timeMs)<<16|0x7000|uint64(position.Epoch)&0xfff)
+	binary.BigEndian.PutUint64(id[8:], 1<<63|uint64(shard)<<40|position.Index&(1<<40-1))
+	return id
+}
+
+// IsExpiryAt reports whether id is a result of NewExpiryRequestID for position. A random ID has a chance of 2^-58.
+func (id RequestID) IsExpiryAt(position Position) bool {
+	return id == NewExpiryRequestID(id.TimeMs(), ShardID(binary.BigEndian.Uint16(id[9:])), position)
+}

@@ -1,0 +1,305 @@
+package storage_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
+)
+
+// expiredAccount is "alice" after all her records but "permanent" have expired, with the sweep blocked.
+type expiredAccount struct {
+	*expiryLog
+	// sinceUs follows the first write and the expiry of "early", and precedes the other writes and expiries.
+	sinceUs int64
+	// writeNames names the revisions of clients' writes, of which lastWrite is the last.
+	writeNames map[record.Position]string
+	lastWrite  record.Position
+}
+
+func (l *expiryLog) newExpiringPut(key string, expiresIn time.Duration) record.Operation {
+	put := newPut(key, []byte("7"))
+	put.ExpiresAtMs = l.getWallTimeMs() + expiresIn.Milliseconds()
+	return put
+}
+
+// newExpiredAccount calls afterWrite after each write.
+func newExpiredAccount(t *testing.T, seed uint64, afterWrite func(*expiryLog)) *expiredAccount {
+	l := &expiryLog{fixture: newFixture(t, seed, storage.Config{HistoryRetention: time.Hour}), isSweepBlocked: true}
+	l.shard.SetExpiryLog(l)
+	a := &expiredAccount{expiryLog: l, writeNames: map[record.Position]string{}}
+	write := func(name string, operations ...record.Operation) {
+		a.lastWrite = l.write("alice", operations...)
+		a.writeNames[a.lastWrite] = name
+		afterWrite(l)
+		l.advance(2 * time.Second)
+	}
+	session := l.newExpiringPut("1", time.Minute)
+	session.Collection = []byte("sessions")
+	write("first", newPut("permanent", nil), newPut("replaced", []byte("good")), newPut("removed", []byte("good")),
+		l.newExpiringPut("early", time.Second), l.newExpiringPut("old", time.Minute), session)
+	a.sinceUs = l.getWallTimeMs() * 1000
+	l.advance(time.Second)
+	write("second", newPut("replaced", nil), l.newExpiringPut("removed", time.Second))
+	write("third", newPut("replaced", nil))
+	write("fourth", l.newExpiringPut("replaced", time.Minute), l.newExpiringPut("new", time.Minute))
+	// A client's delete is an edit even if its record is due.
+	write("fifth", record.Operation{Collection: []byte("posts"), Key: []byte("removed"), Delete: true})
+	l.advance(time.Minute)
+	return a
+}
+
+func (a *expiredAccount) describeRevision(revision record.Position) string {
+	if name, isKnown := a.writeNames[revision]; isKnown || revision.IsZero() {
+		return name
+	}
+	return "expiry"
+}
+
+func (a *expiredAccount) describeRows(rows []record.Row) string {
+	var names []string
+	for _, row := range rows {
+		names = append(names, fmt.Sprintf("%s/%s@%s", row.Collection, row.Key, a.describeRevision(row.Revision)))
+	}
+	return strings.Join(names, " ")
+}
+
+func (a *expiredAccount) describeQuery(query record.Query) string {
+	query.Account, query.Limit, query.AcceptsExpiry = []byte("alice"), record.MaxPageLimit, true
+	if query.AtUs != 0 {
+		query.AtUs = a.sinceUs
+		rows, failure := a.readPast(query)
+		expectCode(a.tb, failure, record.CodeOK)
+		return a.describeRows(rows)
+	}
+	page, failure := a.read(query)
+	if failure != nil {
+		return failure.Code.String()
+	}
+	if query.Kind == record.QueryAtomic {
+		part, _ := record.ParsePage(page.Rows[0].Value, nil)
+		page.Rows = part.Rows
+	}
+	return strings.TrimSpace(a.describeRevision(page.Revision) + " " + a.describeRows(page.Rows))
+}
+
+func (a *expiredAccount) describeWrite(header record.WriteHeader, operation record.Operation) string {
+	header.ID, header.Account = newRequestID(a.getWallTimeMs(), a.random), []byte("alice")
+	if header.HasIfAccountRevision {
+		header.IfAccountRevision = a.lastWrite
+	}
+	operation.Collection, operation.Key = []byte("posts"), []byte("new")
+	switch verdict := a.evaluate(encodeWrite(a.tb, header, operation)); verdict.Kind {
+	case evaluation.VerdictAccept:
+		return fmt.Sprintf("accepted%x", verdict.Results)
+	case evaluation.VerdictConditionFailed:
+		return fmt.Sprint("failed ", verdict.OperationIndex)
+	default:
+		return fmt.Sprintf("%+v", verdict)
+	}
+}
+
+type expiryOperation struct {
+	query    record.Query
+	header   record.WriteHeader
+	write    *record.Operation
+	expected string
+}
+
+func listExpiryOperations() map[string]expiryOperation {
+	const permanent = "posts/permanent@first"
+	posts, getPermanent := []byte("posts"), newGet("alice", "permanent")
+	return map[string]expiryOperation{
+		"get":  {query: newGet("alice", "new"), expected: "not_found"},
+		"list": {query: record.Query{Kind: record.QueryRecords, Collection: posts}, expected: permanent},
+		"reverse list": {
+			query: record.Query{Kind: record.QueryRecords, Collection: posts, Reverse: true}, expected: permanent,
+		},
+		"collections": {query: record.Query{Kind: record.QueryCollections}, expected: "posts/@"},
+		"revision":    {query: record.Query{Kind: record.QueryAccount}, expected: "expiry"},
+		"wait":        {query: record.Query{Kind: record.QueryWait}, expected: "expiry"},
+		"atomic read": {
+			query:    record.Query{Kind: record.QueryAtomic, Key: record.AppendAtomicRead(nil, getPermanent)},
+			expected: "expiry " + permanent,
+		},
+		"export": {query: record.Query{Kind: record.QueryExport}, expected: "expiry " + permanent},
+		// The client compares the revision with that of its first page, so the omission cannot pass unnoticed.
+		"resumed export": {
+			query:    record.Query{Kind: record.QueryExport, Collection: []byte("sessions"), Key: []byte("2")},
+			expected: "expiry",
+		},
+		"past export": {
+			query:    record.Query{Kind: record.QueryExport, AtUs: 1},
+			expected: "posts/old@first " + permanent + " posts/removed@first posts/replaced@first sessions/1@first",
+		},
+		"rollback": {
+			query:    record.Query{Kind: record.QueryDifference, AtUs: 1},
+			expected: "posts/removed@fifth posts/replaced@fourth",
+		},
+		"backfill": {
+			query:    record.Query{Kind: record.QueryChangedKeys, AtUs: 1},
+			expected: "posts/new@fourth posts/old@expiry posts/removed@fifth posts/replaced@fourth sessions/1@expiry",
+		},
+		"backfill of one key": {
+			query: record.Query{
+				Kind: record.QueryChangedKeys, AtUs: 1, Collection: posts, Key: []byte("old"),
+				End: []byte("posts\x00old"),
+			},
+			expected: "posts/old@expiry",
+		},
+		"if_absent": {write: &record.Operation{IfAbsent: true}, expected: "accepted"},
+		"if_exists": {write: &record.Operation{IfExists: true}, expected: "failed 0"},
+		"add": {
+			write:    &record.Operation{Kind: record.OperationAdd, Value: record.NewAddition(1).Encode()},
+			expected: fmt.Sprintf("accepted%x", record.AppendSum(nil, 1)),
+		},
+		"if_account_revision": {
+			header: record.WriteHeader{HasIfAccountRevision: true}, write: &record.Operation{},
+			expected: fmt.Sprint("failed ", record.NoOperation),
+		},
+	}
+}
+
+func (l *expiryLog) finishSweep() {
+	l.isSweepBlocked = false
+	l.advance(5 * time.Minute)
+}
+
+func (l *expiryLog) takeOverExpiry() {
+	l.takeOver()
+	l.shard.SetExpiryLog(l)
+}
+
+func TestResultDoesNotDependOnWhenExpiryIsLogged(t *testing.T) {
+	layouts := map[string]func(*expiryLog){
+		"memtable": func(*expiryLog) {},
+		"tables":   (*expiryLog).checkpoint,
+		"mixed": func(l *expiryLog) {
+			if l.random.IntN(2) == 0 {
+				l.checkpoint()
+			}
+		},
+	}
+	timings := map[string]func(*expiryLog){
+		"not yet": func(*expiryLog) {},
+		"during": func(l *expiryLog) {
+			for _, key := range []string{"early", "new", "old", "replaced"} {
+				startRead(l.tb, l.shard, newGet("alice", key), func(record.Page, *record.Error) {})
+			}
+		},
+		"before": (*expiryLog).finishSweep,
+		"before a checkpoint and a takeover": func(l *expiryLog) {
+			l.finishSweep()
+			l.checkpoint()
+			l.takeOverExpiry()
+		},
+		"before merges": func(l *expiryLog) {
+			l.finishSweep()
+			for l.checkpoint(); l.owner.engine.GetStats().CompactionCount < 2; l.checkpoint() {
+				l.write("bob", newPut("1", generateBytes(l.random, 1000)))
+				l.advance(10 * time.Second)
+			}
+		},
+	}
+	for layoutName, afterWrite := range layouts {
+		for timingName, logDeletes := range timings {
+			for name, operation := range listExpiryOperations() {
+				t.Run(layoutName+"/"+timingName+"/"+name, func(t *testing.T) {
+					t.Parallel()
+					a := newExpiredAccount(t, uint64(len(t.Name())), afterWrite)
+					logDeletes(a.expiryLog)
+					var actual string
+					if operation.write != nil {
+						actual = a.describeWrite(operation.header, *operation.write)
+					} else {
+						actual = a.describeQuery(operation.query)
+					}
+					if actual != operation.expected {
+						t.Errorf("the result is %q, expected %q", actual, operation.expected)
+					}
+					if a.deleteCount == 0 && name != "past export" {
+						t.Error("the result has preceded the deletes on which it depends")
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestTablesOfClusterVersion5HaveNoExpiryMark(t *testing.T) {
+	a := newExpiredAccount(t, 1, func(l *expiryLog) { l.setClusterVersion(clusterversion.V5) })
+	a.finishSweep()
+	a.checkpoint()
+	const expected = "posts/removed@fifth posts/replaced@expiry"
+	if actual := a.describeQuery(record.Query{Kind: record.QueryDifference, AtUs: 1}); actual != expected {
+		t.Errorf("the difference is %q, expected %q", actual, expected)
+	}
+}
+
+// One scan tells until when the revision of a large account needs no other.
+func TestRevisionReadScansAgainOnlyAfterNextExpiry(t *testing.T) {
+	l := newExpiryLog(t)
+	l.isSweepBlocked = true
+	l.putExpiring("alice", 5000, time.Hour, func(index int) bool { return index == 4000 })
+	l.putExpiring("bob", 1, time.Second, nil)
+	l.checkpoint()
+	revision := l.write("alice", newPut("recent", nil))
+	l.advance(time.Minute)
+	query := record.Query{Kind: record.QueryAccount, Account: []byte("alice")}
+	if page, failure := l.read(query); page.Revision != revision {
+		t.Fatalf("the read gave the revision %v and %v, expected %v", page.Revision, failure, revision)
+	}
+	if _, _, pending := l.shard.Read(&query, nil); pending != nil {
+		t.Error("the second read needs a task, expected a result at once")
+	}
+	l.advance(time.Hour)
+	if page, failure := l.read(query); !page.Revision.IsAfter(revision) {
+		t.Errorf("the read gave the revision %v and %v, expected one after %v", page.Revision, failure, revision)
+	}
+}
+
+func TestExportOutlastsCheckpointsWhileRecordsExpire(t *testing.T) {
+	l := newExpiryLog(t)
+	l.isSweepBlocked = true
+	l.putExpiring("alice", 9000, time.Minute, func(index int) bool { return index%3 == 0 })
+	l.advance(time.Minute)
+	if count := l.countExportedRows(l.checkpoint); count != 6000 || l.deleteCount != 3000 {
+		t.Errorf("the export has %d records after %d deletes, expected 6000 and 3000", count, l.deleteCount)
+	}
+}
+
+func TestCorruptShardExportsItsUnexpiredRecords(t *testing.T) {
+	l := newExpiryLog(t)
+	l.isSweepBlocked = true
+	l.putExpiring("alice", 9000, time.Minute, func(index int) bool { return index%3 == 0 })
+	l.checkpoint()
+	l.markCorrupt()
+	l.refusal = l.shard.CheckWritable()
+	l.advance(time.Minute)
+	if count := l.countExportedRows(func() {}); count != 6000 {
+		t.Errorf("the export has %d records, expected 6000", count)
+	}
+	_, failure := l.read(record.Query{Kind: record.QueryAccount, Account: []byte("alice")})
+	expectCode(t, failure, record.CodeOK)
+	resumed := newGet("alice", "00001")
+	resumed.Kind, resumed.Limit = record.QueryExport, 1
+	for _, query := range []record.Query{newGet("alice", "00000"), resumed} {
+		_, failure = l.read(query)
+		expectCode(t, failure, record.CodeDataCorrupt)
+	}
+}
+
+func (l *expiryLog) markCorrupt() {
+	if err := l.bucket.objects.Delete(l.tb.Context(), []string{"shards/0/manifest"}); err != nil {
+		l.tb.Fatal(err)
+	}
+	l.write("bob", newPut("1", nil))
+	l.markDurable()
+	l.shard.RequestCheckpoint(uint64(len(l.log)))
+	l.waitUntil("the shard is marked corrupt", func() bool { return l.shard.CheckWritable() != nil })
+}

@@ -1,0 +1,21 @@
+# An expiry counted as another writer's edit
+
+Case `lead-cases resumed-import-loses-renewal`, found by an independent model tester of the tools, and the rest of [an earlier bug](rollback-conflicts-with-own-expiry.md).
+
+**Symptom.** A resumed import skipped the line that made its own expired record permanent. A rollback reported a conflict if the sweep deleted a record after its start.
+A backfill skipped a record that had expired before its time, if the delete was logged after that.
+
+**Cause.** Nothing told an expiry's tombstone from a client's.
+
+**Fix.** A tombstone has the mark `IsExpiry`. Queries for differences and changed keys then report the put that expired, if that is after their time, so clients need no change.
+The log needs none either: an expiry's request ID already encodes its position. Key blocks store the mark as state 2, from cluster version 6 on.
+
+| Option | Why not |
+|---|---|
+| Compare the delete's commit time with `expires_at` | It takes a client's delete of a due record for an expiry, and overwrites it |
+| Add a marker key to each expiry, like a backfill | It doubles the tombstones of sessions, and needs a second lookup for each key |
+
+**Cost.** A format change. A checkpoint before `finalize-upgrade` drops the marks, and a standby's copies of the source's deletes have none. Such a delete counts as an edit, as before,
+which keeps the record absent and reports it.
+
+**Test.** `TestResultDoesNotDependOnWhenExpiryIsLogged`, `TestTablesOfClusterVersion5HaveNoExpiryMark`, and the simulator's model of past reads.

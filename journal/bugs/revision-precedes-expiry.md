@@ -1,0 +1,25 @@
+# An account's revision did not show an expiry until its delete was logged
+
+Cases `backfill-revives-expired-record`, `lead-cases resumed-export-omits-records` and `application-cases rollback-counts-expired`, and a condition without a script.
+Independent model testers found them in the tools, a record of clients' requests, an application, and other systems' reports.
+
+**Symptom.** For up to a second after `expires_at`, and longer for tables: `if_account_revision` held; a backfill stored the old value for good; a dry run named
+a record that no read returned; and an export that continued on a new owner omitted records of its revision, with exit code 0.
+
+**Cause.** Only a request that returned or tested a record logged its delete first. These four depend on records that they never name.
+
+**Fix.** One search, `checkUnexpired`, precedes every use of an account's revision and every query for changed keys. A difference treats a due present record like a list does.
+A resumed export that would omit anything thus gets a new revision, which released clients already refuse.
+
+| Option | Why not |
+|---|---|
+| Log all deletes before a revision is returned | A million expired records would block every read of the revision. One batch of 1,000 already makes it newer than any from before the expiry |
+| Store each account's first expiry in the tables' directories | It needs a new table format, and still a scan once that time has passed |
+| Trust the sweep's progress | With sessions, some table is always behind |
+
+**Cost.** An account without expiring rows in memory, in tables without a passed expiry, pays one comparison for each memtable and run. Otherwise the request scans the account's keys,
+which can need GETs where the directory used to suffice, and the node remembers the next expiry. While the shard refuses writes, the revision of an account with a due record is `unavailable`.
+The list of accounts still has the logged revisions.
+
+**Test.** `TestResultDoesNotDependOnWhenExpiryIsLogged` runs 17 operations with the deletes logged not yet, meanwhile, or before, also across checkpoints, merges and a takeover.
+The simulator checks revisions and account conditions in every seed.
