@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/erasure"
+	"github.com/wuhollow/qshard/internal/storage/garbage"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
@@ -48,6 +49,18 @@ func (s *Shard) collectPinnedTables() map[table.ID]bool {
 	return pinned
 }
 
+func (s *Shard) getGarbageState() garbage.OwnerState {
+	switch {
+	case s.getCorruption() != nil:
+		return garbage.OwnerCorrupt
+	case s.failure != nil:
+		return garbage.OwnerFormer
+	case s.engine.IsIsolated:
+		return garbage.OwnerUnconfirmed
+	}
+	return garbage.OwnerCurrent
+}
+
 // deleteTables queues garbage, or holds it as a pinnedTable.
 func (s *Shard) deleteTables(ids []table.ID, rewrittenIndex uint64) {
 	if len(ids) == 0 {
@@ -56,7 +69,7 @@ func (s *Shard) deleteTables(ids []table.ID, rewrittenIndex uint64) {
 	e, pinned := s.engine, s.collectPinnedTables()
 	for _, id := range ids {
 		if !pinned[id] {
-			e.garbage.AddTable(&s.garbage, id)
+			e.garbage.AddTable(&s.garbage, id, false)
 		} else if !slices.ContainsFunc(s.collection.pinned, func(held pinnedTable) bool { return held.id == id }) {
 			s.collection.pinned = append(s.collection.pinned, pinnedTable{id, rewrittenIndex})
 		}
@@ -73,7 +86,7 @@ func (s *Shard) deleteUnpinnedTables() {
 		if pinned[held.id] {
 			return false
 		}
-		s.engine.garbage.AddTable(&s.garbage, held.id)
+		s.engine.garbage.AddTable(&s.garbage, held.id, false)
 		if held.rewrittenIndex == 0 {
 			s.erasures.progress.AwaitGarbage(s.garbage.Counts)
 		}

@@ -237,7 +237,9 @@ func (s *Shard) abandonJob(j *job) {
 	releaseLimits(j)
 	ids := s.releaseTables(j)
 	if !j.mayBeCommitted {
-		s.deleteTables(ids, 0)
+		for _, id := range ids {
+			s.engine.garbage.AddTable(&s.garbage, id, true)
+		}
 	}
 	if len(ids) > 0 {
 		// A PUT that failed may still be applied after the DELETE.

@@ -61,6 +61,37 @@ func TestManifestFromBeforeMergeIsCorrupt(t *testing.T) {
 	expectCode(t, failure, record.CodeOK)
 }
 
+// No table is missing yet when the next owner builds on the old manifest, so only the former owner can avoid the loss.
+func TestFormerOwnerKeepsTablesOfRolledBackManifest(t *testing.T) {
+	for name, depose := range map[string]func(*fixture){
+		"closed":        func(f *fixture) { f.shard.Close() },
+		"lease expired": func(f *fixture) { f.owner.engine.IsIsolated = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, key := newFixture(t, 1, storage.Config{}), manifest.GetObjectKey(0)
+			for range 2 {
+				f.fill("alice", 0, 10)
+				f.checkpoint()
+			}
+			older := f.getObject(key)
+			f.waitUntil("the runs are merged", func() bool { return len(f.loadManifest().Runs) == 1 })
+			f.advance(time.Second)
+			depose(f)
+			f.replaceObject(key, older.Data)
+			f.open(f.startNode(), f.checkpoints[len(f.checkpoints)-1])
+			f.fill("bob", 0, 1000) // Keeps the new owner from repeating the merge at once.
+			f.checkpoint()
+			f.advance(time.Hour)
+			f.expectNoFailure()
+			_, failure := f.read(newGet("alice", "0000001"))
+			expectCode(t, failure, record.CodeOK)
+			if report := f.verify(); len(report.Problems) > 0 {
+				t.Errorf("the bucket has the problems %v", report.Problems)
+			}
+		})
+	}
+}
+
 func TestCorruptShardLeavesMemoryForOthers(t *testing.T) {
 	const limitBytes = 1 << 20
 	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: limitBytes})

@@ -89,7 +89,7 @@ func (e *Engine) Open(
 	}
 	s.checkpoints.slotOffset = e.executor.Jitter(2 * e.config.CheckpointAge)
 	s.compactions.waiter.shard, s.compactions.history.waiter.shard = s, s
-	s.garbage.IsCorrupt = func() bool { return s.getCorruption() != nil }
+	s.garbage.GetState = s.getGarbageState
 	s.reads = e.reads.NewShard(shard, store{s})
 	s.changelog = e.changelog.NewShard(shard, store{s}, &s.reads)
 	s.evaluator = evaluation.NewEvaluator(evaluation.Config{

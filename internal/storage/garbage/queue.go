@@ -1,5 +1,6 @@
 // Package garbage deletes the tables that no manifest can name again, in requests that a node's shards share.
-// Deleting such a table is safe at any later time, however long the node is paused.
+// Deleting such a table is safe at any later time, however long the node is paused, unless the bucket rolls the manifest
+// back and a later owner builds on that version. So only a shard's present owner deletes what a manifest has named.
 package garbage
 
 import (
@@ -25,14 +26,29 @@ type Counts struct{ Queued, Deleted uint64 }
 // Owner is one ownership of a shard.
 type Owner struct {
 	Counts
-	// IsCorrupt makes the tables that come due stay in the bucket, since a restored manifest may name them.
-	IsCorrupt func() bool
+	GetState func() OwnerState
 }
+
+// OwnerState decides what happens to an Owner's tables that come due.
+type OwnerState uint8
+
+const (
+	// OwnerCurrent deletes them.
+	OwnerCurrent OwnerState = iota
+	// OwnerCorrupt leaves all in the bucket, since a restored manifest may name them.
+	OwnerCorrupt
+	// OwnerUnconfirmed may have been replaced, and postpones those that a manifest may have named.
+	OwnerUnconfirmed
+	// OwnerFormer leaves those to the next owner's listing.
+	OwnerFormer
+)
 
 type queuedTable struct {
 	owner    *Owner
 	id       table.ID
 	queuedAt time.Duration
+	// isUncommitted says that no version of the manifest has named the table.
+	isUncommitted bool
 }
 
 // Stats has a Queue's cumulative counters, and the result of its last DELETE.
@@ -56,8 +72,8 @@ type Queue struct {
 }
 
 // AddTable queues a table for deletion.
-func (q *Queue) AddTable(owner *Owner, id table.ID) {
-	q.tables = append(q.tables, queuedTable{owner, id, q.Executor.Now()})
+func (q *Queue) AddTable(owner *Owner, id table.ID, isUncommitted bool) {
+	q.tables = append(q.tables, queuedTable{owner, id, q.Executor.Now(), isUncommitted})
 	owner.Queued++
 }
 
@@ -91,9 +107,15 @@ func (q *Queue) Tick(now time.Duration) {
 	var keys []string
 	count := 0
 	for ; count < min(len(q.tables), maxDeleteCount) && now-q.tables[count].queuedAt >= minAge; count++ {
-		if queued := q.tables[count]; !queued.owner.IsCorrupt() {
+		queued := q.tables[count]
+		if state := queued.owner.GetState(); state == OwnerCurrent || state != OwnerCorrupt && queued.isUncommitted {
 			keys = append(keys, queued.id.ObjectKey())
+		} else if state == OwnerUnconfirmed {
+			break
 		}
+	}
+	if count == 0 {
+		return
 	}
 	q.isRunning, q.isExpedited = true, false
 	client := q.Client.WithMaxAttempts(bucket.JobAttemptCount)
