@@ -11,6 +11,10 @@ import (
 const (
 	pollInterval = time.Second
 	maxPollCount = int(lease.Duration / pollInterval)
+	// controllerAttemptCount keeps sporadic errors from failing the polls of a controller or its candidate. Each failed
+	// one is a gap, which delays updates by several round trips. The delays between these attempts total about 2 s,
+	// well below clustermap.LateReplyDelay, so the poll shows as much as a slow one.
+	controllerAttemptCount = 8
 )
 
 // mapPoller schedules the reads of the map from the bucket.
@@ -56,7 +60,13 @@ func (c *Core) maybePollMap() {
 		interval = pollInterval // A single process needs no jitter.
 	}
 	s.lastPollAt = now
-	c.startPoll(interval, c.guard.PollMap)
+	attemptCount := 1
+	if target == c.self {
+		attemptCount = controllerAttemptCount
+	}
+	c.startPoll(interval, func(ctx context.Context, known *clustermap.Map) (clustermap.Stored, bool, error) {
+		return c.guard.PollMap(ctx, known, attemptCount)
+	})
 }
 
 // loadNewestMap has the results of bucketguard.Guard.PollMap. It is task code.

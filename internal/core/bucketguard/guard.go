@@ -97,9 +97,11 @@ func (g *Guard) updateStoreFault() {
 // RequestCheck makes even an idle node check the map.
 func (g *Guard) RequestCheck() { g.needsCheck.Store(true) }
 
-// PollMap is clustermap.Poller.Poll with one attempt. It is task code.
-func (g *Guard) PollMap(ctx context.Context, known *clustermap.Map) (_ clustermap.Stored, isNewest bool, _ error) {
-	client := g.client.WithMaxAttempts(1)
+// PollMap is clustermap.Poller.Poll with up to attemptCount attempts for each request. It is task code.
+func (g *Guard) PollMap(
+	ctx context.Context, known *clustermap.Map, attemptCount int,
+) (_ clustermap.Stored, isNewest bool, _ error) {
+	client := g.client.WithMaxAttempts(attemptCount)
 	client.Store = g.GetStore()
 	stored, isNewest, err := g.poller.Poll(ctx, client, known)
 	if record.IsCorruption(err) {

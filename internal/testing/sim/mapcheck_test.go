@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -336,4 +337,37 @@ func TestScenarioStartNamesForeignRootOfMap(t *testing.T) {
 		s.require(record.IsCorruption(p.ExitErr), "a corruption error, but got %v", p.ExitErr)
 		s.RestoreObjects()
 	})
+}
+
+// Without a majority, each failed poll demands a new check of the streams before any update.
+func TestSporadicGetErrorsDoNotStarveFailoverOfHalfCluster(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			settings := NewSettings(6)
+			settings.Seed, settings.FeedCount, settings.ShardCount = seed, 2, 6
+			s := &scenario{Cluster: startCluster(t, settings), t: t}
+			var survivors []*Process
+			for index, n := range s.Nodes {
+				if index%settings.FeedCount == 0 {
+					n.Process.Crash()
+				} else {
+					survivors = append(survivors, n.Process)
+				}
+			}
+			s.RunFor(2 * FailoverDeadline)
+			s.RequireWritable()
+			s.matchRequests(Drop, func(request *BucketRequest) bool {
+				return request.Method == MethodGet && s.drawChance(0.4)
+			})
+			s.matchRequests(HoldReply, func(request *BucketRequest) bool {
+				return request.Method == MethodPut || request.Method == MethodList
+			}).drawHoldTime = func() time.Duration { return 2 * time.Second }
+			s.RunFor(logstream.FlushDeadline)
+			victim := survivors[slices.IndexFunc(survivors, func(p *Process) bool { return p != s.GetController() })]
+			s.require(len(s.listOwnedShards(victim)) > 0, "a shard on %v", victim)
+			victim.Crash()
+			s.RequireWritable()
+		})
+	}
 }
