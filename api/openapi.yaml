@@ -1052,6 +1052,7 @@ components:
             - data_corrupt
             - cursor_expired
         message: {type: string}
+        not_primary: {type: boolean, description: "The cluster is a standby, or has stopped for one. Repeat the request on the primary."}
         account_revision: {$ref: "#/components/schemas/AccountRevision"}
         operation_index:
           type: integer
@@ -1232,6 +1233,14 @@ components:
           description: The shard's loss reports, in an account's placement only.
           type: array
           items: {$ref: "#/components/schemas/LossReport"}
+        restore:
+          description: The origin of a restored cluster, in an account's placement only.
+          type: object
+          required: [source_cluster_id, time, last_revision]
+          properties:
+            source_cluster_id: {type: string}
+            time: {type: string, format: date-time}
+            last_revision: {type: string, description: The end of the shard's log in the backup.}
         error: {type: string}
     Load:
       type: object

@@ -16,7 +16,7 @@ It needed three clusters, deleted every account of one, and copied all data thro
 
 One copy had been rejected because a wrong name in a list could delete the backup's state. The command has no lists, and reads an account whole before it writes any of it.
 
-Differences alone would keep the bytes of an account that was deleted and created again. So an account of which no record survives from the backup is deleted first.
+Differences alone would keep the bytes of an account that was deleted and created again. So such an account is deleted first. At first that was inferred, [wrongly](../bugs/rebuild-removes-later-writes.md), if no record survived from the backup.
 
 The destination's epochs must be far above the damaged cluster's, which also refuses one cluster as both, and the wrong order. An account that was written in the destination and is absent from the damaged cluster
 stops the run before its first write: the script would have emptied an unrelated cluster that had once been restored.

@@ -35,8 +35,8 @@ type restoreRun struct {
 }
 
 type restoredShard struct {
-	checkpoint record.Position
-	log        []logRange
+	checkpoint, end record.Position
+	log             []logRange
 	// lossAfter, unless nil, is the last position before a possible loss.
 	lossAfter *record.Position
 	// garbage has the tables that only the restore of another generation needed.
@@ -256,6 +256,11 @@ func (r *restoreRun) buildMap(epoch record.Epoch, now time.Time) *clustermap.Map
 	m.IsRestored, m.Settings = true, r.generation.settings
 	if r.AsStandby {
 		m.Source.ClusterID = r.sourceClusterID
+	} else {
+		m.Origin = clustermap.Origin{ClusterID: r.sourceClusterID, TimeMs: now.UnixMilli()}
+		for _, shard := range r.shards {
+			m.Origin.LogEnds = append(m.Origin.LogEnds, shard.end)
+		}
 	}
 	replicas := [3]clustermap.Incarnation{r.initialOwner, r.initialOwner - 1}
 	for _, process := range replicas[:2] {

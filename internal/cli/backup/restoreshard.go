@@ -19,6 +19,7 @@ func (r *restoreRun) restoreShard(ctx context.Context, shard record.ShardID, s *
 	if hasLongLog(s) {
 		r.shards[shard] = restoredShard{checkpoint: s.getEnd()}
 	}
+	r.shards[shard].end = s.getEnd()
 	if s.mayLackWrites {
 		r.shards[shard].lossAfter = new(s.getEnd())
 	}

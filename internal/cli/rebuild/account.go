@@ -1,23 +1,29 @@
 package rebuild
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// maxBatchBytes leaves space in a write for one more value of the largest size.
-const maxBatchBytes = record.MaxWriteValueBytes - 2*record.MaxValueBytes
+const (
+	// maxBatchBytes leaves space in a write for one more value of the largest size.
+	maxBatchBytes = record.MaxWriteValueBytes - 2*record.MaxValueBytes
+	// maxBatchOperationCount leaves space for the marker.
+	maxBatchOperationCount = record.MaxV4OperationCount - 1
+)
 
-// touchOperation deletes an absent record, which creates the account and raises its revision.
-var touchOperation = client.Operation{Collection: "$qshard.probe", Key: "1", Delete: true}
+var (
+	errLostWrites = errors.New("the damaged cluster has lost writes that the destination has, " +
+		"so only its later changes apply")
+	errOvertaken = errors.New("another run has written the account")
+)
 
 // addAccount takes an account of the damaged cluster, and leaves those that the destination has to updateAccount.
 func (j *Job) addAccount(ctx context.Context, account client.Account) error {
@@ -29,73 +35,92 @@ func (j *Job) addAccount(ctx context.Context, account client.Account) error {
 
 // updateAccount takes an account with its revision in the destination, which is empty if that lacks it.
 func (j *Job) updateAccount(ctx context.Context, restored client.Account) error {
-	revision, err := j.getRevision(ctx, j.Damaged, restored.Name)
-	if err == nil && revision == restored.Revision {
-		j.counts.unchanged.Add(1)
+	for {
+		u := accountUpdate{Job: j, account: restored.Name}
+		err := u.apply(ctx, restored.Revision)
+		switch {
+		case errors.Is(err, errOvertaken):
+			if restored.Revision, err = j.getRevision(ctx, j.Restored, restored.Name); err != nil {
+				return err
+			}
+			continue
+		case u.damage != nil && err == nil:
+			j.counts.damaged.Add(1)
+			j.OnDamaged(restored.Name, restored.Revision != "" || errors.Is(u.damage, errLostWrites), u.damage)
+		case err != nil && u.hasWritten:
+			return fmt.Errorf("it is partly updated: %w", err)
+		case err != nil:
+			return err
+		case !u.hasWritten:
+			j.counts.unchanged.Add(1)
+		case u.destination.revision == "":
+			j.counts.deleted.Add(1)
+		default:
+			j.counts.updated.Add(1)
+		}
 		return nil
 	}
-	hasOldRecord := false
-	if err == nil && revision != "" {
-		// The backup's state must stay until the newer one has proved readable.
-		hasOldRecord, err = j.findBackedUpRecord(ctx, restored)
+}
+
+// accountUpdate is one attempt to bring an account up to date.
+type accountUpdate struct {
+	*Job
+	account string
+	// destination follows the attempt's writes.
+	destination provenance
+	history     accountHistory
+	hasWritten  bool
+	// damage is why the account differs from the damaged cluster's afterwards, or nil.
+	damage error
+}
+
+// apply takes the account's revision in the destination.
+func (u *accountUpdate) apply(ctx context.Context, restoredRevision client.Revision) error {
+	revision, err := u.getRevision(ctx, u.Damaged, u.account)
+	if err != nil || revision == restoredRevision {
+		return u.recordCorruption(err)
 	}
-	if errors.Is(err, client.ErrDataCorrupt) {
-		j.counts.damaged.Add(1)
-		j.OnDamaged(restored.Name, restored.Revision != "", err)
-		return nil
-	}
-	// Without such a record the account may have been deleted since, and its earlier bytes must then be erased.
-	if err == nil && restored.Revision != "" && !hasOldRecord {
-		err = j.write(ctx, client.Write{Account: restored.Name, DeleteAccount: true})
-	}
-	if err != nil {
+	if u.destination, err = u.loadProvenance(ctx, u.account, restoredRevision); err != nil {
 		return err
 	}
-	if revision == "" {
-		j.counts.deleted.Add(1)
+	source, last := getPosition(revision), u.destination.getLastMarker()
+	switch {
+	case last.isComplete && last.source == source:
+		return nil
+	case restoredRevision == "" && !source.IsAfter(u.destination.shard.backupEnd):
+		// The backup has this revision, and a deletion after it.
+		u.damage = errLostWrites
 		return nil
 	}
-	if err := j.writeDifferences(ctx, restored.Name); err != nil {
-		return fmt.Errorf("it may be partly updated: %w", err)
+	// The backup's state must stay until the newer one has proved readable.
+	for _, err := range u.exportRecords(ctx, u.Damaged, u.account) {
+		if err != nil {
+			return u.recordCorruption(err)
+		}
 	}
-	j.counts.updated.Add(1)
-	return nil
+	u.history = u.newAccountHistory(u.account, u.destination, source)
+	if restoredRevision != "" {
+		// The bytes of an account that was deleted and created again must be erased too.
+		isDeleted, err := u.history.hasLaterDeletion(ctx)
+		if isDeleted {
+			err = u.deleteAccount(ctx)
+		} else if revision == "" {
+			u.damage = errLostWrites
+		}
+		if err != nil || revision == "" {
+			return err
+		}
+	}
+	return u.writeDifferences(ctx, source)
 }
 
-// findBackedUpRecord reads all of the damaged cluster's account, and reports whether a record precedes the backup.
-func (j *Job) findBackedUpRecord(ctx context.Context, restored client.Account) (isFound bool, err error) {
-	backedUp := restored.Revision
-	if j.isOwn(backedUp) {
-		// An expiry or an earlier run has written the account.
-		if backedUp, _, err = j.scanRestoredRecords(ctx, restored.Name); err != nil {
-			return false, err
-		}
+// recordCorruption returns any error of the damaged cluster that does not concern the account alone.
+func (u *accountUpdate) recordCorruption(err error) error {
+	if errors.Is(err, client.ErrDataCorrupt) {
+		u.damage = err
+		return nil
 	}
-	for stored, err := range j.exportRecords(ctx, j.Damaged, restored.Name) {
-		if err != nil {
-			return false, err
-		}
-		isFound = isFound || stored.Revision <= backedUp
-	}
-	return isFound, nil
-}
-
-// scanRestoredRecords returns the highest inherited revision among the records of an account in the destination, and
-// whether any was written there.
-func (j *Job) scanRestoredRecords(
-	ctx context.Context, account string,
-) (inherited client.Revision, hasOwn bool, _ error) {
-	for stored, err := range j.exportRecords(ctx, j.Restored, account) {
-		if err != nil {
-			return "", false, err
-		}
-		if j.isOwn(stored.Revision) {
-			hasOwn = true
-		} else {
-			inherited = max(inherited, stored.Revision)
-		}
-	}
-	return inherited, hasOwn, nil
+	return err
 }
 
 // exportRecords yields nothing for an absent account.
@@ -121,76 +146,86 @@ func (j *Job) exportRecords(
 	}
 }
 
-func (j *Job) writeDifferences(ctx context.Context, account string) error {
-	write, sizeBytes := client.Write{Account: account, Operations: []client.Operation{touchOperation}}, 0
-	current, restored := j.exportRecords(ctx, j.Damaged, account), j.exportRecords(ctx, j.Restored, account)
-	for operation, err := range listDifferences(current, restored) {
+// writeDifferences copies the damaged cluster's account, whose revision is source.
+func (u *accountUpdate) writeDifferences(ctx context.Context, source record.Position) error {
+	initial := u.destination
+	written := marker{source: record.MaxPosition(source, initial.getLatestSource())}
+	c := comparison{
+		destination: initial, now: time.Now(),
+		isDeletedAfter: func(stored *client.Record, position record.Position) (bool, error) {
+			return u.history.isDeletedAfter(ctx, stored, position)
+		},
+	}
+	var batch []client.Operation
+	sizeBytes := 0
+	current, restored := u.exportRecords(ctx, u.Damaged, u.account), u.exportRecords(ctx, u.Restored, u.account)
+	for operation, err := range c.listDifferences(current, restored) {
 		if err != nil {
 			return err
 		}
-		if sizeBytes > maxBatchBytes || len(write.Operations) == record.MaxV4OperationCount {
-			if err := j.write(ctx, write); err != nil {
+		if sizeBytes > maxBatchBytes || len(batch) == maxBatchOperationCount {
+			if err := u.writeBatch(ctx, batch, written); err != nil {
 				return err
 			}
-			write.Operations, sizeBytes = nil, 0
+			batch, sizeBytes = nil, 0
 		}
-		write.Operations, sizeBytes = append(write.Operations, operation), sizeBytes+len(operation.Value)
+		batch, sizeBytes = append(batch, operation), sizeBytes+len(operation.Value)
 	}
-	return j.write(ctx, write)
+	if written.isComplete = !c.hasLostWrites; c.hasLostWrites {
+		u.damage = errLostWrites
+	}
+	// A marker by itself creates an account without records, and keeps an account's revision from going back.
+	completesCopy := written.isComplete && len(initial.markers) > 0 && !initial.getLastMarker().isComplete
+	if len(batch) == 0 && !source.IsAfter(initial.getLatestSource()) && !completesCopy {
+		return nil
+	}
+	return u.writeBatch(ctx, batch, written)
 }
 
-// listDifferences yields the operations that turn restored into current. Both are ordered by collection and key. A
-// record that was written again with the same value counts too, so that its revision does not go back.
-func listDifferences(current, restored iter.Seq2[*client.Record, error]) iter.Seq2[client.Operation, error] {
-	return func(yield func(client.Operation, error) bool) {
-		nextCurrent, stopCurrent := iter.Pull2(current)
-		defer stopCurrent()
-		nextRestored, stopRestored := iter.Pull2(restored)
-		defer stopRestored()
-		newer, newerErr, _ := nextCurrent()
-		older, olderErr, _ := nextRestored()
-		for newerErr == nil && olderErr == nil && (newer != nil || older != nil) {
-			order := compareKeys(newer, older)
-			switch {
-			case order > 0:
-				if !yield(client.Operation{Collection: older.Collection, Key: older.Key, Delete: true}, nil) {
-					return
-				}
-			case order < 0 || older.Revision < newer.Revision || !bytes.Equal(older.Value, newer.Value) ||
-				!older.ExpiresAt.Equal(newer.ExpiresAt):
-				if !yield(client.Operation{
-					Collection: newer.Collection, Key: newer.Key, Value: newer.Value, ExpiresAt: newer.ExpiresAt,
-				}, nil) {
-					return
-				}
-			}
-			if order <= 0 {
-				newer, newerErr, _ = nextCurrent()
-			}
-			if order >= 0 {
-				older, olderErr, _ = nextRestored()
-			}
-		}
-		if err := errors.Join(newerErr, olderErr); err != nil {
-			yield(client.Operation{}, err)
-		}
+func (u *accountUpdate) writeBatch(ctx context.Context, batch []client.Operation, written marker) error {
+	for index := range batch {
+		batch[index].IfAbsent = u.destination.revision == ""
 	}
-}
-
-// compareKeys orders nil after all records.
-func compareKeys(a, b *client.Record) int {
-	switch {
-	case a == nil:
-		return 1
-	case b == nil:
-		return -1
+	err := u.write(ctx, client.Write{Operations: append(batch, written.buildOperation())})
+	if err == nil {
+		written.revision = getPosition(u.destination.revision)
+		u.destination.markers = append(slices.Clip(u.destination.markers), written)
 	}
-	return cmp.Or(cmp.Compare(a.Collection, b.Collection), cmp.Compare(a.Key, b.Key))
-}
-
-func (j *Job) write(ctx context.Context, write client.Write) error {
-	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
-	defer cancel()
-	_, err := j.writer.Write(ctx, write)
 	return err
+}
+
+func (u *accountUpdate) deleteAccount(ctx context.Context) error {
+	operation := buildMarkerOperation(record.FormatDeletionMarkerKey(u.restoreTimeUs))
+	err := u.write(ctx, client.Write{DeleteAccount: true, Operations: []client.Operation{operation}})
+	if err == nil {
+		u.destination = provenance{shard: u.destination.shard}
+	}
+	return err
+}
+
+// write applies only if nothing but expiries has changed the account since u.destination was loaded.
+func (u *accountUpdate) write(ctx context.Context, write client.Write) error {
+	for write.Account = u.account; ; {
+		write.IfAccountRevision = u.destination.revision
+		writeContext, cancel := context.WithTimeout(ctx, u.Timeout)
+		revision, err := u.writer.Write(writeContext, write)
+		cancel()
+		if err == nil {
+			u.destination.revision, u.hasWritten = revision, true
+		}
+		if !errors.Is(err, client.ErrConditionFailed) {
+			return err
+		}
+		if revision, err = u.getRevision(ctx, u.Restored, u.account); err != nil {
+			return err
+		}
+		present, err := u.loadProvenance(ctx, u.account, revision)
+		if err != nil {
+			return err
+		}
+		if revision == "" || write.IfAccountRevision == "" || present.getLastMarker() != u.destination.getLastMarker() {
+			return errOvertaken
+		}
+		u.destination = present
+	}
 }

@@ -1,5 +1,10 @@
 // Package rebuild brings a restored backup up to date from the damaged cluster that it replaces.
 //
+// It removes or replaces only what it can prove to be older. The destination's map says where the two histories part,
+// and the marker in each write of a run says which revision of the damaged cluster that write copies. So each record
+// of the destination has a known position in the damaged cluster's log, and yields only to a put, a delete or an
+// account deletion after that position. Any write without a marker, other than an expiry, ends the run.
+//
 // Equal revisions mean equal content, so it reads only the accounts that have changed since the backup, and writes only
 // their differences. An account that the damaged cluster cannot read whole keeps its state in the backup. A run may
 // end at any time, and the next one completes it.
@@ -9,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,23 +24,30 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// minEpochLead is half of what a restore adds to the epochs. The damaged cluster's own failovers never reach it.
-const minEpochLead = 1 << 19
-
-// Job is one run. Neither cluster may have other writers.
+// Job is one run. It overwrites no other writer of Restored, and may miss concurrent writes to Damaged.
 type Job struct {
 	Damaged, Restored *client.Client
 	// Timeout bounds each request.
 	Timeout time.Duration
 	// Concurrency is the most accounts in progress.
 	Concurrency int
-	// OnDamaged is told of each account whose writes since the backup are lost. Its calls may be concurrent.
+	// OnDamaged is told of each account that Damaged cannot read, or of which it has lost writes that Restored has.
+	// Its calls may be concurrent.
 	OnDamaged func(account string, isInBackup bool, cause error)
 
-	writer *client.LossTracker
-	// maxDamagedEpoch separates the revisions that Restored has inherited from its own.
-	maxDamagedEpoch record.Epoch
-	counts          struct{ unchanged, updated, deleted, damaged atomic.Int64 }
+	writer writer
+	// restoreTimeUs is the time of all queries of changed keys, and so that of the marker of an account deletion.
+	restoreTimeUs int64
+	shardCount    int
+	// shards has a *shardHistory for each record.ShardID that the run has met.
+	shards sync.Map
+	counts struct{ unchanged, updated, deleted, damaged atomic.Int64 }
+}
+
+// writer is implemented by client.LossTracker.
+type writer interface {
+	Write(context.Context, client.Write) (client.Revision, error)
+	CheckLosses(context.Context) error
 }
 
 // Counts classifies the accounts that a Job has handled.
@@ -53,13 +66,17 @@ func (j *Job) GetCounts() Counts {
 // Run changes nothing unless Restored passes its checks. hasHiddenAccounts says that damage hides some names, so
 // accounts that were created since the backup may be lost without a call of OnDamaged.
 func (j *Job) Run(ctx context.Context) (hasHiddenAccounts bool, _ error) {
+	return j.runWithWriter(ctx, j.Restored.NewLossTracker())
+}
+
+func (j *Job) runWithWriter(ctx context.Context, writer writer) (hasHiddenAccounts bool, _ error) {
+	j.writer = writer
 	if err := j.checkClusters(ctx); err != nil {
 		return false, err
 	}
 	if err := j.visitAccounts(ctx, j.Restored, j.checkOwnWrites); err != nil {
 		return false, err
 	}
-	j.writer = j.Restored.NewLossTracker()
 	if err := j.visitAccounts(ctx, j.Restored, j.updateAccount); err != nil {
 		return false, err
 	}
@@ -75,57 +92,6 @@ func (j *Job) Run(ctx context.Context) (hasHiddenAccounts bool, _ error) {
 	return hasHiddenAccounts, j.writer.CheckLosses(ctx)
 }
 
-// checkClusters also refuses one cluster as both, and the two in the wrong order.
-func (j *Job) checkClusters(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
-	defer cancel()
-	damagedShards, err := j.Damaged.GetShards(ctx)
-	if err != nil {
-		return fmt.Errorf("the damaged cluster: %w", err)
-	}
-	restoredShards, err := j.Restored.GetShards(ctx)
-	if err != nil {
-		return fmt.Errorf("the restored cluster: %w", err)
-	}
-	for _, shard := range damagedShards {
-		j.maxDamagedEpoch = max(j.maxDamagedEpoch, record.Epoch(shard.Epoch))
-	}
-	for _, shard := range restoredShards {
-		if int64(shard.Epoch) < int64(j.maxDamagedEpoch)+minEpochLead {
-			return fmt.Errorf("the destination would reuse revisions: its shard %d has epoch %d, and the damaged "+
-				"cluster has reached %d. It must be another cluster, from `qshard restore --above-revision %s`",
-				shard.Shard, shard.Epoch, j.maxDamagedEpoch,
-				record.Revision{Position: record.Position{Epoch: j.maxDamagedEpoch, Index: 1}})
-		}
-	}
-	return nil
-}
-
-// checkOwnWrites keeps a run from deleting the accounts of a cluster that is in use.
-func (j *Job) checkOwnWrites(ctx context.Context, account client.Account) error {
-	if !j.isOwn(account.Revision) {
-		return nil
-	}
-	revision, err := j.getRevision(ctx, j.Damaged, account.Name)
-	if revision != "" || errors.Is(err, client.ErrDataCorrupt) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	// The destination's own expiries write no record.
-	if _, hasOwnRecord, err := j.scanRestoredRecords(ctx, account.Name); !hasOwnRecord {
-		return err
-	}
-	return errors.New("it was written in the destination, and the damaged cluster lacks it. " +
-		"The destination must be a restored copy that has no other writers; delete the account if it was a test")
-}
-
-// isOwn reports whether a revision is of a write in the destination.
-func (j *Job) isOwn(revision client.Revision) bool {
-	parsed, err := record.ParseRevision(string(revision))
-	return err == nil && parsed.Position.Epoch > j.maxDamagedEpoch
-}
-
 // getRevision returns "" for an absent account.
 func (j *Job) getRevision(ctx context.Context, cluster *client.Client, account string) (client.Revision, error) {
 	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
@@ -135,6 +101,18 @@ func (j *Job) getRevision(ctx context.Context, cluster *client.Client, account s
 		return "", nil
 	}
 	return revision, err
+}
+
+func (j *Job) query(ctx context.Context, cluster *client.Client, query record.Query) (record.Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+	defer cancel()
+	return client.Gateway{Client: cluster}.Query(ctx, &query)
+}
+
+// getPosition takes a revision that a client has formatted, and returns the zero position for an absent account.
+func getPosition(revision client.Revision) record.Position {
+	position, _ := record.ParsePosition(string(revision))
+	return position
 }
 
 // listingError is the end of a list of accounts, all of whose elements have been visited.

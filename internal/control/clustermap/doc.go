@@ -8,7 +8,7 @@
 //	map     = cluster_id bytes, version u64, controller u64, flags u8, created_ms i64**, epoch_time_ms i64**,
 //	          [list<skip>**], [list<timeline>***],
 //	          list<quorum>***, list<drained_node_id bytes>***, [stopped_for bytes***], [source***],
-//	          list<member>, list<shard>, list<loss>, target*
+//	          list<member>, list<shard>, list<loss>, [origin****], target*
 //	source  = cluster_id bytes, is_promoted bool, list<endpoint bytes>
 //	skip    = after_epoch u32, next_epoch u32
 //	timeline = first_epoch u32, id u64
@@ -24,11 +24,13 @@
 //	          follows_dropped bool*
 //	target  = list<node>; unless that is empty, shard count x (copyset varint, owner varint)
 //	node    = node_id bytes, rack bytes, feed bytes, weight varint***, 3 x (replica varint, witness varint)
+//	origin  = only in a restored cluster: cluster_id bytes; unless that is empty, restore_time_ms i64, and
+//	          shard count x (end_epoch varint, end_index varint)
 //
 // The fields follow these rules:
 //
 //   - The envelope's version is the cluster version. Version 2 added the fields with *, version 3
-//     those with **, and version 5 those with ***.
+//     those with **, version 5 those with ***, and version 6 those with ****.
 //   - flags has 1 for the in-sync policy, 2 if the skips are present, 4 if the timelines are, 8 for a
 //     restored cluster, 16 for a stopped one, and 32 if the source is present. In version 2, list<skip> and the
 //     epoch time are instead the content of a skippable frame before the zstd frame.

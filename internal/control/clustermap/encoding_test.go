@@ -85,6 +85,12 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 			m.Target.Shards = append(m.Target.Shards, Assignment{random.IntN(memberCount), random.IntN(memberCount)})
 		}
 	}
+	if m.IsRestored {
+		m.Origin = Origin{ClusterID: "source", TimeMs: 4}
+		for index := range uint64(shardCount) {
+			m.Origin.LogEnds = append(m.Origin.LogEnds, record.Position{Epoch: 3, Index: 1000 * index})
+		}
+	}
 	return m
 }
 

@@ -121,6 +121,8 @@ type Map struct {
 	StoppedFor string
 	// Source is zero unless the cluster was created as a standby, which needs V5.
 	Source Source `json:",omitzero"`
+	// Origin is zero unless a restore has created the cluster with V6, and not as a standby.
+	Origin Origin `json:",omitzero"`
 
 	memberIndexes map[Incarnation]int
 	// getEncoding is set only by WithSharedEncoding.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
@@ -186,6 +187,12 @@ func (v View) ListShards() status.Shards {
 func (v View) GetShard(id record.ShardID) status.Shard {
 	shard := v.describeShard(id, v.Reports.IndexShards(v.Map)[id])
 	shard.LossReports = describeLosses(selectLosses(v.listShardLosses(id)), v.Map.Timelines)
+	if origin := &v.Map.Origin; origin.ClusterID != "" {
+		shard.Restore = &status.Restore{
+			SourceClusterID: origin.ClusterID, Time: time.UnixMilli(origin.TimeMs).UTC(),
+			LastRevision: v.Map.Timelines.GetRevision(origin.LogEnds[id]).String(),
+		}
+	}
 	return shard
 }
 

@@ -252,6 +252,16 @@ type Shard struct {
 	Error string `json:"error,omitempty"`
 	// LossReports is set only by ActionPlacement.
 	LossReports []LossReport `json:"loss_reports,omitempty"`
+	// Restore is too. It is nil unless the map names the backup from which the cluster was restored.
+	Restore *Restore `json:"restore,omitempty"`
+}
+
+// Restore says where a restored shard's history leaves that of the cluster that was backed up.
+type Restore struct {
+	SourceClusterID string    `json:"source_cluster_id"`
+	Time            time.Time `json:"time"`
+	// LastRevision is the end of the shard's log in the backup.
+	LastRevision string `json:"last_revision"`
 }
 
 // Shards lists every shard.
