@@ -129,7 +129,9 @@ paths:
                 reads: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Read"}}
                 atomic:
                   type: boolean
-                  description: The reads of each account see one revision, and fail together unless with not_found.
+                  description: >-
+                    The reads of each account see one revision. Those that are well-formed fail together, unless with
+                    not_found.
       responses:
         "200":
           description: A result for each read, in order. Each is linearizable by itself, and fails by itself.

@@ -33,6 +33,7 @@ func runScriptedPair(t *testing.T, options client.Options, test func(*testing.T,
 		p.source.SetWelcome(wire.Welcome{ClusterID: "source"})
 		p.standby.SetWelcome(wire.Welcome{ClusterID: "standby", SourceClusterID: "source", IsStandby: true})
 		p.standby.SetHandler(refuseAsNotPrimary)
+		p.standby.HistoryRangeRefusal.Store(errNotPrimary)
 		options.Endpoints = []string{p.source.Address, p.standby.Address}
 		p.client = network.newClient(t, options)
 		test(t, p)
@@ -41,6 +42,7 @@ func runScriptedPair(t *testing.T, options client.Options, test func(*testing.T,
 
 func (p *scriptedPair) promote() {
 	p.standby.SetHandler(nil)
+	p.standby.HistoryRangeRefusal.Store(nil)
 	p.standby.SetWelcome(wire.Welcome{ClusterID: "standby", SourceClusterID: "source"})
 }
 

@@ -30,3 +30,6 @@ func (c *Client) SumBatchCapacities() (sizeBytes int) {
 	}
 	return sizeBytes
 }
+
+// BindToCluster is bindToCluster.
+var BindToCluster = bindToCluster

@@ -19,7 +19,7 @@ if [ $# -gt 0 ]; then
 fi
 
 go build -C "$repository" -o "$work_directory/qshard" ./cmd/qshard
-exec {cluster_output}< <(exec ./qshard dev --shards 64 --base-port "${QSHARD_BASE_PORT:-17400}" --dir cluster -- --memory-limit 512MiB)
+exec {cluster_output}< <(exec ./qshard dev --shards 64 --base-port "${QSHARD_BASE_PORT:-20400}" --dir cluster -- --memory-limit 512MiB)
 cluster_pid=$!
 trap 'kill "$cluster_pid" && wait "$cluster_pid"; rm -rf "$work_directory"' EXIT
 # The descriptor stays open, so that the cluster can go on printing.

@@ -178,6 +178,8 @@ func (d *Dispatcher) explainDelay(call *Call, link *Link) *record.Error {
 		return record.Errorf(record.CodeUnavailable, "%s has left the cluster", link.Endpoint)
 	case link.failure != nil:
 		return record.Errorf(record.CodeUnavailable, "%s", link.failure.Message)
+	case call.IsLongPoll && link.phase == connected && !link.IsSilent():
+		return record.Errorf(record.CodeUnavailable, "%s still held the call, which waits for a change", link.Endpoint)
 	case link != d.unrouted:
 		return record.Errorf(record.CodeUnavailable, "%s has not replied", link.Endpoint)
 	case d.hasRoutes() && call.isRouted():

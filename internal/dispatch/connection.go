@@ -132,9 +132,10 @@ func (l *Link) HandleDisconnected(failure *record.Error) {
 		l.addToBacklog(call)
 		l.enqueue(call)
 	}
-	if l.outstandingCount > 0 {
+	if l.HasCalls() {
 		l.Connect()
-	} else {
+	}
+	if l.outstandingCount == 0 {
 		l.silentSince = Never
 	}
 	d.detectReplacement(l)

@@ -44,7 +44,7 @@ The handshake says whether a cluster is a standby, and which cluster it follows 
 one that was promoted from it. A refusal by a stopped source makes it dial its other endpoints, and retry. Its pending writes keep their request IDs, and count as possibly applied.
 
 A standby that has the request answers `unavailable` in place of `permission_denied`, since some of its nodes learn of the promotion later than the command does. An operation of several steps that holds shard numbers
-or positions starts again in the other cluster.
+or positions starts again in the other cluster. [Its calls are bound to one cluster](../bugs/clients-mix-state-of-two-clusters.md), so none of that state reaches the other.
 
 ## What it does not cover
 

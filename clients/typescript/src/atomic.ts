@@ -1,12 +1,15 @@
 import type { Limits } from "./call.js";
 import { createMalformedError, Encoder } from "./codec.js";
 import type { Dispatcher } from "./dispatcher.js";
-import { QshardError } from "./errors.js";
+import { QshardError, requireText } from "./errors.js";
 import { MAX_PAYLOAD_BYTES } from "./frames.js";
 import { convertToPage, createListQuery, decodePage, encodeQuery, getLastRow, QueryKind } from "./query.js";
 import { createQueryCall, explainUnknownQuery } from "./requests.js";
 import { type Timelines, ZERO_REVISION } from "./revision.js";
 import type { Read, ReadResult } from "./types.js";
+
+/** Of a collection or a key. */
+const MAX_NAME_BYTES = 512;
 
 /** The reads of one account, with their indexes in the caller's list. */
 interface Group {
@@ -14,7 +17,7 @@ interface Group {
   output: Encoder;
 }
 
-/** Sends one query for each account. Its reads fail together, unless with `not_found`. */
+/** Sends one query for each account. Its valid reads fail together, unless with `not_found`. */
 export async function readAtomic(
   dispatcher: Dispatcher,
   reads: readonly Read[],
@@ -45,11 +48,36 @@ export async function readAtomic(
   return results;
 }
 
+/** It validates the read, because the owner would refuse all reads of the account for an invalid one. */
 function encodeRead(read: Read): Buffer {
-  const { collection, key } = read;
-  return encodeQuery(
-    read.key === undefined ? createListQuery("", collection, read) : { kind: QueryKind.record, collection, key },
-  );
+  const { collection } = read;
+  validateName("collection", collection);
+  if (read.key !== undefined) {
+    validateName("key", read.key);
+    return encodeQuery({ kind: QueryKind.record, collection, key: read.key });
+  }
+  const { cursor, start, end, prefix } = read;
+  if (cursor) {
+    validateName("cursor", cursor);
+  }
+  for (const [field, bound] of Object.entries({ start, end, prefix })) {
+    validateLength(field, bound ?? "");
+  }
+  return encodeQuery(createListQuery("", collection, read));
+}
+
+function validateLength(field: string, text: string): void {
+  const sizeBytes = Buffer.byteLength(requireText(field, text));
+  if (sizeBytes > MAX_NAME_BYTES) {
+    throw new QshardError("too_large", `${field} has ${sizeBytes} bytes, the limit is ${MAX_NAME_BYTES}`);
+  }
+}
+
+function validateName(field: string, name: string): void {
+  validateLength(field, name);
+  if (/^\.{0,2}$|\p{Cc}/u.test(name)) {
+    throw new QshardError("invalid_argument", `${field} is empty, "." or "..", or has a control character`);
+  }
 }
 
 async function readGroup(dispatcher: Dispatcher, account: string, group: Group, limits: Limits): Promise<ReadResult[]> {

@@ -7,7 +7,7 @@ import { type Failure, QshardError, requireInteger } from "./errors.js";
 import { FailureReporter } from "./failure-report.js";
 import { FrameType, type Message } from "./frames.js";
 import { selectShard } from "./hash.js";
-import { Link, type LinkOwner, SILENCE_TIMEOUT_MS } from "./link.js";
+import { Link, type LinkOwner, PING_DELAY_MS, SILENCE_TIMEOUT_MS } from "./link.js";
 import { MIN_BACKOFF_MS } from "./retry.js";
 import { applyRouteUpdate, NO_ROUTES, type Routes } from "./routes.js";
 import { SharedReads } from "./sharing.js";
@@ -381,7 +381,10 @@ export class Dispatcher implements LinkOwner, SubscriptionOwner {
 
   #explainDelay(call: Call): Failure {
     const { lastFailure, link } = this.#sharedReads.findRequest(call);
-    const fallback = link ? `${link.endpoint} has not replied` : "no owner of the shard is known";
+    const holder = call.isLongPoll ? this.getLink(link?.endpoint) : undefined;
+    const isHeld = holder?.connection && !holder.isSuspect(performance.now(), PING_DELAY_MS);
+    const delay = isHeld ? "still held the call, which waits for a change" : "has not replied";
+    const fallback = link ? `${link.endpoint} ${delay}` : "no owner of the shard is known";
     return lastFailure ?? { code: "unavailable", message: (link ?? this.#subscription).failure?.message ?? fallback };
   }
 

@@ -52,6 +52,23 @@ test("a wait from now first takes a cursor, and its retry goes on from that", as
   assert.deepEqual(bodies, [{ wait: "0ms" }, waiting, waiting]);
 });
 
+test("a retry asks only for the wait that remains", async (context) => {
+  const clock = freezeClock(context);
+  const waits: string[] = [];
+  const { client } = await startHttpFixture(context, (request) => {
+    const isRetry = waits.push(JSON.parse(request.decodeHttp().body).wait) % 2 === 0;
+    if (isRetry) {
+      request.replyWithPart(formatChangePage([DELETION]));
+    } else {
+      clock.now += 1000;
+      request.replyWithPart(JSON.stringify({ code: "unavailable", message: "the node is stopping" }), 503);
+    }
+  });
+  await client.readChanges({ cursor: "first", waitMs: 40_000 });
+  await client.pollGroup("search", { waitMs: 40_000 });
+  assert.deepEqual(waits, ["40000ms", "39000ms", "40000ms", "39000ms"]);
+});
+
 test("a node that falls silent is replaced by another", async (context) => {
   const { client, owner, other } = await startFixture(context, 2);
   for (const [node, peer] of [

@@ -1,51 +1,13 @@
 // Runs every call against `qshard dev`, with TLS and tokens, on the ports from QSHARD_BASE_PORT.
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
 import { type Change, Client, generateRequestId, type Operation, type StoredRecord } from "../src/index.js";
+import { startDevCluster } from "./dev-cluster.js";
 import { collectElements, listIndexes, TIMEOUT_MS, waitUntil } from "./support.js";
 
-interface NodeDescription {
-  http_url: string;
-  address: string;
-  pid: number;
-}
-
-const directory = mkdtempSync(join(tmpdir(), "qshard-"));
-const binary = join(directory, "qshard");
-const credentials = join(directory, "credentials");
-execFileSync("go", ["build", "-o", binary, "../../cmd/qshard"]);
-execFileSync(binary, ["credentials", "--dir", credentials]);
-const cluster = spawn(
-  binary,
-  [
-    "dev",
-    "--shards=16",
-    `--dir=${directory}/cluster`,
-    `--credentials-dir=${credentials}`,
-    `--base-port=${process.env.QSHARD_BASE_PORT ?? 17400}`,
-    "--bucket-flag=--put-latency-ms=5,20",
-    "--",
-    "--checkpoint-age=2s",
-    "--erasure-delay=4s",
-    "--memory-limit=512MiB",
-  ],
-  { stdio: ["ignore", "pipe", "inherit"] },
-);
-const exit = once(cluster, "exit");
-process.on("exit", () => cluster.kill());
-let output = "";
-cluster.stdout.on("data", (chunk: Buffer) => {
-  output += chunk;
-});
-await waitUntil(() => /^ready$/m.test(output) || cluster.exitCode !== null);
-
-const [firstNode]: [NodeDescription] = JSON.parse(readFileSync(`${directory}/cluster/cluster.json`, "utf8")).nodes;
-const readToken = (role: string): string => readFileSync(`${credentials}/client/${role}.token`, "utf8");
+const { credentials, readFirstNode, readToken } = await startDevCluster(0, ["--shards=16"]);
+const firstNode = readFirstNode();
 const options = {
   endpoints: [firstNode.http_url],
   tls: { ca: readFileSync(`${credentials}/client/ca.crt`) },
@@ -54,12 +16,7 @@ const options = {
 };
 const client = new Client(options);
 
-after(async () => {
-  client.close();
-  cluster.kill();
-  await exit;
-  rmSync(directory, { recursive: true });
-});
+after(() => client.close());
 
 const describeRecords = (records: StoredRecord[]): string[] => records.map(({ key, value }) => `${key}=${value}`);
 
@@ -102,6 +59,22 @@ test("expiry, atomic reads and waits", async () => {
   assert.deepEqual(record, { record: long, accountRevision });
   assert.deepEqual(page, { page: { records: [long], cursor: undefined }, accountRevision });
   assert.deepEqual([absent?.error?.code, invalid?.error?.code], ["not_found", "invalid_argument"]);
+  const tooLong = "é".repeat(257);
+  for (const [code, bad] of [
+    ...["", ".", "..", "a\n", "\u0085"].map((key) => ["invalid_argument", { key }] as const),
+    ["invalid_argument", { collection: "" }],
+    ["invalid_argument", { cursor: "\n" }],
+    ...["key", "collection", "cursor", "start", "end", "prefix"].map(
+      (field) => ["too_large", { [field]: tooLong }] as const,
+    ),
+  ] as const) {
+    const pair = [{ key: "long" }, bad].map((read) => ({ account, collection, ...read }));
+    for (const atomic of [false, true]) {
+      const codes = (await client.readMany(pair, { atomic })).map(({ error }) => error?.code);
+      assert.deepEqual(codes, [undefined, code], JSON.stringify({ atomic, bad }));
+    }
+  }
+  await assert.rejects(client.list("\u0001qshard.group.search", "state"), { code: "invalid_argument" });
   for (const expiry of [{ expiresInMs: 0 }, { expiresInMs: 1.5 }, { expiresAt: new Date(Number.NaN) }]) {
     await assert.rejects(client.put(account, collection, "k", "v", expiry), { code: "invalid_argument" });
   }

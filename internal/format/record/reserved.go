@@ -1,5 +1,7 @@
 package record
 
+import "github.com/wuhollow/qshard/internal/format/codec"
+
 // ReservedAccountPrefix begins the accounts in which nodes keep records of their own. No user's name has a control
 // character, so none collides with them, and they sort before all others.
 const ReservedAccountPrefix = "\x01qshard."
@@ -18,4 +20,11 @@ func validateStoredAccount(name []byte, allowsReserved bool) error {
 		name = name[1:]
 	}
 	return ValidateAccount(name)
+}
+
+// ViewQueryAccount returns the Account of an encoded query, at less cost than ParseQuery.
+func ViewQueryAccount(encoded []byte) []byte {
+	d := codec.NewDecoder(encoded)
+	d.ReadUint8()
+	return d.ReadBytes()
 }

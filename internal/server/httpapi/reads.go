@@ -38,21 +38,41 @@ type readList struct {
 	scope    *security.Scope
 	reads    []client.Read
 	refusals map[int]error
+	// denials has an error for each account with a read outside the scope.
+	denials map[string]error
 }
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
 func (list *readList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	list.refusals = map[int]error{}
+	list.refusals, list.denials = map[int]error{}, map[string]error{}
 	return decodeArray(decoder, "reads", maxReadCount, func(index int, body *jsonl.Read) error {
 		if read, err := body.Convert(); err != nil {
 			list.refusals[index] = err
 		} else if failure := list.scope.CheckCollection(read.Account, read.Collection); failure != nil {
-			list.refusals[index] = failure
+			list.refusals[index], list.denials[read.Account] = failure, failure
 		} else {
 			list.reads = append(list.reads, read)
 		}
 		return nil
 	})
+}
+
+// denyWholeAccounts makes the atomic reads of an account fail together, as its owner would.
+func (list *readList) denyWholeAccounts() {
+	var permitted []client.Read
+	index := 0
+	for _, read := range list.reads {
+		for list.refusals[index] != nil {
+			index++
+		}
+		if denial := list.denials[read.Account]; denial != nil {
+			list.refusals[index] = denial
+		} else {
+			permitted = append(permitted, read)
+		}
+		index++
+	}
+	list.reads = permitted
 }
 
 func (s *server) readMany(x *exchange) error {
@@ -64,6 +84,9 @@ func (s *server) readMany(x *exchange) error {
 		}
 		if body.Reads == nil || body.Reads.refusals == nil {
 			return newInvalidArgumentError("reads is missing")
+		}
+		if body.IsAtomic && len(body.Reads.denials) > 0 {
+			body.Reads.denyWholeAccounts()
 		}
 		source := resultSource{server: s, exchange: x, reads: body.Reads.reads, isAtomic: body.IsAtomic}
 		defer source.release()

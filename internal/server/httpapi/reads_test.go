@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/server/security"
 )
 
 func TestConditionalReads(t *testing.T) {
@@ -157,6 +159,39 @@ func TestShutdownEndsLongPoll(t *testing.T) {
 	node.Receive()
 	go func() { _ = httpServer.Shutdown(t.Context()) }()
 	e.receive(poll, http.MethodPost, "/v1/changes").expectError(http.StatusServiceUnavailable, "unavailable")
+}
+
+func TestShutdownRefusesWaitingRead(t *testing.T) {
+	t.Parallel()
+	node := wiretest.Start(t, 1, 1).Nodes[0]
+	httpServer := NewServer(newConfig(node.Address))
+	e, target := serve(t, httpServer), "/v1/accounts/alice?wait=1m&after="+scriptedRevision.String()
+	wait := e.open(e.formatHead(http.MethodGet, target))
+	node.Receive()
+	node.SetHandler(func(request *wiretest.Request) {
+		if request.Query().Kind == record.QueryAccount {
+			request.ReplyWithPage(record.Page{Revision: scriptedRevision})
+		}
+	})
+	go func() { _ = httpServer.Shutdown(t.Context()) }()
+	e.receive(wait, http.MethodGet, target).expectError(http.StatusServiceUnavailable, "unavailable", "stopping")
+}
+
+func TestReadOutsideScopeDeniesAllAtomicReadsOfItsAccount(t *testing.T) {
+	list := &readList{scope: &security.Scope{Collections: []string{"own"}}}
+	err := decodeBody([]byte(`{"reads":[{"account":"a","collection":"own"},{"account":"b","collection":"own","key":""},
+		{"account":"b","collection":"own"},{"account":"a","collection":"other"},{"account":"a","collection":"own"},
+		{"account":"c","collection":"own"}]}`), &readsBody{Reads: list})
+	if err != nil {
+		t.Fatal(err)
+	}
+	list.denyWholeAccounts()
+	denied := record.CodePermissionDenied
+	expected := map[int]record.Code{0: denied, 1: record.CodeInvalidArgument, 3: denied, 4: denied}
+	hasCode := func(err error, code record.Code) bool { return record.ConvertError(err).Code == code }
+	if !maps.EqualFunc(list.refusals, expected, hasCode) || len(list.reads) != 2 || list.reads[1].Account != "c" {
+		t.Errorf("the reads are %+v and the refusals %v, expected the codes %v", list.reads, list.refusals, expected)
+	}
 }
 
 // sendBatchedReads needs 20 batches: 0.9 s for the first, and 2.5 s in all. The account "silent" gets no reply.

@@ -15,16 +15,22 @@ func readsAccounts(pattern string, permission security.Permission) bool {
 	return permission == security.PermissionRead && pattern != "/v1/top" && !strings.HasSuffix(pattern, "/erasure")
 }
 
-// checkStandby refuses a read that has not asked for a stale result, since the server's client asks for all. The owners
-// refuse the other requests for data themselves.
+// checkStandby refuses a read that has not asked for a stale result, since the server's client asks for all. So does a
+// request for a group, which begins with a read of its state. The owners refuse the other requests for data themselves.
 func (s *server) checkStandby(x *exchange, r *route) error {
+	if slices.Contains(r.segments, "{group}") && s.isStandby() {
+		return record.NewRefusal(record.CodePermissionDenied, record.CauseNotPrimary, 0,
+			"this cluster is a standby, and serves no consumer groups")
+	}
 	if !slices.Contains(r.parameters, allowStaleParameter) {
 		return nil
 	}
 	allowsStale, err := x.parseBoolean(allowStaleParameter)
-	if err == nil && !allowsStale && s.GetCluster != nil && s.GetCluster().IsStandby {
+	if err == nil && !allowsStale && s.isStandby() {
 		return record.NewRefusal(record.CodePermissionDenied, record.CauseNotPrimary, 0,
 			"this cluster is a standby, and serves a read only with allow_stale=true")
 	}
 	return err
 }
+
+func (s *server) isStandby() bool { return s.GetCluster != nil && s.GetCluster().IsStandby }

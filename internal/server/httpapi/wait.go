@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
@@ -44,7 +45,7 @@ func (s *server) endAtShutdown(ctx context.Context) (context.Context, context.Ca
 	}
 }
 
-// waitForAccount ends its wait when the shutdown begins.
+// waitForAccount is refused when the shutdown begins. The present revision would say that the wait has passed.
 func (s *server) waitForAccount(x *exchange) error {
 	after, wait, err := x.parseWait()
 	if err != nil {
@@ -59,8 +60,8 @@ func (s *server) waitForAccount(x *exchange) error {
 	defer cancel()
 	defer context.AfterFunc(s.lifetime, cancel)()
 	revision, err := s.Client.WaitForAccount(ctx, x.account, after, wait)
-	if err != nil && s.lifetime.Err() != nil {
-		revision, err = s.Client.GetAccountRevision(x.startCall(), x.account)
+	if errors.Is(err, context.Canceled) && s.lifetime.Err() != nil {
+		return record.Errorf(record.CodeUnavailable, "this node is stopping; repeat the request on another")
 	}
 	return x.replyWithRevision(revision, err)
 }

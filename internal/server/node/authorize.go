@@ -17,10 +17,8 @@ import (
 // request that it does not list is refused to a token with a scope.
 func (h *clientHandler) authorizeFrame(frameType wire.FrameType, body []byte) *record.Error {
 	grant := h.grant
-	if frameType == wire.FrameWrite && !h.isGateway {
-		if account := record.ViewWrite(body).Account; record.IsReservedAccount(account) {
-			return record.ConvertError(record.ValidateAccount(account))
-		}
+	if account := viewAccount(frameType, body); record.IsReservedAccount(account) && !h.isGateway {
+		return record.ConvertError(record.ValidateAccount(account))
 	}
 	if grant.Permission == security.PermissionAll {
 		return nil
@@ -47,6 +45,17 @@ func (h *clientHandler) authorizeFrame(frameType wire.FrameType, body []byte) *r
 	default:
 		return grant.Permission.Require(security.PermissionPeer)
 	}
+}
+
+// viewAccount returns the account that a write or a query names, and otherwise nil.
+func viewAccount(frameType wire.FrameType, body []byte) []byte {
+	switch frameType {
+	case wire.FrameWrite:
+		return record.ViewWrite(body).Account
+	case wire.FrameQuery:
+		return record.ViewQueryAccount(body)
+	}
+	return nil
 }
 
 func (h *clientHandler) authorizeWrite(body []byte) *record.Error {

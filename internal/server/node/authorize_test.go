@@ -92,3 +92,18 @@ func TestNoQueryKindLeavesTheScope(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAGatewayQueriesReservedAccounts(t *testing.T) {
+	for _, kind := range []record.QueryKind{record.QueryRecord, record.QueryRecords} {
+		body := record.AppendQuery(nil, &record.Query{
+			Kind: kind, Account: []byte(record.ReservedAccountPrefix + "group.search"), Collection: []byte("state"),
+			Key: []byte("k"), Limit: 1,
+		})
+		for _, isGateway := range []bool{false, true} {
+			handler := &clientHandler{grant: &security.Grant{Permission: security.PermissionAll}, isGateway: isGateway}
+			if failure := handler.authorizeFrame(wire.FrameQuery, body); (failure == nil) != isGateway {
+				t.Errorf("query kind %d with isGateway %v gave the error %v", kind, isGateway, failure)
+			}
+		}
+	}
+}

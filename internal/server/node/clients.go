@@ -28,7 +28,7 @@ type clientHandler struct {
 	// authorize returns the grant of the connection's token or certificate under the current credentials, or nil.
 	authorize func() *security.Grant
 	activity  clientActivity
-	// isGateway marks the client of a node's HTTP API, which alone writes reserved accounts.
+	// isGateway marks the client of a node's HTTP API, which alone reads and writes reserved accounts.
 	isGateway bool
 	// embeddedCalls is indexed by continuation.
 	embeddedCalls map[uint64]*embeddedCall

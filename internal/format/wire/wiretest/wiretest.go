@@ -35,6 +35,8 @@ type Cluster struct {
 type Node struct {
 	// LacksHistoryRange makes the node refuse a QueryHistoryRange, like one of cluster version 2.
 	LacksHistoryRange atomic.Bool
+	// HistoryRangeRefusal, unless nil, is the reply to a QueryHistoryRange.
+	HistoryRangeRefusal atomic.Pointer[record.Error]
 
 	Address string
 
@@ -276,6 +278,10 @@ func (n *Node) serve(s *session) {
 		case request.Type == wire.FrameQuery && record.QueryKind(request.Body[0]) == record.QueryHistoryRange:
 			if n.LacksHistoryRange.Load() {
 				request.Refuse(record.CodeInvalidArgument)
+				break
+			}
+			if refusal := n.HistoryRangeRefusal.Load(); refusal != nil {
+				request.Fail(refusal)
 				break
 			}
 			retained := record.HistoryRange{CreationUs: 1, NowUs: time.Now().UnixMicro()}
