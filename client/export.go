@@ -74,6 +74,7 @@ func (c *Client) openSnapshot(ctx context.Context, account string, at time.Time)
 		client: c, clusterID: getBoundCluster(ctx),
 		query: record.Query{
 			Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtUs: convertTime(at),
+			AcceptsCursorRow: true,
 		},
 	}
 	if s.query.AtUs != 0 {
@@ -125,6 +126,7 @@ func (s *Snapshot) Records(ctx context.Context) iter.Seq2[Record, error] {
 				return
 			}
 			s.setPage(page)
+			reportProgress(ctx)
 		}
 	}
 }
@@ -192,7 +194,7 @@ func (s *Snapshot) yieldRows(yield func(Record, error) bool) (isContinued bool) 
 		row := &s.page.Rows[0]
 		s.beforeLast = snapshotCursor{s.page.Rows, s.query.Collection, s.query.Key}
 		s.page.Rows, s.query.Collection, s.query.Key = s.page.Rows[1:], row.Collection, row.Key
-		isContinued = yield(Record{
+		isContinued = row.IsCursor() || yield(Record{
 			Collection: string(row.Collection), Key: string(row.Key), Value: row.Value,
 			Revision: formatRevision(s.page.Timelines, row.Revision), ExpiresAt: decodeExpiry(row.ExpiresAtMs),
 		}, nil)

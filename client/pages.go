@@ -9,7 +9,8 @@ import (
 )
 
 // WithElementTimeout runs an iteration, such as Snapshot.Records, with a timeout for the wait for each
-// element. So the timeout bounds neither a long iteration nor a slow consumer.
+// element. So the timeout bounds neither a long iteration nor a slow consumer. A page
+// that has only passed expired records restarts it too.
 func WithElementTimeout[T any](
 	ctx context.Context, timeout time.Duration, open func(context.Context) iter.Seq2[T, error],
 ) iter.Seq2[T, error] {
@@ -18,7 +19,8 @@ func WithElementTimeout[T any](
 		defer cancel(nil)
 		timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 		defer timer.Stop()
-		for element, err := range open(ctx) {
+		restartTimer := func() { timer.Reset(timeout) }
+		for element, err := range open(context.WithValue(ctx, progressKey{}, restartTimer)) {
 			timer.Stop()
 			if interrupted, ok := errors.AsType[*interruptedError](err); ok && ctx.Err() != nil {
 				err = attachCause(interrupted.failure, context.Cause(ctx))
@@ -26,8 +28,17 @@ func WithElementTimeout[T any](
 			if !yield(element, err) {
 				return
 			}
-			timer.Reset(timeout)
+			restartTimer()
 		}
+	}
+}
+
+type progressKey struct{}
+
+// reportProgress restarts the timeout of WithElementTimeout. Only the iteration's own goroutine may call it.
+func reportProgress(ctx context.Context) {
+	if restartTimer, isPresent := ctx.Value(progressKey{}).(func()); isPresent {
+		restartTimer()
 	}
 }
 
@@ -89,7 +100,9 @@ func iteratePages[T any](
 				abandon()
 				return
 			}
-			takenCount += len(page.elements)
+			if takenCount += len(page.elements); len(page.elements) == 0 {
+				reportProgress(ctx)
+			}
 			page, err = fetchNext()
 		}
 		var zero T

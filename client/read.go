@@ -70,7 +70,8 @@ func (o *ListOptions) getBounds() (start, end string, err error) {
 // Page is a part of a collection in bytewise key order.
 type Page struct {
 	Records []Record
-	// Cursor continues the listing. It is empty on the last page.
+	// Cursor continues the listing. It is empty on the last page. While very many records expire, a page with a Cursor
+	// can have few records or none.
 	Cursor string
 }
 
@@ -172,11 +173,17 @@ func (c *Client) Records(
 // Collections iterates over an account's non-empty collections in bytewise order. An error ends the
 // iteration.
 func (c *Client) Collections(ctx context.Context, account string) iter.Seq2[string, error] {
-	return iteratePages(ctx, "", func(ctx context.Context, cursor string) (names cursorPage[string], err error) {
+	// No collection has this name, and an empty cursor would end the iteration.
+	const firstCursor = "\x00"
+	return iteratePages(ctx, firstCursor, func(ctx context.Context, cursor string) (cursorPage[string], error) {
 		page, err := c.query(ctx, &record.Query{
-			Kind: record.QueryCollections, Account: []byte(account),
-			Collection: []byte(cursor), Limit: record.MaxPageLimit,
+			Kind: record.QueryCollections, Account: []byte(account), AcceptsCursorRow: true,
+			Collection: []byte(strings.TrimPrefix(cursor, firstCursor)), Limit: record.MaxPageLimit,
 		})
+		if page.HasMore && page.Rows[0].IsCursor() {
+			return cursorPage[string]{cursor: cursor}, nil
+		}
+		var names cursorPage[string]
 		for _, row := range page.Rows {
 			names.elements = append(names.elements, string(row.Collection))
 		}
@@ -198,6 +205,7 @@ func newListCall(account, collection string, options ListOptions, deadline time.
 	if err != nil {
 		return nil, err
 	}
+	query.AcceptsCursorRow = true
 	return newQueryCall(&query, deadline)
 }
 
@@ -285,6 +293,9 @@ func decodePage(collection string, isKeysOnly bool, reply nodeReply, err error) 
 	rows, err := decodeRows(scratch[:], reply, err)
 	if err != nil {
 		return Page{}, err
+	}
+	if rows.HasMore && rows.Rows[0].IsCursor() {
+		return Page{Records: []Record{}, Cursor: string(rows.Rows[0].Key)}, nil
 	}
 	// All keys and revisions share one allocation.
 	var text strings.Builder

@@ -14,9 +14,10 @@ import (
 // expiryLog appends to the fixture's log, and counts the deletes.
 type expiryLog struct {
 	*fixture
-	deleteCount    int
-	refusal        *record.Error
-	isSweepBlocked bool
+	// maxDeleteCount, unless 0, refuses further deletes.
+	deleteCount, maxDeleteCount int
+	refusal                     *record.Error
+	isSweepBlocked              bool
 }
 
 func (l *expiryLog) HasCapacityForSweep() bool { return !l.isSweepBlocked }
@@ -26,6 +27,9 @@ func (l *expiryLog) GetExpiryPosition() record.Position {
 }
 
 func (l *expiryLog) AppendExpiry(write *record.Write) *record.Error {
+	if l.maxDeleteCount != 0 && l.deleteCount >= l.maxDeleteCount {
+		return record.Errorf(record.CodeUnavailable, "the account has used its share of the buffer")
+	}
 	if l.refusal == nil {
 		l.appendEntry(record.EntryWrite, write.Encoded)
 		l.deleteCount += write.OperationCount

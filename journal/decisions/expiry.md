@@ -45,7 +45,7 @@ and only then omits them. The page is a function of the snapshot, so the last of
 
 | Option | Why not |
 |---|---|
-| Filter rows by a logged shard time, and delete later. This was the plan | One small entry would serve any number of records. But a revision would no longer determine an account's content. Resumed exports, `if_account_revision`, atomic reads, waiting reads, ranges known to be empty and a standby all rely on that. The price of the choice is that a list over many expired records first deletes them |
+| Filter rows by a logged shard time, and delete later. This was the plan | One small entry would serve any number of records. But a revision would no longer determine an account's content. Resumed exports, `if_account_revision`, atomic reads, waiting reads, ranges known to be empty and a standby all rely on that. The price of the choice is that a list over many expired records first deletes them, and [may end early](../bugs/mass-expiry-blocks-list.md) |
 | Use the commit time to decide what is due | It is the owner's own clock within a second of the median, and anything while that is unconfirmed |
 | Drop expired rows in merges | Consumers and a standby would hear nothing, and a sealed run is never merged |
 | An index of rows by time | It doubles the rows of each put, and holds account names outside the range that an erasure rewrites |

@@ -8,7 +8,7 @@ import { askAboutErasure } from "./erasure.js";
 import { QshardError } from "./errors.js";
 import { commitGroup, deleteGroup, getGroup, pollGroup } from "./groups.js";
 import { runOnPrimary } from "./primary.js";
-import { convertToPage, createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
+import { convertToPage, createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind, type RowPage } from "./query.js";
 import { readPage, retryRead, sendWrite } from "./requests.js";
 import { removeTimeline } from "./revision.js";
 import { rollBackAccount } from "./rollback.js";
@@ -228,12 +228,20 @@ export class Client {
 
   /** Iterates over an account's non-empty collections. */
   async *iterateCollections(account: string, options: CallOptions = {}): AsyncGenerator<string> {
-    const query = { kind: QueryKind.collections, account, collection: "", limit: MAX_PAGE_LIMIT };
+    const query = {
+      kind: QueryKind.collections,
+      account,
+      collection: "",
+      limit: MAX_PAGE_LIMIT,
+      acceptsCursorRow: true,
+    };
+    let page: RowPage;
     do {
-      const page = await readPage(this.#dispatcher, query, this.#dispatcher.createLimits(options));
+      page = await readPage(this.#dispatcher, query, this.#dispatcher.createLimits(options));
       yield* page.rows.map((row) => row.collection);
-      query.collection = page.continuation?.collection ?? "";
-    } while (query.collection);
+      // A page that has ended among expired records is repeated.
+      query.collection = page.rows.at(-1)?.collection ?? query.collection;
+    } while (page.continuation);
   }
 
   /** Returns one page of all accounts, which are ordered by shard and then by name. */
@@ -364,7 +372,8 @@ export class Client {
   }
 
   async #listRecords(account: string, collection: string, options: ListOptions, limits: Limits): Promise<Page> {
-    const page = await readPage(this.#dispatcher, createListQuery(account, collection, options), limits);
-    return convertToPage(page, collection);
+    const query = createListQuery(account, collection, options);
+    query.acceptsCursorRow = true;
+    return convertToPage(await readPage(this.#dispatcher, query, limits), collection);
   }
 }

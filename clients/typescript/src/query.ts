@@ -26,6 +26,8 @@ const PAGE_TRAILER_BYTES = 21;
 const ACCEPTS_EXPIRY = 1;
 /** In the index of a row's revision, says that the time of its expiry follows. */
 const ROW_HAS_EXPIRY = 1n << 63n;
+/** Marks a row that is no result, but only the cursor of a page that has ended among expired records. */
+export const CURSOR_ROW_REVISION: Revision = formatRevision(0xffffffff, 0);
 /** Every valid query is far shorter. */
 const MAX_QUERY_BYTES = 64 << 10;
 
@@ -45,6 +47,8 @@ export interface Query {
   keysOnly?: boolean;
   ifNotRevision?: Revision;
   atUs?: number;
+  /** Lets a page of records, collections or an export end early while many records expire. */
+  acceptsCursorRow?: boolean;
   /** The encoded reads of an atomic query, instead of the key. */
   reads?: Buffer;
 }
@@ -62,8 +66,9 @@ export function encodeQuery(query: Query): Buffer {
   output
     .addBytes(requireText("collection", query.collection ?? ""))
     .addBytes(query.reads ?? requireText("key", query.key ?? ""));
-  output.addVarint(query.limit ?? 0).addBoolean(query.reverse);
-  output.addVarint(query.shard ?? ACCEPTS_EXPIRY).addBigVarint(query.snapshot ?? 0n);
+  const { reverse, snapshot } = query.acceptsCursorRow ? addCursorRowFlag(query) : query;
+  output.addVarint(query.limit ?? 0).addBoolean(reverse);
+  output.addVarint(query.shard ?? ACCEPTS_EXPIRY).addBigVarint(snapshot ?? 0n);
   if (query.erasure) {
     output.addVarint(query.erasure.mapVersion).addRevision(query.erasure.deletion);
   }
@@ -86,6 +91,11 @@ export function encodeQuery(query: Query): Buffer {
   return encoded;
 }
 
+/** The flag takes a field that earlier nodes ignore in the query's kind. */
+function addCursorRowFlag(query: Query): Query {
+  return query.kind === QueryKind.records ? { ...query, snapshot: 1n } : { ...query, reverse: true };
+}
+
 export function decodePage(body: Buffer, timelines = NO_TIMELINES): RowPage {
   const input = new Decoder(body);
   const rows: StoredRecord[] = [];
@@ -94,7 +104,9 @@ export function decodePage(body: Buffer, timelines = NO_TIMELINES): RowPage {
   }
   const revision = input.readRevision(timelines);
   const snapshot = input.readUint64();
-  return { rows, revision, snapshot, continuation: input.readBoolean() ? { ...getLastRow(rows) } : undefined };
+  const continuation = input.readBoolean() ? { ...getLastRow(rows) } : undefined;
+  const isCursorRow = continuation?.revision.startsWith(CURSOR_ROW_REVISION);
+  return { rows: isCursorRow ? [] : rows, revision, snapshot, continuation };
 }
 
 function readRow(input: Decoder, timelines: Timelines): StoredRecord {

@@ -13,7 +13,7 @@ const RELEASE_TIMEOUT_MS = 1000;
 
 export async function openSnapshot(dispatcher: Dispatcher, account: string, options: ExportOptions): Promise<Snapshot> {
   const atUs = options.at === undefined ? 0 : convertTime("at", options.at);
-  const query: Query = { kind: QueryKind.export, account, limit: MAX_PAGE_LIMIT, atUs };
+  const query: Query = { kind: QueryKind.export, account, limit: MAX_PAGE_LIMIT, atUs, acceptsCursorRow: true };
   // The snapshot, its revision and start mean nothing in another cluster.
   let { clusterId, start, page } = await runOnPrimary(dispatcher, dispatcher.createLimits(options), async (limits) => ({
     clusterId: limits.clusterId,

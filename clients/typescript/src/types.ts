@@ -131,7 +131,7 @@ export interface ListOptions extends PageOptions {
 
 export interface Page {
   records: StoredRecord[];
-  /** Undefined on the last page. */
+  /** Undefined on the last page. While very many records expire, a page with a cursor can have few records or none. */
   cursor: string | undefined;
 }
 

@@ -3,13 +3,13 @@ import { test } from "node:test";
 import { Decoder, Encoder } from "../src/codec.js";
 import { FrameType } from "../src/frames.js";
 import { selectShard } from "../src/hash.js";
-import { QueryKind } from "../src/query.js";
+import { CURSOR_ROW_REVISION, QueryKind } from "../src/query.js";
 import { formatChangePage, REVISION, startFixture, startHttpFixture } from "./fixture.js";
 import { Code, SHARD_COUNT } from "./scripted-node.js";
 import { collectElements } from "./support.js";
 
-function encodePage(key: string, hasMore: boolean): Buffer {
-  const row = new Encoder().addBytes("c").addBytes(key).addRevision(REVISION).addBytes("");
+function encodePage(key: string, hasMore: boolean, rowRevision = REVISION): Buffer {
+  const row = new Encoder().addBytes("c").addBytes(key).addRevision(rowRevision).addBytes("");
   return row.addRevision(REVISION).addUint64(0n).addBoolean(hasMore).getBytes();
 }
 
@@ -35,6 +35,24 @@ test("an iteration over accounts reports a corrupt shard after all others", asyn
   };
   await assert.rejects(collectNames, { code: "data_corrupt" });
   assert.deepEqual(names, ["user0", "user2", "user3"]);
+});
+
+test("iterations continue after a page that has ended among expired records", async (context) => {
+  const { client, owner } = await startFixture(context);
+  const cursors: string[] = [];
+  owner.onRequest = (request) => {
+    const query = new Decoder(request.body);
+    const [kind, , collection, key] = [query.readUint8(), query.readString(), query.readString(), query.readString()];
+    query.readVarint();
+    const [reverse, , snapshot] = [query.readBoolean(), query.readVarint(), query.readVarint()];
+    cursors.push(`${collection}/${key} ${kind === QueryKind.records ? snapshot === 1 : reverse}`);
+    request.reply(cursors.length % 2 ? encodePage("expired", true, CURSOR_ROW_REVISION) : encodePage("live", false));
+  };
+  for (const records of [client.iterateRecords("alice", "c"), client.exportAccount("alice")]) {
+    assert.equal((await collectElements(records)).map(({ key }) => key).join(), "live");
+  }
+  assert.deepEqual(await collectElements(client.iterateCollections("alice")), ["c"]);
+  assert.deepEqual(cursors, ["c/ true", "c/expired true", "/ true", "c/expired true", "/ true", "/ true"]);
 });
 
 test("a page of accounts ignores a corrupt shard beyond it", async (context) => {

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -102,6 +103,10 @@ type Query struct {
 	// AcceptsExpiry says that the sender can decode Row.ExpiresAtMs. It is encoded instead of Shard, which earlier
 	// releases ignore in the kinds that name an account.
 	AcceptsExpiry bool
+	// AcceptsCursorRow lets a QueryRecords, QueryCollections or QueryExport end its page early while many records
+	// expire; see NewCursorRow. It is encoded in a field that earlier releases ignore in that kind: in the first as a
+	// Snapshot of 1, and in the others as Reverse.
+	AcceptsCursorRow bool
 	// NowMs is not encoded. It is the owner's time at the arrival of the query, by which records are due.
 	NowMs int64
 
@@ -135,13 +140,19 @@ func (q *Query) Clone() Query {
 func AppendQuery(dst []byte, query *Query) []byte {
 	dst = codec.AppendBytes(append(dst, byte(query.Kind)), query.Account)
 	dst = codec.AppendBytes(codec.AppendBytes(dst, query.Collection), query.Key)
-	dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(query.Limit)), query.Reverse || query.AcceptsClusterState)
+	reverse, snapshot := query.Reverse || query.AcceptsClusterState, query.Snapshot
+	if query.AcceptsCursorRow && query.Kind == QueryRecords {
+		snapshot = 1
+	} else if query.AcceptsCursorRow {
+		reverse = true
+	}
+	dst = codec.AppendBool(codec.AppendUvarint(dst, uint64(query.Limit)), reverse)
 	if query.AcceptsExpiry && !query.Kind.NamesShard() {
 		dst = append(dst, 1)
 	} else {
 		dst = codec.AppendUvarint(dst, uint64(query.Shard))
 	}
-	dst = codec.AppendUvarint(dst, query.Snapshot)
+	dst = codec.AppendUvarint(dst, snapshot)
 	if query.Kind == QueryErasure {
 		dst = AppendPosition(codec.AppendUvarint(dst, query.MapVersion), query.Deletion)
 	}
@@ -187,9 +198,15 @@ func decodeQuery(encoded []byte) (Query, error) {
 	if query.Shard == 1 && !query.Kind.NamesShard() {
 		query.AcceptsExpiry, query.Shard = true, 0
 	}
-	if query.Kind == QueryErasure {
+	switch query.Kind {
+	case QueryErasure:
 		query.MapVersion, query.Deletion = d.ReadUvarint(), ReadPosition(&d)
 		query.AcceptsClusterState, query.Reverse = query.Reverse, false
+	case QueryRecords:
+		query.AcceptsCursorRow, query.Snapshot = query.Snapshot == 1, 0
+	case QueryCollections, QueryExport:
+		query.AcceptsCursorRow, query.Reverse = query.Reverse, false
+	default:
 	}
 	if d.Len() > 0 {
 		query.Start, query.End, query.KeysOnly = d.ReadBytes(), d.ReadBytes(), d.ReadBool()
@@ -260,6 +277,18 @@ type Row struct {
 	ExpiresAtMs int64
 }
 
+// cursorRowRevision is that of no write, since the log has no index 0.
+var cursorRowRevision = Position{Epoch: math.MaxUint32}
+
+// NewCursorRow returns a row that is no result, but the only row of a page that has ended among expired records. The
+// next page follows its key, except that a QueryCollections is repeated as it is.
+func NewCursorRow(collection, key []byte) Row {
+	return Row{Collection: collection, Key: key, Revision: cursorRowRevision}
+}
+
+// IsCursor reports whether the row comes from NewCursorRow.
+func (r *Row) IsCursor() bool { return r.Revision == cursorRowRevision }
+
 // rowHasExpiry, in the index of a row's revision, says that ExpiresAtMs follows it.
 const rowHasExpiry = 1 << 63
 
@@ -271,7 +300,7 @@ type Page struct {
 	Revision Position
 	// Snapshot identifies the snapshot of a QueryExport. It is 0 if the owner has already released it.
 	Snapshot uint64
-	// HasMore is true exactly when rows remain beyond the last one.
+	// HasMore is true if rows remain beyond the last one, or if the page has ended early.
 	HasMore bool
 	// Timelines is not encoded. A client sets it to those of the connection that the page came on.
 	Timelines Timelines

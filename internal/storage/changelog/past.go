@@ -48,7 +48,7 @@ func (r *pastRead) maybeDeleteDue(err error) bool {
 	due, hasDue := errors.AsType[*reader.DueError](err)
 	if hasDue {
 		r.hasMetDue = true
-		r.task.DeleteDue(due)
+		r.shard.reads.DeleteDue(due, r.task.Attempt)
 	}
 	return hasDue
 }

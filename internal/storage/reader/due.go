@@ -2,6 +2,7 @@ package reader
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -12,6 +13,8 @@ import (
 
 // maxDueCount bounds the keys of a DueError.
 const maxDueCount = 1000
+
+var errEndedEarly = errors.New("the page ends before an expired record")
 
 // DueError reports that a read has met records whose expiry has passed. A record is absent only once the log has its
 // delete, so the caller deletes them and reads again. See journal/decisions/expiry.md.
@@ -51,6 +54,27 @@ func (w *pageWriter) addDueRecord(key *row.Key, expiresAtMs int64) error {
 		return w.due
 	}
 	return nil
+}
+
+// canEndBefore reports whether the page has passed EarlyCursor, so that the next one makes progress.
+func (w *pageWriter) canEndBefore(due *row.Key) bool {
+	switch {
+	case w.EarlyCursor == nil:
+		return false
+	case w.Query.Kind == record.QueryCollections:
+		return true
+	case w.Query.Reverse:
+		return due.Compare(w.EarlyCursor) < 0
+	}
+	return due.Compare(w.EarlyCursor) > 0
+}
+
+func (w *pageWriter) endEarly() (err error) {
+	if w.rowCount == 0 {
+		err = w.add(new(record.NewCursorRow(w.EarlyCursor.Collection, w.EarlyCursor.Name)))
+	}
+	w.hasMore = true
+	return err
 }
 
 // isOmitted reports whether an export treats next like a tombstone.

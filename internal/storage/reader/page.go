@@ -40,6 +40,9 @@ type Request struct {
 	// OmittedThrough, unless nil, makes an export omit the expired records through that key. A later page of a
 	// snapshot cannot see the deletes that follow a DueError.
 	OmittedThrough *row.Key
+	// EarlyCursor, unless nil, ends the page before the next expired record, instead of with a DueError. It is the
+	// last key of the read's previous one.
+	EarlyCursor *row.Key
 }
 
 // pageWriter appends rows to a page until it reaches its limits.
@@ -119,6 +122,9 @@ func (w *pageWriter) getValueFilter() valueFilter {
 
 func (w *pageWriter) addRecord(next *row.Row) error {
 	if next.ExpiresAtMs != 0 && w.noteExpiry(next.ExpiresAtMs) {
+		if w.canEndBefore(&next.Key) {
+			return errEndedEarly
+		}
 		return w.addDueRecord(&next.Key, next.ExpiresAtMs)
 	}
 	result := record.Row{Collection: next.Collection, Key: next.Name, Revision: next.Revision}
@@ -140,6 +146,9 @@ func (w *pageWriter) addRecord(next *row.Row) error {
 func (w *pageWriter) finish(err error) ([]byte, error) {
 	if w.due != nil {
 		return nil, w.due
+	}
+	if errors.Is(err, errEndedEarly) {
+		err = w.endEarly()
 	}
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package reads
 
 import (
 	"errors"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
@@ -9,8 +10,12 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// maxExpiryBoundCount bounds Node.expiryBounds, at about 64 bytes each.
-const maxExpiryBoundCount = 4096
+const (
+	// maxExpiryBoundCount bounds Node.expiryBounds, at about 64 bytes each.
+	maxExpiryBoundCount = 4096
+	// A page that may end early deletes expired records for half of its timeout, but at most for maxDeletionTime.
+	maxDeletionTime = 2 * time.Second
+)
 
 // ExpiryClock is what an owner knows about the present, in Unix milliseconds. The zero ExpiryClock expires nothing.
 type ExpiryClock struct {
@@ -47,13 +52,13 @@ func (s *Shard) saveExpiryBound(account []byte, bound reader.ExpiryBound) {
 	s.node.expiryBounds[expiryBoundKey{memtable.NewAccountKey(account).GetID(), s.store.GetState().Epoch}] = bound
 }
 
-// DeleteDue logs the deletes of the expired records that an attempt of t has met, and repeats the attempt. That ends
-// if the time of the read stays that of its arrival.
-func (t *Task) DeleteDue(due *reader.DueError) {
-	if due.LastExpiryMs > t.shard.GetExpiryClock().DeletableMs {
-		t.Attempt(ErrClocksDisagree)
+// DeleteDue logs the deletes of the expired records that an attempt has met, and calls done, at once or later. The
+// repeats of a read end if its time stays that of its arrival.
+func (s *Shard) DeleteDue(due *reader.DueError, done func(*record.Error)) {
+	if due.LastExpiryMs > s.GetExpiryClock().DeletableMs {
+		done(ErrClocksDisagree)
 	} else {
-		t.shard.store.DeleteExpired(due.Keys, t.Attempt)
+		s.store.DeleteExpired(due.Keys, done)
 	}
 }
 
@@ -64,18 +69,40 @@ func (r *PendingRead) maybeDeleteDue(err error) bool {
 		return false
 	}
 	s, isFirst := r.shard, !r.hasMetDue
-	r.hasMetDue = true
-	if isFirst && r.canIgnoreDue() && s.store.GetState().Corruption != nil &&
+	if r.hasMetDue = true; isFirst && r.canIgnoreDue() && s.store.GetState().Corruption != nil &&
 		due.LastExpiryMs <= s.GetExpiryClock().DeletableMs {
-		r.omittedThrough = &row.Everything.End
+		r.omitsDue = true
 		r.task.Attempt(nil)
 		return true
 	}
-	if r.continuesExport() {
-		r.omittedThrough = &due.Keys[len(due.Keys)-1]
-	}
-	r.task.DeleteDue(due)
+	s.DeleteDue(due, func(failure *record.Error) {
+		if failure == nil {
+			r.deletedThrough = &due.Keys[len(due.Keys)-1]
+		} else if now := s.node.config.Executor.Now(); r.canEndEarly() && now < r.endEarlyAt {
+			// The deletes may have used up the account's share of the buffer. The page keeps their progress.
+			r.endEarlyAt, failure = now, nil
+		}
+		r.task.Attempt(failure)
+	})
 	return true
+}
+
+func (r *PendingRead) canEndEarly() bool { return r.query.AcceptsCursorRow && r.deletedThrough != nil }
+
+// newRequest returns that of the next attempt, without a snapshot.
+func (r *PendingRead) newRequest() reader.Request {
+	request := reader.Request{
+		Query: &r.query, Recorder: r.recorder, SkipsAccountExpiry: r.hasMetDue || r.continuesExport(),
+	}
+	if r.omitsDue && r.query.Kind == record.QueryExport {
+		request.OmittedThrough = &row.Everything.End
+	} else if r.continuesExport() {
+		request.OmittedThrough = r.deletedThrough
+	}
+	if r.canEndEarly() && r.shard.node.config.Executor.Now() >= r.endEarlyAt {
+		request.EarlyCursor = r.deletedThrough
+	}
+	return request
 }
 
 // canIgnoreDue reports whether the read has a result on a shard that is marked corrupt. That logs no delete, and its

@@ -65,8 +65,11 @@ type PendingRead struct {
 	lostTables []table.ID
 	// hasMissedTable says that the last attempt has got a 404, and hasMetDue that any has met expired records.
 	hasMissedTable, hasMetDue bool
-	// omittedThrough is as in reader.Request.
-	omittedThrough *row.Key
+	// deletedThrough is the last key of the last expired records that the read has deleted, or nil.
+	deletedThrough *row.Key
+	// omitsDue is set on a corrupt shard. From endEarlyAt on, a page ends before further expired records.
+	omitsDue   bool
+	endEarlyAt time.Duration
 
 	page    []byte
 	hasMore bool
@@ -76,7 +79,9 @@ type PendingRead struct {
 // instant between the two calls or, for a later page of an export, at the instant of the first.
 // The read fails once the query's timeout has passed.
 func (r *PendingRead) Start(done func(page []byte, failure *record.Error)) {
-	r.startTask(cmp.Or(r.query.Timeout, record.DefaultQueryTimeout), done)
+	timeout := cmp.Or(r.query.Timeout, record.DefaultQueryTimeout)
+	r.endEarlyAt = r.shard.node.config.Executor.Now() + min(timeout/2, maxDeletionTime)
+	r.startTask(timeout, done)
 }
 
 func (r *PendingRead) startTask(timeout time.Duration, done func(page []byte, failure *record.Error)) {
@@ -122,15 +127,13 @@ func (r *PendingRead) prepare() (TableRead, *record.Error) {
 		r.recorder = new(reader.EmptyRangeRecorder)
 	}
 	var view reader.View
-	request := reader.Request{Query: query, Recorder: r.recorder}
-	request.SkipsAccountExpiry = r.hasMetDue || r.continuesExport()
+	request := r.newRequest()
 	if query.Kind != record.QueryExport {
 		view = s.GetDetachedView(query.Account)
 	} else if failure := r.acquireSnapshot(); failure != nil {
 		return nil, failure
 	} else {
 		view, request.Snapshot, query.NowMs = r.snapshot.view, r.snapshot.id, r.snapshot.nowMs
-		request.OmittedThrough = r.omittedThrough
 	}
 	return func(source *reader.Source) (err error) {
 		r.page, r.hasMore, err = view.AppendPage(nil, source, request)

@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+)
+
+// expectOneElement allows less time for each element than all pages take together.
+func expectOneElement[T any](t *testing.T, open func(context.Context) iter.Seq2[T, error]) {
+	t.Helper()
+	count := 0
+	for _, err := range client.WithElementTimeout(t.Context(), time.Second, open) {
+		if count++; err != nil {
+			t.Error(err)
+		}
+	}
+	if count != 1 {
+		t.Errorf("the iteration has %d elements, expected 1", count)
+	}
+}
+
+func TestIterationsOutlastPagesOfExpiredRecords(t *testing.T) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		account := findAccount(1)
+		var cursors []string
+		cluster.Nodes[0].SetHandler(func(request *wiretest.Request) {
+			query, page := request.Query(), record.Page{Revision: scriptedRevision}
+			cursors = append(cursors, fmt.Sprintf("%s/%s", query.Collection, query.Key))
+			page.Rows = []record.Row{{Collection: []byte("c"), Key: []byte("live"), Revision: scriptedRevision}}
+			if page.HasMore = len(cursors)%4 != 0 && query.AcceptsCursorRow; page.HasMore {
+				page.Rows[0] = record.NewCursorRow([]byte("c"), fmt.Append(nil, len(cursors)%4))
+			}
+			time.Sleep(400 * time.Millisecond)
+			request.ReplyWithPage(page)
+		})
+		expectOneElement(t, func(ctx context.Context) iter.Seq2[client.Record, error] {
+			return c.Records(ctx, account, "c", client.ListOptions{})
+		})
+		expectOneElement(t, func(ctx context.Context) iter.Seq2[client.Record, error] { return c.Export(ctx, account) })
+		expectOneElement(t, func(ctx context.Context) iter.Seq2[string, error] { return c.Collections(ctx, account) })
+		expected := []string{"c/", "c/1", "c/2", "c/3", "/", "c/1", "c/2", "c/3", "/", "/", "/", "/"}
+		if !slices.Equal(cursors, expected) {
+			t.Errorf("the queries have the cursors %q, expected %q", cursors, expected)
+		}
+	})
+}

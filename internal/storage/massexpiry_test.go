@@ -1,0 +1,73 @@
+package storage_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// The deletes of all records take longer than the timeout, or the shard admits only a few thousand for each page.
+func TestPagesEndEarlyWhileManyRecordsExpire(t *testing.T) {
+	const recordCount = 9000
+	liveKeys := []string{"03000", "03001", "08000"}
+	reversedKeys := slices.Clone(liveKeys)
+	slices.Reverse(reversedKeys)
+	for name, test := range map[string]struct {
+		query    record.Query
+		expected []string
+	}{
+		"list": {record.Query{Kind: record.QueryRecords, Collection: []byte("posts")}, liveKeys},
+		"reverse list": {
+			record.Query{Kind: record.QueryRecords, Collection: []byte("posts"), Reverse: true}, reversedKeys,
+		},
+		"export":      {record.Query{Kind: record.QueryExport}, liveKeys},
+		"collections": {record.Query{Kind: record.QueryCollections}, nil},
+	} {
+		for _, isRefused := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/refused=", isRefused), func(t *testing.T) {
+				l := newExpiryLog(t)
+				l.isSweepBlocked = true
+				l.putExpiring("alice", recordCount, time.Minute, func(index int) bool {
+					return !slices.Contains(test.expected, fmt.Sprintf("%05d", index))
+				})
+				l.checkpoint()
+				l.advance(time.Minute)
+				query := test.query
+				query.Account, query.Limit, query.AcceptsCursorRow = []byte("alice"), 2, true
+				if !isRefused {
+					query.Timeout = 2 * time.Second
+				}
+				keys, cursorRowCount := l.listKeysInPages(query, isRefused)
+				if !slices.Equal(keys, test.expected) || l.deleteCount != recordCount-len(keys) || cursorRowCount == 0 {
+					t.Errorf("the pages have the keys %q and %d cursor rows after %d deletes, expected %q, some and %d",
+						keys, cursorRowCount, l.deleteCount, test.expected, recordCount-len(keys))
+				}
+			})
+		}
+	}
+}
+
+func (l *expiryLog) listKeysInPages(query record.Query, limitsDeletes bool) (keys []string, cursorRowCount int) {
+	for hasMore := true; hasMore; {
+		if limitsDeletes {
+			l.maxDeleteCount = l.deleteCount + 1000
+		}
+		page, failure := l.read(query)
+		expectCode(l.tb, failure, record.CodeOK)
+		for _, row := range page.Rows {
+			if row.IsCursor() {
+				cursorRowCount++
+			} else {
+				keys = append(keys, string(row.Key))
+			}
+			if query.Kind != record.QueryCollections {
+				query.Collection, query.Key = row.Collection, row.Key
+			}
+		}
+		query.Snapshot, hasMore = page.Snapshot, page.HasMore
+	}
+	return keys, cursorRowCount
+}
