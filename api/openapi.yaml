@@ -310,6 +310,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Group"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         content:
           application/json:
@@ -348,6 +349,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Group"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -384,6 +386,8 @@ paths:
       operationId: deleteGroup
       tags: [data]
       summary: Forget a group, so that its next poll creates it anew
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -399,6 +403,7 @@ paths:
         - $ref: "#/components/parameters/Account"
         - {name: since, in: query, required: true, description: "A time within the history's retention, the same for all requests of a backfill.", schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -680,6 +685,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Node"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200": {$ref: "#/components/responses/Impact"}
         default: {$ref: "#/components/responses/Error"}
@@ -691,6 +697,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Node"
         - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/IdempotencyKey"
       responses:
         "200": {$ref: "#/components/responses/Impact"}
         default: {$ref: "#/components/responses/Error"}
@@ -759,7 +766,9 @@ paths:
       operationId: changeSettings
       tags: [cluster]
       summary: Change some settings
-      description: Needs the admin role. It applies all of the changes or none, and takes no Idempotency-Key.
+      description: Needs the admin role. It applies all of the changes or none.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody:
         required: true
         content:
@@ -937,7 +946,7 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: A UUIDv7 at most 60 s old. A retry with the same key applies once and returns the first result.
+      description: A UUIDv7 at most 60 s old. A retry with the same key applies once. That of a write returns the first result.
       schema: {type: string}
     IfMatch:
       name: If-Match

@@ -65,17 +65,6 @@ func (c *Client) GetPlacement(ctx context.Context, account string) (ShardStatus,
 // ErrDeclarationDropped is the cause of an error of DeclareDead if the process returned first.
 var ErrDeclarationDropped = errors.New("the declaration was dropped")
 
-// Drain starts to move all replicas off a node, and waits until the cluster map has the drain. It is
-// complete when GetStatus shows the node as drained, and lasts until Undrain. After ErrOutcomeUnknown, call it again.
-func (c *Client) Drain(ctx context.Context, node string) (Impact, error) {
-	return administer[Impact](ctx, c, status.Request{Action: status.ActionDrain, Node: node}, true)
-}
-
-// Undrain lets a drained node take shards again, and waits until the cluster map shows that.
-func (c *Client) Undrain(ctx context.Context, node string) (Impact, error) {
-	return administer[Impact](ctx, c, status.Request{Action: status.ActionUndrain, Node: node}, true)
-}
-
 // DeclareDead declares that a node's process has ended, and waits until the cluster map shows it. A false
 // declaration can lose acknowledged writes, but causes no stale read: it is refused with ErrInvalidArgument while
 // a majority of the nodes is silent. After ErrOutcomeUnknown it may still take effect. With dryRun it

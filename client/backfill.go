@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/writechain"
 )
 
 const (
@@ -59,6 +60,8 @@ type Backfill struct {
 	writer    *LossTracker
 	// needsMarkers refuses the account deletions of cluster version 4, which only a lasting state would recognize.
 	needsMarkers bool
+	// request is nil unless a node makes one Write for a caller.
+	request *backfillRequest
 }
 
 // BeginBackfill returns ErrCursorExpired for a time before the retention, and ErrInvalidArgument for one in the future.
@@ -153,7 +156,8 @@ func (b *Backfill) validateChunks(account string, operations []Operation) error 
 func (b *Backfill) writeUnchanged(ctx context.Context, account string, operations []Operation) (BackfillResult, error) {
 	var result BackfillResult
 	for offset := 0; offset < len(operations); offset += maxChunkOperationCount {
-		chunk, err := b.writeChunk(ctx, account, operations[offset:min(offset+maxChunkOperationCount, len(operations))])
+		end := min(offset+maxChunkOperationCount, len(operations))
+		chunk, err := b.writeChunk(ctx, b.request.newChain(offset), account, operations[offset:end])
 		if err != nil {
 			return BackfillResult{}, err
 		}
@@ -165,7 +169,9 @@ func (b *Backfill) writeUnchanged(ctx context.Context, account string, operation
 	return result, nil
 }
 
-func (b *Backfill) writeChunk(ctx context.Context, account string, operations []Operation) (BackfillResult, error) {
+func (b *Backfill) writeChunk(
+	ctx context.Context, chain *writechain.Chain, account string, operations []Operation,
+) (BackfillResult, error) {
 	names := make([]RecordName, len(operations))
 	for index, operation := range operations {
 		names[index] = RecordName{Collection: operation.Collection, Key: operation.Key}
@@ -186,7 +192,10 @@ func (b *Backfill) writeChunk(ctx context.Context, account string, operations []
 		}
 		if len(write.Operations) > 0 {
 			write.Operations = append(write.Operations, b.newMarker())
-			err = b.sendWrite(ctx, write)
+			err = b.request.send(chain, write, func(write Write) error { return b.sendWrite(ctx, write) })
+		}
+		if errors.Is(err, writechain.ErrApplied) {
+			return result, nil
 		}
 		if !errors.Is(err, ErrConditionFailed) {
 			return result, err
@@ -197,7 +206,7 @@ func (b *Backfill) writeChunk(ctx context.Context, account string, operations []
 // deleteAccount deletes the records one by one if someone else has changed any. A deletion of the account would
 // take those too, and with them the evidence of their deletes.
 func (b *Backfill) deleteAccount(ctx context.Context, account string) (BackfillResult, error) {
-	for {
+	for chain := b.request.newChain(0); ; {
 		changes, err := b.readAnyChange(ctx, account)
 		switch {
 		case err != nil:
@@ -205,9 +214,13 @@ func (b *Backfill) deleteAccount(ctx context.Context, account string) (BackfillR
 		case changes.isAccountDeleted:
 			return BackfillResult{IsAccountKept: true}, nil
 		case len(changes.names) > 0:
-			return BackfillResult{IsAccountKept: true}, b.deleteUnchangedRecords(ctx, account)
+			return b.deleteByRecord(ctx, chain, account)
 		}
-		err = b.sendDeletion(ctx, account, changes.logEnd)
+		err = b.request.send(chain, Write{Account: account, DeleteAccount: true, ifUnchangedAfter: changes.logEnd},
+			func(write Write) error { return b.sendDeletion(ctx, write) })
+		if errors.Is(err, writechain.ErrApplied) {
+			return b.deleteByRecord(ctx, chain, account)
+		}
 		if !errors.Is(err, ErrConditionFailed) {
 			return BackfillResult{}, err
 		}
@@ -248,12 +261,12 @@ func (b *Backfill) selectShard(account string) record.ShardID {
 }
 
 // sendDeletion adds the marker for which owners leave the deletion out of the changes since the time.
-func (b *Backfill) sendDeletion(ctx context.Context, account string, logEnd record.Position) error {
+func (b *Backfill) sendDeletion(ctx context.Context, write Write) error {
 	marker := Operation{Collection: markerCollection, Key: record.FormatDeletionMarkerKey(b.sinceUs), Delete: true}
-	_, err := b.writer.Write(ctx,
-		Write{Account: account, DeleteAccount: true, Operations: []Operation{marker}, ifUnchangedAfter: logEnd})
+	write.Operations = []Operation{marker}
+	_, err := b.writer.Write(ctx, write)
 	if errors.Is(err, ErrInvalidArgument) && !b.needsMarkers {
-		return b.sendUnmarkedDeletion(ctx, account, logEnd)
+		return b.sendUnmarkedDeletion(ctx, write.Account, write.ifUnchangedAfter)
 	}
 	return err
 }

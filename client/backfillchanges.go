@@ -121,7 +121,7 @@ func (b *Backfill) readChangePage(
 	changes.isAccountDeleted = changes.isAccountDeleted || isAccountDeleted
 	for _, row := range page.Rows {
 		reached = RecordName{Collection: string(row.Collection), Key: string(row.Key)}
-		if !b.own.contains(shard, row.Revision) {
+		if !b.mayReplace(shard, row.Revision) {
 			changes.names[reached] = row.Revision
 		}
 	}

@@ -33,7 +33,7 @@ func (b *Backfill) removeMarkedWrites(ctx context.Context, changes *liveChanges,
 			first.Key = string(row.Key)
 		}
 		maps.DeleteFunc(changes.names, func(_ RecordName, position record.Position) bool {
-			return b.own.contains(shard, position)
+			return b.mayReplace(shard, position)
 		})
 		hasMore = page.HasMore
 	}

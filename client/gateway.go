@@ -96,12 +96,19 @@ func (c rollbackCluster) CheckLossSince(ctx context.Context, account []byte, sta
 }
 
 // Backfill is BeginBackfill and one Backfill.Write, without a state. It checks the time only on the account's shard.
-func (g Gateway) Backfill(ctx context.Context, write Write, since time.Time) (BackfillResult, error) {
+// All calls with the same id apply it once, unless that is zero.
+func (g Gateway) Backfill(
+	ctx context.Context, write Write, since time.Time, id record.RequestID,
+) (BackfillResult, error) {
 	backfill, err := g.beginBackfill(ctx, BackfillOptions{Since: since}, []byte(write.Account))
 	if err != nil {
 		return BackfillResult{}, err
 	}
-	backfill.needsMarkers = true
+	backfill.needsMarkers, backfill.request = true, &backfillRequest{id: id}
 	result, err := backfill.Write(ctx, write)
-	return result, markAmbiguous(err, "the backfill may be applied in part, and a repeat completes it")
+	const explanation = "the backfill may be applied in part, and a repeat completes it"
+	if err != nil && backfill.request.hasWritten {
+		return result, wrapFailure(err, record.CodeOutcomeUnknown, "%s: %v", explanation, record.ConvertError(err))
+	}
+	return result, markAmbiguous(err, explanation)
 }

@@ -22,6 +22,13 @@ func (c *Client) GetSettings(ctx context.Context) (Settings, error) {
 // ChangeSettings applies all of changes or none, waits until the cluster map has them, and returns all settings.
 // A concurrent change can fail it, with ErrConditionFailed or ErrOutcomeUnknown. Repeating it is harmless.
 func (c *Client) ChangeSettings(ctx context.Context, changes Settings) (Settings, error) {
+	return Gateway{c}.ChangeSettingsOnce(ctx, changes, RequestID{})
+}
+
+// ChangeSettingsOnce is ChangeSettings, and applies once for all calls with the same changes and an id that is not zero.
+// The attempts of one call need none, since they name the revision that it has read.
+func (g Gateway) ChangeSettingsOnce(ctx context.Context, changes Settings, id RequestID) (Settings, error) {
+	c := g.Client
 	if len(changes) == 0 {
 		return nil, record.Errorf(record.CodeInvalidArgument, "the change names no setting")
 	}
@@ -33,6 +40,7 @@ func (c *Client) ChangeSettings(ctx context.Context, changes Settings) (Settings
 		return nil, err
 	}
 	request := status.Request{Action: status.ActionChangeSettings, Settings: changes, SettingsRevision: revision}
+	request.ID = record.RequestID(id).Derive(string(request.Action), changes.String())
 	return administer[Settings](ctx, c, request, true)
 }
 

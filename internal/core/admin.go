@@ -8,8 +8,10 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/health"
+	"github.com/wuhollow/qshard/internal/core/admission"
 	"github.com/wuhollow/qshard/internal/core/operator"
 	"github.com/wuhollow/qshard/internal/core/replica"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -153,6 +155,9 @@ func (c *Core) acceptAdmin(
 		return nil, record.Errorf(record.CodeUnavailable, "%d administrative requests are in progress",
 			c.admin.pendingCount)
 	}
+	if failure := c.acceptRequestID(request); failure != nil {
+		return nil, failure
+	}
 	switch request.Action {
 	case status.ActionStatus:
 		return func(view health.View) any { return view.GetCluster() }, nil
@@ -190,6 +195,19 @@ func (c *Core) acceptAdmin(
 		return func(health.View) any { return struct{}{} }, nil
 	}
 	return nil, record.Errorf(record.CodeInvalidArgument, "action %.64q is unknown", request.Action)
+}
+
+// acceptRequestID drops an ID that the map cannot store yet. It refuses one from the future, which would expire the
+// others. The map's log decides which are too old.
+func (c *Core) acceptRequestID(request *status.Request) *record.Error {
+	if c.current.ClusterVersion < clusterversion.V6 {
+		request.ID = record.RequestID{}
+	}
+	nowMs := c.peers.GetClusterTimeMs()
+	if request.ID.TimeMs() <= nowMs {
+		return nil
+	}
+	return admission.CheckRequestID(request.ID, nowMs)
 }
 
 // CheckReady returns an error unless this process is a working member of the cluster.

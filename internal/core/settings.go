@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/wuhollow/qshard/internal/core/operator"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -40,8 +41,12 @@ func (c *Core) changeSettings(request *status.Request) *record.Error {
 	if err := request.Settings.Validate(); err != nil {
 		return record.Errorf(record.CodeInvalidArgument, "%v", err)
 	}
+	hasID := request.ID != record.RequestID{}
+	if isNew, failure := operator.CheckRequest(c.current.Map, request.ID); hasID && !isNew {
+		return failure
+	}
 	switch stored := c.current.Settings; {
-	case stored.Revision > request.SettingsRevision && stored.Apply(request.Settings) == stored.Values:
+	case stored.Revision > request.SettingsRevision && !hasID && stored.Apply(request.Settings) == stored.Values:
 		return nil
 	case stored.Revision > request.SettingsRevision:
 		return record.Errorf(record.CodeConditionFailed, "another request has changed the settings meanwhile, to %v",
@@ -50,6 +55,6 @@ func (c *Core) changeSettings(request *status.Request) *record.Error {
 		return record.Errorf(record.CodeUnavailable, "only the controller can change revision %d of the settings",
 			request.SettingsRevision)
 	}
-	c.controller.RequestSettingsChange(request.Settings, request.SettingsRevision)
+	c.controller.RequestSettingsChange(request.ID, request.Settings, request.SettingsRevision)
 	return record.Errorf(record.CodeOutcomeUnknown, "the cluster map does not have the new settings yet")
 }

@@ -178,11 +178,12 @@ func (r *modelRun) expectVerdict(write *record.Write) evaluation.Verdict {
 		if first.ID != write.ID || first.AccountHash != record.HashAccount(write.Account) {
 			continue
 		}
+		kind := evaluation.VerdictDuplicate
 		if first.Digest != write.Digest() {
-			return evaluation.Verdict{Kind: evaluation.VerdictRefused}
+			kind = evaluation.VerdictReused
 		}
 		return evaluation.Verdict{
-			Kind: evaluation.VerdictDuplicate, Position: entry.Position(),
+			Kind: kind, Position: entry.Position(),
 			IsRejection: entry.Kind() == record.EntryRejection, OperationIndex: first.OperationIndex,
 		}
 	}

@@ -7,9 +7,10 @@
 //
 //	map     = cluster_id bytes, version u64, controller u64, flags u8, created_ms i64**, epoch_time_ms i64**,
 //	          [list<skip>**], [list<timeline>***],
-//	          list<quorum>***, list<drained_node_id bytes>***, [stopped_for bytes***], [source***],
+//	          list<quorum>***, list<drained_node_id bytes>***, [requests****], [stopped_for bytes***], [source***],
 //	          list<member>, list<shard>, list<loss>, [origin****], target*
 //	source  = cluster_id bytes, is_promoted bool, list<endpoint bytes>
+//	requests = horizon_ms i64, list<16 bytes of a request ID, is_refused bool>
 //	skip    = after_epoch u32, next_epoch u32
 //	timeline = first_epoch u32, id u64
 //	quorum  = last_version u64, majority varint, list<incarnation u64>
@@ -32,8 +33,10 @@
 //   - The envelope's version is the cluster version. Version 2 added the fields with *, version 3
 //     those with **, version 5 those with ***, and version 6 those with ****.
 //   - flags has 1 for the in-sync policy, 2 if the skips are present, 4 if the timelines are, 8 for a
-//     restored cluster, 16 for a stopped one, and 32 if the source is present. In version 2, list<skip> and the
+//     restored cluster, 16 for a stopped one, 32 if the source is present, and 64 if the requests are.
+//     In version 2, list<skip> and the
 //     epoch time are instead the content of a skippable frame before the zstd frame.
+//   - Requests are sorted by ID.
 //   - member_flags has 1 for a quarantined member and, from version 5 on, 2 for a degraded one.
 //   - build_version is a result of clusterversion.TagBuild.
 //   - state is 0 for up, 1 for down and 2 for dead. controller is an incarnation.

@@ -29,6 +29,9 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 	if seed%2 != 0 {
 		m.Timelines, m.IsRestored = record.Timelines{{FirstEpoch: 5, ID: record.TimelineID(seed)}}, seed%4 == 1
 	}
+	if seed%4 == 1 {
+		m.Requests = m.Requests.Add(record.RequestID{5: 1}, RequestApplied).Add(record.RequestID{5: 9}, RequestApplied)
+	}
 	if seed%4 == 3 {
 		m.Source = Source{
 			ClusterID: "source", Endpoints: []string{"a", "b"}, Handover: record.HandoverForced,

@@ -117,6 +117,8 @@ type Map struct {
 	// DrainedIDs has the last MaxDrainedIDCount nodes that an operator has drained with V5, oldest first. Their
 	// later processes get no shards either. It is shared between clones.
 	DrainedIDs []string
+	// Requests needs V6.
+	Requests RequestLog `json:",omitzero"`
 	// StoppedFor is the ID of the standby for which the cluster has stopped, or "". Once set, it never changes.
 	StoppedFor string
 	// Source is zero unless the cluster was created as a standby, which needs V5.

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/membership"
+	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 )
 
@@ -30,11 +32,10 @@ func (u *update) updateDrains() {
 			}
 		}
 		for _, id := range report.Undrain {
-			drainedIDs = slices.DeleteFunc(drainedIDs, func(drainedID string) bool { return drainedID == id })
-			if member := m.FindNode(id); member != nil && member.IsDecommissioned && member.State != clustermap.Dead {
-				own := u.reports.Find(member.Incarnation)
-				member.IsDraining, member.IsDecommissioned, u.hasChanges = own != nil && own.IsStopping, false, true
-			}
+			drainedIDs = u.endDrain(drainedIDs, id)
+		}
+		for _, request := range report.DrainRequests {
+			drainedIDs = u.applyDrainRequest(drainedIDs, request)
 		}
 	}
 	if !slices.Equal(drainedIDs, m.DrainedIDs) {
@@ -47,4 +48,34 @@ func (u *update) updateDrains() {
 			member.IsDraining, member.IsDecommissioned, u.hasChanges = true, true, true
 		}
 	}
+}
+
+// endDrain returns drainedIDs without id.
+func (u *update) endDrain(drainedIDs []string, id string) []string {
+	if member := u.next.FindNode(id); member != nil && member.IsDecommissioned && member.State != clustermap.Dead {
+		own := u.reports.Find(member.Incarnation)
+		member.IsDraining, member.IsDecommissioned, u.hasChanges = own != nil && own.IsStopping, false, true
+	}
+	return slices.DeleteFunc(drainedIDs, func(drainedID string) bool { return drainedID == id })
+}
+
+// applyDrainRequest also logs a request that changes nothing, so that no delayed attempt of it can.
+func (u *update) applyDrainRequest(drainedIDs []string, request nodereport.DrainRequest) []string {
+	m, state := u.next, clustermap.RequestApplied
+	if m.ClusterVersion < clusterversion.V6 || m.Requests.GetState(request.ID) != clustermap.RequestNew {
+		return drainedIDs
+	}
+	switch member := m.FindNode(request.Node); {
+	case request.IsUndrain:
+		drainedIDs = u.endDrain(drainedIDs, request.Node)
+	case member == nil || membership.CheckDrain(m, member) != nil:
+		state = clustermap.RequestRefused
+	default:
+		member.IsDraining, member.IsDecommissioned = true, true
+		if !slices.Contains(drainedIDs, member.ID) {
+			drainedIDs = append(drainedIDs, member.ID)
+		}
+	}
+	m.Requests, u.hasChanges = m.Requests.Add(request.ID, state), true
+	return drainedIDs
 }

@@ -7,12 +7,15 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
 // settingsChange is an operator's request. It applies only to the revision that its sender has read, so a delayed
 // repetition cannot undo a later change.
 type settingsChange struct {
+	// id is zero for a request without one.
+	id        record.RequestID
 	changes   settings.Assignments
 	revision  uint64
 	expiresAt time.Duration
@@ -25,8 +28,8 @@ func (c *Controller) Reconfigure(values settings.Values, trimInterval time.Durat
 }
 
 // RequestSettingsChange asks for an update of the map that applies changes to the given revision of its settings.
-func (c *Controller) RequestSettingsChange(changes settings.Assignments, revision uint64) {
-	c.settingsChange, c.isDue = settingsChange{changes, revision, c.executor.Now() + requestLifetime}, true
+func (c *Controller) RequestSettingsChange(id record.RequestID, changes settings.Assignments, revision uint64) {
+	c.settingsChange, c.isDue = settingsChange{id, changes, revision, c.executor.Now() + requestLifetime}, true
 }
 
 // updateSettings records the settings of a cluster that has none, or applies a requested change.
@@ -49,7 +52,11 @@ func (c *Controller) updateSettings(u *update) {
 		}
 	}
 	if change := c.settingsChange; c.executor.Now() < change.expiresAt && change.revision == next.Revision {
+		// The node has found the ID new in the map of this revision, and only a change of the settings could log it.
 		next, u.hasChanges = next.Change(change.changes), true
+		if change.id != (record.RequestID{}) && u.next.Requests.GetState(change.id) == clustermap.RequestNew {
+			u.next.Requests = u.next.Requests.Add(change.id, clustermap.RequestApplied)
+		}
 	}
 	u.next.Settings, u.next.IsInSync = next, next.CommitPolicy == settings.InSync
 }

@@ -60,6 +60,8 @@ type Report struct {
 	Drain, DeclareDead, DeclareFenced []clustermap.Incarnation `json:",omitzero"`
 	// Undrain relays the node IDs whose drain an operator ends.
 	Undrain []string `json:",omitzero"`
+	// DrainRequests replaces Drain and Undrain for requests with an ID, from cluster version 6 on.
+	DrainRequests []DrainRequest `json:",omitzero"`
 	// StopFor is the standby for which the sender has stopped, or was asked to, unless its map has a stop.
 	StopFor string `json:",omitzero"`
 	// Handover relays an operator's request to a standby.
@@ -82,6 +84,13 @@ type Report struct {
 	// Stats keeps the JSON name that nodes of cluster version 4 send.
 	Stats status.NodeStats `json:"Figures"`
 	Health
+}
+
+// DrainRequest is an operator's drain of a node, or its end. It applies only while the map's log lacks ID.
+type DrainRequest struct {
+	ID        record.RequestID
+	Node      string
+	IsUndrain bool `json:",omitzero"`
 }
 
 // LossID identifies a clustermap.LossReport.

@@ -50,7 +50,10 @@ type Reply func(outcome status.Declaration, failure *record.Error)
 
 // request is a drain, its end, or a declaration of death.
 type request struct {
-	action    status.Action
+	action status.Action
+	// id is zero unless the map logs the request. isRelayed says that a report has had it.
+	id        record.RequestID
+	isRelayed bool
 	isForced  bool
 	reply     Reply
 	outcome   status.Declaration
@@ -76,6 +79,12 @@ func (q *Requests) SetMap(current *clustermap.Map) {
 // SelectMembers returns the members that asked applies to, or its refusal. The end of a drain applies to an ID alone.
 func (q *Requests) SelectMembers(asked status.Request) ([]*clustermap.Member, *record.Error) {
 	switch newest := q.current.FindNode(asked.Node); {
+	case isLogged(asked) && q.current.Requests.GetState(asked.ID) != clustermap.RequestNew:
+		// A repeat gets the first outcome, whatever has happened to the node since.
+		if newest == nil || asked.Action != status.ActionDrain {
+			return nil, nil
+		}
+		return []*clustermap.Member{newest}, nil
 	case newest == nil && (asked.Action != status.ActionUndrain || !q.isDrained(asked.Node)):
 		return nil, record.Errorf(record.CodeNotFound, "node %.64q is not in the cluster", asked.Node)
 	case len(q.pending) >= maxPendingCount:
@@ -99,7 +108,9 @@ func (q *Requests) Start(
 	asked status.Request, receivedAt time.Duration, members []*clustermap.Member, impact status.Impact, reply Reply,
 ) {
 	r := &request{action: asked.Action, isForced: asked.Force, reply: reply, expiresAt: receivedAt + RequestLifetime}
-	r.outcome.Impact = impact
+	if r.outcome.Impact = impact; isLogged(asked) {
+		r.id = asked.ID
+	}
 	for _, member := range members {
 		if asked.DryRun {
 			r.outcome.Incarnations = append(r.outcome.Incarnations, uint64(member.Incarnation))
@@ -119,11 +130,13 @@ func (q *Requests) Update() { q.pending = slices.DeleteFunc(q.pending, q.maybeCo
 func (q *Requests) maybeComplete(r *request) bool {
 	var failure *record.Error
 	var isComplete bool
-	switch r.action {
-	case status.ActionDrain:
+	switch {
+	case r.id != record.RequestID{}:
+		isComplete, failure = q.updateLogged(r)
+	case r.action == status.ActionDrain:
 		failure = q.updateDrain(r)
 		isComplete = len(r.pending) == 0
-	case status.ActionUndrain:
+	case r.action == status.ActionUndrain:
 		isComplete = !q.isDrained(r.outcome.Node)
 	default:
 		failure = q.updateDeclaration(r)
@@ -168,10 +181,14 @@ func (q *Requests) isDrained(id string) bool {
 func (q *Requests) AddTo(report *nodereport.Report) {
 	q.Update()
 	for _, r := range q.pending {
-		switch r.action {
-		case status.ActionDrain:
+		switch {
+		case r.id != record.RequestID{}:
+			r.isRelayed = true
+			report.DrainRequests = append(report.DrainRequests,
+				nodereport.DrainRequest{ID: r.id, Node: r.outcome.Node, IsUndrain: r.action == status.ActionUndrain})
+		case r.action == status.ActionDrain:
 			report.Drain = append(report.Drain, r.pending...)
-		case status.ActionUndrain:
+		case r.action == status.ActionUndrain:
 			report.Undrain = append(report.Undrain, r.outcome.Node)
 		default:
 			q.addDeclaration(report, r)

@@ -62,6 +62,10 @@ const (
 	CauseBucket
 	// CauseNotPrimary is no overload. It says that the cluster is a standby, or has stopped for one.
 	CauseNotPrimary
+	// CauseIDApplied and CauseIDRejected are no overload either. They say that the log has committed a different write
+	// under the request ID, or the failure of its condition.
+	CauseIDApplied
+	CauseIDRejected
 )
 
 // NoOperation is the OperationIndex of an error that concerns no single operation.

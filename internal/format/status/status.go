@@ -4,6 +4,7 @@ package status
 import (
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
@@ -55,6 +56,8 @@ type Request struct {
 	Node   string `json:"node,omitempty"`
 	Shard  int    `json:"shard,omitempty"`
 	Limit  int    `json:"limit,omitempty"`
+	// ID, unless zero, makes a drain, its end or a change of settings apply once. It needs cluster version 6.
+	ID record.RequestID `json:"id,omitzero"`
 	// DryRun returns the reply and changes nothing. Earlier releases ignore it in ActionAcknowledgeLosses.
 	DryRun bool `json:"dry_run,omitempty"`
 	// Force states that the processes of ActionDeclareDead have ended. Earlier releases always assume that.

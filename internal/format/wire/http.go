@@ -4,11 +4,14 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 const (
 	// HTTPMinorVersion is the first that has FrameHTTP.
 	HTTPMinorVersion = 2
+	// RequestIDMinorVersion is the first that has HTTPRequest.ID.
+	RequestIDMinorVersion = 3
 	// HTTPPartBytes is about the most of a body that one HTTPPart has.
 	HTTPPartBytes = 192 << 10
 	// HTTPPartInterval is the longest that a node holds a FrameHTTP. It then sends an empty part, so that a client
@@ -24,6 +27,9 @@ type HTTPRequest struct {
 	// Target is the escaped path with its query.
 	Method, Target string
 	Body           []byte
+	// ID, unless zero, is the request's Idempotency-Key. IsRepeat says that an earlier attempt may still be running.
+	ID       record.RequestID
+	IsRepeat bool
 }
 
 // HTTPPart is the reply to a FrameHTTP. The client asks for each part, which limits what a node holds for it.
@@ -39,15 +45,26 @@ func AppendHTTPRequest(dst []byte, request *HTTPRequest) []byte {
 	if dst = codec.AppendUvarint(dst, request.Continuation); request.Continuation != 0 {
 		return dst
 	}
+	if request.ID != (record.RequestID{}) {
+		// An empty method announces the ID.
+		dst = codec.AppendBool(append(codec.AppendBytes(dst, ""), request.ID[:]...), request.IsRepeat)
+	}
 	return append(codec.AppendBytes(codec.AppendBytes(dst, request.Method), request.Target), request.Body...)
 }
 
 // ParseHTTPRequest decodes untrusted bytes, which the body aliases.
 func ParseHTTPRequest(encoded []byte) (request HTTPRequest, _ error) {
 	d := codec.NewDecoder(encoded)
-	if request.Continuation = d.ReadUvarint(); request.Continuation == 0 {
-		request.Method, request.Target, request.Body = d.ReadString(), d.ReadString(), d.ReadRest()
+	if request.Continuation = d.ReadUvarint(); request.Continuation != 0 {
+		return request, d.Finish()
 	}
+	if request.Method = d.ReadString(); request.Method == "" {
+		copy(request.ID[:], d.ReadFixed(len(request.ID)))
+		if request.IsRepeat, request.Method = d.ReadBool(), d.ReadString(); !request.ID.IsValid() {
+			d.Fail()
+		}
+	}
+	request.Target, request.Body = d.ReadString(), d.ReadRest()
 	return request, d.Finish()
 }
 

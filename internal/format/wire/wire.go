@@ -18,7 +18,8 @@ const (
 	ProtocolVersion = 2
 	// MinorVersion counts the additions to ProtocolVersion. A connection uses the lower one of its two
 	// sides. Version 1 has credits, subscriptions to routes, pings and the causes of refusals. Version 2 has timelines.
-	MinorVersion = 2
+	// Version 3 has request IDs in FrameHTTP.
+	MinorVersion = 3
 	// TimelinesMinorVersion is the first that has FrameTimelines, and timelines in conditions and cursors.
 	TimelinesMinorVersion = 2
 	// HeaderBytes is the size of a frame without its payload.

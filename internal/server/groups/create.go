@@ -9,13 +9,36 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/writechain"
 )
 
 // defaultPartitionCount is also the most consumers that work at once. A lone one needs a poll for each partition.
 const defaultPartitionCount = 16
 
+const creationStep = "create"
+
+// FenceCreation precedes a poll that may be a repeat. It creates the group if need be, and keeps the other attempts
+// from doing so later, when the group may have been deleted.
+func (g *Group) FenceCreation(ctx context.Context, options client.ChangeOptions) error {
+	if g.RequestID == (record.RequestID{}) {
+		return nil
+	}
+	chain := writechain.New(g.RequestID, creationStep)
+	isBusy, err := g.readBusyFlags(ctx)
+	if err == nil && len(isBusy) == 0 {
+		err = g.create(ctx, chain, options)
+	}
+	if err == nil {
+		err = explainEarlierRelease(g.endChain(ctx, chain))
+	}
+	if errors.Is(err, client.ErrRequestExpired) {
+		return nil // No attempt can write under the ID any more.
+	}
+	return ignoreApplied(err)
+}
+
 // create does nothing if another poll has created the group meanwhile.
-func (g *Group) create(ctx context.Context, options client.ChangeOptions) error {
+func (g *Group) create(ctx context.Context, chain *writechain.Chain, options client.ChangeOptions) error {
 	filter, err := options.GetFilter()
 	if err != nil {
 		return err
@@ -47,7 +70,7 @@ func (g *Group) create(ctx context.Context, options client.ChangeOptions) error 
 	if err := openers.Wait(); err != nil {
 		return err
 	}
-	if _, err := g.write(ctx, operations...); !errors.Is(err, client.ErrConditionFailed) {
+	if err := g.writeOnce(ctx, chain, operations...); !errors.Is(err, client.ErrConditionFailed) {
 		return explainEarlierRelease(err)
 	}
 	return nil

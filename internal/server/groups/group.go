@@ -27,6 +27,7 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/writechain"
 )
 
 const (
@@ -48,6 +49,9 @@ type Cluster interface {
 
 // Group is one request's handle on a group, which need not exist.
 type Group struct {
+	// RequestID, unless zero, is shared by the attempts of the request. It makes them create, commit or delete once.
+	RequestID record.RequestID
+
 	cluster       Cluster
 	name, account string
 	authorize     func(*change.Filter) *record.Error
@@ -58,7 +62,9 @@ func New(cluster Cluster, name string, authorize func(*change.Filter) *record.Er
 	if err := record.ValidateName("group", []byte(name), maxNameBytes); err != nil {
 		return nil, err
 	}
-	return &Group{cluster, name, record.ReservedAccountPrefix + "group." + name, authorize}, nil
+	return &Group{
+		cluster: cluster, name: name, account: record.ReservedAccountPrefix + "group." + name, authorize: authorize,
+	}, nil
 }
 
 // partition is the stored state of one of a group's partitions.
@@ -83,6 +89,31 @@ func (p *partition) newPut() client.Operation {
 
 func (g *Group) write(ctx context.Context, operations ...client.Operation) (client.Revision, error) {
 	return g.cluster.WriteReserved(ctx, client.Write{Account: g.account, Operations: operations})
+}
+
+// writeOnce is write as the next of chain.
+func (g *Group) writeOnce(ctx context.Context, chain *writechain.Chain, operations ...client.Operation) error {
+	return chain.Send(func(id record.RequestID) error {
+		_, err := g.cluster.WriteReserved(ctx,
+			client.Write{Account: g.account, Operations: operations, ID: client.RequestID(id)})
+		return err
+	})
+}
+
+// endChain keeps all attempts of the request from writing from now on. It gives writechain.ErrApplied if one has.
+func (g *Group) endChain(ctx context.Context, chain *writechain.Chain) error {
+	if g.RequestID == (record.RequestID{}) {
+		return nil
+	}
+	return g.writeOnce(ctx, chain,
+		client.Operation{Collection: stateCollection, Key: "absent", Check: true, IfAbsent: true})
+}
+
+func ignoreApplied(err error) error {
+	if errors.Is(err, writechain.ErrApplied) {
+		return nil
+	}
+	return err
 }
 
 func (g *Group) newNotFoundError() error {
@@ -136,7 +167,7 @@ func (g *Group) Commit(ctx context.Context, lease string) error {
 	if _, revisionErr := record.ParseRevision(revision); err != nil || revisionErr != nil {
 		return record.Errorf(record.CodeInvalidArgument, "lease is %.64q, expected one from a poll", lease)
 	}
-	for {
+	for chain := writechain.New(g.RequestID, "commit "+lease); ; {
 		p, err := g.readPartition(ctx, int(index))
 		switch {
 		case err != nil && !errors.Is(err, client.ErrNotFound):
@@ -144,13 +175,17 @@ func (g *Group) Commit(ctx context.Context, lease string) error {
 		case err == nil && p.CommittedLease == client.Revision(revision):
 			return nil
 		case err != nil || p.revision != client.Revision(revision) || p.NextCursor == "":
+			// A later commit may have replaced the evidence of another attempt's success.
+			if err := g.endChain(ctx, chain); err != nil {
+				return ignoreApplied(err)
+			}
 			return record.Errorf(record.CodeConditionFailed,
 				"the lease has ended, and group %q gives its changes to another poll", g.name)
 		}
 		p.Cursor, p.NextCursor, p.CommittedLease = p.NextCursor, "", p.revision
-		_, err = g.write(ctx, p.newPut(), newBusyDelete(p.index))
-		// An earlier attempt of this commit may have come between.
-		if !errors.Is(err, client.ErrConditionFailed) {
+		err = g.writeOnce(ctx, chain, p.newPut(), newBusyDelete(p.index))
+		// Another attempt of this commit may have come between, and applied it or given it up.
+		if !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, writechain.ErrApplied) {
 			return err
 		}
 	}
@@ -181,10 +216,10 @@ func (g *Group) Describe(ctx context.Context) (client.Group, error) {
 
 // Delete removes the group, if it exists. It deletes records, since an account's deletion would start an erasure.
 func (g *Group) Delete(ctx context.Context) error {
-	for {
+	for chain := writechain.New(g.RequestID, "delete"); ; {
 		first, err := g.readPartition(ctx, 0)
 		if errors.Is(err, client.ErrNotFound) {
-			return nil
+			return explainEarlierRelease(ignoreApplied(g.endChain(ctx, chain)))
 		} else if err != nil {
 			return err
 		}
@@ -196,8 +231,8 @@ func (g *Group) Delete(ctx context.Context) error {
 		}
 		// A group that has replaced this one may have other partitions, and another filter.
 		deletes[0].IfRevision = first.revision
-		if _, err := g.write(ctx, deletes...); !errors.Is(err, client.ErrConditionFailed) {
-			return err
+		if err := g.writeOnce(ctx, chain, deletes...); !errors.Is(err, client.ErrConditionFailed) {
+			return ignoreApplied(err)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/writechain"
 )
 
 const (
@@ -37,16 +38,24 @@ type Offer struct {
 type Reader func(context.Context, client.ChangeOptions) (client.ChangePage, error)
 
 // FindOffer returns the next page of a free partition, and waits for one until waitEnd. It creates the group from
-// options if that does not exist. It takes no lease, so the caller may drop the result.
+// options if that does not exist. It takes no lease, so the caller may drop the result. With a RequestID, a group that
+// is deleted meanwhile gives an empty page, and is left to the next poll.
 func (g *Group) FindOffer(
 	ctx context.Context, options client.ChangeOptions, waitEnd time.Time, readPage Reader,
 ) (Offer, error) {
-	for {
+	for chain, hasExisted := writechain.New(g.RequestID, creationStep), false; ; hasExisted = true {
 		isBusy, err := g.readBusyFlags(ctx)
 		if err == nil && len(isBusy) == 0 {
-			if err = g.create(ctx, options); err == nil {
+			// A request with an ID creates the group at most once, and the ID may not outlast a wait.
+			if err = writechain.ErrApplied; !hasExisted || g.RequestID == (record.RequestID{}) {
+				err = g.create(ctx, chain, options)
+			}
+			if err == nil {
 				continue
 			}
+		}
+		if errors.Is(err, writechain.ErrApplied) {
+			return Offer{Page: client.ChangePage{HasMore: true}}, nil
 		}
 		if err != nil {
 			return Offer{}, err

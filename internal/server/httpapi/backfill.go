@@ -1,7 +1,10 @@
 package httpapi
 
 import (
+	"strconv"
+
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
 
@@ -23,10 +26,7 @@ func (s *server) backfillAccount(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	headers, err := parseWriteHeaders(x.request.Header)
-	if err == nil && headers != (writeHeaders{}) {
-		err = newInvalidArgumentError("a backfill takes no condition and no Idempotency-Key; a repeat completes it")
-	}
+	id, err := parseIdempotencyKey(x.request.Header)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,9 @@ func (s *server) backfillAccount(x *exchange) error {
 			x.grant.LogAccountDeletion(s.Logger, x.account)
 		}
 		write := client.Write{Account: x.account, Operations: body.Operations, DeleteAccount: body.DeleteAccount}
-		result, err := client.Gateway{Client: s.Client}.Backfill(x.startTimeout(), write, since)
+		// Another request under the same key must not pass for a repeat.
+		requestID := record.RequestID(id).Derive("backfill", strconv.FormatInt(since.UnixMicro(), 10), string(text))
+		result, err := client.Gateway{Client: s.Client}.Backfill(x.startTimeout(), write, since, requestID)
 		return x.replyWithJSON(backfillReply{result.KeptIndexes, result.IsAccountKept}, err)
 	})
 }

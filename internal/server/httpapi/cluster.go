@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/api"
+	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/core/lease"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -52,12 +54,30 @@ func (s *server) getDiscovery(x *exchange) error {
 	return x.replyWithJSON(reply, nil)
 }
 
-func (s *server) drainNode(x *exchange) error {
-	return x.replyWithJSON(s.Client.Drain(x.startTimeout(), x.node))
+// parseOperatorKey returns the Idempotency-Key of a request that the cluster map logs, or the zero ID.
+func (s *server) parseOperatorKey(x *exchange) (client.RequestID, error) {
+	id, err := parseIdempotencyKey(x.request.Header)
+	if err != nil || id == (client.RequestID{}) {
+		return id, err
+	}
+	cluster, err := s.Client.GetStatus(x.startTimeout())
+	if err == nil && cluster.ClusterVersion < int(clusterversion.V6) {
+		err = newInvalidArgumentError("this request takes an Idempotency-Key only from cluster version 6 on: " +
+			"run 'qshard finalize-upgrade' first")
+	}
+	return id, err
 }
 
-func (s *server) undrainNode(x *exchange) error {
-	return x.replyWithJSON(s.Client.Undrain(x.startTimeout(), x.node))
+// changeDrain returns the handler of status.ActionDrain or status.ActionUndrain.
+func (s *server) changeDrain(action status.Action) func(*exchange) error {
+	return s.withoutBody(func(x *exchange) error {
+		id, err := s.parseOperatorKey(x)
+		if err != nil {
+			return err
+		}
+		id = cmp.Or(id, client.NewRequestID())
+		return x.replyWithJSON(client.Gateway{Client: s.Client}.ChangeDrain(x.startTimeout(), action, x.node, id))
+	})
 }
 
 func (s *server) declareNodeDead(x *exchange) error {

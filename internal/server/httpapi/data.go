@@ -54,9 +54,6 @@ func (s *server) applyBatch(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if headers.ifAbsent || headers.ifRevision != "" {
-		return newInvalidArgumentError("a batch takes its conditions in the body, not in If-Match or If-None-Match")
-	}
 	x.mayNeedBucket = hasCondition
 	return s.consumeBody(x, min(maxBatchBodyBytes, s.bodyBudget.size), func(body []byte) error {
 		write, err := parseBatch(body)
@@ -79,9 +76,6 @@ func (s *server) deleteAccount(x *exchange) error {
 	headers, err := parseWriteHeaders(x.request.Header)
 	if err != nil {
 		return err
-	}
-	if headers.ifAbsent {
-		return newInvalidArgumentError("an account deletion takes If-Match, not If-None-Match")
 	}
 	x.grant.LogAccountDeletion(s.Logger, x.account)
 	return x.replyWithRevision(s.Client.Write(x.startCall(), client.Write{

@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/security"
@@ -41,6 +42,8 @@ type embeddedInput struct {
 	grant *security.Grant
 	// body is complete, and has its share of the budget.
 	body []byte
+	// isRepeat says that an earlier attempt with the request's ID may still be running.
+	isRepeat bool
 }
 
 // Start copies request, and serves it on a goroutine. It never blocks.
@@ -62,8 +65,11 @@ func (e EmbeddedServer) Start(request *wire.HTTPRequest, grant *security.Grant) 
 		Method: request.Method, URL: target, ProtoMajor: 1, ProtoMinor: 1,
 		Header: http.Header{PathHeader: {request.Target}}, ContentLength: int64(len(request.Body)), Body: http.NoBody,
 	}
+	if request.ID != (record.RequestID{}) {
+		r.Header.Set("Idempotency-Key", client.RequestID(request.ID).String())
+	}
 	x := s.newExchange(w, r.WithContext(ctx))
-	x.embedded = &embeddedInput{grant, bytes.Clone(request.Body)}
+	x.embedded = &embeddedInput{grant, bytes.Clone(request.Body), request.IsRepeat}
 	go func() {
 		defer release()
 		s.serveEmbedded(x, w)

@@ -26,12 +26,17 @@ func (s *server) buildGroupRoutes() []route {
 	newRoute := func(method string, handle func(*exchange, *groups.Group) error, suffix ...string) route {
 		return route{
 			method: method, segments: append([]string{"v1", "groups", "{group}"}, suffix...),
-			permission: security.PermissionChanges, isScopeInBody: true,
+			permission: security.PermissionChanges, isScopeInBody: true, headers: idempotencyKeyHeader,
 			handle: func(x *exchange) error {
+				id, err := parseIdempotencyKey(x.request.Header)
+				if err != nil {
+					return err
+				}
 				group, err := groups.New(client.Gateway{Client: s.Client}, x.group, x.grant.CheckStream)
 				if err != nil {
 					return err
 				}
+				group.RequestID = record.RequestID(id)
 				return handle(x, group)
 			},
 		}
@@ -70,6 +75,11 @@ func (s *server) pollGroup(x *exchange, group *groups.Group) error {
 	}
 	x.timeout += options.Wait
 	ctx, waitEnd := x.startTimeout(), time.Now().Add(options.Wait)
+	if x.embedded == nil || x.embedded.isRepeat {
+		if err := group.FenceCreation(ctx, options); err != nil {
+			return err
+		}
+	}
 	findOffer := reserveAfter(func(ctx context.Context) (groups.Offer, int, error) {
 		ctx, cancel := s.endAtShutdown(ctx)
 		defer cancel()
@@ -124,7 +134,7 @@ func describeGroup(x *exchange, group *groups.Group) error {
 }
 
 func (s *server) deleteGroup(x *exchange, group *groups.Group) error {
-	return withoutIdempotencyKey(s.withoutBody(func(x *exchange) error {
+	return s.withoutBody(func(x *exchange) error {
 		return x.replyWithJSON(struct{}{}, group.Delete(x.startTimeout()))
-	}))(x)
+	})(x)
 }

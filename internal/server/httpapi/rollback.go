@@ -45,13 +45,6 @@ func (s *server) parseRollbackOptions(x *exchange) (options client.RollbackOptio
 	if err != nil {
 		return options, err
 	}
-	headers, err := parseWriteHeaders(x.request.Header)
-	if err != nil {
-		return options, err
-	}
-	if headers.ifAbsent || headers.ifRevision != "" {
-		return options, newInvalidArgumentError("a rollback takes neither If-Match nor If-None-Match")
-	}
 	if options.Start = x.query.Get("start"); options.Start == "" && x.query.Has("start") {
 		return options, newInvalidArgumentError("start is empty; leave it out to begin a new rollback")
 	}

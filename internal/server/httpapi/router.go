@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
 
@@ -24,10 +25,19 @@ type route struct {
 	// parameters are the query parameters that the route accepts besides `timeout`.
 	parameters []string
 	handle     func(*exchange) error
+	// headers are those that handle honors.
+	headers headerSet
+	// isReadOnly marks a POST that changes nothing.
+	isReadOnly bool
 	// isScopeInBody says that handle checks the token's scope for all that the path does not name.
 	isScopeInBody bool
 	// isPermissionInHandler says that some requests need less than permission, so that handle calls authorize.
 	isPermissionInHandler bool
+}
+
+func (r *route) honor(headers headerSet) *route {
+	r.headers = headers
+	return r
 }
 
 // isForMonitoring reports whether the route changes nothing, and returns no account's data.
@@ -68,48 +78,52 @@ func (s *server) buildRoutes() []route {
 		})
 		return &routes[len(routes)-1]
 	}
-	add(http.MethodPut, recordPath, write, s.putRecord, "expires_in")
-	add(http.MethodGet, recordPath, read, s.getRecord)
-	add(http.MethodDelete, recordPath, write, s.withoutBody(s.deleteRecord))
+	add(http.MethodPut, recordPath, write, s.putRecord, "expires_in").honor(conditionHeaders | idempotencyKeyHeader)
+	add(http.MethodGet, recordPath, read, s.getRecord).honor(conditionHeaders)
+	add(http.MethodDelete, recordPath, write, s.withoutBody(s.deleteRecord)).honor(conditionHeaders | idempotencyKeyHeader)
 	add(http.MethodGet, accountPath+"/records/{collection}", read, s.listRecords,
 		"limit", "cursor", "reverse", "start", "end", "prefix", "keys_only")
-	add(http.MethodPost, "/v1/reads", read, s.readMany).isScopeInBody = true
-	add(http.MethodPost, accountPath+"/writes", write, s.applyBatch).isScopeInBody = true
+	reads := add(http.MethodPost, "/v1/reads", read, s.readMany)
+	reads.isScopeInBody, reads.isReadOnly = true, true
+	add(http.MethodPost, accountPath+"/writes", write, s.applyBatch).honor(idempotencyKeyHeader).isScopeInBody = true
 	add(http.MethodGet, accountPath, read, s.getAccount, "after", "wait").isScopeInBody = true
-	add(http.MethodDelete, accountPath, security.PermissionDeleteAccount, s.withoutBody(s.deleteAccount))
+	add(http.MethodDelete, accountPath, security.PermissionDeleteAccount, s.withoutBody(s.deleteAccount)).
+		honor(ifMatchHeader | idempotencyKeyHeader)
 	add(http.MethodGet, accountPath+"/collections", read, s.listCollections)
-	add(http.MethodGet, accountPath+"/export", read, s.exportAccount, "at")
+	add(http.MethodGet, accountPath+"/export", read, s.exportAccount, "at").honor(conditionHeaders)
 	changes := add(http.MethodPost, "/v1/changes", security.PermissionChanges, s.readChanges)
-	changes.isScopeInBody, changes.isPermissionInHandler = true, true
+	changes.isScopeInBody, changes.isPermissionInHandler, changes.isReadOnly = true, true, true
 	add(http.MethodPost, accountPath+"/rollback", security.PermissionRollBack,
-		withoutIdempotencyKey(s.withoutBody(s.rollBackAccount)), "at", "start", "dry_run").isPermissionInHandler = true
+		s.withoutBody(s.rollBackAccount), "at", "start", "dry_run").isPermissionInHandler = true
 	add(http.MethodPost, accountPath+"/rollback/start", security.PermissionRollBack,
 		s.withoutBody(s.startRollback), "at", "start", "dry_run", "elapsed",
 		"step_timeout").isPermissionInHandler = true
 	add(http.MethodPost, accountPath+"/rollback/step", security.PermissionRollBack,
 		s.advanceRollback).isPermissionInHandler = true
-	add(http.MethodPost, accountPath+"/backfill", backfillPermission, s.backfillAccount, "since")
+	add(http.MethodPost, accountPath+"/backfill", backfillPermission, s.backfillAccount, "since").
+		honor(idempotencyKeyHeader)
 	add(http.MethodGet, accountPath+"/erasure", read, s.getErasure, "revision").isPermissionInHandler = true
 	add(http.MethodGet, "/v1/accounts", read, s.listAccounts, "limit", "cursor")
 	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
 	add(http.MethodGet, "/v1/shards", monitor, s.listShards)
 	add(http.MethodGet, "/v1/status", monitor, s.getStatus)
 	add(http.MethodGet, "/v1/settings", monitor, s.getSettings)
-	add(http.MethodPost, "/v1/settings", admin, withoutIdempotencyKey(s.changeSettings))
+	add(http.MethodPost, "/v1/settings", admin, s.changeSettings).honor(idempotencyKeyHeader)
 	add(http.MethodGet, "/v1/top", read, s.getTop, "limit")
 	add(http.MethodGet, "/v1/routes", monitor, s.getRoutes)
 	add(http.MethodGet, "/v1/discovery", monitor, s.getDiscovery)
 	add(http.MethodGet, "/v1/tunnel", monitor, s.openTunnel, "address")
-	add(http.MethodPost, "/v1/nodes/{node}/drain", admin, withoutIdempotencyKey(s.withoutBody(s.drainNode)))
-	add(http.MethodPost, "/v1/nodes/{node}/undrain", admin, withoutIdempotencyKey(s.withoutBody(s.undrainNode)))
+	add(http.MethodPost, "/v1/nodes/{node}/drain", admin, s.changeDrain(status.ActionDrain)).honor(idempotencyKeyHeader)
+	add(http.MethodPost, "/v1/nodes/{node}/undrain", admin, s.changeDrain(status.ActionUndrain)).
+		honor(idempotencyKeyHeader)
 	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin,
-		withoutIdempotencyKey(s.withoutBody(s.declareNodeDead)), "dry_run", "force")
+		s.withoutBody(s.declareNodeDead), "dry_run", "force")
 	add(http.MethodPost, "/v1/loss-reports/acknowledge", admin,
-		withoutIdempotencyKey(s.withoutBody(s.acknowledgeLosses)), "through")
+		s.withoutBody(s.acknowledgeLosses), "through")
 	add(http.MethodGet, "/debug/pprof/{profile}", admin, getProfile)
 	add(http.MethodPost, "/v1/upgrade/finalize", admin, s.withoutBody(s.finalizeUpgrade))
-	add(http.MethodPost, "/v1/switchover", admin, withoutIdempotencyKey(s.withoutBody(s.switchOver)), "force")
-	add(http.MethodPost, "/v1/promote", admin, withoutIdempotencyKey(s.withoutBody(s.promote)), "force")
+	add(http.MethodPost, "/v1/switchover", admin, s.withoutBody(s.switchOver), "force")
+	add(http.MethodPost, "/v1/promote", admin, s.withoutBody(s.promote), "force")
 	add(http.MethodGet, "/healthz", public, s.checkHealth)
 	add(http.MethodGet, "/readyz", public, s.checkReadiness)
 	add(http.MethodGet, "/readyz/node", public, s.checkNodeReadiness, "primary")
@@ -198,7 +212,11 @@ func (s *server) serveRoute(x *exchange, path string) error {
 		}
 	}
 	// Probes and scrapers add parameters of their own, so only the versioned API is strict.
-	if err := x.parseQuery(route.parameters, route.segments[0] == "v1"); err != nil {
+	isStrict := route.segments[0] == "v1"
+	if err := x.parseQuery(route.parameters, isStrict); err != nil {
+		return err
+	}
+	if err := x.checkHeaders(route); err != nil && isStrict {
 		return err
 	}
 	if route.isWrite() && x.query.Get("timeout") == "" {

@@ -10,18 +10,15 @@ func (s *server) getSettings(x *exchange) error {
 }
 
 func (s *server) changeSettings(x *exchange) error {
-	headers, err := parseWriteHeaders(x.request.Header)
+	id, err := s.parseOperatorKey(x)
 	if err != nil {
 		return err
-	}
-	if headers.ifAbsent || headers.ifRevision != "" {
-		return newInvalidArgumentError("a change of settings takes no If-Match or If-None-Match")
 	}
 	return s.consumeBody(x, status.MaxRequestBytes, func(body []byte) error {
 		var changes client.Settings
 		if err := decodeBody(body, &changes); err != nil {
 			return err
 		}
-		return x.replyWithJSON(s.Client.ChangeSettings(x.startTimeout(), changes))
+		return x.replyWithJSON(client.Gateway{Client: s.Client}.ChangeSettingsOnce(x.startTimeout(), changes, id))
 	})
 }

@@ -27,6 +27,8 @@ const (
 	VerdictPending
 	// VerdictExpired says to append the deletes of Expired, and then to Evaluate again.
 	VerdictExpired
+	// VerdictReused says that the log has a different write under the request's ID, at Position.
+	VerdictReused
 )
 
 // Verdict is the result of Evaluate.
@@ -50,8 +52,6 @@ var (
 		"the request ID is older than those that the shard remembers")
 	errResultsErased = record.Errorf(record.CodeRequestExpired,
 		"the write was applied earlier, and its sums were erased with the account")
-	errRequestReused = record.Errorf(record.CodeInvalidArgument,
-		"the request ID was already used for a different write to this account")
 )
 
 // Evaluate checks a write against the end of an open shard's log: first for a duplicate, then its conditions.
@@ -73,7 +73,10 @@ func (e *Evaluator) Evaluate(write *record.Write, lookup *Lookup, next record.Re
 	case err != nil:
 		return e.describeError(err)
 	case request.IsFound && !write.MatchesDigest(request.Outcome.Digest):
-		return Verdict{Kind: VerdictRefused, Failure: errRequestReused}
+		verdict := Verdict{Kind: VerdictReused, Position: request.Outcome.Position()}
+		verdict.OperationIndex, verdict.IsRejection = request.Outcome.GetRejection()
+		verdict.Failure = record.NewReuseError(verdict.IsRejection)
+		return verdict
 	case request.IsFound:
 		return e.describeDuplicate(write, key, request, requestLookup)
 	case !write.HasComputedOperations && !HasCondition(write):

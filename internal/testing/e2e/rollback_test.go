@@ -149,7 +149,7 @@ func TestRequestsThatWouldApplyAgainRefuseIdempotencyKey(t *testing.T) {
 	f.runCommand("", "put", "alice", "c", "k", "kept").expectSuccess()
 	node := "/v1/nodes/" + f.Nodes[1].ID
 	for _, path := range []string{
-		"/v1/accounts/alice/rollback?at=" + at, node + "/drain", node + "/declare-dead", "/v1/loss-reports/acknowledge",
+		"/v1/accounts/alice/rollback?at=" + at, node + "/declare-dead", "/v1/loss-reports/acknowledge",
 	} {
 		statusCode, body := f.postOnce(path, http.Header{"Idempotency-Key": {client.NewRequestID().String()}})
 		if statusCode != http.StatusBadRequest || !strings.Contains(body, "Idempotency-Key") {

@@ -127,6 +127,10 @@ func (a *attempt) requireReply(request status.Request) {
 // sendOperatorRequest sends request to a random process that can take it, if there is one.
 func (c *Cluster) sendOperatorRequest(request status.Request) {
 	if p := c.drawServingProcess(); p != nil {
+		// Every other request is that of an earlier release's client.
+		if request.Action != status.ActionDeclareDead && c.now/time.Millisecond%2 == 0 {
+			request.ID = c.newRequestID(0)
+		}
 		c.SendAdmin(p, request)
 	}
 }
