@@ -218,8 +218,9 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, interval mani
 	rules := compaction.Rules{
 		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0 &&
 			!isRetained, KeepsVersions: isRetained, HasSeekableVersions: e.writesSeekableVersions(),
-		HorizonMs:        min(e.requests.ForgottenBeforeMs(), end.MaxRequestTimeMs+1),
-		OmitsExpiryMarks: e.GetClusterVersion() < clusterversion.V6,
+		HorizonMs:          min(e.requests.ForgottenBeforeMs(), end.MaxRequestTimeMs+1),
+		OmitsExpiryMarks:   e.GetClusterVersion() < clusterversion.V6,
+		HasFullRequestKeys: e.GetClusterVersion() >= clusterversion.V6,
 	}
 	scheduledAt, isUrgent := state.scheduledAt, state.isUrgent
 	var pacedBytes int64

@@ -1,9 +1,11 @@
 package storage_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
@@ -69,4 +71,48 @@ func TestRetryMatchesRequestRowWithCRCDigest(t *testing.T) {
 		t.Fatalf("the verdict on the retry is %+v, expected a duplicate of %v", verdict, position)
 	}
 	expectCode(t, f.evaluate(encodeWrite(t, write.WriteHeader, newPut("2", nil))).Failure, record.CodeInvalidArgument)
+}
+
+func TestChosenRequestIDDoesNotMatchRequestOfOtherAccount(t *testing.T) {
+	// This account's hash has the two highest bits of alice's, so both IDs are valid.
+	const other = "bob11"
+	f := newFixture(t, 1, storage.Config{})
+	first := f.newWrite("alice", newPut("1", nil))
+	header := first.WriteHeader
+	header.Account = []byte(other)
+	binary.BigEndian.PutUint64(header.ID[8:],
+		binary.BigEndian.Uint64(first.ID[8:])^record.HashAccount(first.Account)^record.HashAccount(header.Account))
+	writes := []*record.Write{first, encodeWrite(t, header, newPut("1", nil))}
+	var positions []record.Position
+	for _, write := range writes {
+		f.appendEntry(record.EntryWrite, write.Encoded)
+		positions = append(positions, f.log[len(f.log)-1].Position())
+		for _, step := range []func(){f.markDurable, f.takeOver, f.checkpoint, f.takeOver} {
+			step()
+			for index, write := range writes {
+				verdict := f.evaluate(write)
+				if index >= len(positions) && verdict.Kind != evaluation.VerdictAccept ||
+					index < len(positions) && verdict.Position != positions[index] {
+					t.Fatalf("the verdict on write %d is %+v, and the log has %v", index, verdict, positions)
+				}
+			}
+		}
+	}
+}
+
+func TestRetryMatchesRequestRowFromBeforeFinalization(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	var writes []*record.Write
+	for _, version := range []clusterversion.Version{clusterversion.V5, clusterversion.V6} {
+		f.setClusterVersion(version)
+		writes = append(writes, f.newWrite("alice", newPut("1", nil)))
+		f.appendEntry(record.EntryWrite, writes[len(writes)-1].Encoded)
+		f.checkpoint()
+		f.takeOver()
+		for index, write := range writes {
+			if verdict := f.evaluate(write); verdict.Kind != evaluation.VerdictDuplicate {
+				t.Fatalf("at version %d the verdict on write %d is %+v, expected a duplicate", version, index, verdict)
+			}
+		}
+	}
 }

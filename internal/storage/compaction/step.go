@@ -32,6 +32,8 @@ type Rules struct {
 	HasSeekableVersions bool
 	// OmitsExpiryMarks clears row.Row.IsExpiry, which requires cluster version 6.
 	OmitsExpiryMarks bool
+	// HasFullRequestKeys selects the keys of new request rows. It requires cluster version 6.
+	HasFullRequestKeys bool
 	// Range limits a merge. The zero value has all keys.
 	Range MergeRange
 	// deletions maps an account to the log index through which all of it is dropped. keepsDeletions exempts

@@ -2,6 +2,7 @@ package dedupe
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 )
 
@@ -17,10 +18,12 @@ const (
 // entries of an ended ownership may be truncated from the log, so they must never match again.
 type Scope uint64
 
-func (s Scope) apply(key Key) Key {
-	const oddMultiplier = 0x9e3779b97f4a7c15
-	key.low ^= uint64(s) * oddMultiplier
-	return key
+// indexKey is a Key within a Scope. It replaces the scope and the account with a secret hash, so it is no longer than
+// an ID, and still no choice of IDs makes two equal.
+type indexKey struct{ high, low uint64 }
+
+func (s Scope) apply(key Key) indexKey {
+	return indexKey{key.high, key.low ^ maphash.Comparable(hashSeed, [2]uint64{uint64(s), key.accountHash})}
 }
 
 // Index holds the requests of all shards of a node. The zero Index is empty.

@@ -21,7 +21,8 @@ func TestIndexMatchesMap(t *testing.T) {
 		if count%100 == 0 {
 			timeMs = random.Uint64N(20_000)
 		}
-		next := scopedKey{Scope(random.IntN(scopeCount)), Key{timeMs << timestampShift, random.Uint64N(lowCount)}}
+		key := Key{timeMs << timestampShift, random.Uint64N(lowCount), random.Uint64N(2)}
+		next := scopedKey{Scope(random.IntN(scopeCount)), key}
 		expectedOutcome, isExpected := expected[next]
 		outcome, isPresent := index.Find(next.scope, next.key)
 		if isPresent != isExpected || outcome != expectedOutcome {

@@ -9,14 +9,19 @@ import (
 // hashSeed is secret, so that no client can choose request IDs that collide. No result depends on it.
 var hashSeed = maphash.MakeSeed()
 
-func hashKey(key Key) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
+func hashKey(key indexKey) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
+
+type indexedRequest struct {
+	key     indexKey
+	outcome Outcome
+}
 
 // window is a hash table of the requests of windowMs. The requests are appended in arrival order,
 // and only the small slots are accessed at random, so a new request rarely misses the CPU cache.
 type window struct {
 	number    int64
 	maxTimeMs int64
-	requests  []Request
+	requests  []indexedRequest
 	slots     hashindex.Slots
 }
 
@@ -27,34 +32,35 @@ func newWindow(number int64, expectedCount int) window {
 }
 
 func (w *window) resize(capacity int) {
-	w.requests, w.slots = append(make([]Request, 0, capacity), w.requests...), hashindex.New(capacity)
+	w.requests, w.slots = append(make([]indexedRequest, 0, capacity), w.requests...), hashindex.New(capacity)
 	for index := range w.requests {
-		w.slots.Add(hashKey(w.requests[index].Key), index)
+		w.slots.Add(hashKey(w.requests[index].key), index)
 	}
 }
 
-func (w *window) findIndex(key Key, hash uint32) (index int, isPresent bool) {
-	return w.slots.Find(hash, func(index int) bool { return w.requests[index].Key == key })
+func (w *window) findIndex(key indexKey, hash uint32) (index int, isPresent bool) {
+	return w.slots.Find(hash, func(index int) bool { return w.requests[index].key == key })
 }
 
-func (w *window) prefetch(key Key) { w.slots.Prefetch(hashKey(key)) }
+func (w *window) prefetch(key indexKey) { w.slots.Prefetch(hashKey(key)) }
 
-func (w *window) find(key Key) (outcome Outcome, isPresent bool) {
+func (w *window) find(key indexKey) (outcome Outcome, isPresent bool) {
 	if index, isPresent := w.findIndex(key, hashKey(key)); isPresent {
-		return w.requests[index].Outcome, true
+		return w.requests[index].outcome, true
 	}
 	return Outcome{}, false
 }
 
-func (w *window) put(key Key, outcome Outcome) {
+func (w *window) put(key indexKey, outcome Outcome) {
 	hash := hashKey(key)
 	if index, isPresent := w.findIndex(key, hash); isPresent {
-		w.requests[index].Outcome = outcome
+		w.requests[index].outcome = outcome
 		return
 	}
 	if len(w.requests) == cap(w.requests) {
 		w.resize(len(w.requests) + len(w.requests)/2 + 1)
 	}
 	w.slots.Add(hash, len(w.requests))
-	w.requests, w.maxTimeMs = append(w.requests, Request{key, outcome}), max(w.maxTimeMs, key.TimeMs())
+	w.requests = append(w.requests, indexedRequest{key, outcome})
+	w.maxTimeMs = max(w.maxTimeMs, int64(key.high>>timestampShift))
 }

@@ -25,7 +25,7 @@ const MaxRowCount = 1 << 14
 // Memory use, including the average slack of growing slices.
 const (
 	memtableOverheadBytes = 512
-	entryOverheadBytes    = 72
+	entryOverheadBytes    = 80
 	rowOverheadBytes      = 92
 	accountOverheadBytes  = 72
 	// allocatorSlackDivisor estimates the rounding of an entry to its size class, or its share of a

@@ -240,10 +240,17 @@ type StoredRequest struct {
 }
 
 // FindRequest looks for a request in the tables of m. It leaves out the results.
-func FindRequest(s *Source, m *manifest.Manifest, request dedupe.Key) (stored StoredRequest, err error) {
-	key := request.GetRowKey()
+func FindRequest(s *Source, m *manifest.Manifest, request dedupe.Key) (StoredRequest, error) {
+	stored, err := findRequestRow(s, m, request.GetRowKey(), request.TimeMs())
+	if err != nil || stored.IsFound {
+		return stored, err
+	}
+	return findRequestRow(s, m, request.GetShortRowKey(), request.TimeMs())
+}
+
+func findRequestRow(s *Source, m *manifest.Manifest, key row.Key, timeMs int64) (stored StoredRequest, err error) {
 	tables := slices.DeleteFunc(listCoveringTables(m, &key), func(info *table.Info) bool {
-		return request.TimeMs() > info.MaxRequestTimeMs
+		return timeMs > info.MaxRequestTimeMs
 	})
 	var found row.Row
 	info, err := s.findFirstRow(tables, &key, &found)

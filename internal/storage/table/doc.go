@@ -10,7 +10,7 @@
 //
 // A key is three fields of type bytes: account, collection and name. Keys sort bytewise, field by field.
 //
-//   - ("", "", 16 bytes): a recent request. Value: the write's digest u32; the result u16: 0 if
+//   - ("", "", 16 or 24 bytes): a recent request. Value: the write's digest u32; the result u16: 0 if
 //     applied, 1 if the account's condition failed, else the failed operation's index + 2.
 //   - (account, "", ""): an account. Value: none; it has the log index of its last deletion, which
 //     hides its rows with a lower index.
@@ -18,7 +18,8 @@
 //
 // Every row has a revision, and the highest revision of a key wins. An account is deleted if its
 // revision is its deletion. A request's name is its UUIDv7, with the xxHash64 of the account XORed,
-// big-endian, into the last 8 bytes. Its digest is the CRC-32C of the write after the request ID. From
+// big-endian, into the last 8 bytes, and from cluster version 6 on that hash once more. The row of its results has
+// only the first 16 bytes. Its digest is the CRC-32C of the write after the request ID. From
 // cluster version 4 on it may be the low 32 bits of the xxHash64 of those bytes instead.
 //
 // # Table
