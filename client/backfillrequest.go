@@ -54,7 +54,8 @@ func (b *Backfill) deleteByRecord(
 	if r := b.request; r != nil && r.id != (record.RequestID{}) {
 		check := Operation{Collection: markerCollection, Key: RequestID(r.id).String(), Check: true, IfAbsent: true}
 		err := chain.Send(func(id record.RequestID) error {
-			revision, err := b.client.Write(ctx, Write{Account: account, Operations: []Operation{check}, ID: RequestID(id)})
+			write := Write{Account: account, Operations: []Operation{check}, ID: RequestID(id)}
+			revision, err := b.client.Write(ctx, write)
 			if err == nil {
 				r.fence, err = record.ParsePosition(string(revision))
 			}

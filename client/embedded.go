@@ -18,9 +18,10 @@ import (
 var errNoEmbedded = record.Errorf(record.CodeUnavailable,
 	"every reachable node runs an earlier release, which does not serve this call: upgrade the nodes")
 
-// embeddedCall is an idempotent request of the HTTP API, which a node serves on a client's connection.
+// embeddedCall is a request of the HTTP API, which a node serves on a client's connection.
 type embeddedCall struct {
 	wire.HTTPRequest
+	attempts
 	// node, unless nil, gets the first attempt.
 	node *link
 	// retryEnd, unless zero, is when a failure is final.
@@ -30,14 +31,15 @@ type embeddedCall struct {
 // callNode repeats call until the primary has a result or a lasting error, or ctx ends. It decodes the reply's first
 // line into result, also with an error, and returns the rest.
 func (c *Client) callNode(ctx context.Context, call *embeddedCall, result any) (rest []byte, _ error) {
-	return runOnPrimary(ctx, c, func(ctx context.Context, _ *routeTable) ([]byte, error) {
+	rest, err := runOnPrimary(ctx, c, func(ctx context.Context, _ *routeTable) ([]byte, error) {
 		return c.callNodeInCluster(ctx, call, result)
 	})
+	return rest, call.explainFailure(err)
 }
 
 func (c *Client) callNodeInCluster(ctx context.Context, call *embeddedCall, result any) (rest []byte, _ error) {
 	replacement := c.replacement.Load()
-	for node := call.node; ; node = nil {
+	for node := call.node; call.mayRepeat(); node = nil {
 		table, err := c.waitForRoutes(ctx)
 		if err != nil {
 			return nil, err
@@ -45,10 +47,10 @@ func (c *Client) callNodeInCluster(ctx context.Context, call *embeddedCall, resu
 		if !slices.Contains(table.nodes, node) || node.isSilent() {
 			node = c.selectEmbeddedNode(table)
 		}
-		status, body, err := c.sendToNode(ctx, node, call.HTTPRequest)
+		status, body, err := c.sendToNode(ctx, node, call)
 		if err == nil {
 			body, rest, _ = bytes.Cut(body, []byte{'\n'})
-			err = decodeHTTPReply(status, body, result)
+			err = call.recordReply(decodeHTTPReply(status, body, result))
 		}
 		if err == nil || errors.Is(err, ErrClosed) || !isTransient(record.ConvertError(err)) {
 			return rest, err
@@ -66,6 +68,7 @@ func (c *Client) callNodeInCluster(ctx context.Context, call *embeddedCall, resu
 			return nil, attachCause(record.ConvertError(err), ctx.Err())
 		}
 	}
+	return nil, call.ambiguous
 }
 
 func decodeHTTPReply(status int, body []byte, result any) error {
@@ -105,9 +108,7 @@ func (c *Client) selectEmbeddedNode(table *routeTable) *link {
 	return node
 }
 
-func (c *Client) sendToNode(
-	ctx context.Context, node *link, request wire.HTTPRequest,
-) (status int, body []byte, _ error) {
+func (c *Client) sendToNode(ctx context.Context, node *link, call *embeddedCall) (status int, body []byte, _ error) {
 	if node == nil {
 		return 0, nil, record.Errorf(record.CodeUnavailable, "no node is up")
 	}
@@ -117,9 +118,26 @@ func (c *Client) sendToNode(
 			return 0, nil, err
 		}
 	}
-	if opened := node.connection.Load(); opened != nil && opened.welcome.MinorVersion < wire.HTTPMinorVersion {
+	opened, request := node.connection.Load(), call.HTTPRequest
+	if opened == nil {
+		return 0, nil, record.Errorf(record.CodeUnavailable, "%s has closed the connection", node.Endpoint)
+	} else if opened.welcome.MinorVersion < wire.HTTPMinorVersion {
 		return 0, nil, errNoEmbedded
 	}
+	if err := call.prepareRequest(&request, opened.welcome.MinorVersion); err != nil {
+		return 0, nil, err
+	}
+	status, body, err := c.exchangeParts(ctx, node, request)
+	if err != nil {
+		call.recordSendFailure(err)
+	}
+	return status, body, err
+}
+
+// exchangeParts sends request, and joins the parts of its reply.
+func (c *Client) exchangeParts(
+	ctx context.Context, node *link, request wire.HTTPRequest,
+) (status int, body []byte, _ error) {
 	for {
 		reply, err := c.pollNode(ctx, node, wire.FrameHTTP, wire.AppendHTTPRequest(nil, &request),
 			wire.HTTPPartInterval)

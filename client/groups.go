@@ -85,7 +85,7 @@ func (c *Client) PollGroup(ctx context.Context, group string, options GroupOptio
 		HasMore           bool         `json:"has_more"`
 		StalledShardCount int          `json:"stalled_shard_count"`
 	}
-	if err := c.callGroup(ctx, http.MethodPost, group, "/poll", request, &reply); err != nil {
+	if err := c.callGroup(ctx, effectPoll, http.MethodPost, group, "/poll", request, &reply); err != nil {
 		return GroupPage{}, err
 	}
 	page := GroupPage{make([]Change, len(reply.Changes)), reply.Lease, reply.HasMore, reply.StalledShardCount}
@@ -102,29 +102,32 @@ func (c *Client) CommitGroup(ctx context.Context, group, lease string) error {
 	if lease == "" {
 		return nil
 	}
-	err := c.callGroup(ctx, http.MethodPost, group, "/commit", map[string]string{"lease": lease}, new(struct{}))
+	body := map[string]string{"lease": lease}
+	err := c.callGroup(ctx, effectChange, http.MethodPost, group, "/commit", body, new(struct{}))
 	return markAmbiguous(err, "the commit may have been applied")
 }
 
 // GetGroup gives ErrNotFound before a group's first poll.
 func (c *Client) GetGroup(ctx context.Context, group string) (described Group, err error) {
-	err = c.callGroup(ctx, http.MethodGet, group, "", struct{}{}, &described)
+	err = c.callGroup(ctx, effectNone, http.MethodGet, group, "", struct{}{}, &described)
 	return described, err
 }
 
 // DeleteGroup forgets a group's position, so that its next poll creates it anew. It succeeds if the group is absent.
 func (c *Client) DeleteGroup(ctx context.Context, group string) error {
-	err := c.callGroup(ctx, http.MethodDelete, group, "", struct{}{}, new(struct{}))
+	err := c.callGroup(ctx, effectChange, http.MethodDelete, group, "", struct{}{}, new(struct{}))
 	return markAmbiguous(err, "the deletion may have been applied")
 }
 
-func (c *Client) callGroup(ctx context.Context, method, group, suffix string, body, result any) error {
+func (c *Client) callGroup(
+	ctx context.Context, effect callEffect, method, group, suffix string, body, result any,
+) error {
 	encoded, err := json.Marshal(body)
 	if err != nil {
 		return record.Errorf(record.CodeInvalidArgument, "the options are invalid: %v", err)
 	}
 	request := wire.HTTPRequest{Method: method, Target: "/v1/groups/" + url.PathEscape(group) + suffix, Body: encoded}
-	_, err = c.callNode(ctx, &embeddedCall{HTTPRequest: request}, result)
+	_, err = c.callNode(ctx, &embeddedCall{HTTPRequest: request, attempts: attempts{effect: effect}}, result)
 	return err
 }
 

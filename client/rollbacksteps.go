@@ -24,17 +24,17 @@ func (r *Rollback) advanceRollback(
 		}
 		return Gateway{r.client}.AdvanceRollback(ctx, account, parsed)
 	}
-	result, next, err := r.sendStep(ctx, account, state)
 	// The first step only reads.
-	if !isFirst && !r.options.DryRun {
-		err = markAmbiguous(err, "a write of the rollback may have been applied")
+	if isFirst || r.options.DryRun {
+		return r.sendStep(ctx, account, state, effectNone)
 	}
-	return result, next, err
+	result, next, err := r.sendStep(ctx, account, state, effectStep)
+	return result, next, markAmbiguous(err, "a write of the rollback may have been applied")
 }
 
 // sendStep prefers the account's owner. StepTimeout bounds only its retries, since a node applies that to each read.
 func (r *Rollback) sendStep(
-	ctx context.Context, account string, state []byte,
+	ctx context.Context, account string, state []byte, effect callEffect,
 ) (_ RollbackResult, next []byte, _ error) {
 	var reply struct {
 		RollbackResult `json:",inline"`
@@ -44,6 +44,7 @@ func (r *Rollback) sendStep(
 		HTTPRequest: wire.HTTPRequest{
 			Method: http.MethodPost, Target: "/v1/accounts/" + url.PathEscape(account) + "/rollback/step", Body: state,
 		},
+		attempts: attempts{effect: effect},
 		node:     r.client.routes.Load().getOwner(record.HashAccount([]byte(account))),
 		retryEnd: time.Now().Add(r.options.StepTimeout),
 	}

@@ -25,7 +25,7 @@ func (c *Client) ChangeSettings(ctx context.Context, changes Settings) (Settings
 	return Gateway{c}.ChangeSettingsOnce(ctx, changes, RequestID{})
 }
 
-// ChangeSettingsOnce is ChangeSettings, and applies once for all calls with the same changes and an id that is not zero.
+// ChangeSettingsOnce is ChangeSettings, and applies once for all calls with the same changes and a nonzero id.
 // The attempts of one call need none, since they name the revision that it has read.
 func (g Gateway) ChangeSettingsOnce(ctx context.Context, changes Settings, id RequestID) (Settings, error) {
 	c := g.Client

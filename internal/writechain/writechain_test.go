@@ -28,7 +28,8 @@ func TestInterleavedAttemptsApplyOnce(t *testing.T) {
 				appliedCount++
 				return nil
 			})
-			if isApplied := err == nil || errors.Is(err, ErrApplied); appliedCount > 1 || isApplied != (appliedCount == 1) {
+			isApplied := err == nil || errors.Is(err, ErrApplied)
+			if appliedCount > 1 || isApplied != (appliedCount == 1) {
 				t.Fatalf("Send returned %v after %d applied writes", err, appliedCount)
 			}
 		}

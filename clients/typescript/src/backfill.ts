@@ -1,5 +1,5 @@
 import type { Dispatcher } from "./dispatcher.js";
-import { callNode, markAmbiguous } from "./embedded.js";
+import { callNode, type HttpRequest, markAmbiguous } from "./embedded.js";
 import { QshardError, requireText } from "./errors.js";
 import { formatTime } from "./query.js";
 import type { BackfillOptions, BackfillResult, BackfillWrite, Operation } from "./types.js";
@@ -12,7 +12,8 @@ export async function backfill(
   refuseMembers(others);
   const limits = dispatcher.createLimits(options);
   const since = formatTime("since", options.since);
-  const request = {
+  const request: HttpRequest = {
+    effect: "change",
     path: ["accounts", requireText("account", account), "backfill"],
     query: () => ({
       since,

@@ -14,7 +14,7 @@ import type { ClientOptions } from "./types.js";
 
 const DIAL_TIMEOUT_MS = 3000;
 const PROTOCOL_VERSION = 2;
-const MINOR_VERSION = 2;
+const MINOR_VERSION = 3;
 /** Every node's certificate has this name. It need not have the addresses that the nodes advertise. */
 const NODE_NAME = "node.qshard.internal";
 const HOST_AND_PORT = /^\[?([^\s/[\]]+?)\]?:(\d{1,5})$/;

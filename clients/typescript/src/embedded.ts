@@ -1,5 +1,6 @@
 // Operations of many steps run in a node. The client sends their HTTP requests on its own connections.
 import { setTimeout as sleep } from "node:timers/promises";
+import { Attempts, type Effect } from "./attempts.js";
 import { Call, type Limits, TIMEOUT } from "./call.js";
 import { createMalformedError, Decoder, EMPTY, Encoder } from "./codec.js";
 import type { Dispatcher } from "./dispatcher.js";
@@ -12,7 +13,7 @@ import { findInterruption, RETRY_DELAY_MS } from "./requests.js";
 const HTTP_MINOR_VERSION = 2;
 const STATUS_OK = 200;
 
-/** An idempotent request of the HTTP API. */
+/** A request of the HTTP API. */
 export interface HttpRequest {
   method?: "POST" | "GET" | "DELETE";
   /** The segments after /v1/, unescaped. */
@@ -21,6 +22,8 @@ export interface HttpRequest {
   query?: () => Record<string, string | undefined>;
   /** Anything but a Buffer is sent as JSON. Each attempt calls its `toJSON` again. */
   body?: Buffer | object;
+  /** It is undefined if the request only reads. */
+  effect?: Effect;
 }
 
 export interface HttpReply<Result> {
@@ -39,20 +42,25 @@ export function callNode<Result>(
   limits: Limits,
   retryEnd = limits.deadline,
 ): Promise<HttpReply<Result>> {
-  const run = (bound: Limits) => callNodeInCluster<Result>(dispatcher, request, bound, retryEnd);
-  return runOnPrimary(dispatcher, limits, run, retryEnd);
+  const attempts = new Attempts(request.effect);
+  const run = (bound: Limits) => callNodeInCluster<Result>(dispatcher, request, attempts, bound, retryEnd);
+  return runOnPrimary(dispatcher, limits, run, retryEnd).catch((error: unknown) => {
+    throw attempts.explainFailure(error);
+  });
 }
 
 async function callNodeInCluster<Result>(
   dispatcher: Dispatcher,
   request: HttpRequest,
+  attempts: Attempts,
   limits: Limits,
   retryEnd: number,
 ): Promise<HttpReply<Result>> {
   for (;;) {
+    attempts.requireRepeatable();
     await dispatcher.waitForRoutes({ ...limits, deadline: retryEnd });
     try {
-      return await sendRequest(dispatcher, selectLink(dispatcher), request, limits);
+      return await sendRequest(dispatcher, selectLink(dispatcher), request, attempts, limits);
     } catch (error) {
       if (!(error instanceof QshardError) || !isTransient(error)) {
         throw error;
@@ -99,33 +107,56 @@ async function sendRequest<Result>(
   dispatcher: Dispatcher,
   link: Link,
   request: HttpRequest,
+  attempts: Attempts,
   limits: Limits,
 ): Promise<HttpReply<Result>> {
   // A node of an earlier release would close the connection.
   if (!link.connection) {
     await pollNode(dispatcher, link, { type: FrameType.routes, body: EMPTY }, limits);
   }
-  if (link.connection && link.connection.minorVersion < HTTP_MINOR_VERSION) {
+  if (!link.connection) {
+    throw new QshardError("unavailable", `${link.endpoint} has closed the connection`);
+  }
+  if (link.connection.minorVersion < HTTP_MINOR_VERSION) {
     throw new QshardError("unavailable", `${link.endpoint} runs an earlier release, which does not serve this call`);
   }
+  const encoded = encodeRequest(request, attempts.encodeId(link.connection.minorVersion));
+  const { status, body } = await exchangeParts(dispatcher, link, encoded, limits).catch((error: unknown) => {
+    attempts.recordSendFailure(error);
+    throw error;
+  });
+  try {
+    return decodeReply(status, body);
+  } catch (error) {
+    throw attempts.recordRefusal(error);
+  }
+}
+
+/** Sends an encoded request, and joins the parts of its reply. */
+async function exchangeParts(
+  dispatcher: Dispatcher,
+  link: Link,
+  encoded: Buffer,
+  limits: Limits,
+): Promise<{ status: number; body: Buffer }> {
   const parts: Buffer[] = [];
-  for (let body = encodeRequest(request); ;) {
+  for (let body = encoded; ;) {
     const input = new Decoder(await pollNode(dispatcher, link, { type: FrameType.http, body }, limits));
     const [continuation, status] = [input.readVarint(), input.readVarint()];
     parts.push(input.readRest());
     if (continuation === 0) {
-      return decodeReply(status, Buffer.concat(parts));
+      return { status, body: Buffer.concat(parts) };
     }
     body = new Encoder().addVarint(continuation).getBytes();
   }
 }
 
-function encodeRequest({ method = "POST", path, query, body = EMPTY }: HttpRequest): Buffer {
+function encodeRequest({ method = "POST", path, query, body = EMPTY }: HttpRequest, id: Buffer): Buffer {
   const parameters = Object.entries(query?.() ?? {}).filter(
     (entry): entry is [string, string] => entry[1] !== undefined,
   );
   const target = `/v1/${path.map(encodeURIComponent).join("/")}?${new URLSearchParams(parameters)}`;
-  const output = new Encoder().addVarint(0).addBytes(method).addBytes(target);
+  const output = new Encoder().addVarint(0).addFixed(id).addBytes(method).addBytes(target);
   const encoded = output.addFixed(Buffer.isBuffer(body) ? body : Buffer.from(JSON.stringify(body))).getBytes();
   if (CALL_ID_BYTES + encoded.length + CHECKSUM_BYTES > MAX_PAYLOAD_BYTES) {
     throw new QshardError("too_large", `the request has ${encoded.length} bytes, the limit is ${MAX_PAYLOAD_BYTES}`);

@@ -10,6 +10,7 @@ export async function pollGroup(dispatcher: Dispatcher, group: string, options: 
   const path = [...getGroupPath(group), "poll"];
   const page = await waitForPage(dispatcher, options, dispatcher.createLimits(options), (getWaitMs) => ({
     path,
+    effect: "poll",
     body: { toJSON: () => ({ ...body, wait: `${getWaitMs()}ms` }) },
   }));
   return { lease: page.lease, ...decodePage(dispatcher, page) };
@@ -23,7 +24,7 @@ export async function commitGroup(
 ): Promise<void> {
   const path = [...getGroupPath(group), "commit"];
   if (lease !== undefined) {
-    await callPrimary(dispatcher, { path, body: { lease } }, dispatcher.createLimits(options)).catch(
+    await callPrimary(dispatcher, { path, effect: "change", body: { lease } }, dispatcher.createLimits(options)).catch(
       (error: unknown) => {
         throw markAmbiguous(error, "the commit");
       },
@@ -32,7 +33,7 @@ export async function commitGroup(
 }
 
 export async function deleteGroup(dispatcher: Dispatcher, group: string, options: CallOptions): Promise<void> {
-  const request: HttpRequest = { method: "DELETE", path: getGroupPath(group) };
+  const request: HttpRequest = { method: "DELETE", path: getGroupPath(group), effect: "change" };
   await callPrimary(dispatcher, request, dispatcher.createLimits(options)).catch((error: unknown) => {
     throw markAmbiguous(error, "the deletion");
   });

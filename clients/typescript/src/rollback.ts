@@ -1,5 +1,5 @@
 import type { Dispatcher } from "./dispatcher.js";
-import { callNode, markAmbiguous } from "./embedded.js";
+import { callNode, type HttpRequest, markAmbiguous } from "./embedded.js";
 import { describeError, hasCode, QshardError, requireText } from "./errors.js";
 import { formatTime } from "./query.js";
 import type { RollbackOptions, RollbackResult } from "./types.js";
@@ -23,10 +23,15 @@ export async function rollBackAccount(
   for (let isFirst = true; state.length > 0; isFirst = false) {
     // The node applies the timeout to each of its reads and writes, so here it bounds only the retries.
     const limits = { deadline: Number.POSITIVE_INFINITY, signal: options.signal };
-    const request = { path: [...path, "step"], body: state };
-    const step = await callNode<RollbackResult>(dispatcher, request, limits, dispatcher.createLimits(options).deadline)
-      // The first step only reads.
-      .catch((error: unknown) => Promise.reject(isFirst || options.dryRun ? error : explainFailure(error, total)));
+    // The first step only reads.
+    const effect = isFirst || options.dryRun ? undefined : "step";
+    const request: HttpRequest = { path: [...path, "step"], body: state, effect };
+    const step = await callNode<RollbackResult>(
+      dispatcher,
+      request,
+      limits,
+      dispatcher.createLimits(options).deadline,
+    ).catch((error: unknown) => Promise.reject(effect ? explainFailure(error, total) : error));
     for (const kind of KINDS) {
       total[kind].count += step.result[kind].count;
       total[kind].records.push(...step.result[kind].records.slice(0, MAX_NAME_COUNT - total[kind].records.length));

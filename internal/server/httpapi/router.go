@@ -80,7 +80,8 @@ func (s *server) buildRoutes() []route {
 	}
 	add(http.MethodPut, recordPath, write, s.putRecord, "expires_in").honor(conditionHeaders | idempotencyKeyHeader)
 	add(http.MethodGet, recordPath, read, s.getRecord).honor(conditionHeaders)
-	add(http.MethodDelete, recordPath, write, s.withoutBody(s.deleteRecord)).honor(conditionHeaders | idempotencyKeyHeader)
+	add(http.MethodDelete, recordPath, write, s.withoutBody(s.deleteRecord)).
+		honor(conditionHeaders | idempotencyKeyHeader)
 	add(http.MethodGet, accountPath+"/records/{collection}", read, s.listRecords,
 		"limit", "cursor", "reverse", "start", "end", "prefix", "keys_only")
 	reads := add(http.MethodPost, "/v1/reads", read, s.readMany)

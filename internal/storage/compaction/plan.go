@@ -105,7 +105,8 @@ func PlanCheckpoint(memtables []*memtable.Memtable, rules Rules, tableBytes int6
 	var totalBytes int64
 	for _, frozen := range memtables {
 		source.memtables = append(source.memtables, frozen.Sort())
-		source.requests = append(source.requests, dedupe.NewRows(frozen.Requests(), rules.HorizonMs, rules.HasFullRequestKeys))
+		source.requests = append(source.requests,
+			dedupe.NewRows(frozen.Requests(), rules.HorizonMs, rules.HasFullRequestKeys))
 		source.sortedRows = append(source.sortedRows, dedupe.ListResultsRows(frozen.Entries()))
 		totalBytes += frozen.SizeBytes()
 	}

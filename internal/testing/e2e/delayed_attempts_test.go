@@ -99,7 +99,7 @@ func TestDelayedAttemptsOfBackfillChangeNothing(t *testing.T) {
 
 func TestDifferentBackfillUnderUsedKeyIsApplied(t *testing.T) {
 	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2})
-	request := f.sendKeyed(http.MethodPost, "/v1/accounts/alice/backfill?since="+url.QueryEscape(formatTime(time.Now())),
+	request := f.sendKeyed(http.MethodPost, "/v1/accounts/alice/backfill?since="+formatTime(time.Now().UTC()),
 		`{"operations":[{"op":"put","collection":"c","key":"k","value":"first"}]}`)
 	request.body = strings.Replace(request.body, "first", "second", 1)
 	request.expectAttempt("^200")
@@ -111,7 +111,8 @@ func TestDelayedAttemptsOfGroupRequestsChangeNothing(t *testing.T) {
 	const path = "/v1/groups/search"
 	ctx := clustertest.NewContext(t)
 	deletionOfAbsent := f.sendKeyed(http.MethodDelete, path, "")
-	creatingPoll, laterPoll := f.sendKeyed(http.MethodPost, path+"/poll", ""), f.sendKeyed(http.MethodPost, path+"/poll", "")
+	creatingPoll := f.sendKeyed(http.MethodPost, path+"/poll", "")
+	laterPoll := f.sendKeyed(http.MethodPost, path+"/poll", "")
 	deletion := f.sendKeyed(http.MethodDelete, path, "")
 	for _, poll := range []*keyedRequest{creatingPoll, laterPoll} {
 		poll.expectAttempt("^200")
@@ -143,7 +144,8 @@ func TestDelayedAttemptsOfOperatorRequestsChangeNothing(t *testing.T) {
 	id := f.Nodes[3].ID
 	path := "/v1/nodes/" + id
 	undrainOfUndrained := f.sendKeyed(http.MethodPost, path+"/undrain", "")
-	drain, drainOfDrained := f.sendKeyed(http.MethodPost, path+"/drain", ""), f.sendKeyed(http.MethodPost, path+"/drain", "")
+	drain := f.sendKeyed(http.MethodPost, path+"/drain", "")
+	drainOfDrained := f.sendKeyed(http.MethodPost, path+"/drain", "")
 	undrain := f.sendKeyed(http.MethodPost, path+"/undrain", "")
 	change := f.sendKeyed(http.MethodPost, "/v1/settings", `{"history-retention":"5h"}`)
 	f.sendKeyed(http.MethodPost, "/v1/settings", `{"history-retention":"6h"}`)
