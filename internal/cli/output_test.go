@@ -51,6 +51,7 @@ n\x1b1  down   r1    f1    h:2      0       0      0         -          ` +
 
 Cluster c1: version 3, controller n0, map version 7, commit policy in-sync
 Shards: 14 of 16 serving, 2 waiting, 5 under-replicated
+This cluster is the primary.
 
 Loss reports (1): acknowledged writes after these revisions may be missing.
   1970-01-01T00:00:00Z  shard 3, epoch 9, last recovered revision rev

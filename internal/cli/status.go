@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -46,7 +47,11 @@ func formatStatus(report *status.Cluster) string {
 	if report.Settings != nil {
 		fmt.Fprintf(&text, "Settings: %s\n", escapeText(report.Settings.String()))
 	}
-	fmt.Fprintf(&text, "Shards: %d of %d serving", shards.Serving, shards.Total)
+	state := "serving"
+	if report.Stop != nil && report.Stop.IsInMap {
+		state = "stopped"
+	}
+	fmt.Fprintf(&text, "Shards: %d of %d %s", shards.Serving, shards.Total, state)
 	for _, class := range []struct {
 		count int
 		name  string
@@ -62,7 +67,7 @@ func formatStatus(report *status.Cluster) string {
 		}
 	}
 	text.WriteString("\n")
-	printStandby(&text, report.Standby)
+	printRole(&text, report)
 	printLossReports(&text, report.LossReports)
 	if omittedCount := report.LossReportCount - len(report.LossReports); omittedCount > 0 {
 		fmt.Fprintf(&text, "\nThe status omits %d older or acknowledged loss reports. "+
@@ -78,12 +83,27 @@ func formatStatus(report *status.Cluster) string {
 	return text.String() + "\nNot ready: do not stop a node now."
 }
 
-func printStandby(text io.Writer, standby *status.Standby) {
-	if standby == nil {
-		return
+func printRole(text io.Writer, report *status.Cluster) {
+	switch {
+	case report.Standby != nil:
+		printStandby(text, report.Standby)
+	case report.Stop != nil:
+		fmt.Fprintf(text, "No longer the primary: cluster %s replaces it.\n", escapeText(report.Stop.StandbyClusterID))
+	default:
+		fmt.Fprintln(text, "This cluster is the primary.")
 	}
+}
+
+func printStandby(text io.Writer, standby *status.Standby) {
 	fmt.Fprintf(text, "Standby of cluster %s: %s, lag %v\n",
 		escapeText(standby.SourceClusterID), escapeText(standby.State), time.Duration(standby.LagMs)*time.Millisecond)
+	if standby.UnknownShardCount > 0 {
+		fmt.Fprintf(text, "The lag leaves out %s of unknown state.\n",
+			english.Plural(standby.UnknownShardCount, "shard", ""))
+	}
+	if standby.Failure != "" {
+		fmt.Fprintf(text, "A pull from the source has failed: %s\n", escapeText(standby.Failure))
+	}
 	if !standby.LastSourceLoss.IsZero() {
 		fmt.Fprintf(text, "The source last reported a loss at %s.\n", standby.LastSourceLoss.Format(time.RFC3339Nano))
 	}

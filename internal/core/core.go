@@ -94,11 +94,13 @@ type Config struct {
 	// SavedStop is the argument of the last SaveStop by any process of this node.
 	SavedStop record.Stop
 	// See replica.Config.
-	SaveStop      func(context.Context, record.Stop)
+	SaveStop      func(context.Context, record.Stop) error
 	Workers       worker.Pool
 	CheckPastTime func(context.Context, time.Time) error
 	// SourceLink is used only while the map is a standby's.
 	SourceLink following.Link
+	// SourceEndpoints are those of SourceLink, for a map that has none.
+	SourceEndpoints []string
 	// AddStats, unless nil, adds the driver's measurements to a report.
 	AddStats func(*status.Figures)
 	// OnExit is called once, when the process must end. Its argument is nil after a clean stop.

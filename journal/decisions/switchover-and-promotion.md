@@ -29,7 +29,7 @@ One update of the standby's map then ends its role. It begins a timeline above e
 3. **Otherwise a later owner finds the stop entry,** since a recovery without a loss keeps every committed entry. It indexes its log before it serves. No checkpoint can hide the entry: an owner whose
    map lacks the stop holds the durable point before it, and the successor of any other owner has a later map.
 4. **A recovery with a loss needs the old owner's death.** That owner gave its end only after writing the stop to its cache directory. A process that proves the death by taking its address reads the file, and the
-   report with that proof carries the stop, so one map gets both. What remains is an empty or failed disk, and a declaration of death. Forcing is the operator's statement that neither will resume the source.
+   report with that proof carries the stop, so one map gets both. What remains is a disk that is emptied or fails afterwards, and a declaration of death. Forcing is the operator's statement that neither will resume the source.
 5. **No stale read.** An owner refuses the reads that arrive after its stop, which precedes its end, and so the promotion. An earlier owner cannot confirm a read once the stop entry's epoch has committed.
 6. **The standby has every write.** It is promoted once each shard has flushed an unbroken sequence of ranges through the end. That is a stable fact, so it does not matter which owner reported it.
 7. **A retry applies once.** An attempt that the source did not answer lies before the end, and so is in the standby with its request ID, or never commits. Rejections travel too, so a delayed copy of a refused write fails there as well.

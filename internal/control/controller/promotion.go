@@ -8,13 +8,16 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// updateHandover records an operator's request to a standby, and promotes it once the current owner of each shard is
-// ready. See journal/decisions/switchover-and-promotion.md.
+// updateHandover records a standby's missing endpoints and an operator's request, and promotes it once the current
+// owner of each shard is ready. See journal/decisions/switchover-and-promotion.md.
 func (u *update) updateHandover() {
 	if !u.next.IsStandby() {
 		return
 	}
 	for _, report := range u.reports {
+		if standby := report.Standby; standby != nil && len(standby.Endpoints) > 0 && len(u.next.Source.Endpoints) == 0 {
+			u.next.Source.Endpoints, u.hasChanges = standby.Endpoints, true
+		}
 		if report.Handover > u.next.Source.Handover {
 			u.next.Source.Handover, u.hasChanges = report.Handover, true
 		}

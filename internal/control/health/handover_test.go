@@ -127,3 +127,22 @@ func TestStatusNamesTheShardsThatBlockAPromotion(t *testing.T) {
 		}
 	}
 }
+
+func TestHandoverIsCriticalOnlyOnceItIsBlocked(t *testing.T) {
+	for isBlocked, expected := range map[bool]status.Severity{
+		false: status.SeverityWarning, true: status.SeverityCritical,
+	} {
+		source, standby := newView(), newStandbyView(nodereport.Standby{HandoverAge: time.Second})
+		source.Reports[0].StopFor, standby.Map.Source.Handover = "standby", record.HandoverSwitchover
+		if isBlocked {
+			source.IsBucketReachable, standby.Reports[0].Standby.HandoverAge = false, time.Minute
+		}
+		for _, v := range []*View{source, standby} {
+			if problems := v.GetCluster().Problems; !slices.ContainsFunc(problems, func(problem status.Problem) bool {
+				return problem.Kind == status.KindHandoverUnfinished && problem.Severity == expected
+			}) {
+				t.Errorf("the problems are %+v, expected an unfinished handover that is %s", problems, expected)
+			}
+		}
+	}
+}

@@ -25,6 +25,10 @@ type Standby struct {
 	FailedShard record.ShardID `json:",omitzero"`
 	// LossTimeMs is the time of the source's last loss report that a shard has passed, or 0.
 	LossTimeMs int64 `json:",omitzero"`
+	// Endpoints are the sender's of the source, while its map has none, as after a restore.
+	Endpoints []string `json:",omitzero"`
+	// HandoverAge is the time since the sender has learned of a handover.
+	HandoverAge time.Duration `json:",omitzero"`
 	// Handovers has each of the shards once the map asks for a handover.
 	Handovers []Handover `json:",omitzero"`
 }

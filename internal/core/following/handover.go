@@ -35,7 +35,7 @@ func (r *shardRead) findFinalIndex(request *pull.Request) uint64 {
 	if request.Handover == record.HandoverNone {
 		return 0
 	}
-	return r.shard.FindFinalIndex(request.StandbyID, request.Handover >= record.HandoverForced)
+	return r.shard.FindFinalIndex(request.StandbyID, request.Handover)
 }
 
 // readToEnd is readLog, and tells the standby whether it has reached the shard's end. Only a forced handover gets
@@ -91,6 +91,7 @@ func (f *follower) seal() {
 func (p *Puller) advanceHandover() (hasChanged bool) {
 	handover, now, readyCount := p.config.GetMap().Source.Handover, p.config.Executor.Now(), 0
 	if handover == record.HandoverNone {
+		p.handoverAt = now
 		return false
 	}
 	if handover == record.HandoverPromotion {
@@ -152,5 +153,5 @@ func (p *Puller) describeWait(f *follower, handover record.Handover) string {
 	case handover == record.HandoverSwitchover:
 		return "the source has not stored its stop and last writes; if its bucket is down, see --force"
 	}
-	return "the source's owner has not committed a stop for this standby"
+	return "the source's owner has not committed a stop for this standby, or cannot write it to its cache directory"
 }

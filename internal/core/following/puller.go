@@ -56,9 +56,11 @@ type Shard interface {
 
 // PullerConfig configures a Puller.
 type PullerConfig struct {
-	Link     Link
-	Executor task.Executor
-	GetMap   func() *clustermap.Map
+	Link Link
+	// Endpoints are those of Link.
+	Endpoints []string
+	Executor  task.Executor
+	GetMap    func() *clustermap.Map
 	// AppendShards appends the shards that this node serves.
 	AppendShards func([]Shard) []Shard
 	// GetBudgetBytes returns how much the node's shards may append.
@@ -101,7 +103,9 @@ type Puller struct {
 	// reservedBytes of the capacity for writes belong to those requests.
 	reservedBytes int64
 	// readyCount shards were ready for the promotion at the last Tick.
-	readyCount  int
+	readyCount int
+	// handoverAt is the last Tick without a handover.
+	handoverAt  time.Duration
 	stopTargets map[string]*stopTarget
 }
 
@@ -109,6 +113,7 @@ type Puller struct {
 func NewPuller(config PullerConfig) *Puller {
 	return &Puller{
 		config: config, needsRoutes: true, requestCounts: map[string]int{}, stopTargets: map[string]*stopTarget{},
+		handoverAt: config.Executor.Now(),
 	}
 }
 

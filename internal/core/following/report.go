@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // Describe returns the state of the node's shards, or nil unless the cluster is a standby.
@@ -16,6 +17,12 @@ func (p *Puller) Describe() *nodereport.Standby {
 	p.updateFollowers()
 	report, now := &nodereport.Standby{ShardCount: len(p.followers), Handovers: p.listHandovers()},
 		p.config.Executor.Now()
+	if len(m.Source.Endpoints) == 0 {
+		report.Endpoints = p.config.Endpoints
+	}
+	if m.Source.Handover != record.HandoverNone {
+		report.HandoverAge = now - p.handoverAt
+	}
 	nowMs := p.config.GetClusterTimeMs()
 	var failed *follower
 	for _, f := range p.followers {
@@ -27,7 +34,7 @@ func (p *Puller) Describe() *nodereport.Standby {
 			report.IncompleteCount++
 		case !f.isSynced:
 			report.UnsyncedCount++
-		default:
+		case !f.isFinal:
 			report.Lag = max(report.Lag, now-f.syncedAt)
 			report.BacklogAge = max(report.BacklogAge, now-max(f.syncedAt, f.caughtUpAt))
 		}

@@ -39,8 +39,8 @@ type SourceShard interface {
 	// GetDelayAfter returns the age of the first entry after a durable index, or 0 if there is none.
 	GetDelayAfter(index uint64) time.Duration
 	// FindFinalIndex returns the index after which the shard will have no write, or 0 if standbyID may not rely on one
-	// yet. Unless isForced, that needs the stop in the map.
-	FindFinalIndex(standbyID string, isForced bool) uint64
+	// yet. A switchover needs the stop in the map, and a forced one needs it there or on the node's disk.
+	FindFinalIndex(standbyID string, handover record.Handover) uint64
 	// ReadTables runs read in a task, on the shard's manifest, and then calls done.
 	ReadTables(caller reads.Caller, timeout time.Duration,
 		read func(*reader.Source, *manifest.Manifest) error, done func(*record.Error))

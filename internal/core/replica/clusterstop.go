@@ -2,9 +2,12 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 )
+
+const stopSaveInterval = time.Second
 
 // clusterStop is what this process knows of the cluster's permanent stop.
 // See journal/decisions/switchover-and-promotion.md.
@@ -12,8 +15,8 @@ type clusterStop struct {
 	record.Stop
 	// refusal is nil until the process has stopped.
 	refusal *record.Error
-	// isSaved is set once Config.SaveStop has returned.
-	isSaved bool
+	// isSaved is set once Config.SaveStop has succeeded, and hasSaveFailed once it has failed.
+	isSaved, hasSaveFailed bool
 }
 
 // StopCluster makes this process refuse every later request, and its owners end their logs. It ignores the stop of
@@ -28,11 +31,30 @@ func (h *Host) StopCluster(stop record.Stop) {
 	// The refusal makes their clients look for the primary.
 	h.waits.wakeIf(func(*wait) bool { return true })
 	if h.SaveStop != nil {
-		h.Executor.Spawn(func(ctx context.Context) func() {
-			h.SaveStop(ctx, stop)
-			return func() { h.stop.isSaved = true }
-		})
+		h.saveStop(0)
 	}
+}
+
+// saveStop tries again until the disk or the map has the stop.
+func (h *Host) saveStop(delay time.Duration) {
+	stop := h.stop.Stop
+	h.Executor.Spawn(func(ctx context.Context) func() {
+		if delay > 0 && h.Executor.Sleep(ctx, delay) != nil {
+			return nil
+		}
+		err := h.SaveStop(ctx, stop)
+		return func() {
+			if h.stop.isSaved = err == nil; h.stop.isSaved || h.current.StoppedFor != "" {
+				return
+			}
+			if !h.stop.hasSaveFailed {
+				h.Logger.Error("recording the cluster's stop in the cache directory failed; "+
+					"a forced switchover waits for that, or for the map", "error", err)
+			}
+			h.stop.hasSaveFailed = true
+			h.saveStop(stopSaveInterval)
+		}
+	})
 }
 
 // GetClusterStop returns the stop that this process knows of, and its reply to clients. That is nil without a stop.
@@ -98,9 +120,11 @@ func (o *owner) getCheckpointLimit() record.Position {
 }
 
 // FindFinalIndex implements following.SourceShard. No write follows the stop entry.
-func (s changeSource) FindFinalIndex(standbyID string, isForced bool) uint64 {
+func (s changeSource) FindFinalIndex(standbyID string, handover record.Handover) uint64 {
 	stop := &s.host.stop
-	isLasting := s.host.current.StoppedFor == standbyID || isForced && stop.isSaved
+	// A promotion goes on in any case, so it would only lose the entries that a failing disk held back.
+	isLasting := s.host.current.StoppedFor == standbyID || handover >= record.HandoverForced && stop.isSaved ||
+		handover == record.HandoverPromotion && stop.hasSaveFailed
 	if stop.StandbyID != standbyID || !isLasting || s.commitIndex < s.stopIndex {
 		return 0
 	}

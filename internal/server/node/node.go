@@ -51,6 +51,7 @@ type node struct {
 	probe            *storeProbe
 	threads          threadPinner
 	resolver         *resolver.Resolver
+	stopFileMutex    sync.Mutex
 	// prefetchedVersion is that of the last map given to prefetchAddresses.
 	prefetchedVersion uint64
 	// checkPastTime is a method of the HTTP API's client.
@@ -282,6 +283,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	if err := n.loop.AddWorkers(n.budget.limits.WorkerCount, int(n.budget.connectionBytes/2)); err != nil {
 		return err
 	}
+	n.reserveStopFile()
 	n.core = core.New(n.getCoreConfig(blockCache), initial)
 	openHTTP()
 	config.Logger.Info("node started", "incarnation", n.identity.Incarnation,
@@ -334,8 +336,8 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		AddStats: n.addStats, CheckPastTime: n.checkPastTime,
 		IsSaturated: n.loop.IsSaturated, HasOwnProcessor: n.loop.HasOwnProcessor, GetRoundTrip: n.loop.GetRoundTrip,
 		SavedStop: n.loadStop(), SaveStop: n.saveStop, Logger: config.Logger,
-		SourceLink: &n.source,
-		OnExit:     n.exit,
+		SourceLink: &n.source, SourceEndpoints: config.Source.Endpoints,
+		OnExit: n.exit,
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,23 +42,45 @@ func readRecordFile(directory, name string, value any) error {
 	return json.Unmarshal(data, value)
 }
 
+// writeDraftFile writes the next content of a record file, and returns its path. It overwrites an earlier draft in
+// place, and so needs no more space than that has.
+func writeDraftFile(directory, name string, content []byte) (path string, _ error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", err
+	}
+	path = filepath.Join(directory, name+".new")
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return "", err
+	}
+	_, err = file.Write(content)
+	return path, errors.Join(err, file.Truncate(int64(len(content))), file.Sync(), file.Close())
+}
+
+// reserveRecordFile lets the next writeRecordFile of up to reservedBytes succeed on a full disk.
+func reserveRecordFile(directory, name string) error {
+	const reservedBytes = 4096
+	if directory == "" {
+		return nil
+	}
+	_, err := writeDraftFile(directory, name, bytes.Repeat([]byte{' '}, reservedBytes))
+	return err
+}
+
 // writeRecordFile replaces the file atomically and durably. Without a directory it does nothing.
 func writeRecordFile(directory, name string, value any) error {
 	if directory == "" {
 		return nil
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	path := filepath.Join(directory, name)
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	content, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(value), file.Sync(), file.Close()); err != nil {
+	draftPath, err := writeDraftFile(directory, name, append(content, '\n'))
+	if err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := os.Rename(draftPath, filepath.Join(directory, name)); err != nil {
 		return err
 	}
 	parent, err := os.Open(directory)

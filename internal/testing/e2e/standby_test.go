@@ -246,6 +246,15 @@ func TestRestoredStandbyFollowsFromItsBackup(t *testing.T) {
 	stopWrites()
 	source.waitUntilEqual(standby)
 	standby.waitForStandbyState(status.StandbyFollowing)
+
+	// The map has taken the endpoints, so a node needs no flag.
+	requireSuccess(t, standby.Signal(0, syscall.SIGTERM))
+	flagIndex := slices.Index(standby.Nodes[0].Argv, "--standby-of")
+	standby.Nodes[0].Argv = slices.Delete(slices.Clone(standby.Nodes[0].Argv), flagIndex, flagIndex+2)
+	requireSuccess(t, standby.Restart(0))
+	standby.waitUntilReady()
+	source.runCommand("", "put", "last", "c", "k", "v").expectSuccess()
+	source.waitUntilEqual(standby)
 }
 
 func TestStandbyStopsWhenHistoryHasExpired(t *testing.T) {

@@ -104,6 +104,11 @@ func TestApplicationAcrossASwitchoverAndBack(t *testing.T) {
 	source.waitForPrimaryCheck(http.StatusServiceUnavailable)
 	standby.waitForPrimaryCheck(http.StatusOK)
 	standby.checkNoLossReport()
+	for side, expected := range map[*fixture]string{source: "No longer the primary", standby: "is the primary"} {
+		if text := side.runCommand("", "status").expectSuccess(); !strings.Contains(text, expected) {
+			t.Errorf("the status is %s, expected %q", text, expected)
+		}
+	}
 
 	next := standby.startFollowingStandby(2 * followedConfig.ShardCount)
 	next.runCommand("", "switchover").expectSuccess()

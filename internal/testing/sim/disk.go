@@ -57,8 +57,12 @@ func (i *injector) damageDisks(targets []*Process) {
 }
 
 // saveStop is core.Config.SaveStop. A process that ends meanwhile leaves nothing on the disk.
-func (p *Process) saveStop(ctx context.Context, stop record.Stop) {
-	if (executor{p}).Sleep(ctx, p.cluster.stopSaveDelay+p.cluster.drawSkewedDuration(time.Second)) == nil {
+func (p *Process) saveStop(ctx context.Context, stop record.Stop) error {
+	if err := (executor{p}).Sleep(ctx, p.cluster.stopSaveDelay+p.cluster.drawSkewedDuration(time.Second)); err != nil {
+		return err
+	}
+	if p.Node.stopSaveFailure == nil {
 		p.Node.savedStop = stop
 	}
+	return p.Node.stopSaveFailure
 }

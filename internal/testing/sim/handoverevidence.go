@@ -2,9 +2,11 @@ package sim
 
 import (
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -165,4 +167,37 @@ func (r *run) restartBehindSource() {
 	if !hasLag {
 		r.failf("standby", "the status is %+v, expected a lag", c.GetStatus().Standby)
 	}
+}
+
+// forceSwitchoverWithFullDisks lets neither the source's map nor its disks take the stop. A restart would resume the
+// source, so the standby must wait until one of them does.
+func (r *run) forceSwitchoverWithFullDisks() {
+	h := startHandoverRun(r)
+	defer h.close()
+	setFailure := func(failure error) {
+		for _, n := range r.Nodes {
+			n.stopSaveFailure = failure
+		}
+	}
+	setFailure(syscall.ENOSPC)
+	commits := r.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Method == MethodPut && isMapKey(request.Key) {
+			if m, err := clustermap.Decode(request.Data); err == nil && m.StoppedFor != "" {
+				return Drop
+			}
+		}
+		return Pass
+	})
+	h.operate(status.Request{Action: status.ActionSwitchover, Force: true}, false)
+	if r.RunUntil(handoverDeadline, h.isPromoted) {
+		r.failf("handover", "the standby was promoted, but a restart would resume the source")
+		return
+	}
+	setFailure(nil)
+	h.requirePromotion(catchUpTimeout, r.crashAllProcesses)
+	commits.Remove()
+	r.restartAllNodes()
+	r.beginRepair()
+	h.requireSourceStop()
+	h.audit(false)
 }

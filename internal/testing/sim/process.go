@@ -39,6 +39,8 @@ type Node struct {
 	lastMap clustermap.LastMap
 	// savedStop is the record of the cluster's stop on the node's disk.
 	savedStop record.Stop
+	// stopSaveFailure, unless nil, is the result of each attempt to write that record.
+	stopSaveFailure error
 	// Process is the node's newest process, which may have ended.
 	Process *Process
 

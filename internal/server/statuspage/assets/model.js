@@ -34,7 +34,7 @@
  * @typedef {{shard: number, epoch: number, last_revision: string, time: string, acknowledged: boolean}} LossReport
  * @typedef {{kind: string, severity: string, summary: string, action: string}} Problem
  * @typedef {{node: string, job: string, shard: number, message: string}} Failure
- * @typedef {{source_cluster_id: string, state: string, lag_ms: number}} Standby
+ * @typedef {{source_cluster_id: string, state: string, lag_ms: number, unknown_shard_count?: number, failure?: string}} Standby
  *
  * @typedef {object} ClusterStatus
  * @property {string} cluster_id
@@ -51,6 +51,7 @@
  * @property {number} failure_count
  * @property {LossReport[]} loss_reports
  * @property {Standby} [standby]
+ * @property {{standby_cluster_id: string, in_map: boolean}} [stop]
  *
  * @typedef {{account: string, node?: string} & Record<`${"writes" | "reads" | "written_bytes" | "read_bytes" | "refusals"}_per_s`, number>} AccountLoad
  *
@@ -193,8 +194,15 @@ export function groupNodes(nodes, field) {
 }
 
 /** @type {(standby: Standby) => string} */
-export const describeStandby = ({ source_cluster_id: source, state, lag_ms: lagMs }) =>
-  `Standby of cluster ${source} · ${state} · lag ${(lagMs / 1000).toFixed(1)} s`;
+export const describeStandby = ({ source_cluster_id: source, state, lag_ms: lagMs, unknown_shard_count: unknownCount, failure }) =>
+  `Standby of cluster ${source} · ${state} · lag ${(lagMs / 1000).toFixed(1)} s` +
+  (unknownCount ? ` · unknown shards: ${unknownCount}` : "") + (failure ? ` · a pull has failed for ${failure}` : "");
+
+/** @type {(status: Pick<ClusterStatus, "standby" | "stop">) => string} */
+export function describeRole({ standby, stop }) {
+  if (standby) return "standby";
+  return stop ? `replaced as primary by cluster ${stop.standby_cluster_id}` : "primary";
+}
 
 /** @type {(problem: Problem) => "warning" | "bad"} */
 export const getProblemStyle = (problem) => (problem.severity === "critical" ? "bad" : "warning");

@@ -4,7 +4,7 @@
 import {
   createElement, createHeading, createPartialMark, formatBytes, formatDollars, formatNumber, updateChildren,
 } from "./dom.js";
-import { countMissingNodes, describeStandby, getProblemStyle, groupNodes, selectHeaviest, summarizeHealth } from "./model.js";
+import { countMissingNodes, describeRole, describeStandby, getProblemStyle, groupNodes, selectHeaviest, summarizeHealth } from "./model.js";
 
 /**
  * @typedef {import("./model.js").AccountLoad} AccountLoad
@@ -30,12 +30,12 @@ export const renderHealth = (severity, text) => updateChildren("health", createE
 export function renderStatus(status, history) {
   const health = summarizeHealth(status);
   renderHealth(health.severity, health.text);
-  const identity = `cluster ${status.cluster_id} · version ${status.cluster_version} · controller ${status.controller}` +
+  const identity = `cluster ${status.cluster_id} · ${describeRole(status)} · version ${status.cluster_version} · controller ${status.controller}` +
     ` · ${status.commit_policy} policy · map ${status.map_version}` +
     (status.reported_by === status.controller ? "" : ` · reported by ${status.reported_by}`);
   updateChildren("identity", createElement("span", "", identity));
   renderProblems(status);
-  renderShards(status.shard_counts);
+  renderShards(status.shard_counts, status.stop?.in_map ?? false);
   renderBill(history.projectBill(status), countMissingNodes(status));
   renderNodes(status);
 }
@@ -75,11 +75,13 @@ function renderProblems(status) {
   updateChildren("problems", ...notices);
 }
 
-/** @param {import("./model.js").ShardCounts} counts */
-function renderShards(counts) {
+/** @type {(counts: import("./model.js").ShardCounts, isStopped: boolean) => void} */
+function renderShards(counts, isStopped) {
+  const servingCount = counts.serving - counts.read_only;
   /** @type {[number, string, string, string][]} Count, label, severity and explanation. */
   const rows = [
-    [counts.serving - counts.read_only, "serving", "good", "Accept reads and writes."],
+    isStopped ? [servingCount, "stopped", "neutral", "Refuse all requests, since a switchover."]
+      : [servingCount, "serving", "good", "Accept reads and writes."],
     [counts.read_only, "read-only", "bad", "Refuse all writes, because they could not be kept."],
     [counts.recovering - counts.unknown, "recovering", "warning", "A new owner is collecting the log."],
     [counts.unknown, "unknown", "neutral", "The owner is silent, and has not been replaced."],

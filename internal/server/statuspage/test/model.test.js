@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import test from "node:test";
 
-import { describeStandby, groupNodes, History, summarizeHealth } from "../assets/model.js";
+import { describeRole, describeStandby, groupNodes, History, summarizeHealth } from "../assets/model.js";
 import { createNode, createStatus } from "./fixtures.js";
 
 /**
@@ -70,4 +70,15 @@ test("the headline names the first problem, and only a cluster without any is he
 
 test("a standby's lag is shown in seconds", () => {
   assert.equal(describeStandby({ source_cluster_id: "a1", state: "following", lag_ms: 1260 }), "Standby of cluster a1 · following · lag 1.3 s");
+});
+
+test("a standby shows its unknown shards and its failure", () => {
+  const text = describeStandby({ source_cluster_id: "a1", state: "unknown", lag_ms: 0, unknown_shard_count: 3, failure: "shard 0: silent" });
+  assert.match(text, /unknown shards: 3.*shard 0: silent/);
+});
+
+test("the role says which cluster is the primary", () => {
+  assert.equal(describeRole({}), "primary");
+  assert.equal(describeRole({ standby: { source_cluster_id: "a1", state: "following", lag_ms: 0 } }), "standby");
+  assert.match(describeRole({ stop: { standby_cluster_id: "b2", in_map: true } }), /replaced.*b2/);
 });
