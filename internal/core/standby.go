@@ -19,7 +19,8 @@ func (c *Core) newStandbyLinks() standbyLinks {
 			GetClusterTimeMs: c.peers.GetClusterTimeMs, RequestStop: c.requestStop,
 		}),
 		puller: following.NewPuller(following.PullerConfig{
-			Link: c.config.SourceLink, Endpoints: c.config.SourceEndpoints, Executor: c.config.Executor, GetMap: c.GetMap,
+			Link: c.config.SourceLink, Endpoints: c.config.SourceEndpoints,
+			Executor: c.config.Executor, GetMap: c.GetMap,
 			AppendShards: c.host.AppendPullingShards, GetBudgetBytes: c.host.GetPullBudgetBytes,
 			GetClusterTimeMs: c.peers.GetClusterTimeMs,
 		}),

@@ -15,8 +15,8 @@ func (u *update) updateHandover() {
 		return
 	}
 	for _, report := range u.reports {
-		if standby := report.Standby; standby != nil && len(standby.Endpoints) > 0 && len(u.next.Source.Endpoints) == 0 {
-			u.next.Source.Endpoints, u.hasChanges = standby.Endpoints, true
+		if report.Standby != nil && len(report.Standby.Endpoints) > 0 && len(u.next.Source.Endpoints) == 0 {
+			u.next.Source.Endpoints, u.hasChanges = report.Standby.Endpoints, true
 		}
 		if report.Handover > u.next.Source.Handover {
 			u.next.Source.Handover, u.hasChanges = report.Handover, true

@@ -21,6 +21,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/server/security"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // startPair returns a source, and a standby with twice its shards that has its first record.
@@ -235,7 +236,8 @@ func TestRollbackEndsAtASwitchoverIntoMoreShards(t *testing.T) {
 	requireError(t, rollback.CheckLosses(ctx), client.ErrOutcomeUnknown)
 }
 
-func TestSwitchoverIsRefusedWhileNewRequestIDsWouldBe(t *testing.T) {
+// startStandbyWithFutureHorizon returns a standby that refuses the request IDs of the next minute.
+func startStandbyWithFutureHorizon(t *testing.T) *fixture {
 	source := startFixture(t, followedConfig)
 	// The ID is that of a client whose clock is ahead. The standby copies the write from a table, without its ID.
 	id := client.NewRequestID()
@@ -250,8 +252,19 @@ func TestSwitchoverIsRefusedWhileNewRequestIDsWouldBe(t *testing.T) {
 		}
 		return nil
 	})
-	standby := source.startFollowingStandby(followedConfig.ShardCount)
+	return source.startFollowingStandby(followedConfig.ShardCount)
+}
+
+func TestSwitchoverIsRefusedWhileNewRequestIDsWouldBe(t *testing.T) {
+	standby := startStandbyWithFutureHorizon(t)
 	standby.runCommand("", "switchover").expectFailure("nothing was changed: the standby would refuse new writes")
+}
+
+func TestPromotedStandbyAcceptsWritesAfterAFastClock(t *testing.T) {
+	standby := startStandbyWithFutureHorizon(t)
+	standby.runCommand("", "promote", "--force").expectSuccess()
+	_, err := standby.client.Put(clustertest.NewContext(t), "a", "c", "k", nil)
+	knownbug.ExpectIntermittentFailure(t, "promotion-refuses-new-requests", "request_expired", err)
 }
 
 func TestSwitchoverNeedsForceIfTheSourceHasLostItsMap(t *testing.T) {
