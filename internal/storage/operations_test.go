@@ -183,11 +183,10 @@ func TestAppendNeverOverwritesRecord(t *testing.T) {
 			}
 		})
 		index := 4 + passedCount
-		exists := slices.Contains(existingIndexes, index) && index != deletedIndex
-		page, failure := f.read(newGet("alice", formatKey(index)))
-		expectCode(t, failure, record.CodeOK)
-		if value := string(page.Rows[0].Value); exists != (value == "imported") ||
-			exists != (verdict.Kind == evaluation.VerdictConditionFailed) {
+		exists, isLast := slices.Contains(existingIndexes, index) && index != deletedIndex, index > 9
+		page, _ := f.read(newGet("alice", formatKey(index)))
+		if value := string(append(page.Rows, record.Row{})[0].Value); exists != (value == "imported") ||
+			isLast != (value == "appended") || isLast == (verdict.Kind == evaluation.VerdictConditionFailed) {
 			t.Errorf("the append at index %d has the verdict %+v, and left the value %q", index, verdict, value)
 		}
 	}
@@ -218,8 +217,56 @@ func TestEachOfManyAppendsFindsItsExistingKey(t *testing.T) {
 		f.checkpoint()
 		f.takeOver()
 		verdict := f.resolve(f.newWrite("alice", appends...), func() {})
-		if verdict.Kind != evaluation.VerdictConditionFailed || verdict.OperationIndex != existingIndex {
-			t.Fatalf("the verdict is %+v, expected a rejection of operation %d", verdict, existingIndex)
+		// That is the first append with the collection and prefix of the existing key.
+		if verdict.Kind != evaluation.VerdictConditionFailed || verdict.OperationIndex != existingIndex%6 {
+			t.Fatalf("the verdict is %+v, expected a rejection of operation %d", verdict, existingIndex%6)
+		}
+	}
+}
+
+func TestAppendFailsOnlyBeforeAppendedKeyOfItsPrefix(t *testing.T) {
+	formatKey := func(prefix string, index uint64, timeline record.TimelineID, operationIndex int) string {
+		revision := record.Revision{Position: record.Position{Epoch: 2, Index: index}, Timeline: timeline}
+		return string(record.FormatAppendedKey([]byte(prefix), revision, operationIndex))
+	}
+	// The takeover begins epoch 2 at index 3, so the two appends have the index 4.
+	for name, test := range map[string]struct {
+		keys                 []string
+		isDeleted, isExpired bool
+		expectedFailedIndex  int
+	}{
+		"later":          {keys: []string{formatKey("m", 900, 0, 0)}},
+		"other timeline": {keys: []string{formatKey("m", 900, 7, 0)}},
+		"between the appends": {
+			keys: []string{formatKey("m", 4, 0, 0) + "x", formatKey("m", 900, 0, 0)}, expectedFailedIndex: 1,
+		},
+		"earlier":      {keys: []string{formatKey("m", 3, 0, 0)}, expectedFailedIndex: -1},
+		"other prefix": {keys: []string{formatKey("m1", 900, 0, 0)}, expectedFailedIndex: -1},
+		"plain key":    {keys: []string{"m5"}, expectedFailedIndex: -1},
+		"deleted":      {keys: []string{formatKey("m", 900, 0, 0)}, isDeleted: true, expectedFailedIndex: -1},
+		"expired":      {keys: []string{formatKey("m", 900, 0, 0)}, isExpired: true, expectedFailedIndex: -1},
+	} {
+		for _, isInTables := range []bool{false, true} {
+			f := newFixture(t, 1, storage.Config{})
+			var puts []record.Operation
+			for _, key := range test.keys {
+				puts = append(puts, newPut(key, nil))
+			}
+			f.write("alice", puts...)
+			if puts[0].Delete = test.isDeleted; test.isExpired {
+				puts[0].ExpiresAtMs = f.getWallTimeMs()
+			}
+			if f.write("alice", puts...); isInTables {
+				f.checkpoint()
+			}
+			f.takeOver()
+			verdict, failedIndex := f.resolve(f.newWrite("alice", newAppend("m"), newAppend("m")), nil), -1
+			if verdict.Kind != evaluation.VerdictAccept {
+				failedIndex = verdict.OperationIndex
+			}
+			if failedIndex != test.expectedFailedIndex || verdict.Failure != nil {
+				t.Errorf("%s: the verdict is %+v, expected the index %d", name, verdict, test.expectedFailedIndex)
+			}
 		}
 	}
 }

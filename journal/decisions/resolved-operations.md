@@ -22,8 +22,8 @@ reading the old value anyway, and would have touched every reader. It was not bu
 | The arguments of an add | Encoded as the operation's value | Three more fields would be copied for each plain operation |
 | Workers | Computed operations are looked up on the loop, or in a task if that would block | A busy counter is in the memtable, and an appended key is unknown until the append |
 
-An appended key has an implicit `if_absent`, because an import can hold keys that this log has yet to reach. That is the one condition whose key changes
-while its lookup waits for the bucket. Looking it up again could starve on a busy shard. So the lookup returns the first existing name at or after the key, and any
+An appended key must [follow those of its prefix](../bugs/copied-account-appends-sort-first.md), because an import can hold keys that this log has yet to reach. That is the one condition whose key changes
+while its lookup waits for the bucket. Looking it up again could starve on a busy shard. So the lookup returns the prefix's first record at or after the key, and any
 key below that is absent. Only a key that has passed it needs another lookup.
 
 Flag 64 of an operation and flag 128 of both a write and an operation are free, for expiry. A resolved write has its request's ID, digest and results, and no

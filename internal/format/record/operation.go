@@ -1,9 +1,12 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
+	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -81,6 +84,17 @@ func FormatAppendedKey(prefix []byte, revision Revision, operationIndex int) []b
 	return key
 }
 
+// GetAppendedKeyEnd returns a name that follows all results of FormatAppendedKey for prefix.
+func GetAppendedKeyEnd(prefix []byte) []byte { return slices.Concat(prefix, []byte{'f' + 1}) }
+
+var appendedSuffix = regexp.MustCompile(`^[0-9a-f]{24}([0-9a-f]{16})?[0-9]{4}$`)
+
+// IsAppendedKey reports whether key can be a result of FormatAppendedKey for prefix.
+func IsAppendedKey(prefix, key []byte) bool {
+	suffix, hasPrefix := bytes.CutPrefix(key, prefix)
+	return hasPrefix && len(suffix) > 0 && appendedSuffix.Match(suffix)
+}
+
 // AppendSum appends the result of an OperationAdd. The results of a write are those of its adds, in order.
 func AppendSum(results []byte, sum int64) []byte { return binary.AppendVarint(results, sum) }
 
@@ -142,7 +156,8 @@ func (w *Write) DescribeRejection(operationIndex int) *Error {
 	}
 	for index, operation := range w.Operations() {
 		if index == operationIndex && operation.Kind == OperationAppend {
-			failure.Message = fmt.Sprintf("the key that operation %d would append exists already", index)
+			failure.Message = fmt.Sprintf("the key that operation %d would append does not follow the existing keys "+
+				"of its prefix, which an import has copied from another log: use a new prefix", index)
 		} else if index == operationIndex && operation.Kind == OperationAdd {
 			failure.Message = operation.describeFailedAdd(index)
 		}

@@ -1,7 +1,6 @@
 package evaluation
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -40,9 +39,9 @@ type Lookup struct {
 	expiry           accountExpiry
 	// records has the state of the record that each operation reads.
 	records []recordState
-	// The key of an append rises while the lookup runs. So nextKeys has the lowest name that exists from its key at
-	// next on, or nil, and records has the state of that.
-	nextKeys [][]byte
+	// The key of an append rises while the lookup runs. So firstRecords has the first record of its prefix from its key
+	// at next on, or one without a name.
+	firstRecords []row.Row
 
 	// retired has, in log order, the account's memtables from the lookup's instant to coveredIndex.
 	retired      []*memtable.Memtable
@@ -77,7 +76,7 @@ func (l *Lookup) prepare() (reads.TableRead, *record.Error) {
 	_, l.isIndexedRequest = e.requests.Find(e.scope, key)
 	isProbe := write.ID == record.RequestID{}
 	needsRequest := !isProbe && (l.isIndexedRequest || e.mayPrecedeBase(key) || e.mayBeEvicted(key))
-	recentRequests, nowMs := e.listMemtableRequests(), e.reads.GetExpiryClock().DueMs
+	recentRequests, clock := e.listMemtableRequests(), e.reads.GetExpiryClock()
 	return func(source *reader.Source) (err error) {
 		if needsRequest {
 			l.request = searchMemtables(recentRequests, key)
@@ -89,56 +88,54 @@ func (l *Lookup) prepare() (reads.TableRead, *record.Error) {
 			l.accountRevision, err = view.FindRevision(source, write.Account)
 		}
 		if err == nil {
-			err = l.expiry.search(source, &view, write, l.accountRevision, nowMs)
+			err = l.expiry.search(source, &view, write, l.accountRevision, clock.DueMs)
 		}
 		if err == nil {
-			err = l.findRecords(source, &view)
+			err = l.findRecords(source, &view, clock.DeletableMs)
 		}
 		return err
 	}, nil
 }
 
-func (l *Lookup) findRecords(source *reader.Source, view *reader.View) error {
+func (l *Lookup) findRecords(source *reader.Source, view *reader.View, nowMs int64) error {
 	type condition struct {
 		operationIndex int
 		kind           record.OperationKind
-		key            row.Key
+		// Only an append has bounds.End.
+		bounds row.Range
 	}
 	var conditions []condition
 	for index, operation := range l.write.Operations() {
 		key := row.Key{Account: l.write.Account, Collection: operation.Collection, Name: operation.Key}
+		bounds := row.Range{Start: key}
 		if operation.Kind == record.OperationAppend {
-			key.Name = record.FormatAppendedKey(key.Name, l.next, index)
+			bounds = getAppendRange(l.write.Account, &operation, l.next, index)
 		}
 		if readsRecord(&operation) {
-			conditions = append(conditions, condition{index, operation.Kind, key})
+			conditions = append(conditions, condition{index, operation.Kind, bounds})
 		}
 	}
 	if len(conditions) == 0 {
 		return nil
 	}
 	l.records = make([]recordState, l.write.OperationCount)
-	if l.write.HasComputedOperations {
-		l.nextKeys = make([][]byte, l.write.OperationCount)
+	if l.write.HasOperation(record.OperationAppend) {
+		l.firstRecords = make([]row.Row, l.write.OperationCount)
 	}
 	// Adjacent keys go to one task, since they tend to share blocks.
-	slices.SortFunc(conditions, func(a, b condition) int { return a.key.Compare(&b.key) })
+	slices.SortFunc(conditions, func(a, b condition) int { return a.bounds.Start.Compare(&b.bounds.Start) })
 	groups := slices.Collect(slices.Chunk(conditions, (len(conditions)+maxLookupParallelism-1)/maxLookupParallelism))
 	return source.RunParallel(len(groups), func(source *reader.Source, groupIndex int) (err error) {
-		// found is the first row from searched on. It serves the later keys up to it, as most appends of a write are.
-		var searched *row.Key
-		var found row.Row
+		var search recordSearch
 		for _, next := range groups[groupIndex] {
 			if index := next.operationIndex; next.kind == record.OperationAppend {
-				if searched == nil || !bytes.Equal(searched.Collection, next.key.Collection) ||
-					found.Name != nil && bytes.Compare(found.Name, next.key.Name) < 0 {
-					searched = new(next.key)
-					found, err = view.FindFirstKey(source, searched)
+				if !search.covers(&next.bounds) {
+					search.bounds = next.bounds
+					search.found, err = view.FindFirstRecord(source, &search.bounds, nowMs)
 				}
-				l.nextKeys[index] = found.Name
-				l.records[index] = recordState{revision: found.Revision, expiresAtMs: found.ExpiresAtMs}
+				l.firstRecords[index] = search.found
 			} else {
-				l.records[index], err = readRecordState(source, view, &next.key, next.kind)
+				l.records[index], err = readRecordState(source, view, &next.bounds.Start, next.kind)
 			}
 			if err != nil {
 				return err

@@ -57,14 +57,19 @@ func (r *resolution) applyOperation(
 	account *accountState, index int, operation record.Operation,
 ) (isApplied bool, err error) {
 	if operation.Kind == record.OperationAppend {
-		operation.Key, operation.IfAbsent = record.FormatAppendedKey(operation.Key, r.revision, index), true
+		bounds := getAppendRange(r.account, &operation, r.revision, index)
+		if mustFail, err := account.precedesAppendedKey(index, operation.Key, &bounds); mustFail || err != nil {
+			return false, err
+		}
+		// An earlier operation of the write may have put the key.
+		operation.Key, operation.IfAbsent = bounds.Start.Name, true
 	}
 	var state recordState
 	slot, isWritten := r.written[recordName{string(operation.Collection), string(operation.Key)}]
 	switch {
 	case isWritten && !r.operations[slot].Delete:
 		state = newRecordState(r.revision.Position, r.operations[slot].Value, r.operations[slot].ExpiresAtMs)
-	case !isWritten && readsRecord(&operation):
+	case !isWritten && readsRecord(&operation) && operation.Kind != record.OperationAppend:
 		key := row.Key{Account: r.account, Collection: operation.Collection, Name: operation.Key}
 		state, err = account.findRecord(index, &key, operation.Kind)
 	}

@@ -1,7 +1,6 @@
 package evaluation
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -61,6 +60,8 @@ type accountState struct {
 	readCount int
 	clock     reads.ExpiryClock
 	expired   ExpiredRecords
+	// lastSearch is that of the previous append.
+	lastSearch recordSearch
 	// hasExpectedRevision says that the write has IfAccountRevision, and that the log satisfies it.
 	hasExpectedRevision bool
 }
@@ -89,9 +90,10 @@ func (a *accountState) satisfiesAccountConditions(write *record.Write) (bool, er
 
 // findRecord returns the state of key, which the operation at index names. An expired record counts as absent.
 func (a *accountState) findRecord(index int, key *row.Key, kind record.OperationKind) (recordState, error) {
-	state, err := a.readRecord(key, kind)
+	a.countRead(&a.view)
+	state, err := readRecordState(a.source, &a.view, key, kind)
 	if err != nil && a.lookup != nil {
-		state, err = a.findInLookup(index, key, kind)
+		state, err = a.lookup.records[index], nil
 	}
 	if state.expiresAtMs != 0 && state.expiresAtMs <= a.clock.DueMs {
 		a.addExpired(key, state.expiresAtMs)
@@ -100,29 +102,11 @@ func (a *accountState) findRecord(index int, key *row.Key, kind record.Operation
 	return state, err
 }
 
-// findInLookup is for a key that the memtables lack.
-func (a *accountState) findInLookup(index int, key *row.Key, kind record.OperationKind) (recordState, error) {
-	if kind != record.OperationAppend {
-		return a.lookup.records[index], nil
-	}
-	// The log has grown since the lookup, and key with it.
-	switch nextKey := a.lookup.nextKeys[index]; {
-	case nextKey == nil || bytes.Compare(key.Name, nextKey) < 0:
-		return recordState{}, nil
-	case bytes.Equal(key.Name, nextKey):
-		return a.lookup.records[index], nil
-	}
-	a.view.Manifest = a.tables
-	state, err := a.readRecord(key, kind)
-	a.view.Manifest = nil
-	return state, err
-}
-
-func (a *accountState) readRecord(key *row.Key, kind record.OperationKind) (recordState, error) {
+// countRead hides the tables from view once the write has used its share of the loop.
+func (a *accountState) countRead(view *reader.View) {
 	a.readCount++
 	// Tables without runs cost nothing.
-	if m := a.view.Manifest; a.readCount > maxInlineConditionCount && m != nil && len(m.Runs) > 0 {
-		a.view.Manifest = nil
+	if m := view.Manifest; a.readCount > maxInlineConditionCount && m != nil && len(m.Runs) > 0 {
+		view.Manifest = nil
 	}
-	return readRecordState(a.source, &a.view, key, kind)
 }

@@ -4,26 +4,26 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// FindFirstKey returns the record or tombstone of start's collection with the lowest name from start on, without
-// its value. The name is nil if there is none, and the revision is zero for a tombstone.
-func (v *View) FindFirstKey(s *Source, start *row.Key) (found row.Row, _ error) {
-	bounds := getCollectionRange(start.Account, start.Collection)
-	bounds.Start.Name = start.Name
+// FindFirstRecord returns the lowest record within bounds that has not expired by nowMs, without its value. The name
+// is nil if there is none. A search of only memtables never fails.
+func (v *View) FindFirstRecord(s *Source, bounds *row.Range, nowMs int64) (found row.Row, _ error) {
 	layers, err := v.appendLayers(nil, s, &bounds.Start)
-	if err != nil {
+	if err != nil || len(layers)+len(v.Memtables) == 0 {
 		return found, err
 	}
-	c := &scan{source: s, layers: layers, bounds: bounds, expectedRowCount: 1, isKeysOnly: true}
-	for rows := c.open(v.Memtables); ; {
-		switch next, err := rows.Next(); {
+	memory, work := s.getScanMemory(), pageWriter{source: s}
+	defer memory.release()
+	memory.scan = scan{source: s, layers: layers, bounds: *bounds, expectedRowCount: 1, isKeysOnly: true}
+	for rows := memory.scan.openIn(memory, v.Memtables); err == nil; {
+		var next *row.Row
+		switch next, err = rows.Next(); {
 		case next == nil:
 			return found, err
-		case next.Revision.IsZero():
-			// A placeholder precedes a layer's rows.
-		case next.IsTombstone:
-			return row.Row{Key: next.Clone()}, nil
-		default:
+		case !next.IsTombstone && !next.IsDue(nowMs):
 			return row.Row{Key: next.Clone(), Revision: next.Revision, ExpiresAtMs: next.ExpiresAtMs}, nil
+		case len(layers) > 0:
+			err = work.countWork(1)
 		}
 	}
+	return found, err
 }

@@ -28,14 +28,13 @@ var operationMutations = []mutation{
 		withTest("storage", "TestErasureRemovesSumsOfItsAccountOnly"),
 	replace("resolved_write_has_own_digest", "format/record/source.go", "if w.IsResolved {", "if false {").
 		withTest("storage", "TestRetryGetsFirstResults"),
-	replace("append_overwrites_record", resolveFile, "r.revision, index), true", "r.revision, index), false").
+	replace("append_overwrites_record", resolveFile, "mustFail || err", "false && mustFail || err").
 		withTest("storage", "TestAppendNeverOverwritesRecord"),
-	replace("append_trusts_outdated_lookup", "storage/evaluation/state.go",
-		"bytes.Compare(key.Name, nextKey) < 0", "!bytes.Equal(key.Name, nextKey)").
+	replace("append_trusts_outdated_lookup", "storage/evaluation/append.go", "!isPassed &&", "(isPassed || true) &&").
 		withTest("storage", "TestAppendNeverOverwritesRecord"),
-	disable("append_lookup_passes_found_key", "storage/evaluation/lookup.go",
-		"bytes.Compare(found.Name, next.key.Name) < 0").
-		withTest("storage", "TestEachOfManyAppendsFindsItsExistingKey"),
+	replace("append_lookup_passes_found_key", "storage/evaluation/append.go",
+		"bytes.Compare(bounds.Start.Name, r.found.Name) <= 0", "true").
+		withTest("storage", "TestAppendFailsOnlyBeforeAppendedKeyOfItsPrefix"),
 	replace("change_keeps_origin", "format/record/write.go", " && !w.IsResolved", "").
 		withTest("testing/sim", "TestComputedWritesMatchModel"),
 	replace("operations_before_finalization", "core/replica/operations_v4.go",

@@ -33,11 +33,16 @@ func (v accountVersion) executeWrite(
 		e.failedIndexes = append(e.failedIndexes, record.NoOperation)
 	}
 	for index, operation := range write.Operations() {
+		isUnordered := false
 		if operation.Kind == record.OperationAppend {
-			operation.Key = fmt.Appendf(nil, "%s%v%04d", operation.Key, timelines.GetRevision(position), index)
+			prefix := operation.Key
+			operation.Key = fmt.Appendf(nil, "%s%v%04d", prefix, timelines.GetRevision(position), index)
+			next, _ := searchRows(v.rows, operation.Collection, operation.Key)
+			isUnordered = next < len(v.rows) && bytes.Equal(v.rows[next].Collection, operation.Collection) &&
+				record.IsAppendedKey(prefix, v.rows[next].Key)
 			operation.IfAbsent = true
 		}
-		if !e.executeOperation(operation, position, timelines) {
+		if !e.executeOperation(operation, position, timelines) || isUnordered {
 			e.failedIndexes = append(e.failedIndexes, index)
 		}
 	}
