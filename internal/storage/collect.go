@@ -99,10 +99,13 @@ const maxListingInterval = 6 * time.Hour
 
 // collectionState tracks the search for orphans: tables that a crashed or stale owner wrote but
 // never committed, or replaced but never deleted. It costs a LIST, so within maxListingInterval it
-// follows only an event that can leave one: a takeover, a failed job, or an erasure.
+// follows only an event that can leave one: a takeover, a failed job, or an erasure. The search also deletes the
+// obsolete copies of the manifest, which have users' keys.
 type collectionState struct {
 	hasPredecessor      bool
 	isNeeded, isRunning bool
+	// hasManifestCopy says that the last listing had a copy of the manifest that was not obsolete yet.
+	hasManifestCopy bool
 	// needsAudit is true until the listing has confirmed a manifest that another ownership wrote. A commit
 	// waits for that, because a version built on an old one could not be repaired by restoring the newest.
 	needsAudit bool
@@ -180,11 +183,16 @@ func (s *Shard) maybeCollectOrphans(now time.Duration) {
 	e.listingCount++
 	client, m, epoch := e.client.WithMaxAttempts(bucket.JobAttemptCount), s.manifest, s.epoch
 	e.executor.Spawn(func(ctx context.Context) func() {
-		objects, err := client.List(bucket.WithPriority(ctx, priority), table.GetKeyPrefix(m.Shard))
+		objects, err := client.List(bucket.WithPriority(ctx, priority), manifest.GetShardPrefix(m.Shard))
 		audit := integrity.AuditTables(m, objects, epoch)
+		obsoleteKeys, hasManifestCopy := m.FindCopies(objects)
+		deleteErr := client.Delete(bucket.WithPriority(ctx, priority), obsoleteKeys)
 		return func() {
 			e.listingCount--
-			state.retryAt = s.noteJobResult(status.JobCollection, err)
+			state.hasManifestCopy = hasManifestCopy || err != nil && state.hasManifestCopy
+			// A failed DELETE must not delay the audit, for which commits wait.
+			state.isNeeded = state.isNeeded || deleteErr != nil
+			state.retryAt = s.noteJobResult(status.JobCollection, cmp.Or(err, deleteErr))
 			switch {
 			case err != nil || s.failure != nil:
 				state.isNeeded, state.isRunning = true, false

@@ -276,6 +276,43 @@ func TestOwnerSavesManifestAgainAfterItsCopyWasMoved(t *testing.T) {
 	}
 }
 
+func TestErasureRemovesCopyOfManifest(t *testing.T) {
+	for _, event := range []string{"none", "takeover", "late PUT"} {
+		f, key := newFixture(t, 1, storage.Config{ErasureDelay: testErasureDelay}), manifest.GetObjectKey(0)
+		f.fill("alice", 0, 1)
+		f.checkpoint()
+		f.deleteObject(key)
+		f.fill("bob", 0, 1)
+		f.advance(time.Minute)
+		copyKey := key + ".1-1"
+		saved := f.getObject(copyKey).Data
+		if saved == nil {
+			t.Fatal("the bucket has no copy of the manifest")
+		}
+		f.replaceObject(key, saved)
+		f.advance(5 * time.Second)
+		if event == "takeover" {
+			f.takeOver()
+		}
+		deletion := f.write("alice")
+		f.markDurable()
+		f.advance(testErasureDelay)
+		if event == "late PUT" {
+			f.replaceObject(copyKey, saved)
+			if isErased, failure := f.checkErasure("alice", deletion); isErased || failure != nil {
+				t.Errorf("with the copy, the check gave %v and %v", isErased, failure)
+			}
+			f.advance(5 * time.Second)
+		}
+		if f.getObject(copyKey).Data != nil {
+			t.Errorf("with the event %q, the copy has outlasted the erasure", event)
+		}
+		if isErased, failure := f.checkErasure("alice", deletion); !isErased {
+			t.Errorf("with the event %q, the erasure is not confirmed: %v", event, failure)
+		}
+	}
+}
+
 // staleManifestStore answers the first staleCount GETs of shard 0's manifest with an earlier version.
 type staleManifestStore struct {
 	bucket.Store

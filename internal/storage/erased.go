@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/erasure"
 	"github.com/wuhollow/qshard/internal/storage/integrity"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -60,7 +61,7 @@ func (s *Shard) advanceErasedIndex() {
 // CheckStoredTables tells done whether the stored tables are free of what account had before deletion, whose
 // index GetErasedIndex must have reached. That index alone proves nothing: if the deletion was lost, or the cluster
 // restored from an earlier backup, another entry has it. And a table that this owner does not know is from a late
-// PUT, may hold the account, and is collected.
+// PUT, may hold the account, and is collected. So is an obsolete copy of the manifest.
 func (s *Shard) CheckStoredTables(
 	account []byte, deletion record.Position, done func(isErased bool, failure *record.Error),
 ) {
@@ -89,7 +90,8 @@ func (s *Shard) checkUnknownTables(done func(areAllKnown bool, failure *record.E
 	e, known, m := s.engine, map[table.ID]bool{}, s.manifest
 	s.addUnnamedTables(known)
 	e.executor.Spawn(func(ctx context.Context) func() {
-		objects, err := e.client.WithMaxAttempts(1).List(ctx, table.GetKeyPrefix(s.id))
+		objects, err := e.client.WithMaxAttempts(1).List(ctx, manifest.GetShardPrefix(s.id))
+		obsoleteKeys, _ := m.FindCopies(objects)
 		unnamed := integrity.AuditTables(m, objects, ^record.Epoch(0)).Unreferenced
 		return func() {
 			if s.failure != nil {
@@ -101,10 +103,11 @@ func (s *Shard) checkUnknownTables(done func(areAllKnown bool, failure *record.E
 			}
 			s.addUnnamedTables(known)
 			unknown := s.manifest.SelectUnnamed(slices.DeleteFunc(unnamed, func(id table.ID) bool { return known[id] }))
-			if len(unknown) > 0 {
+			areAllKnown := len(unknown)+len(obsoleteKeys) == 0
+			if !areAllKnown {
 				s.collection.isNeeded, s.collection.dueAt = true, 0
 			}
-			done(len(unknown) == 0, nil)
+			done(areAllKnown, nil)
 		}
 	})
 }

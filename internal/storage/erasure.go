@@ -92,11 +92,12 @@ func (s *Shard) observeRewrittenIndex() {
 	state.rewrittenIndex, state.hasUnerasedDeletion = index, s.totals.HasUnerasedDeletion
 }
 
-// noteErased ends what else keeps replaced tables in the bucket: exports, orphans of earlier owners, and late PUTs.
+// noteErased ends what else keeps an account in the bucket: exports, orphans of earlier owners, copies of the
+// manifest, and late PUTs.
 func (s *Shard) noteErased(now time.Duration) {
 	s.expectLateTables(now)
 	s.reads.LimitSnapshots(now + erasure.GetPhase(s.engine.config.ErasureDelay)/2)
-	if s.collection.hasPredecessor {
+	if s.collection.hasPredecessor || s.collection.hasManifestCopy {
 		s.requireCollection(now)
 	}
 }

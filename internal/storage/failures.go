@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -81,13 +80,16 @@ func (s *Shard) setCorruption(reason **record.Error, damage *record.Error) {
 // object. It returns damage with the copy's key.
 func (s *Shard) maybeStoreManifestCopy(damage *record.Error) *record.Error {
 	m, state := s.manifest, &s.failures
-	if m == nil || m.Sequence == 0 || state.auditDamage != nil {
+	if m == nil || m.Sequence == 0 || state.auditDamage != nil || s.failure != nil {
 		return damage
 	}
-	key := fmt.Sprintf("%s.%d-%d", manifest.GetObjectKey(s.id), m.Epoch, m.Sequence)
+	key := m.GetCopyKey()
 	if client := s.engine.client.WithMaxAttempts(bucket.JobAttemptCount); state.copyKey != key {
 		state.copyKey = key
+		// The copy has users' keys. It gets the expiry of this moment, at which no erasure has replaced m.
+		permitted := client.WithFixedExpiry(bucket.WithPriority(context.Background(), bucket.PriorityCheckpoint))
 		s.engine.executor.Spawn(func(ctx context.Context) func() {
+			ctx = bucket.WithExpiry(ctx, func(context.Context) (int64, error) { return bucket.GetExpiry(permitted) })
 			if client.Create(bucket.WithPriority(ctx, bucket.PriorityCheckpoint), key, m.Encode()) == nil {
 				return nil
 			}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -369,6 +370,9 @@ func (k *checker) checkCheckpointRetained(s *shardHistory) {
 
 // observeDeletion runs before the bucket deletes an object that exists.
 func (k *checker) observeDeletion(p *Process, key string) {
+	if k.isReplacedManifestCopy(key) {
+		return
+	}
 	if isAnswersKey(key) {
 		// An early deletion makes a shard wait or lose entries, which the other checks detect.
 		return
@@ -384,6 +388,18 @@ func (k *checker) observeDeletion(p *Process, key string) {
 	} else if !k.isUnusedRegistration(key) && (!isMapKey(key) || k.isNeededMapObject(key)) {
 		k.failf("P4", "%v deleted %s, which is needed", p, key)
 	}
+}
+
+// isReplacedManifestCopy reports whether key is the saved copy of a version that a later manifest has replaced.
+func (k *checker) isReplacedManifestCopy(key string) bool {
+	var shard record.ShardID
+	var epoch record.Epoch
+	var sequence uint64
+	if _, err := fmt.Sscanf(key, "shards/%d/manifest.%d-%d", &shard, &epoch, &sequence); err != nil {
+		return false
+	}
+	stored := k.shards[shard].manifest
+	return epoch <= stored.Epoch && sequence < stored.Sequence
 }
 
 func (k *checker) isUnusedRegistration(key string) bool {

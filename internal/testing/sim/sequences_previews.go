@@ -11,7 +11,6 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
-	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // recordPreview notes a reader's first GET of the free slot of a dead process. It may choose its end from then on.
@@ -123,7 +122,7 @@ func (r *run) delayTableListing() bool {
 	}
 	s, epoch := faultSequence{r}, r.GetConfig(0).Epoch
 	defer s.holdRequests(func(request *BucketRequest) bool {
-		return request.Method == MethodList && request.Key == table.GetKeyPrefix(0)
+		return request.Method == MethodList && listsTables(request, 0)
 	})()
 	s.restartOnceDown(s.getReplicas())
 	if r.RunFor(sequenceTimeout); history.startedEpoch > epoch {

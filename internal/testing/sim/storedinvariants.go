@@ -83,7 +83,7 @@ func (k *checker) checkRequest(request *BucketRequest) {
 	if request.Method == MethodList {
 		for id := range k.shards {
 			held := &p.history.shards[id]
-			held.hasAudited = held.hasAudited || request.Key == table.GetKeyPrefix(record.ShardID(id))
+			held.hasAudited = held.hasAudited || listsTables(request, record.ShardID(id))
 		}
 	}
 	if request.Method == MethodPut && strings.HasSuffix(request.Key, "/manifest") && !p.usesCopiedBucket() {
@@ -131,4 +131,9 @@ func (k *checker) checkRetiredConfigs(s *shardHistory, previous, next *clusterma
 				config.Epoch, s.id, s.checkpointed.Epoch)
 		}
 	}
+}
+
+// listsTables takes a LIST.
+func listsTables(request *BucketRequest, shard record.ShardID) bool {
+	return request.Key == table.GetKeyPrefix(shard) || request.Key == manifest.GetShardPrefix(shard)
 }
