@@ -49,7 +49,7 @@ type warmingState struct {
 	// changed has the shards whose claims the cache has yet to get.
 	changed []record.ShardID
 	purges  []cachePurge
-	// erasedIndexes is the result of cache.ListErasedIndexes after the last update, or nil before the first.
+	// erasedIndexes is the result of cache.ListErasedIndexes after the last update. It is nil before the first.
 	erasedIndexes map[record.ShardID]uint64
 	// isDecommissioned removes the files of a released shard at once.
 	isDecommissioned bool

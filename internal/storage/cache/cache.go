@@ -2,6 +2,7 @@ package cache
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -53,7 +54,7 @@ type Cache struct {
 }
 
 // New opens a cache, with the files of an earlier process. A directory that cannot be used is
-// logged and leaves only the memory cache.
+// logged and leaves only the memory cache. Its files count as unerased until an Update has removed them.
 func New(config Config) (*Cache, error) {
 	if config.MemoryLimitBytes < 0 || config.DiskLimitBytes < 0 {
 		return nil, fmt.Errorf(
@@ -74,6 +75,9 @@ func New(config Config) (*Cache, error) {
 		if err := c.disk.open(&config); err != nil {
 			c.disk.logger.Warn("the disk cache is off", "directory", config.Directory, "error", err)
 			c.disk.lastErr.Store(&err)
+			if !errors.Is(err, errNoDirectory) {
+				c.disk.unopenedFiles = config.FileSystem
+			}
 		}
 	}
 	return c, nil

@@ -213,6 +213,7 @@ func (c *Cache) finishRemovals() {
 	}))
 	d.removeFiles(&d.removals)
 	d.removeForeignFiles()
+	d.removeUnopenedFiles()
 	d.unlock()
 }
 
@@ -227,26 +228,26 @@ func (c *Cache) Purge(id record.ShardID, erasedIndex uint64, uncommitted []table
 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	isRemoving := shard.removalCount > 0 || len(d.foreignNames) > 0
+	isRemoving := shard.removalCount > 0 || d.hasUnknownFiles()
 	return !isRemoving && (shard.role == RoleNone || shard.erasedIndex >= erasedIndex)
 }
 
 // ListErasedIndexes returns, for each shard with a claim or a table, the log index through which no file has a
-// deleted account. A table that no claim names, or that is being removed, may have any.
+// deleted account. A table that no claim names, or that is being removed, may have any. The result is nil if that holds
+// for all shards.
 func (c *Cache) ListErasedIndexes() map[record.ShardID]uint64 {
 	d, indexes := c.disk, map[record.ShardID]uint64{}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.hasUnknownFiles() {
+		return nil
+	}
 	for _, shard := range d.shards {
 		if shard.unclaimed.Len() > 0 || shard.removalCount > 0 {
 			indexes[shard.id] = 0
 		} else if shard.role != RoleNone {
 			indexes[shard.id] = shard.erasedIndex
 		}
-	}
-	if len(d.foreignNames) > 0 {
-		// The names of earlier versions tell no shard, so one stands for all.
-		indexes[0] = 0
 	}
 	return indexes
 }

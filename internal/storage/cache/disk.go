@@ -66,6 +66,8 @@ type diskCache struct {
 	// foreignNames has the files that no entry describes, and that have yet to be removed.
 	foreignNames   []string
 	foreignRetryAt time.Duration
+	// unopenedFiles replaces files if open has failed, until it is known to have no cache file.
+	unopenedFiles FileSystem
 	// forgotten has the tables that may have left the catalog with blocks in memory.
 	forgotten []table.ID
 	catalogTotals
@@ -90,17 +92,21 @@ func newDiskCache(config *Config) *diskCache {
 	return d
 }
 
+func listCacheFiles(files FileSystem) ([]FileInfo, error) {
+	listed, err := files.List()
+	return slices.DeleteFunc(listed, func(info FileInfo) bool {
+		isCacheFile, _ := path.Match(filePattern, info.Name)
+		return !isCacheFile
+	}), err
+}
+
 // open adopts the cluster's files, and removes any other cache file.
 func (d *diskCache) open(config *Config) error {
-	listed, listErr := config.FileSystem.List()
+	listed, listErr := listCacheFiles(config.FileSystem)
 	spaceBytes, spaceErr := config.FileSystem.GetFreeBytes()
 	if err := cmp.Or(listErr, spaceErr); err != nil {
 		return err
 	}
-	listed = slices.DeleteFunc(listed, func(info FileInfo) bool {
-		isCacheFile, _ := path.Match(filePattern, info.Name)
-		return !isCacheFile
-	})
 	for _, info := range listed {
 		for _, extent := range info.Extents {
 			spaceBytes += int64(extent.StoredBytes)
@@ -261,6 +267,27 @@ func (d *diskCache) removeForeignFiles() {
 	d.mutex.Lock()
 	d.foreignNames = names
 }
+
+// removeUnopenedFiles releases the mutex meanwhile.
+func (d *diskCache) removeUnopenedFiles() {
+	files := d.unopenedFiles
+	if files == nil || d.now < d.foreignRetryAt {
+		return
+	}
+	d.foreignRetryAt = d.now + growthDelay
+	d.mutex.Unlock()
+	listed, err := listCacheFiles(files)
+	for _, info := range listed {
+		err = cmp.Or(files.Remove(info.Name), err)
+	}
+	d.mutex.Lock()
+	if err == nil || errors.Is(err, errNoDirectory) {
+		d.unopenedFiles = nil
+	}
+}
+
+// hasUnknownFiles reports whether the disk may have a file that no entry describes, and so any account of any shard.
+func (d *diskCache) hasUnknownFiles() bool { return len(d.foreignNames) > 0 || d.unopenedFiles != nil }
 
 func (d *diskCache) punchHoles(evicted reservation) {
 	// A file system without holes can free only whole files.

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -112,8 +113,15 @@ func (d *directory) GetFreeBytes() (int64, error) {
 	return int64(stat.Bavail*blockBytes) - int64(min(stat.Blocks*blockBytes/reservedDivisor, maxReservedBytes)), nil
 }
 
+// errNoDirectory proves that there is no cache file.
+var errNoDirectory = errors.New("the directory does not exist")
+
 func (d *directory) List() (files []FileInfo, err error) {
 	if err := os.MkdirAll(d.path, 0o700); err != nil {
+		_, statErr := os.Stat(d.path)
+		if statErr == nil || errors.Is(statErr, os.ErrNotExist) || errors.Is(statErr, unix.ENOTDIR) {
+			err = fmt.Errorf("%w: %w", errNoDirectory, err)
+		}
 		return nil, err
 	}
 	entries, err := os.ReadDir(d.path)

@@ -2,6 +2,8 @@ package cache_test
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +28,40 @@ func (d *stallingDisk) ReadAt(name string, data []byte, offset int64) error {
 func (d *stallingDisk) WriteAt(name string, data []byte, offset int64) error {
 	time.Sleep(time.Until(d.resumesAt))
 	return d.FileSystem.WriteAt(name, data, offset)
+}
+
+// stallingDirectory also blocks the listing.
+type stallingDirectory struct{ *stallingDisk }
+
+func (d stallingDirectory) List() ([]cache.FileInfo, error) {
+	time.Sleep(time.Until(d.resumesAt))
+	return d.FileSystem.List()
+}
+
+func TestFilesOfDiskThatStalledAtStartAreUnerasedUntilRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := stallingDirectory{new(stallingDisk)}
+		config := cache.Config{DiskLimitBytes: 4 * tableBytes, FileSystem: disk, CallTimeout: callTimeout}
+		fill(newCache(t, config), 0, newClaim(cache.RoleOwner, newInfo(1)))
+		disk.resumesAt = time.Now().Add(stallDuration)
+		c := newCache(t, config)
+		c.Update(time.Minute, nil, 0)
+		if len(disk.Files) == 0 || c.Purge(1, 1, nil) || c.ListErasedIndexes() != nil {
+			t.Errorf("during the stall, %d files count as erased", len(disk.Files))
+		}
+		time.Sleep(stallDuration)
+		c.Update(stallDuration, nil, 0)
+		if len(disk.Files) > 0 || !c.Purge(1, 1, nil) || c.ListErasedIndexes() == nil {
+			t.Errorf("after the stall, the disk has %d files, or counts as unerased", len(disk.Files))
+		}
+	})
+}
+
+func TestDirectoryThatCannotExistDelaysNoErasure(t *testing.T) {
+	c := newCache(t, cache.Config{Directory: filepath.Join(os.DevNull, "cache")})
+	if c.HasDisk() || !c.Purge(0, 1, nil) || c.ListErasedIndexes() == nil {
+		t.Errorf("with the error %v, the cache counts as unerased", c.GetDiskError())
+	}
 }
 
 // runDuringStall expects use to wait for one timeout at most, and returns after the stall.
