@@ -1,12 +1,14 @@
 package bucket_test
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
@@ -27,6 +29,20 @@ func checkCopies(t *testing.T, store *s3store.Store) {
 	}
 	if object := expectData(t, store, key, bucket.Range{}, data); object.ETag != copied.ETag {
 		t.Errorf("the copy has the ETag %s, but %s was reported", object.ETag, copied.ETag)
+	}
+	copyWithLifetime := func(lifetime time.Duration, key string) error {
+		expiryMs := store.GetTimeMs() + lifetime.Milliseconds()
+		ctx := bucket.WithExpiry(t.Context(), func(context.Context) (int64, error) { return expiryMs, nil })
+		_, err := copyObject(ctx, sourceKey, etag, key)
+		return err
+	}
+	if err := copyWithLifetime(-2*time.Second, "copies/expiring"); !errors.Is(err, bucket.ErrExpired) {
+		t.Errorf("an expired copy returned %v, expected ErrExpired", err)
+	}
+	for _, expected := range []error{nil, bucket.ErrPreconditionFailed} {
+		if err := copyWithLifetime(time.Minute, "copies/expiring"); !errors.Is(err, expected) {
+			t.Errorf("a copy with an expiry returned %v, expected %v", err, expected)
+		}
 	}
 	for otherKey, sourceETag := range map[string]string{key: etag, "copies/other": bucket.UnmatchedETag} {
 		_, err := copyObject(t.Context(), sourceKey, sourceETag, otherKey)

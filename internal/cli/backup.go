@@ -49,8 +49,8 @@ type BackupCommand struct {
 // Help is the parser's detailed help.
 func (*BackupCommand) Help() string {
 	return `Each run adds a generation with every write that was flushed when it began, and copies only
-the objects that the destination lacks or has damaged. Within --keep runs it rereads all that
-it reuses. The cluster may be running, and is only read. After an interruption, run the same
+the objects that the destination lacks or has damaged. It reads and verifies all that it
+reuses. The cluster may be running, and is only read. After an interruption, run the same
 command again. With --part, the run is complete once every worker has succeeded.`
 }
 
@@ -192,6 +192,7 @@ func (f *DestinationFlags) runTransfer(
 	}
 	t := backup.NewTransfer(source, destination)
 	t.CheckDestination = destination.CheckRequirements
+	t.GetDestinationTimeMs = destination.GetTimeMs
 	f.configure(t, f.RunID)
 	if !f.NoServerCopy && to.Endpoint == from.Endpoint {
 		t.CopyOnServer = destination.NewCopyFunc(source)

@@ -34,13 +34,13 @@ func (c *Checkpointer) AddEntries(entries []record.Entry) error {
 	config := Config{MemtableLimitBytes: 1}.withDefaults()
 	hasWrite := interval.EndIndex > 0
 	rules := compaction.Rules{
-		CoveredIndex: previous.Checkpoint.Position.Index, KeepsVersions: hasWrite, OmitsExpiryMarks: true,
+		CoveredIndex: previous.Checkpoint.Position.Index, KeepsVersions: hasWrite, HasSeekableVersions: true,
 	}
 	steps := compaction.PlanCheckpoint(memtables, rules, int64(config.TableBytes))
 	output, err := pipeline.EncodeCheckpoint(steps, func() pipeline.TableOptions {
 		c.LastTableNumber++
 		id := table.ID{Shard: next.Shard, Epoch: next.Epoch, Number: c.LastTableNumber}
-		return pipeline.TableOptions{ID: id, BlockBytes: config.BlockBytes, Version: table.Version3}
+		return pipeline.TableOptions{ID: id, BlockBytes: config.BlockBytes, Version: table.Version4}
 	}, c.StoreTable)
 	if err != nil {
 		return err

@@ -41,3 +41,7 @@ so a small cluster's shares are uneven. With under seven tables in all, one run 
 The source's logs and each shard's last log object are still read in every run.
 
 The fourth version restored such a backup and added a generation to it. That deleted the checks, so the next run read everything, and the one after it 213 MB.
+
+## Undone
+
+The rotation [let a run succeed with a generation that could not be restored](../bugs/backup-skips-damaged-object.md). Each run now reads all that it reuses. The checksums stay, and spare it the rows.

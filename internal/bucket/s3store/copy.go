@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/encoding/httpbinding"
@@ -16,6 +17,7 @@ import (
 )
 
 // NewCopyFunc returns the CopyObject from source to s. It uses only the endpoint and the credentials of s.
+// A copy expires like a PUT.
 func (s *Store) NewCopyFunc(source *Store) bucket.CopyFunc {
 	return func(ctx context.Context, sourceKey, sourceETag, key string) (bucket.Copy, error) {
 		input := s3.CopyObjectInput{
@@ -24,13 +26,24 @@ func (s *Store) NewCopyFunc(source *Store) bucket.CopyFunc {
 			CopySourceIfMatch: &sourceETag, ChecksumAlgorithm: types.ChecksumAlgorithmCrc32,
 		}
 		send := func(ctx context.Context, _ *progress) (bucket.Copy, error) {
-			output, err := s.sdk.Load().CopyObject(ctx, new(input))
+			expiry, err := s.newUploadExpiry(ctx)
+			if err != nil {
+				return bucket.Copy{}, err
+			}
+			// The stores verify a presigned request as one with an unsigned payload.
+			var options []func(*s3.Options)
+			if expiry.signedMs != 0 {
+				options = append(options, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+			}
+			output, err := s.sdk.Load().CopyObject(expiry.attachTo(ctx), new(input), options...)
 			switch {
 			// The SDK gives the status 500 to an error inside a 200 response.
 			case getStatus(err) == http.StatusPreconditionFailed, getCode(err) == "PreconditionFailed":
 				return bucket.Copy{}, bucket.ErrPreconditionFailed
 			case getCode(err) == "NoSuchKey":
 				return bucket.Copy{}, bucket.ErrNotFound
+			case err != nil && expiry.signedMs != 0:
+				return bucket.Copy{}, s.classifyPresignedError(err, &expiry)
 			case err != nil:
 				return bucket.Copy{}, s.classifyError(err, 1)
 			}

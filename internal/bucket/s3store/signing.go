@@ -21,7 +21,10 @@ import (
 // maxDateLag is the skew that S3 allows a signature in a header.
 const maxDateLag = 15 * time.Minute
 
-// expiringSigner presigns the PUTs that expire, because a signature in a header is valid for 15 minutes.
+// signedExpiryKey has the expiry of one attempt, in Unix milliseconds.
+type signedExpiryKey struct{}
+
+// expiringSigner presigns the PUTs and copies that expire, because a signature in a header is valid for 15 minutes.
 type expiringSigner struct {
 	*v4.Signer
 	store *Store
@@ -32,12 +35,12 @@ func (s expiringSigner) SignHTTP(
 	ctx context.Context, credentials aws.Credentials, request *http.Request, payloadHash, service, region string,
 	signingTime time.Time, options ...func(*v4.SignerOptions),
 ) error {
-	body, _ := ctx.Value(payloadKey{}).(*payload)
-	if body == nil || body.expiry.signedMs == 0 {
+	expiryMs, _ := ctx.Value(signedExpiryKey{}).(int64)
+	if expiryMs == 0 {
 		return s.Signer.SignHTTP(ctx, credentials, request, payloadHash, service, region, signingTime, options...)
 	}
 	// Only the sum of the date and the duration matters, so this machine's clock has no part in it.
-	expirySeconds := body.expiry.signedMs / 1000
+	expirySeconds := expiryMs / 1000
 	dateSeconds := min(s.store.httpClient.clock.last.Load().getTimeMs()/1000, expirySeconds-1)
 	query := request.URL.Query()
 	query.Set("X-Amz-Expires", strconv.FormatInt(expirySeconds-dateSeconds, 10))
@@ -66,6 +69,11 @@ func (s *Store) newUploadExpiry(ctx context.Context) (uploadExpiry, error) {
 		signedMs: expiryMs, checkedMs: expiryMs, getTimeMs: s.GetTimeMs,
 		getExpiry: func() (int64, error) { return bucket.GetExpiry(ctx) },
 	}, err
+}
+
+// attachTo returns the context in which a request is signed with the expiry.
+func (e *uploadExpiry) attachTo(ctx context.Context) context.Context {
+	return context.WithValue(ctx, signedExpiryKey{}, e.signedMs)
 }
 
 // hasPassed reports whether the bucket's clock may be beyond expiryMs. Signatures and dates have whole seconds.

@@ -166,7 +166,7 @@ func (s *Store) putObject(
 		default:
 			input.IfMatch = &expectedETag
 		}
-		output, err := s.sdk.Load().PutObject(context.WithValue(ctx, payloadKey{}, body), input,
+		output, err := s.sdk.Load().PutObject(context.WithValue(expiry.attachTo(ctx), payloadKey{}, body), input,
 			s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 		switch {
 		case getStatus(err) == http.StatusPreconditionFailed, getCode(err) == "NoSuchKey":

@@ -159,7 +159,7 @@ func FuzzDecoders(f *testing.F) {
 		(&snapshot{
 			manifest: &manifest.Manifest{ClusterID: "a"}, log: []logRange{describeFragment(newFragment(0, 0, 1, 2))},
 		}).encode(),
-		(&shardChecks{2, 1, listing{"key": {bucket.ObjectInfo{Key: "key", ETag: "a"}, 4, 5, 6}}}).encode(),
+		(&shardChecks{2, listing{"key": {bucket.ObjectInfo{Key: "key", ETag: "a"}, 4, 5}}}).encode(),
 		(&backupPart{generation: generation{snapshotRuns: []uint64{0, 1}}, garbage: []string{"key"}}).encode(),
 	} {
 		f.Add(encoded[5 : len(encoded)-4])

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 var (
@@ -56,7 +57,7 @@ func decodeBackupPart(d *codec.Decoder, shardCount int) backupPart {
 	return p
 }
 
-// mergeParts is deterministic, so two workers that both find all parts store the same catalog.
+// mergeParts is deterministic, so two workers that find the same records store the same catalog.
 func mergeParts(parts []backupPart) backupPart {
 	merged := parts[0]
 	for _, part := range parts[1:] {
@@ -113,10 +114,69 @@ func (r *backupRun) loadBackupParts(ctx context.Context, shardCount int) ([]back
 		func(d *codec.Decoder) backupPart { return decodeBackupPart(d, shardCount) })
 }
 
+// addRepairedShards gives p, the record of an earlier attempt, the snapshots of repeat for the shards that p has
+// skipped. It adds no garbage, so the generation is intact whichever of the two a concurrent last worker has read.
+func (p *backupPart) addRepairedShards(repeat *backupPart) (hasChanged bool) {
+	previous := slices.Clone(p.skipped)
+	p.skipped = slices.DeleteFunc(p.skipped, func(skipped skippedShard) bool {
+		if repeat.isSkipped(skipped.shard) {
+			return false
+		}
+		p.snapshotRuns[skipped.shard] = repeat.snapshotRuns[skipped.shard]
+		return true
+	})
+	if len(p.skipped) == len(previous) {
+		return false
+	}
+	if len(p.skipped) == 0 {
+		p.damage = nil
+	} else if p.skipped[0] != previous[0] {
+		p.damage = repeat.damage
+	}
+	if repeat.mapVersion > p.mapVersion {
+		p.mapVersion, p.timelines, p.settings = repeat.mapVersion, repeat.timelines, repeat.settings
+	}
+	p.maxEpoch, p.mapErr = max(p.maxEpoch, repeat.maxEpoch), cmp.Or(p.mapErr, repeat.mapErr)
+	return true
+}
+
+func (g *generation) isSkipped(shard record.ShardID) bool {
+	return slices.ContainsFunc(g.skipped, func(skipped skippedShard) bool { return skipped.shard == shard })
+}
+
+// storeBackupPart makes r.next the record that counts for the part: the first, with the shards that repeats have added.
+func (r *backupRun) storeBackupPart(ctx context.Context) error {
+	key, own := r.Part.getKey(r.catalog.runCount, r.Part.Index), r.next
+	for etag := ""; ; {
+		_, err := r.destination.Swap(ctx, key, r.next.encode(), etag)
+		conflict, hasRecord := errors.AsType[*bucket.ConflictError](err)
+		if !hasRecord {
+			return err
+		}
+		if etag = conflict.Current.ETag; etag == "" {
+			return nil // The run has ended.
+		}
+		r.next, err = decodeObject(key, conflict.Current.Data, backupPartFormat,
+			func(d *codec.Decoder) backupPart { return decodeBackupPart(d, len(own.snapshotRuns)) })
+		if err != nil || !r.next.addRepairedShards(&own) {
+			return err
+		}
+	}
+}
+
+// checkEndedRun returns an error if g, which another worker has added, lacks a shard of this part.
+func (r *backupRun) checkEndedRun(g *generation) error {
+	err := r.next.describeDamage()
+	if index := slices.IndexFunc(r.shards, g.isSkipped); err == nil && index >= 0 {
+		return fmt.Errorf("%w; its generation has skipped shard %d", errRunEnded, r.shards[index])
+	}
+	return err
+}
+
 // finishPart records r.next, and ends the run if no other part is missing.
 func (r *backupRun) finishPart(ctx context.Context) (Result, error) {
 	runNumber := r.catalog.runCount
-	if err := r.storePart(ctx, runNumber, r.next.encode()); err != nil {
+	if err := r.storeBackupPart(ctx); err != nil {
 		return Result{}, err
 	}
 	parts, missingIndexes, err := r.loadBackupParts(ctx, len(r.next.snapshotRuns))
@@ -134,7 +194,8 @@ func (r *backupRun) finishPart(ctx context.Context) (Result, error) {
 	case later.runCount != runNumber || later.getStage(r.nonce) == otherRun:
 		return Result{}, errSuperseded
 	case later.hasFinishedRun():
-		return r.describeResult(later, &later.generations[len(later.generations)-1]), r.next.describeDamage()
+		added := &later.generations[len(later.generations)-1]
+		return r.describeResult(later, added), r.checkEndedRun(added)
 	case err != nil:
 		return Result{}, err
 	}

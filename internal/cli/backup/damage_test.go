@@ -103,17 +103,15 @@ func (s *damagedStore) Put(ctx context.Context, key string, data []byte, expecte
 
 func TestBackupRepairsDamageThatKeepsSizeAndETag(t *testing.T) {
 	cluster := newStoppedCluster(t, shardContent{1, "table", "log"})
-	// The damage comes at each distance from the table's turn.
-	for earlierCount := 1; earlierCount <= defaultKeepCount; earlierCount++ {
+	const keepCount = 7
+	for earlierCount := 1; earlierCount <= keepCount; earlierCount++ {
 		copied := &damagedStore{Store: memstore.New()}
-		for runIndex := range earlierCount + defaultKeepCount {
-			if runIndex == earlierCount {
-				copied.damagedKey = "shards/0/tables/1-1"
-			}
-			runCountingReads(t, cluster, copied, defaultKeepCount, "")
+		for range earlierCount {
+			runCountingReads(t, cluster, copied, keepCount)
 		}
-		if !copied.isRepaired.Load() {
-			t.Errorf("%d runs have not repaired the damage after run %d", defaultKeepCount, earlierCount)
+		copied.damagedKey = "shards/0/tables/1-1"
+		if runCountingReads(t, cluster, copied, keepCount); !copied.isRepaired.Load() {
+			t.Errorf("the next run has not repaired the damage after run %d", earlierCount)
 		}
 		requireSuccess(t, restoreNewest(t.Context(), copied, memstore.New()))
 	}

@@ -22,7 +22,7 @@
 //   - shards/SHARD/tables/EPOCH-NUMBER: the cluster's table, under the same key.
 //   - shards/SHARD/checks: QBCK. Payload: run varint, turn varint, list<key bytes, ETag bytes, size varint,
 //     CRC-32 u32, the manifest's metadata checksum u32, age in runs u32> of the objects that were found intact.
-//     It only saves reads, and earlier releases delete it.
+//     It only saves work, and earlier releases delete it. This one writes 0 as the turn and the ages.
 //   - shards/SHARD/inventory/RUN: only earlier releases write and read it. A run deletes it.
 //
 // A generation is its run's number varint, its start in Unix milliseconds i64, a bound on the epochs u32,
@@ -50,7 +50,8 @@
 //   - runs/HASH: the run ID, without an envelope. Only its existence counts: no later claim may have that ID.
 //     A backup keeps these objects, and a restore deletes them when it ends.
 //
-// Two workers may run one part. The first snapshot of a shard counts, and the first record.
+// Two workers may run one part. The first snapshot of a shard counts, and the first record, to which a later worker of
+// a backup adds the shards that it has skipped.
 //
 // # Takeovers
 //
@@ -61,4 +62,5 @@
 //   - Its PUT of a manifest fails or is replaced, because a takeover stores one for every shard.
 //   - It replaces no table of another restore.
 //   - It deletes only the streams of earlier IDs, which are never used again, unless it has written the map.
+//   - Its PUTs and copies expire soon after any map exists, so they bring no erased account back.
 package backup

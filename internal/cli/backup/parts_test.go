@@ -297,6 +297,35 @@ func TestShardThatOnePartSkipsIsSkippedInTheGeneration(t *testing.T) {
 	})
 }
 
+func TestRepeatedPartAddsRepairedShardOrFails(t *testing.T) {
+	const manifestKey = "shards/0/manifest"
+	cluster := newNumberedCluster(t, 1)
+	intact := getObject(t, cluster, manifestKey)
+	runWithFakeClock(t, func(t *testing.T) {
+		// The other parts end the run at each request of the repeat, and finally after it.
+		for pauseIndex, hasPaused := 0, true; hasPaused; pauseIndex++ {
+			run := partedRun{backUpOneGeneration, "a", cluster, memstore.New()}
+			replaceObject(t, cluster, manifestKey, []byte("damaged"))
+			_, err := run.runPart(t.Context(), 0)
+			expectErrorText(t, err, manifestKey)
+			replaceObject(t, cluster, manifestKey, intact)
+			var lastErr error
+			finish := sync.OnceFunc(func() {
+				run.runParts(t, 1)
+				_, lastErr = run.runPart(t.Context(), 2)
+			})
+			hasPaused, err = run.runPartWithPause(t.Context(), 0, pauseIndex, finish)
+			finish()
+			if (err == nil) != (lastErr == nil) || !hasPaused && err != nil {
+				t.Fatalf("with a pause at request %d, the repeat gave %v, and part 2 %v", pauseIndex, err, lastErr)
+			}
+			if err == nil {
+				expectBackupOf(t, cluster, run.destination)
+			}
+		}
+	})
+}
+
 func TestPartsOfAVerificationCoverEachShardOnce(t *testing.T) {
 	copied := addGeneration(t, newNumberedCluster(t, 1), memstore.New())
 	for shard := range 4 {

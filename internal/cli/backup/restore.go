@@ -209,8 +209,8 @@ func (r *restoreRun) visitSnapshots(
 	})
 }
 
-// buildCluster writes the map last, because nodes can start as soon as it exists.
-func (r *restoreRun) buildCluster(ctx context.Context) error {
+// storeData stores all objects but the map.
+func (r *restoreRun) storeData(ctx context.Context) error {
 	if err := r.storeRunID(ctx); err != nil {
 		return err
 	}
@@ -227,7 +227,12 @@ func (r *restoreRun) buildCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := r.finishStream(ctx, stream); err != nil {
+	return r.finishStream(ctx, stream)
+}
+
+// buildCluster writes the map last, because nodes can start as soon as it exists.
+func (r *restoreRun) buildCluster(ctx context.Context) error {
+	if err := r.storeData(r.withPermit(ctx)); err != nil {
 		return err
 	}
 	now := time.Now()

@@ -14,6 +14,8 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
+const longLogExpiryMs = 4e12
+
 var longLogEnd = record.Position{Epoch: 2, Index: 5}
 
 // newLongLogBackup returns the backup of a shard with one table, and a log of two objects that overlap.
@@ -26,7 +28,10 @@ func newLongLogBackup(t *testing.T, value string) bucket.Store {
 	for index := fragment.End().Index + 1; index <= longLogEnd.Index; index++ {
 		write := record.AppendOperation(
 			record.AppendWriteHeader(nil, &record.WriteHeader{Account: []byte("alice"), OperationCount: 1}),
-			&record.Operation{Collection: []byte("posts"), Key: fmt.Append(nil, index), Value: []byte(value)})
+			&record.Operation{
+				Collection: []byte("posts"), Key: fmt.Append(nil, index), Value: []byte(value),
+				ExpiresAtMs: longLogExpiryMs,
+			})
 		position := record.Position{Epoch: longLogEnd.Epoch, Index: index}
 		fragment.Entries = append(fragment.Entries, record.NewWriteEntry(nil, position, 1, write))
 	}
@@ -59,6 +64,9 @@ func TestLongLogIsRestoredAsTables(t *testing.T) {
 			tables, err := destination.List(t.Context(), "shards/0/tables/")
 			requireSuccess(t, err)
 			totals := m.ComputeTotals()
+			if totals.FirstExpiryMs != longLogExpiryMs {
+				t.Errorf("the manifest's first expiry is %d, expected %d", totals.FirstExpiryMs, int64(longLogExpiryMs))
+			}
 			if m.Checkpoint.Position != longLogEnd || totals.RowCount != 3 || totals.TableCount != int64(len(tables)) {
 				t.Errorf("the manifest ends at %v with %+v, expected %v, 3 rows and the %d stored tables",
 					m.Checkpoint.Position, totals, longLogEnd, len(tables))

@@ -56,9 +56,9 @@ func (r *restoreRun) restoreTables(ctx context.Context, s *snapshot) error {
 	}
 	m.ClusterID = r.initialOwner.String()
 	key, isStored := manifest.GetObjectKey(m.Shard), false
+	var existing *manifest.Manifest
 	if listed.has(key) {
-		existing, err := manifest.Load(ctx, r.destination, m.Shard)
-		if err != nil {
+		if existing, err = manifest.Load(ctx, r.destination, m.Shard); err != nil {
 			return err
 		}
 		isStored = existing.ClusterID == m.ClusterID
@@ -82,6 +82,8 @@ func (r *restoreRun) restoreTables(ctx context.Context, s *snapshot) error {
 		if m, err = r.checkpointLog(ctx, s, listed, intact); err != nil {
 			return err
 		}
+		// An interrupted run of an earlier release has made other tables of the log.
+		isStored = isStored && len(m.ListDropped(existing)) == 0
 	}
 	if !isStored {
 		_, err = r.storeObject(ctx, key, m.Encode(), listed[key].ETag)
@@ -99,8 +101,9 @@ func (r *restoreRun) checkpointLog(
 ) (*manifest.Manifest, error) {
 	checkpointer := storage.Checkpointer{
 		Manifest: s.manifest, UntimedEndUs: r.generation.getStartTime().UnixMicro(),
-		// The initial owner is random, so no other restore and no table of the source has these numbers.
-		LastTableNumber: uint64(r.initialOwner) >> 1,
+		// The initial owner is random, so no other restore and no table of the source has these numbers. They must
+		// change with the tables' format, which a resumed run could otherwise mix.
+		LastTableNumber: uint64(r.initialOwner) >> 2,
 		StoreTable: func(info *table.Info, data []byte) (err error) {
 			key := info.ID.ObjectKey()
 			if listed[key].SizeBytes == info.SizeBytes() {

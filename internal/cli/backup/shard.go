@@ -17,8 +17,8 @@ import (
 type shardCopy struct {
 	*backupRun
 	log *flushedLog
-	// listed has the destination's objects at the start. intact has those that this run has read or written, and
-	// those for which checks stand in. damage has those that failed their check.
+	// listed has the destination's objects at the start. intact has those that this run has read or written.
+	// damage has those that failed their check.
 	listed, intact listing
 	damage         map[string]error
 	checks         shardChecks
@@ -142,9 +142,8 @@ func (c *shardCopy) loadPrevious(ctx context.Context) (err error) {
 	return err
 }
 
-// checkReused reads the objects of s that the destination lists, unless their state is known.
+// checkReused reads the objects of s that the destination lists, unless this run has already.
 func (c *shardCopy) checkReused(ctx context.Context, s *snapshot) error {
-	c.trustChecked(s)
 	objects := slices.DeleteFunc(s.listObjects(), func(object snapshotObject) bool {
 		return !c.listed.has(object.key) || c.intact.has(object.key) || c.damage[object.key] != nil
 	})
@@ -157,7 +156,7 @@ func (c *shardCopy) checkReused(ctx context.Context, s *snapshot) error {
 			c.damage[object.key] = result.damage
 		} else {
 			info := c.listed[object.key].ObjectInfo
-			c.intact[object.key] = storedObject{info, result.checksum, result.metadataChecksum, 0}
+			c.intact[object.key] = storedObject{info, result.checksum, result.metadataChecksum}
 		}
 	}
 	return nil

@@ -62,7 +62,7 @@ func (t *Transfer) copyTables(
 			readErrors[index], err = err, nil
 		}
 		copied[index] = source.verified
-		copied[index].ETag, copied[index].age = etag, 0
+		copied[index].ETag = etag
 		return err
 	})
 	if err != nil {

@@ -55,6 +55,9 @@ type Transfer struct {
 	// CheckDestination, unless nil, precedes the first write. Only the store's conditions fence an overlapping run,
 	// which could otherwise replace the catalog with one whose objects are deleted.
 	CheckDestination func(context.Context) error
+	// GetDestinationTimeMs, unless nil, returns a lower bound of the destination's Unix time, or 0 if it has none. The
+	// writes of Restore then expire.
+	GetDestinationTimeMs func() int64
 
 	source, destination bucket.Client
 	runtime             task.Runtime
@@ -122,8 +125,6 @@ type storedObject struct {
 	bucket.ObjectInfo
 	// checksum is that of all of a table's bytes. metadataChecksum is the manifest's, which identifies the table.
 	checksum, metadataChecksum uint32
-	// age counts the runs since the object was read or written.
-	age int64
 }
 
 // listing indexes objects by key.

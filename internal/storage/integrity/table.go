@@ -101,7 +101,8 @@ func describeRowProblem(
 		return "is missing from the filter"
 	case next.IsRequest():
 		return ""
-	case !next.IsVersion() &&
+	// The restores of earlier releases wrote expiring records in a format whose manifest entry has no first expiry.
+	case !next.IsVersion() && (metadata.Info.HasSections || metadata.Info.FirstExpiryMs != 0) &&
 		table.SelectFirstExpiry(metadata.Info.FirstExpiryMs, next.ExpiresAtMs) != metadata.Info.FirstExpiryMs:
 		return "expires before the manifest's first expiry"
 	case !bytes.Equal(next.Account, previous.Account) && !metadata.FindAccount(next.Account, account):

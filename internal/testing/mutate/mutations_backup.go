@@ -1,23 +1,20 @@
 package main
 
 const (
-	backupPackage    = "cli/backup"
-	backupChecksFile = "cli/backup/checks.go"
-	serverCopyFile   = "cli/backup/servercopy.go"
-	serverCopyTest   = "TestServerCopiesOnlyWhatItProvesIntact"
-	unknownCheckTest = "TestBackupReadsEveryTableWhoseCheckIsUnknown"
-	lastPartTest     = "TestGenerationAndClusterExistOnlyAfterTheLastPart"
-	replacementTest  = "TestBackupWorkerCanBeReplacedAtAnyRequest"
+	backupPackage   = "cli/backup"
+	serverCopyFile  = "cli/backup/servercopy.go"
+	serverCopyTest  = "TestServerCopiesOnlyWhatItProvesIntact"
+	lastPartTest    = "TestGenerationAndClusterExistOnlyAfterTheLastPart"
+	replacementTest = "TestBackupWorkerCanBeReplacedAtAnyRequest"
 )
 
-// backupMutations remove the rules of a backup's rotating checks, its copies on the server, and its workers.
+// backupMutations remove the rules of a backup's checks, its copies on the server, and its workers.
 var backupMutations = []mutation{
-	replace("backup_check_has_no_deadline", backupChecksFile, "checked.age >= keepCount || ", "").
-		withTest(backupPackage, "TestEachTableIsReadWithinKeepRunsThroughFailuresAndChangesOfKeep"),
-	replace("backup_trusts_replaced_object", backupChecksFile,
-		" && checked.ObjectInfo == c.listed[object.key].ObjectInfo", "").withTest(backupPackage, unknownCheckTest),
-	replace("backup_trusts_expired_checks", backupChecksFile, "if isExpired || ", "if _ = isExpired; ").
-		withTest(backupPackage, unknownCheckTest),
+	replace("backup_trusts_checks", "cli/backup/shard.go", "return !c.listed.has(object.key) ||",
+		"return c.checks.objects.has(object.key) || !c.listed.has(object.key) ||").
+		withTest(backupPackage, "TestEachRunReadsEachReusedTableOnce"),
+	replace("restore_writes_never_expire", "cli/backup/restore.go", "r.withPermit(ctx)", "ctx").
+		withTest(backupPackage, "TestPausedRestoreWorkerStoresNoDataInRunningCluster"),
 	replace("backup_check_covers_other_table", "cli/backup/transfer.go",
 		" && (object.table == nil || object.table.MetadataChecksum == verified.metadataChecksum)", "").
 		withTest(backupPackage, "TestCheckOfOneTableDoesNotCoverAnotherUnderItsKey"),
