@@ -5,6 +5,9 @@ import (
 	"errors"
 )
 
+// StandInServerName is the Server header of the S3 stand-in, which ends a silent upload as soon as S3 does.
+const StandInServerName = "qshard-bucket-server"
+
 var (
 	// ErrExpired reports that a PUT was refused, or not sent, because it has no valid expiry. It is transient, and
 	// says nothing about earlier attempts.

@@ -44,7 +44,7 @@ type NodeCommand struct {
 	BucketEndpoint string `group:"Bucket" placeholder:"URL" help:"S3 endpoint, if the bucket is not on AWS."`
 	IgnoreLastMap  bool   `group:"Bucket" help:"Start even if the bucket lacks the cluster map that --cache-dir last recorded, as an earlier copy or a new prefix does. Give it once."`
 
-	BucketIdleTimeout time.Duration `group:"Bucket" placeholder:"DURATION" help:"Longest time that the bucket, or a proxy before it, keeps a silent upload open. The confirmation of an erasure waits for it (default: 20s, as on S3)."`
+	BucketIdleTimeout time.Duration `group:"Bucket" placeholder:"DURATION" help:"Longest time that the bucket, or a proxy before it, keeps a silent upload open. The confirmation of an erasure waits for it (default: 20s on S3 and the stand-in, otherwise 2m)."`
 
 	Listen         string `group:"Network" default:"127.0.0.1:7528" help:"Address for peers and Go clients."`
 	HTTPListen     string `group:"Network" name:"http-listen" default:"127.0.0.1:7401" help:"Address of the HTTP API, the metrics and the status page."`

@@ -7,12 +7,15 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"sync/atomic"
 )
 
 // httpClient sends the SDK's requests.
 type httpClient struct {
 	http.Client
 	clock bucketClock
+	// hasS3IdleTimeout is set by the first response that shows it.
+	hasS3IdleTimeout atomic.Bool
 }
 
 func newHTTPClient(transport *http.Transport, inFlightLimit int) *httpClient {
@@ -58,6 +61,9 @@ func (c *httpClient) Do(request *http.Request) (*http.Response, error) {
 	if err == nil {
 		observed.advance()
 		c.clock.recordResponse(response)
+		if !c.hasS3IdleTimeout.Load() && hasS3IdleTimeout(response) {
+			c.hasS3IdleTimeout.Store(true)
+		}
 		response.Body = observedBody{response.Body, observed}
 	}
 	return response, removeQuery(err)

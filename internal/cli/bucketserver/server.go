@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
 
@@ -159,6 +160,7 @@ func (s *server) newHandler(ctx context.Context, guard *security.Guard) http.Han
 		// An object that a user opens in a browser must not run as a page of this origin.
 		w.Header().Set("Content-Security-Policy", "sandbox")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Server", bucket.StandInServerName)
 		if _, refusal := guard.AuthorizeRequest(r, security.PermissionAdmin); refusal != nil {
 			_ = newErrorResponse(newError(http.StatusForbidden, "AccessDenied", "%s", refusal.Message)).write(w)
 		} else if strings.HasPrefix(r.URL.Path, "/_") {

@@ -60,7 +60,7 @@ type Config struct {
 	Source           SourceConfig
 	// SettingFlags give a new cluster its settings. Run refuses a value that an existing cluster has never had.
 	SettingFlags settings.Assignments
-	// BucketIdleTimeout is the longest that the bucket keeps a silent upload open. 0 is that of S3.
+	// BucketIdleTimeout is the longest that the bucket keeps a silent upload open. 0 follows the bucket's kind.
 	BucketIdleTimeout time.Duration
 	// See controller.Config.
 	SilenceTimeout time.Duration

@@ -327,8 +327,9 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		},
 		SettingFlags: config.SettingFlags, GetLogTiming: config.selectLogTiming,
 		BrownoutLatency:   config.BrownoutLatency,
-		UploadIdleTimeout: config.BucketIdleTimeout, ShutdownDelay: config.ShutdownDelay,
-		InitialNodeCount: config.InitialNodeCount, SilenceTimeout: config.SilenceTimeout,
+		UploadIdleTimeout: cmp.Or(config.BucketIdleTimeout, n.store.GetUploadIdleTimeout()),
+		ShutdownDelay:     config.ShutdownDelay,
+		InitialNodeCount:  config.InitialNodeCount, SilenceTimeout: config.SilenceTimeout,
 		Executor: n.loop, Workers: n.loop, Store: n.probe.store, Network: n, GetWallTimeMs: func() int64 {
 			return time.Now().UnixMilli()
 		},
