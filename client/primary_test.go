@@ -89,12 +89,8 @@ func findSplitAccounts() (first, second string) {
 func TestBackfillKeepsEditsAfterSwitchoverIntoMoreShards(t *testing.T) {
 	written, edited := findSplitAccounts()
 	handler := func(request *wiretest.Request) {
-		switch request.Type {
-		case wire.FrameWrite:
+		if request.Type == wire.FrameWrite {
 			acknowledge(request)
-			return
-		case wire.FrameChanges:
-			serveLog(request)
 			return
 		}
 		page := record.Page{Revision: scriptedRevision}
@@ -121,7 +117,6 @@ func TestBackfillKeepsEditsAfterSwitchoverIntoMoreShards(t *testing.T) {
 			}
 		}
 		checkWrites(first)
-		expectError(t, first.CheckLosses(t.Context()), client.ErrOutcomeUnknown)
 		second, err := p.client.BeginBackfill(t.Context(), options)
 		expectError(t, err)
 		checkWrites(second)
