@@ -54,12 +54,17 @@ func (c *Client) GetPlacement(ctx context.Context, account string) (ShardStatus,
 	if err := record.ValidateAccount([]byte(account)); err != nil {
 		return ShardStatus{}, err
 	}
-	table, err := c.waitForRoutes(ctx)
-	if err != nil {
-		return ShardStatus{}, err
+	for {
+		table, err := c.preferPrimary(ctx, promptReplyTimeout)
+		if err != nil {
+			return ShardStatus{}, err
+		}
+		shard := table.selectShard(record.HashAccount([]byte(account)))
+		request := status.Request{Action: status.ActionPlacement, Shard: int(shard)}
+		if placement, err := administer[ShardStatus](ctx, c, request, false); !c.hasLeftCluster(table.clusterID) {
+			return placement, err
+		}
 	}
-	shard := table.selectShard(record.HashAccount([]byte(account)))
-	return administer[ShardStatus](ctx, c, status.Request{Action: status.ActionPlacement, Shard: int(shard)}, false)
 }
 
 // ErrDeclarationDropped is the cause of an error of DeclareDead if the process returned first.
@@ -126,10 +131,18 @@ func administer[Report any](
 	hedged := hedgedRequest{
 		frameType: wire.FrameAdmin, payload: payload, isMutation: isMutation, hedgeDelay: reportHedgeDelay,
 	}
+	searchTimeout := promptReplyTimeout
 	if isMutation {
-		hedged.hedgeDelay = changeHedgeDelay
+		hedged.hedgeDelay, searchTimeout = changeHedgeDelay, promptReplyTimeout+dialTimeout
 	}
-	if _, err := c.waitForRoutes(ctx); err != nil {
+	switch request.Action {
+	case status.ActionSwitchover, status.ActionPromote, status.ActionCheckStop, status.ActionPlacement:
+		// A handover is not for the primary, and a placement names a shard of the routes that its caller has taken.
+		_, err = c.waitForRoutes(ctx)
+	default:
+		_, err = c.preferPrimary(ctx, searchTimeout)
+	}
+	if err != nil {
 		return report, err
 	}
 	replacement := c.replacement.Load()

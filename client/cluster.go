@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -39,6 +40,12 @@ func (c *Client) hasOtherEndpoints() bool {
 	c.lock()
 	defer c.unlock()
 	return c.dispatcher.HasOtherEndpoints()
+}
+
+func (c *Client) isPrimaryInDoubt() bool {
+	c.lock()
+	defer c.unlock()
+	return c.dispatcher.IsPrimaryInDoubt()
 }
 
 // hasLeftCluster is false for an empty clusterID.
@@ -129,6 +136,20 @@ func (c *Client) probePrimary(ctx context.Context, table *routeTable) error {
 		return err
 	}
 	return nil
+}
+
+// preferPrimary is waitForRoutes for an operator's request, which any cluster answers instead of refusing it. It looks
+// for the primary only until timeout, since such a request must also work on a standby with a dead endpoint, and while
+// a switchover is stuck.
+func (c *Client) preferPrimary(ctx context.Context, timeout time.Duration) (*routeTable, error) {
+	table, err := c.waitForRoutes(ctx)
+	if err != nil || !c.isPrimaryInDoubt() {
+		return table, err
+	}
+	probeContext, cancel := context.WithTimeout(bindToCluster(ctx, table.clusterID), timeout)
+	defer cancel()
+	_ = c.probePrimary(probeContext, table)
+	return c.waitForRoutes(ctx)
 }
 
 func isNotPrimary(err error) bool {

@@ -186,3 +186,67 @@ func TestReadDoesNotShareTheFailureOfBoundRead(t *testing.T) {
 		}
 	})
 }
+
+var operatorCalls = map[string]func(context.Context, *client.Client){
+	"GetStatus":         func(ctx context.Context, c *client.Client) { _, _ = c.GetStatus(ctx) },
+	"GetShards":         func(ctx context.Context, c *client.Client) { _, _ = c.GetShards(ctx) },
+	"GetPlacement":      func(ctx context.Context, c *client.Client) { _, _ = c.GetPlacement(ctx, "alice") },
+	"GetTop":            func(ctx context.Context, c *client.Client) { _, _ = c.GetTop(ctx, 1) },
+	"GetSettings":       func(ctx context.Context, c *client.Client) { _, _ = c.GetSettings(ctx) },
+	"Drain":             func(ctx context.Context, c *client.Client) { _, _ = c.Drain(ctx, "n0") },
+	"Undrain":           func(ctx context.Context, c *client.Client) { _, _ = c.Undrain(ctx, "n0") },
+	"DeclareDead":       func(ctx context.Context, c *client.Client) { _, _ = c.DeclareDead(ctx, "n0", false) },
+	"ForceDeclareDead":  func(ctx context.Context, c *client.Client) { _, _ = c.ForceDeclareDead(ctx, "n0", false) },
+	"FinalizeUpgrade":   func(ctx context.Context, c *client.Client) { _, _ = c.FinalizeUpgrade(ctx) },
+	"AcknowledgeLosses": func(ctx context.Context, c *client.Client) { _, _ = c.AcknowledgeLosses(ctx, time.Time{}) },
+	"ChangeSettings": func(ctx context.Context, c *client.Client) {
+		_, _ = c.ChangeSettings(ctx, client.Settings{"history-retention": "72h"})
+	},
+}
+
+// expectOperatorCall checks that only node gets a request of call.
+func (p *scriptedPair) expectOperatorCall(
+	t *testing.T, call func(context.Context, *client.Client), node *wiretest.Node,
+) {
+	var requestCount atomic.Int32
+	for _, receiver := range []*wiretest.Node{p.source, p.standby} {
+		receiver.SetHandler(func(request *wiretest.Request) {
+			if requestCount.Add(1); receiver != node {
+				t.Errorf("the wrong cluster got %s", request.Body)
+			}
+			request.Refuse(record.CodeInvalidArgument)
+		})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if call(ctx, p.client); requestCount.Load() == 0 {
+		t.Error("no cluster got a request")
+	}
+}
+
+func TestOperatorsCallsPreferThePrimary(t *testing.T) {
+	for name, call := range operatorCalls {
+		t.Run(name, func(t *testing.T) {
+			runScriptedPair(t, client.Options{}, func(t *testing.T, p *scriptedPair) {
+				p.connectToStandby(t)
+				p.expectOperatorCall(t, call, p.standby)
+				p.source.Restart()
+				time.Sleep(time.Second)
+				p.expectOperatorCall(t, call, p.source)
+				p.switchOver(nil)
+				time.Sleep(time.Second)
+				p.expectOperatorCall(t, call, p.standby)
+			})
+			runScriptedPair(t, client.Options{}, func(t *testing.T, p *scriptedPair) {
+				p.source.SetWelcome(wire.Welcome{ClusterID: "source", IsStopped: true})
+				p.switchOver(nil)
+				p.standby.Stop()
+				_, err := p.client.GetRoutes(t.Context())
+				expectError(t, err)
+				p.standby.Restart()
+				time.Sleep(time.Second)
+				p.expectOperatorCall(t, call, p.standby)
+			})
+		})
+	}
+}

@@ -27,7 +27,7 @@ func (c *Client) GetTop(ctx context.Context, limit int) (top Top, _ error) {
 	}
 	payload, err := json.Marshal(status.Request{Action: status.ActionTop, Limit: limit})
 	if err == nil {
-		_, err = c.waitForRoutes(ctx)
+		_, err = c.preferPrimary(ctx, promptReplyTimeout)
 	}
 	if err != nil {
 		return top, err

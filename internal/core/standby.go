@@ -30,5 +30,7 @@ func (c *Core) newStandbyLinks() standbyLinks {
 // DescribeCluster returns what a client learns of the cluster when it connects. Any goroutine may call it.
 func (c *Core) DescribeCluster() wire.Cluster {
 	m := c.permits.GetMap()
-	return wire.Cluster{ID: m.ClusterID, SourceID: m.Source.ClusterID, IsStandby: m.IsStandby()}
+	return wire.Cluster{
+		ID: m.ClusterID, SourceID: m.Source.ClusterID, IsStandby: m.IsStandby(), IsStopped: m.StoppedFor != "",
+	}
 }

@@ -106,6 +106,12 @@ func (d *Dispatcher) HasOtherEndpoints() bool {
 	return slices.ContainsFunc(d.seeds, (*Link).mayBeInOtherCluster)
 }
 
+// IsPrimaryInDoubt reports whether the welcomes give a reason to look for the primary among the other endpoints.
+func (d *Dispatcher) IsPrimaryInDoubt() bool {
+	return (d.cluster.IsStandby || d.cluster.IsStopped) && d.HasOtherEndpoints() ||
+		slices.ContainsFunc(d.seeds, (*Link).isInOtherCluster)
+}
+
 func (l *Link) mayBeInOtherCluster() bool { return l.clusterID != l.dispatcher.cluster.ID }
 
 // searchOtherCluster dials the endpoints that may belong to another cluster.

@@ -26,6 +26,9 @@ The backfill keyed its own writes by the source's shard, so in the new primary i
 
 A backfill continues in the new primary with an empty set of own writes, as a later run would, and finds the earlier ones by their markers.
 
+Any cluster answers an operator's request, so no refusal leads it to the primary. The client therefore probes first, but only if a welcome gives a reason: its cluster is a standby or has stopped, or an endpoint
+belongs to the other one. It waits for 1 s, or 4 s before a change, because the request must also work on a standby with a dead endpoint and while a switchover is stuck.
+
 **Options.**
 
 | Option | Verdict |
@@ -36,9 +39,10 @@ A backfill continues in the new primary with an empty set of own writes, as a la
 
 **Wrong guess.** A bound read that led equal reads passed its failure on to the unbound ones. A failure for a move is now never shared.
 
-**Cost.** One more query before a client returns `cursor_expired`. An export of a past time no longer continues after a switchover into the same shard count, since the source's loss reports are out of reach.
+**Cost.** One more query before a client returns `cursor_expired`. An operator's request to a standby waits as above if one of its endpoints is down. An export of a past time no longer continues after a switchover into the same shard count, since the source's loss reports are out of reach.
 
 **Not fixed.** A cursor of `ListAccounts` is only a name, and released nodes refuse any other form. A caller that carries one across a switchover into more shards must still begin again by itself. The iterators notice it.
+A client that sends only an operator's requests, and has never dialed the standby, stays on a source that stops later. Its status then says so.
 
 **Tests.** `TestEveryCallReachesThePrimaryAcrossASwitchover` and `primary.test.ts` run every method before, during and after a switchover, and fail for a method that they lack.
 `client/primary_test.go` has the single cases on scripted nodes.

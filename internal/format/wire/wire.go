@@ -198,9 +198,10 @@ type Welcome struct {
 	ClusterID   string      `json:"cluster_id,omitempty"`
 	NodeID      string      `json:"node_id,omitempty"`
 	Incarnation uint64      `json:"incarnation,omitempty"`
-	// SourceClusterID and IsStandby are as in Cluster.
+	// SourceClusterID, IsStandby and IsStopped are as in Cluster. A peer gets no IsStopped.
 	SourceClusterID string `json:"source_cluster_id,omitempty"`
 	IsStandby       bool   `json:"standby,omitempty"`
+	IsStopped       bool   `json:"stopped,omitempty"`
 	// MinorVersion is that of a client's connection.
 	MinorVersion int `json:"minor_version,omitempty"`
 	// HasChecksums accepts that of a Hello: all later frames, in both directions, end with a checksum.

@@ -59,6 +59,7 @@ func (n *node) welcome(socket *transport.Socket) error {
 		welcome = wire.Welcome{
 			ClusterID: n.clusterID, NodeID: n.identity.ID, Incarnation: uint64(n.identity.Incarnation),
 			HTTPURL: n.getPublicURL(), SourceClusterID: cluster.SourceID, IsStandby: cluster.IsStandby,
+			IsStopped: cluster.IsStopped && hello.Incarnation == 0,
 		}
 		welcome.MinorVersion = min(hello.MinorVersion, wire.MinorVersion)
 		welcome.HasChecksums = hello.HasChecksums
