@@ -1,6 +1,10 @@
 package transport
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/wuhollow/qshard/internal/format/wire"
+)
 
 // Replies may reach a client in any order. On a connection that is behind, the large ones wait apart, so that
 // acknowledgements pass all but two batches of maxUnsentBytes: the one in the kernel, and the one that refills it.
@@ -22,7 +26,7 @@ type postponedReplies struct {
 func (c *Connection) maybePostpone(buffer []byte) []byte {
 	frames, p := buffer[len(c.output):], &c.postponed
 	isBehind := c.isCongested || len(c.output) >= maxUnsentBytes
-	if !c.isClient || !isBehind || len(frames) < largeReplyBytes {
+	if !c.isClient || !isBehind || len(frames) < largeReplyBytes || isTimelinesFrame(frames) {
 		if len(p.batches) > 0 {
 			p.passedBytes += len(frames)
 			if p.passedBytes >= len(p.batches[0]) {
@@ -39,6 +43,11 @@ func (c *Connection) maybePostpone(buffer []byte) []byte {
 	last := &p.batches[len(p.batches)-1]
 	*last, p.sizeBytes = append(*last, frames...), p.sizeBytes+len(frames)
 	return buffer[:len(c.output)]
+}
+
+// isTimelinesFrame recognizes the one frame that no later reply may pass, since it gives their positions a meaning.
+func isTimelinesFrame(frames []byte) bool {
+	return wire.FrameType(frames[wire.HeaderBytes-1]) == wire.FrameTimelines
 }
 
 // takeBatchBuffer reuses no buffer of over twice sizeBytes, since only a batch's length counts as held memory.

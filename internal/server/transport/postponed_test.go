@@ -47,3 +47,18 @@ func TestBurstOfLargeRepliesKeepsSendBufferSmall(t *testing.T) {
 		f.expectBytes(s, pages)
 	})
 }
+
+func TestSmallReplyDoesNotPassLargeTimelines(t *testing.T) {
+	runWithAndWithoutTLS(t, noLimitBytes, func(f *fixture) {
+		first, small := generateFrames(2<<20), generateFrames(16)
+		timelines := wire.EndFrame(append(wire.BeginFrame(nil, wire.FrameTimelines), make([]byte, 48<<10)...), 0)
+		s := f.connect(true, nil, echoFrame)
+		f.loop.Call(func() { s.send(first[wire.HeaderBytes:]) })
+		f.waitUntil("the connection is congested", func() bool { return s.connection.isCongested })
+		f.loop.Call(func() {
+			s.connection.Commit(append(s.connection.Buffer(), timelines...))
+			s.send(small[wire.HeaderBytes:])
+		})
+		f.expectBytes(s, slices.Concat(first, timelines, small))
+	})
+}
