@@ -17,9 +17,9 @@ import (
 const (
 	// A source waits stopCheckTimeout for its bucket. The standby waits longer for the source.
 	stopCheckTimeout = 2 * time.Second
-	// minSourceFailureTime outlasts a failover in the source, which is asked again after sourceCheckInterval.
-	minSourceFailureTime = 3 * time.Second
-	sourceCheckInterval  = 100 * time.Millisecond
+	// checkDuration outlasts a failover in either cluster. The source is asked again after sourceCheckInterval.
+	checkDuration       = 3 * time.Second
+	sourceCheckInterval = 100 * time.Millisecond
 )
 
 // handoverRequests are those that this node relays to the controller.
@@ -107,7 +107,7 @@ func (c *Core) handleHandover(call replica.Call, request *status.Request) {
 	case begun == record.HandoverNone, begun < handover && handover == record.HandoverPromotion:
 		c.askSource(&handoverCheck{
 			HandoverAttempt: health.HandoverAttempt{Handover: handover, IsForced: request.Force},
-			call:            call, startedAt: c.config.Executor.Now(),
+			call:            call, startedAt: c.config.Executor.Now(), failingSince: c.config.Executor.Now(),
 		}, 0)
 	default:
 		c.relayHandover(call, handover)
@@ -117,9 +117,11 @@ func (c *Core) handleHandover(call replica.Call, request *status.Request) {
 // handoverCheck is the check of one request, which may ask the source several times.
 type handoverCheck struct {
 	health.HandoverAttempt
-	call        replica.Call
-	startedAt   time.Duration
-	answerCount int
+	call      replica.Call
+	startedAt time.Duration
+	// The answerCount answers since failingSince have all permitted the request.
+	failingSince time.Duration
+	answerCount  int
 }
 
 func (c *Core) askSource(check *handoverCheck, delay time.Duration) {
@@ -141,7 +143,8 @@ func (c *Core) askSource(check *handoverCheck, delay time.Duration) {
 }
 
 // checkHandover follows each answer of the source. A promotion without force needs a failure of the source that lasts,
-// since a single answer may fall into a failover, a restart or a change of the controller.
+// since a single answer may fall into a failover, a restart or a change of the controller. Evidence that is
+// only missing for a moment is waited for.
 func (c *Core) checkHandover(check *handoverCheck) {
 	isPromotion, begun := check.Handover == record.HandoverPromotion, c.getBegunHandover()
 	var refusal string
@@ -150,8 +153,13 @@ func (c *Core) checkHandover(check *handoverCheck) {
 	} else if begun < check.Handover && isPromotion {
 		refusal = c.getView().CheckOtherPrimary(check.HandoverAttempt)
 	}
-	hasLasted := check.answerCount > 1 && c.config.Executor.Now()-check.startedAt >= minSourceFailureTime
+	isEarly := c.config.Executor.Now()-check.startedAt < checkDuration
+	hasLasted := check.answerCount > 1 && c.config.Executor.Now()-check.failingSince >= checkDuration
 	switch {
+	case refusal != "" && isEarly && c.getView().IsAwaitingEvidence(check.HandoverAttempt):
+		// The source may have served meanwhile, so a failure must last from now.
+		check.failingSince, check.answerCount = c.config.Executor.Now(), 0
+		c.askSource(check, sourceCheckInterval)
 	case refusal != "":
 		sendAdminReply(check.call, nil, record.Errorf(record.CodeConditionFailed, "nothing was changed: %s", refusal))
 	case begun == record.HandoverNone && isPromotion && !check.IsForced && !hasLasted:

@@ -84,17 +84,53 @@ func (v View) CheckHandover(attempt HandoverAttempt) string {
 	if count := v.countUndescribedShards(); count > 0 {
 		return "the standby has no report yet on the copy of " + english.Plural(count, "shard", "")
 	}
+	if v.hasStandbyReport(func(standby *nodereport.Standby) bool { return standby.IncompleteCount > 0 }) {
+		return "the standby has not finished its initial copy"
+	}
+	if handover == record.HandoverPromotion {
+		return cmp.Or(v.CheckOtherPrimary(attempt), v.checkSourceHasEnded(attempt))
+	}
+	// A failure of the source comes first, since it also makes the standby lag.
+	if refusal := v.checkSourceCanStop(source, attempt.SourceFailure); refusal != "" {
+		return refusal
+	}
+	if refusal := v.checkStandbyKeepsUp(source); refusal != "" {
+		return refusal
+	}
+	if source.IsBucketUnconfirmed && handover == record.HandoverSwitchover {
+		return "the source's bucket does not answer or has lost the map, which must record the stop; see --force"
+	}
+	return ""
+}
+
+// IsAwaitingEvidence reports whether a shard is between two owners or two reports, so that a refusal of attempt may
+// not hold a moment later.
+func (v View) IsAwaitingEvidence(attempt HandoverAttempt) bool {
+	if shards, areRecovering := v.listUnavailableShards(); len(shards) > 0 {
+		return areRecovering
+	}
+	if v.countUndescribedShards() > 0 {
+		return true
+	}
+	return attempt.Handover != record.HandoverPromotion && (attempt.Source != nil && attempt.Source.IsRecovering ||
+		v.hasStandbyReport(func(standby *nodereport.Standby) bool { return standby.UnsyncedCount > 0 }))
+}
+
+func (v View) hasStandbyReport(matches func(*nodereport.Standby) bool) bool {
+	return slices.ContainsFunc(v.Reports, func(report nodereport.Received) bool {
+		return report.Standby != nil && matches(report.Standby)
+	})
+}
+
+func (v View) checkStandbyKeepsUp(source *status.StopCheck) string {
 	for _, report := range v.Reports {
 		standby := cmp.Or(report.Standby, new(nodereport.Standby))
 		lag := standby.Lag
-		if source == nil || source.IsBucketUnconfirmed {
+		if source.IsBucketUnconfirmed {
 			// The lag then includes the age of unflushed writes, which a forced handover gets at once.
 			lag = standby.BacklogAge
 		}
 		switch {
-		case standby.IncompleteCount > 0:
-			return "the standby has not finished its initial copy"
-		case handover == record.HandoverPromotion:
 		case standby.StoppedCount > 0:
 			return fmt.Sprintf("shard %d of the standby cannot follow: %s", standby.FailedShard, standby.Failure)
 		case standby.UnsyncedCount > 0:
@@ -107,10 +143,7 @@ func (v View) CheckHandover(attempt HandoverAttempt) string {
 				"and a client's clock is ahead; repeat the command then", standby.HorizonLead.Round(time.Second))
 		}
 	}
-	if handover == record.HandoverPromotion {
-		return cmp.Or(v.CheckOtherPrimary(attempt), v.checkSourceHasEnded(attempt))
-	}
-	return v.checkSourceCanStop(handover, source, attempt.SourceFailure)
+	return ""
 }
 
 // CheckOtherPrimary says why a promotion would leave two clusters that accept writes, or returns "".
@@ -141,7 +174,7 @@ func (v View) checkSourceHasEnded(attempt HandoverAttempt) string {
 	return ""
 }
 
-func (v View) checkSourceCanStop(handover record.Handover, source *status.StopCheck, sourceErr *record.Error) string {
+func (v View) checkSourceCanStop(source *status.StopCheck, sourceErr *record.Error) string {
 	switch {
 	case pull.IsCredentialRefusal(sourceErr):
 		return fmt.Sprintf("the source refuses to stop: %v; correct the standby's credentials", sourceErr)
@@ -154,8 +187,6 @@ func (v View) checkSourceCanStop(handover record.Handover, source *status.StopCh
 		return "the source has stopped for another standby, cluster " + source.StoppedFor
 	case source.UnavailableShards != "":
 		return "the source does not serve " + source.UnavailableShards + ", and so cannot hand over"
-	case source.IsBucketUnconfirmed && handover == record.HandoverSwitchover:
-		return "the source's bucket does not answer or has lost the map, which must record the stop; see --force"
 	}
 	return ""
 }

@@ -46,6 +46,10 @@ func TestHandoverIsCheckedBeforeAnythingStops(t *testing.T) {
 			source:   &status.StopCheck{ClusterID: "source", UnavailableShards: "shard 7", IsRecovering: true},
 			refusals: [3]string{"shard 7", "shard 7", "is serving"},
 		},
+		"behind a dead owner": {
+			nodereport.Standby{Lag: time.Minute}, &status.StopCheck{ClusterID: "source", UnavailableShards: "shard 7"},
+			[3]string{"shard 7", "shard 7", ""},
+		},
 		"dead owner": {
 			source:   &status.StopCheck{ClusterID: "source", UnavailableShards: "shard 7"},
 			refusals: [3]string{"shard 7", "shard 7", ""},
@@ -101,8 +105,9 @@ func TestHandoverNeedsAReportOnEveryShard(t *testing.T) {
 			}
 			source := &status.StopCheck{ClusterID: "source", StoppedFor: "standby"}
 			for handover := record.HandoverSwitchover; handover <= record.HandoverPromotion; handover++ {
-				refusal := v.CheckHandover(HandoverAttempt{Handover: handover, Source: source})
-				if (refusal == "") != isKnown {
+				attempt := HandoverAttempt{Handover: handover, Source: source}
+				refusal := v.CheckHandover(attempt)
+				if (refusal == "") != isKnown || v.IsAwaitingEvidence(attempt) == isKnown {
 					t.Errorf("with the reports %+v and %+v handover %d gets %q", first, second, handover, refusal)
 				}
 			}

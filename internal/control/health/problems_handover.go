@@ -1,8 +1,6 @@
 package health
 
 import (
-	"slices"
-
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -38,12 +36,10 @@ func (d *diagnosis) checkHandover() {
 			"Repair the bucket. Until then, start no node with an empty cache directory and declare none dead, "+
 				"or both clusters may accept writes.")
 	}
-	isOverdue := func(report nodereport.Received) bool {
-		return report.Standby != nil && report.Standby.HandoverAge > maxSwitchoverLag
-	}
+	isOverdue := func(standby *nodereport.Standby) bool { return standby.HandoverAge > maxSwitchoverLag }
 	switch {
 	case !d.Map.IsStandby() || d.Map.Source.Handover == record.HandoverNone:
-	case !slices.ContainsFunc(d.Reports, isOverdue):
+	case !d.hasStandbyReport(isOverdue):
 		d.addProblem(status.KindHandoverUnfinished, warning,
 			"The standby's promotion is in progress, and waits for "+d.DescribeHandover()+".",
 			"Wait. It usually takes a few seconds.")
