@@ -31,7 +31,8 @@ type Stats struct {
 	CheckpointCount, CheckpointBytes int64
 	CompactionCount, CompactionBytes int64
 	ErasureCount, ExpiredRecordCount int64
-	DeletedTableCount                int64
+	// LeftTableCount counts the garbage that was left to a later owner or a repair.
+	DeletedTableCount, LeftTableCount int64
 	// FailureCount counts failed background tasks, and CorruptionCount damaged objects that any task met.
 	FailureCount, CorruptionCount int64
 	// InvalidManifestCount counts the manifests that validation has kept from the bucket. Each is a bug.
@@ -217,7 +218,7 @@ func (e *Engine) CanCheckpointsFreeMemory() bool {
 func (e *Engine) GetStats() Stats {
 	stats, deletions, cached := e.stats, e.garbage.GetStats(), e.config.Cache.GetStats()
 	stats.MemtableBytes, stats.RequestBytes = e.getUsedBytes(), e.requests.SizeBytes()
-	stats.DeletedTableCount = deletions.DeletedCount
+	stats.DeletedTableCount, stats.LeftTableCount = deletions.DeletedCount, deletions.LeftCount
 	stats.FailureCount += deletions.FailureCount
 	stats.Stats = e.reads.GetStats()
 	stats.CacheHits, stats.CacheMisses, stats.DiskStats = cached.MemoryHits, cached.MemoryMisses, cached.DiskStats

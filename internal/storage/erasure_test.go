@@ -106,7 +106,9 @@ func TestSupersededErasureStopsWritingTables(t *testing.T) {
 		if erasedIndex := f.loadManifest().ErasedIndex; erasedIndex < deletion.Index {
 			t.Errorf("seed %d: ErasedIndex is %d, expected at least %d", seed, erasedIndex, deletion.Index)
 		}
-		if deletedCount := f.owner.engine.GetStats().DeletedTableCount; deletedCount > 3*int64(tableCount) {
+		// The new owner also deletes what the stale one has replaced.
+		deletedCount := f.owner.engine.GetStats().DeletedTableCount - f.nodes[0].engine.GetStats().LeftTableCount
+		if deletedCount > 3*int64(tableCount) {
 			t.Errorf("seed %d: the erasure of %d tables discarded %d, expected at most three times as many",
 				seed, tableCount, deletedCount)
 		}

@@ -21,3 +21,6 @@ A move within 30 s of a merge therefore costs the next owner an empty commit and
 **What remains.** A DELETE that is already sent when the shard moves can still apply after such a rollback. S3 has no condition on another key that could stop it.
 
 **Test.** `TestFormerOwnerKeepsTablesOfRolledBackManifest`.
+
+**A changed test.** `TestSupersededErasureStopsWritingTables` bounds what the new owner deletes. Where the stale owner commits first, the two deleted 46 and 64 tables, and now
+delete 1 and 109. The test subtracts what the stale owner has left, which gives the same 64 against the same bound.

@@ -20,7 +20,8 @@ const (
 	samplesPerTable = 8
 	// rowOverheadBytes estimates the encoding of a row besides its names and value.
 	rowOverheadBytes = 16
-	// A plan holds the metadata of minBatchCount tables at once, or of up to maxBatchCount within maxBatchBytes.
+	// A plan holds the metadata of up to maxBatchCount tables within maxBatchBytes, or of minBatchCount tables if that
+	// is no more than the size of one of them.
 	minBatchCount, maxBatchCount = 16, 128
 	maxBatchBytes                = 2 << 20
 )
@@ -28,9 +29,15 @@ const (
 // partitioner divides the key space into ranges with about tableBytes of input each.
 type partitioner struct {
 	tableBytes, sampleBytes int64
-	samples                 []sample
-	// pendingBytes is the input since the last sample.
-	pendingBytes int64
+	samples                 []inputSample
+	// pendingBytes and pendingExtraBytes are the input since the last sample.
+	pendingBytes, pendingExtraBytes int64
+}
+
+// inputSample also stands for extraBytes, which a step holds, but which do not count towards its end.
+type inputSample struct {
+	sample
+	extraBytes int64
 }
 
 // sample stands for sizeBytes of one input that end at key.
@@ -55,45 +62,53 @@ func newPartitioner(tableBytes int64, inputCount int) *partitioner {
 func (p *partitioner) add(key *row.Key, sizeBytes int64) {
 	p.pendingBytes += sizeBytes
 	if p.pendingBytes >= p.sampleBytes {
-		p.samples, p.pendingBytes = append(p.samples, sample{key.Clone(), p.pendingBytes}), 0
+		p.samples = append(p.samples, inputSample{sample{key.Clone(), p.pendingBytes}, p.pendingExtraBytes})
+		p.pendingBytes, p.pendingExtraBytes = 0, 0
 	}
 }
 
-func (p *partitioner) addRows(rows row.Iterator) {
+func (p *partitioner) addRows(rows row.Iterator) (totalBytes int64) {
 	// Iterators over memory do not fail.
 	for next, _ := rows.Next(); next != nil; next, _ = rows.Next() {
-		p.add(&next.Key, estimateRowBytes(next))
+		sizeBytes := estimateRowBytes(next)
+		p.add(&next.Key, sizeBytes)
+		totalBytes += sizeBytes
 	}
+	return totalBytes
 }
 
 func (p *partitioner) addTable(metadata *table.Metadata, bounds *row.Range) {
 	// The directory has no index by size, so accounts are weighed one by one. Otherwise a table of
 	// deleted accounts, which has no blocks, would count as empty.
-	p.addRows(metadata.IterateAccounts(bounds))
+	accountBytes := p.addRows(metadata.IterateAccounts(bounds))
+	// The blocks share the rest of the metadata, which can exceed them. The larger of the two ends a step, so that
+	// ordinary metadata makes no more tables, but the step reserves both.
+	indexBytes := max(metadata.Info.MetadataBytes-accountBytes, 0) / int64(max(metadata.BlockCount(), 1))
 	span := reader.NewSpan(metadata, bounds)
 	for index := span.Start; index < span.End; index++ {
-		key := metadata.GetLastKey(index)
-		p.add(&key, metadata.GetStoredBytes(index))
+		key, blockBytes := metadata.GetLastKey(index), metadata.GetStoredBytes(index)
+		p.pendingExtraBytes += min(blockBytes, indexBytes)
+		p.add(&key, max(blockBytes, indexBytes))
 	}
 }
 
 // createSteps returns steps of equal size that cover bounds.
 func (p *partitioner) createSteps(source *input, bounds row.Range) []*Step {
-	slices.SortStableFunc(p.samples, func(a, b sample) int { return a.key.Compare(&b.key) })
+	slices.SortStableFunc(p.samples, func(a, b inputSample) int { return a.key.Compare(&b.key) })
 	totalBytes := p.pendingBytes
 	for _, next := range p.samples {
 		totalBytes += next.sizeBytes
 	}
 	stepBytes := totalBytes/(totalBytes/p.tableBytes+1) + p.sampleBytes
-	last := &Step{InputBytes: p.pendingBytes, input: source, bounds: bounds}
-	steps := []*Step{last}
+	last := &Step{InputBytes: p.pendingBytes + p.pendingExtraBytes, input: source, bounds: bounds}
+	steps, weightBytes := []*Step{last}, p.pendingBytes
 	for index, next := range p.samples {
-		last.InputBytes += next.sizeBytes
-		if last.InputBytes >= stepBytes && index+1 < len(p.samples) &&
+		last.InputBytes, weightBytes = last.InputBytes+next.sizeBytes+next.extraBytes, weightBytes+next.sizeBytes
+		if weightBytes >= stepBytes && index+1 < len(p.samples) &&
 			next.key.Compare(&last.bounds.Start) > 0 && next.key.Compare(&bounds.End) < 0 {
 			last.bounds.End = next.key
 			last = &Step{input: source, bounds: row.Range{Start: next.key, End: bounds.End}}
-			steps = append(steps, last)
+			steps, weightBytes = append(steps, last), 0
 		}
 	}
 	return steps
@@ -209,9 +224,11 @@ func visitMetadata(source *reader.Source, tables []*table.Info, visit func(*tabl
 }
 
 func countBatchTables(tables []*table.Info) (count int) {
-	for sizeBytes := int64(0); count < min(len(tables), maxBatchCount); count++ {
+	var sizeBytes, largestTableBytes int64
+	for ; count < min(len(tables), maxBatchCount); count++ {
 		sizeBytes += tables[count].MetadataBytes
-		if count >= minBatchCount && sizeBytes > maxBatchBytes {
+		largestTableBytes = max(largestTableBytes, tables[count].SizeBytes())
+		if sizeBytes > maxBatchBytes && (count >= minBatchCount || sizeBytes > largestTableBytes) {
 			break
 		}
 	}

@@ -146,7 +146,7 @@ func (s *Step) Fetch(source *reader.Source) error {
 			tables = append(tables, info)
 		}
 	}
-	loaded, err := source.LoadMetadataForPass(tables...)
+	loaded, err := source.LoadMetadataForPass(&s.bounds, tables...)
 	if err != nil {
 		return err
 	}

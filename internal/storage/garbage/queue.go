@@ -1,6 +1,6 @@
 // Package garbage deletes the tables that no manifest can name again, in requests that a node's shards share.
-// Deleting such a table is safe at any later time, however long the node is paused, unless the bucket rolls the manifest
-// back and a later owner builds on that version. So only a shard's present owner deletes what a manifest has named.
+// Deleting such a table is safe at any later time, however long the node is paused, unless the bucket rolls the
+// manifest back and a later owner builds on it. So only a shard's present owner deletes what a manifest has named.
 package garbage
 
 import (
@@ -54,7 +54,9 @@ type queuedTable struct {
 // Stats has a Queue's cumulative counters, and the result of its last DELETE.
 type Stats struct {
 	DeletedCount, FailureCount int64
-	Err                        error
+	// LeftCount counts the tables that came due and stayed in the bucket.
+	LeftCount int64
+	Err       error
 }
 
 // Queue holds the garbage of all shards, the oldest first. Its methods belong to the event loop.
@@ -134,6 +136,7 @@ func (q *Queue) finishDelete(tableCount, keyCount int, err error) {
 		return
 	}
 	q.stats.DeletedCount += int64(keyCount)
+	q.stats.LeftCount += int64(tableCount - keyCount)
 	for _, queued := range q.tables[:tableCount] {
 		queued.owner.Deleted++
 	}

@@ -2,7 +2,6 @@ package history
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -24,6 +23,9 @@ func (e *TooLargeError) Error() string {
 	return fmt.Sprintf("the tables decode to %d bytes", e.DecodedBytes)
 }
 
+// estimatedRowBytes is what a typical row gains as an entry, which repeats the names that a table stores once.
+const estimatedRowBytes = 128
+
 // visitRows calls visit for the rows of tables within bounds, the account rows of each table last.
 func visitRows(
 	source *reader.Source, tables []*table.Info, bounds *row.Range, maxDecodedBytes int64, visit func(*row.Row) error,
@@ -36,7 +38,7 @@ func visitRows(
 	var decodedBytes int64
 	for index, metadata := range loaded {
 		spans[index] = reader.NewSpan(metadata, bounds)
-		decodedBytes += spans[index].DecodedBytes()
+		decodedBytes += spans[index].DecodedBytes() + metadata.Info.RowCount*estimatedRowBytes
 	}
 	if decodedBytes > maxDecodedBytes {
 		return &TooLargeError{decodedBytes}
@@ -107,6 +109,8 @@ type writeCollector struct {
 	// writes has an element for each entry of the timeline.
 	writes  []*partialWrite
 	account []byte
+	// sizeBytes is that of the entries. Beyond maxBytes, operations are only counted.
+	sizeBytes, maxBytes int64
 }
 
 func (c *writeCollector) addRow(next *row.Row) error {
@@ -131,11 +135,16 @@ func (c *writeCollector) addRow(next *row.Row) error {
 	if !bytes.Equal(c.account, next.Account) {
 		c.account = bytes.Clone(next.Account)
 	}
-	write := cmp.Or(c.writes[offset], &partialWrite{header: record.WriteHeader{Account: c.account}})
-	c.writes[offset] = write
+	write := c.writes[offset]
+	if write == nil {
+		write = &partialWrite{header: record.WriteHeader{Account: c.account}}
+		c.writes[offset] = write
+		c.sizeBytes += int64(record.EntryHeaderBytes + record.EntryTimeBytes + len(record.RequestID{}) + len(c.account))
+	}
+	c.sizeBytes += int64(len(next.Collection) + len(next.Name) + len(next.Value))
 	if next.IsAccount() {
 		write.header.DeleteAccount = true
-	} else {
+	} else if c.sizeBytes <= c.maxBytes {
 		write.header.OperationCount++
 		write.operations = record.AppendOperation(write.operations, &record.Operation{
 			Collection: next.Collection, Key: next.Name, Value: next.Value, Delete: next.IsTombstone,
@@ -146,14 +155,18 @@ func (c *writeCollector) addRow(next *row.Row) error {
 }
 
 // ReadWrites returns the writes and account deletions of interval, in log order. They have no request
-// ID and no conditions, and the order of a write's operations, which has no effect, is not kept.
+// ID and no conditions, and the order of a write's operations, which has no effect, is not kept. Beyond
+// maxDecodedBytes it returns a *TooLargeError.
 func ReadWrites(
 	source *reader.Source, interval *manifest.Interval, maxDecodedBytes int64,
 ) (entries []record.Entry, err error) {
-	var c writeCollector
+	c := writeCollector{maxBytes: maxDecodedBytes}
 	if err := visitRows(source, slices.Concat(interval.Runs...),
 		&row.Everything, maxDecodedBytes, c.addRow); err != nil {
 		return nil, err
+	}
+	if c.sizeBytes > maxDecodedBytes {
+		return nil, &TooLargeError{c.sizeBytes}
 	}
 	var encoded []byte
 	for offset, write := range c.writes {

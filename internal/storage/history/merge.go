@@ -26,7 +26,8 @@ func SelectMerge(
 	source *reader.Source, candidates []manifest.Interval, maxBytes int64,
 ) (merge Merge, skippedCount int, err error) {
 	// The source retains what this reads, for the passes below.
-	loaded, err := source.LoadMetadataForPass((&manifest.History{Intervals: candidates}).ListTables()...)
+	tables := (&manifest.History{Intervals: candidates}).ListTables()
+	loaded, err := source.LoadMetadataForPass(&row.Everything, tables...)
 	if err != nil {
 		return Merge{}, 0, err
 	}

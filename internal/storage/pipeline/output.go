@@ -48,7 +48,7 @@ func (o *tableOutput) getSizeBytes() int64 {
 	if o.builder == nil {
 		return 0
 	}
-	return o.builder.GetDataBytes()
+	return o.builder.GetSizeBytes()
 }
 
 func (o *tableOutput) finish() {
@@ -127,9 +127,12 @@ func EncodeCheckpoint(
 	steps []*compaction.Step, allocate func() TableOptions, store func(info *table.Info, object []byte) error,
 ) (written manifest.Output, _ error) {
 	p := &Pipeline{IsCheckpoint: true}
-	for _, step := range steps {
-		output := newStepOutput(step.InputBytes, 0, allocate)
-		_, err := p.buildTables(step, &output)
+	for len(steps) > 0 {
+		output := newStepOutput(steps[0].InputBytes, 0, allocate)
+		hasMore, err := p.buildTables(steps[0], &output)
+		if !hasMore {
+			steps = steps[1:]
+		}
 		for _, finished := range output.listFinished() {
 			if err == nil {
 				err = store(finished.info, finished.object)

@@ -21,8 +21,8 @@ import (
 	"github.com/wuhollow/qshard/internal/task"
 )
 
-// A step begins new tables once its output exceeds its input by half and by outputSlackBytes. Rows can
-// compress far worse beside their new neighbors, and only the input's size is reserved.
+// A step begins new tables once its output exceeds its input by half and by outputSlackBytes. Rows can compress
+// far worse beside their new neighbors, each block repeats its names, and only the input's size is reserved.
 const outputSlackBytes = 256 << 10
 
 // Resources are shared by the pipelines of a node.
@@ -257,11 +257,8 @@ func (p *Pipeline) writeTables(step *compaction.Step, written *manifest.Output, 
 
 func (p *Pipeline) buildTables(step *compaction.Step, output *stepOutput) (hasMore bool, err error) {
 	defer output.finish()
-	// A checkpoint is planned by its size before compression.
-	if !p.IsCheckpoint {
-		limitBytes := step.InputBytes + step.InputBytes/2 + outputSlackBytes
-		step.IsOutputFull = func() bool { return output.getSizeBytes() >= limitBytes }
-	}
+	limitBytes := step.InputBytes + step.InputBytes/2 + outputSlackBytes
+	step.IsOutputFull = func() bool { return output.getSizeBytes() >= limitBytes }
 	// The step outlives its tables, and must not keep their objects in memory.
 	defer func() { step.IsOutputFull, step.Overflow = nil, nil }()
 	step.Overflow = &output.overflow

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/bufferpool"
@@ -45,22 +46,28 @@ func (s *Source) readInParallel(count int, read func(ctx context.Context, index 
 
 // LoadMetadata returns all metadata of tables, with one round of GETs for what is not on disk.
 func (s *Source) LoadMetadata(tables ...*table.Info) ([]*table.Metadata, error) {
-	loaded, _, err := s.loadMetadata(tables, 0)
+	loaded, _, err := s.loadMetadata(tables, &row.Everything, 0)
 	return loaded, err
 }
 
-// LoadMetadataForPass is LoadMetadata before FetchSpans. The GET of a small table's metadata takes its blocks too,
-// which saves a request and a round trip.
-func (s *Source) LoadMetadataForPass(tables ...*table.Info) (loaded []*table.Metadata, err error) {
-	loaded, s.fetched, err = s.loadMetadata(tables, maxSkippedBytes)
+// LoadMetadataForPass is LoadMetadata before FetchSpans, and the results serve only bounds. The GET of a small table's
+// metadata takes its blocks too, which saves a request and a round trip.
+func (s *Source) LoadMetadataForPass(bounds *row.Range, tables ...*table.Info) (loaded []*table.Metadata, err error) {
+	loaded, s.fetched, err = s.loadMetadata(tables, bounds, maxSkippedBytes)
 	return loaded, err
 }
 
 // loadMetadata also returns the bytes that it has read. A GET takes all of a table with at most maxDataBytes of blocks.
-func (s *Source) loadMetadata(tables []*table.Info, maxDataBytes int64) ([]*table.Metadata, []fetchedExtent, error) {
+func (s *Source) loadMetadata(
+	tables []*table.Info, bounds *row.Range, maxDataBytes int64,
+) ([]*table.Metadata, []fetchedExtent, error) {
 	results, fetched := make([]*table.Metadata, len(tables)), make([]fetchedExtent, len(tables))
-	err := s.readInParallel(len(tables), func(ctx context.Context, index int) error {
+	err := s.readInParallel(len(tables), func(ctx context.Context, index int) (err error) {
 		info := tables[index]
+		if hasExcessMetadata(info, bounds) {
+			results[index], err = s.loadPartitions(ctx, info, bounds)
+			return err
+		}
 		e := extent{info, info.GetMetadataLocation()}
 		if info.DataBytes <= maxDataBytes && !s.cache.HasOnDisk(info, e.Location) {
 			e.Location = e.Cover(table.Location{})
@@ -74,7 +81,30 @@ func (s *Source) loadMetadata(tables []*table.Info, maxDataBytes int64) ([]*tabl
 	if err != nil {
 		return nil, nil, err
 	}
-	return results, fetched, nil
+	return results, slices.DeleteFunc(fetched, func(e fetchedExtent) bool { return e.info == nil }), nil
+}
+
+// hasExcessMetadata reports whether the metadata outside bounds is worth a second round trip. A pass holds that of a
+// table in each run, which is usually 3% of its size, but can be nearly all with long names.
+func hasExcessMetadata(info *table.Info, bounds *row.Range) bool {
+	const maxMetadataDivisor = 8
+	return !info.IsVersion1() && info.MetadataBytes > max(maxSkippedBytes, info.SizeBytes()/maxMetadataDivisor) &&
+		(info.First.Compare(&bounds.Start) < 0 || info.Last.Compare(&bounds.End) >= 0)
+}
+
+func (s *Source) loadPartitions(ctx context.Context, info *table.Info, bounds *row.Range) (*table.Metadata, error) {
+	var root table.Root
+	if err := s.readExtent(ctx, extent{info, info.GetRootLocation()}, func(stored []byte) error {
+		return root.Parse(info, stored)
+	}); err != nil {
+		return nil, err
+	}
+	var loaded *table.Metadata
+	err := s.readExtent(ctx, extent{info, root.LocatePartitions(bounds)}, func(stored []byte) (err error) {
+		loaded, err = root.ParsePartitions(info, bounds, stored)
+		return err
+	})
+	return loaded, err
 }
 
 // Span is the consecutive blocks [Start, End) of a table, with their values. They cost one GET,

@@ -83,9 +83,9 @@ func (b *Builder) SetVersion(version int) {
 
 func (b *Builder) separatesKeys() bool { return b.version >= Version3 }
 
-// GetDataBytes returns the size of the blocks so far.
-func (b *Builder) GetDataBytes() int64 {
-	return int64(b.getSizeBytes() + b.otherSection.getSizeBytes())
+// GetSizeBytes returns the size of the blocks and the metadata so far. With long names, metadata can be most of it.
+func (b *Builder) GetSizeBytes() int64 {
+	return int64(b.getSizeBytes() + b.otherSection.getSizeBytes() + len(b.metadata.data) + b.metadata.lastKeyBytes)
 }
 
 // Release recycles the builder and the object that Finish returned.

@@ -8,12 +8,14 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// Metadata is all partitions of a table, for a pass over much of it. It numbers the blocks across
-// the partitions, and is immutable.
+// Metadata is the partitions of a table for a pass over much of it: all, or those that a range of keys needs. It
+// numbers the blocks across those partitions, and is immutable.
 type Metadata struct {
-	Info       *Info
-	root       *Root
+	Info *Info
+	root *Root
+	// partitions begin with the table's at firstIndex.
 	partitions []*Partition
+	firstIndex int
 	// blockStarts has the number of each partition's first block, and then the number of blocks.
 	blockStarts []int
 }
@@ -25,8 +27,32 @@ func ParseMetadata(info *Info, stored []byte) (*Metadata, error) {
 	if err := root.Parse(info, section.Slice(stored, info.GetRootLocation())); err != nil {
 		return nil, err
 	}
-	m := &Metadata{Info: info, root: root, blockStarts: []int{0}}
-	for index := range root.Count() {
+	m, err := parsePartitions(info, root, row.Interval{End: root.Count()}, section, stored)
+	if err == nil && !m.areBlocksContiguous() {
+		return nil, fmt.Errorf("table metadata: %w", codec.ErrMalformed)
+	}
+	return m, err
+}
+
+func (r *Root) findPartitions(bounds *row.Range) row.Interval {
+	start := r.FindPartition(&bounds.Start)
+	return row.Interval{Start: start, End: max(r.FindPartition(&bounds.End), start) + 1}
+}
+
+// LocatePartitions returns the bytes that ParsePartitions takes.
+func (r *Root) LocatePartitions(bounds *row.Range) Location {
+	indexes := r.findPartitions(bounds)
+	return r.GetLocation(indexes.Start).Cover(r.GetLocation(indexes.End - 1))
+}
+
+// ParsePartitions is ParseMetadata for a result that is asked only about keys within bounds.
+func (r *Root) ParsePartitions(info *Info, bounds *row.Range, stored []byte) (*Metadata, error) {
+	return parsePartitions(info, r, r.findPartitions(bounds), r.LocatePartitions(bounds), stored)
+}
+
+func parsePartitions(info *Info, root *Root, indexes row.Interval, section Location, stored []byte) (*Metadata, error) {
+	m := &Metadata{Info: info, root: root, firstIndex: indexes.Start, blockStarts: []int{0}}
+	for index := indexes.Start; index < indexes.End; index++ {
 		location := root.GetLocation(index)
 		p := new(Partition)
 		if err := p.Parse(info, location, section.Slice(stored, location)); err != nil {
@@ -34,10 +60,12 @@ func ParseMetadata(info *Info, stored []byte) (*Metadata, error) {
 		}
 		m.partitions, m.blockStarts = append(m.partitions, p), append(m.blockStarts, m.BlockCount()+p.Count())
 	}
-	if !m.areBlocksContiguous() {
-		return nil, fmt.Errorf("table metadata: %w", codec.ErrMalformed)
-	}
 	return m, nil
+}
+
+// findPartition returns the index in m.partitions of Root.FindPartition.
+func (m *Metadata) findPartition(key *row.Key) int {
+	return max(m.root.FindPartition(key)-m.firstIndex, 0)
 }
 
 // areBlocksContiguous reports whether the blocks fill both sections, in order.
@@ -100,7 +128,7 @@ func (m *Metadata) GetLastKey(blockIndex int) row.Key {
 
 // searchBlock returns the first block that does not end before key, or BlockCount().
 func (m *Metadata) searchBlock(key *row.Key) int {
-	index := m.root.FindPartition(key)
+	index := m.findPartition(key)
 	return m.blockStarts[index] + m.partitions[index].Search(key)
 }
 
@@ -112,18 +140,20 @@ func (m *Metadata) FindBlocks(bounds *row.Range) (start, end int) {
 
 // MayContainKey reports whether the filter passes key.
 func (m *Metadata) MayContainKey(key *row.Key) bool {
-	return m.partitions[m.root.FindPartition(key)].MayContain(key.Hash())
+	return m.partitions[m.findPartition(key)].MayContain(key.Hash())
 }
 
 // FindAccount stores the Revision and DeletionIndex of an account in dst, if the table has it.
 func (m *Metadata) FindAccount(name []byte, dst *row.Row) bool {
 	var account Account
-	isFound := m.partitions[m.root.FindPartition(&row.Key{Account: name})].FindAccount(name, &account)
+	isFound := m.partitions[m.findPartition(&row.Key{Account: name})].FindAccount(name, &account)
 	dst.Revision, dst.DeletionIndex = account.Revision, account.DeletionIndex
 	return isFound
 }
 
 // IterateAccounts returns the account rows from bounds.Start.Account up to bounds.End.
 func (m *Metadata) IterateAccounts(bounds *row.Range) row.Iterator {
-	return m.root.IterateAccounts(bounds, func(index int) (*Partition, error) { return m.partitions[index], nil })
+	return m.root.IterateAccounts(bounds, func(index int) (*Partition, error) {
+		return m.partitions[index-m.firstIndex], nil
+	})
 }

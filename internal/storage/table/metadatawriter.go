@@ -21,6 +21,8 @@ type metadataWriter struct {
 
 	data     []byte
 	finished []finishedPartition
+	// lastKeyBytes is the size of the keys in finished.
+	lastKeyBytes int
 }
 
 type finishedPartition struct {
@@ -30,7 +32,7 @@ type finishedPartition struct {
 
 // reset keeps the buffers.
 func (w *metadataWriter) reset() {
-	w.data, w.finished = w.data[:0], w.finished[:0]
+	w.data, w.finished, w.lastKeyBytes = w.data[:0], w.finished[:0], 0
 	w.account.Account, w.summaries.data, w.summaries.rowCount = w.account.Account[:0], w.summaries.data[:0], 0
 	w.beginPartition()
 }
@@ -79,6 +81,7 @@ func (w *metadataWriter) finishPartition(lastKey *row.Key, stripes []byte) {
 	w.data = codec.AppendBytes(codec.AppendBytes(w.data, w.index.data), w.directory.data)
 	w.data = codec.AppendBytes(w.data, buildFilter(w.hashes))
 	w.finished = append(w.finished, finishedPartition{lastKey.Clone(), len(w.data) - start, len(stripes)})
+	w.lastKeyBytes += len(lastKey.Account) + len(lastKey.Collection) + len(lastKey.Name)
 	w.beginPartition()
 }
 

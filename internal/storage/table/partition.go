@@ -169,8 +169,9 @@ func (p *Partition) FindAccount(name []byte, dst *Account) bool { return p.direc
 // IterateAccounts returns the account rows of a table from bounds.Start.Account up to bounds.End.
 // It calls loadPartition as it reaches each partition, and skips a nil one.
 func (r *Root) IterateAccounts(bounds *row.Range, loadPartition func(index int) (*Partition, error)) row.Iterator {
-	start := r.FindPartition(&bounds.Start)
-	return row.Concatenate(max(r.FindPartition(&bounds.End), start)+1-start, func(distance int) (row.Iterator, error) {
+	indexes := r.findPartitions(bounds)
+	start := indexes.Start
+	return row.Concatenate(indexes.End-start, func(distance int) (row.Iterator, error) {
 		p, err := loadPartition(start + distance)
 		if p == nil || err != nil {
 			return nil, err
