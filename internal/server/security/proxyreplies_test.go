@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/security"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
@@ -55,8 +56,13 @@ func startScriptedProxyWith(t *testing.T, handler http.HandlerFunc, replacements
 
 func (p scriptedProxy) putRecord(key, value string, header http.Header) (statusCode int, body string) {
 	p.t.Helper()
-	request, err := http.NewRequestWithContext(clustertest.NewContext(p.t), http.MethodPut,
-		p.location+"/v1/accounts/alice/records/posts/"+url.PathEscape(key), strings.NewReader(value))
+	return p.sendRequest(http.MethodPut, "/v1/accounts/alice/records/posts/"+url.PathEscape(key), value, header)
+}
+
+func (p scriptedProxy) sendRequest(method, target, value string, header http.Header) (statusCode int, body string) {
+	p.t.Helper()
+	request, err := http.NewRequestWithContext(clustertest.NewContext(p.t), method, p.location+target,
+		strings.NewReader(value))
 	requireNoError(p.t, err)
 	request.Header = header
 	response, err := p.transport.RoundTrip(request)
@@ -129,4 +135,35 @@ func TestPackagedProxyForwardsKeyWithManyDotSegments(t *testing.T) {
 	}
 	requireNoError(t, putKey(5))
 	knownbug.ExpectFailure(t, "proxy-rejects-dotted-name", "the proxy gave status 400", putKey(6))
+}
+
+// The reply names the location, in place of a wait for its timeout.
+func TestPackagedProxySelectsTimeoutByRoute(t *testing.T) {
+	proxy := startScriptedProxyWith(t, func(http.ResponseWriter, *http.Request) {},
+		"error_page 418 = $qshard_location;", "return 200 $qshard_location;")
+	for request, expected := range map[[3]string]string{
+		{"POST", "/v1/reads"}:                     "@read",
+		{"POST", "/v1/reads?allow_stale=true"}:    "@read",
+		{"POST", "/v1/reads?timeout=1m"}:          "@slow",
+		{"POST", "/v1/groups/search/commit"}:      "@once",
+		{"POST", "/v1/groups/search/commit", "k"}: "@idempotent",
+		{"POST", "/v1/groups/search/poll"}:        "@slow",
+	} {
+		header := http.Header{}
+		if request[2] != "" {
+			header.Set("Idempotency-Key", request[2])
+		}
+		if _, location := proxy.sendRequest(request[0], request[1], "", header); location != expected {
+			t.Errorf("%q goes to %q, expected %s", request, location, expected)
+		}
+	}
+}
+
+func TestPackagedProxyForwardsTunnelUpgrade(t *testing.T) {
+	proxy := startScriptedProxy(t, func(w http.ResponseWriter, r *http.Request) { _ = r.Header.Write(w) })
+	header := http.Header{"Connection": {"Upgrade"}, "Upgrade": {wire.TunnelProtocol}}
+	_, body := proxy.sendRequest(http.MethodGet, "/v1/tunnel", "", header)
+	if !strings.Contains(body, "Connection: upgrade") || !strings.Contains(body, "Upgrade: "+wire.TunnelProtocol) {
+		t.Errorf("the node got the headers %q, expected an upgrade", body)
+	}
 }
