@@ -30,6 +30,9 @@ type tableListState struct {
 // tableListRepairTimeout bounds the wait of a move for the owner to replace a list, which that may not have either.
 const tableListRepairTimeout = 2 * bucket.AuditInterval
 
+// idleListCheckInterval bounds the time for which only memory has the list of a shard without commits.
+const idleListCheckInterval = 5 * time.Minute
+
 // isTableListDamage reports whether err names a table list that is missing or has changed.
 func isTableListDamage(err error) bool {
 	failure, isDescribed := errors.AsType[*record.Error](err)
@@ -95,7 +98,7 @@ func (s *Shard) endListUpload() {
 // owner could not rebuild a list.
 func (s *Shard) maybeCheckTableList(now time.Duration) {
 	state, list := &s.tableList, s.manifest.List
-	interval := maxListingInterval
+	interval := idleListCheckInterval
 	if state.checkedSequence != s.manifest.Sequence {
 		interval = bucket.AuditInterval
 	}

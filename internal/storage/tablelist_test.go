@@ -15,6 +15,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func (f *fixture) decodeManifest(object bucket.Object) (*manifest.Manifest, error) {
@@ -127,6 +128,30 @@ func TestOwnerReplacesDamagedTableList(t *testing.T) {
 		f.advance(time.Hour)
 		f.expectIntactShard()
 	}
+}
+
+// loseListOfIdleShard returns the result of a read on a node that takes the shard over after delay.
+func loseListOfIdleShard(t *testing.T, delay time.Duration) error {
+	f, listKey := newListedFixture(t, clusterversion.V5)
+	f.deleteObject(listKey)
+	f.advance(delay)
+	f.takeOver()
+	f.markDurable()
+	f.advance(time.Hour)
+	if _, failure := f.read(newGet(getListedAccount(70), "0000001")); failure != nil {
+		return failure
+	}
+	return nil
+}
+
+func TestOwnerOfIdleShardReplacesLostTableList(t *testing.T) {
+	if err := loseListOfIdleShard(t, 5*time.Minute+5*time.Second); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestShardSurvivesLossOfTableListAndOwnerAtOnce(t *testing.T) {
+	knownbug.ExpectFailure(t, "lost-table-list-corrupts-shard", "it is the table list of", loseListOfIdleShard(t, 0))
 }
 
 // followAsNextOwner returns the engine of a new node that shard 0 is about to move to.

@@ -25,7 +25,7 @@ In single runs of the count benchmark the index cut the searches of runs from 2.
 What is loaded on demand is the object: a recovery reads only the manifest, and a successor or a new owner gets the list only if it has another.
 
 **Costs.** A load without a known list takes two rounds of GETs. An erasure stores the list again. A lost list would lose a whole shard, and no backup has it, so its owner checks it with one GET after
-commits, and writes a damaged one again. If the PUT of a list fails, the commit stores the tables inline.
+commits and [every 5 minutes](../bugs/lost-table-list-corrupts-shard.md), and writes a damaged one again. If the PUT of a list fails, the commit stores the tables inline.
 
 **A planned move lost the last copy.** An independent model review deleted the lists of an idle cluster and restarted its nodes in turn. A shard moved to a restarted node before its owner's next check, and
 was corrupt for good. That node had seen the loss, but counted as warm, since owners report unreadable manifests. Now the owner checks the list when it opens the shard and whenever a node begins to follow it,

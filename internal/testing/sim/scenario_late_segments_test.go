@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // newLatePutSettings has a bucket against whose late PUTs only listings help.
@@ -161,6 +164,44 @@ func TestScenarioResumedReplicaWithoutMapStoresNoErasedValue(t *testing.T) {
 		s.require(!s.RunUntil(FailoverDeadline, s.isValueStored), "no object with the erased value with the map")
 		maps.Remove()
 	})
+}
+
+func TestScenarioErasureOutlastsFaultOfBucket(t *testing.T) {
+	for name, injectFault := range map[string]func(*scenario){
+		"missing map": func(s *scenario) {
+			for _, key := range s.ListKeys(clustermap.Key) {
+				s.RemoveObject(key)
+			}
+		},
+		"clock steps back": func(s *scenario) { s.bucketClockOffset = -s.Now() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newErasureSettings(), func(s *scenario) {
+				late := s.matchFlushes(ApplyLate, s.owner)
+				s.put("key", "in the slot of the seal")
+				s.waitUntil("the owner's first PUT", late.hasMatched)
+				paused := s.owner
+				s.put("key", erasedValue)
+				s.RunFor(10 * time.Millisecond)
+				maps := s.matchFramesTo(Drop, wire.FrameMap, paused)
+				paused.Pause()
+				s.isolate(paused)
+				s.RunFor(FailoverDeadline)
+				s.waitUntilErased(s.deleteAccount())
+				injectFault(s)
+				late.removeAndRelease()
+				paused.Resume()
+				var err error
+				if s.RunUntil(time.Minute, s.isValueStored) {
+					err = errors.New("the erased value has returned")
+				}
+				knownbug.ExpectFailure(s.t, "bucket-faults-undo-erasure", "has returned", err)
+				s.bucketClockOffset = 0
+				s.RestoreObjects()
+				maps.Remove()
+			})
+		})
+	}
 }
 
 // The entry waits in the connection, and so is new when the process reads it.
