@@ -57,7 +57,7 @@ func (c *RebuildCommand) Run(ctx context.Context, streams *Streams) error {
 		progress.printAbove("qshard: damage hides some names, so accounts that were created since the backup " +
 			"may be lost, and are not named")
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, rebuild.ErrInUse) {
 		err = fmt.Errorf("the destination is incomplete; repeat the command once this is resolved: %w", err)
 	}
 	return errors.Join(err, c.printReport(streams.Output, job.GetCounts(), formatRebuildCounts(job.GetCounts())))

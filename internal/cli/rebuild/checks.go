@@ -84,7 +84,7 @@ func (j *Job) checkRetention(ctx context.Context, restoreTime time.Time) error {
 // change, in which an operator repeats deletions.
 func (j *Job) checkOwnWrites(ctx context.Context, account client.Account) error {
 	_, err := j.loadProvenance(ctx, account.Name, account.Revision)
-	if errors.Is(err, errInUse) {
+	if errors.Is(err, ErrInUse) {
 		if _, readErr := j.getRevision(ctx, j.Damaged, account.Name); errors.Is(readErr, client.ErrDataCorrupt) {
 			return nil
 		}

@@ -20,7 +20,8 @@ const (
 	markerBaseEnd      = 3 << 32
 )
 
-var errInUse = errors.New("another writer has changed it in the destination. " +
+// ErrInUse is about an account that a run must not change. The copy may have been complete before.
+var ErrInUse = errors.New("another writer has changed it in the destination. " +
 	"The destination must be a restored copy that has no other writers; if a test has created the account, delete it")
 
 // marker is the delete of a reserved key, by which a write of a run is found in the destination's history.
@@ -99,7 +100,7 @@ func (p provenance) getSource(revision client.Revision) record.Position {
 	return p.markers[index].source
 }
 
-// loadProvenance takes an account's revision in the destination. It returns errInUse unless runs and expiries have
+// loadProvenance takes an account's revision in the destination. It returns ErrInUse unless runs and expiries have
 // made all of the account's changes there. Each write of a run is conditional on this check, so it starts at the last.
 func (j *Job) loadProvenance(ctx context.Context, account string, revision client.Revision) (provenance, error) {
 	shard, err := j.getShardHistory(ctx, account)
@@ -119,7 +120,7 @@ func (j *Job) loadProvenance(ctx context.Context, account string, revision clien
 	return p, err
 }
 
-// loadMarkers returns errInUse if the account's last deletion is another writer's.
+// loadMarkers returns ErrInUse if the account's last deletion is another writer's.
 func (j *Job) loadMarkers(ctx context.Context, account string, backupEnd record.Position) ([]marker, error) {
 	query := j.buildChangesQuery(account, backupEnd.Index)
 	query.Collection = []byte(record.BackfillMarkerCollection)
@@ -133,7 +134,7 @@ func (j *Job) loadMarkers(ctx context.Context, account string, backupEnd record.
 			return nil, err
 		}
 		if deletionIndex := page.Snapshot; deletionIndex > backupEnd.Index {
-			return nil, errInUse
+			return nil, ErrInUse
 		}
 		for _, row := range page.Rows {
 			// The backup has the markers of an earlier rebuild, if one has made the damaged cluster.
@@ -148,7 +149,7 @@ func (j *Job) loadMarkers(ctx context.Context, account string, backupEnd record.
 	return slices.Compact(markers), nil
 }
 
-// checkOnlyExpiries returns errInUse unless the account has exactly those records of the position checked that have not
+// checkOnlyExpiries returns ErrInUse unless the account has exactly those records of the position checked that have not
 // expired by now.
 func (j *Job) checkOnlyExpiries(ctx context.Context, account string, checked record.Position) error {
 	page, err := j.query(ctx, j.Restored, record.Query{
@@ -156,7 +157,7 @@ func (j *Job) checkOnlyExpiries(ctx context.Context, account string, checked rec
 		AtUs: time.Now().UnixMicro(), Snapshot: checked.Index + 1,
 	})
 	if len(page.Rows) > 0 || errors.Is(err, client.ErrNotFound) {
-		return errInUse
+		return ErrInUse
 	} else if err != nil {
 		return err
 	}
@@ -166,7 +167,7 @@ func (j *Job) checkOnlyExpiries(ctx context.Context, account string, checked rec
 			return err
 		}
 		if getPosition(stored.Revision).IsAfter(checked) {
-			return errInUse
+			return ErrInUse
 		}
 	}
 	return nil

@@ -148,13 +148,13 @@ func TestRunKeepsChangesOfOtherWriters(t *testing.T) {
 		requireSuccess(t, updateAccount(name+" after", sendWrite))
 		change(name + " after")
 		afterErr := updateAccount(name+" after", refuseWrite)
-		if !errors.Is(beforeErr, errInUse) || !errors.Is(duringErr, errInUse) || !errors.Is(afterErr, errInUse) {
+		if !errors.Is(beforeErr, ErrInUse) || !errors.Is(duringErr, ErrInUse) || !errors.Is(afterErr, ErrInUse) {
 			t.Errorf("a %s before, during and after a run gave %v, %v and %v", name, beforeErr, duringErr, afterErr)
 		}
 	}
 	damaged.write("created", "1=new")
-	if _, err := restored.rebuildFrom(damaged, refuseWrite); !errors.Is(err, errInUse) {
-		t.Errorf("a whole run gave %v, expected %v before any write", err, errInUse)
+	if _, err := restored.rebuildFrom(damaged, refuseWrite); !errors.Is(err, ErrInUse) {
+		t.Errorf("a whole run gave %v, expected %v before any write", err, ErrInUse)
 	}
 }
 
