@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/writechain"
 )
@@ -19,6 +21,8 @@ const (
 	nameQueryConcurrency = 64
 	// maxChunkOperationCount leaves space for the marker.
 	maxChunkOperationCount = record.MaxV4OperationCount - 1
+	// maxConcurrentChunkCount covers the largest HTTP request.
+	maxConcurrentChunkCount = record.MaxOperationCount/maxChunkOperationCount + 1
 )
 
 // BackfillOptions configures a Backfill.
@@ -104,7 +108,7 @@ func (b *Backfill) selectForCluster(table *routeTable) *Backfill {
 	if b.successor.Load() == nil {
 		b.successor.CompareAndSwap(nil, &Backfill{
 			client: b.client, sinceUs: b.sinceUs, clusterID: table.clusterID, shardCount: len(table.owners),
-			own: newOwnWrites(), writer: b.writer, needsMarkers: b.needsMarkers,
+			own: newOwnWrites(), writer: b.writer, needsMarkers: b.needsMarkers, request: b.request,
 		})
 	}
 	return b.successor.Load().selectForCluster(table)
@@ -153,20 +157,51 @@ func (b *Backfill) validateChunks(account string, operations []Operation) error 
 	return nil
 }
 
+// writeUnchanged sends the chunks at once, since in a brownout each waits seconds for the bucket.
 func (b *Backfill) writeUnchanged(ctx context.Context, account string, operations []Operation) (BackfillResult, error) {
-	var result BackfillResult
-	for offset := 0; offset < len(operations); offset += maxChunkOperationCount {
-		end := min(offset+maxChunkOperationCount, len(operations))
-		chunk, err := b.writeChunk(ctx, b.request.newChain(offset), account, operations[offset:end])
-		if err != nil {
+	chunks := slices.Collect(slices.Chunk(operations, maxChunkOperationCount))
+	results := make([]BackfillResult, len(chunks))
+	for start := 0; start < len(chunks); {
+		var writers errgroup.Group
+		end := start + countIndependentChunks(chunks[start:])
+		for index := start; index < end; index++ {
+			writers.Go(func() (err error) {
+				results[index], err = b.writeChunk(ctx, b.request.newChain(index), account, chunks[index])
+				return err
+			})
+		}
+		if err := writers.Wait(); err != nil {
 			return BackfillResult{}, err
 		}
+		start = end
+	}
+	var result BackfillResult
+	for chunkIndex, chunk := range results {
 		for _, index := range chunk.KeptIndexes {
-			result.KeptIndexes = append(result.KeptIndexes, offset+index)
+			result.KeptIndexes = append(result.KeptIndexes, chunkIndex*maxChunkOperationCount+index)
 		}
-		result.IsDeleterUnknown = chunk.IsDeleterUnknown
+		result.IsDeleterUnknown = result.IsDeleterUnknown || chunk.IsDeleterUnknown
 	}
 	return result, nil
+}
+
+// countIndependentChunks counts the first chunks that share no record, so that their order does not matter.
+func countIndependentChunks(chunks [][]Operation) int {
+	chunks = chunks[:min(len(chunks), maxConcurrentChunkCount)]
+	if len(chunks) == 1 {
+		return 1
+	}
+	chunkIndexes := map[RecordName]int{}
+	for index, chunk := range chunks {
+		for _, operation := range chunk {
+			name := RecordName{Collection: operation.Collection, Key: operation.Key}
+			if earlier, isKnown := chunkIndexes[name]; isKnown && earlier < index {
+				return index
+			}
+			chunkIndexes[name] = index
+		}
+	}
+	return len(chunks)
 }
 
 func (b *Backfill) writeChunk(

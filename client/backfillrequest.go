@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/writechain"
@@ -15,17 +16,17 @@ type backfillRequest struct {
 	// id is zero if the caller has given none.
 	id record.RequestID
 	// fence, unless zero, is the position at which the request began to delete the account record by record.
-	fence      record.Position
-	hasWritten bool
+	fence          record.Position
+	mayHaveWritten atomic.Bool
 }
 
-// newChain returns that of the operations from offset on, or of the account deletion.
-func (r *backfillRequest) newChain(offset int) *writechain.Chain {
+// newChain returns that of a chunk of the operations, or with index 0 of the account deletion.
+func (r *backfillRequest) newChain(index int) *writechain.Chain {
 	// Attempts list different records after the fence, which protects later writes by itself.
 	if r == nil || !r.fence.IsZero() {
 		return new(writechain.Chain)
 	}
-	return writechain.New(r.id, strconv.Itoa(offset))
+	return writechain.New(r.id, strconv.Itoa(index))
 }
 
 // send passes write to sendWrite with the next ID of chain.
@@ -34,8 +35,8 @@ func (r *backfillRequest) send(chain *writechain.Chain, write Write, sendWrite f
 		write.ID = RequestID(id)
 		return sendWrite(write)
 	})
-	if r != nil && (err == nil || errors.Is(err, writechain.ErrApplied)) {
-		r.hasWritten = true
+	if r != nil && (err == nil || errors.Is(err, writechain.ErrApplied) || errors.Is(err, ErrOutcomeUnknown)) {
+		r.mayHaveWritten.Store(true)
 	}
 	return err
 }

@@ -107,7 +107,7 @@ func (g Gateway) Backfill(
 	backfill.needsMarkers, backfill.request = true, &backfillRequest{id: id}
 	result, err := backfill.Write(ctx, write)
 	const explanation = "the backfill may be applied in part, and a repeat completes it"
-	if err != nil && backfill.request.hasWritten {
+	if err != nil && backfill.request.mayHaveWritten.Load() {
 		return result, wrapFailure(err, record.CodeOutcomeUnknown, "%s: %v", explanation, record.ConvertError(err))
 	}
 	return result, markAmbiguous(err, explanation)

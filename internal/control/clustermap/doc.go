@@ -34,8 +34,7 @@
 //     those with **, version 5 those with ***, and version 6 those with ****.
 //   - flags has 1 for the in-sync policy, 2 if the skips are present, 4 if the timelines are, 8 for a
 //     restored cluster, 16 for a stopped one, 32 if the source is present, and 64 if the requests are.
-//     In version 2, list<skip> and the
-//     epoch time are instead the content of a skippable frame before the zstd frame.
+//     In version 2, list<skip> and the epoch time are instead the content of a skippable frame before the zstd frame.
 //   - Requests are sorted by ID.
 //   - member_flags has 1 for a quarantined member and, from version 5 on, 2 for a degraded one.
 //   - build_version is a result of clusterversion.TagBuild.
