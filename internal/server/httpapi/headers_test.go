@@ -32,7 +32,7 @@ func TestEveryRouteHonorsOrRefusesConditionsAndExpiries(t *testing.T) {
 				func(parameter *openapi3.ParameterRef) bool { return parameter.Value.Name == name })
 			if !isDocumented {
 				target := strings.NewReplacer("{", "", "}", "").Replace(path)
-				e.sendOnce(route.method, target, "", name+": *", PathHeader+": "+target).
+				e.sendOnce(route.method, target+"?timeout=1ms", "", name+": *", PathHeader+": "+target).
 					expectInvalid(http.CanonicalHeaderKey(name))
 			} else if !new(exchange).acceptsHeader(&route, name) {
 				t.Errorf("%s %s refuses the documented header %s", route.method, path, name)
