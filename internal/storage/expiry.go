@@ -77,12 +77,14 @@ func (s *Shard) probeExpiry(probe *record.Write, lookup *evaluation.Lookup, done
 func (s *Shard) logExpiry(expired *evaluation.ExpiredRecords) *record.Error {
 	previousTimeUs := s.timeUs
 	s.timeUs = max(s.timeUs, expired.LastExpiryMs*1000)
-	id := record.NewExpiryRequestID(s.engine.getClusterTimeUs()/1000, s.id, s.expiryLog.GetExpiryPosition())
+	position := s.expiryLog.GetExpiryPosition()
+	id := record.NewExpiryRequestID(s.engine.getClusterTimeUs()/1000, s.id, position)
 	if failure := s.expiryLog.AppendExpiry(expired.EncodeDeletes(id)); failure != nil {
 		// The shard's time moves only through the log.
 		s.timeUs = previousTimeUs
 		return failure
 	}
+	s.reads.NoteExpiry(expired.Keys[0].Account, position.Index, expired.LastExpiryMs)
 	s.engine.stats.ExpiredRecordCount += int64(len(expired.Keys))
 	return nil
 }

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -93,9 +94,13 @@ func TestUnconfirmedOrPausedClockDeletesNothing(t *testing.T) {
 func (l *expiryLog) countExportedRows(afterPage func()) (rowCount int) {
 	l.tb.Helper()
 	query := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1000}
+	var revision record.Position
 	for hasMore := true; hasMore; afterPage() {
 		page, failure := l.read(query)
 		expectCode(l.tb, failure, record.CodeOK)
+		if revision = cmp.Or(revision, page.Revision); page.Revision != revision {
+			l.tb.Fatalf("a later page has the revision %v, expected %v", page.Revision, revision)
+		}
 		last := page.Rows[len(page.Rows)-1]
 		query.Collection, query.Key, query.Snapshot = last.Collection, last.Key, page.Snapshot
 		rowCount, hasMore = rowCount+len(page.Rows), page.HasMore

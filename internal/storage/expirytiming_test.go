@@ -263,12 +263,41 @@ func TestRevisionReadScansAgainOnlyAfterNextExpiry(t *testing.T) {
 	}
 }
 
+// A third of the records have expired when the export begins, and the last one expires after its first page.
 func TestExportOutlastsCheckpointsWhileRecordsExpire(t *testing.T) {
 	l := newExpiryLog(t)
 	l.isSweepBlocked = true
 	l.putExpiring("alice", 9000, time.Minute, func(index int) bool { return index%3 == 0 })
+	l.write("alice", l.newExpiringPut("last", time.Minute+20*time.Second))
 	l.advance(time.Minute)
-	if count := l.countExportedRows(l.checkpoint); count != 6000 || l.deleteCount != 3000 {
+	count := l.countExportedRows(func() {
+		l.advance(20 * time.Second)
+		_, failure := l.read(newGet("alice", "last"))
+		expectCode(t, failure, record.CodeNotFound)
+		l.checkpoint()
+	})
+	if count != 6001 || l.deleteCount != 3001 {
+		t.Errorf("the export has %d records after %d deletes, expected 6001 and 3001", count, l.deleteCount)
+	}
+}
+
+// A snapshot that pins too much memory is evicted.
+func TestExportPinsNoMemtableForRecordsThatItOmits(t *testing.T) {
+	l := newExpiryLog(t)
+	l.isSweepBlocked = true
+	l.putExpiring("alice", 9000, time.Minute, func(index int) bool { return index%3 == 0 })
+	l.advance(time.Minute)
+	pageCount := 0
+	count := l.countExportedRows(func() {
+		// By the third page, the export has logged deletes that its snapshot lacks.
+		if pageCount++; pageCount >= 3 {
+			l.checkpoint()
+		}
+		if l.owner.engine.GetPinnedBytes() > 0 {
+			t.Fatal("the snapshot pins memtables")
+		}
+	})
+	if count != 6000 || l.deleteCount != 3000 {
 		t.Errorf("the export has %d records after %d deletes, expected 6000 and 3000", count, l.deleteCount)
 	}
 }

@@ -21,3 +21,6 @@ func (s *Shard) CommitEdit(edit func(*manifest.Manifest), finish func(error)) {
 		return true
 	}, finish)
 }
+
+// GetPinnedBytes returns the size of the retired memtables that snapshots keep.
+func (e *Engine) GetPinnedBytes() int64 { return e.reads.GetPinnedBytes() }

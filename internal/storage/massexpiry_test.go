@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // The deletes of all records take longer than the timeout, or the shard admits only a few thousand for each page.
@@ -70,4 +71,40 @@ func (l *expiryLog) listKeysInPages(query record.Query, limitsDeletes bool) (key
 		query.Snapshot, hasMore = page.Snapshot, page.HasMore
 	}
 	return keys, cursorRowCount
+}
+
+func TestAtomicListOutlastsMassExpiry(t *testing.T) {
+	l := newExpiryLog(t)
+	l.isSweepBlocked = true
+	l.putExpiring("alice", 9000, time.Minute, nil)
+	l.checkpoint()
+	l.advance(time.Minute)
+	list := record.Query{Kind: record.QueryRecords, Collection: []byte("posts"), Limit: 1, AcceptsCursorRow: true}
+	_, failure := l.read(record.Query{
+		Kind: record.QueryAtomic, Account: []byte("alice"), Key: record.AppendAtomicRead(nil, list),
+		Timeout: 2 * time.Second,
+	})
+	var err error
+	if failure != nil {
+		err = failure
+	}
+	knownbug.ExpectFailure(t, "mass-expiry-blocks-atomic-list", "has passed its timeout", err)
+}
+
+func TestExportOutlastsExpiryAndTakeover(t *testing.T) {
+	l := newExpiryLog(t)
+	l.putExpiring("alice", 2, time.Minute, func(index int) bool { return index == 1 })
+	query := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1}
+	first, failure := l.read(query)
+	expectCode(t, failure, record.CodeOK)
+	l.takeOverExpiry()
+	l.advance(time.Minute)
+	query.Collection, query.Key = first.Rows[0].Collection, first.Rows[0].Key
+	second, failure := l.read(query)
+	expectCode(t, failure, record.CodeOK)
+	var err error
+	if second.Revision != first.Revision {
+		err = fmt.Errorf("the export must start again, at revision %v", second.Revision)
+	}
+	knownbug.ExpectFailure(t, "expiry-ends-export-without-snapshot", "must start again", err)
 }

@@ -30,6 +30,8 @@ type Request struct {
 	Query *record.Query
 	// Snapshot is what the page of an export names.
 	Snapshot uint64
+	// SnapshotRevision, unless zero, is the revision of an export's later page, whose view may have later expiries.
+	SnapshotRevision record.Position
 	// Recorder may be nil. The read then fails with ErrUnknownEmptyRange instead of passing one.
 	Recorder *EmptyRangeRecorder
 	// HasFixedBuffer ends the read with ErrBufferTooSmall before a row makes its buffer grow.
@@ -173,7 +175,9 @@ func (v *View) AppendPage(dst []byte, s *Source, request Request) (page []byte, 
 	case record.QueryCollections:
 		err = w.writeCollections()
 	case record.QueryExport:
-		err = w.writeRevision()
+		if w.revision = request.SnapshotRevision; w.revision.IsZero() {
+			err = w.writeRevision()
+		}
 		if err == nil {
 			err = w.writeRange(getAccountRange(query.Account, query.Collection, row.GetNextName(query.Key)), false)
 		}

@@ -91,9 +91,7 @@ func (r *PendingRead) canEndEarly() bool { return r.query.AcceptsCursorRow && r.
 
 // newRequest returns that of the next attempt, without a snapshot.
 func (r *PendingRead) newRequest() reader.Request {
-	request := reader.Request{
-		Query: &r.query, Recorder: r.recorder, SkipsAccountExpiry: r.hasMetDue || r.continuesExport(),
-	}
+	request := reader.Request{Query: &r.query, Recorder: r.recorder, SkipsAccountExpiry: r.hasMetDue}
 	if r.omitsDue && r.query.Kind == record.QueryExport {
 		request.OmittedThrough = &row.Everything.End
 	} else if r.continuesExport() {

@@ -134,6 +134,7 @@ func (r *PendingRead) prepare() (TableRead, *record.Error) {
 		return nil, failure
 	} else {
 		view, request.Snapshot, query.NowMs = r.snapshot.view, r.snapshot.id, r.snapshot.nowMs
+		request.SnapshotRevision = r.snapshot.revision
 	}
 	return func(source *reader.Source) (err error) {
 		r.page, r.hasMore, err = view.AppendPage(nil, source, request)
@@ -189,6 +190,7 @@ func (r *PendingRead) updateSnapshot(failure *record.Error) {
 		r.releaseSnapshot()
 		record.ClearPageSnapshot(r.page)
 	default:
-		r.snapshot.isFinished = !r.hasMore
+		trailer, _ := record.ParsePage(r.page[len(r.page)-record.PageTrailerBytes:], nil) // This read has encoded it.
+		r.snapshot.isFinished, r.snapshot.revision = !r.hasMore, trailer.Revision
 	}
 }

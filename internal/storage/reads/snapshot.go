@@ -25,7 +25,7 @@ const (
 //
 // While the tables have no later write to the account, the snapshot follows the shard's manifest
 // and pins nothing. After that it is detached: it keeps its manifest's tables in the bucket and its
-// memtables in memory.
+// memtables in memory. The deletes of expired records that it omits anyway do not count.
 type snapshot struct {
 	id      uint64
 	shard   *Shard
@@ -34,6 +34,10 @@ type snapshot struct {
 	view    reader.View
 	// nowMs is Query.NowMs of the first page, so that a record does not expire between two.
 	nowMs int64
+	// revision is that of the first page.
+	revision record.Position
+	// laterExpiryIndex, unless 0, is the first entry that deletes a record which expires after nowMs.
+	laterExpiryIndex uint64
 
 	isDetached bool
 	// isFinished says that the page that was read most recently is the last one.
@@ -178,7 +182,7 @@ func (s *Shard) RebaseSnapshots(next *manifest.Manifest) {
 		if held.shard != s || held.isDetached {
 			continue
 		}
-		if !state.hasWriteBetween(held.account, held.index, coveredIndex) {
+		if !held.isChangedThrough(&state, coveredIndex) {
 			// A running page may still use the old slice.
 			held.view = reader.View{Manifest: next, Memtables: slices.DeleteFunc(slices.Clone(held.view.Memtables),
 				func(part memtable.Account) bool { return part.Revision.Index <= coveredIndex })}
@@ -189,14 +193,33 @@ func (s *Shard) RebaseSnapshots(next *manifest.Manifest) {
 	n.snapshots.updatePinnedBytes()
 }
 
-// hasWriteBetween reports whether account may have a write after firstIndex and through lastIndex.
-func (s *State) hasWriteBetween(account []byte, firstIndex, lastIndex uint64) bool {
-	if lastIndex <= firstIndex || lastIndex > s.Applied.Index {
-		return lastIndex > firstIndex
+// NoteExpiry follows the entry at logIndex, which deletes records of account that expire by lastExpiryMs.
+func (s *Shard) NoteExpiry(account []byte, logIndex uint64, lastExpiryMs int64) {
+	for _, held := range s.node.snapshots.all {
+		if held.shard == s && lastExpiryMs > held.nowMs && bytes.Equal(held.account, account) {
+			held.laterExpiryIndex = cmp.Or(held.laterExpiryIndex, logIndex)
+		}
 	}
-	key := memtable.NewAccountKey(account)
-	return slices.ContainsFunc(s.Frozen, func(frozen *memtable.Memtable) bool {
+}
+
+// isChangedThrough reports whether the entries after the snapshot and through lastIndex may change its pages.
+func (s *snapshot) isChangedThrough(state *State, lastIndex uint64) bool {
+	if lastIndex <= s.index || lastIndex > state.Applied.Index {
+		return lastIndex > s.index
+	}
+	key := memtable.NewAccountKey(s.account)
+	return slices.ContainsFunc(state.Frozen, func(frozen *memtable.Memtable) bool {
 		part, isPresent := frozen.FindAccount(key)
-		return isPresent && part.Revision.Index > firstIndex && frozen.FirstIndex() <= lastIndex
+		return isPresent && part.Revision.Index > s.index && frozen.FirstIndex() <= lastIndex &&
+			slices.ContainsFunc(frozen.Entries(), s.isChangedBy)
 	})
+}
+
+func (s *snapshot) isChangedBy(entry record.Entry) bool {
+	position := entry.Position()
+	if position.Index <= s.index || entry.Kind() != record.EntryWrite || !bytes.Equal(entry.GetAccount(), s.account) {
+		return false
+	}
+	// A standby has no nowMs, and its source's deletes pass no NoteExpiry.
+	return s.nowMs == 0 || position.Index == s.laterExpiryIndex || !entry.Write().ID.IsExpiryAt(position)
 }

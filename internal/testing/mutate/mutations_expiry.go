@@ -48,6 +48,10 @@ var expiryMutations = []mutation{
 		"false").withTest("storage", expiryTimingTest),
 	replace("expiry_ends_detached_snapshot", "storage/reads/read.go", "r.hasMissedTable &&", "r.hasMetDue &&").
 		withTest("storage", "TestExportOutlastsCheckpointsWhileRecordsExpire"),
+	replace("snapshot_follows_later_expiry", "storage/reads/snapshot.go", "position.Index == s.laterExpiryIndex ||",
+		"").withTest("storage", "TestExportOutlastsCheckpointsWhileRecordsExpire"),
+	replace("omitted_expiry_detaches_snapshot", "storage/reads/snapshot.go", "s.nowMs == 0 ||", "true ||").
+		withTest("storage", "TestExportPinsNoMemtableForRecordsThatItOmits"),
 	replace("expiry_ends_export_of_corrupt_shard", "storage/reads/expiry.go", "r.canIgnoreDue() &&", "false &&").
 		withTest("storage", "TestCorruptShardExportsItsUnexpiredRecords"),
 	replace("write_wakes_no_wait", "core/replica/owner.go", "o.host.waits.wakeAccount(entry)", "").
