@@ -49,7 +49,11 @@ func TestScenarioAbandonedAttemptUndoesNoLaterDrainRequest(t *testing.T) {
 				s.requireAdmin(gateway, request)
 				s.requireAdmin(gateway, s.newDrainRequest(later, target))
 				paused.Resume()
-				for range 100 {
+				for step := range 100 {
+					if step == 50 {
+						// A node may also read the attempt only after it has caught up with the map.
+						s.SendAdmin(paused, request)
+					}
 					s.RunFor(FailoverDeadline / 100)
 					s.require(slices.Contains(s.GetMap().DrainedIDs, target.ID) == (later == status.ActionDrain),
 						"the %s to last", later)
@@ -64,9 +68,12 @@ func TestScenarioUndrainIsNotConfirmedFromOutdatedMap(t *testing.T) {
 		others := s.listNonControllers()
 		target, outdated := others[0], others[1].Process
 		outdated.Pause()
-		call := s.SendAdmin(outdated, s.newDrainRequest(status.ActionUndrain, target))
+		partition := s.Isolate(outdated.Node)
 		s.requireAdmin(s.GetController(), s.newDrainRequest(status.ActionDrain, target))
 		outdated.Resume()
+		call := s.SendAdmin(outdated, s.newDrainRequest(status.ActionUndrain, target))
+		s.RunFor(time.Second)
+		partition.Heal()
 		s.RunFor(FailoverDeadline)
 		s.require(call.IsOK() && len(s.GetMap().DrainedIDs) == 0,
 			"a confirmed end of the drain, but got %v and the drained nodes %q", call.Failure, s.GetMap().DrainedIDs)
