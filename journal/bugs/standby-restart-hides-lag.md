@@ -13,7 +13,7 @@ a reply last said that the shard had all flushed entries. The bound no longer st
 Using the last commit time from the takeover on was rejected: each failover would show an idle shard as days behind, for one round trip.
 
 The first version failed a test under load: a shard moved while its source's owner was dead, and the refusal named the lag instead of that owner. The check now looks at the source first.
-It also waits up to 3 s for a shard that is between owners or reports, since the stricter check would otherwise refuse more switchovers for nothing.
+It also waits up to 3 s for a shard that is between owners or reports, since the stricter check would otherwise refuse more switchovers for nothing. Waiting only for recovering shards failed another run: a new controller of the source had no reports yet.
 
 **Cost.** A new owner that cannot reach the source shows an idle shard's lag as the age of its last write.
 

@@ -103,17 +103,17 @@ func (v View) CheckHandover(attempt HandoverAttempt) string {
 	return ""
 }
 
-// IsAwaitingEvidence reports whether a shard is between two owners or two reports, so that a refusal of attempt may
-// not hold a moment later.
+// IsAwaitingEvidence reports whether a shard may only be between two owners or two reports, as after a change of
+// either controller. A refusal of attempt then may not hold a moment later.
 func (v View) IsAwaitingEvidence(attempt HandoverAttempt) bool {
-	if shards, areRecovering := v.listUnavailableShards(); len(shards) > 0 {
-		return areRecovering
-	}
-	if v.countUndescribedShards() > 0 {
+	if shards, _ := v.listUnavailableShards(); len(shards) > 0 || v.countUndescribedShards() > 0 {
 		return true
 	}
-	return attempt.Handover != record.HandoverPromotion && (attempt.Source != nil && attempt.Source.IsRecovering ||
-		v.hasStandbyReport(func(standby *nodereport.Standby) bool { return standby.UnsyncedCount > 0 }))
+	if attempt.Handover == record.HandoverPromotion {
+		return false
+	}
+	return attempt.Source != nil && attempt.Source.UnavailableShards != "" ||
+		v.hasStandbyReport(func(standby *nodereport.Standby) bool { return standby.UnsyncedCount > 0 })
 }
 
 func (v View) hasStandbyReport(matches func(*nodereport.Standby) bool) bool {

@@ -69,6 +69,15 @@ func TestHandoverIsCheckedBeforeAnythingStops(t *testing.T) {
 	}
 }
 
+func TestSwitchoverWaitsForTheReportsOfANewController(t *testing.T) {
+	source := newView()
+	source.silence(clustermap.Up, 1)
+	attempt := HandoverAttempt{Handover: record.HandoverSwitchover, Source: new(source.CheckStop())}
+	if !newStandbyView(nodereport.Standby{}).IsAwaitingEvidence(attempt) {
+		t.Errorf("the source's answer %+v is final, although it only lacks an owner's report", attempt.Source)
+	}
+}
+
 func TestOnlySilenceShowsThatASourceHasEnded(t *testing.T) {
 	// refusals are those of a promotion without and with force.
 	for code, refusals := range map[record.Code][2]string{
