@@ -45,3 +45,15 @@ func TestCanceledWaitDoesNotBlameHealthyNode(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitOfIdleClientFindsThePromotedStandby(t *testing.T) {
+	runScriptedPair(t, client.Options{}, func(t *testing.T, p *scriptedPair) {
+		loadRoutes(t, p.client, "alice", p.source)
+		p.source.Stop()
+		time.Sleep(time.Minute)
+		p.promote()
+		pending := startWait(t, p.client, "alice")
+		p.standby.Receive().ReplyWithPage(record.Page{Revision: scriptedRevision})
+		pending.expect()
+	})
+}

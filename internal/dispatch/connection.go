@@ -137,6 +137,10 @@ func (l *Link) HandleDisconnected(failure *record.Error) {
 	}
 	if l.outstandingCount == 0 {
 		l.silentSince = Never
+		if l.HasCalls() {
+			// Long polls cause no silence, which would start the search for their next owner.
+			d.revalidateRoutes(l)
+		}
 	}
 	d.detectReplacement(l)
 }
