@@ -35,6 +35,9 @@ func (c *Core) maybeStoreHeartbeat() {
 		etag, err := heartbeat.Store(bucket.WithPriority(ctx, bucket.PriorityMap), client, running, nonce, expectedETag)
 		return func() {
 			w.runningCount--
+			if c.config.Executor.Now()-startedAt > c.stream.GetBrownoutLatency() {
+				c.stream.SuspectBrownout()
+			}
 			hasFailed := err != nil && etag == expectedETag
 			if hasFailed && !w.hasFailed {
 				c.config.Logger.Warn("storing the heartbeat failed", "error", err)

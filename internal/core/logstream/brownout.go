@@ -21,6 +21,8 @@ const (
 	// A brownout ends after timelyPutCount PUTs in a row within its latency, or fastPutCount within fastLatency.
 	timelyPutCount, fastPutCount = 8, 3
 	fastLatency                  = time.Second
+	// unevenPutCount replaces both if slow PUTs were among fast ones. With 15% slow, 1 run in 180 is that long.
+	unevenPutCount = 32
 )
 
 // brownout is what this process and its followers have seen of the bucket's latency.
@@ -32,9 +34,11 @@ type brownout struct {
 	timelySubmittedAt, lastEndedAt time.Duration
 	// timelyCount and fastCount count the last PUTs in a row.
 	timelyCount, fastCount int
-	// followerUntil is when the last announcement of a follower expires.
-	followerUntil time.Duration
-	isHolding     bool
+	// isUneven says that a PUT has stayed in flight long after later ones. It hides them, so flushes are as slow as it.
+	isUneven bool
+	// followerUntil is when the last announcement of a peer expires, and suspectedUntil the last SuspectBrownout.
+	followerUntil, suspectedUntil time.Duration
+	isHolding                     bool
 }
 
 // recordSlowPut takes a PUT beyond b.latency. One that a later PUT has overtaken was lost, and begins no brownout.
@@ -47,7 +51,7 @@ func (b *brownout) recordPut(submittedAt, latency time.Duration) {
 	now, previousEndedAt := submittedAt+latency, b.lastEndedAt
 	if b.lastEndedAt = now; now-max(submittedAt, previousEndedAt) > maxHeldLatency {
 		// PUTs that span an outage do not show the bucket's speed. IsTooSlow refuses writes until a later one has.
-		b.isActive, b.timelySubmittedAt = false, now
+		b.isActive, b.isUneven, b.timelySubmittedAt = false, false, now
 	}
 	if latency > b.latency {
 		b.recordSlowPut(submittedAt)
@@ -58,14 +62,25 @@ func (b *brownout) recordPut(submittedAt, latency time.Duration) {
 	if latency > fastLatency {
 		b.fastCount = 0
 	}
-	b.isActive = b.isActive && b.timelyCount < timelyPutCount && b.fastCount < fastPutCount
+	b.isUneven = b.isUneven && b.timelyCount < unevenPutCount
+	b.isActive = b.isUneven || b.isActive && b.timelyCount < timelyPutCount && b.fastCount < fastPutCount
 }
 
 // UpdateBrownout must be called in each tick. The age of a PUT in flight shows a brownout before any has ended.
 func (w *Writer) UpdateBrownout() {
 	b, now := &w.brownout, w.executor.Now()
 	for _, segment := range w.pending {
-		if !segment.isStored && now-segment.submittedAt > b.latency {
+		if segment.isStored {
+			continue
+		}
+		if segment.overtakenAt == 0 && segment.submittedAt < b.timelySubmittedAt {
+			segment.overtakenAt = now
+		}
+		age := now - segment.submittedAt
+		if age > MaxUnflushedAge && segment.overtakenAt != 0 && now-segment.overtakenAt > b.latency {
+			b.isActive, b.isUneven = true, true
+		}
+		if age > b.latency {
 			b.recordSlowPut(segment.submittedAt)
 		}
 	}
@@ -75,7 +90,20 @@ func (w *Writer) UpdateBrownout() {
 // IsBrownout reports whether the PUTs of this process are too slow for two in sequence.
 func (w *Writer) IsBrownout() bool { return w.brownout.isActive }
 
-// RecordFollowerBrownout notes that IsBrownout holds for a follower of a shard that this process owns.
+// SuspectBrownout follows a slow PUT of another object than a segment.
+func (w *Writer) SuspectBrownout() { w.brownout.suspectedUntil = w.executor.Now() + w.brownout.latency }
+
+// NeedsProbe reports whether an idle process should store an empty segment, since it would otherwise take its first
+// writes without knowing of a brownout.
+func (w *Writer) NeedsProbe() bool {
+	b, now := &w.brownout, w.executor.Now()
+	return b.isActive || now < max(b.followerUntil, b.suspectedUntil) && now-b.lastEndedAt >= fastLatency
+}
+
+// GetBrownoutLatency returns WriterConfig.BrownoutLatency, or its default.
+func (w *Writer) GetBrownoutLatency() time.Duration { return w.brownout.latency }
+
+// RecordFollowerBrownout notes that IsBrownout holds for another replica of a shard, or for the controller.
 func (w *Writer) RecordFollowerBrownout() {
 	w.brownout.followerUntil = w.executor.Now() + 4*BrownoutAnnouncementInterval
 	w.UpdateBrownout()

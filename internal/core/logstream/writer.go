@@ -59,6 +59,8 @@ type Batch struct {
 }
 
 type pendingSegment struct {
+	// overtakenAt is when a later PUT was seen to have ended in time, or 0.
+	overtakenAt time.Duration
 	submittedAt time.Duration
 	onFlushed   func()
 	isStored    bool

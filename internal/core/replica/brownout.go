@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -16,18 +15,28 @@ import (
 // has not been told flushes as usual. Reads wait only for the commit, since they must outlast an outage of the bucket.
 // See journal/decisions/brownouts.md.
 
-// maybeAnnounceBrownout tells the owners of the shards that this process follows.
+// maybeAnnounceBrownout tells each process that owns a shard of this replica, or may own it next. The controller tells
+// all, since its heartbeats are the only PUTs of an idle cluster.
 func (f *flusher) maybeAnnounceBrownout() {
 	now := f.Executor.Now()
 	if !f.Stream.IsBrownout() || now < f.nextAnnouncementAt || f.current.ClusterVersion < clusterversion.V6 {
 		return
 	}
 	f.nextAnnouncementAt = now + logstream.BrownoutAnnouncementInterval
-	var owners []clustermap.Incarnation
+	isRecipient := make([]bool, len(f.current.Members))
 	for _, s := range f.held {
-		if s.isReplica && s.config.Owner() != f.Self && !slices.Contains(owners, s.config.Owner()) {
-			owners = append(owners, s.config.Owner())
-			f.Peers.Get(s.config.Owner()).Send(wire.FrameBrownout, func(dst []byte) []byte { return dst })
+		for _, processes := range [...]*[3]clustermap.Incarnation{&s.config.Replicas, &s.config.Learners} {
+			for _, process := range processes {
+				if index := f.current.GetMemberIndex(process); s.isReplica && index != clustermap.NoNode {
+					isRecipient[index] = true
+				}
+			}
+		}
+	}
+	for index, member := range f.current.Members {
+		if member.Incarnation != f.Self &&
+			(isRecipient[index] || f.current.Controller == f.Self && member.State == clustermap.Up) {
+			f.Peers.Get(member.Incarnation).Send(wire.FrameBrownout, func(dst []byte) []byte { return dst })
 		}
 	}
 }

@@ -164,6 +164,19 @@ func TestFollowerAnnouncesBrownoutFromClusterVersion6(t *testing.T) {
 	}
 }
 
+// A process that gets its first shard must know of the brownout before its first write.
+func TestReplicaAnnouncesBrownoutToEveryPossibleOwner(t *testing.T) {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	f.changeMap(func(m *clustermap.Map) { m.Controller, m.Shards[0].Current().Learners = 2, processes{4} })
+	f.flushEmptySegment(slowPutLatency)
+	f.advance(0)
+	for process, expected := range map[clustermap.Incarnation]bool{2: true, 3: true, 4: true, 5: false} {
+		if isAnnounced := f.takeLast(process, wire.FrameBrownout) != nil; isAnnounced != expected {
+			t.Errorf("the brownout is announced to process %d: %v", process, isAnnounced)
+		}
+	}
+}
+
 // The frame has the number and the layout that an owner of cluster version 5 sends.
 func TestDeliveryOfClusterVersion5IsIgnored(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})

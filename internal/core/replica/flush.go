@@ -148,9 +148,9 @@ func (f *flusher) endSweep() {
 		f.lookahead > 0 && now-f.lastSubmittedAt >= promptFlushDelay:
 		f.submitSegment(f.lookahead, nil)
 	case !f.Stream.IsIdle() || f.isStopped:
-	case f.Stream.IsTooSlow(), f.Stream.IsBrownout(),
+	case f.Stream.IsTooSlow(), f.Stream.NeedsProbe(),
 		f.Engine.FreeBytes() <= 0 && now-f.lastSubmittedAt >= memoryProbeInterval:
-		// A write would be refused or held, so an empty segment shows whether the bucket has recovered, or is lost.
+		// An empty segment shows whether writes must still be refused or held, or whether the bucket is lost.
 		f.submitSegment(f.lookahead, func() {})
 	}
 }
