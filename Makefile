@@ -10,7 +10,7 @@ VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --abbrev=0 --match '
 # The simulator's tests take over half an hour of CPU time, which the timeout must allow on 2 cores.
 TEST_FLAGS ?= -parallel 8 -timeout 60m
 
-.PHONY: build test race race-cluster race-storage test-long test-upgrade fuzz lint sim bench deb ci
+.PHONY: build test race race-cluster race-server race-storage test-long test-upgrade fuzz lint sim bench deb ci
 
 # A static binary.
 build:
@@ -19,11 +19,14 @@ build:
 test:
 	go test $(TEST_FLAGS) ./...
 
-race: race-cluster race-storage
+race: race-cluster race-server race-storage
 
 # GOFLAGS also reaches the nodes that the tests build.
 race-cluster:
 	GOFLAGS=-race go test $(TEST_FLAGS) ./client ./internal/testing/e2e
+
+race-server:
+	go test -race $(TEST_FLAGS) $(addprefix ./internal/server/,httpapi keepalive node transport)
 
 # The long model runs are left to `test`.
 race-storage:
