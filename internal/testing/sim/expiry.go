@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 // In the model a record ends only by a delete in the log, so the ordinary checks already forbid its return. The checks
@@ -108,6 +109,19 @@ func (k *checker) checkRevisionUnexpired(call *Call, arrived arrival, version ac
 		!arrived.isOnStandby && !k.mayReportCorruption() {
 		k.checkUnexpired(call, version.rows, k.clocks.getEarliestMs(arrived.at))
 	}
+}
+
+// matchesExportOfCorruptShard reports whether reply lacks exactly the records of version that had expired at one past
+// time. No other reply may precede their deletes, which a corrupt shard cannot log.
+func (k *checker) matchesExportOfCorruptShard(version accountVersion, query *record.Query, reply *wire.Reply) bool {
+	if query.Kind != record.QueryExport || query.AtUs != 0 || !k.mayReportCorruption() {
+		return false
+	}
+	present := accountPast{accountVersion: version}
+	return slices.ContainsFunc(version.rows, func(row record.Row) bool {
+		return hasExpired(row, k.clocks.getLatestMs(k.now)) &&
+			present.removeExpired(row.ExpiresAtMs).matchesReply(query, reply)
+	})
 }
 
 // findEvaluationTimeMs returns a lower bound of the owner's time for a write. A commit time that has risen is exact.
