@@ -184,11 +184,7 @@ func (c *Connection) markDirty() {
 // read delivers the complete frames of one read. They are parsed in the loop's shared buffer,
 // which stays in the CPU's cache, unless a large frame is being collected. It reports whether more may be waiting.
 func (c *Connection) read() (isFull bool) {
-	if c.isWaiting {
-		// epoll reports only the failure of a socket that is not polled for input.
-		c.fail(unix.ECONNRESET)
-	}
-	if c.isClosed || c.isClient && !c.prepareRead() || !c.isClient && !c.preparePeerRead() {
+	if c.isClosed || c.isWaiting || c.isClient && !c.prepareRead() || !c.isClient && !c.preparePeerRead() {
 		return false
 	}
 	buffer, isShared := c.getInputBuffer()

@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 	"unsafe"
 
@@ -75,7 +76,10 @@ type Loop struct {
 	// readyClientCount is the number of clients with an event in this iteration, which has read clientInputBytes.
 	readyClientCount, clientInputBytes int
 
-	posted   mailbox
+	posted mailbox
+	// overduePosted precede the functions in posted.
+	overduePosted []func()
+
 	launcher *launcher
 	workers  workerPool
 	// isWorker marks the Loop of a socketWorker, which has only connections and a mailbox.
@@ -271,6 +275,10 @@ func (l *Loop) dispatch(event unix.EpollEvent) {
 	if event.Events&^unix.EPOLLOUT == 0 {
 		return
 	}
+	if connection.isWaiting && event.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 {
+		// No read will report the failure, and epoll would repeat it in every iteration.
+		connection.fail(unix.ECONNRESET)
+	}
 	isFull := connection.read()
 	switch {
 	case isFull && connection.isClient:
@@ -281,21 +289,35 @@ func (l *Loop) dispatch(event unix.EpollEvent) {
 }
 
 // pollPeers serves the peers and the posted functions without an event. epoll reports ready sockets in
-// turn, so behind a thousand busy clients they would get one iteration in five.
+// turn, so behind a thousand busy clients they would get one iteration in five. A backlogged peer has its
+// further reads already.
 func (l *Loop) pollPeers() {
 	l.runPosted()
 	for fd, connection := range l.connections {
-		if !connection.isClient && !connection.isWaiting {
+		if !connection.isClient && !slices.Contains(l.backloggedPeers, connection) {
 			l.dispatch(unix.EpollEvent{Fd: fd, Events: connection.events})
 		}
 	}
 }
 
+// runPosted leaves the rest to the next iteration after saturationInterval. Hundreds of tasks can complete during
+// one slow iteration, each with thousands of operations to apply, and the node must stay heard between them.
 func (l *Loop) runPosted() {
-	for _, function := range l.posted.takeAll() {
-		if !l.isStopping {
-			function()
+	functions := l.posted.takeAll()
+	if len(l.overduePosted) > 0 {
+		functions, l.overduePosted = append(l.overduePosted, functions...), nil
+	}
+	startedAt := l.readClock()
+	for index, function := range functions {
+		if l.isStopping {
+			return
 		}
+		if index > 0 && l.readClock()-startedAt > saturationInterval {
+			l.overduePosted = slices.Clone(functions[index:])
+			l.posted.wake()
+			return
+		}
+		function()
 	}
 }
 

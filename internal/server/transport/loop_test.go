@@ -158,3 +158,23 @@ func TestFrameSentDuringPauseIsHandledAtLaterTime(t *testing.T) {
 		t.Errorf("Now is %v for a frame that was sent at %v", handledAt, sentAt)
 	}
 }
+
+func TestSlowPostedFunctionsRunInOrderAcrossIterations(t *testing.T) {
+	const functionCount = 20
+	f, countsByIteration := newFixture(t, noLimitBytes), map[uint64]int{}
+	var order []int
+	f.loop.Call(func() {
+		for index := range functionCount {
+			f.loop.Post(func() {
+				order = append(order, index)
+				countsByIteration[f.loop.iterationTime.Count()]++
+				f.now += saturationInterval * 2 / 3
+			})
+		}
+	})
+	f.loop.Call(func() {})
+	if len(order) != functionCount || !slices.IsSorted(order) || len(countsByIteration) != functionCount/2 {
+		t.Errorf("functions %v ran in %d iterations, expected %d in order, two in each iteration",
+			order, len(countsByIteration), functionCount)
+	}
+}

@@ -1,8 +1,12 @@
 package transport
 
 import (
+	"crypto/tls"
 	"errors"
+	"net"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 const peerFrameBytes, peerLimitBytes = 4 << 20, 10 << 20
@@ -52,5 +56,32 @@ func TestPeerWhoseFrameWaitsIsResponsiveAndReplacesSilentOne(t *testing.T) {
 			f.Errorf("the silent peer's connection ended with %v, expected errStalledPeer", cause)
 		}
 		f.check(<-writes[2])
+	})
+}
+
+// A peer can begin to wait between two of its reads in one iteration, or after epoll has reported its input.
+func TestWaitingPeerIsClosedOnlyByFailureOfItsSocket(t *testing.T) {
+	runWithAndWithoutTLS(t, peerLimitBytes, func(f *fixture) {
+		sessions, _, _ := f.startPeerFrames()
+		waiting, isClosed := sessions[5], false
+		f.loop.Call(func() {
+			f.loop.backloggedPeers = append(f.loop.backloggedPeers, waiting.connection)
+			f.loop.pollPeers()
+			f.loop.readBackloggedPeers()
+			f.loop.dispatch(unix.EpollEvent{Fd: int32(waiting.connection.socket.fd), Events: unix.EPOLLIN})
+			isClosed = waiting.connection.isClosed
+		})
+		if isClosed {
+			f.Fatalf("the waiting peer's healthy connection ended with %v", f.waitForClose(waiting))
+		}
+		remote := waiting.remote
+		if secure, ok := remote.(*tls.Conn); ok {
+			remote = secure.NetConn()
+		}
+		f.check(remote.(*net.TCPConn).SetLinger(0))
+		f.check(remote.Close())
+		if cause := f.waitForClose(waiting); !errors.Is(cause, unix.ECONNRESET) {
+			f.Errorf("the reset connection ended with %v, expected ECONNRESET", cause)
+		}
 	})
 }
