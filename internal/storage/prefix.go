@@ -7,8 +7,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// prefixBatchCount entries are applied in one call, which bounds its delay of the event loop.
-const prefixBatchCount = 10_000
+// prefixBatchCost is the index cost of one call, which bounds its delay of the event loop.
+const prefixBatchCost = 10_000
 
 // PrefixWriter checkpoints a durable prefix of a log that is too long for the node's memory. It is an ownership
 // that serves nothing.
@@ -56,11 +56,11 @@ func (w *PrefixWriter) Advance() (*record.Checkpoint, *record.Error) {
 	if s.manifest != nil && !s.loads.isNeeded && s.getCoveredIndex() >= w.endIndex {
 		return new(s.manifest.Checkpoint), nil
 	}
-	count := min(len(w.unapplied), prefixBatchCount)
-	for _, entry := range w.unapplied[:count] {
+	batch, _ := SelectIndexBatch(w.unapplied, prefixBatchCost)
+	for _, entry := range batch {
 		s.Apply(entry)
 	}
-	w.unapplied = w.unapplied[count:]
+	w.unapplied = w.unapplied[len(batch):]
 	s.SetDurable(s.applied)
 	s.RequestCheckpoint(w.endIndex)
 	s.schedule(s.engine.executor.Now())

@@ -135,3 +135,30 @@ func TestCheckpointsWithoutOwnerMatchModel(t *testing.T) {
 		})
 	}
 }
+
+func TestPrefixWriterAppliesBoundedCountOfOperationsInOneStep(t *testing.T) {
+	const writeCount, maxAppliedCount = 20, 10
+	f := newFixture(t, 1, storage.Config{})
+	operations := make([]record.Operation, record.MaxOperationCount)
+	for index := range operations {
+		operations[index] = newPut(fmt.Sprintf("%04d", index), nil)
+	}
+	var entries []record.Entry
+	for index := range uint64(writeCount) {
+		position := record.Position{Epoch: 1, Index: index + 1}
+		entries = append(entries, record.NewWriteEntry(nil, position, 1, f.newWrite("alice", operations...).Encoded))
+	}
+	measureFirstStep := func(entries []record.Entry) (memtableBytes int64) {
+		engine := f.startNode().engine
+		writer := engine.NewPrefixWriter(0, 2, record.Checkpoint{}, entries)
+		defer writer.Close()
+		if _, failure := writer.Advance(); failure != nil {
+			t.Fatal(failure)
+		}
+		stats := engine.GetStats()
+		return stats.MemtableBytes - stats.RequestBytes
+	}
+	if count := measureFirstStep(entries) / measureFirstStep(entries[:1]); count == 0 || count > maxAppliedCount {
+		t.Errorf("one step applied %d of the largest batches, expected 1 to %d", count, maxAppliedCount)
+	}
+}

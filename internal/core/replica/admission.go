@@ -14,6 +14,8 @@ const (
 	// An iteration of the event loop starts new requests up to maxIterationCost, and as much again of
 	// waiting ones. That bounds the delay of replication, heartbeats and other accounts.
 	maxIterationCost = 1 << 20
+	// operationCost stands for the processor time of each further operation of a write.
+	operationCost = admission.RequestCost / 8
 	// turnCost is what an account may start before the next one does.
 	turnCost = 16 << 10
 	// A connection that is maxUnsentReplyBytes behind gets no more reads of the accounts that have recently
@@ -68,20 +70,21 @@ func newAdmissionQueue(h *Host) admissionQueue {
 
 // admit reports whether a request starts now. Otherwise it has queued or refused the request.
 func (q *admissionQueue) admit(
-	o *owner, call *Call, request admission.Request, payload []byte, needsLookup bool,
+	o *owner, call *Call, request admission.Request, payload []byte, operationCount int, needsLookup bool,
 ) bool {
 	flow := flowKey{shard: o.shard, accountHash: request.GetAccountHash(), isRead: !call.IsWrite}
 	if flow.isRead && isBehind(call.Client) {
 		flow.slowReader = call.Client
 	}
-	// Copying a large write into the queue would take about as long as starting it.
-	hasBudget := q.iterationCost < maxIterationCost || len(payload) > turnCost
+	batchCost := max(operationCount-1, 0) * operationCost
+	// Copying a large write into the queue would take about as long as starting it, unless it has many operations.
+	hasBudget := q.iterationCost < maxIterationCost || len(payload) > turnCost && batchCost <= turnCost
 	isAccountReady := !call.isAdmitted && q.isAccountReady(flow)
 	isInBacklog := isAccountReady && o.hasBacklog()
 	isNext := isAccountReady && (!isInBacklog || !q.waiting.HasFlow(backlogFlow))
 	if call.isAdmitted || hasBudget && isNext && (!needsLookup || q.host.batcher.admitLookup()) {
 		call.isAdmitted = true
-		q.iterationCost += admission.RequestCost
+		q.iterationCost += admission.RequestCost + batchCost
 		return true
 	}
 	if isInBacklog &&

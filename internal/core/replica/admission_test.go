@@ -266,3 +266,21 @@ func TestQueuedRecoveryGetsMemoryBeforeNewWrites(t *testing.T) {
 	f.sendWrite(f.encodeWrite("a", 1))
 	f.expectLogEnd(at(1, 1))
 }
+
+// The large frames of many clients can all become complete in one iteration.
+func TestIterationStartsBoundedCountOfOperations(t *testing.T) {
+	const writeCount, maxStartedCount = 8, 2
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.removeMemoryLimits()
+	for index := range writeCount {
+		f.host.HandleRequest(Call{Client: &f.client, IsWrite: true}, f.encodeLargestBatch(fmt.Sprint("user", index)))
+	}
+	for log, previousIndex := &f.host.shards[0].log, uint64(0); previousIndex < writeCount; {
+		f.host.Advance(time.Hour)
+		if count := log.End().Index - previousIndex; count == 0 || count > maxStartedCount {
+			t.Fatalf("an iteration started %d of the largest batches, expected 1 to %d", count, maxStartedCount)
+		}
+		previousIndex = log.End().Index
+	}
+	f.expectEmptyQueue()
+}

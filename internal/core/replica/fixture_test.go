@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -178,6 +179,21 @@ func (f *fixture) encodeWriteAt(timeMs int64, account string, valueBytes int) []
 	return record.AppendOperation(write, &record.Operation{
 		Collection: []byte("c"), Key: []byte("k"), Value: make([]byte, valueBytes),
 	})
+}
+
+// encodeLargestBatch returns a write of record.MaxOperationCount empty records.
+func (f *fixture) encodeLargestBatch(account string) []byte {
+	f.requestCount++
+	write := record.AppendWriteHeader(nil, &record.WriteHeader{
+		ID: newRequestID(testTimeMs, f.requestCount), Account: []byte(account),
+		OperationCount: record.MaxOperationCount,
+	})
+	for index := range record.MaxOperationCount {
+		write = record.AppendOperation(write, &record.Operation{
+			Collection: []byte("c"), Key: fmt.Appendf(nil, "%04d", index),
+		})
+	}
+	return write
 }
 
 func (f *fixture) sendWrite(encoded []byte) {

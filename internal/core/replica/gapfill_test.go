@@ -179,7 +179,7 @@ func TestStoppedLearnerStaysFlushedInNextEpoch(t *testing.T) {
 }
 
 func TestOwnerServesGapFillOnlyAfterIndexing(t *testing.T) {
-	f := inheritLogs(t, 10*minIndexBatchCount)
+	f := inheritLogs(t, 10*minIndexBatchCost)
 	countServedEntries := func() int {
 		f.receive(4, wire.FrameGapFill, &protocol.Fetch{Header: f.getHeader(), Last: at(1, 10)})
 		return len(protocol.ReadFetch(f.takeLast(4, wire.FrameGapFillReply)).Fragment.Entries)

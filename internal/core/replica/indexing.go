@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/task"
 )
 
@@ -11,12 +12,13 @@ import (
 // event loop, so that its other shards go on. A batch grows with the previous iteration's duration.
 // A fixed one would leave an overloaded loop almost no time for takeovers. See journal/decisions/overload.md.
 // The largest takes about 200 ms on a fifth of a processor, so that the node is still responsive.
+// The costs are those of storage.SelectIndexBatch.
 const (
-	indexedEntriesPerMs                    = 500
-	minIndexBatchCount, maxIndexBatchCount = 1000, 10_000
+	indexCostPerMs                       = 500
+	minIndexBatchCost, maxIndexBatchCost = 1000, 10_000
 )
 
-// indexer holds the owners that have inherited entries to apply, the one with the fewest first.
+// indexer holds the owners that have inherited entries to apply, the one with the fewest bytes first.
 type indexer struct {
 	owners          []*owner
 	lastBatchAt     time.Duration
@@ -24,6 +26,8 @@ type indexer struct {
 }
 
 func (o *owner) countUnindexed() uint64 { return o.log.End().Index - o.appliedIndex }
+
+func (o *owner) countUnindexedBytes() int64 { return o.log.CountBytesAfter(o.appliedIndex) }
 
 // isIndexed reports whether the store has seen the whole log, and so can answer requests.
 func (o *owner) isIndexed() bool { return o.countUnindexed() == 0 }
@@ -33,7 +37,7 @@ func (x *indexer) enqueue(o *owner, now time.Duration) {
 		x.lastBatchAt = now
 	}
 	index := len(x.owners)
-	for index > 0 && x.owners[index-1].countUnindexed() > o.countUnindexed() {
+	for index > 0 && x.owners[index-1].countUnindexedBytes() > o.countUnindexedBytes() {
 		index--
 	}
 	x.owners = slices.Insert(x.owners, index, o)
@@ -42,8 +46,7 @@ func (x *indexer) enqueue(o *owner, now time.Duration) {
 // applyBatch applies one batch, and reports whether entries remain. Owners precede takeover indexes.
 func (x *indexer) applyBatch(executor task.Executor) bool {
 	now := executor.Now()
-	budget := uint64(
-		min(max((now-x.lastBatchAt).Milliseconds()*indexedEntriesPerMs, minIndexBatchCount), maxIndexBatchCount))
+	budget := int(min(max((now-x.lastBatchAt).Milliseconds()*indexCostPerMs, minIndexBatchCost), maxIndexBatchCost))
 	x.lastBatchAt = now
 	if len(x.owners) == 0 {
 		x.takeoverIndexes.maybeStartBatch(executor)
@@ -53,12 +56,13 @@ func (x *indexer) applyBatch(executor task.Executor) bool {
 		if o.isEnded {
 			continue
 		}
-		count := min(budget, o.countUnindexed())
-		for _, entry := range o.log.GetFragment(o.appliedIndex, o.appliedIndex+count).Entries {
+		batch, cost := storage.SelectIndexBatch(o.log.GetFragment(o.appliedIndex, o.log.End().Index).Entries, budget)
+		for _, entry := range batch {
 			o.store.Apply(entry)
 		}
+		count := uint64(len(batch))
 		o.host.memory.unindexedBytes -= o.log.CountBytes(o.appliedIndex, o.appliedIndex+count)
-		o.appliedIndex, budget = o.appliedIndex+count, budget-count
+		o.appliedIndex, budget = o.appliedIndex+count, budget-cost
 		if !o.isIndexed() {
 			break
 		}

@@ -29,12 +29,12 @@ func inheritLogs(t *testing.T, entryCounts ...int) *fixture {
 }
 
 func TestLongIterationsIndexMore(t *testing.T) {
-	f := inheritLogs(t, 3*maxIndexBatchCount)
+	f := inheritLogs(t, 3*maxIndexBatchCost)
 	o := f.host.shards[0].owner
 	for _, step := range []struct {
 		duration time.Duration
 		expected uint64
-	}{{0, minIndexBatchCount}, {10 * time.Millisecond, 10 * indexedEntriesPerMs}, {time.Second, maxIndexBatchCount}} {
+	}{{0, minIndexBatchCost}, {10 * time.Millisecond, 10 * indexCostPerMs}, {time.Second, maxIndexBatchCost}} {
 		before := o.appliedIndex
 		f.advance(step.duration)
 		if o.appliedIndex-before != step.expected {
@@ -45,9 +45,50 @@ func TestLongIterationsIndexMore(t *testing.T) {
 }
 
 func TestShortLogIsIndexedBeforeLongOne(t *testing.T) {
-	f := inheritLogs(t, 10*minIndexBatchCount, 10)
+	f := inheritLogs(t, 10*minIndexBatchCost, 10)
 	if long, short := f.host.shards[0].owner, f.host.shards[1].owner; long.isIndexed() || !short.isIndexed() {
 		t.Errorf("%d and %d entries remain, expected some of only the long log",
 			long.countUnindexed(), short.countUnindexed())
+	}
+}
+
+const largeBatchCount = 20
+
+// followLargeBatches returns a follower whose log has few entries, each with the most operations.
+func followLargeBatches(t *testing.T) *fixture {
+	f := newFixture(t, processes{2, 1, 3}, processes{})
+	f.removeMemoryLimits()
+	var fragment record.Fragment
+	for index := range uint64(largeBatchCount) {
+		entry := record.NewWriteEntry(nil, at(1, index+1), 1, f.encodeLargestBatch("a"))
+		fragment.Entries = append(fragment.Entries, entry)
+	}
+	f.receiveAppend(2, fragment, at(0, 0))
+	return f
+}
+
+func TestIterationIndexesBoundedCountOfOperations(t *testing.T) {
+	const maxOperationCount = 100_000
+	f := followLargeBatches(t)
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	f.receive(3, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader()})
+	o := f.host.shards[0].owner
+	for previousIndex := uint64(0); previousIndex < largeBatchCount; f.advance(time.Second) {
+		count := (o.appliedIndex - previousIndex) * record.MaxOperationCount
+		if count == 0 || count > maxOperationCount {
+			t.Fatalf("an iteration indexed %d operations, expected 1 to %d", count, maxOperationCount)
+		}
+		previousIndex = o.appliedIndex
+	}
+}
+
+// A takeover waits on the event loop for the running task.
+func TestTaskOfTakeoverIndexTakesOneLargeBatch(t *testing.T) {
+	f := followLargeBatches(t)
+	f.host.PrepareTakeovers([]record.ShardID{0}, nil)
+	f.advance(takeoverIndexInterval)
+	f.advance(takeoverIndexInterval)
+	if end := f.host.indexer.takeoverIndexes.indexes[0].end; end.Index != 1 {
+		t.Errorf("the first task indexes the log through %v, expected one entry", end)
 	}
 }

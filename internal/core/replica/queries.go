@@ -19,7 +19,7 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []b
 	}
 	o.countRequest(&call)
 	request := o.beginRequest(query.Account, record.HashAccount(query.Account))
-	if !h.queue.admit(o, &call, request, payload, true) {
+	if !h.queue.admit(o, &call, request, payload, 1, true) {
 		return
 	}
 	if !call.hasLeftBatch {

@@ -17,9 +17,9 @@ import (
 const (
 	// takeoverIndexInterval separates the passes over all takeover indexes.
 	takeoverIndexInterval = 50 * time.Millisecond
-	// A task indexes up to takeoverBatchCount entries. That bounds how long a takeover waits for it, and by how much
+	// takeoverBatchCost is the index cost of a task. That bounds how long a takeover waits for it, and by how much
 	// the indexes exceed their memory.
-	takeoverBatchCount = 1000
+	takeoverBatchCost = 1000
 )
 
 // takeoverIndex is a shard that this process may come to own.
@@ -152,12 +152,12 @@ func (set *takeoverIndexSet) maybeStartBatch(executor task.Executor) {
 		return
 	}
 	var parts []takeoverIndexPart
-	for freeCount := takeoverBatchCount; set.passIndex < len(set.indexes); set.passIndex++ {
+	for freeCost := takeoverBatchCost; set.passIndex < len(set.indexes); set.passIndex++ {
 		b := set.indexes[set.passIndex]
-		if entries := b.takeEntries(freeCount); len(entries) > 0 {
-			parts, freeCount = append(parts, takeoverIndexPart{b.store, entries}), freeCount-len(entries)
+		if entries, cost := b.takeEntries(freeCost); len(entries) > 0 {
+			parts, freeCost = append(parts, takeoverIndexPart{b.store, entries}), freeCost-cost
 		}
-		if freeCount == 0 {
+		if freeCost <= 0 {
 			break
 		}
 	}
@@ -178,24 +178,25 @@ func (set *takeoverIndexSet) maybeStartBatch(executor task.Executor) {
 	})
 }
 
-// takeEntries returns up to maxCount entries, which the caller must apply to b.store.
-func (b *takeoverIndex) takeEntries(maxCount int) []record.Entry {
+// takeEntries returns the next batch of entries, which the caller must apply to b.store.
+func (b *takeoverIndex) takeEntries(maxCost int) (entries []record.Entry, cost int) {
 	h := b.host
 	b.dropOutdatedStore()
 	if !b.isFollowing || b.hasGap() || !b.hasCapacity() {
-		return nil
+		return nil, 0
 	}
 	if b.store == nil {
 		b.store, b.base, b.end =
 			h.Engine.NewTakeoverIndex(b.id, b.checkpoint), b.checkpoint.Position, b.checkpoint.Position
 	}
 	b.log.ShareEntries()
-	fragment := b.log.GetFragment(b.end.Index, min(b.end.Index+uint64(maxCount), b.log.End().Index))
+	fragment := b.log.GetFragment(b.end.Index, b.log.End().Index)
+	fragment.Entries, cost = storage.SelectIndexBatch(fragment.Entries, maxCost)
 	b.end = fragment.End()
 	if b.end == b.log.End() && b.isExpected && !b.hasCaughtUp {
 		b.hasCaughtUp, h.needsReport = true, true
 	}
-	return fragment.Entries
+	return fragment.Entries, cost
 }
 
 // dropOutdatedStore keeps only a store that indexes a prefix of the log. After a checkpoint, which

@@ -11,7 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 )
 
-const indexedEntryCount = 20 * minIndexBatchCount
+const indexedEntryCount = 20 * minIndexBatchCost
 
 // newTakeoverIndexFixture returns a follower that has indexed a long log, which ends with a write to the account "a".
 func newTakeoverIndexFixture(t *testing.T) (f *fixture, lastWrite []byte) {
@@ -150,12 +150,12 @@ func (f *fixture) runIndexPasses() {
 func TestSuccessorIndexesWithoutTakingMemoryFromWrites(t *testing.T) {
 	f := newFixture(t, processes{2, 1, 3}, processes{})
 	freeBytes := f.host.Engine.FreeBytes()
-	f.followWrites(2 * minIndexBatchCount)
+	f.followWrites(2 * minIndexBatchCost)
 	if usedBytes := freeBytes - f.host.Engine.FreeBytes(); usedBytes != 0 {
 		t.Errorf("the takeover index takes %d bytes of MemtableLimitBytes, expected 0", usedBytes)
 	}
 	f.beginEpoch(processes{1, 2, 3}, processes{})
-	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 2*minIndexBatchCount)})
+	f.receive(2, wire.FrameLogAnswer, &protocol.LogAnswer{Header: f.getHeader(), End: at(1, 2*minIndexBatchCost)})
 	if count := f.host.shards[0].owner.countUnindexed(); count > 0 {
 		t.Errorf("the takeover has %d entries to index, expected 0", count)
 	}
@@ -168,7 +168,7 @@ func TestSuccessorIndexesWithoutTakingMemoryFromWrites(t *testing.T) {
 func TestIndexesYieldToLogsAndToExpectedTakeovers(t *testing.T) {
 	f := newShardedFixture(t, 2, processes{2, 1, 3}, processes{})
 	f.host.Engine = storage.NewEngine(storage.Config{MemtableLimitBytes: 1}, &f.executor, f.host.Bucket)
-	f.followWrites(10 * minIndexBatchCount)
+	f.followWrites(10 * minIndexBatchCost)
 	indexes := f.host.indexer.takeoverIndexes.indexes
 	indexBytes, logBytes := indexes[0].store.CountIndexBytes(), 2*indexes[0].log.SizeBytes()
 	expectIndexed := func(expected ...bool) {

@@ -34,7 +34,7 @@ func TestSampledReadSeparatesReplicationFromItsLookup(t *testing.T) {
 }
 
 func TestTakeoverEndsOnceItsLogIsCommittedAndIndexed(t *testing.T) {
-	f := inheritLogs(t, 3*maxIndexBatchCount)
+	f := inheritLogs(t, 3*maxIndexBatchCost)
 	var log strings.Builder
 	f.host.Logger = slog.New(slog.NewTextHandler(&log, nil))
 	f.acknowledge(3)
