@@ -105,10 +105,11 @@ type Call struct {
 	attempt attempt
 	// lastFailure is why the last attempt failed, or nil.
 	lastFailure *record.Error
-	// budget is that of the last refusal on this link, or nil. The first was at refusedSince, and the first
-	// with that budget at budgetSince.
-	refusedSince, budgetSince time.Duration
-	budget                    *retryBudget
+	// budget is that of the last refusal on this link, or nil. The first was at refusedSince.
+	refusedSince time.Duration
+	budget       *retryBudget
+	// overloadDeadline, unless 0, ends the wait of a fail-fast call that this link's node has refused as overload.
+	overloadDeadline time.Duration
 	// lane and laneIndex are the call's position in a fairQueue.
 	lane      *lane
 	laneIndex int

@@ -54,7 +54,7 @@ type slot struct {
 func (d *Dispatcher) newLink(endpoint string) *Link {
 	l := &Link{Endpoint: endpoint, dispatcher: d, sweepAt: Never}
 	l.silentSince, l.failingSince, l.failedAt, l.shedAt, l.preconnectAt = Never, Never, -Never, -Never, Never
-	l.excessAt = -Never
+	l.excessAt, l.refusedAt = -Never, -Never
 	// Each client asks the nodes for routes in an order of its own.
 	l.askedAt = -d.config.DrawDuration(Never)
 	return l
@@ -184,6 +184,8 @@ func (l *Link) maybeSweep() {
 			d.fail(call, l, errDeadline)
 		case call.state == sharing:
 			d.endSharingDelay(call)
+		case call.state == queued || call.state == sent:
+			l.limitQueueWait(call)
 		case call.getRetryDeadline() <= d.now:
 			l.failAsFull(call)
 		default:

@@ -33,6 +33,8 @@ var (
 type overload struct {
 	// queuedSince is when the queue was last empty, and shedAt when it last refused a call.
 	queuedSince, shedAt time.Duration
+	// The current series of refusals for overload, by the node or by the queue, lasts from refusingSince to refusedAt.
+	refusingSince, refusedAt time.Duration
 	// excessAt is when the load last exceeded the node, or one whose calls have since moved here.
 	excessAt time.Duration
 	// backlogCost is how much may wait because of a burst, a silent node or a failover.
@@ -136,8 +138,10 @@ func (l *Link) checkCapacity(call *Call) *record.Error {
 	switch {
 	case call.IsFailFast && l.hasOldRetries(call):
 		l.pauseAccount(call, errBacklogged)
+		l.recordOverloadRefusal()
 		return errBacklogged
 	case call.IsFailFast && !isOnlyWrite && (l.maybeShed(call) || l.maybeRefuseBacklog()):
+		l.recordOverloadRefusal()
 		return errOverloaded
 	default:
 		return nil
@@ -262,8 +266,7 @@ func (l *Link) hasLightAccount(call *Call) bool {
 // shouldFailFast reports whether a call that refusal has answered is not to be retried.
 func (l *Link) shouldFailFast(call *Call, refusal *record.Error, budget *retryBudget) bool {
 	switch {
-	case !call.IsFailFast || call.isAmbiguous:
-		// Failing after an ambiguous attempt could only report an unknown outcome, which a retry can settle.
+	case !call.canFailFast():
 		return false
 	case refusal.Code == record.CodeBufferFull:
 		return true

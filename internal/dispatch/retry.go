@@ -21,8 +21,6 @@ const (
 	retryTokenInterval     = 25 * time.Millisecond
 	tokensPerAcceptedRetry = 2
 	maxRetryTokenCount     = 100
-	// A node that stays overloaded never refills the budget, so a fail-fast call ends after maxOverloadWait.
-	maxOverloadWait = 2 * maxBacklogAge
 )
 
 // drawBackoff returns the delay before the next attempt of a call, a dial or a request for routes.
@@ -103,6 +101,9 @@ func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
 		budget.refusingSince = d.now
 	}
 	budget.refusedAt = d.now
+	if isOverloadCause(refusal.Cause) {
+		l.recordOverloadRefusal()
+	}
 	switch limit := d.config.MaxPendingBytes; {
 	case l.shouldFailFast(call, refusal, budget), l.isBacklogClosed(call, budget):
 		l.failAsFull(call)
@@ -114,9 +115,7 @@ func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
 		if call.budget == nil {
 			call.refusedSince = d.now
 		}
-		if call.budget != budget {
-			call.budgetSince = d.now
-		}
+		l.updateOverloadDeadline(call, refusal.Cause)
 		if refusal.Cause == record.CauseShard || refusal.Cause == record.CauseNotPrimary {
 			l.addToBacklog(call)
 		}
@@ -139,9 +138,8 @@ func (l *Link) failAsFull(call *Call) {
 
 // getRetryDeadline returns until when a refused call waits for its budget.
 func (call *Call) getRetryDeadline() time.Duration {
-	isOverload := call.budget.cause == record.CauseNode || call.budget.cause == record.CauseAccount
-	if call.IsFailFast && !call.isAmbiguous && isOverload {
-		return min(call.budgetSince+maxOverloadWait, call.Deadline)
+	if call.canFailFast() && call.overloadDeadline != 0 && isOverloadCause(call.budget.cause) {
+		return min(call.overloadDeadline, call.Deadline)
 	}
 	return call.Deadline
 }
@@ -155,7 +153,7 @@ func (l *Link) addToBacklog(call *Call) {
 
 // isBacklogClosed reports whether a new fail-fast call may no longer wait for a recovering shard.
 func (l *Link) isBacklogClosed(call *Call, budget *retryBudget) bool {
-	return call.IsFailFast && !call.isAmbiguous && !call.isBacklog && budget.cause == record.CauseShard &&
+	return call.canFailFast() && !call.isBacklog && budget.cause == record.CauseShard &&
 		l.isNodeOverloaded && l.dispatcher.now-budget.refusingSince > maxBacklogAge
 }
 

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -196,6 +197,36 @@ func TestFailFastCallWaitsBoundedTimeForOverloadedNode(t *testing.T) {
 		}
 		if limit := 2*maxBacklogAge + maxBackoff; longestWait > limit {
 			t.Errorf("with cause %d a call waited %v, expected at most %v", cause, longestWait, limit)
+		}
+	}
+}
+
+// A seed selects the node's rate and its share of refusals. Each refusal has a random cause and delay.
+func TestEveryFailFastCallEndsWithin5SecondsOfOverload(t *testing.T) {
+	const overloadDuration, callsPerStep = 10 * time.Second, 100
+	for seed := range uint64(6) {
+		m, random, longestWait := newModel(t), rand.New(rand.NewPCG(seed, 0)), time.Duration(0)
+		causes, refusalPercent := []record.Cause{record.CauseNode, record.CauseAccount}, int(seed%3)*45
+		m.decide = func(uint64) (int, *record.Error) {
+			if random.IntN(100) >= refusalPercent {
+				return 1, nil
+			}
+			return random.IntN(100), record.NewRefusal(record.CodeUnavailable, causes[random.IntN(2)], 0, "refused")
+		}
+		recordWait := func(call *Call) { longestWait = max(longestWait, m.now-call.submittedAt) }
+		m.creditFactor = 0.5
+		readCount := 5 + random.IntN(callsPerStep/2)
+		for m.now < overloadDuration {
+			for range callsPerStep {
+				m.submitWrite(100+random.Uint64N(300), true, recordWait)
+			}
+			m.runStep(readCount)
+		}
+		for m.link.HasCalls() {
+			m.runSteps(1)
+		}
+		if longestWait > 5*time.Second {
+			t.Errorf("with seed %d a call waited %v, expected at most 5s", seed, longestWait)
 		}
 	}
 }

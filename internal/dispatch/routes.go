@@ -295,7 +295,7 @@ func (d *Dispatcher) moveCalls(from *Link) {
 			from.abandonAttempt(call)
 		}
 		from.detach(call)
-		call.budget, call.isBacklog = nil, false
+		call.budget, call.overloadDeadline, call.isBacklog = nil, 0, false
 		owner := d.findLink(call)
 		owner.excessAt = max(owner.excessAt, from.excessAt)
 		owner.attach(call)
