@@ -153,7 +153,7 @@ type Core struct {
 
 // New returns the Core of a new process. initial is the result of clustermap.LoadOrCreate.
 func New(config Config, initial clustermap.Stored) *Core {
-	store := health.NewBucketMonitor(config.Store, config.Executor)
+	store := health.NewBucketMonitor(config.Store, config.Executor, config.Identity.Incarnation)
 	c := &Core{config: config, monitor: monitor{bucket: store}, self: config.Identity.Incarnation}
 	executor, logger, shardCount := config.Executor, config.Logger, len(initial.Shards)
 	c.guard = bucketguard.New(bucketguard.Config{

@@ -86,12 +86,18 @@ func TestProbeRefusesStoreThatIgnoresBareETags(t *testing.T) {
 	}
 }
 
-// R2 answers 429 to a second write of one key within a second.
+// R2 and GCS answer 429 to a second write of one key within a second.
 func TestLimitOfOneKeySlowsNoOtherKey(t *testing.T) {
+	for _, code := range []string{"TooManyRequests", "ServiceUnavailable", "SlowDown"} {
+		t.Run(code, func(t *testing.T) { checkLimitOfOneKey(t, code) })
+	}
+}
+
+func checkLimitOfOneKey(t *testing.T, code string) {
 	var refusedCount atomic.Int64
 	store := openMock(t, func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/hot") && refusedCount.Add(1) <= 4 {
-			writeError(w, http.StatusTooManyRequests, "TooManyRequests")
+			writeError(w, http.StatusTooManyRequests, code)
 			return
 		}
 		w.Header().Set("ETag", `"etag"`)

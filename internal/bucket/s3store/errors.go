@@ -22,7 +22,8 @@ type throttledError struct {
 	isPartial bool
 }
 
-// errKeyThrottled is R2's limit of one write a second to a key. It counts no request, and so limits no other key.
+// errKeyThrottled is a 429 for the replacement of an object: R2 and GCS allow one write a second to a key, and their
+// error codes vary. It counts no request, and so limits no other key. A bucket's limit also shows in other requests.
 var errKeyThrottled = &throttledError{}
 
 func (*throttledError) Error() string { return "the bucket is throttling requests" }

@@ -175,7 +175,7 @@ func (s *Store) putObject(
 				return "", nil
 			}
 			return "", bucket.ErrPreconditionFailed
-		case getCode(err) == "TooManyRequests" && expectedETag != "":
+		case getStatus(err) == http.StatusTooManyRequests && expectedETag != "":
 			return "", errKeyThrottled
 		case err != nil && expiry.signedMs != 0:
 			return "", s.classifyPresignedError(err, &expiry)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/task"
@@ -66,6 +67,9 @@ func (f *failingRequest) isLasting() bool {
 type BucketMonitor struct {
 	store    bucket.Store
 	executor task.Executor
+	self     clustermap.Incarnation
+	// probeCount belongs to the event loop.
+	probeCount uint64
 
 	mutex sync.Mutex
 	// now is the time of the last Tick, since tasks have no clock.
@@ -79,9 +83,9 @@ type BucketMonitor struct {
 	observedUntil time.Duration
 }
 
-// NewBucketMonitor returns a monitor of store.
-func NewBucketMonitor(store bucket.Store, executor task.Executor) *BucketMonitor {
-	return &BucketMonitor{store: store, executor: executor, now: executor.Now()}
+// NewBucketMonitor returns the monitor of store for the process self.
+func NewBucketMonitor(store bucket.Store, executor task.Executor, self clustermap.Incarnation) *BucketMonitor {
+	return &BucketMonitor{store: store, executor: executor, self: self, now: executor.Now()}
 }
 
 // Get implements bucket.Store.
@@ -163,18 +167,21 @@ func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key s
 
 // startProbe sends a request that changes nothing, but meets the same policy and faults as one for key.
 func (m *BucketMonitor) startProbe(method method, priority bucket.Priority, key string, done func()) {
+	// No two probes write one key, since a store may allow that only once a second.
+	m.probeCount++
+	probeKey := fmt.Sprintf("%s.%v-%d%s", key, m.self, m.probeCount, ProbeSuffix)
 	m.executor.Spawn(func(ctx context.Context) func() {
 		ctx = bucket.WithPriority(ctx, priority)
 		m.observeRequest(ctx, method, key, func() (err error) {
 			switch method {
 			case methodPut:
-				_, err = m.store.Put(ctx, key+ProbeSuffix, []byte(ProbeSuffix), bucket.UnmatchedETag)
+				_, err = m.store.Put(ctx, probeKey, []byte(ProbeSuffix), bucket.UnmatchedETag)
 			case methodGet:
 				_, err = m.store.Get(ctx, key, bucket.Range{Length: 1})
 			case methodList:
-				_, err = m.store.List(ctx, key+ProbeSuffix)
+				_, err = m.store.List(ctx, probeKey)
 			default:
-				err = m.store.Delete(ctx, []string{key + ProbeSuffix})
+				err = m.store.Delete(ctx, []string{probeKey})
 			}
 			return err
 		})

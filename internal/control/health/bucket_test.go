@@ -3,12 +3,15 @@ package health
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/memstore"
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/task/tasktest"
 )
@@ -20,18 +23,19 @@ type monitorFixture struct {
 	monitor      *BucketMonitor
 	deniedPrefix string
 	putCount     int
+	putKeys      []string
 	// flushLatency delays the PUTs of flushes.
 	flushLatency time.Duration
 }
 
 func newMonitorFixture(deniedPrefix string) *monitorFixture {
 	f := &monitorFixture{Store: memstore.New(), deniedPrefix: deniedPrefix}
-	f.monitor = NewBucketMonitor(f, &f.executor)
+	f.monitor = NewBucketMonitor(f, &f.executor, 1)
 	return f
 }
 
 func (f *monitorFixture) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
-	f.putCount++
+	f.putCount, f.putKeys = f.putCount+1, append(f.putKeys, key)
 	if bucket.GetPriority(ctx) == bucket.PriorityFlush {
 		f.advance(f.flushLatency)
 	}
@@ -116,5 +120,22 @@ func TestSlowFlushesReplaceProbes(t *testing.T) {
 	if f.putCount != flushCount || !f.monitor.IsReachable() {
 		t.Errorf("reachable is %v after %d PUTs, expected true after %d",
 			f.monitor.IsReachable(), f.putCount, flushCount)
+	}
+}
+
+// R2 and GCS allow one write a second to a key.
+func TestNoTwoProbesOfClusterWriteOneKey(t *testing.T) {
+	f := newMonitorFixture("map/")
+	for process := range clustermap.Incarnation(3) {
+		f.monitor = NewBucketMonitor(f, &f.executor, process+1)
+		_, _ = f.monitor.Put(t.Context(), fmt.Sprint("map/", process), nil, "")
+		for range 3 {
+			f.monitor.RefreshReachability(nil)
+			f.advance(reachabilityProbeInterval)
+		}
+	}
+	slices.Sort(f.putKeys)
+	if distinctCount := len(slices.Compact(slices.Clone(f.putKeys))); distinctCount != f.putCount || f.putCount < 12 {
+		t.Errorf("the PUTs had the keys %v, expected at least 12, all distinct", f.putKeys)
 	}
 }
