@@ -220,9 +220,9 @@ func newListQuery(account, collection string, options ListOptions) (record.Query
 }
 
 func newQueryCall(query *record.Query, deadline time.Time) (*call, error) {
-	// A longer call gets the owner's default for each attempt.
+	// A longer call gets the owner's default for each attempt, except atomic reads, whose repeat begins anew.
 	query.Timeout = time.Until(cmp.Or(deadline, noDeadline))
-	if query.Timeout > record.DefaultQueryTimeout {
+	if query.Timeout > record.DefaultQueryTimeout && query.Kind != record.QueryAtomic {
 		query.Timeout = 0
 	}
 	query.AcceptsExpiry = true

@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/changelog"
 	"github.com/wuhollow/qshard/internal/storage/dedupe"
 	"github.com/wuhollow/qshard/internal/storage/erasure"
+	"github.com/wuhollow/qshard/internal/storage/evaluation"
 	"github.com/wuhollow/qshard/internal/storage/garbage"
 	"github.com/wuhollow/qshard/internal/storage/pipeline"
 	"github.com/wuhollow/qshard/internal/storage/reader"
@@ -80,6 +81,7 @@ type Engine struct {
 	tableCount uint64
 
 	requests      dedupe.Index
+	lookups       evaluation.ProgressSet
 	memtableBytes int64
 	// corruptBytes of memtableBytes do not count against the limit. See getUsedBytes.
 	corruptBytes int64
@@ -166,6 +168,7 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.maybeEvictRequests()
 	e.pressure.observe(now)
 	e.reads.Tick(now)
+	e.lookups.Tick(now, e.config.MemtableLimitBytes/8)
 	for _, s := range e.shards {
 		s.reads.Tick(now)
 	}
@@ -199,14 +202,14 @@ func (e *Engine) YieldRewrites() { e.pipelines.CompactionWindow.Yield(e.executor
 // have capacity even if one of them had filled the memory.
 func (e *Engine) getUsedBytes() int64 {
 	return e.memtableBytes - min(e.corruptBytes, e.memtableBytes) + e.requests.SizeBytes() +
-		e.reads.GetPinnedBytes() + min(e.deletionBytes, e.getDeletionBudget())
+		e.reads.GetPinnedBytes() + e.lookups.GetIdleBytes() + min(e.deletionBytes, e.getDeletionBudget())
 }
 
 // FreeBytes returns the unused part of MemtableLimitBytes. The caller must refuse writes as it
 // nears 0, because Apply never does.
 func (e *Engine) FreeBytes() int64 { return e.config.MemtableLimitBytes - e.getUsedBytes() }
 
-// CanCheckpointsFreeMemory is false if only request IDs, snapshots and the entries of postponed checkpoints use
+// CanCheckpointsFreeMemory is false if only request IDs, reads, lookups and the entries of postponed checkpoints use
 // MemtableLimitBytes.
 func (e *Engine) CanCheckpointsFreeMemory() bool {
 	return slices.ContainsFunc(e.shards, func(s *Shard) bool {

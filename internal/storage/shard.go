@@ -94,6 +94,7 @@ func (e *Engine) Open(
 	s.changelog = e.changelog.NewShard(shard, store{s}, &s.reads)
 	s.evaluator = evaluation.NewEvaluator(evaluation.Config{
 		Store: store{s}, Reads: &s.reads, Base: base, Requests: &e.requests, Scope: dedupe.Scope(e.openCount),
+		Progress: &e.lookups,
 	})
 	e.shards = append(e.shards, s)
 	e.detectPause()
@@ -275,6 +276,7 @@ func (s *Shard) retireMemtables(next *manifest.Manifest) {
 	s.evaluator.RebaseLookups(s.frozen[:count], coveredIndex)
 	for _, retired := range s.frozen[:count] {
 		s.addMemtableBytes(-retired.SizeBytes())
+		s.reads.RetireMemtable(retired)
 		s.changelog.KeepTail(retired)
 	}
 	s.frozen = slices.Delete(s.frozen, 0, count)

@@ -104,8 +104,8 @@ type Query struct {
 	// releases ignore in the kinds that name an account.
 	AcceptsExpiry bool
 	// AcceptsCursorRow lets a QueryRecords, QueryCollections or QueryExport end its page early while many records
-	// expire; see NewCursorRow. It is encoded in a field that earlier releases ignore in that kind: in the first as a
-	// Snapshot of 1, and in the others as Reverse.
+	// expire; see NewCursorRow. A slow QueryCollections may end early too. It is encoded in a field that earlier
+	// releases ignore in that kind: in the first as a Snapshot of 1, and in the others as Reverse.
 	AcceptsCursorRow bool
 	// NowMs is not encoded. It is the owner's time at the arrival of the query, by which records are due.
 	NowMs int64

@@ -146,7 +146,7 @@ func (e *Evaluator) checkConditions(write *record.Write, account *accountState, 
 	if !write.IfUnchangedAfter.IsZero() && !e.isUnchanged(write, account.view.Memtables) {
 		return Verdict{Kind: VerdictConditionFailed, OperationIndex: record.NoOperation}
 	}
-	account.maybeUseLookup(write.Account)
+	account.maybeUseLookup()
 	if isSatisfied, err := account.satisfiesAccountConditions(write); err != nil {
 		return e.describeError(err)
 	} else if !isSatisfied {

@@ -29,9 +29,10 @@ type Evaluator struct {
 	// Inherited requests before omittedBeforeMs may be only in the memtables, like evicted ones.
 	omittedBeforeMs int64
 
-	store   Store
-	reads   *reads.Shard
-	lookups []*Lookup
+	store    Store
+	reads    *reads.Shard
+	lookups  []*Lookup
+	progress *ProgressSet
 }
 
 // Config configures an Evaluator.
@@ -43,12 +44,14 @@ type Config struct {
 	// Requests is shared by all shards, and Scope is unique in it.
 	Requests *dedupe.Index
 	Scope    dedupe.Scope
+	// Progress is shared by all shards too.
+	Progress *ProgressSet
 }
 
 // NewEvaluator returns an Evaluator by value, so that it can share its Store's cache lines. It must not move once used.
 func NewEvaluator(config Config) Evaluator {
 	e := Evaluator{requests: config.Requests, scope: config.Scope, store: config.Store, reads: config.Reads}
-	e.baseRequestTimeMs = config.Base.MaxRequestTimeMs
+	e.progress, e.baseRequestTimeMs = config.Progress, config.Base.MaxRequestTimeMs
 	if config.Base.Position.IsZero() {
 		e.baseRequestTimeMs = math.MinInt64
 	}

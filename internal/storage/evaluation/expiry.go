@@ -107,7 +107,7 @@ func (e *Evaluator) FindExpired(probe *record.Write, lookup *Lookup) Verdict {
 	e.beginAccount(&account, probe, lookup)
 	defer e.reads.ReleaseView(&account.view)
 	account.clock.DueMs = account.clock.DeletableMs
-	account.maybeUseLookup(probe.Account)
+	account.maybeUseLookup()
 	for index, operation := range probe.Operations() {
 		key := row.Key{Account: probe.Account, Collection: operation.Collection, Name: operation.Key}
 		if _, err := account.findRecord(index, &key, operation.Kind); err != nil {

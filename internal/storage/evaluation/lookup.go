@@ -1,6 +1,7 @@
 package evaluation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -12,21 +13,24 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// maxLookupParallelism bounds the tasks among which a lookup divides its conditions.
-const maxLookupParallelism = 16
+const (
+	// maxLookupParallelism bounds the tasks among which a lookup divides its conditions.
+	maxLookupParallelism = 16
+	// staleIndex is the coveredIndex of no shard.
+	staleIndex = math.MaxUint64
+)
 
-// Lookup is what Evaluate needs from the tables for one write, as of the instant of Prefetch.
-//
-// Writes since then are in the memtables. While the lookup runs it keeps those that a checkpoint
-// retires, so it is never stale when it arrives, however often the shard is checkpointed.
+// Lookup is what Evaluate needs from the tables for one write, as of the checkpoint at coveredIndex or later.
+// Writes since then are in the memtables. See progress for the checkpoints while it runs.
 type Lookup struct {
 	// BucketWait is the duration of the lookup's attempts that made GETs.
 	BucketWait time.Duration
 
 	evaluator *Evaluator
 	write     *record.Write
-	// next is the earliest revision that the write can get.
-	next record.Revision
+	// next is the revision of the entry after startIndex.
+	next       record.Revision
+	startIndex uint64
 
 	// request is valid until the index evicts more than the evictedCount at the lookup's end.
 	request reader.StoredRequest
@@ -43,43 +47,72 @@ type Lookup struct {
 	// at next on, or one without a name.
 	firstRecords []row.Row
 
-	// retired has, in log order, the account's memtables from the lookup's instant to coveredIndex.
-	retired      []*memtable.Memtable
+	// task and progress are those of a running Prefetch.
+	task         *reads.Task
+	progress     *progress
 	coveredIndex uint64
 	// searchedIndex, unless 0, is the end of the frozen memtables that a DetachedLookup has searched.
 	searchedIndex uint64
 }
 
 // Prefetch reads what Evaluate needs for write, and calls done later, on the loop. write must stay
-// valid until then. next is as for Evaluate.
+// valid until then. next is as for Evaluate. After a failure, the next call with the same conditions resumes.
 func (e *Evaluator) Prefetch(write *record.Write, next record.Revision, done func(*Lookup, *record.Error)) {
-	lookup := &Lookup{evaluator: e, write: write, next: next}
+	lookup := &Lookup{evaluator: e, write: write, next: next, startIndex: e.store.GetState().Applied.Index}
 	e.lookups = append(e.lookups, lookup)
-	t := &reads.Task{Prepare: lookup.prepare}
-	t.Done = func(failure *record.Error) {
+	lookup.task = &reads.Task{Prepare: lookup.prepare, Done: func(failure *record.Error) {
 		e.lookups = slices.DeleteFunc(e.lookups, func(other *Lookup) bool { return other == lookup })
-		lookup.evictedCount = e.requests.EvictedCount()
-		lookup.write, lookup.BucketWait = nil, t.GetBucketWait()
+		if failure == nil {
+			lookup.progress.copyResults(lookup)
+		}
+		lookup.releaseProgress(failure != nil)
+		lookup.evictedCount, lookup.BucketWait = e.requests.EvictedCount(), lookup.task.GetBucketWait()
+		lookup.write, lookup.task = nil, nil
 		if failure != nil {
 			done(nil, failure)
 		} else {
 			done(lookup, nil)
 		}
+	}}
+	e.reads.StartTask(lookup.task, write.Account, record.DefaultQueryTimeout)
+}
+
+func (l *Lookup) releaseProgress(isInterrupted bool) {
+	if l.progress != nil {
+		l.evaluator.progress.release(l.progress, isInterrupted)
+		l.progress = nil
 	}
-	e.reads.StartTask(t, write.Account, record.DefaultQueryTimeout)
+}
+
+// acquireProgress keeps that of the previous attempt, unless it is stale.
+func (l *Lookup) acquireProgress(state *reads.State) {
+	if l.progress != nil && l.progress.coveredIndex == state.CoveredIndex {
+		return
+	}
+	l.releaseProgress(false)
+	created := newProgress(l.write)
+	created.scope, created.coveredIndex = l.evaluator.scope, state.CoveredIndex
+	created.next, created.startIndex = l.next, state.Applied.Index
+	created.next.Position.Index += state.Applied.Index - l.startIndex
+	l.progress = l.evaluator.progress.acquire(created)
 }
 
 func (l *Lookup) prepare() (reads.TableRead, *record.Error) {
-	e, write := l.evaluator, l.write
-	l.retired, l.coveredIndex = nil, e.store.GetState().CoveredIndex
-	view, key := e.reads.GetDetachedView(write.Account), dedupe.NewKey(write.ID, record.HashAccount(write.Account))
+	e, write, state := l.evaluator, l.write, l.evaluator.store.GetState()
+	l.acquireProgress(&state)
+	view, key := l.task.AcquireView(), dedupe.NewKey(write.ID, record.HashAccount(write.Account))
 	_, l.isIndexedRequest = e.requests.Find(e.scope, key)
 	isProbe := write.ID == record.RequestID{}
 	needsRequest := !isProbe && (l.isIndexedRequest || e.mayPrecedeBase(key) || e.mayBeEvicted(key))
-	recentRequests, clock := e.listMemtableRequests(), e.reads.GetExpiryClock()
+	var recentRequests []memtableRequests
+	if needsRequest {
+		recentRequests = e.listMemtableRequests()
+	}
+	clock, p, next := e.reads.GetExpiryClock(), l.progress, l.progress.getNextRevision(state.Applied.Index)
 	return func(source *reader.Source) (err error) {
 		if needsRequest {
-			l.request = searchMemtables(recentRequests, key)
+			// No memtable of another account may stay reachable during a GET.
+			l.request, recentRequests = searchMemtables(recentRequests, key), nil
 		}
 		if needsRequest && !l.request.IsFound {
 			l.request, err = findStoredRequest(source, view.Manifest, write, key)
@@ -91,76 +124,72 @@ func (l *Lookup) prepare() (reads.TableRead, *record.Error) {
 			err = l.expiry.search(source, &view, write, l.accountRevision, clock.DueMs)
 		}
 		if err == nil {
-			err = l.findRecords(source, &view, clock.DeletableMs)
+			err = p.findRecords(source, &view, next, clock.DeletableMs)
 		}
 		return err
 	}, nil
 }
 
-func (l *Lookup) findRecords(source *reader.Source, view *reader.View, nowMs int64) error {
-	type condition struct {
-		operationIndex int
-		kind           record.OperationKind
-		// Only an append has bounds.End.
-		bounds row.Range
-	}
-	var conditions []condition
-	for index, operation := range l.write.Operations() {
-		key := row.Key{Account: l.write.Account, Collection: operation.Collection, Name: operation.Key}
-		bounds := row.Range{Start: key}
-		if operation.Kind == record.OperationAppend {
-			bounds = getAppendRange(l.write.Account, &operation, l.next, index)
-		}
-		if readsRecord(&operation) {
-			conditions = append(conditions, condition{index, operation.Kind, bounds})
-		}
-	}
+// findRecords is task code. It searches for the conditions that no other attempt has.
+func (p *progress) findRecords(source *reader.Source, view *reader.View, next record.Revision, nowMs int64) error {
+	conditions := p.listUnsearched()
 	if len(conditions) == 0 {
 		return nil
 	}
-	l.records = make([]recordState, l.write.OperationCount)
-	if l.write.HasOperation(record.OperationAppend) {
-		l.firstRecords = make([]row.Row, l.write.OperationCount)
-	}
 	// Adjacent keys go to one task, since they tend to share blocks.
-	slices.SortFunc(conditions, func(a, b condition) int { return a.bounds.Start.Compare(&b.bounds.Start) })
 	groups := slices.Collect(slices.Chunk(conditions, (len(conditions)+maxLookupParallelism-1)/maxLookupParallelism))
 	return source.RunParallel(len(groups), func(source *reader.Source, groupIndex int) (err error) {
 		var search recordSearch
-		for _, next := range groups[groupIndex] {
-			if index := next.operationIndex; next.kind == record.OperationAppend {
-				if !search.covers(&next.bounds) {
-					search.bounds = next.bounds
+		for _, c := range groups[groupIndex] {
+			var stored recordState
+			var firstRecord row.Row
+			if p.isSearched(c) {
+				continue
+			} else if c.kind != record.OperationAppend {
+				stored, err = readRecordState(source, view, new(c.getKey(p.account)), c.kind)
+			} else {
+				if bounds := c.getAppendRange(p.account, next); !search.covers(&bounds) {
+					search.bounds = bounds
 					search.found, err = view.FindFirstRecord(source, &search.bounds, nowMs)
 				}
-				l.firstRecords[index] = search.found
-			} else {
-				l.records[index], err = readRecordState(source, view, &next.bounds.Start, next.kind)
+				firstRecord = search.found
 			}
 			if err != nil {
 				return err
 			}
+			p.saveResult(c, stored, firstRecord)
 		}
 		return nil
 	})
 }
 
-// RebaseLookups hands the running lookups the memtables that a manifest through coveredIndex retires.
+// RebaseLookups gives the lookups' progress the memtables that a manifest through coveredIndex retires.
 func (e *Evaluator) RebaseLookups(retired []*memtable.Memtable, coveredIndex uint64) {
 	state := e.store.GetState()
 	// Entries that the manifest covers before they are applied never reach a memtable.
 	if coveredIndex > state.Applied.Index {
 		return
 	}
-	for _, lookup := range e.lookups {
-		if lookup.coveredIndex != state.CoveredIndex {
-			continue
+	rebase := func(p *progress) {
+		if p.coveredIndex != state.CoveredIndex {
+			return
 		}
-		lookup.coveredIndex = coveredIndex
 		for _, frozen := range retired {
-			if _, isPresent := frozen.FindAccount(memtable.NewAccountKey(lookup.write.Account)); isPresent {
-				lookup.retired = append(lookup.retired, frozen)
+			if !p.rebase(frozen, state.Applied.Index) {
+				p.coveredIndex = staleIndex
+				return
 			}
+		}
+		p.coveredIndex = coveredIndex
+	}
+	for _, lookup := range e.lookups {
+		if p := lookup.progress; p != nil && !p.isShared() {
+			rebase(p)
+		}
+	}
+	for _, p := range e.progress.shared {
+		if p.scope == e.scope {
+			rebase(p)
 		}
 	}
 }

@@ -1,11 +1,8 @@
 package evaluation
 
 import (
-	"slices"
-
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
-	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/reads"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -67,12 +64,9 @@ type accountState struct {
 }
 
 // maybeUseLookup reads lookup instead of the tables. What the memtables do not decide has not changed since it began.
-func (a *accountState) maybeUseLookup(account []byte) {
+func (a *accountState) maybeUseLookup() {
 	if a.lookup == nil {
 		return
-	}
-	for _, retired := range slices.Backward(a.lookup.retired) {
-		a.view.AddMemtable(retired, memtable.NewAccountKey(account))
 	}
 	a.tables, a.view.Manifest = a.view.Manifest, nil
 }

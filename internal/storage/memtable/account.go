@@ -119,6 +119,32 @@ func (a *Account) Detach(buffer []uint32) []uint32 {
 	return extended
 }
 
+// CopyRows makes a independent of its memtable's memory, unless that takes maxBytes or more.
+func (a *Account) CopyRows(maxBytes int64) (sizeBytes int64, isCopied bool) {
+	if sizeBytes = int64(len(a.rows.order)) * rowOverheadBytes; sizeBytes >= maxBytes {
+		return 0, false
+	}
+	var copied sortedRows
+	entryNumbers := map[uint32]uint32{}
+	for index, rowNumber := range a.rows.order {
+		location := a.rows.locations[rowNumber]
+		if _, isPresent := entryNumbers[location.entry]; !isPresent {
+			entry := a.rows.entries[location.entry]
+			if sizeBytes += int64(len(entry)) + entryOverheadBytes; sizeBytes >= maxBytes {
+				return 0, false
+			}
+			entryNumbers[location.entry], copied.entries = uint32(len(copied.entries)), append(copied.entries, entry)
+		}
+		location.entry = entryNumbers[location.entry]
+		copied.locations, copied.order = append(copied.locations, location), append(copied.order, uint32(index))
+	}
+	for index, entry := range copied.entries {
+		copied.entries[index] = bytes.Clone(entry)
+	}
+	a.rows = copied
+	return sizeBytes, true
+}
+
 // GetAccountRow returns the account row.
 func (a *Account) GetAccountRow() row.Row {
 	return row.Row{Key: row.Key{Account: a.Name}, Revision: a.Revision, DeletionIndex: a.DeletionIndex}

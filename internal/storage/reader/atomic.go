@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 var errAtomicPageTooLarge = record.Errorf(record.CodeTooLarge,
@@ -21,12 +22,15 @@ func (w *pageWriter) writeAtomicReads() error {
 	if err == nil {
 		err = w.checkAccountUnexpired()
 	}
-	if err == nil && w.source.canBlock() {
-		err = w.view.fetchRecords(w.source, reads)
+	var parts [][]byte
+	if err == nil && w.source.canBlock() && len(reads) > 1 {
+		parts, err = w.readPartsInParallel(reads)
 	}
 	var page []byte
 	for index, start := 0, len(w.data); index < len(reads) && err == nil; index++ {
-		if page, err = w.readPart(page[:0], &reads[index]); err != nil {
+		if parts != nil && parts[index] != nil {
+			page, parts[index] = parts[index], nil
+		} else if page, err = w.readPart(page[:0], &reads[index]); err != nil {
 			break
 		}
 		switch sizeBytes := len(w.data) + len(page) + maxRowOverheadBytes; {
@@ -56,29 +60,48 @@ func (w *pageWriter) readPart(dst []byte, read *record.Query) ([]byte, error) {
 	return record.AppendPageTrailer(part.data, record.Position{}, 0, part.hasMore), err
 }
 
-// fetchRecords brings the records of the gets among reads into the caches, in parallel. Otherwise each that needs the
-// bucket would take a round of GETs.
-func (v *View) fetchRecords(s *Source, reads []record.Query) error {
-	var keys []row.Key
-	for _, read := range reads {
-		if read.Kind == record.QueryRecord {
-			keys = append(keys, row.Key{Account: read.Account, Collection: read.Collection, Name: read.Key})
+// readPartsInParallel returns the results of readPart, since each that needs the bucket takes rounds of GETs. It leaves
+// nil for the reads that meet expired records or an unknown empty range, whose state the whole page shares.
+func (w *pageWriter) readPartsInParallel(reads []record.Query) ([][]byte, error) {
+	parts, order, keys := make([][]byte, len(reads)), make([]int, len(reads)), make([]row.Key, len(reads))
+	for index, read := range reads {
+		order[index], keys[index] = index, row.Key{Collection: read.Collection, Name: read.Key}
+		if read.Kind == record.QueryRecords {
+			keys[index].Name = getListRange(&read).Start.Name
 		}
-	}
-	if len(keys) < 2 {
-		return nil
 	}
 	// Adjacent keys go to one task, since they tend to share blocks.
-	slices.SortFunc(keys, func(a, b row.Key) int { return a.Compare(&b) })
-	groups := slices.Collect(slices.Chunk(keys, (len(keys)+lookupParallelism-1)/lookupParallelism))
-	var valueBytes atomic.Int64
-	return s.RunParallel(len(groups), func(source *Source, index int) error {
-		for _, key := range groups[index] {
-			found, err := v.FindRecord(source, &key)
-			if err != nil || valueBytes.Add(int64(len(found.Value))) > record.MaxAtomicPageBytes {
+	slices.SortFunc(order, func(a, b int) int { return keys[a].Compare(&keys[b]) })
+	groups := slices.Collect(slices.Chunk(order, (len(order)+lookupParallelism-1)/lookupParallelism))
+	firstExpiriesMs := make([]int64, len(groups))
+	var sizeBytes atomic.Int64
+	err := w.source.RunParallel(len(groups), func(source *Source, groupIndex int) error {
+		for _, index := range groups[groupIndex] {
+			source.limitParallelBytes()
+			writer := pageWriter{Request: w.Request, source: source, view: w.view}
+			writer.Recorder = nil
+			page, err := writer.readPart([]byte{}, &reads[index])
+			switch {
+			case writer.due != nil:
+				// The page will be read again.
+				return nil
+			case errors.Is(err, ErrUnknownEmptyRange):
+			case err != nil:
 				return err
+			case sizeBytes.Add(int64(len(page))) > record.MaxAtomicPageBytes:
+				return errAtomicPageTooLarge
+			default:
+				parts[index] = page
 			}
 		}
+		firstExpiriesMs[groupIndex] = source.firstExpiryMs
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	for _, expiresAtMs := range firstExpiriesMs {
+		w.source.firstExpiryMs = table.SelectFirstExpiry(w.source.firstExpiryMs, expiresAtMs)
+	}
+	return parts, w.source.reservePage(2 * sizeBytes.Load())
 }

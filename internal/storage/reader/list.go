@@ -153,11 +153,16 @@ func (w *pageWriter) closeEmptyRange() {
 	w.gapCost = 0
 }
 
-// writeCollections seeks past each collection, so its cost does not depend on their sizes.
+// writeCollections seeks past each collection, so its cost does not depend on their sizes. Each seek needs the result
+// of the previous one and may take GETs, so a page that is late ends early.
 func (w *pageWriter) writeCollections() error {
 	bounds := getAccountRange(w.Query.Account, w.Query.Collection, row.MaxName)
 	layers, err := w.view.appendLayers(nil, w.source, &bounds.Start)
 	for err == nil && !w.hasMore {
+		if w.rowCount > 0 && w.IsLate != nil && w.IsLate.Load() {
+			w.hasMore = true
+			break
+		}
 		c := &scan{source: w.source, layers: layers, bounds: bounds, expectedRowCount: 1, isKeysOnly: true}
 		var first *row.Row
 		first, err = c.open(w.view.Memtables).Next()

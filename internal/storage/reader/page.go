@@ -2,6 +2,7 @@ package reader
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -45,6 +46,8 @@ type Request struct {
 	// EarlyCursor, unless nil, ends the page before the next expired record, instead of with a DueError. It is the
 	// last key of the read's previous one.
 	EarlyCursor *row.Key
+	// IsLate, unless nil, becomes true when a page of collections should end with the rows that it has.
+	IsLate *atomic.Bool
 }
 
 // pageWriter appends rows to a page until it reaches its limits.

@@ -32,6 +32,7 @@ func (r *PendingRead) prepareAccountList() TableRead {
 	if state.Active != nil {
 		memtables = append(memtables, state.Active.Snapshot())
 	}
+	r.task.pinAllMemtables()
 	query := r.query
 	if len(query.Account) == 0 {
 		query.Account = record.FirstUserAccountCursor

@@ -92,6 +92,9 @@ func (r *PendingRead) canEndEarly() bool { return r.query.AcceptsCursorRow && r.
 // newRequest returns that of the next attempt, without a snapshot.
 func (r *PendingRead) newRequest() reader.Request {
 	request := reader.Request{Query: &r.query, Recorder: r.recorder, SkipsAccountExpiry: r.hasMetDue}
+	if r.query.AcceptsCursorRow {
+		request.IsLate = &r.task.isLate
+	}
 	if r.omitsDue && r.query.Kind == record.QueryExport {
 		request.OmittedThrough = &row.Everything.End
 	} else if r.continuesExport() {

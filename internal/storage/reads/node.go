@@ -23,7 +23,7 @@ type Config struct {
 	Limits reader.Limits
 	// SnapshotTimeout is the longest pause between two pages of an export.
 	SnapshotTimeout time.Duration
-	// MaxPinnedBytes bounds the retired memtables that snapshots keep in memory.
+	// MaxPinnedBytes bounds the retired memtables that snapshots keep in memory. Tasks that keep as much are restarted.
 	MaxPinnedBytes int64
 }
 
@@ -42,6 +42,7 @@ type Node struct {
 	callers       map[Caller]*Task
 	coldReadCount int64
 	snapshots     snapshotSet
+	pins          pinSet
 	accountLists  limiter.Queue
 	emptyRanges   emptyRangeSet
 	expiryBounds  map[expiryBoundKey]reader.ExpiryBound
@@ -54,6 +55,7 @@ func NewNode(config Config) *Node {
 	return &Node{
 		config: config, cachedSource: reader.NewCachedSource(config.Cache), pool: reader.NewPool(config.Limits),
 		pending: map[*Task]struct{}{}, callers: map[Caller]*Task{}, taskCountByAccount: map[uint64]int{},
+		pins:         pinSet{byID: map[memtableID]*memtablePin{}},
 		accountLists: limiter.Queue{MaxCount: math.MaxInt, MaxBytes: config.Limits.MemoryBytes / accountListDivisor},
 	}
 }
@@ -61,6 +63,10 @@ func NewNode(config Config) *Node {
 // Tick ends the snapshots and tasks that have timed out.
 func (n *Node) Tick(now time.Duration) {
 	n.expireSnapshots(now)
+	n.restartPinningTasks()
+	for t := range n.pending {
+		t.isLate.Store(now >= t.endEarlyAt)
+	}
 	n.cancelPending(func(t *Task) bool { return now >= t.deadline })
 }
 
@@ -81,8 +87,10 @@ func (n *Node) GetBufferBytes() int64 {
 	return n.pool.GetUsedBytes() + n.accountLists.GetUsedBytes() + n.emptyRanges.sizeBytes
 }
 
-// GetPinnedBytes returns the size of the retired memtables that snapshots keep.
-func (n *Node) GetPinnedBytes() int64 { return n.snapshots.pinnedBytes }
+// GetPinnedBytes returns the size of the retired memtables that snapshots and tasks keep, and of the tasks' copies.
+func (n *Node) GetPinnedBytes() int64 {
+	return n.snapshots.pinnedBytes + n.pins.retiredBytes + n.pins.copiedBytes
+}
 
 // HasLastReadUsedDisk reports whether the Read that has just returned took bytes from the disk cache.
 func (n *Node) HasLastReadUsedDisk() bool { return n.cachedSource.HasUsedDisk() }

@@ -87,7 +87,7 @@ func (r *PendingRead) Start(done func(page []byte, failure *record.Error)) {
 func (r *PendingRead) startTask(timeout time.Duration, done func(page []byte, failure *record.Error)) {
 	r.task = Task{
 		Caller: r.Caller, Prepare: r.prepare, Observe: r.observeAttempt, Intercept: r.maybeDeleteDue,
-		NeedsOwnManifest: r.query.Kind == record.QueryExport,
+		NeedsOwnManifest: r.query.Kind == record.QueryExport, endEarlyAt: r.endEarlyAt,
 		Done: func(failure *record.Error) {
 			r.updateSnapshot(failure)
 			r.releaseAccountList()
@@ -129,12 +129,15 @@ func (r *PendingRead) prepare() (TableRead, *record.Error) {
 	var view reader.View
 	request := r.newRequest()
 	if query.Kind != record.QueryExport {
-		view = s.GetDetachedView(query.Account)
+		view = r.task.AcquireView()
 	} else if failure := r.acquireSnapshot(); failure != nil {
 		return nil, failure
 	} else {
 		view, request.Snapshot, query.NowMs = r.snapshot.view, r.snapshot.id, r.snapshot.nowMs
 		request.SnapshotRevision = r.snapshot.revision
+		for _, part := range view.Memtables {
+			r.task.pinMemtable(part.FirstIndex)
+		}
 	}
 	return func(source *reader.Source) (err error) {
 		r.page, r.hasMore, err = view.AppendPage(nil, source, request)

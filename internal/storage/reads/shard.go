@@ -129,8 +129,8 @@ func (s *Shard) ReleaseView(view *reader.View) {
 	s.node.viewScratch, *view = view.Memtables, reader.View{}
 }
 
-// GetDetachedView returns the current state of an account, for a task.
-func (s *Shard) GetDetachedView(account []byte) (view reader.View) {
+// getDetachedView returns the current state of an account, for a task. The caller must count its memtables.
+func (s *Shard) getDetachedView(account []byte) (view reader.View) {
 	s.fillView(&view, bytes.Clone(account))
 	view.EmptyRanges = view.EmptyRanges.Clone()
 	// Only the newest part can be in the active memtable.

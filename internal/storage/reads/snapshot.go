@@ -57,10 +57,6 @@ func (s *snapshot) pinsMemtables() bool { return s.isDetached && len(s.view.Memt
 
 // updatePinnedBytes counts each memtable once, at the largest size that a snapshot has seen.
 func (s *snapshotSet) updatePinnedBytes() {
-	type memtableID struct {
-		shard      *Shard
-		firstIndex uint64
-	}
 	countedBytes := map[memtableID]int64{}
 	s.pinnedBytes = 0
 	for _, held := range s.all {
@@ -105,7 +101,7 @@ func (s *Shard) createSnapshot(account []byte) *snapshot {
 	created := &snapshot{
 		// The epoch keeps another owner from mistaking the ID for one of its own.
 		id: uint64(state.Epoch)<<32 | uint64(set.createdCount), shard: s, account: bytes.Clone(account),
-		index: max(state.Applied.Index, state.CoveredIndex), view: s.GetDetachedView(account), deadline: math.MaxInt64,
+		index: max(state.Applied.Index, state.CoveredIndex), view: s.getDetachedView(account), deadline: math.MaxInt64,
 	}
 	set.all = append(set.all, created)
 	return created
@@ -133,6 +129,12 @@ func (n *Node) releaseSnapshots(isReleased func(*snapshot) bool) {
 		n.snapshots.updatePinnedBytes()
 	}
 	for _, held := range released {
+		if held.isDetached {
+			// A page may still be running.
+			for _, part := range held.view.Memtables {
+				n.pins.charge(memtableID{held.shard, part.FirstIndex}, part.PinnedBytes)
+			}
+		}
 		held.shard.store.DeleteUnpinnedTables()
 	}
 }

@@ -3,6 +3,7 @@ package reads
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -18,6 +19,8 @@ const (
 )
 
 var errReadEnded = record.Errorf(record.CodeUnavailable, "the read was cancelled or has passed its timeout")
+
+var errRestarted = errors.New("the attempt was restarted to release its memtables")
 
 // ErrReadCancelled ends a read whose caller has left. It is no refusal.
 var ErrReadCancelled = record.Errorf(record.CodeUnavailable, "the read was cancelled")
@@ -82,6 +85,15 @@ type Task struct {
 	account              []byte
 	isCallerDisconnected bool
 	hasUsedDisk          bool
+
+	// pins, copiedBytes and cancelAttempt belong to the running attempt. See pinSet.
+	pins          []*memtablePin
+	copiedBytes   int64
+	cancelAttempt context.CancelFunc
+	wasRestarted  bool
+	// isLate is set at endEarlyAt, for the running attempt to see.
+	endEarlyAt time.Duration
+	isLate     atomic.Bool
 }
 
 // GetBucketWait returns the duration of the attempts that made GETs.
@@ -135,13 +147,20 @@ func (t *Task) Attempt(failure *record.Error) {
 	if read == nil {
 		return
 	}
-	startedAt := n.config.Executor.Now()
+	startedAt, attemptCtx := n.config.Executor.Now(), t.ctx
+	if len(t.pins) > 0 {
+		attemptCtx, t.cancelAttempt = context.WithCancel(t.ctx)
+	}
 	n.config.Executor.Spawn(func(ctx context.Context) func() {
 		defer context.AfterFunc(ctx, t.cancel)()
-		source := reader.NewSource(t.ctx, n.config.Client, n.config.Cache, n.pool)
+		source := reader.NewSource(attemptCtx, n.config.Client, n.config.Cache, n.pool)
 		err := source.Run(read)
 		return func() {
 			source.Close()
+			t.releasePins()
+			if err != nil && attemptCtx.Err() != nil && t.ctx.Err() == nil && !record.IsCorruption(err) {
+				err = errRestarted
+			}
 			if source.HasUsedBucket() {
 				t.bucketWait += n.config.Executor.Now() - startedAt
 				t.noteBucketResult(err)
@@ -163,6 +182,7 @@ func (t *Task) noteBucketResult(err error) {
 	switch {
 	case err == nil || isMissing || isDescribed || isDue || errors.Is(err, reader.ErrUnknownEmptyRange):
 		s.clearReadFailure()
+	case errors.Is(err, errRestarted):
 	case t.ctx.Err() == nil && !errors.Is(err, reader.ErrOverloaded) && !errors.Is(err, bucket.ErrOverloaded):
 		if s.readFailureEndsAt == 0 {
 			s.store.SetReadError(err)
@@ -182,7 +202,7 @@ func (t *Task) endAttempt(err error) {
 	s := t.shard
 	missing, isMissing := errors.AsType[*reader.MissingTableError](err)
 	switch {
-	case t.Observe != nil && t.Observe(err):
+	case t.Observe != nil && t.Observe(err) || errors.Is(err, errRestarted):
 		t.Attempt(nil)
 	case t.Intercept != nil && t.Intercept(err):
 	case isMissing && s.store.GetState().Failure == nil:
