@@ -27,6 +27,8 @@ type connectionTable struct {
 	entries map[net.Conn]*connectionEntry
 	// dataCount includes reservedCount.
 	dataCount, reservedCount int
+	// waitingCount requests are in waitForIdleData.
+	waitingCount int
 	// These hold *connectionEntry, the longest idle first.
 	idleData, idleOthers list.List
 }
@@ -65,7 +67,8 @@ func (t *connectionTable) admitData(connection net.Conn) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entry := t.entries[connection]
-	if entry != nil && !entry.isData && (t.dataCount < t.dataLimit || t.closeLongestIdle(&t.idleData)) {
+	if entry != nil && !entry.isData && (t.hasDataCapacity() || t.waitForIdleData()) &&
+		t.entries[connection] == entry {
 		entry.isData = true
 		t.dataCount++
 	}
@@ -111,6 +114,28 @@ func (t *connectionTable) remove(connection net.Conn) {
 }
 
 // The methods below require the mutex.
+
+func (t *connectionTable) hasDataCapacity() bool {
+	return t.dataCount < t.dataLimit || t.closeLongestIdle(&t.idleData)
+}
+
+// waitForIdleData repeats hasDataCapacity until the connections that are idle now have passed minIdleTime. It releases
+// the mutex meanwhile. Waiting requests leave half of the reserve to probes.
+func (t *connectionTable) waitForIdleData() (hasCapacity bool) {
+	if t.waitingCount >= t.reserveCount/2 {
+		return false
+	}
+	t.waitingCount++
+	for deadline, isLast := time.Now().Add(minIdleTime), false; !hasCapacity && !isLast && t.idleData.Len() > 0; {
+		t.mutex.Unlock()
+		time.Sleep(admissionRetryDelay)
+		t.mutex.Lock()
+		isLast = time.Now().After(deadline)
+		hasCapacity = t.hasDataCapacity()
+	}
+	t.waitingCount--
+	return hasCapacity
+}
 
 func (t *connectionTable) markIdle(entry *connectionEntry, isIdle bool) {
 	idle := &t.idleOthers

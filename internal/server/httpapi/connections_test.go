@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
@@ -62,6 +63,33 @@ func TestLongestIdleConnectionIsEvicted(t *testing.T) {
 		must(io.WriteString(connection, put))
 		e.receive(connection, http.MethodPut, recordPath).expectOK()
 	}
+}
+
+func TestNewDataConnectionWaitsForRecentlyIdleOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := newConnectionTable(1, 2)
+		beginRequest := func() net.Conn {
+			connection, _ := net.Pipe()
+			table.add(t.Context(), connection)
+			table.setIdle(connection, false)
+			return connection
+		}
+		first, second, third := beginRequest(), beginRequest(), beginRequest()
+		startTime := time.Now()
+		if !table.admitData(first) || table.admitData(second) || time.Since(startTime) > 0 {
+			t.Fatal("expected the limit to admit one connection in use, and to refuse the next at once")
+		}
+		table.setIdle(first, true)
+		isAdmitted := make(chan bool)
+		go func() { isAdmitted <- table.admitData(second) }()
+		synctest.Wait()
+		if table.admitData(third) || time.Since(startTime) > 0 {
+			t.Error("a request waited in the half of the reserve that is for probes")
+		}
+		if !<-isAdmitted || time.Since(startTime) < minIdleTime {
+			t.Errorf("after %v, expected the idle connection to be replaced at minIdleTime", time.Since(startTime))
+		}
+	})
 }
 
 func TestConnectionsAreBounded(t *testing.T) {
