@@ -39,6 +39,10 @@ type sdkClient struct {
 	accepted atomic.Pointer[s3.Client]
 	// filePath is that of the credentials file, or empty for static credentials.
 	filePath string
+	// roleCredentials are the last that were retrieved, or nil if those never expire.
+	roleCredentials atomic.Pointer[aws.Credentials]
+	// isReplacing says that a new client is retrieving its first credentials.
+	isReplacing atomic.Bool
 
 	mutex sync.Mutex
 	// fileDigest is that of the file before the last load.
@@ -64,7 +68,7 @@ func (c *sdkClient) readFileDigest() (digest [sha256.Size]byte) {
 }
 
 // needsReload reports whether other credentials may end the failure err. Malformed ones fail in arbitrary ways.
-// But a reload also discards a role's cached credentials, so an outage alone causes none.
+// But a reload also asks a role's source again, so an outage alone causes none.
 func (c *sdkClient) needsReload(err error) bool {
 	switch {
 	case time.Since(c.reloadTime) < minReloadInterval:
@@ -112,7 +116,23 @@ func (s *Store) updateCredentials(ctx context.Context, client *s3.Client, outcom
 		s.logger.Warn("reloading the bucket's credentials failed", "error", err)
 		return
 	}
-	c.Store(s.newSDKClient(sdkConfig))
+	next := s.newSDKClient(sdkConfig)
+	if cached := c.roleCredentials.Load(); cached == nil || cached.Expired() {
+		c.Store(next)
+		return
+	}
+	// The failure may be the bucket's own, and the role's source may be down. So the cached credentials stay in use
+	// until there are others.
+	if c.isReplacing.CompareAndSwap(false, true) {
+		go func() {
+			defer c.isReplacing.Store(false)
+			if _, err := next.Options().Credentials.Retrieve(context.WithoutCancel(ctx)); err != nil {
+				s.logger.Warn("reloading the bucket's credentials failed", "error", err)
+			} else {
+				c.CompareAndSwap(client, next)
+			}
+		}()
+	}
 }
 
 // hasCredentialsFileProfile reports whether AWS_SHARED_CREDENTIALS_FILE names a file with a default
@@ -139,12 +159,21 @@ func isCredentialFailure(err error) bool {
 }
 
 // markedProvider makes its errors recognizable, such as that for a file which was read while it was empty.
-type markedProvider struct{ aws.CredentialsProvider }
+// It also maintains sdkClient.roleCredentials.
+type markedProvider struct {
+	aws.CredentialsProvider
+	roleCredentials *atomic.Pointer[aws.Credentials]
+}
 
 func (p markedProvider) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	credentials, err := p.CredentialsProvider.Retrieve(ctx)
 	if err != nil {
-		err = fmt.Errorf("%w: %w", errNoCredentials, err)
+		return credentials, fmt.Errorf("%w: %w", errNoCredentials, err)
 	}
-	return credentials, err
+	if known := p.roleCredentials.Load(); credentials.CanExpire && (known == nil || *known != credentials) {
+		p.roleCredentials.Store(new(credentials))
+	} else if !credentials.CanExpire && known != nil {
+		p.roleCredentials.Store(nil)
+	}
+	return credentials, nil
 }

@@ -78,16 +78,28 @@ func TestMalformedCredentialsAreReplacedOnceTheFileIsCorrected(t *testing.T) {
 
 // startRoleServer is the only source of credentials. It never answers its first hungCount requests.
 func startRoleServer(t *testing.T, hungCount int64) (requestCount *atomic.Int64) {
+	return startScriptedRoleServer(t, func(number int64) string {
+		if number <= hungCount {
+			<-t.Context().Done()
+		}
+		return "role"
+	})
+}
+
+// startScriptedRoleServer answers its requests, numbered from 1, with the access key of getKey, or fails for "".
+func startScriptedRoleServer(t *testing.T, getKey func(number int64) string) (requestCount *atomic.Int64) {
 	// Without a profile, a loopback endpoint gets placeholder credentials.
 	writeFile(t, isolateCredentials(t, ""), "[default]\n")
 	t.Setenv("AWS_PROFILE", "default")
 	requestCount = new(atomic.Int64)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if requestCount.Add(1) <= hungCount {
-			<-t.Context().Done()
+		key := getKey(requestCount.Add(1))
+		if key == "" {
+			w.WriteHeader(http.StatusNotFound)
+			return
 		}
-		fmt.Fprintf(w, `{"AccessKeyId": "role", "SecretAccessKey": "secret", "Token": "token", "Expiration": %q}`,
-			time.Now().Add(12*time.Hour).Format(time.RFC3339))
+		fmt.Fprintf(w, `{"AccessKeyId": %q, "SecretAccessKey": "secret", "Token": "token", "Expiration": %q}`,
+			key, time.Now().Add(12*time.Hour).Format(time.RFC3339))
 	}))
 	t.Cleanup(server.Close)
 	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", server.URL)
@@ -111,5 +123,29 @@ func TestOutageKeepsTheCachedCredentialsOfARole(t *testing.T) {
 	expectTransient(t, client.WithMaxAttempts(3).Create(t.Context(), "key", nil), "InternalError")
 	if requestCount.Load() != 1 {
 		t.Errorf("the credentials were requested %d times, expected once", requestCount.Load())
+	}
+}
+
+func TestRejectionKeepsTheCredentialsOfARoleUntilThereAreOthers(t *testing.T) {
+	for name, nextKey := range map[string]string{"source is down": "", "role is revoked": "next"} {
+		t.Run(name, func(t *testing.T) {
+			startScriptedRoleServer(t, func(number int64) string {
+				if number == 1 {
+					return "first"
+				}
+				return nextKey
+			})
+			var requestCount atomic.Int64
+			client := openWithStandardCredentials(t, time.Minute, func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("ETag", `"etag"`)
+				isRevoked := nextKey != "" && strings.Contains(r.Header.Get("Authorization"), "Credential=first/")
+				if requestCount.Add(1) == 1 || isRevoked {
+					writeError(w, http.StatusForbidden, "AccessDenied")
+				}
+			})
+			if err := client.WithMaxAttempts(12).Create(t.Context(), "key", nil); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }

@@ -97,7 +97,7 @@ func (s *Store) newSDKClient(sdkConfig aws.Config) *s3.Client {
 			options.Region = cmp.Or(getProfileRegion(sdkConfig), options.Region)
 		}
 		options.HTTPClient = s.httpClient
-		options.Credentials = markedProvider{sdkConfig.Credentials}
+		options.Credentials = markedProvider{sdkConfig.Credentials, &s.sdk.roleCredentials}
 		options.HTTPSignerV4 = expiringSigner{v4.NewSigner(), s}
 		options.Retryer = aws.NopRetryer{}
 		options.AppID = config.ClientName
