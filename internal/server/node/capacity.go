@@ -16,7 +16,7 @@ func (n *node) measureCapacity(blockCache *cache.Cache) (clustermap.Capacity, er
 		ProcessorCount: n.budget.processorCount, MemoryBytes: n.budget.totalBytes,
 		Weight: int(math.Round(n.config.Weight * clustermap.TypicalWeight)),
 	}
-	if blockCache.GetStats().DiskLimitBytes == 0 {
+	if !blockCache.HasDisk() {
 		return capacity, nil
 	}
 	sizeBytes, _, err := sysinfo.GetDiskBytes(n.config.CacheDirectory)
