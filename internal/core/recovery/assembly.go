@@ -36,10 +36,9 @@ type assembly struct {
 	// hasEarlyListing says that a stream was opened from an early listing, which a lost segment cuts short.
 	hasEarlyListing bool
 
-	// source is the peer that was last asked, at fetchedAt for requestedCount entries, or nil once it has replied.
-	source         *peer.Link
-	fetchedAt      time.Duration
-	requestedCount int64
+	// source is the peer that was last asked, at fetchedAt, or nil once it has replied.
+	source    *peer.Link
+	fetchedAt time.Duration
 
 	// streams lists the requested streams, of which pendingStreamCount are not read yet.
 	streams            []clustermap.Incarnation
@@ -205,15 +204,15 @@ func (r *Recovery) maybeFetch() bool {
 		if !a.mayHold(source) || !isReachable(source.link) {
 			continue
 		}
-		if !r.manager.admitFetch(r, source.link) {
-			return true
-		}
 		request := protocol.Fetch{Header: r.header, Last: a.chain.Missing(), AfterIndex: r.checkpoint.Position.Index}
 		if ownEnd := r.getOwnAnswer().End; request.Last.Index > ownEnd.Index {
 			request.AfterIndex = max(request.AfterIndex, ownEnd.Index)
 		}
+		if !r.manager.admitFetch(r, source.link, int64(request.Last.Index-request.AfterIndex)) {
+			return true
+		}
 		source.link.Send(wire.FrameFetch, request.AppendTo)
-		a.source, a.fetchedAt, a.requestedCount = source.link, now, int64(request.Last.Index-request.AfterIndex)
+		a.source, a.fetchedAt = source.link, now
 		return true
 	}
 	// A source that is only busy is still far quicker than the streams.
@@ -230,6 +229,7 @@ func (r *Recovery) HandleFetchReply(from *peer.Link, reply *protocol.Fetch) {
 		return
 	}
 	a.source = nil
+	r.endFetch()
 	if len(fragment.Entries) == 0 || fragment.End() != reply.Last {
 		source.lacking = reply.Last
 		r.Advance()

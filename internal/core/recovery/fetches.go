@@ -22,31 +22,61 @@ func GetReplyBytes(transferBytes, backlogBytes int64) int64 {
 	return max(windowBytes/8-backlogBytes, transferBytes)
 }
 
-// fetchQueue has the recoveries that fetch from source, and those that wait to.
+// fetchQueue has the recoveries that fetch from source, and those that wait to. One iteration of the event loop can
+// admit tens of thousands, so only prune visits the running ones.
 type fetchQueue struct {
-	source           *peer.Link
-	transferBytes    int64
-	running, waiting []*Recovery
-	// The replies of source have had fetchedCount entries with fetchedBytes.
-	fetchedCount, fetchedBytes int64
+	source        *peer.Link
+	transferBytes int64
+	// running includes the fetches that have ended since prune. runningCount and runningBytes do not.
+	running      []*runningFetch
+	runningCount int
+	runningBytes int64
+	waiting      []*Recovery
+	// The replies of source have had fetchedCount entries with fetchedBytes. entryBytes is their mean at the last
+	// prune, or 0.
+	fetchedCount, fetchedBytes, entryBytes int64
 }
 
-// hasCapacity first drops the fetches that were answered, have timed out, or whose recovery has moved on.
+// runningFetch is one request, with the estimated size of its reply. It has ended unless it is its recovery's fetch.
+type runningFetch struct {
+	recovery              *Recovery
+	queue                 *fetchQueue
+	entryCount, sizeBytes int64
+}
+
 func (q *fetchQueue) hasCapacity() bool {
-	q.running = slices.DeleteFunc(q.running, func(r *Recovery) bool {
-		return r.phase != phaseAssembling || r.assembly.source != q.source ||
-			r.getNow()-r.assembly.fetchedAt >= FetchTimeout
-	})
-	return len(q.running) < FetchWindowCount ||
-		q.fetchedCount > 0 && q.estimateRunningBytes() < FetchWindowCount*q.transferBytes
+	return q.runningCount < FetchWindowCount || q.entryBytes > 0 && q.runningBytes < FetchWindowCount*q.transferBytes
 }
 
-func (q *fetchQueue) estimateRunningBytes() (sizeBytes int64) {
-	entryBytes, maxReplyBytes := q.fetchedBytes/q.fetchedCount, GetReplyBytes(q.transferBytes, 0)
-	for _, r := range q.running {
-		sizeBytes += min(r.assembly.requestedCount*entryBytes, maxReplyBytes)
+func (q *fetchQueue) charge(fetch *runningFetch) {
+	fetch.sizeBytes = min(fetch.entryCount*q.entryBytes, GetReplyBytes(q.transferBytes, 0))
+	q.runningCount++
+	q.runningBytes += fetch.sizeBytes
+}
+
+// endFetch frees the capacity of the recovery's fetch, if it has one.
+func (r *Recovery) endFetch() {
+	if fetch := r.fetch; fetch != nil {
+		fetch.queue.runningCount--
+		fetch.queue.runningBytes -= fetch.sizeBytes
+		r.fetch = nil
 	}
-	return sizeBytes
+}
+
+// prune drops the fetches that have ended or timed out, or whose recovery has moved on. It estimates the others again.
+func (q *fetchQueue) prune() {
+	q.running = slices.DeleteFunc(q.running, func(fetch *runningFetch) bool {
+		r := fetch.recovery
+		if r.fetch == fetch && (r.phase != phaseAssembling || r.assembly.source != q.source ||
+			r.getNow()-r.assembly.fetchedAt >= FetchTimeout) {
+			r.endFetch()
+		}
+		return r.fetch != fetch
+	})
+	q.runningCount, q.runningBytes, q.entryBytes = 0, 0, q.fetchedBytes/max(q.fetchedCount, 1)
+	for _, fetch := range q.running {
+		q.charge(fetch)
+	}
 }
 
 func (m *Manager) findOrAddFetchQueue(source *peer.Link) *fetchQueue {
@@ -58,11 +88,14 @@ func (m *Manager) findOrAddFetchQueue(source *peer.Link) *fetchQueue {
 	return m.fetchQueues[index]
 }
 
-// admitFetch reports whether r may send a fetch to source now. If not, r is advanced when there is capacity.
-func (m *Manager) admitFetch(r *Recovery, source *peer.Link) bool {
+// admitFetch reports whether r may ask source for entryCount entries now. If not, r is advanced when there is capacity.
+func (m *Manager) admitFetch(r *Recovery, source *peer.Link, entryCount int64) bool {
+	r.endFetch()
 	queue := m.findOrAddFetchQueue(source)
 	if queue.hasCapacity() {
-		queue.running = append(queue.running, r)
+		r.fetch = &runningFetch{recovery: r, queue: queue, entryCount: entryCount}
+		queue.running = append(queue.running, r.fetch)
+		queue.charge(r.fetch)
 		return true
 	}
 	if r.awaitedQueue != queue {
@@ -84,6 +117,7 @@ func (m *Manager) HasWaitingFetches() bool {
 
 func (m *Manager) startWaitingFetches() {
 	for _, queue := range m.fetchQueues {
+		queue.prune()
 		for queue.hasCapacity() && len(queue.waiting) > 0 {
 			r := queue.waiting[0]
 			queue.waiting = queue.waiting[1:]

@@ -58,6 +58,8 @@ type Recovery struct {
 	neededBytes int64
 	// awaitedQueue, unless nil, has the recovery among its waiting ones.
 	awaitedQueue *fetchQueue
+	// fetch, unless nil, holds capacity of a queue.
+	fetch *runningFetch
 	// hasDroppedSource is set once a source has failed, which permits one new attempt without retryDelay.
 	hasDroppedSource bool
 	hasFailedPreview bool
