@@ -29,5 +29,6 @@ func TestUploadIdleTimeoutIsShortOnlyForKnownServers(t *testing.T) {
 		expectTimeout(name, servertest.OpenStore(t, s3store.Config{URL: "s3://qshard", Endpoint: server.URL}), expected)
 		server.Close()
 	}
-	expectTimeout("the stand-in", servertest.Start(t, bucketserver.Config{InMemory: true}).OpenStore("test"), 20*time.Second)
+	standIn := servertest.Start(t, bucketserver.Config{InMemory: true})
+	expectTimeout("the stand-in", standIn.OpenStore("test"), 20*time.Second)
 }

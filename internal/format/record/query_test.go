@@ -27,6 +27,14 @@ func TestQueryRoundTrips(t *testing.T) {
 		if !query.Kind.NamesShard() {
 			query.Shard, query.AcceptsExpiry = 0, rapid.Bool().Draw(t, "acceptsExpiry")
 		}
+		// These kinds encode AcceptsCursorRow in a field that they do not use.
+		switch query.Kind {
+		case record.QueryRecords:
+			query.Snapshot, query.AcceptsCursorRow = 0, rapid.Bool().Draw(t, "acceptsCursorRow")
+		case record.QueryCollections, record.QueryExport:
+			query.Reverse, query.AcceptsCursorRow = false, rapid.Bool().Draw(t, "acceptsCursorRow")
+		default:
+		}
 		if query.AtUs != 0 {
 			query.CursorRevision = rapid.Make[record.Position]().Draw(t, "cursorRevision")
 		}

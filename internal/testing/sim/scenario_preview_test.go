@@ -122,11 +122,19 @@ func TestScenarioHungPollRepeatsNoStreamCheck(t *testing.T) {
 		isPoll := func(request *BucketRequest) bool {
 			return request.Process == s.second && request.Key == clustermap.Key && request.Method == MethodGet
 		}
+		// No further poll starts beside these, so each round fails one attempt of each. Two of the last attempts hang.
+		const pollCount, attemptCount = 4, 8
+		earlier := s.matchRequests(Hang, isPoll)
+		for round := 1; round < attemptCount; round++ {
+			s.waitUntil("an attempt of each poll", func() bool { return earlier.matchCount == round*pollCount })
+			earlier.Release()
+		}
+		earlier.Remove()
 		hung := s.matchRequests(Hang, isPoll)
 		s.waitUntil("two hung polls", func() bool { return hung.matchCount == 2 })
 		hung.Remove()
 		failed := s.matchRequests(Drop, isPoll)
-		s.waitUntil("a failed poll", failed.hasMatched)
+		s.waitUntil("two failed polls", func() bool { return failed.matchCount == 2 })
 		failed.Remove()
 		s.RunFor(FailoverDeadline)
 		checks := s.matchRequests(Pass, func(request *BucketRequest) bool {
