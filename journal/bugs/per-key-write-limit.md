@@ -9,6 +9,9 @@ All nodes also sent their probes to one key.
 
 **Fix.** Any 429 for a PUT with `If-Match` delays only that PUT. The key of a probe has the process and a counter. Such an object never exists.
 
-**Cost.** If a store answers 429 for a limit of the whole bucket, replacements no longer lower the rate. Creations, listings and deletions still do. Neither real store was run.
+That made the idle cluster ready, but a cold start of nine nodes took 18 s. A log of the throttled keys showed two more causes. Each start awaited its PUT of the shared `probe/existing`, one node a second,
+and now goes on when its own probe has passed. Four of the five copies of each urgent update of the map also got 429, which lowered the rate of recoveries. So a 429 is also the key's if this process has written that key twice at once.
 
-**Tests.** `TestLimitOfOneKeySlowsNoOtherKey` and `TestNoTwoProbesOfClusterWriteOneKey`.
+**Cost.** If a store answers 429 for a limit of the whole bucket, replacements and duplicates no longer lower the rate. Other creations, listings and deletions still do. Neither real store was run.
+
+**Tests.** `TestLimitOfOneKeySlowsNoOtherKey`, `TestOnly429OfLoneCreationLowersRate`, `TestStartAwaitsOnlyFirstOfRefusalAndProbe` and `TestNoTwoProbesOfClusterWriteOneKey`.

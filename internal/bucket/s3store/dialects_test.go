@@ -6,6 +6,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -108,5 +109,38 @@ func checkLimitOfOneKey(t *testing.T, code string) {
 	}
 	if rate := store.GetWriteRate(bucket.PriorityCompaction); rate < 1e9 {
 		t.Errorf("other keys are limited to %.1f requests a second", rate)
+	}
+}
+
+// The controller sends several copies of an urgent update at once, of which all but one meet the limit of the key.
+func TestOnly429OfLoneCreationLowersRate(t *testing.T) {
+	for _, copyCount := range []int64{1, 3} {
+		var requestCount atomic.Int64
+		haveArrived := make(chan struct{})
+		store := openMock(t, func(w http.ResponseWriter, _ *http.Request) {
+			number := requestCount.Add(1)
+			if number == copyCount {
+				close(haveArrived)
+			}
+			if <-haveArrived; number <= copyCount {
+				writeError(w, http.StatusTooManyRequests, "ServiceUnavailable")
+				return
+			}
+			w.Header().Set("ETag", `"etag"`)
+		})
+		var puts sync.WaitGroup
+		for range copyCount {
+			puts.Go(func() {
+				ctx := bucket.WithPriority(t.Context(), bucket.PriorityCheckpoint)
+				if _, err := store.Put(ctx, "maps/2", nil, ""); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		puts.Wait()
+		rate := store.GetWriteRate(bucket.PriorityCompaction)
+		if isLimited := rate < 1e9; isLimited != (copyCount == 1) {
+			t.Errorf("after %d copies of a PUT the rate is %.1f a second", copyCount, rate)
+		}
 	}
 }

@@ -22,10 +22,6 @@ type throttledError struct {
 	isPartial bool
 }
 
-// errKeyThrottled is a 429 for the replacement of an object: R2 and GCS allow one write a second to a key, and their
-// error codes vary. It counts no request, and so limits no other key. A bucket's limit also shows in other requests.
-var errKeyThrottled = &throttledError{}
-
 func (*throttledError) Error() string { return "the bucket is throttling requests" }
 
 // isDefinite reports whether err is an answer about the object or the request, and so no fault of the bucket.

@@ -46,6 +46,7 @@ type Store struct {
 	readLane, writeLane *lane
 	uplink              uplink
 	counters            counters
+	pendingPuts         pendingPuts
 	violation           atomic.Pointer[error]
 	etagForm            atomic.Int32
 	// isVersioned says that the last PUT has returned a version ID.
@@ -143,8 +144,12 @@ func (s *Store) putObject(
 ) (string, error) {
 	// The CRC protects the data in transit, at a tenth of the cost of signing its SHA-256.
 	checksum := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)))
+	s.pendingPuts.addCounts(key, 1, 0)
+	defer s.pendingPuts.addCounts(key, -1, 0)
 	send := func(ctx context.Context, progress *progress) (string, error) {
 		growStack()
+		s.pendingPuts.addCounts(key, 0, 1)
+		defer s.pendingPuts.addCounts(key, 0, -1)
 		expiry, err := s.newUploadExpiry(ctx)
 		if err != nil {
 			return "", err
@@ -175,7 +180,7 @@ func (s *Store) putObject(
 				return "", nil
 			}
 			return "", bucket.ErrPreconditionFailed
-		case getStatus(err) == http.StatusTooManyRequests && expectedETag != "":
+		case getStatus(err) == http.StatusTooManyRequests && s.pendingPuts.hasOtherWrites(key, expectedETag):
 			return "", errKeyThrottled
 		case err != nil && expiry.signedMs != 0:
 			return "", s.classifyPresignedError(err, &expiry)

@@ -217,12 +217,7 @@ func (n *node) openCluster(ctx context.Context) (initial clustermap.Stored, err 
 	defer cancel()
 	defer context.AfterFunc(n.probe.failure, cancel)()
 	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		if n.store.RefusesDuplicateCreation(groupContext) {
-			return nil
-		}
-		return n.probe.wait(groupContext)
-	})
+	group.Go(func() error { return n.probe.waitForRefusal(groupContext, n.store.RefusesDuplicateCreation) })
 	group.Go(func() error { return n.store.CheckPresignedPuts(groupContext) })
 	group.Go(func() (err error) {
 		if !hasMap {

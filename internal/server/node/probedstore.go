@@ -101,6 +101,22 @@ func (p *storeProbe) wait(ctx context.Context) error {
 	}
 }
 
+// waitForRefusal returns once isRefused has returned true or the probe has ended, whichever is first. The PUT of
+// isRefused has a key that all nodes share, so a store may admit only one of them a second.
+func (p *storeProbe) waitForRefusal(ctx context.Context, isRefused func(context.Context) bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	p.goroutines.Go(func() {
+		result <- p.wait(ctx)
+		cancel()
+	})
+	if isRefused(ctx) {
+		return nil
+	}
+	return <-result
+}
+
 // stop returns once the probe has deleted its objects.
 func (p *storeProbe) stop() {
 	p.cancel(nil)

@@ -32,3 +32,25 @@ func TestStartReplacesNoObjectBeforeProbeHasPassed(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestStartAwaitsOnlyFirstOfRefusalAndProbe(t *testing.T) {
+	for _, test := range []struct{ hasProbePassed, isThrottled bool }{{true, true}, {false, false}} {
+		probe := &storeProbe{store: probedStore{probePassed: make(chan struct{})}}
+		probe.failure, probe.cancel = context.WithCancelCause(t.Context())
+		if test.hasProbePassed {
+			close(probe.store.probePassed)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		err := probe.waitForRefusal(ctx, func(ctx context.Context) bool {
+			if test.isThrottled {
+				<-ctx.Done()
+			}
+			return !test.isThrottled
+		})
+		if err != nil || ctx.Err() != nil {
+			t.Errorf("with %+v the wait gave %v and its context %v, expected no error", test, err, ctx.Err())
+		}
+		cancel()
+		probe.stop()
+	}
+}

@@ -25,7 +25,7 @@ var fleetMutations = []mutation{
 		"err == nil && !wasBare && s.etagForm.Load() == bareETagForm").
 		withTest("bucket/s3store", "TestProbeRefusesStoreThatIgnoresBareETags"),
 	disable("fleet_key_limit_slows_all", "bucket/s3store/store.go",
-		`getStatus(err) == http.StatusTooManyRequests && expectedETag != ""`).
+		`s.pendingPuts.hasOtherWrites(key, expectedETag)`).
 		withTest("bucket/s3store", "TestLimitOfOneKeySlowsNoOtherKey"),
 	replace("fleet_partial_copy_reloaded", "server/security/change.go", "g.polledDigest == previousDigest &&",
 		"(g.polledDigest == previousDigest || true) &&").
