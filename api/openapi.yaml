@@ -318,7 +318,7 @@ paths:
               type: object
               additionalProperties: false
               properties:
-                since: {type: string, format: date-time, description: "The time at which a new group starts. The default is now."}
+                since: {type: string, format: date-time, description: "The time at which a new group starts. The default is now, or the position of a group that was deleted after a switchover or a restore. It is refused if it precedes such a default start."}
                 partition_count: {type: integer, minimum: 1, maximum: 256, description: "The most consumers that work at once: 16 by default, and at most the number of shards."}
                 collections: {type: array, items: {type: string}, minItems: 1, maxItems: 64, description: As for /v1/changes.}
                 account_prefix: {type: string, description: As for /v1/changes.}

@@ -90,6 +90,7 @@ type ChangePage struct {
 
 	// earlierPositions has, for each change, the position of its shard before it.
 	earlierPositions []change.Position
+	earlierOrigin    change.Origin
 	clusterID        string
 	shardCount       int
 }
@@ -106,7 +107,7 @@ func (p *ChangePage) GetCursorAfter(changeCount int) (string, error) {
 		return "", err
 	}
 	for _, position := range slices.Backward(p.earlierPositions[changeCount:]) {
-		*cursor.FindPosition(position.Shard) = position
+		*cursor.FindPosition(position.Shard), cursor.Origin = position, p.earlierOrigin
 	}
 	return cursor.String(), nil
 }
@@ -114,7 +115,8 @@ func (p *ChangePage) GetCursorAfter(changeCount int) (string, error) {
 // ReadChanges returns the next durable changes. A consumer that stores each page's Cursor with its
 // results gets every write exactly once, except those of an account that was deleted before it got to
 // them. History that is no longer retained gives ErrCursorExpired. A shard with a damaged object gives
-// ErrDataCorrupt, but only when no other shard has a change.
+// ErrDataCorrupt, but only when no other shard has a change. After a switchover or a restore, the message of
+// ErrCursorExpired names a Since that skips nothing.
 func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (ChangePage, error) {
 	return c.ReadChangesWithin(ctx, options, record.MaxPageBytes)
 }
@@ -163,12 +165,20 @@ func (c *Client) readChangePage(
 	page, err := c.gatherChanges(ctx, cursor, cmp.Or(options.Limit, DefaultChangeLimit),
 		min(max(maxBytes, 1), record.MaxPageBytes), time.Until(waitEnd))
 	if err == nil && isCheckDeferred {
-		// Owners refuse an expired time themselves, but would skip the writes until a future one.
-		if failure := (record.HistoryRange{NowUs: cursor.IssuedUs}).CheckChanges(cursor.SinceUs); failure != nil {
-			return ChangePage{}, failure
+		if err := checkDeferredSince(cursor); err != nil {
+			return ChangePage{}, err
 		}
 	}
 	return page, err
+}
+
+// checkDeferredSince needs a cursor that a node has answered. Owners refuse an expired time themselves, but would skip
+// the writes until a future one.
+func checkDeferredSince(cursor *change.Cursor) error {
+	if failure := (record.HistoryRange{NowUs: cursor.IssuedUs}).CheckChanges(cursor.SinceUs); failure != nil {
+		return failure
+	}
+	return nil
 }
 
 func (c *Client) resolveCursor(ctx context.Context, options *ChangeOptions) (*change.Cursor, error) {

@@ -27,13 +27,29 @@ func (g Gateway) WriteReserved(ctx context.Context, write Write) (Revision, erro
 	return g.Write(ctx, write)
 }
 
-// GetShardCount waits for the routes.
-func (g Gateway) GetShardCount(ctx context.Context) (int, error) {
-	table, err := g.waitForRoutes(ctx)
+// OpenStream returns the cursor before the first change of options, which has no Cursor and no partition. It reads no
+// change, so it does not wait for the bucket.
+func (g Gateway) OpenStream(ctx context.Context, options ChangeOptions) (*change.Cursor, error) {
+	cursor, err := g.resolveCursor(ctx, &options)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return len(table.owners), nil
+	if cursor.IsOpening() {
+		if _, err := g.openCursor(ctx, cursor); err != nil {
+			return nil, err
+		}
+		return cursor, g.resolveStalledShards(ctx, cursor)
+	}
+	present, err := g.openPresent(ctx, cursor, nil)
+	if err != nil {
+		return nil, err
+	}
+	isCheckDeferred, err := g.checkSince(ctx, cursor)
+	cursor.RecordTime(present.IssuedUs)
+	if err == nil && isCheckDeferred {
+		err = checkDeferredSince(cursor)
+	}
+	return cursor, err
 }
 
 // BeginAccountRollback is BeginRollback for one account and a caller who began at startTime. Its Apply runs in this

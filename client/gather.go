@@ -67,6 +67,8 @@ type changeSource struct {
 	state             change.State
 	stalledShardCount int
 	isFetching        bool
+	// replyTimeUs is the cluster's time in the last reply.
+	replyTimeUs int64
 }
 
 type fetchResult struct {
@@ -105,13 +107,19 @@ func (c *Client) gatherChanges(
 			cmp.Or(g.failure, record.Errorf(record.CodeUnavailable, "no change has arrived")), ctx.Err())
 	}
 	page := ChangePage{
-		Changes: g.changes, Cursor: cursor.String(), earlierPositions: g.earlierPositions,
+		Changes: g.changes, earlierPositions: g.earlierPositions, earlierOrigin: cursor.Origin,
 		clusterID: table.clusterID, shardCount: len(table.owners),
 	}
+	caughtUpUs := cursor.IssuedUs
 	for _, source := range g.sources {
 		page.HasMore = page.HasMore || source.state == change.HasMore || source.state == change.Loading
 		page.StalledShardCount += source.stalledShardCount
+		caughtUpUs = min(caughtUpUs, source.replyTimeUs)
 	}
+	if !page.HasMore && page.StalledShardCount == 0 && !g.origin.IsOpening() {
+		cursor.RecordCaughtUp(caughtUpUs)
+	}
+	page.Cursor = cursor.String()
 	return page, nil
 }
 
@@ -282,7 +290,8 @@ func (g *gathering) applyResult(result fetchResult) error {
 		return g.recordFailure(result.err)
 	}
 	g.hasReply, source.state, source.stalledShardCount = true, change.CaughtUp, 0
-	g.cursor.RecordTime(result.reply.NowUs)
+	source.replyTimeUs = result.reply.NowUs
+	g.cursor.RecordTime(source.replyTimeUs)
 	for index := range result.reply.Sections {
 		section := &result.reply.Sections[index]
 		if section.State == change.Failed {

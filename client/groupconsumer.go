@@ -11,22 +11,28 @@ import (
 )
 
 const (
+	// maxLateCommitCount pages of one change may lose their lease in a row before a consumer gives up.
+	maxLateCommitCount = 3
 	// endCheckInterval separates the checks whether a busy group has passed the end of CatchUpGroup.
 	endCheckInterval = time.Second
+	// backlogEndCheckInterval replaces it after a page with a backlog, when a check may load history from the bucket.
+	backlogEndCheckInterval = 30 * time.Second
 	// groupCommitTimeout outlasts a failover.
 	groupCommitTimeout = 20 * time.Second
 )
 
 // ConsumeGroup polls until ctx ends or an error occurs, and commits each page with changes for which handle returns
-// nil. A page whose lease has ended meanwhile goes to another consumer too. It outlasts any outage.
+// nil. A page whose lease has ended meanwhile goes to another consumer too, and the next pages are then smaller. It
+// gives ErrConditionFailed if handle is too slow even for single changes. It outlasts any outage.
 func (c *Client) ConsumeGroup(
 	ctx context.Context, group string, options GroupOptions, handle func(GroupPage) error,
 ) error {
 	options.Wait = cmp.Or(options.Wait, 10*time.Second)
+	consumer := newGroupConsumer(c, group, options, handle)
 	for {
-		page, err := c.PollGroup(ctx, group, options)
+		page, err := c.PollGroup(ctx, group, consumer.options)
 		if err == nil {
-			err = c.handleAndCommit(ctx, group, &page, handle)
+			err = consumer.handleAndCommit(ctx, &page)
 		}
 		if err != nil {
 			return err
@@ -34,23 +40,62 @@ func (c *Client) ConsumeGroup(
 	}
 }
 
+// groupConsumer keeps its pages small enough for their leases. Slow consumers would otherwise take the same page from
+// each other without end.
+type groupConsumer struct {
+	client *Client
+	group  string
+	handle func(GroupPage) error
+	// options has a Limit of at most maxLimit.
+	options                   GroupOptions
+	maxLimit, lateCommitCount int
+}
+
+func newGroupConsumer(c *Client, group string, options GroupOptions, handle func(GroupPage) error) *groupConsumer {
+	options.Limit = cmp.Or(options.Limit, DefaultChangeLimit)
+	return &groupConsumer{client: c, group: group, handle: handle, options: options, maxLimit: options.Limit}
+}
+
 // handleAndCommit commits also after ctx has ended, so that a clean stop repeats nothing.
-func (c *Client) handleAndCommit(
-	ctx context.Context, group string, page *GroupPage, handle func(GroupPage) error,
-) error {
+func (g *groupConsumer) handleAndCommit(ctx context.Context, page *GroupPage) error {
 	if len(page.Changes) == 0 {
 		return nil
 	}
-	if err := handle(*page); err != nil {
+	start := time.Now()
+	if err := g.handle(*page); err != nil {
 		return err
 	}
+	elapsed := time.Since(start)
 	commitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), groupCommitTimeout)
 	defer cancel()
-	err := c.CommitGroup(commitContext, group, page.Lease)
-	if errors.Is(err, ErrConditionFailed) || errors.Is(err, ErrOutcomeUnknown) {
+	err := g.client.CommitGroup(commitContext, g.group, page.Lease)
+	switch {
+	case err == nil || errors.Is(err, ErrConditionFailed):
+		return g.adjustLimit(len(page.Changes), elapsed, err != nil)
+	case errors.Is(err, ErrOutcomeUnknown):
 		return nil
 	}
 	return err
+}
+
+// adjustLimit aims at pages that take half of their lease, after one of changeCount changes has taken elapsed.
+func (g *groupConsumer) adjustLimit(changeCount int, elapsed time.Duration, isRefused bool) error {
+	lease := cmp.Or(g.options.LeaseDuration, DefaultLeaseDuration)
+	fittingCount := int(time.Duration(changeCount) * lease / 2 / max(elapsed, time.Microsecond))
+	switch {
+	case !isRefused:
+		g.options.Limit, g.lateCommitCount = min(max(fittingCount, g.options.Limit), 2*g.options.Limit, g.maxLimit), 0
+	case elapsed < lease/2:
+		// The lease has ended for another reason, such as a failover.
+	case g.options.Limit > 1:
+		g.options.Limit = max(fittingCount, 1)
+	default:
+		if g.lateCommitCount++; g.lateCommitCount == maxLateCommitCount {
+			return record.Errorf(record.CodeConditionFailed, "a single change of group %q took %v, so other consumers "+
+				"take over its lease of %v: raise the lease duration", g.group, elapsed.Round(time.Millisecond), lease)
+		}
+	}
+	return nil
 }
 
 // CatchUpGroup is ConsumeGroup that returns nil once the group has committed every write that was acknowledged before
@@ -59,19 +104,24 @@ func (c *Client) CatchUpGroup(
 	ctx context.Context, group string, options GroupOptions, stallTimeout time.Duration, handle func(GroupPage) error,
 ) error {
 	options.Wait = cmp.Or(options.Wait, loadWait)
-	u := groupCatchUp{client: c, group: group}
+	u, consumer := groupCatchUp{client: c, group: group}, newGroupConsumer(c, group, options, handle)
+	pollTimeout := max(options.Wait+stallTimeout, stallTimeout) // The sum can overflow.
 	for progressTime, checkTime := time.Now(), time.Now(); ; {
-		stepContext, cancel := context.WithTimeout(ctx, options.Wait+stallTimeout)
-		page, err := c.PollGroup(stepContext, group, options)
+		stepContext, cancel := context.WithTimeout(ctx, pollTimeout)
+		page, err := c.PollGroup(stepContext, group, consumer.options)
 		cancel()
-		if err = cmp.Or(err, c.handleAndCommit(ctx, group, &page, handle)); err != nil {
+		if err = cmp.Or(err, consumer.handleAndCommit(ctx, &page)); err != nil {
 			return err
 		}
 		isIdle := len(page.Changes) == 0 && !page.HasMore
 		if !isIdle {
 			progressTime = time.Now()
 		}
-		if !isIdle && time.Since(checkTime) < endCheckInterval {
+		checkInterval := endCheckInterval
+		if page.HasMore && len(page.Changes) > 0 {
+			checkInterval = backlogEndCheckInterval
+		}
+		if !isIdle && time.Since(checkTime) < checkInterval {
 			continue
 		}
 		stepContext, cancel = context.WithTimeout(ctx, stallTimeout)

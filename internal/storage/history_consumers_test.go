@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/changelog"
@@ -108,4 +109,23 @@ func TestChangesHaveMoreUntilLastInterval(t *testing.T) {
 	if entryCount != 30 {
 		t.Errorf("HasMore is false after %d entries, expected 30", entryCount)
 	}
+}
+
+func TestConsumerIsNotCaughtUpWhileAnOldWriteIsUnflushed(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: 16 << 20, HistoryRetention: 24 * time.Hour})
+	shard := f.owner.engine.Open(1, 1, record.Checkpoint{}, func(record.Checkpoint) {})
+	entry := shard.AppendWrite(record.Position{Epoch: 1, Index: 1}, f.newWrite("alice", newPut("1", nil)))
+	expectStall := func(expected bool) {
+		t.Helper()
+		page, failure := shard.ReadChanges(changelog.Query{MaxCount: 1, Filter: &change.Filter{}})
+		if failure != nil || page.IsStalled != expected {
+			t.Errorf("the page is %+v with the failure %v, expected IsStalled %t", page, failure, expected)
+		}
+	}
+	f.advance(change.MaxUnflushedAge - time.Second)
+	expectStall(false)
+	f.advance(2 * time.Second)
+	expectStall(true)
+	shard.SetDurable(entry.Position())
+	expectStall(false)
 }

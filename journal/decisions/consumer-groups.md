@@ -37,6 +37,7 @@ A late commit therefore succeeds if no one has taken the page, and a lone slow c
 
 A poll tries one random partition, which suffices on a busy stream, and only then probes all. Probing all first would cost a request for each partition and owner in every poll.
 A partition without changes stores its cursor every 10 s. Otherwise that cursor would expire, and each poll would scan the same omitted writes.
+The polls on a node [share their probes](../bugs/group-polls-exceed-memory.md).
 
 The reserved account's name begins with a control character. A printable prefix such as `$qshard.` could be a name in a released cluster, whose writes would then have left the stream.
 
@@ -51,6 +52,21 @@ Six nodes on one busy machine, 200,000 writes of 200 bytes, one consumer, three 
 Over HTTP, an idle poll took 6 to 15 ms, a poll of 100 changes 5 to 6 ms, and a commit 1.5 to 4.4 ms.
 
 The simulator checks filters. It does not run the HTTP API, so groups have a model test of their own, with stale offers, lost replies and a pause within a commit.
+
+## A stale consumer's own writes cannot be fenced
+
+A consumer that resumes after its lease can write its old page after another has written newer ones. No change of the group can prevent that:
+
+1. Consumer A has a page, and is paused just before the write of its result, after any check that we could give it.
+2. The group cannot tell that from A's death, which it must outlast. So it gives the page, and later ones, to B.
+3. A's write goes to a store of the application's choice, and passes no node of the group. Only that store can refuse it, by a number that grows.
+
+| Option | Verdict |
+|---|---|
+| The client cancels the handler when the lease ends, or asks the group before each write | It narrows the window. The pause can follow the check |
+| Never reassign a page | A dead consumer then stops its partition for good |
+| A write that has the lease as a condition | Only for results in this store, and the lease is in another account and shard. That needs a transaction across shards |
+| A fencing number with each page | Each change has one already: its revision, which the manual tells consumers to compare, as `examples/social` does |
 
 ## The check on real processes
 

@@ -30,10 +30,11 @@ type poll struct {
 	deadline     time.Duration
 	hasTimelines bool
 
-	// sections is the result of the last readShards, at readAt.
+	// sections is the result of the last readShards, at readAt, which is the cluster's time readTimeUs.
 	sections      []change.Section
 	confirmations []confirmation
 	readAt        time.Duration
+	readTimeUs    int64
 	omittedCount  int
 	// hasConfirmed is set once an urgent section is confirmed.
 	hasConfirmed bool

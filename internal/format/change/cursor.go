@@ -18,6 +18,8 @@ import (
 // A cursor with a filter has a version of its own, so that an earlier client refuses it instead of dropping the filter.
 const cursorVersion, filteredCursorVersion = 1, 2
 
+const checksumBytes = 4
+
 // Position is how far a consumer has read one shard.
 type Position struct {
 	Shard record.ShardID
@@ -42,7 +44,7 @@ func (p Position) GetCommitPoint() record.Position {
 	return record.Position{Epoch: p.OpeningEpoch, Index: p.NextIndex - 1}
 }
 
-// Origin is where a consumer began.
+// Origin is where a consumer began, or could have begun. See RecordCaughtUp.
 type Origin struct {
 	// SinceUs is a commit time in Unix microseconds. With IsPresent it is 0 until a node has replied.
 	SinceUs int64
@@ -110,6 +112,16 @@ func (c *Cursor) NewPresent(known *Cursor) *Cursor {
 	return present
 }
 
+// SelectPartition returns one of partitionCount parts of a cursor that has all shards.
+func (c *Cursor) SelectPartition(partition, partitionCount int) *Cursor {
+	part := *c
+	part.Partition, part.PartitionCount, part.Positions = partition, partitionCount, nil
+	for shard := partition; shard < len(c.Positions); shard += partitionCount {
+		part.Positions = append(part.Positions, c.Positions[shard])
+	}
+	return &part
+}
+
 // IsResolved reports whether every shard has a position.
 func (c *Cursor) IsResolved() bool {
 	return !slices.ContainsFunc(c.Positions, func(position Position) bool { return position.NextIndex == 0 })
@@ -131,18 +143,22 @@ func (c *Cursor) MeasureDistance(end *Cursor) (distance uint64) {
 // String returns the public form. Most shards have had about as many writes as their neighbor, so
 // each index is stored as the difference, in about two bytes.
 func (c *Cursor) String() string {
+	encoded := c.appendHeader(make([]byte, 0, 64+4*len(c.Positions)))
+	encoded = appendColumn(encoded, c.Positions, func(position *Position) uint64 { return position.NextIndex })
+	encoded = appendColumn(encoded, c.Positions, func(position *Position) uint64 { return uint64(position.LossEpoch) })
+	return sealCursor(appendTimelineIDs(encoded, c.Positions, getPositionTimeline))
+}
+
+func (c *Cursor) appendHeader(dst []byte) []byte {
 	version := byte(cursorVersion)
 	if !c.Filter.IsZero() {
 		version = filteredCursorVersion
 	}
-	encoded := codec.AppendUint64(append(make([]byte, 0, 64+4*len(c.Positions)), version), c.ClusterHash)
+	dst = codec.AppendUint64(append(dst, version), c.ClusterHash)
 	for _, value := range [...]int64{int64(c.Partition), int64(c.PartitionCount), c.SinceUs, c.IssuedUs} {
-		encoded = codec.AppendUvarint(encoded, uint64(value))
+		dst = codec.AppendUvarint(dst, uint64(value))
 	}
-	encoded = appendFilter(codec.AppendBool(encoded, c.IsPresent), &c.Filter)
-	encoded = appendColumn(encoded, c.Positions, func(position *Position) uint64 { return position.NextIndex })
-	encoded = appendColumn(encoded, c.Positions, func(position *Position) uint64 { return uint64(position.LossEpoch) })
-	return sealCursor(appendTimelineIDs(encoded, c.Positions, getPositionTimeline))
+	return appendFilter(codec.AppendBool(dst, c.IsPresent), &c.Filter)
 }
 
 func sealCursor(payload []byte) string {
@@ -151,7 +167,6 @@ func sealCursor(payload []byte) string {
 
 // ParseCursor is the inverse of Cursor.String. The cursor of another cluster gives CodeCursorExpired.
 func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
-	const checksumBytes = 4
 	malformed := record.Errorf(record.CodeInvalidArgument,
 		"cursor %.32q is damaged, or does not come from the change stream", text)
 	encoded, err := base64.RawURLEncoding.DecodeString(text)
@@ -162,9 +177,8 @@ func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
 	if err != nil || envelope.ReadUint32() != codec.Checksum(payload) || d.Failed() {
 		return nil, malformed
 	}
-	if c.ClusterHash != xxhash.Sum64String(clusterID) {
-		return nil, record.Errorf(record.CodeCursorExpired,
-			"the cursor does not come from this cluster, which is %s", clusterID)
+	if !c.IsFromCluster(clusterID) {
+		return nil, c.newForeignError(clusterID)
 	}
 	unopened, err := NewCursor(clusterID, shardCount, c.Partition, c.PartitionCount, c.SinceUs)
 	if err != nil {
@@ -186,6 +200,19 @@ func PeekCursor(text string) Cursor {
 	encoded, _ := base64.RawURLEncoding.DecodeString(text)
 	d := codec.NewDecoder(encoded)
 	return readCursorHeader(&d)
+}
+
+// ReplaceFilter returns the public form of a cursor with another filter, or text itself if that is damaged.
+func ReplaceFilter(text string, filter Filter) string {
+	encoded, _ := base64.RawURLEncoding.DecodeString(text)
+	d := codec.NewDecoder(encoded)
+	c := readCursorHeader(&d)
+	positions := d.ReadFixed(d.Len() - checksumBytes)
+	if d.Failed() || sealCursor(encoded[:len(encoded)-checksumBytes]) != text {
+		return text
+	}
+	c.Filter = filter
+	return sealCursor(append(c.appendHeader(nil), positions...))
 }
 
 // PeekPartitionCount is PeekCursor for that field.

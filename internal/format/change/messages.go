@@ -54,7 +54,7 @@ type Item struct {
 type State uint8
 
 const (
-	// CaughtUp means nothing, until more writes become durable.
+	// CaughtUp means nothing, until more writes become durable. None of those is older than MaxUnflushedAge.
 	CaughtUp State = iota
 	// HasMore means progress at once.
 	HasMore

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/writechain"
@@ -46,42 +44,31 @@ func (g *Group) create(ctx context.Context, chain *writechain.Chain, options cli
 	if failure := g.authorize(&filter); failure != nil {
 		return failure
 	}
-	shardCount, err := g.cluster.GetShardCount(ctx)
+	cursor, err := g.openStart(ctx, options)
 	if err != nil {
 		return err
 	}
+	shardCount := len(cursor.Positions)
 	options.PartitionCount = cmp.Or(options.PartitionCount, min(defaultPartitionCount, shardCount))
 	if maxCount := min(MaxPartitionCount, shardCount); options.PartitionCount < 1 || options.PartitionCount > maxCount {
 		return record.Errorf(record.CodeInvalidArgument, "partition_count is %d, expected 1 to %d for a group",
 			options.PartitionCount, maxCount)
 	}
+	filterPut, filterHash := g.newFilterPut(filter, options.PartitionCount)
 	// Owners refuse a check before cluster version 5, whose nodes all keep a reserved account out of the stream.
-	operations := make([]client.Operation, 1+options.PartitionCount)
-	operations[0] = client.Operation{Collection: stateCollection, Key: formatKey(0), Check: true, IfAbsent: true}
-	openers, openContext := errgroup.WithContext(ctx)
-	openers.SetLimit(defaultPartitionCount)
-	for index := range options.PartitionCount {
-		openers.Go(func() error {
-			cursor, err := g.openPartition(openContext, options, index)
-			operations[1+index] = (&partition{index: index, Cursor: cursor}).newPut()
-			return err
-		})
+	operations := []client.Operation{
+		{Collection: stateCollection, Key: formatKey(0), Check: true, IfAbsent: true}, newRestartDelete(), filterPut,
 	}
-	if err := openers.Wait(); err != nil {
-		return err
+	for index := range options.PartitionCount {
+		p := partition{index: index, FilterHash: filterHash}
+		p.Cursor = cursor.SelectPartition(index, options.PartitionCount).String()
+		if options.Since.IsZero() {
+			p.DefaultStartUs = cursor.SinceUs
+		}
+		operations = append(operations, p.newPut())
 	}
 	if err := g.writeOnce(ctx, chain, operations...); !errors.Is(err, client.ErrConditionFailed) {
 		return explainEarlierRelease(err)
 	}
 	return nil
-}
-
-// openPartition returns the cursor before a partition's first change.
-func (g *Group) openPartition(ctx context.Context, options client.ChangeOptions, index int) (string, error) {
-	options.Partition, options.Limit, options.Wait = index, 1, 0
-	page, err := g.cluster.ReadChanges(ctx, options)
-	if err != nil || len(page.Changes) == 0 {
-		return page.Cursor, err
-	}
-	return page.GetCursorAfter(0)
 }

@@ -19,13 +19,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/writechain"
 )
@@ -44,26 +44,31 @@ type Cluster interface {
 	Query(context.Context, *record.Query) (record.Page, error)
 	WriteReserved(context.Context, client.Write) (client.Revision, error)
 	ReadChanges(context.Context, client.ChangeOptions) (client.ChangePage, error)
-	GetShardCount(context.Context) (int, error)
+	OpenStream(context.Context, client.ChangeOptions) (*change.Cursor, error)
+	GetClusterID() string
 }
 
 // Group is one request's handle on a group, which need not exist.
 type Group struct {
 	// RequestID, unless zero, is shared by the attempts of the request. It makes them create, commit or delete once.
 	RequestID record.RequestID
+	// ClusterVersion decides whether all nodes understand a lease's tag, and a filter's own record.
+	ClusterVersion clusterversion.Version
 
 	cluster       Cluster
+	prober        *Prober
 	name, account string
 	authorize     func(*change.Filter) *record.Error
 }
 
 // New returns a Group whose calls fail unless authorize admits its filter.
-func New(cluster Cluster, name string, authorize func(*change.Filter) *record.Error) (*Group, error) {
+func New(cluster Cluster, prober *Prober, name string, authorize func(*change.Filter) *record.Error) (*Group, error) {
 	if err := record.ValidateName("group", []byte(name), maxNameBytes); err != nil {
 		return nil, err
 	}
 	return &Group{
-		cluster: cluster, name: name, account: record.ReservedAccountPrefix + "group." + name, authorize: authorize,
+		cluster: cluster, prober: prober, name: name, account: record.ReservedAccountPrefix + "group." + name,
+		authorize: authorize,
 	}, nil
 }
 
@@ -74,6 +79,10 @@ type partition struct {
 	NextCursor string `json:"next_cursor,omitzero"`
 	// CommittedLease is the revision of the last one that was committed, so that a repeated commit succeeds.
 	CommittedLease client.Revision `json:"committed_lease,omitzero"`
+	// DefaultStartUs is the start of a group that was created without since, or 0. Nodes of version 5 drop it.
+	DefaultStartUs int64 `json:"default_start_us,omitzero"`
+	// FilterHash, unless 0, identifies the filter that the stored cursors omit.
+	FilterHash uint64 `json:"filter_hash,omitzero"`
 
 	index    int
 	revision client.Revision
@@ -83,7 +92,11 @@ func formatKey(index int) string { return fmt.Sprintf("%03d", index) }
 
 // newPut stores p on the condition that its record has not changed since it was read.
 func (p *partition) newPut() client.Operation {
-	value, _ := json.Marshal(p) // Its strings are ASCII.
+	stored := *p
+	if p.FilterHash != 0 {
+		stored.replaceFilter(change.Filter{})
+	}
+	value, _ := json.Marshal(stored) // Its strings are ASCII.
 	return client.Operation{Collection: stateCollection, Key: formatKey(p.index), Value: value, IfRevision: p.revision}
 }
 
@@ -120,21 +133,35 @@ func (g *Group) newNotFoundError() error {
 	return record.Errorf(record.CodeNotFound, "group %q does not exist", g.name)
 }
 
-// readPartition also authorizes the request, so no call can use a cursor without that.
-func (g *Group) readPartition(ctx context.Context, index int) (*partition, error) {
+// readRecord returns no row for an absent record.
+func (g *Group) readRecord(ctx context.Context, collection, key string) (record.Page, error) {
 	page, err := g.cluster.Query(ctx, &record.Query{
-		Kind: record.QueryRecord, Account: []byte(g.account), Collection: []byte(stateCollection),
-		Key: []byte(formatKey(index)),
+		Kind: record.QueryRecord, Account: []byte(g.account), Collection: []byte(collection), Key: []byte(key),
 	})
 	if errors.Is(err, client.ErrNotFound) {
-		return nil, g.newNotFoundError()
-	} else if err != nil {
-		return nil, explainEarlierRelease(err)
+		return record.Page{}, nil
 	}
-	row := &page.Rows[0]
-	p := &partition{index: index, revision: client.Revision(page.Timelines.GetRevision(row.Revision).String())}
-	if err := json.Unmarshal(row.Value, p); err != nil {
+	return page, explainEarlierRelease(err)
+}
+
+func getFirstRevision(page *record.Page) client.Revision {
+	return client.Revision(page.Timelines.GetRevision(page.Rows[0].Revision).String())
+}
+
+// readPartition also authorizes the request, so no call can use a cursor without that.
+func (g *Group) readPartition(ctx context.Context, index int) (*partition, error) {
+	page, err := g.readRecord(ctx, stateCollection, formatKey(index))
+	if err != nil {
+		return nil, err
+	} else if len(page.Rows) == 0 {
+		return nil, g.newNotFoundError()
+	}
+	p := &partition{index: index, revision: getFirstRevision(&page)}
+	if err := json.Unmarshal(page.Rows[0].Value, p); err != nil {
 		return nil, record.Errorf(record.CodeDataCorrupt, "partition %d of group %q: %v", index, g.name, err)
+	}
+	if err := g.restoreFilter(ctx, p); err != nil {
+		return nil, err
 	}
 	if failure := g.authorize(new(change.PeekCursor(p.Cursor).Filter)); failure != nil {
 		return nil, failure
@@ -157,42 +184,6 @@ func (g *Group) readBusyFlags(ctx context.Context) (isBusy []bool, _ error) {
 		}
 	}
 	return isBusy, explainEarlierRelease(err)
-}
-
-// Commit counts the page of lease as consumed. It gives ErrConditionFailed once another poll has taken that page.
-// A repeat succeeds until the partition's next commit.
-func (g *Group) Commit(ctx context.Context, lease string) error {
-	indexText, revision, _ := strings.Cut(lease, "-")
-	index, err := strconv.ParseUint(indexText, 10, 8)
-	if _, revisionErr := record.ParseRevision(revision); err != nil || revisionErr != nil {
-		return record.Errorf(record.CodeInvalidArgument, "lease is %.64q, expected one from a poll", lease)
-	}
-	for chain := writechain.New(g.RequestID, "commit "+lease); ; {
-		p, err := g.readPartition(ctx, int(index))
-		switch {
-		case err != nil && !errors.Is(err, client.ErrNotFound):
-			return err
-		case err == nil && p.CommittedLease == client.Revision(revision):
-			return nil
-		case err != nil || p.revision != client.Revision(revision) || p.NextCursor == "":
-			// A later commit may have replaced the evidence of another attempt's success.
-			if err := g.endChain(ctx, chain); err != nil {
-				return ignoreApplied(err)
-			}
-			return record.Errorf(record.CodeConditionFailed,
-				"the lease has ended, and group %q gives its changes to another poll", g.name)
-		}
-		p.Cursor, p.NextCursor, p.CommittedLease = p.NextCursor, "", p.revision
-		err = g.writeOnce(ctx, chain, p.newPut(), newBusyDelete(p.index))
-		// Another attempt of this commit may have come between, and applied it or given it up.
-		if !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, writechain.ErrApplied) {
-			return err
-		}
-	}
-}
-
-func newBusyDelete(index int) client.Operation {
-	return client.Operation{Collection: stateCollection, Key: formatKey(index) + busySuffix, Delete: true}
 }
 
 // Describe returns the committed cursors.
@@ -223,6 +214,12 @@ func (g *Group) Delete(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+		restartUpdate, err := g.newRestartUpdate(ctx, first)
+		if errors.Is(err, client.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return err
+		}
 		var deletes []client.Operation
 		for index := range change.PeekPartitionCount(first.Cursor) {
 			deletes = append(deletes,
@@ -231,6 +228,7 @@ func (g *Group) Delete(ctx context.Context) error {
 		}
 		// A group that has replaced this one may have other partitions, and another filter.
 		deletes[0].IfRevision = first.revision
+		deletes = append(deletes, newFilterDelete(), restartUpdate)
 		if err := g.writeOnce(ctx, chain, deletes...); !errors.Is(err, client.ErrConditionFailed) {
 			return ignoreApplied(err)
 		}

@@ -1,12 +1,10 @@
 package groups
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -19,88 +17,6 @@ import (
 
 // Each partition of the model is one shard.
 const modelShardCount = 2
-
-// fakeCluster has one account's records, and a stream whose changes have their log index as the revision.
-type fakeCluster struct {
-	mutex     sync.Mutex
-	rows      map[string]record.Row
-	lastIndex uint64
-	logLength [modelShardCount]uint64
-	nowUs     int64
-	// beforeWrite, unless nil, runs once between a call's read and its write.
-	beforeWrite func()
-	// losesReply makes the next write that applies give an unknown outcome.
-	losesReply bool
-}
-
-func (c *fakeCluster) GetShardCount(context.Context) (int, error) { return modelShardCount, nil }
-
-func (c *fakeCluster) Query(_ context.Context, query *record.Query) (page record.Page, _ error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, key := range slices.Sorted(maps.Keys(c.rows)) {
-		if query.Kind == record.QueryRecords || key == string(query.Key) {
-			page.Rows = append(page.Rows, c.rows[key])
-		}
-	}
-	if query.Kind == record.QueryRecord && len(page.Rows) == 0 {
-		return page, client.ErrNotFound
-	}
-	return page, nil
-}
-
-func (c *fakeCluster) WriteReserved(_ context.Context, write client.Write) (client.Revision, error) {
-	if interleave := c.beforeWrite; interleave != nil {
-		c.beforeWrite = nil
-		interleave()
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, operation := range write.Operations {
-		row, exists := c.rows[operation.Key]
-		if operation.IfAbsent && exists ||
-			operation.IfRevision != "" && operation.IfRevision != formatRevision(row.Revision) {
-			return "", client.ErrConditionFailed
-		}
-	}
-	c.lastIndex++
-	position := record.Position{Epoch: 1, Index: c.lastIndex}
-	for _, operation := range write.Operations {
-		if operation.Delete {
-			delete(c.rows, operation.Key)
-		} else if !operation.Check {
-			c.rows[operation.Key] = record.Row{Key: []byte(operation.Key), Revision: position, Value: operation.Value}
-		}
-	}
-	if c.losesReply {
-		c.losesReply = false
-		return "", client.ErrOutcomeUnknown
-	}
-	return formatRevision(position), nil
-}
-
-func formatRevision(position record.Position) client.Revision {
-	return client.Revision(record.Revision{Position: position}.String())
-}
-
-func (c *fakeCluster) ReadChanges(_ context.Context, options client.ChangeOptions) (page client.ChangePage, _ error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	cursor, err := change.ParseCursor(options.Cursor, "cluster", modelShardCount)
-	if options.Cursor == "" {
-		cursor, err = change.NewCursor("cluster", modelShardCount, options.Partition, options.PartitionCount, 0)
-		cursor.Positions[0].NextIndex = c.logLength[options.Partition] + 1
-	}
-	position := &cursor.Positions[0]
-	for ; position.NextIndex <= c.logLength[position.Shard] && len(page.Changes) < options.Limit; position.NextIndex++ {
-		page.Changes = append(page.Changes, client.Change{
-			Shard: int(position.Shard), Revision: formatRevision(record.Position{Index: position.NextIndex}),
-		})
-	}
-	cursor.IssuedUs = c.nowUs
-	page.Cursor = cursor.String()
-	return page, err
-}
 
 // modelLease is a page that a consumer has received.
 type modelLease struct {
@@ -123,7 +39,7 @@ type model struct {
 
 func (m *model) findOffer() Offer {
 	options := client.ChangeOptions{Limit: rapid.IntRange(1, 3).Draw(m.T, "limit")}
-	offer, err := m.group.FindOffer(m.Context(), options, time.Time{}, m.cluster.ReadChanges)
+	offer, err := findOfferNow(m.group, options)
 	if err != nil {
 		m.Fatal(err)
 	}
@@ -195,8 +111,8 @@ func (m *model) poll() *modelLease {
 
 func TestGroupMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{T: t, cluster: &fakeCluster{rows: map[string]record.Row{}}}
-		m.group, _ = New(m.cluster, "g", func(*change.Filter) *record.Error { return nil })
+		m := &model{T: t, cluster: newFakeCluster(modelShardCount)}
+		m.group = newTestGroup(t, m.cluster, NewProber(t.Context()), "g")
 		m.findOffer()
 		drawLease := func() *modelLease {
 			if len(m.leases) == 0 {
@@ -230,15 +146,15 @@ func TestGroupMatchesModel(t *testing.T) {
 		for lease := m.poll(); lease != nil; lease = m.poll() {
 			m.commit(lease, false)
 		}
-		if m.committed != m.cluster.logLength {
+		if !slices.Equal(m.committed[:], m.cluster.logLength) {
 			t.Fatalf("the group ends at %v, expected %v", m.committed, m.cluster.logLength)
 		}
 	})
 }
 
 func TestCursorWithoutChangesKeepsUpWithTheClock(t *testing.T) {
-	cluster := &fakeCluster{rows: map[string]record.Row{}}
-	group, _ := New(cluster, "g", func(*change.Filter) *record.Error { return nil })
+	cluster := newFakeCluster(modelShardCount)
+	group := newTestGroup(t, cluster, NewProber(t.Context()), "g")
 	for _, nowUs := range []int64{1, time.Hour.Microseconds()} {
 		cluster.nowUs = nowUs
 		_, err := group.FindOffer(t.Context(), client.ChangeOptions{}, time.Time{}, cluster.ReadChanges)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
@@ -16,9 +15,8 @@ import (
 )
 
 const (
-	// A waiting poll looks for freed partitions after probeWait, or after busyRetryDelay while none is free.
-	probeWait      = time.Second
-	busyRetryDelay = 100 * time.Millisecond
+	// A waiting poll looks for freed partitions after each round of probes, which takes between these two times.
+	minRoundDuration, maxRoundDuration = 100 * time.Millisecond, probeWait * 3 / 2
 	// refreshInterval is how old the cursor of a partition without changes may get. A cursor that stood still would
 	// expire, and each poll would pass the same omitted writes again.
 	refreshInterval = 10 * time.Second
@@ -43,6 +41,7 @@ type Reader func(context.Context, client.ChangeOptions) (client.ChangePage, erro
 func (g *Group) FindOffer(
 	ctx context.Context, options client.ChangeOptions, waitEnd time.Time, readPage Reader,
 ) (Offer, error) {
+	s := &search{Group: g, options: options, readPage: readPage}
 	for chain, hasExisted := writechain.New(g.RequestID, creationStep), false; ; hasExisted = true {
 		isBusy, err := g.readBusyFlags(ctx)
 		if err == nil && len(isBusy) == 0 {
@@ -60,99 +59,124 @@ func (g *Group) FindOffer(
 		if err != nil {
 			return Offer{}, err
 		}
-		s := &search{Group: g, options: options, readPage: readPage}
 		// A random order keeps concurrent polls apart, and starves no partition.
+		s.freeIndexes = s.freeIndexes[:0]
 		for _, index := range rand.Perm(len(isBusy)) {
 			if !isBusy[index] {
 				s.freeIndexes = append(s.freeIndexes, index)
 			}
 		}
-		offer, err := s.run(ctx, min(max(time.Until(waitEnd), 0), probeWait))
-		if errors.Is(err, client.ErrNotFound) {
+		roundStart := time.Now()
+		offer, err := s.run(ctx, time.Until(waitEnd))
+		switch {
+		case errors.Is(err, client.ErrNotFound):
 			continue // The group was deleted meanwhile.
+		case err != nil:
+			return Offer{}, err
+		case len(offer.Page.Changes) > 0:
+			g.prober.maybeSweep(g, &offer.Page)
+			return offer, nil
 		}
-		if err != nil || len(offer.Page.Changes) > 0 || !time.Now().Before(waitEnd) {
-			return offer, err
+		sleep(ctx, min(minRoundDuration-time.Since(roundStart), time.Until(waitEnd)))
+		if s.summary != nil && !time.Now().Before(waitEnd) {
+			return Offer{Page: *s.summary}, nil
 		}
 	}
 }
 
-// Lease returns the name of a lease on the offer's page, or "" if another poll has come first.
-func (g *Group) Lease(ctx context.Context, offer *Offer, duration time.Duration) (string, error) {
-	leased := *offer.partition
-	leased.NextCursor = offer.Page.Cursor
-	revision, err := g.write(ctx, leased.newPut(), client.Operation{
-		Collection: stateCollection, Key: formatKey(leased.index) + busySuffix, IfAbsent: true, ExpiresIn: duration,
-	})
-	switch {
-	case errors.Is(err, client.ErrConditionFailed):
-		return "", nil
-	case errors.Is(err, client.ErrOutcomeUnknown):
-		// A lease that no one has only delays its partition.
-		return "", record.Errorf(record.CodeUnavailable, "lease partition %d: %v", leased.index, err)
-	case err != nil:
-		return "", err
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
 	}
-	return fmt.Sprint(leased.index, "-", revision), nil
 }
 
-// search is one look at the partitions that were free.
+// search is one poll's look for a page, in rounds.
 type search struct {
 	*Group
 	options     client.ChangeOptions
 	readPage    Reader
 	freeIndexes []int
+	// summary, unless nil, is the empty page of the last round that has ended before the poll's wait.
+	summary *client.ChangePage
 }
 
 // run first tries one partition, which suffices on a busy stream. It then probes all for a single change.
 func (s *search) run(ctx context.Context, wait time.Duration) (Offer, error) {
 	if len(s.freeIndexes) == 0 {
+		s.summary = &client.ChangePage{}
 		_, err := s.readMatching(ctx, 0)
-		if err == nil {
-			time.Sleep(min(wait, busyRetryDelay))
-		}
 		return Offer{}, err
 	}
-	offer, err := s.readOffer(ctx, s.freeIndexes[0], s.readPage, s.options.Limit, 0)
+	offer, err := s.readWholePage(ctx, s.prober.selectPartition(s.name, s.freeIndexes))
 	if len(offer.Page.Changes) > 0 || err != nil && !record.IsCorruption(err) {
 		return offer, err
 	}
-	if offer, err = s.probeAll(ctx, wait); len(offer.Page.Changes) == 0 {
-		return offer, err
+	index, isFound, err := s.probeAll(ctx, wait)
+	if !isFound {
+		return Offer{}, err
 	}
-	offer, err = s.readOffer(ctx, offer.partition.index, s.readPage, s.options.Limit, 0)
-	if len(offer.Page.Changes) == 0 {
-		// Another consumer has committed that change, and other partitions may have more.
-		return Offer{Page: client.ChangePage{HasMore: true}}, err
+	// If another consumer has taken that change, other partitions may have more.
+	s.summary = &client.ChangePage{HasMore: true}
+	return s.readWholePage(ctx, index)
+}
+
+func (s *search) readWholePage(ctx context.Context, index int) (Offer, error) {
+	p, err := s.readMatching(ctx, index)
+	if err != nil {
+		return Offer{}, err
 	}
+	start := time.Now()
+	offer, err := s.readOffer(ctx, p, s.readPage, s.options.Limit, 0)
+	s.prober.recordRead(partitionKey{s.name, index}, offer.Page.HasMore && len(offer.Page.Changes) > 0,
+		time.Since(start))
 	return offer, err
 }
 
-// probeAll returns the first offer with a change. A partition that fails holds up no other.
-func (s *search) probeAll(ctx context.Context, wait time.Duration) (found Offer, firstErr error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var mutex sync.Mutex
-	var probes sync.WaitGroup
-	for _, index := range s.freeIndexes {
-		probes.Go(func() {
-			offer, err := s.readOffer(ctx, index, s.cluster.ReadChanges, 1, wait)
-			mutex.Lock()
-			defer mutex.Unlock()
-			switch {
-			case found.partition != nil:
-			case len(offer.Page.Changes) > 0:
-				found, firstErr = offer, nil
-				cancel()
-			default:
-				firstErr = cmp.Or(firstErr, err)
-				found.Page.HasMore = found.Page.HasMore || offer.Page.HasMore
-				found.Page.StalledShardCount += offer.Page.StalledShardCount
-			}
-		})
+// probeAll returns the first partition with a change, or updates the summary. A partition that fails holds up no other.
+func (s *search) probeAll(ctx context.Context, wait time.Duration) (index int, isFound bool, firstErr error) {
+	roundContext := ctx
+	if wait > 0 {
+		var cancel context.CancelFunc
+		roundContext, cancel = context.WithTimeout(ctx, min(wait, maxRoundDuration))
+		defer cancel()
 	}
-	probes.Wait()
-	return found, firstErr
+	results, summary := make(chan probeResult, len(s.freeIndexes)), &client.ChangePage{}
+	isComplete, subscribedCount := true, 0
+	for resultCount := 0; resultCount < len(s.freeIndexes); {
+		if subscribedCount < len(s.freeIndexes) && len(results) == 0 && roundContext.Err() == nil {
+			key := probeKey{partitionKey{s.name, s.freeIndexes[subscribedCount]}, wait > 0}
+			s.prober.subscribe(roundContext, s.Group, key, results)
+			subscribedCount++
+			continue
+		}
+		select {
+		case result := <-results:
+			if result.hasChange {
+				return result.index, true, nil
+			}
+			resultCount, isComplete = resultCount+1, isComplete && !result.isTimedOut
+			if !result.isTimedOut {
+				firstErr = cmp.Or(firstErr, result.err)
+			}
+			summary.HasMore = summary.HasMore || result.hasMore
+			summary.StalledShardCount += result.stalledShardCount
+		case <-roundContext.Done():
+			if ctx.Err() != nil {
+				return 0, false, cmp.Or[error](firstErr, record.Errorf(record.CodeUnavailable,
+					"%d partitions of group %q have not answered: %v",
+					len(s.freeIndexes)-resultCount, s.name, ctx.Err()))
+			}
+			if wait > maxRoundDuration {
+				s.summary = nil
+			}
+			return 0, false, firstErr
+		}
+	}
+	if s.summary = nil; isComplete {
+		s.summary = summary
+	}
+	return 0, false, firstErr
 }
 
 // readMatching is readPartition for a poll, which must repeat the group's settings or leave them out.
@@ -170,18 +194,24 @@ func (s *search) readMatching(ctx context.Context, index int) (*partition, error
 		return nil, record.Errorf(record.CodeInvalidArgument, "group %q has the partition_count %d, not %d",
 			s.name, stored.PartitionCount, count)
 	}
+	if err := s.checkSince(p, s.options.Since); err != nil {
+		return nil, err
+	}
 	return p, stored.Filter.CheckRepeatedBy(requested, fmt.Sprintf("group %q", s.name))
 }
 
-func (s *search) readOffer(ctx context.Context, index int, read Reader, limit int, wait time.Duration) (Offer, error) {
-	p, err := s.readMatching(ctx, index)
-	if err != nil {
-		return Offer{}, err
+// readOffer returns an empty page if another poll has leased p since the busy flags were read.
+func (g *Group) readOffer(
+	ctx context.Context, p *partition, read Reader, limit int, wait time.Duration,
+) (Offer, error) {
+	if p.NextCursor != "" {
+		if mark, err := g.readRecord(ctx, stateCollection, formatBusyKey(p.index)); err != nil || len(mark.Rows) > 0 {
+			return Offer{}, err
+		}
 	}
 	page, err := read(ctx, client.ChangeOptions{Cursor: p.Cursor, Limit: limit, Wait: wait})
 	if errors.Is(err, client.ErrCursorExpired) {
-		err = record.Errorf(record.CodeCursorExpired, "group %q must be deleted and started again: %s",
-			s.name, record.ConvertError(err).Message)
+		err = g.explainExpiry(ctx, p, err)
 	}
 	if err != nil || len(page.Changes) > 0 {
 		return Offer{page, p}, err
@@ -192,8 +222,8 @@ func (s *search) readOffer(ctx context.Context, index int, read Reader, limit in
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
 		// The condition fails for a partition that has been leased since. After any failure, a later poll tries again.
-		_, _ = s.write(ctx, p.newPut(), client.Operation{
-			Collection: stateCollection, Key: formatKey(index) + busySuffix, Check: true, IfAbsent: true,
+		_, _ = g.write(ctx, p.newPut(), client.Operation{
+			Collection: stateCollection, Key: formatBusyKey(p.index), Check: true, IfAbsent: true,
 		})
 	}
 	return Offer{Page: client.ChangePage{HasMore: page.HasMore, StalledShardCount: page.StalledShardCount}}, nil

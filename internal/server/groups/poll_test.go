@@ -1,19 +1,23 @@
 package groups
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/change"
-	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // holdingCluster applies each write at once, and acknowledges it after holdDuration.
 type holdingCluster struct {
-	fakeCluster
+	*fakeCluster
 	holdDuration time.Duration
 }
 
@@ -29,8 +33,8 @@ func (c *holdingCluster) WriteReserved(ctx context.Context, write client.Write) 
 
 func TestPollDoesNotWaitForHeldRefreshes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := &holdingCluster{fakeCluster{rows: map[string]record.Row{}}, 6 * time.Second}
-		group, _ := New(cluster, "g", func(*change.Filter) *record.Error { return nil })
+		cluster := &holdingCluster{newFakeCluster(modelShardCount), 6 * time.Second}
+		group := newTestGroup(t, cluster, NewProber(t.Context()), "g")
 		measurePoll := func() time.Duration {
 			start := time.Now()
 			if _, err := group.FindOffer(t.Context(), client.ChangeOptions{}, start, cluster.ReadChanges); err != nil {
@@ -46,6 +50,167 @@ func TestPollDoesNotWaitForHeldRefreshes(t *testing.T) {
 		}
 		if count := cluster.lastIndex - createdIndex; count != modelShardCount {
 			t.Errorf("the poll refreshed %d cursors, expected %d", count, modelShardCount)
+		}
+	})
+}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// consumePage commits the next page, and returns it.
+func consumePage(t *testing.T, g *Group, options client.ChangeOptions) client.ChangePage {
+	t.Helper()
+	offer, err := findOfferNow(g, options)
+	requireSuccess(t, err)
+	if len(offer.Page.Changes) > 0 {
+		lease, err := g.Lease(t.Context(), &offer, time.Minute)
+		requireSuccess(t, err)
+		requireSuccess(t, g.Commit(t.Context(), lease))
+	}
+	return offer.Page
+}
+
+// slowCluster makes reads of changes wait, and has one shard's history in memory at a time.
+type slowCluster struct {
+	*fakeCluster
+	loadDuration                                     time.Duration
+	loadedShard, loadCount, readCount, peakReadCount int
+}
+
+func (c *slowCluster) ReadChanges(ctx context.Context, options client.ChangeOptions) (client.ChangePage, error) {
+	page, err := c.fakeCluster.ReadChanges(ctx, options)
+	c.mutex.Lock()
+	delay := options.Wait
+	if len(page.Changes) > 0 {
+		if delay = 0; page.Changes[0].Shard != c.loadedShard {
+			delay, c.loadedShard, c.loadCount = c.loadDuration, page.Changes[0].Shard, c.loadCount+1
+		}
+	}
+	c.readCount++
+	c.peakReadCount = max(c.peakReadCount, c.readCount)
+	c.mutex.Unlock()
+	sleep(ctx, delay)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.readCount--
+	return page, cmp.Or(err, ctx.Err())
+}
+
+func TestPollsThatAlwaysFindChangesRefreshIdlePartitions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &slowCluster{fakeCluster: newFakeCluster(defaultPartitionCount)}
+		group := newTestGroup(t, cluster, NewProber(t.Context()), "g")
+		consumePage(t, group, client.ChangeOptions{})
+		for range 5 {
+			time.Sleep(time.Hour)
+			cluster.nowUs += time.Hour.Microseconds()
+			for shard := range defaultPartitionCount / 2 {
+				cluster.logLength[shard] += 100
+			}
+			consumePage(t, group, client.ChangeOptions{})
+			described, err := group.Describe(t.Context())
+			requireSuccess(t, err)
+			for _, idle := range described.Partitions[defaultPartitionCount/2:] {
+				if issuedUs := change.PeekCursor(idle.Cursor).IssuedUs; issuedUs != cluster.nowUs {
+					t.Fatalf("a cursor is from %d, expected %d", issuedUs, cluster.nowUs)
+				}
+			}
+		}
+	})
+}
+
+func TestIdlePollsShareABoundedNumberOfReads(t *testing.T) {
+	const pollCount, wait = 40, 2500 * time.Millisecond
+	for groupCount, maxReadCount := range map[int]int{1: 2 * MaxPartitionCount, 8: maxProbeCount} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, prober := &slowCluster{fakeCluster: newFakeCluster(MaxPartitionCount)}, NewProber(t.Context())
+			options := client.ChangeOptions{PartitionCount: MaxPartitionCount, Limit: 1}
+			// All groups have the fake's one account.
+			consumePage(t, newTestGroup(t, cluster, prober, "g"), options)
+			var polls sync.WaitGroup
+			for index := range pollCount {
+				group, waitEnd := newTestGroup(t, cluster, prober, fmt.Sprint(index%groupCount)), time.Now().Add(wait)
+				polls.Go(func() {
+					offer, err := group.FindOffer(t.Context(), options, waitEnd, cluster.ReadChanges)
+					if err != nil || offer.Page.HasMore || !time.Now().Equal(waitEnd) {
+						t.Errorf("the poll gave %+v and %v, %v after its wait", offer, err, time.Since(waitEnd))
+					}
+				})
+			}
+			polls.Wait()
+			prober.tasks.Wait()
+			if cluster.peakReadCount > maxReadCount+pollCount {
+				t.Errorf("%d groups had %d reads at once, expected at most %d",
+					groupCount, cluster.peakReadCount, maxReadCount+pollCount)
+			}
+		})
+	}
+}
+
+func TestWaitingPollReturnsAChangeOfAnyPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &slowCluster{fakeCluster: newFakeCluster(defaultPartitionCount)}
+		group, start := newTestGroup(t, cluster, NewProber(t.Context()), "g"), time.Now()
+		defer group.prober.tasks.Wait()
+		time.AfterFunc(5*time.Second, func() {
+			cluster.mutex.Lock()
+			defer cluster.mutex.Unlock()
+			cluster.logLength[7]++
+		})
+		offer, err := group.FindOffer(t.Context(), client.ChangeOptions{Limit: 1}, start.Add(time.Minute),
+			cluster.ReadChanges)
+		if elapsed := time.Since(start); err != nil || len(offer.Page.Changes) != 1 || elapsed > 7*time.Second {
+			t.Errorf("the poll gave %+v and %v after %v, expected the change of second 5", offer, err, elapsed)
+		}
+	})
+}
+
+func TestLaggingGroupReusesLoadedHistoryAndStarvesNoPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pageCount, partitionCount = 2000, 4
+		cluster := &slowCluster{fakeCluster: newFakeCluster(partitionCount), loadDuration: 100 * time.Millisecond}
+		cluster.logLength = slices.Repeat([]uint64{pageCount}, partitionCount)
+		group := newTestGroup(t, cluster, NewProber(t.Context()), "g")
+		counts := make([]int, partitionCount)
+		for range pageCount {
+			counts[consumePage(t, group, client.ChangeOptions{Since: time.Unix(1, 0)}).Changes[0].Shard]++
+			time.Sleep(100 * time.Millisecond)
+		}
+		if cluster.loadCount > pageCount/10 || slices.Min(counts) == 0 {
+			t.Errorf("the partitions' pages %v took %d loads, expected at most %d", counts, cluster.loadCount,
+				pageCount/10)
+		}
+	})
+}
+
+func TestLargestGroupStartsWithoutReadingAllHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &slowCluster{fakeCluster: newFakeCluster(MaxPartitionCount), loadDuration: 3 * time.Second}
+		cluster.logLength = slices.Repeat([]uint64{1}, MaxPartitionCount)
+		group := newTestGroup(t, cluster, NewProber(t.Context()), "g")
+		options := client.ChangeOptions{Since: time.Unix(1, 0), PartitionCount: MaxPartitionCount}
+		for index := range change.MaxFilterCollectionCount {
+			options.Collections = append(options.Collections, fmt.Sprintf("%03d%s", index, strings.Repeat("c", 500)))
+		}
+		consumePage(t, group, options)
+		described, err := group.Describe(t.Context())
+		requireSuccess(t, err)
+		if cluster.loadCount > 1 {
+			t.Errorf("the first page took %d loads, expected 1", cluster.loadCount)
+		}
+		for index, partition := range described.Partitions {
+			cursor, err := change.ParseCursor(partition.Cursor, cluster.id, MaxPartitionCount)
+			if err != nil || cursor.Partition != index ||
+				!slices.Equal(cursor.Filter.Collections, options.Collections) {
+				t.Fatalf("the cursor of partition %d lacks its number or the filter, with the error %v", index, err)
+			}
+		}
+		if requireSuccess(t, group.Delete(t.Context())); len(cluster.rows) > 0 {
+			t.Errorf("the deletion left %d records", len(cluster.rows))
 		}
 	})
 }

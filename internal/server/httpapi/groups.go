@@ -23,6 +23,7 @@ type pollBody struct {
 
 // buildGroupRoutes leaves the scope to the handlers, which check it against the group's filter.
 func (s *server) buildGroupRoutes() []route {
+	prober := groups.NewProber(s.lifetime)
 	newRoute := func(method string, handle func(*exchange, *groups.Group) error, suffix ...string) route {
 		return route{
 			method: method, segments: append([]string{"v1", "groups", "{group}"}, suffix...),
@@ -32,11 +33,14 @@ func (s *server) buildGroupRoutes() []route {
 				if err != nil {
 					return err
 				}
-				group, err := groups.New(client.Gateway{Client: s.Client}, x.group, x.grant.CheckStream)
+				group, err := groups.New(client.Gateway{Client: s.Client}, prober, x.group, x.grant.CheckStream)
 				if err != nil {
 					return err
 				}
 				group.RequestID = record.RequestID(id)
+				if s.GetClusterVersion != nil {
+					group.ClusterVersion = s.GetClusterVersion()
+				}
 				return handle(x, group)
 			},
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/keepalive"
@@ -56,6 +57,8 @@ type Config struct {
 	IsPrimary func() bool
 	// GetCluster, unless nil, describes the cluster in a discovery.
 	GetCluster func() wire.Cluster
+	// GetClusterVersion, unless nil, returns that of the node's map.
+	GetClusterVersion func() clusterversion.Version
 	// IsNodeAddress, unless nil, permits tunnels to other addresses than AdvertiseAddress.
 	IsNodeAddress func(address string) bool
 	// CheckReady, unless nil, is the node's own part of /readyz.

@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
@@ -61,7 +62,8 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 		Metrics: metrics.NewHandler(n.collectMetrics), StatusPage: statuspage.NewHandler(),
 		DescriptorLimit: n.connectionLimits.httpDescriptorCount,
 		GetCluster:      func() wire.Cluster { return n.core.DescribeCluster() }, IsNodeAddress: n.isNodeAddress,
-		CheckReady: n.checkReady, IsPrimary: n.isPrimary, OnRefusal: n.countRefusal,
+		GetClusterVersion: func() clusterversion.Version { return n.core.GetClusterVersion() },
+		CheckReady:        n.checkReady, IsPrimary: n.isPrimary, OnRefusal: n.countRefusal,
 	})
 	n.clients.embedded = httpapi.NewEmbeddedServer(apiServer)
 	open = httpapi.RefuseUntilOpened(apiServer)

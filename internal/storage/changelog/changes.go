@@ -48,7 +48,8 @@ type Page struct {
 	// HasMore says that the next page would make progress at once. IsLoading says that this one
 	// needs data from the bucket, so the same query must be repeated later.
 	HasMore, IsLoading bool
-	// IsStalled says that writes in the bucket may follow EndIndex, but must wait for a flush.
+	// IsStalled says that writes in the bucket may follow EndIndex, but must wait for a flush. With a Filter that
+	// passes writes, it also says that a write has waited for its own flush for change.MaxUnflushedAge.
 	IsStalled bool
 	// OmittedCount measures the work on the writes that the filter has omitted: one for each, and for each operation.
 	OmittedCount int
@@ -74,6 +75,31 @@ type tail struct {
 // ReadChanges returns the next writes up to the durable point, without those that a later deletion of
 // their account has erased. It never blocks.
 func (s *Shard) ReadChanges(query Query) (Page, *record.Error) {
+	page, failure := s.readDurableChanges(query)
+	if failure == nil && query.Filter != nil && !query.Filter.IsForLosses() && !page.HasMore && !page.IsLoading {
+		page.IsStalled = page.IsStalled || s.hasOverdueWrite()
+	}
+	return page, failure
+}
+
+// hasOverdueWrite reports whether a write has been unflushed for change.MaxUnflushedAge.
+func (s *Shard) hasOverdueWrite() bool {
+	state := s.store.GetState()
+	if state.Applied.Index <= state.Durable.Index {
+		return false
+	}
+	for _, entries := range s.listEntriesInMemory() {
+		firstIndex := entries[0].Position().Index
+		for _, entry := range entries[min(max(state.Durable.Index+1, firstIndex)-firstIndex, uint64(len(entries))):] {
+			if entry.Kind() == record.EntryWrite {
+				return entry.TimeUs() < s.node.config.GetTimeUs()-change.MaxUnflushedAge.Microseconds()
+			}
+		}
+	}
+	return false
+}
+
+func (s *Shard) readDurableChanges(query Query) (Page, *record.Error) {
 	state := s.store.GetState()
 	if state.Failure != nil {
 		return Page{}, state.Failure

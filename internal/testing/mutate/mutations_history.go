@@ -5,6 +5,7 @@ const (
 	pollFile    = "core/changefeed/poll.go"
 	filterFile  = "format/change/filter.go"
 	groupFile   = "server/groups/group.go"
+	commitFile  = "server/groups/lease.go"
 	pastFile    = "storage/reader/past.go"
 )
 
@@ -42,11 +43,11 @@ var changeMutations = []mutation{
 		"write.DeleteAccount {\n\t\treturn encoded", "true {\n\t\treturn encoded"),
 	replace("group-echoes-in-stream", filterFile, "record.IsReservedAccount(write.Account)", "false").
 		withTest(e2ePackage, "TestStaleMemberCannotCommitAndItsPageComesAgain"),
-	replace("stale-member-commits", groupFile, "p.revision != client.Revision(revision)", "false").
+	replace("stale-member-commits", commitFile, "p.revision != revision", "false").
 		withTest("server/groups", "TestGroupMatchesModel"),
 	replace("group-writes-unconditionally", groupFile, ", IfRevision: p.revision}", "}").
 		withTest("server/groups", "TestGroupMatchesModel"),
-	replace("lease-moves-group-cursor", "server/groups/poll.go", "leased.NextCursor = offer.Page.Cursor",
+	replace("lease-moves-group-cursor", commitFile, "leased.NextCursor = offer.Page.Cursor",
 		"leased.Cursor, leased.NextCursor = offer.Page.Cursor, offer.Page.Cursor").
 		withTest("server/groups", "TestGroupMatchesModel"),
 	replace("group-ignores-scope", groupFile, "Filter)); failure != nil", "Filter)); false").

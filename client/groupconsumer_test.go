@@ -1,0 +1,96 @@
+package client_test
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+)
+
+// contendedGroup has an endless backlog, and another consumer that takes each page as soon as its lease has ended.
+type contendedGroup struct {
+	mutex                       sync.Mutex
+	leaseEnd                    time.Time
+	leasedCount, committedCount int
+}
+
+func (g *contendedGroup) serve(request *wiretest.Request) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	parsed, _ := wire.ParseHTTPRequest(request.Body)
+	part := wire.HTTPPart{Status: http.StatusOK, Body: []byte("{}")}
+	switch {
+	case strings.HasSuffix(parsed.Target, "/poll"):
+		var body struct {
+			Limit int `json:"limit"`
+		}
+		_ = json.Unmarshal(parsed.Body, &body)
+		g.leasedCount, g.leaseEnd = max(body.Limit, 1), time.Now().Add(client.DefaultLeaseDuration)
+		part.Body = []byte(`{"lease":"0","has_more":true,"changes":[{}` + strings.Repeat(",{}", g.leasedCount-1) + `]}`)
+	case time.Now().Before(g.leaseEnd):
+		g.committedCount += g.leasedCount
+	default:
+		part = wire.HTTPPart{Status: http.StatusPreconditionFailed, Body: []byte(`{"code":"condition_failed"}`)}
+	}
+	request.Reply(wire.AppendHTTPPart(nil, &part))
+}
+
+func runWithContendedGroup(t *testing.T, test func(*testing.T, *contendedGroup, *client.Client)) {
+	versions, options := []int{wire.MinorVersion, wire.MinorVersion, wire.MinorVersion}, client.Options{}
+	runScriptedWith(t, versions, options, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		group := &contendedGroup{}
+		for _, node := range cluster.Nodes {
+			node.SetHandler(group.serve)
+		}
+		test(t, group, c)
+	})
+}
+
+func TestSlowGroupConsumerFitsItsPagesToTheLease(t *testing.T) {
+	runWithContendedGroup(t, func(t *testing.T, group *contendedGroup, c *client.Client) {
+		const limit = 100
+		errDone, pageCount := client.ErrNotFound, 0
+		err := c.ConsumeGroup(t.Context(), "g", client.GroupOptions{Limit: limit}, func(page client.GroupPage) error {
+			switch pageCount++; {
+			case pageCount <= 3:
+				time.Sleep(time.Duration(len(page.Changes)) * time.Second)
+			case pageCount == 4 && group.committedCount == 0:
+				t.Error("the slow consumer has committed nothing")
+			case pageCount == 10 && len(page.Changes) != limit:
+				t.Errorf("a page has %d changes once the consumer is fast, expected %d", len(page.Changes), limit)
+			case pageCount > 10:
+				return errDone
+			}
+			return nil
+		})
+		expectError(t, err, errDone)
+	})
+}
+
+func TestGroupConsumerThatCannotCommitOneChangeFails(t *testing.T) {
+	runWithContendedGroup(t, func(t *testing.T, _ *contendedGroup, c *client.Client) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		expectError(t, c.ConsumeGroup(ctx, "g", client.GroupOptions{}, func(client.GroupPage) error {
+			time.Sleep(time.Minute)
+			return nil
+		}), client.ErrConditionFailed)
+	})
+}
+
+func TestCatchUpGroupAcceptsTheLongestTimeout(t *testing.T) {
+	runWithContendedGroup(t, func(t *testing.T, _ *contendedGroup, c *client.Client) {
+		errHandled := client.ErrNotFound
+		expectError(t, c.CatchUpGroup(t.Context(), "g", client.GroupOptions{}, math.MaxInt64,
+			func(client.GroupPage) error { return errHandled }), errHandled)
+	})
+}

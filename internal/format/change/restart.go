@@ -1,0 +1,47 @@
+package change
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// Positions mean nothing in another cluster, but a switchover and a restore keep commit times. So a cursor's Origin
+// follows the times at which its consumer has caught up, and gives a time from which to restart without a gap.
+
+const (
+	// MaxUnflushedAge is how old a write may be that a shard in the state CaughtUp has yet to flush.
+	MaxUnflushedAge = 30 * time.Second
+	// restartMargin leaves as much again for the differences between clocks.
+	restartMargin = 2 * MaxUnflushedAge
+)
+
+// RecordCaughtUp takes a cluster time at or after which each of c's shards has answered with CaughtUp.
+func (c *Cursor) RecordCaughtUp(timeUs int64) {
+	// Without IsPresent, SinceUs still omits earlier writes, which may not be flushed yet.
+	if timeUs > 0 && c.IsResolved() && (c.IsPresent || timeUs-restartMargin.Microseconds() >= c.SinceUs) {
+		c.Origin = Origin{SinceUs: timeUs, IsPresent: true}
+	}
+}
+
+// GetRestartTime returns a time at or before the commit time of every write that the consumer has yet to get.
+func (o Origin) GetRestartTime() time.Time {
+	sinceUs := o.SinceUs
+	if o.IsPresent {
+		sinceUs -= restartMargin.Microseconds()
+	}
+	return time.UnixMicro(max(sinceUs, 1)).UTC()
+}
+
+// IsFromCluster reports whether the cluster clusterID has issued c.
+func (c *Cursor) IsFromCluster(clusterID string) bool {
+	return c.ClusterHash == xxhash.Sum64String(clusterID)
+}
+
+func (c *Cursor) newForeignError(clusterID string) *record.Error {
+	return record.Errorf(record.CodeCursorExpired, "the cursor does not come from this cluster, which is %s; "+
+		"after a switchover or a restore, start again with since %s",
+		clusterID, c.GetRestartTime().Format(time.RFC3339Nano))
+}

@@ -1,0 +1,86 @@
+package groups
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
+)
+
+// prepareOffer returns the only change of a new group.
+func prepareOffer(t *testing.T, cluster *fakeCluster, name string) (*Group, Offer) {
+	cluster.logLength[0] = 1
+	group := newTestGroup(t, cluster, NewProber(t.Context()), name)
+	offer, err := findOfferNow(group, client.ChangeOptions{Since: time.Unix(1, 0)})
+	requireSuccess(t, err)
+	return group, offer
+}
+
+func TestLeaseDoesNotWaitForHeldReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(1)
+		group, offer := prepareOffer(t, cluster, "g")
+		group.cluster = &holdingCluster{cluster, 6 * time.Second}
+		start := time.Now()
+		won, err := group.Lease(t.Context(), &offer, time.Second)
+		requireSuccess(t, err)
+		lost, err := group.Lease(t.Context(), &offer, time.Second)
+		requireSuccess(t, err)
+		if elapsed := time.Since(start); won == "" || lost != "" || elapsed >= time.Second/2 {
+			t.Errorf("the leases are %q and %q after %v, expected only the first, well within 1s", won, lost, elapsed)
+		}
+		requireSuccess(t, group.Commit(t.Context(), won))
+	})
+}
+
+func TestFailedPollLeavesNoLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newFakeCluster(1)
+		group, offer := prepareOffer(t, cluster, "g")
+		group.cluster = &holdingCluster{cluster, 6 * time.Second}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		lease, err := group.Lease(ctx, &offer, time.Hour)
+		time.Sleep(releaseTimeout)
+		described, describeErr := group.Describe(t.Context())
+		requireSuccess(t, describeErr)
+		if !errors.Is(err, client.ErrUnavailable) || described.Partitions[0].IsLeased {
+			t.Errorf("the poll gave %q and %v, and left %+v; expected no lease", lease, err, described)
+		}
+	})
+}
+
+func TestLeaseCommitsOnlyItsGroup(t *testing.T) {
+	var groups [2]*Group
+	var leases [2]string
+	for index, name := range []string{"first", "second"} {
+		group, offer := prepareOffer(t, newFakeCluster(1), name)
+		lease, err := group.Lease(t.Context(), &offer, time.Hour)
+		requireSuccess(t, err)
+		groups[index], leases[index] = group, lease
+	}
+	if err := groups[0].Commit(t.Context(), leases[1]); !errors.Is(err, client.ErrInvalidArgument) {
+		t.Errorf("the commit of %s in place of %s gave %v", leases[1], leases[0], err)
+	}
+	requireSuccess(t, groups[0].Delete(t.Context()))
+	if err := groups[0].Commit(t.Context(), leases[0]); !errors.Is(err, client.ErrConditionFailed) ||
+		!strings.Contains(err.Error(), "does not exist") {
+		t.Errorf("the commit to a deleted group gave %v", err)
+	}
+}
+
+func TestLeaseOfVersion5OutlastsTheUpgrade(t *testing.T) {
+	group, offer := prepareOffer(t, newFakeCluster(1), "g")
+	group.ClusterVersion = clusterversion.V5
+	lease, err := group.Lease(t.Context(), &offer, time.Hour)
+	if err != nil || strings.Count(lease, "-") != 1 {
+		t.Errorf("the lease is %q with the error %v, expected a partition and a revision", lease, err)
+	}
+	group.ClusterVersion = clusterversion.V6
+	requireSuccess(t, group.Commit(t.Context(), lease))
+}

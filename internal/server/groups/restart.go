@@ -1,0 +1,112 @@
+package groups
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
+)
+
+// A switchover or a restore carries a group into a cluster in which its cursors have expired. Its deletion there leaves
+// a restart time, since any consumer may be the one that creates it again.
+const restartCollection, restartKey = "restart", "since"
+
+func newRestartDelete() client.Operation {
+	return client.Operation{Collection: restartCollection, Key: restartKey, Delete: true}
+}
+
+// isInherited reports whether p is from another cluster.
+func (g *Group) isInherited(p *partition) bool {
+	cursor := change.PeekCursor(p.Cursor)
+	return !cursor.IsFromCluster(g.cluster.GetClusterID())
+}
+
+// findRestartTime returns a time, in RFC 3339, from which no partition skips an uncommitted change.
+func (g *Group) findRestartTime(ctx context.Context, partitionCount int) (string, error) {
+	var earliest time.Time
+	for index := range partitionCount {
+		p, err := g.readPartition(ctx, index)
+		if err != nil {
+			return "", err
+		}
+		if since := change.PeekCursor(p.Cursor).GetRestartTime(); index == 0 || since.Before(earliest) {
+			earliest = since
+		}
+	}
+	return earliest.Format(time.RFC3339Nano), nil
+}
+
+// newRestartUpdate returns what the deletion of the group of first does to the restart time.
+func (g *Group) newRestartUpdate(ctx context.Context, first *partition) (client.Operation, error) {
+	if !g.isInherited(first) {
+		return newRestartDelete(), nil
+	}
+	since, err := g.findRestartTime(ctx, change.PeekPartitionCount(first.Cursor))
+	return client.Operation{Collection: restartCollection, Key: restartKey, Value: []byte(since)}, err
+}
+
+// explainExpiry replaces ErrCursorExpired for the cursor of p, whose own restart time does not cover the group.
+func (g *Group) explainExpiry(ctx context.Context, p *partition, expiry error) error {
+	if !g.isInherited(p) {
+		return record.Errorf(record.CodeCursorExpired, "group %q must be deleted and started again: %s",
+			g.name, record.ConvertError(expiry).Message)
+	}
+	since, err := g.findRestartTime(ctx, change.PeekPartitionCount(p.Cursor))
+	if err != nil {
+		return err
+	}
+	return record.Errorf(record.CodeCursorExpired, "group %q is from before a switchover or a restore: "+
+		"delete it, and its next poll starts it again with since %s", g.name, since)
+}
+
+// readRestartTime returns the zero time if there is none.
+func (g *Group) readRestartTime(ctx context.Context) (time.Time, error) {
+	page, err := g.readRecord(ctx, restartCollection, restartKey)
+	if err != nil || len(page.Rows) == 0 {
+		return time.Time{}, err
+	}
+	since, err := time.Parse(time.RFC3339Nano, string(page.Rows[0].Value))
+	if err != nil {
+		return since, record.Errorf(record.CodeDataCorrupt, "the restart time of group %q: %v", g.name, err)
+	}
+	return since, nil
+}
+
+// openStart returns the first cursor of a new group, for all shards. It starts no later than a restart time, unless the
+// history from then on is gone and options name another.
+func (g *Group) openStart(ctx context.Context, options client.ChangeOptions) (*change.Cursor, error) {
+	options.PartitionCount = 1
+	restartTime, err := g.readRestartTime(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if restartTime.IsZero() || !options.Since.IsZero() && options.Since.Before(restartTime) {
+		return g.cluster.OpenStream(ctx, options)
+	}
+	restart := options
+	restart.Since = restartTime
+	cursor, err := g.cluster.OpenStream(ctx, restart)
+	switch {
+	case !errors.Is(err, client.ErrCursorExpired) && !errors.Is(err, client.ErrInvalidArgument):
+		return cursor, err
+	case options.Since.IsZero():
+		return nil, record.Errorf(record.CodeCursorExpired, "group %q cannot continue from its position in the "+
+			"previous cluster, so its first poll needs since: %s", g.name, record.ConvertError(err).Message)
+	}
+	return g.cluster.OpenStream(ctx, options)
+}
+
+// checkSince refuses a poll that expects changes which the group has never had, because a poll without since has
+// created it first.
+func (g *Group) checkSince(p *partition, since time.Time) error {
+	start := time.UnixMicro(p.DefaultStartUs).UTC()
+	if p.DefaultStartUs == 0 || since.IsZero() || !since.Before(start) {
+		return nil
+	}
+	return record.Errorf(record.CodeInvalidArgument, "since is %s, but a poll without since has started group %q at "+
+		"%s: stop its consumers, delete it, and repeat this poll",
+		since.UTC().Format(time.RFC3339Nano), g.name, start.Format(time.RFC3339Nano))
+}

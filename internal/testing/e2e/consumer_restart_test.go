@@ -1,0 +1,144 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/status"
+)
+
+var namedSincePattern = regexp.MustCompile(`with since (\S+Z)`)
+
+// replacedConsumers are a group and a consumer with a cursor file, whose cluster is about to be replaced.
+type replacedConsumers struct {
+	cursorPath string
+	// pending has the values of the writes that neither has got.
+	pending []string
+}
+
+// startLaggingConsumers leaves both behind on one account, after they have got a later write of another.
+func (f *fixture) startLaggingConsumers() *replacedConsumers {
+	ctx, c := clustertest.NewContext(f.t), &replacedConsumers{cursorPath: filepath.Join(f.t.TempDir(), "cursor")}
+	f.runCommand("", "changes", "--cursor-file", c.cursorPath).expectSuccess()
+	f.runCommand("", "changes", "--group=search").expectSuccess()
+	put := func(account, value string) {
+		_, err := f.client.Put(ctx, account, "c", "k", []byte(value))
+		requireSuccess(f.t, err)
+	}
+	for index := range 20 {
+		c.pending = append(c.pending, fmt.Sprintf("backlog%02d", index))
+		put("busy", c.pending[index])
+	}
+	quiet := "quiet"
+	for f.getPlacement(quiet).Shard == f.getPlacement("busy").Shard {
+		quiet += "+"
+	}
+	put(quiet, "recent")
+	// The lease on the backlog is never committed.
+	for seenCount := 0; seenCount < 2; seenCount++ {
+		page, err := f.client.PollGroup(ctx, "search", client.GroupOptions{Wait: time.Minute, LeaseDuration: time.Hour})
+		requireSuccess(f.t, err)
+		if page.Changes[0].Account == quiet {
+			requireSuccess(f.t, f.client.CommitGroup(ctx, "search", page.Lease))
+		}
+	}
+	return c
+}
+
+// restartOn follows "After a switchover or a restore" of the manual's page on the change stream, while a supervisor
+// keeps starting the group's consumer.
+func (c *replacedConsumers) restartOn(f *fixture) {
+	findMissing := func(output string) error {
+		for _, value := range c.pending {
+			if !strings.Contains(output, value) {
+				return fmt.Errorf("%s is missing from %.2000s", value, output)
+			}
+		}
+		return nil
+	}
+	expired := f.runCommand("", "changes", "--cursor-file", c.cursorPath)
+	expired.expectFailure("cursor_expired")
+	match := namedSincePattern.FindStringSubmatch(expired.errorOutput)
+	if match == nil {
+		f.t.Fatalf("the error names no time: %s", expired.errorOutput)
+	}
+	requireSuccess(f.t, os.Remove(c.cursorPath))
+	requireSuccess(f.t,
+		findMissing(f.runCommand("", "changes", "--cursor-file", c.cursorPath, "--since", match[1]).expectSuccess()))
+
+	f.runCommand("", "changes", "--group=search").expectFailure("delete it")
+	ctx, stopSupervisor := context.WithCancel(f.t.Context())
+	var supervisor sync.WaitGroup
+	defer supervisor.Wait()
+	defer stopSupervisor()
+	var mutex sync.Mutex
+	var delivered strings.Builder
+	supervisor.Go(func() {
+		for ticks := time.Tick(50 * time.Millisecond); ctx.Err() == nil; <-ticks {
+			err := f.client.ConsumeGroup(ctx, "search", client.GroupOptions{}, func(page client.GroupPage) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				for _, change := range page.Changes {
+					for _, operation := range change.Operations {
+						delivered.Write(operation.Value)
+					}
+				}
+				return nil
+			})
+			if ctx.Err() == nil && !errors.Is(err, client.ErrCursorExpired) {
+				f.t.Errorf("the consumer ended with %v", err)
+			}
+		}
+	})
+	f.runCommand("", "group", "search", "--delete").expectSuccess()
+	clustertest.WaitUntil(f.t, func() error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return findMissing(delivered.String())
+	})
+}
+
+func TestConsumersSkipNothingAcrossASwitchover(t *testing.T) {
+	source := startFixture(t, followedConfig)
+	standby := source.startStandby(followedConfig)
+	standby.waitForStandbyState(status.StandbyFollowing)
+	consumers := source.startLaggingConsumers()
+	standby.switchOverWhenReady()
+	consumers.restartOn(standby)
+}
+
+func TestConsumersSkipNothingAcrossAMoveToAnotherBucket(t *testing.T) {
+	f := startFixture(t, backupSourceConfig)
+	consumers := f.startLaggingConsumers()
+	backUp := func() {
+		f.runCommand("", "backup", "--bucket", f.Bucket.Location, "--bucket-endpoint", f.Bucket.URL,
+			"--to", "s3://qshard/backup").expectSuccess()
+	}
+	backUp()
+	// This stands for the deletes of expired records, which owners log until they stop.
+	f.runCommand("", "put", "late", "c", "k", "unseen").expectSuccess()
+	consumers.pending = append(consumers.pending, "unseen")
+	for index := range f.Nodes {
+		requireSuccess(t, f.Signal(index, syscall.SIGTERM))
+	}
+	for index := range f.Nodes {
+		requireSuccess(t, f.WaitForExit(clustertest.NewContext(t), index))
+	}
+	backUp()
+	f.runCommand("", "restore", "--from", "s3://qshard/backup", "--from-endpoint", f.Bucket.URL, "--to", restoredURL).
+		expectSuccess()
+	config := backupSourceConfig
+	config.NodeArguments = []string{"--bucket", restoredURL, "--bucket-endpoint", f.Bucket.URL}
+	consumers.restartOn(newFixture(t, clustertest.Start(t, config)))
+}
