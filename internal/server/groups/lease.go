@@ -40,6 +40,8 @@ type leaseAttempt struct {
 	leased partition
 	// mark has a random value, by which a read recognizes it.
 	mark client.Operation
+	// isAmbiguous is set once a write may have applied, so that a rejection no longer shows another poll.
+	isAmbiguous bool
 }
 
 // Lease returns the name of a lease on the offer's page, or "" if another poll has come first. After an error it frees
@@ -47,7 +49,7 @@ type leaseAttempt struct {
 func (g *Group) Lease(ctx context.Context, offer *Offer, duration time.Duration) (string, error) {
 	leased := *offer.partition
 	leased.NextCursor = offer.Page.Cursor
-	attempt := &leaseAttempt{g, leased, client.Operation{
+	attempt := &leaseAttempt{Group: g, leased: leased, mark: client.Operation{
 		Collection: stateCollection, Key: formatBusyKey(leased.index), Value: []byte(rand.Text()), IfAbsent: true,
 		ExpiresIn: duration,
 	}}
@@ -75,7 +77,7 @@ func (a *leaseAttempt) acquire(ctx context.Context) (client.Revision, error) {
 		err      error
 	}
 	results, checks := make(chan writeResult, 1), time.Tick(leaseCheckInterval)
-	for isSending, isAmbiguous := false, false; ctx.Err() == nil; {
+	for isSending := false; ctx.Err() == nil; {
 		if !isSending {
 			isSending = true
 			go func() {
@@ -87,10 +89,10 @@ func (a *leaseAttempt) acquire(ctx context.Context) (client.Revision, error) {
 		select {
 		case result := <-results:
 			isRejected = errors.Is(result.err, client.ErrConditionFailed)
-			isSending, isAmbiguous = false, isAmbiguous || errors.Is(result.err, client.ErrOutcomeUnknown)
-			if isRejected && !isAmbiguous {
+			isSending, a.isAmbiguous = false, a.isAmbiguous || errors.Is(result.err, client.ErrOutcomeUnknown)
+			if isRejected && !a.isAmbiguous {
 				return "", nil
-			} else if result.err == nil || !isAmbiguous {
+			} else if result.err == nil || !a.isAmbiguous {
 				return result.revision, result.err
 			}
 		case <-checks:
@@ -105,6 +107,7 @@ func (a *leaseAttempt) acquire(ctx context.Context) (client.Revision, error) {
 			sleep(ctx, leaseCheckInterval)
 		}
 	}
+	a.isAmbiguous = true
 	return "", record.Errorf(record.CodeOutcomeUnknown, "the owner of the group has not answered: %v", ctx.Err())
 }
 

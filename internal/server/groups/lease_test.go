@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,21 +39,41 @@ func TestLeaseDoesNotWaitForHeldReplies(t *testing.T) {
 	})
 }
 
+// failingCluster leaves its first write unanswered.
+type failingCluster struct {
+	*fakeCluster
+	hasFailed atomic.Bool
+}
+
+func (c *failingCluster) WriteReserved(ctx context.Context, write client.Write) (client.Revision, error) {
+	revision, err := c.fakeCluster.WriteReserved(ctx, write)
+	if c.hasFailed.Swap(true) {
+		return revision, err
+	}
+	<-ctx.Done()
+	return "", client.ErrOutcomeUnknown
+}
+
 func TestFailedPollLeavesNoLease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := newFakeCluster(1)
-		group, offer := prepareOffer(t, cluster, "g")
-		group.cluster = &holdingCluster{cluster, 6 * time.Second}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
-		defer cancel()
-		lease, err := group.Lease(ctx, &offer, time.Hour)
-		time.Sleep(releaseTimeout)
-		described, describeErr := group.Describe(t.Context())
-		requireSuccess(t, describeErr)
-		if !errors.Is(err, client.ErrUnavailable) || described.Partitions[0].IsLeased {
-			t.Errorf("the poll gave %q and %v, and left %+v; expected no lease", lease, err, described)
-		}
-	})
+	for name, wrap := range map[string]func(*fakeCluster) Cluster{
+		"brownout": func(c *fakeCluster) Cluster { return &holdingCluster{c, 6 * time.Second} },
+		"failover": func(c *fakeCluster) Cluster { return &failingCluster{fakeCluster: c} },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := newFakeCluster(1)
+			group, offer := prepareOffer(t, cluster, "g")
+			group.cluster = wrap(cluster)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			lease, err := group.Lease(ctx, &offer, time.Hour)
+			time.Sleep(releaseTimeout)
+			described, describeErr := group.Describe(t.Context())
+			requireSuccess(t, describeErr)
+			if !errors.Is(err, client.ErrUnavailable) || described.Partitions[0].IsLeased {
+				t.Errorf("%s: the poll gave %q and %v, and left %+v; expected no lease", name, lease, err, described)
+			}
+		})
+	}
 }
 
 func TestLeaseCommitsOnlyItsGroup(t *testing.T) {

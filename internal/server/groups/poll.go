@@ -85,10 +85,9 @@ func (g *Group) FindOffer(
 }
 
 func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	<-ctx.Done()
 }
 
 // search is one poll's look for a page, in rounds.
