@@ -54,6 +54,13 @@ func findOfferNow(g *Group, options client.ChangeOptions) (Offer, error) {
 	return g.FindOffer(g.prober.lifetime, options, time.Time{}, g.cluster.ReadChanges)
 }
 
+func describeGroup(g *Group) (described client.Group, _ error) {
+	_, err := g.Describe(context.Background, func(partition client.GroupPartition) {
+		described.Partitions = append(described.Partitions, partition)
+	})
+	return described, err
+}
+
 func (c *fakeCluster) GetClusterID() string { return c.id }
 
 func (c *fakeCluster) Query(_ context.Context, query *record.Query) (page record.Page, _ error) {

@@ -186,23 +186,22 @@ func (g *Group) readBusyFlags(ctx context.Context) (isBusy []bool, _ error) {
 	return isBusy, explainEarlierRelease(err)
 }
 
-// Describe returns the committed cursors.
-func (g *Group) Describe(ctx context.Context) (client.Group, error) {
-	isBusy, err := g.readBusyFlags(ctx)
+// Describe returns the group's filter, after it has passed each partition to visit. All of their cursors together can
+// take megabytes. getContext gives the context of each read, so that a slow visit uses up no timeout.
+func (g *Group) Describe(getContext func() context.Context, visit func(client.GroupPartition)) (change.Filter, error) {
+	isBusy, err := g.readBusyFlags(getContext())
 	if err == nil && len(isBusy) == 0 {
 		err = g.newNotFoundError()
 	}
-	var described client.Group
+	var filter change.Filter
 	for index := 0; err == nil && index < len(isBusy); index++ {
 		var p *partition
-		if p, err = g.readPartition(ctx, index); err == nil {
-			filter := change.PeekCursor(p.Cursor).Filter
-			described.AccountPrefix, described.Collections = filter.AccountPrefix, filter.Collections
-			described.Partitions = append(described.Partitions,
-				client.GroupPartition{Cursor: p.Cursor, IsLeased: isBusy[index]})
+		if p, err = g.readPartition(getContext(), index); err == nil {
+			filter = change.PeekCursor(p.Cursor).Filter
+			visit(client.GroupPartition{Cursor: p.Cursor, IsLeased: isBusy[index]})
 		}
 	}
-	return described, err
+	return filter, err
 }
 
 // Delete removes the group, if it exists. It deletes records, since an account's deletion would start an erasure.

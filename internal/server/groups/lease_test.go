@@ -67,7 +67,7 @@ func TestFailedPollLeavesNoLease(t *testing.T) {
 			defer cancel()
 			lease, err := group.Lease(ctx, &offer, time.Hour)
 			time.Sleep(releaseTimeout)
-			described, describeErr := group.Describe(t.Context())
+			described, describeErr := describeGroup(group)
 			requireSuccess(t, describeErr)
 			if !errors.Is(err, client.ErrUnavailable) || described.Partitions[0].IsLeased {
 				t.Errorf("%s: the poll gave %q and %v, and left %+v; expected no lease", name, lease, err, described)

@@ -158,7 +158,7 @@ func TestCursorWithoutChangesKeepsUpWithTheClock(t *testing.T) {
 	for _, nowUs := range []int64{1, time.Hour.Microseconds()} {
 		cluster.nowUs = nowUs
 		_, err := group.FindOffer(t.Context(), client.ChangeOptions{}, time.Time{}, cluster.ReadChanges)
-		described, describeErr := group.Describe(t.Context())
+		described, describeErr := describeGroup(group)
 		if err != nil || describeErr != nil || len(described.Partitions) != modelShardCount {
 			t.Fatal(described, err, describeErr)
 		}

@@ -77,20 +77,20 @@ func consumePage(t *testing.T, g *Group, options client.ChangeOptions) client.Ch
 // slowCluster makes reads of changes wait, and has one shard's history in memory at a time.
 type slowCluster struct {
 	*fakeCluster
-	loadDuration                                     time.Duration
-	loadedShard, loadCount, readCount, peakReadCount int
+	latency, loadDuration                                            time.Duration
+	loadedShard, loadCount, readCount, peakReadCount, totalReadCount int
 }
 
 func (c *slowCluster) ReadChanges(ctx context.Context, options client.ChangeOptions) (client.ChangePage, error) {
 	page, err := c.fakeCluster.ReadChanges(ctx, options)
 	c.mutex.Lock()
-	delay := options.Wait
+	delay := options.Wait + c.latency
 	if len(page.Changes) > 0 {
 		if delay = 0; page.Changes[0].Shard != c.loadedShard {
 			delay, c.loadedShard, c.loadCount = c.loadDuration, page.Changes[0].Shard, c.loadCount+1
 		}
 	}
-	c.readCount++
+	c.readCount, c.totalReadCount = c.readCount+1, c.totalReadCount+1
 	c.peakReadCount = max(c.peakReadCount, c.readCount)
 	c.mutex.Unlock()
 	sleep(ctx, delay)
@@ -112,7 +112,7 @@ func TestPollsThatAlwaysFindChangesRefreshIdlePartitions(t *testing.T) {
 				cluster.logLength[shard] += 100
 			}
 			consumePage(t, group, client.ChangeOptions{})
-			described, err := group.Describe(t.Context())
+			described, err := describeGroup(group)
 			requireSuccess(t, err)
 			for _, idle := range described.Partitions[defaultPartitionCount/2:] {
 				if issuedUs := change.PeekCursor(idle.Cursor).IssuedUs; issuedUs != cluster.nowUs {
@@ -125,9 +125,10 @@ func TestPollsThatAlwaysFindChangesRefreshIdlePartitions(t *testing.T) {
 
 func TestIdlePollsShareABoundedNumberOfReads(t *testing.T) {
 	const pollCount, wait = 40, 2500 * time.Millisecond
-	for groupCount, maxReadCount := range map[int]int{1: 2 * MaxPartitionCount, 8: maxProbeCount} {
+	for _, groupCount := range []int{1, 8} {
 		synctest.Test(t, func(t *testing.T) {
-			cluster, prober := &slowCluster{fakeCluster: newFakeCluster(MaxPartitionCount)}, NewProber(t.Context())
+			cluster := &slowCluster{fakeCluster: newFakeCluster(MaxPartitionCount), latency: 10 * time.Millisecond}
+			prober := NewProber(t.Context())
 			options := client.ChangeOptions{PartitionCount: MaxPartitionCount, Limit: 1}
 			// All groups have the fake's one account.
 			consumePage(t, newTestGroup(t, cluster, prober, "g"), options)
@@ -136,16 +137,19 @@ func TestIdlePollsShareABoundedNumberOfReads(t *testing.T) {
 				group, waitEnd := newTestGroup(t, cluster, prober, fmt.Sprint(index%groupCount)), time.Now().Add(wait)
 				polls.Go(func() {
 					offer, err := group.FindOffer(t.Context(), options, waitEnd, cluster.ReadChanges)
-					if err != nil || offer.Page.HasMore || !time.Now().Equal(waitEnd) {
+					if err != nil || offer.Page.HasMore || time.Since(waitEnd) < 0 ||
+						time.Since(waitEnd) > time.Second {
 						t.Errorf("the poll gave %+v and %v, %v after its wait", offer, err, time.Since(waitEnd))
 					}
 				})
 			}
 			polls.Wait()
 			prober.tasks.Wait()
-			if cluster.peakReadCount > maxReadCount+pollCount {
-				t.Errorf("%d groups had %d reads at once, expected at most %d",
-					groupCount, cluster.peakReadCount, maxReadCount+pollCount)
+			if cluster.peakReadCount > maxProbeCount+pollCount {
+				t.Errorf("%d groups had %d reads at once", groupCount, cluster.peakReadCount)
+			}
+			if groupCount == 1 && cluster.totalReadCount > pollCount*MaxPartitionCount/2 {
+				t.Errorf("%d polls of one group made %d reads", pollCount, cluster.totalReadCount)
 			}
 		})
 	}
@@ -197,7 +201,7 @@ func TestLargestGroupStartsWithoutReadingAllHistory(t *testing.T) {
 			options.Collections = append(options.Collections, fmt.Sprintf("%03d%s", index, strings.Repeat("c", 500)))
 		}
 		consumePage(t, group, options)
-		described, err := group.Describe(t.Context())
+		described, err := describeGroup(group)
 		requireSuccess(t, err)
 		if cluster.loadCount > 1 {
 			t.Errorf("the first page took %d loads, expected 1", cluster.loadCount)

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/server/groups"
@@ -133,8 +135,33 @@ func (s *server) commitGroup(x *exchange, group *groups.Group) error {
 	return x.replyWithJSON(struct{}{}, group.Commit(x.startTimeout(), body.Lease))
 }
 
+// describeGroup sends a client.Group, and holds only a chunk of it at a time.
 func describeGroup(x *exchange, group *groups.Group) error {
-	return x.replyWithJSON(group.Describe(x.startTimeout()))
+	reply, separator := chunkedReply{exchange: x, contentType: jsonType}, `{"partitions":[`
+	filter, err := group.Describe(x.startTimeout, func(partition client.GroupPartition) {
+		reply.buffer = reply.drain(fmt.Appendf(reply.buffer, `%s{"cursor":"%s","leased":%t}`,
+			separator, partition.Cursor, partition.IsLeased))
+		separator = ","
+	})
+	var members []byte
+	if err == nil {
+		members, err = json.Marshal(struct {
+			AccountPrefix string   `json:"account_prefix,omitzero"`
+			Collections   []string `json:"collections,omitempty"`
+		}(filter))
+	}
+	if err != nil {
+		if reply.hasChunks {
+			abortOnError(err)
+		}
+		return err
+	}
+	if reply.buffer = append(reply.buffer, ']'); !filter.IsZero() {
+		reply.buffer = append(reply.buffer, ',')
+	}
+	reply.buffer = append(append(reply.buffer, members[1:]...), '\n')
+	reply.finish()
+	return nil
 }
 
 func (s *server) deleteGroup(x *exchange, group *groups.Group) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -125,6 +126,33 @@ func TestGroupRefusesBadInput(t *testing.T) {
 		if statusCode != test.expected {
 			t.Errorf("%s with %s gave %d and %s, expected %d", test.path, test.body, statusCode, text, test.expected)
 		}
+	}
+}
+
+func TestGroupWithTheLargestFilterAndManyPartitions(t *testing.T) {
+	const partitionCount = 128
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: partitionCount})
+	ctx := clustertest.NewContext(t)
+	options := client.GroupOptions{PartitionCount: partitionCount, AccountPrefix: `"a`}
+	for index := range change.MaxFilterCollectionCount {
+		options.Collections = append(options.Collections, fmt.Sprintf("%0*d", record.MaxCollectionBytes, index))
+	}
+	_, err := f.client.PollGroup(ctx, "g", options)
+	requireSuccess(t, err)
+	for _, collection := range []string{"other", options.Collections[0]} {
+		_, err = f.client.Put(ctx, options.AccountPrefix, collection, "k", nil)
+		requireSuccess(t, err)
+	}
+	page, err := f.client.PollGroup(ctx, "g", client.GroupOptions{Wait: time.Minute})
+	if err != nil || len(page.Changes) != 1 || page.Changes[0].Operations[0].Collection != options.Collections[0] {
+		t.Fatalf("the poll gave %.200v and %v, expected the write that passes the filter", fmt.Sprint(page), err)
+	}
+	requireSuccess(t, f.client.CommitGroup(ctx, "g", page.Lease))
+	described, err := f.client.GetGroup(ctx, "g")
+	if err != nil || len(described.Partitions) != partitionCount || described.AccountPrefix != options.AccountPrefix ||
+		!slices.Equal(described.Collections, options.Collections) {
+		t.Errorf("the group has %d partitions and %d collections, with the error %v",
+			len(described.Partitions), len(described.Collections), err)
 	}
 }
 
