@@ -15,7 +15,10 @@ The log needs none either: an expiry's request ID already encodes its position. 
 | Compare the delete's commit time with `expires_at` | It takes a client's delete of a due record for an expiry, and overwrites it |
 | Add a marker key to each expiry, like a backfill | It doubles the tombstones of sessions, and needs a second lookup for each key |
 
-**Cost.** A format change. A checkpoint before `finalize-upgrade` drops the marks, and a standby's copies of the source's deletes have none. Such a delete counts as an edit, as before,
+**Cost.** A format change. A checkpoint before `finalize-upgrade` drops the marks, and so does a standby that reads its source's deletes from tables. Such a delete counts as an edit, as before,
 which keeps the record absent and reports it.
+
+**After a switchover** an independent model tester found the mark missing on every delete, so an import skipped 20 of 20 lines. The ID encodes the source's position, and the standby compared
+it with its own. It now uses the source's index, which each of its entries has (`TestStandbyRecognizesExpiryOfItsSource`).
 
 **Test.** `TestResultDoesNotDependOnWhenExpiryIsLogged`, `TestTablesOfClusterVersion5HaveNoExpiryMark`, and the simulator's model of past reads.

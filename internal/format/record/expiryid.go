@@ -14,3 +14,12 @@ func NewExpiryRequestID(timeMs int64, shard ShardID, position Position) (id Requ
 func (id RequestID) IsExpiryAt(position Position) bool {
 	return id == NewExpiryRequestID(id.TimeMs(), ShardID(binary.BigEndian.Uint16(id[9:])), position)
 }
+
+// IsExpiry reports whether the entry, whose write has id, deletes expired records. A standby logs that of its source at
+// another position, and knows only its index there, so a random ID then has a chance of 2^-46.
+func (e Entry) IsExpiry(id RequestID) bool {
+	if !e.HasSource() {
+		return id.IsExpiryAt(e.Position())
+	}
+	return id.IsExpiryAt(Position{Epoch: Epoch(binary.BigEndian.Uint16(id[6:])), Index: e.GetSource().NextIndex - 1})
+}

@@ -90,7 +90,7 @@ func (m *Memtable) locateRows(entryNumber uint32) pendingWrite {
 			nameOffset:       getOffset(entry, operation.Key), nameLength: uint16(len(operation.Key)),
 			valueOffset: getOffset(entry, operation.Value), valueLength: int32(len(operation.Value)),
 		}
-		if operation.Delete && write.ID.IsExpiryAt(entry.Position()) {
+		if operation.Delete && entry.IsExpiry(write.ID) {
 			location.valueLength = expiryDeleteLength
 		} else if operation.Delete {
 			location.valueLength = -1

@@ -34,7 +34,7 @@ func (s *shardHistory) findPast(current accountVersion, query *record.Query) (pa
 		for _, operation := range new(entry.Write()).Operations() {
 			past.addEarlierChange(
 				record.Row{Collection: operation.Collection, Key: operation.Key, Revision: version.position},
-				entry.Write().ID.IsExpiryAt(version.position))
+				entry.IsExpiry(entry.Write().ID))
 		}
 		version = s.findVersion(query.Account, entry.previous)
 	}
