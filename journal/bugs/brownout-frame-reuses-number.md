@@ -10,8 +10,12 @@ while version 5 was still unreleased. It was then released without that change.
 
 **Options.** Keeping both designs at version 5 would need the deliveries' code again, only for the hours of an upgrade.
 
-**Fix.** Cluster version 6. The brownout frame is 53 and needs it, and frame 52 is ignored. Until the finalization, a cluster behaves in a brownout as one of version 4:
-followers upload their own copies, and writes are refused once one is 4 s old.
+**Fix.** Cluster version 6. The brownout frame is 53, and frame 52 is ignored.
 
-**Tests.** `TestDeliveryOfClusterVersion5IsIgnored`, `TestFollowerAnnouncesBrownoutFromClusterVersion6`, the golden frames of version 5, and
+**The first fix was too strict.** It sent neither addition before the finalization, so no acknowledgement was held. An independent model tester found that PUTs of 3 to 6 s then
+refused 42% of the writes with three of six nodes upgraded, and 78% with all, against 1% on `82685606`. Neither addition is stored, so both now go to every process whose build supports version 6.
+A follower of the previous release is not told of held entries, and flushes them as usual. In one run each, none of 180 writes then failed with all nodes upgraded.
+With three, 37 of 1,181 ended as `outcome_unknown`, probably since an old node's HTTP port waits only 5 s for a held write.
+
+**Tests.** `TestDeliveryOfClusterVersion5IsIgnored`, `TestUnfinalizedBrownoutSparesOnlyThePreviousRelease`, the golden frames of version 5, and
 `TestLongRollingUpgrade/82685606`. A sixth of the simulator's seeds start at version 5, and fail on a frame or an object that it does not allow.

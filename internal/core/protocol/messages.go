@@ -39,7 +39,7 @@ type Append struct {
 	Checkpoint record.Checkpoint
 	Fragment   record.Fragment
 	// FirstHeldIndex, unless 0, says that the owner acknowledges no entry from that index to its log's present end
-	// before it is durable. It is encoded only then, which needs cluster version 6.
+	// before it is durable. It is encoded only then, for a receiver that supports cluster version 6.
 	FirstHeldIndex uint64
 }
 

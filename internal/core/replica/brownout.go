@@ -15,11 +15,21 @@ import (
 // has not been told flushes as usual. Reads wait only for the commit, since they must outlast an outage of the bucket.
 // See journal/decisions/brownouts.md.
 
+// knowsBrownouts reports whether a process reads FrameBrownout and FirstHeldIndex. Those are stored nowhere, so they
+// need not wait for the finalization, before which a slow bucket would otherwise refuse most writes.
+func (e *environment) knowsBrownouts(process clustermap.Incarnation) bool {
+	if version := e.current.ClusterVersion; version != clusterversion.V5 {
+		return version >= clusterversion.V6
+	}
+	member := e.current.FindMember(process)
+	return member != nil && member.GetSupportedVersion() >= clusterversion.V6
+}
+
 // maybeAnnounceBrownout tells each process that owns a shard of this replica, or may own it next. The controller tells
 // all, since its heartbeats are the only PUTs of an idle cluster.
 func (f *flusher) maybeAnnounceBrownout() {
 	now := f.Executor.Now()
-	if !f.Stream.IsBrownout() || now < f.nextAnnouncementAt || f.current.ClusterVersion < clusterversion.V6 {
+	if !f.Stream.IsBrownout() || now < f.nextAnnouncementAt {
 		return
 	}
 	f.nextAnnouncementAt = now + logstream.BrownoutAnnouncementInterval
@@ -34,7 +44,7 @@ func (f *flusher) maybeAnnounceBrownout() {
 		}
 	}
 	for index, member := range f.current.Members {
-		if member.Incarnation != f.Self &&
+		if member.Incarnation != f.Self && f.knowsBrownouts(member.Incarnation) &&
 			(isRecipient[index] || f.current.Controller == f.Self && member.State == clustermap.Up) {
 			f.Peers.Get(member.Incarnation).Send(wire.FrameBrownout, func(dst []byte) []byte { return dst })
 		}
@@ -53,8 +63,8 @@ func (o *owner) markLastEntry() {
 }
 
 // getFirstHeldIndex returns protocol.Append.FirstHeldIndex.
-func (o *owner) getFirstHeldIndex() uint64 {
-	if o.unheldIndex == o.log.End().Index {
+func (o *owner) getFirstHeldIndex(recipient clustermap.Incarnation) uint64 {
+	if o.unheldIndex == o.log.End().Index || !o.host.knowsBrownouts(recipient) {
 		return 0
 	}
 	return o.unheldIndex + 1

@@ -186,3 +186,26 @@ func TestDeliveryOfClusterVersion5IsIgnored(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestUnfinalizedBrownoutSparesOnlyThePreviousRelease(t *testing.T) {
+	f := newFixture(t, processes{1, 2, 3}, processes{})
+	f.changeMap(func(m *clustermap.Map) {
+		m.ClusterVersion = clusterversion.V5
+		m.FindMember(2).Version = clusterversion.TagBuild("", clusterversion.V6)
+		m.FindMember(3).Version = clusterversion.TagBuild("", clusterversion.V5)
+	})
+	f.flushEmptySegment(slowPutLatency)
+	f.advance(0)
+	if f.takeLast(2, wire.FrameBrownout) == nil || f.takeLast(3, wire.FrameBrownout) != nil {
+		t.Error("expected an announcement to process 2 alone")
+	}
+	if err := f.host.HandleFrame(f.host.Peers.Get(2), wire.FrameBrownout, nil); err != nil {
+		t.Fatal(err)
+	}
+	f.sendWrite(f.encodeWrite("a", 1))
+	for process, expected := range map[clustermap.Incarnation]uint64{2: 1, 3: 0} {
+		if index := protocol.ReadAppend(f.takeLast(process, wire.FrameAppend), nil).FirstHeldIndex; index != expected {
+			t.Errorf("FirstHeldIndex for process %d is %d, expected %d", process, index, expected)
+		}
+	}
+}

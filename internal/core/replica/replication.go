@@ -147,7 +147,7 @@ func (r *recipient) sendAppend() {
 	}
 	message := protocol.Append{
 		Header: o.getHeader(), Round: r.sentRound, Durable: o.durable, Checkpoint: o.checkpoint,
-		Fragment: r.takeFragment(&o.host.Stats.AppendBytes), FirstHeldIndex: o.getFirstHeldIndex(),
+		Fragment: r.takeFragment(&o.host.Stats.AppendBytes), FirstHeldIndex: o.getFirstHeldIndex(r.channel.Incarnation),
 	}
 	r.channel.Send(wire.FrameAppend, message.AppendTo)
 }

@@ -57,8 +57,8 @@
 //   - 47: cache hint, from cluster version 3 on. Payload: shard u32, the sequence of the owner's manifest
 //     u64; then nothing, or the blocks in use (EncodeHeat in internal/storage/cache).
 //   - 52: delivery, which only nodes of cluster version 5 send, and which later ones ignore.
-//   - 53: brownout, from cluster version 6 on. No payload. An owner that has received it may end an append with
-//     the first held index u64.
+//   - 53: brownout, from cluster version 5 on, for a receiver that supports version 6. No payload. An append for
+//     such a receiver may end with the first held index u64.
 //
 // # Map frames
 //

@@ -39,6 +39,7 @@ const (
 	FrameWatermarkReply
 	// FrameDelivery lets a follower postpone its flush. Only the release of cluster version 5 sends or heeds it.
 	FrameDelivery
-	// FrameBrownout is empty, and tells a possible owner that the sender's PUTs are slow. It needs cluster version 6.
+	// FrameBrownout is empty, and tells a possible owner that the sender's PUTs are slow.
+	// Its receiver must support cluster version 6.
 	FrameBrownout
 )

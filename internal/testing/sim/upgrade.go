@@ -66,6 +66,10 @@ func (c *Cluster) FinalizeUpgrade() {
 
 func (k *checker) checkFrameVersion(frame *Frame) {
 	version := k.current.ClusterVersion
+	if member := k.current.FindMember(frame.To.Incarnation); frame.Type == wire.FrameBrownout &&
+		version == clusterversion.V5 && (member == nil || member.GetSupportedVersion() > version) {
+		return
+	}
 	if f := formatsByVersion[version]; f != nil && !frame.From.usesCopiedBucket() && !f.allowsFrame(frame) {
 		k.failf("upgrade", "%v sent a frame of type %d that cluster version %d does not allow",
 			frame.From, frame.Type, version)
