@@ -8,10 +8,13 @@ import (
 )
 
 // maxOverloadWait bounds the age of a fail-fast call in a lasting overload, whether it waits for credit or for a retry
-// budget, and whatever the order of its refusals. A last attempt adds up to wire.MaxAdmissionDelay, so the call ends
-// within 5 s. A burst, a silent node and a failover cause no refusals, so their calls go on waiting.
+// budget, and whatever the order of its refusals. That leaves a last attempt wire.MaxAdmissionDelay, and as much in
+// the node's socket, within 5 s. A burst, a silent node and a failover cause no refusals, so their calls go on waiting.
 // See journal/bugs/overload-never-refuses-retries.md.
-const maxOverloadWait = 3500 * time.Millisecond
+const maxOverloadWait = 5*time.Second - 2*wire.MaxAdmissionDelay
+
+// maxFailoverRetryTime is for a failover's backlog, and counts from a call's first refusal for overload.
+const maxFailoverRetryTime = 2 * maxBacklogAge
 
 func isOverloadCause(cause record.Cause) bool {
 	return cause == record.CauseNode || cause == record.CauseAccount
@@ -41,8 +44,8 @@ func (l *Link) updateOverloadDeadline(call *Call, cause record.Cause) {
 	case cause == record.CauseShard || cause == record.CauseNotPrimary:
 		call.overloadDeadline = 0
 	case call.overloadDeadline != 0 || !isOverloadCause(cause):
-	case call.isBacklog:
-		call.overloadDeadline = l.dispatcher.now + maxOverloadWait
+	case call.hasAwaitedFailover:
+		call.overloadDeadline = l.dispatcher.now + maxFailoverRetryTime
 	default:
 		call.overloadDeadline = l.getOverloadDeadline(call)
 	}
@@ -50,7 +53,7 @@ func (l *Link) updateOverloadDeadline(call *Call, cause record.Cause) {
 
 // hasQueueLimit exempts the backlog of a failover, which is finite and drains first.
 func (call *Call) hasQueueLimit() bool {
-	return call.state == queued && call.canFailFast() && !call.isBacklog
+	return call.state == queued && call.canFailFast() && !call.hasAwaitedFailover
 }
 
 // getQueueCheckTime returns when limitQueueWait is due for a call that is queued or sent.

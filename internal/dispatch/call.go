@@ -85,8 +85,9 @@ type Call struct {
 	state callState
 	// isAmbiguous is set for good once an attempt of a mutation has ended with no definite reply.
 	isAmbiguous bool
-	// isBacklog marks a call that has waited for a failover. Such a backlog is finite, and so no overload.
-	isBacklog bool
+	// isBacklog marks a call that has waited for a failover, or only for the client's first routes. Such a backlog
+	// is finite, and so no overload.
+	isBacklog, hasAwaitedFailover bool
 	// isLeader marks a call that sharedReads counts under identityHash.
 	isLeader     bool
 	identityHash uint64

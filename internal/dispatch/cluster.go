@@ -95,7 +95,7 @@ func (d *Dispatcher) moveToCluster(found wire.Cluster, first *Link) {
 		if l != first {
 			l.disconnect(errClusterLeft)
 		}
-		d.moveCalls(l)
+		d.moveCalls(l, true)
 	}
 	first.askedAt, first.failedAt = -Never, -Never
 	d.requestRoutes(d.now)

@@ -129,7 +129,7 @@ func (l *Link) HandleDisconnected(failure *record.Error) {
 			continue
 		}
 		l.abandonAttempt(call)
-		l.addToBacklog(call)
+		l.addToBacklog(call, true)
 		l.enqueue(call)
 	}
 	if l.HasCalls() {

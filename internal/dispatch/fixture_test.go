@@ -39,6 +39,13 @@ type model struct {
 }
 
 func newModel(t *testing.T) *model {
+	m := newUnroutedModel(t)
+	m.runSteps(3)
+	return m
+}
+
+// newUnroutedModel returns a model whose request for the first routes is pending.
+func newUnroutedModel(t *testing.T) *model {
 	m := &model{t: t, creditFactor: 1, delayedReplies: map[int][]byte{}}
 	random := rand.New(rand.NewPCG(1, 1))
 	m.Dispatcher = New(Config{
@@ -53,7 +60,6 @@ func newModel(t *testing.T) *model {
 		MapVersion: 1, Nodes: []wire.RouteNode{{Address: "node"}}, Owners: make([]int, 2),
 	}, true)
 	m.Submit(&Call{Request: Request{Deadline: Never, DriverState: func(*Call) {}}})
-	m.runSteps(3)
 	return m
 }
 

@@ -117,7 +117,7 @@ func (l *Link) retryOrFail(call *Call, refusal *record.Error) {
 		}
 		l.updateOverloadDeadline(call, refusal.Cause)
 		if refusal.Cause == record.CauseShard || refusal.Cause == record.CauseNotPrimary {
-			l.addToBacklog(call)
+			l.addToBacklog(call, true)
 		}
 		call.budget = budget
 		if call.budget.calls.getLaneCost(l.getRetryKey(call)) > 0 {
@@ -144,7 +144,8 @@ func (call *Call) getRetryDeadline() time.Duration {
 	return call.Deadline
 }
 
-func (l *Link) addToBacklog(call *Call) {
+func (l *Link) addToBacklog(call *Call, isFailover bool) {
+	call.hasAwaitedFailover = call.hasAwaitedFailover || isFailover
 	if !call.isBacklog {
 		call.isBacklog = true
 		l.backlogCost += call.cost

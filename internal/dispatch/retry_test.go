@@ -201,11 +201,12 @@ func TestFailFastCallWaitsBoundedTimeForOverloadedNode(t *testing.T) {
 	}
 }
 
-// A seed selects the node's rate and its share of refusals. Each refusal has a random cause and delay.
+// A seed selects the node's rate, its share of refusals, and a burst that precedes the first routes.
+// Each refusal has a random cause and delay.
 func TestEveryFailFastCallEndsWithin5SecondsOfOverload(t *testing.T) {
 	const overloadDuration, callsPerStep = 10 * time.Second, 100
 	for seed := range uint64(6) {
-		m, random, longestWait := newModel(t), rand.New(rand.NewPCG(seed, 0)), time.Duration(0)
+		m, random, longestWait := newUnroutedModel(t), rand.New(rand.NewPCG(seed, 0)), time.Duration(0)
 		causes, refusalPercent := []record.Cause{record.CauseNode, record.CauseAccount}, int(seed%3)*45
 		m.decide = func(uint64) (int, *record.Error) {
 			if random.IntN(100) >= refusalPercent {
@@ -215,6 +216,9 @@ func TestEveryFailFastCallEndsWithin5SecondsOfOverload(t *testing.T) {
 		}
 		recordWait := func(call *Call) { longestWait = max(longestWait, m.now-call.submittedAt) }
 		m.creditFactor = 0.5
+		for range seed / 3 * 2000 {
+			m.submitWrite(100+random.Uint64N(300), true, recordWait)
+		}
 		readCount := 5 + random.IntN(callsPerStep/2)
 		for m.now < overloadDuration {
 			for range callsPerStep {

@@ -259,10 +259,10 @@ func (d *Dispatcher) adoptRoutes(routes *wire.Routes) {
 	}
 	d.schedulePreconnects(previousNodes)
 	d.driver.PublishRoutes(routes, d.nodes)
-	d.moveCalls(d.unrouted)
+	d.moveCalls(d.unrouted, len(previousNodes) > 0)
 	var kept []*Link
 	for _, l := range d.links {
-		d.moveCalls(l)
+		d.moveCalls(l, true)
 		if slices.Contains(d.nodes, l) || slices.Contains(d.seeds, l) {
 			kept = append(kept, l)
 			continue
@@ -289,7 +289,7 @@ func (d *Dispatcher) schedulePreconnects(previousNodes []*Link) {
 	}
 }
 
-func (d *Dispatcher) moveCalls(from *Link) {
+func (d *Dispatcher) moveCalls(from *Link, isFailover bool) {
 	for _, call := range from.listCalls(func(s slot) bool { return d.findLink(s.call) != from }) {
 		if call.state == sent {
 			from.abandonAttempt(call)
@@ -299,7 +299,7 @@ func (d *Dispatcher) moveCalls(from *Link) {
 		owner := d.findLink(call)
 		owner.excessAt = max(owner.excessAt, from.excessAt)
 		owner.attach(call)
-		owner.addToBacklog(call)
+		owner.addToBacklog(call, isFailover)
 		owner.enqueue(call)
 	}
 }
