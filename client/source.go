@@ -1,8 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"net"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -73,9 +78,34 @@ func (s SourceLink) sendToEndpoints(ctx context.Context, request *pull.Request) 
 	return attempts.Wait()
 }
 
-// CheckStop asks whether the source could stop for a switchover.
+// CheckStop asks whether the source could stop for a switchover. Without an answer it gives ErrConditionFailed if a
+// node is starting, since that one takes no stop, and serves once its bucket works.
 func (s SourceLink) CheckStop(ctx context.Context) (status.StopCheck, error) {
 	ctx, cancel := context.WithTimeout(ctx, stopCheckTimeout)
 	defer cancel()
-	return administer[status.StopCheck](ctx, s.Client, status.Request{Action: status.ActionCheckStop}, false)
+	var probes errgroup.Group
+	for _, endpoint := range s.Client.options.Endpoints {
+		if isURL(endpoint) {
+			probes.Go(func() error { return s.checkNotStarting(ctx, endpoint) })
+		}
+	}
+	check, err := administer[status.StopCheck](ctx, s.Client, status.Request{Action: status.ActionCheckStop}, false)
+	if !errors.Is(err, ErrUnavailable) {
+		cancel()
+		_ = probes.Wait() // The source has answered.
+		return check, err
+	}
+	return check, cmp.Or(probes.Wait(), err)
+}
+
+func (s SourceLink) checkNotStarting(ctx context.Context, endpoint string) (failure error) {
+	// Any other result is no evidence.
+	_ = s.Client.requestHTTP(ctx, endpoint, "/readyz", http.Header{}, func(response *http.Response, _ net.Conn) error {
+		reply, err := readHTTPReply(response)
+		if strings.HasPrefix(reply.Message, status.StartingMessagePrefix) {
+			failure = record.Errorf(record.CodeConditionFailed, "its node at %s is starting", endpoint)
+		}
+		return err
+	})
+	return failure
 }

@@ -397,7 +397,7 @@ func (c *Core) tick() {
 	c.engine.IsIsolated = c.lease.Check() != nil
 	c.paceRewrites()
 	c.engine.Tick(clusterTimeMs - record.RequestIDLifetime.Milliseconds())
-	c.reporter.needsReport = c.standby.puller.Tick() || c.reporter.needsReport
+	c.tickStandby()
 	c.stream.Tick()
 	c.permits.Tick()
 	c.erasures.Tick()

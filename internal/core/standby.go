@@ -1,6 +1,8 @@
 package core
 
 import (
+	"sync/atomic"
+
 	"github.com/wuhollow/qshard/internal/core/following"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -9,10 +11,13 @@ import (
 type standbyLinks struct {
 	server *following.Server
 	puller *following.Puller
+	// isStopped says that this process knows of a stop, which the map may lack. Any goroutine may read it.
+	isStopped *atomic.Bool
 }
 
 func (c *Core) newStandbyLinks() standbyLinks {
 	return standbyLinks{
+		isStopped: new(atomic.Bool),
 		server: following.NewServer(following.ServerConfig{
 			FindShard: c.host.FindSourceShard, GetMap: c.GetMap, Executor: c.config.Executor,
 			CheckLease:       c.lease.Check,
@@ -27,10 +32,17 @@ func (c *Core) newStandbyLinks() standbyLinks {
 	}
 }
 
+func (c *Core) tickStandby() {
+	_, refusal := c.host.GetClusterStop()
+	c.standby.isStopped.Store(refusal != nil)
+	c.reporter.needsReport = c.standby.puller.Tick() || c.reporter.needsReport
+}
+
 // DescribeCluster returns what a client learns of the cluster when it connects. Any goroutine may call it.
 func (c *Core) DescribeCluster() wire.Cluster {
 	m := c.permits.GetMap()
 	return wire.Cluster{
-		ID: m.ClusterID, SourceID: m.Source.ClusterID, IsStandby: m.IsStandby(), IsStopped: m.StoppedFor != "",
+		ID: m.ClusterID, SourceID: m.Source.ClusterID, IsStandby: m.IsStandby(),
+		IsStopped: m.StoppedFor != "" || c.standby.isStopped.Load(),
 	}
 }

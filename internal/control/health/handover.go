@@ -152,11 +152,15 @@ func (v View) CheckOtherPrimary(attempt HandoverAttempt) string {
 	case pull.IsCredentialRefusal(failure):
 		return fmt.Sprintf("the source runs, and would go on accepting writes: %v; "+
 			"correct the standby's credentials, or end the source's nodes", failure)
+	case failure != nil && failure.Code == record.CodeInvalidArgument:
+		// No stop could be sent, so even force would not end a source that runs.
+		return fmt.Sprintf("the source may be serving, but the standby cannot ask it: %v; correct the standby's flags",
+			failure)
 	case attempt.IsForced:
 	case failure != nil && failure.Code != record.CodeUnavailable && failure.Code != record.CodeCursorExpired:
 		// Only silence, or another cluster at its endpoints, suggests that the source has ended.
 		return fmt.Sprintf("the source may be serving, but the standby cannot ask it: %v; "+
-			"correct the standby's flags, or use --force once the source has ended", failure)
+			"end the source's nodes, or use --force if they cannot serve again", failure)
 	case source == nil || source.ClusterID != v.Map.Source.ClusterID:
 	case source.StoppedFor != "" && source.StoppedFor != v.Map.ClusterID:
 		return "the source has stopped for another standby, cluster " + source.StoppedFor +

@@ -82,7 +82,8 @@ func TestOnlySilenceShowsThatASourceHasEnded(t *testing.T) {
 	// refusals are those of a promotion without and with force.
 	for code, refusals := range map[record.Code][2]string{
 		record.CodeUnavailable: {}, record.CodeCursorExpired: {},
-		record.CodeInvalidArgument:  {"cannot ask", ""},
+		record.CodeConditionFailed:  {"cannot ask", ""},
+		record.CodeInvalidArgument:  {"cannot ask", "cannot ask"},
 		record.CodeUnauthenticated:  {"the source runs", "the source runs"},
 		record.CodePermissionDenied: {"the source runs", "the source runs"},
 	} {

@@ -45,3 +45,7 @@ type Stop struct {
 	// IsInMap says that the stop no longer depends on the nodes' memory and disks.
 	IsInMap bool `json:"in_map"`
 }
+
+// StartingMessagePrefix begins the reply of a node that has no map yet, also in earlier releases. A standby needs it to
+// tell such a source from one that has ended.
+const StartingMessagePrefix = "this node is starting"

@@ -6,10 +6,11 @@ import (
 	"strings"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
 var errStarting = record.Errorf(record.CodeUnavailable,
-	"this node is starting, and has yet to read the cluster map from the bucket; its log has any error")
+	"%s, and has yet to read the cluster map from the bucket; its log has any error", status.StartingMessagePrefix)
 
 // RefuseUntilOpened makes a server that is not yet serving refuse all requests but /healthz, until open is called.
 // A request of the API first waits for that within its timeout, because a proxy sends it as soon as the port is open.
