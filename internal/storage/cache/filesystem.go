@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -240,9 +241,31 @@ func tryReadFile(file *os.File, data []byte, offset int64) bool {
 	return file != nil && controlFile(file, read) == nil
 }
 
-// readWithoutWaiting does not tell the scheduler of its system call. A miss starts the disk's request, which
-// takes long enough for the runtime to give the event loop's processor to a task.
+// lacksCachestat says that the kernel precedes Linux 6.5, or that a filter forbids the call.
+var lacksCachestat atomic.Bool
+
+// mayBeInPageCache starts no I/O. It returns true if the kernel does not tell.
+func mayBeInPageCache(descriptor int, offset int64, sizeBytes int) bool {
+	if sizeBytes == 0 || lacksCachestat.Load() {
+		return true
+	}
+	var stat unix.Cachestat_t
+	byteRange, pageBytes := unix.CachestatRange{Off: uint64(offset), Len: uint64(sizeBytes)}, int64(os.Getpagesize())
+	if _, _, errno := unix.RawSyscall6(unix.SYS_CACHESTAT, uintptr(descriptor), uintptr(unsafe.Pointer(&byteRange)),
+		uintptr(unsafe.Pointer(&stat)), 0, 0, 0); errno != 0 {
+		lacksCachestat.Store(true)
+		return true
+	}
+	return int64(stat.Cache) > (offset+int64(sizeBytes)-1)/pageBytes-offset/pageBytes
+}
+
+// readWithoutWaiting does not tell the scheduler of its system calls, so that the event loop keeps its processor.
+// Even with RWF_NOWAIT a miss starts the disk's request, and waits while a hung disk's queue is full. So it reads
+// only what the kernel has.
 func readWithoutWaiting(descriptor int, data []byte, offset int64) error {
+	if !mayBeInPageCache(descriptor, offset, len(data)) {
+		return unix.EAGAIN
+	}
 	vector := unix.Iovec{Base: unsafe.SliceData(data)}
 	vector.SetLen(len(data))
 	// A 64-bit kernel ignores the offset's high word.
