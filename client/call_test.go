@@ -3,8 +3,10 @@ package client
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 )
 
 func FuzzDecodeReplies(f *testing.F) {
@@ -23,4 +25,19 @@ func FuzzDecodeReplies(f *testing.F) {
 			t.Errorf("the error of a write is %v, expected outcome_unknown", err)
 		}
 	})
+}
+
+func TestAtomicReadsGetTheWholeTimeoutOfTheirCall(t *testing.T) {
+	get := newGetQuery("alice", "posts", "1")
+	atomic := record.Query{Kind: record.QueryAtomic, Account: get.Account, Key: record.AppendAtomicRead(nil, get)}
+	for expected, query := range map[time.Duration]record.Query{0: get, record.MaxQueryTimeout: atomic} {
+		k, err := newQueryCall(&query, time.Now().Add(time.Hour))
+		if err != nil {
+			t.Fatal(err)
+		}
+		sent, err := record.ParseQuery(k.Frame[len(newCall(wire.FrameQuery).Frame):])
+		if err != nil || sent.Timeout != expected {
+			t.Errorf("kind %d has timeout %v and error %v, expected %v", query.Kind, sent.Timeout, err, expected)
+		}
+	}
 }

@@ -176,24 +176,34 @@ func TestRepeatedLookupResumesAndSeesAllChanges(t *testing.T) {
 	}
 }
 
+// No GET reaches two of these collections, so their GETs in sequence take longer than the default timeout.
+const collectionCount, collectionCounterCount = 48, 300
+
+func newColdCollections(t *testing.T) *fixture {
+	return newColdFixture(t, 1, collectionCount*collectionCounterCount,
+		func(index int) string { return formatCounterKey(index / collectionCounterCount) })
+}
+
 func TestAtomicListsReadBucketInParallel(t *testing.T) {
-	const listCount = 100
-	f := newColdFixture(t, 1, listCount, getPostsCollection)
-	query := newAtomicLists(listCount)
-	query.Timeout = 0
+	f, query := newColdCollections(t), record.Query{Kind: record.QueryAtomic, Account: []byte("alice")}
+	for index := range collectionCount {
+		list := newListOfTen(false)
+		list.Collection = []byte(formatCounterKey(index))
+		query.Key = record.AppendAtomicRead(query.Key, list)
+	}
 	page, failure := f.read(query)
 	expectCode(t, failure, record.CodeOK)
-	for index := range listCount {
+	for index := range collectionCount {
 		part, err := record.ParsePage(page.Rows[index].Value, nil)
-		if err != nil || len(part.Rows) != 1 || string(part.Rows[0].Key) != formatCounterKey(index) || !part.HasMore {
+		if err != nil || len(part.Rows) != 10 || !part.HasMore ||
+			string(part.Rows[0].Key) != formatCounterKey(index*collectionCounterCount) {
 			t.Fatalf("list %d gave %+v and %v", index, part, err)
 		}
 	}
 }
 
 func TestPageOfColdCollectionsEndsBeforeItsTimeout(t *testing.T) {
-	const collectionCount = 100
-	f := newColdFixture(t, 1, collectionCount, formatCounterKey)
+	f := newColdCollections(t)
 	query := record.Query{
 		Kind: record.QueryCollections, Account: []byte("alice"), Limit: record.MaxPageLimit, AcceptsCursorRow: true,
 	}

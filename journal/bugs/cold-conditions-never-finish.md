@@ -18,7 +18,7 @@ cut each attempt to 10 s whatever its caller allowed. A page of collections took
 - The results of a lookup belong to its conditions, not to its request (`evaluation/progress.go`). Any write with the same ones shares them, while it runs and for a minute after
   an interruption. Checkpoints update them, so they never become stale. The exception is a write into the key range of an append, as by an import.
   Unused results count against the memtable limit, and beyond an eighth of it all but the latest are dropped.
-- The reads of an atomic query run in 32 tasks, and the client passes on its timeout, up to a minute. They need one instant, so a repeat still begins anew.
+- The reads of an atomic query run in 32 tasks, and both clients allow it up to a minute. They need one instant, so a repeat still begins anew.
 - A page of collections ends early after 2 s, for clients that accept early ends.
 
 The case's write applies after 48 s.

@@ -53,6 +53,8 @@ export interface Query {
   reads?: Buffer;
 }
 
+const MAX_QUERY_TIMEOUT_MS = 60_000;
+
 export interface RowPage {
   rows: StoredRecord[];
   revision: Revision;
@@ -72,7 +74,7 @@ export function encodeQuery(query: Query): Buffer {
   if (query.erasure) {
     output.addVarint(query.erasure.mapVersion).addRevision(query.erasure.deletion);
   }
-  if (query.start || query.end || query.keysOnly || query.ifNotRevision || query.atUs) {
+  if (query.start || query.end || query.keysOnly || query.ifNotRevision || query.atUs || query.reads) {
     output
       .addBytes(query.start ?? EMPTY)
       .addBytes(query.end ?? EMPTY)
@@ -81,8 +83,9 @@ export function encodeQuery(query: Query): Buffer {
     if (query.atUs) {
       output.addRevision(ZERO_REVISION);
     }
-    // The owner's default timeout will do, since a call that is given up is canceled.
-    output.addVarint(0);
+    // A call that is given up is canceled. So the owner's default timeout will do, except for atomic reads, whose
+    // repeat begins anew.
+    output.addVarint(query.reads ? MAX_QUERY_TIMEOUT_MS : 0);
   }
   const encoded = output.getBytes();
   if (encoded.length - (query.reads?.length ?? 0) > MAX_QUERY_BYTES) {

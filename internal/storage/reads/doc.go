@@ -20,6 +20,7 @@
 //     time, in turns of 2,048 rows. 32 use the disk.
 //   - A read's life: It ends when its caller cancels it, its timeout passes, its connection closes or
 //     its shard moves. A client that sends no timeout gets 10 s.
+//   - Retired memtables that tasks refer to: They count against the memtable limit. See pinSet.
 //   - Reads from the bucket: A third of the pending reads and three quarters of their memory. One is
 //     refused with unavailable after waiting 1 s for the bucket's rate limit, and at once if others
 //     have waited 0.5 s.
