@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,7 @@ type Engine struct {
 
 	// shards are those that are open and not fenced, in the order of opening.
 	shards     []*Shard
+	shardsByID map[record.ShardID]*Shard
 	sweepIndex int
 	openCount  uint64
 	// tableCount numbers the tables, so that none shares its key with one of an earlier Open.
@@ -117,6 +119,7 @@ func NewEngine(config Config, executor task.Executor, client bucket.Client) *Eng
 	e := &Engine{
 		config: config, executor: executor, client: client, settlings: map[record.ShardID]*erasure.Settling{},
 		pressure:    newPressure(executor.Now()),
+		shardsByID:  map[record.ShardID]*Shard{},
 		inspections: limiter.Queue{MaxCount: maxInspectionCount},
 	}
 	e.expirySweeps.memtables.MaxCount = maxMemtableSweepCount
@@ -237,13 +240,17 @@ func (e *Engine) isIdle(now time.Duration) bool {
 }
 
 // FindShard returns the open ownership of a shard, or nil.
-func (e *Engine) FindShard(id record.ShardID) *Shard {
-	if index := slices.IndexFunc(e.shards, func(s *Shard) bool { return s.id == id }); index >= 0 {
-		return e.shards[index]
-	}
-	return nil
-}
+func (e *Engine) FindShard(id record.ShardID) *Shard { return e.shardsByID[id] }
 
+// removeShard visits few other shards, since one map can end tens of thousands of ownerships.
 func (e *Engine) removeShard(shard *Shard) {
-	e.shards = slices.DeleteFunc(e.shards, func(other *Shard) bool { return other == shard })
+	index, isPresent := slices.BinarySearchFunc(e.shards, shard, func(a, b *Shard) int {
+		return cmp.Compare(a.openNumber, b.openNumber)
+	})
+	if isPresent {
+		e.shards = slices.Delete(e.shards, index, index+1)
+	}
+	if e.shardsByID[shard.id] == shard {
+		delete(e.shardsByID, shard.id)
+	}
 }

@@ -151,7 +151,7 @@ func (e *Engine) noteBacklogs(backlogs map[record.ShardID]int64, hasNewShards bo
 	isStalled := !state.hasNewShards && now-state.minBacklogAt >= fillStallTimeout
 	for _, f := range state.followed {
 		_, hasBacklog := backlogs[f.ID]
-		f.isFilled = !hasBacklog && !slices.Contains(state.changed, f.ID)
+		f.isFilled = !hasBacklog && !state.isChanged[f.ID]
 		f.isFillStalled = f.isFillStalled || isStalled && f.manifest != nil
 	}
 }

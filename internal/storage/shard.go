@@ -48,6 +48,8 @@ type Shard struct {
 	epoch      record.Epoch
 	durable    record.Position
 	openTimeUs int64
+	// openNumber orders Engine.shards.
+	openNumber uint64
 	// source is that of the last applied entry with one.
 	source record.SourcePosition
 	// frozen is in log order, and indexed.
@@ -85,7 +87,7 @@ func (e *Engine) Open(
 	s := &Shard{
 		engine: e, id: shard, applied: base.Position, durable: base.Position,
 		base: base, timeUs: base.TimeUs, reported: base.Position,
-		epoch: epoch, onCheckpoint: onCheckpoint, openTimeUs: e.getTimeUs(),
+		epoch: epoch, onCheckpoint: onCheckpoint, openTimeUs: e.getTimeUs(), openNumber: e.openCount,
 	}
 	s.checkpoints.slotOffset = e.executor.Jitter(2 * e.config.CheckpointAge)
 	s.compactions.waiter.shard, s.compactions.history.waiter.shard = s, s
@@ -96,7 +98,7 @@ func (e *Engine) Open(
 		Store: store{s}, Reads: &s.reads, Base: base, Requests: &e.requests, Scope: dedupe.Scope(e.openCount),
 		Progress: &e.lookups,
 	})
-	e.shards = append(e.shards, s)
+	e.shards, e.shardsByID[shard] = append(e.shards, s), s
 	e.detectPause()
 	s.loads.ownershipCheckedAt = e.executor.Now()
 	if base.Position.IsZero() {

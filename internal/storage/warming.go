@@ -47,8 +47,9 @@ type warmingState struct {
 	nextLoadIndex   int
 	prefersIncoming bool
 	// changed has the shards whose claims the cache has yet to get.
-	changed []record.ShardID
-	purges  []cachePurge
+	changed   []record.ShardID
+	isChanged map[record.ShardID]bool
+	purges    []cachePurge
 	// erasedIndexes is the result of cache.ListErasedIndexes after the last update. It is nil before the first.
 	erasedIndexes map[record.ShardID]uint64
 	// isDecommissioned removes the files of a released shard at once.
@@ -88,9 +89,14 @@ func (w *warmingState) sumDownloadBytes() (sizeBytes int64) {
 }
 
 func (e *Engine) noteChangedShard(id record.ShardID) {
-	if e.config.Cache != nil && !slices.Contains(e.warming.changed, id) {
-		e.warming.changed = append(e.warming.changed, id)
+	state := &e.warming
+	if e.config.Cache == nil || state.isChanged[id] {
+		return
 	}
+	if state.isChanged == nil {
+		state.isChanged = map[record.ShardID]bool{}
+	}
+	state.changed, state.isChanged[id] = append(state.changed, id), true
 }
 
 // maybeReleaseOwnedClaims is dropOverdueManifests for open shards. An isolated node serves none of them, and may not
@@ -166,7 +172,7 @@ func (e *Engine) takeCacheUpdate(now time.Duration) *cacheUpdate {
 	for _, id := range e.warming.changed {
 		update.claims = append(update.claims, e.createClaim(id))
 	}
-	e.warming.changed = nil
+	e.warming.changed, e.warming.isChanged = nil, nil
 	for _, f := range e.warming.followed {
 		if f.heat != nil && f.manifest != nil && !f.isOutdated() {
 			update.heats, f.heat = append(update.heats, CacheHint{Shard: f.ID, Heat: f.heat}), nil

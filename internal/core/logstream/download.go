@@ -52,9 +52,9 @@ func (s Stream) downloadLogs(
 		Stream: s, request: request, found: found, directories: directories, byShard: map[record.ShardID]*selection{},
 		relocatedLogs: map[relocatedLog]bool{},
 	}
-	logs := map[record.ShardID]*ShardLog{}
+	logs, requested := map[record.ShardID]*ShardLog{}, slices.Sorted(slices.Values(request.Shards))
 	for _, extent := range found.extents {
-		if !slices.Contains(request.Shards, extent.Shard) {
+		if _, isRequested := slices.BinarySearch(requested, extent.Shard); !isRequested {
 			continue
 		}
 		selected := &selection{Extent: extent, log: &ShardLog{End: extent.End, Durable: extent.Durable}}

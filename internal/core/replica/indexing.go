@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/storage"
@@ -36,10 +37,10 @@ func (x *indexer) enqueue(o *owner, now time.Duration) {
 	if len(x.owners) == 0 {
 		x.lastBatchAt = now
 	}
-	index := len(x.owners)
-	for index > 0 && x.owners[index-1].countUnindexedBytes() > o.countUnindexedBytes() {
-		index--
-	}
+	sizeBytes := o.countUnindexedBytes()
+	index := sort.Search(len(x.owners), func(index int) bool {
+		return x.owners[index].countUnindexedBytes() > sizeBytes
+	})
 	x.owners = slices.Insert(x.owners, index, o)
 }
 
@@ -51,8 +52,9 @@ func (x *indexer) applyBatch(executor task.Executor) bool {
 	if len(x.owners) == 0 {
 		x.takeoverIndexes.maybeStartBatch(executor)
 	}
-	for ; budget > 0 && len(x.owners) > 0; x.owners = slices.Delete(x.owners, 0, 1) {
-		o := x.owners[0]
+	finishedCount := 0
+	for ; budget > 0 && finishedCount < len(x.owners); finishedCount++ {
+		o := x.owners[finishedCount]
 		if o.isEnded {
 			continue
 		}
@@ -69,5 +71,6 @@ func (x *indexer) applyBatch(executor task.Executor) bool {
 		o.store.SetDurable(o.getCheckpointLimit())
 		o.maybeFinishTakeover()
 	}
+	x.owners = slices.Delete(x.owners, 0, finishedCount)
 	return len(x.owners) > 0
 }
