@@ -85,11 +85,10 @@ func (g *groupConsumer) adjustLimit(changeCount int, elapsed time.Duration, isRe
 	switch {
 	case !isRefused:
 		g.options.Limit, g.lateCommitCount = min(max(fittingCount, g.options.Limit), 2*g.options.Limit, g.maxLimit), 0
-	case elapsed < lease/2:
-		// The lease has ended for another reason, such as a failover.
 	case g.options.Limit > 1:
-		g.options.Limit = max(fittingCount, 1)
-	default:
+		// The page's transfer may have taken the time, which elapsed omits.
+		g.options.Limit = max(min(fittingCount, changeCount/2), 1)
+	case elapsed >= lease/2:
 		if g.lateCommitCount++; g.lateCommitCount == maxLateCommitCount {
 			return record.Errorf(record.CodeConditionFailed, "a single change of group %q took %v, so other consumers "+
 				"take over its lease of %v: raise the lease duration", g.group, elapsed.Round(time.Millisecond), lease)

@@ -16,9 +16,13 @@ import (
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
 
+const contendedLease = time.Second
+
 // contendedGroup has an endless backlog, and another consumer that takes each page as soon as its lease has ended.
 type contendedGroup struct {
-	mutex                       sync.Mutex
+	mutex sync.Mutex
+	// transferDelay is how much of a lease each change has used when its page arrives.
+	transferDelay               time.Duration
 	leaseEnd                    time.Time
 	leasedCount, committedCount int
 }
@@ -34,7 +38,8 @@ func (g *contendedGroup) serve(request *wiretest.Request) {
 			Limit int `json:"limit"`
 		}
 		_ = json.Unmarshal(parsed.Body, &body)
-		g.leasedCount, g.leaseEnd = max(body.Limit, 1), time.Now().Add(client.DefaultLeaseDuration)
+		g.leasedCount = max(body.Limit, 1)
+		g.leaseEnd = time.Now().Add(contendedLease - time.Duration(g.leasedCount)*g.transferDelay)
 		part.Body = []byte(`{"lease":"0","has_more":true,"changes":[{}` + strings.Repeat(",{}", g.leasedCount-1) + `]}`)
 	case time.Now().Before(g.leaseEnd):
 		g.committedCount += g.leasedCount
@@ -59,10 +64,11 @@ func TestSlowGroupConsumerFitsItsPagesToTheLease(t *testing.T) {
 	runWithContendedGroup(t, func(t *testing.T, group *contendedGroup, c *client.Client) {
 		const limit = 100
 		errDone, pageCount := client.ErrNotFound, 0
-		err := c.ConsumeGroup(t.Context(), "g", client.GroupOptions{Limit: limit}, func(page client.GroupPage) error {
+		options := client.GroupOptions{Limit: limit, LeaseDuration: contendedLease}
+		err := c.ConsumeGroup(t.Context(), "g", options, func(page client.GroupPage) error {
 			switch pageCount++; {
 			case pageCount <= 3:
-				time.Sleep(time.Duration(len(page.Changes)) * time.Second)
+				time.Sleep(time.Duration(len(page.Changes)) * contendedLease / 30)
 			case pageCount == 4 && group.committedCount == 0:
 				t.Error("the slow consumer has committed nothing")
 			case pageCount == 10 && len(page.Changes) != limit:
@@ -76,12 +82,30 @@ func TestSlowGroupConsumerFitsItsPagesToTheLease(t *testing.T) {
 	})
 }
 
+func TestGroupConsumerOnSlowLinkCommits(t *testing.T) {
+	runWithContendedGroup(t, func(t *testing.T, group *contendedGroup, c *client.Client) {
+		group.transferDelay = contendedLease / 100
+		pageCount := 0
+		err := c.ConsumeGroup(t.Context(), "g", client.GroupOptions{LeaseDuration: contendedLease},
+			func(client.GroupPage) error {
+				if pageCount++; pageCount == 10 {
+					return client.ErrNotFound
+				}
+				return nil
+			})
+		if expectError(t, err, client.ErrNotFound); group.committedCount == 0 {
+			t.Errorf("the consumer has committed none of %d pages", pageCount)
+		}
+	})
+}
+
 func TestGroupConsumerThatCannotCommitOneChangeFails(t *testing.T) {
 	runWithContendedGroup(t, func(t *testing.T, _ *contendedGroup, c *client.Client) {
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*contendedLease)
 		defer cancel()
-		expectError(t, c.ConsumeGroup(ctx, "g", client.GroupOptions{}, func(client.GroupPage) error {
-			time.Sleep(time.Minute)
+		options := client.GroupOptions{LeaseDuration: contendedLease}
+		expectError(t, c.ConsumeGroup(ctx, "g", options, func(client.GroupPage) error {
+			time.Sleep(2 * contendedLease)
 			return nil
 		}), client.ErrConditionFailed)
 	})
