@@ -14,9 +14,9 @@ import (
 // revision still determines an account's content, and no clock can bring a record back.
 // See journal/decisions/expiry.md.
 
-// maxBucketClockLag is how far the nodes' clocks may be ahead of the bucket's and still expire records. It is the
-// skew that S3 tolerates in a signature.
-const maxBucketClockLag = 15 * time.Minute
+// maxBucketClockLag is how far the nodes' clocks may be ahead of the bucket's and still expire records. It covers
+// the lag of a reading of that clock: a second, and the latency of the slowest useful request.
+const maxBucketClockLag = 15 * time.Second
 
 // ExpiryLog is the owner of a shard's log.
 type ExpiryLog interface {

@@ -24,7 +24,7 @@ which by step 4 the shard time has reached, so by step 5 it stores nothing. Two 
 That is the one case in which clocks matter a second time, and it needs a majority of slow ones.
 
 **One wrong clock destroys nothing.** Only the median decides that a record may be deleted, never the owner's own clock or the shard time. A node that has not heard a second clock has no median.
-It deletes nothing, resolves no `expires_in`, and refuses to answer for any expiring record. The median is also capped at 15 minutes ahead of the bucket's clock, for the day when all nodes share one bad time server.
+It deletes nothing, resolves no `expires_in`, and refuses to answer for any expiring record. The median is also capped at 15 minutes ahead of the bucket's clock, for the day when all nodes share one bad time server. That cap [became 15 s](../bugs/fast-clocks-expire-early.md).
 Of two middle clocks, the previous median or the bucket's clock selects one, and otherwise the slower wins. Between the two times, either answer could be wrong, so the reply is `unavailable`.
 
 **No live record is deleted.** Step 3 reads the present record, so a put that has renewed the key wins, whenever it arrived. That implies a condition on the revision, and needs no more than the key from whoever found it.
