@@ -58,7 +58,7 @@ failure of half of the cluster have a majority again, and need no fast GETs. The
 A statement needs no quorum, so that a cluster can restart after a reboot or the loss of most nodes. If it is false, the 5 s still fence a process unless a majority of some map that it may
 hold has missed the later maps for over 1 s. After many failures such a majority can be one or two processes. A false statement also removes a voter, and so voids the proof for later declarations of others.
 For rule 6 all that takes duplicates of the addresses of processes in a majority that is cut off from the bucket and from all other nodes.
-Machines that were resumed from one memory snapshot share a boot ID, and so still need unique addresses.
+Machines that were resumed from one memory snapshot share a boot ID, and so [still need unique addresses](../bugs/clone-proves-original-dead.md).
 
 Two earlier rules stay for that case alone: a majority that was paused reads the map before it confirms itself, and so does a process that suspects a member. The plan was to delete both.
 An independent model review showed what they still cover: two of three suspended machines that resume after their replacements have taken their addresses.

@@ -11,6 +11,9 @@ import (
 // A member that may be running counts as dead only once its lease has ended. Only a map that shows it as up renews
 // that lease, after a read of the bucket or with the echoes of that map's majority. See journal/decisions/one-lease.md.
 
+// cloneDetectionDelay exceeds the time for which an ended process stays responsive, unless its frames were queued.
+const cloneDetectionDelay = 2 * time.Second
+
 // downPeriod describes the unbroken run of maps that show a member as down.
 type downPeriod struct {
 	// down runs from the first of them, and fenced from the first that has ended the member's renewals.
@@ -54,13 +57,10 @@ func (t *Tracker) IsFenced(member clustermap.Incarnation, now, delay time.Durati
 // show the member as down, so that the update which marks it up again fences this one.
 func (d *decider) applyDeaths(report nodereport.Received) {
 	for _, member := range report.Replaces {
-		d.setState(member, clustermap.Dead, "a new process holds its node ID and endpoint")
+		d.applyReplacement(member)
 	}
 	for _, member := range report.Displaces {
-		if d.Supporters.Find(member) == nil {
-			d.setState(member, clustermap.Down, "a new process has its node ID and address, without proof of its end")
-		}
-		d.applyStatement(member, "a new process has its node ID and address, and its lease has ended")
+		d.applyDisplacement(member)
 	}
 	for _, member := range report.DeclareDead {
 		d.applyStatement(member, "an operator stated that it has ended")
@@ -70,6 +70,26 @@ func (d *decider) applyDeaths(report nodereport.Received) {
 			d.setState(member, clustermap.Dead, "an operator declared it dead, and its lease has ended")
 		}
 	}
+}
+
+// applyReplacement rejects the proof while member is responsive. The kernel closes the connections of an ended process,
+// but a clone of a virtual machine has the boot ID of an original that runs on.
+func (d *decider) applyReplacement(member clustermap.Incarnation) {
+	isRunning, known := member == d.self || d.IsResponsive(member), d.getHistory(member)
+	known.disproved.Update(d.Now, isRunning)
+	known.isCloned = known.isCloned || known.disproved.HasLasted(d.Now, cloneDetectionDelay)
+	if known.isCloned {
+		d.applyDisplacement(member)
+	} else if !isRunning {
+		d.setState(member, clustermap.Dead, "a new process holds its node ID and endpoint")
+	}
+}
+
+func (d *decider) applyDisplacement(member clustermap.Incarnation) {
+	if d.Supporters.Find(member) == nil {
+		d.setState(member, clustermap.Down, "a new process has its node ID and address, without proof of its end")
+	}
+	d.applyStatement(member, "a new process has its node ID and address, and its lease has ended")
 }
 
 // applyStatement needs no quorum. If the statement is false, its delay still outlasts the lease of a minority.

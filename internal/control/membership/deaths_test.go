@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,6 +80,16 @@ func TestStatementNeedsNoQuorumButWaits(t *testing.T) {
 func TestEqualAddressMarksSilentMemberDownAndWaits(t *testing.T) {
 	f := newDeathFixture(t, nodereport.Report{})
 	f.fillReport = func(_ clustermap.Incarnation, report *nodereport.Report) { report.Displaces = processes{5} }
+	f.expectStateAfter(time.Minute, clustermap.Up)
+	f.silent = processes{5}
+	f.expectStateAfter(testDeclarationDelay, clustermap.Down)
+	f.expectStateAfter(reportInterval, clustermap.Dead)
+}
+
+func TestEqualBootIDProvesNothingAboutResponsiveMember(t *testing.T) {
+	f := newDeathFixture(t, nodereport.Report{})
+	f.IsResponsive = func(member clustermap.Incarnation) bool { return !slices.Contains(f.silent, member) }
+	f.fillReport = func(_ clustermap.Incarnation, report *nodereport.Report) { report.Replaces = processes{5} }
 	f.expectStateAfter(time.Minute, clustermap.Up)
 	f.silent = processes{5}
 	f.expectStateAfter(testDeclarationDelay, clustermap.Down)

@@ -98,6 +98,9 @@ type history struct {
 	healthy, silent, quarantined Timer
 	links                        linkHistory
 	probation                    probation
+	// disproved runs while the member is responsive despite a proof of its end. isCloned says that this has lasted.
+	disproved Timer
+	isCloned  bool
 }
 
 // NewTracker returns the Tracker of the process self.

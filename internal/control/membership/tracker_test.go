@@ -35,6 +35,7 @@ func newFixture(t *testing.T, memberCount int) *fixture {
 	m.IndexMembers()
 	view := View{Now: time.Hour, Map: m, GetStream: func(clustermap.Incarnation) StreamState { return StreamState{} }}
 	view.GetBucketSilence = func(clustermap.Incarnation) time.Duration { return time.Hour }
+	view.IsResponsive = func(clustermap.Incarnation) bool { return false }
 	return &fixture{
 		Tracker: NewTracker(1), View: view, t: t, fillReport: func(clustermap.Incarnation, *nodereport.Report) {},
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // Other machines start the replicas' node IDs at the same addresses, while the replicas run behind a partition.
@@ -29,6 +30,37 @@ func TestDuplicateEndpointsCauseNoStaleRead(t *testing.T) {
 		s.writeThroughNextOwner(replicas)
 		s.requireOwnerRefusesReads()
 	})
+}
+
+// startClone starts a process on a copy of the machine of p, which has its boot ID. p keeps its connections.
+func (s *scenario) startClone(p *Process) {
+	p.Node.Disk = p.Node.Disk.Clone()
+	delete(s.network.listeners, p.address)
+	p.Node.startProcess()
+}
+
+func TestCloneOfMachineDoesNotEndReachableProcess(t *testing.T) {
+	runScenario(t, NewSettings(6), func(s *scenario) {
+		for _, p := range []*Process{s.owner, s.GetController()} {
+			s.startClone(p)
+			s.require(!s.RunUntil(FailoverDeadline, func() bool { return s.checker.isDead(p) }), "%v to live", p)
+			s.put("key", p.String())
+			p.Node.Process.Crash()
+			p.Node.Process, s.network.listeners[p.address] = p, p
+		}
+	})
+}
+
+// The other nodes and the bucket see the same as after a restart of the process, which must not wait for a lease.
+func TestCloneOfMachineWaitsForLeaseOfCutOffProcess(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, NewSettings(6))
+	s.matchFrames(Drop, func(frame *Frame) bool { return frame.From == s.owner || frame.To == s.owner })
+	s.injectBucketFault(bucketFault{action: Drop}, s.owner)
+	s.startClone(s.owner)
+	s.RunFor(FailoverDeadline)
+	knownbug.ExpectFailure(t, "clone-proves-original-dead", "but it may hold a lease", s.Err())
+	s.violation = nil
 }
 
 // restartAllNodes returns the time from a crash of all nodes until the shard is writable.
