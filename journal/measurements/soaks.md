@@ -69,7 +69,7 @@ These replay at `8a4c214c`. Only the first two were traced, and neither has a te
 | Seeds | Failure |
 |---|---|
 | 76088275 | P4. The manifest was rolled back by one version just as the shard moved. No table was missing yet, so the next owner built on it. The former owner read the next one's manifest, and then deleted a table that only its own last version had replaced |
-| 1076047016 | An owner that was marked down began its epoch from its log as a learner, after a later epoch had reported that log's last entry as lost. The check exempts only a dead owner. Whether a client can see that is not established |
+| 1076047016 | An owner that was marked down began its epoch from its log as a learner, after a later epoch had reported that log's last entry as lost. The check exempted only a dead owner, and [was wrong](../bugs/superseded-start-follows-loss-report.md) |
 | 1076007130, 1076087547, 1076031929 | P5 after the repair of random faults: the shard was still recovering, or had no owner |
 | 76081994 | P5 on a slow bucket, with 30,000 bytes for memtables and 500 for other logs |
 | 76008494, 76066317 | A switchover missed 15 s, because the source did not serve some shards or had not committed its stop |

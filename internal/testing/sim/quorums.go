@@ -56,8 +56,9 @@ func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epoc
 	holdsBase := func(p *Process) bool { return !k.isDead(p) && s.contains(s.logEnds[p], base) }
 	isInLog := s.isStored(base) || slices.ContainsFunc(k.processes, holdsBase)
 	for _, report := range s.lossReports {
-		// Processes that were falsely declared dead can still start an earlier epoch, which the report has superseded.
-		isSuperseded := started.number < report.Epoch && k.isDead(owner)
+		// An owner starts only the newest epoch of its map, so it cannot know the report of a later one. The checker
+		// can learn of that start after the report, from a late PUT. A later epoch that inherits it is checked itself.
+		isSuperseded := started.number < report.Epoch
 		if previous.Epoch < report.Epoch && base.IsAfter(report.LastPosition) && !isInLog && !isSuperseded &&
 			!s.isDisproved(report, base) {
 			k.failf("invariant", "epoch %d of shard %d starts after %v, although all after %v was reported as lost",
