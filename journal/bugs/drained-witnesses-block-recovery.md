@@ -21,6 +21,7 @@ Keeping the witnesses until they are dead was not built: each such stop would wa
 
 **Why no fix exists.** A shard loses its witnesses only when three nodes remain. It must then commit while any one follower is silent, without an update of the map, or one slow node would stop its writes, and for the whole of
 an outage of the bucket. So the owner and one follower can hold the only copies of a write. If that pair falls silent, the run cannot be told from one in which it has died, as for [any silent holders](silent-replicas-block-shard.md).
-Waiting for both followers would buy little: the pair's silence leaves one running node, which can acknowledge nothing until another starts. The case is therefore a part of that known issue, and no longer one of its own.
+Waiting for both followers would buy little: the pair's silence leaves one running node, which can acknowledge nothing until another starts.
+It would also only move the case. One silent follower would then need an epoch with two replicas to keep the shard writable, and the silence of those two a second later blocks it as before. The case is therefore a part of that known issue, and no longer one of its own.
 
-**Tests.** `TestShardWithoutWitnessesKeepsWriteOfSilentPair` is that run, and reads the write after the pair's return. `TestScenarioDrainLeavesWitnessesToSilentPair`, `TestScenarioDrainReplacesNoWitnessOfSilentPair` and `TestScenarioRepairKeepsDrainingWitnessOfSilentOwner`.
+**Tests.** `TestShardWithoutWitnessesKeepsWriteOfSilentPair` is that run, is expected to fail on the wait, and reads the write after the pair's return. `TestScenarioDrainLeavesWitnessesToSilentPair`, `TestScenarioDrainReplacesNoWitnessOfSilentPair` and `TestScenarioRepairKeepsDrainingWitnessOfSilentOwner`.

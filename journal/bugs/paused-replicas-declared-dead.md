@@ -56,4 +56,4 @@ All are in `internal/testing/sim`. `TestScenarioReplicasDeclaredDeadForSilenceGi
 run without that fence and its delay, so that seals are still tested against processes that outlive their declaration. With the fence, the check of P2 exempts only a declared process in a majority that has missed the declaration.
 `TestWriteOfPausedReplicasOutlivesTheirDeclaration` shows the remaining loss, and `TestFalselyDeclaredMajorityServesNoStaleRead` the remaining stale read. Both are expected to fail.
 
-**Closed** by [one lease](../decisions/one-lease.md). The declaration of a majority is refused without `--force`, and the flag's own lease is gone. The flag's loss has no fix, so it stays off: `TestWriteOfPausedReplicasIsKeptOrReportedAsLost`.
+**Closed** by [one lease](../decisions/one-lease.md). The declaration of a majority is refused without `--force`, and the flag's own lease is gone. The flag's loss has no fix, so it stays off: `TestWriteOfPausedReplicasIsKeptOrReportedAsLost`, whose read of the write is expected to fail with the flag.

@@ -3,6 +3,7 @@ package s3store_test
 import (
 	"bytes"
 	"crypto/rand"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -17,6 +18,7 @@ import (
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/cli/bucketserver"
 	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // storeFault changes a request, or the entries of a listing.
@@ -102,6 +104,23 @@ func TestViolationLastsWhileStoreBreaksRequirement(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The store enforces the conditions of every probe, and ignores that of one PUT in between.
+func TestIgnoredConditionBetweenProbesOverwritesNothing(t *testing.T) {
+	var isFaulty atomic.Bool
+	store := openFaultyStore(t, storeFault{droppedHeader: "If-None-Match"}, &isFaulty)
+	if _, err := store.Put(t.Context(), "data", []byte("newer"), ""); err != nil {
+		t.Fatal(err)
+	}
+	isFaulty.Store(true)
+	_, putErr := store.Put(t.Context(), "data", []byte("stale"), "")
+	isFaulty.Store(false)
+	var err error
+	if putErr == nil && store.CheckRequirements(t.Context()) == nil && store.GetViolation() == nil {
+		err = errors.New("the stale PUT has succeeded unnoticed")
+	}
+	knownbug.ExpectFailure(t, "store-ignores-conditions", "has succeeded unnoticed", err)
 }
 
 func TestWatchRequirementsSendsNothingWhileIdle(t *testing.T) {

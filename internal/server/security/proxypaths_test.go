@@ -2,6 +2,7 @@ package security_test
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 type misdirectedRequest struct{ method, path, body string }
@@ -90,6 +92,26 @@ func TestNormalizingProxyMisdirectsNoRequest(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The request equals, byte for byte, one that a direct caller may send.
+func TestInvisibleProxyMisdirectsNoReadByDefault(t *testing.T) {
+	skipWithoutNginx(t)
+	c, ctx := startSecuredCluster(t), clustertest.NewContext(t)
+	_, err := c.newClient(t, "write").Put(ctx, "bob", "posts", "1", []byte("text"))
+	requireNoError(t, err)
+	proxyURL := c.startProxy(t,
+		"proxy_set_header Qshard-Path $qshard_path;", "", "proxy_set_header X-Forwarded-Proto $scheme;", "",
+		"https://qshard;", "https://qshard; rewrite ^(.*)$ $1 break;")
+	request, err := http.NewRequestWithContext(ctx,
+		http.MethodGet, proxyURL+getKeyPath("../../../bob/records/posts/1"), nil)
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+c.tokens["write"])
+	statusCode, reply := performRoundTrip(t, &tls.Config{RootCAs: c.clientTLS.RootCAs}, request)
+	if statusCode != http.StatusBadRequest {
+		err = fmt.Errorf("the read got %d %.200s", statusCode, reply)
+	}
+	knownbug.ExpectFailure(t, "invisible-proxy-misdirects", "the read got 200 text", err)
 }
 
 // An outer proxy has normalized the path, so the packaged one must not vouch for what it receives.

@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // These scenarios cut processes off from their peers, but not from the bucket.
@@ -256,7 +257,11 @@ func TestShardWithoutWitnessesKeepsWriteOfSilentPair(t *testing.T) {
 		for _, p := range stopped {
 			p.Node.Restart()
 		}
-		s.require(!s.Execute(s.newPut("later", "value")).IsOK(), "the shard to wait")
+		var err error
+		if write := s.Execute(s.newPut("later", "value")); !write.IsOK() {
+			err = fmt.Errorf("the shard still waits: %w", write.Failure)
+		}
+		knownbug.ExpectFailure(s.t, "silent-replicas-block-shard", "the shard still waits", err)
 	})
 }
 

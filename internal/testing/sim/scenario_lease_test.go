@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestScenarioReplicasDeclaredDeadForSilenceGiveNoResult(t *testing.T) {
@@ -50,6 +51,10 @@ func TestWriteOfPausedReplicasIsKeptOrReportedAsLost(t *testing.T) {
 				isKept, isReported := s.Execute(s.newGet("key")).IsOK(), len(s.GetMap().LossReports) > 0
 				s.require(isKept == (settings.DeclareDeadAfter == 0) && isReported != isKept,
 					"the write or its loss report, but the write is kept: %t, and reported: %t", isKept, isReported)
+				if settings.DeclareDeadAfter > 0 {
+					knownbug.ExpectFailure(s.t, "paused-replicas-declared-dead", "not_found",
+						s.Execute(s.newGet("key")).Failure)
+				}
 			})
 		})
 	}
