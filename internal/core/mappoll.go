@@ -24,6 +24,9 @@ type mapPoller struct {
 	// lastGapAt is when a failed poll was last reported to the controller.
 	lastGapAt     time.Duration
 	hasPollFailed bool
+	// failingSince is the start of the first poll that has failed since one succeeded.
+	failingSince time.Duration
+	sealCheck    sealCheck
 	// adoptionCount counts the running tasks of startAdoption.
 	adoptionCount int
 }
@@ -36,9 +39,12 @@ func (c *Core) readClocks() lease.Instant {
 // may be unable to deliver it, or to renew the lease.
 func (c *Core) maybePollMap() {
 	s, target, now := &c.poller, c.succession.target, c.config.Executor.Now()
+	c.controller.RecordGapDuration(c.lease.GetTickInterval())
 	isRolledBack := c.controller.HasFoundRollback()
 	c.lease.SetRolledBack(isRolledBack)
-	needsLease := !isRolledBack && c.lease.Check() != nil && c.current.GetState(c.self) == clustermap.Up
+	c.maybeCheckSeal()
+	needsLease := !isRolledBack && !c.lease.NeedsSealCheck() && c.lease.Check() != nil &&
+		c.current.GetState(c.self) == clustermap.Up
 	isDue := s.pollCount == 0 && (now >= s.nextPollAt || needsLease && !s.hasPollFailed && s.adoptionCount == 0)
 	isLate := c.isAdmitted && c.lease.NeedsRead() || c.permits.NeedsRead()
 	// A revalidation counts from the start of its poll, so slow ones must overlap.
@@ -90,6 +96,9 @@ func (c *Core) startPoll(
 	}
 	client := c.bucket.WithMaxAttempts(1)
 	clustermap.SpawnRead(c.config.Executor, client, known, poll, func(stored clustermap.Stored, err error) {
+		if !s.hasPollFailed {
+			s.failingSince = readStart.Monotonic
+		}
 		s.pollCount, s.hasPollFailed = s.pollCount-1, err != nil
 		if s.hasPollFailed {
 			interval = c.config.Executor.Jitter(pollInterval)
@@ -126,10 +135,12 @@ func (c *Core) maybeRecordPollGap(startedAt time.Duration) {
 		s.lastGapAt = c.config.Executor.Now()
 		c.controller.SetPollFailing(true)
 		c.controller.RecordPollGap()
+		c.controller.RecordGapDuration(s.lastGapAt - max(s.failingSince, c.lease.GetReadTime()))
 	}
 }
 
 func (c *Core) completePoll(stored clustermap.Stored, readStart lease.Instant) {
 	c.adoptMap(stored)
 	c.lease.RecordRead(readStart)
+	c.maybeCheckSeal()
 }

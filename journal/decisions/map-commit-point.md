@@ -47,7 +47,7 @@ deletes only those below its own. The previous release cannot decode `map` from 
 | `map` is rolled back, and all later numbers are lost | Running nodes that know a later version have a map fault. A start is refused by a node's record, or by a stream with a later epoch or process |
 | The same, with empty disks and no flush since | Not noticed: bucket and disks equal those of the earlier time |
 | The same, while a process that missed those versions has a PUT in flight, or reads the map | No request can have a condition on another key, so the PUT commits, and the reads equal those before the update. A declared owner can then serve stale reads. Only a read of every stream in each poll could narrow that, and not before a flush or a seal |
-| The same, and a running majority missed those versions | It is not checked, because the check would lengthen each failover after a failed poll |
+| The same, and a running majority missed those versions | At first it was not checked, because that would lengthen each failover after a failed poll. It [now is, after a gap of 3 s](../bugs/lost-map-versions-go-unnoticed.md), and an expired lease waits for a search for its seal |
 | The whole bucket is rolled back under a running controller | It can commit until its next poll, about 1 s. `map` never advances across the gap, so the fault stays, and `verify` names the number beyond it |
 
 The simulator's checks once demanded more than two of these rows allow:

@@ -39,7 +39,7 @@ An independent model review attacked the argument, and found the last three.
 | Released clients | They drop the ID, and keep the protection of right clocks |
 | A copy from before any node had joined | It equals an empty bucket, whose first history has no ID |
 | A cold start with cluster version 4 | Its map cannot hold the list. It jumps by millions of epochs without an ID, so step 5 does not separate it from a later restore |
-| Half of the participants or more are paused, the copy is taken, and they resume after the copy was put back | Step 1 fails: they see an unchanged map and failed peers, which is an ordinary failover. Only a timeline for each controller would tell them apart, and would lengthen every cluster's revisions. Peers that kept their disks refuse the older map |
+| Half of the participants or more are paused, the copy is taken, and they resume after the copy was put back | Step 1 fails: they see an unchanged map and failed peers, which is an ordinary failover. Only a timeline for each controller would tell them apart, and would lengthen every cluster's revisions. Peers that kept their disks refuse the older map. [Fixed later](../bugs/bucket-copy-begins-no-timeline.md) for pauses of 3 s or more |
 | A copy of a running cluster has flushed, uncommitted entries that the original replaced, and a consumer has read the replacements | It gets the loss report, but with too late a revision. The cursor would need each shard's last epoch, which [triples it](cold-start-epochs.md), also where released clients must parse it |
 
 A second independent model review ran real processes, and narrowed two cases:

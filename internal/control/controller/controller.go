@@ -106,6 +106,8 @@ type Controller struct {
 	swappedAt      time.Duration
 	// pollGapCount counts the calls of RecordPollGap, of which checkedPollGapCount preceded a clustermap.LoadMissed.
 	pollGapCount, checkedPollGapCount uint64
+	// longGapUntil ends update.followsLongGap.
+	longGapUntil time.Duration
 }
 
 // New returns a Controller that has received reports from no node.
@@ -148,6 +150,9 @@ func (c *Controller) SetMap(current clustermap.Stored) {
 	}
 	c.target.recordDepartures(now, current.Map)
 	previous := c.current.Map
+	if current.Controller == c.config.Self && current.Timelines.GetCurrentID() != previous.Timelines.GetCurrentID() {
+		c.longGapUntil = 0
+	}
 	// A later map ends no need for a check, because versions after it may have been lost.
 	c.mapCheck.err = nil
 	c.current, c.isDue, c.batch = current, true, batch{}

@@ -9,13 +9,14 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/control/election"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // mapCheck compares the map with the log streams, which alone show that the bucket has lost its last versions if no
-// supporter has seen them. It precedes the first update, and so any seal, of a cold start, and of a minority that may
+// supporter has seen them. It precedes the first update, and so any seal, of a cold start, and of a process that may
 // have missed an update. See journal/decisions/map-commit-point.md.
 type mapCheck struct {
 	// running is the check that may still count, or nil.
@@ -28,6 +29,26 @@ type mapCheck struct {
 	// hasStarted says that this process needs no check for a cold start. pollGapCount of its gaps need none either.
 	hasStarted   bool
 	pollGapCount uint64
+	// lastLongGap is the number of the last gap that lasted election.Timeout, or 0.
+	lastLongGap uint64
+	// hasMajority says that most nodes supported this process at its last decision.
+	hasMajority bool
+}
+
+// RecordGapDuration says how long the last gap of RecordPollGap has lasted. A minority waits for election.Timeout
+// before it updates the map, so a majority needs a check only after a gap of that length.
+func (c *Controller) RecordGapDuration(duration time.Duration) {
+	if duration >= election.Timeout {
+		c.mapCheck.lastLongGap, c.longGapUntil = c.pollGapCount, c.executor.Now()+longGapWindow
+	}
+}
+
+// hasGapAfter reports whether a gap that needs a check has followed the first gapCount.
+func (c *Controller) hasGapAfter(gapCount uint64) bool {
+	if c.mapCheck.hasMajority {
+		return c.mapCheck.lastLongGap > gapCount
+	}
+	return c.pollGapCount > gapCount
 }
 
 // streamComparison is one run of logstream.CheckStreams, which began at mapVersion, after pollGapCount gaps.
@@ -47,7 +68,7 @@ func (c *Controller) SetPollFailing(isFailing bool) {
 // with an outdated map would take several more round trips than a new one.
 func (c *Controller) maybeCancelMapCheck() {
 	running := c.mapCheck.running
-	if running != nil && (running.pollGapCount != c.pollGapCount || running.mapVersion != c.current.Version) {
+	if running != nil && (c.hasGapAfter(running.pollGapCount) || running.mapVersion != c.current.Version) {
 		c.mapCheck.running = nil
 		if cancel := running.cancel.Load(); cancel != nil {
 			(*cancel)()
@@ -75,7 +96,8 @@ func (c *Controller) advanceMapCheck(supporters nodereport.Set) (mayUpdate bool)
 	// A member has joined through an update that followed a check.
 	isMember := current.FindMember(c.config.Self) != nil
 	check.hasStarted = check.hasStarted || isMember || !isColdStart(current, supporters)
-	if check.hasStarted && (check.pollGapCount == c.pollGapCount || supporters.GetNodeLead(current) > 0) {
+	check.hasMajority = supporters.GetNodeLead(current) > 0
+	if check.hasStarted && !c.hasGapAfter(check.pollGapCount) {
 		check.pollGapCount, check.err = c.pollGapCount, nil
 		return true
 	}

@@ -30,8 +30,8 @@ func (c *Controller) newUpdate(view membership.View, decision membership.Decisio
 		next: base.Clone(), reports: view.Supporters, recentReports: slices.Clone(c.reports),
 		reasons: decision.Reasons, loads: slices.Clone(c.loads), renewing: c.listRenewing(),
 		clusterTimeMs: c.config.Peers.GetClusterTimeMs(), running: c.listRunning(),
-		bucketTimeMs: c.config.GetBucketTimeMs(),
-		isUrgent:     isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
+		bucketTimeMs: c.config.GetBucketTimeMs(), followsLongGap: view.Now < c.longGapUntil,
+		isUrgent: isUrgent, mayTrim: view.Now-c.lastStoreAt >= trimInterval,
 	}
 	u.isHeld = c.isSlowFailover() && !isUrgent &&
 		c.hasUnavailableShard(view.Supporters) && !hasStoppingNode(view.Supporters)

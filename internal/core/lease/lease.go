@@ -7,6 +7,7 @@
 package lease
 
 import (
+	"math"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -60,6 +61,7 @@ type Lease struct {
 	divergedAt time.Duration
 	// isRolledBack says that the bucket has lost later maps, which may count this process as dead.
 	isRolledBack bool
+	expiries     expiryGuard
 
 	// suspicion runs while a member that is up is suspected. That member may be marking this process down.
 	suspicion membership.Timer
@@ -70,7 +72,10 @@ type Lease struct {
 func New(config Config) *Lease {
 	now := config.ReadClocks()
 	expired := now.subtract(Duration)
-	return &Lease{config: config, revalidatedAt: expired, renewedAt: expired, pauses: pauseGuard{lastTick: now}}
+	return &Lease{
+		config: config, revalidatedAt: expired, renewedAt: expired,
+		pauses: pauseGuard{lastTick: now}, expiries: expiryGuard{revalidatedAt: now},
+	}
 }
 
 // SetMap follows the node's map.
@@ -86,7 +91,7 @@ func (l *Lease) isEvictedBy(m *clustermap.Map) bool {
 // Check returns an error if the cluster may count this process as dead.
 func (l *Lease) Check() *record.Error {
 	isEvicted := l.isDown || l.downVersion > l.current.Version || l.IsDivergent() || l.isRolledBack
-	if isEvicted || l.config.ReadClocks().getElapsed(l.renewedAt) >= Duration {
+	if isEvicted || l.expiries.needsSealCheck || l.config.ReadClocks().getElapsed(l.renewedAt) >= Duration {
 		return errExpired
 	}
 	return nil
@@ -98,13 +103,14 @@ func (l *Lease) SetRolledBack(isRolledBack bool) { l.isRolledBack = isRolledBack
 // RecordRead follows the adoption of the map that a read found. The read began at start.
 func (l *Lease) RecordRead(start Instant) {
 	l.pauses.recordRead(start)
-	l.readAt = max(l.readAt, start.Monotonic)
+	l.readAt, l.expiries.hasReadFailed = max(l.readAt, start.Monotonic), false
 	l.revalidate(start)
 }
 
 // RecordFailedRead follows a read that found no map, or one that does not descend from the current map.
 func (l *Lease) RecordFailedRead(start Instant, found *clustermap.Map) {
 	l.pauses.recordRead(start)
+	l.expiries.hasReadFailed = l.expiries.hasReadFailed || start.Monotonic >= l.readAt
 	if found != nil && found.Version > l.current.Version && l.isEvictedBy(found) {
 		l.divergedAt = l.config.ReadClocks().Monotonic
 	}
@@ -115,6 +121,9 @@ func (l *Lease) RecordFailedRead(start Instant, found *clustermap.Map) {
 func (l *Lease) IsDivergent() bool { return l.readAt < l.divergedAt }
 
 func (l *Lease) revalidate(at Instant) {
+	if at.Monotonic > l.revalidatedAt.Monotonic {
+		l.expiries.recordRevalidation(at, l.isAdmitted && l.current.HasNumberedNextVersion())
+	}
 	l.revalidatedAt.advanceTo(at)
 	l.renewedAt.advanceTo(at)
 }
@@ -125,10 +134,12 @@ func (l *Lease) Tick() (wasPaused bool) {
 	wasPaused, acceptsMajority := l.pauses.tick(now, l.revalidatedAt)
 	l.suspicion.Update(now.Monotonic, peers.SuspectsUpMember())
 	at := max(l.revalidatedAt.Monotonic, peers.FindRelayedRevalidation(l.pauses.resumedAt))
+	majorityAt := time.Duration(math.MinInt64)
 	if acceptsMajority {
-		at = max(at, peers.FindMajorityRevalidation(l.config.Self, l.pauses.resumedAt))
+		majorityAt = peers.FindMajorityRevalidation(l.config.Self, l.pauses.resumedAt)
 	}
-	l.revalidate(now.subtract(now.Monotonic - at))
+	l.revalidate(now.subtract(now.Monotonic - max(at, majorityAt)))
+	l.expiries.recordMajority(majorityAt)
 	return wasPaused
 }
 
@@ -144,6 +155,9 @@ func (l *Lease) GetReadTime() time.Duration { return l.readAt }
 func (l *Lease) GetTimeSinceTick() time.Duration {
 	return l.config.ReadClocks().Monotonic - l.pauses.lastTick.Monotonic
 }
+
+// GetTickInterval returns the time between the last two calls of Tick, including any suspension of the machine.
+func (l *Lease) GetTickInterval() time.Duration { return l.pauses.tickInterval }
 
 // GetResumeTime returns when the machine's last suspension ended, or 0.
 func (l *Lease) GetResumeTime() time.Duration { return l.pauses.getResumeTime(l.config.ReadClocks()) }

@@ -15,6 +15,8 @@ const (
 // counted as dead without a quorum: after a false statement, or by a controller of cluster version 4.
 type pauseGuard struct {
 	lastTick Instant
+	// tickInterval is the time between the last two ticks.
+	tickInterval time.Duration
 	// pauseEndedAt ends the last interval of at least minPause between two ticks.
 	pauseEndedAt time.Duration
 	// resumedAt ends the last suspension. The monotonic clock understates the age of earlier heartbeats.
@@ -41,8 +43,8 @@ func (g *pauseGuard) getResumeTime(now Instant) time.Duration {
 
 // tick reports whether a pause has just ended, and whether a majority may revalidate the map.
 func (g *pauseGuard) tick(now, revalidatedAt Instant) (wasPaused, acceptsMajority bool) {
-	g.resumedAt, wasPaused = g.getResumeTime(now), now.getElapsed(g.lastTick) >= minPause
-	g.lastTick = now
+	g.resumedAt, g.tickInterval = g.getResumeTime(now), now.getElapsed(g.lastTick)
+	g.lastTick, wasPaused = now, g.tickInterval >= minPause
 	if wasPaused {
 		g.pauseEndedAt = now.Monotonic
 	}

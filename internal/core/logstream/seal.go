@@ -2,7 +2,9 @@ package logstream
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/codec"
@@ -25,6 +27,21 @@ func (s Stream) encodeSeal(isClean bool) []byte {
 
 // IsSeal reports whether a slot of the given size holds a seal rather than a segment.
 func IsSeal(sizeBytes int) bool { return sizeBytes == sealBytes || sizeBytes == version1SealBytes }
+
+// ProbeSeal is HasSeal in one request if the stream has no seal. A damaged stream counts as one without.
+func (s Stream) ProbeSeal(ctx context.Context) (isSealed bool, _ error) {
+	objects, err := s.Client.List(ctx, getStreamPrefix(s.ID))
+	if err != nil || !slices.ContainsFunc(objects, func(object bucket.ObjectInfo) bool {
+		_, _, isSlot := ParseSlotKey(object.Key)
+		return isSlot && IsSeal(int(object.SizeBytes))
+	}) {
+		return false, err
+	}
+	if isSealed, err = s.HasSeal(ctx); record.IsCorruption(err) {
+		return false, nil
+	}
+	return isSealed, err
+}
 
 // checkLastSeal fails if objects have a seal after the one in the slot end, which is not void. That one
 // then took the slot of a lost segment, and the segments after it are flushed.

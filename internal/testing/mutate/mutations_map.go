@@ -30,9 +30,15 @@ var mapMutations = []mutation{
 		withTest(mapPackage, "TestRolledBackBucketIsAFaultEvenAfterACommit"),
 	replace("cold_start_ignores_streams", mapCheckFile, "!isColdStart(current, supporters)", "true").
 		withTest("testing/sim", "TestColdStartRefusesMapThatLacksFlushedEpoch"),
-	replace("survivor_ignores_streams", mapCheckFile, "check.pollGapCount == c.pollGapCount ||", "true ||").
+	replace("survivor_ignores_streams", mapCheckFile, "c.hasGapAfter(check.pollGapCount)", "false").
 		withTest("testing/sim", "TestSurvivorDoesNotUpdateMapThatLacksFlushedEpoch"),
-	disable("stream_check_covers_later_pause", mapCheckFile, "running.pollGapCount != c.pollGapCount").
+	disable("majority_ignores_streams", mapCheckFile, "duration >= election.Timeout").
+		withTest("testing/sim", "TestMajorityDoesNotUpdateMapThatLacksFlushedEpoch"),
+	replace("lease_resumes_without_seal_check", leaseFile, " || l.expiries.needsSealCheck", "").
+		withTest("testing/sim", "TestDeclaredOwnerServesNoStaleReadAfterRollbackOfMap"),
+	disable("paused_majority_begins_no_timeline", "control/controller/epochs.go", "u.followsLongGap").
+		withTest("testing/sim", "TestStartOnCopyBesidePausedMajorityIsAnotherHistory"),
+	disable("stream_check_covers_later_pause", mapCheckFile, "c.hasGapAfter(running.pollGapCount)").
 		withTest("testing/sim", "TestSurvivorRepeatsStreamCheckThatSpansPause"),
 	replace("cold_start_ignores_omitted_process", "core/logstream/mapcheck.go",
 		"CheckNonMembers(ctx, client, m, nonMembers)", "CheckNonMembers(ctx, client, m, nonMembers[:0])").

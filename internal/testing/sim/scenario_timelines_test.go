@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // putIfRevision has the condition on the record, or else on the account.
@@ -148,6 +150,47 @@ func TestStartOnCopyBesidePausedProcessIsAnotherHistory(t *testing.T) {
 	copied.owner.Resume()
 	copied.RunFor(FailoverDeadline)
 	copied.requireOtherHistory(stale, cursor)
+}
+
+// Two of five nodes have served the discarded history while the others were paused.
+func TestStartOnCopyBesidePausedMajorityIsAnotherHistory(t *testing.T) {
+	t.Parallel()
+	settings := NewSettings(5)
+	settings.Storage.HistoryRetention = time.Hour
+	original, copied := startScenario(t, settings), startScenario(t, settings)
+	for _, s := range []*scenario{original, copied} {
+		s.RunFor(FailoverDeadline)
+		_, majority := s.listOwnerGroup(2)
+		pauseProcesses(majority)
+	}
+	original.RunFor(FailoverDeadline)
+	stale, cursor := original.putForRevision("discarded"), original.openCursorAfterWrite()
+	minority, majority := copied.listOwnerGroup(2)
+	crashProcesses(minority)
+	copied.RunFor(FailoverDeadline)
+	// An update within the first round trips would take the paused processes for ended ones too.
+	reads := copied.matchRequests(HoldReply, func(request *BucketRequest) bool { return request.Method != MethodPut })
+	reads.drawHoldTime = func() time.Duration { return slowestBucketLatency }
+	resumeProcesses(majority)
+	copied.RunFor(FailoverDeadline)
+	reads.Remove()
+	copied.requireOtherHistory(stale, cursor)
+}
+
+// Such a copy equals an empty bucket, whose first history has no timeline.
+func TestStartOnCopyFromBeforeFirstJoinIsAnotherHistory(t *testing.T) {
+	t.Parallel()
+	var revisions []record.Revision
+	for seed := range uint64(2) {
+		settings := NewSettings(3)
+		settings.Seed = seed
+		revisions = append(revisions, startScenario(t, settings).putForRevision("value"))
+	}
+	var err error
+	if revisions[0].Matches(revisions[1]) {
+		err = fmt.Errorf("both histories have the revision %v", revisions[0])
+	}
+	knownbug.ExpectFailure(t, "bucket-copy-begins-no-timeline", "both histories have the revision", err)
 }
 
 // The controller still has reports from before its pause, in which the others can have replaced it.

@@ -1,0 +1,24 @@
+# A copy of the bucket is put back beside paused nodes, and begins no timeline
+
+**Found by** an independent model review of [timelines](../decisions/timelines.md).
+
+**Symptom.** Three of five nodes pause, the others write and end, and a copy from the time of the pause is put back. The three took that for a failover and issued the discarded epochs again.
+A cursor of the discarded history continued without an error.
+
+**Cause.** A start counted as cold only if under half of the participants ran. The alternative on record, a timeline for each controller, would have lengthened every cluster's revisions.
+
+**Fix.** A minority can serve only while the majority has a [gap of 3 s](lost-map-versions-go-unnoticed.md). For 30 s after such a gap, a controller begins a timeline with its first new epoch if any participant does not run.
+
+**Wrong step.** The first test passed without the fix: an update within 0.1 s of the resume has no round trips yet, and counts all peers as ended. It now delays the GETs.
+
+**Cost.** A failure just after a pause or an outage of the bucket can begin a needless timeline, which lengthens revisions from 24 digits to 40.
+
+**What remains.**
+
+| Case | Why |
+|---|---|
+| A controller was paused with its PUT of the map in flight | No request can have a condition on another key, and the copy equals the bucket that the PUT was meant for |
+| Exactly half of the nodes, with the whole discarded history and the copy's return in under 3 s | Half needs no wait before an update, and such a gap is as short as a slow poll |
+| A copy from before any node had joined | It equals an empty bucket. Only a timeline for each new cluster would help. Clients of cluster version 4 cannot parse those revisions, and the first history of existing clusters has none |
+
+**Tests.** `TestStartOnCopyBesidePausedMajorityIsAnotherHistory`. `TestStartOnCopyFromBeforeFirstJoinIsAnotherHistory` is expected to fail.
