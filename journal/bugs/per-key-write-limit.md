@@ -11,7 +11,8 @@ All nodes also sent their probes to one key.
 
 That made the idle cluster ready, but a cold start of nine nodes took 18 s. A log of the throttled keys showed two more causes. Each start awaited its PUT of the shared `probe/existing`, one node a second,
 and now goes on when its own probe has passed. Four of the five copies of each urgent update of the map also got 429, which lowered the rate of recoveries. So a 429 is also the key's if this process has written that key twice at once.
+The cold start still took 17.5 s, because nine new owners created each seal, and learned of it one a second. After a 429, a creation of a map or a recovery now looks whether its object exists.
 
 **Cost.** If a store answers 429 for a limit of the whole bucket, replacements and duplicates no longer lower the rate. Other creations, listings and deletions still do. Neither real store was run.
 
-**Tests.** `TestLimitOfOneKeySlowsNoOtherKey`, `TestOnly429OfLoneCreationLowersRate`, `TestStartAwaitsOnlyFirstOfRefusalAndProbe` and `TestNoTwoProbesOfClusterWriteOneKey`.
+**Tests.** `TestLimitOfOneKeySlowsNoOtherKey`, `TestOnly429OfLoneCreationLowersRate`, `TestThrottledCreationFailsItsConditionOnlyIfObjectExists`, `TestStartAwaitsOnlyFirstOfRefusalAndProbe` and `TestNoTwoProbesOfClusterWriteOneKey`.

@@ -144,3 +144,26 @@ func TestOnly429OfLoneCreationLowersRate(t *testing.T) {
 		}
 	}
 }
+
+func TestThrottledCreationFailsItsConditionOnlyIfObjectExists(t *testing.T) {
+	results := map[string]error{"seal": bucket.ErrPreconditionFailed, "absent": nil, "probe/seal": nil}
+	for key, expected := range results {
+		var putCount atomic.Int64
+		store := openMock(t, func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/seal"):
+				_, _ = w.Write([]byte{1})
+			case r.Method == http.MethodGet:
+				writeError(w, http.StatusNotFound, "NoSuchKey")
+			case putCount.Add(1) == 1 || expected != nil:
+				writeError(w, http.StatusTooManyRequests, "SlowDown")
+			default:
+				w.Header().Set("ETag", `"etag"`)
+			}
+		})
+		_, err := store.Put(bucket.WithPriority(t.Context(), bucket.PriorityMap), key, nil, "")
+		if !errors.Is(err, expected) {
+			t.Errorf("the creation of %s gave %v, expected %v", key, err, expected)
+		}
+	}
+}

@@ -1,8 +1,12 @@
 package s3store
 
 import (
+	"context"
 	"strings"
 	"sync"
+	"time"
+
+	"github.com/wuhollow/qshard/internal/bucket"
 )
 
 // R2 and GCS allow one write a second to a key, and answer 429 beyond that, with varying error codes. Other stores use
@@ -11,6 +15,23 @@ import (
 
 // errKeyThrottled counts no request, and so limits no other key. A bucket's limit also shows in other requests.
 var errKeyThrottled = &throttledError{}
+
+// keyWriteInterval is the longest that a lookup can save.
+const keyWriteInterval = time.Second
+
+// hasLostCreation reports whether the object of a throttled creation exists, so that the condition cannot hold. All new
+// owners create the seal of a dead stream, and would otherwise learn of it one a second. Only maps and recoveries
+// compete in that way. A probe needs the store's own refusal.
+func (s *Store) hasLostCreation(ctx context.Context, key string) bool {
+	priority := bucket.GetPriority(ctx)
+	if priority != bucket.PriorityMap && priority != bucket.PriorityRecovery || strings.HasPrefix(key, probePrefix) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, keyWriteInterval)
+	defer cancel()
+	_, err := s.Get(ctx, key, bucket.Range{Length: 1})
+	return err == nil
+}
 
 // pendingPuts has the keys that this process is writing. The zero value is ready for use.
 type pendingPuts struct {

@@ -180,6 +180,8 @@ func (s *Store) putObject(
 				return "", nil
 			}
 			return "", bucket.ErrPreconditionFailed
+		case getStatus(err) == http.StatusTooManyRequests && expectedETag == "" && s.hasLostCreation(ctx, key):
+			return "", bucket.ErrPreconditionFailed
 		case getStatus(err) == http.StatusTooManyRequests && s.pendingPuts.hasOtherWrites(key, expectedETag):
 			return "", errKeyThrottled
 		case err != nil && expiry.signedMs != 0:
