@@ -10,6 +10,10 @@ import (
 )
 
 const (
+	// stopTimeout is shared by all stages of a stop but the flush and the seal. It leaves 1 s of 30 for the exit.
+	stopTimeout = 29 * time.Second
+	// finalPutCount PUTs follow the handoff in sequence: the flush in flight, the last flush and the seal.
+	finalPutCount = 3
 	// drainTimeout bounds the handoff. The flush that follows has no bound, because giving up on
 	// it would lose acknowledged writes.
 	drainTimeout = 20 * time.Second
@@ -37,10 +41,17 @@ const (
 type shutdown struct {
 	phase          shutdownPhase
 	phaseStartedAt time.Duration
+	// deadline is GetStopTimeout after BeginStop.
+	deadline time.Duration
+}
+
+// GetStopTimeout returns for how long after BeginStop a process may wait for anything that no write depends on.
+func GetStopTimeout(shutdownDelay time.Duration) time.Duration {
+	return stopTimeout + max(shutdownDelay-drainTimeout, 0)
 }
 
 func (c *Core) enterPhase(phase shutdownPhase) {
-	c.shutdown = shutdown{phase, c.config.Executor.Now()}
+	c.shutdown.phase, c.shutdown.phaseStartedAt = phase, c.config.Executor.Now()
 	c.reporter.needsReport = true
 }
 
@@ -49,6 +60,7 @@ func (c *Core) BeginStop() {
 	if c.shutdown.phase == phaseRunning {
 		c.config.Logger.Info("stopping: handing shards over")
 		c.enterPhase(phaseDraining)
+		c.shutdown.deadline = c.shutdown.phaseStartedAt + GetStopTimeout(c.config.ShutdownDelay)
 	}
 }
 
@@ -56,7 +68,7 @@ func (c *Core) tickShutdown() {
 	elapsed := c.config.Executor.Now() - c.shutdown.phaseStartedAt
 	switch c.shutdown.phase {
 	case phaseDraining:
-		if elapsed >= c.config.ShutdownDelay && (c.isDrained() || elapsed > drainTimeout) {
+		if elapsed >= c.config.ShutdownDelay && (c.isDrained() || elapsed > drainTimeout || c.mustBeginFlush()) {
 			c.config.Logger.Info("stopping: flushing", "is_drained", !c.current.IsNeeded(c.self))
 			c.host.Stop()
 			c.guard.StopJobs()
@@ -70,11 +82,22 @@ func (c *Core) tickShutdown() {
 			c.stream.SealCleanly(c.completeSeal)
 		}
 	case phaseSealed:
-		if elapsed > stopRecordTimeout || !c.isAdmitted {
+		if elapsed > stopRecordTimeout || !c.isAdmitted || c.config.Executor.Now() >= c.shutdown.deadline {
 			c.exit(nil)
 		}
 	case phaseRunning, phaseSealing:
 	}
+}
+
+// mustBeginFlush reports whether a slow bucket needs the rest of the stop's time. An owner or a controller waits for
+// drainTimeout regardless: shards that are writable within 15 s matter more than an exit within 30 s.
+func (c *Core) mustBeginFlush() bool {
+	putLatency, _ := c.monitor.bucket.GetLatencies()
+	if c.config.Executor.Now()+finalPutCount*putLatency < c.shutdown.deadline {
+		return false
+	}
+	ownedCount, _, _ := c.host.CountShards()
+	return ownedCount == 0 && !c.controller.IsActing()
 }
 
 // isCleanedUp reports whether the process would leave nothing that outlives an erasure: a PUT that is applied

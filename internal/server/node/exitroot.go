@@ -15,12 +15,17 @@ const exitRootTimeout = 5 * time.Second
 
 // advanceRootAtExit follows a clean stop. When all nodes stop, no controller remains to store the last versions of the
 // map a second time, and damage to the newest would then prevent a start and a backup.
-func (n *node) advanceRootAtExit(ctx context.Context) {
+func (n *node) advanceRootAtExit() {
 	current := n.core.GetMap()
 	if !current.HasNumberedNextVersion() || current.FindMember(n.identity.Incarnation) == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), exitRootTimeout)
+	ctx := n.stopContext
+	if current.CountOtherAvailable(n.identity.Incarnation) <= 1 {
+		// No cluster remains to store the copy later, so it is worth a late exit.
+		ctx = context.WithoutCancel(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, exitRootTimeout)
 	defer cancel()
 	client := bucket.Client{Store: n.store, Runtime: task.Goroutines{}, MaxAttempts: startAttemptCount}
 	for {

@@ -24,8 +24,8 @@ import (
 	"github.com/wuhollow/qshard/internal/server/statuspage"
 )
 
-// Requests in flight may go on until httpStopTimeout after a clean stop has begun, which leaves it within 30 s, and at
-// least for httpShutdownTimeout after the node has stopped. Other nodes serve them.
+// Requests in flight may go on until httpStopTimeout after a clean stop has begun, and for httpShutdownTimeout after
+// the node has stopped, but not beyond node.stopContext. Other nodes serve them.
 const httpStopTimeout, httpShutdownTimeout = 25 * time.Second, 5 * time.Second
 
 // Scrapes are seconds apart, so on an idle cluster each waits for a probe of the bucket.
@@ -86,7 +86,7 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 		if !stopWatching() {
 			timeout = max(timeout, time.Until(<-stopDeadlines))
 		}
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+		ctx, cancel := context.WithTimeout(n.stopContext, timeout)
 		defer cancel()
 		if err := errors.Join(server.Shutdown(ctx), server.Close(), gateway.Close()); err != nil {
 			n.config.Logger.Warn("stopping the HTTP server failed", "error", err)

@@ -65,6 +65,9 @@ type node struct {
 	lastMap *lastMapFile
 	source  sourceLink
 
+	// stopContext ends with the time of a clean stop, and bounds all its stages that no write depends on.
+	stopContext context.Context
+
 	goroutines sync.WaitGroup
 	exitErr    error
 }
@@ -114,6 +117,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.httpURL = httpapi.FormatPublicURL(n.identity.Address,
 		listener.Addr(), httpListener.Addr(), n.guard.ServerTLS() != nil)
+	stopContext, cancelStop := withStopDeadline(ctx, core.GetStopTimeout(config.ShutdownDelay))
+	defer cancelStop()
+	n.stopContext = stopContext
 	openHTTP, stopHTTP, err := n.listenHTTP(ctx, httpListener, listener.Addr())
 	if err != nil {
 		return err
@@ -295,7 +301,7 @@ func (n *node) serve(ctx context.Context, initial clustermap.Stored, listener *n
 	// The loop has ended, so this incarnation will never answer again, and the port may go.
 	err = errors.Join(err, n.exitErr, listener.Close())
 	if err == nil {
-		n.advanceRootAtExit(ctx)
+		n.advanceRootAtExit()
 	}
 	n.goroutines.Wait()
 	return err
