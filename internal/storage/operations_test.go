@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -240,11 +241,13 @@ func TestAppendFailsOnlyBeforeAppendedKeyOfItsPrefix(t *testing.T) {
 		"between the appends": {
 			keys: []string{formatKey("m", 4, 0, 0) + "x", formatKey("m", 900, 0, 0)}, expectedFailedIndex: 1,
 		},
-		"earlier":      {keys: []string{formatKey("m", 3, 0, 0)}, expectedFailedIndex: -1},
-		"other prefix": {keys: []string{formatKey("m1", 900, 0, 0)}, expectedFailedIndex: -1},
-		"plain key":    {keys: []string{"m5"}, expectedFailedIndex: -1},
-		"deleted":      {keys: []string{formatKey("m", 900, 0, 0)}, isDeleted: true, expectedFailedIndex: -1},
-		"expired":      {keys: []string{formatKey("m", 900, 0, 0)}, isExpired: true, expectedFailedIndex: -1},
+		"earlier":           {keys: []string{formatKey("m", 3, 0, 0)}, expectedFailedIndex: -1},
+		"other prefix":      {keys: []string{formatKey("m1", 900, 0, 0)}, expectedFailedIndex: -1},
+		"prefix with an ID": {keys: []string{formatKey("m3f9c2a7be01d4c55", 900, 0, 0)}, expectedFailedIndex: -1},
+		"long number":       {keys: []string{"m" + strings.Repeat("1234567", 4)}, expectedFailedIndex: -1},
+		"plain key":         {keys: []string{"m5"}, expectedFailedIndex: -1},
+		"deleted":           {keys: []string{formatKey("m", 900, 0, 0)}, isDeleted: true, expectedFailedIndex: -1},
+		"expired":           {keys: []string{formatKey("m", 900, 0, 0)}, isExpired: true, expectedFailedIndex: -1},
 	} {
 		for _, isInTables := range []bool{false, true} {
 			f := newFixture(t, 1, storage.Config{})

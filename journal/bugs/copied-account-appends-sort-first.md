@@ -14,6 +14,9 @@ This replaces the check for an equal key.
 | Continue after the prefix's last key | The key would no longer have the write's revision, and would fall back once the imported records are deleted |
 | Search the whole prefix | With the prefixes `u1` and `u10`, each append would scan the other's records |
 
+**The first form was too wide.** An independent model tester appended under `events/` and under `events/` with an ID of 16 digits. The second prefix's keys passed for the first's
+with a timeline, and stopped its appends for good. The form now needs the six zeros with which every real log index begins. A put key that imitates it still stops them.
+
 **Left.** A record of another form between the new key and the imported ones hides them, and so does their deletion. The manual still says to continue under a new prefix.
 
 **Cost.** An append seeks in each run of its account where a filter sufficed. A write of 10,000 appends took 6.4 to 6.8 ms on the loop against 8.0 to 9.2, and 3.6 to 5.2 ms in its lookup against 3.0 to 3.3, in three alternating runs.

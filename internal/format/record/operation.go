@@ -87,7 +87,9 @@ func FormatAppendedKey(prefix []byte, revision Revision, operationIndex int) []b
 // GetAppendedKeyEnd returns a name that follows all results of FormatAppendedKey for prefix.
 func GetAppendedKeyEnd(prefix []byte) []byte { return slices.Concat(prefix, []byte{'f' + 1}) }
 
-var appendedSuffix = regexp.MustCompile(`^[0-9a-f]{24}([0-9a-f]{16})?[0-9]{4}$`)
+// appendedSuffix requires a log index below 2^40, as every real one is. Without that, 16 further digits of a longer
+// prefix and a suffix without a timeline would pass for a suffix with one.
+var appendedSuffix = regexp.MustCompile(`^[0-9a-f]{8}0{6}[0-9a-f]{10}([0-9a-f]{16})?[0-9]{4}$`)
 
 // IsAppendedKey reports whether key can be a result of FormatAppendedKey for prefix.
 func IsAppendedKey(prefix, key []byte) bool {

@@ -45,7 +45,8 @@ func (a *accountState) precedesAppendedKey(index int, prefix []byte, bounds *row
 		}
 		a.lastSearch = recordSearch{*bounds, found}
 	}
-	return record.IsAppendedKey(prefix, a.lastSearch.found.Name), nil
+	name := a.lastSearch.found.Name
+	return bytes.Equal(name, bounds.Start.Name) || record.IsAppendedKey(prefix, name), nil
 }
 
 func (a *accountState) findFirstRecord(index int, bounds *row.Range) (row.Row, error) {
