@@ -16,6 +16,9 @@ import (
 // progressTimeout is how long a promotion waits for a shard that gets nothing. It outlasts a failover in the source.
 const progressTimeout = 3 * time.Second
 
+// loadTimeout is how long it waits for a source that reads its history, but ends no read. Its bucket may be lost.
+const loadTimeout = 30 * time.Second
+
 // handoverState is a follower's part in a handover.
 type handoverState struct {
 	// progressAt is when the source last had entries for the shard, or when the map's request rose to handover.
@@ -28,6 +31,8 @@ type handoverState struct {
 	isSealed, isFinal bool
 	// isBehind says that the last section left flushed entries to pull.
 	isBehind bool
+	// isLoading says that the source was reading the shard's history from its bucket at the last section.
+	isLoading bool
 }
 
 // findFinalIndex returns the index through which the standby has every write of a stopped source, or 0.
@@ -64,6 +69,21 @@ func (r *shardRead) checkNewPrimary(request *pull.Request) *record.Error {
 
 func (f *follower) recordProgress(now time.Duration) {
 	f.progressAt, f.stallTime, f.stalledAt = now, 0, now
+}
+
+// recordAnswer notes whether the source can still hand the shard over. Its loads wait for each other's memory, so the
+// end of any one shows that the others will end too.
+func (p *Puller) recordAnswer(f *follower, section *pull.Section, sentAt, now time.Duration) {
+	wasLoading := f.isLoading
+	f.isLoading = section.State == change.Loading
+	switch {
+	case len(section.Entries) > 0 || section.State == change.HasMore || section.IsFinal:
+		if f.recordProgress(now); wasLoading {
+			p.loadedAt = now
+		}
+	case !f.isLoading || now-max(f.progressAt, p.loadedAt) >= loadTimeout:
+		f.recordStall(sentAt, now)
+	}
 }
 
 // recordStall counts a pull that was sent at sentAt and gave nothing, with the usual interval before it.

@@ -90,6 +90,8 @@ type Puller struct {
 	config    PullerConfig
 	followers []*follower
 	shards    []Shard
+	// loadedAt is when the source last gave entries to a shard whose history it had been loading.
+	loadedAt time.Duration
 
 	// routes is nil until the source has answered. routeFailure is that of the last attempt.
 	routes                        *wire.Routes
@@ -298,11 +300,7 @@ func (p *Puller) applySection(
 	now := p.config.Executor.Now()
 	f.failure, f.dueAt = nil, now+retryInterval
 	p.maybeEstimateSyncTime(f)
-	if len(section.Entries) > 0 || section.State == change.HasMore || section.IsFinal {
-		f.recordProgress(now)
-	} else {
-		f.recordStall(sentAt, now)
-	}
+	p.recordAnswer(f, section, sentAt, now)
 	if position, isReady := f.GetSource(); !isReady || position != requested || f.isSealed {
 		return
 	}

@@ -21,7 +21,7 @@ func TestHandover(t *testing.T) {
 		"race": (*run).loseRaceToOtherStandby, "no-lease": (*run).promoteWhileLeasesAreExpired,
 		"interrupted": (*run).interruptEachStep, "no-capacity": (*run).promoteWithoutCapacity,
 		"drill": (*run).drillDuringRestarts, "restart": (*run).restartBehindSource,
-		"full-disk": (*run).forceSwitchoverWithFullDisks,
+		"full-disk": (*run).forceSwitchoverWithFullDisks, "loading": (*run).promoteWhileSourceLoads,
 	} {
 		for seed := *firstStandbySeed; seed < *firstStandbySeed+*handoverSeedCount; seed++ {
 			t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {

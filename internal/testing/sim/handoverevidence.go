@@ -120,6 +120,28 @@ func (r *run) promoteWithoutCapacity() {
 	h.audit(false)
 }
 
+// promoteWhileSourceLoads leaves the standby so far behind that the source must read its history from a slow bucket.
+// No shard may be given up, since the source could hand each of them over.
+func (r *run) promoteWhileSourceLoads() {
+	h := startHandoverRun(r)
+	defer h.close()
+	r.RunFor(5 * time.Second)
+	h.standby.Link.IsLost = func(_, _ *Node) bool { return true }
+	r.RunFor(time.Minute)
+	reads := r.applyToRequests(Hold, func(request *BucketRequest) bool {
+		return request.Method == MethodGet && request.Priority == bucket.PriorityCompaction
+	})
+	reads.drawHoldTime = func() time.Duration { return 4 * time.Second }
+	h.standby.Link.IsLost = func(_, _ *Node) bool { return false }
+	h.operate(status.Request{Action: status.ActionPromote, Force: true}, false)
+	if h.standby.RunUntil(handoverDeadline, h.hasBegun) {
+		r.RunFor(handoverDeadline)
+	}
+	reads.Remove()
+	h.requirePromotion(catchUpTimeout, func() {})
+	h.audit(false)
+}
+
 // drillDuringRestarts repeats a promotion without force while the source moves its shards in a rolling restart.
 func (r *run) drillDuringRestarts() {
 	h := startHandoverRun(r)
