@@ -10,7 +10,7 @@ refreshed their cursors. It began with a random partition, whose history displac
 **Fix.** A node's `Prober` runs one probe for a partition, however many polls wait for it, and at most 512 in all. A probe runs to its end. A poll that finds a page starts a sweep of the
 old cursors, at most once in 10 s, or once a minute with a backlog. Polls keep to a partition with a backlog for 20 times as long as its first read took, and for at most 10 s.
 
-**Measured.** The idle consumers take at most 88 MiB. In 20 s the lagging group got 4,000 to 4,543 changes in four runs, against 8,789 to 13,919 without a group.
+**Measured.** The idle consumers took at most 92 MiB in two runs. In 20 s the lagging group got 4,000 to 4,543 changes in four runs, against 8,789 to 13,919 without a group.
 That gap was not traced, and the parts of the fix were not measured apart.
 
 **Rejected.** A limit without sharing: 256 polls of 256 partitions still make 131,000 requests a round. One cursor over all free partitions: their origins differ.
