@@ -27,6 +27,13 @@ func (g Gateway) WriteReserved(ctx context.Context, write Write) (Revision, erro
 	return g.Write(ctx, write)
 }
 
+// RequireNoEditAfter replaces the IfAccountRevision of write by a condition that expiries do not break. logEnd is the
+// Page.Revision of a record.QueryChangedKeys. It needs cluster version 6.
+func (Gateway) RequireNoEditAfter(write Write, logEnd record.Position) Write {
+	write.IfAccountRevision, write.IfAccountExists, write.ifUnchangedAfter = "", true, logEnd
+	return write
+}
+
 // OpenStream returns the cursor before the first change of options, which has no Cursor and no partition. It reads no
 // change, so it does not wait for the bucket.
 func (g Gateway) OpenStream(ctx context.Context, options ChangeOptions) (*change.Cursor, error) {

@@ -214,7 +214,8 @@ func findLastTimeUs(entries []record.Entry) int64 {
 func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, interval manifest.Interval) *job {
 	e, state, memtables := s.engine, &s.checkpoints, slices.Clone(s.frozen[:count])
 	hasWrite := interval.EndIndex > s.getCoveredIndex()
-	isRetained := hasWrite && e.config.HistoryRetention > 0 && !mayHoldCopy(s.manifest, memtables)
+	hasCopy := mayHoldCopy(s.manifest, memtables)
+	isRetained := hasWrite && e.config.HistoryRetention > 0 && !hasCopy
 	rules := compaction.Rules{
 		CoveredIndex: s.getCoveredIndex(), IsOldest: len(s.manifest.Runs) == 0 &&
 			!isRetained, KeepsVersions: isRetained, HasSeekableVersions: e.writesSeekableVersions(),
@@ -248,6 +249,9 @@ func (s *Shard) newCheckpointJob(count int, end record.Checkpoint, interval mani
 		if hasWrite && !isRetained {
 			// The runs lack replaced versions, even if the retention has risen since they were planned.
 			dropHistory(next)
+		}
+		if hasWrite && hasCopy {
+			next.History.StartIndex = end.Position.Index
 		}
 		return true
 	}

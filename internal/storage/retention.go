@@ -96,11 +96,8 @@ func (s *Shard) expireHistory(next *manifest.Manifest) {
 	}
 }
 
-// dropHistory makes the history of next start at its checkpoint.
-func dropHistory(next *manifest.Manifest) {
-	next.History.Expire(math.MaxInt64)
-	next.History.StartIndex = next.Checkpoint.Position.Index
-}
+// dropHistory makes the history of next start at its last write. The state at that index is the checkpoint's.
+func dropHistory(next *manifest.Manifest) { next.History.Expire(math.MaxInt64) }
 
 func (s *Shard) maybeExpireHistory() {
 	history, retentionUs := &s.manifest.History, s.engine.config.HistoryRetention.Microseconds()

@@ -64,6 +64,23 @@ func TestTakeoverKeepsHistoryAfterUntimedWrites(t *testing.T) {
 	}
 }
 
+func TestZeroRetentionKeepsStateAtLastWrite(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	f.write("alice", newPut("1", nil))
+	query := record.Query{
+		Kind: record.QueryChangedKeys, Account: []byte("alice"), Limit: 10,
+		AtUs: f.log[len(f.log)-1].TimeUs(), Snapshot: uint64(len(f.log)) + 1,
+	}
+	f.takeOver()
+	f.checkpoint()
+	_, failure := f.readPastPage(&query)
+	expectCode(t, failure, record.CodeOK)
+
+	query.Snapshot--
+	_, failure = f.readPastPage(&query)
+	expectCode(t, failure, record.CodeCursorExpired)
+}
+
 func TestCursorAfterLastWriteOutlivesItsInterval(t *testing.T) {
 	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Minute})
 	written := f.write("alice", newPut("1", nil))

@@ -16,7 +16,7 @@ Found by independent model testers of the operator's tools, and in a review.
 - A restore records the source's ID, the time and each shard's last position in the map. That orders the inherited records, and refuses another cluster.
 - Each write of a run deletes a reserved key that names the revision that it copies. That orders the copied records, also if the damaged cluster loses them before a repeat.
 - A record or an account is removed for a delete or a deletion in the damaged cluster's history. Loss reports decide only if that history is gone.
-- An account whose last write has no marker must equal its state at the last marker, less the expired records. Otherwise the run ends. Each write has a condition on the revision that passed this check.
+- An account whose last write has no marker must have had only expiries since the last marker. Otherwise the run ends. Each write has a condition that nothing but expiries has followed this check.
 
 | Option | Why not |
 |---|---|
@@ -29,7 +29,7 @@ Found by independent model testers of the operator's tools, and in a review.
 **Cost.** A map of a restored cluster has about 6 more bytes for each shard, at cluster version 6, and deltas omit them. A copy that an earlier release has restored is refused. All runs must fall within the copy's
 `history-retention`. A changed account takes one more query. A repeat reads no account that is complete.
 
-**Left.** Without the damaged cluster's history, a loss that has no report still looks like a deletion, and a deletion followed by new writes is not erased. Nothing else records either.
+**Left.** See [rebuild-without-history](rebuild-without-history.md).
 No condition says that an account is absent, so if another writer creates the same account with other keys during a run's first write, a later run takes those records for its own.
 
 **Tests.** `TestRunInterruptedAtEachWriteLosesNothing`, `TestRunKeepsChangesOfOtherWriters`, `TestRunKeepsWritesThatDamagedClusterHasLost` and `TestDifferencesApplyExactlyTheWritesSinceTheBackup`.

@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ const (
 var (
 	errLostWrites = errors.New("the damaged cluster has lost writes that the destination has, " +
 		"so only its later changes apply")
-	errOvertaken = errors.New("another run has written the account")
+	errOvertaken = errors.New("the account has changed in the destination since it was checked")
 )
 
 // addAccount takes an account of the damaged cluster, and leaves those that the destination has to updateAccount.
@@ -98,7 +99,9 @@ func (u *accountUpdate) apply(ctx context.Context, restoredRevision client.Revis
 			return u.recordCorruption(err)
 		}
 	}
-	u.history = u.newAccountHistory(u.account, u.destination, source)
+	if u.history, err = u.newAccountHistory(ctx, u.account, u.destination, source); err != nil {
+		return err
+	}
 	if restoredRevision != "" {
 		// The bytes of an account that was deleted and created again must be erased too.
 		isDeleted, err := u.history.hasLaterDeletion(ctx)
@@ -205,8 +208,8 @@ func (u *accountUpdate) deleteAccount(ctx context.Context) error {
 
 // write applies only if nothing but expiries has changed the account since u.destination was loaded.
 func (u *accountUpdate) write(ctx context.Context, write client.Write) error {
-	for write.Account = u.account; ; {
-		write.IfAccountRevision = u.destination.revision
+	write.Account, write.IfAccountRevision = u.account, u.destination.revision
+	for {
 		writeContext, cancel := context.WithTimeout(ctx, u.Timeout)
 		revision, err := u.writer.Write(writeContext, write)
 		cancel()
@@ -216,16 +219,28 @@ func (u *accountUpdate) write(ctx context.Context, write client.Write) error {
 		if !errors.Is(err, client.ErrConditionFailed) {
 			return err
 		}
-		if revision, err = u.getRevision(ctx, u.Restored, u.account); err != nil {
-			return err
-		}
-		present, err := u.loadProvenance(ctx, u.account, revision)
+		logEnd, err := u.checkUnedited(ctx)
 		if err != nil {
 			return err
 		}
-		if revision == "" || write.IfAccountRevision == "" || present.getLastMarker() != u.destination.getLastMarker() {
-			return errOvertaken
-		}
-		u.destination = present
+		// While records keep expiring, every revision is stale by the time of the write.
+		write = client.Gateway{}.RequireNoEditAfter(write, logEnd)
 	}
+}
+
+// checkUnedited returns errOvertaken unless u.destination still holds, and otherwise the log's end at which it did.
+func (u *accountUpdate) checkUnedited(ctx context.Context) (logEnd record.Position, _ error) {
+	if u.destination.revision == "" {
+		return logEnd, errOvertaken
+	}
+	edits, err := u.queryEdits(ctx, u.account, getPosition(u.destination.revision))
+	if err != nil || hasEdit(&edits) {
+		return logEnd, cmp.Or(err, errOvertaken)
+	}
+	// A loss in the destination removes writes without an edit.
+	revision, err := u.getRevision(ctx, u.Restored, u.account)
+	if err != nil || revision == "" {
+		return logEnd, cmp.Or(err, errOvertaken)
+	}
+	return edits.Revision, u.checkLastMarker(ctx, u.account, u.destination)
 }

@@ -31,12 +31,30 @@ func (j *Job) checkClusters(ctx context.Context) error {
 		return fmt.Errorf("the restored cluster: %w", err)
 	case placement.Restore == nil:
 		return errNoOrigin
-	case placement.Restore.SourceClusterID != j.Damaged.GetClusterID():
-		return fmt.Errorf("the destination was restored from a backup of cluster %s, but --from names cluster %s",
-			placement.Restore.SourceClusterID, j.Damaged.GetClusterID())
+	}
+	if _, err := j.getShardHistory(ctx, "account"); err != nil {
+		return err
 	}
 	j.restoreTimeUs = placement.Restore.Time.UnixMicro()
 	return j.checkRetention(ctx, placement.Restore.Time)
+}
+
+// checkOrigin takes one shard of the two clusters. The backup must be of the damaged cluster, or the one from which
+// that was itself restored.
+func (j *Job) checkOrigin(restored, damaged *client.ShardStatus) error {
+	sourceID := restored.Restore.SourceClusterID
+	switch {
+	case sourceID == j.Damaged.GetClusterID():
+		return nil
+	case damaged.Restore == nil || damaged.Restore.SourceClusterID != sourceID:
+		return fmt.Errorf("the destination was restored from a backup of cluster %s, but --from names cluster %s",
+			sourceID, j.Damaged.GetClusterID())
+	case damaged.Restore.LastRevision != restored.Restore.LastRevision:
+		return fmt.Errorf("the two clusters were restored from different backups of cluster %s: shard %d ends at "+
+			"revision %s in the destination's, and at %s in the damaged cluster's; restore the latter backup",
+			sourceID, restored.Shard, restored.Restore.LastRevision, damaged.Restore.LastRevision)
+	}
+	return nil
 }
 
 // checkEpochs also refuses one cluster as both, and the two in the wrong order.
@@ -84,6 +102,10 @@ func (j *Job) checkRetention(ctx context.Context, restoreTime time.Time) error {
 // change, in which an operator repeats deletions.
 func (j *Job) checkOwnWrites(ctx context.Context, account client.Account) error {
 	_, err := j.loadProvenance(ctx, account.Name, account.Revision)
+	if errors.Is(err, errOvertaken) {
+		// The other run has checked the account, and updateAccount does so again.
+		return nil
+	}
 	if errors.Is(err, ErrInUse) {
 		if _, readErr := j.getRevision(ctx, j.Damaged, account.Name); errors.Is(readErr, client.ErrDataCorrupt) {
 			return nil

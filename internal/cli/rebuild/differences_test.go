@@ -151,6 +151,8 @@ func TestFailedExportDeletesNoRecord(t *testing.T) {
 	restored := recordSet{{"a", "1"}: {Collection: "a", Key: "1"}}
 	var errs []error
 	c := newComparison(changeLog{}, changeLog{})
+	// As without a history, whatever the export lacks would count as deleted.
+	c.isDeletedAfter = func(*client.Record, record.Position) (bool, error) { return true, nil }
 	for _, err := range c.listDifferences(recordSet{}.iterate(client.ErrDataCorrupt), restored.iterate(nil)) {
 		errs = append(errs, err)
 	}

@@ -8,13 +8,17 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/task"
 )
 
 const backupURL, restoredURL = "s3://qshard/backup", "s3://qshard/restored"
@@ -41,12 +45,16 @@ func requireSuccess(t *testing.T, err error) {
 func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
 	c := &testCluster{t: t, Cluster: clustertest.Start(t,
 		devcluster.Config{NodeCount: 3, RackCount: 3, ShardCount: 2, NodeArguments: nodeArguments})}
-	var err error
-	c.client, err = client.New(client.Options{Endpoints: c.GetEndpoints()})
-	requireSuccess(t, err)
-	t.Cleanup(func() { _ = c.client.Close() })
+	c.connect()
 	c.startTime = time.Now()
 	return c
+}
+
+func (c *testCluster) connect() {
+	connected, err := client.New(client.Options{Endpoints: c.GetEndpoints()})
+	requireSuccess(c.t, err)
+	c.t.Cleanup(func() { _ = connected.Close() })
+	c.client = connected
 }
 
 // write puts each "KEY=VALUE", and deletes each "KEY".
@@ -104,19 +112,70 @@ func (c *testCluster) waitForFlush() {
 
 func (c *testCluster) startRestoredCopy() *testCluster {
 	c.t.Helper()
+	c.backUp()
+	return c.restore(restoredURL)
+}
+
+func (c *testCluster) backUp() {
+	c.t.Helper()
 	c.waitForFlush()
-	for _, arguments := range [][]string{
-		{"backup", "--bucket", devcluster.DefaultBucketURL, "--bucket-endpoint", c.Bucket.URL, "--to", backupURL},
-		{"restore", "--from", backupURL, "--from-endpoint", c.Bucket.URL, "--to", restoredURL},
-	} {
-		command := exec.CommandContext(clustertest.NewContext(c.t), clustertest.GetBinary(c.t), arguments...)
-		command.Env = append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true", "AWS_REGION=us-east-1",
-			"AWS_ACCESS_KEY_ID="+servertest.Credential, "AWS_SECRET_ACCESS_KEY="+servertest.Credential)
-		if output, err := command.CombinedOutput(); err != nil {
-			c.t.Fatalf("%s: %v: %s", arguments[0], err, output)
-		}
+	c.runCommand("backup", "--bucket", devcluster.DefaultBucketURL, "--bucket-endpoint", c.Bucket.URL,
+		"--to", backupURL)
+}
+
+// restore starts a cluster at url from the newest backup of c.
+func (c *testCluster) restore(url string, flags ...string) *testCluster {
+	c.t.Helper()
+	c.runCommand(append([]string{"restore", "--from", backupURL, "--from-endpoint", c.Bucket.URL, "--to", url},
+		flags...)...)
+	return startCluster(c.t, "--bucket", url, "--bucket-endpoint", c.Bucket.URL)
+}
+
+func (c *testCluster) runCommand(arguments ...string) {
+	c.t.Helper()
+	command := exec.CommandContext(clustertest.NewContext(c.t), clustertest.GetBinary(c.t), arguments...)
+	command.Env = append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true", "AWS_REGION=us-east-1",
+		"AWS_ACCESS_KEY_ID="+servertest.Credential, "AWS_SECRET_ACCESS_KEY="+servertest.Credential)
+	if output, err := command.CombinedOutput(); err != nil {
+		c.t.Fatalf("%s: %v: %s", arguments[0], err, output)
 	}
-	return startCluster(c.t, "--bucket", restoredURL, "--bucket-endpoint", c.Bucket.URL)
+}
+
+// openStore returns the objects of a cluster that was not restored.
+func (c *testCluster) openStore() bucket.Client {
+	return bucket.Client{Runtime: task.Goroutines{}, Store: servertest.OpenStore(c.t,
+		s3store.Config{URL: devcluster.DefaultBucketURL, Endpoint: c.Bucket.URL})}
+}
+
+// restartAround ends all nodes with signal, and calls change before they start again.
+func (c *testCluster) restartAround(signal syscall.Signal, change func()) {
+	c.t.Helper()
+	for index := range c.Nodes {
+		requireSuccess(c.t, c.Signal(index, signal))
+	}
+	for index := range c.Nodes {
+		_ = c.WaitForExit(clustertest.NewContext(c.t), index)
+	}
+	change()
+	for index := range c.Nodes {
+		requireSuccess(c.t, c.Restart(index))
+	}
+}
+
+// newAccountUpdater returns a function that runs a rebuild from damaged for one account.
+func (c *testCluster) newAccountUpdater(damaged *testCluster) (*Job, func(string, interceptFunc) error) {
+	ctx := clustertest.NewContext(c.t)
+	job := &Job{
+		Damaged: damaged.client, Restored: c.client, Timeout: clustertest.Timeout,
+		OnDamaged: func(account string, _ bool, cause error) { c.t.Errorf("%q is damaged: %v", account, cause) },
+	}
+	requireSuccess(c.t, job.checkClusters(ctx))
+	return job, func(account string, intercept interceptFunc) error {
+		job.writer = interceptor{c.client.NewLossTracker(), intercept}
+		revision, err := job.getRevision(ctx, job.Restored, account)
+		requireSuccess(c.t, err)
+		return job.updateAccount(ctx, client.Account{Name: account, Revision: revision})
+	}
 }
 
 // interceptor gives each write of a run to intercept, with a function that sends it.

@@ -1,68 +1,13 @@
 package rebuild
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
-
-// shardHistory says how the logs of one shard in the two clusters are related.
-type shardHistory struct {
-	// backupEnd is the last position that the destination has inherited.
-	backupEnd record.Position
-	losses    []loss
-}
-
-// loss is a loss report of the damaged cluster, whose log continues with epoch after last.
-type loss struct {
-	last  record.Position
-	epoch record.Epoch
-}
-
-func (j *Job) getShardHistory(ctx context.Context, account string) (*shardHistory, error) {
-	id := record.SelectShard(record.HashAccount([]byte(account)), j.shardCount)
-	if shard, isLoaded := j.shards.Load(id); isLoaded {
-		return shard.(*shardHistory), nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
-	defer cancel()
-	restored, err := j.Restored.GetPlacement(ctx, account)
-	if err != nil || restored.Restore == nil {
-		return nil, cmp.Or(err, errNoOrigin)
-	}
-	damaged, err := j.Damaged.GetPlacement(ctx, account)
-	if err != nil {
-		return nil, fmt.Errorf("the damaged cluster: %w", err)
-	}
-	shard := &shardHistory{backupEnd: getPosition(client.Revision(restored.Restore.LastRevision))}
-	for _, report := range damaged.LossReports {
-		shard.losses = append(shard.losses,
-			loss{getPosition(client.Revision(report.LastRevision)), record.Epoch(report.Epoch)})
-	}
-	j.shards.Store(id, shard)
-	return shard, nil
-}
-
-// findKeptIndex returns how much of the log through position the damaged cluster has kept, by its loss reports. Its
-// entries with a higher index are later than position.
-func (s *shardHistory) findKeptIndex(position record.Position) uint64 {
-	index := position.Index
-	for _, lost := range s.losses {
-		if lost.epoch > position.Epoch {
-			index = min(index, lost.last.Index)
-		}
-	}
-	return index
-}
-
-func (s *shardHistory) isLost(position record.Position) bool {
-	return s.findKeptIndex(position) < position.Index
-}
 
 // buildChangesQuery asks for at least the keys that have changed after a log index.
 func (j *Job) buildChangesQuery(account string, afterIndex uint64) record.Query {
@@ -73,7 +18,7 @@ func (j *Job) buildChangesQuery(account string, afterIndex uint64) record.Query 
 }
 
 // accountHistory tells what the damaged cluster has deleted from what it has lost. The evidence is the delete in its
-// history. Only if that history has expired or is damaged, it is the absence of a loss report.
+// history. Only if that history has expired or is damaged, it is the absence of any sign of a loss.
 type accountHistory struct {
 	job         *Job
 	destination provenance
@@ -85,9 +30,12 @@ type accountHistory struct {
 	isUnavailable bool
 }
 
-func (j *Job) newAccountHistory(account string, destination provenance, revision record.Position) accountHistory {
-	query := j.buildChangesQuery(account, destination.shard.findKeptIndex(destination.getCompleteSource()))
-	return accountHistory{job: j, destination: destination, revision: revision, query: query}
+func (j *Job) newAccountHistory(
+	ctx context.Context, account string, destination provenance, revision record.Position,
+) (accountHistory, error) {
+	keptIndex, err := destination.shard.findKeptIndex(ctx, destination.getCompleteSource())
+	query := j.buildChangesQuery(account, keptIndex)
+	return accountHistory{job: j, destination: destination, revision: revision, query: query}, err
 }
 
 func (h *accountHistory) loadPage(ctx context.Context) error {
@@ -106,10 +54,12 @@ func (h *accountHistory) hasLaterDeletion(ctx context.Context) (bool, error) {
 	}
 	shard := h.destination.shard
 	if h.isUnavailable {
-		return h.revision.IsZero() && !shard.isLost(h.destination.getSource(h.destination.revision)), nil
+		isKept, err := shard.isKept(ctx, h.destination.getSource(h.destination.revision))
+		return h.revision.IsZero() && isKept, err
 	}
 	deletionIndex := h.page.Snapshot
-	return deletionIndex > shard.findKeptIndex(h.destination.getLatestSource()), nil
+	keptIndex, err := shard.findKeptIndex(ctx, h.destination.getLatestSource())
+	return deletionIndex > keptIndex && err == nil, err
 }
 
 // isDeletedAfter takes records that the damaged cluster lacks, ordered by collection and key.
@@ -118,7 +68,8 @@ func (h *accountHistory) isDeletedAfter(
 ) (bool, error) {
 	for {
 		if h.isUnavailable {
-			return h.revision.IsAfter(position) && !h.destination.shard.isLost(position), nil
+			isKept, err := h.destination.shard.isKept(ctx, position)
+			return h.revision.IsAfter(position) && isKept, err
 		}
 		if h.page != nil {
 			index, isFound := slices.BinarySearchFunc(h.page.Rows, stored, compareRowKey)

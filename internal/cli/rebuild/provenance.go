@@ -1,15 +1,16 @@
 package rebuild
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
 // The number in a marker's key, where a backfill has its time, is the source's epoch plus one of these. All such times
@@ -111,11 +112,12 @@ func (j *Job) loadProvenance(ctx context.Context, account string, revision clien
 	p.markers, err = j.loadMarkers(ctx, account, shard.backupEnd)
 	checked := record.MaxPosition(shard.backupEnd, p.getLastMarker().revision)
 	if err == nil && getPosition(revision).IsAfter(checked) {
-		err = j.checkOnlyExpiries(ctx, account, checked)
+		err = j.checkOnlyExpiries(ctx, account, p, checked)
 	}
 	if errors.Is(err, client.ErrCursorExpired) {
 		err = fmt.Errorf("the destination's history no longer reaches back to its restore, "+
-			"so its own writes cannot be checked: %w", err)
+			"so its own writes cannot be checked; restore again, and raise its %s as soon as it has started: %w",
+			settings.HistoryRetentionName, err)
 	}
 	return p, err
 }
@@ -149,26 +151,35 @@ func (j *Job) loadMarkers(ctx context.Context, account string, backupEnd record.
 	return slices.Compact(markers), nil
 }
 
-// checkOnlyExpiries returns ErrInUse unless the account has exactly those records of the position checked that have not
-// expired by now.
-func (j *Job) checkOnlyExpiries(ctx context.Context, account string, checked record.Position) error {
-	page, err := j.query(ctx, j.Restored, record.Query{
-		Kind: record.QueryDifference, Account: []byte(account), Limit: 1,
-		AtUs: time.Now().UnixMicro(), Snapshot: checked.Index + 1,
-	})
-	if len(page.Rows) > 0 || errors.Is(err, client.ErrNotFound) {
-		return ErrInUse
-	} else if err != nil {
+// checkOnlyExpiries requires that the account has no edit after the position checked. It returns errOvertaken if
+// another run has written since p was loaded, and ErrInUse for any other edit.
+func (j *Job) checkOnlyExpiries(ctx context.Context, account string, p provenance, checked record.Position) error {
+	edits, err := j.queryEdits(ctx, account, checked)
+	if err != nil || !hasEdit(&edits) {
 		return err
 	}
-	// A put of the same value is no difference.
-	for stored, err := range j.exportRecords(ctx, j.Restored, account) {
-		if err != nil {
-			return err
-		}
-		if getPosition(stored.Revision).IsAfter(checked) {
-			return ErrInUse
-		}
+	revision, err := j.getRevision(ctx, j.Restored, account)
+	if err != nil || revision == "" {
+		return cmp.Or(err, errOvertaken)
 	}
-	return nil
+	return cmp.Or(j.checkLastMarker(ctx, account, p), ErrInUse)
 }
+
+// checkLastMarker returns errOvertaken unless the account's last marker is still that of p.
+func (j *Job) checkLastMarker(ctx context.Context, account string, p provenance) error {
+	markers, err := j.loadMarkers(ctx, account, p.shard.backupEnd)
+	if err == nil && (provenance{markers: markers}).getLastMarker() != p.getLastMarker() {
+		return errOvertaken
+	}
+	return err
+}
+
+// queryEdits finds the first of the account's changes in the destination after a position, other than expiries.
+func (j *Job) queryEdits(ctx context.Context, account string, after record.Position) (record.Page, error) {
+	query := j.buildChangesQuery(account, after.Index)
+	query.SelectsEdits, query.Limit = true, 1
+	return j.query(ctx, j.Restored, query)
+}
+
+// hasEdit takes a result of queryEdits, whose Snapshot is the index of an account deletion.
+func hasEdit(edits *record.Page) bool { return len(edits.Rows) > 0 || edits.Snapshot != 0 }

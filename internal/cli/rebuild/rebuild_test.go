@@ -10,13 +10,8 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/bucket"
-	"github.com/wuhollow/qshard/internal/bucket/s3store"
-	"github.com/wuhollow/qshard/internal/cli/bucketserver/servertest"
-	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/core/logstream"
-	"github.com/wuhollow/qshard/internal/task"
 )
 
 // formatChanges returns changes for testCluster.write, of the keys from first to before end.
@@ -95,7 +90,7 @@ func checkStep(t *testing.T, previous, current, expected content) {
 }
 
 func TestRunKeepsChangesOfOtherWriters(t *testing.T) {
-	damaged, ctx := startCluster(t), clustertest.NewContext(t)
+	damaged := startCluster(t)
 	var restored *testCluster
 	changes := map[string]func(account string){
 		"put":        func(account string) { restored.write(account, "1=user") },
@@ -125,14 +120,7 @@ func TestRunKeepsChangesOfOtherWriters(t *testing.T) {
 	unrelated.Kill()
 
 	// A whole run would end at the first of these accounts.
-	job := &Job{Damaged: damaged.client, Restored: restored.client, Timeout: clustertest.Timeout}
-	requireSuccess(t, job.checkClusters(ctx))
-	updateAccount := func(account string, intercept interceptFunc) error {
-		job.writer = interceptor{restored.client.NewLossTracker(), intercept}
-		revision, err := job.getRevision(ctx, job.Restored, account)
-		requireSuccess(t, err)
-		return job.updateAccount(ctx, client.Account{Name: account, Revision: revision})
-	}
+	_, updateAccount := restored.newAccountUpdater(damaged)
 	writeAll("1=new")
 	for name, change := range changes {
 		change(name + " before")
@@ -160,8 +148,7 @@ func TestRunKeepsChangesOfOtherWriters(t *testing.T) {
 
 func TestRunKeepsWritesThatDamagedClusterHasLost(t *testing.T) {
 	damaged, ctx := startCluster(t), clustertest.NewContext(t)
-	store := bucket.Client{Runtime: task.Goroutines{}, Store: servertest.OpenStore(t,
-		s3store.Config{URL: devcluster.DefaultBucketURL, Endpoint: damaged.Bucket.URL})}
+	store := damaged.openStore()
 	listSegments := func() (keys []string) {
 		objects, err := store.List(ctx, logstream.KeyPrefix)
 		requireSuccess(t, err)
@@ -187,18 +174,11 @@ func TestRunKeepsWritesThatDamagedClusterHasLost(t *testing.T) {
 	requireSuccess(t, err)
 	expected := restored.exportAll()
 
-	for index := range damaged.Nodes {
-		requireSuccess(t, damaged.Signal(index, syscall.SIGKILL))
-	}
-	for index := range damaged.Nodes {
-		_ = damaged.WaitForExit(ctx, index)
-	}
-	requireSuccess(t, store.Delete(ctx, slices.DeleteFunc(listSegments(), func(key string) bool {
-		return slices.Contains(keptKeys, key)
-	})))
-	for index := range damaged.Nodes {
-		requireSuccess(t, damaged.Restart(index))
-	}
+	damaged.restartAround(syscall.SIGKILL, func() {
+		requireSuccess(t, store.Delete(ctx, slices.DeleteFunc(listSegments(), func(key string) bool {
+			return slices.Contains(keptKeys, key)
+		})))
+	})
 	damaged.write("continued", "3", "5=new")
 	expected["continued"] = map[string]string{"1": "lost", "4": "lost", "5": "new"}
 	damaged.deleteAccount("deleted later")
@@ -209,5 +189,33 @@ func TestRunKeepsWritesThatDamagedClusterHasLost(t *testing.T) {
 	expectedNames := []string{"continued", "copied", "created", "created and copied", "deleted", "edited"}
 	if !slices.Equal(names, expectedNames) {
 		t.Errorf("the damaged accounts are %q, expected %q", names, expectedNames)
+	}
+}
+
+func TestRunAcceptsBackupFromWhichDamagedClusterWasRestored(t *testing.T) {
+	first, ctx := startCluster(t), clustertest.NewContext(t)
+	for _, account := range []string{"unchanged", "edited", "deleted"} {
+		first.write(account, "1=old", "2=old")
+	}
+	damaged := first.startRestoredCopy()
+	damaged.write("edited", "1", "3=new")
+	damaged.write("created", "1=new")
+	damaged.deleteAccount("deleted")
+	revision, err := damaged.client.GetAccountRevision(ctx, "created")
+	requireSuccess(t, err)
+
+	restored := first.restore("s3://qshard/same", "--above-revision", string(revision))
+	names, err := restored.rebuildFrom(damaged, sendWrite)
+	if err != nil || len(names) > 0 {
+		t.Fatalf("the run named %q as damaged, with error %v", names, err)
+	}
+	restored.expectContent(damaged.exportAll())
+	restored.Kill()
+
+	first.write("edited", "1=unrelated")
+	first.backUp()
+	restored = first.restore("s3://qshard/later", "--above-revision", string(revision))
+	if _, err := restored.rebuildFrom(damaged, refuseWrite); !strings.Contains(fmt.Sprint(err), "different backups") {
+		t.Errorf("a run into a copy of a later backup gave %v", err)
 	}
 }

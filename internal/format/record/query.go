@@ -107,6 +107,9 @@ type Query struct {
 	// expire; see NewCursorRow. A slow QueryCollections may end early too. It is encoded in a field that earlier
 	// releases ignore in that kind: in the first as a Snapshot of 1, and in the others as Reverse.
 	AcceptsCursorRow bool
+	// SelectsEdits makes a QueryChangedKeys cover the log from the index Snapshot on, whatever AtUs is, omit all
+	// expiries, and report a deletion with any marker. It is encoded as Reverse, and needs cluster version 6.
+	SelectsEdits bool
 	// NowMs is not encoded. It is the owner's time at the arrival of the query, by which records are due.
 	NowMs int64
 
@@ -140,7 +143,7 @@ func (q *Query) Clone() Query {
 func AppendQuery(dst []byte, query *Query) []byte {
 	dst = codec.AppendBytes(append(dst, byte(query.Kind)), query.Account)
 	dst = codec.AppendBytes(codec.AppendBytes(dst, query.Collection), query.Key)
-	reverse, snapshot := query.Reverse || query.AcceptsClusterState, query.Snapshot
+	reverse, snapshot := query.Reverse || query.AcceptsClusterState || query.SelectsEdits, query.Snapshot
 	if query.AcceptsCursorRow && query.Kind == QueryRecords {
 		snapshot = 1
 	} else if query.AcceptsCursorRow {
@@ -202,6 +205,8 @@ func decodeQuery(encoded []byte) (Query, error) {
 	case QueryErasure:
 		query.MapVersion, query.Deletion = d.ReadUvarint(), ReadPosition(&d)
 		query.AcceptsClusterState, query.Reverse = query.Reverse, false
+	case QueryChangedKeys:
+		query.SelectsEdits, query.Reverse = query.Reverse, false
 	case QueryRecords:
 		query.AcceptsCursorRow, query.Snapshot = query.Snapshot == 1, 0
 	case QueryCollections, QueryExport:

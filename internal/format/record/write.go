@@ -53,6 +53,7 @@ type WriteHeader struct {
 	// IfUnchangedAfter, unless zero, is a recent position of the shard's log. It requires that no later write
 	// has put or deleted a key of this one, or deleted the account. For a deletion, every key counts. Unlike a
 	// revision it also protects absent keys. It may fail spuriously, and then needs a newer position.
+	// With IfAccountExists, every key counts too, but no expiry does. Owners before cluster version 6 lack that rule.
 	IfUnchangedAfter Position
 	OperationCount   int
 }

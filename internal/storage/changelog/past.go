@@ -59,6 +59,8 @@ func (r *pastRead) prepare() (reads.TableRead, *record.Error) {
 	switch number := retained.FindTime(query.AtUs); {
 	case s.IsStartUnstored(state.Manifest):
 		return nil, errStartUnstored
+	case query.SelectsEdits:
+		index = state.Applied.Index
 	case query.AtUs < retained.StartTimeUs:
 		return nil, s.newExpiredError(state.Manifest)
 	case query.AtUs == s.resolved.timeUs:

@@ -6,6 +6,9 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
+// maxCheckedEntryCount bounds the time for which the search for an edit in one memtable holds the event loop.
+const maxCheckedEntryCount = 1 << 16
+
 // isUnchanged evaluates write.IfUnchangedAfter, given the account's parts of the memtables. Tables forget
 // deletes and a loss reuses indexes, so it fails for a position before the checkpoint or of another epoch.
 func (e *Evaluator) isUnchanged(write *record.Write, parts []memtable.Account) bool {
@@ -24,6 +27,9 @@ func (e *Evaluator) isUnchanged(write *record.Write, parts []memtable.Account) b
 func hasChangeAfter(part *memtable.Account, write *record.Write, logIndex uint64) bool {
 	if part.Revision.Index <= logIndex {
 		return false
+	}
+	if write.IfAccountExists {
+		return part.MayHaveEditAfter(logIndex, maxCheckedEntryCount)
 	}
 	if write.DeleteAccount || part.DeletionIndex > logIndex {
 		return true

@@ -1,9 +1,11 @@
 package memtable
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -33,6 +35,21 @@ func (a *Account) HasExpiryDelete() bool {
 	return slices.ContainsFunc(a.rows.order, func(number uint32) bool {
 		return a.rows.locations[number].valueLength == expiryDeleteLength
 	})
+}
+
+// MayHaveEditAfter reports whether the account has a write after logIndex other than an expiry. It is also true if
+// more than maxEntryCount entries of the memtable follow logIndex.
+func (a *Account) MayHaveEditAfter(logIndex uint64, maxEntryCount int) bool {
+	for number, entry := range slices.Backward(a.rows.entries) {
+		if entry.Position().Index <= logIndex {
+			break
+		}
+		if len(a.rows.entries)-number > maxEntryCount || entry.Kind() == record.EntryWrite &&
+			bytes.Equal(entry.GetAccount(), a.Name) && !entry.IsExpiry(entry.Write().ID) {
+			return true
+		}
+	}
+	return false
 }
 
 // TakeExpiredKeys returns the keys of the indexed rows, replaced ones too, that expire from NextExpiryMs through

@@ -73,7 +73,7 @@ func (w *pastWriter) hasDeletionMarker(deletionIndex uint64) (bool, error) {
 func (w *pastWriter) writeChangedKeys(layers []layer) error {
 	deletionIndex, err := w.findLaterDeletion()
 	isMarked := false
-	if deletionIndex != 0 {
+	if deletionIndex != 0 && !w.Query.SelectsEdits {
 		isMarked, err = w.hasDeletionMarker(deletionIndex)
 	}
 	if err != nil {
@@ -107,6 +107,9 @@ func (w *pastWriter) writeChangedKeys(layers []layer) error {
 // checkRangeUnexpired covers the unchanged records from the query's cursor through last, whose expiry is a change. It
 // tries the whole account first, because only that result spares later queries the scan.
 func (w *pastWriter) checkRangeUnexpired(last *row.Key) error {
+	if w.Query.SelectsEdits {
+		return nil
+	}
 	if !w.SkipsAccountExpiry {
 		return w.checkAccountUnexpired()
 	}
@@ -124,6 +127,9 @@ func (w *pastWriter) checkRangeUnexpired(last *row.Key) error {
 // addChangedKey omits a record that had expired at the query's time, however late its delete was logged.
 func (w *pastWriter) addChangedKey(h *keyHistory, older *View) error {
 	if h.hasExpired() && h.lastEdit.Index <= w.scan.index {
+		if w.Query.SelectsEdits {
+			return nil
+		}
 		if h.past.revision.IsZero() {
 			if err := w.findPastRecord(older, w.source, h); err != nil {
 				return err
