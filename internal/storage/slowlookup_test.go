@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
 const coldLatency, draftBytes = 200 * time.Millisecond, 200_000
@@ -221,5 +222,47 @@ func TestPageOfColdCollectionsEndsBeforeItsTimeout(t *testing.T) {
 	}
 	if listedCount != collectionCount {
 		t.Errorf("the pages have %d collections, expected %d", listedCount, collectionCount)
+	}
+}
+
+// A copy of an account's rows lacks the replaced ones, so memory pressure must not restart a past read on it.
+func TestSlowPastReadKeepsReplacedRows(t *testing.T) {
+	const storedCount = 900
+	f := newFixture(t, 1, storage.Config{
+		MemtableLimitBytes: 16 << 20, BlockBytes: 256, IdleDelay: time.Hour, HistoryRetention: time.Hour,
+	})
+	f.putFirstKeys(storedCount, generateValue(4000))
+	f.checkpoint()
+	f.writeBesideAlice()
+	checkpointIndex := uint64(len(f.log))
+	f.shard.RequestCheckpoint(checkpointIndex)
+	f.advance(time.Second)
+	f.write("alice", newPut("status", []byte("past")))
+	query := record.Query{
+		Kind: record.QueryExport, Account: []byte("alice"), Limit: record.MaxPageLimit, Timeout: time.Minute,
+		AtUs: f.log[len(f.log)-1].TimeUs(),
+	}
+	f.advance(time.Millisecond)
+	f.write("alice", newPut("status", []byte("away")))
+	var page record.Page
+	isDone := false
+	f.bucket.maxLatency = 5 * time.Second
+	f.shard.ReadPast(&query, reads.Caller{}, func(encoded []byte, failure *record.Error) {
+		expectCode(t, failure, record.CodeOK)
+		page, _ = record.ParsePage(encoded, nil)
+		isDone = true
+	})
+	f.advance(time.Millisecond)
+	f.bucket.maxLatency = time.Millisecond
+	f.markDurable()
+	f.waitUntil("the earlier memtables are retired", func() bool {
+		return f.checkpoints[len(f.checkpoints)-1].Position.Index == checkpointIndex
+	})
+	if isDone {
+		t.Fatal("the read has ended before the checkpoint")
+	}
+	f.waitUntil("the read ends", func() bool { return isDone })
+	if len(page.Rows) != storedCount+1 || string(page.Rows[storedCount].Value) != "past" {
+		t.Errorf("the page of %d rows does not end with the past status at index %d", len(page.Rows), storedCount)
 	}
 }

@@ -24,6 +24,10 @@ Only the memtables of exports were counted.
 
 The case peaks at 224 MiB. The cost is one repeated attempt of a slow read beside heavy writes.
 
+The first form of the fix also restarted past reads. A copy has only each key's newest row, so such a read omitted a record or gave a later value. The simulator found
+that in seed 1000000183, before any release. A past read now keeps its memtables, which are counted.
+
 ## Test
 
 `TestSlowTaskKeepsNoUncountedMemtable` follows the entries with weak pointers. Its first failures after the fix came from the test's scheduler, which kept ended tasks.
+`TestSlowPastReadKeepsReplacedRows` covers the past read. Its first form passed without the fix, because the checkpoint had moved the replaced row to a table.

@@ -77,7 +77,7 @@ func (r *pastRead) prepare() (reads.TableRead, *record.Error) {
 	if index < retained.StartIndex {
 		return nil, s.newExpiredError(state.Manifest)
 	}
-	view, logEnd := r.task.AcquireView(), state.GetLogEnd()
+	view, logEnd := r.task.AcquirePastView(), state.GetLogEnd()
 	expiredThroughMs := s.reads.GetExpiryClock().DeletableMs
 	request := reader.Request{Query: query, SkipsAccountExpiry: r.hasMetDue}
 	return func(source *reader.Source) (err error) {

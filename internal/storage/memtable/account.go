@@ -119,7 +119,8 @@ func (a *Account) Detach(buffer []uint32) []uint32 {
 	return extended
 }
 
-// CopyRows makes a independent of its memtable's memory, unless that takes maxBytes or more.
+// CopyRows makes a independent of its memtable's memory, unless that takes maxBytes or more. The copy has only the
+// newest row of each key, so it cannot serve SelectReplacedRows.
 func (a *Account) CopyRows(maxBytes int64) (sizeBytes int64, isCopied bool) {
 	if sizeBytes = int64(len(a.rows.order)) * rowOverheadBytes; sizeBytes >= maxBytes {
 		return 0, false

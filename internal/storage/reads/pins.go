@@ -74,6 +74,17 @@ func (t *Task) AcquireView() reader.View {
 	return view
 }
 
+// AcquirePastView is AcquireView with the replaced rows of the memtables, which a copy would lack. So the attempt
+// keeps its memtables, and is not restarted.
+func (t *Task) AcquirePastView() reader.View {
+	view := t.shard.getDetachedView(t.account)
+	for index := range view.Memtables {
+		t.pinMemtable(view.Memtables[index].FirstIndex)
+	}
+	t.wasRestarted = true
+	return view
+}
+
 // releasePins follows each attempt.
 func (t *Task) releasePins() {
 	set := &t.shard.node.pins
