@@ -21,6 +21,9 @@
 | Every process checks all streams after a gap | Not built: three requests for each pair of nodes after each outage. Only a process's own seal concerns its lease |
 | A revalidation that a peer passes on resumes the lease in an outage | That peer may have read the old map |
 
+**Wrong step.** At first a majority planned no update during its check. A controller whose own GETs failed then never counted as stalled, and nobody replaced it: 2 of 4,600 seeds missed P5.
+An update that waits for the check now counts as one that has failed (`TestControllerWhoseReadsFailDelaysNoFailover`).
+
 **Cost.** The first update by a process that had such a gap waits for a LIST and a GET of each stream, in parallel. A node that was paused or cut off for 4 s refuses requests for
 one more LIST. If that happens in an outage of the bucket, a node without links to a majority refuses reads until the outage ends.
 

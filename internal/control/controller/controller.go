@@ -243,10 +243,10 @@ func (c *Controller) Advance(isCandidate bool) {
 		return
 	}
 	decision := c.members.Decide(view)
-	if !mayUpdate {
+	if !mayUpdate && !c.mayStallOnMapCheck() {
 		return
 	}
-	if c.IsActing() {
+	if mayUpdate && c.IsActing() {
 		c.checkStreams()
 	}
 	c.maybePostponeCleanup(view.Supporters, &decision)
@@ -257,7 +257,9 @@ func (c *Controller) Advance(isCandidate bool) {
 		return
 	}
 	if isUrgent || c.pending == nil && view.Now-c.lastPlanAt >= planInterval {
-		c.startUpdate(c.newUpdate(view, decision, isUrgent))
+		u := c.newUpdate(view, decision, isUrgent)
+		u.awaitsMapCheck = !mayUpdate
+		c.startUpdate(u)
 	}
 }
 

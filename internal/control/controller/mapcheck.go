@@ -90,6 +90,12 @@ func isColdStart(m *clustermap.Map, supporters nodereport.Set) bool {
 // HasFoundRollback reports whether the streams have shown that the bucket has lost the versions after the current one.
 func (c *Controller) HasFoundRollback() bool { return record.IsCorruption(c.mapCheck.err) }
 
+// mayStallOnMapCheck reports whether updates are planned during a check. One that then cannot be stored counts toward
+// IsStalled, so that the majority replaces a controller whose own reads fail.
+func (c *Controller) mayStallOnMapCheck() bool {
+	return c.mapCheck.hasStarted && c.mapCheck.hasMajority && !c.HasFoundRollback()
+}
+
 // advanceMapCheck reports whether an update may start.
 func (c *Controller) advanceMapCheck(supporters nodereport.Set) (mayUpdate bool) {
 	check, current := &c.mapCheck, c.current.Map

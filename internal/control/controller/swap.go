@@ -99,6 +99,10 @@ func (c *Controller) RecordPollGap() { c.pollGapCount++ }
 // loss or rollback of a single object gives no version a second content.
 func (c *Controller) storeUpdate(u *update) {
 	c.unstoredSwaps.Update(c.executor.Now(), true)
+	if u.awaitsMapCheck {
+		c.endPending()
+		return
+	}
 	if c.pollGapCount == c.checkedPollGapCount {
 		c.startCommits(u)
 		return

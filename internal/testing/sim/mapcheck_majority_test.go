@@ -43,6 +43,19 @@ func TestMajorityDoesNotUpdateMapThatLacksFlushedEpoch(t *testing.T) {
 	}
 }
 
+// Its failed polls demand a check of the streams, which it can never complete.
+func TestControllerWhoseReadsFailDelaysNoFailover(t *testing.T) {
+	runScenario(t, NewSettings(6), func(s *scenario) {
+		controller := s.GetController()
+		s.matchRequests(Drop, func(request *BucketRequest) bool {
+			return request.Process == controller && request.Method == MethodGet && isMapKey(request.Key)
+		})
+		s.RunFor(FailoverDeadline)
+		s.owner.Crash()
+		s.RequireWritable()
+	})
+}
+
 // The owner and a follower confirm each other's reads, and their reads of the map equal those before the declaration.
 func TestDeclaredOwnerServesNoStaleReadAfterRollbackOfMap(t *testing.T) {
 	for _, fault := range []string{"pause", "partition"} {
