@@ -131,6 +131,7 @@ To understand the design, start with [the unflushed window](decisions/unflushed-
 [HTTP](decisions/http-api.md),
 [proxies that change paths](decisions/proxy-paths.md),
 [client retries](decisions/client-retries.md),
+[repeated calls](decisions/repeated-calls.md),
 [the TypeScript client](decisions/typescript-client.md),
 [adds, appends and checks](decisions/resolved-operations.md),
 [expiry](decisions/expiry.md),
@@ -219,6 +220,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 
 ### Declarations of death and leases
 
+- [A clone of a virtual machine proves its running original dead](bugs/clone-proves-original-dead.md)
 - [A retry of a declaration covered a later process](bugs/declaration-kills-later-process.md)
 - [The declaration of a replaced process times out if it returns](bugs/declaration-of-replaced-node-times-out.md)
 - [Peers that were marked down let a group escape its fence](bugs/down-peers-escape-isolation-timeout.md)
@@ -251,24 +253,32 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 
 ### A slow or failing bucket
 
-- [A failed page restarted a listing](bugs/list-restarts.md)
 - [A brief ownership restarts the flush timer](bugs/brief-ownership-delays-flush.md)
+- [The brownout frame reused a released frame's number](bugs/brownout-frame-reuses-number.md)
+- [A slow bucket went unnoticed in three ways](bugs/brownout-goes-unnoticed.md)
 - [Bucket fault without eviction](bugs/bucket-fault-without-eviction.md)
 - [Full nodes with slow GETs miss 15 s after one death](bugs/full-node-slow-gets.md)
+- [Failing GETs starved the failovers of half a cluster](bugs/half-cluster-failover-starves.md)
 - [With half of the nodes down, slow GETs stopped the others](bugs/half-down-slow-gets.md)
 - [Half without bucket not evicted](bugs/half-without-bucket-not-evicted.md)
 - [Hanging GETs delayed an overdue flush](bugs/hung-gets-delay-overdue-flush.md)
 - [Idle controller without bucket](bugs/idle-controller-without-bucket.md)
+- [A failed page restarted a listing](bugs/list-restarts.md)
 - [A name server outage stops flushes to a healthy bucket](bugs/name-server-outage-stops-flushes.md)
+- [A store's limit for one key slowed all writes](bugs/per-key-write-limit.md)
+- [One 403 discards a role's credentials](bugs/rejection-discards-role-credentials.md)
 - [Recoveries never ended on a slow link](bugs/slow-bucket-link-recovery-never-ends.md)
 - [One slow connection held up a recovery](bugs/slow-connection-never-hedged.md)
 - [Slow PUTs delay the replacement of cut-off replicas](bugs/slow-puts-even-partition.md)
 - [A restarted majority missed 15 s on a slow bucket](bugs/slow-puts-majority-restarts.md)
 - [Three restarted replicas missed 15 s on a slow bucket](bugs/slow-puts-three-restarts.md)
+- [A clean stop took over 30 s on a slow bucket](bugs/slow-stop-has-no-deadline.md)
 - [A slow upload blocked other large writes](bugs/slow-upload-blocks-writes.md)
+- [A store that begins to ignore conditions is noticed late, or never](bugs/store-ignores-conditions.md)
 
 ### Damaged objects and copies of the bucket
 
+- [A copy of the bucket is put back beside paused nodes, and begins no timeline](bugs/bucket-copy-begins-no-timeline.md)
 - [Bucket copy epochs go back](bugs/bucket-copy-epochs-go-back.md)
 - [On an earlier copy of the bucket, slow clocks or rapid moves lowered revisions](bugs/bucket-copy-with-wrong-clocks.md)
 - [Copy nodes keep running](bugs/copy-nodes-keep-running.md)
@@ -276,12 +286,15 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A damaged header hid a lost segment](bugs/damaged-header-hides-lost-segment.md)
 - [A damaged segment stopped shards that had no entry in it](bugs/damaged-segment-stops-other-shards.md)
 - [One corrupt shard prevented the export of all others](bugs/export-all-stops-at-corrupt-shard.md)
+- [A former owner deleted a table that a rolled-back manifest names](bugs/former-owner-deletes-rolled-back-tables.md)
 - [A late answer made an intact stream look damaged](bugs/late-durable-point-false-corruption.md)
 - [A plain copy of a live bucket never started](bugs/live-copy-never-starts.md)
 - [A lost bound hides a rolled-back manifest](bugs/lost-bound-hides-old-manifest.md)
 - [The bucket loses a dead owner's last segment](bugs/lost-last-segment.md)
 - [A lost map blocks a witness's clean stop](bugs/lost-map-blocks-witness-stop.md)
+- [A majority or a declared owner trusts a map whose later versions are lost](bugs/lost-map-versions-go-unnoticed.md)
 - [A lost table beside an orphan stops a shard's writes](bugs/lost-table-beside-orphan.md)
+- [The loss of a table list corrupts its shard](bugs/lost-table-list-corrupts-shard.md)
 - [Status names a manifest copy that does not exist](bugs/manifest-copy-not-stored-again.md)
 - [The repair of a rolled-back map emptied shards](bugs/map-repair-empties-shard.md)
 - [A map that is rolled back to its newest copy goes unnoticed](bugs/map-rolled-back-to-copy.md)
@@ -297,13 +310,21 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 
 - [Account deletions exceed the memory limit](bugs/account-deletions-exceed-memory.md)
 - [Concurrent lists of accounts exceed the memory limit](bugs/account-lists-exceed-memory.md)
+- [A busy node closed healthy connections to its peers](bugs/busy-node-resets-peer-links.md)
+- [Work on many cold records starts again every 10 s](bugs/cold-conditions-never-finish.md)
+- [A slow lookup or read keeps memtables that no budget counts](bugs/cold-lookup-pins-memtables.md)
 - [Remembered empty ranges exceed the memory limit](bugs/empty-ranges-exceed-memory.md)
 - [Full buffers that wait for each other](bugs/full-buffers-deadlock.md)
+- [A group's polls took unbounded memory, let cursors expire and reloaded history](bugs/group-polls-exceed-memory.md)
 - [Manifests with a long history exceed the memory limit](bugs/history-manifests-exceed-memory.md)
+- [Idle HTTP connections make a node refuse a new client](bugs/idle-connections-block-writes.md)
 - [Batches of 1,000 cold conditions on a 96 MiB node](bugs/large-batch-blocks-conditions.md)
 - [Refills of heads loaded large values only to discard them](bugs/large-value-refills-exceed-memory.md)
 - [A light account's refusal was not retried in another's flood](bugs/light-account-not-retried.md)
+- [Long names took checkpoints, merges and consumers beyond the memory limit](bugs/long-names-exceed-memory.md)
+- [An idle cluster of 65,536 shards on four nodes never becomes ready](bugs/many-shards-never-become-ready.md)
 - [A restart with many shards exceeds the memory limit](bugs/many-shards-restart-exceeds-memory.md)
+- [Fail-fast calls waited for the end of an overload](bugs/overload-never-refuses-retries.md)
 - [Overloaded small nodes refuse light accounts](bugs/overloaded-small-nodes-refuse-all.md)
 - [Peers' buffers have no reservation](bugs/peer-buffers-not-reserved.md)
 - [Refills of heads exceeded the memory limit](bugs/refills-exceed-memory.md)
@@ -311,6 +332,8 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A second failover exceeds the memory limit](bugs/second-failover-exceeds-memory.md)
 - [Slow HTTP readers blocked all large results](bugs/slow-downloads-hold-result-budget.md)
 - [A small node's takeover waited for memory and for repeated listings](bugs/small-node-failover-in-flood.md)
+- [A takeover waits on the event loop for a task's mutex (no bug)](bugs/takeover-index-mutex.md)
+- [Large batches stalled the event loop](bugs/takeover-indexing-stalls-node.md)
 - [Incomplete frames stopped other clients](bugs/truncated-frames-block-gateway.md)
 - [Two stalled frames delayed small reads](bugs/two-stalled-frames-block-gateway.md)
 - [A burst of writes stopped the flushes](bugs/write-burst-stops-flushes.md)
@@ -322,13 +345,21 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [Reads that waited for the bucket made their shard count as silent](bugs/cold-reads-fail-warm-reads.md)
 - [Small reads from the bucket fail a large local page](bugs/cold-reads-starve-local-page.md)
 - [Reads of old records are refused after a cold start](bugs/cold-start-refuses-reads.md)
+- [An export failed after a checkpoint if it met an expired record](bugs/expiry-ends-export-after-checkpoint.md)
+- [An expiry ends an export that has lost its snapshot](bugs/expiry-ends-export-without-snapshot.md)
+- [Fast clocks on most nodes expire records early](bugs/fast-clocks-expire-early.md)
+- [A node that starts on a full cache disk owns no shard](bugs/full-cache-disk-at-start.md)
 - [A rewrite of the heads fails on every retry](bugs/heads-rewrite-invalid-manifest.md)
 - [One shard's merges stop all writes of its node](bugs/hot-shard-merges-stop-writes.md)
+- [A read that must not wait blocks on a hung disk](bugs/hung-disk-blocks-event-loop.md)
+- [A mass expiry still blocks a list within an atomic read](bugs/mass-expiry-blocks-atomic-list.md)
+- [A million expired records blocked every list of their collection](bugs/mass-expiry-blocks-list.md)
 - [A merge builds a table of 25 times its input](bugs/merge-output-explodes.md)
 - [A merge exceeds the largest table](bugs/merge-over-table-limit.md)
 - [A queue with random keys made lists slow](bugs/random-key-queue-slows-lists.md)
 - [A read fails after four restarts by merges](bugs/read-fails-after-merges.md)
 - [A reverse list returns deleted records](bugs/reverse-list-revives-deleted-record.md)
+- [An account's revision did not show an expiry until its delete was logged](bugs/revision-precedes-expiry.md)
 - [A hung cache disk prevents an exit](bugs/stalled-cache-disk-blocks-exit.md)
 - [A hung cache disk fails reads](bugs/stalled-cache-disk-blocks-reads.md)
 - [Wrong heads outlast an upgrade](bugs/stored-heads-revive-deleted-record.md)
@@ -336,13 +367,13 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 ### Erasure
 
 - [A damaged or missing segment keeps later ones](bugs/bad-segment-keeps-later-ones.md)
+- [Three faults of the bucket bring erased bytes back](bugs/bucket-faults-undo-erasure.md)
 - [An entry that waited in a socket restores an erased value](bugs/buffered-entry-restores-erased-bytes.md)
 - [A busy successor's cache keeps a deleted account](bugs/busy-successor-keeps-deleted-account.md)
 - [Concurrent erasure queries answer false](bugs/concurrent-erasure-queries-say-false.md)
 - [Continual erasures starve merges](bugs/continual-erasures-starve-merges.md)
 - [An owner without a network kept a deleted account](bugs/cut-off-owner-keeps-deleted-account.md)
 - [A cut-off owner retries a table of an erased account](bugs/cut-off-owner-retries-erased-table.md)
-- [The expiry of history restarted an erasure](bugs/expiry-restarts-erasure.md)
 - [A damaged stream bound stopped all erasures](bugs/damaged-bound-stops-erasures.md)
 - [A damaged segment keeps other shards' erasures unconfirmed](bugs/damaged-segment-blocks-erasure-queries.md)
 - [A successor without the bucket kept a deleted account](bugs/disconnected-successor-keeps-deleted-account.md)
@@ -351,17 +382,21 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [An erased account is written again beyond the cache, and its deletion has left the history](bugs/erasure-check-scans-new-data.md)
 - [An erasure takes longer with each retained checkpoint](bugs/erasure-overdue-with-long-history.md)
 - [Concurrent erasure queries never finished under a rate limit](bugs/erasure-queries-livelock.md)
+- [The expiry of history restarted an erasure](bugs/expiry-restarts-erasure.md)
 - [An export keeps another account's erased values](bugs/export-keeps-erased-tables.md)
 - [Exports postpone the confirmation of an erasure](bugs/exports-postpone-is-erased.md)
+- [A cache that failed to open kept erased accounts](bugs/failed-cache-open-keeps-erased-bytes.md)
 - [A former owner checkpoints an erased account](bugs/former-owner-checkpoints-erased-bytes.md)
 - [Merges of history kept erasures waiting](bugs/history-merges-starve-erasure.md)
 - [An idle shard kept expired versions](bugs/idle-shard-keeps-expired-versions.md)
+- [An erasure on Ceph was confirmed while an upload could still end](bugs/idle-timeout-default-fits-only-s3.md)
 - [`IsErased` retried against another cluster](bugs/is-erased-never-ends.md)
 - [An erasure was confirmed over a healthy node's late segment](bugs/late-segment-of-up-node-counts-as-erased.md)
 - [A late table outlives an erasure](bugs/late-table-outlives-erasure.md)
 - [A long erasure makes a small node refuse writes](bugs/long-erasure-refuses-writes.md)
 - [A lost deletion is reported as erased](bugs/lost-deletion-reported-erased.md)
 - [The wait for a lost deletion's erasure never ended](bugs/lost-deletion-wait-never-ends.md)
+- [The saved copy of a manifest kept erased keys](bugs/manifest-copy-keeps-erased-keys.md)
 - [With thousands of shards, caches kept deleted accounts](bugs/many-shards-cache-keeps-deleted-account.md)
 - [A stream that the map omits kept erased bytes](bugs/omitted-stream-keeps-erased-bytes.md)
 - [The expiry of a restore's stream delayed erasures](bugs/restore-expiry-delays-erasure.md)
@@ -379,11 +414,14 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [After clocks were set back, a new cursor started too early](bugs/clock-step-expires-new-cursor.md)
 - [The state at a time changed if clocks were set back and the owner failed](bugs/clocks-set-back-change-past.md)
 - [After a pause, a commit time preceded its request](bugs/commit-time-before-request.md)
+- [The manual's steps after a switchover or a move skipped changes](bugs/consumers-skip-changes-after-switchover.md)
 - [A loss report hid a cursor from a discarded history](bugs/copy-cursor-skips-after-power-cut.md)
 - [`--partition` with a cursor needed `--partition-count` again](bugs/cursor-partition-count.md)
 - [A repeated first poll skipped writes](bugs/first-poll-skips-writes.md)
 - [A consumer hung after a restart of all nodes](bugs/follow-hangs-after-restart.md)
 - [The state at a time changed after it was read](bugs/future-time-omits-writes.md)
+- [The largest groups could not be created](bugs/group-creation-times-out.md)
+- [Leases ended too early, had no holder, or committed another group](bugs/group-leases-lost.md)
 - [`has_more` was false before a flushed backlog](bugs/has-more-false-before-deletion.md)
 - [A consumer made an idle node refuse writes](bugs/history-read-refuses-all-writes.md)
 - [After `kill -9`, a change was joined to half a line](bugs/killed-consumer-torn-line.md)
@@ -418,10 +456,14 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 ### Import, backfill and rollback
 
 - [A backfill applied in part, and then reported bad input](bugs/backfill-applies-before-bad-operation.md)
+- [A backfill of several chunks never completed in a brownout](bugs/brownout-backfill-never-completes.md)
+- [Appends to a copied account sorted before its imported keys](bugs/copied-account-appends-sort-first.md)
+- [An expiry counted as another writer's edit](bugs/expiry-counts-as-edit.md)
 - [Writes of an interrupted import applied after the resumed one](bugs/import-interrupt-late-write.md)
 - [A low `--rate` did not slow a short import](bugs/import-rate.md)
 - [After a loss, an import refilled accounts that users had deleted](bugs/import-revives-deleted-account.md)
 - [A power cut made a backfill skip lines](bugs/import-state-not-synced.md)
+- [`import --keep-going` stopped at a line that only the owner refused](bugs/import-stops-at-refused-line.md)
 - [An import succeeds after a loss](bugs/import-succeeds-after-loss.md)
 - [`import --keep-going` stopped at a long line](bugs/keep-going-long-line.md)
 - [The change stream took a user's delete for a backfill's marker](bugs/marker-collection-drops-delete.md)
@@ -442,7 +484,6 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 
 ### Backup, restore and rebuild
 
-- [A directory marker made a destination non-empty](bugs/folder-marker.md)
 - [A backup's cleanup restarted at its first batch](bugs/backup-cleanup-restarts-at-first-batch.md)
 - [A recovery hid the source's loss from the backup](bugs/backup-forgets-after-loss-report.md)
 - [A backup followed its source's loss](bugs/backup-goes-backward.md)
@@ -452,29 +493,51 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A backup omits a write that only a witness has stored](bugs/backup-omits-witness-write.md)
 - [A backup trusted other content under one key](bugs/backup-reused-keys.md)
 - [A backup reuses an object whose damage keeps its size and ETag](bugs/backup-reuses-damaged-object.md)
+- [Backups succeeded with generations that could not be restored](bugs/backup-skips-damaged-object.md)
 - [A backup trusted a map that was rolled back](bugs/backup-trusts-old-map.md)
 - [A backup takes two histories under one key for the same](bugs/backup-trusts-reused-key.md)
 - [The earlier of two backups became the newest generation](bugs/earlier-backup-wins.md)
+- [One expired record ended every export and rebuild of a corrupt shard](bugs/expired-record-blocks-rebuild.md)
 - [A clock that is weeks ahead outruns a later restore](bugs/fast-bucket-clock-outruns-restore.md)
+- [A directory marker made a destination non-empty](bugs/folder-marker.md)
+- [A forced switchover relied on a stop that no disk had](bugs/forced-stop-not-saved.md)
 - [The backup of a rolled-back map skipped shards that had checkpointed](bugs/map-repair-backs-up-nothing.md)
 - [An earlier release leaves the catalog's copy stale](bugs/old-backup-stale-catalog-copy.md)
 - [A restore of the third version is killed just after it wrote the map](bugs/old-restore-repeat-fails.md)
+- [A promotion gave up on shards whose history the source was loading](bugs/promotion-abandons-loading-source.md)
+- [A promotion left a reachable source running](bugs/promotion-leaves-source-running.md)
+- [After a promotion, new writes can get `request_expired` (open)](bugs/promotion-refuses-new-requests.md)
+- [A promotion without force stopped a healthy source](bugs/promotion-stops-draining-source.md)
 - [The runbook's rebuild dropped an account that starts with U+FEFF](bugs/rebuild-drops-bom-account.md)
 - [The runbook's rebuild dropped accounts without records](bugs/rebuild-drops-empty-accounts.md)
 - [A rebuild drops the intact accounts of a damaged shard](bugs/rebuild-drops-intact-accounts.md)
+- [After a loss without a report, `rebuild` left out the deletions that followed it](bugs/rebuild-misses-deletions-after-loss.md)
+- [`rebuild` never ended while an account's records kept expiring](bugs/rebuild-never-ends-with-expiry.md)
+- [`rebuild` refused two valid pairs of clusters](bugs/rebuild-refuses-valid-clusters.md)
+- [`rebuild` took a different state for a later one](bugs/rebuild-removes-later-writes.md)
 - [A rebuild reuses revisions](bugs/rebuild-reuses-revisions.md)
+- [Without the damaged cluster's history, `rebuild` cannot tell a loss from a deletion](bugs/rebuild-without-history.md)
+- [The repeat of a backup's part succeeded, but did not count](bugs/repeated-backup-part-is-ignored.md)
 - [A restore deleted objects that it had not written](bugs/restore-deletes-nested-cluster.md)
+- [A restored cluster with expiring records failed `verify`](bugs/restore-drops-first-expiry.md)
 - [One restored log exceeds the smallest nodes](bugs/restore-exceeds-small-nodes.md)
 - [A restore resumed that of another backup](bugs/restore-resumes-other-backup.md)
 - [On a copy of a restored cluster of version 2, revisions were reused](bugs/restored-copy-skips-changes.md)
 - [A restored cluster took a lost shard for an empty one](bugs/restored-shard-loss-is-silent.md)
+- [A restored standby could not restart without `--standby-of`](bugs/restored-standby-forgets-endpoints.md)
 - [The loss of a restore's stream passes verify](bugs/restored-stream-loss-passes-verify.md)
 - [A later restore reused the revisions of an earlier one](bugs/restores-reuse-revisions.md)
+- [A resumed restore worker stored an erased account](bugs/resumed-restore-stores-erased-bytes.md)
 - [A rolled-back catalog hides a backup's newer generations](bugs/rolled-back-catalog-unnoticed.md)
 - [The runbook's last repair brought back deleted data](bugs/runbook-repair-revives-deletions.md)
 - [A backup copied nothing over a slow link](bugs/slow-link-backup-copies-nothing.md)
 - [The rebuild refused a correct copy, and accepted a partial one](bugs/staging-write-refuses-rebuild.md)
+- [A standby's copy claimed a history that it lacked](bugs/standby-copy-forgets-deletions.md)
+- [A standby's restart hid its lag](bugs/standby-restart-hides-lag.md)
+- [A repeated switchover called a stopped cluster the primary](bugs/stopped-cluster-called-primary.md)
 - [A paused restore deleted a finished cluster's manifests](bugs/superseded-restore-deletes.md)
+- [A switchover stopped the source while the standby was copying](bugs/switchover-during-initial-copy.md)
+- [A lossless switchover gave `loss` changes](bugs/switchover-reports-false-loss.md)
 - [Before `finalize-upgrade`, a backup omits a write that only a running witness holds](bugs/unfinalized-backup-omits-witness-write.md)
 - [`verify` missed a damaged proposal that stops every start](bugs/verify-misses-damaged-proposal.md)
 - [`verify` missed objects](bugs/verify-misses-objects.md)
@@ -482,12 +545,13 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 
 ### Clients, HTTP and commands
 
-- [An idle small node refused parts of the largest request for many reads](bugs/longest-reads.md)
+- [Abandoned attempts applied after later calls](bugs/abandoned-attempts-apply-again.md)
 - [A list of accounts lost U+FEFF from its first name](bugs/account-list-drops-bom.md)
 - [Bulk commands skipped names of only white space](bugs/blank-account-name-skipped.md)
 - [A clean stop cut off slow requests](bugs/clean-stop-cuts-requests.md)
 - [Without TLS, a write that is damaged in transit was stored](bugs/client-frames-lack-checksum.md)
 - [Running clients ignored the routes of an earlier bucket copy](bugs/client-keeps-old-routes.md)
+- [Clients mix the state of two clusters](bugs/clients-mix-state-of-two-clusters.md)
 - [Commands that waited for a pipe survived SIGINT and SIGTERM](bugs/commands-ignore-signals.md)
 - [An idle cluster refuses a write with many conditions](bugs/conditional-batch-refused-forever.md)
 - [A damaged size hung a client's connection](bugs/damaged-frame-length-hangs.md)
@@ -495,7 +559,11 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [An empty environment variable counted as absent](bugs/empty-variable-counts-as-absent.md)
 - [An export of a past time reported a loss after a clean restart](bugs/export-false-loss.md)
 - [Exports fail far below their memory limit](bugs/exports-evicted-by-double-count.md)
+- [A time in the far future changed its meaning](bugs/far-future-time-overflows.md)
+- [Routes ignored headers for a condition or an expiry](bugs/http-routes-ignore-headers.md)
+- [The interfaces disagree on bad reads](bugs/interfaces-disagree-on-reads.md)
 - [Small replies starved a large one](bugs/large-reply-starves.md)
+- [An idle small node refused parts of the largest request for many reads](bugs/longest-reads.md)
 - [Many reads outlasted their timeout](bugs/many-reads-exceed-timeout.md)
 - [One unavailable shard failed the other reads of a request](bugs/many-reads-fail-together.md)
 - [Many reads of a healthy shard time out](bugs/many-reads-fail-when-healthy.md)
@@ -505,6 +573,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A read waited for two equal reads of the bucket](bugs/read-waits-behind-equal-reads.md)
 - [`ReadManyWithin` sent reads after `reserve` had refused one](bugs/reads-after-refusal.md)
 - [The refusal of a large frame trusted an unverified call ID](bugs/refusal-trusts-damaged-call-id.md)
+- [A chosen request ID matched another account's](bugs/request-id-matches-other-account.md)
 - [A pushed update before the first routes](bugs/route-update-before-routes.md)
 - [A full send buffer hid an export's progress](bugs/send-buffer-hides-export-progress.md)
 - [A silent name server kept clients from ever connecting](bugs/silent-name-server-blocks-clients.md)
@@ -516,7 +585,9 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A stalled HTTP export that yielded its slot could fail](bugs/stalled-export-loses-snapshot.md)
 - [An idle node aborted a steady HTTP download](bugs/steady-download-is-aborted.md)
 - [Steady exports of large values were aborted](bugs/steady-exports-are-aborted.md)
+- [Small replies overtake the frame of timelines](bugs/timelines-frame-is-overtaken.md)
 - [A body that waited for memory got 400](bugs/waiting-body-gets-400.md)
+- [Waits end early or late](bugs/waits-end-early-or-late.md)
 
 ### TypeScript client
 
@@ -537,13 +608,16 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 
 - [A corrected credentials file was never read](bugs/credentials-file-never-reread.md)
 - [Idle TLS clients exceeded the memory limit](bugs/idle-tls-clients-exceed-memory.md)
+- [A proxy that normalizes paths and shows nothing misdirects requests by default](bugs/invisible-proxy-misdirects.md)
 - [The proxy dropped a misspelled condition](bugs/proxy-drops-misspelt-condition.md)
+- [The packaged nginx missed three kinds of request](bugs/proxy-misses-routes.md)
 - [A write that the proxy refused applied later](bugs/proxy-refused-write-applies-later.md)
 - [The proxy refused a write that had applied](bugs/proxy-refuses-applied-write.md)
 - [The proxy refuses a key with many dot segments](bugs/proxy-rejects-dotted-name.md)
 - [A read token could report failed writes](bugs/read-token-reports-failures.md)
 - [A reload accepted a damaged `ca.crt`](bugs/reload-accepts-damaged-ca.md)
 - [A revoked token's open requests went on](bugs/revoked-token-open-http-requests.md)
+- [A token with a scope read the whole change stream](bugs/scoped-token-reads-whole-stream.md)
 - [The rest of an upload ran as requests](bugs/stalled-upload-runs-body.md)
 - [A token with one verb could not finish its command](bugs/token-cannot-check-own-work.md)
 - [A proxy that translated the nodes' host blocked every client](bugs/translated-host-breaks-welcome.md)
@@ -564,9 +638,11 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A controller's slow clock hid a loss from a consumer](bugs/slow-controller-clock-hides-loss.md)
 - [`/readyz` of an idle cluster is polled every 6.5 s](bugs/sparse-readyz-false-503.md)
 - [Status flaps with bucket](bugs/status-flaps-with-bucket.md)
+- [The status did not say which cluster is the primary](bugs/status-hides-primary.md)
 
 ### The project's tests
 
 - [The audit's test cut the power under its probes](bugs/audit-test-cuts-power-early.md)
 - [The checker probed nodes that it had not yet paused](bugs/pause-returned-early.md)
 - [Faults that the tests missed](bugs/planted-faults.md)
+- [The checker blamed an owner for a later epoch's loss report](bugs/superseded-start-follows-loss-report.md)
