@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -150,7 +151,7 @@ func (f *fixture) readPast(query record.Query) (rows []record.Row, failure *reco
 // readPastPage also moves query to the next page, if there is one.
 func (f *fixture) readPastPage(query *record.Query) (page record.Page, failure *record.Error) {
 	isDone := false
-	query.Timeout = record.MaxQueryTimeout
+	query.Timeout = cmp.Or(query.Timeout, record.MaxQueryTimeout)
 	f.shard.ReadPast(query, reads.Caller{}, func(encoded []byte, result *record.Error) {
 		page, _ = record.ParsePage(encoded, nil)
 		failure, isDone = result, true

@@ -42,13 +42,42 @@ type valueRound struct {
 	source    *Source
 	extents   []extent
 	sizeBytes int
+	// localValues are expected to take no GET, and have localBytes together.
+	localValues []*lazyValue
+	localBytes  int64
 }
 
 func (r *valueRound) addValue(v *lazyValue) {
-	next := extent{v.info, v.pointer.Block}
-	if v.pointer.IsZero() || r.source.isDecoded(next) || r.source.isLocal(next) {
-		return
+	switch block := (extent{v.info, v.pointer.Block}); {
+	case v.pointer.IsZero():
+	case r.source.isDecoded(block) || r.source.isLocal(block):
+		r.localValues, r.localBytes = append(r.localValues, v), r.localBytes+int64(v.getSize())
+	default:
+		r.addExtent(block)
 	}
+}
+
+// fetch leaves no value that takes a GET. It first copies the local ones, because the caches may evict them at any
+// time, also for what this round stores, and one further GET would drop the results of the round.
+func (r *valueRound) fetch() error {
+	for _, v := range r.localValues {
+		stored := part{extent: extent{v.info, v.pointer.Block}}
+		switch block, err := valueBlocks.find(r.source, &stored); {
+		case err != nil:
+			return err
+		case block == nil:
+			r.addExtent(stored.extent)
+		default:
+			*v = lazyValue{data: bytes.Clone(block.GetValue(&v.pointer))}
+		}
+	}
+	if len(r.extents) == 0 {
+		return nil
+	}
+	return r.source.fetchToDisk(r.extents...)
+}
+
+func (r *valueRound) addExtent(next extent) {
 	index := slices.IndexFunc(r.extents, func(e extent) bool {
 		skippedBytes := e.Cover(next.Location).StoredBytes - e.StoredBytes - next.StoredBytes
 		return e.info == next.info && skippedBytes <= maxNeighbourValueBytes

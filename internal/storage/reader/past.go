@@ -173,6 +173,8 @@ type pastWriter struct {
 	pageWriter
 	scan              pastScan
 	encodedDifference []byte
+	// copiedBytes is the pool's memory for the values of the current batch.
+	copiedBytes int64
 }
 
 // AppendPastPage appends the result of a query about the past as of the log index, which

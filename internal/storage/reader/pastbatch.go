@@ -12,7 +12,8 @@ import (
 // A page about the past takes its keys in batches, each of bounded memory and a few rounds of GETs.
 const (
 	maxBatchKeyCount = 1024
-	// After maxSerialRoundCount rounds, a batch ends with lookupParallelism tasks of lookupGroupKeyCount lookups.
+	// After maxSerialRoundCount rounds, a batch's scan ends. After as many, its lookups end with lookupParallelism
+	// tasks of lookupGroupKeyCount each.
 	maxSerialRoundCount = 2
 	lookupParallelism   = 32
 	lookupGroupKeyCount = 4
@@ -53,11 +54,12 @@ func (w *pastWriter) appendKeys(
 	keys []*keyHistory, isSelected func(*keyHistory) bool,
 ) (_ []*keyHistory, isAtEnd bool, _ error) {
 	sizeBytes, endRowCount := 0, w.scan.rowCount+maxScanRowCount
+	endRound := w.source.roundCount + maxSerialRoundCount
 	for _, h := range keys {
 		sizeBytes += h.getMemoryBytes()
 	}
 	for len(keys) < maxBatchKeyCount && sizeBytes < record.MaxPageBytes &&
-		(len(keys) == 0 || w.scan.rowCount < endRowCount) {
+		(len(keys) == 0 || w.scan.rowCount < endRowCount && w.source.roundCount < endRound) {
 		h, err := w.readNextKey()
 		if h == nil {
 			return keys, true, err
@@ -76,12 +78,15 @@ func (h *keyHistory) getMemoryBytes() int {
 
 // writeBatch returns the prefix of keys that it has taken.
 func (w *pastWriter) writeBatch(keys []*keyHistory, olderRuns []manifest.Run) (batch []*keyHistory, err error) {
+	defer w.source.release(&w.copiedBytes)
 	batch, err = w.findPastRecords(keys, olderRuns)
 	if err == nil {
 		batch, err = w.fetchValues(batch)
 	}
 	for index := 0; index < len(batch) && err == nil && !w.hasMore; index++ {
-		err = w.addKey(batch[index])
+		h := batch[index]
+		err = w.addKey(h)
+		h.past.value, h.current.value = lazyValue{}, lazyValue{}
 	}
 	return batch, err
 }
@@ -137,8 +142,6 @@ func (w *pastWriter) needsComparison(h *keyHistory) bool {
 
 // fetchValues makes one round of GETs, and returns the prefix of keys that it covers.
 func (w *pastWriter) fetchValues(keys []*keyHistory) ([]*keyHistory, error) {
-	// Otherwise the round would drop values that it has found to be local.
-	w.source.limitFetched()
 	// The certain keys belong in the page whatever their values are.
 	r, count, certainCount, certainBytes := valueRound{source: w.source}, 0, 0, 0
 	for valueBytes := 0; count < len(keys) && max(valueBytes, r.sizeBytes) < record.MaxPageBytes &&
@@ -161,10 +164,10 @@ func (w *pastWriter) fetchValues(keys []*keyHistory) ([]*keyHistory, error) {
 		return nil, err
 	}
 	w.data = slices.Grow(w.data, pageBytes-w.sizeBytes+(certainCount+1)*maxRowOverheadBytes)
-	if len(r.extents) == 0 {
-		return keys[:count], nil
+	if err := w.source.reserve(&w.copiedBytes, r.localBytes); err != nil {
+		return nil, err
 	}
-	return keys[:count], w.source.fetchToDisk(r.extents...)
+	return keys[:count], r.fetch()
 }
 
 // addKey adds a record of an export, or a key of a difference unless its state is the same as in the past.
