@@ -4,13 +4,16 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // newScatteredFixture overwrites random records of alice in many checkpoints, so that the values of adjacent keys at
@@ -68,4 +71,111 @@ func TestPastReadsEndWithDiskSmallerThanTables(t *testing.T) {
 			}
 		}
 	}
+}
+
+const skippedKeyCount = 150_000
+
+// newSmallCacheFixture lets a scan read only about 1.5 MB ahead.
+func newSmallCacheFixture(t *testing.T) *fixture {
+	return newFixture(t, 1, storage.Config{
+		HistoryRetention: time.Hour, IdleDelay: time.Hour, MemtableLimitBytes: 1 << 30,
+		Cache: newCache(t, cache.Config{MemoryLimitBytes: 2 << 20}),
+	})
+}
+
+// putSkippedKeys writes keys from "k000000" on, whose scan takes many rounds of GETs.
+func (f *fixture) putSkippedKeys() (keys []string) {
+	for len(keys) < skippedKeyCount {
+		operations := make([]record.Operation, record.MaxV4OperationCount)
+		for index := range operations {
+			keys = append(keys, fmt.Sprintf("k%06d%x", len(keys), generateBytes(f.random, 250)))
+			operations[index] = newPut(keys[len(keys)-1], nil)
+		}
+		f.write("alice", operations...)
+	}
+	return keys
+}
+
+// readPastWithRetries repeats each page that fails, after a call of beforeRetry. It returns the keys of the results.
+func (f *fixture) readPastWithRetries(query record.Query, beforeRetry func()) (keys []string, err error) {
+	const maxFailureCount = 20
+	query.Account, query.Limit, query.Timeout = []byte("alice"), record.MaxPageLimit, record.DefaultQueryTimeout
+	f.bucket.maxLatency = 500 * time.Millisecond
+	failureCount := 0
+	for hasMore := true; hasMore; {
+		page, failure := f.readPastPage(&query)
+		if failure != nil {
+			if failureCount++; failureCount == maxFailureCount {
+				return nil, failure
+			}
+			beforeRetry()
+			continue
+		}
+		for _, row := range page.Rows {
+			keys = append(keys, string(row.Key))
+		}
+		hasMore = page.HasMore
+	}
+	if failureCount == 0 {
+		f.tb.Error("no attempt has timed out, so none was resumed")
+	}
+	return keys, nil
+}
+
+func TestPastExportResumesAmongLaterKeys(t *testing.T) {
+	for _, expected := range [][]string{{"z"}, {"a", "k075000", "z"}} {
+		f := newSmallCacheFixture(t)
+		for _, key := range expected {
+			f.write("alice", newPut(key, nil))
+		}
+		query := record.Query{Kind: record.QueryExport, AtUs: f.log[len(f.log)-1].TimeUs()}
+		f.advance(time.Millisecond)
+		f.putSkippedKeys()
+		f.checkpoint()
+		if keys, err := f.readPastWithRetries(query, func() {}); !slices.Equal(keys, expected) {
+			t.Errorf("got the keys %q and the failure %v, expected %q", keys, err, expected)
+		}
+	}
+}
+
+// A write between two attempts changes a key that the first has skipped.
+func TestDifferenceResumesAmongUnchangedKeys(t *testing.T) {
+	for _, isCheckpointed := range []bool{false, true} {
+		f := newSmallCacheFixture(t)
+		skippedKeys := f.putSkippedKeys()
+		query := record.Query{Kind: record.QueryDifference, KeysOnly: true, AtUs: f.log[len(f.log)-1].TimeUs()}
+		f.advance(time.Millisecond)
+		f.write("alice", newPut("z", nil))
+		f.checkpoint()
+		retryCount := 0
+		keys, err := f.readPastWithRetries(query, func() {
+			f.write("alice", newPut("z", nil))
+			if retryCount++; retryCount == 1 {
+				deletion := newPut(skippedKeys[1], nil)
+				deletion.Delete = true
+				f.write("alice", deletion)
+				if isCheckpointed {
+					f.checkpoint()
+				}
+			}
+		})
+		if expected := []string{skippedKeys[1], "z"}; !slices.Equal(keys, expected) {
+			t.Errorf("got the keys %.9q and the failure %v, expected %.9q", keys, err, expected)
+		}
+	}
+}
+
+func TestPastExportResumesAmongVersionsFromBeforeUpgrade(t *testing.T) {
+	f := newSmallCacheFixture(t)
+	f.setClusterVersion(clusterversion.V4)
+	key := fmt.Sprintf("%x", generateBytes(f.random, 250))
+	f.write("alice", newPut(key, nil))
+	query := record.Query{Kind: record.QueryExport, AtUs: f.log[0].TimeUs()}
+	f.advance(time.Millisecond)
+	for range 100_000 {
+		f.write("alice", newPut(key, nil))
+	}
+	f.checkpoint()
+	_, err := f.readPastWithRetries(query, func() {})
+	knownbug.ExpectFailure(t, "old-versions-time-out-past-read", "has passed its timeout", err)
 }

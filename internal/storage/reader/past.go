@@ -175,6 +175,10 @@ type pastWriter struct {
 	encodedDifference []byte
 	// copiedBytes is the pool's memory for the values of the current batch.
 	copiedBytes int64
+	logEpoch    record.Epoch
+	// skippedEnd, unless nil, is the end of the page's skippedRange. It is final once hasSelectedKey is set.
+	skippedEnd     *row.Key
+	hasSelectedKey bool
 }
 
 // AppendPastPage appends the result of a query about the past as of the log index, which
@@ -191,6 +195,7 @@ func (v *View) AppendPastPage(
 		scan: pastScan{
 			index: index, cursorIndex: query.CursorRevision.Index, expiredThroughMs: query.AtUs / 1000,
 		},
+		logEpoch: logEnd.Epoch,
 	}
 	if query.Kind == record.QueryDifference {
 		w.scan.expiredThroughMs = max(w.scan.expiredThroughMs, expiredThroughMs)
@@ -207,6 +212,9 @@ func (v *View) AppendPastPage(
 		err = w.writeDifferences(layers)
 	default:
 		err = w.writePastRecords(layers)
+	}
+	if err != nil {
+		w.saveSkippedRange()
 	}
 	return w.finish(err)
 }
@@ -237,27 +245,40 @@ func (w *pastWriter) listRunsAfter(l layer) []manifest.Run {
 	return runs[slices.IndexFunc(runs, l.run.Equal)+1:]
 }
 
-func (w *pastWriter) openScanAfterCursor(layers []layer) error {
-	err := w.openScan(layers)
-	if err != nil || len(w.Query.Collection) == 0 {
+// openScanAfterCursor also passes the keys that an earlier attempt has skipped.
+func (w *pastWriter) openScanAfterCursor(layers []layer) (err error) {
+	if w.skippedEnd, err = w.findSkippedEnd(layers); err != nil {
 		return err
 	}
-	return w.skipCursor()
+	hasCursor := len(w.Query.Collection) > 0
+	if hasCursor || w.skippedEnd == nil {
+		err = w.openScan(layers)
+	}
+	if err == nil && hasCursor {
+		err = w.skipCursor()
+	}
+	if err == nil && w.skippedEnd != nil {
+		err = w.openScanAt(layers, w.skippedEnd)
+	}
+	return err
+}
+
+func (w *pastWriter) getCursor() *row.Key {
+	return &row.Key{Account: w.Query.Account, Collection: w.Query.Collection, Name: w.Query.Key}
 }
 
 // openScan starts at the query's cursor.
-func (w *pastWriter) openScan(layers []layer) error {
-	query := w.Query
-	firstVersion := (&row.Key{
-		Account: query.Account, Collection: query.Collection, Name: query.Key,
-	}).GetFirstVersionKey()
+func (w *pastWriter) openScan(layers []layer) error { return w.openScanAt(layers, w.getCursor()) }
+
+func (w *pastWriter) openScanAt(layers []layer, start *row.Key) error {
+	query, firstVersion := w.Query, start.GetFirstVersionKey()
 	newScan := func(bounds row.Range) *scan {
 		return &scan{
 			source: w.source, layers: layers, bounds: bounds, expectedRowCount: w.limit + 1, pageRowCount: w.limit,
 			isKeysOnly: true,
 		}
 	}
-	rows := newScan(getAccountRange(query.Account, query.Collection, query.Key))
+	rows := newScan(getAccountRange(query.Account, start.Collection, start.Name))
 	inputs := []row.Iterator{}
 	for index := range w.view.Memtables {
 		part := &w.view.Memtables[index]

@@ -27,8 +27,6 @@ const (
 
 // writeKeys writes the rest of the scan. It finds the past of a key in olderRuns if the scan has not.
 func (w *pastWriter) writeKeys(olderRuns []manifest.Run, isSelected func(*keyHistory) bool) error {
-	// A client without KeysOnly makes a write of each page of a difference, which is atomic only if that is full.
-	canEndEarly := w.Query.Kind != record.QueryDifference || w.Query.KeysOnly
 	var pending []*keyHistory
 	for batchCount := 1; !w.hasMore; batchCount++ {
 		keys, isAtEnd, err := w.appendKeys(pending, isSelected)
@@ -40,8 +38,8 @@ func (w *pastWriter) writeKeys(olderRuns []manifest.Run, isSelected func(*keyHis
 		if err != nil || isAtEnd && len(pending) == 0 {
 			return err
 		}
-		if canEndEarly && !w.hasMore && (w.source.roundCount >= maxPageRoundCount || batchCount >= maxPageBatchCount ||
-			w.scan.rowCount >= maxScanRowCount) {
+		if w.canEndEarly() && !w.hasMore && (w.source.roundCount >= maxPageRoundCount ||
+			batchCount >= maxPageBatchCount || w.scan.rowCount >= maxScanRowCount) {
 			if err := w.endPageAfter(batch); err != nil {
 				return err
 			}
@@ -50,6 +48,12 @@ func (w *pastWriter) writeKeys(olderRuns []manifest.Run, isSelected func(*keyHis
 	return nil
 }
 
+// canEndEarly is false for a client that makes a write of each page of a difference. Only a full page is atomic.
+func (w *pastWriter) canEndEarly() bool {
+	return w.Query.Kind != record.QueryDifference || w.Query.KeysOnly
+}
+
+// appendKeys returns no key before the end only if the page has a row.
 func (w *pastWriter) appendKeys(
 	keys []*keyHistory, isSelected func(*keyHistory) bool,
 ) (_ []*keyHistory, isAtEnd bool, _ error) {
@@ -59,13 +63,16 @@ func (w *pastWriter) appendKeys(
 		sizeBytes += h.getMemoryBytes()
 	}
 	for len(keys) < maxBatchKeyCount && sizeBytes < record.MaxPageBytes &&
-		(len(keys) == 0 || w.scan.rowCount < endRowCount && w.source.roundCount < endRound) {
+		(len(keys)+w.rowCount == 0 || w.scan.rowCount < endRowCount && w.source.roundCount < endRound) {
 		h, err := w.readNextKey()
 		if h == nil {
 			return keys, true, err
 		}
 		if isSelected(h) {
 			keys, sizeBytes = append(keys, h), sizeBytes+h.getMemoryBytes()
+			w.hasSelectedKey = true
+		} else if !w.hasSelectedKey {
+			w.skippedEnd = &h.key
 		}
 	}
 	return keys, false, nil

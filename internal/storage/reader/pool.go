@@ -44,6 +44,8 @@ type Pool struct {
 	processors, diskAccesses  gate
 	// gets merges equal GETs. It is nil if no read may wait for another.
 	gets *singleflight.Group
+	// skippedRanges has the progress of failed reads of the past.
+	skippedRanges skippedRanges
 
 	// mutex guards each readUsage, and the two parts of usedBytes.
 	mutex                 sync.Mutex
