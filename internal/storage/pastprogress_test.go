@@ -73,6 +73,21 @@ func TestPastReadsEndWithDiskSmallerThanTables(t *testing.T) {
 	}
 }
 
+// Eight rounds of these GETs take longer than the timeout.
+func TestPastPageEndsEarlyOnSlowBucket(t *testing.T) {
+	f, timeUs, pastValues := newScatteredFixture(t)
+	f.config.Cache = newCache(t, cache.Config{MemoryLimitBytes: 8 << 20})
+	f.takeOver()
+	query := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1, AtUs: timeUs}
+	_, failure := f.readPastPage(&query)
+	expectCode(t, failure, record.CodeOK)
+	f.bucket.maxLatency = 500 * time.Millisecond
+	query.Limit, query.Timeout = record.MaxPageLimit, 5*time.Second
+	if rows, failure := f.readPast(query); failure != nil || 1+len(rows) != len(pastValues) {
+		t.Errorf("got %d further rows and the failure %v, expected %d", len(rows), failure, len(pastValues)-1)
+	}
+}
+
 const skippedKeyCount = 150_000
 
 // newSmallCacheFixture lets a scan read only about 1.5 MB ahead.
@@ -98,7 +113,7 @@ func (f *fixture) putSkippedKeys() (keys []string) {
 
 // readPastWithRetries repeats each page that fails, after a call of beforeRetry. It returns the keys of the results.
 func (f *fixture) readPastWithRetries(query record.Query, beforeRetry func()) (keys []string, err error) {
-	const maxFailureCount = 20
+	const maxFailureCount = 10
 	query.Account, query.Limit, query.Timeout = []byte("alice"), record.MaxPageLimit, record.DefaultQueryTimeout
 	f.bucket.maxLatency = 500 * time.Millisecond
 	failureCount := 0
@@ -123,7 +138,7 @@ func (f *fixture) readPastWithRetries(query record.Query, beforeRetry func()) (k
 }
 
 func TestPastExportResumesAmongLaterKeys(t *testing.T) {
-	for _, expected := range [][]string{{"z"}, {"a", "k075000", "z"}} {
+	for _, expected := range [][]string{{"z"}, {"a", "k020000", "z"}} {
 		f := newSmallCacheFixture(t)
 		for _, key := range expected {
 			f.write("alice", newPut(key, nil))
@@ -165,6 +180,17 @@ func TestDifferenceResumesAmongUnchangedKeys(t *testing.T) {
 	}
 }
 
+func TestChangedKeysResumeAmongUnchangedKeys(t *testing.T) {
+	f := newSmallCacheFixture(t)
+	f.putSkippedKeys()
+	query := record.Query{Kind: record.QueryChangedKeys, AtUs: f.log[len(f.log)-1].TimeUs()}
+	f.advance(time.Millisecond)
+	f.write("alice", newPut("z", nil))
+	f.checkpoint()
+	_, err := f.readPastWithRetries(query, func() {})
+	knownbug.ExpectFailure(t, "skipped-keys-time-out-past-read", "has passed its timeout", err)
+}
+
 func TestPastExportResumesAmongVersionsFromBeforeUpgrade(t *testing.T) {
 	f := newSmallCacheFixture(t)
 	f.setClusterVersion(clusterversion.V4)
@@ -177,5 +203,5 @@ func TestPastExportResumesAmongVersionsFromBeforeUpgrade(t *testing.T) {
 	}
 	f.checkpoint()
 	_, err := f.readPastWithRetries(query, func() {})
-	knownbug.ExpectFailure(t, "old-versions-time-out-past-read", "has passed its timeout", err)
+	knownbug.ExpectFailure(t, "skipped-keys-time-out-past-read", "has passed its timeout", err)
 }

@@ -9,8 +9,10 @@ The first such value took a GET of its own, which dropped the round's results as
 
 **Options.** Ending the page at the first missing value keeps progress, but wastes most of each round. Pinning the cached blocks holds many times the values' bytes. Neither was built.
 
-**Fix.** A round first copies the cached values, and adds to its GETs any that has gone. So no value of a batch depends on a cache afterwards. A batch's scan also ends after two rounds of GETs.
+**Fix.** A round first copies the cached values, and adds to its GETs any that has gone. So no value of a batch depends on a cache afterwards. A batch's scan also ends after two rounds of GETs, and a page after the batch in which it passes 2 s or half of its timeout.
 
-**Cost.** One copy of each cached value, which counts against the memory of reads until its batch ends.
+**Numbers.** With GETs of 50 to 500 ms, the finder's script had no export succeed in four. With the fix, all four do.
 
-**Test.** `TestPastReadsEndWithDiskSmallerThanTables`.
+**Cost.** One copy of each cached value, which counts against the memory of reads until its batch ends. More pages on a slow bucket.
+
+**Tests.** `TestPastReadsEndWithDiskSmallerThanTables`, `TestPastPageEndsEarlyOnSlowBucket`.

@@ -79,7 +79,7 @@ func (r *pastRead) prepare() (reads.TableRead, *record.Error) {
 	}
 	view, logEnd := r.task.AcquirePastView(), state.GetLogEnd()
 	expiredThroughMs := s.reads.GetExpiryClock().DeletableMs
-	request := reader.Request{Query: query, SkipsAccountExpiry: r.hasMetDue}
+	request := reader.Request{Query: query, SkipsAccountExpiry: r.hasMetDue, IsLate: r.task.GetLateFlag()}
 	return func(source *reader.Source) (err error) {
 		r.page, err = view.AppendPastPage(nil, source, request, index, logEnd, expiredThroughMs)
 		return err

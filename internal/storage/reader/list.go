@@ -159,7 +159,7 @@ func (w *pageWriter) writeCollections() error {
 	bounds := getAccountRange(w.Query.Account, w.Query.Collection, row.MaxName)
 	layers, err := w.view.appendLayers(nil, w.source, &bounds.Start)
 	for err == nil && !w.hasMore {
-		if w.rowCount > 0 && w.IsLate != nil && w.IsLate.Load() {
+		if w.rowCount > 0 && w.isLate() {
 			w.hasMore = true
 			break
 		}

@@ -46,7 +46,7 @@ type Request struct {
 	// EarlyCursor, unless nil, ends the page before the next expired record, instead of with a DueError. It is the
 	// last key of the read's previous one.
 	EarlyCursor *row.Key
-	// IsLate, unless nil, becomes true when a page of collections should end with the rows that it has.
+	// IsLate, unless nil, becomes true when a page of collections or of the past should end with the rows that it has.
 	IsLate *atomic.Bool
 }
 
@@ -88,6 +88,8 @@ func (w *pageWriter) countWork(rowCount int) error {
 	}
 	return w.source.yield()
 }
+
+func (w *pageWriter) isLate() bool { return w.IsLate != nil && w.IsLate.Load() }
 
 // add appends next, or sets hasMore if the page is full.
 func (w *pageWriter) add(next *record.Row) error {

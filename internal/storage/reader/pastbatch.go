@@ -17,7 +17,7 @@ const (
 	maxSerialRoundCount = 2
 	lookupParallelism   = 32
 	lookupGroupKeyCount = 4
-	// A page that may end early does so at any of these limits, long before its timeout.
+	// A page that may end early does so at any of these limits, or once it is late.
 	maxPageRoundCount = 8
 	maxPageBatchCount = 16
 	maxScanRowCount   = 1 << 18
@@ -38,7 +38,7 @@ func (w *pastWriter) writeKeys(olderRuns []manifest.Run, isSelected func(*keyHis
 		if err != nil || isAtEnd && len(pending) == 0 {
 			return err
 		}
-		if w.canEndEarly() && !w.hasMore && (w.source.roundCount >= maxPageRoundCount ||
+		if w.canEndEarly() && !w.hasMore && (w.isLate() || w.source.roundCount >= maxPageRoundCount ||
 			batchCount >= maxPageBatchCount || w.scan.rowCount >= maxScanRowCount) {
 			if err := w.endPageAfter(batch); err != nil {
 				return err
@@ -58,12 +58,16 @@ func (w *pastWriter) appendKeys(
 	keys []*keyHistory, isSelected func(*keyHistory) bool,
 ) (_ []*keyHistory, isAtEnd bool, _ error) {
 	sizeBytes, endRowCount := 0, w.scan.rowCount+maxScanRowCount
-	endRound := w.source.roundCount + maxSerialRoundCount
+	startRound := w.source.roundCount
+	isOverBudget := func() bool {
+		roundCount := w.source.roundCount - startRound
+		return w.scan.rowCount >= endRowCount || roundCount >= maxSerialRoundCount || roundCount > 0 && w.isLate()
+	}
 	for _, h := range keys {
 		sizeBytes += h.getMemoryBytes()
 	}
 	for len(keys) < maxBatchKeyCount && sizeBytes < record.MaxPageBytes &&
-		(len(keys)+w.rowCount == 0 || w.scan.rowCount < endRowCount && w.source.roundCount < endRound) {
+		(len(keys)+w.rowCount == 0 || !isOverBudget()) {
 		h, err := w.readNextKey()
 		if h == nil {
 			return keys, true, err

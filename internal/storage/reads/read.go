@@ -80,7 +80,7 @@ type PendingRead struct {
 // The read fails once the query's timeout has passed.
 func (r *PendingRead) Start(done func(page []byte, failure *record.Error)) {
 	timeout := cmp.Or(r.query.Timeout, record.DefaultQueryTimeout)
-	r.endEarlyAt = r.shard.node.config.Executor.Now() + min(timeout/2, maxDeletionTime)
+	r.endEarlyAt = r.shard.node.computeEarlyEnd(timeout)
 	r.startTask(timeout, done)
 }
 

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -99,6 +100,14 @@ type Task struct {
 // GetBucketWait returns the duration of the attempts that made GETs.
 func (t *Task) GetBucketWait() time.Duration { return t.bucketWait }
 
+// GetLateFlag returns the value for reader.Request.IsLate.
+func (t *Task) GetLateFlag() *atomic.Bool { return &t.isLate }
+
+// computeEarlyEnd returns when a page that starts now should end with the rows that it has.
+func (n *Node) computeEarlyEnd(timeout time.Duration) time.Duration {
+	return n.config.Executor.Now() + min(timeout/2, maxDeletionTime)
+}
+
 // StartTask runs t, and charges its GETs to account, which must stay valid until Done.
 func (s *Shard) StartTask(t *Task, account []byte, timeout time.Duration) {
 	n, state := s.node, s.store.GetState()
@@ -106,6 +115,7 @@ func (s *Shard) StartTask(t *Task, account []byte, timeout time.Duration) {
 	t.ctx, t.cancel = context.WithCancel(bucket.WithRequester(context.Background(), t.accountHash))
 	n.taskCountByAccount[t.accountHash]++
 	t.deadline, n.pending[t] = n.config.Executor.Now()+timeout, struct{}{}
+	t.endEarlyAt = cmp.Or(t.endEarlyAt, n.computeEarlyEnd(timeout))
 	if t.Caller.Connection != nil {
 		n.callers[t.Caller] = t
 	}
