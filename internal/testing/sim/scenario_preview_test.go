@@ -119,6 +119,8 @@ func TestScenarioHungPollRepeatsNoStreamCheck(t *testing.T) {
 		s.RunFor(FailoverDeadline)
 		frozen := s.freezeMap()
 		s.isolate(s.second)
+		// Only the polls of a candidate for controller have several attempts.
+		s.RunFor(FailoverDeadline)
 		isPoll := func(request *BucketRequest) bool {
 			return request.Process == s.second && request.Key == clustermap.Key && request.Method == MethodGet
 		}
