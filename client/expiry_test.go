@@ -33,6 +33,9 @@ func TestIterationsOutlastPagesOfExpiredRecords(t *testing.T) {
 		var cursors []string
 		cluster.Nodes[0].SetHandler(func(request *wiretest.Request) {
 			query, page := request.Query(), record.Page{Revision: scriptedRevision}
+			if query.Timeout <= 0 || query.Timeout > time.Second {
+				t.Errorf("a query has the timeout %v, expected at most the element's 1s", query.Timeout)
+			}
 			cursors = append(cursors, fmt.Sprintf("%s/%s", query.Collection, query.Key))
 			page.Rows = []record.Row{{Collection: []byte("c"), Key: []byte("live"), Revision: scriptedRevision}}
 			if page.HasMore = len(cursors)%4 != 0 && query.AcceptsCursorRow; page.HasMore {
@@ -49,6 +52,22 @@ func TestIterationsOutlastPagesOfExpiredRecords(t *testing.T) {
 		expected := []string{"c/", "c/1", "c/2", "c/3", "/", "c/1", "c/2", "c/3", "/", "/", "/", "/"}
 		if !slices.Equal(cursors, expected) {
 			t.Errorf("the queries have the cursors %q, expected %q", cursors, expected)
+		}
+	})
+}
+
+func TestListInReadManyEndsAmongExpiredRecords(t *testing.T) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		cluster.Nodes[0].SetHandler(func(request *wiretest.Request) {
+			page := record.Page{Revision: scriptedRevision}
+			if page.HasMore = request.Query().AcceptsCursorRow; page.HasMore {
+				page.Rows = []record.Row{record.NewCursorRow([]byte("c"), []byte("expired"))}
+			}
+			request.ReplyWithPage(page)
+		})
+		result := c.ReadMany(t.Context(), []client.Read{{Account: findAccount(1), Collection: "c"}})[0]
+		if result.Err != nil || len(result.Page.Records) != 0 || result.Page.Cursor != "expired" {
+			t.Errorf("the result is %+v, expected an empty page with the cursor \"expired\"", result)
 		}
 	})
 }

@@ -20,7 +20,8 @@ func WithElementTimeout[T any](
 		timer := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
 		defer timer.Stop()
 		restartTimer := func() { timer.Reset(timeout) }
-		for element, err := range open(context.WithValue(ctx, progressKey{}, restartTimer)) {
+		ctx = context.WithValue(ctx, elementTimerKey{}, elementTimer{timeout, restartTimer})
+		for element, err := range open(ctx) {
 			timer.Stop()
 			if interrupted, ok := errors.AsType[*interruptedError](err); ok && ctx.Err() != nil {
 				err = attachCause(interrupted.failure, context.Cause(ctx))
@@ -33,12 +34,29 @@ func WithElementTimeout[T any](
 	}
 }
 
-type progressKey struct{}
+type elementTimerKey struct{}
+
+// elementTimer is that of WithElementTimeout.
+type elementTimer struct {
+	timeout time.Duration
+	restart func()
+}
+
+// getPageDeadline returns the deadline by which the owner should answer a page that can end early.
+func getPageDeadline(ctx context.Context) time.Time {
+	deadline := getDeadline(ctx)
+	if timer, isPresent := ctx.Value(elementTimerKey{}).(elementTimer); isPresent {
+		if end := time.Now().Add(timer.timeout); end.Before(deadline) {
+			return end
+		}
+	}
+	return deadline
+}
 
 // reportProgress restarts the timeout of WithElementTimeout. Only the iteration's own goroutine may call it.
 func reportProgress(ctx context.Context) {
-	if restartTimer, isPresent := ctx.Value(progressKey{}).(func()); isPresent {
-		restartTimer()
+	if timer, isPresent := ctx.Value(elementTimerKey{}).(elementTimer); isPresent {
+		timer.restart()
 	}
 }
 

@@ -135,7 +135,7 @@ func (c *Client) GetAccountRevision(ctx context.Context, account string) (Revisi
 
 // List returns one page of a collection. An absent account or collection gives an empty page.
 func (c *Client) List(ctx context.Context, account, collection string, options ListOptions) (Page, error) {
-	k, err := newListCall(account, collection, options, getDeadline(ctx))
+	k, err := newListCall(account, collection, options, getPageDeadline(ctx))
 	if err != nil {
 		return Page{}, err
 	}
@@ -244,7 +244,11 @@ func newQueryCall(query *record.Query, deadline time.Time) (*call, error) {
 }
 
 func (c *Client) query(ctx context.Context, query *record.Query) (record.Page, error) {
-	k, err := newQueryCall(query, getDeadline(ctx))
+	deadline := getDeadline(ctx)
+	if query.AcceptsCursorRow {
+		deadline = getPageDeadline(ctx)
+	}
+	k, err := newQueryCall(query, deadline)
 	if err != nil {
 		return record.Page{}, err
 	}

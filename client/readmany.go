@@ -35,7 +35,7 @@ type ReadResult struct {
 }
 
 // ReadMany runs reads of any accounts concurrently, and returns their results in the same order.
-// Each is linearizable by itself, and succeeds or fails by itself.
+// Each is linearizable by itself, and succeeds or fails by itself. As with List, a page can be short and have a Cursor.
 func (c *Client) ReadMany(ctx context.Context, reads []Read) []ReadResult {
 	return c.ReadManyWithin(ctx, reads, nil)
 }
@@ -205,6 +205,7 @@ func (l *readList) newCall(index int, deadline time.Time) (*call, error) {
 	if err != nil {
 		return nil, err
 	}
+	query.AcceptsCursorRow = query.Kind == record.QueryRecords
 	return newQueryCall(&query, deadline)
 }
 

@@ -53,11 +53,19 @@ func (s Store) ReadTimeline(ctx context.Context, user string) (posts []Post, _ e
 		})
 	}
 	for index, result := range s.client.ReadMany(ctx, reads) {
-		if result.Err != nil {
-			return nil, result.Err
+		read, page, err := reads[index], result.Page, result.Err
+		records := page.Records
+		// A page can end early, for example while very many records expire.
+		for page.Cursor != "" && len(records) < timelineLength {
+			read.Cursor = page.Cursor
+			page, err = s.client.List(ctx, read.Account, read.Collection, read.ListOptions)
+			records = append(records, page.Records...)
 		}
-		for _, post := range result.Page.Records {
-			posts = append(posts, Post{reads[index].Account, post.Key, string(post.Value)})
+		if err != nil {
+			return nil, err
+		}
+		for _, post := range records {
+			posts = append(posts, Post{read.Account, post.Key, string(post.Value)})
 		}
 	}
 	slices.SortFunc(posts, func(a, b Post) int { return strings.Compare(b.Key, a.Key) })

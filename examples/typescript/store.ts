@@ -60,12 +60,20 @@ export class Store {
     for await (const { key } of this.#client.iterateRecords(user, "follow", { limit: 1000, signal })) {
       reads.push({ account: key, collection: "post", reverse: true, limit: TIMELINE_LENGTH });
     }
-    const posts = (await this.#client.readMany(reads, { signal })).flatMap(({ page, error }, index): Post[] => {
+    const posts: Post[] = [];
+    for (const [index, { page, error }] of (await this.#client.readMany(reads, { signal })).entries()) {
       if (!page) {
         throw error;
       }
-      return page.records.map(({ key, value }) => ({ author: reads[index].account, key, text: value.toString() }));
-    });
+      const author = reads[index].account;
+      let { records, cursor } = page;
+      // A page can end early, for example while very many records expire.
+      while (cursor !== undefined && records.length < TIMELINE_LENGTH) {
+        const next = await this.#client.list(author, "post", { reverse: true, limit: TIMELINE_LENGTH, cursor, signal });
+        [records, cursor] = [records.concat(next.records), next.cursor];
+      }
+      posts.push(...records.map(({ key, value }) => ({ author, key, text: value.toString() })));
+    }
     return posts.sort((a, b) => (a.key < b.key ? 1 : -1)).slice(0, TIMELINE_LENGTH);
   }
 }

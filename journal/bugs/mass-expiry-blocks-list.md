@@ -18,4 +18,7 @@ A client asks for that with a flag in a field that released nodes ignore. Iterat
 
 **Cost.** A page with a cursor can be empty, where a list used to take 2 to 5 s or fail. Released clients, and lists within atomic reads, still wait for all deletes.
 
-**Test.** `TestPagesEndEarlyWhileManyRecordsExpire`, `TestIterationsOutlastPagesOfExpiredRecords`, and the TypeScript client's `iteration.test.ts`.
+**Left at first.** An independent model tester found that Go's `ReadMany`, and so `POST /v1/reads`, did not set the flag. The owner also never learned the timeout of a TypeScript call
+or of `WithElementTimeout`, so one under 2 s expired first. Both now send it with a page that can end early. The examples' timelines continue after a short page.
+
+**Test.** `TestListInReadManyEndsAmongExpiredRecords`, `TestPagesEndEarlyWhileManyRecordsExpire`, `TestIterationsOutlastPagesOfExpiredRecords`, and the TypeScript client's `iteration.test.ts`.

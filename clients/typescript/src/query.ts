@@ -54,6 +54,10 @@ export interface Query {
 }
 
 const MAX_QUERY_TIMEOUT_MS = 60_000;
+/** The owner ends a page among expired records after this time, or half of the query's timeout. */
+const MAX_DELETION_TIME_MS = 2000;
+/** Rounding the timeout gives equal reads the same encoding, so that they can share a request. */
+const TIMEOUT_STEP_MS = 50;
 
 export interface RowPage {
   rows: StoredRecord[];
@@ -63,7 +67,9 @@ export interface RowPage {
   continuation: StoredRecord | undefined;
 }
 
-export function encodeQuery(query: Query): Buffer {
+/** `remainingMs` is the time until the call's deadline. */
+export function encodeQuery(query: Query, remainingMs = Infinity): Buffer {
+  const timeoutMs = selectOwnerTimeoutMs(query, remainingMs);
   const output = new Encoder(128).addUint8(query.kind).addBytes(requireText("account", query.account ?? ""));
   output
     .addBytes(requireText("collection", query.collection ?? ""))
@@ -74,7 +80,7 @@ export function encodeQuery(query: Query): Buffer {
   if (query.erasure) {
     output.addVarint(query.erasure.mapVersion).addRevision(query.erasure.deletion);
   }
-  if (query.start || query.end || query.keysOnly || query.ifNotRevision || query.atUs || query.reads) {
+  if (query.start || query.end || query.keysOnly || query.ifNotRevision || query.atUs || timeoutMs) {
     output
       .addBytes(query.start ?? EMPTY)
       .addBytes(query.end ?? EMPTY)
@@ -83,15 +89,27 @@ export function encodeQuery(query: Query): Buffer {
     if (query.atUs) {
       output.addRevision(ZERO_REVISION);
     }
-    // A call that is given up is canceled. So the owner's default timeout will do, except for atomic reads, whose
-    // repeat begins anew.
-    output.addVarint(query.reads ? MAX_QUERY_TIMEOUT_MS : 0);
+    output.addVarint(timeoutMs);
   }
   const encoded = output.getBytes();
   if (encoded.length - (query.reads?.length ?? 0) > MAX_QUERY_BYTES) {
     throw new QshardError("too_large", `the names of the read have ${encoded.length} bytes`);
   }
   return encoded;
+}
+
+/**
+ * A call that is given up is canceled. So the owner's default timeout, 0, will do, except for atomic reads, whose
+ * repeat begins anew, and for a page that must end sooner among expired records.
+ */
+function selectOwnerTimeoutMs(query: Query, remainingMs: number): number {
+  if (query.reads) {
+    return MAX_QUERY_TIMEOUT_MS;
+  }
+  if (!query.acceptsCursorRow || remainingMs >= 2 * MAX_DELETION_TIME_MS) {
+    return 0;
+  }
+  return Math.max(Math.ceil(remainingMs / TIMEOUT_STEP_MS), 1) * TIMEOUT_STEP_MS;
 }
 
 /** The flag takes a field that earlier nodes ignore in the query's kind. */

@@ -50,7 +50,8 @@ export function createQueryCall(
   limits: Limits,
   target: Target = query.shard ?? query.account ?? "",
 ): Call {
-  const call = new Call({ type: FrameType.query, body: encodeQuery(query) }, target, limits);
+  const body = encodeQuery(query, limits.deadline - performance.now());
+  const call = new Call({ type: FrameType.query, body }, target, limits);
   // The other kinds have state on the node, or are no ordinary reads of an account.
   call.identity = query.kind <= QueryKind.collections ? call.message.body.toString("latin1") : undefined;
   return call;

@@ -55,6 +55,29 @@ test("iterations continue after a page that has ended among expired records", as
   assert.deepEqual(cursors, ["c/ true", "c/expired true", "/ true", "c/expired true", "/ true", "/ true"]);
 });
 
+test("the owner learns the short timeout of a page that can end early", async (context) => {
+  const { client, owner } = await startFixture(context);
+  const timeoutsMs: number[] = [];
+  owner.onRequest = (request) => {
+    const query = new Decoder(request.body);
+    query.readUint8();
+    [query.readString(), query.readString(), query.readString(), query.readVarint()];
+    [query.readBoolean(), query.readVarint(), query.readVarint()];
+    if (query.remainingBytes > 0) {
+      [query.readString(), query.readString(), query.readBoolean(), query.readRevision(), query.readVarint()];
+      timeoutsMs.push(query.readVarint());
+    }
+    request.reply(encodePage("live", false));
+  };
+  await client.list("alice", "c");
+  assert.equal(timeoutsMs.length, 0);
+  const options = { timeoutMs: 3900 };
+  await client.list("alice", "c", options);
+  await collectElements(client.exportAccount("alice", options));
+  await collectElements(client.iterateCollections("alice", options));
+  assert.equal(timeoutsMs.filter((timeoutMs) => timeoutMs > 0 && timeoutMs <= options.timeoutMs).length, 3);
+});
+
 test("a page of accounts ignores a corrupt shard beyond it", async (context) => {
   const { client, owner } = await startFixture(context);
   owner.onRequest = (request) => {
