@@ -10,6 +10,6 @@ Case `expired-record-blocks-rebuild`, found by an independent model tester of th
 and a read of the revision answers. Logging the deletes nevertheless was rejected: if the manifest was rolled back, the record may have been renewed in a table that the repair brings back.
 
 **Cost.** These exports are the one reply that precedes an expiry's delete. One that loses its snapshot ends with `data_corrupt`.
-The simulator noticed the omission in 4 of 1,000 seeds. Its model now accepts it, only while an object is damaged, and only for exactly the records that have expired.
+The simulator noticed the omission in 4 of 1,000 seeds. Its model now accepts it, only while an object of that shard is damaged, and only for exactly the records that have expired.
 
 **Test.** `TestCorruptShardExportsItsUnexpiredRecords`.

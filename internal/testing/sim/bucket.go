@@ -73,6 +73,8 @@ type objectStore struct {
 	deleted map[string][]byte
 	// originals has the content that each damaged object should have, or nil if it should not exist.
 	originals map[string][]byte
+	// repairDeadlineByKey has the repairDeadline of each key's last repair.
+	repairDeadlineByKey map[string]time.Duration
 	// damagedAt has the start of each key's last damage, and lastDamageAt the latest of those.
 	damagedAt    map[string]time.Duration
 	lastDamageAt time.Duration
@@ -86,6 +88,7 @@ func newObjectStore() objectStore {
 	return objectStore{
 		objects: map[string]storedObject{}, olderVersions: map[string][][]byte{}, deleted: map[string][]byte{},
 		originals: map[string][]byte{}, damagedAt: map[string]time.Duration{},
+		repairDeadlineByKey: map[string]time.Duration{},
 	}
 }
 

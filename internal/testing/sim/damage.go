@@ -5,9 +5,11 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
@@ -105,10 +107,27 @@ func (c *Cluster) endDamage(key string) {
 	if _, isDamaged := c.bucket.originals[key]; isDamaged {
 		delete(c.bucket.originals, key)
 		c.bucket.repairDeadline = c.now + readyTimeout
+		c.bucket.repairDeadlineByKey[key] = c.bucket.repairDeadline
 	}
 }
 
 // mayReportCorruption reports whether an object is damaged, or a node may not have noticed its repair.
 func (c *Cluster) mayReportCorruption() bool {
 	return len(c.bucket.originals) > 0 || c.now < c.bucket.repairDeadline
+}
+
+// mayBeMarkedCorrupt is mayReportCorruption for the objects of one shard.
+func (c *Cluster) mayBeMarkedCorrupt(shard record.ShardID) bool {
+	prefix := manifest.GetShardPrefix(shard)
+	for key := range c.bucket.originals {
+		if strings.HasPrefix(key, prefix) {
+			return true
+		}
+	}
+	for key, deadline := range c.bucket.repairDeadlineByKey {
+		if strings.HasPrefix(key, prefix) && c.now < deadline {
+			return true
+		}
+	}
+	return false
 }

@@ -113,8 +113,10 @@ func (k *checker) checkRevisionUnexpired(call *Call, arrived arrival, version ac
 
 // matchesExportOfCorruptShard reports whether reply lacks exactly the records of version that had expired at one past
 // time. No other reply may precede their deletes, which a corrupt shard cannot log.
-func (k *checker) matchesExportOfCorruptShard(version accountVersion, query *record.Query, reply *wire.Reply) bool {
-	if query.Kind != record.QueryExport || query.AtUs != 0 || !k.mayReportCorruption() {
+func (k *checker) matchesExportOfCorruptShard(
+	shard record.ShardID, version accountVersion, query *record.Query, reply *wire.Reply,
+) bool {
+	if query.Kind != record.QueryExport || query.AtUs != 0 || !k.mayBeMarkedCorrupt(shard) {
 		return false
 	}
 	present := accountPast{accountVersion: version}

@@ -207,7 +207,7 @@ func (k *checker) findQueryResult(
 	for position := end; k.violation == nil; {
 		version := s.findVersion(call.query.Account, position)
 		if s.matchesReply(version, &call.query, reply, k.clocks.getLatestMs(k.now)) ||
-			k.matchesExportOfCorruptShard(version, &call.query, reply) {
+			k.matchesExportOfCorruptShard(s.id, version, &call.query, reply) {
 			revealed, isFound = version.position, true
 		}
 		if !version.position.IsAfter(committed) {
