@@ -435,12 +435,14 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [One fast clock dropped a shard's history](bugs/one-fast-clock-drops-history.md)
 - [Partition 0 accepted the cursor of any partition](bugs/partition-zero-accepts-any-cursor.md)
 - [A past export of an empty account changed from 200 to 404](bugs/past-export-of-empty-account-changes.md)
+- [A past export timed out on every attempt with a small disk cache](bugs/past-export-serial-gets.md)
 - [One past export stopped a shard's reads while the bucket was down](bugs/past-read-blocks-reads.md)
 - [A past read copied every replaced row of a memtable](bugs/past-read-copies-memtable.md)
 - [A small past state could not be read after many later writes](bugs/past-read-never-ends.md)
 - [A consumer that polled every 12 s never got older changes](bugs/periodic-consumer-starves.md)
 - [A repeated request blocked other consumers without bound](bugs/repeated-poll-blocks-others.md)
 - [After an upgrade from the first release, a restart expired new history](bugs/restart-drops-upgraded-history.md)
+- [A past read timed out among keys that it skips](bugs/skipped-keys-time-out-past-read.md)
 - [With a slow clock, a cursor for now skipped later writes](bugs/slow-clock-cursor-skips-writes.md)
 - [One lagging consumer blocked all others](bugs/slow-consumer-blocks-others.md)
 - [A consumer's own time counted as a stall](bugs/slow-reader-fails-catch-up.md)
@@ -643,6 +645,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 ### The project's tests
 
 - [The audit's test cut the power under its probes](bugs/audit-test-cuts-power-early.md)
+- [The storage model's wait for idleness ignored the backlog of merges](bugs/model-test-outlasted-by-merges.md)
 - [The checker probed nodes that it had not yet paused](bugs/pause-returned-early.md)
 - [Faults that the tests missed](bugs/planted-faults.md)
 - [The checker blamed an owner for a later epoch's loss report](bugs/superseded-start-follows-loss-report.md)

@@ -334,7 +334,18 @@ func (r *modelRun) checkQuiescence() {
 	r.shard.Close()
 	r.open(r.nodes[0], r.checkpoints[len(r.checkpoints)-1])
 	r.markDurable()
-	r.advance(r.requestLifetime + time.Minute)
+	r.advance(r.requestLifetime + 55*time.Second)
+	// Hundreds of tiny tables take longer to merge. Each 5 s must then commit a step, and the tables bound the steps.
+	for before, start := r.owner.engine.GetStats(), r.owner.engine.GetStats(); ; {
+		r.advance(5 * time.Second)
+		after := r.owner.engine.GetStats()
+		if after.CompactionCount == before.CompactionCount {
+			break
+		} else if stepCount := int(after.CompactionCount - start.CompactionCount); stepCount > int(start.TableCount) {
+			r.tb.Fatalf("the idle engine has made %d more merge steps for %d tables", stepCount, start.TableCount)
+		}
+		before = after
+	}
 	requestCount := r.bucket.getRequestCount()
 	r.advance(10 * time.Second)
 	report, stats := r.verify(), r.owner.engine.GetStats()
