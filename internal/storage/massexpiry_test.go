@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
@@ -107,4 +108,33 @@ func TestExportOutlastsExpiryAndTakeover(t *testing.T) {
 		err = fmt.Errorf("the export must start again, at revision %v", second.Revision)
 	}
 	knownbug.ExpectFailure(t, "expiry-ends-export-without-snapshot", "must start again", err)
+}
+
+// A backfill skips from a full page to its next key, so it needs no delete beyond that page.
+func TestChangedKeysLogOnlyDeletesOfTheirPage(t *testing.T) {
+	const recordCount = 9000
+	for _, isWrittenSince := range []bool{false, true} {
+		l := &expiryLog{fixture: newFixture(t, 1, storage.Config{HistoryRetention: time.Hour}), isSweepBlocked: true}
+		l.shard.SetExpiryLog(l)
+		l.write("bob", newPut("1", nil))
+		l.advance(time.Second)
+		sinceMs := l.getWallTimeMs()
+		l.advance(time.Second)
+		l.putExpiring("alice", recordCount, time.Minute, nil)
+		l.checkpoint()
+		l.advance(time.Second)
+		if !isWrittenSince {
+			sinceMs = l.getWallTimeMs()
+		}
+		l.advance(time.Minute)
+		page, failure := l.readPastPage(&record.Query{
+			Kind: record.QueryChangedKeys, Account: []byte("alice"), AtUs: sinceMs * 1000, Limit: record.MaxPageLimit,
+			Collection: []byte("a"), Key: []byte("1"), End: []byte("z\x002"),
+		})
+		expectCode(t, failure, record.CodeOK)
+		if !page.HasMore || l.deleteCount < len(page.Rows) || l.deleteCount > 3*record.MaxPageLimit {
+			t.Errorf("the page has %d rows and HasMore=%t after %d deletes, expected a full one after 1000 to 3000",
+				len(page.Rows), page.HasMore, l.deleteCount)
+		}
+	}
 }

@@ -86,9 +86,6 @@ func (w *pastWriter) writeChangedKeys(layers []layer) error {
 	if len(w.Query.End) > 0 {
 		last.Collection, last.Name, _ = bytes.Cut(w.Query.End, []byte{0})
 	}
-	if err := w.checkRangeUnexpired(&last); err != nil {
-		return err
-	}
 	changed, olderRuns := w.splitLayers(layers)
 	older := &View{Manifest: &manifest.Manifest{Runs: olderRuns}}
 	for err = w.openScan(changed); err == nil && !w.hasMore; {
@@ -100,8 +97,15 @@ func (w *pastWriter) writeChangedKeys(layers []layer) error {
 		if h.last.Index > max(w.scan.index, deletionIndex) {
 			err = w.addChangedKey(h, older)
 		}
+		if w.hasMore {
+			// The page tells nothing about later keys, which the client may skip.
+			last = h.key.Clone()
+		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return w.checkRangeUnexpired(&last)
 }
 
 // checkRangeUnexpired covers the unchanged records from the query's cursor through last, whose expiry is a change. It
@@ -114,7 +118,7 @@ func (w *pastWriter) checkRangeUnexpired(last *row.Key) error {
 		return w.checkAccountUnexpired()
 	}
 	bounds := getAccountRange(w.Query.Account, w.Query.Collection, w.Query.Key)
-	if len(w.Query.End) > 0 {
+	if len(w.Query.End) > 0 || w.hasMore {
 		bounds.End.Collection, bounds.End.Name = last.Collection, row.GetNextName(last.Name)
 	}
 	if bounds.IsEmpty() {
