@@ -9,6 +9,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
+	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
 )
 
@@ -260,6 +261,84 @@ func TestRevisionReadScansAgainOnlyAfterNextExpiry(t *testing.T) {
 	l.advance(time.Hour)
 	if page, failure := l.read(query); !page.Revision.IsAfter(revision) {
 		t.Errorf("the read gave the revision %v and %v, expected one after %v", page.Revision, failure, revision)
+	}
+}
+
+func TestExpiryInLargeAccountCostsNoFurtherScan(t *testing.T) {
+	l := newExpiryLog(t)
+	l.isSweepBlocked, l.bucket.hasInstantGets = true, true
+	l.newCache = func() *cache.Cache { return newCache(t, cache.Config{MemoryLimitBytes: 64 << 20}) }
+	l.takeOverExpiry()
+	for index := range 20 {
+		l.write("alice", l.newExpiringPut(fmt.Sprint("session", index), time.Duration(index+1)*time.Minute))
+	}
+	for range 10 {
+		puts := make([]record.Operation, 5000)
+		for index := range puts {
+			puts[index] = newPut(fmt.Sprintf("%x", generateBytes(l.random, 24)), nil)
+		}
+		l.write("alice", puts...)
+	}
+	l.checkpoint()
+	countCacheLookups := func() int64 {
+		stats := l.owner.engine.GetStats()
+		return stats.CacheHits + stats.CacheMisses
+	}
+	var scanCount int64
+	for index := range 20 {
+		l.advance(time.Minute)
+		startCount := countCacheLookups()
+		_, failure := l.read(record.Query{Kind: record.QueryAccount, Account: []byte("alice")})
+		count := countCacheLookups() - startCount
+		if failure != nil || l.deleteCount != index+1 {
+			t.Fatalf("read %d gave %v after %d deletes, expected %d", index, failure, l.deleteCount, index+1)
+		}
+		if index == 0 {
+			scanCount = count
+		} else if count >= scanCount/4 {
+			t.Errorf("read %d made %d lookups in the cache, expected far fewer than the first read's %d",
+				index, count, scanCount)
+		}
+	}
+}
+
+// More records expire than an ExpiryBound lists, and some are replaced meanwhile.
+func TestRevisionFollowsEachExpiry(t *testing.T) {
+	const recordCount = 1300
+	l := newExpiryLog(t)
+	l.isSweepBlocked = true
+	expiryByKey := map[string]int64{}
+	var puts []record.Operation
+	addPut := func(key string, expiresIn time.Duration) {
+		puts = append(puts, l.newExpiringPut(key, expiresIn))
+		expiryByKey[key] = puts[len(puts)-1].ExpiresAtMs
+	}
+	for index, seconds := range l.random.Perm(recordCount) {
+		addPut(fmt.Sprint(index), time.Duration(seconds+10)*time.Second)
+	}
+	for len(expiryByKey) > 0 {
+		if len(puts) > 0 {
+			l.write("alice", puts...)
+			puts = nil
+		}
+		if l.deleteCount == 0 || l.random.IntN(8) == 0 {
+			l.checkpoint()
+		}
+		l.advance(time.Duration(l.random.IntN(40)) * time.Second)
+		expectedCount, nowMs := l.deleteCount, l.getWallTimeMs()
+		for key, expiresAtMs := range expiryByKey {
+			if expiresAtMs <= nowMs {
+				expectedCount++
+				delete(expiryByKey, key)
+			}
+		}
+		_, failure := l.read(record.Query{Kind: record.QueryAccount, Account: []byte("alice")})
+		if failure != nil || l.deleteCount != expectedCount {
+			t.Fatalf("the read gave %v after %d deletes, expected %d", failure, l.deleteCount, expectedCount)
+		}
+		if l.random.IntN(2) == 0 {
+			addPut(fmt.Sprint(l.random.IntN(recordCount)), time.Duration(l.random.IntN(100)+10)*time.Second)
+		}
 	}
 }
 

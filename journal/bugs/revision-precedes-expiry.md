@@ -21,5 +21,14 @@ A resumed export that would omit anything thus gets a new revision, which releas
 which can need GETs where the directory used to suffice, and the node remembers the next expiry. While the shard refuses writes, the revision of an account with a due record is `unavailable`.
 The list of accounts still has the logged revisions.
 
+**Two regressions**, found by an independent model tester of this fix.
+
+- The node remembered one time, so each expiry cost another full scan: 100 to 490 ms for a million keys, and every conditional write after a read got 412. An `ExpiryBound` now lists the next
+  1,000 expiring keys, which are looked up when they pass: 2 to 5 ms after the first scan (one run). Remembering a key range was rejected, because expiring keys can be spread over the account.
+  A scan recurs after those keys, after 256 expiries without a request, when a merge puts later writes into the old run, and over a memtable with a passed expiry after each write.
+  Tests: `TestExpiryInLargeAccountCostsNoFurtherScan`, `TestRevisionFollowsEachExpiry`.
+- A query for changed keys logged every due record between a chunk's first and last key, so a million blocked a backfill for 14 s. It now checks only the keys that its page covers.
+  Test: `TestChangedKeysLogOnlyDeletesOfTheirPage`.
+
 **Test.** `TestResultDoesNotDependOnWhenExpiryIsLogged` runs 17 operations with the deletes logged not yet, meanwhile, or before, also across checkpoints, merges and a takeover.
 The simulator checks revisions and account conditions in every seed.

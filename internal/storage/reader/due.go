@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
@@ -26,13 +29,6 @@ type DueError struct {
 }
 
 func (e *DueError) Error() string { return fmt.Sprintf("%d records have expired", len(e.Keys)) }
-
-// ExpiryBound says that no present record of an account that was written through the log index Index expires before
-// FirstMs, of which 0 stands for never. Later writes cannot make it wrong.
-type ExpiryBound struct {
-	Index   uint64
-	FirstMs int64
-}
 
 // GetFirstExpiryMs returns the time at which the result of the last View.AppendPage or View.CheckUnexpired may become
 // wrong without a write, or 0.
@@ -94,46 +90,87 @@ func (w *pageWriter) checkAccountUnexpired() error {
 	if w.SkipsAccountExpiry || w.revision.IsZero() {
 		return nil
 	}
-	hasScanned, err := w.checkUnexpired(getAccountRange(w.Query.Account, nil, nil))
-	if hasScanned && err == nil {
-		w.source.expiryBound = ExpiryBound{w.revision.Index, w.source.firstExpiryMs}
+	bound, err := w.checkUnexpired(getAccountRange(w.Query.Account, nil, nil))
+	if bound != nil {
+		bound.Index = w.revision.Index
+		w.source.expiryBound = *bound
 	}
 	return err
 }
 
-// checkUnexpired fails with a DueError if bounds has expired records. It scans keys only as far back as the oldest
-// memtable or run that may have one.
-func (w *pageWriter) checkUnexpired(bounds row.Range) (hasScanned bool, err error) {
+// checkUnexpired fails with a DueError if bounds has expired records. It looks up those that the view's ExpiryBound
+// lists, and scans keys only as far back as the oldest memtable or run that may have another. A task that has completed
+// such a search also returns an ExpiryBound for bounds, without its Index.
+func (w *pageWriter) checkUnexpired(bounds row.Range) (*ExpiryBound, error) {
 	if w.Query.NowMs == 0 {
-		return false, nil
+		return nil, nil
 	}
-	known, parts := w.view.ExpiryBound, w.view.Memtables
-	if w.noteExpiry(known.FirstMs) {
-		known = ExpiryBound{}
+	known := w.view.ExpiryBound
+	passed, later := known.splitRecords(w.Query.NowMs)
+	if len(passed) > maxExpiryLookupCount || w.noteExpiry(known.FirstMs) {
+		known, passed, later = ExpiryBound{}, nil, nil
 	}
-	layers, err := w.listExpiringLayers(&bounds, known.Index)
-	for len(layers) == 0 && len(parts) > 0 {
-		if oldest := &parts[len(parts)-1]; oldest.Revision.Index > known.Index && w.noteExpiry(oldest.FirstExpiryMs) {
-			break
+	if len(passed) > 0 && !w.source.canBlock() {
+		// Only a task updates the bound, and only its view is never narrowed.
+		return nil, ErrWouldBlock
+	} else if len(later) > 0 {
+		w.noteExpiry(later[0].expiresAtMs)
+	}
+	inputs, err := w.selectExpiringInputs(&bounds, known.Index, w.Query.NowMs)
+	w.noteExpiry(inputs.skippedFirstMs)
+	if err != nil || len(inputs.layers)+len(inputs.parts)+len(passed) == 0 {
+		return nil, err
+	}
+	if !w.source.canBlock() {
+		return nil, w.scanExpiries(&inputs, bounds, nil)
+	}
+	if len(known.records) > 0 {
+		// An expiry in a skipped input would end the new bound early, and the scan after that would cover all inputs.
+		if inputs, err = w.selectExpiringInputs(&bounds, known.Index, math.MaxInt64); err != nil {
+			return nil, err
 		}
-		parts = parts[:len(parts)-1]
 	}
-	if err != nil || len(layers)+len(parts) == 0 {
-		return false, err
+	due, err := w.findDueRecords(passed, &bounds)
+	for index := 0; index < len(due) && err == nil; index++ {
+		err = w.addDueRecord(&due[index].key, due[index].expiresAtMs)
+	}
+	bound := &ExpiryBound{
+		FirstMs: table.SelectFirstExpiry(known.FirstMs, inputs.skippedFirstMs), records: append(due, later...),
+	}
+	if err == nil {
+		err = w.scanExpiries(&inputs, bounds, bound)
+	}
+	if bound.sortRecords(); err != nil {
+		bound = nil
+	}
+	if w.due != nil {
+		slices.SortFunc(w.due.Keys, func(first, second row.Key) int { return first.Compare(&second) })
+		return bound, w.due
+	}
+	return bound, err
+}
+
+// scanExpiries collects the expired records of inputs, and adds all that expire to bound, unless that is nil.
+func (w *pageWriter) scanExpiries(inputs *expiringInputs, bounds row.Range, bound *ExpiryBound) (err error) {
+	if len(inputs.layers)+len(inputs.parts) == 0 {
+		return nil
 	}
 	c := &scan{
-		source: w.source, layers: layers, bounds: bounds, expectedRowCount: record.MaxPageLimit, isKeysOnly: true,
+		source: w.source, layers: inputs.layers, bounds: bounds, expectedRowCount: record.MaxPageLimit,
+		isKeysOnly: true,
 	}
-	for rows, next := c.open(parts), new(row.Row); next != nil && err == nil; {
-		if next, err = rows.Next(); next != nil && w.noteExpiry(next.ExpiresAtMs) {
-			err = w.addDueRecord(&next.Key, next.ExpiresAtMs)
+	for rows, next := c.open(inputs.parts), new(row.Row); next != nil && err == nil; {
+		if next, err = rows.Next(); next != nil && next.ExpiresAtMs != 0 {
+			if bound != nil {
+				bound.addRecord(&next.Key, next.ExpiresAtMs)
+			}
+			if w.noteExpiry(next.ExpiresAtMs) {
+				err = w.addDueRecord(&next.Key, next.ExpiresAtMs)
+			}
 		}
 		err = cmp.Or(err, w.countWork(1))
 	}
-	if w.due != nil {
-		return true, w.due
-	}
-	return true, err
+	return err
 }
 
 // noteExpiry reports whether expiryMs has passed. Otherwise the result is right only until then.
@@ -144,22 +181,59 @@ func (w *pageWriter) noteExpiry(expiryMs int64) (hasPassed bool) {
 	return hasPassed
 }
 
-// listExpiringLayers returns the layers through the oldest in which a record within bounds, written after logIndex, may
-// have expired.
-func (w *pageWriter) listExpiringLayers(bounds *row.Range, logIndex uint64) ([]layer, error) {
+// expiringInputs are the newest memtables and layers of a view.
+type expiringInputs struct {
+	parts  []memtable.Account
+	layers []layer
+	// skippedFirstMs is the first expiry that the older ones may have, or 0.
+	skippedFirstMs int64
+}
+
+// selectExpiringInputs returns the inputs through the oldest in which a record within bounds, written after logIndex,
+// may expire by throughMs.
+func (w *pageWriter) selectExpiringInputs(
+	bounds *row.Range, logIndex uint64, throughMs int64,
+) (inputs expiringInputs, err error) {
+	isSelected := func(firstMs int64) bool {
+		if firstMs != 0 && firstMs <= throughMs {
+			return true
+		}
+		inputs.skippedFirstMs = table.SelectFirstExpiry(inputs.skippedFirstMs, firstMs)
+		return false
+	}
+	inputs.layers, err = w.listExpiringLayers(bounds, logIndex, isSelected)
+	parts := w.view.Memtables
+	for len(inputs.layers) == 0 && len(parts) > 0 {
+		if oldest := &parts[len(parts)-1]; oldest.Revision.Index > logIndex && isSelected(oldest.FirstExpiryMs) {
+			break
+		}
+		parts = parts[:len(parts)-1]
+	}
+	inputs.parts = parts
+	return inputs, err
+}
+
+// listExpiringLayers returns the layers through the oldest for whose first expiry isSelected holds. It ignores tables
+// outside bounds, and writes through logIndex.
+func (w *pageWriter) listExpiringLayers(
+	bounds *row.Range, logIndex uint64, isSelected func(firstMs int64) bool,
+) ([]layer, error) {
 	if w.view.hidesTables() {
 		return nil, nil
 	} else if w.view.Manifest == nil {
 		return nil, ErrWouldBlock
 	}
-	mayHaveExpired := func(run manifest.Run) (result bool) {
+	mayHaveExpired := func(run manifest.Run) bool {
 		if run.Summarize().FirstExpiryMs == 0 {
 			return false
 		}
+		var firstMs int64
 		for _, info := range run.FindTables(bounds) {
-			result = info.MaxIndex > logIndex && w.noteExpiry(info.FirstExpiryMs) || result
+			if info.MaxIndex > logIndex {
+				firstMs = table.SelectFirstExpiry(firstMs, info.FirstExpiryMs)
+			}
 		}
-		return result
+		return isSelected(firstMs)
 	}
 	runs := w.view.Manifest.Runs
 	for len(runs) > 0 && !mayHaveExpired(runs[len(runs)-1]) {

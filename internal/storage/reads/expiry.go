@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// maxExpiryBoundCount bounds Node.expiryBounds, at about 64 bytes each.
-	maxExpiryBoundCount = 4096
+	// maxExpiryBoundCount bounds Node.expiryBounds, at about 96 bytes each, and maxExpiringRecordBytes the records
+	// that they list.
+	maxExpiryBoundCount    = 4096
+	maxExpiringRecordBytes = 4 << 20
 	// A page that may end early deletes expired records for half of its timeout, but at most for maxDeletionTime.
 	maxDeletionTime = 2 * time.Second
 )
@@ -46,10 +48,14 @@ func (s *Shard) saveExpiryBound(account []byte, bound reader.ExpiryBound) {
 	if bound.Index == 0 {
 		return
 	}
-	if n := s.node; n.expiryBounds == nil || len(n.expiryBounds) == maxExpiryBoundCount {
-		n.expiryBounds = map[expiryBoundKey]reader.ExpiryBound{}
+	n, key := s.node, expiryBoundKey{memtable.NewAccountKey(account).GetID(), s.store.GetState().Epoch}
+	previous, sizeBytes := n.expiryBounds[key], bound.CountRecordBytes()
+	n.expiringRecordBytes += sizeBytes - previous.CountRecordBytes()
+	isFull := len(n.expiryBounds) == maxExpiryBoundCount || n.expiringRecordBytes > maxExpiringRecordBytes
+	if n.expiryBounds == nil || isFull {
+		n.expiryBounds, n.expiringRecordBytes = map[expiryBoundKey]reader.ExpiryBound{}, sizeBytes
 	}
-	s.node.expiryBounds[expiryBoundKey{memtable.NewAccountKey(account).GetID(), s.store.GetState().Epoch}] = bound
+	n.expiryBounds[key] = bound
 }
 
 // DeleteDue logs the deletes of the expired records that an attempt has met, and calls done, at once or later. The

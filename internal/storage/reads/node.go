@@ -46,6 +46,8 @@ type Node struct {
 	accountLists  limiter.Queue
 	emptyRanges   emptyRangeSet
 	expiryBounds  map[expiryBoundKey]reader.ExpiryBound
+	// expiringRecordBytes sums the CountRecordBytes of expiryBounds.
+	expiringRecordBytes int
 	// taskCountByAccount divides pending by Task.accountHash.
 	taskCountByAccount map[uint64]int
 }
