@@ -237,13 +237,14 @@ func TestAppendFailsOnlyBeforeAppendedKeyOfItsPrefix(t *testing.T) {
 		expectedFailedIndex  int
 	}{
 		"later":          {keys: []string{formatKey("m", 900, 0, 0)}},
-		"other timeline": {keys: []string{formatKey("m", 900, 7, 0)}},
+		"other timeline": {keys: []string{formatKey("m", 900, 0x7c1e55a09b3d62f1, 0)}},
 		"between the appends": {
 			keys: []string{formatKey("m", 4, 0, 0) + "x", formatKey("m", 900, 0, 0)}, expectedFailedIndex: 1,
 		},
 		"earlier":           {keys: []string{formatKey("m", 3, 0, 0)}, expectedFailedIndex: -1},
 		"other prefix":      {keys: []string{formatKey("m1", 900, 0, 0)}, expectedFailedIndex: -1},
 		"prefix with an ID": {keys: []string{formatKey("m3f9c2a7be01d4c55", 900, 0, 0)}, expectedFailedIndex: -1},
+		"round prefix":      {keys: []string{formatKey("m1799593200000000", 900, 0, 0)}, expectedFailedIndex: -1},
 		"long number":       {keys: []string{"m" + strings.Repeat("1234567", 4)}, expectedFailedIndex: -1},
 		"plain key":         {keys: []string{"m5"}, expectedFailedIndex: -1},
 		"deleted":           {keys: []string{formatKey("m", 900, 0, 0)}, isDeleted: true, expectedFailedIndex: -1},

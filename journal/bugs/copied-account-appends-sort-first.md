@@ -16,6 +16,8 @@ This replaces the check for an equal key.
 
 **The first form was too wide.** An independent model tester appended under `events/` and under `events/` with an ID of 16 digits. The second prefix's keys passed for the first's
 with a timeline, and stopped its appends for good. The form now needs the six zeros with which every real log index begins. A put key that imitates it still stops them.
+A second tester then found those zeros in round numbers, such as an hour in microseconds. A key whose last 28 digits are a whole suffix now counts as that of a longer prefix.
+That misses an imported key whose timeline begins with six zeros, which one in 16 million does. The test's timeline was 7, and is now a hash like a real one.
 
 **Left.** A record of another form between the new key and the imported ones hides them, and so does their deletion. The manual still says to continue under a new prefix.
 

@@ -87,14 +87,16 @@ func FormatAppendedKey(prefix []byte, revision Revision, operationIndex int) []b
 // GetAppendedKeyEnd returns a name that follows all results of FormatAppendedKey for prefix.
 func GetAppendedKeyEnd(prefix []byte) []byte { return slices.Concat(prefix, []byte{'f' + 1}) }
 
-// appendedSuffix requires a log index below 2^40, as every real one is. Without that, 16 further digits of a longer
-// prefix and a suffix without a timeline would pass for a suffix with one.
+// appendedSuffix requires a log index below 2^40, as every real one is, so that few other keys have its form.
 var appendedSuffix = regexp.MustCompile(`^[0-9a-f]{8}0{6}[0-9a-f]{10}([0-9a-f]{16})?[0-9]{4}$`)
 
 // IsAppendedKey reports whether key can be a result of FormatAppendedKey for prefix.
 func IsAppendedKey(prefix, key []byte) bool {
 	suffix, hasPrefix := bytes.CutPrefix(key, prefix)
-	return hasPrefix && len(suffix) > 0 && appendedSuffix.Match(suffix)
+	// 16 further digits of a longer prefix and a suffix without a timeline can pass for a suffix with one. The reverse
+	// needs a timeline, which is a hash, that begins with six zeros.
+	const timelineDigitCount = 16
+	return hasPrefix && appendedSuffix.Match(suffix) && !appendedSuffix.Match(suffix[timelineDigitCount:])
 }
 
 // AppendSum appends the result of an OperationAdd. The results of a write are those of its adds, in order.
