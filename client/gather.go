@@ -67,7 +67,7 @@ type changeSource struct {
 	state             change.State
 	stalledShardCount int
 	isFetching        bool
-	// replyTimeUs is the cluster's time in the last reply.
+	// replyTimeUs is the cluster's time in the last reply, or 0 if much earlier writes may still be unflushed.
 	replyTimeUs int64
 }
 
@@ -290,8 +290,12 @@ func (g *gathering) applyResult(result fetchResult) error {
 		return g.recordFailure(result.err)
 	}
 	g.hasReply, source.state, source.stalledShardCount = true, change.CaughtUp, 0
-	source.replyTimeUs = result.reply.NowUs
-	g.cursor.RecordTime(source.replyTimeUs)
+	source.replyTimeUs = 0
+	if opened := source.node.connection.Load(); opened != nil &&
+		opened.welcome.MinorVersion >= wire.OverdueWritesMinorVersion {
+		source.replyTimeUs = result.reply.NowUs
+	}
+	g.cursor.RecordTime(result.reply.NowUs)
 	for index := range result.reply.Sections {
 		section := &result.reply.Sections[index]
 		if section.State == change.Failed {

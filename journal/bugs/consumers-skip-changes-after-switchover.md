@@ -23,7 +23,16 @@ present, and the operator's `since` was ignored. After a move, `since` in the do
 | A group continues by itself | After a restore its consumers may hold discarded writes, and after a switchover repeats have new revisions. Someone must learn of that |
 | Refusing every `since` before a group's start | The manual advises a fixed `since`, which would then fail for good after any restart of the group |
 
-**Cost.** A consumer that never catches up repeats all since it last did, or must be rebuilt if that is beyond the retention. Nodes of the previous release don't report the new stall.
+**Cost.** A consumer that never catches up repeats all since it last did, or must be rebuilt if that is beyond the retention.
+
+**What a second independent model tester found.**
+
+| Find | Result |
+|---|---|
+| Nodes of the previous release don't report the new stall, so after an outage of 75 s the named time skipped 20 of 20 writes | Fixed: their replies do not advance the time. `TestRestartTimeDoesNotAdvanceWithNodeOfPreviousRelease` |
+| Two consumers each obeyed "delete it", and the second deletion restarted the group at the present | Open. The error now asks for a poll with `since`, which reports that gap. A deletion that is safe to repeat needs a condition |
+| An old node neither leaves nor reads the restart time | The same, until all nodes are upgraded |
+| The restart keeps no filter | Open. The error asks for the filters |
 
 **Tests.** `TestConsumersSkipNothingAcrossASwitchover` and `TestConsumersSkipNothingAcrossAMoveToAnotherBucket` follow the manual. `TestRestartTimeAdvancesOnlyOnceAllShardsHaveCaughtUp`,
 `TestConsumerIsNotCaughtUpWhileAnOldWriteIsUnflushed`, `TestInheritedGroupRestartsBeforeItsSlowestPartition` and `TestSinceIsRefusedIfAnotherPollHasStartedTheGroupLaterByDefault` have the parts.

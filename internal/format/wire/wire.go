@@ -20,6 +20,8 @@ const (
 	// sides. Version 1 has credits, subscriptions to routes, pings and the causes of refusals. Version 2 has timelines.
 	// Version 3 has request IDs in FrameHTTP.
 	MinorVersion = 3
+	// OverdueWritesMinorVersion is the first in which a shard with an overdue flush does not count as caught up.
+	OverdueWritesMinorVersion = 3
 	// TimelinesMinorVersion is the first that has FrameTimelines, and timelines in conditions and cursors.
 	TimelinesMinorVersion = 2
 	// HeaderBytes is the size of a frame without its payload.

@@ -59,7 +59,7 @@ func (g *Group) explainExpiry(ctx context.Context, p *partition, expiry error) e
 		return err
 	}
 	return record.Errorf(record.CodeCursorExpired, "group %q is from before a switchover or a restore: "+
-		"delete it, and its next poll starts it again with since %s", g.name, since)
+		"delete it once, and poll with its filters and with since %s", g.name, since)
 }
 
 // readRestartTime returns the zero time if there is none.
