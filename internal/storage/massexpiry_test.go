@@ -138,3 +138,27 @@ func TestChangedKeysLogOnlyDeletesOfTheirPage(t *testing.T) {
 		}
 	}
 }
+
+// The plan of a rollback joins pages within one timeout.
+func TestRollbackPlanOutlastsMassExpiry(t *testing.T) {
+	l := &expiryLog{fixture: newFixture(t, 1, storage.Config{HistoryRetention: time.Hour}), isSweepBlocked: true}
+	l.shard.SetExpiryLog(l)
+	l.write("alice", newPut("permanent", nil))
+	l.advance(time.Second)
+	atUs := l.getWallTimeMs() * 1000
+	l.advance(time.Second)
+	l.putExpiring("alice", 9000, time.Minute, nil)
+	l.checkpoint()
+	l.advance(time.Minute)
+	const timeout = 2 * time.Second
+	startedAt := l.now
+	_, failure := l.readPast(record.Query{
+		Kind: record.QueryDifference, Account: []byte("alice"), AtUs: atUs, Limit: record.MaxPageLimit, KeysOnly: true,
+	})
+	expectCode(t, failure, record.CodeOK)
+	var err error
+	if duration := l.now - startedAt; duration > timeout {
+		err = fmt.Errorf("the pages exceed the timeout of %v: %v for %d deletes", timeout, duration, l.deleteCount)
+	}
+	knownbug.ExpectFailure(t, "mass-expiry-blocks-rollback", "exceed the timeout", err)
+}
