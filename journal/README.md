@@ -354,6 +354,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A read that must not wait blocks on a hung disk](bugs/hung-disk-blocks-event-loop.md)
 - [A mass expiry still blocks a list within an atomic read](bugs/mass-expiry-blocks-atomic-list.md)
 - [A million expired records blocked every list of their collection](bugs/mass-expiry-blocks-list.md)
+- [A mass expiry still times out a rollback](bugs/mass-expiry-blocks-rollback.md)
 - [A merge builds a table of 25 times its input](bugs/merge-output-explodes.md)
 - [A merge exceeds the largest table](bugs/merge-over-table-limit.md)
 - [A queue with random keys made lists slow](bugs/random-key-queue-slows-lists.md)
@@ -590,6 +591,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [Small replies overtake the frame of timelines](bugs/timelines-frame-is-overtaken.md)
 - [A body that waited for memory got 400](bugs/waiting-body-gets-400.md)
 - [Waits end early or late](bugs/waits-end-early-or-late.md)
+- [Each write restarted the read of a wait](bugs/write-restarts-read-of-wait.md)
 
 ### TypeScript client
 

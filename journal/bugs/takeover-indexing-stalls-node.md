@@ -22,3 +22,6 @@ Pages of changes count bytes and omitted operations, sweeps count keys, and a fo
 
 **Tests.** `TestIterationIndexesBoundedCountOfOperations`, `TestTaskOfTakeoverIndexTakesOneLargeBatch`, `TestPrefixWriterAppliesBoundedCountOfOperationsInOneStep`,
 `TestIterationStartsBoundedCountOfOperations` and `TestSlowPostedFunctionsRunInOrderAcrossIterations`.
+
+**A panic in the first form.** An independent model tester showed that ordering the queue by bytes read the log of an ended owner, which may have been dropped.
+Each queued owner now keeps its size. The test is `TestTakeoverBesideEndedOwnerWithDroppedLog`.

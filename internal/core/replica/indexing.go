@@ -28,8 +28,6 @@ type indexer struct {
 
 func (o *owner) countUnindexed() uint64 { return o.log.End().Index - o.appliedIndex }
 
-func (o *owner) countUnindexedBytes() int64 { return o.log.CountBytesAfter(o.appliedIndex) }
-
 // isIndexed reports whether the store has seen the whole log, and so can answer requests.
 func (o *owner) isIndexed() bool { return o.countUnindexed() == 0 }
 
@@ -37,10 +35,8 @@ func (x *indexer) enqueue(o *owner, now time.Duration) {
 	if len(x.owners) == 0 {
 		x.lastBatchAt = now
 	}
-	sizeBytes := o.countUnindexedBytes()
-	index := sort.Search(len(x.owners), func(index int) bool {
-		return x.owners[index].countUnindexedBytes() > sizeBytes
-	})
+	o.queuedBytes = o.log.CountBytesAfter(o.appliedIndex)
+	index := sort.Search(len(x.owners), func(index int) bool { return x.owners[index].queuedBytes > o.queuedBytes })
 	x.owners = slices.Insert(x.owners, index, o)
 }
 
@@ -63,7 +59,9 @@ func (x *indexer) applyBatch(executor task.Executor) bool {
 			o.store.Apply(entry)
 		}
 		count := uint64(len(batch))
-		o.host.memory.unindexedBytes -= o.log.CountBytes(o.appliedIndex, o.appliedIndex+count)
+		appliedBytes := o.log.CountBytes(o.appliedIndex, o.appliedIndex+count)
+		o.host.memory.unindexedBytes -= appliedBytes
+		o.queuedBytes -= appliedBytes
 		o.appliedIndex, budget = o.appliedIndex+count, budget-cost
 		if !o.isIndexed() {
 			break

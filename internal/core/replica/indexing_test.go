@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -90,5 +91,34 @@ func TestTaskOfTakeoverIndexTakesOneLargeBatch(t *testing.T) {
 	f.advance(takeoverIndexInterval)
 	if end := f.host.indexer.takeoverIndexes.indexes[0].end; end.Index != 1 {
 		t.Errorf("the first task indexes the log through %v, expected one entry", end)
+	}
+}
+
+func TestTakeoverBesideEndedOwnerWithDroppedLog(t *testing.T) {
+	f := newShardedFixture(t, 3, processes{2, 1, 3}, processes{})
+	for shard, count := range []int{20_000, 10_000, 15_000} {
+		f.receive(2, wire.FrameAppend, &protocol.Append{
+			Header:   protocol.Header{Shard: record.ShardID(shard), Epoch: 1},
+			Fragment: newFragment(at(0, 0), slices.Repeat([]record.Epoch{1}, count)...),
+		})
+	}
+	f.beginEpoch(processes{1, 3, 4}, processes{})
+	sendAnswer := func(shard record.ShardID) {
+		f.receive(3, wire.FrameLogAnswer, &protocol.LogAnswer{Header: protocol.Header{Shard: shard, Epoch: 2}})
+	}
+	sendAnswer(0)
+	sendAnswer(1)
+	// Shard 0 has become durable on other replicas, while it waits for the indexer behind shard 1.
+	f.changeMap(func(m *clustermap.Map) {
+		config := m.Shards[0].Configs[len(m.Shards[0].Configs)-1]
+		config.Epoch, config.Replicas = 3, [3]clustermap.Incarnation{3, 4, 5}
+		m.Shards[0].Configs, m.Shards[0].DurableEpoch = append(slices.Clone(m.Shards[0].Configs), config), 3
+	})
+	sendAnswer(2)
+	for range 100 {
+		f.advance(time.Millisecond)
+	}
+	if o := f.host.shards[2].owner; o == nil || !o.isIndexed() {
+		t.Error("shard 2 has no owner that has indexed its log")
 	}
 }

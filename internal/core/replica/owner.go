@@ -37,6 +37,8 @@ type owner struct {
 	startIndex   uint64
 	commitIndex  uint64
 	appliedIndex uint64
+	// queuedBytes orders the indexer. An ended owner stays queued, and its log may no longer reach appliedIndex.
+	queuedBytes int64
 	// inheritedIndex is the end of the log at the takeover.
 	inheritedIndex uint64
 	// stopIndex is that of the log's first stop entry, or 0.

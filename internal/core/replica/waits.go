@@ -30,6 +30,8 @@ type wait struct {
 	heldAt      time.Duration
 	// element is in waitSet.held, or in waitSet.woken if accountElement is nil.
 	element, accountElement *list.Element
+	// A write during the read only sets hasMissedWrite. Otherwise no read of a busy account might ever count.
+	isReading, hasMissedWrite bool
 }
 
 // waitSet holds the waits of a node. It never answers one: whatever may have changed the answer wakes the wait, which
@@ -54,18 +56,22 @@ func (h *Host) handleWait(o *owner, call Call, query *record.Query, payload []by
 	isForeign := h.current.Timelines.IsForeign(after.Epoch, record.TimelineID(query.Snapshot))
 	finish := func(page []byte, failure *record.Error) {
 		isPending := !isForeign && !isWaitOver(after, page, failure)
+		w.isReading = false
 		switch {
 		case w.accountElement == nil:
 			// It was woken or cancelled during the read.
 		case !isPending:
 			h.removeWait(w)
 			h.confirmRead(o, call, o.beginRequest(account, w.accountHash), page, failure)
+		case w.hasMissedWrite:
+			h.waits.wake(w)
 		case h.waits.sizeBytes > h.Limits.RequestBytes/waitLimitDivisor:
 			h.removeWait(w)
 			h.responder.fail(call, errWaitsFull)
 		}
 	}
 	if page, failure, pending := o.store.Read(query, nil); pending != nil {
+		w.isReading = true
 		pending.Start(finish)
 	} else {
 		finish(page, failure)
@@ -144,8 +150,17 @@ func (s *waitSet) wakeAccount(entry record.Entry) {
 	if len(s.byAccount) == 0 || entry.Kind() != record.EntryWrite {
 		return
 	}
-	for waits := s.byAccount[record.HashAccount(entry.Write().Account)]; waits != nil && waits.Len() > 0; {
-		s.wake(waits.Front().Value.(*wait))
+	waits := s.byAccount[record.HashAccount(entry.Write().Account)]
+	if waits == nil {
+		return
+	}
+	for element := waits.Front(); element != nil; {
+		w := element.Value.(*wait)
+		if element = element.Next(); w.isReading {
+			w.hasMissedWrite = true
+		} else {
+			s.wake(w)
+		}
 	}
 }
 
