@@ -13,7 +13,9 @@ A soak runs new seeds on one commit. A quarter of them are biased, from 10000000
 | `ec86927d` | 12,000 | 2 |
 | `9e0187ab` | 3,000 | 1 |
 | `b56e7142` | 10,000 | 1 |
-| `8a4c214c` | 62,327 | 15, [all open](#open-at-the-last-soak) |
+| `8a4c214c` | 62,327 | 15, of which [13 are open](#open-at-the-last-soak) |
+| `0a2061be` | 3,164, all biased | 10. Eight came from two new fixes, of [lost map versions](../bugs/lost-map-versions-go-unnoticed.md) and [pinned memtables](../bugs/cold-lookup-pins-memtables.md), and pass since their corrections |
+| `2d609c47` | 4,000, all biased | 3 |
 
 ## Faults of the product
 
@@ -64,7 +66,7 @@ one seed in 12 pass on a slow bucket without any acknowledgement, and one could 
 
 ## Open at the last soak
 
-These replay at `8a4c214c`. Only the first two were traced, and neither has a test.
+These replay at `8a4c214c`. Only the first two were traced, and both are [fixed](../bugs/former-owner-deletes-rolled-back-tables.md).
 
 | Seeds | Failure |
 |---|---|
@@ -76,3 +78,13 @@ These replay at `8a4c214c`. Only the first two were traced, and neither has a te
 | 1076083921, 1076087069 | A read timed out after damage to an object, or after its repair |
 | 1076071931, 76089921 | A flood made a healthy shard refuse 6% and 12% of its calls |
 | 1076031453, 1076067070, 1076071363 | A node owned one shard too many 15 s after restarts |
+
+These later ones are not traced to a cause.
+
+| Seed | Commit | Failure |
+|---|---|---|
+| 1090002113 | `0a2061be` | An erasure was unfinished after 112 s, in which its shard moved three times and made 60,000 GETs |
+| 1090003127 | `2d609c47` | P5 after the repair of random faults: the shard was still recovering |
+| 1091000276 | `2d609c47` | A flood made a healthy shard refuse 9 of 200 calls |
+| 1091000742 | `2d609c47` | An export timed out after damage to an old version of the map |
+| 1091002666 | `2d609c47` | P5 on a slow bucket, with a full node |
