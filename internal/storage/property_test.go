@@ -335,11 +335,11 @@ func (r *modelRun) checkQuiescence() {
 	r.open(r.nodes[0], r.checkpoints[len(r.checkpoints)-1])
 	r.markDurable()
 	r.advance(r.requestLifetime + 55*time.Second)
-	// Hundreds of tiny tables take longer to merge. Each 5 s must then commit a step, and the tables bound the steps.
+	// Hundreds of tiny tables take longer to merge. That must go on at a step a second, and the tables bound the steps.
 	for before, start := r.owner.engine.GetStats(), r.owner.engine.GetStats(); ; {
 		r.advance(5 * time.Second)
 		after := r.owner.engine.GetStats()
-		if after.CompactionCount == before.CompactionCount {
+		if after.CompactionCount < before.CompactionCount+5 {
 			break
 		} else if stepCount := int(after.CompactionCount - start.CompactionCount); stepCount > int(start.TableCount) {
 			r.tb.Fatalf("the idle engine has made %d more merge steps for %d tables", stepCount, start.TableCount)

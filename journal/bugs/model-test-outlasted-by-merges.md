@@ -13,5 +13,6 @@ Found when `TestCollidingCollectionsMatchModel/seed_21` began to fail after two 
 
 The work is the same on average, and always ends. The tail is longer, which is not explained.
 
-**Fix.** The check is unchanged unless a step commits in the last 5 s of that minute. Then it waits while each 5 s commit a step, for at most as many steps as there are tables.
-A merge that stalls or never ends still fails.
+**Fix.** The check is unchanged unless five steps commit in the last 5 s of that minute. Then it waits while that rate lasts, for at most as many steps as there are tables.
+A merge that stalls or never ends still fails. The first form needed only one step in 5 s, and an independent model tester showed that it missed a planted delay of 3 s after each step.
+The final form fails 13 of 90 seeds with that delay, like the original.
