@@ -17,7 +17,11 @@ type sealCheck struct {
 // maybeCheckSeal lets checks overlap, so that one which hangs delays the lease by only pollInterval.
 func (c *Core) maybeCheckSeal() {
 	check, start := &c.poller.sealCheck, c.readClocks()
-	if !c.lease.NeedsSealCheck() || check.runningCount == maxPollCount || start.Monotonic < check.nextStartAt {
+	if !c.lease.NeedsSealCheck() || start.Monotonic < check.nextStartAt {
+		return
+	}
+	if check.runningCount == maxPollCount {
+		c.lease.RecordFailedSealCheck(start)
 		return
 	}
 	check.runningCount, check.nextStartAt = check.runningCount+1, start.Monotonic+pollInterval
@@ -28,6 +32,7 @@ func (c *Core) maybeCheckSeal() {
 			check.runningCount--
 			switch {
 			case err != nil:
+				c.lease.RecordFailedSealCheck(start)
 				c.config.Logger.Warn("listing this process's log stream failed", "error", err)
 			case isSealed:
 				c.exitAsDead()

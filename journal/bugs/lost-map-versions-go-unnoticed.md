@@ -27,6 +27,9 @@ An update that waits for the check now counts as one that has failed (`TestContr
 **Cost.** The first update by a process that had such a gap waits for a LIST and a GET of each stream, in parallel. A node that was paused or cut off for 4 s refuses requests for
 one more LIST. If that happens in an outage of the bucket, a node without links to a majority refuses reads until the outage ends.
 
+An independent model tester found that only a failed read of the map counted as an outage. With failing or hanging listings, a paused node refused reads despite its links to a majority.
+A check for a seal that fails, or four that hang, now count too. The test is `TestPausedNodesServeReadsWhileListingsFail`.
+
 **What remains, and why.** If the bucket also loses the seals and flushes, or loses the versions before those are stored, then it and the running processes equal those of a run in which the
 others crashed before the update. The shard must serve in that run, so it does in both. A commit and its loss within 3 s can likewise fall between two polls.
 

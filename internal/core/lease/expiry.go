@@ -11,19 +11,20 @@ type expiryGuard struct {
 	// resumedAt is the revalidation that followed the last expiry.
 	resumedAt      time.Duration
 	needsSealCheck bool
-	hasReadFailed  bool
+	// hasSealCheckFailed is for the checks since resumedAt. A bucket can fail listings and still serve the map.
+	hasReadFailed, hasSealCheckFailed bool
 }
 
 func (g *expiryGuard) recordRevalidation(at Instant, mayBeDeclared bool) {
 	if mayBeDeclared && at.getElapsed(g.revalidatedAt) >= Duration {
-		g.resumedAt, g.needsSealCheck = at.Monotonic, true
+		g.resumedAt, g.needsSealCheck, g.hasSealCheckFailed = at.Monotonic, true, false
 	}
 	g.revalidatedAt.advanceTo(at)
 }
 
 // recordMajority keeps reads available in an outage of the bucket. A majority's revalidation rests on no object.
 func (g *expiryGuard) recordMajority(at time.Duration) {
-	if g.hasReadFailed && at >= g.resumedAt {
+	if (g.hasReadFailed || g.hasSealCheckFailed) && at >= g.resumedAt {
 		g.needsSealCheck = false
 	}
 }
@@ -37,5 +38,12 @@ func (l *Lease) NeedsSealCheck() bool {
 func (l *Lease) RecordUnsealedStream(start Instant) {
 	if start.Monotonic >= l.expiries.resumedAt {
 		l.expiries.needsSealCheck = false
+	}
+}
+
+// RecordFailedSealCheck follows a request that began at start, and has failed or is overdue.
+func (l *Lease) RecordFailedSealCheck(start Instant) {
+	if start.Monotonic >= l.expiries.resumedAt {
+		l.expiries.hasSealCheckFailed = true
 	}
 }

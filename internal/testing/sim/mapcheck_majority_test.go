@@ -134,3 +134,30 @@ func crashProcesses(processes []*Process) {
 		p.Crash()
 	}
 }
+
+// The map stays readable, so only the check for a seal shows the outage.
+func TestPausedNodesServeReadsWhileListingsFail(t *testing.T) {
+	for name, action := range map[string]Action{"errors": Drop, "hangs": Hold} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, NewSettings(3), func(s *scenario) {
+				processes := s.listUpProcesses()
+				rule := s.InterceptRequests(func(request *BucketRequest) Action {
+					if request.Method == MethodGet {
+						return Pass
+					}
+					return action
+				})
+				for _, p := range processes {
+					p.Pause()
+				}
+				s.RunFor(6 * time.Second)
+				for _, p := range processes {
+					p.Resume()
+				}
+				s.RunFor(7 * time.Second)
+				s.requireValue(s.Wait(s.Send(s.owner, s.newGet("initial"))), "flushed")
+				rule.Release()
+			})
+		})
+	}
+}
