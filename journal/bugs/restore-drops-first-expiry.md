@@ -12,3 +12,6 @@ clusters that are already restored pass.
 **Cost.** None.
 
 **Tests.** `TestLongLogIsRestoredAsTables` and `TestFirstExpiryIsRequiredOnlyOfFormatThatStoresIt`.
+
+**The same in the encoder.** `FuzzDecode` later found that a manifest without a table of format 4 dropped an older table's first expiry. Such a table now selects
+format 4 for its manifest. Refusing it in the decoder would have refused stored data. The input is in the fuzzer's corpus.

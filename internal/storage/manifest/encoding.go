@@ -17,7 +17,10 @@ var format = codec.Format{Magic: "QMAN", Version: 4}
 func (m *Manifest) Encode() []byte {
 	version := uint8(table.Version2)
 	for _, info := range append(m.ListCurrentTables(), m.History.ListTables()...) {
-		version = max(version, uint8(info.GetVersion()))
+		if version = max(version, uint8(info.GetVersion())); info.FirstExpiryMs != 0 || info.HotBytes != 0 {
+			// Only this version stores them, and every release that sets them reads it.
+			version = max(version, table.Version4)
+		}
 	}
 	data := codec.Format{Magic: format.Magic, Version: version}.Begin(nil)
 	data = codec.AppendUint32(codec.AppendUint32(data, uint32(m.Shard)), uint32(m.Epoch))
