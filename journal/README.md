@@ -242,6 +242,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 
 ### Placement, drains and stops
 
+- [A degraded owner took a small successor beyond its limit](bugs/degraded-owner-overloads-successor.md)
 - [The drain of a node that is down skipped the minimum of three nodes](bugs/drain-of-down-node-skips-minimum.md)
 - [Drain silently dropped](bugs/drain-silently-dropped.md)
 - [A drain takes the witnesses from a shard whose owner has just fallen silent](bugs/drained-witnesses-block-recovery.md)

@@ -93,3 +93,19 @@ func TestFailoverPrefersADegradedSuccessorUntilTheOtherFollowerIsWarm(t *testing
 		t.Errorf("the degraded process %d stays the owner beside the warm process %d", owner, follower)
 	}
 }
+
+func TestDegradedOwnerOverloadsNoSuccessor(t *testing.T) {
+	for degraded := range 4 {
+		var nodes []clustermap.Node
+		for index, feed := range []string{"a", "a", "b", "b"} {
+			nodes = addNode(nodes, feed, 25<<index)
+		}
+		c := newCluster(t, nodes, 16)
+		c.getMember(degraded).IsDegraded = true
+		c.converge()
+		for index := range nodes {
+			requireAtMost(c, fmt.Sprintf("the shard count of node %d beside degraded node %d", index, degraded),
+				c.countOwnedShards(c.getMember(index)), newShares(nodes).getOwnedLimit(index, 16))
+		}
+	}
+}

@@ -144,7 +144,12 @@ func (p *selector) chooseGoal(s *shardState) roles {
 	replicas := p.fillReplicas(s, s.target.replicas, p.listCandidates(s, sampleCount))
 	replicas = replicas.withFirst(chooseNode(replicas[:], emptySet, emptySet, func(node int) rank {
 		isTarget := node == s.target.replicas[0]
-		usage := p.ownedLimits[node].classify(p.ownedCounts[node] + p.returningCounts[node])
+		ownedCount := p.ownedCounts[node] + p.returningCounts[node]
+		usage := p.ownedLimits[node].classify(ownedCount)
+		// A degraded owner still serves, so it relieves itself only within the limit that the target keeps.
+		if p.isDegraded(s.target.replicas[0]) && ownedCount >= p.getOwnedLimit(node, len(p.current.Shards)) {
+			usage.overload = 1
+		}
 		return rank{
 			p.getQuarantinePenalty(node), usage.overload * toPenalty(!isTarget),
 			p.rankExposure(s, replicas, node), toPenalty(!isTarget),
