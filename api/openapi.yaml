@@ -358,6 +358,19 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/groups/{group}/restart:
+    post:
+      operationId: restartGroup
+      tags: [data]
+      summary: Continue a group after a switchover or a restore
+      description: It keeps the filters and skips no change. It does nothing to a group of this cluster, so it may be repeated.
+      parameters:
+        - $ref: "#/components/parameters/Group"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/groups/{group}:
     parameters:
       - $ref: "#/components/parameters/Group"
@@ -936,7 +949,7 @@ components:
     Timeout:
       name: timeout
       in: query
-      description: How long to wait for the cluster, as a Go duration. The default is 5s, and 10s for a write, a rollback, and a group's poll, commit or deletion. More than 1m counts as 1m.
+      description: How long to wait for the cluster, as a Go duration. The default is 5s, and 10s for a write, a rollback, and a group's poll, commit, restart or deletion. More than 1m counts as 1m.
       schema: {type: string}
     AllowStale:
       name: allow_stale

@@ -15,6 +15,7 @@ import (
 
 var groupChanges = map[string]func(context.Context, *client.Client) error{
 	"deletion": func(ctx context.Context, c *client.Client) error { return c.DeleteGroup(ctx, "g") },
+	"restart":  func(ctx context.Context, c *client.Client) error { return c.RestartGroup(ctx, "g") },
 	"commit":   func(ctx context.Context, c *client.Client) error { return c.CommitGroup(ctx, "g", "lease") },
 }
 

@@ -119,6 +119,15 @@ func (c *Client) DeleteGroup(ctx context.Context, group string) error {
 	return markAmbiguous(err, "the deletion may have been applied")
 }
 
+// RestartGroup continues a group that gives ErrCursorExpired after a switchover or a restore, with its filters and
+// without skipping a change. It does nothing to any other group, so every consumer may call it. It gives
+// ErrCursorExpired if the cluster's history is too short, and ErrNotFound if the group is absent or the node is of a
+// release without this call.
+func (c *Client) RestartGroup(ctx context.Context, group string) error {
+	err := c.callGroup(ctx, effectChange, http.MethodPost, group, "/restart", struct{}{}, new(struct{}))
+	return markAmbiguous(err, "the restart may have been applied")
+}
+
 func (c *Client) callGroup(
 	ctx context.Context, effect callEffect, method, group, suffix string, body, result any,
 ) error {

@@ -46,7 +46,7 @@ type commands struct {
 
 	DeleteAccount DeleteAccountCommand `cmd:"" group:"Data" help:"Delete an account, and erase its history."`
 	Changes       ChangesCommand       `cmd:"" group:"Data" help:"Print the change stream as JSON Lines."`
-	Group         GroupCommand         `cmd:"" group:"Data" help:"Show or delete a consumer group of the change stream."`
+	Group         GroupCommand         `cmd:"" group:"Data" help:"Show, restart or delete a consumer group of the change stream."`
 	Rollback      RollbackCommand      `cmd:"" group:"Data" help:"Return accounts to their state at a past time."`
 
 	Status            StatusCommand            `cmd:"" group:"Operations" help:"Show the nodes, the shards and any problems."`

@@ -46,11 +46,12 @@ func (c *ChangesCommand) printGroupPages(ctx context.Context, streams *Streams) 
 	})
 }
 
-// GroupCommand shows or deletes a consumer group.
+// GroupCommand shows, restarts or deletes a consumer group.
 type GroupCommand struct {
 	ClientFlags
-	Name   string `arg:"" help:"The group."`
-	Delete bool   `help:"Forget the group's position, so that its next consumer starts it anew."`
+	Name    string `arg:"" help:"The group."`
+	Delete  bool   `xor:"action" help:"Forget the group's position, so that its next consumer starts it anew."`
+	Restart bool   `xor:"action" help:"Continue the group after a switchover or a restore. A repeat does nothing."`
 }
 
 // Run implements the command.
@@ -60,9 +61,12 @@ func (c *GroupCommand) Run(ctx context.Context, streams *Streams) error {
 			if c.Delete {
 				return client.Group{}, cluster.DeleteGroup(ctx, c.Name)
 			}
+			if c.Restart {
+				return client.Group{}, cluster.RestartGroup(ctx, c.Name)
+			}
 			return cluster.GetGroup(ctx, c.Name)
 		})
-	if err != nil || c.Delete {
+	if err != nil || c.Delete || c.Restart {
 		return err
 	}
 	leasedCount := 0

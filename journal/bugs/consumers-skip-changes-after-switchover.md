@@ -30,9 +30,9 @@ present, and the operator's `since` was ignored. After a move, `since` in the do
 | Find | Result |
 |---|---|
 | Nodes of the previous release don't report the new stall, so after an outage of 75 s the named time skipped 20 of 20 writes | Fixed: their replies do not advance the time. `TestRestartTimeDoesNotAdvanceWithNodeOfPreviousRelease` |
-| Two consumers each obeyed "delete it", and the second deletion restarted the group at the present | Open. The error now asks for a poll with `since`, which reports that gap. A deletion that is safe to repeat needs a condition |
-| An old node neither leaves nor reads the restart time | The same, until all nodes are upgraded |
-| The restart keeps no filter | Open. The error asks for the filters |
+| Two consumers each obeyed "delete it", and the second deletion restarted the group at the present | Fixed: the error asks for a [restart](group-restart-skips-changes.md) instead |
+| An old node neither leaves nor reads the restart time | The same. An old node refuses a restart, and serves a restarted group |
+| The restart keeps no filter | The same |
 
 **Tests.** `TestConsumersSkipNothingAcrossASwitchover` and `TestConsumersSkipNothingAcrossAMoveToAnotherBucket` follow the manual. `TestRestartTimeAdvancesOnlyOnceAllShardsHaveCaughtUp`,
 `TestConsumerIsNotCaughtUpWhileAnOldWriteIsUnflushed`, `TestInheritedGroupRestartsBeforeItsSlowestPartition` and `TestSinceIsRefusedIfAnotherPollHasStartedTheGroupLaterByDefault` have the parts.

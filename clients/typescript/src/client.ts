@@ -6,7 +6,7 @@ import { readChanges } from "./changes.js";
 import { Dispatcher } from "./dispatcher.js";
 import { askAboutErasure } from "./erasure.js";
 import { QshardError } from "./errors.js";
-import { commitGroup, deleteGroup, getGroup, pollGroup } from "./groups.js";
+import { commitGroup, deleteGroup, getGroup, pollGroup, restartGroup } from "./groups.js";
 import { runOnPrimary } from "./primary.js";
 import { convertToPage, createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind, type RowPage } from "./query.js";
 import { readPage, retryRead, sendWrite } from "./requests.js";
@@ -313,6 +313,14 @@ export class Client {
   /** Rejects with `not_found` before the group's first poll. */
   getGroup(group: string, options: CallOptions = {}): Promise<Group> {
     return getGroup(this.#dispatcher, group, options);
+  }
+
+  /**
+   * Continues a group that rejects with `cursor_expired` after a switchover or a restore, with its filters and without
+   * skipping a change. It does nothing to any other group, so every consumer may call it.
+   */
+  restartGroup(group: string, options: CallOptions = {}): Promise<void> {
+    return restartGroup(this.#dispatcher, group, options);
   }
 
   /** Forgets a group's position, so that its next poll creates it anew. Succeeds if the group is absent. */

@@ -39,6 +39,13 @@ export async function deleteGroup(dispatcher: Dispatcher, group: string, options
   });
 }
 
+export async function restartGroup(dispatcher: Dispatcher, group: string, options: CallOptions): Promise<void> {
+  const request: HttpRequest = { path: [...getGroupPath(group), "restart"], effect: "change" };
+  await callPrimary(dispatcher, request, dispatcher.createLimits(options)).catch((error: unknown) => {
+    throw markAmbiguous(error, "the restart");
+  });
+}
+
 export async function getGroup(dispatcher: Dispatcher, group: string, options: CallOptions): Promise<Group> {
   type JsonGroup = Omit<Group, "accountPrefix"> & { account_prefix?: string };
   const request: HttpRequest = { method: "GET", path: getGroupPath(group) };

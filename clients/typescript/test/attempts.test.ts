@@ -9,6 +9,7 @@ type Send = (client: Client) => Promise<unknown>;
 const CHANGES: Record<string, Send> = {
   backfill: (client) => client.backfill({ account: "alice", deleteAccount: true }, { since: 1n }),
   deleteGroup: (client) => client.deleteGroup("g"),
+  restartGroup: (client) => client.restartGroup("g"),
   commitGroup: (client) => client.commitGroup("g", "lease"),
 };
 const pollGroup: Send = (client) => client.pollGroup("g");

@@ -75,6 +75,7 @@ const PROBES: Record<Exclude<keyof Client, "close">, Probe> = {
   commitGroup: async (client, account, since) =>
     client.commitGroup(getGroupName(account), (await pollGroup(client, account, since)).lease),
   getGroup: (client, account) => assert.rejects(client.getGroup(getGroupName(account)), { code: "not_found" }),
+  restartGroup: (client, account) => assert.rejects(client.restartGroup(getGroupName(account)), { code: "not_found" }),
   deleteGroup: (client, account) => client.deleteGroup(getGroupName(account)),
 };
 

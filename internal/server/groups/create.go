@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/writechain"
 )
@@ -54,11 +55,22 @@ func (g *Group) create(ctx context.Context, chain *writechain.Chain, options cli
 		return record.Errorf(record.CodeInvalidArgument, "partition_count is %d, expected 1 to %d for a group",
 			options.PartitionCount, maxCount)
 	}
-	filterPut, filterHash := g.newFilterPut(filter, options.PartitionCount)
 	// Owners refuse a check before cluster version 5, whose nodes all keep a reserved account out of the stream.
-	operations := []client.Operation{
-		{Collection: stateCollection, Key: formatKey(0), Check: true, IfAbsent: true}, newRestartDelete(), filterPut,
+	operations := append([]client.Operation{
+		{Collection: stateCollection, Key: formatKey(0), Check: true, IfAbsent: true}, newRestartDelete(),
+	}, g.newStatePuts(cursor, filter, options)...)
+	if err := g.writeOnce(ctx, chain, operations...); !errors.Is(err, client.ErrConditionFailed) {
+		return explainEarlierRelease(err)
 	}
+	return nil
+}
+
+// newStatePuts returns the records of a group that starts at cursor.
+func (g *Group) newStatePuts(
+	cursor *change.Cursor, filter change.Filter, options client.ChangeOptions,
+) []client.Operation {
+	filterPut, filterHash := g.newFilterPut(filter, options.PartitionCount)
+	operations := []client.Operation{filterPut}
 	for index := range options.PartitionCount {
 		p := partition{index: index, FilterHash: filterHash}
 		p.Cursor = cursor.SelectPartition(index, options.PartitionCount).String()
@@ -67,8 +79,5 @@ func (g *Group) create(ctx context.Context, chain *writechain.Chain, options cli
 		}
 		operations = append(operations, p.newPut())
 	}
-	if err := g.writeOnce(ctx, chain, operations...); !errors.Is(err, client.ErrConditionFailed) {
-		return explainEarlierRelease(err)
-	}
-	return nil
+	return operations
 }

@@ -90,6 +90,10 @@ type partition struct {
 
 func formatKey(index int) string { return fmt.Sprintf("%03d", index) }
 
+func newPartitionDelete(index int) client.Operation {
+	return client.Operation{Collection: stateCollection, Key: formatKey(index), Delete: true}
+}
+
 // newPut stores p on the condition that its record has not changed since it was read.
 func (p *partition) newPut() client.Operation {
 	stored := *p
@@ -221,9 +225,7 @@ func (g *Group) Delete(ctx context.Context) error {
 		}
 		var deletes []client.Operation
 		for index := range change.PeekPartitionCount(first.Cursor) {
-			deletes = append(deletes,
-				client.Operation{Collection: stateCollection, Key: formatKey(index), Delete: true},
-				newBusyDelete(index))
+			deletes = append(deletes, newPartitionDelete(index), newBusyDelete(index))
 		}
 		// A group that has replaced this one may have other partitions, and another filter.
 		deletes[0].IfRevision = first.revision

@@ -10,8 +10,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-// A switchover or a restore carries a group into a cluster in which its cursors have expired. Its deletion there leaves
-// a restart time, since any consumer may be the one that creates it again.
+// A switchover or a restore carries a group into a cluster in which its cursors have expired. Restart replaces them.
+// Its deletion there leaves a restart time instead, since any consumer may be the one that creates it again.
 const restartCollection, restartKey = "restart", "since"
 
 func newRestartDelete() client.Operation {
@@ -24,19 +24,73 @@ func (g *Group) isInherited(p *partition) bool {
 	return !cursor.IsFromCluster(g.cluster.GetClusterID())
 }
 
-// findRestartTime returns a time, in RFC 3339, from which no partition skips an uncommitted change.
-func (g *Group) findRestartTime(ctx context.Context, partitionCount int) (string, error) {
+// Restart moves an inherited group to its restart time in this cluster, and does nothing to any other group. It is one
+// conditional write, so a repeat is harmless, and no poll finds the group absent and creates it anew.
+func (g *Group) Restart(ctx context.Context) error {
+	for {
+		first, err := g.readPartition(ctx, 0)
+		if err != nil || !g.isInherited(first) {
+			return err
+		}
+		operations, err := g.newRestartOperations(ctx, first)
+		if err == nil {
+			_, err = g.write(ctx, operations...)
+		}
+		// Either error shows that the group has changed since first was read.
+		if !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
+}
+
+// newRestartOperations keeps the group's filter, and as many of its partitions as this cluster has shards for.
+func (g *Group) newRestartOperations(ctx context.Context, first *partition) ([]client.Operation, error) {
+	inherited := change.PeekCursor(first.Cursor)
+	since, err := g.findRestartTime(ctx, inherited.PartitionCount)
+	if err != nil {
+		return nil, err
+	}
+	options := client.ChangeOptions{
+		Since: since, PartitionCount: 1,
+		AccountPrefix: inherited.Filter.AccountPrefix, Collections: inherited.Filter.Collections,
+	}
+	cursor, err := g.cluster.OpenStream(ctx, options)
+	if isStartRefused(err) {
+		return nil, record.Errorf(record.CodeCursorExpired, "group %q cannot continue from its position in the "+
+			"previous cluster, so it must be deleted and started again: %s", g.name, record.ConvertError(err).Message)
+	} else if err != nil {
+		return nil, err
+	}
+	options.PartitionCount = min(inherited.PartitionCount, len(cursor.Positions))
+	operations := append([]client.Operation{
+		{Collection: stateCollection, Key: formatKey(0), Check: true, IfRevision: first.revision},
+	}, g.newStatePuts(cursor, inherited.Filter, options)...)
+	for index := range inherited.PartitionCount {
+		if operations = append(operations, newBusyDelete(index)); index >= options.PartitionCount {
+			operations = append(operations, newPartitionDelete(index))
+		}
+	}
+	return operations, nil
+}
+
+// isStartRefused reports whether err of OpenStream means that the cluster has no history from that time on.
+func isStartRefused(err error) bool {
+	return errors.Is(err, client.ErrCursorExpired) || errors.Is(err, client.ErrInvalidArgument)
+}
+
+// findRestartTime returns a time from which no partition skips an uncommitted change.
+func (g *Group) findRestartTime(ctx context.Context, partitionCount int) (time.Time, error) {
 	var earliest time.Time
 	for index := range partitionCount {
 		p, err := g.readPartition(ctx, index)
 		if err != nil {
-			return "", err
+			return time.Time{}, err
 		}
 		if since := change.PeekCursor(p.Cursor).GetRestartTime(); index == 0 || since.Before(earliest) {
 			earliest = since
 		}
 	}
-	return earliest.Format(time.RFC3339Nano), nil
+	return earliest, nil
 }
 
 // newRestartUpdate returns what the deletion of the group of first does to the restart time.
@@ -45,7 +99,8 @@ func (g *Group) newRestartUpdate(ctx context.Context, first *partition) (client.
 		return newRestartDelete(), nil
 	}
 	since, err := g.findRestartTime(ctx, change.PeekPartitionCount(first.Cursor))
-	return client.Operation{Collection: restartCollection, Key: restartKey, Value: []byte(since)}, err
+	value := []byte(since.Format(time.RFC3339Nano))
+	return client.Operation{Collection: restartCollection, Key: restartKey, Value: value}, err
 }
 
 // explainExpiry replaces ErrCursorExpired for the cursor of p, whose own restart time does not cover the group.
@@ -59,7 +114,8 @@ func (g *Group) explainExpiry(ctx context.Context, p *partition, expiry error) e
 		return err
 	}
 	return record.Errorf(record.CodeCursorExpired, "group %q is from before a switchover or a restore: "+
-		"delete it once, and poll with its filters and with since %s", g.name, since)
+		"restart it with qshard group NAME --restart, which is safe to repeat; or, to change its filters, "+
+		"delete it once and poll with since %s", g.name, since.Format(time.RFC3339Nano))
 }
 
 // readRestartTime returns the zero time if there is none.
@@ -90,7 +146,7 @@ func (g *Group) openStart(ctx context.Context, options client.ChangeOptions) (*c
 	restart.Since = restartTime
 	cursor, err := g.cluster.OpenStream(ctx, restart)
 	switch {
-	case !errors.Is(err, client.ErrCursorExpired) && !errors.Is(err, client.ErrInvalidArgument):
+	case !isStartRefused(err):
 		return cursor, err
 	case options.Since.IsZero():
 		return nil, record.Errorf(record.CodeCursorExpired, "group %q cannot continue from its position in the "+

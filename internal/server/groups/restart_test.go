@@ -2,12 +2,14 @@ package groups
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 func TestInheritedGroupRestartsBeforeItsSlowestPartition(t *testing.T) {
@@ -52,6 +54,68 @@ func TestInheritedGroupRestartsBeforeItsSlowestPartition(t *testing.T) {
 				t.Errorf("the deletion of the new group left %d records", len(cluster.rows))
 			}
 		})
+	}
+}
+
+// startInheritedGroup returns a filtered group of another cluster, with a lease, and its restart time.
+func startInheritedGroup(t *testing.T) (_ *fakeCluster, _ *Group, lease string, restartTime time.Time) {
+	created := time.Unix(1e6, 0)
+	cluster := newFakeCluster(modelShardCount)
+	group := newTestGroup(t, cluster, NewProber(t.Context()), "g")
+	cluster.nowUs = created.UnixMicro()
+	consumePage(t, group, client.ChangeOptions{AccountPrefix: "did:", Collections: []string{"posts"}})
+	cluster.nowUs, cluster.logLength[0] = created.Add(time.Hour).UnixMicro(), 100
+	offer, err := findOfferNow(group, client.ChangeOptions{})
+	requireSuccess(t, err)
+	lease, err = group.Lease(t.Context(), &offer, time.Hour)
+	requireSuccess(t, err)
+	cluster.id = "standby"
+	return cluster, group, lease, created.Add(-time.Minute)
+}
+
+func TestRepeatedRestartKeepsPositionAndFilters(t *testing.T) {
+	for _, shardCount := range []int{1, modelShardCount, 2 * modelShardCount} {
+		cluster, group, lease, restartTime := startInheritedGroup(t)
+		cluster.logLength = append([]uint64{100}, make([]uint64, shardCount-1)...)
+		consumedCount := uint64(0)
+		restartAndConsume := func() {
+			requireSuccess(t, group.Restart(t.Context()))
+			offer, err := findOfferNow(group, client.ChangeOptions{Since: time.Unix(1, 0)})
+			requireSuccess(t, err)
+			consumedCount++
+			cursor := change.PeekCursor(offer.Page.Cursor)
+			expected := formatRevision(record.Position{Index: consumedCount})
+			if len(offer.Page.Changes) != 1 || offer.Page.Changes[0].Revision != expected ||
+				cursor.Filter.AccountPrefix != "did:" || !slices.Equal(cursor.Filter.Collections, []string{"posts"}) ||
+				consumedCount == 1 && cursor.SinceUs != restartTime.UnixMicro() {
+				t.Fatalf("got %+v with cursor %+v, expected revision %s", offer.Page.Changes, cursor, expected)
+			}
+			consumePage(t, group, client.ChangeOptions{})
+		}
+		// Another consumer's restart and commit come between this restart's read and its write.
+		cluster.beforeWrite = restartAndConsume
+		restartAndConsume()
+		restartAndConsume()
+		if err := group.Commit(t.Context(), lease); !errors.Is(err, client.ErrConditionFailed) {
+			t.Errorf("the commit of the previous cluster's lease gave %v", err)
+		}
+		described, err := describeGroup(group)
+		if expected := min(shardCount, modelShardCount); err != nil || len(described.Partitions) != expected {
+			t.Errorf("got %d partitions and %v, expected %d", len(described.Partitions), err, expected)
+		}
+	}
+}
+
+func TestRestartNeverStartsLaterThanTheRestartTime(t *testing.T) {
+	cluster, group, _, restartTime := startInheritedGroup(t)
+	cluster.retainedSinceUs = restartTime.UnixMicro() + 1
+	lastIndex := cluster.lastIndex
+	if err := group.Restart(t.Context()); !errors.Is(err, client.ErrCursorExpired) || cluster.lastIndex != lastIndex {
+		t.Errorf("the restart gave %v after %d writes, expected an expiry", err, cluster.lastIndex-lastIndex)
+	}
+	requireSuccess(t, group.Delete(t.Context()))
+	if err := group.Restart(t.Context()); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("the restart of a deleted group gave %v", err)
 	}
 }
 

@@ -50,6 +50,7 @@ func (s *server) buildGroupRoutes() []route {
 	return []route{
 		newRoute(http.MethodPost, s.pollGroup, "poll"), newRoute(http.MethodPost, s.commitGroup, "commit"),
 		newRoute(http.MethodGet, describeGroup), newRoute(http.MethodDelete, s.deleteGroup),
+		newRoute(http.MethodPost, s.restartGroup, "restart"),
 	}
 }
 
@@ -167,5 +168,11 @@ func describeGroup(x *exchange, group *groups.Group) error {
 func (s *server) deleteGroup(x *exchange, group *groups.Group) error {
 	return s.withoutBody(func(x *exchange) error {
 		return x.replyWithJSON(struct{}{}, group.Delete(x.startTimeout()))
+	})(x)
+}
+
+func (s *server) restartGroup(x *exchange, group *groups.Group) error {
+	return s.withoutBody(func(x *exchange) error {
+		return x.replyWithJSON(struct{}{}, group.Restart(x.startTimeout()))
 	})(x)
 }

@@ -138,6 +138,7 @@ func TestRollbacksAndGroupChangesHaveWriteTimeout(t *testing.T) {
 	for request, expected := range map[string]bool{
 		"POST /v1/accounts/alice/rollback": true, "POST /v1/groups/g/poll": true, "POST /v1/groups/g/commit": true,
 		"DELETE /v1/groups/g": true, "GET /v1/groups/g": false, "POST /v1/changes": false, "POST /v1/reads": false,
+		"POST /v1/groups/g/restart": true,
 	} {
 		method, path, _ := strings.Cut(request, " ")
 		route, err := s.findRoute(&exchange{request: &http.Request{Method: method}}, path)

@@ -72,6 +72,7 @@ func TestStreamAndGroupsStayWithinScope(t *testing.T) {
 		expectDenial(t, subject+" in a free group", getError(app.PollGroup(ctx, group, client.GroupOptions{})),
 			test.isDenied)
 		expectDenial(t, subject+" in a description", getError(app.GetGroup(ctx, group)), test.isDenied)
+		expectDenial(t, subject+" in a restart", app.RestartGroup(ctx, group), test.isDenied)
 		expectDenial(t, subject+" in a deletion", app.DeleteGroup(ctx, group), test.isDenied)
 	}
 	reader := c.newClient(t, "reader")

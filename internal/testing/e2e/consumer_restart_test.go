@@ -18,6 +18,8 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
+const backlogCount = 20
+
 var namedSincePattern = regexp.MustCompile(`with since (\S+Z)`)
 
 // replacedConsumers are a group and a consumer with a cursor file, whose cluster is about to be replaced.
@@ -32,11 +34,12 @@ func (f *fixture) startLaggingConsumers() *replacedConsumers {
 	ctx, c := clustertest.NewContext(f.t), &replacedConsumers{cursorPath: filepath.Join(f.t.TempDir(), "cursor")}
 	f.runCommand("", "changes", "--cursor-file", c.cursorPath).expectSuccess()
 	f.runCommand("", "changes", "--group=search").expectSuccess()
+	f.runCommand("", "changes", "--group=filtered", "--account-prefix=busy").expectSuccess()
 	put := func(account, value string) {
 		_, err := f.client.Put(ctx, account, "c", "k", []byte(value))
 		requireSuccess(f.t, err)
 	}
-	for index := range 20 {
+	for index := range backlogCount {
 		c.pending = append(c.pending, fmt.Sprintf("backlog%02d", index))
 		put("busy", c.pending[index])
 	}
@@ -77,6 +80,8 @@ func (c *replacedConsumers) restartOn(f *fixture) {
 	requireSuccess(f.t,
 		findMissing(f.runCommand("", "changes", "--cursor-file", c.cursorPath, "--since", match[1]).expectSuccess()))
 
+	c.restartFilteredGroupTwice(f)
+
 	f.runCommand("", "changes", "--group=search").expectFailure("delete it")
 	ctx, stopSupervisor := context.WithCancel(f.t.Context())
 	var supervisor sync.WaitGroup
@@ -107,6 +112,21 @@ func (c *replacedConsumers) restartOn(f *fixture) {
 		defer mutex.Unlock()
 		return findMissing(delivered.String())
 	})
+}
+
+// restartFilteredGroupTwice has two consumers obey the group's error, the second after the first has polled again.
+func (c *replacedConsumers) restartFilteredGroupTwice(f *fixture) {
+	f.runCommand("", "changes", "--group=filtered").expectFailure("--restart")
+	f.runCommand("", "group", "filtered", "--restart").expectSuccess()
+	ctx := clustertest.NewContext(f.t)
+	first, err := f.client.PollGroup(ctx, "filtered", client.GroupOptions{Limit: 1, Wait: time.Minute})
+	requireSuccess(f.t, err)
+	requireSuccess(f.t, f.client.RestartGroup(ctx, "filtered"))
+	requireSuccess(f.t, f.client.CommitGroup(ctx, "filtered", first.Lease))
+	output := f.runCommand("", "changes", "--group=filtered").expectSuccess()
+	if strings.Count(output, "backlog") != backlogCount-1 || strings.Contains(output, "recent") {
+		f.t.Fatalf("expected only the backlog after its first write, got %.2000s", output)
+	}
 }
 
 func TestConsumersSkipNothingAcrossASwitchover(t *testing.T) {

@@ -203,14 +203,10 @@ var probes = map[string]func(probe) error{
 		}
 		return lastErr
 	},
-	"PollGroup":   func(p probe) error { return dropResult(p.PollGroup(p.ctx, p.account, p.newGroupOptions())) },
-	"DeleteGroup": func(p probe) error { return p.DeleteGroup(p.ctx, p.account) },
-	"GetGroup": func(p probe) error {
-		if _, err := p.GetGroup(p.ctx, p.account); !errors.Is(err, client.ErrNotFound) {
-			return errors.Join(err, errors.New("expected ErrNotFound"))
-		}
-		return nil
-	},
+	"PollGroup":    func(p probe) error { return dropResult(p.PollGroup(p.ctx, p.account, p.newGroupOptions())) },
+	"DeleteGroup":  func(p probe) error { return p.DeleteGroup(p.ctx, p.account) },
+	"GetGroup":     func(p probe) error { return expectNotFound(dropResult(p.GetGroup(p.ctx, p.account))) },
+	"RestartGroup": func(p probe) error { return expectNotFound(p.RestartGroup(p.ctx, p.account)) },
 	"CommitGroup": func(p probe) error {
 		page, err := p.PollGroup(p.ctx, p.account, p.newGroupOptions())
 		if err == nil {
@@ -354,4 +350,11 @@ func (f *fixture) switchOverWhenReady() {
 	clustertest.WaitUntil(f.t, func() error {
 		return dropResult(f.client.SwitchOver(clustertest.NewContext(f.t), false))
 	})
+}
+
+func expectNotFound(err error) error {
+	if errors.Is(err, client.ErrNotFound) {
+		return nil
+	}
+	return errors.Join(err, errors.New("expected ErrNotFound"))
 }
