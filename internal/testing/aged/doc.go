@@ -1,7 +1,7 @@
 // Package aged sends an application's reads and writes to the data of package dataset, and checks every answer.
 //
 // Writes arrive as a Poisson process, by default with two reads for each; mix.go has the requests. Accounts are
-// drawn by Zipf 0.99, independently of their size. Latency counts from the scheduled time, and a failed request as
+// drawn by Zipf, independently of their size. Latency counts from the scheduled time, and a failed request as
 // 20 s. A phase's name selects its traffic:
 //
 //   - steady: The configured rate.

@@ -11,13 +11,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/cli/bench"
 	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
 
 const (
-	zipfExponent   = 0.99
-	requestTimeout = 20 * time.Second
+	defaultZipfExponent = 0.99
+	requestTimeout      = 20 * time.Second
 	// maxPendingCount bounds the goroutines of the reads, and those of the writes. A request beyond it fails unsent.
 	maxPendingCount = 100_000
 	// senderRate is the requests a second from which a load takes another sender.
@@ -47,10 +46,9 @@ type Load struct {
 	// lastLatencies belongs to the caller of RunPhase.
 	lastLatencies Latencies
 	// ledgers has one element for each collection of the hot accounts, and then one for the rest of each shard.
-	ledgers  []*ledger
-	verified *verifiedRecords
-	// isInPart is indexed by account. A sender draws the whole cluster's requests, and drops those of other parts.
-	isInPart            []bool
+	ledgers             []*ledger
+	verified            *verifiedRecords
+	accounts            *partAccounts
 	hotPageAccountIndex uint32
 
 	// firstKeyUs and latestKeyUs are the Unix times in this load's keys.
@@ -65,6 +63,15 @@ type Load struct {
 func (l *Load) sendLoad(ctx context.Context, t traffic, results *recorder) {
 	var pending sync.WaitGroup
 	defer pending.Wait()
+	t.kinds = t.kinds.scaleWeights(func(kind requestKind) float64 {
+		if kind.hasOwnAccountChoice() {
+			return 1
+		}
+		return l.accounts.getShare(t.isUniform)
+	})
+	if t.kinds.sumWeights() == 0 {
+		return
+	}
 	if t.pendingCount > 0 {
 		for range t.pendingCount {
 			pending.Go(func() { l.newSender(&t, results).sendInSequence(ctx) })
@@ -81,21 +88,13 @@ func (l *Load) sendLoad(ctx context.Context, t traffic, results *recorder) {
 // sender starts requests. It takes no lock that the check of a reply holds.
 type sender struct {
 	*Load
-	traffic     *traffic
-	results     *recorder
-	random      *rand.Rand
-	drawAccount func(*rand.Rand) uint32
+	traffic *traffic
+	results *recorder
+	random  *rand.Rand
 }
 
 func (l *Load) newSender(t *traffic, results *recorder) *sender {
-	accountCount := l.config.Shape.CountAccounts()
-	s := &sender{
-		l, t, results, rand.New(rand.NewPCG(rand.Uint64(), 0)), bench.NewZipfSampler(accountCount, zipfExponent),
-	}
-	if t.isUniform {
-		s.drawAccount = func(random *rand.Rand) uint32 { return random.Uint32N(uint32(accountCount)) }
-	}
-	return s
+	return &sender{l, t, results, rand.New(rand.NewPCG(rand.Uint64(), 0))}
 }
 
 // ticket is what a sender decides of a request.
@@ -116,10 +115,10 @@ func (s *sender) drawTicket(scheduledAt time.Time) (_ ticket, isInPart bool) {
 	case kindHotPage:
 		t.accountIndex = s.hotPageAccountIndex
 	default:
-		t.accountIndex = s.drawAccount(s.random)
+		t.accountIndex = s.accounts.drawAccount(s.random, s.traffic.isUniform)
 	}
 	t.caller = s.traffic.callers[s.random.IntN(len(s.traffic.callers))]
-	return t, s.isInPart[t.accountIndex]
+	return t, !t.kind.hasOwnAccountChoice() || s.accounts.containsAccount(t.accountIndex)
 }
 
 func (s *sender) newRequest() *request {

@@ -33,6 +33,7 @@ type Options struct {
 	HTTP          bool          `help:"Send the calls to each owner's HTTP API."`
 	AnyNode       bool          `help:"With --http, send them to all nodes in turn, which forward them."`
 	Uniform       bool          `help:"Draw aged accounts uniformly in all phases, instead of by Zipf."`
+	ZipfExponent  float64       `name:"zipf" placeholder:"EXPONENT" help:"Skew of the aged accounts (default: 0.99)."`
 	Used          bool          `help:"Accept the creations and deletions of earlier loads on this data set."`
 	Interval      time.Duration `default:"1s" help:"Resolution of --output."`
 	Output        string        `placeholder:"FILE" help:"Append each interval's latencies as JSON, for the report command."`
@@ -75,6 +76,9 @@ func NewLoad(ctx context.Context, config Config) (*Load, error) {
 		return nil, fmt.Errorf("the rate is %v and --interval is %v, expected positive values",
 			config.Rate, config.Interval)
 	}
+	if isValid := config.ZipfExponent >= 0; !isValid {
+		return nil, fmt.Errorf("--zipf is %v, expected a positive exponent", config.ZipfExponent)
+	}
 	if err := config.Part.Check(config.Shape); err != nil {
 		return nil, err
 	}
@@ -90,10 +94,7 @@ func NewLoad(ctx context.Context, config Config) (*Load, error) {
 	for range hotCollectionCount + config.Shape.CountShards() {
 		l.ledgers = append(l.ledgers, newLedger(revisions, config.Used))
 	}
-	l.isInPart = make([]bool, config.Shape.CountAccounts())
-	for index := range l.isInPart {
-		l.isInPart[index] = config.Part.Contains(config.Shape.GetShard(uint32(index)))
-	}
+	l.accounts = newPartAccounts(config.Shape, config.Part, cmp.Or(config.ZipfExponent, defaultZipfExponent))
 	if err := l.openClients(ctx); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}

@@ -46,6 +46,11 @@ func (k requestKind) isRecentRead() bool {
 	return k == kindList || k == kindNextPage || k == kindRecentGet || k == kindAbsentGet
 }
 
+// hasOwnAccountChoice reports whether the account is drawn from all parts, regardless of the traffic's skew.
+func (k requestKind) hasOwnAccountChoice() bool {
+	return k == kindHistoryList || k == kindHistoryGet || k == kindHotPage
+}
+
 // distribution has a weight for each value.
 type distribution[T any] []struct {
 	value  T
@@ -57,6 +62,17 @@ func (d distribution[T]) sumWeights() (sum float64) {
 		sum += choice.weight
 	}
 	return sum
+}
+
+// scaleWeights returns a copy without the values whose factor is 0.
+func (d distribution[T]) scaleWeights(getFactor func(T) float64) (scaled distribution[T]) {
+	for _, choice := range d {
+		if factor := getFactor(choice.value); factor > 0 {
+			choice.weight *= factor
+			scaled = append(scaled, choice)
+		}
+	}
+	return scaled
 }
 
 func (d distribution[T]) draw(random *rand.Rand) T {
