@@ -169,3 +169,11 @@ On those, a feed's loss left calls waiting for up to 8.2 s, on machines that lac
    The generator of aged data does not fail fast, so its calls are meant to wait.
 
 Not measured: TLS, runs of over 45 s, and so the steady state of merges, data beyond the page cache, and the target's rate on aged data, which the generators could not send.
+
+## Ten minutes with TLS
+
+**Questions**, written before the machines were borrowed. One machine has an eighth of the cores that they need.
+
+1. What limits 30 nodes of 8 cores at the target's rate on aged data, with TLS, once checkpoints and merges run? Three nodes first show what the generators and the network can carry.
+2. What do a kill, a feed's loss and its return cost in that state?
+3. What is the write p99 at the brief's spike, beside the bare network's?
