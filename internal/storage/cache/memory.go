@@ -128,6 +128,13 @@ func (m *memoryCache) getChain(key Key) *atomic.Pointer[memoryEntry] {
 // Prefetch precedes a Get, whose first miss of the processor's caches then overlaps with other work.
 func (c *Cache) Prefetch(key Key) { prefetch.Load(c.memory.getChain(key)) }
 
+// PrefetchEntry may follow Prefetch, and does the same for the second miss.
+func (c *Cache) PrefetchEntry(key Key) {
+	if entry := c.memory.getChain(key).Load(); entry != nil {
+		prefetch.Load(entry)
+	}
+}
+
 // findLink returns the entry of key and the pointer to it, or nil and the end of its chain.
 func (m *memoryCache) findLink(key Key) (*atomic.Pointer[memoryEntry], *memoryEntry) {
 	link := m.getChain(key)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -17,10 +16,9 @@ import (
 type DetachedLookup struct {
 	Write record.Write
 
-	tables *manifest.Manifest
-	frozen []*memtable.Memtable
-	// parts is reused for the view of frozen.
-	parts    []memtable.Account
+	// view has the tables, and later the parts of frozen.
+	view     reader.View
+	frozen   []*memtable.Memtable
 	lookup   Lookup
 	isFailed bool
 }
@@ -36,7 +34,8 @@ func (e *Evaluator) NeedsTables(write *record.Write) bool {
 // DetachLookup prepares l for Run. l.Write must satisfy NeedsTables.
 func (e *Evaluator) DetachLookup(l *DetachedLookup) {
 	state := e.store.GetState()
-	l.tables, l.frozen = state.Manifest, append(l.frozen[:0], state.Frozen...)
+	l.view = reader.View{Manifest: state.Manifest, Memtables: l.view.Memtables[:0]}
+	l.frozen = append(l.frozen[:0], state.Frozen...)
 	l.lookup = Lookup{
 		evaluator: e, coveredIndex: state.CoveredIndex, records: l.lookup.records[:0], lacksRequest: true,
 	}
@@ -45,14 +44,38 @@ func (e *Evaluator) DetachLookup(l *DetachedLookup) {
 	}
 }
 
+// addFrozenParts moves the account's parts of frozen into the view.
+func (l *DetachedLookup) addFrozenParts() {
+	if len(l.frozen) == 0 {
+		return
+	}
+	key := memtable.NewAccountKey(l.Write.Account)
+	for _, frozen := range slices.Backward(l.frozen) {
+		l.view.AddMemtable(frozen, key)
+	}
+	clear(l.frozen)
+	l.frozen = l.frozen[:0]
+}
+
+// AddToBatch may precede Run on its thread.
+func (l *DetachedLookup) AddToBatch(batch *reader.Batch) {
+	l.addFrozenParts()
+	if hasAccountCondition(&l.Write) {
+		batch.AddAccount(&l.view, l.Write.Account)
+	}
+	for _, operation := range l.Write.Operations() {
+		if operation.HasCondition() {
+			key := row.Key{Account: l.Write.Account, Collection: operation.Collection, Name: operation.Key}
+			batch.AddKey(&l.view, &key)
+		}
+	}
+}
+
 // Run may be called on any thread, and never blocks.
 func (l *DetachedLookup) Run(source *reader.Source) {
 	var err error
-	view, account := reader.View{Manifest: l.tables, Memtables: l.parts[:0]}, l.Write.Account
-	key := memtable.NewAccountKey(account)
-	for _, frozen := range slices.Backward(l.frozen) {
-		view.AddMemtable(frozen, key)
-	}
+	l.addFrozenParts()
+	view, account := &l.view, l.Write.Account
 	source.Begin()
 	if hasAccountCondition(&l.Write) {
 		l.lookup.accountRevision, err = view.FindRevision(source, account)
@@ -61,11 +84,11 @@ func (l *DetachedLookup) Run(source *reader.Source) {
 		var state recordState
 		if err == nil && operation.HasCondition() {
 			key := row.Key{Account: account, Collection: operation.Collection, Name: operation.Key}
-			state, err = readRecordState(source, &view, &key, operation.Kind)
+			state, err = readRecordState(source, view, &key, operation.Kind)
 		}
 		l.lookup.records = append(l.lookup.records, state)
 	}
-	l.tables, l.parts, l.isFailed = nil, view.Memtables, err != nil
+	view.Manifest, l.isFailed = nil, err != nil
 }
 
 // GetResult returns the argument for Evaluate, which is nil if the caches did not suffice.
@@ -79,6 +102,6 @@ func (l *DetachedLookup) GetResult() *Lookup {
 // Release keeps l from pinning a closed shard or its memtables.
 func (l *DetachedLookup) Release() {
 	clear(l.frozen)
-	clear(l.parts)
+	clear(l.view.Memtables)
 	l.lookup.evaluator = nil
 }

@@ -6,9 +6,13 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
+
+// minMemoizedCount is the number of tables from which a run has a table.RunMemo.
+const minMemoizedCount = 8
 
 // Run is a non-empty sequence of tables with disjoint, ascending key ranges. It holds at most one
 // version of a record, and none that is older than its account's deletion in the same run.
@@ -81,6 +85,49 @@ func (r Run) FindTable(key *row.Key) *table.Info {
 	return nil
 }
 
+// PrefetchTable takes one step of the dependent loads of FindTable, from step 0 on, and reports whether there is
+// another. A caller takes each step for several runs before the next, so that their cache misses overlap.
+func (r Run) PrefetchTable(step int, account []byte) (hasNextStep bool) {
+	if len(r) >= minMemoizedCount {
+		switch step {
+		case 0:
+			prefetch.Load(&r[0])
+			return true
+		case 1:
+			prefetch.Load(&r[0].RunMemo)
+			return true
+		}
+		memo := r[0].RunMemo
+		switch {
+		case memo == nil:
+			return false
+		case step == 2:
+			prefetch.Load(memo)
+			return true
+		case step == 3:
+			memo.PrefetchIndex()
+			return true
+		}
+		candidates := memo.FindCandidates(account)
+		r, step = r[min(candidates.Start, len(r)-1):], step-4
+		r = r[:min(candidates.End-candidates.Start+1, len(r), minMemoizedCount)]
+	}
+	switch step {
+	case 0:
+		prefetch.Load(&r[0])
+	case 1:
+		for _, info := range r {
+			prefetch.Load(info)
+		}
+	case 2:
+		for _, info := range r {
+			prefetch.LoadBytes(info.First.Account, 1)
+			prefetch.LoadBytes(info.Last.Account, 1)
+		}
+	}
+	return step < 2
+}
+
 // FindTables returns the tables that overlap bounds.
 func (r Run) FindTables(bounds *row.Range) Run {
 	rest := r[r.search(&bounds.Start):]
@@ -115,7 +162,6 @@ func (r Run) getMemo() *table.RunMemo {
 
 // memoize returns a run of equal tables, which has a memo unless it is small.
 func (r Run) memoize() Run {
-	const minMemoizedCount = 8
 	// Even in a small run, an outdated memo would keep replaced tables in memory.
 	if r[0].RunMemo == nil && len(r) < minMemoizedCount || r.getMemo() != nil {
 		return r

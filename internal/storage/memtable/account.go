@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"sort"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/prefetch"
@@ -41,11 +40,19 @@ func (r *sortedRows) compare(index int, key *recordKey) int {
 // search returns the index of the first row at or after key.
 func (r *sortedRows) search(key *recordKey) int {
 	start, end := 0, len(r.order)
-	// Most keys that are written or read are among an account's highest, so the first split is uneven.
-	if split := end - recentRowCount; split > recentRowCount && r.compare(split-1, key) < 0 {
-		start = split
+	for pivot := r.selectFirstPivot(); start < end; pivot = (start + end) / 2 {
+		if r.compare(pivot, key) < 0 {
+			start = pivot + 1
+		} else {
+			end = pivot
+		}
 	}
-	return start + sort.Search(end-start, func(offset int) bool { return r.compare(start+offset, key) >= 0 })
+	return start
+}
+
+// selectFirstPivot splits unevenly, since most keys that are written or read are among an account's highest.
+func (r *sortedRows) selectFirstPivot() int {
+	return max(len(r.order)-recentRowCount-1, len(r.order)/2)
 }
 
 // prefetch loads the rows order[start:end].

@@ -22,6 +22,10 @@ type View struct {
 	EmptyRanges EmptyRanges
 	// ExpiryBound is from an earlier read of the account, or zero.
 	ExpiryBound ExpiryBound
+
+	// batch, unless nil, has lookups of this view at batchIndexes.
+	batch        *Batch
+	batchIndexes row.Interval
 }
 
 // AddMemtable appends the account's part of a memtable that is older than those added before.
@@ -75,28 +79,33 @@ func (v *View) visitLayers(
 	} else if m == nil {
 		return ErrWouldBlock
 	}
-	probes := s.appendProbes(make([]probe, 0, expectedRunCount), m, key)
-	if keyHash != nil {
-		prefetchFilters(probes, *keyHash)
-	} else {
-		prefetchAccounts(probes, key.Account)
+	targets := [...]target{{key: *key, isKeyLookup: keyHash != nil}}
+	t := &targets[0]
+	if t.isKeyLookup {
+		t.keyHash = *keyHash
+	}
+	probes := v.findBatchedProbes(key)
+	if probes == nil {
+		probes = appendProbes(make([]probe, 0, expectedRunCount), m, 0)
+		s.resolveProbes(probes, targets[:])
+		searchPartitions(probes, targets[:])
 	}
 	for index := range probes {
 		l := layer{run: probes[index].run, info: probes[index].info}
+		if l.info == nil {
+			continue
+		}
 		var err error
-		l.partition, err = s.loadProbedPartition(probes[index:], key)
+		l.partition, err = s.loadProbedPartition(probes[index:], t)
 		if err != nil {
 			return err
 		}
-		isFiltered := probes[index].needsOnlyKey
-		if isFiltered && !l.partition.MayContain(*keyHash) {
+		isFiltered := probes[index].needsOnlyKey(t)
+		if isFiltered && !l.partition.MayContain(t.keyHash) {
 			continue
 		}
-		if isFiltered {
-			l.partition.PrefetchIndexes()
-		}
 		// A false positive of the filter costs a GET only in a task, which therefore asks both.
-		if (!isFiltered || s.canBlock()) && !l.partition.FindAccount(key.Account, &l.account) {
+		if (!isFiltered || s.canBlock()) && !probes[index].findAccount(l.partition, key.Account, &l.account) {
 			continue
 		}
 		if isDone, err := visit(l); isDone || err != nil || l.account.DeletionIndex != 0 {

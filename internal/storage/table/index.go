@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
@@ -152,7 +153,7 @@ func (x *Index) GetLastKey(index int) (key row.Key) {
 
 // Search returns the first part that does not end before key, or Count().
 func (x *Index) Search(key *row.Key) int {
-	return x.entries.search(x.accounts.findCandidates(key.Account), key)
+	return x.SearchCandidates(x.FindCandidates(key.Account), key)
 }
 
 // SearchRange returns the parts that may hold keys within bounds.
@@ -180,9 +181,39 @@ func (x *Index) followsCollection(index int, key *row.Key) bool {
 		bytes.Equal(previous.Account, key.Account)
 }
 
-// prefetchEntries precedes a Search for a key of account.
-func (x *Index) prefetchEntries(account []byte) {
-	if candidates := x.accounts.findCandidates(account); candidates.Start < x.Count() {
-		x.entries.rows.prefetchElements(candidates.Start, min(candidates.End+1, x.Count()))
+// A read of several indexes takes each of these steps of a Search for all of them before the next, so that the misses
+// of the processor's caches overlap.
+
+// PrefetchPrefixes precedes FindCandidates.
+func (x *Index) PrefetchPrefixes() { x.accounts.prefetch() }
+
+// FindCandidates returns the parts that may end within account.
+func (x *Index) FindCandidates(account []byte) row.Interval {
+	return x.accounts.findCandidates(account)
+}
+
+// PrefetchOffsets precedes PrefetchCandidates.
+func (x *Index) PrefetchOffsets(candidates row.Interval) {
+	prefetch.LoadBytes(x.entries.rows.offsets[4*candidates.Start:], 4*(candidates.End-candidates.Start+2))
+}
+
+// PrefetchCandidates loads the rows of candidates and of the next part, which are the results of SearchCandidates.
+func (x *Index) PrefetchCandidates(candidates row.Interval) {
+	// A row's account and collection precede the first row that has them.
+	const typicalNameBytes = 48
+	rows := &x.entries.rows
+	if candidates.Start == rows.getCount() {
+		return
 	}
+	end := uint64(len(rows.data))
+	if candidates.End+1 < rows.getCount() {
+		end = min(end, rows.getOffset(candidates.End+1))
+	}
+	start := max(min(rows.getOffset(candidates.Start), end), typicalNameBytes) - typicalNameBytes
+	prefetch.LoadBytes(rows.data[start:end], 2*maxPrefetchBytes)
+}
+
+// SearchCandidates is Search, given the result of FindCandidates.
+func (x *Index) SearchCandidates(candidates row.Interval, key *row.Key) int {
+	return x.entries.search(candidates, key)
 }

@@ -5,7 +5,6 @@ import (
 	"sort"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
-	"github.com/wuhollow/qshard/internal/prefetch"
 )
 
 // offsetArray is a byte string that ends with the 4-byte offsets of its elements and their count.
@@ -39,15 +38,6 @@ func (a *offsetArray) getOffset(index int) uint64 {
 }
 
 func (a *offsetArray) decodeElement(index int) codec.Decoder { return a.decodeAt(a.getOffset(index)) }
-
-// prefetchElements requires start < end <= getCount().
-func (a *offsetArray) prefetchElements(start, end int) {
-	data := a.data
-	if end < a.getCount() {
-		data = data[:min(a.getOffset(end), uint64(len(data)))]
-	}
-	prefetch.LoadBytes(data[min(a.getOffset(start), uint64(len(data))):], maxPrefetchBytes)
-}
 
 // search returns the first index in [start, getCount()) at which isReached is true, or getCount().
 func (a *offsetArray) search(start int, isReached func(index int) bool) int {

@@ -71,7 +71,19 @@ func (r *Root) CountIndexBytes() int { return r.accounts.countBytes() + 4*len(r.
 
 // FindPartition returns the partition that has the row of key if the table does, and the account
 // row of key.Account if the table does.
-func (r *Root) FindPartition(key *row.Key) int { return min(r.Search(key), r.Count()-1) }
+func (r *Root) FindPartition(key *row.Key) int {
+	return r.SelectPartition(r.FindCandidates(key.Account), key)
+}
+
+// SelectPartition is FindPartition, given the result of FindCandidates.
+func (r *Root) SelectPartition(candidates row.Interval, key *row.Key) int {
+	return min(r.SearchCandidates(candidates, key), r.Count()-1)
+}
+
+// PrefetchPartitionOffset precedes GetOffset for one of candidates.
+func (r *Root) PrefetchPartitionOffset(candidates row.Interval) {
+	prefetch.Load(&r.offsets[min(candidates.Start, len(r.offsets)-1)])
+}
 
 // Partition is the metadata of consecutive blocks, which its Index lists. Its directory begins with
 // the last account of the previous partition. It is immutable, and is used in its stored form.
@@ -138,27 +150,25 @@ func (p *Partition) CountIndexBytes() int {
 	return p.accounts.countBytes() + p.directory.names.countBytes() + 4*len(p.directory.offsets)
 }
 
-// PrefetchFilter precedes MayContain. A read of several runs calls it for each first, so that the misses overlap.
+// PrefetchFilterHeader precedes PrefetchFilter. A read of several partitions takes each such step for all of them
+// before the next, so that the misses of the processor's caches overlap.
+func (p *Partition) PrefetchFilterHeader() { prefetch.Load(&p.filter) }
+
+// PrefetchFilter precedes MayContain.
 func (p *Partition) PrefetchFilter(keyHash uint64) {
 	if len(p.filter) > 0 {
 		prefetch.Load(p.filter.getGroup(keyHash))
 	}
 }
 
-// PrefetchIndexes precedes PrefetchAccount in the same way.
-func (p *Partition) PrefetchIndexes() {
+// PrefetchDirectory precedes PrefetchAccount.
+func (p *Partition) PrefetchDirectory() {
 	p.directory.names.prefetch()
 	prefetch.LoadSlice(p.directory.offsets, maxPrefetchBytes)
-	p.accounts.prefetch()
-	prefetch.LoadBytes(p.entries.rows.offsets, maxPrefetchBytes)
 }
 
-// PrefetchAccount precedes FindAccount, and a Search for one of the account's keys.
-func (p *Partition) PrefetchAccount(name []byte) {
-	if p.directory.prefetchAccount(name) {
-		p.prefetchEntries(name)
-	}
-}
+// PrefetchAccount precedes FindAccount, and reports whether that may succeed.
+func (p *Partition) PrefetchAccount(name []byte) bool { return p.directory.prefetchAccount(name) }
 
 // MayContain reports whether the filter passes the key with the hash keyHash.
 func (p *Partition) MayContain(keyHash uint64) bool { return p.filter.mayContain(keyHash) }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-	"slices"
+	"math/bits"
 	"unsafe"
 
 	"github.com/wuhollow/qshard/internal/prefetch"
@@ -76,7 +76,7 @@ func (p *namePrefixes) findCandidates(name []byte) row.Interval {
 		start, end = len(p.prefixes), len(p.prefixes)
 	case order == 0:
 		prefix := readPrefix(name[p.commonLength:])
-		start, _ = slices.BinarySearch(p.prefixes, prefix)
+		start = countLowerPrefixes(p.prefixes, prefix)
 		for end = start; end < len(p.prefixes) && p.prefixes[end] == prefix; {
 			end++
 		}
@@ -84,6 +84,15 @@ func (p *namePrefixes) findCandidates(name []byte) row.Interval {
 	return row.Interval{Start: p.emptyCount + start, End: p.emptyCount + end}
 }
 
-func (p *namePrefixes) prefetch() { prefetch.LoadSlice(p.prefixes, maxPrefetchBytes) }
+// countLowerPrefixes is a binary search without branches on the data, half of which would be mispredicted.
+func countLowerPrefixes(prefixes []uint64, prefix uint64) (start int) {
+	for count := len(prefixes); count > 0; count /= 2 {
+		_, isLower := bits.Sub64(prefixes[start+count/2], prefix, 0)
+		start += (count - count/2) & -int(isLower)
+	}
+	return start
+}
+
+func (p *namePrefixes) prefetch() { prefetch.LoadSlice(p.prefixes, 2*maxPrefetchBytes) }
 
 func (p *namePrefixes) countBytes() int { return int(unsafe.Sizeof(*p)) + prefixBytes*len(p.prefixes) }

@@ -284,6 +284,8 @@ func FuzzMetadata(f *testing.F) {
 		}
 		var account Account
 		partition.PrefetchAccount(key.Account)
+		partition.PrefetchOffsets(partition.FindCandidates(key.Account))
+		partition.PrefetchCandidates(partition.FindCandidates(key.Account))
 		partition.FindAccount(key.Account, &account)
 		account.FindSummary(key.Collection)
 		partition.MayContain(key.Hash())

@@ -75,6 +75,9 @@ func NewRunMemo(tables []*Info, totals Totals) *RunMemo {
 	})}
 }
 
+// PrefetchIndex precedes FindCandidates.
+func (m *RunMemo) PrefetchIndex() { m.lastAccounts.prefetch() }
+
 // FindCandidates returns the Tables that may end within account. It reads no Info, each of which would miss the
 // processor's caches. All earlier tables end before the account, and all later ones after it.
 func (m *RunMemo) FindCandidates(account []byte) row.Interval {

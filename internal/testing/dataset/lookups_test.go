@@ -36,6 +36,7 @@ var (
 	lookupDataDirectory  = flag.String("data-dir", "", "directory that keeps the data set of BenchmarkLookups")
 	lookupCacheDirectory = flag.String("cache-dir", "", "directory that keeps its disk cache")
 	lookupThreadCount    = flag.Int("threads", 1, "its reading threads")
+	lookupBatchCount     = flag.Int("batch", 32, "its lookups in each reader.Batch, or 0 for none")
 	lookupMemoryMiB      = flag.Int64("lookup-memory-mib", 110, "its memory cache")
 )
 
@@ -170,10 +171,21 @@ func visitInParallel(lookups []lookup, threadCount int, visit func(thread int, p
 func (n *cachedNode) runLookups(lookups []lookup, sources []*reader.Source) int64 {
 	var taskCount atomic.Int64
 	visitInParallel(lookups, len(sources), func(thread int, part []lookup) {
-		buffer, view := make([]byte, 0, 1<<20), new(reader.View)
+		buffer, views := make([]byte, 0, 1<<20), make([]reader.View, max(*lookupBatchCount, 1))
+		var batch reader.Batch
 		for index := range part {
-			l := &part[index]
-			view.Manifest = n.claims[l.query.Shard].Manifest
+			if index%len(views) == 0 {
+				batch.Reset()
+				for offset := range min(len(views), len(part)-index) {
+					query := &part[index+offset].query
+					views[offset].Manifest = n.claims[query.Shard].Manifest
+					if *lookupBatchCount > 0 {
+						batch.AddQuery(&views[offset], query)
+					}
+				}
+				batch.Prefetch(sources[thread])
+			}
+			l, view := &part[index], &views[index%len(views)]
 			page, err := l.appendActual(buffer, view, sources[thread].Begin())
 			if errors.Is(err, reader.ErrWouldBlock) {
 				taskCount.Add(1)

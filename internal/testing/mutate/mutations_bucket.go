@@ -39,8 +39,7 @@ var storageMutations = []mutation{
 		">= o.log.Base().Index {\no.store.SetDurable(o.log.GetPosition(o.commitIndex))\n}\nindex := min(o.commitIndex"),
 	replace("packed_blocks_at_version_4", "storage/job.go", "version >= clusterversion.V5", "true").
 		withTest("storage", "TestPackedBlocksNeedClusterVersion5"),
-	replace("stored_filter_hides_deletion", "storage/reader/probe.go",
-		"probes[index].info.MaxDeletionIndex == 0", "true").
+	replace("stored_filter_hides_deletion", "storage/reader/probe.go", "p.info.MaxDeletionIndex == 0", "true").
 		withTest("storage/reader", "TestRunsThatLackKeyOrAccountAreSkippedUnparsed"),
 	replace("commit_keeps_heads", "storage/commit.go", "\tnext.DropHeads()\n", "").
 		withTest("storage", "TestWrongHeadsOfEarlierReleaseAreIgnoredAndRemoved"),
