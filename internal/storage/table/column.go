@@ -1,7 +1,9 @@
 package table
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -41,16 +43,20 @@ func appendColumn(dst []byte, numbers []uint64) []byte {
 	return dst
 }
 
-// readColumn returns a column of count numbers, which is unusable if d has failed.
-func readColumn(d *codec.Decoder, count int) column {
-	c := column{base: d.ReadUvarint(), bitCount: int(d.ReadUint8())}
+// columnDecoder decodes data, which is a key block.
+type columnDecoder struct {
+	codec.Decoder
+	data []byte
+}
+
+// read takes count numbers from d. c is unusable if d has failed.
+func (c *column) read(d *columnDecoder, count int) {
+	c.base, c.bitCount = d.ReadUvarint(), int(d.ReadUint8())
 	if c.bitCount > maxPackedBits && c.bitCount != 64 {
 		d.Fail()
 	}
-	rest := *d
-	c.packed = rest.ReadRest()
+	c.packed = d.data[len(d.data)-d.Len():]
 	d.ReadFixed((count*c.bitCount + 7) / 8)
-	return c
 }
 
 func (c *column) get(index int) uint64 {
@@ -73,26 +79,41 @@ func loadWord(data []byte, offset uint) uint64 {
 // bounds divides a sequence into consecutive parts: part i is [bounds[i], bounds[i+1]).
 type bounds []uint32
 
-// readBounds reads a column with the lengths of count parts, into the memory of reused.
-func readBounds(d *codec.Decoder, count int, reused bounds) bounds {
-	lengths := readColumn(d, count)
-	if d.Failed() {
-		return append(reused[:0], 0)
+// read takes a column with the lengths of count parts from d, into the memory of b. That is
+// unusable if d has failed.
+func (b *bounds) read(d *columnDecoder, count int) {
+	var lengths column
+	if lengths.read(d, count); d.Failed() {
+		return
 	}
-	result := slices.Grow(reused[:0], count+1)[:count+1]
-	var end, all uint64
-	packed, base, mask, bitCount := lengths.packed, lengths.base, lengths.getMask(), uint(lengths.bitCount)
-	for index := range result[:count] {
-		firstBit := uint(index) * bitCount
-		length := base + loadWord(packed, firstBit/8)>>(firstBit%8)&mask
-		result[index], end, all = uint32(end), end+length, all|length
-	}
-	// A sum of lengths that are each small cannot overflow.
-	if max(end, all) > maxBlockBytes {
+	*b = slices.Grow((*b)[:0], count+1)[:count+1]
+	if (*b)[0] = 0; lengths.storeSums((*b)[1:]) > maxBlockBytes {
 		d.Fail()
 	}
-	result[count] = uint32(end)
-	return result
+}
+
+// storeSums stores in each element the sum of the numbers through its index. It returns the last sum, or more than
+// maxBlockBytes if any number could be so large that a sum overflows.
+func (c *column) storeSums(dst []uint32) (sum uint64) {
+	const maxLengthBits, groupSize = 32, 4
+	if c.base>>maxLengthBits != 0 || c.bitCount > maxLengthBits {
+		return math.MaxUint64
+	}
+	packed, base, mask, bitCount, index := c.packed, c.base, c.getMask(), uint(c.bitCount), 0
+	for ; groupSize*bitCount <= maxPackedBits && index+groupSize <= len(dst); index += groupSize {
+		firstBit, group := uint(index)*bitCount, (*[groupSize]uint32)(dst[index:])
+		word, shift := loadWord(packed, firstBit/8)>>(firstBit%8), bitCount%16
+		first := sum + base + word&mask
+		second := first + base + word>>shift&mask
+		third := second + base + word>>(2*shift)&mask
+		sum = third + base + word>>(3*shift)&mask
+		group[0], group[1], group[2], group[3] = uint32(first), uint32(second), uint32(third), uint32(sum)
+	}
+	for ; index < len(dst); index++ {
+		sum += c.get(index)
+		dst[index] = uint32(sum)
+	}
+	return sum
 }
 
 func (b bounds) getTotal() int { return int(b[len(b)-1]) }
@@ -128,43 +149,69 @@ type nameList struct {
 	bounds bounds
 }
 
-// decode takes the suffixes of count names from the start of text, and returns the rest of text.
-func (l *nameList) decode(d *codec.Decoder, count int, text []byte) []byte {
-	sharedLengths := readColumn(d, count)
-	l.bounds = readBounds(d, count, l.bounds)
-	if d.Failed() {
-		return nil
-	}
-	data := slices.Grow(l.data[:0], l.bounds.getTotal()+shortCopyBytes)[:l.bounds.getTotal()+shortCopyBytes]
-	packed, base, mask := sharedLengths.packed, sharedLengths.base, sharedLengths.getMask()
-	previousStart, start, textStart := 0, 0, 0
-	for index, end := range l.bounds[1:] {
-		firstBit := uint(index * sharedLengths.bitCount)
-		sharedLength := base + loadWord(packed, firstBit/8)>>(firstBit%8)&mask
-		suffixLength := int(end) - start - int(sharedLength)
-		if sharedLength > uint64(start-previousStart) || uint(suffixLength) > uint(len(text)-textStart) {
-			d.Fail()
-			return nil
-		}
-		copyWithExcess(data[start:], data[previousStart:], int(sharedLength))
-		copyWithExcess(data[start+int(sharedLength):], text[textStart:], suffixLength)
-		previousStart, start, textStart = start, int(end), textStart+suffixLength
-	}
-	l.data = data[:start]
-	return text[textStart:]
+// readColumns reads the bounds of count names, and stores the lengths of their shared prefixes for decode.
+func (l *nameList) readColumns(d *columnDecoder, count int, sharedLengths *column) {
+	sharedLengths.read(d, count)
+	l.bounds.read(d, count)
 }
 
-// shortCopyBytes is copied without a call.
-const shortCopyBytes = 48
-
-// copyWithExcess copies count bytes. It may also overwrite the rest of the first shortCopyBytes of dst.
-func copyWithExcess(dst, source []byte, count int) {
-	if count <= shortCopyBytes && len(source) >= shortCopyBytes {
-		short := [shortCopyBytes]byte(source)
-		*(*[shortCopyBytes]byte)(dst) = short
-	} else {
-		copy(dst, source[:count])
+// decode takes the suffixes of the names from the start of text, and returns the rest of text.
+func (l *nameList) decode(sharedLengths *column, text []byte) (rest []byte, isValid bool) {
+	data := slices.Grow(l.data[:0], l.bounds.getTotal()+shortNameBytes)[:l.bounds.getTotal()+shortNameBytes]
+	packed, base, mask := sharedLengths.packed, sharedLengths.base, sharedLengths.getMask()
+	// These are the first shortPrefixBytes of the previous name. A wider load of it would wait for its separate stores.
+	var first, second, third uint64
+	previousLength, start, textStart := 0, 0, 0
+	for index, end := range l.bounds[1:] {
+		firstBit, length := uint(index*sharedLengths.bitCount), int(end)-start
+		sharedLength := int(base + loadWord(packed, firstBit/8)>>(firstBit%8)&mask)
+		if uint(sharedLength) > uint(min(previousLength, length)) || length-sharedLength > len(text)-textStart {
+			return nil, false
+		}
+		// The suffix is copied together with as many bytes before it as the prefix then replaces. The earlier suffixes
+		// have at least the length of the previous name.
+		name, source := (*[shortNameBytes]byte)(data[start:end+shortNameBytes]), text[textStart-sharedLength:]
+		if length <= shortNameBytes && len(source) >= shortNameBytes {
+			copyShortName(name, (*[shortNameBytes]byte)(source))
+		} else {
+			copy(data[start:end], source)
+		}
+		masks := (*[shortPrefixBytes]byte)(prefixMasks[shortPrefixBytes-min(sharedLength, shortPrefixBytes):])
+		first, second = blendWord(name[:], masks[:], first), blendWord(name[8:], masks[8:], second)
+		third = blendWord(name[16:], masks[16:], third)
+		if sharedLength > shortPrefixBytes {
+			copy(data[start+shortPrefixBytes:start+sharedLength], data[start-previousLength+shortPrefixBytes:])
+		}
+		previousLength, start, textStart = length, int(end), textStart+length-sharedLength
 	}
+	l.data = data[:start]
+	return text[textStart:], true
+}
+
+// A name of up to shortNameBytes that shares up to shortPrefixBytes takes no call and no branch on its length.
+const (
+	shortNameBytes   = 64
+	shortPrefixBytes = 24
+)
+
+// prefixMasks has shortPrefixBytes of ones, and then as many of zeros.
+var prefixMasks = [2 * shortPrefixBytes]byte(
+	append(bytes.Repeat([]byte{0xff}, shortPrefixBytes), make([]byte, shortPrefixBytes)...))
+
+// copyShortName avoids the call that an assignment of arrays makes if they could overlap.
+func copyShortName(dst, source *[shortNameBytes]byte) {
+	*(*[16]byte)(dst[0:]) = [16]byte(source[0:])
+	*(*[16]byte)(dst[16:]) = [16]byte(source[16:])
+	*(*[16]byte)(dst[32:]) = [16]byte(source[32:])
+	*(*[16]byte)(dst[48:]) = [16]byte(source[48:])
+}
+
+// blendWord replaces those of the first 8 bytes of dst that mask selects with the bytes of word, and returns all 8.
+func blendWord(dst, mask []byte, word uint64) uint64 {
+	blended := binary.LittleEndian.Uint64(dst)
+	blended ^= (blended ^ word) & binary.LittleEndian.Uint64(mask)
+	binary.LittleEndian.PutUint64(dst, blended)
+	return blended
 }
 
 func (l *nameList) get(index int) []byte {

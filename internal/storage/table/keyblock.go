@@ -106,33 +106,44 @@ var textBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // decode reuses the memory of b, and aliases stored. values is from the block's index entry.
 func (b *keyBlock) decode(stored []byte, values Location) error {
-	d := codec.NewDecoder(stored[:len(stored)-blockTrailerBytes])
+	data := stored[:len(stored)-blockTrailerBytes]
+	d := columnDecoder{codec.NewDecoder(data), data}
 	rowCount, groupCount, valueBlockCount := int(d.ReadUvarint()), int(d.ReadUvarint()), int(d.ReadUvarint())
 	if max(uint(rowCount), uint(groupCount), uint(valueBlockCount)) > maxBlockBytes/keyRowOverheadBytes {
 		return codec.ErrMalformed
 	}
-	b.epochs, b.indexes, b.states = readColumn(&d, rowCount), readColumn(&d, rowCount), readColumn(&d, rowCount)
-	b.rowValues, b.groupRows = readBounds(&d, rowCount, b.rowValues), readBounds(&d, groupCount, b.groupRows)
-	b.valueBlockRows = readBounds(&d, valueBlockCount, b.valueBlockRows)
-	b.valueBlocks = readBounds(&d, valueBlockCount, b.valueBlocks)
-	b.valueChecksums, b.valueOffset = readColumn(&d, valueBlockCount), values.Offset
-
-	// The text follows the two columns of each name list.
-	nameColumns := d
-	for _, count := range [...]int{groupCount, groupCount, groupCount, groupCount, rowCount, rowCount} {
-		readColumn(&d, count)
+	b.epochs.read(&d, rowCount)
+	b.indexes.read(&d, rowCount)
+	b.states.read(&d, rowCount)
+	b.rowValues.read(&d, rowCount)
+	b.groupRows.read(&d, groupCount)
+	b.valueBlockRows.read(&d, valueBlockCount)
+	b.valueBlocks.read(&d, valueBlockCount)
+	b.valueChecksums.read(&d, valueBlockCount)
+	b.valueOffset = values.Offset
+	var sharedLengths [3]column
+	lists := [...]*nameList{&b.accounts, &b.collections, &b.names}
+	for index, count := range [...]int{groupCount, groupCount, rowCount} {
+		lists[index].readColumns(&d, count, &sharedLengths[index])
 	}
+	if d.Failed() || b.groupRows.getTotal() != rowCount || b.valueBlockRows.getTotal() != rowCount ||
+		b.valueBlocks.getTotal() != values.StoredBytes {
+		return codec.ErrMalformed
+	}
+
 	buffer, _ := textBuffers.Get().(*[]byte)
 	defer textBuffers.Put(buffer)
 	text, err := decompress(d.ReadRest(), stored[len(stored)-blockTrailerBytes], 0, maxBlockBytes, buffer)
 	if err != nil {
 		return err
 	}
-	text = b.accounts.decode(&nameColumns, groupCount, text)
-	text = b.collections.decode(&nameColumns, groupCount, text)
-	text = b.names.decode(&nameColumns, rowCount, text)
-	if nameColumns.Failed() || len(text) > 0 || b.groupRows.getTotal() != rowCount ||
-		b.valueBlockRows.getTotal() != rowCount || b.valueBlocks.getTotal() != values.StoredBytes {
+	for index, list := range lists {
+		var isValid bool
+		if text, isValid = list.decode(&sharedLengths[index], text); !isValid {
+			return codec.ErrMalformed
+		}
+	}
+	if len(text) > 0 {
 		return codec.ErrMalformed
 	}
 	return nil
