@@ -324,7 +324,8 @@ func AppendRow(dst []byte, row *Row) []byte {
 	return codec.AppendBytes(appendNonzero(AppendPosition(dst, revision), row.ExpiresAtMs), row.Value)
 }
 
-func readRow(d *codec.Decoder, dst *Row) {
+// ReadRow is the inverse of AppendRow.
+func ReadRow(d *codec.Decoder, dst *Row) {
 	dst.Collection, dst.Key, dst.Revision = d.ReadBytes(), d.ReadBytes(), ReadPosition(d)
 	if dst.Revision.Index&rowHasExpiry != 0 {
 		dst.Revision.Index, dst.ExpiresAtMs = dst.Revision.Index&^rowHasExpiry, readNonzero(d)
@@ -349,7 +350,7 @@ func ParsePage(encoded []byte, scratch []Row) (Page, error) {
 	page := Page{Rows: scratch[:0], Revision: ReadPosition(&d), Snapshot: d.ReadUint64(), HasMore: d.ReadBool()}
 	for rows.Len() > 0 {
 		page.Rows = append(page.Rows, Row{})
-		readRow(&rows, &page.Rows[len(page.Rows)-1])
+		ReadRow(&rows, &page.Rows[len(page.Rows)-1])
 	}
 	return page, cmp.Or(d.Finish(), rows.Finish())
 }
