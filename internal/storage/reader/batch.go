@@ -1,10 +1,7 @@
 package reader
 
 import (
-	"math/bits"
 	"unsafe"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/prefetch"
@@ -56,15 +53,16 @@ func (b *Batch) AddQuery(v *View, query *record.Query) {
 		if l := b.addLookup(v, bounds.GetOrigin(query.Reverse), false); l != nil {
 			b.addSearches(v, &bounds.Start)
 			b.addSearches(v, &bounds.End)
-			l.mayHaveMergedRows = query.Reverse && l.needsTables
+			l.mayHaveMergedRows = query.Reverse
 		}
 	}
 }
 
 // AddKey adds the lookup of v.FindRecord or v.FindRecordRevision.
 func (b *Batch) AddKey(v *View, key *row.Key) {
-	if b.addLookup(v, key, true) != nil {
+	if l := b.addLookup(v, key, true); l != nil {
 		b.addSearches(v, key)
+		l.mayHaveMergedRows = true
 	}
 }
 
@@ -138,17 +136,13 @@ func (b *Batch) searchMemtables() {
 	}
 }
 
-func getMergedRowsKey(m *manifest.Manifest, account, collection []byte) cache.Key {
-	return cache.GetShardKey(m.Shard, xxhash.Sum64(account)^bits.RotateLeft64(xxhash.Sum64(collection), 32))
-}
-
 func (b *Batch) findMergedRows(s *Source) {
 	for index := range b.lookups {
 		l, key := &b.lookups[index], &b.targets[index].key
 		if l.needsTables {
 			prefetch.LoadSlice(l.view.Manifest.Runs, expectedRunCount*int(unsafe.Sizeof(manifest.Run{})))
 		}
-		if l.mayHaveMergedRows {
+		if l.mayHaveMergedRows = l.mayHaveMergedRows && l.needsTables; l.mayHaveMergedRows {
 			l.mergedKey = getMergedRowsKey(l.view.Manifest, key.Account, key.Collection)
 			s.cache.Prefetch(l.mergedKey)
 		}
@@ -167,10 +161,14 @@ func (b *Batch) findMergedRows(s *Source) {
 	}
 	for index := range b.lookups {
 		if l := &b.lookups[index]; l.merged != nil && l.merged.version == getManifestVersion(l.view.Manifest) {
-			const firstBytes = 256
-			l.needsTables = false
-			prefetch.LoadSlice(l.merged.rows, firstBytes)
-			prefetch.LoadBytes(l.merged.data, firstBytes)
+			l.merged.prefetch()
+		} else {
+			l.merged = nil
+		}
+	}
+	for index := range b.lookups {
+		if l, t := &b.lookups[index], &b.targets[index]; l.merged != nil {
+			l.needsTables = t.isKeyLookup && !l.merged.covers(t.key.Name)
 		}
 	}
 }

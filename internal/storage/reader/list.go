@@ -142,7 +142,9 @@ func (w *pageWriter) writeScan(layers []layer, bounds row.Range, isReverse bool)
 			w.Recorder.passRecord(&next.Key, w.gapCost, isReverse)
 			tombstoneCount, w.gapCost = 0, 0
 			c.expectedRowCount--
-			err = w.addRecord(next)
+			if err = w.addRecord(next); next == &memory.merged.current && err == nil && !w.hasMore {
+				err = w.addMergedRows(&memory.merged, memory.merger.PeekOther())
+			}
 		}
 	}
 	return nil, err

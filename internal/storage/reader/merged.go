@@ -3,8 +3,6 @@ package reader
 import (
 	"bytes"
 	"math/bits"
-	"sort"
-	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,8 +15,8 @@ import (
 
 // A first page with random keys takes a few records from every run, and so two blocks of each. For a collection that is
 // listed often, the memory cache therefore keeps the highest records of all runs together. That takes a fraction of the
-// blocks' memory, and a list then searches no table. Writes change nothing, since a list adds the memtables.
-// See journal/decisions/merged-rows.md.
+// blocks' memory, and a list then searches no table, nor does the lookup of a key in their range. Writes change
+// nothing, since each read adds the memtables. See journal/decisions/merged-rows.md.
 const (
 	// mergedRows have the records of a hot section, up to maxMergedBytes.
 	maxMergedBytes = 48 << 10
@@ -26,7 +24,7 @@ const (
 	recentListCount = 2048
 	// mergedAdmissionInterval has the purpose of blockAdmissionInterval.
 	mergedAdmissionInterval = 5
-	// One in mergedHitInterval lists reads the tables nevertheless, or the disk cache would take them for unread.
+	// One in mergedHitInterval reads uses the tables nevertheless, or the disk cache would take them for unread.
 	mergedHitInterval = 61
 )
 
@@ -41,87 +39,12 @@ func getManifestVersion(m *manifest.Manifest) manifestVersion {
 	return manifestVersion{m.Epoch, m.Sequence, m.Checkpoint.Position}
 }
 
-// mergedRows has the highest records that the tables of one manifest have of a collection. It is immutable.
-type mergedRows struct {
-	version             manifestVersion
-	account, collection []byte
-	// rows is in descending order. With isComplete, the tables have no other record of the collection.
-	rows       []mergedRow
-	isComplete bool
-	// data has the account, the collection, and each row's name and value.
-	data []byte
-}
-
-// mergedRow has its name in mergedRows.data from start to valueStart.
-type mergedRow struct {
-	revision               record.Position
-	expiresAtMs            int64
-	start, valueStart, end uint32
-}
-
-func (m *mergedRows) getName(index int) []byte {
-	return m.data[m.rows[index].start:m.rows[index].valueStart]
-}
-
-func (m *mergedRows) getSizeBytes() int64 {
-	return int64(cap(m.data) + cap(m.rows)*int(unsafe.Sizeof(mergedRow{})))
-}
-
-// split divides bounds, which are within the collection, into the keys that m covers and the lower ones.
-func (m *mergedRows) split(bounds row.Range) (covered, rest row.Range) {
-	covered, rest = bounds, bounds
-	switch {
-	case m.isComplete:
-		rest.End = rest.Start
-	case len(m.rows) == 0:
-		covered.Start = covered.End
-	default:
-		lowest := row.Key{Account: m.account, Collection: m.collection, Name: m.getName(len(m.rows) - 1)}
-		covered = bounds.Intersect(&row.Range{Start: lowest, End: bounds.End})
-		rest = bounds.Intersect(&row.Range{Start: bounds.Start, End: lowest})
-	}
-	return covered, rest
-}
-
-// countRowsFrom returns the number of rows whose name is at least name.
-func (m *mergedRows) countRowsFrom(name []byte) int {
-	if len(m.rows) == 0 || bytes.Compare(m.getName(0), name) < 0 {
-		return 0
-	}
-	return sort.Search(len(m.rows), func(index int) bool { return bytes.Compare(m.getName(index), name) < 0 })
-}
-
-// iterate returns the rows within bounds, which are within the collection, in descending order.
-func (m *mergedRows) iterate(bounds *row.Range) mergedIterator {
-	return mergedIterator{
-		merged: m, current: row.Row{Key: row.Key{Account: m.account, Collection: m.collection}},
-		indexes: row.Interval{Start: m.countRowsFrom(bounds.End.Name), End: m.countRowsFrom(bounds.Start.Name)},
-	}
-}
-
-type mergedIterator struct {
-	merged  *mergedRows
-	indexes row.Interval
-	current row.Row
-}
-
-func (i *mergedIterator) Next() (*row.Row, error) {
-	if i.indexes.IsEmpty() {
-		return nil, nil
-	}
-	next, data := &i.merged.rows[i.indexes.TakeNext(false)], i.merged.data
-	i.current.Name, i.current.Value = data[next.start:next.valueStart], data[next.valueStart:next.end]
-	i.current.Revision, i.current.ExpiresAtMs = next.revision, next.expiresAtMs
-	return &i.current, nil
-}
-
 // mergingState is the part of a loopState that decides about mergedRows and builds them.
 type mergingState struct {
 	// recentLists has hashes of collections, each at its remainder.
 	recentLists     [recentListCount]uint32
 	hits, admission sampler
-	rows            []mergedRow
-	data            []byte
+	rows            encodedRows
 }
 
 // admitCollection notes a list of the collection with hash, and reports whether that should get mergedRows.
@@ -132,49 +55,87 @@ func (m *mergingState) admitCollection(hash uint64, hasFreeMemory bool) bool {
 	return isRepeated && (hasFreeMemory || m.admission.selectOne(mergedAdmissionInterval))
 }
 
+func getMergedRowsKey(m *manifest.Manifest, account, collection []byte) cache.Key {
+	return cache.GetShardKey(m.Shard, xxhash.Sum64(account)^bits.RotateLeft64(xxhash.Sum64(collection), 32))
+}
+
+func (v *View) canUseMergedRows(s *Source) bool {
+	return !s.canBlock() && s.cache != nil && v.Manifest != nil && len(v.Manifest.Runs) > 0 && !v.hidesTables()
+}
+
+// isCurrent reports whether the rows are those of the collection in tables. It accepts a nil m.
+func (m *mergedRows) isCurrent(tables *manifest.Manifest, account, collection []byte) bool {
+	if m == nil {
+		return false
+	}
+	m.prefetch()
+	return m.version == getManifestVersion(tables) && bytes.Equal(m.account, account) &&
+		bytes.Equal(m.collection, collection)
+}
+
+// takeMergedHit reports whether a read that mergedRows can serve should use them.
+func (s *Source) takeMergedHit() bool {
+	if s.loop.merging.hits.selectOne(mergedHitInterval) {
+		return false
+	}
+	s.hitCounter.CountHits(1)
+	return true
+}
+
+// findMergedRow reads the tables' record of key into dst. isKnown is false if that takes a search of the tables.
+func (v *View) findMergedRow(s *Source, key *row.Key, dst *row.Row) (isFound, isKnown bool) {
+	if !v.canUseMergedRows(s) {
+		return false, false
+	}
+	found, _ := s.cache.Get(getMergedRowsKey(v.Manifest, key.Account, key.Collection)).(*mergedRows)
+	if !found.isCurrent(v.Manifest, key.Account, key.Collection) || !found.covers(key.Name) || !s.takeMergedHit() {
+		return false, false
+	}
+	count, isFound := found.countRowsFrom(key.Name)
+	if isFound {
+		found.readRow(count-1, dst)
+	}
+	return isFound, true
+}
+
 // findMergedRows returns those of a QueryRecords, or nil. A first page builds them if its collection has had any, or
 // was listed a short time ago.
 func (v *View) findMergedRows(s *Source, query *record.Query) *mergedRows {
-	m := v.Manifest
-	if !query.Reverse || s.canBlock() || s.cache == nil || m == nil || len(m.Runs) == 0 || v.hidesTables() {
+	if !query.Reverse || !v.canUseMergedRows(s) {
 		return nil
 	}
-	hash := xxhash.Sum64(query.Account) ^ bits.RotateLeft64(xxhash.Sum64(query.Collection), 32)
-	key, state := cache.GetShardKey(m.Shard, hash), &s.loop.merging
+	key := getMergedRowsKey(v.Manifest, query.Account, query.Collection)
 	found, isPresent := s.cache.Get(key).(*mergedRows)
-	if isPresent && found.version == getManifestVersion(m) && bytes.Equal(found.account, query.Account) &&
-		bytes.Equal(found.collection, query.Collection) {
-		if state.hits.selectOne(mergedHitInterval) {
+	if found.isCurrent(v.Manifest, query.Account, query.Collection) {
+		if !s.takeMergedHit() {
 			return nil
 		}
-		s.hitCounter.CountHits(1)
 		return found
 	}
 	isFirstPage := len(query.Key)+len(query.Start)+len(query.End) == 0
-	if query.KeysOnly || !isFirstPage || !isPresent && !state.admitCollection(hash, s.cache.HasFreeMemory()) {
+	if query.KeysOnly || !isFirstPage ||
+		!isPresent && !s.loop.merging.admitCollection(uint64(key.Offset), s.cache.HasFreeMemory()) {
 		return nil
 	}
-	built := s.mergeRows(m, query.Account, query.Collection)
+	built := s.mergeRows(v.Manifest, query.Account, query.Collection)
 	s.cache.TryReplace(key, built, built.getSizeBytes())
 	return built
 }
 
 // mergeRows ends at whatever the caches lack or would take long, and leaves that and any failure to the list itself.
 func (s *Source) mergeRows(m *manifest.Manifest, account, collection []byte) *mergedRows {
-	state, remainingBytes := &s.loop.merging, s.loop.remainingBytes
-	state.rows, state.data = state.rows[:0], append(append(state.data[:0], account...), collection...)
-	isComplete := state.appendRows(s, &View{Manifest: m}, getCollectionRange(account, collection))
+	rows, remainingBytes := &s.loop.merging.rows, s.loop.remainingBytes
+	rows.reset()
+	isComplete := rows.addHighest(s, &View{Manifest: m}, getCollectionRange(account, collection))
 	// An attempt that has used up the allowance must not send the list to a task.
 	s.loop.remainingBytes = remainingBytes
-	data := bytes.Clone(state.data)
-	return &mergedRows{
-		version: getManifestVersion(m), rows: append([]mergedRow(nil), state.rows...), isComplete: isComplete,
-		account: data[:len(account)], collection: data[len(account):][:len(collection)], data: data,
-	}
+	built := newMergedRows(getManifestVersion(m), account, collection, rows)
+	built.isComplete = isComplete
+	return built
 }
 
-// appendRows appends the highest records of tables within bounds, and reports whether those are all.
-func (m *mergingState) appendRows(s *Source, tables *View, bounds row.Range) (isComplete bool) {
+// addHighest appends the highest records of tables within bounds, and reports whether those are all.
+func (e *encodedRows) addHighest(s *Source, tables *View, bounds row.Range) (isComplete bool) {
 	layers, err := tables.appendLayers(nil, s, &bounds.End)
 	if err != nil {
 		return false
@@ -184,7 +145,7 @@ func (m *mergingState) appendRows(s *Source, tables *View, bounds row.Range) (is
 		defersValues: true,
 	}
 	rows, skippedCount := c.open(nil), 0
-	for len(m.rows) < table.MaxHotRecordCount && skippedCount < minEmptyRangeRowCount {
+	for e.getCount() < table.MaxHotRecordCount && skippedCount < minEmptyRangeRowCount {
 		next, err := rows.Next()
 		switch {
 		case next == nil:
@@ -192,13 +153,10 @@ func (m *mergingState) appendRows(s *Source, tables *View, bounds row.Range) (is
 		case next.IsTombstone:
 			skippedCount++
 			continue
-		case next.Loader.LoadValue() != nil || len(m.data)+len(next.Name)+len(next.Value) > maxMergedBytes:
+		case next.Loader.LoadValue() != nil || len(e.page)+len(next.Name)+len(next.Value) > maxMergedBytes:
 			return false
 		}
-		start := uint32(len(m.data))
-		m.data = append(append(m.data, next.Name...), next.Value...)
-		m.rows = append(m.rows,
-			mergedRow{next.Revision, next.ExpiresAtMs, start, start + uint32(len(next.Name)), uint32(len(m.data))})
+		e.add(next)
 	}
 	return false
 }

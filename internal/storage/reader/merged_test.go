@@ -50,27 +50,35 @@ func TestRepeatedListsEqualThoseOfTables(t *testing.T) {
 				s.checkpoint()
 				s.manifest.Sequence++
 			}
-			for range 40 {
+			for range 80 {
 				query := record.Query{
 					Kind: record.QueryRecords, Account: []byte("a"), Collection: drawName("c", 2), Reverse: true,
 					Key: drawBound(), Start: drawBound(), End: drawBound(), Limit: 1 + s.random.IntN(130),
 					KeysOnly: s.random.IntN(8) == 0,
 				}
-				expected, err := s.appendPage(s.newSource(c),
+				if s.random.IntN(2) == 0 {
+					query = record.Query{
+						Kind: record.QueryRecord, Account: query.Account, Collection: query.Collection,
+						Key: drawName("k", keyCount+1), KeysOnly: query.KeysOnly,
+					}
+				}
+				expected, expectedErr := s.appendPage(s.newSource(c),
 					reader.Request{Query: &query, Recorder: new(reader.EmptyRangeRecorder)})
-				s.check(err)
+				if !errors.Is(expectedErr, &record.Error{Code: record.CodeNotFound}) {
+					s.check(expectedErr)
+				}
 				actual, err := s.appendPage(source.Begin(), reader.Request{Query: &query})
 				if errors.Is(err, reader.ErrWouldBlock) || errors.Is(err, reader.ErrUnknownEmptyRange) {
 					continue
 				}
-				if comparedCount++; err != nil || !bytes.Equal(actual, expected) {
+				if comparedCount++; !errors.Is(err, expectedErr) || !bytes.Equal(actual, expected) {
 					t.Fatalf("with seed %d, %+v differs from the tables, with the error %v", seed, query, err)
 				}
 			}
 		}
 	}
-	if comparedCount < 7000 {
-		t.Errorf("only %d lists finished on the loop", comparedCount)
+	if comparedCount < 14000 {
+		t.Errorf("only %d reads finished on the loop", comparedCount)
 	}
 }
 
@@ -98,5 +106,45 @@ func TestRepeatedListReadsNoBlock(t *testing.T) {
 	if lookupCounts[0] < 20 || lookupCounts[2] != 1 {
 		t.Errorf("the lists made %v lookups in the cache, expected at least 20 in the first and 1 in the last",
 			lookupCounts)
+	}
+	get := record.Query{Kind: record.QueryRecord, Account: query.Account, Collection: query.Collection}
+	get.Key = s.read(c, query).Rows[0].Key
+	before := c.GetStats().MemoryHits
+	_, err := s.appendPage(source.Begin(), reader.Request{Query: &get})
+	if lookupCount := c.GetStats().MemoryHits - before; err != nil || lookupCount != 1 {
+		t.Errorf("a get of a listed record made %d lookups with the error %v, expected 1", lookupCount, err)
+	}
+}
+
+func TestMergedRowsRespectExpiry(t *testing.T) {
+	const expiryMs = 5000
+	s := newShard(t, 1, 400, 1024)
+	for index := range 20 {
+		operation := record.Operation{Collection: []byte("c"), Key: fmt.Appendf(nil, "%02d", index)}
+		if index == 10 {
+			operation.ExpiresAtMs = expiryMs
+		}
+		s.write("a", operation)
+	}
+	s.checkpoint()
+	c := newMemoryCache(s)
+	source := reader.NewCachedSource(c)
+	list := record.Query{
+		Kind: record.QueryRecords, Account: []byte("a"), Collection: []byte("c"), Reverse: true, Limit: 50,
+	}
+	get := record.Query{Kind: record.QueryRecord, Account: list.Account, Collection: list.Collection, Key: []byte("10")}
+	for index := range 16 {
+		query := [...]record.Query{list, get}[index%2]
+		query.AcceptsExpiry = index%4 < 2
+		expected, err := s.appendPage(s.newSource(c), reader.Request{Query: &query})
+		s.check(err)
+		actual, err := s.appendPage(source.Begin(), reader.Request{Query: &query})
+		if err != nil || !bytes.Equal(actual, expected) {
+			t.Fatalf("%+v differs from the tables, with the error %v", query, err)
+		}
+		query.NowMs = expiryMs
+		if _, err := s.appendPage(source.Begin(), reader.Request{Query: &query}); err == nil {
+			t.Fatalf("%+v succeeds although its record has expired", query)
+		}
 	}
 }

@@ -91,15 +91,22 @@ func (w *pageWriter) countWork(rowCount int) error {
 
 func (w *pageWriter) isLate() bool { return w.IsLate != nil && w.IsLate.Load() }
 
+// getRowBytes returns what next counts against record.MaxPageBytes.
+func getRowBytes(next *record.Row) int { return len(next.Collection) + len(next.Key) + len(next.Value) }
+
+func (w *pageWriter) hasCapacity(addedBytes int) bool {
+	return !w.HasFixedBuffer || len(w.data)+addedBytes+maxRowOverheadBytes <= cap(w.data)
+}
+
 // add appends next, or sets hasMore if the page is full.
 func (w *pageWriter) add(next *record.Row) error {
-	rowBytes := len(next.Collection) + len(next.Key) + len(next.Value)
+	rowBytes := getRowBytes(next)
 	w.sizeBytes += rowBytes
 	w.hasMore = w.rowCount == w.limit || w.rowCount > 0 && w.sizeBytes > record.MaxPageBytes
 	if w.hasMore {
 		return nil
 	}
-	if w.HasFixedBuffer && len(w.data)+rowBytes+maxRowOverheadBytes > cap(w.data) {
+	if !w.hasCapacity(rowBytes) {
 		return ErrBufferTooSmall
 	}
 	if err := w.countWork(rowBytes / bytesPerRow); err != nil {

@@ -63,13 +63,13 @@ func (c *scan) open(memtables []memtable.Account) row.Iterator {
 func (c *scan) openIn(m *scanMemory, memtables []memtable.Account) row.Iterator {
 	m.inputs = slices.Grow(m.inputs[:0], len(memtables)+len(c.layers))
 	m.memtables = slices.Grow(m.memtables[:0], len(memtables))[:len(memtables)]
+	if c.merged != nil {
+		m.merged.start(c.merged, &c.bounds)
+		m.inputs = append(m.inputs, &m.merged)
+	}
 	// The newest part tends to fill the page. The last expected row only shows that there are more.
 	for index, expectedCount := 0, c.expectedRowCount-1; index < len(memtables); index, expectedCount = index+1, 0 {
 		m.inputs = append(m.inputs, m.memtables[index].Start(&memtables[index], &c.bounds, c.isReverse, expectedCount))
-	}
-	if c.merged != nil {
-		m.merged = c.merged.iterate(&c.bounds)
-		m.inputs = append(m.inputs, &m.merged)
 	}
 	iterators := c.source.iterators.allocate(len(c.layers))
 	for index := range iterators {

@@ -172,7 +172,11 @@ func (f valueFilter) selects(next *row.Row) bool {
 func (v *View) findRecord(s *Source, key *row.Key, values valueFilter) (found row.Row, err error) {
 	s.limitParallelBytes()
 	isFound := v.findMemtableRow(key, &found)
-	if !isFound {
+	isKnown := isFound
+	if !isKnown && values.skipped == nil {
+		isFound, isKnown = v.findMergedRow(s, key, &found)
+	}
+	if !isKnown {
 		isFound, err = v.findStoredRow(s, key, values, &found)
 	}
 	if !isFound || found.IsTombstone {

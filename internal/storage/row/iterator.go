@@ -102,6 +102,18 @@ func (m *Merger) Next() (*Row, error) {
 	return newest, nil
 }
 
+// PeekOther returns the next row of all inputs but that of the last row, or nil. The caller may take the rows that
+// precede it from that input itself.
+func (m *Merger) PeekOther() *Row {
+	switch {
+	case len(m.heap) < 2:
+		return nil
+	case len(m.heap) > 2 && m.isBefore(2, 1):
+		return m.heap[2].row
+	}
+	return m.heap[1].row
+}
+
 func (m *Merger) start() error {
 	for _, input := range m.unstarted {
 		first, err := input.Next()

@@ -17,10 +17,16 @@ var batchMutations = []mutation{
 	replace("batched_list_ignores_tombstone_count", "storage/memtable/account.go", "+a.tombstoneCount", "").
 		withTest("storage", "TestDetachedReadsOfManyRowsEqualThoseOfTheLoop"),
 	replace("merged_rows_outlast_checkpoint", "storage/reader/merged.go",
-		"found.version == getManifestVersion(m) && ", "").
+		"m.version == getManifestVersion(tables) && ", "").
 		withTest("storage/reader", "TestRepeatedListsEqualThoseOfTables"),
-	replace("merged_rows_outlast_account", "storage/reader/merged.go", " || v.hidesTables()", "").
+	replace("merged_rows_outlast_account", "storage/reader/merged.go", " && !v.hidesTables()", "").
 		withTest("storage/reader", "TestRepeatedListsEqualThoseOfTables"),
+	replace("merged_rows_deny_lower_key", "storage/reader/merged.go", " || !found.covers(key.Name)", "").
+		withTest("storage/reader", "TestRepeatedListsEqualThoseOfTables"),
+	replace("merged_rows_pass_newer_row", "storage/reader/mergedrows.go", "if other != nil {", "if false {").
+		withTest("storage/reader", "TestRepeatedListsEqualThoseOfTables"),
+	replace("merged_rows_ignore_expiry", "storage/reader/mergedrows.go", " || m.hasExpiry", "").
+		withTest("storage/reader", "TestMergedRowsRespectExpiry"),
 	replace("batched_condition_outlasts_checkpoint", "storage/evaluation/evaluate.go",
 		"lookup.coveredIndex != e.store", "!lookup.lacksRequest && lookup.coveredIndex != e.store").
 		withTest("storage", "TestDetachedConditionSeesWritesDuringItsLookup"),
