@@ -79,7 +79,8 @@ func (s Stream) openForRequest(ctx context.Context, request *Request) (layout, e
 		} else if request.IgnoresLaterSegments {
 			findEnd = nil
 		}
-		if err := s.readEnd(ctx, &found, findEnd); !errors.Is(err, errCollected) {
+		err := s.readEnd(ctx, &found, findEnd)
+		if !errors.Is(err, errCollected) && !errors.Is(err, errListingOutdated) {
 			return found, err
 		}
 	}

@@ -36,6 +36,12 @@ func (s Stream) getHeaderReadBytes() int64 {
 // in a relocated log or a checkpoint, which is why a recovery reads the manifest after the streams.
 var errCollected = errors.New("object is below the stream's lower bound")
 
+// Beyond maxPassedSlotCount segments after a listing, a read lists the stream again. Their GETs are serial, and a
+// writer that still runs can add segments as fast.
+const maxPassedSlotCount = 4
+
+var errListingOutdated = errors.New("the stream has many segments beyond its listing")
+
 // layout is the prefix of a stream that was written without a gap: segments in [bound.sequence, end).
 type layout struct {
 	bound lowerBound
@@ -279,7 +285,7 @@ func (s Stream) findFreeSlot(ctx context.Context, found *layout) error {
 }
 
 func (s Stream) passStoredSlots(ctx context.Context, found *layout) error {
-	for {
+	for range maxPassedSlotCount {
 		object, err := s.Client.Get(ctx, getSlotKey(s.ID, found.end), bucket.Range{})
 		switch {
 		case errors.Is(err, bucket.ErrNotFound):
@@ -291,6 +297,7 @@ func (s Stream) passStoredSlots(ctx context.Context, found *layout) error {
 		}
 		found.addSegment(int64(len(object.Data)))
 	}
+	return errListingOutdated
 }
 
 // checkUncollected returns errCollected if the stored bound is above sequence.

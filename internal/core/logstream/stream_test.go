@@ -122,6 +122,29 @@ func TestPreviewDoesNotEndAtCollectedSlot(t *testing.T) {
 	}
 }
 
+func TestReadFromListingDoesNotFollowRunningWriter(t *testing.T) {
+	const maxRequestCount = 50
+	f, requestCount := newFixture(t), 0
+	f.flush(0)
+	listing, err := f.reader.List(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.flushAllShards(8)
+	flushedCount := int(f.flushed[0])
+	f.readerStore.beforeRequest = func(_, _ string) {
+		if requestCount++; requestCount <= maxRequestCount {
+			f.flush(0)
+		}
+	}
+	request := &Request{Listing: listing, Shards: []record.ShardID{0}, Window: &Window{}}
+	contents, err := f.reader.Read(t.Context(), request)
+	if count := len(listIndexes(contents, 0)); err != nil || count < flushedCount || requestCount > maxRequestCount {
+		t.Errorf("got %d entries and %v after %d requests, expected at least %d after at most %d",
+			count, err, requestCount, flushedCount, maxRequestCount)
+	}
+}
+
 // The writer submits, stores out of order, trims and expires segments between any two requests of the reader.
 func TestReadReturnsEveryFlushedEntryUnderRaces(t *testing.T) {
 	for seed := range uint64(1000) {
