@@ -64,7 +64,8 @@ func (o *owner) describe(report *nodereport.Shard, entry *clustermap.Shard) bool
 			report.ReadyLearners = append(report.ReadyLearners, r.channel.Incarnation)
 		}
 	}
-	return report.DurableEpoch != 0 || report.CheckpointEpoch != 0 || report.IsRecovering ||
+	// Until the map shows the epoch as durable, the controller takes a shard without a report for recovering.
+	return entry.DurableEpoch < report.Epoch || report.CheckpointEpoch != 0 || report.IsRecovering ||
 		report.HasLaggingFollower || report.HasFollowerGap() || report.ReadyLearners != nil
 }
 

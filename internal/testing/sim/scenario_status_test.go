@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/health"
 	"github.com/wuhollow/qshard/internal/core/logstream"
@@ -106,6 +107,31 @@ func TestScenarioStatusClearsAfterSlowFlush(t *testing.T) {
 	rule.Remove()
 	c.RunFor(latency)
 	requireHealthySoon(t, c)
+}
+
+// A forced switchover requires that the source's shards serve, although its bucket takes no flush.
+func TestScenarioShardServesBeforeItsEpochIsFlushed(t *testing.T) {
+	c := startCluster(t, NewSettings(6))
+	requirePut(t, c, "key", "value")
+	c.RunFor(2 * time.Second)
+	c.InterceptRequests(func(request *BucketRequest) Action {
+		if request.Priority == bucket.PriorityFlush {
+			return Hold
+		}
+		return Pass
+	})
+	previous := c.GetOwner(0)
+	c.Drain(previous.Node)
+	if !c.RunUntil(FailoverDeadline, func() bool { return c.GetOwner(0) != previous }) {
+		t.Fatalf("the shard has not moved: %v", c.Err())
+	}
+	c.RunFor(time.Second)
+	if shard := &c.GetMap().Shards[0]; shard.DurableEpoch == shard.Current().Epoch {
+		t.Fatalf("epoch %d is durable without a flush", shard.DurableEpoch)
+	}
+	if shards := c.GetStatus().Shards; shards.Serving != shards.Total {
+		t.Errorf("status has the shards %+v, expected that all serve", shards)
+	}
 }
 
 func TestScenarioStatusClearsAfterFailedTrim(t *testing.T) {
