@@ -23,6 +23,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/table"
 	"github.com/wuhollow/qshard/internal/task"
+	"github.com/wuhollow/qshard/internal/testing/dataset"
 )
 
 const benchmarkValueBytes = 1000
@@ -33,6 +34,8 @@ type workload struct {
 	accountCount float64
 	sequence     uint64
 	isText       bool
+	// isSocial selects the records of package dataset, and uniformly drawn accounts.
+	isSocial bool
 }
 
 func newWorkload(accountCount float64) *workload {
@@ -41,6 +44,9 @@ func newWorkload(accountCount float64) *workload {
 
 // selectAccount inverts the continuous approximation of the distribution.
 func (w *workload) selectAccount() []byte {
+	if w.isSocial {
+		return []byte((&dataset.Account{Index: w.random.Uint32N(uint32(w.accountCount))}).GetName())
+	}
 	const exponent = 1 - 0.99
 	rank := uint64(math.Pow(1+w.random.Float64()*(math.Pow(w.accountCount, exponent)-1), 1/exponent))
 	return fmt.Appendf(nil, "did:plc:%016x%08x", rank*0x9e3779b97f4a7c15, uint32(rank))
@@ -48,6 +54,15 @@ func (w *workload) selectAccount() []byte {
 
 func (w *workload) generateWrite(tb testing.TB, account []byte, timeMs int64) *record.Write {
 	w.sequence++
+	if w.isSocial {
+		owner := dataset.Shape{Accounts: dataset.Accounts{Records: 1}}.GetAccount(uint32(w.sequence))
+		c := owner.GetCollection(dataset.DrawKind(w.random))
+		key := c.NewKey(time.UnixMicro(dataset.EndUs + int64(w.sequence)*1009))
+		return encodeWrite(tb, record.WriteHeader{ID: newRequestID(timeMs, w.random), Account: account},
+			record.Operation{
+				Collection: []byte(c.Kind.String()), Key: c.AppendKey(nil, key), Value: c.AppendValue(nil, key),
+			})
+	}
 	value := generateBytes(w.random, benchmarkValueBytes)
 	if w.isText {
 		for offset := 0; offset < len(value); {
@@ -204,12 +219,15 @@ func (s sliceStore) Get(ctx context.Context, key string, byteRange bucket.Range)
 // their request IDs, and of a merge of four such runs.
 func BenchmarkRewrite(b *testing.B) {
 	const recordCount, runCount, tableBytes = 7000, 4, 20 << 20
-	for _, values := range []string{"random", "text"} {
+	for _, values := range []string{"random", "text", "social"} {
 		w, objects := newWorkload(10_000), sliceStore{objects: map[string][]byte{}}
-		w.isText = values == "text"
+		if w.isText, w.isSocial = values == "text", values == "social"; w.isSocial {
+			w.accountCount = 700
+		}
 		client := bucket.Client{Store: objects, Runtime: task.Goroutines{}}
 		runStep := func(step *compaction.Step, number int) (*table.Builder, *table.Info, []byte) {
 			builder := table.NewBuilder(table.ID{Number: uint64(number)}, 32<<10, step.InputBytes)
+			builder.SetVersion(table.Version4)
 			fetchErr := step.Fetch(reader.NewSource(b.Context(), client, nil, nil))
 			_, mergeErr := step.Merge(builder)
 			err := errors.Join(fetchErr, mergeErr)

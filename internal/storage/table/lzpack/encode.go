@@ -3,6 +3,7 @@ package lzpack
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sync"
 )
 
@@ -11,9 +12,11 @@ const (
 	// A match must save more than its header, its distance, and the padding of the literals before it.
 	minMatchLength, minRepeatedMatchLength = 8, 4
 	// The search skips one more byte after each 1<<skipShift without a match.
-	skipShift = 6
+	skipShift = 5
 	// minPackedCount is the number of literals for which it pays to end raw ones.
 	minPackedCount = 8
+	// groupBytes literals pack into whole bytes, whatever their width.
+	groupBytes = 8
 )
 
 // Encode appends the encoding of content, which must have at most MaxContentBytes.
@@ -29,35 +32,55 @@ func Encode(dst, content []byte) []byte {
 	return append(append(append(dst, e.literals...), e.distances...), e.headers...)
 }
 
+// hashTable has the last position of each hash of minMatchLength bytes.
+type hashTable [1 << hashBits]uint16
+
+// findCandidate returns the first position from start on that repeats the bytes at distance before it, or those at
+// source. It returns a negative position at the end of content. It takes half of the time of Encode, so it has only
+// what fits the processor's registers.
+//
+//go:noinline
+func (t *hashTable) findCandidate(content []byte, start, distance int) (position, source int) {
+	content = slices.Clip(content)
+	for position = start; position >= 0 && position <= len(content)-minMatchLength; {
+		word := binary.LittleEndian.Uint64(content[position : position+8])
+		slot := &t[word*oddMultiplier>>(64-hashBits)]
+		source, *slot = int(*slot), uint16(position)
+		if binary.LittleEndian.Uint64(content[source:source+8]) == word ||
+			binary.LittleEndian.Uint32(content[position-distance:position-distance+4]) == uint32(word) {
+			return position, source
+		}
+		position += 1 + (position-start)>>skipShift
+	}
+	return -1, 0
+}
+
 // appendContent takes each match that it finds, without looking for a better one at the next position.
 func (e *encoder) appendContent(content []byte) {
-	// positions has the last position of each hash of minMatchLength bytes.
-	positions := make([]uint16, 1<<hashBits)
+	var positions hashTable
 	literalStart := 0
-	for position := 0; position+minMatchLength <= len(content); {
-		word := binary.LittleEndian.Uint64(content[position:])
-		hash := word * oddMultiplier >> (64 - hashBits)
-		source := int(positions[hash])
-		positions[hash] = uint16(position)
-		repeated := position - e.distance
-		isRepeated := e.distance > 0 && binary.LittleEndian.Uint32(content[repeated:]) == uint32(word)
-		isNew := source < position && binary.LittleEndian.Uint64(content[source:]) == word
-		if !isRepeated && !isNew {
-			position += 1 + (position-literalStart)>>skipShift
-			continue
+	for {
+		// The first byte has no match. Until there is a distance, that of 1 finds a run of equal bytes.
+		distance := max(e.distance, 1)
+		position, source := positions.findCandidate(content, max(literalStart, 1), distance)
+		if position < 0 {
+			break
 		}
+		word := binary.LittleEndian.Uint64(content[position:])
+		isRepeated := binary.LittleEndian.Uint32(content[position-distance:]) == uint32(word)
+		isNew := binary.LittleEndian.Uint64(content[source:]) == word
 		var best match
 		if isRepeated {
-			best = extendMatch(content, literalStart, position, e.distance)
+			best = extendMatch(content, literalStart, position, distance)
 		}
-		if isNew && position-source != e.distance {
+		if isNew && position-source != distance {
 			other := extendMatch(content, literalStart, position, position-source)
 			if !isRepeated || other.getLength() > best.getLength()+minMatchLength-minRepeatedMatchLength {
 				best = other
 			}
 		}
 		e.appendMatch(content[literalStart:best.start], best)
-		literalStart, position = best.end, best.end
+		literalStart = best.end
 	}
 	e.appendMatch(content[literalStart:], match{distance: e.distance})
 }
@@ -126,16 +149,33 @@ func (e *encoder) appendSequence(alphabetNumber int, literals []byte, matchLengt
 	}
 }
 
+// appendPacked reads whole groups, which may extend into the capacity of literals, to mispredict fewer branches.
 func (a *alphabet) appendPacked(dst, literals []byte) []byte {
-	for len(literals) > 0 {
-		group, word := literals[:min(len(literals), 8)], uint64(0)
-		for index := len(group) - 1; index >= 0; index-- {
-			word = word<<(a.width%8) | uint64(a.indexes[group[index]])
+	end, width := len(dst)+a.countPackedBytes(len(literals)), a.width%8
+	for start := 0; start < len(literals); start += groupBytes {
+		var padded [groupBytes]byte
+		g := &padded
+		if start+groupBytes <= cap(literals) {
+			g = (*[groupBytes]byte)(literals[start : start+groupBytes])
+		} else {
+			copy(padded[:], literals[start:])
 		}
-		dst = binary.LittleEndian.AppendUint64(dst, word)[:len(dst)+a.countPackedBytes(len(group))]
-		literals = literals[len(group):]
+		low := a.packPair(g[0], g[1], width) | a.packPair(g[2], g[3], width)<<(2*width)
+		high := a.packPair(g[4], g[5], width) | a.packPair(g[6], g[7], width)<<(2*width)
+		mask := uint64(1)<<(uint(min(len(literals)-start, groupBytes))*width%64) - 1
+		dst = binary.LittleEndian.AppendUint64(dst, (low|high<<(4*width))&mask)[:len(dst)+int(width)]
 	}
-	return dst
+	return dst[:end]
+}
+
+func (a *alphabet) packPair(first, second byte, width uint) uint64 {
+	return uint64(a.indexes[first]) | uint64(a.indexes[second])<<(width%8)
+}
+
+// intersectSets returns the alphabets that contain all of a group.
+func intersectSets(g *[groupBytes]byte) uint8 {
+	sets := &alphabetSets
+	return sets[g[0]] & sets[g[1]] & sets[g[2]] & sets[g[3]] & sets[g[4]] & sets[g[5]] & sets[g[6]] & sets[g[7]]
 }
 
 // selectAlphabet returns an alphabet for the first count of literals. It takes a wider one for more of them as long
@@ -155,7 +195,14 @@ func selectAlphabet(literals []byte) (number, count int) {
 		if wider == rawAlphabet {
 			return rawAlphabet, count + countRawLiterals(literals[count:])
 		}
-		for number = wider; count < len(literals) && alphabetSets[literals[count]]>>(number%8)&1 != 0; count++ {
+		for number = wider; count+groupBytes <= len(literals); count += groupBytes {
+			common := set & intersectSets((*[groupBytes]byte)(literals[count:]))
+			if common>>(number%8)&1 == 0 {
+				break
+			}
+			set = common
+		}
+		for ; count < len(literals) && alphabetSets[literals[count]]>>(number%8)&1 != 0; count++ {
 			set &= alphabetSets[literals[count]]
 		}
 	}
