@@ -15,6 +15,10 @@ const (
 	// stallTimeout is how long a checkpoint may wait for its entries to become durable before its
 	// memory no longer counts as about to be freed.
 	stallTimeout = 5 * time.Second
+	// minReserveDivisor of the limit is the reserve at a low rate.
+	minReserveDivisor = 8
+	// spareDivisor of the limit is about what the writes of any account may take beyond it.
+	spareDivisor = 4
 )
 
 // pressure predicts how much memory is written while a checkpoint runs.
@@ -45,10 +49,19 @@ func (p *pressure) observeCheckpoint(duration time.Duration) {
 	p.checkpointDuration = max(minCheckpointDuration, duration, p.checkpointDuration-p.checkpointDuration/16)
 }
 
+// getRunningBytes returns the writes of one checkpoint's duration.
+func (p *pressure) getRunningBytes() int64 {
+	return int64(p.bytesPerSecond * p.checkpointDuration.Seconds())
+}
+
 // getReserveBytes returns the memory to keep free: twice the writes of one checkpoint's duration,
-// and enough for a burst when the rate has been low.
-func (p *pressure) getReserveBytes(limitBytes int64) int64 {
-	return min(max(int64(2*p.bytesPerSecond*p.checkpointDuration.Seconds()), limitBytes/8), limitBytes/4*3)
+// and enough for a burst when the rate has been low. Only late checkpoints use the second half, so the unused memory
+// of other reservations can stand for it.
+func (e *Engine) getReserveBytes() int64 {
+	limitBytes, runningBytes := e.config.MemtableLimitBytes, e.pressure.getRunningBytes()
+	reserveBytes := min(2*runningBytes, limitBytes/4*3)
+	reserveBytes -= min(e.cacheLoan.offeredBytes, limitBytes/spareDivisor, max(reserveBytes-runningBytes, 0))
+	return max(reserveBytes, limitBytes/minReserveDivisor)
 }
 
 // reclaimMemory schedules checkpoints until the memory that none will free leaves the reserve, and
@@ -58,7 +71,7 @@ func (p *pressure) getReserveBytes(limitBytes int64) int64 {
 // frequency proportional to the square root of r, which minimises the PUTs for a given memory.
 func (e *Engine) reclaimMemory(now time.Duration) {
 	limitBytes := e.config.MemtableLimitBytes
-	excessBytes := e.getUsedBytes() - (limitBytes - e.pressure.getReserveBytes(limitBytes))
+	excessBytes := e.getUsedBytes() - (limitBytes - e.getReserveBytes())
 	// When request IDs fill the memory, ever smaller checkpoints would cost PUTs and free nothing.
 	logBytes := e.memtableBytes - e.countCorruptBytes()
 	excessBytes = max(min(excessBytes, logBytes-limitBytes/16), logBytes-e.config.MaxLogBytes)
