@@ -40,6 +40,8 @@ type compactionState struct {
 	// the last review.
 	needsReview     bool
 	reviewedVersion clusterversion.Version
+	// needsReadReview is needsReview for the merges that reads repay.
+	needsReadReview bool
 
 	needsFullMerge, isEstimating bool
 	isDroppingHeads              bool
@@ -63,7 +65,7 @@ type estimateInput struct {
 func (s *Shard) noteTablesChanged() {
 	state := &s.compactions
 	s.observeRewrittenIndex()
-	state.needsReview, state.maxRequestTimeMs = true, 0
+	state.needsReview, state.needsReadReview, state.maxRequestTimeMs = true, true, 0
 	state.history.sizeBytes = s.manifest.History.EstimateMemoryBytes()
 	s.updateBacklog()
 	state.estimated.SizeBytes = min(state.estimated.SizeBytes, s.totals.SizeBytes)
@@ -108,15 +110,20 @@ func (s *Shard) maybeMergeRuns(now time.Duration) {
 		s.startMerge(manifest.Merge{End: len(s.manifest.Runs)})
 	}
 	// Under an even load all shards need a merge at once, which would take a third of an overloaded node's processors.
-	if canWait && s.engine.IsStarved && len(s.manifest.Runs) <= s.engine.config.CompactionPolicy.MaxRunCount {
-		return
-	}
-	if version := s.engine.GetClusterVersion(); state.needsReview || version != state.reviewedVersion {
+	policy := s.engine.config.CompactionPolicy
+	isDeferred := canWait && s.engine.IsStarved && len(s.manifest.Runs) <= policy.MaxRunCount
+	version := s.engine.GetClusterVersion()
+	if !isDeferred && (state.needsReview || version != state.reviewedVersion) {
 		start, end := s.selectRuns()
 		state.needsReview, state.reviewedVersion = start < end, version
 		s.startMerge(manifest.Merge{Start: start, End: end})
 	}
-	if state.runningCount == 0 && !state.isEstimating {
+	if state.needsReadReview && (isDeferred || !state.needsReview) {
+		start, end := policy.SelectRunsForReads(s.listRunSizes(), s.engine.getReadCost())
+		state.needsReadReview = start < end
+		s.startMerge(manifest.Merge{Start: start, End: end})
+	}
+	if !isDeferred && state.runningCount == 0 && !state.isEstimating {
 		s.maybeEstimateGarbage(now)
 	}
 }
@@ -135,10 +142,10 @@ func (s *Shard) isBeyondMerges(run manifest.Run) bool {
 	return s.erasures.running.HasInput(run) || s.engine.config.CompactionPolicy.IsSealed(run.SizeBytes())
 }
 
-// selectRuns returns the interval of runs to merge next: by the policy, or else to rewrite those of an earlier format.
-func (s *Shard) selectRuns() (start, end int) {
-	m, policy := s.manifest, s.engine.config.CompactionPolicy
-	runBytes := make([]int64, len(m.Runs))
+// listRunSizes returns the input of the policy.
+func (s *Shard) listRunSizes() (runBytes []int64) {
+	m := s.manifest
+	runBytes = make([]int64, len(m.Runs))
 	for index, run := range m.Runs {
 		// An adopted manifest can have a merge that still waits for a superseded job to end.
 		isInput := s.isBeingRewritten(run) || m.FindMerge(index, index+1) != nil
@@ -147,6 +154,12 @@ func (s *Shard) selectRuns() (start, end int) {
 			runBytes[index] = compaction.Busy
 		}
 	}
+	return runBytes
+}
+
+// selectRuns returns the interval of runs to merge next: by the policy, or else to rewrite those of an earlier format.
+func (s *Shard) selectRuns() (start, end int) {
+	m, policy, runBytes := s.manifest, s.engine.config.CompactionPolicy, s.listRunSizes()
 	start, end = policy.SelectRuns(runBytes)
 	if start < end {
 		return start, end

@@ -26,6 +26,7 @@
 //     is small beside the shard's backlog of merges; see backlogFactor.
 //   - Merge of adjacent runs: when the result is 3.5 times the largest of them, or above 16 runs. A run of 16 GiB
 //     is sealed: it is no input, and does not count.
+//   - Merge for reads: when the misses of the memory cache repay it; see compaction.Policy.SelectRunsForReads.
 //   - Merge of all runs: at an estimated 40% of garbage, or 12% once the shard is idle.
 //   - Merge of the runs of an earlier format than the cluster version allows: once.
 //   - Removal of an earlier release's heads: with the first commit, or when merges begin.

@@ -90,6 +90,7 @@ type Engine struct {
 	// deletionBytes is the memory of the unerased account deletions. It falls only in Tick.
 	deletionBytes int64
 	pressure      pressure
+	misses        missRate
 
 	reads     *reads.Node
 	changelog *changelog.Node
@@ -170,6 +171,7 @@ func (e *Engine) Tick(horizonMs int64) {
 	e.requests.Expire(horizonMs)
 	e.maybeEvictRequests()
 	e.pressure.observe(now)
+	e.misses.observe(e.config.Cache.GetStats().MemoryMisses, now)
 	e.reads.Tick(now)
 	e.lookups.Tick(now, e.config.MemtableLimitBytes/8)
 	for _, s := range e.shards {

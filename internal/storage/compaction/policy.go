@@ -44,6 +44,45 @@ func (p Policy) IsSealed(sizeBytes int64) bool {
 	return p.SealedBytes > 0 && sizeBytes >= p.SealedBytes
 }
 
+// ReadCost says which merges save reads more CPU time than they take.
+type ReadCost struct {
+	// RunBytes is the size of a merge that takes as much time as one run adds to the reads.
+	RunBytes int64
+	// MaxEarlyMergeBytes bounds a merge of less than GrowthFactor, and so its requests.
+	MaxEarlyMergeBytes int64
+}
+
+const (
+	// minEarlyGrowth bounds the rewrites of a byte by early merges.
+	minEarlyGrowth = 1.5
+	// earlyMergeRequestBytes stands for the two PUTs that an early merge adds to the bill. A node with few reads
+	// therefore makes none.
+	earlyMergeRequestBytes = 1 << 20
+)
+
+// SelectRunsForReads is SelectRuns for the merge that gains most by cost, if any gains.
+func (p Policy) SelectRunsForReads(runBytes []int64, cost ReadCost) (start, end int) {
+	var bestGainBytes int64
+	for first := range runBytes {
+		var totalBytes, maxBytes int64
+		for last := first; last < min(len(runBytes), first+maxMergeWidth); last++ {
+			if runBytes[last] == Busy || p.IsSealed(runBytes[last]) {
+				break
+			}
+			totalBytes, maxBytes = totalBytes+runBytes[last], max(maxBytes, runBytes[last])
+			growth, gainBytes := float64(totalBytes)/float64(maxBytes), int64(last-first)*cost.RunBytes-totalBytes
+			if growth < p.GrowthFactor {
+				gainBytes -= earlyMergeRequestBytes
+			}
+			isAllowed := growth >= p.GrowthFactor || growth >= minEarlyGrowth && totalBytes <= cost.MaxEarlyMergeBytes
+			if isAllowed && gainBytes > bestGainBytes {
+				bestGainBytes, start, end = gainBytes, first, last+1
+			}
+		}
+	}
+	return start, end
+}
+
 func (p Policy) selectUnsealedRuns(runBytes []int64) (start, end int) {
 	bestGrowth, idleCount := 0.0, 0
 	for first := range runBytes {

@@ -73,3 +73,36 @@ func TestPolicySkipsBusyRuns(t *testing.T) {
 		t.Errorf("the selection is [%d, %d), expected [3, 7)", start, end)
 	}
 }
+
+func TestMergesForReadsRepayTheirCost(t *testing.T) {
+	const mebibyte = 1 << 20
+	p, random := Policy{GrowthFactor: 3.5, SealedBytes: 30 * mebibyte}, rand.New(rand.NewPCG(1, 1))
+	earlyCount := 0
+	for range 10_000 {
+		runBytes := make([]int64, random.IntN(12))
+		for index := range runBytes {
+			runBytes[index] = max(random.Int64N(mebibyte<<random.IntN(7))-mebibyte/8, Busy) | 1
+		}
+		cost := ReadCost{RunBytes: random.Int64N(mebibyte << random.IntN(8)), MaxEarlyMergeBytes: 16 * mebibyte}
+		start, end := p.SelectRunsForReads(runBytes, cost)
+		if start == end {
+			continue
+		}
+		inputs, totalBytes := runBytes[start:end], int64(0)
+		for _, sizeBytes := range inputs {
+			totalBytes += sizeBytes
+		}
+		growth := float64(totalBytes) / float64(slices.Max(inputs))
+		if growth < p.GrowthFactor {
+			earlyCount++
+		}
+		if slices.Contains(inputs, Busy) || slices.ContainsFunc(inputs, p.IsSealed) || growth < minEarlyGrowth ||
+			totalBytes >= int64(len(inputs)-1)*cost.RunBytes ||
+			growth < p.GrowthFactor && totalBytes > cost.MaxEarlyMergeBytes {
+			t.Fatalf("%+v selects [%d, %d) of %v", cost, start, end, runBytes)
+		}
+	}
+	if earlyCount == 0 {
+		t.Error("no merge was early")
+	}
+}
