@@ -4,6 +4,7 @@ import (
 	"iter"
 	"sync/atomic"
 
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
@@ -43,11 +44,21 @@ type readSet []atomic.Uint64
 // maxReadSlotCount suffices for 200,000 reads of different chunks a second.
 const maxReadSlotCount = 1 << 18
 
+// getPair returns the two slots that may have reference.
+func (s readSet) getPair(reference uint64) *[2]atomic.Uint64 {
+	return (*[2]atomic.Uint64)(s[selectSlot(reference*oddMultiplier, len(s)-1):])
+}
+
+// prefetch precedes addChunks.
+func (s readSet) prefetch(t *cachedTable, index int) {
+	prefetch.Load(s.getPair(uint64(newChunkReference(t, index))))
+}
+
 // addChunks writes nothing if the set has them already.
 func (s readSet) addChunks(t *cachedTable, chunks chunkRange) {
 	for index := chunks.start; index < chunks.end; index++ {
 		reference := uint64(newChunkReference(t, index))
-		pair := s[selectSlot(reference*oddMultiplier, len(s)-1):]
+		pair := s.getPair(reference)
 		switch first := pair[0].Load(); {
 		case first == reference || pair[1].Load() == reference:
 		case first == 0:

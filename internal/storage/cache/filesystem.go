@@ -190,7 +190,13 @@ func (d *directory) openFile(name string, flags int) (*os.File, error) {
 	if len(stripe.names) == d.maxOpenCountEachStripe {
 		d.closeFile(stripe, stripe.names[0])
 	}
-	file, err := os.OpenFile(filepath.Join(d.path, name), flags|os.O_RDWR|unix.O_NOFOLLOW, 0o600)
+	// An update of the access time is a write to the disk, which a read that must not wait would start.
+	path, flags := filepath.Join(d.path, name), flags|os.O_RDWR|unix.O_NOFOLLOW
+	file, err := os.OpenFile(path, flags|unix.O_NOATIME, 0o600)
+	if errors.Is(err, unix.EPERM) {
+		// Only a file's owner may pass that flag.
+		file, err = os.OpenFile(path, flags, 0o600)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,11 @@ package cache
 
 import (
 	"bytes"
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -41,5 +44,24 @@ func TestTryReadAtStartsNoDiskRequest(t *testing.T) {
 	}
 	if !mayBeInPageCache(int(file.Fd()), 0, len(actual)) && countCachedPages() == cachedCount {
 		t.Error("a page in the page cache counts as absent")
+	}
+}
+
+// The update of an access time would wait for the file system's journal.
+func TestTryReadAtKeepsTheAccessTime(t *testing.T) {
+	const name = "file"
+	d, expected := newDirectory(t.TempDir()), time.Unix(1000, 0)
+	path := filepath.Join(d.path, name)
+	if err := errors.Join(d.WriteAt(name, []byte{1}, 0), os.Chtimes(path, expected, time.Time{})); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = d.Remove(name) }()
+	d.TryReadAt(name, make([]byte, 1), 0)
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		t.Fatal(err)
+	}
+	if actual := time.Unix(stat.Atim.Unix()); !actual.Equal(expected) {
+		t.Errorf("the access time is %v after a read, expected %v", actual, expected)
 	}
 }

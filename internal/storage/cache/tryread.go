@@ -10,8 +10,10 @@ func (c *Cache) TryReadDisk(info *table.Info, part table.Location, dst []byte) b
 		return false
 	}
 	d := c.disk
+	d.reads.prefetch(t, chunks.start)
+	isRead := d.tryReadTable(t, dst[:part.StoredBytes], part.Offset)
 	d.reads.addChunks(t, chunks)
-	return d.tryReadTable(t, dst[:part.StoredBytes], part.Offset)
+	return isRead
 }
 
 // RecordMemoryHit counts a read of a part that is decoded in memory. The most read parts would otherwise look unread
