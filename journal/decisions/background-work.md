@@ -41,7 +41,7 @@ The price of a run is the node's mean, and not the shard's own. The busiest acco
 | Before | 24 s | 123,300 | 35.8 | 44.8 | 7.2 | 415; 0 | |
 | **All** | 24 s | 133,200 | 26.6 | 40.1 | 7.0 | 257; 163 | |
 
-The first pair made 80 and 48 PUTs a second. The owner was killed after the last pair's holds. No call failed, and the longest write took 541 ms before and 383 after.
+The first pair made 80 and 48 PUTs a second, and the last 37 and 37. The owner was killed after the last pair's holds. No call failed, and the longest write took 541 ms before and 383 after.
 With 20 reads a write, the owner took 34.8 µs before and 33.0 after, which is within the noise: that load made one checkpoint a second.
 
 The changes were not timed apart on a real node. Their own effects:
@@ -55,7 +55,7 @@ The changes were not timed apart on a real node. Their own effects:
 
 ## Costs
 
-- In the first pair, building tables rose from 1.9 to 3.6 µs a request, uploads from 38 to 58 MB/s, and downloads from 21 to 40. Over half of the merged bytes were the aged runs, once.
+- In the first pair, building tables rose from 1.9 to 3.6 µs a request, uploads from 38 to 58 MB/s, and downloads from 21 to 40. In the last, uploads rose from 23 to 56 MB/s. Over half of the merged bytes were the aged runs, once.
 - This data set has 13 MB a shard, so all its runs fit one table. A large shard keeps its large runs, and loses only those below a few megabytes.
 - A node with many reads and few checkpoints makes up to two more PUTs for each of them.
 - At 50,000 writes a second the logs hold about 110 MiB instead of 60, within the same log limit. While the logs' memory is unused, checkpoints can be late by up to 2 s less before writes are refused.
