@@ -68,7 +68,7 @@ func NewBuilder(id ID, blockBytes int, expectedBytes int64) *Builder {
 		metadata:     b.metadata, compressor: compressor{buffer: b.compressor.buffer}, keys: b.keys,
 		copier: blockCopier{spareBuffers: b.copier.spareBuffers},
 	}
-	b.keys.compressor = compressor{buffer: b.keys.compressor.buffer}
+	b.keys.compressor = compressor{buffer: b.keys.compressor.buffer, selector: encodingSelector{isForKeys: true}}
 	return b
 }
 

@@ -44,7 +44,7 @@
 //
 // Every block ends with one byte, 0 for raw, 1 for a zstd frame or 2 for package lzpack, and the located checksum
 // of all before it. Content is compressed if that saves an eighth of it, unless it is mostly request rows. In
-// version 4, lzpack is preferred where it takes at most an eighth more than zstd.
+// version 4, lzpack is preferred where it takes at most an eighth more than zstd, or a third for keys.
 //
 // # Value block
 //

@@ -58,3 +58,17 @@ func TestSelectorFollowsTheContent(t *testing.T) {
 		}
 	}
 }
+
+// Each of 18 letters takes 5 bits with lzpack, and about 4.2 with zstd.
+func TestSelectorGivesKeysMoreSpace(t *testing.T) {
+	random, block := rand.New(rand.NewPCG(1, 0)), make([]byte, 2<<10)
+	for index := range block {
+		block[index] = byte('i' + random.IntN(18))
+	}
+	_, valueEncoding := new(encodingSelector).encode(nil, block)
+	_, keyEncoding := (&encodingSelector{isForKeys: true}).encode(nil, block)
+	if valueEncoding != encodingZstd || keyEncoding != encodingPacked {
+		t.Errorf("values have encoding %d and keys %d, expected %d and %d",
+			valueEncoding, keyEncoding, encodingZstd, encodingPacked)
+	}
+}
