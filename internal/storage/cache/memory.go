@@ -36,12 +36,19 @@ type memoryEntry struct {
 	next atomic.Pointer[memoryEntry]
 }
 
+// chain is the entries of one slot of the hash table.
+type chain struct {
+	head atomic.Pointer[memoryEntry]
+	// keyBits has the bit of each entry's key, so a lookup of an absent key rarely reads an entry.
+	keyBits atomic.Uint64
+}
+
 // memoryCache evicts with one CLOCK queue for each class.
 type memoryCache struct {
 	limitBytes int64
 	// chains is a hash table of fixed size. A lookup takes no lock, so no task can delay the event loop,
 	// and misses the processor's caches twice, where one in a sync.Map does so at each level of a trie.
-	chains []atomic.Pointer[memoryEntry]
+	chains []chain
 	// hasCapacity says that an entry would evict no other. It rarely changes.
 	hasCapacity atomic.Bool
 	_           cacheLinePadding
@@ -62,7 +69,7 @@ type memoryCache struct {
 
 func (m *memoryCache) setLimit(limitBytes int64) {
 	m.elements, m.newTables = map[table.ID]map[int64]*list.Element{}, map[table.ID]bool{}
-	m.limitBytes, m.chains = limitBytes, make([]atomic.Pointer[memoryEntry], limitBytes/bytesPerSlot+1)
+	m.limitBytes, m.chains = limitBytes, make([]chain, limitBytes/bytesPerSlot+1)
 	m.publishCapacity()
 }
 
@@ -117,27 +124,37 @@ func (c *Cache) findEntry(key Key) *memoryEntry {
 	if c == nil {
 		return nil
 	}
-	_, entry := c.memory.findLink(key)
+	chain, bit := c.memory.getChain(key)
+	if chain.keyBits.Load()&bit == 0 {
+		return nil
+	}
+	_, entry := chain.findLink(key)
 	return entry
 }
 
-func (m *memoryCache) getChain(key Key) *atomic.Pointer[memoryEntry] {
-	return &m.chains[selectSlot((hashTableID(key.Table)+uint64(key.Offset))*oddMultiplier, len(m.chains))]
+// getChain also returns the bit of key in chain.keyBits.
+func (m *memoryCache) getChain(key Key) (_ *chain, bit uint64) {
+	hash := (hashTableID(key.Table) + uint64(key.Offset)) * oddMultiplier
+	return &m.chains[selectSlot(hash, len(m.chains))], 1 << (hash >> 26 % 64)
 }
 
 // Prefetch precedes a Get, whose first miss of the processor's caches then overlaps with other work.
-func (c *Cache) Prefetch(key Key) { prefetch.Load(c.memory.getChain(key)) }
+func (c *Cache) Prefetch(key Key) {
+	chain, _ := c.memory.getChain(key)
+	prefetch.Load(chain)
+}
 
 // PrefetchEntry may follow Prefetch, and does the same for the second miss.
 func (c *Cache) PrefetchEntry(key Key) {
-	if entry := c.memory.getChain(key).Load(); entry != nil {
+	chain, bit := c.memory.getChain(key)
+	if entry := chain.head.Load(); entry != nil && chain.keyBits.Load()&bit != 0 {
 		prefetch.Load(entry)
 	}
 }
 
-// findLink returns the entry of key and the pointer to it, or nil and the end of its chain.
-func (m *memoryCache) findLink(key Key) (*atomic.Pointer[memoryEntry], *memoryEntry) {
-	link := m.getChain(key)
+// findLink returns the entry of key and the pointer to it, or nil and the end of the chain.
+func (c *chain) findLink(key Key) (*atomic.Pointer[memoryEntry], *memoryEntry) {
+	link := &c.head
 	for {
 		entry := link.Load()
 		if entry == nil || entry.key == key {
@@ -210,11 +227,13 @@ func (m *memoryCache) put(key Key, class Class, value any, sizeBytes int64) {
 		return
 	}
 	entry := &memoryEntry{key: key, class: class, value: value, sizeBytes: sizeBytes}
-	link, present := m.findLink(key)
+	chain, bit := m.getChain(key)
+	link, present := chain.findLink(key)
 	if present != nil {
 		return
 	}
 	link.Store(entry)
+	chain.keyBits.Or(bit)
 	m.evictToFit(sizeBytes)
 	if m.elements[key.Table] == nil {
 		m.elements[key.Table] = map[int64]*list.Element{}
@@ -251,8 +270,15 @@ func (m *memoryCache) advanceClock() {
 
 func (m *memoryCache) remove(element *list.Element) {
 	entry := element.Value.(*memoryEntry)
-	link, _ := m.findLink(entry.key)
+	chain, _ := m.getChain(entry.key)
+	link, _ := chain.findLink(entry.key)
 	link.Store(entry.next.Load())
+	var keyBits uint64
+	for other := chain.head.Load(); other != nil; other = other.next.Load() {
+		_, bit := m.getChain(other.key)
+		keyBits |= bit
+	}
+	chain.keyBits.Store(keyBits)
 	m.queues[entry.class].Remove(element)
 	m.usedBytes[entry.class] -= entry.sizeBytes
 	delete(m.elements[entry.key.Table], entry.key.Offset)

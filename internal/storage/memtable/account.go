@@ -12,10 +12,14 @@ import (
 
 const (
 	recentRowCount = 7
+	// A search loads searchedRowCount locations in about the time of one.
+	searchedRowCount = 24
 	// At most prefetchRowCount rows are loaded together, each up to prefetchRowBytes. The processor's
 	// own prefetcher takes over in a longer value.
 	prefetchRowCount = 32
 	prefetchRowBytes = 2 << 10
+	// An iterator that passes its expected rows loads unexpectedRowCount at a time.
+	unexpectedRowCount = 6
 )
 
 // sortedRows is rows in key order: those of one account, or of all.
@@ -40,7 +44,14 @@ func (r *sortedRows) compare(index int, key *recordKey) int {
 // search returns the index of the first row at or after key.
 func (r *sortedRows) search(key *recordKey) int {
 	start, end := 0, len(r.order)
+	// The highest rows are loaded at once, and so are the last candidates, instead of one after the other.
+	loadedStart := end - len(r.getHighestOrder())
+	prefetch.LoadIndexed(r.locations, r.getHighestOrder())
 	for pivot := r.selectFirstPivot(); start < end; pivot = (start + end) / 2 {
+		if start < loadedStart && end-start <= searchedRowCount {
+			prefetch.LoadIndexed(r.locations, r.order[start:end])
+			loadedStart = start
+		}
 		if r.compare(pivot, key) < 0 {
 			start = pivot + 1
 		} else {
@@ -50,6 +61,10 @@ func (r *sortedRows) search(key *recordKey) int {
 	return start
 }
 
+func (r *sortedRows) getHighestOrder() []uint32 {
+	return r.order[max(len(r.order)-searchedRowCount, 0):]
+}
+
 // selectFirstPivot splits unevenly, since most keys that are written or read are among an account's highest.
 func (r *sortedRows) selectFirstPivot() int {
 	return max(len(r.order)-recentRowCount-1, len(r.order)/2)
@@ -57,6 +72,7 @@ func (r *sortedRows) selectFirstPivot() int {
 
 // prefetch loads the rows order[start:end].
 func (r *sortedRows) prefetch(start, end int) {
+	prefetch.LoadIndexed(r.locations, r.order[start:end])
 	for _, number := range r.order[start:end] {
 		prefetch.Load(&r.entries[r.locations[number].entry])
 	}
@@ -101,6 +117,14 @@ type Account struct {
 
 // CountRows returns the number of records and tombstones, which is how much Detach appends.
 func (a *Account) CountRows() int { return len(a.rows.order) }
+
+// PrefetchOrder precedes PrefetchHighestRows.
+func (a *Account) PrefetchOrder() { prefetch.LoadSlice(a.rows.getHighestOrder(), 4*searchedRowCount) }
+
+// PrefetchHighestRows loads what most searches read.
+func (a *Account) PrefetchHighestRows() {
+	prefetch.LoadIndexed(a.rows.locations, a.rows.getHighestOrder())
+}
 
 // Narrow drops the rows that a scan of bounds cannot reach before it has taken recordCount records.
 func (a *Account) Narrow(bounds *row.Range, isReverse bool, recordCount int) {
@@ -208,14 +232,9 @@ func (a *Account) IterateRows(bounds *row.Range, isReverse bool, expectedCount i
 // Start is Account.IterateRows in the memory of i.
 func (i *RowIterator) Start(a *Account, bounds *row.Range, isReverse bool, expectedCount int) row.Iterator {
 	start, end := a.searchKey(&bounds.Start), a.searchKey(&bounds.End)
-	switch count := min(end-start, expectedCount, prefetchRowCount); {
-	case count <= 1:
-	case isReverse:
-		a.rows.prefetch(end-count, end)
-	default:
-		a.rows.prefetch(start, start+count)
-	}
 	i.account, i.start, i.end, i.isReverse = *a, start, end, isReverse
+	i.expectedCount, i.prefetchedCount = expectedCount, 0
+	i.prefetchRows(max(expectedCount+1, unexpectedRowCount))
 	return i
 }
 
@@ -224,18 +243,36 @@ type RowIterator struct {
 	account    Account
 	start, end int
 	isReverse  bool
-	current    row.Row
+	// expectedCount and prefetchedCount count from the next row.
+	expectedCount, prefetchedCount int
+	current                        row.Row
+}
+
+// prefetchRows loads up to count of the next rows.
+func (i *RowIterator) prefetchRows(count int) {
+	i.prefetchedCount = min(i.end-i.start, count, prefetchRowCount)
+	switch {
+	case i.prefetchedCount <= 0:
+	case i.isReverse:
+		i.account.rows.prefetch(i.end-i.prefetchedCount, i.end)
+	default:
+		i.account.rows.prefetch(i.start, i.start+i.prefetchedCount)
+	}
 }
 
 // Next implements row.Iterator.
 func (i *RowIterator) Next() (*row.Row, error) {
-	switch {
-	case i.start >= i.end:
+	if i.start >= i.end {
 		return nil, nil
-	case i.isReverse:
+	}
+	if i.prefetchedCount == 0 {
+		i.prefetchRows(max(i.expectedCount, unexpectedRowCount))
+	}
+	i.expectedCount, i.prefetchedCount = i.expectedCount-1, i.prefetchedCount-1
+	if i.isReverse {
 		i.end--
 		i.account.readRow(i.end, &i.current)
-	default:
+	} else {
 		i.account.readRow(i.start, &i.current)
 		i.start++
 	}

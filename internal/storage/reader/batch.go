@@ -11,34 +11,33 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// maxBatchLookupCount bounds the memory of a Batch, and keeps what it loads within a processor's cache.
-const maxBatchLookupCount = 64
+const (
+	// BatchReadCount is the best number of reads for a Batch. With more, the first evict what the last need from the
+	// processor's cache.
+	BatchReadCount = 8
+	// maxBatchLookupCount bounds the memory of a Batch, since a write may have many conditions.
+	maxBatchLookupCount = 4 * BatchReadCount
+)
 
 // Batch searches the metadata for several reads at once, so that their misses of the processor's caches overlap. It
 // changes no result. One thread adds the reads of each view in turn, calls Prefetch, runs the reads, and calls Reset.
 // Until then the views and the names must stay unchanged and on that thread. The zero Batch is empty.
 type Batch struct {
 	// lookups and targets have an element for each key or account.
-	lookups  []batchLookup
-	targets  []target
-	probes   []probe
-	searches []memtableSearch
+	lookups []batchLookup
+	targets []target
+	probes  []probe
 }
 
 type batchLookup struct {
 	view *View
-	// needsTables is false once memtables or mergedRows are expected to suffice. Otherwise the lookup has probes.
+	// needsTables is false if no run is visible, or mergedRows are expected to suffice. Otherwise there are probes.
 	needsTables bool
 	probes      row.Interval
 	// mergedKey is meaningful if mayHaveMergedRows.
 	mayHaveMergedRows bool
 	mergedKey         cache.Key
 	merged            *mergedRows
-}
-
-type memtableSearch struct {
-	memtable.SearchPrefetcher
-	lookupIndex int
 }
 
 // AddQuery adds the first lookup of v.AppendPage.
@@ -50,53 +49,38 @@ func (b *Batch) AddQuery(v *View, query *record.Query) {
 		b.AddAccount(v, query.Account)
 	case record.QueryRecords:
 		bounds := getListRange(query)
-		if l := b.addLookup(v, bounds.GetOrigin(query.Reverse), false); l != nil {
-			b.addSearches(v, &bounds.Start)
-			b.addSearches(v, &bounds.End)
-			l.mayHaveMergedRows = query.Reverse
-		}
+		b.addLookup(v, &target{key: *bounds.GetOrigin(query.Reverse)}, query.Reverse)
 	}
 }
 
 // AddKey adds the lookup of v.FindRecord or v.FindRecordRevision.
 func (b *Batch) AddKey(v *View, key *row.Key) {
-	if l := b.addLookup(v, key, true); l != nil {
-		b.addSearches(v, key)
-		l.mayHaveMergedRows = true
-	}
+	b.addLookup(v, &target{key: *key, isKeyLookup: true}, true)
 }
 
 // AddAccount adds the lookup of v.FindRevision.
 func (b *Batch) AddAccount(v *View, account []byte) {
 	if len(v.Memtables) == 0 {
-		b.addLookup(v, &row.Key{Account: account}, false)
+		b.addLookup(v, &target{key: row.Key{Account: account}}, false)
 	}
 }
 
-// addLookup returns nil if b is full.
-func (b *Batch) addLookup(v *View, key *row.Key, isKeyLookup bool) *batchLookup {
+// addLookup does nothing if b is full.
+func (b *Batch) addLookup(v *View, t *target, mayHaveMergedRows bool) {
 	index := len(b.lookups)
 	if index == maxBatchLookupCount {
-		return nil
+		return
 	}
 	if v.batch != b {
 		v.batch, v.batchIndexes.Start = b, index
 	}
 	v.batchIndexes.End = index + 1
-	b.lookups = append(b.lookups, batchLookup{view: v, needsTables: v.Manifest != nil && !v.hidesTables()})
-	b.targets = append(b.targets, target{key: *key, isKeyLookup: isKeyLookup})
+	b.lookups = append(b.lookups, batchLookup{view: v, mayHaveMergedRows: mayHaveMergedRows})
+	b.targets = append(b.targets, *t)
+	prefetch.LoadSlice(v.Memtables, 2*int(unsafe.Sizeof(memtable.Account{})))
 	if v.Manifest != nil {
 		prefetch.Load(&v.Manifest.Shard)
 		prefetch.Load(&v.Manifest.Runs)
-	}
-	return &b.lookups[index]
-}
-
-// addSearches adds to the last lookup.
-func (b *Batch) addSearches(v *View, key *row.Key) {
-	for index := range v.Memtables {
-		b.searches = append(b.searches, memtableSearch{lookupIndex: len(b.lookups) - 1})
-		b.searches[len(b.searches)-1].Start(&v.Memtables[index], key)
 	}
 }
 
@@ -105,7 +89,7 @@ func (b *Batch) Prefetch(s *Source) {
 	if s.cache == nil {
 		return
 	}
-	b.searchMemtables()
+	b.prefetchMemtables()
 	b.findMergedRows(s)
 	for index := range b.lookups {
 		if l, t := &b.lookups[index], &b.targets[index]; l.needsTables {
@@ -119,19 +103,17 @@ func (b *Batch) Prefetch(s *Source) {
 	}
 	s.resolveProbes(b.probes, b.targets)
 	searchPartitions(b.probes, b.targets)
-	b.prefetchBlocks(s)
 }
 
-func (b *Batch) searchMemtables() {
-	for hasNextStep := true; hasNextStep; {
-		hasNextStep = false
-		for index := range b.searches {
-			hasNextStep = b.searches[index].Step() || hasNextStep
-		}
-	}
-	for index := range b.searches {
-		if search := &b.searches[index]; search.IsLikelyFound() && b.targets[search.lookupIndex].isKeyLookup {
-			b.lookups[search.lookupIndex].needsTables = false
+func (b *Batch) prefetchMemtables() {
+	for _, prefetchPart := range [...]func(*memtable.Account){
+		(*memtable.Account).PrefetchOrder, (*memtable.Account).PrefetchHighestRows,
+	} {
+		for index := range b.lookups {
+			parts := b.lookups[index].view.Memtables
+			for partIndex := range parts {
+				prefetchPart(&parts[partIndex])
+			}
 		}
 	}
 }
@@ -139,7 +121,7 @@ func (b *Batch) searchMemtables() {
 func (b *Batch) findMergedRows(s *Source) {
 	for index := range b.lookups {
 		l, key := &b.lookups[index], &b.targets[index].key
-		if l.needsTables {
+		if l.needsTables = l.view.Manifest != nil && !l.view.hidesTables(); l.needsTables {
 			prefetch.LoadSlice(l.view.Manifest.Runs, expectedRunCount*int(unsafe.Sizeof(manifest.Run{})))
 		}
 		if l.mayHaveMergedRows = l.mayHaveMergedRows && l.needsTables; l.mayHaveMergedRows {
@@ -173,24 +155,6 @@ func (b *Batch) findMergedRows(s *Source) {
 	}
 }
 
-// prefetchBlocks loads the cache's entries of the blocks at the targets' keys.
-func (b *Batch) prefetchBlocks(s *Source) {
-	for index := range b.probes {
-		if p := &b.probes[index]; p.needsBlock {
-			blockIndex := p.partition.SearchCandidates(p.candidates, &b.targets[p.targetIndex].key)
-			if p.needsBlock = blockIndex < p.partition.Count(); p.needsBlock {
-				p.cacheKey.Offset = p.partition.GetLocation(blockIndex).Offset
-				s.cache.Prefetch(p.cacheKey)
-			}
-		}
-	}
-	for index := range b.probes {
-		if p := &b.probes[index]; p.needsBlock {
-			s.cache.PrefetchEntry(p.cacheKey)
-		}
-	}
-}
-
 // Reset empties b, which then keeps no view, memtable or metadata in memory.
 func (b *Batch) Reset() {
 	for index := range b.lookups {
@@ -200,8 +164,7 @@ func (b *Batch) Reset() {
 	clear(b.lookups)
 	clear(b.targets)
 	clear(b.probes)
-	clear(b.searches)
-	*b = Batch{b.lookups[:0], b.targets[:0], b.probes[:0], b.searches[:0]}
+	*b = Batch{b.lookups[:0], b.targets[:0], b.probes[:0]}
 }
 
 // findBatchedProbes returns the resolved probes of key, or nil.

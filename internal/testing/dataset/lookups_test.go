@@ -36,7 +36,7 @@ var (
 	lookupDataDirectory  = flag.String("data-dir", "", "directory that keeps the data set of BenchmarkLookups")
 	lookupCacheDirectory = flag.String("cache-dir", "", "directory that keeps its disk cache")
 	lookupThreadCount    = flag.Int("threads", 1, "its reading threads")
-	lookupBatchCount     = flag.Int("batch", 32, "its lookups in each reader.Batch, or 0 for none")
+	lookupBatchCount     = flag.Int("batch", reader.BatchReadCount, "its lookups in each reader.Batch, or 0 for none")
 	lookupMemoryMiB      = flag.Int64("lookup-memory-mib", 110, "its memory cache")
 )
 
