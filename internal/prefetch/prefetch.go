@@ -7,6 +7,9 @@ import "unsafe"
 // Load prefetches *value.
 func Load[T any](value *T) { loadRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
+// LoadForWrite is Load for a value that the caller will change. It also takes it from other processors' caches.
+func LoadForWrite[T any](value *T) { loadRangeForWrite(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+
 // LoadBytes prefetches the first maxBytes of data.
 func LoadBytes(data []byte, maxBytes int) { LoadSlice(data, maxBytes) }
 

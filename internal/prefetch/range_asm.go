@@ -9,3 +9,6 @@ import "unsafe"
 //
 //go:noescape
 func loadRange(start unsafe.Pointer, sizeBytes uintptr)
+
+//go:noescape
+func loadRangeForWrite(start unsafe.Pointer, sizeBytes uintptr)

@@ -5,3 +5,5 @@ package prefetch
 import "unsafe"
 
 func loadRange(unsafe.Pointer, uintptr) {}
+
+func loadRangeForWrite(unsafe.Pointer, uintptr) {}

@@ -12,6 +12,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/reads"
 )
@@ -125,9 +126,20 @@ func newPostList(limit int) *record.Query {
 	return &record.Query{Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: limit}
 }
 
+func (f *fixture) detachRead(read *reads.DetachedRead, query *record.Query) {
+	f.shard.DetachRead(read, memtable.NewAccountKey(query.Account).GetID(), record.AppendQuery(nil, query))
+}
+
+func runDetached(read *reads.DetachedRead, source *reader.Source, query *record.Query, buffer []byte) ([]byte, error) {
+	var detached reads.DetachedQuery
+	detached.Open(read, record.AppendQuery(nil, query))
+	defer detached.Close()
+	return detached.Run(source, buffer)
+}
+
 // listDetached returns the keys of the first 3 posts in the view of read.
 func (f *fixture) listDetached(t *testing.T, read *reads.DetachedRead) (keys []string) {
-	encoded, err := read.Run(f.owner.engine.NewSource(), newPostList(3), make([]byte, 0, 1000))
+	encoded, err := runDetached(read, f.owner.engine.NewSource(), newPostList(3), make([]byte, 0, 1000))
 	page, parseErr := record.ParsePage(encoded, nil)
 	if err != nil || parseErr != nil {
 		t.Fatal(err, parseErr)
@@ -155,10 +167,10 @@ func TestDetachedReadKeepsItsInstant(t *testing.T) {
 			f.writeManyRows()
 		}
 		var before, after reads.DetachedRead
-		f.shard.DetachRead(&before, newPostList(3))
+		f.detachRead(&before, newPostList(3))
 		// This shifts the account's rows in place, once a read has indexed it.
 		f.write("alice", newPut("a", nil))
-		f.shard.DetachRead(&after, newPostList(3))
+		f.detachRead(&after, newPostList(3))
 		if keys := fmt.Sprint(f.listDetached(t, &before), f.listDetached(t, &after)); keys != "[b d f] [a b d]" {
 			t.Errorf("with hasManyRows=%t, the reads before and after a write have the keys %s", hasManyRows, keys)
 		}
@@ -184,8 +196,8 @@ func TestDetachedReadsOfManyRowsEqualThoseOfTheLoop(t *testing.T) {
 			query.Key = drawKey()
 		}
 		var read reads.DetachedRead
-		f.shard.DetachRead(&read, query)
-		actual, err := read.Run(source, query, buffer)
+		f.detachRead(&read, query)
+		actual, err := runDetached(&read, source, query, buffer)
 		f.shard.ReleaseRead(&read)
 		expected, failure, pending := f.shard.Read(query, nil)
 		if pending != nil || (err == nil) != (failure == nil) || !bytes.Equal(actual, expected) {
@@ -207,10 +219,10 @@ func TestDetachedReadAllocatesNoPageBeyondItsBuffer(t *testing.T) {
 	} {
 		query.Account, query.Collection = []byte("alice"), []byte("posts")
 		read, buffer, source := new(reads.DetachedRead), make([]byte, 0, 1000), f.owner.engine.NewSource()
-		f.shard.DetachRead(read, &query)
+		f.detachRead(read, &query)
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		_, err := read.Run(source, &query, buffer)
+		_, err := runDetached(read, source, &query, buffer)
 		runtime.ReadMemStats(&after)
 		allocatedBytes := after.TotalAlloc - before.TotalAlloc
 		if !errors.Is(err, reader.ErrBufferTooSmall) || allocatedBytes >= valueBytes {
@@ -224,9 +236,9 @@ func TestLargeRowOrderIsChargedUntilItsRelease(t *testing.T) {
 	f := newCachedFixture(t)
 	f.writeManyRows()
 	var short, long reads.DetachedRead
-	f.shard.DetachRead(&short, newPostList(3))
+	f.detachRead(&short, newPostList(3))
 	shortBytes := f.owner.engine.GetDetachedBytes()
-	f.shard.DetachRead(&long, newPostList(1000))
+	f.detachRead(&long, newPostList(1000))
 	longBytes := f.owner.engine.GetDetachedBytes()
 	f.shard.ReleaseRead(&short)
 	f.shard.ReleaseRead(&long)

@@ -127,11 +127,11 @@ func TestDetachedReadKnowsWhenItsPageExpires(t *testing.T) {
 	l.putExpiring("alice", 3, time.Second, func(index int) bool { return index == 1 })
 	var early, late reads.DetachedRead
 	query := record.Query{Kind: record.QueryRecords, Account: []byte("alice"), Collection: []byte("posts"), Limit: 3}
-	l.shard.DetachRead(&early, &query)
+	l.detachRead(&early, &query)
 	l.advance(time.Second)
-	l.shard.DetachRead(&late, &query)
+	l.detachRead(&late, &query)
 	source := l.owner.engine.NewSource()
-	_, err := early.Run(source, &query, make([]byte, 0, 1<<10))
+	_, err := runDetached(&early, source, &query, make([]byte, 0, 1<<10))
 	if expiryMs := source.GetFirstExpiryMs(); err != nil || early.HasReached(expiryMs) || !late.HasReached(expiryMs) {
 		t.Errorf("the read gave the error %v and the expiry %d, which only the later one must reach", err, expiryMs)
 	}

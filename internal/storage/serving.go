@@ -5,6 +5,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/changelog"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/reads"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -51,7 +52,24 @@ func (s *Shard) Read(query *record.Query, dst []byte) ([]byte, *record.Error, *r
 func (s *Shard) IsOpen() bool { return s.failure == nil }
 
 // DetachRead fixes the instant of a read of an open shard. See reads.Shard.
-func (s *Shard) DetachRead(r *reads.DetachedRead, query *record.Query) { s.reads.DetachRead(r, query) }
+func (s *Shard) DetachRead(r *reads.DetachedRead, id memtable.AccountID, encodedQuery []byte) {
+	s.reads.DetachRead(r, id, encodedQuery)
+}
+
+// PrefetchAccount takes a step of the loads that a view of the account id needs. The shard may have been closed.
+func (s *Shard) PrefetchAccount(id memtable.AccountID, step memtable.PrefetchStep) {
+	if s.active != nil {
+		s.active.PrefetchAccount(id, step)
+	}
+}
+
+// PrefetchWrite loads the rest of what Evaluate and AppendWrite use. The shard may have been closed.
+func (s *Shard) PrefetchWrite(id record.RequestID, accountHash uint64) {
+	s.evaluator.PrefetchRequest(id, accountHash)
+	if s.active != nil {
+		s.active.PrefetchEnds()
+	}
+}
 
 // ReleaseRead follows DetachRead. See reads.Shard.
 func (s *Shard) ReleaseRead(r *reads.DetachedRead) { s.reads.ReleaseRead(r) }
@@ -123,7 +141,11 @@ func (a store) GetState() reads.State {
 	}
 }
 
-func (a store) IndexMemtables() { a.shard.indexActive() }
+func (a store) IndexLayers() reads.Layers {
+	s := a.shard
+	s.indexActive()
+	return reads.Layers{Epoch: s.epoch, Frozen: s.frozen, Active: s.active, Manifest: s.getReadManifest()}
+}
 
 func (a store) WaitForManifest(done func(*record.Error)) { a.shard.waitForManifest(done) }
 

@@ -281,7 +281,8 @@ func (s *Shard) retireMemtables(next *manifest.Manifest) {
 		s.reads.RetireMemtable(retired)
 		s.changelog.KeepTail(retired)
 	}
-	s.frozen = slices.Delete(s.frozen, 0, count)
+	// Detached reads share the array.
+	s.frozen = slices.Clone(s.frozen[count:])
 }
 
 // SetDurable reports that the entries through position are committed and flushed, which permits

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/prefetch"
 )
 
 const (
@@ -95,6 +96,11 @@ func (t *accountTable) findAccount(name []byte, hash uint64, now time.Duration) 
 	}
 	*lightest = account{hash, usage{updatedAt: now}, append(lightest.name[:0], name...)}
 	return lightest
+}
+
+// PrefetchAccount loads what BeginRequest reads.
+func (c *Controller) PrefetchAccount(accountHash uint64) {
+	prefetch.Load(c.accounts.getSet(accountHash))
 }
 
 // GetReadBytes returns how much an account has read recently.

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reads"
 )
 
@@ -34,34 +36,86 @@ const (
 	minBusyLookupCount = 16
 	// maxBatchedWriteBytes keeps the copy of a write cheaper than its lookup.
 	maxBatchedWriteBytes = 16 << 10
-	// maxIdlePayloadBytes bounds the buffer that an unused lookup keeps.
-	maxIdlePayloadBytes = 2 << 10
+	// maxIdlePayloadBytes bounds the buffer that an unused lookup keeps. Most queries fit inlinePayloadBytes.
+	maxIdlePayloadBytes, inlinePayloadBytes = 2 << 10, 112
+	// maxPrefetchedWriteBytes covers the names of a write with one operation.
+	maxPrefetchedWriteBytes, maxPrefetchedResultBytes = 128, 1 << 10
 )
 
-// lookup is a read, or the conditions of a write.
+// lookup is what a read and the conditions of a write have in common.
 type lookup struct {
-	owner   *owner
-	call    Call
-	payload []byte
-	// queuedAt is when the lookup entered its batch.
-	queuedAt time.Duration
-
-	read reads.DetachedRead
-	// index is the end of the log in the view of read.
-	index       uint64
+	owner       *owner
 	accountHash uint64
-	// interval is lookupBatcher.interval at the read's arrival.
-	interval time.Duration
-	// estimatedBytes is the expected size of the page.
+	call        Call
+	payload     []byte
+	// queuedAt is when the lookup was admitted, and then when it entered its batch.
+	queuedAt time.Duration
+	// estimatedBytes is the expected size of the page or the write.
 	estimatedBytes int
-	result         readResult
+}
 
+// setRequest copies payload into buffer, unless l has one from its last use.
+func (l *lookup) setRequest(o *owner, call *Call, accountHash uint64, payload, buffer []byte) {
+	if l.payload != nil {
+		buffer = l.payload[:0]
+	}
+	l.owner, l.accountHash, l.call, l.queuedAt = o, accountHash, *call, o.getNow()
+	l.payload = append(buffer, payload...)
+}
+
+// release reports whether l is small enough to keep.
+func (l *lookup) release() bool {
+	l.owner, l.call.Client = nil, nil
+	return cap(l.payload) <= maxIdlePayloadBytes
+}
+
+// batchedRead has all that a worker needs in adjacent cache lines, and no worker writes to it.
+type batchedRead struct {
+	lookup
+	// index is the end of the log in view.
+	index uint64
+	// interval is lookupBatcher.interval at the read's arrival.
+	interval       time.Duration
+	isClientBehind bool
+	inlinePayload  [inlinePayloadBytes]byte
+	view           reads.DetachedRead
+}
+
+type batchedWrite struct {
+	lookup
+	id         memtable.AccountID
 	conditions evaluation.DetachedLookup
+}
+
+// freeList has unused objects. The last one is the likeliest to be in the processor's cache.
+type freeList[T any] []*T
+
+func (l freeList[T]) peek() *T {
+	if len(l) == 0 {
+		return nil
+	}
+	return l[len(l)-1]
+}
+
+func (l *freeList[T]) take() *T {
+	last := l.peek()
+	if last == nil {
+		return new(T)
+	}
+	(*l)[len(*l)-1], *l = nil, (*l)[:len(*l)-1]
+	return last
+}
+
+func (l *freeList[T]) put(unused *T, maxCount int) {
+	if len(*l) < maxCount {
+		*l = append(*l, unused)
+	}
 }
 
 // lookupBatcher forms the batches, and bounds their count and so their memory.
 type lookupBatcher struct {
-	host *Host
+	host    *Host
+	arrived []arrivedRead
 	// unstarted has the batches in the order of their first lookups. open has those with capacity, by their group.
 	unstarted, open []*lookupBatch
 	// runningCount is the sum of runningByGroup.
@@ -77,10 +131,11 @@ type lookupBatcher struct {
 	hasWaitingRequests bool
 
 	pageBytes, maxRunningCount int
-	idleBatches                []*lookupBatch
-	idleLookups                []*lookup
+	idleBatches                freeList[lookupBatch]
+	idleReads                  freeList[batchedRead]
+	idleWrites                 freeList[batchedWrite]
 	// Each worker uses the element with its index.
-	workspaces []workspace
+	workspaces []*workspace
 }
 
 // newLookupBatcher takes the half of Limits.RequestBytes that admission leaves to the results which it cannot foresee.
@@ -91,11 +146,21 @@ func newLookupBatcher(h *Host) lookupBatcher {
 	return lookupBatcher{
 		host: h, pageBytes: pageBytes, maxRunningCount: min(limitBytes*2/3/pageBytes, batchesPerWorker*workerCount),
 		open: make([]*lookupBatch, workerCount+1), runningByGroup: make([]int, workerCount+1),
-		workspaces: make([]workspace, workerCount),
+		workspaces: make([]*workspace, workerCount),
 	}
 }
 
 func (b *lookupBatcher) getMaxLookupCount() int { return b.maxRunningCount * maxBatchLookupCount }
+
+func (b *lookupBatcher) getMaxIdleCount() int { return 2 * b.getMaxLookupCount() }
+
+// getWorkspace runs on the worker.
+func (b *lookupBatcher) getWorkspace(workerIndex int) *workspace {
+	if b.workspaces[workerIndex] == nil {
+		b.workspaces[workerIndex] = &workspace{source: b.host.Engine.NewSource(), buffer: make([]byte, b.pageBytes)}
+	}
+	return b.workspaces[workerIndex]
+}
 
 func (b *lookupBatcher) advanceInterval() {
 	if interval := b.host.Executor.Now().Truncate(backlogInterval); interval != b.interval {
@@ -127,92 +192,55 @@ func (b *lookupBatcher) shouldBatch(call *Call) bool {
 	return true
 }
 
-// newLookup returns a lookup with its own copy of payload.
-func (b *lookupBatcher) newLookup(o *owner, call *Call, payload []byte) (l *lookup) {
-	if last := len(b.idleLookups) - 1; last >= 0 {
-		l, b.idleLookups = b.idleLookups[last], b.idleLookups[:last]
-	} else {
-		l = new(lookup)
-	}
-	l.owner, l.call, l.payload = o, *call, append(l.payload[:0], payload...)
-	return l
-}
-
-func (b *lookupBatcher) recycleLookup(l *lookup) {
-	if l.call.IsWrite {
-		l.conditions.Release()
-	} else {
-		b.host.responder.resultBytes -= countHeldBytes(l.payload)
-		l.owner.store.ReleaseRead(&l.read)
-	}
-	l.owner, l.call.Client, l.result = nil, nil, readResult{}
-	if len(b.idleLookups) < 2*b.getMaxLookupCount() && cap(l.payload) <= maxIdlePayloadBytes {
-		b.idleLookups = append(b.idleLookups, l)
-	}
-}
-
 func (o *owner) canBatchConditions(write *record.Write) bool {
 	return len(write.Encoded) <= maxBatchedWriteBytes && o.store.NeedsTables(write)
 }
 
 // maybeAddWrite reports whether a batch has taken an admitted write that passes canBatchConditions.
 // Other writes go on meanwhile.
-func (b *lookupBatcher) maybeAddWrite(o *owner, call Call, write *record.Write) bool {
-	if !b.shouldBatch(&call) {
+func (b *lookupBatcher) maybeAddWrite(o *owner, call *Call, write *record.Write, accountHash uint64) bool {
+	if !b.shouldBatch(call) {
 		return false
 	}
-	l := b.newLookup(o, &call, write.Encoded)
-	l.conditions.Write, l.estimatedBytes = record.ViewWrite(l.payload), len(l.payload)
-	o.store.DetachLookup(&l.conditions)
-	b.addToBatch(l)
+	w := b.idleWrites.take()
+	w.setRequest(o, call, accountHash, write.Encoded, nil)
+	w.id, w.estimatedBytes = memtable.NewAccountID(write.Account, accountHash), len(w.payload)
+	w.conditions.Write = record.ViewWrite(w.payload)
+	o.store.DetachLookup(&w.conditions)
+	batch := b.openBatch(&w.lookup)
+	batch.writes = append(batch.writes, w)
+	b.maybeCloseBatch(batch)
+	if next := b.idleWrites.peek(); next != nil {
+		prefetch.LoadForWrite(next)
+	}
 	return true
 }
 
-// newRead fixes the view of an admitted query, whose encoding is payload. It ends with releaseRead or abandonRead.
-func (b *lookupBatcher) newRead(o *owner, call *Call, query *record.Query, payload []byte) *lookup {
-	l := b.newLookup(o, call, payload)
-	o.store.DetachRead(&l.read, query)
-	b.advanceInterval()
-	l.index, l.interval = o.log.End().Index, b.interval
-	b.heldCount++
-	b.host.responder.resultBytes += countHeldBytes(payload)
-	return l
-}
-
-func (b *lookupBatcher) endHold(l *lookup) {
-	if l.interval == b.interval {
-		b.heldCount--
+func (b *lookupBatcher) recycleWrite(w *batchedWrite) {
+	w.conditions.Release()
+	if w.release() {
+		b.idleWrites.put(w, b.getMaxIdleCount())
 	}
 }
 
-// releaseRead takes a read whose view is committed and confirmed.
-func (b *lookupBatcher) releaseRead(l *lookup) {
-	b.endHold(l)
-	b.addToBatch(l)
-}
-
-func (b *lookupBatcher) abandonRead(l *lookup) {
-	b.endHold(l)
-	b.recycleLookup(l)
-}
-
-func (b *lookupBatcher) addToBatch(l *lookup) {
+// openBatch returns the batch to which the caller must add l. maybeCloseBatch follows.
+func (b *lookupBatcher) openBatch(l *lookup) *lookupBatch {
 	group := b.host.Workers.GetGroup(l.call.Client)
 	batch := b.open[group]
 	if batch == nil {
-		if last := len(b.idleBatches) - 1; last >= 0 {
-			batch, b.idleBatches = b.idleBatches[last], b.idleBatches[:last]
-		} else {
-			batch = &lookupBatch{batcher: b}
-		}
-		batch.group, b.open[group] = group, batch
+		batch = b.idleBatches.take()
+		batch.batcher, batch.group, b.open[group] = b, group, batch
 		b.unstarted = append(b.unstarted, batch)
 	}
 	l.queuedAt = b.host.Executor.Now()
-	batch.lookups, batch.estimatedBytes = append(batch.lookups, l), batch.estimatedBytes+l.estimatedBytes
+	batch.estimatedBytes += l.estimatedBytes
 	b.batchedCount++
-	if len(batch.lookups) == maxBatchLookupCount || batch.estimatedBytes > b.pageBytes/2 {
-		b.open[group] = nil
+	return batch
+}
+
+func (b *lookupBatcher) maybeCloseBatch(batch *lookupBatch) {
+	if batch.countLookups() == maxBatchLookupCount || batch.estimatedBytes > b.pageBytes/2 {
+		b.open[batch.group] = nil
 	}
 }
 
@@ -243,8 +271,10 @@ func (b *lookupBatcher) maybeStartBatch(batch *lookupBatch) (isStarted bool) {
 
 func (b *lookupBatcher) recycleBatch(batch *lookupBatch) {
 	b.runningByGroup[batch.group]--
-	b.runningCount, b.batchedCount = b.runningCount-1, b.batchedCount-len(batch.lookups)
-	clear(batch.lookups)
-	batch.lookups, batch.estimatedBytes = batch.lookups[:0], 0
-	b.idleBatches = append(b.idleBatches, batch)
+	b.runningCount, b.batchedCount = b.runningCount-1, b.batchedCount-batch.countLookups()
+	clear(batch.results[:len(batch.reads)])
+	clear(batch.reads)
+	clear(batch.writes)
+	batch.reads, batch.writes, batch.estimatedBytes = batch.reads[:0], batch.writes[:0], 0
+	b.idleBatches.put(batch, b.getMaxIdleCount())
 }

@@ -7,7 +7,9 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/prefetch"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
+	"github.com/wuhollow/qshard/internal/storage/reads"
 	"github.com/wuhollow/qshard/internal/worker"
 )
 
@@ -15,153 +17,202 @@ import (
 type lookupBatch struct {
 	batcher        *lookupBatcher
 	group          int
-	lookups        []*lookup
+	reads          []*batchedRead
+	writes         []*batchedWrite
 	estimatedBytes int
+	// results are in the order of reads. They are all that the loop gets back of those.
+	results [maxBatchLookupCount]readResult
 }
 
 // readResult is what became of a read on a worker.
 type readResult struct {
-	// Unless isReplied, err is that of reads.DetachedRead.Run, or reader.ErrBufferTooSmall if the reply had no
+	// Unless isReplied, err is that of reads.DetachedQuery.Run, or reader.ErrBufferTooSmall if the reply had no
 	// capacity.
-	isReplied, hasUsedDisk bool
 	err                    error
+	pageBytes              int32
+	isReplied, hasUsedDisk bool
 	code                   record.Code
-	// page is valid only within Run.
-	page []byte
-	// firstExpiryMs, unless 0, ends the time for which page is right.
-	firstExpiryMs int64
 }
 
 // workspace is the memory that a worker reuses for each batch, and so finds in its processor's cache.
 type workspace struct {
 	source *reader.Source
-	pages  []byte
-	query  record.Query
-	// The padding keeps two workers from writing to one cache line.
-	_ [64]byte
+	buffer []byte
+	// These are in the order of lookupBatch.reads.
+	queries [maxBatchLookupCount]reads.DetachedQuery
+	pages   [maxBatchLookupCount]batchPage
 }
+
+// batchPage is right until firstExpiryMs, unless that is 0.
+type batchPage struct {
+	data          []byte
+	firstExpiryMs int64
+}
+
+func (batch *lookupBatch) countLookups() int { return len(batch.reads) + len(batch.writes) }
 
 func (batch *lookupBatch) start() {
 	h := batch.batcher.host
-	for _, l := range batch.lookups {
+	for _, r := range batch.reads {
 		// The other half leaves capacity for the replies of all running batches.
-		if !l.call.IsWrite && int64(l.call.Client.Backlog()) > h.responder.getMaxBacklogBytes()/2 {
-			l.result.err = reader.ErrBufferTooSmall
-		}
+		r.isClientBehind = int64(r.call.Client.Backlog()) > h.responder.getMaxBacklogBytes()/2
 	}
-	h.Workers.Start(batch, batch.group, len(batch.lookups))
+	h.Workers.Start(batch, batch.group, batch.countLookups())
 }
 
-// prefetchLookups overlaps their transfers from another processor's cache.
-func (batch *lookupBatch) prefetchLookups() {
-	for _, l := range batch.lookups {
-		prefetch.Load(l)
-	}
-}
-
-// Run implements worker.Job. It skips the reads after one whose page has not fitted, since those may be as large.
+// Run implements worker.Job.
 func (batch *lookupBatch) Run(workerIndex int, replies worker.Replies) {
-	batch.prefetchLookups()
-	b := batch.batcher
-	w := &b.workspaces[workerIndex]
-	if w.source == nil {
-		w.source, w.pages = b.host.Engine.NewSource(), make([]byte, b.pageBytes)
+	// These overlap the transfers from the loop's cache.
+	for _, r := range batch.reads {
+		prefetch.Load(r)
 	}
-	unused := w.pages
-	for index, l := range batch.lookups {
-		if l.call.IsWrite {
-			l.conditions.Run(w.source)
+	for _, write := range batch.writes {
+		prefetch.LoadForWrite(write)
+	}
+	prefetch.LoadForWrite(&batch.results)
+	w := batch.batcher.getWorkspace(workerIndex)
+	for _, write := range batch.writes {
+		prefetch.LoadBytes(write.payload, maxPrefetchedWriteBytes)
+	}
+	for index, r := range batch.reads {
+		w.queries[index].Open(&r.view, r.payload)
+	}
+	for _, write := range batch.writes {
+		write.conditions.Run(w.source)
+	}
+	batch.runReads(w, replies)
+	for index := range batch.reads {
+		w.queries[index].Close()
+	}
+}
+
+// runReads skips the reads after one whose page has not fitted, since those may be as large.
+func (batch *lookupBatch) runReads(w *workspace, replies worker.Replies) {
+	unused := w.buffer
+	for index, r := range batch.reads {
+		result := &batch.results[index]
+		if r.isClientBehind {
+			*result = readResult{err: reader.ErrBufferTooSmall}
 			continue
 		}
-		if l.result.err != nil {
-			continue
-		}
-		l.result = batch.readPage(index, w, unused[:0])
-		if errors.Is(l.result.err, reader.ErrBufferTooSmall) {
+		*result = batch.readPage(index, w, unused[:0])
+		if errors.Is(result.err, reader.ErrBufferTooSmall) {
 			unused = nil
 		} else {
-			unused = unused[len(l.result.page):]
-			l.maybeReply(replies)
+			page := w.pages[index].data
+			unused, result.pageBytes = unused[len(page):], int32(len(page))
+			r.maybeReply(result, page, replies)
 		}
 	}
 }
 
-// readPage puts a page into buffer. An equal query of the same state gets the earlier one's, and takes as much
-// capacity.
+// readPage sets w.pages[index], within buffer. An equal query of the same state gets the earlier one's page, and takes
+// as much capacity.
 func (batch *lookupBatch) readPage(index int, w *workspace, buffer []byte) (result readResult) {
-	l := batch.lookups[index]
-	for _, earlier := range batch.lookups[:index] {
-		if earlier.accountHash == l.accountHash && earlier.owner == l.owner && earlier.index == l.index &&
-			earlier.result.isReplied && bytes.Equal(earlier.payload, l.payload) &&
-			len(earlier.result.page) <= cap(buffer) && !l.read.HasReached(earlier.result.firstExpiryMs) {
-			return readResult{
-				page: earlier.result.page, err: earlier.result.err, firstExpiryMs: earlier.result.firstExpiryMs,
+	r, page := batch.reads[index], &w.pages[index]
+	for earlierIndex, earlier := range batch.reads[:index] {
+		if earlier.accountHash == r.accountHash && earlier.owner == r.owner && earlier.index == r.index &&
+			batch.results[earlierIndex].isReplied && bytes.Equal(earlier.payload, r.payload) {
+			if *page = w.pages[earlierIndex]; len(page.data) <= cap(buffer) && !r.view.HasReached(page.firstExpiryMs) {
+				return readResult{err: batch.results[earlierIndex].err}
 			}
 		}
 	}
 	if cap(buffer) == 0 {
 		return readResult{err: reader.ErrBufferTooSmall}
 	}
-	w.query, _ = record.ParseQuery(l.payload) // The loop has accepted it.
-	result.page, result.err = l.read.Run(w.source, &w.query, buffer)
-	result.hasUsedDisk, result.firstExpiryMs = w.source.HasUsedDisk(), w.source.GetFirstExpiryMs()
+	page.data, result.err = w.queries[index].Run(w.source, buffer)
+	result.hasUsedDisk, page.firstExpiryMs = w.source.HasUsedDisk(), w.source.GetFirstExpiryMs()
 	return result
 }
 
 // maybeReply leaves all failures but the absence of a record to the loop.
-func (l *lookup) maybeReply(replies worker.Replies) {
-	r := &l.result
-	failure, _ := errors.AsType[*record.Error](r.err)
-	if r.err != nil && (failure == nil || failure.Code != record.CodeNotFound) {
+func (r *batchedRead) maybeReply(result *readResult, page []byte, replies worker.Replies) {
+	failure, _ := errors.AsType[*record.Error](result.err)
+	if result.err != nil && (failure == nil || failure.Code != record.CodeNotFound) {
 		return
 	}
-	client := replies.GetSender(l.call.Client)
+	client := replies.GetSender(r.call.Client)
 	buffer := client.Buffer()
-	if l.call.ID&wire.TimedCallFlag != 0 {
-		buffer = wire.AppendTiming(buffer, l.call.ID, l.call.addWait(replies.ReadClock()-l.queuedAt, 0).timing)
+	if r.call.ID&wire.TimedCallFlag != 0 {
+		buffer = wire.AppendTiming(buffer, r.call.ID, r.call.addWait(replies.ReadClock()-r.queuedAt, 0).timing)
 	}
-	if r.isReplied = true; failure != nil {
-		r.code = failure.Code
-		client.Commit(wire.AppendErrorReply(buffer, l.call.ID, failure))
+	if result.isReplied = true; failure != nil {
+		result.code = failure.Code
+		client.Commit(wire.AppendErrorReply(buffer, r.call.ID, failure))
 	} else {
-		client.Commit(wire.AppendReply(buffer, l.call.ID, r.page))
+		client.Commit(wire.AppendReply(buffer, r.call.ID, page))
 	}
 }
 
-// Finish implements worker.Job.
+// Finish implements worker.Job. The reads' accounting runs between the steps of the writes' loads.
 func (batch *lookupBatch) Finish() {
-	batch.prefetchLookups()
-	b := batch.batcher
-	for _, l := range batch.lookups {
-		elapsed := b.host.Executor.Now() - l.queuedAt
-		call := l.call.addWait(elapsed, 0)
-		call.hasLeftBatch, call.batchTime = true, elapsed
-		if call.IsWrite {
-			b.host.handleWrite(call, &l.conditions.Write, l.conditions.GetResult())
-		} else {
-			b.host.finishBatchedRead(l, &call)
-		}
-		b.recycleLookup(l)
+	b, h := batch.batcher, batch.batcher.host
+	prefetch.LoadSlice(batch.results[:len(batch.reads)], maxPrefetchedResultBytes)
+	for _, r := range batch.reads {
+		prefetch.LoadForWrite(r)
+	}
+	for _, write := range batch.writes {
+		prefetch.LoadForWrite(write)
+	}
+	batch.prefetchWrites(memtable.StepSlot)
+	for _, r := range batch.reads {
+		h.admission.PrefetchAccount(r.accountHash)
+	}
+	batch.prefetchWrites(memtable.StepState)
+	for index, r := range batch.reads {
+		h.finishBatchedRead(r, &batch.results[index])
+		b.recycleRead(r)
+	}
+	batch.prefetchWrites(memtable.StepOrder)
+	batch.prefetchWrites(memtable.StepRows)
+	for _, write := range batch.writes {
+		h.handleWrite(write.leaveBatch(), &write.conditions.Write, write.conditions.GetResult())
+		b.recycleWrite(write)
 	}
 	b.recycleBatch(batch)
 }
 
+func (batch *lookupBatch) prefetchWrites(step memtable.PrefetchStep) {
+	for _, write := range batch.writes {
+		store := write.owner.store
+		store.PrefetchAccount(write.id, step)
+		switch step {
+		case memtable.StepSlot:
+			batch.batcher.host.admission.PrefetchAccount(write.accountHash)
+			prefetch.LoadBytes(write.payload, len(write.payload))
+		case memtable.StepState:
+			store.PrefetchWrite(write.conditions.Write.ID, write.accountHash)
+			write.conditions.PrefetchResult()
+		default:
+		}
+	}
+}
+
+// leaveBatch returns the call, with its time in the batch.
+func (l *lookup) leaveBatch() Call {
+	elapsed := l.owner.getNow() - l.queuedAt
+	call := l.call.addWait(elapsed, 0)
+	call.hasLeftBatch, call.batchTime = true, elapsed
+	return call
+}
+
 // finishBatchedRead counts a reply, or repeats the read on the loop, where it is confirmed again.
-func (h *Host) finishBatchedRead(l *lookup, call *Call) {
-	o, result := l.owner, &l.result
+func (h *Host) finishBatchedRead(r *batchedRead, result *readResult) {
+	o, call := r.owner, r.leaveBatch()
 	call.hasReadDisk = result.hasUsedDisk
 	switch {
 	case result.isReplied:
 		h.Stats.ReadResults[result.code]++
-		h.responder.recordReadLatency(call)
-		o.beginRequest(l.read.GetAccount(), l.accountHash).ChargeReply(len(result.page))
+		h.responder.recordReadLatency(&call)
+		o.beginRequest(record.ViewQueryAccount(r.payload), r.accountHash).ChargeReply(int(result.pageBytes))
 	case o.isEnded || errors.Is(result.err, reader.ErrBufferTooSmall):
 		// Large pages need the capacity that admission waits for.
 		call.isAdmitted = false
-		h.HandleRequest(*call, l.payload)
+		h.HandleRequest(call, r.payload)
 	default:
-		h.query, _ = record.ParseQuery(l.payload)
+		_ = h.query.Parse(r.payload) // It has been accepted.
 		failure, pending := o.store.FinishRead(&h.query, result.err)
-		h.finishRead(o, *call, &h.query, nil, failure, pending)
+		h.finishRead(o, call, &h.query, nil, failure, pending)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 var errResultsFull = record.Errorf(record.CodeUnavailable, "too many results of reads wait for followers")
 
-func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []byte) {
+func (h *Host) handleQuery(o *owner, call Call, query *record.Query, accountHash uint64, payload []byte) {
 	if h.current.IsStandby() {
 		if failure := o.checkStaleQuery(&call, query); failure != nil {
 			h.responder.fail(call, failure)
@@ -18,7 +18,7 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []b
 		}
 	}
 	o.countRequest(&call)
-	request := o.beginRequest(query.Account, record.HashAccount(query.Account))
+	request := o.beginRequest(query.Account, accountHash)
 	if !h.queue.admit(o, &call, request, payload, 1, true) {
 		return
 	}
@@ -41,21 +41,16 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query, payload []b
 	h.finishRead(o, call, query, page, failure, pending)
 }
 
-// maybeReadOnWorker reports whether it has fixed the view of an admitted query, whose encoding is payload.
+// maybeReadOnWorker reports whether the batcher has taken an admitted query, whose encoding is payload.
 func (h *Host) maybeReadOnWorker(
 	o *owner, call *Call, request admission.Request, query *record.Query, payload []byte,
 ) bool {
-	b, estimatedBytes := &h.batcher, request.EstimateReplyBytes()
-	if !reads.CanDetach(query) || !o.store.IsOpen() || estimatedBytes > b.pageBytes/2 ||
+	b := &h.batcher
+	if !reads.CanDetach(query) || !o.store.IsOpen() || request.EstimateReplyBytes() > b.pageBytes/2 ||
 		h.responder.getResultBytes() > h.Limits.RequestBytes || !b.shouldBatch(call) {
 		return false
 	}
-	read := b.newRead(o, call, query, payload)
-	read.accountHash, read.estimatedBytes = request.GetAccountHash(), estimatedBytes
-	o.waiters.Push(waiter{
-		Call: *call, index: read.index, round: o.requestConfirmation(), createdAt: h.Executor.Now(),
-		grant: h.queue.start(request, 0, estimatedBytes), read: read,
-	})
+	b.addRead(o, call, request, query.Account, payload)
 	return true
 }
 

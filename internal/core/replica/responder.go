@@ -21,10 +21,10 @@ const (
 type Call struct {
 	Client wire.Sender
 	ID     uint64
-	// IsWrite distinguishes a FrameWrite from a FrameQuery.
-	IsWrite bool
 	// arrivalRound is the confirmation round that a read in a task has requested, or 0.
 	arrivalRound uint64
+	// IsWrite distinguishes a FrameWrite from a FrameQuery.
+	IsWrite bool
 
 	// isAdmitted says that the request has had its turn.
 	isAdmitted bool
@@ -70,7 +70,7 @@ type waiter struct {
 	// needsUpgrade says that failure is a refusal of checkOperationVersion.
 	needsUpgrade bool
 	// read, unless nil, has the view from which a worker will take the result.
-	read *lookup
+	read *batchedRead
 }
 
 // responder sends and counts the replies to clients, and bounds the memory of those that wait.

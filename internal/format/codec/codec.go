@@ -164,7 +164,16 @@ func (d *Decoder) ReadCount() int {
 }
 
 // ReadBytes reads a length-prefixed byte string.
-func (d *Decoder) ReadBytes() []byte { return d.ReadFixed(d.ReadCount()) }
+func (d *Decoder) ReadBytes() []byte {
+	// Most lengths take one byte.
+	if start := d.offset + 1; start <= len(d.data) {
+		if size := int(d.data[start-1]); size < 0x80 && size <= len(d.data)-start {
+			d.offset = start + size
+			return d.data[start : start+size : start+size]
+		}
+	}
+	return d.ReadFixed(d.ReadCount())
+}
 
 // ReadString reads a length-prefixed byte string and copies it.
 func (d *Decoder) ReadString() string { return string(d.ReadBytes()) }

@@ -25,7 +25,8 @@ func (q *Query) ListAtomicReads() (reads []Query, _ error) {
 		if len(reads) == MaxAtomicReadCount {
 			return nil, Errorf(CodeTooLarge, "an account has more than %d atomic reads", MaxAtomicReadCount)
 		}
-		read, err := decodeQuery(d.ReadBytes())
+		var read Query
+		err := read.Decode(d.ReadBytes())
 		if err != nil {
 			return nil, err
 		}

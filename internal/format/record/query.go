@@ -185,46 +185,52 @@ func AppendQueryIdentity(dst []byte, query Query) []byte {
 
 // ParseQuery decodes and validates untrusted bytes. The names alias encoded.
 func ParseQuery(encoded []byte) (query Query, err error) {
-	if query, err = decodeQuery(encoded); err == nil {
-		query.AllowsReserved = IsReservedAccount(query.Account)
-		err = query.Validate()
-	}
+	err = query.Parse(encoded)
 	return query, err
 }
 
-func decodeQuery(encoded []byte) (Query, error) {
+// Parse is ParseQuery without a copy of the result.
+func (q *Query) Parse(encoded []byte) error {
+	if err := q.Decode(encoded); err != nil {
+		return err
+	}
+	q.AllowsReserved = IsReservedAccount(q.Account)
+	return q.Validate()
+}
+
+// Decode is Parse for bytes that it has accepted.
+func (q *Query) Decode(encoded []byte) error {
 	d := codec.NewDecoder(encoded)
-	query := Query{
-		Kind: QueryKind(d.ReadUint8()), Account: d.ReadBytes(), Collection: d.ReadBytes(), Key: d.ReadBytes(),
-		Limit: int(d.ReadUvarint()), Reverse: d.ReadBool(), Shard: ReadShardID(&d), Snapshot: d.ReadUvarint(),
+	*q = Query{}
+	q.Kind, q.Account, q.Collection, q.Key = QueryKind(d.ReadUint8()), d.ReadBytes(), d.ReadBytes(), d.ReadBytes()
+	q.Limit, q.Reverse, q.Shard, q.Snapshot = int(d.ReadUvarint()), d.ReadBool(), ReadShardID(&d), d.ReadUvarint()
+	if q.Shard == 1 && !q.Kind.NamesShard() {
+		q.AcceptsExpiry, q.Shard = true, 0
 	}
-	if query.Shard == 1 && !query.Kind.NamesShard() {
-		query.AcceptsExpiry, query.Shard = true, 0
-	}
-	switch query.Kind {
+	switch q.Kind {
 	case QueryErasure:
-		query.MapVersion, query.Deletion = d.ReadUvarint(), ReadPosition(&d)
-		query.AcceptsClusterState, query.Reverse = query.Reverse, false
+		q.MapVersion, q.Deletion = d.ReadUvarint(), ReadPosition(&d)
+		q.AcceptsClusterState, q.Reverse = q.Reverse, false
 	case QueryChangedKeys:
-		query.SelectsEdits, query.Reverse = query.Reverse, false
+		q.SelectsEdits, q.Reverse = q.Reverse, false
 	case QueryRecords:
-		query.AcceptsCursorRow, query.Snapshot = query.Snapshot == 1, 0
+		q.AcceptsCursorRow, q.Snapshot = q.Snapshot == 1, 0
 	case QueryCollections, QueryExport:
-		query.AcceptsCursorRow, query.Reverse = query.Reverse, false
+		q.AcceptsCursorRow, q.Reverse = q.Reverse, false
 	default:
 	}
 	if d.Len() > 0 {
-		query.Start, query.End, query.KeysOnly = d.ReadBytes(), d.ReadBytes(), d.ReadBool()
-		query.IfNotRevision, query.AtUs = ReadPosition(&d), int64(d.ReadUvarint())
-		if query.AtUs != 0 {
-			query.CursorRevision = ReadPosition(&d)
+		q.Start, q.End, q.KeysOnly = d.ReadBytes(), d.ReadBytes(), d.ReadBool()
+		q.IfNotRevision, q.AtUs = ReadPosition(&d), int64(d.ReadUvarint())
+		if q.AtUs != 0 {
+			q.CursorRevision = ReadPosition(&d)
 		}
-		query.Timeout = time.Duration(min(d.ReadUvarint(), uint64(MaxQueryTimeout.Milliseconds()))) * time.Millisecond
+		q.Timeout = time.Duration(min(d.ReadUvarint(), uint64(MaxQueryTimeout.Milliseconds()))) * time.Millisecond
 	}
 	if d.Finish() != nil {
-		return query, Errorf(CodeInvalidArgument, "the query is malformed")
+		return Errorf(CodeInvalidArgument, "the query is malformed")
 	}
-	return query, nil
+	return nil
 }
 
 // Validate checks the fields that q.Kind uses.

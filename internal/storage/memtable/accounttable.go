@@ -13,9 +13,12 @@ var hashSeed = maphash.MakeSeed()
 // AccountID stands for an account's name: two independent 64-bit hashes, one of them keyed.
 type AccountID struct{ keyedHash, accountHash uint64 }
 
-func newAccountID(name []byte) AccountID {
-	return AccountID{maphash.Bytes(hashSeed, name), record.HashAccount(name)}
+// NewAccountID takes the record.HashAccount of name.
+func NewAccountID(name []byte, accountHash uint64) AccountID {
+	return AccountID{maphash.Bytes(hashSeed, name), accountHash}
 }
+
+func newAccountID(name []byte) AccountID { return NewAccountID(name, record.HashAccount(name)) }
 
 // AccountKey finds an account in any number of memtables.
 type AccountKey struct {
@@ -25,6 +28,12 @@ type AccountKey struct {
 
 // NewAccountKey returns a key that aliases name.
 func NewAccountKey(name []byte) *AccountKey { return &AccountKey{newAccountID(name), name} }
+
+// NewKey is NewAccountKey for the name of id.
+func (id AccountID) NewKey(name []byte) *AccountKey { return &AccountKey{id, name} }
+
+// GetName returns the account's name.
+func (k *AccountKey) GetName() []byte { return k.name }
 
 // GetID returns an identifier that does not retain the name.
 func (k *AccountKey) GetID() AccountID { return k.id }

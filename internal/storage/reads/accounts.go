@@ -15,7 +15,7 @@ const accountListDivisor = 2
 // so it waits for their memory before it makes them. It then returns nil.
 func (r *PendingRead) prepareAccountList() TableRead {
 	s := r.shard
-	s.store.IndexMemtables()
+	s.store.IndexLayers()
 	state := s.store.GetState()
 	if neededBytes := state.countAccountListBytes(); neededBytes > r.accountListBytes {
 		acquire := s.node.accountLists.Acquire

@@ -1,22 +1,43 @@
 package reads
 
 import (
+	"slices"
+
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/prefetch"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 )
 
-// maxSmallOrderCount rows take less time to copy than to narrow to a query's. A DetachedRead keeps that much memory.
-const maxSmallOrderCount = 256
+const (
+	// maxSmallOrderCount rows take less time to copy than to narrow to a query's. A DetachedRead keeps that memory.
+	maxSmallOrderCount = 256
+	// Most accounts have up to inlineOrderCount rows in a memtable.
+	inlineOrderCount = 16
+)
 
-// DetachedRead is the work that Shard.Read does on the loop, for another thread. It has the same bounds.
-// Its memory is reused after Shard.ReleaseRead.
+// DetachedRead is the instant of a read, for another thread. The loop searches only the active memtable, since all
+// else is immutable. The other thread only reads it, so that it stays in the loop's cache for its next use.
 type DetachedRead struct {
-	view    reader.View
-	account []byte
-	nowMs   int64
-	// The view's newest part has its row order in smallOrder, or in largeOrderBytes of memory of its own.
+	nowMs  int64
+	id     memtable.AccountID
+	tables *manifest.Manifest
+	frozen []*memtable.Memtable
+	// findings is nil for most accounts.
+	findings *findings
+	// active has its row order in inlineOrder, in smallOrder, or in largeOrderBytes of memory of its own.
+	active          memtable.Account
+	hasActive       bool
+	inlineOrder     [inlineOrderCount]uint32
 	smallOrder      []uint32
 	largeOrderBytes int64
+}
+
+// findings are what earlier reads have learned of an account.
+type findings struct {
+	emptyRanges reader.EmptyRanges
+	expiryBound reader.ExpiryBound
 }
 
 // CanDetach reports whether a query may be a DetachedRead.
@@ -24,23 +45,32 @@ func CanDetach(query *record.Query) bool {
 	return !query.Kind.ListsAccounts() && query.Kind != record.QueryExport && query.Kind != record.QueryRelease
 }
 
-// DetachRead fixes the instant of query. ReleaseRead must follow.
-func (s *Shard) DetachRead(r *DetachedRead, query *record.Query) {
-	r.account, r.nowMs = append(r.account[:0], query.Account...), s.GetExpiryClock().DueMs
-	s.fillView(&r.view, r.account)
-	r.view.EmptyRanges = r.view.EmptyRanges.Clone()
-	if len(r.view.Memtables) == 0 {
+// DetachRead fixes the instant of a valid query of the account id. ReleaseRead must follow.
+func (s *Shard) DetachRead(r *DetachedRead, id memtable.AccountID, encodedQuery []byte) {
+	layers, key := s.store.IndexLayers(), id.NewKey(record.ViewQueryAccount(encodedQuery))
+	r.nowMs, r.id, r.tables, r.frozen = s.GetExpiryClock().DueMs, id, layers.Manifest, layers.Frozen
+	if found := s.getFindings(key, layers.Epoch); found.emptyRanges.CountBytes() > 0 || found.expiryBound.Index > 0 {
+		r.findings = &findings{found.emptyRanges.Clone(), found.expiryBound}
+	}
+	if r.hasActive = layers.Active != nil; r.hasActive {
+		r.active, r.hasActive = layers.Active.FindAccount(key)
+	}
+	if !r.hasActive {
 		return
 	}
-	// Only the newest part can be in the active memtable.
-	part := &r.view.Memtables[0]
-	if part.CountRows() > maxSmallOrderCount {
-		r.view.NarrowNewest(query)
+	if r.active.CountRows() > maxSmallOrderCount {
+		query, _ := record.ParseQuery(encodedQuery)
+		view := reader.View{Memtables: []memtable.Account{r.active}}
+		view.NarrowNewest(&query)
+		r.active = view.Memtables[0]
 	}
-	if part.CountRows() <= maxSmallOrderCount {
-		r.smallOrder = part.Detach(r.smallOrder[:0])
-	} else {
-		r.largeOrderBytes = 4 * int64(cap(part.Detach(nil)))
+	switch count := r.active.CountRows(); {
+	case count <= inlineOrderCount:
+		r.active.Detach(r.inlineOrder[:0])
+	case count <= maxSmallOrderCount:
+		r.smallOrder = r.active.Detach(r.smallOrder[:0])
+	default:
+		r.largeOrderBytes = 4 * int64(cap(r.active.Detach(nil)))
 		s.node.detachedBytes += r.largeOrderBytes
 	}
 }
@@ -48,28 +78,54 @@ func (s *Shard) DetachRead(r *DetachedRead, query *record.Query) {
 // ReleaseRead keeps r from pinning memtables and tables. The shard may have been closed.
 func (s *Shard) ReleaseRead(r *DetachedRead) {
 	s.node.detachedBytes -= r.largeOrderBytes
-	clear(r.view.Memtables)
-	r.view, r.largeOrderBytes = reader.View{Memtables: r.view.Memtables[:0]}, 0
+	r.tables, r.frozen, r.findings, r.active, r.largeOrderBytes = nil, nil, nil, memtable.Account{}, 0
 }
-
-// GetAccount returns the account of DetachRead.
-func (r *DetachedRead) GetAccount() []byte { return r.account }
 
 // HasReached reports whether the read arrived at or after expiryMs, of which 0 stands for never.
 func (r *DetachedRead) HasReached(expiryMs int64) bool { return expiryMs != 0 && expiryMs <= r.nowMs }
 
-// Run may be called on any thread, and never blocks. It puts the page of query, which equals that of DetachRead,
-// into the capacity of the empty buffer. If the page does not fit, the error is reader.ErrBufferTooSmall.
-func (r *DetachedRead) Run(source *reader.Source, query *record.Query, buffer []byte) (page []byte, err error) {
-	query.NowMs = r.nowMs
-	page, _, err = r.view.AppendPage(buffer, source.Begin(), reader.Request{Query: query, HasFixedBuffer: true})
+// DetachedQuery is the work that Shard.Read does on the loop, in the memory of another thread. It has the same bounds.
+type DetachedQuery struct {
+	query record.Query
+	view  reader.View
+}
+
+// Open takes the arguments of DetachRead. It may be called on any thread, and Close must follow.
+func (q *DetachedQuery) Open(r *DetachedRead, encodedQuery []byte) {
+	_ = q.query.Decode(encodedQuery) // The loop has accepted it.
+	q.query.NowMs, q.view = r.nowMs, reader.View{Memtables: q.view.Memtables[:0], Manifest: r.tables}
+	if r.findings != nil {
+		q.view.EmptyRanges, q.view.ExpiryBound = r.findings.emptyRanges, r.findings.expiryBound
+	}
+	if r.hasActive {
+		if count := r.active.CountRows(); count > inlineOrderCount {
+			prefetch.LoadSlice(r.smallOrder, 4*count)
+		}
+		q.view.Memtables = append(q.view.Memtables, r.active)
+	}
+	key := r.id.NewKey(q.query.Account)
+	for _, frozen := range slices.Backward(r.frozen) {
+		q.view.AddMemtable(frozen, key)
+	}
+}
+
+// Run never blocks. It puts the page into the capacity of the empty buffer. If the page does not fit, the error is
+// reader.ErrBufferTooSmall.
+func (q *DetachedQuery) Run(source *reader.Source, buffer []byte) (page []byte, err error) {
+	page, _, err = q.view.AppendPage(buffer, source.Begin(), reader.Request{Query: &q.query, HasFixedBuffer: true})
 	if len(page) > cap(buffer) {
 		return nil, reader.ErrBufferTooSmall
 	}
 	return page, err
 }
 
-// FinishRead returns what Read would have returned for an error of DetachedRead.Run.
+// Close keeps q from pinning memtables, tables and the query.
+func (q *DetachedQuery) Close() {
+	clear(q.view.Memtables)
+	*q = DetachedQuery{view: reader.View{Memtables: q.view.Memtables[:0]}}
+}
+
+// FinishRead returns what Read would have returned for an error of DetachedQuery.Run.
 func (s *Shard) FinishRead(query *record.Query, err error) (*record.Error, *PendingRead) {
 	query.NowMs = s.GetExpiryClock().DueMs
 	_, failure, pending := s.finishRead(query, nil, err)

@@ -16,8 +16,8 @@ import (
 // Store is one ownership of a shard.
 type Store interface {
 	GetState() State
-	// IndexMemtables makes all applied entries visible to reads.
-	IndexMemtables()
+	// IndexLayers makes all applied entries visible to reads. It costs less than GetState.
+	IndexLayers() Layers
 	// WaitForManifest calls done, later, when a load of the manifest has ended.
 	WaitForManifest(done func(*record.Error))
 	// ResolveMissingTable calls done, later, with nil if a table that gave a 404 was merely replaced.
@@ -51,6 +51,15 @@ type State struct {
 	HasOwnManifest bool
 	// Corruption says why the shard is marked corrupt, or is nil.
 	Corruption *record.Error
+}
+
+// Layers is the part of a State that a view needs.
+type Layers struct {
+	Epoch record.Epoch
+	// The elements of Frozen never change, so any thread may keep it.
+	Frozen   []*memtable.Memtable
+	Active   *memtable.Memtable
+	Manifest *manifest.Manifest
 }
 
 // GetLogEnd returns a position for IfUnchangedAfter. Even that of an empty log is not zero, which is no condition.
@@ -109,10 +118,12 @@ func (s *Shard) AcquireViewAfter(account []byte, logIndex uint64) reader.View {
 func (s *Shard) fillView(view *reader.View, account []byte) { s.fillViewAfter(view, account, 0) }
 
 func (s *Shard) fillViewAfter(view *reader.View, account []byte, logIndex uint64) {
-	s.store.IndexMemtables()
-	state, key := s.store.GetState(), memtable.NewAccountKey(account)
-	*view = reader.View{Memtables: view.Memtables[:0], Manifest: state.Manifest, EmptyRanges: s.getEmptyRanges(account)}
-	view.ExpiryBound = s.node.expiryBounds[expiryBoundKey{key.GetID(), state.Epoch}]
+	state, key := s.store.IndexLayers(), memtable.NewAccountKey(account)
+	found := s.getFindings(key, state.Epoch)
+	*view = reader.View{
+		Memtables: view.Memtables[:0], Manifest: state.Manifest,
+		EmptyRanges: found.emptyRanges, ExpiryBound: found.expiryBound,
+	}
 	if state.Active != nil {
 		view.AddMemtable(state.Active, key)
 	}
@@ -121,6 +132,17 @@ func (s *Shard) fillViewAfter(view *reader.View, account []byte, logIndex uint64
 			view.AddMemtable(frozen, key)
 		}
 	}
+}
+
+// getFindings returns what is valid until the next write.
+func (s *Shard) getFindings(key *memtable.AccountKey, epoch record.Epoch) (found findings) {
+	if len(s.emptyRanges) > 0 {
+		found.emptyRanges = s.getEmptyRanges(key.GetName())
+	}
+	if len(s.node.expiryBounds) > 0 {
+		found.expiryBound = s.node.expiryBounds[expiryBoundKey{key.GetID(), epoch}]
+	}
+	return found
 }
 
 // ReleaseView keeps the result of AcquireView from pinning its memtables.

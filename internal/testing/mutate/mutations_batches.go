@@ -1,18 +1,17 @@
 package main
 
-const queriesFile = "core/replica/queries.go"
+const queriesFile, viewsFile = "core/replica/queries.go", "core/replica/views.go"
 
 var batchMutations = []mutation{
-	replace("batched_read_before_confirmation", queriesFile, "round: o.requestConfirmation(), createdAt",
-		"round: o.requestConfirmation() - 1, createdAt").
-		andReplace(queriesFile, "\treturn true\n", "\to.releaseWaiters()\n\treturn true\n").
+	replace("batched_read_before_confirmation", viewsFile, "o.requestConfirmation()", "o.requestConfirmation()-1").
+		andReplace(viewsFile, "o.waiters.Push(reply)\n", "o.waiters.Push(reply)\no.releaseWaiters()\n").
 		withTest("core/replica", "TestBatchedReadWaitsForConfirmationAfterItsArrival"),
-	replace("batched_read_before_commit", queriesFile, "index: read.index, ", "").
+	replace("batched_read_before_commit", viewsFile, "reply.round = r.index,", "reply.round = 0,").
 		withTest("core/replica", "TestBatchedReadWaitsForTheCommitOfItsView"),
-	replace("batched_read_shares_older_page", "core/replica/lookupbatch.go", " && earlier.index == l.index", "").
+	replace("batched_read_shares_older_page", "core/replica/lookupbatch.go", " && earlier.index == r.index", "").
 		withTest("core/replica", "TestEqualReadsOfABatchShareNoPageAcrossAWrite"),
 	replace("batched_read_shares_memtable_order", "storage/reads/detached.go",
-		"r.smallOrder = part.Detach(r.smallOrder[:0])", "").
+		"r.active.Detach(r.inlineOrder[:0])", "").
 		withTest("storage", "TestDetachedReadKeepsItsInstant"),
 	replace("batched_list_ignores_tombstone_count", "storage/memtable/account.go", "+a.tombstoneCount", "").
 		withTest("storage", "TestDetachedReadsOfManyRowsEqualThoseOfTheLoop"),
