@@ -2,6 +2,9 @@ package limiter
 
 import "time"
 
+// A FairQueue keeps up to maxIdleFlowCount ended flows, which have capacity for up to maxIdleRequestCount requests.
+const maxIdleFlowCount, maxIdleRequestCount = 256, 4
+
 // FairQueue holds requests in flows, which take turns by deficit round robin. It takes any burst, but
 // once a backlog has lasted for BurstDuration, Check refuses what would wait longer than TargetDelay.
 // The zero value with these three fields set is ready for use. It is not safe for concurrent use.
@@ -18,6 +21,8 @@ type FairQueue[Key comparable, Request any] struct {
 	turns   FIFO[*flow[Key, Request]]
 	blocked []*flow[Key, Request]
 	size    int64
+	// idleFlows spare a request that waits alone in its flow two allocations.
+	idleFlows []*flow[Key, Request]
 	// isBusy says that some flow has been waiting for its turn ever since turnRate began.
 	isBusy   bool
 	turnRate serviceRate
@@ -132,7 +137,12 @@ func (q *FairQueue[Key, Request]) Push(key Key, request Request, size int64, now
 		if q.flows == nil {
 			q.flows = map[Key]*flow[Key, Request]{}
 		}
-		f = &flow[Key, Request]{key: key, deficit: q.Quantum, requestRate: newServiceRate(now)}
+		if last := len(q.idleFlows) - 1; last >= 0 {
+			f, q.idleFlows[last], q.idleFlows = q.idleFlows[last], nil, q.idleFlows[:last]
+		} else {
+			f = new(flow[Key, Request])
+		}
+		*f = flow[Key, Request]{key: key, requests: f.requests, deficit: q.Quantum, requestRate: newServiceRate(now)}
 		q.flows[key] = f
 		q.turns.Push(f)
 	}
@@ -185,6 +195,9 @@ func (q *FairQueue[Key, Request]) endTurn(f *flow[Key, Request], isBlocked bool,
 	switch {
 	case f.requests.Len() == 0 && now >= f.lingerUntil:
 		delete(q.flows, f.key)
+		if len(q.idleFlows) < maxIdleFlowCount && cap(f.requests.items) <= maxIdleRequestCount {
+			q.idleFlows = append(q.idleFlows, f)
+		}
 	case f.requests.Len() == 0 || isBlocked:
 		q.blocked = append(q.blocked, f)
 	default:

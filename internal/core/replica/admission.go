@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"hash/maphash"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/core/admission"
@@ -33,7 +34,7 @@ const (
 // See journal/decisions/flow-control.md.
 type admissionQueue struct {
 	host    *Host
-	waiting limiter.FairQueue[flowKey, waitingRequest]
+	waiting limiter.FairQueue[uint64, waitingRequest]
 	// iterationCost is that of the requests that have started since advance began or ended.
 	iterationCost int
 }
@@ -47,8 +48,27 @@ type flowKey struct {
 	slowReader           wire.Sender
 }
 
-// backlogFlow is that of backlogDuration.
-var backlogFlow flowKey
+// backlogFlowID is that of backlogDuration.
+const backlogFlowID = 0
+
+// flowSeed is random, which changes no order: the IDs of flows are only compared for equality.
+var flowSeed = maphash.MakeSeed()
+
+// getID returns the key of the queue. Hashing a flowKey for each access would be most of a waiting request's cost.
+// Flows with equal IDs share their turns, like accounts with equal hashes.
+func (f *flowKey) getID() uint64 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	kind := 4*uint64(f.shard.id) + 1
+	if f.isRead {
+		kind++
+	} else if f.isRecovering {
+		kind += 2
+	}
+	if f.slowReader != nil {
+		kind += maphash.Comparable(flowSeed, f.slowReader)
+	}
+	return f.accountHash + kind*oddMultiplier
+}
 
 func isBehind(client wire.Sender) bool { return client.Backlog() >= maxUnsentReplyBytes }
 
@@ -62,7 +82,7 @@ type waitingRequest struct {
 }
 
 func newAdmissionQueue(h *Host) admissionQueue {
-	return admissionQueue{host: h, waiting: limiter.FairQueue[flowKey, waitingRequest]{
+	return admissionQueue{host: h, waiting: limiter.FairQueue[uint64, waitingRequest]{
 		Quantum: turnCost, TargetDelay: admission.TargetDelay, BurstDuration: admission.MaxDelay / 2,
 		CanServe: h.batcher.canStartLookup,
 	}}
@@ -81,7 +101,7 @@ func (q *admissionQueue) admit(
 	hasBudget := q.iterationCost < maxIterationCost || len(payload) > turnCost && batchCost <= turnCost
 	isAccountReady := !call.isAdmitted && q.isAccountReady(flow)
 	isInBacklog := isAccountReady && o.hasBacklog()
-	isNext := isAccountReady && (!isInBacklog || !q.waiting.HasFlow(backlogFlow))
+	isNext := isAccountReady && (!isInBacklog || !q.waiting.HasFlow(backlogFlowID))
 	if call.isAdmitted || hasBudget && isNext && (!needsLookup || q.host.batcher.admitLookup()) {
 		call.isAdmitted = true
 		q.iterationCost += admission.RequestCost + batchCost
@@ -91,7 +111,7 @@ func (q *admissionQueue) admit(
 		q.enqueue(waitingRequest{Call: *call, flow: flow, isInBacklog: true}, payload) == limiter.NoExcess {
 		return false
 	}
-	excess := q.waiting.Check(flow, o.getNow())
+	excess := q.waiting.Check(flow.getID(), o.getNow())
 	if excess == limiter.NoExcess {
 		excess = q.enqueue(waitingRequest{Call: *call, flow: flow}, payload)
 	}
@@ -103,7 +123,7 @@ func (q *admissionQueue) admit(
 
 // isAccountReady reports whether a request of flow has only the node's processors to wait for.
 func (q *admissionQueue) isAccountReady(flow flowKey) bool {
-	return q.canStart(flow) && !q.waiting.HasFlow(flow)
+	return q.canStart(flow) && !q.waiting.HasFlow(flow.getID())
 }
 
 func (o *owner) hasBacklog() bool { return o.getNow() < o.backlogUntil }
@@ -116,11 +136,11 @@ func (q *admissionQueue) awaitRecovery(s *shard, call Call, payload []byte) {
 }
 
 func (q *admissionQueue) enqueue(request waitingRequest, payload []byte) limiter.Excess {
-	flow, limitBytes := request.flow, q.host.Limits.RequestBytes-q.host.responder.lookupBytes
+	flow, limitBytes := request.flow.getID(), q.host.Limits.RequestBytes-q.host.responder.lookupBytes
 	if request.isInBacklog {
-		flow = backlogFlow
+		flow = backlogFlowID
 	}
-	if flow.isRecovering {
+	if request.flow.isRecovering {
 		// Hundreds of shards may recover at once, and together must leave capacity for those that serve.
 		limitBytes /= 2
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -167,7 +168,7 @@ func (batch *lookupBatch) Finish() {
 	batch.prefetchWrites(memtable.StepOrder)
 	batch.prefetchWrites(memtable.StepRows)
 	for _, write := range batch.writes {
-		h.handleWrite(write.leaveBatch(), &write.conditions.Write, write.conditions.GetResult())
+		h.handleWrite(write.leaveBatch(h.Executor.Now()), &write.conditions.Write, write.conditions.GetResult())
 		b.recycleWrite(write)
 	}
 	b.recycleBatch(batch)
@@ -190,8 +191,8 @@ func (batch *lookupBatch) prefetchWrites(step memtable.PrefetchStep) {
 }
 
 // leaveBatch returns the call, with its time in the batch.
-func (l *lookup) leaveBatch() Call {
-	elapsed := l.owner.getNow() - l.queuedAt
+func (l *lookup) leaveBatch(now time.Duration) Call {
+	elapsed := now - l.queuedAt
 	call := l.call.addWait(elapsed, 0)
 	call.hasLeftBatch, call.batchTime = true, elapsed
 	return call
@@ -199,7 +200,7 @@ func (l *lookup) leaveBatch() Call {
 
 // finishBatchedRead counts a reply, or repeats the read on the loop, where it is confirmed again.
 func (h *Host) finishBatchedRead(r *batchedRead, result *readResult) {
-	o, call := r.owner, r.leaveBatch()
+	o, call := r.owner, r.leaveBatch(h.Executor.Now())
 	call.hasReadDisk = result.hasUsedDisk
 	switch {
 	case result.isReplied:
