@@ -158,7 +158,7 @@ func (p *workerPool) send() {
 	}
 	for _, j := range p.started {
 		runner := j.runner.worker
-		j.runner.enqueue(func() { runner.runJob(j) })
+		j.runner.enqueue(func() { runner.jobs.Push(j) })
 	}
 	clear(p.started)
 	p.started = p.started[:0]

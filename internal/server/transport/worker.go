@@ -12,6 +12,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/limiter"
 	"github.com/wuhollow/qshard/internal/prefetch"
 	"github.com/wuhollow/qshard/internal/worker"
 )
@@ -40,6 +41,8 @@ type socketWorker struct {
 	events, readyEvents []unix.EpollEvent
 	// activeUntil is processorHoldTime after the last event or paced reply.
 	activeUntil time.Duration
+	// jobs have been posted, and have not run.
+	jobs limiter.FIFO[*job]
 	// undelivered takes the output for clients that the worker does not hold.
 	undelivered *worker.Output
 	spareOutput worker.Output
@@ -96,7 +99,7 @@ func (w *socketWorker) run() {
 		}
 		l.now, l.hasPartialTransfer = l.chargeTime(status.ActivityIdle), false
 		l.renewTimeSlice()
-		if len(w.readyEvents)+len(l.dirty) > 0 {
+		if len(w.readyEvents)+len(l.dirty)+w.jobs.Len() > 0 {
 			w.activeUntil = l.now + processorHoldTime
 		} else if len(l.holding) == 0 {
 			continue
@@ -105,8 +108,8 @@ func (w *socketWorker) run() {
 		w.readSockets()
 		w.sendReport()
 		l.runPosted()
+		w.runJobs()
 		w.sendReport()
-		l.chargeTime(status.ActivityInput)
 		w.writeDirty()
 		w.sendReport()
 		l.chargeTime(status.ActivityOutput)
@@ -122,8 +125,10 @@ func (w *socketWorker) wait() (err error) {
 		timeoutMs = int(saturationInterval.Milliseconds())
 	}
 	switch {
-	case len(w.readyEvents) > 0 && w.canRead():
+	case len(w.readyEvents) > 0 && (w.canRead() || w.jobs.Len() > 0):
 		return nil
+	case w.jobs.Len() > 0:
+		count, err = l.wait(w.events, 0)
 	case len(w.readyEvents) > 0:
 		_, err = unix.Poll([]unix.PollFd{{Fd: int32(l.posted.fd), Events: unix.POLLIN}}, timeoutMs)
 		return err
@@ -230,11 +235,24 @@ func (w *socketWorker) returnClient(c *Client, cause error) {
 	r.returned = append(r.returned, returnedClient{c, cause})
 }
 
+// runJobs leaves those beyond one batch delay to the next iteration. The loop can replace a job only once it is
+// reported, so a worker that ran all first would then be idle for a whole exchange, and neglect its sockets meanwhile.
+func (w *socketWorker) runJobs() {
+	l := w.loop
+	l.chargeTime(status.ActivityInput)
+	for w.jobs.Len() > 0 {
+		j := *w.jobs.Peek()
+		w.jobs.Pop()
+		w.runJob(j)
+		if l.chargeTime(status.ActivityLookups)-l.now >= minFullBatchDelay && !l.isStopping {
+			return
+		}
+	}
+}
+
 func (w *socketWorker) runJob(j *job) {
 	w.undelivered = &j.output
-	w.loop.chargeTime(status.ActivityInput)
 	j.Run(w.index, w)
-	w.loop.chargeTime(status.ActivityLookups)
 	if holder := j.holder; holder != nil && holder != w && j.output.Backlog() > 0 {
 		holder.loop.Post(func() { holder.sendReplies(j) })
 		return
