@@ -150,9 +150,11 @@ func newLookupBatcher(h *Host) lookupBatcher {
 	}
 }
 
-func (b *lookupBatcher) getMaxLookupCount() int { return b.maxRunningCount * maxBatchLookupCount }
+// getMaxLookupCount is twice what the running batches can have. As many lookups again wait for followers or for the
+// loop, and the admission queue would only make that slower.
+func (b *lookupBatcher) getMaxLookupCount() int { return 2 * b.maxRunningCount * maxBatchLookupCount }
 
-func (b *lookupBatcher) getMaxIdleCount() int { return 2 * b.getMaxLookupCount() }
+func (b *lookupBatcher) getMaxIdleCount() int { return b.getMaxLookupCount() }
 
 // getWorkspace runs on the worker.
 func (b *lookupBatcher) getWorkspace(workerIndex int) *workspace {
