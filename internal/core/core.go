@@ -328,7 +328,7 @@ func (c *Core) HandleClientFrame(client wire.Sender, frameType wire.FrameType, p
 	case wire.FrameWrite, wire.FrameQuery:
 		if erasure.IsQuery(frameType, body) {
 			c.handleErasureQuery(call, body)
-		} else if failure := c.lease.Check(); failure != nil && c.succession.isOwner {
+		} else if failure := c.lease.CheckArrival(c.config.Executor.Now()); failure != nil && c.succession.isOwner {
 			client.Commit(wire.AppendErrorReply(client.Buffer(), call.ID, failure))
 		} else {
 			c.host.HandleRequest(call, body)

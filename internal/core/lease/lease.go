@@ -62,6 +62,8 @@ type Lease struct {
 	// isRolledBack says that the bucket has lost later maps, which may count this process as dead.
 	isRolledBack bool
 	expiries     expiryGuard
+	// arrivedAt is the last reading of CheckArrival.
+	arrivedAt Instant
 
 	// suspicion runs while a member that is up is suspected. That member may be marking this process down.
 	suspicion membership.Timer
@@ -73,7 +75,7 @@ func New(config Config) *Lease {
 	now := config.ReadClocks()
 	expired := now.subtract(Duration)
 	return &Lease{
-		config: config, revalidatedAt: expired, renewedAt: expired,
+		config: config, revalidatedAt: expired, renewedAt: expired, arrivedAt: now,
 		pauses: pauseGuard{lastTick: now}, expiries: expiryGuard{revalidatedAt: now},
 	}
 }
@@ -89,9 +91,20 @@ func (l *Lease) isEvictedBy(m *clustermap.Map) bool {
 }
 
 // Check returns an error if the cluster may count this process as dead.
-func (l *Lease) Check() *record.Error {
+func (l *Lease) Check() *record.Error { return l.checkAt(l.config.ReadClocks()) }
+
+// CheckArrival is Check with one reading of the clocks for all requests that arrive at the monotonic time now. It
+// only refuses early: a result needs a peer's later reply, which must pass Check.
+func (l *Lease) CheckArrival(now time.Duration) *record.Error {
+	if l.arrivedAt.Monotonic != now {
+		l.arrivedAt = l.config.ReadClocks()
+	}
+	return l.checkAt(l.arrivedAt)
+}
+
+func (l *Lease) checkAt(now Instant) *record.Error {
 	isEvicted := l.isDown || l.downVersion > l.current.Version || l.IsDivergent() || l.isRolledBack
-	if isEvicted || l.expiries.needsSealCheck || l.config.ReadClocks().getElapsed(l.renewedAt) >= Duration {
+	if isEvicted || l.expiries.needsSealCheck || now.getElapsed(l.renewedAt) >= Duration {
 		return errExpired
 	}
 	return nil
