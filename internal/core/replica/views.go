@@ -28,7 +28,8 @@ func (b *lookupBatcher) addRead(o *owner, call *Call, request admission.Request,
 	h.responder.resultBytes += countHeldBytes(payload)
 	id := memtable.NewAccountID(account, r.accountHash)
 	o.store.PrefetchAccount(id, memtable.StepSlot)
-	b.arrived = append(b.arrived, arrivedRead{r, id, h.queue.start(request, 0, r.estimatedBytes)})
+	// The page is no work of this iteration.
+	b.arrived = append(b.arrived, arrivedRead{r, id, request.Start(0, r.estimatedBytes)})
 	// What a standby's shard has passed at the arrival does not outlast its next copy from the source.
 	if len(b.arrived) == maxArrivedReadCount || h.current.IsStandby() {
 		b.fixViews()
