@@ -247,3 +247,23 @@ func TestLargeRowOrderIsChargedUntilItsRelease(t *testing.T) {
 			shortBytes, longBytes, leftBytes)
 	}
 }
+
+// A worker searches the frozen memtables long after the loop has listed them.
+func TestDetachedReadKeepsMemtablesThatACheckpointRetires(t *testing.T) {
+	f := newCachedFixture(t)
+	var first, second reads.DetachedRead
+	fillMemtable := func() { f.write("bob", newPut("large", make([]byte, cachedTableBytes))) }
+	f.write("alice", newPut("a", nil))
+	fillMemtable()
+	f.detachRead(&first, newPostList(3))
+	f.write("alice", newPut("b", nil))
+	fillMemtable()
+	f.write("alice", newPut("c", nil))
+	f.detachRead(&second, newPostList(3))
+	f.checkpoint()
+	f.write("alice", newPut("0", nil))
+	fillMemtable()
+	if keys := fmt.Sprint(f.listDetached(t, &first), f.listDetached(t, &second)); keys != "[a stored] [a b c]" {
+		t.Errorf("the reads have the keys %s, expected [a stored] [a b c]", keys)
+	}
+}

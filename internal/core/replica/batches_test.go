@@ -32,10 +32,13 @@ func (f *fixture) sendGets(account string, count int) {
 	f.host.Advance(time.Hour)
 }
 
+// finishBatches also runs those that wait for the running ones.
 func (f *fixture) finishBatches() {
 	f.host.Advance(time.Hour)
-	f.executor.RunTasks()
-	f.host.Advance(time.Hour)
+	for isBatched := true; isBatched; isBatched = f.host.batcher.batchedCount > 0 {
+		f.executor.RunTasks()
+		f.host.Advance(time.Hour)
+	}
 }
 
 func (f *fixture) expectTaskCount(expected int) {
@@ -143,6 +146,8 @@ func TestReadsThatWaitForFollowersSoonLeaveTheWorkersToOthers(t *testing.T) {
 func TestLookupsBeyondTheBatchesWaitAndTakeTurns(t *testing.T) {
 	f := newBatchingFixture(t, 10)
 	windowCount := f.host.batcher.getMaxLookupCount()
+	// The queue must hold three windows.
+	f.host.Limits.RequestBytes *= 2
 	f.sendGets("alice", 4*windowCount)
 	f.sendGets("bob", 1)
 	f.confirm(2)
@@ -229,5 +234,47 @@ func TestReaderThatFallsBehindLeavesItsAccountsFlow(t *testing.T) {
 	if count := len(f.takeReplies()); count != windowCount+1 || slowReader.Backlog() != maxUnsentReplyBytes {
 		t.Errorf("the other reader has %d replies and the slow one a backlog of %d, expected %d and %d",
 			count, slowReader.Backlog(), windowCount+1, maxUnsentReplyBytes)
+	}
+}
+
+func TestReadWhoseShardMovesWithinItsIterationGivesNoResult(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	f.host.HandleRequest(Call{Client: &f.client},
+		record.AppendQuery(nil, &record.Query{Kind: record.QueryAccount, Account: []byte("alice")}))
+	if len(f.host.batcher.arrived) != 1 {
+		t.Fatal("the read has its view already")
+	}
+	f.beginEpoch(processes{2, self, 3}, processes{})
+	f.finishBatches()
+	f.expectReplies(record.CodeNotOwner)
+	f.expectIdleBatcher()
+}
+
+// A view that is fixed after a write of its iteration has that write, so it must wait for that commit too.
+func TestBatchedReadWaitsForAWriteOfItsIteration(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	f.host.HandleRequest(Call{Client: &f.client},
+		record.AppendQuery(nil, &record.Query{Kind: record.QueryAccount, Account: []byte("alice")}))
+	f.host.shards[0].owner.appendEntry(record.EntryStart, nil)
+	f.host.Advance(time.Hour)
+	f.confirm(2)
+	f.finishBatches()
+	f.expectReplies()
+	f.acknowledge(3)
+	f.finishBatches()
+	f.expectReplies(record.CodeOK)
+}
+
+// Their pages are the workers' work, so reads within the lookups' limit must not wait for the next iteration.
+func TestPagesOfBatchedReadsTakeNothingOfTheIterationsBudget(t *testing.T) {
+	const valueBytes = 20_000
+	f := newBatchingFixture(t, valueBytes)
+	f.host.shards[0].owner.beginRequest([]byte("alice"), record.HashAccount([]byte("alice"))).ChargeReply(valueBytes)
+	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryAccount, Account: []byte("alice")})
+	for range maxIterationCost/valueBytes + 10 {
+		f.host.HandleRequest(Call{Client: &f.client}, query)
+	}
+	if !f.host.queue.waiting.IsEmpty() {
+		t.Error("a read waits in the admission queue")
 	}
 }

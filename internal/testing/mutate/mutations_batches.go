@@ -13,6 +13,11 @@ var batchMutations = []mutation{
 	replace("batched_read_shares_memtable_order", "storage/reads/detached.go",
 		"r.active.Detach(r.inlineOrder[:0])", "").
 		withTest("storage", "TestDetachedReadKeepsItsInstant"),
+	replace("checkpoint_changes_frozen_list_of_read", "storage/shard.go", "slices.Clone(s.frozen[count:])",
+		"slices.Delete(s.frozen, 0, count)").
+		withTest("storage", "TestDetachedReadKeepsMemtablesThatACheckpointRetires"),
+	disable("batched_read_of_ended_owner_waits", viewsFile, "o.isEnded || !o.store.IsOpen()").
+		withTest("core/replica", "TestReadWhoseShardMovesWithinItsIterationGivesNoResult"),
 	replace("batched_list_ignores_tombstone_count", "storage/memtable/account.go", "+a.tombstoneCount", "").
 		withTest("storage", "TestDetachedReadsOfManyRowsEqualThoseOfTheLoop"),
 	replace("merged_rows_outlast_checkpoint", "storage/reader/merged.go",
