@@ -14,11 +14,12 @@ var ErrMalformed = errors.New("malformed encoding")
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum returns the CRC-32C of data.
-func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+func Checksum(data []byte) uint32 { return ExtendChecksum(0, data) }
 
 // ExtendChecksum returns the CRC-32C of the bytes that have checksum, followed by data.
 func ExtendChecksum(checksum uint32, data []byte) uint32 {
-	return crc32.Update(checksum, castagnoli, data)
+	checksum, rest := updateByVectors(checksum, data)
+	return crc32.Update(checksum, castagnoli, rest)
 }
 
 // AppendUint32 appends value as 4 bytes.
