@@ -41,14 +41,16 @@ func (w *worker) beginCall(scheduledAt time.Time) context.Context {
 	return w.ctx
 }
 
+// maxIdleWorkerCount ends the goroutines of a past backlog, whose stacks would slow every later collection.
+const maxIdleWorkerCount = 4096
+
 // workerPool starts each request at once, on the worker that has become idle last or on a new one.
 type workerPool struct {
 	goroutines sync.WaitGroup
 
-	mutex sync.Mutex
-	idle  []chan ticket
-	// all belongs to the caller of start.
-	all []chan ticket
+	mutex    sync.Mutex
+	idle     []chan ticket
+	isClosed bool
 }
 
 func (p *workerPool) start(s *sender, t ticket) {
@@ -63,23 +65,36 @@ func (p *workerPool) start(s *sender, t ticket) {
 	p.mutex.Unlock()
 	tickets := make(chan ticket, 1)
 	tickets <- t
-	p.all = append(p.all, tickets)
 	p.goroutines.Go(func() {
 		r := s.newRequest()
 		defer func() { r.cancel() }()
 		for t := range tickets {
 			r.run(t)
-			p.mutex.Lock()
-			p.idle = append(p.idle, tickets)
-			p.mutex.Unlock()
+			if !p.addIdleWorker(tickets) {
+				return
+			}
 		}
 	})
 }
 
+// addIdleWorker reports false if the worker must end instead.
+func (p *workerPool) addIdleWorker(tickets chan ticket) (isAdded bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isClosed || len(p.idle) == maxIdleWorkerCount {
+		return false
+	}
+	p.idle = append(p.idle, tickets)
+	return true
+}
+
 // close waits for the pending requests.
 func (p *workerPool) close() {
-	for _, tickets := range p.all {
+	p.mutex.Lock()
+	p.isClosed = true
+	for _, tickets := range p.idle {
 		close(tickets)
 	}
+	p.mutex.Unlock()
 	p.goroutines.Wait()
 }
