@@ -20,6 +20,9 @@ const (
 	// throughout loadGainPeriod, because each move costs a warm cache.
 	minLoadGain    = 0.15
 	loadGainPeriod = time.Minute
+	// It also changes if an owner has under minUsageRatio of what it would get. The former owner of a hot shard
+	// has few others, and spreading them raises the peak too little for minLoadGain.
+	minUsageRatio = 0.75
 )
 
 // targetTracker decides when the target assignment changes.
@@ -80,16 +83,32 @@ func (t *targetTracker) prepareUpdate(now time.Duration, u *update) {
 	nodes, absentCount := t.listNodes(now, u.next)
 	u.targetNodes = nodes
 	u.isAwaitingNodes = (now-t.lastJoinAt)*time.Duration(len(nodes)) < arrivalTimeout*time.Duration(absentCount)
-	isGain := len(nodes) > 0 && slices.Equal(t.proposal.Nodes, nodes) &&
-		placement.GetPeakLoad(t.proposal, u.loads) < (1-minLoadGain)*placement.GetPeakLoad(u.next.Target, u.loads)
-	hasHotShard, hasLasted := placement.HasHotShard(u.loads), now-t.proposedAt >= loadGainPeriod
+	isGain := len(nodes) > 0 && slices.Equal(t.proposal.Nodes, nodes) && t.isProposalGain(u)
+	hasLasted := now-t.proposedAt >= loadGainPeriod
 	switch {
-	case !isGain || !hasHotShard:
-		t.proposal, u.shouldPropose = (clustermap.Target{}), hasHotShard && hasLasted && !u.isUrgent
+	case !isGain:
+		t.proposal = clustermap.Target{}
+		u.shouldPropose = hasLasted && !u.isUrgent &&
+			(placement.HasHotShard(u.loads) || placement.GetLeastUsage(u.next.Target, u.loads) < minUsageRatio)
 		if u.shouldPropose {
 			t.proposedAt = now
 		}
 	case hasLasted:
 		u.next.Target, u.hasNewTarget = t.proposal, true
 	}
+}
+
+func (t *targetTracker) isProposalGain(u *update) bool {
+	current := u.next.Target
+	if placement.HasHotShard(u.loads) {
+		peak, proposedPeak := placement.GetPeakLoad(current, u.loads), placement.GetPeakLoad(t.proposal, u.loads)
+		if proposedPeak < (1-minLoadGain)*peak {
+			return true
+		}
+		// Otherwise the two rules could undo each other's targets.
+		if peak < (1-minLoadGain)*proposedPeak {
+			return false
+		}
+	}
+	return placement.GetLeastUsage(current, u.loads) < minUsageRatio*placement.GetLeastUsage(t.proposal, u.loads)
 }

@@ -82,6 +82,44 @@ func TestTargetFollowsOnlyLastingLoad(t *testing.T) {
 	}
 }
 
+func (f *targetFixture) getLeastOwnedCount() int {
+	counts := make([]int, len(f.current.Target.Nodes))
+	for _, assignment := range f.current.Target.Shards {
+		counts[assignment.Owner]++
+	}
+	return slices.Min(counts)
+}
+
+func TestRelievedOwnerRegainsShardsOnceHotShardHasCooled(t *testing.T) {
+	for name, laterLoads := range map[string][]float64{
+		"even": slices.Repeat([]float64{100}, 140), "idle": make([]float64, 140),
+		// Every shard counts as hot, and a balanced target lowers the peak by less than minLoadGain.
+		"busy": slices.Repeat([]float64{3000}, 140),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTargetFixture(t)
+			f.loads[0] = 2000
+			f.runUntilNewTarget(time.Hour)
+			if count := f.getLeastOwnedCount(); count > 10 {
+				t.Fatalf("the hot shard's owner has %d shards, expected at most half of its share of 20", count)
+			}
+			f.loads[0] = 1400
+			if elapsed := f.runUntilNewTarget(5 * loadGainPeriod); elapsed < 5*loadGainPeriod {
+				t.Fatalf("the target changed after %v, for a shard that is nearly as hot", elapsed)
+			}
+			f.loads = laterLoads
+			elapsed := f.runUntilNewTarget(time.Hour)
+			if count := f.getLeastOwnedCount(); elapsed < loadGainPeriod || elapsed > 2*loadGainPeriod || count < 18 {
+				t.Errorf("a node has %d shards after %v, expected about 20 after one to two times %v",
+					count, elapsed, loadGainPeriod)
+			}
+			if elapsed := f.runUntilNewTarget(5 * loadGainPeriod); elapsed < 5*loadGainPeriod {
+				t.Errorf("the balanced target changed again after %v", elapsed)
+			}
+		})
+	}
+}
+
 func TestColdStartWaitsLongerForMoreAbsentNodes(t *testing.T) {
 	for absentCount, expected := range map[int]time.Duration{0: time.Second, 1: 2 * time.Second, 5: 8 * time.Second} {
 		f := newTargetFixture(t)

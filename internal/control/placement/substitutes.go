@@ -65,7 +65,7 @@ func newSelector(m *clustermap.Map, loads []float64) selector {
 	if p.nodeCount == 0 {
 		p.nodeCount, p.totalWeight = 1, clustermap.TypicalWeight
 	}
-	p.topology, p.relativeLoads = newTopology(nodes), getRelativeLoads(loads, p.nodeCount)
+	p.topology, p.relativeLoads = newTopology(nodes), getRelativeLoads(loads, p.nodeCount, hotRequestsPerSecond)
 	p.ownedLimits, p.replicaLimits = p.listLimits(len(m.Shards)), p.listLimits(len(emptySet)*len(m.Shards))
 	// Absent nodes count toward this share while the others have capacity, since they are often back within seconds.
 	targetWeight := newShares(m.Target.Nodes).totalWeight
