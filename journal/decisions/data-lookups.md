@@ -3,7 +3,7 @@
 **Problem.** After [cheap lookups](cheap-lookups.md) and [merged rows](merged-rows.md), a worker still took 17.6 µs for the lookups of a request of the uniform mix, and 14.5 µs with 20 reads a write.
 About 10 µs of the first were for data: 4.3 in reads of the disk cache, 2.0 in decoding key blocks, 1.3 in value blocks, and the rest in checksums, searches and rows. The aim was to halve that.
 
-**Missed.** The changes below take about 14% from a uniform lookup and 18% from a Zipf one, by the product of their own gains in a microbenchmark. We did not time them apart on a node.
+**Missed.** The changes below take about 14% from a uniform lookup and 18% from a Zipf one, by the product of their own gains in a microbenchmark. On a node they took 8 to 11% from Zipf lookups, and showed no clear gain for uniform ones.
 
 ## Measurement
 
@@ -27,6 +27,21 @@ Figures are CPU time in µs, before → after, and each pair is one such run. On
 4. lzpack took just over an eighth more than zstd for 12% of the key blocks, and by the profile zstd took over ten times as long for each. Keys may now take a third more. The data set grew from 879.0 to 880.9 MB.
    Existing tables gain when they are next merged.
 5. Checksums were 2.2% of an owner, half of that for the frames of replies. The benchmark also has one for each page. Processors without `VPCLMULQDQ` use `hash/crc32` as before.
+
+## On a node
+
+`qshard-check capacity --quick --pending 2000` for 6 s, with changes 1, 2, 3 and 5 reverted and present. The data preceded change 4. The rows are in the order of the runs, and no request failed.
+
+| Mix | Changes | Requests a second | The owner, µs | Of that in `AppendPage` |
+|---|---|---|---|---|
+| 20 reads a write | Without | 306,000 | 19.4 | 10.9 |
+| | With | 305,000 | 18.2 | 9.7 |
+| Uniform | Without | 252,000 | 28.0 | 17.6 |
+| | With | 248,000 | 28.2 | 17.4 |
+| 20 reads a write | With | 331,000 | 17.7 | 9.5 |
+| | Without | 323,000 | 18.7 | 10.3 |
+
+The uniform mix has only one pair. The decoders of values and of zstd, which did not change, took 9 and 18% more in its second run, so the machine may have hidden a gain.
 
 ## Dropped
 
