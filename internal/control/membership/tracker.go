@@ -157,6 +157,7 @@ func (t *Tracker) Decide(view View) Decision {
 	d.evictSuspected()
 	d.applyRequests()
 	d.reviewMembers(d.evictForBadLinks())
+	d.moveUpMembersLast()
 	d.reviewDegradations()
 	d.admitJoiners()
 	return Decision{d.listUncollected(), d.reasons, d.nextDeathAt}
@@ -278,7 +279,7 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 		// A running member can contest only a map that is stored.
 		wasDown := d.Map.GetState(id) == clustermap.Down
 		h.silent.Update(d.Now, mayDeclare && !isReporting && wasDown)
-		h.healthy.Update(d.Now, wasDown && isReporting && !cutOff[id] && d.next.IsNewest(index))
+		h.healthy.Update(d.Now, wasDown && isReporting && !cutOff[id] && !d.isSuperseded(index))
 		h.quarantined.Update(d.Now, !isDown && member.IsQuarantined)
 		// A degraded member that was down would soon be again, so it waits for the end of its probation.
 		member.IsQuarantined = member.IsQuarantined &&
@@ -294,6 +295,28 @@ func (d *decider) reviewMembers(cutOff map[clustermap.Incarnation]bool) {
 			d.setState(id, clustermap.Dead, "it was replaced or drained, and no shard needs it")
 		case d.isSilentForTooLong(id):
 			d.setState(id, clustermap.Dead, "it was silent for longer than --declare-dead-after")
+		}
+	}
+}
+
+// isSuperseded reports whether a later process of the node of d.next.Members[index] may be running, or was drained.
+func (d *decider) isSuperseded(index int) bool {
+	for ; !d.next.IsNewest(index); index++ {
+		later := &d.next.Members[index+1]
+		if d.Map.GetState(later.Incarnation) != clustermap.Dead || later.IsDecommissioned {
+			return true
+		}
+	}
+	return false
+}
+
+// moveUpMembersLast makes a member that has outlived its successors the newest of its node, which alone may be up.
+func (d *decider) moveUpMembersLast() {
+	members := d.next.Members
+	for index := range members {
+		if members[index].State == clustermap.Up && !d.next.IsNewest(index) {
+			members[index], members[index+1] = members[index+1], members[index]
+			d.next.IndexMembers()
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/heartbeat"
 	"github.com/wuhollow/qshard/internal/core/bucketguard"
@@ -46,6 +47,32 @@ func TestScenarioUnreachableJoinersMarkNoMemberDown(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestScenarioProcessReturnsAfterItsSuccessorHasDied(t *testing.T) {
+	runScenario(t, NewSettings(3), func(s *scenario) {
+		// Without a checkpoint the shard goes on naming the first process, which therefore does not exit.
+		checkpoints := s.matchRequests(Hold, func(request *BucketRequest) bool {
+			return request.Priority == bucket.PriorityCheckpoint
+		})
+		defer checkpoints.Remove()
+		first := s.first
+		first.Pause()
+		s.waitUntilDown(first)
+		second := first.Node.RestartAtNewAddress()
+		isUp := func(p *Process) bool { return s.GetMap().GetState(p.Incarnation) == clustermap.Up }
+		s.waitUntil("the join", func() bool { return isUp(second) })
+		second.Crash()
+		s.waitUntilDown(second)
+		first.Resume()
+		s.require(!s.RunUntil(stepTimeout, func() bool { return isUp(first) }), "the first process to stay down")
+		s.DeclareDead(second, FailoverDeadline)
+		s.waitUntil("the return", func() bool { return isUp(first) })
+		s.require(s.GetMap().FindNode(first.Node.ID).Incarnation == first.Incarnation, "it to be the newest")
+		first.Node.Process, first.Node.address = first, first.address
+		s.GetOwner(0).Crash()
+		s.RequireWritable()
+	})
 }
 
 func TestControllerAnswersChallengeBeforeItReadsProposal(t *testing.T) {
