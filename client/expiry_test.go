@@ -71,3 +71,21 @@ func TestListInReadManyEndsAmongExpiredRecords(t *testing.T) {
 		}
 	})
 }
+
+func TestListInReadAtomicEndsAmongExpiredRecords(t *testing.T) {
+	runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		cluster.Nodes[0].SetHandler(func(request *wiretest.Request) {
+			reads, _ := new(request.Query()).ListAtomicReads()
+			var page []byte
+			if reads[0].AcceptsCursorRow {
+				page = record.AppendRow(nil, new(record.NewCursorRow([]byte("c"), []byte("expired"))))
+			}
+			page = record.AppendPageTrailer(page, record.Position{}, 0, page != nil)
+			request.ReplyWithPage(record.Page{Revision: scriptedRevision, Rows: []record.Row{{Value: page}}})
+		})
+		result := c.ReadAtomic(t.Context(), []client.Read{{Account: findAccount(1), Collection: "c"}})[0]
+		if result.Err != nil || len(result.Page.Records) != 0 || result.Page.Cursor != "expired" {
+			t.Errorf("the result is %+v, expected an empty page with the cursor \"expired\"", result)
+		}
+	})
+}

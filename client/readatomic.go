@@ -32,6 +32,7 @@ func (c *Client) ReadAtomicWithin(ctx context.Context, reads []Read, reserve fun
 			groups[reads[index].Account] = number
 		}
 		group := &plan.groups[number]
+		query.AcceptsCursorRow = query.Kind == record.QueryRecords
 		group.indexes, group.encoded = append(group.indexes, index), record.AppendAtomicRead(group.encoded, query)
 	}
 	c.runReads(ctx, &plan, len(plan.groups), reserve)

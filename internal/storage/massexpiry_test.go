@@ -74,22 +74,78 @@ func (l *expiryLog) listKeysInPages(query record.Query, limitsDeletes bool) (key
 	return keys, cursorRowCount
 }
 
+// The lists overlap, and each is continued from its own cursor.
 func TestAtomicListOutlastsMassExpiry(t *testing.T) {
-	l := newExpiryLog(t)
-	l.isSweepBlocked = true
-	l.putExpiring("alice", 9000, time.Minute, nil)
-	l.checkpoint()
-	l.advance(time.Minute)
-	list := record.Query{Kind: record.QueryRecords, Collection: []byte("posts"), Limit: 1, AcceptsCursorRow: true}
-	_, failure := l.read(record.Query{
-		Kind: record.QueryAtomic, Account: []byte("alice"), Key: record.AppendAtomicRead(nil, list),
-		Timeout: 2 * time.Second,
-	})
-	var err error
-	if failure != nil {
-		err = failure
+	const recordCount, rangeCount = 9000, 60
+	isLive := func(index int) bool { return index%3000 == 2999 }
+	lists := []record.Query{{}, {Reverse: true}, {Start: []byte("04500")}, {End: []byte("04500"), Reverse: true}}
+	for start := 0; start < recordCount; start += recordCount / rangeCount {
+		lists = append(lists, record.Query{
+			Start: fmt.Appendf(nil, "%05d", start), End: fmt.Appendf(nil, "%05d", start+recordCount/rangeCount),
+		})
 	}
-	knownbug.ExpectFailure(t, "mass-expiry-blocks-atomic-list", "has passed its timeout", err)
+	for listCount, timeout := range map[int]time.Duration{1: 2 * time.Second, len(lists): 5 * time.Second} {
+		l := newExpiryLog(t)
+		l.isSweepBlocked = true
+		l.putExpiring("alice", recordCount, time.Minute, func(index int) bool { return !isLive(index) })
+		l.checkpoint()
+		l.advance(time.Minute)
+		keysByList, cursorRowCount := l.listKeysAtomically(slices.Clone(lists[:listCount]), timeout)
+		for number, list := range lists[:listCount] {
+			var expected []string
+			for index := range recordCount {
+				key := fmt.Sprintf("%05d", index)
+				if isLive(index) && key >= string(list.Start) && (list.End == nil || key < string(list.End)) {
+					expected = append(expected, key)
+				}
+			}
+			if list.Reverse {
+				slices.Reverse(expected)
+			}
+			if !slices.Equal(keysByList[number], expected) || cursorRowCount == 0 {
+				t.Errorf("list %d of %d has the keys %q, and all have %d cursor rows; expected %q and some",
+					number, listCount, keysByList[number], cursorRowCount, expected)
+			}
+		}
+	}
+}
+
+// listKeysAtomically repeats an atomic read of the lists that have more.
+func (l *expiryLog) listKeysAtomically(
+	lists []record.Query, timeout time.Duration,
+) (keysByList [][]string, cursorRowCount int) {
+	keysByList = make([][]string, len(lists))
+	var unfinished []int
+	for number := range lists {
+		unfinished = append(unfinished, number)
+	}
+	for len(unfinished) > 0 {
+		query := record.Query{Kind: record.QueryAtomic, Account: []byte("alice"), Timeout: timeout}
+		for _, number := range unfinished {
+			list := lists[number]
+			list.Kind, list.Collection, list.Limit = record.QueryRecords, []byte("posts"), 2
+			list.AcceptsCursorRow = true
+			query.Key = record.AppendAtomicRead(query.Key, list)
+		}
+		results, failure := l.read(query)
+		expectCode(l.tb, failure, record.CodeOK)
+		var continued []int
+		for offset, number := range unfinished {
+			page, _ := record.ParsePage(results.Rows[offset].Value, nil)
+			for _, row := range page.Rows {
+				if lists[number].Key = row.Key; row.IsCursor() {
+					cursorRowCount++
+				} else {
+					keysByList[number] = append(keysByList[number], string(row.Key))
+				}
+			}
+			if page.HasMore {
+				continued = append(continued, number)
+			}
+		}
+		unfinished = continued
+	}
+	return keysByList, cursorRowCount
 }
 
 func TestExportOutlastsExpiryAndTakeover(t *testing.T) {
@@ -139,8 +195,8 @@ func TestChangedKeysLogOnlyDeletesOfTheirPage(t *testing.T) {
 	}
 }
 
-// The plan of a rollback joins pages within one timeout.
-func TestRollbackPlanOutlastsMassExpiry(t *testing.T) {
+// A page that ends with an empty value restarts the timeout of a rollback.
+func TestDifferenceEndsEarlyWhileManyRecordsExpire(t *testing.T) {
 	l := &expiryLog{fixture: newFixture(t, 1, storage.Config{HistoryRetention: time.Hour}), isSweepBlocked: true}
 	l.shard.SetExpiryLog(l)
 	l.write("alice", newPut("permanent", nil))
@@ -150,15 +206,19 @@ func TestRollbackPlanOutlastsMassExpiry(t *testing.T) {
 	l.putExpiring("alice", 9000, time.Minute, nil)
 	l.checkpoint()
 	l.advance(time.Minute)
-	const timeout = 2 * time.Second
-	startedAt := l.now
-	_, failure := l.readPast(record.Query{
+	query := record.Query{
 		Kind: record.QueryDifference, Account: []byte("alice"), AtUs: atUs, Limit: record.MaxPageLimit, KeysOnly: true,
-	})
-	expectCode(t, failure, record.CodeOK)
-	var err error
-	if duration := l.now - startedAt; duration > timeout {
-		err = fmt.Errorf("the pages exceed the timeout of %v: %v for %d deletes", timeout, duration, l.deleteCount)
+		Timeout: 2 * time.Second,
 	}
-	knownbug.ExpectFailure(t, "mass-expiry-blocks-rollback", "exceed the timeout", err)
+	for hasMore := true; hasMore; {
+		page, failure := l.readPastPage(&query)
+		expectCode(t, failure, record.CodeOK)
+		if slices.ContainsFunc(page.Rows, func(row record.Row) bool { return len(row.Value) > 0 }) {
+			t.Fatalf("the page has the rows %+v, expected no difference", page.Rows)
+		}
+		hasMore = page.HasMore
+	}
+	if l.deleteCount != 9000 {
+		t.Errorf("the pages have logged %d deletes, expected 9000", l.deleteCount)
+	}
 }

@@ -16,7 +16,7 @@ A client asks for that with a flag in a field that released nodes ignore. Iterat
 
 **Numbers.** Four nodes on four cores, a million records, single runs: no list failed, and the live record came after 9.6 s. The collections took 10.1 s, an export 7.9 s, and the account's revision under 0.1 s.
 
-**Cost.** A page with a cursor can be empty, where a list used to take 2 to 5 s or fail. Released clients, and lists within atomic reads, still wait for all deletes.
+**Cost.** A page with a cursor can be empty, where a list used to take 2 to 5 s or fail. Released clients still wait for all deletes.
 
 **Left at first.** An independent model tester found that Go's `ReadMany`, and so `POST /v1/reads`, did not set the flag. The owner also never learned the timeout of a TypeScript call
 or of `WithElementTimeout`, so one under 2 s expired first. Both now send it with a page that can end early. The examples' timelines continue after a short page.

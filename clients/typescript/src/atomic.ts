@@ -63,7 +63,7 @@ function encodeRead(read: Read): Buffer {
   for (const [field, bound] of Object.entries({ start, end, prefix })) {
     validateLength(field, bound ?? "");
   }
-  return encodeQuery(createListQuery("", collection, read));
+  return encodeQuery({ ...createListQuery("", collection, read), acceptsCursorRow: true });
 }
 
 function validateLength(field: string, text: string): void {

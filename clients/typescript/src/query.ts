@@ -103,11 +103,8 @@ export function encodeQuery(query: Query, remainingMs = Infinity): Buffer {
  * repeat begins anew, and for a page that must end sooner among expired records.
  */
 function selectOwnerTimeoutMs(query: Query, remainingMs: number): number {
-  if (query.reads) {
-    return MAX_QUERY_TIMEOUT_MS;
-  }
-  if (!query.acceptsCursorRow || remainingMs >= 2 * MAX_DELETION_TIME_MS) {
-    return 0;
+  if (!(query.acceptsCursorRow || query.reads) || remainingMs >= 2 * MAX_DELETION_TIME_MS) {
+    return query.reads ? MAX_QUERY_TIMEOUT_MS : 0;
   }
   return Math.max(Math.ceil(remainingMs / TIMEOUT_STEP_MS), 1) * TIMEOUT_STEP_MS;
 }

@@ -55,6 +55,23 @@ test("iterations continue after a page that has ended among expired records", as
   assert.deepEqual(cursors, ["c/ true", "c/expired true", "/ true", "c/expired true", "/ true", "/ true"]);
 });
 
+test("a list in an atomic read can end with a cursor row", async (context) => {
+  const { client, owner } = await startFixture(context);
+  owner.onRequest = (request) => {
+    const query = new Decoder(request.body);
+    query.skip(1);
+    [query.readString(), query.readString()];
+    const list = new Decoder(new Decoder(query.readBytes()).readBytes());
+    list.skip(1);
+    [list.readString(), list.readString(), list.readString(), list.readVarint(), list.readBoolean(), list.readVarint()];
+    const page = list.readVarint() === 1 ? encodePage("expired", true, CURSOR_ROW_REVISION) : encodePage("live", false);
+    const row = new Encoder().addBytes("").addBytes("").addRevision(REVISION).addBytes(page);
+    request.reply(row.addRevision(REVISION).addUint64(0n).addBoolean(false).getBytes());
+  };
+  const [result] = await client.readMany([{ account: "alice", collection: "c" }], { atomic: true });
+  assert.deepEqual([result?.page?.records, result?.page?.cursor], [[], "expired"]);
+});
+
 test("the owner learns the short timeout of a page that can end early", async (context) => {
   const { client, owner } = await startFixture(context);
   const timeoutsMs: number[] = [];

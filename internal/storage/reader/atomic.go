@@ -51,6 +51,12 @@ func (w *pageWriter) readPart(dst []byte, read *record.Query) ([]byte, error) {
 	var err error
 	if read.Kind == record.QueryRecords {
 		err = part.writeRange(getListRange(read), read.Reverse)
+		if errors.Is(err, errEndedEarly) {
+			// After a DueError the page is read again.
+			if err = nil; part.due == nil {
+				err = part.endEarly()
+			}
+		}
 	} else if err = part.countWork(scanCost); err == nil {
 		err = part.writeRecord()
 	}

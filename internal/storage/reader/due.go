@@ -49,12 +49,41 @@ func (w *pageWriter) addDueRecord(key *row.Key, expiresAtMs int64) error {
 	if len(w.due.Keys) >= maxDueCount {
 		return w.due
 	}
+	if w.isLateAtomicList() {
+		// One delete gives the list its cursor, so that a single DueError serves all lists.
+		return errEndedEarly
+	}
+	return nil
+}
+
+func (w *pageWriter) isLateAtomicList() bool { return w.DeletedKeys != nil && w.Query.AcceptsCursorRow }
+
+// findEarlyCursor returns the last of DeletedKeys that a list has passed before due, or nil.
+func (w *pageWriter) findEarlyCursor(due *row.Key) *row.Key {
+	index, isFound := slices.BinarySearchFunc(w.DeletedKeys, due, func(key row.Key, due *row.Key) int {
+		return key.Compare(due)
+	})
+	if !w.Query.Reverse {
+		index--
+	} else if isFound {
+		index++
+	}
+	if index < 0 || index == len(w.DeletedKeys) {
+		return nil
+	}
+	if key, bounds := &w.DeletedKeys[index], getListRange(w.Query); key.Compare(&bounds.Start) >= 0 &&
+		key.Compare(&bounds.End) < 0 {
+		return key
+	}
 	return nil
 }
 
 // canEndBefore reports whether the page has passed EarlyCursor, so that the next one makes progress.
 func (w *pageWriter) canEndBefore(due *row.Key) bool {
 	switch {
+	case w.isLateAtomicList():
+		w.EarlyCursor = w.findEarlyCursor(due)
+		return w.rowCount > 0 || w.EarlyCursor != nil
 	case w.EarlyCursor == nil:
 		return false
 	case w.Query.Kind == record.QueryCollections:

@@ -46,6 +46,8 @@ type Request struct {
 	// EarlyCursor, unless nil, ends the page before the next expired record, instead of with a DueError. It is the
 	// last key of the read's previous one.
 	EarlyCursor *row.Key
+	// DeletedKeys, unless nil, does the same for the lists of a QueryAtomic. It has their cursors, sorted.
+	DeletedKeys []row.Key
 	// IsLate, unless nil, becomes true when a page of collections or of the past should end with the rows that it has.
 	IsLate *atomic.Bool
 }

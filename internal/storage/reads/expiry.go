@@ -2,6 +2,7 @@ package reads
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -83,7 +84,7 @@ func (r *PendingRead) maybeDeleteDue(err error) bool {
 	}
 	s.DeleteDue(due, func(failure *record.Error) {
 		if failure == nil {
-			r.deletedThrough = &due.Keys[len(due.Keys)-1]
+			r.recordDeletes(due.Keys)
 		} else if now := s.node.config.Executor.Now(); r.canEndEarly() && now < r.endEarlyAt {
 			// The deletes may have used up the account's share of the buffer. The page keeps their progress.
 			r.endEarlyAt, failure = now, nil
@@ -93,7 +94,21 @@ func (r *PendingRead) maybeDeleteDue(err error) bool {
 	return true
 }
 
-func (r *PendingRead) canEndEarly() bool { return r.query.AcceptsCursorRow && r.deletedThrough != nil }
+func (r *PendingRead) recordDeletes(keys []row.Key) {
+	r.deletedThrough = &keys[len(keys)-1]
+	if r.query.Kind != record.QueryAtomic {
+		return
+	}
+	if r.shard.node.config.Executor.Now() < r.endEarlyAt {
+		keys = keys[len(keys)-1:]
+	}
+	r.deletedKeys = append(r.deletedKeys, keys...)
+}
+
+// canEndEarly leaves it to each list of a QueryAtomic whether it accepts a cursor row.
+func (r *PendingRead) canEndEarly() bool {
+	return (r.query.AcceptsCursorRow || r.query.Kind == record.QueryAtomic) && r.deletedThrough != nil
+}
 
 // newRequest returns that of the next attempt, without a snapshot.
 func (r *PendingRead) newRequest() reader.Request {
@@ -106,7 +121,12 @@ func (r *PendingRead) newRequest() reader.Request {
 	} else if r.continuesExport() {
 		request.OmittedThrough = r.deletedThrough
 	}
-	if r.canEndEarly() && r.shard.node.config.Executor.Now() >= r.endEarlyAt {
+	switch {
+	case !r.canEndEarly() || r.shard.node.config.Executor.Now() < r.endEarlyAt:
+	case r.query.Kind == record.QueryAtomic:
+		slices.SortFunc(r.deletedKeys, func(a, b row.Key) int { return a.Compare(&b) })
+		request.DeletedKeys = r.deletedKeys
+	default:
 		request.EarlyCursor = r.deletedThrough
 	}
 	return request

@@ -67,6 +67,8 @@ type PendingRead struct {
 	hasMissedTable, hasMetDue bool
 	// deletedThrough is the last key of the last expired records that the read has deleted, or nil.
 	deletedThrough *row.Key
+	// deletedKeys has, for a QueryAtomic, each deletedThrough, and all keys that were deleted from endEarlyAt on.
+	deletedKeys []row.Key
 	// omitsDue is set on a corrupt shard. From endEarlyAt on, a page ends before further expired records.
 	omitsDue   bool
 	endEarlyAt time.Duration
