@@ -6,7 +6,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/rollback"
 )
 
@@ -80,42 +79,16 @@ func (g Gateway) EncodeFirstState(begun *Rollback, account string) ([]byte, erro
 func (g Gateway) AdvanceRollback(
 	ctx context.Context, account string, state *rollback.State,
 ) (_ RollbackResult, next []byte, _ error) {
-	table, err := g.waitForRoutes(ctx)
-	if err != nil {
-		return RollbackResult{}, nil, err
-	}
-	if !table.hasClusterHash(state.ClusterHash) {
-		return RollbackResult{}, nil, errClusterLeft
-	}
-	result, err := rollback.Advance(bindToCluster(ctx, table.clusterID), rollbackCluster(g), account, state)
-	if err == nil {
-		next = state.Encode()
-	}
-	return result, next, err
+	return rollbackCluster{Client: g.Client}.advanceState(ctx, account, state)
 }
 
-// rollbackCluster implements rollback.Cluster.
-type rollbackCluster struct{ *Client }
-
-func (c rollbackCluster) Query(ctx context.Context, query *record.Query) (record.Page, error) {
-	return c.query(ctx, query)
-}
-
-func (c rollbackCluster) WriteEncoded(ctx context.Context, write []byte) error {
-	k := newPinnedCall(wire.FrameWrite, write, true)
-	k.isStep, k.ShardHash = true, record.HashAccount(record.ViewWrite(write).Account)
-	_, err := c.execute(ctx, k, nil)
-	return explainEarlierRelease(err)
-}
-
-func (rollbackCluster) NewRequestID() record.RequestID { return record.RequestID(NewRequestID()) }
-
-func (c rollbackCluster) ReadPresent(ctx context.Context, account []byte) (change.Position, error) {
-	return c.readPresent(ctx, account)
-}
-
-func (c rollbackCluster) CheckLossSince(ctx context.Context, account []byte, start change.Position) error {
-	return c.checkLossSince(ctx, account, start)
+// ApplyRollback is Rollback.Apply by deadline. Each page that ends among records which need no write, such as expired
+// ones, moves deadline to timeout after it.
+func (g Gateway) ApplyRollback(
+	ctx context.Context, begun *Rollback, account string, deadline time.Time, timeout time.Duration,
+) (RollbackResult, error) {
+	begun.deadline = &progressDeadline{deadline, timeout}
+	return begun.Apply(ctx, account)
 }
 
 // Backfill is BeginBackfill and one Backfill.Write, without a state. It checks the time only on the account's shard.

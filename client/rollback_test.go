@@ -224,3 +224,45 @@ func TestResumedRollbackComparesForLongerThanStepTimeout(t *testing.T) {
 		return page
 	}, 1)
 }
+
+// The difference is one record, and then ten pages of 1 s each. Only those without a difference restart the timeout.
+func TestRollbackPlanOutlastsMassExpiry(t *testing.T) {
+	const timeout, pageCount = 3 * time.Second, 11
+	for _, test := range []struct {
+		areExpired bool
+		expected   []error
+	}{{true, nil}, {false, []error{client.ErrUnavailable}}} {
+		runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+			var writeCount atomic.Int32
+			cluster.Announce(cluster.AssignShards(0, 0))
+			cluster.Nodes[0].SetHandler(func(request *wiretest.Request) {
+				switch request.Type {
+				case wire.FrameQuery:
+					query := request.Query()
+					page := newDifferencePage(&query, pageCount, 1)
+					if len(query.Key) > 0 {
+						if time.Sleep(time.Second); test.areExpired {
+							page.Rows[0].Value = nil
+						}
+					}
+					request.ReplyWithPage(page)
+				case wire.FrameWrite:
+					writeCount.Add(1)
+					acknowledge(request)
+				default:
+					replyWithSection(request, change.Section{End: change.Position{NextIndex: 100, OpeningEpoch: 2}})
+				}
+			})
+			gateway, start := client.Gateway{Client: c}, time.Now()
+			options := client.RollbackOptions{At: start}
+			begun, err := gateway.BeginAccountRollback(t.Context(), findAccount(0), options, start)
+			expectError(t, err)
+			result, err := gateway.ApplyRollback(t.Context(), begun, findAccount(0), start.Add(timeout), timeout)
+			expectError(t, err, test.expected...)
+			if isDone := result.Deleted.Count == 1 && writeCount.Load() == 1; isDone != test.areExpired {
+				t.Errorf("%d writes made %d deletions", writeCount.Load(), result.Deleted.Count)
+			}
+			time.Sleep(time.Second) // Virtual time, in which the handler ends.
+		})
+	}
+}

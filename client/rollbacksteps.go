@@ -22,7 +22,7 @@ func (r *Rollback) advanceRollback(
 		if err != nil {
 			return RollbackResult{}, nil, err
 		}
-		return Gateway{r.client}.AdvanceRollback(ctx, account, parsed)
+		return rollbackCluster{r.client, r.deadline}.advanceState(ctx, account, parsed)
 	}
 	// The first step only reads.
 	if isFirst || r.options.DryRun {

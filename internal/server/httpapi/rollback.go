@@ -65,12 +65,13 @@ func (s *server) rollBackAccount(x *exchange) error {
 	if !options.DryRun {
 		x.grant.LogRollback(s.Logger, x.account)
 	}
-	ctx := x.startTimeout()
-	begun, err := client.Gateway{Client: s.Client}.BeginAccountRollback(ctx, x.account, options, time.Now())
+	ctx, gateway := x.startTimeout(), client.Gateway{Client: s.Client}
+	begun, err := gateway.BeginAccountRollback(ctx, x.account, options, time.Now())
 	if err != nil {
 		return err
 	}
-	result, err := begun.Apply(ctx, x.account)
+	deadline, _ := ctx.Deadline()
+	result, err := gateway.ApplyRollback(x.getContext(), begun, x.account, deadline, x.timeout)
 	if err != nil && !options.DryRun && result.Restored.Count+result.Deleted.Count > 0 {
 		failure := s.classifyError(err)
 		partial := partialRollback{Code: failure.Code.String(), Message: failure.Message, RollbackResult: result}
