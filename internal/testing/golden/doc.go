@@ -3,5 +3,5 @@
 //
 // A committed directory never changes. After a change to a stored format, add the next one:
 //
-//	go test ./internal/testing/golden -run TestGenerate -generate v6
+//	go test ./internal/testing/golden -run TestGenerate -generate v7
 package golden

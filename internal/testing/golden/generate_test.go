@@ -57,6 +57,10 @@ func TestGenerate(t *testing.T) {
 		g.writeRound(round)
 		g.waitForEnds(g.readCheckpoint)
 	}
+	g.expireRecord(&g.accounts[accountCount-1])
+	_, err := client.Gateway{Client: g.client}.ChangeSettingsOnce(g.ctx,
+		client.Settings{"erasure-delay": "50m"}, client.NewRequestID())
+	g.check(err)
 	// Small checkpoints with little garbage stay above the compacted tables.
 	for _, operation := range []client.Operation{
 		{Collection: "follows", Key: "a"}, {Collection: "follows", Key: "a", Delete: true},
@@ -154,6 +158,16 @@ func (g *generator) backfill(account *expectedAccount) {
 	revision, err := g.client.GetAccountRevision(g.ctx, account.Name)
 	g.check(err)
 	g.recordWrite(account, write, revision)
+}
+
+// expireRecord leaves the marked tombstone of cluster version 6. Only a read tells its revision.
+func (g *generator) expireRecord(account *expectedAccount) {
+	operation := client.Operation{Collection: "sessions", Key: "expired", ExpiresIn: time.Second}
+	g.write(account, client.Write{Operations: []client.Operation{operation}})
+	revision, err := g.client.WaitForAccount(g.ctx, account.Name, account.Revision, time.Minute)
+	g.check(err)
+	operation.Delete = true
+	g.recordWrite(account, client.Write{Operations: []client.Operation{operation}}, revision)
 }
 
 func (g *generator) recordWrite(account *expectedAccount, write client.Write, revision client.Revision) {

@@ -120,6 +120,9 @@ func (f *fixture) checkCoverage() {
 			f.Fatalf("the bucket has no %s", feature)
 		}
 	}
+	if stored.ClusterVersion >= clusterversion.V6 && len(stored.Requests.Entries) == 0 {
+		f.Fatal("the map has no logged request")
+	}
 	if isFound := found["packed block"]; isFound != (stored.ClusterVersion >= clusterversion.V5) {
 		f.Fatalf("the presence of a packed block is %v at cluster version %d", isFound, stored.ClusterVersion)
 	}
