@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/erasure"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // mergeAllPolicy merges all runs after each checkpoint.
@@ -310,5 +311,39 @@ func TestErasureStarvesNoMergeOfOtherShard(t *testing.T) {
 	if stats := f.owner.engine.GetStats(); stats.ErasureCount > 0 || stats.CompactionCount == mergeCount {
 		t.Errorf("%d erasures and %d compactions have ended, expected only the other shard's merge",
 			stats.ErasureCount, stats.CompactionCount-mergeCount)
+	}
+}
+
+// Each owner rewrites a part of the tables, and all of them together rewrite far more than the erasure needs.
+func TestErasureOutlastsTakeovers(t *testing.T) {
+	const checkpointCount, ownershipDuration, maxDuration = 60, 10 * time.Second, 5 * time.Minute
+	for _, hasTakeovers := range []bool{false, true} {
+		f := newFixture(t, 1, storage.Config{
+			ErasureDelay: 25 * time.Second, HistoryRetention: time.Hour, MemtableLimitBytes: 30_000,
+		})
+		marker := generateBytes(f.random, 100)
+		for range checkpointCount {
+			f.write("alice", newPut("1", marker))
+			f.write("bob", newPut("1", generateBytes(f.random, 8000)))
+			f.checkpoint()
+		}
+		f.write("alice")
+		f.checkpoint()
+		f.bucket.maxLatency = 500 * time.Millisecond
+		startedAt := f.now
+		for f.now < startedAt+maxDuration && f.hasStoredBytes(marker) {
+			if f.advance(ownershipDuration); hasTakeovers {
+				f.takeOver()
+			}
+		}
+		var err error
+		if f.hasStoredBytes(marker) {
+			err = fmt.Errorf("the bucket still has the value after %v", maxDuration)
+		}
+		if hasTakeovers {
+			knownbug.ExpectFailure(t, "moves-restart-erasure", "still has the value", err)
+		} else if err != nil {
+			t.Fatal(err)
+		}
 	}
 }

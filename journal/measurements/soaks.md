@@ -13,7 +13,7 @@ A soak runs new seeds on one commit. A quarter of them are biased, from 10000000
 | `ec86927d` | 12,000 | 2 |
 | `9e0187ab` | 3,000 | 1 |
 | `b56e7142` | 10,000 | 1 |
-| `8a4c214c` | 62,327 | 15, of which [13 are open](#open-at-the-last-soak) |
+| `8a4c214c` | 62,327 | 15, of which [11 are open](#open-at-the-last-soak) |
 | `0a2061be` | 3,164, all biased | 10. Eight came from two new fixes, of [lost map versions](../bugs/lost-map-versions-go-unnoticed.md) and [pinned memtables](../bugs/cold-lookup-pins-memtables.md), and pass since their corrections |
 | `2d609c47` | 4,000, all biased | 3 |
 
@@ -66,25 +66,26 @@ one seed in 12 pass on a slow bucket without any acknowledgement, and one could 
 
 ## Open at the last soak
 
-These replay at `8a4c214c`. Only the first two were traced, and both are [fixed](../bugs/former-owner-deletes-rolled-back-tables.md).
-
-| Seeds | Failure |
-|---|---|
-| 76088275 | P4. The manifest was rolled back by one version just as the shard moved. No table was missing yet, so the next owner built on it. The former owner read the next one's manifest, and then deleted a table that only its own last version had replaced |
-| 1076047016 | An owner that was marked down began its epoch from its log as a learner, after a later epoch had reported that log's last entry as lost. The check exempted only a dead owner, and [was wrong](../bugs/superseded-start-follows-loss-report.md) |
-| 1076007130, 1076087547, 1076031929 | P5 after the repair of random faults: the shard was still recovering, or had no owner |
-| 76081994 | P5 on a slow bucket, with 30,000 bytes for memtables and 500 for other logs |
-| 76008494, 76066317 | A switchover missed 15 s, because the source did not serve some shards or had not committed its stop |
-| 1076083921, 1076087069 | A read timed out after damage to an object, or after its repair |
-| 1076071931, 76089921 | A flood made a healthy shard refuse 6% and 12% of its calls |
-| 1076031453, 1076067070, 1076071363 | A node owned one shard too many 15 s after restarts |
-
-These later ones are not traced to a cause.
+The seeds of `8a4c214c` replay at `0177c01b`. These are fixed.
 
 | Seed | Commit | Failure |
 |---|---|---|
-| 1090002113 | `0a2061be` | An erasure was unfinished after 112 s, in which its shard moved three times and made 60,000 GETs |
-| 1090003127 | `2d609c47` | P5 after the repair of random faults: the shard was still recovering |
-| 1091000276 | `2d609c47` | A flood made a healthy shard refuse 9 of 200 calls |
-| 1091000742 | `2d609c47` | An export timed out after damage to an old version of the map |
-| 1091002666 | `2d609c47` | P5 on a slow bucket, with a full node |
+| 76088275 | `8a4c214c` | P4. The manifest was rolled back by one version just as the shard moved. No table was missing yet, so the next owner built on it. [The former owner](../bugs/former-owner-deletes-rolled-back-tables.md) read the next one's manifest, and then deleted a table that only its own last version had replaced |
+| 1076047016 | `8a4c214c` | An owner that was marked down began its epoch from its log as a learner, after a later epoch had reported that log's last entry as lost. The check exempted only a dead owner, and [was wrong](../bugs/superseded-start-follows-loss-report.md) |
+| 1076031929 | `8a4c214c` | P5. [Running processes stayed down](../bugs/older-process-stays-down.md) after their successors had died |
+| 76008494 | `8a4c214c` | A forced switchover was refused, because [shards that served counted as recovering](../bugs/serving-shard-shown-recovering.md) |
+| 1090003127 | `2d609c47` | P5. A recovery [followed a running writer's stream](../bugs/recovery-follows-running-writer.md) |
+
+These are traced, and open. None lost a write or gave a wrong answer. No check was changed for them.
+
+| Seeds | Commit | What the trace shows |
+|---|---|---|
+| 1090002113 | `0a2061be` | An erasure was unfinished after 112 s. [Each move of its shard restarted it](../bugs/moves-restart-erasure.md). |
+| 1076031453, 1076067070, 1076071363 | `8a4c214c` | A node owned one shard too many, because another was marked degraded. A twentieth of the frames was delayed on all links alike. Among four or five nodes, nine delays of one and none among the others can be chance |
+| 1076007130, 1076087547 | `8a4c214c` | P5 after nearly all processes had ended, at cluster version 4, which has no previews. The operator's statements of death took 8 and 10 s of the 15. In the first the shard also moved once more |
+| 1091002666, 76081994 | `2d609c47`, `8a4c214c` | P5 on a slow bucket, with 30,000 bytes for memtables and 500 for other logs. The log's fetch took 7.8 and 4.6 s, and the node was then [full until its checkpoint](../bugs/full-node-slow-gets.md) |
+| 76066317 | `8a4c214c` | A forced switchover missed 15 s. The standby was still applying its backlog, about ten entries for each flush of its 3,000 bytes, as in seed 1081007903 |
+| 1091000276 | `2d609c47` | A flood's calls were refused from 0.6 s after its start, by the rule for a lasting overload. Socket buffers of 2,000 bytes and a delay of 10 ms let the links carry about 150 entries a second, so the flood outlasted the burst that the queue accepts |
+| 1076071931, 76089921 | `8a4c214c` | The same refusals, with the same delay and buffers of 100 and 2,000 bytes. Only those settings were compared |
+| 1091000742 | `2d609c47` | An export timed out. With tables of 1,000 bytes its first page took up to 15 rounds of GETs, or 4.9 s of its 5, and each expired record repeats the attempt. Ending a late page at its next row did not make the seed pass |
+| 1076083921, 1076087069 | `8a4c214c` | Exports that time out too, with the same tables and latency. Only those settings were compared |
