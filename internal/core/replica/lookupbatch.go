@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -37,11 +38,12 @@ type readResult struct {
 
 // workspace is the memory that a worker reuses for each batch, and so finds in its processor's cache.
 type workspace struct {
-	source *reader.Source
-	buffer []byte
-	// These are in the order of lookupBatch.reads.
-	queries [maxBatchLookupCount]reads.DetachedQuery
-	pages   [maxBatchLookupCount]batchPage
+	source   *reader.Source
+	searches reader.Batch
+	queries  [reader.BatchReadCount]reads.DetachedQuery
+	// pages are in the order of lookupBatch.reads, and take buffer up to unused.
+	pages          [maxBatchLookupCount]batchPage
+	buffer, unused []byte
 }
 
 // batchPage is right until firstExpiryMs, unless that is 0.
@@ -75,42 +77,58 @@ func (batch *lookupBatch) Run(workerIndex int, replies worker.Replies) {
 	for _, write := range batch.writes {
 		prefetch.LoadBytes(write.payload, maxPrefetchedWriteBytes)
 	}
-	for index, r := range batch.reads {
-		w.queries[index].Open(&r.view, r.payload)
+	for writes := range slices.Chunk(batch.writes, reader.BatchReadCount) {
+		for _, write := range writes {
+			write.conditions.AddToBatch(&w.searches)
+		}
+		w.searches.Prefetch(w.source)
+		for _, write := range writes {
+			write.conditions.Run(w.source)
+		}
+		w.searches.Reset()
 	}
-	for _, write := range batch.writes {
-		write.conditions.Run(w.source)
-	}
-	batch.runReads(w, replies)
-	for index := range batch.reads {
-		w.queries[index].Close()
+	w.unused = w.buffer
+	for start := 0; start < len(batch.reads); start += reader.BatchReadCount {
+		batch.runReads(start, min(start+reader.BatchReadCount, len(batch.reads)), w, replies)
 	}
 }
 
-// runReads skips the reads after one whose page has not fitted, since those may be as large.
-func (batch *lookupBatch) runReads(w *workspace, replies worker.Replies) {
-	unused := w.buffer
-	for index, r := range batch.reads {
+// runReads takes those from start to end. It skips all after one whose page has not fitted, which may be as large.
+func (batch *lookupBatch) runReads(start, end int, w *workspace, replies worker.Replies) {
+	queries := w.queries[:end-start]
+	for offset, r := range batch.reads[start:end] {
+		result := &batch.results[start+offset]
+		if *result = (readResult{}); r.isClientBehind {
+			result.err = reader.ErrBufferTooSmall
+		} else if result.err = queries[offset].Open(&r.view, r.payload); result.err == nil {
+			queries[offset].AddToBatch(&w.searches)
+		}
+	}
+	w.searches.Prefetch(w.source)
+	for offset, r := range batch.reads[start:end] {
+		index := start + offset
 		result := &batch.results[index]
-		if r.isClientBehind {
-			*result = readResult{err: reader.ErrBufferTooSmall}
+		if result.err != nil {
 			continue
 		}
-		*result = batch.readPage(index, w, unused[:0])
-		if errors.Is(result.err, reader.ErrBufferTooSmall) {
-			unused = nil
+		if *result = batch.readPage(index, w, &queries[offset]); errors.Is(result.err, reader.ErrBufferTooSmall) {
+			w.unused = nil
 		} else {
 			page := w.pages[index].data
-			unused, result.pageBytes = unused[len(page):], int32(len(page))
+			w.unused, result.pageBytes = w.unused[len(page):], int32(len(page))
 			r.maybeReply(result, page, replies)
 		}
 	}
+	w.searches.Reset()
+	for index := range queries {
+		queries[index].Close()
+	}
 }
 
-// readPage sets w.pages[index], within buffer. An equal query of the same state gets the earlier one's page, and takes
+// readPage sets w.pages[index], within w.unused. An equal query of the same state gets the earlier one's page, and takes
 // as much capacity.
-func (batch *lookupBatch) readPage(index int, w *workspace, buffer []byte) (result readResult) {
-	r, page := batch.reads[index], &w.pages[index]
+func (batch *lookupBatch) readPage(index int, w *workspace, query *reads.DetachedQuery) (result readResult) {
+	r, page, buffer := batch.reads[index], &w.pages[index], w.unused[:0]
 	for earlierIndex, earlier := range batch.reads[:index] {
 		if earlier.accountHash == r.accountHash && earlier.owner == r.owner && earlier.index == r.index &&
 			batch.results[earlierIndex].isReplied && bytes.Equal(earlier.payload, r.payload) {
@@ -122,7 +140,7 @@ func (batch *lookupBatch) readPage(index int, w *workspace, buffer []byte) (resu
 	if cap(buffer) == 0 {
 		return readResult{err: reader.ErrBufferTooSmall}
 	}
-	page.data, result.err = w.queries[index].Run(w.source, buffer)
+	page.data, result.err = query.Run(w.source, buffer)
 	result.hasUsedDisk, page.firstExpiryMs = w.source.HasUsedDisk(), w.source.GetFirstExpiryMs()
 	return result
 }

@@ -91,7 +91,7 @@ type DetachedQuery struct {
 }
 
 // Open takes the arguments of DetachRead. It may be called on any thread, and Close must follow.
-func (q *DetachedQuery) Open(r *DetachedRead, encodedQuery []byte) {
+func (q *DetachedQuery) Open(r *DetachedRead, encodedQuery []byte) error {
 	_ = q.query.Decode(encodedQuery) // The loop has accepted it.
 	q.query.NowMs, q.view = r.nowMs, reader.View{Memtables: q.view.Memtables[:0], Manifest: r.tables}
 	if r.findings != nil {
@@ -107,6 +107,7 @@ func (q *DetachedQuery) Open(r *DetachedRead, encodedQuery []byte) {
 	for _, frozen := range slices.Backward(r.frozen) {
 		q.view.AddMemtable(frozen, key)
 	}
+	return nil
 }
 
 // Run never blocks. It puts the page into the capacity of the empty buffer. If the page does not fit, the error is
