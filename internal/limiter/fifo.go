@@ -1,5 +1,7 @@
 package limiter
 
+import "github.com/wuhollow/qshard/internal/prefetch"
+
 // FIFO is a queue that reuses its array. The zero value is empty.
 type FIFO[T any] struct {
 	items []T
@@ -18,6 +20,9 @@ func (q *FIFO[T]) Push(item T) {
 	}
 	q.items = append(q.items, item)
 }
+
+// PrefetchNext loads the memory that the next Push writes.
+func (q *FIFO[T]) PrefetchNext() { prefetch.LoadNext(q.items) }
 
 // Peek returns the oldest item, or nil. The pointer is valid until the next Push or Pop.
 func (q *FIFO[T]) Peek() *T {

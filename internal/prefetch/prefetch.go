@@ -10,6 +10,13 @@ func Load[T any](value *T) { loadRange(unsafe.Pointer(value), unsafe.Sizeof(*val
 // LoadForWrite is Load for a value that the caller will change. It also takes it from other processors' caches.
 func LoadForWrite[T any](value *T) { loadRangeForWrite(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
+// LoadNext prefetches the element that the next append writes.
+func LoadNext[T any](elements []T) {
+	if len(elements) < cap(elements) {
+		Load(&elements[:len(elements)+1][len(elements)])
+	}
+}
+
 // LoadBytes prefetches the first maxBytes of data.
 func LoadBytes(data []byte, maxBytes int) { LoadSlice(data, maxBytes) }
 

@@ -73,9 +73,7 @@ func (l *lookup) release() bool {
 type batchedRead struct {
 	lookup
 	// index is the end of the log in view.
-	index uint64
-	// interval is lookupBatcher.interval at the read's arrival.
-	interval       time.Duration
+	index          uint64
 	isClientBehind bool
 	inlinePayload  [inlinePayloadBytes]byte
 	view           reads.DetachedRead
@@ -116,6 +114,10 @@ func (l *freeList[T]) put(unused *T, maxCount int) {
 type lookupBatcher struct {
 	host    *Host
 	arrived []arrivedRead
+	// released reads enter their batches at the end of the iteration.
+	released []releasedRead
+	// meanPageBytes is a moving average over all reads.
+	meanPageBytes int
 	// unstarted has the batches in the order of their first lookups. open has those with capacity, by their group.
 	unstarted, open []*lookupBatch
 	// runningCount is the sum of runningByGroup.
@@ -181,13 +183,15 @@ func (b *lookupBatcher) admitLookup() bool {
 	return !b.hasWaitingRequests
 }
 
+func (b *lookupBatcher) isBusy() bool { return b.batchedCount+b.heldCount >= minBusyLookupCount }
+
 // shouldBatch decides about the next lookup. A hand-off takes longer than a few lookups do.
 func (b *lookupBatcher) shouldBatch(call *Call) bool {
 	limits := &b.host.Limits
 	if call.hasLeftBatch || limits.WorkerCount == 0 {
 		return false
 	}
-	if b.batchedCount+b.heldCount < minBusyLookupCount && b.inlineCount < limits.InlineLookupCount {
+	if !b.isBusy() && b.inlineCount < limits.InlineLookupCount {
 		b.inlineCount++
 		return false
 	}
@@ -212,6 +216,7 @@ func (b *lookupBatcher) maybeAddWrite(o *owner, call *Call, write *record.Write,
 	batch := b.openBatch(&w.lookup)
 	batch.writes = append(batch.writes, w)
 	b.maybeCloseBatch(batch)
+	b.batchedCount++
 	if next := b.idleWrites.peek(); next != nil {
 		prefetch.LoadForWrite(next)
 	}
@@ -236,7 +241,6 @@ func (b *lookupBatcher) openBatch(l *lookup) *lookupBatch {
 	}
 	l.queuedAt = b.host.Executor.Now()
 	batch.estimatedBytes += l.estimatedBytes
-	b.batchedCount++
 	return batch
 }
 
@@ -248,6 +252,7 @@ func (b *lookupBatcher) maybeCloseBatch(batch *lookupBatch) {
 
 // endIteration follows the turns of the waiting requests. It lowers limit to when those can next go on.
 func (b *lookupBatcher) endIteration(limit time.Duration) time.Duration {
+	b.batchReleasedReads()
 	b.unstarted = slices.DeleteFunc(b.unstarted, b.maybeStartBatch)
 	isFull := !b.canStartLookup()
 	b.inlineCount, b.hasWaitingRequests = 0, b.hasWaitingRequests && isFull

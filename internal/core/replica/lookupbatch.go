@@ -223,6 +223,7 @@ func (h *Host) finishBatchedRead(r *batchedRead, result *readResult) {
 	switch {
 	case result.isReplied:
 		h.Stats.ReadResults[result.code]++
+		h.batcher.meanPageBytes += (int(result.pageBytes) - h.batcher.meanPageBytes) / maxBatchLookupCount
 		h.responder.recordReadLatency(&call)
 		o.beginRequest(record.ViewQueryAccount(r.payload), r.accountHash).ChargeReply(int(result.pageBytes))
 	case o.isEnded || errors.Is(result.err, reader.ErrBufferTooSmall):
@@ -230,7 +231,10 @@ func (h *Host) finishBatchedRead(r *batchedRead, result *readResult) {
 		call.isAdmitted = false
 		h.HandleRequest(call, r.payload)
 	default:
-		_ = h.query.Parse(r.payload) // It has been accepted.
+		if err := h.query.Parse(r.payload); err != nil {
+			h.responder.fail(call, record.ConvertError(err))
+			return
+		}
 		failure, pending := o.store.FinishRead(&h.query, result.err)
 		h.finishRead(o, call, &h.query, nil, failure, pending)
 	}

@@ -17,21 +17,60 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query, accountHash
 			return
 		}
 	}
-	o.countRequest(&call)
-	request := o.beginRequest(query.Account, accountHash)
-	if !h.queue.admit(o, &call, request, payload, 1, true) {
+	request, isAdmitted := h.admitQuery(o, &call, query.Account, accountHash, payload)
+	if !isAdmitted {
 		return
-	}
-	if !call.hasLeftBatch {
-		request.ChargeRead()
 	}
 	if query.Kind == record.QueryWait {
 		h.handleWait(o, call, query, payload)
 		return
 	}
-	if h.maybeReadPast(o, call, query) || h.maybeReadOnWorker(o, &call, request, query, payload) {
-		return
+	if !h.maybeReadPast(o, call, query) &&
+		(!reads.CanDetach(query) || !h.maybeReadOnWorker(o, &call, request, query.Account, payload)) {
+		h.readOnLoop(o, call, query)
 	}
+}
+
+// maybeHandlePlainQuery takes a get or a list on a busy node. The loop needs only its account, and leaves the rest of
+// the parsing to the worker.
+func (h *Host) maybeHandlePlainQuery(call *Call, payload []byte) (isHandled bool) {
+	if len(payload) > maxIdlePayloadBytes || !h.batcher.isBusy() || h.current.IsStandby() {
+		return false
+	}
+	account, isPlain := record.ViewPlainQuery(payload)
+	if !isPlain {
+		return false
+	}
+	accountHash := record.HashAccount(account)
+	o := h.findOwner(call, record.SelectShard(accountHash, len(h.shards)), payload)
+	if o == nil {
+		return true
+	}
+	request, isAdmitted := h.admitQuery(o, call, account, accountHash, payload)
+	if !isAdmitted || h.maybeReadOnWorker(o, call, request, account, payload) {
+		return true
+	}
+	if err := h.query.Parse(payload); err != nil {
+		h.responder.fail(*call, record.ConvertError(err))
+	} else {
+		h.readOnLoop(o, *call, &h.query)
+	}
+	return true
+}
+
+// admitQuery reports whether a query starts now. Otherwise it has queued or refused the query.
+func (h *Host) admitQuery(
+	o *owner, call *Call, account []byte, accountHash uint64, payload []byte,
+) (request admission.Request, isAdmitted bool) {
+	o.countRequest(call)
+	request = o.beginRequest(account, accountHash)
+	if isAdmitted = h.queue.admit(o, call, request, payload, 1, true); isAdmitted && !call.hasLeftBatch {
+		request.ChargeRead()
+	}
+	return request, isAdmitted
+}
+
+func (h *Host) readOnLoop(o *owner, call Call, query *record.Query) {
 	buffer := h.responder.takePage()
 	page, failure, pending := o.store.Read(query, buffer)
 	if page == nil {
@@ -41,16 +80,14 @@ func (h *Host) handleQuery(o *owner, call Call, query *record.Query, accountHash
 	h.finishRead(o, call, query, page, failure, pending)
 }
 
-// maybeReadOnWorker reports whether the batcher has taken an admitted query, whose encoding is payload.
-func (h *Host) maybeReadOnWorker(
-	o *owner, call *Call, request admission.Request, query *record.Query, payload []byte,
-) bool {
+// maybeReadOnWorker reports whether the batcher has taken an admitted query of account that satisfies reads.CanDetach.
+func (h *Host) maybeReadOnWorker(o *owner, call *Call, request admission.Request, account, payload []byte) bool {
 	b := &h.batcher
-	if !reads.CanDetach(query) || !o.store.IsOpen() || request.EstimateReplyBytes() > b.pageBytes/2 ||
+	if !o.store.IsOpen() || request.EstimateReplyBytes() > b.pageBytes/2 ||
 		h.responder.getResultBytes() > h.Limits.RequestBytes || !b.shouldBatch(call) {
 		return false
 	}
-	b.addRead(o, call, request, query.Account, payload)
+	b.addRead(o, call, request, account, payload)
 	return true
 }
 

@@ -69,7 +69,7 @@ type waiter struct {
 	failure *record.Error
 	// needsUpgrade says that failure is a refusal of checkOperationVersion.
 	needsUpgrade bool
-	// read, unless nil, has the view from which a worker will take the result.
+	// read, unless nil, has the call, and the view from which a worker will take the result.
 	read *batchedRead
 }
 
@@ -111,7 +111,7 @@ func (r *responder) recyclePage(page []byte) {
 // releasePage ends the use of a read's result.
 func (r *responder) releasePage(w *waiter) {
 	if w.read != nil {
-		r.batcher.abandonRead(w.read)
+		r.batcher.abandonRead(w)
 		return
 	}
 	r.resultBytes -= countHeldBytes(w.page)
@@ -139,8 +139,7 @@ func (r *responder) complete(w *waiter) {
 	w.timing.Replicating += r.Executor.Now() - w.createdAt
 	switch {
 	case w.read != nil:
-		w.read.call.timing = w.timing
-		r.batcher.releaseRead(w.read)
+		r.batcher.releaseRead(w)
 		return
 	case w.IsWrite:
 		r.Stats.CommitLatency.Observe(w.timing.Replicating)

@@ -198,7 +198,7 @@ func (q *Query) Parse(encoded []byte) error {
 	return q.Validate()
 }
 
-// Decode is Parse for bytes that it has accepted.
+// Decode is Parse without validation.
 func (q *Query) Decode(encoded []byte) error {
 	d := codec.NewDecoder(encoded)
 	*q = Query{}
@@ -359,4 +359,13 @@ func ParsePage(encoded []byte, scratch []Row) (Page, error) {
 		ReadRow(&rows, &page.Rows[len(page.Rows)-1])
 	}
 	return page, cmp.Or(d.Finish(), rows.Finish())
+}
+
+// ViewPlainQuery returns the account of a QueryRecord or QueryRecords, if that is valid. It checks nothing else.
+func ViewPlainQuery(encoded []byte) (account []byte, isPlain bool) {
+	if len(encoded) == 0 || QueryKind(encoded[0]) != QueryRecord && QueryKind(encoded[0]) != QueryRecords {
+		return nil, false
+	}
+	account = ViewQueryAccount(encoded)
+	return account, validateStoredAccount(account, true) == nil
 }

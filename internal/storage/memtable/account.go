@@ -126,14 +126,15 @@ func (a *Account) PrefetchHighestRows() {
 	prefetch.LoadIndexed(a.rows.locations, a.rows.getHighestOrder())
 }
 
-// Narrow drops the rows that a scan of bounds cannot reach before it has taken recordCount records.
+// Narrow keeps the rows that a scan of bounds can reach before it has taken recordCount records. It keeps any beyond
+// the far end of bounds too, which saves a search.
 func (a *Account) Narrow(bounds *row.Range, isReverse bool, recordCount int) {
-	start, end := a.searchKey(&bounds.Start), a.searchKey(&bounds.End)
-	count := max(min(end-start, recordCount+a.tombstoneCount), 0)
-	if isReverse {
-		start = end - count
+	origin, count := a.searchKey(bounds.GetOrigin(isReverse)), min(max(recordCount, 0), len(a.rows.order))
+	if count += a.tombstoneCount; isReverse {
+		a.rows.order = a.rows.order[max(origin-count, 0):origin]
+	} else {
+		a.rows.order = a.rows.order[origin:min(origin+count, len(a.rows.order))]
 	}
-	a.rows.order = a.rows.order[start : start+count]
 }
 
 // NarrowToKey drops all rows but the one at which FindRow would find key.

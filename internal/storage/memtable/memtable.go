@@ -81,13 +81,6 @@ func grow[T any](elements []T, count int) []T {
 	return append(make([]T, 0, len(elements)+max(count, len(elements)/2, 4)), elements...)
 }
 
-// prefetchNext loads the element that the next append writes.
-func prefetchNext[T any](elements []T) {
-	if len(elements) < cap(elements) {
-		prefetch.Load(&elements[:len(elements)+1][len(elements)])
-	}
-}
-
 // Prefetch loads what Allocate and Add read.
 func (m *Memtable) Prefetch() { prefetch.Load(&m.appendState) }
 
@@ -95,8 +88,8 @@ func (m *Memtable) Prefetch() { prefetch.Load(&m.appendState) }
 // its own. Entries that share a slab cost the garbage collector one cache miss and not one each.
 func (m *Memtable) Allocate(sizeBytes int) []byte {
 	// These arrive while the caller fills the entry.
-	prefetchNext(m.entries)
-	prefetchNext(m.requests)
+	prefetch.LoadNext(m.entries)
+	prefetch.LoadNext(m.requests)
 	if sizeBytes > len(m.slab) {
 		// A power of two is a size class, and at most a quarter of the memtable is unused.
 		slabBytes := min(1<<bits.Len64(uint64(m.sizeBytes))/8, maxSlabBytes)

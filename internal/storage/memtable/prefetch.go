@@ -62,7 +62,7 @@ func (m *Memtable) prefetchSearch(order []uint32, depth int) {
 
 // PrefetchEnds loads the elements that the next entry and its first row are appended to.
 func (m *Memtable) PrefetchEnds() {
-	prefetchNext(m.entries)
-	prefetchNext(m.requests)
-	prefetchNext(m.rows)
+	prefetch.LoadNext(m.entries)
+	prefetch.LoadNext(m.requests)
+	prefetch.LoadNext(m.rows)
 }

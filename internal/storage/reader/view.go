@@ -38,10 +38,10 @@ func (v *View) AddMemtable(source *memtable.Memtable, key *memtable.AccountKey) 
 	}
 }
 
-// NarrowNewest drops the rows of the newest memtable that query cannot reach. v then serves only query, and only
-// with a Source that cannot block: any other would go on after an expired record.
-func (v *View) NarrowNewest(query *record.Query) {
-	switch part := &v.Memtables[0]; query.Kind {
+// NarrowNewest drops the rows of a view's newest part that query cannot reach. The view then serves only query, and
+// only with a Source that cannot block: any other would go on after an expired record.
+func NarrowNewest(part *memtable.Account, query *record.Query) {
+	switch query.Kind {
 	case record.QueryRecord:
 		part.NarrowToKey(&row.Key{Account: query.Account, Collection: query.Collection, Name: query.Key})
 	case record.QueryRecords:

@@ -45,7 +45,7 @@ func CanDetach(query *record.Query) bool {
 	return !query.Kind.ListsAccounts() && query.Kind != record.QueryExport && query.Kind != record.QueryRelease
 }
 
-// DetachRead fixes the instant of a valid query of the account id. ReleaseRead must follow.
+// DetachRead fixes the instant of a query of the account id, which need not be valid. ReleaseRead must follow.
 func (s *Shard) DetachRead(r *DetachedRead, id memtable.AccountID, encodedQuery []byte) {
 	layers, key := s.store.IndexLayers(), id.NewKey(record.ViewQueryAccount(encodedQuery))
 	r.nowMs, r.id, r.tables, r.frozen = s.GetExpiryClock().DueMs, id, layers.Manifest, layers.Frozen
@@ -59,10 +59,9 @@ func (s *Shard) DetachRead(r *DetachedRead, id memtable.AccountID, encodedQuery 
 		return
 	}
 	if r.active.CountRows() > maxSmallOrderCount {
-		query, _ := record.ParseQuery(encodedQuery)
-		view := reader.View{Memtables: []memtable.Account{r.active}}
-		view.NarrowNewest(&query)
-		r.active = view.Memtables[0]
+		var query record.Query
+		_ = query.Decode(encodedQuery) // DetachedQuery.Open reports any error.
+		reader.NarrowNewest(&r.active, &query)
 	}
 	switch count := r.active.CountRows(); {
 	case count <= inlineOrderCount:
@@ -90,9 +89,12 @@ type DetachedQuery struct {
 	view  reader.View
 }
 
-// Open takes the arguments of DetachRead. It may be called on any thread, and Close must follow.
+// Open takes the arguments of DetachRead, and fails if the query is invalid. It may be called on any thread.
+// Close must follow.
 func (q *DetachedQuery) Open(r *DetachedRead, encodedQuery []byte) error {
-	_ = q.query.Decode(encodedQuery) // The loop has accepted it.
+	if err := q.query.Parse(encodedQuery); err != nil {
+		return err
+	}
 	q.query.NowMs, q.view = r.nowMs, reader.View{Memtables: q.view.Memtables[:0], Manifest: r.tables}
 	if r.findings != nil {
 		q.view.EmptyRanges, q.view.ExpiryBound = r.findings.emptyRanges, r.findings.expiryBound
@@ -109,6 +111,9 @@ func (q *DetachedQuery) Open(r *DetachedRead, encodedQuery []byte) error {
 	}
 	return nil
 }
+
+// AddToBatch may precede Run.
+func (q *DetachedQuery) AddToBatch(batch *reader.Batch) { batch.AddQuery(&q.view, &q.query) }
 
 // Run never blocks. It puts the page into the capacity of the empty buffer. If the page does not fit, the error is
 // reader.ErrBufferTooSmall.

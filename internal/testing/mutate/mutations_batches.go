@@ -3,7 +3,7 @@ package main
 const queriesFile, viewsFile = "core/replica/queries.go", "core/replica/views.go"
 
 var batchMutations = []mutation{
-	replace("batched_read_before_confirmation", viewsFile, "o.requestConfirmation()", "o.requestConfirmation()-1").
+	replace("batched_read_before_confirmation", viewsFile, "r.index, o.awaitedRound", "r.index, o.awaitedRound-1").
 		andReplace(viewsFile, "o.waiters.Push(reply)\n", "o.waiters.Push(reply)\no.releaseWaiters()\n").
 		withTest("core/replica", "TestBatchedReadWaitsForConfirmationAfterItsArrival"),
 	replace("batched_read_before_commit", viewsFile, "reply.round = r.index,", "reply.round = 0,").
@@ -18,7 +18,7 @@ var batchMutations = []mutation{
 		withTest("storage", "TestDetachedReadKeepsMemtablesThatACheckpointRetires"),
 	disable("batched_read_of_ended_owner_waits", viewsFile, "o.isEnded || !o.store.IsOpen()").
 		withTest("core/replica", "TestReadWhoseShardMovesWithinItsIterationGivesNoResult"),
-	replace("batched_list_ignores_tombstone_count", "storage/memtable/account.go", "+a.tombstoneCount", "").
+	replace("batched_list_ignores_tombstone_count", "storage/memtable/account.go", "count += a.tombstoneCount; ", "").
 		withTest("storage", "TestDetachedReadsOfManyRowsEqualThoseOfTheLoop"),
 	replace("merged_rows_outlast_checkpoint", "storage/reader/merged.go",
 		"m.version == getManifestVersion(tables) && ", "").

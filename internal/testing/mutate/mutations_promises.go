@@ -28,13 +28,13 @@ var promiseMutations = []mutation{
 		if !query.Kind.NamesShard() {`).
 		withTest("testing/e2e", "TestReadsSucceedWhileNodeIsDown"),
 	replace("promise_reads_of_one_shard_refused", requestsFile, "if err != nil {\n\t\th.responder.fail(call, "+
-		"record.ConvertError(err))\n\t} else if o := h.findOwner(call, query.Shard,", `
+		"record.ConvertError(err))\n\t} else if o := h.findOwner(&call, query.Shard,", `
 		if query.Kind == record.QueryAccount && query.Shard == 5 {
 			err = record.Errorf(record.CodeUnavailable, "the shard is unreadable")
 		}
 		if err != nil {
 			h.responder.fail(call, record.ConvertError(err))
-		} else if o := h.findOwner(call, query.Shard,`).
+		} else if o := h.findOwner(&call, query.Shard,`).
 		withTest("testing/checker", "TestLongErasureDeadline"),
 	replace("promise_stalled_nodes_counted_for_shards", "../client/gather.go",
 		"source.stalledShardCount++", "source.stalledShardCount = 1").
