@@ -105,6 +105,7 @@ func (c *Client) CatchUpGroup(
 	options.Wait = cmp.Or(options.Wait, loadWait)
 	u, consumer := groupCatchUp{client: c, group: group}, newGroupConsumer(c, group, options, handle)
 	pollTimeout := max(options.Wait+stallTimeout, stallTimeout) // The sum can overflow.
+	hadBacklog := false
 	for progressTime, checkTime := time.Now(), time.Now(); ; {
 		stepContext, cancel := context.WithTimeout(ctx, pollTimeout)
 		page, err := c.PollGroup(stepContext, group, consumer.options)
@@ -116,10 +117,12 @@ func (c *Client) CatchUpGroup(
 		if !isIdle {
 			progressTime = time.Now()
 		}
-		checkInterval := endCheckInterval
-		if page.HasMore && len(page.Changes) > 0 {
+		// The page that ends one partition's backlog says nothing about the others.
+		checkInterval, hasBacklog := endCheckInterval, page.HasMore && len(page.Changes) > 0
+		if hasBacklog || hadBacklog {
 			checkInterval = backlogEndCheckInterval
 		}
+		hadBacklog = hasBacklog
 		if !isIdle && time.Since(checkTime) < checkInterval {
 			continue
 		}

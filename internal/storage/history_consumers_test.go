@@ -12,7 +12,11 @@ import (
 
 // newIntervalFixture returns shards with one interval of three writes each. The node has memory for one interval.
 func newIntervalFixture(t *testing.T, shardCount int) (f *fixture, shards []*storage.Shard) {
-	f = newFixture(t, 1, storage.Config{MemtableLimitBytes: 16 << 20, HistoryRetention: 24 * time.Hour})
+	return newIntervalFixtureWithLimit(t, shardCount, 16<<20)
+}
+
+func newIntervalFixtureWithLimit(t *testing.T, shardCount int, limitBytes int64) (f *fixture, shards []*storage.Shard) {
+	f = newFixture(t, 1, storage.Config{MemtableLimitBytes: limitBytes, HistoryRetention: 24 * time.Hour})
 	for id := range record.ShardID(shardCount) {
 		shard := f.owner.engine.Open(id+1, 1, record.Checkpoint{}, func(record.Checkpoint) {})
 		for index := range uint64(3) {
@@ -68,6 +72,42 @@ func TestIntervalStaysLoadedForPeriodicConsumer(t *testing.T) {
 	f.advance(10 * time.Minute)
 	if f.countFirstChanges(shards...) == 0 {
 		t.Error("the second request got no change")
+	}
+}
+
+// One consumer has had two intervals, and asks no more. The node has no memory for a third.
+func TestWaitingConsumerDisplacesAbandonedIntervals(t *testing.T) {
+	f, shards := newIntervalFixtureWithLimit(t, 4, 64<<20)
+	f.waitUntil("two intervals are loaded", func() bool { return f.countFirstChanges(shards[:2]...) == 2 })
+	startedAt := f.now
+	f.waitUntil("two others are loaded", func() bool { return f.countFirstChanges(shards[2:]...) == 2 })
+	if duration := f.now - startedAt; duration > 5*time.Second {
+		t.Errorf("the second consumer has waited for %v", duration)
+	}
+}
+
+// readAhead is one request of a consumer that will go on.
+func (f *fixture) readAhead(afterIndex uint64) changelog.Page {
+	demand := changelog.Demand{ReadsAhead: true}
+	page, failure := f.shard.ReadChanges(changelog.Query{AfterIndex: afterIndex, MaxCount: 1, Demand: &demand})
+	expectCode(f.tb, failure, record.CodeOK)
+	demand.Submit()
+	return page
+}
+
+func TestConsumerOfOneShardWaitsOnlyForItsFirstInterval(t *testing.T) {
+	const intervalCount = 20
+	f := newFixture(t, 1, storage.Config{MemtableLimitBytes: 32 << 20, HistoryRetention: time.Hour})
+	for range intervalCount {
+		f.write("alice", newPut("1", generateBytes(f.random, 128<<10)))
+		f.checkpoint()
+	}
+	f.waitUntil("the first interval is loaded", func() bool { return !f.readAhead(0).IsLoading })
+	for index := range uint64(intervalCount) {
+		f.advance(100 * time.Millisecond)
+		if page := f.readAhead(index); len(page.Entries) != 1 || page.Entries[0].Position().Index != index+1 {
+			t.Fatalf("after index %d there are %d entries and IsLoading=%t", index, len(page.Entries), page.IsLoading)
+		}
 	}
 }
 

@@ -60,6 +60,9 @@ func (p *poll) getWeight() int {
 	return max(len(p.Positions)+filterBytes/overheadBytes, minPositionCount)
 }
 
+// A request for fewer than minReadAheadCount changes may only test whether there are any.
+const minReadAheadCount = 8
+
 func (p *poll) refuse(failure *record.Error) {
 	p.client.Commit(wire.AppendErrorReply(p.client.Buffer(), p.callID, failure))
 }
@@ -68,7 +71,8 @@ func (p *poll) refuse(failure *record.Error) {
 func (p *poll) readShards(config *Config) (workBytes int, isUrgent bool) {
 	p.sections, p.confirmations, p.omittedCount = p.sections[:0], p.confirmations[:0], 0
 	budget := changelog.Query{
-		MaxCount: p.MaxCount, MaxBytes: p.MaxBytes, Filter: &p.Filter, Demand: new(changelog.Demand),
+		MaxCount: p.MaxCount, MaxBytes: p.MaxBytes, Filter: &p.Filter,
+		Demand: &changelog.Demand{ReadsAhead: p.MaxCount >= minReadAheadCount && !p.Filter.IsForLosses()},
 	}
 	current := config.GetMap()
 	for _, position := range p.Positions {

@@ -100,17 +100,20 @@ type search struct {
 	summary *client.ChangePage
 }
 
-// run first tries one partition, which suffices on a busy stream. It then probes all for a single change.
+// run first tries the partitions that the prober selects. It then probes all for a single change.
 func (s *search) run(ctx context.Context, wait time.Duration) (Offer, error) {
 	if len(s.freeIndexes) == 0 {
 		s.summary = &client.ChangePage{}
 		_, err := s.readMatching(ctx, 0)
 		return Offer{}, err
 	}
-	offer, err := s.readWholePage(ctx, s.prober.selectPartition(s.name, s.freeIndexes))
-	if len(offer.Page.Changes) > 0 || err != nil && !record.IsCorruption(err) {
-		return offer, err
+	for _, index := range s.prober.selectPartitions(s.name, s.freeIndexes) {
+		offer, err := s.readWholePage(ctx, index)
+		if len(offer.Page.Changes) > 0 || err != nil && !record.IsCorruption(err) {
+			return offer, err
+		}
 	}
+	s.prober.endBacklog(s.name)
 	index, isFound, err := s.probeAll(ctx, wait)
 	if !isFound {
 		return Offer{}, err

@@ -191,6 +191,24 @@ func TestLaggingGroupReusesLoadedHistoryAndStarvesNoPartition(t *testing.T) {
 	})
 }
 
+// Neither a finished partition nor the last page of one makes the group look at the others.
+func TestLaggingGroupLoadsEachPartitionOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const changeCount, partitionCount = 3, 16
+		cluster := &slowCluster{fakeCluster: newFakeCluster(partitionCount), loadDuration: 3 * time.Second}
+		cluster.loadedShard = -1
+		cluster.logLength = slices.Repeat([]uint64{changeCount}, partitionCount)
+		group, start := newTestGroup(t, cluster, NewProber(t.Context()), "g"), time.Now()
+		for range changeCount * partitionCount {
+			cluster.nowUs = 1 + time.Since(start).Microseconds()
+			consumePage(t, group, client.ChangeOptions{Since: time.Unix(1, 0)})
+		}
+		if cluster.loadCount != partitionCount {
+			t.Errorf("the group made %d loads, expected %d", cluster.loadCount, partitionCount)
+		}
+	})
+}
+
 func TestLargestGroupStartsWithoutReadingAllHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := &slowCluster{fakeCluster: newFakeCluster(MaxPartitionCount), loadDuration: 3 * time.Second}

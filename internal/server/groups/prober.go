@@ -43,6 +43,8 @@ type Prober struct {
 	// sweepTimes has the end of each group's last sweep, or the zero time during one.
 	sweepTimes   map[string]time.Time
 	affinityEnds map[partitionKey]time.Time
+	// backlogTimes has each group's last page with a backlog, until a poll has found none.
+	backlogTimes map[string]time.Time
 	pruneTime    time.Time
 }
 
@@ -67,7 +69,7 @@ func NewProber(lifetime context.Context) *Prober {
 	return &Prober{
 		lifetime: lifetime, slots: semaphore.NewWeighted(maxProbeCount),
 		subscribers: map[probeKey][]chan<- probeResult{}, sweepTimes: map[string]time.Time{},
-		affinityEnds: map[partitionKey]time.Time{},
+		affinityEnds: map[partitionKey]time.Time{}, backlogTimes: map[string]time.Time{},
 	}
 }
 
@@ -137,13 +139,13 @@ func (r *Prober) runProbe(g *Group, index int, wait time.Duration, maxIssuedUs i
 // maybeSweep refreshes a group's old cursors in the background, since a poll that finds page does not probe the other
 // partitions.
 func (r *Prober) maybeSweep(g *Group, page *client.ChangePage) {
-	interval := refreshInterval
-	if page.HasMore {
-		interval = backlogRefreshInterval
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.maybePrune()
+	interval := refreshInterval
+	if _, isBehind := r.backlogTimes[g.name]; isBehind {
+		interval = backlogRefreshInterval
+	}
 	if last, exists := r.sweepTimes[g.name]; exists && (last.IsZero() || time.Since(last) < interval) ||
 		!r.slots.TryAcquire(1) {
 		return
@@ -172,22 +174,36 @@ func (r *Prober) maybePrune() {
 	maps.DeleteFunc(r.sweepTimes, func(_ string, last time.Time) bool {
 		return !last.IsZero() && time.Since(last) >= backlogRefreshInterval
 	})
+	maps.DeleteFunc(r.backlogTimes, func(_ string, last time.Time) bool {
+		return time.Since(last) >= backlogRefreshInterval
+	})
 	maps.DeleteFunc(r.affinityEnds, func(_ partitionKey, end time.Time) bool { return end.Before(r.pruneTime) })
 }
 
-// selectPartition returns the first of indexes with an affinity, or else the first.
-func (r *Prober) selectPartition(group string, indexes []int) int {
+// selectPartitions returns those of indexes that a poll reads in turn, before it probes all at once. One suffices on a
+// busy stream. But each probe of a group that is behind would load history, and displace what the next page needs.
+func (r *Prober) selectPartitions(group string, indexes []int) []int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := time.Now()
-	for _, index := range indexes {
+	for offset, index := range indexes {
 		key := partitionKey{group, index}
 		if now.Before(r.affinityEnds[key]) {
-			return index
+			indexes[0], indexes[offset] = index, indexes[0]
+			break
 		}
 		delete(r.affinityEnds, key)
 	}
-	return indexes[0]
+	if _, isBehind := r.backlogTimes[group]; isBehind {
+		return indexes
+	}
+	return indexes[:1]
+}
+
+func (r *Prober) endBacklog(group string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.backlogTimes, group)
 }
 
 // recordRead begins or ends an affinity, and never prolongs one.
@@ -196,7 +212,10 @@ func (r *Prober) recordRead(key partitionKey, hasBacklog bool, duration time.Dur
 	defer r.mutex.Unlock()
 	if !hasBacklog {
 		delete(r.affinityEnds, key)
-	} else if _, exists := r.affinityEnds[key]; !exists {
+		return
+	}
+	r.backlogTimes[key.group] = time.Now()
+	if _, exists := r.affinityEnds[key]; !exists {
 		r.affinityEnds[key] = time.Now().Add(min(affinityFactor*duration, maxAffinity))
 	}
 }

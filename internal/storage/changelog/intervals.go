@@ -41,10 +41,14 @@ type loadedInterval struct {
 	// sizeBytes is an estimate until the load ends.
 	sizeBytes        int64
 	queuedAt, usedAt time.Duration
+	// awaitedAt is the last Demand.Submit that found the interval queued.
+	awaitedAt time.Duration
 	// keptUntil ends the time in which no other consumer can displace the result of the load.
 	keptUntil time.Duration
 	// isConsumed is true if the last page reached the interval's end.
 	isConsumed, isExpedited bool
+	// isReadAhead is true until a consumer requests the interval, or it has to queue.
+	isReadAhead bool
 }
 
 func (l *loadedInterval) matches(interval *manifest.Interval) bool {
@@ -53,19 +57,31 @@ func (l *loadedInterval) matches(interval *manifest.Interval) bool {
 
 // requestInterval queues the load of interval, unless the node has done so already.
 func (s *Shard) requestInterval(interval *manifest.Interval) *loadedInterval {
-	n, now := s.node, s.node.config.Executor.Now()
+	n := s.node
+	if loaded := s.findInterval(interval); loaded != nil {
+		loaded.usedAt, loaded.isReadAhead = n.config.Executor.Now(), false
+		return loaded
+	}
+	queued := s.newInterval(interval)
+	s.intervals, n.queue = append(s.intervals, queued), append(n.queue, queued)
+	return queued
+}
+
+func (s *Shard) findInterval(interval *manifest.Interval) *loadedInterval {
 	for _, loaded := range s.intervals {
 		if loaded.matches(interval) {
-			loaded.usedAt = now
 			return loaded
 		}
 	}
-	queued := &loadedInterval{
+	return nil
+}
+
+func (s *Shard) newInterval(interval *manifest.Interval) *loadedInterval {
+	now := s.node.config.Executor.Now()
+	return &loadedInterval{
 		shard: s, interval: *interval, sizeBytes: expansionFactor * slices.Concat(interval.Runs...).SizeBytes(),
 		queuedAt: now, usedAt: now,
 	}
-	s.intervals, n.queue = append(s.intervals, queued), append(n.queue, queued)
-	return queued
 }
 
 // detach makes the next request load the interval again. The caller removes it from the Node.
@@ -114,7 +130,7 @@ func (l *loadedInterval) endLoad(err error, loadDuration time.Duration) {
 		l.state, l.usedAt = intervalLoaded, n.config.Executor.Now()
 		l.keptUntil = l.usedAt + max(loadDuration, minResidency)
 	case isTooLarge:
-		l.state, l.sizeBytes = intervalQueued, tooLarge.DecodedBytes
+		l.state, l.sizeBytes, l.isReadAhead = intervalQueued, tooLarge.DecodedBytes, false
 		n.intervals, n.queue = removeInterval(n.intervals, l), slices.Insert(n.queue, 0, l)
 	case isMissing && s.store.GetState().Failure == nil:
 		s.store.ResolveMissingTable(missing.ID, l.abandonLoad)

@@ -9,6 +9,8 @@ import (
 // Consumers share Config.MaxIntervalBytes. Free memory goes to the loads in the order of their first request. An
 // interval that a consumer is within stays, so that one with many shards does not displace its own. But a consumer
 // that has no interval at all may displace others for one, so that each makes progress however slow the rest are.
+// And one that waits has precedence over those that have stopped asking, like a group that has left a partition.
+// While no load is queued, a consumer's next intervals are read ahead. Any requested load may displace those.
 
 const (
 	maxIntervalLoadCount = 32
@@ -16,21 +18,35 @@ const (
 	idleTimeout = 10 * time.Second
 	// minResidency is the least time that consumers get to read an interval.
 	minResidency = time.Second
+	// An interval is abandoned if a request comes abandonmentDelay after its last, and waits for another one.
+	abandonmentDelay = time.Second
+	// A consumer of few shards would otherwise wait for the bucket at each interval. Reading ahead leaves
+	// 1/readAheadReserveDivisor of the memory and of the loads to requests.
+	maxReadAheadCount       = 8
+	readAheadReserveDivisor = 8
 )
 
 // Demand collects what one request of a consumer needs of a node's intervals.
 type Demand struct {
-	hasInterval  bool
-	oldestQueued *loadedInterval
+	// ReadsAhead says that the consumer is likely to go on beyond the requested intervals.
+	ReadsAhead bool
+
+	hasInterval       bool
+	queued, requested []*loadedInterval
 }
 
 func (d *Demand) addInterval(requested *loadedInterval) {
+	if d == nil || requested.state == intervalFailed {
+		return
+	}
+	if d.ReadsAhead {
+		d.requested = append(d.requested, requested)
+	}
 	switch {
-	case d == nil || requested.state == intervalFailed:
 	case requested.state != intervalQueued:
 		d.hasInterval = true
-	case d.oldestQueued == nil || requested.compareAge(d.oldestQueued) < 0:
-		d.oldestQueued = requested
+	default:
+		d.queued = append(d.queued, requested)
 	}
 }
 
@@ -41,10 +57,39 @@ func (l *loadedInterval) compareAge(other *loadedInterval) int {
 
 // Submit follows the request's ReadChanges of all its shards.
 func (d *Demand) Submit() {
-	if queued := d.oldestQueued; queued != nil {
-		queued.isExpedited = queued.isExpedited || !d.hasInterval
-		queued.shard.node.startLoads()
+	if len(d.queued) > 0 {
+		for _, queued := range d.queued {
+			queued.awaitedAt = queued.usedAt
+		}
+		oldest := slices.MinFunc(d.queued, (*loadedInterval).compareAge)
+		oldest.isExpedited = oldest.isExpedited || !d.hasInterval
+		oldest.shard.node.startLoads()
 	}
+	for distance := range maxReadAheadCount {
+		for _, requested := range d.requested {
+			if !requested.maybeReadAhead(distance) {
+				return
+			}
+		}
+	}
+}
+
+// maybeReadAhead loads the interval that follows l after distance others. It returns false if the node has no capacity.
+func (l *loadedInterval) maybeReadAhead(distance int) (hasCapacity bool) {
+	s, n := l.shard, l.shard.node
+	retained := &s.store.GetState().Manifest.History
+	number := retained.FindIndex(l.interval.EndIndex) + distance
+	if number >= len(retained.Intervals) || s.findInterval(&retained.Intervals[number]) != nil {
+		return true
+	}
+	next := s.newInterval(&retained.Intervals[number])
+	next.isReadAhead = true
+	if len(n.queue) > 0 || n.config.CountExcessBytes() > 0 || !n.evictFor(next) {
+		return false
+	}
+	s.intervals, n.intervals = append(s.intervals, next), append(n.intervals, next)
+	next.startLoad()
+	return true
 }
 
 // Tick drops the intervals that no consumer needs, and starts the loads for which there is memory.
@@ -80,9 +125,26 @@ func (l *loadedInterval) isObsolete(now time.Duration, isMemoryShort bool) bool 
 		number == len(retained.Intervals) || !l.matches(&retained.Intervals[number])
 }
 
+// isAbandonedAt is false for all intervals of a request at awaitedAt, so a consumer never displaces its own.
+func (l *loadedInterval) isAbandonedAt(awaitedAt time.Duration) bool {
+	return awaitedAt >= l.usedAt+abandonmentDelay
+}
+
+// selectNextLoad returns the index of the first queued load that is expedited, or else of the first not abandoned.
+func (n *Node) selectNextLoad() int {
+	var awaitedAt time.Duration
+	for index, l := range n.queue {
+		if l.isExpedited {
+			return index
+		}
+		awaitedAt = max(awaitedAt, l.awaitedAt)
+	}
+	return slices.IndexFunc(n.queue, func(l *loadedInterval) bool { return !l.isAbandonedAt(awaitedAt) })
+}
+
 func (n *Node) startLoads() {
 	for len(n.queue) > 0 {
-		index := max(slices.IndexFunc(n.queue, func(l *loadedInterval) bool { return l.isExpedited }), 0)
+		index := n.selectNextLoad()
 		next := n.queue[index]
 		if !n.evictFor(next) {
 			return
@@ -103,14 +165,18 @@ func (n *Node) evictFor(next *loadedInterval) bool {
 		if l.state == intervalLoading {
 			loadCount++
 		}
-		if l.state == intervalLoaded && (now >= l.getIdleTime() || next.isExpedited && now >= l.keptUntil) {
+		if l.state == intervalLoaded && l.yieldsTo(next, now) {
 			evictable = append(evictable, l)
 		} else {
 			keptBytes += l.sizeBytes
 		}
 	}
-	maxBytes := max(n.config.MaxIntervalBytes-next.sizeBytes, 0)
-	if loadCount == maxIntervalLoadCount || keptBytes > maxBytes {
+	maxBytes, maxLoadCount := max(n.config.MaxIntervalBytes-next.sizeBytes, 0), maxIntervalLoadCount
+	if next.isReadAhead {
+		maxLoadCount -= maxIntervalLoadCount / readAheadReserveDivisor
+		maxBytes -= max(n.config.MaxIntervalBytes/readAheadReserveDivisor, 1)
+	}
+	if loadCount >= maxLoadCount || keptBytes > maxBytes {
 		return false
 	}
 	for usedBytes > maxBytes {
@@ -122,6 +188,11 @@ func (n *Node) evictFor(next *loadedInterval) bool {
 		evicted.detach()
 	}
 	return true
+}
+
+func (l *loadedInterval) yieldsTo(next *loadedInterval, now time.Duration) bool {
+	return now >= l.getIdleTime() || l.isReadAhead && !next.isReadAhead ||
+		now >= l.keptUntil && (next.isExpedited || l.isAbandonedAt(next.awaitedAt))
 }
 
 // getIdleTime returns from when no consumer counts as within the interval.
