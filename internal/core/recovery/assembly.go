@@ -48,13 +48,15 @@ type assembly struct {
 	damage    *record.Error
 	// omittedIndex is the highest ShardLog.OmittedIndex.
 	omittedIndex uint64
+	// compactedAt, unless zero, is the entry that the chain lacked at the last compaction. Later reads end there.
+	compactedAt record.Position
 	// writer is set in phaseCheckpointing.
 	writer *storage.PrefixWriter
 }
 
 func (r *Recovery) beginAssembly() bool {
 	if r.assembly != nil {
-		r.assembly.chain = shardlog.NewChain(r.end)
+		r.assembly.chain, r.assembly.compactedAt = shardlog.NewChain(r.end), record.Position{}
 		return true
 	}
 	r.manager.refreshMemoryLimit()
@@ -97,7 +99,7 @@ func (r *Recovery) assembleChain() bool {
 			}
 		case r.shouldSplit():
 			r.maybeSplit()
-		case !r.isSplit() && r.maybeReadStreamsEarly():
+		case !r.hasFilledAssembly() && r.maybeReadStreamsEarly():
 		case r.maybeFetch():
 		case r.maybeReadPartStream():
 		case r.hasLostSource() && !r.hasDroppedSource:

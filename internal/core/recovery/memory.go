@@ -76,6 +76,13 @@ func (c *claim) shrink(sizeBytes int64) {
 	c.pool.reservedBytes, c.reservedBytes = c.pool.reservedBytes-sizeBytes, c.reservedBytes-sizeBytes
 }
 
+// setRequestedBytes follows a drop of all but sizeBytes of the entries. The reservation stays, for later requests.
+func (c *claim) setRequestedBytes(sizeBytes int64) {
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	c.requestedBytes = sizeBytes
+}
+
 func (c *claim) getReservedBytes() int64 {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/core/shardlog"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -42,7 +43,9 @@ func (r *Recovery) newReadLimit() *logstream.ReadLimit {
 		LastIndex: math.MaxUint64, GetFreeBytes: func() int64 { return maxBytes - memory.getRequestedBytes() },
 	}
 	limit.SplitAfterIndex, limit.LastSplitIndex = r.getSplitRange()
-	if r.isSplit() {
+	if r.assembly.isCompacted() {
+		limit.LastIndex = r.assembly.compactedAt.Index
+	} else if r.isSplit() {
 		limit.LastIndex = r.getAssemblyEnd().Index
 	}
 	return limit
@@ -59,11 +62,38 @@ func (r *Recovery) shouldSplit() bool {
 
 // maybeSplit first awaits the running reads and the manifest, whose checkpoint may leave nothing to split off.
 func (r *Recovery) maybeSplit() {
-	if r.assembly.pendingStreamCount == 0 && r.isManifestCurrent() {
-		r.partEnds = append(r.partEnds, r.assembly.chain.Missing())
-		r.beginNextPart()
+	if r.assembly.pendingStreamCount > 0 || !r.isManifestCurrent() {
+		return
 	}
+	if r.assembly.maybeCompact(r.manager.config.MaxAssemblyBytes) {
+		// See beginNextPart.
+		clear(r.layouts)
+		r.Advance()
+		return
+	}
+	r.partEnds = append(r.partEnds, r.assembly.chain.Missing())
+	r.beginNextPart()
 }
+
+// maybeCompact drops the fragments outside the chain, and reports whether it has. Streams can hold many duplicates of
+// an entry, and so fill the assembly with a log that needs no split. A compaction costs another read, so it must free
+// a quarter of maxBytes and leave half free, and the chain must have grown since the last.
+// See journal/bugs/duplicate-entries-split-log.md.
+func (a *assembly) maybeCompact(maxBytes int64) bool {
+	chainBytes := shardlog.CountEntryBytes(a.chain.GetFragment().Entries)
+	droppedBytes := a.memory.getRequestedBytes() - chainBytes
+	if a.chain.Missing() == a.compactedAt || chainBytes > maxBytes/2 || droppedBytes < maxBytes/4 {
+		return false
+	}
+	a.fragments, a.streams, a.omittedIndex, a.compactedAt = nil, nil, 0, a.chain.Missing()
+	a.memory.setRequestedBytes(chainBytes)
+	return true
+}
+
+func (a *assembly) isCompacted() bool { return !a.compactedAt.IsZero() }
+
+// hasFilledAssembly reports whether the streams are to be read one at a time, because together they may not fit.
+func (r *Recovery) hasFilledAssembly() bool { return r.isSplit() || r.assembly.isCompacted() }
 
 func (r *Recovery) beginNextPart() {
 	r.dropAssembly()
@@ -76,7 +106,7 @@ func (r *Recovery) beginNextPart() {
 // maybeReadPartStream asks only the stream of the missing entry's owner, and reports whether a read is running. The
 // streams of earlier owners would fill the assembly with entries that the chain does not reach.
 func (r *Recovery) maybeReadPartStream() bool {
-	if !r.isSplit() {
+	if !r.hasFilledAssembly() {
 		return false
 	}
 	for _, config := range r.getShard().Configs {

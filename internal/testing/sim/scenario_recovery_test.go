@@ -81,6 +81,59 @@ func TestLogBeyondMemoryIsRecoveredInParts(t *testing.T) {
 	}
 }
 
+// The log fits a recovery's memory, but not together with its duplicates in the streams of its other owners.
+func TestDuplicateEntriesDoNotSplitLog(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			settings := NewSettings(3)
+			settings.Seed, settings.Limits.StreamReadBytes = seed, 20_000
+			settings.Storage.CheckpointAge, settings.Storage.IdleDelay = time.Hour, time.Hour
+			settings.Storage.InheritedLogDelay = time.Hour
+			c := startCluster(t, settings)
+			account, recordCount := c.FindAccount(0, 0), 0
+			flushRecord := func(valueBytes int) {
+				c.Execute(c.NewPut(account, strconv.Itoa(recordCount), strings.Repeat("v", valueBytes)))
+				recordCount++
+				c.RunFor(logstream.FlushDeadline)
+			}
+			// A split would wait for its checkpoint.
+			c.InterceptRequests(func(request *BucketRequest) Action {
+				if request.Method == MethodPut && strings.Contains(request.Key, "/tables/") {
+					return Hold
+				}
+				return Pass
+			})
+			// The followers flush the entries too, because the owner is late.
+			owner := c.GetOwner(0)
+			latePuts := c.InterceptRequests(func(request *BucketRequest) Action {
+				if request.Process == owner && request.Method == MethodPut && strings.Contains(request.Key, "/log/") {
+					return Hold
+				}
+				return Pass
+			})
+			flushRecord(70_000)
+			latePuts.Remove()
+			latePuts.Release()
+			for range 2 {
+				c.RunFor(logstream.FlushDeadline)
+				c.GetOwner(0).Node.Restart()
+				c.RequireWritable()
+			}
+			for range 6 {
+				flushRecord(6000)
+			}
+			c.Settings.Storage.MemtableLimitBytes, c.Settings.Limits.FollowerLogBytes = 140_000, 40_000
+			restartAllNodes(c)
+			c.WatchMemory(pollInterval / 5)
+			c.RequireWritable()
+			for index := range recordCount {
+				c.Execute(c.NewGet(account, strconv.Itoa(index)))
+			}
+		})
+	}
+}
+
 // Both followers lack the log's start, and the next owner lacks its last entry too.
 func TestStreamReadDoesNotWaitForFetches(t *testing.T) {
 	c := startClusterWithLogs(t, 6, 1)
