@@ -168,7 +168,7 @@ On those, a feed's loss left calls waiting for up to 8.2 s, on machines that lac
 4. **Under a lasting overload some calls wait until it ends,** for up to 16 s here, although most are refused at once. The client's retry budget [causes such waits](../decisions/thin-client.md#a-retry-budget-that-a-lasting-overload-never-refills), and now bounds them. That was not measured on these machines again.
    The generator of aged data does not fail fast, so its calls are meant to wait.
 
-Not measured: TLS, runs of over 45 s, and so the steady state of merges, data beyond the page cache, and the target's rate on aged data, which the generators could not send.
+Those runs had no TLS, lasted at most 45 s, and could not send the target's rate on aged data. The next section has all three.
 
 ## Ten minutes with TLS
 
@@ -177,3 +177,114 @@ Not measured: TLS, runs of over 45 s, and so the steady state of merges, data be
 1. What limits 30 nodes of 8 cores at the target's rate on aged data, with TLS, once checkpoints and merges run? Three nodes first show what the generators and the network can carry.
 2. What do a kill, a feed's loss and its return cost in that state?
 3. What is the write p99 at the brief's spike, beside the bare network's?
+
+### The run
+
+`0c9e5fb1`, with default flags, TLS and tokens, on 30 nodes of 8 vCPUs in six racks on three feeds. The load had 40 such machines, and the stand-in 11 small ones. The aged data was 450 million records of 900,000
+accounts, in 54 GB. After 70 s of the brief's spike, which filled the logs, came **600 s at the target's rate**: 180,000 writes/s with 20 reads each. The controller was killed after 202 s and restarted 30 s later.
+A feed was cut off and killed after 342 s, and restarted 100 s later. The nodes made 15,000 checkpoints and 1,800 merges. Each row is one run.
+
+**These machines were as noisy as the noisiest above.** At the target, the host withheld 1.2 vCPUs from the median node, over 2 from eight, and about 4 from three. Memory that a guest frees goes back to the host, and
+touching it again takes 9 µs a page. The **probe** is the floor above, at 33 requests a second from each generator's machine, without TLS.
+
+| | The target | This run | Why |
+|---|---|---|---|
+| Reads | Not specified | `--mix newest`: gets and pages among a collection's 10 highest keys, 1.7 KB a reply | The main benchmark's pages average 5.7 KB, or 21 GB/s. At 8.8 GB/s the probe's median was already 33 ms |
+| Clients | 5,000 processes | 80 in 40 processes | Each reply would be a packet of its own, as above |
+| Data | 200 TB, and disks for a third | 54 GB, all on disk | A machine has 24 GB of free disk |
+| Skew | Not specified | Zipf 0.75 | The hottest account then has 0.8% of the calls. With 0.99 on so few accounts it has 7%, or two nodes' load |
+
+**No answer was wrong** in 2.3 billion calls, of which 1.7 billion were answered. No loss was reported. In samples 5 s apart, the oldest unflushed write was 3.6 s old, and memory stayed under 84% of the limit.
+
+| Phase, s | Limit, and how it is counted | Half | 90% | Last | Why the last were last |
+|---|---|---|---|---|---|
+| Start with empty disks: shards serve | 2, as above | 5.8 | 6.3 | 7.5 | The first target took 3.8 s. One node's query phase took 3.4 s, and most others' 2 |
+| Nodes have the tables of their shards, in samples 5 s apart | 15, as above | 34 | 44 | 69 | Not traced. Degraded nodes' shards moved meanwhile |
+| Flush at the target: a segment's PUT | 0.3: the mean latency, and 2.4 MB at 90 MB/s | Under 0.5; mean 0.33 | Under 1 | Under 1 for 99.9% | The bucket's latency |
+| `kill -9` of the controller at the target: 160 shards serve | 0.27: that run's map PUT, and three round trips | 0.44 | 0.48 | 0.57 | A slow machine took 0.12 s to index and commit |
+| A feed is cut off at the target: 1,344 shards serve | 0.9: 0.6 s of silence, that run's PUT, and three round trips | 2.1 | 2.2 | 2.5 | Counted from the order to cut; the map was stored after 1.8 s. The last node took over 145 shards |
+| `kill -9` with two reads a write: about 160 shards serve | 0.45, counted alike | 0.73 | 0.79 | 0.82 | No tail |
+| A feed with the controller, at that load: 1,413 shards serve | 0.9 | 2.1 | 2.2 | 2.3 | A machine that lacked 5 vCPUs |
+
+"Two reads a write" is a further 200 s of the main benchmark's mix on the same cluster, at 180,000 conditional writes/s. It ran with `--used`, which accepts records of earlier loads.
+
+| Request, ms | Probe: median; p99 | Median | p99 | Failed | Where the median one waits | Where those from p98 to p99 wait |
+|---|---|---|---|---|---|---|
+| The target, 140 s without a fault: writes | 20; 113 | 39 | 2,900 | 0.07% | Followers 19, client and network 18 | Queues 900, a late generator 730 |
+| Its reads | | 59 | | **24%** | Followers 15, client and network 13, queues 3.6 | Their timeout |
+| The 30 s after the kill: writes; reads | 19; 110 | 44; 70 | 2,400 | 0.04%; 20% | | |
+| The 90 s without a feed | | 55; failed | | 0.85%; **53%** | | |
+| The last 120 s | 19; 107 | 39; 58 | 8,500 | 0.44%; 24% | | |
+| Two reads a write, 45 s without a fault: writes | 27; 175 | 40 | 640 | None | Followers 19, client and network 17 | Client and network 200, queues 190, followers 84 |
+| Its reads | | 38 | 1,100 | None | Followers 18, client and network 16 | Queues 400, client and network 270 |
+
+A failed call counts as 20 s in the percentiles, but with its real time in the columns of waits. "Queues" are the client's wait for credit and the owner's admission queue.
+
+**The failures overstate what the nodes refused.** 95% of the failed reads were never sent, because their generator had 100,000 pending. Calls to a few slow nodes fill that bound, and the generator then
+drops reads for healthy nodes too. Callers that fail fast would lose fewer; that was not measured. From minute to minute, three nodes had 40 to 70% of the calls that took over 5 s.
+
+| The median node's 8 vCPUs | Computing | Kernel | Sending: the tunnel | Withheld | Waiting for disk | Idle | Its event loop: input; timers; output; batch delay |
+|---|---|---|---|---|---|---|---|
+| The brief's spike | 4% | 4% | 17% | 20% | 0.0% | 53% | 22%; 6%; 10%; 50% |
+| Two reads a write | 13% | 6% | 13% | 26% | 0.3% | 36% | 36%; 10%; 9%; 40% |
+| The target: it serves 101,000 requests/s | 23% | 7% | 12% | 14% | 0.1% | 40% | 46%; 12%; 9%; 28% |
+| Without a feed: 99,000 | 27% | 7% | 14% | 14% | 0.1% | 33% | 54%; 17%; 10%; 15% |
+
+In the profiles of eight nodes at the target, the loop spends 37% on clients' requests, 14% on peers' frames and 13% in system calls. Of the first, over half fixes the views of reads.
+
+### Before and after the work on the loop
+
+| The first 40 s at the target, on the same machines | `5766b77d` | `0c9e5fb1` |
+|---|---|---|
+| Requests answered a second, of 3.78 million | 2.28 million | 3.06 million |
+| Failed reads; writes | 42%; 0.13% | 20%; 0.02% |
+| Write median; p99, ms | 47; 7,000 | 41; 1,700 |
+| The probe's | 22; 109 | 21; 94 |
+| On the 12 owners that lacked under one vCPU: the loop's time for a request; the process's, µs | 7.5; 27 | 5.4; 22 |
+| Withheld from the median node, vCPUs | 1.5 | 1.1 |
+
+This is one pair, seven minutes apart, and only the newer one followed the spike. On three quieter machines with 32 clients, `bfbb2454` held 126,000 requests a second each for two minutes without a failure, at a median
+of 19 ms against the probe's 9.
+
+An earlier run of `5766b77d` took eight minutes on another 30 machines, with the main benchmark's mix and only 8 reads a write. Its loops were full at 55,000 to 70,000 requests a second. 2.8% of the reads failed before the
+kill, and 41% without a feed. At the target's rate with `--mix newest`, 28% failed. No answer was wrong.
+
+### The brief's spike
+
+180,000 writes/s of 1 KiB, for 20 to 60 s, with TLS.
+
+| Commit and accounts | Median, ms | p99, ms | The probe's | Refused |
+|---|---|---|---|---|
+| `5766b77d` on the earlier machines, Zipf 0.99 | 15 | 62 | 11; 56 | None |
+| `5766b77d`, Zipf 0.99 | 31 | 190 | 27; 128 | None |
+| `0c9e5fb1`, Zipf 0.99 | 24 | 406 | 21; 153 | 0.002% |
+| The same, 70 s after a feed's return | 29 | 890 | 26; 196 | 0.8% |
+| `0c9e5fb1`, uniform | 18 | 124 | 16; 107 | None |
+
+**The 20 ms could not be shown:** the bare network missed it by a factor of 3 to 10. The medians are 1.1 to 1.3 times the probe's. With Zipf, the newer commit's p99 is 2.7 and 4.5 times the probe's, and the older one's 1.1 and 1.5.
+A hot account on a slow machine would explain that, since the uniform run has 1.2. **These runs do not exclude a regression.**
+
+### Faults
+
+| Fault | State |
+|---|---|
+| A target for a hot spot outlasted it by twelve minutes, and left one node a single shard | [Fixed](../bugs/target-outlasts-hot-shard.md). The later run adopted no such target, so only the unit test shows the fix |
+| Slow machines outnumber the budget of three degraded nodes, and trade it: 34 degradations in the ten minutes. In the earlier run, a node that lacked 5 vCPUs showed no delays while it was in quarantine. So it yielded to a milder one, and for 5 s had 116 shards that it could hardly serve | Open. It needs shares that follow a node's measured speed |
+| With two reads a write, a feed's loss raised the write p99 to 5 to 7 s for 20 s, and its return to as much as 8.6 s. 132 of 36 million writes and 13,000 of 75 million reads reached their timeout of 20 s | Open. The two nodes with most of the slow calls had loops over 90% busy at only 25,000 requests/s, and one of them lacked only 0.6 vCPU. No profile covers that time |
+
+### What stands in the way now
+
+1. **Slow machines.** The loop is one thread, so a machine that lacks 2 to 4 vCPUs ends at 30,000 to 100,000 requests a second, with cores idle. Healthy successors of three degraded nodes need 150,000.
+2. **Without a feed, the loop.** The survivors need 189,000 each. The best served 116,000, and the median loop was 81% busy. **So the target is still missed on these machines.**
+3. **Perhaps the clients' windows.** Nodes with calls that waited over 5 s still had 5 to 15% of their loop in batch delay, and admission queues of a few milliseconds. A call took 40 to 70 ms, and an overloaded node's window covers at
+   most 50 ms of a client's rate. This is inferred from averages, and was not isolated.
+
+### The generator
+
+| Change | Effect |
+|---|---|
+| A sender draws only its own part's accounts. It used to draw all 3.8 million requests a second, and drop the others | 32 generators sent the target's rate, at 35 µs a request with TLS. Its own gain was not measured |
+| At most 4,096 idle goroutines stay after a backlog | Scanning stacks had taken 7% of one profile. Not measured alone |
+| `GOGC=off`, with a collection after each 4 to 6 GiB in a heap that was touched beforehand | With a limit of 5 GiB, a send's p99 delay was 3 ms, against 88 with the default `GOGC`. A collection stops nearly all calls for 30 to 100 ms |
+
+The rest of the generator's profile is flat, and half of it is the client's and the scheduler's, so the client was not changed. One connection carries at most 100 to 250 MB/s on this network, and a machine over 700.
