@@ -221,7 +221,7 @@ touching it again takes 9 µs a page. The **probe** is the floor above, at 33 re
 A failed call counts as 20 s in the percentiles, but with its real time in the columns of waits. "Queues" are the client's wait for credit and the owner's admission queue.
 
 **The failures overstate what the nodes refused.** 95% of the failed reads were never sent, because their generator had 100,000 pending. Calls to a few slow nodes fill that bound, and the generator then
-drops reads for healthy nodes too. Callers that fail fast would lose fewer; that was not measured. From minute to minute, three nodes had 40 to 70% of the calls that took over 5 s.
+drops reads for healthy nodes too. Callers that fail fast would lose fewer; that was not measured. From minute to minute, three nodes had 37 to 79% of the calls that took over 5 s.
 
 | The median node's 8 vCPUs | Computing | Kernel | Sending: the tunnel | Withheld | Waiting for disk | Idle | Its event loop: input; timers; output; batch delay |
 |---|---|---|---|---|---|---|---|
