@@ -132,8 +132,10 @@ func (f *fixture) detachRead(read *reads.DetachedRead, query *record.Query) {
 
 func runDetached(read *reads.DetachedRead, source *reader.Source, query *record.Query, buffer []byte) ([]byte, error) {
 	var detached reads.DetachedQuery
-	detached.Open(read, record.AppendQuery(nil, query))
 	defer detached.Close()
+	if err := detached.Open(read, record.AppendQuery(nil, query)); err != nil {
+		return nil, err
+	}
 	return detached.Run(source, buffer)
 }
 

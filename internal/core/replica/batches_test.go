@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"math"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -277,4 +279,47 @@ func TestPagesOfBatchedReadsTakeNothingOfTheIterationsBudget(t *testing.T) {
 	if !f.host.queue.waiting.IsEmpty() {
 		t.Error("a read waits in the admission queue")
 	}
+}
+
+// A busy loop parses only the account, so the worker must refuse the rest, also after the loop has narrowed its view.
+func TestBusyNodeRefusesInvalidQueriesLikeAnIdleOne(t *testing.T) {
+	f := newBatchingFixture(t, 10)
+	const rowCount = 300
+	write := record.AppendWriteHeader(nil, &record.WriteHeader{
+		ID: newRequestID(testTimeMs, 1000), Account: []byte("alice"), OperationCount: rowCount,
+	})
+	for index := range rowCount {
+		write = record.AppendOperation(write, &record.Operation{Collection: []byte("c"), Key: fmt.Append(nil, index)})
+	}
+	f.sendWrite(write)
+	f.acknowledge(2)
+	f.expectReplies(record.CodeOK)
+	encode := func(kind record.QueryKind, collection, key string, limit int) []byte {
+		return record.AppendQuery(nil, &record.Query{
+			Kind: kind, Account: []byte("alice"), Collection: []byte(collection), Key: []byte(key), Limit: limit,
+		})
+	}
+	list := encode(record.QueryRecords, "c", "", 1)
+	for _, query := range [][]byte{
+		encode(record.QueryRecord, "c", "", 0), encode(record.QueryRecord, "\x00", "k", 0),
+		encode(record.QueryRecords, "c", "", 0), encode(record.QueryRecords, "c", "", -5),
+		encode(record.QueryRecords, "c", "", math.MaxInt), list[:len(list)-1], append(slices.Clone(list), 9),
+	} {
+		f.host.HandleRequest(Call{Client: &f.client}, query)
+		expected := f.client.TakeFrames()
+		f.sendGets("alice", minBusyLookupCount)
+		var client wiretest.Recorder
+		f.host.HandleRequest(Call{Client: &client}, query)
+		if client.Backlog() > 0 {
+			t.Fatalf("the loop has parsed %q", query)
+		}
+		f.host.Advance(time.Hour)
+		f.confirm(2)
+		f.finishBatches()
+		f.takeReplies()
+		if actual := client.TakeFrames(); len(expected) != 1 || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%q got %v on a busy node, expected %v", query, actual, expected)
+		}
+	}
+	f.expectIdleBatcher()
 }

@@ -125,8 +125,8 @@ func (batch *lookupBatch) runReads(start, end int, w *workspace, replies worker.
 	}
 }
 
-// readPage sets w.pages[index], within w.unused. An equal query of the same state gets the earlier one's page, and takes
-// as much capacity.
+// readPage sets w.pages[index], within w.unused. An equal query of the same state gets the earlier one's page, and
+// takes as much capacity.
 func (batch *lookupBatch) readPage(index int, w *workspace, query *reads.DetachedQuery) (result readResult) {
 	r, page, buffer := batch.reads[index], &w.pages[index], w.unused[:0]
 	for earlierIndex, earlier := range batch.reads[:index] {
