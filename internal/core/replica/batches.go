@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -24,8 +25,11 @@ const (
 	// A batch's replies have up to maxBatchPageBytes. The least memory has capacity for minBatchCount batches.
 	maxBatchPageBytes = 256 << 10
 	minBatchCount     = 4
-	// A worker may have batchesPerWorker batches waiting, so that it outlasts an iteration of the loop.
-	batchesPerWorker = 6
+	// overcommitFactor times as many batches may run as the memory has capacity for at their largest.
+	overcommitFactor = 3
+	// A batch runs from its start until the loop has its report. A worker may have batchesPerWorker, so that it
+	// outlasts the iterations that this takes. The lookups of as many may also wait for followers or for their batch.
+	batchesPerWorker = 12
 	// While a group has eagerBatchCount batches running, its next one starts only when it is full. A worker that is
 	// late would otherwise get a small batch in each iteration, until none were left for the others.
 	eagerBatchCount = 2
@@ -36,6 +40,8 @@ const (
 	minBusyLookupCount = 16
 	// maxBatchedWriteBytes keeps the copy of a write cheaper than its lookup.
 	maxBatchedWriteBytes = 16 << 10
+	// A write counts as one more lookup for each bytesPerLookup, so that the limit on lookups bounds their memory.
+	bytesPerLookup = 4 << 10
 	// maxIdlePayloadBytes bounds the buffer that an unused lookup keeps. Most queries fit inlinePayloadBytes.
 	maxIdlePayloadBytes, inlinePayloadBytes = 2 << 10, 112
 	// maxPrefetchedWriteBytes covers the names of a write with one operation.
@@ -132,10 +138,15 @@ type lookupBatcher struct {
 	// hasWaitingRequests keeps new requests from passing those that wait for the workers.
 	hasWaitingRequests bool
 
-	pageBytes, maxRunningCount int
-	idleBatches                freeList[lookupBatch]
-	idleReads                  freeList[batchedRead]
-	idleWrites                 freeList[batchedWrite]
+	// A group may run maxGroupCount batches, whose replies fit in the memory and in one connection at their largest.
+	pageBytes, maxGroupCount, maxRunningCount int
+	// freeReplyBytes is what the replies of the running batches leave of maxGroupCount times pageBytes. Most batches
+	// have not begun or have small replies, so several times as many fit.
+	freeReplyBytes *atomic.Int64
+
+	idleBatches freeList[lookupBatch]
+	idleReads   freeList[batchedRead]
+	idleWrites  freeList[batchedWrite]
 	// Each worker uses the element with its index.
 	workspaces []*workspace
 }
@@ -145,16 +156,18 @@ type lookupBatcher struct {
 func newLookupBatcher(h *Host) lookupBatcher {
 	limitBytes, workerCount := int(h.Limits.RequestBytes/2), max(h.Limits.WorkerCount, 1)
 	pageBytes := max(min(limitBytes*2/3/minBatchCount, maxBatchPageBytes), 1)
-	return lookupBatcher{
-		host: h, pageBytes: pageBytes, maxRunningCount: min(limitBytes*2/3/pageBytes, batchesPerWorker*workerCount),
-		open: make([]*lookupBatch, workerCount+1), runningByGroup: make([]int, workerCount+1),
+	maxGroupCount := min(limitBytes*2/3/pageBytes, batchesPerWorker*workerCount)
+	b := lookupBatcher{
+		host: h, pageBytes: pageBytes, maxGroupCount: maxGroupCount, freeReplyBytes: new(atomic.Int64),
+		maxRunningCount: min(overcommitFactor*maxGroupCount, batchesPerWorker*workerCount),
+		open:            make([]*lookupBatch, workerCount+1), runningByGroup: make([]int, workerCount+1),
 		workspaces: make([]*workspace, workerCount),
 	}
+	b.freeReplyBytes.Store(int64(maxGroupCount * pageBytes))
+	return b
 }
 
-// getMaxLookupCount is twice what the running batches can have. As many lookups again wait for followers or for the
-// loop, and the admission queue would only make that slower.
-func (b *lookupBatcher) getMaxLookupCount() int { return 2 * b.maxRunningCount * maxBatchLookupCount }
+func (b *lookupBatcher) getMaxLookupCount() int { return b.maxRunningCount * maxBatchLookupCount }
 
 func (b *lookupBatcher) getMaxIdleCount() int { return b.getMaxLookupCount() }
 
@@ -216,14 +229,17 @@ func (b *lookupBatcher) maybeAddWrite(o *owner, call *Call, write *record.Write,
 	batch := b.openBatch(&w.lookup)
 	batch.writes = append(batch.writes, w)
 	b.maybeCloseBatch(batch)
-	b.batchedCount++
+	b.batchedCount += w.countLookups()
 	if next := b.idleWrites.peek(); next != nil {
 		prefetch.LoadForWrite(next)
 	}
 	return true
 }
 
+func (w *batchedWrite) countLookups() int { return 1 + len(w.payload)/bytesPerLookup }
+
 func (b *lookupBatcher) recycleWrite(w *batchedWrite) {
+	b.batchedCount -= w.countLookups()
 	w.conditions.Release()
 	if w.release() {
 		b.idleWrites.put(w, b.getMaxIdleCount())
@@ -264,7 +280,8 @@ func (b *lookupBatcher) endIteration(limit time.Duration) time.Duration {
 
 func (b *lookupBatcher) maybeStartBatch(batch *lookupBatch) (isStarted bool) {
 	isOpen := b.open[batch.group] == batch
-	if b.runningCount == b.maxRunningCount || isOpen && b.runningByGroup[batch.group] >= eagerBatchCount {
+	if count := b.runningByGroup[batch.group]; b.runningCount == b.maxRunningCount || count == b.maxGroupCount ||
+		isOpen && count >= eagerBatchCount {
 		return false
 	}
 	if isOpen {
@@ -276,9 +293,16 @@ func (b *lookupBatcher) maybeStartBatch(batch *lookupBatch) (isStarted bool) {
 	return true
 }
 
-func (b *lookupBatcher) recycleBatch(batch *lookupBatch) {
+// endRun follows the report of a batch, whose replies now count as their connections' memory.
+func (b *lookupBatcher) endRun(batch *lookupBatch) {
 	b.runningByGroup[batch.group]--
-	b.runningCount, b.batchedCount = b.runningCount-1, b.batchedCount-batch.countLookups()
+	b.runningCount--
+	b.freeReplyBytes.Add(int64(batch.replyBytes))
+	batch.replyBytes = 0
+}
+
+func (b *lookupBatcher) recycleBatch(batch *lookupBatch) {
+	b.batchedCount -= len(batch.reads)
 	clear(batch.results[:len(batch.reads)])
 	clear(batch.reads)
 	clear(batch.writes)

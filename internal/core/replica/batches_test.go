@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/worker"
 )
 
 // newBatchingFixture returns an owner with a committed record of alice, and no waiting task.
@@ -149,11 +151,11 @@ func TestLookupsBeyondTheBatchesWaitAndTakeTurns(t *testing.T) {
 	f := newBatchingFixture(t, 10)
 	windowCount := f.host.batcher.getMaxLookupCount()
 	// The queue must hold three windows.
-	f.host.Limits.RequestBytes *= 2
+	f.host.Limits.RequestBytes *= 3
 	f.sendGets("alice", 4*windowCount)
 	f.sendGets("bob", 1)
 	f.confirm(2)
-	f.expectTaskCount(f.host.batcher.maxRunningCount)
+	f.expectTaskCount(f.host.batcher.maxGroupCount)
 	f.finishBatches()
 	codes := f.takeReplies()
 	for len(codes) <= 4*windowCount {
@@ -322,4 +324,67 @@ func TestBusyNodeRefusesInvalidQueriesLikeAnIdleOne(t *testing.T) {
 		}
 	}
 	f.expectIdleBatcher()
+}
+
+// manualPool gives each of its clients a group, and leaves the jobs to the test.
+type manualPool struct {
+	worker.Output
+	clients [3]wiretest.Recorder
+	jobs    []worker.Job
+}
+
+func (p *manualPool) GetGroup(client wire.Sender) (group int) {
+	for client != &p.clients[group] {
+		group++
+	}
+	return group
+}
+
+func (p *manualPool) Start(job worker.Job, _, _ int) { p.jobs = append(p.jobs, job) }
+
+func (p *manualPool) ReadClock() time.Duration { return 0 }
+
+// More batches run than the memory has capacity for, so the workers must stop while the loop takes no report.
+func TestUnreportedRepliesStayWithinTheirMemory(t *testing.T) {
+	const valueBytes, countPerClient = 20_000, 16
+	f, pool := newBatchingFixture(t, valueBytes), new(manualPool)
+	f.host.Workers, f.host.Limits.WorkerCount = pool, len(pool.clients)
+	f.host.batcher = newLookupBatcher(f.host)
+	b := &f.host.batcher
+	b.meanPageBytes = valueBytes
+	query := record.AppendQuery(nil, &record.Query{
+		Kind: record.QueryRecord, Account: []byte("alice"), Collection: []byte("c"), Key: []byte("k"),
+	})
+	for index := range countPerClient * len(pool.clients) {
+		f.host.HandleRequest(Call{Client: &pool.clients[index%len(pool.clients)]}, query)
+	}
+	f.host.Advance(time.Hour)
+	f.confirm(2)
+	limitBytes := b.maxGroupCount * b.pageBytes
+	if len(pool.jobs) <= b.maxGroupCount || countPerClient*len(pool.clients)*valueBytes < 2*limitBytes {
+		t.Fatalf("%d batches run, whose replies would not exceed %d bytes", len(pool.jobs), limitBytes)
+	}
+	for len(pool.jobs) > 0 {
+		jobs := pool.jobs
+		pool.jobs = nil
+		for _, job := range jobs {
+			job.Run(0, pool)
+		}
+		if pool.Backlog() == 0 || pool.Backlog() > limitBytes {
+			t.Fatalf("the replies have %d bytes, expected 1 to %d", pool.Backlog(), limitBytes)
+		}
+		pool.Flush(nil)
+		for _, job := range jobs {
+			job.Finish()
+		}
+		f.host.Advance(time.Hour)
+	}
+	for index := range pool.clients {
+		if frames := pool.clients[index].TakeFrames(); len(frames) != countPerClient {
+			t.Errorf("client %d has %d replies, expected %d", index, len(frames), countPerClient)
+		}
+	}
+	if f.expectIdleBatcher(); b.freeReplyBytes.Load() != int64(limitBytes) {
+		t.Errorf("%d bytes are free, expected %d", b.freeReplyBytes.Load(), limitBytes)
+	}
 }

@@ -22,6 +22,9 @@ type lookupBatch struct {
 	reads          []*batchedRead
 	writes         []*batchedWrite
 	estimatedBytes int
+	// replyBytes is what Run keeps of lookupBatcher.freeReplyBytes. Without enough, it only sets isPostponed.
+	replyBytes  int
+	isPostponed bool
 	// results are in the order of reads. They are all that the loop gets back of those.
 	results [maxBatchLookupCount]readResult
 }
@@ -65,6 +68,14 @@ func (batch *lookupBatch) start() {
 
 // Run implements worker.Job.
 func (batch *lookupBatch) Run(workerIndex int, replies worker.Replies) {
+	freeBytes, pageBytes := batch.batcher.freeReplyBytes, int64(batch.batcher.pageBytes)
+	if batch.isPostponed = freeBytes.Add(-pageBytes) < 0; !batch.isPostponed {
+		batch.runLookups(batch.batcher.getWorkspace(workerIndex), replies)
+	}
+	freeBytes.Add(pageBytes - int64(batch.replyBytes))
+}
+
+func (batch *lookupBatch) runLookups(w *workspace, replies worker.Replies) {
 	// These overlap the transfers from the loop's cache.
 	for _, r := range batch.reads {
 		prefetch.Load(r)
@@ -73,7 +84,6 @@ func (batch *lookupBatch) Run(workerIndex int, replies worker.Replies) {
 		prefetch.LoadForWrite(write)
 	}
 	prefetch.LoadForWrite(&batch.results)
-	w := batch.batcher.getWorkspace(workerIndex)
 	for _, write := range batch.writes {
 		prefetch.LoadBytes(write.payload, maxPrefetchedWriteBytes)
 	}
@@ -116,6 +126,7 @@ func (batch *lookupBatch) runReads(start, end int, w *workspace, replies worker.
 		} else {
 			page := w.pages[index].data
 			w.unused, result.pageBytes = w.unused[len(page):], int32(len(page))
+			batch.replyBytes += len(page)
 			r.maybeReply(result, page, replies)
 		}
 	}
@@ -167,6 +178,10 @@ func (r *batchedRead) maybeReply(result *readResult, page []byte, replies worker
 // Finish implements worker.Job. The reads' accounting runs between the steps of the writes' loads.
 func (batch *lookupBatch) Finish() {
 	b, h := batch.batcher, batch.batcher.host
+	if b.endRun(batch); batch.isPostponed {
+		b.unstarted = slices.Insert(b.unstarted, 0, batch)
+		return
+	}
 	prefetch.LoadSlice(batch.results[:len(batch.reads)], maxPrefetchedResultBytes)
 	for _, r := range batch.reads {
 		prefetch.LoadForWrite(r)

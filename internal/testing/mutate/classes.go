@@ -20,6 +20,8 @@ var livenessMutations = []string{
 	"announce-no-durable-point",
 	"availability_every_second_write_refused",
 	"availability_hung_poll_is_gap",
+	"batch_ignores_reply_memory",
+	"batched_read_of_ended_owner_waits",
 	"client_trusts_silent_holder",
 	"controller_never_stalls",
 	"declaration_watches_nobody",

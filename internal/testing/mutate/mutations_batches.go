@@ -18,6 +18,9 @@ var batchMutations = []mutation{
 		withTest("storage", "TestDetachedReadKeepsMemtablesThatACheckpointRetires"),
 	disable("batched_read_of_ended_owner_waits", viewsFile, "o.isEnded || !o.store.IsOpen()").
 		withTest("core/replica", "TestReadWhoseShardMovesWithinItsIterationGivesNoResult"),
+	replace("batch_ignores_reply_memory", "core/replica/lookupbatch.go", "freeBytes.Add(-pageBytes) < 0",
+		"freeBytes.Add(-pageBytes) < -1<<40").
+		withTest("core/replica", "TestUnreportedRepliesStayWithinTheirMemory"),
 	replace("batched_list_ignores_tombstone_count", "storage/memtable/account.go", "count += a.tombstoneCount; ", "").
 		withTest("storage", "TestDetachedReadsOfManyRowsEqualThoseOfTheLoop"),
 	replace("merged_rows_outlast_checkpoint", "storage/reader/merged.go",
