@@ -18,4 +18,6 @@ The fix changes the seed's events from 16.8 s on, and its takeover takes 7.7 s w
 
 **Cost.** A log that does need parts can take further passes over streams before a split, and its dropped fragments are downloaded again. A recovery whose reads fit takes the same steps as before.
 
+With the assembly limited to 4,000 bytes, 600 seeds compacted 28 times and broke no safety rule. Three missed the failover deadline during a recovery in parts, two of them in a run with a compaction.
+
 **Test.** `TestDuplicateEntriesDoNotSplitLog`, of whose eight seeds three fail without the fix.

@@ -16,6 +16,8 @@ A soak runs new seeds on one commit. A quarter of them are biased, from 10000000
 | `8a4c214c` | 62,327 | 15, of which [11 are open](#open-at-the-last-soak) |
 | `0a2061be` | 3,164, all biased | 10. Eight came from two new fixes, of [lost map versions](../bugs/lost-map-versions-go-unnoticed.md) and [pinned memtables](../bugs/cold-lookup-pins-memtables.md), and pass since their corrections |
 | `2d609c47` | 4,000, all biased | 3 |
+| `0c9e5fb1` | 3,000 from 91000000, none biased | 0. But `TestSeeds` failed with seed 641, because [duplicate entries split a log](../bugs/duplicate-entries-split-log.md) |
+| `ce418cd6` | 3,587 from 91003000, and 913 biased ones from 1091003000 | [2](#open-after-the-changes-of-batched-reads) |
 
 ## Faults of the product
 
@@ -89,3 +91,12 @@ These are traced, and open. None lost a write or gave a wrong answer. No check w
 | 1076071931, 76089921 | `8a4c214c` | The same refusals, with the same delay and buffers of 100 and 2,000 bytes. Only those settings were compared |
 | 1091000742 | `2d609c47` | An export timed out. With tables of 1,000 bytes its first page took up to 15 rounds of GETs, or 4.9 s of its 5, and each expired record repeats the attempt. Ending a late page at its next row did not make the seed pass |
 | 1076083921, 1076087069 | `8a4c214c` | Exports that time out too, with the same tables and latency. Only those settings were compared |
+
+## Open after the changes of batched reads
+
+Both seeds fail at `0c9e5fb1` and `ce418cd6`. Neither lost a write or gave a wrong answer. Each looks like a wrong check, but no check was changed.
+
+| Seed | What the trace shows |
+|---|---|
+| 91004897 | A forced switchover missed 15 s. The run allows for a standby that needs the source's tables, but decides that once, as the source's bucket fails. A manifest PUT that was in flight took effect 29 ms later, and its checkpoint at index 69 passed the standby's next index, 64 |
+| 1091003060 | Status did not name a damaged segment, which its writer had deleted 0.2 s after the damage. A read failed instead, because the node's memory was too full to delete an expired record, as it had been before the damage. The check pauses the workload for a full node only if the code is `buffer_full`, and this one is `unavailable` |
