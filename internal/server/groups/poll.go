@@ -23,6 +23,9 @@ const (
 	// refreshTimeout bounds a poll's wait for such a cursor's write. Reads show the write once it has committed, but
 	// in a brownout its acknowledgement takes seconds, and one poll can make several in sequence.
 	refreshTimeout = time.Second
+	// After maxSequentialDuration without a change, a poll probes all partitions at once even if its group is behind.
+	// Each empty one can take refreshTimeout, so a pass over them in sequence could outlast the request.
+	maxSequentialDuration = refreshTimeout
 )
 
 // Offer is a page that no consumer has leased yet.
@@ -107,10 +110,14 @@ func (s *search) run(ctx context.Context, wait time.Duration) (Offer, error) {
 		_, err := s.readMatching(ctx, 0)
 		return Offer{}, err
 	}
+	start := time.Now()
 	for _, index := range s.prober.selectPartitions(s.name, s.freeIndexes) {
 		offer, err := s.readWholePage(ctx, index)
 		if len(offer.Page.Changes) > 0 || err != nil && !record.IsCorruption(err) {
 			return offer, err
+		}
+		if time.Since(start) >= maxSequentialDuration {
+			break
 		}
 	}
 	s.prober.endBacklog(s.name)

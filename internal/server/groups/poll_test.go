@@ -54,6 +54,28 @@ func TestPollDoesNotWaitForHeldRefreshes(t *testing.T) {
 	})
 }
 
+func TestPollAfterBacklogDoesNotRefreshCursorsInSequence(t *testing.T) {
+	for _, holdDuration := range []time.Duration{refreshTimeout / 2, 6 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &holdingCluster{fakeCluster: newFakeCluster(16)}
+			group := newTestGroup(t, cluster, NewProber(t.Context()), "g")
+			consumePage(t, group, client.ChangeOptions{})
+			cluster.logLength[0] += 2
+			if !consumePage(t, group, client.ChangeOptions{}).HasMore {
+				t.Fatal("the first of two changes has no HasMore")
+			}
+			consumePage(t, group, client.ChangeOptions{})
+			cluster.nowUs, cluster.holdDuration = cluster.nowUs+refreshInterval.Microseconds(), holdDuration
+			start := time.Now()
+			consumePage(t, group, client.ChangeOptions{})
+			if elapsed := time.Since(start); elapsed > 2*refreshTimeout {
+				t.Errorf("with writes of %v the poll took %v, expected at most %v",
+					holdDuration, elapsed, 2*refreshTimeout)
+			}
+		})
+	}
+}
+
 func requireSuccess(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
