@@ -260,6 +260,8 @@ func TestDetachedReadKeepsMemtablesThatACheckpointRetires(t *testing.T) {
 	f.detachRead(&first, newPostList(3))
 	f.write("alice", newPut("b", nil))
 	fillMemtable()
+	// With a third, the list has capacity for the memtable that the checkpoint freezes, and so keeps its array.
+	fillMemtable()
 	f.write("alice", newPut("c", nil))
 	f.detachRead(&second, newPostList(3))
 	f.checkpoint()
