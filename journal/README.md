@@ -66,6 +66,7 @@ To understand the design, start with [the unflushed window](decisions/unflushed-
 [client batching](decisions/client-batching.md),
 [batched lookups and sends](decisions/batched-lookups.md),
 [workers](decisions/workers.md),
+[what a read costs the event loop](decisions/reads-on-the-loop.md),
 [fixed rates](decisions/fixed-rates.md),
 [the CPU time of HTTP](decisions/http-speed.md),
 [failover time](decisions/failover-time.md),
@@ -98,6 +99,9 @@ To understand the design, start with [the unflushed window](decisions/unflushed-
 [read latency](decisions/read-latency.md),
 [bounded reads](decisions/bounded-reads.md),
 [cheap lookups](decisions/cheap-lookups.md),
+[staged lookups](decisions/staged-lookups.md),
+[the data part of a lookup](decisions/data-lookups.md),
+[background work and the count of runs](decisions/background-work.md),
 [merged rows](decisions/merged-rows.md)
 
 **Erasure:**
@@ -346,6 +350,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [Reads that waited for the bucket made their shard count as silent](bugs/cold-reads-fail-warm-reads.md)
 - [Small reads from the bucket fail a large local page](bugs/cold-reads-starve-local-page.md)
 - [Reads of old records are refused after a cold start](bugs/cold-start-refuses-reads.md)
+- [Expiring records delay a busy account's waiting reads](bugs/expiring-account-delays-waits.md)
 - [An export failed after a checkpoint if it met an expired record](bugs/expiry-ends-export-after-checkpoint.md)
 - [An expiry ends an export that has lost its snapshot](bugs/expiry-ends-export-without-snapshot.md)
 - [Fast clocks on most nodes expire records early](bugs/fast-clocks-expire-early.md)
@@ -400,6 +405,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [The wait for a lost deletion's erasure never ended](bugs/lost-deletion-wait-never-ends.md)
 - [The saved copy of a manifest kept erased keys](bugs/manifest-copy-keeps-erased-keys.md)
 - [With thousands of shards, caches kept deleted accounts](bugs/many-shards-cache-keeps-deleted-account.md)
+- [Each move of a shard restarts its erasure](bugs/moves-restart-erasure.md)
 - [A stream that the map omits kept erased bytes](bugs/omitted-stream-keeps-erased-bytes.md)
 - [The expiry of a restore's stream delayed erasures](bugs/restore-expiry-delays-erasure.md)
 - [The segments of a restore never expired](bugs/restored-segments-never-expire.md)
@@ -424,10 +430,13 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [The state at a time changed after it was read](bugs/future-time-omits-writes.md)
 - [The largest groups could not be created](bugs/group-creation-times-out.md)
 - [Leases ended too early, had no holder, or committed another group](bugs/group-leases-lost.md)
+- [A group's polls timed out after a backlog](bugs/group-polls-time-out-after-backlog.md)
+- [A second deletion after a switchover restarted a group at the present](bugs/group-restart-skips-changes.md)
 - [`has_more` was false before a flushed backlog](bugs/has-more-false-before-deletion.md)
 - [A consumer made an idle node refuse writes](bugs/history-read-refuses-all-writes.md)
 - [After `kill -9`, a change was joined to half a line](bugs/killed-consumer-torn-line.md)
 - [Many HTTP consumers catch up through one small node](bugs/lagging-consumers-delay-live-consumer.md)
+- [A lagging group read at a fifth of the stream's rate](bugs/lagging-group-reloads-history.md)
 - [Consumers of large values catch up slowly on small nodes](bugs/large-values-drain.md)
 - [A shard that waited for the bucket stopped a follower on all other nodes' shards](bugs/loading-shard-blocks-follow.md)
 - [A long cursor file was unreadable](bugs/long-cursor-file-unreadable.md)
@@ -560,6 +569,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [An idle cluster refuses a write with many conditions](bugs/conditional-batch-refused-forever.md)
 - [A damaged size hung a client's connection](bugs/damaged-frame-length-hangs.md)
 - [A client kept damaged routes, or a damaged cluster ID](bugs/damaged-routes-never-heal.md)
+- [Duplicate entries split a log that fitted](bugs/duplicate-entries-split-log.md)
 - [An empty environment variable counted as absent](bugs/empty-variable-counts-as-absent.md)
 - [An export of a past time reported a loss after a clean restart](bugs/export-false-loss.md)
 - [Exports fail far below their memory limit](bugs/exports-evicted-by-double-count.md)
@@ -573,13 +583,16 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [Many reads of a healthy shard time out](bugs/many-reads-fail-when-healthy.md)
 - [One of many reads fails at half of its timeout](bugs/many-reads-halve-timeout.md)
 - [Reads that waited for the bucket made reads from memory fail](bugs/many-reads-halve-to-zero.md)
+- [A running process stayed down after its successor had died](bugs/older-process-stays-down.md)
 - [A ping kept a client that read no reply](bugs/ping-restarts-reply-timer.md)
 - [A read waited for two equal reads of the bucket](bugs/read-waits-behind-equal-reads.md)
 - [`ReadManyWithin` sent reads after `reserve` had refused one](bugs/reads-after-refusal.md)
+- [A recovery followed a running writer's stream](bugs/recovery-follows-running-writer.md)
 - [The refusal of a large frame trusted an unverified call ID](bugs/refusal-trusts-damaged-call-id.md)
 - [A chosen request ID matched another account's](bugs/request-id-matches-other-account.md)
 - [A pushed update before the first routes](bugs/route-update-before-routes.md)
 - [A full send buffer hid an export's progress](bugs/send-buffer-hides-export-progress.md)
+- [A shard that served counted as recovering until its first flush](bugs/serving-shard-shown-recovering.md)
 - [A silent name server kept clients from ever connecting](bugs/silent-name-server-blocks-clients.md)
 - [A large write over a slow link never ended](bugs/slow-link-write-never-ends.md)
 - [Rare polls counted as a node's silence](bugs/slow-polling-completes-no-call.md)
@@ -589,6 +602,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A stalled HTTP export that yielded its slot could fail](bugs/stalled-export-loses-snapshot.md)
 - [An idle node aborted a steady HTTP download](bugs/steady-download-is-aborted.md)
 - [Steady exports of large values were aborted](bugs/steady-exports-are-aborted.md)
+- [A hot shard's owner stayed nearly empty after the load had moved](bugs/target-outlasts-hot-shard.md)
 - [Small replies overtake the frame of timelines](bugs/timelines-frame-is-overtaken.md)
 - [A body that waited for memory got 400](bugs/waiting-body-gets-400.md)
 - [Waits end early or late](bugs/waits-end-early-or-late.md)
