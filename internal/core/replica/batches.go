@@ -129,10 +129,10 @@ type lookupBatcher struct {
 	// runningCount is the sum of runningByGroup.
 	runningCount   int
 	runningByGroup []int
-	// batchedCount lookups are in a batch. heldCount reads have arrived in the backlogInterval that began at
-	// interval, and wait for followers.
-	batchedCount, heldCount int
-	interval                time.Duration
+	// batchedCount lookups are in a batch, and startedCount of those in a running one. heldCount reads have arrived in
+	// the backlogInterval that began at interval, and wait for followers.
+	batchedCount, startedCount, heldCount int
+	interval                              time.Duration
 	// inlineCount counts the lookups that this iteration has done on the loop.
 	inlineCount int
 	// hasWaitingRequests keeps new requests from passing those that wait for the workers.
@@ -169,6 +169,10 @@ func newLookupBatcher(h *Host) lookupBatcher {
 
 func (b *lookupBatcher) getMaxLookupCount() int { return b.maxRunningCount * maxBatchLookupCount }
 
+// getMaxUnstartedCount is what one group can run at once. More would gain nothing if all were of that group, and
+// another account's lookup would wait behind them without its turn.
+func (b *lookupBatcher) getMaxUnstartedCount() int { return b.maxGroupCount * maxBatchLookupCount }
+
 func (b *lookupBatcher) getMaxIdleCount() int { return b.getMaxLookupCount() }
 
 // getWorkspace runs on the worker.
@@ -187,7 +191,8 @@ func (b *lookupBatcher) advanceInterval() {
 
 func (b *lookupBatcher) canStartLookup() bool {
 	b.advanceInterval()
-	return b.batchedCount+b.heldCount < b.getMaxLookupCount()
+	count := b.batchedCount + b.heldCount
+	return count < b.getMaxLookupCount() && count-b.startedCount < b.getMaxUnstartedCount()
 }
 
 // admitLookup reports whether a request that has just arrived may start its lookup.
@@ -289,6 +294,7 @@ func (b *lookupBatcher) maybeStartBatch(batch *lookupBatch) (isStarted bool) {
 	}
 	b.runningCount++
 	b.runningByGroup[batch.group]++
+	b.startedCount += batch.countLookups()
 	batch.start()
 	return true
 }
@@ -297,6 +303,7 @@ func (b *lookupBatcher) maybeStartBatch(batch *lookupBatch) (isStarted bool) {
 func (b *lookupBatcher) endRun(batch *lookupBatch) {
 	b.runningByGroup[batch.group]--
 	b.runningCount--
+	b.startedCount -= batch.countLookups()
 	b.freeReplyBytes.Add(int64(batch.replyBytes))
 	batch.replyBytes = 0
 }

@@ -54,7 +54,8 @@ func (f *fixture) expectTaskCount(expected int) {
 
 func (f *fixture) expectIdleBatcher() {
 	f.Helper()
-	if b := &f.host.batcher; b.batchedCount+b.heldCount+b.runningCount != 0 || f.host.responder.getResultBytes() != 0 {
+	if b := &f.host.batcher; b.batchedCount+b.startedCount+b.heldCount+b.runningCount != 0 ||
+		f.host.responder.getResultBytes() != 0 {
 		f.Errorf("%d lookups are batched and %d held, with %d running batches and %d bytes, expected none",
 			b.batchedCount, b.heldCount, b.runningCount, f.host.responder.getResultBytes())
 	}
@@ -136,7 +137,7 @@ func TestFewLookupsStayOnTheLoop(t *testing.T) {
 
 func TestReadsThatWaitForFollowersSoonLeaveTheWorkersToOthers(t *testing.T) {
 	f := newBatchingFixture(t, 10)
-	f.sendGets("alice", f.host.batcher.getMaxLookupCount()+1)
+	f.sendGets("alice", f.host.batcher.getMaxUnstartedCount()+1)
 	deadline := f.host.Advance(time.Hour)
 	if f.host.queue.waiting.IsEmpty() || deadline > f.executor.Now()+backlogInterval {
 		t.Fatalf("no read waits for its turn, or the next iteration is only at %v", deadline)
@@ -149,9 +150,7 @@ func TestReadsThatWaitForFollowersSoonLeaveTheWorkersToOthers(t *testing.T) {
 
 func TestLookupsBeyondTheBatchesWaitAndTakeTurns(t *testing.T) {
 	f := newBatchingFixture(t, 10)
-	windowCount := f.host.batcher.getMaxLookupCount()
-	// The queue must hold three windows.
-	f.host.Limits.RequestBytes *= 3
+	windowCount := f.host.batcher.getMaxUnstartedCount()
 	f.sendGets("alice", 4*windowCount)
 	f.sendGets("bob", 1)
 	f.confirm(2)
@@ -206,7 +205,7 @@ func TestReadThatLeavesItsBatchIsChargedOnce(t *testing.T) {
 
 func TestAccountGetsOneTurnForAllItsConnections(t *testing.T) {
 	f := newBatchingFixture(t, 10)
-	windowCount := f.host.batcher.getMaxLookupCount()
+	windowCount := f.host.batcher.getMaxUnstartedCount()
 	clients := make([]wiretest.Recorder, 4*windowCount)
 	query := record.AppendQuery(nil, &record.Query{Kind: record.QueryAccount, Account: []byte("alice")})
 	for index := range clients {
@@ -222,7 +221,7 @@ func TestAccountGetsOneTurnForAllItsConnections(t *testing.T) {
 
 func TestReaderThatFallsBehindLeavesItsAccountsFlow(t *testing.T) {
 	f := newBatchingFixture(t, 10)
-	windowCount := f.host.batcher.getMaxLookupCount()
+	windowCount := f.host.batcher.getMaxUnstartedCount()
 	f.sendGets("alice", windowCount)
 	var slowReader wiretest.Recorder
 	f.host.HandleRequest(Call{Client: &slowReader},
