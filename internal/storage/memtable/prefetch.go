@@ -43,11 +43,12 @@ func (m *Memtable) PrefetchAccount(id AccountID, step PrefetchStep) {
 		prefetch.LoadSlice(order, maxPrefetchedOrderBytes)
 		return
 	}
-	if split := len(order) - recentRowCount; split > recentRowCount {
-		prefetch.Load(&m.rows[order[split-1]])
-		m.prefetchSearch(order[split:], prefetchedSearchDepth)
+	if len(order) > 0 {
+		pivot := (&sortedRows{order: order}).selectFirstPivot()
+		prefetch.Load(&m.rows[order[pivot]])
+		m.prefetchSearch(order[pivot+1:], prefetchedSearchDepth)
+		m.prefetchSearch(order[:pivot], prefetchedSearchDepth-1)
 	}
-	m.prefetchSearch(order, prefetchedSearchDepth)
 }
 
 // prefetchSearch loads the rows that the first depth steps of a binary search can compare.
