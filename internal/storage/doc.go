@@ -59,7 +59,8 @@
 // leaves an orphan until the next listing.
 //
 // A commit first stores a new manifest.TableList if it has replaced a listed table, or the large runs have
-// Config.MinListedTableCount that are not listed. The old list is garbage like a replaced table.
+// Config.MinListedTableCount that are not listed. It stores a mirror beside it, from which a load recovers a lost
+// list. The old list is garbage like a replaced table.
 //
 // Before each swap, the manifest is decoded again and compared with its predecessor. An invalid one
 // fails its job, and is not stored.

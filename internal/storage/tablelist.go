@@ -25,6 +25,13 @@ type tableListState struct {
 	checkedSequence uint64
 	// isCheckedForFollowers says that a check has started since a node last began to follow the shard.
 	isCheckedForFollowers bool
+	mirror                verifiedMirror
+}
+
+// verifiedMirror is the last mirror whose content was read. A store may give equal objects different ETags.
+type verifiedMirror struct {
+	id   table.ID
+	etag string
 }
 
 // tableListRepairTimeout bounds the wait of a move for the owner to replace a list, which that may not have either.
@@ -43,10 +50,15 @@ func isTableListDamage(err error) bool {
 	return isTable && id.IsList()
 }
 
+// lacksMirror reports whether list, which may be nil, is from before the upgrade to cluster version 6.
+func (s *Shard) lacksMirror(list *manifest.TableList) bool {
+	return list != nil && !list.ID.HasMirror() && s.engine.GetClusterVersion() >= clusterversion.V6
+}
+
 // startCommit stores a new table list if next needs one, and then swaps the manifest.
 func (s *Shard) startCommit(jobs []*job, previous, next *manifest.Manifest) {
 	e, state := s.engine, &s.tableList
-	if next.List == state.damaged {
+	if next.List == state.damaged || s.lacksMirror(next.List) {
 		next.List = nil
 	}
 	if !next.ReviewTableList(e.config.MinListedTableCount) || e.GetClusterVersion() < clusterversion.V5 {
@@ -54,17 +66,28 @@ func (s *Shard) startCommit(jobs []*job, previous, next *manifest.Manifest) {
 		return
 	}
 	e.tableCount++
-	id, upload := table.ID{Shard: s.id, Epoch: next.Epoch, Number: table.FirstListNumber + e.tableCount},
-		s.newJob(pipeline.Pipeline{})
+	id := table.ID{Shard: s.id, Epoch: next.Epoch, Number: table.FirstListNumber + e.tableCount}
+	if e.GetClusterVersion() >= clusterversion.V6 {
+		id.Number = table.FirstMirroredListNumber + e.tableCount
+	}
+	copies, upload := id.ListCopies(), s.newJob(pipeline.Pipeline{})
 	state.upload, upload.finish = upload, func(error) {}
-	upload.BeginUpload(id)
+	for _, copyID := range copies {
+		upload.BeginUpload(copyID)
+	}
 	client := e.client.WithMaxAttempts(bucket.JobAttemptCount)
 	e.executor.Spawn(func(ctx context.Context) func() {
 		list, data, err := next.BuildTableList(id, e.config.MinListedTableCount)
 		if err == nil {
 			// Like that of a table, this PUT must not store an account again after a later owner has erased it.
 			ctx = client.WithRenewingExpiry(bucket.WithPriority(ctx, bucket.PriorityCheckpoint), upload.IsOwned)
-			list.ETag, err = client.Swap(ctx, id.ObjectKey(), data, "")
+			etags := make([]string, len(copies))
+			err = client.Runtime.RunParallel(ctx, len(copies), len(copies),
+				func(ctx context.Context, index int) (err error) {
+					etags[index], err = client.Swap(ctx, copies[index].ObjectKey(), data, "")
+					return err
+				})
+			list.ETag = etags[0]
 		}
 		return func() {
 			if err == nil {
@@ -95,7 +118,7 @@ func (s *Shard) endListUpload() {
 }
 
 // maybeCheckTableList follows each commit within an AuditInterval, and each new follower at once, because the next
-// owner could not rebuild a list.
+// owner could not rebuild a list without an intact copy.
 func (s *Shard) maybeCheckTableList(now time.Duration) {
 	state, list := &s.tableList, s.manifest.List
 	interval := idleListCheckInterval
@@ -107,14 +130,17 @@ func (s *Shard) maybeCheckTableList(now time.Duration) {
 		return
 	}
 	state.checkedAt, state.checkedSequence, state.isCheckedForFollowers = now, s.manifest.Sequence, true
-	client := s.engine.client.WithMaxAttempts(maxAttemptCount)
+	if s.lacksMirror(list) {
+		s.enqueueEmptyCommit(func() {})
+		return
+	}
+	client, mirror := s.engine.client.WithMaxAttempts(maxAttemptCount), state.mirror
 	s.engine.executor.Spawn(func(ctx context.Context) func() {
-		object, err := client.Get(bucket.WithPriority(ctx, bucket.PriorityBackground),
-			list.ID.ObjectKey(), bucket.Range{Length: 1})
-		if err == nil && object.ETag == list.ETag {
-			return nil
-		}
+		isIntact, err := checkTableList(bucket.WithPriority(ctx, bucket.PriorityBackground), client, list, &mirror)
 		return func() {
+			if state.mirror = mirror; isIntact {
+				return
+			}
 			state.checkedSequence = 0
 			if err == nil || errors.Is(err, bucket.ErrNotFound) {
 				// A later owner may have replaced it.
@@ -122,6 +148,26 @@ func (s *Shard) maybeCheckTableList(now time.Duration) {
 			}
 		}
 	})
+}
+
+// checkTableList reports whether the bucket has list and any mirror of it unchanged. It updates mirror.
+func checkTableList(
+	ctx context.Context, client bucket.Client, list *manifest.TableList, mirror *verifiedMirror,
+) (isIntact bool, err error) {
+	object, err := client.Get(ctx, list.ID.ObjectKey(), bucket.Range{Length: 1})
+	if isIntact = err == nil && object.ETag == list.ETag; !isIntact || !list.ID.HasMirror() {
+		return isIntact, err
+	}
+	id := list.ID.GetMirror()
+	object, err = client.Get(ctx, id.ObjectKey(), bucket.Range{Length: 1})
+	if err != nil || object.ETag == list.ETag || *mirror == (verifiedMirror{id, object.ETag}) {
+		return err == nil, err
+	}
+	object, err = client.Get(ctx, id.ObjectKey(), bucket.Range{})
+	if isIntact = err == nil && list.IsEncodedBy(object.Data); isIntact {
+		*mirror = verifiedMirror{id, object.ETag}
+	}
+	return isIntact, err
 }
 
 func (s *Shard) replaceTableList(list *manifest.TableList, failure *record.Error) {

@@ -15,7 +15,6 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func (f *fixture) decodeManifest(object bucket.Object) (*manifest.Manifest, error) {
@@ -90,7 +89,7 @@ func TestCheckpointsAndTakeoversKeepTableList(t *testing.T) {
 
 func TestErasureRemovesNameFromTableList(t *testing.T) {
 	for _, hasTakeover := range []bool{false, true} {
-		f, listKey := newListedFixture(t, clusterversion.V5)
+		f, listKey := newListedFixture(t, clusterversion.V6)
 		account := f.loadManifest().Runs[0][50].Last.Account
 		if !strings.Contains(string(f.getObject(listKey).Data), string(account)) {
 			t.Fatalf("the list lacks the name %s", account)
@@ -150,8 +149,63 @@ func TestOwnerOfIdleShardReplacesLostTableList(t *testing.T) {
 	}
 }
 
+// Each owner ends before it has checked the list, so only the bucket has it.
 func TestShardSurvivesLossOfTableListAndOwnerAtOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, "lost-table-list-corrupts-shard", "it is the table list of", loseListOfIdleShard(t, 0))
+	for _, isMissing := range []bool{true, false} {
+		f, _ := newListedFixture(t, clusterversion.V6)
+		for _, copyIndex := range []int{0, 1, 0} {
+			key := f.loadManifest().List.ID.ListCopies()[copyIndex].ObjectKey()
+			if isMissing {
+				f.deleteObject(key)
+			} else {
+				f.replaceObject(key, make([]byte, len(f.getObject(key).Data)))
+			}
+			f.takeOver()
+			f.markDurable()
+			f.advance(time.Hour)
+			f.expectIntactShard()
+			f.expectMirroredTableList()
+		}
+	}
+}
+
+func (f *fixture) expectMirroredTableList() {
+	f.tb.Helper()
+	list := f.loadManifest().List
+	if !list.ID.HasMirror() {
+		f.tb.Fatalf("%s has no mirror", list.ID.ObjectKey())
+	}
+	for _, id := range list.ID.ListCopies() {
+		if !list.IsEncodedBy(f.getObject(id.ObjectKey()).Data) {
+			f.tb.Errorf("%s is missing or damaged", id.ObjectKey())
+		}
+	}
+}
+
+func TestIdleShardMirrorsTableListAfterUpgrade(t *testing.T) {
+	f, _ := newListedFixture(t, clusterversion.V5)
+	f.setClusterVersion(clusterversion.V6)
+	f.advance(time.Hour)
+	f.expectMirroredTableList()
+	f.expectIntactShard()
+	if count := f.owner.engine.GetStats().CorruptionCount; count > 0 {
+		t.Errorf("CorruptionCount is %d, expected 0", count)
+	}
+}
+
+// A next owner whose loads fail counts as warm, so the move does not wait for the owner's check.
+func TestNextOwnerWhoseLoadsHaveFailedSurvivesLossOfTableList(t *testing.T) {
+	f, listKey := newListedFixture(t, clusterversion.V6)
+	f.bucket.isDown = true
+	next := f.followAsNextOwner(t)
+	f.waitUntil("the next owner is warm", func() bool { return next.IsWarm(0) })
+	f.shard.Close()
+	f.deleteObject(listKey)
+	f.bucket.isDown = false
+	f.open(f.nodes[len(f.nodes)-1], f.checkpoints[len(f.checkpoints)-1])
+	f.markDurable()
+	f.advance(time.Hour)
+	f.expectIntactShard()
 }
 
 // followAsNextOwner returns the engine of a new node that shard 0 is about to move to.

@@ -208,7 +208,7 @@ Wrong guesses:
 - A lost table list was at first found by the owner's periodic check, which hid the check for a move.
 - Seed 1000000735 had a superseded owner refuse a logged write with `invalid_argument`. The check was relaxed for it, since the client keeps the outcome unknown. That was reverted, because the owner can confirm its ownership first.
 
-**Open.** An owner checks its table list when the shard gets a new successor or next owner, not at each move. If the successor's GETs of the list have kept failing, it counts as warm. A loss of the list and a clean stop then
+**Since [fixed](../bugs/lost-table-list-corrupts-shard.md).** An owner checks its table list when the shard gets a new successor or next owner, not at each move. If the successor's GETs of the list have kept failing, it counts as warm. A loss of the list and a clean stop then
 leave the shard marked corrupt, in 24 of 24 runs.
 
 **`precedesDamage`.** An independent model review found its last change to be stricter than before. But the function compared a PUT with the last damage of any object, and so exempted one whose sender had seen the damage of its own. It now takes that object's time.

@@ -208,7 +208,7 @@ type TableAudit struct {
 	// hasEndedMerge says that the damage includes all that the end of one of the manifest's merges would delete.
 	hasEndedMerge bool
 	Unreferenced  []table.ID
-	// MissingList is the manifest's table list, if the listing lacks it. Its holder can store it again.
+	// MissingList is the manifest's table list, if the listing lacks it or its mirror. Its holder can store it again.
 	MissingList *manifest.TableList
 	// listing has the unreferenced tables, and those of another size.
 	listing bucket.Listing
@@ -217,7 +217,11 @@ type TableAudit struct {
 // AuditTables ignores unreferenced tables above maxEpoch. Its damage counts only if the manifest is
 // unchanged afterwards, because another owner may have replaced the tables.
 func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch record.Epoch) *TableAudit {
-	audit := &TableAudit{manifest: m, listing: bucket.Listing{}, MissingList: m.List}
+	audit := &TableAudit{manifest: m, listing: bucket.Listing{}}
+	var missingCopies []table.ID
+	if m.List != nil {
+		missingCopies = m.List.ID.ListCopies()
+	}
 	unconfirmed := map[table.ID]*table.Info{}
 	for info := range m.AllTables() {
 		unconfirmed[info.ID] = info
@@ -227,8 +231,8 @@ func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch rec
 		info := unconfirmed[id]
 		switch {
 		case !isTable:
-		case m.List != nil && id == m.List.ID:
-			audit.MissingList = nil
+		case slices.Contains(missingCopies, id):
+			missingCopies = slices.DeleteFunc(missingCopies, func(other table.ID) bool { return other == id })
 		case info != nil && info.SizeBytes() == object.SizeBytes:
 			delete(unconfirmed, id)
 		default:
@@ -237,6 +241,9 @@ func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch rec
 				audit.Unreferenced = append(audit.Unreferenced, id)
 			}
 		}
+	}
+	if len(missingCopies) > 0 {
+		audit.MissingList = m.List
 	}
 	if len(unconfirmed) == 0 {
 		return audit

@@ -42,6 +42,7 @@
 //
 // The list's manifest has only a shard and runs. Each of them stands in the other manifest as its first table, at the
 // start of a run or of a merge's output. list_checksum is that of the list's envelope.
+// From cluster version 6 on, a second object has the same bytes: see table.ID.GetMirror.
 //
 // History adds two kinds of row to those of a table. The numbers in their names are big-endian.
 //

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,10 +42,10 @@ func LoadFrom(
 		isMissing := false
 		m, err := DecodeStored(shard, object, known, func(key string) (bucket.Object, error) {
 			list, err := client.Get(ctx, key, bucket.Range{})
-			isMissing = errors.Is(err, bucket.ErrNotFound)
+			isMissing = isMissing || errors.Is(err, bucket.ErrNotFound)
 			return list, err
 		})
-		if !isMissing {
+		if err == nil || !isMissing {
 			return m, err
 		}
 		later, laterErr := getObject(ctx, client, shard)
@@ -72,19 +73,26 @@ func DecodeStored(
 	case known != nil && known.List != nil && known.List.ListReference == *reference:
 		return root.attachList(known.List, known.listRuns(0))
 	}
-	stored, err := getList(reference.ID.ObjectKey())
-	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-		return nil, err
+	var damage error
+	for _, id := range reference.ID.ListCopies() {
+		stored, err := getList(id.ObjectKey())
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return nil, err
+		}
+		var list *TableList
+		if err == nil {
+			list, err = decodeTableList(*reference, stored)
+		}
+		if err == nil {
+			if damage != nil {
+				list.ETag = ""
+			}
+			return root.attachList(list, nil)
+		}
+		damage = cmp.Or(damage, err)
 	}
-	var list *TableList
-	if err == nil {
-		list, err = decodeTableList(*reference, stored)
-	}
-	if err != nil {
-		return nil, record.NewCorruptionError(reference.ID.ObjectKey(), fmt.Errorf(
-			"%w; it is the table list of %s, which may itself be old or foreign", err, GetObjectKey(shard)))
-	}
-	return root.attachList(list, nil)
+	return nil, record.NewCorruptionError(reference.ID.ObjectKey(), fmt.Errorf(
+		"%w; it is the table list of %s, which may itself be old or foreign", damage, GetObjectKey(shard)))
 }
 
 // LoadHeader is Load in one GET, for a caller that needs no table. The result has none.

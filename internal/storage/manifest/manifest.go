@@ -104,14 +104,16 @@ func (m *Manifest) AllTables() iter.Seq[*table.Info] {
 	return slices.Values(append(current, retained...))
 }
 
-// CollectTableIDs returns the set of AllTables, and the ID of List.
+// CollectTableIDs returns the set of AllTables, and the IDs of List and its mirror.
 func (m *Manifest) CollectTableIDs() map[table.ID]bool {
 	ids := map[table.ID]bool{}
 	for info := range m.AllTables() {
 		ids[info.ID] = true
 	}
 	if m.List != nil {
-		ids[m.List.ID] = true
+		for _, id := range m.List.ID.ListCopies() {
+			ids[id] = true
+		}
 	}
 	return ids
 }
@@ -142,7 +144,7 @@ func (m *Manifest) ListDropped(previous *Manifest) (ids []table.ID) {
 		ids = append(ids, info.ID)
 	}
 	if previous.List != nil {
-		ids = append(ids, previous.List.ID)
+		ids = append(ids, previous.List.ID.ListCopies()...)
 	}
 	return m.SelectUnnamed(ids)
 }

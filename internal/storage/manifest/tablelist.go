@@ -28,7 +28,7 @@ const listedRunDivisor = 8
 // Each of its runs begins a run of every manifest that names it. So it never outlives one of its tables.
 type TableList struct {
 	ListReference
-	// ETag is that of the stored object. It is not encoded.
+	// ETag is that of the stored object, or empty if only its mirror was intact. It is not encoded.
 	ETag string
 	// runs is keyed by the ID of the first table.
 	runs map[table.ID]Run
@@ -143,13 +143,19 @@ func compareIDs(a, b table.ID) int {
 	return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Number, b.Number))
 }
 
-// hasID reports whether id is that of the list or one of its tables. It accepts a nil receiver.
+// hasID reports whether id is that of the list, its mirror or one of its tables. It accepts a nil receiver.
 func (l *TableList) hasID(id table.ID) bool {
 	if l == nil {
 		return false
 	}
 	_, isFound := slices.BinarySearchFunc(l.tableIDs, id, compareIDs)
-	return isFound || id == l.ID
+	return isFound || id == l.ID || l.ID.HasMirror() && id == l.ID.GetMirror()
+}
+
+// IsEncodedBy reports whether data is an intact copy of the list.
+func (r ListReference) IsEncodedBy(data []byte) bool {
+	_, err := decodeTableList(r, bucket.Object{Data: data})
+	return err == nil
 }
 
 func decodeTableList(reference ListReference, object bucket.Object) (*TableList, error) {

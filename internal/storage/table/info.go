@@ -25,8 +25,29 @@ const FirstCheckpointNumber = 1_000_000_000_000
 // FirstListNumber is added to the Number of a manifest's table list, which is stored and collected like a table.
 const FirstListNumber = 2 * FirstCheckpointNumber
 
-// IsList reports whether the Number includes FirstListNumber.
+// FirstMirroredListNumber replaces FirstListNumber for a list that is stored a second time, mirrorOffset higher. That
+// requires cluster version 6.
+const (
+	FirstMirroredListNumber = FirstListNumber + 2*mirrorOffset
+	mirrorOffset            = FirstCheckpointNumber / 4
+)
+
+// IsList reports whether id is that of a table list, or of its mirror.
 func (id ID) IsList() bool { return id.Number-FirstListNumber < FirstCheckpointNumber }
+
+// HasMirror reports whether id is that of a table list that is stored twice.
+func (id ID) HasMirror() bool { return id.Number-FirstMirroredListNumber < mirrorOffset }
+
+// GetMirror requires HasMirror.
+func (id ID) GetMirror() ID { return ID{id.Shard, id.Epoch, id.Number + mirrorOffset} }
+
+// ListCopies returns id, and then its mirror if it has one.
+func (id ID) ListCopies() []ID {
+	if id.HasMirror() {
+		return []ID{id, id.GetMirror()}
+	}
+	return []ID{id}
+}
 
 // GetKeyPrefix returns the prefix of the object keys of a shard's tables.
 func GetKeyPrefix(shard record.ShardID) string { return fmt.Sprintf("shards/%d/tables/", shard) }

@@ -20,6 +20,8 @@ var tableListMutations = []mutation{
 		"_ = client.WithRenewingExpiry(").withTest("testing/sim", "TestScenarioTableListPutExpiresAndMayFail"),
 	replace("table_list_at_version_4", tableListCommitFile, "< clusterversion.V5", "< clusterversion.V4").
 		withTest("storage", "TestVersion4StoresNoTableListUntilItIsRaised"),
+	replace("table_list_has_no_mirror", tableListCommitFile, "FirstMirroredListNumber", "FirstListNumber").
+		withTest("storage", "TestNextOwnerWhoseLoadsHaveFailedSurvivesLossOfTableList"),
 	replace("table_list_is_not_verified", tableListFile, "computeListChecksum(object.Data)}) != reference",
 		"0}).ID.Shard != id.Shard").withTest("storage/manifest", "TestLoadFollowsReplacedListAndNamesDamagedOne"),
 	replace("table_list_is_not_repaired", "storage/shard.go", "s.maybeCheckTableList(now)", "").

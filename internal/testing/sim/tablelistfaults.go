@@ -6,6 +6,7 @@ import (
 
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // These auxiliary runs have a shard whose table list is replaced at almost every merge.
@@ -47,6 +48,13 @@ func (r *run) storeTwoTableLists() (account largeAccount, previousKey, nextKey s
 	return account, previousKey, nextKey
 }
 
+// removeTableList removes the mirror too.
+func (c *Cluster) removeTableList(id table.ID) {
+	for _, copyID := range id.ListCopies() {
+		c.RemoveObject(copyID.ObjectKey())
+	}
+}
+
 // loseTableList requires that a replaced list, which has users' keys, goes with the replaced tables, and that the owner
 // replaces a lost one before a later owner needs it.
 func (r *run) loseTableList() {
@@ -63,7 +71,7 @@ func (r *run) loseTableList() {
 	if list == nil {
 		return
 	}
-	r.RemoveObject(list.ID.ObjectKey())
+	r.removeTableList(list.ID)
 	r.Execute(account.newRangeWrite(0, 1, 0))
 	r.RunFor(2 * bucket.AuditInterval)
 	r.crashAllProcesses()
@@ -84,7 +92,10 @@ func (r *run) exchangeTableLists() {
 	}
 	r.crashAllProcesses()
 	r.RunFor(time.Second)
-	r.SetObject(nextKey, r.GetObject(previousKey))
+	id, _ := table.ParseObjectKey(nextKey)
+	for _, copyID := range id.ListCopies() {
+		r.SetObject(copyID.ObjectKey(), r.GetObject(previousKey))
+	}
 	r.restartAllNodes()
 	account.export()
 }

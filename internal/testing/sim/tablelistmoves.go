@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/bucket"
+	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
 // moveShardWithoutTableList removes a table list that its owner has just checked, and restarts the followers, so that
@@ -11,13 +12,17 @@ import (
 func (r *run) moveShardWithoutTableList() {
 	account, _, _ := r.storeTwoTableLists()
 	owner, key := r.GetOwner(0), ""
+	var id table.ID
 	release := faultSequence{r}.holdRequests(func(request *BucketRequest) bool {
 		if request.Process != owner || request.Method != MethodGet {
 			return false
 		}
-		if list := r.checker.shards[0].manifest.List; key == "" && list != nil && request.Key == list.ID.ObjectKey() {
-			key = request.Key
-			return false
+		// A check ends with the last copy, and the next begins with the first.
+		if list := r.checker.shards[0].manifest.List; key == "" && list != nil {
+			if copies := list.ID.ListCopies(); request.Key == copies[len(copies)-1].ObjectKey() {
+				id, key = list.ID, list.ID.ObjectKey()
+				return false
+			}
 		}
 		return request.Key == key
 	})
@@ -25,7 +30,7 @@ func (r *run) moveShardWithoutTableList() {
 		return
 	}
 	r.RunFor(r.Settings.BucketLatency)
-	r.RemoveObject(key)
+	r.removeTableList(id)
 	for _, follower := range r.GetFollowers(0) {
 		follower.Node.Restart()
 		r.RequireReady()

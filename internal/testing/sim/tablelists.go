@@ -25,8 +25,10 @@ func (k *checker) checkTableList(request *BucketRequest, previous, next *manifes
 	}
 	k.Coverage[PathTableList]++
 	k.Coverage.countIf(PathKeptTableList, previous.List != nil && previous.List.ID == next.List.ID)
-	key := next.List.ID.ObjectKey()
-	if _, isDamaged := k.bucket.originals[key]; k.GetObject(key) == nil && !isDamaged {
-		k.failf("P4", "%v stored a manifest that names the missing table list %s", request.Process, key)
+	for _, id := range next.List.ID.ListCopies() {
+		key := id.ObjectKey()
+		if _, isDamaged := k.bucket.originals[key]; k.GetObject(key) == nil && !isDamaged {
+			k.failf("P4", "%v stored a manifest that names the missing table list %s", request.Process, key)
+		}
 	}
 }
