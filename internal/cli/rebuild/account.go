@@ -21,8 +21,8 @@ const (
 )
 
 var (
-	errLostWrites = errors.New("the damaged cluster has lost writes that the destination has, " +
-		"so only its later changes apply")
+	errLostWrites = errors.New("the damaged cluster lacks writes that the destination has, and nothing proves " +
+		"that they were deleted, so only its later changes apply")
 	errOvertaken = errors.New("the account has changed in the destination since it was checked")
 )
 

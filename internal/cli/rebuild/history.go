@@ -18,7 +18,7 @@ func (j *Job) buildChangesQuery(account string, afterIndex uint64) record.Query 
 }
 
 // accountHistory tells what the damaged cluster has deleted from what it has lost. The evidence is the delete in its
-// history. Only if that history has expired or is damaged, it is the absence of any sign of a loss.
+// history. Only if that history has expired or is damaged, it is a proof that the write was not lost.
 type accountHistory struct {
 	job         *Job
 	destination provenance

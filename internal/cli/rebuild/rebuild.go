@@ -40,8 +40,9 @@ type Job struct {
 	restoreTimeUs int64
 	shardCount    int
 	// shards has a *shardHistory for each record.ShardID that the run has met.
-	shards sync.Map
-	counts struct{ unchanged, updated, deleted, damaged atomic.Int64 }
+	shards    sync.Map
+	revisions revisionIndex
+	counts    struct{ unchanged, updated, deleted, damaged atomic.Int64 }
 }
 
 // writer is implemented by client.LossTracker.

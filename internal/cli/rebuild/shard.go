@@ -23,6 +23,7 @@ type shardHistory struct {
 	// hasOnlyLaterWrites reports whether the damaged cluster's history proves that all of its writes after the index of
 	// a position have a later epoch.
 	hasOnlyLaterWrites func(context.Context, record.Position) (bool, error)
+	getLastIndexes     func(context.Context) (lastIndexes, error)
 
 	mutex     sync.Mutex
 	epochEnds map[record.Epoch]epochEnd
@@ -65,6 +66,7 @@ func (j *Job) getShardHistory(ctx context.Context, account string) (*shardHistor
 	shard := &shardHistory{
 		backupEnd: getPosition(client.Revision(restored.Restore.LastRevision)), epoch: record.Epoch(damaged.Epoch),
 		hasOnlyLaterWrites: (&logReader{job: j, shard: id}).hasOnlyLaterWrites, epochEnds: map[record.Epoch]epochEnd{},
+		getLastIndexes: func(ctx context.Context) (lastIndexes, error) { return j.getLastIndexes(ctx, id) },
 	}
 	for _, report := range damaged.LossReports {
 		shard.losses = append(shard.losses,
@@ -119,10 +121,17 @@ func (s *shardHistory) searchEpochEnd(ctx context.Context, minIndex uint64, limi
 	return maxIndex, nil
 }
 
-// isKept reports whether nothing shows that the damaged cluster has lost the write at position.
+// isKept reports whether the damaged cluster provably has not lost the write at position. It needs no history.
 func (s *shardHistory) isKept(ctx context.Context, position record.Position) (bool, error) {
 	index, err := s.findKeptIndex(ctx, position)
-	return index == position.Index && err == nil, err
+	if index != position.Index || err != nil {
+		return false, err
+	}
+	if position.Epoch >= s.epoch {
+		return true, nil
+	}
+	indexes, err := s.getLastIndexes(ctx)
+	return indexes.covers(position, s.backupEnd.Epoch), err
 }
 
 // logReader reads one shard's change stream in the damaged cluster from any log index.

@@ -128,19 +128,20 @@ func TestRunAppliesDeletionsAfterUnreportedLoss(t *testing.T) {
 	}
 }
 
-func TestRunWithoutHistoryTellsLossesFromDeletions(t *testing.T) {
-	damaged, restored := startUnreportedLoss(t, "--checkpoint-age", "1s")
+// dropHistory returns once the history of each account's shard no longer reaches back to the backup.
+func dropHistory(t *testing.T, damaged, restored *testCluster, accounts ...string) {
 	ctx := clustertest.NewContext(t)
 	_, err := damaged.client.ChangeSettings(ctx, client.Settings{settings.HistoryRetentionName: "0"})
 	requireSuccess(t, err)
 	// The next checkpoint of each shard has to pass the end of the backup.
 	for range 150 {
-		damaged.write("continued", "5=new")
-		damaged.write("recreated", "1=new")
+		for _, account := range accounts {
+			damaged.write(account, "5=new")
+		}
 	}
 	job, _ := restored.newAccountUpdater(damaged)
 	clustertest.WaitUntil(t, func() error {
-		for _, account := range []string{"continued", "recreated"} {
+		for _, account := range accounts {
 			shard, err := job.getShardHistory(ctx, account)
 			requireSuccess(t, err)
 			reader := logReader{job: job, shard: job.selectShard(account)}
@@ -150,14 +151,66 @@ func TestRunWithoutHistoryTellsLossesFromDeletions(t *testing.T) {
 		}
 		return nil
 	})
+}
 
+func TestRunWithoutHistoryTellsLossesFromDeletions(t *testing.T) {
+	damaged, restored := startUnreportedLoss(t, "--checkpoint-age", "1s")
+	dropHistory(t, damaged, restored, "continued", "recreated")
 	deletions := map[string]bool{}
-	_, err = restored.rebuildFrom(damaged, collectDeletions(deletions))
+	names, err := restored.rebuildFrom(damaged, collectDeletions(deletions))
 	requireSuccess(t, err)
-	_, err = restored.client.Get(ctx, "continued", "c", "4")
-	knownbug.ExpectFailure(t, "rebuild-without-history", "not_found", err)
+	content := restored.exportAll()
+	for _, account := range []string{"continued", "recreated and lost", "a", "b", "c", "d"} {
+		if content[account]["4"] != "lost" || !slices.Contains(names, account) {
+			t.Errorf("%q has %v and the run named %q, expected its lost write and its name",
+				account, content[account], names)
+		}
+	}
 	if err = nil; !deletions["recreated"] {
 		err = errors.New("the earlier records are not erased")
 	}
 	knownbug.ExpectFailure(t, "rebuild-without-history", "not erased", err)
+}
+
+func TestRunWithoutHistoryAppliesDeletionsAfterRestart(t *testing.T) {
+	damaged := startCluster(t, "--checkpoint-age", "1s")
+	damaged.write("deleted", "1=old")
+	damaged.write("trimmed", "1=old", "2=old")
+	// Each of the two shards gets accounts whose revisions prove that the restart has lost nothing.
+	for _, account := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+		damaged.write(account, "1=old")
+	}
+	restored := damaged.startRestoredCopy()
+	damaged.restartAround(syscall.SIGTERM, func() {})
+	damaged.connect()
+	damaged.write("trimmed", "1")
+	dropHistory(t, damaged, restored, "trimmed", "deleted")
+	damaged.deleteAccount("deleted")
+
+	names, err := restored.rebuildFrom(damaged, sendWrite)
+	if err != nil || len(names) > 0 {
+		t.Errorf("the run named %q as damaged, with error %v", names, err)
+	}
+	restored.expectContent(damaged.exportAll())
+}
+
+func TestOnlyRevisionsOfTheSameLogCoverAPosition(t *testing.T) {
+	const backupEpoch = 5
+	for _, test := range []struct {
+		revision, position record.Position
+		isCovered          bool
+	}{
+		{record.Position{Epoch: 3, Index: 10}, record.Position{Epoch: 3, Index: 10}, true},
+		{record.Position{Epoch: 3, Index: 9}, record.Position{Epoch: 3, Index: 10}, false},
+		{record.Position{Epoch: 2, Index: 20}, record.Position{Epoch: 3, Index: 10}, false},
+		{record.Position{Epoch: 5, Index: 20}, record.Position{Epoch: 3, Index: 10}, true},
+		{record.Position{Epoch: 6, Index: 20}, record.Position{Epoch: 3, Index: 10}, false},
+		{record.Position{Epoch: 6, Index: 20}, record.Position{Epoch: 6, Index: 10}, true},
+		{record.Position{Epoch: 7, Index: 20}, record.Position{Epoch: 6, Index: 10}, false},
+	} {
+		indexes := lastIndexes{test.revision.Epoch: test.revision.Index}
+		if actual := indexes.covers(test.position, backupEpoch); actual != test.isCovered {
+			t.Errorf("%+v gave %v", test, actual)
+		}
+	}
 }
