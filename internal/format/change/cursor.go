@@ -178,20 +178,28 @@ func ParseCursor(text, clusterID string, shardCount int) (*Cursor, error) {
 		return nil, malformed
 	}
 	if !c.IsFromCluster(clusterID) {
-		return nil, c.newForeignError(clusterID)
+		return nil, c.newForeignError(clusterID, c.mayChangePartitions(d, shardCount))
 	}
-	unopened, err := NewCursor(clusterID, shardCount, c.Partition, c.PartitionCount, c.SinceUs)
-	if err != nil {
-		return nil, malformed
-	}
-	c.Positions = unopened.Positions
-	readColumn(&d, c.Positions, func(position *Position, value uint64) { position.NextIndex = value })
-	readColumn(&d, c.Positions, func(position *Position, value uint64) { position.LossEpoch = record.Epoch(value) })
-	readTimelineIDs(&d, c.Positions, getPositionTimeline)
-	if d.Finish() != nil {
+	if c.Positions = c.readPositions(d, shardCount); c.Positions == nil {
 		return nil, malformed
 	}
 	return c, nil
+}
+
+// readPositions returns nil unless d has exactly the positions of c's partition among shardCount shards.
+func (c *Cursor) readPositions(d codec.Decoder, shardCount int) []Position {
+	unopened, err := NewCursor("", shardCount, c.Partition, c.PartitionCount, c.SinceUs)
+	if err != nil {
+		return nil
+	}
+	positions := unopened.Positions
+	readColumn(&d, positions, func(position *Position, value uint64) { position.NextIndex = value })
+	readColumn(&d, positions, func(position *Position, value uint64) { position.LossEpoch = record.Epoch(value) })
+	readTimelineIDs(&d, positions, getPositionTimeline)
+	if d.Finish() != nil {
+		return nil
+	}
+	return positions
 }
 
 // PeekCursor returns the fields of a cursor's public form that precede its positions. The result is arbitrary if

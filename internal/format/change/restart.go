@@ -1,10 +1,12 @@
 package change
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -40,8 +42,23 @@ func (c *Cursor) IsFromCluster(clusterID string) bool {
 	return c.ClusterHash == xxhash.Sum64String(clusterID)
 }
 
-func (c *Cursor) newForeignError(clusterID string) *record.Error {
-	return record.Errorf(record.CodeCursorExpired, "the cursor does not come from this cluster, which is %s; "+
-		"after a switchover or a restore, start again with since %s",
-		clusterID, c.GetRestartTime().Format(time.RFC3339Nano))
+// mayChangePartitions reports whether a foreign cursor's accounts may have other partitions among shardCount shards.
+// The other cluster's count divides shardCount, and shows only in the length of positions.
+func (c *Cursor) mayChangePartitions(positions codec.Decoder, shardCount int) bool {
+	for count := max(c.PartitionCount, 1); count <= shardCount/2; count++ {
+		if shardCount%count == 0 && count%max(c.PartitionCount, 1) != 0 && c.readPositions(positions, count) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Cursor) newForeignError(clusterID string, mayChangePartitions bool) *record.Error {
+	remedy := "after a switchover or a restore, start again with since"
+	if mayChangePartitions {
+		remedy = fmt.Sprintf("it has more shards, which moves accounts between partitions, so all %d partitions must "+
+			"start again at the earliest of their times; this one's is", c.PartitionCount)
+	}
+	return record.Errorf(record.CodeCursorExpired, "the cursor does not come from this cluster, which is %s; %s %s",
+		clusterID, remedy, c.GetRestartTime().Format(time.RFC3339Nano))
 }
