@@ -302,7 +302,7 @@ func TestExpiryInLargeAccountCostsNoFurtherScan(t *testing.T) {
 	}
 }
 
-// More records expire than an ExpiryBound lists, and some are replaced meanwhile.
+// Some records are replaced between the expiries.
 func TestRevisionFollowsEachExpiry(t *testing.T) {
 	const recordCount = 1300
 	l := newExpiryLog(t)

@@ -77,7 +77,8 @@ func (l *expiryLog) listKeysInPages(query record.Query, limitsDeletes bool) (key
 // The lists overlap, and each is continued from its own cursor.
 func TestAtomicListOutlastsMassExpiry(t *testing.T) {
 	const recordCount, rangeCount = 9000, 60
-	isLive := func(index int) bool { return index%3000 == 2999 }
+	// The deletes before the first live record take more than half of the timeout, so a page needs a cursor row.
+	isLive := func(index int) bool { return index == 5999 || index == 7499 || index == 8999 }
 	lists := []record.Query{{}, {Reverse: true}, {Start: []byte("04500")}, {End: []byte("04500"), Reverse: true}}
 	for start := 0; start < recordCount; start += recordCount / rangeCount {
 		lists = append(lists, record.Query{

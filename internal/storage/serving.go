@@ -144,7 +144,7 @@ func (a store) GetState() reads.State {
 func (a store) IndexLayers() reads.Layers {
 	s := a.shard
 	s.indexActive()
-	return reads.Layers{Epoch: s.epoch, Frozen: s.frozen, Active: s.active, Manifest: s.getReadManifest()}
+	return reads.Layers{Frozen: s.frozen, Active: s.active, Manifest: s.getReadManifest()}
 }
 
 func (a store) WaitForManifest(done func(*record.Error)) { a.shard.waitForManifest(done) }
@@ -163,4 +163,11 @@ func (a store) GetExpiryClock() reads.ExpiryClock { return a.shard.getExpiryCloc
 
 func (a store) DeleteExpired(keys []row.Key, done func(*record.Error)) {
 	a.shard.deleteExpired(keys, done)
+}
+
+func (a store) LogExpiry(keys []row.Key, lastExpiryMs int64) *record.Error {
+	if a.shard.failure != nil {
+		return a.shard.failure
+	}
+	return a.shard.logExpiry(&evaluation.ExpiredRecords{Keys: keys, LastExpiryMs: lastExpiryMs})
 }

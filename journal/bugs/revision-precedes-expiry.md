@@ -26,6 +26,7 @@ The list of accounts still has the logged revisions.
 - The node remembered one time, so each expiry cost another full scan: 100 to 490 ms for a million keys, and every conditional write after a read got 412. An `ExpiryBound` now lists the next
   1,000 expiring keys, which are looked up when they pass: 2 to 5 ms after the first scan (one run). Remembering a key range was rejected, because expiring keys can be spread over the account.
   A scan recurs after those keys, after 256 expiries without a request, when a merge puts later writes into the old run, and over a memtable with a passed expiry after each write.
+  Those scans [overloaded busy accounts](expiring-account-delays-waits.md), so an index that follows each write has replaced the list.
   Tests: `TestExpiryInLargeAccountCostsNoFurtherScan`, `TestRevisionFollowsEachExpiry`.
 - A query for changed keys logged every due record between a chunk's first and last key, so a million blocked a backfill for 14 s. It now checks only the keys that its page covers.
   Test: `TestChangedKeysLogOnlyDeletesOfTheirPage`.

@@ -2,7 +2,6 @@ package changelog
 
 import (
 	"cmp"
-	"errors"
 	"sort"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -23,8 +22,6 @@ type pastRead struct {
 	task  reads.Task
 	query record.Query
 	page  []byte
-	// hasMetDue says that an attempt has met expired records.
-	hasMetDue bool
 }
 
 // ReadPast answers a QueryExport, QueryDifference or QueryChangedKeys as of query.AtUs, and calls done later.
@@ -34,7 +31,7 @@ func (s *Shard) ReadPast(query *record.Query, caller reads.Caller, done func(pag
 	if query.Kind != record.QueryExport {
 		r.query.NowMs = s.reads.GetExpiryClock().DueMs
 	}
-	r.task = reads.Task{Caller: caller, NeedsOwnManifest: true, Prepare: r.prepare, Intercept: r.maybeDeleteDue}
+	r.task = reads.Task{Caller: caller, NeedsOwnManifest: true, Prepare: r.prepare}
 	r.task.Done = func(failure *record.Error) {
 		if failure != nil {
 			r.page = nil
@@ -42,15 +39,6 @@ func (s *Shard) ReadPast(query *record.Query, caller reads.Caller, done func(pag
 		done(r.page, failure)
 	}
 	s.reads.StartTask(&r.task, r.query.Account, cmp.Or(query.Timeout, record.DefaultQueryTimeout))
-}
-
-func (r *pastRead) maybeDeleteDue(err error) bool {
-	due, hasDue := errors.AsType[*reader.DueError](err)
-	if hasDue {
-		r.hasMetDue = true
-		r.shard.reads.DeleteDue(due, r.task.Attempt)
-	}
-	return hasDue
 }
 
 func (r *pastRead) prepare() (reads.TableRead, *record.Error) {
@@ -79,7 +67,7 @@ func (r *pastRead) prepare() (reads.TableRead, *record.Error) {
 	}
 	view, logEnd := r.task.AcquirePastView(), state.GetLogEnd()
 	expiredThroughMs := s.reads.GetExpiryClock().DeletableMs
-	request := reader.Request{Query: query, SkipsAccountExpiry: r.hasMetDue, IsLate: r.task.GetLateFlag()}
+	request := reader.Request{Query: query, SkipsAccountExpiry: r.task.HasCheckedExpiry(), IsLate: r.task.GetLateFlag()}
 	return func(source *reader.Source) (err error) {
 		r.page, err = view.AppendPastPage(nil, source, request, index, logEnd, expiredThroughMs)
 		return err

@@ -1,7 +1,6 @@
 package evaluation
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -38,20 +37,19 @@ func (a *accountState) replaceIfExpired(verdict *Verdict) {
 type accountExpiry struct {
 	// revision is that of the account, or zero without a search.
 	revision record.Position
-	// Unless due has records, none expires before firstMs, of which 0 stands for never.
-	due     *reader.DueError
+	// No record expires before firstMs, of which 0 stands for never.
 	firstMs int64
 }
 
-// search is task code. It does nothing unless the condition of write holds for revision.
+// search is task code. It does nothing unless the condition of write holds for revision. Expired records make it fail,
+// and the task then logs their deletes.
 func (a *accountExpiry) search(
 	source *reader.Source, view *reader.View, write *record.Write, revision record.Position, nowMs int64,
 ) error {
 	if *a = (accountExpiry{}); !write.HasIfAccountRevision || revision != write.IfAccountRevision {
 		return nil
 	}
-	err := view.CheckUnexpired(source, write.Account, revision, nowMs)
-	if a.due, _ = errors.AsType[*reader.DueError](err); err != nil && a.due == nil {
+	if err := view.CheckUnexpired(source, write.Account, revision, nowMs); err != nil {
 		return err
 	}
 	a.revision, a.firstMs = revision, source.GetFirstExpiryMs()
@@ -61,14 +59,9 @@ func (a *accountExpiry) search(
 // findExpiredInAccount is for a write whose IfAccountRevision holds at the end of the log. The delete of any expired
 // record would make it fail.
 func (e *Evaluator) findExpiredInAccount(write *record.Write, account *accountState) error {
-	if account.lookup != nil && account.lookup.expiry.revision == write.IfAccountRevision {
-		switch found := &account.lookup.expiry; {
-		case found.due != nil && found.due.LastExpiryMs <= account.clock.DueMs:
-			for index := range found.due.Keys {
-				account.addExpired(&found.due.Keys[index], found.due.LastExpiryMs)
-			}
-			return nil
-		case found.due == nil && (found.firstMs == 0 || found.firstMs > account.clock.DueMs):
+	if account.lookup != nil {
+		found := &account.lookup.expiry
+		if found.revision == write.IfAccountRevision && (found.firstMs == 0 || found.firstMs > account.clock.DueMs) {
 			return nil
 		}
 	}

@@ -120,7 +120,8 @@ func (l *Lookup) prepare() (reads.TableRead, *record.Error) {
 		if err == nil && hasAccountCondition(write) {
 			l.accountRevision, err = view.FindRevision(source, write.Account)
 		}
-		if err == nil {
+		// The repeat of an applied request needs no condition.
+		if err == nil && !l.request.IsFound {
 			err = l.expiry.search(source, &view, write, l.accountRevision, clock.DueMs)
 		}
 		if err == nil {

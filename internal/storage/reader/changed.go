@@ -124,8 +124,7 @@ func (w *pastWriter) checkRangeUnexpired(last *row.Key) error {
 	if bounds.IsEmpty() {
 		return nil
 	}
-	_, err := w.checkUnexpired(bounds)
-	return err
+	return w.checkUnexpired(bounds)
 }
 
 // addChangedKey omits a record that had expired at the query's time, however late its delete was logged.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/format/record"
@@ -14,8 +13,8 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// maxDueCount bounds the keys of a DueError.
-const maxDueCount = 1000
+// MaxDueCount bounds the keys of a DueError.
+const MaxDueCount = 1000
 
 var errEndedEarly = errors.New("the page ends before an expired record")
 
@@ -34,8 +33,10 @@ func (e *DueError) Error() string { return fmt.Sprintf("%d records have expired"
 // wrong without a write, or 0.
 func (s *Source) GetFirstExpiryMs() int64 { return s.firstExpiryMs }
 
-// GetExpiryBound returns what a task has learned by a scan of its account, or the zero value.
-func (s *Source) GetExpiryBound() ExpiryBound { return s.expiryBound }
+// SortKeys puts Keys into ascending order.
+func (e *DueError) SortKeys() {
+	slices.SortFunc(e.Keys, func(first, second row.Key) int { return first.Compare(&second) })
+}
 
 // addDueRecord collects the record for one DueError. A read that cannot block leaves that to a task.
 func (w *pageWriter) addDueRecord(key *row.Key, expiresAtMs int64) error {
@@ -46,7 +47,7 @@ func (w *pageWriter) addDueRecord(key *row.Key, expiresAtMs int64) error {
 		w.due = new(DueError)
 	}
 	w.due.Keys, w.due.LastExpiryMs = append(w.due.Keys, key.Clone()), max(w.due.LastExpiryMs, expiresAtMs)
-	if len(w.due.Keys) >= maxDueCount {
+	if len(w.due.Keys) >= MaxDueCount {
 		return w.due
 	}
 	if w.isLateAtomicList() {
@@ -107,81 +108,33 @@ func (w *pageWriter) isOmitted(next *row.Row) bool {
 	return next.IsDue(w.Query.NowMs) && w.OmittedThrough != nil && next.Compare(w.OmittedThrough) <= 0
 }
 
-// CheckUnexpired fails with a DueError if account, whose revision is revision, has records that expire by nowMs.
-func (v *View) CheckUnexpired(s *Source, account []byte, revision record.Position, nowMs int64) error {
-	w := pageWriter{Request: Request{Query: &record.Query{Account: account, NowMs: nowMs}}, source: s, view: v}
-	s.firstExpiryMs, w.revision = 0, revision
-	return w.checkAccountUnexpired()
-}
-
-// checkAccountUnexpired precedes any use of the account's revision, which each expiry advances.
-func (w *pageWriter) checkAccountUnexpired() error {
-	if w.SkipsAccountExpiry || w.revision.IsZero() {
+// checkUnexpired fails with a DueError if bounds has expired records.
+func (w *pageWriter) checkUnexpired(bounds row.Range) error {
+	if w.isBeforeExpiryBound() {
 		return nil
 	}
-	bound, err := w.checkUnexpired(getAccountRange(w.Query.Account, nil, nil))
-	if bound != nil {
-		bound.Index = w.revision.Index
-		w.source.expiryBound = *bound
+	inputs, err := w.selectDueInputs(&bounds)
+	if err == nil {
+		err = w.addDueRecords(&inputs, bounds)
+	}
+	if w.due != nil {
+		return w.due
 	}
 	return err
 }
 
-// checkUnexpired fails with a DueError if bounds has expired records. It looks up those that the view's ExpiryBound
-// lists, and scans keys only as far back as the oldest memtable or run that may have another. A task that has completed
-// such a search also returns an ExpiryBound for bounds, without its Index.
-func (w *pageWriter) checkUnexpired(bounds row.Range) (*ExpiryBound, error) {
-	if w.Query.NowMs == 0 {
-		return nil, nil
-	}
-	known := w.view.ExpiryBound
-	passed, later := known.splitRecords(w.Query.NowMs)
-	if len(passed) > maxExpiryLookupCount || w.noteExpiry(known.FirstMs) {
-		known, passed, later = ExpiryBound{}, nil, nil
-	}
-	if len(passed) > 0 && !w.source.canBlock() {
-		// Only a task updates the bound, and only its view is never narrowed.
-		return nil, ErrWouldBlock
-	} else if len(later) > 0 {
-		w.noteExpiry(later[0].expiresAtMs)
-	}
-	inputs, err := w.selectExpiringInputs(&bounds, known.Index, w.Query.NowMs)
-	w.noteExpiry(inputs.skippedFirstMs)
-	if err != nil || len(inputs.layers)+len(inputs.parts)+len(passed) == 0 {
-		return nil, err
-	}
-	if !w.source.canBlock() {
-		return nil, w.scanExpiries(&inputs, bounds, nil)
-	}
-	if len(known.records) > 0 {
-		// An expiry in a skipped input would end the new bound early, and the scan after that would cover all inputs.
-		if inputs, err = w.selectExpiringInputs(&bounds, known.Index, math.MaxInt64); err != nil {
-			return nil, err
+func (w *pageWriter) addDueRecords(inputs *expiringInputs, bounds row.Range) error {
+	return w.scanKeys(inputs, bounds, func(next *row.Row) error {
+		if next.ExpiresAtMs != 0 && w.noteExpiry(next.ExpiresAtMs) {
+			return w.addDueRecord(&next.Key, next.ExpiresAtMs)
 		}
-	}
-	due, err := w.findDueRecords(passed, &bounds)
-	for index := 0; index < len(due) && err == nil; index++ {
-		err = w.addDueRecord(&due[index].key, due[index].expiresAtMs)
-	}
-	bound := &ExpiryBound{
-		FirstMs: table.SelectFirstExpiry(known.FirstMs, inputs.skippedFirstMs), records: append(due, later...),
-	}
-	if err == nil {
-		err = w.scanExpiries(&inputs, bounds, bound)
-	}
-	if bound.sortRecords(); err != nil {
-		bound = nil
-	}
-	if w.due != nil {
-		slices.SortFunc(w.due.Keys, func(first, second row.Key) int { return first.Compare(&second) })
-		return bound, w.due
-	}
-	return bound, err
+		return nil
+	})
 }
 
-// scanExpiries collects the expired records of inputs, and adds all that expire to bound, unless that is nil.
-func (w *pageWriter) scanExpiries(inputs *expiringInputs, bounds row.Range, bound *ExpiryBound) (err error) {
-	if len(inputs.layers)+len(inputs.parts) == 0 {
+// scanKeys calls visit for each row of inputs, without its value, until that fails.
+func (w *pageWriter) scanKeys(inputs *expiringInputs, bounds row.Range, visit func(*row.Row) error) (err error) {
+	if inputs.isEmpty() {
 		return nil
 	}
 	c := &scan{
@@ -189,13 +142,8 @@ func (w *pageWriter) scanExpiries(inputs *expiringInputs, bounds row.Range, boun
 		isKeysOnly: true,
 	}
 	for rows, next := c.open(inputs.parts), new(row.Row); next != nil && err == nil; {
-		if next, err = rows.Next(); next != nil && next.ExpiresAtMs != 0 {
-			if bound != nil {
-				bound.addRecord(&next.Key, next.ExpiresAtMs)
-			}
-			if w.noteExpiry(next.ExpiresAtMs) {
-				err = w.addDueRecord(&next.Key, next.ExpiresAtMs)
-			}
+		if next, err = rows.Next(); next != nil {
+			err = visit(next)
 		}
 		err = cmp.Or(err, w.countWork(1))
 	}
@@ -218,11 +166,17 @@ type expiringInputs struct {
 	skippedFirstMs int64
 }
 
-// selectExpiringInputs returns the inputs through the oldest in which a record within bounds, written after logIndex,
-// may expire by throughMs.
-func (w *pageWriter) selectExpiringInputs(
-	bounds *row.Range, logIndex uint64, throughMs int64,
-) (inputs expiringInputs, err error) {
+func (i *expiringInputs) isEmpty() bool { return len(i.layers)+len(i.parts) == 0 }
+
+// selectDueInputs is selectExpiringInputs for the query's time.
+func (w *pageWriter) selectDueInputs(bounds *row.Range) (expiringInputs, error) {
+	inputs, err := w.selectExpiringInputs(bounds, w.Query.NowMs)
+	w.noteExpiry(inputs.skippedFirstMs)
+	return inputs, err
+}
+
+// selectExpiringInputs returns the inputs through the oldest in which a record within bounds may expire by throughMs.
+func (w *pageWriter) selectExpiringInputs(bounds *row.Range, throughMs int64) (inputs expiringInputs, err error) {
 	isSelected := func(firstMs int64) bool {
 		if firstMs != 0 && firstMs <= throughMs {
 			return true
@@ -230,12 +184,9 @@ func (w *pageWriter) selectExpiringInputs(
 		inputs.skippedFirstMs = table.SelectFirstExpiry(inputs.skippedFirstMs, firstMs)
 		return false
 	}
-	inputs.layers, err = w.listExpiringLayers(bounds, logIndex, isSelected)
+	inputs.layers, err = w.listExpiringLayers(bounds, isSelected)
 	parts := w.view.Memtables
-	for len(inputs.layers) == 0 && len(parts) > 0 {
-		if oldest := &parts[len(parts)-1]; oldest.Revision.Index > logIndex && isSelected(oldest.FirstExpiryMs) {
-			break
-		}
+	for len(inputs.layers) == 0 && len(parts) > 0 && !isSelected(parts[len(parts)-1].FirstExpiryMs) {
 		parts = parts[:len(parts)-1]
 	}
 	inputs.parts = parts
@@ -243,10 +194,8 @@ func (w *pageWriter) selectExpiringInputs(
 }
 
 // listExpiringLayers returns the layers through the oldest for whose first expiry isSelected holds. It ignores tables
-// outside bounds, and writes through logIndex.
-func (w *pageWriter) listExpiringLayers(
-	bounds *row.Range, logIndex uint64, isSelected func(firstMs int64) bool,
-) ([]layer, error) {
+// outside bounds.
+func (w *pageWriter) listExpiringLayers(bounds *row.Range, isSelected func(firstMs int64) bool) ([]layer, error) {
 	if w.view.hidesTables() {
 		return nil, nil
 	} else if w.view.Manifest == nil {
@@ -258,9 +207,7 @@ func (w *pageWriter) listExpiringLayers(
 		}
 		var firstMs int64
 		for _, info := range run.FindTables(bounds) {
-			if info.MaxIndex > logIndex {
-				firstMs = table.SelectFirstExpiry(firstMs, info.FirstExpiryMs)
-			}
+			firstMs = table.SelectFirstExpiry(firstMs, info.FirstExpiryMs)
 		}
 		return isSelected(firstMs)
 	}
@@ -272,10 +219,7 @@ func (w *pageWriter) listExpiringLayers(
 		return nil, nil
 	}
 	layers, err := (&View{Manifest: &manifest.Manifest{Runs: runs}}).appendLayers(nil, w.source, &bounds.Start)
-	for len(layers) > 0 {
-		if oldest := &layers[len(layers)-1]; oldest.account.Revision.Index > logIndex && mayHaveExpired(oldest.run) {
-			break
-		}
+	for len(layers) > 0 && !mayHaveExpired(layers[len(layers)-1].run) {
 		layers = layers[:len(layers)-1]
 	}
 	return layers, err

@@ -1,103 +1,104 @@
 package reader
 
 import (
-	"cmp"
-	"slices"
-	"sort"
+	"errors"
+	"fmt"
 
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
-	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-const (
-	// maxExpiringRecordCount bounds the records of an ExpiryBound.
-	maxExpiringRecordCount = 1000
-	// If more than maxExpiryLookupCount of them have expired, a scan replaces their lookups.
-	maxExpiryLookupCount = 256
-	// expiringRecordBytes is the memory of an expiringRecord without the bytes of its key.
-	expiringRecordBytes = 96
-)
-
-// ExpiryBound says that no present record of an account that was written through the log index Index expires before
-// FirstMs, of which 0 stands for never, except those that it lists. Later writes cannot make it wrong.
+// ExpiryBound says, if IsKnown, that no record of a view expires before FirstMs, of which 0 stands for never.
 type ExpiryBound struct {
-	Index   uint64
+	IsKnown bool
 	FirstMs int64
-	// records is ordered by expiry, and immutable once the bound is shared. Some may be deleted or replaced by now.
-	records []expiringRecord
 }
 
-type expiringRecord struct {
-	key         row.Key
-	expiresAtMs int64
+// UnknownExpiryError reports that a result depends on all records of an account, some of which may expire by NowMs.
+// The caller finds and deletes those, once for all reads of the account, and reads again.
+type UnknownExpiryError struct{ NowMs int64 }
+
+func (e *UnknownExpiryError) Error() string {
+	return fmt.Sprintf("records of the account may expire by %d", e.NowMs)
 }
 
-// CountRecordBytes returns the memory of the listed records.
-func (b *ExpiryBound) CountRecordBytes() (sizeBytes int) {
-	for index := range b.records {
-		key := &b.records[index].key
-		sizeBytes += expiringRecordBytes + len(key.Account) + len(key.Collection) + len(key.Name)
-	}
-	return sizeBytes
+// Unwrap makes a caller on the event loop start a task.
+func (e *UnknownExpiryError) Unwrap() error { return ErrWouldBlock }
+
+// CheckUnexpired fails with an UnknownExpiryError if account, whose revision is revision, may have records that expire
+// by nowMs.
+func (v *View) CheckUnexpired(s *Source, account []byte, revision record.Position, nowMs int64) error {
+	w := pageWriter{Request: Request{Query: &record.Query{Account: account, NowMs: nowMs}}, source: s, view: v}
+	s.firstExpiryMs, w.revision = 0, revision
+	return w.checkAccountUnexpired()
 }
 
-// splitRecords returns the records that expire by nowMs, and the others.
-func (b *ExpiryBound) splitRecords(nowMs int64) (passed, later []expiringRecord) {
-	count := sort.Search(len(b.records), func(index int) bool { return b.records[index].expiresAtMs > nowMs })
-	return b.records[:count], b.records[count:]
-}
-
-// addRecord copies key. sortRecords must follow the last call.
-func (b *ExpiryBound) addRecord(key *row.Key, expiresAtMs int64) {
-	if b.FirstMs != 0 && expiresAtMs >= b.FirstMs {
-		return
+// checkAccountUnexpired precedes any use of the account's revision, which each expiry advances. It scans only what is
+// small and in memory.
+func (w *pageWriter) checkAccountUnexpired() error {
+	if w.SkipsAccountExpiry || w.revision.IsZero() || w.isBeforeExpiryBound() {
+		return nil
 	}
-	b.records = append(b.records, expiringRecord{key.Clone(), expiresAtMs})
-	if len(b.records) > 2*maxExpiringRecordCount {
-		b.sortRecords()
-	}
-}
-
-// sortRecords keeps the records that expire first, and lowers FirstMs to cover the others.
-func (b *ExpiryBound) sortRecords() {
-	compare := func(first, second expiringRecord) int {
-		return cmp.Or(cmp.Compare(first.expiresAtMs, second.expiresAtMs), first.key.Compare(&second.key))
-	}
-	slices.SortFunc(b.records, compare)
-	b.records = slices.CompactFunc(b.records, func(first, second expiringRecord) bool {
-		return compare(first, second) == 0
-	})
-	if len(b.records) > maxExpiringRecordCount {
-		b.FirstMs = table.SelectFirstExpiry(b.FirstMs, b.records[maxExpiringRecordCount].expiresAtMs)
-	}
-	if b.FirstMs != 0 {
-		b.records, _ = b.splitRecords(b.FirstMs - 1)
-	}
-	b.records = slices.Clone(b.records)
-}
-
-// findDueRecords is task code. It returns the present records of the candidates' keys within bounds that have expired.
-func (w *pageWriter) findDueRecords(candidates []expiringRecord, bounds *row.Range) ([]expiringRecord, error) {
-	found := slices.DeleteFunc(slices.Clone(candidates), func(candidate expiringRecord) bool {
-		return candidate.key.Compare(&bounds.Start) < 0 || candidate.key.Compare(&bounds.End) >= 0
-	})
-	if len(found) == 0 {
-		return nil, nil
-	}
-	// A copy keeps the views of reads on the loop from escaping to the heap.
-	view := *w.view
-	groups := slices.Collect(slices.Chunk(found, (len(found)+lookupParallelism-1)/lookupParallelism))
-	err := w.source.RunParallel(len(groups), func(source *Source, groupIndex int) (err error) {
-		for index := 0; index < len(groups[groupIndex]) && err == nil; index++ {
-			candidate := &groups[groupIndex][index]
-			_, candidate.expiresAtMs, err = view.FindRecordRevision(source, &candidate.key)
+	if !w.view.ExpiryBound.IsKnown {
+		bounds := getAccountRange(w.Query.Account, nil, nil)
+		inputs, err := w.selectDueInputs(&bounds)
+		if err != nil || inputs.isEmpty() {
+			return err
 		}
-		return err
-	})
-	if err != nil {
-		return nil, err
+		if !w.source.canBlock() {
+			if err = w.addDueRecords(&inputs, bounds); !errors.Is(err, ErrWouldBlock) {
+				return err
+			}
+		}
 	}
-	return slices.DeleteFunc(found, func(present expiringRecord) bool {
-		return present.expiresAtMs == 0 || present.expiresAtMs > w.Query.NowMs
-	}), nil
+	return &UnknownExpiryError{w.Query.NowMs}
+}
+
+func (w *pageWriter) isBeforeExpiryBound() bool {
+	return w.Query.NowMs == 0 || w.view.ExpiryBound.IsKnown && !w.noteExpiry(w.view.ExpiryBound.FirstMs)
+}
+
+// ExpirySearch visits the records of an account that have an expiry, in key order.
+type ExpirySearch struct {
+	// Cursor has the account. Its names are those of the last row that the search has passed, also after a failure.
+	Cursor row.Key
+	// The search skips the oldest memtables and runs, if none of their records expires by ThroughMs. SkippedFirstMs is
+	// then the first expiry that those may have.
+	ThroughMs, SkippedFirstMs int64
+	// IsComplete says that the search has passed the account's last row.
+	IsComplete bool
+}
+
+// Run is task code. It continues the search in view, and calls shouldPause after each row. visit must not retain next.
+func (e *ExpirySearch) Run(s *Source, view *View, visit func(next *row.Row), shouldPause func() bool) error {
+	w, start := pageWriter{source: s, view: view}, e.Cursor
+	bounds := getAccountRange(start.Account, start.Collection, row.GetNextName(start.Name))
+	inputs, err := w.selectExpiringInputs(&bounds, e.ThroughMs)
+	if err != nil {
+		return err
+	}
+	// The bounds keep the previous arrays.
+	e.Cursor.Collection, e.Cursor.Name, e.SkippedFirstMs = nil, nil, inputs.skippedFirstMs
+	e.moveCursor(&start)
+	err = w.scanKeys(&inputs, bounds, func(next *row.Row) error {
+		if next.Revision.IsZero() {
+			return nil
+		}
+		if next.ExpiresAtMs != 0 {
+			visit(next)
+		}
+		if e.moveCursor(&next.Key); shouldPause() {
+			return errEndedEarly
+		}
+		return nil
+	})
+	if e.IsComplete = err == nil; errors.Is(err, errEndedEarly) {
+		return nil
+	}
+	return err
+}
+
+func (e *ExpirySearch) moveCursor(key *row.Key) {
+	e.Cursor.Collection = append(e.Cursor.Collection[:0], key.Collection...)
+	e.Cursor.Name = append(e.Cursor.Name[:0], key.Name...)
 }

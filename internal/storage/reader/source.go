@@ -60,7 +60,6 @@ type Source struct {
 	roundCount int
 	// firstExpiryMs is the earliest expiry of the records that the last page depends on, or 0.
 	firstExpiryMs int64
-	expiryBound   ExpiryBound
 }
 
 // NewCachedSource returns a Source for the event loop. It may serve any number of reads; see Begin.

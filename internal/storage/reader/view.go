@@ -20,7 +20,7 @@ type View struct {
 	Manifest *manifest.Manifest
 	// EmptyRanges are known to hold no record.
 	EmptyRanges EmptyRanges
-	// ExpiryBound is from an earlier read of the account, or zero.
+	// ExpiryBound spares a scan for expired records.
 	ExpiryBound ExpiryBound
 
 	// batch, unless nil, has lookups of this view at batchIndexes.

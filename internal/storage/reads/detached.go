@@ -49,7 +49,7 @@ func CanDetach(query *record.Query) bool {
 func (s *Shard) DetachRead(r *DetachedRead, id memtable.AccountID, encodedQuery []byte) {
 	layers, key := s.store.IndexLayers(), id.NewKey(record.ViewQueryAccount(encodedQuery))
 	r.nowMs, r.id, r.tables, r.frozen = s.GetExpiryClock().DueMs, id, layers.Manifest, layers.Frozen
-	if found := s.getFindings(key, layers.Epoch); found.emptyRanges.CountBytes() > 0 || found.expiryBound.Index > 0 {
+	if found := s.getFindings(key); found.emptyRanges.CountBytes() > 0 || found.expiryBound.IsKnown {
 		r.findings = &findings{found.emptyRanges.Clone(), found.expiryBound}
 	}
 	if r.hasActive = layers.Active != nil; r.hasActive {

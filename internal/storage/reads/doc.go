@@ -12,6 +12,12 @@
 // ended. A put splits an empty range. An account has at most 128, and the node keeps those of the most
 // recently read accounts, in an eighth of the reads' memory limit.
 //
+// # Expired records
+//
+// A request that uses an account's revision must follow the deletes of all its expired records. Unless the loop can
+// see that there are none, the request waits for the account's expiryIndex, which one search fills and each write
+// updates.
+//
 // # Bounds of a read
 //
 //   - A read on the event loop: 2,048 rows or 2 MiB from memory, of which 384 KiB may be decoded from

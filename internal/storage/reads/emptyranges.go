@@ -65,12 +65,7 @@ func (s *Shard) getEmptyRanges(account []byte) reader.EmptyRanges {
 	return state.known
 }
 
-// NoteWrite applies write to its account's empty ranges.
-func (s *Shard) NoteWrite(write *record.Write) {
-	state := s.emptyRanges[string(write.Account)]
-	if state == nil {
-		return
-	}
+func (s *Shard) applyWriteToEmptyRanges(state *accountEmptyRanges, write *record.Write) {
 	if write.DeleteAccount {
 		// The empty ranges are still empty, but their bounds are keys that erasure must remove.
 		state.known, state.unwritten = reader.EmptyRanges{}, reader.EmptyRanges{}

@@ -6,19 +6,12 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/storage/memtable"
 	"github.com/wuhollow/qshard/internal/storage/reader"
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-const (
-	// maxExpiryBoundCount bounds Node.expiryBounds, at about 96 bytes each, and maxExpiringRecordBytes the records
-	// that they list.
-	maxExpiryBoundCount    = 4096
-	maxExpiringRecordBytes = 4 << 20
-	// A page that may end early deletes expired records for half of its timeout, but at most for maxDeletionTime.
-	maxDeletionTime = 2 * time.Second
-)
+// A page that may end early deletes expired records for half of its timeout, but at most for maxDeletionTime.
+const maxDeletionTime = 2 * time.Second
 
 // ExpiryClock is what an owner knows about the present, in Unix milliseconds. The zero ExpiryClock expires nothing.
 type ExpiryClock struct {
@@ -38,33 +31,15 @@ var ErrClocksDisagree = record.Errorf(record.CodeUnavailable, "a record's expiry
 // GetExpiryClock returns that of the Store.
 func (s *Shard) GetExpiryClock() ExpiryClock { return s.store.GetExpiryClock() }
 
-// expiryBoundKey has the epoch because a later owner can reuse the log indexes of lost writes.
-type expiryBoundKey struct {
-	account memtable.AccountID
-	epoch   record.Epoch
-}
-
-// saveExpiryBound spares the later reads of a large or cold account their scan for expired records.
-func (s *Shard) saveExpiryBound(account []byte, bound reader.ExpiryBound) {
-	if bound.Index == 0 {
-		return
-	}
-	n, key := s.node, expiryBoundKey{memtable.NewAccountKey(account).GetID(), s.store.GetState().Epoch}
-	previous, sizeBytes := n.expiryBounds[key], bound.CountRecordBytes()
-	n.expiringRecordBytes += sizeBytes - previous.CountRecordBytes()
-	isFull := len(n.expiryBounds) == maxExpiryBoundCount || n.expiringRecordBytes > maxExpiringRecordBytes
-	if n.expiryBounds == nil || isFull {
-		n.expiryBounds, n.expiringRecordBytes = map[expiryBoundKey]reader.ExpiryBound{}, sizeBytes
-	}
-	n.expiryBounds[key] = bound
-}
-
-// DeleteDue logs the deletes of the expired records that an attempt has met, and calls done, at once or later. The
+// deleteDue logs the deletes of the expired records that an attempt has met, and calls done, at once or later. The
 // repeats of a read end if its time stays that of its arrival.
-func (s *Shard) DeleteDue(due *reader.DueError, done func(*record.Error)) {
-	if due.LastExpiryMs > s.GetExpiryClock().DeletableMs {
+func (s *Shard) deleteDue(due *reader.DueError, done func(*record.Error)) {
+	switch {
+	case due.LastExpiryMs > s.GetExpiryClock().DeletableMs:
 		done(ErrClocksDisagree)
-	} else {
+	case s.isIndexedAsDue(due):
+		done(s.store.LogExpiry(slices.Clone(due.Keys), due.LastExpiryMs))
+	default:
 		s.store.DeleteExpired(due.Keys, done)
 	}
 }
@@ -82,7 +57,7 @@ func (r *PendingRead) maybeDeleteDue(err error) bool {
 		r.task.Attempt(nil)
 		return true
 	}
-	s.DeleteDue(due, func(failure *record.Error) {
+	s.deleteDue(due, func(failure *record.Error) {
 		if failure == nil {
 			r.recordDeletes(due.Keys)
 		} else if now := s.node.config.Executor.Now(); r.canEndEarly() && now < r.endEarlyAt {
@@ -112,7 +87,7 @@ func (r *PendingRead) canEndEarly() bool {
 
 // newRequest returns that of the next attempt, without a snapshot.
 func (r *PendingRead) newRequest() reader.Request {
-	request := reader.Request{Query: &r.query, Recorder: r.recorder, SkipsAccountExpiry: r.hasMetDue}
+	request := reader.Request{Query: &r.query, Recorder: r.recorder, SkipsAccountExpiry: r.task.hasCheckedExpiry}
 	if r.query.AcceptsCursorRow {
 		request.IsLate = &r.task.isLate
 	}

@@ -45,9 +45,7 @@ type Node struct {
 	pins          pinSet
 	accountLists  limiter.Queue
 	emptyRanges   emptyRangeSet
-	expiryBounds  map[expiryBoundKey]reader.ExpiryBound
-	// expiringRecordBytes sums the CountRecordBytes of expiryBounds.
-	expiringRecordBytes int
+	expiryIndexes expiryIndexSet
 	// taskCountByAccount divides pending by Task.accountHash.
 	taskCountByAccount map[uint64]int
 }
@@ -70,6 +68,7 @@ func (n *Node) Tick(now time.Duration) {
 		t.isLate.Store(now >= t.endEarlyAt)
 	}
 	n.cancelPending(func(t *Task) bool { return now >= t.deadline })
+	n.endCancelledExpiryWaiters()
 }
 
 // Stats is a snapshot of a Node's gauges and cumulative counters.

@@ -36,10 +36,11 @@ func (s *Shard) Read(query *record.Query, dst []byte) (page []byte, failure *rec
 
 // finishRead takes the result of an attempt that could not block.
 func (s *Shard) finishRead(query *record.Query, page []byte, err error) ([]byte, *record.Error, *PendingRead) {
-	if !errors.Is(err, reader.ErrWouldBlock) && !errors.Is(err, reader.ErrUnknownEmptyRange) {
+	if !needsRepeat(err) {
 		return page, s.store.DescribeFailure(err), nil
 	}
 	pending := &PendingRead{shard: s, query: *query, hasMetEmptyRange: errors.Is(err, reader.ErrUnknownEmptyRange)}
+	_, pending.needsDueRecords = errors.AsType[*reader.UnknownExpiryError](err)
 	pending.query.Account, pending.query.Collection, pending.query.Key =
 		bytes.Clone(query.Account), bytes.Clone(query.Collection), bytes.Clone(query.Key)
 	pending.query.Start, pending.query.End = bytes.Clone(query.Start), bytes.Clone(query.End)
@@ -59,6 +60,8 @@ type PendingRead struct {
 	// hasMetEmptyRange is true if the last attempt needed a recorder.
 	hasMetEmptyRange bool
 	recorder         *reader.EmptyRangeRecorder
+	// needsDueRecords saves the attempt that would repeat the loop's reader.UnknownExpiryError.
+	needsDueRecords bool
 	// accountListBytes is what the read has requested of Node.accountLists.
 	accountListBytes int64
 	// lostTables have failed earlier tasks of a QueryIntactAccounts.
@@ -117,6 +120,11 @@ func (r *PendingRead) prepare() (TableRead, *record.Error) {
 	s, query := r.shard, &r.query
 	if query.Kind.ListsAccounts() {
 		return r.prepareAccountList(), nil
+	}
+	if r.needsDueRecords {
+		r.needsDueRecords = false
+		r.task.waitForDueRecords(query.NowMs)
+		return nil, nil
 	}
 	if r.hasMetEmptyRange {
 		if mayRecord, failure := s.beginRecording(query.Account, &r.task); !mayRecord {

@@ -32,6 +32,8 @@ type Store interface {
 	// DeleteExpired logs the deletes of those keys of one account whose present records have expired. It calls done,
 	// at once or later.
 	DeleteExpired(keys []row.Key, done func(*record.Error))
+	// LogExpiry is DeleteExpired for keys whose present records are known to expire by lastExpiryMs.
+	LogExpiry(keys []row.Key, lastExpiryMs int64) *record.Error
 }
 
 // State is the content of a shard. It is valid until the shard changes.
@@ -55,7 +57,6 @@ type State struct {
 
 // Layers is the part of a State that a view needs.
 type Layers struct {
-	Epoch record.Epoch
 	// The elements of Frozen never change, so any thread may keep it.
 	Frozen   []*memtable.Memtable
 	Active   *memtable.Memtable
@@ -69,8 +70,9 @@ func (s *State) GetLogEnd() record.Position {
 
 // Shard serves the reads of one Store.
 type Shard struct {
-	// emptyRanges is first, because each write uses it.
-	emptyRanges map[string]*accountEmptyRanges
+	// These are first, because each write uses them.
+	emptyRanges   map[string]*accountEmptyRanges
+	expiryIndexes map[string]*expiryIndex
 
 	node  *Node
 	id    record.ShardID
@@ -98,6 +100,19 @@ func (s *Shard) Close() {
 	for _, state := range s.emptyRanges {
 		s.updateEmptyRanges(state)
 	}
+	for _, index := range s.expiryIndexes {
+		index.remove()
+	}
+}
+
+// NoteWrite applies write to what earlier reads have learned of its account.
+func (s *Shard) NoteWrite(write *record.Write) {
+	if state := s.emptyRanges[string(write.Account)]; state != nil {
+		s.applyWriteToEmptyRanges(state, write)
+	}
+	if index := s.expiryIndexes[string(write.Account)]; index != nil {
+		index.applyWrite(write)
+	}
 }
 
 // BeginSource returns the source of a read on the loop, which never blocks. It is valid until the next call.
@@ -119,7 +134,7 @@ func (s *Shard) fillView(view *reader.View, account []byte) { s.fillViewAfter(vi
 
 func (s *Shard) fillViewAfter(view *reader.View, account []byte, logIndex uint64) {
 	state, key := s.store.IndexLayers(), memtable.NewAccountKey(account)
-	found := s.getFindings(key, state.Epoch)
+	found := s.getFindings(key)
 	*view = reader.View{
 		Memtables: view.Memtables[:0], Manifest: state.Manifest,
 		EmptyRanges: found.emptyRanges, ExpiryBound: found.expiryBound,
@@ -135,12 +150,12 @@ func (s *Shard) fillViewAfter(view *reader.View, account []byte, logIndex uint64
 }
 
 // getFindings returns what is valid until the next write.
-func (s *Shard) getFindings(key *memtable.AccountKey, epoch record.Epoch) (found findings) {
+func (s *Shard) getFindings(key *memtable.AccountKey) (found findings) {
 	if len(s.emptyRanges) > 0 {
 		found.emptyRanges = s.getEmptyRanges(key.GetName())
 	}
-	if len(s.node.expiryBounds) > 0 {
-		found.expiryBound = s.node.expiryBounds[expiryBoundKey{key.GetID(), epoch}]
+	if len(s.expiryIndexes) > 0 {
+		found.expiryBound = s.getExpiryBound(key.GetName())
 	}
 	return found
 }

@@ -59,11 +59,16 @@ func (n *Node) cancelPending(isCancelled func(*Task) bool) {
 	}
 }
 
+// needsRepeat reports whether an attempt lacked a task, or something that only the loop can give it.
+func needsRepeat(err error) bool {
+	return errors.Is(err, reader.ErrWouldBlock) || errors.Is(err, reader.ErrUnknownEmptyRange)
+}
+
 // TableRead is the part of a read or lookup that runs in a task.
 type TableRead func(source *reader.Source) error
 
-// Task runs a TableRead once the manifest is loaded, and a new one if a table was replaced
-// meanwhile. It ends with its caller, its timeout or its shard.
+// Task runs a TableRead once the manifest is loaded, and a new one if a table was replaced meanwhile, or after it
+// has logged the deletes of expired records. It ends with its caller, its timeout or its shard.
 type Task struct {
 	Caller Caller
 	// NeedsOwnManifest is true if that of getReadManifest does not suffice.
@@ -86,6 +91,7 @@ type Task struct {
 	account              []byte
 	isCallerDisconnected bool
 	hasUsedDisk          bool
+	hasCheckedExpiry     bool
 
 	// pins, copiedBytes and cancelAttempt belong to the running attempt. See pinSet.
 	pins          []*memtablePin
@@ -99,6 +105,9 @@ type Task struct {
 
 // GetBucketWait returns the duration of the attempts that made GETs.
 func (t *Task) GetBucketWait() time.Duration { return t.bucketWait }
+
+// HasCheckedExpiry returns the value for reader.Request.SkipsAccountExpiry.
+func (t *Task) HasCheckedExpiry() bool { return t.hasCheckedExpiry }
 
 // GetLateFlag returns the value for reader.Request.IsLate.
 func (t *Task) GetLateFlag() *atomic.Bool { return &t.isLate }
@@ -176,7 +185,6 @@ func (t *Task) Attempt(failure *record.Error) {
 				t.noteBucketResult(err)
 			}
 			t.hasUsedDisk = t.hasUsedDisk || source.HasUsedDisk()
-			t.shard.saveExpiryBound(t.account, source.GetExpiryBound())
 			t.endAttempt(err)
 		}
 	})
@@ -190,7 +198,7 @@ func (t *Task) noteBucketResult(err error) {
 	_, isDescribed := errors.AsType[*record.Error](err)
 	_, isDue := errors.AsType[*reader.DueError](err)
 	switch {
-	case err == nil || isMissing || isDescribed || isDue || errors.Is(err, reader.ErrUnknownEmptyRange):
+	case err == nil || isMissing || isDescribed || isDue || needsRepeat(err):
 		s.clearReadFailure()
 	case errors.Is(err, errRestarted):
 	case t.ctx.Err() == nil && !errors.Is(err, reader.ErrOverloaded) && !errors.Is(err, bucket.ErrOverloaded):
@@ -209,12 +217,24 @@ func (s *Shard) clearReadFailure() {
 }
 
 func (t *Task) endAttempt(err error) {
+	if t.Observe != nil && t.Observe(err) || errors.Is(err, errRestarted) {
+		t.Attempt(nil)
+	} else {
+		t.handleResult(err)
+	}
+}
+
+func (t *Task) handleResult(err error) {
 	s := t.shard
 	missing, isMissing := errors.AsType[*reader.MissingTableError](err)
+	due, isDue := errors.AsType[*reader.DueError](err)
+	unknown, isUnknown := errors.AsType[*reader.UnknownExpiryError](err)
 	switch {
-	case t.Observe != nil && t.Observe(err) || errors.Is(err, errRestarted):
-		t.Attempt(nil)
 	case t.Intercept != nil && t.Intercept(err):
+	case isDue:
+		s.deleteDue(due, t.Attempt)
+	case isUnknown && s.store.GetState().Failure == nil:
+		t.waitForDueRecords(unknown.NowMs)
 	case isMissing && s.store.GetState().Failure == nil:
 		// Each restart follows a new manifest, and the deadline bounds their number.
 		s.store.ResolveMissingTable(missing.ID, t.Attempt)

@@ -38,7 +38,7 @@ var expiryMutations = []mutation{
 	replace("sweep_forgets_later_expiry", "storage/expirysweep.go",
 		"t.nextMs = table.SelectFirstExpiry(t.nextMs, next.ExpiresAtMs)", "").
 		withTest("storage", "TestSweepOutlastsRefusalsAndTakeover"),
-	replace("revision_precedes_expiry", "storage/reader/due.go", "w.SkipsAccountExpiry ||", "true ||").
+	replace("revision_precedes_expiry", "storage/reader/expirybound.go", "w.SkipsAccountExpiry ||", "true ||").
 		withTest("storage", expiryTimingTest),
 	replace("account_condition_ignores_expiry", "storage/evaluation/evaluate.go",
 		"account.hasExpectedRevision = write.HasIfAccountRevision", "").withTest("storage", expiryTimingTest),
