@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/change"
 )
@@ -26,5 +27,32 @@ func TestConfirmedIdleShardDropsNoItemsOfSlowerShard(t *testing.T) {
 	f.shards[0].isCutOff = false
 	if sections := f.expectReply(stragglerTimeout).Sections; len(sections[0].Items) != 1 {
 		t.Errorf("the sections are %+v, expected the item of shard 0", sections)
+	}
+}
+
+func TestUnconfirmedItemsHaveBoundedMemory(t *testing.T) {
+	const pollCount = 100
+	f := newFixture(t, 1)
+	f.shards[0] = fakeShard{durableIndex: 1, valueBytes: change.MaxReplyBytes, isCutOff: true}
+	for callID := range uint64(pollCount) {
+		f.sendRequest(callID, 100, 0)
+	}
+	f.runFor(confirmationTimeout / 2)
+	if count := len(f.confirming); count*change.MaxReplyBytes > minResultBytes {
+		t.Errorf("%d polls hold %d bytes each, expected %d in all", count, change.MaxReplyBytes, minResultBytes)
+	}
+	f.Cancel(&f.client, 0)
+	f.shards[0].isCutOff = false
+	replyCount := 0
+	for range pollCount {
+		for _, reply := range f.runFor(2 * time.Millisecond) {
+			if replyCount++; len(reply.Body) < change.MaxReplyBytes {
+				t.Fatalf("a reply has %d bytes and the failure %v, expected the item", len(reply.Body), reply.Failure)
+			}
+		}
+	}
+	if replyCount != pollCount-1 || f.resultBytes != 0 {
+		t.Errorf("%d polls have a reply with resultBytes %d, expected %d and 0",
+			replyCount, f.resultBytes, pollCount-1)
 	}
 }

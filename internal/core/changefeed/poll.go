@@ -36,6 +36,8 @@ type poll struct {
 	readAt        time.Duration
 	readTimeUs    int64
 	omittedCount  int
+	// resultBytes is what a confirming poll counts against Config.ResultBytes.
+	resultBytes int64
 	// hasConfirmed is set once an urgent section is confirmed.
 	hasConfirmed bool
 }
@@ -58,6 +60,16 @@ func (p *poll) getWeight() int {
 		filterBytes += len(collection)
 	}
 	return max(len(p.Positions)+filterBytes/overheadBytes, minPositionCount)
+}
+
+// countItemBytes includes the items that are no copies, since they keep their entries in memory.
+func (p *poll) countItemBytes() (sizeBytes int64) {
+	for index := range p.sections {
+		for _, item := range p.sections[index].Items {
+			sizeBytes += int64(overheadBytes + len(item.Write))
+		}
+	}
+	return sizeBytes
 }
 
 // A request for fewer than minReadAheadCount changes may only test whether there are any.
