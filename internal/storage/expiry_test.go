@@ -53,8 +53,13 @@ func (l *expiryLog) putExpiring(account string, count int, expiresIn time.Durati
 			puts[index].ExpiresAtMs = l.getWallTimeMs() + expiresIn.Milliseconds()
 		}
 	}
+	l.writeResolved([]byte(account), puts)
+}
+
+// writeResolved appends puts as an owner has resolved them.
+func (l *expiryLog) writeResolved(account []byte, puts []record.Operation) {
 	header := record.WriteHeader{
-		ID: newRequestID(l.getWallTimeMs(), l.random), Account: []byte(account), OperationCount: count,
+		ID: newRequestID(l.getWallTimeMs(), l.random), Account: account, OperationCount: len(puts),
 	}
 	encoded := record.AppendWriteHeader(nil, &header)
 	for index := range puts {

@@ -18,7 +18,12 @@ type ExpiredRecords struct {
 }
 
 func (a *accountState) addExpired(key *row.Key, expiresAtMs int64) {
-	a.expired.Keys = append(a.expired.Keys, key.Clone())
+	var previous row.Key
+	if count := len(a.expired.Keys); count > 0 {
+		previous = a.expired.Keys[count-1]
+	}
+	clone, _ := key.CloneAfter(&previous)
+	a.expired.Keys = append(a.expired.Keys, clone)
 	a.expired.LastExpiryMs = max(a.expired.LastExpiryMs, expiresAtMs)
 }
 

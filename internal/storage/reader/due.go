@@ -13,8 +13,12 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/table"
 )
 
-// MaxDueCount bounds the keys of a DueError.
-const MaxDueCount = 1000
+const (
+	// MaxDueCount bounds the keys of a DueError.
+	MaxDueCount = 1000
+	// listedKeyBytes is the memory of a key in a growing slice, without the bytes of its names.
+	listedKeyBytes = 160
+)
 
 var errEndedEarly = errors.New("the page ends before an expired record")
 
@@ -43,11 +47,15 @@ func (w *pageWriter) addDueRecord(key *row.Key, expiresAtMs int64) error {
 	if !w.source.canBlock() {
 		return ErrWouldBlock
 	}
+	var previous row.Key
 	if w.due == nil {
 		w.due = new(DueError)
+	} else {
+		previous = w.due.Keys[len(w.due.Keys)-1]
 	}
-	w.due.Keys, w.due.LastExpiryMs = append(w.due.Keys, key.Clone()), max(w.due.LastExpiryMs, expiresAtMs)
-	if len(w.due.Keys) >= MaxDueCount {
+	clone, copiedBytes := key.CloneAfter(&previous)
+	w.due.Keys, w.due.LastExpiryMs = append(w.due.Keys, clone), max(w.due.LastExpiryMs, expiresAtMs)
+	if len(w.due.Keys) >= MaxDueCount || w.source.reservePage(int64(listedKeyBytes+copiedBytes)) != nil {
 		return w.due
 	}
 	if w.isLateAtomicList() {

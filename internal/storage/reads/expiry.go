@@ -10,8 +10,13 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/row"
 )
 
-// A page that may end early deletes expired records for half of its timeout, but at most for maxDeletionTime.
-const maxDeletionTime = 2 * time.Second
+const (
+	// A page that may end early deletes expired records for half of its timeout, but at most for maxDeletionTime.
+	maxDeletionTime = 2 * time.Second
+	// The deletions that reads wait for share 1/deletionDivisor of the reads' memory. Beyond that, each has
+	// minDeletionBytes. A key takes deletedKeyBytes besides its names.
+	deletionDivisor, minDeletionBytes, deletedKeyBytes = 4, 4 << 10, 320
+)
 
 // ExpiryClock is what an owner knows about the present, in Unix milliseconds. The zero ExpiryClock expires nothing.
 type ExpiryClock struct {
@@ -40,8 +45,28 @@ func (s *Shard) deleteDue(due *reader.DueError, done func(*record.Error)) {
 	case s.isIndexedAsDue(due):
 		done(s.store.LogExpiry(slices.Clone(due.Keys), due.LastExpiryMs))
 	default:
-		s.store.DeleteExpired(due.Keys, done)
+		sizeBytes := s.node.reserveDeletion(due)
+		s.store.DeleteExpired(due.Keys, func(failure *record.Error) {
+			s.node.deletionBytes -= sizeBytes
+			done(failure)
+		})
 	}
+}
+
+// reserveDeletion returns the memory that the deletes of due hold while they wait for tables. It shortens due.Keys if
+// other deletions have used their share. The read then meets the other keys again, unless those have deleted them.
+func (n *Node) reserveDeletion(due *reader.DueError) (sizeBytes int64) {
+	limitBytes := max(n.config.Limits.MemoryBytes/deletionDivisor-n.deletionBytes, minDeletionBytes)
+	for index, key := range due.Keys {
+		if n.deletionBytes > 0 && sizeBytes >= limitBytes {
+			due.Keys = slices.Clone(due.Keys[:index])
+			break
+		}
+		// The names are in the keys, the probe and its lookup.
+		sizeBytes += deletedKeyBytes + 3*int64(len(key.Collection)+len(key.Name))
+	}
+	n.deletionBytes += sizeBytes
+	return sizeBytes
 }
 
 // maybeDeleteDue reports whether an attempt has met expired records, and is therefore repeated.
@@ -70,7 +95,8 @@ func (r *PendingRead) maybeDeleteDue(err error) bool {
 }
 
 func (r *PendingRead) recordDeletes(keys []row.Key) {
-	r.deletedThrough = &keys[len(keys)-1]
+	// A pointer into keys would keep all of them.
+	r.deletedThrough = new(keys[len(keys)-1])
 	if r.query.Kind != record.QueryAtomic {
 		return
 	}

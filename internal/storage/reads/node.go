@@ -46,6 +46,8 @@ type Node struct {
 	accountLists  limiter.Queue
 	emptyRanges   emptyRangeSet
 	expiryIndexes expiryIndexSet
+	// deletionBytes sums the results of reserveDeletion.
+	deletionBytes int64
 	// taskCountByAccount divides pending by Task.accountHash.
 	taskCountByAccount map[uint64]int
 }
@@ -83,9 +85,9 @@ func (n *Node) GetStats() Stats {
 	return Stats{int64(len(n.pending)), int64(len(n.snapshots.all)), n.coldReadCount}
 }
 
-// GetBufferBytes returns the memory of the running tasks and of the empty ranges.
+// GetBufferBytes returns the memory of the running tasks, the empty ranges and the pending deletions.
 func (n *Node) GetBufferBytes() int64 {
-	return n.pool.GetUsedBytes() + n.accountLists.GetUsedBytes() + n.emptyRanges.sizeBytes
+	return n.pool.GetUsedBytes() + n.accountLists.GetUsedBytes() + n.emptyRanges.sizeBytes + n.deletionBytes
 }
 
 // GetPinnedBytes returns the size of the retired memtables that snapshots and tasks keep, and of the tasks' copies.

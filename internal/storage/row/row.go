@@ -66,6 +66,19 @@ func (k *Key) Clone() Key {
 	return Key{bytes.Clone(k.Account), bytes.Clone(k.Collection), bytes.Clone(k.Name)}
 }
 
+// CloneAfter is Clone for one of many keys. It shares the account and the collection of previous, an earlier clone or
+// the zero Key, where they are equal. It also returns the bytes that it has copied.
+func (k *Key) CloneAfter(previous *Key) (clone Key, copiedBytes int) {
+	clone, copiedBytes = Key{previous.Account, previous.Collection, bytes.Clone(k.Name)}, len(k.Name)
+	if !bytes.Equal(k.Account, previous.Account) {
+		clone.Account, copiedBytes = bytes.Clone(k.Account), copiedBytes+len(k.Account)
+	}
+	if !bytes.Equal(k.Collection, previous.Collection) {
+		clone.Collection, copiedBytes = bytes.Clone(k.Collection), copiedBytes+len(k.Collection)
+	}
+	return clone, copiedBytes
+}
+
 // Set copies other into the buffers of k.
 func (k *Key) Set(other *Key) {
 	k.Account = append(k.Account[:0], other.Account...)
