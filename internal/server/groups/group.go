@@ -217,7 +217,7 @@ func (g *Group) Delete(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		restartUpdate, err := g.newRestartUpdate(ctx, first)
+		restartUpdates, err := g.newRestartUpdates(ctx, first)
 		if errors.Is(err, client.ErrNotFound) {
 			continue
 		} else if err != nil {
@@ -229,7 +229,7 @@ func (g *Group) Delete(ctx context.Context) error {
 		}
 		// A group that has replaced this one may have other partitions, and another filter.
 		deletes[0].IfRevision = first.revision
-		deletes = append(deletes, newFilterDelete(), restartUpdate)
+		deletes = append(append(deletes, newFilterDelete()), restartUpdates...)
 		if err := g.writeOnce(ctx, chain, deletes...); !errors.Is(err, client.ErrConditionFailed) {
 			return ignoreApplied(err)
 		}

@@ -14,8 +14,18 @@ import (
 // Its deletion there leaves a restart time instead, since any consumer may be the one that creates it again.
 const restartCollection, restartKey = "restart", "since"
 
+// Each consumer that has got the expiry may answer it with a deletion, which can arrive after another has created the
+// group again. Nothing in the request tells it from a deletion that should forget the position. So the record under
+// recentRestartKey keeps the first restart time, and until it expires every deletion leaves one.
+const recentRestartKey, recentRestartLifetime = "recent", time.Hour
+
 func newRestartDelete() client.Operation {
 	return client.Operation{Collection: restartCollection, Key: restartKey, Delete: true}
+}
+
+func newTimePut(key string, since time.Time, expiresIn time.Duration) client.Operation {
+	value := []byte(since.Format(time.RFC3339Nano))
+	return client.Operation{Collection: restartCollection, Key: key, Value: value, ExpiresIn: expiresIn}
 }
 
 // isInherited reports whether p is from another cluster.
@@ -64,6 +74,7 @@ func (g *Group) newRestartOperations(ctx context.Context, first *partition) ([]c
 	options.PartitionCount = min(inherited.PartitionCount, len(cursor.Positions))
 	operations := append([]client.Operation{
 		{Collection: stateCollection, Key: formatKey(0), Check: true, IfRevision: first.revision},
+		newTimePut(recentRestartKey, since, recentRestartLifetime),
 	}, g.newStatePuts(cursor, inherited.Filter, options)...)
 	for index := range inherited.PartitionCount {
 		if operations = append(operations, newBusyDelete(index)); index >= options.PartitionCount {
@@ -93,14 +104,24 @@ func (g *Group) findRestartTime(ctx context.Context, partitionCount int) (time.T
 	return earliest, nil
 }
 
-// newRestartUpdate returns what the deletion of the group of first does to the restart time.
-func (g *Group) newRestartUpdate(ctx context.Context, first *partition) (client.Operation, error) {
-	if !g.isInherited(first) {
-		return newRestartDelete(), nil
+// newRestartUpdates returns what the deletion of the group of first does to the restart times.
+func (g *Group) newRestartUpdates(ctx context.Context, first *partition) ([]client.Operation, error) {
+	partitionCount := change.PeekPartitionCount(first.Cursor)
+	if g.isInherited(first) {
+		since, err := g.findRestartTime(ctx, partitionCount)
+		return []client.Operation{
+			newTimePut(restartKey, since, 0), newTimePut(recentRestartKey, since, recentRestartLifetime),
+		}, err
 	}
-	since, err := g.findRestartTime(ctx, change.PeekPartitionCount(first.Cursor))
-	value := []byte(since.Format(time.RFC3339Nano))
-	return client.Operation{Collection: restartCollection, Key: restartKey, Value: value}, err
+	firstSince, err := g.readRestartTime(ctx, recentRestartKey)
+	if err != nil || firstSince.IsZero() {
+		return []client.Operation{newRestartDelete()}, err
+	}
+	since, err := g.findRestartTime(ctx, partitionCount)
+	if since.Before(firstSince) {
+		since = firstSince // Each deletion would subtract the margin again, and could leave the retained history.
+	}
+	return []client.Operation{newTimePut(restartKey, since, 0)}, err
 }
 
 // explainExpiry replaces ErrCursorExpired for the cursor of p, whose own restart time does not cover the group.
@@ -115,12 +136,12 @@ func (g *Group) explainExpiry(ctx context.Context, p *partition, expiry error) e
 	}
 	return record.Errorf(record.CodeCursorExpired, "group %q is from before a switchover or a restore: "+
 		"restart it with qshard group NAME --restart, which is safe to repeat; or, to change its filters, "+
-		"delete it once and poll with since %s", g.name, since.Format(time.RFC3339Nano))
+		"delete it and poll with since %s", g.name, since.Format(time.RFC3339Nano))
 }
 
 // readRestartTime returns the zero time if there is none.
-func (g *Group) readRestartTime(ctx context.Context) (time.Time, error) {
-	page, err := g.readRecord(ctx, restartCollection, restartKey)
+func (g *Group) readRestartTime(ctx context.Context, key string) (time.Time, error) {
+	page, err := g.readRecord(ctx, restartCollection, key)
 	if err != nil || len(page.Rows) == 0 {
 		return time.Time{}, err
 	}
@@ -135,7 +156,7 @@ func (g *Group) readRestartTime(ctx context.Context) (time.Time, error) {
 // history from then on is gone and options name another.
 func (g *Group) openStart(ctx context.Context, options client.ChangeOptions) (*change.Cursor, error) {
 	options.PartitionCount = 1
-	restartTime, err := g.readRestartTime(ctx)
+	restartTime, err := g.readRestartTime(ctx, restartKey)
 	if err != nil {
 		return nil, err
 	}

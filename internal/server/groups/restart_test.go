@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -50,6 +51,7 @@ func TestInheritedGroupRestartsBeforeItsSlowestPartition(t *testing.T) {
 			if sinceUs := change.PeekCursor(offer.Page.Cursor).SinceUs; sinceUs != test.expected.UnixMicro() {
 				t.Errorf("the group starts at %v, expected %v", time.UnixMicro(sinceUs), test.expected)
 			}
+			expireRecentRestart(cluster)
 			if requireSuccess(t, group.Delete(t.Context())); len(cluster.rows) > 0 {
 				t.Errorf("the deletion of the new group left %d records", len(cluster.rows))
 			}
@@ -71,6 +73,47 @@ func startInheritedGroup(t *testing.T) (_ *fakeCluster, _ *Group, lease string, 
 	requireSuccess(t, err)
 	cluster.id = "standby"
 	return cluster, group, lease, created.Add(-time.Minute)
+}
+
+func expireRecentRestart(cluster *fakeCluster) {
+	delete(cluster.rows, restartCollection+"/"+recentRestartKey)
+}
+
+func TestLateDeletionOfInheritedGroupSkipsNothing(t *testing.T) {
+	for name, resumeGroup := range map[string]func(*Group, context.Context) error{
+		"deletion": (*Group).Delete, "restart": (*Group).Restart,
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, group, _, restartTime := startInheritedGroup(t)
+			requireSuccess(t, resumeGroup(group, t.Context()))
+			consumePage(t, group, client.ChangeOptions{})
+			expectStartAfterDeletion := func(expected time.Time) {
+				t.Helper()
+				requireSuccess(t, group.Delete(t.Context()))
+				_, err := findOfferNow(group, client.ChangeOptions{})
+				requireSuccess(t, err)
+				first, err := group.readPartition(t.Context(), 0)
+				requireSuccess(t, err)
+				if actual := time.UnixMicro(change.PeekCursor(first.Cursor).SinceUs); !actual.Equal(expected) {
+					t.Fatalf("the group starts at %v, expected %v", actual, expected)
+				}
+			}
+			expectStartAfterDeletion(restartTime)
+			expectStartAfterDeletion(restartTime)
+
+			// A group that has caught up repeats only the margin.
+			now := time.UnixMicro(cluster.nowUs)
+			for shard := range cluster.logLength {
+				cluster.logLength[shard] = 1
+			}
+			for range cluster.logLength {
+				consumePage(t, group, client.ChangeOptions{})
+			}
+			expectStartAfterDeletion(now.Add(-time.Minute))
+			expireRecentRestart(cluster)
+			expectStartAfterDeletion(now)
+		})
+	}
 }
 
 func TestRepeatedRestartKeepsPositionAndFilters(t *testing.T) {
