@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"iter"
 	"sync"
@@ -20,9 +19,6 @@ const (
 	minShardRowLimit = 16
 )
 
-var errAccountOrderChanged = record.Errorf(record.CodeCursorExpired,
-	"the client has moved to a cluster with another shard count, and so another order of accounts; list them again")
-
 // Account is an existing account with the revision of its last write.
 type Account struct {
 	Name     string
@@ -37,42 +33,50 @@ type AccountPage struct {
 }
 
 // ListAccounts returns up to limit accounts (100 for zero, at most 1,000) after cursor. A listing
-// returns exactly once each account that exists throughout it.
+// returns exactly once each account that exists throughout it. After a switchover into another shard count,
+// cursor gives ErrCursorExpired.
 func (c *Client) ListAccounts(ctx context.Context, limit int, cursor string) (AccountPage, error) {
-	return c.listAccounts(ctx, limit, cursor, new(int), nil)
+	return c.listAccounts(ctx, limit, cursor, listingOptions{})
 }
 
-// listAccounts skips the damaged accounts if onCorrupt is not nil, and gives it the error. shardCount is that of
-// the cluster which gave cursor, or 0 if that is unknown, and is set for the next page.
+type listingOptions struct {
+	// onCorrupt, unless nil, gets the error of the damaged accounts, which are then skipped.
+	onCorrupt func(error)
+	// usesShortCursors accepts and returns cursors without a shard count.
+	usesShortCursors bool
+}
+
 func (c *Client) listAccounts(
-	ctx context.Context, limit int, cursor string, shardCount *int, onCorrupt func(error),
+	ctx context.Context, limit int, cursor string, options listingOptions,
 ) (AccountPage, error) {
-	after, err := base64.RawURLEncoding.DecodeString(cursor)
-	if err != nil || cursor != "" && record.ValidateAccount(after) != nil {
-		return AccountPage{}, record.Errorf(record.CodeInvalidArgument,
-			"cursor %.64q does not come from a list of accounts", cursor)
+	after, err := parseAccountCursor(cursor)
+	if err != nil {
+		return AccountPage{}, err
 	}
-	query := record.Query{Kind: record.QueryAccounts, Account: after, Limit: cmp.Or(limit, record.DefaultPageLimit)}
+	query := record.Query{
+		Kind: record.QueryAccounts, Account: after.name, Limit: cmp.Or(limit, record.DefaultPageLimit),
+	}
 	if err := query.Validate(); err != nil {
 		return AccountPage{}, err
 	}
-	accounts, err := runOnPrimary(ctx, c, func(ctx context.Context, table *routeTable) ([]Account, error) {
-		if cursor != "" && *shardCount != 0 && *shardCount != len(table.owners) {
-			return nil, errAccountOrderChanged
-		}
-		if *shardCount = len(table.owners); cursor != "" {
-			query.Shard = table.selectShard(record.HashAccount(after))
+	return runOnPrimary(ctx, c, func(ctx context.Context, table *routeTable) (AccountPage, error) {
+		if cursor != "" {
+			if err := after.checkOrder(table, options.usesShortCursors); err != nil {
+				return AccountPage{}, err
+			}
+			query.Shard = table.selectShard(record.HashAccount(after.name))
 		}
 		// One account beyond the page tells whether it is the last.
-		return c.collectAccounts(ctx, query, query.Limit+1, len(table.owners), onCorrupt)
+		accounts, err := c.collectAccounts(ctx, query, query.Limit+1, len(table.owners), options.onCorrupt)
+		if err != nil || len(accounts) <= query.Limit {
+			return AccountPage{Accounts: accounts}, err
+		}
+		next := accountCursor{name: []byte(accounts[query.Limit-1].Name)}
+		if !options.usesShortCursors {
+			next.shardCount = len(table.owners)
+		}
+		return AccountPage{Accounts: accounts[:query.Limit], Cursor: next.String()}, nil
 	})
-	if err != nil || len(accounts) <= query.Limit {
-		return AccountPage{Accounts: accounts}, err
-	}
-	lastName := accounts[query.Limit-1].Name
-	return AccountPage{
-		Accounts: accounts[:query.Limit], Cursor: base64.RawURLEncoding.EncodeToString([]byte(lastName)),
-	}, nil
 }
 
 // Accounts iterates over all accounts. An error ends the iteration. ErrDataCorrupt comes only after all accounts
@@ -80,10 +84,9 @@ func (c *Client) listAccounts(
 func (c *Client) Accounts(ctx context.Context) iter.Seq2[Account, error] {
 	return func(yield func(Account, error) bool) {
 		var corruption error
-		var shardCount int
 		fetchPage := func(ctx context.Context, cursor string) (cursorPage[Account], error) {
-			page, err := c.listAccounts(ctx, record.MaxPageLimit, cursor, &shardCount,
-				func(err error) { corruption = err })
+			page, err := c.listAccounts(ctx, record.MaxPageLimit, cursor,
+				listingOptions{onCorrupt: func(err error) { corruption = err }})
 			return cursorPage[Account]{page.Accounts, page.Cursor}, err
 		}
 		for account, err := range iteratePages(ctx, "", fetchPage) {

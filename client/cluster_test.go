@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
@@ -141,6 +142,44 @@ func TestListOfAccountsStartsAgainWithTheNewShardCount(t *testing.T) {
 		page, err := p.client.ListAccounts(t.Context(), 0, "")
 		if err != nil || len(page.Accounts) != 2*scriptedShardCount {
 			t.Errorf("the page is %+v with error %v, expected an account of each of the standby's shards", page, err)
+		}
+	})
+}
+
+func TestCursorOfAccountsExpiresWithItsShardCount(t *testing.T) {
+	listOneAccount := func(request *wiretest.Request) {
+		request.ReplyWithPage(record.Page{Rows: []record.Row{{Key: []byte{'a' + byte(request.Query().Shard)}}}})
+	}
+	runScriptedPair(t, client.Options{}, func(t *testing.T, p *scriptedPair) {
+		loadRoutes(t, p.client, "alice", p.source)
+		p.source.SetHandler(listOneAccount)
+		gateway := client.Gateway{Client: p.client}
+		long, err := p.client.ListAccounts(t.Context(), 1, "")
+		expectError(t, err)
+		short, err := gateway.ListAccountsInVersion(t.Context(), 1, "", clusterversion.V5)
+		if expectError(t, err); short.Cursor != "YQ" {
+			t.Errorf("the cursor of version 5 is %q, expected only the account's name", short.Cursor)
+		}
+		expectResults := func(expected ...error) {
+			t.Helper()
+			for _, cursor := range []string{long.Cursor, short.Cursor} {
+				_, err := p.client.ListAccounts(t.Context(), 1, cursor)
+				expectError(t, err, expected...)
+			}
+		}
+		expectResults()
+		p.switchOver(listOneAccount)
+		expectResults(client.ErrCursorExpired)
+
+		long, err = p.client.ListAccounts(t.Context(), 1, "")
+		expectError(t, err)
+		_, err = p.client.ListAccounts(t.Context(), 1, long.Cursor)
+		expectError(t, err)
+		_, err = gateway.ListAccountsInVersion(t.Context(), 1, short.Cursor, clusterversion.V5)
+		expectError(t, err)
+		for _, cursor := range []string{".8", "YQ.", "YQ.0", "YQ.-8", "YQ.8.8"} {
+			_, err = p.client.ListAccounts(t.Context(), 1, cursor)
+			expectError(t, err, client.ErrInvalidArgument)
 		}
 	})
 }

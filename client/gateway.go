@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/rollback"
 )
@@ -17,6 +18,13 @@ type Gateway struct{ *Client }
 func (g Gateway) Query(ctx context.Context, query *record.Query) (record.Page, error) {
 	query.AllowsReserved = true
 	return g.query(ctx, query)
+}
+
+// ListAccountsInVersion is ListAccounts with cursors that every node of a cluster with version accepts.
+func (g Gateway) ListAccountsInVersion(
+	ctx context.Context, limit int, cursor string, version clusterversion.Version,
+) (AccountPage, error) {
+	return g.listAccounts(ctx, limit, cursor, listingOptions{usesShortCursors: version < clusterversion.V6})
 }
 
 // WriteReserved is Write for a reserved account, which an owner refuses unless the Client is a node's. It waits for a

@@ -15,9 +15,22 @@ const MAX_WINDOW_SHARD_COUNT = 512;
 
 /** The state of an iteration over several pages, which skips the damaged accounts. */
 export interface Listing {
-  /** That of the cluster which gave the last page. */
-  shardCount?: number;
   corruption?: QshardError;
+}
+
+/** A position in the list, whose order depends on the shard count. Cursors of cluster version 5 lack that. */
+interface AccountCursor {
+  name: string;
+  shardCount: number | undefined;
+}
+
+function parseCursor(cursor: string): AccountCursor {
+  const [, encodedName, shardCount] = /^([^.]+)(?:\.([1-9]\d*))?$/.exec(cursor) ?? [];
+  const name = Buffer.from(encodedName ?? "", "base64url");
+  if (name.toString("base64url") !== encodedName || !isUtf8(name)) {
+    throw new QshardError("invalid_argument", "the cursor does not come from a list of accounts");
+  }
+  return { name: name.toString(), shardCount: shardCount ? Number(shardCount) : undefined };
 }
 
 export async function listAccounts(
@@ -26,26 +39,19 @@ export async function listAccounts(
   listing?: Listing,
 ): Promise<AccountPage> {
   const limit = requireInteger("limit", options.limit ?? DEFAULT_PAGE_LIMIT, 1, MAX_PAGE_LIMIT);
-  const { cursor = "" } = options;
-  const after = Buffer.from(cursor, "base64url");
-  if (after.toString("base64url") !== cursor || !isUtf8(after)) {
-    throw new QshardError("invalid_argument", "the cursor does not come from a list of accounts");
-  }
-  const limits = dispatcher.createLimits(options);
-  // One account beyond the page tells whether it is the last.
-  const accounts = await runOnPrimary(dispatcher, limits, async (bound, { owners }) => {
-    if ((listing?.shardCount ?? owners.length) !== owners.length) {
-      const message = "the client has moved to a cluster with another shard count, and so another order of accounts";
+  const after = options.cursor ? parseCursor(options.cursor) : undefined;
+  return await runOnPrimary(dispatcher, dispatcher.createLimits(options), async (bound, { owners }) => {
+    // A cursor without a shard count may come from the cluster's source.
+    if (after && (after.shardCount ? after.shardCount !== owners.length : dispatcher.hasSource)) {
+      const message = "the cursor may be from a cluster with another shard count, and so another order of accounts";
       throw new QshardError("cursor_expired", `${message}; list them again`);
     }
-    const collected = await collectAccounts(dispatcher, after.toString(), limit + 1, bound, listing);
-    if (listing) {
-      listing.shardCount = owners.length;
-    }
-    return collected;
+    // One account beyond the page tells whether it is the last.
+    const accounts = await collectAccounts(dispatcher, after?.name ?? "", limit + 1, bound, listing);
+    const last = accounts.length > limit ? accounts[limit - 1] : undefined;
+    const cursor = last && `${Buffer.from(last.name).toString("base64url")}.${owners.length}`;
+    return { accounts: accounts.slice(0, limit), cursor };
   });
-  const last = accounts.length > limit ? accounts[limit - 1] : undefined;
-  return { accounts: accounts.slice(0, limit), cursor: last && Buffer.from(last.name).toString("base64url") };
 }
 
 type ShardPage = Pick<RowPage, "rows" | "continuation">;

@@ -66,6 +66,11 @@ export class Dispatcher implements LinkOwner, SubscriptionOwner {
     return this.#cluster.id;
   }
 
+  /** Whether the cluster is a standby, or was promoted from one. */
+  get hasSource(): boolean {
+    return Boolean(this.#cluster.sourceId);
+  }
+
   /** Whether any endpoint may belong to another cluster. */
   get hasOtherEndpoints(): boolean {
     return this.#listOtherEndpoints().length > 0;

@@ -107,6 +107,24 @@ test("a page of accounts ignores a corrupt shard beyond it", async (context) => 
   await assert.rejects(client.listAccounts({ limit: 4 }), { code: "data_corrupt" });
 });
 
+test("a cursor of accounts expires if it may be from a cluster with another shard count", async (context) => {
+  for (const sourceClusterId of [undefined, "source"]) {
+    const { client, owner } = await startFixture(context);
+    Object.assign(owner, { sourceClusterId });
+    owner.onRequest = (request) => request.reply(encodePage(`user${decodeQueryShard(request.body)}`, false));
+    const { cursor = "" } = await client.listAccounts({ limit: 1 });
+    const name = Buffer.from("user0").toString("base64url");
+    assert.equal(cursor, `${name}.${SHARD_COUNT}`);
+    await client.listAccounts({ cursor });
+    await assert.rejects(client.listAccounts({ cursor: `${name}.${SHARD_COUNT / 2}` }), { code: "cursor_expired" });
+    const withShortCursor = client.listAccounts({ cursor: name });
+    await (sourceClusterId ? assert.rejects(withShortCursor, { code: "cursor_expired" }) : withShortCursor);
+    for (const malformed of [".4", `${name}.`, `${name}.0`, `${name}.4.4`]) {
+      await assert.rejects(client.listAccounts({ cursor: malformed }), { code: "invalid_argument" });
+    }
+  }
+});
+
 test("an iteration over accounts includes the intact ones of a damaged shard", async (context) => {
   const { client, owner } = await startFixture(context);
   const refusals = [Code.dataCorrupt, Code.invalidArgument];

@@ -185,7 +185,8 @@ func (s *server) listAccounts(x *exchange) error {
 		return err
 	}
 	return s.replyWithList(x, s.accountListSlots, "account lists", func(ctx context.Context) (any, error) {
-		page, err := s.Client.ListAccounts(ctx, limit, x.query.Get("cursor"))
+		page, err := client.Gateway{Client: s.Client}.ListAccountsInVersion(
+			ctx, limit, x.query.Get("cursor"), s.GetClusterVersion())
 		body := struct {
 			Accounts []account `json:"accounts"`
 			Cursor   string    `json:"cursor,omitempty"`

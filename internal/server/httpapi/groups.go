@@ -39,10 +39,7 @@ func (s *server) buildGroupRoutes() []route {
 				if err != nil {
 					return err
 				}
-				group.RequestID = record.RequestID(id)
-				if s.GetClusterVersion != nil {
-					group.ClusterVersion = s.GetClusterVersion()
-				}
+				group.RequestID, group.ClusterVersion = record.RequestID(id), s.GetClusterVersion()
 				return handle(x, group)
 			},
 		}

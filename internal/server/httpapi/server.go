@@ -85,6 +85,9 @@ func NewServer(config Config) *http.Server {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
+	if config.GetClusterVersion == nil {
+		config.GetClusterVersion = func() clusterversion.Version { return clusterversion.Oldest }
+	}
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	s := &server{Config: config, lifetime: lifetime, limits: newLimits(config.MemoryLimitBytes, config.DescriptorLimit)}
 	s.connections = newConnectionTable(s.connectionLimit, s.reserveCount)
