@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -142,14 +143,35 @@ func (c *Client) probePrimary(ctx context.Context, table *routeTable) error {
 // for the primary only until timeout, since such a request must also work on a standby with a dead endpoint, and while
 // a switchover is stuck.
 func (c *Client) preferPrimary(ctx context.Context, timeout time.Duration) (*routeTable, error) {
+	wasConnected := c.GetClusterID() != ""
 	table, err := c.waitForRoutes(ctx)
-	if err != nil || !c.isPrimaryInDoubt() {
-		return table, err
+	if err != nil {
+		return nil, err
+	}
+	// The cluster may have stopped since its last welcome.
+	if !c.isPrimaryInDoubt() && (!wasConnected || !c.hasOtherEndpoints() || !c.isRefusedAsNotPrimary(ctx, table)) {
+		return c.waitForRoutes(ctx)
 	}
 	probeContext, cancel := context.WithTimeout(bindToCluster(ctx, table.clusterID), timeout)
 	defer cancel()
 	_ = c.probePrimary(probeContext, table)
 	return c.waitForRoutes(ctx)
+}
+
+// isRefusedAsNotPrimary sends the query of probePrimary once, to the node that gets an operator's request first. Unlike
+// the routed query, it does not wait for a shard that has no owner.
+func (c *Client) isRefusedAsNotPrimary(ctx context.Context, table *routeTable) bool {
+	ctx, cancel := context.WithTimeout(ctx, reportHedgeDelay)
+	defer cancel()
+	node := c.rankNodes(table)[0]
+	// A stopped node refuses any shard. A running one would count another's as a failed read.
+	shard := slices.IndexFunc(table.owners, func(owner int) bool { return table.getNode(owner) == node })
+	k, err := newQueryCall(
+		&record.Query{Kind: record.QueryHistoryRange, Shard: record.ShardID(max(shard, 0))}, getDeadline(ctx))
+	if err == nil {
+		_, err = c.execute(ctx, k, node)
+	}
+	return isNotPrimary(err)
 }
 
 func isNotPrimary(err error) bool {

@@ -237,6 +237,16 @@ func TestOperatorsCallsPreferThePrimary(t *testing.T) {
 				time.Sleep(time.Second)
 				p.expectOperatorCall(t, call, p.standby)
 			})
+			// The client has never dialed the standby, and its welcome is from before the stop.
+			runScriptedPair(t, client.Options{}, func(t *testing.T, p *scriptedPair) {
+				p.standby.Stop()
+				p.expectOperatorCall(t, call, p.source)
+				p.standby.Restart()
+				p.expectOperatorCall(t, call, p.source)
+				p.switchOver(nil)
+				time.Sleep(time.Minute)
+				p.expectOperatorCall(t, call, p.standby)
+			})
 			runScriptedPair(t, client.Options{}, func(t *testing.T, p *scriptedPair) {
 				p.source.SetWelcome(wire.Welcome{ClusterID: "source", IsStopped: true})
 				p.switchOver(nil)

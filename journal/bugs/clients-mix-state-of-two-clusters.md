@@ -41,8 +41,7 @@ belongs to the other one. It waits for 1 s, or 4 s before a change, because the 
 
 **Cost.** One more query before a client returns `cursor_expired`. An operator's request to a standby waits as above if one of its endpoints is down. An export of a past time no longer continues after a switchover into the same shard count, since the source's loss reports are out of reach.
 
-**Not fixed.** A cursor of `ListAccounts` is only a name, and released nodes refuse any other form. A caller that carries one across a switchover into more shards must still begin again by itself. The iterators notice it.
-A client that sends only an operator's requests, and has never dialed the standby, stays on a source that stops later. Its status then says so.
+**Fixed later.** [The cursor of the list of accounts](account-cursor-crosses-switchover.md), and [a client that sends only an operator's requests](operator-client-stays-on-source.md).
 
 **Tests.** `TestEveryCallReachesThePrimaryAcrossASwitchover` and `primary.test.ts` run every method before, during and after a switchover, and fail for a method that they lack.
 `client/primary_test.go` has the single cases on scripted nodes.
