@@ -79,10 +79,11 @@ func (s SourceLink) sendToEndpoints(ctx context.Context, request *pull.Request) 
 }
 
 // CheckStop asks whether the source could stop for a switchover. Without an answer it gives ErrConditionFailed if a
-// node is starting, since that one takes no stop, and serves once its bucket works.
+// node is starting, since that one takes no stop, and serves once its bucket works. An answer names such a node too.
 func (s SourceLink) CheckStop(ctx context.Context) (status.StopCheck, error) {
 	ctx, cancel := context.WithTimeout(ctx, stopCheckTimeout)
 	defer cancel()
+	startTime := time.Now()
 	var probes errgroup.Group
 	for _, endpoint := range s.Client.options.Endpoints {
 		if isURL(endpoint) {
@@ -91,8 +92,12 @@ func (s SourceLink) CheckStop(ctx context.Context) (status.StopCheck, error) {
 	}
 	check, err := administer[status.StopCheck](ctx, s.Client, status.Request{Action: status.ActionCheckStop}, false)
 	if !errors.Is(err, ErrUnavailable) {
-		cancel()
-		_ = probes.Wait() // The source has answered.
+		// The source has answered, so a silent endpoint must not use up the timeout.
+		timer := time.AfterFunc(distanceWait-time.Since(startTime), cancel)
+		defer timer.Stop()
+		if starting := probes.Wait(); starting != nil {
+			check.StartingNode = record.ConvertError(starting).Message
+		}
 		return check, err
 	}
 	return check, cmp.Or(probes.Wait(), err)

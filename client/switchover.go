@@ -21,7 +21,8 @@ func (c *Client) SwitchOver(ctx context.Context, force bool) (Promotion, error) 
 
 // Promote is SwitchOver for a source that has ended. It stops whatever it reaches of the source, and records a loss
 // report for each shard that cannot hand over. A source that runs out of reach would go on accepting writes.
-// It returns ErrConditionFailed if the source refuses the standby's credentials, and without force if it serves.
+// It returns ErrConditionFailed if the source refuses the standby's credentials or has a node that is starting, and
+// without force if it serves.
 func (c *Client) Promote(ctx context.Context, force bool) (Promotion, error) {
 	return administer[Promotion](ctx, c, status.Request{Action: status.ActionPromote, Force: force}, true)
 }

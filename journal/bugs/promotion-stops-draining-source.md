@@ -14,7 +14,7 @@ Repeating the question alone was not enough: a drain of many shards always has o
 
 **What a second tester found.** Two more states passed for an end, and left two primaries. With `--force`, a standby without its CA or token file sent nothing and went on: that is now refused.
 A source whose nodes had restarted during an outage of its bucket answered 503, took no stop, and served again later. The check now asks each HTTP endpoint, and needs `--force` if one is starting.
-A starting node still takes no stop, so with `--force` the operator must end it. After a forced switchover without the bucket, a node's welcome also lacked the stop, so `status` could choose the source.
+[`--force` is now refused too](forced-promotion-misses-starting-nodes.md). After a forced switchover without the bucket, a node's welcome also lacked the stop, so `status` could choose the source.
 
 **Cost.** Without `--force`, the check takes 3 to 6 s instead of up to 3 s. A recovery that never ends needs `--force`.
 

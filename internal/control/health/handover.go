@@ -74,6 +74,18 @@ type HandoverAttempt struct {
 	SourceFailure *record.Error
 }
 
+// describeStartingNode returns "" unless the source has a node that would start without a stop.
+func (a *HandoverAttempt) describeStartingNode() string {
+	switch {
+	case a.SourceFailure != nil && a.SourceFailure.Code == record.CodeConditionFailed:
+		return a.SourceFailure.Message
+	case a.Source != nil && a.Source.StoppedFor == "":
+		// The nodes that run may not have noticed yet that they cannot store the stop in the bucket.
+		return a.Source.StartingNode
+	}
+	return ""
+}
+
 // CheckHandover says why a standby should not begin a handover, whose stop cannot be undone. It returns "" if it may.
 func (v View) CheckHandover(attempt HandoverAttempt) string {
 	handover, source := attempt.Handover, attempt.Source
@@ -156,6 +168,9 @@ func (v View) CheckOtherPrimary(attempt HandoverAttempt) string {
 		// No stop could be sent, so even force would not end a source that runs.
 		return fmt.Sprintf("the source may be serving, but the standby cannot ask it: %v; correct the standby's flags",
 			failure)
+	case attempt.describeStartingNode() != "":
+		return fmt.Sprintf("the source could accept writes later: %s, and cannot take the stop; "+
+			"wait until it has started, or end it and its supervisor", attempt.describeStartingNode())
 	case attempt.IsForced:
 	case failure != nil && failure.Code != record.CodeUnavailable && failure.Code != record.CodeCursorExpired:
 		// Only silence, or another cluster at its endpoints, suggests that the source has ended.

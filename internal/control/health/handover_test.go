@@ -78,11 +78,28 @@ func TestSwitchoverWaitsForTheReportsOfANewController(t *testing.T) {
 	}
 }
 
+func TestPromotionIsRefusedIfAStartingNodeWouldMissTheStop(t *testing.T) {
+	const starting = "its node at n1 is starting"
+	for source, isRefused := range map[status.StopCheck]bool{
+		{StartingNode: starting}:                        true,
+		{StartingNode: starting, StoppedFor: "standby"}: false,
+		{IsBucketUnconfirmed: true}:                     false,
+	} {
+		source.ClusterID = "source"
+		refusal := newStandbyView(nodereport.Standby{}).CheckHandover(
+			HandoverAttempt{Handover: record.HandoverPromotion, IsForced: true, Source: &source})
+		if strings.Contains(refusal, starting) != isRefused || (refusal != "") != isRefused {
+			t.Errorf("%+v: the refusal is %q", source, refusal)
+		}
+	}
+}
+
 func TestOnlySilenceShowsThatASourceHasEnded(t *testing.T) {
 	// refusals are those of a promotion without and with force.
 	for code, refusals := range map[record.Code][2]string{
 		record.CodeUnavailable: {}, record.CodeCursorExpired: {},
-		record.CodeConditionFailed:  {"cannot ask", ""},
+		record.CodeConditionFailed:  {"cannot take the stop", "cannot take the stop"},
+		record.CodeDataCorrupt:      {"cannot ask", ""},
 		record.CodeInvalidArgument:  {"cannot ask", "cannot ask"},
 		record.CodeUnauthenticated:  {"the source runs", "the source runs"},
 		record.CodePermissionDenied: {"the source runs", "the source runs"},

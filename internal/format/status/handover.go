@@ -37,6 +37,8 @@ type StopCheck struct {
 	IsRecovering bool `json:"recovering,omitempty"`
 	// IsBucketUnconfirmed says that the bucket has not answered the controller's probes in time, or has lost the map.
 	IsBucketUnconfirmed bool `json:"bucket_unconfirmed,omitempty"`
+	// StartingNode describes a node that has no map yet, or is empty. The standby finds that out by itself.
+	StartingNode string `json:"-"`
 }
 
 // Stop describes a cluster's permanent stop for a switchover.

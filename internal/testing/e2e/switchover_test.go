@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -181,6 +182,25 @@ func TestPromotionStopsASourceThatRefusesPulls(t *testing.T) {
 	source.runCommand("", "put", "first", "c", "k", "w").expectFailure("has stopped permanently")
 }
 
+func TestForcedPromotionIsRefusedWhileTheSourcesNodesAreStarting(t *testing.T) {
+	source, standby := startPair(t)
+	requireSuccess(t, syscall.Kill(source.Bucket.PID, syscall.SIGSTOP))
+	// First one node still runs, and can answer the standby.
+	for _, indexes := range [][]int{{1, 2, 3}, {0}} {
+		for _, index := range indexes {
+			requireSuccess(t, source.Signal(index, syscall.SIGKILL))
+			requireSuccess(t, source.Restart(index))
+			source.waitForReply(source.Nodes[index].ID, "/readyz", http.StatusServiceUnavailable, "is starting")
+		}
+		standby.runCommand("", "promote", "--force").expectFailure("cannot take the stop")
+	}
+	for index := range source.Nodes {
+		requireSuccess(t, source.Signal(index, syscall.SIGKILL))
+		_ = source.WaitForExit(clustertest.NewContext(t), index) // It reports the signal.
+	}
+	standby.runCommand("", "promote", "--force").expectSuccess()
+}
+
 func TestSecondStandbyStopsAfterASwitchoverToTheFirst(t *testing.T) {
 	source, first := startPair(t)
 	second := source.startFollowingStandby(followedConfig.ShardCount)
@@ -194,6 +214,25 @@ func TestSecondStandbyStopsAfterASwitchoverToTheFirst(t *testing.T) {
 	})
 	second.runCommand("", "get", "first", "c", "k", "--allow-stale").expectOutput("last")
 	second.runCommand("", "promote").expectFailure("nothing was changed: the source has stopped for another standby")
+}
+
+func TestCursorOfAccountsExpiresAtASwitchoverIntoMoreShards(t *testing.T) {
+	source, standby := startPair(t)
+	source.writeToAccounts(4)
+	const path = "/v1/accounts?timeout=1m&limit=1&cursor="
+	readCursor := func(f *fixture) string {
+		var page struct {
+			Cursor string `json:"cursor"`
+		}
+		requireSuccess(t, json.Unmarshal([]byte(f.expectReply(http.MethodGet, path, "", "^200")), &page))
+		return page.Cursor
+	}
+	cursor := readCursor(source)
+	standby.switchOverWhenReady()
+	standby.waitForPrimaryCheck(http.StatusOK)
+	standby.writeToAccounts(4)
+	standby.expectReply(http.MethodGet, path+cursor, "", "cursor_expired.*list them again")
+	standby.expectReply(http.MethodGet, path+readCursor(standby), "", "^200")
 }
 
 func TestRollbackEndsAtASwitchoverIntoMoreShards(t *testing.T) {
