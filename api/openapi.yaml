@@ -735,6 +735,12 @@ paths:
             State that the processes have ended, where too few nodes run to fence them. If that is false, they can serve
             stale reads.
           schema: {type: boolean, default: false}
+        - name: processes
+          in: query
+          description: >-
+            From the reply to a dry run. The declaration then applies to no later process of the node, however late
+            it or a repeat arrives. Without it, each request selects the processes that are silent then.
+          schema: {type: string}
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200": {$ref: "#/components/responses/Impact"}
@@ -1288,6 +1294,7 @@ components:
           description: The shards that wait for the node, and will recover without its memory.
           type: array
           items: {type: integer}
+        processes: {type: string, description: Identifies the processes that a declaration of death applies to.}
     Settings:
       type: object
       description: Values as the node's flags of the same names take them.

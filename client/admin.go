@@ -85,18 +85,33 @@ func (c *Client) ForceDeclareDead(ctx context.Context, node string, dryRun bool)
 }
 
 func (c *Client) declareDead(ctx context.Context, node string, dryRun, force bool) (Impact, error) {
-	// A dry run selects the processes once. Otherwise each attempt would add those that have become silent since.
-	request := status.Request{Action: status.ActionDeclareDead, Node: node, DryRun: true, Force: force}
-	declaration, err := administer[status.Declaration](ctx, c, request, false)
-	if err == nil && !dryRun {
-		request.DryRun, request.Incarnations = false, declaration.Incarnations
-		declaration, err = administer[status.Declaration](ctx, c, request, true)
+	declaration, err := Gateway{c}.DeclareProcessesDead(ctx, status.Request{Node: node, DryRun: dryRun, Force: force})
+	return declaration.Impact, err
+}
+
+// DeclareProcessesDead is DeclareDead for request.Incarnations or, without any, for the processes that are silent now.
+// The result names them.
+func (g Gateway) DeclareProcessesDead(
+	ctx context.Context, request status.Request,
+) (declaration status.Declaration, err error) {
+	request.Action = status.ActionDeclareDead
+	if request.DryRun || len(request.Incarnations) == 0 {
+		// A dry run selects the processes once. Otherwise each attempt would add those that have become silent since.
+		selection := request
+		selection.DryRun = true
+		declaration, err = administer[status.Declaration](ctx, g.Client, selection, false)
+		request.Incarnations = declaration.Incarnations
+	}
+	if err == nil && !request.DryRun {
+		declaration, err = administer[status.Declaration](ctx, g.Client, request, true)
+		declaration.Incarnations = request.Incarnations
 	}
 	if declaration.IsDropped {
-		err = attachCause(record.Errorf(record.CodeInvalidArgument, "node %s has returned, and is left up", node),
+		err = attachCause(
+			record.Errorf(record.CodeInvalidArgument, "node %s has returned, and is left up", request.Node),
 			ErrDeclarationDropped)
 	}
-	return declaration.Impact, err
+	return declaration, err
 }
 
 // AcknowledgeLosses records that an operator has dealt with the loss reports up to the time through,

@@ -18,7 +18,7 @@ Writes had request IDs for that. The other calls were only "idempotent", which s
 | Rollback over HTTP | Caller | `start`: whatever follows it is a conflict. The key is refused |
 | Drain, undrain | Go, commands and a node for an HTTP caller hedge it; nodes repeat it in their reports | **Request ID**, in the map |
 | Change of settings | The same, to the controller | The revision that the call has read. For an HTTP caller, a **request ID** in the map |
-| Declaration of death | The same | It names processes, and death is final. An HTTP repeat selects them anew, so the key is refused |
+| Declaration of death | The same | It names processes, and death is final. An HTTP caller [names them too](../bugs/http-declaration-selects-anew.md), and the key is refused |
 | Acknowledgement of losses | The same | It names reports, by `through`, and is final |
 | Finalization, switchover, promotion, a standby's stop of its source | The same; the standby | Each is final, and happens once in a cluster or version |
 | Appends to followers, a standby's pulls | Nodes | Epoch and log index |
@@ -54,4 +54,6 @@ change nothing too. A node confirms only from the log, so an outdated map confir
 
 - A node of the previous release takes no ID. After an unanswered backfill, commit or deletion on one, the client gives `outcome_unknown` instead of repeating it. Drains have the old fault until the finalization, and clients of the previous release keep it.
 - Groups and TypeScript backfills now need the client's clock within 60 s, as writes do.
-- A standby has no failed conditions of its source. A repeat across a switchover whose first ID was used up by one can apply a backfill's write again, before the call returns.
+
+This page once said that a standby lacks its source's failed conditions, so that a backfill's repeat across a switchover could apply again. That was a wrong guess. A standby gets the rejections and checks of the log
+with the writes. If it reads tables instead, it refuses all IDs up to their time, and a chain's IDs share one timestamp. `TestBackfillIsNotRepeatedAfterAFailedConditionAndASwitchover` has the case.

@@ -43,6 +43,10 @@ func (q *Requests) listDeclarable(
 		return members, q.checkFence(members[len(members)-1].Incarnation)
 	case newest.State == clustermap.Dead:
 		return []*clustermap.Member{newest}, nil
+	case len(selected) > 0 && !slices.Contains(selected, uint64(newest.Incarnation)):
+		return nil, record.Errorf(record.CodeInvalidArgument,
+			"the selected processes of node %s are dead already or have returned, and its newest is left as it is",
+			newest.ID)
 	}
 	return nil, record.Errorf(record.CodeInvalidArgument,
 		"node %s is visibly alive; stop its process first, or use drain", newest.ID)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/api"
@@ -92,11 +93,38 @@ func (s *server) declareNodeDead(x *exchange) error {
 	if !dryRun {
 		x.timeout += lease.DeclarationDelay // A healthy cluster, too, waits for the end of the process's lease.
 	}
-	declareDead := s.Client.DeclareDead
-	if force {
-		declareDead = s.Client.ForceDeclareDead
+	request := status.Request{Node: x.node, DryRun: dryRun, Force: force}
+	if request.Incarnations, err = x.parseProcesses(); err != nil {
+		return err
 	}
-	return x.replyWithJSON(declareDead(x.startTimeout(), x.node, dryRun))
+	declaration, err := client.Gateway{Client: s.Client}.DeclareProcessesDead(x.startTimeout(), request)
+	names := make([]string, len(declaration.Incarnations))
+	for index, incarnation := range declaration.Incarnations {
+		names[index] = strconv.FormatUint(incarnation, 16)
+	}
+	return x.replyWithJSON(struct {
+		status.Impact
+		Processes string `json:"processes"`
+	}{declaration.Impact, strings.Join(names, processSeparator)}, err)
+}
+
+// processSeparator joins the incarnations of a declaration, and needs no escape in a URL.
+const processSeparator = "."
+
+// parseProcesses refuses an empty parameter, which would select the processes anew.
+func (x *exchange) parseProcesses() (incarnations []uint64, _ error) {
+	if !x.query.Has("processes") {
+		return nil, nil
+	}
+	text := x.query.Get("processes")
+	for name := range strings.SplitSeq(text, processSeparator) {
+		incarnation, err := strconv.ParseUint(name, 16, 64)
+		if err != nil {
+			return nil, newInvalidArgumentError("processes is %.64q, expected that of a dry run's reply", text)
+		}
+		incarnations = append(incarnations, incarnation)
+	}
+	return incarnations, nil
 }
 
 func (s *server) acknowledgeLosses(x *exchange) error {

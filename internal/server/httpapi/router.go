@@ -118,7 +118,7 @@ func (s *server) buildRoutes() []route {
 	add(http.MethodPost, "/v1/nodes/{node}/undrain", admin, s.changeDrain(status.ActionUndrain)).
 		honor(idempotencyKeyHeader)
 	add(http.MethodPost, "/v1/nodes/{node}/declare-dead", admin,
-		s.withoutBody(s.declareNodeDead), "dry_run", "force")
+		s.withoutBody(s.declareNodeDead), "dry_run", "force", "processes")
 	add(http.MethodPost, "/v1/loss-reports/acknowledge", admin,
 		s.withoutBody(s.acknowledgeLosses), "through")
 	add(http.MethodGet, "/debug/pprof/{profile}", admin, getProfile)

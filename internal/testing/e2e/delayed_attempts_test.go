@@ -1,17 +1,20 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
@@ -55,25 +58,27 @@ func (r *keyedRequest) expectAttempt(pattern string) {
 	}
 }
 
+func formatPuts(value string, count int) string {
+	puts := make([]string, count)
+	for index := range puts {
+		puts[index] = fmt.Sprintf(`{"op":"put","collection":"c","key":"%d","value":%q}`, index, value)
+	}
+	return `{"operations":[` + strings.Join(puts, ",") + "]}"
+}
+
+var backfillBodies = []string{
+	formatPuts("one", 1), formatPuts("chunks", 1001), `{"operations":[{"op":"delete","collection":"c","key":"0"}]}`,
+	`{"delete_account":true}`,
+}
+
 func TestDelayedAttemptsOfBackfillChangeNothing(t *testing.T) {
 	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2})
 	ctx := clustertest.NewContext(t)
 	since := url.QueryEscape(formatTime(time.Now()))
-	formatPuts := func(value string, count int) string {
-		puts := make([]string, count)
-		for index := range puts {
-			puts[index] = fmt.Sprintf(`{"op":"put","collection":"c","key":"%d","value":%q}`, index, value)
-		}
-		return `{"operations":[` + strings.Join(puts, ",") + "]}"
-	}
-	bodies := []string{
-		formatPuts("one", 1), formatPuts("chunks", 1001), `{"operations":[{"op":"delete","collection":"c","key":"0"}]}`,
-		`{"delete_account":true}`,
-	}
 	// A user's write makes a backfill delete the account record by record. It precedes none, one or both requests.
 	for userWriteIndex := range 3 {
-		for firstIndex, first := range bodies {
-			for laterIndex, later := range bodies {
+		for firstIndex, first := range backfillBodies {
+			for laterIndex, later := range backfillBodies {
 				account := fmt.Sprint("account", userWriteIndex, firstIndex, laterIndex)
 				path := "/v1/accounts/" + account + "/backfill?since=" + since
 				f.sendKeyed(http.MethodPost, path, formatPuts("base", 2))
@@ -93,6 +98,52 @@ func TestDelayedAttemptsOfBackfillChangeNothing(t *testing.T) {
 					t.Errorf("the delayed attempt moved %s from revision %q to %q", account, expected, actual)
 				}
 			}
+		}
+	}
+}
+
+// failFirstWrite uses up the first ID of a backfill's write chain, as an attempt does that races with a user's write.
+func (r *keyedRequest) failFirstWrite(account string, since time.Time) {
+	key, err := client.ParseRequestID(r.key)
+	requireSuccess(r.f.t, err)
+	id := record.RequestID(key).Derive("backfill", fmt.Sprint(since.UnixMicro()), r.body).Derive("0", "0")
+	_, err = r.f.client.Write(clustertest.NewContext(r.f.t), client.Write{
+		Account: account, ID: client.RequestID(id),
+		Operations: []client.Operation{{Collection: "c", Key: "absent", IfExists: true}},
+	})
+	requireError(r.f.t, err, client.ErrConditionFailed)
+}
+
+func TestBackfillIsNotRepeatedAfterAFailedConditionAndASwitchover(t *testing.T) {
+	source, standby := startPair(t)
+	ctx, since := clustertest.NewContext(t), time.Now().Truncate(time.Millisecond)
+	requests := map[string]*keyedRequest{}
+	for _, hasUserWrite := range []bool{false, true} {
+		for index, body := range backfillBodies {
+			account := fmt.Sprint("account", hasUserWrite, index)
+			path := "/v1/accounts/" + account + "/backfill?since=" + url.QueryEscape(formatTime(since))
+			source.sendKeyed(http.MethodPost, path, formatPuts("base", 2))
+			if hasUserWrite {
+				_, err := source.client.Put(ctx, account, "c", "user", nil)
+				requireSuccess(t, err)
+			}
+			requests[account] = &keyedRequest{
+				f: source, method: http.MethodPost, path: path, body: body, key: client.NewRequestID().String(),
+			}
+			requests[account].failFirstWrite(account, since)
+			requests[account].expectAttempt("^200")
+			source.sendKeyed(http.MethodPost, path, formatPuts("later", 2))
+		}
+	}
+	standby.switchOverWhenReady()
+	for account, request := range requests {
+		expected, err := standby.client.GetAccountRevision(ctx, account)
+		requireSuccess(t, err)
+		// A standby that has read a shard's tables refuses the IDs of their time.
+		request.f = standby
+		request.expectAttempt("^200|request_expired")
+		if actual, err := standby.client.GetAccountRevision(ctx, account); actual != expected {
+			t.Errorf("the repeat moved %s from revision %q to %q, with error %v", account, expected, actual, err)
 		}
 	}
 }
@@ -160,4 +211,30 @@ func TestDelayedAttemptsOfOperatorRequestsChangeNothing(t *testing.T) {
 	undrainOfUndrained.expectAttempt("^200")
 	undrain.expectAttempt("^200")
 	f.waitForNode(id, func(node status.Node) bool { return node.State == status.NodeDrained })
+}
+
+func TestDelayedDeclarationOfDeathSparesALaterProcess(t *testing.T) {
+	f := startFixture(t, devcluster.Config{NodeCount: 4, ShardCount: 2})
+	id := f.Nodes[3].ID
+	path := "/v1/nodes/" + id + "/declare-dead?timeout=1m&force=true&"
+	f.signalNode(id, syscall.SIGKILL)
+	f.waitForNode(id, isDown)
+	var selection struct {
+		Processes string `json:"processes"`
+	}
+	dryRun := f.expectReply(http.MethodPost, path+"dry_run=true", "", "^200")
+	requireSuccess(t, json.Unmarshal([]byte(dryRun), &selection))
+	f.expectReply(http.MethodPost, path+"processes=", "", "^400.*expected that of a dry run")
+	path += "processes=" + selection.Processes
+	for range 2 {
+		f.expectReply(http.MethodPost, path, "", "^200.*"+selection.Processes)
+	}
+
+	requireSuccess(t, f.Restart(3))
+	f.waitForNode(id, func(node status.Node) bool { return node.State == status.NodeUp })
+	f.signalNode(id, syscall.SIGSTOP)
+	f.waitForNode(id, isDown)
+	f.expectReply(http.MethodPost, path, "", "^400.*dead already")
+	f.signalNode(id, syscall.SIGCONT)
+	f.waitForNode(id, func(node status.Node) bool { return node.State == status.NodeUp })
 }
