@@ -191,13 +191,16 @@ func (d *Dispatcher) explainDelay(call *Call, link *Link) *record.Error {
 	}
 }
 
-// maybeRenewRequestID replaces a generated ID that has grown old, if no attempt can have used it.
-func (d *Dispatcher) maybeRenewRequestID(call *Call) bool {
+// maybeRenewRequestID replaces a generated ID, if no attempt can have used it. It does so if the ID has grown old, or
+// if an owner requires a timestamp that is later by minAdvance, which may be in the future.
+func (d *Dispatcher) maybeRenewRequestID(call *Call, minAdvance time.Duration) bool {
 	if !call.HasGeneratedID || call.isAmbiguous {
 		return false
 	}
 	id, renewed := (*record.RequestID)(call.Frame[RequestHeaderBytes:]), d.config.NewRequestID()
-	if renewed.TimeMs()-id.TimeMs() < requestIDRenewalAge.Milliseconds() {
+	if minAdvance > 0 {
+		renewed = renewed.WithTimeMs(max(renewed.TimeMs(), id.TimeMs()+minAdvance.Milliseconds()))
+	} else if renewed.TimeMs()-id.TimeMs() < requestIDRenewalAge.Milliseconds() {
 		return false
 	}
 	*id = renewed

@@ -65,7 +65,7 @@ func (l *Link) handleRefusal(call *Call, failure *record.Error) {
 	d := l.dispatcher
 	call.isAmbiguous = call.isAmbiguous || call.IsMutation && failure.Code == record.CodeOutcomeUnknown
 	call.lastFailure = failure
-	isRenewed := failure.Code == record.CodeRequestExpired && d.maybeRenewRequestID(call)
+	isRenewed := failure.Code == record.CodeRequestExpired && d.maybeRenewRequestID(call, failure.RetryAfter)
 	switch {
 	case call.Node != nil:
 		d.fail(call, l, nil)

@@ -141,6 +141,28 @@ func TestRequestIDIsRenewedOnlyIfOldAndUnused(t *testing.T) {
 	}
 }
 
+func TestUnusedRequestIDMovesToTheHorizonOfAPromotedStandby(t *testing.T) {
+	for _, firstCode := range []record.Code{record.CodeUnavailable, record.CodeOutcomeUnknown} {
+		m := newModel(t)
+		horizonMs, attemptCount := m.newRequestID().TimeMs()+50_000, 0
+		m.decide = func(uint64) (int, *record.Error) {
+			if attemptCount++; attemptCount == 1 {
+				return 0, record.Errorf(firstCode, "refused")
+			} else if timeMs := m.lastRequestID.TimeMs(); timeMs < horizonMs {
+				return 0, record.NewHorizonError(timeMs, horizonMs)
+			}
+			return 0, nil
+		}
+		result := record.Errorf(record.CodeUnavailable, "the call has not ended")
+		m.submitWrite(hotAccount, false, func(call *Call) { result = call.Failure })
+		m.runSteps(int(time.Second / stepDuration))
+		if firstCode == record.CodeUnavailable && (result != nil || m.lastRequestID.TimeMs() != horizonMs) ||
+			firstCode == record.CodeOutcomeUnknown && (result == nil || result.Code != firstCode || attemptCount != 2) {
+			t.Errorf("after %v, %d attempts gave %v with the ID %x", firstCode, attemptCount, result, m.lastRequestID)
+		}
+	}
+}
+
 func TestAccountRecoversFromRefusalsThatOutlastItsDeadlines(t *testing.T) {
 	const callsPerStep, timeout = 20, 5 * time.Second
 	for _, roundTripStepCount := range []int{3, 15} {

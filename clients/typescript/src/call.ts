@@ -101,13 +101,21 @@ export class Call {
     this.#isAmbiguous = this.isWrite;
   }
 
-  /** Replaces a generated ID that has grown old, if no attempt can have used it. */
-  maybeRenewRequestId(): boolean {
+  /**
+   * Replaces a generated ID, if no attempt can have used it. It does so if the ID has grown old, or if an owner
+   * requires a timestamp that is later by `minAdvanceMs`, which may be in the future.
+   */
+  maybeRenewRequestId(minAdvanceMs = 0): boolean {
+    if (!this.hasGeneratedId || this.#isAmbiguous) {
+      return false;
+    }
     const { body } = this.message;
-    if (!this.hasGeneratedId || this.#isAmbiguous || Date.now() - body.readUIntBE(0, 6) < REQUEST_ID_RENEWAL_AGE_MS) {
+    const [timeMs, nowMs] = [body.readUIntBE(0, 6), Date.now()];
+    if (minAdvanceMs === 0 && nowMs - timeMs < REQUEST_ID_RENEWAL_AGE_MS) {
       return false;
     }
     body.set(encodeRequestId());
+    body.writeUIntBE(Math.max(nowMs, timeMs + minAdvanceMs), 0, 6);
     return true;
   }
 

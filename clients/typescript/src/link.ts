@@ -266,7 +266,7 @@ export class Link implements CallHolder, ConnectionListener {
     if (failure.code === "outcome_unknown") {
       call.markAmbiguous();
     }
-    if (failure.code === "request_expired" && call.maybeRenewRequestId()) {
+    if (failure.code === "request_expired" && call.maybeRenewRequestId(failure.retryAfterMs)) {
       this.#enqueue(call);
     } else if (call.isRouted && (this.#mayFindPrimary(failure) || isTransient(failure))) {
       this.#scheduleRetry(call, failure);

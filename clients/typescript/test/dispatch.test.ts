@@ -132,6 +132,18 @@ test("an old request ID is renewed only while no attempt can have applied", asyn
   assert.equal(ids[1], ids[2]);
 });
 
+test("an unused request ID moves to the horizon of a promoted standby", async (context) => {
+  const { client, owner } = await startFixture(context);
+  const nowMs = Date.now();
+  context.mock.method(Date, "now", () => nowMs);
+  const result = client.put("alice", "c", "k", "v");
+  (await owner.receiveRequest()).refuseBeforeHorizon(50_000);
+  const second = await owner.receiveRequest();
+  assert.equal(second.body.readUIntBE(0, 6), nowMs + 50_000);
+  second.reply(SUCCESS);
+  assert.equal(await result, REVISION);
+});
+
 test("refused calls share a retry budget, and all finish once the node serves", async (context) => {
   const { client, owner } = await startFixture(context);
   const [callCount, retryCount] = [1000, 120];

@@ -100,6 +100,11 @@ export class Request {
     this.reply(new Encoder().addUint8(notPrimaryCause).addUint32(0).getBytes(), Code.permissionDenied | causeFlag);
   }
 
+  refuseBeforeHorizon(advanceMs: number): void {
+    const [causeFlag, horizonCause] = [0x80, 8];
+    this.reply(new Encoder().addUint8(horizonCause).addUint32(advanceMs).getBytes(), Code.requestExpired | causeFlag);
+  }
+
   refuseForRecovery(): void {
     const [causeFlag, shardCause] = [0x80, 3];
     this.reply(new Encoder().addUint8(shardCause).addUint32(0).getBytes(), Code.unavailable | causeFlag);

@@ -66,6 +66,9 @@ const (
 	// under the request ID, or the failure of its condition.
 	CauseIDApplied
 	CauseIDRejected
+	// CauseIDBeforeHorizon says that a promoted standby may have a write with the ID's timestamp without its request.
+	// It accepts an ID whose timestamp is later by RetryAfter.
+	CauseIDBeforeHorizon
 )
 
 // NoOperation is the OperationIndex of an error that concerns no single operation.

@@ -2,6 +2,8 @@ package record
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/codec"
 )
@@ -21,6 +23,19 @@ func (id RequestID) Derive(parts ...string) RequestID {
 	copy(id[timestampBytes:], hash[:])
 	id[6], id[8] = id[6]&0x0f|0x70, id[8]&0x3f|0x80
 	return id
+}
+
+// WithTimeMs returns id with another timestamp.
+func (id RequestID) WithTimeMs(timeMs int64) RequestID {
+	binary.BigEndian.PutUint64(id[:], uint64(timeMs)<<16|uint64(binary.BigEndian.Uint16(id[6:])))
+	return id
+}
+
+// NewHorizonError refuses an ID with the timestamp timeMs, which precedes the horizonMs of a promoted standby's shard.
+func NewHorizonError(timeMs, horizonMs int64) *Error {
+	return NewRefusal(CodeRequestExpired, CauseIDBeforeHorizon, time.Duration(horizonMs-timeMs)*time.Millisecond,
+		"the shard has writes of its source without their request IDs, and accepts only IDs from "+
+			time.UnixMilli(horizonMs).UTC().Format(time.RFC3339Nano)+" on")
 }
 
 // NewReuseError refuses a write whose ID the log has for a different write to the account.

@@ -96,7 +96,7 @@ func (e *Evaluator) findRequest(
 	}
 	switch {
 	case key.TimeMs() < e.sourceHorizonMs:
-		return result, errRequestExpired
+		return result, record.NewHorizonError(key.TimeMs(), e.sourceHorizonMs)
 	case e.mayBeEvicted(key) && (lookup == nil || lookup.evictedCount != requests.EvictedCount()):
 		return result, reader.ErrWouldBlock
 	case e.mayBeEvicted(key):

@@ -302,7 +302,13 @@ func TestSwitchoverIsRefusedWhileNewRequestIDsWouldBe(t *testing.T) {
 func TestPromotedStandbyAcceptsWritesAfterAFastClock(t *testing.T) {
 	standby := startStandbyWithFutureHorizon(t)
 	standby.runCommand("", "promote", "--force").expectSuccess()
-	_, err := standby.client.Put(clustertest.NewContext(t), "a", "c", "k", nil)
+	ctx := clustertest.NewContext(t)
+	_, err := standby.client.Put(ctx, "a", "c", "k", nil)
+	requireSuccess(t, err)
+	standby.expectReply(http.MethodPut, "/v1/accounts/a/records/c/k?timeout=1m", "v", "^200")
+	_, err = standby.client.Write(ctx, client.Write{
+		Account: "a", ID: client.NewRequestID(), Operations: []client.Operation{{Collection: "c", Key: "k"}},
+	})
 	knownbug.ExpectIntermittentFailure(t, "promotion-refuses-new-requests", "request_expired", err)
 }
 
