@@ -166,7 +166,7 @@ func (b *Backfill) writeUnchanged(ctx context.Context, account string, operation
 		end := start + countIndependentChunks(chunks[start:])
 		for index := start; index < end; index++ {
 			writers.Go(func() (err error) {
-				results[index], err = b.writeChunk(ctx, b.request.newChain(index), account, chunks[index])
+				results[index], err = b.writeChunk(ctx, b.request.newChain(account, index), account, chunks[index])
 				return err
 			})
 		}
@@ -241,7 +241,7 @@ func (b *Backfill) writeChunk(
 // deleteAccount deletes the records one by one if someone else has changed any. A deletion of the account would
 // take those too, and with them the evidence of their deletes.
 func (b *Backfill) deleteAccount(ctx context.Context, account string) (BackfillResult, error) {
-	for chain := b.request.newChain(0); ; {
+	for chain := b.request.newChain(account, 0); ; {
 		changes, err := b.readAnyChange(ctx, account)
 		switch {
 		case err != nil:

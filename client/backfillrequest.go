@@ -21,12 +21,12 @@ type backfillRequest struct {
 }
 
 // newChain returns that of a chunk of the operations, or with index 0 of the account deletion.
-func (r *backfillRequest) newChain(index int) *writechain.Chain {
+func (r *backfillRequest) newChain(account string, index int) *writechain.Chain {
 	// Attempts list different records after the fence, which protects later writes by itself.
 	if r == nil || !r.fence.IsZero() {
 		return new(writechain.Chain)
 	}
-	return writechain.New(r.id, strconv.Itoa(index))
+	return writechain.New(r.id, account, strconv.Itoa(index))
 }
 
 // send passes write to sendWrite with the next ID of chain.

@@ -18,20 +18,22 @@ var ErrApplied = errors.New("another attempt of the request was applied")
 // Chain is one attempt's position in the sequence. The zero Chain is that of a request without an ID.
 type Chain struct {
 	requestID record.RequestID
+	account   string
 	step      string
 	index     int
 }
 
-// New returns the chain of the write that step names within a request. requestID may be zero.
-func New(requestID record.RequestID, step string) *Chain {
-	return &Chain{requestID: requestID, step: step}
+// New returns the chain of the write to account that step names within a request. requestID may be zero. The IDs depend
+// on account, because owners do not tell apart the requests of accounts with equal hashes.
+func New(requestID record.RequestID, account, step string) *Chain {
+	return &Chain{requestID: requestID, account: account, step: step}
 }
 
 // Send calls write with the next unused ID, or with the zero ID if the request has none. After CodeConditionFailed the
 // caller may read again, and Send another write.
 func (c *Chain) Send(write func(record.RequestID) error) error {
 	for ; ; c.index++ {
-		err := write(c.requestID.Derive(c.step, strconv.Itoa(c.index)))
+		err := write(c.requestID.Derive(c.account, c.step, strconv.Itoa(c.index)))
 		if err == nil {
 			return nil
 		}

@@ -12,7 +12,7 @@ import (
 func TestInterleavedAttemptsApplyOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		requestID := record.RequestID{5: 1, 6: 0x70, 8: 0x80}
-		chains := []*Chain{New(requestID, "a"), New(requestID, "a"), New(requestID, "a")}
+		chains := []*Chain{New(requestID, "a", "s"), New(requestID, "a", "s"), New(requestID, "a", "s")}
 		isRejected, appliedCount := map[record.RequestID]bool{}, 0
 		for range rapid.IntRange(1, 20).Draw(t, "stepCount") {
 			err := rapid.SampledFrom(chains).Draw(t, "attempt").Send(func(id record.RequestID) error {

@@ -22,7 +22,7 @@ func (g *Group) FenceCreation(ctx context.Context, options client.ChangeOptions)
 	if g.RequestID == (record.RequestID{}) {
 		return nil
 	}
-	chain := writechain.New(g.RequestID, creationStep)
+	chain := writechain.New(g.RequestID, g.account, creationStep)
 	isBusy, err := g.readBusyFlags(ctx)
 	if err == nil && len(isBusy) == 0 {
 		err = g.create(ctx, chain, options)

@@ -210,7 +210,7 @@ func (g *Group) Describe(getContext func() context.Context, visit func(client.Gr
 
 // Delete removes the group, if it exists. It deletes records, since an account's deletion would start an erasure.
 func (g *Group) Delete(ctx context.Context) error {
-	for chain := writechain.New(g.RequestID, "delete"); ; {
+	for chain := writechain.New(g.RequestID, g.account, "delete"); ; {
 		first, err := g.readPartition(ctx, 0)
 		if errors.Is(err, client.ErrNotFound) {
 			return explainEarlierRelease(ignoreApplied(g.endChain(ctx, chain)))

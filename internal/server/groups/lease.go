@@ -154,7 +154,7 @@ func (g *Group) Commit(ctx context.Context, lease string) error {
 	if err != nil {
 		return err
 	}
-	for chain := writechain.New(g.RequestID, "commit "+lease); ; {
+	for chain := writechain.New(g.RequestID, g.account, "commit "+lease); ; {
 		p, err := g.readPartition(ctx, index)
 		switch {
 		case err != nil && !errors.Is(err, client.ErrNotFound):

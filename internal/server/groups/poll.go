@@ -45,7 +45,7 @@ func (g *Group) FindOffer(
 	ctx context.Context, options client.ChangeOptions, waitEnd time.Time, readPage Reader,
 ) (Offer, error) {
 	s := &search{Group: g, options: options, readPage: readPage}
-	for chain, hasExisted := writechain.New(g.RequestID, creationStep), false; ; hasExisted = true {
+	for chain, hasExisted := writechain.New(g.RequestID, g.account, creationStep), false; ; hasExisted = true {
 		isBusy, err := g.readBusyFlags(ctx)
 		if err == nil && len(isBusy) == 0 {
 			// A request with an ID creates the group at most once, and the ID may not outlast a wait.

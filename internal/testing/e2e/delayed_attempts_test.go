@@ -16,6 +16,7 @@ import (
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // keyedRequest is a request whose attempts share an Idempotency-Key. A node cannot tell a first attempt that was
@@ -106,7 +107,8 @@ func TestDelayedAttemptsOfBackfillChangeNothing(t *testing.T) {
 func (r *keyedRequest) failFirstWrite(account string, since time.Time) {
 	key, err := client.ParseRequestID(r.key)
 	requireSuccess(r.f.t, err)
-	id := record.RequestID(key).Derive("backfill", fmt.Sprint(since.UnixMicro()), r.body).Derive("0", "0")
+	id := record.RequestID(key).Derive("backfill", fmt.Sprint(since.UnixMicro()), r.body).
+		Derive(account, "0", "0")
 	_, err = r.f.client.Write(clustertest.NewContext(r.f.t), client.Write{
 		Account: account, ID: client.RequestID(id),
 		Operations: []client.Operation{{Collection: "c", Key: "absent", IfExists: true}},
@@ -155,6 +157,35 @@ func TestDifferentBackfillUnderUsedKeyIsApplied(t *testing.T) {
 	request.body = strings.Replace(request.body, "first", "second", 1)
 	request.expectAttempt("^200")
 	f.expectValues("alice", map[string]string{"k": "second"})
+}
+
+// collidingAccounts have the same record.HashAccount.
+var collidingAccounts = [2]string{"colliding-name-a", "b0031320T23sKfbb"}
+
+func TestAccountsWithEqualHashesCanUseOneRequestID(t *testing.T) {
+	if record.HashAccount([]byte(collidingAccounts[0])) != record.HashAccount([]byte(collidingAccounts[1])) {
+		t.Fatalf("the hashes of %q differ", collidingAccounts)
+	}
+	f := startFixture(t, devcluster.Config{NodeCount: 3, ShardCount: 2})
+	since := url.QueryEscape(formatTime(time.Now()))
+	backfill := keyedRequest{
+		f: f, method: http.MethodPost, body: formatPuts("v", 1), key: client.NewRequestID().String(),
+	}
+	for _, account := range collidingAccounts {
+		backfill.path = "/v1/accounts/" + account + "/backfill?since=" + since
+		backfill.expectAttempt("^200")
+		f.expectValues(account, map[string]string{"0": "v"})
+	}
+
+	write := client.Write{
+		Account: collidingAccounts[0], ID: client.NewRequestID(),
+		Operations: []client.Operation{{Collection: "c", Key: "k"}},
+	}
+	_, err := f.client.Write(clustertest.NewContext(t), write)
+	requireSuccess(t, err)
+	write.Account = collidingAccounts[1]
+	_, err = f.client.Write(clustertest.NewContext(t), write)
+	knownbug.ExpectFailure(t, "request-id-matches-other-account", "already used for a different write", err)
 }
 
 func TestDelayedAttemptsOfGroupRequestsChangeNothing(t *testing.T) {
