@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
+	"github.com/wuhollow/qshard/internal/storage/changelog"
 	"github.com/wuhollow/qshard/internal/storage/evaluation"
 )
 
@@ -239,6 +240,37 @@ func TestTablesOfClusterVersion5HaveNoExpiryMark(t *testing.T) {
 	const expected = "posts/removed@fifth posts/replaced@expiry"
 	if actual := a.describeQuery(record.Query{Kind: record.QueryDifference, AtUs: 1}); actual != expected {
 		t.Errorf("the difference is %q, expected %q", actual, expected)
+	}
+}
+
+// A standby that is behind gets these entries.
+func TestEntriesFromTablesKeepExpiryMark(t *testing.T) {
+	a := newExpiredAccount(t, 1, (*expiryLog).checkpoint)
+	a.finishSweep()
+	// This turns the marked tombstone into a version.
+	a.write("alice", newPut("old", nil))
+	a.checkpoint()
+	a.takeOverExpiry()
+	query, expiryCount := changelog.Query{MaxCount: 100, MaxBytes: 1 << 20, IsForStandby: true}, 0
+	for end := a.checkpoints[len(a.checkpoints)-1].Position.Index; query.AfterIndex < end; {
+		var page changelog.Page
+		a.waitUntil("the interval is loaded", func() bool {
+			page, _ = a.shard.ReadChanges(query)
+			return !page.IsLoading
+		})
+		for _, entry := range page.Entries {
+			logged := a.log[entry.Position().Index-1]
+			expected := logged.IsExpiry(logged.Write().ID)
+			if entry.IsExpiry(entry.Write().ID) != expected {
+				t.Errorf("IsExpiry is %t for the entry at %v, expected %t", !expected, entry.Position(), expected)
+			} else if expected {
+				expiryCount++
+			}
+		}
+		query.AfterIndex = page.EndIndex
+	}
+	if expiryCount == 0 {
+		t.Error("the entries have no expiry")
 	}
 }
 

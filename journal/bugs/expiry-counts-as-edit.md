@@ -15,10 +15,13 @@ The log needs none either: an expiry's request ID already encodes its position. 
 | Compare the delete's commit time with `expires_at` | It takes a client's delete of a due record for an expiry, and overwrites it |
 | Add a marker key to each expiry, like a backfill | It doubles the tombstones of sessions, and needs a second lookup for each key |
 
-**Cost.** A format change. A checkpoint before `finalize-upgrade` drops the marks, and so does a standby that reads its source's deletes from tables. Such a delete counts as an edit, as before,
+**Cost.** A format change. A checkpoint before `finalize-upgrade` drops the marks. Such a delete counts as an edit, as before,
 which keeps the record absent and reports it.
 
 **After a switchover** an independent model tester found the mark missing on every delete, so an import skipped 20 of 20 lines. The ID encodes the source's position, and the standby compared
 it with its own. It now uses the source's index, which each of its entries has (`TestStandbyRecognizesExpiryOfItsSource`).
+
+**After a standby's catch-up** another tester found the same 20 lines skipped. A standby that is behind a checkpoint gets entries that its source rebuilds from tables, and those had no request ID.
+A rebuilt expiry now gets an ID with its position and the time 0, so it raises no horizon and matches no request (`TestEntriesFromTablesKeepExpiryMark`).
 
 **Test.** `TestResultDoesNotDependOnWhenExpiryIsLogged`, `TestTablesOfClusterVersion5HaveNoExpiryMark`, and the simulator's model of past reads.

@@ -101,6 +101,7 @@ func FindIndexAtTime(source *reader.Source, interval *manifest.Interval, timeUs 
 type partialWrite struct {
 	header     record.WriteHeader
 	operations []byte
+	isExpiry   bool
 }
 
 // writeCollector sorts the rows of an interval by log index.
@@ -142,6 +143,7 @@ func (c *writeCollector) addRow(next *row.Row) error {
 		c.sizeBytes += int64(record.EntryHeaderBytes + record.EntryTimeBytes + len(record.RequestID{}) + len(c.account))
 	}
 	c.sizeBytes += int64(len(next.Collection) + len(next.Name) + len(next.Value))
+	write.isExpiry = write.isExpiry || next.IsExpiry
 	if next.IsAccount() {
 		write.header.DeleteAccount = true
 	} else if c.sizeBytes <= c.maxBytes {
@@ -157,6 +159,8 @@ func (c *writeCollector) addRow(next *row.Row) error {
 // ReadWrites returns the writes and account deletions of interval, in log order. They have no request
 // ID and no conditions, and the order of a write's operations, which has no effect, is not kept. Beyond
 // maxDecodedBytes it returns a *TooLargeError.
+//
+// An expiry gets an ID without a time, which no request can have. A standby tells it by that from a client's delete.
 func ReadWrites(
 	source *reader.Source, interval *manifest.Interval, maxDecodedBytes int64,
 ) (entries []record.Entry, err error) {
@@ -172,6 +176,9 @@ func ReadWrites(
 	for offset, write := range c.writes {
 		if write != nil {
 			position := record.Position{Epoch: c.timeline.epochs[offset], Index: c.timeline.firstIndex + uint64(offset)}
+			if write.isExpiry {
+				write.header.ID = record.NewExpiryRequestID(0, 0, position)
+			}
 			encoded = append(record.AppendWriteHeader(encoded[:0], &write.header), write.operations...)
 			c.writes[offset] = nil
 			entries = append(entries, record.NewWriteEntry(nil, position, c.timeline.timesUs[offset], encoded))
