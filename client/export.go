@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync/atomic"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/change"
@@ -27,6 +28,9 @@ type Snapshot struct {
 	revision  record.Revision
 	// start is the shard's position before the first page of a past time.
 	start change.Position
+	// firstID is the first page's snapshot. usesHistory is set once that is lost and the account has changed.
+	firstID     uint64
+	usesHistory atomic.Bool
 	// query continues after the last record that was yielded.
 	query record.Query
 	// page has the rows that have arrived and were not yet yielded.
@@ -90,7 +94,7 @@ func (c *Client) openSnapshot(ctx context.Context, account string, at time.Time)
 	if err != nil {
 		return nil, err
 	}
-	s.revision = page.Timelines.GetRevision(page.Revision)
+	s.revision, s.firstID = page.Timelines.GetRevision(page.Revision), page.Snapshot
 	if s.query.AtUs == 0 || !page.Revision.IsZero() {
 		s.Revision = Revision(s.revision.String())
 	}
@@ -106,9 +110,9 @@ func (s *Snapshot) setPage(page record.Page) {
 }
 
 // Records iterates over the records that earlier iterations have not reached, ordered by collection
-// and key. It reads one page ahead, and keeps both pages when the caller stops it. If the owner loses
-// the snapshot and the account has changed since, if the shard reports a loss during the export of a
-// past time, or after a switchover, the iteration ends with ErrUnavailable, and the records so far are incomplete.
+// and key. It reads one page ahead, and keeps both pages when the caller stops it. If the owner loses the snapshot of
+// an account that has changed since and the history lacks its revision, if the shard reports a loss during the export
+// of a past time, or after a switchover, the iteration ends with ErrUnavailable, and the records so far are incomplete.
 func (s *Snapshot) Records(ctx context.Context) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for {
@@ -207,16 +211,30 @@ func (s *Snapshot) yieldRows(yield func(Record, error) bool) (isContinued bool) 
 	return isContinued
 }
 
-// readPage reads a later page. A revision determines an account's content, so a new snapshot with
-// the same revision can replace one that a change of owner has discarded.
-func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (record.Page, error) {
-	page, err := s.client.query(ctx, query)
-	if errors.Is(err, ErrRequestExpired) {
-		query.Snapshot = 0
-		page, err = s.client.query(ctx, query)
+// readPage reads a later page. A revision determines an account's content, so a new snapshot with the same revision can
+// replace one that a change of owner has discarded. After a write or an expiry, the history replaces it.
+func (s *Snapshot) readPage(ctx context.Context, query *record.Query) (page record.Page, err error) {
+	hasOtherRevision := func() bool {
+		return err == nil && query.AtUs == 0 && page.Timelines.GetRevision(page.Revision) != s.revision
 	}
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRequestExpired) ||
-		err == nil && query.AtUs == 0 && page.Timelines.GetRevision(page.Revision) != s.revision {
+	if !s.usesHistory.Load() {
+		if page, err = s.client.query(ctx, query); errors.Is(err, ErrRequestExpired) {
+			query.Snapshot = 0
+			page, err = s.client.query(ctx, query)
+		}
+		if hasOtherRevision() && record.GetSnapshotTimeMs(s.firstID) != 0 {
+			s.releaseSnapshot(page.Snapshot)
+			s.usesHistory.Store(true)
+		}
+	}
+	isLost := false
+	if s.usesHistory.Load() {
+		past := *query
+		past.SetExportRevision(s.revision.Position, s.firstID)
+		page, err = s.client.query(ctx, &past)
+		isLost = errors.Is(err, ErrCursorExpired)
+	}
+	if isLost || errors.Is(err, ErrNotFound) || errors.Is(err, ErrRequestExpired) || hasOtherRevision() {
 		return record.Page{}, record.Errorf(record.CodeUnavailable,
 			"the owner no longer holds the snapshot at revision %s, so the export must start again", s.revision)
 	}
@@ -240,14 +258,20 @@ func (s *Snapshot) checkLossEpoch(ctx context.Context, account []byte) error {
 func (s *Snapshot) Close() {
 	s.DropPages()
 	// The owner holds nothing for a past time.
-	if s.query.Snapshot == 0 || s.query.AtUs != 0 {
+	if s.query.AtUs == 0 {
+		s.releaseSnapshot(s.query.Snapshot)
+		s.query.Snapshot = 0
+	}
+}
+
+func (s *Snapshot) releaseSnapshot(id uint64) {
+	if id == 0 {
 		return
 	}
 	now := time.Now()
-	release := record.Query{Kind: record.QueryRelease, Account: s.query.Account, Snapshot: s.query.Snapshot}
+	release := record.Query{Kind: record.QueryRelease, Account: s.query.Account, Snapshot: id}
 	if k, err := newQueryCall(&release, now.Add(releaseTimeout)); err == nil {
 		k.ClusterID, k.onPage = s.clusterID, func(Page, error) {}
 		s.client.start(k, now, now.Add(releaseTimeout))
 	}
-	s.query.Snapshot = 0
 }

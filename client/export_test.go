@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -113,5 +114,77 @@ func TestSnapshotOutlastsWriteAfterItsLastPageIsDropped(t *testing.T) {
 		if keys != "1122" {
 			t.Errorf("the export of %s has the keys %q, expected 1 and 2 twice", account, keys)
 		}
+	}
+}
+
+func TestExportOfChangedAccountContinuesFromHistory(t *testing.T) {
+	replyWith := func(page record.Page) func(*wiretest.Request) {
+		return func(request *wiretest.Request) { request.ReplyWithPage(page) }
+	}
+	first, changed, past := newExportPage(true, "1"), newExportPage(false, "x"), newExportPage(true, "2")
+	first.Snapshot, changed.Snapshot, past.Snapshot = record.NewSnapshotID(1, 1, 1_800_000_000_000), 0, 0
+	changed.Revision.Index++
+	for name, test := range map[string]struct {
+		lastReply    func(*wiretest.Request)
+		expectedKeys string
+		expected     []error
+	}{
+		"kept":             {replyWith(newExportPage(false, "3")), "123", nil},
+		"beyond retention": {refuseWith(record.CodeCursorExpired), "12", []error{client.ErrUnavailable}},
+		"previous release": {replyWith(record.Page{}), "12", []error{client.ErrUnavailable}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScripted(t, client.Options{}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+				keys, owner := "", cluster.Nodes[0]
+				pending := startStepwiseExport(t, c, time.Time{}, &keys)
+				owner.Receive().ReplyWithPage(first)
+				refuseWith(record.CodeRequestExpired)(owner.Receive())
+				owner.Receive().ReplyWithPage(changed)
+				for index, reply := range []func(*wiretest.Request){replyWith(past), test.lastReply} {
+					request := owner.Receive()
+					if query := request.Query(); !query.IsExportAtRevision() || query.Snapshot != first.Snapshot ||
+						query.CursorRevision != first.Revision || string(query.Key) != "12"[index:][:1] {
+						t.Fatalf("query %d is %+v, expected one at the first page's revision", index, query)
+					}
+					reply(request)
+				}
+				if pending.expect(test.expected...); keys != test.expectedKeys {
+					t.Errorf("the exported keys are %q, expected %q", keys, test.expectedKeys)
+				}
+			})
+		})
+	}
+}
+
+func TestExportOutlastsWriteAndEvictionOfItsSnapshot(t *testing.T) {
+	const recordCount, maxSnapshotCount = 2500, 256
+	cluster := clustertest.Start(t, devcluster.Config{NodeCount: 3, ShardCount: 1})
+	c, ctx := newClient(t, client.Options{Endpoints: cluster.GetEndpoints()}), clustertest.NewContext(t)
+	putRecords := func(value string) {
+		write := client.Write{Account: "alice"}
+		for index := range recordCount {
+			write.Operations = append(write.Operations,
+				client.Operation{Collection: "posts", Key: strconv.Itoa(index), Value: []byte(value)})
+		}
+		_, err := c.Write(ctx, write)
+		expectError(t, err)
+	}
+	putRecords("old")
+	snapshot, err := c.OpenSnapshot(ctx, "alice", time.Time{})
+	expectError(t, err)
+	putRecords("new")
+	for range maxSnapshotCount {
+		_, err = c.OpenSnapshot(ctx, "alice", time.Time{})
+		expectError(t, err)
+	}
+	oldCount := 0
+	for stored, err := range snapshot.Records(ctx) {
+		if expectError(t, err); string(stored.Value) != "old" {
+			t.Fatalf("the record %s has the value %q, expected the snapshot's", stored.Key, stored.Value)
+		}
+		oldCount++
+	}
+	if oldCount != recordCount {
+		t.Errorf("the export has %d records, expected %d", oldCount, recordCount)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // The deletes of all records take longer than the timeout, or the shard admits only a few thousand for each page.
@@ -149,22 +148,63 @@ func (l *expiryLog) listKeysAtomically(
 	return keysByList, cursorRowCount
 }
 
+// A third of the records have expired when the export begins, and another third expires after its first page.
 func TestExportOutlastsExpiryAndTakeover(t *testing.T) {
-	l := newExpiryLog(t)
-	l.putExpiring("alice", 2, time.Minute, func(index int) bool { return index == 1 })
-	query := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: 1}
-	first, failure := l.read(query)
-	expectCode(t, failure, record.CodeOK)
-	l.takeOverExpiry()
-	l.advance(time.Minute)
-	query.Collection, query.Key = first.Rows[0].Collection, first.Rows[0].Key
-	second, failure := l.read(query)
-	expectCode(t, failure, record.CodeOK)
-	var err error
-	if second.Revision != first.Revision {
-		err = fmt.Errorf("the export must start again, at revision %v", second.Revision)
+	lifetimes := []time.Duration{time.Minute, 2 * time.Minute, 24 * time.Hour}
+	for _, recordCount := range []int{30, 9000} {
+		for _, isCheckpointed := range []bool{false, true} {
+			l := &expiryLog{fixture: newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})}
+			l.isSweepBlocked = true
+			l.shard.SetExpiryLog(l)
+			var puts []record.Operation
+			var expected, actual []string
+			for index := range recordCount {
+				key := fmt.Sprintf("%05d", index)
+				puts = append(puts, l.newExpiringPut(key, lifetimes[index%3]))
+				if index%3 != 0 {
+					expected = append(expected, key)
+				}
+			}
+			l.write("alice", puts...)
+			l.advance(time.Minute)
+			query := record.Query{Kind: record.QueryExport, Account: []byte("alice"), Limit: recordCount / 10}
+			first, failure := l.read(query)
+			expectCode(t, failure, record.CodeOK)
+			l.advance(time.Minute)
+			_, failure = l.read(record.Query{Kind: record.QueryAccount, Account: query.Account})
+			expectCode(t, failure, record.CodeOK)
+			if l.write("alice", newPut("00020", nil), newPut("later", nil)); isCheckpointed {
+				l.checkpoint()
+			}
+			l.takeOverExpiry()
+			for page := first; ; {
+				if page.Revision != first.Revision {
+					t.Fatalf("a page has the revision %v, expected %v", page.Revision, first.Revision)
+				}
+				for _, row := range page.Rows {
+					if row.IsCursor() || row.Revision.IsAfter(first.Revision) {
+						t.Fatalf("the row %s has the revision %v, expected a record's", row.Key, row.Revision)
+					}
+					actual, query.Collection, query.Key = append(actual, string(row.Key)), row.Collection, row.Key
+				}
+				if !page.HasMore {
+					break
+				}
+				query.SetExportRevision(first.Revision, first.Snapshot)
+				page, failure = l.readPastPage(new(query))
+				expectCode(t, failure, record.CodeOK)
+			}
+			if !slices.Equal(actual, expected) {
+				t.Errorf("the export has %d keys, expected the %d unexpired ones", len(actual), len(expected))
+			}
+			// No page may omit a record before its delete is logged.
+			l.refusal = record.Errorf(record.CodeUnavailable, "the shard refuses writes")
+			for index := 0; index < recordCount; index += 3 * (recordCount/100 + 1) {
+				_, failure = l.read(newGet("alice", fmt.Sprintf("%05d", index)))
+				expectCode(t, failure, record.CodeNotFound)
+			}
+		}
 	}
-	knownbug.ExpectFailure(t, "expiry-ends-export-without-snapshot", "must start again", err)
 }
 
 // A backfill skips from a full page to its next key, so it needs no delete beyond that page.

@@ -21,7 +21,7 @@ cut each attempt to 10 s whatever its caller allowed. A page of collections took
 - The reads of an atomic query run in 32 tasks, and both clients allow it up to a minute. They need one instant, so a repeat still begins anew.
 - A page of collections ends early after 2 s, for clients that accept early ends.
 
-The case's write applies after 48 s.
+The case's write applies after 48 s. A repeat also [continues the search for expired records](expiring-account-delays-waits.md) behind a condition on the account's revision.
 
 ## Tests
 

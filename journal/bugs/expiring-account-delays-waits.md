@@ -36,7 +36,8 @@ These ran on five processors, beside other work:
 | Build | Late waits | Atomic reads that succeeded | Failed, as a share of those | The same for reads of a revision | The same for lists |
 |---|---|---|---|---|---|
 | `a36d649d` | 5 | 157,000 | 13.3% | 8.2% | 3.4% |
-| The fix, two runs | 0 | 228,000 and 214,000 | 5.0% and 4.3% | 2.6% and 2.1% | 3.5% and 2.7% |
+| The fix, three runs | 0 | 198,000 to 228,000 | 4.3 to 7.3% | 2.1 to 2.6% | 2.7 to 4.8% |
+| The fix, without expiry | 0 | 224,000 | 5.4% | 1.6% | 3.6% |
 
 **Cost.** A write to a shard with an index costs one lookup in a map, and an operation of an indexed account a further one and an update of a heap. The indexes have 4 MiB, like the remembered keys.
 The first read of a cold account with an expired record takes up to three tasks instead of two.

@@ -47,6 +47,8 @@ export interface Query {
   keysOnly?: boolean;
   ifNotRevision?: Revision;
   atUs?: number;
+  /** With an `atUs` of 1, the revision at which an export continues from the history. */
+  cursorRevision?: Revision;
   /** Lets a page of records, collections or an export end early while many records expire. */
   acceptsCursorRow?: boolean;
   /** The encoded reads of an atomic query, instead of the key. */
@@ -87,7 +89,7 @@ export function encodeQuery(query: Query, remainingMs = Infinity): Buffer {
       .addBoolean(query.keysOnly);
     output.addRevision(query.ifNotRevision ?? ZERO_REVISION).addVarint(query.atUs ?? 0);
     if (query.atUs) {
-      output.addRevision(ZERO_REVISION);
+      output.addRevision(query.cursorRevision ?? ZERO_REVISION);
     }
     output.addVarint(timeoutMs);
   }

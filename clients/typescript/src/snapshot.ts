@@ -10,6 +10,8 @@ import { ZERO_REVISION } from "./revision.js";
 import type { ExportOptions, Snapshot, StoredRecord } from "./types.js";
 
 const RELEASE_TIMEOUT_MS = 1000;
+/** In the ID of a snapshot, says that its export can continue from the history. */
+const SNAPSHOT_HAS_TIME = 1n << 31n;
 
 export async function openSnapshot(dispatcher: Dispatcher, account: string, options: ExportOptions): Promise<Snapshot> {
   const atUs = options.at === undefined ? 0 : convertTime("at", options.at);
@@ -21,15 +23,37 @@ export async function openSnapshot(dispatcher: Dispatcher, account: string, opti
     start: atUs ? await openLosses(dispatcher, account, limits) : undefined,
     page: await readPage(dispatcher, query, limits),
   }));
-  const { revision } = page;
+  const { revision, snapshot: firstId } = page;
+  let usesHistory = false;
+
+  function releaseSnapshot(): void {
+    if (page.snapshot && !atUs) {
+      const release = { kind: QueryKind.release, account, snapshot: page.snapshot };
+      // A snapshot that is not released expires on its owner.
+      const limits = { ...dispatcher.createLimits({ timeoutMs: RELEASE_TIMEOUT_MS }), clusterId };
+      readPage(dispatcher, release, limits).catch(() => {});
+    }
+  }
+
+  /** The history replaces a lost snapshot of an account that has changed since. */
+  async function readNextPage({ collection, key }: StoredRecord, limits: Limits): Promise<void> {
+    if (!usesHistory) {
+      page = await readLaterPage(dispatcher, { ...query, collection, key, snapshot: page.snapshot }, limits);
+      usesHistory = !atUs && page.revision !== revision && (firstId & SNAPSHOT_HAS_TIME) !== 0n;
+    }
+    if (usesHistory) {
+      releaseSnapshot();
+      const past = { ...query, collection, key, atUs: 1, cursorRevision: revision, snapshot: firstId };
+      page = await readLaterPage(dispatcher, past, limits);
+    }
+  }
 
   async function* iterateRecords(): AsyncGenerator<StoredRecord> {
     try {
       yield* page.rows;
       while (page.continuation) {
         const limits = { ...dispatcher.createLimits(options), clusterId };
-        const { collection, key } = page.continuation;
-        page = await readLaterPage(dispatcher, { ...query, collection, key, snapshot: page.snapshot }, limits);
+        await readNextPage(page.continuation, limits);
         const isTorn = start
           ? !page.continuation && (await hasLossSince(dispatcher, start, limits))
           : page.revision !== revision;
@@ -39,12 +63,7 @@ export async function openSnapshot(dispatcher: Dispatcher, account: string, opti
         yield* page.rows;
       }
     } finally {
-      if (page.snapshot && !atUs) {
-        const release = { kind: QueryKind.release, account, snapshot: page.snapshot };
-        // A snapshot that is not released expires on its owner.
-        const limits = { ...dispatcher.createLimits({ timeoutMs: RELEASE_TIMEOUT_MS }), clusterId };
-        readPage(dispatcher, release, limits).catch(() => {});
-      }
+      releaseSnapshot();
     }
   }
   return Object.assign(iterateRecords(), { revision: revision === ZERO_REVISION ? undefined : revision });
@@ -55,10 +74,11 @@ async function readLaterPage(dispatcher: Dispatcher, query: Query, limits: Limit
   try {
     return await readPage(dispatcher, query, limits);
   } catch (error) {
-    if (hasCode(error, "request_expired") && query.snapshot) {
+    if (hasCode(error, "request_expired") && query.snapshot && !query.cursorRevision) {
       return readLaterPage(dispatcher, { ...query, snapshot: 0n }, limits);
     }
-    throw hasCode(error, "not_found", "request_expired") || dispatcher.hasLeftCluster(limits)
+    const lacksRevision = query.cursorRevision && hasCode(error, "cursor_expired");
+    throw lacksRevision || hasCode(error, "not_found", "request_expired") || dispatcher.hasLeftCluster(limits)
       ? createLostError()
       : error;
   }

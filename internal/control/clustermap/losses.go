@@ -42,6 +42,18 @@ func (m *Map) FindLossReport(shard record.ShardID, epoch record.Epoch) *LossRepo
 	return nil
 }
 
+// MayHaveLost reports whether the shard's log may lack an entry that has committed at position.
+func (m *Map) MayHaveLost(shard record.ShardID, position record.Position) bool {
+	later := LossReport{Shard: shard, Epoch: position.Epoch + 1}
+	index, _ := slices.BinarySearchFunc(m.LossReports, later, CompareLossReports)
+	for ; index < len(m.LossReports) && m.LossReports[index].Shard == shard; index++ {
+		if report := &m.LossReports[index]; report.FollowsDropped || report.LastPosition.Index < position.Index {
+			return true
+		}
+	}
+	return m.IsDiscarded(position.Epoch)
+}
+
 // TrimLossReports drops the oldest reports beyond maxCount. It keeps the last one of each shard, which a
 // recovery may be waiting for, and whose FollowsDropped is the only evidence of the others.
 func (m *Map) TrimLossReports(maxCount int) {

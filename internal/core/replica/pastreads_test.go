@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 )
@@ -112,4 +113,36 @@ func TestPastReadAppendsNoEntryWhileWritesAreRefused(t *testing.T) {
 	f.host.writeRefusal = nil
 	f.sendPastRead(record.QueryExport, testTimeMs+500)
 	f.expectLogEnd(at(1, 2))
+}
+
+func TestExportContinuesOnlyAtRevisionOfThisLog(t *testing.T) {
+	for name, test := range map[string]struct {
+		revision record.Position
+		loss     clustermap.LossReport
+		expected record.Code
+	}{
+		"kept":                {revision: at(1, 1), loss: clustermap.LossReport{Epoch: 2, LastPosition: at(1, 1)}},
+		"lost":                {at(1, 1), clustermap.LossReport{Epoch: 2}, record.CodeCursorExpired},
+		"beyond the log":      {revision: at(1, 9), expected: record.CodeCursorExpired},
+		"from a later epoch":  {revision: at(5, 1), expected: record.CodeCursorExpired},
+		"after a loss report": {revision: at(1, 1), loss: clustermap.LossReport{Epoch: 1}},
+		"before a dropped report": {
+			at(1, 1), clustermap.LossReport{Epoch: 3, LastPosition: at(2, 5), FollowsDropped: true},
+			record.CodeCursorExpired,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTimedFixture(t)
+			f.commitPut(2)
+			f.changeMap(func(m *clustermap.Map) { m.LossReports = []clustermap.LossReport{test.loss} })
+			query := record.Query{Kind: record.QueryExport, Account: []byte("a"), Limit: 10}
+			query.SetExportRevision(test.revision, record.NewSnapshotID(1, 1, testTimeMs))
+			f.host.HandleRequest(Call{Client: &f.client}, record.AppendQuery(nil, &query))
+			if f.runTasksAfter(0); test.expected == record.CodeOK {
+				f.confirm(2)
+				f.confirm(3)
+			}
+			f.expectReplies(test.expected)
+		})
+	}
 }

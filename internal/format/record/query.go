@@ -126,6 +126,7 @@ type Query struct {
 	AtUs int64
 	// CursorRevision, in a later page of a QueryDifference, is the cursor's Row.Revision. The query gives
 	// CodeNotFound if the account was deleted after it. It is encoded only with AtUs.
+	// SetExportRevision uses it too.
 	CursorRevision Position
 	// Timeout is how long the caller waits for the reply. 0 selects the owner's default.
 	Timeout time.Duration

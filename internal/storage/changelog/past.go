@@ -28,7 +28,9 @@ type pastRead struct {
 // It holds nothing between pages, so another owner can continue an export.
 func (s *Shard) ReadPast(query *record.Query, caller reads.Caller, done func(page []byte, failure *record.Error)) {
 	r := &pastRead{shard: s, query: query.Clone()}
-	if query.Kind != record.QueryExport {
+	if query.IsExportAtRevision() {
+		r.query.NowMs, r.query.Snapshot = record.GetSnapshotTimeMs(query.Snapshot), 0
+	} else if query.Kind != record.QueryExport {
 		r.query.NowMs = s.reads.GetExpiryClock().DueMs
 	}
 	r.task = reads.Task{Caller: caller, NeedsOwnManifest: true, Prepare: r.prepare}
@@ -47,6 +49,8 @@ func (r *pastRead) prepare() (reads.TableRead, *record.Error) {
 	switch number := retained.FindTime(query.AtUs); {
 	case s.IsStartUnstored(state.Manifest):
 		return nil, errStartUnstored
+	case query.IsExportAtRevision():
+		index = query.CursorRevision.Index
 	case query.SelectsEdits:
 		index = state.Applied.Index
 	case query.AtUs < retained.StartTimeUs:

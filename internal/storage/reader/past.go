@@ -199,6 +199,8 @@ func (v *View) AppendPastPage(
 	}
 	if query.Kind == record.QueryDifference {
 		w.scan.expiredThroughMs = max(w.scan.expiredThroughMs, expiredThroughMs)
+	} else if query.IsExportAtRevision() {
+		w.scan.expiredThroughMs, w.Snapshot = query.NowMs, 0
 	}
 	layers, err := w.listLayers()
 	switch {
@@ -335,16 +337,24 @@ func (w *pastWriter) readNextKey() (*keyHistory, error) {
 func (w *pastWriter) writePastRecords(layers []layer) error {
 	err := w.openScanAfterCursor(layers)
 	if err == nil {
-		err = w.writeKeys(nil, func(h *keyHistory) bool { return h.past.exists })
+		err = w.writeKeys(nil, func(h *keyHistory) bool { return h.past.exists || w.needsDelete(h) })
 	}
 	switch isWhole := !w.hasMore && len(w.Query.Collection) == 0; {
 	case err != nil:
 	case isWhole && w.rowCount == 0:
 		return errNoPastRecords
+	case w.Query.IsExportAtRevision():
+		w.revision = w.Query.CursorRevision
 	case w.revision.Index > w.scan.index:
 		w.revision = record.Position{}
 	}
 	return err
+}
+
+// needsDelete reports whether an export at a revision would omit a record whose delete is not logged yet.
+func (w *pastWriter) needsDelete(h *keyHistory) bool {
+	return w.Query.Kind == record.QueryExport && h.last == h.past.revision &&
+		h.past.expiresAtMs != 0 && h.past.expiresAtMs <= w.Query.NowMs
 }
 
 // writeDifferences scans only the layers with writes after the index, and looks their keys up in the others.

@@ -185,6 +185,8 @@ func (w *pastWriter) fetchValues(keys []*keyHistory) ([]*keyHistory, error) {
 func (w *pastWriter) addKey(h *keyHistory) (err error) {
 	if w.Query.Kind == record.QueryDifference && w.noteExpiry(h.current.expiresAtMs) {
 		return w.addDueRecord(&h.key, h.current.expiresAtMs)
+	} else if w.needsDelete(h) {
+		return w.addDueRecord(&h.key, h.past.expiresAtMs)
 	}
 	var past []byte
 	if h.past.exists {

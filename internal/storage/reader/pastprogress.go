@@ -55,9 +55,12 @@ func (r *skippedRanges) save(id pastPageID, next skippedRange) {
 
 // getPageID includes the epoch because a later owner can reuse the log indexes of lost writes.
 func (w *pastWriter) getPageID() pastPageID {
-	query := w.Query
+	query, timeUs := w.Query, w.Query.AtUs
+	if query.IsExportAtRevision() {
+		timeUs = -query.NowMs
+	}
 	return sha256.Sum256(fmt.Appendf(nil, "%d %d %d %d %q %q %q",
-		w.logEpoch, query.Kind, query.AtUs, w.scan.index, query.Account, query.Collection, query.Key))
+		w.logEpoch, query.Kind, timeUs, w.scan.index, query.Account, query.Collection, query.Key))
 }
 
 // saveSkippedRange follows a failure.

@@ -175,8 +175,7 @@ func (r *PendingRead) acquireSnapshot() *record.Error {
 	s := r.shard
 	if r.query.Snapshot == 0 {
 		r.releaseSnapshot()
-		r.snapshot = s.createSnapshot(r.query.Account)
-		r.snapshot.nowMs = r.query.NowMs
+		r.snapshot = s.createSnapshot(r.query.Account, r.query.NowMs)
 	} else {
 		r.snapshot = s.findSnapshot(&r.query)
 		if r.snapshot == nil || r.hasMissedTable && r.snapshot.isDetached {

@@ -92,15 +92,15 @@ func (n *Node) evictSnapshot(isCandidate func(*snapshot) bool) {
 	n.releaseSnapshots(func(held *snapshot) bool { return held == victim })
 }
 
-func (s *Shard) createSnapshot(account []byte) *snapshot {
+func (s *Shard) createSnapshot(account []byte, nowMs int64) *snapshot {
 	set, state := &s.node.snapshots, s.store.GetState()
 	if len(set.all) == maxSnapshotCount {
 		s.node.evictSnapshot(func(*snapshot) bool { return true })
 	}
 	set.createdCount++
 	created := &snapshot{
-		// The epoch keeps another owner from mistaking the ID for one of its own.
-		id: uint64(state.Epoch)<<32 | uint64(set.createdCount), shard: s, account: bytes.Clone(account),
+		id: record.NewSnapshotID(state.Epoch, set.createdCount, nowMs), nowMs: nowMs,
+		shard: s, account: bytes.Clone(account),
 		index: max(state.Applied.Index, state.CoveredIndex), view: s.getDetachedView(account), deadline: math.MaxInt64,
 	}
 	set.all = append(set.all, created)
