@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,9 +13,11 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
-const startFileSuffix = ".start"
+const startFileSuffix, rollbackDirectoryPrefix = ".start", "rollback-"
 
 // rollbackState is a directory with a file for each unfinished rollback of one cluster to one time. Each file has
 // the same client.RollbackOptions.Start, so a run for only some of the accounts keeps the conflicts too.
@@ -27,7 +30,7 @@ type rollbackState struct {
 }
 
 func newRollbackState(stateDirectory, clusterID string, at time.Time) *rollbackState {
-	name := fmt.Sprintf("rollback-%016x-%d", xxhash.Sum64String(clusterID), at.UnixMicro())
+	name := fmt.Sprintf("%s%016x-%d", rollbackDirectoryPrefix, xxhash.Sum64String(clusterID), at.UnixMicro())
 	return &rollbackState{directory: filepath.Join(stateDirectory, name)}
 }
 
@@ -46,6 +49,33 @@ func findStateDirectory() string {
 // loadStart returns "" if no rollback is unfinished. A start that cannot be read is an error, because a new one would
 // undo that rollback's conflicts.
 func (s *rollbackState) loadStart() (string, error) {
+	if start, err := s.loadOwnStart(); err != nil || start != "" {
+		return start, err
+	}
+	return "", s.checkOtherClusters()
+}
+
+// checkOtherClusters refuses a time to which another cluster has an unfinished rollback. This cluster may have replaced
+// that one, by any chain of switchovers and restores.
+func (s *rollbackState) checkOtherClusters() error {
+	parent, timeSuffix := filepath.Dir(s.directory), s.directory[strings.LastIndexByte(s.directory, '-'):]
+	entries, _ := os.ReadDir(parent) // saveStart reports a parent that is unusable.
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), rollbackDirectoryPrefix) || !strings.HasSuffix(entry.Name(), timeSuffix) {
+			continue
+		}
+		other := rollbackState{directory: filepath.Join(parent, entry.Name())}
+		if start, err := other.loadOwnStart(); err != nil || start != "" {
+			return cmp.Or[error](err, record.Errorf(record.CodeCursorExpired, "%s has an unfinished rollback of "+
+				"another cluster to this time. If this cluster has replaced that one, a new rollback also undoes "+
+				"the writes since that one began; remove the directory to accept that. "+
+				"For an unrelated cluster, name another --state-directory", other.directory))
+		}
+	}
+	return nil
+}
+
+func (s *rollbackState) loadOwnStart() (string, error) {
 	entries, err := os.ReadDir(s.directory)
 	if err != nil {
 		if _, statErr := os.Lstat(s.directory); statErr == nil {

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/wuhollow/qshard/client"
 )
 
 func TestUnreadableRollbackStartIsAnError(t *testing.T) {
@@ -28,5 +31,27 @@ func TestUnreadableRollbackStartIsAnError(t *testing.T) {
 		if start, err := state.loadStart(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("loadStart returned %q and %v, expected an error with %q", start, err, expected)
 		}
+	}
+}
+
+func TestUnfinishedRollbackOfAnotherClusterIsAnError(t *testing.T) {
+	directory, at := t.TempDir(), time.Now()
+	source := newRollbackState(directory, "source", at)
+	if err := source.saveStart("start", nil); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := newRollbackState(directory, "standby", at).loadStart(); !errors.Is(err, client.ErrCursorExpired) ||
+		!strings.Contains(err.Error(), source.directory) {
+		t.Errorf("the error is %v, expected cursor_expired with the directory %s", err, source.directory)
+	}
+	later := newRollbackState(directory, "standby", at.Add(time.Second))
+	if start, err := later.loadStart(); start != "" || err != nil {
+		t.Errorf("another time gave %q and %v", start, err)
+	}
+	if err := source.removeStart(); err != nil {
+		t.Fatal(err)
+	}
+	if start, err := newRollbackState(directory, "standby", at).loadStart(); start != "" || err != nil {
+		t.Errorf("a finished rollback gave %q and %v", start, err)
 	}
 }
