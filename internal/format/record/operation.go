@@ -149,7 +149,7 @@ func validateKeyPrefix(prefix []byte) error {
 }
 
 // DescribeRejection returns the error of a write whose operationIndex, or whose account for NoOperation, has failed.
-// It depends only on the request, so every retry gets the same.
+// It depends only on the request, because the log keeps no cause that a retry could be given.
 func (w *Write) DescribeRejection(operationIndex int) *Error {
 	failure := NewConditionError(operationIndex)
 	if operationIndex == NoOperation && w.IfAccountExists && !w.HasIfAccountRevision {
@@ -166,6 +166,18 @@ func (w *Write) DescribeRejection(operationIndex int) *Error {
 			failure.Message = operation.describeFailedAdd(index)
 		}
 	}
+	return failure
+}
+
+// NewAddError returns the error of the add at index, whose record is no counter or whose sum is out of bounds.
+// It names no stored value, since the caller may lack the permission to read.
+func (o *Operation) NewAddError(index int, isNotInteger bool) *Error {
+	failure, addition := NewConditionError(index), o.GetAddition()
+	cause := fmt.Sprintf("the sum is not from %d to %d", addition.Min, addition.Max)
+	if isNotInteger {
+		cause = "the value is no decimal integer"
+	}
+	failure.Message = fmt.Sprintf("operation %d cannot add %d: %s", index, addition.Delta, cause)
 	return failure
 }
 

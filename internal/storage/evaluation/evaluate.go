@@ -17,7 +17,7 @@ const (
 	VerdictAccept VerdictKind = iota
 	// VerdictChecked says to append an EntryCheck, because the write has only checks and they hold.
 	VerdictChecked
-	// VerdictConditionFailed says to append an EntryRejection for OperationIndex.
+	// VerdictConditionFailed says to append an EntryRejection for OperationIndex. A Failure names the exact cause.
 	VerdictConditionFailed
 	// VerdictDuplicate says that the log has the request already, at Position.
 	VerdictDuplicate

@@ -16,6 +16,8 @@ type resolution struct {
 	operations []record.Operation
 	written    map[recordName]int
 	results    []byte
+	// failure, unless nil, says why an add was not applied.
+	failure *record.Error
 }
 
 type recordName struct{ collection, key string }
@@ -31,7 +33,7 @@ func (e *Evaluator) resolveOperations(write *record.Write, account *accountState
 		if isApplied, err := r.applyOperation(account, index, operation); err != nil {
 			return e.describeError(err)
 		} else if !isApplied {
-			return Verdict{Kind: VerdictConditionFailed, OperationIndex: index}
+			return Verdict{Kind: VerdictConditionFailed, OperationIndex: index, Failure: r.failure}
 		}
 	}
 	if len(r.operations) == 0 && !write.DeleteAccount {
@@ -73,8 +75,13 @@ func (r *resolution) applyOperation(
 		key := row.Key{Account: r.account, Collection: operation.Collection, Name: operation.Key}
 		state, err = account.findRecord(index, &key, operation.Kind)
 	}
-	if err != nil || !state.satisfies(&operation) {
+	if err != nil {
 		return false, err
+	} else if !state.satisfies(&operation) {
+		if operation.Kind == record.OperationAdd {
+			r.failure = record.NewConditionError(index)
+		}
+		return false, nil
 	}
 	resolved := record.Operation{
 		Collection: operation.Collection, Key: operation.Key, Value: operation.Value, Delete: operation.Delete,
@@ -82,6 +89,7 @@ func (r *resolution) applyOperation(
 	if operation.Kind == record.OperationAdd {
 		sum, isValid := operation.GetAddition().ComputeSum(state.integer)
 		if !isValid || state.isNotInteger {
+			r.failure = operation.NewAddError(index, state.isNotInteger)
 			return false, nil
 		}
 		resolved.Value, r.results = strconv.AppendInt(nil, sum, 10), record.AppendSum(r.results, sum)

@@ -31,7 +31,11 @@ func TestOperationsThroughHTTPAndCommands(t *testing.T) {
 			add + `"delta":-9007199254740990,"if_exists":true},` +
 			`{"op":"append","collection":"log","key":"m/","value":"v"}]`,
 			`200 .*\[\{"value":"9007199254740993"\},\{"value":"3"\},\{"key":"m/[0-9a-f]{24,40}0002"\}\]`},
-		{`"operations":[` + add + `"delta":1},` + add + `"delta":-5,"min":0}]`, `412 .*add -5.*"operation_index":1`},
+		{`"operations":[` + add + `"delta":1},` + add + `"delta":-5,"min":0}]`,
+			`412 .*add -5: the sum is not from 0 to \d+".*"operation_index":1`},
+		{`"operations":[{"op":"put","collection":"c","key":"n","value":"x"},` + add + `"delta":1}]`,
+			`412 .*add 1: the value is no decimal integer".*"operation_index":1`},
+		{`"operations":[` + add + `"delta":1,"if_absent":true}]`, `412 .*"the condition of operation 0`},
 		{`"operations":[` + add + `"delta":1.5}]`, `400 .*operations/0/delta.*64-bit integer`},
 		{`"operations":[` + add + `"delta":9223372036854775808}]`, `400 .*64-bit integer`},
 		{`"operations":[` + add + `"delta":{}}]`, `400 .*64-bit integer`},
