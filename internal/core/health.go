@@ -22,6 +22,7 @@ const (
 // monitor measures this process for status.
 type monitor struct {
 	bucket *health.BucketMonitor
+	hold   health.BucketProblemHold
 	// observers wait for the bucket probes.
 	observers         []observer
 	needsBucketProbes bool
@@ -135,6 +136,9 @@ func (c *Core) tickMonitor() {
 	if c.monitor.needsBucketProbes {
 		c.monitor.needsBucketProbes = false
 		c.refreshReachability()
+	} else if c.isCollector() && c.config.Executor.Now() < c.monitor.pollingUntil {
+		// Like the other nodes' probes, this one must not wait for the next poll, or its confirmation would lapse.
+		c.monitor.bucket.RefreshReachability(c.releaseObservers)
 	}
 	c.probeForCollector()
 	c.releaseObservers()
@@ -175,6 +179,7 @@ func (c *Core) getView() health.View {
 	return health.View{
 		Map: c.current.Map, Reports: reports, Self: c.config.Identity,
 		Collector: c.succession.target, IsBucketReachable: c.monitor.bucket.IsReachable(),
+		Hold: &c.monitor.hold, Now: c.config.Executor.Now(),
 	}
 }
 

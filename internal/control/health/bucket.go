@@ -19,6 +19,8 @@ const (
 	minFailureDuration = 2 * time.Second
 	// retryDelay is how long a failed request is left to its sender before the monitor repeats it.
 	retryDelay = time.Second
+	// minPause is the shortest interval between two ticks that counts as a pause of this process.
+	minPause = time.Second
 
 	// ProbeSuffix ends the key of each PUT and DELETE of the monitor. No such object ever exists,
 	// because the PUT's condition requires one.
@@ -73,8 +75,10 @@ type BucketMonitor struct {
 
 	mutex sync.Mutex
 	// now is the time of the last Tick, since tasks have no clock.
-	now     time.Duration
-	failing [methodCount][bucket.PriorityCount]*failingRequest
+	now time.Duration
+	// pausedDuration sums the pauses of this process, which are no part of the bucket's latency.
+	pausedDuration time.Duration
+	failing        [methodCount][bucket.PriorityCount]*failingRequest
 	// These have that of PUT and that of GET.
 	gauges      [methodGet + 1]latencyGauge
 	outages     [methodGet + 1]outageGauge
@@ -130,11 +134,12 @@ func (m *BucketMonitor) Delete(ctx context.Context, keys []string) (err error) {
 
 func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key string, send func() error) {
 	m.mutex.Lock()
-	sentAt := m.now
+	startedAt, pausedDuration := m.now, m.pausedDuration
 	m.mutex.Unlock()
 	err, priority := send(), bucket.GetPriority(ctx)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	sentAt := startedAt + m.pausedDuration - pausedDuration
 	isAnswered := err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrPreconditionFailed)
 	if isMeasured(method, priority) && (isAnswered || ctx.Err() == nil) {
 		m.gauges[method].record(sentAt, m.now, isAnswered)
@@ -148,7 +153,8 @@ func (m *BucketMonitor) observeRequest(ctx context.Context, method method, key s
 		}
 	}
 	if method <= methodGet && (isAnswered || ctx.Err() == nil && !bucket.IsQueueTimeout(err)) {
-		m.recordOutcome(method, priority, sentAt, isAnswered)
+		// A pause still counts here, because it leaves this node no evidence that the bucket has worked.
+		m.recordOutcome(method, priority, startedAt, isAnswered)
 	}
 	switch failing := m.failing[method][priority]; {
 	case isAnswered:
@@ -194,7 +200,14 @@ func (m *BucketMonitor) startProbe(method method, priority bucket.Priority, key 
 func (m *BucketMonitor) Tick() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.now = m.executor.Now()
+	now := m.executor.Now()
+	if interval := now - m.now; interval >= minPause {
+		m.pausedDuration += interval
+		for method := range m.gauges {
+			m.gauges[method].waitingSince += interval
+		}
+	}
+	m.now = now
 	m.probeSlowMethods()
 	m.probeFailingMethods()
 	m.probeIntermittentMethods()

@@ -55,6 +55,9 @@ func listProblems(v View, cluster *status.Cluster, shards *shardSummary) []statu
 	d.checkHandover()
 	d.checkLosses()
 	d.checkRetention()
+	if v.Hold != nil {
+		d.problems = v.Hold.extendProblems(d.problems, v.Now)
+	}
 	slices.SortStableFunc(d.problems, func(a, b status.Problem) int {
 		return cmp.Or(slices.Index(status.Severities, a.Severity)-slices.Index(status.Severities, b.Severity),
 			slices.Index(status.Kinds, a.Kind)-slices.Index(status.Kinds, b.Kind))

@@ -6,13 +6,14 @@ package health
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/control/nodereport"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
-// View is what one process knows. It shares nothing mutable, so its methods can run in a task.
+// View is what one process knows. It shares nothing mutable but Hold, so its methods can run in a task.
 type View struct {
 	Map *clustermap.Map
 	// Reports has this process's own report, and those that others have recently sent to it.
@@ -22,6 +23,9 @@ type View struct {
 	Collector clustermap.Incarnation
 	// IsBucketReachable says that the bucket has just answered a PUT and a GET, as a failover requires.
 	IsBucketReachable bool
+	// Hold, unless nil, is common to all views of Self. Now is the time of this one.
+	Hold *BucketProblemHold
+	Now  time.Duration
 }
 
 // IsReporting reports whether the view has a report of process.
@@ -84,9 +88,7 @@ func (v View) GetCluster() status.Cluster {
 	cluster.Stop = v.describeStop()
 	cluster.Failures, cluster.FailureCount = v.listFailures()
 	cluster.Problems = listProblems(v, &cluster, shards)
-	cluster.Ready = !slices.ContainsFunc(cluster.Problems, func(problem status.Problem) bool {
-		return problem.BlocksStop
-	})
+	cluster.Ready = !slices.ContainsFunc(cluster.Problems, blocksStop)
 	if len(cluster.Problems) > 0 {
 		cluster.Health = cluster.Problems[0].Severity
 	}

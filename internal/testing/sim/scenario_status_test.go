@@ -281,3 +281,58 @@ func TestSparselyPolledClusterIsReady(t *testing.T) {
 		t.Fatalf("%d of %d status requests found the cluster ready", readyCount, requestCount)
 	}
 }
+
+// The nodes are paused while their probes are in flight.
+func TestScenarioPauseOfNodesIsNoProblemOfBucket(t *testing.T) {
+	c := startCluster(t, NewSettings(3))
+	c.RunFor(time.Minute)
+	rules := []*Rule{delayRequests(c, MethodPut, 500*time.Millisecond), delayRequests(c, MethodGet, 500*time.Millisecond)}
+	c.SendAdmin(c.GetController(), status.Request{Action: status.ActionStatus})
+	c.RunFor(300 * time.Millisecond)
+	pauseProcesses(c.processes)
+	for _, rule := range rules {
+		rule.Remove()
+	}
+	c.RunFor(17 * time.Second)
+	for _, p := range c.processes {
+		p.Resume()
+	}
+	requireSteadyStatus(t, c, 20*time.Second, func(cluster status.Cluster) bool {
+		return !hasProblem(cluster, "to the bucket take")
+	})
+}
+
+// At its onset each of these faults affects a few requests, with good ones between them.
+func TestScenarioAdviceNeverReturnsDuringIntermittentFault(t *testing.T) {
+	for name, inject := range map[string]func(*Cluster, *rand.Rand){
+		"PUTs of 0.5 to 5 s": func(c *Cluster, random *rand.Rand) {
+			delayRequests(c, MethodPut, 0).drawHoldTime = func() time.Duration {
+				return 500*time.Millisecond + time.Duration(random.Int64N(int64(4500*time.Millisecond)))
+			}
+		},
+		"30% of the PUTs fail": func(c *Cluster, random *rand.Rand) {
+			c.InterceptRequests(func(request *BucketRequest) Action {
+				if request.Method == MethodPut && random.Float64() < 0.3 {
+					return Drop
+				}
+				return Pass
+			})
+		},
+	} {
+		for seed := range *scenarioSeedCount {
+			t.Run(fmt.Sprint(name, " seed=", seed), func(t *testing.T) {
+				c := startCluster(t, NewSettings(6))
+				requireSteadyStatus(t, c, 5*time.Second, func(status.Cluster) bool { return true })
+				inject(c, rand.New(rand.NewPCG(seed, 0)))
+				wasBlocked := false
+				requireSteadyStatus(t, c, time.Minute, func(cluster status.Cluster) bool {
+					wasBlocked = wasBlocked || !cluster.Ready
+					return cluster.Ready != wasBlocked
+				})
+				if !wasBlocked {
+					t.Error("the cluster has stayed ready for a minute")
+				}
+			})
+		}
+	}
+}
