@@ -192,3 +192,69 @@ test("the page names a wrong object for as long as it is wrong", async (t) => {
   });
   assert.deepEqual(errors, []);
 });
+
+test("the page never advises a stop during a lasting fault of the bucket", async (t) => {
+  // This outlasts every period after which a node forgets a failed or slow request.
+  const observationMs = 15_000;
+  const { nodes, bucket } = await startCluster(t, { hasCredentials: false, shardCount: 4 });
+  const { page, errors } = await openPage(t);
+  await page.goto(nodes[0].http_url);
+  const configureBucket = (/** @type {object} */ settings) => fetch(`${bucket.url}/_admin/config`, { method: "POST", body: JSON.stringify(settings) });
+  for (const { name, fault, repair, headline } of [
+    { name: "failing PUTs", fault: { put_error_ratio: 1 }, repair: { put_error_ratio: 0 }, headline: "bucket errors" },
+    { name: "slow PUTs", fault: { put_latency_ms: [6000, 6000] }, repair: { put_latency_ms: [50, 50] }, headline: "Critical: bucket slow" },
+  ]) {
+    await t.test(name, async () => {
+      await page.getByText("safe to stop").waitFor();
+      await configureBucket(fault);
+      await page.locator("#health", { hasText: new RegExp(`${headline}.*do not stop`) }).waitFor();
+      const deadlineMs = performance.now() + observationMs;
+      for (let statusCount = 0; statusCount < 5 || performance.now() < deadlineMs; ) {
+        // After a stall, a node may time out.
+        const status = await (await page.waitForResponse(/v1\/status/)).json().catch(() => ({}));
+        if ("ready" in status) statusCount++;
+        assert.notEqual(status.ready, true, JSON.stringify(status.problems));
+        assert.doesNotMatch(await page.locator("#health").innerText(), /safe to stop/);
+      }
+      await configureBucket(repair);
+    });
+  }
+  await page.getByText("safe to stop").waitFor();
+  assert.deepEqual(errors, []);
+});
+
+test("both pages name the primary, before and after a switchover", async (t) => {
+  const { nodes, standby } = await startCluster(t, { hasCredentials: false, hasStandby: true, shardCount: 4 });
+  assert.ok(standby);
+  const [source, target] = [await openPage(t), await openPage(t)];
+  /** @type {(page: import("playwright-core").Page, url: string, role: string) => Promise<string>} Returns the cluster's ID. */
+  const loadPage = async (page, url, role) => {
+    await page.goto(url);
+    return (await page.locator("#identity", { hasText: ` · ${role} · ` }).innerText()).split(" ")[1];
+  };
+  const sourceID = await loadPage(source.page, nodes[0].http_url, "primary");
+  const targetID = await loadPage(target.page, standby.nodes[0].http_url, "standby");
+  const following = target.page.locator("#problems", { hasText: `Standby of cluster ${sourceID} · following` });
+  await following.waitFor();
+
+  await t.test("the standby's page shows that its source is paused", async () => {
+    try {
+      for (const node of nodes) process.kill(node.pid, "SIGSTOP");
+      await target.page.locator("#problems", { hasText: "a pull has failed" }).waitFor();
+    } finally {
+      for (const node of nodes) process.kill(node.pid, "SIGCONT");
+    }
+  });
+
+  // The switchover is refused, and changes nothing, until the standby has caught up.
+  const signal = AbortSignal.timeout(TIMEOUT_MS);
+  const switchOver = () => promisify(execFile)(nodes[0].argv[0], ["switchover", `--endpoint=${standby.nodes[0].http_url}`]);
+  while (await switchOver().then(() => false, (error) => (signal.aborted ? Promise.reject(error) : true)));
+
+  await target.page.locator("#identity", { hasText: `cluster ${targetID} · primary · ` }).waitFor();
+  await source.page.locator("#identity", { hasText: `cluster ${sourceID} · replaced as primary by cluster ${targetID} · ` }).waitFor();
+  await source.page.locator("#shards .figure", { hasText: /4\s*stopped/ }).waitFor();
+  assert.equal(await source.page.locator("#shards", { hasText: "serving" }).count(), 0);
+  assert.equal(await target.page.getByText("Standby of cluster").count(), 0);
+  assert.deepEqual([...source.errors, ...target.errors], []);
+});

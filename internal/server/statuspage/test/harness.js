@@ -11,6 +11,7 @@ import { createInterface } from "node:readline";
 import { chromium } from "playwright-core";
 
 /** @typedef {{id: string, http_url: string, pid: number, argv: string[]}} NodeDescription */
+/** @typedef {{nodes: NodeDescription[], bucket: {url: string}}} ClusterDescription */
 
 // The timeout detects a hang and is no measure of speed.
 export const TIMEOUT_MS = 90_000;
@@ -38,10 +39,10 @@ export async function openPage(t) {
 /**
  * Builds qshard and runs `qshard dev` until the test ends.
  * @param {import("node:test").TestContext} t
- * @param {{hasCredentials: boolean, shardCount?: number, nodeFlags?: string[]}} options
- * @returns {Promise<{nodes: NodeDescription[], bucket: {url: string}, readToken: (role: string) => string}>}
+ * @param {{hasCredentials: boolean, hasStandby?: boolean, shardCount?: number, nodeFlags?: string[]}} options
+ * @returns {Promise<ClusterDescription & {standby?: ClusterDescription, readToken: (role: string) => string}>}
  */
-export async function startCluster(t, { hasCredentials, shardCount = 64, nodeFlags = [] }) {
+export async function startCluster(t, { hasCredentials, hasStandby = false, shardCount = 64, nodeFlags = [] }) {
   const directory = mkdtempSync(join(tmpdir(), "qshard-page-"));
   const binary = join(directory, "qshard");
   execFileSync("go", ["build", "-o", binary, "github.com/wuhollow/qshard/cmd/qshard"]);
@@ -51,6 +52,8 @@ export async function startCluster(t, { hasCredentials, shardCount = 64, nodeFla
     execFileSync(binary, ["credentials", "--dir", directory]);
     flags.push("--credentials-dir", directory);
   }
+  if (hasStandby) flags.push("--standby", "--nodes=3", "--racks=3");
+  const readDescription = (/** @type {string} */ path) => JSON.parse(readFileSync(join(directory, path, "cluster.json"), "utf8"));
   const cluster = spawn(binary, ["dev", ...flags, "--", ...nodeFlags], { stdio: ["ignore", "pipe", "inherit"] });
   const exit = once(cluster, "exit");
   t.after(async () => {
@@ -59,7 +62,7 @@ export async function startCluster(t, { hasCredentials, shardCount = 64, nodeFla
     rmSync(directory, { recursive: true });
   });
   for await (const line of createInterface({ input: cluster.stdout })) {
-    if (line === "ready") return { ...JSON.parse(readFileSync(join(directory, "cluster/cluster.json"), "utf8")), readToken };
+    if (line === "ready") return { ...readDescription("cluster"), standby: hasStandby ? readDescription("cluster/standby") : undefined, readToken };
   }
   throw new Error("qshard dev exited before it was ready");
 }
