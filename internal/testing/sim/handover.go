@@ -91,14 +91,25 @@ func (r *handoverRun) operate(request status.Request, isInterrupted bool) {
 
 // requirePromotion calls onPromotion as soon as the map has it.
 func (r *handoverRun) requirePromotion(timeout time.Duration, onPromotion func()) {
+	r.requirePromotionSince(r.standby.now, timeout, onPromotion)
+}
+
+// waitForPromotion returns at the promotion, or once timeout has passed since start.
+func (r *handoverRun) waitForPromotion(start, timeout time.Duration) {
 	c := r.standby.Cluster
-	start := c.now
 	for c.now-start < timeout && c.violation == nil &&
 		!c.RunUntil(min(loadReductionInterval, start+timeout-c.now), r.isPromoted) {
 		if r.lastFailure != nil && r.lastFailure.Code == record.CodeConditionFailed && !r.isFollowing() {
 			// A switchover is refused while the standby lags, which the held flushes can make permanent.
 			r.source.load.meanInterval *= 2
 		}
+	}
+}
+
+func (r *handoverRun) requirePromotionSince(start, timeout time.Duration, onPromotion func()) {
+	c := r.standby.Cluster
+	if !r.isPromoted() {
+		r.waitForPromotion(start, timeout)
 	}
 	if !r.isPromoted() {
 		c.failf("handover", "no promotion after %v; the last answer was %v", timeout, r.lastFailure)
@@ -203,7 +214,14 @@ func (r *run) forceSwitchover() {
 		outage.Remove()
 		timeout = catchUpTimeout
 	}
-	h.requirePromotion(timeout, func() {
+	start := h.standby.now
+	h.waitForPromotion(start, timeout)
+	// A manifest PUT from before the outage can take effect during it.
+	if timeout == handoverDeadline && !h.isPromoted() && h.needsSourceTables() {
+		outage.Remove()
+		start, timeout = h.standby.now, catchUpTimeout
+	}
+	h.requirePromotionSince(start, timeout, func() {
 		if hasPowerCut {
 			r.crashAllProcesses()
 		}

@@ -173,7 +173,7 @@ func (r *run) requireServiceOrDiagnosis(key string) {
 		return failure == nil
 	}
 	isSatisfied := r.pollUntil(damageDeadline, isServingOrDiagnosed)
-	if !isSatisfied && !r.load.isPaused && record.ConvertError(failure).Code == record.CodeBufferFull {
+	if !isSatisfied && !r.load.isPaused && isRefusedForMemory(failure) {
 		// The workload can take all that the smallest memtables free. Damage would keep them full without it.
 		r.load.isPaused = true
 		isSatisfied = r.pollUntil(damageDeadline, isServingOrDiagnosed)
@@ -185,6 +185,13 @@ func (r *run) requireServiceOrDiagnosis(key string) {
 			key, damageDeadline, failure, r.GetStatus().Problems)
 	}
 	r.Coverage.countIf(PathDiagnosedObject, r.isDiagnosed(key))
+}
+
+// isRefusedForMemory includes a read that would have to log the delete of an expired record in a full node.
+func isRefusedForMemory(err error) bool {
+	failure := record.ConvertError(err)
+	return failure.Code == record.CodeBufferFull || failure.Code == record.CodeUnavailable &&
+		strings.Contains(failure.Message, "cannot delete an expired record: the node's memory is full")
 }
 
 // isDiagnosed reports whether status names key, or a process that could not start does.
