@@ -183,6 +183,30 @@ func TestPastReadSkipsLaterVersionsOfOneKey(t *testing.T) {
 	}
 }
 
+// A first read also loads one checkpoint's metadata and commit times, so both checkpoints have equally many writes.
+func TestFirstPastReadSkipsLaterVersionsOfOneKey(t *testing.T) {
+	const writeCount = 100_000
+	var allocatedBytes [2]uint64
+	for index, versionCount := range []int{writeCount / 10, writeCount} {
+		f, query := newDifferenceFixture(t, 1, []byte("good"))
+		for count := range writeCount {
+			account := "bob"
+			if count < versionCount {
+				account = "alice"
+			}
+			f.write(account, newPut("00000", nil))
+		}
+		f.checkpoint()
+		allocatedBytes[index] = measureAllocation(func() {
+			_, failure := f.readPast(query)
+			expectCode(t, failure, record.CodeOK)
+		})
+	}
+	if allocatedBytes[1] > 2*allocatedBytes[0] {
+		t.Errorf("the work grows with the versions: %v bytes", allocatedBytes)
+	}
+}
+
 // The cursor's key has no past, so only its version at the cursor shows that the account was not deleted since.
 func TestDifferenceContinuesAfterManyOverwritesOfItsCursor(t *testing.T) {
 	f := newFixture(t, 1, storage.Config{HistoryRetention: time.Hour})

@@ -28,7 +28,7 @@ func (s *shard) appendPage(source *reader.Source, request reader.Request) ([]byt
 
 // A task reads only the tables, and loads the blocks that the loop then finds in memory.
 func TestRepeatedListsEqualThoseOfTables(t *testing.T) {
-	comparedCount := 0
+	comparedCounts := map[record.QueryKind]int{}
 	for seed := range uint64(12) {
 		s := newShard(t, seed, 400, 1024)
 		c, keyCount, maxValueBytes := newMemoryCache(s), 40<<(seed%4), []int{1, 300, 3000}[seed%3]
@@ -71,14 +71,14 @@ func TestRepeatedListsEqualThoseOfTables(t *testing.T) {
 				if errors.Is(err, reader.ErrWouldBlock) || errors.Is(err, reader.ErrUnknownEmptyRange) {
 					continue
 				}
-				if comparedCount++; !errors.Is(err, expectedErr) || !bytes.Equal(actual, expected) {
+				if comparedCounts[query.Kind]++; !errors.Is(err, expectedErr) || !bytes.Equal(actual, expected) {
 					t.Fatalf("with seed %d, %+v differs from the tables, with the error %v", seed, query, err)
 				}
 			}
 		}
 	}
-	if comparedCount < 14000 {
-		t.Errorf("only %d reads finished on the loop", comparedCount)
+	if lists, gets := comparedCounts[record.QueryRecords], comparedCounts[record.QueryRecord]; min(lists, gets) < 7000 {
+		t.Errorf("only %d lists and %d gets finished on the loop", lists, gets)
 	}
 }
 

@@ -72,7 +72,7 @@ func (m *Count) Measure(ctx context.Context, output io.Writer) (total verdict.Re
 			if baseline == nil {
 				baseline = latencies
 			} else if latencies != nil {
-				compareLatencies(r.Reporter, latencies, baseline)
+				compareLatencies(r.Reporter, latencies, baseline, m.getBucketLatencyMs())
 			}
 		})
 		if total.ViolationCount += result.ViolationCount; err != nil {
@@ -80,6 +80,14 @@ func (m *Count) Measure(ctx context.Context, output io.Writer) (total verdict.Re
 		}
 	}
 	return total, nil
+}
+
+// getBucketLatencyMs returns the mean of the configured range.
+func (m *Count) getBucketLatencyMs() (meanMs float64) {
+	for _, boundMs := range m.Cluster.BucketLatencyMs {
+		meanMs += boundMs / float64(len(m.Cluster.BucketLatencyMs))
+	}
+	return meanMs
 }
 
 func (m *Count) runCluster(
@@ -99,8 +107,7 @@ func (m *Count) runCluster(
 	o.NodeCount, o.RackCount, o.FeedCount = capacityNodeCount, capacityNodeCount, capacityFeedCount
 	if len(o.BucketLatencyMs) == 2 {
 		// A failover waits for one PUT, whose random latency would hide any other difference.
-		meanMs := (o.BucketLatencyMs[0] + o.BucketLatencyMs[1]) / 2
-		o.BucketLatencyMs = []float64{meanMs, meanMs}
+		o.BucketLatencyMs = []float64{m.getBucketLatencyMs(), m.getBucketLatencyMs()}
 	}
 	if o.GetsPerNode < 0 {
 		o.GetsPerNode = countGetsPerNode
@@ -231,16 +238,17 @@ func checkNodes(r *capacityRun, phase string, nodes []int) {
 	r.AddMeasurement(phase+": peak memory", "%v", peaks)
 }
 
-func compareLatencies(r *verdict.Reporter, actual, baseline *countLatencies) {
+func compareLatencies(r *verdict.Reporter, actual, baseline *countLatencies, bucketLatencyMs float64) {
 	for _, measurement := range []struct {
 		name             string
 		actual, baseline float64
 	}{
 		{"read p99", actual.hold.ReadP99, baseline.hold.ReadP99},
 		{"write p99", actual.hold.WriteP99, baseline.hold.WriteP99},
-		// The longest read is only reported. It can wait for the bucket, while the baseline's disks hold everything.
 		{"read p99 through the kill", actual.kill.ReadP99, baseline.kill.ReadP99},
 		{"longest write", actual.kill.LongestWrite, baseline.kill.LongestWrite},
+		// A read can wait for one GET, while the baseline's disks hold everything.
+		{"longest read less one GET", actual.kill.LongestRead - bucketLatencyMs, baseline.kill.LongestRead},
 	} {
 		ratio := measurement.actual / measurement.baseline
 		r.AddMeasurement(measurement.name, "%.1f ms, %.2f times the baseline's", measurement.actual, ratio)

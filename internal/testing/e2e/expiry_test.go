@@ -202,11 +202,27 @@ func TestAtomicReadsSeeOneRevisionOfBusyAccounts(t *testing.T) {
 		`"not_found"[^}]*"account_revision".*"invalid_argument".*"cursor":"0","account_revision".*{"records":\[]}`)
 }
 
-// largeMemoryArguments fit a few of the largest results at once, or thousands of waits.
-var largeMemoryArguments = []string{"--memory-limit=4GiB"}
+// runOnLargeAndSmallNodes requires the same results of both. Large nodes fit a few of the largest results at once, or
+// thousands of waits. Small ones refuse some attempts instead, which the callers repeat.
+func runOnLargeAndSmallNodes(t *testing.T, config devcluster.Config, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	t.Run("large", func(t *testing.T) {
+		large := config
+		large.MemoryLimitBytes = 4 << 30
+		test(t, startFixture(t, large))
+	})
+	t.Run("small", func(t *testing.T) {
+		f := startFixture(t, config)
+		f.refusals.BeginFault()
+		test(t, f)
+	})
+}
 
 func TestLargeAtomicReads(t *testing.T) {
-	f := startFixture(t, devcluster.Config{NodeCount: 3, RackCount: 3, NodeArguments: largeMemoryArguments})
+	runOnLargeAndSmallNodes(t, devcluster.Config{NodeCount: 3, RackCount: 3}, checkLargeAtomicReads)
+}
+
+func checkLargeAtomicReads(t *testing.T, f *fixture) {
 	newBody := func(accounts string) string {
 		var reads []string
 		for _, account := range accounts {
@@ -227,7 +243,10 @@ func TestLargeAtomicReads(t *testing.T) {
 }
 
 func TestWaitingReadsOutlastFailover(t *testing.T) {
-	f := startFixture(t, devcluster.Config{NodeArguments: largeMemoryArguments})
+	runOnLargeAndSmallNodes(t, devcluster.Config{}, checkWaitingReadsOutlastFailover)
+}
+
+func checkWaitingReadsOutlastFailover(t *testing.T, f *fixture) {
 	ctx := clustertest.NewContext(t)
 	// The gateway must outlive the owner.
 	account := "alice"
