@@ -19,7 +19,8 @@ import (
 // of expired records restart that timeout.
 func TestRollbackOutlastsItsTimeoutOnlyAmongExpiredRecords(t *testing.T) {
 	const timeout, pageDelay = 3 * time.Second, 50 * time.Millisecond
-	target := fmt.Sprintf("/v1/accounts/alice/rollback?timeout=%v&at=%s", timeout, time.Now().UTC().Format(time.RFC3339))
+	target := fmt.Sprintf("/v1/accounts/alice/rollback?timeout=%v&at=%s",
+		timeout, time.Now().UTC().Format(time.RFC3339))
 	for name, areExpired := range map[string]bool{"expired": true, "changed": false} {
 		t.Run(name, func(t *testing.T) {
 			e, node, _ := startScripted(t)

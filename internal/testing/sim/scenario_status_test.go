@@ -286,7 +286,8 @@ func TestSparselyPolledClusterIsReady(t *testing.T) {
 func TestScenarioPauseOfNodesIsNoProblemOfBucket(t *testing.T) {
 	c := startCluster(t, NewSettings(3))
 	c.RunFor(time.Minute)
-	rules := []*Rule{delayRequests(c, MethodPut, 500*time.Millisecond), delayRequests(c, MethodGet, 500*time.Millisecond)}
+	const latency = 500 * time.Millisecond
+	rules := []*Rule{delayRequests(c, MethodPut, latency), delayRequests(c, MethodGet, latency)}
 	c.SendAdmin(c.GetController(), status.Request{Action: status.ActionStatus})
 	c.RunFor(300 * time.Millisecond)
 	pauseProcesses(c.processes)
