@@ -371,6 +371,28 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/groups:
+    get:
+      operationId: listGroups
+      tags: [data]
+      summary: List the groups whose state is in one shard, for `qshard rebuild`
+      description: A name may be that of a deleted group. The token must have no scope.
+      parameters:
+        - {name: shard, in: query, required: true, schema: {type: integer, minimum: 0}}
+        - {name: after, in: query, description: The last name of the previous page., schema: {type: string}}
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The next names in order, and none at the end.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [groups]
+                properties:
+                  groups: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/groups/{group}:
     parameters:
       - $ref: "#/components/parameters/Group"

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/dustin/go-humanize"
 
@@ -40,6 +41,7 @@ func (c *RebuildCommand) Run(ctx context.Context, streams *Streams) error {
 	defer damaged.Close()
 
 	progress := newProgressLine(streams.Error)
+	var reportedGroupErrors sync.Map
 	job := &rebuild.Job{
 		Damaged: damaged, Restored: restored, Timeout: c.Timeout, Concurrency: c.Concurrency,
 		OnDamaged: func(account string, isInBackup bool, cause error) {
@@ -48,6 +50,12 @@ func (c *RebuildCommand) Run(ctx context.Context, streams *Streams) error {
 				result = "keeps its state in the backup"
 			}
 			progress.printAbove(fmt.Sprintf("qshard: account %q %s: %s", account, result, escapeText(cause.Error())))
+		},
+		OnUncopiedGroups: func(cause error) {
+			if _, isReported := reportedGroupErrors.LoadOrStore(cause.Error(), nil); !isReported {
+				progress.printAbove("qshard: start each consumer group that is newer than the backup with --since; " +
+					escapeText(cause.Error()))
+			}
 		},
 	}
 	stopProgress := progress.start(func() string { return formatRebuildCounts(job.GetCounts()) })

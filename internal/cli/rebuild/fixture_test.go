@@ -202,7 +202,8 @@ func refuseWrite(client.Write, func() error) error { return errInterrupted }
 func (c *testCluster) rebuildFrom(damaged *testCluster, intercept interceptFunc) (names []string, _ error) {
 	job := &Job{
 		Damaged: damaged.client, Restored: c.client, Timeout: clustertest.Timeout, Concurrency: 1,
-		OnDamaged: func(account string, _ bool, _ error) { names = append(names, account) },
+		OnDamaged:        func(account string, _ bool, _ error) { names = append(names, account) },
+		OnUncopiedGroups: func(cause error) { c.t.Log(cause) },
 	}
 	_, err := job.runWithWriter(clustertest.NewContext(c.t), interceptor{c.client.NewLossTracker(), intercept})
 	slices.Sort(names)

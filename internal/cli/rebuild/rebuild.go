@@ -34,6 +34,8 @@ type Job struct {
 	// OnDamaged is told of each account that Damaged cannot read, or of which it has lost writes that Restored has.
 	// Its calls may be concurrent.
 	OnDamaged func(account string, isInBackup bool, cause error)
+	// OnUncopiedGroups is told why Restored may lack consumer groups of Damaged. Its calls may be concurrent.
+	OnUncopiedGroups func(cause error)
 
 	writer writer
 	// restoreTimeUs is the time of all queries of changed keys, and so that of the marker of an account deletion.
@@ -76,6 +78,9 @@ func (j *Job) runWithWriter(ctx context.Context, writer writer) (hasHiddenAccoun
 		return false, err
 	}
 	if err := j.visitAccounts(ctx, j.Restored, j.checkOwnWrites); err != nil {
+		return false, err
+	}
+	if err := j.copyGroups(ctx); err != nil {
 		return false, err
 	}
 	if err := j.visitAccounts(ctx, j.Restored, j.updateAccount); err != nil {

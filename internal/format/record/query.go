@@ -254,6 +254,9 @@ func (q *Query) Validate() error {
 		return cmp.Or(ValidateAccount(q.Account), validateCursor(q.Collection, MaxCollectionBytes),
 			validateCursor(q.Key, MaxKeyBytes), q.validateLimit())
 	case QueryAccounts, QueryIntactAccounts:
+		if q.AllowsReserved && IsReservedAccount(q.Account) {
+			return cmp.Or(validateStoredAccount(q.Account, true), q.validateLimit())
+		}
 		return cmp.Or(validateCursor(q.Account, MaxAccountBytes), q.validateLimit())
 	}
 	return Errorf(CodeInvalidArgument, "query kind %d is unknown", q.Kind)

@@ -35,6 +35,7 @@ const (
 	MaxPartitionCount = 256
 	maxNameBytes      = 128
 
+	accountPrefix   = record.ReservedAccountPrefix + "group."
 	stateCollection = "state"
 	busySuffix      = ".busy"
 )
@@ -67,7 +68,7 @@ func New(cluster Cluster, prober *Prober, name string, authorize func(*change.Fi
 		return nil, err
 	}
 	return &Group{
-		cluster: cluster, prober: prober, name: name, account: record.ReservedAccountPrefix + "group." + name,
+		cluster: cluster, prober: prober, name: name, account: accountPrefix + name,
 		authorize: authorize,
 	}, nil
 }

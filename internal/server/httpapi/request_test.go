@@ -276,7 +276,7 @@ func TestEachCredentialDoesOnlyItsJob(t *testing.T) {
 			path == "/v1/upgrade/finalize", path == "/v1/settings" && method != http.MethodGet:
 			return "admin"
 		case path == "/v1/reads" || path == "/v1/changes" || path == "/v1/top",
-			strings.HasPrefix(path, "/v1/groups/"), strings.HasSuffix(path, "/rollback/step"):
+			strings.HasPrefix(path, "/v1/groups"), strings.HasSuffix(path, "/rollback/step"):
 			return "read write"
 		case method != http.MethodGet:
 			return "write"

@@ -105,6 +105,7 @@ func (s *server) buildRoutes() []route {
 		honor(idempotencyKeyHeader)
 	add(http.MethodGet, accountPath+"/erasure", read, s.getErasure, "revision").isPermissionInHandler = true
 	add(http.MethodGet, "/v1/accounts", read, s.listAccounts, "limit", "cursor")
+	add(http.MethodGet, "/v1/groups", security.PermissionChanges, s.listGroups, "shard", "after")
 	add(http.MethodGet, accountPath+"/placement", monitor, s.getPlacement)
 	add(http.MethodGet, "/v1/shards", monitor, s.listShards)
 	add(http.MethodGet, "/v1/status", monitor, s.getStatus)
