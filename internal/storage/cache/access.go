@@ -18,15 +18,15 @@ func (d *diskCache) findChunks(t *cachedTable, part table.Location) (_ chunkRang
 	return d.getOverlappingChunks(part), true
 }
 
-func (c *Cache) isDiskUsable() bool { return c.HasDisk() && !c.disk.timedFiles.isStalled() }
+func (c *Cache) isDiskUsable() bool { return c.HasDisk() && !c.getDisk().timedFiles.isStalled() }
 
 // findStoredPart returns a table and its chunks that overlap part, or nil unless all are stored. It takes no lock.
 func (c *Cache) findStoredPart(info *table.Info, part table.Location) (*cachedTable, chunkRange) {
 	if !c.isDiskUsable() {
 		return nil, chunkRange{}
 	}
-	t := c.disk.findTable(info)
-	if chunks, isValid := c.disk.findChunks(t, part); isValid && t.isStored(chunks) {
+	t := c.getDisk().findTable(info)
+	if chunks, isValid := c.getDisk().findChunks(t, part); isValid && t.isStored(chunks) {
 		return t, chunks
 	}
 	return nil, chunkRange{}
@@ -54,7 +54,7 @@ func (c *Cache) readDisk(ctx context.Context, info *table.Info, part table.Locat
 	if t == nil {
 		return nil
 	}
-	d := c.disk
+	d := c.getDisk()
 	if addsHeat {
 		d.reads.addChunks(t, chunks)
 	}
@@ -71,7 +71,7 @@ func (c *Cache) readDisk(ctx context.Context, info *table.Info, part table.Locat
 // Reject discards the file in which part is damaged, so that it is downloaded again. A part that was
 // evicted during its read is no sign of damage.
 func (c *Cache) Reject(info *table.Info, part table.Location) {
-	d := c.disk
+	d := c.getDisk()
 	d.mutex.Lock()
 	defer d.unlock()
 	t := d.findTable(info)
@@ -86,7 +86,7 @@ func (c *Cache) CanStoreMetadata(info *table.Info) bool {
 	if !c.isDiskUsable() {
 		return false
 	}
-	d := c.disk
+	d := c.getDisk()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	claimed, isKnown := d.findClaimedTable(info)
@@ -101,7 +101,7 @@ func (c *Cache) AlignFetch(info *table.Info, part table.Location) table.Location
 	if !c.HasDisk() || part.End() > getFileBytes(info) {
 		return part
 	}
-	return c.disk.getLocation(c.disk.getOverlappingChunks(part), getFileBytes(info))
+	return c.getDisk().getLocation(c.getDisk().getOverlappingChunks(part), getFileBytes(info))
 }
 
 // WriteDisk stores the chunks within a part that a read has fetched, if they outrank others.
@@ -109,7 +109,7 @@ func (c *Cache) WriteDisk(info *table.Info, part table.Location, data []byte) {
 	if !c.HasDisk() || len(data) != part.StoredBytes {
 		return
 	}
-	d := c.disk
+	d := c.getDisk()
 	var reserved reservation
 	d.mutex.Lock()
 	t := d.findOrAddClaimedTable(info)
@@ -128,7 +128,7 @@ func (c *Cache) RecordMiss(info *table.Info, part, fetched table.Location, data 
 	if !c.HasDisk() {
 		return
 	}
-	d := c.disk
+	d := c.getDisk()
 	d.mutex.Lock()
 	t := d.findOrAddClaimedTable(info)
 	if chunks, isValid := d.findChunks(t, part); isValid {
@@ -154,7 +154,7 @@ type NewTable struct {
 
 // AddTable stores as much of a new table as its priorities allow. It inherits the heat of its inputs.
 func (c *Cache) AddTable(ctx context.Context, added NewTable) {
-	d, info, whole := c.disk, added.Info, table.Location{StoredBytes: len(added.Object)}
+	d, info, whole := c.getDisk(), added.Info, table.Location{StoredBytes: len(added.Object)}
 	d.mutex.Lock()
 	t := d.findOrAddTable(info)
 	if !t.isClaimed {

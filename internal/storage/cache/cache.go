@@ -43,8 +43,11 @@ type Key struct {
 type Cache struct {
 	maxLoanBytes int64
 	memory       memoryCache
-	// disk tracks the tables even if it has no file system.
-	disk *diskCache
+	// disk tracks the tables even if it has no file system. One without is replaced once, by maybeReopen.
+	disk atomic.Pointer[diskCache]
+	// config is that of New, with the FileSystem that it has made. reopenAt belongs to Update.
+	config   Config
+	reopenAt time.Duration
 	// catalogBytes is catalogTotals.memoryBytes as of the last Update.
 	catalogBytes atomic.Int64
 
@@ -54,33 +57,72 @@ type Cache struct {
 }
 
 // New opens a cache, with the files of an earlier process. A directory that cannot be used is
-// logged and leaves only the memory cache. Its files count as unerased until an Update has removed them.
+// logged and leaves only the memory cache, until an Update has removed its files and opened it. They count as unerased
+// meanwhile.
 func New(config Config) (*Cache, error) {
 	if config.MemoryLimitBytes < 0 || config.DiskLimitBytes < 0 {
 		return nil, fmt.Errorf(
 			"the cache limits are %d bytes of memory and %d bytes of disk, expected neither to be negative",
 			config.MemoryLimitBytes, config.DiskLimitBytes)
 	}
-	c := &Cache{disk: newDiskCache(&config), maxLoanBytes: config.MaxLoanBytes}
+	c, d := &Cache{maxLoanBytes: config.MaxLoanBytes}, newDiskCache(&config)
 	c.memory.setLimit(config.MemoryLimitBytes)
 	if config.FileSystem == nil && config.Directory != "" {
-		c.disk.directory = newDirectory(config.Directory)
-		config.FileSystem, config.CallTimeout = c.disk.directory, directoryCallTimeout
+		d.directory = newDirectory(config.Directory)
+		config.FileSystem, config.CallTimeout = d.directory, directoryCallTimeout
 	}
 	if config.FileSystem != nil && config.CallTimeout > 0 {
-		c.disk.timedFiles = &timedFileSystem{files: config.FileSystem, timeout: config.CallTimeout}
-		config.FileSystem = c.disk.timedFiles
+		d.timedFiles = &timedFileSystem{files: config.FileSystem, timeout: config.CallTimeout}
+		config.FileSystem = d.timedFiles
 	}
 	if config.FileSystem != nil {
-		if err := c.disk.open(&config); err != nil {
-			c.disk.logger.Warn("the disk cache is off", "directory", config.Directory, "error", err)
-			c.disk.lastErr.Store(&err)
+		if err := d.open(&config); err != nil {
+			d.logger.Warn("the disk cache is off until its directory can be opened",
+				"directory", config.Directory, "error", err)
+			d.lastErr.Store(&err)
 			if !errors.Is(err, errNoDirectory) {
-				c.disk.unopenedFiles = config.FileSystem
+				d.unopenedFiles = config.FileSystem
 			}
 		}
 	}
+	c.config = config
+	c.disk.Store(d)
 	return c, nil
+}
+
+func (c *Cache) getDisk() *diskCache { return c.disk.Load() }
+
+// maybeReopen repeats a failed open. Reads use the chunk size and the index without a lock, and both depend on the
+// disk, so a new catalog takes over the claims.
+func (c *Cache) maybeReopen(now time.Duration) {
+	closed := c.getDisk()
+	if c.HasDisk() || c.config.FileSystem == nil || now < c.reopenAt {
+		return
+	}
+	var claims []Claim
+	closed.mutex.Lock()
+	hasUnknownFiles := closed.hasUnknownFiles()
+	for _, shard := range closed.shards {
+		if shard.role != RoleNone {
+			claims = append(claims, Claim{shard.id, shard.role, shard.manifest, shard.erasedIndex})
+		}
+	}
+	closed.mutex.Unlock()
+	if hasUnknownFiles {
+		return
+	}
+	c.reopenAt = now + growthDelay
+	d := newDiskCache(&c.config)
+	d.directory, d.timedFiles, d.now = closed.directory, closed.timedFiles, now
+	if err := d.open(&c.config); err != nil {
+		closed.lastErr.Store(&err)
+		return
+	}
+	for _, claim := range claims {
+		d.applyClaim(claim)
+	}
+	c.disk.Store(d)
+	d.logger.Info("the disk cache is on", "directory", c.config.Directory)
 }
 
 // RemoveFiles removes the cache files in a directory that no Cache has open. An empty directory name does nothing.
@@ -91,7 +133,7 @@ func RemoveFiles(directory string) error {
 }
 
 // HasDisk reports whether there is a disk tier. The event loop may call it.
-func (c *Cache) HasDisk() bool { return c != nil && c.disk.files != nil }
+func (c *Cache) HasDisk() bool { return c != nil && c.getDisk().files != nil }
 
 // GetDiskError returns why the directory could not be opened, is stalled, or its last write has failed, or nil.
 // The event loop may call it.
@@ -99,10 +141,10 @@ func (c *Cache) GetDiskError() error {
 	if c == nil {
 		return nil
 	}
-	if c.disk.timedFiles.isStalled() {
+	if c.getDisk().timedFiles.isStalled() {
 		return errStalled
 	}
-	return *cmp.Or(c.disk.lastErr.Load(), new(error))
+	return *cmp.Or(c.getDisk().lastErr.Load(), new(error))
 }
 
 // getCatalogLimit leaves blocks a quarter of the memory, without which every read would decode its metadata.
@@ -110,9 +152,10 @@ func (c *Cache) getCatalogLimit() int64 { return c.memory.limitBytes / 4 * 3 }
 
 // chargeMemory takes the memory of the catalog from that of decoded blocks.
 func (c *Cache) chargeMemory() {
-	c.disk.mutex.Lock()
-	catalogBytes := c.disk.memoryBytes
-	c.disk.mutex.Unlock()
+	d := c.getDisk()
+	d.mutex.Lock()
+	catalogBytes := d.memoryBytes
+	d.mutex.Unlock()
 	c.catalogBytes.Store(catalogBytes)
 	c.memory.setReservedBytes(min(catalogBytes, c.getCatalogLimit()))
 }

@@ -38,6 +38,7 @@ type claimedTable struct {
 type shardCatalog struct {
 	id          record.ShardID
 	role        Role
+	manifest    *manifest.Manifest
 	erasedIndex uint64
 	claimNumber uint32
 	// runs is replaced, not edited, but for entryCount.
@@ -91,7 +92,7 @@ func (s *shardCatalog) rewindRuns() {
 // the tables that a claim no longer names, and those that none has named for retention. now is the
 // time since the cache was opened.
 func (c *Cache) Update(now time.Duration, claims []Claim, retention time.Duration) {
-	d := c.disk
+	d := c.getDisk()
 	d.mutex.Lock()
 	d.now = now
 	d.recordUnlockedReads()
@@ -111,8 +112,9 @@ func (c *Cache) Update(now time.Duration, claims []Claim, retention time.Duratio
 	d.endDelays()
 	d.decayHeat()
 	c.finishRemovals()
+	c.maybeReopen(now)
 	if c.HasDisk() {
-		d.updateLimit()
+		c.getDisk().updateLimit()
 	}
 	c.chargeMemory()
 }
@@ -127,7 +129,7 @@ func (d *diskCache) applyClaim(claim Claim) {
 	defer d.mutex.Unlock()
 	shard := d.getShard(claim.Shard)
 	previous := shard.runs
-	shard.role, shard.erasedIndex, shard.runs = claim.Role, claim.ErasedIndex, runs
+	shard.role, shard.manifest, shard.erasedIndex, shard.runs = claim.Role, claim.Manifest, claim.ErasedIndex, runs
 	shard.claimNumber++
 	for index, run := range runs {
 		kept := slices.IndexFunc(previous, func(other claimedRun) bool {
@@ -204,7 +206,7 @@ func (d *diskCache) removeUnclaimed(shard *shardCatalog, isRemoved func(*cachedT
 
 // finishRemovals drops the blocks and files of the tables that have left the catalog, and releases the mutex.
 func (c *Cache) finishRemovals() {
-	d := c.disk
+	d := c.getDisk()
 	candidates := append(d.forgotten, c.memory.takeNewTables()...)
 	d.forgotten = nil
 	c.memory.removeTables(slices.DeleteFunc(candidates, func(id table.ID) bool {
@@ -220,7 +222,7 @@ func (c *Cache) finishRemovals() {
 // Purge removes the tables of a shard that neither its claim nor uncommitted names. It reports whether no
 // file is left that may hold an account which the shard deleted through erasedIndex.
 func (c *Cache) Purge(id record.ShardID, erasedIndex uint64, uncommitted []table.ID) bool {
-	d := c.disk
+	d := c.getDisk()
 	d.mutex.Lock()
 	shard := d.getShard(id)
 	d.removeUnclaimed(shard, func(t *cachedTable) bool { return !slices.Contains(uncommitted, t.id) })
@@ -236,7 +238,7 @@ func (c *Cache) Purge(id record.ShardID, erasedIndex uint64, uncommitted []table
 // deleted account. A table that no claim names, or that is being removed, may have any. The result is nil if that holds
 // for all shards.
 func (c *Cache) ListErasedIndexes() map[record.ShardID]uint64 {
-	d, indexes := c.disk, map[record.ShardID]uint64{}
+	d, indexes := c.getDisk(), map[record.ShardID]uint64{}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.hasUnknownFiles() {

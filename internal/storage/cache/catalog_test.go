@@ -163,10 +163,10 @@ func TestTotalsAndQueuesFollowRandomChanges(t *testing.T) {
 					c.RecordMiss(info, part, aligned, data)
 				}
 			}
-			err := checkTotals(c.disk)
-			for _, entry := range c.disk.entries {
+			err := checkTotals(c.getDisk())
+			for _, entry := range c.getDisk().entries {
 				if err == nil && entry != nil {
-					err = checkEntry(c.disk, entry)
+					err = checkEntry(c.getDisk(), entry)
 				}
 			}
 			if err != nil {
@@ -176,7 +176,7 @@ func TestTotalsAndQueuesFollowRandomChanges(t *testing.T) {
 		for _, download := range downloads {
 			download.Finish(data)
 		}
-		if slices.ContainsFunc(c.disk.shards, func(shard *shardCatalog) bool { return shard.downloadingBytes != 0 }) {
+		if slices.ContainsFunc(c.getDisk().shards, func(s *shardCatalog) bool { return s.downloadingBytes != 0 }) {
 			t.Fatalf("seed %d: a shard has downloadingBytes after all downloads have ended", seed)
 		}
 	}
@@ -200,7 +200,7 @@ func createLargeClaims(tableCount int) (claims []Claim) {
 	return claims
 }
 
-func countEntries(c *Cache) int { return len(c.disk.entries) - len(c.disk.freeNumbers) }
+func countEntries(c *Cache) int { return len(c.getDisk().entries) - len(c.getDisk().freeNumbers) }
 
 func TestOnlyTablesWithChunksHaveEntries(t *testing.T) {
 	const tableCount, indexBytes, storedCount = 13600, 300 << 10, 50
@@ -251,7 +251,7 @@ func TestReadsOfStoredChunksTakeNoLock(t *testing.T) {
 	c.Update(0, claims[:1], time.Minute)
 	info, download := claims[0].Manifest.Runs[0][0], c.ReserveDownload(8<<20, LaneUrgent)
 	download.Finish(make([]byte, download.Range.StoredBytes))
-	c.disk.mutex.Lock()
+	c.getDisk().mutex.Lock()
 	c.memory.mutex.Lock()
 	result := make(chan bool, 1)
 	go func() {

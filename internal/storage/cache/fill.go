@@ -211,7 +211,7 @@ func (d *diskCache) addBareTable(q *fillQueue) {
 // ReserveDownload returns the most important range of at most maxBytes that the disk lacks, or nil. Among equals,
 // it prefers the table that reads have missed most.
 func (c *Cache) ReserveDownload(maxBytes int64, lane Lane) *Download {
-	d := c.disk
+	d := c.getDisk()
 	d.mutex.Lock()
 	defer d.unlock()
 	budget := d.measureFillBudget()
@@ -282,7 +282,7 @@ func (d *diskCache) selectWindow(
 // MeasureBacklogs returns the shards of whose working set the fill has yet to store something, each with the bytes
 // that its tables lack. hasWork also covers the rest of the fill.
 func (c *Cache) MeasureBacklogs() (backlogs map[record.ShardID]int64, hasWork bool) {
-	d := c.disk
+	d := c.getDisk()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	backlogs, budget := map[record.ShardID]int64{}, d.measureFillBudget()

@@ -91,7 +91,7 @@ func (d *diskCache) decayHeat() {
 // least read to stay within maxBytes. The encoding is varints: the chunk size, then for each table its epoch, its
 // number, (distance from the previous chunk << 4 | heat) for each chunk, and 0.
 func (c *Cache) EncodeHeat(shard record.ShardID, maxBytes int) []byte {
-	d := c.disk
+	d := c.getDisk()
 	d.mutex.Lock()
 	catalog := d.getShard(shard)
 	heated, isClaimed := slices.Clone(catalog.heated.items), catalog.role != RoleNone
@@ -131,7 +131,7 @@ func (c *Cache) ApplyHeat(shard record.ShardID, encoded []byte) {
 	chunkBytes := decoder.ReadUvarint()
 	for !decoder.Failed() && chunkBytes <= maxChunkBytes {
 		id := table.ID{Shard: shard, Epoch: record.ReadEpoch(&decoder), Number: decoder.ReadUvarint()}
-		c.disk.applyTableHeat(id, chunkBytes, &decoder)
+		c.getDisk().applyTableHeat(id, chunkBytes, &decoder)
 	}
 }
 

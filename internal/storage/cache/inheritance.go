@@ -14,7 +14,7 @@ const maxTargetCount = 8
 
 // inheritHeat gives each block of output, and its values, the heat of the blocks of inputs whose keys overlap it.
 func (c *Cache) inheritHeat(ctx context.Context, output *table.Metadata, inputs []*table.Info) {
-	d := c.disk
+	d := c.getDisk()
 	heats := make([]uint8, divideRoundingUp(getFileBytes(output.Info), d.chunkBytes))
 	for _, info := range inputs {
 		chunks := d.copyReadChunks(info)

@@ -47,7 +47,7 @@ func (c *Cache) InspectLayouts(ctx context.Context, maxBytes int64) (hasInspecte
 	if !c.isDiskUsable() {
 		return false
 	}
-	d := c.disk
+	d := c.getDisk()
 	var tables []*table.Info
 	d.mutex.Lock()
 	// Only a disk with little free space has to choose among the cold chunks of a table.

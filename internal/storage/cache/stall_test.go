@@ -57,6 +57,39 @@ func TestFilesOfDiskThatStalledAtStartAreUnerasedUntilRemoved(t *testing.T) {
 	})
 }
 
+func TestDiskThatStalledAtStartIsOpenedLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, info := stallingDirectory{&stallingDisk{resumesAt: time.Now().Add(stallDuration)}}, newInfo(1)
+		c := newCache(t, cache.Config{DiskLimitBytes: 4 * tableBytes, FileSystem: disk, CallTimeout: callTimeout})
+		c.Update(0, []cache.Claim{newClaim(cache.RoleOwner, info)}, 0)
+		if c.HasDisk() || c.GetDiskError() == nil {
+			t.Error("the disk is in use during its stall, or has no error")
+		}
+		time.Sleep(stallDuration)
+		fill(c, stallDuration)
+		if err := c.GetDiskError(); err != nil || !c.HasOnDisk(info, info.GetMetadataLocation()) {
+			t.Errorf("after the stall, the disk lacks the claimed table, or has the error %v", err)
+		}
+	})
+}
+
+func TestDirectoryThatCannotBeCreatedAtStartIsOpenedLater(t *testing.T) {
+	obstacle := filepath.Join(t.TempDir(), "parent")
+	if err := os.WriteFile(obstacle, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c := newCache(t, cache.Config{Directory: filepath.Join(obstacle, "cache")})
+	if c.Update(0, nil, 0); c.HasDisk() {
+		t.Fatal("the cache has opened a directory under a file")
+	}
+	if err := os.Remove(obstacle); err != nil {
+		t.Fatal(err)
+	}
+	if c.Update(time.Minute, nil, 0); !c.HasDisk() || c.GetDiskError() != nil {
+		t.Errorf("the disk cache is still off, or has the error %v", c.GetDiskError())
+	}
+}
+
 func TestDirectoryThatCannotExistDelaysNoErasure(t *testing.T) {
 	c := newCache(t, cache.Config{Directory: filepath.Join(os.DevNull, "cache")})
 	if c.HasDisk() || !c.Purge(0, 1, nil) || c.ListErasedIndexes() == nil {

@@ -40,7 +40,7 @@ func (c *Cache) GetStats() Stats {
 	if c == nil {
 		return Stats{}
 	}
-	stats := Stats{DiskStats: *cmp.Or(c.disk.stats.Load(), &DiskStats{}), CatalogBytes: c.catalogBytes.Load()}
+	stats := Stats{DiskStats: *cmp.Or(c.getDisk().stats.Load(), &DiskStats{}), CatalogBytes: c.catalogBytes.Load()}
 	for index := range c.hitCounters {
 		stats.MemoryHits += c.hitCounters[index].hitCount.Load()
 		stats.MemoryMisses += c.hitCounters[index].missCount.Load()

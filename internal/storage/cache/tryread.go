@@ -9,7 +9,7 @@ func (c *Cache) TryReadDisk(info *table.Info, part table.Location, dst []byte) b
 	if t == nil {
 		return false
 	}
-	d := c.disk
+	d := c.getDisk()
 	d.reads.prefetch(t, chunks.start)
 	isRead := d.tryReadTable(t, dst[:part.StoredBytes], part.Offset)
 	d.reads.addChunks(t, chunks)
@@ -20,9 +20,9 @@ func (c *Cache) TryReadDisk(info *table.Info, part table.Location, dst []byte) b
 // to the disk, and to a successor. The event loop may call it.
 func (c *Cache) RecordMemoryHit(info *table.Info, part table.Location) {
 	if c.HasDisk() {
-		t := c.disk.findTable(info)
-		if chunks, isValid := c.disk.findChunks(t, part); isValid {
-			c.disk.reads.addChunks(t, chunks)
+		t := c.getDisk().findTable(info)
+		if chunks, isValid := c.getDisk().findChunks(t, part); isValid {
+			c.getDisk().reads.addChunks(t, chunks)
 		}
 	}
 }
