@@ -196,7 +196,7 @@ func (s *Shard) maybeCollectOrphans(now time.Duration) {
 			switch {
 			case err != nil || s.failure != nil:
 				state.isNeeded, state.isRunning = true, false
-			case len(audit.Damage) > 0:
+			case len(audit.Damage) > 0 || state.needsAudit && audit.HasLaterMarker():
 				s.reloadManifest(func(failure *record.Error) {
 					s.finishAudit(audit, failure == nil && s.manifest == m)
 				})
@@ -215,6 +215,7 @@ func (s *Shard) finishAudit(audit *integrity.TableAudit, isConclusive bool) {
 		state.isNeeded = true
 		return
 	}
+	s.markers.addMarkers(audit.Markers...)
 	audit.Unreferenced = s.selectOrphans(audit.Unreferenced)
 	for _, damage := range audit.Damage {
 		s.noteDamage(damage)

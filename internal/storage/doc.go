@@ -62,6 +62,8 @@
 // Config.MinListedTableCount that are not listed. It stores a mirror beside it, from which a load recovers a lost
 // list. The old list is garbage like a replaced table.
 //
+// Before a DELETE of tables that a manifest has named, the owner stores a manifest.Marker and confirms the manifest.
+//
 // Before each swap, the manifest is decoded again and compared with its predecessor. An invalid one
 // fails its job, and is not stored.
 //

@@ -172,6 +172,8 @@ type testBucket struct {
 	traceHash uint64
 	// checkWrite runs before each change of the bucket is attempted.
 	checkWrite func(key string, data []byte, expectedETag string)
+	// interceptDelete, unless nil, gets the keys of each DELETE, which then fails.
+	interceptDelete func(keys []string)
 }
 
 func (b *testBucket) getRequestCount() int { return b.getCount + b.putCount + b.otherCount }
@@ -246,5 +248,11 @@ func (s store) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, er
 }
 
 func (s store) Delete(ctx context.Context, keys []string) error {
-	return s.request(ctx, strings.Join(keys, ","), &s.otherCount, func() error { return s.objects.Delete(ctx, keys) })
+	return s.request(ctx, strings.Join(keys, ","), &s.otherCount, func() error {
+		if s.interceptDelete != nil {
+			s.interceptDelete(keys)
+			return errInjected
+		}
+		return s.objects.Delete(ctx, keys)
+	})
 }

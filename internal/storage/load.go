@@ -205,7 +205,7 @@ func (s *Shard) setManifest(next *manifest.Manifest) {
 	stats.RunCount += int64(len(next.Runs))
 	stats.TableCount += totals.TableCount - s.totals.TableCount
 	stats.StoredBytes += totals.SizeBytes - s.totals.SizeBytes
-	s.manifest, s.totals = next, totals
+	s.manifest, s.totals, s.garbage.Version = next, totals, next.GetMarker()
 }
 
 // resolveMissingTable decides what a 404 meant. It calls done, later, with nil if the table was

@@ -69,6 +69,7 @@ type Shard struct {
 	compactions compactionState
 	collection  collectionState
 	garbage     garbage.Owner
+	markers     markerState
 	erasures    erasureState
 	failures    failureState
 	hints       hintState
@@ -91,7 +92,7 @@ func (e *Engine) Open(
 	}
 	s.checkpoints.slotOffset = e.executor.Jitter(2 * e.config.CheckpointAge)
 	s.compactions.waiter.shard, s.compactions.history.waiter.shard = s, s
-	s.garbage.GetState = s.getGarbageState
+	s.garbage.GetState, s.garbage.NewGuard = s.getGarbageState, s.newDeletionGuard
 	s.reads = e.reads.NewShard(shard, store{s})
 	s.changelog = e.changelog.NewShard(shard, store{s}, &s.reads)
 	s.evaluator = evaluation.NewEvaluator(evaluation.Config{
@@ -311,6 +312,7 @@ func (s *Shard) schedule(now time.Duration) {
 		s.maybeScheduleCheckpoint(now)
 		s.maybeStartCheckpoint(now)
 		s.maybeCompact(now)
+		s.maybeStoreFirstMarker(now)
 		s.maybeExpireHistory()
 		s.maybeSweepExpired(now)
 		s.maybeCheckTableList(now)

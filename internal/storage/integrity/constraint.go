@@ -210,12 +210,14 @@ type TableAudit struct {
 	Unreferenced  []table.ID
 	// MissingList is the manifest's table list, if the listing lacks it or its mirror. Its holder can store it again.
 	MissingList *manifest.TableList
+	// Markers has the listing's markers.
+	Markers []manifest.Marker
 	// listing has the unreferenced tables, and those of another size.
 	listing bucket.Listing
 }
 
-// AuditTables ignores unreferenced tables above maxEpoch. Its damage counts only if the manifest is
-// unchanged afterwards, because another owner may have replaced the tables.
+// AuditTables ignores unreferenced tables above maxEpoch. Its damage and its later markers count only if the manifest
+// is unchanged afterwards, because another owner may have replaced the tables.
 func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch record.Epoch) *TableAudit {
 	audit := &TableAudit{manifest: m, listing: bucket.Listing{}}
 	var missingCopies []table.ID
@@ -231,6 +233,9 @@ func AuditTables(m *manifest.Manifest, objects []bucket.ObjectInfo, maxEpoch rec
 		info := unconfirmed[id]
 		switch {
 		case !isTable:
+			if marker, isMarker := manifest.ParseMarkerKey(object.Key); isMarker {
+				audit.Markers = append(audit.Markers, marker)
+			}
 		case slices.Contains(missingCopies, id):
 			missingCopies = slices.DeleteFunc(missingCopies, func(other table.ID) bool { return other == id })
 		case info != nil && info.SizeBytes() == object.SizeBytes:
@@ -274,10 +279,22 @@ func lacksAllInputs(m *manifest.Manifest, merge manifest.Merge, missing map[tabl
 	return len(inputs) > 1 && !slices.ContainsFunc(inputs, isStored)
 }
 
+// HasLaterMarker reports whether a later version than the manifest may have deleted tables.
+func (a *TableAudit) HasLaterMarker() bool {
+	own := a.manifest.GetMarker()
+	return slices.ContainsFunc(a.Markers, func(marker manifest.Marker) bool { return marker.Compare(own) > 0 })
+}
+
 // CheckManifest applies rule 4. A manifest of format version 1 names no cluster, so a table of
 // another size may mean that the manifest is the foreign object.
 func (a *TableAudit) CheckManifest() *record.Error {
 	switch index := slices.IndexFunc(a.Unreferenced, a.mayReplaceTables); {
+	case a.HasLaterMarker() && index >= 0:
+		// The tables may all exist, while a DELETE of them is in flight.
+		return NewManifestError(a.manifest, "it is an old version: %s shows a later one, and it does not name %s",
+			slices.MaxFunc(a.Markers, manifest.Marker.Compare).ObjectKey(), a.Unreferenced[index].ObjectKey())
+	case len(a.Markers) > 0 && !a.HasLaterMarker() && a.manifest.ClusterID != "":
+		// A later version would have deleted these markers with the tables, so the bucket has lost what is missing.
 	case len(a.Damage) > 0 && index >= 0:
 		return NewManifestError(a.manifest,
 			"it may be an old version: it needs %s, which is missing or damaged, and does not name %s",

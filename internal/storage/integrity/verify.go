@@ -211,6 +211,9 @@ func groupByShard(objects []bucket.ObjectInfo) shardChecks {
 		if !isKnown {
 			id.Shard, isKnown = manifest.ParseObjectKey(object.Key)
 		}
+		if marker, isMarker := manifest.ParseMarkerKey(object.Key); isMarker {
+			id.Shard, isKnown = marker.Shard, true
+		}
 		if isKnown {
 			shard := shards.getOrCreate(id.Shard)
 			shard.objects = append(shard.objects, object)

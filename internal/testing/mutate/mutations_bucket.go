@@ -53,6 +53,14 @@ var storageMutations = []mutation{
 	replace("delete_uncommitted_table", "storage/collect.go", "known[uncommitted.id] = true", "_ = uncommitted"),
 	replace("delete_orphan_before_fencing",
 		"storage/collect.go", "len(audit.Unreferenced) == 0 || s.commits.hasClaimed", "true"),
+	disable("later_marker_ignored", "storage/integrity/constraint.go", "a.HasLaterMarker() && index >= 0").
+		withTest("storage", "TestRollbackWithDeleteInFlightLosesNoTable"),
+	replace("absent_marker_trusted", "storage/integrity/constraint.go", "len(a.Markers) > 0 && ", "").
+		withTest("storage", "TestRollbackWithLossOfMarkersLosesNoTable"),
+	replace("delete_without_confirming_manifest", "storage/markers.go", "== g.etag", `!= ""`).
+		withTest("storage", "TestOwnerDeletesNoTableAfterRollback"),
+	replace("first_marker_not_stored", "storage/shard.go", "s.maybeStoreFirstMarker(now)", "").
+		withTest("storage", "TestLostTableBesideOrphanOfMergeIsNoRollback"),
 	replace("floor_not_stored",
 		"core/logstream/maintenance.go", "bound.floors.raise(record.ShardID(shard), w.histories[shard].floor)", ""),
 	disable("foreign_manifest_accepted",

@@ -370,7 +370,7 @@ func (k *checker) checkCheckpointRetained(s *shardHistory) {
 
 // observeDeletion runs before the bucket deletes an object that exists.
 func (k *checker) observeDeletion(p *Process, key string) {
-	if k.isReplacedManifestCopy(key) {
+	if k.isReplacedManifestCopy(key) || k.isReplacedMarker(key) {
 		return
 	}
 	if isAnswersKey(key) {
@@ -400,6 +400,12 @@ func (k *checker) isReplacedManifestCopy(key string) bool {
 	}
 	stored := k.shards[shard].manifest
 	return epoch <= stored.Epoch && sequence < stored.Sequence
+}
+
+// isReplacedMarker reports whether key is the marker of a version that a later manifest has replaced.
+func (k *checker) isReplacedMarker(key string) bool {
+	marker, isMarker := manifest.ParseMarkerKey(key)
+	return isMarker && marker.Compare(k.shards[marker.Shard].manifest.GetMarker()) < 0
 }
 
 func (k *checker) isUnusedRegistration(key string) bool {

@@ -13,7 +13,6 @@ import (
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // damageReportDeadline is how long a missing, old or foreign object may go unreported.
@@ -303,7 +302,7 @@ func startScenario(t *testing.T, settings Settings) *scenario {
 func TestLostTableBesideOrphanOfMergeStopsNoWrite(t *testing.T) {
 	runScenario(t, newDamageSettings(), func(s *scenario) {
 		err := s.loseTableWithOrphan(func(id table.ID) bool { return id.Number < table.FirstCheckpointNumber })
-		knownbug.ExpectFailure(s.t, "lost-table-beside-orphan", "it may be an old version", err)
+		s.require(err == nil, "a write, but got %v", err)
 	})
 }
 
