@@ -67,6 +67,23 @@ func TestClientLeavesAStandbyForItsSource(t *testing.T) {
 	})
 }
 
+func TestClientLeavesAStandbyForAnotherThatIsPromoted(t *testing.T) {
+	runScriptedPair(t, client.Options{}, func(t *testing.T, p *scriptedPair) {
+		p.connectToStandby(t)
+		sibling, welcome := p.source, wire.Welcome{ClusterID: "sibling", SourceClusterID: "source", IsStandby: true}
+		sibling.SetWelcome(welcome)
+		sibling.Restart()
+		pending := startWrite(t, p.client, newPut("alice"))
+		time.Sleep(5 * time.Second)
+		p.expectCluster(t, "standby")
+		welcome.IsStandby = false
+		sibling.SetWelcome(welcome)
+		acknowledge(sibling.Receive())
+		pending.expect()
+		p.expectCluster(t, "sibling")
+	})
+}
+
 func TestWriteWaitsForThePromotionAndKeepsItsRequestID(t *testing.T) {
 	runScriptedPair(t, client.Options{FailFastWhenFull: true}, func(t *testing.T, p *scriptedPair) {
 		loadRoutes(t, p.client, "alice", p.source)

@@ -10,8 +10,8 @@ import (
 )
 
 // A Dispatcher keeps to the first cluster that it reaches, with two exceptions. It leaves a cluster for one that was
-// promoted from it, and a standby that refuses its calls for that standby's source. See
-// journal/decisions/switchover-and-promotion.md.
+// promoted from it, and a standby that refuses its calls for that standby's source, or for another standby of that
+// source that was promoted. See journal/decisions/switchover-and-promotion.md.
 
 // ErrOtherCluster is the failure to connect to a node of a cluster that has nothing to do with the Dispatcher's.
 var ErrOtherCluster = errors.New("the node belongs to cluster")
@@ -33,10 +33,14 @@ func (d *Dispatcher) CheckCluster(found wire.Cluster) error {
 	case found.ID == "":
 	case d.cluster.ID == "" || d.cluster.ID == found.ID:
 		d.updateCluster(found)
-	case found.SourceID != d.cluster.ID && found.ID != d.cluster.SourceID:
+	case found.SourceID != d.cluster.ID && found.ID != d.cluster.SourceID && !d.hasSameSource(found):
 		return fmt.Errorf("%w %q, expected %q", ErrOtherCluster, found.ID, d.cluster.ID)
 	}
 	return nil
+}
+
+func (d *Dispatcher) hasSameSource(found wire.Cluster) bool {
+	return found.SourceID != "" && found.SourceID == d.cluster.SourceID && found.ID != d.cluster.ID
 }
 
 // updateCluster ignores a node that has yet to learn of the promotion.
@@ -71,8 +75,9 @@ func (l *Link) isInOtherCluster() bool {
 // isSuperseded needs a recent refusal to leave a standby, which may have been promoted since its last welcome.
 func (d *Dispatcher) isSuperseded(found wire.Cluster) bool {
 	isPromoted := !found.IsStandby && found.SourceID != "" && found.SourceID == d.cluster.ID
-	isSource := d.cluster.IsStandby && found.ID == d.cluster.SourceID && d.now-d.notPrimaryAt < SilenceTimeout
-	return isPromoted || isSource
+	isRefusingStandby := d.cluster.IsStandby && d.now-d.notPrimaryAt < SilenceTimeout
+	return isPromoted ||
+		isRefusingStandby && (found.ID == d.cluster.SourceID || !found.IsStandby && d.hasSameSource(found))
 }
 
 func (d *Dispatcher) hasLeftClusterOf(call *Call) bool {

@@ -1,5 +1,6 @@
 // A client keeps to the first cluster that it reaches, with two exceptions. It leaves a cluster for one that was
-// promoted from it, and a standby that refuses its calls for that standby's source.
+// promoted from it, and a standby that refuses its calls for that standby's source, or for another standby of that
+// source that was promoted.
 
 /** What a node's welcome says about its cluster. */
 export interface Cluster {
@@ -10,12 +11,17 @@ export interface Cluster {
   isStandby?: boolean;
 }
 
+function haveSameSource(current: Cluster, found: Cluster): boolean {
+  return !!found.sourceId && found.sourceId === current.sourceId && found.id !== current.id;
+}
+
 export function isRelated(current: Cluster, found: Cluster): boolean {
-  return found.sourceId === current.id || found.id === current.sourceId;
+  return found.sourceId === current.id || found.id === current.sourceId || haveSameSource(current, found);
 }
 
 /** It needs a recent refusal to leave a standby, which may have been promoted since its last welcome. */
 export function isSuperseded(current: Cluster, found: Cluster, isRefusing: boolean): boolean {
   const isPromoted = !found.isStandby && found.sourceId === current.id;
-  return isPromoted || (isRefusing && !!current.isStandby && found.id === current.sourceId);
+  const mayBePrimary = found.id === current.sourceId || (!found.isStandby && haveSameSource(current, found));
+  return isPromoted || (isRefusing && !!current.isStandby && mayBePrimary);
 }

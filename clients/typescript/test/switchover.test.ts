@@ -58,6 +58,22 @@ test("a client leaves a silent source for its promoted standby, and its write ma
   await assert.rejects(result, { code: "outcome_unknown" });
 });
 
+test("a client leaves a standby for another standby of its source, once that is promoted", async (context) => {
+  const { source: sibling, standby } = await startClusters(context);
+  Object.assign(sibling, { clusterId: "sibling", sourceClusterId: "source", isStandby: true, isPaused: true });
+  let refusalCount = 0;
+  standby.onRequest = (request) => {
+    refusalCount++;
+    request.refuseAsNotPrimary();
+  };
+  const result = createClient(context, standby, sibling).put("alice", "c", "k", "v");
+  await waitUntil(() => refusalCount > 0);
+  Object.assign(sibling, { isStandby: false, isPaused: false });
+  sibling.closeConnections();
+  (await sibling.receiveRequest()).reply(SUCCESS);
+  assert.equal(await result, REVISION);
+});
+
 test("a client with one cluster's endpoints gets the refusal at once", async (context) => {
   const { standby } = await startClusters(context);
   await assert.rejects(createClient(context, standby).put("alice", "c", "k", "v"), (error: Error) => {
