@@ -24,6 +24,9 @@ type fakeShard struct {
 	durableIndex uint64
 	valueBytes   int
 	isCutOff     bool
+
+	source          record.SourcePosition
+	isSourceUnknown bool
 }
 
 func (s *fakeShard) GetCommitPosition() record.Position {
@@ -36,6 +39,8 @@ func (s *fakeShard) HasReachedEpoch(
 ) (hasReached, isLoading bool, _ *record.Error) {
 	return limit.Index >= 3, false, nil
 }
+
+func (s *fakeShard) GetSource() (record.SourcePosition, bool) { return s.source, !s.isSourceUnknown }
 
 func (s *fakeShard) RequestConfirmation() uint64 { return 1 }
 func (s *fakeShard) IsConfirmed(uint64) bool     { return !s.isCutOff }

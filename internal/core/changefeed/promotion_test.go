@@ -3,6 +3,7 @@ package changefeed
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/change"
@@ -38,6 +39,44 @@ func TestStreamOmitsLossesBeforeThePromotion(t *testing.T) {
 		if !slices.Equal(actual, expected) || section.State != change.CaughtUp {
 			t.Errorf("promotion epoch %d: the losses are %v and the end is %+v, expected %v",
 				promotionEpoch, actual, section, expected)
+		}
+	}
+}
+
+func TestStreamFromBeforeALossOfTheSourceHasItOnce(t *testing.T) {
+	const lossTimeMs, promotionEpoch = 3, 100
+	for name, test := range map[string]struct {
+		sinceUs         int64
+		isSourceUnknown bool
+		expectedCounts  [shardCount]int
+	}{
+		"at the loss":    {sinceUs: lossTimeMs * 1000, expectedCounts: [shardCount]int{1, 0}},
+		"unknown source": {sinceUs: 1, isSourceUnknown: true, expectedCounts: [shardCount]int{1, 1}},
+		"after the loss": {sinceUs: lossTimeMs*1000 + 1},
+		"at the present": {},
+	} {
+		f := newFixture(t, test.sinceUs)
+		f.current.Source = clustermap.Source{PromotionEpoch: promotionEpoch, LossTimeMs: lossTimeMs}
+		f.shards[0].source.LossTimeMs, f.shards[1].isSourceUnknown = lossTimeMs, test.isSourceUnknown
+		for shard := range f.shards {
+			f.shards[shard].durableIndex = 5
+			f.current.Shards[shard].Configs = []clustermap.Config{{Epoch: promotionEpoch}}
+		}
+		var lossCounts [shardCount]int
+		for callID := range uint64(20) {
+			f.sendRequest(callID, 1, 0)
+			reply := f.expectReply(time.Second)
+			for _, section := range reply.Sections {
+				if len(section.Items) > 0 && section.Items[0].LossEpoch != 0 {
+					lossCounts[section.End.Shard]++
+				}
+				f.cursor.Consume(&section, len(section.Items))
+			}
+			f.cursor.RecordTime(f.now.Microseconds())
+		}
+		if lossCounts != test.expectedCounts || f.cursor.Positions[0].NextIndex != 6 {
+			t.Errorf("%s: the shards gave %v losses and end at %+v, expected %v",
+				name, lossCounts, f.cursor.Positions, test.expectedCounts)
 		}
 	}
 }

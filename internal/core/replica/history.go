@@ -58,6 +58,8 @@ func (s changeSource) HasReachedEpoch(
 	return s.store.HasReachedEpoch(limit, demand)
 }
 
+func (s changeSource) GetSource() (record.SourcePosition, bool) { return s.store.GetSource() }
+
 func (s changeSource) RequestConfirmation() uint64 { return s.requestConfirmation() }
 
 func (s changeSource) IsConfirmed(round uint64) bool { return round <= s.confirmedRound }

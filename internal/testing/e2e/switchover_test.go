@@ -328,10 +328,16 @@ func TestSwitchoverNeedsForceIfTheSourceHasLostItsMap(t *testing.T) {
 
 func TestSwitchoverNamesALossOfTheSource(t *testing.T) {
 	source, standby := startPair(t)
+	since := formatTime(time.Now())
 	source.cutPowerAndRestart()
 	source.waitUntilEqual(standby)
 	if output := standby.runCommand("", "switchover").expectSuccess(); !strings.Contains(output, "reported a loss") {
 		t.Errorf("the command printed %q", output)
+	}
+	standby.runCommand("", "put", "first", "c", "k", "later").expectSuccess()
+	output := standby.runCommand("", "changes", "--since", since).expectSuccess()
+	if !strings.Contains(output, `"loss"`) || !strings.Contains(output, "later") {
+		t.Errorf("the changes since before the loss are %q, expected losses and the write", output)
 	}
 }
 
