@@ -13,7 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage"
 	"github.com/wuhollow/qshard/internal/storage/cache"
 	"github.com/wuhollow/qshard/internal/storage/cache/cachetest"
-	"github.com/wuhollow/qshard/internal/testing/knownbug"
+	"github.com/wuhollow/qshard/internal/storage/compaction"
 )
 
 // newScatteredFixture overwrites random records of alice in many checkpoints, so that the values of adjacent keys at
@@ -180,28 +180,88 @@ func TestDifferenceResumesAmongUnchangedKeys(t *testing.T) {
 	}
 }
 
+// Each page begins with the last key of the previous one.
 func TestChangedKeysResumeAmongUnchangedKeys(t *testing.T) {
-	f := newSmallCacheFixture(t)
-	f.putSkippedKeys()
-	query := record.Query{Kind: record.QueryChangedKeys, AtUs: f.log[len(f.log)-1].TimeUs()}
-	f.advance(time.Millisecond)
-	f.write("alice", newPut("z", nil))
-	f.checkpoint()
-	_, err := f.readPastWithRetries(query, func() {})
-	knownbug.ExpectFailure(t, "skipped-keys-time-out-past-read", "has passed its timeout", err)
+	for _, changed := range [][]string{{"z"}, {"a", "z"}} {
+		f := newSmallCacheFixture(t)
+		skippedKeys := f.putSkippedKeys()
+		query := record.Query{Kind: record.QueryChangedKeys, AtUs: f.log[len(f.log)-1].TimeUs()}
+		f.advance(time.Millisecond)
+		for _, key := range changed {
+			f.write("alice", newPut(key, nil))
+		}
+		f.checkpoint()
+		isWritten := false
+		keys, err := f.readPastWithRetries(query, func() {
+			if !isWritten {
+				isWritten = true
+				f.write("alice", newPut(skippedKeys[len(skippedKeys)/8], nil))
+				f.checkpoint()
+			}
+		})
+		expected := slices.Insert(changed, len(changed)-1, skippedKeys[len(skippedKeys)/8])
+		if !slices.Equal(slices.Compact(keys), expected) {
+			t.Errorf("got the keys %.9q and the failure %v, expected %.9q", keys, err, expected)
+		}
+	}
 }
 
-func TestPastExportResumesAmongVersionsFromBeforeUpgrade(t *testing.T) {
+// After each attempt, a merge puts a later write of the account into the only run.
+func TestDifferenceResumesAfterMerges(t *testing.T) {
 	f := newSmallCacheFixture(t)
-	f.setClusterVersion(clusterversion.V4)
-	key := fmt.Sprintf("%x", generateBytes(f.random, 250))
-	f.write("alice", newPut(key, nil))
-	query := record.Query{Kind: record.QueryExport, AtUs: f.log[0].TimeUs()}
+	f.config.CompactionPolicy = compaction.Policy{GrowthFactor: 1, MaxRunCount: 1}
+	f.takeOver()
+	skippedKeys := f.putSkippedKeys()
+	query := record.Query{Kind: record.QueryDifference, KeysOnly: true, AtUs: f.log[len(f.log)-1].TimeUs()}
 	f.advance(time.Millisecond)
-	for range 100_000 {
-		f.write("alice", newPut(key, nil))
+	putAndMerge := func(key string) {
+		f.bucket.maxLatency = time.Millisecond
+		f.write("alice", newPut(key, []byte("changed")))
+		f.checkpoint()
+		f.advance(20 * time.Second)
+		// The tables of a merge are cold, so each attempt begins with several rounds for their metadata.
+		f.bucket.maxLatency = 400 * time.Millisecond
 	}
-	f.checkpoint()
-	_, err := f.readPastWithRetries(query, func() {})
-	knownbug.ExpectFailure(t, "skipped-keys-time-out-past-read", "has passed its timeout", err)
+	putAndMerge("z")
+	writtenKey, startCount := skippedKeys[len(skippedKeys)/8], f.owner.engine.GetStats().CompactionCount
+	keys, err := f.readPastWithRetries(query, func() {
+		putAndMerge(writtenKey)
+		writtenKey = "z"
+	})
+	if expected := []string{skippedKeys[len(skippedKeys)/8], "z"}; !slices.Equal(keys, expected) {
+		t.Errorf("got the keys %.9q and the failure %v, expected %.9q", keys, err, expected)
+	}
+	if f.owner.engine.GetStats().CompactionCount == startCount {
+		t.Error("no merge has run between the attempts")
+	}
+}
+
+// The key is overwritten between the attempts, and the next page reads it again as its cursor.
+func TestPastExportResumesAmongVersionsFromBeforeUpgrade(t *testing.T) {
+	for _, pastCount := range []int{0, 90_000} {
+		f := newSmallCacheFixture(t)
+		f.setClusterVersion(clusterversion.V4)
+		key := fmt.Sprintf("%x", generateBytes(f.random, 250))
+		f.write("alice", newPut("z", nil))
+		query := record.Query{Kind: record.QueryExport}
+		var pastRevision record.Position
+		for count := range 100_000 {
+			if revision := f.write("alice", newPut(key, nil)); count == pastCount {
+				pastRevision, query.AtUs = revision, f.log[len(f.log)-1].TimeUs()
+				f.advance(time.Millisecond)
+			}
+		}
+		f.checkpoint()
+		keys, err := f.readPastWithRetries(query, func() {
+			f.write("alice", newPut(key, nil))
+			f.checkpoint()
+		})
+		if expected := []string{key, "z"}; !slices.Equal(keys, expected) {
+			t.Fatalf("got the keys %.9q and the failure %v, expected %.9q", keys, err, expected)
+		}
+		query.Account, query.Limit, query.Timeout = []byte("alice"), 1, record.DefaultQueryTimeout
+		if page, failure := f.readPastPage(&query); failure != nil || page.Rows[0].Revision != pastRevision {
+			t.Errorf("a further read gave %.9v and %v, expected the revision %v", page.Rows, failure, pastRevision)
+		}
+	}
 }

@@ -203,6 +203,50 @@ func TestAtomicListsReadBucketInParallel(t *testing.T) {
 	}
 }
 
+// Between the attempts, records that earlier ones have read are overwritten, expire, and are deleted with the account.
+func TestRepeatedAtomicReadResumesAndSeesAllChanges(t *testing.T) {
+	const readCount = 400
+	for _, change := range []string{"write", "checkpoint", "expiry", "deletion"} {
+		l := &expiryLog{fixture: newColdFixture(t, 1, readCount, func(int) string { return "posts" })}
+		l.shard.SetExpiryLog(l)
+		query := record.Query{Kind: record.QueryAtomic, Account: []byte("alice"), Timeout: 3 * time.Second}
+		expected := slices.Repeat([]string{"1"}, readCount)
+		for index := range readCount {
+			query.Key = record.AppendAtomicRead(query.Key, newGet("alice", formatCounterKey(index)))
+		}
+		if change == "expiry" {
+			l.write("alice", l.newExpiringPut(formatCounterKey(0), query.Timeout))
+			expected[0] = ""
+		}
+		page, failure := l.read(query)
+		expectCode(t, failure, record.CodeUnavailable)
+		switch change {
+		case "deletion":
+			l.appendEntry(record.EntryWrite, encodeWrite(t, record.WriteHeader{
+				ID: newRequestID(l.getWallTimeMs(), l.random), Account: []byte("alice"), DeleteAccount: true,
+			}).Encoded)
+			clear(expected)
+			fallthrough
+		case "write", "checkpoint":
+			l.write("alice", newPut(formatCounterKey(0), []byte("2")))
+			expected[0] = "2"
+		}
+		for attemptCount := 0; failure != nil && attemptCount < 20; attemptCount++ {
+			if l.write("alice", newPut("unread", nil)); change == "checkpoint" {
+				l.checkpoint()
+			}
+			page, failure = l.read(query)
+		}
+		expectCode(t, failure, record.CodeOK)
+		for index, row := range page.Rows {
+			part, _ := record.ParsePage(row.Value, nil)
+			if value := append(part.Rows, record.Row{})[0].Value; string(value) != expected[index] {
+				t.Fatalf("after a %s, read %d gave %q, expected %q", change, index, value, expected[index])
+			}
+		}
+	}
+}
+
 func TestPageOfColdCollectionsEndsBeforeItsTimeout(t *testing.T) {
 	f := newColdCollections(t)
 	query := record.Query{

@@ -22,16 +22,18 @@ func (w *pageWriter) writeAtomicReads() error {
 	if err == nil {
 		err = w.checkAccountUnexpired()
 	}
-	var parts [][]byte
+	var parts []atomicPart
 	if err == nil && w.source.canBlock() && len(reads) > 1 {
 		parts, err = w.readPartsInParallel(reads)
 	}
-	var page []byte
+	var page, buffer []byte
 	for index, start := 0, len(w.data); index < len(reads) && err == nil; index++ {
-		if parts != nil && parts[index] != nil {
-			page, parts[index] = parts[index], nil
-		} else if page, err = w.readPart(page[:0], &reads[index]); err != nil {
+		if parts != nil && parts[index].page != nil {
+			page, parts[index].page = parts[index].page, nil
+		} else if buffer, err = w.readPart(buffer[:0], &reads[index]); err != nil {
 			break
+		} else {
+			page = buffer
 		}
 		switch sizeBytes := len(w.data) + len(page) + maxRowOverheadBytes; {
 		case sizeBytes-start > record.MaxAtomicPageBytes:
@@ -66,26 +68,39 @@ func (w *pageWriter) readPart(dst []byte, read *record.Query) ([]byte, error) {
 	return record.AppendPageTrailer(part.data, record.Position{}, 0, part.hasMore), err
 }
 
+// getReadRange returns the keys on which a get or a list depends.
+func getReadRange(read *record.Query) row.Range {
+	if read.Kind == record.QueryRecords {
+		return getListRange(read)
+	}
+	return row.Range{
+		Start: row.Key{Account: read.Account, Collection: read.Collection, Name: read.Key},
+		End:   row.Key{Account: read.Account, Collection: read.Collection, Name: row.GetNextName(read.Key)},
+	}
+}
+
 // readPartsInParallel returns the results of readPart, since each that needs the bucket takes rounds of GETs. It leaves
-// nil for the reads that meet expired records or an unknown empty range, whose state the whole page shares.
-func (w *pageWriter) readPartsInParallel(reads []record.Query) ([][]byte, error) {
-	parts, order, keys := make([][]byte, len(reads)), make([]int, len(reads)), make([]row.Key, len(reads))
-	for index, read := range reads {
-		order[index], keys[index] = index, row.Key{Collection: read.Collection, Name: read.Key}
-		if read.Kind == record.QueryRecords {
-			keys[index].Name = getListRange(&read).Start.Name
+// no page for the reads that meet expired records or an unknown empty range, whose state the whole page shares.
+func (w *pageWriter) readPartsInParallel(reads []record.Query) ([]atomicPart, error) {
+	parts, err := w.findSavedParts(reads)
+	if err != nil {
+		return nil, err
+	}
+	var sizeBytes atomic.Int64
+	order, keys := make([]int, 0, len(reads)), make([]row.Key, len(reads))
+	for index := range reads {
+		if sizeBytes.Add(int64(len(parts[index].page))); parts[index].page == nil {
+			order, keys[index] = append(order, index), getReadRange(&reads[index]).Start
 		}
 	}
 	// Adjacent keys go to one task, since they tend to share blocks.
 	slices.SortFunc(order, func(a, b int) int { return keys[a].Compare(&keys[b]) })
-	groups := slices.Collect(slices.Chunk(order, (len(order)+lookupParallelism-1)/lookupParallelism))
-	firstExpiriesMs := make([]int64, len(groups))
-	var sizeBytes atomic.Int64
-	err := w.source.RunParallel(len(groups), func(source *Source, groupIndex int) error {
+	groups := slices.Collect(slices.Chunk(order, max(1, (len(order)+lookupParallelism-1)/lookupParallelism)))
+	err = w.source.RunParallel(len(groups), func(source *Source, groupIndex int) error {
 		for _, index := range groups[groupIndex] {
 			source.limitParallelBytes()
 			writer := pageWriter{Request: w.Request, source: source, view: w.view}
-			writer.Recorder = nil
+			writer.Recorder, source.firstExpiryMs = nil, 0
 			page, err := writer.readPart([]byte{}, &reads[index])
 			switch {
 			case writer.due != nil:
@@ -97,17 +112,17 @@ func (w *pageWriter) readPartsInParallel(reads []record.Query) ([][]byte, error)
 			case sizeBytes.Add(int64(len(page))) > record.MaxAtomicPageBytes:
 				return errAtomicPageTooLarge
 			default:
-				parts[index] = page
+				parts[index] = atomicPart{page, source.firstExpiryMs}
 			}
 		}
-		firstExpiriesMs[groupIndex] = source.firstExpiryMs
 		return nil
 	})
 	if err != nil {
+		w.saveParts(parts, int(sizeBytes.Load()))
 		return nil, err
 	}
-	for _, expiresAtMs := range firstExpiriesMs {
-		w.source.firstExpiryMs = table.SelectFirstExpiry(w.source.firstExpiryMs, expiresAtMs)
+	for _, part := range parts {
+		w.source.firstExpiryMs = table.SelectFirstExpiry(w.source.firstExpiryMs, part.firstExpiryMs)
 	}
 	return parts, w.source.reservePage(2 * sizeBytes.Load())
 }

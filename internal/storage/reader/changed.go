@@ -88,14 +88,31 @@ func (w *pastWriter) writeChangedKeys(layers []layer) error {
 	}
 	changed, olderRuns := w.splitLayers(layers)
 	older := &View{Manifest: &manifest.Manifest{Runs: olderRuns}}
+	resumedKey, err := w.findSkippedEnd()
+	if w.skippedEnd = resumedKey; err != nil {
+		return err
+	}
 	for err = w.openScan(changed); err == nil && !w.hasMore; {
 		var h *keyHistory
 		h, err = w.readNextKey()
 		if h == nil || h.key.Compare(&last) > 0 {
 			break
 		}
+		// The next page begins with this one's last key, so the cursor's own row is no progress.
+		isCursor, previousCount := h.key.Compare(w.getCursor()) == 0, w.rowCount
+		if !isCursor && resumedKey != nil && h.key.Compare(resumedKey) < 0 {
+			err = w.openScanAt(changed, resumedKey)
+			continue
+		}
 		if h.last.Index > max(w.scan.index, deletionIndex) {
 			err = w.addChangedKey(h, older)
+		}
+		switch {
+		case isCursor:
+		case !w.hasSelectedKey:
+			w.skippedEnd, w.hasSelectedKey = &h.key, w.rowCount > previousCount
+		case w.isLate() && w.scan.rowCount >= maxBatchKeyCount:
+			w.hasMore = true
 		}
 		if w.hasMore {
 			// The page tells nothing about later keys, which the client may skip.
@@ -157,5 +174,5 @@ func (w *pastWriter) splitLayers(layers []layer) (changed []layer, olderRuns []m
 	case 0:
 		return nil, w.view.Manifest.Runs
 	}
-	return layers[:count], w.listRunsAfter(layers[count-1])
+	return layers[:count], listRunsAfter(w.view.Manifest.Runs, layers[count-1])
 }

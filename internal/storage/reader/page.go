@@ -29,6 +29,8 @@ var ErrBufferTooSmall = errors.New("the page exceeds the capacity of its buffer"
 // Request is the read of one page.
 type Request struct {
 	Query *record.Query
+	// Epoch is the owner's, for a QueryAtomic in a task.
+	Epoch record.Epoch
 	// Snapshot is what the page of an export names.
 	Snapshot uint64
 	// SnapshotRevision, unless zero, is the revision of an export's later page, whose view may have later expiries.

@@ -106,8 +106,12 @@ func (p *pastScan) seekVersions(key *row.Key) error {
 			targetIndex = max(targetIndex, index)
 		}
 	}
+	return p.openVersionsAt(key.GetVersionSeekKey(targetIndex))
+}
+
+func (p *pastScan) openVersionsAt(start row.Key) error {
 	c := p.versionScan
-	c.bounds.Start = key.GetVersionSeekKey(targetIndex)
+	c.bounds.Start = start
 	// The next round reads ahead by the page's work so far, so one seek fetches little, and many share their GETs.
 	c.plannedRowCount, c.isSequential = min(p.rowCount, maxScanRowCount)/roundGrowthFactor, false
 	p.versions = c.open(nil)
@@ -142,7 +146,12 @@ func (p *pastScan) addRow(h *keyHistory, next *row.Row, replacement record.Posit
 	}
 }
 
-// readNextKey returns nil after the last key. It sets current only for a key that has changed since the index.
+func (p *pastScan) isAtVersionOf(h *keyHistory) bool {
+	return p.nextVersion != nil && p.nextVersion.Compare(&h.key) == 0
+}
+
+// readNextKey returns nil after the last key. It sets current only for a key that has changed since the index. It
+// stops before the key's unseekable versions.
 func (p *pastScan) readNextKey(countWork func(rowCount int) error) (h *keyHistory, err error) {
 	first := p.nextRow
 	if first == nil || p.nextVersion != nil && p.nextVersion.Compare(&first.Key) < 0 {
@@ -156,9 +165,9 @@ func (p *pastScan) readNextKey(countWork func(rowCount int) error) (h *keyHistor
 		p.addRow(h, p.nextRow, p.rowReplacement)
 		err = cmp.Or(p.advanceRows(), countWork(1))
 	}
-	for count := 1; err == nil && p.nextVersion != nil && p.nextVersion.Compare(&h.key) == 0; count++ {
+	for count := 1; err == nil && p.isAtVersionOf(h) && p.isNextVersionSeekable; count++ {
 		p.addRow(h, p.nextVersion, p.versionReplacement)
-		if count >= minSeekVersionCount && p.isNextVersionSeekable {
+		if count >= minSeekVersionCount {
 			err = p.seekVersions(&h.key)
 		} else {
 			err = p.advanceVersions()
@@ -175,10 +184,18 @@ type pastWriter struct {
 	encodedDifference []byte
 	// copiedBytes is the pool's memory for the values of the current batch.
 	copiedBytes int64
-	logEpoch    record.Epoch
+	logEnd      record.Position
 	// skippedEnd, unless nil, is the end of the page's skippedRange. It is final once hasSelectedKey is set.
 	skippedEnd     *row.Key
 	hasSelectedKey bool
+}
+
+// getExpiryTimeMs returns the time by which the records of the query's past had expired.
+func getExpiryTimeMs(query *record.Query) int64 {
+	if query.IsExportAtRevision() {
+		return query.NowMs
+	}
+	return query.AtUs / 1000
 }
 
 // AppendPastPage appends the result of a query about the past as of the log index, which
@@ -193,14 +210,14 @@ func (v *View) AppendPastPage(
 	w := pastWriter{
 		pageWriter: pageWriter{Request: request, source: s, view: v, data: dst, limit: query.Limit},
 		scan: pastScan{
-			index: index, cursorIndex: query.CursorRevision.Index, expiredThroughMs: query.AtUs / 1000,
+			index: index, cursorIndex: query.CursorRevision.Index, expiredThroughMs: getExpiryTimeMs(query),
 		},
-		logEpoch: logEnd.Epoch,
+		logEnd: logEnd,
 	}
 	if query.Kind == record.QueryDifference {
 		w.scan.expiredThroughMs = max(w.scan.expiredThroughMs, expiredThroughMs)
 	} else if query.IsExportAtRevision() {
-		w.scan.expiredThroughMs, w.Snapshot = query.NowMs, 0
+		w.Snapshot = 0
 	}
 	layers, err := w.listLayers()
 	switch {
@@ -221,20 +238,26 @@ func (v *View) AppendPastPage(
 	return w.finish(err)
 }
 
-// listLayers also finds the account's revision and deletion. It continues past the run of a deletion,
-// whose overflow run has later versions.
-func (w *pastWriter) listLayers() (layers []layer, err error) {
-	for _, part := range w.view.Memtables {
-		w.revision = record.MaxPosition(w.revision, part.Revision)
-		w.scan.deletionIndex = max(w.scan.deletionIndex, part.DeletionIndex)
-	}
-	for runs := w.view.Manifest.Runs; !w.view.hidesTables(); runs = w.listRunsAfter(layers[len(layers)-1]) {
+// listLayersOf continues past the run of a deletion, whose overflow run has later versions.
+func (w *pastWriter) listLayersOf(runs []manifest.Run) (layers []layer, err error) {
+	for !w.view.hidesTables() {
 		view, count := View{Manifest: &manifest.Manifest{Runs: runs}}, len(layers)
 		layers, err = view.appendLayers(layers, w.source, &row.Key{Account: w.Query.Account})
 		if err != nil || len(layers) == count || layers[len(layers)-1].account.DeletionIndex == 0 {
 			break
 		}
+		runs = listRunsAfter(runs, layers[len(layers)-1])
 	}
+	return layers, err
+}
+
+// listLayers also finds the account's revision and deletion.
+func (w *pastWriter) listLayers() (layers []layer, err error) {
+	for _, part := range w.view.Memtables {
+		w.revision = record.MaxPosition(w.revision, part.Revision)
+		w.scan.deletionIndex = max(w.scan.deletionIndex, part.DeletionIndex)
+	}
+	layers, err = w.listLayersOf(w.view.Manifest.Runs)
 	for _, l := range layers {
 		w.revision = record.MaxPosition(w.revision, l.account.Revision)
 		w.scan.deletionIndex = max(w.scan.deletionIndex, l.account.DeletionIndex)
@@ -242,14 +265,13 @@ func (w *pastWriter) listLayers() (layers []layer, err error) {
 	return slices.DeleteFunc(layers, func(l layer) bool { return l.account.Revision.Index < w.scan.deletionIndex }), err
 }
 
-func (w *pastWriter) listRunsAfter(l layer) []manifest.Run {
-	runs := w.view.Manifest.Runs
+func listRunsAfter(runs []manifest.Run, l layer) []manifest.Run {
 	return runs[slices.IndexFunc(runs, l.run.Equal)+1:]
 }
 
 // openScanAfterCursor also passes the keys that an earlier attempt has skipped.
 func (w *pastWriter) openScanAfterCursor(layers []layer) (err error) {
-	if w.skippedEnd, err = w.findSkippedEnd(layers); err != nil {
+	if w.skippedEnd, err = w.findSkippedEnd(); err != nil {
 		return err
 	}
 	hasCursor := len(w.Query.Collection) > 0
@@ -323,6 +345,9 @@ func (w *pastWriter) skipCursor() error {
 
 func (w *pastWriter) readNextKey() (*keyHistory, error) {
 	h, err := w.scan.readNextKey(w.countWork)
+	if h != nil && err == nil && w.scan.isAtVersionOf(h) {
+		err = w.readUnseekableVersions(h)
+	}
 	if err != nil {
 		return nil, err
 	}

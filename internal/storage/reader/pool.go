@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
@@ -44,8 +45,11 @@ type Pool struct {
 	processors, diskAccesses  gate
 	// gets merges equal GETs. It is nil if no read may wait for another.
 	gets *singleflight.Group
-	// skippedRanges has the progress of failed reads of the past.
-	skippedRanges skippedRanges
+	// These have the progress of failed reads.
+	skippedRanges  progressSet[skippedRange]
+	versionScans   progressSet[versionScan]
+	atomicParts    progressSet[atomicParts]
+	dropProgressAt time.Duration
 
 	// mutex guards each readUsage, and the two parts of usedBytes.
 	mutex                 sync.Mutex
@@ -54,7 +58,9 @@ type Pool struct {
 
 // NewPool returns a Pool that no read uses yet.
 func NewPool(limits Limits) *Pool {
-	p := &Pool{limits: limits}
+	p, progressBytes := &Pool{limits: limits}, limits.MemoryBytes/progressDivisor
+	p.skippedRanges.limitBytes, p.versionScans.limitBytes, p.atomicParts.limitBytes =
+		progressBytes, progressBytes, progressBytes
 	if limits.ProcessorCount > 0 {
 		p.processors, p.diskAccesses = gate{semaphore.NewWeighted(limits.ProcessorCount)},
 			gate{semaphore.NewWeighted(maxDiskAccessCount)}

@@ -114,6 +114,7 @@ func (r *PendingRead) canEndEarly() bool {
 // newRequest returns that of the next attempt, without a snapshot.
 func (r *PendingRead) newRequest() reader.Request {
 	request := reader.Request{Query: &r.query, Recorder: r.recorder, SkipsAccountExpiry: r.task.hasCheckedExpiry}
+	request.Epoch = r.shard.store.GetState().Epoch
 	if r.query.AcceptsCursorRow {
 		request.IsLate = &r.task.isLate
 	}

@@ -66,6 +66,7 @@ func NewNode(config Config) *Node {
 func (n *Node) Tick(now time.Duration) {
 	n.expireSnapshots(now)
 	n.restartPinningTasks()
+	n.pool.Tick(now)
 	for t := range n.pending {
 		t.isLate.Store(now >= t.endEarlyAt)
 	}
