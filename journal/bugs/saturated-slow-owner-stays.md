@@ -35,6 +35,15 @@ No node depended on the removed part for more than about 2 s, so none would have
 | With that trace, and the successor on one processor beside busy loops. It was not the controller, and the trace showed no saturation | 5.3, 5.4, 5.4 |
 | With the fix | 5.2, 5.2, 5.5 |
 
-**What remains.** A saturated node whose links become slow before its takeovers end is still spared for up to 15 s. The controller cannot tell that from the overload for which the exemption exists.
+## Links that are slow before the takeovers end
 
-**Tests.** `TestScenarioSlowSuccessorIsReplacedInTime` and `TestMemberIsSparedWhileFailoverSaturatesIt`.
+The takeovers then wait for those links, so the exemption never ended early. In the simulator the outage lasted 21 s with the same stalls, and 6.2 s without any.
+
+**Fix.** Stalls of a tenth of the time cannot explain slow links. A node now reports itself as saturated in a failover only if it was for a quarter of the last 5 s, as a moving average. The outage then lasts 6.3 s.
+
+**Cost.** A node that was idle reports that 1.4 s later, which is within the eviction's delay of 4 s. A planned move can begin in that time.
+
+**What remains.** A node that is saturated for most of the time, and whose links become slow before its takeovers end, is still spared for 15 s. Its shards are then unwritable for 21 s.
+The controller cannot tell that from the overload for which the exemption exists, in which [evictions repeated the takeovers](saturated-rolling-kills.md).
+
+**Tests.** `TestScenarioSlowSuccessorIsReplacedInTime` and `TestMemberIsSparedWhileFailoverSaturatesIt`. `TestSaturatedSuccessorWithSlowLinksIsReplacedInTime` is expected to fail.

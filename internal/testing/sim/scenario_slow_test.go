@@ -11,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 // throttledBytesPerSecond is a fifth of the traffic of startBusyShard.
@@ -136,9 +137,11 @@ func TestBusyOwnerWithSlowLinksIsReplaced(t *testing.T) {
 }
 
 // measureSlowSuccessorOutage pauses an owner and throttles its successor, whose event loop is busy for stallDuration
-// in every 3 s. The successor is the controller, so its reports do not queue on those links. The outage lasts from
-// the pause until a third owner has accepted a write.
-func measureSlowSuccessorOutage(t *testing.T, stallDuration time.Duration) time.Duration {
+// in every interval. The successor is the controller, so its reports do not queue on those links. The outage lasts from
+// the pause until a third owner has accepted a write. With isDuringTakeover, the links are slow from the pause on.
+func measureSlowSuccessorOutage(
+	t *testing.T, stallDuration, interval time.Duration, isDuringTakeover bool,
+) time.Duration {
 	t.Helper()
 	settings := NewSettings(7)
 	// All links have delays, as on an overloaded machine. Otherwise the successor would hand over as degraded.
@@ -154,16 +157,25 @@ func measureSlowSuccessorOutage(t *testing.T, stallDuration time.Duration) time.
 	}
 	shard, pausedAt := shards[index], c.Now()
 	c.GetOwner(shard).Pause()
-	waitUntil(t, c, "the successor's takeover", func() bool { return c.GetOwner(shard) == successor })
-	c.RequireWritable()
+	hasTakenOver := func() bool { return c.GetOwner(shard) == successor }
+	if isDuringTakeover {
+		// Its takeovers wait behind these writes.
+		for _, owned := range c.listOwnedShards(successor) {
+			startBusyShard(c, owned)
+		}
+	} else {
+		waitUntil(t, c, "the successor's takeover", hasTakenOver)
+		c.RequireWritable()
+	}
 	var stall func()
 	stall = func() {
 		successor.addWork(stallDuration)
-		c.After(3*time.Second, stall)
+		c.After(interval, stall)
 	}
 	stall()
 	c.Throttle([]*Node{successor.Node}, c.Nodes, throttledBytesPerSecond)
 	startBusyShard(c, shard)
+	waitUntil(t, c, "the successor's takeover", hasTakenOver)
 	if !c.RunUntil(2*FailoverDeadline, func() bool { return c.GetOwner(shard) != successor }) {
 		t.Fatalf("%v is still the owner after %v", successor, 2*FailoverDeadline)
 	}
@@ -174,11 +186,24 @@ func measureSlowSuccessorOutage(t *testing.T, stallDuration time.Duration) time.
 func TestScenarioSlowSuccessorIsReplacedInTime(t *testing.T) {
 	t.Parallel()
 	for _, stallDuration := range []time.Duration{0, 300 * time.Millisecond} {
-		if outage := measureSlowSuccessorOutage(t, stallDuration); outage > FailoverDeadline {
-			t.Errorf("with stalls of %v the outage lasted %v, expected at most %v",
-				stallDuration, outage, FailoverDeadline)
+		for _, isDuringTakeover := range []bool{false, true} {
+			outage := measureSlowSuccessorOutage(t, stallDuration, 3*time.Second, isDuringTakeover)
+			if outage > FailoverDeadline {
+				t.Errorf("with stalls of %v and isDuringTakeover=%t the outage lasted %v, expected at most %v",
+					stallDuration, isDuringTakeover, outage, FailoverDeadline)
+			}
 		}
 	}
+}
+
+func TestSaturatedSuccessorWithSlowLinksIsReplacedInTime(t *testing.T) {
+	t.Parallel()
+	var err error
+	outage := measureSlowSuccessorOutage(t, 400*time.Millisecond, 500*time.Millisecond, true)
+	if outage > FailoverDeadline {
+		err = fmt.Errorf("the outage lasted %v", outage)
+	}
+	knownbug.ExpectFailure(t, "saturated-slow-owner-stays", "the outage lasted", err)
 }
 
 func findShardsWithOnlyOwnerInCommon(t *testing.T, c *Cluster) (_, _ record.ShardID) {
