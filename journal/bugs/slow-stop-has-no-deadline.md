@@ -12,4 +12,4 @@
 
 **Not fixed.** If every PUT takes 6 s, the simulator's stop takes 33.7 s, because the node still owns shards. An earlier end would make those shards wait for a failover, and their 15 s come first.
 
-**Tests.** `TestScenarioCleanStopSharesOneDeadlineWithSlowPuts` and `TestStopDeadlineCountsFromStartOfStop`.
+**Tests.** `TestScenarioCleanStopSharesOneDeadlineWithSlowPuts`, which expects the failure with PUTs of 6 s, and `TestStopDeadlineCountsFromStartOfStop`.

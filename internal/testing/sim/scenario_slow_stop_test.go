@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func TestScenarioCleanStopSharesOneDeadlineWithSlowPuts(t *testing.T) {
 	t.Parallel()
+	const stopDeadline = 30 * time.Second
 	for _, putLatency := range []time.Duration{3 * time.Second, 4500 * time.Millisecond, 6 * time.Second} {
 		settings := NewSettings(6)
 		settings.RackCount, settings.ShardCount = 6, 12
@@ -30,15 +34,23 @@ func TestScenarioCleanStopSharesOneDeadlineWithSlowPuts(t *testing.T) {
 		stoppedAt := c.Now()
 		stopped.Stop()
 		writeUntil(20*time.Second, func() bool { return len(c.listOwnedShards(stopped)) == 0 })
-		limit := 30 * time.Second
+		limit := stopDeadline
 		if putLatency > 5*time.Second {
 			// The handoff of its own shards, a flush in flight, the last flush and the seal do not fit.
 			limit = max(limit, c.Now()-stoppedAt+3*putLatency)
 		}
 		writeUntil(time.Minute, stopped.IsEnded)
-		if elapsed := c.Now() - stoppedAt; elapsed > limit || c.Err() != nil {
+		elapsed := c.Now() - stoppedAt
+		if elapsed > limit || c.Err() != nil {
 			t.Errorf("with PUTs of %v the stop took %v with error %v, expected at most %v",
 				putLatency, elapsed, c.Err(), limit)
+		}
+		if putLatency > 5*time.Second {
+			var err error
+			if elapsed > stopDeadline {
+				err = fmt.Errorf("the stop took %v", elapsed)
+			}
+			knownbug.ExpectFailure(t, "slow-stop-has-no-deadline", "the stop took", err)
 		}
 	}
 }

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
+	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/testing/knownbug"
@@ -196,6 +198,12 @@ func TestRoutineUpdateWaitsForRestartingNodes(t *testing.T) {
 	}
 }
 
+// startWrites sends a write to a random shard in each interval.
+func startWrites(c *Cluster, interval time.Duration) {
+	c.client.Start(c.newProbe(record.ShardID(c.random.IntN(len(c.GetMap().Shards)))), time.Second)
+	c.After(interval, func() { startWrites(c, interval) })
+}
+
 // Under load, the logs also lie in the streams of earlier owners that still run, and checkpoints cover few epochs.
 func restartUnderLoadWithSlowPuts(t *testing.T, seed uint64, putLatency time.Duration) error {
 	const restartCount, writeInterval = 3, 30 * time.Millisecond
@@ -204,12 +212,7 @@ func restartUnderLoadWithSlowPuts(t *testing.T, seed uint64, putLatency time.Dur
 	c := startCluster(t, settings)
 	slowDownPuts(c, putLatency)
 	c.RequireWritable()
-	var write func()
-	write = func() {
-		c.client.Start(c.newProbe(record.ShardID(c.random.IntN(settings.ShardCount))), time.Second)
-		c.After(writeInterval, write)
-	}
-	write()
+	startWrites(c, writeInterval)
 	c.RunFor(c.drawDuration(5*time.Second, FailoverDeadline))
 	for range restartCount {
 		crashed := append(c.GetFollowers(0), c.GetOwner(0))
@@ -242,6 +245,65 @@ func TestCrashDuringUpdateIsWritableInTimeWithSlowPuts(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectIntermittentFailure(t, "slow-puts-three-restarts", "a shard was not writable",
 		restartUnderLoadWithSlowPuts(t, 72, 3*time.Second))
+}
+
+// startBrownout returns a loaded cluster whose PUTs take 3 s, and a rule that precedes that delay. The rule passes
+// everything at first. What it lets hang fails at the timeout of the S3 client.
+func startBrownout(t *testing.T) (*Cluster, *Rule) {
+	settings := NewSettings(6)
+	settings.ShardCount = 12
+	c := startCluster(t, settings)
+	rule := c.InterceptRequests(func(*BucketRequest) Action { return Pass })
+	rule.drawHoldTime = func() time.Duration { return 8 * time.Second }
+	slowDownPuts(c, 3*time.Second)
+	startWrites(c, 100*time.Millisecond)
+	c.RunFor(FailoverDeadline)
+	return c, rule
+}
+
+func TestShardsAreWritableInTimeAfterOutageWithSlowPuts(t *testing.T) {
+	t.Parallel()
+	var err error
+	// The delay depends on how long the PUTs that hang at the end of the outage have yet to wait.
+	for _, duration := range []time.Duration{8 * time.Second, 11 * time.Second, 14 * time.Second} {
+		c, outage := startBrownout(t)
+		outage.decideRequest = func(*BucketRequest) Action { return Hang }
+		c.RunFor(10 * time.Second)
+		c.GetOwner(0).Crash()
+		c.RunFor(duration)
+		outage.Remove()
+		if elapsed := c.requireWritable(c.listShards(), stepTimeout); elapsed > FailoverDeadline {
+			err = errors.Join(err, fmt.Errorf("a shard was not writable for %v after the outage", elapsed))
+		}
+	}
+	knownbug.ExpectFailure(t, "slow-puts-after-outage", "a shard was not writable", err)
+}
+
+func TestFirstWriteOfTakeoverIsFlushedInTimeWithLostPuts(t *testing.T) {
+	t.Parallel()
+	c, loss := startBrownout(t)
+	former := c.GetOwner(0)
+	former.Crash()
+	waitUntil(t, c, "another owner", func() bool { return c.GetOwner(0) != former })
+	hasLostPut := map[*Process]bool{}
+	loss.decideRequest = func(request *BucketRequest) Action {
+		if !isSegmentPut(request) || hasLostPut[request.Process] {
+			return Pass
+		}
+		hasLostPut[request.Process] = true
+		return Hang
+	}
+	call := c.Execute(c.newProbe(0))
+	if !call.IsOK() {
+		t.Fatal(call.Failure)
+	}
+	acknowledgedAt := c.Now()
+	waitUntil(t, c, "the flush", func() bool { return c.checker.shards[0].isStored(call.GetRevision()) })
+	var err error
+	if age := c.Now() - acknowledgedAt; age > logstream.FlushDeadline {
+		err = fmt.Errorf("the write was unflushed for %v after its acknowledgement", age)
+	}
+	knownbug.ExpectFailure(t, "takeover-writes-flush-late", "the write was unflushed", err)
 }
 
 func TestFollowerWithGapListsStreamDuringUpdateOfMap(t *testing.T) {
