@@ -71,6 +71,7 @@ type Engine struct {
 	settlings map[record.ShardID]*erasure.Settling
 	// clockOffsetUs is the cluster's Unix time at the executor's time 0.
 	clockOffsetUs int64
+	commitClock   commitClock
 	// clusterVersion is atomic because tasks read it.
 	clusterVersion atomic.Uint32
 
@@ -167,6 +168,7 @@ func (e *Engine) GetClusterVersion() clusterversion.Version {
 func (e *Engine) Tick(horizonMs int64) {
 	now := e.executor.Now()
 	e.clockOffsetUs = horizonMs*1000 + (record.RequestIDLifetime - now).Microseconds()
+	e.updateCommitClock(now)
 	e.detectPause()
 	e.requests.Expire(horizonMs)
 	e.maybeEvictRequests()

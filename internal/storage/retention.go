@@ -20,7 +20,7 @@ const (
 // getTimeUs returns the Unix time in microseconds. The node's own clock is the more precise, and the
 // cluster's keeps one wrong clock from pushing a shard's commit times into the future.
 func (e *Engine) getTimeUs() int64 {
-	clusterTimeUs := e.getClusterTimeUs()
+	clusterTimeUs := e.getCommitClockUs()
 	if e.config.GetWallTimeUs != nil {
 		timeUs := e.config.GetWallTimeUs()
 		if max(timeUs-clusterTimeUs, clusterTimeUs-timeUs) <= maxClockError.Microseconds() {
@@ -38,7 +38,7 @@ func (s *Shard) GetDelayUntilPast(timeUs int64) time.Duration {
 	if s.HasPassed(timeUs) {
 		return 0
 	}
-	leadUs := min(timeUs-s.engine.getClusterTimeUs(), (record.MaxTimeLead + maxClockError).Microseconds())
+	leadUs := min(timeUs-s.engine.getCommitClockUs(), (record.MaxTimeLead + maxClockError).Microseconds())
 	return max(time.Duration(leadUs)*time.Microsecond+maxClockError, 0)
 }
 

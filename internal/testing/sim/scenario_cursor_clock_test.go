@@ -110,7 +110,7 @@ func startCorrectedClockScenario(t *testing.T) *scenario {
 	t.Helper()
 	s := startHistoryScenario(t, clockTestRetention)
 	for _, offset := range []time.Duration{-slowClockOffset, 0} {
-		s.offsetClocks(offset)
+		s.offsetClocksAndBucket(offset)
 		s.RunFor(time.Second)
 	}
 	s.put("key", "earlier")

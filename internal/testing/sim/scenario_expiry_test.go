@@ -116,10 +116,10 @@ func TestFastClocksExpireNothing(t *testing.T) {
 // A shard time that is too high must cost no record.
 func TestExpiresInIgnoresShardTimeOfFastClocks(t *testing.T) {
 	runScenario(t, NewSettings(3), func(s *scenario) {
-		s.offsetClocks(24 * time.Hour)
+		s.offsetClocksAndBucket(24 * time.Hour)
 		s.RunFor(2 * time.Second)
 		s.putWithNodeClock("key", "a day ahead")
-		s.offsetClocks(0)
+		s.offsetClocksAndBucket(0)
 		s.RunFor(2 * time.Second)
 		stored := s.putExpiring("session", time.Minute)
 		imported := newExpiringPut("imported", 0)
