@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/wuhollow/qshard/internal/core/operator"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/format/status"
@@ -40,6 +41,10 @@ func (c *Core) getReportedFlags() settings.Assignments {
 func (c *Core) changeSettings(request *status.Request) *record.Error {
 	if err := request.Settings.Validate(); err != nil {
 		return record.Errorf(record.CodeInvalidArgument, "%v", err)
+	}
+	if _, hasGap := request.Settings[settings.HistoryGapName]; hasGap && c.current.ClusterVersion < clusterversion.V6 {
+		return record.Errorf(record.CodeInvalidArgument,
+			"%s needs cluster version 6: run 'qshard finalize-upgrade' first", settings.HistoryGapName)
 	}
 	hasID := request.ID != record.RequestID{}
 	if isNew, failure := operator.CheckRequest(c.current.Map, request.ID); hasID && !isNew {

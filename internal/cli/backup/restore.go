@@ -263,6 +263,10 @@ func (r *restoreRun) buildMap(epoch record.Epoch, now time.Time) *clustermap.Map
 		m.Source.ClusterID = r.sourceClusterID
 	} else {
 		m.Origin = clustermap.Origin{ClusterID: r.sourceClusterID, TimeMs: now.UnixMilli()}
+		m.Origin.BackupTimeMs = r.generation.startTimeMs
+		for _, skipped := range r.generation.skipped {
+			m.Origin.BackupTimeMs = min(m.Origin.BackupTimeMs, skipped.copyTimeMs)
+		}
 		for _, shard := range r.shards {
 			m.Origin.LogEnds = append(m.Origin.LogEnds, shard.end)
 		}

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -40,6 +41,7 @@ type Job struct {
 	writer writer
 	// restoreTimeUs is the time of all queries of changed keys, and so that of the marker of an account deletion.
 	restoreTimeUs int64
+	backupTime    time.Time
 	shardCount    int
 	// shards has a *shardHistory for each record.ShardID that the run has met.
 	shards    sync.Map
@@ -95,7 +97,15 @@ func (j *Job) runWithWriter(ctx context.Context, writer writer) (hasHiddenAccoun
 	}
 	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
 	defer cancel()
-	return hasHiddenAccounts, j.writer.CheckLosses(ctx)
+	if err := j.writer.CheckLosses(ctx); err != nil {
+		return hasHiddenAccounts, err
+	}
+	// The backup has the writes that were flushed when it began.
+	start := j.backupTime.Add(-change.MaxUnflushedAge)
+	if err := (client.Gateway{Client: j.Restored}).ExtendHistoryGap(ctx, start); err != nil {
+		return hasHiddenAccounts, fmt.Errorf("record which history the destination lacks: %w", err)
+	}
+	return hasHiddenAccounts, nil
 }
 
 // getRevision returns "" for an absent account.

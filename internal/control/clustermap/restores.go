@@ -14,6 +14,8 @@ type Origin struct {
 	ClusterID string
 	// TimeMs is the Unix time of the restore, by the clock of its machine.
 	TimeMs int64
+	// BackupTimeMs is the earliest at which a shard's copy began, or 0 if a shard has none.
+	BackupTimeMs int64
 	// LogEnds has each shard's last position in the backup. Clones share it.
 	LogEnds []record.Position
 }
@@ -31,7 +33,7 @@ func (o *Origin) appendTo(dst []byte) []byte {
 	if dst = codec.AppendBytes(dst, o.ClusterID); o.ClusterID == "" {
 		return dst
 	}
-	dst = codec.AppendUint64(dst, uint64(o.TimeMs))
+	dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(o.TimeMs)), uint64(o.BackupTimeMs))
 	for _, end := range o.LogEnds {
 		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(end.Epoch)), end.Index)
 	}
@@ -46,7 +48,8 @@ func (m *Map) readOrigin(d *decoder) (origin Origin) {
 	if origin.ClusterID = d.ReadString(); origin.ClusterID == "" {
 		return origin
 	}
-	origin.TimeMs, origin.LogEnds = int64(d.ReadUint64()), make([]record.Position, len(m.Shards))
+	origin.TimeMs, origin.BackupTimeMs = int64(d.ReadUint64()), int64(d.ReadUint64())
+	origin.LogEnds = make([]record.Position, len(m.Shards))
 	for shard := range origin.LogEnds {
 		origin.LogEnds[shard] = record.Position{Epoch: record.ReadEpoch(&d.Decoder), Index: d.ReadUvarint()}
 	}

@@ -110,9 +110,11 @@ func (r Record) Append(dst []byte) []byte {
 	if !r.IsSet() {
 		return dst
 	}
-	current := make([]flag, len(definitions))
-	for index, d := range definitions {
-		current[index] = flag{d.name, d.format(r.Values)}
+	current, texts := make([]flag, 0, len(definitions)), r.Format()
+	for _, d := range definitions {
+		if text, isPresent := texts[d.name]; isPresent {
+			current = append(current, flag{d.name, text})
+		}
 	}
 	return appendFlags(appendFlags(codec.AppendUint64(dst, uint64(r.MaxErasureDelay)), current), r.accepted)
 }

@@ -40,6 +40,8 @@ type Values struct {
 	CommitPolicy CommitPolicy
 	// DeclareDeadAfter is how long a node may be silent before it is declared dead. 0 is never.
 	DeclareDeadAfter time.Duration
+	// HistoryGap has no flag, and needs cluster version 6.
+	HistoryGap HistoryGap
 }
 
 // The last argument of each reports whether its first value is safer than its second.
@@ -52,6 +54,8 @@ var definitions = []definition{
 		InSync, parseCommitPolicy, func(a, _ CommitPolicy) bool { return a == InSync }),
 	define("declare-dead-after", func(v *Values) *time.Duration { return &v.DeclareDeadAfter },
 		0, parseDeclareDeadAfter, func(a, b time.Duration) bool { return a == 0 || b != 0 && a > b }),
+	define(HistoryGapName, func(v *Values) *HistoryGap { return &v.HistoryGap },
+		HistoryGap{}, parseHistoryGap, func(a, b HistoryGap) bool { return a.EndUs > b.EndUs }),
 }
 
 // definition describes one setting, whatever its type.
@@ -124,7 +128,7 @@ func (a Assignments) Validate() error {
 		index := slices.IndexFunc(definitions, func(d definition) bool { return d.name == name })
 		if index < 0 {
 			return fmt.Errorf("setting %.64q is unknown, expected one of %s", name,
-				strings.Join(slices.Sorted(maps.Keys(Values{}.Format())), ", "))
+				strings.Join(slices.Sorted(maps.Keys(GetDefaults().Format())), ", "))
 		}
 		if err := definitions[index].parse(new(Values), a[name]); err != nil {
 			return err
@@ -155,11 +159,14 @@ func (d *definition) assign(values *Values, assignments Assignments) bool {
 	return isPresent && d.parse(values, text) == nil
 }
 
-// Format returns all of v, each value in its one canonical spelling.
+// Format returns each value of v in its one canonical spelling. It omits an empty one, whose name an earlier release
+// may not know.
 func (v Values) Format() Assignments {
 	assignments := Assignments{}
 	for _, d := range definitions {
-		assignments[d.name] = d.format(v)
+		if text := d.format(v); text != "" {
+			assignments[d.name] = text
+		}
 	}
 	return assignments
 }

@@ -11,7 +11,8 @@ import (
 )
 
 func TestDefaults(t *testing.T) {
-	if actual, expected := GetDefaults(), (Values{72 * time.Hour, 30 * time.Minute, InSync, 0}); actual != expected {
+	expected := Values{72 * time.Hour, 30 * time.Minute, InSync, 0, HistoryGap{}}
+	if actual := GetDefaults(); actual != expected {
 		t.Errorf("the defaults are %+v, expected %+v", actual, expected)
 	}
 	if fieldCount := reflect.TypeFor[Values]().NumField(); fieldCount != len(definitions) {
@@ -26,6 +27,8 @@ func TestValidateNamesTheCause(t *testing.T) {
 		{"history-retention", "", "must be a duration"},
 		{"declare-dead-after", "-1s", "must not be negative"},
 		{"erasure-delay", "0", "at least 1s"},
+		{"history-gap", "2027-01-02T00:00:00Z/2027-01-01T00:00:00Z", "two ascending"},
+		{"history-gap", "2027-01-02T00:00:00Z/9999-12-31T23:00:00-05:00", "two ascending"},
 		{"commit-policy", "all", `"quorum"`},
 	} {
 		err := Assignments{test[0]: test[1]}.Validate()
@@ -36,8 +39,8 @@ func TestValidateNamesTheCause(t *testing.T) {
 }
 
 func TestFirstRecordHasTheSafestValues(t *testing.T) {
-	safe := Values{time.Hour, time.Hour, InSync, 0}
-	risky := Values{0, 2 * time.Hour, Quorum, time.Minute}
+	safe := Values{time.Hour, time.Hour, InSync, 0, HistoryGap{}}
+	risky := Values{0, 2 * time.Hour, Quorum, time.Minute, HistoryGap{}}
 	for _, test := range []struct {
 		nodeFlags []Assignments
 		expected  Values
@@ -91,7 +94,8 @@ func TestMaxErasureDelayNeverFalls(t *testing.T) {
 }
 
 func FuzzRead(f *testing.F) {
-	for _, r := range []Record{{}, NewRecord().Change(Values{0, time.Second, Quorum, time.Minute}.Format())} {
+	changed := Values{0, time.Second, Quorum, time.Minute, HistoryGap{}}
+	for _, r := range []Record{{}, NewRecord().Change(changed.Format())} {
 		d := codec.NewDecoder(r.Append(nil))
 		if actual := Read(&d); d.Finish() != nil || !reflect.DeepEqual(actual, r) {
 			f.Fatalf("%+v was read as %+v", r, actual)
@@ -107,4 +111,16 @@ func FuzzRead(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestHistoryGapIsStoredOnlyIfSet(t *testing.T) {
+	r := NewRecord()
+	if encoded := r.Append(nil); strings.Contains(string(encoded), HistoryGapName) {
+		t.Errorf("%q names a setting that cluster version 5 refuses", encoded)
+	}
+	expected := HistoryGap{StartUs: 0, EndUs: 1_800_000_000_000_001}
+	d := codec.NewDecoder(r.Change(Assignments{HistoryGapName: expected.String()}).Append(nil))
+	if actual := Read(&d).HistoryGap; actual != expected || d.Finish() != nil {
+		t.Errorf("the gap is %v, expected %v", actual, expected)
+	}
 }

@@ -263,6 +263,8 @@ type Shard struct {
 type Restore struct {
 	SourceClusterID string    `json:"source_cluster_id"`
 	Time            time.Time `json:"time"`
+	// BackupTime is the earliest at which the copy of any shard began.
+	BackupTime time.Time `json:"backup_time"`
 	// LastRevision is the end of the shard's log in the backup.
 	LastRevision string `json:"last_revision"`
 }

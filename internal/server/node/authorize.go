@@ -8,6 +8,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/security"
@@ -152,6 +153,10 @@ func authorizeAction(grant *security.Grant, body []byte) *record.Error {
 		return cmp.Or(grant.Permission.Require(security.PermissionRead), grant.CheckAllData())
 	case request.Action == status.ActionCheckStop:
 		required = security.PermissionStop
+	case request.Action == status.ActionChangeSettings && len(request.Settings) == 1 &&
+		request.Settings[settings.HistoryGapName] != "" && grant.Permission.Require(security.PermissionAdmin) != nil:
+		// A rebuild has no admin's token. One that can delete every account can already end their history.
+		return cmp.Or(grant.Permission.Require(security.PermissionDeleteAccount), grant.CheckAllData())
 	case !request.Action.IsReadOnly():
 		required = security.PermissionAdmin
 	}

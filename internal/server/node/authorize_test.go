@@ -107,3 +107,25 @@ func TestOnlyAGatewayQueriesReservedAccounts(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletionOfAllAccountsPermitsOnlyTheHistoryGap(t *testing.T) {
+	isChangeDenied := func(grant security.Grant, assignments string) bool {
+		return isDenied(&grant, wire.FrameAdmin, []byte(`{"action":"change-settings","settings":{`+assignments+`}}`))
+	}
+	const gap = `"history-gap":"a/b"`
+	grant := security.Grant{Permission: security.PermissionDeleteAccount}
+	if isChangeDenied(grant, gap) || isChangeDenied(security.Grant{Permission: security.PermissionAdmin}, gap) {
+		t.Error("the gap is denied")
+	}
+	for _, assignments := range []string{
+		`"history-retention":"0"`, gap + `,"history-retention":"0"`, `"history-gap":""`,
+	} {
+		if !isChangeDenied(grant, assignments) {
+			t.Errorf("%s is permitted", assignments)
+		}
+	}
+	grant.AccountPrefix = "a"
+	if !isChangeDenied(grant, gap) || !isChangeDenied(security.Grant{Permission: security.PermissionWrite}, gap) {
+		t.Error("the gap is permitted with a scope, or without the verb")
+	}
+}

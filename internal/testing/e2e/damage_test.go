@@ -184,7 +184,16 @@ func TestRebuildKeepsAllThatDamagedClusterCanRead(t *testing.T) {
 		t.Errorf("the accounts are %q, expected %q", names, expectedNames)
 	}
 	rebuilt.expectValues(recreated, map[string]string{"new": "f"})
-	rebuilt.runCommand("", "export", "--at", backupTime.Format(time.RFC3339Nano), recreated).expectFailure("not_found")
+	// The gap would hide whether the copy still has the account's earlier records.
+	rebuilt.runCommand("", "settings", "history-gap=").expectSuccess()
+	clustertest.WaitUntil(t, func() error {
+		result = rebuilt.runCommand("", "export", "--at", backupTime.Format(time.RFC3339Nano), recreated)
+		if strings.Contains(result.errorOutput, "a rebuild has not copied") {
+			return errors.New(result.errorOutput)
+		}
+		return nil
+	})
+	result.expectFailure("not_found")
 	for _, account := range []string{"bob", "dave", recreated, unchanged} {
 		oldRevision, oldErr := old.client.GetAccountRevision(ctx, account)
 		revision, err := rebuilt.client.GetAccountRevision(ctx, account)

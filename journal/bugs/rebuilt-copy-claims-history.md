@@ -1,0 +1,20 @@
+# A rebuilt copy answered for times whose history it lacked
+
+**Found by** an independent model tester, with no fault. A rollback to a time between the backup and the rebuild deleted ten posts from before that time.
+A backfill since an earlier time revived a record and an account that users had deleted. Both exited with 0.
+
+**Cause.** `rebuild` writes the sum of the changes under new commit times, so the copy's history showed no write in that period.
+
+**Fix.** A complete run stores the period in the setting `history-gap`, from 30 s before the backup began. Owners refuse a state within it, and the changed keys since any time before its end.
+Settings are in the map and in backups, so a later restore has it too.
+
+| Option | Why not |
+|---|---|
+| Raise the start of the shards' history | Consumers could not restart with `since`, and a repeated run needs that history. A rollback to a time before the backup is right, and would be refused |
+| Look for the rebuild's marker in each account | An account that is absent from both clusters has none, and a backfill would revive it |
+| Refuse the time between each backup and its restore | It omits the duration of the rebuild, and changes plain restores |
+
+**Cost.** The map's record of a restore has the backup's time, in cluster version 6. A token that may delete every account may set this one setting, since `rebuild` has no admin's token.
+A backfill that began before the rebuild cannot continue on the copy.
+
+**Tests.** `TestCopyRefusesRequestsThatNeedTheHistoryBeforeItsRebuild`, `TestHistoryGapRefusesOnlyWhatNeedsIt` and `TestDeletionOfAllAccountsPermitsOnlyTheHistoryGap`.
