@@ -24,9 +24,9 @@ var changeMutations = []mutation{
 	replace("announce-no-durable-point", "core/replica/host.go", "h.durablePoints.maybeAnnounce()", "").
 		withTest("testing/sim", "TestRestartedWitnessOpensCursorWhileReplicasArePaused"),
 	disable("emit-unconfirmed-changes", pollFile, "section.State != change.Failed"),
-	replace("seek-skips-unseekable-versions", pastFile, "key.GetVersionSeekKey(targetIndex)",
-		"key.GetVersionSeekKey(targetIndex)\n"+
-			"if targetIndex == 0 { c.bounds.Start.Name[len(c.bounds.Start.Name)-10]++ }").
+	replace("seek-skips-unseekable-versions", pastFile, "return p.openVersionsAt(key.GetVersionSeekKey(targetIndex))",
+		"start := key.GetVersionSeekKey(targetIndex)\n"+
+			"if targetIndex == 0 { start.Name[len(start.Name)-10]++ }\nreturn p.openVersionsAt(start)").
 		withTest("storage", "TestPastExportMatchesLogAmongManyVersions"),
 	replace("seekable-versions-before-upgrade", "storage/job.go",
 		"bool { return e.GetClusterVersion() >= clusterversion.V5 }", "bool { return true }").
