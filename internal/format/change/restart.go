@@ -1,6 +1,7 @@
 package change
 
 import (
+	"encoding/base64"
 	"fmt"
 	"time"
 
@@ -51,6 +52,14 @@ func (c *Cursor) mayChangePartitions(positions codec.Decoder, shardCount int) bo
 		}
 	}
 	return false
+}
+
+// MayChangePartitions is Cursor.mayChangePartitions for the public form of a cursor.
+func MayChangePartitions(text string, shardCount int) bool {
+	encoded, _ := base64.RawURLEncoding.DecodeString(text)
+	d := codec.NewDecoder(encoded[:max(len(encoded)-checksumBytes, 0)])
+	c := readCursorHeader(&d)
+	return c.mayChangePartitions(d, shardCount)
 }
 
 func (c *Cursor) newForeignError(clusterID string, mayChangePartitions bool) *record.Error {

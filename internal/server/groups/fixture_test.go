@@ -105,7 +105,14 @@ func (c *fakeCluster) WriteReserved(_ context.Context, write client.Write) (clie
 		if key := operation.Collection + "/" + operation.Key; operation.Delete {
 			delete(c.rows, key)
 		} else if !operation.Check {
-			c.rows[key] = record.Row{Key: []byte(operation.Key), Revision: position, Value: operation.Value}
+			expiresAt := operation.ExpiresAt
+			if operation.ExpiresIn != 0 {
+				expiresAt = time.UnixMicro(c.nowUs).Add(operation.ExpiresIn)
+			}
+			c.rows[key] = record.Row{
+				Key: []byte(operation.Key), Revision: position, Value: operation.Value,
+				ExpiresAtMs: record.ConvertExpiry(expiresAt),
+			}
 		}
 	}
 	if c.losesReply {

@@ -174,12 +174,16 @@ func (g *Group) readPartition(ctx context.Context, index int) (*partition, error
 	return p, nil
 }
 
-// readBusyFlags returns an element for each partition, and none if the group does not exist.
-func (g *Group) readBusyFlags(ctx context.Context) (isBusy []bool, _ error) {
-	page, err := g.cluster.Query(ctx, &record.Query{
+func (g *Group) listStateKeys(ctx context.Context) (record.Page, error) {
+	return g.cluster.Query(ctx, &record.Query{
 		Kind: record.QueryRecords, Account: []byte(g.account), Collection: []byte(stateCollection),
 		Limit: record.MaxPageLimit, KeysOnly: true,
 	})
+}
+
+// readBusyFlags returns an element for each partition, and none if the group does not exist.
+func (g *Group) readBusyFlags(ctx context.Context) (isBusy []bool, _ error) {
+	page, err := g.listStateKeys(ctx)
 	for _, row := range page.Rows {
 		// Each mark directly follows its partition.
 		if strings.HasSuffix(string(row.Key), busySuffix) {

@@ -76,12 +76,31 @@ func (g *Group) newRestartOperations(ctx context.Context, first *partition) ([]c
 		{Collection: stateCollection, Key: formatKey(0), Check: true, IfRevision: first.revision},
 		newTimePut(recentRestartKey, since, recentRestartLifetime),
 	}, g.newStatePuts(cursor, inherited.Filter, options)...)
-	for index := range inherited.PartitionCount {
-		if operations = append(operations, newBusyDelete(index)); index >= options.PartitionCount {
-			operations = append(operations, newPartitionDelete(index))
+	for index := options.PartitionCount; index < inherited.PartitionCount; index++ {
+		operations = append(operations, newPartitionDelete(index), newBusyDelete(index))
+	}
+	// The marks stay, since their consumers may still be working. A mark covers only the accounts of its partition.
+	if options.PartitionCount == inherited.PartitionCount &&
+		!change.MayChangePartitions(first.Cursor, len(cursor.Positions)) {
+		return operations, nil
+	}
+	leaseEnd, err := g.findLastLeaseEnd(ctx)
+	for index := 0; index < options.PartitionCount && !leaseEnd.IsZero(); index++ {
+		operations = append(operations,
+			client.Operation{Collection: stateCollection, Key: formatBusyKey(index), ExpiresAt: leaseEnd})
+	}
+	return operations, err
+}
+
+// findLastLeaseEnd returns the zero time if no partition is leased.
+func (g *Group) findLastLeaseEnd(ctx context.Context) (last time.Time, _ error) {
+	page, err := g.listStateKeys(ctx)
+	for _, row := range page.Rows {
+		if end := time.UnixMilli(row.ExpiresAtMs); row.ExpiresAtMs != 0 && end.After(last) {
+			last = end
 		}
 	}
-	return operations, nil
+	return last, err
 }
 
 // isStartRefused reports whether err of OpenStream means that the cluster has no history from that time on.

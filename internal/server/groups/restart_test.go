@@ -71,6 +71,7 @@ func startInheritedGroup(t *testing.T) (_ *fakeCluster, _ *Group, lease string, 
 	requireSuccess(t, err)
 	lease, err = group.Lease(t.Context(), &offer, time.Hour)
 	requireSuccess(t, err)
+	delete(cluster.rows, stateCollection+"/"+formatBusyKey(offer.partition.index)) // The lease has run out.
 	cluster.id = "standby"
 	return cluster, group, lease, created.Add(-time.Minute)
 }
@@ -145,6 +146,34 @@ func TestRepeatedRestartKeepsPositionAndFilters(t *testing.T) {
 		described, err := describeGroup(group)
 		if expected := min(shardCount, modelShardCount); err != nil || len(described.Partitions) != expected {
 			t.Errorf("got %d partitions and %v, expected %d", len(described.Partitions), err, expected)
+		}
+	}
+}
+
+func TestRestartKeepsRunningLeasesForAllTheirAccounts(t *testing.T) {
+	for _, test := range []struct{ partitionCount, shardCount, expectedCount int }{
+		{2, 4, 1}, {2, 8, 1}, {3, 4, 1}, {3, 8, 3}, {3, 12, 3}, {4, 2, 2},
+	} {
+		cluster := newFakeCluster(4)
+		group := newTestGroup(t, cluster, NewProber(t.Context()), "g")
+		cluster.nowUs = time.Unix(1e6, 0).UnixMicro()
+		consumePage(t, group, client.ChangeOptions{PartitionCount: test.partitionCount})
+		cluster.logLength[0] = 1
+		offer, err := findOfferNow(group, client.ChangeOptions{})
+		requireSuccess(t, err)
+		_, err = group.Lease(t.Context(), &offer, time.Hour)
+		requireSuccess(t, err)
+
+		cluster.id, cluster.logLength = "standby", make([]uint64, test.shardCount)
+		requireSuccess(t, group.Restart(t.Context()))
+		markCount, leaseEndMs := 0, cluster.nowUs/1000+time.Hour.Milliseconds()
+		for key, row := range cluster.rows {
+			if strings.HasSuffix(key, busySuffix) && row.ExpiresAtMs == leaseEndMs {
+				markCount++
+			}
+		}
+		if markCount != test.expectedCount {
+			t.Errorf("%+v: %d partitions are busy until the lease ends", test, markCount)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -16,6 +17,7 @@ import (
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
 	"github.com/wuhollow/qshard/internal/format/status"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 const backlogCount = 20
@@ -136,6 +138,47 @@ func TestConsumersSkipNothingAcrossASwitchover(t *testing.T) {
 	consumers := source.startLaggingConsumers()
 	standby.switchOverWhenReady()
 	consumers.restartOn(standby)
+}
+
+func TestRestartedGroupWaitsForALeaseOfTheSource(t *testing.T) {
+	source := startFixture(t, followedConfig)
+	config := followedConfig
+	config.ShardCount *= 2
+	standby := source.startStandby(config)
+	standby.waitForStandbyState(status.StandbyFollowing)
+	ctx, options := clustertest.NewContext(t), client.GroupOptions{PartitionCount: 3, LeaseDuration: time.Hour}
+	_, err := source.client.PollGroup(ctx, "search", options)
+	requireSuccess(t, err)
+	source.runCommand("", "put", "alice", "c", "k", "v").expectSuccess()
+	for options.Wait = time.Minute; ; {
+		page, err := source.client.PollGroup(ctx, "search", options)
+		if requireSuccess(t, err); page.Lease != "" {
+			break
+		}
+	}
+	standby.switchOverWhenReady()
+	standby.runCommand("", "group", "search", "--restart").expectSuccess()
+	group, err := standby.client.GetGroup(ctx, "search")
+	requireSuccess(t, err)
+	for index, partition := range group.Partitions {
+		if !partition.IsLeased {
+			t.Errorf("partition %d is free, although it may now have the leased page's accounts", index)
+		}
+	}
+}
+
+func TestGroupRestartsAfterASwitchoverRightAfterTheCopy(t *testing.T) {
+	source := startFixture(t, followedConfig)
+	source.runCommand("", "changes", "--group=search").expectSuccess()
+	source.writeToAccounts(32)
+	source.waitForTables()
+	source.runCommand("", "changes", "--group=search").expectSuccess()
+	standby := source.startFollowingStandby(followedConfig.ShardCount)
+	standby.switchOverWhenReady()
+	standby.waitForPrimaryCheck(http.StatusOK)
+	standby.writeToAccounts(32)
+	knownbug.ExpectIntermittentFailure(t, "prompt-switchover-expires-groups", "precedes the retained history",
+		standby.client.RestartGroup(clustertest.NewContext(t), "search"))
 }
 
 func TestConsumersSkipNothingAcrossAMoveToAnotherBucket(t *testing.T) {
