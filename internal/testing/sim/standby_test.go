@@ -6,6 +6,9 @@ import (
 	"io"
 	"os"
 	"testing"
+
+	"github.com/wuhollow/qshard/internal/core/logstream"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 var (
@@ -32,6 +35,28 @@ func TestStandbyBeyondRetentionIsRefused(t *testing.T) {
 
 func TestStandbyAheadOfSourceIsRefused(t *testing.T) {
 	runStandbySeeds(t, auxiliaryRun{configure: keepSettings, run: (*run).pullAheadOfOwner})
+}
+
+func TestStandbyOfDiscardedHistoryIsRefused(t *testing.T) {
+	runStandbySeeds(t, auxiliaryRun{configure: keepSettings, run: (*run).forkHistory})
+}
+
+func TestStandbyCopiesAccountWithoutRecords(t *testing.T) {
+	runStandbySeeds(t, auxiliaryRun{configure: configureQuickErasure, run: func(r *run) {
+		if !r.waitUntilSettled() {
+			return
+		}
+		account := r.FindAccount(0, 0)
+		put := r.Execute(r.NewPut(account, "k", "v"))
+		for _, operation := range put.write.Operations() {
+			operation.Delete, operation.Value = true, nil
+			r.Execute(r.NewWrite(record.WriteHeader{Account: []byte(account)}, operation))
+		}
+		r.RunFor(2 * logstream.FlushDeadline)
+		pair := startStandby(r)
+		defer pair.close()
+		pair.requireWithin(catchUpTimeout, pair.findDifference)
+	}})
 }
 
 func runStandbySeeds(t *testing.T, auxiliary auxiliaryRun) {
