@@ -104,7 +104,19 @@ func TestScenarioRecoveryContinuesFromRaisedBound(t *testing.T) {
 
 // https://github.com/benbjohnson/litestream/issues/1270
 func TestScenarioSegmentIsDeletedBeforeRecoveryReadsIt(t *testing.T) {
+	deleteSegmentDuringRecovery(t, Pass)
+}
+
+// Without a relocated log, only a later read of the manifest shows the deleted entry.
+func TestScenarioCheckpointReplacesSegmentThatRecoveryReads(t *testing.T) {
+	deleteSegmentDuringRecovery(t, Drop)
+}
+
+func deleteSegmentDuringRecovery(t *testing.T, relocation Action) {
 	runScenario(t, outliveDeclarations(newCheckpointSettings()), func(s *scenario) {
+		s.matchRequests(relocation, func(request *BucketRequest) bool {
+			return request.Method == MethodPut && strings.Contains(request.Key, "/remnants/")
+		})
 		// The declaration takes long enough for the owner to trim its stream without a checkpoint.
 		manifest := s.matchRequests(Hold, func(request *BucketRequest) bool {
 			isTrim := request.Process == s.owner && request.Method == MethodPut && logstream.IsBoundKey(request.Key)
@@ -122,7 +134,9 @@ func TestScenarioSegmentIsDeletedBeforeRecoveryReadsIt(t *testing.T) {
 			return s.GetCheckpoint(0) == revision && s.countSegments(s.owner) == 0
 		})
 		read.removeAndRelease()
+		releasedAt := s.Now()
 		s.waitForEpochStart(2)
+		s.require(s.Now()-releasedAt < 2*time.Second, "a start without the delay that follows a failed recovery")
 	})
 }
 
