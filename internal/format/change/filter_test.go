@@ -30,7 +30,8 @@ func TestFilterSelectsAccountsCollectionsAndDeletions(t *testing.T) {
 			Account: []byte(test.account), DeleteAccount: test.deletesAccount, OperationCount: len(test.collections),
 		})
 		for _, collection := range test.collections {
-			encoded = record.AppendOperation(encoded, &record.Operation{Collection: []byte(collection), Key: []byte("k")})
+			operation := record.Operation{Collection: []byte(collection), Key: []byte("k")}
+			encoded = record.AppendOperation(encoded, &operation)
 		}
 		write := record.ViewWrite(encoded)
 		if isSelected := filter.SelectsWrite(&write); isSelected != test.isSelected {

@@ -7,7 +7,8 @@ const (
 
 var controllerMutations = []mutation{
 	replace("suspicion_is_death", "control/membership/tracker.go", `clustermap.Down, "most of its peers suspect it"`,
-		`clustermap.Dead, "most of its peers suspect it"`),
+		`clustermap.Dead, "most of its peers suspect it"`).
+		withTest("control/membership", "TestTimeInIsolationDoesNotCountTowardDeath"),
 	replace("operator_request_never_expires", "core/operator/requests.go", "q.config.Now() > r.expiresAt", "false").
 		withTest("testing/sim", "TestScenarioExpiredRequestsAreNeitherConfirmedNorApplied"),
 	replace("declaration_survives_return", "core/operator/declaration.go", "return hasReturned", "return false").
@@ -27,7 +28,8 @@ var controllerMutations = []mutation{
 	replace("clean_stop_without_owner_stream", "core/recovery/stopped.go", "(config.Owner(),", "(process,").
 		withTest("testing/sim", "TestScenarioCleanStopsAnswerForSilentReplica"),
 	replace("takeover_index_keeps_replaced_entries",
-		"core/replica/takeoverindex.go", "!b.log.Contains(b.end)", "b.end.Index > b.log.End().Index"),
+		"core/replica/takeoverindex.go", "!b.log.Contains(b.end)", "b.end.Index > b.log.End().Index").
+		withTest("core/replica", "TestTakeoverDiscardsIndexOfReplacedEntries"),
 	replace("takeover_index_indexes_after_takeover", "storage/takeoverindex.go", "b.isOpen = true", "").
 		withTest("core/replica", "TestTakeoverOvertakesIndexingTask"),
 	replace("takeover_index_forgets_deletions", "storage/takeoverindex.go", "s.maybeNoteDeletion(new(entry.Write()))",
@@ -46,15 +48,20 @@ var controllerMutations = []mutation{
 	replace("lost_source_of_durable_entry_restarts", "core/recovery/assembly.go",
 		"isDurable := r.assembly.chain.Missing().Index <= r.durable.Index", "isDurable := false").
 		withTest("core/replica", "TestRecoveryKeepsAnswerOfLostSourceIfEntriesAreDurable"),
-	replace("node_id_proves_death", "core/succession.go", " && member.Endpoint == identity.Endpoint", ""),
+	replace("node_id_proves_death", "core/succession.go", " && member.Endpoint == identity.Endpoint", "").
+		withTest("testing/sim", "TestScenarioUnrestrictedDeclarationSparesLaterProcess"),
 	replace("drop_configuration_early", updateFile,
-		"min(report.CheckpointEpoch, shard.DurableEpoch)", "shard.DurableEpoch"),
+		"min(report.CheckpointEpoch, shard.DurableEpoch)", "shard.DurableEpoch").
+		withTest("control/controller", "TestShardReportChangesOnlyTheNextMap"),
 	replace("activate_after_later_epoch", "control/nodereport/report.go",
-		"config.Epoch == epoch && config.Owner() == r.Sender", "config.Epoch >= epoch"),
+		"config.Epoch == epoch && config.Owner() == r.Sender", "config.Epoch >= epoch").
+		withTest("control/controller", "TestOnlyCurrentOwnerReportsOnShard"),
 	replace("inactive_configuration_kept", updateFile, "return !earlier.IsActive", "return false"),
-	replace("epoch_number_reused", updateFile, "shard.Current().Epoch + 1", "previous.Epoch + 1"),
+	replace("epoch_number_reused", updateFile, "shard.Current().Epoch + 1", "previous.Epoch + 1").
+		withTest("control/controller", "TestInactiveEpochIsDroppedButItsNumberIsNotReused"),
 	replace("new_format_before_finalization", "control/clustermap/encoding.go",
-		"uint8(max(m.ClusterVersion, clusterversion.Oldest))", "uint8(clusterversion.Newest)"),
+		"uint8(max(m.ClusterVersion, clusterversion.Oldest))", "uint8(clusterversion.Newest)").
+		withTest("control/clustermap", "TestChainOfDeltasGivesStoredMap"),
 	replace("degraded_owner_hands_off_to_one_feed", "control/placement/substitutes.go",
 		"p.chooseWitnesses(s, replicas), owner) > p.witnessCount/2", "emptySet, owner) > 0").
 		withTest("control/placement", "TestDegradedOwnerHandsOffOnlyIfWritesStayOnTwoFeeds"),

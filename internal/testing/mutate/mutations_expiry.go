@@ -23,7 +23,8 @@ var expiryMutations = []mutation{
 		withTest("testing/sim", expiryModelTest),
 	replace("add_drops_expiry", expiryEvaluationFile, "= previous.expiresAtMs", "= 0").
 		withTest("testing/sim", expiryModelTest),
-	replace("history_drops_expiry", "storage/compaction/versions.go", "ExpiresAtMs: next.ExpiresAtMs,", ""),
+	replace("history_drops_expiry", "storage/compaction/versions.go", "ExpiresAtMs: next.ExpiresAtMs,", "").
+		withTest("storage", "TestResultDoesNotDependOnWhenExpiryIsLogged"),
 	replace("expiry_keeps_shard_time", expiryFile, "expired.LastExpiryMs*1000", "0").
 		withTest("storage", "TestOwnClockDecidesNoExpiry"),
 	replace("rollback_ignores_shard_time", expiryEvaluationFile, "<= clock.ShardMs", "< 0").

@@ -3,6 +3,10 @@ package main
 import (
 	"go/parser"
 	"go/token"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -21,6 +25,30 @@ func TestEveryMutationApplies(t *testing.T) {
 		for path, content := range contents {
 			if _, err := parser.ParseFile(token.NewFileSet(), path, content, 0); err != nil {
 				t.Errorf("%s: %v", m.name, err)
+			}
+		}
+	}
+}
+
+// A pattern that matches no test passes, so a renamed test would leave its mutation uncaught.
+func TestEveryNamedTestExists(t *testing.T) {
+	sourcesByPackage := map[string][]string{}
+	for _, m := range listMutations() {
+		for _, test := range m.tests {
+			if sourcesByPackage[test[0]] == nil {
+				paths, _ := filepath.Glob(filepath.Join("../../..", test[0], "*_test.go"))
+				for _, path := range paths {
+					source, err := os.ReadFile(path)
+					if err != nil {
+						t.Fatal(err)
+					}
+					sourcesByPackage[test[0]] = append(sourcesByPackage[test[0]], string(source))
+				}
+			}
+			name, _, _ := strings.Cut(strings.Trim(strings.TrimPrefix(test[1], "-run="), "^$"), "/")
+			declaresTest := func(source string) bool { return strings.Contains(source, "\nfunc "+name+"(") }
+			if !slices.ContainsFunc(sourcesByPackage[test[0]], declaresTest) {
+				t.Errorf("%s: %s has no %s", m.name, test[0], name)
 			}
 		}
 	}
