@@ -158,16 +158,19 @@ func (c *Client) preferPrimary(ctx context.Context, timeout time.Duration) (*rou
 	return c.waitForRoutes(ctx)
 }
 
-// isRefusedAsNotPrimary sends the query of probePrimary once, to the node that gets an operator's request first. Unlike
-// the routed query, it does not wait for a shard that has no owner.
+// isRefusedAsNotPrimary sends the query of probePrimary once, to the first of the ranked nodes that owns a shard.
+// Unlike the routed query, it does not wait for a shard that has no owner.
 func (c *Client) isRefusedAsNotPrimary(ctx context.Context, table *routeTable) bool {
 	ctx, cancel := context.WithTimeout(ctx, reportHedgeDelay)
 	defer cancel()
-	node := c.rankNodes(table)[0]
 	// A stopped node refuses any shard. A running one would count another's as a failed read.
-	shard := slices.IndexFunc(table.owners, func(owner int) bool { return table.getNode(owner) == node })
+	findShard := func(node *link) int {
+		return slices.IndexFunc(table.owners, func(owner int) bool { return table.getNode(owner) == node })
+	}
+	nodes := c.rankNodes(table)
+	node := nodes[max(slices.IndexFunc(nodes, func(node *link) bool { return findShard(node) >= 0 }), 0)]
 	k, err := newQueryCall(
-		&record.Query{Kind: record.QueryHistoryRange, Shard: record.ShardID(max(shard, 0))}, getDeadline(ctx))
+		&record.Query{Kind: record.QueryHistoryRange, Shard: record.ShardID(max(findShard(node), 0))}, getDeadline(ctx))
 	if err == nil {
 		_, err = c.execute(ctx, k, node)
 	}
