@@ -150,7 +150,7 @@ func (b *Backfill) Write(ctx context.Context, write Write) (result BackfillResul
 func (b *Backfill) validateChunks(account string, operations []Operation) error {
 	for chunk := range slices.Chunk(operations, maxChunkOperationCount) {
 		write := Write{Account: account, Operations: append(chunk, b.newMarker())}
-		if _, err := newWriteCall(&write, time.Now()); err != nil {
+		if _, err := b.client.newWriteCall(&write, time.Now()); err != nil {
 			return err
 		}
 	}

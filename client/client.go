@@ -94,6 +94,8 @@ type Client struct {
 	failures    failureCounter
 	// writtenByUs is the last time that checkFirstWrite has accepted, or 0.
 	writtenByUs atomic.Int64
+	// clusterOriginMs is the cluster's Unix time at origin, or 0 without Gateway.SetClusterTime.
+	clusterOriginMs atomic.Int64
 	// See readCommonRange.
 	rangeQuerySlots *semaphore.Weighted
 	lastRange       atomic.Pointer[commonRange]

@@ -18,7 +18,7 @@ func (c *Client) newDispatcher() *dispatch.Dispatcher {
 	return dispatch.New(dispatch.Config{
 		Driver: driver{c}, Endpoints: c.options.Endpoints, MaxPendingBytes: int64(c.options.MaxPendingBytes),
 		DrawDuration: rand.N[time.Duration], GetPollDelay: c.getPollDelay, AllowsStale: c.options.AllowStale,
-		NewRequestID: func() record.RequestID { return record.RequestID(NewRequestID()) },
+		NewRequestID: func() record.RequestID { return record.RequestID(c.newRequestID(time.Now())) },
 	})
 }
 

@@ -58,7 +58,7 @@ func (c *Client) applyOperation(ctx context.Context, account string, operation O
 
 // Apply is Write, and also returns the results of the operations.
 func (c *Client) Apply(ctx context.Context, write Write) (WriteResult, error) {
-	k, err := newWriteCall(&write, time.Now())
+	k, err := c.newWriteCall(&write, time.Now())
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -69,7 +69,7 @@ func (c *Client) Apply(ctx context.Context, write Write) (WriteResult, error) {
 // ApplyAsync is the asynchronous form of Apply.
 func (c *Client) ApplyAsync(write Write, deadline time.Time, done func(WriteResult, error)) {
 	now := time.Now()
-	k, err := newWriteCall(&write, now)
+	k, err := c.newWriteCall(&write, now)
 	if err != nil {
 		done(WriteResult{}, err)
 		return

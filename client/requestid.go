@@ -17,6 +17,22 @@ type RequestID [16]byte
 // NewRequestID returns a new ID with the current time.
 func NewRequestID() RequestID { return generateRequestID(time.Now()) }
 
+// SetClusterTime makes the IDs that the client generates follow the cluster's Unix time instead of this machine's,
+// since owners check them by the former.
+func (g Gateway) SetClusterTime(timeMs int64) {
+	g.clusterOriginMs.Store(timeMs - time.Since(g.origin).Milliseconds())
+}
+
+// NewRequestID returns a new ID with the time of SetClusterTime.
+func (g Gateway) NewRequestID() RequestID { return g.newRequestID(time.Now()) }
+
+func (c *Client) newRequestID(now time.Time) RequestID {
+	if originMs := c.clusterOriginMs.Load(); originMs != 0 {
+		now = time.UnixMilli(originMs).Add(now.Sub(c.origin))
+	}
+	return generateRequestID(now)
+}
+
 // generateRequestID avoids uuid.NewV7, which takes a process-wide lock.
 func generateRequestID(now time.Time) RequestID {
 	const version, variant = 0x7000, 1 << 63

@@ -68,7 +68,9 @@ func (c rollbackCluster) WriteEncoded(ctx context.Context, write []byte) error {
 	return explainEarlierRelease(err)
 }
 
-func (rollbackCluster) NewRequestID() record.RequestID { return record.RequestID(NewRequestID()) }
+func (c rollbackCluster) NewRequestID() record.RequestID {
+	return record.RequestID(c.newRequestID(time.Now()))
+}
 
 func (c rollbackCluster) ReadPresent(ctx context.Context, account []byte) (change.Position, error) {
 	ctx, cancel := c.applyDeadline(ctx)

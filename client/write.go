@@ -96,7 +96,7 @@ func (w *Write) hasComputedOperations() bool {
 
 // Write applies all operations of write, or none. Apply also returns the results of adds and appends.
 func (c *Client) Write(ctx context.Context, write Write) (Revision, error) {
-	k, err := newWriteCall(&write, time.Now())
+	k, err := c.newWriteCall(&write, time.Now())
 	if err != nil {
 		return "", err
 	}
@@ -108,7 +108,7 @@ func (c *Client) Write(ctx context.Context, write Write) (Revision, error) {
 // WriteAsync is the asynchronous form of Write.
 func (c *Client) WriteAsync(write Write, deadline time.Time, done func(Revision, error)) {
 	now := time.Now()
-	k, err := newWriteCall(&write, now)
+	k, err := c.newWriteCall(&write, now)
 	if err != nil {
 		done("", err)
 		return
@@ -117,7 +117,7 @@ func (c *Client) WriteAsync(write Write, deadline time.Time, done func(Revision,
 	c.start(k, now, deadline)
 }
 
-func newWriteCall(write *Write, now time.Time) (*call, error) {
+func (c *Client) newWriteCall(write *Write, now time.Time) (*call, error) {
 	sizeBytes := estimateEncodedBytes(write)
 	if sizeBytes > wire.MaxPayloadBytes {
 		return nil, record.Errorf(record.CodeTooLarge,
@@ -128,7 +128,7 @@ func newWriteCall(write *Write, now time.Time) (*call, error) {
 	k.isStep = write.isStep
 	k.IsMutation, k.HasGeneratedID = true, write.ID == RequestID{}
 	if k.HasGeneratedID {
-		write.ID = generateRequestID(now)
+		write.ID = c.newRequestID(now)
 	}
 	frame, err := appendWrite(slices.Grow(k.Frame, sizeBytes), write)
 	if err != nil {

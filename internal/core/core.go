@@ -97,6 +97,8 @@ type Config struct {
 	SaveStop      func(context.Context, record.Stop) error
 	Workers       worker.Pool
 	CheckPastTime func(context.Context, time.Time) error
+	// OnClusterTime, unless nil, gets the cluster's Unix time at each tick.
+	OnClusterTime func(timeMs int64)
 	// SourceLink is used only while the map is a standby's.
 	SourceLink following.Link
 	// SourceEndpoints are those of SourceLink, for a map that has none.
@@ -391,6 +393,9 @@ func (c *Core) tick() {
 	}
 	c.peers.ProbeAddresses(c.isProbed)
 	clusterTimeMs := c.peers.GetClusterTimeMs()
+	if c.config.OnClusterTime != nil {
+		c.config.OnClusterTime(clusterTimeMs)
+	}
 	c.host.Tick(clusterTimeMs)
 	c.tickWarming()
 	c.engine.IsTimeUnconfirmed, c.engine.BucketTimeUs = !c.peers.HasConfirmedTime(), c.config.GetBucketTimeMs()*1000

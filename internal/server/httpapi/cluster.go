@@ -76,8 +76,9 @@ func (s *server) changeDrain(action status.Action) func(*exchange) error {
 		if err != nil {
 			return err
 		}
-		id = cmp.Or(id, client.NewRequestID())
-		return x.replyWithJSON(client.Gateway{Client: s.Client}.ChangeDrain(x.startTimeout(), action, x.node, id))
+		gateway := client.Gateway{Client: s.Client}
+		id = cmp.Or(id, gateway.NewRequestID())
+		return x.replyWithJSON(gateway.ChangeDrain(x.startTimeout(), action, x.node, id))
 	})
 }
 

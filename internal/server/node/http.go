@@ -55,7 +55,7 @@ func (n *node) listenHTTP(ctx context.Context, listener net.Listener, bound net.
 	if err != nil {
 		return nil, nil, err
 	}
-	n.checkPastTime = gateway.CheckPastTime
+	n.gateway = client.Gateway{Client: gateway}
 	apiServer := httpapi.NewServer(httpapi.Config{
 		Client: gateway, AdvertiseAddress: n.identity.Address, Logger: n.config.Logger,
 		Guard: n.guard, MemoryLimitBytes: n.budget.totalBytes, PathHeaderPolicy: n.config.PathHeaderPolicy,

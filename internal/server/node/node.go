@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/bucket"
 	"github.com/wuhollow/qshard/internal/bucket/s3store"
 	"github.com/wuhollow/qshard/internal/control/clustermap"
@@ -54,8 +55,8 @@ type node struct {
 	stopFileMutex    sync.Mutex
 	// prefetchedVersion is that of the last map given to prefetchAddresses.
 	prefetchedVersion uint64
-	// checkPastTime is a method of the HTTP API's client.
-	checkPastTime func(context.Context, time.Time) error
+	// gateway is the HTTP API's client.
+	gateway client.Gateway
 
 	loop    *transport.Loop
 	core    *core.Core
@@ -335,7 +336,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 			return time.Now().UnixMilli()
 		},
 		GetBucketTimeMs: n.store.GetTimeMs, GetStoreViolation: n.store.GetViolation,
-		AddStats: n.addStats, CheckPastTime: n.checkPastTime,
+		AddStats: n.addStats, CheckPastTime: n.gateway.CheckPastTime, OnClusterTime: n.gateway.SetClusterTime,
 		IsSaturated: n.loop.IsSaturated, HasOwnProcessor: n.loop.HasOwnProcessor, GetRoundTrip: n.loop.GetRoundTrip,
 		SavedStop: n.loadStop(), SaveStop: n.saveStop, Logger: config.Logger,
 		SourceLink: &n.source, SourceEndpoints: config.Source.Endpoints,
