@@ -53,7 +53,8 @@
 //
 // An erasure ends the current key range of each merge. Later checkpoints are merged beside it, and merges keep
 // a quarter of the window, or three while a shard nears a stall. It rewrites runs, unfinished merges and
-// history in one commit. It finds the tables by their bounds, which cover every account row. It needs a working
+// history in one commit, or in parts if an earlier owner has left it unfinished.
+// It finds the tables by their bounds, which cover every account row. It needs a working
 // bucket and intact tables; merges go on while a damaged one blocks it. It is listed as a failure once it is
 // later than --erasure-delay. A stale owner that writes a table after the next owner's listing and then dies
 // leaves an orphan until the next listing.

@@ -102,11 +102,25 @@ func (s *Shard) noteErased(now time.Duration) {
 	}
 }
 
+// startErasure commits in parts if an earlier owner has left the erasure unfinished, as this one may too.
 func (s *Shard) startErasure() {
-	e, state, rewrite := s.engine, &s.erasures, &erasure.Rewrite{Input: s.manifest}
-	state.running = rewrite
-	startedAt := e.executor.Now()
+	e := s.engine
+	s.erasures.running = &erasure.Rewrite{
+		Input: s.manifest, HasParts: s.IsInherited(s.erasures.schedule.GetOldestBatchEnd()),
+	}
+	s.startErasurePart(e.executor.Now(), min(mergeCommitInterval, erasure.GetPhase(e.config.ErasureDelay)))
+}
+
+// startErasurePart doubles partDuration for each part, which bounds the time that the commits add.
+func (s *Shard) startErasurePart(startedAt, partDuration time.Duration) {
+	e, state, rewrite := s.engine, &s.erasures, s.erasures.running
 	j := s.newJob(pipeline.Pipeline{IsUrgent: true, Plan: rewrite.Plan})
+	var commitAt time.Duration
+	j.ShouldCommit = func() bool {
+		// The time counts from the second step, because the plan alone can take longer.
+		commitAt = cmp.Or(commitAt, e.executor.Now()+partDuration)
+		return e.executor.Now() >= commitAt && rewrite.CanCommit(j.GetStartedCount())
+	}
 	j.edit = func(next *manifest.Manifest) bool {
 		rewrite.EditManifest(next, &j.Pipeline)
 		return true
@@ -114,6 +128,10 @@ func (s *Shard) startErasure() {
 	e.erasureCount++
 	j.release = func() { e.erasureCount-- }
 	s.startCompaction(j, func(err error) {
+		if err == nil && rewrite.FinishPart(&j.Pipeline) {
+			s.startErasurePart(startedAt, 2*partDuration)
+			return
+		}
 		state.running = nil
 		s.deleteUnpinnedTables()
 		switch now := e.executor.Now(); {

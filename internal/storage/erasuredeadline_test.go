@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -314,36 +315,56 @@ func TestErasureStarvesNoMergeOfOtherShard(t *testing.T) {
 	}
 }
 
-// Each owner rewrites a part of the tables, and all of them together rewrite far more than the erasure needs.
-func TestErasureOutlastsTakeovers(t *testing.T) {
-	const checkpointCount, ownershipDuration, maxDuration = 60, 10 * time.Second, 5 * time.Minute
-	for _, hasTakeovers := range []bool{false, true} {
-		f := newFixture(t, 1, storage.Config{
-			ErasureDelay: 25 * time.Second, HistoryRetention: time.Hour, MemtableLimitBytes: 30_000,
-		})
-		marker := generateBytes(f.random, 100)
-		for range checkpointCount {
-			f.write("alice", newPut("1", marker))
-			f.write("bob", newPut("1", generateBytes(f.random, 8000)))
-			f.checkpoint()
+// eraseAmidTakeovers moves the shard more often than an erasure takes. With hasLaterDeletions, each owner deletes a
+// further account that all tables have. The results concern the first account.
+func eraseAmidTakeovers(
+	t *testing.T, ownershipDuration time.Duration, hasLaterDeletions bool,
+) (isValueErased, isFinished bool) {
+	const checkpointCount, ownershipCount, name = 60, 30, "first-deleted"
+	f := newFixture(t, 1, storage.Config{
+		ErasureDelay: 25 * time.Second, HistoryRetention: time.Hour, MemtableLimitBytes: 30_000,
+	})
+	marker := generateBytes(f.random, 100)
+	for range checkpointCount {
+		f.write(name, newPut("1", marker))
+		f.write("bob", newPut("1", generateBytes(f.random, 8000)))
+		for index := 0; hasLaterDeletions && index < ownershipCount; index++ {
+			f.write(fmt.Sprint("later", index), newPut("1", []byte("value")))
 		}
-		f.write("alice")
 		f.checkpoint()
-		f.bucket.maxLatency = 500 * time.Millisecond
-		startedAt := f.now
-		for f.now < startedAt+maxDuration && f.hasStoredBytes(marker) {
-			if f.advance(ownershipDuration); hasTakeovers {
-				f.takeOver()
-			}
-		}
-		var err error
-		if f.hasStoredBytes(marker) {
-			err = fmt.Errorf("the bucket still has the value after %v", maxDuration)
-		}
-		if hasTakeovers {
-			knownbug.ExpectFailure(t, "moves-restart-erasure", "still has the value", err)
-		} else if err != nil {
-			t.Fatal(err)
-		}
 	}
+	deletion := f.write(name)
+	f.checkpoint()
+	f.bucket.maxLatency = 500 * time.Millisecond
+	for index := range ownershipCount {
+		if hasLaterDeletions {
+			f.write(fmt.Sprint("later", index))
+			f.markDurable()
+		}
+		f.advance(ownershipDuration)
+		f.takeOver()
+	}
+	if report := f.verify(); len(report.Problems) > 0 {
+		t.Errorf("the bucket has the problems %v", report.Problems)
+	}
+	return !f.hasStoredBytes(marker), f.loadManifest().ErasedIndex >= deletion.Index
+}
+
+func TestErasureOutlastsTakeovers(t *testing.T) {
+	isValueErased, isFinished := eraseAmidTakeovers(t, 10*time.Second, false)
+	if !isValueErased || !isFinished {
+		t.Errorf("the value is erased: %t, and the erasure is finished: %t", isValueErased, isFinished)
+	}
+}
+
+func TestErasureOutlastsTakeoversAndLaterDeletions(t *testing.T) {
+	isValueErased, isFinished := eraseAmidTakeovers(t, 20*time.Second, true)
+	if !isValueErased {
+		t.Error("the bucket still has the value")
+	}
+	var err error
+	if !isFinished {
+		err = errors.New("the erasure is unfinished")
+	}
+	knownbug.ExpectFailure(t, "moves-restart-erasure", "is unfinished", err)
 }

@@ -138,12 +138,35 @@ func (a *historyAuditor) checkIntervals(source *reader.Source, m *manifest.Manif
 				erased[string(entry.Write().Account)], deleted[string(entry.Write().Account)])
 		})
 		actual := a.readInterval(source, &interval)
-		if !slices.EqualFunc(actual, expected, func(a, b record.Entry) bool { return a.Position() == b.Position() }) {
+		expected = omitErasedByPart(expected, actual, a.log[m.ErasedIndex:m.Checkpoint.Position.Index])
+		if !slices.EqualFunc(actual, expected, haveSamePosition) {
 			a.tb.Fatalf("the interval after index %d through %d has %d writes, which are not the expected %d",
 				startIndex, interval.EndIndex, len(actual), len(expected))
 		}
 		startIndex = interval.EndIndex
 	}
+}
+
+func haveSamePosition(a, b record.Entry) bool { return a.Position() == b.Position() }
+
+// omitErasedByPart allows for the parts of an erasure. If actual lacks a write that a deletion in unerased hides, it
+// must lack all that the first such deletion hides.
+func omitErasedByPart(expected, actual, unerased []record.Entry) []record.Entry {
+	erased := map[string]uint64{}
+	for _, entry := range expected {
+		if slices.ContainsFunc(actual, func(other record.Entry) bool { return haveSamePosition(entry, other) }) {
+			continue
+		}
+		for _, later := range listWrites(unerased, entry.Write().Account) {
+			if later.Write().DeleteAccount && later.Position().Index > entry.Position().Index {
+				erased[string(entry.Write().Account)] = later.Position().Index
+				break
+			}
+		}
+	}
+	return slices.DeleteFunc(expected, func(entry record.Entry) bool {
+		return entry.Position().Index < erased[string(entry.Write().Account)]
+	})
 }
 
 // readInterval also compares each write with the log.

@@ -63,15 +63,20 @@ func planTableErasures(source *reader.Source, tables []*table.Info, rules Rules)
 	tables = slices.DeleteFunc(tables, func(info *table.Info) bool { return len(selectCovered(info)) == 0 })
 	err = visitMetadata(source, tables, func(metadata *table.Metadata) {
 		info := metadata.Info
-		if !slices.ContainsFunc(selectCovered(info), func(name string) bool {
+		var oldestIndex uint64
+		for _, name := range selectCovered(info) {
 			var account row.Row
-			return metadata.FindAccount([]byte(name), &account) &&
-				account.Revision.Index <= rules.getErasedIndex([]byte(name))
-		}) {
+			if index := rules.deletions[name]; (oldestIndex == 0 || index < oldestIndex) &&
+				metadata.FindAccount([]byte(name), &account) &&
+				account.Revision.Index <= rules.getErasedIndex([]byte(name)) {
+				oldestIndex = index
+			}
+		}
+		if oldestIndex == 0 {
 			return
 		}
 		step := &Step{
-			Replaces: info.ID, input: &input{rules: rules},
+			Replaces: info.ID, OldestDeletionIndex: oldestIndex, input: &input{rules: rules},
 			bounds: info.GetRange(), erased: info,
 		}
 		// A table with no other account is dropped unread.

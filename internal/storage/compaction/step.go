@@ -101,6 +101,8 @@ type Step struct {
 	// Replaces is the table that a step of an erasure rewrites, in the history or outside it.
 	Replaces    table.ID
 	IsInHistory bool
+	// OldestDeletionIndex is the lowest log index among the deletions that such a step applies.
+	OldestDeletionIndex uint64
 	// Overflow gets the replaced versions that do not fit in the output; see accountWriter. The caller must
 	// set it if the rules keep versions.
 	Overflow Output

@@ -91,6 +91,9 @@ func (p *Pipeline) GetOutput() (output manifest.Output) {
 	return output
 }
 
+// GetStartedCount returns the number of Steps that have started.
+func (p *Pipeline) GetStartedCount() int { return p.startedCount }
+
 // GetProgress returns the key at which the steps of a merge end, and whether no row follows it.
 func (p *Pipeline) GetProgress() (nextKey row.Key, isComplete bool) {
 	nextKey = p.Steps[len(p.Steps)-1].GetEndKey()
