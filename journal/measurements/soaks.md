@@ -34,7 +34,7 @@ A soak runs new seeds on one commit. A quarter of them are biased, from 10000000
 | 1070031213 | `82685606` | P5 after a minute of faults under heavy load. The log of several owners exceeded the node's 50,000 bytes, and was recovered in parts. The first took 9 s | Open. The guarantees name that limit only for a smaller node |
 | 73002251 | `ec86927d` | P1 with PUTs of about 3.5 s, a tenth of which hang. A takeover's first writes are [not held](../decisions/brownouts.md), and both remaining replicas had a gap in their streams | Open. Holding those writes would add a PUT to P5, which has no time for it at that latency |
 | 1073007377 | `ec86927d` | A needless loss report. A recovery [previewed](../bugs/seal-previews.md) a follower's stream from a listing that preceded its clean stop. The slot after that listing had been filled and collected, and so looked free | The preview reads the stream's bound too. With only that change the seed passes. `TestPreviewDoesNotEndAtCollectedSlot` |
-| 74000275 | `9e0187ab` | A witness that had been falsely declared dead stored its answer after a loss report, whose epoch never committed. The next recovery had a follower's log, so it took the witness's entries, and they returned | Open. Letting the report bar them could drop a saved write after a needless report |
+| 74000275 | `9e0187ab` | A witness that had been falsely declared dead stored its answer after a loss report, whose epoch never committed. The next recovery had a follower's log, so it took the witness's entries, and they returned | [Fixed later](../bugs/late-answer-undoes-loss-report.md) |
 
 ## Wrong checks
 

@@ -59,7 +59,36 @@ func ChooseEnd(
 		ends = append(ends, unlinked[index].End)
 		unlinked = slices.Delete(unlinked, index, index+1)
 	}
-	return findHighest(heldPositions.Durable, ends)
+	end := findHighest(heldPositions.Durable, ends)
+	if limit := findReportedEnd(current, shard, end.Epoch, getStatus); end.IsAfter(limit) && !limit.IsZero() &&
+		!highestLogEnd.IsAfter(limit) {
+		// The entries up to limit stay, since the report has kept them and other witnesses may have ended.
+		return limit
+	}
+	return end
+}
+
+// findReportedEnd returns the position in epoch after which the last report has given up its witnesses' entries, or
+// zero. It requires a follower's answer: a clean seal may have come after the reporter's preview, and disproved the
+// loss. See journal/bugs/late-answer-undoes-loss-report.md.
+func findReportedEnd(
+	current *clustermap.Map, shard record.ShardID, epoch record.Epoch, getStatus StatusFunc,
+) (end record.Position) {
+	hasAnswer := false
+	for _, config := range current.Shards[shard].ListUnsuperseded() {
+		for _, follower := range config.Followers() {
+			hasAnswer = hasAnswer || config.Epoch == epoch && follower != 0 && getStatus(follower, epoch) == Answered
+		}
+		// The report of a promotion is about the source's log.
+		report := current.FindLossReport(shard, config.Epoch)
+		if report != nil && config.Epoch > epoch && config.Epoch != current.Source.PromotionEpoch {
+			end = report.LastPosition
+		}
+	}
+	if !hasAnswer || end.Epoch != epoch {
+		return record.Position{}
+	}
+	return end
 }
 
 func findHighest(end record.Position, ends []record.Position) record.Position {

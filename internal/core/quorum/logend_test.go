@@ -1,12 +1,14 @@
 package quorum
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/wuhollow/qshard/internal/control/clustermap"
 	"github.com/wuhollow/qshard/internal/core/protocol"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 func newPosition(epoch record.Epoch, index uint64) record.Position {
@@ -62,6 +64,14 @@ func TestChooseEndTakesEveryFragmentThatLinks(t *testing.T) {
 			logEnds: []record.Position{newPosition(4, 8), newPosition(3, 7)},
 			spans:   []span{{newPosition(3, 7), newPosition(5, 9)}}, expectedPosition: newPosition(5, 9),
 		},
+		"reported loss within a fragment, and the log of a follower": {
+			hasFollowerLog: true, lossAfter: newPosition(5, 9), logEnds: []record.Position{newPosition(5, 8)},
+			spans: []span{{newPosition(5, 8), newPosition(5, 12)}}, expectedPosition: newPosition(5, 9),
+		},
+		"reported loss that a log passes": {
+			hasFollowerLog: true, lossAfter: newPosition(5, 9), logEnds: []record.Position{newPosition(5, 10)},
+			spans: []span{{newPosition(5, 8), newPosition(5, 12)}}, expectedPosition: newPosition(5, 12),
+		},
 		"reported loss": {
 			lossAfter:        newPosition(5, 9),
 			spans:            []span{{newPosition(3, 4), newPosition(5, 9)}, {newPosition(3, 4), newPosition(5, 10)}},
@@ -93,6 +103,31 @@ func TestChooseEndTakesEveryFragmentThatLinks(t *testing.T) {
 			slices.Reverse(heldPositions.Fragments)
 		}
 	}
+}
+
+// The report has kept entries of epoch 4 that no log has now. The fragment may have inherited others at those indexes.
+func TestChooseEndStopsAtReportedLossInEarlierEpoch(t *testing.T) {
+	current := &clustermap.Map{
+		Shards: []clustermap.Shard{{Configs: []clustermap.Config{
+			{Epoch: 5, IsActive: true, Replicas: [3]clustermap.Incarnation{1, 2, 3}}, {Epoch: 6, IsActive: true},
+		}}},
+		LossReports: []clustermap.LossReport{{Epoch: 6, LastPosition: newPosition(4, 7)}},
+	}
+	heldPositions := HeldPositions{
+		LogEnds:   []record.Position{newPosition(4, 6)},
+		Fragments: []protocol.WitnessFragment{{Epoch: 5, Base: newPosition(4, 6), End: newPosition(5, 9)}},
+	}
+	end := ChooseEnd(heldPositions, current, 0, func(process clustermap.Incarnation, _ record.Epoch) Status {
+		if process == 2 {
+			return Answered
+		}
+		return Sealed
+	})
+	var err error
+	if end.IsAfter(current.LossReports[0].LastPosition) {
+		err = fmt.Errorf("the end %v is beyond the report", end)
+	}
+	knownbug.ExpectFailure(t, "late-answer-undoes-loss-report", "beyond the report", err)
 }
 
 func TestCleanSealOfFollowerCountsOnlyWithOwnersStream(t *testing.T) {

@@ -16,6 +16,8 @@ var previewMutations = []mutation{
 		withTest("storage/integrity", "TestOrphansAreCoveredOnlyByLogWithEntries"),
 	replace("preview_keeps_wrong_loss_report", "control/clustermap/losses.go", "report.LastPosition == end", "true").
 		withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
+	replace("late_answer_undoes_loss", logEndFile, "return limit", "return end").
+		withTest("testing/sim", "TestScenarioLateAnswerOfDeadWitnessUndoesNoLoss"),
 	replace("preview_report_bars_witness", logEndFile, "!highestLogEnd.IsAfter(report.LastPosition)",
 		"(true || highestLogEnd.IsZero())").withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
 	replace("rolled_back_map_keeps_lease", "core/lease/lease.go", " || l.isRolledBack", "").

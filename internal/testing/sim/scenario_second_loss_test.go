@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
@@ -68,4 +69,29 @@ func (s *scenario) loseWriteBesideSupersededOwner() (record.Position, *intercept
 		"followers without the write")
 	pauseProcesses(append(witnesses, superseded))
 	return revision, flushes
+}
+
+// The witnesses' answers reach the bucket after a loss report, whose epoch never starts. The second follower answers
+// both recoveries.
+func TestScenarioLateAnswerOfDeadWitnessUndoesNoLoss(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		answers := s.matchRequests(ApplyLate, func(request *BucketRequest) bool {
+			return request.Method == MethodPut && isAnswersKey(request.Key)
+		})
+		s.matchFramesTo(Drop, wire.FrameLogQuery, s.witnesses...)
+		s.putHedged()
+		delete(s.acknowledged, "key")
+		s.crashPair()
+		s.waitUntil("a witness's answer", answers.hasMatched)
+		s.RunFor(time.Second)
+		s.restartAndAwaitDeath(append([]*Process{s.owner, s.first}, s.witnesses...)...)
+		s.waitUntil("a loss report", func() bool { return len(s.GetMap().LossReports) > 0 })
+		reporter := s.GetOwner(0)
+		reporter.Pause()
+		answers.removeAndRelease()
+		s.waitUntil("another owner", func() bool { return s.GetOwner(0) != reporter })
+		s.RunFor(time.Second)
+		reporter.Resume()
+		s.requireCode(s.Execute(s.newGet("key")), record.CodeNotFound)
+	})
 }
