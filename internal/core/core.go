@@ -172,7 +172,8 @@ func New(config Config, initial clustermap.Stored) *Core {
 	c.stream = logstream.NewWriter(logstream.WriterConfig{
 		Stream: logstream.Stream{Client: c.bucket, ID: c.self}, ShardCount: shardCount,
 		GetExpiry: c.getExpiry, GetMap: c.permits.GetMap, BrownoutLatency: config.BrownoutLatency,
-		OnFatal: c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
+		LacksPermit: c.permits.IsWaived,
+		OnFatal:     c.exit, OnDamage: func() { c.engine.RequestCheckpoints() }, Logger: logger,
 	}, executor)
 	config.Storage.MaxLogBytes = cmp.Or(config.Storage.MaxLogBytes, logWindowCount*config.Limits.StreamReadBytes)
 	config.Storage.ClusterID = initial.ClusterID
@@ -384,6 +385,7 @@ func (c *Core) Advance() time.Duration {
 func (c *Core) tick() {
 	// Ticks fall on multiples of the interval, so that longer intervals built on them do not drift.
 	c.nextTickAt = c.config.Executor.Now().Truncate(tickInterval) + tickInterval
+	c.permits.DropExpiredPermit()
 	c.tickGuard()
 	c.tickMonitor()
 	c.tickStallDetector()

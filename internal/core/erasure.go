@@ -14,7 +14,7 @@ func (c *Core) sendFrame(to clustermap.Incarnation, frameType wire.FrameType, ap
 func (c *Core) newPermits() *erasure.Permits {
 	return erasure.NewPermits(erasure.PermitsConfig{
 		UploadIdleTimeout: c.config.UploadIdleTimeout, GetBucketTimeMs: c.config.GetBucketTimeMs, Send: c.sendFrame,
-		HasMapFault: func() bool { return c.guard.GetMapFault() != nil },
+		HasMapFault: func() bool { return c.guard.GetMapFault() != nil }, GetNow: c.config.Executor.Now,
 	})
 }
 

@@ -23,6 +23,7 @@ type permitsFixture struct {
 	*Permits
 	t           *testing.T
 	nowMs       int64
+	now         time.Duration
 	hasMapFault bool
 	sent        [][]byte
 }
@@ -31,6 +32,7 @@ func newPermitsFixture(t *testing.T, version clusterversion.Version) *permitsFix
 	f := &permitsFixture{t: t, nowMs: startMs}
 	f.Permits = NewPermits(PermitsConfig{
 		GetBucketTimeMs: func() int64 { return f.nowMs }, HasMapFault: func() bool { return f.hasMapFault },
+		GetNow: func() time.Duration { return f.now },
 		Send: func(_ clustermap.Incarnation, _ wire.FrameType, appendPayload func([]byte) []byte) {
 			f.sent = append(f.sent, appendPayload(nil))
 		},
@@ -105,6 +107,20 @@ func TestPermitIsShortenedOnceWhenDateFalls(t *testing.T) {
 	}
 	f.nowMs += 30_000
 	f.Tick()
+	f.expectExpiry(bucket.PriorityFlush, startMs+60_000)
+}
+
+func TestExpiredPermitStaysExpiredWhenDateFalls(t *testing.T) {
+	f := newPermitsFixture(t, clusterversion.V5)
+	f.RecordRead(startMs, 1)
+	f.now += testLifetime
+	f.DropExpiredPermit()
+	f.expectExpiry(bucket.PriorityFlush, startMs+60_000)
+	f.now += testLifetime
+	f.DropExpiredPermit()
+	f.expectExpiry(bucket.PriorityFlush, -1)
+	f.RecordRead(startMs, 1)
+	f.DropExpiredPermit()
 	f.expectExpiry(bucket.PriorityFlush, startMs+60_000)
 }
 

@@ -55,6 +55,8 @@ type PermitsConfig struct {
 	// HasMapFault reports whether the bucket's map is missing, damaged or foreign. Tasks call it.
 	HasMapFault func() bool
 	Send        SendFunc
+	// GetNow returns the event loop's monotonic time.
+	GetNow func() time.Duration
 }
 
 // Permits holds the expiry of this process's PUTs. It runs on the event loop, except for GetExpiry and GetMap.
@@ -63,6 +65,8 @@ type Permits struct {
 	lifetime time.Duration
 	// held is the permit in use, whose map is adopted. offered waits for the adoption of its map.
 	held, offered permit
+	// heldUntil is when held expires by this process's own clock.
+	heldUntil time.Duration
 	// sentExpiriesMs has what each connected peer is known to have.
 	sentExpiriesMs map[clustermap.Incarnation]int64
 
@@ -105,6 +109,12 @@ func (p *Permits) GetExpiry(ctx context.Context) (expiryMs int64, _ error) {
 	return 0, bucket.ErrExpired
 }
 
+// IsWaived reports whether a flush would now go without an expiry because of a fault of the map. Tasks call it.
+func (p *Permits) IsWaived() bool {
+	_, err := p.GetExpiry(bucket.WithPriority(context.Background(), bucket.PriorityCheckpoint))
+	return err != nil && p.config.HasMapFault()
+}
+
 func (p *Permits) getRemainingTime() time.Duration {
 	nowMs := p.config.GetBucketTimeMs()
 	if nowMs == 0 {
@@ -141,6 +151,7 @@ func (p *Permits) offerPermit(candidate permit) {
 		p.offered = candidate
 	case candidate.expiryMs > p.held.expiryMs:
 		p.setPermit(candidate)
+		p.heldUntil = p.config.GetNow() + p.getRemainingTime()
 	}
 }
 
@@ -168,6 +179,18 @@ func (p *Permits) AddPeer(peer clustermap.Incarnation) {
 
 // RemovePeer follows the end of the last connection to peer.
 func (p *Permits) RemovePeer(peer clustermap.Incarnation) { delete(p.sentExpiriesMs, peer) }
+
+// DropExpiredPermit keeps a step back of the bucket's clock from making a permit valid again. After a pause it must
+// precede any flush.
+func (p *Permits) DropExpiredPermit() {
+	if p.config.GetNow() > p.heldUntil+dateError && p.held != (permit{}) {
+		p.setPermit(permit{})
+		p.offered = permit{}
+		for peer := range p.sentExpiriesMs {
+			p.sentExpiriesMs[peer] = 0
+		}
+	}
+}
 
 // Tick passes the permit on to the peers whose own may be an eighth of the lifetime older.
 func (p *Permits) Tick() {

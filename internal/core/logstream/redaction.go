@@ -36,30 +36,58 @@ func isRedacted(encoded []byte) bool {
 }
 
 // storeSegment is task code, and changes data, which is the stored form of segment.
-func (w *Writer) storeSegment(ctx context.Context, segment *Segment, data []byte) (bucket.ObjectInfo, error) {
+func (w *Writer) storeSegment(
+	ctx context.Context, segment *Segment, data []byte, expiry Expiry,
+) (bucket.ObjectInfo, error) {
 	if len(segment.Fragments) == 0 {
 		return w.createSlot(ctx, segment.Sequence, data)
 	}
 	redacted := make([]bool, len(segment.Fragments))
+	// isSuperseded is nil until the manifests are read.
+	var isSuperseded []bool
+	needsManifests := func() bool {
+		return isSuperseded == nil && w.config.LacksPermit != nil && w.config.LacksPermit()
+	}
 	findObsolete := func() int {
 		for index := range segment.Fragments {
-			if fragment := &segment.Fragments[index]; !redacted[index] && w.IsObsolete(fragment.Shard, fragment.End()) {
+			fragment := &segment.Fragments[index]
+			if !redacted[index] &&
+				(w.IsObsolete(fragment.Shard, fragment.End()) || isSuperseded != nil && isSuperseded[index]) {
 				return index
 			}
 		}
 		return -1
 	}
-	ctx = w.config.Stream.Client.WithRenewingExpiry(ctx, func() bool { return findObsolete() < 0 })
+	putContext := w.config.Stream.Client.WithRenewingExpiry(ctx,
+		func() bool { return findObsolete() < 0 && !needsManifests() })
 	for {
-		object, err := w.createSlot(ctx, segment.Sequence, data)
+		object, err := w.createSlot(putContext, segment.Sequence, data)
 		if !errors.Is(err, bucket.ErrObsolete) {
 			return object, err
+		}
+		if needsManifests() {
+			isSuperseded = w.findSuperseded(ctx, segment.Fragments, expiry)
 		}
 		for index := findObsolete(); index >= 0; index = findObsolete() {
 			segment.redactFragment(data, index)
 			redacted[index] = true
 		}
 	}
+}
+
+// findSuperseded stands in for the map. It reports for each fragment whether a later epoch has a checkpoint, which any
+// erasure of its entries needs. A manifest that cannot be read shows nothing, since a flush comes before an erasure.
+func (w *Writer) findSuperseded(ctx context.Context, fragments []ShardFragment, expiry Expiry) []bool {
+	isSuperseded := make([]bool, len(fragments))
+	if w.config.GetMap().ClusterVersion >= clusterversion.V5 {
+		_ = w.config.Stream.Client.Runtime.RunParallel(bucket.WithPriority(ctx, bucket.PriorityFlush), len(fragments),
+			expiryShardCount, func(ctx context.Context, index int) error {
+				checkpoint, err := expiry.ReadCheckpoint(ctx, fragments[index].Shard)
+				isSuperseded[index] = err == nil && checkpoint.Epoch > fragments[index].End().Epoch
+				return nil
+			})
+	}
+	return isSuperseded
 }
 
 func (s *Segment) redactFragment(data []byte, index int) {

@@ -40,6 +40,8 @@ type WriterConfig struct {
 	GetExpiry func() Expiry
 	// GetMap returns the adopted map, and tasks call it. It may be nil, and no entry is then obsolete.
 	GetMap func() *clustermap.Map
+	// LacksPermit, unless nil, reports whether a PUT would go without an expiry for lack of a map. Tasks call it.
+	LacksPermit func() bool
 	// OnFatal is called when the stream can no longer be written.
 	OnFatal func(error)
 	// OnDamage, unless nil, is called when an object of the stream is found missing or damaged. The
@@ -178,7 +180,8 @@ func (w *Writer) Submit(batch Batch) {
 	if segment.Sequence%groupSegmentCount == 0 {
 		w.directories = nil
 	}
-	w.directories = append(w.directories, newDirectory(batch.Fragments, w.config.GetExpiry().NowMs))
+	expiry := w.config.GetExpiry()
+	w.directories = append(w.directories, newDirectory(batch.Fragments, expiry.NowMs))
 	segment.directories = w.directories
 	for index, fragment := range batch.Fragments {
 		history := &w.histories[fragment.Shard]
@@ -215,7 +218,7 @@ func (w *Writer) Submit(batch Batch) {
 		}
 		buffer := bufferpool.Get(int(batch.SizeBytes) + elementCount*extentBytes)
 		buffer = AppendSegment(buffer[:0], segment)
-		object, err := w.storeSegment(bucket.WithUploadMonitor(ctx, &pending.upload), segment, buffer)
+		object, err := w.storeSegment(bucket.WithUploadMonitor(ctx, &pending.upload), segment, buffer, expiry)
 		bufferpool.Put(buffer)
 		return func() { w.completePut(pending, object, err) }
 	})

@@ -60,8 +60,11 @@ func ChooseEnd(
 		unlinked = slices.Delete(unlinked, index, index+1)
 	}
 	end := findHighest(heldPositions.Durable, ends)
-	if limit := findReportedEnd(current, shard, end.Epoch, getStatus); end.IsAfter(limit) && !limit.IsZero() &&
-		!highestLogEnd.IsAfter(limit) {
+	if end == highestLogEnd {
+		return end
+	}
+	limit := findReportedEnd(current, shard, end.Epoch, getStatus)
+	if !limit.IsZero() && end.IsAfter(limit) && !highestLogEnd.IsAfter(limit) {
 		// The entries up to limit stay, since the report has kept them and other witnesses may have ended.
 		return limit
 	}

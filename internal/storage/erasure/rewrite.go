@@ -15,7 +15,7 @@ import (
 // Rewrite removes the accounts whose deletions are in the tables of Input. It covers runs, unfinished
 // merges and history, so only merges of later runs may run beside it.
 //
-// With HasParts, it can take several commits. Only the last removes the deletions and raises the ErasedIndex. The others
+// With HasParts, it can take several commits. Only the last removes the deletions and raises ErasedIndex. The others
 // remove bytes that those deletions hide, so that the next owner's plan is shorter.
 type Rewrite struct {
 	Input    *manifest.Manifest

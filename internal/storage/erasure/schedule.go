@@ -115,7 +115,7 @@ func (s *Schedule) GetOldestTimeUs() (timeUs int64, exists bool) {
 	return s.unerased[0].timeUs, true
 }
 
-// GetOldestBatchEnd returns the log index of the last deletion that shares a rewrite with the oldest unerased one, or 0.
+// GetOldestBatchEnd returns the log index of the last deletion in the oldest unerased batch, or 0.
 func (s *Schedule) GetOldestBatchEnd() uint64 {
 	if len(s.unerased) == 0 {
 		return 0

@@ -19,6 +19,12 @@ var erasureMutations = []mutation{
 		withTest("testing/sim", "TestScenarioPeersRenewExpiryOfProcessWithoutGets"),
 	disable("erasure_retry_ignores_content", "bucket/expiry.go", "!isCurrent()").
 		withTest("testing/sim", "TestScenarioRetriedPutStoresNoErasedValue"),
+	replace("erasure_permit_outlives_step_of_clock", "core/core.go", "c.permits.DropExpiredPermit()", "").
+		withTest("testing/sim", "TestScenarioErasureOutlastsFaultOfBucket"),
+	replace("erasure_flush_without_map_reads_no_manifest", "core/logstream/redaction.go", " && !needsManifests()", "").
+		withTest("testing/sim", "TestScenarioErasureOutlastsFaultOfBucket"),
+	replace("erasure_part_claims_completion", "storage/erasure/rewrite.go", "< len(r.steps) {", "< 0 {").
+		withTest("storage", "TestErasureOutlastsTakeovers"),
 	replace("erasure_table_retried_by_former_owner", "storage/job.go", "!j.shard.isStopped.Load()", "true").
 		withTest("testing/sim", "TestScenarioRetriedPutStoresNoErasedValue"),
 	replace("erasure_redacts_needed_entries", redactionFile, "end.Epoch < entry.DurableEpoch",

@@ -130,16 +130,22 @@ func TestScenarioResumedReplicaStoresNoErasedValue(t *testing.T) {
 	}
 }
 
+// eraseBesideLateSegment erases a value whose crashed owner has a PUT of it in flight, until the result is released.
+func (s *scenario) eraseBesideLateSegment() *interception {
+	late := s.matchFlushes(ApplyLate, s.owner)
+	s.put("key", erasedValue)
+	s.waitUntil("the owner's PUT", late.hasMatched)
+	s.owner.CrashSilently()
+	s.RunFor(FailoverDeadline)
+	s.waitUntilErased(s.deleteAccount())
+	return late
+}
+
 func TestScenarioLateSegmentOfSilentProcessIsRefusedAfterErasure(t *testing.T) {
 	settings := newErasureSettings()
 	settings.Storage.CheckpointAge = 10 * time.Second
 	runScenario(t, settings, func(s *scenario) {
-		late := s.matchFlushes(ApplyLate, s.owner)
-		s.put("key", erasedValue)
-		s.waitUntil("the owner's PUT", late.hasMatched)
-		s.owner.CrashSilently()
-		s.RunFor(FailoverDeadline)
-		s.waitUntilErased(s.deleteAccount())
+		late := s.eraseBesideLateSegment()
 		late.removeAndRelease()
 		s.require(!s.RunUntil(time.Second, s.isValueStored), "no object with the erased value")
 	})
@@ -191,17 +197,30 @@ func TestScenarioErasureOutlastsFaultOfBucket(t *testing.T) {
 				injectFault(s)
 				late.removeAndRelease()
 				paused.Resume()
-				var err error
-				if s.RunUntil(time.Minute, s.isValueStored) {
-					err = errors.New("the erased value has returned")
-				}
-				knownbug.ExpectFailure(s.t, "bucket-faults-undo-erasure", "has returned", err)
+				s.require(!s.RunUntil(time.Minute, s.isValueStored), "no object with the erased value")
 				s.bucketClockOffset = 0
 				s.RestoreObjects()
 				maps.Remove()
 			})
 		})
 	}
+}
+
+// The PUT has left its sender, and the bucket gets the same request at the same date as if it were not late.
+func TestScenarioErasureOutlastsStepOfClockBeforeLatePut(t *testing.T) {
+	settings := newErasureSettings()
+	settings.Storage.CheckpointAge = 10 * time.Second
+	runScenario(t, settings, func(s *scenario) {
+		late := s.eraseBesideLateSegment()
+		s.bucketClockOffset = -s.Now()
+		late.removeAndRelease()
+		var err error
+		if s.RunUntil(time.Second, s.isValueStored) {
+			err = errors.New("the erased value has returned")
+		}
+		knownbug.ExpectFailure(s.t, "bucket-faults-undo-erasure", "has returned", err)
+		s.bucketClockOffset = 0
+	})
 }
 
 // The entry waits in the connection, and so is new when the process reads it.
