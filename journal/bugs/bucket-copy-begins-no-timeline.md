@@ -21,4 +21,8 @@ A cursor of the discarded history continued without an error.
 | Exactly half of the nodes, with the whole discarded history and the copy's return in under 3 s | Half needs no wait before an update, and such a gap is as short as a slow poll |
 | A copy from before any node had joined | It equals an empty bucket. Only a timeline for each new cluster would help. Clients of cluster version 4 cannot parse those revisions, and the first history of existing clusters has none |
 
+**Attempt at the last case.** The first controller of a new cluster of version 6 began a timeline at epoch 1. The copy's revisions then differed, and among the tests of revisions, cursors and copies only two failed, which count a new cluster's timelines.
+It was not kept. Such a copy and an empty bucket are the same input, so the rule must apply to every new cluster: all would have revisions of 40 digits and longer cursors from their first write.
+It also would not help a cluster that exists already.
+
 **Tests.** `TestStartOnCopyBesidePausedMajorityIsAnotherHistory`. `TestStartOnCopyFromBeforeFirstJoinIsAnotherHistory` is expected to fail.
