@@ -13,6 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/storage/compaction"
 	"github.com/wuhollow/qshard/internal/storage/manifest"
 	"github.com/wuhollow/qshard/internal/storage/table"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 const longMergeKeyCount = 2000
@@ -186,5 +187,36 @@ func TestStarvedNodeDefersMergesUpToRunLimit(t *testing.T) {
 	engine.IsStarved = false
 	if addRuns(0) == 0 {
 		t.Error("the deferred merge did not follow the end of the starvation")
+	}
+}
+
+func TestDeferredMergesYieldToReturningLoad(t *testing.T) {
+	const shardCount, runCount = 16, 8
+	f := newFixture(t, 1, storage.Config{})
+	engine := f.owner.engine
+	engine.IsStarved = true
+	for id := range record.ShardID(shardCount) {
+		s := engine.Open(id+1, 1, record.Checkpoint{}, func(record.Checkpoint) {})
+		for index := uint64(1); index <= runCount; index++ {
+			position := record.Position{Epoch: 1, Index: index}
+			s.AppendWrite(position, f.newWrite("bob", newPut(fmt.Sprint(index), generateBytes(f.random, 100_000))))
+			s.SetDurable(position)
+			s.RequestCheckpoint(index)
+			f.advance(5 * time.Second)
+		}
+	}
+	engine.IsStarved = false
+	f.advance(tickInterval)
+	engine.IsStarved = true
+	f.advance(time.Minute)
+	var err error
+	if count := engine.GetStats().CompactionCount; count > shardCount/2 {
+		err = fmt.Errorf("a pause in the starvation let %d merges run", count)
+	}
+	knownbug.ExpectFailure(t, "deferred-work-follows-overload", "a pause in the starvation", err)
+	engine.IsStarved = false
+	f.advance(5 * time.Second)
+	if count := engine.GetStats().CompactionCount; count < shardCount {
+		t.Errorf("%d merges have followed the starvation, expected at least %d", count, shardCount)
 	}
 }

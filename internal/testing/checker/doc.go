@@ -94,6 +94,8 @@
 //   - rolling-kill, crash-loop, absence: Nodes are killed and return. Further bounds: No node owns over
 //     twice the mean, nor 1.5 times in the end, and none exceeds its memory limit of 512 MiB.
 //   - saturated-kills: The same bounds, with one processor for three nodes. --rate must saturate them.
+//   - lasting-overload: Twice the capacity for two minutes. Further bounds: 80% of the capacity is served, no
+//     fail-fast call is pending for 5 s, no node is marked down, and the latency is normal 5 s after the end.
 //   - cold-start, swapped-addresses: All nodes stop or are killed. Further bounds: Writable in 30 s.
 //   - switchover, switchover-without-bucket, disturbed-switchover, promotion: A standby with twice the shards
 //     takes over. They have only the load and the checks of package handover. The source then restarts, and

@@ -17,6 +17,8 @@ const (
 	overloadPhaseDuration = 4 * time.Second
 	// overloadRecoveryDeadline after an overload, its effects must have ended.
 	overloadRecoveryDeadline = 3 * time.Second
+	// The nodes of an overload share processors. Their capacity is the highest rate within maxAcceptedP99Ms.
+	overloadNodesPerProcessor, maxAcceptedP99Ms = 3, 250
 )
 
 // latencyRecorder is a bench.Histogram that is safe for concurrent use.
@@ -54,15 +56,11 @@ func limitProcessors(c *Config) {
 	c.prependArguments("--processors=1")
 }
 
-// runProcessorOverload finds the highest rate that the nodes sustain on too few processors, and offers three
-// times that.
-func runProcessorOverload(h *harness) {
-	const nodesPerProcessor, rateStep, maxAcceptedP99Ms = 3, 1.25, 250
-	h.WaitUntilSettled()
-	defer h.confineNodes(h.config.NodeCount / nodesPerProcessor)()
-	highestRate := 0.0
+// measureCapacity returns the highest rate that the nodes sustain, or 0, and the report of a load at 80% of it.
+func (h *harness) measureCapacity() (highestRate float64, normal bench.Report) {
+	const rateStep = 1.25
 	for rate := 10_000 / (1 + h.config.Load.ReadRatio); h.IsRunning(); rate *= rateStep {
-		report, accepted := h.offerLoad(rate, 0)
+		report, accepted := h.offerLoad(rate, 0, overloadPhaseDuration)
 		if countFailures(&report) > 0 || accepted.P99 > maxAcceptedP99Ms {
 			break
 		}
@@ -70,21 +68,60 @@ func runProcessorOverload(h *harness) {
 	}
 	if highestRate == 0 {
 		h.AddViolation(verdict.Timing, "the nodes do not sustain the lowest rate")
-		return
+		return 0, normal
 	}
 	h.AddMeasurement("highest sustained rate", "%.0f writes/s", highestRate)
 	h.Sleep(overloadRecoveryDeadline)
-	normal, _ := h.offerLoad(0.8*highestRate, 0)
+	normal, _ = h.offerLoad(0.8*highestRate, 0, overloadPhaseDuration)
 	if count := countFailures(&normal); count > 0 {
 		h.AddViolation(verdict.Timing, "%d calls failed at 80%% of the highest rate: %v", count, normal.FailureCounts)
 	}
-	overload, accepted := h.offerLoad(3*highestRate, overloadPhaseDuration/2)
+	return highestRate, normal
+}
+
+// runProcessorOverload finds the highest rate that the nodes sustain on too few processors, and offers three
+// times that.
+func runProcessorOverload(h *harness) {
+	h.WaitUntilSettled()
+	defer h.confineNodes(h.config.NodeCount / overloadNodesPerProcessor)()
+	highestRate, normal := h.measureCapacity()
+	if highestRate == 0 {
+		return
+	}
+	overload, accepted := h.offerLoad(3*highestRate, overloadPhaseDuration/2, overloadPhaseDuration)
 	if overload.WritesPerSecond < 0.9*highestRate || accepted.P99 > maxAcceptedP99Ms {
 		h.AddViolation(verdict.Timing, "at 3 times %.0f writes/s, %.0f were served with %v; expected 90%% within %d ms",
 			highestRate, overload.WritesPerSecond, accepted, maxAcceptedP99Ms)
 	}
 	h.Sleep(overloadRecoveryDeadline)
-	after, _ := h.offerLoad(0.8*highestRate, 0)
+	after, _ := h.offerLoad(0.8*highestRate, 0, overloadPhaseDuration)
+	h.checkUnaffected("writes after the overload", after.Write, normal.Write)
+	h.CheckMemory("overload")
+}
+
+// runLastingOverload offers twice the highest rate for so long that checkpoints and merges cannot be postponed.
+func runLastingOverload(h *harness) {
+	const duration, maxPendingMs, recoveryDeadline = 2 * time.Minute, 5000, 5 * time.Second
+	h.WaitUntilSettled()
+	defer h.confineNodes(h.config.NodeCount / overloadNodesPerProcessor)()
+	highestRate, normal := h.measureCapacity()
+	if highestRate == 0 {
+		return
+	}
+	var watcher sync.WaitGroup
+	end := time.Now().Add(duration)
+	watcher.Go(func() { (&deathTrial{harness: h, name: "overload"}).checkOtherNodesStayUp(end) })
+	overload, _ := h.offerLoad(2*highestRate, 0, duration)
+	watcher.Wait()
+	pendingMs := max(overload.Write.LongestWait, overload.Read.LongestWait)
+	h.AddMeasurement("longest pending call", "%.0f ms", pendingMs)
+	if overload.WritesPerSecond < 0.8*highestRate || pendingMs > maxPendingMs {
+		h.AddViolation(verdict.Timing,
+			"at twice %.0f writes/s, %.0f were served and a call was pending for %.0f ms; expected 80%% and %d ms",
+			highestRate, overload.WritesPerSecond, pendingMs, maxPendingMs)
+	}
+	h.SleepUntil(end.Add(recoveryDeadline))
+	after, _ := h.offerLoad(0.8*highestRate, 0, overloadPhaseDuration)
 	h.checkUnaffected("writes after the overload", after.Write, normal.Write)
 	h.CheckMemory("overload")
 }
@@ -94,10 +131,10 @@ func countFailures(report *bench.Report) int64 {
 }
 
 // offerLoad runs a fail-fast load on uniform accounts. It also returns the latency of the accepted writes.
-func (h *harness) offerLoad(rate float64, warmUp time.Duration) (bench.Report, bench.Latency) {
+func (h *harness) offerLoad(rate float64, warmUp, duration time.Duration) (bench.Report, bench.Latency) {
 	recorder, measuredFrom := newLatencyRecorder(), time.Now().Add(warmUp)
 	report, err := bench.Run(h.Context, bench.Config{
-		Client: h.GetClientOptions(), Rate: rate, Warmup: warmUp, Duration: overloadPhaseDuration, SkipReadBack: true,
+		Client: h.GetClientOptions(), Rate: rate, Warmup: warmUp, Duration: duration, SkipReadBack: true,
 		ValueBytes: h.config.Load.ValueBytes, ReadRatio: h.config.Load.ReadRatio, ListRatio: 0.5,
 		OnMismatch: h.traffic.recordMismatch,
 		OnWrite: func(outcome bench.WriteOutcome) {

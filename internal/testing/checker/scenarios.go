@@ -125,6 +125,10 @@ var Scenarios = []Scenario{
 		configure: limitProcessors, run: runProcessorOverload,
 	},
 	{
+		Name: "lasting-overload", Summary: "twice that rate for two minutes",
+		configure: limitProcessors, run: runLastingOverload,
+	},
+	{
 		Name: "many-clients", Summary: "one node is paused under 2,000 Go clients, with few processors",
 		configure: reduceLoad, run: runManyClients,
 	},
