@@ -65,22 +65,27 @@ func (c *Client) Export(ctx context.Context, account string) iter.Seq2[Record, e
 // that had no records then, or was deleted since, gives ErrNotFound. A time outside the history
 // gives the errors of CheckPastTime.
 func (c *Client) OpenSnapshot(ctx context.Context, account string, at time.Time) (*Snapshot, error) {
-	if err := record.ValidateAccount([]byte(account)); err != nil {
+	return c.openSnapshotOnPrimary(ctx, newExportQuery(account, at), at)
+}
+
+func newExportQuery(account string, at time.Time) record.Query {
+	return record.Query{
+		Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtUs: convertTime(at),
+		AcceptsCursorRow: true,
+	}
+}
+
+func (c *Client) openSnapshotOnPrimary(ctx context.Context, query record.Query, at time.Time) (*Snapshot, error) {
+	if err := record.ValidateAccount(query.Account); err != nil {
 		return nil, err
 	}
 	return runOnPrimary(ctx, c, func(ctx context.Context, _ *routeTable) (*Snapshot, error) {
-		return c.openSnapshot(ctx, account, at)
+		return c.openSnapshot(ctx, query, at)
 	})
 }
 
-func (c *Client) openSnapshot(ctx context.Context, account string, at time.Time) (_ *Snapshot, err error) {
-	s := &Snapshot{
-		client: c, clusterID: getBoundCluster(ctx),
-		query: record.Query{
-			Kind: record.QueryExport, Account: []byte(account), Limit: record.MaxPageLimit, AtUs: convertTime(at),
-			AcceptsCursorRow: true,
-		},
-	}
+func (c *Client) openSnapshot(ctx context.Context, query record.Query, at time.Time) (_ *Snapshot, err error) {
+	s := &Snapshot{client: c, clusterID: getBoundCluster(ctx), query: query}
 	if s.query.AtUs != 0 {
 		if s.start, err = c.readPresent(ctx, s.query.Account); err != nil {
 			return nil, err

@@ -20,6 +20,13 @@ func (g Gateway) Query(ctx context.Context, query *record.Query) (record.Page, e
 	return g.query(ctx, query)
 }
 
+// OpenDamagedSnapshot is OpenSnapshot for the present. It omits the expired records whose deletes the shard refuses.
+func (g Gateway) OpenDamagedSnapshot(ctx context.Context, account string) (*Snapshot, error) {
+	query := newExportQuery(account, time.Time{})
+	query.AllowUnloggedExpiry()
+	return g.openSnapshotOnPrimary(ctx, query, time.Time{})
+}
+
 // ListAccountsInVersion is ListAccounts with cursors that every node of a cluster with version accepts.
 func (g Gateway) ListAccountsInVersion(
 	ctx context.Context, limit int, cursor string, version clusterversion.Version,

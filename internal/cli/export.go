@@ -34,7 +34,9 @@ func (c *ExportCommand) Validate() error {
 // Run implements the command.
 func (c *ExportCommand) Run(ctx context.Context, streams *Streams) error {
 	return c.printWithClient(streams.Output, func(cluster *client.Client, output *bufio.Writer) error {
-		job := &exporter.Exporter{Client: cluster, At: c.At.time, Timeout: c.Timeout, Concurrency: c.Concurrency}
+		job := &exporter.Exporter{
+			Client: cluster, At: c.At.time, Timeout: c.Timeout, Concurrency: c.Concurrency, SavesCluster: c.All,
+		}
 		if c.Account != "" {
 			return job.ExportAccount(ctx, c.Account, output)
 		}

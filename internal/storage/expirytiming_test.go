@@ -434,6 +434,31 @@ func TestCorruptShardExportsItsUnexpiredRecords(t *testing.T) {
 	}
 }
 
+// The expired records are adjacent, so a read that omits them passes what looks like an empty range.
+func TestShardThatRefusesDeletesOmitsExpiredRecordsOnlyOnRequest(t *testing.T) {
+	l := newExpiryLog(t)
+	l.isSweepBlocked = true
+	l.putExpiring("alice", 3001, time.Minute, func(index int) bool { return index < 3000 })
+	l.checkpoint()
+	l.advance(time.Minute)
+	l.refusal = record.Errorf(record.CodeUnavailable, "the shard refuses writes")
+	for range 2 {
+		for _, kind := range []record.QueryKind{record.QueryAccount, record.QueryExport, record.QueryRecords} {
+			query := record.Query{Kind: kind, Account: []byte("alice"), Limit: 10}
+			if kind == record.QueryRecords {
+				query.Collection = []byte("posts")
+			}
+			_, failure := l.read(query)
+			expectCode(t, failure, record.CodeUnavailable)
+			query.AllowUnloggedExpiry()
+			page, failure := l.read(query)
+			if failure != nil || kind != record.QueryAccount && len(page.Rows) != 1 {
+				t.Errorf("kind %d gave %d rows and %v, expected the permanent record", kind, len(page.Rows), failure)
+			}
+		}
+	}
+}
+
 func (l *expiryLog) markCorrupt() {
 	if err := l.bucket.objects.Delete(l.tb.Context(), []string{"shards/0/manifest"}); err != nil {
 		l.tb.Fatal(err)

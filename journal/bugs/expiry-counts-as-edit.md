@@ -23,5 +23,6 @@ it with its own. It now uses the source's index, which each of its entries has (
 
 **After a standby's catch-up** another tester found the same 20 lines skipped. A standby that is behind a checkpoint gets entries that its source rebuilds from tables, and those had no request ID.
 A rebuilt expiry now gets an ID with its position and the time 0, so it raises no horizon and matches no request (`TestEntriesFromTablesKeepExpiryMark`).
+After two switchovers in a row, the third cluster got IDs with the first's index. A source now rewrites such an ID with its own position (`TestExpiryIsRecognizedThroughChainOfStandbys`).
 
 **Test.** `TestResultDoesNotDependOnWhenExpiryIsLogged`, `TestTablesOfClusterVersion5HaveNoExpiryMark`, and the simulator's model of past reads.

@@ -30,6 +30,9 @@ var errReadAheadFull = errors.New("the read-ahead buffer is full")
 
 // Exporter runs one export.
 type Exporter struct {
+	// SavesCluster omits the expired records whose deletes a shard refuses, instead of failing.
+	SavesCluster bool
+
 	Client *client.Client
 	// At is the time of the state to export, or zero for each account's current state.
 	At time.Time
@@ -52,7 +55,7 @@ func (e *Exporter) GetAccountCount() int64 { return e.accountCount.Load() }
 func (e *Exporter) ExportAccount(ctx context.Context, account string, output io.Writer) error {
 	openContext, cancel := context.WithTimeout(ctx, e.Timeout)
 	defer cancel()
-	snapshot, err := e.Client.OpenSnapshot(openContext, account, e.At)
+	snapshot, err := e.openSnapshot(openContext, account)
 	if err != nil {
 		return err
 	}
@@ -158,4 +161,11 @@ func (e *Exporter) writeInTurn(ctx context.Context, next *readAhead, output io.W
 		e.OnAbsent(next.account)
 	}
 	return nil
+}
+
+func (e *Exporter) openSnapshot(ctx context.Context, account string) (*client.Snapshot, error) {
+	if e.SavesCluster && e.At.IsZero() {
+		return client.Gateway{Client: e.Client}.OpenDamagedSnapshot(ctx, account)
+	}
+	return e.Client.OpenSnapshot(ctx, account, e.At)
 }

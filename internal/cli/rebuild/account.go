@@ -131,9 +131,7 @@ func (j *Job) exportRecords(
 	ctx context.Context, cluster *client.Client, account string,
 ) iter.Seq2[*client.Record, error] {
 	return func(yield func(*client.Record, error) bool) {
-		openContext, cancel := context.WithTimeout(ctx, j.Timeout)
-		defer cancel()
-		snapshot, err := cluster.OpenSnapshot(openContext, account, time.Time{})
+		snapshot, err := j.openSnapshot(ctx, cluster, account)
 		if err != nil {
 			if !errors.Is(err, client.ErrNotFound) {
 				yield(nil, err)

@@ -35,6 +35,8 @@ func (j *Job) newAccountHistory(
 ) (accountHistory, error) {
 	keptIndex, err := destination.shard.findKeptIndex(ctx, destination.getCompleteSource())
 	query := j.buildChangesQuery(account, keptIndex)
+	// The damaged cluster may be unable to log an expiry, and the destination makes its own.
+	query.SelectsEdits = true
 	return accountHistory{job: j, destination: destination, revision: revision, query: query}, err
 }
 

@@ -110,13 +110,26 @@ func (j *Job) runWithWriter(ctx context.Context, writer writer) (hasHiddenAccoun
 
 // getRevision returns "" for an absent account.
 func (j *Job) getRevision(ctx context.Context, cluster *client.Client, account string) (client.Revision, error) {
-	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
-	defer cancel()
-	revision, err := cluster.GetAccountRevision(ctx, account)
+	query := record.Query{Kind: record.QueryAccount, Account: []byte(account)}
+	if cluster == j.Damaged {
+		query.AllowUnloggedExpiry()
+	}
+	page, err := j.query(ctx, cluster, query)
 	if errors.Is(err, client.ErrNotFound) {
 		return "", nil
+	} else if err != nil {
+		return "", err
 	}
-	return revision, err
+	return client.Revision(page.Timelines.GetRevision(page.Revision).String()), nil
+}
+
+func (j *Job) openSnapshot(ctx context.Context, cluster *client.Client, account string) (*client.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+	defer cancel()
+	if cluster == j.Damaged {
+		return client.Gateway{Client: cluster}.OpenDamagedSnapshot(ctx, account)
+	}
+	return cluster.OpenSnapshot(ctx, account, time.Time{})
 }
 
 func (j *Job) query(ctx context.Context, cluster *client.Client, query record.Query) (record.Page, error) {

@@ -135,7 +135,7 @@ func (r *shardRead) addEntries(page *changelog.Page) {
 				r.addEntry(kind, rejection.Encode())
 			}
 		case record.EntryWrite:
-			if write := entry.Write(); r.hasAccount(record.HashAccount(write.Account)) {
+			if write := entry.GetWriteForStandby(r.id); r.hasAccount(record.HashAccount(write.Account)) {
 				r.moveTo(index + 1)
 				r.addWrite(&write, entry.Position(), page.HiddenBy[index], deletions)
 			}

@@ -23,3 +23,24 @@ func (e Entry) IsExpiry(id RequestID) bool {
 	}
 	return id.IsExpiryAt(Position{Epoch: Epoch(binary.BigEndian.Uint16(id[6:])), Index: e.GetSource().NextIndex - 1})
 }
+
+// GetWriteForStandby returns the entry's write. The ID of an expiry that came from this cluster's own source then names
+// the entry's position, by which the next standby recognizes it.
+func (e Entry) GetWriteForStandby(shard ShardID) Write {
+	write := e.Write()
+	if !e.HasSource() || !e.IsExpiry(write.ID) {
+		return write
+	}
+	id := NewExpiryRequestID(write.ID.TimeMs(), shard, e.Position())
+	return ViewWrite(append(id[:], write.Encoded[len(id):]...))
+}
+
+// AllowUnloggedExpiry lets a QueryRecords, QueryAccount or QueryExport omit the expired records whose deletes the shard
+// refuses, to save a cluster that accepts no write. No record has this revision, so earlier releases ignore it.
+func (q *Query) AllowUnloggedExpiry() { q.IfNotRevision = cursorRowRevision }
+
+// AllowsUnloggedExpiry reports whether q comes from AllowUnloggedExpiry.
+func (q *Query) AllowsUnloggedExpiry() bool {
+	return q.IfNotRevision == cursorRowRevision &&
+		(q.Kind == QueryRecords || q.Kind == QueryAccount || q.Kind == QueryExport)
+}

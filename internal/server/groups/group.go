@@ -174,16 +174,23 @@ func (g *Group) readPartition(ctx context.Context, index int) (*partition, error
 	return p, nil
 }
 
-func (g *Group) listStateKeys(ctx context.Context) (record.Page, error) {
-	return g.cluster.Query(ctx, &record.Query{
+func (g *Group) newStateKeysQuery() *record.Query {
+	return &record.Query{
 		Kind: record.QueryRecords, Account: []byte(g.account), Collection: []byte(stateCollection),
 		Limit: record.MaxPageLimit, KeysOnly: true,
-	})
+	}
 }
 
-// readBusyFlags returns an element for each partition, and none if the group does not exist.
+func (g *Group) listStateKeys(ctx context.Context) (record.Page, error) {
+	return g.cluster.Query(ctx, g.newStateKeysQuery())
+}
+
+// readBusyFlags returns an element for each partition, and none if the group does not exist. It also serves a cluster
+// that refuses writes, whose groups a rebuild describes. A lease has the absence of its mark as a condition anyway.
 func (g *Group) readBusyFlags(ctx context.Context) (isBusy []bool, _ error) {
-	page, err := g.listStateKeys(ctx)
+	query := g.newStateKeysQuery()
+	query.AllowUnloggedExpiry()
+	page, err := g.cluster.Query(ctx, query)
 	for _, row := range page.Rows {
 		// Each mark directly follows its partition.
 		if strings.HasSuffix(string(row.Key), busySuffix) {

@@ -76,8 +76,8 @@ func (r *PendingRead) maybeDeleteDue(err error) bool {
 		return false
 	}
 	s, isFirst := r.shard, !r.hasMetDue
-	if r.hasMetDue = true; isFirst && r.canIgnoreDue() && s.store.GetState().Corruption != nil &&
-		due.LastExpiryMs <= s.GetExpiryClock().DeletableMs {
+	mayOmit := r.canIgnoreDue() && due.LastExpiryMs <= s.GetExpiryClock().DeletableMs
+	if r.hasMetDue = true; isFirst && mayOmit && s.store.GetState().Corruption != nil {
 		r.omitsDue = true
 		r.task.Attempt(nil)
 		return true
@@ -85,6 +85,8 @@ func (r *PendingRead) maybeDeleteDue(err error) bool {
 	s.deleteDue(due, func(failure *record.Error) {
 		if failure == nil {
 			r.recordDeletes(due.Keys)
+		} else if mayOmit && !r.omitsDue && r.query.AllowsUnloggedExpiry() {
+			r.omitsDue, failure = true, nil
 		} else if now := s.node.config.Executor.Now(); r.canEndEarly() && now < r.endEarlyAt {
 			// The deletes may have used up the account's share of the buffer. The page keeps their progress.
 			r.endEarlyAt, failure = now, nil
@@ -118,7 +120,7 @@ func (r *PendingRead) newRequest() reader.Request {
 	if r.query.AcceptsCursorRow {
 		request.IsLate = &r.task.isLate
 	}
-	if r.omitsDue && r.query.Kind == record.QueryExport {
+	if r.omitsDue && r.query.Kind != record.QueryAtomic {
 		request.OmittedThrough = &row.Everything.End
 	} else if r.continuesExport() {
 		request.OmittedThrough = r.deletedThrough
@@ -134,8 +136,8 @@ func (r *PendingRead) newRequest() reader.Request {
 	return request
 }
 
-// canIgnoreDue reports whether the read has a result on a shard that is marked corrupt. That logs no delete, and its
-// exports are the only way to save its other records. An export that has lost its snapshot could not tell which
+// canIgnoreDue reports whether the read has a result on a shard that logs no delete, like one that is marked corrupt.
+// Its exports are the only way to save its other records. An export that has lost its snapshot could not tell which
 // records its earlier pages have omitted.
 func (r *PendingRead) canIgnoreDue() bool {
 	switch r.query.Kind {
@@ -144,6 +146,6 @@ func (r *PendingRead) canIgnoreDue() bool {
 	case record.QueryAccount, record.QueryWait, record.QueryAtomic:
 		return true
 	default:
-		return false
+		return r.query.AllowsUnloggedExpiry()
 	}
 }

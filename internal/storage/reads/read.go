@@ -72,7 +72,7 @@ type PendingRead struct {
 	deletedThrough *row.Key
 	// deletedKeys has, for a QueryAtomic, each deletedThrough, and all keys that were deleted from endEarlyAt on.
 	deletedKeys []row.Key
-	// omitsDue is set on a corrupt shard. From endEarlyAt on, a page ends before further expired records.
+	// omitsDue is set if the shard logs no delete. From endEarlyAt on, a page ends before further expired records.
 	omitsDue   bool
 	endEarlyAt time.Duration
 
@@ -161,7 +161,10 @@ func (r *PendingRead) continuesExport() bool {
 
 // observeAttempt keeps the empty ranges of an attempt, so that the next read resumes where it has ended.
 func (r *PendingRead) observeAttempt(err error) (shouldRepeat bool) {
-	if r.hasMetEmptyRange {
+	if r.hasMetEmptyRange && r.omitsDue {
+		// The omitted records are still present for other reads.
+		r.shard.endRecording(r.query.Account, reader.EmptyRanges{})
+	} else if r.hasMetEmptyRange {
 		r.shard.endRecording(r.query.Account, r.recorder.ListEmptyRanges())
 	} else if r.continuesExport() {
 		r.snapshot.view.EmptyRanges = r.snapshot.view.EmptyRanges.Join(r.recorder.ListEmptyRanges())
