@@ -84,7 +84,9 @@ type epochHistory struct {
 	// storedIndex is the epoch's last entry in a checkpoint or the gap-free prefix of a stream.
 	// flushedIndex counts only the streams of the epoch's replicas, which a recovery must read.
 	storedIndex, flushedIndex uint64
-	answered                  []*Process
+	// storedIndexByRecovery has storedIndex by the epoch whose recovering owner has stored it, or 0 for other writers.
+	storedIndexByRecovery map[record.Epoch]uint64
+	answered              []*Process
 }
 
 type logEntry struct {
@@ -167,6 +169,24 @@ func (s *shardHistory) contains(end, position record.Position) bool {
 
 func (s *shardHistory) isStored(position record.Position) bool {
 	return position.Index <= s.getEpoch(position.Epoch).storedIndex
+}
+
+// isStoredApartFrom is isStored without what the owner of epoch has stored during its recovery.
+func (s *shardHistory) isStoredApartFrom(position record.Position, epoch record.Epoch) bool {
+	for recovery, index := range s.getEpoch(position.Epoch).storedIndexByRecovery {
+		if recovery != epoch && position.Index <= index {
+			return true
+		}
+	}
+	return false
+}
+
+func (e *epochHistory) raiseStoredIndex(index uint64, recovery record.Epoch) {
+	if e.storedIndexByRecovery == nil {
+		e.storedIndexByRecovery = map[record.Epoch]uint64{}
+	}
+	e.storedIndex, e.storedIndexByRecovery[recovery] = max(e.storedIndex, index),
+		max(e.storedIndexByRecovery[recovery], index)
 }
 
 func (k *checker) observeSent(frame *Frame) {

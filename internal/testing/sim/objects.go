@@ -150,7 +150,7 @@ func (k *checker) observeSlot(request *BucketRequest, id clustermap.Incarnation,
 		for _, fragment := range stream.segments[stream.flushedCount].Fragments {
 			k.checkFlushedFragment(k.byIncarnation[id], fragment)
 			for _, entry := range fragment.Entries {
-				k.observeFlushed(k.shards[fragment.Shard].getEpoch(entry.Position().Epoch), entry.Position().Index, id)
+				k.observeFlushed(k.shards[fragment.Shard], entry.Position(), id)
 			}
 		}
 	}
@@ -185,11 +185,16 @@ func (k *checker) hasCopy(s *streamHistory, fragment logstream.ShardFragment) bo
 	return false
 }
 
-func (k *checker) observeFlushed(epoch *epochHistory, index uint64, stream clustermap.Incarnation) {
+func (k *checker) observeFlushed(s *shardHistory, position record.Position, stream clustermap.Incarnation) {
+	epoch, index := s.getEpoch(position.Epoch), position.Index
 	if index > epoch.storedIndex && stream != epoch.config.Owner() && epoch.config.HasReplica(stream) {
 		k.Coverage[PathFollowerFlush]++
 	}
-	epoch.storedIndex = max(epoch.storedIndex, index)
+	var recovery record.Epoch
+	if newest := s.epochs[len(s.epochs)-1]; !newest.isStarted && newest.config.Owner() == stream {
+		recovery = newest.number
+	}
+	epoch.raiseStoredIndex(index, recovery)
 	if epoch.config.HasReplica(stream) {
 		epoch.flushedIndex = max(epoch.flushedIndex, index)
 	}
@@ -344,7 +349,8 @@ func (k *checker) observeManifest(request *BucketRequest) error {
 	}
 	for end := position; !end.IsZero(); end = s.getEpoch(end.Epoch).base {
 		epoch := s.getEpoch(end.Epoch)
-		epoch.storedIndex, epoch.flushedIndex = max(epoch.storedIndex, end.Index), max(epoch.flushedIndex, end.Index)
+		epoch.raiseStoredIndex(end.Index, 0)
+		epoch.flushedIndex = max(epoch.flushedIndex, end.Index)
 	}
 	if _, isCommitted := s.findCommit(position, nil); !isCommitted {
 		k.failf("P4", "%v checkpointed shard %d through %v, which is not committed",

@@ -54,7 +54,8 @@ func (k *checker) checkLossyStart(owner *Process, s *shardHistory, started *epoc
 	base, previous := started.base, &s.getEpoch(max(started.base.Epoch, 1)).config
 	// A learner's log can bring the entries back after a second loss, as any uncommitted ones can return.
 	holdsBase := func(p *Process) bool { return !k.isDead(p) && s.contains(s.logEnds[p], base) }
-	isInLog := s.isStored(base) || slices.ContainsFunc(k.processes, holdsBase)
+	// The owner's own flush of what it has just taken from witnesses is no such log.
+	isInLog := s.isStoredApartFrom(base, started.number) || slices.ContainsFunc(k.processes, holdsBase)
 	for _, report := range s.lossReports {
 		// An owner starts only the newest epoch of its map, so it cannot know the report of a later one. The checker
 		// can learn of that start after the report, from a late PUT. A later epoch that inherits it is checked itself.
