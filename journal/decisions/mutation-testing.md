@@ -297,3 +297,21 @@ None of them found a bug in the protocol.
 - **The cold start's audit** demands a write on every shard within 15 s and gives reads 60 s. That is P5, which bounds no read,
   and every reply is still compared with the committed log. It had also come to accept `condition_failed` for an export,
   which it refuses again.
+
+## A named test for every safety rule
+
+148 of the 405 safety mutations named no test. CI samples only those that do, so nothing noticed when a rule lost its test.
+
+A compilation for each mutant would have taken an hour of processor time before any test ran. A throwaway overlay put all of them into one build instead: each mutated function begins with its mutated body,
+behind an environment variable. The unit tests then took seconds for each mutant, and the scenarios about half a minute.
+
+| Caught by | Mutations |
+|---|---|
+| An existing unit test or scenario | 139 |
+| Only random seeds or chance, so they got a new test | `duplicate_reply_before_commit`, `no_rejection_entry`, `checkpoint_uncommitted`, `manifest_read_after_first_stream_only`, `standby_3_ignores_discarded_history`, `standby_5_omits_empty_account`, and the three of the change filter |
+
+The scenario of `manifest_read_after_first_stream_only` had stopped catching it, because a relocated log now supplies the deleted entry. A variant without one catches it in 40 of 40 seeds.
+These are caught by few of their test's seeds, so a change of the traces can hide them: `standby_1_successor_forgets_position` (2 of 12), `standby_1_checkpoint_keeps_position` and `standby_6_checkpoint_keeps_horizon` (3 of 12), and `supersede_on_flush` (2 of 4).
+
+Of six mutations that seeds had missed at `82685606`, four are caught by their tests; `standby_keeps_replaced_entries` is now `takeover_index_keeps_replaced_entries`. The two `fleet_delivery_*` went with their rule,
+and the mutations of held acknowledgements, which replaced it, are caught.

@@ -9,7 +9,7 @@ A simulator scenario with two methods, two latencies and polls 0.2 to 15 s apart
 | Option | Verdict |
 |---|---|
 | A longer fixed lifetime | It delays the report of a bucket that hangs |
-| Hysteresis on `ready` | It hides the cause, and is wrong for as long as it holds |
+| Hysteresis on `ready` | It hides the cause, and is wrong for as long as it holds. A [least duration of the problem](../bugs/advice-returns-at-fault-onset.md) came later |
 | A confirmation lasts 4 s plus its own latency | Chosen. That is when the next answer is due |
 | Probing all the time | An idle cluster would pay for 1.3 million PUTs a month |
 | Probing by itself for 90 s after a request, only while a probe is slower than a request can wait | Chosen. The answer no longer depends on the polling interval. With 5 minutes, the simulator's check that an idle cluster leaves the bucket alone failed |

@@ -28,7 +28,7 @@ has each run. No answer was wrong, and no call failed. "Now" is `57978d5a` with 
 The rows between the versions also have the other changes of their time. Lists mainly cut the uploads, from 5.9 to about 2.2 MB/s, which is what a cluster without placeholders stores.
 
 The longest read is up to 1.8 times the baseline's, and the benchmark at first compared that. In the run that was examined, 0.05% of the reads after the kill waited for the bucket, and none in the baseline, whose disks hold everything.
-So it now compares the read p99 through the kill, and only reports the longest. In another run, 57 ms passed between the kill and the first suspicion, probably while the kernel freed 2.4 GiB.
+So it now compares the read p99 through the kill, and the longest read less the latency of one GET. In another run, 57 ms passed between the kill and the first suspicion, probably while the kernel freed 2.4 GiB.
 
 Peak memory is mostly garbage, for which the limit has room: the live heap is 0.6 GB. With a limit of 1.5 GiB, the peak was 1.3. A start takes 12 s instead of 6.
 
