@@ -21,4 +21,6 @@ Only the controller had waited for the next poll to send its probe. While it is 
 **Cost.** After a fault of a few seconds, `ready` returns up to 15 s after its start. A new controller knows nothing of its predecessor's hold.
 A fault so sparse that 15 s pass without a sign of it can still reverse the advice.
 
+On real nodes the advice then reversed in none of three runs of each fault.
+
 **Tests.** `TestScenarioAdviceNeverReturnsDuringIntermittentFault` fails 7 of its 8 cases without the hold, and passes 120 of 120 with it. The page's `browser.test.js` watches lasting failures and slow PUTs.

@@ -11,7 +11,7 @@ A model that wrote none of these changes compared each with its predecessor. "Pl
 | `qshard-check count` only reported the longest read | **Weaker.** The reason explains one GET, and no more | That read less one GET may be 1.5 times the baseline's. The recorded runs give 0.4 to 1.1. The benchmark was not run again |
 | A past read among many versions got a warm-up and three times the versions (`2653e2e9`) | **Weaker** for a first read. The old workload still grows, from 0.78 to 1.7 MB, but with its checkpoint's size: with equal checkpoints it is 1.64 and 1.70 MB | `TestFirstPastReadSkipsLaterVersionsOfOneKey` has the old counts and limit, and no warm-up. Both tests fail with seeks planted off |
 | Large atomic reads and 2,000 waits got nodes of 4 GiB (`f05efcb0`) | **Weaker.** Nodes of 256 MiB give the same results, but refuse attempts that the clients repeat | Both sizes run. Only the small nodes may refuse |
-| A reported loss may return from a log (`9532217b`) | **Weaker than it said.** Any stored entry was exempt, and an owner stores what it takes from witnesses before it starts. With `rule_07_reported_loss_returns` the invariant passed, and only the script's own assertion failed | That owner's flush no longer counts, and the invariant catches the mutation |
+| A reported loss may return from a log (`9532217b`) | **Weaker than it said.** Any stored entry was exempt, and an owner stores what it takes from witnesses before it starts. With `rule_07_reported_loss_returns` the invariant passed, and only the script's own assertion failed | That owner's flush no longer counts, and the invariant catches the mutation. Seeds 1 to 1,000 pass |
 | A witness's offer binds only a start with a loss report (`5302cd7a`) | As strict, by reading. Any other start needs answers that cover every set that can commit, so what it omits was never acknowledged | Unchanged |
 | Clocks count as wrong together within a second (`b684a931`) | Wider by the age of a heartbeat, from which the product reads a clock. It still takes two different nodes. The model catches `own_clock_expires_records` in the first seed with one wrong clock | Unchanged |
 | A stop may pass a successor that has 125% of the mean (`7fd7098c`) | That is placement's rule. With the third replica planted as the successor, the test names all 20 shards | Unchanged |
