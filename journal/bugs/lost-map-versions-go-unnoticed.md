@@ -30,6 +30,9 @@ one more LIST. If that happens in an outage of the bucket, a node without links 
 An independent model tester found that only a failed read of the map counted as an outage. With failing or hanging listings, a paused node refused reads despite its links to a majority.
 A check for a seal that fails, or four that hang, now count too. The test is `TestPausedNodesServeReadsWhileListingsFail`.
 
+Another found the same for failovers: after a pause of all nodes, none happens while every node's LISTs fail. That stays, and `TestFailoverAfterPauseOutlastsFailingListings` expects it.
+Only a listing shows a stream that the map lacks, so an update without one could lose flushed writes, as in the first script.
+
 **What remains, and why.** If the bucket also loses the seals and flushes, or loses the versions before those are stored, then it and the running processes equal those of a run in which the
 others crashed before the update. The shard must serve in that run, so it does in both. A commit and its loss within 3 s can likewise fall between two polls.
 
