@@ -1292,7 +1292,6 @@ components:
           properties:
             source_cluster_id: {type: string}
             time: {type: string, format: date-time}
-            backup_time: {type: string, format: date-time, description: The earliest at which the copy of any shard began.}
             last_revision: {type: string, description: The end of the shard's log in the backup.}
         error: {type: string}
     Load:

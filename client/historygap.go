@@ -2,26 +2,26 @@ package client
 
 import (
 	"context"
+	"math"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/settings"
+	"github.com/wuhollow/qshard/internal/format/status"
 )
 
-// ExtendHistoryGap makes the cluster's settings.HistoryGap cover the time from start to its present.
-func (g Gateway) ExtendHistoryGap(ctx context.Context, start time.Time) error {
+// ExtendHistoryGap makes a restored cluster's settings.HistoryGap cover the time from its backup to its present, and
+// the start of inherited unless that is zero.
+func (g Gateway) ExtendHistoryGap(ctx context.Context, inherited settings.HistoryGap) error {
 	retained, err := g.readHistoryRange(ctx, 0)
 	if err != nil {
 		return err
 	}
-	current, err := g.GetSettings(ctx)
-	if err != nil {
-		return err
+	request := status.Request{
+		Action: status.ActionExtendHistoryGap, GapStartUs: math.MaxInt64, Through: time.UnixMicro(retained.NowUs),
 	}
-	// The owners of other shards may have a slightly later time.
-	added := settings.HistoryGap{EndUs: retained.NowUs + record.MaxTimeLead.Microseconds()}
-	added.StartUs = max(min(start.UnixMicro(), retained.NowUs), 0)
-	gap := settings.Values{}.Apply(current).HistoryGap.Extend(added)
-	_, err = g.ChangeSettings(ctx, Settings{settings.HistoryGapName: gap.String()})
+	if inherited != (settings.HistoryGap{}) {
+		request.GapStartUs = inherited.StartUs
+	}
+	_, err = administer[struct{}](ctx, g.Client, request, true)
 	return err
 }

@@ -190,6 +190,8 @@ func (c *Core) acceptAdmin(
 	case status.ActionChangeSettings:
 		current := c.current.Settings.Format()
 		return func(health.View) any { return current }, c.changeSettings(request)
+	case status.ActionExtendHistoryGap:
+		return func(health.View) any { return struct{}{} }, c.extendHistoryGap(request)
 	case status.ActionCountFailures:
 		c.CountFailedCalls(request.Failed)
 		return func(health.View) any { return struct{}{} }, nil

@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/wuhollow/qshard/internal/core/operator"
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/settings"
@@ -62,4 +63,25 @@ func (c *Core) changeSettings(request *status.Request) *record.Error {
 	}
 	c.controller.RequestSettingsChange(request.ID, request.Settings, request.SettingsRevision)
 	return record.Errorf(record.CodeOutcomeUnknown, "the cluster map does not have the new settings yet")
+}
+
+// extendHistoryGap takes no end in the future, since its caller need not be an admin.
+func (c *Core) extendHistoryGap(request *status.Request) *record.Error {
+	origin, stored, nowUs := &c.current.Origin, c.current.Settings, c.peers.GetClusterTimeMs()*1000
+	if origin.ClusterID == "" {
+		return record.Errorf(record.CodeInvalidArgument, "only a restored cluster has a gap in its history")
+	}
+	// The backup has the writes that were flushed when it began.
+	startUs := min(request.GapStartUs, origin.BackupTimeMs*1000-change.MaxUnflushedAge.Microseconds(), nowUs)
+	gap := stored.HistoryGap.Extend(settings.HistoryGap{
+		StartUs: max(startUs, 0), EndUs: min(request.Through.UnixMicro(), nowUs),
+	})
+	if gap == stored.HistoryGap {
+		return nil
+	}
+	// The owners of other shards may have a slightly later time.
+	gap.EndUs = max(gap.EndUs, nowUs+record.MaxTimeLead.Microseconds())
+	return c.changeSettings(&status.Request{
+		Settings: settings.Assignments{settings.HistoryGapName: gap.String()}, SettingsRevision: stored.Revision,
+	})
 }

@@ -12,6 +12,8 @@ If damage, the retention, the token or an earlier release prevents that, the com
 | Start every new group of a restored cluster at the restore | A really new group would get up to three days of old changes |
 | Let `group --restart` do that | Consumers may send a restart at each start, with the same effect |
 
+A second tester found that the first version kept any group of the same name, also one that had since been replaced with other filters. A run now compares filters, partitions and position.
+
 **Cost.** One request for each shard, and a new route.
 
 **Test.** `TestGroupsCreatedAfterTheBackupGetTheCopiedWrites`.

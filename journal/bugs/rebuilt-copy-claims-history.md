@@ -14,7 +14,10 @@ Settings are in the map and in backups, so a later restore has it too.
 | Look for the rebuild's marker in each account | An account that is absent from both clusters has none, and a backfill would revive it |
 | Refuse the time between each backup and its restore | It omits the duration of the rebuild, and changes plain restores |
 
-**Cost.** The map's record of a restore has the backup's time, in cluster version 6. A token that may delete every account may set this one setting, since `rebuild` has no admin's token.
+**Cost.** The map's record of a restore has the backup's time, in cluster version 6. A token that may delete every account may extend the gap of a restored cluster up to the present, since `rebuild` has no admin's token.
 A backfill that began before the rebuild cannot continue on the copy.
 
-**Tests.** `TestCopyRefusesRequestsThatNeedTheHistoryBeforeItsRebuild`, `TestHistoryGapRefusesOnlyWhatNeedsIt` and `TestDeletionOfAllAccountsPermitsOnlyTheHistoryGap`.
+**Wrong steps,** found by a second tester. At first that token could give the setting any value, and so remove a gap; the node now computes it. A standby that followed the copy during
+its rebuild did not get the gap, and now takes it from each reply of its source. A second rebuild, from a backup that preceded the first one's end, omitted the first gap.
+
+**Tests.** `TestStandbyAndLaterCopyInheritTheHistoryGap`, `TestCopyRefusesRequestsThatNeedTheHistoryBeforeItsRebuild`, `TestHistoryGapRefusesOnlyWhatNeedsIt` and `TestScopedTokenCannotExtendTheHistoryGap`.

@@ -35,7 +35,7 @@ func (j *Job) checkClusters(ctx context.Context) error {
 	if _, err := j.getShardHistory(ctx, "account"); err != nil {
 		return err
 	}
-	j.restoreTimeUs, j.backupTime = placement.Restore.Time.UnixMicro(), placement.Restore.BackupTime
+	j.restoreTimeUs = placement.Restore.Time.UnixMicro()
 	return j.checkRetention(ctx, placement.Restore.Time)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,7 +13,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 )
 
-// copyGroups creates the consumer groups that the backup lacks. Their consumers would otherwise create them at the
+// copyGroups creates the groups that are newer than the backup. Their consumers would otherwise create them at the
 // present, and so skip the writes that the run has copied.
 func (j *Job) copyGroups(ctx context.Context) error {
 	workers, ctx := errgroup.WithContext(ctx)
@@ -61,25 +62,47 @@ func (j *Job) reportLastingFailure(action string, err error) error {
 func (j *Job) copyGroup(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
 	defer cancel()
-	if _, err := j.Restored.GetGroup(ctx, name); !errors.Is(err, client.ErrNotFound) {
-		return err
-	}
 	group, err := j.Damaged.GetGroup(ctx, name)
 	if errors.Is(err, client.ErrNotFound) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	// Only a poll creates a group. Its page comes again after the shortest lease.
-	options := client.GroupOptions{
-		PartitionCount: len(group.Partitions), Collections: group.Collections, AccountPrefix: group.AccountPrefix,
-		Limit: 1, LeaseDuration: time.Second,
-	}
-	for index, partition := range group.Partitions {
-		if since := change.PeekCursor(partition.Cursor).GetRestartTime(); index == 0 || since.Before(options.Since) {
-			options.Since = since
+	since := findRestartTime(&group)
+	switch copied, err := j.Restored.GetGroup(ctx, name); {
+	case errors.Is(err, client.ErrNotFound):
+	case err != nil:
+		return err
+	case copied.AccountPrefix == group.AccountPrefix && slices.Equal(copied.Collections, group.Collections) &&
+		len(copied.Partitions) == len(group.Partitions) &&
+		(!j.isFromBackup(&copied) || !findRestartTime(&copied).After(since)):
+		return nil
+	default:
+		// The group was deleted and created again since the backup.
+		if err := j.Restored.DeleteGroup(ctx, name); err != nil {
+			return err
 		}
 	}
-	_, err = j.Restored.PollGroup(ctx, name, options)
+	// Only a poll creates a group. Its page comes again after the shortest lease.
+	_, err = j.Restored.PollGroup(ctx, name, client.GroupOptions{
+		Since: since, PartitionCount: len(group.Partitions), Collections: group.Collections,
+		AccountPrefix: group.AccountPrefix, Limit: 1, LeaseDuration: time.Second,
+	})
 	return err
+}
+
+// isFromBackup is false once a run or a consumer has given a group of the destination a position there.
+func (j *Job) isFromBackup(group *client.Group) bool {
+	cursor := change.PeekCursor(group.Partitions[0].Cursor)
+	return !cursor.IsFromCluster(j.Restored.GetClusterID())
+}
+
+// findRestartTime returns a time from which no partition skips an uncommitted change.
+func findRestartTime(group *client.Group) (earliest time.Time) {
+	for index, partition := range group.Partitions {
+		if since := change.PeekCursor(partition.Cursor).GetRestartTime(); index == 0 || since.Before(earliest) {
+			earliest = since
+		}
+	}
+	return earliest
 }

@@ -14,7 +14,13 @@ func TestGroupsCreatedAfterTheBackupGetTheCopiedWrites(t *testing.T) {
 	const groupCount = 33
 	damaged := startCluster(t)
 	damaged.write("early", "1=old")
-	restored, ctx := damaged.startRestoredCopy(), clustertest.NewContext(t)
+	ctx := clustertest.NewContext(t)
+	// The backup has this group with another filter.
+	_, err := damaged.client.PollGroup(ctx, "group 0", client.GroupOptions{PartitionCount: 2, AccountPrefix: "early"})
+	requireSuccess(t, err)
+	restored := damaged.startRestoredCopy()
+	requireSuccess(t, damaged.client.DeleteGroup(ctx, "group 0"))
+	ctx = clustertest.NewContext(t)
 	for index := range groupCount {
 		_, err := damaged.client.PollGroup(ctx, fmt.Sprint("group ", index),
 			client.GroupOptions{PartitionCount: 2, AccountPrefix: "late"})

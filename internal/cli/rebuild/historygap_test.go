@@ -2,11 +2,14 @@ package rebuild
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
 func TestCopyRefusesRequestsThatNeedTheHistoryBeforeItsRebuild(t *testing.T) {
@@ -38,4 +41,38 @@ func TestCopyRefusesRequestsThatNeedTheHistoryBeforeItsRebuild(t *testing.T) {
 		t.Errorf("a backfill gave %v, expected cursor_expired", err)
 	}
 	restored.expectContent(damaged.exportAll())
+}
+
+func (c *testCluster) getHistoryGap() settings.HistoryGap {
+	current, err := c.client.GetSettings(clustertest.NewContext(c.t))
+	requireSuccess(c.t, err)
+	return settings.Values{}.Apply(current).HistoryGap
+}
+
+func TestStandbyAndLaterCopyInheritTheHistoryGap(t *testing.T) {
+	original := startCluster(t)
+	original.write("alice", "1=old")
+	first := original.startRestoredCopy()
+	standby := startCluster(t, "--standby-of", strings.Join(first.GetEndpoints(), ","))
+	first.runCommand("backup", "--bucket", restoredURL, "--bucket-endpoint", original.Bucket.URL,
+		"--to", backupURL+"-second")
+	first.runCommand("restore", "--from", backupURL+"-second", "--from-endpoint", original.Bucket.URL,
+		"--to", restoredURL+"-second")
+	second := startCluster(t, "--bucket", restoredURL+"-second", "--bucket-endpoint", original.Bucket.URL)
+	original.write("alice", "2=new")
+	_, err := first.rebuildFrom(original, sendWrite)
+	requireSuccess(t, err)
+	_, err = second.rebuildFrom(first, sendWrite)
+	requireSuccess(t, err)
+
+	expected := first.getHistoryGap()
+	if actual := second.getHistoryGap(); expected.EndUs == 0 || actual.Extend(expected) != actual {
+		t.Errorf("the second copy has the gap %v, expected it to cover %v", actual, expected)
+	}
+	clustertest.WaitUntil(t, func() error {
+		if actual := standby.getHistoryGap(); actual != expected {
+			return fmt.Errorf("the standby has the gap %v, expected %v", actual, expected)
+		}
+		return nil
+	})
 }

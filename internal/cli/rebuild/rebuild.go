@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wuhollow/qshard/client"
-	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
 // Job is one run. It overwrites no other writer of Restored, and may miss concurrent writes to Damaged.
@@ -41,7 +41,6 @@ type Job struct {
 	writer writer
 	// restoreTimeUs is the time of all queries of changed keys, and so that of the marker of an account deletion.
 	restoreTimeUs int64
-	backupTime    time.Time
 	shardCount    int
 	// shards has a *shardHistory for each record.ShardID that the run has met.
 	shards    sync.Map
@@ -100,12 +99,20 @@ func (j *Job) runWithWriter(ctx context.Context, writer writer) (hasHiddenAccoun
 	if err := j.writer.CheckLosses(ctx); err != nil {
 		return hasHiddenAccounts, err
 	}
-	// The backup has the writes that were flushed when it began.
-	start := j.backupTime.Add(-change.MaxUnflushedAge)
-	if err := (client.Gateway{Client: j.Restored}).ExtendHistoryGap(ctx, start); err != nil {
+	if err := j.recordHistoryGap(ctx); err != nil {
 		return hasHiddenAccounts, fmt.Errorf("record which history the destination lacks: %w", err)
 	}
 	return hasHiddenAccounts, nil
+}
+
+// recordHistoryGap includes the gap of an earlier rebuild, which the backup lacks if it began before that one's end.
+func (j *Job) recordHistoryGap(ctx context.Context) error {
+	damaged, err := j.Damaged.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	inherited := settings.Values{}.Apply(damaged.Settings).HistoryGap
+	return client.Gateway{Client: j.Restored}.ExtendHistoryGap(ctx, inherited)
 }
 
 // getRevision returns "" for an absent account.

@@ -58,7 +58,20 @@ func (c *Controller) updateSettings(u *update) {
 			u.next.Requests = u.next.Requests.Add(change.id, clustermap.RequestApplied)
 		}
 	}
+	if gap := u.mergeSourceGaps(next.HistoryGap); gap != next.HistoryGap {
+		next, u.hasChanges = next.Change(settings.Assignments{settings.HistoryGapName: gap.String()}), true
+	}
 	u.next.Settings, u.next.IsInSync = next, next.CommitPolicy == settings.InSync
+}
+
+// mergeSourceGaps returns gap, extended by that of a standby's source.
+func (u *update) mergeSourceGaps(gap settings.HistoryGap) settings.HistoryGap {
+	for _, report := range u.reports {
+		if report.Standby != nil && u.next.ClusterVersion >= clusterversion.V6 {
+			gap = gap.Extend(report.Standby.HistoryGap)
+		}
+	}
+	return gap
 }
 
 // hasMemberReport is false while only processes run that stop before they have joined. The first settings would then

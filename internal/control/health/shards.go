@@ -190,7 +190,6 @@ func (v View) GetShard(id record.ShardID) status.Shard {
 	if origin := &v.Map.Origin; origin.ClusterID != "" {
 		shard.Restore = &status.Restore{
 			SourceClusterID: origin.ClusterID, Time: time.UnixMilli(origin.TimeMs).UTC(),
-			BackupTime:   time.UnixMilli(origin.BackupTimeMs).UTC(),
 			LastRevision: v.Map.Timelines.GetRevision(origin.LogEnds[id]).String(),
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
 // Standby describes how the ShardCount shards that a standby's node serves follow their source.
@@ -25,6 +26,8 @@ type Standby struct {
 	FailedShard record.ShardID `json:",omitzero"`
 	// LossTimeMs is the time of the source's last loss report that a shard has passed, or 0.
 	LossTimeMs int64 `json:",omitzero"`
+	// HistoryGap is the source's, whose log the standby has copied.
+	HistoryGap settings.HistoryGap `json:",omitzero"`
 	// Endpoints are the sender's of the source, while its map has none, as after a restore.
 	Endpoints []string `json:",omitzero"`
 	// HandoverAge is the time since the sender has learned of a handover.

@@ -10,6 +10,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/task"
@@ -92,6 +93,8 @@ type Puller struct {
 	shards    []Shard
 	// loadedAt is when the source last gave entries to a shard whose history it had been loading.
 	loadedAt time.Duration
+	// historyGap covers those of all replies.
+	historyGap settings.HistoryGap
 
 	// routes is nil until the source has answered. routeFailure is that of the last attempt.
 	routes                        *wire.Routes
@@ -277,6 +280,9 @@ func (p *Puller) finishRequest(
 		interval = retryInterval
 	} else if err == nil && slices.ContainsFunc(reply.Sections, hasEntries) {
 		interval = busyInterval
+	}
+	if err == nil {
+		p.historyGap = p.historyGap.Extend(reply.HistoryGap)
 	}
 	for index, f := range followers {
 		f.isPulling = false

@@ -17,6 +17,7 @@ func (p *Puller) Describe() *nodereport.Standby {
 	p.updateFollowers()
 	report, now := &nodereport.Standby{ShardCount: len(p.followers), Handovers: p.listHandovers()},
 		p.config.Executor.Now()
+	report.HistoryGap = p.historyGap
 	if len(m.Source.Endpoints) == 0 {
 		report.Endpoints = p.config.Endpoints
 	}

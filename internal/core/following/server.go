@@ -164,7 +164,7 @@ func (s *Server) sendReply(client wire.Sender, callID uint64, reply *pull.Reply)
 }
 
 func (s *Server) readShards(m *clustermap.Map, request *pull.Request) (_ *pull.Reply, workBytes int) {
-	reply := &pull.Reply{Sections: make([]pull.Section, len(request.Cursors))}
+	reply := &pull.Reply{Sections: make([]pull.Section, len(request.Cursors)), HistoryGap: m.Settings.HistoryGap}
 	demand := new(changelog.Demand)
 	s.encoded = s.encoded[:0]
 	for index, cursor := range request.Cursors {

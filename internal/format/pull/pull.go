@@ -3,7 +3,7 @@
 //
 //	request = handover u8, source_id bytes, standby_id bytes, shard_count varint, max_bytes varint,
 //	          list<shard varint, source>
-//	reply   = cluster_id bytes, shard_count varint, epoch varint, list<section>
+//	reply   = cluster_id bytes, shard_count varint, epoch varint, list<section>, [gap_start_us u64, gap_end_us u64]
 //	section = state u8, [code u8, message bytes], is_final bool, age_ms varint, list<entry bytes>
 //
 // Package record defines source and entry. age_ms is 1 too high, and 0 if it is unknown.
@@ -17,6 +17,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/codec"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
 const (
@@ -81,6 +82,8 @@ type Reply struct {
 	// Source is zero unless the request has no cursor.
 	Source   Source
 	Sections []Section
+	// HistoryGap is the source's setting. It is encoded only if it is not zero, so it needs cluster version 6.
+	HistoryGap settings.HistoryGap
 }
 
 // AppendRequest appends the encoding of request.
@@ -150,6 +153,9 @@ func AppendReply(dst []byte, reply *Reply) []byte {
 			dst = codec.AppendBytes(dst, entry)
 		}
 	}
+	if gap := reply.HistoryGap; gap != (settings.HistoryGap{}) {
+		dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(gap.StartUs)), uint64(gap.EndUs))
+	}
 	return dst
 }
 
@@ -165,6 +171,12 @@ func ParseReply(encoded []byte, cursorCount int) (*Reply, error) {
 	}
 	for index := range reply.Sections {
 		reply.Sections[index] = readSection(&d)
+	}
+	if d.Len() > 0 {
+		reply.HistoryGap = settings.HistoryGap{StartUs: int64(d.ReadUint64()), EndUs: int64(d.ReadUint64())}
+		if !reply.HistoryGap.IsValid() {
+			d.Fail()
+		}
 	}
 	if d.Finish() != nil {
 		return nil, record.Errorf(record.CodeUnavailable, "the source's reply is malformed")

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"time"
@@ -22,10 +23,15 @@ func (g HistoryGap) String() string {
 	return format(g.StartUs) + "/" + format(g.EndUs)
 }
 
-// Extend returns the shortest gap that covers g and other, which is not zero.
+// IsValid reports whether g is not zero, and its String can be parsed.
+func (g HistoryGap) IsValid() bool {
+	return 0 <= g.StartUs && g.StartUs < g.EndUs && time.UnixMicro(g.EndUs).UTC().Year() <= 9999
+}
+
+// Extend returns the shortest gap that covers g and other.
 func (g HistoryGap) Extend(other HistoryGap) HistoryGap {
-	if g == (HistoryGap{}) {
-		return other
+	if g == (HistoryGap{}) || other == (HistoryGap{}) {
+		return cmp.Or(g, other)
 	}
 	return HistoryGap{min(g.StartUs, other.StartUs), max(g.EndUs, other.EndUs)}
 }
@@ -37,10 +43,9 @@ func parseHistoryGap(text string) (HistoryGap, error) {
 	startText, endText, _ := strings.Cut(text, "/")
 	start, startErr := time.Parse(time.RFC3339Nano, startText)
 	end, endErr := time.Parse(time.RFC3339Nano, endText)
-	// A year that only its time zone keeps within four digits would not be read back.
-	if startErr != nil || endErr != nil || start.Unix() < 0 || end.UTC().Year() > 9999 ||
-		start.UnixMicro() >= end.UnixMicro() {
+	gap := HistoryGap{start.UnixMicro(), end.UnixMicro()}
+	if startErr != nil || endErr != nil || !gap.IsValid() {
 		return HistoryGap{}, errors.New("must be empty, or START/END with two ascending RFC 3339 times from 1970 on")
 	}
-	return HistoryGap{start.UnixMicro(), end.UnixMicro()}, nil
+	return gap, nil
 }

@@ -38,6 +38,9 @@ const (
 	// ActionChangeSettings applies Request.Settings to Request.SettingsRevision, and returns all settings. It fails
 	// with a transient error until the map has them.
 	ActionChangeSettings Action = "change-settings"
+	// ActionExtendHistoryGap makes a restored cluster's settings.HistoryGap cover the time from its backup, or from
+	// Request.GapStartUs if that is earlier, through Request.Through. It fails as ActionChangeSettings does.
+	ActionExtendHistoryGap Action = "extend-history-gap"
 	// ActionCountFailures adds Request.Failed to the node's NodeStats.
 	ActionCountFailures Action = "count-failures"
 )
@@ -70,6 +73,7 @@ type Request struct {
 
 	Settings         settings.Assignments `json:"settings,omitempty"`
 	SettingsRevision uint64               `json:"settings_revision,omitempty"`
+	GapStartUs       int64                `json:"gap_start_us,omitempty"`
 }
 
 // FailedCalls counts the calls that the cluster failed to serve, once each, as their callers saw
@@ -263,8 +267,6 @@ type Shard struct {
 type Restore struct {
 	SourceClusterID string    `json:"source_cluster_id"`
 	Time            time.Time `json:"time"`
-	// BackupTime is the earliest at which the copy of any shard began.
-	BackupTime time.Time `json:"backup_time"`
 	// LastRevision is the end of the shard's log in the backup.
 	LastRevision string `json:"last_revision"`
 }

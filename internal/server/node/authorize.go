@@ -8,7 +8,6 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/pull"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/format/status"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/server/security"
@@ -153,8 +152,7 @@ func authorizeAction(grant *security.Grant, body []byte) *record.Error {
 		return cmp.Or(grant.Permission.Require(security.PermissionRead), grant.CheckAllData())
 	case request.Action == status.ActionCheckStop:
 		required = security.PermissionStop
-	case request.Action == status.ActionChangeSettings && len(request.Settings) == 1 &&
-		request.Settings[settings.HistoryGapName] != "" && grant.Permission.Require(security.PermissionAdmin) != nil:
+	case request.Action == status.ActionExtendHistoryGap:
 		// A rebuild has no admin's token. One that can delete every account can already end their history.
 		return cmp.Or(grant.Permission.Require(security.PermissionDeleteAccount), grant.CheckAllData())
 	case !request.Action.IsReadOnly():

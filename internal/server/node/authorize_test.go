@@ -28,6 +28,8 @@ func TestFrameNeedsExactlyItsPermission(t *testing.T) {
 		{wire.FrameChanges, "", security.PermissionChanges},
 		{wire.FrameAdmin, `{"action":"status"}`, security.PermissionMonitor},
 		{wire.FrameAdmin, `{"action":"drain"}`, security.PermissionAdmin},
+		{wire.FrameAdmin, `{"action":"change-settings","settings":{"history-gap":"a/b"}}`, security.PermissionAdmin},
+		{wire.FrameAdmin, `{"action":"extend-history-gap"}`, security.PermissionDeleteAccount},
 		{wire.FrameAdmin, `{"action":"status","ACTION":"declare-dead"}`, security.PermissionAdmin},
 		{
 			wire.FrameAdmin, `{"action":"status"}` + strings.Repeat(" ", status.MaxRequestBytes),
@@ -108,24 +110,10 @@ func TestOnlyAGatewayQueriesReservedAccounts(t *testing.T) {
 	}
 }
 
-func TestDeletionOfAllAccountsPermitsOnlyTheHistoryGap(t *testing.T) {
-	isChangeDenied := func(grant security.Grant, assignments string) bool {
-		return isDenied(&grant, wire.FrameAdmin, []byte(`{"action":"change-settings","settings":{`+assignments+`}}`))
-	}
-	const gap = `"history-gap":"a/b"`
+func TestScopedTokenCannotExtendTheHistoryGap(t *testing.T) {
 	grant := security.Grant{Permission: security.PermissionDeleteAccount}
-	if isChangeDenied(grant, gap) || isChangeDenied(security.Grant{Permission: security.PermissionAdmin}, gap) {
-		t.Error("the gap is denied")
-	}
-	for _, assignments := range []string{
-		`"history-retention":"0"`, gap + `,"history-retention":"0"`, `"history-gap":""`,
-	} {
-		if !isChangeDenied(grant, assignments) {
-			t.Errorf("%s is permitted", assignments)
-		}
-	}
 	grant.AccountPrefix = "a"
-	if !isChangeDenied(grant, gap) || !isChangeDenied(security.Grant{Permission: security.PermissionWrite}, gap) {
-		t.Error("the gap is permitted with a scope, or without the verb")
+	if !isDenied(&grant, wire.FrameAdmin, []byte(`{"action":"extend-history-gap"}`)) {
+		t.Error("the request is permitted")
 	}
 }
