@@ -1,6 +1,6 @@
 # Lists of expired records took many times a node's memory
 
-**Found by** the seeded test of valid requests at the limits. Nodes of 96 and 512 MiB reached 541 and 2,042 MiB, in two of its first seven seeds.
+**Found by** the [seeded test of valid requests at the limits](../measurements/requests-at-limits.md). Nodes of 96 and 512 MiB reached 541 and 2,042 MiB, in two of its first seven seeds.
 
 **Cause.** A read that meets expired records collects up to 1,000 of their keys, deletes them and reads again. Each key had its own copy of the account and the collection, so one read
 held up to 3 MB. None of that was charged to the reads' memory, neither in the task nor while the deletes waited for tables. A pointer to the last key then kept all of them until the read ended.
