@@ -38,10 +38,10 @@ func (s *Shard) getExpiryClock() reads.ExpiryClock {
 	case e.IsTimeUnconfirmed:
 		clock.DueMs = math.MaxInt64
 	default:
-		clock.NowMs = e.getClusterTimeUs() / 1000
-		clock.DueMs, clock.DeletableMs = clock.NowMs, clock.NowMs
+		clock.DueMs = e.getClusterTimeUs() / 1000
+		clock.NowMs, clock.DeletableMs = e.getLifetimeStartUs()/1000, clock.DueMs
 		if e.BucketTimeUs != 0 {
-			clock.DeletableMs = min(clock.NowMs, e.BucketTimeUs/1000+maxBucketClockLag.Milliseconds())
+			clock.DeletableMs = min(clock.DueMs, e.BucketTimeUs/1000+maxBucketClockLag.Milliseconds())
 		}
 	}
 	return clock

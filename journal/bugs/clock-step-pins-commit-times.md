@@ -14,6 +14,8 @@
 | Compare each tick only with the one before | With a slow bucket, the return from a late heartbeat would count as a step, so commit times would fall further behind each time |
 | Refuse past reads while the shard's time is ahead | The wrong answer returns once the real time has caught up |
 
+It also refuses [a step back](step-back-shortens-lifetimes.md).
+
 **Open.** A process that starts while most clocks are fast has no earlier time to compare with, and cannot tell that from a slow clock of the bucket. Its shards keep the wrong time until the real one catches up.
 
 **Tests.** `TestCommitTimesIgnoreStepThatBucketDoesNotConfirm` and `TestCommitTimesIgnoreSlowClockOfBucket`. `TestCommitTimesIgnoreFastClocksAtStart` is expected to fail.

@@ -20,7 +20,7 @@ const (
 
 // ExpiryClock is what an owner knows about the present, in Unix milliseconds. The zero ExpiryClock expires nothing.
 type ExpiryClock struct {
-	// NowMs is the cluster's time, or 0 if that is unconfirmed.
+	// NowMs is the time from which expires_in counts, or 0 if the cluster's is unconfirmed.
 	NowMs int64
 	// A record that expires by DueMs is in no result. If it expires by DeletableMs too, it may be deleted. The two
 	// differ only while clocks disagree.

@@ -29,8 +29,8 @@ var expiryMutations = []mutation{
 		withTest("storage", "TestOwnClockDecidesNoExpiry"),
 	replace("rollback_ignores_shard_time", expiryEvaluationFile, "<= clock.ShardMs", "< 0").
 		withTest("testing/sim", revivalTest),
-	replace("own_clock_expires_records", expiryFile, "clock.NowMs = e.getClusterTimeUs()",
-		"clock.NowMs = e.getTimeUs()").
+	replace("own_clock_expires_records", expiryFile, "clock.DueMs = e.getClusterTimeUs()",
+		"clock.DueMs = e.getTimeUs()").
 		withTest("storage", "TestOwnClockDecidesNoExpiry"),
 	replace("expiry_ignores_bucket_clock", expiryFile, "e.BucketTimeUs != 0", "false").
 		withTest("testing/sim", "TestFastClocksExpireNothing"),
