@@ -311,7 +311,8 @@ behind an environment variable. The unit tests then took seconds for each mutant
 | Only random seeds or chance, so they got a new test | `duplicate_reply_before_commit`, `no_rejection_entry`, `checkpoint_uncommitted`, `manifest_read_after_first_stream_only`, `standby_3_ignores_discarded_history`, `standby_5_omits_empty_account`, and the three of the change filter |
 
 The scenario of `manifest_read_after_first_stream_only` had stopped catching it, because a relocated log now supplies the deleted entry. A variant without one catches it in 40 of 40 seeds.
-These are caught by few of their test's seeds, so a change of the traces can hide them: `standby_1_successor_forgets_position` (2 of 12), `standby_1_checkpoint_keeps_position` and `standby_6_checkpoint_keeps_horizon` (3 of 12), and `supersede_on_flush` (2 of 4).
+Three mutations of a standby's position were caught by only 2 or 3 of their test's 12 seeds, and one of them by none after half an hour of other changes. They have unit tests now.
+`supersede_on_flush` is caught by 2 of 4 seeds, so a change of the traces can hide it.
 
 Of six mutations that seeds had missed at `82685606`, four are caught by their tests; `standby_keeps_replaced_entries` is now `takeover_index_keeps_replaced_entries`. The two `fleet_delivery_*` went with their rule,
 and the mutations of held acknowledgements, which replaced it, are caught.

@@ -11,9 +11,9 @@ const (
 var standbyMutations = []mutation{
 	replace("standby_1_checkpoint_keeps_position", positionFile, "next.Source = last.GetSource()",
 		"if next.Source.Phase != record.SourceFollowing {\nnext.Source = last.GetSource()\n}").
-		withTest("testing/sim", "TestStandbyAppliesNoRetryOfWriteFromTables"),
+		withTest("storage", "TestEachCheckpointStoresSourcePositionAndHorizon"),
 	replace("standby_1_successor_forgets_position", "storage/takeoverindex.go", "s.maybeNoteSource(last)", "").
-		withTest("testing/sim", "TestStandbyFollowsSource"),
+		withTest("storage", "TestOpenedTakeoverIndexKnowsItsSourcePosition"),
 	replace("standby_2_write_precedes_position", sourceLogFile, "r.moveTo(index + 1)\n\t\t\t\tr.addWrite(",
 		"r.moveTo(index)\nr.addWrite(").
 		withTest("testing/sim", "TestStandbyFollowsSource"),
@@ -50,7 +50,7 @@ var standbyMutations = []mutation{
 		withTest("testing/sim", "TestStandbyAppliesNoRetryOfWriteFromTables"),
 	replace("standby_6_checkpoint_keeps_horizon", positionFile, "max(next.HorizonMs, next.Source.HorizonMs)",
 		"next.HorizonMs").
-		withTest("testing/sim", "TestStandbyAppliesNoRetryOfWriteFromTables"),
+		withTest("storage", "TestEachCheckpointStoresSourcePositionAndHorizon"),
 	replace("standby_7_stall_hides_expiry", "core/changefeed/standby.go", "failure == nil {", "true {").
 		withTest("testing/sim", "TestStandbyBeyondRetentionIsRefused"),
 	replace("standby_8_accepts_write", requestsFile, "if h.current.IsStandby() {", "if false {").
