@@ -71,6 +71,7 @@ Peak throughput and the bill were not measured again. [Checkpoints of exposed lo
   after 2 minutes. The longest outages, 28 s with 16 windows and 37 s with 4, began 27 and 49 s after the last kill. Running nodes were evicted for slow links, and in the second run recoveries waited for memory.
   One more run with 4 windows had 20 s. At 3,000 writes/s the longest outages of any client were 14.4, 10.5 and 11.9 s. Two of those clusters were ready after about 80 s, and one not after 2 minutes.
   Whether the lower limit delays that is unknown.
+- With all six nodes on one CPU, 10,000 writes/s and a load average of up to 110, `saturated-kills` was ready only 100 s after its last kill. The run was ended before it had measured its outages.
 - Not kept, with four busy loops: 16 times the client's rate of retries for recovering shards gave 13.5 and 11.4 s, and rarer probes of followers 15.3 s. Both are within the noise.
 - Not tried: backfill moved only 2 to 5 MB/s to an idle follower, since its window grows with the follower's iterations and not with those of a saturated owner.
 

@@ -8,7 +8,7 @@ Most peaks are the runtime's limit and the executable. After the two fixes:
 
 | Nodes, MiB | Runs | Highest peak, MiB | Requests that never succeeded |
 |---|---|---|---|
-| 96 | Seed 3, 20 times, without repeats; seeds 4 and 24 with them | 114 | None |
+| 96 | Seed 3, 20 times, without repeats; seeds 4 and 24 with them | 117 | None |
 | 256 | Seeds 22 and 23 with repeats. Nine seeds without, of which three had 200 callers and 64 accounts | 264 in seed 40, and otherwise 241 | None |
 | 512 | Seed 6, 21 times; seeds 1, 113 and 125, in which half of the later requests are bursts of up to 4,000 reads | 473 | None |
 | 1,024 | Seeds 54, 74 and 189, the last with such bursts | 952 | None |

@@ -120,3 +120,15 @@ The second profiled run's samples before and after the overload differed only in
 
 `follower-fault` needed no change: six trials had a p99.9 of 2.6 to 4.7 ms. The clients of `many-clients` now run in child processes of at most 6,000 connections, which space their collections.
 In two runs the p99 from 3 s after the pause was 2.0 ms, as before it, and the pause caused 1.1% and 1.2% of the bytes.
+
+## On five shared CPUs
+
+With six nodes, on a machine with a load average of 15 to 100, all four missed a bound on latency in each run. The nodes, the stand-in and the checker shared those CPUs with other jobs, so this shows neither a regression nor its absence.
+No run gave a wrong answer or exceeded a memory limit.
+
+| Scenario | Runs |
+|---|---|
+| `follower-fault` | The worst trial's p99.9 was 30, 34 and 56 ms, against 20. Five of the nine trials passed |
+| `processor-overload` | The highest rate was 5,000 and 7,812 writes a second, where a like cluster had sustained 29,800 smaller ones on the same CPU. The p99 after the overload was 23 and 34 ms, against 5 and 10 before |
+| `many-clients` | The p99 from 3 s after the pause was 93 and 513 ms, against 29 and 25 before |
+| `bucket-flood` | Local calls over HTTP had a p99 of 38 to 56 ms. With nodes of 1 GiB instead of its 512 MiB, the Go client's flood no longer exceeds the GET limit, and the scenario aborts |
