@@ -107,6 +107,30 @@ func TestRepeatedConditionResumesSearchForExpiredRecords(t *testing.T) {
 	t.Error("all 20 attempts were refused")
 }
 
+// Each account has more expiring records than an index holds, and together they have more than the node keeps.
+func TestExpiryIndexesOfManyAccountsOutlastEachOther(t *testing.T) {
+	const accountCount = 12
+	l := newExpiryLog(t)
+	l.isSweepBlocked = true
+	for number := range accountCount {
+		puts := []record.Operation{l.newExpiringPut("session", time.Minute)}
+		for index := range 4000 {
+			puts = append(puts, l.newExpiringPut(fmt.Sprintf("%0500d", index), time.Hour))
+		}
+		l.write(fmt.Sprint(number), puts...)
+	}
+	l.checkpoint()
+	l.advance(time.Minute)
+	for round := range 2 {
+		l.bucket.isDown = round > 0
+		for number := range accountCount {
+			_, failure := l.read(record.Query{Kind: record.QueryAccount, Account: fmt.Append(nil, number)})
+			expectCode(t, failure, record.CodeOK)
+		}
+	}
+	l.bucket.isDown = false
+}
+
 // expiryModel checks each delete against the records that the test has written.
 type expiryModel struct {
 	*expiryLog

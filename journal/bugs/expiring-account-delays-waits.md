@@ -39,7 +39,10 @@ These ran on five processors, beside other work:
 | The fix, three runs | 0 | 198,000 to 228,000 | 4.3 to 7.3% | 2.1 to 2.6% | 2.7 to 4.8% |
 | The fix, without expiry | 0 | 224,000 | 5.4% | 1.6% | 3.6% |
 
-**Cost.** A write to a shard with an index costs one lookup in a map, and an operation of an indexed account a further one and an update of a heap. The indexes have 4 MiB, like the remembered keys.
+**A regression**, found by an independent model tester of this fix. The node removed whole indexes when it was full, and two large ones filled it. With six accounts of 50,000 expiring records, each read searched again, and took 21 ms instead of 0.5.
+A full node now shortens its largest indexes (`TestExpiryIndexesOfManyAccountsOutlastEachOther`).
+
+**Cost.** A write to a shard with an index costs one lookup in a map, and an operation of an indexed account a further one and an update of a heap. The indexes have up to 6 MiB, and the remembered keys had 4.4.
 The first read of a cold account with an expired record takes up to three tasks instead of two.
 
 **Tests.** `TestRevisionOfExpiringAccountNeedsNoBucketAfterOneSearch`, `TestConcurrentRevisionReadsShareOneSearch`, `TestRepeatedConditionResumesSearchForExpiredRecords` and `TestRevisionFollowsExactlyTheDueDeletes`.

@@ -41,6 +41,11 @@ func NewEmptyRanges(only row.Range) (g EmptyRanges) {
 // Clone returns ranges that later changes of g do not affect.
 func (g EmptyRanges) Clone() EmptyRanges { return EmptyRanges{slices.Clone(g.ranges), g.sizeBytes} }
 
+// CountCloneBytes returns the memory that a Clone adds.
+func (g EmptyRanges) CountCloneBytes() int64 {
+	return int64(len(g.ranges)) * int64(unsafe.Sizeof(g.ranges[0]))
+}
+
 // CountBytes estimates the memory of g, which is 0 without a range.
 func (g EmptyRanges) CountBytes() int64 { return g.sizeBytes }
 

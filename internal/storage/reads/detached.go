@@ -26,12 +26,13 @@ type DetachedRead struct {
 	frozen []*memtable.Memtable
 	// findings is nil for most accounts.
 	findings *findings
-	// active has its row order in inlineOrder, in smallOrder, or in largeOrderBytes of memory of its own.
-	active          memtable.Account
-	hasActive       bool
-	inlineOrder     [inlineOrderCount]uint32
-	smallOrder      []uint32
-	largeOrderBytes int64
+	// active has its row order in inlineOrder, in smallOrder, or in memory of its own.
+	active      memtable.Account
+	hasActive   bool
+	inlineOrder [inlineOrderCount]uint32
+	smallOrder  []uint32
+	// chargedBytes is that memory, and that of empty ranges which were cloned for this read.
+	chargedBytes int64
 }
 
 // findings are what earlier reads have learned of an account.
@@ -50,7 +51,9 @@ func (s *Shard) DetachRead(r *DetachedRead, id memtable.AccountID, encodedQuery 
 	layers, key := s.store.IndexLayers(), id.NewKey(record.ViewQueryAccount(encodedQuery))
 	r.nowMs, r.id, r.tables, r.frozen = s.GetExpiryClock().DueMs, id, layers.Manifest, layers.Frozen
 	if found := s.getFindings(key); found.emptyRanges.CountBytes() > 0 || found.expiryBound.IsKnown {
-		r.findings = &findings{found.emptyRanges.Clone(), found.expiryBound}
+		found.emptyRanges, r.chargedBytes = s.shareEmptyRanges(key.GetName())
+		r.findings = new(found)
+		s.node.detachedBytes += r.chargedBytes
 	}
 	if r.hasActive = layers.Active != nil; r.hasActive {
 		r.active, r.hasActive = layers.Active.FindAccount(key)
@@ -69,15 +72,16 @@ func (s *Shard) DetachRead(r *DetachedRead, id memtable.AccountID, encodedQuery 
 	case count <= maxSmallOrderCount:
 		r.smallOrder = r.active.Detach(r.smallOrder[:0])
 	default:
-		r.largeOrderBytes = 4 * int64(cap(r.active.Detach(nil)))
-		s.node.detachedBytes += r.largeOrderBytes
+		orderBytes := 4 * int64(cap(r.active.Detach(nil)))
+		r.chargedBytes += orderBytes
+		s.node.detachedBytes += orderBytes
 	}
 }
 
 // ReleaseRead keeps r from pinning memtables and tables. The shard may have been closed.
 func (s *Shard) ReleaseRead(r *DetachedRead) {
-	s.node.detachedBytes -= r.largeOrderBytes
-	r.tables, r.frozen, r.findings, r.active, r.largeOrderBytes = nil, nil, nil, memtable.Account{}, 0
+	s.node.detachedBytes -= r.chargedBytes
+	r.tables, r.frozen, r.findings, r.active, r.chargedBytes = nil, nil, nil, memtable.Account{}, 0
 }
 
 // HasReached reports whether the read arrived at or after expiryMs, of which 0 stands for never.
@@ -141,5 +145,5 @@ func (s *Shard) FinishRead(query *record.Query, err error) (*record.Error, *Pend
 // NewSource returns a source that never blocks, for one thread's detached reads and lookups. Any thread may call it.
 func (n *Node) NewSource() *reader.Source { return reader.NewCachedSource(n.config.Cache) }
 
-// GetDetachedBytes returns the memory of the DetachedReads' large row orders.
+// GetDetachedBytes returns the memory of the DetachedReads' large row orders and empty ranges.
 func (n *Node) GetDetachedBytes() int64 { return n.detachedBytes }

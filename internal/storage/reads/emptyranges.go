@@ -28,6 +28,8 @@ type accountEmptyRanges struct {
 	shard   *Shard
 	account string
 	known   reader.EmptyRanges
+	// shared, unless nil, is a clone of known for the DetachedReads since its last change.
+	shared *reader.EmptyRanges
 	// element and sizeBytes are the account's part of emptyRangeSet.
 	element   *list.Element
 	sizeBytes int64
@@ -63,6 +65,18 @@ func (s *Shard) getEmptyRanges(account []byte) reader.EmptyRanges {
 	}
 	s.node.emptyRanges.accounts.MoveToBack(state.element)
 	return state.known
+}
+
+// shareEmptyRanges is getEmptyRanges for another thread. addedBytes is the memory of a new clone.
+func (s *Shard) shareEmptyRanges(account []byte) (_ reader.EmptyRanges, addedBytes int64) {
+	state := s.emptyRanges[string(account)]
+	if state == nil {
+		return reader.EmptyRanges{}, 0
+	}
+	if state.shared == nil {
+		state.shared, addedBytes = new(state.known.Clone()), state.known.CountCloneBytes()
+	}
+	return *state.shared, addedBytes
 }
 
 func (s *Shard) applyWriteToEmptyRanges(state *accountEmptyRanges, write *record.Write) {
@@ -116,6 +130,7 @@ func (s *Shard) beginRecording(account []byte, t *Task) (mayRecord bool, failure
 // updateEmptyRanges follows each change of state. It evicts other accounts if the node's ranges exceed their limit.
 func (s *Shard) updateEmptyRanges(state *accountEmptyRanges) {
 	set := &s.node.emptyRanges
+	state.shared = nil
 	if !state.isRecording && (state.known.CountBytes() == 0 || s.store.GetState().Failure != nil) {
 		set.removeAccount(state)
 		return

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxExpiryIndexSetBytes bounds the indexes of a node, except those for which reads wait.
-	maxExpiryIndexSetBytes = 4 << 20
+	// These bound the indexes of a node without their records, and the records, except those for which reads wait.
+	maxIndexSetOverheadBytes, maxIndexSetRecordBytes = 2 << 20, 4 << 20
 	// The records of one index are cut from maxExpiringRecordsBytes to keptExpiringRecordsBytes, which hold
 	// reader.MaxDueCount records with the longest names.
 	maxExpiringRecordsBytes, keptExpiringRecordsBytes = 2 << 20, 3 << 19
@@ -67,9 +67,8 @@ func (h *expiryHeap) Pop() any {
 type expiryIndex struct {
 	shard   *Shard
 	account []byte
-	// element and sizeBytes are the account's part of expiryIndexSet. element is nil after its removal.
-	element   *list.Element
-	sizeBytes int
+	// element is in expiryIndexSet.accounts, or nil after the index's removal.
+	element *list.Element
 
 	byName      map[recordName]*expiringRecord
 	byExpiry    expiryHeap
@@ -86,8 +85,8 @@ type expiryIndex struct {
 // expiryIndexSet holds the indexes of all shards.
 type expiryIndexSet struct {
 	// accounts has each *expiryIndex, the least recently read first.
-	accounts  list.List
-	sizeBytes int
+	accounts                   list.List
+	overheadBytes, recordBytes int
 	// awaited has the indexes with waiters.
 	awaited []*expiryIndex
 }
@@ -103,9 +102,25 @@ func (s *Shard) findOrAddExpiryIndex(account []byte) *expiryIndex {
 		x = &expiryIndex{shard: s, account: slices.Clone(account), byName: map[recordName]*expiringRecord{}}
 		x.search.Cursor.Account = x.account
 		s.expiryIndexes[string(account)], x.element = x, s.node.expiryIndexes.accounts.PushBack(x)
-		x.enforceLimits()
+		x.evictForOverhead()
 	}
 	return x
+}
+
+func (x *expiryIndex) countOverheadBytes() int { return expiryIndexOverheadBytes + 2*len(x.account) }
+
+func (x *expiryIndex) isAwaited() bool { return x.step != nil || len(x.waiters) > 0 }
+
+// evictForOverhead follows the creation of x.
+func (x *expiryIndex) evictForOverhead() {
+	set := &x.shard.node.expiryIndexes
+	set.overheadBytes += x.countOverheadBytes()
+	for next := set.accounts.Front(); next != x.element && set.overheadBytes > maxIndexSetOverheadBytes; {
+		victim := next.Value.(*expiryIndex)
+		if next = next.Next(); !victim.isAwaited() {
+			victim.remove()
+		}
+	}
 }
 
 // getExpiryBound returns what is valid until the next write.
@@ -128,7 +143,8 @@ func (s *Shard) getExpiryBound(account []byte) reader.ExpiryBound {
 func (x *expiryIndex) remove() {
 	s, set := x.shard, &x.shard.node.expiryIndexes
 	set.accounts.Remove(x.element)
-	set.sizeBytes, x.element = set.sizeBytes-x.sizeBytes, nil
+	set.overheadBytes, x.element = set.overheadBytes-x.countOverheadBytes(), nil
+	set.recordBytes -= x.recordBytes
 	if delete(s.expiryIndexes, string(x.account)); len(s.expiryIndexes) == 0 {
 		// A map never shrinks.
 		s.expiryIndexes = nil
@@ -162,44 +178,70 @@ func (x *expiryIndex) applyWrite(write *record.Write) {
 func (x *expiryIndex) addRecord(name recordName, expiresAtMs int64) {
 	if x.byName[name] == nil {
 		added := &expiringRecord{name: name, expiresAtMs: expiresAtMs}
-		x.byName[name], x.recordBytes = added, x.recordBytes+name.countBytes()
+		x.byName[name] = added
+		x.addRecordBytes(name.countBytes())
 		heap.Push(&x.byExpiry, added)
 	}
 }
 
 func (x *expiryIndex) forgetRecord(removed *expiringRecord) {
 	delete(x.byName, removed.name)
-	x.recordBytes -= removed.name.countBytes()
+	x.addRecordBytes(-removed.name.countBytes())
 }
 
-// enforceLimits follows each change of the records. It drops the last to expire, and the indexes of other accounts.
+func (x *expiryIndex) addRecordBytes(sizeBytes int) {
+	x.recordBytes += sizeBytes
+	x.shard.node.expiryIndexes.recordBytes += sizeBytes
+}
+
+// enforceLimits follows each change of the records. A full node shortens its largest indexes, and removes none, since
+// even a short one spares the reads their search until its records have expired.
 func (x *expiryIndex) enforceLimits() {
 	if x.recordBytes > maxExpiringRecordsBytes {
-		// A sorted array is a heap.
-		slices.SortFunc(x.byExpiry, func(a, b *expiringRecord) int { return cmp.Compare(a.expiresAtMs, b.expiresAtMs) })
-		for x.recordBytes > keptExpiringRecordsBytes {
-			last := x.byExpiry.Pop().(*expiringRecord)
-			x.forgetRecord(last)
-			x.unlistedMs = table.SelectFirstExpiry(x.unlistedMs, last.expiresAtMs)
-		}
-		for index, kept := range x.byExpiry {
-			kept.heapIndex = index
-		}
+		x.dropLastRecords(keptExpiringRecordsBytes)
 	}
-	if len(x.byExpiry) < cap(x.byExpiry)/8 {
-		x.releaseCapacity()
+	x.maybeReleaseCapacity()
+	set := &x.shard.node.expiryIndexes
+	if set.recordBytes <= maxIndexSetRecordBytes {
+		return
 	}
-	set, sizeBytes := &x.shard.node.expiryIndexes, expiryIndexOverheadBytes+2*len(x.account)+x.recordBytes
-	set.sizeBytes, x.sizeBytes = set.sizeBytes+sizeBytes-x.sizeBytes, sizeBytes
-	for next := set.accounts.Front(); next != nil && set.sizeBytes > maxExpiryIndexSetBytes; {
-		victim := next.Value.(*expiryIndex)
-		if next = next.Next(); victim != x && victim.step == nil && len(victim.waiters) == 0 {
-			victim.remove()
+	// The margin makes these passes rare. Searches that run at once must not empty the other indexes.
+	targetBytes := maxIndexSetRecordBytes / 8 * 7
+	for _, awaited := range set.awaited {
+		targetBytes += awaited.recordBytes
+	}
+	if set.recordBytes <= targetBytes+maxIndexSetRecordBytes/8 {
+		return
+	}
+	keptBytes := keptExpiringRecordsBytes
+	for ; set.recordBytes > targetBytes && keptBytes >= expiringRecordOverheadBytes; keptBytes = keptBytes / 4 * 3 {
+		for next := set.accounts.Front(); next != nil && set.recordBytes > targetBytes; next = next.Next() {
+			if other := next.Value.(*expiryIndex); other.recordBytes > keptBytes && len(other.waiters) == 0 {
+				other.dropLastRecords(keptBytes)
+				other.maybeReleaseCapacity()
+			}
 		}
 	}
 }
 
-func (x *expiryIndex) releaseCapacity() {
+// dropLastRecords keeps the keptBytes of records that expire first.
+func (x *expiryIndex) dropLastRecords(keptBytes int) {
+	// A sorted array is a heap.
+	slices.SortFunc(x.byExpiry, func(a, b *expiringRecord) int { return cmp.Compare(a.expiresAtMs, b.expiresAtMs) })
+	for x.recordBytes > keptBytes {
+		last := x.byExpiry.Pop().(*expiringRecord)
+		x.forgetRecord(last)
+		x.unlistedMs = table.SelectFirstExpiry(x.unlistedMs, last.expiresAtMs)
+	}
+	for index, kept := range x.byExpiry {
+		kept.heapIndex = index
+	}
+}
+
+func (x *expiryIndex) maybeReleaseCapacity() {
+	if len(x.byExpiry) >= cap(x.byExpiry)/4 {
+		return
+	}
 	x.byExpiry, x.byName = append(expiryHeap(nil), x.byExpiry...), map[recordName]*expiringRecord{}
 	for _, kept := range x.byExpiry {
 		x.byName[kept.name] = kept

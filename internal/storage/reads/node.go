@@ -34,7 +34,7 @@ type Node struct {
 	cachedSource *reader.Source
 	view         reader.View
 	viewScratch  []memtable.Account
-	// detachedBytes sums DetachedRead.largeOrderBytes.
+	// detachedBytes sums DetachedRead.chargedBytes.
 	detachedBytes int64
 
 	pool          *reader.Pool
