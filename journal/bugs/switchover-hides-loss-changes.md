@@ -17,4 +17,4 @@ The positions of rollbacks and of loss checks have that epoch already.
 
 **Cost.** The change comes before the writes that preceded the loss, and its revision is zero. Several losses of a shard give one change. A shard whose manifest is not loaded gives the cluster's last.
 
-**Tests.** `TestStreamFromBeforeALossOfTheSourceHasItOnce`, `TestSwitchoverNamesALossOfTheSource`.
+**Tests.** `TestStreamFromBeforeAnInheritedLossHasItOnce`, `TestSwitchoverNamesALossOfTheSource`.

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/wuhollow/qshard/internal/bucket"
@@ -10,7 +11,9 @@ import (
 	"github.com/wuhollow/qshard/internal/control/heartbeat"
 	"github.com/wuhollow/qshard/internal/core/logstream"
 	"github.com/wuhollow/qshard/internal/core/quorum"
+	"github.com/wuhollow/qshard/internal/format/clusterversion"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/storage/manifest"
 )
 
 // liveness is what the bucket shows, after the backup has begun, of the processes that its map has as up.
@@ -87,4 +90,28 @@ func (l *flushedLog) isComplete(isRunning func(clustermap.Incarnation) bool) boo
 			return l.getStatus(process, epoch)
 		})
 	return coverage == quorum.Complete
+}
+
+// recordLossTime gives a snapshot's manifest the time of the last loss through tail, for the change stream of a
+// restore. It uses the field of a standby's shard, which every release of cluster version 5 can read.
+func (c *shardCopy) recordLossTime(ctx context.Context, m *manifest.Manifest, tail record.Fragment) error {
+	current := c.log.current
+	if tail.End().Epoch > current.Shards[m.Shard].Current().Epoch {
+		// That epoch has begun during the backup, perhaps with a loss.
+		later, err := clustermap.Load(ctx, c.source)
+		if err != nil {
+			return fmt.Errorf("read the source's loss reports: %w", err)
+		}
+		current = later.Map
+	}
+	timeMs := current.FindLossTimeMs(m.Shard, math.MaxUint32)
+	for _, entry := range tail.Entries {
+		if entry.HasSource() {
+			timeMs = max(timeMs, entry.GetSource().LossTimeMs)
+		}
+	}
+	if timeMs > m.Source.LossTimeMs && current.ClusterVersion >= clusterversion.V5 {
+		m.Source.Phase, m.Source.LossTimeMs = record.SourceFollowing, timeMs
+	}
+	return nil
 }

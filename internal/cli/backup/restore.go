@@ -39,6 +39,8 @@ type restoredShard struct {
 	log             []logRange
 	// lossAfter, unless nil, is the last position before a possible loss.
 	lossAfter *record.Position
+	// lossTimeMs is that of the last loss in the backup's history, or 0.
+	lossTimeMs int64
 	// garbage has the tables that only the restore of another generation needed.
 	garbage []string
 }
@@ -262,13 +264,14 @@ func (r *restoreRun) buildMap(epoch record.Epoch, now time.Time) *clustermap.Map
 	if r.AsStandby {
 		m.Source.ClusterID = r.sourceClusterID
 	} else {
-		m.Origin = clustermap.Origin{ClusterID: r.sourceClusterID, TimeMs: now.UnixMilli()}
+		m.Origin = clustermap.Origin{ClusterID: r.sourceClusterID, TimeMs: now.UnixMilli(), FirstEpoch: epoch}
 		m.Origin.BackupTimeMs = r.generation.startTimeMs
 		for _, skipped := range r.generation.skipped {
 			m.Origin.BackupTimeMs = min(m.Origin.BackupTimeMs, skipped.copyTimeMs)
 		}
 		for _, shard := range r.shards {
 			m.Origin.LogEnds = append(m.Origin.LogEnds, shard.end)
+			m.Origin.LossTimesMs = append(m.Origin.LossTimesMs, shard.lossTimeMs)
 		}
 	}
 	replicas := [3]clustermap.Incarnation{r.initialOwner, r.initialOwner - 1}

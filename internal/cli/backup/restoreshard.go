@@ -19,7 +19,7 @@ func (r *restoreRun) restoreShard(ctx context.Context, shard record.ShardID, s *
 	if hasLongLog(s) {
 		r.shards[shard] = restoredShard{checkpoint: s.getEnd()}
 	}
-	r.shards[shard].end = s.getEnd()
+	r.shards[shard].end, r.shards[shard].lossTimeMs = s.getEnd(), s.manifest.Source.LossTimeMs
 	if s.mayLackWrites {
 		r.shards[shard].lossAfter = new(s.getEnd())
 	}

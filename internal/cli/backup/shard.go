@@ -166,6 +166,7 @@ func (c *shardCopy) checkReused(ctx context.Context, s *snapshot) error {
 // through end. Checkpoints and merges alone change no content, but an erasure must reach the backup.
 func (c *shardCopy) canReusePrevious(m *manifest.Manifest, end record.Position) bool {
 	return c.isPreviousIntact() && c.previous.getEnd() == end && c.previous.mayLackWrites == c.log.mayLackWrites &&
+		c.previous.manifest.Source.LossTimeMs >= m.Source.LossTimeMs &&
 		(c.previous.manifest.ErasedIndex == m.ErasedIndex || !c.previous.hasDeletedData())
 }
 
@@ -201,6 +202,9 @@ func (c *shardCopy) buildSnapshot(ctx context.Context) (*snapshot, error) {
 		}
 		next.mayLackWrites = c.log.mayLackWrites
 		if err := c.checkSourceEnd(tail.End()); err != nil {
+			return nil, err
+		}
+		if err := c.recordLossTime(ctx, m, tail); err != nil {
 			return nil, err
 		}
 		hasSameHistory, err := c.compareHistory(ctx, m, tail)

@@ -19,8 +19,10 @@ func checkStandbyShard(current *clustermap.Map, m *manifest.Manifest) error {
 // convertForStandby leaves only the checkpoint of s, from which the standby follows the backup's cluster. The log after
 // it may have entries that were never committed.
 func (s *snapshot) convertForStandby(timelines record.Timelines) {
+	lossTimeMs := s.manifest.Source.LossTimeMs
 	s.log, s.mayLackWrites, s.manifest.Source = nil, false, record.SourcePosition{}
 	if last := s.manifest.Checkpoint.Position; !last.IsZero() {
 		s.manifest.Source = record.NewSourcePosition(last, timelines)
+		s.manifest.Source.LossTimeMs = lossTimeMs
 	}
 }

@@ -40,15 +40,22 @@ func TestGroupsCreatedAfterTheBackupGetTheCopiedWrites(t *testing.T) {
 			t.Fatalf("group %d is %+v, with error %v", index, group, err)
 		}
 	}
-	accounts := map[string]bool{}
+	accounts, lossCount := map[string]bool{}, 0
 	requireSuccess(t, restored.client.CatchUpGroup(ctx, "group 0", client.GroupOptions{}, clustertest.Timeout,
 		func(page client.GroupPage) error {
 			for _, change := range page.Changes {
-				accounts[change.Account] = true
+				if change.Kind == client.ChangeLoss {
+					lossCount++
+				} else {
+					accounts[change.Account] = true
+				}
 			}
 			return nil
 		}))
 	if expected := map[string]bool{"late 1": true, "late 2": true, "late 3": true}; !maps.Equal(accounts, expected) {
 		t.Errorf("the group got the writes of %v, expected %v", accounts, expected)
+	}
+	if lossCount != 2 {
+		t.Errorf("the group got %d losses, expected the history gap once for each of the 2 shards", lossCount)
 	}
 }

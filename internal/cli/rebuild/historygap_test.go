@@ -76,3 +76,30 @@ func TestStandbyAndLaterCopyInheritTheHistoryGap(t *testing.T) {
 		return nil
 	})
 }
+
+// The copy never has a record that was created and deleted after the backup, so its stream lacks that delete.
+func TestConsumerFromBeforeARebuildGetsALossForEachShard(t *testing.T) {
+	damaged := startCluster(t)
+	restored := damaged.startRestoredCopy()
+	damaged.write("alice", "1=consumed")
+	since, ctx := time.Now(), clustertest.NewContext(t)
+	_, err := damaged.client.Delete(ctx, "alice", "c", "1")
+	requireSuccess(t, err)
+	_, err = restored.rebuildFrom(damaged, sendWrite)
+	requireSuccess(t, err)
+
+	// The owners adopt the setting with their next map.
+	clustertest.WaitUntil(t, func() error {
+		lossCounts, options := map[int]int{}, client.ChangeOptions{Since: since, LossesOnly: true}
+		for page, err := range restored.client.CatchUpChanges(ctx, options, clustertest.Timeout) {
+			requireSuccess(t, err)
+			for _, loss := range page.Changes {
+				lossCounts[loss.Shard]++
+			}
+		}
+		if lossCounts[0] != 1 || lossCounts[1] != 1 {
+			return fmt.Errorf("the shards have %v losses, expected 1 each", lossCounts)
+		}
+		return nil
+	})
+}

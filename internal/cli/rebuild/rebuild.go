@@ -81,6 +81,9 @@ func (j *Job) runWithWriter(ctx context.Context, writer writer) (hasHiddenAccoun
 	if err := j.visitAccounts(ctx, j.Restored, j.checkOwnWrites); err != nil {
 		return false, err
 	}
+	if err := j.beginHistoryGap(ctx); err != nil {
+		return false, fmt.Errorf("record which history the destination lacks: %w", err)
+	}
 	if err := j.copyGroups(ctx); err != nil {
 		return false, err
 	}
@@ -103,6 +106,13 @@ func (j *Job) runWithWriter(ctx context.Context, writer writer) (hasHiddenAccoun
 		return hasHiddenAccounts, fmt.Errorf("record which history the destination lacks: %w", err)
 	}
 	return hasHiddenAccounts, nil
+}
+
+// beginHistoryGap precedes the groups, because only a consumer that has no position yet gets the gap as a loss.
+func (j *Job) beginHistoryGap(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+	defer cancel()
+	return client.Gateway{Client: j.Restored}.ExtendHistoryGap(ctx, settings.HistoryGap{})
 }
 
 // recordHistoryGap includes the gap of an earlier rebuild, which the backup lacks if it began before that one's end.

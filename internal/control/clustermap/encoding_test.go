@@ -89,9 +89,10 @@ func generateMap(seed uint64, memberCount, shardCount int) *Map {
 		}
 	}
 	if m.IsRestored {
-		m.Origin = Origin{ClusterID: "source", TimeMs: 4, BackupTimeMs: 3}
+		m.Origin = Origin{ClusterID: "source", TimeMs: 4, BackupTimeMs: 3, FirstEpoch: 5}
 		for index := range uint64(shardCount) {
 			m.Origin.LogEnds = append(m.Origin.LogEnds, record.Position{Epoch: 3, Index: 1000 * index})
+			m.Origin.LossTimesMs = append(m.Origin.LossTimesMs, int64(index))
 		}
 	}
 	return m

@@ -42,6 +42,31 @@ func (m *Map) FindLossReport(shard record.ShardID, epoch record.Epoch) *LossRepo
 	return nil
 }
 
+// GetFirstOwnEpoch returns the epoch with which a promoted or restored cluster has left another one's history, or 0.
+func (m *Map) GetFirstOwnEpoch() record.Epoch {
+	return max(m.Source.PromotionEpoch, m.Origin.FirstEpoch)
+}
+
+// FindLossTimeMs returns the time of the last loss that the map knows in a shard's history through lastEpoch, or 0.
+// The losses that a standby has followed are not in the map, but in the shard's record.SourcePosition.
+func (m *Map) FindLossTimeMs(shard record.ShardID, lastEpoch record.Epoch) (timeMs int64) {
+	if m.IsStandby() {
+		return 0 // It pulls again what it loses.
+	}
+	if m.Origin.LossTimesMs != nil {
+		timeMs = m.Origin.LossTimesMs[shard]
+	}
+	first := LossReport{Shard: shard, Epoch: m.Source.PromotionEpoch}
+	index, _ := slices.BinarySearchFunc(m.LossReports, first, CompareLossReports)
+	for _, report := range m.LossReports[index:] {
+		if report.Shard != shard || report.Epoch > lastEpoch {
+			break
+		}
+		timeMs = max(timeMs, report.TimeMs)
+	}
+	return timeMs
+}
+
 // MayHaveLost reports whether the shard's log may lack an entry that has committed at position.
 func (m *Map) MayHaveLost(shard record.ShardID, position record.Position) bool {
 	later := LossReport{Shard: shard, Epoch: position.Epoch + 1}

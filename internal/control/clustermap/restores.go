@@ -18,6 +18,10 @@ type Origin struct {
 	BackupTimeMs int64
 	// LogEnds has each shard's last position in the backup. Clones share it.
 	LogEnds []record.Position
+	// LossTimesMs has the time of each shard's last loss report in the backup's history, or 0. Clones share it.
+	LossTimesMs []int64
+	// FirstEpoch is the one that the restore gave all shards.
+	FirstEpoch record.Epoch
 }
 
 func (m *Map) encodesOrigin() bool { return m.IsRestored && m.ClusterVersion >= clusterversion.V6 }
@@ -34,10 +38,11 @@ func (o *Origin) appendTo(dst []byte) []byte {
 		return dst
 	}
 	dst = codec.AppendUint64(codec.AppendUint64(dst, uint64(o.TimeMs)), uint64(o.BackupTimeMs))
-	for _, end := range o.LogEnds {
+	for shard, end := range o.LogEnds {
 		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(end.Epoch)), end.Index)
+		dst = codec.AppendUvarint(dst, uint64(o.LossTimesMs[shard]))
 	}
-	return dst
+	return codec.AppendUvarint(dst, uint64(o.FirstEpoch))
 }
 
 // readOrigin follows the header and the shards of m.
@@ -49,9 +54,11 @@ func (m *Map) readOrigin(d *decoder) (origin Origin) {
 		return origin
 	}
 	origin.TimeMs, origin.BackupTimeMs = int64(d.ReadUint64()), int64(d.ReadUint64())
-	origin.LogEnds = make([]record.Position, len(m.Shards))
+	origin.LogEnds, origin.LossTimesMs = make([]record.Position, len(m.Shards)), make([]int64, len(m.Shards))
 	for shard := range origin.LogEnds {
 		origin.LogEnds[shard] = record.Position{Epoch: record.ReadEpoch(&d.Decoder), Index: d.ReadUvarint()}
+		origin.LossTimesMs[shard] = int64(d.ReadUvarint())
 	}
+	origin.FirstEpoch = record.ReadEpoch(&d.Decoder)
 	return origin
 }

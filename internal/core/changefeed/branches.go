@@ -27,7 +27,7 @@ func (p *poll) readInHistory(
 		mayBeFromVersion2(m, position) {
 		return change.Section{End: position, State: change.Failed, Failure: errDiscardedCursor}
 	}
-	if section, isPending := p.readSourceLoss(m, source, position); isPending {
+	if section, isPending := p.readInheritedLoss(m, source, position); isPending {
 		return section
 	}
 	if missing := findMissingBranchEpoch(m, position); missing != 0 && !p.IsOpening() {
@@ -54,29 +54,6 @@ func (p *poll) readInHistory(
 	}
 	p.setTimeline(m, &section.End)
 	return section
-}
-
-// readSourceLoss begins a promoted standby's stream with the source's last loss, if that is not before the origin. No
-// report of this cluster has it, so the promotion's branch epoch stands for its epoch: it precedes all later reports,
-// and every position gets it with its first NextIndex.
-func (p *poll) readSourceLoss(
-	m *clustermap.Map, source Source, position change.Position,
-) (section change.Section, isPending bool) {
-	sinceUs := max(p.SinceUs, 1) // A LossTimeMs of 0 is no loss.
-	if position.NextIndex != 0 || p.IsPresent || m.Source.LossTimeMs*1000 < sinceUs ||
-		position.LossEpoch+1 >= m.Source.PromotionEpoch {
-		return section, false
-	}
-	followed, isKnown := source.GetSource()
-	if !isKnown {
-		// The manifest is loading or damaged, and the last loss of all shards bounds this one's.
-		followed.LossTimeMs = m.Source.LossTimeMs
-	}
-	section = change.Section{End: position, State: change.HasMore}
-	section.End.LossEpoch = m.Source.PromotionEpoch - 1
-	section.Items = []change.Item{{TimeUs: followed.LossTimeMs * 1000, LossEpoch: section.End.LossEpoch}}
-	p.setTimeline(m, &section.End)
-	return section, followed.LossTimeMs*1000 >= sinceUs
 }
 
 // setTimeline must follow each change of end.LossEpoch.

@@ -43,40 +43,54 @@ func TestStreamOmitsLossesBeforeThePromotion(t *testing.T) {
 	}
 }
 
-func TestStreamFromBeforeALossOfTheSourceHasItOnce(t *testing.T) {
-	const lossTimeMs, promotionEpoch = 3, 100
+func TestStreamFromBeforeAnInheritedLossHasItOnce(t *testing.T) {
+	const lossTimeMs, firstEpoch = 3, 100
+	promoted := clustermap.Source{ClusterID: "source", PromotionEpoch: firstEpoch, LossTimeMs: lossTimeMs}
 	for name, test := range map[string]struct {
-		sinceUs         int64
-		isSourceUnknown bool
-		expectedCounts  [shardCount]int
+		inherit        func(*fixture)
+		expectedCounts [shardCount]int
 	}{
-		"at the loss":    {sinceUs: lossTimeMs * 1000, expectedCounts: [shardCount]int{1, 0}},
-		"unknown source": {sinceUs: 1, isSourceUnknown: true, expectedCounts: [shardCount]int{1, 1}},
-		"after the loss": {sinceUs: lossTimeMs*1000 + 1},
-		"at the present": {},
+		"promoted": {func(f *fixture) {
+			f.current.Source, f.shards[0].source.LossTimeMs = promoted, lossTimeMs
+		}, [shardCount]int{1, 0}},
+		"promoted, without a manifest": {func(f *fixture) {
+			f.current.Source, f.shards[0].source.LossTimeMs, f.shards[1].isSourceUnknown = promoted, lossTimeMs, true
+		}, [shardCount]int{1, 1}},
+		"restored": {func(f *fixture) {
+			f.current.Origin = clustermap.Origin{FirstEpoch: firstEpoch, LossTimesMs: []int64{0, lossTimeMs}}
+		}, [shardCount]int{0, 1}},
+		"rebuilt": {func(f *fixture) {
+			f.current.Origin = clustermap.Origin{FirstEpoch: firstEpoch, LossTimesMs: []int64{0, 0}}
+			f.current.Settings.HistoryGap.EndUs = lossTimeMs*1000 + record.MaxTimeLead.Microseconds()
+		}, [shardCount]int{1, 1}},
 	} {
-		f := newFixture(t, test.sinceUs)
-		f.current.Source = clustermap.Source{PromotionEpoch: promotionEpoch, LossTimeMs: lossTimeMs}
-		f.shards[0].source.LossTimeMs, f.shards[1].isSourceUnknown = lossTimeMs, test.isSourceUnknown
-		for shard := range f.shards {
-			f.shards[shard].durableIndex = 5
-			f.current.Shards[shard].Configs = []clustermap.Config{{Epoch: promotionEpoch}}
-		}
-		var lossCounts [shardCount]int
-		for callID := range uint64(20) {
-			f.sendRequest(callID, 1, 0)
-			reply := f.expectReply(time.Second)
-			for _, section := range reply.Sections {
-				if len(section.Items) > 0 && section.Items[0].LossEpoch != 0 {
-					lossCounts[section.End.Shard]++
-				}
-				f.cursor.Consume(&section, len(section.Items))
+		// A sinceUs of 0 is the present.
+		for _, sinceUs := range []int64{0, 1, lossTimeMs * 1000, lossTimeMs*1000 + 1} {
+			f := newFixture(t, sinceUs)
+			test.inherit(f)
+			for shard := range f.shards {
+				f.shards[shard].durableIndex = 5
+				f.current.Shards[shard].Configs = []clustermap.Config{{Epoch: firstEpoch}}
 			}
-			f.cursor.RecordTime(f.now.Microseconds())
-		}
-		if lossCounts != test.expectedCounts || f.cursor.Positions[0].NextIndex != 6 {
-			t.Errorf("%s: the shards gave %v losses and end at %+v, expected %v",
-				name, lossCounts, f.cursor.Positions, test.expectedCounts)
+			var lossCounts, expectedCounts [shardCount]int
+			if 0 < sinceUs && sinceUs <= lossTimeMs*1000 {
+				expectedCounts = test.expectedCounts
+			}
+			for callID := range uint64(20) {
+				f.sendRequest(callID, 1, 0)
+				reply := f.expectReply(time.Second)
+				for _, section := range reply.Sections {
+					if len(section.Items) > 0 && section.Items[0].LossEpoch != 0 {
+						lossCounts[section.End.Shard]++
+					}
+					f.cursor.Consume(&section, len(section.Items))
+				}
+				f.cursor.RecordTime(f.now.Microseconds())
+			}
+			if lossCounts != expectedCounts || f.cursor.Positions[0].NextIndex != 6 {
+				t.Errorf("%s, since %d: the shards gave %v losses and end at %+v, expected %v",
+					name, sinceUs, lossCounts, f.cursor.Positions, expectedCounts)
+			}
 		}
 	}
 }

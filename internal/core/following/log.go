@@ -71,11 +71,18 @@ func (r *shardRead) checkLosses() *record.Error {
 func (r *shardRead) begin() {
 	checkpoint := r.shard.GetCheckpoint()
 	r.position, r.timeUs = record.NewSourcePosition(checkpoint.Position, r.current.Timelines), checkpoint.TimeUs
+	r.inheritLosses()
 	r.position.MaxEpoch, r.section.State = r.current.Shards[r.id].Current().Epoch, change.HasMore
 	if !checkpoint.Position.IsZero() {
 		r.position.Phase, r.position.HorizonMs = record.SourceCopying, checkpoint.MaxRequestTimeMs+1
 	}
 	r.finish()
+}
+
+// inheritLosses covers the losses before the position, which a shard that began with a copy has never passed.
+func (r *shardRead) inheritLosses() {
+	p := &r.position
+	p.LossTimeMs = max(p.LossTimeMs, changefeed.FindLossTimeMs(r.current, r.shard, r.id, p.LossEpoch))
 }
 
 // readLog fills the section with about query.MaxBytes of entries.
@@ -93,6 +100,7 @@ func (r *shardRead) readLog(query *changelog.Query) *record.Error {
 	if r.section.State = moved.State; moved.State == change.Failed || moved.State == change.Loading {
 		return moved.Failure
 	}
+	r.inheritLosses()
 	position := &r.position
 	position.LossEpoch, position.Timeline = moved.End.LossEpoch, moved.End.Timeline
 	position.HorizonMs = max(position.HorizonMs, page.RequestHorizonMs)
@@ -106,7 +114,7 @@ func (r *shardRead) readLog(query *changelog.Query) *record.Error {
 	}
 	r.addEntries(&page)
 	for _, loss := range moved.Items {
-		position.LossEpoch, position.LossTimeMs = loss.LossEpoch, loss.TimeUs/1000
+		position.LossEpoch, position.LossTimeMs = loss.LossEpoch, max(position.LossTimeMs, loss.TimeUs/1000)
 	}
 	r.moveTo(moved.End.NextIndex)
 	r.finish()

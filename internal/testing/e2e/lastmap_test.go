@@ -108,12 +108,13 @@ func (f *fixture) loadMap() clustermap.Stored {
 }
 
 // restoreBackup restores a new backup of sourceURL to destinationURL.
-func (f *fixture) restoreBackup(sourceURL, destinationURL string) {
+func (f *fixture) restoreBackup(sourceURL, destinationURL string, restoreArguments ...string) {
 	backupURL := destinationURL + "-backup"
 	f.runCommand("", "backup", "--bucket", sourceURL, "--bucket-endpoint", f.Bucket.URL, "--to", backupURL).
 		expectSuccess()
-	f.runCommand("", "restore", "--from", backupURL, "--from-endpoint", f.Bucket.URL, "--to", destinationURL).
-		expectSuccess()
+	f.runCommand("", append([]string{
+		"restore", "--from", backupURL, "--from-endpoint", f.Bucket.URL, "--to", destinationURL,
+	}, restoreArguments...)...).expectSuccess()
 }
 
 func TestNodeRefusesRestoredClusterThatItHasLeft(t *testing.T) {

@@ -117,7 +117,7 @@ func (k *checker) checkSourceRange(s *shardHistory, entry *logEntry, source *sha
 	}
 	for _, loss := range source.lossReports {
 		if before.Phase != record.SourceUnknown && before.LossEpoch < loss.Epoch && loss.Epoch <= after.LossEpoch {
-			if k.Coverage[PathStandbySourceLoss]++; after.LossTimeMs != loss.TimeMs {
+			if k.Coverage[PathStandbySourceLoss]++; after.LossTimeMs != max(before.LossTimeMs, loss.TimeMs) {
 				fail("lacks the loss report of epoch %d", loss.Epoch)
 			}
 		}
