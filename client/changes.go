@@ -124,6 +124,10 @@ func (c *Client) ReadChanges(ctx context.Context, options ChangeOptions) (Change
 // ReadChangesWithin is ReadChanges for a caller that bounds its memory. The page ends with the change that
 // reaches maxBytes, which is clamped to between 1 and 4 MiB.
 func (c *Client) ReadChangesWithin(ctx context.Context, options ChangeOptions, maxBytes int) (ChangePage, error) {
+	return c.readChanges(ctx, options, pageSize{maxBytes: min(max(maxBytes, 1), record.MaxPageBytes)})
+}
+
+func (c *Client) readChanges(ctx context.Context, options ChangeOptions, size pageSize) (ChangePage, error) {
 	if options.Limit < 0 || options.Limit > MaxChangeLimit {
 		return ChangePage{}, record.Errorf(record.CodeInvalidArgument, "limit is %d, expected 1 to %d",
 			options.Limit, MaxChangeLimit)
@@ -134,12 +138,12 @@ func (c *Client) ReadChangesWithin(ctx context.Context, options ChangeOptions, m
 	}
 	waitEnd := time.Now().Add(options.Wait)
 	return runOnPrimary(ctx, c, func(ctx context.Context, _ *routeTable) (ChangePage, error) {
-		return c.readChangePage(ctx, options, maxBytes, waitEnd)
+		return c.readChangePage(ctx, options, size, waitEnd)
 	})
 }
 
 func (c *Client) readChangePage(
-	ctx context.Context, options ChangeOptions, maxBytes int, waitEnd time.Time,
+	ctx context.Context, options ChangeOptions, size pageSize, waitEnd time.Time,
 ) (ChangePage, error) {
 	cursor, err := c.resolveCursor(ctx, &options)
 	if err != nil {
@@ -162,8 +166,7 @@ func (c *Client) readChangePage(
 			return page, nil
 		}
 	}
-	page, err := c.gatherChanges(ctx, cursor, cmp.Or(options.Limit, DefaultChangeLimit),
-		min(max(maxBytes, 1), record.MaxPageBytes), time.Until(waitEnd))
+	page, err := c.gatherChanges(ctx, cursor, cmp.Or(options.Limit, DefaultChangeLimit), size, time.Until(waitEnd))
 	if err == nil && isCheckDeferred {
 		if err := checkDeferredSince(cursor); err != nil {
 			return ChangePage{}, err

@@ -73,6 +73,19 @@ func (g Gateway) OpenStream(ctx context.Context, options ChangeOptions) (*change
 	return cursor, err
 }
 
+// ReadExtensibleChanges is ReadChangesWithin for initialBytes. A page that reaches them goes on to the size of
+// ReadChanges if mayExtend returns true.
+func (g Gateway) ReadExtensibleChanges(
+	ctx context.Context, options ChangeOptions, initialBytes int, mayExtend func() bool,
+) (ChangePage, error) {
+	return g.readChanges(ctx, options, pageSize{initialBytes, func() int {
+		if mayExtend() {
+			return record.MaxPageBytes - initialBytes
+		}
+		return 0
+	}})
+}
+
 // BeginAccountRollback is BeginRollback for one account and a caller who began at startTime. Its Apply runs in this
 // process.
 func (g Gateway) BeginAccountRollback(

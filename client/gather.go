@@ -52,6 +52,8 @@ type gathering struct {
 	remainingCount, remainingBytes int
 	sources                        []*changeSource
 	hasReply                       bool
+	// extendPage, unless nil, is called once when remainingBytes is used up, and returns further bytes.
+	extendPage func() int
 	// hasPassedWrites is set once a filter has moved the cursor toward further writes.
 	hasPassedWrites bool
 	// failure is the last one of any source, except that damaged data is never replaced.
@@ -77,18 +79,26 @@ type fetchResult struct {
 	err    error
 }
 
+// pageSize is the bytes at which a page ends, unless extend is not nil and then returns more of them.
+type pageSize struct {
+	maxBytes int
+	extend   func() (addedBytes int)
+}
+
+var fullPageSize = pageSize{maxBytes: record.MaxPageBytes}
+
 // openCursor gives the shards of an opening cursor their position, as far as their owners answer.
 func (c *Client) openCursor(ctx context.Context, cursor *change.Cursor) (ChangePage, error) {
-	return c.gatherChanges(ctx, cursor, 0, record.MaxPageBytes, 0)
+	return c.gatherChanges(ctx, cursor, 0, fullPageSize, 0)
 }
 
 // gatherChanges advances cursor by up to limit changes.
 func (c *Client) gatherChanges(
-	ctx context.Context, cursor *change.Cursor, limit, maxBytes int, wait time.Duration,
+	ctx context.Context, cursor *change.Cursor, limit int, size pageSize, wait time.Duration,
 ) (ChangePage, error) {
 	g := &gathering{
 		client: c, cursor: cursor, origin: cursor.Origin, waitEnd: time.Now().Add(wait), remainingCount: limit,
-		remainingBytes: maxBytes,
+		remainingBytes: size.maxBytes, extendPage: size.extend,
 	}
 	g.replacement = c.replacement.Load()
 	var table *routeTable
@@ -352,6 +362,9 @@ func (g *gathering) consumeSection(section *change.Section, timelines record.Tim
 		decoded := decodeChange(section.End.Shard, item, timelines)
 		g.changes, g.remainingCount = append(g.changes, decoded), g.remainingCount-1
 		g.remainingBytes -= max(len(item.Write), len(decoded.Operations)*operationBytes)
+		if g.remainingBytes <= 0 && g.remainingCount > 0 && g.extendPage != nil {
+			g.remainingBytes, g.extendPage = g.remainingBytes+g.extendPage(), nil
+		}
 	}
 	if itemCount > 0 && g.firstChangeTime.IsZero() {
 		g.firstChangeTime = time.Now()

@@ -117,8 +117,9 @@ func (c *Client) CatchUpGroup(
 		if !isIdle {
 			progressTime = time.Now()
 		}
-		// The page that ends one partition's backlog says nothing about the others.
-		checkInterval, hasBacklog := endCheckInterval, page.HasMore && len(page.Changes) > 0
+		// The page that ends one partition's backlog says nothing about the others. An empty page has HasMore while
+		// another consumer reads a backlog.
+		checkInterval, hasBacklog := endCheckInterval, page.HasMore
 		if hasBacklog || hadBacklog {
 			checkInterval = backlogEndCheckInterval
 		}
@@ -171,7 +172,7 @@ func (u *groupCatchUp) checkEnd(ctx context.Context) (isAtEnd, isLeased bool, _ 
 	}
 	for ; err == nil && u.doneCount < len(described.Partitions); u.doneCount++ {
 		partition := described.Partitions[u.doneCount]
-		if isAtEnd, err := u.hasReachedEnd(ctx, partition.Cursor); !isAtEnd {
+		if isAtEnd, err := u.hasReachedEnd(ctx, partition); !isAtEnd {
 			return false, partition.IsLeased, err
 		}
 	}
@@ -179,19 +180,23 @@ func (u *groupCatchUp) checkEnd(ctx context.Context) (isAtEnd, isLeased bool, _ 
 }
 
 // hasReachedEnd reads on from a committed cursor, which need not have passed the entries after its last change.
-func (u *groupCatchUp) hasReachedEnd(ctx context.Context, committed string) (bool, error) {
-	page, err := u.client.ReadChanges(ctx, ChangeOptions{Cursor: committed, Limit: 1})
-	if err != nil {
-		return false, err
-	}
-	if len(page.Changes) == 0 {
-		committed = page.Cursor
+// A lease shows that a change follows. A read would then load that history again, and displace the next page's.
+func (u *groupCatchUp) hasReachedEnd(ctx context.Context, partition GroupPartition) (bool, error) {
+	committed, hasChange := partition.Cursor, partition.IsLeased
+	if !hasChange {
+		page, err := u.client.ReadChanges(ctx, ChangeOptions{Cursor: committed, Limit: 1})
+		if err != nil {
+			return false, err
+		}
+		if hasChange = len(page.Changes) > 0; !hasChange {
+			committed = page.Cursor
+		}
 	}
 	cursor, err := u.client.resolveCursor(ctx, &ChangeOptions{Cursor: committed})
 	if err != nil || cursor.MeasureDistance(u.end) == 0 {
 		return err == nil, err
 	}
-	if len(page.Changes) == 0 {
+	if !hasChange {
 		return false, u.client.lowerEnd(ctx, u.end)
 	}
 	return false, nil

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"net/http"
 	"strings"
@@ -12,6 +13,8 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/wuhollow/qshard/client"
+	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
 )
@@ -109,6 +112,51 @@ func TestGroupConsumerThatCannotCommitOneChangeFails(t *testing.T) {
 			return nil
 		}), client.ErrConditionFailed)
 	})
+}
+
+// A read from the committed cursor would make the owners load history that the other consumer has passed.
+func TestIdleGroupConsumerDoesNotReadBehindAnotherOne(t *testing.T) {
+	versions, options := []int{wire.MinorVersion, wire.MinorVersion, wire.MinorVersion}, client.Options{}
+	// The other consumer holds a lease, or is still reading its page.
+	for _, isLeased := range []bool{true, false} {
+		runScriptedWith(t, versions, options, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+			cursor, _ := change.NewCursor("scripted", scriptedShardCount, 0, 1, time.Now().UnixMicro())
+			serve := func(request *wiretest.Request) {
+				if request.Type == wire.FrameChanges {
+					replyWithCommitPoints(t, request)
+					return
+				}
+				body := fmt.Appendf(nil, `{"partitions":[{"cursor":%q,"leased":%t}]}`, cursor, isLeased)
+				if parsed, _ := wire.ParseHTTPRequest(request.Body); strings.HasSuffix(parsed.Target, "/poll") {
+					time.Sleep(100 * time.Millisecond)
+					body = fmt.Appendf(nil, `{"has_more":%t}`, !isLeased)
+				}
+				request.Reply(wire.AppendHTTPPart(nil, &wire.HTTPPart{Status: http.StatusOK, Body: body}))
+			}
+			for _, node := range cluster.Nodes {
+				node.SetHandler(serve)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second+50*time.Millisecond)
+			defer cancel()
+			expectError(t, c.CatchUpGroup(ctx, "g", client.GroupOptions{}, time.Minute, nil), context.DeadlineExceeded)
+		})
+	}
+}
+
+// replyWithCommitPoints fails the test for a request that reads changes.
+func replyWithCommitPoints(t *testing.T, request *wiretest.Request) {
+	poll, err := change.ParseRequest(request.Body, scriptedShardCount)
+	if err != nil || !poll.IsOpening() {
+		t.Errorf("the consumer has read changes, with the error %v", err)
+		request.Refuse(record.CodeInvalidArgument)
+		return
+	}
+	reply := change.Reply{NowUs: time.Now().UnixMicro()}
+	for _, position := range poll.Positions {
+		position.NextIndex = 100
+		reply.Sections = append(reply.Sections, change.Section{End: position})
+	}
+	request.Reply(change.AppendReply(nil, &reply))
 }
 
 func TestCatchUpGroupAcceptsTheLongestTimeout(t *testing.T) {

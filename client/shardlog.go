@@ -38,7 +38,7 @@ func (c *Client) hasUnreadLoss(ctx context.Context, account []byte, end change.P
 	// Any token that reads may ask for the losses alone.
 	cursor.SinceUs, cursor.Positions[0], cursor.Filter = 1, end, change.LossFilter
 	for {
-		page, err := c.gatherChanges(ctx, cursor, 1, record.MaxPageBytes, fetchRetryDelay)
+		page, err := c.gatherChanges(ctx, cursor, 1, fullPageSize, fetchRetryDelay)
 		if errors.Is(err, errEarlierOwner) {
 			cursor.Filter = change.Filter{}
 			continue

@@ -11,6 +11,7 @@
 //     is the condition of the commit. Only this decides which changes count as consumed.
 //   - A second record marks the partition as busy, and expires. It only keeps others from taking the same page, so no
 //     clock can make a group skip a change.
+//   - A third record may claim the read of the partition's next page, which only saves work.
 //
 // See journal/decisions/consumer-groups.md.
 package groups
@@ -53,7 +54,7 @@ type Cluster interface {
 type Group struct {
 	// RequestID, unless zero, is shared by the attempts of the request. It makes them create, commit or delete once.
 	RequestID record.RequestID
-	// ClusterVersion decides whether all nodes understand a lease's tag, and a filter's own record.
+	// ClusterVersion decides whether all nodes understand a lease's tag, a filter's own record, and claims.
 	ClusterVersion clusterversion.Version
 
 	cluster       Cluster
@@ -84,6 +85,8 @@ type partition struct {
 	DefaultStartUs int64 `json:"default_start_us,omitzero"`
 	// FilterHash, unless 0, identifies the filter that the stored cursors omit.
 	FilterHash uint64 `json:"filter_hash,omitzero"`
+	// HasBacklog is the HasMore of the last page, from cluster version 6 on. Polls then claim the partition.
+	HasBacklog bool `json:"has_backlog,omitzero"`
 
 	index    int
 	revision client.Revision
@@ -237,7 +240,7 @@ func (g *Group) Delete(ctx context.Context) error {
 		}
 		var deletes []client.Operation
 		for index := range change.PeekPartitionCount(first.Cursor) {
-			deletes = append(deletes, newPartitionDelete(index), newBusyDelete(index))
+			deletes = append(deletes, newPartitionDelete(index), newBusyDelete(index), newClaimDelete(index))
 		}
 		// A group that has replaced this one may have other partitions, and another filter.
 		deletes[0].IfRevision = first.revision

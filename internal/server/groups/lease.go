@@ -49,6 +49,7 @@ type leaseAttempt struct {
 func (g *Group) Lease(ctx context.Context, offer *Offer, duration time.Duration) (string, error) {
 	leased := *offer.partition
 	leased.NextCursor = offer.Page.Cursor
+	leased.HasBacklog = offer.Page.HasMore && g.ClusterVersion >= clusterversion.V6
 	attempt := &leaseAttempt{Group: g, leased: leased, mark: client.Operation{
 		Collection: stateCollection, Key: formatBusyKey(leased.index), Value: []byte(rand.Text()), IfAbsent: true,
 		ExpiresIn: duration,

@@ -136,7 +136,7 @@ func (s *search) readWholePage(ctx context.Context, index int) (Offer, error) {
 		return Offer{}, err
 	}
 	start := time.Now()
-	offer, err := s.readOffer(ctx, p, s.readPage, s.options.Limit, 0)
+	offer, err := s.readClaimedOffer(ctx, p, s.readPage, s.options.Limit)
 	s.prober.recordRead(partitionKey{s.name, index}, offer.Page.HasMore && len(offer.Page.Changes) > 0,
 		time.Since(start))
 	return offer, err
@@ -226,8 +226,8 @@ func (g *Group) readOffer(
 		return Offer{page, p}, err
 	}
 	ageUs := change.PeekCursor(page.Cursor).IssuedUs - change.PeekCursor(p.Cursor).IssuedUs
-	if page.HasMore || ageUs >= refreshInterval.Microseconds() {
-		p.Cursor, p.NextCursor = page.Cursor, ""
+	if page.HasMore || p.HasBacklog || ageUs >= refreshInterval.Microseconds() {
+		p.Cursor, p.NextCursor, p.HasBacklog = page.Cursor, "", p.HasBacklog && page.HasMore
 		ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
 		// The condition fails for a partition that has been leased since. After any failure, a later poll tries again.

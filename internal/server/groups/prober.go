@@ -2,6 +2,7 @@ package groups
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 	"sync"
@@ -36,6 +37,9 @@ type Prober struct {
 	slots        *semaphore.Weighted
 	waitingCount atomic.Int64
 	tasks        sync.WaitGroup
+	// id is random, and names this node in claims. claims has the partitionKey of each claim of its polls.
+	id     string
+	claims sync.Map
 
 	mutex sync.Mutex
 	// subscribers has an entry for each running probe.
@@ -67,7 +71,7 @@ type probeResult struct {
 // NewProber returns a Prober whose work ends with lifetime.
 func NewProber(lifetime context.Context) *Prober {
 	return &Prober{
-		lifetime: lifetime, slots: semaphore.NewWeighted(maxProbeCount),
+		lifetime: lifetime, slots: semaphore.NewWeighted(maxProbeCount), id: rand.Text(),
 		subscribers: map[probeKey][]chan<- probeResult{}, sweepTimes: map[string]time.Time{},
 		affinityEnds: map[partitionKey]time.Time{}, backlogTimes: map[string]time.Time{},
 	}
@@ -127,7 +131,9 @@ func (r *Prober) runProbe(g *Group, index int, wait time.Duration, maxIssuedUs i
 	var offer Offer
 	p, err := g.readPartition(ctx, index)
 	if err == nil && (maxIssuedUs == 0 || change.PeekCursor(p.Cursor).IssuedUs <= maxIssuedUs) {
-		offer, err = g.readOffer(ctx, p, g.cluster.ReadChanges, 1, wait)
+		if offer.Page.HasMore, err = g.isClaimed(ctx, p); err == nil && !offer.Page.HasMore {
+			offer, err = g.readOffer(ctx, p, g.cluster.ReadChanges, 1, wait)
+		}
 	}
 	return probeResult{
 		index: index, hasChange: len(offer.Page.Changes) > 0, hasMore: offer.Page.HasMore,

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/jsonl"
 	"github.com/wuhollow/qshard/internal/format/record"
+	"github.com/wuhollow/qshard/internal/server/groups"
 	"github.com/wuhollow/qshard/internal/server/security"
 )
 
@@ -119,13 +119,11 @@ func (s *server) readChanges(x *exchange) error {
 		return err
 	}
 	x.timeout += options.Wait
-	poll := func(ctx context.Context) (client.ChangePage, int, error) {
-		ctx, cancel := s.endAtShutdown(ctx)
-		defer cancel()
-		page, err := s.pollRepeatably(ctx, &options)
+	poll := func(ctx context.Context, readPage groups.Reader) (client.ChangePage, int, error) {
+		page, err := s.pollRepeatably(ctx, &options, readPage)
 		return page, measureChanges(page.Changes), err
 	}
-	page, reservedBytes, err := readWithinBudget(x.startTimeout(), s, x, reserveAfter(poll))
+	page, reservedBytes, err := pollWithinBudget(x.startTimeout(), s, x, poll)
 	defer s.releaseResult(reservedBytes)
 	if err != nil {
 		return err
@@ -170,7 +168,9 @@ func (s *server) authorizeStream(x *exchange, options *client.ChangeOptions) err
 
 // pollRepeatably first gives options a cursor if they start from now, since a repeat would otherwise start later.
 // It deducts its duration from options.Wait.
-func (s *server) pollRepeatably(ctx context.Context, options *client.ChangeOptions) (client.ChangePage, error) {
+func (s *server) pollRepeatably(
+	ctx context.Context, options *client.ChangeOptions, readPage groups.Reader,
+) (client.ChangePage, error) {
 	waitEnd := time.Now().Add(options.Wait)
 	deductWait := func() { options.Wait = max(time.Until(waitEnd), 0) }
 	defer deductWait()
@@ -183,24 +183,43 @@ func (s *server) pollRepeatably(ctx context.Context, options *client.ChangeOptio
 		}
 		options.Cursor = page.Cursor
 	}
-	return s.pollWithSlot(ctx, *options)
+	return readPage(ctx, *options)
 }
 
-// pollWithSlot reads a small page without a slot. If that page is full and a slot is free, it reads the whole page
-// instead. It never waits for a slot, whose holder may be waiting for the bucket.
-func (s *server) pollWithSlot(ctx context.Context, options client.ChangeOptions) (client.ChangePage, error) {
-	small, err := s.Client.ReadChangesWithin(ctx, options, smallPageBytes)
-	if err != nil || !small.HasMore || len(small.Changes) == options.Limit ||
-		measureChanges(small.Changes) < smallPageBytes || !s.changeSlots.TryAcquire(1) {
-		return small, err
+// pollWithinBudget is readWithinBudget for a poll, which reads its changes with readPage. A page grows beyond
+// smallPageBytes only if a slot is free. It never waits for one, whose holder may be waiting for the bucket.
+//
+// No part of such a page is read twice, since its owners may have replaced that history by the next, and would make
+// the repeat wait. So the page keeps its slot, which bounds its memory, until it has a share of the budget.
+func pollWithinBudget[T any](
+	ctx context.Context, s *server, x *exchange,
+	poll func(ctx context.Context, readPage groups.Reader) (_ T, sizeBytes int, _ error),
+) (_ T, reservedBytes int64, _ error) {
+	hasSlot := false
+	defer func() {
+		if hasSlot {
+			s.changeSlots.Release(1)
+		}
+	}()
+	readPage := func(ctx context.Context, options client.ChangeOptions) (client.ChangePage, error) {
+		return client.Gateway{Client: s.Client}.ReadExtensibleChanges(ctx, options, smallPageBytes, func() bool {
+			hasSlot = hasSlot || s.changeSlots.TryAcquire(1)
+			return hasSlot
+		})
 	}
-	defer s.changeSlots.Release(1)
-	options.Wait = 0
-	page, err := s.Client.ReadChanges(ctx, options)
-	if len(page.Changes) == 0 && !errors.Is(err, client.ErrCursorExpired) {
-		return small, nil
-	}
-	return page, err
+	var kept *T
+	return readWithinBudget(ctx, s, x, reserveAfter(func(ctx context.Context) (T, int, error) {
+		if kept != nil {
+			return *kept, 0, nil
+		}
+		ctx, cancel := s.endAtShutdown(ctx)
+		defer cancel()
+		result, sizeBytes, err := poll(ctx, readPage)
+		if hasSlot && err == nil {
+			kept = &result
+		}
+		return result, sizeBytes, err
+	}))
 }
 
 func measureChanges(changes []client.Change) (sizeBytes int) {

@@ -84,26 +84,29 @@ func (s *server) pollGroup(x *exchange, group *groups.Group) error {
 			return err
 		}
 	}
-	findOffer := reserveAfter(func(ctx context.Context) (groups.Offer, int, error) {
-		ctx, cancel := s.endAtShutdown(ctx)
-		defer cancel()
-		offer, err := group.FindOffer(ctx, options, waitEnd, s.pollWithSlot)
+	findOffer := func(ctx context.Context, readPage groups.Reader) (groups.Offer, int, error) {
+		offer, err := group.FindOffer(ctx, options, waitEnd, readPage)
 		return offer, measureChanges(offer.Page.Changes), err
-	})
-	for isAnswered := false; !isAnswered && err == nil; {
-		isAnswered, err = s.replyWithOffer(ctx, x, findOffer, func(offer *groups.Offer) (string, error) {
-			return group.Lease(ctx, offer, leaseDuration)
-		})
 	}
-	return err
+	takeLease := func(offer *groups.Offer) (string, error) { return group.Lease(ctx, offer, leaseDuration) }
+	for {
+		if isAnswered, err := s.replyWithOffer(ctx, x, findOffer, takeLease); isAnswered || err != nil {
+			return err
+		}
+		// Other polls can come first any number of times, which must not end this one with a timeout.
+		if !time.Now().Before(waitEnd) {
+			x.replyWithChanges(&client.ChangePage{HasMore: true}, "")
+			return nil
+		}
+	}
 }
 
 // replyWithOffer takes the lease only once the page has its memory. It sends nothing if another poll gets that lease.
 func (s *server) replyWithOffer(
-	ctx context.Context, x *exchange, findOffer reservingRead[groups.Offer],
+	ctx context.Context, x *exchange, findOffer func(context.Context, groups.Reader) (groups.Offer, int, error),
 	takeLease func(*groups.Offer) (string, error),
 ) (isAnswered bool, _ error) {
-	offer, reservedBytes, err := readWithinBudget(ctx, s, x, findOffer)
+	offer, reservedBytes, err := pollWithinBudget(ctx, s, x, findOffer)
 	defer s.releaseResult(reservedBytes)
 	if err != nil {
 		return false, err

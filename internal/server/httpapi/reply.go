@@ -71,9 +71,11 @@ func readWithinBudget[T any](
 		if sizeBytes <= chunkBytes+encodingBytes {
 			return true
 		}
-		isAcquired := s.resultBudget.TryAcquire(int64(sizeBytes))
+		// With its overhead, a full page exceeds the smallest budget.
+		shareBytes := min(int64(sizeBytes), s.resultBudget.size)
+		isAcquired := s.resultBudget.TryAcquire(shareBytes)
 		if isAcquired {
-			reservedBytes += int64(sizeBytes)
+			reservedBytes += shareBytes
 		}
 		return isAcquired
 	})
