@@ -13,6 +13,7 @@ type Promotion = status.Promotion
 // and makes the standby the primary. It returns ErrConditionFailed, with nothing stopped, if either cluster is not
 // ready. After ErrOutcomeUnknown the cluster goes on by itself, and another call waits for it.
 //
+// Without force it is also refused while the initial copy is too recent for the source's consumer groups to restart.
 // With force it works while the source's bucket is down. The caller then states that no node of the source will start
 // with an empty cache directory, or be declared dead, before the source's status shows the stop in its map.
 func (c *Client) SwitchOver(ctx context.Context, force bool) (Promotion, error) {

@@ -11,7 +11,7 @@ import (
 // SwitchoverCommand makes a standby the primary, with no loss.
 type SwitchoverCommand struct {
 	ClientFlags
-	Force bool `help:"Go on while the source's bucket is down. This states that none of the source's nodes will start with an empty cache directory, or be declared dead, until its map has the stop."`
+	Force bool `help:"Go on while the source's bucket is down, or although consumer groups could not be restarted yet. This states that none of the source's nodes will start with an empty cache directory, or be declared dead, until its map has the stop."`
 }
 
 // Run implements the command.

@@ -101,6 +101,8 @@ type Config struct {
 	OnClusterTime func(timeMs int64)
 	// SourceLink is used only while the map is a standby's.
 	SourceLink following.Link
+	// StoresGroupCursor is following.PullerConfig.StoresGroupCursor.
+	StoresGroupCursor func(write *record.Write, clusterID string) bool
 	// SourceEndpoints are those of SourceLink, for a map that has none.
 	SourceEndpoints []string
 	// AddStats, unless nil, adds the driver's measurements to a report.

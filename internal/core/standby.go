@@ -27,7 +27,7 @@ func (c *Core) newStandbyLinks() standbyLinks {
 			Link: c.config.SourceLink, Endpoints: c.config.SourceEndpoints,
 			Executor: c.config.Executor, GetMap: c.GetMap,
 			AppendShards: c.host.AppendPullingShards, GetBudgetBytes: c.host.GetPullBudgetBytes,
-			GetClusterTimeMs: c.peers.GetClusterTimeMs,
+			GetClusterTimeMs: c.peers.GetClusterTimeMs, StoresGroupCursor: c.config.StoresGroupCursor,
 		}),
 	}
 }

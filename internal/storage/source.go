@@ -43,6 +43,9 @@ func (s *Shard) IsSourceComplete() bool {
 	return m != nil && m.Source.Phase == record.SourceFollowing
 }
 
+// GetSourceHistoryStartUs returns the commit time after which the shard has every write. It requires IsSourceComplete.
+func (s *Shard) GetSourceHistoryStartUs() int64 { return s.getReadManifest().History.StartTimeUs }
+
 // maybeCompleteSource asks for the checkpoint that makes the shard complete.
 func (s *Shard) maybeCompleteSource() {
 	if s.source.Phase == record.SourceFollowing && s.manifest.Source.Phase != record.SourceFollowing &&

@@ -112,7 +112,26 @@ func (v View) CheckHandover(attempt HandoverAttempt) string {
 	if source.IsBucketUnconfirmed && handover == record.HandoverSwitchover {
 		return "the source's bucket does not answer or has lost the map, which must record the stop; see --force"
 	}
+	if handover == record.HandoverSwitchover && source.StoppedFor == "" {
+		return v.checkGroupsCanRestart()
+	}
 	return ""
+}
+
+// checkGroupsCanRestart joins the reports, since a group is stored in one shard, and needs the history of all.
+func (v View) checkGroupsCanRestart() string {
+	var delay time.Duration
+	for _, report := range v.Reports {
+		if report.Standby != nil {
+			delay = max(delay, report.Standby.RestartDelay)
+		}
+	}
+	if delay == 0 || !v.hasStandbyReport(func(standby *nodereport.Standby) bool { return standby.HasEarlierGroup }) {
+		return ""
+	}
+	return fmt.Sprintf("the source's consumer groups could not be restarted, since the standby has no history from "+
+		"before its initial copy; keep their consumers running and repeat the command in %v, or use --force",
+		delay.Truncate(time.Second)+time.Second)
 }
 
 // IsAwaitingEvidence reports whether a shard may only be between two owners or two reports, as after a change of

@@ -42,6 +42,12 @@ func TestHandoverIsCheckedBeforeAnythingStops(t *testing.T) {
 			refusals: [3]string{"another", "another", "another"},
 		},
 		"unknown lag": {nodereport.Standby{UnsyncedCount: 1}, outage, [3]string{"the lag of", "the lag of", ""}},
+		"recent copy": {nodereport.Standby{RestartDelay: time.Minute}, healthy, [3]string{"", "", "is serving"}},
+		"group":       {nodereport.Standby{HasEarlierGroup: true}, healthy, [3]string{"", "", "is serving"}},
+		"group and recent copy": {
+			nodereport.Standby{HasEarlierGroup: true, RestartDelay: time.Minute}, healthy,
+			[3]string{"consumer groups", "", "is serving"},
+		},
 		"moving shard": {
 			source:   &status.StopCheck{ClusterID: "source", UnavailableShards: "shard 7", IsRecovering: true},
 			refusals: [3]string{"shard 7", "shard 7", "is serving"},

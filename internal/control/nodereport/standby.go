@@ -18,6 +18,10 @@ type Standby struct {
 	UnsyncedCount int `json:",omitzero"`
 	// HorizonLead is for how long a shard would refuse new request IDs, since it lacks some from a clock that is ahead.
 	HorizonLead time.Duration `json:",omitzero"`
+	// RestartDelay is for how long the restart time of a consumer group would precede the history of a copied shard.
+	RestartDelay time.Duration `json:",omitzero"`
+	// HasEarlierGroup says that the sender has pulled a consumer group that is older than the standby.
+	HasEarlierGroup bool `json:",omitzero"`
 	// IncompleteCount shards are in their initial copy. StoppedCount have a failure that no retry can overcome.
 	IncompleteCount, StoppedCount int `json:",omitzero"`
 	// Failure, unless empty, is that of FailedShard's last pull. That is a stopped shard if there is one.

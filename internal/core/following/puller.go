@@ -48,6 +48,8 @@ type Shard interface {
 	// AppendFromSource appends as many of the first entries as there is capacity for.
 	AppendFromSource(entries []record.Entry) (count int)
 	IsComplete() bool
+	// GetHistoryStartUs returns the commit time after which a complete shard has every write.
+	GetHistoryStartUs() int64
 	// GetLastTimeUs returns the last commit time, or 0.
 	GetLastTimeUs() int64
 	// GetLogEnd also says whether all of the log is committed and in the bucket.
@@ -67,6 +69,8 @@ type PullerConfig struct {
 	// GetBudgetBytes returns how much the node's shards may append.
 	GetBudgetBytes   func() int64
 	GetClusterTimeMs func() int64
+	// StoresGroupCursor, unless nil, reports whether write gives a consumer group a cursor of the cluster clusterID.
+	StoresGroupCursor func(write *record.Write, clusterID string) bool
 }
 
 // follower is what the Puller knows of one Shard.
@@ -80,6 +84,8 @@ type follower struct {
 	isSynced             bool
 	// failure is that of the last pull.
 	failure *record.Error
+	// isCopying is set from a pull of the initial copy until the Puller has noted the copy's end.
+	isCopying bool
 	handoverState
 }
 
@@ -95,6 +101,10 @@ type Puller struct {
 	loadedAt time.Duration
 	// historyGap covers those of all replies.
 	historyGap settings.HistoryGap
+	// historyStartUs is the latest of the initial copies that have ended here. hasEarlierGroup says that the source
+	// had a consumer group before the standby.
+	historyStartUs  int64
+	hasEarlierGroup bool
 
 	// routes is nil until the source has answered. routeFailure is that of the last attempt.
 	routes                        *wire.Routes
@@ -310,6 +320,8 @@ func (p *Puller) applySection(
 	if position, isReady := f.GetSource(); !isReady || position != requested || f.isSealed {
 		return
 	}
+	f.isCopying = f.isCopying || !f.IsComplete()
+	p.noteEarlierGroup(section.Entries)
 	if f.AppendFromSource(section.Entries) < len(section.Entries) {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/control/nodereport"
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -30,6 +31,9 @@ func (p *Puller) Describe() *nodereport.Standby {
 		position, _ := f.GetSource()
 		report.LossTimeMs = max(report.LossTimeMs, position.LossTimeMs)
 		report.HorizonLead = max(report.HorizonLead, time.Duration(position.HorizonMs-nowMs)*time.Millisecond)
+		if f.isCopying && f.IsComplete() {
+			f.isCopying, p.historyStartUs = false, max(p.historyStartUs, f.GetHistoryStartUs())
+		}
 		switch {
 		case !f.IsComplete():
 			report.IncompleteCount++
@@ -53,9 +57,28 @@ func (p *Puller) Describe() *nodereport.Standby {
 	if report.IncompleteCount > 0 && m.CreatedMs != 0 {
 		report.Lag = max(report.Lag, time.Duration(nowMs-m.CreatedMs)*time.Millisecond)
 	}
+	report.HasEarlierGroup = p.hasEarlierGroup
+	if p.historyStartUs != 0 {
+		historyAge := time.UnixMilli(nowMs).Sub(time.UnixMicro(p.historyStartUs))
+		report.RestartDelay = max(change.MaxGroupRestartAge-historyAge, 0)
+	}
 	if failed != nil {
 		report.FailedShard = failed.GetID()
 		report.FailureCode, report.Failure = failed.failure.Code, failed.failure.Message
 	}
 	return report
+}
+
+// noteEarlierGroup looks only at the entries that precede the standby, so later pulls cost one comparison.
+func (p *Puller) noteEarlierGroup(entries []record.Entry) {
+	m := p.config.GetMap()
+	for _, entry := range entries {
+		if p.hasEarlierGroup || p.config.StoresGroupCursor == nil ||
+			entry.TimeUs() >= m.CreatedMs*1000 && entry.GetSource().Phase == record.SourceFollowing {
+			return
+		}
+		if entry.Kind() == record.EntryWrite {
+			p.hasEarlierGroup = p.config.StoresGroupCursor(new(entry.Write()), m.Source.ClusterID)
+		}
+	}
 }

@@ -102,6 +102,8 @@ func (o pullingOwner) GetID() record.ShardID { return o.id }
 
 func (o pullingOwner) IsComplete() bool { return o.store.IsSourceComplete() }
 
+func (o pullingOwner) GetHistoryStartUs() int64 { return o.store.GetSourceHistoryStartUs() }
+
 func (o pullingOwner) GetLastTimeUs() int64 { return o.store.GetLastTimeUs() }
 
 func (o pullingOwner) GetLogEnd() (record.Position, bool) {

@@ -19,6 +19,9 @@ const (
 	MaxUnflushedAge = 30 * time.Second
 	// restartMargin leaves as much again for the differences between clocks.
 	restartMargin = 2 * MaxUnflushedAge
+	// MaxGroupRestartAge bounds the age of the restart time of a group whose consumers keep up. Their polls store an
+	// idle partition's cursor once it is 10 s old.
+	MaxGroupRestartAge = restartMargin + 15*time.Second
 )
 
 // RecordCaughtUp takes a cluster time at or after which each of c's shards has answered with CaughtUp.

@@ -1,9 +1,12 @@
 package groups
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/change"
@@ -32,6 +35,21 @@ func newTimePut(key string, since time.Time, expiresIn time.Duration) client.Ope
 func (g *Group) isInherited(p *partition) bool {
 	cursor := change.PeekCursor(p.Cursor)
 	return !cursor.IsFromCluster(g.cluster.GetClusterID())
+}
+
+// StoresCursor reports whether a logged write gives a group a cursor of the cluster clusterID.
+func StoresCursor(write *record.Write, clusterID string) bool {
+	if !bytes.HasPrefix(write.Account, []byte(accountPrefix)) {
+		return false
+	}
+	for _, operation := range write.Operations() {
+		var p partition
+		if string(operation.Collection) == stateCollection && json.Unmarshal(operation.Value, &p) == nil {
+			cursor := change.PeekCursor(p.Cursor)
+			return cursor.IsFromCluster(clusterID)
+		}
+	}
+	return false
 }
 
 // Restart moves an inherited group to its restart time in this cluster, and does nothing to any other group. It is one

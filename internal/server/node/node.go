@@ -22,6 +22,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/heapregion"
 	"github.com/wuhollow/qshard/internal/resolver"
+	"github.com/wuhollow/qshard/internal/server/groups"
 	"github.com/wuhollow/qshard/internal/server/httpapi"
 	"github.com/wuhollow/qshard/internal/server/security"
 	"github.com/wuhollow/qshard/internal/server/sysinfo"
@@ -339,7 +340,7 @@ func (n *node) getCoreConfig(blockCache *cache.Cache) core.Config {
 		AddStats: n.addStats, CheckPastTime: n.gateway.CheckPastTime, OnClusterTime: n.gateway.SetClusterTime,
 		IsSaturated: n.loop.IsSaturated, HasOwnProcessor: n.loop.HasOwnProcessor, GetRoundTrip: n.loop.GetRoundTrip,
 		SavedStop: n.loadStop(), SaveStop: n.saveStop, Logger: config.Logger,
-		SourceLink: &n.source, SourceEndpoints: config.Source.Endpoints,
+		SourceLink: &n.source, SourceEndpoints: config.Source.Endpoints, StoresGroupCursor: groups.StoresCursor,
 		OnExit: n.exit,
 	}
 }

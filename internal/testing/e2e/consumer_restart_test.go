@@ -167,13 +167,34 @@ func TestRestartedGroupWaitsForALeaseOfTheSource(t *testing.T) {
 	}
 }
 
-func TestGroupRestartsAfterASwitchoverRightAfterTheCopy(t *testing.T) {
+func TestSwitchoverRightAfterTheCopyNeedsForceIfItWouldExpireAGroup(t *testing.T) {
 	source := startFixture(t, followedConfig)
 	source.runCommand("", "changes", "--group=search").expectSuccess()
 	source.writeToAccounts(32)
 	source.waitForTables()
 	source.runCommand("", "changes", "--group=search").expectSuccess()
 	standby := source.startFollowingStandby(followedConfig.ShardCount)
+	clustertest.WaitUntil(t, func() error {
+		// Another refusal may come first.
+		_, err := standby.client.SwitchOver(clustertest.NewContext(t), false)
+		requireError(t, err, client.ErrConditionFailed)
+		if !strings.Contains(err.Error(), "consumer groups could not be restarted") {
+			return err
+		}
+		return nil
+	})
+	source.writeToAccounts(1)
+	clustertest.WaitUntil(t, func() error {
+		return dropResult(standby.client.SwitchOver(clustertest.NewContext(t), true))
+	})
+}
+
+func TestGroupThatIsNewerThanTheStandbyRestartsAfterAPromptSwitchover(t *testing.T) {
+	source := startFixture(t, followedConfig)
+	source.writeToAccounts(32)
+	source.waitForTables()
+	standby := source.startFollowingStandby(followedConfig.ShardCount)
+	source.runCommand("", "changes", "--group=search").expectSuccess()
 	standby.switchOverWhenReady()
 	standby.waitForPrimaryCheck(http.StatusOK)
 	standby.writeToAccounts(32)
