@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/fnv"
@@ -174,6 +175,9 @@ type testBucket struct {
 	checkWrite func(key string, data []byte, expectedETag string)
 	// interceptDelete, unless nil, gets the keys of each DELETE, which then fails.
 	interceptDelete func(keys []string)
+	// isFailing, unless nil, selects GETs, PUTs and DELETEs that fail after failureLatency.
+	isFailing      func(method, key string) bool
+	failureLatency time.Duration
 }
 
 func (b *testBucket) getRequestCount() int { return b.getCount + b.putCount + b.otherCount }
@@ -209,7 +213,17 @@ func (s store) request(ctx context.Context, key string, count *int, apply func()
 	return err
 }
 
+func (s store) injectFailure(ctx context.Context, method string, keys ...string) error {
+	if s.isFailing == nil || !slices.ContainsFunc(keys, func(key string) bool { return s.isFailing(method, key) }) {
+		return nil
+	}
+	return cmp.Or(s.process.Sleep(ctx, s.failureLatency), errInjected)
+}
+
 func (s store) Get(ctx context.Context, key string, byteRange bucket.Range) (bucket.Object, error) {
+	if err := s.injectFailure(ctx, "GET", key); err != nil {
+		return bucket.Object{}, err
+	}
 	if s.hasInstantGets {
 		s.getCount++
 		return s.objects.Get(ctx, key, byteRange)
@@ -226,6 +240,9 @@ func (s store) Get(ctx context.Context, key string, byteRange bucket.Range) (buc
 }
 
 func (s store) Put(ctx context.Context, key string, data []byte, expectedETag string) (string, error) {
+	if err := s.injectFailure(ctx, "PUT", key); err != nil {
+		return "", err
+	}
 	var etag string
 	data = slices.Clone(data)
 	err := s.request(ctx, key, &s.putCount, func() (err error) {
@@ -248,6 +265,9 @@ func (s store) List(ctx context.Context, prefix string) ([]bucket.ObjectInfo, er
 }
 
 func (s store) Delete(ctx context.Context, keys []string) error {
+	if err := s.injectFailure(ctx, "DELETE", keys...); err != nil {
+		return err
+	}
 	return s.request(ctx, strings.Join(keys, ","), &s.otherCount, func() error {
 		if s.interceptDelete != nil {
 			s.interceptDelete(keys)

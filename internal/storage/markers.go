@@ -62,10 +62,12 @@ type deletionGuard struct {
 	shard  *Shard
 	marker manifest.Marker
 	// epoch is that of the ownership, and etag that of the manifest in memory.
-	epoch               record.Epoch
-	etag                string
-	obsolete            []manifest.Marker
-	isStored, isRefused bool
+	epoch    record.Epoch
+	etag     string
+	obsolete []manifest.Marker
+	// isStored says that the bucket has marker or a later one, and isNew that this guard has stored it.
+	isStored, isNew        bool
+	isConfirmed, isRefused bool
 }
 
 // newDeletionGuard implements garbage.Owner.NewGuard.
@@ -84,21 +86,30 @@ func (s *Shard) newDeletionGuard(version manifest.Marker) garbage.Guard {
 	return g
 }
 
-// Prepare implements garbage.Guard.
-func (g *deletionGuard) Prepare(ctx context.Context, client bucket.Client) (keys []string, mayDelete bool, err error) {
+// Prepare implements garbage.Guard. If the bucket refuses the marker, the last stored one still permits the tables that
+// its version had dropped.
+func (g *deletionGuard) Prepare(ctx context.Context, client bucket.Client) (garbage.Permit, error) {
+	var storeErr error
 	if !g.isStored {
-		if err := storeMarker(ctx, client, g.marker); err != nil {
-			return nil, false, err
-		}
+		storeErr = storeMarker(ctx, client, g.marker)
+		g.isStored, g.isNew = storeErr == nil, storeErr == nil
 	}
-	if mayDelete, err = g.confirmManifest(ctx, client); !mayDelete {
-		g.isRefused = err == nil
-		return nil, false, err
+	if !g.isStored && len(g.obsolete) == 0 {
+		return garbage.Permit{}, storeErr
+	}
+	isConfirmed, err := g.confirmManifest(ctx, client)
+	if g.isRefused = !isConfirmed && err == nil; !isConfirmed {
+		return garbage.Permit{IsRefused: g.isRefused}, err
+	}
+	permit := garbage.Permit{Version: g.marker}
+	if last := len(g.obsolete) - 1; !g.isStored {
+		permit.Version, g.obsolete = g.obsolete[last], g.obsolete[:last]
 	}
 	for _, marker := range g.obsolete {
-		keys = append(keys, marker.ObjectKey())
+		permit.Keys = append(permit.Keys, marker.ObjectKey())
 	}
-	return keys, true, nil
+	g.isConfirmed = true
+	return permit, storeErr
 }
 
 // confirmManifest reports whether the stored manifest is this ownership's, and no older than the marker.
@@ -116,15 +127,15 @@ func (g *deletionGuard) confirmManifest(ctx context.Context, client bucket.Clien
 }
 
 // Finish implements garbage.Guard.
-func (g *deletionGuard) Finish() {
+func (g *deletionGuard) Finish(isDeleted bool) {
 	s := g.shard
-	if !g.isStored {
+	if g.isNew {
 		s.markers.addMarkers(g.marker)
 	}
-	if !g.isRefused {
+	if g.isConfirmed && isDeleted {
 		s.markers.stored = slices.DeleteFunc(s.markers.stored,
 			func(marker manifest.Marker) bool { return slices.Contains(g.obsolete, marker) })
-	} else if s.failure == nil {
+	} else if g.isRefused && s.failure == nil {
 		// The load finds the damage or the later owner. After an earlier repair, the listing finds the tables.
 		s.requireCollection(s.engine.executor.Now())
 		s.reloadManifest(func(*record.Error) {})
