@@ -15,6 +15,10 @@ and the next recovery took its entries, with no further report. The witness need
 
 **Fix.** `quorum.ChooseEnd` limits the end to the position of the last report. It does not if a log passes that position, since a preview was then wrong, or if the report is a promotion's.
 
+**The fix dropped a flushed write,** as an independent model review showed in the simulator. The report came from a preview, and the owner's segment arrived after it. The follower's and the witnesses' answers were complete,
+so the next recovery did not wait for the streams, saw no log pass the report, and ended there. A recovery now seals and reads the dead replicas' streams before it gives up a witness's entries for a report.
+`TestScenarioLateAnswerBesideSegmentAfterPreviewKeepsWrite` failed without that.
+
 **Cost.** Such a write is now lost, as the report says, although the bucket has it.
 
 **What remains.** The limit applies only if the report's position and the fragment's end are in one epoch. Otherwise nothing shows that the fragment leads through that position.

@@ -22,7 +22,8 @@
 //     has answered or is dead, or if one of the pair stopped cleanly. Three crashed replicas need no witness.
 //  7. A witness's fragment counts as a log end if it links: a durable point, a known log or another linked fragment
 //     reaches its base. It always does with the answer or clean seal of a follower of its configuration, and
-//     otherwise not beyond a reported loss. With such an answer, it counts only up to a reported loss.
+//     otherwise not beyond a reported loss. With such an answer, it counts only up to a reported loss,
+//     unless a log passes that. So a recovery reads the dead replicas' streams before it gives up such entries.
 //  8. If the entries up to the highest end cannot be fetched, the recovery discards all answers and
 //     starts again.
 //  9. An owner goes on serving into the next epoch if no other epoch was active in between. It forgets

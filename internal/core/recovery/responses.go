@@ -190,6 +190,9 @@ func (r *Recovery) chooseEnd() bool {
 		r.fallBackToStreams(blocking)
 		return false
 	}
+	if r.awaitsStreamsBeyondReport(highest) {
+		return false
+	}
 	// The manifest is read meanwhile, so that the witnesses add no round trip.
 	if !r.isManifestCurrent() || awaitsWitness {
 		return false
@@ -197,6 +200,23 @@ func (r *Recovery) chooseEnd() bool {
 	r.end = highest
 	r.mayLose = coverage == quorum.Lossy
 	return r.checkEnd()
+}
+
+// awaitsStreamsBeyondReport seals and reads the dead replicas' streams if end gives up a witness's entries for a loss
+// report. The report may come from a preview, and those entries may have become durable since.
+func (r *Recovery) awaitsStreamsBeyondReport(end record.Position) bool {
+	isReported := slices.ContainsFunc(r.getShard().ListUnsuperseded(), func(config clustermap.Config) bool {
+		report := r.manager.current.FindLossReport(r.header.Shard, config.Epoch)
+		return report != nil && report.LastPosition == end
+	})
+	passesEnd := func(fragment protocol.WitnessFragment) bool { return fragment.End.IsAfter(end) }
+	if !isReported || !slices.ContainsFunc(r.answers, func(source answer) bool {
+		return slices.ContainsFunc(source.WitnessFragments, passesEnd)
+	}) {
+		return false
+	}
+	r.sealDeadStreams()
+	return slices.ContainsFunc(r.deadStreams, func(stream deadStream) bool { return stream.status == quorum.Dead })
 }
 
 // fallBackToStreams turns to the bucket for the participants of config that do not answer.

@@ -18,6 +18,9 @@ var previewMutations = []mutation{
 		withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
 	replace("late_answer_undoes_loss", logEndFile, "return limit", "return end").
 		withTest("testing/sim", "TestScenarioLateAnswerOfDeadWitnessUndoesNoLoss"),
+	replace("report_limits_end_before_streams", "core/recovery/responses.go",
+		"if r.awaitsStreamsBeyondReport(highest) {", "if false {").
+		withTest("testing/sim", "TestScenarioLateAnswerBesideSegmentAfterPreviewKeepsWrite"),
 	replace("preview_report_bars_witness", logEndFile, "!highestLogEnd.IsAfter(report.LastPosition)",
 		"(true || highestLogEnd.IsZero())").withTest("testing/sim", "TestScenarioSegmentAfterPreviewIsRecovered"),
 	replace("rolled_back_map_keeps_lease", "core/lease/lease.go", " || l.isRolledBack", "").

@@ -95,3 +95,38 @@ func TestScenarioLateAnswerOfDeadWitnessUndoesNoLoss(t *testing.T) {
 		s.requireCode(s.Execute(s.newGet("key")), record.CodeNotFound)
 	})
 }
+
+// The report comes from a preview. The follower's and the witnesses' answers suffice for the next recovery, but only
+// the owner's stream shows that the write is durable.
+func TestScenarioLateAnswerBesideSegmentAfterPreviewKeepsWrite(t *testing.T) {
+	runScenario(t, newInSyncScenarioSettings(), func(s *scenario) {
+		answers := s.matchRequests(ApplyLate, func(request *BucketRequest) bool {
+			return request.Method == MethodPut && isAnswersKey(request.Key)
+		})
+		s.matchFramesTo(Drop, wire.FrameLogQuery, s.witnesses...)
+		s.matchFlushes(Drop, s.first)
+		segment, seals := s.matchFlushes(ApplyLate, s.owner), s.matchRequests(Hold, isSealPut)
+		s.putOnPair("key")
+		s.waitUntil("a segment in flight", segment.hasMatched)
+		s.crashPair()
+		s.waitUntil("a witness's answer", answers.hasMatched)
+		s.RunFor(time.Second)
+		s.restartAndAwaitDeath(append([]*Process{s.owner, s.first}, s.witnesses...)...)
+		s.waitUntil("a loss report", func() bool { return len(s.GetMap().LossReports) > 0 })
+		reporter := s.GetOwner(0)
+		reporter.Pause()
+		segment.removeAndRelease()
+		answers.removeAndRelease()
+		streamReads := s.matchRequests(Hold, func(request *BucketRequest) bool {
+			_, _, isSlot := parseSlotKey(request.Key)
+			return isSlot && request.Method == MethodGet
+		})
+		s.waitUntil("another owner", func() bool { return s.GetOwner(0) != reporter })
+		s.RunFor(5 * time.Second)
+		s.require(streamReads.hasMatched(), "a slow read of the streams")
+		streamReads.removeAndRelease()
+		seals.removeAndRelease()
+		reporter.Resume()
+		s.requireValue(s.Execute(s.newGet("key")), s.acknowledged["key"])
+	})
+}
