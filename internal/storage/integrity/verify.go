@@ -67,6 +67,10 @@ type shardCheck struct {
 	tables          map[table.ID]*tableCheck
 	// unchecked has the tables of the current round.
 	unchecked []*tableCheck
+	// listProblems has the damaged copies of the table list checkedList. hasNewMissingList is of the current round.
+	checkedList       table.ID
+	listProblems      []error
+	hasNewMissingList bool
 }
 
 type tableCheck struct {
@@ -174,7 +178,8 @@ func (v *Verifier) checkShards(ctx context.Context, shards []*shardCheck) (err e
 			err = v.checkTables(ctx, pending)
 		}
 		pending = slices.DeleteFunc(pending, func(shard *shardCheck) bool {
-			return !slices.ContainsFunc(shard.unchecked, func(check *tableCheck) bool { return check.isMissing })
+			return !shard.hasNewMissingList &&
+				!slices.ContainsFunc(shard.unchecked, func(check *tableCheck) bool { return check.isMissing })
 		})
 	}
 	return err
@@ -242,7 +247,7 @@ func (v *Verifier) checkConstraint(ctx context.Context, shard *shardCheck) error
 
 func (v *Verifier) checkManifest(ctx context.Context, shard *shardCheck) error {
 	m, err := manifest.Load(ctx, v.Client, shard.constraint.Shard)
-	shard.manifest, shard.manifestProblem, shard.unchecked = m, nil, nil
+	shard.manifest, shard.manifestProblem, shard.unchecked, shard.hasNewMissingList = m, nil, nil, false
 	if err == nil && shard.hasConstraint {
 		err = v.checkConstraint(ctx, shard)
 	}
@@ -258,6 +263,31 @@ func (v *Verifier) checkManifest(ctx context.Context, shard *shardCheck) error {
 			shard.unchecked = append(shard.unchecked, shard.tables[info.ID])
 			v.TotalBytes.Add(info.SizeBytes())
 		}
+	}
+	return v.checkTableList(ctx, shard)
+}
+
+// checkTableList reads every copy, since a load needs only one.
+func (v *Verifier) checkTableList(ctx context.Context, shard *shardCheck) error {
+	list := shard.manifest.List
+	if list == nil || list.ID == shard.checkedList {
+		return nil
+	}
+	shard.checkedList, shard.listProblems = list.ID, nil
+	for _, id := range list.ID.ListCopies() {
+		object, err := v.Client.Get(ctx, id.ObjectKey(), bucket.Range{})
+		switch {
+		case errors.Is(err, bucket.ErrNotFound):
+			shard.hasNewMissingList = true
+		case err != nil:
+			return err
+		case list.IsEncodedBy(object.Data):
+			continue
+		default:
+			err = errors.New("its content is not the expected one")
+		}
+		shard.listProblems = append(shard.listProblems, record.NewCorruptionError(id.ObjectKey(),
+			fmt.Errorf("%w; it is a copy of a table list, which the shard's owner stores again from another", err)))
 	}
 	return nil
 }
@@ -306,6 +336,9 @@ func (r *Report) addShard(shard *shardCheck) {
 	}
 	if shard.manifest.Sequence > 0 {
 		r.ManifestCount++
+	}
+	if shard.manifest.List != nil {
+		r.Problems = append(r.Problems, shard.listProblems...)
 	}
 	// The listing is older than the manifest, so only the GETs tell which tables are missing.
 	audit := AuditTables(shard.manifest, shard.objects, ^record.Epoch(0))
