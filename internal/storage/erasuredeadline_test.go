@@ -315,10 +315,10 @@ func TestErasureStarvesNoMergeOfOtherShard(t *testing.T) {
 	}
 }
 
-// eraseAmidTakeovers moves the shard more often than an erasure takes. With hasLaterDeletions, each owner deletes a
-// further account that all tables have. The results concern the first account.
-func eraseAmidTakeovers(
-	t *testing.T, ownershipDuration time.Duration, hasLaterDeletions bool,
+// runLongErasure, with hasTakeovers, moves the shard more often than an erasure takes. With hasLaterDeletions, each
+// owner deletes a further account that all tables have. The results concern the first account.
+func runLongErasure(
+	t *testing.T, ownershipDuration time.Duration, hasTakeovers, hasLaterDeletions bool,
 ) (isValueErased, isFinished bool) {
 	const checkpointCount, ownershipCount, name = 60, 30, "first-deleted"
 	f := newFixture(t, 1, storage.Config{
@@ -341,8 +341,9 @@ func eraseAmidTakeovers(
 			f.write(fmt.Sprint("later", index))
 			f.markDurable()
 		}
-		f.advance(ownershipDuration)
-		f.takeOver()
+		if f.advance(ownershipDuration); hasTakeovers {
+			f.takeOver()
+		}
 	}
 	if report := f.verify(); len(report.Problems) > 0 {
 		t.Errorf("the bucket has the problems %v", report.Problems)
@@ -351,14 +352,17 @@ func eraseAmidTakeovers(
 }
 
 func TestErasureOutlastsTakeovers(t *testing.T) {
-	isValueErased, isFinished := eraseAmidTakeovers(t, 10*time.Second, false)
-	if !isValueErased || !isFinished {
-		t.Errorf("the value is erased: %t, and the erasure is finished: %t", isValueErased, isFinished)
+	for _, hasTakeovers := range []bool{false, true} {
+		isValueErased, isFinished := runLongErasure(t, 10*time.Second, hasTakeovers, false)
+		if !isValueErased || !isFinished {
+			t.Errorf("with takeovers %t, the value is erased: %t, and the erasure is finished: %t",
+				hasTakeovers, isValueErased, isFinished)
+		}
 	}
 }
 
 func TestErasureOutlastsTakeoversAndLaterDeletions(t *testing.T) {
-	isValueErased, isFinished := eraseAmidTakeovers(t, 20*time.Second, true)
+	isValueErased, isFinished := runLongErasure(t, 20*time.Second, true, true)
 	if !isValueErased {
 		t.Error("the bucket still has the value")
 	}

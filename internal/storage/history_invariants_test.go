@@ -138,7 +138,9 @@ func (a *historyAuditor) checkIntervals(source *reader.Source, m *manifest.Manif
 				erased[string(entry.Write().Account)], deleted[string(entry.Write().Account)])
 		})
 		actual := a.readInterval(source, &interval)
-		expected = omitErasedByPart(expected, actual, a.log[m.ErasedIndex:m.Checkpoint.Position.Index])
+		if unerased := a.log[m.ErasedIndex:m.Checkpoint.Position.Index]; hasInheritedDeletion(unerased, m.Epoch) {
+			expected = omitErasedByPart(expected, actual, unerased)
+		}
 		if !slices.EqualFunc(actual, expected, haveSamePosition) {
 			a.tb.Fatalf("the interval after index %d through %d has %d writes, which are not the expected %d",
 				startIndex, interval.EndIndex, len(actual), len(expected))
@@ -148,6 +150,13 @@ func (a *historyAuditor) checkIntervals(source *reader.Source, m *manifest.Manif
 }
 
 func haveSamePosition(a, b record.Entry) bool { return a.Position() == b.Position() }
+
+// hasInheritedDeletion reports whether an erasure in epoch may have parts.
+func hasInheritedDeletion(unerased []record.Entry, epoch record.Epoch) bool {
+	return slices.ContainsFunc(unerased, func(entry record.Entry) bool {
+		return entry.Kind() == record.EntryWrite && entry.Write().DeleteAccount && entry.Position().Epoch < epoch
+	})
+}
 
 // omitErasedByPart allows for the parts of an erasure. If actual lacks a write that a deletion in unerased hides, it
 // must lack all that the first such deletion hides.

@@ -88,8 +88,14 @@ func TestCheckpointsAndTakeoversKeepTableList(t *testing.T) {
 }
 
 func TestErasureRemovesNameFromTableList(t *testing.T) {
+	for _, version := range []clusterversion.Version{clusterversion.V5, clusterversion.V6} {
+		t.Run(fmt.Sprint("version_", version), func(t *testing.T) { checkErasureOfListedName(t, version) })
+	}
+}
+
+func checkErasureOfListedName(t *testing.T, version clusterversion.Version) {
 	for _, hasTakeover := range []bool{false, true} {
-		f, listKey := newListedFixture(t, clusterversion.V6)
+		f, listKey := newListedFixture(t, version)
 		account := f.loadManifest().Runs[0][50].Last.Account
 		if !strings.Contains(string(f.getObject(listKey).Data), string(account)) {
 			t.Fatalf("the list lacks the name %s", account)
@@ -167,6 +173,24 @@ func TestShardSurvivesLossOfTableListAndOwnerAtOnce(t *testing.T) {
 			f.expectMirroredTableList()
 		}
 	}
+}
+
+func TestVerifyReportsEitherCopyOfTableList(t *testing.T) {
+	f, _ := newListedFixture(t, clusterversion.V6)
+	for _, id := range f.loadManifest().List.ID.ListCopies() {
+		key := id.ObjectKey()
+		data := f.getObject(key).Data
+		for _, damage := range []func(){
+			func() { f.replaceObject(key, make([]byte, len(data))) }, func() { f.deleteObject(key) },
+		} {
+			damage()
+			if problems := f.verify().Problems; len(problems) != 1 || !strings.Contains(problems[0].Error(), key) {
+				t.Errorf("verify reports %v, expected only %s", problems, key)
+			}
+		}
+		f.replaceObject(key, data)
+	}
+	f.expectIntactShard()
 }
 
 func (f *fixture) expectMirroredTableList() {
