@@ -263,15 +263,18 @@ func (b *Backfill) deleteAccount(ctx context.Context, account string) (BackfillR
 }
 
 func (b *Backfill) deleteUnchangedRecords(ctx context.Context, account string) error {
-	for collection, err := range b.client.Collections(ctx, account) {
-		if err == nil {
-			err = b.deleteUnchangedIn(ctx, account, collection)
+	// The names need not be of one revision, which a busy account may not permit.
+	for after := ""; ; {
+		names, hasMore, err := b.client.readCollectionPart(ctx, account, after, record.MaxPageLimit)
+		for _, after = range names {
+			if err := b.deleteUnchangedIn(ctx, account, after); err != nil {
+				return err
+			}
 		}
-		if err != nil {
+		if !hasMore {
 			return err
 		}
 	}
-	return nil
 }
 
 func (b *Backfill) deleteUnchangedIn(ctx context.Context, account, collection string) error {

@@ -170,30 +170,6 @@ func (c *Client) Records(
 	})
 }
 
-// Collections iterates over an account's non-empty collections in bytewise order. An error ends the
-// iteration.
-func (c *Client) Collections(ctx context.Context, account string) iter.Seq2[string, error] {
-	// No collection has this name, and an empty cursor would end the iteration.
-	const firstCursor = "\x00"
-	return iteratePages(ctx, firstCursor, func(ctx context.Context, cursor string) (cursorPage[string], error) {
-		page, err := c.query(ctx, &record.Query{
-			Kind: record.QueryCollections, Account: []byte(account), AcceptsCursorRow: true,
-			Collection: []byte(strings.TrimPrefix(cursor, firstCursor)), Limit: record.MaxPageLimit,
-		})
-		if page.HasMore && page.Rows[0].IsCursor() {
-			return cursorPage[string]{cursor: cursor}, nil
-		}
-		var names cursorPage[string]
-		for _, row := range page.Rows {
-			names.elements = append(names.elements, string(row.Collection))
-		}
-		if page.HasMore {
-			names.cursor = names.elements[len(page.Rows)-1]
-		}
-		return names, err
-	})
-}
-
 func newGetQuery(account, collection, key string) record.Query {
 	return record.Query{
 		Kind: record.QueryRecord, Account: []byte(account), Collection: []byte(collection), Key: []byte(key),

@@ -3,12 +3,13 @@ import { readAtomic } from "./atomic.js";
 import { backfill } from "./backfill.js";
 import type { Limits } from "./call.js";
 import { readChanges } from "./changes.js";
+import { type CollectionPage, readCollectionPage } from "./collections.js";
 import { Dispatcher } from "./dispatcher.js";
 import { askAboutErasure } from "./erasure.js";
 import { QshardError } from "./errors.js";
 import { commitGroup, deleteGroup, getGroup, pollGroup, restartGroup } from "./groups.js";
 import { runOnPrimary } from "./primary.js";
-import { convertToPage, createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind, type RowPage } from "./query.js";
+import { convertToPage, createListQuery, getLastRow, MAX_PAGE_LIMIT, QueryKind } from "./query.js";
 import { readPage, retryRead, sendWrite } from "./requests.js";
 import { removeTimeline } from "./revision.js";
 import { rollBackAccount } from "./rollback.js";
@@ -226,22 +227,13 @@ export class Client {
     } while (cursor !== undefined);
   }
 
-  /** Iterates over an account's non-empty collections. */
+  /** Iterates over an account's non-empty collections. Each 1,000 of them are read at one revision. */
   async *iterateCollections(account: string, options: CallOptions = {}): AsyncGenerator<string> {
-    const query = {
-      kind: QueryKind.collections,
-      account,
-      collection: "",
-      limit: MAX_PAGE_LIMIT,
-      acceptsCursorRow: true,
-    };
-    let page: RowPage;
+    let page: CollectionPage | undefined;
     do {
-      page = await readPage(this.#dispatcher, query, this.#dispatcher.createLimits(options));
-      yield* page.rows.map((row) => row.collection);
-      // A page that has ended among expired records is repeated.
-      query.collection = page.rows.at(-1)?.collection ?? query.collection;
-    } while (page.continuation);
+      page = await readCollectionPage(this.#dispatcher, account, page?.names.at(-1) ?? "", options);
+      yield* page.names;
+    } while (page.hasMore);
   }
 
   /** Returns one page of all accounts, which are ordered by shard and then by name. */

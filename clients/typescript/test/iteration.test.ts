@@ -55,6 +55,35 @@ test("iterations continue after a page that has ended among expired records", as
   assert.deepEqual(cursors, ["c/ true", "c/expired true", "/ true", "c/expired true", "/ true", "/ true"]);
 });
 
+test("collections that arrive in parts are those of one revision", async (context) => {
+  const { client, owner } = await startFixture(context);
+  let [partCount, writeAfterCount, isBusy] = [0, 0, false];
+  owner.onRequest = (request) => {
+    const query = new Decoder(request.body);
+    const [kind, , after] = [query.readUint8(), query.readString(), query.readString()];
+    const isWritten = partCount >= writeAfterCount;
+    const revision = `00000001${(isBusy ? partCount + 1 : isWritten ? 2 : 1).toString(16).padStart(16, "0")}`;
+    const [first, ...rest] = (isWritten ? ["b", "c", "d"] : ["a", "b", "c"]).filter((name) => name > after);
+    const page = new Encoder();
+    if (kind === QueryKind.collections) {
+      partCount++;
+      page
+        .addBytes(first ?? "")
+        .addBytes("")
+        .addRevision(REVISION)
+        .addBytes("");
+    }
+    const hasMore = kind === QueryKind.collections && rest.length > 0;
+    request.reply(page.addRevision(revision).addUint64(0n).addBoolean(hasMore).getBytes());
+  };
+  for (writeAfterCount of [0, 1, 2, 3, 4, 5]) {
+    partCount = 0;
+    assert.match((await collectElements(client.iterateCollections("alice"))).join(""), /^(abc|bcd)$/);
+  }
+  isBusy = true;
+  await assert.rejects(collectElements(client.iterateCollections("alice")), { code: "unavailable" });
+});
+
 test("a list in an atomic read can end with a cursor row", async (context) => {
   const { client, owner } = await startFixture(context);
   owner.onRequest = (request) => {
