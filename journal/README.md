@@ -162,6 +162,7 @@ To understand the design, start with [the unflushed window](decisions/unflushed-
 [simulation](decisions/simulation.md),
 [mutation testing](decisions/mutation-testing.md),
 [seeds that catch mutations](decisions/seeds-catch-mutations.md),
+[a review of loosened checks](decisions/review-of-loosened-checks.md),
 [the black-box checker](decisions/black-box-checker.md),
 [one harness](decisions/one-harness.md),
 [strict checks](decisions/strict-checks.md),
@@ -180,7 +181,7 @@ To understand the design, start with [the unflushed window](decisions/unflushed-
 | Question | Entries |
 |---|---|
 | How fast was each version? | [The baseline](measurements/baseline.md), and the [first](measurements/first-version-figures.md), [second](measurements/second-version-figures.md), [third](measurements/third-version-figures.md) and [fifth](measurements/fifth-version-figures.md) version |
-| Do the promises hold under faults? | [The promise check](measurements/promise-check.md), [missed latency bounds](measurements/scenario-latencies.md), [drills of a standby](measurements/standby-drills.md), [soaks of the simulator](measurements/soaks.md) |
+| Do the promises hold under faults? | [The promise check](measurements/promise-check.md), [missed latency bounds](measurements/scenario-latencies.md), [drills of a standby](measurements/standby-drills.md), [soaks of the simulator](measurements/soaks.md), [valid requests at the limits](measurements/requests-at-limits.md) |
 | What happens on many machines? | [60 machines](measurements/separate-machines.md), [where the time goes](measurements/where-the-time-goes.md) |
 | What happens with much data? | [Large shards, accounts and clusters](measurements/scale.md), [many tables](measurements/table-count.md), [the storage targets](measurements/storage-targets.md) |
 | How fast is each interface? | [The slowest features](measurements/interfaces.md) |
@@ -238,6 +239,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [One failed GET lifted the fence of a paused majority](bugs/one-failed-get-lifts-fence.md)
 - [Paused replicas declared dead](bugs/paused-replicas-declared-dead.md)
 - [The GET of a proposal fenced and evicted healthy nodes](bugs/proposal-read-expires-lease.md)
+- [Each read on a worker cloned its account's empty ranges](bugs/reads-clone-empty-ranges.md)
 - [Short pauses let a declared majority serve stale reads](bugs/short-pauses-skip-fence.md)
 - [A falsely declared majority with a slow bucket escaped the fence](bugs/slow-bucket-majority-escapes-fence.md)
 - [Probes of a slow GET were never cancelled](bugs/slow-get-probes-never-cancelled.md)
@@ -318,7 +320,9 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A busy node closed healthy connections to its peers](bugs/busy-node-resets-peer-links.md)
 - [Work on many cold records starts again every 10 s](bugs/cold-conditions-never-finish.md)
 - [A slow lookup or read keeps memtables that no budget counts](bugs/cold-lookup-pins-memtables.md)
+- [The work that an overload defers can overload the nodes after it](bugs/deferred-work-follows-overload.md)
 - [Remembered empty ranges exceed the memory limit](bugs/empty-ranges-exceed-memory.md)
+- [Lists of expired records took many times a node's memory](bugs/expired-keys-exceed-memory.md)
 - [Full buffers that wait for each other](bugs/full-buffers-deadlock.md)
 - [A group's polls took unbounded memory, let cursors expire and reloaded history](bugs/group-polls-exceed-memory.md)
 - [Manifests with a long history exceed the memory limit](bugs/history-manifests-exceed-memory.md)
@@ -341,6 +345,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [Large batches stalled the event loop](bugs/takeover-indexing-stalls-node.md)
 - [Incomplete frames stopped other clients](bugs/truncated-frames-block-gateway.md)
 - [Two stalled frames delayed small reads](bugs/two-stalled-frames-block-gateway.md)
+- [Changes that awaited their confirmation had no memory limit](bugs/unconfirmed-changes-exceed-memory.md)
 - [A burst of writes stopped the flushes](bugs/write-burst-stops-flushes.md)
 
 ### Storage and caches
@@ -444,6 +449,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [Many versions made a past read time out](bugs/many-versions-time-out-past-read.md)
 - [A consumer of the second release got empty changes](bugs/old-client-empty-changes.md)
 - [One fast clock dropped a shard's history](bugs/one-fast-clock-drops-history.md)
+- [One node's wrong clock refused valid writes, and ended consumers everywhere](bugs/one-wrong-clock-ends-consumers.md)
 - [Partition 0 accepted the cursor of any partition](bugs/partition-zero-accepts-any-cursor.md)
 - [A past export of an empty account changed from 200 to 404](bugs/past-export-of-empty-account-changes.md)
 - [A past export timed out on every attempt with a small disk cache](bugs/past-export-serial-gets.md)
@@ -451,6 +457,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A past read copied every replaced row of a memtable](bugs/past-read-copies-memtable.md)
 - [A small past state could not be read after many later writes](bugs/past-read-never-ends.md)
 - [A consumer that polled every 12 s never got older changes](bugs/periodic-consumer-starves.md)
+- [A switchover right after the initial copy leaves consumers no way to continue (open in part)](bugs/prompt-switchover-expires-groups.md)
 - [A repeated request blocked other consumers without bound](bugs/repeated-poll-blocks-others.md)
 - [After an upgrade from the first release, a restart expired new history](bugs/restart-drops-upgraded-history.md)
 - [A past read timed out among keys that it skips](bugs/skipped-keys-time-out-past-read.md)
@@ -509,10 +516,12 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [Backups succeeded with generations that could not be restored](bugs/backup-skips-damaged-object.md)
 - [A backup trusted a map that was rolled back](bugs/backup-trusts-old-map.md)
 - [A backup takes two histories under one key for the same](bugs/backup-trusts-reused-key.md)
+- [A client stayed on the standby that was not promoted](bugs/client-stays-on-other-standby.md)
 - [The earlier of two backups became the newest generation](bugs/earlier-backup-wins.md)
 - [One expired record ended every export and rebuild of a corrupt shard](bugs/expired-record-blocks-rebuild.md)
 - [A clock that is weeks ahead outruns a later restore](bugs/fast-bucket-clock-outruns-restore.md)
 - [A directory marker made a destination non-empty](bugs/folder-marker.md)
+- [`promote --force` left a source whose nodes were starting](bugs/forced-promotion-misses-starting-nodes.md)
 - [A forced switchover relied on a stop that no disk had](bugs/forced-stop-not-saved.md)
 - [The backup of a rolled-back map skipped shards that had checkpointed](bugs/map-repair-backs-up-nothing.md)
 - [An earlier release leaves the catalog's copy stale](bugs/old-backup-stale-catalog-copy.md)
@@ -524,12 +533,14 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [The runbook's rebuild dropped an account that starts with U+FEFF](bugs/rebuild-drops-bom-account.md)
 - [The runbook's rebuild dropped accounts without records](bugs/rebuild-drops-empty-accounts.md)
 - [A rebuild drops the intact accounts of a damaged shard](bugs/rebuild-drops-intact-accounts.md)
+- [A group that was newer than the backup skipped its backlog after `rebuild`](bugs/rebuild-drops-later-group.md)
 - [After a loss without a report, `rebuild` left out the deletions that followed it](bugs/rebuild-misses-deletions-after-loss.md)
 - [`rebuild` never ended while an account's records kept expiring](bugs/rebuild-never-ends-with-expiry.md)
 - [`rebuild` refused two valid pairs of clusters](bugs/rebuild-refuses-valid-clusters.md)
 - [`rebuild` took a different state for a later one](bugs/rebuild-removes-later-writes.md)
 - [A rebuild reuses revisions](bugs/rebuild-reuses-revisions.md)
 - [Without the damaged cluster's history, `rebuild` cannot tell a loss from a deletion](bugs/rebuild-without-history.md)
+- [One expired record ended every rebuild from a cluster that refuses writes](bugs/refused-deletes-block-rebuild.md)
 - [The repeat of a backup's part succeeded, but did not count](bugs/repeated-backup-part-is-ignored.md)
 - [A restore deleted objects that it had not written](bugs/restore-deletes-nested-cluster.md)
 - [A restored cluster with expiring records failed `verify`](bugs/restore-drops-first-expiry.md)
@@ -559,12 +570,16 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 ### Clients, HTTP and commands
 
 - [Abandoned attempts applied after later calls](bugs/abandoned-attempts-apply-again.md)
+- [A cursor of the list of accounts omitted accounts after a switchover](bugs/account-cursor-crosses-switchover.md)
 - [A list of accounts lost U+FEFF from its first name](bugs/account-list-drops-bom.md)
+- [The advice to stop a node returned at the onset of a fault](bugs/advice-returns-at-fault-onset.md)
 - [Bulk commands skipped names of only white space](bugs/blank-account-name-skipped.md)
 - [A clean stop cut off slow requests](bugs/clean-stop-cuts-requests.md)
 - [Without TLS, a write that is damaged in transit was stored](bugs/client-frames-lack-checksum.md)
 - [Running clients ignored the routes of an earlier bucket copy](bugs/client-keeps-old-routes.md)
 - [Clients mix the state of two clusters](bugs/clients-mix-state-of-two-clusters.md)
+- [A brief step of the clocks kept commit times in the future](bugs/clock-step-pins-commit-times.md)
+- [A list of collections was that of no revision](bugs/collections-mix-revisions.md)
 - [Commands that waited for a pipe survived SIGINT and SIGTERM](bugs/commands-ignore-signals.md)
 - [An idle cluster refuses a write with many conditions](bugs/conditional-batch-refused-forever.md)
 - [A damaged size hung a client's connection](bugs/damaged-frame-length-hangs.md)
@@ -573,10 +588,14 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [An empty environment variable counted as absent](bugs/empty-variable-counts-as-absent.md)
 - [An export of a past time reported a loss after a clean restart](bugs/export-false-loss.md)
 - [Exports fail far below their memory limit](bugs/exports-evicted-by-double-count.md)
+- [A failed add named every possible cause](bugs/failed-add-names-no-cause.md)
 - [A time in the far future changed its meaning](bugs/far-future-time-overflows.md)
+- [A repeat of `declare-dead` over HTTP could declare a later process dead](bugs/http-declaration-selects-anew.md)
 - [Routes ignored headers for a condition or an expiry](bugs/http-routes-ignore-headers.md)
 - [The interfaces disagree on bad reads](bugs/interfaces-disagree-on-reads.md)
 - [Small replies starved a large one](bugs/large-reply-starves.md)
+- [Several requests of 5 MiB at once can exceed a small node's memory](bugs/largest-items-exceed-small-nodes.md)
+- [A dead witness's late answer brought back writes that were reported as lost](bugs/late-answer-undoes-loss-report.md)
 - [An idle small node refused parts of the largest request for many reads](bugs/longest-reads.md)
 - [Many reads outlasted their timeout](bugs/many-reads-exceed-timeout.md)
 - [One unavailable shard failed the other reads of a request](bugs/many-reads-fail-together.md)
@@ -584,26 +603,40 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [One of many reads fails at half of its timeout](bugs/many-reads-halve-timeout.md)
 - [Reads that waited for the bucket made reads from memory fail](bugs/many-reads-halve-to-zero.md)
 - [A running process stayed down after its successor had died](bugs/older-process-stays-down.md)
+- [One shard's failing request stopped all table deletions of its node](bugs/one-shard-blocks-node-deletions.md)
+- [A client that sent only operators' calls stayed on the stopped source](bugs/operator-client-stays-on-source.md)
+- [One account's lookups delayed the others for longer](bugs/overcommitted-lookups-delay-turns.md)
+- [Partitioned consumers skipped writes after a switchover into more shards](bugs/partition-restart-skips-backlog.md)
+- [A pause of the nodes showed as a slow bucket](bugs/pause-blames-bucket.md)
 - [A ping kept a client that read no reply](bugs/ping-restarts-reply-timer.md)
 - [A read waited for two equal reads of the bucket](bugs/read-waits-behind-equal-reads.md)
 - [`ReadManyWithin` sent reads after `reserve` had refused one](bugs/reads-after-refusal.md)
+- [A rebuilt copy answered for times whose history it lacked](bugs/rebuilt-copy-claims-history.md)
 - [A recovery followed a running writer's stream](bugs/recovery-follows-running-writer.md)
 - [The refusal of a large frame trusted an unverified call ID](bugs/refusal-trusts-damaged-call-id.md)
 - [A chosen request ID matched another account's](bugs/request-id-matches-other-account.md)
+- [A group's restart ended the leases that were still running](bugs/restart-ends-running-leases.md)
+- [Restores, later standbys and rebuilt copies skipped inherited losses](bugs/restore-hides-loss-changes.md)
+- [After a switchover, a repeated `qshard rollback` deleted users' writes](bugs/rollback-forgets-start-after-switchover.md)
 - [A pushed update before the first routes](bugs/route-update-before-routes.md)
 - [A full send buffer hid an export's progress](bugs/send-buffer-hides-export-progress.md)
 - [A shard that served counted as recovering until its first flush](bugs/serving-shard-shown-recovering.md)
 - [A silent name server kept clients from ever connecting](bugs/silent-name-server-blocks-clients.md)
 - [A large write over a slow link never ended](bugs/slow-link-write-never-ends.md)
 - [Rare polls counted as a node's silence](bugs/slow-polling-completes-no-call.md)
+- [An outage that ends with PUTs of 3 s can delay writes for over 15 s](bugs/slow-puts-after-outage.md)
 - [A write during an export made it fail](bugs/snapshot-resume-fails.md)
 - [Deleting a user broke the example's timelines](bugs/social-deletion-breaks-timelines.md)
 - [A long name stopped the example's consumer](bugs/social-long-follower.md)
 - [A stalled HTTP export that yielded its slot could fail](bugs/stalled-export-loses-snapshot.md)
 - [An idle node aborted a steady HTTP download](bugs/steady-download-is-aborted.md)
 - [Steady exports of large values were aborted](bugs/steady-exports-are-aborted.md)
+- [A brief step back of the clocks shortened lifetimes, and backdated commit times](bugs/step-back-shortens-lifetimes.md)
+- [After a switchover the stream skipped the source's losses](bugs/switchover-hides-loss-changes.md)
+- [A takeover's first writes can be flushed late in a brownout](bugs/takeover-writes-flush-late.md)
 - [A hot shard's owner stayed nearly empty after the load had moved](bugs/target-outlasts-hot-shard.md)
 - [Small replies overtake the frame of timelines](bugs/timelines-frame-is-overtaken.md)
+- [`verify` reported no problem for a lost or damaged copy of a table list](bugs/verify-misses-table-list-copy.md)
 - [A body that waited for memory got 400](bugs/waiting-body-gets-400.md)
 - [Waits end early or late](bugs/waits-end-early-or-late.md)
 - [Each write restarted the read of a wait](bugs/write-restarts-read-of-wait.md)
