@@ -834,8 +834,9 @@ paths:
         - name: force
           in: query
           description: >-
-            Go on while the source's bucket is down. It states that none of the source's nodes will start with an empty
-            cache directory, or be declared dead, until its map has the stop.
+            Go on while the source's bucket is down, or although consumer groups could not be restarted yet. It states
+            that none of the source's nodes will start with an empty cache directory, or be declared dead, until its
+            map has the stop.
           schema: {type: boolean}
         - $ref: "#/components/parameters/Timeout"
       responses:

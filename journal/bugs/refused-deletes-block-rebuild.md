@@ -17,7 +17,8 @@ Two independent model testers found it: one with sessions, and one with a consum
 
 Such a read no longer records the omitted records as an empty range, which would have hidden them from other lists.
 
-**Cost.** The permission is a value of `if_not_revision`, which the previous release ignores. So a damaged cluster that still runs that release ends the run as before.
+**Cost.** The permission is a value of `if_not_revision`, which the previous release ignores. If the damaged cluster still runs that release, `rebuild` cannot read such an account. It names it as damaged and goes on,
+if the refusal names a damaged object, and otherwise ends as before. Each such account takes the request's timeout.
 In an outage too, those two commands can omit an expired record before its delete is logged. Applications' reads and exports stay `unavailable`.
 
-**Tests.** `TestRunCopiesClusterThatCannotDeleteExpiredRecords` and `TestShardThatRefusesDeletesOmitsExpiredRecordsOnlyOnRequest`.
+**Tests.** `TestRunCopiesClusterThatCannotDeleteExpiredRecords`, `TestOnlyAnExpiryThatDamageBlocksCountsAgainstTheAccount` and `TestShardThatRefusesDeletesOmitsExpiredRecordsOnlyOnRequest`.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wuhollow/qshard/client"
@@ -119,11 +120,18 @@ func (u *accountUpdate) apply(ctx context.Context, restoredRevision client.Revis
 
 // recordCorruption returns any error of the damaged cluster that does not concern the account alone.
 func (u *accountUpdate) recordCorruption(err error) error {
-	if errors.Is(err, client.ErrDataCorrupt) {
+	if errors.Is(err, client.ErrDataCorrupt) || isExpiryBlockedByDamage(err) {
 		u.damage = err
 		return nil
 	}
 	return err
+}
+
+// isExpiryBlockedByDamage recognizes how a release before cluster version 6 refuses an account with an expired record,
+// for as long as an object is damaged. Only the message tells that from an outage.
+func isExpiryBlockedByDamage(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) &&
+		strings.Contains(err.Error(), "the shard cannot delete an expired record: object ")
 }
 
 // exportRecords yields nothing for an absent account.

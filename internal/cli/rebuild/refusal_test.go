@@ -9,6 +9,7 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/cli/devcluster/clustertest"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 // Records expire one after the other, so some do after the cluster has lost its map and refuses their deletes.
@@ -53,4 +54,17 @@ func TestRunCopiesClusterThatCannotDeleteExpiredRecords(t *testing.T) {
 		t.Errorf("the copy has the values %q and %q, expected only a new first one", records["1"], records["2"])
 	}
 	damaged.runCommand("export", "--all", "--endpoint", strings.Join(damaged.GetEndpoints(), ","))
+}
+
+func TestOnlyAnExpiryThatDamageBlocksCountsAgainstTheAccount(t *testing.T) {
+	for cause, isDamage := range map[string]bool{
+		record.NewCorruptionError("shards/0/manifest", errors.New("it is missing")).Message: true,
+		"the node's memory is full": false,
+	} {
+		var u accountUpdate
+		refusal := record.Errorf(record.CodeUnavailable, "the shard cannot delete an expired record: %s", cause)
+		if err := u.recordCorruption(refusal); (err == nil) != isDamage || (u.damage != nil) != isDamage {
+			t.Errorf("%q gave the error %v and the damage %v", cause, err, u.damage)
+		}
+	}
 }
