@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wuhollow/qshard/internal/format/change"
+	"github.com/wuhollow/qshard/internal/format/record"
 )
 
 func TestUnconfirmedShardIsNotCaughtUp(t *testing.T) {
@@ -38,7 +39,13 @@ func TestUnconfirmedItemsHaveBoundedMemory(t *testing.T) {
 		f.sendRequest(callID, 100, 0)
 	}
 	f.runFor(confirmationTimeout / 2)
-	if count := len(f.confirming); count*change.MaxReplyBytes > minResultBytes {
+	count := 0
+	for _, p := range f.confirming {
+		if p.countItemBytes() > 0 {
+			count++
+		}
+	}
+	if count*change.MaxReplyBytes > minResultBytes {
 		t.Errorf("%d polls hold %d bytes each, expected %d in all", count, change.MaxReplyBytes, minResultBytes)
 	}
 	f.Cancel(&f.client, 0)
@@ -54,5 +61,31 @@ func TestUnconfirmedItemsHaveBoundedMemory(t *testing.T) {
 	if replyCount != pollCount-1 || f.resultBytes != 0 {
 		t.Errorf("%d polls have a reply with resultBytes %d, expected %d and 0",
 			replyCount, f.resultBytes, pollCount-1)
+	}
+}
+
+func TestConsumersOfUnconfirmedShardDelayOthersBriefly(t *testing.T) {
+	const stalledCount = 40
+	f := newFixture(t, 1)
+	f.shards[0] = fakeShard{durableIndex: 1, valueBytes: change.MaxReplyBytes, isCutOff: true}
+	f.shards[1] = fakeShard{durableIndex: 1}
+	for callID := range uint64(stalledCount) {
+		f.sendRequest(callID, 100, 0)
+	}
+	request := f.cursor.NewRequest([]record.ShardID{1})
+	request.MaxCount = 100
+	f.HandleRequest(&f.client, stalledCount, change.AppendRequest(nil, request))
+	if sections := f.expectReply(confirmationTimeout * 3 / 4).Sections; len(sections[0].Items) != 1 {
+		t.Errorf("the sections are %+v, expected the item of shard 1", sections)
+	}
+	replies := f.runFor(2 * confirmationTimeout)
+	for _, reply := range replies {
+		if parsed, err := change.ParseReply(reply.Body); err != nil || parsed.Sections[0].State != change.Failed {
+			t.Fatalf("a reply is %+v with the error %v, expected a failure of shard 0", parsed, err)
+		}
+	}
+	if len(replies) != stalledCount || f.resultBytes != 0 || f.positionCount != 0 {
+		t.Errorf("%d polls have a reply with resultBytes %d and positionCount %d, expected %d, 0 and 0",
+			len(replies), f.resultBytes, f.positionCount, stalledCount)
 	}
 }

@@ -40,6 +40,8 @@ type poll struct {
 	resultBytes int64
 	// hasConfirmed is set once an urgent section is confirmed.
 	hasConfirmed bool
+	// keepsItems is set once the poll is repeated because of hasDroppedItems, so that slow followers let it finish.
+	hasDroppedItems, keepsItems bool
 }
 
 // confirmation is what a result of one shard needs. A stale owner would not know of later writes, nor that an
@@ -70,6 +72,20 @@ func (p *poll) countItemBytes() (sizeBytes int64) {
 		}
 	}
 	return sizeBytes
+}
+
+// dropItems fails the sections that have items, so that no reply can move a cursor past them.
+func (p *poll) dropItems() {
+	for index := range p.sections {
+		if section := &p.sections[index]; len(section.Items) > 0 {
+			*section = newUnconfirmedSection(section.End.Shard)
+		}
+	}
+	p.resultBytes, p.hasDroppedItems = 0, true
+}
+
+func newUnconfirmedSection(shard record.ShardID) change.Section {
+	return change.Section{End: change.Position{Shard: shard}, State: change.Failed, Failure: errUnconfirmed}
 }
 
 // A request for fewer than minReadAheadCount changes may only test whether there are any.
@@ -247,7 +263,7 @@ func (p *poll) maybeSettle(now time.Duration) bool {
 		return false
 	}
 	for _, c := range p.confirmations {
-		failed := change.Section{End: change.Position{Shard: c.shard}, State: change.Failed, Failure: errUnconfirmed}
+		failed := newUnconfirmedSection(c.shard)
 		if c.sectionIndex < 0 {
 			p.sections = append(p.sections, failed)
 		} else {
