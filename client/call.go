@@ -54,6 +54,8 @@ type call struct {
 	reserve       func(sizeBytes int) bool
 	reservedBytes int
 	recorder      *TimingRecorder
+	// admitLargeReply is the result of change.GetReplyGate.
+	admitLargeReply func() bool
 }
 
 // nodeReply is the body of a successful reply, with the timelines of its positions.

@@ -265,6 +265,9 @@ func (c *Client) pollNode(
 	}).Stop()
 	k := newPinnedCall(frameType, payload, false)
 	k.IsCancelable, k.IsLongPoll = true, wait > 0
+	if frameType == wire.FrameChanges {
+		k.admitLargeReply = change.GetReplyGate(ctx)
+	}
 	reply, err := c.fetchReply(ctx, k, node)
 	if err != nil && errors.Is(context.Cause(ctx), errSilentNode) {
 		err = record.Errorf(record.CodeUnavailable, "%s: %v", node.Endpoint, errSilentNode)
@@ -273,6 +276,10 @@ func (c *Client) pollNode(
 }
 
 func (c *Client) fetchChanges(ctx context.Context, node *link, request *change.Request) (*change.Reply, error) {
+	if request.IsOpening() || request.IsForLowerBounds() {
+		// Such a reply has no items, and is large only if it has many shards.
+		ctx = change.WithReplyGate(ctx, nil)
+	}
 	encoded, err := c.pollNode(ctx, node, wire.FrameChanges, change.AppendRequest(nil, request), request.Wait)
 	if err != nil {
 		return nil, explainRefusedFilter(err)
@@ -329,7 +336,8 @@ func (g *gathering) applyResult(result fetchResult) error {
 
 func (g *gathering) recordFailure(err error) error {
 	failure := record.ConvertError(err)
-	if errors.Is(err, ErrClosed) || !isTransient(failure) && failure.Code != record.CodeDataCorrupt {
+	if errors.Is(err, ErrClosed) || errors.Is(err, ErrNotReserved) ||
+		!isTransient(failure) && failure.Code != record.CodeDataCorrupt {
 		return err
 	}
 	if mismatch := g.client.replacement.Load(); mismatch != g.replacement {
@@ -387,9 +395,13 @@ func decodeChange(shard record.ShardID, item *change.Item, timelines record.Time
 		return decoded
 	}
 	decoded.Kind, decoded.Operations = ChangeWrite, make([]Operation, max(write.OperationCount, 0))
+	var collection string
 	for index, operation := range write.Operations() {
+		if collection != string(operation.Collection) {
+			collection = string(operation.Collection)
+		}
 		decoded.Operations[index] = Operation{
-			Collection: string(operation.Collection), Key: string(operation.Key), Value: operation.Value,
+			Collection: collection, Key: string(operation.Key), Value: operation.Value,
 			Delete: operation.Delete, ExpiresAt: decodeExpiry(operation.ExpiresAtMs),
 		}
 	}

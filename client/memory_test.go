@@ -41,7 +41,7 @@ func TestLargeRepliesTakeTurnsAndOutlastStalledNode(t *testing.T) {
 			return err
 		})
 		stalled := cluster.Nodes[0].Receive()
-		stalled.SendRaw(wire.AppendReply(nil, 1, makeValue([]byte("s")))[:1000])
+		stalled.SendRaw(wire.AppendReply(nil, stalled.GetCallID(), makeValue([]byte("s")))[:1000])
 		// The network delivers in fake time, which synctest.Wait does not advance.
 		time.Sleep(20 * time.Millisecond)
 
@@ -93,5 +93,32 @@ func TestUnreservedLargeReplyIsSkippedAtItsHeader(t *testing.T) {
 		if extraBytes := reservedBytes - record.MaxValueBytes; extraBytes < 0 || extraBytes > 1000 {
 			t.Errorf("%d bytes were reserved, expected about %d", reservedBytes, record.MaxValueBytes)
 		}
+	})
+}
+
+func TestLargeReplyToAbandonedCallTakesNoMemory(t *testing.T) {
+	runScripted(t, client.Options{MaxReceiveBytes: 1}, func(t *testing.T, cluster *wiretest.Cluster, c *client.Client) {
+		cluster.Announce(cluster.AssignShards(0, 1))
+		page := record.Page{Rows: []record.Row{{Value: make([]byte, record.MaxValueBytes)}}}
+		cluster.Nodes[1].SetHandler(func(request *wiretest.Request) { request.ReplyWithPage(page) })
+		pending := startCall(t, func(ctx context.Context) error {
+			_, err := c.Get(ctx, findAccount(0), "posts", "1")
+			return err
+		})
+		request := cluster.Nodes[0].Receive()
+		abandoned := wire.AppendReply(nil, request.GetCallID()+1, make([]byte, record.MaxValueBytes))
+		request.SendRaw(abandoned[:1000])
+		// The network delivers in fake time, which synctest.Wait does not advance.
+		time.Sleep(20 * time.Millisecond)
+
+		startedAt := time.Now()
+		_, err := c.Get(t.Context(), findAccount(1), "posts", "1")
+		expectError(t, err)
+		if delay := time.Since(startedAt); delay > 100*time.Millisecond {
+			t.Errorf("the read took %v, as if the abandoned reply had a turn", delay)
+		}
+		request.SendRaw(abandoned[1000:])
+		request.ReplyWithPage(page)
+		pending.expect()
 	})
 }

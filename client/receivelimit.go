@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wuhollow/qshard/internal/dispatch"
+	"github.com/wuhollow/qshard/internal/format/change"
 	"github.com/wuhollow/qshard/internal/format/record"
 )
 
@@ -24,22 +26,36 @@ func (k *call) reserveReply(sizeBytes int) bool {
 }
 
 // admitLargeFrame decides, before any allocation, whether the frame that begins with head is collected or skipped.
-// A caller that reserves memory does so now, and any other frame waits for a turn.
+// A caller that reserves memory does so now, and any other frame waits for a turn, unless its call has been given up.
 func (c *connection) admitLargeFrame(head []byte, frameBytes int) (isAdmitted bool) {
 	client := c.link.client
 	client.lock()
 	answered := c.link.FindAnsweredCall(head)
-	if answered == nil || answered.DriverState == nil || answered.DriverState.(*call).reserve == nil {
+	var k *call
+	if answered != nil {
+		k, _ = answered.DriverState.(*call)
+	}
+	// Without a limit, the checksum of the whole frame is worth more than its memory.
+	if client.options.MaxReceiveBytes > 0 && answered == nil && dispatch.HasReplyHeader(head) {
 		client.unlock()
+		return false
+	}
+	needsTurn := k == nil || k.reserve == nil
+	if isAdmitted = k == nil || k.admitReply(frameBytes); !isAdmitted {
+		client.dispatcher.Cancel(answered, ErrNotReserved)
+	}
+	client.unlock()
+	if isAdmitted && needsTurn {
 		c.endReceiveTurn = client.waitForReceiveTurn(frameBytes)
-		return true
 	}
-	defer client.unlock()
-	if answered.DriverState.(*call).reserveReply(frameBytes) {
-		return true
+	return isAdmitted
+}
+
+func (k *call) admitReply(frameBytes int) bool {
+	if k.reserve != nil {
+		return k.reserveReply(frameBytes)
 	}
-	client.dispatcher.Cancel(answered, ErrNotReserved)
-	return false
+	return k.admitLargeReply == nil || frameBytes <= change.LargeReplyBytes || k.admitLargeReply()
 }
 
 // waitForReceiveTurn blocks until a reply of frameBytes may be collected. endTurn may be called repeatedly.

@@ -41,7 +41,7 @@ func (f *ClientFlags) applyWrite(
 	if err != nil {
 		return err
 	}
-	text := string(jsonl.AppendWriteResult(nil, write.Operations, &result))
+	text := string(jsonl.AppendWriteResult(nil, jsonl.ListResultKinds(write.Operations), &result))
 	if !f.JSON && formatResult != nil {
 		text = formatResult(result.Results[0])
 	}

@@ -221,6 +221,7 @@ func (t *tableScan) findKeys(source *reader.Source) (keys []row.Key, hasMore boo
 		return nil, false, err
 	}
 	bounds, sizeBytes := row.Range{Start: t.start, End: row.Everything.End}, 0
+	var previous row.Key
 	for rows := source.StreamKeys(loaded[0], &bounds, sweepChunkBytes); ; {
 		switch next, err := rows.Next(); {
 		case next == nil:
@@ -232,7 +233,8 @@ func (t *tableScan) findKeys(source *reader.Source) (keys []row.Key, hasMore boo
 		case next.ExpiresAtMs > t.nowMs:
 			t.nextMs = table.SelectFirstExpiry(t.nextMs, next.ExpiresAtMs)
 		default:
-			keys = append(keys, next.Clone())
+			previous, _ = next.CloneAfter(&previous)
+			keys = append(keys, previous)
 			sizeBytes += len(next.Account) + len(next.Collection) + len(next.Name) + sweptKeyBytes
 		}
 	}

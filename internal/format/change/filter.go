@@ -89,19 +89,27 @@ func (f *Filter) EncodeSelection(write *record.Write) []byte {
 	if len(f.Collections) == 0 || write.DeleteAccount {
 		return encoded
 	}
-	whole, operations := record.ViewWrite(encoded), make([]byte, 0, len(encoded))
-	header := whole.WriteHeader
+	whole := record.ViewWrite(encoded)
+	header, sizeBytes := whole.WriteHeader, len(encoded)
 	for _, operation := range whole.Operations() {
-		if f.hasCollection(operation.Collection) {
-			operations = record.AppendOperation(operations, &operation)
-		} else {
+		if !f.hasCollection(operation.Collection) {
 			header.OperationCount--
+			sizeBytes -= len(operation.Collection) + len(operation.Key) + len(operation.Value)
 		}
 	}
-	if header.OperationCount == 0 {
+	switch header.OperationCount {
+	case 0:
 		return nil
+	case whole.OperationCount:
+		return encoded
 	}
-	return append(record.AppendWriteHeader(nil, &header), operations...)
+	selection := record.AppendWriteHeader(make([]byte, 0, sizeBytes), &header)
+	for _, operation := range whole.Operations() {
+		if f.hasCollection(operation.Collection) {
+			selection = record.AppendOperation(selection, &operation)
+		}
+	}
+	return selection
 }
 
 func appendFilter(dst []byte, filter *Filter) []byte {

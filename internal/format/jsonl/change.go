@@ -9,6 +9,11 @@ import (
 
 // AppendChange appends an element of the change stream.
 func AppendChange(dst []byte, change *client.Change) []byte {
+	return AppendChangeInParts(dst, change, func(buffer []byte) []byte { return buffer })
+}
+
+// AppendChangeInParts is AppendChange, and passes the buffer through drain after each operation.
+func AppendChangeInParts(dst []byte, change *client.Change, drain func([]byte) []byte) []byte {
 	dst = AppendString(append(dst, `{"kind":`...), change.Kind)
 	if change.Kind == client.ChangeLoss {
 		dst = strconv.AppendInt(append(dst, `,"shard":`...), int64(change.Shard), 10)
@@ -25,7 +30,7 @@ func AppendChange(dst []byte, change *client.Change) []byte {
 		if index > 0 {
 			dst = append(dst, ',')
 		}
-		dst = appendOperation(dst, &change.Operations[index])
+		dst = drain(appendOperation(dst, &change.Operations[index]))
 	}
 	return append(dst, "]}"...)
 }

@@ -101,17 +101,31 @@ func ConvertRevision(text *string) (client.Revision, error) {
 	return client.Revision(*text), err
 }
 
-// AppendWriteResult appends the reply to a batch of operations. A sum is text, since it can exceed 53 bits.
-func AppendWriteResult(dst []byte, operations []client.Operation, result *client.WriteResult) []byte {
-	dst = append(AppendString(append(dst, `{"revision":`...), result.Revision), `,"results":[`...)
+// ListResultKinds returns what AppendWriteResult needs of operations.
+func ListResultKinds(operations []client.Operation) []record.OperationKind {
+	kinds := make([]record.OperationKind, len(operations))
 	for index := range operations {
+		if operations[index].Add != nil {
+			kinds[index] = record.OperationAdd
+		} else if operations[index].Append {
+			kinds[index] = record.OperationAppend
+		}
+	}
+	return kinds
+}
+
+// AppendWriteResult appends the reply to a batch of operations. A sum is text, since it can exceed 53 bits.
+func AppendWriteResult(dst []byte, kinds []record.OperationKind, result *client.WriteResult) []byte {
+	dst = append(AppendString(append(dst, `{"revision":`...), result.Revision), `,"results":[`...)
+	for index, kind := range kinds {
 		if index > 0 {
 			dst = append(dst, ',')
 		}
 		dst = append(dst, '{')
-		if operations[index].Add != nil {
+		switch kind {
+		case record.OperationAdd:
 			dst = append(strconv.AppendInt(append(dst, `"value":"`...), result.Results[index].Sum, 10), '"')
-		} else if operations[index].Append {
+		case record.OperationAppend:
 			dst = AppendString(append(dst, `"key":`...), result.Results[index].Key)
 		}
 		dst = append(dst, '}')

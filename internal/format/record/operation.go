@@ -77,7 +77,13 @@ const (
 // FormatAppendedKey returns the key of the OperationAppend at operationIndex of the write with revision. The keys of
 // one prefix sort in commit order, because a revision begins with its position at a fixed width.
 func FormatAppendedKey(prefix []byte, revision Revision, operationIndex int) []byte {
-	key := AppendRevision(append(make([]byte, 0, len(prefix)+appendedSuffixBytes), prefix...), revision)
+	key := append(make([]byte, 0, len(prefix)+appendedSuffixBytes), prefix...)
+	return AppendKeySuffix(key, revision, operationIndex)
+}
+
+// AppendKeySuffix appends what FormatAppendedKey adds to its prefix.
+func AppendKeySuffix(dst []byte, revision Revision, operationIndex int) []byte {
+	key := AppendRevision(dst, revision)
 	for divisor := MaxOperationCount / 10; divisor > 0; divisor /= 10 {
 		key = append(key, '0'+byte(operationIndex/divisor%10))
 	}
@@ -212,13 +218,18 @@ func (w *Write) GetOrigin() Origin {
 // EncodeResolved returns the write that the log holds for the request w. operations are puts and deletes of
 // distinct keys, without conditions.
 func (w *Write) EncodeResolved(operations []Operation, results []byte) []byte {
-	encoded := make([]byte, 0, len(w.Encoded)+len(results)+appendedSuffixBytes*len(operations))
-	encoded = w.appendResolvedHeader(encoded, Origin{w.ComputeV4Digest(), results}, w.DeleteAccount)
-	encoded = codec.AppendUvarint(encoded, uint64(len(operations)))
+	encoded := w.BeginResolved(len(operations), results)
 	for index := range operations {
 		encoded = AppendOperation(encoded, &operations[index])
 	}
 	return encoded
+}
+
+// BeginResolved is EncodeResolved for a caller that appends operationCount operations itself.
+func (w *Write) BeginResolved(operationCount int, results []byte) []byte {
+	encoded := make([]byte, 0, len(w.Encoded)+len(results)+appendedSuffixBytes*operationCount)
+	encoded = w.appendResolvedHeader(encoded, Origin{w.ComputeV4Digest(), results}, w.DeleteAccount)
+	return codec.AppendUvarint(encoded, uint64(operationCount))
 }
 
 // appendResolvedHeader appends what precedes the operation count in a resolved write with the ID and account of w.

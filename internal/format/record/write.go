@@ -267,16 +267,25 @@ func (w *Write) EncodeAsChange() []byte {
 	if !hasTimeline && !mayHaveMarker && !w.IsResolved && w.IfUnchangedAfter.IsZero() {
 		return w.Encoded
 	}
-	header, operations := w.WriteHeader, make([]byte, 0, len(w.operations))
+	header := w.WriteHeader
 	header.IfUnchangedAfter, header.IfAccountTimeline = Position{}, 0
-	for _, operation := range w.Operations() {
-		if operation.IfTimeline = 0; operation.isMarker() && header.OperationCount > minCount {
-			header.OperationCount--
-		} else {
-			operations = AppendOperation(operations, &operation)
+	if mayHaveMarker {
+		for _, operation := range w.Operations() {
+			if operation.isMarker() && header.OperationCount > minCount {
+				header.OperationCount--
+			}
 		}
 	}
-	return append(AppendWriteHeader(make([]byte, 0, len(w.Encoded)), &header), operations...)
+	encoded := AppendWriteHeader(make([]byte, 0, len(w.Encoded)), &header)
+	markerCount := w.OperationCount - header.OperationCount
+	for _, operation := range w.Operations() {
+		if operation.IfTimeline = 0; markerCount > 0 && operation.isMarker() {
+			markerCount--
+		} else {
+			encoded = AppendOperation(encoded, &operation)
+		}
+	}
+	return encoded
 }
 
 // Digest distinguishes different writes that share a request ID.

@@ -3,6 +3,7 @@ package groups
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -257,4 +258,29 @@ func TestLargestGroupStartsWithoutReadingAllHistory(t *testing.T) {
 			t.Errorf("the deletion left %d records", len(cluster.rows))
 		}
 	})
+}
+
+// gatedCluster has only large changes.
+type gatedCluster struct{ *fakeCluster }
+
+func (c gatedCluster) ReadChanges(ctx context.Context, options client.ChangeOptions) (client.ChangePage, error) {
+	page, err := c.fakeCluster.ReadChanges(ctx, options)
+	if admit := change.GetReplyGate(ctx); len(page.Changes) > 0 && (admit == nil || admit()) {
+		return client.ChangePage{}, errors.New("the probe has received a large change")
+	} else if len(page.Changes) > 0 {
+		return client.ChangePage{}, client.ErrNotReserved
+	}
+	return page, err
+}
+
+func TestProbeFindsLargeChangeWithoutReceivingIt(t *testing.T) {
+	cluster := newFakeCluster(1)
+	group := newTestGroup(t, gatedCluster{cluster}, NewProber(t.Context()), "g")
+	if _, err := findOfferNow(group, client.ChangeOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	cluster.logLength[0]++
+	if result := group.prober.runProbe(group, 0, 0, 0); !result.hasChange || result.err != nil {
+		t.Errorf("the probe gave %+v, expected a change", result)
+	}
 }

@@ -132,8 +132,13 @@ func (r *Prober) runProbe(g *Group, index int, wait time.Duration, maxIssuedUs i
 	p, err := g.readPartition(ctx, index)
 	if err == nil && (maxIssuedUs == 0 || change.PeekCursor(p.Cursor).IssuedUs <= maxIssuedUs) {
 		if offer.Page.HasMore, err = g.isClaimed(ctx, p); err == nil && !offer.Page.HasMore {
-			offer, err = g.readOffer(ctx, p, g.cluster.ReadChanges, 1, wait)
+			// That a reply is large shows that it has a change, without the memory for it.
+			gated := change.WithReplyGate(ctx, func() bool { return false })
+			offer, err = g.readOffer(gated, p, g.cluster.ReadChanges, 1, wait)
 		}
+	}
+	if errors.Is(err, client.ErrNotReserved) {
+		return probeResult{index: index, hasChange: true}
 	}
 	return probeResult{
 		index: index, hasChange: len(offer.Page.Changes) > 0, hasMore: offer.Page.HasMore,

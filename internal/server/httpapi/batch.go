@@ -41,6 +41,16 @@ func parseBatch(body []byte) (client.Write, error) {
 func (list *operationList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	return decodeArray(decoder, "operations", record.MaxOperationCount, func(index int, body *jsonl.Operation) error {
 		operation, err := body.Convert(index)
+		// Most writes repeat one collection, and their appends one prefix.
+		if index > 0 {
+			previous := &(*list)[len(*list)-1]
+			if operation.Collection == previous.Collection {
+				operation.Collection = previous.Collection
+			}
+			if operation.Key == previous.Key {
+				operation.Key = previous.Key
+			}
+		}
 		*list = append(*list, operation)
 		return err
 	})

@@ -139,7 +139,7 @@ func (x *exchange) replyWithChanges(page *client.ChangePage, members string) {
 		if index > 0 {
 			reply.buffer = append(reply.buffer, ',')
 		}
-		reply.drain(jsonl.AppendChange(reply.buffer, &page.Changes[index]))
+		reply.drain(jsonl.AppendChangeInParts(reply.buffer, &page.Changes[index], reply.drain))
 	}
 	reply.buffer = fmt.Appendf(reply.buffer, `],%s"has_more":%t,"stalled_shard_count":%d}`+"\n",
 		members, page.HasMore, page.StalledShardCount)
@@ -195,17 +195,21 @@ func pollWithinBudget[T any](
 	ctx context.Context, s *server, x *exchange,
 	poll func(ctx context.Context, readPage groups.Reader) (_ T, sizeBytes int, _ error),
 ) (_ T, reservedBytes int64, _ error) {
-	hasSlot := false
+	hasSlot, gate := false, largeChangeGate{slots: s.largeChangeSlots}
+	defer gate.release()
 	defer func() {
 		if hasSlot {
 			s.changeSlots.Release(1)
 		}
 	}()
-	readPage := func(ctx context.Context, options client.ChangeOptions) (client.ChangePage, error) {
+	readExtensible := func(ctx context.Context, options client.ChangeOptions) (client.ChangePage, error) {
 		return client.Gateway{Client: s.Client}.ReadExtensibleChanges(ctx, options, smallPageBytes, func() bool {
 			hasSlot = hasSlot || s.changeSlots.TryAcquire(1)
 			return hasSlot
 		})
+	}
+	readPage := func(ctx context.Context, options client.ChangeOptions) (client.ChangePage, error) {
+		return gate.readPage(ctx, x, options, readExtensible)
 	}
 	var kept *T
 	return readWithinBudget(ctx, s, x, reserveAfter(func(ctx context.Context) (T, int, error) {
@@ -215,7 +219,7 @@ func pollWithinBudget[T any](
 		ctx, cancel := s.endAtShutdown(ctx)
 		defer cancel()
 		result, sizeBytes, err := poll(ctx, readPage)
-		if hasSlot && err == nil {
+		if (hasSlot || gate.hasSlot) && err == nil {
 			kept = &result
 		}
 		return result, sizeBytes, err

@@ -64,9 +64,11 @@ func (s *server) applyBatch(x *exchange) error {
 			return err
 		}
 		write.Account, write.ID = x.account, headers.id
+		// The write's names and values are garbage once the client has encoded them.
+		kinds := jsonl.ListResultKinds(write.Operations)
 		result, err := s.Client.Apply(x.startCall(), write)
 		if err == nil {
-			x.reply(http.StatusOK, jsonType, append(jsonl.AppendWriteResult(nil, write.Operations, &result), '\n'))
+			x.reply(http.StatusOK, jsonType, append(jsonl.AppendWriteResult(nil, kinds, &result), '\n'))
 		}
 		return err
 	})

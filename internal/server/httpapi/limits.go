@@ -66,6 +66,8 @@ type limits struct {
 	// exportSlots is a budget in pages. The other slots bound the lists and pages being built, whose replies then
 	// count as results.
 	exportSlots, accountListSlots, shardListSlots, changeSlots budget
+	// See largeChangeGate.
+	largeChangeSlots budget
 }
 
 // newLimits gives all budgets the same size, but each at least its largest item. A body as long as the
@@ -88,7 +90,7 @@ func newLimits(memoryBytes, descriptorLimit int64) limits {
 		readAheadBudget:  newBudget(budgetBytes),
 		exportSlots:      newBudget(pageCount),
 		accountListSlots: newBudget(pageCount), shardListSlots: newBudget(pageCount),
-		changeSlots: newBudget(pageCount),
+		changeSlots: newBudget(pageCount), largeChangeSlots: newBudget(pageCount),
 	}
 }
 

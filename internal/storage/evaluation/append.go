@@ -44,6 +44,8 @@ func (a *accountState) precedesAppendedKey(index int, prefix []byte, bounds *row
 			return false, err
 		}
 		a.lastSearch = recordSearch{*bounds, found}
+		// The caller may reuse the key's buffer.
+		a.lastSearch.bounds.Start.Name = bytes.Clone(bounds.Start.Name)
 	}
 	name := a.lastSearch.found.Name
 	return bytes.Equal(name, bounds.Start.Name) || record.IsAppendedKey(prefix, name), nil

@@ -90,7 +90,12 @@ func (r *ExpiredRecords) EncodeDeletes(id record.RequestID) *record.Write {
 
 func encodeOperations(header record.WriteHeader, keys []row.Key, operation record.Operation) *record.Write {
 	header.Account, header.OperationCount = keys[0].Account, len(keys)
-	encoded := record.AppendWriteHeader(nil, &header)
+	encoded, sizeBytes := record.AppendWriteHeader(nil, &header), 0
+	for _, key := range keys {
+		const overheadBytes = 7
+		sizeBytes += overheadBytes + len(key.Collection) + len(key.Name)
+	}
+	encoded = slices.Grow(encoded, sizeBytes)
 	for _, key := range keys {
 		operation.Collection, operation.Key = key.Collection, key.Name
 		encoded = record.AppendOperation(encoded, &operation)

@@ -55,8 +55,8 @@ type Lookup struct {
 	searchedIndex uint64
 }
 
-// Prefetch reads what Evaluate needs for write, and calls done later, on the loop. write must stay
-// valid until then. next is as for Evaluate. After a failure, the next call with the same conditions resumes.
+// Prefetch reads what Evaluate needs for write, and calls done later, on the loop. The bytes of write must
+// never change. next is as for Evaluate. After a failure, the next call with the same conditions resumes.
 func (e *Evaluator) Prefetch(write *record.Write, next record.Revision, done func(*Lookup, *record.Error)) {
 	lookup := &Lookup{evaluator: e, write: write, next: next, startIndex: e.store.GetState().Applied.Index}
 	e.lookups = append(e.lookups, lookup)

@@ -68,26 +68,45 @@ type progress struct {
 }
 
 // EstimateLookupBytes returns the memory that a Prefetch takes besides write. It can be 20 times the write's.
-func EstimateLookupBytes(write *record.Write) (sizeBytes int64) {
-	// The array of conditions has spare capacity.
-	const conditionBytes = int64(unsafe.Sizeof(condition{})) * 5 / 4
-	for _, operation := range write.Operations() {
-		if readsRecord(&operation) {
-			sizeBytes += conditionBytes + int64(len(operation.Collection)+len(operation.Key))
-		}
-	}
-	return sizeBytes
+func EstimateLookupBytes(write *record.Write) int64 {
+	count, nameBytes := measureConditions(write)
+	return int64(count*conditionBytes + nameBytes)
 }
 
-// newProgress returns one that does not refer to write.
-func newProgress(write *record.Write) *progress {
-	p := &progress{account: bytes.Clone(write.Account), sizeBytes: EstimateLookupBytes(write)}
-	for index, operation := range write.Operations() {
+// conditionBytes includes a condition's part of the lookup's result.
+const conditionBytes = int(unsafe.Sizeof(condition{})) * 5 / 4
+
+func measureConditions(write *record.Write) (count, nameBytes int) {
+	for _, operation := range write.Operations() {
 		if readsRecord(&operation) {
-			names, split := slices.Concat(operation.Collection, operation.Key), len(operation.Collection)
-			p.conditions = append(p.conditions,
-				condition{operationIndex: index, kind: operation.Kind, collection: names[:split], key: names[split:]})
+			count, nameBytes = count+1, nameBytes+len(operation.Collection)+len(operation.Key)
 		}
+	}
+	return count, nameBytes
+}
+
+// newProgress can outlive the lookup, so it refers to write only if that has little besides the conditions' names.
+func newProgress(write *record.Write) *progress {
+	count, keptBytes := measureConditions(write)
+	isAliased := keptBytes >= cap(write.Encoded)/4*3
+	if isAliased {
+		keptBytes = cap(write.Encoded)
+	}
+	p := &progress{
+		account: bytes.Clone(write.Account), conditions: make([]condition, 0, count),
+		sizeBytes: int64(count*conditionBytes + keptBytes),
+	}
+	for index, operation := range write.Operations() {
+		if !readsRecord(&operation) {
+			continue
+		}
+		collection, key := operation.Collection, operation.Key
+		if !isAliased {
+			names := slices.Concat(collection, key)
+			collection, key = names[:len(collection)], names[len(collection):]
+		}
+		p.conditions = append(p.conditions,
+			condition{operationIndex: index, kind: operation.Kind, collection: collection, key: key})
 	}
 	slices.SortStableFunc(p.conditions, func(a, b condition) int {
 		return new(a.getKey(nil)).Compare(new(b.getKey(nil)))

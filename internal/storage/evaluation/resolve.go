@@ -1,7 +1,9 @@
 package evaluation
 
 import (
+	"bytes"
 	"strconv"
+	"unsafe"
 
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/storage/row"
@@ -16,17 +18,31 @@ type resolution struct {
 	operations []record.Operation
 	written    map[recordName]int
 	results    []byte
+	// encoded replaces operations for a write of several appends and nothing else, whose keys can then share a buffer.
+	encoded []byte
+	// appendRange is the getAppendRange of the last append, which had appendPrefix.
+	appendRange  row.Range
+	appendPrefix []byte
 	// failure, unless nil, says why an add was not applied.
 	failure *record.Error
 }
 
 type recordName struct{ collection, key string }
 
+// viewRecordName aliases the names of operation, which outlive a resolution. Copies would be as large as the write.
+func viewRecordName(operation *record.Operation) recordName {
+	return recordName{
+		unsafe.String(unsafe.SliceData(operation.Collection), len(operation.Collection)),
+		unsafe.String(unsafe.SliceData(operation.Key), len(operation.Key)),
+	}
+}
+
 // resolveOperations evaluates the operations in order, so that each sees the effects of those before it.
 func (e *Evaluator) resolveOperations(write *record.Write, account *accountState, next record.Revision) Verdict {
 	r := resolution{account: write.Account, revision: next}
-	r.operations = make([]record.Operation, 0, write.OperationCount)
-	if write.OperationCount > 1 && !hasOnlyAppends(write) {
+	if write.OperationCount > 1 && hasOnlyAppends(write) {
+		r.encoded = write.BeginResolved(write.OperationCount, nil)
+	} else if r.operations = make([]record.Operation, 0, write.OperationCount); write.OperationCount > 1 {
 		r.written = make(map[recordName]int, write.OperationCount)
 	}
 	for index, operation := range write.Operations() {
@@ -36,13 +52,24 @@ func (e *Evaluator) resolveOperations(write *record.Write, account *accountState
 			return Verdict{Kind: VerdictConditionFailed, OperationIndex: index, Failure: r.failure}
 		}
 	}
-	if len(r.operations) == 0 && !write.DeleteAccount {
-		return Verdict{Kind: VerdictChecked}
+	if r.encoded == nil {
+		if len(r.operations) == 0 && !write.DeleteAccount {
+			return Verdict{Kind: VerdictChecked}
+		}
+		r.encoded = write.EncodeResolved(r.operations, r.results)
 	}
-	return Verdict{
-		Kind: VerdictAccept, Resolved: new(record.ViewWrite(write.EncodeResolved(r.operations, r.results))),
-		Results: r.results,
+	return Verdict{Kind: VerdictAccept, Resolved: new(record.ViewWrite(r.encoded)), Results: r.results}
+}
+
+// updateAppendRange allocates nothing for a repeated prefix if the earlier keys are already in r.encoded.
+func (r *resolution) updateAppendRange(operation *record.Operation, index int) {
+	bounds := &r.appendRange
+	if r.encoded != nil && index > 0 && bytes.Equal(operation.Key, r.appendPrefix) &&
+		bytes.Equal(operation.Collection, bounds.Start.Collection) {
+		bounds.Start.Name = record.AppendKeySuffix(bounds.Start.Name[:len(operation.Key)], r.revision, index)
+		return
 	}
+	*bounds, r.appendPrefix = getAppendRange(r.account, operation, r.revision, index), operation.Key
 }
 
 // hasOnlyAppends implies that all keys differ, since each ends in its operation's index.
@@ -59,7 +86,8 @@ func (r *resolution) applyOperation(
 	account *accountState, index int, operation record.Operation,
 ) (isApplied bool, err error) {
 	if operation.Kind == record.OperationAppend {
-		bounds := getAppendRange(r.account, &operation, r.revision, index)
+		r.updateAppendRange(&operation, index)
+		bounds := r.appendRange
 		if mustFail, err := account.precedesAppendedKey(index, operation.Key, &bounds); mustFail || err != nil {
 			return false, err
 		}
@@ -67,7 +95,7 @@ func (r *resolution) applyOperation(
 		operation.Key, operation.IfAbsent = bounds.Start.Name, true
 	}
 	var state recordState
-	slot, isWritten := r.written[recordName{string(operation.Collection), string(operation.Key)}]
+	slot, isWritten := r.written[viewRecordName(&operation)]
 	switch {
 	case isWritten && !r.operations[slot].Delete:
 		state = newRecordState(r.revision.Position, r.operations[slot].Value, r.operations[slot].ExpiresAtMs)
@@ -99,11 +127,13 @@ func (r *resolution) applyOperation(
 	}
 	switch {
 	case operation.Kind == record.OperationCheck:
+	case r.encoded != nil:
+		r.encoded = record.AppendOperation(r.encoded, &resolved)
 	case isWritten:
 		r.operations[slot] = resolved
 	default:
 		if r.written != nil {
-			r.written[recordName{string(operation.Collection), string(operation.Key)}] = len(r.operations)
+			r.written[viewRecordName(&operation)] = len(r.operations)
 		}
 		r.operations = append(r.operations, resolved)
 	}

@@ -99,9 +99,35 @@ func FindIndexAtTime(source *reader.Source, interval *manifest.Interval, timeUs 
 
 // partialWrite collects the rows of one log index.
 type partialWrite struct {
-	header     record.WriteHeader
-	operations []byte
-	isExpiry   bool
+	header record.WriteHeader
+	// The encoded operations are those of chunks, and then lastChunk. Growing one buffer would allocate a large write
+	// five times over.
+	chunks    [][]byte
+	lastChunk []byte
+	isExpiry  bool
+}
+
+func (w *partialWrite) addOperation(operation *record.Operation) {
+	const chunkBytes, overheadBytes = 32 << 10, 20
+	sizeBytes := overheadBytes + len(operation.Collection) + len(operation.Key) + len(operation.Value)
+	if len(w.lastChunk) > 0 && len(w.lastChunk)+sizeBytes > max(cap(w.lastChunk), chunkBytes) {
+		w.chunks, w.lastChunk = append(w.chunks, w.lastChunk), make([]byte, 0, max(chunkBytes/sizeBytes, 1)*sizeBytes)
+	}
+	w.header.OperationCount++
+	w.lastChunk = record.AppendOperation(w.lastChunk, operation)
+}
+
+// encodeEntry takes the encoding of w.header.
+func (w *partialWrite) encodeEntry(position record.Position, timeUs int64, header []byte) record.Entry {
+	sizeBytes := record.EntryHeaderBytes + record.EntryTimeBytes + len(header) + len(w.lastChunk)
+	for _, chunk := range w.chunks {
+		sizeBytes += len(chunk)
+	}
+	entry := record.NewWriteEntry(make([]byte, 0, sizeBytes), position, timeUs, header)
+	for _, chunk := range w.chunks {
+		entry = append(entry, chunk...)
+	}
+	return append(entry, w.lastChunk...)
 }
 
 // writeCollector sorts the rows of an interval by log index.
@@ -147,8 +173,7 @@ func (c *writeCollector) addRow(next *row.Row) error {
 	if next.IsAccount() {
 		write.header.DeleteAccount = true
 	} else if c.sizeBytes <= c.maxBytes {
-		write.header.OperationCount++
-		write.operations = record.AppendOperation(write.operations, &record.Operation{
+		write.addOperation(&record.Operation{
 			Collection: next.Collection, Key: next.Name, Value: next.Value, Delete: next.IsTombstone,
 			ExpiresAtMs: next.ExpiresAtMs,
 		})
@@ -172,16 +197,15 @@ func ReadWrites(
 	if c.sizeBytes > maxDecodedBytes {
 		return nil, &TooLargeError{c.sizeBytes}
 	}
-	var encoded []byte
+	var header []byte
 	for offset, write := range c.writes {
 		if write != nil {
 			position := record.Position{Epoch: c.timeline.epochs[offset], Index: c.timeline.firstIndex + uint64(offset)}
 			if write.isExpiry {
 				write.header.ID = record.NewExpiryRequestID(0, 0, position)
 			}
-			encoded = append(record.AppendWriteHeader(encoded[:0], &write.header), write.operations...)
-			c.writes[offset] = nil
-			entries = append(entries, record.NewWriteEntry(nil, position, c.timeline.timesUs[offset], encoded))
+			header, c.writes[offset] = record.AppendWriteHeader(header[:0], &write.header), nil
+			entries = append(entries, write.encodeEntry(position, c.timeline.timesUs[offset], header))
 		}
 	}
 	return entries, nil

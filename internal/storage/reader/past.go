@@ -69,6 +69,8 @@ type pastScan struct {
 	isNextVersionSeekable              bool
 	// rowCount counts the rows and versions that were read, and the equivalent of the seeks.
 	rowCount int
+	// lastKey is that of the last readNextKey, whose account and collection the next one shares.
+	lastKey row.Key
 }
 
 func (p *pastScan) advanceRows() (err error) {
@@ -160,7 +162,8 @@ func (p *pastScan) readNextKey(countWork func(rowCount int) error) (h *keyHistor
 	if first == nil {
 		return nil, nil
 	}
-	h = &keyHistory{key: first.Clone()}
+	p.lastKey, _ = first.CloneAfter(&p.lastKey)
+	h = &keyHistory{key: p.lastKey}
 	for err == nil && p.nextRow != nil && p.nextRow.Compare(&h.key) == 0 {
 		p.addRow(h, p.nextRow, p.rowReplacement)
 		err = cmp.Or(p.advanceRows(), countWork(1))
