@@ -148,6 +148,10 @@ func (c *Client) exchangeParts(
 		if err != nil {
 			return 0, nil, newMalformedReplyError(err)
 		}
+		if len(body)+len(part.Body) > cap(body) {
+			// append alone grows by a quarter, which copies a large reply five times.
+			body = slices.Grow(body, len(body)+len(part.Body))
+		}
 		if body = append(body, part.Body...); part.Continuation == 0 {
 			return part.Status, body, nil
 		}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"github.com/wuhollow/qshard/internal/format/record"
 	"github.com/wuhollow/qshard/internal/format/wire"
 	"github.com/wuhollow/qshard/internal/format/wire/wiretest"
+	"github.com/wuhollow/qshard/internal/testing/knownbug"
 )
 
 const contendedLease = time.Second
@@ -28,6 +30,7 @@ type contendedGroup struct {
 	transferDelay               time.Duration
 	leaseEnd                    time.Time
 	leasedCount, committedCount int
+	pollCount                   int
 }
 
 func (g *contendedGroup) serve(request *wiretest.Request) {
@@ -41,7 +44,7 @@ func (g *contendedGroup) serve(request *wiretest.Request) {
 			Limit int `json:"limit"`
 		}
 		_ = json.Unmarshal(parsed.Body, &body)
-		g.leasedCount = max(body.Limit, 1)
+		g.leasedCount, g.pollCount = max(body.Limit, 1), g.pollCount+1
 		g.leaseEnd = time.Now().Add(contendedLease - time.Duration(g.leasedCount)*g.transferDelay)
 		part.Body = []byte(`{"lease":"0","has_more":true,"changes":[{}` + strings.Repeat(",{}", g.leasedCount-1) + `]}`)
 	case time.Now().Before(g.leaseEnd):
@@ -157,6 +160,25 @@ func replyWithCommitPoints(t *testing.T, request *wiretest.Request) {
 		reply.Sections = append(reply.Sections, change.Section{End: position})
 	}
 	request.Reply(change.AppendReply(nil, &reply))
+}
+
+func TestLaggingGroupConsumerPollsWhileItHandlesAPage(t *testing.T) {
+	runWithContendedGroup(t, func(t *testing.T, group *contendedGroup, c *client.Client) {
+		errIdle := errors.New("no poll ran while the handler had a page with HasMore")
+		err := c.ConsumeGroup(t.Context(), "g", client.GroupOptions{}, func(client.GroupPage) error {
+			time.Sleep(contendedLease / 2)
+			group.mutex.Lock()
+			defer group.mutex.Unlock()
+			if group.pollCount == 1 {
+				return errIdle
+			}
+			return client.ErrNotFound
+		})
+		if errors.Is(err, client.ErrNotFound) {
+			err = nil
+		}
+		knownbug.ExpectFailure(t, "group-consumer-reads-no-page-ahead", "no poll ran", err)
+	})
 }
 
 func TestCatchUpGroupAcceptsTheLongestTimeout(t *testing.T) {
