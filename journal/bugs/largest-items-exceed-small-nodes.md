@@ -44,11 +44,11 @@ These are the highest peaks of single runs in MiB, with up to four runs at once 
 
 | Seed, limit in MiB | Before | After |
 |---|---|---|
-| 3, 96 | 108, 110, 112, 120 | 97, 99, 104, 104, 106 |
+| 3, 96 | 108, 110, 112, 120 | 97, 99, 104, 104, 106, 112 |
 | 7, 96 | 104 | 90, 91 |
 | 3, 128 | At least 116; 127, 128 | 116, 117, 126, 135, 136 |
 
-So the smallest nodes gain about 10 MiB. At 128 MiB these few runs show no gain.
+So the smallest nodes gain about 9 MiB on average. At 128 MiB these few runs show no gain.
 
 ## Earlier collections
 
