@@ -12,4 +12,7 @@ A node's client skips a large reply that no call awaits, and a change's JSON is 
 **Cost.** A node serves one poll with such a change at a time for each 128 MiB, up to 16. One that has to wait reads its page twice.
 If a large reply's call ID is damaged in transit, the node's client skips it without the checksum, and that call waits for its timeout.
 
+**Wrong step,** found by an independent model tester. A poll that had waited for the result budget then waited for a slot, whose holder waited for that budget. Both timed out, and
+delayed every large reply. Such a repeat now takes no slot (`TestPollThatHoldsResultBudgetWaitsForNoSlot`).
+
 **Tests.** `TestLargeChangeWaitsForSlot`, `TestProbeFindsLargeChangeWithoutReceivingIt` and `TestLargeReplyToAbandonedCallTakesNoMemory`.

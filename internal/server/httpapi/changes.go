@@ -219,6 +219,8 @@ func pollWithinBudget[T any](
 		ctx, cancel := s.endAtShutdown(ctx)
 		defer cancel()
 		result, sizeBytes, err := poll(ctx, readPage)
+		// A repeat has the budget for the largest page. It must not wait for a slot, whose holders wait for it.
+		readPage = readExtensible
 		if (hasSlot || gate.hasSlot) && err == nil {
 			kept = &result
 		}

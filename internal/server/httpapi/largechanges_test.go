@@ -80,6 +80,29 @@ func TestLargeChangeWaitsForSlot(t *testing.T) {
 	}
 }
 
+func TestPollThatHoldsResultBudgetWaitsForNoSlot(t *testing.T) {
+	e, node, s := startScripted(t)
+	var valueBytes atomic.Int64
+	serveChange(node, &valueBytes)
+	for _, b := range []budget{s.largeChangeSlots, s.changeSlots, s.resultBudget} {
+		b.TryAcquire(b.size)
+	}
+	valueBytes.Store(change.MaxReplyBytes / 2)
+	go func() {
+		for s.resultBudget.TryAcquire(0) && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		// The poll has dropped its page, and its repeat meets a large change.
+		valueBytes.Store(record.MaxValueBytes)
+		s.resultBudget.Release(s.resultBudget.size)
+	}()
+	poll := fmt.Sprintf(`{"since":%q}`, time.Now().Format(time.RFC3339))
+	body := e.sendOnce(http.MethodPost, "/v1/changes?timeout=20s", poll).expectOK()
+	if len(body) < record.MaxValueBytes {
+		t.Errorf("the reply has %d bytes, expected the large change", len(body))
+	}
+}
+
 // The test is not parallel, since it measures the heap.
 func TestBatchThatAwaitsItsReplyHoldsOnlyItsFrame(t *testing.T) {
 	const valueCount = 4
