@@ -33,6 +33,12 @@ The five seeds of [an earlier review](seeds-catch-mutations.md#a-review-of-the-c
 | Two scenarios step the bucket's clock too (`5b0f7b4a`) | As strict. They need a commit time that is ahead, which the nodes' step alone no longer gives, and that step has a new test. `start-stalled-shard-at-time` is still caught |
 | `TestRebuildKeepsAllThatDamagedClusterCanRead` clears the history gap (`b728c022`) | As strict: it repeats only the gap's refusal, and still requires `not_found` |
 | `TestRunWithoutHistoryTellsLossesFromDeletions` (`324248e9`) | Stricter: an expected failure for one account became an assertion for six |
+| `TestEveryManifestRetainsAndErasesHistory` accepts what a part of an erasure has removed (`be96126d`) | **Weaker:** it accepted that from any owner. It now needs an unerased deletion of an earlier epoch. The product is right: consumers and past reads hide those writes from the deletion on. In a build that ends a part after every step, the model's consumers and past reads agreed across 20 parts |
+| `TestErasureOutlastsTakeovers` (`be96126d`) | **Weaker:** it had lost its run without takeovers, the only one whose erasure has no parts. Restored |
+| `TestErasureRemovesNameFromTableList` (`6ebe211c`) | **Weaker:** it had left cluster version 5, whose lists have no mirror. It runs with both |
+| The simulator's faults of table lists hit both copies (`6ebe211c`) | As strict: a surviving copy would spare the owner the repair that they test. Only the storage tests lose a single copy |
+| The simulator allows the deletion of a marker below the stored manifest's version (`98e93274`) | **Too weak** for a new kind of object: it also allowed deleting a shard's only marker. It now requires a later one in the bucket |
+| A loss report limits a witness's fragment (`456d6a62`), a change of the product | **It could drop a flushed write.** [Fixed](../bugs/late-answer-undoes-loss-report.md) |
 
 ## Two seeds
 

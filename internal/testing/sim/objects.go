@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"reflect"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -408,10 +409,17 @@ func (k *checker) isReplacedManifestCopy(key string) bool {
 	return epoch <= stored.Epoch && sequence < stored.Sequence
 }
 
-// isReplacedMarker reports whether key is the marker of a version that a later manifest has replaced.
+// isReplacedMarker reports whether key is the marker of a replaced version, and a later marker is stored or damaged.
 func (k *checker) isReplacedMarker(key string) bool {
 	marker, isMarker := manifest.ParseMarkerKey(key)
-	return isMarker && marker.Compare(k.shards[marker.Shard].manifest.GetMarker()) < 0
+	if !isMarker || marker.Compare(k.shards[marker.Shard].manifest.GetMarker()) >= 0 {
+		return false
+	}
+	keys := slices.AppendSeq(k.ListKeys(manifest.GetShardPrefix(marker.Shard)), maps.Keys(k.bucket.originals))
+	return slices.ContainsFunc(keys, func(otherKey string) bool {
+		other, isMarker := manifest.ParseMarkerKey(otherKey)
+		return isMarker && other.Shard == marker.Shard && other.Compare(marker) > 0
+	})
 }
 
 func (k *checker) isUnusedRegistration(key string) bool {
