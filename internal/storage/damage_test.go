@@ -163,7 +163,7 @@ func TestOwnerSavesManifestThatBucketHasLost(t *testing.T) {
 // Encoding a manifest of format version 1 again changes its ETag but not its meaning.
 func TestManifestRestoredUnderNewETagEndsCorruption(t *testing.T) {
 	f, key := newFixture(t, 1, storage.Config{}), manifest.GetObjectKey(0)
-	if err := f.loadGoldenBucket(); err != nil {
+	if err := f.loadGoldenBucket(goldenDirectory); err != nil {
 		t.Fatal(err)
 	}
 	original := f.loadManifest()

@@ -123,6 +123,14 @@ func (f *fixture) checkCoverage() {
 	if stored.ClusterVersion >= clusterversion.V6 && len(stored.Requests.Entries) == 0 {
 		f.Fatal("the map has no logged request")
 	}
+	objects, err := f.bucket.List(f.ctx, "shards/")
+	f.check(err)
+	if isFound := slices.ContainsFunc(objects, func(object bucket.ObjectInfo) bool {
+		_, isMarker := manifest.ParseMarkerKey(object.Key)
+		return isMarker
+	}); isFound != (stored.ClusterVersion >= clusterversion.V6) {
+		f.Fatalf("the presence of a version marker is %v at cluster version %d", isFound, stored.ClusterVersion)
+	}
 	if isFound := found["packed block"]; isFound != (stored.ClusterVersion >= clusterversion.V5) {
 		f.Fatalf("the presence of a packed block is %v at cluster version %d", isFound, stored.ClusterVersion)
 	}
