@@ -25,4 +25,13 @@ A cursor of the discarded history continued without an error.
 It was not kept. Such a copy and an empty bucket are the same input, so the rule must apply to every new cluster: all would have revisions of 40 digits and longer cursors from their first write.
 It also would not help a cluster that exists already.
 
+**A second attempt** accepted that cost, and found no released program that breaks. The TypeScript tests of `82685606`, a record checker with its Go client, and the end-to-end tests pass against such a cluster.
+`BenchmarkWritePath` is unchanged within its noise, and formatting a revision takes about 130 ns instead of 95. Four checks must omit the initial timeline, and a cold start must still skip 4,096 epochs after it.
+It was not kept either, because two simulator tests then fail, and their causes were not fixed:
+
+| Test | Failure |
+|---|---|
+| `TestManyClientsRecoverFromPausedNode` | A p99 of 86 ms against 6 ms: calls are still slow about a second into the measured period. Six other seeds pass with and without the timeline |
+| `TestSlowClocksAndRollbackReviveNoExpiredRecord`, seed 3 | The refused write ends with `outcome_unknown`, not `unavailable` |
+
 **Tests.** `TestStartOnCopyBesidePausedMajorityIsAnotherHistory`. `TestStartOnCopyFromBeforeFirstJoinIsAnotherHistory` is expected to fail.
