@@ -3,8 +3,8 @@ package sim
 import (
 	"cmp"
 	"fmt"
-	"reflect"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
