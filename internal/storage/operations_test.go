@@ -193,6 +193,24 @@ func TestAppendNeverOverwritesRecord(t *testing.T) {
 	}
 }
 
+func TestAppendPassesRecordThatItsLookupHasFound(t *testing.T) {
+	f := newFixture(t, 1, storage.Config{})
+	// The takeover begins epoch 2 at index 3.
+	revision := record.Revision{Position: record.Position{Epoch: 2, Index: 4}}
+	f.write("alice", newPut(string(record.FormatAppendedKey([]byte("m/"), revision, 0)), nil))
+	f.checkpoint()
+	f.takeOver()
+	write := f.newWrite("alice", newAppend("m/"))
+	lookup := f.runLookup(write, nil)
+	for range 3 {
+		f.write("bob", newPut("1", nil))
+	}
+	if verdict := f.shard.Evaluate(write, lookup, f.getNextRevision()); verdict.Kind != evaluation.VerdictAccept &&
+		verdict.Kind != evaluation.VerdictPending {
+		t.Errorf("the verdict is %+v, although the key is now after that record", verdict)
+	}
+}
+
 // A lookup searches once for all appends that precede the same record.
 func TestEachOfManyAppendsFindsItsExistingKey(t *testing.T) {
 	const appendCount = 100

@@ -263,6 +263,16 @@ func TestPlannedMoveWaitsUntilLostTableListIsReplaced(t *testing.T) {
 	f.expectIntactShard()
 }
 
+func TestNextOwnerIsNotWarmWhileTableListIsLost(t *testing.T) {
+	f, listKey := newListedFixture(t, clusterversion.V5)
+	f.owner.isDead = true
+	f.deleteObject(listKey)
+	next := f.followAsNextOwner(t)
+	if f.advance(3 * time.Second); next.IsWarm(0) {
+		t.Error("the next owner is warm, although only the owner's memory has the list")
+	}
+}
+
 func TestSuccessorCommitsNoManifestThatNamesLostTableList(t *testing.T) {
 	f, listKey := newListedFixture(t, clusterversion.V5)
 	f.followAsNextOwner(t)

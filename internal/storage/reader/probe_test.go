@@ -72,3 +72,21 @@ func TestRunsThatLackKeyOrAccountAreSkippedUnparsed(t *testing.T) {
 		t.Errorf("about %d partitions were parsed, expected at most %d", parsedCount, maxCount)
 	}
 }
+
+func TestSkippedRunsIncludeNoDeletionOfTheAccount(t *testing.T) {
+	s := newShard(t, 1, 100_000, 4096)
+	s.versions = []int{table.Version4}
+	put := record.Operation{Collection: []byte("posts"), Key: []byte("1")}
+	for _, account := range []string{"alice", "bob", "carol"} {
+		s.write(account, put)
+	}
+	s.checkpoint()
+	s.write("bob")
+	s.checkpoint()
+	query := record.Query{Kind: record.QueryRecord, Account: []byte("bob"), Collection: put.Collection, Key: put.Key}
+	view := reader.View{Manifest: &s.manifest}
+	page, _, err := view.AppendPage(nil, reader.NewCachedSource(s.newRootCache()), reader.Request{Query: &query})
+	if err == nil || record.ConvertError(err).Code != record.CodeNotFound {
+		t.Errorf("the get returned %q and %v, expected not_found", page, err)
+	}
+}

@@ -56,7 +56,7 @@ var storageMutations = []mutation{
 	replace("packed_blocks_at_version_4", "storage/job.go", "version >= clusterversion.V5", "true").
 		withTest("storage", "TestPackedBlocksNeedClusterVersion5"),
 	replace("stored_filter_hides_deletion", "storage/reader/probe.go", "p.info.MaxDeletionIndex == 0", "true").
-		withTest("storage/reader", "TestRunsThatLackKeyOrAccountAreSkippedUnparsed"),
+		withTest("storage/reader", "TestSkippedRunsIncludeNoDeletionOfTheAccount"),
 	replace("commit_keeps_heads", "storage/commit.go", "\tnext.DropHeads()\n", "").
 		withTest("storage", "TestWrongHeadsOfEarlierReleaseAreIgnoredAndRemoved"),
 	replace("loop_caches_partly_decoded_block", "storage/reader/loop.go", "new(scratchPart[T]), 0",

@@ -31,7 +31,7 @@ var operationMutations = []mutation{
 	replace("append_overwrites_record", resolveFile, "mustFail || err", "false && mustFail || err").
 		withTest("storage", "TestAppendNeverOverwritesRecord"),
 	replace("append_trusts_outdated_lookup", "storage/evaluation/append.go", "!isPassed &&", "(isPassed || true) &&").
-		withTest("storage", "TestAppendNeverOverwritesRecord"),
+		withTest("storage", "TestAppendPassesRecordThatItsLookupHasFound"),
 	replace("append_lookup_passes_found_key", "storage/evaluation/append.go",
 		"bytes.Compare(bounds.Start.Name, r.found.Name) <= 0", "true").
 		withTest("storage", "TestAppendFailsOnlyBeforeAppendedKeyOfItsPrefix"),

@@ -29,5 +29,5 @@ var tableListMutations = []mutation{
 	replace("table_list_is_not_checked_for_move", tableListCommitFile, " || !state.isCheckedForFollowers", "").
 		withTest("storage", "TestPlannedMoveWaitsUntilLostTableListIsReplaced"),
 	disable("table_list_repair_is_not_awaited", "storage/following.go", "isTableListDamage(err)").
-		withTest("storage", "TestPlannedMoveWaitsUntilLostTableListIsReplaced"),
+		withTest("storage", "TestNextOwnerIsNotWarmWhileTableListIsLost"),
 }
