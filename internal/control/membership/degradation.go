@@ -23,6 +23,9 @@ const (
 	// chance does not reach where the counts are low.
 	outlierFactor = 4
 	outlierMargin = 8
+	// The others of a small cluster have few links, which can lack delays for seconds by chance. So their rate is at
+	// least that of the last baselineSampleCount samples.
+	baselineSampleCount = 30
 	// One member in degradedBudgetDivisor may be degraded, since the others carry its load.
 	degradedBudgetDivisor = 10
 	// A member recovers after a probation without such delays. Its full load is then the last probe, so each
@@ -134,7 +137,7 @@ func (d *decider) maybeSampleDelays() bool {
 			return false
 		}
 		if elapsed > delaySampleCount*time.Second {
-			d.delaySamples = nil
+			d.delaySamples, d.baselineLinks = nil, nil
 		}
 	}
 	sample := delaySample{takenAt: d.Now, usages: map[clustermap.Incarnation]usage{}}
@@ -151,6 +154,7 @@ func (d *decider) maybeSampleDelays() bool {
 		}
 	}
 	d.delaySamples = append(d.delaySamples[max(len(d.delaySamples)+1-delaySampleCount, 0):], sample)
+	d.baselineLinks = append(d.baselineLinks[max(len(d.baselineLinks)+1-baselineSampleCount, 0):], sample.links)
 	return true
 }
 
@@ -240,6 +244,7 @@ func (d *decider) listDelayOutliers() []clustermap.Incarnation {
 	for _, c := range counts {
 		otherDelayCount, otherPeerCount = otherDelayCount+c.delayCount, otherPeerCount+len(c.peers)
 	}
+	otherDelayCount = max(otherDelayCount, d.countBaselineDelays(suspects))
 	var outliers []clustermap.Incarnation
 	for index, c := range suspectCounts {
 		if (c.delayCount-outlierMargin)*otherPeerCount > outlierFactor*otherDelayCount*len(c.peers) {
@@ -247,6 +252,23 @@ func (d *decider) listDelayOutliers() []clustermap.Incarnation {
 		}
 	}
 	return outliers
+}
+
+// countBaselineDelays returns what countDelays would sum to at the baseline's rate, without the links of suspects and
+// of members whose delays are explained.
+func (d *decider) countBaselineDelays(suspects []clustermap.Incarnation) int {
+	isExcluded := func(member clustermap.Incarnation) bool {
+		return !d.isUp(member) || slices.Contains(suspects, member) || d.next.FindMember(member).IsDegraded
+	}
+	endCount := 0
+	for _, links := range d.baselineLinks {
+		for _, link := range links {
+			if !slices.ContainsFunc(link[:], isExcluded) {
+				endCount += len(link)
+			}
+		}
+	}
+	return endCount * len(d.delaySamples) / len(d.baselineLinks)
 }
 
 // isDelayedByLoad reports whether a saturated member has far more requests than the median one, or does get its

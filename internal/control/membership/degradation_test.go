@@ -167,3 +167,16 @@ func TestDegradedMemberReturnsIntoQuarantine(t *testing.T) {
 		t.Errorf("the member is %+v, expected it up and quarantined", member)
 	}
 }
+
+// With three members, one link is all that the others have.
+func TestUniformDelaysDegradeNoMemberOfSmallCluster(t *testing.T) {
+	for memberCount := 3; memberCount <= 5; memberCount++ {
+		f := newFixture(t, memberCount)
+		f.delayLinks(nil, 0, 0.2)
+		// The first samples have no baseline.
+		f.runUntilDegradedCount(-1, baselineSampleCount*time.Second)
+		if elapsed := f.runUntilDegradedCount(1, 3*time.Hour); len(f.listDegraded()) > 0 {
+			t.Errorf("one of %d members is degraded after %v", memberCount, elapsed)
+		}
+	}
+}

@@ -91,6 +91,8 @@ type Tracker struct {
 	stallsIgnoredUntil time.Duration
 	// delaySamples has the last ones, oldest first.
 	delaySamples []delaySample
+	// baselineLinks has delaySample.links for a longer time.
+	baselineLinks [][][2]clustermap.Incarnation
 }
 
 // history is what a Tracker remembers of a member beyond the map.
