@@ -83,7 +83,7 @@ These are traced, and open. None lost a write or gave a wrong answer. No check w
 | Seeds | Commit | What the trace shows |
 |---|---|---|
 | 1090002113 | `0a2061be` | An erasure was unfinished after 112 s. [Each move of its shard restarted it](../bugs/moves-restart-erasure.md). |
-| 1076031453, 1076067070, 1076071363 | `8a4c214c` | A node owned one shard too many, because another was marked degraded. A twentieth of the frames was delayed on all links alike. Among four or five nodes, nine delays of one and none among the others can be chance |
+| 1076031453, 1076067070, 1076071363 | `8a4c214c` | A node owned one shard too many, because another was marked degraded. A twentieth of the frames was delayed on all links alike. Among four or five nodes, nine delays of one and none among the others can be chance. [Fixed later](../bugs/chance-degrades-small-cluster.md) |
 | 1076007130, 1076087547 | `8a4c214c` | P5 after nearly all processes had ended, at cluster version 4, which has no previews. The operator's statements of death took 8 and 10 s of the 15. In the first the shard also moved once more |
 | 1091002666, 76081994 | `2d609c47`, `8a4c214c` | P5 on a slow bucket, with 30,000 bytes for memtables and 500 for other logs. The log's fetch took 7.8 and 4.6 s, and the node was then [full until its checkpoint](../bugs/full-node-slow-gets.md) |
 | 76066317 | `8a4c214c` | A forced switchover missed 15 s. The standby was still applying its backlog, about ten entries for each flush of its 3,000 bytes, as in seed 1081007903 |
@@ -100,3 +100,11 @@ Both seeds fail at `0c9e5fb1` and `ce418cd6`. Neither lost a write or gave a wro
 |---|---|
 | 91004897 | A forced switchover missed 15 s. The run allows for a standby that needs the source's tables, but decides that once, as the source's bucket fails. A manifest PUT that was in flight took effect 29 ms later, and its checkpoint at index 69 passed the standby's next index, 64 |
 | 1091003060 | Status did not name a damaged segment, which its writer had deleted 0.2 s after the damage. A read failed instead, because the node's memory was too full to delete an expired record, as it had been before the damage. The check pauses the workload for a full node only if the code is `buffer_full`, and this one is `unavailable` |
+
+## A path that no seed reached
+
+At `6d5a4ee5`, `TestSeeds` failed with seed 1000001269. It goes on through biased seeds until it has reached every path, and none of 3,500 seeds had a stale owner serve after a false declaration.
+That path had always rested on chance. The fault sequence `readFromDeclaredPair` now reaches it in 4 of the first 1,000 seeds, so the test no longer gets as far as that seed.
+
+**The seed is still open.** It first failed on balance, after a [degradation by chance](../bugs/chance-degrades-small-cluster.md). With that fix, its cluster is not ready 60 s after a crash loop: the returning node
+has 30,000 bytes of memory, and still fills its cache for the last shard, with two GETs of up to 500 ms at a time. All shards serve, and nothing is lost. The other 3,499 seeds passed with that fix.

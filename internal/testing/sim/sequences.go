@@ -39,6 +39,7 @@ func (s faultSequence) listSequences() (sequences []func()) {
 	addIf(nodeCount >= 5 && s.checker.hasLeases(), s.resumeDeclaredMajority, s.loseReplyToCleanSeal)
 	addIf(nodeCount >= 5 && isV4, s.showUnadoptableEviction)
 	addIf(nodeCount >= 6 && !isV4, func() { s.outdatePreview(s.drawChance(0.5)) })
+	addIf(nodeCount >= 6 && settings.OutlivesDeclarations, s.readFromDeclaredPair)
 	// Only a short message has inherited entries and no later one.
 	addIf(nodeCount >= 5 && !isV4 && settings.Limits.TransferBytes <= 1000, s.bypassStaleOwner)
 	addIf(nodeCount >= 6 && settings.InSyncRatio == 1, s.abandonWitnesses, s.delayWitnesses, s.silenceWitnesses,

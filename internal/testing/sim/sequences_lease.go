@@ -197,3 +197,21 @@ func (s faultSequence) outlastRequests() {
 	drawOne(s.random, s.DeclareDead, s.ForceDead)(p, time.Second)
 	s.RunFor(adminDeadline + 2*time.Second)
 }
+
+// readFromDeclaredPair lets an owner and a follower that are falsely declared dead answer a read after the next epoch
+// has started. They do not reach the bucket, where they would meet their seals.
+func (s faultSequence) readFromDeclaredPair() {
+	pair := s.getReplicas()[:2]
+	defer s.dropRequests(func(request *BucketRequest) bool { return slices.Contains(pair, request.Process) })()
+	defer s.Isolate(pair[0].Node, pair[1].Node).Heal()
+	for _, p := range pair {
+		s.DeclareDead(p, FailoverDeadline)
+	}
+	if s.waitForState(clustermap.Dead, pair...) {
+		s.Execute(s.NewPut(s.getAccount(), "later", "value"))
+		s.Wait(s.Send(pair[0], s.NewGet(s.getAccount(), "later")))
+	}
+	for _, p := range pair {
+		p.CrashSilently()
+	}
+}
