@@ -433,6 +433,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A repeated first poll skipped writes](bugs/first-poll-skips-writes.md)
 - [A consumer hung after a restart of all nodes](bugs/follow-hangs-after-restart.md)
 - [The state at a time changed after it was read](bugs/future-time-omits-writes.md)
+- [One consumer of a group takes about 40 MB/s (open)](bugs/group-consumer-reads-no-page-ahead.md)
 - [The largest groups could not be created](bugs/group-creation-times-out.md)
 - [Leases ended too early, had no holder, or committed another group](bugs/group-leases-lost.md)
 - [A group's polls timed out after a backlog](bugs/group-polls-time-out-after-backlog.md)
@@ -441,6 +442,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A consumer made an idle node refuse writes](bugs/history-read-refuses-all-writes.md)
 - [After `kill -9`, a change was joined to half a line](bugs/killed-consumer-torn-line.md)
 - [Many HTTP consumers catch up through one small node](bugs/lagging-consumers-delay-live-consumer.md)
+- [A lagging group read its pages twice, and a consumer timed out](bugs/lagging-group-reads-pages-twice.md)
 - [A lagging group read at a fifth of the stream's rate](bugs/lagging-group-reloads-history.md)
 - [Consumers of large values catch up slowly on small nodes](bugs/large-values-drain.md)
 - [A shard that waited for the bucket stopped a follower on all other nodes' shards](bugs/loading-shard-blocks-follow.md)
@@ -574,6 +576,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [A list of accounts lost U+FEFF from its first name](bugs/account-list-drops-bom.md)
 - [The advice to stop a node returned at the onset of a fault](bugs/advice-returns-at-fault-onset.md)
 - [Bulk commands skipped names of only white space](bugs/blank-account-name-skipped.md)
+- [Uniform delays marked a node of a small cluster as degraded](bugs/chance-degrades-small-cluster.md)
 - [A clean stop cut off slow requests](bugs/clean-stop-cuts-requests.md)
 - [Without TLS, a write that is damaged in transit was stored](bugs/client-frames-lack-checksum.md)
 - [Running clients ignored the routes of an earlier bucket copy](bugs/client-keeps-old-routes.md)
@@ -609,6 +612,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [Partitioned consumers skipped writes after a switchover into more shards](bugs/partition-restart-skips-backlog.md)
 - [A pause of the nodes showed as a slow bucket](bugs/pause-blames-bucket.md)
 - [A ping kept a client that read no reply](bugs/ping-restarts-reply-timer.md)
+- [Polls over HTTP held large changes without a budget](bugs/polls-hold-large-changes.md)
 - [A read waited for two equal reads of the bucket](bugs/read-waits-behind-equal-reads.md)
 - [`ReadManyWithin` sent reads after `reserve` had refused one](bugs/reads-after-refusal.md)
 - [A rebuilt copy answered for times whose history it lacked](bugs/rebuilt-copy-claims-history.md)
