@@ -225,3 +225,13 @@ shard 0 found it, and the old claim was never released. `TestShardZeroIsReleased
 | 53017622 | `5e658c35` | The check was wrong. It accepted the diagnosis of a process that could not start only before its core existed, but a cold start is refused later. It now does until the process has joined. That error now also names the damaged bound |
 
 [Later soaks](../measurements/soaks.md) have their own page.
+
+## A full run
+
+`go run ./internal/testing/mutate` at `a6c6a797` caught 450 of 453 mutations, in about an hour on 12 shared CPUs. Each of the other three named a test that no longer noticed it, and now has one that does.
+
+| Mutation | Why it survived |
+|---|---|
+| `append_trusts_outdated_lookup` | The test's log grew before the lookup ran, and the lookup now follows that. The new test lets it grow afterwards |
+| `stored_filter_hides_deletion` | The test's random data did not show it. The cause was not traced |
+| `table_list_repair_is_not_awaited` | The test checked only the end of the move. The new one checks that the next owner waits |
