@@ -2,26 +2,27 @@ package client
 
 import (
 	"context"
-	"math"
 	"time"
 
-	"github.com/wuhollow/qshard/internal/format/settings"
 	"github.com/wuhollow/qshard/internal/format/status"
 )
 
-// ExtendHistoryGap makes a restored cluster's settings.HistoryGap cover the time from its backup to its present, and
-// the start of inherited unless that is zero.
-func (g Gateway) ExtendHistoryGap(ctx context.Context, inherited settings.HistoryGap) error {
+// HistoryGapStart is a Unix time. With IsExact, the cluster lacks no write up to it. It is for Gateway only.
+type HistoryGapStart struct {
+	TimeUs  int64
+	IsExact bool
+}
+
+// ExtendHistoryGap makes a restored cluster's history gap cover the time from start, or from its backup if that is
+// earlier, to its present.
+func (g Gateway) ExtendHistoryGap(ctx context.Context, start HistoryGapStart) error {
 	retained, err := g.readHistoryRange(ctx, 0)
 	if err != nil {
 		return err
 	}
-	request := status.Request{
-		Action: status.ActionExtendHistoryGap, GapStartUs: math.MaxInt64, Through: time.UnixMicro(retained.NowUs),
-	}
-	if inherited != (settings.HistoryGap{}) {
-		request.GapStartUs = inherited.StartUs
-	}
-	_, err = administer[struct{}](ctx, g.Client, request, true)
+	_, err = administer[struct{}](ctx, g.Client, status.Request{
+		Action: status.ActionExtendHistoryGap, Through: time.UnixMicro(retained.NowUs),
+		GapStartUs: start.TimeUs, IsGapStartExact: start.IsExact,
+	}, true)
 	return err
 }

@@ -71,8 +71,12 @@ func (c *Core) extendHistoryGap(request *status.Request) *record.Error {
 	if origin.ClusterID == "" {
 		return record.Errorf(record.CodeInvalidArgument, "only a restored cluster has a gap in its history")
 	}
-	// The backup has the writes that were flushed when it began.
-	startUs := min(request.GapStartUs, origin.BackupTimeMs*1000-change.MaxUnflushedAge.Microseconds(), nowUs)
+	backupUs := origin.BackupTimeMs * 1000
+	if !request.IsGapStartExact {
+		// The backup has the writes that were flushed when it began.
+		backupUs -= change.MaxUnflushedAge.Microseconds()
+	}
+	startUs := min(request.GapStartUs, backupUs, nowUs)
 	gap := stored.HistoryGap.Extend(settings.HistoryGap{
 		StartUs: max(startUs, 0), EndUs: min(request.Through.UnixMicro(), nowUs),
 	})

@@ -40,6 +40,9 @@ func TestCopyRefusesRequestsThatNeedTheHistoryBeforeItsRebuild(t *testing.T) {
 	if _, err := gateway.Backfill(ctx, write, beforeBackup, [16]byte{}); !errors.Is(err, client.ErrCursorExpired) {
 		t.Errorf("a backfill gave %v, expected cursor_expired", err)
 	}
+	snapshot, err := restored.client.OpenSnapshot(ctx, "alice", beforeBackup)
+	requireSuccess(t, err)
+	snapshot.Close()
 	restored.expectContent(damaged.exportAll())
 }
 

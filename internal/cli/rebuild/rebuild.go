@@ -22,7 +22,6 @@ import (
 
 	"github.com/wuhollow/qshard/client"
 	"github.com/wuhollow/qshard/internal/format/record"
-	"github.com/wuhollow/qshard/internal/format/settings"
 )
 
 // Job is one run. It overwrites no other writer of Restored, and may miss concurrent writes to Damaged.
@@ -45,6 +44,7 @@ type Job struct {
 	// shards has a *shardHistory for each record.ShardID that the run has met.
 	shards    sync.Map
 	revisions revisionIndex
+	gapStart  client.HistoryGapStart
 	counts    struct{ unchanged, updated, deleted, damaged atomic.Int64 }
 }
 
@@ -81,7 +81,9 @@ func (j *Job) runWithWriter(ctx context.Context, writer writer) (hasHiddenAccoun
 	if err := j.visitAccounts(ctx, j.Restored, j.checkOwnWrites); err != nil {
 		return false, err
 	}
-	if err := j.beginHistoryGap(ctx); err != nil {
+	// This precedes the groups, because only a consumer that has no position yet gets the gap as a loss.
+	j.gapStart = j.findGapStart(ctx)
+	if err := j.recordHistoryGap(ctx); err != nil {
 		return false, fmt.Errorf("record which history the destination lacks: %w", err)
 	}
 	if err := j.copyGroups(ctx); err != nil {
@@ -106,23 +108,6 @@ func (j *Job) runWithWriter(ctx context.Context, writer writer) (hasHiddenAccoun
 		return hasHiddenAccounts, fmt.Errorf("record which history the destination lacks: %w", err)
 	}
 	return hasHiddenAccounts, nil
-}
-
-// beginHistoryGap precedes the groups, because only a consumer that has no position yet gets the gap as a loss.
-func (j *Job) beginHistoryGap(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
-	defer cancel()
-	return client.Gateway{Client: j.Restored}.ExtendHistoryGap(ctx, settings.HistoryGap{})
-}
-
-// recordHistoryGap includes the gap of an earlier rebuild, which the backup lacks if it began before that one's end.
-func (j *Job) recordHistoryGap(ctx context.Context) error {
-	damaged, err := j.Damaged.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	inherited := settings.Values{}.Apply(damaged.Settings).HistoryGap
-	return client.Gateway{Client: j.Restored}.ExtendHistoryGap(ctx, inherited)
 }
 
 // getRevision returns "" for an absent account.

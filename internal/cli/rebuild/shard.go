@@ -151,7 +151,15 @@ func (r *logReader) hasOnlyLaterWrites(ctx context.Context, position record.Posi
 }
 
 // readNextWrite returns the position of the first write after a log index, or zero if none precedes r.cursor.
-func (r *logReader) readNextWrite(ctx context.Context, index uint64) (next record.Position, err error) {
+func (r *logReader) readNextWrite(ctx context.Context, index uint64) (record.Position, error) {
+	next, err := r.readNextChange(ctx, index)
+	if next == nil {
+		return record.Position{}, err
+	}
+	return getPosition(next.Revision), err
+}
+
+func (r *logReader) readNextChange(ctx context.Context, index uint64) (next *client.Change, err error) {
 	if r.cursor == nil {
 		if r.cursor, err = r.openCursor(ctx); err != nil {
 			return next, err
@@ -170,7 +178,7 @@ func (r *logReader) readNextWrite(ctx context.Context, index uint64) (next recor
 			return next, err
 		}
 		if len(page.Changes) > 0 && page.Changes[0].Kind != client.ChangeLoss {
-			return getPosition(page.Changes[0].Revision), nil
+			return &page.Changes[0], nil
 		}
 	}
 	return next, nil

@@ -74,6 +74,8 @@ type Request struct {
 	Settings         settings.Assignments `json:"settings,omitempty"`
 	SettingsRevision uint64               `json:"settings_revision,omitempty"`
 	GapStartUs       int64                `json:"gap_start_us,omitempty"`
+	// IsGapStartExact says that the backup has every write up to GapStartUs.
+	IsGapStartExact bool `json:"gap_start_exact,omitempty"`
 }
 
 // FailedCalls counts the calls that the cluster failed to serve, once each, as their callers saw
