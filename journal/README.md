@@ -587,6 +587,7 @@ Nearly all of these are fixed. [Known issues](../docs/known-issues.md) lists the
 - [An idle cluster refuses a write with many conditions](bugs/conditional-batch-refused-forever.md)
 - [A damaged size hung a client's connection](bugs/damaged-frame-length-hangs.md)
 - [A client kept damaged routes, or a damaged cluster ID](bugs/damaged-routes-never-heal.md)
+- [A dry run of `declare-dead` omitted a shard whose recovery had just begun](bugs/dry-run-omits-new-recovery.md)
 - [Duplicate entries split a log that fitted](bugs/duplicate-entries-split-log.md)
 - [An empty environment variable counted as absent](bugs/empty-variable-counts-as-absent.md)
 - [An export of a past time reported a loss after a clean restart](bugs/export-false-loss.md)

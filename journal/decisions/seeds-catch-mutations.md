@@ -226,7 +226,7 @@ shard 0 found it, and the old claim was never released. `TestShardZeroIsReleased
 
 [Later soaks](../measurements/soaks.md) have their own page.
 
-## A full run
+## A full run with named tests
 
 `go run ./internal/testing/mutate` at `a6c6a797` caught 450 of 453 mutations, in about an hour on 12 shared CPUs. Each of the other three named a test that no longer noticed it, and now has one that does.
 

@@ -69,6 +69,13 @@ func (v View) classifyShard(
 	return conditionAwaitingProcesses, awaited
 }
 
+// willWait is for a recovery that has just begun, and so has not named whom it waits for.
+func (v View) willWait(shard *clustermap.Shard) bool {
+	return slices.ContainsFunc(shard.ListUnsuperseded(), func(config clustermap.Config) bool {
+		return config.IsActive && !v.Reports.CanRecover(v.Map, &config)
+	})
+}
+
 func (v View) filterMembers(
 	members []clustermap.Incarnation, state clustermap.MemberState,
 ) (matching []clustermap.Incarnation) {
@@ -237,7 +244,8 @@ func (v View) GetImpact(node string, members []*clustermap.Member) status.Impact
 		}
 		// A recovery names whom it waits for one configuration at a time, but may need all of them.
 		condition, awaited := v.classifyShard(shard, report)
-		mayWait := shardStates[condition] == status.ShardWaiting || condition == conditionOwnerSilent
+		mayWait := shardStates[condition] == status.ShardWaiting || condition == conditionOwnerSilent ||
+			condition == conditionRecovering && v.willWait(shard)
 		if hasMember(awaited) || mayWait &&
 			slices.ContainsFunc(shard.ListUnsuperseded(), func(config clustermap.Config) bool {
 				participants := config.Participants()
