@@ -47,3 +47,5 @@ The first read of a cold account with an expired record takes up to three tasks 
 
 **Tests.** `TestRevisionOfExpiringAccountNeedsNoBucketAfterOneSearch`, `TestConcurrentRevisionReadsShareOneSearch`, `TestRepeatedConditionResumesSearchForExpiredRecords` and `TestRevisionFollowsExactlyTheDueDeletes`.
 `TestAtomicListOutlastsMassExpiry` expects a page without a record. The first deletes now take less time, so its first live record has more expired ones before it.
+
+**Still open.** Late waits have a second cause. A tester saw some of 6 to 11 s on accounts without expiry, before this fix, and three runs after it had none. A later run with kills, stops and a declaration had two of 9 to 11 s, which ended together. Neither was traced.
